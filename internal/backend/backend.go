@@ -1,0 +1,66 @@
+// Package backend is what the client-facing APIs know of a replica.
+package backend
+
+import "errors"
+
+// Backend orders, executes and confirms requests. It is safe for concurrent use.
+type Backend interface {
+	// Submit never blocks. It calls done exactly once, within a few seconds, on
+	// a goroutine that done must not block. A reply has been confirmed by a
+	// majority, and is linearizable with every other reply of the group.
+	Submit(request Request, done func(Reply, error))
+
+	// Follow registers a function that is told, in order and from one goroutine
+	// that it must not block, what this replica applied, once a majority has
+	// confirmed it: the bytes are kv.Outcome.Changes. There are gaps after a
+	// repair, and silence during one; a follower fills both by reading history.
+	Follow(func(changes []byte))
+
+	// Ready returns nil while a request would be served, or else the reason.
+	Ready() error
+
+	// Present shows the group a seal that a client was given earlier. If the
+	// seal proves a rollback the group opens a new epoch. Anything else,
+	// made-up bytes included, is ignored.
+	Present(seal []byte)
+
+	// Group describes the group as this replica sees it.
+	Group() Group
+}
+
+// Request is one sealed request. Its bytes travel and rest unchanged.
+type Request struct {
+	Sealed []byte
+	// ReadOnly requests pass a barrier and skip the log.
+	ReadOnly bool
+}
+
+// Reply is one sealed response.
+type Reply struct {
+	Sealed []byte
+	// Seal is a majority's signed word for a state at or after the reply's.
+	// Many replies share one; nobody may change it.
+	Seal []byte
+}
+
+// Group is a replica's view of its group. Seats count from 0.
+type Group struct {
+	ID      uint64
+	Members []Member
+	Self    int
+	// Leader is -1 when there is none.
+	Leader int
+}
+
+// Member is one seat.
+type Member struct {
+	Name, ClientURL, PeerURL string
+}
+
+// The errors of Submit wrap one of these.
+var (
+	// ErrRefused means that the request was not executed and never will be.
+	ErrRefused = errors.New("request refused")
+	// ErrUnknown means that a write may or may not take effect.
+	ErrUnknown = errors.New("outcome unknown")
+)

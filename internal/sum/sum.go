@@ -1,0 +1,19 @@
+// Package sum names bytes by their checksum.
+//
+// The sum guards against accidents, not against people: what must be hard to
+// make up carries a signature as well.
+package sum
+
+import (
+	"encoding/hex"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Hash is a 128-bit checksum. The zero Hash names nothing.
+type Hash [16]byte
+
+// Of returns the checksum of data.
+func Of(data []byte) Hash { return xxh3.Hash128(data).Bytes() }
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
