@@ -1,0 +1,28 @@
+// Command keelhaul-lab holds the tools that test Keelhaul. They live apart from
+// the server so that the server carries no way to corrupt itself.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	root := &cobra.Command{
+		Use:          "keelhaul-lab",
+		Short:        "Simulate, corrupt and torture Keelhaul groups",
+		SilenceUsage: true,
+	}
+	root.AddCommand()
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
