@@ -1,0 +1,39 @@
+package disk
+
+import (
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// reopenDirect returns a second handle on file whose writes are direct and
+// synchronous, or nil.
+func reopenDirect(file *os.File, identity fs.FileInfo) *os.File {
+	direct, err := os.OpenFile(file.Name(), os.O_RDWR|unix.O_DIRECT|unix.O_DSYNC, 0)
+	if err != nil {
+		return nil
+	}
+	if info, err := direct.Stat(); err != nil || !os.SameFile(info, identity) {
+		direct.Close()
+		return nil
+	}
+	return direct
+}
+
+func syncData(file *os.File) error {
+	err := error(unix.EINTR)
+	for err == unix.EINTR {
+		err = unix.Fdatasync(int(file.Fd()))
+	}
+	if err != nil {
+		return &fs.PathError{Op: "sync", Path: file.Name(), Err: err}
+	}
+	return nil
+}
+
+// evict is only advice: if it fails, the read that follows comes from the cache.
+func evict(file *os.File, offset, length int64) {
+	start := offset / Block * Block
+	_ = unix.Fadvise(int(file.Fd()), start, offset-start+length+Block-1, unix.FADV_DONTNEED)
+}
