@@ -1,0 +1,42 @@
+package keelhaulv1
+
+// Error makes a code a Go error, which errors.Is and errors.As can match.
+func (x Error) Error() string {
+	if text, ok := errorTexts[x]; ok {
+		return "keelhaul: " + text
+	}
+	return "keelhaul: " + x.String()
+}
+
+// Err returns the response's error, or nil if it has none.
+func (x *Response) Err() error {
+	if x.GetError() == Error_ERROR_NONE {
+		return nil
+	}
+	return x.Error
+}
+
+var errorTexts = map[Error]string{
+	Error_ERROR_CHECKSUM:            "message was damaged on its way",
+	Error_ERROR_MALFORMED:           "message is malformed",
+	Error_ERROR_REQUEST_TOO_LARGE:   "request is too large",
+	Error_ERROR_EMPTY_KEY:           "key is empty",
+	Error_ERROR_VALUE_PROVIDED:      "put has both a value and ignore_value",
+	Error_ERROR_LEASE_PROVIDED:      "put has both a lease and ignore_lease",
+	Error_ERROR_INVALID_SORT:        "invalid sort option",
+	Error_ERROR_TOO_MANY_OPS:        "too many operations in a transaction",
+	Error_ERROR_DUPLICATE_KEY:       "transaction could write one key twice",
+	Error_ERROR_KEY_NOT_FOUND:       "key not found",
+	Error_ERROR_COMPACTED:           "revision is no longer in the history",
+	Error_ERROR_FUTURE_REVISION:     "revision is in the future",
+	Error_ERROR_NO_SPACE:            "data would exceed the quota",
+	Error_ERROR_TOO_MUCH_WORK:       "request would return or change too much at once; narrow its range or set a limit",
+	Error_ERROR_NOT_A_NUMBER:        "value is not a 64-bit decimal number",
+	Error_ERROR_OVERFLOW:            "counter would overflow",
+	Error_ERROR_LEASE_NOT_FOUND:     "lease not found",
+	Error_ERROR_LEASE_EXISTS:        "lease already exists",
+	Error_ERROR_LEASE_TTL_TOO_LARGE: "lease TTL is too large",
+	Error_ERROR_SESSION_EPOCH:       "session is from another epoch; an earlier try may have been applied",
+	Error_ERROR_SESSION_NOT_FOUND:   "session has ended; an earlier try may have been applied",
+	Error_ERROR_SESSION_FORGOTTEN:   "session has forgotten this request; an earlier try may have been applied",
+}
