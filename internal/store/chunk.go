@@ -1,0 +1,125 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+)
+
+// A chunk is a header, and then records in order of key:
+//
+//	header: lost (one byte, 0 or 1), pair(low, high)
+//	record: pair(key, value)
+//	pair:   two lengths as uvarints, then the two strings
+//
+// It answers for the keys in [low, high); an empty high has no end. The chunks
+// of a store cover every key exactly once, so "not found" is proved too.
+type chunk struct {
+	data      []byte
+	low, high []byte
+	start     int  // of the records in data
+	lost      bool // Salvage made this chunk in place of others
+	slot      uint32
+}
+
+// record is a decoded pair. Its size is zero if there was none.
+type record struct {
+	key, value []byte
+	size       int
+}
+
+func (r record) is(key []byte) bool { return r.size > 0 && bytes.Equal(r.key, key) }
+
+func appendPair(to, key, value []byte) []byte {
+	to = binary.AppendUvarint(to, uint64(len(key)))
+	to = binary.AppendUvarint(to, uint64(len(value)))
+	return append(append(to, key...), value...)
+}
+
+func appendHeader(to []byte, lost bool, low, high []byte) []byte {
+	if lost {
+		return appendPair(append(to, 1), low, high)
+	}
+	return appendPair(append(to, 0), low, high)
+}
+
+// bounds returns where the first pair's key and value start, and where it ends,
+// or zeros if data does not begin with a pair.
+func bounds(data []byte) (key, value, end int) {
+	keySize, n := binary.Uvarint(data)
+	if n <= 0 {
+		return 0, 0, 0
+	}
+	valueSize, m := binary.Uvarint(data[n:])
+	key = n + m
+	if room := uint64(len(data) - key); m <= 0 || keySize > room || valueSize > room-keySize {
+		return 0, 0, 0
+	}
+	return key, key + int(keySize), key + int(keySize+valueSize)
+}
+
+func firstRecord(data []byte) record {
+	key, value, end := bounds(data)
+	return record{data[key:value:value], data[value:end:end], end}
+}
+
+func parseChunk(data []byte) (chunk, bool) {
+	if len(data) == 0 || data[0] > 1 {
+		return chunk{}, false
+	}
+	r := firstRecord(data[1:])
+	return chunk{data: data, low: r.key, high: r.value, start: 1 + r.size, lost: data[0] == 1}, r.size > 0
+}
+
+func (c chunk) records() []byte { return c.data[c.start:] }
+
+func (c chunk) covers(key []byte) bool { return bytes.Compare(c.low, key) <= 0 && below(key, c.high) }
+
+// seek returns the first record that is not below key, and its offset in data.
+func (c *chunk) seek(key []byte) (record, int) {
+	at := c.start
+	for at < len(c.data) {
+		rest := c.data[at:]
+		from, to, end := bounds(rest)
+		check(end > 0, "a record is malformed")
+		if bytes.Compare(rest[from:to], key) >= 0 {
+			return record{rest[from:to:to], rest[to:end:end], end}, at
+		}
+		at += end
+	}
+	return record{}, at
+}
+
+// cut picks where to split: the offset of the right half's first record, and
+// the key between the halves. The offset is zero if there is only one record.
+// After an append it cuts off just the last record, so that ascending keys
+// leave full chunks behind them.
+func (c *chunk) cut(appended bool) (at int, between []byte) {
+	left := firstRecord(c.records())
+	middle := (c.start + len(c.data)) / 2
+	for at = c.start + left.size; at < len(c.data); at += left.size {
+		right := firstRecord(c.data[at:])
+		check(right.size > 0, "a record is malformed")
+		if at+right.size == len(c.data) || !appended && at+right.size/2 >= middle {
+			return at, separator(left.key, right.key)
+		}
+		left = right
+	}
+	return 0, nil
+}
+
+// separator returns the least of the shortest keys in (left, right].
+func separator(left, right []byte) []byte {
+	n := commonPrefix(left, right)
+	if n == len(left) {
+		return append(left[:n:n], 0)
+	}
+	return append(left[:n:n], left[n]+1)
+}
+
+func commonPrefix(a, b []byte) int {
+	n := 0
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return n
+}

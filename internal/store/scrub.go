@@ -1,0 +1,50 @@
+package store
+
+import "github.com/keelhaul/keelhaul/internal/sum"
+
+// Scrub checks about budget bytes of chunks, with the parts of the tree and the
+// index that lead to them, from where the last call stopped. It reports whether
+// it finished a pass over the store. It also packs memory and gives back what
+// is spare, so it must be called now and then for ever.
+func (s *Store) Scrub(budget int) (passed bool) {
+	if s.err != nil {
+		return false
+	}
+	defer s.catch()
+	s.account(0, 0)
+	s.reclaim()
+	s.arena.trim()
+	for ; budget > 0 && int(s.scrubbed) < len(s.blocks); s.scrubbed++ {
+		budget -= max(s.scrubSlot(s.scrubbed), NodeSize)
+	}
+	if int(s.scrubbed) < len(s.blocks) {
+		return false
+	}
+	s.scrubbed = 0
+	check(s.tree.endsBefore(len(s.blocks)), "the tree has more chunks than the store")
+	return true
+}
+
+func (s *Store) scrubSlot(slot uint32) (size int) {
+	b := s.blocks[slot]
+	check(s.taken.has(slot) == (b.size > 0) && s.taken.sound(slot), "the free slots are wrong")
+	if b.size == 0 {
+		check(s.tree.leaf(slot) == sum.Hash{} && s.tree.proves(slot), "a chunk is missing")
+		return 0
+	}
+	c := s.open(slot)
+	check(s.index.has(c.low, slot), "the index lacks a chunk")
+	if s.arena.stray(b) && !s.shared(slot, b) {
+		s.move(slot, c.data)
+	}
+	return len(c.data)
+}
+
+func (t *tree) endsBefore(slots int) bool {
+	for _, b := range t.levels[0].nodes[slots*hashSize:] {
+		if b != 0 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,114 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+// Snapshot is the store as it was at one moment, as pieces: the nodes of the
+// tree, and the chunks. One goroutine may read it while the owner goes on
+// writing. It must be closed, or the store keeps old chunks for ever.
+//
+// A piece is found by its height and its number at that height. Chunks are
+// numbered by slot, and the children of node n are Fanout*n and those after it.
+type Snapshot struct {
+	tree   tree
+	blocks []block
+	arena  arena
+
+	released  atomic.Uint32 // the reader is done with the slots before this one
+	reclaimed uint32        // the owner has freed what it could before this one
+}
+
+// Snapshot copies the tree and shares the chunks. It returns nil after a failed check.
+func (s *Store) Snapshot() *Snapshot {
+	if s.Root(); s.err != nil {
+		return nil
+	}
+	snapshot := &Snapshot{tree: s.tree.clone(), blocks: slices.Clone(s.blocks), arena: s.arena.view()}
+	s.snapshots = append(s.snapshots, snapshot)
+	return snapshot
+}
+
+// Root returns the root that the store had.
+func (p *Snapshot) Root() sum.Hash { return p.tree.root }
+
+// AppendPiece appends a piece to a buffer, and checks the copy against the hash
+// that the caller has from the piece's parent.
+func (p *Snapshot) AppendPiece(to []byte, height int, number uint32, hash sum.Hash) ([]byte, error) {
+	with := append(to, p.piece(height, number)...)
+	if sum.Of(with[len(to):]) != hash {
+		return to, fmt.Errorf("%w: a snapshot lacks piece %v", ErrCorrupt, hash)
+	}
+	return with, nil
+}
+
+func (p *Snapshot) piece(height int, number uint32) []byte {
+	defer ignoreBounds()
+	switch {
+	case height > 0:
+		return p.tree.levels[height-1].node(number)
+	case number < p.released.Load():
+		return nil
+	}
+	return p.arena.bytes(p.blocks[number])
+}
+
+// Release gives up the chunks in the slots before this one.
+func (p *Snapshot) Release(slot uint32) { p.released.Store(max(p.released.Load(), slot)) }
+
+// Close gives up all the chunks. It may be called twice.
+func (p *Snapshot) Close() { p.Release(math.MaxUint32) }
+
+// ignoreBounds makes a function return zeros if it follows a number that leads nowhere.
+func ignoreBounds() {
+	switch cause := recover().(type) {
+	case nil, runtime.Error:
+	default:
+		panic(cause)
+	}
+}
+
+// shared reports whether a snapshot holds a slot's block, which may then be
+// neither changed nor freed.
+func (s *Store) shared(slot uint32, b block) bool {
+	for _, p := range s.snapshots {
+		if slot >= p.reclaimed && int(slot) < len(p.blocks) && p.blocks[slot] == b {
+			return true
+		}
+	}
+	return false
+}
+
+// reclaim frees old chunks that readers have released, a few at a time so that
+// no write waits long.
+func (s *Store) reclaim() {
+	for i, p := range s.snapshots {
+		end := min(int(p.released.Load()), int(p.reclaimed)+1024, len(p.blocks))
+		for int(p.reclaimed) < end {
+			slot := p.reclaimed
+			p.reclaimed++
+			if b := p.blocks[slot]; b != s.blocks[slot] && !s.shared(slot, b) {
+				s.arena.free(b)
+			}
+		}
+		if int(p.reclaimed) >= len(p.blocks) {
+			s.snapshots = slices.Delete(s.snapshots, i, i+1)
+			return
+		}
+	}
+}
+
+func (s *Store) revokeSnapshots() {
+	for _, p := range s.snapshots {
+		if p != nil {
+			p.Close()
+		}
+	}
+	s.snapshots = nil
+}

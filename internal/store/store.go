@@ -1,0 +1,223 @@
+// Package store is an ordered map of bytes that notices when its own memory rots.
+//
+// Records live in chunks, each of which names the range of keys that it
+// answers for. Chunks sit in numbered slots under a hash tree, and every
+// access hashes the chunk's real bytes and proves them up to the root. All the
+// rest (the index of keys, the free slots, the allocator) is derived, and can
+// only lead to a chunk that then has to prove itself.
+//
+// The same writes give the same chunks in the same slots, and so the same root,
+// whether a store took all of them or was loaded from a checkpoint on the way.
+//
+// A Store has one owner. Only a Snapshot may be handed to another goroutine.
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"runtime"
+
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+// ErrCorrupt is wrapped by every error that a failed check causes.
+var ErrCorrupt = errors.New("store is corrupt")
+
+// DefaultChunkSize is the ChunkSize of a real replica.
+const DefaultChunkSize = 4096
+
+// Options configure a store. The zero value is ready for use.
+type Options struct {
+	// ChunkSize is the size in bytes above which a chunk splits. It shapes the
+	// root, so it must be the same on every replica.
+	ChunkSize int
+	// OffHeap keeps chunks in mapped memory, out of the garbage collector's
+	// sight. Such a store must be closed, or reused by Load.
+	OffHeap bool
+}
+
+// Range is the keys from From up to, and not including, To. An empty To has no end.
+type Range struct{ From, To []byte }
+
+// Store is the map. After a check has failed, Err says so for good, reads find
+// nothing and writes do nothing.
+type Store struct {
+	chunkSize int
+	size      int64
+	lost      int    // chunks that stand in for lost ranges
+	seal      uint64 // of the three numbers above, which no chunk vouches for
+
+	tree   tree
+	blocks []block // by slot: where the chunk's bytes are
+	taken  bitmap  // the slots that hold a chunk
+	index  index
+	recent [2]uint32 // slots to try before the index
+	arena  arena
+
+	snapshots []*Snapshot
+	scrubbed  uint32 // the slot that Scrub checks next
+	scratch   [2][]byte
+	err       error
+}
+
+// New returns an empty store.
+func New(options Options) *Store {
+	s := blank(options)
+	s.write(s.claim(nil), appendHeader(nil, false, nil, nil))
+	return s
+}
+
+func blank(options Options) *Store {
+	s := &Store{chunkSize: DefaultChunkSize, arena: arena{offHeap: options.OffHeap}}
+	if options.ChunkSize > 0 {
+		s.chunkSize = options.ChunkSize
+	}
+	s.seal = s.sealed()
+	return s
+}
+
+// Close frees the store's memory. Nobody may be reading one of its snapshots.
+func (s *Store) Close() {
+	s.revokeSnapshots()
+	s.arena.close()
+	*s = Store{err: errors.New("store is closed")}
+}
+
+// Err returns the first failed check. The caller must then discard what it
+// computed since it last saw nil, and load a checkpoint.
+func (s *Store) Err() error { return s.err }
+
+// Root returns the hash of the whole content, or zero after a failed check. Its
+// cost is in proportion to the chunks written since the last call.
+func (s *Store) Root() sum.Hash {
+	if s.err != nil {
+		return sum.Hash{}
+	}
+	defer s.catch()
+	check(s.tree.settle(), "the root does not match the tree")
+	return s.tree.root
+}
+
+// Size returns the bytes in all chunks: the keys, the values and a few percent
+// of framing. It is the same on every replica.
+func (s *Store) Size() int64 {
+	if s.err != nil {
+		return 0
+	}
+	defer s.catch()
+	s.account(0, 0)
+	return s.size
+}
+
+// Get returns the value of a key. The bytes are the store's own: they must not
+// be changed, and last only until the next write or Scrub.
+func (s *Store) Get(key []byte) (value []byte, found bool) {
+	if s.err != nil {
+		return nil, false
+	}
+	defer s.catch()
+	c := s.find(key)
+	r, _ := c.seek(key)
+	if !r.is(key) {
+		return nil, false
+	}
+	return r.value, true
+}
+
+// Scan visits the keys from from up to, and not including, to, in order, until
+// visit returns false. An empty to has no end. Visit may read the store but not
+// write it, and the bytes that it is given last as long as those of Get.
+func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	for below(from, to) {
+		records, next := s.recordsFrom(from)
+		for r := firstRecord(records); r.size > 0 && s.err == nil; r = firstRecord(records) {
+			if !below(r.key, to) || !visit(r.key, r.value) {
+				return
+			}
+			records = records[r.size:]
+		}
+		if len(next) == 0 {
+			return
+		}
+		from = next
+	}
+}
+
+// recordsFrom is apart from Scan so that a panic of the visitor is not caught.
+func (s *Store) recordsFrom(key []byte) (records, next []byte) {
+	if s.err != nil {
+		return nil, nil
+	}
+	defer s.catch()
+	c := s.find(key)
+	_, at := c.seek(key)
+	return c.data[at:], c.high
+}
+
+// find returns the proved chunk that answers for a key.
+func (s *Store) find(key []byte) chunk {
+	for i, slot := range s.recent {
+		if int(slot) < len(s.blocks) && s.blocks[slot].size > 0 && s.peek(slot).covers(key) {
+			s.recent[0], s.recent[i] = slot, s.recent[0]
+			return s.open(slot)
+		}
+	}
+	c := s.open(s.index.find(key))
+	check(c.covers(key), "the index leads to the wrong chunk")
+	s.recent = [2]uint32{c.slot, s.recent[0]}
+	return c
+}
+
+// peek returns a chunk without proof.
+func (s *Store) peek(slot uint32) chunk {
+	c, ok := parseChunk(s.arena.bytes(s.blocks[slot]))
+	check(ok, "a chunk has no header")
+	c.slot = slot
+	return c
+}
+
+// open returns a chunk whose bytes were just proved up to the root.
+func (s *Store) open(slot uint32) chunk {
+	c := s.peek(slot)
+	check(sum.Of(c.data) == s.tree.leaf(slot), "a chunk does not match its hash")
+	check(s.tree.proves(slot), "a node of the tree does not match its hash")
+	return c
+}
+
+func (s *Store) account(size, lost int) {
+	check(s.seal == s.sealed(), "the totals do not match their seal")
+	s.size += int64(size)
+	s.lost += lost
+	s.seal = s.sealed()
+}
+
+func (s *Store) sealed() uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	return ((uint64(s.chunkSize)*odd+uint64(s.size))*odd + uint64(s.lost) + 1) * odd
+}
+
+// failedCheck unwinds an operation to the catch of its exported method.
+type failedCheck string
+
+func check(ok bool, otherwise failedCheck) {
+	if !ok {
+		panic(otherwise)
+	}
+}
+
+// catch turns a failed check into the sticky error. Go's own bounds checks
+// count as checks: any number in derived state may be nonsense, and this way
+// none can be forgotten.
+func (s *Store) catch() {
+	switch cause := recover().(type) {
+	case nil:
+	case failedCheck, runtime.Error:
+		s.err = fmt.Errorf("%w: %v", ErrCorrupt, cause)
+	default:
+		panic(cause)
+	}
+}
+
+// below reports whether a key comes before the end of a range.
+func below(key, end []byte) bool { return len(end) == 0 || bytes.Compare(key, end) < 0 }
