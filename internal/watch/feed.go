@@ -1,0 +1,159 @@
+package watch
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+const (
+	// What the feed brings beyond these is dropped, and becomes a gap.
+	maxFeedEntries = 4096
+	maxFeedBytes   = 32 << 20
+
+	maxQueuedInStream = 1 << 15
+	maxQueuedInHub    = 1 << 22
+	// A queued event keeps its whole entry in memory. No queue outlives two
+	// sweeps, so all queues together keep about twice this much.
+	sweepBytes = 16 << 20
+)
+
+// A change is an event, made ready to be shared by many watchers.
+type change struct {
+	full, bare *v1.Event // with and without the previous value
+	// Events may wait here for seconds, long after their seal was checked.
+	checksum uint64
+}
+
+func newChange(event *v1.Event) *change {
+	c := &change{full: event, bare: &v1.Event{Type: event.Type, Kv: event.Kv}}
+	c.checksum = c.sum()
+	return c
+}
+
+func (c *change) key() []byte     { return c.full.GetKv().GetKey() }
+func (c *change) revision() int64 { return c.full.GetKv().GetModRevision() }
+
+func (c *change) sum() uint64 {
+	sum := uint64(c.full.Type)<<32 | uint64(c.bare.Type)
+	for _, kv := range [...]*v1.KeyValue{c.full.Kv, c.full.PrevKv} {
+		numbers := make([]byte, 0, 32)
+		for _, n := range [...]int64{kv.GetCreateRevision(), kv.GetModRevision(), kv.GetVersion(), kv.GetLease()} {
+			numbers = binary.LittleEndian.AppendUint64(numbers, uint64(n))
+		}
+		sum = xxh3.HashSeed(numbers, xxh3.HashSeed(kv.GetKey(), sum)) ^ xxh3.Hash(kv.GetValue())
+	}
+	return sum
+}
+
+// follow runs on the backend's goroutine, so it only hands over.
+func (h *Hub) follow(changes []byte) {
+	if h.users.Load() == 0 || len(changes) == 0 || h.feedBytes.Load() > maxFeedBytes {
+		return
+	}
+	select {
+	case h.feed <- changes:
+		h.feedBytes.Add(int64(len(changes)))
+	default:
+	}
+}
+
+func (h *Hub) dispatch() {
+	for {
+		select {
+		case <-h.life.Done():
+			return
+		case changes := <-h.feed:
+			h.feedBytes.Add(-int64(len(changes)))
+			// Changes that cannot be read are one more gap.
+			if epoch, events, ok := decodeChanges(changes); ok && len(events) > 0 {
+				h.publish(epoch, events, len(changes))
+			}
+		}
+	}
+}
+
+// publish queues the events of whole, consecutive revisions.
+func (h *Hub) publish(epoch uint64, events []*v1.Event, size int) {
+	first, last := events[0].GetKv().GetModRevision(), events[len(events)-1].GetKv().GetModRevision()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.enter(epoch, first-1)
+	if epoch != h.epoch || last <= h.index {
+		return
+	}
+	h.skipTo(first - 1)
+	for _, event := range events {
+		if event.GetKv().GetModRevision() <= h.index {
+			continue
+		}
+		var shared *change
+		h.watchers.visit(event.GetKv().GetKey(), func(w *watcher) {
+			if event.GetKv().GetModRevision() < max(w.next, w.live) || !w.wants(event) {
+				return
+			}
+			if shared == nil {
+				shared = newChange(event)
+			}
+			if w.enqueue(shared); w.stream.queued > maxQueuedInStream {
+				w.stream.spill(last + 1)
+			}
+		})
+		if h.queued > maxQueuedInHub {
+			h.sweep(last + 1)
+		}
+	}
+	if h.unswept += size; h.unswept > sweepBytes {
+		h.sweep(last + 1)
+	}
+	h.fed = true
+	h.advanceTo(last)
+}
+
+// sweep sends to history the streams that were not drained since the last sweep.
+func (h *Hub) sweep(live int64) {
+	h.unswept = 0
+	for s := range h.streams {
+		if s.stale {
+			s.spill(live)
+		}
+		s.stale = s.queued > 0
+	}
+}
+
+// skipTo leaves the revisions up to index to history, for every watcher.
+func (h *Hub) skipTo(index int64) {
+	if index <= h.index {
+		return
+	}
+	for s := range h.streams {
+		for _, w := range s.watchers {
+			w.spill(index + 1)
+		}
+	}
+	h.advanceTo(index)
+}
+
+// enter ends every watch if the epoch is new: what they saw may have been lost.
+func (h *Hub) enter(epoch uint64, index int64) {
+	if epoch <= h.epoch {
+		return
+	}
+	for s := range h.streams {
+		for _, w := range s.watchers {
+			w.compact(max(index, 1))
+		}
+	}
+	h.epoch = epoch
+	h.advanceTo(index)
+}
+
+func (h *Hub) advanceTo(index int64) {
+	h.index = index
+	if h.advanced != nil {
+		close(h.advanced)
+		h.advanced = nil
+	}
+}

@@ -1,0 +1,234 @@
+// Package watch delivers a replica's changes to watchers, for both APIs.
+//
+// There are two sources. The feed is what the replica applies: it is decoded
+// once, and queued for the watchers whose keys it touches. History is read
+// through the backend, in pages that all watchers share. Each watcher has one
+// number, live, that divides them: it takes revisions from live on from the
+// feed, and those before it from history. Starting in the past, reading too
+// slowly, a gap in the feed and a silent feed are all the same case: drop the
+// queue, and move live up.
+package watch
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/backend"
+)
+
+const (
+	pollInterval = 100 * time.Millisecond
+	// outageAfter outlasts an election, which should not cost clients their streams.
+	outageAfter = time.Second
+	// feedGrace is how long a barrier waits for the feed before turning to history.
+	feedGrace = 25 * time.Millisecond
+	// progressInterval is how often a quiet watch that asked for it is told the index.
+	progressInterval = 5 * time.Second
+)
+
+// The reasons for which a hub ends a stream. The client should go on elsewhere.
+var (
+	ErrNotServing = errors.New("this replica is not serving")
+	ErrDamaged    = errors.New("the watch's memory was damaged")
+)
+
+// A Hub serves all the watches of one replica.
+type Hub struct {
+	backend backend.Backend
+	life    context.Context
+	stop    context.CancelCauseFunc
+	running sync.WaitGroup
+	history *history
+
+	// users counts watches and barriers. While it is zero the feed is ignored.
+	users     atomic.Int64
+	feed      chan []byte
+	feedBytes atomic.Int64
+
+	// mutex guards the rest, and all of every Stream and watcher.
+	mutex sync.Mutex
+	// Every change up to index is in the queues, or is known to be left to history.
+	epoch    uint64
+	index    int64
+	advanced chan struct{} // if not nil, is closed when index next moves
+	fed      bool          // whether the feed spoke since the last poll
+	watchers index
+	streams  map[*Stream]struct{}
+	// What all streams hold: bytes of watches, queued events, and bytes of feed
+	// that were queued from since the last sweep.
+	watchBytes, queued, unswept int
+
+	serving    context.Context
+	endServing context.CancelCauseFunc
+}
+
+// NewHub starts a hub, which runs until Close.
+func NewHub(b backend.Backend) *Hub {
+	h := &Hub{backend: b, feed: make(chan []byte, maxFeedEntries), streams: map[*Stream]struct{}{}}
+	h.history = newHistory(h.read)
+	h.life, h.stop = context.WithCancelCause(context.Background())
+	h.serving, h.endServing = context.WithCancelCause(h.life)
+	b.Follow(h.follow)
+	h.running.Go(h.dispatch)
+	h.running.Go(h.poll)
+	h.running.Go(h.monitor)
+	return h
+}
+
+// Close ends every stream with ErrNotServing.
+func (h *Hub) Close() {
+	h.stop(ErrNotServing)
+	h.running.Wait()
+}
+
+// WhileServing derives a context for any long-lived call. It is cancelled, with
+// ErrNotServing as its cause, once the backend has not been ready for a second.
+func (h *Hub) WhileServing(parent context.Context) (context.Context, context.CancelCauseFunc) {
+	h.mutex.Lock()
+	serving := h.serving
+	h.mutex.Unlock()
+	ctx, cancel := context.WithCancelCause(parent)
+	detach := context.AfterFunc(serving, func() { cancel(ErrNotServing) })
+	return ctx, func(cause error) {
+		detach()
+		cancel(cause)
+	}
+}
+
+// monitor counts polls, not time, so a process that wakes from a pause gives
+// its backend the same second to recover.
+func (h *Hub) monitor() {
+	for unready := time.Duration(0); sleep(h.life, pollInterval) == nil; {
+		ready := h.backend.Ready() == nil
+		h.history.age()
+		h.mutex.Lock()
+		if unready += pollInterval; ready {
+			unready = 0
+			if h.serving.Err() != nil {
+				h.serving, h.endServing = context.WithCancelCause(h.life)
+			}
+		} else if unready >= outageAfter {
+			h.endServing(ErrNotServing)
+		}
+		h.mutex.Unlock()
+	}
+}
+
+// poll passes a barrier when the feed is silent, since silence may mean either
+// no changes or a repair, and before reporting progress, which must not be stale.
+func (h *Hub) poll() {
+	for sleep(h.life, pollInterval) == nil {
+		silent, due := h.pollDue(time.Now())
+		if h.users.Load() == 0 || !silent && len(due) == 0 || h.backend.Ready() != nil {
+			continue
+		}
+		h.barrier(h.life, func(*v1.StatusResponse) {
+			for _, s := range due {
+				s.reportAt = time.Now().Add(progressInterval)
+				s.reportDue = true
+				s.signal()
+			}
+		})
+	}
+}
+
+func (h *Hub) pollDue(now time.Time) (silent bool, due []*Stream) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	silent, h.fed = !h.fed, false
+	for s := range h.streams {
+		if wait := s.reportAt.Sub(now); s.reporting > 0 && (wait <= 0 || wait > 2*progressInterval) {
+			due = append(due, s)
+		}
+	}
+	return silent, due
+}
+
+// barrier brings the hub up to every write that was acknowledged before the
+// call, and then runs then under the mutex.
+func (h *Hub) barrier(ctx context.Context, then func(*v1.StatusResponse)) error {
+	h.users.Add(1)
+	defer h.users.Add(-1)
+	h.mutex.Lock()
+	epochBefore, indexBefore := h.epoch, h.index
+	h.mutex.Unlock()
+
+	response, err := h.read(ctx, &v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}})
+	if err != nil {
+		return err
+	}
+	epoch, index := response.GetHeader().GetEpoch(), int64(response.GetHeader().GetIndex())
+
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if epoch < epochBefore || epoch == epochBefore && index < indexBefore {
+		// The group never goes back, so our own numbers were wrong.
+		for s := range h.streams {
+			s.cancel(ErrDamaged)
+		}
+		h.epoch, h.index = epoch, index
+	}
+	h.enter(epoch, index)
+	for epoch == h.epoch && h.index < index {
+		if h.watchers.empty() || !h.awaitFeed() {
+			h.skipTo(index)
+		}
+	}
+	then(response.GetStatus())
+	return nil
+}
+
+// awaitFeed releases the mutex for a moment, and reports whether the feed is alive.
+func (h *Hub) awaitFeed() bool {
+	if h.advanced == nil {
+		h.advanced = make(chan struct{})
+	}
+	advanced := h.advanced
+	h.mutex.Unlock()
+	defer h.mutex.Lock()
+	select {
+	case <-advanced:
+		return true
+	case <-time.After(feedGrace):
+		return len(h.feed) > 0 && h.life.Err() == nil
+	}
+}
+
+// read tries until it has a response, or the error of a compacted one.
+func (h *Hub) read(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+	sealed := v1.SealRequest(request)
+	for {
+		replies := make(chan []byte, 1)
+		h.backend.Submit(backend.Request{Sealed: sealed, ReadOnly: true}, func(reply backend.Reply, _ error) {
+			replies <- reply.Sealed
+		})
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case reply := <-replies:
+			response, err := v1.OpenResponse(reply, sealed)
+			if err == nil && response.Error == v1.Error_ERROR_COMPACTED {
+				return response, nil
+			}
+			if err == nil {
+				return response, response.Err()
+			}
+		}
+		if err := sleep(ctx, pollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
+}

@@ -1,0 +1,115 @@
+package watch
+
+import "math/rand/v2"
+
+// An index finds the watchers of a key: by hash for those of one key, and in an
+// interval tree for those of a range.
+type index struct {
+	keys   map[string][]*watcher
+	ranges *node
+	added  uint64
+}
+
+func (x *index) empty() bool { return len(x.keys) == 0 && x.ranges == nil }
+
+func (x *index) add(w *watcher) {
+	if len(w.spec.RangeEnd) == 0 {
+		if x.keys == nil {
+			x.keys = map[string][]*watcher{}
+		}
+		w.place = uint64(len(x.keys[w.start]))
+		x.keys[w.start] = append(x.keys[w.start], w)
+		return
+	}
+	x.added++
+	w.place = x.added
+	lower, upper := split(x.ranges, w.start, w.place)
+	x.ranges = join(join(lower, &node{watcher: w, priority: rand.Uint32(), reach: w.end}), upper)
+}
+
+func (x *index) remove(w *watcher) {
+	if len(w.spec.RangeEnd) != 0 {
+		lower, rest := split(x.ranges, w.start, w.place)
+		_, upper := split(rest, w.start, w.place+1)
+		x.ranges = join(lower, upper)
+		return
+	}
+	list := x.keys[w.start]
+	last := len(list) - 1
+	list[last].place = w.place
+	list[w.place], list[last] = list[last], nil
+	if x.keys[w.start] = list[:last]; last == 0 {
+		delete(x.keys, w.start)
+	}
+}
+
+func (x *index) visit(key []byte, visit func(*watcher)) {
+	for _, w := range x.keys[string(key)] {
+		visit(w)
+	}
+	x.ranges.visit(key, visit)
+}
+
+// A node is part of a treap, ordered by its watcher's start and place.
+type node struct {
+	watcher     *watcher
+	left, right *node
+	priority    uint32
+	// reach is the furthest end at or under this node.
+	reach string
+}
+
+// unbounded is the end of a range that has none. No real end is empty.
+const unbounded = ""
+
+func before(key []byte, end string) bool { return end == unbounded || string(key) < end }
+
+func (n *node) visit(key []byte, visit func(*watcher)) {
+	for ; n != nil && before(key, n.reach); n = n.right {
+		n.left.visit(key, visit)
+		if string(key) < n.watcher.start {
+			return
+		}
+		if before(key, n.watcher.end) {
+			visit(n.watcher)
+		}
+	}
+}
+
+// split divides a tree into what comes before (start, place), and the rest.
+func split(n *node, start string, place uint64) (lower, upper *node) {
+	if n == nil {
+		return nil, nil
+	}
+	if w := n.watcher; w.start < start || w.start == start && w.place < place {
+		n.right, upper = split(n.right, start, place)
+		return n.mend(), upper
+	}
+	lower, n.left = split(n.left, start, place)
+	return lower, n.mend()
+}
+
+func join(lower, upper *node) *node {
+	switch {
+	case lower == nil:
+		return upper
+	case upper == nil:
+		return lower
+	case lower.priority > upper.priority:
+		lower.right = join(lower.right, upper)
+		return lower.mend()
+	default:
+		upper.left = join(lower, upper.left)
+		return upper.mend()
+	}
+}
+
+func (n *node) mend() *node {
+	n.reach = n.watcher.end
+	for _, child := range [...]*node{n.left, n.right} {
+		if child != nil && n.reach != unbounded && (child.reach == unbounded || child.reach > n.reach) {
+			n.reach = child.reach
+		}
+	}
+	return n
+}

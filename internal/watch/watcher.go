@@ -1,0 +1,119 @@
+package watch
+
+import v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+
+// A watcher is the server's side of one watch. The hub's mutex guards it.
+type watcher struct {
+	stream *Stream
+	spec   Spec
+	// It watches the keys from start up to, and without, end.
+	start, end string
+	place      uint64 // belongs to the index
+
+	// Nothing before next is owed. The revisions from next up to live are owed
+	// from history, and those from live up to the hub's index are in queue.
+	next, live int64
+	queue      []*change
+	// floor is the oldest revision retained when the watch began. As in etcd,
+	// its events come without previous values.
+	floor int64
+	// compacted is not zero once the watcher has left the index.
+	compacted int64
+	// spoke is whether it had events since progress was last due.
+	spoke bool
+}
+
+func newWatcher(s *Stream, spec Spec) *watcher {
+	w := &watcher{stream: s, spec: spec, start: string(spec.Key), end: string(spec.RangeEnd), live: s.hub.index + 1}
+	switch w.end {
+	case "":
+		w.end = w.start + "\x00"
+	case "\x00":
+		w.end = unbounded
+	}
+	if w.next = spec.StartRevision; w.next == 0 {
+		w.next = w.live
+	}
+	return w
+}
+
+func (w *watcher) wants(event *v1.Event) bool {
+	if event.Type == v1.EventType_EVENT_TYPE_DELETE {
+		return !w.spec.NoDelete
+	}
+	return !w.spec.NoPut
+}
+
+func (w *watcher) behind() bool { return w.next < w.live }
+
+// begun is false while the start is in the future. Progress would then make a
+// client resume from before its start.
+func (w *watcher) begun() bool { return w.spec.StartRevision-1 <= w.stream.hub.index }
+
+func (w *watcher) enqueue(c *change) {
+	if w.queue = append(w.queue, c); len(w.queue) == 1 {
+		w.stream.filled[w] = struct{}{}
+		w.stream.signal()
+	}
+	w.stream.queued++
+	w.stream.hub.queued++
+}
+
+func (w *watcher) dequeue() []*change {
+	queue := w.queue
+	w.queue = nil
+	delete(w.stream.filled, w)
+	w.stream.queued -= len(queue)
+	w.stream.hub.queued -= len(queue)
+	return queue
+}
+
+// spill leaves all that is owed before live to history.
+func (w *watcher) spill(live int64) {
+	if w.compacted != 0 {
+		return
+	}
+	switch queue := w.dequeue(); {
+	case w.behind():
+	case len(queue) > 0:
+		w.next = queue[0].revision()
+	default:
+		w.next = max(w.next, w.stream.hub.index+1)
+	}
+	if w.live = live; w.behind() {
+		w.stream.behind[w] = struct{}{}
+		w.stream.signal()
+	}
+}
+
+// compact ends the watch. As in etcd, its ID stays taken until it is cancelled.
+func (w *watcher) compact(revision int64) {
+	if w.compacted == 0 {
+		w.retire()
+		w.compacted = revision
+		w.stream.notify(Response{Kind: Compacted, ID: w.spec.ID, CompactRevision: revision})
+	}
+}
+
+func (w *watcher) enlist() {
+	s := w.stream
+	s.hub.watchers.add(w)
+	s.hub.users.Add(1)
+	if w.spec.Progress {
+		s.reporting++
+	}
+	if w.behind() {
+		s.behind[w] = struct{}{}
+	}
+}
+
+func (w *watcher) retire() {
+	s := w.stream
+	s.hub.watchers.remove(w)
+	s.hub.users.Add(-1)
+	if w.spec.Progress {
+		s.reporting--
+	}
+	delete(s.behind, w)
+	w.dequeue()
+}
