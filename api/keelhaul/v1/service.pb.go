@@ -128,8 +128,11 @@ func (x *Call) GetSealed() []byte {
 }
 
 type Calls struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Calls         []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Seals to Present, without a round trip of their own. A replica holds on to
+	// the first two until it is able to answer a call.
+	Seals         [][]byte `protobuf:"bytes,2,rep,name=seals,proto3" json:"seals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +170,13 @@ func (*Calls) Descriptor() ([]byte, []int) {
 func (x *Calls) GetCalls() []*Call {
 	if x != nil {
 		return x.Calls
+	}
+	return nil
+}
+
+func (x *Calls) GetSeals() [][]byte {
+	if x != nil {
+		return x.Seals
 	}
 	return nil
 }
@@ -541,9 +551,10 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x19keelhaul/v1/service.proto\x12\vkeelhaul.v1\".\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"0\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"F\n" +
 	"\x05Calls\x12'\n" +
-	"\x05calls\x18\x01 \x03(\v2\x11.keelhaul.v1.CallR\x05calls\"w\n" +
+	"\x05calls\x18\x01 \x03(\v2\x11.keelhaul.v1.CallR\x05calls\x12\x14\n" +
+	"\x05seals\x18\x02 \x03(\fR\x05seals\"w\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12.\n" +

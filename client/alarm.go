@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"time"
+)
+
+// longestSleep bounds how late the end of a call's context is noticed.
+const longestSleep = 50 * time.Millisecond
+
+// alarm is the client's one timer. It is set only while there are calls in
+// flight or spare connections to close.
+type alarm struct {
+	timer *time.Timer
+	at    time.Time // Zero when it is not set.
+}
+
+func (a *alarm) stop() {
+	if !a.at.IsZero() {
+		a.timer.Stop()
+		a.at = time.Time{}
+	}
+}
+
+// wakeBy makes sure that tick runs no later than at.
+func (c *Client) wakeBy(at time.Time) {
+	alarm := &c.alarm
+	if c.closed || !alarm.at.IsZero() && !at.Before(alarm.at) {
+		return
+	}
+	// A tick looks at every call, so ticks are kept apart.
+	wait := max(time.Until(at), time.Millisecond)
+	if c.calls.count > 0 {
+		wait = min(wait, longestSleep)
+	}
+	if at = time.Now().Add(wait); !alarm.at.IsZero() && !at.Before(alarm.at) {
+		return
+	}
+	alarm.at = at
+	if alarm.timer == nil {
+		alarm.timer = time.AfterFunc(wait, c.tick)
+	} else {
+		alarm.timer.Reset(wait)
+	}
+}
+
+// tick does whatever has fallen due. Running it early or twice does no harm.
+func (c *Client) tick() {
+	c.mutex.Lock()
+	defer c.unlock()
+	c.alarm.stop()
+	if c.closed {
+		return
+	}
+	now := time.Now()
+	c.closeUseless(now)
+	for call := c.calls.oldest; call != nil; call = call.newer {
+		switch {
+		case call.ended:
+		case call.ctx.Err() != nil:
+			c.giveUp(call, call.ctx.Err())
+		case !call.deadline.IsZero() && now.After(call.deadline):
+			c.giveUp(call, context.DeadlineExceeded)
+		case len(call.attempts) > 0:
+		case now.Before(call.retryAt):
+			c.wakeBy(call.retryAt)
+		default:
+			c.dispatch(call, now)
+		}
+	}
+	c.scout(now)
+	if c.calls.count > 0 {
+		c.wakeBy(now.Add(longestSleep))
+	} else if c.replicas.connections > 1 {
+		c.wakeBy(now.Add(spareLife))
+	}
+}

@@ -1,0 +1,176 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// Config says how to reach one group. Only Endpoints is required.
+type Config struct {
+	// Endpoints are the replicas' client addresses, as host:port or as URLs.
+	// List them all: the client fails over among these and no others.
+	Endpoints []string
+
+	// TLS secures the connections; see [LoadTLS]. If it is nil they are plain
+	// text, unless an endpoint begins with https://.
+	TLS *tls.Config
+
+	// Timeout ends a call whose context has no deadline. The default is 30 s.
+	Timeout time.Duration
+
+	// HedgeAfter is the least time that a call waits for one replica before it
+	// tries another as well. The client waits longer by itself when hedging
+	// does not help. The default is 25 ms.
+	HedgeAfter time.Duration
+
+	// MaxInFlight bounds the calls that have begun and not ended. Further ones
+	// fail with [ErrBusy]. The default is 16,384.
+	MaxInFlight int
+
+	// OnEpoch is told when replies begin to come from a new epoch. It is called
+	// from one goroutine at a time, shortly after the first such reply, and may
+	// use the client but not close it.
+	OnEpoch func(*EpochChange)
+
+	// Dial replaces the TCP dialer.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+}
+
+// Client talks to one group. It connects when first used, normally to just one
+// replica, and an idle Client runs no timers.
+type Client struct {
+	shortcuts
+	config Config
+
+	// life ends at Close, which waits for the goroutines.
+	life       context.Context
+	end        context.CancelFunc
+	goroutines sync.WaitGroup
+
+	// mutex guards everything below. Release it with unlock.
+	mutex    sync.Mutex
+	closed   bool
+	calls    callTable
+	alarm    alarm
+	session  session
+	replicas replicas
+	hedge    hedge
+	witness  witness
+}
+
+// New returns a client. It does not connect, so it fails only for a bad Config.
+func New(config Config) (*Client, error) {
+	if config.Timeout < 0 || config.HedgeAfter < 0 || config.MaxInFlight < 0 {
+		return nil, errors.New("keelhaul: Timeout, HedgeAfter and MaxInFlight must not be negative")
+	}
+	config.Timeout = cmp.Or(config.Timeout, 30*time.Second)
+	config.HedgeAfter = cmp.Or(config.HedgeAfter, 25*time.Millisecond)
+	config.MaxInFlight = cmp.Or(config.MaxInFlight, 16384)
+	addresses, secure, err := parseEndpoints(config.Endpoints)
+	if err != nil {
+		return nil, err
+	}
+	if secure && config.TLS == nil {
+		config.TLS = &tls.Config{MinVersion: tls.VersionTLS13}
+	}
+
+	c := &Client{config: config, replicas: newReplicas(addresses)}
+	c.shortcuts = shortcuts{c}
+	c.hedge.least = config.HedgeAfter
+	c.life, c.end = context.WithCancel(context.Background())
+	return c, nil
+}
+
+func parseEndpoints(endpoints []string) (addresses []string, secure bool, err error) {
+	if len(endpoints) == 0 {
+		return nil, false, errors.New("keelhaul: no endpoints")
+	}
+	for _, endpoint := range endpoints {
+		address, https := strings.CutPrefix(strings.TrimSpace(endpoint), "https://")
+		address = strings.TrimSuffix(strings.TrimPrefix(address, "http://"), "/")
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.Contains(address, "/") {
+			return nil, false, fmt.Errorf("keelhaul: endpoint %q is not host:port", endpoint)
+		}
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+		secure = secure || https
+	}
+	return addresses, secure, nil
+}
+
+// Do runs an operation and waits for its result.
+func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
+	return resultOf(c.ask(ctx, op.request()))
+}
+
+// Go starts an operation and returns at once; the operation's bytes have been
+// copied by then. It calls done exactly once, perhaps before it returns. Other
+// replies wait for done, so it must not block, though it may call Go. The end
+// of ctx is noticed within 50 ms.
+func (c *Client) Go(ctx context.Context, op Op, done func(Result, error)) {
+	c.begin(ctx, op.request(), func(response *pb.Response, err error) {
+		done(resultOf(response, err))
+	})
+}
+
+// ask returns a response whenever there is one, even if it holds an error.
+func (c *Client) ask(ctx context.Context, request *pb.Request) (response *pb.Response, err error) {
+	ended := make(chan struct{})
+	call := c.begin(ctx, request, func(r *pb.Response, e error) {
+		response, err = r, e
+		close(ended)
+	})
+	select {
+	case <-ended:
+	case <-ctx.Done():
+		c.mutex.Lock()
+		c.giveUp(call, ctx.Err())
+		c.unlock()
+		<-ended
+	}
+	return response, err
+}
+
+// Stamp returns the newest stamp that the client has seen.
+func (c *Client) Stamp() Stamp {
+	c.mutex.Lock()
+	defer c.unlock()
+	return c.witness.newest
+}
+
+// Close ends every call and watch with [ErrClosed], and stops renewing leases,
+// which then run out. It must not be called from one of the client's callbacks.
+func (c *Client) Close() error {
+	c.mutex.Lock()
+	c.closed = true
+	for c.calls.oldest != nil {
+		c.giveUp(c.calls.oldest, ErrClosed)
+	}
+	c.alarm.stop()
+	c.unlock()
+	c.end()
+	c.goroutines.Wait()
+	return nil
+}
+
+// unlock releases the mutex, and then tells callers of the calls that ended
+// under it, so that their callbacks can use the client.
+func (c *Client) unlock() {
+	ended := c.calls.ended
+	c.calls.ended = nil
+	c.mutex.Unlock()
+	for _, call := range ended {
+		call.done(call.response, call.err)
+	}
+}

@@ -1,0 +1,194 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/codec"
+)
+
+const (
+	// A message of calls is cut at about this size.
+	messageBytes = 256 << 10
+	// maxReplyBytes bounds what a replica can make the client allocate at once.
+	maxReplyBytes = 256 << 20
+	// A fixed window spares the pings with which gRPC would size one.
+	windowBytes = 4 << 20
+)
+
+// connection is one stream of calls to one replica. It is never reopened: after
+// a failure, the replica gets a new one.
+type connection struct {
+	replica *replica
+	ctx     context.Context
+	close   context.CancelFunc
+	wake    chan struct{}
+	// api may be used once open is closed.
+	open chan struct{}
+	api  pb.KeelhaulClient
+
+	// The client's mutex guards the rest.
+	queue []*attempt
+	// seals are to be presented with the next message.
+	seals [][]byte
+	// returning makes the replica home when the connection opens.
+	returning bool
+
+	used, answered time.Time
+	// owing is when it was first given a call since it was last heard, or zero.
+	owing time.Time
+}
+
+func (c *Client) connect(to *replica, now time.Time) *connection {
+	if to.connection != nil {
+		return to.connection
+	}
+	connection := &connection{replica: to, wake: make(chan struct{}, 1), open: make(chan struct{}), used: now}
+	connection.ctx, connection.close = context.WithCancel(c.life)
+	connection.present(c.witness.seals)
+	to.connection = connection
+	c.replicas.connections++
+	c.goroutines.Go(func() { c.broke(connection, c.run(connection)) })
+	return connection
+}
+
+func (n *connection) present(seals seals) { n.seals = seals.list() }
+
+func (n *connection) enqueue(a *attempt, now time.Time) {
+	if len(n.queue) == cap(n.queue) {
+		// Calls that have ended must not pile up behind a stream that is stuck.
+		n.queue = slices.DeleteFunc(n.queue, func(a *attempt) bool { return a.call == nil })
+	}
+	n.queue = append(n.queue, a)
+	n.used = now
+	if n.owing.IsZero() {
+		n.owing = now
+	}
+	select {
+	case n.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Client) broke(connection *connection, err error) {
+	c.mutex.Lock()
+	defer c.unlock()
+	c.fail(connection, errors.New(status.Convert(err).Message()), time.Now())
+}
+
+// run connects, and then reads replies until the stream ends.
+func (c *Client) run(connection *connection) error {
+	channel, err := grpc.NewClient("passthrough:///"+connection.replica.address, c.dialOptions()...)
+	if err != nil {
+		return err
+	}
+	defer channel.Close()
+	connection.api = pb.NewKeelhaulClient(channel)
+	stream, err := connection.api.Stream(connection.ctx)
+	if err != nil {
+		return err
+	}
+	close(connection.open)
+	c.goroutines.Go(func() { c.write(connection, stream) })
+
+	// A replica sends a seal only when it has a newer one.
+	var seal []byte
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if len(message.Seal) > 0 {
+			seal = message.Seal
+		}
+		c.receiveAll(message.Replies, seal, connection)
+	}
+}
+
+func (c *Client) receiveAll(replies []*pb.Reply, seal []byte, from *connection) {
+	now := time.Now()
+	c.mutex.Lock()
+	defer c.unlock()
+	from.owing = time.Time{}
+	c.calls.ended = make([]*call, 0, len(replies))
+	newest := false
+	for _, reply := range replies {
+		newest = c.receive(reply, from, now) || newest
+	}
+	if newest {
+		c.witness.seals.keep(seal, from.replica)
+	}
+}
+
+// write sends what is queued. Calls that arrive while it sends travel together.
+func (c *Client) write(connection *connection, stream pb.Keelhaul_StreamClient) {
+	var calls []pb.Call
+	for connection.ctx.Err() == nil {
+		message := c.take(connection, &calls)
+		if message == nil {
+			select {
+			case <-connection.wake:
+			case <-connection.ctx.Done():
+			}
+		} else if stream.Send(message) != nil {
+			return // The reader learns why.
+		}
+	}
+}
+
+// take makes the next message in room, or returns nil if there is none to send.
+func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
+	c.mutex.Lock()
+	defer c.unlock()
+	now := time.Now()
+	if connection.returning && connection.replica.connection == connection {
+		connection.returning = false
+		c.replicas.promote(connection.replica, now)
+	}
+	clear(*room)
+	calls, size, taken := (*room)[:0], 0, 0
+	for _, a := range connection.queue {
+		if a.call != nil {
+			if size += len(a.call.sealed); size > messageBytes && len(calls) > 0 {
+				break
+			}
+			a.sent = now
+			calls = append(calls, pb.Call{Id: a.id, Sealed: a.call.sealed})
+		}
+		taken++
+	}
+	connection.queue = slices.Delete(connection.queue, 0, taken)
+	if *room = calls; len(calls) == 0 {
+		return nil
+	}
+	message := &pb.Calls{Calls: convert(calls, func(call *pb.Call) *pb.Call { return call }), Seals: connection.seals}
+	connection.seals = nil
+	return message
+}
+
+func (c *Client) dialOptions() []grpc.DialOption {
+	security := insecure.NewCredentials()
+	if c.config.TLS != nil {
+		security = credentials.NewTLS(c.config.TLS)
+	}
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(security),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(maxReplyBytes)),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithDisableRetry(),
+		grpc.WithIdleTimeout(0),
+	}
+	if c.config.Dial != nil {
+		options = append(options, grpc.WithContextDialer(c.config.Dial))
+	}
+	return options
+}

@@ -1,0 +1,215 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// This file is the life of a call. All but begin run under the client's mutex.
+
+const (
+	// maxRequestBytes is a little above what a group accepts, and below the size
+	// at which it would end the stream and the other calls on it.
+	maxRequestBytes = 1600 << 10
+	// maxAttempts bounds the copies of one call that await a reply.
+	maxAttempts = 16
+)
+
+var errDamagedReply = errors.New("the reply was damaged on its way")
+
+func (c *Client) begin(ctx context.Context, request *pb.Request, done func(*pb.Response, error)) *call {
+	now := time.Now()
+	call := &call{ctx: ctx, done: done, write: writes(request)}
+	if _, limited := ctx.Deadline(); !limited {
+		call.deadline = now.Add(c.config.Timeout)
+	}
+	tooLarge := request.SizeVT() > maxRequestBytes
+
+	c.mutex.Lock()
+	defer c.unlock()
+	c.calls.add(call)
+	switch {
+	case c.closed:
+		c.giveUp(call, ErrClosed)
+	case ctx.Err() != nil:
+		c.giveUp(call, ctx.Err())
+	case request.Op == nil:
+		c.finish(call, nil, fmt.Errorf("%w: an Op is empty, or a transaction holds one on a lease", pb.Error_ERROR_MALFORMED))
+	case tooLarge:
+		c.finish(call, nil, ErrTooLarge)
+	case c.calls.count > c.config.MaxInFlight+c.session.callsInFlight():
+		c.finish(call, nil, ErrBusy)
+	default:
+		call.floor = c.witness.newest
+		c.session.seal(call, request)
+		c.dispatch(call, now)
+	}
+	return call
+}
+
+// dispatch sends a call that has no attempt to the home replica, if it can.
+func (c *Client) dispatch(call *call, now time.Time) {
+	c.wakeBy(now.Add(c.hedge.patience(now)))
+	if call.write && call.ticket.sequence == 0 && !c.enrol(call, now) {
+		return
+	}
+	home := c.home(now)
+	if home == nil {
+		call.retryAt = c.replicas.firstRested()
+		c.wakeBy(call.retryAt)
+		return
+	}
+	c.send(call, home, now)
+}
+
+func (c *Client) send(call *call, to *replica, now time.Time) {
+	if len(call.attempts) == maxAttempts {
+		c.calls.drop(call.attempts[0], false)
+	}
+	connection := c.connect(to, now)
+	connection.enqueue(c.calls.newAttempt(call, connection, now), now)
+}
+
+// receive judges one reply, and reports whether it was a good answer.
+func (c *Client) receive(reply *pb.Reply, from *connection, now time.Time) bool {
+	a := c.calls.attempts[reply.Id]
+	if a == nil || a.connection != from {
+		return false
+	}
+	call := a.call
+	if len(reply.Sealed) == 0 && reply.Failure != pb.Failure_FAILURE_NONE {
+		// One that serves and also refuses is only busy, as the others will be.
+		if now.Sub(from.answered) > c.hedge.patience(now) {
+			c.replicas.demote(from.replica, now)
+		}
+		c.retry(a, reply.Failure == pb.Failure_FAILURE_REFUSED, errors.New(reply.Reason), now)
+		return false
+	}
+
+	response, err := pb.OpenResponse(reply.Sealed, call.sealed)
+	stamp := stampOf(response)
+	switch {
+	case err != nil:
+		c.distrust(a, false, errDamagedReply, now)
+	case response.Error == pb.Error_ERROR_CHECKSUM:
+		c.distrust(a, true, response.Error, now)
+	case stamp.Before(call.floor) && (response.Header != nil || response.Error == pb.Error_ERROR_NONE):
+		// Only a request that is wrong in itself is answered without a stamp.
+		from.present(c.witness.seals)
+		c.distrust(a, false, fmt.Errorf("the group has gone back from %v to %v, and has not announced it yet", call.floor, stamp), now)
+	default:
+		from.answered = now
+		from.replica.failures = 0
+		c.observe(stamp, now)
+		c.answer(a, response, now)
+		return stamp == c.witness.newest
+	}
+	return false
+}
+
+func (c *Client) answer(a *attempt, response *pb.Response, now time.Time) {
+	call := a.call
+	if call.write && endsSession(response.Error) {
+		c.sessionEnded(a, response.Error, now)
+		return
+	}
+	outran := c.hedge.settle(a, now)
+	winner := a.connection.replica
+	c.finish(call, response, response.Err())
+	if outran {
+		c.moveTo(winner, now)
+	}
+}
+
+// distrust tries the call, and those after it, somewhere else.
+func (c *Client) distrust(a *attempt, unexecuted bool, trouble error, now time.Time) {
+	c.replicas.demote(a.connection.replica, now)
+	c.retry(a, unexecuted, trouble, now)
+}
+
+// retry gives up one attempt. If that was the call's last, it is sent again: at
+// once the first time, and then after longer and longer pauses.
+func (c *Client) retry(a *attempt, unexecuted bool, trouble error, now time.Time) {
+	call := a.call
+	c.calls.drop(a, unexecuted)
+	call.trouble = &replicaError{a.connection.replica.address, trouble}
+	if len(call.attempts) > 0 {
+		return
+	}
+	if c.hedge.scout == call {
+		c.hedge.scout = nil
+	}
+	call.retryAt = now.Add(backoff(call.failures, time.Millisecond, 250*time.Millisecond))
+	call.failures++
+	c.wakeBy(call.retryAt)
+}
+
+// giveUp ends a call that has no answer.
+func (c *Client) giveUp(call *call, why error) {
+	if call.ended {
+		return
+	}
+	c.calls.dropAll(call)
+	if trouble := c.troubleOf(call); trouble != nil && why != ErrClosed {
+		why = fmt.Errorf("%w (last from %w)", why, trouble)
+	}
+	switch {
+	case call.write && call.doubt:
+		why = &UnknownOutcomeError{why}
+	case why != ErrClosed:
+		why = fmt.Errorf("%w: %w", ErrUnavailable, why)
+	}
+	c.finish(call, nil, why)
+}
+
+func (c *Client) troubleOf(call *call) error {
+	switch {
+	case call.trouble != nil:
+		return call.trouble
+	case c.session.opening != nil && c.session.opening.trouble != nil:
+		return c.session.opening.trouble
+	}
+	return c.replicas.order[0].trouble
+}
+
+func (c *Client) finish(call *call, response *pb.Response, err error) {
+	c.calls.dropAll(call)
+	c.calls.remove(call)
+	c.session.release(call.ticket)
+	if c.hedge.scout == call {
+		c.hedge.scout = nil
+	}
+	call.ended, call.response, call.err = true, response, err
+	c.calls.ended = append(c.calls.ended, call)
+	if call == c.session.opening {
+		c.opened(response, err)
+	}
+	if c.calls.count == 0 && c.replicas.connections <= 1 {
+		c.alarm.stop()
+	}
+}
+
+// backoff is the pause after some failures in a row. It is jittered, so that
+// clients that failed together do not return together.
+func backoff(failures int, first, longest time.Duration) time.Duration {
+	if failures == 0 {
+		return 0
+	}
+	pause := min(first<<min(failures-1, 16), longest)
+	return pause/2 + rand.N(pause/2+1)
+}
+
+// replicaError says where a trouble was met.
+type replicaError struct {
+	address string
+	trouble error
+}
+
+// Error has no Unwrap beside it: the trouble explains an outcome, and must not
+// be mistaken for one.
+func (e *replicaError) Error() string { return e.address + ": " + e.trouble.Error() }

@@ -1,0 +1,34 @@
+// Package client is the Go client for Keelhaul.
+//
+//	c, err := client.New(client.Config{Endpoints: []string{"10.0.0.1:2379", "10.0.0.2:2379"}})
+//	...
+//	result, err := c.Add(ctx, "feeder/7/trips", 1)
+//
+// Everything that can be asked of a group is an [Op]. [Client.Do] runs one and
+// waits, [Client.Go] runs one and calls back, and methods such as Get and Put
+// are short for Do. A Client is safe for concurrent use: calls that are in
+// flight together share one stream, and are applied in any order.
+//
+// # What a call promises
+//
+// The client retries, moves to other replicas and hedges past slow ones by
+// itself, and however often it sends a write, the group applies it once. So
+// there are three ways for a call to end:
+//
+//   - No error: it took effect exactly once, linearizably.
+//   - An [*UnknownOutcomeError]: a write that may or may not take effect. This
+//     happens when the caller gives up first, or across a reset of the group.
+//   - Any other error: it changed nothing, and never will.
+//
+// A request is checksummed here, and its reply is verified here against the
+// request, so damage anywhere in between costs a retry and nothing else.
+//
+// # Stamps and epochs
+//
+// Every [Result] carries a [Stamp], which is never below one that the client
+// had seen before the call began. A group loses confirmed data only if a
+// majority of it is corrupted, and then it opens a new epoch; [Config.OnEpoch]
+// is told what may have been lost. The client also keeps the group's signed
+// word for the newest state that it has seen, and shows it to every replica
+// that it connects to, so that a group that went back unawares finds out.
+package client

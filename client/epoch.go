@@ -1,0 +1,179 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// Epoch is a group's record of one reset.
+type Epoch struct {
+	// Opened is the epoch's number, and the index at which it opened.
+	Opened Stamp
+	// Previous is the state that it went on from; zero if even that is unknown.
+	// What was written after Previous and before Opened is lost.
+	Previous Stamp
+	// Lossy is whether confirmed writes may have been lost.
+	Lossy bool
+	// LostKeys are spans in which keys may be missing, however old.
+	LostKeys []Span
+	// LostLeases is whether leases, and their keys with them, may be missing.
+	LostLeases bool
+}
+
+// EpochChange says that a group was reset, and what that may have cost. It is
+// given to [Config.OnEpoch], and is the error that ends a watch.
+type EpochChange struct {
+	// From is the last stamp seen before the change, and To is one after it.
+	From, To Stamp
+	// Epochs are the resets in between that the group has a record of.
+	Epochs []Epoch
+}
+
+func (e *EpochChange) Error() string {
+	cost := "nothing was lost"
+	if e.Lossy() {
+		cost = "confirmed writes may have been lost"
+	}
+	return fmt.Sprintf("keelhaul: the group went from epoch %d to epoch %d; %s", e.From.Epoch, e.To.Epoch, cost)
+}
+
+// Lossy reports whether any confirmed write may have been lost.
+func (e *EpochChange) Lossy() bool {
+	return !e.accounted() || e.MayHaveLost("", e.From) ||
+		slices.ContainsFunc(e.Epochs, func(epoch Epoch) bool { return epoch.Lossy })
+}
+
+// MayHaveLost reports whether a write to a key, confirmed with a stamp, may
+// have been lost. It does not know which keys had leases; see [Epoch.LostLeases].
+func (e *EpochChange) MayHaveLost(key string, written Stamp) bool {
+	if written.Epoch >= e.To.Epoch {
+		return false
+	}
+	return !e.accounted() || slices.ContainsFunc(e.Epochs, func(epoch Epoch) bool {
+		inLostSpan := slices.ContainsFunc(epoch.LostKeys, func(span Span) bool { return span.Contains(key) })
+		return written.Epoch < epoch.Opened.Epoch && (inLostSpan || epoch.Previous.Before(written))
+	})
+}
+
+// accounted reports whether the records lead from one epoch to the other. A
+// reset can lose records too, and then anything else may have gone with them.
+func (e *EpochChange) accounted() bool {
+	reached := e.From.Epoch
+	for _, epoch := range e.Epochs {
+		if epoch.Previous.Epoch != reached {
+			return false
+		}
+		reached = epoch.Opened.Epoch
+	}
+	return reached == e.To.Epoch
+}
+
+// Epochs returns the group's records of its latest resets, oldest first, and
+// where it stands now. A group that was never reset has none.
+func (c *Client) Epochs(ctx context.Context) ([]Epoch, Stamp, error) { return c.epochsAfter(ctx, 0) }
+
+// Since says what resets there have been since a stamp, which may be one that an
+// earlier run of the program saved. It returns nil if there were none.
+func (c *Client) Since(ctx context.Context, stamp Stamp) (*EpochChange, error) {
+	epochs, now, err := c.epochsAfter(ctx, stamp.Epoch)
+	if err != nil || now.Epoch == stamp.Epoch {
+		return nil, err
+	}
+	return &EpochChange{From: stamp, To: now, Epochs: epochs}, nil
+}
+
+func (c *Client) epochsAfter(ctx context.Context, epoch uint64) ([]Epoch, Stamp, error) {
+	response, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{After: epoch}}})
+	return convert(response.GetEpochs().GetEpochs(), epochOf), stampOf(response), err
+}
+
+func epochOf(record **pb.Epoch) Epoch {
+	r := *record
+	return Epoch{
+		Opened: Stamp{r.Epoch, r.Index}, Previous: Stamp{r.PreviousEpoch, r.PreviousIndex},
+		Lossy: r.Lossy, LostLeases: r.LostLeases,
+		LostKeys: convert(r.LostKeys, func(keys **pb.KeyRange) Span {
+			return Range(string((*keys).Start), string((*keys).End))
+		}),
+	}
+}
+
+// witness is what the client can testify to about its group.
+type witness struct {
+	newest Stamp
+	// epochSeen is when the newest epoch was first seen. It opened no later.
+	epochSeen time.Time
+	seals     seals
+	// announcing is whether a goroutine is busy telling OnEpoch.
+	announcing bool
+}
+
+// seals are the newest seal, and the newest from another replica. The client
+// cannot verify one, so it does not let a single replica spoil its only proof.
+type seals struct {
+	newest, other []byte
+	from          *replica
+}
+
+func (s *seals) keep(seal []byte, from *replica) {
+	if len(seal) == 0 {
+		return
+	}
+	if from != s.from {
+		s.other = s.newest
+	}
+	s.newest, s.from = seal, from
+}
+
+func (s seals) list() [][]byte {
+	return slices.DeleteFunc([][]byte{s.newest, s.other}, func(seal []byte) bool { return seal == nil })
+}
+
+// observe takes note of a verified stamp.
+func (c *Client) observe(stamp Stamp, now time.Time) {
+	w := &c.witness
+	before := w.newest
+	if !before.Before(stamp) {
+		return
+	}
+	w.newest = stamp
+	if stamp.Epoch == before.Epoch {
+		return
+	}
+	w.epochSeen = now
+	if c.session.epoch != 0 && c.session.epoch < stamp.Epoch {
+		c.session = session{}
+	}
+	if before.Epoch != 0 && c.config.OnEpoch != nil && !w.announcing && !c.closed {
+		w.announcing = true
+		c.goroutines.Go(func() { c.announce(before) })
+	}
+}
+
+// announce tells OnEpoch of every change since a stamp, however long it takes.
+func (c *Client) announce(told Stamp) {
+	for announcing := true; announcing; {
+		if change, _ := c.Since(c.life, told); change != nil {
+			c.config.OnEpoch(change)
+			told = change.To
+		} else if sleep(c.life, 100*time.Millisecond) != nil {
+			return
+		}
+		c.mutex.Lock()
+		announcing = told.Epoch < c.witness.newest.Epoch
+		c.witness.announcing = announcing
+		c.unlock()
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

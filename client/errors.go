@@ -1,0 +1,53 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// Errors that a group answers with. The rest, which mean a mistake in the
+// request, are the other values of [pb.Error].
+var (
+	ErrLeaseNotFound  error = pb.Error_ERROR_LEASE_NOT_FOUND
+	ErrCompacted      error = pb.Error_ERROR_COMPACTED
+	ErrFutureRevision error = pb.Error_ERROR_FUTURE_REVISION
+	ErrNotANumber     error = pb.Error_ERROR_NOT_A_NUMBER
+	ErrOverflow       error = pb.Error_ERROR_OVERFLOW
+	ErrNoSpace        error = pb.Error_ERROR_NO_SPACE
+	ErrTooLarge       error = pb.Error_ERROR_REQUEST_TOO_LARGE
+	ErrTooMuchWork    error = pb.Error_ERROR_TOO_MUCH_WORK
+)
+
+// Errors that the client makes. Match them with [errors.Is].
+var (
+	// ErrUnavailable means that a call ended unanswered and changed nothing. It
+	// comes with the reason why the call ended, such as its context's error.
+	ErrUnavailable = errors.New("keelhaul: no answer from the group")
+	ErrBusy        = errors.New("keelhaul: too many calls in flight")
+	ErrClosed      = errors.New("keelhaul: client is closed")
+
+	// ErrLeaseLapsed means that a lease has ended, or may have by now.
+	ErrLeaseLapsed = errors.New("keelhaul: lease may have lapsed")
+	// ErrReleased means that a lease or lock was given up by its holder.
+	ErrReleased = errors.New("keelhaul: released")
+	// ErrLocked is how [Client.TryLock] fails when the lock is held.
+	ErrLocked = errors.New("keelhaul: lock is held by another")
+
+	ErrSpansGroups = errors.New("keelhaul: request spans more than one group")
+	ErrNoRoute     = errors.New("keelhaul: no group for the request")
+)
+
+// UnknownOutcomeError means that a write may have taken effect, or may yet, at
+// most once. To find out, read what it would have changed.
+type UnknownOutcomeError struct {
+	// Cause is why the client stopped trying.
+	Cause error
+}
+
+func (e *UnknownOutcomeError) Error() string {
+	return fmt.Sprintf("keelhaul: the write may or may not take effect: %v", e.Cause)
+}
+
+func (e *UnknownOutcomeError) Unwrap() error { return e.Cause }

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// Lease is a lease that renews itself. It costs a timer, and no goroutine.
+type Lease struct {
+	client *Client
+	id     LeaseID
+	ttl    time.Duration
+	ctx    context.Context
+	end    context.CancelCauseFunc
+
+	mutex sync.Mutex
+	// until is how long the lease is sure to last.
+	until          time.Time
+	renewal, lapse *time.Timer
+	// guard, if set, is what a lock's holder must check in each new epoch: a
+	// reset can lose the lock's key and spare its lease.
+	guard      *Condition
+	guardEpoch uint64
+}
+
+// KeepLease grants a lease, and renews it three times in each TTL until it is
+// revoked, it lapses or the client is closed. The context covers only the grant.
+func (c *Client) KeepLease(ctx context.Context, ttl time.Duration) (*Lease, error) {
+	asked := time.Now()
+	// A group that has lost data could choose an id for the second time.
+	id := LeaseID(1 + rand.Int64N(math.MaxInt64))
+	granted, err := c.Do(ctx, GrantLease(ttl).WithLease(id))
+	if err != nil {
+		return nil, err
+	}
+	l := &Lease{client: c, id: id, ttl: granted.TTL}
+	l.ctx, l.end = context.WithCancelCause(context.Background())
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.until = l.sureUntil(asked)
+	l.renewal = time.AfterFunc(time.Until(asked.Add(l.ttl/3)), l.renew)
+	l.lapse = time.AfterFunc(time.Until(l.until), func() { _ = l.Err() })
+	detach := context.AfterFunc(c.life, func() { l.end(fmt.Errorf("%w: %w", ErrLeaseLapsed, ErrClosed)) })
+	context.AfterFunc(l.ctx, func() {
+		detach()
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.renewal.Stop()
+		l.lapse.Stop()
+	})
+	return l, nil
+}
+
+// sureUntil counts from when a renewal was asked for, since the replicas start
+// their timers later than that, and allows for their clocks running 5% fast.
+func (l *Lease) sureUntil(asked time.Time) time.Time { return asked.Add(l.ttl - l.ttl/20) }
+
+// ID is what to pass to [Op.WithLease].
+func (l *Lease) ID() LeaseID { return l.id }
+
+// TTL is the time that the group granted.
+func (l *Lease) TTL() time.Duration { return l.ttl }
+
+// Context ends when the lease may have, and its cause is what Err returns. It
+// ends before the group can let the lease run out, even if the group cannot be
+// reached. If another client revokes the lease, it ends at the next renewal.
+func (l *Lease) Context() context.Context { return l.ctx }
+
+// Done is short for Context().Done().
+func (l *Lease) Done() <-chan struct{} { return l.ctx.Done() }
+
+// Err returns nil while the lease holds, and from then on [ErrLeaseLapsed] or
+// [ErrReleased]. It reads the clock, so it is right even just after a pause.
+func (l *Lease) Err() error {
+	l.mutex.Lock()
+	until := l.until
+	l.mutex.Unlock()
+	// Only the wall clock counts the time that a machine was suspended.
+	if now := time.Now(); !now.Before(until) || !now.Round(0).Before(until.Round(0)) {
+		l.end(fmt.Errorf("%w: no renewal was confirmed within its TTL of %v", ErrLeaseLapsed, l.ttl))
+	}
+	return context.Cause(l.ctx)
+}
+
+// Revoke ends the lease and deletes its keys. If that fails they go when the
+// lease runs out, for it is no longer renewed.
+func (l *Lease) Revoke(ctx context.Context) error {
+	l.end(ErrReleased)
+	if _, err := l.client.Do(ctx, RevokeLease(l.id)); !errors.Is(err, ErrLeaseNotFound) {
+		return err
+	}
+	return nil
+}
+
+func (l *Lease) renew() {
+	asked := time.Now()
+	l.client.Go(l.ctx, RenewLease(l.id), func(renewed Result, err error) {
+		l.mutex.Lock()
+		guard, guardEpoch := l.guard, l.guardEpoch
+		l.mutex.Unlock()
+		if err != nil || guard == nil || renewed.Stamp.Epoch <= guardEpoch {
+			l.renewed(asked, err)
+			return
+		}
+		l.client.Go(l.ctx, If(*guard), func(checked Result, err error) {
+			if err == nil && checked.Succeeded {
+				l.guardWith(*guard, checked.Stamp.Epoch)
+			} else if err == nil {
+				l.end(fmt.Errorf("%w: the lock was lost in epoch %d", ErrLeaseLapsed, checked.Stamp.Epoch))
+			}
+			l.renewed(asked, err)
+		})
+	})
+}
+
+func (l *Lease) renewed(asked time.Time, err error) {
+	if errors.Is(err, ErrLeaseNotFound) {
+		l.end(fmt.Errorf("%w: %w", ErrLeaseLapsed, err))
+	}
+	if l.Err() != nil {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err != nil {
+		l.renewal.Reset(longestSleep)
+		return
+	}
+	l.until = l.sureUntil(asked)
+	l.lapse.Reset(time.Until(l.until))
+	l.renewal.Reset(time.Until(asked.Add(l.ttl / 3)))
+}
+
+func (l *Lease) guardWith(guard Condition, heldInEpoch uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.guard, l.guardEpoch = &guard, heldInEpoch
+}

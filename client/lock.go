@@ -1,0 +1,180 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// LockOptions may be left zero.
+type LockOptions struct {
+	// TTL is how long the lock outlives a holder that dies. The default is 10 s.
+	TTL time.Duration
+	// Grace is how long to wait after a reset that lost data, which may have
+	// forgotten a holder that is still at work. It must be at least the longest
+	// TTL that anyone uses for this lock. The default is TTL.
+	Grace time.Duration
+}
+
+// Lock is a lock that is held. Waiters get it in the order in which they came.
+//
+// Each holder and waiter has a key under name + "/", as with etcd's locks, which
+// these exclude. Once a group has lost data there is also name + ".epoch".
+type Lock struct {
+	client *Client
+	lease  *Lease
+	name   string
+	key    string
+	token  uint64
+}
+
+// Lock waits for a lock. The context covers only the wait.
+func (c *Client) Lock(ctx context.Context, name string, options LockOptions) (*Lock, error) {
+	return c.lock(ctx, name, options, true)
+}
+
+// TryLock is Lock, but fails with [ErrLocked] rather than wait for a holder. It
+// does wait out [LockOptions.Grace].
+func (c *Client) TryLock(ctx context.Context, name string, options LockOptions) (*Lock, error) {
+	return c.lock(ctx, name, options, false)
+}
+
+// Token is the fencing token: each holder's is above that of all before it,
+// across resets too. A holder can be paused at any moment and wake without the
+// lock, so have what the lock protects refuse a token below one that it has seen.
+func (l *Lock) Token() uint64 { return l.token }
+
+// Held is the fence for writes to the group itself: If(lock.Held()).Then(...).
+func (l *Lock) Held() Condition { return Created(Key(l.key), Equal, l.token) }
+
+// Context ends when the lock may have been lost; see [Lease.Context].
+func (l *Lock) Context() context.Context { return l.lease.Context() }
+
+// Done is short for Context().Done().
+func (l *Lock) Done() <-chan struct{} { return l.lease.Done() }
+
+// Err returns nil while the lock is held; see [Lease.Err].
+func (l *Lock) Err() error { return l.lease.Err() }
+
+// Unlock releases the lock. If that fails, it is released when its TTL runs out.
+func (l *Lock) Unlock(ctx context.Context) error { return l.lease.Revoke(ctx) }
+
+var errLostPlace = errors.New("the place in the lock's queue was lost")
+
+func (c *Client) lock(ctx context.Context, name string, options LockOptions, wait bool) (*Lock, error) {
+	for {
+		lease, err := c.KeepLease(ctx, cmp.Or(options.TTL, 10*time.Second))
+		if unknown, ok := errors.AsType[*UnknownOutcomeError](err); ok && errors.Is(unknown, pb.Error_ERROR_SESSION_EPOCH) {
+			continue // A lease that nobody knows of does no harm.
+		} else if err != nil {
+			return nil, err
+		}
+		l := &Lock{client: c, lease: lease, name: name, key: name + "/" + lease.id.String()}
+		if err = l.acquire(ctx, cmp.Or(options.Grace, lease.ttl), wait); err == nil {
+			return l, nil
+		}
+		again := errors.Is(err, errLostPlace) || errors.Is(err, ErrLeaseNotFound) ||
+			errors.Is(err, pb.Error_ERROR_SESSION_EPOCH) || lease.Err() != nil
+		// Those behind should not have to wait for the lease to run out.
+		leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+		_ = l.Unlock(leaving)
+		cancel()
+		if !again {
+			return nil, err
+		}
+	}
+}
+
+func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(l.lease.ctx, cancel)()
+
+	joined, err := l.client.Do(ctx, Put(l.key, nil).WithLease(l.lease.id))
+	if err != nil {
+		return err
+	}
+	l.token = joined.Stamp.Index
+	l.lease.guardWith(l.Held(), joined.Stamp.Epoch)
+	for {
+		queue, err := l.look(ctx)
+		switch {
+		case err != nil:
+			return err
+		case !queue.Succeeded:
+			return errLostPlace
+		case queue.Results[0].Found() && !wait:
+			return ErrLocked
+		case queue.Results[0].Found():
+			if err := l.awaitChange(ctx, queue.Results[0].Entry().Key, queue.Stamp); err != nil {
+				return err
+			}
+		default:
+			if settled, err := l.settle(ctx, queue.Results[1], grace); err != nil || settled {
+				return cmp.Or(err, l.lease.Err())
+			}
+		}
+	}
+}
+
+// look reads, if the lock's own key is still there, the key just ahead of it in
+// the queue and the marker.
+func (l *Lock) look(ctx context.Context) (Result, error) {
+	op := If(l.Held()).Then(List(Prefix(l.name+"/")).KeysOnly().Descending().Limit(1), Get(l.marker()))
+	request := op.request()
+	ahead := request.GetTxn().Success[0].GetRange()
+	ahead.SortTarget, ahead.MaxCreateRevision = pb.SortTarget_SORT_TARGET_CREATE, int64(l.token-1)
+	queue, err := resultOf(l.client.ask(ctx, request))
+	if err == nil && queue.Succeeded && len(queue.Results) != 2 {
+		return queue, pb.Error_ERROR_MALFORMED
+	}
+	return queue, err
+}
+
+func (l *Lock) awaitChange(ctx context.Context, key string, after Stamp) error {
+	for _, err := range l.client.Watch(ctx, Key(key), after) {
+		if _, reset := errors.AsType[*EpochChange](err); !reset && !errors.Is(err, ErrCompacted) {
+			return err
+		}
+	}
+	return nil
+}
+
+// marker is the key that names the last epoch whose grace has been waited out,
+// so that not every later holder has to wait again.
+func (l *Lock) marker() string { return l.name + ".epoch" }
+
+// settle reports whether no forgotten holder can still be at work. If one can,
+// it waits, and the queue has to be looked at again.
+func (l *Lock) settle(ctx context.Context, marker Result, grace time.Duration) (bool, error) {
+	// Without a good marker, every epoch since the group's first is in question.
+	settled, _ := strconv.ParseUint(string(marker.Value()), 10, 64)
+	if settled == 0 || settled > marker.Stamp.Epoch {
+		settled = 1
+	}
+	if settled == marker.Stamp.Epoch {
+		return true, nil
+	}
+	change, err := l.client.Since(ctx, Stamp{Epoch: settled})
+	if err != nil || change == nil || change.To.Epoch != marker.Stamp.Epoch {
+		return false, err
+	}
+	if !change.Lossy() {
+		return true, nil
+	}
+	// A forgotten holder's last good renewal was before the epoch opened, and so
+	// before this client first saw it.
+	l.client.mutex.Lock()
+	seen := l.client.witness.epochSeen
+	l.client.unlock()
+	if err := sleep(ctx, time.Until(seen.Add(grace))); err != nil {
+		return false, fmt.Errorf("keelhaul: waiting out a reset that lost data: %w", err)
+	}
+	_, err = l.client.Put(ctx, l.marker(), strconv.AppendUint(nil, change.To.Epoch, 10))
+	return false, err
+}

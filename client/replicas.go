@@ -1,0 +1,170 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A replica answers or refuses within a few seconds, so a connection that
+	// owes a reply and is silent for this long is dead.
+	deadAfter = 10 * time.Second
+	// spareLife is how long an unused connection, other than home's, is kept.
+	spareLife = 5 * time.Second
+	// After about this long a client goes back to its first home, or else a
+	// rolling restart would leave all clients on a few replicas.
+	returnAfter = 30 * time.Second
+)
+
+var errSilent = errors.New("the replica is silent")
+
+// replica is what the client knows of one endpoint.
+type replica struct {
+	address    string
+	connection *connection
+	// After connections fail, it is left alone until rested.
+	failures int
+	rested   time.Time
+	trouble  error
+}
+
+// replicas ranks the endpoints. The first is home, where every call goes; one
+// that disappoints goes to the back.
+type replicas struct {
+	order       []*replica
+	connections int
+
+	favourite *replica
+	returnAt  time.Time
+
+	// stay ends when home changes, and takes the watches along.
+	stay  context.Context
+	leave context.CancelFunc
+}
+
+// turn deals the clients of one process out evenly over the replicas.
+var turn atomic.Uint32
+
+func init() { turn.Store(rand.Uint32() / 2) }
+
+func newReplicas(addresses []string) replicas {
+	order := convert(addresses, func(address *string) *replica { return &replica{address: *address} })
+	first := int(turn.Add(1) % uint32(len(order)))
+	order[0], order[first] = order[first], order[0]
+	// The clients of a replica that fails should scatter, not move as one.
+	rest := order[1:]
+	rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	return replicas{order: order, favourite: order[0]}
+}
+
+func (r *replicas) promote(one *replica, now time.Time) { r.place(one, 0, now) }
+func (r *replicas) demote(one *replica, now time.Time)  { r.place(one, len(r.order)-1, now) }
+
+func (r *replicas) place(one *replica, rank int, now time.Time) {
+	home := r.order[0]
+	at := slices.Index(r.order, one)
+	r.order = slices.Insert(slices.Delete(r.order, at, at+1), rank, one)
+	if r.order[0] == home {
+		return
+	}
+	r.returnAt = now.Add(returnAfter/2 + rand.N(returnAfter))
+	if r.leave != nil {
+		r.leave()
+		r.stay, r.leave = nil, nil
+	}
+}
+
+func (r *replicas) firstRested() time.Time {
+	return slices.MinFunc(r.order, func(a, b *replica) int { return a.rested.Compare(b.rested) }).rested
+}
+
+// home returns the replica for the next call, or nil if all are resting.
+func (c *Client) home(now time.Time) *replica {
+	r := &c.replicas
+	if r.order[0] != r.favourite && now.After(r.returnAt) {
+		// It becomes home only once it has taken the connection.
+		r.returnAt = now.Add(returnAfter)
+		c.connect(r.favourite, now).returning = true
+	}
+	for rank, one := range r.order {
+		if !now.Before(one.rested) {
+			if rank > 0 {
+				r.promote(one, now)
+			}
+			return one
+		}
+	}
+	return nil
+}
+
+// moveTo makes a replica home, and sends it every call that it does not have.
+func (c *Client) moveTo(home *replica, now time.Time) {
+	if old := c.replicas.order[0]; old != home {
+		c.replicas.demote(old, now)
+		c.replicas.promote(home, now)
+	}
+	for call := c.calls.oldest; call != nil; call = call.newer {
+		if len(call.attempts) > 0 && !call.tried(home, now) {
+			c.send(call, home, now)
+		}
+	}
+}
+
+// tried reports whether a replica has a copy of the call that is too recent to
+// have been lost.
+func (call *call) tried(one *replica, now time.Time) bool {
+	return slices.ContainsFunc(call.attempts, func(a *attempt) bool {
+		return a.connection.replica == one && (a.sent.IsZero() || now.Sub(a.sent) < time.Second)
+	})
+}
+
+// closeUseless closes the connections that are dead, and those that are spare.
+func (c *Client) closeUseless(now time.Time) {
+	if c.replicas.connections == 0 {
+		return
+	}
+	for rank, one := range slices.Clone(c.replicas.order) {
+		switch connection := one.connection; {
+		case connection == nil:
+		case !connection.owing.IsZero() && now.Sub(connection.owing) > deadAfter:
+			c.fail(connection, errSilent, now)
+		case rank > 0 && connection.owing.IsZero() && now.Sub(connection.used) > spareLife:
+			c.disconnect(connection, errSilent, now)
+		}
+	}
+}
+
+// fail closes a connection, and gives its replica a rest.
+func (c *Client) fail(connection *connection, trouble error, now time.Time) {
+	one := connection.replica
+	if one.connection != connection {
+		return
+	}
+	one.failures++
+	one.rested = now.Add(backoff(one.failures, 50*time.Millisecond, time.Second))
+	one.trouble = &replicaError{one.address, trouble}
+	c.replicas.demote(one, now)
+	c.disconnect(connection, trouble, now)
+}
+
+func (c *Client) disconnect(connection *connection, trouble error, now time.Time) {
+	connection.replica.connection = nil
+	c.replicas.connections--
+	connection.close()
+	for _, a := range c.calls.attempts {
+		if a.connection != connection {
+			continue
+		}
+		if a.call == c.hedge.scout && len(a.call.attempts) > 1 {
+			c.hedge.next = now
+			c.wakeBy(now)
+		}
+		// The replica rests, so the call need not.
+		a.call.failures = 0
+		c.retry(a, false, trouble, now)
+	}
+}

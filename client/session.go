@@ -1,0 +1,128 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// session numbers the client's writes, so that the group can tell a second copy
+// from a new write. It is opened by the first write that needs it.
+type session struct {
+	// id and epoch name it. The epoch is 0 while there is none.
+	id, epoch uint64
+	opening   *call
+
+	// Writes below first have ended, and ended[i] is whether first+i has.
+	first uint64
+	ended []bool
+}
+
+// ticket is a write's place in a session. The zero ticket is none.
+type ticket struct {
+	id, epoch, sequence uint64
+}
+
+func (s *session) callsInFlight() int {
+	if s.opening != nil {
+		return 1
+	}
+	return 0
+}
+
+func (s *session) hasRoom() bool { return s.epoch != 0 && len(s.ended) < sessionWindow }
+
+// sessionWindow bounds how far writes run ahead of the oldest unanswered one,
+// since the group has to keep all their responses.
+const sessionWindow = 1 << 14
+
+// seal seals a call's request, with a ticket if it needs one and one can be had.
+func (s *session) seal(call *call, request *pb.Request) {
+	if call.write && s.hasRoom() {
+		call.ticket = ticket{s.id, s.epoch, s.first + uint64(len(s.ended))}
+		s.ended = append(s.ended, false)
+		request.Session = &pb.Session{Id: s.id, Epoch: s.epoch, Sequence: call.ticket.sequence, AnsweredBelow: s.first}
+	}
+	call.sealed = pb.SealRequest(request)
+}
+
+func (s *session) issued(t ticket) bool { return t.sequence != 0 && t.id == s.id && t.epoch == s.epoch }
+
+func (s *session) release(t ticket) {
+	if !s.issued(t) {
+		return
+	}
+	s.ended[t.sequence-s.first] = true
+	for len(s.ended) > 0 && s.ended[0] {
+		s.ended = s.ended[1:]
+		s.first++
+	}
+}
+
+// enrol gives a write that has been waiting a ticket, if it can.
+func (c *Client) enrol(call *call, now time.Time) bool {
+	if c.session.epoch == 0 && c.session.opening == nil {
+		c.openSession(now)
+	}
+	if !c.session.hasRoom() {
+		return false
+	}
+	// Never make a new checksum over bytes that were not just verified.
+	request, err := pb.OpenRequest(call.sealed)
+	if err != nil {
+		c.finish(call, nil, fmt.Errorf("in this process's memory: %w", err))
+		return false
+	}
+	c.session.seal(call, request)
+	return true
+}
+
+func (c *Client) openSession(now time.Time) {
+	c.session.opening = &call{
+		ctx: c.life, deadline: now.Add(c.config.Timeout), floor: c.witness.newest,
+		sealed: pb.SealRequest(&pb.Request{Op: &pb.Request_SessionOpen{SessionOpen: &pb.SessionOpenRequest{}}}),
+		done:   func(*pb.Response, error) {},
+	}
+	c.calls.add(c.session.opening)
+	c.dispatch(c.session.opening, now)
+}
+
+// opened sends the writes that were waiting for a session. After a failure they
+// ask for one again at the next tick.
+func (c *Client) opened(response *pb.Response, err error) {
+	c.session = session{}
+	if err != nil {
+		return
+	}
+	c.session = session{id: response.GetSessionOpen().GetId(), epoch: stampOf(response).Epoch, first: 1}
+	now := time.Now()
+	for call := c.calls.oldest; call != nil; call = call.newer {
+		if !call.ended && call.write && call.ticket.sequence == 0 {
+			c.dispatch(call, now)
+		}
+	}
+}
+
+func endsSession(code pb.Error) bool {
+	return code == pb.Error_ERROR_SESSION_EPOCH || code == pb.Error_ERROR_SESSION_NOT_FOUND ||
+		code == pb.Error_ERROR_SESSION_FORGOTTEN
+}
+
+// sessionEnded handles the group's word that this copy of a write was not
+// applied, and that no later one will be. The write may start afresh only once
+// every copy that was sent is known to have come to nothing.
+func (c *Client) sessionEnded(a *attempt, code pb.Error, now time.Time) {
+	call := a.call
+	if code != pb.Error_ERROR_SESSION_FORGOTTEN && c.session.issued(call.ticket) {
+		c.session = session{}
+	}
+	c.retry(a, true, code, now)
+	switch {
+	case call.doubt && len(call.attempts) == 0:
+		c.finish(call, nil, &UnknownOutcomeError{code})
+	case len(call.attempts) == 0:
+		c.session.release(call.ticket)
+		call.ticket = ticket{}
+	}
+}

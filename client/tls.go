@@ -1,0 +1,41 @@
+package client
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+)
+
+// LoadTLS makes a [Config.TLS] from PEM files: the certificate of the group's
+// authority, and the client's own certificate and key. Without the first it
+// trusts the system's authorities, and without the other two it has no
+// identity. The identity is read again for each connection, so a renewed
+// certificate needs no restart.
+func LoadTLS(authorityFile, certificateFile, keyFile string) (*tls.Config, error) {
+	config := &tls.Config{MinVersion: tls.VersionTLS13}
+	if authorityFile != "" {
+		pem, err := os.ReadFile(authorityFile)
+		if err != nil {
+			return nil, fmt.Errorf("keelhaul: authority's certificate: %w", err)
+		}
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("keelhaul: %s holds no PEM certificate", authorityFile)
+		}
+	}
+	if certificateFile == "" && keyFile == "" {
+		return config, nil
+	}
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		identity, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+		if err != nil {
+			return nil, fmt.Errorf("keelhaul: client's certificate and key: %w", err)
+		}
+		return &identity, nil
+	}
+	if _, err := config.GetClientCertificate(nil); err != nil {
+		return nil, err
+	}
+	return config, nil
+}

@@ -1,0 +1,216 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// Change is what one request did to a watched span.
+type Change struct {
+	// Stamp is the request's. A watch from it goes on with the next change.
+	Stamp  Stamp
+	Events []Event
+}
+
+// Event is what happened to one key.
+type Event struct {
+	// Entry is the key as it was written. After a deletion it has only Key and
+	// Modified.
+	Entry
+	Deleted bool
+	// Previous is the key as it was before, if it existed.
+	Previous *Entry
+}
+
+// A replica shows every second that it is alive, even when nothing changes.
+const watchSilence = 3 * time.Second
+
+// Watch yields every change to a span after a stamp, once each and in order,
+// across any failure of replicas. Give it the stamp of a read to miss nothing
+// since that read, or the zero Stamp to begin when the loop does.
+//
+// It yields an error once, and last: the context's, [ErrClosed], [ErrCompacted]
+// if it fell behind the group's history, or an [*EpochChange]. After the last
+// two, read the span again and watch from that read's stamp.
+func (c *Client) Watch(ctx context.Context, span Span, after Stamp) iter.Seq2[Change, error] {
+	return func(yield func(Change, error) bool) {
+		w := watch{client: c, span: span, after: after, yield: yield}
+		if err := w.run(ctx); err != errStopped {
+			yield(Change{}, err)
+		}
+	}
+}
+
+var (
+	errStopped = errors.New("the loop was left")
+	errResume  = errors.New("the watch must be opened again")
+)
+
+type watch struct {
+	client *Client
+	span   Span
+	// after is how far the caller has been told.
+	after    Stamp
+	yield    func(Change, error) bool
+	failures int
+}
+
+func (w *watch) run(ctx context.Context) error {
+	if w.after.Epoch == 0 {
+		// A definite start is what lets the very first stream be resumed.
+		_, now, err := w.client.epochsAfter(ctx, ^uint64(0))
+		if err != nil {
+			return err
+		}
+		if w.after.Epoch = now.Epoch; w.after.Index == 0 {
+			w.after.Index = now.Index
+		}
+	}
+	for ; ; w.failures++ {
+		if err := sleep(ctx, backoff(w.failures, 5*time.Millisecond, 500*time.Millisecond)); err != nil {
+			return err
+		}
+		if err := w.follow(ctx); err != errResume {
+			return err
+		}
+	}
+}
+
+// follow reads one stream from the home replica, for as long as it is home.
+func (w *watch) follow(ctx context.Context) error {
+	connection, stay, err := w.client.homeConnection()
+	if err != nil {
+		return err
+	}
+	streamCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(stay, cancel)()
+	defer context.AfterFunc(connection.ctx, cancel)()
+	// It runs only while waiting for the replica: a slow caller is not its fault.
+	silence := time.AfterFunc(watchSilence, func() { w.client.broke(connection, errSilent) })
+	defer silence.Stop()
+	select {
+	case <-connection.open:
+	case <-streamCtx.Done():
+		return errResume
+	}
+
+	sealed := pb.SealRequest(&pb.Request{Op: &pb.Request_History{History: &pb.HistoryRequest{
+		Key: []byte(w.span.start), RangeEnd: []byte(w.span.end), PrevKv: true,
+		StartRevision: int64(w.after.Index + 1), Epoch: w.after.Epoch,
+	}}})
+	stream, err := connection.api.Watch(streamCtx, &pb.Call{Sealed: sealed})
+	for err == nil {
+		var response *pb.Response
+		if response, err = nextResponse(stream, sealed); err == nil {
+			silence.Stop()
+			if err := w.deliver(ctx, response); err != nil {
+				return err
+			}
+			silence.Reset(watchSilence)
+		}
+	}
+	if streamCtx.Err() == nil {
+		w.client.mutex.Lock()
+		w.client.replicas.demote(connection.replica, time.Now())
+		w.client.unlock()
+	}
+	return errResume
+}
+
+// nextResponse returns nil for a sign of life.
+func nextResponse(stream pb.Keelhaul_WatchClient, sealedRequest []byte) (*pb.Response, error) {
+	reply, err := stream.Recv()
+	if err != nil || len(reply.Sealed) == 0 {
+		return nil, err
+	}
+	response, err := pb.OpenResponse(reply.Sealed, sealedRequest)
+	if response.GetError() == pb.Error_ERROR_CHECKSUM {
+		return nil, response.Error
+	}
+	return response, err
+}
+
+func (w *watch) deliver(ctx context.Context, response *pb.Response) error {
+	if response == nil {
+		return nil
+	}
+	if response.Error == pb.Error_ERROR_COMPACTED || response.Header != nil && response.Header.Epoch != w.after.Epoch {
+		return w.explain(ctx, response)
+	}
+	if err := response.Err(); err != nil {
+		return err
+	}
+	w.failures = 0
+	events := response.GetHistory().GetEvents()
+	for len(events) > 0 {
+		change := Change{Stamp: Stamp{w.after.Epoch, uint64(events[0].Kv.GetModRevision())}}
+		for ; len(events) > 0 && uint64(events[0].Kv.GetModRevision()) == change.Stamp.Index; events = events[1:] {
+			change.Events = append(change.Events, eventOf(events[0]))
+		}
+		if !w.after.Before(change.Stamp) {
+			continue
+		}
+		w.after = change.Stamp
+		w.client.mutex.Lock()
+		w.client.observe(change.Stamp, time.Now())
+		w.client.unlock()
+		if !w.yield(change, nil) {
+			return errStopped
+		}
+	}
+	if next := response.GetHistory().GetNextRevision(); next > 0 {
+		w.after.Index = max(w.after.Index, uint64(next-1))
+	}
+	return nil
+}
+
+// explain finds out why a replica cannot go on: it takes a new epoch from a
+// linearizable read, not from one replica's stream.
+func (w *watch) explain(ctx context.Context, response *pb.Response) error {
+	change, err := w.client.Since(ctx, w.after)
+	switch {
+	case change != nil:
+		return change
+	case err == nil && response.Error == pb.Error_ERROR_COMPACTED && stampOf(response).Epoch == w.after.Epoch:
+		return fmt.Errorf("%w: the watch needs index %d, and history begins at %d",
+			ErrCompacted, w.after.Index+1, response.CompactRevision)
+	}
+	return errResume
+}
+
+func eventOf(event *pb.Event) Event {
+	e := Event{Entry: entryOf(event.Kv), Deleted: event.Type == pb.EventType_EVENT_TYPE_DELETE}
+	if event.PrevKv != nil {
+		e.Previous = new(entryOf(event.PrevKv))
+	}
+	return e
+}
+
+// homeConnection returns home's connection, and a context that ends when
+// another replica becomes home.
+func (c *Client) homeConnection() (*connection, context.Context, error) {
+	c.mutex.Lock()
+	defer c.unlock()
+	if c.closed {
+		return nil, nil, ErrClosed
+	}
+	now := time.Now()
+	home := c.home(now)
+	if home == nil {
+		return nil, nil, errResume
+	}
+	if c.replicas.stay == nil {
+		c.replicas.stay, c.replicas.leave = context.WithCancel(c.life)
+	}
+	connection := c.connect(home, now)
+	if c.replicas.connections > 1 {
+		c.wakeBy(now.Add(spareLife))
+	}
+	return connection, c.replicas.stay, nil
+}

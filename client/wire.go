@@ -1,0 +1,205 @@
+package client
+
+import (
+	"math"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// This file translates between the package's types and the wire's.
+
+// request turns the zero Op into an empty request, which the group rejects.
+func (op *Op) request() *pb.Request {
+	request := new(pb.Request)
+	switch lease := int64(op.lease); op.kind {
+	case opRead:
+		request.Op = &pb.Request_Range{Range: op.rangeRequest()}
+	case opPut:
+		request.Op = &pb.Request_Put{Put: op.putRequest()}
+	case opDelete:
+		request.Op = &pb.Request_DeleteRange{DeleteRange: op.deleteRequest()}
+	case opAdd:
+		request.Op = &pb.Request_Add{Add: op.addRequest()}
+	case opTxn:
+		if txn := op.txn.request(); txn != nil {
+			request.Op = &pb.Request_Txn{Txn: txn}
+		}
+	case opGrant:
+		request.Op = &pb.Request_LeaseGrant{LeaseGrant: &pb.LeaseGrantRequest{Id: lease, Ttl: op.number}}
+	case opRenew:
+		request.Op = &pb.Request_LeaseRenew{LeaseRenew: &pb.LeaseRenewRequest{Id: lease}}
+	case opRevoke:
+		request.Op = &pb.Request_LeaseRevoke{LeaseRevoke: &pb.LeaseRevokeRequest{Id: lease}}
+	case opTimeToLive:
+		request.Op = &pb.Request_LeaseTimeToLive{LeaseTimeToLive: &pb.LeaseTimeToLiveRequest{Id: lease, Keys: true}}
+	}
+	return request
+}
+
+// step returns nil for an operation that cannot be part of a transaction.
+func (op *Op) step() *pb.Op {
+	switch op.kind {
+	case opRead:
+		return &pb.Op{Op: &pb.Op_Range{Range: op.rangeRequest()}}
+	case opPut:
+		return &pb.Op{Op: &pb.Op_Put{Put: op.putRequest()}}
+	case opDelete:
+		return &pb.Op{Op: &pb.Op_DeleteRange{DeleteRange: op.deleteRequest()}}
+	case opAdd:
+		return &pb.Op{Op: &pb.Op_Add{Add: op.addRequest()}}
+	case opTxn:
+		if txn := op.txn.request(); txn != nil {
+			return &pb.Op{Op: &pb.Op_Txn{Txn: txn}}
+		}
+	}
+	return nil
+}
+
+func (op *Op) rangeRequest() *pb.RangeRequest {
+	request := &pb.RangeRequest{
+		Key: []byte(op.span.start), RangeEnd: []byte(op.span.end),
+		Limit: op.limit, Revision: op.revision,
+		KeysOnly: op.keysOnly, CountOnly: op.countOnly, SkipCount: !op.countOnly,
+	}
+	if op.descending {
+		request.SortOrder = pb.SortOrder_SORT_ORDER_DESCEND
+	}
+	return request
+}
+
+func (op *Op) putRequest() *pb.PutRequest {
+	return &pb.PutRequest{Key: []byte(op.span.start), Value: op.value, Lease: int64(op.lease), PrevKv: op.previous}
+}
+
+func (op *Op) deleteRequest() *pb.DeleteRangeRequest {
+	return &pb.DeleteRangeRequest{Key: []byte(op.span.start), RangeEnd: []byte(op.span.end), PrevKv: op.previous}
+}
+
+func (op *Op) addRequest() *pb.AddRequest {
+	return &pb.AddRequest{Key: []byte(op.span.start), Delta: op.number}
+}
+
+// request returns nil if one of the steps cannot be part of a transaction.
+func (t *txn) request() *pb.TxnRequest {
+	valid := true
+	step := func(op *Op) *pb.Op {
+		step := op.step()
+		valid = valid && step != nil
+		return step
+	}
+	request := &pb.TxnRequest{
+		Compare: convert(t.conditions, (*Condition).compare),
+		Success: convert(t.then, step),
+		Failure: convert(t.otherwise, step),
+	}
+	if !valid {
+		return nil
+	}
+	return request
+}
+
+func (c *Condition) compare() *pb.Compare {
+	return &pb.Compare{
+		Key: []byte(c.span.start), RangeEnd: []byte(c.span.end),
+		Target: c.target, Relation: pb.Relation(c.relation), Number: c.number, Value: c.value,
+	}
+}
+
+func convert[From, To any](from []From, one func(*From) To) []To {
+	if len(from) == 0 {
+		return nil
+	}
+	to := make([]To, len(from))
+	for i := range from {
+		to[i] = one(&from[i])
+	}
+	return to
+}
+
+func stampOf(response *pb.Response) Stamp {
+	return Stamp{response.GetHeader().GetEpoch(), response.GetHeader().GetIndex()}
+}
+
+func resultOf(response *pb.Response, err error) (Result, error) {
+	stamp := stampOf(response)
+	if err != nil {
+		return Result{Stamp: stamp}, err
+	}
+	switch r := response.Result.(type) {
+	case *pb.Response_LeaseGrant:
+		return Result{Stamp: stamp, Lease: LeaseID(r.LeaseGrant.Id), TTL: seconds(r.LeaseGrant.Ttl)}, nil
+	case *pb.Response_LeaseRenew:
+		return Result{Stamp: stamp, Lease: LeaseID(r.LeaseRenew.Id), TTL: seconds(r.LeaseRenew.Ttl)}, nil
+	case *pb.Response_LeaseTimeToLive:
+		lease := r.LeaseTimeToLive
+		keys := convert(lease.Keys, func(key *[]byte) Entry { return Entry{Key: string(*key), Lease: LeaseID(lease.Id)} })
+		return Result{Stamp: stamp, Lease: LeaseID(lease.Id), TTL: seconds(lease.Ttl), Entries: keys}, nil
+	}
+	return keysResult(response, stamp), nil
+}
+
+// keysAnswer is a whole response, or the result of one step of a transaction.
+type keysAnswer interface {
+	GetRange() *pb.RangeResponse
+	GetPut() *pb.PutResponse
+	GetDeleteRange() *pb.DeleteRangeResponse
+	GetAdd() *pb.AddResponse
+	GetTxn() *pb.TxnResponse
+}
+
+func keysResult(answer keysAnswer, stamp Stamp) Result {
+	result := Result{Stamp: stamp, Counter: answer.GetAdd().GetValue()}
+	if read := answer.GetRange(); read != nil {
+		result.Entries, result.More, result.Count = entriesOf(read.Kvs), read.More, read.Count
+	} else if previous := answer.GetPut().GetPrevKv(); previous != nil {
+		result.Entries = []Entry{entryOf(previous)}
+	} else if deletion := answer.GetDeleteRange(); deletion != nil {
+		result.Entries, result.Count = entriesOf(deletion.PrevKvs), deletion.Deleted
+	} else if txn := answer.GetTxn(); txn != nil {
+		result.Succeeded = txn.Succeeded
+		result.Results = convert(txn.Results, func(step **pb.Result) Result { return keysResult(*step, stamp) })
+	}
+	return result
+}
+
+func entriesOf(kvs []*pb.KeyValue) []Entry {
+	return convert(kvs, func(kv **pb.KeyValue) Entry { return entryOf(*kv) })
+}
+
+func entryOf(kv *pb.KeyValue) Entry {
+	value := kv.GetValue()
+	return Entry{
+		Key: string(kv.GetKey()),
+		// Values share their reply's buffer, which an append must not overwrite.
+		Value:   value[:len(value):len(value)],
+		Created: uint64(kv.GetCreateRevision()), Modified: uint64(kv.GetModRevision()),
+		Version: kv.GetVersion(), Lease: LeaseID(kv.GetLease()),
+	}
+}
+
+func seconds(n int64) time.Duration {
+	return time.Duration(min(max(n, 0), math.MaxInt64/int64(time.Second))) * time.Second
+}
+
+// writes reports whether a request needs a session to be safe to repeat.
+func writes(request *pb.Request) bool {
+	switch op := request.Op.(type) {
+	case *pb.Request_Put, *pb.Request_DeleteRange, *pb.Request_Add, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke:
+		return true
+	case *pb.Request_Txn:
+		return txnWrites(op.Txn)
+	}
+	return false
+}
+
+func txnWrites(txn *pb.TxnRequest) bool {
+	for _, branch := range [...][]*pb.Op{txn.GetSuccess(), txn.GetFailure()} {
+		for _, step := range branch {
+			if step.GetRange() == nil && (step.GetTxn() == nil || txnWrites(step.GetTxn())) {
+				return true
+			}
+		}
+	}
+	return false
+}
