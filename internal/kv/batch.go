@@ -1,0 +1,46 @@
+package kv
+
+import (
+	"encoding/binary"
+	"iter"
+)
+
+// Batch is the requests that one replica gathered.
+type Batch struct {
+	Seat int
+	// Data is made by AppendRequest and AppendVotes. Two such are one, end to end.
+	Data []byte
+}
+
+// author says who made a request. The replica that took it in says so, beside
+// the sealed bytes, where a client cannot. Further values are free for a
+// client's identity.
+type author uint64
+
+const (
+	byClient author = iota
+	byReplica
+)
+
+// AppendRequest adds a client's sealed request to a batch's data.
+func AppendRequest(data, sealed []byte) []byte {
+	return appendBytes(binary.AppendUvarint(data, uint64(byClient)), sealed)
+}
+
+// AppendVotes adds what Tick returned to a batch's data. Like any request, it
+// gets a response.
+func AppendVotes(data, sealed []byte) []byte {
+	return appendBytes(binary.AppendUvarint(data, uint64(byReplica)), sealed)
+}
+
+// requests yields a batch's sealed requests, up to the first broken frame.
+func requests(data []byte) iter.Seq2[author, []byte] {
+	return func(yield func(author, []byte) bool) {
+		for in := (reader{rest: data}); in.more(); {
+			by, sealed := author(in.number()), in.bytes()
+			if in.broken || !yield(by, sealed) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package kv
+
+import (
+	"slices"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// request is the state of the request in hand. It writes straight to the store,
+// and is rolled back if it then fails.
+type request struct {
+	failure pb.Error // the first; once set, results are thrown away
+	work    int64    // left to spend
+	room    int64    // left in the response
+	copies  []byte   // backs the keys and values in the response
+
+	// What to go back to.
+	changesBefore   int
+	dataBytesBefore int64
+
+	pending []change
+}
+
+// What things cost, in keys looked at by a scan.
+const (
+	lookupWork   = 16
+	bytesPerWork = 64
+)
+
+func (m *Machine) startRequest() {
+	m.request = request{
+		work:            m.limits.Work,
+		room:            m.limits.ResponseBytes,
+		copies:          reuse(m.request.copies),
+		changesBefore:   len(m.changes),
+		dataBytesBefore: m.meta.dataBytes,
+		pending:         m.request.pending[:0],
+	}
+}
+
+// execute runs a valid request. The response lasts until the next one starts.
+func (m *Machine) execute(r *pb.Request) *pb.Response {
+	m.startRequest()
+	response := new(pb.Response)
+	switch op := r.Op.(type) {
+	case *pb.Request_Range:
+		response.Result = &pb.Response_Range{Range: m.rangeKeys(op.Range)}
+	case *pb.Request_Put:
+		response.Result = &pb.Response_Put{Put: m.put(op.Put)}
+	case *pb.Request_DeleteRange:
+		response.Result = &pb.Response_DeleteRange{DeleteRange: m.deleteRange(op.DeleteRange)}
+	case *pb.Request_Add:
+		response.Result = &pb.Response_Add{Add: m.add(op.Add)}
+	case *pb.Request_Txn:
+		response.Result = &pb.Response_Txn{Txn: m.txn(op.Txn)}
+	case *pb.Request_LeaseRenew:
+		response.Result = &pb.Response_LeaseRenew{LeaseRenew: m.renew(op.LeaseRenew.Id)}
+	case *pb.Request_LeaseGrant:
+		response.Result = &pb.Response_LeaseGrant{LeaseGrant: m.grant(op.LeaseGrant)}
+	case *pb.Request_LeaseRevoke:
+		response.Result = &pb.Response_LeaseRevoke{LeaseRevoke: m.revoke(op.LeaseRevoke.Id)}
+	case *pb.Request_LeaseTimeToLive:
+		response.Result = &pb.Response_LeaseTimeToLive{LeaseTimeToLive: m.timeToLive(op.LeaseTimeToLive)}
+	case *pb.Request_LeaseList:
+		response.Result = &pb.Response_LeaseList{LeaseList: m.listLeases()}
+	case *pb.Request_History:
+		response.Result = &pb.Response_History{History: m.history(op.History)}
+	case *pb.Request_Compact:
+		response.Result = &pb.Response_Compact{Compact: m.compact(op.Compact.Revision)}
+	case *pb.Request_SessionOpen:
+		response.Result = &pb.Response_SessionOpen{SessionOpen: m.openSession()}
+	case *pb.Request_SessionClose:
+		response.Result = &pb.Response_SessionClose{SessionClose: m.closeSession(op.SessionClose)}
+	case *pb.Request_Status:
+		response.Result = &pb.Response_Status{Status: m.status()}
+	case *pb.Request_Hash:
+		response.Result = &pb.Response_Hash{Hash: m.hash(op.Hash.Revision)}
+	case *pb.Request_Epochs:
+		response.Result = &pb.Response_Epochs{Epochs: m.listEpochs(op.Epochs.After)}
+	}
+	if m.meta.dataBytes > max(m.limits.QuotaBytes, m.request.dataBytesBefore) {
+		m.fail(pb.Error_ERROR_NO_SPACE)
+	}
+	if !m.failed() {
+		m.commit()
+		return response
+	}
+	m.rollBack()
+	response.Result, response.Error = nil, m.request.failure
+	if response.Error == pb.Error_ERROR_COMPACTED {
+		response.CompactRevision = m.meta.compacted
+	}
+	return response
+}
+
+func (m *Machine) fail(code pb.Error) {
+	if !m.failed() {
+		m.request.failure = code
+	}
+}
+
+func (m *Machine) failed() bool { return m.request.failure != pb.Error_ERROR_NONE }
+
+// spend charges the request for work, and reports whether it may go on.
+func (m *Machine) spend(work, bytes int) bool {
+	m.request.work -= int64(work + bytes/bytesPerWork)
+	if m.request.work < 0 {
+		m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
+	}
+	return !m.failed()
+}
+
+// reserve takes room in the response for one item, and reports whether there was any.
+func (m *Machine) reserve(bytes int) bool {
+	m.request.room -= int64(keyOverhead + bytes)
+	if m.request.room < 0 {
+		m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
+	}
+	return !m.failed()
+}
+
+// keep copies bytes out of the store, to last as long as the request.
+func (m *Machine) keep(data []byte) []byte {
+	copies := m.request.copies
+	if len(data) > cap(copies)-len(copies) {
+		// Earlier copies stay where they are, so there is nothing to move.
+		copies = make([]byte, 0, max(len(data), 64<<10))
+	}
+	m.request.copies = append(copies, data...)
+	return slices.Clip(m.request.copies[len(copies):])
+}
+
+// revision is the one that the request sees: its own, once it has written.
+func (m *Machine) revision() int64 {
+	if len(m.request.pending) > 0 {
+		return m.meta.index + 1
+	}
+	return m.meta.index
+}
+
+// commit makes a revision of the request's changes, if it has any.
+func (m *Machine) commit() {
+	if len(m.request.pending) > 0 {
+		m.remember(m.request.pending, m.changes[m.request.changesBefore:])
+		m.meta.index++
+	}
+	m.forgetPending()
+}
+
+func (m *Machine) rollBack() {
+	for _, c := range slices.Backward(m.request.pending) {
+		before, after := decodeRecord(c.before), decodeRecord(c.after)
+		m.replace(c.key, &after, &before)
+	}
+	m.changes = m.changes[:m.request.changesBefore]
+	m.forgetPending()
+}
+
+// forgetPending lets go of the buffers that a large request outgrew.
+func (m *Machine) forgetPending() {
+	if m.request.pending = m.request.pending[:0]; cap(m.request.pending) > MaxTxnOps {
+		m.request.pending = nil
+	}
+}

@@ -1,0 +1,48 @@
+package kv
+
+import "cmp"
+
+// Limits bound the state and the work of one request. They decide outcomes, so
+// they must be the same on every replica. A zero field has its default.
+type Limits struct {
+	// Seats is the size of the group, of which a majority ends a lease. Default 1.
+	Seats int
+	// QuotaBytes bounds keys, values and leases. Default 8 GiB.
+	QuotaBytes int64
+	// HistoryBytes bounds past revisions. Default 256 MiB.
+	HistoryBytes int64
+	// Sessions bounds their number. Default 65,536.
+	Sessions int64
+	// SessionBytes bounds the responses that they remember. Default 128 MiB.
+	SessionBytes int64
+	// ResponseBytes bounds the keys and values in one response. Default 64 MiB.
+	ResponseBytes int64
+	// Work bounds one request, in keys looked at; changing one counts for
+	// about twenty. Default 32 million.
+	Work int64
+	// MinTTL is the shortest lease in seconds. Default 1.
+	MinTTL int64
+}
+
+func (l Limits) orDefaults() Limits {
+	return Limits{
+		Seats:         cmp.Or(l.Seats, 1),
+		QuotaBytes:    cmp.Or(l.QuotaBytes, 8<<30),
+		HistoryBytes:  cmp.Or(l.HistoryBytes, 256<<20),
+		Sessions:      cmp.Or(l.Sessions, 1<<16),
+		SessionBytes:  cmp.Or(l.SessionBytes, 128<<20),
+		ResponseBytes: cmp.Or(l.ResponseBytes, 64<<20),
+		Work:          cmp.Or(l.Work, 32_000_000),
+		MinTTL:        cmp.Or(l.MinTTL, 1),
+	}
+}
+
+// These limits are etcd's.
+const (
+	// MaxRequestBytes is the size of the largest write.
+	MaxRequestBytes = 3 << 19
+	// MaxTxnOps is the length of the longest list in a transaction.
+	MaxTxnOps = 128
+	// MaxTTL is the longest lease in seconds.
+	MaxTTL = 9_000_000_000
+)

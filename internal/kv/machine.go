@@ -1,0 +1,190 @@
+// Package kv is the replicated state machine: etcd's keys, revisions and
+// leases, with counters, sessions and epochs added.
+//
+// It is deterministic and total: the same entries give the same responses and
+// the same store everywhere, and neither a request nor the content of the store
+// can make it panic. All replicated state is in the store, because the store is
+// what is checked, checkpointed and repaired. Only the lease timers outlive a
+// call, and they decide nothing but when this replica votes.
+package kv
+
+import (
+	"slices"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+// Machine executes requests on a store, and has the same single owner. Whatever
+// it returns is worthless if the store's Err is set afterwards.
+type Machine struct {
+	// Timers may be handed on to the machine that replaces this one. Otherwise
+	// every lease starts its TTL afresh here, which is late but safe.
+	Timers *Timers
+
+	store  *store.Store
+	limits Limits
+
+	// Of the entry in hand.
+	meta    meta
+	changes []byte  // what it has changed, see changes.go
+	page    page    // history on its way to the store
+	session session // the one last used, on its way to the store
+
+	request request
+
+	keyBuffer, rowBuffer, responseBuffer, results []byte
+}
+
+// New returns a machine over a store. An empty store is at epoch 1, index 1.
+func New(s *store.Store, limits Limits) *Machine {
+	return &Machine{Timers: new(Timers), store: s, limits: limits.orDefaults()}
+}
+
+// Outcome is what came of one entry. Its bytes are the caller's to keep.
+type Outcome struct {
+	// Responses has, for each batch of the kept seat in order, the sealed
+	// response to each of its requests in order.
+	Responses [][][]byte
+	// Changes is for DecodeChanges. It is nil unless the index rose.
+	Changes      []byte
+	Epoch, Index uint64
+}
+
+// Epoch returns the epoch of the last reset.
+func (m *Machine) Epoch() uint64 {
+	m.begin()
+	return uint64(m.meta.epoch)
+}
+
+// Index returns the latest revision.
+func (m *Machine) Index() uint64 {
+	m.begin()
+	return uint64(m.meta.index)
+}
+
+// Apply executes one entry of the log, and returns the responses to the batches
+// that keepSeat made. All responses and events go into a running hash in the
+// store, so two replicas with one root gave the same answers.
+func (m *Machine) Apply(batches []Batch, keepSeat int) Outcome {
+	m.begin()
+	first := m.meta.index + 1
+	var outcome Outcome
+	for _, batch := range batches {
+		if batch.Seat == keepSeat {
+			outcome.Responses = append(outcome.Responses, m.applyBatch(batch, true))
+		} else {
+			m.applyBatch(batch, false)
+		}
+	}
+	m.saveSession()
+	m.savePage()
+	m.trimHistory()
+	m.sweepSessions()
+	if len(m.changes) > 0 {
+		outcome.Changes = m.sealChanges(first)
+	}
+	return m.finish(outcome)
+}
+
+func (m *Machine) applyBatch(batch Batch, keep bool) (responses [][]byte) {
+	var ends []int
+	buffer := reuse(m.responseBuffer)
+	for author, sealed := range requests(batch.Data) {
+		buffer = m.applyRequest(buffer, sealed, author, batch.Seat)
+		m.results = append(m.results, buffer[len(buffer)-pb.ChecksumSize:]...)
+		if keep {
+			ends = append(ends, len(buffer))
+		} else {
+			buffer = buffer[:0]
+		}
+	}
+	m.responseBuffer = buffer
+	buffer, responses = slices.Clone(buffer), make([][]byte, len(ends))
+	start := 0
+	for i, end := range ends {
+		responses[i], start = buffer[start:end:end], end
+	}
+	return responses
+}
+
+// applyRequest appends the sealed response to a buffer.
+func (m *Machine) applyRequest(buffer, sealed []byte, author author, seat int) []byte {
+	r, err := pb.OpenRequest(sealed)
+	if err == nil && author == byReplica && r.GetExpiryVotes() != nil {
+		m.countVotes(r.GetExpiryVotes(), seat)
+		return m.appendResponse(buffer, new(pb.Response), sealed)
+	}
+	if err == nil {
+		err = validate(r, len(sealed)-pb.ChecksumSize)
+	}
+	switch {
+	case err != nil:
+		return m.appendError(buffer, err, sealed)
+	case needsSession(r):
+		return m.applyOnce(buffer, r, sealed)
+	}
+	return m.appendResponse(buffer, m.execute(r), sealed)
+}
+
+// Read answers a sealed request that is ReadOnly, and changes nothing.
+func (m *Machine) Read(sealed []byte) []byte {
+	m.begin()
+	r, err := pb.OpenRequest(sealed)
+	if err == nil {
+		err = validate(r, len(sealed)-pb.ChecksumSize)
+	}
+	if err == nil && !ReadOnly(r) {
+		err = pb.Error_ERROR_MALFORMED
+	}
+	if err != nil {
+		return m.appendError(nil, err, sealed)
+	}
+	response := m.execute(r)
+	// Timers differ between replicas, so only a read may show them.
+	if lease := response.GetLeaseTimeToLive(); lease != nil {
+		lease.Ttl = m.timeLeft(lease.Id)
+	}
+	return m.appendResponse(nil, response, sealed)
+}
+
+func (m *Machine) appendResponse(buffer []byte, response *pb.Response, sealedRequest []byte) []byte {
+	response.Header = &pb.Header{Epoch: uint64(m.meta.epoch), Index: uint64(m.meta.index)}
+	return pb.AppendSealedResponse(buffer, response, sealedRequest)
+}
+
+func (m *Machine) appendError(buffer []byte, err error, sealedRequest []byte) []byte {
+	code, ok := err.(pb.Error)
+	if !ok {
+		code = pb.Error_ERROR_MALFORMED
+	}
+	return m.appendResponse(buffer, &pb.Response{Error: code}, sealedRequest)
+}
+
+// begin forgets everything that the last call left outside the store.
+func (m *Machine) begin() {
+	m.loadMeta()
+	m.changes, m.results = reuse(m.changes), reuse(m.results)
+	m.page = page{rows: reuse(m.page.rows)}
+	m.session.loaded = false
+}
+
+func (m *Machine) finish(outcome Outcome) Outcome {
+	if n := len(outcome.Changes); n > 0 {
+		m.results = append(m.results, outcome.Changes[n-len(sum.Hash{}):]...)
+	}
+	m.results = append(m.results, m.meta.results[:]...)
+	m.meta.results = sum.Of(m.results)
+	m.saveMeta()
+	outcome.Epoch, outcome.Index = uint64(m.meta.epoch), uint64(m.meta.index)
+	return outcome
+}
+
+// reuse empties a buffer, and lets it go if one large request has swollen it.
+func reuse[T any](buffer []T) []T {
+	if cap(buffer) > 4<<20 {
+		return nil
+	}
+	return buffer[:0]
+}

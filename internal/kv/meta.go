@@ -1,0 +1,77 @@
+package kv
+
+import (
+	"encoding/binary"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+// meta is the one row of totals, read once and written once for each entry.
+type meta struct {
+	epoch, index int64
+	// compacted is the oldest readable revision; as in etcd, -1 at first.
+	compacted int64
+	// serial counts out names for renewals and sessions, and dates their use.
+	serial int64
+	// chain is a hash of every change up to index.
+	chain int64
+
+	keys, leases, sessions                int64
+	dataBytes, historyBytes, sessionBytes int64
+
+	// Eviction looks from the session at hand on for one last used by idle.
+	hand, idle int64
+
+	// results is a hash of every response and event.
+	results sum.Hash
+}
+
+func (t *meta) numbers() [13]*int64 {
+	return [...]*int64{
+		&t.epoch, &t.index, &t.compacted, &t.serial, &t.chain,
+		&t.keys, &t.leases, &t.sessions, &t.dataBytes, &t.historyBytes, &t.sessionBytes,
+		&t.hand, &t.idle,
+	}
+}
+
+func (t *meta) nextSerial() int64 {
+	t.serial++
+	return t.serial
+}
+
+// loadMeta starts from the beginning if the store has no meta.
+func (m *Machine) loadMeta() (found bool) {
+	m.meta = meta{epoch: 1, index: 1, compacted: -1}
+	row, _ := m.store.Get(m.key(metadata, nil))
+	numbers := m.meta.numbers()
+	if len(row) != 8*len(numbers)+len(sum.Hash{}) {
+		return false
+	}
+	for i, n := range numbers {
+		*n = int64(binary.BigEndian.Uint64(row[8*i:]))
+	}
+	m.meta.results = sum.Hash(row[8*len(numbers):])
+	return true
+}
+
+func (m *Machine) saveMeta() {
+	row := reuse(m.rowBuffer)
+	for _, n := range m.meta.numbers() {
+		row = binary.BigEndian.AppendUint64(row, uint64(*n))
+	}
+	m.rowBuffer = append(row, m.meta.results[:]...)
+	m.store.Put(m.key(metadata, nil), m.rowBuffer)
+}
+
+func (m *Machine) status() *pb.StatusResponse {
+	return &pb.StatusResponse{
+		Keys:            m.meta.keys,
+		Leases:          m.meta.leases,
+		Sessions:        m.meta.sessions,
+		DataBytes:       m.meta.dataBytes,
+		HistoryBytes:    m.meta.historyBytes,
+		QuotaBytes:      m.limits.QuotaBytes,
+		CompactRevision: max(m.meta.compacted, 0),
+	}
+}

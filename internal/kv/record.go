@@ -1,0 +1,148 @@
+package kv
+
+import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+
+// moment names one change: its revision, and its place among that revision's.
+type moment struct{ revision, step int64 }
+
+func (a moment) before(b moment) bool {
+	return a.revision < b.revision || a.revision == b.revision && a.step < b.step
+}
+
+// record is a key's state after a change. A deletion leaves a tombstone, whose
+// version is 0, and a key of which nothing is known has the zero record.
+type record struct {
+	written                 moment
+	created, version, lease int64
+	// shortcuts lead to earlier changes of this key, oldest first: its first in
+	// each of the blocks of revisions that hold this one. See blockBits.
+	shortcuts []byte
+	value     []byte
+
+	encoded []byte
+}
+
+// History keeps what each change replaced, so a key's past is a chain that leads
+// back from its record. A busy key's chain has tens of thousands of links; with
+// a shortcut for each of these nested blocks of revisions a walk takes about
+// twenty, and a key that is seldom written has no shortcuts to store.
+var blockBits = [...]int{17, 14, 11, 8, 5}
+
+// keyOverhead is what the quota charges for a key or a lease beyond its bytes.
+const keyOverhead = 32
+
+func (r *record) live() bool      { return r.version != 0 }
+func (r *record) tombstone() bool { return r.version == 0 && len(r.encoded) > 0 }
+
+// appendHead encodes all but the value, which follows it.
+func (r *record) appendHead(to []byte) []byte {
+	to = appendNumbers(to, r.written.revision, r.written.step, r.written.revision-r.created, r.version, r.lease)
+	return appendBytes(to, r.shortcuts)
+}
+
+func decodeRecord(encoded []byte) record {
+	in := reader{rest: encoded}
+	r := record{written: moment{in.number(), in.number()}, encoded: encoded}
+	r.created, r.version, r.lease = r.written.revision-in.number(), in.number(), in.number()
+	r.shortcuts = in.bytes()
+	r.value = in.rest
+	if in.broken {
+		return record{}
+	}
+	return r
+}
+
+// nextShortcut reads one of r's shortcuts. In the blocks for which it has none,
+// its own change is the first.
+func (r *record) nextShortcut(in *reader) moment {
+	if !in.more() {
+		return r.written
+	}
+	return moment{r.written.revision - in.number(), in.number()}
+}
+
+// appendShortcuts encodes those of the record that replaces r at a revision.
+func (r *record) appendShortcuts(to []byte, revision int64) []byte {
+	in := reader{rest: r.shortcuts}
+	for _, bits := range blockBits {
+		if len(r.encoded) == 0 || r.written.revision>>bits != revision>>bits {
+			break
+		}
+		first := r.nextShortcut(&in)
+		to = appendNumbers(to, revision-first.revision, first.step)
+	}
+	return to
+}
+
+// oldestChangeAfter returns the oldest change after a revision that r knows of.
+func (r *record) oldestChangeAfter(revision int64) moment {
+	for in := (reader{rest: r.shortcuts}); in.more(); {
+		if first := r.nextShortcut(&in); first.revision > revision {
+			return first
+		}
+	}
+	return r.written
+}
+
+// keyValue shares the bytes of key and r. It is nil unless r is live.
+func (r *record) keyValue(key []byte) *pb.KeyValue {
+	if !r.live() {
+		return nil
+	}
+	return &pb.KeyValue{
+		Key:            key,
+		CreateRevision: r.created,
+		ModRevision:    r.written.revision,
+		Version:        r.version,
+		Value:          r.value,
+		Lease:          r.lease,
+	}
+}
+
+// current returns a key's record if it is live. Like all that comes from the
+// store, its bytes last until the next write.
+func (m *Machine) current(key []byte) record {
+	encoded, _ := m.store.Get(m.key(records, key))
+	return decodeRecord(encoded)
+}
+
+// latest returns a key's record or its tombstone.
+func (m *Machine) latest(key []byte) record {
+	encoded, found := m.store.Get(m.key(records, key))
+	if !found {
+		encoded, _ = m.store.Get(m.key(tombstones, key))
+	}
+	return decodeRecord(encoded)
+}
+
+// replace changes a key's record in the store, with all that follows from it.
+// Swapping before and after undoes it.
+func (m *Machine) replace(key []byte, before, after *record) {
+	if after.live() {
+		m.store.Put(m.key(records, key), after.encoded)
+	} else if before.live() {
+		m.store.Delete(m.key(records, key))
+	}
+	if after.tombstone() {
+		m.store.Put(m.key(tombstones, key), after.encoded)
+	} else if before.tombstone() {
+		m.store.Delete(m.key(tombstones, key))
+	}
+	if before.lease != after.lease {
+		if before.lease != 0 {
+			m.store.Delete(m.key(attachments, key, before.lease))
+		}
+		if after.lease != 0 {
+			m.store.Put(m.key(attachments, key, after.lease), nil)
+		}
+	}
+	m.meta.count(key, before, -1)
+	m.meta.count(key, after, +1)
+}
+
+func (t *meta) count(key []byte, r *record, sign int64) {
+	if r.live() {
+		t.keys += sign
+		t.dataBytes += sign * int64(keyOverhead+len(key)+len(r.value))
+	}
+}

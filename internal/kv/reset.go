@@ -1,0 +1,124 @@
+package kv
+
+import (
+	"bytes"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/store"
+)
+
+// Reset is an entry that opens an epoch.
+type Reset struct {
+	Epoch uint64
+	// Index is the least index to open at. The machine's own index is not
+	// believed if it has reached Horizon.
+	Index, Horizon uint64
+	// From and To are the span of log positions that may be lost.
+	From, To uint64
+	// Lossy says that confirmed writes may be lost.
+	Lossy bool
+}
+
+// Bounds on the records of resets.
+const (
+	keptEpochs    = 64
+	keptRanges    = 256
+	keptKeyLength = 256
+)
+
+// Reset opens an epoch. History and sessions end, and lease timers start again;
+// all three lazily, so it takes no time unless the store has lost something.
+func (m *Machine) Reset(r Reset) Outcome {
+	m.begin()
+	lost := m.store.TakeLost()
+	record := &pb.Epoch{Epoch: r.Epoch, Index: r.Index, LostFrom: r.From, LostTo: r.To}
+	sane := m.loadMeta() && uint64(m.meta.index) < r.Horizon
+	if sane || len(lost) == 0 && uint64(m.meta.index) < r.Horizon {
+		record.PreviousEpoch, record.PreviousIndex = uint64(m.meta.epoch), uint64(m.meta.index)
+	}
+	if own := uint64(m.meta.index); own < r.Horizon {
+		record.Index = max(r.Index, own+1)
+	}
+	sane = sane && len(lost) == 0 && uint64(m.meta.epoch) < r.Epoch
+
+	m.meta.epoch, m.meta.index, m.meta.compacted = int64(r.Epoch), int64(record.Index), int64(record.Index)
+	m.meta.sessions, m.meta.sessionBytes = 0, 0
+	if !sane {
+		lost = append(lost, m.mend()...)
+	}
+	record.LostKeys, record.LostLeases = lostKeys(lost), len(clip(lost, leases)) > 0
+	record.Lossy = r.Lossy || len(record.LostKeys) > 0 || record.LostLeases
+	m.saveEpoch(record)
+	return m.finish(Outcome{Changes: m.sealChanges(m.meta.index + 1)})
+}
+
+// clip returns the parts of some ranges that lie in a table, as its clients' keys.
+func clip(ranges []store.Range, t table) (clipped []*pb.KeyRange) {
+	all := t.all()
+	for _, r := range ranges {
+		endless := len(r.To) == 0 || bytes.Compare(r.To, all.to) >= 0
+		if bytes.Compare(r.From, all.to) >= 0 || !endless && bytes.Compare(r.To, all.from) <= 0 {
+			continue
+		}
+		part := new(pb.KeyRange)
+		if bytes.Compare(r.From, all.from) > 0 {
+			part.Start = r.From[1:]
+		}
+		if !endless {
+			part.End = r.To[1:]
+		}
+		clipped = append(clipped, part)
+	}
+	return clipped
+}
+
+// lostKeys keeps an epoch's record small, only ever by widening what it says.
+func lostKeys(lost []store.Range) (ranges []*pb.KeyRange) {
+	exact := clip(lost, records)
+	run := len(exact)/keptRanges + 1
+	for i, r := range exact {
+		start, end := r.Start[:min(len(r.Start), keptKeyLength)], r.End
+		if len(end) > keptKeyLength {
+			end = afterPrefix(end[:keptKeyLength])
+		}
+		if i%run == 0 {
+			ranges = append(ranges, &pb.KeyRange{Start: start, End: end})
+			continue
+		}
+		last := ranges[len(ranges)-1]
+		if bytes.Compare(start, last.Start) < 0 {
+			last.Start = start
+		}
+		if len(last.End) > 0 && (len(end) == 0 || bytes.Compare(end, last.End) > 0) {
+			last.End = end
+		}
+	}
+	return ranges
+}
+
+func (m *Machine) saveEpoch(record *pb.Epoch) {
+	// Any later epoch was beyond the horizon.
+	m.drop(span{epochs.append(nil, m.meta.epoch), epochs.all().to})
+	row, _ := record.MarshalVT()
+	m.store.Put(m.key(epochs, nil, m.meta.epoch), row)
+
+	var keys [][]byte
+	m.scan(epochs.all(), func(key, _ []byte) bool {
+		keys = append(keys, key)
+		return true
+	})
+	if len(keys) > keptEpochs {
+		m.drop(span{epochs.all().from, keys[len(keys)-keptEpochs]})
+	}
+}
+
+func (m *Machine) listEpochs(after uint64) *pb.EpochsResponse {
+	response := new(pb.EpochsResponse)
+	m.scan(epochs.all(), func(_, row []byte) bool {
+		if record := new(pb.Epoch); record.UnmarshalVT(row) == nil && record.Epoch > after {
+			response.Epochs = append(response.Epochs, record)
+		}
+		return m.reserve(len(row))
+	})
+	return response
+}

@@ -1,0 +1,199 @@
+package kv
+
+import (
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// session remembers the responses to a client's writes, in buckets of
+// consecutive sequence numbers. The newest bucket is in the session's own row,
+// so a client with few writes in flight costs one row.
+//
+// Invariant: a sequence number at or above floor was applied if and only if it
+// is in its bucket. Forgetting anything raises floor or ends the session, and
+// neither is ever undone, so no retry is applied twice however late it comes.
+type session struct {
+	loaded bool
+	id     int64
+
+	floor uint64
+	// used is the serial of its latest use.
+	used int64
+	// newest numbers the bucket in responses.
+	newest uint64
+	// olderBytes is the size of the buckets before that.
+	olderBytes int64
+	responses  []byte
+
+	// As it was loaded.
+	savedFloor uint64
+	savedBytes int64
+}
+
+const bucketSize = 32
+
+// Shares of Limits.SessionBytes.
+const (
+	sessionShare  = 8  // a session that holds more forgets its oldest responses
+	responseShare = 64 // of a larger response, only the fact of it is remembered
+)
+
+func decodeSession(id int64, row []byte) session {
+	in := reader{rest: row}
+	s := session{id: id, used: in.number(), floor: uint64(in.number()), newest: uint64(in.number()), olderBytes: in.number()}
+	s.loaded, s.responses = !in.broken, in.rest
+	s.savedFloor, s.savedBytes = s.floor, s.bytes()
+	return s
+}
+
+func (s *session) bytes() int64 { return s.olderBytes + int64(len(s.responses)) }
+
+func needsSession(r *pb.Request) bool {
+	return r.Session != nil && r.GetSessionOpen() == nil && r.GetSessionClose() == nil && !ReadOnly(r)
+}
+
+// applyOnce is applyRequest for a write in a session.
+func (m *Machine) applyOnce(buffer []byte, r *pb.Request, sealed []byte) []byte {
+	s, sequence := &m.session, r.Session.Sequence
+	switch {
+	case r.Session.Epoch != uint64(m.meta.epoch):
+		return m.appendError(buffer, pb.Error_ERROR_SESSION_EPOCH, sealed)
+	case !m.loadSession(int64(r.Session.Id)):
+		return m.appendError(buffer, pb.Error_ERROR_SESSION_NOT_FOUND, sealed)
+	case sequence < s.floor:
+		return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, sealed)
+	}
+	s.floor = max(s.floor, min(r.Session.AnsweredBelow, sequence))
+	for in := (reader{rest: m.bucket(sequence / bucketSize)}); in.more(); {
+		if slot, first := in.number(), in.bytes(); uint64(slot) == sequence%bucketSize {
+			if !pb.Answers(first, sealed) {
+				return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, sealed)
+			}
+			return append(buffer, first...)
+		}
+	}
+	start := len(buffer)
+	buffer = m.appendResponse(buffer, m.execute(r), sealed)
+	m.keepResponse(sequence, buffer[start:])
+	return buffer
+}
+
+// bucket returns a slot and a sealed response for each of its writes.
+func (m *Machine) bucket(number uint64) []byte {
+	s := &m.session
+	switch {
+	case number > s.newest:
+		return nil
+	case number == s.newest:
+		return s.responses
+	}
+	responses, _ := m.store.Get(m.bucketKey(number))
+	return responses
+}
+
+func (m *Machine) bucketKey(number uint64) []byte {
+	return m.key(buckets, nil, m.meta.epoch, m.session.id, int64(number))
+}
+
+func (m *Machine) keepResponse(sequence uint64, sealed []byte) {
+	if int64(len(sealed)) > m.limits.SessionBytes/responseShare {
+		sealed = nil
+	}
+	s, number := &m.session, sequence/bucketSize
+	if number > s.newest {
+		if s.newest >= s.floor/bucketSize && len(s.responses) > 0 {
+			m.store.Put(m.bucketKey(s.newest), s.responses)
+			s.olderBytes += int64(len(s.responses))
+		}
+		s.newest, s.responses = number, s.responses[:0]
+	}
+	if number == s.newest {
+		s.responses = appendBytes(appendNumbers(s.responses, int64(sequence%bucketSize)), sealed)
+		return
+	}
+	older := m.bucket(number)
+	m.rowBuffer = appendBytes(appendNumbers(append(reuse(m.rowBuffer), older...), int64(sequence%bucketSize)), sealed)
+	s.olderBytes += int64(len(m.rowBuffer) - len(older))
+	m.store.Put(m.bucketKey(number), m.rowBuffer)
+}
+
+// loadSession holds one session outside the store, since a batch tends to have
+// runs of writes from one client.
+func (m *Machine) loadSession(id int64) (found bool) {
+	if m.session.loaded && m.session.id == id {
+		return true
+	}
+	m.saveSession()
+	row, _ := m.store.Get(m.key(sessions, nil, m.meta.epoch, id))
+	buffer := reuse(m.session.responses)
+	m.session = decodeSession(id, row)
+	m.session.responses = append(buffer, m.session.responses...)
+	return m.session.loaded
+}
+
+func (m *Machine) saveSession() {
+	s := &m.session
+	if !s.loaded {
+		return
+	}
+	m.forgetOlder()
+	row := appendNumbers(reuse(m.rowBuffer), m.meta.nextSerial(), int64(s.floor), int64(s.newest), s.olderBytes)
+	head := len(row)
+	for in := (reader{rest: s.responses}); in.more(); {
+		if slot, sealed := in.number(), in.bytes(); s.newest*bucketSize+uint64(slot) >= s.floor {
+			row = appendBytes(appendNumbers(row, slot), sealed)
+		}
+	}
+	m.store.Put(m.key(sessions, nil, m.meta.epoch, s.id), row)
+	m.meta.sessionBytes += s.olderBytes + int64(len(row)-head) - s.savedBytes
+	m.rowBuffer, s.loaded = row, false
+	m.evictSessions()
+}
+
+// forgetOlder drops the buckets below the floor, and more if the session is too large.
+func (m *Machine) forgetOlder() {
+	s := &m.session
+	tooLarge := func() bool { return s.olderBytes > m.limits.SessionBytes/sessionShare }
+	if s.olderBytes == 0 || s.floor/bucketSize == s.savedFloor/bucketSize && !tooLarge() {
+		return
+	}
+	older := buckets.under(m.meta.epoch, s.id)
+	m.scan(older, func(key, responses []byte) bool {
+		number := uint64(lastNumber(key))
+		if number >= s.floor/bucketSize && !tooLarge() {
+			return false
+		}
+		s.floor = max(s.floor, (number+1)*bucketSize)
+		s.olderBytes -= int64(len(responses))
+		return true
+	})
+	m.drop(span{older.from, m.bucketKey(s.floor / bucketSize)})
+}
+
+func (m *Machine) openSession() *pb.SessionOpenResponse {
+	m.saveSession()
+	m.session = session{loaded: true, id: m.meta.nextSerial()}
+	m.meta.sessions++
+	m.saveSession()
+	return &pb.SessionOpenResponse{Id: uint64(m.session.id)}
+}
+
+// closeSession succeeds if the session has already ended.
+func (m *Machine) closeSession(r *pb.SessionCloseRequest) *pb.SessionCloseResponse {
+	m.saveSession()
+	if r.Epoch == uint64(m.meta.epoch) {
+		m.endSession(int64(r.Id))
+	}
+	return new(pb.SessionCloseResponse)
+}
+
+func (m *Machine) endSession(id int64) (found bool) {
+	row, _ := m.store.Get(m.key(sessions, nil, m.meta.epoch, id))
+	s := decodeSession(id, row)
+	if !m.store.Delete(m.key(sessions, nil, m.meta.epoch, id)) {
+		return false
+	}
+	m.drop(buckets.under(m.meta.epoch, id))
+	m.meta.sessions--
+	m.meta.sessionBytes -= s.bytes()
+	return true
+}

@@ -1,0 +1,125 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// txn takes etcd's three passes, so that it gives etcd's errors: choose every
+// branch, check the chosen operations against the state before any of them,
+// and run them. Running can still fail, and is then rolled back.
+func (m *Machine) txn(r *pb.TxnRequest) *pb.TxnResponse {
+	response := m.choose(r)
+	m.check(r, response)
+	m.run(r, response)
+	return response
+}
+
+// choose returns a response with the outcome of every comparison filled in.
+func (m *Machine) choose(r *pb.TxnRequest) *pb.TxnResponse {
+	response := &pb.TxnResponse{Succeeded: true}
+	for _, c := range r.Compare {
+		response.Succeeded = response.Succeeded && m.holds(c)
+	}
+	ops := branch(r, response)
+	response.Results = make([]*pb.Result, len(ops))
+	for i, op := range ops {
+		response.Results[i] = new(pb.Result)
+		if nested := op.GetTxn(); nested != nil {
+			response.Results[i].Result = &pb.Result_Txn{Txn: m.choose(nested)}
+		}
+	}
+	return response
+}
+
+func branch(r *pb.TxnRequest, chosen *pb.TxnResponse) []*pb.Op {
+	if chosen.Succeeded {
+		return r.Success
+	}
+	return r.Failure
+}
+
+func (m *Machine) check(r *pb.TxnRequest, chosen *pb.TxnResponse) {
+	for i, op := range branch(r, chosen) {
+		switch op := op.Op.(type) {
+		case *pb.Op_Range:
+			if op.Range.Revision != 0 {
+				m.requireRevision(op.Range.Revision)
+			}
+		case *pb.Op_Put:
+			m.requireLease(op.Put.Lease)
+			if op.Put.IgnoreValue || op.Put.IgnoreLease {
+				if found := m.current(op.Put.Key); !found.live() {
+					m.fail(pb.Error_ERROR_KEY_NOT_FOUND)
+				}
+			}
+		case *pb.Op_Txn:
+			m.check(op.Txn, chosen.Results[i].GetTxn())
+		}
+	}
+}
+
+func (m *Machine) run(r *pb.TxnRequest, response *pb.TxnResponse) {
+	for i, op := range branch(r, response) {
+		if m.failed() {
+			return
+		}
+		result := response.Results[i]
+		switch op := op.Op.(type) {
+		case *pb.Op_Range:
+			result.Result = &pb.Result_Range{Range: m.rangeKeys(op.Range)}
+		case *pb.Op_Put:
+			result.Result = &pb.Result_Put{Put: m.putWithKnownLease(op.Put)}
+		case *pb.Op_DeleteRange:
+			result.Result = &pb.Result_DeleteRange{DeleteRange: m.deleteRange(op.DeleteRange)}
+		case *pb.Op_Add:
+			result.Result = &pb.Result_Add{Add: m.add(op.Add)}
+		case *pb.Op_Txn:
+			m.run(op.Txn, result.GetTxn())
+		}
+		result.Revision = m.revision()
+	}
+}
+
+func (m *Machine) holds(c *pb.Compare) bool {
+	holds, empty := true, true
+	m.eachCurrent(c.Key, c.RangeEnd, func(_ []byte, found record) bool {
+		holds, empty = holdsFor(c, &found), false
+		return holds
+	})
+	if empty {
+		return c.Target != pb.CompareTarget_COMPARE_TARGET_VALUE && holdsFor(c, &record{})
+	}
+	return holds
+}
+
+// holdsFor is as lenient as etcd: an unknown target is equal, and an unknown
+// relation holds.
+func holdsFor(c *pb.Compare, r *record) bool {
+	order := 0
+	switch c.Target {
+	case pb.CompareTarget_COMPARE_TARGET_VERSION:
+		order = cmp.Compare(r.version, c.Number)
+	case pb.CompareTarget_COMPARE_TARGET_CREATE:
+		order = cmp.Compare(r.created, c.Number)
+	case pb.CompareTarget_COMPARE_TARGET_MOD:
+		order = cmp.Compare(r.written.revision, c.Number)
+	case pb.CompareTarget_COMPARE_TARGET_VALUE:
+		order = bytes.Compare(r.value, c.Value)
+	case pb.CompareTarget_COMPARE_TARGET_LEASE:
+		order = cmp.Compare(r.lease, c.Number)
+	}
+	switch c.Relation {
+	case pb.Relation_RELATION_EQUAL:
+		return order == 0
+	case pb.Relation_RELATION_GREATER:
+		return order > 0
+	case pb.Relation_RELATION_LESS:
+		return order < 0
+	case pb.Relation_RELATION_NOT_EQUAL:
+		return order != 0
+	}
+	return true
+}

@@ -1,0 +1,110 @@
+package kv
+
+import (
+	"bytes"
+	"strconv"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+func (m *Machine) put(r *pb.PutRequest) *pb.PutResponse {
+	m.requireLease(r.Lease)
+	return m.putWithKnownLease(r)
+}
+
+func (m *Machine) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
+	before := m.latest(r.Key)
+	value, lease := r.Value, r.Lease
+	if r.IgnoreValue {
+		value = before.value
+	}
+	if r.IgnoreLease {
+		lease = before.lease
+	}
+	if (r.IgnoreValue || r.IgnoreLease) && !before.live() {
+		m.fail(pb.Error_ERROR_KEY_NOT_FOUND)
+	}
+	if !m.spend(lookupWork, len(value)+len(before.value)) {
+		return nil
+	}
+	response := new(pb.PutResponse)
+	if r.PrevKv {
+		response.PrevKv = m.export(r.Key, &before)
+	}
+	m.set(r.Key, before, value, lease)
+	return response
+}
+
+func (m *Machine) add(r *pb.AddRequest) *pb.AddResponse {
+	before := m.latest(r.Key)
+	var count int64
+	if before.live() {
+		var ok bool
+		if count, ok = parseCounter(before.value); !ok {
+			m.fail(pb.Error_ERROR_NOT_A_NUMBER)
+		}
+	}
+	total := count + r.Delta
+	if (total < count) != (r.Delta < 0) {
+		m.fail(pb.Error_ERROR_OVERFLOW)
+	}
+	if m.failed() {
+		return nil
+	}
+	var text [longestCounter]byte
+	m.set(r.Key, before, m.keep(strconv.AppendInt(text[:0], total, 10)), before.lease)
+	return &pb.AddResponse{Value: total}
+}
+
+const longestCounter = len("-9223372036854775808")
+
+func parseCounter(text []byte) (count int64, ok bool) {
+	if len(text) > longestCounter {
+		return 0, false
+	}
+	count, err := strconv.ParseInt(string(text), 10, 64)
+	return count, err == nil
+}
+
+func (m *Machine) deleteRange(r *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
+	response := new(pb.DeleteRangeResponse)
+	var keys [][]byte
+	m.eachCurrent(r.Key, r.RangeEnd, func(key []byte, found record) bool {
+		keys = append(keys, bytes.Clone(key))
+		if r.PrevKv {
+			response.PrevKvs = append(response.PrevKvs, m.export(key, &found))
+		}
+		return m.spend(lookupWork, len(key)+len(found.value))
+	})
+	if m.failed() {
+		return nil
+	}
+	for _, key := range keys {
+		m.remove(key, m.current(key))
+	}
+	response.Deleted = int64(len(keys))
+	return response
+}
+
+func (m *Machine) set(key []byte, before record, value []byte, lease int64) {
+	after := record{created: before.created, version: before.version + 1, lease: lease, value: value}
+	if !before.live() {
+		after.created = m.meta.index + 1
+	}
+	m.write(key, before, after)
+}
+
+func (m *Machine) remove(key []byte, before record) {
+	m.write(key, before, record{created: m.meta.index + 1})
+}
+
+// write makes one change of the request in hand.
+func (m *Machine) write(key []byte, before, after record) {
+	after.written = moment{m.meta.index + 1, int64(len(m.request.pending))}
+	after.shortcuts = before.appendShortcuts(reuse(m.rowBuffer), after.written.revision)
+	m.rowBuffer = after.appendHead(after.shortcuts)
+	c := m.appendChange(key, before.encoded, m.rowBuffer[len(after.shortcuts):], after.value)
+	m.request.pending = append(m.request.pending, c)
+	after.encoded = c.after
+	m.replace(key, &before, &after)
+}
