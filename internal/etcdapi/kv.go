@@ -1,0 +1,49 @@
+package etcdapi
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+func (s *service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
+	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Range{Range: rangeRequest(r)}})
+	if err != nil {
+		return nil, err
+	}
+	return rangeResponse(s.header(response.Header), response.GetRange()), nil
+}
+
+func (s *service) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {
+	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Put{Put: putRequest(r)}})
+	if err != nil {
+		return nil, err
+	}
+	return putResponse(s.header(response.Header), response.GetPut()), nil
+}
+
+func (s *service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_DeleteRange{DeleteRange: deleteRequest(r)}})
+	if err != nil {
+		return nil, err
+	}
+	return deleteResponse(s.header(response.Header), response.GetDeleteRange()), nil
+}
+
+func (s *service) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
+	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: txnRequest(r)}})
+	if err != nil {
+		return nil, err
+	}
+	return txnResponse(s.header(response.Header), response.GetTxn()), nil
+}
+
+func (s *service) Compact(ctx context.Context, r *pb.CompactionRequest) (*pb.CompactionResponse, error) {
+	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Compact{Compact: &v1.CompactRequest{Revision: r.Revision}}})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.CompactionResponse{Header: s.header(response.Header)}, nil
+}

@@ -1,0 +1,112 @@
+package etcdapi
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// Clients turn features on by etcd's version, so we give the one that we match.
+const (
+	etcdVersion        = "3.7.4"
+	etcdClusterVersion = "3.7.0"
+)
+
+// status is also the barrier for replies that need nothing but a header.
+func (s *service) status(ctx context.Context) (*pb.ResponseHeader, *v1.StatusResponse, error) {
+	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}})
+	return s.header(response.GetHeader()), response.GetStatus(), err
+}
+
+func (s *service) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	header, _, err := s.status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	out := &pb.MemberListResponse{Header: header}
+	for seat, member := range s.backend.Group().Members {
+		out.Members = append(out.Members, &pb.Member{
+			ID:         memberID(s.clusterID, seat),
+			Name:       member.Name,
+			PeerURLs:   []string{member.PeerURL},
+			ClientURLs: []string{member.ClientURL},
+		})
+	}
+	return out, nil
+}
+
+func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+	header, state, err := s.status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	size := state.GetDataBytes() + state.GetHistoryBytes()
+	out := &pb.StatusResponse{
+		Header:           header,
+		Version:          etcdVersion,
+		StorageVersion:   etcdClusterVersion,
+		DbSize:           size,
+		DbSizeInUse:      size,
+		DbSizeQuota:      state.GetQuotaBytes(),
+		RaftTerm:         header.RaftTerm,
+		RaftIndex:        uint64(header.Revision),
+		RaftAppliedIndex: uint64(header.Revision),
+		DowngradeInfo:    &pb.DowngradeInfo{},
+	}
+	if leader := s.backend.Group().Leader; leader >= 0 {
+		out.Leader = memberID(s.clusterID, leader)
+	}
+	return out, nil
+}
+
+func (s *service) HashKV(ctx context.Context, r *pb.HashKVRequest) (*pb.HashKVResponse, error) {
+	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Hash{Hash: &v1.HashRequest{Revision: r.Revision}}})
+	if err != nil {
+		return nil, err
+	}
+	hash := response.GetHash()
+	out := &pb.HashKVResponse{
+		Header:          s.header(response.Header),
+		Hash:            hash.GetHash(),
+		HashRevision:    hash.GetRevision(),
+		CompactRevision: hash.GetCompactRevision(),
+	}
+	if out.CompactRevision == 0 {
+		out.CompactRevision = -1 // etcd's word for never
+	}
+	return out, nil
+}
+
+func (s *service) Hash(ctx context.Context, _ *pb.HashRequest) (*pb.HashResponse, error) {
+	latest, err := s.HashKV(ctx, &pb.HashKVRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.HashResponse{Header: latest.Header, Hash: latest.Hash}, nil
+}
+
+// Alarm never has one to list or clear: corruption is repaired, and a full
+// group takes writes again as soon as there is room.
+func (s *service) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+	if r.Action == pb.AlarmRequest_ACTIVATE {
+		return nil, status.Error(codes.Unimplemented, "keelhaul: alarms cannot be raised")
+	}
+	header, _, err := s.status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.AlarmResponse{Header: header}, nil
+}
+
+// Defragment has nothing to do.
+func (s *service) Defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+	header, _, err := s.status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.DefragmentResponse{Header: header}, nil
+}

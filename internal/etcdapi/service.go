@@ -1,0 +1,148 @@
+// Package etcdapi is a replica's client port. It speaks etcd's v3 API, over gRPC
+// and as JSON, and lends its gRPC server to Keelhaul's own API.
+//
+// etcd's types stop here. Each request is translated to keelhaul.v1 and sealed,
+// and the state machine decides everything about it, its errors included. Every
+// reply comes through the backend, even one that needs no data, so its epoch
+// and index never fall for any client. docs/ETCD.md lists what differs from etcd.
+package etcdapi
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/status"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/sum"
+	"github.com/keelhaul/keelhaul/internal/watch"
+)
+
+const (
+	// maxRequestBytes is etcd's limit on a write. Messages may be somewhat larger,
+	// so that a client near the limit gets etcd's error and not gRPC's.
+	maxRequestBytes = 1536 << 10
+	maxMessageBytes = maxRequestBytes + 512<<10
+)
+
+// service implements etcd's KV, Watch, Lease, Cluster and Maintenance services.
+type service struct {
+	pb.UnimplementedKVServer
+	pb.UnimplementedWatchServer
+	pb.UnimplementedLeaseServer
+	pb.UnimplementedClusterServer
+	pb.UnimplementedMaintenanceServer
+
+	backend             backend.Backend
+	hub                 *watch.Hub
+	clusterID, memberID uint64
+}
+
+func newService(b backend.Backend, hub *watch.Hub) *service {
+	group := b.Group()
+	return &service{backend: b, hub: hub, clusterID: group.ID, memberID: memberID(group.ID, group.Self)}
+}
+
+// memberID is never 0, which to etcd's clients means nobody.
+func memberID(group uint64, seat int) uint64 {
+	hash := sum.Of(binary.BigEndian.AppendUint64([]byte{byte(seat)}, group))
+	return binary.BigEndian.Uint64(hash[:]) | 1
+}
+
+func (s *service) header(h *v1.Header) *pb.ResponseHeader {
+	return s.headerAt(h.GetEpoch(), int64(h.GetIndex()))
+}
+
+func (s *service) headerAt(epoch uint64, index int64) *pb.ResponseHeader {
+	return &pb.ResponseHeader{ClusterId: s.clusterID, MemberId: s.memberID, Revision: index, RaftTerm: epoch}
+}
+
+// A call is one request in the backend's hands.
+type call struct {
+	request backend.Request
+	reply   []byte
+	err     error
+	done    chan struct{}
+	finish  func(backend.Reply, error)
+}
+
+var calls = sync.Pool{New: func() any {
+	c := &call{done: make(chan struct{}, 1)}
+	c.finish = func(reply backend.Reply, err error) {
+		c.reply, c.err = reply.Sealed, err
+		c.done <- struct{}{}
+	}
+	return c
+}}
+
+func (s *service) start(request backend.Request) *call {
+	c := calls.Get().(*call)
+	c.request = request
+	s.backend.Submit(request, c.finish)
+	return c
+}
+
+// open ends a call that is done. The reply's checksum is checked here, on the
+// goroutine that sends it, so it lies unguarded for only microseconds.
+func (c *call) open() (*v1.Response, error) {
+	request, reply, err := c.request, c.reply, c.err
+	c.request, c.reply, c.err = backend.Request{}, nil, nil
+	calls.Put(c)
+	if err != nil {
+		return nil, err
+	}
+	return v1.OpenResponse(reply, request.Sealed)
+}
+
+// ask returns a response, which may hold an error of the state machine's.
+func (s *service) ask(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	sealed := backend.Request{Sealed: v1.SealRequest(request), ReadOnly: readOnly(request)}
+	if !sealed.ReadOnly && len(sealed.Sealed) > maxRequestBytes+v1.ChecksumSize {
+		return nil, etcdError(v1.Error_ERROR_REQUEST_TOO_LARGE)
+	}
+	// The wait ignores ctx. The backend answers within seconds, and a client that
+	// could walk away sooner could pile up work beyond its connection's limit.
+	c := s.start(sealed)
+	<-c.done
+	response, err := c.open()
+	if err != nil {
+		return nil, unavailable(request, err)
+	}
+	return response, nil
+}
+
+// do returns a response that has a result.
+func (s *service) do(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+	response, err := s.ask(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return response, etcdError(response.Error)
+}
+
+func readOnly(request *v1.Request) bool {
+	switch op := request.Op.(type) {
+	case *v1.Request_Range, *v1.Request_LeaseTimeToLive, *v1.Request_LeaseList, *v1.Request_Status, *v1.Request_Hash:
+		return true
+	case *v1.Request_Txn:
+		return onlyReads(op.Txn)
+	}
+	return false
+}
+
+func onlyReads(txn *v1.TxnRequest) bool {
+	for _, branch := range [...][]*v1.Op{txn.Success, txn.Failure} {
+		for _, op := range branch {
+			if op.GetRange() == nil && (op.GetTxn() == nil || !onlyReads(op.GetTxn())) {
+				return false
+			}
+		}
+	}
+	return true
+}
