@@ -1,0 +1,115 @@
+package nativeapi
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+const (
+	// maxRequestBytes is etcd's limit, with room for a session and a checksum.
+	maxRequestBytes = 1536<<10 + 128
+	// maxDepth is beyond the nesting that the limit on operations allows.
+	maxDepth = 130
+)
+
+// Field numbers in Request, TxnRequest and Op. A fuzz test holds them to the
+// generated decoder.
+const (
+	requestSession     = 1
+	requestRange       = 2
+	requestTxn         = 6
+	requestTimeToLive  = 10
+	requestLeaseList   = 11
+	requestHistory     = 12
+	requestStatus      = 16
+	requestHash        = 17
+	requestEpochs      = 18
+	requestExpiryVotes = 19
+
+	txnSuccess, txnFailure = 2, 3
+	opRange, opTxn         = 1, 4
+)
+
+// inspect decides whether a client may make a request, and whether it can skip
+// the log. The state machine decodes and judges it anyway, so here it is only
+// skimmed, which allocates nothing.
+func inspect(sealed []byte) (backend.Request, pb.Error) {
+	size := len(sealed) - pb.ChecksumSize
+	switch {
+	case len(sealed) > maxRequestBytes:
+		return backend.Request{}, pb.Error_ERROR_REQUEST_TOO_LARGE
+	case size < 0 || sum.Of(sealed[:size]) != sum.Hash(sealed[size:]):
+		return backend.Request{}, pb.Error_ERROR_CHECKSUM
+	}
+	var s skim
+	s.request(sealed[:size])
+	if s.code == pb.Error_ERROR_NONE && s.ops != 1 {
+		s.code = pb.Error_ERROR_MALFORMED
+	}
+	return backend.Request{Sealed: sealed, ReadOnly: !s.writes}, s.code
+}
+
+type skim struct {
+	ops    int
+	writes bool
+	code   pb.Error
+}
+
+func (s *skim) request(message []byte) {
+	s.fields(message, func(number protowire.Number, value []byte) {
+		switch number {
+		case requestSession:
+			return
+		case requestRange, requestTimeToLive, requestLeaseList, requestHistory, requestStatus, requestHash, requestEpochs:
+		case requestTxn:
+			s.txn(value, 1)
+		default:
+			s.writes = true
+			if number >= requestExpiryVotes {
+				s.code = pb.Error_ERROR_MALFORMED
+			}
+		}
+		s.ops++
+	})
+}
+
+func (s *skim) txn(message []byte, depth int) {
+	if depth > maxDepth {
+		s.code = pb.Error_ERROR_TOO_MANY_OPS
+		return
+	}
+	s.fields(message, func(number protowire.Number, op []byte) {
+		if number != txnSuccess && number != txnFailure {
+			return
+		}
+		s.fields(op, func(number protowire.Number, value []byte) {
+			if number == opTxn {
+				s.txn(value, depth+1)
+			} else if number != opRange {
+				s.writes = true
+			}
+		})
+	})
+}
+
+// fields visits a message whose fields are all messages, as these three are.
+// Anything else is rejected, so that no decoder can read it in another way.
+func (s *skim) fields(message []byte, visit func(protowire.Number, []byte)) {
+	for len(message) > 0 && s.code == pb.Error_ERROR_NONE {
+		number, kind, tagSize := protowire.ConsumeTag(message)
+		if tagSize < 0 || kind != protowire.BytesType {
+			s.code = pb.Error_ERROR_MALFORMED
+			return
+		}
+		value, valueSize := protowire.ConsumeBytes(message[tagSize:])
+		if valueSize < 0 {
+			s.code = pb.Error_ERROR_MALFORMED
+			return
+		}
+		visit(number, value)
+		message = message[tagSize+valueSize:]
+	}
+}

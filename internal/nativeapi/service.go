@@ -1,0 +1,101 @@
+// Package nativeapi serves keelhaul.v1, Keelhaul's own gRPC API, from a backend.
+//
+// It is a pipe. A request goes to the backend as the bytes that its client
+// sealed, and a response comes back as the bytes that a majority confirmed, so
+// nothing here can damage either without the client noticing.
+package nativeapi
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/watch"
+)
+
+// maxSealBytes is several times what a majority's signatures take.
+const maxSealBytes = 4 << 10
+
+// Service is the keelhaul.v1 service of one replica.
+type Service struct {
+	pb.UnimplementedKeelhaulServer
+	backend backend.Backend
+	hub     *watch.Hub
+	// held is the bytes of requests and replies that all streams hold.
+	held atomic.Int64
+}
+
+// New returns a service. The hub stays the caller's to close.
+func New(b backend.Backend, hub *watch.Hub) *Service { return &Service{backend: b, hub: hub} }
+
+// Register adds the service to a gRPC server.
+func (s *Service) Register(server grpc.ServiceRegistrar) { pb.RegisterKeelhaulServer(server, s) }
+
+// Do does not watch its context: the backend answers within seconds, and a
+// client that could walk away sooner could pile up work unseen.
+func (s *Service) Do(_ context.Context, call *pb.Call) (*pb.Replies, error) {
+	reply := &pb.Reply{Id: call.Id}
+	replies := &pb.Replies{Replies: []*pb.Reply{reply}}
+	request, code := inspect(call.Sealed)
+	if code != pb.Error_ERROR_NONE {
+		reply.Sealed = rejection(code, call.Sealed)
+		return replies, nil
+	}
+	done := make(chan struct{})
+	s.backend.Submit(request, func(answer backend.Reply, err error) {
+		fill(reply, answer.Sealed, err)
+		replies.Seal = answer.Seal
+		close(done)
+	})
+	<-done
+	return replies, nil
+}
+
+func (s *Service) Present(_ context.Context, request *pb.PresentRequest) (*pb.PresentResponse, error) {
+	if plausible(request.Seal) {
+		s.backend.Present(request.Seal)
+	}
+	return &pb.PresentResponse{}, nil
+}
+
+func (s *Service) Members(context.Context, *pb.MembersRequest) (*pb.MembersResponse, error) {
+	group := s.backend.Group()
+	response := &pb.MembersResponse{GroupId: group.ID, Self: int32(group.Self), Leader: int32(group.Leader)}
+	for _, member := range group.Members {
+		response.Members = append(response.Members, &pb.Member{Name: member.Name, ClientUrl: member.ClientURL})
+	}
+	return response, nil
+}
+
+func plausible(seal []byte) bool { return len(seal) > 0 && len(seal) <= maxSealBytes }
+
+// rejection answers a request that is wrong in itself. It has no header, since
+// it says nothing about the group's state.
+func rejection(code pb.Error, sealedRequest []byte) []byte {
+	return pb.SealResponse(&pb.Response{Error: code}, sealedRequest)
+}
+
+func fill(reply *pb.Reply, sealed []byte, err error) {
+	switch {
+	case err == nil:
+		reply.Sealed = sealed
+	case errors.Is(err, backend.ErrRefused):
+		reply.Failure, reply.Reason = pb.Failure_FAILURE_REFUSED, err.Error()
+	default:
+		reply.Failure, reply.Reason = pb.Failure_FAILURE_UNKNOWN, err.Error()
+	}
+}
+
+// unavailable ends a stream in the way that sends its client elsewhere.
+func (s *Service) unavailable(err error) error {
+	if reason := s.backend.Ready(); reason != nil {
+		return status.Errorf(codes.Unavailable, "%v: %v", err, reason)
+	}
+	return status.Error(codes.Unavailable, err.Error())
+}
