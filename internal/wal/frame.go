@@ -1,0 +1,135 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+// A frame stands alone, so that it is found whatever became of its neighbours:
+//
+//	 0  magic       3 bytes
+//	 3  kind        1
+//	 4  body size   4
+//	 8  generation  8   orders the frames of one seat
+//	16  owner       8   the binding's checksum
+//	24  name       16   for a mark, its sequence number
+//	40  body sum    8
+//	48  header sum  8   keyed by the secret and by the frame's offset in its file
+//	56  body
+const (
+	magic      = "\xf7KH"
+	headerSize = 56
+)
+
+type kind byte
+
+const (
+	kindRecord  kind = 'r'
+	kindCopy    kind = 'c' // the mark, in the log
+	kindMark    kind = 'm' // the mark, in its own file
+	kindRetired kind = 'x' // opens a segment whose other frames are all stale
+)
+
+type frame struct {
+	kind       kind
+	generation uint64
+	foreign    bool // another seat of the group wrote it
+	name       sum.Hash
+	body       []byte
+}
+
+func (f frame) size() int { return headerSize + len(f.body) }
+
+var order = binary.LittleEndian
+
+type codec struct {
+	key, owner uint64
+	block      int
+}
+
+func newCodec(binding [16]byte, options Options) codec {
+	return codec{key: xxh3.Hash(options.Secret), owner: xxh3.Hash(binding[:]), block: options.Block}
+}
+
+// encode fills the start of to with a frame that will lie at offset in its file.
+func (c codec) encode(to []byte, offset int, f frame) {
+	copy(to, magic)
+	to[3] = byte(f.kind)
+	order.PutUint32(to[4:], uint32(len(f.body)))
+	order.PutUint64(to[8:], f.generation)
+	order.PutUint64(to[16:], c.owner)
+	copy(to[24:], f.name[:])
+	order.PutUint64(to[40:], xxh3.Hash(f.body))
+	order.PutUint64(to[48:], xxh3.HashSeed(to[:48], c.key+uint64(offset)))
+	copy(to[headerSize:], f.body)
+}
+
+// decode verifies the frame at the start of raw, which was read at offset.
+func (c codec) decode(raw []byte, offset int) (frame, bool) {
+	if len(raw) < headerSize || order.Uint64(raw[48:]) != xxh3.HashSeed(raw[:48], c.key+uint64(offset)) {
+		return frame{}, false
+	}
+	size := uint64(order.Uint32(raw[4:]))
+	if size > uint64(min(len(raw)-headerSize, LargestRecord)) {
+		return frame{}, false
+	}
+	f := frame{
+		kind:       kind(raw[3]),
+		generation: order.Uint64(raw[8:]),
+		foreign:    order.Uint64(raw[16:]) != c.owner,
+		name:       sum.Hash(raw[24:]),
+		body:       raw[headerSize:][:size:size],
+	}
+	return f, order.Uint64(raw[40:]) == xxh3.Hash(f.body)
+}
+
+// frames yields each frame that verifies in a file's content, with its offset.
+func (c codec) frames(content []byte) iter.Seq2[int, frame] {
+	return func(yield func(int, frame) bool) {
+		for offset := 0; ; {
+			skip := bytes.Index(content[offset:], []byte(magic))
+			if skip < 0 {
+				return
+			}
+			offset += skip
+			f, ok := c.decode(content[offset:], offset)
+			if !ok {
+				offset++
+				continue
+			}
+			if !yield(offset, f) {
+				return
+			}
+			offset += f.size()
+		}
+	}
+}
+
+// padded rounds up to whole blocks.
+func (c codec) padded(size int) int { return (size + c.block - 1) / c.block * c.block }
+
+func (c codec) allocate(size int) []byte {
+	if c.block%disk.Block == 0 {
+		return disk.Aligned(size)
+	}
+	return make([]byte, size)
+}
+
+// sealOf is a checksum over numbers that are kept in memory.
+func sealOf(numbers ...uint64) uint64 {
+	var space [64]byte
+	raw := space[:0]
+	for _, number := range numbers {
+		raw = order.AppendUint64(raw, number)
+	}
+	return xxh3.Hash(raw)
+}
+
+// precedes compares counters on a circle, so that none is too large to go on from.
+func precedes(a, b uint64) bool { return int64(b-a) > 0 }

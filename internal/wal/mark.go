@@ -1,0 +1,218 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+)
+
+// mark is one version of the mark. The zero value is none.
+type mark struct {
+	sequence uint64
+	body     []byte
+	seal     uint64
+}
+
+func newMarkAt(sequence uint64, body []byte) mark {
+	body = append([]byte{}, body...)
+	return mark{sequence, body, xxh3.HashSeed(body, sequence)}
+}
+
+func markOf(f frame) mark { return newMarkAt(order.Uint64(f.name[:]), f.body) }
+
+func (m mark) exists() bool { return m.body != nil }
+
+func (m mark) intact() bool { return m.seal == xxh3.HashSeed(m.body, m.sequence) }
+
+func (m mark) frame(k kind) frame {
+	f := frame{kind: k, body: m.body}
+	order.PutUint64(f.name[:], m.sequence)
+	return f
+}
+
+// markFile is two pairs of slots. A mark is written to both slots of the pair
+// that holds the older one: a torn write spares the other pair, and one bad
+// sector spares the other slot.
+type markFile struct {
+	directory disk.Dir
+	name      string
+	codec     codec
+	slot      int
+	file      disk.File
+
+	sequence uint64 // of the newest mark
+	image    []byte // what the file should hold; nil while there is no mark
+	seal     uint64
+	suspect  bool // the file may differ from the image
+}
+
+const slots = 4
+
+func (m *markFile) checksum() uint64 {
+	return sealOf(xxh3.Hash(m.image), m.sequence, uint64(m.slot), xxh3.HashString(m.name))
+}
+
+func (m *markFile) intact() bool { return m.seal == m.checksum() }
+
+// recover returns the mark, given the newest copy in the log. It never returns
+// a mark that a lost pair may have superseded:
+//
+//	newest in the file   other pair   log's copy   result
+//	n                    n-1          any          n
+//	n                    unreadable   n+1          the copy: the pair was torn, or was the newest
+//	n                    unreadable   other        none: the pair may have held n+1
+//	none                 -            any          none
+func (m *markFile) recover(copied mark) ([]byte, error) {
+	found, err := m.load()
+	if err != nil {
+		return nil, fmt.Errorf("read the mark: %w", err)
+	}
+	var newest, previous mark
+	for _, candidate := range found {
+		if !newest.exists() || precedes(newest.sequence, candidate.sequence) {
+			newest = candidate
+		}
+	}
+	for _, candidate := range found {
+		if candidate.sequence+1 == newest.sequence {
+			previous = candidate
+		}
+	}
+	if newest.exists() && !previous.exists() && copied.exists() && copied.sequence == newest.sequence+1 {
+		previous, newest = newest, copied
+	}
+	if !previous.exists() {
+		// The gap keeps a leftover from pairing up with the next mark.
+		m.sequence = newest.sequence + 2
+		m.seal = m.checksum()
+		return nil, nil
+	}
+	m.adopt(previous, newest)
+	if err := m.mend(); err != nil && !errors.Is(err, disk.ErrFull) {
+		return nil, err
+	}
+	return newest.body, nil
+}
+
+// load returns the marks that verify in the file.
+func (m *markFile) load() ([]mark, error) {
+	file, err := m.directory.Open(m.name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	m.file = file
+	raw := make([]byte, slots*m.slot)
+	if err := readFully(file.ReadAt, raw, 0); err != nil {
+		return nil, err
+	}
+	var found []mark
+	for offset := 0; offset < len(raw); offset += m.slot {
+		if f, ok := m.codec.decode(raw[offset:][:m.slot], offset); ok && f.kind == kindMark && !f.foreign {
+			found = append(found, markOf(f))
+		}
+	}
+	return found, nil
+}
+
+// adopt puts marks into the image, oldest first, and returns the last one's pair.
+func (m *markFile) adopt(marks ...mark) (pair []byte, offset int) {
+	if m.image == nil {
+		m.image = m.codec.allocate(slots * m.slot)
+	}
+	for _, version := range marks {
+		offset = int(version.sequence%2) * 2 * m.slot
+		pair = m.image[offset:][:2*m.slot]
+		clear(pair)
+		m.codec.encode(pair, offset, version.frame(kindMark))
+		m.codec.encode(pair[m.slot:], offset+m.slot, version.frame(kindMark))
+		m.sequence = version.sequence
+	}
+	m.seal = m.checksum()
+	return pair, offset
+}
+
+// write makes next the mark. If it fails, next is still the mark that mend
+// goes on trying to write: the log already holds all that it names.
+func (m *markFile) write(next mark) error {
+	if !next.intact() {
+		return ErrReopen
+	}
+	if m.image == nil {
+		m.adopt(newMarkAt(next.sequence-1, next.body), next)
+		return m.mend()
+	}
+	pair, offset := m.adopt(next)
+	m.suspect = true
+	if _, err := m.file.WriteAt(pair, int64(offset)); err != nil {
+		return m.mend()
+	}
+	if err := m.file.Sync(); err != nil {
+		return fmt.Errorf("write the mark: %w", err)
+	}
+	if size, err := m.file.Size(); err != nil || size != int64(len(m.image)) || m.file.Detached() {
+		return m.mend()
+	}
+	m.suspect = false
+	return nil
+}
+
+// mend makes the file match the image. It leaves good slots alone, since a
+// torn write could destroy the last good one.
+func (m *markFile) mend() error {
+	m.suspect = true
+	if err := m.rewrite(); err != nil {
+		return fmt.Errorf("write the mark: %w", err)
+	}
+	m.suspect = false
+	return nil
+}
+
+func (m *markFile) rewrite() error {
+	if m.file == nil || m.file.Detached() {
+		file, err := m.directory.Create(m.name)
+		if err != nil {
+			return err
+		}
+		_ = m.close() // nothing in it is needed
+		m.file = file
+	}
+	size, err := m.file.Size()
+	if err != nil {
+		return err
+	}
+	if size > int64(len(m.image)) {
+		if err := m.file.Truncate(int64(len(m.image))); err != nil {
+			return err
+		}
+	}
+	actual := make([]byte, len(m.image))
+	if err := readFully(medium(m.file), actual, 0); err != nil {
+		return err
+	}
+	for offset := 0; offset < len(actual); offset += m.slot {
+		slot := m.image[offset:][:m.slot]
+		if size >= int64(offset+m.slot) && bytes.Equal(slot, actual[offset:][:m.slot]) {
+			continue
+		}
+		if _, err := m.file.WriteAt(slot, int64(offset)); err != nil {
+			return err
+		}
+	}
+	return m.file.Sync()
+}
+
+func (m *markFile) close() error {
+	file := m.file
+	if m.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}

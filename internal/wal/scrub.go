@@ -1,0 +1,197 @@
+package wal
+
+import (
+	"errors"
+	"slices"
+	"sort"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+const (
+	// PatrolCalls is how many calls of Scrub it takes to look at every file.
+	PatrolCalls = 16
+	// haste multiplies the budget for one whole pass after damage was seen.
+	haste = 16
+)
+
+// scrubber is safe to forget: any value of it is a place to go on from.
+type scrubber struct {
+	calls   uint
+	segment uint // the cursor: an index into the segments, and an offset there
+	offset  int
+	hurried uint // segments still to be read in haste
+	lost    []sum.Hash
+}
+
+// Scrub re-reads about budget bytes of records from the device, and more once
+// it has seen damage. Within PatrolCalls calls it also notices any file that
+// was deleted, replaced, cut short or overwritten, and writes the mark and its
+// copy again if they suffered. It returns the records that the log has lost,
+// even beside an error; they may be appended again.
+func (l *Log) Scrub(budget int) (lost []sum.Hash, err error) {
+	if err := l.check(); err != nil {
+		return nil, err
+	}
+	err = errors.Join(l.patrol(), l.sweep(budget))
+	if err == nil && !l.broken {
+		err = l.restoreMarks()
+	}
+	if l.broken {
+		err = ErrReopen
+	}
+	lost, l.scrubber.lost = slices.DeleteFunc(l.scrubber.lost, l.Has), nil
+	return lost, err
+}
+
+func (l *Log) restoreMarks() error {
+	if l.marks.image != nil && (l.marks.suspect || l.scrubber.calls%PatrolCalls == 0) {
+		if err := l.marks.mend(); err != nil {
+			return err
+		}
+	}
+	if l.copyAt != nil || !l.copy.exists() {
+		return nil
+	}
+	if !l.copy.intact() {
+		l.broken = true
+		return ErrReopen
+	}
+	copied := l.copy
+	return l.write(nil, &copied)
+}
+
+// patrol probes this call's share of the segments.
+func (l *Log) patrol() error {
+	l.scrubber.calls++
+	for _, s := range slices.Clone(l.segments) {
+		if uint(s.number%PatrolCalls) == l.scrubber.calls%PatrolCalls && !l.dropIfDetached(s) {
+			if err := l.probe(s); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *Log) dropIfDetached(s *segment) bool {
+	if !s.file.Detached() {
+		return false
+	}
+	l.lose(s, func(*entry) bool { return true })
+	l.leave(s)
+	l.letGo(s)
+	return true
+}
+
+// probe checks a segment's size, its first record and its last, and the mark's copy.
+func (l *Log) probe(s *segment) error {
+	size, err := s.file.Size()
+	if err != nil {
+		return err
+	}
+	if s.size = int(size); l.lose(s, func(e *entry) bool { return e.end() > s.size }) {
+		l.noteDamage(s)
+	}
+	var samples []*entry
+	if n := len(s.entries); n > 0 {
+		samples = slices.Compact([]*entry{s.entries[0], s.entries[n-1]})
+	}
+	if l.copyAt != nil && l.copyAt.segment == s {
+		samples = append(samples, l.copyAt)
+	}
+	for i := range samples {
+		if err := l.verify(s, samples[i:i+1], s.file.ReadAt); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sweep verifies the records at the cursor, at least one if there is any.
+func (l *Log) sweep(budget int) error {
+	cursor := &l.scrubber
+	cursor.hurried = min(cursor.hurried, uint(len(l.segments)))
+	if cursor.hurried > 0 {
+		budget *= haste
+	}
+	for visits := len(l.segments); visits > 0 && budget > 0 && !l.broken; visits-- {
+		cursor.segment %= uint(len(l.segments))
+		s := l.segments[cursor.segment]
+		rest := s.entries[sort.Search(len(s.entries), func(i int) bool { return s.entries[i].offset >= cursor.offset }):]
+		count := 0
+		for count < len(rest) && rest[count].offset-rest[0].offset < budget {
+			count++
+		}
+		if count < len(rest) {
+			cursor.offset = rest[count].offset
+			budget = 0
+		} else {
+			cursor.segment, cursor.offset, cursor.hurried = cursor.segment+1, 0, max(cursor.hurried, 1)-1
+		}
+		if count > 0 {
+			budget -= rest[count-1].end() - rest[0].offset
+			if err := l.verify(s, rest[:count], medium(s.file)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// verify reads neighbouring entries in one piece, and loses those that are bad.
+func (l *Log) verify(s *segment, entries []*entry, read func([]byte, int64) (int, error)) error {
+	start, end := entries[0].offset, 0
+	for _, e := range entries {
+		if !e.intact() || e.segment != s || e.offset < end || e != l.copyAt && l.index[e.name] != e {
+			l.broken = true
+			return ErrReopen
+		}
+		end = e.end()
+	}
+	raw := l.scratch(end - start)
+	if err := readFully(read, raw, start); err != nil {
+		return err
+	}
+	bad := map[*entry]bool{}
+	for _, e := range entries {
+		if !l.verifies(e, raw[e.offset-start:][:e.size]) {
+			bad[e] = true
+		}
+	}
+	if len(bad) > 0 {
+		l.lose(s, func(e *entry) bool { return bad[e] })
+		l.noteDamage(s)
+	}
+	return nil
+}
+
+// lose forgets damaged frames of s, to be reported by Scrub, and says if there were any.
+func (l *Log) lose(s *segment, damaged func(*entry) bool) (found bool) {
+	if l.copyAt != nil && l.copyAt.segment == s && damaged(l.copyAt) {
+		l.copyAt, found = nil, true
+	}
+	l.forget(s, func(e *entry) bool {
+		if !damaged(e) {
+			return false
+		}
+		l.scrubber.lost, found = append(l.scrubber.lost, e.name), true
+		return true
+	})
+	return found
+}
+
+// noteDamage stops trusting s with new records. Damage seldom comes alone, so
+// the scrubber hurries through everything, and through s first.
+func (l *Log) noteDamage(s *segment) {
+	l.leave(s)
+	if l.scrubber.hurried == 0 {
+		l.scrubber.segment, l.scrubber.offset = uint(max(0, slices.Index(l.segments, s))), 0
+	}
+	l.scrubber.hurried = uint(len(l.segments))
+}
+
+func medium(file disk.File) func([]byte, int64) (int, error) {
+	return func(raw []byte, offset int64) (int, error) { return disk.ReadMedium(file, raw, offset) }
+}

@@ -1,0 +1,151 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+// segment is one file of the log. Its number says nothing of its age.
+type segment struct {
+	number  uint64
+	file    disk.File
+	size    int
+	entries []*entry // its records, by offset
+	retired bool     // Open would find nothing in it
+	failing bool     // a write failed for another reason than room: never reuse it
+}
+
+func segmentName(number uint64) string { return fmt.Sprintf("log-%04d", number) }
+
+func parseSegmentName(name string) (uint64, bool) {
+	number, err := strconv.ParseUint(strings.TrimPrefix(name, "log-"), 10, 64)
+	return number, err == nil && name == segmentName(number)
+}
+
+// entry says where a frame lies.
+type entry struct {
+	name         sum.Hash
+	position     uint64
+	segment      *segment
+	offset, size int
+	seal         uint64
+}
+
+func newEntry(name sum.Hash, position uint64, s *segment, offset, size int) *entry {
+	e := &entry{name: name, position: position, segment: s, offset: offset, size: size}
+	e.seal = e.checksum()
+	return e
+}
+
+func (e *entry) checksum() uint64 {
+	return sealOf(order.Uint64(e.name[:]), order.Uint64(e.name[8:]), e.position, e.segment.number, uint64(e.offset), uint64(e.size))
+}
+
+func (e *entry) intact() bool { return e != nil && e.segment != nil && e.seal == e.checksum() }
+
+func (e *entry) end() int { return e.offset + e.size }
+
+func (l *Log) remember(e *entry) {
+	l.index[e.name] = e
+	e.segment.entries = append(e.segment.entries, e)
+}
+
+func (l *Log) find(name sum.Hash) *entry {
+	e, found := l.index[name]
+	if found && (!e.intact() || e.name != name) {
+		l.broken = true
+		return nil
+	}
+	return e
+}
+
+func (l *Log) forget(s *segment, doomed func(*entry) bool) {
+	s.entries = slices.DeleteFunc(s.entries, func(e *entry) bool {
+		if !e.intact() {
+			l.broken = true
+			return false
+		}
+		if !doomed(e) {
+			return false
+		}
+		delete(l.index, e.name)
+		return true
+	})
+}
+
+// verifies reports whether raw is the frame that e names.
+func (l *Log) verifies(e *entry, raw []byte) bool {
+	f, ok := l.codec.decode(raw, e.offset)
+	return ok && f.name == e.name && f.size() == e.size
+}
+
+// isSpare reports that nothing in s is needed.
+func (l *Log) isSpare(s *segment) bool {
+	return len(s.entries) == 0 && s != l.tail.segment && (l.copyAt == nil || l.copyAt.segment != s)
+}
+
+// addSegment makes a file under the lowest number that is free. Whatever is
+// there under that name already is treated like the content of any spare.
+func (l *Log) addSegment() (*segment, error) {
+	number := uint64(1)
+	for slices.ContainsFunc(l.segments, func(s *segment) bool { return s.number == number }) {
+		number++
+	}
+	file, err := l.directory.Create(segmentName(number))
+	if err != nil {
+		return nil, err
+	}
+	size, err := file.Size()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	s := &segment{number: number, file: file, size: int(size), retired: size == 0}
+	l.segments = append(l.segments, s)
+	return s, nil
+}
+
+// letGo closes a segment that holds nothing that is needed.
+func (l *Log) letGo(s *segment) {
+	_ = s.file.Close() // nothing in it is needed
+	l.segments = slices.DeleteFunc(l.segments, func(other *segment) bool { return other == s })
+}
+
+func (s *segment) write(raw []byte, offset int) error {
+	_, err := s.file.WriteAt(raw, int64(offset))
+	if err == nil {
+		err = s.file.Sync()
+	}
+	if err != nil {
+		s.failing = s.failing || !errors.Is(err, disk.ErrFull)
+		return fmt.Errorf("write the log: %w", err)
+	}
+	s.size = max(s.size, offset+len(raw))
+	return nil
+}
+
+// readFully fills raw. What lies past the file's end, or in a block that the
+// device cannot read, is bad content rather than an error, and reads as zeros.
+func readFully(read func([]byte, int64) (int, error), raw []byte, offset int) error {
+	for len(raw) > 0 {
+		n, err := read(raw, int64(offset))
+		if err == nil || errors.Is(err, io.EOF) {
+			clear(raw[n:])
+			return nil
+		}
+		if !errors.Is(err, syscall.EIO) {
+			return err
+		}
+		done := min(len(raw), n+disk.Block-(offset+n)%disk.Block)
+		clear(raw[n:done])
+		raw, offset = raw[done:], offset+done
+	}
+	return nil
+}

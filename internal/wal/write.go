@@ -1,0 +1,238 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+)
+
+// tail is where the next frame goes. It is always on a block's edge, so a torn
+// write cannot touch an earlier one.
+//
+// The generation rises whenever writing starts at another place or starts
+// over. So of two frames the newer has the later generation or, within one,
+// the greater offset; and what is left in a reused segment is known as stale.
+type tail struct {
+	segment    *segment // nil: take a spare
+	offset     int
+	generation uint64
+	seal       uint64
+}
+
+func newTail(s *segment, offset int, generation uint64) tail {
+	t := tail{segment: s, offset: offset, generation: generation}
+	t.seal = t.checksum()
+	return t
+}
+
+func (t tail) checksum() uint64 {
+	if t.segment == nil {
+		return sealOf(t.generation)
+	}
+	return sealOf(t.generation, t.segment.number, uint64(t.offset))
+}
+
+func (t tail) intact() bool { return t.seal == t.checksum() }
+
+// leave makes sure that nothing more is added to s.
+func (l *Log) leave(s *segment) {
+	if l.tail.segment == s && l.tail.intact() {
+		l.tail = newTail(nil, 0, l.tail.generation)
+	}
+}
+
+var errDetached = errors.New("the log's files keep vanishing")
+
+// write adds the records that the log lacks, and after them a copy of a mark.
+func (l *Log) write(records []Record, copied *mark) (err error) {
+	for range 3 {
+		if err = l.writeOnce(records, copied); err != errDetached {
+			break
+		}
+		// Probably the whole directory went, with records that we skipped.
+		for _, s := range slices.Clone(l.segments) {
+			l.dropIfDetached(s)
+		}
+	}
+	return err
+}
+
+// pending is a frame that is about to be written.
+type pending struct {
+	frame
+	position uint64
+}
+
+func (l *Log) writeOnce(records []Record, copied *mark) error {
+	queue := make([]pending, 0, len(records)+1)
+	for _, r := range records {
+		if !l.Has(r.Name) {
+			queue = append(queue, pending{frame{kind: kindRecord, name: r.Name, body: r.Data}, r.Position})
+		}
+	}
+	if copied != nil {
+		queue = append(queue, pending{frame: copied.frame(kindCopy)})
+	}
+	if l.broken {
+		return ErrReopen
+	}
+	for len(queue) > 0 {
+		count, size := l.fit(queue)
+		var err error
+		if count == 0 {
+			err = l.roll()
+		} else {
+			err = l.put(queue[:count], size)
+		}
+		if err != nil {
+			return err
+		}
+		queue = queue[count:]
+	}
+	return nil
+}
+
+// fit returns how much of the queue goes in the tail's segment. An empty one
+// takes a frame of any size.
+func (l *Log) fit(queue []pending) (count, size int) {
+	if l.tail.segment == nil {
+		return 0, 0
+	}
+	for _, p := range queue {
+		if used := l.tail.offset + size; used > 0 && used+p.size() > l.options.Segment {
+			break
+		}
+		count, size = count+1, size+p.size()
+	}
+	return count, size
+}
+
+func (l *Log) put(queue []pending, size int) error {
+	at := l.tail
+	raw := l.scratch(l.codec.padded(size))
+	used := 0
+	for _, p := range queue {
+		p.generation = at.generation
+		l.codec.encode(raw[used:], at.offset+used, p.frame)
+		used += p.size()
+	}
+	clear(raw[used:])
+
+	if err := at.segment.write(raw, at.offset); err != nil {
+		l.tail = newTail(at.segment, at.offset, at.generation+1)
+		if !errors.Is(err, disk.ErrFull) {
+			l.leave(at.segment)
+		}
+		return err
+	}
+	l.tail = newTail(at.segment, at.offset+len(raw), at.generation)
+	if at.segment.file.Detached() {
+		return errDetached
+	}
+	for _, p := range queue {
+		e := newEntry(p.name, p.position, at.segment, at.offset, p.size())
+		if p.kind == kindCopy {
+			l.copy, l.copyAt = markOf(p.frame), e
+		} else if !l.Has(p.name) {
+			l.remember(e)
+		}
+		at.offset += p.size()
+	}
+	return nil
+}
+
+// roll moves the tail to the start of the best spare.
+func (l *Log) roll() error {
+	l.leave(l.tail.segment)
+	next, err := l.bestSpare()
+	if err != nil {
+		return fmt.Errorf("extend the log: %w", err)
+	}
+	next.retired = false
+	l.tail = newTail(next, 0, l.tail.generation+1)
+	return nil
+}
+
+func (l *Log) bestSpare() (*segment, error) {
+	var best *segment
+	for _, s := range l.segments {
+		if l.isSpare(s) && !s.failing && (best == nil || s.size > best.size) {
+			best = s
+		}
+	}
+	if best == nil {
+		return l.addSegment()
+	}
+	return best, nil
+}
+
+// scratch returns a buffer that is good until the next call.
+func (l *Log) scratch(size int) []byte {
+	const mostKept = 4 << 20
+	if size > mostKept {
+		return l.codec.allocate(size)
+	}
+	if size > len(l.buffer) {
+		l.buffer = l.codec.allocate(min(2*size, mostKept))
+	}
+	return l.buffer[:size]
+}
+
+// Maintain does one small piece of housekeeping, if there is any: it gives up
+// a segment whose records are all dropped, or fills part of a new one with
+// zeros, since a write into blocks that exist needs no update of the file
+// system's own journal. Call it every few tens of milliseconds. A full disk
+// is no error here.
+func (l *Log) Maintain() error {
+	if err := l.check(); err != nil {
+		return err
+	}
+	if err := l.maintain(); !errors.Is(err, disk.ErrFull) {
+		return err
+	}
+	return nil
+}
+
+func (l *Log) maintain() error {
+	spares := 0
+	for _, s := range l.segments {
+		if !l.isSpare(s) {
+			continue
+		}
+		spares++
+		if spares > l.options.Spares || s.failing || s.size > l.codec.padded(l.options.Segment) {
+			l.letGo(s)
+			return l.directory.Remove(segmentName(s.number))
+		}
+		if !s.retired {
+			return l.retire(s)
+		}
+	}
+	if s := l.tail.segment; s != nil && max(s.size, l.tail.offset) < l.options.Segment {
+		return l.extend(s, max(s.size, l.tail.offset))
+	}
+	s, err := l.bestSpare()
+	if err != nil || s.size >= l.options.Segment {
+		return err
+	}
+	return l.extend(s, max(s.size, 0))
+}
+
+// retire spares the next Open the dropped records of s.
+func (l *Log) retire(s *segment) error {
+	l.tail = newTail(l.tail.segment, l.tail.offset, l.tail.generation+1)
+	raw := l.scratch(l.codec.padded(headerSize))
+	clear(raw)
+	l.codec.encode(raw, 0, frame{kind: kindRetired, generation: l.tail.generation})
+	s.retired = true // worth one try only
+	return s.write(raw, 0)
+}
+
+func (l *Log) extend(s *segment, from int) error {
+	from = l.codec.padded(from)
+	zeros := l.scratch(l.codec.padded(max(0, min(l.options.Slice, l.options.Segment-from))))
+	clear(zeros)
+	return s.write(zeros, from)
+}
