@@ -12,6 +12,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
@@ -57,9 +58,9 @@ func etcdError(code v1.Error) error {
 // be told the reason; but it takes every transaction for a write.
 func unavailable(request *v1.Request, err error) error {
 	switch {
-	case readOnly(request) && request.GetTxn() == nil:
+	case kv.ReadOnly(request) && request.GetTxn() == nil:
 		return status.Error(codes.Unavailable, "keelhaul: "+err.Error())
-	case readOnly(request) || errors.Is(err, backend.ErrRefused):
+	case kv.ReadOnly(request) || errors.Is(err, backend.ErrRefused):
 		return errNotExecuted
 	default:
 		return rpctypes.ErrGRPCTimeout

@@ -17,16 +17,14 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/sum"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
-const (
-	// maxRequestBytes is etcd's limit on a write. Messages may be somewhat larger,
-	// so that a client near the limit gets etcd's error and not gRPC's.
-	maxRequestBytes = 1536 << 10
-	maxMessageBytes = maxRequestBytes + 512<<10
-)
+// maxMessageBytes is above the limit on a write, so that a client near that
+// limit gets etcd's error and not gRPC's.
+const maxMessageBytes = kv.MaxRequestBytes + 512<<10
 
 // service implements etcd's KV, Watch, Lease, Cluster and Maintenance services.
 type service struct {
@@ -102,13 +100,12 @@ func (s *service) ask(ctx context.Context, request *v1.Request) (*v1.Response, e
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	sealed := backend.Request{Sealed: v1.SealRequest(request), ReadOnly: readOnly(request)}
-	if !sealed.ReadOnly && len(sealed.Sealed) > maxRequestBytes+v1.ChecksumSize {
-		return nil, etcdError(v1.Error_ERROR_REQUEST_TOO_LARGE)
+	if code, invalid := kv.Validate(request).(v1.Error); invalid {
+		return nil, etcdError(code)
 	}
 	// The wait ignores ctx. The backend answers within seconds, and a client that
 	// could walk away sooner could pile up work beyond its connection's limit.
-	c := s.start(sealed)
+	c := s.start(backend.Request{Sealed: v1.SealRequest(request), ReadOnly: kv.ReadOnly(request)})
 	<-c.done
 	response, err := c.open()
 	if err != nil {
@@ -124,25 +121,4 @@ func (s *service) do(ctx context.Context, request *v1.Request) (*v1.Response, er
 		return nil, err
 	}
 	return response, etcdError(response.Error)
-}
-
-func readOnly(request *v1.Request) bool {
-	switch op := request.Op.(type) {
-	case *v1.Request_Range, *v1.Request_LeaseTimeToLive, *v1.Request_LeaseList, *v1.Request_Status, *v1.Request_Hash:
-		return true
-	case *v1.Request_Txn:
-		return onlyReads(op.Txn)
-	}
-	return false
-}
-
-func onlyReads(txn *v1.TxnRequest) bool {
-	for _, branch := range [...][]*v1.Op{txn.Success, txn.Failure} {
-		for _, op := range branch {
-			if op.GetRange() == nil && (op.GetTxn() == nil || !onlyReads(op.GetTxn())) {
-				return false
-			}
-		}
-	}
-	return true
 }

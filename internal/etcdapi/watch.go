@@ -13,7 +13,7 @@ import (
 )
 
 // fragmentBytes leaves room for framing below the size at which etcd fragments.
-const fragmentBytes = maxRequestBytes
+const fragmentBytes = 1536 << 10
 
 type watchStream = duplex[pb.WatchRequest, pb.WatchResponse]
 

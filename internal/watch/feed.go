@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
 const (
@@ -38,12 +39,12 @@ func (c *change) revision() int64 { return c.full.GetKv().GetModRevision() }
 
 func (c *change) sum() uint64 {
 	sum := uint64(c.full.Type)<<32 | uint64(c.bare.Type)
-	for _, kv := range [...]*v1.KeyValue{c.full.Kv, c.full.PrevKv} {
+	for _, pair := range [...]*v1.KeyValue{c.full.Kv, c.full.PrevKv} {
 		numbers := make([]byte, 0, 32)
-		for _, n := range [...]int64{kv.GetCreateRevision(), kv.GetModRevision(), kv.GetVersion(), kv.GetLease()} {
+		for _, n := range [...]int64{pair.GetCreateRevision(), pair.GetModRevision(), pair.GetVersion(), pair.GetLease()} {
 			numbers = binary.LittleEndian.AppendUint64(numbers, uint64(n))
 		}
-		sum = xxh3.HashSeed(numbers, xxh3.HashSeed(kv.GetKey(), sum)) ^ xxh3.Hash(kv.GetValue())
+		sum = xxh3.HashSeed(numbers, xxh3.HashSeed(pair.GetKey(), sum)) ^ xxh3.Hash(pair.GetValue())
 	}
 	return sum
 }
@@ -65,27 +66,27 @@ func (h *Hub) dispatch() {
 		select {
 		case <-h.life.Done():
 			return
-		case changes := <-h.feed:
-			h.feedBytes.Add(-int64(len(changes)))
+		case encoded := <-h.feed:
+			h.feedBytes.Add(-int64(len(encoded)))
 			// Changes that cannot be read are one more gap.
-			if epoch, events, ok := decodeChanges(changes); ok && len(events) > 0 {
-				h.publish(epoch, events, len(changes))
+			if changes, err := h.decode(encoded); err == nil {
+				h.publish(changes, len(encoded))
 			}
 		}
 	}
 }
 
 // publish queues the events of whole, consecutive revisions.
-func (h *Hub) publish(epoch uint64, events []*v1.Event, size int) {
-	first, last := events[0].GetKv().GetModRevision(), events[len(events)-1].GetKv().GetModRevision()
+func (h *Hub) publish(changes kv.Changes, size int) {
+	first, last := int64(changes.First), int64(changes.Last)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.enter(epoch, first-1)
-	if epoch != h.epoch || last <= h.index {
+	h.enter(changes.Epoch, first-1)
+	if changes.Epoch != h.epoch || last <= h.index {
 		return
 	}
 	h.skipTo(first - 1)
-	for _, event := range events {
+	for _, event := range changes.Events {
 		if event.GetKv().GetModRevision() <= h.index {
 			continue
 		}
@@ -141,13 +142,13 @@ func (h *Hub) enter(epoch uint64, index int64) {
 	if epoch <= h.epoch {
 		return
 	}
+	h.epoch = epoch
+	h.advanceTo(index)
 	for s := range h.streams {
 		for _, w := range s.watchers {
 			w.compact(max(index, 1))
 		}
 	}
-	h.epoch = epoch
-	h.advanceTo(index)
 }
 
 func (h *Hub) advanceTo(index int64) {

@@ -18,6 +18,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
 const (
@@ -39,6 +40,7 @@ var (
 // A Hub serves all the watches of one replica.
 type Hub struct {
 	backend backend.Backend
+	decode  func([]byte) (kv.Changes, error)
 	life    context.Context
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
@@ -67,8 +69,10 @@ type Hub struct {
 }
 
 // NewHub starts a hub, which runs until Close.
-func NewHub(b backend.Backend) *Hub {
-	h := &Hub{backend: b, feed: make(chan []byte, maxFeedEntries), streams: map[*Stream]struct{}{}}
+func NewHub(b backend.Backend) *Hub { return newHub(b, kv.DecodeChanges) }
+
+func newHub(b backend.Backend, decode func([]byte) (kv.Changes, error)) *Hub {
+	h := &Hub{backend: b, decode: decode, feed: make(chan []byte, maxFeedEntries), streams: map[*Stream]struct{}{}}
 	h.history = newHistory(h.read)
 	h.life, h.stop = context.WithCancelCause(context.Background())
 	h.serving, h.endServing = context.WithCancelCause(h.life)

@@ -18,7 +18,7 @@ type delivery struct {
 	next    int64
 }
 
-// A batch is taken from a stream in one step, and so has one header.
+// A batch is taken from a stream in one step, at one epoch and index.
 type batch struct {
 	epoch      uint64
 	index      int64
@@ -173,7 +173,7 @@ func (b batch) responses() (responses []Response, whole bool) {
 		responses = append(responses, response)
 	}
 	responses = append(responses, b.reports...)
-	for i := range responses {
+	for i := len(b.notices); i < len(responses); i++ {
 		responses[i].Epoch, responses[i].Index = b.epoch, b.index
 	}
 	return responses, true

@@ -242,7 +242,10 @@ func (s *Stream) spill(live int64) {
 	}
 }
 
+// notify stamps the notice now, not when it is taken: clients resume a watch
+// from the index at which it was created.
 func (s *Stream) notify(notice Response) {
+	notice.Epoch, notice.Index = s.hub.epoch, s.hub.index
 	s.notices = append(s.notices, notice)
 	s.signal()
 }

@@ -1,0 +1,114 @@
+package watch
+
+import (
+	"errors"
+	"sync"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+// fakeBackend is a list of revisions, with a feed that a test can cut.
+type fakeBackend struct {
+	backend.Backend
+
+	mutex        sync.Mutex
+	epoch        uint64
+	index        int64
+	compacted    int64
+	revisions    map[int64][]*v1.Event
+	follower     func([]byte)
+	silent, down bool
+	historyReads int
+}
+
+func newFakeBackend() *fakeBackend {
+	return &fakeBackend{epoch: 1, index: 1, revisions: map[int64][]*v1.Event{}}
+}
+
+func (b *fakeBackend) with(change func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	change()
+}
+
+// put writes the keys in one revision, and returns it.
+func (b *fakeBackend) put(value []byte, keys ...string) int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.index++
+	for _, key := range keys {
+		b.revisions[b.index] = append(b.revisions[b.index], &v1.Event{
+			Kv:     &v1.KeyValue{Key: []byte(key), Value: value, ModRevision: b.index},
+			PrevKv: &v1.KeyValue{Key: []byte(key)},
+		})
+	}
+	if !b.silent {
+		b.follower(encodeChanges(b.epoch, b.index, b.revisions[b.index]))
+	}
+	return b.index
+}
+
+func (b *fakeBackend) reset() {
+	b.with(func() {
+		b.epoch++
+		b.index += 1_000_000
+		b.compacted = b.index
+	})
+}
+
+func (b *fakeBackend) Follow(follower func([]byte)) { b.follower = follower }
+
+func (b *fakeBackend) Ready() (err error) {
+	b.with(func() {
+		if b.down {
+			err = errors.New("down")
+		}
+	})
+	return err
+}
+
+func (b *fakeBackend) Submit(request backend.Request, done func(backend.Reply, error)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	opened, err := v1.OpenRequest(request.Sealed)
+	if b.down || err != nil {
+		done(backend.Reply{}, backend.ErrRefused)
+		return
+	}
+	response := &v1.Response{Header: &v1.Header{Epoch: b.epoch, Index: uint64(b.index)}}
+	switch r := opened.GetHistory(); {
+	case r == nil:
+		response.Result = &v1.Response_Status{Status: &v1.StatusResponse{CompactRevision: b.compacted}}
+	case r.Epoch != b.epoch || r.StartRevision < b.compacted:
+		response.Error, response.CompactRevision = v1.Error_ERROR_COMPACTED, b.compacted
+	default:
+		b.historyReads++
+		page := &v1.HistoryResponse{NextRevision: r.StartRevision}
+		for size := 0; page.NextRevision <= b.index && size < int(r.MaxBytes); page.NextRevision++ {
+			for _, event := range b.revisions[page.NextRevision] {
+				page.Events = append(page.Events, event)
+				size += event.SizeVT()
+			}
+		}
+		response.Result = &v1.Response_History{History: page}
+	}
+	done(backend.Reply{Sealed: v1.SealResponse(response, request.Sealed)}, nil)
+}
+
+func encodeChanges(epoch uint64, index int64, events []*v1.Event) []byte {
+	return v1.SealResponse(&v1.Response{
+		Header: &v1.Header{Epoch: epoch, Index: uint64(index)},
+		Result: &v1.Response_History{History: &v1.HistoryResponse{Events: events, NextRevision: index + 1}},
+	}, nil)
+}
+
+func decodeChanges(encoded []byte) (kv.Changes, error) {
+	response, err := v1.OpenResponse(encoded, nil)
+	if err != nil {
+		return kv.Changes{}, err
+	}
+	events := response.GetHistory().Events
+	return kv.Changes{Epoch: response.Header.Epoch, First: uint64(events[0].Kv.ModRevision), Last: response.Header.Index, Events: events}, nil
+}
