@@ -1,0 +1,277 @@
+// Package config makes a group's configurations and credentials, and loads one
+// replica's.
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+// Config is all that one replica is told. Its paths are absolute.
+type Config struct {
+	Name     string
+	Seat     int // its place in Replicas, from 0
+	Group    [16]byte
+	Replicas []Replica
+
+	DataDir string
+	Mark    string
+	Listen  Addresses
+
+	InsecureClients bool
+	GiveUpAfter     time.Duration // zero: wait out any doubt
+	Quota, History  int64         // bytes
+
+	Credentials
+}
+
+// Addresses are a replica's three ports, each as host:port.
+type Addresses struct {
+	Client string `toml:"client"`
+	Peer   string `toml:"peer"`
+	HTTP   string `toml:"http"`
+}
+
+// All returns the addresses in the order of their ports.
+func (a Addresses) All() []string { return []string{a.Client, a.Peer, a.HTTP} }
+
+// Replica is where this replica, and clients, find a member of the group.
+type Replica struct {
+	Name string `toml:"name"`
+	Addresses
+}
+
+// Binding names the group and the seat, for the files that belong to them.
+func (c *Config) Binding() [16]byte { return sum.Of(append(c.Group[:], byte(c.Seat))) }
+
+// ClientsNeedTLS reports whether the client port refuses plain text.
+func (c *Config) ClientsNeedTLS() bool { return !c.InsecureClients && !isLoopback(c.Listen.Client) }
+
+// ClientURL is what a seat advertises to clients.
+func (c *Config) ClientURL(seat int) string {
+	address := c.Replicas[seat].Client
+	if c.InsecureClients || isLoopback(address) && !c.ClientsNeedTLS() {
+		return "http://" + address
+	}
+	return "https://" + address
+}
+
+// file is a configuration as it is written.
+type file struct {
+	Name            string    `toml:"name"`
+	Group           string    `toml:"group"`
+	DataDir         string    `toml:"data_dir"`
+	Mark            string    `toml:"mark"`
+	Keys            string    `toml:"keys"`
+	InsecureClients bool      `toml:"insecure_clients"`
+	GiveUpAfter     string    `toml:"give_up_after"`
+	Quota           string    `toml:"quota"`
+	History         string    `toml:"history"`
+	Listen          Addresses `toml:"listen"`
+	Replicas        []Replica `toml:"replicas"`
+}
+
+const (
+	defaultQuota   = "8GiB"
+	defaultHistory = "384MiB"
+)
+
+// Load reads and checks a replica's configuration and credentials.
+func Load(path string) (*Config, error) {
+	c, keys, err := read(path)
+	if err != nil {
+		return nil, err
+	}
+	if c.Credentials, err = loadCredentials(keys, c); err != nil {
+		return nil, fmt.Errorf("%s: keys: %w; copy keys/%s from where `keelhaul init` made this group", path, err, c.Name)
+	}
+	return c, nil
+}
+
+// LoadPublic is Load without the credentials, for tools that only need addresses.
+func LoadPublic(path string) (*Config, error) {
+	c, _, err := read(path)
+	return c, err
+}
+
+func read(path string) (c *Config, keys string, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, "", fmt.Errorf("%w (`keelhaul init` makes configurations)", err)
+	}
+	base, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, "", err
+	}
+	if c, keys, err = parse(text, base); err != nil {
+		return nil, "", fmt.Errorf("%s: %w", path, err)
+	}
+	return c, keys, nil
+}
+
+func parse(text []byte, base string) (c *Config, keys string, err error) {
+	var f file
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f); err != nil {
+		return nil, "", explain(err)
+	}
+	if f.DataDir == "" || f.Mark == "" || f.Keys == "" {
+		return nil, "", errors.New("data_dir, mark and keys must all be set")
+	}
+	resolve := func(path string) string {
+		if filepath.IsAbs(path) {
+			return filepath.Clean(path)
+		}
+		return filepath.Join(base, path)
+	}
+	c = &Config{Name: f.Name, Replicas: f.Replicas, InsecureClients: f.InsecureClients}
+	group, err := hex.DecodeString(f.Group)
+	if err != nil || len(group) != len(c.Group) {
+		return nil, "", errors.New("group must be the 32 hexadecimal digits that `keelhaul init` wrote")
+	}
+	c.Group = [16]byte(group)
+	if err := checkReplicas(f.Replicas); err != nil {
+		return nil, "", err
+	}
+	if c.Seat = slices.IndexFunc(f.Replicas, func(r Replica) bool { return r.Name == f.Name }); c.Seat < 0 {
+		return nil, "", fmt.Errorf("name is %q, but must be one of r1 to r%d", f.Name, len(f.Replicas))
+	}
+	return c, resolve(f.Keys), errors.Join(
+		c.setListen(f.Listen),
+		c.SetPaths(resolve(f.DataDir), resolve(f.Mark)),
+		c.SetGiveUpAfter(cmp.Or(f.GiveUpAfter, "never")),
+		parseSize(&c.Quota, "quota", cmp.Or(f.Quota, defaultQuota)),
+		parseSize(&c.History, "history", cmp.Or(f.History, defaultHistory)),
+	)
+}
+
+func explain(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok && len(unknown.Errors) > 0 {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: there is no setting %q; check its spelling and its section", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+// SetPaths moves the data directory and the mark; an empty path stays as it is.
+func (c *Config) SetPaths(dataDir, mark string) (err error) {
+	if c.DataDir, err = filepath.Abs(cmp.Or(dataDir, c.DataDir)); err != nil {
+		return err
+	}
+	if c.Mark, err = filepath.Abs(cmp.Or(mark, c.Mark)); err != nil {
+		return err
+	}
+	within := func(inner, outer string) bool {
+		relative, err := filepath.Rel(outer, inner)
+		return err == nil && filepath.IsLocal(relative)
+	}
+	if within(c.Mark, c.DataDir) || within(c.DataDir, c.Mark) {
+		return fmt.Errorf("the mark %s must be a file outside the data directory %s, so that it outlives it", c.Mark, c.DataDir)
+	}
+	return nil
+}
+
+// SetGiveUpAfter takes a duration, or "never".
+func (c *Config) SetGiveUpAfter(text string) (err error) {
+	if c.GiveUpAfter = 0; text == "never" {
+		return nil
+	}
+	if c.GiveUpAfter, err = time.ParseDuration(text); err != nil || c.GiveUpAfter < 0 {
+		return fmt.Errorf(`give_up_after is %q, but must be a duration such as "15s", or "never"`, text)
+	}
+	return nil
+}
+
+func parseSize(to *int64, setting, text string) error {
+	for unit, shift := range map[string]int{"KiB": 10, "MiB": 20, "GiB": 30} {
+		digits, found := strings.CutSuffix(text, unit)
+		if count, err := strconv.ParseUint(strings.TrimSpace(digits), 10, 30); found && err == nil && count > 0 {
+			*to = int64(count) << shift
+			return nil
+		}
+	}
+	return fmt.Errorf(`%s is %q, but must be a size such as "64KiB", "512MiB" or "8GiB"`, setting, text)
+}
+
+func checkSize(replicas int) error {
+	if replicas < 1 || replicas > 9 || replicas%2 == 0 {
+		return fmt.Errorf("a group has 1, 3, 5, 7 or 9 replicas, not %d", replicas)
+	}
+	return nil
+}
+
+func nameOf(seat int) string { return "r" + strconv.Itoa(seat+1) }
+
+func checkReplicas(replicas []Replica) error {
+	if err := checkSize(len(replicas)); err != nil {
+		return err
+	}
+	seen := map[string]bool{}
+	for seat, r := range replicas {
+		if r.Name != nameOf(seat) {
+			return fmt.Errorf("replica %d is named %q, but must be %s: keep [[replicas]] in order", seat+1, r.Name, nameOf(seat))
+		}
+		for _, address := range r.All() {
+			if host, ok := hostOf(address); !ok || host == "" {
+				return fmt.Errorf("%s has the address %q; its client, peer and http must each be host:port", r.Name, address)
+			}
+			if seen[address] {
+				return fmt.Errorf("%s has the address %s, which is already taken", r.Name, address)
+			}
+			seen[address] = true
+		}
+	}
+	return nil
+}
+
+func (c *Config) setListen(override Addresses) error {
+	own := c.Replicas[c.Seat]
+	c.Listen = Addresses{
+		Client: cmp.Or(override.Client, listenFor(own.Client)),
+		Peer:   cmp.Or(override.Peer, listenFor(own.Peer)),
+		HTTP:   cmp.Or(override.HTTP, listenFor(own.HTTP)),
+	}
+	for _, address := range c.Listen.All() {
+		if _, ok := hostOf(address); !ok {
+			return fmt.Errorf("[listen] has the address %q, but it must be host:port or :port", address)
+		}
+	}
+	return nil
+}
+
+// listenFor listens everywhere for a host that is given by name: on the machine
+// itself that name often leads to loopback, where nobody else would find it.
+func listenFor(address string) string {
+	if host, port, _ := net.SplitHostPort(address); net.ParseIP(host) == nil && !isLoopback(address) {
+		return ":" + port
+	}
+	return address
+}
+
+func hostOf(address string) (string, bool) {
+	host, port, splitErr := net.SplitHostPort(address)
+	number, err := strconv.ParseUint(port, 10, 16)
+	return host, splitErr == nil && err == nil && number > 0
+}
+
+func isLoopback(address string) bool {
+	host, _ := hostOf(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}

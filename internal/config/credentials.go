@@ -1,0 +1,162 @@
+package config
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/hex"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/peer"
+)
+
+// Credentials are the contents of a replica's keys directory.
+type Credentials struct {
+	Secret            [32]byte // shared by the group's replicas, and by no client
+	Authority         *x509.CertPool
+	PeerCertificate   tls.Certificate
+	ServerCertificate tls.Certificate
+}
+
+// PeerConfig is what peer.Start needs.
+func (c *Config) PeerConfig() peer.Config {
+	config := peer.Config{Seat: c.Seat, Certificate: c.PeerCertificate, Authority: c.Authority}
+	for _, r := range c.Replicas {
+		config.Addresses = append(config.Addresses, r.Peer)
+	}
+	return config
+}
+
+// ServerTLS is for the client port, or nil if that speaks plain text. Clients
+// must show a certificate from the group's authority.
+func (c *Config) ServerTLS() *tls.Config {
+	if !c.ClientsNeedTLS() {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS12,
+		Certificates: []tls.Certificate{c.ServerCertificate},
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		ClientCAs:    c.Authority,
+		NextProtos:   []string{"h2", "http/1.1"},
+	}
+}
+
+func authorityName(group [16]byte) string { return "Keelhaul group " + hex.EncodeToString(group[:]) }
+
+func loadCredentials(keys string, c *Config) (loaded Credentials, err error) {
+	text, err := os.ReadFile(filepath.Join(keys, "secret"))
+	if err != nil {
+		return loaded, err
+	}
+	secret, err := hex.DecodeString(strings.TrimSpace(string(text)))
+	if err != nil || len(secret) != len(loaded.Secret) {
+		return loaded, fmt.Errorf("%s is not 64 hexadecimal digits", filepath.Join(keys, "secret"))
+	}
+	loaded.Secret, loaded.Authority = [32]byte(secret), x509.NewCertPool()
+	if text, err = os.ReadFile(filepath.Join(keys, "ca.crt")); err != nil {
+		return loaded, err
+	}
+	if !loaded.Authority.AppendCertsFromPEM(text) {
+		return loaded, fmt.Errorf("%s holds no certificate", filepath.Join(keys, "ca.crt"))
+	}
+	if loaded.PeerCertificate, err = loadPair(keys, "peer"); err != nil {
+		return loaded, err
+	}
+	leaf := loaded.PeerCertificate.Leaf
+	if leaf.Issuer.CommonName != authorityName(c.Group) {
+		return loaded, fmt.Errorf("%s belongs to another group", keys)
+	}
+	options := x509.VerifyOptions{Roots: loaded.Authority, DNSName: peer.CertificateName(c.Seat), CurrentTime: leaf.NotBefore}
+	if _, err := leaf.Verify(options); err != nil {
+		return loaded, fmt.Errorf("%s is not %s's: %w", keys, c.Name, err)
+	}
+	loaded.ServerCertificate, err = loadPair(keys, "server")
+	return loaded, err
+}
+
+func loadPair(keys, name string) (tls.Certificate, error) {
+	stem := filepath.Join(keys, name)
+	pair, err := tls.LoadX509KeyPair(stem+".crt", stem+".key")
+	if err != nil {
+		return pair, fmt.Errorf("%s.crt and .key: %w", stem, err)
+	}
+	return pair, nil
+}
+
+// issued is a certificate with its key. P-256 is what every client can use.
+type issued struct {
+	certificate *x509.Certificate
+	key         *ecdsa.PrivateKey
+}
+
+// issue signs a template; an empty authority signs its own. Nobody is there to
+// renew a certificate or to set a clock, so it is valid at all times.
+func (authority issued) issue(template *x509.Certificate) (issued, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return issued{}, err
+	}
+	template.NotBefore = time.Unix(0, 0)
+	template.NotAfter = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
+	template.BasicConstraintsValid = true
+	template.KeyUsage |= x509.KeyUsageDigitalSignature
+	if authority.key == nil {
+		authority = issued{template, key}
+	}
+	raw, err := x509.CreateCertificate(rand.Reader, template, authority.certificate, key.Public(), authority.key)
+	if err != nil {
+		return issued{}, err
+	}
+	certificate, err := x509.ParseCertificate(raw)
+	return issued{certificate, key}, err
+}
+
+func (i issued) certificatePEM() []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: i.certificate.Raw})
+}
+
+func (i issued) keyPEM() ([]byte, error) {
+	raw, err := x509.MarshalPKCS8PrivateKey(i.key)
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: raw}), err
+}
+
+func authorityTemplate(group [16]byte) *x509.Certificate {
+	return &x509.Certificate{Subject: pkix.Name{CommonName: authorityName(group)}, IsCA: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign}
+}
+
+func peerTemplate(seat int) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:     pkix.Name{CommonName: nameOf(seat) + " peer"},
+		DNSNames:    []string{peer.CertificateName(seat)},
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+}
+
+func serverTemplate(seat int, host string) *x509.Certificate {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: nameOf(seat)},
+		DNSNames:    []string{"localhost"},
+		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	if ip := net.ParseIP(host); ip != nil {
+		template.IPAddresses = append(template.IPAddresses, ip)
+	} else {
+		template.DNSNames = append(template.DNSNames, host)
+	}
+	return template
+}
+
+func clientTemplate() *x509.Certificate {
+	return &x509.Certificate{Subject: pkix.Name{CommonName: "client"}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+}

@@ -1,0 +1,62 @@
+package peer
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// CertificateName is the DNS name by which a certificate lets its holder speak
+// for a seat. The group's authority must put it in no other certificate.
+func CertificateName(seat int) string { return fmt.Sprintf("r%d.peer.keelhaul.invalid", seat+1) }
+
+// seatOf returns the seat that a certificate speaks for, or -1.
+func seatOf(certificate *x509.Certificate, seats int) int {
+	for seat := range seats {
+		if slices.Contains(certificate.DNSNames, CertificateName(seat)) {
+			return seat
+		}
+	}
+	return -1
+}
+
+// protocol is negotiated in the handshake, so replicas that would
+// misunderstand each other never exchange a frame.
+func (l Lane) protocol() string { return "keelhaul/1/" + l.String() }
+
+func (c Config) baseTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{c.Certificate},
+		// A machine that boots with a nonsense clock must still reach its group.
+		Time:                        func() time.Time { return c.Certificate.Leaf.NotBefore },
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+func (c Config) dialTLS(to int, lane Lane) *tls.Config {
+	config := c.baseTLS()
+	config.RootCAs, config.ServerName, config.NextProtos = c.Authority, CertificateName(to), []string{lane.protocol()}
+	return config
+}
+
+func (c Config) acceptTLS() *tls.Config {
+	config := c.baseTLS()
+	config.ClientCAs, config.ClientAuth = c.Authority, tls.RequireAndVerifyClientCert
+	for lane := range lanes {
+		config.NextProtos = append(config.NextProtos, lane.protocol())
+	}
+	return config
+}
+
+// identify says which other replica has finished a handshake, and for which lane.
+func (c Config) identify(state tls.ConnectionState) (from int, lane Lane, ok bool) {
+	from = seatOf(state.PeerCertificates[0], len(c.Addresses))
+	for lane < lanes && lane.protocol() != state.NegotiatedProtocol {
+		lane++
+	}
+	return from, lane, from >= 0 && from != c.Seat && lane < lanes
+}
