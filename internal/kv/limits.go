@@ -20,7 +20,7 @@ type Limits struct {
 	// Work bounds one request, in keys looked at; changing one counts for
 	// about twenty. Default 32 million.
 	Work int64
-	// MinTTL is the shortest lease in seconds. Default 1.
+	// MinTTL is the shortest lease in seconds. Default 2, as in etcd.
 	MinTTL int64
 }
 
@@ -33,7 +33,7 @@ func (l Limits) orDefaults() Limits {
 		SessionBytes:  cmp.Or(l.SessionBytes, 128<<20),
 		ResponseBytes: cmp.Or(l.ResponseBytes, 64<<20),
 		Work:          cmp.Or(l.Work, 32_000_000),
-		MinTTL:        cmp.Or(l.MinTTL, 1),
+		MinTTL:        cmp.Or(l.MinTTL, 2),
 	}
 }
 
