@@ -1,0 +1,95 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// run makes one run against the groups, which are named by their key prefixes.
+// With LoadOnly its report is empty.
+func run(ctx context.Context, c config, drivers map[string]driver, p *progress) (_ Report, err error) {
+	ctx, abort := context.WithCancelCause(ctx)
+	var regions []*region
+	for prefix, d := range drivers {
+		regions = append(regions, newRegion(c, prefix, d, p, abort))
+	}
+	defer func() {
+		// A wrong answer explains whatever went wrong after it.
+		if cause := context.Cause(ctx); cause != nil {
+			err = cause
+		}
+		abort(nil)
+		for _, r := range regions {
+			r.watching.Wait()
+		}
+	}()
+	inEach := func(phase func(*region) error) error {
+		var group errgroup.Group
+		for _, r := range regions {
+			group.Go(func() error { return phase(r) })
+		}
+		return group.Wait()
+	}
+
+	if err := inEach(func(r *region) error { return r.load(ctx) }); err != nil || c.LoadOnly {
+		return Report{}, err
+	}
+	granted := time.Now()
+	if err := inEach(func(r *region) error { return r.prepare(ctx) }); err != nil {
+		return Report{}, err
+	}
+	begin := time.Now()
+	if c.StartAt != 0 {
+		wait := time.Unix(c.StartAt, 0).Sub(begin)
+		if wait < 0 {
+			return Report{}, fmt.Errorf("ready %v after --start-at: allow more time", -wait.Round(time.Millisecond))
+		}
+		begin = begin.Add(wait)
+	}
+	start := begin.Add(c.WarmUp)
+	for _, r := range regions {
+		r.schedule(start, granted)
+	}
+	sleep(ctx, time.Until(begin))
+
+	var offering sync.WaitGroup
+	for _, r := range regions {
+		offering.Go(func() { r.offer(ctx) })
+	}
+	cpuSeconds, servers := observe(ctx, c, start, p)
+	offering.Wait()
+	if ctx.Err() != nil {
+		return Report{}, ctx.Err()
+	}
+
+	var mutex sync.Mutex
+	var parts []Report
+	err = inEach(func(r *region) error {
+		part, err := r.settle(ctx)
+		if len(regions) > 1 {
+			part.Regions = map[string]Report{r.prefix: part}
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		parts = append(parts, part)
+		return err
+	})
+	if err != nil {
+		return Report{}, err
+	}
+	parts[0].Generator.CPUSeconds, parts[0].Servers = cpuSeconds, servers
+	return merge(parts)
+}
+
+// observe lets the warm-up and the window pass, and returns what was used in the window.
+func observe(ctx context.Context, c config, start time.Time, p *progress) (cpuSeconds float64, servers *Servers) {
+	p.wait(ctx, "warm up", start)
+	cpuBefore, before := ownCPUSeconds(), make(chan []process, 1)
+	go func() { before <- scrapeAll(ctx, c.Metrics) }()
+	p.wait(ctx, "measure", start.Add(c.Duration))
+	return ownCPUSeconds() - cpuBefore, serversBetween(<-before, scrapeAll(ctx, c.Metrics))
+}

@@ -1,0 +1,150 @@
+package bench
+
+import (
+	"context"
+	"crypto/tls"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+)
+
+// pool is the connections to one group, used as stock clients would use them: a
+// controller stays with one replica until another answers it sooner.
+type pool struct {
+	// Connection i leads to replica i % replicas.
+	connections []*connection
+	replicas    int
+	homes       []atomic.Int32
+	retryAfter  time.Duration
+}
+
+type connection struct {
+	*grpc.ClientConn
+	renewals renewals
+}
+
+func newPool(c config, endpoints []string, secure *tls.Config) (*pool, error) {
+	transport := insecure.NewCredentials()
+	if secure != nil {
+		transport = credentials.NewTLS(secure)
+	}
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(transport),
+		// Fixed windows spare both ends the pings that estimate the bandwidth.
+		grpc.WithStaticStreamWindowSize(4 << 20), grpc.WithStaticConnWindowSize(16 << 20),
+		grpc.WithReadBufferSize(8 << 10),
+		grpc.WithDisableRetry(), grpc.WithDisableServiceConfig(), grpc.WithIdleTimeout(0),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 250 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 3 * time.Second},
+			MinConnectTimeout: 20 * time.Second,
+		}),
+	}
+	p := &pool{replicas: len(endpoints), homes: make([]atomic.Int32, c.share(c.Controllers)), retryAfter: c.RetryAfter}
+	for i := range c.connections() {
+		client, err := grpc.NewClient("passthrough:///"+endpoints[(i+c.Shard-1)%len(endpoints)], options...)
+		if err != nil {
+			p.close()
+			return nil, err
+		}
+		p.connections = append(p.connections, &connection{ClientConn: client})
+	}
+	for controller := range p.homes {
+		p.homes[controller].Store(int32(controller % len(p.connections)))
+	}
+	return p, nil
+}
+
+func (p *pool) close() {
+	for _, c := range p.connections {
+		c.Close()
+	}
+}
+
+// other picks a connection to another replica, and one that is up if it soon finds one.
+func (p *pool) other(than int) (pick int) {
+	for range 16 {
+		pick = rand.IntN(len(p.connections))
+		if pick%p.replicas != than%p.replicas && p.connections[pick].GetState() != connectivity.TransientFailure {
+			break
+		}
+	}
+	return pick
+}
+
+type outcome[Reply any] struct {
+	reply      Reply
+	err        error
+	connection int
+}
+
+// call sends a request to the controller's replica, and to others as well if
+// that one is unavailable or slow. The first copy stays in the race, so that a
+// group that always takes longer than retryAfter is measured as slow, not dead.
+func call[Reply any](ctx context.Context, p *pool, controller int, send func(context.Context, *connection) (Reply, error)) (_ Reply, repeated bool, _ error) {
+	home := int(p.homes[controller].Load())
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	var rescued chan outcome[Reply]
+	var timer *time.Timer
+	if p.retryAfter > 0 {
+		rescued = make(chan outcome[Reply], 1)
+		timer = time.AfterFunc(p.retryAfter, func() {
+			rescued <- rescue(ctx, p, home, send)
+			cancel()
+		})
+	}
+	reply, err := send(ctx, p.connections[home])
+	repeated = timer != nil && !timer.Stop()
+
+	var result outcome[Reply]
+	switch {
+	case err != nil && repeated:
+		result = <-rescued
+	case status.Code(err) == codes.Unavailable:
+		result = rescue(ctx, p, home, send)
+	default:
+		return reply, repeated, err
+	}
+	if result.err == nil {
+		p.homes[controller].Store(int32(result.connection))
+	}
+	return result.reply, true, result.err
+}
+
+// rescue tries another replica now, and one more each time the wait has
+// doubled, which bounds the extra load on a group that is merely overloaded.
+func rescue[Reply any](ctx context.Context, p *pool, last int, send func(context.Context, *connection) (Reply, error)) outcome[Reply] {
+	outcomes := make(chan outcome[Reply])
+	next := time.NewTimer(0)
+	defer next.Stop()
+	for pause := max(p.retryAfter, retryPause); ; {
+		select {
+		case <-next.C:
+			last = p.other(last)
+			go func(pick int) {
+				reply, err := send(ctx, p.connections[pick])
+				select {
+				case outcomes <- outcome[Reply]{reply, err, pick}:
+				case <-ctx.Done():
+				}
+			}(last)
+			next.Reset(pause)
+			pause *= 2
+		case result := <-outcomes:
+			if status.Code(result.err) != codes.Unavailable {
+				return result
+			}
+		case <-ctx.Done():
+			return outcome[Reply]{err: ctx.Err()}
+		}
+	}
+}
