@@ -3,6 +3,8 @@ package store
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
 const (
@@ -144,6 +146,18 @@ func (a *arena) forget() {
 			c.slabs[j].count = 0
 		}
 	}
+}
+
+// intact reports whether a block, which may be nonsense, holds bytes with this
+// hash in a slab that is fit to use again.
+func (a *arena) intact(b block, hash sum.Hash) bool {
+	defer ignoreBounds()
+	_, slab, _ := a.locate(b)
+	_, size := classOf(int(b.size))
+	if a.perSlab(size) > 1 {
+		size = slabSize
+	}
+	return len(slab.data) == size && sum.Of(a.bytes(b)) == hash
 }
 
 func (a *arena) keep(b block) {

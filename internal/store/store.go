@@ -24,6 +24,8 @@ import (
 // ErrCorrupt is wrapped by every error that a failed check causes.
 var ErrCorrupt = errors.New("store is corrupt")
 
+var errClosed = errors.New("store is closed")
+
 // DefaultChunkSize is the ChunkSize of a real replica.
 const DefaultChunkSize = 4096
 
@@ -81,7 +83,7 @@ func blank(options Options) *Store {
 func (s *Store) Close() {
 	s.revokeSnapshots()
 	s.arena.close()
-	*s = Store{err: errors.New("store is closed")}
+	*s = Store{err: errClosed}
 }
 
 // Err returns the first failed check. The caller must then discard what it

@@ -1,0 +1,383 @@
+package shelf
+
+import (
+	"math"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+const (
+	auditTicks   = 400 // between the rounds of a checkpoint that needs nothing
+	retryTicks   = 8   // between the rounds of one that is stuck
+	verdictTicks = 40  // for which refusals count
+)
+
+// A checkpoint is looked after in rounds. A round walks the tree from the root
+// and marks each piece that is here. It gets each missing one from the snapshot
+// or from a peer, or hears every reachable peer refuse it. Then:
+//
+//	nothing was missing, or the snapshot had it    held
+//	a piece was fetched, or one was lost           another round at once
+//	all that was missing was refused, twice over   stuck; another round soon
+//
+// Invariant: held and stuck are true of the disk and the peers.
+// Restored: a round assumes nothing that an earlier one found, and rounds go on for ever.
+type checkpoint struct {
+	root sum.Hash
+	mark uint32
+	round
+
+	held      sum.Hash // the root again, which no flipped bit can make it
+	explored  bool     // every piece of it that is here has the mark
+	surviving int64
+	refused   verdict // of the last round, if it got nothing
+	verdict   verdict // of the last two
+	rest      int     // ticks until the next round
+	quiet     int     // ticks since a piece was fetched or it was first wanted
+}
+
+type round struct {
+	running bool
+	todo    []want // nodes to visit, level by level
+	nodes   []want // missing, and not being asked for
+	chunks  []want
+	// balance has each want added when it is made and taken away when it is
+	// settled, so a round whose lists were damaged ends with no conclusion.
+	balance uint64
+
+	bytes    int64
+	blind    bool // a node could not be had
+	lacked   bool
+	changed  bool
+	refusers uint16
+}
+
+// want is a piece that a checkpoint needs.
+type want struct {
+	hash    sum.Hash
+	number  uint32
+	height  uint8
+	refused uint16
+}
+
+func (w want) weight() uint64 {
+	return mix(le.Uint64(w.hash[:]), mix(le.Uint64(w.hash[8:]), uint64(w.height)))
+}
+
+// verdict is a set of seats that refused. It is sealed because a group may reset on it.
+type verdict struct {
+	seats uint16
+	ticks int // for which it still counts
+	seal  uint64
+}
+
+func newVerdict(root sum.Hash, seats uint16, ticks int) verdict {
+	return verdict{seats, ticks, mix(le.Uint64(root[:]), mix(uint64(seats), uint64(ticks)))}
+}
+
+func (v verdict) read(root sum.Hash) (uint16, bool) {
+	if v.ticks <= 0 || v != newVerdict(root, v.seats, v.ticks) {
+		return 0, false
+	}
+	return v.seats, true
+}
+
+func (c *checkpoint) whole() bool { return c.held == c.root }
+
+// change notes that what this round and the last have found is out of date.
+func (c *checkpoint) change() {
+	c.changed, c.rest, c.refused, c.verdict = true, 0, verdict{}, verdict{}
+}
+
+func (s *Shelf) checkpoint(root sum.Hash) *checkpoint {
+	for _, c := range s.checkpoints {
+		if c != nil && c.root == root {
+			return c
+		}
+	}
+	return nil
+}
+
+func (s *Shelf) holds(root sum.Hash) bool {
+	c := s.checkpoint(root)
+	return root == store.EmptyRoot() || c != nil && c.whole()
+}
+
+func (s *Shelf) saving(c *checkpoint) bool { return s.snapshot != nil && s.saved == c.root }
+
+// roots lists what must be looked after.
+func (s *Shelf) roots() (roots []sum.Hash) {
+	for _, root := range slices.Concat([]sum.Hash{s.saved, s.salvaged}, s.wanted, s.kept) {
+		if root != (sum.Hash{}) && root != store.EmptyRoot() && !slices.Contains(roots, root) {
+			roots = append(roots, root)
+		}
+	}
+	return roots
+}
+
+// track gives each root a checkpoint, and takes the marks of others away.
+func (s *Shelf) track() {
+	roots := s.roots()
+	for i, c := range s.checkpoints {
+		if c == nil {
+			continue
+		}
+		if j := slices.Index(roots, c.root); j >= 0 && c.mark == 1<<i {
+			roots = slices.Delete(roots, j, j+1)
+			continue
+		}
+		s.repair.forget(c.root)
+		s.checkpoints[i] = nil
+		s.pieces.unmark(1 << i)
+		s.upkeep.replan = true
+	}
+	for _, root := range roots {
+		i := slices.Index(s.checkpoints[:], nil)
+		s.checkpoints[i] = &checkpoint{root: root, mark: 1 << i}
+		s.restart(s.checkpoints[i])
+	}
+	if s.snapshot != nil && s.snapshot.Root() != s.saved {
+		s.abandonSave()
+	}
+}
+
+func (s *Shelf) restart(c *checkpoint) {
+	s.repair.forget(c.root)
+	top := want{hash: c.root, height: store.Height}
+	c.round = round{running: true, todo: []want{top}, balance: top.weight(), refusers: math.MaxUint16}
+	c.rest = auditTicks
+}
+
+func (s *Shelf) abandonSave() {
+	defer s.catch()
+	if s.snapshot != nil {
+		s.endSave()
+		s.doubt(s.saved)
+	}
+}
+
+// doubt makes a checkpoint show afresh that it is held.
+func (s *Shelf) doubt(root sum.Hash) {
+	defer s.catch()
+	if c := s.checkpoint(root); c != nil && (c.whole() || root == s.saved) {
+		c.held = sum.Hash{}
+		s.restart(c)
+	}
+}
+
+// noteLosses tells checkpoints of their pieces that have gone.
+func (s *Shelf) noteLosses() {
+	var marks uint32
+	for _, e := range s.pieces.lost {
+		marks |= e.marks
+	}
+	s.counters.PiecesLost += uint64(len(s.pieces.lost))
+	s.pieces.lost = nil
+	for _, c := range s.checkpoints {
+		if c != nil && marks&c.mark != 0 {
+			c.held = sum.Hash{}
+			c.change()
+		}
+	}
+}
+
+// walk visits a slice's worth of nodes, and reports whether there were any.
+func (s *Shelf) walk() bool {
+	i := slices.IndexFunc(s.checkpoints[:], func(c *checkpoint) bool {
+		return c != nil && len(c.todo) > 0 && !(s.saving(c) && s.pieces.backlog(2*s.slice))
+	})
+	if i < 0 {
+		return false
+	}
+	c := s.checkpoints[i]
+	batch := c.todo[:min(len(c.todo), s.slice>>12+4)]
+	c.todo = c.todo[len(batch):]
+	if s.saving(c) {
+		for _, w := range batch {
+			s.copyPiece(c, w)
+		}
+		return true
+	}
+	hashes, found := make([]sum.Hash, len(batch)), make([]bool, len(batch))
+	for i, w := range batch {
+		hashes[i] = w.hash
+	}
+	s.pieces.read(hashes, func(i int, node []byte) { found[i] = s.visit(c, batch[i], node) })
+	for i, w := range batch {
+		if !found[i] {
+			c.nodes, c.lacked, c.held = append(c.nodes, w), true, sum.Hash{}
+		}
+	}
+	return true
+}
+
+// visit settles a want if its piece is here. For a node it needs the bytes, and
+// goes on to the children.
+func (s *Shelf) visit(c *checkpoint, w want, node []byte) bool {
+	e := s.pieces.find(w.hash)
+	if e == nil || w.height > 0 && len(node) != store.NodeSize {
+		return false
+	}
+	e.marks |= c.mark
+	c.balance -= w.weight()
+	if w.height == 0 {
+		c.bytes += int64(e.size())
+		return true
+	}
+	for i := range store.Fanout {
+		child := want{hash: store.Child(node, i), number: w.number*store.Fanout + uint32(i), height: w.height - 1}
+		if child.hash == (sum.Hash{}) {
+			continue
+		}
+		c.balance += child.weight()
+		if child.height > 0 {
+			c.todo = append(c.todo, child)
+		} else if !s.visit(c, child, nil) {
+			c.chunks, c.held = append(c.chunks, child), sum.Hash{}
+			c.lacked = c.lacked || !s.saving(c)
+		}
+	}
+	return true
+}
+
+// supply stages a slice of the chunks that the Save lacks. They come in order
+// of slot, so the store can have the memory of those before them back.
+func (s *Shelf) supply() bool {
+	c := s.checkpoint(s.saved)
+	if s.snapshot == nil || len(c.todo) > 0 || len(c.chunks) == 0 || s.pieces.backlog(s.slice) {
+		return false
+	}
+	for len(c.chunks) > 0 && !s.pieces.backlog(s.slice) {
+		w := c.chunks[0]
+		c.chunks = c.chunks[1:]
+		s.copyPiece(c, w)
+		s.snapshot.Release(w.number + 1)
+	}
+	return true
+}
+
+// copyPiece settles a want from the snapshot. If that is damaged here the round
+// fails, but the rest is still worth writing: a peer can then fill the gap.
+func (s *Shelf) copyPiece(c *checkpoint, w want) {
+	piece, err := s.snapshot.AppendPiece(s.pieces.scratch[:0], int(w.height), w.number, w.hash)
+	s.pieces.scratch = piece
+	if err == nil && s.pieces.find(w.hash) == nil {
+		s.pieces.stage(w.hash, int(w.height), piece)
+	}
+	if !s.visit(c, w, piece) {
+		c.blind, c.lacked = c.blind || w.height > 0, true
+		c.change()
+	}
+}
+
+// endRounds concludes the rounds that have nothing left to do, and reports
+// whether it began another.
+func (s *Shelf) endRounds() (more bool) {
+	for _, c := range s.checkpoints {
+		if c == nil {
+			continue
+		}
+		if c.running && len(c.todo) == 0 && !s.repair.asking(c.root, true) && len(c.nodes) == 0 && !c.blind && !c.explored {
+			c.explored, s.upkeep.replan = true, true
+		}
+		c.surviving = max(c.surviving, c.bytes)
+		if c.running && len(c.todo)+len(c.nodes)+len(c.chunks) == 0 && !s.repair.asking(c.root, false) &&
+			!slices.ContainsFunc(s.pieces.staged, func(e entry) bool { return e.marks&c.mark != 0 }) {
+			more = s.conclude(c) || more
+		}
+		if !c.running && c.rest <= 0 {
+			s.restart(c)
+			more = true
+		}
+	}
+	return more
+}
+
+func (s *Shelf) conclude(c *checkpoint) (more bool) {
+	c.running, c.rest, c.surviving = false, 0, c.bytes
+	saved := s.saving(c)
+	if saved {
+		s.endSave()
+	}
+	switch before, twice := c.refused.read(c.root); {
+	case c.changed || c.balance != 0:
+	case !c.lacked:
+		c.held, c.explored, c.rest = c.root, true, auditTicks
+		c.refused, c.verdict = verdict{}, verdict{}
+		if saved {
+			s.afterSave()
+		}
+	case twice:
+		c.verdict = newVerdict(c.root, before&c.refusers, verdictTicks)
+		c.refused, c.rest = newVerdict(c.root, c.refusers, 1), retryTicks
+	case len(s.pieces.staged) > 0:
+		c.rest = 1
+	default:
+		// Before it says that a piece is nowhere, the shelf doubts its own memory.
+		c.refused = newVerdict(c.root, c.refusers, 1)
+		s.resurvey()
+		return true
+	}
+	return false
+}
+
+// afterSave lets other checkpoints use what the Save mended. And with a newer
+// state safe, pieces that might be under a missing node need not be hoarded.
+func (s *Shelf) afterSave() {
+	s.upkeep.hoarding, s.upkeep.replan = false, true
+	for _, c := range s.checkpoints {
+		if c != nil && !c.whole() && !s.repair.asking(c.root, false) {
+			c.explored = c.explored || len(c.todo) == 0
+			s.restart(c)
+		}
+	}
+}
+
+func (s *Shelf) resurvey() {
+	if s.pieces.survey() != nil {
+		return
+	}
+	for _, c := range s.checkpoints {
+		if c != nil {
+			c.explored = false
+			s.restart(c)
+		}
+	}
+}
+
+func (s *Shelf) tickCheckpoints() {
+	for _, c := range s.checkpoints {
+		if c == nil {
+			continue
+		}
+		if seats, ok := c.verdict.read(c.root); ok {
+			c.verdict = newVerdict(c.root, seats, c.verdict.ticks-1)
+		}
+		c.quiet = min(max(c.quiet, 0), retryTicks) + 1
+		c.rest = max(min(c.rest, auditTicks), 1) - 1
+		wanted := slices.Contains(s.wanted, c.root)
+		if wanted && !c.running && !c.whole() {
+			c.rest = min(c.rest, retryTicks)
+		}
+		// Nothing settles the wants of a checkpoint that is only kept.
+		if c.running && c.rest == 0 && !wanted && !s.saving(c) && len(c.todo) == 0 {
+			s.restart(c)
+		}
+	}
+}
+
+// backlog reports whether so many bytes wait to be written.
+func (p *pieces) backlog(size int) bool { return len(p.buffer) >= size }
+
+func (p *pieces) unmark(mark uint32) {
+	for i := range p.staged {
+		p.staged[i].marks &^= mark
+	}
+	for _, g := range p.segments {
+		for i := range g.entries {
+			g.entries[i].marks &^= mark
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package shelf
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+const (
+	testSlice = 4096
+	testKeys  = 3000
+)
+
+var small = store.Options{ChunkSize: 256}
+
+// group is some shelves, a network between them, and a store to save.
+type group struct {
+	*testing.T
+	*rand.Rand
+	state     *store.Store
+	dirs      []*disk.Memory
+	shelves   []*Shelf
+	reachable uint16
+	// carry says what arrives of a message, and after how many ticks.
+	carry   func(from int, m Message) (copies [][]byte, ticks int)
+	transit []parcel
+	now     int
+}
+
+type parcel struct {
+	from, due int
+	Message
+}
+
+func newGroup(t *testing.T, seats int, seed uint64) *group {
+	g := &group{T: t, Rand: rand.New(rand.NewPCG(seed, 1)), state: store.New(small), reachable: 1<<seats - 1}
+	g.carry = func(_ int, m Message) ([][]byte, int) { return [][]byte{m.Data}, 0 }
+	g.shelves = make([]*Shelf, seats)
+	for seat := range seats {
+		g.dirs = append(g.dirs, disk.NewMemory(0))
+		g.reopen(seat)
+	}
+	g.write(2 * testKeys)
+	return g
+}
+
+func (g *group) reopen(seat int) *Shelf {
+	if old := g.shelves[seat]; old != nil {
+		old.Close()
+	}
+	s, err := Open(g.dirs[seat], Options{Seat: seat, Nonce: g.Uint64(), SliceSize: testSlice})
+	if err != nil {
+		g.Fatal(err)
+	}
+	g.shelves[seat] = s
+	return s
+}
+
+func (g *group) write(count int) {
+	for range count {
+		g.state.Put(fmt.Appendf(nil, "key/%04d", g.IntN(testKeys)), fmt.Appendf(nil, "%x%x", g.Uint64(), g.Uint64()))
+	}
+}
+
+// save has these seats hold the state, and keep nothing else.
+func (g *group) save(seats ...int) sum.Hash {
+	g.Helper()
+	root := g.state.Root()
+	for _, seat := range seats {
+		g.shelves[seat].Save(g.state.Snapshot())
+	}
+	g.untilHeld(root, 1, seats...)
+	for _, seat := range seats {
+		g.shelves[seat].Keep([]sum.Hash{root})
+	}
+	return root
+}
+
+func (g *group) tick() {
+	g.now++
+	for _, s := range g.shelves {
+		s.Tick(g.reachable)
+	}
+	for range 10 { // round trips in a tick
+		for seat, s := range g.shelves {
+			for steps, more := 0, true; more; steps++ {
+				if _, more = s.Step(); steps > 1e5 {
+					g.Fatalf("seat %d never rests", seat)
+				}
+			}
+			for _, m := range s.Messages() {
+				copies, ticks := g.carry(seat, m)
+				for _, data := range copies {
+					g.transit = append(g.transit, parcel{seat, g.now + ticks, Message{m.To, data}})
+				}
+			}
+		}
+		before := len(g.transit)
+		g.transit = slices.DeleteFunc(g.transit, func(p parcel) bool {
+			if p.due <= g.now && p.To >= 0 && p.To < len(g.shelves) && g.reachable>>p.To&1 == 1 {
+				g.shelves[p.To].Receive(p.from, p.Data)
+			}
+			return p.due <= g.now
+		})
+		if len(g.transit) == before {
+			return
+		}
+	}
+}
+
+func (g *group) run(ticks int) {
+	for range ticks {
+		g.tick()
+	}
+}
+
+func (g *group) until(what string, ticks int, done func() bool) {
+	g.Helper()
+	for range ticks {
+		if g.tick(); done() {
+			return
+		}
+	}
+	g.Fatalf("not %s after %d ticks", what, ticks)
+}
+
+func (g *group) holds(seat int, root sum.Hash) bool {
+	return slices.Contains(g.shelves[seat].Report().Held, root)
+}
+
+func (g *group) stuck(seat int) bool {
+	return slices.ContainsFunc(g.shelves[seat].Report().Lacking, func(l Lack) bool { return l.Stuck })
+}
+
+func (g *group) untilHeld(root sum.Hash, ticks int, seats ...int) {
+	g.Helper()
+	g.until("held", ticks, func() bool {
+		return !slices.ContainsFunc(seats, func(seat int) bool { return !g.holds(seat, root) })
+	})
+}
+
+// whole checks that a seat's disk, and not only its shelf, has all of a checkpoint.
+func (g *group) whole(seat int, root sum.Hash) *store.Store {
+	g.Helper()
+	s, err := Open(g.dirs[seat].Clone(), Options{SliceSize: testSlice})
+	if err != nil {
+		g.Fatal(err)
+	}
+	loaded, err := s.Load(root, nil, small)
+	if err != nil || loaded.Root() != root {
+		g.Fatalf("seat %d cannot load %v: %v", seat, root, err)
+	}
+	return loaded
+}
+
+func (g *group) files(seat int) []string {
+	names, _ := g.dirs[seat].List()
+	return names
+}
+
+// rot flips a bit of a piece on a seat's disk.
+func (g *group) rot(seat int, hash sum.Hash) {
+	e, number := g.shelves[seat].pieces.locate(hash)
+	g.dirs[seat].Bytes(segmentName(number))[int(e.offset)+frameSize+g.IntN(e.size())] ^= 1 << g.IntN(8)
+}
+
+// pieces lists what a seat has at one height.
+func (g *group) pieces(seat, height int) (hashes []sum.Hash) {
+	for _, segment := range g.shelves[seat].pieces.segments {
+		for _, e := range segment.entries {
+			if e.height() == height {
+				hashes = append(hashes, e.hash)
+			}
+		}
+	}
+	return hashes
+}
+
+func roots(hashes ...sum.Hash) []sum.Hash { return hashes }

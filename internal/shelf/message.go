@@ -1,0 +1,83 @@
+package shelf
+
+import (
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+// Message is for the shelf in another seat, which takes it with Receive. It may
+// be lost, repeated, delayed or damaged. It is at most about a quarter of a
+// slice long, plus one chunk.
+type Message struct {
+	To   int
+	Data []byte
+}
+
+// There are two messages:
+//
+//	ask:  1, nonce, the root that is being fetched, hashes
+//	give: 2, the ask's nonce, items
+//	item: a length and that much of a piece; or zero and a hash that the giver lacks
+//
+// A give need not mention every hash. Neither has a checksum: a damaged piece
+// or hash is just one that nobody asked for.
+const (
+	askKind  = 1
+	giveKind = 2
+
+	hashSize     = len(sum.Hash{})
+	maxAskHashes = 32
+)
+
+type message struct {
+	kind   byte
+	nonce  uint64
+	root   sum.Hash
+	hashes []sum.Hash // asked for, or lacking
+	pieces [][]byte
+}
+
+func begin(kind byte, nonce uint64) []byte { return le.AppendUint64([]byte{kind}, nonce) }
+
+func encodeAsk(nonce uint64, root sum.Hash, wants []want) []byte {
+	data := append(slices.Grow(begin(askKind, nonce), (1+len(wants))*hashSize), root[:]...)
+	for _, w := range wants {
+		data = append(data, w.hash[:]...)
+	}
+	return data
+}
+
+func appendGiven(to, piece []byte) []byte {
+	return append(le.AppendUint32(to, uint32(len(piece))), piece...)
+}
+
+func appendLacking(to []byte, hash sum.Hash) []byte {
+	return append(le.AppendUint32(to, 0), hash[:]...)
+}
+
+// decode returns as much of a message as makes sense.
+func decode(data []byte) (m message) {
+	if len(data) < 9 {
+		return m
+	}
+	m.kind, m.nonce, data = data[0], le.Uint64(data[1:]), data[9:]
+	if m.kind == askKind && len(data) >= hashSize {
+		m.root, data = sum.Hash(data), data[hashSize:]
+		for ; len(data) >= hashSize && len(m.hashes) < maxAskHashes; data = data[hashSize:] {
+			m.hashes = append(m.hashes, sum.Hash(data))
+		}
+	}
+	for m.kind == giveKind && len(data) >= 4 && len(m.hashes)+len(m.pieces) < maxAskHashes {
+		size, rest := le.Uint32(data), data[4:]
+		switch {
+		case size == 0 && len(rest) >= hashSize:
+			m.hashes, data = append(m.hashes, sum.Hash(rest)), rest[hashSize:]
+		case size > 0 && size <= maxPiece && int(size) <= len(rest):
+			m.pieces, data = append(m.pieces, rest[:size]), rest[size:]
+		default:
+			return m
+		}
+	}
+	return m
+}

@@ -1,0 +1,358 @@
+package shelf
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+const (
+	staging = 0 // the segment number of pieces that are not yet durable
+
+	maxRun = 1 << 20  // bytes in one read, unless one piece is bigger
+	maxGap = 16 << 10 // unwanted bytes that cost less than a second read
+)
+
+// pieces is a set of pieces on disk. It knows nothing of checkpoints but the
+// marks that they leave.
+//
+// Invariant: the entries and the index describe the files.
+// Restored: they are believed only as far as the bytes that they lead to have
+// the right hash; when those do not, the segment is scanned again.
+type pieces struct {
+	dir      disk.Dir
+	segments []*segment // in order of number
+	index    map[sum.Hash]place
+	active   uint32 // the segment to append to, if there is such a one
+
+	staged   []entry // their offsets are in buffer
+	buffer   []byte
+	due      bool // a tick has passed since the last flush
+	writeErr error
+
+	lost    []entry // pieces that have gone since the owner last looked
+	damaged bool    // something was wrong since the owner last looked
+	scratch []byte
+}
+
+type place struct{ segment, entry uint32 }
+
+// survey forgets all that is known, marks too, and reads it from the disk.
+func (p *pieces) survey() error {
+	names, err := p.dir.List()
+	if err != nil {
+		return err
+	}
+	p.close()
+	count := 0
+	for _, name := range names {
+		if number, ok := segmentNumber(name); ok {
+			if g := p.open(number); g != nil {
+				p.segments = append(p.segments, g)
+				count += len(g.entries)
+			}
+		}
+	}
+	p.index = make(map[sum.Hash]place, count)
+	for _, g := range p.segments {
+		for i, e := range g.entries {
+			p.index[e.hash] = place{g.number, uint32(i)}
+		}
+	}
+	return nil
+}
+
+func (p *pieces) open(number uint32) *segment {
+	file, err := p.dir.Open(segmentName(number))
+	if err != nil {
+		return nil
+	}
+	g := &segment{number: number, file: file}
+	if g.size, _ = file.Size(); !g.readTable() {
+		g.scan()
+	}
+	return g
+}
+
+func (p *pieces) close() {
+	segments := p.segments
+	p.segments, p.active = nil, staging
+	for _, g := range segments {
+		_ = g.file.Close() // all that counts was synced
+	}
+}
+
+func (p *pieces) newestRoots(limit int) (roots []sum.Hash) {
+	for _, g := range slices.Backward(p.segments) {
+		for _, e := range slices.Backward(g.entries) {
+			if e.height() == store.Height && len(roots) < limit && !slices.Contains(roots, e.hash) {
+				roots = append(roots, e.hash)
+			}
+		}
+	}
+	return roots
+}
+
+// search returns where a segment is in the list, or where it would be.
+func (p *pieces) search(number uint32) (int, bool) {
+	return slices.BinarySearchFunc(p.segments, number, func(g *segment, n uint32) int { return cmp.Compare(g.number, n) })
+}
+
+func (p *pieces) segment(number uint32) *segment {
+	if i, ok := p.search(number); ok {
+		return p.segments[i]
+	}
+	return nil
+}
+
+// find returns a piece's entry, good until the next stage, flush or read, or nil.
+func (p *pieces) find(hash sum.Hash) *entry {
+	e, _ := p.locate(hash)
+	return e
+}
+
+func (p *pieces) locate(hash sum.Hash) (*entry, uint32) {
+	at, ok := p.index[hash]
+	if !ok {
+		return nil, 0
+	}
+	entries := p.staged
+	if g := p.segment(at.segment); g != nil {
+		entries = g.entries
+	}
+	if int(at.entry) >= len(entries) || entries[at.entry].hash != hash {
+		return nil, 0
+	}
+	return &entries[at.entry], at.segment
+}
+
+// read is a store.Source. It reads in the order of the disk, and neighbors together.
+func (p *pieces) read(hashes []sum.Hash, found func(int, []byte)) {
+	wanted := make([]int, len(hashes))
+	for i := range wanted {
+		wanted[i] = i
+	}
+	// The second try finds a piece whose entry was wrong and whose bytes are right.
+	p.readOnce(hashes, p.readOnce(hashes, wanted, found), found)
+}
+
+func (p *pieces) readOnce(hashes []sum.Hash, wanted []int, found func(int, []byte)) (failed []int) {
+	type item struct {
+		entry
+		segment uint32
+		i       int
+	}
+	items := make([]item, 0, len(wanted))
+	for _, i := range wanted {
+		if e, segment := p.locate(hashes[i]); e != nil {
+			items = append(items, item{*e, segment, i})
+		}
+	}
+	slices.SortFunc(items, func(a, b item) int {
+		return cmp.Compare(uint64(a.segment)<<32|uint64(a.offset), uint64(b.segment)<<32|uint64(b.offset))
+	})
+	var suspects []uint32
+	for len(items) > 0 {
+		first, n := items[0], 1
+		for n < len(items) && items[n].segment == first.segment &&
+			int64(items[n].offset) <= items[n-1].end()+maxGap && items[n].end() <= int64(first.offset)+maxRun {
+			n++
+		}
+		data := p.bytes(first.segment, first.offset, items[n-1].end())
+		for _, it := range items[:n] {
+			if piece := it.in(data, first.offset); piece != nil {
+				found(it.i, piece)
+			} else {
+				failed, suspects = append(failed, it.i), append(suspects, it.segment)
+			}
+		}
+		items = items[n:]
+	}
+	for _, number := range slices.Compact(suspects) {
+		p.rescan(number)
+	}
+	return failed
+}
+
+// bytes returns what it can of part of a segment, good until the next call.
+func (p *pieces) bytes(number, from uint32, to int64) []byte {
+	g := p.segment(number)
+	if g == nil {
+		return p.buffer[min(int(from), len(p.buffer)):]
+	}
+	size := int(max(0, min(to, g.size)-int64(from)))
+	p.scratch = slices.Grow(p.scratch[:0], size)[:size]
+	n, _ := g.file.ReadAt(p.scratch, int64(from))
+	return p.scratch[:n]
+}
+
+// rescan believes only the real bytes of the file that now has a segment's name.
+func (p *pieces) rescan(number uint32) {
+	p.damaged = true
+	i, ok := p.search(number)
+	if !ok {
+		p.restage(p.staged)
+		return
+	}
+	old := p.segments[i]
+	p.remove(old)
+	if file, err := p.dir.Open(segmentName(number)); err == nil {
+		g := &segment{number: number, file: file, copying: old.copying}
+		g.scan()
+		p.segments = slices.Insert(p.segments, i, g)
+		for j := range g.entries {
+			p.adopt(g, j)
+		}
+	}
+	for _, e := range old.entries {
+		p.carryMarks(e)
+	}
+}
+
+// carryMarks passes the marks of an entry that is no more to whichever now
+// stands for its piece, or notes the loss.
+func (p *pieces) carryMarks(e entry) {
+	if now := p.find(e.hash); now != nil {
+		now.marks |= e.marks
+	} else if e.marks != 0 {
+		p.lost = append(p.lost, e)
+	}
+}
+
+// adopt indexes an entry that was just verified, unless its piece has another.
+func (p *pieces) adopt(g *segment, i int) {
+	if hash := g.entries[i].hash; p.find(hash) == nil {
+		p.index[hash] = place{g.number, uint32(i)}
+	}
+}
+
+// remove forgets a segment, and leaves its file.
+func (p *pieces) remove(g *segment) {
+	for _, e := range g.entries {
+		if p.index[e.hash].segment == g.number {
+			delete(p.index, e.hash)
+		}
+	}
+	if p.active == g.number {
+		p.active = staging
+	}
+	p.segments = slices.DeleteFunc(p.segments, func(other *segment) bool { return other == g })
+	_ = g.file.Close()
+}
+
+// stage adds a piece, which can be read at once and is durable after a flush.
+func (p *pieces) stage(hash sum.Hash, height int, piece []byte) *entry {
+	e := entry{hash: hash, offset: uint32(len(p.buffer)), shape: uint32(height)<<28 | uint32(len(piece))}
+	p.index[hash] = place{staging, uint32(len(p.staged))}
+	p.staged, p.buffer = append(p.staged, e), appendFrame(p.buffer, e, piece)
+	return &p.staged[len(p.staged)-1]
+}
+
+// restage leaves staged only those of these entries that are intact.
+func (p *pieces) restage(entries []entry) {
+	buffer := p.buffer
+	p.staged, p.buffer = p.staged[:0], p.buffer[:0]
+	for _, e := range entries {
+		if piece := e.in(buffer, 0); piece != nil {
+			p.stage(e.hash, e.height(), piece).marks = e.marks
+		} else {
+			p.carryMarks(e)
+		}
+	}
+}
+
+// flush makes about a slice of the staged pieces durable, and returns its size.
+// If it cannot, they stay staged.
+func (p *pieces) flush(slice int) int {
+	p.due = false
+	n, size := 0, 0
+	for ; n < len(p.staged) && size < slice+slice/2; n++ {
+		e := p.staged[n]
+		if int(e.offset) != size || e.in(p.buffer, 0) == nil {
+			p.restage(p.staged)
+			return 0
+		}
+		size += e.span()
+	}
+	if n == 0 {
+		p.buffer, p.writeErr = p.buffer[:0], nil
+		return 0
+	}
+	g, err := p.append(p.buffer[:size])
+	if p.writeErr = err; err != nil {
+		return 0
+	}
+	for _, e := range p.staged[:n] {
+		e.offset += uint32(g.size)
+		p.index[e.hash] = place{g.number, uint32(len(g.entries))}
+		g.entries = append(g.entries, e)
+	}
+	if g.size += int64(size); g.size >= int64(segmentSlices*slice) {
+		g.entries = slices.Clone(g.entries)
+		g.writeTable()
+		p.active = staging
+	}
+	if p.restage(p.staged[n:]); len(p.staged) == 0 {
+		for _, g := range p.segments {
+			g.copying = false
+		}
+	}
+	return size
+}
+
+// append writes and syncs at the end of the active segment.
+func (p *pieces) append(data []byte) (*segment, error) {
+	if g := p.segment(p.active); g != nil && !g.unchanged() {
+		p.rescan(g.number)
+	}
+	g, err := p.activeSegment()
+	if err != nil {
+		return nil, err
+	}
+	if _, err = g.file.WriteAt(data, g.size); err == nil {
+		err = g.file.Sync()
+	}
+	if err != nil {
+		// The next try writes every byte again, so it does not matter what a
+		// failed sync left in the page cache. If this fails, that try rescans.
+		_ = g.file.Truncate(g.size)
+		if !errors.Is(err, disk.ErrFull) && len(g.entries) > 0 {
+			p.active = staging
+		}
+	}
+	return g, err
+}
+
+func (p *pieces) activeSegment() (*segment, error) {
+	if g := p.segment(p.active); g != nil {
+		return g, nil
+	}
+	number := uint32(staging)
+	if n := len(p.segments); n > 0 {
+		number = p.segments[n-1].number
+	}
+	for {
+		number++
+		i, taken := p.search(number)
+		if taken || number == staging {
+			continue
+		}
+		file, err := p.dir.Create(segmentName(number))
+		if err != nil {
+			return nil, err
+		}
+		g := &segment{number: number, file: file}
+		p.segments = slices.Insert(p.segments, i, g)
+		if size, err := file.Size(); err != nil {
+			return nil, err
+		} else if size == 0 {
+			p.active = number
+			return g, nil
+		}
+		p.rescan(number) // a file that was not known
+	}
+}

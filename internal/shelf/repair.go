@@ -1,0 +1,278 @@
+package shelf
+
+import (
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+const (
+	maxSeats = 16
+
+	minWindow   = 4 // asks in flight
+	maxWindow   = 64
+	minPatience = 8 // ticks before an ask is made again
+	maxAge      = 200
+	maxOutbox   = 4 * maxWindow
+	maxBacklog  = 8 // slices of fetched pieces that may wait for the disk
+)
+
+// repair is the asking side of the exchange with peers.
+//
+// The window follows delay. A queue on a slow link delays every reply, and the
+// clients' traffic with them, while a busy peer delays only its own; so the
+// window shrinks in a tick when even the quickest reply was slow.
+type repair struct {
+	reachable uint16
+	ticked    bool // reachable is known
+	nonce     uint64
+	asks      []ask
+	outbox    []Message
+
+	window  int
+	quick   bool          // a reply in this tick was
+	slowest int           // the age of recent replies
+	penalty [maxSeats]int // for silence or refusal; counts like asks in flight
+}
+
+type ask struct {
+	nonce uint64
+	seat  int
+	root  sum.Hash
+	wants []want
+	age   int
+	late  bool // its wants have been taken back, but its pieces are still welcome
+}
+
+// Messages returns what is to be sent, once.
+func (s *Shelf) Messages() []Message {
+	messages := s.repair.outbox
+	s.repair.outbox = nil
+	return messages
+}
+
+// Receive takes a message from the shelf in another seat, and does not keep data.
+func (s *Shelf) Receive(from int, data []byte) {
+	if s.err != nil || from < 0 || from >= maxSeats {
+		return
+	}
+	defer s.catch()
+	switch m := decode(data); m.kind {
+	case askKind:
+		s.serve(from, m)
+	case giveKind:
+		s.counters.BytesReceived += uint64(len(data))
+		s.take(from, m)
+		s.ask()
+	}
+}
+
+func (s *Shelf) serve(to int, m message) {
+	if len(s.repair.outbox) >= maxOutbox {
+		return
+	}
+	n, size := 0, 0
+	for ; n < len(m.hashes) && size <= s.slice/4; n++ {
+		if e := s.pieces.find(m.hashes[n]); e != nil {
+			size += e.span()
+		}
+	}
+	reply, given := slices.Grow(begin(giveKind, m.nonce), size), make([]bool, n)
+	empty := len(reply)
+	s.pieces.read(m.hashes[:n], func(i int, piece []byte) { reply, given[i] = appendGiven(reply, piece), true })
+	s.noteLosses()
+	// What is on its way here from memory is not refused.
+	if s.snapshot == nil || s.saved != m.root {
+		for i, hash := range m.hashes[:n] {
+			if !given[i] {
+				reply = appendLacking(reply, hash)
+			}
+		}
+	}
+	if len(reply) > empty {
+		s.counters.BytesServed += uint64(len(reply))
+		s.repair.outbox = append(s.repair.outbox, Message{to, reply})
+	}
+}
+
+func (s *Shelf) take(from int, m message) {
+	r := &s.repair
+	i := slices.IndexFunc(r.asks, func(a ask) bool { return a.nonce == m.nonce && a.seat == from })
+	if i < 0 {
+		return
+	}
+	a := r.asks[i]
+	r.asks = slices.Delete(r.asks, i, i+1)
+	r.quick, r.slowest = r.quick || a.age <= 1, max(r.slowest-1, a.age)
+	if len(m.pieces) == 0 {
+		r.penalty[from] = maxWindow / 4
+	}
+	for _, piece := range m.pieces {
+		hash := sum.Of(piece)
+		if j := slices.IndexFunc(a.wants, func(w want) bool { return w.hash == hash }); j >= 0 && s.pieces.find(hash) == nil {
+			s.pieces.stage(hash, int(a.wants[j].height), piece)
+		}
+	}
+	c := s.checkpoint(a.root)
+	if a.late || c == nil {
+		return
+	}
+	for _, w := range a.wants {
+		if slices.Contains(m.hashes, w.hash) {
+			w.refused |= 1 << from
+		}
+		if !s.arrived(c, w) {
+			c.requeue(w)
+		}
+	}
+}
+
+// arrived settles a missing piece if it has come, by whatever way.
+func (s *Shelf) arrived(c *checkpoint, w want) bool {
+	e := s.pieces.find(w.hash)
+	switch {
+	case e == nil || w.height > 0 && !e.isNode():
+		return false
+	case w.height > 0:
+		c.todo = append(c.todo, w)
+	default:
+		s.visit(c, w, nil)
+	}
+	c.change()
+	c.quiet = 0
+	return true
+}
+
+func (c *checkpoint) requeue(w want) {
+	if w.height > 0 {
+		c.nodes = append(c.nodes, w)
+	} else {
+		c.chunks = append(c.chunks, w)
+	}
+}
+
+// ask fills the window. A root gets a turn when those before it need nothing
+// now and have had nothing for a while.
+func (s *Shelf) ask() {
+	r := &s.repair
+	for _, root := range s.wanted {
+		c := s.checkpoint(root)
+		if !r.ticked || c == nil || c.whole() || s.saving(c) {
+			continue
+		}
+		// Nodes go first: until they are in, nobody knows what else is missing.
+		for _, queue := range []*[]want{&c.nodes, &c.chunks} {
+			for len(*queue) > 0 {
+				if r.inFlight() >= r.window || len(r.outbox) >= maxOutbox || s.pieces.backlog(maxBacklog*s.slice) {
+					return
+				}
+				s.askOnce(c, queue)
+			}
+		}
+		if c.changed && c.quiet < retryTicks {
+			return
+		}
+	}
+}
+
+// askOnce takes wants from the front of a queue for as long as one peer will do for them.
+func (s *Shelf) askOnce(c *checkpoint, queue *[]want) {
+	r := &s.repair
+	a := ask{root: c.root}
+	for ; len(*queue) > 0 && len(a.wants) < maxAskHashes; *queue = (*queue)[1:] {
+		w := (*queue)[0]
+		if s.arrived(c, w) {
+			continue
+		}
+		if r.reachable&^w.refused == 0 {
+			c.refusers &= w.refused &^ (1 << s.seat)
+			c.balance -= w.weight()
+			c.blind = c.blind || w.height > 0
+			continue
+		}
+		if len(a.wants) == 0 {
+			a.seat = r.choose(r.reachable &^ w.refused)
+		} else if w.refused&(1<<a.seat) != 0 {
+			break
+		}
+		a.wants = append(a.wants, w)
+	}
+	if len(a.wants) > 0 {
+		r.nonce++
+		a.nonce = r.nonce
+		r.asks = append(r.asks, a)
+		r.outbox = append(r.outbox, Message{a.seat, encodeAsk(a.nonce, a.root, a.wants)})
+	}
+}
+
+// choose returns the least busy of these seats, and takes equals in turn.
+func (r *repair) choose(seats uint16) int {
+	load, best := r.penalty, -1
+	for _, a := range r.asks {
+		if !a.late {
+			load[a.seat]++
+		}
+	}
+	for i := range uint64(maxSeats) {
+		if seat := int((r.nonce + i) % maxSeats); seats&(1<<seat) != 0 && (best < 0 || load[seat] < load[best]) {
+			best = seat
+		}
+	}
+	return best
+}
+
+func (r *repair) inFlight() (n int) {
+	for _, a := range r.asks {
+		if !a.late {
+			n++
+		}
+	}
+	return n
+}
+
+// asking reports whether a round waits for a reply.
+func (r *repair) asking(root sum.Hash, forNodes bool) bool {
+	return slices.ContainsFunc(r.asks, func(a ask) bool {
+		return !a.late && a.root == root && (!forNodes || a.wants[0].height > 0)
+	})
+}
+
+// forget detaches the asks of a round that is over.
+func (r *repair) forget(root sum.Hash) {
+	for i := range r.asks {
+		r.asks[i].late = r.asks[i].late || r.asks[i].root == root
+	}
+}
+
+func (s *Shelf) tickRepair(reachable uint16) {
+	r := &s.repair
+	r.reachable, r.ticked = reachable, true
+	if r.quick {
+		r.window += r.window / 2
+	} else {
+		r.window -= r.window / 4
+	}
+	r.window, r.quick = min(max(r.window, minWindow), maxWindow), false
+	r.slowest = min(max(r.slowest, 0), maxAge/4)
+	for seat, penalty := range r.penalty {
+		r.penalty[seat] = min(max(penalty, 1), maxWindow) - 1
+	}
+	for i := range r.asks {
+		a := &r.asks[i]
+		a.age = min(max(a.age, 0), maxAge) + 1
+		if a.late || a.age <= minPatience+2*r.slowest && reachable&(1<<uint(a.seat)) != 0 {
+			continue
+		}
+		a.late, r.penalty[a.seat] = true, maxWindow
+		if c := s.checkpoint(a.root); c != nil {
+			for _, w := range a.wants {
+				c.requeue(w)
+			}
+		}
+	}
+	excess := len(r.asks) - 4*maxWindow
+	r.asks = slices.DeleteFunc(r.asks, func(a ask) bool {
+		excess--
+		return a.late && (a.age > maxAge || excess >= 0)
+	})
+}

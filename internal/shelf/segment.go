@@ -1,0 +1,179 @@
+package shelf
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+// A segment is a file of pieces. It is only ever appended to, so no write can
+// tear a piece that is already durable.
+//
+//	frames: shape, guard, 8 bytes of the hash, the piece, padding to 8 bytes
+//	table:  for each piece its hash, offset and shape
+//	end:    the number of rows, and the checksum of the table
+//
+// The table is only a short cut for Open. It is written once the frames are
+// synced, so it never vouches for a torn write; without it the frames are
+// searched, and each proves itself.
+const (
+	frameSize = 16
+	rowSize   = 24
+	endSize   = 4 + 16
+
+	maxPiece      = 1<<26 - 1
+	maxSegment    = 1 << 27
+	segmentSlices = 16
+	namePrefix    = "pieces-"
+)
+
+var le = binary.LittleEndian
+
+type segment struct {
+	number  uint32
+	file    disk.File
+	size    int64
+	entries []entry
+	copying bool // some of its pieces have moved, and are not yet durable there
+}
+
+type entry struct {
+	hash   sum.Hash
+	offset uint32 // of the frame
+	shape  uint32 // height<<28 | size
+	marks  uint32 // a bit for each checkpoint that uses the piece
+}
+
+func (e entry) size() int   { return int(e.shape & maxPiece) }
+func (e entry) height() int { return int(e.shape >> 28) }
+func (e entry) span() int   { return frameSize + (e.size()+7)&^7 }
+func (e entry) end() int64  { return int64(e.offset) + int64(e.span()) }
+
+// in returns the piece if it is intact in data, which begins at this offset of the file.
+func (e entry) in(data []byte, offset uint32) []byte {
+	start := int(e.offset) - int(offset) + frameSize
+	if start < 0 || start+e.size() > len(data) || sum.Of(data[start:start+e.size()]) != e.hash {
+		return nil
+	}
+	return data[start : start+e.size()]
+}
+
+// framed is like in, and also checks the frame, without which a scan would miss the piece.
+func (e entry) framed(data []byte, offset uint32) bool {
+	var frame [frameSize]byte
+	return e.offset >= offset && e.in(data, offset) != nil &&
+		[frameSize]byte(data[e.offset-offset:]) == [frameSize]byte(appendFrame(frame[:0], e, nil))
+}
+
+func (e entry) isNode() bool { return e.size() == store.NodeSize }
+
+func guard(shape uint32) uint32 { return uint32(mix(uint64(shape), 0) >> 32) }
+
+func appendFrame(to []byte, e entry, piece []byte) []byte {
+	to = le.AppendUint32(le.AppendUint32(to, e.shape), guard(e.shape))
+	to = append(append(to, e.hash[:8]...), piece...)
+	return append(to, make([]byte, -len(piece)&7)...)
+}
+
+// scanFrames finds the pieces that are intact, on either side of any damage.
+func scanFrames(data []byte) (entries []entry) {
+	for at := 0; at+frameSize <= len(data); {
+		e := entry{offset: uint32(at), shape: le.Uint32(data[at:])}
+		if le.Uint32(data[at+4:]) != guard(e.shape) || at+frameSize+e.size() > len(data) {
+			at += 8
+			continue
+		}
+		e.hash = sum.Of(data[at+frameSize:][:e.size()])
+		if [8]byte(e.hash[:]) == [8]byte(data[at+8:]) && e.height() <= store.Height {
+			entries = append(entries, e)
+		}
+		at += e.span()
+	}
+	return entries
+}
+
+func segmentName(number uint32) string { return fmt.Sprintf("%s%08x", namePrefix, number) }
+
+func segmentNumber(name string) (uint32, bool) {
+	number, err := strconv.ParseUint(strings.TrimPrefix(name, namePrefix), 16, 32)
+	return uint32(number), err == nil && number != staging && name == segmentName(uint32(number))
+}
+
+// readTable sets the entries from the table, if there is a good one.
+func (g *segment) readTable() bool {
+	var end [endSize]byte
+	if g.size < endSize || g.size > maxSegment || !g.readAt(end[:], g.size-endSize) {
+		return false
+	}
+	size := int64(le.Uint32(end[:])) * rowSize
+	if size > g.size-endSize {
+		return false
+	}
+	table := make([]byte, size)
+	if !g.readAt(table, g.size-endSize-size) || sum.Of(table) != sum.Hash(end[4:]) {
+		return false
+	}
+	g.entries = make([]entry, size/rowSize)
+	for i := range g.entries {
+		row := table[i*rowSize:]
+		g.entries[i] = entry{hash: sum.Hash(row), offset: le.Uint32(row[16:]), shape: le.Uint32(row[20:])}
+	}
+	return true
+}
+
+// writeTable ends a segment whose frames are synced. It may fail harmlessly.
+func (g *segment) writeTable() {
+	table := make([]byte, 0, len(g.entries)*rowSize+endSize)
+	for _, e := range g.entries {
+		table = le.AppendUint32(le.AppendUint32(append(table, e.hash[:]...), e.offset), e.shape)
+	}
+	hash := sum.Of(table)
+	table = append(le.AppendUint32(table, uint32(len(g.entries))), hash[:]...)
+	_, _ = g.file.WriteAt(table, g.size)
+	g.size, _ = g.file.Size()
+}
+
+// scan sets the entries from the real bytes, and replaces the table so that it
+// cannot vouch for a rotten piece after a restart. What it finds may have been
+// written just before the process died, so it is synced.
+func (g *segment) scan() {
+	g.entries = nil
+	g.size, _ = g.file.Size()
+	data := make([]byte, max(0, min(g.size, maxSegment)))
+	readable := true
+	for at := 0; at < len(data); at += 1 << 16 {
+		readable = g.readAt(data[at:min(at+1<<16, len(data))], int64(at)) && readable
+	}
+	entries, end := scanFrames(data), int64(0)
+	if len(entries) > 0 {
+		end = entries[len(entries)-1].end()
+	}
+	// Bytes that cannot be read now may be fine later, so they are left alone.
+	cut := readable && g.file.Truncate(end) == nil
+	if cut {
+		g.size = end
+	}
+	synced := g.file.Sync() == nil
+	g.entries = entries
+	if cut && synced {
+		g.writeTable()
+	}
+}
+
+func (g *segment) readAt(data []byte, offset int64) bool {
+	n, err := g.file.ReadAt(data, offset)
+	return n == len(data) && (err == nil || errors.Is(err, io.EOF))
+}
+
+// unchanged reports whether the file still has its name and its length.
+func (g *segment) unchanged() bool {
+	size, err := g.file.Size()
+	return err == nil && size == g.size && !g.file.Detached()
+}

@@ -1,0 +1,440 @@
+package shelf
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+func TestEmptyStoreIsAlwaysHeld(t *testing.T) {
+	g := newGroup(t, 1, 0)
+	g.shelves[0].Save(store.New(small).Snapshot())
+	if r := g.shelves[0].Report(); !slices.Equal(r.Held, roots(store.EmptyRoot())) || r.Saving != (sum.Hash{}) {
+		t.Fatalf("report: %+v", r)
+	}
+	g.whole(0, store.EmptyRoot())
+}
+
+func TestSaveWritesOnlyWhatChanged(t *testing.T) {
+	g := newGroup(t, 1, 0)
+	first := g.save(0)
+	before := g.dirs[0].Used()
+	g.write(1)
+	g.shelves[0].Save(g.state.Snapshot())
+	second := g.state.Root()
+	g.write(testKeys) // must not show in the checkpoint
+	g.tick()
+	if grew := g.dirs[0].Used() - before; grew > testSlice {
+		t.Fatalf("one write cost %d bytes", grew)
+	}
+	if held := g.reopen(0).Report().Held; !slices.Equal(held, roots(store.EmptyRoot(), second, first)) {
+		t.Fatalf("Open found %v", held)
+	}
+	g.whole(0, first)
+	g.whole(0, second)
+}
+
+func TestPowerCutAtAnyMomentKeepsWhatWasHeld(t *testing.T) {
+	g := newGroup(t, 1, 0)
+	kept := g.save(0)
+	for cut := range 400 {
+		s := g.shelves[0]
+		s.Keep(roots(kept))
+		g.write(300)
+		next := g.state.Root()
+		s.Save(g.state.Snapshot())
+		g.dirs[0].CutPowerAt(1 + cut%150)
+		if g.tick(); g.holds(0, next) {
+			kept = next
+			s.Keep(roots(kept))
+			g.tick()
+		}
+		g.dirs[0].Crash(g.Rand)
+		g.dirs[0].CutPowerAt(0)
+		for _, root := range append(g.reopen(0).Report().Held, kept) {
+			g.whole(0, root)
+		}
+	}
+}
+
+func TestDiskStaysFlat(t *testing.T) {
+	g := newGroup(t, 1, 0)
+	s, kept := g.shelves[0], g.save(0)
+	for range 150 {
+		g.write([]int{10, 100, 600, 3000}[g.IntN(4)])
+		s.Save(g.state.Snapshot())
+		// Chunks of 256 bytes have a third as much again in frames, rows and nodes.
+		limit := g.state.Size()*4/3*23/10 + (slackSlices+2*segmentSlices)*testSlice
+		for more := true; more; {
+			if _, more = s.Step(); g.dirs[0].Used() > limit {
+				t.Fatalf("%d bytes on disk for a state of %d", g.dirs[0].Used(), g.state.Size())
+			}
+		}
+		g.whole(0, kept)
+		kept = g.save(0)
+	}
+	if lost := s.Report().PiecesLost; lost > 0 || s.upkeep.hurry > 0 {
+		t.Fatalf("a healthy shelf saw damage, and lost %d pieces", lost)
+	}
+}
+
+func TestNothingIsDroppedBeforeKeep(t *testing.T) {
+	g := newGroup(t, 1, 0)
+	var all []sum.Hash
+	for range 12 {
+		g.write(testKeys)
+		all = append(all, g.state.Root())
+		g.shelves[0].Save(g.state.Snapshot())
+		g.run(3)
+	}
+	for _, root := range all {
+		g.whole(0, root)
+	}
+}
+
+func TestFullDiskIsWaitedOut(t *testing.T) {
+	g := newGroup(t, 1, 0)
+	first := g.save(0)
+	g.dirs[0].SetCapacity(g.dirs[0].Used() * 3 / 2)
+	g.write(3 * testKeys)
+	g.shelves[0].Save(g.state.Snapshot())
+	g.run(2 * auditTicks)
+	if r := g.shelves[0].Report(); !errors.Is(r.WriteErr, disk.ErrFull) || g.holds(0, g.state.Root()) || !g.holds(0, first) {
+		t.Fatalf("report: %+v", r)
+	}
+	g.whole(0, first)
+	g.dirs[0].SetCapacity(0)
+	g.untilHeld(g.state.Root(), 2, 0)
+	g.whole(0, g.state.Root())
+}
+
+func TestEmptyShelfFillsFromSeveralPeers(t *testing.T) {
+	g := newGroup(t, 5, 0)
+	root := g.save(1, 2, 3)
+	g.shelves[0].Want(roots(root))
+	g.until("held", 40, func() bool {
+		if g.stuck(0) {
+			t.Fatal("stuck beside peers that have it all")
+		}
+		return g.holds(0, root)
+	})
+	g.whole(0, root)
+	for seat := 1; seat <= 3; seat++ {
+		if served := g.shelves[seat].Report().BytesServed; int64(served) < g.state.Size()/5 {
+			t.Errorf("seat %d served only %d bytes", seat, served)
+		}
+	}
+}
+
+func TestRepairSurvivesABadNetwork(t *testing.T) {
+	for seed := range uint64(10) {
+		g := newGroup(t, 3, seed)
+		root := g.save(1)
+		g.carry = func(_ int, m Message) (copies [][]byte, ticks int) {
+			for range []int{0, 1, 1, 1, 2}[g.IntN(5)] {
+				data := slices.Clone(m.Data)
+				if g.IntN(4) == 0 {
+					data[g.IntN(len(data))] ^= 1 << g.IntN(8)
+				}
+				copies = append(copies, data)
+			}
+			return copies, g.IntN(3) * g.IntN(3)
+		}
+		g.shelves[0].Want(roots(root))
+		g.until("held", 3000, func() bool {
+			if g.stuck(0) {
+				t.Fatal("stuck beside a peer that has it all")
+			}
+			return g.holds(0, root)
+		})
+		g.whole(0, root)
+	}
+}
+
+func TestSlowLinkIsFilledAndNotWasted(t *testing.T) {
+	// At full scale the first is 100 Mbit/s and the second 10.
+	for _, perTick := range []int{1200, 120} {
+		g := newGroup(t, 4, 0)
+		root := g.save(1, 2, 3)
+		busyUntil := 0
+		g.carry = func(from int, m Message) ([][]byte, int) {
+			if from == 0 {
+				return [][]byte{m.Data}, 0
+			}
+			busyUntil = max(busyUntil, g.now*perTick) + len(m.Data)
+			return [][]byte{m.Data}, busyUntil/perTick - g.now
+		}
+		size := int(g.state.Size()) * 11 / 10 // with the nodes
+		g.shelves[0].Want(roots(root))
+		g.untilHeld(root, size/perTick*5/4, 0)
+		if received := int(g.shelves[0].Report().BytesReceived); received > size*11/10 {
+			t.Errorf("received %d bytes for %d", received, size)
+		}
+	}
+}
+
+func TestFetchedPiecesCountForTheNextRoot(t *testing.T) {
+	g := newGroup(t, 2, 0)
+	s := g.shelves[0]
+	s.Keep(nil)
+	s.Want(roots(g.save(1)))
+	g.until("under way", 100, func() bool { return int64(s.Report().BytesReceived) > g.state.Size()/2 })
+	s.Want(nil)
+	g.write(5)
+	root := g.save(1)
+	g.run(50)
+	s.Want(roots(root))
+	g.untilHeld(root, 100, 0)
+	if received := int64(s.Report().BytesReceived); received > g.state.Size()*13/10 {
+		t.Fatalf("received %d bytes for a state of %d", received, g.state.Size())
+	}
+}
+
+func TestOneFlippedBitCostsOnePiece(t *testing.T) {
+	g := newGroup(t, 2, 0)
+	root := g.save(0, 1)
+	for i := range 200 {
+		s := g.shelves[0]
+		if i%2 == 0 {
+			names := g.files(0)
+			data := g.dirs[0].Bytes(names[g.IntN(len(names))])
+			data[g.IntN(len(data))] ^= 1 << g.IntN(8)
+			s = g.reopen(0)
+		} else {
+			all := g.pieces(0, g.IntN(store.Height+1))
+			g.rot(0, all[g.IntN(len(all))])
+		}
+		s.Keep(roots(root))
+		s.Want(roots(root))
+		before := s.Report().BytesReceived
+		g.run(100)
+		if cost := s.Report().BytesReceived - before; cost > 300 || !g.holds(0, root) {
+			t.Fatalf("flip %d cost %d bytes; held: %v", i, cost, g.holds(0, root))
+		}
+		g.whole(0, root)
+	}
+}
+
+var damages = map[string]func(g *group, dir *disk.Memory, name string){
+	"deleted":   func(_ *group, dir *disk.Memory, name string) { dir.Delete(name) },
+	"wiped":     func(_ *group, dir *disk.Memory, _ string) { dir.Restore(disk.NewMemory(0)) },
+	"zeroed":    func(_ *group, dir *disk.Memory, name string) { clear(dir.Bytes(name)) },
+	"truncated": func(_ *group, dir *disk.Memory, name string) { dir.Overwrite(name, dir.Bytes(name)[:999]) },
+	"random": func(g *group, dir *disk.Memory, name string) {
+		for i, data := 100, dir.Bytes(name); i < len(data)-9000; i++ {
+			data[i] = byte(g.Uint32())
+		}
+	},
+	"overwritten by another": func(g *group, dir *disk.Memory, name string) {
+		dir.Replace(name, slices.Clone(dir.Bytes(g.files(0)[2])))
+	},
+	"another group's": func(g *group, dir *disk.Memory, _ string) {
+		other := newGroup(g.T, 1, 99)
+		other.save(0)
+		dir.Restore(other.dirs[0])
+	},
+}
+
+func TestDamageIsNoticedAndMended(t *testing.T) {
+	for name, damage := range damages {
+		for _, how := range []string{"peer", "peer after restart", "memory"} {
+			t.Run(name+"/"+how, func(t *testing.T) {
+				g := newGroup(t, 2, 0)
+				root := g.save(0, 1)
+				damage(g, g.dirs[0], g.files(0)[1])
+				if how == "peer after restart" {
+					g.reopen(0).Keep(roots(root))
+				}
+				g.until("noticed", 60, func() bool { return !g.holds(0, root) })
+				g.run(20)
+				if how == "memory" {
+					g.shelves[0].Save(g.state.Snapshot())
+				} else {
+					g.shelves[0].Want(roots(root))
+				}
+				g.untilHeld(root, 100, 0)
+				g.whole(0, root)
+			})
+		}
+	}
+}
+
+func TestNineShelvesEachDamagedLoseNothing(t *testing.T) {
+	g := newGroup(t, 9, 0)
+	seats := []int{0, 1, 2, 3, 4, 5, 6, 7, 8}
+	root := g.save(seats...)
+	for height := range store.Height + 1 {
+		for _, hash := range g.pieces(0, height) {
+			spared := g.IntN(9)
+			for _, seat := range seats {
+				if seat != spared {
+					g.rot(seat, hash)
+				}
+			}
+		}
+	}
+	for _, s := range g.shelves {
+		s.Want(roots(root))
+	}
+	for range 300 {
+		if g.tick(); slices.ContainsFunc(seats, g.stuck) {
+			t.Fatal("stuck, though every piece is somewhere")
+		}
+	}
+	g.untilHeld(root, 1, seats...)
+	for _, seat := range seats {
+		g.whole(seat, root)
+	}
+}
+
+func TestStuckOnlyWhileEveryReachableSeatRefuses(t *testing.T) {
+	g := newGroup(t, 4, 0)
+	root := g.save(0, 1, 3)
+	hash := g.pieces(0, 0)[7]
+	g.rot(0, hash)
+	g.rot(1, hash)
+	g.reachable = 0b0111
+	g.shelves[0].Want(roots(root))
+	g.until("stuck", 100, func() bool { return g.stuck(0) })
+	for range 3 * verdictTicks {
+		g.tick()
+		lack := g.shelves[0].Report().Lacking[0]
+		if lost := g.state.Size() - lack.Surviving; !lack.Stuck || lack.Refused != 0b0110 || lost <= 0 || lost > 256 {
+			t.Fatalf("lack: %+v", lack)
+		}
+	}
+
+	// Seat 3 returns, and at first says nothing.
+	carry := g.carry
+	g.reachable, g.carry = 0b1111, func(from int, m Message) ([][]byte, int) {
+		if from == 3 {
+			return nil, 0
+		}
+		return carry(from, m)
+	}
+	for range 3 * verdictTicks {
+		if g.tick(); g.stuck(0) {
+			t.Fatal("stuck without an answer from seat 3")
+		}
+	}
+	g.carry = carry
+	g.untilHeld(root, 20, 0)
+}
+
+func TestPeerThatIsSavingDoesNotRefuse(t *testing.T) {
+	g := newGroup(t, 2, 0)
+	g.dirs[1].SetCapacity(testSlice)
+	g.shelves[1].Save(g.state.Snapshot())
+	g.shelves[0].Want(roots(g.state.Root()))
+	for range 100 {
+		if g.tick(); g.stuck(0) {
+			t.Fatal("stuck beside a peer that has it all in memory")
+		}
+	}
+	g.dirs[1].SetCapacity(0)
+	g.untilHeld(g.state.Root(), 100, 0, 1)
+}
+
+func TestSalvageKeepsAllThatCanBeProved(t *testing.T) {
+	for _, height := range []int{0, 1, store.Height} {
+		g := newGroup(t, 2, 0)
+		root := g.save(0, 1)
+		for i, hash := range g.pieces(0, height) {
+			if i%10 == 0 {
+				g.rot(0, hash)
+				g.rot(1, hash)
+			}
+		}
+		if _, err := g.shelves[0].Salvage(root); !errors.Is(err, store.ErrIncomplete) {
+			t.Fatalf("Salvage over unknown rot: %v", err)
+		}
+		g.shelves[0].Want(roots(root))
+		g.shelves[1].Want(roots(root))
+		g.until("stuck", 200, func() bool { return g.stuck(0) && g.stuck(1) })
+		surviving := g.shelves[0].Report().Lacking[0].Surviving
+		salvaged, err := g.shelves[0].Salvage(root)
+		if other, _ := g.shelves[1].Salvage(root); err != nil || other != salvaged {
+			t.Fatalf("salvaged %v and %v: %v", salvaged, other, err)
+		}
+		g.untilHeld(salvaged, 2, 0, 1)
+
+		loaded := g.whole(0, salvaged)
+		lost := loaded.TakeLost()
+		if len(lost) == 0 || loaded.TakeLost() != nil || (surviving == 0) != (height == store.Height) ||
+			height < store.Height && surviving < g.state.Size()*8/10 || loaded.Size() < surviving {
+			t.Fatalf("%d ranges lost, %d bytes of %d survive", len(lost), surviving, g.state.Size())
+		}
+		g.state.Scan(nil, nil, func(key, want []byte) bool {
+			announced := slices.ContainsFunc(lost, func(r store.Range) bool {
+				return bytes.Compare(r.From, key) <= 0 && (len(r.To) == 0 || bytes.Compare(key, r.To) < 0)
+			})
+			if got, found := loaded.Get(key); found == announced || found && !bytes.Equal(got, want) {
+				t.Fatalf("%q: found %v, announced as lost %v", key, found, announced)
+			}
+			return true
+		})
+	}
+}
+
+func TestLoadMeetsRotAndIsTriedAgain(t *testing.T) {
+	g := newGroup(t, 2, 0)
+	root, s := g.save(0, 1), g.shelves[0]
+	chunks := g.pieces(0, 0)
+	g.rot(0, chunks[5])
+	partial, err := s.Load(root, nil, small)
+	if !errors.Is(err, store.ErrIncomplete) || g.holds(0, root) || partial.Err() == nil {
+		t.Fatalf("Load: %v", err)
+	}
+	s.Want(roots(root))
+	g.untilHeld(root, 5, 0)
+	g.rot(0, chunks[6]) // is in memory by now
+	if loaded, err := s.Load(root, partial, small); err != nil || loaded.Root() != root {
+		t.Fatal(err)
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	f.Add(encodeAsk(1, sum.Hash{1}, []want{{hash: sum.Hash{2}}}))
+	f.Add(appendLacking(appendGiven(begin(giveKind, 1), []byte("piece")), sum.Hash{1}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		s, _ := Open(disk.NewMemory(0), Options{})
+		s.Want(roots(sum.Hash{1}))
+		s.Tick(0b10)
+		s.Step()
+		s.Receive(1, data)
+		if s.Step(); s.Err() != nil || len(s.Report().Held) != 1 {
+			t.Fatal(s.Err())
+		}
+	})
+}
+
+func FuzzOpen(f *testing.F) {
+	dir := disk.NewMemory(0)
+	s, _ := Open(dir, Options{SliceSize: 100})
+	state := store.New(small)
+	state.Put([]byte("key"), []byte("value"))
+	s.Save(state.Snapshot())
+	for more := true; more; {
+		_, more = s.Step()
+	}
+	f.Add(dir.Bytes(segmentName(1)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		dir := disk.NewMemory(0)
+		dir.Replace(segmentName(1), data)
+		s, _ := Open(dir, Options{})
+		for _, root := range s.Report().Held {
+			if loaded, err := s.Load(root, nil, small); err == nil && loaded.Root() != root {
+				t.Fatal("loaded another root")
+			}
+		}
+		s.Tick(0)
+		if s.Step(); s.Err() != nil {
+			t.Fatal(s.Err())
+		}
+	})
+}

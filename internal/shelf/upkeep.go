@@ -1,0 +1,191 @@
+package shelf
+
+import (
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+const (
+	hurrySlices = 16 // scrubbed in a tick after a hit, in place of one
+	watchTicks  = 20 // in which every file's name and length are checked
+	slackSlices = 4 * segmentSlices
+)
+
+// upkeep is the work that never ends: scrubbing, and taking back space.
+type upkeep struct {
+	cursor  place  // the next entry to scrub
+	credit  int    // slices that may be scrubbed before the next tick
+	hurry   int    // segments to scrub before slowing down
+	watched uint32 // the last segment whose file was looked at
+
+	allowed  bool // Keep has been called
+	hoarding bool // a fetch was given up, and no other has begun
+	replan   bool
+	active   uint32 // the active segment when the victim was chosen
+	victim   uint32 // the segment that is being emptied, if there is such a one
+}
+
+// next returns the first segment from this number on, going round at the end.
+func (p *pieces) next(number uint32) *segment {
+	i, _ := p.search(number)
+	return p.segments[i%len(p.segments)]
+}
+
+func (s *Shelf) tickUpkeep() {
+	u, p := &s.upkeep, &s.pieces
+	n := len(p.segments)/watchTicks + 1
+	if u.hurry > 0 {
+		n *= 4
+	}
+	for n = min(n, len(p.segments)); n > 0; n-- {
+		g := p.next(u.watched + 1)
+		if u.watched = g.number; !g.unchanged() {
+			p.rescan(g.number)
+		}
+	}
+	s.noteLosses()
+	// Damage seldom comes alone.
+	if p.damaged {
+		p.damaged, u.hurry = false, len(p.segments)+1
+	}
+	u.credit = 1
+	if u.hurry = min(u.hurry, len(p.segments)+1); u.hurry > 0 {
+		u.credit = hurrySlices
+	}
+}
+
+// scrub checks a few slices of real bytes, and reports whether it may do more.
+func (s *Shelf) scrub() bool {
+	u, p := &s.upkeep, &s.pieces
+	u.credit = min(u.credit, hurrySlices)
+	for n := 0; n < hurrySlices/4 && u.credit > 0 && len(p.segments) > 0; n++ {
+		u.credit--
+		g := p.next(u.cursor.segment)
+		if g.number != u.cursor.segment {
+			u.cursor = place{segment: g.number}
+		}
+		end, ok := p.verify(g, int(u.cursor.entry), s.slice)
+		if u.cursor.entry = uint32(end); !ok || end >= len(g.entries) {
+			u.cursor, u.hurry = place{segment: g.number + 1}, max(u.hurry, 1)-1
+		}
+		if !ok {
+			p.rescan(g.number)
+			break
+		}
+	}
+	return u.credit > 0 && len(p.segments) > 0
+}
+
+// verify checks the pieces in about size bytes of a segment, and the index's
+// account of them. It returns the first entry that it did not reach.
+func (p *pieces) verify(g *segment, from, size int) (end int, ok bool) {
+	if from >= len(g.entries) {
+		return from, true
+	}
+	start := g.entries[from].offset
+	for end = from + 1; end < len(g.entries) && g.entries[end].end() <= int64(start)+int64(size); {
+		end++
+	}
+	data := p.bytes(g.number, start, g.entries[end-1].end())
+	for i := from; i < end; i++ {
+		if !g.entries[i].framed(data, start) {
+			return i, false
+		}
+		p.adopt(g, i)
+	}
+	return end, true
+}
+
+// clean takes back space: it moves a slice of the pieces in use out of the
+// victim, or deletes the victim once it has none. It reports whether it did either.
+func (s *Shelf) clean() bool {
+	u, p := &s.upkeep, &s.pieces
+	if !s.mayClean() {
+		return false
+	}
+	if u.replan || u.active != p.active {
+		u.replan, u.active, u.victim = false, p.active, s.chooseVictim()
+	}
+	g := p.segment(u.victim)
+	if g == nil {
+		return false
+	}
+	if slices.ContainsFunc(g.entries, func(e entry) bool { return e.marks != 0 }) {
+		return !p.backlog(s.slice) && p.evacuate(g, s.slice)
+	}
+	if g.copying && len(p.staged) > 0 {
+		return false
+	}
+	p.remove(g)
+	_ = p.dir.Remove(segmentName(g.number)) // if it stays, the next Open finds it
+	u.replan = true
+	return true
+}
+
+// mayClean reports whether a piece without a mark is sure to be of no use. It is
+// not while it might be under a node that has yet to be walked or fetched. But
+// on a full disk such hopes give way, if something whole is safe.
+func (s *Shelf) mayClean() bool {
+	pressed := s.pieces.writeErr != nil && slices.ContainsFunc(s.roots(), s.holds)
+	for _, c := range s.checkpoints {
+		if c != nil && !c.explored && !(pressed && (s.saving(c) || len(c.todo) == 0)) {
+			return false
+		}
+	}
+	return s.upkeep.allowed && (pressed || !s.upkeep.hoarding)
+}
+
+// chooseVictim returns the emptiest segment, if it is quite empty or the files
+// are over their budget. The budget has room for a second checkpoint even when
+// there is none: most pieces die by themselves, and moving them first is waste.
+func (s *Shelf) chooseVictim() (victim uint32) {
+	var total, live, largest int64
+	emptiest := 0.9
+	for _, g := range s.pieces.segments {
+		var used int64
+		for _, e := range g.entries {
+			if e.marks != 0 {
+				used += int64(e.span() + rowSize)
+			}
+		}
+		size := max(g.size, int64(s.slice)) // so that tiny files cannot pile up
+		total, live = total+size, live+used
+		if share := float64(used) / float64(size); share < emptiest && g.number != s.pieces.active && !g.copying {
+			victim, emptiest = g.number, share
+		}
+	}
+	for _, c := range s.checkpoints {
+		if c != nil {
+			largest = max(largest, min(c.surviving, live))
+		}
+	}
+	if emptiest > 0 && total <= max(live+live/7, 2*largest)+int64(slackSlices*s.slice) {
+		return staging
+	}
+	return victim
+}
+
+// evacuate stages copies of about size bytes of the marked pieces in a segment.
+func (p *pieces) evacuate(g *segment, size int) bool {
+	var (
+		hashes []sum.Hash
+		moving []*entry
+	)
+	for i := range g.entries {
+		if e := &g.entries[i]; e.marks != 0 && size > 0 {
+			hashes, moving, size = append(hashes, e.hash), append(moving, e), size-e.span()
+		}
+	}
+	g.copying = true
+	p.read(hashes, func(i int, piece []byte) {
+		old := p.find(hashes[i])
+		marks := old.marks | moving[i].marks
+		old.marks, moving[i].marks = 0, 0
+		p.stage(hashes[i], moving[i].height(), piece).marks = marks
+	})
+	if p.segment(g.number) == g && slices.ContainsFunc(moving, func(e *entry) bool { return e.marks != 0 }) {
+		p.rescan(g.number)
+	}
+	return true
+}
