@@ -30,7 +30,7 @@ func OpenRequest(sealed []byte) (*Request, error) {
 		return nil, Error_ERROR_CHECKSUM
 	}
 	request := new(Request)
-	if request.UnmarshalVTUnsafe(body) != nil {
+	if len(body) > harmlessSize && !shallow(body, 0) || request.UnmarshalVTUnsafe(body) != nil {
 		return nil, Error_ERROR_MALFORMED
 	}
 	return request, nil
