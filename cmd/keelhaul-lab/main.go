@@ -9,6 +9,9 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/internal/inject"
+	"github.com/keelhaul/keelhaul/internal/torture"
 )
 
 func main() {
@@ -17,7 +20,7 @@ func main() {
 		Short:        "Simulate, corrupt and torture Keelhaul groups",
 		SilenceUsage: true,
 	}
-	root.AddCommand()
+	root.AddCommand(inject.Command(), torture.Command(), torture.JudgeCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

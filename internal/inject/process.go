@@ -1,0 +1,122 @@
+package inject
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"strings"
+)
+
+// region is a run of a process's resident, writable pages.
+type region struct {
+	start, size int64
+	part        string
+}
+
+// The parts of a process's memory.
+const (
+	// Heap is Go's heap, its goroutines' stacks, and the program's globals.
+	Heap = "heap"
+	// Chunks is the store's memory outside the heap.
+	Chunks = "chunks"
+	// Runtime is the rest: the allocator's and collector's tables, and threads' stacks.
+	Runtime = "runtime"
+)
+
+const slabSize = 2 << 20
+
+// classify tells the parts apart by how they are mapped, since the kernel need
+// not name them. Go puts its heap far below where mmap(2) puts things, and the
+// store maps whole slabs. A slab that the kernel merged with a neighbour is
+// taken for the runtime's, and the other way round.
+func classify(start, end int64, name string) string {
+	const mmapArea = 0x7000 << 32
+	switch {
+	case start < mmapArea || strings.Contains(name, "Go: heap"):
+		return Heap
+	case name == "" && (end-start)%slabSize == 0:
+		return Chunks
+	}
+	return Runtime
+}
+
+// memory is another process's address space.
+type memory struct {
+	*os.File
+	regions []region
+}
+
+func openMemory(pid int) (*memory, error) {
+	regions, err := resident(pid)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", pid), os.O_RDWR, 0)
+	if err != nil {
+		return nil, fmt.Errorf("%w (this takes the right to trace the process: be its ancestor, or root)", err)
+	}
+	return &memory{file, regions}, nil
+}
+
+// resident leaves out pages that were never touched, which are most of a Go
+// process's address space and would soak up the damage.
+func resident(pid int) ([]region, error) {
+	maps, err := os.Open(fmt.Sprintf("/proc/%d/maps", pid))
+	if err != nil {
+		return nil, err
+	}
+	defer maps.Close()
+	pagemap, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", pid))
+	if err != nil {
+		return nil, err
+	}
+	defer pagemap.Close()
+
+	var regions []region
+	page, lines := int64(os.Getpagesize()), bufio.NewScanner(maps)
+	for lines.Scan() {
+		var start, end int64
+		var mode string
+		// Shared mappings are skipped: writing to one is writing to a file.
+		if _, err := fmt.Sscanf(lines.Text(), "%x-%x %s", &start, &end, &mode); err != nil || mode != "rw-p" {
+			continue
+		}
+		part := classify(start, end, strings.Join(strings.Fields(lines.Text())[5:], " "))
+		entries := make([]byte, (end-start)/page*8)
+		if _, err := pagemap.ReadAt(entries, start/page*8); err != nil {
+			return nil, err
+		}
+		for at := start; at < end; at, entries = at+page, entries[8:] {
+			if present := binary.NativeEndian.Uint64(entries)>>63 == 1; !present {
+				continue
+			}
+			if last := len(regions) - 1; at > start && last >= 0 && regions[last].start+regions[last].size == at {
+				regions[last].size += page
+			} else {
+				regions = append(regions, region{at, page, part})
+			}
+		}
+	}
+	return regions, lines.Err()
+}
+
+// image is a copy of one region.
+type image struct {
+	start int64
+	data  []byte
+}
+
+// copyHeap skips what has been unmapped meanwhile.
+func (m *memory) copyHeap() []image {
+	var images []image
+	for _, r := range m.regions {
+		if r.part == Heap {
+			data := make([]byte, r.size)
+			if _, err := m.ReadAt(data, r.start); err == nil {
+				images = append(images, image{r.start, data})
+			}
+		}
+	}
+	return images
+}

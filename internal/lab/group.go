@@ -1,0 +1,327 @@
+// Package lab runs a group of real processes on this machine, and kills,
+// pauses, partitions and starves them. It needs Linux, but not root.
+package lab
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+)
+
+// Options describe a group.
+type Options struct {
+	// Binary is the keelhaul program. If it is empty, Start builds one.
+	Binary   string
+	Replicas int
+	// GiveUpAfter is passed to serve, unless it is zero.
+	GiveUpAfter time.Duration
+	// Relays sends the peers' traffic through this process, so that Cut works.
+	Relays bool
+	// Parent is where the group's directory is made, and Logs where each replica's output goes.
+	Parent, Logs string
+}
+
+// Group is a running group. Each fault returns the function that undoes it, and
+// faults may overlap.
+type Group struct {
+	options Options
+	dir     string
+	seats   []*seat
+	gates   [][]gate // by sender, then receiver
+	stop    context.CancelFunc
+	keepers sync.WaitGroup
+}
+
+type seat struct {
+	Replica
+	log *os.File
+
+	mutex sync.Mutex
+	group int // of its processes; 0 while it is down
+	kills int // not yet undone
+	exits int
+}
+
+// Start makes a new group and starts it. It does not wait for it to serve.
+func Start(options Options) (_ *Group, err error) {
+	if len(processes()) == 0 {
+		return nil, errors.New("running a group takes Linux's /proc")
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	g := &Group{options: options, stop: stop}
+	defer func() {
+		if err != nil {
+			g.Close()
+		}
+	}()
+	if g.dir, err = os.MkdirTemp(options.Parent, "keelhaul-group-"); err != nil {
+		return nil, err
+	}
+	if options.Binary == "" {
+		g.options.Binary = filepath.Join(g.dir, "keelhaul")
+		if err := command("go", "build", "-o", g.options.Binary, "github.com/keelhaul/keelhaul/cmd/keelhaul"); err != nil {
+			return nil, err
+		}
+	}
+	if err := command(g.options.Binary, "init", "--dir", g.dir, "--replicas", strconv.Itoa(options.Replicas), "--base-port", strconv.Itoa(freePorts())); err != nil {
+		return nil, err
+	}
+	for i := range options.Replicas {
+		s := new(seat)
+		if s.Replica, err = Find(config.Path(g.dir, i)); err != nil {
+			return nil, err
+		}
+		if s.log, err = os.Create(filepath.Join(options.Logs, s.Name+".log")); err != nil {
+			return nil, err
+		}
+		g.seats, g.gates = append(g.seats, s), append(g.gates, make([]gate, options.Replicas))
+	}
+	for i, s := range g.seats {
+		if options.Relays {
+			if err := g.reroute(ctx, i); err != nil {
+				return nil, err
+			}
+		}
+		if err := g.launch(s); err != nil {
+			return nil, err
+		}
+		g.keepers.Go(func() { g.keep(ctx, s) })
+	}
+	return g, nil
+}
+
+func command(name string, args ...string) error {
+	if output, err := exec.Command(name, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %s: %w\n%s", name, args[0], err, output)
+	}
+	return nil
+}
+
+// freePorts stays below the ports that the kernel hands out, so that nobody
+// takes those of a replica while it is down.
+func freePorts() (base int) {
+next:
+	for range 100 {
+		base = 10000 + 100*rand.IntN(220)
+		for port := base; port < base+100; port++ {
+			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+			if err != nil {
+				continue next
+			}
+			listener.Close()
+		}
+		break
+	}
+	return base
+}
+
+// reroute rewrites a replica's configuration so that it dials its peers through relays.
+func (g *Group) reroute(ctx context.Context, from int) error {
+	s := g.seats[from]
+	text, err := os.ReadFile(s.path)
+	if err != nil {
+		return err
+	}
+	for to, peer := range s.Replicas {
+		if to == from {
+			continue
+		}
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return err
+		}
+		go relay(ctx, listener, peer.Peer, &g.gates[from][to], &g.gates[to][from])
+		address := []byte(strconv.Quote(peer.Peer))
+		if !bytes.Contains(text, address) {
+			return fmt.Errorf("%s does not name %s", s.path, address)
+		}
+		text = bytes.ReplaceAll(text, address, []byte(strconv.Quote(listener.Addr().String())))
+	}
+	return os.WriteFile(s.path, text, 0o644)
+}
+
+func (s *seat) note(text string) {
+	fmt.Fprintln(s.log, time.Now().Format(time.StampMilli), "lab:", text)
+}
+
+// Write keeps the replica's output on a pipe, which a full disk does not stop.
+func (s *seat) Write(p []byte) (int, error) { return s.log.Write(p) }
+
+func (g *Group) launch(s *seat) error {
+	serve := exec.Command(g.options.Binary, "serve", "--config", s.path)
+	if g.options.GiveUpAfter > 0 {
+		serve.Args = append(serve.Args, "--give-up-after", g.options.GiveUpAfter.String())
+	}
+	serve.Stdout, serve.Stderr, serve.SysProcAttr = s, s, &syscall.SysProcAttr{Setpgid: true}
+	s.note("start")
+	if err := serve.Start(); err != nil {
+		s.note(err.Error())
+		return err
+	}
+	s.group = serve.Process.Pid
+	go serve.Wait()
+	return nil
+}
+
+// keep stands in for the service manager: it starts a replica again if all its
+// processes have ended by themselves.
+func (g *Group) keep(ctx context.Context, s *seat) {
+	for ticks := time.Tick(time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		s.mutex.Lock()
+		if s.kills == 0 && (s.group == 0 || len(members(s.group)) == 0) {
+			s.exits, s.group = s.exits+1, 0
+			_ = g.launch(s) // logged, and tried again
+		}
+		s.mutex.Unlock()
+	}
+}
+
+// Close kills the group and deletes its files.
+func (g *Group) Close() {
+	g.stop()
+	g.keepers.Wait()
+	for i, s := range g.seats {
+		g.Kill(i)
+		s.log.Close()
+	}
+	os.RemoveAll(g.dir)
+}
+
+// Dir returns the group's directory.
+func (g *Group) Dir() string { return g.dir }
+
+// Replica returns the replica in a seat.
+func (g *Group) Replica(seat int) Replica { return g.seats[seat].Replica }
+
+// Endpoints returns each replica's client address.
+func (g *Group) Endpoints() (endpoints []string) {
+	for _, s := range g.seats {
+		endpoints = append(endpoints, s.Listen.Client)
+	}
+	return endpoints
+}
+
+// Exits returns how often a replica ended altogether without being killed.
+func (g *Group) Exits() (total int) {
+	for _, s := range g.seats {
+		s.mutex.Lock()
+		total += s.exits
+		s.mutex.Unlock()
+	}
+	return total
+}
+
+// Usage returns the resident memory of a replica's processes, and the blocks of its files.
+func (g *Group) Usage(seat int) Usage {
+	s := g.seats[seat]
+	usage := Usage{Disk: s.diskUsage()}
+	s.each(func(p process) { usage.Memory += p.resident })
+	return usage
+}
+
+func (s *seat) each(do func(process)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.group != 0 {
+		for _, p := range members(s.group) {
+			do(p)
+		}
+	}
+}
+
+func (s *seat) signal(signal syscall.Signal) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.group != 0 {
+		s.note(signal.String())
+		_ = syscall.Kill(-s.group, signal) // they may have ended
+	}
+}
+
+// Kill sends SIGKILL to a replica's processes, and returns when they are gone.
+func (g *Group) Kill(seat int) (restart func()) {
+	s := g.seats[seat]
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.note("kill")
+	for s.group != 0 && syscall.Kill(-s.group, syscall.SIGKILL) == nil && len(members(s.group)) > 0 {
+		time.Sleep(5 * time.Millisecond)
+	}
+	s.kills, s.group = s.kills+1, 0
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.kills--; s.kills == 0 {
+			_ = g.launch(s) // logged, and tried again by keep
+		}
+	}
+}
+
+// KillWorker leaves the restart to the replica's own supervisor.
+func (g *Group) KillWorker(seat int) (nothing func()) {
+	if _, worker := g.seats[seat].Processes(); worker != 0 {
+		g.seats[seat].note("kill the worker")
+		_ = syscall.Kill(worker, syscall.SIGKILL) // it may have ended
+	}
+	return func() {}
+}
+
+// Pause freezes a replica's processes.
+func (g *Group) Pause(seat int) (resume func()) {
+	g.seats[seat].signal(syscall.SIGSTOP)
+	return func() { g.seats[seat].signal(syscall.SIGCONT) }
+}
+
+// FillDisk makes a running replica's writes fail, by limiting the size of its
+// files to nothing. That is harsher than a real full disk, where blocks that
+// exist can still be overwritten, and it lasts only until the next Kill.
+func (g *Group) FillDisk(seat int) (empty func()) {
+	limit := func(full bool) {
+		g.seats[seat].note(fmt.Sprint("disk full: ", full))
+		// Twice, for a worker that was being started with the old limit.
+		for range 2 {
+			g.seats[seat].each(func(p process) { limitFiles(p.pid, full) })
+		}
+	}
+	limit(true)
+	return func() { limit(false) }
+}
+
+// Cut stops what a replica sends to some peers, what it receives from them, or
+// both. Clients still reach it.
+func (g *Group) Cut(seat int, peers []int, out, in bool) (mend func()) {
+	if !g.options.Relays {
+		panic("lab: Cut needs Options.Relays")
+	}
+	var mends []func()
+	for _, peer := range peers {
+		if out {
+			mends = append(mends, g.gates[seat][peer].cut())
+		}
+		if in {
+			mends = append(mends, g.gates[peer][seat].cut())
+		}
+	}
+	return func() {
+		for _, mend := range mends {
+			mend()
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package lab
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+)
+
+// Replica is a replica on this machine, running or not.
+type Replica struct {
+	*config.Config
+	path string
+}
+
+// Find returns the replica that a configuration file describes.
+func Find(path string) (Replica, error) {
+	c, err := config.Load(path)
+	return Replica{c, path}, err
+}
+
+// process is what /proc/PID/stat says.
+type process struct {
+	pid, parent, group int
+	resident           int64
+}
+
+// processes lists those that still hold files and ports. A zombie may, for as
+// long as it has threads.
+func processes() (all []process) {
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil {
+			continue
+		}
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+		fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+		if len(fields) < 22 || fields[0] == "Z" && fields[17] == "1" {
+			continue
+		}
+		number := func(field int) int { n, _ := strconv.Atoi(fields[field]); return n }
+		all = append(all, process{pid, number(1), number(2), int64(number(21)) * int64(os.Getpagesize())})
+	}
+	return all
+}
+
+func members(group int) []process {
+	return slices.DeleteFunc(processes(), func(p process) bool { return p.group != group })
+}
+
+// Processes returns the ids of the replica's two processes, or 0 for one that is not running.
+func (r Replica) Processes() (supervisor, worker int) {
+	serving := slices.DeleteFunc(processes(), func(p process) bool { return !r.servedBy(p.pid) })
+	for _, p := range serving {
+		if slices.ContainsFunc(serving, func(parent process) bool { return parent.pid == p.parent }) {
+			return p.parent, p.pid
+		}
+		supervisor = p.pid
+	}
+	return supervisor, 0
+}
+
+func (r Replica) servedBy(pid int) bool {
+	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	args := strings.Split(strings.ReplaceAll(string(line), "--config=", "--config\x00"), "\x00")
+	at := slices.Index(args, "--config")
+	if at < 0 || at+1 == len(args) || !slices.Contains(args, "serve") {
+		return false
+	}
+	path := args[at+1]
+	if !filepath.IsAbs(path) {
+		path = fmt.Sprintf("/proc/%d/cwd/%s", pid, path)
+	}
+	theirs, errTheirs := os.Stat(path)
+	ours, errOurs := os.Stat(r.path)
+	return errTheirs == nil && errOurs == nil && os.SameFile(theirs, ours)
+}
+
+// Usage is what a replica takes of its machine, in bytes.
+type Usage struct{ Memory, Disk int64 }
+
+func (r Replica) diskUsage() (total int64) {
+	for _, root := range []string{r.DataDir, r.Mark} {
+		_ = filepath.Walk(root, func(_ string, info fs.FileInfo, err error) error {
+			if err == nil {
+				total += info.Sys().(*syscall.Stat_t).Blocks * 512
+			}
+			return nil // files come and go
+		})
+	}
+	return total
+}

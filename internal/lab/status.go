@@ -1,0 +1,62 @@
+package lab
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// Serving is the state of a voter whose own copy is whole and current.
+	Serving = "serving"
+	// Silent stands in for the state of a replica that did not answer.
+	Silent = "silent"
+)
+
+// Status is a replica's own view, from its /status page.
+type Status struct {
+	State         string `json:"state"`
+	Leader        string `json:"leader"`
+	Epoch         uint64 `json:"epoch"`
+	Position      uint64 `json:"position"`
+	Digest        string `json:"digest"`
+	LeaderChanges uint64 `json:"leader_changes"`
+	Resets        uint64 `json:"resets"`
+	RepairBytes   uint64 `json:"repair_bytes"`
+	Repairs       uint64 `json:"repairs"`
+}
+
+// Name returns the name of the replica in a seat, which counts from 0.
+func Name(seat int) string { return fmt.Sprint("r", seat+1) }
+
+// ReadStatus asks the replica whose clients use an endpoint how it is.
+func ReadStatus(endpoint string) Status {
+	var status Status
+	if json.Unmarshal(page(endpoint, "/status"), &status) != nil {
+		return Status{State: Silent}
+	}
+	return status
+}
+
+// ReadReason returns what a replica says when asked whether it is ready.
+func ReadReason(endpoint string) string { return strings.TrimSpace(string(page(endpoint, "/readyz"))) }
+
+var web = http.Client{Timeout: time.Second, Transport: new(http.Transport)}
+
+// page returns nil if there was no answer.
+func page(endpoint, path string) []byte {
+	host, port, _ := net.SplitHostPort(strings.TrimPrefix(endpoint, "http://"))
+	clientPort, _ := strconv.Atoi(port)
+	reply, err := web.Get("http://" + net.JoinHostPort(host, strconv.Itoa(clientPort+2)) + path)
+	if err != nil {
+		return nil
+	}
+	defer reply.Body.Close()
+	body, _ := io.ReadAll(io.LimitReader(reply.Body, 1<<20))
+	return body
+}

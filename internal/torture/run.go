@@ -1,0 +1,239 @@
+package torture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/lab"
+)
+
+// Options describe a run.
+type Options struct {
+	Scenario string
+	Seed     uint64
+	// Duration is for how long random faults go on, and Count sizes the
+	// scenarios that repeat one injection.
+	Duration time.Duration
+	Count    int
+	// Settle is the least time that the load goes on after the last fault.
+	Settle time.Duration
+	// Preload is in bytes, and Rate in unrecorded requests a second.
+	Preload int64
+	Rate    int
+
+	// Group is the group to start, unless there are Endpoints.
+	Group     lab.Options
+	Endpoints []string
+	// NewEpochs is how many an outside group should open; negative allows any.
+	NewEpochs int
+	// Etcd says that the Endpoints are etcd's, to test the recorder and the judge.
+	Etcd bool
+
+	// Report is the directory for logs and results.
+	Report   string
+	Progress io.Writer
+}
+
+// run is one torture in progress.
+type run struct {
+	Options
+	*recorder
+	ctx     context.Context
+	group   *lab.Group
+	random  *rand.Rand
+	auditor *etcdAPI
+	// injections logs every byte that was touched.
+	injections io.Writer
+
+	writers, watchers []*actor
+	// record is guarded by the recorder's mutex, as is err.
+	record Record
+	err    error
+}
+
+// Run tortures a group and returns what it saw. An error means that the run
+// itself could not be made, not that the group failed.
+func Run(ctx context.Context, options Options) (*Record, error) {
+	scenario, err := findScenario(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(options.Report, 0o755); err != nil {
+		return nil, err
+	}
+	injections, err := os.Create(filepath.Join(options.Report, "injections.log"))
+	if err != nil {
+		return nil, err
+	}
+	defer injections.Close()
+
+	r := &run{Options: options, ctx: ctx, injections: injections, random: rand.New(rand.NewPCG(options.Seed, 0))}
+	r.recorder = &recorder{began: time.Now(), prefix: fmt.Sprintf("torture/%06x/", rand.Uint32N(1<<24))}
+	if len(r.Endpoints) == 0 {
+		if scenario.givesUp && r.Group.GiveUpAfter == 0 {
+			r.Group.GiveUpAfter = 15 * time.Second
+		}
+		r.Group.Logs, r.Group.Relays = r.Report, scenario.cuts
+		if r.group, err = lab.Start(r.Group); err != nil {
+			return nil, err
+		}
+		defer r.group.Close()
+		r.Endpoints = r.group.Endpoints()
+	}
+	r.record = Record{Scenario: scenario.name, Seed: r.Seed, Replicas: len(r.Endpoints), Expect: Expect{GivesUp: r.Group.GiveUpAfter > 0}}
+	if r.auditor, err = dialEtcd(r.Etcd, r.Endpoints...); err != nil {
+		return nil, err
+	}
+	defer r.auditor.close()
+	if err := r.play(scenario); err != nil {
+		return nil, err
+	}
+	if r.group != nil && r.group.Exits() > 0 {
+		r.record.Notes = append(r.record.Notes, fmt.Sprintf("%d times a whole replica ended by itself, and was started again as a service manager would", r.group.Exits()))
+	}
+	r.record.Ops = r.ops
+	return &r.record, errors.Join(r.err, ctx.Err())
+}
+
+func (r *run) play(scenario scenario) error {
+	ballast := newBallast(r.prefix, r.Seed, r.Preload)
+	if err := r.prepare(ballast); err != nil {
+		return err
+	}
+	load, watches, samplers := newCrew(r.ctx), newCrew(r.ctx), newCrew(r.ctx)
+	defer samplers.dismiss()
+	defer watches.dismiss()
+	defer load.dismiss()
+	r.began = time.Now()
+	if err := errors.Join(r.startBackground(load, ballast), r.startClients(load, watches)); err != nil {
+		return err
+	}
+	r.startSamplers(samplers)
+
+	sleep(r.ctx, spreadTime+time.Second)
+	scenario.play(r)
+	r.say("no more faults")
+	r.settle()
+	r.record.LoadEnd = r.now()
+	load.dismiss()
+
+	r.say("reading everything back")
+	r.readBack()
+	watches.dismiss()
+	r.record.Audit = ballast.audit(r.ctx, r.auditor)
+	r.record.Audit.Leases = r.leftoverLeases()
+	samplers.dismiss()
+	r.awaitAgreement()
+	return nil
+}
+
+func (r *run) say(format string, args ...any) {
+	fmt.Fprintf(r.Progress, "%7.1fs  %s\n", r.now().Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (r *run) locked(change func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	change()
+}
+
+// must fails the run when a fault could not be applied, so that it cannot pass untested.
+func (r *run) must(err error) {
+	r.locked(func() { r.err = errors.Join(r.err, err) })
+}
+
+func (r *run) prepare(ballast ballast) error {
+	var first Op
+	a := r.actor("first", 0, r.auditor)
+	if !await(r.ctx, Patience, func() bool {
+		first = a.try(Op{Key: r.prefix}, requestTimeout, r.auditor.get)
+		return first.answered() && r.allServing()
+	}) {
+		return fmt.Errorf("the group did not start serving (see %s) %s", r.Report, first.Error)
+	}
+	r.record.FirstEpoch = first.Epoch
+	r.say("preloading %d MiB", r.Preload>>20)
+	return ballast.load(r.ctx, r.auditor)
+}
+
+// crew is some goroutines that are stopped together.
+type crew struct {
+	sync.WaitGroup
+	ctx  context.Context
+	stop context.CancelFunc
+}
+
+func newCrew(ctx context.Context) *crew {
+	c := new(crew)
+	c.ctx, c.stop = context.WithCancel(ctx)
+	return c
+}
+
+func (c *crew) repeat(gap time.Duration, step func(context.Context), last func()) {
+	c.Go(func() {
+		defer last()
+		for step(c.ctx); sleep(c.ctx, gap); {
+			step(c.ctx)
+		}
+	})
+}
+
+func (c *crew) dismiss() {
+	c.stop()
+	c.Wait()
+}
+
+func (r *run) actor(name string, replica int, api api) *actor {
+	return &actor{recorder: r.recorder, api: api, name: name, replica: replica, random: rand.New(rand.NewPCG(r.Seed, r.random.Uint64()))}
+}
+
+// startClients ties each stock client to one replica, so that a replica which
+// is cut off or corrupt goes on being asked. Keelhaul's own clients roam.
+func (r *run) startClients(load, watches *crew) error {
+	turn := 0
+	for _, role := range []struct {
+		name  string
+		own   bool
+		count int
+		crew  *crew
+		step  func(*actor, context.Context)
+		list  *[]*actor
+	}{
+		{"etcd-work", false, max(9, len(r.Endpoints)), load, (*actor).work, &r.writers},
+		{"etcd-lease", false, 3, load, (*actor).lease, nil},
+		{"etcd-lock", false, 3, load, (*actor).hold, nil},
+		{"etcd-watch", false, 2, watches, (*actor).follow, &r.watchers},
+		{"own-work", true, 4, load, (*actor).work, &r.writers},
+		{"own-lease", true, 2, load, (*actor).lease, nil},
+		{"own-lock", true, 2, load, (*actor).hold, nil},
+		{"own-watch", true, 1, watches, (*actor).follow, &r.watchers},
+	} {
+		for i := 0; i < role.count && !(role.own && r.Etcd); i++ {
+			var api api
+			var err error
+			replica := 0
+			if role.own {
+				api, err = dialOwn(r.Endpoints)
+			} else {
+				replica, turn = turn%len(r.Endpoints)+1, turn+1
+				api, err = dialEtcd(r.Etcd, r.Endpoints[replica-1])
+			}
+			if err != nil {
+				return err
+			}
+			a := r.actor(fmt.Sprint(role.name, "-", i), replica, api)
+			if role.list != nil {
+				*role.list = append(*role.list, a)
+			}
+			role.crew.repeat(pace, func(ctx context.Context) { role.step(a, ctx) }, api.close)
+		}
+	}
+	return nil
+}
