@@ -2,6 +2,7 @@ package watch
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -49,6 +50,23 @@ func (c *change) sum() uint64 {
 	return sum
 }
 
+// lookBehindRevisions makes each previous value the one before the event's
+// revision, as in etcd. It differs when a transaction puts a key and deletes it,
+// and the value in between is one that no reader could have seen.
+func lookBehindRevisions(events []*v1.Event) {
+	twice := func(e *v1.Event) bool { return e.GetPrevKv().GetModRevision() == e.GetKv().GetModRevision() }
+	if slices.ContainsFunc(events, twice) {
+		latest := map[string]*v1.Event{}
+		for _, event := range events {
+			key := string(event.GetKv().GetKey())
+			if twice(event) {
+				event.PrevKv = latest[key].GetPrevKv()
+			}
+			latest[key] = event
+		}
+	}
+}
+
 // follow runs on the backend's goroutine, so it only hands over.
 func (h *Hub) follow(changes []byte) {
 	if h.users.Load() == 0 || len(changes) == 0 || h.feedBytes.Load() > maxFeedBytes {
@@ -79,6 +97,7 @@ func (h *Hub) dispatch() {
 // publish queues the events of whole, consecutive revisions.
 func (h *Hub) publish(changes kv.Changes, size int) {
 	first, last := int64(changes.First), int64(changes.Last)
+	lookBehindRevisions(changes.Events)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.enter(changes.Epoch, first-1)

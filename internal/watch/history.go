@@ -82,6 +82,7 @@ func newPage(response *v1.Response, first int64) *page {
 		return p
 	}
 	p.next = response.GetHistory().GetNextRevision()
+	lookBehindRevisions(response.GetHistory().GetEvents())
 	for i, event := range response.GetHistory().GetEvents() {
 		p.changes = append(p.changes, newChange(event))
 		p.byKey = append(p.byKey, int32(i))
