@@ -1,0 +1,173 @@
+package etcdapi
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/peer"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/watch"
+)
+
+const patience = 30 * time.Second
+
+var errCutOff = errors.New("cut off")
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newBackend(t testing.TB) *backendtest.Backend {
+	b := backendtest.New(kv.Limits{})
+	t.Cleanup(b.Close)
+	return b
+}
+
+// serve returns the address of a new port.
+func serve(t testing.TB, config Config) string {
+	config.Hub = watch.NewHub(config.Backend)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	port, served := NewPort(config), make(chan error)
+	go func() { served <- port.Serve(listener) }()
+	t.Cleanup(func() {
+		port.Close()
+		if err := <-served; err != nil {
+			t.Error(err)
+		}
+		config.Hub.Close()
+	})
+	return listener.Addr().String()
+}
+
+func stockClient(t *testing.T, backends ...backend.Backend) (context.Context, *clientv3.Client) {
+	config := clientv3.Config{Logger: zap.NewNop()}
+	for _, b := range backends {
+		config.Endpoints = append(config.Endpoints, serve(t, Config{Backend: b}))
+	}
+	client := must(clientv3.New(config))
+	t.Cleanup(func() { client.Close() })
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return ctx, client
+}
+
+func dial(t testing.TB, address string, security credentials.TransportCredentials) *grpc.ClientConn {
+	conn := must(grpc.NewClient(address, grpc.WithTransportCredentials(security)))
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// whoCalls answers with the kind of security that its caller has.
+type whoCalls struct{ v1.UnimplementedKeelhaulServer }
+
+func (whoCalls) Do(ctx context.Context, call *v1.Call) (*v1.Replies, error) {
+	reply := &v1.Reply{Sealed: call.Sealed}
+	if caller, _ := peer.FromContext(ctx); caller.AuthInfo != nil {
+		reply.Reason = caller.AuthInfo.AuthType()
+	}
+	return &v1.Replies{Replies: []*v1.Reply{reply}}, nil
+}
+
+func TestOnePortServesEtcdOurOwnServiceAndHTTP(t *testing.T) {
+	// Borrowed for its certificate, and for a client that offers h2 as curl does.
+	web := httptest.NewUnstartedServer(nil)
+	web.EnableHTTP2 = true
+	web.StartTLS()
+	web.Close()
+	trust := &tls.Config{RootCAs: web.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs}
+
+	for _, c := range []struct {
+		scheme, security string
+		server           *tls.Config
+		client           credentials.TransportCredentials
+	}{
+		{"http", "", nil, insecure.NewCredentials()},
+		{"https", "tls", web.TLS, credentials.NewTLS(trust)},
+	} {
+		t.Run(c.scheme, func(t *testing.T) {
+			register := func(server grpc.ServiceRegistrar) { v1.RegisterKeelhaulServer(server, whoCalls{}) }
+			address := serve(t, Config{Backend: newBackend(t), TLS: c.server, Register: register})
+			silent := must(net.Dial("tcp", address))
+			defer silent.Close()
+
+			conn := dial(t, address, c.client)
+			must(pb.NewKVClient(conn).Put(t.Context(), &pb.PutRequest{Key: []byte("a")}))
+			for _, size := range []int{10, 100_000} {
+				reply := must(v1.NewKeelhaulClient(conn).Do(t.Context(), &v1.Call{Sealed: make([]byte, size)})).Replies[0]
+				if reply.Reason != c.security || len(reply.Sealed) != size {
+					t.Errorf("got %d bytes under security %q", len(reply.Sealed), reply.Reason)
+				}
+			}
+			response := must(web.Client().Get(c.scheme + "://" + address + "/version"))
+			defer response.Body.Close()
+			if response.StatusCode != http.StatusOK {
+				t.Error(response.Status)
+			}
+		})
+	}
+}
+
+func TestRequestThatArrivesByteByByteIsRouted(t *testing.T) {
+	conn := must(net.Dial("tcp", serve(t, Config{Backend: newBackend(t)})))
+	defer conn.Close()
+	for _, b := range []byte("POST /v3/lease/leases HTTP/1.0\r\n\r\n") {
+		must(conn.Write([]byte{b}))
+		time.Sleep(time.Millisecond)
+	}
+	if reply := must(io.ReadAll(conn)); string(reply[:12]) != "HTTP/1.0 200" {
+		t.Errorf("%s", reply)
+	}
+}
+
+func TestClosedConnectionsMakeRoom(t *testing.T) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	first, second := must(net.Dial("tcp", listener.Addr().String())), must(net.Dial("tcp", listener.Addr().String()))
+	defer second.Close()
+	open := &connections{limit: 1}
+	if !open.admit(first) || open.admit(second) {
+		t.Fatal("the limit was not one")
+	}
+	first.Close()
+	time.Sleep(60 * time.Millisecond)
+	if !open.admit(second) {
+		t.Error("a closed connection still counts")
+	}
+}
+
+func TestHealthFollowsTheBackend(t *testing.T) {
+	b := newBackend(t)
+	address := serve(t, Config{Backend: b})
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	health := must(grpc_health_v1.NewHealthClient(dial(t, address, insecure.NewCredentials())).Watch(ctx, &grpc_health_v1.HealthCheckRequest{}))
+	b.SetReady(errCutOff)
+	for must(health.Recv()).Status != grpc_health_v1.HealthCheckResponse_NOT_SERVING {
+	}
+	response := must(http.Get("http://" + address + "/health"))
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusServiceUnavailable {
+		t.Error(response.Status)
+	}
+}
