@@ -1,0 +1,87 @@
+package differential
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/etcdapi"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/watch"
+)
+
+var inProcess = flag.Bool("in-process", true, "test the client port and the state machine alone, without replicas")
+
+// startKeelhaul builds the program, starts a group, and returns its addresses.
+func startKeelhaul(t *testing.T) (addresses []string) {
+	if *inProcess {
+		return startInProcess(t)
+	}
+	const replicas = 3
+	directory := t.TempDir()
+	program := filepath.Join(directory, "keelhaul")
+	build := exec.Command("go", "build", "-o", program, "./cmd/keelhaul")
+	build.Dir, build.Stderr = "../..", t.Output()
+	must(t, build.Run())
+
+	base := freePorts(10 * replicas)
+	up := exec.CommandContext(t.Context(), program, "up",
+		"--dir", filepath.Join(directory, "group"), "--replicas", fmt.Sprint(replicas), "--base-port", fmt.Sprint(base))
+	up.Stdout, up.Stderr = t.Output(), t.Output()
+	up.Cancel = func() error { return up.Process.Signal(os.Interrupt) }
+	up.WaitDelay = patience
+	must(t, up.Start())
+	t.Cleanup(func() { up.Wait() })
+
+	for seat := range replicas {
+		addresses = append(addresses, fmt.Sprintf("127.0.0.1:%d", base+10*seat))
+		awaitHealth(t, addresses[seat])
+	}
+	return addresses
+}
+
+// freePorts looks below the ports that the system gives to outgoing connections.
+func freePorts(count int) int {
+	base := 10_000 + rand.IntN(20_000)
+	for port := base; port < base+count; port++ {
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+		if err != nil {
+			return freePorts(count)
+		}
+		listener.Close()
+	}
+	return base
+}
+
+func awaitHealth(t *testing.T, address string) {
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if response, err := http.Get("http://" + address + "/health"); err == nil {
+			response.Body.Close()
+			if response.StatusCode == http.StatusOK {
+				return
+			}
+		}
+	}
+	t.Fatalf("%s did not come up", address)
+}
+
+func startInProcess(t *testing.T) []string {
+	backend := backendtest.New(kv.Limits{})
+	t.Cleanup(backend.Close)
+	hub := watch.NewHub(backend)
+	t.Cleanup(hub.Close)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	port := etcdapi.NewPort(etcdapi.Config{Backend: backend, Hub: hub})
+	go port.Serve(listener)
+	t.Cleanup(port.Close)
+	return []string{listener.Addr().String()}
+}
