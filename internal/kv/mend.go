@@ -37,7 +37,7 @@ func (m *Machine) mendRecords() (dropped []store.Range) {
 	}
 	doubtful := m.collect(records, func(key, encoded []byte) bool {
 		r := decodeRecord(encoded)
-		if r.version > 0 && r.lease == 0 && inOrder(&r) {
+		if r.version > 0 && len(key) > 1 && r.lease == 0 && inOrder(&r) {
 			m.meta.count(key[1:], &r, +1)
 			return false
 		}
@@ -45,7 +45,7 @@ func (m *Machine) mendRecords() (dropped []store.Range) {
 	})
 	for _, key := range doubtful {
 		r := m.current(key[1:])
-		if r.version <= 0 {
+		if r.version <= 0 || len(key) == 1 {
 			dropped = append(dropped, m.discard(key))
 			continue
 		}

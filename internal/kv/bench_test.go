@@ -1,0 +1,179 @@
+package kv
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/store"
+)
+
+var benchRecords = flag.Int("records", 200_000, "how many records of 256 bytes the benchmarks load")
+
+const (
+	benchLeases = 20_000
+	benchEntry  = 300 // writes in an entry
+)
+
+// region is a loaded machine, and makes requests for it.
+type region struct {
+	rig
+	random    *rand.Rand
+	value     []byte
+	revisions []int64 // of each record, so that a compare-and-set succeeds
+	sessions  []*pb.Session
+}
+
+func newRegion(b *testing.B) *region {
+	s := store.New(store.Options{OffHeap: true})
+	b.Cleanup(s.Close)
+	r := &region{rig: rig{New(s, Limits{}), b}, random: rand.New(rand.NewPCG(1, 1)), value: make([]byte, 232)}
+	var list []any
+	for i := range *benchRecords {
+		list = append(list, &pb.PutRequest{Key: recordKey(i), Value: r.value})
+		r.revisions = append(r.revisions, int64(i+2))
+		if len(list) == 1000 || i == *benchRecords-1 {
+			r.Apply([]Batch{batchOf(list...)}, -1)
+			list = nil
+		}
+	}
+	for id := range int64(benchLeases) {
+		r.must(grant(id+1, 10))
+		r.sessions = append(r.sessions, &pb.Session{Id: r.must(&pb.SessionOpenRequest{}).GetSessionOpen().Id, Epoch: 1})
+	}
+	return r
+}
+
+func recordKey(i int) []byte { return fmt.Appendf(nil, "grid/setpoint/%010d", i) }
+
+// pick is close to Zipf 0.99, with the popular records scattered.
+func (r *region) pick() int {
+	rank := math.Pow(r.random.Float64()*(math.Pow(float64(*benchRecords), 0.01)-1)+1, 100)
+	return int(uint64(rank) * 2654435761 % uint64(*benchRecords))
+}
+
+type mix struct {
+	name                 string
+	renew, cas, add, put int
+	// sessions is how many the writes are spread over, and window how many
+	// writes each has in flight.
+	sessions, window int
+}
+
+func (r *region) write(x mix, index *int64) *pb.Request {
+	var op any
+	switch n, i := r.random.IntN(x.renew+x.cas+x.add+x.put), r.pick(); {
+	case n < x.renew:
+		return wrap(&pb.LeaseRenewRequest{Id: 1 + r.random.Int64N(benchLeases)})
+	case n < x.renew+x.add:
+		op = add(fmt.Sprintf("grid/counter/%05d", i%benchLeases), 1)
+	case n < x.renew+x.add+x.cas:
+		op = &pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: recordKey(i), Target: pb.CompareTarget_COMPARE_TARGET_MOD, Number: r.revisions[i]}},
+			Success: ops(&pb.PutRequest{Key: recordKey(i), Value: r.value}),
+			Failure: ops(&pb.RangeRequest{Key: recordKey(i)}),
+		}
+		r.revisions[i] = *index + 1
+	default:
+		op = &pb.PutRequest{Key: recordKey(i), Value: r.value}
+		r.revisions[i] = *index + 1
+	}
+	*index++
+	return wrap(op)
+}
+
+// entry has ten batches, whose writes come in runs from sessions of their own.
+func (r *region) entry(x mix, index *int64) (batches []Batch) {
+	for seat := range 10 {
+		batch := Batch{Seat: seat}
+		var s *pb.Session
+		for i := range benchEntry / 10 {
+			request := r.write(x, index)
+			if x.sessions > 0 && i%x.window == 0 {
+				s = r.sessions[r.random.IntN(x.sessions)]
+			}
+			if s != nil && request.GetLeaseRenew() == nil {
+				s.Sequence++
+				s.AnsweredBelow = max(s.Sequence+1, uint64(x.window)) - uint64(x.window)
+				request.Session = s
+			}
+			batch.Data = AppendRequest(batch.Data, pb.SealRequest(request))
+		}
+		batches = append(batches, batch)
+	}
+	return batches
+}
+
+// BenchmarkMachine times one write, its share of the root included, or one read.
+func BenchmarkMachine(b *testing.B) {
+	r := newRegion(b)
+	for _, x := range []mix{
+		{name: "put", put: 1},
+		{name: "cas", cas: 1},
+		{name: "add", add: 1},
+		{name: "renew", renew: 1},
+		{name: "writes", renew: 5, cas: 15, add: 20, put: 50},
+		{name: "writes-pipelined", renew: 5, cas: 15, add: 20, put: 50, sessions: 32, window: 256},
+		{name: "grid", renew: 25, cas: 20, add: 15},
+		{name: "grid-pipelined", renew: 25, cas: 20, add: 15, sessions: 32, window: 256},
+		{name: "grid-session-each", renew: 25, cas: 20, add: 15, sessions: benchLeases, window: 1},
+	} {
+		b.Run(x.name, func(b *testing.B) {
+			b.ReportAllocs()
+			for done := 0; done < b.N; {
+				b.StopTimer()
+				index := int64(r.Index())
+				var entries [][]Batch
+				for ; done < b.N && len(entries) < 20; done += benchEntry {
+					entries = append(entries, r.entry(x, &index))
+				}
+				b.StartTimer()
+				for _, batches := range entries {
+					r.Apply(batches, 0)
+					r.store.Root()
+				}
+				if r.Index() != uint64(index) {
+					b.Fatal("a write failed")
+				}
+			}
+		})
+	}
+	read := func(name string, request func() any) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			sealed := make([][]byte, min(b.N, 1<<18))
+			for i := range sealed {
+				sealed[i] = seal(request())
+			}
+			b.ResetTimer()
+			for i := range b.N {
+				r.Read(sealed[i%len(sealed)])
+			}
+		})
+	}
+	oldest := max(r.totals().CompactRevision, 1)
+	b.Logf("history holds %d revisions in %d bytes", int64(r.Index())-oldest, r.totals().HistoryBytes)
+	read("read", func() any { return &pb.RangeRequest{Key: recordKey(r.pick())} })
+	read("read-oldest", func() any { return &pb.RangeRequest{Key: recordKey(r.pick()), Revision: oldest} })
+	read("history-page", func() any { return since(oldest + r.random.Int64N(int64(r.Index())-oldest)) })
+	b.Run("tick", func(b *testing.B) {
+		for b.Loop() {
+			r.Tick(time.Nanosecond)
+		}
+	})
+	b.Run("reset", func(b *testing.B) {
+		for b.Loop() {
+			r.Reset(Reset{Epoch: r.Epoch() + 1, Horizon: math.MaxInt64})
+		}
+	})
+	b.Run("mend", func(b *testing.B) {
+		for b.Loop() {
+			r.drop(metadata.all())
+			r.Reset(Reset{Epoch: 1 << 40, Index: 1 << 40, Horizon: math.MaxInt64})
+		}
+	})
+}

@@ -1,0 +1,124 @@
+package kv
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+func (r rig) newSession() func(op any, sequence, answeredBelow uint64) *pb.Request {
+	opened := r.must(&pb.SessionOpenRequest{})
+	return func(op any, sequence, answeredBelow uint64) *pb.Request {
+		request := wrap(op)
+		request.Session = &pb.Session{
+			Id: opened.GetSessionOpen().Id, Epoch: opened.Header.Epoch, Sequence: sequence, AnsweredBelow: answeredBelow,
+		}
+		return request
+	}
+}
+
+func TestRetryIsAnsweredOrRefusedButNotApplied(t *testing.T) {
+	r := newRig(t, Limits{})
+	in := r.newSession()
+	first, second := in(add("n", 1), 1, 0), in(add("n", 1), 2, 0)
+	r.expect(second, "1")
+	r.expect(first, "2")
+	r.expect(second, "1")
+	r.expect(in(add("n", 5), 2, 0), "SESSION_FORGOTTEN")
+	r.expect(in(add("n", 1), 3, 2), "3")
+	r.expect(first, "SESSION_FORGOTTEN")
+	r.must(&pb.SessionCloseRequest{Id: first.Session.Id, Epoch: 1})
+	r.expect(second, "SESSION_NOT_FOUND")
+
+	late := r.newSession()(add("n", 1), 1, 0)
+	r.expect(late, "4")
+	r.Reset(Reset{Epoch: 2, Horizon: horizon})
+	r.expect(late, "SESSION_EPOCH")
+	r.expect(add("n", 0), "4")
+	if r.rows(sessions)+r.rows(buckets) != 0 {
+		t.Fatal("the old epoch's sessions are still there")
+	}
+}
+
+func TestResponseTooLargeToRememberIsStillAppliedOnce(t *testing.T) {
+	r := newRig(t, Limits{SessionBytes: 64 * 100})
+	r.must(put("a", strings.Repeat("v", 100)))
+	request := r.newSession()(&pb.PutRequest{Key: text("a"), PrevKv: true}, 1, 0)
+	r.must(request)
+	r.expect(request, "SESSION_FORGOTTEN")
+}
+
+func TestAbandonedSessionsAreEvictedFirst(t *testing.T) {
+	r := newRig(t, Limits{Sessions: 100})
+	var busy []func(any, uint64, uint64) *pb.Request
+	for range 30 {
+		busy = append(busy, r.newSession())
+	}
+	for i := range uint64(2000) {
+		r.must(busy[i%30](add("n", 1), i, i))
+		r.newSession()
+	}
+	if r.totals().Sessions != 100 || r.rows(sessions) != 100 {
+		t.Fatal(r.totals())
+	}
+}
+
+// Copies of each write arrive in any order, at any later time, or never.
+func TestWritesApplyOnceInAnyOrder(t *testing.T) {
+	for name, limits := range map[string]Limits{"roomy": {}, "tight": {SessionBytes: 16_000}} {
+		t.Run(name, func(t *testing.T) {
+			r, random := newRig(t, limits), rand.New(rand.NewPCG(1, 2))
+			type client struct {
+				in       func(any, uint64, uint64) *pb.Request
+				next     uint64
+				answered uint64
+			}
+			clients := make([]*client, 12)
+			var sent [][]byte
+			firsts, refused := map[string][]byte{}, 0
+			for range 1500 {
+				var batch Batch
+				var entry [][]byte
+				for range 8 {
+					i := random.IntN(1 + random.IntN(len(clients)))
+					if clients[i] == nil || random.IntN(2000) == 0 {
+						clients[i] = &client{in: r.newSession()}
+					}
+					c := clients[i]
+					if c.next++; i > 0 && c.next > 150 {
+						c.answered = c.next - 150
+					}
+					sent = append(sent, seal(c.in(add("n", 1), c.next, c.answered)))
+					for range 2 {
+						entry = append(entry, sent[len(sent)-1-random.IntN(min(len(sent), 1<<random.IntN(13)))])
+						batch.Data = AppendRequest(batch.Data, entry[len(entry)-1])
+					}
+				}
+				for i, sealed := range r.Apply([]Batch{batch}, 0).Responses[0] {
+					first, seen := firsts[string(entry[i])]
+					if r.open(sealed, entry[i]).Err() != nil {
+						refused++
+					} else if firsts[string(entry[i])] = sealed; seen && !bytes.Equal(first, sealed) {
+						t.Fatal("a retry got a different response")
+					}
+				}
+				r.checkSessionBytes()
+			}
+			if count := r.must(add("n", 0)).GetAdd().Value; count != int64(len(firsts)) || count < 500 || refused == 0 {
+				t.Fatalf("%d applied, %d answered, %d refused", count, len(firsts), refused)
+			}
+		})
+	}
+}
+
+func (r rig) checkSessionBytes() {
+	var total int64
+	r.scan(buckets.all(), func(_, row []byte) bool { total += int64(len(row)); return true })
+	r.eachSession(0, func(s session) bool { total += int64(len(s.responses)); return true })
+	if total != r.meta.sessionBytes || total > r.limits.SessionBytes {
+		r.t.Fatalf("sessions hold %d bytes, and count %d", total, r.meta.sessionBytes)
+	}
+}
