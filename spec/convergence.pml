@@ -1,0 +1,108 @@
+/* Convergence and closure from every well-formed state with OLD_BALLOTS ballots and at
+ * most OLD_ENTRIES entries. Faults have stopped and the channels are flushed. Replicas
+ * interleave freely, but a timer fires only when nothing else can happen. */
+
+#define SYNCHRONOUS
+#define BALLOTS (OLD_BALLOTS + 2)
+#define SPAN    5	/* three heads, a tip, and the entry being appended */
+
+#include "state.pml"
+#include "rules.pml"
+#include "network.pml"
+
+#define DEAD  0	/* the incarnations that an old roster can name */
+#define ALIVE 1
+
+byte newest = OLD_BALLOTS;	/* the highest certified ballot */
+byte settled_in;		/* the ballot in which the group first settled */
+bool written;			/* a client has written since */
+
+/* Bounds must not cut a run short here, or they could hide one that never converges. */
+#define ROOM          true
+#define WRITES        (settled_in && !written)
+#define on_eviction() skip
+
+/* Converged: one leader, and every running replica is a whole voter that follows it.
+ * Settled: and no write is in flight, so there is one log. */
+#define FOLLOWS(s, b) (!replica[s].here || replica[s].voter && replica[s].whole && \
+                       replica[s].promise == (b) && BALLOT(replica[s].head) == (b) && LISTED(s, LATEST(b)))
+#define HOLDS(s, b)   (!replica[s].here || replica[s].head == LATEST(b))
+#define CONVERGED(b)  (ballot[b].owner != NOBODY && ballot[b].length > 0 && ALL(FOLLOWS, b))
+bool settled;
+
+/* With flushed channels the rules read only entries that are somebody's head or tip.
+ * Deleting the rest, and closing up, lets runs from different starts meet. */
+#define NAMES(s, e) (replica[s].here && (replica[s].head == (e) || TIP(s) == (e)))
+#define READS(s, e) (NAMES(s, e) && (replica[s].whole || LEADER(s)))
+#define NEEDY(s)    ((!replica[s].voter && replica[s].promise <= i) << (s))
+#define CLOSE_UP(s) replica[s].head = replica[s].head - (BALLOT(replica[s].head) == i && replica[s].head > j)
+inline collect_garbage() {
+	for (i : 1 .. newest) {
+		j = LATEST(i);
+		do
+		:: j < OPENING(i) -> break
+		:: j >= OPENING(i) && !SOME(NAMES, j) ->
+			for (walk : j .. LATEST(i) - 1) { roster[walk] = roster[walk + 1] }
+			roster[LATEST(i)] = 0;
+			ballot[i].length--;
+			CLOSE_UP(0); CLOSE_UP(1); CLOSE_UP(2);
+			j--
+		:: else -> roster[j] = (SOME(READS, j) -> roster[j] : 0); j--
+		od;
+		ballot[i].base = EMPTY;
+		ballot[i].founders = (ballot[i].length > 0 -> ballot[i].founders & (NEEDY(0) | NEEDY(1) | NEEDY(2)) : 0);
+		ballot[i].resets = ballot[i].resets && ballot[i].length == 0 && ballot[i].owner != NOBODY
+	}
+}
+
+inline check(_s) {
+	collect_garbage();
+	i = (replica[0].here -> replica[0].promise : replica[1].promise);
+	REQUIRE(closure, !settled_in || CONVERGED(settled_in));
+	written = written || settled && !ALL(HOLDS, i);
+	settled = CONVERGED(i) && ALL(HOLDS, i);
+	settled_in = (settled -> i : settled_in)
+}
+
+#include "replica.pml"
+
+#ifndef GIVE_UP
+#define GIVE_UP false
+#endif
+#define WILL_RESET (RESET(replica) || !ELECT(replica) && GIVE_UP)
+
+inline campaign(me) {
+	REQUIRE(within_bounds, newest < BALLOTS);
+	newest++;
+	printf("seat %d stands for ballot %d: elect %d\n", me, newest, ELECT(replica));
+	ballot[newest].owner = me;
+	ballot[newest].resets = !ELECT(replica);
+	promise_to(me, newest)
+}
+
+#define MAY_CAMPAIGN(s) (replica[s].here && !SOME(WORKING, _) && \
+                         (ELECT(replica) && replica[s].whole || WILL_RESET))
+
+proctype Timers() {
+end:	do
+	:: atomic { timeout && MAY_CAMPAIGN(0) -> d_step { campaign(0) } }
+	:: atomic { timeout && MAY_CAMPAIGN(1) -> d_step { campaign(1) } }
+	:: atomic { timeout && MAY_CAMPAIGN(2) -> d_step { campaign(2) } }
+	od
+}
+
+#include "arbitrary.pml"
+
+init {
+	atomic {
+		arbitrary_state();
+		d_step { check(0); SHOW(0); SHOW(1); SHOW(2) }
+		run Timers();
+		if :: replica[0].here -> run Replica(0) :: else fi;
+		if :: replica[1].here -> run Replica(1) :: else fi;
+		if :: replica[2].here -> run Replica(2) :: else fi
+	}
+}
+
+/* Every step changes the state, so no run idles and no fairness need be assumed. */
+ltl converges { <>[] settled }

@@ -1,0 +1,74 @@
+/* Which words can be heard. Nothing is ever received or consumed: a step that needs a
+ * word looks it up here, and a word that no step looks up was lost. */
+
+#ifdef SYNCHRONOUS
+
+/* The channels have been flushed: only the present words of running replicas are heard. */
+#define SAYS(s, in)          (replica[s].here && replica[s].incarnation == (in))
+#define VOTED(s, in, b, tip) (SAYS(s, in) && MAY_VOTE(replica[s]) && replica[s].promise == (b) && \
+                              !ABOVE(VOTE_HEAD(replica[s]), tip))
+#define ACKED(s, in, e)      (SAYS(s, in) && MAY_ACK(replica[s]) && \
+                              replica[s].promise == BALLOT(e) && replica[s].head >= (e))
+#define ASKED(s, in, old)    (SAYS(s, in) && !replica[s].voter && replica[s].whole && \
+                              HOLDER(replica[s].head, s) == (old))
+/* Each replica offers its promise and its log; to itself too, so a leader saves its tip. */
+#define OFFERS(F)            F(0) F(1) F(2)
+#define BALLOT_OFFERED(s)    (replica[s].here -> replica[s].promise : 0)
+#define LOG_OFFERED(s)       (replica[s].here && (replica[s].whole || LEADER(s)))
+#define LOG(s)               TIP(s)
+
+#define LAST_COMMITTED(e) (!COMMITTED(e + 1, ME.head))
+#define publish(s)           skip
+#define forget_votes(b)      skip
+
+#else
+
+/* Every word ever said can be heard by anyone, at any later time, any number of times.
+ * Only what a rule can read from it is kept. */
+#define WHO(s, in) (3 * (s) + (in))
+typedef Votes { byte lowest[9] }	/* 1 + the lowest head said with this promise */
+Votes votes[BALLOTS + 1];
+short acks[ENTRIES];			/* a bit for each WHO at or past this entry */
+
+#define VOTED(s, in, b, tip) ((in) != NOBODY && votes[b].lowest[WHO(s, in)] > 0 && \
+                              !ABOVE(votes[b].lowest[WHO(s, in)] - 1, tip))
+#define ACKED(s, in, e)      ((in) != NOBODY && (acks[e] >> WHO(s, in) & 1))
+/* More than can happen: an incarnation has asked to replace every one before it. It cannot
+ * have named a later one, since no roster listed that while it lived. */
+#define ASKED(s, in, old)    ((in) <= replica[s].incarnation && ((old) < (in) || (old) == NOBODY))
+
+#if ENTRIES > 13
+#error "OFFERS does not reach every entry"
+#endif
+/* Every ballot and every log that ever existed is on offer. */
+#define OFFERS(F)         F(1) F(2) F(3) F(4) F(5) F(6) F(7) F(8) F(9) F(10) F(11) F(12)
+#define BALLOT_OFFERED(b) ((b) <= BALLOTS -> (b) : 0)
+#define LOG_OFFERED(e)    ((e) < ENTRIES && EXISTS(e))
+#define LOG(e)            (e)
+
+#define LAST_COMMITTED(e) true
+#define SELF(s) WHO(s, replica[s].incarnation)
+#define VOTE(s) votes[replica[s].promise].lowest[SELF(s)]
+
+inline publish(s) {
+	if
+	:: MAY_VOTE(replica[s]) && ballot[replica[s].promise].owner == ANYONE &&
+	   (VOTE(s) == 0 || ABOVE(VOTE(s) - 1, VOTE_HEAD(replica[s]))) ->
+		VOTE(s) = VOTE_HEAD(replica[s]) + 1
+	:: else
+	fi;
+	if
+	:: MAY_ACK(replica[s]) && replica[s].head != EMPTY ->
+		for (i : OPENING(replica[s].promise) .. replica[s].head) {
+			acks[i] = acks[i] | 1 << SELF(s)
+		}
+	:: else
+	fi
+}
+
+/* A ballot is never led twice, so its votes are of no more use once it is won. */
+inline forget_votes(b) {
+	for (i : 0 .. 8) { votes[b].lowest[i] = 0 }
+}
+
+#endif
