@@ -10,36 +10,30 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	keelhaulv1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
-// etcdDriver speaks the etcd v3 API through bare gRPC calls. The requests are
-// those of etcd's own client, without the cost of its interceptors.
+// etcdDriver speaks the etcd v3 API with the requests that etcd's own client would send.
 type etcdDriver struct{ *pool }
 
 func dialEtcd(c config, groups map[string][]string, secure *tls.Config) (_ map[string]driver, hangUp func(), _ error) {
 	drivers := map[string]driver{}
-	hangUp = func() {
+	for prefix, endpoints := range groups {
+		drivers[prefix] = etcdDriver{newPool(c, endpoints, secure)}
+	}
+	return drivers, func() {
 		for _, d := range drivers {
 			d.(etcdDriver).close()
 		}
-	}
-	for prefix, endpoints := range groups {
-		p, err := newPool(c, endpoints, secure)
-		if err != nil {
-			hangUp()
-			return nil, nil, err
-		}
-		drivers[prefix] = etcdDriver{p}
-	}
-	return drivers, hangUp, nil
+	}, nil
 }
 
-func invoke[Reply any](ctx context.Context, d etcdDriver, controller int, method string, request any) (*Reply, bool, error) {
+func invoke[Reply any](ctx context.Context, d etcdDriver, controller int, method string, request proto.Message) (*Reply, bool, error) {
 	return call(ctx, d.pool, controller, func(ctx context.Context, c *connection) (*Reply, error) {
 		reply := new(Reply)
-		return reply, c.Invoke(ctx, method, request, reply)
+		return reply, c.Invoke(ctx, method, request, any(reply).(proto.Message))
 	})
 }
 
@@ -96,7 +90,7 @@ func (d etcdDriver) PutAll(ctx context.Context, controller int, records []record
 		request.Success = append(request.Success, putOp(r.key, r.value))
 	}
 	home := int(d.homes[controller].Load())
-	_, err := pb.NewKVClient(d.connections[home]).Txn(ctx, request)
+	err := d.connections[home].Invoke(ctx, pb.KV_Txn_FullMethodName, request, new(pb.TxnResponse))
 	if err != nil {
 		d.homes[controller].Store(int32(d.other(home)))
 	}
@@ -144,7 +138,7 @@ func (d etcdDriver) Grant(ctx context.Context, controller int, seconds int64) (i
 
 func (d etcdDriver) Renew(ctx context.Context, controller int, lease int64) (answer, error) {
 	reply, repeated, err := call(ctx, d.pool, controller, func(ctx context.Context, c *connection) (*pb.LeaseKeepAliveResponse, error) {
-		return c.renewals.renew(ctx, c.ClientConn, lease)
+		return c.renew(ctx, lease)
 	})
 	return answer{stamp: etcdStamp(reply.GetHeader()), applied: reply.GetTTL() > 0, repeated: repeated}, err
 }
@@ -159,27 +153,32 @@ func (d etcdDriver) Revoke(ctx context.Context, controller int, lease int64) err
 
 // Watch opens a stream for each watch, since each stands for a client of its own.
 func (d etcdDriver) Watch(ctx context.Context, controller int, key []byte, after stamp, changed func(stamp, record)) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
 	home := int(d.homes[controller].Load())
-	stream, err := pb.NewWatchClient(d.connections[home]).Watch(ctx)
-	if err == nil {
-		err = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
-			CreateRequest: &pb.WatchCreateRequest{Key: key, StartRevision: after.index + 1},
-		}})
-	}
-	for err == nil {
-		var reply *pb.WatchResponse
-		reply, err = stream.Recv()
-		for _, event := range reply.GetEvents() {
+	stream := d.connections[home].Open(pb.Watch_Watch_FullMethodName, func(message []byte) {
+		reply := new(pb.WatchResponse)
+		if err := proto.Unmarshal(message, reply); err != nil || ctx.Err() != nil {
+			end(err)
+			return
+		}
+		for _, event := range reply.Events {
 			changed(etcdStamp(reply.Header), etcdRecord(event.Kv))
 		}
-		if reply.GetCompactRevision() != 0 {
-			return errCompacted
+		if reply.CompactRevision != 0 {
+			end(errCompacted)
+		} else if reply.Canceled {
+			end(errors.New("watch cancelled: " + reply.CancelReason))
 		}
-		if reply.GetCanceled() {
-			return errors.New("watch cancelled: " + reply.CancelReason)
-		}
+	})
+	err := stream.Send(ctx, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
+		CreateRequest: &pb.WatchCreateRequest{Key: key, StartRevision: after.index + 1},
+	}})
+	if err == nil {
+		err = stream.Wait(ctx)
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
 	d.homes[controller].CompareAndSwap(int32(home), int32(d.other(home)))
 	return err

@@ -18,6 +18,8 @@ const (
 	batchBytes   = 1 << 20
 	scanPage     = 5000
 
+	// contactPatience is short, since a group that never answered is likely a wrong address.
+	contactPatience = 10 * time.Second
 	// setupPatience outlasts the 30 s in which a group must serve again.
 	setupPatience = 45 * time.Second
 	retryPause    = 100 * time.Millisecond
@@ -61,11 +63,13 @@ func newRegion(c config, prefix string, d driver, p *progress, abort context.Can
 
 // load writes the setpoints, unless the group holds this seed's already.
 func (r *region) load(ctx context.Context) error {
-	manifest, err := r.readManifest(ctx)
+	contact, cancel := context.WithTimeout(ctx, contactPatience)
+	defer cancel()
+	manifest, err := r.readManifest(contact)
 	records := []byte(strconv.Itoa(r.records()))
 	switch {
 	case err != nil:
-		return err
+		return fmt.Errorf("no answer from the group for %s: %w", r.prefix, err)
 	case string(manifest.value) == string(records):
 		return nil
 	case manifest.modified != 0:

@@ -5,103 +5,69 @@ import (
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/keelhaul/keelhaul/internal/bench/lean"
 )
 
-// renewals shares one keep-alive stream among a connection's controllers, as etcd's own client does.
+// renewals is the keep-alive stream that a connection's controllers share, as with etcd's own client.
 type renewals struct {
-	mutex  sync.Mutex
-	stream *renewalStream
-}
-
-// renewalStream has goroutines of its own because opening, sending and
-// receiving can each block for as long as a replica is paused.
-type renewalStream struct {
-	requests chan renewal
-	ctx      context.Context
-
+	*lean.Stream
 	mutex sync.Mutex
 	// waiting holds, for each lease, who waits for its replies, oldest first.
 	waiting map[int64][]chan<- *pb.LeaseKeepAliveResponse
 }
 
-type renewal struct {
-	lease int64
-	reply chan<- *pb.LeaseKeepAliveResponse
-}
-
-func (r *renewals) renew(ctx context.Context, client *grpc.ClientConn, lease int64) (*pb.LeaseKeepAliveResponse, error) {
+func (c *connection) renew(ctx context.Context, lease int64) (*pb.LeaseKeepAliveResponse, error) {
+	r, reply := c.openRenewals(), make(chan *pb.LeaseKeepAliveResponse, 1)
 	r.mutex.Lock()
-	if r.stream == nil || r.stream.ctx.Err() != nil {
-		r.stream = openRenewals(client)
-	}
-	s := r.stream
+	r.waiting[lease] = append(r.waiting[lease], reply)
 	r.mutex.Unlock()
-
-	reply := make(chan *pb.LeaseKeepAliveResponse, 1)
-	for requests := s.requests; ; {
-		select {
-		case requests <- renewal{lease, reply}:
-			requests = nil
-		case response := <-reply:
-			return response, nil
-		case <-s.ctx.Done():
-			return nil, status.Error(codes.Unavailable, context.Cause(s.ctx).Error())
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	if r.Send(ctx, &pb.LeaseKeepAliveRequest{ID: lease}) != nil && ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	select {
+	case response := <-reply:
+		return response, nil
+	case <-r.Done():
+		return nil, status.Errorf(codes.Unavailable, "the keep-alive stream ended: %v", r.Wait(ctx))
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }
 
-// openRenewals starts a stream that lasts until it fails or its connection is closed.
-func openRenewals(client *grpc.ClientConn) *renewalStream {
-	ctx, fail := context.WithCancelCause(context.Background())
-	s := &renewalStream{requests: make(chan renewal, 64), ctx: ctx, waiting: map[int64][]chan<- *pb.LeaseKeepAliveResponse{}}
-	go func() {
-		stream, err := pb.NewLeaseClient(client).LeaseKeepAlive(ctx)
-		if err == nil {
-			go func() { fail(s.receive(stream)) }()
-			err = s.send(stream)
-		}
-		fail(err)
-	}()
-	return s
-}
-
-func (s *renewalStream) send(stream pb.Lease_LeaseKeepAliveClient) error {
-	for {
+func (c *connection) openRenewals() *renewals {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.renewals != nil {
 		select {
-		case request := <-s.requests:
-			s.mutex.Lock()
-			s.waiting[request.lease] = append(s.waiting[request.lease], request.reply)
-			s.mutex.Unlock()
-			if err := stream.Send(&pb.LeaseKeepAliveRequest{ID: request.lease}); err != nil {
-				return err
-			}
-		case <-s.ctx.Done():
-			return s.ctx.Err()
+		case <-c.renewals.Done():
+		default:
+			return c.renewals
 		}
 	}
+	c.renewals = &renewals{waiting: map[int64][]chan<- *pb.LeaseKeepAliveResponse{}}
+	c.renewals.Stream = c.Open(pb.Lease_LeaseKeepAlive_FullMethodName, c.renewals.deliver)
+	return c.renewals
 }
 
-func (s *renewalStream) receive(stream pb.Lease_LeaseKeepAliveClient) error {
-	for {
-		response, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		s.mutex.Lock()
-		waiting := s.waiting[response.ID]
-		if len(waiting) > 1 {
-			s.waiting[response.ID] = waiting[1:]
-		} else {
-			delete(s.waiting, response.ID)
-		}
-		s.mutex.Unlock()
-		if len(waiting) > 0 {
-			waiting[0] <- response
-		}
+// deliver drops a reply that nobody can have asked for. Whoever waits for the right one times out.
+func (r *renewals) deliver(message []byte) {
+	response := new(pb.LeaseKeepAliveResponse)
+	if proto.Unmarshal(message, response) != nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	waiting := r.waiting[response.ID]
+	if len(waiting) > 0 {
+		waiting[0] <- response
+	}
+	if len(waiting) > 1 {
+		r.waiting[response.ID] = waiting[1:]
+	} else {
+		delete(r.waiting, response.ID)
 	}
 }

@@ -1,19 +1,18 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
+
+	"github.com/keelhaul/keelhaul/internal/bench/lean"
 )
 
 // pool is the connections to one group, used as stock clients would use them: a
@@ -27,39 +26,20 @@ type pool struct {
 }
 
 type connection struct {
-	*grpc.ClientConn
-	renewals renewals
+	*lean.Conn
+	mutex    sync.Mutex
+	renewals *renewals
 }
 
-func newPool(c config, endpoints []string, secure *tls.Config) (*pool, error) {
-	transport := insecure.NewCredentials()
-	if secure != nil {
-		transport = credentials.NewTLS(secure)
-	}
-	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(transport),
-		// Fixed windows spare both ends the pings that estimate the bandwidth.
-		grpc.WithStaticStreamWindowSize(4 << 20), grpc.WithStaticConnWindowSize(16 << 20),
-		grpc.WithReadBufferSize(8 << 10),
-		grpc.WithDisableRetry(), grpc.WithDisableServiceConfig(), grpc.WithIdleTimeout(0),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 250 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 3 * time.Second},
-			MinConnectTimeout: 20 * time.Second,
-		}),
-	}
+func newPool(c config, endpoints []string, secure *tls.Config) *pool {
 	p := &pool{replicas: len(endpoints), homes: make([]atomic.Int32, c.share(c.Controllers)), retryAfter: c.RetryAfter}
 	for i := range c.connections() {
-		client, err := grpc.NewClient("passthrough:///"+endpoints[(i+c.Shard-1)%len(endpoints)], options...)
-		if err != nil {
-			p.close()
-			return nil, err
-		}
-		p.connections = append(p.connections, &connection{ClientConn: client})
+		p.connections = append(p.connections, &connection{Conn: lean.New(endpoints[(i+c.Shard-1)%len(endpoints)], secure)})
 	}
 	for controller := range p.homes {
 		p.homes[controller].Store(int32(controller % len(p.connections)))
 	}
-	return p, nil
+	return p
 }
 
 func (p *pool) close() {
@@ -72,7 +52,7 @@ func (p *pool) close() {
 func (p *pool) other(than int) (pick int) {
 	for range 16 {
 		pick = rand.IntN(len(p.connections))
-		if pick%p.replicas != than%p.replicas && p.connections[pick].GetState() != connectivity.TransientFailure {
+		if pick%p.replicas != than%p.replicas && !p.connections[pick].Down() {
 			break
 		}
 	}
@@ -126,6 +106,7 @@ func rescue[Reply any](ctx context.Context, p *pool, last int, send func(context
 	outcomes := make(chan outcome[Reply])
 	next := time.NewTimer(0)
 	defer next.Stop()
+	var refusal error
 	for pause := max(p.retryAfter, retryPause); ; {
 		select {
 		case <-next.C:
@@ -143,8 +124,9 @@ func rescue[Reply any](ctx context.Context, p *pool, last int, send func(context
 			if status.Code(result.err) != codes.Unavailable {
 				return result
 			}
+			refusal = result.err
 		case <-ctx.Done():
-			return outcome[Reply]{err: ctx.Err()}
+			return outcome[Reply]{err: cmp.Or(refusal, ctx.Err())}
 		}
 	}
 }
