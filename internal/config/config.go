@@ -87,7 +87,7 @@ type file struct {
 
 const (
 	defaultQuota   = "8GiB"
-	defaultHistory = "384MiB"
+	defaultHistory = "256MiB"
 )
 
 // Load reads and checks a replica's configuration and credentials.

@@ -29,7 +29,7 @@ type osDir struct {
 }
 
 func (d osDir) Create(name string) (File, error) {
-	if err := makeDirectory(d.path); err != nil {
+	if err := MakeDirectory(d.path); err != nil {
 		return nil, classify(err)
 	}
 	path := filepath.Join(d.path, name)
@@ -100,8 +100,8 @@ func isAbsent(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 }
 
-// makeDirectory durably makes path a directory, whatever is there now.
-func makeDirectory(path string) error {
+// MakeDirectory durably makes path a directory, whatever is there now.
+func MakeDirectory(path string) error {
 	info, err := os.Stat(path)
 	switch {
 	case err == nil && info.IsDir():
@@ -109,7 +109,7 @@ func makeDirectory(path string) error {
 	case err == nil && info.Mode().IsRegular():
 		err = clearAway(path)
 	case isAbsent(err) && filepath.Dir(path) != path:
-		err = makeDirectory(filepath.Dir(path))
+		err = MakeDirectory(filepath.Dir(path))
 	}
 	if err != nil {
 		return err

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/server"
+)
+
+func initCommand() *cobra.Command {
+	var plan config.Plan
+	command := &cobra.Command{
+		Use:   "init --dir DIR",
+		Short: "Make a group's configurations, credentials and first state",
+		Long: `Make a group. Replica N gets a configuration DIR/rN.toml, credentials in
+DIR/keys/rN/, a data directory DIR/rN/ and a mark DIR/rN.mark. Move those four to
+its machine; a replacement machine gets the first two only.
+
+With P = base-port + 10*(N-1), it serves clients on P, peers on P+1 and HTTP on P+2.
+
+No replica needs DIR/authority/. Keep it safe: its key can sign new certificates.`,
+		Example: "  keelhaul init --dir north --replicas 3 --hosts 10.0.0.1,10.0.0.2,10.0.0.3",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if len(plan.Hosts) > 1 && !command.Flags().Changed("replicas") {
+				plan.Replicas = len(plan.Hosts)
+			}
+			configs, err := config.Init(plan, server.Format)
+			if err != nil {
+				return err
+			}
+			return describeGroup(command.OutOrStdout(), plan.Dir, configs)
+		},
+	}
+	addPlanFlags(command, &plan, "")
+	command.Flags().StringSliceVar(&plan.Hosts, "hosts", nil, "each replica's host, in order (default: all on 127.0.0.1)")
+	command.Flags().BoolVar(&plan.InsecureClients, "insecure-clients", false, "let clients use plain text, with all rights, on any address")
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	return command
+}
+
+func addPlanFlags(command *cobra.Command, plan *config.Plan, dir string) {
+	command.Flags().StringVar(&plan.Dir, "dir", dir, "the group's directory")
+	command.Flags().IntVar(&plan.Replicas, "replicas", 9, "the size of the group: 1, 3, 5, 7 or 9")
+	command.Flags().IntVar(&plan.BasePort, "base-port", 2379, "the first replica's client port")
+}
+
+func describeGroup(out io.Writer, dir string, configs []*config.Config) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Made a group of %d in %s.\n\nREPLICA\tCLIENTS\tSTART WITH\n", len(configs), dir)
+	for seat, c := range configs {
+		fmt.Fprintf(table, "%s\t%s\tkeelhaul serve --config %s\n", c.Name, c.ClientURL(seat), config.Path(dir, seat))
+	}
+	if slices.ContainsFunc(configs, (*config.Config).ClientsNeedTLS) {
+		fmt.Fprintf(table, "\nClients need TLS: give them ca.crt, client.crt and client.key from %s.\n", config.ClientKeys(dir))
+	}
+	return table.Flush()
+}

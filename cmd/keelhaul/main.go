@@ -1,0 +1,56 @@
+// Keelhaul is a replicated coordination service that heals itself.
+package main
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/internal/bench"
+)
+
+// defaultDir is where up makes a group, and where status looks for one.
+const defaultDir = "keelhaul-data"
+
+func main() {
+	if err := rootCommand().Execute(); err != nil {
+		fmt.Fprintln(os.Stderr, "keelhaul:", err)
+		os.Exit(1)
+	}
+}
+
+func rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "keelhaul",
+		Short: "A replicated coordination service that heals itself",
+		Long: `Keelhaul keeps leases, setpoints and counters on a group of replicas, speaks
+etcd's v3 API, and recovers by itself from corrupted memory and disks.
+
+To try it, run "keelhaul up" and then any etcd client.`,
+		Version:       version(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetVersionTemplate("keelhaul {{.Version}}\n")
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")
+	})
+	root.AddCommand(initCommand(), serveCommand(), upCommand(), statusCommand(), bench.Command(), &cobra.Command{
+		Use:   "version",
+		Short: "Print the version",
+		Args:  cobra.NoArgs,
+		Run:   func(command *cobra.Command, _ []string) { fmt.Fprintln(command.OutOrStdout(), "keelhaul", version()) },
+	})
+	return root
+}
+
+func version() string {
+	release := "(devel)"
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		release = info.Main.Version
+	}
+	return fmt.Sprintf("%s %s %s/%s", release, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+}

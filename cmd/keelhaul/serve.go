@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/server"
+	"github.com/keelhaul/keelhaul/internal/supervisor"
+)
+
+type serveFlags struct{ config, dataDir, mark, giveUpAfter string }
+
+func serveCommand() *cobra.Command {
+	var flags serveFlags
+	command := &cobra.Command{
+		Use:   "serve --config FILE",
+		Short: "Run one replica",
+		Long: `Run one replica in the foreground, as a supervisor and a worker that replace each
+other if they crash or hang. SIGTERM or Ctrl-C stops both.
+
+It writes only its data directory and its mark, and starts on them in any
+condition: missing, empty, old or full of random bytes.`,
+		Example: "  keelhaul serve --config north/r3.toml",
+		Args:    cobra.NoArgs,
+		Run: func(*cobra.Command, []string) {
+			// The supervisor reads no file, so it knows the replica only by this name.
+			name := strings.TrimSuffix(filepath.Base(flags.config), ".toml")
+			slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)).With("replica", name))
+			supervisor.Main(flags.work)
+		},
+	}
+	command.Flags().StringVar(&flags.config, "config", "", "the replica's configuration, made by init")
+	command.Flags().StringVar(&flags.dataDir, "data-dir", "", "use this data directory instead of the configured one")
+	command.Flags().StringVar(&flags.mark, "mark", "", "use this mark file instead of the configured one")
+	command.Flags().StringVar(&flags.giveUpAfter, "give-up-after", "", `in doubt, open a new epoch after this long, such as 15s, or "never"`)
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	return command
+}
+
+func (f serveFlags) work(ctx context.Context, progress func()) error {
+	c, err := f.load()
+	if err != nil {
+		return supervisor.Refuse(err)
+	}
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)).With("replica", c.Name))
+	return supervisor.Exclusively(ctx, c.DataDir, c.Listen.All(), func(ctx context.Context) error {
+		err := server.Run(ctx, c, progress)
+		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EADDRINUSE) {
+			return supervisor.Refuse(err)
+		}
+		return err
+	})
+}
+
+func (f serveFlags) load() (*config.Config, error) {
+	c, err := config.Load(f.config)
+	if err != nil {
+		return nil, err
+	}
+	if f.giveUpAfter != "" {
+		if err := c.SetGiveUpAfter(f.giveUpAfter); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.SetPaths(f.dataDir, f.mark); err != nil {
+		return nil, err
+	}
+	if entries, _ := os.ReadDir(c.Mark); len(entries) > 0 {
+		return nil, fmt.Errorf("the mark must be a file, but %s is a directory with files in it", c.Mark)
+	}
+	return c, nil
+}

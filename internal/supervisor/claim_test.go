@@ -1,0 +1,56 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func eventually(t *testing.T, what string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(40 * time.Second); !condition(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("never happened: ", what)
+		}
+	}
+}
+
+func mustNotRun(context.Context) error { return errors.New("it ran") }
+
+func TestLockFollowsADirectoryThatIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "data")
+	err := Exclusively(t.Context(), path, nil, func(ctx context.Context) error {
+		if err := errors.Join(os.Remove(path), os.Mkdir(path, 0o700)); err != nil {
+			return err
+		}
+		eventually(t, "a new lock", func() bool {
+			rival := directoryLock{path: path}
+			defer rival.release()
+			return rival.take() != nil
+		})
+		return Exclusively(ctx, path, nil, mustNotRun)
+	})
+	if !errors.Is(err, errLocked) || !errors.As(err, new(refusal)) {
+		t.Fatal(err)
+	}
+}
+
+func TestTakenPortChangesNothing(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	path := filepath.Join(t.TempDir(), "data")
+	err = Exclusively(t.Context(), path, []string{listener.Addr().String()}, mustNotRun)
+	if _, statErr := os.Stat(path); !errors.Is(err, syscall.EADDRINUSE) || statErr == nil {
+		t.Fatal(err, statErr)
+	}
+}

@@ -1,0 +1,14 @@
+//go:build !linux
+
+package supervisor
+
+import (
+	"os"
+	"syscall"
+)
+
+// Main runs work and exits. Supervision needs Linux.
+func Main(work Work) { os.Exit(perform(work, make(chan os.Signal, 1), func() {})) }
+
+// EndsWithParent has no effect off Linux.
+func EndsWithParent() *syscall.SysProcAttr { return nil }
