@@ -41,7 +41,8 @@ func (m *Machine) startRequest() {
 // execute runs a valid request. The response lasts until the next one starts.
 func (m *Machine) execute(r *pb.Request) *pb.Response {
 	m.startRequest()
-	response := new(pb.Response)
+	m.response = pb.Response{}
+	response := &m.response
 	switch op := r.Op.(type) {
 	case *pb.Request_Range:
 		response.Result = &pb.Response_Range{Range: m.rangeKeys(op.Range)}

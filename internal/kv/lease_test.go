@@ -11,13 +11,14 @@ import (
 )
 
 func TestLeases(t *testing.T) {
-	r := newRig(t, Limits{})
+	r := newRig(t, Limits{Leases: 2})
 	r.must(grant(7, 10), leased("a", 7), leased("b", 7), leased("c", 7), put("b", "free"))
 	r.expect(grant(7, 10), "LEASE_EXISTS")
 	r.expect(grant(8, MaxTTL+1), "LEASE_TTL_TOO_LARGE")
 	if chosen := r.must(grant(0, -5)).GetLeaseGrant(); chosen.Id <= 0 || chosen.Ttl != 2 {
 		t.Fatal(chosen)
 	}
+	r.expect(grant(9, 10), "NO_SPACE")
 	r.Tick(0)
 	r.Tick(3500 * time.Millisecond)
 	left := r.must(&pb.LeaseTimeToLiveRequest{Id: 7, Keys: true}).GetLeaseTimeToLive()

@@ -11,6 +11,9 @@ type Limits struct {
 	QuotaBytes int64
 	// HistoryBytes bounds past revisions. Default 256 MiB.
 	HistoryBytes int64
+	// Leases bounds their number, since every tick visits each one's timer.
+	// Default 500,000.
+	Leases int64
 	// Sessions bounds their number. Default 65,536.
 	Sessions int64
 	// SessionBytes bounds the responses that they remember. Default 128 MiB.
@@ -29,6 +32,7 @@ func (l Limits) orDefaults() Limits {
 		Seats:         cmp.Or(l.Seats, 1),
 		QuotaBytes:    cmp.Or(l.QuotaBytes, 8<<30),
 		HistoryBytes:  cmp.Or(l.HistoryBytes, 256<<20),
+		Leases:        cmp.Or(l.Leases, 500_000),
 		Sessions:      cmp.Or(l.Sessions, 1<<16),
 		SessionBytes:  cmp.Or(l.SessionBytes, 128<<20),
 		ResponseBytes: cmp.Or(l.ResponseBytes, 64<<20),

@@ -32,7 +32,9 @@ type Machine struct {
 	page    page    // history on its way to the store
 	session session // the one last used, on its way to the store
 
-	request request
+	request  request
+	response pb.Response
+	header   pb.Header
 
 	keyBuffer, rowBuffer, responseBuffer, results []byte
 }
@@ -149,9 +151,13 @@ func (m *Machine) Read(sealed []byte) []byte {
 	return m.appendResponse(nil, response, sealed)
 }
 
+// appendResponse uses the response up.
 func (m *Machine) appendResponse(buffer []byte, response *pb.Response, sealedRequest []byte) []byte {
-	response.Header = &pb.Header{Epoch: uint64(m.meta.epoch), Index: uint64(m.meta.index)}
-	return pb.AppendSealedResponse(buffer, response, sealedRequest)
+	m.header.Epoch, m.header.Index = uint64(m.meta.epoch), uint64(m.meta.index)
+	response.Header = &m.header
+	buffer = pb.AppendSealedResponse(buffer, response, sealedRequest)
+	*response = pb.Response{}
+	return buffer
 }
 
 func (m *Machine) appendError(buffer []byte, err error, sealedRequest []byte) []byte {

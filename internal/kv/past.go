@@ -64,7 +64,7 @@ func (m *Machine) eachPast(key, end []byte, revision int64, visit visitor) {
 // A history read stops at the first end of a revision after any of these, so
 // that it holds up the writes behind it for a few milliseconds at most.
 const (
-	historyEvents    = 1000
+	historyEvents    = 256
 	historyBytes     = 1 << 20
 	historyScanBytes = 4 << 20
 )

@@ -32,14 +32,15 @@ func (m *Machine) Reset(r Reset) Outcome {
 	m.begin()
 	lost := m.store.TakeLost()
 	record := &pb.Epoch{Epoch: r.Epoch, Index: r.Index, LostFrom: r.From, LostTo: r.To}
-	sane := m.loadMeta() && uint64(m.meta.index) < r.Horizon
-	if sane || len(lost) == 0 && uint64(m.meta.index) < r.Horizon {
-		record.PreviousEpoch, record.PreviousIndex = uint64(m.meta.epoch), uint64(m.meta.index)
+	hasMeta := m.loadMeta()
+	epoch, index := uint64(m.meta.epoch), uint64(m.meta.index)
+	if index < r.Horizon {
+		record.Index = max(r.Index, index+1)
+		if hasMeta || len(lost) == 0 {
+			record.PreviousEpoch, record.PreviousIndex = epoch, index
+		}
 	}
-	if own := uint64(m.meta.index); own < r.Horizon {
-		record.Index = max(r.Index, own+1)
-	}
-	sane = sane && len(lost) == 0 && uint64(m.meta.epoch) < r.Epoch
+	sane := hasMeta && len(lost) == 0 && index < r.Horizon && epoch < r.Epoch
 
 	m.meta.epoch, m.meta.index, m.meta.compacted = int64(r.Epoch), int64(record.Index), int64(record.Index)
 	m.meta.sessions, m.meta.sessionBytes = 0, 0
