@@ -93,8 +93,9 @@ func NewPort(config Config) *Port {
 func (p *Port) options() []grpc.ServerOption {
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(newCodec()),
-		// Workers keep their grown stacks. When all are busy, calls get new goroutines.
-		grpc.NumStreamWorkers(256),
+		// Workers keep their grown stacks; when all are busy, calls get new goroutines.
+		// A stream holds its worker for life, and a replica has some 2,200 of renewals.
+		grpc.NumStreamWorkers(4096),
 		// Static windows spare each connection the pings that estimate its bandwidth.
 		grpc.StaticStreamWindowSize(256 << 10),
 		grpc.StaticConnWindowSize(4 << 20),
