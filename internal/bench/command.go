@@ -125,7 +125,7 @@ func (o *options) bind(c *config, f *pflag.FlagSet) {
 
 	f.Float64Var(&c.Rate, "rate", 50_000, "operations offered each second")
 	f.Float64Var(&c.Burst, "burst", 1, "offer this multiple of the mean for the first 100 ms of each second")
-	f.IntVar(&c.Outstanding, "outstanding", 50_000, "requests that may wait at once in this process; any more fail unsent")
+	f.IntVar(&c.Outstanding, "outstanding", 50_000, "requests that may wait at once, in each region and shard; any more fail unsent")
 	f.BoolVar(&c.Peak, "peak", false, "find the peak throughput in a closed loop")
 	f.IntVar(&c.Concurrency, "concurrency", 4096, "requests kept outstanding with --peak")
 	f.DurationVar(&c.WarmUp, "warm-up", 5*time.Second, "load that is checked but not measured")

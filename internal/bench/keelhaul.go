@@ -31,7 +31,7 @@ func dialKeelhaul(c config, groups map[string][]string, secure *tls.Config) (_ m
 	for i := range routers {
 		routes := map[string]*client.Client{}
 		for prefix, endpoints := range groups {
-			one, err := client.New(client.Config{Endpoints: endpoints, TLS: secure, Timeout: c.GiveUpAfter + time.Minute})
+			one, err := client.New(client.Config{Endpoints: endpoints, TLS: secure, Timeout: c.GiveUpAfter + time.Minute, MaxInFlight: max(c.Outstanding, c.Concurrency, 1024)})
 			if err != nil {
 				hangUp()
 				return nil, nil, err

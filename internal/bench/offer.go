@@ -5,13 +5,16 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// laneRate is the most that one pacing goroutine is asked to start in a second.
-	laneRate    = 50_000
-	burstLength = 100 * time.Millisecond
+	laneRate = 50_000
+	// spareWorkers are kept free in each lane, and so as many can be hired at once.
+	spareWorkers = 4
+	burstLength  = 100 * time.Millisecond
 )
 
 // offer loads the group from the start of the warm-up to the end of the window,
@@ -33,46 +36,59 @@ func (r *region) offer(ctx context.Context) {
 
 func (r *region) closedLoop(ctx context.Context) {
 	w := worker{region: r}
-	defer w.close()
 	for now := r.tally.now(); now < r.Duration && ctx.Err() == nil; now = r.tally.now() {
-		w.perform(ctx, now, now)
+		w.perform(now, now)
 	}
 }
 
-// openLoop starts each operation when it falls due, whatever became of the
-// earlier ones. Workers are kept, since a new goroutine would have to grow its
-// stack through the whole of gRPC again.
+// openLoop releases each operation when it falls due, whatever became of the earlier ones.
 func (r *region) openLoop(ctx context.Context, rate float64, limit int) {
-	var group sync.WaitGroup
-	defer group.Wait()
-	idle := make(chan time.Duration)
-	defer close(idle)
-	work := func(due time.Duration) {
-		w := worker{region: r}
-		defer w.close()
-		for more := true; more; due, more = <-idle {
-			now := r.tally.now()
-			if r.tally.covers(due) {
-				r.tally.lateness.add(now - due)
-			}
-			w.perform(ctx, due, now)
-		}
+	l := &lane{region: r, due: make(chan time.Duration, limit)}
+	for range spareWorkers {
+		l.hire()
 	}
-
+	defer l.workers.Wait()
+	defer close(l.due)
 	arrivals := arrivals{rate: rate, burst: r.Burst, seconds: -r.WarmUp.Seconds()}
-	for due, workers := arrivals.next(), 0; due < r.Duration && ctx.Err() == nil; due = arrivals.next() {
+	for due := arrivals.next(); due < r.Duration && ctx.Err() == nil; due = arrivals.next() {
 		time.Sleep(due - r.tally.now())
-		select {
-		case idle <- due:
-		default:
-			if workers == limit {
-				r.tally.failed(r.mix.draw(), due, "not sent: too many outstanding")
-				continue
-			}
-			workers++
-			group.Go(func() { work(due) })
+		if l.outstanding.Load() >= int64(limit) {
+			r.tally.failed(r.mix.draw(), due, "not sent: too many outstanding")
+			continue
 		}
+		l.outstanding.Add(1)
+		l.due <- due
 	}
+}
+
+// lane is a queue of operations that are due, and the workers that make them.
+// A spare worker that gets work hires its successor, so a slow group soon has a
+// worker for every request, but a generator that is short of CPU does not bury
+// itself in goroutines.
+type lane struct {
+	*region
+	due               chan time.Duration
+	outstanding, free atomic.Int64
+	workers           sync.WaitGroup
+}
+
+func (l *lane) hire() {
+	l.free.Add(1)
+	l.workers.Go(func() {
+		w := worker{region: l.region}
+		for due := range l.due {
+			if l.free.Add(-1) < spareWorkers {
+				l.hire()
+			}
+			now := l.tally.now()
+			if l.tally.covers(due) {
+				l.tally.lateness.add(now - due)
+			}
+			w.perform(due, now)
+			l.free.Add(1)
+			l.outstanding.Add(-1)
+		}
+	})
 }
 
 // arrivals is a Poisson process. With a burst above 1, the first tenth of each
@@ -96,30 +112,24 @@ func (a *arrivals) next() time.Duration {
 }
 
 // worker makes one operation at a time. It keeps its context and timer until
-// one times out, so that a deadline costs no allocation.
+// one times out, so that a deadline costs no allocation. The context does not
+// hang from the run's, whose lock all workers would then share.
 type worker struct {
 	*region
-	ctx    context.Context
-	cancel context.CancelFunc
-	timer  *time.Timer
+	ctx   context.Context
+	timer *time.Timer
 }
 
-func (w *worker) perform(run context.Context, due, now time.Duration) {
+func (w *worker) perform(due, now time.Duration) {
 	patience := due + w.GiveUpAfter - now
 	if w.timer == nil {
-		w.ctx, w.cancel = context.WithCancel(run)
-		w.timer = time.AfterFunc(patience, w.cancel)
+		ctx, cancel := context.WithCancel(context.Background())
+		w.ctx, w.timer = ctx, time.AfterFunc(patience, cancel)
 	} else {
 		w.timer.Reset(patience)
 	}
 	w.region.perform(w.ctx, w.mix.draw(), due)
 	if !w.timer.Stop() {
 		w.timer = nil
-	}
-}
-
-func (w *worker) close() {
-	if w.cancel != nil {
-		w.cancel()
 	}
 }
