@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 type file struct {
@@ -149,7 +150,8 @@ func wipe(j *job) error {
 	for _, name := range []string{Data, Mark} {
 		if root, aimed := j.roots()[name]; aimed {
 			j.say("%s: gone", root)
-			if err := os.RemoveAll(root); err != nil {
+			// A running replica may be making new files already.
+			if err := os.RemoveAll(root); err != nil && !errors.Is(err, syscall.ENOTEMPTY) {
 				return err
 			}
 		}

@@ -70,6 +70,11 @@ var faults = []fault{
 	{"save", "copy the files to --copy, and damage nothing", save},
 	{"restore", "replace the files by --copy: old ones, or another replica's", restore},
 	{"forge-chunk", "a wrong record in live memory, under a hash tree that agrees", inMemory(forgeChunk)},
+	{"forge-piece", "a wrong record in a checkpoint, under a valid checksum", forgePiece},
+	{"forge-record", "a wrong request in a stopped replica's log, under a valid checksum", inLog(forgeRecord)},
+	{"forge-tail", "lengthen a stopped replica's log with well-chained entries that no leader made", inLog(onMark(forgeTail))},
+	{"forge-mark", "nonsense ballots and positions in a stopped replica's mark, which it has signed", inLog(onMark(forgeMark))},
+	{"overflow", "a ballot near 2^64 in a stopped replica's mark, certified by the whole group", inLog(onMark(overflow))},
 }
 
 type job struct {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"syscall"
@@ -28,8 +29,10 @@ func inMemory(fault func(j *job, pid int, m *memory) error) func(*job) error {
 			defer m.Close()
 			err = fault(j, pid, m)
 		}
-		// Dying of the first few bytes is one way to take an injection.
-		if a, b := j.Processes(); err != nil && a != pid && b != pid {
+		// Dying of the first few bytes is one way to take an injection. A process
+		// that has started itself afresh keeps its id, and its old memory just ends.
+		afresh := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ESRCH)
+		if a, b := j.Processes(); afresh || err != nil && a != pid && b != pid {
 			j.say("process %d ended meanwhile", pid)
 			return nil
 		}
@@ -39,7 +42,7 @@ func inMemory(fault func(j *job, pid int, m *memory) error) func(*job) error {
 
 func scribbleMemory(j *job, pid int, m *memory) error {
 	regions := slices.DeleteFunc(m.regions, func(r region) bool {
-		return !(j.In == "" || j.In == r.part || j.In == Small && r.part != Chunks)
+		return !(j.In == "" || j.In == r.part() || j.In == Small && r.part() != Chunks)
 	})
 	sizes := make([]int64, len(regions))
 	for i, r := range regions {
@@ -51,7 +54,7 @@ func scribbleMemory(j *job, pid int, m *memory) error {
 		if errors.Is(err, syscall.EIO) {
 			what, err = "no longer mapped", nil
 		}
-		j.say("process %d, %s, %#x: %s", pid, r.part, r.start+offset, what)
+		j.say("process %d, %s, %#x: %s", pid, r.part(), r.start+offset, what)
 		return err
 	})
 }
@@ -163,7 +166,7 @@ func forgeChunk(j *job, pid int, m *memory) error {
 func slabStarts(j *job, m *memory) []piece {
 	var starts []int64
 	for _, r := range m.regions {
-		for at := r.start; r.part == Chunks && at < r.start+r.size; at += slabSize {
+		for at := r.start; r.part() == Chunks && at < r.start+r.size; at += slabSize {
 			starts = append(starts, at)
 		}
 	}

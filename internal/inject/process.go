@@ -5,14 +5,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
-	"strings"
 )
 
 // region is a run of a process's resident, writable pages.
-type region struct {
-	start, size int64
-	part        string
-}
+type region struct{ start, size int64 }
 
 // The parts of a process's memory.
 const (
@@ -26,16 +22,16 @@ const (
 
 const slabSize = 2 << 20
 
-// classify tells the parts apart by how they are mapped, since the kernel need
-// not name them. Go puts its heap far below where mmap(2) puts things, and the
-// store maps whole slabs. A slab that the kernel merged with a neighbour is
-// taken for the runtime's, and the other way round.
-func classify(start, end int64, name string) string {
+// part tells the parts apart by where they lie, since the kernel need not name
+// them. Go puts its heap far below where mmap(2) puts things. Up there, only the
+// store fills whole slabs from their start; one that it has barely begun is
+// taken for the runtime's.
+func (r region) part() string {
 	const mmapArea = 0x7000 << 32
 	switch {
-	case start < mmapArea || strings.Contains(name, "Go: heap"):
+	case r.start < mmapArea:
 		return Heap
-	case name == "" && (end-start)%slabSize == 0:
+	case r.size >= slabSize/2 || r.start%slabSize == 0 && r.size >= slabSize/32:
 		return Chunks
 	}
 	return Runtime
@@ -82,7 +78,6 @@ func resident(pid int) ([]region, error) {
 		if _, err := fmt.Sscanf(lines.Text(), "%x-%x %s", &start, &end, &mode); err != nil || mode != "rw-p" {
 			continue
 		}
-		part := classify(start, end, strings.Join(strings.Fields(lines.Text())[5:], " "))
 		entries := make([]byte, (end-start)/page*8)
 		if _, err := pagemap.ReadAt(entries, start/page*8); err != nil {
 			return nil, err
@@ -94,7 +89,7 @@ func resident(pid int) ([]region, error) {
 			if last := len(regions) - 1; at > start && last >= 0 && regions[last].start+regions[last].size == at {
 				regions[last].size += page
 			} else {
-				regions = append(regions, region{at, page, part})
+				regions = append(regions, region{at, page})
 			}
 		}
 	}
@@ -111,7 +106,7 @@ type image struct {
 func (m *memory) copyHeap() []image {
 	var images []image
 	for _, r := range m.regions {
-		if r.part == Heap {
+		if r.part() == Heap {
 			data := make([]byte, r.size)
 			if _, err := m.ReadAt(data, r.start); err == nil {
 				images = append(images, image{r.start, data})

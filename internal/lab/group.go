@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/supervisor"
 )
 
 // Options describe a group.
@@ -164,7 +165,8 @@ func (g *Group) launch(s *seat) error {
 	if g.options.GiveUpAfter > 0 {
 		serve.Args = append(serve.Args, "--give-up-after", g.options.GiveUpAfter.String())
 	}
-	serve.Stdout, serve.Stderr, serve.SysProcAttr = s, s, &syscall.SysProcAttr{Setpgid: true}
+	serve.Stdout, serve.Stderr, serve.SysProcAttr = s, s, supervisor.EndsWithParent()
+	serve.SysProcAttr.Setpgid = true
 	s.note("start")
 	if err := serve.Start(); err != nil {
 		s.note(err.Error())

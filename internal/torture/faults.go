@@ -173,18 +173,18 @@ func drawn(order inject.Order, random *rand.Rand) inject.Order {
 	return order
 }
 
-// live and stored take the order's Count as the most bits that a drawn count may have.
+// live, cold and stored take the order's Count as the most bits that a drawn count may have.
 func live(order inject.Order) corruption {
 	return func(r *run, random *rand.Rand, seats []int) { r.corrupt(drawn(order, random), seats...) }
 }
 
+func cold(order inject.Order) corruption {
+	return func(r *run, random *rand.Rand, seats []int) { r.corruptCold(drawn(order, random), seats...) }
+}
+
 func stored(order inject.Order) corruption {
 	return func(r *run, random *rand.Rand, seats []int) {
-		if random.IntN(3) == 0 {
-			r.corrupt(drawn(order, random), seats...)
-		} else {
-			r.corruptCold(drawn(order, random), seats...)
-		}
+		[]corruption{live(order), cold(order), cold(order)}[random.IntN(3)](r, random, seats)
 	}
 }
 
@@ -224,6 +224,11 @@ var corruptions = []corruption{
 	stored(inject.Order{Fault: "wipe", In: inject.Mark}),
 	stored(inject.Order{Fault: "wipe"}),
 	stored(inject.Order{Fault: "destroy"}),
+	stored(inject.Order{Fault: "forge-piece", Count: 6}),
+	cold(inject.Order{Fault: "forge-record", Count: 6}),
+	cold(inject.Order{Fault: "forge-tail", Count: 6}),
+	cold(inject.Order{Fault: "forge-mark", Count: 2}),
+	cold(inject.Order{Fault: "overflow"}),
 	old(inject.Data),
 	old(inject.Mark),
 	foreign,

@@ -206,7 +206,10 @@ func TestReport(t *testing.T) {
 		t.Fatal(err)
 	}
 	picture, _ := os.ReadFile(filepath.Join(dir, "timeline.svg"))
-	if err := xml.Unmarshal(picture, new(struct{})); err != nil {
-		t.Fatal("the timeline is not XML: ", err)
+	var drawn struct {
+		Hints []string `xml:"rect>title"`
+	}
+	if err := xml.Unmarshal(picture, &drawn); err != nil || !slices.Contains(drawn.Hints, s.Faults[0].What) {
+		t.Fatal("the timeline does not show the fault: ", err)
 	}
 }

@@ -34,6 +34,7 @@ var scenarios = []scenario{
 	{name: "minority-destroyed", about: "the largest minority, with the leader, restarts on random bytes", play: destroyed(func(r *run) int { return r.minority() })},
 	{name: "minority-everything", about: "each kind of corruption in turn on the largest minority, with the leader", play: minorityEverything},
 	{name: "counters", about: "counters near 2^64 in followers do not delay the replacing of a paused leader", play: counters},
+	{name: "overflow-everywhere", about: "all restart with a certified ballot near 2^64: one reset, and the data is kept", play: overflowEverywhere},
 	{name: "split-digests", about: "every replica holds a different wrong record: at most one reset", play: splitDigests},
 	{name: "rot-everywhere", about: "different parts of all replicas' data rot: nothing lost, same epoch", play: rotEverywhere},
 	{name: "five-destroyed", about: "the smallest majority restarts on random bytes: one reset, and what survived is kept", play: destroyed(func(r *run) int { return r.minority() + 1 })},
@@ -135,6 +136,11 @@ func counters(r *run) {
 	// One follower fewer than a minority, in case the injection crashes them all.
 	r.landed(r.corrupt(inject.Order{Fault: "counters", Count: inject.All}, seats[1:max(r.minority(), 2)]...))
 	r.hold(3*time.Second, r.pause(seats[0]))
+}
+
+func overflowEverywhere(r *run) {
+	r.record.Expect.NewEpochs, r.record.Expect.Salvage = new(1), true
+	r.landed(r.corruptCold(inject.Order{Fault: "overflow"}, r.seats(r.random)...))
 }
 
 func splitDigests(r *run) {

@@ -117,8 +117,9 @@ func (p *picture) charts(r *Record) {
 		}
 	}
 	for _, s := range r.Samples {
-		c := column(s.At)
-		memory[c], disk[c] = max(memory[c], float64(s.Memory>>20)), max(disk[c], float64(s.Disk>>20))
+		for c := column(s.At); c <= column(s.At+time.Second); c++ {
+			memory[c], disk[c] = max(memory[c], float64(s.Memory>>20)), max(disk[c], float64(s.Disk>>20))
+		}
 	}
 	p.chart("writes", "/s", "#3d8f52", &writes)
 	p.chart("slowest write", " ms", blue, &waits)
@@ -155,7 +156,7 @@ func timeline(r *Record, j Judgement) []byte {
 		p.text(p.x(at)-8, p.y+19, ink, "%v", at)
 	}
 	return fmt.Appendf(nil, `<svg xmlns="http://www.w3.org/2000/svg" width="1190" height="%.0f" font-family="sans-serif" font-size="13">
-<rect width="1190" height="%[1].0f" fill="white"/>
+<rect width="1190" height="100%%" fill="white"/>
 %s</svg>
 `, p.y+30, p.Bytes())
 }
