@@ -3,9 +3,9 @@ package etcdapi
 import (
 	"bytes"
 	"context"
-	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,7 +88,8 @@ func mirrors(t *testing.T, request *pb.TxnRequest, response *pb.TxnResponse) {
 
 func FuzzGateway(f *testing.F) {
 	paths := []string{"kv/range", "kv/put", "kv/deleterange", "kv/txn", "kv/compaction", "watch",
-		"lease/grant", "lease/keepalive", "lease/timetolive", "lease/revoke", "maintenance/hashkv", "maintenance/alarm"}
+		"lease/grant", "lease/keepalive", "lease/timetolive", "lease/revoke", "maintenance/hashkv", "maintenance/alarm",
+		"lock/lock", "lock/unlock", "election/campaign", "election/proclaim", "election/leader", "election/observe", "election/resign"}
 	for i := range paths {
 		f.Add(uint8(i), []byte(`{"key":"YQ==","range_end":"AA==","revision":2,"ID":1,"TTL":5,"success":[{"request_txn":{}},{}]}`))
 	}
@@ -100,8 +101,9 @@ func FuzzGateway(f *testing.F) {
 		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v3/"+paths[int(path)%len(paths)], bytes.NewReader(body))
 		recorder := httptest.NewRecorder()
 		newGateway(fuzzService(t)).ServeHTTP(recorder, request)
-		if recorder.Code == http.StatusInternalServerError {
-			t.Fatalf("%s", must(io.ReadAll(recorder.Body)))
+		// etcd's own code for a failed election is Unknown, which is also a 500.
+		if recorder.Code == http.StatusInternalServerError && !strings.HasPrefix(request.URL.Path, "/v3/election") {
+			t.Fatal(recorder.Body)
 		}
 	})
 }

@@ -50,6 +50,7 @@ func newGateway(s *service) http.Handler {
 	routes.Handle("/v3/", http.MaxBytesHandler(calls, maxJSONBytes))
 	routes.Handle("POST /v3/watch", serveStream(s.watch))
 	routes.Handle("POST /v3/lease/keepalive", serveStream(s.keepAlive))
+	s.routeQueues(routes)
 	routes.HandleFunc("GET /health", s.serveHealth)
 	routes.HandleFunc("GET /version", func(w http.ResponseWriter, _ *http.Request) {
 		writeJSON(w, http.StatusOK, map[string]string{"etcdserver": etcdVersion, "etcdcluster": etcdClusterVersion, "storage": etcdClusterVersion})

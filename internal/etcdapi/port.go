@@ -76,6 +76,7 @@ func NewPort(config Config) *Port {
 	pb.RegisterLeaseServer(p.grpc, s)
 	pb.RegisterClusterServer(p.grpc, s)
 	pb.RegisterMaintenanceServer(p.grpc, s)
+	s.registerQueues(p.grpc)
 	grpc_health_v1.RegisterHealthServer(p.grpc, p.health)
 	reflection.Register(p.grpc)
 	if config.Register != nil {

@@ -26,7 +26,7 @@ import (
 // limit gets etcd's error and not gRPC's.
 const maxMessageBytes = kv.MaxRequestBytes + 512<<10
 
-// service implements etcd's KV, Watch, Lease, Cluster and Maintenance services.
+// service implements all of etcd's services but Auth.
 type service struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedWatchServer
@@ -95,7 +95,9 @@ func (c *call) open() (*v1.Response, error) {
 	return v1.OpenResponse(reply, request.Sealed)
 }
 
-// ask returns a response, which may hold an error of the state machine's.
+// ask returns a response, which may hold an error of the state machine's. Every
+// call but a watch or a renewal comes through here, whatever its transport; not
+// all pass gRPC's interceptors.
 func (s *service) ask(ctx context.Context, request *v1.Request) (*v1.Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
