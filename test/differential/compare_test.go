@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	electionpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protopath"
@@ -20,7 +21,8 @@ import (
 //   - the order of ties in a sorted range of more than 12 keys: see forgetTies;
 //   - how much of a live lease's TTL remains, if it is within what was granted;
 //   - the revision in the header of a compacted watch, where etcd sends 0 and we
-//     never let it fall.
+//     never let it fall, and of a campaign, where etcd sends the one at which it
+//     began and we the one at which it was won.
 //
 // Beyond that, run.leaseOfServersChoice ignores which ID is chosen, and
 // run.settle ignores how a watch's events are divided among responses.
@@ -45,6 +47,8 @@ func normalize(request, reply proto.Message) {
 		}
 	case *pb.LeaseLeasesResponse:
 		slices.SortFunc(r.Leases, func(a, b *pb.LeaseStatus) int { return cmp.Compare(a.ID, b.ID) })
+	case *electionpb.CampaignResponse:
+		r.Header.Revision = 0
 	case *pb.WatchResponse:
 		if r.CompactRevision != 0 {
 			r.Header.Revision = 0

@@ -8,6 +8,6 @@
 //	go test . -in-process                  # without building or starting replicas
 //
 // What the comparison ignores is listed at normalize. Of KV, Lease and Watch,
-// the only requests that are never sent are those that crash etcd: see defuse.
+// the only requests that are never sent are those that crash etcd: see crashes_test.go.
 // Status, MemberList and the hashes describe each system itself, and are not compared.
 package differential

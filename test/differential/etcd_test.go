@@ -17,7 +17,7 @@ func startEtcd(t *testing.T) []string {
 	config.ListenPeerUrls, config.AdvertisePeerUrls = anyPort, anyPort
 	config.InitialCluster = config.InitialClusterFromName(config.Name)
 	config.UnsafeNoFsync = true
-	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.Must(zap.NewProduction(zap.IncreaseLevel(zap.DPanicLevel))))
 	etcd, err := embed.StartEtcd(config)
 	must(t, err)
 	t.Cleanup(etcd.Close)

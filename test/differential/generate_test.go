@@ -218,32 +218,6 @@ func (g *generator) operations(depth int) []*pb.RequestOp {
 	return operations
 }
 
-// defuse rewrites the one kind of request that is known to crash etcd 3.7.4: a
-// put that keeps the value or lease of a key which an open-ended delete removed
-// earlier in the same transaction. It takes the deletes that came before the
-// transaction, and returns those that come before whatever follows it.
-func defuse(txn *pb.TxnRequest, deletedFrom [][]byte) [][]byte {
-	var after [][]byte
-	for _, branch := range [][]*pb.RequestOp{txn.Success, txn.Failure} {
-		deleted := append([][]byte(nil), deletedFrom...)
-		for _, operation := range branch {
-			if r := operation.GetRequestDeleteRange(); r != nil && bytes.Equal(r.RangeEnd, []byte{0}) {
-				deleted = append(deleted, r.Key)
-			}
-			if r := operation.GetRequestTxn(); r != nil {
-				deleted = defuse(r, deleted)
-			}
-			for _, from := range deleted {
-				if r := operation.GetRequestPut(); r != nil && bytes.Compare(r.Key, from) >= 0 {
-					r.IgnoreValue, r.IgnoreLease = false, false
-				}
-			}
-		}
-		after = append(after, deleted...)
-	}
-	return after
-}
-
 // ttl is long enough that no lease expires during a run, or else is refused.
 func (g *generator) ttl() int64 {
 	return pick[int64](g, 36_000, 36_000, 100_000, 9_000_000_000, 9_000_000_001, math.MaxInt64)
@@ -262,7 +236,7 @@ func (g *generator) call() proto.Message {
 		return g.deleteRequest()
 	case n < 88:
 		txn := g.txnRequest(3)
-		defuse(txn, nil)
+		defuse(txn)
 		return txn
 	case n < 93:
 		return &pb.LeaseGrantRequest{ID: g.lease(), TTL: g.ttl()}

@@ -19,6 +19,8 @@ type run struct {
 	etcd, keelhaul *side
 	// watches maps each open watch to its start revision.
 	watches map[int64]int64
+	// spoiled holds the revisions at which a compaction could crash etcd.
+	spoiled map[int64]bool
 	sent    int
 	// seen counts what was compared, to show that a run was not vacuous.
 	seen       map[string]int
@@ -26,7 +28,10 @@ type run struct {
 }
 
 func newRun(seed uint64, etcd, keelhaul *side) *run {
-	return &run{generator: newGenerator(seed), etcd: etcd, keelhaul: keelhaul, watches: map[int64]int64{}, seen: map[string]int{}}
+	return &run{
+		generator: newGenerator(seed), etcd: etcd, keelhaul: keelhaul,
+		watches: map[int64]int64{}, spoiled: map[int64]bool{}, seen: map[string]int{},
+	}
 }
 
 func (r *run) play(requests int) error {
@@ -82,6 +87,9 @@ func (r *run) agree(request proto.Message, want, got answer) proto.Message {
 	r.seen[string(proto.MessageName(want.reply).Name())]++
 	header := want.reply.(interface{ GetHeader() *pb.ResponseHeader }).GetHeader()
 	r.revision = max(r.revision, header.GetRevision())
+	if txn, ok := request.(*pb.TxnRequest); ok && spoilsCompaction(txn) {
+		r.spoiled[r.revision] = true
+	}
 	return want.reply
 }
 
@@ -89,7 +97,7 @@ func (r *run) agree(request proto.Message, want, got answer) proto.Message {
 func (r *run) compact() {
 	r.settle()
 	request := &pb.CompactionRequest{Revision: r.someRevision(), Physical: r.oneIn(2)}
-	if r.both(request) != nil {
+	if !r.spoiled[request.Revision] && r.both(request) != nil {
 		r.compacted = request.Revision
 	}
 }
