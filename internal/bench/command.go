@@ -130,7 +130,7 @@ func (o *options) bind(c *config, f *pflag.FlagSet) {
 	f.IntVar(&c.Concurrency, "concurrency", 4096, "requests kept outstanding with --peak")
 	f.DurationVar(&c.WarmUp, "warm-up", 5*time.Second, "load that is checked but not measured")
 	f.DurationVar(&c.Duration, "duration", time.Minute, "how long to measure")
-	f.DurationVar(&c.RetryAfter, "retry-after", 300*time.Millisecond, "with --api etcd, try another replica as well after this long, and each time the wait doubles; 0 is never, the default with --peak")
+	f.DurationVar(&c.RetryAfter, "retry-after", 300*time.Millisecond, "with --api etcd, try another replica as well after this long, and each time the wait doubles; 0 sends each request once, and is the default with --peak")
 	f.DurationVar(&c.GiveUpAfter, "give-up-after", 5*time.Second, "when a request fails")
 
 	f.StringVar(&o.shard, "shard", "1/1", "be load process `I/N`, with that share of the rate, controllers, connections and watches")

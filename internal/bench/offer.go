@@ -122,6 +122,10 @@ type worker struct {
 
 func (w *worker) perform(due, now time.Duration) {
 	patience := due + w.GiveUpAfter - now
+	if patience <= 0 {
+		w.tally.failed(w.mix.draw(), due, "not sent: the generator was too late")
+		return
+	}
 	if w.timer == nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		w.ctx, w.timer = ctx, time.AfterFunc(patience, cancel)

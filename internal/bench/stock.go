@@ -89,10 +89,13 @@ func call[Reply any](ctx context.Context, p *pool, controller int, send func(con
 	switch {
 	case err != nil && repeated:
 		result = <-rescued
-	case status.Code(err) == codes.Unavailable:
-		result = rescue(ctx, p, home, send)
-	default:
+	case status.Code(err) != codes.Unavailable:
 		return reply, repeated, err
+	case p.retryAfter == 0:
+		p.homes[controller].Store(int32(p.other(home)))
+		return reply, false, err
+	default:
+		result = rescue(ctx, p, home, send)
 	}
 	if result.err == nil {
 		p.homes[controller].Store(int32(result.connection))
