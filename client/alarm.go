@@ -29,11 +29,9 @@ func (c *Client) wakeBy(at time.Time) {
 		return
 	}
 	// A tick looks at every call, so ticks are kept apart.
-	wait := max(time.Until(at), time.Millisecond)
-	if c.calls.count > 0 {
-		wait = min(wait, longestSleep)
-	}
-	if at = time.Now().Add(wait); !alarm.at.IsZero() && !at.Before(alarm.at) {
+	now := time.Now()
+	wait := max(at.Sub(now), time.Millisecond)
+	if at = now.Add(wait); !alarm.at.IsZero() && !at.Before(alarm.at) {
 		return
 	}
 	alarm.at = at

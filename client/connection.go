@@ -45,6 +45,8 @@ type connection struct {
 	used, answered time.Time
 	// owing is when it was first given a call since it was last heard, or zero.
 	owing time.Time
+	// asked is whether one of those calls has been sent.
+	asked bool
 }
 
 func (c *Client) connect(to *replica, now time.Time) *connection {
@@ -96,6 +98,11 @@ func (c *Client) run(connection *connection) error {
 	if err != nil {
 		return err
 	}
+	// A replica that is not serving ends the stream instead of sending headers.
+	if headers, _ := stream.Header(); headers == nil {
+		_, err := stream.Recv()
+		return err
+	}
 	close(connection.open)
 	c.goroutines.Go(func() { c.write(connection, stream) })
 
@@ -117,7 +124,7 @@ func (c *Client) receiveAll(replies []*pb.Reply, seal []byte, from *connection) 
 	now := time.Now()
 	c.mutex.Lock()
 	defer c.unlock()
-	from.owing = time.Time{}
+	from.owing, from.asked = time.Time{}, false
 	c.calls.ended = make([]*call, 0, len(replies))
 	newest := false
 	for _, reply := range replies {
@@ -167,8 +174,12 @@ func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
 	}
 	connection.queue = slices.Delete(connection.queue, 0, taken)
 	if *room = calls; len(calls) == 0 {
+		if !connection.asked {
+			connection.owing = time.Time{} // The calls ended before they could be sent.
+		}
 		return nil
 	}
+	connection.asked = true
 	message := &pb.Calls{Calls: convert(calls, func(call *pb.Call) *pb.Call { return call }), Seals: connection.seals}
 	connection.seals = nil
 	return message

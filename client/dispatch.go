@@ -18,6 +18,8 @@ const (
 	maxRequestBytes = 1600 << 10
 	// maxAttempts bounds the copies of one call that await a reply.
 	maxAttempts = 16
+	// A busy replica's refusal counts as this many failures: a pause of 8 ms.
+	busyFailures = 4
 )
 
 var errDamagedReply = errors.New("the reply was damaged on its way")
@@ -54,7 +56,7 @@ func (c *Client) begin(ctx context.Context, request *pb.Request, done func(*pb.R
 
 // dispatch sends a call that has no attempt to the home replica, if it can.
 func (c *Client) dispatch(call *call, now time.Time) {
-	c.wakeBy(now.Add(c.hedge.patience(now)))
+	c.wakeBy(now.Add(min(c.hedge.patience(now), longestSleep)))
 	if call.write && call.ticket.sequence == 0 && !c.enrol(call, now) {
 		return
 	}
@@ -83,11 +85,7 @@ func (c *Client) receive(reply *pb.Reply, from *connection, now time.Time) bool 
 	}
 	call := a.call
 	if len(reply.Sealed) == 0 && reply.Failure != pb.Failure_FAILURE_NONE {
-		// One that serves and also refuses is only busy, as the others will be.
-		if now.Sub(from.answered) > c.hedge.patience(now) {
-			c.replicas.demote(from.replica, now)
-		}
-		c.retry(a, reply.Failure == pb.Failure_FAILURE_REFUSED, errors.New(reply.Reason), now)
+		c.failed(a, reply, now)
 		return false
 	}
 
@@ -104,7 +102,7 @@ func (c *Client) receive(reply *pb.Reply, from *connection, now time.Time) bool 
 		c.distrust(a, false, fmt.Errorf("the group has gone back from %v to %v, and has not announced it yet", call.floor, stamp), now)
 	default:
 		from.answered = now
-		from.replica.failures = 0
+		from.replica.failures, from.replica.trouble, c.replicas.failures = 0, nil, 0
 		c.observe(stamp, now)
 		c.answer(a, response, now)
 		return stamp == c.witness.newest
@@ -124,6 +122,22 @@ func (c *Client) answer(a *attempt, response *pb.Response, now time.Time) {
 	if outran {
 		c.moveTo(winner, now)
 	}
+}
+
+// failed handles a replica's word that it has no response.
+func (c *Client) failed(a *attempt, reply *pb.Reply, now time.Time) {
+	refused, trouble := reply.Failure == pb.Failure_FAILURE_REFUSED, errors.New(reply.Reason)
+	if !reply.Busy {
+		c.distrust(a, refused, trouble, now)
+		return
+	}
+	// If one replica is busy the others probably are, and a new connection would
+	// only add to their work. So wait, and move only if that does not help.
+	a.call.failures = max(a.call.failures, busyFailures)
+	if a.call.failures >= busyFailures+3 && now.Sub(a.connection.answered) > c.hedge.patience(now) {
+		c.replicas.demote(a.connection.replica, now)
+	}
+	c.retry(a, refused, trouble, now)
 }
 
 // distrust tries the call, and those after it, somewhere else.
@@ -174,7 +188,8 @@ func (c *Client) troubleOf(call *call) error {
 	case c.session.opening != nil && c.session.opening.trouble != nil:
 		return c.session.opening.trouble
 	}
-	return c.replicas.order[0].trouble
+	// The last to fail went to the back.
+	return c.replicas.order[len(c.replicas.order)-1].trouble
 }
 
 func (c *Client) finish(call *call, response *pb.Response, err error) {

@@ -81,7 +81,7 @@ func (c *Client) scout(now time.Time) {
 		h.gap = h.patience(now)
 	}
 	for rank, one := range c.replicas.order {
-		if !now.Before(one.rested) && !h.scout.tried(one, now) {
+		if one.available(now) && !h.scout.tried(one, now) {
 			if rank > 0 {
 				c.replicas.demote(one, now) // The next scout tries another.
 			}

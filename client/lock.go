@@ -69,7 +69,7 @@ var errLostPlace = errors.New("the place in the lock's queue was lost")
 func (c *Client) lock(ctx context.Context, name string, options LockOptions, wait bool) (*Lock, error) {
 	for {
 		lease, err := c.KeepLease(ctx, cmp.Or(options.TTL, 10*time.Second))
-		if unknown, ok := errors.AsType[*UnknownOutcomeError](err); ok && errors.Is(unknown, pb.Error_ERROR_SESSION_EPOCH) {
+		if errors.Is(err, pb.Error_ERROR_SESSION_EPOCH) {
 			continue // A lease that nobody knows of does no harm.
 		} else if err != nil {
 			return nil, err

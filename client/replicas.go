@@ -32,11 +32,15 @@ type replica struct {
 	trouble  error
 }
 
+func (r *replica) available(now time.Time) bool { return !now.Before(r.rested) }
+
 // replicas ranks the endpoints. The first is home, where every call goes; one
 // that disappoints goes to the back.
 type replicas struct {
 	order       []*replica
 	connections int
+	// failures counts the connections that have failed since the last answer.
+	failures int
 
 	favourite *replica
 	returnAt  time.Time
@@ -85,13 +89,13 @@ func (r *replicas) firstRested() time.Time {
 // home returns the replica for the next call, or nil if all are resting.
 func (c *Client) home(now time.Time) *replica {
 	r := &c.replicas
-	if r.order[0] != r.favourite && now.After(r.returnAt) {
+	if first := r.favourite; r.order[0] != first && now.After(r.returnAt) && first.connection == nil && first.available(now) {
 		// It becomes home only once it has taken the connection.
 		r.returnAt = now.Add(returnAfter)
-		c.connect(r.favourite, now).returning = true
+		c.connect(first, now).returning = true
 	}
 	for rank, one := range r.order {
-		if !now.Before(one.rested) {
+		if one.available(now) {
 			if rank > 0 {
 				r.promote(one, now)
 			}
@@ -149,6 +153,16 @@ func (c *Client) fail(connection *connection, trouble error, now time.Time) {
 	one.trouble = &replicaError{one.address, trouble}
 	c.replicas.demote(one, now)
 	c.disconnect(connection, trouble, now)
+
+	// Once a majority has failed the group is down, and a fleet that dialled every
+	// replica in turn would keep it down with handshakes. Try one at a time.
+	c.replicas.failures++
+	rested := now.Add(backoff(max(c.replicas.failures-len(c.replicas.order)/2, 0), 10*time.Millisecond, time.Second))
+	for _, other := range c.replicas.order {
+		if other.connection == nil && other.rested.Before(rested) {
+			other.rested = rested
+		}
+	}
 }
 
 func (c *Client) disconnect(connection *connection, trouble error, now time.Time) {

@@ -8,6 +8,7 @@ package nativeapi
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -29,10 +30,18 @@ type Service struct {
 	hub     *watch.Hub
 	// held is the bytes of requests and replies that all streams hold.
 	held atomic.Int64
+
+	mutex sync.Mutex
+	// serving ends when the hub finds that the backend stays unready.
+	serving context.Context
 }
 
 // New returns a service. The hub stays the caller's to close.
-func New(b backend.Backend, hub *watch.Hub) *Service { return &Service{backend: b, hub: hub} }
+func New(b backend.Backend, hub *watch.Hub) *Service {
+	s := &Service{backend: b, hub: hub}
+	s.serving, _ = hub.WhileServing(context.Background())
+	return s
+}
 
 // Register adds the service to a gRPC server.
 func (s *Service) Register(server grpc.ServiceRegistrar) { pb.RegisterKeelhaulServer(server, s) }
@@ -90,6 +99,21 @@ func fill(reply *pb.Reply, sealed []byte, err error) {
 	default:
 		reply.Failure, reply.Reason = pb.Failure_FAILURE_UNKNOWN, err.Error()
 	}
+}
+
+// inOutage reports whether the backend is unready, and has been for longer than
+// an election takes.
+func (s *Service) inOutage() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.serving.Err() == nil {
+		return false
+	}
+	if s.backend.Ready() != nil {
+		return true
+	}
+	s.serving, _ = s.hub.WhileServing(context.Background())
+	return false
 }
 
 // unavailable ends a stream in the way that sends its client elsewhere.

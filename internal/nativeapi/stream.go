@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
 const (
@@ -55,8 +56,14 @@ type stream struct {
 }
 
 func (s *Service) Stream(wire pb.Keelhaul_StreamServer) error {
+	if s.inOutage() {
+		return s.unavailable(watch.ErrNotServing)
+	}
 	ctx, cancel := s.hub.WhileServing(wire.Context())
 	defer cancel(nil)
+	if err := wire.SendHeader(nil); err != nil {
+		return err
+	}
 	st := &stream{service: s, wire: wire, wake: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
 	defer st.close()
 	go func() {
@@ -231,6 +238,8 @@ func (s *stream) flush(out *sender) (finished bool, err error) {
 		out.message.Seal, out.seal = seal, seal
 	}
 
+	s.service.markBusy(out.batch)
+
 	size := 0
 	for i := range out.batch {
 		out.message.Replies = append(out.message.Replies, &out.batch[i])
@@ -249,6 +258,20 @@ func (s *stream) flush(out *sender) (finished bool, err error) {
 	}
 	clear(out.batch)
 	return finished, nil
+}
+
+// markBusy tells overload from an outage. It is not done as each call is
+// refused, which may be on a goroutine of the backend's own.
+func (s *Service) markBusy(replies []pb.Reply) {
+	asked, ready := false, false
+	for i := range replies {
+		if replies[i].Failure == pb.Failure_FAILURE_REFUSED {
+			if !asked {
+				asked, ready = true, s.backend.Ready() == nil
+			}
+			replies[i].Busy = ready
+		}
+	}
 }
 
 func (s *stream) close() {

@@ -188,7 +188,10 @@ type Reply struct {
 	Sealed  []byte  `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	Failure Failure `protobuf:"varint,3,opt,name=failure,proto3,enum=keelhaul.v1.Failure" json:"failure,omitempty"`
 	// The failure in words.
-	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// With FAILURE_REFUSED: the replica is serving, but has too much to do. The
+	// others probably have too, so wait rather than move.
+	Busy          bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +252,13 @@ func (x *Reply) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Reply) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 type Replies struct {
@@ -554,12 +564,13 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"F\n" +
 	"\x05Calls\x12'\n" +
 	"\x05calls\x18\x01 \x03(\v2\x11.keelhaul.v1.CallR\x05calls\x12\x14\n" +
-	"\x05seals\x18\x02 \x03(\fR\x05seals\"w\n" +
+	"\x05seals\x18\x02 \x03(\fR\x05seals\"\x8b\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12.\n" +
 	"\afailure\x18\x03 \x01(\x0e2\x14.keelhaul.v1.FailureR\afailure\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"K\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busy\"K\n" +
 	"\aReplies\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.keelhaul.v1.ReplyR\areplies\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\"$\n" +

@@ -45,7 +45,9 @@ const (
 type KeelhaulClient interface {
 	// Do makes one call.
 	Do(ctx context.Context, in *Call, opts ...grpc.CallOption) (*Replies, error)
-	// Stream makes many calls at once. They are answered in any order.
+	// Stream makes many calls at once. They are answered in any order. A replica
+	// that is serving sends its response headers at once; wait for them, and no
+	// write is left in doubt by one that is not.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Calls, Replies], error)
 	// Watch is a history read that does not end. The call holds a Request with a
 	// HistoryRequest, and each reply a Response with a HistoryResponse that
@@ -149,7 +151,9 @@ func (c *keelhaulClient) Members(ctx context.Context, in *MembersRequest, opts .
 type KeelhaulServer interface {
 	// Do makes one call.
 	Do(context.Context, *Call) (*Replies, error)
-	// Stream makes many calls at once. They are answered in any order.
+	// Stream makes many calls at once. They are answered in any order. A replica
+	// that is serving sends its response headers at once; wait for them, and no
+	// write is left in doubt by one that is not.
 	Stream(grpc.BidiStreamingServer[Calls, Replies]) error
 	// Watch is a history read that does not end. The call holds a Request with a
 	// HistoryRequest, and each reply a Response with a HistoryResponse that

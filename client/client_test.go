@@ -1,0 +1,254 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/pem"
+	"errors"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/nativeapi/nativetest"
+)
+
+func keysOf(result Result) string {
+	return strings.Join(convert(result.Entries, func(entry *Entry) string { return entry.Key }), " ")
+}
+
+func TestReads(t *testing.T) {
+	c := connect(t, startGroup(t, 3))
+	for _, key := range []string{"a", "b/1", "b/2", "b/3", "c", "\xff\xff"} {
+		do(t, c, Put(key, []byte("old")))
+	}
+	before := c.Stamp()
+	do(t, c, Delete("b/2"))
+	for _, test := range []struct {
+		op   Op
+		want string
+	}{
+		{Get("b/2"), ""},
+		{Get("b/2").At(before.Index), "b/2"},
+		{List(Prefix("b/")), "b/1 b/3"},
+		{List(Prefix("b/")).Descending().Limit(1), "b/3"},
+		{List(Prefix("b/").After("b/1")), "b/3"},
+		{List(Prefix("\xff")), "\xff\xff"},
+		{List(Prefix("")), "a b/1 b/3 c \xff\xff"},
+		{List(Range("", "b/3")), "a b/1"},
+		{List(Range("c", "")), "c \xff\xff"},
+		{List(Key("a").After("a")), ""},
+	} {
+		if got := keysOf(do(t, c, test.op)); got != test.want {
+			t.Errorf("%v has %q, want %q", test.op.span, got, test.want)
+		}
+	}
+	if !do(t, c, List(Prefix("b/")).Limit(1)).More || do(t, c, Count(Prefix("b/"))).Count != 2 {
+		t.Error("wrong More or Count")
+	}
+}
+
+func TestTransactions(t *testing.T) {
+	c := connect(t, startGroup(t, 1))
+	first := do(t, c, CompareAndSwap("k", 0, []byte("1")))
+	second := do(t, c, CompareAndSwap("k", 0, []byte("2")))
+	if !first.Succeeded || second.Succeeded || second.Results[0].Entry().Modified != first.Stamp.Index {
+		t.Fatalf("%+v, then %+v", first, second)
+	}
+	result := do(t, c, If(Exists("k"), Missing("n"), Value(Key("k"), Less, []byte("2")), Version(Key("k"), Equal, 1)).
+		Then(Put("k", []byte("3")).WithPrevious(), If(Exists("n")).Else(Add("n", 5))))
+	if !result.Succeeded || string(result.Results[0].Value()) != "1" || result.Results[1].Results[0].Counter != 5 {
+		t.Fatalf("%+v", result)
+	}
+}
+
+func TestBadRequestsChangeNothingAndSpareTheStream(t *testing.T) {
+	g := startGroup(t, 1)
+	c := connect(t, g)
+	before := do(t, c, Txn(Put("text", []byte("x")), Add("full", 1<<63-1))).Stamp
+	for _, test := range []struct {
+		op   Op
+		want error
+	}{
+		{Op{}, pb.Error_ERROR_MALFORMED},
+		{Txn(Put("k", nil), RevokeLease(1)), pb.Error_ERROR_MALFORMED},
+		{Get(""), pb.Error_ERROR_EMPTY_KEY},
+		{Put("k", make([]byte, 1540<<10)), ErrTooLarge},
+		{Put("k", make([]byte, 8<<20)), ErrTooLarge},
+		{Put("k", nil).WithLease(7), ErrLeaseNotFound},
+		{Add("text", 1), ErrNotANumber},
+		{Add("full", 1), ErrOverflow},
+		{Get("k").At(1 << 40), ErrFutureRevision},
+	} {
+		if _, err := c.Do(t.Context(), test.op); !errors.Is(err, test.want) || isUnknown(err) {
+			t.Errorf("got %v, want %v", err, test.want)
+		}
+	}
+	if after := do(t, c, Get("k")).Stamp; after != before || g.Replicas[0].Accepted.Load() != 1 {
+		t.Errorf("went from %v to %v over %d connections", before, after, g.Replicas[0].Accepted.Load())
+	}
+}
+
+func TestManyLargeValuesAtOnce(t *testing.T) {
+	c := connect(t, startGroup(t, 1))
+	succeed(t, start(t.Context(), c, Put("k", make([]byte, 1<<20)), 20))
+	succeed(t, start(t.Context(), c, Get("k"), 20))
+}
+
+func TestGoCopiesTheValue(t *testing.T) {
+	c := connect(t, startGroup(t, 1))
+	value := []byte("open")
+	errs := start(t.Context(), c, Put("k", value), 1)
+	copy(value, "shut")
+	succeed(t, errs)
+	wantValue(t, c, "k", "open")
+}
+
+func TestCallsAreBoundedAndEndWithTheirContextOrTheClient(t *testing.T) {
+	g := startGroup(t, 1)
+	g.Set(faults{Paused: true})
+	c := connect(t, g, func(config *Config) { config.MaxInFlight = 2 })
+	ctx, cancel := context.WithCancel(t.Context())
+	cancelled, closed := start(ctx, c, Put("k", nil), 1), start(t.Context(), c, Get("k"), 1)
+	if _, err := c.Get(t.Context(), "k"); err != ErrBusy {
+		t.Fatal(err)
+	}
+	cancel()
+	if err := await(t, cancelled); !errors.Is(err, context.Canceled) || !errors.Is(err, ErrUnavailable) {
+		t.Fatal(err)
+	}
+	c.Close()
+	if _, late := c.Get(t.Context(), "k"); await(t, closed) != ErrClosed || late != ErrClosed {
+		t.Fatal(late)
+	}
+}
+
+func TestAnUnreachableGroupIsExplained(t *testing.T) {
+	c, _ := New(Config{Endpoints: []string{"http://127.0.0.1:1/"}, Timeout: 500 * time.Millisecond})
+	defer c.Close()
+	_, err := c.Put(t.Context(), "k", nil)
+	if !errors.Is(err, ErrUnavailable) || !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "refused") {
+		t.Fatal(err)
+	}
+	for _, endpoints := range [][]string{nil, {"host"}, {"ftp://host:1"}} {
+		if _, err := New(Config{Endpoints: endpoints}); err == nil {
+			t.Errorf("accepted %q", endpoints)
+		}
+	}
+}
+
+func TestIdleClientsCostNothing(t *testing.T) {
+	g := startGroup(t, 3)
+	before := runtime.NumGoroutine()
+	var clients []*Client
+	for range 3000 {
+		clients = append(clients, connect(t, g, neverHedge))
+	}
+	if more := runtime.NumGoroutine() - before; more > 20 {
+		t.Errorf("unused clients took %d goroutines", more)
+	}
+	for _, c := range clients[:30] {
+		do(t, c, Add("n", 1))
+		c.mutex.Lock()
+		if !c.alarm.at.IsZero() || len(c.calls.attempts) > 0 || len(c.session.ended) > 0 {
+			t.Error("an idle client has work left")
+		}
+		c.unlock()
+	}
+	for _, r := range g.Replicas {
+		if n := r.Accepted.Load(); n != 10 {
+			t.Errorf("a replica has %d of 30 connections", n)
+		}
+	}
+}
+
+func TestTLS(t *testing.T) {
+	donor := httptest.NewTLSServer(nil) // Its certificate names 127.0.0.1.
+	donor.Close()
+	g := nativetest.Start(1, kv.Limits{}, grpc.Creds(credentials.NewTLS(&tls.Config{Certificates: donor.TLS.Certificates})))
+	defer g.Close()
+	authority := filepath.Join(t.TempDir(), "ca.pem")
+	if err := os.WriteFile(authority, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	trusting, err := LoadTLS(authority, "", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	do(t, connect(t, g, func(config *Config) { config.TLS = trusting }), Put("k", nil))
+
+	stranger := connect(t, g, func(config *Config) { config.Endpoints[0] = "https://" + config.Endpoints[0] })
+	eventually(t, "a complaint about the certificate", func() bool {
+		_, err := stranger.Get(briefly(t), "k")
+		return strings.Contains(err.Error(), "certificate")
+	})
+	if _, err := LoadTLS(authority, authority, "missing"); err == nil {
+		t.Error("accepted a missing key")
+	}
+}
+
+func TestRouter(t *testing.T) {
+	north, south := connect(t, startGroup(t, 1)), connect(t, startGroup(t, 1))
+	r, _ := NewRouter(map[string]*Client{"n/": north, "n/lent/": south, "s/": south, "s0": south})
+	for _, key := range []string{"n/1", "n/lent/1", "s/1"} {
+		if _, err := r.Put(t.Context(), key, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	all := List(Prefix(""))
+	if got := []string{keysOf(do(t, north, all)), keysOf(do(t, south, all))}; !slices.Equal(got, []string{"n/1", "n/lent/1 s/1"}) {
+		t.Fatal(got)
+	}
+	for _, test := range []struct {
+		op   Op
+		want error
+	}{
+		{List(Prefix("n/lent/")), nil},
+		{List(Range("n/", "n/lent/")), nil},
+		{List(Range("s/", "s1")), nil},
+		{Txn(Get("s/1"), Get("n/lent/1")), nil},
+		{List(Prefix("n/")), ErrSpansGroups},
+		{DeleteAll(Range("n/lent/", "n/m")), ErrSpansGroups},
+		{If(Exists("n/1")).Else(Txn(Put("s/1", nil))), ErrSpansGroups},
+		{List(Range("s/", "")), ErrNoRoute},
+		{Get("west"), ErrNoRoute},
+		{RenewLease(1), ErrNoRoute},
+	} {
+		if _, err := r.Do(t.Context(), test.op); !errors.Is(err, test.want) {
+			t.Errorf("%v: got %v, want %v", test.op.span, err, test.want)
+		}
+	}
+}
+
+// BenchmarkPipeline measures the client, the service and the state machine together.
+func BenchmarkPipeline(b *testing.B) {
+	for name, op := range map[string]Op{"get": Get("k"), "put": Put("k", make([]byte, 256))} {
+		b.Run(name, func(b *testing.B) {
+			c := connect(b, startGroup(b, 1))
+			do(b, c, Put("k", make([]byte, 256)))
+			window := make(chan struct{}, 1024)
+			done := func(_ Result, err error) {
+				if <-window; err != nil {
+					b.Error(err)
+				}
+			}
+			b.ReportAllocs()
+			for b.Loop() {
+				window <- struct{}{}
+				c.Go(context.Background(), op, done)
+			}
+			for range cap(window) {
+				window <- struct{}{}
+			}
+		})
+	}
+}

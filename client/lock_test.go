@@ -1,0 +1,159 @@
+package client
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func keepLease(t *testing.T, c *Client, key string) *Lease {
+	t.Helper()
+	lease, err := c.KeepLease(t.Context(), 2*time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	do(t, c, Put(key, []byte("here")).WithLease(lease.ID()))
+	return lease
+}
+
+func lock(t *testing.T, c *Client, options LockOptions) *Lock {
+	t.Helper()
+	l, err := c.Lock(t.Context(), "lock", options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return l
+}
+
+func TestALeaseOutlivesItsTTLAndItsReplica(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 3)
+	c := connect(t, g)
+	lease := keepLease(t, c, "k")
+	ranked(c, g)[0].Set(faults{Paused: true})
+	time.Sleep(lease.TTL() + time.Second)
+	if keys := keysOf(do(t, c, InspectLease(lease.ID()))); lease.Err() != nil || keys != "k" {
+		t.Fatal(lease.Err(), keys)
+	}
+	if err := lease.Revoke(t.Context()); err != nil || lease.Err() != ErrReleased {
+		t.Fatal(err, lease.Err())
+	}
+	wantValue(t, c, "k", "")
+}
+
+func TestACutOffHolderKnowsBeforeItsKeysGo(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 1)
+	lease := keepLease(t, connect(t, g), "k")
+	time.Sleep(lease.TTL() / 2)
+	g.Set(faults{Paused: true})
+	eventually(t, "the lease runs out", func() bool { return readDirectly(g, "k") == nil })
+	if !errors.Is(lease.Err(), ErrLeaseLapsed) {
+		t.Fatal(lease.Err())
+	}
+}
+
+func TestALeaseEndsWhenRevokedElsewhereOrItsClientCloses(t *testing.T) {
+	t.Parallel()
+	c := connect(t, startGroup(t, 1))
+	revoked, orphaned := keepLease(t, c, "a"), keepLease(t, c, "b")
+	do(t, c, RevokeLease(revoked.ID()))
+	await(t, revoked.Done())
+	c.Close()
+	await(t, orphaned.Done())
+	if !errors.Is(revoked.Err(), ErrLeaseNotFound) || !errors.Is(orphaned.Err(), ErrClosed) {
+		t.Fatal(revoked.Err(), orphaned.Err())
+	}
+}
+
+func TestALockExcludesAndItsTokensRiseThroughAnyFault(t *testing.T) {
+	g := startGroup(t, 5)
+	defer harass(g)()
+	var holders atomic.Int32
+	var lastToken atomic.Uint64
+	var running sync.WaitGroup
+	for range 5 {
+		c := connect(t, g)
+		running.Go(func() {
+			for range 6 {
+				l, err := c.Lock(t.Context(), "lock", LockOptions{TTL: time.Minute})
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				alone := holders.Add(1) == 1 && lastToken.Swap(l.Token()) < l.Token()
+				fenced, err := c.Do(t.Context(), If(l.Held()).Then(Add("n", 1)))
+				holders.Add(-1)
+				if err = errors.Join(err, l.Unlock(t.Context())); err != nil || !alone || !fenced.Succeeded {
+					t.Errorf("alone %v, held %v, error %v", alone, fenced.Succeeded, err)
+				}
+			}
+		})
+	}
+	running.Wait()
+}
+
+func TestThoseWhoGiveUpLeaveTheQueue(t *testing.T) {
+	c := connect(t, startGroup(t, 1))
+	held := lock(t, c, LockOptions{})
+	if _, err := c.TryLock(t.Context(), "lock", LockOptions{}); err != ErrLocked {
+		t.Fatal(err)
+	}
+	if _, err := c.Lock(briefly(t), "lock", LockOptions{}); err == nil {
+		t.Fatal("locked twice")
+	}
+	if queue := do(t, c, Count(Prefix("lock/"))).Count; queue != 1 {
+		t.Fatalf("%d in the queue", queue)
+	}
+	if err := held.Unlock(t.Context()); err != nil || do(t, c, If(held.Held())).Succeeded {
+		t.Fatal("still held", err)
+	}
+}
+
+func TestALockThatAResetForgotHasNoSecondHolder(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 1)
+	options := LockOptions{TTL: 2 * time.Second}
+	c := connect(t, g)
+	forgotten := lock(t, connect(t, g), options)
+	// The reset loses the lock's key and spares its lease, so renewals still work.
+	do(t, c, Delete(forgotten.key))
+	g.NewEpoch(true)
+	reset := time.Now()
+
+	next := lock(t, c, options)
+	if waited := time.Since(reset); waited < options.TTL || forgotten.Err() == nil || next.Token() <= forgotten.Token() {
+		t.Fatalf("waited %v; the old holder has %v; tokens %d, %d", waited, forgotten.Err(), forgotten.Token(), next.Token())
+	}
+	if err := next.Unlock(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	// Neither that epoch nor a harmless one makes a newcomer wait again.
+	g.NewEpoch(false)
+	if _, err := connect(t, g).Lock(t.Context(), "lock", LockOptions{Grace: time.Hour}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestALockAndItsWaiterOutliveAHarmlessReset(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 1)
+	c := connect(t, g)
+	held := lock(t, c, LockOptions{TTL: 2 * time.Second})
+	waiter := make(chan error, 1)
+	go func() {
+		_, err := c.Lock(t.Context(), "lock", LockOptions{Grace: time.Hour})
+		waiter <- err
+	}()
+	eventually(t, "the waiter queues", func() bool { return do(t, c, Count(Prefix("lock/"))).Count == 2 })
+	g.NewEpoch(false)
+	time.Sleep(2500 * time.Millisecond)
+	if held.Err() != nil || len(waiter) > 0 {
+		t.Fatal(held.Err(), len(waiter))
+	}
+	if err := errors.Join(held.Unlock(t.Context()), await(t, waiter)); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// follow runs a watch in the background.
+func follow(ctx context.Context, c *Client, span Span, after Stamp) (<-chan Change, <-chan error) {
+	changes, ended := make(chan Change, 10000), make(chan error, 1)
+	go func() {
+		for change, err := range c.Watch(ctx, span, after) {
+			if err != nil {
+				ended <- err
+			} else {
+				changes <- change
+			}
+		}
+	}()
+	return changes, ended
+}
+
+func TestAWatchMissesAndRepeatsNothingThroughAnyFault(t *testing.T) {
+	const rounds = 400
+	g := startGroup(t, 5)
+	c := connect(t, g)
+	changes, _ := follow(t.Context(), c, Prefix("w/"), do(t, c, Get("k")).Stamp)
+	stop := harass(g)
+	for range rounds {
+		do(t, c, Txn(Add("w/a", 1), Add("other", 1), Add("w/b", 1)))
+	}
+	stop()
+	do(t, c, Delete("w/a"))
+	for i := 1; i <= rounds; i++ {
+		change := await(t, changes)
+		if len(change.Events) != 2 || string(change.Events[1].Value) != strconv.Itoa(i) || change.Events[0].Modified != change.Stamp.Index {
+			t.Fatalf("change %d is %+v", i, change)
+		}
+	}
+	if last := await(t, changes).Events[0]; !last.Deleted || string(last.Previous.Value) != strconv.Itoa(rounds) {
+		t.Fatalf("%+v", last)
+	}
+}
+
+func TestAWatchAloneLeavesAPausedReplica(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 3)
+	watcher, writer := connect(t, g), connect(t, g)
+	changes, ended := follow(t.Context(), watcher, Key("k"), Stamp{})
+	eventually(t, "the watch begins", func() bool {
+		do(t, writer, Put("k", nil))
+		return len(changes) > 0
+	})
+	ranked(watcher, g)[0].Set(faults{Paused: true})
+	written := do(t, writer, Put("k", nil)).Stamp
+	for await(t, changes).Stamp != written {
+	}
+	watcher.Close()
+	if err := await(t, ended); err != ErrClosed {
+		t.Fatal(err)
+	}
+}
+
+func TestAQuietWatchKeepsItsConnection(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), watchSilence+time.Second)
+	defer cancel()
+	_, ended := follow(ctx, connect(t, g), Key("k"), Stamp{})
+	if err := await(t, ended); !errors.Is(err, context.DeadlineExceeded) || g.Replicas[0].Accepted.Load() != 1 {
+		t.Fatalf("%v, after %d connections", err, g.Replicas[0].Accepted.Load())
+	}
+}
+
+func TestAWatchSaysWhyItCannotGoOn(t *testing.T) {
+	g := startGroup(t, 2)
+	c := connect(t, g)
+	first := do(t, c, Put("k", nil)).Stamp
+	do(t, c, Put("k", nil))
+	last := do(t, c, Put("k", nil)).Stamp
+	if _, err := c.ask(t.Context(), &pb.Request{Op: &pb.Request_Compact{Compact: &pb.CompactRequest{Revision: int64(last.Index)}}}); err != nil {
+		t.Fatal(err)
+	}
+	if _, ended := follow(t.Context(), c, Key("k"), first); !errors.Is(await(t, ended), ErrCompacted) {
+		t.Fatal("not compacted")
+	}
+
+	changes, running := follow(t.Context(), c, Key("k"), last)
+	do(t, c, Put("k", nil))
+	await(t, changes)
+	epoch := g.NewEpoch(true)
+	_, late := follow(t.Context(), c, Key("k"), last)
+	for _, ended := range []<-chan error{running, late} {
+		err := await(t, ended)
+		if change, ok := errors.AsType[*EpochChange](err); !ok || change.To.Epoch != epoch || !change.Lossy() {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestEveryNewEpochIsAnnouncedOnce(t *testing.T) {
+	g := startGroup(t, 3)
+	notices := make(chan *EpochChange, 10)
+	c := connect(t, g, func(config *Config) { config.OnEpoch = func(change *EpochChange) { notices <- change } })
+	g.NewEpoch(true) // Before the client's time.
+	for _, resets := range [][]bool{{false}, {true, false}} {
+		before := do(t, c, Put("k", nil)).Stamp
+		for _, lossy := range resets {
+			g.NewEpoch(lossy)
+		}
+		succeed(t, start(t.Context(), c, Get("k"), 10))
+		notice := await(t, notices)
+		if notice.From != before || len(notice.Epochs) != len(resets) || notice.Lossy() != slices.Contains(resets, true) {
+			t.Fatalf("%+v", *notice)
+		}
+	}
+	epochs, _, err := c.Epochs(t.Context())
+	if c.Close(); len(epochs) != 4 || err != nil || len(notices) > 0 {
+		t.Fatal(epochs, err, len(notices))
+	}
+}
+
+func TestWhatAnEpochMayHaveLost(t *testing.T) {
+	change := EpochChange{From: Stamp{1, 60}, To: Stamp{9, 1005}, Epochs: []Epoch{
+		{Opened: Stamp{9, 1000}, Previous: Stamp{1, 50}, Lossy: true, LostKeys: []Span{Prefix("x")}},
+	}}
+	unlinked := EpochChange{From: Stamp{3, 60}, To: change.To, Epochs: []Epoch{{Opened: Stamp{9, 1000}, Previous: Stamp{5, 70}}}}
+	for _, test := range []struct {
+		change  *EpochChange
+		key     string
+		written Stamp
+		lost    bool
+	}{
+		{&change, "a", Stamp{1, 50}, false},
+		{&change, "a", Stamp{1, 51}, true},
+		{&change, "x1", Stamp{1, 2}, true},
+		{&change, "x1", Stamp{9, 1001}, false},
+		{&unlinked, "a", Stamp{3, 2}, true},
+	} {
+		if test.change.MayHaveLost(test.key, test.written) != test.lost || !test.change.Lossy() {
+			t.Errorf("%s at %v: want lost to be %v", test.key, test.written, test.lost)
+		}
+	}
+}

@@ -1,0 +1,203 @@
+// Package nativetest runs keelhaul.v1 servers on loopback for tests. They share
+// one state machine, and each can be made to misbehave by itself.
+package nativetest
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/nativeapi"
+	"github.com/keelhaul/keelhaul/internal/watch"
+)
+
+// Group is some replicas in front of one state.
+type Group struct {
+	*backendtest.Backend
+	Replicas []*Replica
+}
+
+// Start starts a group, which must be closed. It panics if loopback is unusable.
+func Start(replicas int, limits kv.Limits, options ...grpc.ServerOption) *Group {
+	g := &Group{Backend: backendtest.New(limits)}
+	for range replicas {
+		r := &Replica{Backend: g.Backend, Address: "127.0.0.1:0"}
+		r.options = append(slices.Clip(options), grpc.ForceServerCodecV2(codec.Codec{}), grpc.WaitForHandlers(true))
+		r.Set(Faults{})
+		r.hub = watch.NewHub(r)
+		r.start()
+		g.Replicas = append(g.Replicas, r)
+	}
+	return g
+}
+
+// Endpoints returns the replicas' addresses.
+func (g *Group) Endpoints() (addresses []string) {
+	for _, r := range g.Replicas {
+		addresses = append(addresses, r.Address)
+	}
+	return addresses
+}
+
+// Set gives every replica the same faults.
+func (g *Group) Set(faults Faults) {
+	for _, r := range g.Replicas {
+		r.Set(faults)
+	}
+}
+
+// Submitted is the number of requests that the replicas have been given.
+func (g *Group) Submitted() (total int64) {
+	for _, r := range g.Replicas {
+		total += r.Submitted.Load()
+	}
+	return total
+}
+
+// Close stops everything.
+func (g *Group) Close() {
+	g.Set(Faults{})
+	for _, r := range g.Replicas {
+		r.server.Stop()
+		r.hub.Close()
+	}
+	g.Backend.Close()
+}
+
+// Faults are what a replica does wrong. The fractions are of its requests.
+type Faults struct {
+	// Paused stops its sockets, without closing them.
+	Paused bool
+	// Held keeps requests back until it is lifted, as an election does.
+	Held bool
+	// Delay comes before each request is executed.
+	Delay time.Duration
+	// NotReady refuses everything, for this reason.
+	NotReady error
+	// Instead, if set, answers in the group's place.
+	Instead backend.Backend
+
+	// Refuse executes nothing, Forget executes and reports an unknown outcome,
+	// and Swallow executes and says nothing until the faults change.
+	Refuse, Forget, Swallow float64
+	// Duplicate executes a request a second time, a little later.
+	Duplicate float64
+	// FlipRequest and FlipReply change one bit.
+	FlipRequest, FlipReply float64
+}
+
+// Replica is one server, and the faulty backend behind it.
+type Replica struct {
+	backend.Backend
+	Address string
+	// Submitted counts requests, and Accepted connections.
+	Submitted, Accepted atomic.Int64
+
+	options []grpc.ServerOption
+	hub     *watch.Hub
+	server  *grpc.Server
+
+	mutex  sync.Mutex
+	faults Faults
+	// changed is closed when the faults are replaced.
+	changed chan struct{}
+	sockets []net.Conn
+}
+
+// Set replaces the replica's faults.
+func (r *Replica) Set(faults Faults) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.changed != nil {
+		close(r.changed)
+	}
+	r.faults, r.changed = faults, make(chan struct{})
+}
+
+func (r *Replica) current() (Faults, <-chan struct{}) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.faults, r.changed
+}
+
+func (r *Replica) start() {
+	inner, err := net.Listen("tcp", r.Address)
+	if err != nil {
+		panic(err)
+	}
+	r.Address, r.server = inner.Addr().String(), grpc.NewServer(r.options...)
+	nativeapi.New(r, r.hub).Register(r.server)
+	go r.server.Serve(listener{inner, r})
+}
+
+// Ready implements backend.Backend.
+func (r *Replica) Ready() error {
+	faults, _ := r.current()
+	return errors.Join(faults.NotReady, r.Backend.Ready())
+}
+
+// Submit implements backend.Backend.
+func (r *Replica) Submit(request backend.Request, done func(backend.Reply, error)) {
+	r.Submitted.Add(1)
+	faults, changed := r.current()
+	switch {
+	case faults == Faults{}:
+		r.Backend.Submit(request, done)
+	case faults.NotReady != nil:
+		done(backend.Reply{}, fmt.Errorf("%w: %w", backend.ErrRefused, faults.NotReady))
+	case faults.Instead != nil:
+		faults.Instead.Submit(request, done)
+	case happens(faults.Refuse):
+		done(backend.Reply{}, backend.ErrRefused)
+	default:
+		go func() { done(r.misbehave(request, faults, changed)) }()
+	}
+}
+
+func (r *Replica) misbehave(request backend.Request, faults Faults, changed <-chan struct{}) (reply backend.Reply, err error) {
+	if faults.Held {
+		<-changed
+	}
+	time.Sleep(faults.Delay)
+	request.Sealed = flip(request.Sealed, faults.FlipRequest)
+	answered := make(chan struct{})
+	r.Backend.Submit(request, func(answer backend.Reply, failure error) {
+		reply, err = answer, failure
+		close(answered)
+	})
+	<-answered
+	if happens(faults.Duplicate) {
+		time.AfterFunc(rand.N(20*time.Millisecond), func() { r.Backend.Submit(request, func(backend.Reply, error) {}) })
+	}
+	if happens(faults.Swallow) {
+		<-changed
+		return backend.Reply{}, backend.ErrUnknown
+	}
+	if happens(faults.Forget) {
+		return backend.Reply{}, backend.ErrUnknown
+	}
+	reply.Sealed = flip(reply.Sealed, faults.FlipReply)
+	return reply, err
+}
+
+func happens(chance float64) bool { return rand.Float64() < chance }
+
+func flip(data []byte, chance float64) []byte {
+	if len(data) == 0 || !happens(chance) {
+		return data
+	}
+	data = slices.Clone(data)
+	data[rand.N(len(data))] ^= 1 << rand.N(8)
+	return data
+}
