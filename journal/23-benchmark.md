@@ -33,7 +33,7 @@ then orders those stamps, or lets a new epoch excuse a loss.
 - A compare-and-set tests "not modified since the index last known", not equality. Otherwise the
   first one on each key of reused data would lose, and a loss is cheaper than a write.
 - An add through etcd's API starts from the total last known, over 100,000 counters chosen
-  uniformly, so nearly all take one transaction. Zipf would put a twelfth of them on one counter.
+  uniformly, so nearly all take one transaction. Zipf would put a thirteenth of them on one counter.
 - After 300 ms the first copy of a request stays in the race. Cancelling it would make a group that
   always takes 310 ms look dead. Further copies follow only as the wait doubles. In a closed loop
   there are none, because they would punish the slower side for a queue that we asked for.
@@ -41,7 +41,7 @@ then orders those stamps, or lets a new epoch excuse a loss.
 
 ## The generator's own cost
 
-All of these were taken on a busy machine (load average 5 to 42 on 32 cores), in runs of 2 or 3 s
+All of these were taken on a busy machine (load average 2 to 42 on 32 cores), in runs of 2 or 3 s
 against servers with no log. Trust the ratios only.
 
 | client, `grid`, closed loop | µs of CPU an operation |
