@@ -8,7 +8,9 @@
 //	the supervisor crashes or falls silent  the worker starts an heir, kills the supervisor, and dies with it
 //	the supervisor is killed                the kernel kills the worker
 //	both are paused                         nothing: silence is counted in ticks lived, not read off a clock
-//	both break at once                      only an outside watchdog, such as systemd's, can help
+//
+// If both break at once, or the supervisor is too damaged to report its own
+// crash, only a service manager can help: run it under one.
 //
 // Nothing here touches a replica's data, so no number of restarts can lose any.
 package supervisor

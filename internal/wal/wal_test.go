@@ -159,6 +159,24 @@ func TestPowerCutsAndFullDisksLoseNothing(t *testing.T) {
 	}
 }
 
+func TestRetryAfterATornMarkKeepsItsCopy(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		r := newRig(t)
+		r.add(1, 2)
+		r.marks.CutPowerAt(1)
+		for p := uint64(3); p <= 4; p++ {
+			if r.Append([]Record{record(p)}, markAt(p)) == nil {
+				t.Fatal("the mark's device did not fail")
+			}
+		}
+		r.marks.Crash(random)
+		if r.reopen(); r.recovered.Mark == nil {
+			t.Fatalf("seed %d: no mark", seed)
+		}
+	}
+}
+
 func TestOneFlippedBitCostsAtMostOneRecord(t *testing.T) {
 	r := newRig(t)
 	r.add(1, 12)
