@@ -146,6 +146,18 @@ func TestAnUnreachableGroupIsExplained(t *testing.T) {
 	}
 }
 
+func TestTwoGroupsAreNeverMixed(t *testing.T) {
+	ours, theirs := startGroup(t, 1), startGroup(t, 1)
+	theirs.Set(faults{Paused: true})
+	c := connect(t, ours, func(config *Config) { config.Endpoints = append(config.Endpoints, theirs.Endpoints()...) })
+	do(t, c, Get("k"))
+	theirs.Set(faults{})
+	ours.Set(faults{NotReady: errCutOff})
+	if _, err := c.Get(briefly(t), "k"); !errors.Is(err, ErrUnavailable) || theirs.Submitted() > 0 {
+		t.Fatal(err, theirs.Submitted())
+	}
+}
+
 func TestIdleClientsCostNothing(t *testing.T) {
 	g := startGroup(t, 3)
 	before := runtime.NumGoroutine()

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -99,8 +102,12 @@ func (c *Client) run(connection *connection) error {
 		return err
 	}
 	// A replica that is not serving ends the stream instead of sending headers.
-	if headers, _ := stream.Header(); headers == nil {
+	headers, _ := stream.Header()
+	if headers == nil {
 		_, err := stream.Recv()
+		return err
+	}
+	if err := c.checkGroup(strings.Join(headers["keelhaul-group"], "")); err != nil {
 		return err
 	}
 	close(connection.open)
@@ -118,6 +125,16 @@ func (c *Client) run(connection *connection) error {
 		}
 		c.receiveAll(message.Replies, seal, connection)
 	}
+}
+
+// checkGroup keeps a wrong endpoint from mixing two groups' answers.
+func (c *Client) checkGroup(group string) error {
+	c.mutex.Lock()
+	defer c.unlock()
+	if c.witness.group = cmp.Or(c.witness.group, group); group != c.witness.group {
+		return fmt.Errorf("it belongs to group %s, and another endpoint to group %s", group, c.witness.group)
+	}
+	return nil
 }
 
 func (c *Client) receiveAll(replies []*pb.Reply, seal []byte, from *connection) {

@@ -104,6 +104,8 @@ func epochOf(record **pb.Epoch) Epoch {
 
 // witness is what the client can testify to about its group.
 type witness struct {
+	// group is the id of the first group that it reached.
+	group  string
 	newest Stamp
 	// epochSeen is when the newest epoch was first seen. It opened no later.
 	epochSeen time.Time

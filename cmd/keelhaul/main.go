@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/internal/bench"
+	"github.com/keelhaul/keelhaul/internal/cli"
 )
 
 // defaultDir is where up makes a group, and where status looks for one.
@@ -38,6 +39,7 @@ To try it, run "keelhaul up" and then any etcd client.`,
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")
 	})
+	root.AddCommand(cli.Commands()...)
 	root.AddCommand(initCommand(), serveCommand(), upCommand(), statusCommand(), bench.Command(), &cobra.Command{
 		Use:   "version",
 		Short: "Print the version",

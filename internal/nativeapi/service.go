@@ -8,6 +8,7 @@ package nativeapi
 import (
 	"context"
 	"errors"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -28,6 +29,7 @@ type Service struct {
 	pb.UnimplementedKeelhaulServer
 	backend backend.Backend
 	hub     *watch.Hub
+	group   string
 	// held is the bytes of requests and replies that all streams hold.
 	held atomic.Int64
 
@@ -38,7 +40,7 @@ type Service struct {
 
 // New returns a service. The hub stays the caller's to close.
 func New(b backend.Backend, hub *watch.Hub) *Service {
-	s := &Service{backend: b, hub: hub}
+	s := &Service{backend: b, hub: hub, group: strconv.FormatUint(b.Group().ID, 16)}
 	s.serving, _ = hub.WhileServing(context.Background())
 	return s
 }

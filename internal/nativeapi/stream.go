@@ -7,6 +7,8 @@ import (
 	"io"
 	"sync"
 
+	"google.golang.org/grpc/metadata"
+
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
 	"github.com/keelhaul/keelhaul/internal/watch"
@@ -61,7 +63,7 @@ func (s *Service) Stream(wire pb.Keelhaul_StreamServer) error {
 	}
 	ctx, cancel := s.hub.WhileServing(wire.Context())
 	defer cancel(nil)
-	if err := wire.SendHeader(nil); err != nil {
+	if err := wire.SendHeader(metadata.Pairs("keelhaul-group", s.group)); err != nil {
 		return err
 	}
 	st := &stream{service: s, wire: wire, wake: make(chan struct{}, 1), drained: make(chan struct{}, 1)}

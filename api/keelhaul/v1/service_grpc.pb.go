@@ -47,7 +47,8 @@ type KeelhaulClient interface {
 	Do(ctx context.Context, in *Call, opts ...grpc.CallOption) (*Replies, error)
 	// Stream makes many calls at once. They are answered in any order. A replica
 	// that is serving sends its response headers at once; wait for them, and no
-	// write is left in doubt by one that is not.
+	// write is left in doubt by one that is not. The header keelhaul-group is
+	// the group's id, in hexadecimal.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Calls, Replies], error)
 	// Watch is a history read that does not end. The call holds a Request with a
 	// HistoryRequest, and each reply a Response with a HistoryResponse that
@@ -153,7 +154,8 @@ type KeelhaulServer interface {
 	Do(context.Context, *Call) (*Replies, error)
 	// Stream makes many calls at once. They are answered in any order. A replica
 	// that is serving sends its response headers at once; wait for them, and no
-	// write is left in doubt by one that is not.
+	// write is left in doubt by one that is not. The header keelhaul-group is
+	// the group's id, in hexadecimal.
 	Stream(grpc.BidiStreamingServer[Calls, Replies]) error
 	// Watch is a history read that does not end. The call holds a Request with a
 	// HistoryRequest, and each reply a Response with a HistoryResponse that

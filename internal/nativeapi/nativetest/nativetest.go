@@ -31,6 +31,7 @@ type Group struct {
 // Start starts a group, which must be closed. It panics if loopback is unusable.
 func Start(replicas int, limits kv.Limits, options ...grpc.ServerOption) *Group {
 	g := &Group{Backend: backendtest.New(limits)}
+	g.SetGroup(backend.Group{ID: rand.Uint64()})
 	for range replicas {
 		r := &Replica{Backend: g.Backend, Address: "127.0.0.1:0"}
 		r.options = append(slices.Clip(options), grpc.ForceServerCodecV2(codec.Codec{}), grpc.WaitForHandlers(true))

@@ -1,0 +1,169 @@
+// Package cli holds the commands that use a group as a client does.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/client"
+)
+
+// Commands returns get, put, del, add, watch, lease, lock and epochs.
+func Commands() []*cobra.Command {
+	return []*cobra.Command{
+		getCommand(), putCommand(), delCommand(), addCommand(),
+		watchCommand(), leaseCommand(), lockCommand(), epochsCommand(),
+	}
+}
+
+// run is one run of a command.
+type run struct {
+	*client.Client
+	// ctx ends at Ctrl-C.
+	ctx     context.Context
+	command *cobra.Command
+	args    []string
+
+	endpoints         []string
+	cacert, cert, key string
+	timeout           time.Duration
+	json              bool
+}
+
+// connected gives a command the flags that reach a group, and an action.
+func connected(command *cobra.Command, action func(*run) error) *cobra.Command {
+	r := &run{command: command}
+	flags := command.Flags()
+	flags.StringSliceVar(&r.endpoints, "endpoints", nil, "the replicas' client addresses (default: $KEELHAUL_ENDPOINTS, or the nine that \"keelhaul up\" starts)")
+	flags.StringVar(&r.cacert, "cacert", os.Getenv("KEELHAUL_CACERT"), "use TLS, and trust this authority's certificate ($KEELHAUL_CACERT)")
+	flags.StringVar(&r.cert, "cert", os.Getenv("KEELHAUL_CERT"), "the client's certificate ($KEELHAUL_CERT)")
+	flags.StringVar(&r.key, "key", os.Getenv("KEELHAUL_KEY"), "the client's private key ($KEELHAUL_KEY)")
+	flags.DurationVar(&r.timeout, "timeout", 5*time.Second, "how long to wait for each answer")
+	flags.BoolVar(&r.json, "json", false, "print JSON, an object to a line")
+
+	command.ValidArgsFunction = cobra.NoFileCompletions
+	if check := command.Args; check != nil {
+		command.Args = func(command *cobra.Command, args []string) error {
+			if err := check(command, args); err != nil {
+				return fmt.Errorf("%w; usage: %s", err, command.UseLine())
+			}
+			return nil
+		}
+	}
+	command.RunE = func(command *cobra.Command, args []string) error {
+		ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		r.ctx, r.args = ctx, args
+		if err := r.connect(); err != nil {
+			return advise(err)
+		}
+		defer r.Close()
+		return advise(action(r))
+	}
+	return command
+}
+
+func (r *run) connect() (err error) {
+	config := client.Config{Endpoints: r.endpoints, Timeout: r.timeout}
+	if len(config.Endpoints) == 0 {
+		config.Endpoints = defaultEndpoints()
+	}
+	if r.cacert != "" || r.cert != "" || r.key != "" {
+		if config.TLS, err = client.LoadTLS(r.cacert, r.cert, r.key); err != nil {
+			return fmt.Errorf("%w\nkeelhaul init puts ca.crt, client.crt and client.key in DIR/keys/client", err)
+		}
+	}
+	r.Client, err = client.New(config)
+	return err
+}
+
+func defaultEndpoints() (endpoints []string) {
+	if list := os.Getenv("KEELHAUL_ENDPOINTS"); list != "" {
+		return strings.Split(list, ",")
+	}
+	for seat := range 9 {
+		endpoints = append(endpoints, fmt.Sprintf("127.0.0.1:%d", 2379+10*seat))
+	}
+	return endpoints
+}
+
+func (r *run) out() io.Writer { return r.command.OutOrStdout() }
+
+// print writes an object if --json was given, and otherwise a line of text.
+func (r *run) print(object any, format string, args ...any) error {
+	if r.json {
+		encoder := json.NewEncoder(r.out())
+		encoder.SetEscapeHTML(false)
+		return encoder.Encode(object)
+	}
+	_, err := fmt.Fprintf(r.out(), format+"\n", args...)
+	return err
+}
+
+// note tells the person something, without disturbing what a script reads.
+func (r *run) note(format string, args ...any) {
+	fmt.Fprintf(r.command.ErrOrStderr(), format+"\n", args...)
+}
+
+// interrupted reports whether Ctrl-C came, which is how endless commands end.
+func (r *run) interrupted() bool { return r.ctx.Err() != nil }
+
+// advise adds what to do next to an error.
+func advise(err error) error {
+	if err == nil {
+		return nil
+	}
+	return advised{err, adviceFor(err)}
+}
+
+type advised struct {
+	error
+	advice string
+}
+
+func (a advised) Unwrap() error { return a.error }
+
+// Error leaves out the program's name, which main puts in front.
+func (a advised) Error() string {
+	return strings.TrimSpace(strings.ReplaceAll(a.error.Error(), "keelhaul: ", "") + "\n" + a.advice)
+}
+
+func adviceFor(err error) string {
+	if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown {
+		return `Read the key with "keelhaul get" before you try again.`
+	}
+	if _, reset := errors.AsType[*client.EpochChange](err); reset {
+		return `See "keelhaul epochs", read the keys again, and start a new watch.`
+	}
+	for _, known := range []struct {
+		err    error
+		advice string
+	}{
+		{context.Canceled, ""},
+		{client.ErrUnavailable, `Nothing was changed. Check --endpoints and the TLS flags, and look at the group with "keelhaul status"; "keelhaul up" starts a local one.`},
+		{client.ErrLeaseNotFound, `It has run out or been revoked. Make another with "keelhaul lease grant".`},
+		{client.ErrCompacted, "History is trimmed as it grows. Read the keys as they are now, and go on from there."},
+		{client.ErrFutureRevision, `"keelhaul epochs" shows the latest index.`},
+		{client.ErrNotANumber, `Set the counter with "keelhaul put KEY 0", or use another key.`},
+		{client.ErrOverflow, `The counter is unchanged. Set it with "keelhaul put".`},
+		{client.ErrNoSpace, `Free some with "keelhaul del"; writes resume by themselves.`},
+		{client.ErrTooLarge, "A request may be 1.5 MiB. Split the value over several keys."},
+		{client.ErrTooMuchWork, "Use a longer prefix."},
+		{client.ErrLocked, "Leave out --no-wait to wait for it."},
+	} {
+		if errors.Is(err, known.err) {
+			return known.advice
+		}
+	}
+	return ""
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/client"
+)
+
+type epochJSON struct {
+	client.Stamp
+	Previous   client.Stamp `json:"previous"`
+	Lossy      bool         `json:"lossy"`
+	LostKeys   []string     `json:"lost_keys,omitempty"`
+	LostLeases bool         `json:"lost_leases"`
+}
+
+func epochsCommand() *cobra.Command {
+	return connected(&cobra.Command{
+		Use:   "epochs",
+		Short: "List the group's resets, and what each may have lost",
+		Long: `A group loses confirmed data only when a majority of it is corrupted, and then
+it opens a new epoch. This lists the latest such resets, oldest first.`,
+		Example: `  keelhaul epochs
+  keelhaul epochs --json`,
+		Args: cobra.NoArgs,
+	}, func(r *run) error {
+		epochs, now, err := r.Epochs(r.ctx)
+		if err != nil {
+			return err
+		}
+		var text strings.Builder
+		resets := []epochJSON{}
+		for _, epoch := range epochs {
+			reset := epochJSON{Stamp: epoch.Opened, Previous: epoch.Previous, Lossy: epoch.Lossy, LostLeases: epoch.LostLeases}
+			for _, span := range epoch.LostKeys {
+				reset.LostKeys = append(reset.LostKeys, span.String())
+			}
+			resets = append(resets, reset)
+			text.WriteString(describe(reset))
+		}
+		if len(epochs) == 0 {
+			text.WriteString("no resets on record\n")
+		}
+		return r.print(struct {
+			client.Stamp
+			Resets []epochJSON `json:"resets"`
+		}{now, resets}, "%snow at %v", &text, now)
+	})
+}
+
+func describe(reset epochJSON) string {
+	text := fmt.Sprintf("epoch %d opened at index %d\n", reset.Epoch, reset.Index)
+	switch {
+	case reset.Previous == client.Stamp{}:
+		text += "  may have lost: anything\n"
+	case reset.Lossy:
+		text += fmt.Sprintf("  may have lost: writes after %v\n", reset.Previous)
+	default:
+		text += fmt.Sprintf("  went on from %v, and lost nothing\n", reset.Previous)
+	}
+	for _, span := range reset.LostKeys {
+		text += "  may have lost: " + span + "\n"
+	}
+	if reset.LostLeases {
+		text += "  may have lost: leases, and their keys\n"
+	}
+	return text
+}

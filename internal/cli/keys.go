@@ -1,0 +1,246 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/client"
+)
+
+const (
+	pageSize = 1000
+	// maxInput is enough above the largest value for the group to refuse it.
+	maxInput = 2 << 20
+)
+
+type getOptions struct {
+	prefix, keysOnly, count bool
+	limit                   int
+	at                      uint64
+}
+
+func getCommand() *cobra.Command {
+	var o getOptions
+	command := connected(&cobra.Command{
+		Use:   "get KEY",
+		Short: "Print a key's value, or the keys under a prefix",
+		Long: `Print a key's value, or fail if there is no such key. With --prefix, print a
+line for each key, all as they were at one moment: the key, a tab, and its value.`,
+		Example: `  keelhaul get feeder/7
+  keelhaul get --prefix feeder/
+  keelhaul get --prefix --keys-only ""
+  keelhaul get --json feeder/7`,
+		Args: cobra.ExactArgs(1),
+	}, o.get)
+	command.Flags().BoolVar(&o.prefix, "prefix", false, "read every key that begins with KEY")
+	command.Flags().BoolVar(&o.keysOnly, "keys-only", false, "leave out the values")
+	command.Flags().BoolVar(&o.count, "count", false, "print only the number of keys")
+	command.Flags().IntVar(&o.limit, "limit", 0, "print at most this many keys")
+	command.Flags().Uint64Var(&o.at, "at", 0, "read the keys as they were at this `index`")
+	return command
+}
+
+func (o *getOptions) get(r *run) error {
+	span := spanOf(r.args[0], o.prefix)
+	if o.count {
+		result, err := r.Do(r.ctx, client.Count(span).At(o.at))
+		if err != nil {
+			return err
+		}
+		return r.print(struct {
+			client.Stamp
+			Count int64 `json:"count"`
+		}{result.Stamp, result.Count}, "%d", result.Count)
+	}
+
+	at, size, printed := o.at, pageSize, 0
+	for more := true; more && (o.limit <= 0 || printed < o.limit); {
+		op := client.List(span).At(at).Limit(size)
+		if o.limit > 0 {
+			op = op.Limit(min(size, o.limit-printed))
+		}
+		if o.keysOnly {
+			op = op.KeysOnly()
+		}
+		page, err := r.Do(r.ctx, op)
+		if errors.Is(err, client.ErrTooMuchWork) && size > 1 {
+			size /= 10
+			continue
+		} else if err != nil {
+			return err
+		}
+		if at == 0 {
+			at = page.Stamp.Index
+		}
+		for _, entry := range page.Entries {
+			if err := o.print(r, entry, client.Stamp{Epoch: page.Stamp.Epoch, Index: at}); err != nil {
+				return err
+			}
+			span = span.After(entry.Key)
+		}
+		printed, more = printed+len(page.Entries), page.More
+	}
+	if printed == 0 && !o.prefix {
+		return fmt.Errorf("there is no key %v; add --prefix to list those that begin with it", spanOf(r.args[0], false))
+	}
+	return nil
+}
+
+func (o *getOptions) print(r *run, entry client.Entry, stamp client.Stamp) error {
+	object := struct {
+		client.Stamp
+		entryJSON
+	}{stamp, jsonOf(entry, !o.keysOnly)}
+	switch {
+	case o.keysOnly:
+		return r.print(object, "%s", show(entry.Key))
+	case o.prefix:
+		return r.print(object, "%s\t%s", show(entry.Key), show(entry.Value))
+	}
+	return r.print(object, "%s", entry.Value)
+}
+
+type putOptions struct {
+	lease    string
+	ttl      time.Duration
+	modified uint64
+}
+
+func putCommand() *cobra.Command {
+	var o putOptions
+	command := connected(&cobra.Command{
+		Use:   "put KEY [VALUE]",
+		Short: "Write a key",
+		Long:  "Write a key. Without VALUE, the value is read from standard input.",
+		Example: `  keelhaul put feeder/7 open
+  keelhaul put plan/today < plan.json
+  keelhaul put --ttl 30s crew/4 on-site
+  keelhaul put --if-modified 0 owner me     # only if the key does not exist`,
+		Args: cobra.RangeArgs(1, 2),
+	}, o.put)
+	command.Flags().StringVar(&o.lease, "lease", "", "end the key with this lease")
+	command.Flags().DurationVar(&o.ttl, "ttl", 0, "end the key after this long, with a lease of its own")
+	command.Flags().Uint64Var(&o.modified, "if-modified", 0, "write only if the key was last written at this `index`; 0 means that it must not exist")
+	command.MarkFlagsMutuallyExclusive("lease", "ttl")
+	return command
+}
+
+func (o *putOptions) put(r *run) error {
+	value, err := r.value()
+	if err != nil {
+		return err
+	}
+	lease, err := o.leaseID(r)
+	if err != nil {
+		return err
+	}
+	key := r.args[0]
+	var conditions []client.Condition
+	if r.command.Flags().Changed("if-modified") {
+		conditions = append(conditions, client.Modified(client.Key(key), client.Equal, o.modified))
+	}
+	result, err := r.Do(r.ctx, client.If(conditions...).Then(client.Put(key, value).WithLease(lease)).Else(client.Get(key).KeysOnly()))
+	switch {
+	case err != nil:
+		return err
+	case !result.Succeeded && !result.Results[0].Found():
+		return fmt.Errorf("not written: there is no key %q; create it with --if-modified 0", key)
+	case !result.Succeeded:
+		return fmt.Errorf("not written: %q was last written at index %d; read it again", key, result.Results[0].Entry().Modified)
+	}
+	return r.print(result.Stamp, "OK (%v)", result.Stamp)
+}
+
+func (r *run) value() ([]byte, error) {
+	if len(r.args) == 2 {
+		return []byte(r.args[1]), nil
+	}
+	// Ctrl-C has to end the command even while it waits for a terminal.
+	var value []byte
+	read := make(chan error, 1)
+	go func() {
+		var err error
+		value, err = io.ReadAll(io.LimitReader(r.command.InOrStdin(), maxInput))
+		read <- err
+	}()
+	select {
+	case err := <-read:
+		return value, err
+	case <-r.ctx.Done():
+		return nil, r.ctx.Err()
+	}
+}
+
+func (o *putOptions) leaseID(r *run) (client.LeaseID, error) {
+	switch {
+	case o.lease != "":
+		return parseLease(o.lease)
+	case o.ttl < 0:
+		return 0, errors.New("--ttl must be positive")
+	case o.ttl > 0:
+		granted, err := r.Do(r.ctx, client.GrantLease(o.ttl))
+		return granted.Lease, err
+	}
+	return 0, nil
+}
+
+func delCommand() *cobra.Command {
+	var prefix, all bool
+	command := connected(&cobra.Command{
+		Use:   "del KEY",
+		Short: "Delete a key, or the keys under a prefix",
+		Long:  "Delete a key, or the keys under a prefix, and print how many there were.",
+		Example: `  keelhaul del feeder/7
+  keelhaul del --prefix feeder/`,
+		Args: cobra.ExactArgs(1),
+	}, func(r *run) error {
+		// An unset shell variable should not be able to empty a region.
+		if prefix && r.args[0] == "" && !all {
+			return errors.New("an empty prefix would delete every key; add --all if you mean that")
+		}
+		result, err := r.Do(r.ctx, client.DeleteAll(spanOf(r.args[0], prefix)))
+		if err != nil {
+			return err
+		}
+		return r.print(struct {
+			client.Stamp
+			Deleted int64 `json:"deleted"`
+		}{result.Stamp, result.Count}, "%d", result.Count)
+	})
+	command.Flags().BoolVar(&prefix, "prefix", false, "delete every key that begins with KEY")
+	command.Flags().BoolVar(&all, "all", false, "allow an empty prefix")
+	return command
+}
+
+func addCommand() *cobra.Command {
+	return connected(&cobra.Command{
+		Use:   "add KEY [DELTA]",
+		Short: "Add to a counter, exactly once",
+		Long: `Add DELTA, or 1, to a counter, and print the sum. A counter is a key that holds
+a decimal number; a missing key counts as 0. Put -- before a negative DELTA.`,
+		Example: `  keelhaul add trips
+  keelhaul add meter/12 250
+  keelhaul add spares -- -1`,
+		Args: cobra.RangeArgs(1, 2),
+	}, func(r *run) (err error) {
+		delta := int64(1)
+		if len(r.args) == 2 {
+			if delta, err = strconv.ParseInt(r.args[1], 10, 64); err != nil {
+				return fmt.Errorf("%q is not a whole number of 64 bits", r.args[1])
+			}
+		}
+		result, err := r.Add(r.ctx, r.args[0], delta)
+		if err != nil {
+			return err
+		}
+		return r.print(struct {
+			client.Stamp
+			Value int64 `json:"value"`
+		}{result.Stamp, result.Counter}, "%d", result.Counter)
+	})
+}

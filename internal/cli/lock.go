@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/client"
+)
+
+// killAfter is how long a command has to stop once it has been asked to.
+const killAfter = 2 * time.Second
+
+// exit is a variable for the sake of tests.
+var exit = os.Exit
+
+func lockCommand() *cobra.Command {
+	var options client.LockOptions
+	var noWait bool
+	command := connected(&cobra.Command{
+		Use:   "lock NAME [-- COMMAND [ARGUMENT...]]",
+		Short: "Run a command while holding a lock",
+		Long: `Wait for a lock, run a command, release the lock, and exit as the command did.
+Without a command, print the fencing token and hold the lock until Ctrl-C.
+
+If the lock may have been lost, the command gets SIGTERM, and SIGKILL two seconds
+later. A process can always be paused for longer than that, so the command also
+gets $KEELHAUL_LOCK_TOKEN, which is higher for each holder than for the last:
+have what the lock protects refuse a token below one that it has seen.`,
+		Example: `  keelhaul lock switching -- ./open-feeder 7
+  keelhaul lock --no-wait nightly -- sh -c 'backup --fence $KEELHAUL_LOCK_TOKEN'`,
+		Args: cobra.MinimumNArgs(1),
+	}, func(r *run) error {
+		acquire := r.Lock
+		if noWait {
+			acquire = r.TryLock
+		}
+		lock, err := acquire(r.ctx, r.args[0], options)
+		if err != nil {
+			return err
+		}
+		err = r.hold(lock, r.args[1:])
+		if failure := lock.Unlock(context.WithoutCancel(r.ctx)); failure != nil {
+			r.note("the lock will be released when its time to live runs out: %v", advised{error: failure})
+		}
+		if failed, ok := errors.AsType[*exec.ExitError](err); ok {
+			exit(statusOf(failed))
+			return nil
+		}
+		return err
+	})
+	command.Flags().DurationVar(&options.TTL, "ttl", 10*time.Second, "how long the lock outlives a holder that dies")
+	command.Flags().DurationVar(&options.Grace, "grace", 0, "how long to wait after a reset that lost data: the longest --ttl that anyone uses (default: --ttl)")
+	command.Flags().BoolVar(&noWait, "no-wait", false, "fail if the lock is held")
+	return command
+}
+
+func (r *run) hold(lock *client.Lock, argv []string) (err error) {
+	ctx, cancel := context.WithCancel(lock.Context())
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+	if len(argv) == 0 {
+		token := struct {
+			Token uint64 `json:"token"`
+		}{lock.Token()}
+		if err = r.print(token, "%d", lock.Token()); err == nil {
+			<-ctx.Done()
+		}
+	} else {
+		child := exec.CommandContext(ctx, argv[0], argv[1:]...)
+		child.Stdin, child.Stdout, child.Stderr = r.command.InOrStdin(), r.out(), r.command.ErrOrStderr()
+		child.Env = append(os.Environ(), fmt.Sprint("KEELHAUL_LOCK_TOKEN=", lock.Token()))
+		child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
+		child.WaitDelay = killAfter
+		err = child.Run()
+	}
+	if lost := lock.Err(); lost != nil {
+		// The cause is text only: its advice is about leases, not locks.
+		return fmt.Errorf("lost the lock %q, so check what was done under it: %v", r.args[0], lost)
+	}
+	return err
+}
+
+// statusOf reports a signal as a shell does.
+func statusOf(failed *exec.ExitError) int {
+	if status, ok := failed.Sys().(syscall.WaitStatus); ok && status.Signaled() {
+		return 128 + int(status.Signal())
+	}
+	return failed.ExitCode()
+}
