@@ -69,7 +69,7 @@ func lookBehindRevisions(events []*v1.Event) {
 
 // follow runs on the backend's goroutine, so it only hands over.
 func (h *Hub) follow(changes []byte) {
-	if h.users.Load() == 0 || len(changes) == 0 || h.feedBytes.Load() > maxFeedBytes {
+	if !h.listening.Load() || len(changes) == 0 || h.feedBytes.Load() > maxFeedBytes {
 		return
 	}
 	select {

@@ -46,8 +46,8 @@ type Hub struct {
 	running sync.WaitGroup
 	history *history
 
-	// users counts watches and barriers. While it is zero the feed is ignored.
-	users     atomic.Int64
+	// listening is false while there is no watch, and the feed is then ignored.
+	listening atomic.Bool
 	feed      chan []byte
 	feedBytes atomic.Int64
 
@@ -126,8 +126,8 @@ func (h *Hub) monitor() {
 // no changes or a repair, and before reporting progress, which must not be stale.
 func (h *Hub) poll() {
 	for sleep(h.life, pollInterval) == nil {
-		silent, due := h.pollDue(time.Now())
-		if h.users.Load() == 0 || !silent && len(due) == 0 || h.backend.Ready() != nil {
+		silent, due := h.survey(time.Now())
+		if !h.listening.Load() || !silent && len(due) == 0 || h.backend.Ready() != nil {
 			continue
 		}
 		h.barrier(h.life, func(*v1.StatusResponse) {
@@ -140,11 +140,19 @@ func (h *Hub) poll() {
 	}
 }
 
-func (h *Hub) pollDue(now time.Time) (silent bool, due []*Stream) {
+// survey also works the hub's totals out afresh, so a wrong one lasts one poll.
+func (h *Hub) survey(now time.Time) (silent bool, due []*Stream) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	silent, h.fed = !h.fed, false
+	h.listening.Store(!h.watchers.empty())
+	if len(h.feed) == 0 {
+		h.feedBytes.Store(0)
+	}
+	h.watchBytes, h.queued = 0, 0
 	for s := range h.streams {
+		h.watchBytes += s.watchBytes
+		h.queued += s.queued
 		if wait := s.reportAt.Sub(now); s.reporting > 0 && (wait <= 0 || wait > 2*progressInterval) {
 			due = append(due, s)
 		}
@@ -155,8 +163,7 @@ func (h *Hub) pollDue(now time.Time) (silent bool, due []*Stream) {
 // barrier brings the hub up to every write that was acknowledged before the
 // call, and then runs then under the mutex.
 func (h *Hub) barrier(ctx context.Context, then func(*v1.StatusResponse)) error {
-	h.users.Add(1)
-	defer h.users.Add(-1)
+	h.listening.Store(true)
 	h.mutex.Lock()
 	epochBefore, indexBefore := h.epoch, h.index
 	h.mutex.Unlock()

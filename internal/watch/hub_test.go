@@ -284,6 +284,23 @@ func TestDamagedMemoryEndsTheStreamAndHeals(t *testing.T) {
 	}
 }
 
+func TestWrongTotalsHeal(t *testing.T) {
+	tell(t, func(s *story) {
+		s.watch(Spec{Key: []byte("other")})
+		s.hub.mutex.Lock()
+		s.hub.watchBytes, s.hub.queued = 1<<30, 1<<30
+		s.hub.mutex.Unlock()
+		s.hub.listening.Store(false)
+		s.hub.feedBytes.Store(1 << 60)
+		time.Sleep(2 * pollInterval)
+		s.watch(Spec{Key: keyA})
+		revision := s.put(nil, "a")
+		if s.expectRevisions(revision, revision); s.historyReads != 0 {
+			s.Error("the feed is still ignored")
+		}
+	})
+}
+
 func TestWatchesAreLimitedBySize(t *testing.T) {
 	tell(t, func(s *story) {
 		for range maxWatchBytesInStream >> 20 {

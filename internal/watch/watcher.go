@@ -98,7 +98,7 @@ func (w *watcher) compact(revision int64) {
 func (w *watcher) enlist() {
 	s := w.stream
 	s.hub.watchers.add(w)
-	s.hub.users.Add(1)
+	s.hub.listening.Store(true)
 	if w.spec.Progress {
 		s.reporting++
 	}
@@ -110,7 +110,6 @@ func (w *watcher) enlist() {
 func (w *watcher) retire() {
 	s := w.stream
 	s.hub.watchers.remove(w)
-	s.hub.users.Add(-1)
 	if w.spec.Progress {
 		s.reporting--
 	}
