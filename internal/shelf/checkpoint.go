@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	auditTicks   = 400 // between the rounds of a checkpoint that needs nothing
-	retryTicks   = 8   // between the rounds of one that is stuck
-	verdictTicks = 40  // for which refusals count
+	auditTicks   = 1200 // between the rounds of a checkpoint that needs nothing
+	retryTicks   = 8    // between the rounds of one that is stuck
+	verdictTicks = 40   // for which refusals count
 )
 
 // A checkpoint is looked after in rounds. A round walks the tree from the root
@@ -82,6 +82,14 @@ func (v verdict) read(root sum.Hash) (uint16, bool) {
 		return 0, false
 	}
 	return v.seats, true
+}
+
+// renewVerdict keeps a verdict alive while the round that will replace it gets
+// on. With half of 2 GB missing a round takes seconds.
+func (c *checkpoint) renewVerdict() {
+	if seats, ok := c.verdict.read(c.root); ok {
+		c.verdict = newVerdict(c.root, seats, verdictTicks)
+	}
 }
 
 func (c *checkpoint) whole() bool { return c.held == c.root }
@@ -194,6 +202,7 @@ func (s *Shelf) walk() bool {
 	c := s.checkpoints[i]
 	batch := c.todo[:min(len(c.todo), s.slice>>12+4)]
 	c.todo = c.todo[len(batch):]
+	c.renewVerdict()
 	if s.saving(c) {
 		for _, w := range batch {
 			s.copyPiece(c, w)
@@ -355,14 +364,15 @@ func (s *Shelf) tickCheckpoints() {
 		if seats, ok := c.verdict.read(c.root); ok {
 			c.verdict = newVerdict(c.root, seats, c.verdict.ticks-1)
 		}
-		c.quiet = min(max(c.quiet, 0), retryTicks) + 1
+		c.quiet = min(max(c.quiet, 0), auditTicks) + 1
 		c.rest = max(min(c.rest, auditTicks), 1) - 1
 		wanted := slices.Contains(s.wanted, c.root)
 		if wanted && !c.running && !c.whole() {
 			c.rest = min(c.rest, retryTicks)
 		}
-		// Nothing settles the wants of a checkpoint that is only kept.
-		if c.running && c.rest == 0 && !wanted && !s.saving(c) && len(c.todo) == 0 {
+		// Nothing settles the wants of a checkpoint that is only kept, and a
+		// round that has long fetched nothing may be waiting for nonsense.
+		if c.running && c.rest == 0 && (!wanted || c.quiet > auditTicks) && !s.saving(c) && len(c.todo) == 0 {
 			s.restart(c)
 		}
 	}

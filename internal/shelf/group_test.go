@@ -30,6 +30,7 @@ type group struct {
 	carry   func(from int, m Message) (copies [][]byte, ticks int)
 	transit []parcel
 	now     int
+	note    string // for the message of a failure
 }
 
 type parcel struct {
@@ -90,7 +91,7 @@ func (g *group) tick() {
 		for seat, s := range g.shelves {
 			for steps, more := 0, true; more; steps++ {
 				if _, more = s.Step(); steps > 1e5 {
-					g.Fatalf("seat %d never rests", seat)
+					g.Fatalf("seat %d never rests; %s", seat, g.note)
 				}
 			}
 			for _, m := range s.Messages() {
@@ -126,7 +127,7 @@ func (g *group) until(what string, ticks int, done func() bool) {
 			return
 		}
 	}
-	g.Fatalf("not %s after %d ticks", what, ticks)
+	g.Fatalf("not %s after %d ticks; %s", what, ticks, g.note)
 }
 
 func (g *group) holds(seat int, root sum.Hash) bool {
@@ -153,7 +154,7 @@ func (g *group) whole(seat int, root sum.Hash) *store.Store {
 	}
 	loaded, err := s.Load(root, nil, small)
 	if err != nil || loaded.Root() != root {
-		g.Fatalf("seat %d cannot load %v: %v", seat, root, err)
+		g.Fatalf("seat %d cannot load %v: %v; %s", seat, root, err, g.note)
 	}
 	return loaded
 }

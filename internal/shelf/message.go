@@ -20,14 +20,16 @@ type Message struct {
 //	give: 2, the ask's nonce, items
 //	item: a length and that much of a piece; or zero and a hash that the giver lacks
 //
-// A give need not mention every hash. Neither has a checksum: a damaged piece
-// or hash is just one that nobody asked for.
+// A give need not mention every hash. To lack the checksum of the ask itself is
+// to lack all that it names. Neither message has a checksum of its own: a
+// damaged piece or hash is just one that nobody asked for.
 const (
 	askKind  = 1
 	giveKind = 2
 
 	hashSize     = len(sum.Hash{})
-	maxAskHashes = 32
+	askHashes    = 32
+	maxAskHashes = 512 // for a peer that has been refusing, and whose replies are short
 )
 
 type message struct {

@@ -162,7 +162,7 @@ func (p *pieces) readOnce(hashes []sum.Hash, wanted []int, found func(int, []byt
 			int64(items[n].offset) <= items[n-1].end()+maxGap && items[n].end() <= int64(first.offset)+maxRun {
 			n++
 		}
-		data := p.bytes(first.segment, first.offset, items[n-1].end())
+		data := p.bytes(first.segment, first.offset, items[n-1].end(), false)
 		for _, it := range items[:n] {
 			if piece := it.in(data, first.offset); piece != nil {
 				found(it.i, piece)
@@ -179,14 +179,19 @@ func (p *pieces) readOnce(hashes []sum.Hash, wanted []int, found func(int, []byt
 }
 
 // bytes returns what it can of part of a segment, good until the next call.
-func (p *pieces) bytes(number, from uint32, to int64) []byte {
+// With medium it goes past the page cache.
+func (p *pieces) bytes(number, from uint32, to int64, medium bool) []byte {
 	g := p.segment(number)
 	if g == nil {
 		return p.buffer[min(int(from), len(p.buffer)):]
 	}
 	size := int(max(0, min(to, g.size)-int64(from)))
 	p.scratch = slices.Grow(p.scratch[:0], size)[:size]
-	n, _ := g.file.ReadAt(p.scratch, int64(from))
+	read := disk.File.ReadAt
+	if medium {
+		read = disk.ReadMedium
+	}
+	n, _ := read(g.file, p.scratch, int64(from))
 	return p.scratch[:n]
 }
 
@@ -252,6 +257,15 @@ func (p *pieces) stage(hash sum.Hash, height int, piece []byte) *entry {
 	return &p.staged[len(p.staged)-1]
 }
 
+// stagedAddsUp guards against the one loss that reading cannot show: a staged
+// piece that is forgotten looks to its checkpoint like one that was written.
+func (p *pieces) stagedAddsUp() bool {
+	if n := len(p.staged); n > 0 {
+		return p.staged[n-1].end() == int64(len(p.buffer))
+	}
+	return len(p.buffer) == 0
+}
+
 // restage leaves staged only those of these entries that are intact.
 func (p *pieces) restage(entries []entry) {
 	buffer := p.buffer
@@ -279,7 +293,7 @@ func (p *pieces) flush(slice int) int {
 		size += e.span()
 	}
 	if n == 0 {
-		p.buffer, p.writeErr = p.buffer[:0], nil
+		p.writeErr = nil
 		return 0
 	}
 	g, err := p.append(p.buffer[:size])

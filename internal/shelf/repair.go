@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"math"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/sum"
@@ -29,19 +30,21 @@ type repair struct {
 	asks      []ask
 	outbox    []Message
 
-	window  int
-	quick   bool          // a reply in this tick was
-	slowest int           // the age of recent replies
-	penalty [maxSeats]int // for silence or refusal; counts like asks in flight
+	window   int
+	quick    bool          // a reply in this tick was
+	slowest  int           // the age of recent replies
+	refusing uint16        // the seats whose last reply gave nothing
+	penalty  [maxSeats]int // for silence or refusal; counts like asks in flight
 }
 
 type ask struct {
-	nonce uint64
-	seat  int
-	root  sum.Hash
-	wants []want
-	age   int
-	late  bool // its wants have been taken back, but its pieces are still welcome
+	nonce    uint64
+	seat     int
+	root     sum.Hash
+	wants    []want
+	checksum sum.Hash
+	age      int
+	late     bool // its wants have been taken back, but its pieces are still welcome
 }
 
 // Messages returns what is to be sent, once.
@@ -59,7 +62,7 @@ func (s *Shelf) Receive(from int, data []byte) {
 	defer s.catch()
 	switch m := decode(data); m.kind {
 	case askKind:
-		s.serve(from, m)
+		s.serve(from, m, sum.Of(data))
 	case giveKind:
 		s.counters.BytesReceived += uint64(len(data))
 		s.take(from, m)
@@ -67,26 +70,30 @@ func (s *Shelf) Receive(from int, data []byte) {
 	}
 }
 
-func (s *Shelf) serve(to int, m message) {
+func (s *Shelf) serve(to int, m message, checksum sum.Hash) {
 	if len(s.repair.outbox) >= maxOutbox {
 		return
 	}
-	n, size := 0, 0
-	for ; n < len(m.hashes) && size <= s.slice/4; n++ {
-		if e := s.pieces.find(m.hashes[n]); e != nil {
-			size += e.span()
+	var here, lacking []sum.Hash
+	size := 0
+	for i := 0; i < len(m.hashes) && size <= s.slice/4; i++ {
+		if e := s.pieces.find(m.hashes[i]); e != nil {
+			here, size = append(here, e.hash), size+e.span()
+		} else {
+			lacking = append(lacking, m.hashes[i])
 		}
 	}
-	reply, given := slices.Grow(begin(giveKind, m.nonce), size), make([]bool, n)
+	reply := slices.Grow(begin(giveKind, m.nonce), size)
 	empty := len(reply)
-	s.pieces.read(m.hashes[:n], func(i int, piece []byte) { reply, given[i] = appendGiven(reply, piece), true })
+	s.pieces.read(here, func(_ int, piece []byte) { reply = appendGiven(reply, piece) })
 	s.noteLosses()
-	// What is on its way here from memory is not refused.
-	if s.snapshot == nil || s.saved != m.root {
-		for i, hash := range m.hashes[:n] {
-			if !given[i] {
-				reply = appendLacking(reply, hash)
-			}
+	switch {
+	case s.snapshot != nil && s.saved == m.root: // what is on its way here from memory is not refused
+	case len(here) == 0:
+		reply = appendLacking(reply, checksum)
+	default:
+		for _, hash := range lacking {
+			reply = appendLacking(reply, hash)
 		}
 	}
 	if len(reply) > empty {
@@ -105,7 +112,9 @@ func (s *Shelf) take(from int, m message) {
 	r.asks = slices.Delete(r.asks, i, i+1)
 	r.quick, r.slowest = r.quick || a.age <= 1, max(r.slowest-1, a.age)
 	if len(m.pieces) == 0 {
-		r.penalty[from] = maxWindow / 4
+		r.penalty[from], r.refusing = maxWindow/4, r.refusing|1<<from
+	} else {
+		r.refusing &^= 1 << from
 	}
 	for _, piece := range m.pieces {
 		hash := sum.Of(piece)
@@ -117,13 +126,17 @@ func (s *Shelf) take(from int, m message) {
 	if a.late || c == nil {
 		return
 	}
+	all := slices.Contains(m.hashes, a.checksum)
 	for _, w := range a.wants {
-		if slices.Contains(m.hashes, w.hash) {
+		if all || slices.Contains(m.hashes, w.hash) {
 			w.refused |= 1 << from
-		}
-		if !s.arrived(c, w) {
+			c.requeue(w)
+		} else if !s.arrived(c, w) {
 			c.requeue(w)
 		}
+	}
+	if len(m.hashes) > 0 {
+		c.renewVerdict()
 	}
 }
 
@@ -179,10 +192,15 @@ func (s *Shelf) ask() {
 func (s *Shelf) askOnce(c *checkpoint, queue *[]want) {
 	r := &s.repair
 	a := ask{root: c.root}
-	for ; len(*queue) > 0 && len(a.wants) < maxAskHashes; *queue = (*queue)[1:] {
+	for limit := askHashes; len(*queue) > 0 && len(a.wants) < limit; *queue = (*queue)[1:] {
 		w := (*queue)[0]
-		if s.arrived(c, w) {
+		// It may have come for another root. Looking is dear, so look first and last.
+		if (w.refused == 0 || r.reachable&^w.refused == 0) && s.arrived(c, w) {
 			continue
+		}
+		// A piece that is here, and is not the node that it should be, is past help.
+		if w.height > 0 && s.pieces.find(w.hash) != nil {
+			w.refused = math.MaxUint16
 		}
 		if r.reachable&^w.refused == 0 {
 			c.refusers &= w.refused &^ (1 << s.seat)
@@ -191,7 +209,9 @@ func (s *Shelf) askOnce(c *checkpoint, queue *[]want) {
 			continue
 		}
 		if len(a.wants) == 0 {
-			a.seat = r.choose(r.reachable &^ w.refused)
+			if a.seat = r.choose(r.reachable &^ w.refused); r.refusing&(1<<a.seat) != 0 {
+				limit = maxAskHashes
+			}
 		} else if w.refused&(1<<a.seat) != 0 {
 			break
 		}
@@ -199,9 +219,9 @@ func (s *Shelf) askOnce(c *checkpoint, queue *[]want) {
 	}
 	if len(a.wants) > 0 {
 		r.nonce++
-		a.nonce = r.nonce
-		r.asks = append(r.asks, a)
-		r.outbox = append(r.outbox, Message{a.seat, encodeAsk(a.nonce, a.root, a.wants)})
+		data := encodeAsk(r.nonce, a.root, a.wants)
+		a.nonce, a.checksum = r.nonce, sum.Of(data)
+		r.asks, r.outbox = append(r.asks, a), append(r.outbox, Message{a.seat, data})
 	}
 }
 

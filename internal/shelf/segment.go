@@ -41,6 +41,8 @@ type segment struct {
 	file    disk.File
 	size    int64
 	entries []entry
+	used    int64 // by marked pieces, when there were this many entries:
+	counted int
 	copying bool // some of its pieces have moved, and are not yet durable there
 }
 
@@ -51,13 +53,13 @@ type entry struct {
 	marks  uint32 // a bit for each checkpoint that uses the piece
 }
 
-func (e entry) size() int   { return int(e.shape & maxPiece) }
-func (e entry) height() int { return int(e.shape >> 28) }
-func (e entry) span() int   { return frameSize + (e.size()+7)&^7 }
-func (e entry) end() int64  { return int64(e.offset) + int64(e.span()) }
+func (e *entry) size() int   { return int(e.shape & maxPiece) }
+func (e *entry) height() int { return int(e.shape >> 28) }
+func (e *entry) span() int   { return frameSize + (e.size()+7)&^7 }
+func (e *entry) end() int64  { return int64(e.offset) + int64(e.span()) }
 
 // in returns the piece if it is intact in data, which begins at this offset of the file.
-func (e entry) in(data []byte, offset uint32) []byte {
+func (e *entry) in(data []byte, offset uint32) []byte {
 	start := int(e.offset) - int(offset) + frameSize
 	if start < 0 || start+e.size() > len(data) || sum.Of(data[start:start+e.size()]) != e.hash {
 		return nil
@@ -66,13 +68,13 @@ func (e entry) in(data []byte, offset uint32) []byte {
 }
 
 // framed is like in, and also checks the frame, without which a scan would miss the piece.
-func (e entry) framed(data []byte, offset uint32) bool {
+func (e *entry) framed(data []byte, offset uint32) bool {
 	var frame [frameSize]byte
 	return e.offset >= offset && e.in(data, offset) != nil &&
-		[frameSize]byte(data[e.offset-offset:]) == [frameSize]byte(appendFrame(frame[:0], e, nil))
+		[frameSize]byte(data[e.offset-offset:]) == [frameSize]byte(appendFrame(frame[:0], *e, nil))
 }
 
-func (e entry) isNode() bool { return e.size() == store.NodeSize }
+func (e *entry) isNode() bool { return e.size() == store.NodeSize }
 
 func guard(shape uint32) uint32 { return uint32(mix(uint64(shape), 0) >> 32) }
 

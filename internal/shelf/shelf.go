@@ -190,10 +190,6 @@ func (s *Shelf) Tick(reachable uint16) {
 		return
 	}
 	defer s.catch()
-	if s.seal != s.sealed() {
-		s.err = ErrConfused
-		return
-	}
 	s.pieces.due = true
 	s.track()
 	s.tickUpkeep()
@@ -209,6 +205,10 @@ func (s *Shelf) Step() (written int, more bool) {
 		return 0, false
 	}
 	defer s.catch()
+	if s.seal != s.sealed() || !s.pieces.stagedAddsUp() {
+		s.err = ErrConfused
+		return 0, false
+	}
 	more = s.scrub()
 	more = s.walk() || more
 	more = s.clean() || s.supply() || more
@@ -297,7 +297,7 @@ func (s *Shelf) source(hashes []sum.Hash, found func(int, []byte)) {
 	s.noteLosses()
 }
 
-func (s *Shelf) sealed() uint64 { return mix(uint64(s.slice), uint64(s.seat)) }
+func (s *Shelf) sealed() uint64 { return mix(mix(0, uint64(s.slice)), uint64(s.seat)) }
 
 func mix(a, b uint64) uint64 {
 	const odd = 0x9e3779b97f4a7c15

@@ -7,21 +7,23 @@ import (
 )
 
 const (
-	hurrySlices = 16 // scrubbed in a tick after a hit, in place of one
-	watchTicks  = 20 // in which every file's name and length are checked
-	slackSlices = 4 * segmentSlices
+	hurrySlices  = 16 // scrubbed in a tick after a hit, in place of one
+	watchTicks   = 20 // in which every file's name and length are checked
+	mediumPasses = 8  // in which each segment is read once from the device, not the cache
+	slackSlices  = 4 * segmentSlices
 )
 
 // upkeep is the work that never ends: scrubbing, and taking back space.
 type upkeep struct {
-	cursor  place  // the next entry to scrub
+	cursor  place // the next entry to scrub
+	passes  uint32
 	credit  int    // slices that may be scrubbed before the next tick
 	hurry   int    // segments to scrub before slowing down
 	watched uint32 // the last segment whose file was looked at
 
-	allowed  bool // Keep has been called
-	hoarding bool // a fetch was given up, and no other has begun
-	replan   bool
+	allowed  bool   // Keep has been called
+	hoarding bool   // a fetch was given up, and no other has begun
+	replan   bool   // marks have come or gone in bulk
 	active   uint32 // the active segment when the victim was chosen
 	victim   uint32 // the segment that is being emptied, if there is such a one
 }
@@ -62,10 +64,14 @@ func (s *Shelf) scrub() bool {
 	for n := 0; n < hurrySlices/4 && u.credit > 0 && len(p.segments) > 0; n++ {
 		u.credit--
 		g := p.next(u.cursor.segment)
+		if g.number < u.cursor.segment {
+			u.passes++
+		}
 		if g.number != u.cursor.segment {
 			u.cursor = place{segment: g.number}
 		}
-		end, ok := p.verify(g, int(u.cursor.entry), s.slice)
+		medium := u.hurry == 0 && (g.number+u.passes)%mediumPasses == 0
+		end, ok := p.verify(g, int(u.cursor.entry), s.slice, medium)
 		if u.cursor.entry = uint32(end); !ok || end >= len(g.entries) {
 			u.cursor, u.hurry = place{segment: g.number + 1}, max(u.hurry, 1)-1
 		}
@@ -79,7 +85,7 @@ func (s *Shelf) scrub() bool {
 
 // verify checks the pieces in about size bytes of a segment, and the index's
 // account of them. It returns the first entry that it did not reach.
-func (p *pieces) verify(g *segment, from, size int) (end int, ok bool) {
+func (p *pieces) verify(g *segment, from, size int, medium bool) (end int, ok bool) {
 	if from >= len(g.entries) {
 		return from, true
 	}
@@ -87,7 +93,7 @@ func (p *pieces) verify(g *segment, from, size int) (end int, ok bool) {
 	for end = from + 1; end < len(g.entries) && g.entries[end].end() <= int64(start)+int64(size); {
 		end++
 	}
-	data := p.bytes(g.number, start, g.entries[end-1].end())
+	data := p.bytes(g.number, start, g.entries[end-1].end(), medium)
 	for i := from; i < end; i++ {
 		if !g.entries[i].framed(data, start) {
 			return i, false
@@ -105,7 +111,7 @@ func (s *Shelf) clean() bool {
 		return false
 	}
 	if u.replan || u.active != p.active {
-		u.replan, u.active, u.victim = false, p.active, s.chooseVictim()
+		u.replan, u.active, u.victim = false, p.active, s.chooseVictim(u.replan)
 	}
 	g := p.segment(u.victim)
 	if g == nil {
@@ -119,7 +125,7 @@ func (s *Shelf) clean() bool {
 	}
 	p.remove(g)
 	_ = p.dir.Remove(segmentName(g.number)) // if it stays, the next Open finds it
-	u.replan = true
+	u.victim = s.chooseVictim(false)
 	return true
 }
 
@@ -139,19 +145,16 @@ func (s *Shelf) mayClean() bool {
 // chooseVictim returns the emptiest segment, if it is quite empty or the files
 // are over their budget. The budget has room for a second checkpoint even when
 // there is none: most pieces die by themselves, and moving them first is waste.
-func (s *Shelf) chooseVictim() (victim uint32) {
+func (s *Shelf) chooseVictim(recount bool) (victim uint32) {
 	var total, live, largest int64
 	emptiest := 0.9
 	for _, g := range s.pieces.segments {
-		var used int64
-		for _, e := range g.entries {
-			if e.marks != 0 {
-				used += int64(e.span() + rowSize)
-			}
+		if recount || g.counted != len(g.entries) {
+			g.count()
 		}
 		size := max(g.size, int64(s.slice)) // so that tiny files cannot pile up
-		total, live = total+size, live+used
-		if share := float64(used) / float64(size); share < emptiest && g.number != s.pieces.active && !g.copying {
+		total, live = total+size, live+g.used
+		if share := float64(g.used) / float64(size); share < emptiest && g.number != s.pieces.active && !g.copying {
 			victim, emptiest = g.number, share
 		}
 	}
@@ -164,6 +167,15 @@ func (s *Shelf) chooseVictim() (victim uint32) {
 		return staging
 	}
 	return victim
+}
+
+func (g *segment) count() {
+	g.used, g.counted = 0, len(g.entries)
+	for i := range g.entries {
+		if e := &g.entries[i]; e.marks != 0 {
+			g.used += int64(e.span() + rowSize)
+		}
+	}
 }
 
 // evacuate stages copies of about size bytes of the marked pieces in a segment.

@@ -30,6 +30,7 @@ type entry struct {
 // find returns the slot of the last entry that is not above key.
 func (x *index) find(key []byte) uint32 {
 	p := x.pages[x.top.search(key)]
+	prefetch(p.entries)
 	return p.entries[p.search(key)].slot
 }
 

@@ -160,12 +160,19 @@ func (s *Store) recordsFrom(key []byte) (records, next []byte) {
 // find returns the proved chunk that answers for a key.
 func (s *Store) find(key []byte) chunk {
 	for i, slot := range s.recent {
-		if int(slot) < len(s.blocks) && s.blocks[slot].size > 0 && s.peek(slot).covers(key) {
+		if int(slot) >= len(s.blocks) || s.blocks[slot].size == 0 {
+			continue
+		}
+		if c := s.peek(slot); c.covers(key) {
 			s.recent[0], s.recent[i] = slot, s.recent[0]
-			return s.open(slot)
+			s.prove(&c)
+			return c
 		}
 	}
-	c := s.open(s.index.find(key))
+	slot := s.index.find(key)
+	s.prefetchSlot(slot)
+	prefetch(s.arena.bytes(s.blocks[slot]))
+	c := s.open(slot)
 	check(c.covers(key), "the index leads to the wrong chunk")
 	s.recent = [2]uint32{c.slot, s.recent[0]}
 	return c
@@ -182,9 +189,13 @@ func (s *Store) peek(slot uint32) chunk {
 // open returns a chunk whose bytes were just proved up to the root.
 func (s *Store) open(slot uint32) chunk {
 	c := s.peek(slot)
-	check(sum.Of(c.data) == s.tree.leaf(slot), "a chunk does not match its hash")
-	check(s.tree.proves(slot), "a node of the tree does not match its hash")
+	s.prove(&c)
 	return c
+}
+
+func (s *Store) prove(c *chunk) {
+	check(sum.Of(c.data) == s.tree.leaf(c.slot), "a chunk does not match its hash")
+	check(s.tree.proves(c.slot), "a node of the tree does not match its hash")
 }
 
 func (s *Store) account(size, lost int) {

@@ -1,0 +1,160 @@
+package shelf
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+var benchRecords = flag.Int("records", 8_000_000, "records of 256 bytes in a benchmark's store")
+
+// BenchmarkLifeOfACheckpoint logs the cost of each thing that happens to one, on a real disk.
+func BenchmarkLifeOfACheckpoint(b *testing.B) {
+	options, paths := store.Options{OffHeap: true}, []string{b.TempDir(), b.TempDir()}
+	state, value := store.New(options), make([]byte, 224)
+	put := func(n int) {
+		le.PutUint64(value, rand.Uint64())
+		state.Put(fmt.Appendf(nil, "/grid/region-1/setpoint/%08d", n), value)
+	}
+	for n := range *benchRecords {
+		put(n)
+	}
+	var (
+		shelves [2]*Shelf
+		slowest time.Duration
+		ticked  time.Time
+		// The second shelf answers for all eight peers of the first.
+		reachable = [2]uint16{0x1fe, 1}
+	)
+	check := func(err error) {
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	open := func(seat int) {
+		var err error
+		shelves[seat], err = Open(disk.OS(paths[seat]), Options{Seat: seat})
+		check(err)
+	}
+	// Both shelves share one thread, so a fetch pays for the serving too.
+	runUntil := func(done func() bool) {
+		for !done() {
+			tick := time.Since(ticked) > 25*time.Millisecond
+			for seat, s := range shelves {
+				start := time.Now()
+				if tick {
+					s.Tick(reachable[seat])
+					ticked = start
+				}
+				s.Step()
+				slowest = max(slowest, time.Since(start))
+				for _, m := range s.Messages() {
+					peer := shelves[1-seat]
+					peer.Receive(seat, m.Data)
+					for _, reply := range peer.Messages() {
+						s.Receive(m.To, reply.Data)
+					}
+				}
+			}
+		}
+	}
+	timed := func(what string, do func()) {
+		start := time.Now()
+		shelves[0].counters = Counters{}
+		slowest = 0
+		do()
+		fmt.Printf("%-34s %6.2f s, slowest step %3d ms; wrote %4d MB, received %d B; disk %.2f x state\n",
+			what, time.Since(start).Seconds(), slowest.Milliseconds(), shelves[0].counters.BytesWritten>>20,
+			shelves[0].counters.BytesReceived, float64(used(paths[0]))/float64(state.Size()))
+	}
+	var root sum.Hash
+	save := func() {
+		root = state.Root()
+		shelves[0].Save(state.Snapshot())
+		runUntil(func() bool { return shelves[0].holds(root) })
+	}
+	open(0)
+	open(1)
+	timed("first save", save)
+	for range 5 {
+		shelves[0].Keep(roots(root))
+		for range *benchRecords / 32 {
+			put(rand.IntN(*benchRecords))
+		}
+		timed("save, 3% of records changed", save)
+	}
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	fmt.Printf("heap of store and shelf: %d MB\n", stats.HeapAlloc>>20)
+	shelves[0].Close()
+	timed("open", func() { open(0) })
+	shelves[0].Keep(roots(root))
+	load := func(old *store.Store) func() {
+		return func() {
+			var err error
+			state, err = shelves[0].Load(root, old, options)
+			check(err)
+		}
+	}
+	timed("load over itself", load(state))
+	state.Close()
+	timed("load from nothing", load(nil))
+	defer func() { state.Close() }()
+
+	shelves[1].Want(roots(root))
+	timed("fetch all into an empty shelf", func() { runUntil(func() bool { return shelves[1].holds(root) }) })
+
+	s := shelves[0]
+	g := s.pieces.segments[len(s.pieces.segments)-2]
+	e := g.entries[slices.IndexFunc(g.entries, func(e entry) bool { return e.marks != 0 })]
+	_, err := g.file.WriteAt([]byte("rot"), int64(e.offset)+frameSize)
+	check(err)
+	s.Want(roots(root))
+	timed("mend one piece", func() {
+		s.source(roots(e.hash), func(int, []byte) {})
+		runUntil(func() bool { return s.holds(root) })
+	})
+	timed("scrub all after that hit", func() { runUntil(func() bool { return s.upkeep.hurry == 0 }) })
+
+	shelves[1].Want(nil)
+	for _, shelf := range shelves {
+		for _, g := range shelf.pieces.segments {
+			for i, e := range g.entries {
+				if e.height() == 0 && e.hash[0]%2 == 0 {
+					_, err := g.file.WriteAt([]byte("rot"), int64(g.entries[i].offset)+frameSize)
+					check(err)
+				}
+			}
+			shelf.pieces.rescan(g.number)
+		}
+	}
+	timed("stuck, half of the chunks gone", func() {
+		runUntil(func() bool { lacking := s.Report().Lacking; return len(lacking) > 0 && lacking[0].Stuck })
+	})
+	timed("salvage", func() {
+		salvaged, err := s.Salvage(root)
+		check(err)
+		runUntil(func() bool { return s.holds(salvaged) })
+	})
+}
+
+func used(path string) (size int64) {
+	names, _ := filepath.Glob(filepath.Join(path, "*"))
+	for _, name := range names {
+		if info, err := os.Stat(name); err == nil {
+			size += info.Size()
+		}
+	}
+	return size
+}
