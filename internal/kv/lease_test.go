@@ -76,7 +76,7 @@ func (g group) wait(duration time.Duration) {
 func (g group) endsAfter(duration, slack time.Duration) {
 	g[0].t.Helper()
 	leases := g[0].totals().Leases
-	if g.wait(duration); g[0].totals().Leases != leases {
+	if g.wait(duration); leases == 0 || g[0].totals().Leases != leases {
 		g[0].t.Fatal("a lease ended early")
 	}
 	if g.wait(slack); g[0].totals().Leases+g[0].totals().Keys != 0 {
