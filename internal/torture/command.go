@@ -53,7 +53,7 @@ Scenarios:
 	flags.IntVar(&o.Group.Replicas, "replicas", 9, "the size of the group")
 	flags.StringVar(&o.Group.Parent, "dir", "", "where the group's files go while it runs (default: the temporary directory)")
 	flags.DurationVar(&o.Group.GiveUpAfter, "give-up-after", 0, "make the group reset after this long in doubt")
-	flags.Int64Var(&preload, "preload", 32, "MiB of records to load first and audit last")
+	flags.Int64Var(&preload, "preload", 64, "MiB of records to load first and audit last")
 	flags.IntVar(&o.Rate, "rate", 0, "requests a second of background load, besides the recorded clients")
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "for how long random or outside faults go on")
 	flags.DurationVar(&o.Settle, "settle", Patience+3*time.Second, "the least time that load goes on after the last fault")

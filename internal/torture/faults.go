@@ -25,13 +25,12 @@ func names(seats []int) string {
 
 // begin puts a fault on the record, and returns the function that ends it.
 func (r *run) begin(what string, seats []int, corrupts bool) (end func()) {
-	fault := Fault{What: what, Start: r.now(), Seats: slices.Clone(seats), Corrupts: corrupts}
+	start := r.now()
 	r.say("%s: %s", what, names(seats))
-	return func() {
-		fault.End = r.now()
-		r.locked(func() { r.record.Faults = append(r.record.Faults, fault) })
-	}
+	return func() { r.keepFault(Fault{what, start, r.now(), slices.Clone(seats), corrupts}) }
 }
+
+func (r *run) keepFault(f Fault) { r.locked(func() { r.record.Faults = append(r.record.Faults, f) }) }
 
 // outage applies a fault that corrupts nothing to some seats at once.
 func (r *run) outage(what string, seats []int, apply func(seat int) (undo func())) (undo func()) {
@@ -123,8 +122,9 @@ func between(random *rand.Rand, least, most time.Duration) time.Duration {
 	return least + time.Duration(random.Int64N(int64(most-least)))
 }
 
-// corrupt carries out an order on some seats at once, with a different seed for each.
-func (r *run) corrupt(order inject.Order, seats ...int) (hit bool) {
+// corrupt carries out an order on some seats at once, with a different seed for
+// each. Only those that it hit count as corrupt, and it reports whether all were.
+func (r *run) corrupt(order inject.Order, seats ...int) bool {
 	what := strings.TrimSuffix(order.Fault+" "+order.In, " ")
 	if order.Supervisor {
 		what += " of the supervisor"
@@ -132,7 +132,9 @@ func (r *run) corrupt(order inject.Order, seats ...int) (hit bool) {
 	if order.Count > 1 && order.Count < inject.All {
 		what += fmt.Sprint(" ×", order.Count)
 	}
-	defer r.begin(what, seats, true)()
+	var hit []int
+	start := r.now()
+	r.say("%s: %s", what, names(seats))
 	atOnce(seats, func(seat int) {
 		order := order
 		order.Seed += r.Seed<<32 + uint64(seat)<<24
@@ -142,9 +144,13 @@ func (r *run) corrupt(order inject.Order, seats ...int) (hit bool) {
 			return
 		}
 		r.must(err)
-		r.locked(func() { hit = true })
+		r.locked(func() { hit = append(hit, seat) })
 	})
-	return hit
+	if len(hit) > 0 {
+		r.keepFault(Fault{what, start, r.now(), hit, true})
+	}
+	r.locked(func() { r.misses += len(seats) - len(hit) })
+	return len(hit) == len(seats)
 }
 
 // corruptCold corrupts replicas while they are down, so that memory cannot cure the disk.

@@ -53,8 +53,9 @@ type run struct {
 	injections io.Writer
 
 	writers, watchers []*actor
-	// record is guarded by the recorder's mutex, as is err.
+	// record is guarded by the recorder's mutex, as are misses and err.
 	record Record
+	misses int
 	err    error
 }
 
@@ -97,6 +98,9 @@ func Run(ctx context.Context, options Options) (*Record, error) {
 	}
 	if r.group != nil && r.group.Exits() > 0 {
 		r.record.Notes = append(r.record.Notes, fmt.Sprintf("%d times a whole replica ended by itself, and was started again as a service manager would", r.group.Exits()))
+	}
+	if r.misses > 0 {
+		r.record.Notes = append(r.record.Notes, fmt.Sprintf("%d injections found nothing to damage", r.misses))
 	}
 	r.record.Ops = r.ops
 	return &r.record, errors.Join(r.err, ctx.Err())

@@ -1,0 +1,59 @@
+# Judging real groups
+
+The simulator cannot show that the running program keeps its promises: it has no Go runtime to corrupt, no
+kernel and no gRPC. `keelhaul-lab torture` hurts real processes and judges only what clients saw.
+
+## Recording is kept apart from judging
+
+The judge is a pure function of a record, with one verdict for each promise. That lets a test doctor an honest
+record and name exactly the checks that must then fail, and lets `keelhaul-lab judge` reread an old run. A check
+that examined nothing, or ran out of time, is *undecided* and fails the run. So does a scenario whose fault
+found nothing to damage.
+
+To try the judge before there was a server, we pointed it at three etcd 3.7.4 members:
+
+| what was done to etcd | result |
+| --- | --- |
+| each member killed, then each paused (22,338 answers, 30 unknown outcomes) | all 11 checks that apply held |
+| all three put back to a copy of their disks from 2 s before | 7 broke: linearizable, durable, both stamp checks, adds, leases, watches |
+
+## Keeping the search small
+
+Each write with an unknown outcome can double a linearizability search, and faults make many. We did not try the
+plain search. Every value is unique and a failed compare-and-set reports what it found, so an unknown write either
+was seen, and took effect before that reply, or was not, and can be left out. Keys are retired every 5 s, which
+held a key to about 600 requests in the runs above. Retired keys are still read now and then, and all at the end.
+Counters need no search: every add is of one, so a total has a lower bound, an upper bound and no twin.
+
+A new epoch starts each key from any value that somebody wrote. Whether the epoch was allowed is its own check.
+
+## When is corruption still "a minority"?
+
+A replica may not notice damage for a while, so its saying `serving` proves nothing. The judge counts a replica
+as corrupt until there have been 30 s without any fault, which is what the promise allows. Random runs keep to
+one minority between such calms. Recovery ends at a replica's *last* lapse, not its first `serving`: in one
+trial a stand-in server on the real supervisor served on after a memory injection, and lapsed 13 s after the last one.
+
+## Faults without root
+
+- **Partitions** go through a relay for each ordered pair. A cut holds bytes back and closes nothing, as a dead
+  wire does. Relays cost time on every hop, so only scenarios that cut use them.
+- **A full disk** is a file size limit of zero on the live process. It is harsher than the real thing, since
+  overwrites fail too. A small tmpfs would be truer, but takes user namespaces, which many machines forbid.
+- **Power loss** is not covered: `kill -9` leaves the page cache. That takes other machines, and `--endpoints`.
+
+## Aiming without symbols
+
+- **Counters** are heap words that rose a little at each of three looks, and are not pointers.
+- **A forged record in memory** must fool the hash tree. The injector hashes every length of a slab's first block
+  until it finds one of the hashes in the heap, changes the chunk, and climbs to the root the same way. In the test
+  the real store then passes its own scrub, with a different root. Only other replicas can tell.
+- **Telling chunks from the rest.** Our first guess was that a mapping of whole 2 MiB slabs is the store's. It is
+  also the size of a C thread's stack, and slabs merge with the runtime's tables: the forgery missed in 4 of 5
+  tries. Going by long runs of resident pages, it hit in 15 of 15.
+
+## Known gaps
+
+- A seed fixes the faults, not the timing, nor what lies at an address. A failure leaves its record, not a replay.
+- The bounds on memory and disk use the size that the group itself reports for its state.
+- An old mark and old data are never combined, since together they look like a restart.
