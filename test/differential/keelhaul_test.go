@@ -18,7 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
-var inProcess = flag.Bool("in-process", true, "test the client port and the state machine alone, without replicas")
+var inProcess = flag.Bool("in-process", false, "test the client port and the state machine alone, without replicas")
 
 // startKeelhaul builds the program, starts a group, and returns its addresses.
 func startKeelhaul(t *testing.T) (addresses []string) {
