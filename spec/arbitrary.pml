@@ -46,7 +46,7 @@ inline arbitrary_replicas() {
 		replica[s].promise = BALLOT(replica[s].head);
 		do :: break :: replica[s].promise < OLD_BALLOTS -> replica[s].promise++ od;
 		if :: replica[s].whole = true :: replica[s].head != EMPTY fi;
-		ANY(replica[s].voter);
+		if :: skip :: replica[s].head != EMPTY -> replica[s].voter = true fi;
 		b = replica[s].promise;
 		if
 		:: skip

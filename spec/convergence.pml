@@ -1,6 +1,8 @@
 /* Convergence and closure from every well-formed state with OLD_BALLOTS ballots and at
  * most OLD_ENTRIES entries. Faults have stopped and the channels are flushed. Replicas
- * interleave freely, but a timer fires only when nothing else can happen. */
+ * interleave freely, but a timer fires only when nothing else can happen.
+ *
+ * ONE_DOWN keeps a replica down for ever, and GIVE_UP resets in doubt. */
 
 #define SYNCHRONOUS
 #define BALLOTS (OLD_BALLOTS + 2)
@@ -17,8 +19,9 @@ byte newest = OLD_BALLOTS;	/* the highest certified ballot */
 byte settled_in;		/* the ballot in which the group first settled */
 bool written;			/* a client has written since */
 
-/* Bounds must not cut a run short here, or they could hide one that never converges. */
-#define ROOM          true
+/* A leader appends once its ballot has committed something. No bound may hold it back here:
+ * that could hide a run that never converges. */
+#define ROOM          COMMITTED(OPENING(ME.promise), TIP(me))
 #define WRITES        (settled_in && !written)
 #define on_eviction() skip
 
@@ -50,6 +53,7 @@ inline collect_garbage() {
 		:: else -> roster[j] = (SOME(READS, j) -> roster[j] : 0); j--
 		od;
 		ballot[i].base = EMPTY;
+		ballot[i].last_reset = 0;
 		ballot[i].founders = (ballot[i].length > 0 -> ballot[i].founders & (NEEDY(0) | NEEDY(1) | NEEDY(2)) : 0);
 		ballot[i].resets = ballot[i].resets && ballot[i].length == 0 && ballot[i].owner != NOBODY
 	}
@@ -80,8 +84,9 @@ inline campaign(me) {
 	promise_to(me, newest)
 }
 
+#define ABLE(s)         (replica[s].voter && replica[s].whole && LISTED(s, replica[s].head))
 #define MAY_CAMPAIGN(s) (replica[s].here && !SOME(WORKING, _) && \
-                         (ELECT(replica) && replica[s].whole || WILL_RESET))
+                         (ELECT(replica) && ABLE(s) || WILL_RESET))
 
 proctype Timers() {
 end:	do

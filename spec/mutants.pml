@@ -54,7 +54,7 @@
 /* Admission without compare-and-swap. */
 #ifdef BLIND_ADMISSION
 #undef ADMISSIBLE
-#define ADMISSIBLE(s, in, tip) (HOLDER(tip, s) != (in) && ASKED(s, in, 0))
+#define ADMISSIBLE(s, in, tip) (HOLDER(tip, s) != (in) && ASKED(s, in, 0, 0))
 #endif
 
 /* One round of answers starts a reset. */
@@ -93,6 +93,12 @@
 #ifdef LEADER_BY_REACH
 #undef WORKING
 #define WORKING(s, _) (LEADER(s) && MAJORITY(ANSWERED, replica, _))
+#endif
+
+/* A leader admits only others. */
+#ifdef NO_SELF_ADMISSION
+#undef ADMISSIBLE
+#define ADMISSIBLE(s, in, tip) ((s) != me && HOLDER(tip, s) != (in) && ASKED(s, in, HOLDER(tip, s), BALLOT(tip)))
 #endif
 
 /* There is no reset. */

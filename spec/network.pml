@@ -9,14 +9,15 @@
                               !ABOVE(VOTE_HEAD(replica[s]), tip))
 #define ACKED(s, in, e)      (SAYS(s, in) && MAY_ACK(replica[s]) && \
                               replica[s].promise == BALLOT(e) && replica[s].head >= (e))
-#define ASKED(s, in, old)    (SAYS(s, in) && !replica[s].voter && replica[s].whole && \
-                              HOLDER(replica[s].head, s) == (old))
+#define ASKED(s, in, old, b) (SAYS(s, in) && !replica[s].voter && replica[s].whole && replica[s].promise == (b) && \
+                              BALLOT(replica[s].head) == (b) && HOLDER(replica[s].head, s) == (old))
 /* Each replica offers its promise and its log; to itself too, so a leader saves its tip. */
 #define OFFERS(F)            F(0) F(1) F(2)
 #define BALLOT_OFFERED(s)    (replica[s].here -> replica[s].promise : 0)
 #define LOG_OFFERED(s)       (replica[s].here && (replica[s].whole || LEADER(s)))
 #define LOG(s)               TIP(s)
 
+/* With all words at hand, counting finds only the last committed entry. */
 #define LAST_COMMITTED(e) (!COMMITTED(e + 1, ME.head))
 #define publish(s)           skip
 #define forget_votes(b)      skip
@@ -35,7 +36,7 @@ short acks[ENTRIES];			/* a bit for each WHO at or past this entry */
 #define ACKED(s, in, e)      ((in) != NOBODY && (acks[e] >> WHO(s, in) & 1))
 /* More than can happen: an incarnation has asked to replace every one before it. It cannot
  * have named a later one, since no roster listed that while it lived. */
-#define ASKED(s, in, old)    ((in) <= replica[s].incarnation && ((old) < (in) || (old) == NOBODY))
+#define ASKED(s, in, old, b) ((in) <= replica[s].incarnation && ((old) < (in) || (old) == NOBODY))
 
 #if ENTRIES > 13
 #error "OFFERS does not reach every entry"

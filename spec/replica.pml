@@ -29,7 +29,7 @@ inline take(s, tip) {
 	replica[s].head = tip;
 	replica[s].whole = true;
 	if
-	:: FOUNDER(s, tip) && SEATED(s, tip) -> replica[s].voter = true
+	:: FOUNDER(s, tip) && LISTED(s, tip) && BALLOT(tip) == replica[s].promise -> replica[s].voter = true
 	:: else
 	fi;
 	done(s)
@@ -47,34 +47,38 @@ inline admit(s, in) {
 	appended()
 }
 
-inline open(previous, opened_epoch) {
+inline open(previous) {
 	MINE.owner = me;
 	MINE.base = previous;
-	MINE.epoch = opened_epoch;
+	MINE.epoch = EPOCH(previous);
+	MINE.last_reset = ballot[BALLOT(previous)].last_reset;
 	MINE.length = 1;
-	roster[OPENING(ME.promise)] = (previous == EMPTY -> 63 : roster[previous]);
+	roster[OPENING(ME.promise)] = (previous == EMPTY -> VACANT : roster[previous]);
 	forget_votes(ME.promise)
 }
 
 #define CANDIDATE (MINE.length == 0 && (MINE.owner == me || MINE.owner == ANYONE))
 
-inline win() { j = ME.head; open(j, EPOCH(j)); appended() }
+inline win() { j = ME.head; open(j); appended() }
 
-/* A reset counts seats, blank or not. The candidate has the promise of all but the seat
- * `absent`, and no ordinary election is possible among them. It goes on from the best whole
- * log that they have, which may be lower than a head whose bytes are gone. */
-#define JOINS(s, absent)       ((s) == (absent) || replica[s].here && replica[s].promise == ME.promise && \
-                                MAY_FOUND(s, ME.promise))
+/* A reset counts seats, blank or not. Its founders are all but the seat `absent`: a majority
+ * of them has promised, and no ordinary election is possible among them. It goes on from the
+ * best whole log that they have, which may be lower than a head whose bytes are gone. */
+#define FOUNDS(s, absent)      ((s) == (absent) || replica[s].here && replica[s].promise <= ME.promise && \
+                                MAY_FOUND(s, ME.promise) && !OPENED(s, MINE.era))
+#define PROMISED(s, absent, _) ((s) != (absent) && replica[s].promise == ME.promise)
 #define STANDS(s, absent, tip) ((s) != (absent) && BACKS(s, replica, tip))
 #define SUFFICES(s, absent)    ((s) != (absent) && replica[s].whole && MAJORITY(STANDS, absent, replica[s].head))
-#define MAY_RESET(absent)      (CANDIDATE && MINE.resets && me != (absent) && \
-                                ALL(JOINS, absent) && !SOME(SUFFICES, absent))
+#define MAY_RESET(absent)      (CANDIDATE && MINE.resets && me != (absent) && ALL(FOUNDS, absent) && \
+                                MAJORITY(PROMISED, absent, _) && !SOME(SUFFICES, absent))
 inline reset(absent) {
 	j = EMPTY;
 	for (i : 0 .. SEATS - 1) {
 		j = (i != absent && replica[i].whole && ABOVE(replica[i].head, j) -> replica[i].head : j)
 	}
-	open(j, MINE.era);
+	open(j);
+	MINE.epoch = MINE.era;
+	MINE.last_reset = ME.promise;
 	for (i : 0 .. SEATS - 1) {
 		if
 		:: i != absent ->
@@ -88,14 +92,14 @@ inline reset(absent) {
 
 /* What a replica learns by counting acknowledgements for entry e of its tip's ballot. */
 #define NTH(k)    (OPENING(BALLOT(ME.head)) + (k))
-#define LEARNS(e) (ME.whole && ME.head != EMPTY && COMMITTED(e, ME.head) && (SEATED(me, e) || EVICTED(me, e)) && LAST_COMMITTED(e))
+#define LEARNS(e) (ME.whole && ME.head != EMPTY && BALLOT(ME.head) == ME.promise && \
+                   (SEATED(me, e) || EVICTED(me, e)) && COMMITTED(e, ME.head) && LAST_COMMITTED(e))
 inline learn() {
 	if
 	:: ME.voter ->
 		on_eviction();
 		step_down(me);
-		note_forgotten(me);
-		ME.incarnation++; ME.voter = false; ME.promise = BALLOT(ME.head);
+		ME.incarnation++; ME.voter = false;
 		REQUIRE(within_bounds, ME.incarnation < NOBODY)
 	:: else     -> ME.voter = true
 	fi;
@@ -104,6 +108,7 @@ inline learn() {
 
 #define MAY_APPEND (LEADER(me) && ROOM)
 
+/* Promela cannot quantify over a guard, so each choice is spelled out by a macro. */
 #define FOR_OFFER(n) \
 	:: d_step { BALLOT_OFFERED(n) > ME.promise -> j = BALLOT_OFFERED(n); promise_to(me, j) } \
 	:: d_step { LOG_OFFERED(n) && WANTS(me, LOG(n)) -> j = LOG(n); take(me, j) }

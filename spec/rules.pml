@@ -17,9 +17,11 @@
 #define COMMITTED(e, tip) ((e) <= (tip) && MAJORITY(ACKS, e, tip))
 
 /* Admission is a compare-and-swap: the newcomer's own tip names whom it replaces. */
-#define ADMISSIBLE(s, in, tip) (HOLDER(tip, s) != (in) && ASKED(s, in, HOLDER(tip, s)))
+#define ADMISSIBLE(s, in, tip) (HOLDER(tip, s) != (in) && ASKED(s, in, HOLDER(tip, s), BALLOT(tip)))
+
+/* A replica is a voter, or no longer one, when a committed entry and its own tip agree on it. */
 #define LISTED(s, e)           (HOLDER(e, s) == replica[s].incarnation)
-#define SEATED(s, e)           (!replica[s].voter && LISTED(s, e) && BALLOT(e) == replica[s].promise)
+#define SEATED(s, e)           (!replica[s].voter && LISTED(s, e) && LISTED(s, replica[s].head))
 #define EVICTED(s, e)          (replica[s].voter && !LISTED(s, e) && !LISTED(s, replica[s].head))
 
 /* The verdict on an array w of answers: elect, else reset, else doubt. */
@@ -34,6 +36,9 @@
 /* A reset's founders are older than its ballot, and the clock puts its era above every era
  * that was promised by then. So none of them has forgotten a promise of that era or later. */
 #define MAY_FOUND(s, b) (forgotten[s] < ballot[b].era || forgotten[s] == 0)
+
+/* Rival resets can share an era, but only one may open its epoch. */
+#define OPENED(s, e) ((e) > 0 && EPOCH(replica[s].head) == (e))
 
 /* A founder's successor is no founder: it must see its admission commit. */
 #define FOUNDERS_AFTER(s, founders) ((founders) & ~(1 << (s)))

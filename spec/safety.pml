@@ -1,5 +1,8 @@
 /* Safety without any timing: every ballot is certified from the start, anyone may stand
- * for it, and every word and log ever sent may still arrive. */
+ * for it, and every word and log ever sent may still arrive.
+ *
+ * By default only a minority is at fault at a time. With RESETS any replica may fail, and any
+ * ballot may be a reset's, with or without grounds. SURVEY adds survey.pml. */
 
 #ifndef HOLES
 #define HOLES 0
@@ -13,10 +16,11 @@
 byte wipes, holes;			/* marks, and data directories alone, lost so far */
 byte chosen[BALLOTS + 1];		/* the highest committed entry of each ballot */
 
-#define ROOM   (APPENDED < APPENDS)
+/* APPENDS bounds the writes and admissions of all ballots together. */
+#define APPENDED(b) ((b) <= BALLOTS && ballot[(b) % (BALLOTS + 1)].length > 0 -> \
+                     ballot[(b) % (BALLOTS + 1)].length - 1 : 0)
+#define ROOM   (APPENDED(1) + APPENDED(2) + APPENDED(3) + APPENDED(4) < APPENDS)
 #define WRITES true
-#define EXTRA(b) ((b) <= BALLOTS && ballot[(b) % (BALLOTS + 1)].length > 0 -> ballot[(b) % (BALLOTS + 1)].length - 1 : 0)
-#define APPENDED (EXTRA(1) + EXTRA(2) + EXTRA(3) + EXTRA(4))
 
 #ifdef RESETS
 #define MAJORITY_FAULTS true
@@ -24,6 +28,8 @@ byte chosen[BALLOTS + 1];		/* the highest committed entry of each ballot */
 #define MAJORITY_FAULTS false
 #endif
 #define on_eviction() REQUIRE(no_eviction, MAJORITY_FAULTS)
+
+#define ANNOUNCED(a, b) (ballot[b].last_reset > (a) && ballot[b].epoch > ballot[a].epoch)
 
 hidden byte entry, counter, earlier, later;
 
@@ -40,8 +46,7 @@ inline check(s) {
 	for (earlier : 1 .. BALLOTS) {
 		for (later : earlier + 1 .. BALLOTS) {
 			if
-			:: chosen[earlier] != EMPTY && ballot[later].length > 0 &&
-			   ballot[later].epoch <= ballot[earlier].era ->
+			:: chosen[earlier] != EMPTY && ballot[later].length > 0 && !ANNOUNCED(earlier, later) ->
 				entry = OPENING(later);
 				require_in_log(no_loss, entry, chosen[earlier])
 			:: else
@@ -79,8 +84,6 @@ init {
 			:: ballot[s].era = ballot[s - 1].era
 #ifdef RESETS
 			:: s > 1 -> ballot[s].era = ballot[s - 1].era + 1; ballot[s].resets = true
-#endif
-#ifdef RIVALS
 			:: ballot[s - 1].resets -> ballot[s].era = ballot[s - 1].era; ballot[s].resets = true
 #endif
 			fi

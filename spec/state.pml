@@ -14,6 +14,7 @@ typedef Ballot {
 	bool resets;		/* round 0 of its era */
 	byte era;
 	byte epoch;		/* of its entries */
+	byte last_reset;	/* the ballot of the last reset entry in its log */
 	byte founders;		/* a bit for each seat that its reset entry filled */
 	byte base;		/* the entry before its opening entry */
 	byte length		/* entries made in it, at most SPAN */
@@ -33,6 +34,7 @@ Ballot ballot[BALLOTS + 1];
 
 /* Each entry carries the whole roster: two bits of incarnation for each seat. */
 byte roster[ENTRIES];
+#define VACANT         63	/* NOBODY in every seat */
 #define HOLDER(e, s)   ((e) == EMPTY -> NOBODY : (roster[e] >> 2 * (s)) & 3)
 #define SEAT(e, s, in) roster[e] = roster[e] & ~(3 << 2 * (s)) | (in) << 2 * (s)
 
