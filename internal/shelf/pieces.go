@@ -279,12 +279,12 @@ func (p *pieces) restage(entries []entry) {
 	}
 }
 
-// flush makes about a slice of the staged pieces durable, and returns its size.
-// If it cannot, they stay staged.
+// flush makes the staged pieces durable, up to a segment's worth, and returns
+// their size. If it cannot, they stay staged.
 func (p *pieces) flush(slice int) int {
 	p.due = false
 	n, size := 0, 0
-	for ; n < len(p.staged) && size < slice+slice/2; n++ {
+	for ; n < len(p.staged) && size < segmentSlices*slice; n++ {
 		e := p.staged[n]
 		if int(e.offset) != size || e.in(p.buffer, 0) == nil {
 			p.restage(p.staged)
@@ -296,7 +296,7 @@ func (p *pieces) flush(slice int) int {
 		p.writeErr = nil
 		return 0
 	}
-	g, err := p.append(p.buffer[:size])
+	g, err := p.append(p.buffer[:size], slice+slice/2)
 	if p.writeErr = err; err != nil {
 		return 0
 	}
@@ -318,8 +318,9 @@ func (p *pieces) flush(slice int) int {
 	return size
 }
 
-// append writes and syncs at the end of the active segment.
-func (p *pieces) append(data []byte) (*segment, error) {
+// append writes at the end of the active segment. It syncs a part at a time,
+// since one big sync would hold up those of the log.
+func (p *pieces) append(data []byte, part int) (*segment, error) {
 	if g := p.segment(p.active); g != nil && !g.unchanged() {
 		p.rescan(g.number)
 	}
@@ -327,8 +328,10 @@ func (p *pieces) append(data []byte) (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err = g.file.WriteAt(data, g.size); err == nil {
-		err = g.file.Sync()
+	for at := 0; at < len(data) && err == nil; at += part {
+		if _, err = g.file.WriteAt(data[at:min(at+part, len(data))], g.size+int64(at)); err == nil {
+			err = g.file.Sync()
+		}
 	}
 	if err != nil {
 		// The next try writes every byte again, so it does not matter what a

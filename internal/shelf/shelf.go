@@ -37,8 +37,8 @@ type Options struct {
 	Seat int
 	// Nonce is the first nonce. It should differ from one Open to the next.
 	Nonce uint64
-	// SliceSize is about how many bytes a step writes and syncs, and a tick
-	// scrubs; 1 MiB by default. Files and messages are sized in proportion.
+	// SliceSize is about how many bytes are written between syncs, and scrubbed
+	// in a tick; 1 MiB by default. Files and messages are sized in proportion.
 	SliceSize int
 }
 
@@ -197,9 +197,9 @@ func (s *Shelf) Tick(reachable uint16) {
 	s.tickRepair(reachable &^ (1 << s.seat))
 }
 
-// Step does a few milliseconds of work, with at most one synced write. It
-// returns the bytes written, by which the owner may pace a Save, and whether
-// there is more to do at once.
+// Step does a few milliseconds of work: it writes about a slice of a Save, or
+// what has been fetched since the last step. It returns the bytes written, by
+// which the owner may pace a Save, and whether there is more to do at once.
 func (s *Shelf) Step() (written int, more bool) {
 	if s.err != nil {
 		return 0, false
