@@ -46,11 +46,14 @@ func (c *Client) wakeBy(at time.Time) {
 func (c *Client) tick() {
 	c.mutex.Lock()
 	defer c.unlock()
+	now := time.Now()
+	if !c.alarm.at.IsZero() {
+		c.hedge.overslept(now.Sub(c.alarm.at), now)
+	}
 	c.alarm.stop()
 	if c.closed {
 		return
 	}
-	now := time.Now()
 	c.closeUseless(now)
 	for call := c.calls.oldest; call != nil; call = call.newer {
 		switch {

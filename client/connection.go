@@ -141,6 +141,9 @@ func (c *Client) receiveAll(replies []*pb.Reply, seal []byte, from *connection) 
 	now := time.Now()
 	c.mutex.Lock()
 	defer c.unlock()
+	if c.hedge.groupWaiting = len(replies) == 0; c.hedge.groupWaiting {
+		return
+	}
 	from.owing, from.asked = time.Time{}, false
 	c.calls.ended = make([]*call, 0, len(replies))
 	newest := false
@@ -197,7 +200,10 @@ func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
 		return nil
 	}
 	connection.asked = true
-	message := &pb.Calls{Calls: convert(calls, func(call *pb.Call) *pb.Call { return call }), Seals: connection.seals}
+	message := &pb.Calls{
+		Calls: convert(calls, func(call *pb.Call) *pb.Call { return call }), Seals: connection.seals,
+		NotifyAfterMs: uint32(c.hedge.notifyAfter(now).Milliseconds()),
+	}
 	connection.seals = nil
 	return message
 }

@@ -155,9 +155,7 @@ func (c *Client) retry(a *attempt, unexecuted bool, trouble error, now time.Time
 	if len(call.attempts) > 0 {
 		return
 	}
-	if c.hedge.scout == call {
-		c.hedge.scout = nil
-	}
+	c.hedge.dismiss(call)
 	call.retryAt = now.Add(backoff(call.failures, time.Millisecond, 250*time.Millisecond))
 	call.failures++
 	c.wakeBy(call.retryAt)
@@ -196,9 +194,7 @@ func (c *Client) finish(call *call, response *pb.Response, err error) {
 	c.calls.dropAll(call)
 	c.calls.remove(call)
 	c.session.release(call.ticket)
-	if c.hedge.scout == call {
-		c.hedge.scout = nil
-	}
+	c.hedge.dismiss(call)
 	call.ended, call.response, call.err = true, response, err
 	c.calls.ended = append(c.calls.ended, call)
 	if call == c.session.opening {

@@ -150,6 +150,20 @@ func TestASlowHomeIsLeft(t *testing.T) {
 	})
 }
 
+func TestASlowHomeIsLeftWhileItsRepliesKeepComing(t *testing.T) {
+	g := startGroup(t, 3)
+	c := connect(t, g)
+	do(t, c, Get("k"))
+	order := ranked(c, g)
+	for _, slow := range order[:2] {
+		slow.Set(faults{Delay: 300 * time.Millisecond})
+	}
+	eventually(t, "the fast replica is home", func() bool {
+		start(t.Context(), c, Get("k"), 1)
+		return ranked(c, g)[0] == order[2]
+	})
+}
+
 func TestAClientGoesBackToItsFirstHome(t *testing.T) {
 	g := startGroup(t, 3)
 	c := connect(t, g, neverHedge)
@@ -182,6 +196,18 @@ func TestAnElectionIsWaitedOutWithoutAStorm(t *testing.T) {
 	g.Set(faults{})
 	succeed(t, errs)
 	wantValue(t, c, "n", strconv.Itoa(calls))
+}
+
+func TestAReplicaThatWaitsForItsGroupIsExcusedOnce(t *testing.T) {
+	g := startGroup(t, 3)
+	c := connect(t, g, func(config *Config) { config.HedgeAfter = 400 * time.Millisecond })
+	do(t, c, Get("k"))
+	ranked(c, g)[0].Set(faults{Held: true})
+	began := time.Now()
+	do(t, c, Get("k"))
+	if waited := time.Since(began); waited < c.config.HedgeAfter+excuse {
+		t.Fatalf("went elsewhere after only %v", waited)
+	}
 }
 
 func TestHedgingDiesDownWhenTheWholeGroupIsSlow(t *testing.T) {

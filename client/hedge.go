@@ -1,17 +1,32 @@
 package client
 
-import "time"
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
 
 // A late reply means either that home is slow or that the whole group is, and
 // copying every late call helps in the first case and does harm in the second.
 // So the client copies one call at a time, the scout. If the copy comes back
 // quickly then home was at fault, and all calls move. If not, nothing else has
 // been sent twice, and the client grows more patient.
+//
+// Even one scout each is a storm of handshakes when a whole fleet sends them,
+// as it would in every election. So a replica that is alive and waiting for its
+// group says so, and is excused once, for as long as an election takes.
 type hedge struct {
 	scout *call
 	// next is the earliest time for another copy, and gap the last wait for one.
 	next time.Time
 	gap  time.Duration
+
+	// groupWaiting is whether that was the last thing that any replica said.
+	groupWaiting bool
+	// excused is whether the excuse has been used. A prompt answer restores it.
+	excused bool
+	// spared is whether the last tick was so late that it sent no scout.
+	spared bool
 
 	// Patience is least, made half as long again for each fruitless scout. One
 	// of those is forgiven for each forgiveAfter since the last.
@@ -23,8 +38,11 @@ type hedge struct {
 const (
 	maxFruitless = 10
 	forgiveAfter = 10 * time.Second
-	// longestGap keeps a scout looking when several replicas are silent.
-	longestGap = 300 * time.Millisecond
+	excuse       = 350 * time.Millisecond
+	// A scout hurries until more than a majority have a copy. After that the fault
+	// is the group's.
+	minorityGap = 300 * time.Millisecond
+	majorityGap = 2 * time.Second
 	// connectAllowance multiplies patience while a connection is being made.
 	connectAllowance = 4
 )
@@ -35,6 +53,23 @@ func (h *hedge) patience(now time.Time) time.Duration {
 		patience += patience / 2
 	}
 	return patience
+}
+
+// notifyAfter has a replica's excuse arrive just before patience runs out.
+func (h *hedge) notifyAfter(now time.Time) time.Duration {
+	if h.excused {
+		return 0
+	}
+	return h.patience(now) - h.least/2
+}
+
+// overslept keeps a client that was itself held up from blaming a replica whose
+// replies it has yet to read.
+func (h *hedge) overslept(by time.Duration, now time.Time) {
+	h.spared = by > h.least/4 && !h.spared
+	if next := now.Add(min(by, minorityGap)); h.spared && next.After(h.next) {
+		h.next = next
+	}
 }
 
 func (h *hedge) unforgiven(now time.Time) int {
@@ -48,6 +83,12 @@ func (h *hedge) unforgiven(now time.Time) int {
 // was a scout's copy that outran the original.
 func (h *hedge) settle(winner *attempt, now time.Time) bool {
 	if winner.call != h.scout {
+		if h.excused && now.Sub(winner.queued) < h.patience(now) {
+			h.excused = false
+			if h.scout == nil {
+				h.next = now
+			}
+		}
 		return false
 	}
 	original := h.scout.attempts[0]
@@ -65,6 +106,13 @@ func (h *hedge) settle(winner *attempt, now time.Time) bool {
 	return false
 }
 
+// dismiss is told of each call that has no attempts left.
+func (h *hedge) dismiss(call *call) {
+	if h.scout == call {
+		h.scout = nil
+	}
+}
+
 // scout sends the next copy if one is due.
 func (c *Client) scout(now time.Time) {
 	h := &c.hedge
@@ -74,30 +122,39 @@ func (c *Client) scout(now time.Time) {
 		}
 		return
 	}
-	if h.scout == nil {
-		if h.scout = c.overdue(now); h.scout == nil {
+	scout := h.scout
+	if scout == nil {
+		if scout = c.overdue(now); scout == nil {
 			return
 		}
 		h.gap = h.patience(now)
 	}
-	for rank, one := range c.replicas.order {
-		if one.available(now) && !h.scout.tried(one, now) {
-			if rank > 0 {
-				c.replicas.demote(one, now) // The next scout tries another.
-			}
-			c.send(h.scout, one, now)
-			break
-		}
+	if h.groupWaiting && !h.excused {
+		h.excused, h.next = true, now.Add(excuse+rand.N(excuse/4))
+		return
 	}
-	h.gap = min(3*h.gap, max(longestGap, h.patience(now)))
+	h.scout = scout
+	to, asked := c.replicas.nextFor(scout, now)
+	if to != nil {
+		if to != c.replicas.order[0] {
+			c.replicas.demote(to, now) // The next scout tries another.
+		}
+		c.send(scout, to, now)
+		asked++
+	}
+	h.gap = min(3*h.gap, max(minorityGap, h.patience(now)))
+	if asked > len(c.replicas.order)/2+1 {
+		h.gap = majorityGap
+	}
 	h.next = now.Add(h.gap)
 	c.wakeBy(h.next)
 }
 
-// overdue returns the oldest call whose latest attempt is late, if any is.
+// overdue returns the newest call whose latest attempt is late, if any is. On a
+// slow replica an older one is about to be answered, and no copy could outrun it.
 func (c *Client) overdue(now time.Time) *call {
 	patience := c.hedge.patience(now)
-	for call := c.calls.oldest; call != nil; call = call.newer {
+	for call := c.calls.newest; call != nil; call = call.older {
 		if len(call.attempts) == 0 {
 			continue
 		}
@@ -112,4 +169,25 @@ func (c *Client) overdue(now time.Time) *call {
 		c.wakeBy(due)
 	}
 	return nil
+}
+
+// nextFor chooses the replica for a scout's next copy: one that has none, or else
+// one that may have lost its copy. It also counts the others that have one.
+func (r *replicas) nextFor(scout *call, now time.Time) (next *replica, asked int) {
+	var again *replica
+	for _, one := range r.order {
+		has := slices.ContainsFunc(scout.attempts, func(a *attempt) bool { return a.connection.replica == one })
+		switch {
+		case has:
+			if asked++; again == nil && !scout.tried(one, now) {
+				again = one
+			}
+		case next == nil && one.available(now):
+			next = one
+		}
+	}
+	if next == nil && again != nil {
+		return again, asked - 1
+	}
+	return next, asked
 }

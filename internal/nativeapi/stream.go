@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/metadata"
 
@@ -44,7 +46,11 @@ type stream struct {
 	// wake tells the sender of work, and drained tells the reader of room.
 	wake, drained chan struct{}
 
-	mutex    sync.Mutex
+	mutex sync.Mutex
+	// waiting fires after notifyAfter with calls in flight and no reply.
+	waiting     *time.Timer
+	notifyAfter time.Duration
+
 	inFlight int
 	held     int
 	outbox   []pb.Reply
@@ -67,6 +73,7 @@ func (s *Service) Stream(wire pb.Keelhaul_StreamServer) error {
 		return err
 	}
 	st := &stream{service: s, wire: wire, wake: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
+	st.waiting = time.NewTimer(math.MaxInt64)
 	defer st.close()
 	go func() {
 		if err := st.read(ctx); err != nil {
@@ -79,6 +86,10 @@ func (s *Service) Stream(wire pb.Keelhaul_StreamServer) error {
 		select {
 		case <-ctx.Done():
 			return s.unavailable(context.Cause(ctx))
+		case <-st.waiting.C:
+			if err := wire.Send(&pb.Replies{}); err != nil {
+				return err
+			}
 		case <-st.wake:
 		}
 		if finished, err := st.flush(&out); finished || err != nil {
@@ -99,7 +110,7 @@ func (s *stream) read(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		s.hold(message.Seals)
+		s.note(message)
 		for _, call := range message.Calls {
 			for ctx.Err() == nil && !s.start(call) {
 				select {
@@ -111,13 +122,23 @@ func (s *stream) read(ctx context.Context) error {
 	}
 }
 
-func (s *stream) hold(seals [][]byte) {
-	for _, seal := range seals[:min(len(seals), maxSeals)] {
-		s.mutex.Lock()
+// note takes from a message what is not a call.
+func (s *stream) note(message *pb.Calls) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.notifyAfter = time.Duration(message.NotifyAfterMs) * time.Millisecond
+	for _, seal := range message.Seals {
 		if plausible(seal) && len(s.presented) < maxSeals {
 			s.presented = append(s.presented, bytes.Clone(seal))
 		}
-		s.mutex.Unlock()
+	}
+}
+
+func (s *stream) restartWaiting() {
+	if s.inFlight > 0 && s.notifyAfter > 0 {
+		s.waiting.Reset(s.notifyAfter)
+	} else {
+		s.waiting.Stop()
 	}
 }
 
@@ -135,7 +156,9 @@ func (s *stream) start(call *pb.Call) bool {
 	case s.inFlight >= maxInFlight || !s.fits(size):
 		s.post(call.Id, nil, errBusy)
 	default:
-		s.inFlight++
+		if s.inFlight++; s.inFlight == 1 {
+			s.restartWaiting()
+		}
 		s.charge(size)
 		s.mutex.Unlock()
 		p := newPending()
@@ -225,6 +248,9 @@ func (s *stream) flush(out *sender) (finished bool, err error) {
 	s.mutex.Lock()
 	out.batch, s.outbox = s.outbox, out.batch[:0]
 	finished = s.halfClosed && s.inFlight == 0
+	if len(out.batch) > 0 {
+		s.restartWaiting()
+	}
 	seal := s.seal
 	var presented [][]byte
 	if s.answered {
@@ -280,6 +306,7 @@ func (s *stream) close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.charge(-s.held)
+	s.waiting.Stop()
 	s.closed, s.outbox = true, nil
 }
 

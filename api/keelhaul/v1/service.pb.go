@@ -132,7 +132,10 @@ type Calls struct {
 	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
 	// Seals to Present, without a round trip of their own. A replica holds on to
 	// the first two until it is able to answer a call.
-	Seals         [][]byte `protobuf:"bytes,2,rep,name=seals,proto3" json:"seals,omitempty"`
+	Seals [][]byte `protobuf:"bytes,2,rep,name=seals,proto3" json:"seals,omitempty"`
+	// If set, a replica that has had calls in flight for this long without a reply
+	// to send sends an empty Replies: it is alive, and waiting for its group.
+	NotifyAfterMs uint32 `protobuf:"varint,3,opt,name=notify_after_ms,json=notifyAfterMs,proto3" json:"notify_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +182,13 @@ func (x *Calls) GetSeals() [][]byte {
 		return x.Seals
 	}
 	return nil
+}
+
+func (x *Calls) GetNotifyAfterMs() uint32 {
+	if x != nil {
+		return x.NotifyAfterMs
+	}
+	return 0
 }
 
 type Reply struct {
@@ -561,10 +571,11 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x19keelhaul/v1/service.proto\x12\vkeelhaul.v1\".\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"F\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"n\n" +
 	"\x05Calls\x12'\n" +
 	"\x05calls\x18\x01 \x03(\v2\x11.keelhaul.v1.CallR\x05calls\x12\x14\n" +
-	"\x05seals\x18\x02 \x03(\fR\x05seals\"\x8b\x01\n" +
+	"\x05seals\x18\x02 \x03(\fR\x05seals\x12&\n" +
+	"\x0fnotify_after_ms\x18\x03 \x01(\rR\rnotifyAfterMs\"\x8b\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12.\n" +

@@ -94,6 +94,11 @@ func (m *Calls) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NotifyAfterMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotifyAfterMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Seals) > 0 {
 		for iNdEx := len(m.Seals) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Seals[iNdEx])
@@ -485,6 +490,9 @@ func (m *Calls) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.NotifyAfterMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NotifyAfterMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -812,6 +820,25 @@ func (m *Calls) UnmarshalVT(dAtA []byte) error {
 			m.Seals = append(m.Seals, make([]byte, postIndex-iNdEx))
 			copy(m.Seals[len(m.Seals)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotifyAfterMs", wireType)
+			}
+			m.NotifyAfterMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotifyAfterMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1767,6 +1794,25 @@ func (m *Calls) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Seals = append(m.Seals, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotifyAfterMs", wireType)
+			}
+			m.NotifyAfterMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotifyAfterMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
