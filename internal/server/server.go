@@ -1,17 +1,126 @@
-// Package server runs one replica on real sockets, disks and clocks.
+// Package server runs one replica on real sockets, disks and clocks. It decides
+// nothing: it gives each of the replica's actors a goroutine, carries their mail,
+// and gathers clients' requests into batches.
 package server
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/etcdapi"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/nativeapi"
+	"github.com/keelhaul/keelhaul/internal/peer"
+	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
-var errUnwritten = errors.New("the server is not written yet")
+// The data directory has one directory for each of these.
+const (
+	LogDirectory        = "log"
+	CheckpointDirectory = "checkpoints"
+)
+
+// headroom keeps the collector from running all the time on a small heap. The
+// state is not on the heap, so without it the heap is a few megabytes.
+const headroom = 128 << 20
+
+type server struct {
+	config    *config.Config
+	log       *slog.Logger
+	replica   *replica.Replica
+	mailboxes [replica.Actors]*mailbox
+	// outgoing is the mail for the front.
+	outgoing *mailbox
+	network  *peer.Network
+	front    *front
+	metrics  *metrics
+	view     atomic.Pointer[core.View]
+	watchdog watchdog
+}
+
+func replicaConfig(c *config.Config) *replica.Config {
+	return &replica.Config{
+		Secret: c.Secret[:], Binding: c.Binding(), Seats: len(c.Replicas), Seat: core.Seat(c.Seat),
+		Log:         disk.Direct(filepath.Join(c.DataDir, LogDirectory)),
+		Checkpoints: disk.OS(filepath.Join(c.DataDir, CheckpointDirectory)),
+		Marks:       disk.Direct(filepath.Dir(c.Mark)), MarkName: filepath.Base(c.Mark),
+		Random: rand.Uint64, GiveUpAfter: c.GiveUpAfter,
+		Core:  core.DefaultLimits,
+		KV:    kv.Limits{QuotaBytes: c.Quota, HistoryBytes: c.History},
+		Store: store.Options{ChunkSize: store.DefaultChunkSize, OffHeap: true},
+	}
+}
 
 // Format writes a new replica's first mark.
-func Format(*config.Config) error { return errUnwritten }
+func Format(c *config.Config) error { return replica.Format(replicaConfig(c)) }
 
 // Run serves until ctx ends, and calls progress for as long as it works.
-func Run(context.Context, *config.Config, func()) error { return errUnwritten }
+func Run(ctx context.Context, c *config.Config, progress func()) error {
+	ballast := make([]byte, headroom)
+	defer runtime.KeepAlive(ballast)
+
+	var listeners []net.Listener
+	for _, address := range c.Listen.All() {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		listeners = append(listeners, listener)
+	}
+	clients, peers, web := listeners[0], listeners[1], listeners[2]
+
+	s := &server{config: c, log: slog.Default(), replica: replica.New(replicaConfig(c)), outgoing: newMailbox()}
+	defer s.replica.Close()
+	for actor := range s.mailboxes {
+		s.mailboxes[actor] = newMailbox()
+	}
+	s.view.Store(&core.View{State: core.StateStarting})
+	s.metrics, s.front = newMetrics(s), newFront(s)
+	var err error
+	if s.network, err = peer.Start(peers, c.PeerConfig(), s.receive); err != nil {
+		return err
+	}
+	defer s.network.Close()
+
+	hub := watch.NewHub(s.front)
+	port := etcdapi.NewPort(etcdapi.Config{Backend: s.front, Hub: hub, TLS: c.ServerTLS(), Register: nativeapi.New(s.front, hub).Register})
+	site := &http.Server{Handler: s.site(), ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute}
+
+	ctx, stop := context.WithCancelCause(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { s.runCore(ctx, progress) })
+	running.Go(func() { s.runActor(ctx, replica.Scribe) })
+	running.Go(func() { s.runActor(ctx, replica.Machine) })
+	running.Go(func() { s.runKeeper(ctx) })
+	running.Go(func() { s.runFront(ctx) })
+	running.Go(func() { stop(fmt.Errorf("client port closed: %w", errors.Join(port.Serve(clients), net.ErrClosed))) })
+	running.Go(func() { stop(fmt.Errorf("HTTP port closed: %w", site.Serve(web))) })
+	s.log.Info("started", "clients", c.Listen.Client, "peers", c.Listen.Peer, "http", c.Listen.HTTP)
+
+	<-ctx.Done()
+	s.front.close()
+	port.Close()
+	hub.Close()
+	_ = site.Close()
+	running.Wait()
+	if err := context.Cause(ctx); errors.Is(err, net.ErrClosed) || errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,163 @@
+package core
+
+import "slices"
+
+// machine is what the core knows of the state machine.
+//
+// Invariant: the state is the anchor with the chain applied, up to some point.
+// Restored: a state that is damaged, off the chain or outvoted is loaded from
+// the anchor again, and the log replayed. So no fault of memory, on any number
+// of replicas, loses anything. The rest is overwritten by each tick's report.
+type machine struct {
+	Progress
+	// life names the load last asked for; reports of any other are stale.
+	life Nonce
+	// fed is the last position handed over, and idle the time since one was applied.
+	fed  uint64
+	idle ticks
+	// reading and rest delay the next read from disk, and the next load.
+	reading, rest ticks
+	sinceSave     ticks
+	// wrong is set when the state must be loaded again, and reloads counts how
+	// often that has happened since a majority last agreed with it.
+	wrong   bool
+	reloads ticks
+}
+
+func (r *Replica) onChain() bool {
+	m := &r.machine
+	return m.Life == m.life && m.Loaded && r.log.has(m.Stamp.Position, m.Stamp.Hash)
+}
+
+func (r *Replica) onProgress(p *Progress) {
+	m := &r.machine
+	if m.life == 0 {
+		m.life, m.Life = p.Life, p.Life
+	}
+	if p.Life != m.life || !r.disk.recovered() {
+		return
+	}
+	if m.Life == m.life && m.Loaded {
+		if !p.Loaded {
+			r.note(NoteStateDamaged, "at position %d", m.Stamp.Position)
+			r.forgetStamps()
+		}
+		// A state never goes back, or changes in place, within one life.
+		m.wrong = m.wrong || p.Loaded && p.Stamp.Position <= m.Stamp.Position && p.Stamp != m.Stamp
+	}
+	if p.Stamp != m.Stamp {
+		m.idle = 0
+	}
+	if p.Saved != m.Saved {
+		m.sinceSave = 0
+	}
+	if p.Saved != r.disk.mark.Saved && p.Saved.Position >= r.log.tip().Saving && r.log.has(p.Saved.Position, p.Saved.Entry) {
+		r.amend(func(mark *Mark) { mark.Saved = p.Saved })
+	}
+	m.Progress = *p
+	m.Results = nil
+	if r.onChain() && !m.wrong {
+		r.confirm(p.Stamp)
+		r.hold(p.Results, p.Stamp)
+	}
+}
+
+// feed hands the state machine what is committed.
+func (r *Replica) feed() {
+	m, g := &r.machine, &r.log
+	committed := r.committed()
+	switch {
+	case m.Life != m.life || len(g.chain) == 0:
+		return
+	case !m.Loaded || m.wrong:
+		r.load()
+		return
+	case !r.onChain():
+		// Until the group has moved on, this state may be the best that is left.
+		if committed.Ballot == r.promised() && r.whole() {
+			r.load()
+		}
+		return
+	}
+
+	applied, window := m.Stamp.Position, uint64(r.config.Window)
+	if m.fed-applied > window {
+		m.fed = applied
+	}
+	for ; m.fed < committed.Position && m.fed-applied < window; m.fed++ {
+		l := g.at(m.fed + 1)
+		switch {
+		case l == nil:
+			return
+		case l.Reset.Salvaged && l.Base == g.anchor && m.Origin != l.Base && m.Stamp.Root != l.Base.Root:
+			m.wrong = true
+			return
+		case !l.cached():
+			r.reread(m.fed + 1)
+			return
+		}
+		r.emit(Apply{l.Record})
+		if l.stored {
+			l.Bodies = nil
+		}
+	}
+}
+
+// reread asks the disk for the records from a position on.
+func (r *Replica) reread(from uint64) {
+	if r.machine.reading > 0 {
+		return
+	}
+	r.machine.reading = retry
+	supply := Supply{To: r.self()}
+	for position := from; position < from+uint64(r.config.Window) && r.log.at(position) != nil; position++ {
+		supply.Records = append(supply.Records, r.log.at(position).Record)
+	}
+	r.emit(supply)
+}
+
+func (r *Replica) load() {
+	m := &r.machine
+	if m.rest > 0 {
+		return
+	}
+	*m = machine{life: r.nonce(), rest: retry, reloads: m.reloads}
+	r.forgetStamps()
+	r.askToLoad()
+}
+
+func (r *Replica) askToLoad() {
+	if !r.anchored() {
+		r.restart("no entry names the anchor")
+	} else if len(r.log.chain) > 0 {
+		r.emit(Load{r.machine.life, r.log.anchor})
+	}
+}
+
+// anchored reports whether a leader signed for the anchor's root.
+func (r *Replica) anchored() bool {
+	g := &r.log
+	names := func(l *link) bool { return l.Base == g.anchor && r.validEntry(&l.Entry) }
+	return g.anchor == Checkpoint{} || slices.ContainsFunc(g.chain, names) || slices.ContainsFunc(g.strays, names)
+}
+
+// astray reports whether this replica needs a new checkpoint, because neither
+// replaying nor fetching gives it the group's state.
+func (r *Replica) astray() bool {
+	base := r.log.tip().Base
+	return r.machine.reloads > 1 || !r.holds(base) && r.stuck(base).Root == base.Root
+}
+
+func (r *Replica) tickMachine() {
+	m := &r.machine
+	m.reading.down(retry)
+	m.rest.down(retry)
+	m.sinceSave.up()
+	if m.idle = (m.idle + 1) % (2 * retry); m.idle != 0 {
+		return
+	}
+	m.fed = m.Stamp.Position
+	if m.Life != m.life {
+		r.askToLoad()
+	}
+}

@@ -1,0 +1,161 @@
+package core
+
+import "slices"
+
+// The replica that makes a batch sends it to all, and the leader orders only its
+// name, so no link carries everybody's writes eight times over.
+//
+// Each seat numbers its batches, each entry says which number came last, and the
+// leader takes only the next. So a batch can be sent again for as long as its
+// maker likes, and is applied once, with no table of duplicates to outlive.
+
+// batches is those on their way into the log.
+//
+// Invariant: each list is short, and young.
+// Restored: each tick ages them and drops what is too old. A batch that is
+// dropped is sent again by its maker, or fetched with its record.
+type batches struct {
+	// inbox is what each seat has sent, and outbox this replica's own until
+	// their results arrive.
+	inbox  [MaxSeats][]parcel
+	outbox []parcel
+	// sentTo is the ballot whose leader has been sent the outbox.
+	sentTo Ballot
+}
+
+type parcel struct {
+	Batch
+	age ticks
+}
+
+// reached reports whether a lane has got to a sequence number. They wrap, so
+// there is no value at which they stop.
+func reached(lane, sequence uint64) bool { return lane-sequence < 1<<63 }
+
+func (r *Replica) submitBatch(s Submit) {
+	b, tip := &r.batches, r.log.tip()
+	if len(b.outbox) >= r.config.Window {
+		r.emit(Failure{s.Ticket, true})
+		return
+	}
+	last := tip.Lanes[r.self()]
+	if n := len(b.outbox); n > 0 && !reached(last, b.outbox[n-1].Sequence) {
+		last = b.outbox[n-1].Sequence
+	}
+	batch := &Batch{BatchName{Seat: r.self()}, tip.Epoch, last + 1, s.Ticket, s.Data}
+	batch.Hash = batch.hash()
+	b.outbox = append(b.outbox, parcel{Batch: *batch})
+	r.onBatch(batch)
+	r.send(r.all(), batch)
+}
+
+func (r *Replica) onBatch(batch *Batch) {
+	if batch.Seat >= r.size() || r.batches.find(batch.BatchName) != nil {
+		return
+	}
+	inbox := &r.batches.inbox[batch.Seat]
+	if len(*inbox) >= 2*r.config.Window {
+		*inbox = slices.Delete(*inbox, 0, 1)
+	}
+	*inbox = append(*inbox, parcel{Batch: *batch})
+	r.log.changed = r.log.changed || len(r.log.gaps) > 0
+}
+
+func (b *batches) find(name BatchName) *Batch {
+	inbox := b.inbox[name.Seat%MaxSeats]
+	for i := range inbox {
+		if inbox[i].BatchName == name {
+			return &inbox[i].Batch
+		}
+	}
+	return nil
+}
+
+// gather completes a link from the inbox, if all its batches are there.
+func (r *Replica) gather(l *link) {
+	bodies := make([]Batch, 0, len(l.Batches))
+	for _, name := range l.Batches {
+		batch := r.batches.find(name)
+		if batch == nil {
+			return
+		}
+		bodies = append(bodies, *batch)
+	}
+	if record := (Record{l.Entry, bodies}); record.Intact() {
+		r.fill(l, bodies)
+	}
+}
+
+// order puts the waiting batches into an entry, a seat at a time, so that none starves.
+func (r *Replica) order(e *Entry) (bodies []Batch) {
+	size := 0
+	for more := true; more; {
+		more = false
+		for i := range uint64(r.size()) {
+			seat := Seat((e.Position + i) % uint64(r.size()))
+			inbox := r.batches.inbox[seat]
+			next := slices.IndexFunc(inbox, func(p parcel) bool {
+				return p.Sequence == e.Lanes[seat]+1 && p.Epoch == e.Epoch && p.Seat == seat && p.intact()
+			})
+			if next < 0 || size >= r.config.EntryBytes || len(bodies) >= maxBatches {
+				continue
+			}
+			batch := inbox[next].Batch
+			bodies, e.Batches = append(bodies, batch), append(e.Batches, batch.BatchName)
+			e.Lanes[seat]++
+			size += len(batch.Data)
+			more = true
+		}
+	}
+	e.Weight += uint64(size)
+	return bodies
+}
+
+// onCommitted forgets the batches that can no longer be ordered.
+func (b *batches) onCommitted(e *Entry) {
+	for seat := range b.inbox {
+		b.inbox[seat] = slices.DeleteFunc(b.inbox[seat], func(p parcel) bool {
+			return p.Epoch == e.Epoch && reached(e.Lanes[seat], p.Sequence)
+		})
+	}
+}
+
+// take removes a batch from the outbox, and reports whether it was there.
+func (b *batches) take(ticket Nonce) bool {
+	before := len(b.outbox)
+	b.outbox = slices.DeleteFunc(b.outbox, func(p parcel) bool { return p.Ticket == ticket })
+	return len(b.outbox) < before
+}
+
+func (r *Replica) tickBatches() {
+	b, tip := &r.batches, r.log.tip()
+	for seat := range b.inbox {
+		for i := range b.inbox[seat] {
+			b.inbox[seat][i].age.up()
+		}
+		b.inbox[seat] = slices.DeleteFunc(b.inbox[seat], func(p parcel) bool {
+			return p.age > term || p.age%retry == 0 && !p.intact()
+		})
+	}
+
+	newLeader := b.sentTo != tip.Certificate.Ballot
+	b.sentTo = tip.Certificate.Ballot
+	hopeless := false
+	for i := range b.outbox {
+		p := &b.outbox[i]
+		p.age.up()
+		hopeless = hopeless || p.age > linger || p.Epoch != tip.Epoch
+		if !reached(tip.Lanes[r.self()], p.Sequence) && (newLeader || p.age%retry == 0) {
+			batch := p.Batch
+			r.onBatch(&batch)
+			r.send(1<<b.sentTo.Seat, &batch)
+		}
+	}
+	// Each batch waits for the one before, so they are given up together.
+	if hopeless {
+		for _, p := range b.outbox {
+			r.emit(Failure{Ticket: p.Ticket})
+		}
+		b.outbox = nil
+	}
+}

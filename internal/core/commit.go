@@ -1,0 +1,82 @@
+package core
+
+import "slices"
+
+// Every replica counts acknowledgements for itself. That saves the leader's
+// round of announcing, and leaves no tally that anybody has to take on trust.
+//
+// Invariant: commit is a committed entry on the chain.
+// Restored: it is ignored unless the chain has it, and recounted from signed
+// words. If it is forged to an entry that is on the chain but never commits,
+// this one replica applies too much, gets no seal for it, and reloads.
+
+// committed returns the last entry known to be committed, or the zero point.
+func (r *Replica) committed() Point {
+	if l := r.log.at(r.commit.Position); l != nil && l.Point() == r.commit {
+		return r.commit
+	}
+	return Point{}
+}
+
+// acknowledged returns, in order, the heads of the voters that have this
+// ballot's entries on disk, and whose words pass the test.
+func (r *Replica) acknowledged(test func(*Word) bool) []uint64 {
+	ballot := r.promised()
+	if r.log.tip().Certificate.Ballot != ballot {
+		return nil
+	}
+	voters := r.voters(func(w *Word) bool { return w.Head.Ballot == ballot && !r.log.rivals(w.Head) && test(w) })
+	if voters.Count() < r.majority() {
+		return nil
+	}
+	heads := make([]uint64, 0, MaxSeats)
+	for seat := range r.size() {
+		if voters.Has(seat) {
+			heads = append(heads, r.peers[seat].word.Head.Position)
+		}
+	}
+	slices.Sort(heads)
+	return heads
+}
+
+// count commits the last entry of this ballot that a majority of voters has.
+func (r *Replica) count() {
+	tip, mark, self := r.log.tip(), &r.disk.mark, r.self()
+	if r.committed() == tip.Point() && mark.Voter == (tip.Roster[self] == mark.Incarnation) {
+		return
+	}
+	heads := r.acknowledged(func(*Word) bool { return true })
+	if heads == nil {
+		return
+	}
+	l := r.log.at(min(heads[len(heads)-r.majority()], tip.Position))
+	if l == nil || l.Certificate.Ballot != r.promised() {
+		return
+	}
+	r.commitThrough(l)
+
+	listed, stillListed := l.Roster[self] == mark.Incarnation, tip.Roster[self] == mark.Incarnation
+	if listed == mark.Voter || listed != stillListed || !r.whole() || !r.validEntry(&l.Entry) || !r.validEntry(tip) {
+		return
+	}
+	if listed {
+		r.note(NoteAdmitted, "at %v", l.Point())
+		r.amend(func(m *Mark) { m.Voter, m.Head = true, *tip })
+		r.disk.urgent = true
+		return
+	}
+	// Somebody else held the seat meanwhile, and made promises that this replica
+	// knows nothing of.
+	r.note(NoteEvicted, "at %v", l.Point())
+	promise := mark.Promise
+	r.reincarnate()
+	r.promise(&promise)
+}
+
+func (r *Replica) commitThrough(l *link) {
+	if l.Position > r.committed().Position {
+		r.commit = l.Point()
+		r.office.idle = 0
+		r.batches.onCommitted(&l.Entry)
+	}
+}

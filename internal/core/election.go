@@ -1,0 +1,197 @@
+package core
+
+import "github.com/keelhaul/keelhaul/internal/sum"
+
+// An election has three steps. A replica canvasses for a ballot until a majority
+// has endorsed it, which nobody does while they trust a leader. It then is a
+// candidate, and all who see the certificate promise it. It wins when its log
+// covers the heads of a majority of voters, and opens the ballot with an entry.
+
+// office is a replica's standing in the ballot that it has promised. A higher
+// promise clears it.
+//
+// Invariant: tenure is this seat's signature on the last point that it made in
+// its ballot, and is never on disk. So there is no role to forge: a replica that
+// restarts, or whose log changes under it, is simply not in office any more.
+// Restored: the timers are clamped, and the canvass is checked at each step.
+type office struct {
+	// trust is what is left of the patience with the ballot's holder.
+	trust ticks
+	// eligible is how long this replica could have canvassed, and rest how long
+	// it leaves that to others after a failure.
+	eligible, rest ticks
+	canvass        Certificate
+
+	tenure Signature
+	// idle is the time since the last progress, and lonely without a majority.
+	idle, lonely ticks
+	// saving is the time since the leader last ordered a checkpoint or saw one
+	// being written, and saved since a majority has held it.
+	saving, saved ticks
+	// witnesses are the incarnations whose testimony a reset's ballot rests on.
+	witnesses Roster
+	// salvaging and salvaged are a reset's work on a checkpoint.
+	salvaging sum.Hash
+	salvaged  Checkpoint
+}
+
+func (r *Replica) holdsOffice(at Point) bool {
+	return at.Ballot == r.promised() && r.config.Notary.signedBy(r.self(), forOffice, &at, r.office.tenure)
+}
+
+func (r *Replica) candidate() bool {
+	return r.office.tenure != Signature{} && r.holdsOffice(Point{Ballot: r.promised()})
+}
+
+func (r *Replica) leader() bool {
+	return r.office.tenure != Signature{} && r.holdsOffice(r.log.tip().Point())
+}
+
+func (r *Replica) inOffice() bool { return r.leader() || r.candidate() }
+
+func (r *Replica) stepDown(reason string) {
+	r.note(NoteSteppedDown, "%v: %s", r.promised(), reason)
+	r.office = office{rest: term}
+}
+
+// able reports whether this replica would make a good leader.
+func (r *Replica) able() bool {
+	tip, mark := r.log.tip(), &r.disk.mark
+	current := r.best().Position-tip.Position <= uint64(r.config.Window) && len(r.log.wants) == 0
+	return r.fit() && mark.Voter && tip.Roster[r.self()] == mark.Incarnation &&
+		r.office.rest == 0 && !r.stalled() && (current || r.settled())
+}
+
+// floor is the highest ballot known to have existed.
+func (r *Replica) floor() Ballot {
+	if ahead := &r.seals.ahead; ahead.Ballot.above(r.promised()) && r.validSeal(ahead) {
+		return ahead.Ballot
+	}
+	return r.promised()
+}
+
+// nextEra is above every certified era, and at least the time in seconds, which
+// keeps it rising when nobody remembers the last.
+func (r *Replica) nextEra() uint64 { return max(r.floor().Era+1, r.now().seconds()) }
+
+// endorses reports whether this replica would see the ballot certified. It must
+// follow the last one directly, so that a forged number moves nobody.
+func (r *Replica) endorses(b Ballot) bool {
+	if r.office.trust > 0 || !r.disk.recovered() {
+		return false
+	}
+	floor := r.floor()
+	if b.Round > 0 {
+		return b.Era == floor.Era && b.Round == floor.Round+1 && b.Era > 0
+	}
+	const skew = 2
+	return r.grounds.ripe && b.Era > floor.Era && b.Era+skew-r.nextEra() <= 2*skew
+}
+
+func (r *Replica) endorsement(seat Seat) Signature {
+	if ballot := &r.peers[seat].status.Canvass; ballot.Seat == seat && r.endorses(*ballot) {
+		return r.config.Notary.sign(forBallot, ballot)
+	}
+	return Signature{}
+}
+
+// ambition returns the ballot that this replica would canvass for, and how long
+// it leaves to better candidates first.
+func (r *Replica) ambition() (ballot Ballot, turn ticks, ok bool) {
+	live := r.live()
+	leaderless := live & r.where(func(_ Seat, p *peer) bool { return p.status.Leaderless })
+	if r.office.trust > 0 || leaderless.With(r.self()).Count() < r.majority() {
+		return
+	}
+	if r.grounds.ripe {
+		return Ballot{Era: r.nextEra(), Seat: r.self()}, r.turnToReset(), r.office.rest == 0 && !r.stalled()
+	}
+	before := live & r.where(func(seat Seat, p *peer) bool { return seat < r.self() && p.status.Able })
+	floor := r.floor()
+	return Ballot{Era: floor.Era, Round: floor.Round + 1, Seat: r.self()}, ticks(stagger * before.Count()),
+		r.grounds.verdict == Elect && r.able()
+}
+
+func (r *Replica) campaign(ticked bool) {
+	o := &r.office
+	if o.tenure == (Signature{}) {
+		r.canvass(ticked)
+	}
+	if !r.candidate() {
+		return
+	}
+	tip := r.log.tip()
+	votes := r.voters(func(w *Word) bool { return r.log.covers(w.Head) })
+	switch {
+	case !r.promised().above(tip.Certificate.Ballot):
+		r.stepDown("the ballot has been used")
+	case votes.Count() >= r.majority() && r.fit() && r.validEntry(tip):
+		// This holds for a reset's ballot too: whatever the grounds were, they are gone.
+		r.note(NoteElected, "%v, by %v", r.promised(), votes)
+		r.open(r.successor())
+	case r.promised().Round == 0 && ticked:
+		r.reset()
+	}
+}
+
+func (r *Replica) canvass(ticked bool) {
+	o := &r.office
+	ballot, turn, ok := r.ambition()
+	if !ok {
+		o.eligible, o.canvass = 0, Certificate{}
+		return
+	}
+	if ticked {
+		o.eligible.up()
+	}
+	if ballot.Nonce = o.canvass.Ballot.Nonce; ballot != o.canvass.Ballot || o.eligible < turn {
+		o.canvass = Certificate{}
+		if o.eligible < turn {
+			return
+		}
+		ballot.Nonce = r.nonce()
+		o.canvass.Ballot = ballot
+	}
+	r.config.Notary.Endorse(&o.canvass)
+	certificate := o.canvass
+	if r.promise(&certificate); r.promised() == ballot {
+		o.tenure = r.config.Notary.sign(forOffice, &Point{Ballot: ballot})
+		o.witnesses = r.grounds.witnesses
+	}
+}
+
+// open makes a candidate the leader, with the first entry of its ballot.
+func (r *Replica) open(e *Entry) {
+	r.office.idle = 0
+	r.append(e, nil)
+}
+
+// voters returns the seats whose words count in the promised ballot and pass
+// the test. They count by the roster at the tip, committed or not: the word of
+// an incarnation that the log has replaced must never be added to its successor's.
+func (r *Replica) voters(test func(*Word) bool) Seats {
+	roster := &r.log.tip().Roster
+	return r.where(func(seat Seat, p *peer) bool {
+		w := &p.word
+		return w.Counts && w.Promise == r.promised() && w.Incarnation == roster[seat] && test(w) &&
+			r.word(seat) != nil && (seat != r.self() || r.fit())
+	})
+}
+
+func (r *Replica) tickOffice() {
+	o := &r.office
+	o.rest.down(term)
+	o.trust.down(patience)
+	switch {
+	case r.leader():
+		o.trust = patience
+		r.tickLeader()
+	case r.candidate():
+		o.trust = patience
+		if o.idle.up(); o.idle > term || r.stalled() {
+			r.stepDown("it could not win")
+		}
+	case o.tenure != Signature{}:
+		r.stepDown("its log changed under it")
+	}
+}

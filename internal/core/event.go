@@ -1,0 +1,243 @@
+package core
+
+import (
+	"fmt"
+
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+// Event is an input of [Replica.Step]. Any of them may be lost or repeated.
+type Event interface{ event() }
+
+// Effect is work that [Replica.Step] hands back. Any of it may be left undone:
+// whatever is still needed is asked for again.
+type Effect interface{ effect() }
+
+// Message is what replicas send each other: a [*Pulse], [*Batch], [*Entry],
+// [*Fetch] or [*Fetched]. Neither sender nor receiver changes one.
+type Message interface {
+	statement
+	kind() uint8
+}
+
+// Events from the clock, the network and clients.
+type (
+	// Tick says that a [TickInterval] has passed.
+	Tick struct{ Clock Time }
+
+	// Received is a message from an authenticated peer.
+	Received struct {
+		From    Seat
+		Message Message
+	}
+
+	// Submit asks for requests to be executed. An [Answer] or a [Failure] with
+	// its ticket may follow; the caller keeps its own deadline.
+	Submit struct {
+		Ticket   Nonce
+		ReadOnly bool
+		Data     []byte
+	}
+
+	// Presented is a seal that a client was once given.
+	Presented struct{ Seal Seal }
+)
+
+// Effects for the network, clients and operators.
+type (
+	// Send asks for a message to be sent.
+	Send struct {
+		To      Seats
+		Message Message
+	}
+
+	// Answer releases a result that a majority has confirmed.
+	Answer struct {
+		Result
+		Seal Seal
+	}
+
+	// Failure ends a [Submit]. Unless it was refused, it may still take effect.
+	Failure struct {
+		Ticket  Nonce
+		Refused bool
+	}
+
+	// Note tells of something unusual. Repair can hide bugs, so each has a
+	// name, and a run without faults must have none after its first election.
+	Note struct {
+		Kind   NoteKind
+		Detail string
+	}
+)
+
+// Work for the scribe, who keeps the log and the mark, and its reports.
+type (
+	// Recover asks for all that the disk holds, as a [Recovered].
+	Recover struct{}
+
+	// Recovered has the entry of every intact record, the mark, and the data
+	// directory's copy of it. A mark that cannot be read is zero.
+	Recovered struct {
+		Entries    []Entry
+		Mark, Copy Mark
+	}
+
+	// Write asks for three things in order: the records synced, then the mark
+	// synced, and only then records dropped: those named, and those below Trim.
+	Write struct {
+		Records []Record
+		Mark    Mark
+		Drop    []sum.Hash
+		Trim    uint64
+	}
+
+	// Written reports a [Write] done.
+	Written struct{ Write }
+
+	// Supply asks for records' missing bodies to be read, and the [Fetched] sent
+	// on. The replica's own seat stands for the replica itself.
+	Supply struct {
+		To Seat
+		Fetched
+	}
+
+	// Check asks whether the disk still knows these records.
+	Check struct{ Records []sum.Hash }
+
+	// Lost reports records that the disk no longer has.
+	Lost struct{ Records []sum.Hash }
+)
+
+// Work for the state machine, and its report.
+type (
+	// Load asks for the state to be replaced, unless its life is this one already.
+	Load struct {
+		Life       Nonce
+		Checkpoint Checkpoint
+	}
+
+	// Apply asks for a committed record to be applied, if it is the next one.
+	Apply struct{ Record }
+
+	// Read asks for read-only requests to be executed at or after a point.
+	Read struct {
+		Ticket Nonce
+		After  Point
+		Data   []byte
+	}
+
+	// Save asks for a checkpoint of the state as it is.
+	Save struct{}
+
+	// Progress follows each of the above, and each tick.
+	Progress struct {
+		// Life names the last [Load], and Origin is what it loaded.
+		Life   Nonce
+		Origin Checkpoint
+		// Loaded is false from any failed check until the next load.
+		Loaded bool
+		Stamp  Stamp
+		// Saved is the checkpoint that the log last ordered in this life.
+		Saved   Checkpoint
+		Size    uint64
+		Results []Result
+	}
+
+	// Result is the replies to one [Submit], or with ticket zero the changes
+	// that an entry made.
+	Result struct {
+		Ticket  Nonce
+		Stamp   Stamp
+		Replies [][]byte
+		Sum     sum.Hash
+	}
+)
+
+// Work for the keeper of checkpoints, and its report.
+type (
+	// Shelve says each tick which checkpoints to keep, which to fetch from the
+	// seats present (the first ones first), and which to salvage.
+	Shelve struct {
+		Keep, Want []sum.Hash
+		Present    Seats
+		Salvage    sum.Hash
+	}
+
+	// Shelved is the keeper's report, each tick.
+	Shelved struct {
+		Held  []sum.Hash
+		Stuck []Stuck
+		// Busy is set while a checkpoint is being saved.
+		Busy bool
+	}
+
+	// Stuck is a wanted checkpoint with pieces that some seats have said they lack.
+	Stuck struct {
+		Root    sum.Hash
+		Refused Seats
+		// Partial is set when part of it survives. Salvaged is the root of that
+		// part, once it has been asked for.
+		Partial  bool
+		Salvaged sum.Hash
+	}
+)
+
+// NoteKind names what a [Note] tells of.
+type NoteKind string
+
+// The kinds of note.
+const (
+	NoteElected      NoteKind = "elected"       // this replica won an ordinary election
+	NoteSteppedDown  NoteKind = "stepped-down"  // it gave up a ballot of its own
+	NoteBlank        NoteKind = "blank"         // it had no good mark
+	NoteEvicted      NoteKind = "evicted"       // the roster had moved on without it
+	NoteAdmitted     NoteKind = "admitted"      // it became a voter
+	NoteRecordLost   NoteKind = "record-lost"   // its disk lost part of the log
+	NoteAnchorLost   NoteKind = "anchor-lost"   // its disk lost part of the checkpoint
+	NoteHolesFilled  NoteKind = "holes-filled"  // its log reaches its mark again
+	NoteJumped       NoteKind = "jumped"        // it took a checkpoint in place of a log
+	NoteStateDamaged NoteKind = "state-damaged" // the state machine failed a check
+	NoteOutvoted     NoteKind = "outvoted"      // a majority sealed another digest
+	NoteSplit        NoteKind = "split"         // digests differ, and none has a majority
+	NoteRestarted    NoteKind = "restarted"     // its memory failed a check
+	NoteDoubt        NoteKind = "doubt"         // a majority is up, but may lack a write
+	NoteRollback     NoteKind = "rollback"      // a seal proves that the log lost a write
+
+	NoteResetCorrupt  NoteKind = "reset-corrupt"  // it opened an epoch: a majority was corrupt
+	NoteResetHopeless NoteKind = "reset-hopeless" // all answered, and that was not enough
+	NoteResetAlarm    NoteKind = "reset-alarm"    // a rollback, or an index beyond the horizon
+	NoteResetGaveUp   NoteKind = "reset-gave-up"  // doubt lasted too long
+	NoteSalvagedState NoteKind = "salvaged-state" // a reset went on from memory
+	NoteSalvagedPart  NoteKind = "salvaged-part"  // a reset went on from part of a checkpoint
+)
+
+func (r *Replica) emit(effect Effect) { r.out = append(r.out, effect) }
+
+func (r *Replica) note(kind NoteKind, format string, args ...any) {
+	r.emit(Note{kind, fmt.Sprintf(format, args...)})
+}
+
+func (Tick) event()      {}
+func (Received) event()  {}
+func (Submit) event()    {}
+func (Presented) event() {}
+func (Recovered) event() {}
+func (Written) event()   {}
+func (Lost) event()      {}
+func (Progress) event()  {}
+func (Shelved) event()   {}
+
+func (Send) effect()    {}
+func (Answer) effect()  {}
+func (Failure) effect() {}
+func (Note) effect()    {}
+func (Recover) effect() {}
+func (Write) effect()   {}
+func (Supply) effect()  {}
+func (Check) effect()   {}
+func (Load) effect()    {}
+func (Apply) effect()   {}
+func (Read) effect()    {}
+func (Save) effect()    {}
+func (Shelve) effect()  {}

@@ -1,0 +1,290 @@
+package core
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+// log is the entries that a replica knows of. They are named by hash and never
+// overwritten, so there is no truncation to get wrong: the mark names a head,
+// and a log is whatever leads to it.
+//
+// Invariant: the chain is an unbroken run of complete records that starts from a
+// checkpoint on the shelf, and every entry is authentic.
+// Restored: what the disk loses is moved to the strays at once. The audit
+// checks every link within five seconds, and restarts from disk if one fails.
+type log struct {
+	anchor Checkpoint
+	chain  []*link
+	// strays are not on the chain: they wait for their batches, a predecessor or
+	// a checkpoint. They are in order of position, then hash.
+	strays []*link
+	// unwritten is the complete records that the disk does not have yet.
+	unwritten []*link
+
+	// changed is set when the strays need another look, which finds the rest.
+	changed bool
+	// highest is the best stray, gaps are those that something is missing for,
+	// and wants the checkpoints that would make some of them usable.
+	highest Entry
+	gaps    []*link
+	wants   []Checkpoint
+}
+
+// link is an entry, and what this replica has of its record.
+type link struct {
+	// Bodies is nil until all have arrived, and again once they are stored and
+	// not needed soon.
+	Record
+	stored bool
+	// wait and refused track the fetching of the record, or of its predecessor.
+	wait    ticks
+	refused Seats
+}
+
+func (l *link) cached() bool   { return len(l.Bodies) == len(l.Batches) }
+func (l *link) complete() bool { return l.stored || l.cached() }
+
+func (l *link) size() (size int) {
+	for i := range l.Bodies {
+		size += len(l.Bodies[i].Data)
+	}
+	return size + entryWeight
+}
+
+// entryWeight is roughly what an entry costs without its batches.
+const entryWeight = 512
+
+// nothing is the tip of an empty log.
+var nothing Entry
+
+func (g *log) tip() *Entry {
+	if len(g.chain) == 0 {
+		return &nothing
+	}
+	return &g.chain[len(g.chain)-1].Entry
+}
+
+// at returns the chain's link at a position, or nil.
+func (g *log) at(position uint64) *link {
+	if i := position - g.anchor.Position - 1; i < uint64(len(g.chain)) {
+		return g.chain[i]
+	}
+	return nil
+}
+
+// has reports whether an entry is on the chain, or is its anchor.
+func (g *log) has(position uint64, hash sum.Hash) bool {
+	if l := g.at(position); l != nil {
+		return l.Hash == hash
+	}
+	return position == g.anchor.Position && hash == g.anchor.Entry
+}
+
+// rivals reports whether the chain and a head diverge within one ballot. A
+// leader signs one entry for each position, so that shows corruption, and
+// length says nothing about which of the two was acknowledged.
+func (g *log) rivals(head Point) bool {
+	l := g.at(head.Position)
+	return l != nil && head.Ballot == g.tip().Certificate.Ballot && l.Hash != head.Hash
+}
+
+// covers reports whether the chain has all that could have been committed with
+// the acknowledgement of a replica whose head this is.
+func (g *log) covers(head Point) bool { return !head.above(g.tip().Point()) && !g.rivals(head) }
+
+// whole reports whether the log has no holes: it covers the replica's own mark.
+func (r *Replica) whole() bool { return r.log.covers(r.disk.mark.Head.Point()) }
+
+// best returns the highest entry that this replica knows of.
+func (r *Replica) best() *Entry {
+	if tip := r.log.tip(); !r.log.highest.Point().above(tip.Point()) {
+		return tip
+	}
+	return &r.log.highest
+}
+
+func compareLink(l *link, to Point) int {
+	if c := cmp.Compare(l.Position, to.Position); c != 0 {
+		return c
+	}
+	return bytes.Compare(l.Hash[:], to.Hash[:])
+}
+
+// stray returns where an entry is among the strays, or would go.
+func (g *log) stray(position uint64, hash sum.Hash) (int, bool) {
+	return slices.BinarySearchFunc(g.strays, Point{Position: position, Hash: hash}, compareLink)
+}
+
+// find returns an entry's link wherever it is, or nil.
+func (g *log) find(position uint64, hash sum.Hash) *link {
+	if l := g.at(position); l != nil && l.Hash == hash {
+		return l
+	}
+	if i, ok := g.stray(position, hash); ok {
+		return g.strays[i]
+	}
+	return nil
+}
+
+func (g *log) sortStrays() {
+	slices.SortFunc(g.strays, func(a, b *link) int { return compareLink(a, b.Point()) })
+	g.strays = slices.CompactFunc(g.strays, func(a, b *link) bool { return a.Hash == b.Hash })
+	g.changed = true
+}
+
+// cut turns the chain from an index on into strays.
+func (g *log) cut(from int) {
+	g.strays = append(g.strays, g.chain[from:]...)
+	g.chain = slices.Delete(g.chain, from, len(g.chain))
+	if from == 0 {
+		g.anchor = Checkpoint{}
+	}
+	g.sortStrays()
+}
+
+// trim moves the anchor up the chain.
+func (g *log) trim(anchor Checkpoint) {
+	if n := anchor.Position - g.anchor.Position; n < uint64(len(g.chain)) {
+		clear(g.chain[:n])
+		g.chain = g.chain[n:]
+	} else {
+		g.chain = nil
+	}
+	g.anchor = anchor
+}
+
+// unneeded filters records to be dropped, in case one has been taken up again.
+func (g *log) unneeded(drop []Point) (hashes []sum.Hash) {
+	for _, p := range drop {
+		if g.find(p.Position, p.Hash) == nil {
+			hashes = append(hashes, p.Hash)
+		}
+	}
+	return hashes
+}
+
+func (r *Replica) recoverLog(entries []Entry) {
+	r.log = log{}
+	for i := range entries {
+		if e := &entries[i]; r.validEntry(e) {
+			r.promise(&e.Certificate)
+			r.log.strays = append(r.log.strays, &link{Record: Record{Entry: *e}, stored: true})
+		} else {
+			r.disk.drop = append(r.disk.drop, e.Point())
+		}
+	}
+	r.log.sortStrays()
+}
+
+// learn takes note of an entry that might lead to a better log, from anybody.
+func (r *Replica) learn(e *Entry) {
+	if e.Point().above(r.log.tip().Point()) {
+		r.admitEntry(e)
+	}
+}
+
+// admitEntry returns an entry's link, which is new if the entry is authentic and
+// there is room for it.
+func (r *Replica) admitEntry(e *Entry) *link {
+	g := &r.log
+	if l := g.find(e.Position, e.Hash); l != nil {
+		return l
+	}
+	if len(g.strays) >= 3*r.config.Log || !r.validEntry(e) {
+		return nil
+	}
+	r.promise(&e.Certificate)
+	// Its batches were sent before it, so they are given a moment to arrive.
+	l := &link{Record: Record{Entry: *e}, wait: 2}
+	i, _ := g.stray(e.Position, e.Hash)
+	g.strays = slices.Insert(g.strays, i, l)
+	g.changed = true
+	if l.cached() {
+		g.unwritten = append(g.unwritten, l)
+	}
+	return l
+}
+
+// fill gives a link its batches.
+func (r *Replica) fill(l *link, bodies []Batch) {
+	if !l.complete() {
+		if r.backlogged() {
+			return
+		}
+		r.log.unwritten = append(r.log.unwritten, l)
+		r.log.changed = true
+		l.refused = 0
+	}
+	l.Bodies = bodies
+}
+
+// backlogged reports whether too much waits for the disk to take on more.
+func (r *Replica) backlogged() bool {
+	size := 0
+	for _, l := range r.log.unwritten {
+		size += l.size()
+	}
+	return size > r.config.Unwritten
+}
+
+func (r *Replica) onStored(records []Record) {
+	for i := range records {
+		if l := r.log.find(records[i].Position, records[i].Hash); l != nil {
+			l.stored = true
+			r.evict(l)
+		}
+	}
+	r.log.unwritten = slices.DeleteFunc(r.log.unwritten, func(l *link) bool {
+		return l.stored || r.log.find(l.Position, l.Hash) != l
+	})
+}
+
+// evict lets go of batches that are on disk, unless they are soon to be applied.
+func (r *Replica) evict(l *link) {
+	if l.stored && l.Position-r.machine.fed-1 >= 4*uint64(r.config.Window) {
+		l.Bodies = nil
+	}
+}
+
+// onLost writes again the records that are still in memory, and makes holes of the rest.
+func (r *Replica) onLost(hashes []sum.Hash) {
+	lost := make(map[sum.Hash]bool, len(hashes))
+	for _, hash := range hashes {
+		lost[hash] = true
+	}
+	g, count := &r.log, 0
+	for _, l := range slices.Concat(g.chain, g.strays) {
+		if l.stored && lost[l.Hash] {
+			l.stored, l.refused, g.changed = false, 0, true
+			if count++; l.cached() {
+				g.unwritten = append(g.unwritten, l)
+			}
+		}
+	}
+	if hole := slices.IndexFunc(g.chain, func(l *link) bool { return !l.complete() }); hole >= 0 {
+		g.cut(hole)
+	}
+	if count > 0 {
+		r.note(NoteRecordLost, "%d records", count)
+	}
+}
+
+func (r *Replica) holds(c Checkpoint) bool {
+	return c.Root == sum.Hash{} || slices.Contains(r.shelf.Held, c.Root)
+}
+
+func (r *Replica) onShelved(report Shelved) {
+	g := &r.log
+	g.changed = g.changed || !r.disk.reported || !slices.Equal(report.Held, r.shelf.Held)
+	r.shelf, r.disk.reported = report, true
+	if !r.holds(g.anchor) {
+		r.note(NoteAnchorLost, "the checkpoint at position %d", g.anchor.Position)
+		g.cut(0)
+		// Most of what the disk has lost is still in memory.
+		r.emit(Save{})
+	}
+}

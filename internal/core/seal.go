@@ -1,0 +1,194 @@
+package core
+
+import "slices"
+
+// Agreeing on the log is not agreeing on the answers: a flip in one replica's
+// memory gives a wrong reply from a perfect log. So each replica signs the stamp
+// that applying gave, and a result leaves only under a majority's seal.
+
+// Confirmation is one seat's signature on a stamp.
+type Confirmation struct {
+	Stamp
+	Signature Signature
+}
+
+// seals is the stamps heard lately, and the results that wait for them.
+//
+// Invariant: a result leaves only if a majority and this replica signed one
+// stamp, at or after the result's, in the life that made the result.
+// Restored: nothing here is believed unless its signatures verify, and all of it
+// is sent again each tick.
+type seals struct {
+	// said has what each seat confirmed at a position, modulo its length.
+	said [][MaxSeats]Confirmation
+	// fresh is this replica's own that the others have yet to hear.
+	fresh     []Confirmation
+	confirmed Seal
+	waiting   []Result
+	// dissent is how long stamps have differed with no majority for any.
+	dissent ticks
+	// ahead is the highest seal seen that lies beyond the tip.
+	ahead Seal
+}
+
+// maxReloads is how often a state is replayed before a split is beyond cure.
+const maxReloads = 3
+
+func (r *Replica) said(position uint64) *[MaxSeats]Confirmation {
+	s := &r.seals
+	if len(s.said) != r.config.Confirmations {
+		s.said = make([][MaxSeats]Confirmation, r.config.Confirmations)
+	}
+	return &s.said[position%uint64(len(s.said))]
+}
+
+// forgetStamps disowns all that the state machine said in its last life.
+func (r *Replica) forgetStamps() {
+	s := &r.seals
+	for i := range s.said {
+		s.said[i][r.self()] = Confirmation{}
+	}
+	for _, result := range s.waiting {
+		r.fail(result)
+	}
+	s.fresh, s.confirmed, s.waiting, s.dissent = nil, Seal{}, nil, 0
+}
+
+// confirm signs a stamp. Only entries that were committed in their own ballot
+// are confirmed, so that every later ballot's log must have a sealed entry.
+func (r *Replica) confirm(stamp Stamp) {
+	committed := r.committed()
+	if stamp.Ballot != committed.Ballot || stamp.Position > committed.Position || stamp.Position == 0 ||
+		stamp.Epoch != r.log.tip().Epoch || r.signed(stamp) {
+		return
+	}
+	c := Confirmation{stamp, r.config.Notary.sign(forStamp, &stamp)}
+	r.seals.fresh = append(r.seals.fresh, c)
+	r.tally(r.self(), &c)
+}
+
+// signed reports whether this replica confirmed a stamp in this life.
+func (r *Replica) signed(stamp Stamp) bool {
+	own := &r.said(stamp.Position)[r.self()]
+	return own.Stamp == stamp && r.config.Notary.signedBy(r.self(), forStamp, &own.Stamp, own.Signature)
+}
+
+// confirmations returns what the next pulses carry: the news, or else each tick
+// the latest again.
+func (r *Replica) confirmations(ticked bool) []Confirmation {
+	fresh := r.seals.fresh
+	r.seals.fresh = nil
+	if stamp := r.machine.Stamp; len(fresh) == 0 && ticked && r.signed(stamp) {
+		return []Confirmation{r.said(stamp.Position)[r.self()]}
+	}
+	return fresh[max(0, len(fresh)-maxConfirmations):]
+}
+
+func (r *Replica) onConfirmations(from Seat, confirmations []Confirmation) {
+	for i := range confirmations {
+		r.tally(from, &confirmations[i])
+		r.peers[from].latest, r.peers[from].latestAge = confirmations[i].Stamp, 0
+	}
+}
+
+func (r *Replica) tally(from Seat, c *Confirmation) {
+	s, said := &r.seals, r.said(c.Position)
+	said[from] = *c
+	own := &said[r.self()]
+	if own.Point != c.Point || own.Stamp == c.Stamp && !c.above(s.confirmed.Point) {
+		return
+	}
+	seal, count := Seal{Stamp: c.Stamp}, 0
+	for seat := range r.size() {
+		if said[seat].Stamp == c.Stamp {
+			seal.Signatures[seat] = said[seat].Signature
+			count++
+		}
+	}
+	switch {
+	case count < r.majority() || !r.validSeal(&seal):
+	case own.Stamp == c.Stamp:
+		s.confirmed, r.machine.reloads = seal, 0
+	default:
+		r.disown(NoteOutvoted, c.Position)
+	}
+}
+
+func (r *Replica) disown(kind NoteKind, position uint64) {
+	r.note(kind, "at position %d", position)
+	r.forgetStamps()
+	r.machine.wrong = true
+	r.machine.reloads.up()
+}
+
+// hold keeps the results that somebody waits for until they are sealed.
+func (r *Replica) hold(results []Result, stamp Stamp) {
+	s := &r.seals
+	for _, result := range results {
+		if result.Stamp == stamp && (result.Ticket == 0 || r.batches.take(result.Ticket) || r.barrier.take(result.Ticket)) {
+			s.waiting = append(s.waiting, result)
+		}
+	}
+	for len(s.waiting) > r.config.Confirmations+4*r.config.Window {
+		r.fail(s.waiting[0])
+		s.waiting[0], s.waiting = Result{}, s.waiting[1:]
+	}
+}
+
+func (r *Replica) fail(result Result) {
+	if result.Ticket != 0 {
+		r.emit(Failure{Ticket: result.Ticket})
+	}
+}
+
+// release answers with the results that the latest seal covers.
+func (r *Replica) release() {
+	s := &r.seals
+	seal := &s.confirmed
+	if len(s.waiting) == 0 || s.waiting[0].Stamp.above(seal.Point) && s.waiting[0].Intact() ||
+		!r.signed(seal.Stamp) || !r.validSeal(seal) {
+		return
+	}
+	sound := !r.alarmed() && !r.insane(seal) && seal.Epoch == r.log.tip().Epoch
+	s.waiting = slices.DeleteFunc(s.waiting, func(result Result) bool {
+		intact := result.Intact()
+		switch {
+		case intact && result.Stamp.above(seal.Point):
+			return false
+		case intact && sound && result.Stamp.Epoch == seal.Epoch &&
+			(result.Stamp == seal.Stamp || result.Stamp.Position < seal.Position):
+			r.emit(Answer{result, *seal})
+		default:
+			r.fail(result)
+		}
+		return true
+	})
+}
+
+// split reports whether replaying has failed to bring the digests together.
+func (r *Replica) split() bool { return r.machine.reloads >= maxReloads && r.seals.dissent > 0 }
+
+func (r *Replica) tickSeals() {
+	s, m := &r.seals, &r.machine
+	if s.confirmed.Position != 0 && (!r.signed(s.confirmed.Stamp) || !r.validSeal(&s.confirmed)) {
+		s.confirmed = Seal{}
+	}
+	if s.confirmed.Position != 0 && s.confirmed.Stamp == m.Stamp {
+		m.reloads = 0
+	}
+
+	// Without a majority nobody can tell who is wrong, so all who differ replay.
+	// They start from one checkpoint and one log, and so come to one state.
+	dissenters := r.where(func(seat Seat, p *peer) bool {
+		own := &r.said(p.latest.Position)[r.self()]
+		return p.latestAge < patience && own.Point == p.latest.Point && own.Stamp != p.latest &&
+			own.above(s.confirmed.Point) && own.Epoch == r.log.tip().Epoch
+	})
+	if s.dissent.up(); dissenters == 0 {
+		s.dissent = 0
+	}
+	if s.dissent > 2*retry && m.reloads < maxReloads {
+		r.disown(NoteSplit, m.Stamp.Position)
+	}
+	r.tickProof()
+}

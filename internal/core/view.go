@@ -1,0 +1,94 @@
+package core
+
+import "strings"
+
+// State is a word for whether a replica serves, or why not.
+type State string
+
+// The states, in the order in which a replica gets past them.
+const (
+	StateStarting   State = "starting"    // it is reading its disk, or listening to the others
+	StateIsolated   State = "isolated"    // it hears no majority
+	StateDoubt      State = "doubt"       // only an absent replica can say whether a write is missing
+	StateResetting  State = "resetting"   // a new epoch is about to open
+	StateRepairing  State = "repairing"   // it lacks data that it had, or that the group has
+	StateElecting   State = "electing"    // there is no leader
+	StateCatchingUp State = "catching-up" // it is replaying the log
+	StateJoining    State = "joining"     // it is not a voter yet
+	StateServing    State = "serving"
+)
+
+// View is a replica's own account of itself.
+type View struct {
+	State State
+	// Accepting is set while it takes requests, if only to delay them.
+	Accepting bool
+	// Leader is zero unless a leader has committed in its ballot.
+	Leader Ballot
+	// Applied is what its state machine has got to, and Confirmed the part of
+	// that which a majority has sealed.
+	Applied, Confirmed Stamp
+	// Absent is the seats that it does not hear, and Willing those that answer
+	// promptly and take requests.
+	Absent, Willing Seats
+	// Pending is how many of its batches have not been applied.
+	Pending int
+	// Log is how many entries it keeps, and Backlog how many checkpoints' worth
+	// have come since the last was ordered.
+	Log     int
+	Backlog float64
+	// Size is the bytes in its state.
+	Size uint64
+}
+
+// accepting reports whether a request would be answered as soon as the group can.
+func (r *Replica) accepting() bool {
+	return r.fit() && r.onChain() && r.best().Position-r.machine.Stamp.Position <= uint64(r.config.Confirmations)
+}
+
+// View returns how things stand.
+func (r *Replica) View() View {
+	v := View{
+		Accepting: r.accepting(), Applied: r.machine.Stamp, Confirmed: r.seals.confirmed.Stamp,
+		Absent: r.all() &^ r.present(), Pending: len(r.batches.outbox), Size: r.machine.Size,
+		Willing: r.live() & r.where(func(_ Seat, p *peer) bool { return p.status.Accepting }),
+		Log:     len(r.log.chain) + len(r.log.strays), Backlog: float64(r.log.tip().Weight) / float64(r.saveBytes()),
+	}
+	if r.leaderHeard() && (r.committed().Ballot == r.promised() || r.seals.ahead.Ballot == r.promised()) {
+		v.Leader = r.promised()
+	}
+	led := v.Leader != Ballot{}
+	switch verdict := r.grounds.verdict; {
+	case !r.disk.recovered() || !r.disk.listened && !led:
+		v.State = StateStarting
+	case r.present().Count() < r.majority():
+		v.State = StateIsolated
+	case verdict == Doubt && !r.leaderHeard():
+		v.State = StateDoubt
+	case verdict > Doubt && !led || r.alarmed():
+		v.State = StateResetting
+	case !r.whole() || len(r.log.wants) > 0 && led:
+		v.State = StateRepairing
+	case !led:
+		v.State = StateElecting
+	case !v.Accepting || v.Confirmed.Ballot != v.Leader:
+		v.State = StateCatchingUp
+	case !r.peers[r.self()].word.Counts:
+		v.State = StateJoining
+	default:
+		v.State = StateServing
+	}
+	return v
+}
+
+// Names returns the seats' names, in order.
+func (s Seats) Names() (names []string) {
+	for seat := range Seat(MaxSeats) {
+		if s.Has(seat) {
+			names = append(names, seat.String())
+		}
+	}
+	return names
+}
+
+func (s Seats) String() string { return "{" + strings.Join(s.Names(), " ") + "}" }

@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/shelf"
+	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+// keeper keeps the checkpoints. The machine takes its lock to save and to load,
+// since a store and its snapshots cannot be sent by mail that may be dropped.
+type keeper struct {
+	mu     sync.Mutex
+	config *Config
+	shelf  *shelf.Shelf
+	order  core.Shelve
+	// salvaged is what came of salvaging the root that order names, and since
+	// counts the ticks from then.
+	salvaged sum.Hash
+	since    uint8
+}
+
+func (k *keeper) handle(mail any, post func(any)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.shelf != nil && k.shelf.Err() != nil {
+		post(Trouble{k.shelf.Err()})
+		k.close()
+	}
+	if k.shelf == nil {
+		options := k.config.Shelf
+		options.Nonce = k.config.Random()
+		var err error
+		if k.shelf, err = shelf.Open(k.config.Checkpoints, options); err != nil {
+			post(Trouble{fmt.Errorf("checkpoints: %w", err)})
+			return
+		}
+	}
+	switch mail := mail.(type) {
+	case Tick:
+		k.shelf.Tick(uint16(k.order.Present))
+		k.salvage()
+		k.report(post)
+	case core.Shelve:
+		if mail.Salvage != k.order.Salvage {
+			k.salvaged = sum.Hash{}
+		}
+		k.order = mail
+		k.shelf.Keep(roots(mail.Keep))
+		k.shelf.Want(roots(mail.Want))
+	case PiecesReceived:
+		k.shelf.Receive(int(mail.From), mail.Data)
+	}
+	k.send(post)
+}
+
+// roots leaves out the empty state, which the core names by zero.
+func roots(hashes []sum.Hash) []sum.Hash {
+	return slices.DeleteFunc(slices.Clone(hashes), func(h sum.Hash) bool { return h == sum.Hash{} })
+}
+
+func (k *keeper) salvage() {
+	if k.order.Salvage == (sum.Hash{}) {
+		return
+	}
+	// The count wraps, so an attempt that came to nothing is made again.
+	if k.since++; k.salvaged == (sum.Hash{}) || k.since == 0 {
+		k.salvaged, _ = k.shelf.Salvage(k.order.Salvage) // on failure there is more to fetch first
+	}
+}
+
+func (k *keeper) report(post func(any)) {
+	report := k.shelf.Report()
+	if k.shelf.Err() != nil {
+		return // its word that nothing is held would pass for the loss of every checkpoint
+	}
+	shelved := core.Shelved{Held: slices.Clone(report.Held), Busy: report.Saving != sum.Hash{}}
+	for _, lack := range report.Lacking {
+		if lack.Stuck {
+			stuck := core.Stuck{Root: lack.Root, Refused: core.Seats(lack.Refused), Partial: lack.Surviving > 0}
+			if lack.Root == k.order.Salvage {
+				stuck.Salvaged = k.salvaged
+			}
+			shelved.Stuck = append(shelved.Stuck, stuck)
+		}
+	}
+	post(shelved)
+	if report.WriteErr != nil {
+		post(Trouble{fmt.Errorf("checkpoints: %w", report.WriteErr)})
+	}
+}
+
+func (k *keeper) send(post func(any)) {
+	for _, message := range k.shelf.Messages() {
+		post(Pieces{core.Seat(message.To), message.Data})
+	}
+}
+
+func (k *keeper) work(post func(any)) (saved int, more bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.shelf == nil {
+		return 0, false
+	}
+	saved, more = k.shelf.Step()
+	k.send(post)
+	if len(k.order.Want) > 0 || k.order.Salvage != (sum.Hash{}) {
+		saved = 0 // a repair is not to be paced
+	}
+	return saved, more
+}
+
+func (k *keeper) save(s *store.Store) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.shelf == nil {
+		return
+	}
+	if snapshot := s.Snapshot(); snapshot != nil {
+		k.shelf.Save(snapshot)
+	}
+}
+
+var errNoShelf = errors.New("the checkpoints cannot be read")
+
+// load consumes the old store. What it returns on failure is good only as the
+// old store of the next try.
+func (k *keeper) load(root sum.Hash, old *store.Store) (*store.Store, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.shelf == nil {
+		return old, errNoShelf
+	}
+	if root == (sum.Hash{}) {
+		root = store.EmptyRoot()
+	}
+	return k.shelf.Load(root, old, k.config.Store)
+}
+
+func (k *keeper) close() {
+	if k.shelf != nil {
+		k.shelf.Close()
+		k.shelf = nil
+	}
+}

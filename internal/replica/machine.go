@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/store"
+)
+
+// scrubTicks is how long the scrubber takes to get round the whole store.
+const scrubTicks = 400
+
+// lastRoot is the key under which each state keeps the root of the one before.
+// A seal on one root then vouches for all before it, and for what was read there.
+var lastRoot = []byte("p")
+
+// machine applies the log to the store, and reads from it.
+//
+// Invariant: the store's root is the stamp's.
+// Restored: it is compared before anything is done. If they differ the machine
+// says that it is not loaded, and the core has it load a checkpoint.
+type machine struct {
+	config *Config
+	core.Progress
+	store *store.Store
+	kv    *kv.Machine
+}
+
+func (m *machine) handle(mail any, keeper *keeper, post func(any)) {
+	if load, ok := mail.(core.Load); ok && load.Life != m.Life {
+		m.load(load, keeper, post)
+	}
+	var results []core.Result
+	if m.sound() {
+		switch mail := mail.(type) {
+		case Tick:
+			m.tick(mail, post)
+		case core.Apply:
+			results = m.apply(&mail.Record, keeper)
+		case core.Read:
+			results = m.read(mail)
+		case core.Save:
+			keeper.save(m.store)
+		}
+	}
+	progress := m.Progress
+	if progress.Loaded = m.sound(); progress.Loaded {
+		progress.Results, progress.Size = results, uint64(m.store.Size())
+	}
+	post(progress)
+}
+
+func (m *machine) sound() bool {
+	m.Loaded = m.Loaded && m.kv != nil && m.store.Err() == nil && m.store.Root() == m.Stamp.Root
+	return m.Loaded
+}
+
+func (m *machine) load(load core.Load, keeper *keeper, post func(any)) {
+	m.Progress = core.Progress{Life: load.Life, Origin: load.Checkpoint}
+	var err error
+	if m.store, err = keeper.load(load.Checkpoint.Root, m.store); err != nil {
+		post(Trouble{fmt.Errorf("loading the checkpoint at position %d: %w", load.Checkpoint.Position, err)})
+		return
+	}
+	old := m.kv
+	if m.kv = kv.New(m.store, m.config.KV); old != nil {
+		m.kv.Timers = old.Timers
+	}
+	m.Loaded = true
+	m.Stamp = core.Stamp{
+		Point: core.Point{Position: load.Checkpoint.Position, Hash: load.Checkpoint.Entry},
+		Epoch: m.kv.Epoch(), Index: m.kv.Index(), Root: m.store.Root(),
+	}
+}
+
+func (m *machine) tick(tick Tick, post func(any)) {
+	m.store.Scrub(int(min(max(m.store.Size(), 0), 1<<36)/scrubTicks) + m.config.Store.ChunkSize)
+	if votes := m.kv.Tick(tick.Elapsed); votes != nil && m.sound() {
+		post(core.Submit{Ticket: core.Nonce(m.config.Random() | 1), Data: kv.AppendVotes(nil, votes)})
+	}
+}
+
+func (m *machine) apply(record *core.Record, keeper *keeper) (results []core.Result) {
+	if record.Position != m.Stamp.Position+1 || record.Prev != m.Stamp.Hash || !record.Intact() {
+		return nil
+	}
+	m.store.Put(lastRoot, m.Stamp.Root[:])
+	var outcome kv.Outcome
+	if reset := record.Reset; record.Resets() {
+		outcome = m.kv.Reset(kv.Reset{
+			Epoch: record.Epoch, Index: reset.Index, Horizon: reset.Horizon,
+			From: record.Position, To: reset.LostThrough, Lossy: reset.Lossy,
+		})
+	} else {
+		batches := make([]kv.Batch, len(record.Bodies))
+		for i, body := range record.Bodies {
+			batches[i] = kv.Batch{Seat: int(body.Seat), Data: body.Data}
+		}
+		outcome = m.kv.Apply(batches, int(m.config.Seat))
+	}
+
+	stamp := core.Stamp{Point: record.Point(), Epoch: record.Epoch, Index: outcome.Index, Root: m.store.Root()}
+	if outcome.Epoch != record.Epoch {
+		// Replies would carry the wrong epoch. If a majority says so, it takes a reset.
+		stamp.Index = math.MaxUint64
+	}
+	if m.store.Err() != nil {
+		return nil
+	}
+	if m.Stamp = stamp; record.Saves() {
+		m.Saved = stamp.Checkpoint()
+		keeper.save(m.store)
+	}
+	if outcome.Changes != nil {
+		results = append(results, core.NewResult(0, stamp, [][]byte{outcome.Changes}))
+	}
+	responses := outcome.Responses
+	for _, body := range record.Bodies {
+		if body.Seat == m.config.Seat && len(responses) > 0 {
+			results = append(results, core.NewResult(body.Ticket, stamp, responses[0]))
+			responses = responses[1:]
+		}
+	}
+	return results
+}
+
+func (m *machine) read(read core.Read) []core.Result {
+	if read.After.Compare(m.Stamp.Point) > 0 {
+		return nil
+	}
+	var replies [][]byte
+	for _, request := range Split(read.Data) {
+		replies = append(replies, m.kv.Read(request))
+	}
+	return []core.Result{core.NewResult(read.Ticket, m.Stamp, replies)}
+}
+
+// AppendRequest adds a sealed request to the data of a [core.Submit].
+func AppendRequest(data, sealed []byte, readOnly bool) []byte {
+	if readOnly {
+		return Join(data, sealed)
+	}
+	return kv.AppendRequest(data, sealed)
+}
+
+// Join appends parts to data so that [Split] can find them again.
+func Join(data []byte, parts ...[]byte) []byte {
+	for _, part := range parts {
+		data = append(binary.AppendUvarint(data, uint64(len(part))), part...)
+	}
+	return data
+}
+
+// Split returns the parts that were joined, up to the first that is broken.
+func Split(data []byte) (parts [][]byte) {
+	for {
+		size, n := binary.Uvarint(data)
+		if n <= 0 || size > uint64(len(data)-n) {
+			return parts
+		}
+		end := n + int(size)
+		parts, data = append(parts, data[n:end:end]), data[end:]
+	}
+}

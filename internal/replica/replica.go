@@ -1,0 +1,187 @@
+// Package replica puts the core together with its disk and its state machine.
+//
+// A replica is four actors, each the only owner of its state:
+//
+//	Core     the protocol                          package core
+//	Scribe   the log and the mark                  package wal
+//	Machine  the keys, in memory                   packages kv and store
+//	Keeper   checkpoints, and their repair         package shelf
+//
+// An actor takes mail and returns mail, and has no clock or goroutine. The server
+// gives each a goroutine, so that a slow disk delays no heartbeat; the simulator
+// runs the same four in an order of its choosing. Mail may be dropped.
+package replica
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/shelf"
+	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/wal"
+)
+
+// Config is what a replica is told at its start. It is beyond corruption.
+type Config struct {
+	Secret  []byte
+	Binding [16]byte
+	Seats   int
+	Seat    core.Seat
+
+	Log, Checkpoints, Marks disk.Dir
+	MarkName                string
+
+	Random      func() uint64
+	GiveUpAfter time.Duration
+
+	Core  core.Limits
+	KV    kv.Limits
+	Store store.Options
+	WAL   wal.Options
+	Shelf shelf.Options
+}
+
+// Address is where mail goes: to an actor, or out of the replica.
+type Address int
+
+// The actors, and the two ways out.
+const (
+	Core Address = iota
+	Scribe
+	Machine
+	Keeper
+	// Network takes [core.Send] and [Pieces].
+	Network
+	// Front takes [core.Answer], [core.Failure], [core.Note] and [Trouble].
+	Front
+
+	// Actors is how many there are.
+	Actors = Network
+)
+
+// Mail that is not the core's.
+type (
+	// Tick goes to every actor, each [core.TickInterval]. Elapsed is the time
+	// since its last, by a monotonic clock.
+	Tick struct {
+		Clock   core.Time
+		Elapsed time.Duration
+	}
+
+	// Pieces is a message from the keeper to another seat's.
+	Pieces struct {
+		To   core.Seat
+		Data []byte
+	}
+
+	// PiecesReceived is one from another seat's keeper.
+	PiecesReceived struct {
+		From core.Seat
+		Data []byte
+	}
+
+	// Trouble is an error of the disk, or damage that an actor mended by itself.
+	Trouble struct{ Err error }
+)
+
+// AddressOf returns where a piece of mail goes.
+func AddressOf(mail any) Address {
+	switch mail.(type) {
+	case core.Recover, core.Write, core.Supply, core.Check:
+		return Scribe
+	case core.Load, core.Apply, core.Read, core.Save:
+		return Machine
+	case core.Shelve, PiecesReceived:
+		return Keeper
+	case core.Send, Pieces:
+		return Network
+	case core.Event:
+		return Core
+	}
+	return Front
+}
+
+// Replica is the four actors. Different actors may run at the same time.
+type Replica struct {
+	core    *core.Replica
+	scribe  scribe
+	machine machine
+	keeper  keeper
+}
+
+// New returns a replica that has not touched its disk yet.
+func New(config *Config) *Replica {
+	config.KV.Seats, config.WAL.Secret, config.Shelf.Seat = config.Seats, config.Secret, int(config.Seat)
+	return &Replica{
+		core: core.New(core.Config{
+			Notary: core.NewNotary(config.Secret, config.Seats, config.Seat),
+			Random: config.Random, GiveUpAfter: config.GiveUpAfter, Limits: config.Core,
+		}),
+		scribe:  scribe{config: config},
+		machine: machine{config: config},
+		keeper:  keeper{config: config},
+	}
+}
+
+// Format writes the first mark of a seat in a new group.
+func Format(config *Config) error {
+	config.WAL.Secret = config.Secret
+	s := scribe{config: config}
+	defer s.close()
+	if _, err := s.open(); err != nil {
+		return err
+	}
+	mark := core.Found(config.Secret, config.Seats, config.Seat)
+	return s.write(&core.Write{Records: []core.Record{{Entry: mark.Head}}, Mark: mark})
+}
+
+// Handle gives an actor its mail, and has it post what follows from each piece.
+func (r *Replica) Handle(actor Address, mail []any, post func(any)) {
+	if actor == Core {
+		r.step(mail, post)
+		return
+	}
+	for _, piece := range mail {
+		switch actor {
+		case Scribe:
+			r.scribe.handle(piece, post)
+		case Machine:
+			r.machine.handle(piece, &r.keeper, post)
+		case Keeper:
+			r.keeper.handle(piece, post)
+		}
+	}
+}
+
+func (r *Replica) step(mail []any, post func(any)) {
+	events := make([]core.Event, 0, 16)
+	for _, piece := range mail {
+		switch piece := piece.(type) {
+		case Tick:
+			events = append(events, core.Tick{Clock: piece.Clock})
+		case core.Event:
+			events = append(events, piece)
+		}
+	}
+	for _, effect := range r.core.Step(make([]core.Effect, 0, 16), events...) {
+		post(effect)
+	}
+}
+
+// Work has the keeper do a few milliseconds of saving or repair. It returns the
+// bytes that it saved, by which it can be paced, and whether there is more to do.
+func (r *Replica) Work(post func(any)) (saved int, more bool) { return r.keeper.work(post) }
+
+// View belongs to the core, and may be called only where its mail is handled.
+func (r *Replica) View() core.View { return r.core.View() }
+
+// Close frees files and memory. No actor may be running.
+func (r *Replica) Close() {
+	r.scribe.close()
+	r.keeper.close()
+	if r.machine.store != nil {
+		r.machine.store.Close()
+	}
+}

@@ -1,0 +1,170 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/sum"
+	"github.com/keelhaul/keelhaul/internal/wal"
+)
+
+const (
+	// supplyBytes bounds one answer to a fetch, past its first record.
+	supplyBytes = 1 << 20
+	// logScrubBytes is read again each tick.
+	logScrubBytes = 64 << 10
+	// recoverPause is how many ticks must pass between two readings of the whole
+	// log. The core asks again while it waits, and those requests pile up.
+	recoverPause = 8
+)
+
+// scribe keeps the log and the mark.
+type scribe struct {
+	config *Config
+	log    *wal.Log
+	pause  uint8
+}
+
+func (s *scribe) handle(mail any, post func(any)) {
+	_, recovering := mail.(core.Recover)
+	var err error
+	switch {
+	case recovering && s.pause > 0:
+		return
+	case recovering || s.log == nil:
+		var found core.Recovered
+		if found, err = s.open(); err == nil && recovering {
+			s.pause = recoverPause
+			post(found)
+		}
+	}
+	if err == nil {
+		err = s.serve(mail, post)
+	}
+	if errors.Is(err, wal.ErrReopen) {
+		s.close()
+	}
+	if err != nil {
+		post(Trouble{fmt.Errorf("log: %w", err)})
+	}
+}
+
+func (s *scribe) serve(mail any, post func(any)) (err error) {
+	var lost []sum.Hash
+	switch mail := mail.(type) {
+	case Tick:
+		s.pause = max(min(s.pause, recoverPause), 1) - 1
+		lost, err = s.log.Scrub(logScrubBytes)
+		err = errors.Join(err, s.log.Maintain())
+	case core.Write:
+		if err = s.write(&mail); err == nil {
+			post(core.Written{Write: mail})
+		}
+	case core.Supply:
+		lost, err = s.supply(mail, post)
+	case core.Check:
+		for _, name := range mail.Records {
+			if !s.log.Has(name) {
+				lost = append(lost, name)
+			}
+		}
+	}
+	if len(lost) > 0 {
+		post(core.Lost{Records: lost})
+	}
+	return err
+}
+
+func (s *scribe) open() (found core.Recovered, err error) {
+	s.close()
+	c := s.config
+	log, marks, err := wal.Open(c.Log, c.Marks, c.MarkName, c.Binding, c.WAL, func(name sum.Hash, data []byte) (uint64, bool) {
+		record, ok := decodeRecord(name, data)
+		if ok {
+			found.Entries = append(found.Entries, record.Entry)
+		}
+		return record.Position, ok
+	})
+	if err != nil {
+		return found, err
+	}
+	s.log, found.Mark, found.Copy = log, decodeMark(marks.Mark), decodeMark(marks.Copy)
+	return found, nil
+}
+
+func (s *scribe) close() {
+	if s.log != nil {
+		_ = s.log.Close() // nothing is buffered
+		s.log = nil
+	}
+}
+
+func decodeRecord(name sum.Hash, data []byte) (record core.Record, ok bool) {
+	return record, core.Decode(data, &record) == nil && record.Hash == name && record.Intact()
+}
+
+func decodeMark(data []byte) (mark core.Mark) {
+	if core.Decode(data, &mark) != nil {
+		return core.Mark{}
+	}
+	return mark
+}
+
+var errRotten = errors.New("a record rotted on its way to the disk")
+
+func (s *scribe) write(w *core.Write) error {
+	records := make([]wal.Record, len(w.Records))
+	for i := range w.Records {
+		record, size := &w.Records[i], 1024
+		for _, body := range record.Bodies {
+			size += len(body.Data) + 64
+		}
+		records[i] = wal.Record{Name: record.Hash, Position: record.Position, Data: core.Encode(make([]byte, 0, size), record)}
+		// The log is about to checksum these bytes, which must not bless damage.
+		if !record.Intact() {
+			return errRotten
+		}
+	}
+	if err := s.log.Append(records, core.Encode(nil, &w.Mark)); err != nil {
+		return err
+	}
+	s.log.Drop(w.Drop...)
+	if w.Trim > 0 {
+		s.log.Trim(w.Trim)
+	}
+	return nil
+}
+
+// supply reads the bodies that records lack, up to the first that cannot be read.
+func (s *scribe) supply(supply core.Supply, post func(any)) (lost []sum.Hash, err error) {
+	reply, size := &core.Fetched{Fetch: supply.Fetch}, 0
+	for _, record := range supply.Records {
+		if len(record.Bodies) != len(record.Batches) {
+			name := record.Hash
+			data, err := s.log.Read(name)
+			if err != nil && !errors.Is(err, wal.ErrDamaged) && !errors.Is(err, wal.ErrMissing) {
+				return nil, err // and no refusal, since the record may be there
+			}
+			var ok bool
+			if record, ok = decodeRecord(name, data); !ok {
+				s.log.Drop(name)
+				lost = append(lost, name)
+				break
+			}
+		}
+		reply.Records = append(reply.Records, record)
+		for _, body := range record.Bodies {
+			size += len(body.Data)
+		}
+		if size > supplyBytes {
+			break
+		}
+	}
+	if supply.To == s.config.Seat {
+		post(core.Received{From: supply.To, Message: reply})
+	} else {
+		post(core.Send{To: 1 << supply.To, Message: reply})
+	}
+	return lost, nil
+}

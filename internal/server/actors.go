@@ -1,0 +1,206 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/replica"
+)
+
+// mailboxSize bounds a mailbox. The core asks again for whatever is dropped.
+const mailboxSize = 1 << 14
+
+// mailbox is a queue that never blocks its senders, and is emptied all at once.
+type mailbox struct {
+	mu   sync.Mutex
+	mail []any
+	bell chan struct{}
+}
+
+func newMailbox() *mailbox { return &mailbox{bell: make(chan struct{}, 1)} }
+
+func (m *mailbox) post(mail any) { m.postBelow(mailboxSize, mail) }
+
+// offer is for mail from clients, which must not crowd out the rest.
+func (m *mailbox) offer(mail any) { m.postBelow(mailboxSize/64, mail) }
+
+func (m *mailbox) postBelow(limit int, mail any) {
+	m.mu.Lock()
+	if len(m.mail) < limit {
+		m.mail = append(m.mail, mail)
+	}
+	m.mu.Unlock()
+	m.ring()
+}
+
+func (m *mailbox) ring() {
+	select {
+	case m.bell <- struct{}{}:
+	default:
+	}
+}
+
+// take returns all the mail, and uses the slice that it returned before for the next.
+func (m *mailbox) take(before []any) []any {
+	clear(before)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	mail := m.mail
+	m.mail = before[:0]
+	return mail
+}
+
+// post delivers what an actor sends.
+func (s *server) post(mail any) {
+	switch address := replica.AddressOf(mail); address {
+	case replica.Network:
+		s.send(mail)
+	case replica.Front:
+		s.outgoing.post(mail)
+	default:
+		s.mailboxes[address].post(mail)
+	}
+}
+
+// pacemaker makes one actor's ticks. Those that it misses are not made up for.
+type pacemaker struct {
+	*time.Ticker
+	last time.Time
+}
+
+func newPacemaker() *pacemaker { return &pacemaker{time.NewTicker(core.TickInterval), time.Now()} }
+
+func (p *pacemaker) tick() replica.Tick {
+	now := time.Now()
+	tick := replica.Tick{Clock: core.Time(max(now.UnixMicro(), 0)), Elapsed: now.Sub(p.last)}
+	p.last = now
+	return tick
+}
+
+// next waits until an actor has mail, a tick is due or the alarm goes off. It
+// returns false when the server stops.
+func (s *server) next(ctx context.Context, actor replica.Address, p *pacemaker, alarm <-chan time.Time, before []any) ([]any, bool) {
+	box := s.mailboxes[actor]
+	select {
+	case <-ctx.Done():
+		return nil, false
+	case <-p.C:
+		s.watchdog.fed(actor)
+		return append(box.take(before), p.tick()), true
+	case <-box.bell:
+	case <-alarm:
+	}
+	return box.take(before), true
+}
+
+func (s *server) runActor(ctx context.Context, actor replica.Address) {
+	pacemaker := newPacemaker()
+	defer pacemaker.Stop()
+	post := s.post
+	for mail, ok := []any(nil), true; ok; mail, ok = s.next(ctx, actor, pacemaker, nil, mail) {
+		for _, piece := range mail {
+			s.watchdog.excuse(piece)
+		}
+		s.replica.Handle(actor, mail, post)
+	}
+}
+
+func (s *server) runCore(ctx context.Context, progress func()) {
+	pacemaker, alarm := newPacemaker(), time.NewTimer(0)
+	defer pacemaker.Stop()
+	post, view := s.post, *s.view.Load()
+	for mail, ok := []any(nil), true; ok; mail, ok = s.next(ctx, replica.Core, pacemaker, alarm.C, mail) {
+		ticked := false
+		if len(mail) > 0 {
+			_, ticked = mail[len(mail)-1].(replica.Tick)
+		}
+		var wait time.Duration
+		if mail, wait = s.front.cut(mail, &view); wait > 0 {
+			alarm.Reset(wait)
+		}
+		if len(mail) == 0 {
+			continue
+		}
+		s.replica.Handle(replica.Core, mail, post)
+
+		before := view
+		if view = s.replica.View(); view.Pending < before.Pending {
+			s.mailboxes[replica.Core].ring() // there may be room for another batch
+		}
+		if ticked || view.State != before.State || view.Leader != before.Leader {
+			s.publish(view)
+		}
+		if ticked && s.watchdog.content() {
+			progress()
+		}
+	}
+}
+
+// Checkpoints are written no faster than they need be, to leave the disk to the log.
+const (
+	leastSaveRate = 64 << 20
+	mostSaveRate  = 512 << 20
+)
+
+func (s *server) runKeeper(ctx context.Context) {
+	pacemaker, alarm := newPacemaker(), time.NewTimer(0)
+	defer pacemaker.Stop()
+	post := s.post
+	var resume time.Time
+	for mail, ok := []any(nil), true; ok; mail, ok = s.next(ctx, replica.Keeper, pacemaker, alarm.C, mail) {
+		s.replica.Handle(replica.Keeper, mail, post)
+		start := time.Now()
+		if wait := resume.Sub(start); wait > 0 && wait < time.Second {
+			alarm.Reset(wait)
+			continue
+		}
+		saved, more := s.replica.Work(post)
+		// The closer the next checkpoint is to being due, the faster this one goes.
+		rate := float64(mostSaveRate)
+		if view := s.view.Load(); view.State == core.StateServing {
+			rate = min(leastSaveRate*(1+4*view.Backlog*view.Backlog), rate)
+		}
+		resume = start.Add(time.Duration(float64(saved) / rate * float64(time.Second)))
+		if more {
+			alarm.Reset(time.Until(resume))
+		}
+	}
+}
+
+// watchdog lets the core vouch for the goroutines beside it. It counts the
+// core's ticks, so that a pause of the whole process is held against nobody.
+type watchdog struct {
+	// hunger is the ticks since each actor, and last the front, was seen at work.
+	hunger [replica.Front + 1]atomic.Int64
+}
+
+const (
+	// starved is how long a goroutine may be stuck, and excused how much longer
+	// when it has the whole log or a whole checkpoint to read.
+	starved = int64(8 * time.Second / core.TickInterval)
+	excused = int64(60 * time.Second / core.TickInterval)
+)
+
+func (w *watchdog) fed(actor replica.Address) { w.hunger[actor].Store(0) }
+
+func (w *watchdog) excuse(mail any) {
+	switch mail.(type) {
+	case core.Load, core.Recover:
+		for actor := range w.hunger {
+			w.hunger[actor].Store(-excused)
+		}
+	}
+}
+
+func (w *watchdog) content() bool {
+	w.fed(replica.Network)
+	content := true
+	for actor := range w.hunger {
+		hunger := w.hunger[actor].Add(1)
+		content = content && hunger < starved && hunger > -excused
+	}
+	return content
+}

@@ -1,0 +1,339 @@
+package server
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/replica"
+)
+
+const (
+	// batchBytes is the size past which a batch takes no further request, and
+	// batchRequests the most that it takes.
+	batchBytes, batchRequests = 256 << 10, 2048
+	// batchInterval is the least time between two batches of a kind.
+	batchInterval = time.Millisecond
+	// inFlight is how many batches of writes may be on their way at once.
+	inFlight = 8
+	// Requests are refused at once beyond these, rather than left to go stale.
+	mostRequests, mostBytes = 16 << 10, 64 << 20
+	// hold is how long a request waits for this replica or another to take it,
+	// and deadline how long for its reply after that.
+	hold, deadline = time.Second, 3500 * time.Millisecond
+)
+
+var (
+	errOverloaded = fmt.Errorf("%w: too many requests", backend.ErrRefused)
+	errStopping   = fmt.Errorf("%w: the replica is stopping", backend.ErrRefused)
+	errNotTaken   = fmt.Errorf("%w: no replica within reach can serve", backend.ErrRefused)
+	errUnanswered = fmt.Errorf("%w: no majority confirmed it in time", backend.ErrUnknown)
+)
+
+// front is the [backend.Backend] of a replica. It gathers requests into batches,
+// and hands out the replies that the core releases.
+type front struct {
+	server *server
+
+	mu sync.Mutex
+	// queues has the writes and the reads that are in no batch yet.
+	queues  [2]queue
+	flights map[core.Nonce]*flight
+	// requests and bytes are what is queued or in flight.
+	requests, bytes int
+	followers       []func([]byte)
+	closed          bool
+}
+
+type call struct {
+	sealed []byte
+	done   func(backend.Reply, error)
+}
+
+type queue struct {
+	calls []call
+	// since is when the first call came, and cut when the last batch left.
+	since, cut time.Time
+}
+
+// flight is a batch on its way: of this replica's calls, or for another replica.
+type flight struct {
+	calls    []call
+	readOnly bool
+	relay    *relay
+	deadline time.Time
+}
+
+func newFront(s *server) *front { return &front{server: s, flights: map[core.Nonce]*flight{}} }
+
+// Submit implements [backend.Backend].
+func (f *front) Submit(request backend.Request, done func(backend.Reply, error)) {
+	first, err := f.enqueue(request, done)
+	if err != nil {
+		f.server.metrics.refused.Inc()
+		done(backend.Reply{}, err)
+	} else if first {
+		f.server.mailboxes[replica.Core].ring()
+	}
+}
+
+func (f *front) enqueue(request backend.Request, done func(backend.Reply, error)) (first bool, err error) {
+	if view := f.server.view.Load(); view.State == core.StateIsolated || view.State == core.StateDoubt {
+		return false, fmt.Errorf("%w: %w", backend.ErrRefused, f.Ready())
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case f.closed:
+		return false, errStopping
+	case f.requests >= mostRequests || f.bytes >= mostBytes:
+		return false, errOverloaded
+	}
+	q := &f.queues[0]
+	if request.ReadOnly {
+		q = &f.queues[1]
+	}
+	if first = len(q.calls) == 0; first {
+		q.since = time.Now()
+	}
+	q.calls = append(q.calls, call{request.Sealed, done})
+	f.requests++
+	f.bytes += len(request.Sealed)
+	return first, nil
+}
+
+// cut adds to the core's mail the batches that are due, and says how soon
+// another will be. A replica that cannot take them sends them to one that can.
+func (f *front) cut(mail []any, view *core.View) (_ []any, wait time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	others := view.Willing &^ (1 << f.server.config.Seat)
+	for kind := range f.queues {
+		q, readOnly := &f.queues[kind], kind == 1
+		if len(q.calls) == 0 || !view.Accepting && others == 0 || view.Accepting && !readOnly && view.Pending >= inFlight {
+			continue
+		}
+		now := time.Now()
+		if early := batchInterval - now.Sub(q.cut); early > 0 {
+			wait = max(wait, early)
+			continue
+		}
+		submit, calls := q.batch(readOnly)
+		q.since, q.cut = now, now
+		if len(q.calls) > 0 {
+			wait = batchInterval
+		}
+		f.flights[submit.Ticket] = &flight{calls: calls, readOnly: readOnly, deadline: now.Add(deadline)}
+		if view.Accepting {
+			mail = append(mail, submit)
+		} else {
+			f.passOn(submit, others)
+		}
+	}
+	return mail, wait
+}
+
+// batch takes as many calls from the queue as fit.
+func (q *queue) batch(readOnly bool) (core.Submit, []call) {
+	n, size := 0, 0
+	for ; n < min(len(q.calls), batchRequests) && size < batchBytes; n++ {
+		size += len(q.calls[n].sealed) + binary.MaxVarintLen32
+	}
+	calls := q.calls[:n:n]
+	if q.calls = q.calls[n:]; len(q.calls) == 0 {
+		q.calls = make([]call, 0, n+n/2)
+	}
+	submit := core.Submit{Ticket: core.Nonce(rand.Uint64() | 1), ReadOnly: readOnly, Data: make([]byte, 0, size)}
+	for _, c := range calls {
+		submit.Data = replica.AppendRequest(submit.Data, c.sealed, readOnly)
+	}
+	return submit, calls
+}
+
+// land ends a flight, with a reply for each request or with an error.
+func (f *front) land(ticket core.Nonce, replies [][]byte, seal []byte, err error) {
+	f.mu.Lock()
+	fl := f.flights[ticket]
+	delete(f.flights, ticket)
+	f.mu.Unlock()
+	switch {
+	case fl == nil:
+	case fl.relay != nil:
+		f.answerRelay(fl.relay, replies, seal, err)
+	case err == nil && len(replies) == len(fl.calls):
+		f.finish(fl.calls, replies, seal, nil)
+	case fl.readOnly:
+		f.finish(fl.calls, nil, nil, errNotTaken) // a read has no effect to be unsure of
+	case err == nil:
+		f.finish(fl.calls, nil, nil, errUnanswered)
+	default:
+		f.finish(fl.calls, nil, nil, err)
+	}
+}
+
+func (f *front) finish(calls []call, replies [][]byte, seal []byte, err error) {
+	size := 0
+	for i, c := range calls {
+		size += len(c.sealed)
+		if err != nil {
+			c.done(backend.Reply{}, err)
+		} else {
+			c.done(backend.Reply{Sealed: replies[i], Seal: seal}, nil)
+		}
+	}
+	f.mu.Lock()
+	f.requests, f.bytes = f.requests-len(calls), f.bytes-size
+	f.mu.Unlock()
+	if err != nil {
+		f.server.metrics.failed.Add(float64(len(calls)))
+	} else {
+		f.server.metrics.answered.Add(float64(len(calls)))
+	}
+}
+
+// expire ends what has waited too long, or everything once the front is closed.
+func (f *front) expire(now time.Time) {
+	var late []core.Nonce
+	var stale []call
+	f.mu.Lock()
+	// The totals are worked out afresh, so that a bit that flips in one cannot
+	// refuse requests for ever.
+	f.requests, f.bytes = 0, 0
+	count := func(calls []call) {
+		f.requests += len(calls)
+		for _, c := range calls {
+			f.bytes += len(c.sealed)
+		}
+	}
+	for ticket, fl := range f.flights {
+		count(fl.calls)
+		if left := fl.deadline.Sub(now); left < 0 || left > 2*deadline || f.closed {
+			late = append(late, ticket)
+		}
+	}
+	for kind := range f.queues {
+		q := &f.queues[kind]
+		if count(q.calls); now.Sub(q.since).Abs() > hold || f.closed {
+			stale, q.calls = append(stale, q.calls...), nil
+		}
+	}
+	f.mu.Unlock()
+	for _, ticket := range late {
+		f.land(ticket, nil, nil, errUnanswered)
+	}
+	f.finish(stale, nil, nil, errNotTaken)
+}
+
+func (f *front) close() {
+	f.mu.Lock()
+	f.closed = true
+	f.mu.Unlock()
+	f.expire(time.Now())
+}
+
+// runFront hands out replies and tells of events, so that the core need not.
+func (s *server) runFront(ctx context.Context) {
+	ticker := time.NewTicker(4 * core.TickInterval)
+	defer ticker.Stop()
+	var mail []any
+	var last core.Stamp
+	var seal []byte
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-ticker.C:
+			s.watchdog.fed(replica.Front)
+			s.front.expire(now)
+		case <-s.outgoing.bell:
+		}
+		mail = s.outgoing.take(mail)
+		for _, piece := range mail {
+			switch piece := piece.(type) {
+			case core.Answer:
+				if piece.Seal.Stamp != last {
+					last, seal = piece.Seal.Stamp, core.Encode(nil, &piece.Seal)
+				}
+				s.front.answer(piece.Result, seal)
+			case core.Failure:
+				s.front.land(piece.Ticket, nil, nil, failure(piece.Refused))
+			case core.Note:
+				s.note(piece)
+			case replica.Trouble:
+				s.trouble(piece.Err)
+			}
+		}
+	}
+}
+
+func failure(refused bool) error {
+	if refused {
+		return errNotTaken
+	}
+	return errUnanswered
+}
+
+func (f *front) answer(result core.Result, seal []byte) {
+	if result.Ticket != 0 {
+		f.land(result.Ticket, result.Replies, seal, nil)
+		return
+	}
+	f.mu.Lock()
+	followers := f.followers
+	f.mu.Unlock()
+	for _, changes := range result.Replies {
+		for _, follow := range followers {
+			follow(changes)
+		}
+	}
+}
+
+// Follow implements [backend.Backend].
+func (f *front) Follow(follow func([]byte)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.followers = append(slices.Clip(f.followers), follow)
+}
+
+// Present implements [backend.Backend].
+func (f *front) Present(data []byte) {
+	var presented core.Presented
+	if core.Decode(data, &presented.Seal) == nil {
+		f.server.mailboxes[replica.Core].offer(presented)
+	}
+}
+
+// Ready implements [backend.Backend].
+func (f *front) Ready() error {
+	view := f.server.view.Load()
+	switch {
+	case view.State == core.StateDoubt:
+		return fmt.Errorf("in doubt: a confirmed write may be only on replicas that are absent; waiting for one of %v", view.Absent)
+	case view.State == core.StateIsolated:
+		return fmt.Errorf("isolated: no majority is within reach; %v cannot be heard", view.Absent)
+	case view.Leader == core.Ballot{} || view.State == core.StateResetting:
+		return fmt.Errorf("%s: there is no leader", view.State)
+	case view.Willing.Count() <= len(f.server.config.Replicas)/2:
+		return fmt.Errorf("%s: no majority has caught up yet", view.State)
+	}
+	return nil
+}
+
+// Group implements [backend.Backend].
+func (f *front) Group() backend.Group {
+	c := f.server.config
+	group := backend.Group{ID: binary.BigEndian.Uint64(c.Group[:]), Self: c.Seat, Leader: -1}
+	for seat, member := range c.Replicas {
+		group.Members = append(group.Members, backend.Member{Name: member.Name, ClientURL: c.ClientURL(seat), PeerURL: "https://" + member.Peer})
+	}
+	if leader := f.server.view.Load().Leader; leader != (core.Ballot{}) {
+		group.Leader = int(leader.Seat)
+	}
+	return group
+}

@@ -1,0 +1,168 @@
+package server
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/peer"
+)
+
+// Status is a replica's own view, as GET /status gives it.
+type Status struct {
+	Name          string `json:"name"`
+	State         string `json:"state"`
+	Leader        string `json:"leader"`
+	Epoch         uint64 `json:"epoch"`
+	Index         uint64 `json:"index"`
+	Position      uint64 `json:"position"`
+	Digest        string `json:"digest"`
+	LeaderChanges uint64 `json:"leader_changes"`
+	Resets        uint64 `json:"resets"`
+	RepairBytes   uint64 `json:"repair_bytes"`
+	// Absent names the replicas that this one does not hear. In doubt they are
+	// those that it waits for.
+	Absent []string `json:"absent,omitempty"`
+	// Reason says why a request would not be served.
+	Reason string `json:"reason,omitempty"`
+}
+
+type metrics struct {
+	registry                           *prometheus.Registry
+	answered, refused, failed          prometheus.Counter
+	troubles                           prometheus.Counter
+	events                             *prometheus.CounterVec
+	sent                               [peer.Relay + 1]prometheus.Counter
+	leaderChanges, resets, repairBytes atomic.Uint64
+
+	// leader and epoch are the last seen, and belong to the core's goroutine.
+	leader core.Ballot
+	epoch  uint64
+	// complained is when trouble was last logged, and belongs to the front's.
+	complained time.Time
+}
+
+func newMetrics(s *server) *metrics {
+	m := &metrics{registry: prometheus.NewRegistry()}
+	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	with := promauto.With(m.registry)
+	counter := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Namespace: "keelhaul", Name: name, Help: help}
+	}
+	requests := with.NewCounterVec(counter("requests_total", "Clients' requests, by what came of them."), []string{"outcome"})
+	m.answered, m.refused, m.failed = requests.WithLabelValues("answered"), requests.WithLabelValues("refused"), requests.WithLabelValues("failed")
+	m.events = with.NewCounterVec(counter("events_total", "Elections, repairs and resets, by kind."), []string{"kind"})
+	m.troubles = with.NewCounter(counter("disk_troubles_total", "Errors of the disk, and damage to its bookkeeping."))
+	sent := with.NewCounterVec(counter("peer_sent_bytes_total", "Bytes sent to other replicas."), []string{"lane"})
+	for lane := range m.sent {
+		m.sent[lane] = sent.WithLabelValues(peer.Lane(lane).String())
+	}
+	total := func(name, help string, value *atomic.Uint64) {
+		with.NewCounterFunc(counter(name, help), func() float64 { return float64(value.Load()) })
+	}
+	total("leader_changes_total", "Changes of leader seen.", &m.leaderChanges)
+	total("resets_total", "New epochs seen.", &m.resets)
+	total("repair_bytes_total", "Bytes received from other replicas for repair.", &m.repairBytes)
+
+	gauge := func(name, help string, value func(*core.View) uint64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts(counter(name, help)), func() float64 { return float64(value(s.view.Load())) })
+	}
+	state := func(state core.State) func(*core.View) uint64 {
+		return func(v *core.View) uint64 {
+			if v.State == state {
+				return 1
+			}
+			return 0
+		}
+	}
+	gauge("serving", "1 while this replica is a voter, and its copy is whole and current.", state(core.StateServing))
+	gauge("in_doubt", "1 while the group waits for an absent replica.", state(core.StateDoubt))
+	gauge("epoch", "The epoch applied.", func(v *core.View) uint64 { return v.Applied.Epoch })
+	gauge("index", "The index applied.", func(v *core.View) uint64 { return v.Applied.Index })
+	gauge("position", "The position of the log applied.", func(v *core.View) uint64 { return v.Applied.Position })
+	gauge("absent_replicas", "Replicas that this one does not hear.", func(v *core.View) uint64 { return uint64(v.Absent.Count()) })
+	gauge("log_entries", "Entries of the log that are kept.", func(v *core.View) uint64 { return uint64(v.Log) })
+	gauge("state_bytes", "The size of the replicated state, with its history.", func(v *core.View) uint64 { return v.Size })
+	return m
+}
+
+// publish makes the core's view known to the other goroutines.
+func (s *server) publish(view core.View) {
+	m, before := s.metrics, s.view.Swap(&view)
+	if view.State != before.State {
+		s.log.Info(string(view.State), "was", before.State, "position", view.Applied.Position)
+	}
+	if view.Leader != (core.Ballot{}) && view.Leader != m.leader {
+		if m.leader != (core.Ballot{}) {
+			m.leaderChanges.Add(1)
+		}
+		m.leader = view.Leader
+		s.log.Info("following", "leader", view.Leader.Seat, "ballot", view.Leader)
+	}
+	if view.State == core.StateResetting && m.epoch == 0 {
+		m.epoch = 1 // it came too late to see the old epoch, but not to see it end
+	}
+	if epoch := view.Confirmed.Epoch; epoch > m.epoch {
+		if m.epoch != 0 {
+			m.resets.Add(1)
+			s.log.Warn("a new epoch has begun", "epoch", epoch, "index", view.Confirmed.Index)
+		}
+		m.epoch = epoch
+	}
+}
+
+func (s *server) note(note core.Note) {
+	s.metrics.events.WithLabelValues(string(note.Kind)).Inc()
+	s.log.Warn(string(note.Kind), "detail", note.Detail)
+}
+
+func (s *server) trouble(err error) {
+	s.metrics.troubles.Inc()
+	if time.Since(s.metrics.complained).Abs() > 5*time.Second {
+		s.metrics.complained = time.Now()
+		s.log.Error("trouble with the disk", "error", err)
+	}
+}
+
+func (s *server) status() Status {
+	view, m := s.view.Load(), s.metrics
+	status := Status{
+		Name: s.config.Name, State: string(view.State), Absent: view.Absent.Names(),
+		Epoch: view.Applied.Epoch, Index: view.Applied.Index, Position: view.Applied.Position, Digest: view.Applied.Root.String(),
+		LeaderChanges: m.leaderChanges.Load(), Resets: m.resets.Load(), RepairBytes: m.repairBytes.Load(),
+	}
+	if view.Leader != (core.Ballot{}) {
+		status.Leader = view.Leader.Seat.String()
+	}
+	if err := s.front.Ready(); err != nil {
+		status.Reason = err.Error()
+	}
+	return status
+}
+
+// site is the HTTP port. It shows no key and no value.
+func (s *server) site() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := s.front.Ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(s.status()) // the client has gone
+	})
+	s.addProfiler(mux)
+	return mux
+}
