@@ -23,6 +23,8 @@ type View struct {
 	State State
 	// Accepting is set while it takes requests, if only to delay them.
 	Accepting bool
+	// Durable is set when its disk has all that its log does.
+	Durable bool
 	// Leader is zero unless a leader has committed in its ballot.
 	Leader Ballot
 	// Applied is what its state machine has got to, and Confirmed the part of
@@ -50,7 +52,8 @@ func (r *Replica) accepting() bool {
 func (r *Replica) View() View {
 	v := View{
 		Accepting: r.accepting(), Applied: r.machine.Stamp, Confirmed: r.seals.confirmed.Stamp,
-		Absent: r.all() &^ r.present(), Pending: len(r.batches.outbox), Size: r.machine.Size,
+		Durable: r.peers[r.self()].word.Head == r.log.tip().Point(),
+		Absent:  r.all() &^ r.present(), Pending: len(r.batches.outbox), Size: r.machine.Size,
 		Willing: r.live() & r.where(func(_ Seat, p *peer) bool { return p.status.Accepting }),
 		Log:     len(r.log.chain) + len(r.log.strays), Backlog: float64(r.log.tip().Weight) / float64(r.saveBytes()),
 	}

@@ -1,0 +1,159 @@
+// Package sim runs whole groups in simulated time. The replicas are the real
+// ones: core, log, store, checkpoints, state machine and encodings. Only the
+// network, the disks, the clocks and the scheduler are made up, from one seed.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+)
+
+// Group is a simulated group, with its network and its clients.
+type Group struct {
+	random *rand.Rand
+	now    time.Duration
+	agenda agenda
+	serial uint64
+
+	giveUpAfter time.Duration
+	nodes       []*node
+	network     network
+	clients     clients
+	referee     referee
+	donors      donors
+	// onMail, if set, sees all mail as it is posted, so that faults can be aimed.
+	onMail func(*node, any)
+
+	// trace is nil unless the run is to be told.
+	trace   func(string)
+	failure error
+}
+
+// Options say what kind of group to make.
+type Options struct {
+	Seed        uint64
+	Replicas    int
+	GiveUpAfter time.Duration
+	// Trace, if set, is told what happens, a line at a time.
+	Trace func(string)
+}
+
+// NewGroup founds a group and starts its replicas.
+func NewGroup(o Options) *Group {
+	g := &Group{random: rand.New(rand.NewPCG(o.Seed, uint64(o.Replicas))), giveUpAfter: o.GiveUpAfter, trace: o.Trace}
+	g.network.latency = g.between(100*time.Microsecond, 5*time.Millisecond)
+	g.referee = newReferee()
+	for seat := range o.Replicas {
+		g.nodes = append(g.nodes, newNode(g, core.Seat(seat), o.Replicas))
+	}
+	for _, n := range g.nodes {
+		n.start()
+	}
+	return g
+}
+
+// action is something that will happen: a call, or the arrival of a packet.
+type action struct {
+	at     time.Duration
+	serial uint64
+	do     func()
+	packet packet
+}
+
+type agenda []*action
+
+func (a agenda) Len() int      { return len(a) }
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(x any)   { *a = append(*a, x.(*action)) }
+
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].serial < a[j].serial
+}
+
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}
+
+func (g *Group) schedule(delay time.Duration, a *action) {
+	g.serial++
+	a.at, a.serial = g.now+delay, g.serial
+	heap.Push(&g.agenda, a)
+}
+
+func (g *Group) after(delay time.Duration, do func()) { g.schedule(delay, &action{do: do}) }
+
+// Run lets time pass, or stops at the first failure.
+func (g *Group) Run(d time.Duration) {
+	end := g.now + d
+	for g.failure == nil && len(g.agenda) > 0 && g.agenda[0].at <= end {
+		a := heap.Pop(&g.agenda).(*action)
+		if g.now = a.at; a.do != nil {
+			a.do()
+		} else {
+			g.arrive(a.packet)
+		}
+	}
+	if g.failure == nil {
+		g.now = end
+	}
+}
+
+// RunUntil lets time pass until the condition holds, and reports whether it did in time.
+func (g *Group) RunUntil(limit time.Duration, condition func() bool) bool {
+	for end := g.now + limit; g.failure == nil && !condition(); g.Run(core.TickInterval) {
+		if g.now >= end {
+			return false
+		}
+	}
+	return g.failure == nil
+}
+
+func (g *Group) tell(who any, format string, args ...any) {
+	if g.trace != nil {
+		g.trace(fmt.Sprintf("%9.4fs %-6v %s", g.now.Seconds(), who, fmt.Sprintf(format, args...)))
+	}
+}
+
+func (g *Group) fail(format string, args ...any) {
+	if g.failure == nil {
+		g.failure = fmt.Errorf(format, args...)
+		g.tell("FAILED", "%v", g.failure)
+	}
+}
+
+func (g *Group) majority() int          { return len(g.nodes)/2 + 1 }
+func (g *Group) chance(p float64) bool  { return p > 0 && g.random.Float64() < p }
+func (g *Group) anyNode() *node         { return pick(g, g.nodes...) }
+func pick[T any](g *Group, from ...T) T { return from[g.random.IntN(len(from))] }
+
+func (g *Group) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(g.random.Int64N(int64(most-least)+1))
+}
+
+// some returns count different nodes.
+func (g *Group) some(count int) []*node {
+	var nodes []*node
+	for _, i := range g.random.Perm(len(g.nodes))[:count] {
+		nodes = append(nodes, g.nodes[i])
+	}
+	return nodes
+}
+
+// leader returns the node that most others follow, or nil.
+func (g *Group) leader() *node {
+	var followers [core.MaxSeats]int
+	for _, n := range g.nodes {
+		if leader := n.view().Leader; leader != (core.Ballot{}) && int(leader.Seat) < len(g.nodes) {
+			if followers[leader.Seat]++; followers[leader.Seat] == g.majority() {
+				return g.nodes[leader.Seat]
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+)
+
+// checkHistory judges what clients saw from a moment on, by the stamps alone.
+//
+// Each put has an index, and each operation saw the state at one. If no stamp is
+// below one that was seen before its operation began, and each operation saw the
+// last put before its index, then the order of the indexes is a linearization.
+// Puts that were seen only in an earlier epoch may be missing: that was announced.
+func checkHistory(history []*operation, from time.Duration) error {
+	type sighting struct {
+		key   string
+		epoch uint64
+	}
+	puts := map[string]*operation{}
+	for _, o := range history {
+		puts[o.value] = o
+	}
+	indexOf, valueAt, seen := map[string]uint64{}, map[uint64]string{}, map[sighting][]version{}
+
+	witness := func(o *operation, v version) error {
+		put := puts[v.value]
+		switch index, known := indexOf[v.value]; {
+		case v.value == "":
+			return nil
+		case from > 0 && (put == nil || put.began < from):
+			// It is part of the state that the group converged to.
+		case put == nil || put.key != o.key || put.began > o.ended:
+			return fmt.Errorf("a value that nobody wrote: %v", o)
+		case put.outcome == refused:
+			return fmt.Errorf("a refused put took effect: %v", o)
+		case v.index <= put.floor.index:
+			return fmt.Errorf("a put went in before index %d, which was seen before it began: %v", put.floor.index, o)
+		case o.stamp.epoch > put.stamp.epoch && put.outcome == answered:
+			// Replaying a log over a salvaged state may number it differently.
+		case known && index != v.index:
+			return fmt.Errorf("a put was applied at index %d too: %v", index, o)
+		case valueAt[v.index] != "" && valueAt[v.index] != v.value:
+			return fmt.Errorf("index %d also holds %.8q: %v", v.index, valueAt[v.index], o)
+		default:
+			indexOf[v.value], valueAt[v.index] = v.index, v.value
+		}
+		where := sighting{o.key, o.stamp.epoch}
+		seen[where] = append(seen[where], v)
+		return nil
+	}
+
+	var judged []*operation
+	for _, o := range history {
+		if o.outcome != answered || o.began < from {
+			continue
+		}
+		judged = append(judged, o)
+		if o.stamp.epoch < o.floor.epoch || o.stamp.index < o.floor.index {
+			return fmt.Errorf("a stamp fell below %d/%d: %v", o.floor.epoch, o.floor.index, o)
+		}
+		if err := witness(o, o.saw); err != nil {
+			return err
+		}
+		if err := witness(o, version{o.value, o.stamp.index}); err != nil {
+			return err
+		}
+	}
+
+	for _, o := range judged {
+		at := o.stamp.index
+		if o.value != "" {
+			at--
+		}
+		if o.saw.index > at {
+			return fmt.Errorf("a value from the future: %v", o)
+		}
+		for _, v := range seen[sighting{o.key, o.stamp.epoch}] {
+			if o.saw.index < v.index && v.index <= at {
+				return fmt.Errorf("the put of %.8q at index %d is lost or was not seen: %v", v.value, v.index, o)
+			}
+		}
+	}
+	return nil
+}

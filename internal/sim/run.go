@@ -1,0 +1,261 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+)
+
+// Class is the kind of faults in a run, which decides what must hold.
+type Class string
+
+// In every class the group must converge within the bound once faults stop.
+const (
+	// Quiet has no faults, and must need no repair and only one election.
+	Quiet Class = "quiet"
+	// Crashes has crashes, pauses, partitions, full disks and bad clocks on any
+	// number of replicas. Nothing may be lost, and the epoch must stay.
+	Crashes Class = "crashes"
+	// Minority adds corruption of a minority at a time. The same must hold.
+	Minority Class = "minority"
+	// Wreck adds corruption of any number. Loss must come with a new epoch.
+	Wreck Class = "wreck"
+	// Rollback takes every disk back in time. A client's seal must expose it.
+	Rollback Class = "rollback"
+	// Arbitrary adds forgeries that bear everybody's signature. All must hold
+	// from the moment that the group has converged.
+	Arbitrary Class = "arbitrary"
+)
+
+var classes = []Class{
+	Quiet, Rollback, Crashes, Crashes, Crashes, Minority, Minority, Minority, Minority, Minority, Minority, Minority,
+	Wreck, Wreck, Wreck, Wreck, Arbitrary, Arbitrary, Arbitrary, Arbitrary,
+}
+
+const (
+	// bound is the promise: one state, and service, this long after the last fault.
+	bound = 30 * time.Second
+	// busy and idle are the times between requests during a storm, and after it.
+	busy, idle = 15 * time.Millisecond, 150 * time.Millisecond
+)
+
+// Result is what came of one seed.
+type Result struct {
+	Seed     uint64
+	Replicas int
+	Class    Class
+	// Err is nil if everything held.
+	Err                error
+	Operations, Faults int
+	// Recovery is the time from the last fault until the last sign of it.
+	Recovery time.Duration
+	Notes    map[core.NoteKind]int
+}
+
+// RunSeed runs the one simulation that a seed and a size stand for.
+func RunSeed(seed uint64, replicas int, trace func(string)) Result {
+	g := NewGroup(Options{Seed: seed, Replicas: replicas, Trace: trace})
+	result := Result{Seed: seed, Replicas: replicas, Class: pick(g, classes...)}
+	g.run(&result)
+	result.Err, result.Operations, result.Notes = g.failure, len(g.clients.history), g.referee.notes
+	return result
+}
+
+func (g *Group) run(result *Result) {
+	class, r := result.Class, &g.referee
+	r.strict = class == Quiet || class == Crashes || class == Minority
+	if !r.strict && class != Rollback && g.chance(0.5) {
+		g.setGiveUpAfter(15 * time.Second)
+	}
+	g.tell("run", "class %s, give_up_after %v", class, g.giveUpAfter)
+	g.load(busy)
+	g.Run(g.between(0, 1500*time.Millisecond))
+
+	var s *storm
+	switch class {
+	case Quiet:
+		g.Run(6 * time.Second)
+		if want := map[core.NoteKind]int{core.NoteElected: 1}; !maps.Equal(r.notes, want) || r.troubles > 0 {
+			g.fail("a run without faults had %v, and %d troubles", r.notes, r.troubles)
+		}
+		g.finish()
+		return
+	case Crashes, Rollback:
+		s = newStorm(g)
+	case Minority:
+		s = newStorm(g, pick(g, losses, slices.Concat(losses, rots, []fault{oldMark})))
+	case Wreck:
+		s = newStorm(g, losses, rots)
+	case Arbitrary:
+		r.judgeFrom = never
+		s = newStorm(g, pick(g, nil, losses, rots), forgeries)
+	}
+	s.blow(g.between(4*time.Second, 8*time.Second))
+	g.checkBounds(g.anyNode())
+	result.Faults = s.count
+
+	var away []*node
+	if class != Rollback && g.chance(0.4) {
+		away = g.some(g.random.IntN(g.majority()))
+	}
+	s.abate(away)
+	if class == Rollback {
+		s.rollBack()
+	}
+	var inDoubt bool
+	if result.Recovery, inDoubt = g.converge(); inDoubt {
+		if present := ^r.away; g.giveUpAfter > 0 || len(away) == 0 || r.strict && r.hurt&present == 0 {
+			g.fail("the group is in doubt, and should not be")
+		}
+		g.tell("run", "the absent return")
+		s.abate(nil)
+		if result.Recovery, inDoubt = g.converge(); inDoubt {
+			g.fail("the group is in doubt with everybody up")
+		}
+	}
+	if class == Arbitrary {
+		r.judgeFrom, g.clients.seal = g.now, core.Seal{}
+		g.load(busy)
+		g.Run(time.Second)
+	}
+	g.finish()
+}
+
+func (g *Group) setGiveUpAfter(after time.Duration) {
+	g.giveUpAfter = after
+	for _, n := range g.nodes {
+		n.config.GiveUpAfter = after
+		n.kill()
+		n.start()
+	}
+}
+
+// rollBack takes all disks back by some writes. Clients then show their seal
+// before they trust the group again, as ours does.
+func (s *storm) rollBack() {
+	s.converge()
+	var backups []disks
+	for _, n := range s.nodes {
+		backups = append(backups, n.clone())
+	}
+	s.load(busy)
+	s.Run(s.between(50*time.Millisecond, time.Second))
+	s.load(0)
+	s.tell("fault", "every disk goes back in time")
+	for i, n := range s.nodes {
+		s.replace(n, backups[i])
+	}
+	for range 30 {
+		s.Run(100 * time.Millisecond)
+		s.present(s.anyNode(), s.clients.seal)
+	}
+}
+
+// converge waits until every replica that is up has served, with no sign of
+// trouble, for long enough that all hidden damage would have come to light. It
+// returns how long it took before that, or that the group is in doubt.
+func (g *Group) converge() (recovery time.Duration, inDoubt bool) {
+	start, r := g.now, &g.referee
+	troubled, doubting, checked := start, start, len(g.clients.history)
+	quiet := healing
+	if r.hurt == 0 && r.strict {
+		quiet = time.Second
+	}
+	g.load(idle)
+	for g.failure == nil && g.now-troubled < quiet {
+		g.Run(100 * time.Millisecond)
+		troubled = max(troubled, r.lastNote)
+		for _, n := range g.nodes {
+			if state := n.view().State; !r.away.Has(n.seat) {
+				if state != core.StateServing {
+					troubled = g.now
+				}
+				if state != core.StateDoubt {
+					doubting = g.now
+				}
+			}
+		}
+		for history := g.clients.history; checked < len(history) && g.now-history[checked].began > 500*time.Millisecond; checked++ {
+			if o := history[checked]; o.outcome != answered {
+				troubled = max(troubled, o.began)
+			}
+		}
+		if g.giveUpAfter == 0 && g.now-doubting > 3*time.Second {
+			return 0, true
+		}
+		if troubled-start > bound {
+			g.fail("no convergence within %v: %s", bound, g.describe())
+		}
+	}
+	return troubled - start, false
+}
+
+func (g *Group) describe() (text string) {
+	for _, n := range g.nodes {
+		if view := n.view(); n.up() {
+			text += fmt.Sprintf("\n\t%v is %s at %v", n, view.State, view.Applied.Point)
+		}
+	}
+	return text
+}
+
+// finish checks that the replicas have one state, that it outlives a power cut,
+// and that all that the clients saw makes sense.
+func (g *Group) finish() {
+	g.load(0)
+	if !g.RunUntil(3*time.Second, g.agrees) {
+		g.fail("the replicas have not come to one state: %s", g.describe())
+	}
+	g.checkBounds(g.anyNode())
+	epoch := g.anyPresent().view().Applied.Epoch
+
+	g.tell("run", "a last power cut, to see what is on disk")
+	for _, n := range g.nodes {
+		n.cutPower()
+		n.restart()
+	}
+	if !g.RunUntil(5*time.Second, g.agrees) {
+		g.fail("the replicas do not come back from a power cut: %s", g.describe())
+	}
+	var reads []*operation
+	for key := range keys {
+		reads = append(reads, g.get(g.anyPresent(), keyName(key)))
+		g.Run(2 * time.Millisecond)
+	}
+	if !g.RunUntil(time.Second, func() bool {
+		return !slices.ContainsFunc(reads, func(o *operation) bool { return o.outcome != answered || o.stamp.epoch != epoch })
+	}) {
+		g.fail("the last reads are not answered in epoch %d: %s", epoch, g.describe())
+	}
+	if err := checkHistory(g.clients.history, g.referee.judgeFrom); err != nil {
+		g.fail("%w", err)
+	}
+}
+
+// anyPresent returns a node that is not being kept down.
+func (g *Group) anyPresent() *node {
+	for {
+		if n := g.anyNode(); !g.referee.away.Has(n.seat) {
+			return n
+		}
+	}
+}
+
+// agrees reports whether all replicas that should be up are serving one state.
+func (g *Group) agrees() bool {
+	var stamp core.Stamp
+	for _, n := range g.nodes {
+		if g.referee.away.Has(n.seat) {
+			continue
+		}
+		view := n.view()
+		if view.State != core.StateServing || view.Applied != view.Confirmed || stamp != (core.Stamp{}) && view.Applied != stamp {
+			return false
+		}
+		stamp = view.Applied
+	}
+	return true
+}
