@@ -51,6 +51,16 @@ trial a stand-in server on the real supervisor served on after a memory injectio
 - **Telling chunks from the rest.** Our first guess was that a mapping of whole 2 MiB slabs is the store's. It is
   also the size of a C thread's stack, and slabs merge with the runtime's tables: the forgery missed in 4 of 5
   tries. Going by long runs of resident pages, it hit in 15 of 15.
+- **Finding the worker.** We found both processes by their command lines, which lie in their memory. After an
+  injection into a supervisor, the next two missed its running worker. Now either process leads to the other.
+
+## The first real runs
+
+With 5 replicas and 83 MiB, on a busy machine, no run gave a wrong answer or lost a write. Two of 18 scenarios failed:
+
+- `minority-everything`: a follower whose log files were cut short while it ran lost about 14,000 records, and took
+  59 s to be whole again. In the end a new checkpoint cured it.
+- `kill-followers`: writes stalled for 53 ms, against a target of 50 ms.
 
 ## Known gaps
 

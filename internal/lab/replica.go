@@ -56,11 +56,19 @@ func members(group int) []process {
 	return slices.DeleteFunc(processes(), func(p process) bool { return p.group != group })
 }
 
-// Processes returns the ids of the replica's two processes, or 0 for one that is not running.
+// Processes returns the ids of the replica's two processes, or 0 for one that
+// is not running. A command line lies in memory and may have been hit, so
+// either of the two is enough to find the other.
 func (r Replica) Processes() (supervisor, worker int) {
-	serving := slices.DeleteFunc(processes(), func(p process) bool { return !r.servedBy(p.pid) })
-	for _, p := range serving {
-		if slices.ContainsFunc(serving, func(parent process) bool { return parent.pid == p.parent }) {
+	all := processes()
+	for _, p := range all {
+		if !r.servedBy(p.pid) {
+			continue
+		}
+		if i := slices.IndexFunc(all, func(child process) bool { return child.parent == p.pid }); i >= 0 {
+			return p.pid, all[i].pid
+		}
+		if program(p.parent) == program(p.pid) && !slices.Contains(arguments(p.parent), "up") {
 			return p.parent, p.pid
 		}
 		supervisor = p.pid
@@ -68,9 +76,18 @@ func (r Replica) Processes() (supervisor, worker int) {
 	return supervisor, 0
 }
 
-func (r Replica) servedBy(pid int) bool {
+func program(pid int) string {
+	path, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid))
+	return path
+}
+
+func arguments(pid int) []string {
 	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-	args := strings.Split(strings.ReplaceAll(string(line), "--config=", "--config\x00"), "\x00")
+	return strings.Split(strings.ReplaceAll(string(line), "--config=", "--config\x00"), "\x00")
+}
+
+func (r Replica) servedBy(pid int) bool {
+	args := arguments(pid)
 	at := slices.Index(args, "--config")
 	if at < 0 || at+1 == len(args) || !slices.Contains(args, "serve") {
 		return false

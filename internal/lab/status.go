@@ -28,7 +28,6 @@ type Status struct {
 	LeaderChanges uint64 `json:"leader_changes"`
 	Resets        uint64 `json:"resets"`
 	RepairBytes   uint64 `json:"repair_bytes"`
-	Repairs       uint64 `json:"repairs"`
 }
 
 // Name returns the name of the replica in a seat, which counts from 0.
@@ -45,6 +44,16 @@ func ReadStatus(endpoint string) Status {
 
 // ReadReason returns what a replica says when asked whether it is ready.
 func ReadReason(endpoint string) string { return strings.TrimSpace(string(page(endpoint, "/readyz"))) }
+
+// ReadEvents returns the lines of a replica's metrics that count its repairs and elections.
+func ReadEvents(endpoint string) (events []string) {
+	for line := range strings.Lines(string(page(endpoint, "/metrics"))) {
+		if strings.HasPrefix(line, "keelhaul_events_total") {
+			events = append(events, line)
+		}
+	}
+	return events
+}
 
 var web = http.Client{Timeout: time.Second, Transport: new(http.Transport)}
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/inject"
 	"github.com/keelhaul/keelhaul/internal/lab"
 	"github.com/keelhaul/keelhaul/internal/store"
@@ -226,7 +227,7 @@ func memoryInjections(r *run) {
 func (r *run) outcomeOf(order inject.Order, seat int) string {
 	const quiet, hang = 3 * time.Second, time.Second
 	_, worker := r.group.Replica(seat).Processes()
-	before := lab.ReadStatus(r.Endpoints[seat])
+	before := damageEvents(r.Endpoints[seat])
 	r.corrupt(order, seat)
 	outcome, healthy, heard := "no effect seen", r.now(), r.now()
 	if !await(r.ctx, Patience+quiet, func() bool {
@@ -236,7 +237,7 @@ func (r *run) outcomeOf(order inject.Order, seat int) string {
 				outcome = "hung, restarted"
 			}
 		} else if worker != 0 && status.State != lab.Silent {
-			if heard = r.now(); status.State != lab.Serving || status.Repairs != before.Repairs {
+			if heard = r.now(); status.State != lab.Serving {
 				outcome = "repaired in place"
 			}
 		}
@@ -247,5 +248,15 @@ func (r *run) outcomeOf(order inject.Order, seat int) string {
 	}) {
 		return "stuck"
 	}
+	if worker != 0 && damageEvents(r.Endpoints[seat]) != before {
+		return "repaired in place"
+	}
 	return outcome
+}
+
+// damageEvents leaves out elections, which another replica's injection may cause.
+func damageEvents(endpoint string) string {
+	return strings.Join(slices.DeleteFunc(lab.ReadEvents(endpoint), func(line string) bool {
+		return strings.Contains(line, string(core.NoteElected)) || strings.Contains(line, string(core.NoteSteppedDown))
+	}), "")
 }
