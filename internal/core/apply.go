@@ -35,6 +35,7 @@ func (r *Replica) onProgress(p *Progress) {
 		m.life, m.Life = p.Life, p.Life
 	}
 	if p.Life != m.life || !r.disk.recovered() {
+		m.wrong = m.wrong || m.Life == m.life && p.Life != m.life
 		return
 	}
 	if m.Life == m.life && m.Loaded {

@@ -26,7 +26,7 @@ func (r *Replica) keepTime(clock Time) {
 		clocks = append(clocks, r.peers[seat].status.Clock)
 	}
 	slices.Sort(clocks)
-	r.median = clocks[(len(clocks)-1)/2]
+	r.median, r.clocks = clocks[(len(clocks)-1)/2], len(clocks)
 }
 
 func (r *Replica) now() Time { return min(max(r.median, Built), Built+50*year) }

@@ -77,7 +77,10 @@ func (r *Replica) goodMark(m *Mark) bool {
 }
 
 func (r *Replica) onRecovered(found *Recovered) {
-	if r.disk.recovered() {
+	// One clock alone must not put a mark beyond the horizon, so that waits for a
+	// majority of them. The disk will be read again.
+	insane := !r.saneBallot(found.Mark.Promise.Ballot) || !r.sanePoint(found.Mark.Head.Point())
+	if r.disk.recovered() || insane && r.clocks < r.majority() {
 		return
 	}
 	r.disk = disk{mark: found.Mark, urgent: true}

@@ -8,7 +8,9 @@ type Replica struct {
 	config Config
 	out    []Effect
 
+	// median is of so many clocks, this replica's among them.
 	clock, median Time
+	clocks        int
 	// beat counts ticks from a random start, and wraps.
 	beat  uint64
 	peers [MaxSeats]peer

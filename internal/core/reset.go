@@ -132,12 +132,12 @@ func (r *Replica) salvage() *Entry {
 // furthest returns the best entry that complete records lead to from a checkpoint.
 func (g *log) furthest(from Checkpoint) Point {
 	best := Point{Position: from.Position, Hash: from.Entry}
-	reached := map[sum.Hash]bool{from.Entry: true}
+	reached := map[Point]bool{best: true}
 	links := slices.Concat(g.chain, g.strays)
 	slices.SortFunc(links, func(a, b *link) int { return compareLink(a, b.Point()) })
 	for _, l := range links {
-		if reached[l.Prev] && l.complete() && !l.Reset.Salvaged {
-			reached[l.Hash] = true
+		if reached[Point{Position: l.Position - 1, Hash: l.Prev}] && l.complete() && !l.Reset.Salvaged {
+			reached[Point{Position: l.Position, Hash: l.Hash}] = true
 			if l.Point().above(best) {
 				best = l.Point()
 			}

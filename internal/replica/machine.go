@@ -27,6 +27,8 @@ type machine struct {
 	core.Progress
 	store *store.Store
 	kv    *kv.Machine
+	// failures counts the loads that have failed in a row.
+	failures uint8
 }
 
 func (m *machine) handle(mail any, keeper *keeper, post func(any)) {
@@ -63,13 +65,18 @@ func (m *machine) load(load core.Load, keeper *keeper, post func(any)) {
 	var err error
 	if m.store, err = keeper.load(load.Checkpoint.Root, m.store); err != nil {
 		post(Trouble{fmt.Errorf("loading the checkpoint at position %d: %w", load.Checkpoint.Position, err)})
+		// What was loaded is kept for the next try, unless it may be the cause.
+		if m.failures++; m.failures > 1 && m.store != nil {
+			m.store.Close()
+			m.store, m.kv = nil, nil
+		}
 		return
 	}
 	old := m.kv
 	if m.kv = kv.New(m.store, m.config.KV); old != nil {
 		m.kv.Timers = old.Timers
 	}
-	m.Loaded = true
+	m.Loaded, m.failures = true, 0
 	m.Stamp = core.Stamp{
 		Point: core.Point{Position: load.Checkpoint.Position, Hash: load.Checkpoint.Entry},
 		Epoch: m.kv.Epoch(), Index: m.kv.Index(), Root: m.store.Root(),

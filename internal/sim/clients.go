@@ -134,7 +134,10 @@ func (g *Group) onFront(n *node, mail any) {
 	case core.Note:
 		g.referee.note(n, mail)
 	case replica.Trouble:
-		g.referee.troubles++
+		if g.referee.troubles++; g.trace != nil && mail.Err.Error() != n.trouble {
+			n.trouble = mail.Err.Error()
+			g.tell(n, "trouble: %s", n.trouble)
+		}
 	case core.Failure:
 		if o := g.end(n, mail.Ticket); o != nil && mail.Refused {
 			o.outcome = refused

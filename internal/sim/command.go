@@ -173,7 +173,7 @@ func (s *Summary) Print(out io.Writer) {
 func story(r Result) string {
 	var lines []string
 	RunSeed(r.Seed, r.Replicas, func(line string) {
-		if !strings.Contains(line, " client ") && !strings.Contains(line, " proposes ") || strings.Contains(line, "FAILED") {
+		if !strings.Contains(line, " client ") && !strings.Contains(line, " proposes ") && !strings.HasPrefix(line, "state") || strings.Contains(line, "FAILED") {
 			lines = append(lines, line)
 		}
 	})

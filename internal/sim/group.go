@@ -115,15 +115,17 @@ func (g *Group) RunUntil(limit time.Duration, condition func() bool) bool {
 }
 
 func (g *Group) tell(who any, format string, args ...any) {
-	if g.trace != nil {
+	if g.trace != nil && g.failure == nil {
 		g.trace(fmt.Sprintf("%9.4fs %-6v %s", g.now.Seconds(), who, fmt.Sprintf(format, args...)))
 	}
 }
 
 func (g *Group) fail(format string, args ...any) {
 	if g.failure == nil {
-		g.failure = fmt.Errorf(format, args...)
-		g.tell("FAILED", "%v", g.failure)
+		err := fmt.Errorf(format, args...)
+		g.tell("FAILED", "%v", err)
+		g.dump()
+		g.failure = err
 	}
 }
 

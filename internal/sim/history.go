@@ -13,18 +13,20 @@ import (
 // Puts that were seen only in an earlier epoch may be missing: that was announced.
 func checkHistory(history []*operation, from time.Duration) error {
 	type sighting struct {
-		key   string
+		what  string
 		epoch uint64
 	}
 	puts := map[string]*operation{}
 	for _, o := range history {
 		puts[o.value] = o
 	}
-	indexOf, valueAt, seen := map[string]uint64{}, map[uint64]string{}, map[sighting][]version{}
+	// A reset may keep entries that were never committed, in place of some that
+	// were, so an index names one put only within the epoch that it is seen in.
+	indexOf, valueAt, seen := map[sighting]uint64{}, map[stamp]string{}, map[sighting][]version{}
 
 	witness := func(o *operation, v version) error {
-		put := puts[v.value]
-		switch index, known := indexOf[v.value]; {
+		put, value, at := puts[v.value], sighting{v.value, o.stamp.epoch}, stamp{o.stamp.epoch, v.index}
+		switch index, known := indexOf[value]; {
 		case v.value == "":
 			return nil
 		case from > 0 && (put == nil || put.began < from):
@@ -33,16 +35,14 @@ func checkHistory(history []*operation, from time.Duration) error {
 			return fmt.Errorf("a value that nobody wrote: %v", o)
 		case put.outcome == refused:
 			return fmt.Errorf("a refused put took effect: %v", o)
-		case v.index <= put.floor.index:
+		case v.index <= put.floor.index && put.floor.epoch == o.stamp.epoch:
 			return fmt.Errorf("a put went in before index %d, which was seen before it began: %v", put.floor.index, o)
-		case o.stamp.epoch > put.stamp.epoch && put.outcome == answered:
-			// Replaying a log over a salvaged state may number it differently.
 		case known && index != v.index:
 			return fmt.Errorf("a put was applied at index %d too: %v", index, o)
-		case valueAt[v.index] != "" && valueAt[v.index] != v.value:
-			return fmt.Errorf("index %d also holds %.8q: %v", v.index, valueAt[v.index], o)
+		case valueAt[at] != "" && valueAt[at] != v.value:
+			return fmt.Errorf("index %d also holds %.8q: %v", v.index, valueAt[at], o)
 		default:
-			indexOf[v.value], valueAt[v.index] = v.index, v.value
+			indexOf[value], valueAt[at] = v.index, v.value
 		}
 		where := sighting{o.key, o.stamp.epoch}
 		seen[where] = append(seen[where], v)

@@ -62,7 +62,9 @@ type node struct {
 	clockOffset  core.Time
 	tickInterval time.Duration
 	diskDelay    time.Duration
-	state        core.State
+	// state and trouble are the last that the trace told of.
+	state   core.State
+	trouble string
 }
 
 func newNode(g *Group, seat core.Seat, seats int) *node {
