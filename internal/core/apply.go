@@ -24,9 +24,11 @@ type machine struct {
 	reloads ticks
 }
 
+func (m *machine) loaded() bool { return m.Life == m.life && m.Loaded }
+
 func (r *Replica) onChain() bool {
 	m := &r.machine
-	return m.Life == m.life && m.Loaded && r.log.has(m.Stamp.Position, m.Stamp.Hash)
+	return m.loaded() && r.log.has(m.Stamp.Position, m.Stamp.Hash)
 }
 
 func (r *Replica) onProgress(p *Progress) {
@@ -35,10 +37,12 @@ func (r *Replica) onProgress(p *Progress) {
 		m.life, m.Life = p.Life, p.Life
 	}
 	if p.Life != m.life || !r.disk.recovered() {
-		m.wrong = m.wrong || m.Life == m.life && p.Life != m.life
+		if p.Life != m.life && m.Life == m.life {
+			m.wrong, m.Loaded = true, false
+		}
 		return
 	}
-	if m.Life == m.life && m.Loaded {
+	if m.loaded() {
 		if !p.Loaded {
 			r.note(NoteStateDamaged, "at position %d", m.Stamp.Position)
 			r.forgetStamps()

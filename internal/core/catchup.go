@@ -1,9 +1,8 @@
 package core
 
 import (
+	"cmp"
 	"slices"
-
-	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
 // Catching up needs no leader. A log that ranks higher than a replica's own has
@@ -12,27 +11,8 @@ import (
 // from an empty disk are therefore all the same: entries become strays, missing
 // records are fetched by hash, and the best usable stray becomes the tip.
 
-// Fetch asks for a record, and for Count-1 of its predecessors.
-type Fetch struct {
-	Position uint64
-	Hash     sum.Hash
-	Count    uint64
-}
-
-// Fetched answers a [Fetch], last record first. Without records it is a refusal.
-type Fetched struct {
-	Fetch
-	Records []Record
-}
-
-const (
-	// fetchCount bounds one fetch, and fetches how many are under way.
-	fetchCount, fetches = 256, 8
-	// forkCount is how many entries are fetched at a time in search of a fork.
-	forkCount = 8
-	// fewStrays is how many can be looked through at every step.
-	fewStrays = 256
-)
+// fewStrays is how many can be looked through at every step.
+const fewStrays = 256
 
 func (r *Replica) catchUp(ticked bool) {
 	g := &r.log
@@ -178,25 +158,29 @@ func (r *Replica) graft() {
 func (r *Replica) survey() {
 	g := &r.log
 	tip := g.tip().Point()
-	// floors[i] is the highest base among stray i's better descendants, plus one.
-	floors := make([]uint64, len(g.strays))
+	// needs[i].floor is the first position that some better log through stray i
+	// needs, or zero. It is in a run if a gap above it will fetch it too.
+	needs := make([]struct {
+		floor uint64
+		inRun bool
+	}, len(g.strays))
 	g.highest, g.gaps, g.wants = Entry{}, nil, nil
 	var tops []*link
 	for i, l := range slices.Backward(g.strays) {
-		if l.Point().above(tip) {
-			if floors[i] == 0 {
-				tops = append(tops, l)
-			}
-			floors[i] = max(floors[i], l.Base.Position+1)
+		need := &needs[i]
+		if need.floor == 0 && l.Point().above(tip) {
+			tops, need.floor = append(tops, l), l.Base.Position+1
 		}
-		if floors[i] == 0 {
+		if need.floor == 0 {
 			continue
 		}
 		parent, found := g.stray(l.Position-1, l.Prev)
 		if found {
-			floors[parent] = max(floors[parent], floors[i])
+			needs[parent].floor = min(cmp.Or(needs[parent].floor, need.floor), need.floor)
+			needs[parent].inRun = !l.complete() && l.Position%fetchCount != 0
 		}
-		if l.Position >= floors[i] && (!l.complete() || !found && !g.has(l.Position-1, l.Prev) && l.Position > floors[i]) {
+		orphan := !found && !g.has(l.Position-1, l.Prev) && l.Position > need.floor
+		if l.complete() && orphan || !l.complete() && !need.inRun && l.Position >= need.floor {
 			g.gaps = append(g.gaps, l)
 		}
 	}
@@ -213,7 +197,7 @@ func (r *Replica) survey() {
 
 	kept := g.strays[:0]
 	for i, l := range g.strays {
-		if floors[i] != 0 || !r.whole() {
+		if needs[i].floor != 0 || !r.whole() {
 			kept = append(kept, l)
 		} else if l.stored {
 			r.disk.drop = append(r.disk.drop, l.Point())
@@ -230,157 +214,4 @@ func (r *Replica) want(e *Entry) {
 	if !leads && len(g.wants) < 4 && !slices.Contains(g.wants, e.Base) {
 		g.wants = append(g.wants, e.Base)
 	}
-}
-
-// missing returns what is to be fetched for a gap.
-func (g *log) missing(l *link) Fetch {
-	if !l.complete() {
-		return Fetch{l.Position, l.Hash, 1}
-	}
-	// Ask for the entries down to the next one known, and no more.
-	known := g.tip().Position
-	if i, _ := g.stray(l.Position-1, sum.Hash{}); i > 0 {
-		known = max(known, g.strays[i-1].Position)
-	}
-	count := uint64(forkCount)
-	if known < l.Position-1 {
-		count = min(l.Position-1-known, fetchCount)
-	}
-	return Fetch{l.Position - 1, l.Prev, count}
-}
-
-// fetch asks for what the gaps need, from one peer after another. What all have
-// refused is asked for again, now and then.
-func (r *Replica) fetch() {
-	g := &r.log
-	if len(g.gaps) == 0 || r.backlogged() {
-		return
-	}
-	peers, room := r.present()&^(1<<r.self()), fetches
-	for _, l := range g.gaps {
-		if room == 0 {
-			return
-		}
-		untried := peers &^ l.refused
-		switch {
-		case l.wait > 0 && untried != 0:
-			room--
-		case l.wait > 0 || peers == 0:
-		case untried != 0:
-			room--
-			// Those that are live, and have said that they have it, first.
-			likely := r.live() & r.where(func(_ Seat, p *peer) bool { return !l.Point().above(p.word.Head) })
-			if untried&likely != 0 {
-				untried &= likely
-			}
-			fetch := g.missing(l)
-			r.send(1<<r.anyOf(untried), &fetch)
-			l.wait = retry
-		default:
-			fetch := g.missing(l)
-			r.send(peers, &fetch)
-			l.wait = oneSecond
-		}
-	}
-}
-
-func (r *Replica) anyOf(seats Seats) Seat {
-	seat := Seat(r.config.Random() % MaxSeats)
-	for !seats.Has(seat) {
-		seat = (seat + 1) % MaxSeats
-	}
-	return seat
-}
-
-func (r *Replica) onFetch(from Seat, fetch *Fetch) {
-	reply := Fetched{Fetch: *fetch}
-	l := r.log.find(fetch.Position, fetch.Hash)
-	for ; l != nil && l.complete() && uint64(len(reply.Records)) < min(max(fetch.Count, 1), fetchCount); l = r.log.find(l.Position-1, l.Prev) {
-		reply.Records = append(reply.Records, l.Record)
-	}
-	r.emit(Supply{from, reply})
-}
-
-func (r *Replica) onFetched(from Seat, reply *Fetched) {
-	g := &r.log
-	for _, l := range g.gaps {
-		if wanted := g.missing(l); wanted.Hash == reply.Hash && from != r.self() {
-			if !l.refused.Has(from) || len(reply.Records) > 0 {
-				l.wait = 0
-			}
-			l.refused = l.refused.With(from)
-		}
-	}
-	for i := range reply.Records {
-		record := &reply.Records[i]
-		if !record.Intact() {
-			continue
-		}
-		if l := r.admitEntry(&record.Entry); l != nil && !l.cached() {
-			r.fill(l, record.Bodies)
-		} else if l != nil {
-			l.wait = 0
-		}
-	}
-	if len(reply.Records) > 0 {
-		// The gaps are out of date, which gets them looked at in this step.
-		g.gaps, g.changed = nil, true
-		r.machine.reading = 0
-	}
-}
-
-// stuck returns the keeper's report on a checkpoint that cannot be had.
-func (r *Replica) stuck(c Checkpoint) Stuck {
-	if i := slices.IndexFunc(r.shelf.Stuck, func(s Stuck) bool { return s.Root == c.Root }); i >= 0 {
-		return r.shelf.Stuck[i]
-	}
-	return Stuck{}
-}
-
-// asked returns the seats that have refused all that this replica is missing.
-func (r *Replica) asked() Seats {
-	g, asked := &r.log, r.all()
-	if g.changed || !r.disk.reported {
-		return 0
-	}
-	for _, l := range g.gaps {
-		asked &= l.refused.With(r.self())
-	}
-	for _, c := range g.wants {
-		switch stuck := r.stuck(c); {
-		case r.holds(c):
-		case stuck.Root == c.Root:
-			asked &= stuck.Refused.With(r.self())
-		default:
-			return 0
-		}
-	}
-	return asked
-}
-
-// settled reports whether catching up has got as far as those present allow.
-func (r *Replica) settled() bool { return r.asked().includes(r.present()) }
-
-func (r *Replica) tickCatchUp() {
-	for _, l := range r.log.gaps {
-		l.wait.down(oneSecond)
-	}
-}
-
-// shelve tells the keeper which checkpoints matter.
-func (r *Replica) shelve() {
-	g, d := &r.log, &r.disk
-	base := g.tip().Base
-	order := Shelve{Present: r.present() &^ (1 << r.self()), Salvage: r.office.salvaging}
-	for _, c := range []Checkpoint{g.anchor, base, d.mark.Head.Base, d.mark.Saved, d.anchor, d.saved, r.office.salvaged} {
-		order.Keep = append(order.Keep, c.Root)
-	}
-	for _, c := range g.wants {
-		order.Want = append(order.Want, c.Root)
-	}
-	// A replica makes its own checkpoints, and fetches one only if it failed to.
-	if !r.holds(base) && r.machine.Stamp.Position > base.Position && !r.shelf.Busy && r.machine.sinceSave > retry {
-		order.Want = append(order.Want, base.Root)
-	}
-	r.emit(order)
 }

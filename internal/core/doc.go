@@ -19,7 +19,8 @@
 //	replica.go, event.go  the step, and what goes in and out
 //	mark.go               what a replica must never forget, and what if it does
 //	detector.go, pulse.go who is alive, and what they tell each other
-//	log.go, catchup.go    the log, and taking a better one from anybody
+//	log.go, shelf.go      the log, and the checkpoint under it
+//	catchup.go, fetch.go  taking a better log from anybody
 //	verdict.go            elect, wait, doubt or reset
 //	election.go, reset.go how a ballot is certified, won and opened
 //	leader.go, batch.go   what goes into entries

@@ -155,13 +155,15 @@ type (
 	// Shelve says each tick which checkpoints to keep, which to fetch from the
 	// seats present (the first ones first), and which to salvage.
 	Shelve struct {
+		Order      Nonce
 		Keep, Want []sum.Hash
 		Present    Seats
 		Salvage    sum.Hash
 	}
 
-	// Shelved is the keeper's report, each tick.
+	// Shelved is the keeper's report, each tick. It echoes the last order.
 	Shelved struct {
+		Order Nonce
 		Held  []sum.Hash
 		Stuck []Stuck
 		// Busy is set while a checkpoint is being saved.

@@ -55,5 +55,5 @@ func (r *Replica) validEntry(e *Entry) bool {
 }
 
 func (r *Replica) validSeal(s *Seal) bool {
-	return r.sanePoint(s.Point) && s.Epoch <= s.Ballot.Era && r.config.Notary.Seals(s)
+	return r.sanePoint(s.Point) && s.Position > 0 && s.Epoch <= s.Ballot.Era && r.config.Notary.Seals(s)
 }

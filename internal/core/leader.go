@@ -59,10 +59,11 @@ func (r *Replica) propose(ticked bool) {
 // on the holder that the newcomer's own log shows, so that a late message from a
 // dead incarnation cannot evict its successor.
 func (r *Replica) admit(e *Entry) {
-	for seat := range r.others(r.live() & r.present()) {
+	here := r.live() & r.present()
+	for seat := range r.size() {
 		s := &r.peers[seat].status
 		w := r.word(seat)
-		if w == nil || w.Incarnation != s.Incarnation || w.Counts || w.Promise != r.promised() {
+		if !here.Has(seat) || w == nil || w.Incarnation != s.Incarnation || w.Counts || w.Promise != r.promised() {
 			continue
 		}
 		if !s.Voter && s.Incarnation != e.Roster[seat] && s.Condition == Whole &&

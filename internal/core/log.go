@@ -217,7 +217,7 @@ func (r *Replica) fill(l *link, bodies []Batch) {
 		}
 		r.log.unwritten = append(r.log.unwritten, l)
 		r.log.changed = true
-		l.refused = 0
+		l.wait, l.refused = 0, 0
 	}
 	l.Bodies = bodies
 }
@@ -270,21 +270,5 @@ func (r *Replica) onLost(hashes []sum.Hash) {
 	}
 	if count > 0 {
 		r.note(NoteRecordLost, "%d records", count)
-	}
-}
-
-func (r *Replica) holds(c Checkpoint) bool {
-	return c.Root == sum.Hash{} || slices.Contains(r.shelf.Held, c.Root)
-}
-
-func (r *Replica) onShelved(report Shelved) {
-	g := &r.log
-	g.changed = g.changed || !r.disk.reported || !slices.Equal(report.Held, r.shelf.Held)
-	r.shelf, r.disk.reported = report, true
-	if !r.holds(g.anchor) {
-		r.note(NoteAnchorLost, "the checkpoint at position %d", g.anchor.Position)
-		g.cut(0)
-		// Most of what the disk has lost is still in memory.
-		r.emit(Save{})
 	}
 }

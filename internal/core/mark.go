@@ -83,6 +83,7 @@ func (r *Replica) onRecovered(found *Recovered) {
 	if r.disk.recovered() || insane && r.clocks < r.majority() {
 		return
 	}
+	r.shelf = shelf{}
 	r.disk = disk{mark: found.Mark, urgent: true}
 	if !r.goodMark(&found.Mark) {
 		r.reincarnate()

@@ -50,7 +50,7 @@ func (r *Replica) weigh(s *Seal) {
 
 func (r *Replica) tickProof() {
 	s, own := &r.seals, r.disk.mark.Seal
-	if own.Position != 0 && !r.validSeal(&own) {
+	if own != (Seal{}) && !r.validSeal(&own) {
 		own = Seal{}
 		r.amend(func(m *Mark) { m.Seal = own })
 	}

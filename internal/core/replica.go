@@ -17,7 +17,7 @@ type Replica struct {
 
 	disk     disk
 	log      log
-	shelf    Shelved
+	shelf    shelf
 	office   office
 	grounds  grounds
 	batches  batches

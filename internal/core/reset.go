@@ -14,7 +14,7 @@ import (
 // reach is how far this replica could carry the old history into a new epoch.
 func (r *Replica) reach() Point {
 	tip := r.log.tip().Point()
-	if m := &r.machine; m.Loaded && m.Stamp.above(tip) {
+	if m := &r.machine; m.loaded() && m.Stamp.above(tip) {
 		return m.Stamp.Point
 	}
 	return tip
@@ -57,7 +57,9 @@ func (r *Replica) reset() {
 	}
 	e := r.salvage()
 	if e == nil {
-		r.office.idle = 0
+		if r.office.saving.up(); r.shelf.Busy || r.office.saving < grace {
+			r.office.idle = 0
+		}
 		return
 	}
 
@@ -89,7 +91,7 @@ func (r *Replica) reset() {
 // the tip, and nothing moves.
 func (r *Replica) salvage() *Entry {
 	g, m, o := &r.log, &r.machine, &r.office
-	memory := r.reach() != g.tip().Point() || m.Loaded && (len(g.chain) == 0 && m.Stamp.Position > 0 || r.split())
+	memory := r.reach() != g.tip().Point() || m.loaded() && (len(g.chain) == 0 && m.Stamp.Position > 0 || r.split())
 	reach := r.reach().Position
 
 	// The newest checkpoint of which anything survives, if it is further on.

@@ -170,7 +170,7 @@ func (r *Replica) split() bool { return r.machine.reloads >= maxReloads && r.sea
 
 func (r *Replica) tickSeals() {
 	s, m := &r.seals, &r.machine
-	if s.confirmed.Position != 0 && (!r.signed(s.confirmed.Stamp) || !r.validSeal(&s.confirmed)) {
+	if !r.signed(s.confirmed.Stamp) || !r.validSeal(&s.confirmed) {
 		s.confirmed = Seal{}
 	}
 	if s.confirmed.Position != 0 && s.confirmed.Stamp == m.Stamp {

@@ -50,9 +50,13 @@ func (k *keeper) handle(mail any, post func(any)) {
 		if mail.Salvage != k.order.Salvage {
 			k.salvaged = sum.Hash{}
 		}
+		changed := mail.Order != k.order.Order
 		k.order = mail
 		k.shelf.Keep(roots(mail.Keep))
 		k.shelf.Want(roots(mail.Want))
+		if changed {
+			k.report(post)
+		}
 	case PiecesReceived:
 		k.shelf.Receive(int(mail.From), mail.Data)
 	}
@@ -79,7 +83,7 @@ func (k *keeper) report(post func(any)) {
 	if k.shelf.Err() != nil {
 		return // its word that nothing is held would pass for the loss of every checkpoint
 	}
-	shelved := core.Shelved{Held: slices.Clone(report.Held), Busy: report.Saving != sum.Hash{}}
+	shelved := core.Shelved{Order: k.order.Order, Held: slices.Clone(report.Held), Busy: report.Saving != sum.Hash{}}
 	for _, lack := range report.Lacking {
 		if lack.Stuck {
 			stuck := core.Stuck{Root: lack.Root, Refused: core.Seats(lack.Refused), Partial: lack.Surviving > 0}

@@ -136,7 +136,7 @@ func (s *scribe) write(w *core.Write) error {
 	return nil
 }
 
-// supply reads the bodies that records lack, up to the first that cannot be read.
+// supply reads the bodies that records lack, and leaves out those that are lost.
 func (s *scribe) supply(supply core.Supply, post func(any)) (lost []sum.Hash, err error) {
 	reply, size := &core.Fetched{Fetch: supply.Fetch}, 0
 	for _, record := range supply.Records {
@@ -150,7 +150,7 @@ func (s *scribe) supply(supply core.Supply, post func(any)) (lost []sum.Hash, er
 			if record, ok = decodeRecord(name, data); !ok {
 				s.log.Drop(name)
 				lost = append(lost, name)
-				break
+				continue
 			}
 		}
 		reply.Records = append(reply.Records, record)

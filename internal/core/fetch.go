@@ -1,0 +1,172 @@
+package core
+
+import (
+	"cmp"
+
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+// Fetch asks for a record, and for Count-1 of its predecessors.
+type Fetch struct {
+	Position uint64
+	Hash     sum.Hash
+	Count    uint64
+}
+
+// Fetched has those that the sender holds, last first. It refuses the rest.
+type Fetched struct {
+	Fetch
+	Records []Record
+}
+
+const (
+	// fetchCount bounds one fetch, and fetches how many are under way.
+	fetchCount, fetches = 256, 8
+	// forkCount is how many entries are fetched at a time in search of a fork.
+	forkCount = 8
+)
+
+// missing returns what is to be fetched for a gap.
+func (g *log) missing(l *link) Fetch {
+	if !l.complete() {
+		fetch := Fetch{l.Position, l.Hash, 1}
+		for l.Position%fetchCount != 0 {
+			if l = g.find(l.Position-1, l.Prev); l == nil || l.complete() || fetch.Count == fetchCount {
+				break
+			}
+			fetch.Count++
+		}
+		return fetch
+	}
+	// Ask for the entries down to the next one known, and no more.
+	known := g.tip().Position
+	if i, _ := g.stray(l.Position-1, sum.Hash{}); i > 0 {
+		known = max(known, g.strays[i-1].Position)
+	}
+	count := uint64(forkCount)
+	if known < l.Position-1 {
+		count = min(l.Position-1-known, fetchCount)
+	}
+	return Fetch{l.Position - 1, l.Prev, count}
+}
+
+// fetch asks for what the gaps need, from one peer after another. What all have
+// refused is asked for again, now and then.
+func (r *Replica) fetch() {
+	g := &r.log
+	if len(g.gaps) == 0 || r.backlogged() {
+		return
+	}
+	peers, room := r.present()&^(1<<r.self()), fetches
+	for _, l := range g.gaps {
+		if room == 0 {
+			return
+		}
+		untried := peers &^ l.refused
+		switch {
+		case l.wait > 0 && untried != 0:
+			room--
+		case l.wait > 0 || peers == 0:
+		case untried != 0:
+			room--
+			// Those that are live, and have said that they have it, first.
+			likely := r.live() & r.where(func(_ Seat, p *peer) bool { return !l.Point().above(p.word.Head) })
+			if untried&likely != 0 {
+				untried &= likely
+			}
+			fetch := g.missing(l)
+			r.send(1<<r.anyOf(untried), &fetch)
+			l.wait = retry
+		default:
+			fetch := g.missing(l)
+			r.send(peers, &fetch)
+			l.wait = oneSecond
+		}
+	}
+}
+
+func (r *Replica) anyOf(seats Seats) Seat {
+	seat := Seat(r.config.Random() % MaxSeats)
+	for !seats.Has(seat) {
+		seat = (seat + 1) % MaxSeats
+	}
+	return seat
+}
+
+func (r *Replica) onFetch(from Seat, fetch *Fetch) {
+	reply := Fetched{Fetch: *fetch}
+	g, hash := &r.log, fetch.Hash
+	for i := range min(max(fetch.Count, 1), fetchCount) {
+		// Past a hole of its own it cannot follow the hashes, and so it guesses.
+		position := fetch.Position - i
+		l := cmp.Or(g.find(position, hash), g.at(position))
+		if next, _ := g.stray(position, sum.Hash{}); l == nil && next < len(g.strays) && g.strays[next].Position == position {
+			l = g.strays[next]
+		}
+		if l != nil {
+			if hash = l.Prev; l.complete() {
+				reply.Records = append(reply.Records, l.Record)
+			}
+		}
+	}
+	r.emit(Supply{from, reply})
+}
+
+func (r *Replica) onFetched(from Seat, reply *Fetched) {
+	g := &r.log
+	for _, l := range g.gaps {
+		wanted := l.Hash
+		if l.complete() {
+			wanted = l.Prev
+		}
+		if wanted == reply.Hash && from != r.self() && !l.refused.Has(from) {
+			l.wait, l.refused = 0, l.refused.With(from)
+		}
+	}
+	for i := range reply.Records {
+		record := &reply.Records[i]
+		if !record.Intact() || from == r.self() && g.find(record.Position, record.Hash) == nil {
+			continue
+		}
+		if l := r.admitEntry(&record.Entry); l != nil && !l.cached() {
+			r.fill(l, record.Bodies)
+		} else if l != nil && l.refused == 0 {
+			l.wait = 0
+		}
+	}
+	if from == r.self() {
+		r.machine.reading = 0
+	} else if g.changed {
+		g.gaps = nil // which gets the strays looked at in this step, however many they are
+	}
+}
+
+// asked returns the seats that have refused all that this replica is missing.
+func (r *Replica) asked() Seats {
+	g, asked := &r.log, r.all()
+	if g.changed || !r.disk.reported {
+		return 0
+	}
+	for _, l := range g.gaps {
+		asked &= l.refused.With(r.self())
+	}
+	for _, c := range g.wants {
+		switch stuck := r.stuck(c); {
+		case r.holds(c):
+		case stuck.Root == c.Root:
+			asked &= stuck.Refused.With(r.self())
+		default:
+			return 0
+		}
+	}
+	return asked
+}
+
+// settled reports whether catching up has got as far as those present allow.
+func (r *Replica) settled() bool { return r.asked().includes(r.present()) }
+
+func (r *Replica) tickCatchUp() {
+	for _, l := range r.log.gaps {
+		l.wait.down(oneSecond)
+	}
+}

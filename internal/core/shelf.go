@@ -1,0 +1,76 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+// shelf is what the core knows of the checkpoints on disk.
+//
+// Invariant: a checkpoint counts as held only while the keeper has been told to
+// keep it. A report that is older than the last order may name one that has gone.
+// Restored: order and report are both sent again each tick.
+type shelf struct {
+	Shelved
+	// order names the list of checkpoints last sent, which is listed.
+	order  Nonce
+	listed []sum.Hash
+}
+
+func (r *Replica) holds(c Checkpoint) bool {
+	return c.Root == sum.Hash{} || slices.Contains(r.shelf.Held, c.Root)
+}
+
+// stuck returns the keeper's report on a checkpoint that cannot be had.
+func (r *Replica) stuck(c Checkpoint) Stuck {
+	if i := slices.IndexFunc(r.shelf.Stuck, func(s Stuck) bool { return s.Root == c.Root }); i >= 0 {
+		return r.shelf.Stuck[i]
+	}
+	return Stuck{}
+}
+
+func (s *shelf) holdOnly(roots []sum.Hash) {
+	s.Held = slices.DeleteFunc(slices.Clone(s.Held), func(root sum.Hash) bool { return !slices.Contains(roots, root) })
+}
+
+func (r *Replica) onShelved(report Shelved) {
+	g, s := &r.log, &r.shelf
+	before := s.Held
+	if s.Shelved = report; s.order != 0 {
+		if s.holdOnly(s.listed); report.Order != s.order {
+			s.holdOnly(before)
+		}
+	}
+	g.changed = g.changed || !r.disk.reported || !slices.Equal(s.Held, before)
+	r.disk.reported = true
+	if !r.holds(g.anchor) {
+		r.note(NoteAnchorLost, "the checkpoint at position %d", g.anchor.Position)
+		g.cut(0)
+		// Most of what the disk has lost is still in memory.
+		r.emit(Save{})
+	}
+}
+
+// shelve tells the keeper which checkpoints matter.
+func (r *Replica) shelve() {
+	g, d, s := &r.log, &r.disk, &r.shelf
+	base := g.tip().Base
+	order := Shelve{Present: r.present() &^ (1 << r.self()), Salvage: r.office.salvaging}
+	for _, c := range []Checkpoint{g.anchor, base, d.mark.Head.Base, d.mark.Saved, d.anchor, d.saved, r.office.salvaged} {
+		order.Keep = append(order.Keep, c.Root)
+	}
+	for _, c := range g.wants {
+		order.Want = append(order.Want, c.Root)
+	}
+	// A replica makes its own checkpoints, and fetches one only if it failed to.
+	if !r.holds(base) && r.machine.Stamp.Position > base.Position && !s.Busy && r.machine.sinceSave > retry {
+		order.Want = append(order.Want, base.Root)
+	}
+	if listed := slices.Concat(order.Keep, order.Want); !slices.Equal(listed, s.listed) || s.order == 0 {
+		s.order, s.listed = r.nonce(), listed
+		s.holdOnly(listed)
+	}
+	order.Order = s.order
+	r.emit(order)
+}
