@@ -1,5 +1,7 @@
 package core
 
+import "slices"
+
 // Mark is what a vote rests on. Data can be fetched again and a promise cannot,
 // so the mark is kept apart from the data. A replica with a good mark knows
 // what it lacks, whatever became of the rest.
@@ -79,7 +81,8 @@ func (r *Replica) goodMark(m *Mark) bool {
 func (r *Replica) onRecovered(found *Recovered) {
 	// One clock alone must not put a mark beyond the horizon, so that waits for a
 	// majority of them. The disk will be read again.
-	insane := !r.saneBallot(found.Mark.Promise.Ballot) || !r.sanePoint(found.Mark.Head.Point())
+	insane := !r.saneBallot(found.Mark.Promise.Ballot) || !r.sanePoint(found.Mark.Head.Point()) ||
+		slices.ContainsFunc(found.Entries, func(e Entry) bool { return !r.sanePoint(e.Point()) })
 	if r.disk.recovered() || insane && r.clocks < r.majority() {
 		return
 	}

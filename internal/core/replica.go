@@ -37,7 +37,7 @@ func New(config Config) *Replica {
 
 // forget drops all that is in memory, as a crash would.
 func (r *Replica) forget() {
-	*r = Replica{config: r.config, out: r.out, clock: r.clock, beat: r.config.Random()}
+	*r = Replica{config: r.config, out: r.out, clock: r.clock, median: r.median, beat: r.config.Random()}
 	for seat := range r.peers {
 		r.peers[seat] = peer{silence: forever, age: forever}
 	}

@@ -27,8 +27,8 @@ type machine struct {
 	core.Progress
 	store *store.Store
 	kv    *kv.Machine
-	// failures counts the loads that have failed in a row.
-	failures uint8
+	// infancy counts down the ticks until the last load is known to have been sound.
+	infancy uint16
 }
 
 func (m *machine) handle(mail any, keeper *keeper, post func(any)) {
@@ -62,21 +62,22 @@ func (m *machine) sound() bool {
 
 func (m *machine) load(load core.Load, keeper *keeper, post func(any)) {
 	m.Progress = core.Progress{Life: load.Life, Origin: load.Checkpoint}
+	// The old store saves reading most chunks again, but it may be what is wrong.
+	if m.infancy > 0 && m.store != nil {
+		m.store.Close()
+		m.store, m.kv = nil, nil
+	}
+	m.infancy = scrubTicks
 	var err error
 	if m.store, err = keeper.load(load.Checkpoint.Root, m.store); err != nil {
 		post(Trouble{fmt.Errorf("loading the checkpoint at position %d: %w", load.Checkpoint.Position, err)})
-		// What was loaded is kept for the next try, unless it may be the cause.
-		if m.failures++; m.failures > 1 && m.store != nil {
-			m.store.Close()
-			m.store, m.kv = nil, nil
-		}
 		return
 	}
 	old := m.kv
 	if m.kv = kv.New(m.store, m.config.KV); old != nil {
 		m.kv.Timers = old.Timers
 	}
-	m.Loaded, m.failures = true, 0
+	m.Loaded = true
 	m.Stamp = core.Stamp{
 		Point: core.Point{Position: load.Checkpoint.Position, Hash: load.Checkpoint.Entry},
 		Epoch: m.kv.Epoch(), Index: m.kv.Index(), Root: m.store.Root(),
@@ -84,6 +85,7 @@ func (m *machine) load(load core.Load, keeper *keeper, post func(any)) {
 }
 
 func (m *machine) tick(tick Tick, post func(any)) {
+	m.infancy = max(min(m.infancy, scrubTicks), 1) - 1
 	m.store.Scrub(int(min(max(m.store.Size(), 0), 1<<36)/scrubTicks) + m.config.Store.ChunkSize)
 	if votes := m.kv.Tick(tick.Elapsed); votes != nil && m.sound() {
 		post(core.Submit{Ticket: core.Nonce(m.config.Random() | 1), Data: kv.AppendVotes(nil, votes)})
