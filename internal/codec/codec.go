@@ -9,12 +9,18 @@ import (
 
 // Codec is gRPC's protobuf codec, made faster for messages that have generated
 // vtprotobuf methods. What it puts on the wire is the same.
-type Codec struct{}
+type Codec struct {
+	// Share decodes a message with one allocation for all its bytes. That suits a
+	// server, which lets go of them together, but not a client, whose caller may
+	// keep one small value for ever.
+	Share bool
+}
 
 type fast interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
+	UnmarshalVTUnsafe([]byte) error
 }
 
 func (Codec) Name() string { return proto.Name }
@@ -39,10 +45,13 @@ func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 	return mem.BufferSlice{mem.NewBuffer(data, pool)}, nil
 }
 
-func (Codec) Unmarshal(data mem.BufferSlice, v any) error {
+func (c Codec) Unmarshal(data mem.BufferSlice, v any) error {
 	message, ok := v.(fast)
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
+	}
+	if c.Share {
+		return message.UnmarshalVTUnsafe(data.Materialize()) // a copy, which gRPC will not reuse
 	}
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()

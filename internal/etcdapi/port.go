@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
@@ -93,7 +94,7 @@ func NewPort(config Config) *Port {
 
 func (p *Port) options() []grpc.ServerOption {
 	options := []grpc.ServerOption{
-		grpc.ForceServerCodecV2(newCodec()),
+		grpc.ForceServerCodecV2(codec.Codec{Share: true}),
 		// Workers keep their grown stacks; when all are busy, calls get new goroutines.
 		// A stream holds its worker for life, and a replica has some 2,200 of renewals.
 		grpc.NumStreamWorkers(4096),

@@ -34,7 +34,7 @@ func Start(replicas int, limits kv.Limits, options ...grpc.ServerOption) *Group 
 	g.SetGroup(backend.Group{ID: rand.Uint64()})
 	for range replicas {
 		r := &Replica{Backend: g.Backend, Address: "127.0.0.1:0"}
-		r.options = append(slices.Clip(options), grpc.ForceServerCodecV2(codec.Codec{}), grpc.WaitForHandlers(true))
+		r.options = append(slices.Clip(options), grpc.ForceServerCodecV2(codec.Codec{Share: true}), grpc.WaitForHandlers(true))
 		r.Set(Faults{})
 		r.hub = watch.NewHub(r)
 		r.start()
