@@ -231,11 +231,11 @@ func (f *fake) Watch(stream pb.Watch_WatchServer) error {
 	if err != nil {
 		return err
 	}
-	key, from := string(request.GetCreateRequest().Key), request.GetCreateRequest().StartRevision
+	key, from := request.GetCreateRequest().Key, request.GetCreateRequest().StartRevision
 	for err == nil && sleep(stream.Context(), 5*time.Millisecond) {
 		f.mutex.Lock()
 		reply := &pb.WatchResponse{Header: f.header()}
-		for _, kv := range f.history[key] {
+		for _, kv := range f.history[string(key)] {
 			if kv.ModRevision < from || f.lies("watches nothing") || f.lies("skips a change") && kv.Version == 2 {
 				continue
 			}

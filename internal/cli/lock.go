@@ -82,7 +82,7 @@ func (r *run) hold(lock *client.Lock, argv []string) (err error) {
 	}
 	if lost := lock.Err(); lost != nil {
 		// The cause is text only: its advice is about leases, not locks.
-		return fmt.Errorf("lost the lock %q, so check what was done under it: %v", r.args[0], lost)
+		return fmt.Errorf("lost the lock %q, so check what was done under it: %s", r.args[0], lost.Error())
 	}
 	return err
 }

@@ -101,7 +101,7 @@ type issued struct {
 
 // issue signs a template; an empty authority signs its own. Nobody is there to
 // renew a certificate or to set a clock, so it is valid at all times.
-func (authority issued) issue(template *x509.Certificate) (issued, error) {
+func issue(authority issued, template *x509.Certificate) (issued, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return issued{}, err

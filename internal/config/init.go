@@ -174,7 +174,7 @@ func (w *writer) write(path string, content []byte, mode fs.FileMode) {
 }
 
 func (w *writer) issue(stem string, authority issued, template *x509.Certificate) issued {
-	made, err := authority.issue(template)
+	made, err := issue(authority, template)
 	if w.note(err); err != nil {
 		return issued{}
 	}

@@ -127,7 +127,7 @@ func forgeChunk(j *job, pid int, m *memory) error {
 	if err := syscall.Kill(pid, syscall.SIGSTOP); err != nil {
 		return err
 	}
-	defer syscall.Kill(pid, syscall.SIGCONT)
+	defer func() { _ = syscall.Kill(pid, syscall.SIGCONT) }() // it may have ended
 	time.Sleep(10 * time.Millisecond)
 
 	heap := m.copyHeap()

@@ -173,7 +173,7 @@ func (g *Group) launch(s *seat) error {
 		return err
 	}
 	s.group = serve.Process.Pid
-	go serve.Wait()
+	go func() { _ = serve.Wait() }() // keep notices that it ended
 	return nil
 }
 

@@ -310,7 +310,7 @@ func (s *Shelf) catch() {
 	switch cause := recover().(type) {
 	case nil:
 	case runtime.Error:
-		s.err = fmt.Errorf("%w: %v", ErrConfused, cause)
+		s.err = fmt.Errorf("%w: %w", ErrConfused, cause)
 	default:
 		panic(cause)
 	}

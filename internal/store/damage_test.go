@@ -163,7 +163,7 @@ func TestForgeryMustChangeTheRootToBeServed(t *testing.T) {
 		s, key := New(Options{}), []byte("breaker")
 		s.Put(key, []byte("open"))
 		root, data := s.Root(), s.arena.bytes(s.blocks[0])
-		copy(data[bytes.Index(data, []byte("open")):], "shut")
+		copy(data, bytes.Replace(data, []byte("open"), []byte("shut"), 1))
 		for level := range forged {
 			*s.tree.above(level-1, 0) = sum.Of(data)
 			data = s.tree.levels[min(level, Height-1)].node(0)

@@ -69,7 +69,7 @@ func supervise(role string) (code int, err error) {
 	if current.strikes <= 1 {
 		delay = 0
 	}
-	for line := 0; ; delay = time.Second {
+	for ; ; delay = time.Second {
 		select {
 		case <-stop:
 			return 0, nil
@@ -77,6 +77,7 @@ func supervise(role string) (code int, err error) {
 		}
 		notify(daemon.SdNotifyWatchdog)
 		current.born = sinceBoot()
+		var line int
 		if current.pid, line, err = startWorker(); err == nil {
 			return attend(current, line, stop)
 		}

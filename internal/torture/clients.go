@@ -71,8 +71,8 @@ type actor struct {
 
 // try makes one request without recording it. The run's end does not cancel
 // it, since that would turn a known outcome into an unknown one.
-func (a *actor) try(op Op, timeout time.Duration, send func(context.Context, *Op) error) Op {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+func (a *actor) try(op Op, send func(context.Context, *Op) error) Op {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	op.Client, op.Replica, op.Outcome, op.Call = a.name, a.replica, Answered, a.now()
 	err := send(ctx, &op)
@@ -87,7 +87,7 @@ func (a *actor) try(op Op, timeout time.Duration, send func(context.Context, *Op
 }
 
 func (a *actor) do(op Op, send func(context.Context, *Op) error) Op {
-	op = a.try(op, requestTimeout, send)
+	op = a.try(op, send)
 	a.keep(op)
 	if op.wrote() {
 		a.wroteAt.Store(int64(op.Call))
@@ -173,7 +173,7 @@ func (a *actor) lease(ctx context.Context) {
 // hold takes the lock under a lease of its own, and keeps it for a moment.
 func (a *actor) hold(ctx context.Context) {
 	var unlock func(context.Context)
-	op := a.try(Op{Kind: Lock, Key: a.prefix + "leased/lock", TTL: leaseTTL}, requestTimeout, func(ctx context.Context, op *Op) (err error) {
+	op := a.try(Op{Kind: Lock, Key: a.prefix + "leased/lock", TTL: leaseTTL}, func(ctx context.Context, op *Op) (err error) {
 		unlock, err = a.api.lock(ctx, op)
 		return err
 	})
@@ -190,7 +190,7 @@ func (a *actor) hold(ctx context.Context) {
 // follow watches the registers until the watch ends.
 func (a *actor) follow(ctx context.Context) {
 	prefix := a.prefix + "register/"
-	start := a.try(Op{Kind: Watch, Key: prefix}, requestTimeout, a.api.get)
+	start := a.try(Op{Kind: Watch, Key: prefix}, a.api.get)
 	if !start.answered() {
 		return
 	}

@@ -157,7 +157,7 @@ func (r *run) prepare(ballast ballast) error {
 	var first Op
 	a := r.actor("first", 0, r.auditor)
 	if !await(r.ctx, Patience, func() bool {
-		first = a.try(Op{Key: r.prefix}, requestTimeout, r.auditor.get)
+		first = a.try(Op{Key: r.prefix}, r.auditor.get)
 		return first.answered() && r.allServing()
 	}) {
 		return fmt.Errorf("the group did not start serving (see %s) %s", r.Report, first.Error)

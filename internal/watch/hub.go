@@ -130,7 +130,8 @@ func (h *Hub) poll() {
 		if !h.listening.Load() || !silent && len(due) == 0 || h.backend.Ready() != nil {
 			continue
 		}
-		h.barrier(h.life, func(*v1.StatusResponse) {
+		// If it fails, the next poll tries again.
+		_ = h.barrier(h.life, func(*v1.StatusResponse) {
 			for _, s := range due {
 				s.reportAt = time.Now().Add(progressInterval)
 				s.reportDue = true

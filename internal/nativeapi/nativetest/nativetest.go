@@ -139,7 +139,7 @@ func (r *Replica) start() {
 	}
 	r.Address, r.server = inner.Addr().String(), grpc.NewServer(r.options...)
 	nativeapi.New(r, r.hub).Register(r.server)
-	go r.server.Serve(listener{inner, r})
+	go r.server.Serve(listener{inner, r}) //nolint:errcheck // it fails only once it is stopped
 }
 
 // Ready implements backend.Backend.
