@@ -1,0 +1,88 @@
+# Prometheus alert rules. They expect one scrape job for each group, with a name that
+# starts with "keelhaul", and every replica's HTTP port as a target.
+# Keelhaul mends most damage itself, so only `page` needs anybody now.
+groups:
+  - name: keelhaul
+    rules:
+      - record: job:keelhaul_serving:sum
+        expr: sum by (job) (keelhaul_serving) or 0 * count by (job) (up{job=~"keelhaul.*"})
+
+      - alert: KeelhaulNoMajority
+        expr: job:keelhaul_serving:sum < count by (job) (up{job=~"keelhaul.*"}) / 2
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Only {{ $value }} replicas of {{ $labels.job }} are serving."
+          description: Run `keelhaul status`, and bring back the machines or links that are missing.
+
+      - alert: KeelhaulInDoubt
+        expr: sum by (job) (keelhaul_in_doubt) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.job }} refuses requests until an absent replica returns."
+          description: Bring back one of those that /status lists as `absent`, with its disks.
+
+      # Not resets_total: the faults that cause a reset also restart the processes that count it.
+      - alert: KeelhaulNewEpoch
+        expr: max by (job) (keelhaul_epoch) > (max by (job) (max_over_time(keelhaul_epoch[6h] offset 30m)) > 0)
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.job }} has been reset, and may have lost confirmed writes."
+          description: "`keelhaul epochs` says what may be lost."
+
+      - alert: KeelhaulReplicaNotServing
+        expr: up{job=~"keelhaul.*"} unless on (job, instance) keelhaul_serving == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is down, cut off or not yet repaired."
+
+      - alert: KeelhaulLinkDown
+        expr: keelhaul_absent_replicas > on (job) group_left () min by (job) (keelhaul_absent_replicas)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not hear replicas that others do."
+
+      - alert: KeelhaulLeaderChurn
+        expr: max by (job) (increase(keelhaul_leader_changes_total[15m])) > 10
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.job }} keeps changing its leader. Look for a slow link or disk."
+
+      - alert: KeelhaulRepeatedDamage
+        expr: >-
+          sum by (job, instance) (increase(keelhaul_events_total{kind=~"record-lost|anchor-lost|state-damaged|outvoted|restarted"}[1d])) > 5
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps finding damage. Its memory or disk may be failing."
+
+      - alert: KeelhaulRestarting
+        expr: changes(process_start_time_seconds{job=~"keelhaul.*"}[1h]) > 3
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting. Its log says why."
+
+      - alert: KeelhaulDiskTrouble
+        expr: rate(keelhaul_disk_troubles_total[5m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has a full or failing disk."
+
+      - alert: KeelhaulRequestsFailing
+        expr: >-
+          sum by (job) (rate(keelhaul_requests_total{outcome!="answered"}[5m]))
+          / sum by (job) (rate(keelhaul_requests_total[5m])) > 0.05
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.job }} refuses or fails {{ $value | humanizePercentage }} of requests."
+
+      - alert: KeelhaulNearQuota
+        expr: max by (job) (keelhaul_state_bytes) > 0.8 * 8 * 2^30 # the default quota is 8 GiB
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.job }} holds {{ $value | humanize1024 }}B. Delete keys, or raise `quota`."

@@ -1,0 +1,32 @@
+# promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: one replica of three goes down, then all
+    interval: 1m
+    input_series:
+      - { series: 'up{job="keelhaul", instance="r1"}', values: 1x9 0x10 }
+      - { series: 'up{job="keelhaul", instance="r2"}', values: 1x19 0 0 0 }
+      - { series: 'up{job="keelhaul", instance="r3"}', values: 1x19 0 0 0 }
+      - { series: 'keelhaul_serving{job="keelhaul", instance="r1"}', values: 1x9 stale }
+      - { series: 'keelhaul_serving{job="keelhaul", instance="r2"}', values: 1x19 stale }
+      - { series: 'keelhaul_serving{job="keelhaul", instance="r3"}', values: 1x19 stale }
+    promql_expr_test:
+      - { eval_time: 9m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 19m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="KeelhaulReplicaNotServing", instance="r1"}', value: 1 }]
+      - eval_time: 22m
+        expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        exp_samples: [{ labels: '{alertname="KeelhaulNoMajority"}', value: 1 }]
+
+  - name: a restart is not a new epoch, but one after an hour's outage is
+    interval: 1m
+    input_series:
+      - { series: 'keelhaul_epoch{job="keelhaul", instance="r1"}', values: 0 1x39 0 1x18 stale _x59 1799000000x60 }
+    promql_expr_test:
+      - { eval_time: 30m, expr: ALERTS, exp_samples: [] }
+      - { eval_time: 43m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 125m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="KeelhaulNewEpoch"}', value: 1 }]
+      - { eval_time: 170m, expr: ALERTS, exp_samples: [] }
