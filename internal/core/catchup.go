@@ -28,7 +28,8 @@ func (r *Replica) catchUp(ticked bool) {
 	if g.changed && (len(g.strays) <= fewStrays || ticked || len(g.gaps) == 0) {
 		r.review()
 	}
-	if tip := g.tip(); tip.Base.Position > g.anchor.Position && r.holds(tip.Base) && r.validEntry(tip) {
+	if tip := g.tip(); tip.Base.Position > g.anchor.Position && r.holds(tip.Base) &&
+		g.has(tip.Base.Position, tip.Base.Entry) && r.validEntry(tip) {
 		g.trim(tip.Base)
 	}
 	r.fetch()
@@ -87,9 +88,9 @@ func (r *Replica) footings() []footing {
 		case !l.complete():
 			f = footing{from: l.Position}
 		case l.Reset.Salvaged:
-			f.base, f.usable = l.Base, f.from <= l.Base.Position && r.holds(l.Base)
+			f.base, f.usable = l.Base, f.from <= l.Base.Position && r.holds(l.Base) && g.follows(l.Base)
 		case f.usable && l.Base.Position <= f.base.Position:
-		case f.from <= l.Base.Position && r.holds(l.Base) && !r.supersedes(&l.Entry, l.Base):
+		case f.from <= l.Base.Position && r.holds(l.Base) && g.follows(l.Base) && !r.supersedes(&l.Entry, l.Base):
 			f.base, f.usable = l.Base, true
 		case !f.usable && l.Position-1 == goal.Position && l.Prev == goal.Entry && r.holds(goal):
 			// The entry that names this checkpoint lies beyond a hole.

@@ -60,10 +60,13 @@ func (r *Replica) leaderHeard() bool {
 func (r *Replica) listen() {
 	d := &r.disk
 	d.awake.up()
+	tip, present := r.log.tip().Point(), r.present()
+	if !d.listened || d.heard.above(tip) {
+		d.heard = tip
+	}
 	if d.listened || !d.reported {
 		return
 	}
-	tip, present := r.log.tip().Point(), r.present()
 	// A replica that knows no ballot always waits out the second, so that a group
 	// that is wiped twice cannot take two epochs from one reading of the clock.
 	waited := d.awake > absence+statusEvery

@@ -59,7 +59,7 @@ func (r *Replica) able() bool {
 	tip, mark := r.log.tip(), &r.disk.mark
 	current := r.best().Position-tip.Position <= uint64(r.config.Window) && len(r.log.wants) == 0
 	return r.fit() && mark.Voter && tip.Roster[r.self()] == mark.Incarnation &&
-		r.office.rest == 0 && !r.stalled() && (current || r.settled())
+		r.office.rest == 0 && !r.stalled() && !r.grounds.outnumbered && (current || r.settled())
 }
 
 // floor is the highest ballot known to have existed.
@@ -174,7 +174,7 @@ func (r *Replica) voters(test func(*Word) bool) Seats {
 	return r.where(func(seat Seat, p *peer) bool {
 		w := &p.word
 		return w.Counts && w.Promise == r.promised() && w.Incarnation == roster[seat] && test(w) &&
-			r.word(seat) != nil && (seat != r.self() || r.fit())
+			r.word(seat) != nil && (seat != r.self() || r.counts())
 	})
 }
 

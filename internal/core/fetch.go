@@ -114,6 +114,9 @@ func (r *Replica) onFetch(from Seat, fetch *Fetch) {
 
 func (r *Replica) onFetched(from Seat, reply *Fetched) {
 	g := &r.log
+	if from != r.self() && r.backlogged() {
+		return // records that there is no room for must not pass for a refusal
+	}
 	for _, l := range g.gaps {
 		wanted := l.Hash
 		if l.complete() {

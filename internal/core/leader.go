@@ -10,7 +10,7 @@ func (r *Replica) successor() *Entry {
 	if e.Certificate.Ballot == tip.Certificate.Ballot {
 		e.Founders = tip.Founders
 	}
-	if r.log.anchor.Position > e.Base.Position {
+	if !r.log.has(e.Base.Position, e.Base.Entry) && r.anchored() {
 		e.Base = r.log.anchor
 	}
 	return e

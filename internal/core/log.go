@@ -84,6 +84,20 @@ func (g *log) has(position uint64, hash sum.Hash) bool {
 	return position == g.anchor.Position && hash == g.anchor.Entry
 }
 
+// follows reports whether some entry known comes straight after a checkpoint. A
+// base that its own log does not run through would break the chain.
+func (g *log) follows(c Checkpoint) bool {
+	if l := g.at(c.Position + 1); l != nil && l.Prev == c.Entry {
+		return true
+	}
+	for i, _ := g.stray(c.Position+1, sum.Hash{}); i < len(g.strays) && g.strays[i].Position == c.Position+1; i++ {
+		if g.strays[i].Prev == c.Entry {
+			return true
+		}
+	}
+	return false
+}
+
 // rivals reports whether the chain and a head diverge within one ballot. A
 // leader signs one entry for each position, so that shows corruption, and
 // length says nothing about which of the two was acknowledged.
@@ -194,7 +208,7 @@ func (r *Replica) admitEntry(e *Entry) *link {
 	if l := g.find(e.Position, e.Hash); l != nil {
 		return l
 	}
-	if len(g.strays) >= 3*r.config.Log || !r.validEntry(e) {
+	if !r.validEntry(e) || len(g.strays) >= 3*r.config.Log && !r.makeRoom(e) {
 		return nil
 	}
 	r.promise(&e.Certificate)
@@ -207,6 +221,26 @@ func (r *Replica) admitEntry(e *Entry) *link {
 		g.unwritten = append(g.unwritten, l)
 	}
 	return l
+}
+
+// makeRoom drops the strays that the best log known does not need, and reports
+// whether there were any. Without it, a replica that fell far behind could never
+// learn of a checkpoint that its peers still have.
+func (r *Replica) makeRoom(e *Entry) bool {
+	g, before := &r.log, len(r.log.strays)
+	if best := r.best(); best.Point().above(e.Point()) {
+		e = best
+	}
+	from, to := e.Base.Position, e.Position
+	g.strays = slices.DeleteFunc(g.strays, func(l *link) bool {
+		unneeded := l.Position <= from || l.Position > to
+		if unneeded && l.stored {
+			r.disk.drop = append(r.disk.drop, l.Point())
+		}
+		return unneeded
+	})
+	g.changed = true
+	return len(g.strays) < before
 }
 
 // fill gives a link its batches.

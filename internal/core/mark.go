@@ -44,6 +44,8 @@ type disk struct {
 	// awake is the time since the disk was read; see [Replica.listen].
 	awake    ticks
 	listened bool
+	// heard is the tip when the listening ended; see [Replica.counts].
+	heard Point
 	// synced is the signature of the last mark written, and anchor and saved are
 	// the checkpoints that go with it.
 	synced Signature

@@ -108,6 +108,10 @@ func (r *Replica) fit() bool {
 	return r.disk.recovered() && r.disk.listened && r.whole() && !r.alarmed()
 }
 
+// counts reports whether this replica's word may count. Until what it found by
+// listening is in the mark on disk, the word may name less than it once acknowledged.
+func (r *Replica) counts() bool { return r.fit() && !r.disk.heard.above(r.peers[r.self()].word.Head) }
+
 func (r *Replica) owe(seats Seats) {
 	for seat := range r.others(seats) {
 		r.peers[seat].owed = true
@@ -165,7 +169,7 @@ func (r *Replica) pulse(ticked bool) {
 		return
 	}
 
-	own, fit, leading := r.word(r.self()), r.fit(), r.inOffice()
+	own, counts, leading := r.word(r.self()), r.counts(), r.inOffice()
 	for seat := range r.others(due) {
 		p := &r.peers[seat]
 		p.owed = false
@@ -175,7 +179,7 @@ func (r *Replica) pulse(ticked bool) {
 		}
 		if own != nil {
 			pulse.Word = *own
-			pulse.Word.Counts, pulse.Word.Probe = own.Counts && fit, p.probe
+			pulse.Word.Counts, pulse.Word.Probe = own.Counts && counts, p.probe
 			pulse.Word.Signature = r.config.Notary.sign(forWord, (*wordBody)(&pulse.Word))
 		}
 		r.send(1<<seat, pulse)

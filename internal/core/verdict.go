@@ -1,5 +1,7 @@
 package core
 
+import "slices"
+
 // Testimony is what one seat says of itself, as far as a verdict needs it.
 type Testimony struct {
 	Present bool
@@ -77,24 +79,25 @@ func Decide(group []Testimony) Verdict {
 // electable reports whether somebody's log would get the votes of a majority of
 // the voters that its own roster names.
 func electable(group []Testimony, despiteAlarms bool) bool {
-	sound := func(t *Testimony) bool { return t.Present && t.Condition == Whole && (despiteAlarms || !t.Alarm) }
 	for i := range group {
-		best, votes := &group[i], 0
-		if !sound(best) {
-			continue
-		}
-		for seat := range group {
-			t := &group[seat]
-			if sound(t) && t.Voter && t.Incarnation == best.Roster[seat] &&
-				!t.Head.above(best.Tip) && !best.Rivals.Has(Seat(seat)) {
-				votes++
-			}
-		}
-		if votes > len(group)/2 {
+		if wouldWin(group, &group[i], despiteAlarms) {
 			return true
 		}
 	}
 	return false
+}
+
+func wouldWin(group []Testimony, best *Testimony, despiteAlarms bool) bool {
+	sound := func(t *Testimony) bool { return t.Present && t.Condition == Whole && (despiteAlarms || !t.Alarm) }
+	votes := 0
+	for seat := range group {
+		t := &group[seat]
+		if sound(t) && t.Voter && t.Incarnation == best.Roster[seat] &&
+			!t.Head.above(best.Tip) && !best.Rivals.Has(Seat(seat)) {
+			votes++
+		}
+	}
+	return sound(best) && votes > len(group)/2
 }
 
 // grounds is how long the verdict has called for a reset.
@@ -106,6 +109,8 @@ type grounds struct {
 	verdict Verdict
 	// lossless is set when the log has every acknowledged write all the same.
 	lossless bool
+	// outnumbered is set when logs fork within one ballot, and this one cannot win.
+	outnumbered bool
 	// witnesses have testified without change for steady; the verdict has held
 	// for held; and somebody has been checking for checked.
 	witnesses             Roster
@@ -133,7 +138,8 @@ func (r *Replica) tickGrounds() {
 	g.verdict, g.ripe = verdict, false
 	switch verdict {
 	case Elect:
-		*g = grounds{verdict: Elect}
+		forked := slices.ContainsFunc(group, func(t Testimony) bool { return t.Present && t.Rivals != 0 })
+		*g = grounds{verdict: Elect, outnumbered: forked && !wouldWin(group, &group[r.self()], false)}
 		return
 	case Wait:
 		if g.steady = 0; r.present().Count() < r.majority() {

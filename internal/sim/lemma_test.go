@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+// These are states at which the proof in docs/CONVERGENCE.md once failed.
+
+// busyGroup returns a group that has worked for a while, and is now at rest.
+func busyGroup(t *testing.T, replicas int, work time.Duration) *Group {
+	g := NewGroup(Options{Seed: 1, Replicas: replicas})
+	g.load(busy)
+	g.Run(work)
+	g.load(0)
+	mustAgree(t, g, 3*time.Second)
+	return g
+}
+
+func mustAgree(t *testing.T, g *Group, limit time.Duration) {
+	t.Helper()
+	if !g.RunUntil(limit, g.agrees) {
+		t.Fatalf("no agreement within %v (%v), after %v: %s", limit, g.failure, g.referee.notes, g.describe())
+	}
+}
+
+func TestOutnumberedForkDoesNotStandForEver(t *testing.T) {
+	g := busyGroup(t, 5, time.Second)
+	g.referee.strict = false
+	fork := g.nodes[0].view().Applied.Position
+	for _, n := range g.nodes {
+		n.kill()
+	}
+	for _, n := range g.nodes[:2] {
+		g.rewriteHistory(n, shift{fork: fork})
+	}
+	for _, n := range g.nodes {
+		n.start()
+	}
+	mustAgree(t, g, bound)
+}
+
+func TestReplicaOutlivesALongSpellOfFullDisk(t *testing.T) {
+	g := busyGroup(t, 3, time.Second)
+	for _, d := range g.nodes[2].all() {
+		d.SetCapacity(1)
+	}
+	g.load(busy)
+	g.Run(time.Minute)
+	g.load(0)
+	for _, d := range g.nodes[2].all() {
+		d.SetCapacity(0)
+	}
+	mustAgree(t, g, bound)
+}
+
+func TestBaseThatIsNotInItsOwnLogIsOutlived(t *testing.T) {
+	for name, forge := range map[string]func(*core.Checkpoint){
+		"entry":    func(c *core.Checkpoint) { c.Entry = sum.Hash{1} },
+		"position": func(c *core.Checkpoint) { c.Position++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := busyGroup(t, 3, 3*time.Second)
+			g.referee.strict = false
+			for _, n := range g.nodes {
+				n.kill()
+				n.rewriteDisk(func(mark *core.Mark, records []core.Record) []core.Record {
+					e := &mark.Head
+					e.Position, e.Prev, e.Batches = e.Position+1, e.Hash, nil
+					forge(&e.Base)
+					g.certify(e)
+					g.notary(n.seat).SignMark(mark)
+					return append(records, core.Record{Entry: *e})
+				})
+			}
+			for _, n := range g.nodes {
+				n.start()
+			}
+			mustAgree(t, g, bound)
+			g.Run(healing)
+			restarts := g.referee.notes[core.NoteRestarted]
+			if g.Run(healing); g.referee.notes[core.NoteRestarted] != restarts {
+				t.Fatalf("replicas go on restarting: %v", g.referee.notes)
+			}
+			mustAgree(t, g, time.Second)
+		})
+	}
+}
+
+// A word that counts must never name a lower head than one that counted before.
+func TestOldMarkDoesNotCountUntilItsHeadIsRestored(t *testing.T) {
+	g := busyGroup(t, 3, time.Second)
+	n := g.nodes[2]
+	old := n.marks.Clone()
+	g.load(busy)
+	g.Run(300 * time.Millisecond)
+	g.load(0)
+	mustAgree(t, g, time.Second)
+	g.Run(200 * time.Millisecond)
+	acknowledged := n.view().Applied.Point
+
+	n.kill()
+	n.marks.Restore(old)
+	n.diskDelay = 400 * time.Millisecond
+	g.onMail = func(from *node, mail any) {
+		if send, ok := mail.(core.Send); ok && from == n {
+			if pulse, ok := send.Message.(*core.Pulse); ok && pulse.Word.Counts && pulse.Word.Head.Compare(acknowledged) < 0 {
+				g.fail("%v counts with the head %v, having acknowledged %v", n, pulse.Word.Head, acknowledged)
+			}
+		}
+	}
+	for range 30 {
+		n.kill()
+		n.marks.Restore(old)
+		n.start()
+		mustAgree(t, g, 10*time.Second)
+	}
+}
