@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -35,7 +36,7 @@ func checkHistory(history []*operation, from time.Duration) error {
 			return fmt.Errorf("a value that nobody wrote: %v", o)
 		case put.outcome == refused:
 			return fmt.Errorf("a refused put took effect: %v", o)
-		case v.index <= put.floor.index && put.floor.epoch == o.stamp.epoch:
+		case v.index <= put.floor.index && put.floor.epoch >= o.stamp.epoch:
 			return fmt.Errorf("a put went in before index %d, which was seen before it began: %v", put.floor.index, o)
 		case known && index != v.index:
 			return fmt.Errorf("a put was applied at index %d too: %v", index, o)
@@ -66,7 +67,21 @@ func checkHistory(history []*operation, from time.Duration) error {
 		}
 	}
 
+	// A reset may renumber what it keeps, but only below its own index. So a put
+	// that an earlier epoch saw, and that has an index of this one, ran twice.
+	lowest, firstSeen := map[uint64]uint64{}, map[string]uint64{}
 	for _, o := range judged {
+		epoch := o.stamp.epoch
+		lowest[epoch] = min(cmp.Or(lowest[epoch], o.stamp.index), o.stamp.index)
+		for _, value := range []string{o.value, o.saw.value} {
+			firstSeen[value] = min(cmp.Or(firstSeen[value], epoch), epoch)
+		}
+	}
+
+	for _, o := range judged {
+		if o.saw.value != "" && firstSeen[o.saw.value] < o.stamp.epoch && o.saw.index >= lowest[o.stamp.epoch] {
+			return fmt.Errorf("a put of an earlier epoch was applied again: %v", o)
+		}
 		at := o.stamp.index
 		if o.value != "" {
 			at--
