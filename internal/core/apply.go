@@ -19,9 +19,11 @@ type machine struct {
 	reading, rest ticks
 	sinceSave     ticks
 	// wrong is set when the state must be loaded again, and reloads counts how
-	// often that has happened since a majority last agreed with it.
-	wrong   bool
-	reloads ticks
+	// often that has happened since a majority last agreed with it. Agreement
+	// below the disputed position does not count: every replay passes through that.
+	wrong    bool
+	reloads  ticks
+	disputed uint64
 }
 
 func (m *machine) loaded() bool { return m.Life == m.life && m.Loaded }
@@ -126,7 +128,7 @@ func (r *Replica) load() {
 	if m.rest > 0 {
 		return
 	}
-	*m = machine{life: r.nonce(), rest: retry, reloads: m.reloads}
+	*m = machine{life: r.nonce(), rest: retry, reloads: m.reloads, disputed: m.disputed}
 	r.forgetStamps()
 	r.askToLoad()
 }
@@ -158,6 +160,7 @@ func (r *Replica) tickMachine() {
 	m.reading.down(retry)
 	m.rest.down(retry)
 	m.sinceSave.up()
+	m.disputed = min(m.disputed, r.best().Position)
 	if m.idle = (m.idle + 1) % (2 * retry); m.idle != 0 {
 		return
 	}

@@ -85,7 +85,12 @@ func (r *Replica) onRecovered(found *Recovered) {
 	// majority of them. The disk will be read again.
 	insane := !r.saneBallot(found.Mark.Promise.Ballot) || !r.sanePoint(found.Mark.Head.Point()) ||
 		slices.ContainsFunc(found.Entries, func(e Entry) bool { return !r.sanePoint(e.Point()) })
-	if r.disk.recovered() || insane && r.clocks < r.majority() {
+	if r.disk.recovered() {
+		return
+	}
+	if insane && r.clocks < r.majority() {
+		// The first time, that is as soon as the others can have been heard.
+		r.disk.waited = max(r.disk.waited, oneSecond-2*retry)
 		return
 	}
 	r.shelf = shelf{}

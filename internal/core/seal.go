@@ -108,7 +108,9 @@ func (r *Replica) tally(from Seat, c *Confirmation) {
 	switch {
 	case count < r.majority() || !r.validSeal(&seal):
 	case own.Stamp == c.Stamp:
-		s.confirmed, r.machine.reloads = seal, 0
+		if s.confirmed = seal; seal.Position >= r.machine.disputed {
+			r.machine.reloads = 0
+		}
 	default:
 		r.disown(NoteOutvoted, c.Position)
 	}
@@ -117,7 +119,7 @@ func (r *Replica) tally(from Seat, c *Confirmation) {
 func (r *Replica) disown(kind NoteKind, position uint64) {
 	r.note(kind, "at position %d", position)
 	r.forgetStamps()
-	r.machine.wrong = true
+	r.machine.wrong, r.machine.disputed = true, position
 	r.machine.reloads.up()
 }
 
@@ -173,7 +175,7 @@ func (r *Replica) tickSeals() {
 	if !r.signed(s.confirmed.Stamp) || !r.validSeal(&s.confirmed) {
 		s.confirmed = Seal{}
 	}
-	if s.confirmed.Position != 0 && s.confirmed.Stamp == m.Stamp {
+	if s.confirmed.Position != 0 && s.confirmed.Stamp == m.Stamp && m.Stamp.Position >= m.disputed {
 		m.reloads = 0
 	}
 

@@ -63,8 +63,10 @@ func (r *Replica) shelve() {
 	for _, c := range g.wants {
 		order.Want = append(order.Want, c.Root)
 	}
-	// A replica makes its own checkpoints, and fetches one only if it failed to.
-	if !r.holds(base) && r.machine.Stamp.Position > base.Position && !s.Busy && r.machine.sinceSave > retry {
+	// A replica makes its own checkpoints, and fetches one only if it failed
+	// to, or if replaying does not give it the group's state.
+	m := &r.machine
+	if !r.holds(base) && (m.reloads > 1 || m.Stamp.Position > base.Position && !s.Busy && m.sinceSave > retry) {
 		order.Want = append(order.Want, base.Root)
 	}
 	if listed := slices.Concat(order.Keep, order.Want); !slices.Equal(listed, s.listed) || s.order == 0 {
