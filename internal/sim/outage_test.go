@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+)
+
+// Stories of replicas that stop, slow down or cannot be reached.
+
+func TestPauseOfLeaderAndOneMoreCostsOneElection(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.KeepWriting()
+		g.Run(time.Second)
+		sleepers := g.Cast()[:2]
+		sleepers[0].paused, sleepers[1].paused = true, true
+		g.Run(3 * time.Second)
+		g.ChangedLeader(1)
+
+		sleepers[0].resume()
+		sleepers[1].resume()
+		g.Run(3 * time.Second)
+		g.StalledAtMost(300 * time.Millisecond)
+		g.ConvergesWithin(time.Second)
+		g.ChangedLeader(1)
+		g.KeptItsEpoch()
+	})
+}
+
+func TestCountersAtTheirLimitStillDetectDeadLeader(t *testing.T) {
+	// With every number gone a replica soon restarts, which would hide a bad timer.
+	variants(t, nine, map[string]func(reflect.Type) bool{
+		"timers":       func(t reflect.Type) bool { return t.Name() == "ticks" },
+		"every number": func(t reflect.Type) bool { return t.Kind() != reflect.Uint8 },
+	}, func(g *stage, chosen func(reflect.Type) bool) {
+		put, cast := g.Put("feeder/7"), g.Cast()
+		dead, changed := cast[0].view().Leader, 0
+		cast[0].kill()
+		g.referee.away = seatsOf(cast[0])
+		for _, n := range cast[1:] {
+			walk(find[core.Replica](n.replica), func(v reflect.Value) bool {
+				if v.CanUint() && chosen(v.Type()) {
+					v.SetUint(math.MaxUint64 - g.random.Uint64N(4))
+					changed++
+				}
+				return true
+			})
+		}
+		g.Demand(changed > 8*core.MaxSeats, "only %d counters were found", changed)
+
+		g.Run(200 * time.Millisecond)
+		for _, n := range cast[1:] {
+			g.Demand(n.view().Leader != dead, "%v still follows the dead", n)
+		}
+		g.ConvergesWithin(5 * time.Second)
+		g.Reads(put)
+		g.KeptItsEpoch()
+	})
+}
+
+func TestSlowDiskOnLeaderStallsNobody(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		leader := g.Cast()[0]
+		leader.diskDelay = 500 * time.Millisecond
+		g.KeepWriting()
+		g.Run(5 * time.Second)
+		g.StalledAtMost(300 * time.Millisecond)
+		leader.diskDelay = time.Millisecond
+		g.ConvergesWithin(2 * time.Second)
+		g.KeptItsEpoch()
+	})
+}
+
+func TestLeaderWithFullDiskMakesWay(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		leader := g.Cast()[0]
+		leader.log.SetCapacity(1)
+		g.KeepWriting()
+		g.Run(8 * time.Second)
+		g.StalledAtMost(3 * time.Second)
+		g.Demand(g.leader() != leader, "%v still leads", leader)
+		leader.log.SetCapacity(0)
+		g.ConvergesWithin(5 * time.Second)
+		g.KeptItsEpoch()
+	})
+}
+
+func TestServiceOutlivesOddPartitions(t *testing.T) {
+	// Each says whether one replica reaches another. The leader is 0.
+	variants(t, nine, map[string]func(from, to int) bool{
+		"leader is mute":          func(from, _ int) bool { return from != 0 },
+		"leader is deaf":          func(_, to int) bool { return to != 0 },
+		"four are mute":           func(from, _ int) bool { return from > 3 },
+		"four are deaf":           func(_, to int) bool { return to > 3 },
+		"leader reaches three":    func(from, to int) bool { return min(from, to) > 0 || max(from, to) <= 3 },
+		"leader reaches four":     func(from, to int) bool { return min(from, to) > 0 || max(from, to) <= 4 },
+		"a follower joins halves": func(from, to int) bool { return from == 4 || to == 4 || from < 4 == (to < 4) },
+	}, func(g *stage, reaches func(from, to int) bool) {
+		put, cast := g.Put("feeder/7"), g.Cast()
+		for i, from := range cast {
+			for j, to := range cast {
+				if !reaches(i, j) {
+					g.network.cut[from.seat] |= seatsOf(to)
+				}
+			}
+		}
+		g.KeepWriting()
+		g.Run(4 * time.Second)
+		g.StalledAtMost(time.Second)
+		elections := g.referee.notes[core.NoteElected] - g.elections
+		g.Demand(elections <= 1, "%d elections", elections)
+
+		g.Heal()
+		g.ConvergesWithin(3 * time.Second)
+		g.ChangedLeader(elections)
+		g.Reads(put)
+		g.KeptItsEpoch()
+	})
+}
+
+func TestEverySizeOutlivesWhatItShould(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 3, 5, 7} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			tell(t, Options{Replicas: size}, func(g *stage) {
+				puts := g.Fill()
+				g.Wipe(g.Cast()[:size/2]...)
+				g.ConvergesWithin(5 * time.Second)
+				g.Reads(puts...)
+				g.KeptItsEpoch()
+
+				g.AllowResets()
+				g.Wipe(g.nodes...)
+				g.ConvergesWithin(5 * time.Second)
+				g.Lost(g.ResetOnce(), puts...)
+			})
+		})
+	}
+}

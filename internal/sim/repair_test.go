@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/store"
+)
+
+// Stories of corruption that is mended without a reset.
+
+func TestWritesOutliveScrambledMinority(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts := g.Fill()
+		for _, n := range g.Cast()[:4] {
+			n.scrambled, g.referee.hurt = true, g.referee.hurt.With(n.seat)
+			g.scrambleAll(n.process, 1)
+		}
+		g.Run(healing)
+		g.ConvergesWithin(bound - healing)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+	})
+}
+
+func TestWritesOutliveDestroyedMinority(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts := g.Fill()
+		g.KeepWriting()
+		g.Wipe(g.Cast()[:4]...)
+		g.Run(3 * time.Second)
+		g.StalledAtMost(300 * time.Millisecond)
+		g.ConvergesWithin(time.Second)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+	})
+}
+
+func TestForgedBallotOnFourMovesNobodyElse(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		put, cast := g.Put("feeder/7"), g.Cast()
+		ballot, forgers := cast[0].view().Leader, cast[5:]
+		forged := core.Certificate{Ballot: core.Ballot{Era: math.MaxUint64 - 1, Round: math.MaxUint64 - 1, Seat: forgers[0].seat}}
+		// The horizon alone would stop that one, so one inside it is tried as well.
+		plausible := core.Certificate{Ballot: core.Ballot{Era: ballot.Era, Round: 1 << 40, Seat: forgers[0].seat}}
+		g.KeepWriting()
+		for _, forged := range []core.Certificate{forged, plausible} {
+			for _, n := range forgers {
+				g.notary(n.seat).Endorse(&forged)
+			}
+			g.onMail = func(n *node, mail any) {
+				if send, ok := mail.(core.Send); ok && seatsOf(forgers...).Has(n.seat) {
+					if pulse, ok := send.Message.(*core.Pulse); ok && pulse.Status != nil {
+						pulse.Status.Promise, pulse.Status.Promised, pulse.Status.Canvass = forged, forged.Ballot, forged.Ballot
+					}
+				}
+			}
+			for _, n := range forgers {
+				g.Mark(n).Promise = forged
+				g.notary(n.seat).SignMark(g.Mark(n))
+			}
+			g.Run(time.Second)
+			for _, n := range forgers {
+				g.ForgeMark(n, func(mark *core.Mark) { mark.Promise = forged })
+			}
+			g.Run(2 * time.Second)
+		}
+		g.onMail = nil
+		g.StalledAtMost(100 * time.Millisecond)
+		g.ConvergesWithin(3 * time.Second)
+		for _, n := range cast {
+			g.Demand(g.Mark(n).Promise.Ballot == ballot, "%v has promised %v", n, g.Mark(n).Promise.Ballot)
+		}
+		g.Reads(put)
+		g.KeptItsEpoch()
+	})
+}
+
+func TestDigestsSplitThreeWaysAreCuredByReplay(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts := g.Fill()
+		g.ForgeState(g.Cast(), func(i int, s *store.Store) { s.Delete([]byte("k" + puts[i%3].key)) })
+		g.KeepWriting()
+		g.Run(3 * time.Second)
+		g.StalledAtMost(time.Second)
+		g.Demand(g.referee.notes[core.NoteSplit] > 0, "nobody saw a split")
+		g.ConvergesWithin(time.Second)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+	})
+}
+
+func TestDifferentRotOnEveryDiskLosesNothing(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		saved := g.Fill()
+		var logged []*operation
+		for i := range g.nodes {
+			logged = append(logged, g.Put(fmt.Sprint("breaker/", i)))
+		}
+		g.ConvergesWithin(time.Second)
+		for i, n := range g.nodes {
+			g.Rot(n, saved[4*i], logged[i])
+		}
+		g.ConvergesWithin(bound)
+		g.Reads(append(saved, logged...)...)
+		g.KeptItsEpoch()
+	})
+}
+
+func TestOldDiskCatchesUpBeforeItVotes(t *testing.T) {
+	variants(t, nine, map[string]func(old, now disks) disks{
+		"old data":          func(old, now disks) disks { return disks{old.log, old.checkpoints, now.marks} },
+		"no data":           func(_, now disks) disks { return disks{disk.NewMemory(0), disk.NewMemory(0), now.marks} },
+		"old mark":          func(old, now disks) disks { return disks{now.log, now.checkpoints, old.marks} },
+		"old data and mark": func(old, _ disks) disks { return old },
+	}, func(g *stage, mix func(old, now disks) disks) {
+		late := g.Cast()[1]
+		old := late.clone()
+		puts := g.Fill()
+		head, voted := g.Mark(late).Head.Position, false
+		g.Swap(late, mix(old, late.clone()))
+		g.onMail = func(n *node, mail any) {
+			if send, ok := mail.(core.Send); ok && n == late {
+				if pulse, ok := send.Message.(*core.Pulse); ok && pulse.Word.Counts {
+					if voted = true; pulse.Word.Head.Position < head || n.view().Log == 0 {
+						g.fail("%v votes with %v, though it had acknowledged position %d", n, pulse.Word.Head, head)
+					}
+				}
+			}
+		}
+		early := g.get(late, puts[0].key)
+		g.ConvergesWithin(3 * time.Second)
+		g.Run(100 * time.Millisecond)
+		g.onMail = nil
+		g.Demand(voted, "%v never voted", late)
+		g.Demand(early.outcome != answered || early.saw.value == puts[0].value, "a stale answer: %v", early)
+		g.KeptItsEpoch()
+	})
+}

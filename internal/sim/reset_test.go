@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/store"
+)
+
+// Stories of corruption beyond a minority.
+
+func TestNineWhoSeeOneInconsistencyMakeOneQuickReset(t *testing.T) {
+	variants(t, nine, map[string]func(*stage){
+		"index beyond the horizon": func(g *stage) {
+			g.ForgeState(g.nodes, func(_ int, s *store.Store) {
+				// The state machine's own row begins with the epoch and the index.
+				row, _ := s.Get([]byte("m"))
+				row = bytes.Clone(row)
+				binary.BigEndian.PutUint64(row[8:], 1<<62)
+				s.Put([]byte("m"), row)
+			})
+			// Puts that went in out there are never acknowledged, and all come out
+			// at the epoch's first index, where a history allows only one.
+			g.after(time.Second, func() { g.referee.judgeFrom = g.now })
+		},
+		"certified ballot beyond the horizon": func(g *stage) {
+			certificate := core.Certificate{Ballot: core.Ballot{Era: math.MaxUint64 - 1, Round: math.MaxUint64 - 1}}
+			g.endorse(&certificate)
+			for _, n := range g.nodes {
+				g.ForgeMark(n, func(mark *core.Mark) { mark.Promise = certificate })
+			}
+		},
+		"proof of a rollback": func(g *stage) {
+			g.RollBack(func() { g.Put("undone") })
+			g.ConvergesWithin(time.Second)
+			for _, n := range g.nodes {
+				g.present(n, g.clients.seal)
+			}
+		},
+	}, func(g *stage, corrupt func(*stage)) {
+		puts := g.Fill()
+		g.AllowResets()
+		corrupt(g)
+		g.KeepWriting()
+		g.Run(3 * time.Second)
+		g.StalledAtMost(time.Second)
+		g.ConvergesWithin(time.Second)
+		g.ResetOnce()
+		g.Reads(puts...)
+	})
+}
+
+// RollBack takes every disk back to before something was done.
+func (g *stage) RollBack(undone func()) {
+	var backups []disks
+	for _, n := range g.nodes {
+		backups = append(backups, n.clone())
+	}
+	undone()
+	for i, n := range g.nodes {
+		g.Swap(n, backups[i])
+	}
+}
+
+func TestDestroyedMajorityResetsOnceAndKeepsWhatSurvivorsHave(t *testing.T) {
+	variants(t, nine, map[string]int{"five": 5, "eight": 8}, func(g *stage, destroyed int) {
+		puts := append(g.Fill(), g.Put("breaker/7"))
+		g.ConvergesWithin(time.Second)
+		g.AllowResets()
+		g.Wipe(g.Cast()[:destroyed]...)
+		g.ConvergesWithin(bound)
+		g.Demand(g.ResetOnce().Lossy, "nobody can know that nothing was lost")
+		g.Reads(puts...)
+	})
+}
+
+func TestDestroyedGroupComesBackEmptyAboveAllItsStamps(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts := g.Fill()
+		g.AllowResets()
+		g.Wipe(g.nodes...)
+		g.ConvergesWithin(bound)
+		g.Lost(g.ResetOnce(), puts...)
+	})
+}
+
+func TestPieceLostEverywhereCostsOnlyItsKeys(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		saved, logged := g.Fill(), g.Put("breaker/7")
+		g.ConvergesWithin(time.Second)
+		g.AllowResets()
+		for _, n := range g.nodes {
+			g.Rot(n, saved[18])
+		}
+		g.ConvergesWithin(bound)
+		record := g.ResetOnce()
+		g.Lost(record, saved[18])
+		kept := slices.DeleteFunc(saved, func(put *operation) bool { return ownsUpTo(record, put) })
+		g.Demand(len(kept) >= 30, "%v gives up more than one chunk can hold", record)
+		g.Reads(append(kept, logged)...)
+	})
+}
+
+func TestEntryLostEverywhereCostsOnlyTheLogFromThere(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		kept := append(g.Fill(), g.Put("breaker/1"))
+		rotten := g.Put("breaker/2")
+		from := g.clients.seal.Position
+		later := g.Put("breaker/3")
+		through := g.clients.seal.Position
+		g.ConvergesWithin(time.Second)
+		g.AllowResets()
+		for _, n := range g.nodes {
+			g.Rot(n, rotten)
+		}
+		g.ConvergesWithin(bound)
+		record := g.ResetOnce()
+		g.Demand(record.LostFrom == from && record.LostTo == through, "positions %d to %d are lost, not %v", from, through, record)
+		g.Lost(record, rotten, later)
+		g.Reads(kept...)
+	})
+}
+
+func TestMemoryOutlivesEveryDataDirectory(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts := append(g.Fill(), g.Put("breaker/7"))
+		g.AllowResets()
+		g.KeepWriting()
+		for _, n := range g.nodes {
+			n.log.Restore(disk.NewMemory(0))
+			n.checkpoints.Restore(disk.NewMemory(0))
+		}
+		g.Run(healing)
+		g.ConvergesWithin(bound - healing)
+		g.Demand(g.resets() <= 1, "%d resets", g.resets())
+
+		for _, n := range g.nodes {
+			g.Swap(n, n.clone())
+		}
+		g.ConvergesWithin(time.Second)
+		latest := map[string]*operation{}
+		for _, o := range g.writes {
+			if o.outcome == answered {
+				latest[o.key] = o
+			}
+		}
+		for i := range keys {
+			if put := latest[keyName(i)]; put != nil {
+				g.Demand(g.await(g.get(g.anyServing(), put.key)).saw.index >= put.stamp.index, "lost: %v", put)
+			}
+		}
+		g.Reads(puts...)
+	})
+}
