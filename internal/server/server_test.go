@@ -1,0 +1,266 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/replica"
+)
+
+func TestBothClientsSeeEachOthersWrites(t *testing.T) {
+	group := startGroup(t, 3)
+	written := group[0].put("feeder/7", "open")
+	if written != (client.Stamp{Epoch: 1, Index: 2}) {
+		t.Errorf("a new group's first write is at %v", written)
+	}
+	for _, m := range group {
+		m.reads("feeder/7", "open", written)
+	}
+
+	var put *clientv3.PutResponse
+	etcd := group[1].etcd()
+	eventually(t, func(ctx context.Context) (err error) {
+		put, err = etcd.Put(ctx, "feeder/8", "closed")
+		return err
+	})
+	got, err := group[2].native().Get(t.Context(), "feeder/8")
+	must(t, err)
+	if string(got.Value()) != "closed" || got.Entry().Modified < uint64(put.Header.Revision) || put.Header.RaftTerm != 1 {
+		t.Errorf("put %v, and got %+v", put, got)
+	}
+}
+
+func TestHTTPTellsHowThingsStandAndShowsNoData(t *testing.T) {
+	group := startGroup(t, 3)
+	before := agree(t, group...)[0]
+	written := group[0].put("secret-key", "secret-value")
+	eventually(t, func(context.Context) error {
+		if now := agree(t, group...)[0]; now.Index != written.Index || now.Position <= before.Position || now.Digest == before.Digest {
+			return fmt.Errorf("%+v, and then %+v", before, now)
+		}
+		return nil
+	})
+
+	m := group[2]
+	var fields map[string]any
+	_, text := m.page("/status")
+	must(t, json.Unmarshal([]byte(text), &fields))
+	for name, like := range map[string]any{
+		"name": "", "state": "", "leader": "", "digest": "",
+		"epoch": 0.0, "index": 0.0, "position": 0.0, "leader_changes": 0.0, "resets": 0.0, "repair_bytes": 0.0,
+	} {
+		if fmt.Sprintf("%T", fields[name]) != fmt.Sprintf("%T", like) {
+			t.Errorf("/status has %v for %s", fields[name], name)
+		}
+	}
+	if fields["name"] != "r3" || fields["epoch"] != 1.0 || fields["resets"] != 0.0 || !strings.HasPrefix(before.Leader, "r") {
+		t.Errorf("/status is %s", text)
+	}
+
+	for path, want := range map[string]string{"/readyz": "ready", "/metrics": "\nkeelhaul_index 2\n", "/status": `"serving"`} {
+		eventually(t, func(context.Context) error {
+			code, text := m.page(path)
+			if strings.Contains(text, "secret-") {
+				t.Fatalf("%s shows data: %s", path, text)
+			}
+			if code != http.StatusOK || !strings.Contains(text, want) {
+				return fmt.Errorf("%s gives %d: %s", path, code, text)
+			}
+			return nil
+		})
+		if code, _ := fetch(http.MethodPost, "http://"+m.Listen.HTTP+path, nil); code != http.StatusMethodNotAllowed {
+			t.Errorf("POST %s gives %d", path, code)
+		}
+	}
+	if m.progress.Load() == 0 {
+		t.Error("a replica that serves has never told its supervisor so")
+	}
+}
+
+func TestChangeOfLeaderIsCountedAndKeepsTheEpoch(t *testing.T) {
+	group := startGroup(t, 3)
+	written := group[0].put("feeder/7", "open")
+	leader := agree(t, group...)[0].Leader
+	var rest []*member
+	for _, m := range group {
+		if m.Name == leader {
+			stop(m)
+		} else {
+			rest = append(rest, m)
+		}
+	}
+	rest[0].put("feeder/8", "closed")
+	rest[1].reads("feeder/7", "open", written)
+	eventually(t, func(context.Context) error {
+		if s := agree(t, rest...)[0]; s.Leader == leader || s.LeaderChanges == 0 || s.Epoch != 1 || s.Resets != 0 {
+			return fmt.Errorf("after %s has stopped: %+v", leader, s)
+		}
+		return nil
+	})
+}
+
+func TestRestartKeepsDataAndEpoch(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			group := startGroup(t, size)
+			written := group[0].put("feeder/7", "open")
+			stop(group...)
+			start(group...)
+			for _, m := range group {
+				m.reads("feeder/7", "open", written)
+			}
+			if next := group[0].put("feeder/7", "closed"); next != (client.Stamp{Epoch: 1, Index: written.Index + 1}) {
+				t.Errorf("%v is followed by %v", written, next)
+			}
+		})
+	}
+}
+
+func TestEmptiedReplicaServesAndHeals(t *testing.T) {
+	for name, loseMark := range map[string]bool{"data": false, "data and mark": true} {
+		t.Run(name, func(t *testing.T) {
+			group := startGroup(t, 3)
+			emptied := group[2]
+			written := emptied.put("feeder/7", "open")
+			stop(emptied)
+			must(t, os.RemoveAll(emptied.DataDir))
+			if loseMark {
+				must(t, os.Remove(emptied.Mark))
+			}
+			start(emptied)
+			emptied.reads("feeder/7", "open", written)
+			if s := agree(t, group...)[2]; s.RepairBytes == 0 || s.Epoch != 1 || s.Resets != 0 {
+				t.Errorf("it has healed as %+v", s)
+			}
+
+			// It has healed only if the group can do without another.
+			stop(group[0])
+			later := emptied.put("feeder/8", "closed")
+			group[1].reads("feeder/8", "closed", later)
+		})
+	}
+}
+
+func TestDestroyedMajorityAnnouncesANewEpoch(t *testing.T) {
+	group := startGroup(t, 3)
+	written := group[0].put("feeder/7", "open")
+	agree(t, group...)
+	stop(group[1:]...)
+	for _, m := range group[1:] {
+		must(t, errors.Join(os.RemoveAll(m.DataDir), os.Remove(m.Mark)))
+	}
+	start(group[1:]...)
+	later := group[1].put("feeder/8", "closed")
+	if later.Epoch <= written.Epoch || later.Index <= written.Index {
+		t.Errorf("%v is followed by %v", written, later)
+	}
+	group[2].reads("feeder/7", "open", client.Stamp{Epoch: later.Epoch, Index: written.Index})
+	eventually(t, func(context.Context) error {
+		if s := agree(t, group...)[0]; s.Resets != 1 || s.Epoch != later.Epoch {
+			return fmt.Errorf("the survivor says %+v", s)
+		}
+		return nil
+	})
+}
+
+func TestMinorityRefusesAndEndsItsStreams(t *testing.T) {
+	group := startGroup(t, 3)
+	alone := group[0]
+	written := alone.put("feeder/7", "open")
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	// The stock client would hide the end of a stream by opening another.
+	connection := alone.etcd().ActiveConnection()
+	var watch etcdserverpb.Watch_WatchClient
+	eventually(t, func(context.Context) (err error) {
+		create := &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: &etcdserverpb.WatchCreateRequest{Key: []byte("feeder/7")}}
+		if watch, err = etcdserverpb.NewWatchClient(connection).Watch(ctx); err == nil {
+			_ = watch.Send(&etcdserverpb.WatchRequest{RequestUnion: create}) // Recv has the error
+			_, err = watch.Recv()
+		}
+		return err
+	})
+
+	stop(group[1:]...)
+	if response, err := watch.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("the watch gets %v, %v", response, err)
+	}
+	eventually(t, func(context.Context) error {
+		if code, text := alone.page("/readyz"); code != http.StatusServiceUnavailable || !strings.Contains(text, "{r2 r3}") {
+			return fmt.Errorf("/readyz gives %d: %s", code, text)
+		}
+		return nil
+	})
+	kv := etcdserverpb.NewKVClient(connection)
+	_, putErr := kv.Put(ctx, &etcdserverpb.PutRequest{Key: []byte("feeder/7"), Value: []byte("closed")})
+	_, getErr := kv.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte("feeder/7"), Serializable: true})
+	if status.Code(putErr) != codes.Unavailable || status.Code(getErr) != codes.Unavailable {
+		t.Errorf("a put gets %v, and a serializable read %v", putErr, getErr)
+	}
+
+	start(group[1])
+	alone.reads("feeder/7", "open", written)
+}
+
+func TestTakenPortIsAnError(t *testing.T) {
+	if err := Run(t.Context(), newGroup(t, 1)[0].Config, func() {}); err == nil {
+		t.Error("it ran on ports that are taken")
+	}
+}
+
+// No core runs here, so the queues fill however fast the machine is.
+func TestOverloadIsRefusedAtOnceAndPasses(t *testing.T) {
+	for size, room := range map[int]int{1: mostRequests, 1 << 20: mostBytes >> 20} {
+		s := &server{config: &config.Config{}}
+		s.mailboxes[replica.Core] = newMailbox()
+		view := &core.View{State: core.StateServing, Accepting: true}
+		s.view.Store(view)
+		s.metrics, s.front = newMetrics(s), newFront(s)
+
+		var refused, unknown int
+		request := backend.Request{Sealed: make([]byte, size)}
+		submit := func(count int) {
+			for range count {
+				s.front.Submit(request, func(_ backend.Reply, err error) {
+					if errors.Is(err, backend.ErrRefused) {
+						refused++
+					} else if errors.Is(err, backend.ErrUnknown) {
+						unknown++
+					}
+				})
+			}
+		}
+		if submit(room + 10); refused != 10 || unknown != 0 {
+			t.Fatalf("of %d too many requests of %d bytes, %d are refused", 10, size, refused)
+		}
+
+		// Only those that got as far as the core may yet take effect.
+		s.front.cut(nil, view)
+		sent := min(batchRequests, max(batchBytes/size, 1))
+		if s.front.expire(time.Now().Add(deadline + time.Second)); unknown != sent || refused != 10+room-sent {
+			t.Fatalf("of %d that went stale with %d sent, %d are refused and %d unknown", room, sent, refused-10, unknown)
+		}
+		if submit(room); refused+unknown != 10+room {
+			t.Fatal("the room that was freed is not used")
+		}
+		if s.front.close(); refused+unknown != 10+2*room {
+			t.Fatal("some requests outlive the front")
+		}
+	}
+}
