@@ -52,8 +52,8 @@ test('election', async () => {
   const first = a.election('primary').campaign('a');
   await once(first, 'elected');
   const second = b.election('primary').campaign('b');
-  assert.equal(await b.election('primary').getLeader(), 'a');
+  assert.equal(await b.election('primary').leader(), 'a');
   await Promise.all([once(second, 'elected'), first.resign()]);
-  assert.equal(await a.election('primary').getLeader(), 'b');
+  assert.equal(await a.election('primary').leader(), 'b');
   await second.resign();
 });
