@@ -2,7 +2,8 @@ package core
 
 import "github.com/keelhaul/keelhaul/internal/sum"
 
-// Event is an input of [Replica.Step]. Any of them may be lost or repeated.
+// Event is an input of [Replica.Step]. Any of them may be lost, and messages from
+// peers may also be repeated or reordered.
 type Event interface{ event() }
 
 // Effect is work that [Replica.Step] hands back. Any of it may be left undone:
