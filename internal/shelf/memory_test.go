@@ -3,6 +3,7 @@ package shelf
 import (
 	"flag"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/store/storetest"
@@ -56,6 +57,9 @@ func TestScrambledMemoryHeals(t *testing.T) {
 				if s.Report().Saving != saved && !g.holds(0, saved) {
 					// Through the snapshot the damage can reach the store's own chunks.
 					if g.state.Scrub(1 << 30); g.state.Err() != nil {
+						if !strings.Contains(g.note, ".snapshot.") {
+							t.Fatalf("the shelf damaged a store that was not hit: %s", g.note)
+						}
 						g.state = spare.whole(0, saved)
 					}
 					s.Save(g.state.Snapshot())
