@@ -31,7 +31,7 @@ func spared(t reflect.Type) bool {
 	if t.Kind() == reflect.Pointer && t.Elem().Kind() == reflect.Struct && strings.HasSuffix(t.Elem().PkgPath(), "/disk") {
 		return true // files have faults of their own
 	}
-	return t.Kind() == reflect.Func || t.PkgPath() == "sync" || t.PkgPath() == "sync/atomic" || slices.Contains(incorruptible, t)
+	return t.Kind() == reflect.Func || t.PkgPath() == "sync" || slices.Contains(incorruptible, t)
 }
 
 // parts calls visit for the things that a value is made of, each of which it may

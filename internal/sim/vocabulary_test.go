@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"reflect"
 	"slices"
@@ -16,8 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/store"
 )
 
-// storySeeds is how many times each story is told.
-const storySeeds = 3
+var storySeeds = flag.Uint64("story-seeds", 3, "how many times each story is told")
 
 // stage is a group, and the words in which stories are told. All their times are simulated.
 type stage struct {
@@ -36,7 +36,7 @@ type stage struct {
 // their clients a history that makes sense.
 func tell(t *testing.T, o Options, plot func(g *stage)) {
 	t.Parallel()
-	for seed := range uint64(storySeeds) {
+	for seed := range *storySeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			var trace []string
 			defer func() {
