@@ -44,7 +44,7 @@ func (g *generator) key() []byte {
 	switch {
 	case g.oneIn(200):
 		return nil
-	case g.oneIn(200):
+	case g.oneIn(200): //nolint:gocritic // another throw of the dice
 		return bytes.Repeat([]byte{pick[byte](g, 0, 'b', 0xff)}, pick(g, 255, 256, 20_000, 70_000))
 	}
 	key := make([]byte, 1+g.IntN(3))
