@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +21,8 @@ func Command() *cobra.Command {
 	about := `Start a group of real processes, record what clients send and get while it is
 hurt, and judge the record against each promise. Exits 0 only if all of them held.
 
+Several scenarios run in turn on one group. NAME:COUNT gives one its own --count.
+
 With --endpoints, record and judge a group that runs elsewhere. Apply its faults
 yourself, and undo them within --duration. Endpoints must list every replica.
 
@@ -27,25 +32,26 @@ Scenarios:
 		about += fmt.Sprintf("  %-21s %s\n", s.name, s.about)
 	}
 	command := &cobra.Command{
-		Use:   "torture [SCENARIO]",
+		Use:   "torture [SCENARIO...]",
 		Short: "Hurt a real group under load, and judge each promise",
 		Long:  about,
-		Args:  cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			o.Scenario, o.Seed = append(args, "random")[0], cmp.Or(o.Seed, rand.Uint64N(1e9))
-			o.Preload, o.Progress = preload<<20, command.ErrOrStderr()
-			if o.Report == "" {
-				var err error
-				if o.Report, err = os.MkdirTemp("", "torture-"+o.Scenario+"-"); err != nil {
-					return err
-				}
+			if len(args) == 0 {
+				args = []string{"random"}
 			}
-			fmt.Fprintf(o.Progress, "seed %d, report in %s\n", o.Seed, o.Report)
-			record, err := Run(command.Context(), o)
-			if record == nil || command.Context().Err() != nil {
+			o.Seed, o.Preload, o.Progress = cmp.Or(o.Seed, rand.Uint64N(1e9)), preload<<20, command.ErrOrStderr()
+			runs, err := plan(o, args)
+			if err != nil {
 				return err
 			}
-			return errors.Join(err, record.Save(o.Report), Report(record, o.Report, command.OutOrStdout()))
+			fmt.Fprintf(o.Progress, "seed %d, report in %s\n", o.Seed, runs[0].Report)
+			var failures error
+			err = RunSeveral(command.Context(), runs, func(o Options, record *Record) {
+				if command.Context().Err() == nil {
+					failures = errors.Join(failures, record.Save(o.Report), Report(record, o.Report, command.OutOrStdout()))
+				}
+			})
+			return errors.Join(err, failures)
 		},
 	}
 	flags := command.Flags()
@@ -64,6 +70,29 @@ Scenarios:
 	flags.IntVar(&o.NewEpochs, "new-epochs", 0, "with --endpoints: how many new epochs there must be, or -1 for any")
 	flags.BoolVar(&o.Etcd, "etcd", false, "with --endpoints: the group is etcd, which has no epochs and only its own API")
 	return command
+}
+
+// plan gives each of several scenarios its own seed, and its own part of the report.
+func plan(o Options, scenarios []string) (runs []Options, err error) {
+	if o.Report == "" {
+		if o.Report, err = os.MkdirTemp("", "torture-"); err != nil {
+			return nil, err
+		}
+	}
+	for i, scenario := range scenarios {
+		run := o
+		name, count, counted := strings.Cut(scenario, ":")
+		if run.Scenario, run.Seed = name, o.Seed+uint64(i); counted {
+			if run.Count, err = strconv.Atoi(count); err != nil {
+				return nil, fmt.Errorf("the count in %q: %w", scenario, err)
+			}
+		}
+		if len(scenarios) > 1 {
+			run.Report = filepath.Join(o.Report, fmt.Sprint(i+1, "-", name))
+		}
+		runs = append(runs, run)
+	}
+	return runs, nil
 }
 
 // JudgeCommand returns `keelhaul-lab judge`.

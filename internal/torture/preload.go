@@ -18,6 +18,8 @@ type ballast struct {
 	prefix string
 	seed   uint64
 	pages  int
+	// loaded is set when an earlier run's audit found all of it.
+	loaded bool
 }
 
 const (
@@ -27,7 +29,7 @@ const (
 )
 
 func newBallast(prefix string, seed uint64, size int64) ballast {
-	return ballast{prefix + "ballast/", seed, int(size / recordBytes / pageRecords)}
+	return ballast{prefix: prefix + "ballast/", seed: seed, pages: int(size / recordBytes / pageRecords)}
 }
 
 func (b ballast) key(record int) string { return fmt.Sprintf("%s%08x", b.prefix, record) }

@@ -61,61 +61,101 @@ type run struct {
 
 // Run tortures a group and returns what it saw. An error means that the run
 // itself could not be made, not that the group failed.
-func Run(ctx context.Context, options Options) (*Record, error) {
-	scenario, err := findScenario(options)
-	if err != nil {
-		return nil, err
+func Run(ctx context.Context, options Options) (record *Record, err error) {
+	err = RunSeveral(ctx, []Options{options}, func(_ Options, r *Record) { record = r })
+	return record, err
+}
+
+// RunSeveral makes one run after another on the same group, because a large
+// preload takes longer than most scenarios. The first run's options shape the
+// group, and its report has the replicas' logs.
+func RunSeveral(ctx context.Context, runs []Options, seen func(Options, *Record)) error {
+	first := runs[0]
+	var plan []scenario
+	for _, options := range runs {
+		scenario, err := findScenario(options)
+		if err = errors.Join(err, os.MkdirAll(options.Report, 0o755)); err != nil {
+			return err
+		}
+		if scenario.givesUp && first.Group.GiveUpAfter == 0 {
+			first.Group.GiveUpAfter = 15 * time.Second
+		}
+		plan, first.Group.Relays = append(plan, scenario), first.Group.Relays || scenario.cuts
 	}
-	if err := os.MkdirAll(options.Report, 0o755); err != nil {
-		return nil, err
+	var group *lab.Group
+	if len(first.Endpoints) == 0 {
+		var err error
+		first.Group.Logs = first.Report
+		if group, err = lab.Start(first.Group); err != nil {
+			return err
+		}
+		defer group.Close()
+		first.Endpoints = group.Endpoints()
 	}
-	injections, err := os.Create(filepath.Join(options.Report, "injections.log"))
+
+	ballast := newBallast(freshPrefix(), first.Seed, first.Preload)
+	for i, options := range runs {
+		options.Group, options.Endpoints = first.Group, first.Endpoints
+		r := &run{Options: options, ctx: ctx, group: group, random: rand.New(rand.NewPCG(options.Seed, 0))}
+		if err := r.perform(plan[i], &ballast); err != nil {
+			return err
+		}
+		seen(options, &r.record)
+		if err := errors.Join(r.err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func freshPrefix() string { return fmt.Sprintf("torture/%06x/", rand.Uint32N(1<<24)) }
+
+func (r *run) perform(scenario scenario, ballast *ballast) error {
+	injections, err := os.Create(filepath.Join(r.Report, "injections.log"))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer injections.Close()
-
-	r := &run{Options: options, ctx: ctx, injections: injections, random: rand.New(rand.NewPCG(options.Seed, 0))}
-	r.recorder = &recorder{began: time.Now(), prefix: fmt.Sprintf("torture/%06x/", rand.Uint32N(1<<24))}
-	if len(r.Endpoints) == 0 {
-		if scenario.givesUp && r.Group.GiveUpAfter == 0 {
-			r.Group.GiveUpAfter = 15 * time.Second
-		}
-		r.Group.Logs, r.Group.Relays = r.Report, scenario.cuts
-		if r.group, err = lab.Start(r.Group); err != nil {
-			return nil, err
-		}
-		defer r.group.Close()
-		r.Endpoints = r.group.Endpoints()
-	}
+	r.injections, r.recorder = injections, &recorder{began: time.Now(), prefix: freshPrefix()}
 	r.record = Record{Scenario: scenario.name, Seed: r.Seed, Replicas: len(r.Endpoints), Expect: Expect{GivesUp: r.Group.GiveUpAfter > 0}}
 	if r.auditor, err = dialEtcd(r.Etcd, r.Endpoints...); err != nil {
-		return nil, err
+		return err
 	}
 	defer r.auditor.close()
-	if err := r.play(scenario); err != nil {
-		return nil, err
+
+	exits := r.exits()
+	if err := r.prepare(ballast); err != nil {
+		return err
 	}
-	if r.group != nil && r.group.Exits() > 0 {
-		r.record.Notes = append(r.record.Notes, fmt.Sprintf("%d times a whole replica ended by itself, and was started again as a service manager would", r.group.Exits()))
+	if err := r.play(scenario, *ballast); err != nil {
+		return err
+	}
+	audit := r.record.Audit
+	ballast.loaded = audit.Missing+audit.Wrong+audit.Unread == 0
+	if exits = r.exits() - exits; exits > 0 {
+		r.record.Notes = append(r.record.Notes, fmt.Sprintf("%d times a whole replica ended by itself, and was started again as a service manager would", exits))
 	}
 	if r.misses > 0 {
 		r.record.Notes = append(r.record.Notes, fmt.Sprintf("%d injections found nothing to damage", r.misses))
 	}
 	r.record.Ops = r.ops
-	return &r.record, errors.Join(r.err, ctx.Err())
+	return nil
 }
 
-func (r *run) play(scenario scenario) error {
-	ballast := newBallast(r.prefix, r.Seed, r.Preload)
-	if err := r.prepare(ballast); err != nil {
-		return err
+func (r *run) exits() int {
+	if r.group == nil {
+		return 0
 	}
+	return r.group.Exits()
+}
+
+func (r *run) play(scenario scenario, ballast ballast) error {
 	load, watches, samplers := newCrew(r.ctx), newCrew(r.ctx), newCrew(r.ctx)
 	defer samplers.dismiss()
 	defer watches.dismiss()
 	defer load.dismiss()
 	r.began = time.Now()
+	r.say("%s begins at %s", scenario.name, r.began.Format("15:04:05.000"))
 	if err := errors.Join(r.startBackground(load, ballast), r.startClients(load, watches)); err != nil {
 		return err
 	}
@@ -153,7 +193,7 @@ func (r *run) must(err error) {
 	r.locked(func() { r.err = errors.Join(r.err, err) })
 }
 
-func (r *run) prepare(ballast ballast) error {
+func (r *run) prepare(ballast *ballast) error {
 	var first Op
 	a := r.actor("first", 0, r.auditor)
 	if !await(r.ctx, Patience, func() bool {
@@ -163,6 +203,9 @@ func (r *run) prepare(ballast ballast) error {
 		return fmt.Errorf("the group did not start serving (see %s) %s", r.Report, first.Error)
 	}
 	r.record.FirstEpoch = first.Epoch
+	if ballast.loaded {
+		return nil
+	}
 	r.say("preloading %d MiB", r.Preload>>20)
 	return ballast.load(r.ctx, r.auditor)
 }
