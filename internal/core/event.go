@@ -22,6 +22,10 @@ type (
 	// Tick says that a [TickInterval] has passed.
 	Tick struct{ Clock Time }
 
+	// Hush asks that a step without a tick send no pulse and no entry, because
+	// another will soon follow. A message costs far more than a byte in one.
+	Hush struct{}
+
 	// Received is a message from an authenticated peer.
 	Received struct {
 		From    Seat
@@ -183,6 +187,7 @@ type (
 )
 
 func (Tick) event()      {}
+func (Hush) event()      {}
 func (Received) event()  {}
 func (Submit) event()    {}
 func (Presented) event() {}

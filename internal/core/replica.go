@@ -47,12 +47,14 @@ func (r *Replica) forget() {
 // and appends the effects to out. Several events to a step cost less than one.
 func (r *Replica) Step(out []Effect, events ...Event) []Effect {
 	r.out = out
-	ticked := false
+	ticked, hushed := false, false
 	for _, event := range events {
 		switch event := event.(type) {
 		case Tick:
 			r.onTick(event.Clock)
 			ticked = true
+		case Hush:
+			hushed = true
 		case Received:
 			r.onReceived(event.From, event.Message)
 		case Submit:
@@ -71,17 +73,22 @@ func (r *Replica) Step(out []Effect, events ...Event) []Effect {
 			r.onShelved(event)
 		}
 	}
+	speak := ticked || !hushed
 	if r.disk.recovered() {
 		r.catchUp(ticked)
 		r.campaign(ticked)
 		r.count()
-		r.propose(ticked)
+		if speak {
+			r.propose(ticked)
+		}
 		r.write(ticked)
 		r.feed()
 		r.passBarrier()
 		r.release()
 	}
-	r.pulse(ticked)
+	if speak {
+		r.pulse(ticked)
+	}
 	out, r.out = r.out, nil
 	return out
 }

@@ -111,26 +111,33 @@ func (s *server) runActor(ctx context.Context, actor replica.Address) {
 func (s *server) runCore(ctx context.Context, progress func()) {
 	pacemaker, alarm := newPacemaker(), time.NewTimer(0)
 	defer pacemaker.Stop()
-	post, view := s.post, *s.view.Load()
+	out := &bundles{server: s}
+	post, view := out.post, *s.view.Load()
+	var spoke time.Time
 	for mail, ok := []any(nil), true; ok; mail, ok = s.next(ctx, replica.Core, pacemaker, alarm.C, mail) {
 		ticked := false
 		if len(mail) > 0 {
 			_, ticked = mail[len(mail)-1].(replica.Tick)
 		}
-		var wait time.Duration
-		if mail, wait = s.front.cut(mail, &view); wait > 0 {
+		now, interval := time.Now(), s.front.interval()
+		if wait := interval - now.Sub(spoke).Abs(); wait > 0 && !ticked {
 			alarm.Reset(wait)
+			if len(mail) == 0 {
+				continue
+			}
+			mail = append(mail, core.Hush{})
+		} else {
+			var more bool
+			if mail, more = s.front.cut(mail, &view, now); more {
+				alarm.Reset(interval)
+			}
 		}
-		if len(mail) == 0 {
-			continue
+		if s.replica.Handle(replica.Core, mail, post); out.flush() {
+			spoke = now
 		}
-		s.replica.Handle(replica.Core, mail, post)
 
 		before := view
-		if view = s.replica.View(); view.Pending < before.Pending {
-			s.mailboxes[replica.Core].ring() // there may be room for another batch
-		}
-		if ticked || view.State != before.State || view.Leader != before.Leader {
+		if view = s.replica.View(); ticked || view.State != before.State || view.Leader != before.Leader {
 			s.publish(view)
 		}
 		if ticked && s.watchdog.content() {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/backend"
@@ -18,10 +19,12 @@ const (
 	// batchBytes is the size past which a batch takes no further request, and
 	// batchRequests the most that it takes.
 	batchBytes, batchRequests = 256 << 10, 2048
-	// batchInterval is the least time between two batches of a kind.
-	batchInterval = time.Millisecond
+	// A replica that has just spoken to the others keeps quiet for an eighth of
+	// what a request takes, within these bounds. So an idle group answers at once,
+	// and a busy or a distant one says more in fewer messages.
+	leastInterval, mostInterval = time.Millisecond, 5 * time.Millisecond
 	// inFlight is how many batches of writes may be on their way at once.
-	inFlight = 8
+	inFlight = 16
 	// Requests are refused at once beyond these, rather than left to go stale.
 	mostRequests, mostBytes = 16 << 10, 64 << 20
 	// hold is how long a request waits for this replica or another to take it,
@@ -40,6 +43,8 @@ var (
 // and hands out the replies that the core releases.
 type front struct {
 	server *server
+	// latency is a moving average of how long batches take.
+	latency atomic.Int64
 
 	mu sync.Mutex
 	// queues has the writes and the reads that are in no batch yet.
@@ -58,8 +63,8 @@ type call struct {
 
 type queue struct {
 	calls []call
-	// since is when the first call came, and cut when the last batch left.
-	since, cut time.Time
+	// since is when the first call came, or the last batch left.
+	since time.Time
 }
 
 // flight is a batch on its way: of this replica's calls, or for another replica.
@@ -67,7 +72,7 @@ type flight struct {
 	calls    []call
 	readOnly bool
 	relay    *relay
-	deadline time.Time
+	left     time.Time
 }
 
 func newFront(s *server) *front { return &front{server: s, flights: map[core.Nonce]*flight{}} }
@@ -108,35 +113,32 @@ func (f *front) enqueue(request backend.Request, done func(backend.Reply, error)
 	return first, nil
 }
 
-// cut adds to the core's mail the batches that are due, and says how soon
-// another will be. A replica that cannot take them sends them to one that can.
-func (f *front) cut(mail []any, view *core.View) (_ []any, wait time.Duration) {
+func (f *front) interval() time.Duration {
+	return min(max(time.Duration(f.latency.Load())/8, leastInterval), mostInterval)
+}
+
+// cut adds a batch of writes and one of reads to the core's mail, and reports
+// whether requests are left. A replica that cannot take them sends them to one that can.
+func (f *front) cut(mail []any, view *core.View, now time.Time) (_ []any, more bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	others := view.Willing &^ (1 << f.server.config.Seat)
 	for kind := range f.queues {
 		q, readOnly := &f.queues[kind], kind == 1
-		if len(q.calls) == 0 || !view.Accepting && others == 0 || view.Accepting && !readOnly && view.Pending >= inFlight {
-			continue
+		taken := view.Accepting && (readOnly || view.Pending < inFlight) || !view.Accepting && others != 0
+		if len(q.calls) > 0 && taken {
+			submit, calls := q.batch(readOnly)
+			q.since = now
+			f.flights[submit.Ticket] = &flight{calls: calls, readOnly: readOnly, left: now}
+			if view.Accepting {
+				mail = append(mail, submit)
+			} else {
+				f.passOn(submit, others)
+			}
 		}
-		now := time.Now()
-		if early := batchInterval - now.Sub(q.cut); early > 0 {
-			wait = max(wait, early)
-			continue
-		}
-		submit, calls := q.batch(readOnly)
-		q.since, q.cut = now, now
-		if len(q.calls) > 0 {
-			wait = batchInterval
-		}
-		f.flights[submit.Ticket] = &flight{calls: calls, readOnly: readOnly, deadline: now.Add(deadline)}
-		if view.Accepting {
-			mail = append(mail, submit)
-		} else {
-			f.passOn(submit, others)
-		}
+		more = more || len(q.calls) > 0
 	}
-	return mail, wait
+	return mail, more
 }
 
 // batch takes as many calls from the queue as fit.
@@ -167,6 +169,7 @@ func (f *front) land(ticket core.Nonce, replies [][]byte, seal []byte, err error
 	case fl.relay != nil:
 		f.answerRelay(fl.relay, replies, seal, err)
 	case err == nil && len(replies) == len(fl.calls):
+		f.latency.Add(int64(min(time.Since(fl.left), 16*mostInterval))/32 - f.latency.Load()/32)
 		f.finish(fl.calls, replies, seal, nil)
 	case fl.readOnly:
 		f.finish(fl.calls, nil, nil, errNotTaken) // a read has no effect to be unsure of
@@ -213,7 +216,7 @@ func (f *front) expire(now time.Time) {
 	}
 	for ticket, fl := range f.flights {
 		count(fl.calls)
-		if left := fl.deadline.Sub(now); left < 0 || left > 2*deadline || f.closed {
+		if now.Sub(fl.left).Abs() > deadline || f.closed {
 			late = append(late, ticket)
 		}
 	}

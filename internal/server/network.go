@@ -1,33 +1,77 @@
 package server
 
 import (
+	"bytes"
+
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/peer"
 	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
-// piecesTag begins a keeper's frame. No message of the core begins with it.
+// A frame is the core's messages, joined; or this byte and then a keeper's.
 const piecesTag = 0
+
+// smallBatch is the most that may travel with the pulses, and so delay them.
+const smallBatch = 8 << 10
+
+func laneOf(message core.Message) peer.Lane {
+	switch message := message.(type) {
+	case *core.Fetched:
+		return peer.Repair
+	case *core.Batch:
+		if len(message.Data) > smallBatch {
+			return peer.Data
+		}
+	}
+	return peer.Control
+}
 
 func (s *server) send(mail any) {
 	switch mail := mail.(type) {
 	case replica.Pieces:
 		s.sendFrame(mail.To, peer.Repair, append([]byte{piecesTag}, mail.Data...))
 	case core.Send:
-		lane, size := peer.Control, 256
-		switch message := mail.Message.(type) {
-		case *core.Batch:
-			lane, size = peer.Data, len(message.Data)+64
-		case *core.Fetched:
-			lane = peer.Repair
-		}
-		frame := core.Encode(make([]byte, 0, size), mail.Message)
+		frame := replica.Join(nil, core.Encode(nil, mail.Message))
 		for seat := range core.Seat(core.MaxSeats) {
 			if mail.To.Has(seat) {
-				s.sendFrame(seat, lane, frame)
+				s.sendFrame(seat, laneOf(mail.Message), frame)
 			}
 		}
 	}
+}
+
+// bundles gathers what one step of the core says to each peer into one frame.
+type bundles struct {
+	server  *server
+	frames  [core.MaxSeats][]byte
+	scratch []byte
+	spoke   bool
+}
+
+func (b *bundles) post(mail any) {
+	send, ok := mail.(core.Send)
+	if b.spoke = b.spoke || ok; !ok || laneOf(send.Message) != peer.Control {
+		b.server.post(mail)
+		return
+	}
+	b.scratch = core.Encode(b.scratch[:0], send.Message)
+	for seat := range core.Seat(core.MaxSeats) {
+		if send.To.Has(seat) {
+			b.frames[seat] = replica.Join(b.frames[seat], b.scratch)
+		}
+	}
+}
+
+// flush sends the frames, and reports whether the step said anything.
+func (b *bundles) flush() (spoke bool) {
+	for seat, frame := range b.frames {
+		if len(frame) > 0 {
+			b.server.sendFrame(core.Seat(seat), peer.Control, bytes.Clone(frame))
+			b.frames[seat] = frame[:0]
+		}
+	}
+	spoke, b.spoke = b.spoke, false
+	return spoke
 }
 
 func (s *server) sendFrame(to core.Seat, lane peer.Lane, frame []byte) bool {
@@ -49,8 +93,10 @@ func (s *server) receive(from int, lane peer.Lane, frame []byte) {
 	case frame[0] == piecesTag:
 		s.post(replica.PiecesReceived{From: core.Seat(from), Data: frame[1:]})
 	default:
-		if message, err := core.DecodeMessage(frame); err == nil {
-			s.post(core.Received{From: core.Seat(from), Message: message})
+		for _, part := range replica.Split(frame) {
+			if message, err := core.DecodeMessage(part); err == nil {
+				s.post(core.Received{From: core.Seat(from), Message: message})
+			}
 		}
 	}
 }

@@ -67,7 +67,7 @@ func (f *front) onRelay(from core.Seat, frame []byte) {
 		f.mu.Lock()
 		room := len(f.flights) < mostFlights
 		if room {
-			f.flights[submit.Ticket] = &flight{relay: origin, deadline: time.Now().Add(deadline)}
+			f.flights[submit.Ticket] = &flight{relay: origin, left: time.Now()}
 		}
 		f.mu.Unlock()
 		if room {

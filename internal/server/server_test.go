@@ -251,7 +251,7 @@ func TestOverloadIsRefusedAtOnceAndPasses(t *testing.T) {
 		}
 
 		// Only those that got as far as the core may yet take effect.
-		s.front.cut(nil, view)
+		s.front.cut(nil, view, time.Now())
 		sent := min(batchRequests, max(batchBytes/size, 1))
 		if s.front.expire(time.Now().Add(deadline + time.Second)); unknown != sent || refused != 10+room-sent {
 			t.Fatalf("of %d that went stale with %d sent, %d are refused and %d unknown", room, sent, refused-10, unknown)

@@ -198,6 +198,10 @@ func (n *node) run(actor replica.Address) {
 			n.post(mail)
 		}
 	}
+	if actor == replica.Core && len(mail) > 0 && n.group.chance(0.1) {
+		mail = append(mail, core.Hush{})
+		n.wake(actor)
+	}
 	p.replica.Handle(actor, mail, post)
 	if actor == replica.Keeper {
 		if _, more := p.replica.Work(post); more && n.up() {
