@@ -40,8 +40,10 @@ func (r *Replica) catchUp(ticked bool) {
 
 // review looks through the strays.
 func (r *Replica) review() {
-	g, whole := &r.log, r.whole()
-	r.graft()
+	g, whole, anchor := &r.log, r.whole(), r.log.anchor
+	if r.graft(); g.anchor != anchor {
+		r.graft() // a better log may branch off the new chain without naming its anchor
+	}
 	r.survey()
 	g.changed = false
 	if !whole && r.whole() && r.disk.listened {
@@ -196,9 +198,11 @@ func (r *Replica) survey() {
 		r.want(head)
 	}
 
-	kept := g.strays[:0]
+	// The entry that named the anchor may have lost to one with an older base. Its
+	// branch is then all that vouches for the anchor, until the chain names it again.
+	kept, vouching := g.strays[:0], g.tip().Base.Position < g.anchor.Position
 	for i, l := range g.strays {
-		if needs[i].floor != 0 || !r.whole() {
+		if needs[i].floor != 0 || !r.whole() || vouching && l.Position > g.anchor.Position {
 			kept = append(kept, l)
 		} else if l.stored {
 			r.disk.drop = append(r.disk.drop, l.Point())
