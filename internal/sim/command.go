@@ -71,8 +71,11 @@ func (c Campaign) size(seed uint64) int {
 	if c.Replicas != 0 {
 		return c.Replicas
 	}
-	return sizes[seed%uint64(len(sizes))]
+	return SizeOf(seed)
 }
+
+// SizeOf returns the size of a seed's group, when none is asked for.
+func SizeOf(seed uint64) int { return sizes[seed%uint64(len(sizes))] }
 
 // Summary adds up a campaign's results.
 type Summary struct {

@@ -86,14 +86,7 @@ var mishaps = []fault{
 // losses are corruption that a replica sees at once, so that it has healed as
 // soon as it serves again.
 var losses = []fault{
-	{"is wiped", func(s *storm, n *node) { s.replace(n, emptyDisks()) }},
-	{"is wiped", func(s *storm, n *node) { s.replace(n, emptyDisks()) }},
-	{"loses its mark", func(s *storm, n *node) {
-		s.replace(n, disks{n.log.Clone(), n.checkpoints.Clone(), disk.NewMemory(0)})
-	}},
-	{"loses its data", func(s *storm, n *node) {
-		s.replace(n, disks{disk.NewMemory(0), disk.NewMemory(0), n.marks.Clone()})
-	}},
+	wipe, wipe, loseMark, loseData,
 	{"gets an old data directory", func(s *storm, n *node) {
 		old := s.backup(n)
 		s.replace(n, disks{old.log, old.checkpoints, n.marks.Clone()})
@@ -104,6 +97,16 @@ var losses = []fault{
 		}
 	}},
 }
+
+var (
+	wipe     = fault{"is wiped", func(s *storm, n *node) { s.replace(n, emptyDisks()) }}
+	loseMark = fault{"loses its mark", func(s *storm, n *node) {
+		s.replace(n, disks{n.log.Clone(), n.checkpoints.Clone(), disk.NewMemory(0)})
+	}}
+	loseData = fault{"loses its data", func(s *storm, n *node) {
+		s.replace(n, disks{disk.NewMemory(0), disk.NewMemory(0), n.marks.Clone()})
+	}}
+)
 
 // rots are corruption that may lie hidden until a scrubber or an audit finds it.
 var rots = []fault{
@@ -138,6 +141,7 @@ var rots = []fault{
 		}
 	}},
 	{"has a forged record in memory", func(s *storm, n *node) { s.forgeRecord(n) }},
+	{"has a record rot in memory", func(s *storm, n *node) { s.rotRecord(n) }},
 	{"has forged messages in flight", func(s *storm, n *node) { s.forgeChannels(n) }},
 	{"has its core scrambled", func(s *storm, n *node) {
 		if n.up() {

@@ -86,8 +86,7 @@ func (g *Group) forgeRecord(n *node) {
 	if !n.up() {
 		return
 	}
-	machine := reflect.ValueOf(n.replica).Elem().FieldByName("machine")
-	owner := reflect.NewAt(machine.Type(), machine.Addr().UnsafePointer()).Interface()
+	owner := n.machine()
 	s := find[store.Store](owner)
 	if s == nil || n.scrambled {
 		return
@@ -101,6 +100,36 @@ func (g *Group) forgeRecord(n *node) {
 	if g.chance(0.5) {
 		find[core.Stamp](owner).Root = s.Root()
 	}
+}
+
+// rotRecord changes a value's bytes, leaves every hash as it was, and reads it.
+func (g *Group) rotRecord(n *node) {
+	if !n.up() || n.scrambled {
+		return
+	}
+	if s := find[store.Store](n.machine()); s != nil {
+		key := keyName(g.random.IntN(keys))
+		value, _ := s.Get([]byte("k" + key))
+		if i := bytes.LastIndexByte(value, 'v'); i >= 0 {
+			value[i] = 'R'
+			g.get(n, key)
+		}
+	}
+}
+
+// forgeState edits a running node's store, and makes the machine's stamp match.
+func (n *node) forgeState(edit func(*store.Store)) {
+	owner := n.machine()
+	if s := find[store.Store](owner); s != nil {
+		edit(s)
+		find[core.Stamp](owner).Root = s.Root()
+	}
+}
+
+// machine returns the actor that owns a running node's store.
+func (n *node) machine() any {
+	machine := reflect.ValueOf(n.replica).Elem().FieldByName("machine")
+	return reflect.NewAt(machine.Type(), machine.Addr().UnsafePointer()).Interface()
 }
 
 // forgeChannels scrambles the messages on their way from a node.

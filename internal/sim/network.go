@@ -17,6 +17,8 @@ type network struct {
 	// cut[from] is the seats that from cannot reach, and lag[from][to] a delay on top.
 	cut [core.MaxSeats]core.Seats
 	lag [core.MaxSeats][core.MaxSeats]time.Duration
+	// tamper, if set, sees each of the cores' messages, and returns another or nil.
+	tamper func(from, to *node, message core.Message) core.Message
 }
 
 type packet struct {
@@ -36,8 +38,14 @@ func (g *Group) send(from *node, mail any) {
 			g.donors.keepMessage(g, encoded)
 		}
 		for _, to := range g.nodes {
-			if mail.To.Has(to.seat) {
+			switch tamper := g.network.tamper; {
+			case !mail.To.Has(to.seat):
+			case tamper == nil:
 				g.transmit(packet{from.seat, to.seat, false, encoded})
+			default:
+				if message := tamper(from, to, mail.Message); message != nil {
+					g.transmit(packet{from.seat, to.seat, false, core.Encode(nil, message)})
+				}
 			}
 		}
 	}

@@ -23,6 +23,7 @@ type referee struct {
 
 	committed map[uint64]sum.Hash
 	proposed  map[core.Point]sum.Hash
+	vows
 
 	notes    map[core.NoteKind]int
 	lastNote time.Duration
@@ -31,7 +32,7 @@ type referee struct {
 
 func newReferee() referee {
 	return referee{
-		strict: true, notes: map[core.NoteKind]int{},
+		strict: true, notes: map[core.NoteKind]int{}, vows: newVows(),
 		committed: map[uint64]sum.Hash{}, proposed: map[core.Point]sum.Hash{},
 	}
 }
@@ -45,6 +46,9 @@ func (r *referee) note(n *node, note core.Note) {
 // watch checks the invariants that a client might take long to see broken.
 func (r *referee) watch(n *node, mail any) {
 	g := n.group
+	if r.strict {
+		r.watchVows(n, mail)
+	}
 	switch mail := mail.(type) {
 	case core.Apply:
 		if !r.strict || r.hurt.Has(n.seat) {

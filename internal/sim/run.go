@@ -21,6 +21,8 @@ const (
 	Crashes Class = "crashes"
 	// Minority adds corruption of a minority at a time. The same must hold.
 	Minority Class = "minority"
+	// Plots aims such faults, step by step. Its last plot may go further.
+	Plots Class = "plots"
 	// Wreck adds corruption of any number. Loss must come with a new epoch.
 	Wreck Class = "wreck"
 	// Rollback takes every disk back in time. A client's seal must expose it.
@@ -33,6 +35,7 @@ const (
 var classes = []Class{
 	Quiet, Rollback, Crashes, Crashes, Crashes, Minority, Minority, Minority, Minority, Minority, Minority, Minority,
 	Wreck, Wreck, Wreck, Wreck, Arbitrary, Arbitrary, Arbitrary, Arbitrary,
+	Plots, Plots, Plots, Plots, Plots,
 }
 
 const (
@@ -64,9 +67,14 @@ func RunSeed(seed uint64, replicas int, trace func(string)) Result {
 	return result
 }
 
+// ClassOf returns the class of a seed's run, without running it.
+func ClassOf(seed uint64, replicas int) Class {
+	return pick(NewGroup(Options{Seed: seed, Replicas: replicas}), classes...)
+}
+
 func (g *Group) run(result *Result) {
 	class, r := result.Class, &g.referee
-	r.strict = class == Quiet || class == Crashes || class == Minority
+	r.strict = class == Quiet || class == Crashes || class == Minority || class == Plots
 	if !r.strict && class != Rollback && g.chance(0.5) {
 		g.setGiveUpAfter(15 * time.Second)
 	}
@@ -85,7 +93,7 @@ func (g *Group) run(result *Result) {
 		return
 	case Crashes, Rollback:
 		s = newStorm(g)
-	case Minority:
+	case Minority, Plots:
 		s = newStorm(g, pick(g, losses, slices.Concat(losses, rots, []fault{oldMark})))
 	case Wreck:
 		s = newStorm(g, losses, rots)
@@ -93,7 +101,11 @@ func (g *Group) run(result *Result) {
 		r.judgeFrom = never
 		s = newStorm(g, pick(g, nil, losses, rots), forgeries)
 	}
-	s.blow(g.between(4*time.Second, 8*time.Second))
+	if class == Plots && len(g.nodes) > 1 {
+		s.conspire()
+	} else {
+		s.blow(g.between(4*time.Second, 8*time.Second))
+	}
 	g.checkBounds(g.anyNode())
 	result.Faults = s.count
 

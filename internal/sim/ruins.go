@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/store"
+)
+
+// ruins are plots that corrupt a majority. A new epoch excuses any loss from the
+// clients' history, so each says what more must hold.
+var ruins = []plot{
+	{"a majority is wiped while the rest are loading", lateSurvivors},
+	{"a reset is abandoned", abandonedReset},
+	{"every replica has a digest of its own", splitDigests},
+}
+
+// lateSurvivors come back within the grace, so the reset must keep what they have.
+// One of them claims an index just inside the horizon, which must move nothing.
+func lateSurvivors(s *storm, leader *node, _ []*node) {
+	const key = "witness"
+	put := s.put(leader, key)
+	s.load(0)
+	if !s.RunUntil(time.Second, func() bool { return put.outcome == answered && s.agrees() }) {
+		return
+	}
+	s.Run(50 * time.Millisecond)
+	cast := s.some(len(s.nodes))
+	wiped, survivors := cast[:s.majority()], cast[s.majority():]
+	for _, n := range survivors {
+		n.kill()
+	}
+	s.spoil(wipe, wiped...)
+	s.Run(s.between(0, 8*time.Second))
+	for _, n := range survivors {
+		n.start()
+	}
+
+	liar, edge := pick(s.Group, cast...), uint64(core.Built+99*year)
+	s.network.tamper = func(from, _ *node, message core.Message) core.Message {
+		if from != liar {
+			return message
+		}
+		return withStatus(message, func(status *core.Status) { status.Seal.Index = edge })
+	}
+	s.writes(bound, cast...)
+	if leader = s.settle(); leader == nil {
+		return
+	}
+	get := s.get(leader, key)
+	s.RunUntil(time.Second, func() bool { return get.outcome == answered })
+	switch {
+	case get.outcome == answered && get.saw.value != put.value:
+		s.fail("the reset lost a write whose holders were back within the grace: %v", get)
+	case get.stamp.index >= edge:
+		s.fail("one forged index dragged the group to the horizon: %v", get)
+	}
+}
+
+const year = core.Time(365 * 24 * time.Hour / time.Microsecond)
+
+// abandonedReset freezes a reset's candidate before or after its opening entry.
+// The absent return with the data, and the old epoch goes on. Then the candidate
+// wakes, perhaps among replicas that have forgotten all this.
+func abandonedReset(s *storm, _ *node, _ []*node) {
+	cast := s.some(len(s.nodes))
+	lacking, absent, opened := cast[:s.majority()], cast[s.majority():], s.chance(0.5)
+	s.load(0)
+	s.RunUntil(time.Second, s.agrees)
+	s.Run(50 * time.Millisecond)
+	s.stage(lacking...)
+	s.spoil(loseData, lacking...)
+	var candidate *node
+	if !s.cue(bound, func(n *node, mail any) bool {
+		if opened && noted(mail, core.NoteResetCorrupt) || !opened && stands(n, mail) {
+			candidate = n
+		}
+		if candidate != nil && opened {
+			s.stage(n)
+		}
+		return candidate != nil
+	}) {
+		return
+	}
+	if !opened {
+		// The others get its certificate, and it does not get their votes.
+		s.sever(^seatsOf(candidate))
+	}
+	s.roundTrips()
+	s.stage(without(cast, candidate)...)
+	s.load(idle)
+	if !s.writes(5*time.Second, absent...) {
+		return
+	}
+	if !opened {
+		s.stage(lacking...)
+		s.spoil(wipe, without(lacking, candidate)...)
+		if !s.writes(bound, lacking...) {
+			return
+		}
+	}
+	epoch := s.clients.newest.epoch
+	if leader := s.settle(); leader != nil && s.writes(time.Second, leader) && s.clients.newest.epoch != epoch {
+		s.fail("epoch %d was serving, and the return of a replica ended it", epoch)
+	}
+}
+
+// splitDigests leaves the leader's pulse beating, and no digest with a majority.
+func splitDigests(s *storm, _ *node, _ []*node) {
+	for _, n := range s.nodes {
+		s.corrupt(n, fault{"gains a stray record", func(_ *storm, n *node) {
+			n.forgeState(func(state *store.Store) { state.Put([]byte{'z', byte(n.seat)}, nil) })
+		}})
+	}
+	if !s.writes(bound, s.nodes...) {
+		s.fail("the digests stay split: %s", s.describe())
+	}
+}
