@@ -285,9 +285,14 @@ func (w *wordBody) code(c *coder) {
 	number(c, &w.Probe)
 }
 
+func (w *Word) code(c *coder) {
+	(*wordBody)(w).code(c)
+	w.Signature.code(c)
+}
+
 func (s *Status) code(c *coder) {
 	number(c, &s.Incarnation)
-	c.flags(&s.Voter, &s.Alarm, &s.Leaderless, &s.Able, &s.Busy, &s.Astray, &s.Accepting)
+	c.flags(&s.Voter, &s.Alarm, &s.Leaderless, &s.Able, &s.Busy, &s.Astray, &s.Accepting, &s.Cornered)
 	number(c, &s.Condition)
 	number(c, &s.Asked)
 	number(c, &s.Rivals)
@@ -303,8 +308,8 @@ func (p *Pulse) code(c *coder) {
 	random(c, &p.Beat)
 	random(c, &p.Echo)
 	number(c, &p.Probe)
-	(*wordBody)(&p.Word).code(c)
-	p.Word.Signature.code(c)
+	p.Word.code(c)
+	list(c, &p.Relayed, MaxSeats)
 	list(c, &p.Confirmations, maxConfirmations)
 	p.Endorsement.code(c)
 	status := p.Status != nil

@@ -14,6 +14,9 @@ type Pulse struct {
 	Confirmations []Confirmation
 	// Endorsement is for the ballot that the receiver is canvassing for.
 	Endorsement Signature
+	// Relayed has the others' words, by seat, for a receiver that hears too few
+	// to count for itself. They are signed, so they are evidence from anybody.
+	Relayed []Word
 	// Status is nil in most pulses.
 	Status *Status
 }
@@ -83,6 +86,8 @@ type Stance struct {
 	Busy, Astray bool
 	// Accepting is set while it takes requests.
 	Accepting bool
+	// Cornered is set while it hears no majority.
+	Cornered bool
 }
 
 // giveWord turns a mark that is now durable into this replica's word.
@@ -135,6 +140,7 @@ func (r *Replica) stance() Stance {
 		Busy:        r.shelf.Busy,
 		Astray:      r.astray(),
 		Accepting:   r.accepting(),
+		Cornered:    r.live().Count() < r.majority(),
 	}
 	if r.holds(r.disk.saved) {
 		s.Saved = r.disk.saved
@@ -182,6 +188,12 @@ func (r *Replica) pulse(ticked bool) {
 			pulse.Word.Counts, pulse.Word.Probe = own.Counts && counts, p.probe
 			pulse.Word.Signature = r.config.Notary.sign(forWord, (*wordBody)(&pulse.Word))
 		}
+		if p.status.Cornered && r.live().Has(seat) {
+			pulse.Relayed = make([]Word, r.size())
+			for other := range r.others(r.live()) {
+				pulse.Relayed[other] = r.peers[other].word
+			}
+		}
 		r.send(1<<seat, pulse)
 	}
 }
@@ -201,6 +213,11 @@ func (r *Replica) onPulse(from Seat, pulse *Pulse) {
 		return
 	}
 	p.silence, p.word = 0, pulse.Word
+	for seat := range r.others(^r.live()) {
+		if int(seat) < len(pulse.Relayed) && pulse.Relayed[seat] != (Word{}) {
+			r.peers[seat].word = pulse.Relayed[seat]
+		}
+	}
 	if status := pulse.Status; status != nil {
 		p.owed = p.owed || status.Canvass != p.status.Canvass
 		p.status, p.age = *status, ticks(age)
