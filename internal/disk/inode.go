@@ -10,6 +10,7 @@ import (
 type inode struct {
 	name       string
 	data       []byte
+	version    int64
 	syncedSize int
 	unsynced   []overwritten
 }
@@ -24,6 +25,7 @@ func newInode(name string, data []byte) *inode {
 }
 
 func (n *inode) resize(size int) {
+	n.version++
 	if size > len(n.data) {
 		n.data = append(n.data, make([]byte, size-len(n.data))...)
 	}

@@ -122,7 +122,7 @@ func (m *Memory) Restore(from *Memory) {
 	m.files, m.removed = files, nil
 }
 
-// Bytes returns a file's own bytes, or nil: to change them is to corrupt it.
+// Bytes returns a file's own bytes, or nil: to change them is to make it rot.
 // They are good until the file's size next changes.
 func (m *Memory) Bytes(name string) []byte {
 	m.mutex.Lock()
@@ -140,7 +140,9 @@ func (m *Memory) Overwrite(name string, data []byte) {
 	if m.files[name] == nil {
 		m.files[name] = new(inode)
 	}
+	version := m.files[name].version
 	*m.files[name] = *newInode(name, data)
+	m.files[name].version = version + 1
 }
 
 // Replace durably puts a new file under name from outside. Open files are Detached.
@@ -305,6 +307,12 @@ func (f *memoryFile) Detached() bool {
 	f.disk.mutex.Lock()
 	defer f.disk.mutex.Unlock()
 	return f.disk.files[f.node.name] != f.node
+}
+
+func (f *memoryFile) Version() int64 {
+	f.disk.mutex.Lock()
+	defer f.disk.mutex.Unlock()
+	return f.node.version
 }
 
 func (f *memoryFile) Close() error {

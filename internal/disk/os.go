@@ -233,6 +233,8 @@ func (f *osFile) Detached() bool {
 	return isAbsent(err) || err == nil && !os.SameFile(info, f.identity)
 }
 
+func (f *osFile) Version() int64 { return changeTime(f.file) }
+
 func (f *osFile) Close() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -37,3 +37,10 @@ func evict(file *os.File, offset, length int64) {
 	start := offset / Block * Block
 	_ = unix.Fadvise(int(file.Fd()), start, offset-start+length+Block-1, unix.FADV_DONTNEED)
 }
+
+// changeTime is the one time of a file that its writer cannot set back.
+func changeTime(file *os.File) int64 {
+	var stat unix.Stat_t
+	_ = unix.Fstat(int(file.Fd()), &stat) // zero is a time like any other
+	return stat.Ctim.Nano()
+}

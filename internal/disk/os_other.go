@@ -12,3 +12,11 @@ func reopenDirect(*os.File, fs.FileInfo) *os.File { return nil }
 func syncData(file *os.File) error { return file.Sync() }
 
 func evict(*os.File, int64, int64) {}
+
+func changeTime(file *os.File) int64 {
+	info, err := file.Stat()
+	if err != nil {
+		return 0
+	}
+	return info.ModTime().UnixNano()
+}

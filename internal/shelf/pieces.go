@@ -71,7 +71,7 @@ func (p *pieces) open(number uint32) *segment {
 	if err != nil {
 		return nil
 	}
-	g := &segment{number: number, file: file}
+	g := &segment{number: number, file: file, version: file.Version()}
 	if g.size, _ = file.Size(); !g.readTable() {
 		g.scan()
 	}
@@ -341,6 +341,7 @@ func (p *pieces) append(data []byte, part int) (*segment, error) {
 			p.active = staging
 		}
 	}
+	g.version = g.file.Version()
 	return g, err
 }
 

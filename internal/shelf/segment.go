@@ -40,6 +40,7 @@ type segment struct {
 	number  uint32
 	file    disk.File
 	size    int64
+	version int64 // of the file, when the shelf last wrote or opened it
 	entries []entry
 	used    int64 // by marked pieces, when there were this many entries:
 	counted int
@@ -140,13 +141,14 @@ func (g *segment) writeTable() {
 	table = append(le.AppendUint32(table, uint32(len(g.entries))), hash[:]...)
 	_, _ = g.file.WriteAt(table, g.size)
 	g.size, _ = g.file.Size()
+	g.version = g.file.Version()
 }
 
 // scan sets the entries from the real bytes, and replaces the table so that it
 // cannot vouch for a rotten piece after a restart. What it finds may have been
 // written just before the process died, so it is synced.
 func (g *segment) scan() {
-	g.entries = nil
+	g.entries, g.version = nil, g.file.Version()
 	g.size, _ = g.file.Size()
 	data := make([]byte, max(0, min(g.size, maxSegment)))
 	readable := true
@@ -160,7 +162,7 @@ func (g *segment) scan() {
 	// Bytes that cannot be read now may be fine later, so they are left alone.
 	cut := readable && g.file.Truncate(end) == nil
 	if cut {
-		g.size = end
+		g.size, g.version = end, g.file.Version()
 	}
 	synced := g.file.Sync() == nil
 	g.entries = entries
@@ -174,8 +176,9 @@ func (g *segment) readAt(data []byte, offset int64) bool {
 	return n == len(data) && (err == nil || errors.Is(err, io.EOF))
 }
 
-// unchanged reports whether the file still has its name and its length.
+// unchanged reports whether the file still has its name and its length, and
+// nobody else has written to it.
 func (g *segment) unchanged() bool {
 	size, err := g.file.Size()
-	return err == nil && size == g.size && !g.file.Detached()
+	return err == nil && size == g.size && g.file.Version() == g.version && !g.file.Detached()
 }

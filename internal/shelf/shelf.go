@@ -111,6 +111,8 @@ func Open(dir disk.Dir, options Options) (*Shelf, error) {
 	if err := s.pieces.survey(); err != nil {
 		return nil, fmt.Errorf("opening the shelf: %w", err)
 	}
+	// The tables vouch for files that anybody may have written to meanwhile.
+	s.upkeep.hurry = len(s.pieces.segments)
 	s.kept = s.pieces.newestRoots(MaxKept / 2)
 	s.track()
 	for s.walk() {

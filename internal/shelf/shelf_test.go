@@ -264,6 +264,17 @@ func TestDamageIsNoticedAndMended(t *testing.T) {
 	}
 }
 
+func TestStrangersWriteIsNoticedBeforeTheScrubberComes(t *testing.T) {
+	g := newGroup(t, 1, 0)
+	root := g.save(0)
+	s, dir := g.shelves[0], g.dirs[0]
+	g.until("the scrubber is at ease", 1000, func() bool { return s.upkeep.hurry == 0 && s.upkeep.cursor.segment == 2 })
+	data := slices.Clone(dir.Bytes(segmentName(1)))
+	data[frameSize] ^= 1
+	dir.Overwrite(segmentName(1), data)
+	g.until("noticed", watchTicks, func() bool { return !g.holds(0, root) })
+}
+
 func TestNineShelvesEachDamagedLoseNothing(t *testing.T) {
 	g := newGroup(t, 9, 0)
 	seats := []int{0, 1, 2, 3, 4, 5, 6, 7, 8}

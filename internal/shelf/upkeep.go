@@ -8,7 +8,8 @@ import (
 
 const (
 	hurrySlices  = 16 // scrubbed in a tick after a hit, in place of one
-	watchTicks   = 20 // in which every file's name and length are checked
+	watchTicks   = 20 // in which every file's name, length and version are checked
+	mostRescans  = 2  // of changed files in a tick, so that peers are still served
 	mediumPasses = 8  // in which each segment is read once from the device, not the cache
 	slackSlices  = 4 * segmentSlices
 )
@@ -40,10 +41,13 @@ func (s *Shelf) tickUpkeep() {
 	if u.hurry > 0 {
 		n *= 4
 	}
-	for n = min(n, len(p.segments)); n > 0; n-- {
+	for n, rescans := min(n, len(p.segments)), 0; n > 0 && rescans < mostRescans; n-- {
 		g := p.next(u.watched + 1)
 		if u.watched = g.number; !g.unchanged() {
-			p.rescan(g.number)
+			// A file that has gone costs nothing to scan.
+			if p.rescan(g.number); p.segment(g.number) != nil {
+				rescans++
+			}
 		}
 	}
 	s.noteLosses()

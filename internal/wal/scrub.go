@@ -14,6 +14,11 @@ const (
 	PatrolCalls = 16
 	// haste multiplies the budget for one whole pass after damage was seen.
 	haste = 16
+	// eagerness multiplies it for files that have been written to.
+	eagerness = 4
+	// tailPatrols is how many patrols pass between two readings of the file that
+	// is being written, whose version changes all the time.
+	tailPatrols = 25
 )
 
 // scrubber is safe to forget: any value of it is a place to go on from.
@@ -27,14 +32,14 @@ type scrubber struct {
 
 // Scrub re-reads about budget bytes of records from the device, and more once
 // it has seen damage. Within PatrolCalls calls it also notices any file that
-// was deleted, replaced, cut short or overwritten, and writes the mark and its
+// was deleted, replaced, cut short or written to, reads that first, and writes the mark and its
 // copy again if they suffered. It returns the records that the log has lost,
 // even beside an error; they may be appended again.
 func (l *Log) Scrub(budget int) (lost []sum.Hash, err error) {
 	if err := l.check(); err != nil {
 		return nil, err
 	}
-	err = errors.Join(l.patrol(), l.sweep(budget))
+	err = errors.Join(l.patrol(), l.reread(eagerness*budget), l.sweep(budget))
 	if err == nil && !l.broken {
 		err = l.restoreMarks()
 	}
@@ -94,6 +99,11 @@ func (l *Log) probe(s *segment) error {
 	if s.size = int(size); l.lose(s, func(e *entry) bool { return e.end() > s.size }) {
 		l.noteDamage(s)
 	}
+	// The log's own writes cannot be told from a stranger's, so all are read back.
+	resting := s == l.tail.segment && l.scrubber.calls/PatrolCalls%tailPatrols != 0
+	if version := s.file.Version(); version != s.version && s.unread <= 0 && !resting {
+		s.version, s.unread = version, s.size
+	}
 	var samples []*entry
 	if n := len(s.entries); n > 0 {
 		samples = slices.Compact([]*entry{s.entries[0], s.entries[n-1]})
@@ -109,6 +119,29 @@ func (l *Log) probe(s *segment) error {
 	return nil
 }
 
+// reread goes on through a file that has changed, from its end to its start.
+func (l *Log) reread(budget int) error {
+	for _, s := range l.segments {
+		if s.unread <= 0 {
+			continue
+		}
+		end := s.search(s.unread)
+		if end == 0 {
+			s.unread = 0
+			continue
+		}
+		start := min(s.search(s.entries[end-1].end()-budget), end-1)
+		s.unread = s.entries[start].offset
+		return l.verify(s, s.entries[start:end], s.file.ReadAt)
+	}
+	return nil
+}
+
+// search returns the first entry that begins at or after an offset.
+func (s *segment) search(offset int) int {
+	return sort.Search(len(s.entries), func(i int) bool { return s.entries[i].offset >= offset })
+}
+
 // sweep verifies the records at the cursor, at least one if there is any.
 func (l *Log) sweep(budget int) error {
 	cursor := &l.scrubber
@@ -119,7 +152,7 @@ func (l *Log) sweep(budget int) error {
 	for visits := len(l.segments); visits > 0 && budget > 0 && !l.broken; visits-- {
 		cursor.segment %= uint(len(l.segments))
 		s := l.segments[cursor.segment]
-		rest := s.entries[sort.Search(len(s.entries), func(i int) bool { return s.entries[i].offset >= cursor.offset }):]
+		rest := s.entries[s.search(cursor.offset):]
 		count := 0
 		for count < len(rest) && rest[count].offset-rest[0].offset < budget {
 			count++

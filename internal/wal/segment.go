@@ -21,6 +21,11 @@ type segment struct {
 	entries []*entry // its records, by offset
 	retired bool     // Open would find nothing in it
 	failing bool     // a write failed for another reason than room: never reuse it
+
+	// version is the file's when it was last found changed, and unread where the
+	// reading of it since then has got to, counted from the end.
+	version int64
+	unread  int
 }
 
 func segmentName(number uint64) string { return fmt.Sprintf("log-%04d", number) }

@@ -304,6 +304,28 @@ func TestScrubNoticesAndHeals(t *testing.T) {
 	}
 }
 
+func TestStrangersWriteIsNoticedBeforeTheSweepComes(t *testing.T) {
+	r := newRig(t)
+	r.add(1, 200)
+	scrub := func(calls int) (lost []sum.Hash) {
+		for range calls {
+			r.scrubber.segment, r.scrubber.offset = 0, 0 // the sweep gets nowhere
+			names, err := r.Scrub(256)
+			r.must(err)
+			lost = append(lost, names...)
+		}
+		return lost
+	}
+	scrub(200)
+	s := r.segments[slices.IndexFunc(r.segments[1:], func(s *segment) bool { return len(s.entries) > 2 })+1]
+	victim, data := *s.entries[1], slices.Clone(r.data.Bytes(segmentName(s.number)))
+	data[victim.end()-1] ^= 1
+	r.data.Overwrite(segmentName(s.number), data)
+	if lost := scrub(PatrolCalls + 2); !slices.Contains(lost, victim.name) {
+		t.Fatalf("lost %v, want %v", lost, victim.name)
+	}
+}
+
 func TestDiskStaysFlat(t *testing.T) {
 	r := newRig(t)
 	for p := uint64(1); p < 3000; p++ {
