@@ -53,7 +53,7 @@ groups:
 
       - alert: KeelhaulRepeatedDamage
         expr: >-
-          sum by (job, instance) (increase(keelhaul_events_total{kind=~"record-lost|anchor-lost|state-damaged|outvoted|restarted"}[1d])) > 5
+          sum by (job, instance) (increase(keelhaul_events_total{kind=~"record-lost|anchor-damaged|anchor-lost|state-damaged|outvoted|restarted"}[1d])) > 5
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} keeps finding damage. Its memory or disk may be failing."

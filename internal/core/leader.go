@@ -10,7 +10,10 @@ func (r *Replica) successor() *Entry {
 	if e.Certificate.Ballot == tip.Certificate.Ballot {
 		e.Founders = tip.Founders
 	}
-	if !r.log.has(e.Base.Position, e.Base.Entry) && r.anchored() {
+	// Whoever is behind has to fetch the base, so it must be one that can be had.
+	opening, lost := e.Certificate.Ballot != tip.Certificate.Ballot, r.stuck(e.Base).Root == e.Base.Root
+	unsure := opening && !r.holds(e.Base) && (lost || r.promised().Round == 0)
+	if (unsure || !r.log.has(e.Base.Position, e.Base.Entry)) && r.anchored() {
 		e.Base = r.log.anchor
 	}
 	return e
@@ -122,6 +125,14 @@ func (r *Replica) checkpointDue(e *Entry) bool {
 	return e.Weight >= r.saveBytes() || e.Position-e.Saving >= uint64(r.config.Log/4)
 }
 
+// keepsBase reports whether the next checkpoint is put off, as far as the log's
+// bounds allow, for a replica that has yet to fetch the last. On a slow link it
+// would otherwise chase one after another and never get any.
+func (r *Replica) keepsBase(e *Entry) bool {
+	behind := r.where(func(_ Seat, p *peer) bool { return p.status.Tip.Position < e.Base.Position && !p.status.Astray })
+	return behind&r.present() != 0 && e.Weight < 3*r.saveBytes() && e.Position-e.Base.Position < uint64(r.config.Log/8*5)
+}
+
 // orderCheckpoint has every replica save the state after this entry. There is
 // one at a time, but one that came to nothing is ordered again.
 func (r *Replica) orderCheckpoint(e *Entry) {
@@ -131,7 +142,7 @@ func (r *Replica) orderCheckpoint(e *Entry) {
 	var due bool
 	switch {
 	case e.Saving <= e.Base.Position:
-		due = r.checkpointDue(e) || astray != 0 && o.saving > term
+		due = r.checkpointDue(e) && !r.keepsBase(e) || astray != 0 && o.saving > term
 	case busy.Count() >= r.majority() || r.seals.confirmed.Position < e.Saving:
 		o.saving = 0
 	default:

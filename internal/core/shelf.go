@@ -16,6 +16,8 @@ type shelf struct {
 	// order names the list of checkpoints last sent, which is listed.
 	order  Nonce
 	listed []sum.Hash
+	// mending is how long the anchor has lacked a piece.
+	mending ticks
 }
 
 func (r *Replica) holds(c Checkpoint) bool {
@@ -44,13 +46,18 @@ func (r *Replica) onShelved(report Shelved) {
 	}
 	g.changed = g.changed || !r.disk.reported || !slices.Equal(s.Held, before)
 	r.disk.reported = true
-	if !r.holds(g.anchor) {
+	if !r.holds(g.anchor) && !r.mends() {
 		r.note(NoteAnchorLost, "the checkpoint at position %d", g.anchor.Position)
 		g.cut(0)
 		// Most of what the disk has lost is still in memory.
 		r.emit(Save{})
 	}
 }
+
+// mends reports whether a damaged anchor is given a little time to be repaired
+// before it counts as lost. That is as safe as having found the damage a little
+// later, and it lets a group serve on while rot is mended on all its disks.
+func (r *Replica) mends() bool { return r.shelf.mending < slack && r.onChain() && r.leaderHeard() }
 
 // shelve tells the keeper which checkpoints matter.
 func (r *Replica) shelve() {
@@ -59,6 +66,14 @@ func (r *Replica) shelve() {
 	order := Shelve{Present: r.present() &^ (1 << r.self()), Salvage: r.office.salvaging}
 	for _, c := range []Checkpoint{g.anchor, base, d.mark.Head.Base, d.mark.Saved, d.anchor, d.saved, r.office.salvaged} {
 		order.Keep = append(order.Keep, c.Root)
+	}
+	if s.mending.up(); r.holds(g.anchor) {
+		s.mending = 0
+	} else {
+		if s.mending == 1 {
+			r.note(NoteAnchorDamaged, "the checkpoint at position %d", g.anchor.Position)
+		}
+		order.Want = append(order.Want, g.anchor.Root)
 	}
 	for _, c := range g.wants {
 		order.Want = append(order.Want, c.Root)

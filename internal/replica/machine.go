@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 
@@ -70,6 +71,9 @@ func (m *machine) load(load core.Load, keeper *keeper, post func(any)) {
 	m.infancy = scrubTicks
 	var err error
 	if m.store, err = keeper.load(load.Checkpoint.Root, m.store); err != nil {
+		if errors.Is(err, store.ErrIncomplete) {
+			m.infancy = 0 // the disk is to blame, so what was read of it is kept for the next try
+		}
 		post(Trouble{fmt.Errorf("loading the checkpoint at position %d: %w", load.Checkpoint.Position, err)})
 		return
 	}
@@ -119,7 +123,7 @@ func (m *machine) apply(record *core.Record, keeper *keeper) (results []core.Res
 	if m.store.Err() != nil {
 		return nil
 	}
-	if m.Stamp = stamp; record.Saves() {
+	if m.Before, m.Stamp = m.Stamp.Root, stamp; record.Saves() {
 		m.Saved = stamp.Checkpoint()
 		keeper.save(m.store)
 	}
