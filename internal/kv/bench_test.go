@@ -12,12 +12,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/store"
 )
 
-var benchRecords = flag.Int("records", 200_000, "how many records of 256 bytes the benchmarks load")
-
-const (
-	benchLeases = 20_000
-	benchEntry  = 300 // writes in an entry
+var (
+	benchRecords = flag.Int("records", 200_000, "how many records of 256 bytes the benchmarks load")
+	benchEntry   = flag.Int("entry", 300, "how many writes the benchmarks put in an entry")
 )
+
+const benchLeases = 20_000
 
 // region is a loaded machine, and makes requests for it.
 type region struct {
@@ -31,19 +31,27 @@ type region struct {
 func newRegion(b *testing.B) *region {
 	s := store.New(store.Options{OffHeap: true})
 	b.Cleanup(s.Close)
-	r := &region{rig: rig{New(s, Limits{}), b}, random: rand.New(rand.NewPCG(1, 1)), value: make([]byte, 232)}
-	var list []any
+	r := &region{rig: rig{New(s, Limits{HistoryBytes: 32 * int64(*benchRecords)}), b}, random: rand.New(rand.NewPCG(1, 1)), value: make([]byte, 232)}
+	// Straight into the store, which is several times quicker than by requests.
+	r.begin()
+	var encoded []byte
 	for i := range *benchRecords {
-		list = append(list, &pb.PutRequest{Key: recordKey(i), Value: r.value})
-		r.revisions = append(r.revisions, int64(i+2))
-		if len(list) == 1000 || i == *benchRecords-1 {
-			r.Apply([]Batch{batchOf(list...)}, -1)
-			list = nil
-		}
+		r.meta.index++
+		loaded := record{written: moment{revision: r.meta.index}, created: r.meta.index, version: 1, value: r.value}
+		encoded = append(loaded.appendHead(encoded[:0]), r.value...)
+		loaded.encoded = encoded
+		r.replace(recordKey(i), &record{}, &loaded)
+		r.revisions = append(r.revisions, r.meta.index)
 	}
+	r.meta.compacted = r.meta.index
+	r.saveMeta()
 	for id := range int64(benchLeases) {
 		r.must(grant(id+1, 10))
 		r.sessions = append(r.sessions, &pb.Session{Id: r.must(&pb.SessionOpenRequest{}).GetSessionOpen().Id, Epoch: 1})
+	}
+	// A full history, so that each write pays for trimming it too.
+	for index := int64(r.Index()); r.totals().CompactRevision <= int64(*benchRecords+1); {
+		r.Apply(r.entry(mix{put: 1}, &index), -1)
 	}
 	return r
 }
@@ -91,7 +99,7 @@ func (r *region) entry(x mix, index *int64) (batches []Batch) {
 	for seat := range 10 {
 		batch := Batch{Seat: seat}
 		var s *pb.Session
-		for i := range benchEntry / 10 {
+		for i := range *benchEntry / 10 {
 			request := r.write(x, index)
 			if x.sessions > 0 && i%x.window == 0 {
 				s = r.sessions[r.random.IntN(x.sessions)]
@@ -128,7 +136,7 @@ func BenchmarkMachine(b *testing.B) {
 				b.StopTimer()
 				index := int64(r.Index())
 				var entries [][]Batch
-				for ; done < b.N && len(entries) < 20; done += benchEntry {
+				for ; done < b.N && len(entries) < 20; done += *benchEntry {
 					entries = append(entries, r.entry(x, &index))
 				}
 				b.StartTimer()
@@ -164,6 +172,13 @@ func BenchmarkMachine(b *testing.B) {
 		for b.Loop() {
 			r.Tick(time.Nanosecond)
 		}
+	})
+	b.Run("scrub", func(b *testing.B) {
+		for b.Loop() {
+			for !r.store.Scrub(1<<20) && r.store.Err() == nil {
+			}
+		}
+		b.ReportMetric(float64(r.store.Size())/1e6, "MB")
 	})
 	b.Run("reset", func(b *testing.B) {
 		for b.Loop() {

@@ -69,10 +69,14 @@ func (m *Machine) Index() uint64 {
 // Apply executes one entry of the log, and returns the responses to the batches
 // that keepSeat made. All responses and events go into a running hash in the
 // store, so two replicas with one root gave the same answers.
-func (m *Machine) Apply(batches []Batch, keepSeat int) Outcome {
+func (m *Machine) Apply(batches []Batch, keepSeat int) (outcome Outcome) {
+	m.store.Run(func() { outcome = m.apply(batches, keepSeat) })
+	return outcome
+}
+
+func (m *Machine) apply(batches []Batch, keepSeat int) (outcome Outcome) {
 	m.begin()
 	first := m.meta.index + 1
-	var outcome Outcome
 	for _, batch := range batches {
 		if batch.Seat == keepSeat {
 			outcome.Responses = append(outcome.Responses, m.applyBatch(batch, true))

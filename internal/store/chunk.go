@@ -19,6 +19,9 @@ type chunk struct {
 	start     int  // of the records in data
 	lost      bool // Salvage made this chunk in place of others
 	slot      uint32
+
+	sought  int  // where the last seek ended, or zero
+	changed bool // since its leaf was set; see run.go
 }
 
 // record is a decoded pair. Its size is zero if there was none.
@@ -45,6 +48,17 @@ func appendHeader(to []byte, lost bool, low, high []byte) []byte {
 // bounds returns where the first pair's key and value start, and where it ends,
 // or zeros if data does not begin with a pair.
 func bounds(data []byte) (key, value, end int) {
+	if len(data) >= 3 && data[0] < 0x80 && data[1]&data[2] < 0x80 {
+		// Nearly every pair has a short key and a value under 16 KiB.
+		key, size := 2, int(data[1])
+		if size >= 0x80 {
+			key, size = 3, size&0x7f|int(data[2])<<7
+		}
+		if value = key + int(data[0]); value+size > len(data) {
+			return 0, 0, 0
+		}
+		return key, value, value + size
+	}
 	keySize, n := binary.Uvarint(data)
 	if n <= 0 {
 		return 0, 0, 0
@@ -70,23 +84,39 @@ func parseChunk(data []byte) (chunk, bool) {
 	return chunk{data: data, low: r.key, high: r.value, start: 1 + r.size, lost: data[0] == 1}, r.size > 0
 }
 
-func (c chunk) records() []byte { return c.data[c.start:] }
+func (c *chunk) records() []byte { return c.data[c.start:] }
 
-func (c chunk) covers(key []byte) bool { return bytes.Compare(c.low, key) <= 0 && below(key, c.high) }
+func (c *chunk) covers(key []byte) bool { return bytes.Compare(c.low, key) <= 0 && below(key, c.high) }
 
 // seek returns the first record that is not below key, and its offset in data.
 func (c *chunk) seek(key []byte) (record, int) {
 	at := c.start
+	if c.sought > 0 {
+		// A key that was just read is often written next.
+		if r := firstRecord(c.data[c.sought:]); r.is(key) {
+			return r, c.sought
+		}
+	}
 	for at < len(c.data) {
 		rest := c.data[at:]
 		from, to, end := bounds(rest)
 		check(end > 0, "a record is malformed")
 		if bytes.Compare(rest[from:to], key) >= 0 {
+			c.sought = at
 			return record{rest[from:to:to], rest[to:end:end], end}, at
 		}
 		at += end
 	}
 	return record{}, at
+}
+
+func (c *chunk) count() (records int) {
+	for rest := c.records(); len(rest) > 0; records++ {
+		_, _, end := bounds(rest)
+		check(end > 0, "a record is malformed")
+		rest = rest[end:]
+	}
+	return records
 }
 
 // cut picks where to split: the offset of the right half's first record, and

@@ -6,19 +6,22 @@ import (
 	"slices"
 )
 
-const pageEntries = 128
+const (
+	pageEntries = 64
+	// indexHeight is fixed, so that no damage can make a descent endless. Only
+	// the root may outgrow pageEntries, to 512 if every slot is taken.
+	indexHeight = 3
+)
 
-// index maps the low key of each chunk to its slot. It is a B-tree of two
-// levels, with a few pointers for each page and none for a key.
-type index struct {
-	top   page // the first key of each page
-	pages []*page
-}
+// index maps the low key of each chunk to its slot. It is a B-tree with a few
+// pointers for each page and none for a key.
+type index struct{ root page }
 
 type page struct {
-	entries []entry
-	keys    []byte // side by side
-	shared  int    // the length of a prefix that all the keys have
+	entries  []entry
+	keys     []byte // side by side
+	shared   int    // the length of a prefix that all the keys have
+	children []page // unless it is a leaf: one for each entry, which has its first key
 }
 
 type entry struct {
@@ -27,60 +30,98 @@ type entry struct {
 	slot uint32
 }
 
+// newIndex has an entry for the empty key, which is never removed.
+func newIndex() index {
+	var p page
+	p.insert(0, nil, 0)
+	for range indexHeight {
+		p = page{children: []page{p}}
+		p.insert(0, nil, 0)
+	}
+	return index{p}
+}
+
+// leaf returns the page with the last entry that is not above key.
+func (x *index) leaf(key []byte) *page {
+	p := &x.root
+	for range indexHeight {
+		p = &p.children[p.search(key)]
+	}
+	prefetch(p.entries)
+	return p
+}
+
 // find returns the slot of the last entry that is not above key.
 func (x *index) find(key []byte) uint32 {
-	p := x.pages[x.top.search(key)]
-	prefetch(p.entries)
+	p := x.leaf(key)
 	return p.entries[p.search(key)].slot
 }
 
-// before returns the slot of the entry before that of key.
+// before returns the slot of the last entry that is below key.
 func (x *index) before(key []byte) uint32 {
-	n := x.top.search(key)
-	if i := x.pages[n].search(key); i > 0 {
-		return x.pages[n].entries[i-1].slot
+	for p, height := &x.root, indexHeight; ; height-- {
+		i := p.search(key)
+		if bytes.Equal(p.key(i), key) {
+			i--
+		}
+		if height == 0 {
+			return p.entries[i].slot
+		}
+		p = &p.children[i]
 	}
-	entries := x.pages[n-1].entries
-	return entries[len(entries)-1].slot
 }
 
 // has reports whether exactly this entry can be found.
 func (x *index) has(key []byte, slot uint32) bool {
-	p := x.pages[x.top.search(key)]
+	p := x.leaf(key)
 	i := p.search(key)
 	return p.entries[i].slot == slot && bytes.Equal(p.key(i), key)
 }
 
-// insert adds an entry. The first must be the empty key, which is never removed.
 func (x *index) insert(key []byte, slot uint32) {
-	if len(x.pages) == 0 {
-		x.pages = []*page{{}}
-		x.top.insert(0, key, 0)
+	if len(key) == 0 {
+		x.leaf(key).entries[0].slot = slot
+		return
 	}
-	n := x.top.search(key)
-	p := x.pages[n]
-	p.insert(p.search(key)+1, key, slot)
-	if count := len(p.entries); count >= pageEntries {
-		right := p.slice(count/2, count)
-		x.pages[n] = p.slice(0, count/2)
-		x.pages = slices.Insert(x.pages, n+1, right)
-		x.top.insert(n+1, right.key(0), 0)
+	x.root.insertUnder(indexHeight, key, slot)
+}
+
+func (x *index) remove(key []byte) { x.root.removeUnder(indexHeight, key) }
+
+func (p *page) insertUnder(height int, key []byte, slot uint32) {
+	i := p.search(key)
+	if height == 0 {
+		p.insert(i+1, key, slot)
+		return
+	}
+	child := &p.children[i]
+	child.insertUnder(height-1, key, slot)
+	if count := len(child.entries); count >= pageEntries {
+		right := child.slice(count/2, count)
+		*child = child.slice(0, count/2)
+		p.children = slices.Insert(p.children, i+1, right)
+		p.insert(i+1, right.key(0), 0)
 	}
 }
 
-func (x *index) remove(key []byte) {
-	n := x.top.search(key)
-	p := x.pages[n]
+func (p *page) removeUnder(height int, key []byte) {
 	i := p.search(key)
-	p.remove(i)
-	switch {
-	case n > 0 && (len(p.entries) == 0 || len(x.pages[n-1].entries)+len(p.entries) <= pageEntries/2):
-		x.pages[n-1].extend(p, 0, len(p.entries))
-		x.pages = slices.Delete(x.pages, n, n+1)
-		x.top.remove(n)
-	case i == 0:
-		x.top.remove(n)
-		x.top.insert(n, p.key(0), 0)
+	if height == 0 {
+		p.remove(i)
+		return
+	}
+	child := &p.children[i]
+	child.removeUnder(height-1, key)
+	switch count := len(child.entries); {
+	case count == 0 || i > 0 && len(p.children[i-1].entries)+count <= pageEntries/2:
+		if count > 0 {
+			p.children[i-1].extend(child, 0, count)
+		}
+		p.children = slices.Delete(p.children, i, i+1)
+		p.remove(i)
+	case bytes.Equal(p.key(i), key):
+		p.remove(i)
+		p.insert(i, child.key(0), 0)
 	}
 }
 
@@ -93,10 +134,14 @@ func (p *page) start(i int) uint32 {
 
 func (p *page) key(i int) []byte { return p.keys[p.start(i):p.entries[i].end] }
 
-func head(key []byte) uint64 {
-	var padded [8]byte
-	copy(padded[:], key)
-	return binary.BigEndian.Uint64(padded[:])
+func head(key []byte) (padded uint64) {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	for _, b := range key {
+		padded = padded<<8 | uint64(b)
+	}
+	return padded << (64 - 8*len(key))
 }
 
 // search returns the place of the last entry that is not above key, or -1.
@@ -152,10 +197,13 @@ func (p *page) extend(other *page, from, to int) {
 	for i := from; i < to; i++ {
 		p.insert(len(p.entries), other.key(i), other.entries[i].slot)
 	}
+	if other.children != nil {
+		p.children = append(p.children, other.children[from:to]...)
+	}
 }
 
-func (p *page) slice(from, to int) *page {
-	part := &page{
+func (p *page) slice(from, to int) page {
+	part := page{
 		entries: make([]entry, 0, to-from),
 		keys:    make([]byte, 0, len(p.keys[p.start(from):p.start(to)])),
 	}

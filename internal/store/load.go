@@ -90,7 +90,6 @@ func (s *Store) fill(old []block, source Source) {
 	s.arena.forget()
 	hashes, slots := s.tree.levels[0].children()
 	s.blocks = make([]block, slots[len(slots)-1]+1)
-	s.index.insert(nil, 0)
 	var cover coverage
 	adopt := func(slot uint32, b block) {
 		s.blocks[slot] = b
@@ -98,11 +97,7 @@ func (s *Store) fill(old []block, source Source) {
 		c := s.peek(slot)
 		cover.add(c)
 		s.account(len(c.data), int(c.data[0]))
-		if len(c.low) > 0 {
-			s.index.insert(c.low, slot)
-		} else {
-			s.index.pages[0].entries[0].slot = slot
-		}
+		s.index.insert(c.low, slot)
 	}
 
 	lacking := 0

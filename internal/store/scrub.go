@@ -11,6 +11,7 @@ func (s *Store) Scrub(budget int) (passed bool) {
 		return false
 	}
 	defer s.catch()
+	s.endRun()
 	s.account(0, 0)
 	s.reclaim()
 	s.arena.trim()

@@ -54,8 +54,8 @@ type Store struct {
 	blocks []block // by slot: where the chunk's bytes are
 	taken  bitmap  // the slots that hold a chunk
 	index  index
-	recent [2]uint32 // slots to try before the index
 	arena  arena
+	run    run
 
 	snapshots []*Snapshot
 	scrubbed  uint32 // the slot that Scrub checks next
@@ -71,7 +71,7 @@ func New(options Options) *Store {
 }
 
 func blank(options Options) *Store {
-	s := &Store{chunkSize: DefaultChunkSize, arena: arena{offHeap: options.OffHeap}}
+	s := &Store{chunkSize: DefaultChunkSize, index: newIndex(), arena: arena{offHeap: options.OffHeap}}
 	if options.ChunkSize > 0 {
 		s.chunkSize = options.ChunkSize
 	}
@@ -97,6 +97,7 @@ func (s *Store) Root() sum.Hash {
 		return sum.Hash{}
 	}
 	defer s.catch()
+	s.endRun()
 	check(s.tree.settle(), "the root does not match the tree")
 	return s.tree.root
 }
@@ -119,8 +120,7 @@ func (s *Store) Get(key []byte) (value []byte, found bool) {
 		return nil, false
 	}
 	defer s.catch()
-	c := s.find(key)
-	r, _ := c.seek(key)
+	r, _ := s.find(key, new(chunk)).seek(key)
 	if !r.is(key) {
 		return nil, false
 	}
@@ -152,29 +152,26 @@ func (s *Store) recordsFrom(key []byte) (records, next []byte) {
 		return nil, nil
 	}
 	defer s.catch()
-	c := s.find(key)
+	c := s.find(key, new(chunk))
 	_, at := c.seek(key)
 	return c.data[at:], c.high
 }
 
-// find returns the proved chunk that answers for a key.
-func (s *Store) find(key []byte) chunk {
-	for i, slot := range s.recent {
-		if int(slot) >= len(s.blocks) || s.blocks[slot].size == 0 {
-			continue
-		}
-		if c := s.peek(slot); c.covers(key) {
-			s.recent[0], s.recent[i] = slot, s.recent[0]
-			s.prove(&c)
-			return c
-		}
+// find returns the proved chunk that answers for a key: one that the run holds,
+// until the next find, or else in spare.
+func (s *Store) find(key []byte, spare *chunk) *chunk {
+	if c := s.run.holding(key); c != nil {
+		return c
 	}
 	slot := s.index.find(key)
 	s.prefetchSlot(slot)
 	prefetch(s.arena.bytes(s.blocks[slot]))
-	c := s.open(slot)
+	c := spare
+	if s.run.on {
+		c = s.makeRoom()
+	}
+	*c = s.open(slot)
 	check(c.covers(key), "the index leads to the wrong chunk")
-	s.recent = [2]uint32{c.slot, s.recent[0]}
 	return c
 }
 
@@ -189,13 +186,10 @@ func (s *Store) peek(slot uint32) chunk {
 // open returns a chunk whose bytes were just proved up to the root.
 func (s *Store) open(slot uint32) chunk {
 	c := s.peek(slot)
-	s.prove(&c)
+	check(sum.Of(c.data) == s.tree.leaf(slot), "a chunk does not match its hash")
+	// A run will most likely write here, and then need not check the path again.
+	check(s.tree.climb(slot, s.run.on), "a node of the tree does not match its hash")
 	return c
-}
-
-func (s *Store) prove(c *chunk) {
-	check(sum.Of(c.data) == s.tree.leaf(c.slot), "a chunk does not match its hash")
-	check(s.tree.proves(c.slot), "a node of the tree does not match its hash")
 }
 
 func (s *Store) account(size, lost int) {

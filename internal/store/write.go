@@ -7,6 +7,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
+// chunkRecords is the number of records above which a chunk splits.
+const chunkRecords = 32
+
 // Put sets the value of a key. It keeps neither argument, and either may be
 // bytes that Get or Scan just returned.
 func (s *Store) Put(key, value []byte) {
@@ -14,22 +17,22 @@ func (s *Store) Put(key, value []byte) {
 		return
 	}
 	defer s.catch()
-	c := s.find(key)
+	c := s.find(key, new(chunk))
 	old, at := c.seek(key)
+	count := 0
 	if !old.is(key) {
-		old = record{}
-	} else if len(old.value) == len(value) && !s.shared(c.slot, s.blocks[c.slot]) {
-		copy(old.value, value)
-		s.setLeaf(c.slot, sum.Of(c.data))
+		old, count = record{}, c.count()+1
+	}
+	s.scratch[1] = appendPair(s.scratch[1][:0], key, value)
+	pair := s.scratch[1]
+	if s.weigh(len(c.data)-old.size+len(pair), count) <= s.chunkSize {
+		s.splice(c, at, at+old.size, pair)
 		return
 	}
-	data := append(s.scratch[0][:0], c.data[:at]...)
-	data = append(appendPair(data, key, value), c.data[at+old.size:]...)
-	s.scratch[0] = data
-	s.split(c.slot, data, at == len(c.data))
-	if len(data) < len(c.data) {
-		s.merge(c.slot)
-	}
+	s.scratch[0] = append(append(append(s.scratch[0][:0], c.data[:at]...), pair...), c.data[at+old.size:]...)
+	slot, appended := c.slot, at == len(c.data)
+	s.letGo()
+	s.split(slot, s.scratch[0], appended)
 }
 
 // Delete removes a key, and reports whether it was there.
@@ -38,12 +41,12 @@ func (s *Store) Delete(key []byte) (found bool) {
 		return false
 	}
 	defer s.catch()
-	c := s.find(key)
+	c := s.find(key, new(chunk))
 	old, at := c.seek(key)
 	if !old.is(key) {
 		return false
 	}
-	s.excise(c, at, at+old.size)
+	s.splice(c, at, at+old.size, nil)
 	return true
 }
 
@@ -56,7 +59,7 @@ func (s *Store) DeleteRange(from, to []byte) {
 	defer s.catch()
 	from, to = slices.Clone(from), slices.Clone(to)
 	for below(from, to) {
-		c := s.find(from)
+		c := s.find(from, new(chunk))
 		_, start := c.seek(from)
 		end := len(c.data)
 		if len(to) > 0 && below(to, c.high) {
@@ -64,7 +67,7 @@ func (s *Store) DeleteRange(from, to []byte) {
 		}
 		from = append(from[:0], c.high...)
 		if start < end {
-			s.excise(c, start, end)
+			s.splice(c, start, end, nil)
 		}
 		if len(from) == 0 {
 			return
@@ -80,9 +83,10 @@ func (s *Store) TakeLost() []Range {
 	}
 	defer s.catch()
 	s.account(0, 0)
+	s.endRun()
 	var lost []Range
 	for key := []byte{}; s.lost != 0; {
-		c := s.find(key)
+		c := s.find(key, new(chunk))
 		key = slices.Clone(c.high)
 		if c.lost {
 			if n := len(lost); n > 0 && bytes.Equal(lost[n-1].To, c.low) {
@@ -97,19 +101,43 @@ func (s *Store) TakeLost() []Range {
 	return lost
 }
 
-func (s *Store) excise(c chunk, start, end int) {
-	s.scratch[0] = append(append(s.scratch[0][:0], c.data[:start]...), c.data[end:]...)
-	s.write(c.slot, s.scratch[0])
-	s.merge(c.slot)
+// splice puts other bytes, which are not the store's, in place of some of a chunk's.
+func (s *Store) splice(c *chunk, from, to int, with []byte) {
+	growth := len(with) - (to - from)
+	size := len(c.data) + growth
+	if b := s.blocks[c.slot]; b.holds(size) && !s.shared(c.slot, b) {
+		s.blocks[c.slot].size = uint32(size)
+		data := s.arena.bytes(s.blocks[c.slot])
+		copy(data[to+growth:], c.data[to:])
+		copy(data[from:], with)
+		c.data = data
+	} else {
+		s.scratch[0] = append(append(append(s.scratch[0][:0], c.data[:from]...), with...), c.data[to:]...)
+		s.move(c.slot, s.scratch[0])
+		*c = s.peek(c.slot)
+	}
+	s.account(growth, 0)
+	if c.sought, c.changed = from, true; !s.run.on {
+		s.rehash(c)
+	}
+	if growth < 0 && !c.lost && len(c.records()) <= s.chunkSize/4 && c.count() <= chunkRecords/4 {
+		slot := c.slot
+		s.letGo()
+		s.merge(slot)
+	}
 }
+
+// weigh is a chunk's size, or more if it has many small records: an access goes
+// through half of them and hashes them all, and the busiest tables are like that.
+func (s *Store) weigh(size, records int) int { return max(size, records*(s.chunkSize/chunkRecords)) }
 
 // split writes data to a slot, and moves what is too much for it to new chunks.
 func (s *Store) split(slot uint32, data []byte, appended bool) {
-	if len(data) <= s.chunkSize {
+	c, _ := parseChunk(data)
+	if s.weigh(len(data), c.count()) <= s.chunkSize {
 		s.write(slot, data)
 		return
 	}
-	c, _ := parseChunk(data)
 	at, between := c.cut(appended)
 	// Keys so long that the header outweighs the records would only grow by splitting.
 	if at == 0 || len(c.records()) < c.start {
@@ -126,9 +154,6 @@ func (s *Store) split(slot uint32, data []byte, appended bool) {
 
 // merge joins a chunk that has become small to its neighbor, if they fit together.
 func (s *Store) merge(slot uint32) {
-	if c := s.peek(slot); c.lost || len(c.records()) > s.chunkSize/4 {
-		return
-	}
 	c := s.open(slot)
 	var left, right chunk
 	switch {
@@ -140,7 +165,8 @@ func (s *Store) merge(slot uint32) {
 		return
 	}
 	check(len(left.high) > 0 && bytes.Equal(left.high, right.low), "the index leads to the wrong neighbor")
-	if left.lost || right.lost || len(c.records()) > 0 && len(left.data)+len(right.data) > s.chunkSize*3/4 {
+	if left.lost || right.lost || len(c.records()) > 0 &&
+		s.weigh(len(left.data)+len(right.data), left.count()+right.count()) > s.chunkSize*3/4 {
 		return
 	}
 	data := appendHeader(s.scratch[0][:0], false, left.low, right.high)
