@@ -26,7 +26,7 @@ type machine struct {
 	disputed uint64
 }
 
-func (m *machine) loaded() bool { return m.Life == m.life && m.Loaded }
+func (m *machine) loaded() bool { return m.Life == m.life && m.Loaded && !m.wrong }
 
 func (r *Replica) onChain() bool {
 	m := &r.machine
@@ -50,7 +50,8 @@ func (r *Replica) onProgress(p *Progress) {
 			r.forgetStamps()
 		}
 		// A state never goes back, or changes in place, within one life.
-		m.wrong = m.wrong || p.Loaded && p.Stamp.Position <= m.Stamp.Position && p.Stamp != m.Stamp
+		m.wrong = m.wrong || p.Loaded && (p.Stamp.Position <= m.Stamp.Position && p.Stamp != m.Stamp ||
+			p.Stamp.Position == m.Stamp.Position+1 && p.Before != m.Stamp.Root)
 	}
 	if p.Stamp != m.Stamp {
 		m.idle = 0
@@ -63,7 +64,7 @@ func (r *Replica) onProgress(p *Progress) {
 	}
 	m.Progress = *p
 	m.Results = nil
-	if r.onChain() && !m.wrong {
+	if r.onChain() {
 		r.confirm(p.Stamp)
 		r.hold(p.Results, p.Stamp)
 	}

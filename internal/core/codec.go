@@ -10,7 +10,8 @@ import (
 
 // Bounds on what a decoder will allocate for.
 const (
-	maxBatches       = 1024
+	// maxBatches also keeps an entry small enough for the mark.
+	maxBatches       = 64
 	maxConfirmations = 256
 )
 

@@ -139,6 +139,8 @@ type (
 		// Loaded is false from any failed check until the next load.
 		Loaded bool
 		Stamp  Stamp
+		// Before is the root to which the last entry was applied.
+		Before sum.Hash
 		// Saved is the checkpoint that the log last ordered in this life.
 		Saved   Checkpoint
 		Size    uint64

@@ -62,6 +62,7 @@ func (r *rig) do(effect Effect) Event {
 		r.progress.Stamp = Stamp{Point: Point{Position: origin.Position, Hash: origin.Entry}, Epoch: 1, Root: origin.Root}
 		return r.progress
 	case Apply:
+		r.progress.Before = r.progress.Stamp.Root
 		r.progress.Stamp = Stamp{effect.Point(), effect.Epoch, effect.Position, sum.Of(effect.Hash[:])}
 		progress := r.progress
 		for _, body := range effect.Bodies {
