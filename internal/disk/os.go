@@ -257,7 +257,11 @@ func misalignment(p []byte) int { return int(uintptr(unsafe.Pointer(unsafe.Slice
 // ReadMedium is ReadAt for scrubbers: where it can, it reads what the device
 // holds, not the page cache's memory of it.
 func ReadMedium(file File, p []byte, offset int64) (int, error) {
-	if real, ok := file.(*osFile); ok && len(p) > 0 {
+	inner := file
+	if observed, ok := file.(observedFile); ok {
+		inner = observed.File
+	}
+	if real, ok := inner.(*osFile); ok && len(p) > 0 {
 		evict(real.file, offset, int64(len(p)))
 	}
 	return file.ReadAt(p, offset)

@@ -2,8 +2,8 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core"
@@ -101,11 +101,16 @@ func (s *server) runActor(ctx context.Context, actor replica.Address) {
 	defer pacemaker.Stop()
 	post := s.post
 	for mail, ok := []any(nil), true; ok; mail, ok = s.next(ctx, actor, pacemaker, nil, mail) {
-		for _, piece := range mail {
-			s.watchdog.excuse(piece)
+		if actor == replica.Machine {
+			s.watchdog.loading.Store(slices.ContainsFunc(mail, isLoad))
 		}
 		s.replica.Handle(actor, mail, post)
 	}
+}
+
+func isLoad(mail any) bool {
+	_, is := mail.(core.Load)
+	return is
 }
 
 func (s *server) runCore(ctx context.Context, progress func()) {
@@ -175,39 +180,4 @@ func (s *server) runKeeper(ctx context.Context) {
 			alarm.Reset(time.Until(resume))
 		}
 	}
-}
-
-// watchdog lets the core vouch for the goroutines beside it. It counts the
-// core's ticks, so that a pause of the whole process is held against nobody.
-type watchdog struct {
-	// hunger is the ticks since each actor, and last the front, was seen at work.
-	hunger [replica.Front + 1]atomic.Int64
-}
-
-const (
-	// starved is how long a goroutine may be stuck, and excused how much longer
-	// when it has the whole log or a whole checkpoint to read.
-	starved = int64(8 * time.Second / core.TickInterval)
-	excused = int64(60 * time.Second / core.TickInterval)
-)
-
-func (w *watchdog) fed(actor replica.Address) { w.hunger[actor].Store(0) }
-
-func (w *watchdog) excuse(mail any) {
-	switch mail.(type) {
-	case core.Load, core.Recover:
-		for actor := range w.hunger {
-			w.hunger[actor].Store(-excused)
-		}
-	}
-}
-
-func (w *watchdog) content() bool {
-	w.fed(replica.Network)
-	content := true
-	for actor := range w.hunger {
-		hunger := w.hunger[actor].Add(1)
-		content = content && hunger < starved && hunger > -excused
-	}
-	return content
 }

@@ -85,7 +85,8 @@ func Run(ctx context.Context, c *config.Config, progress func()) error {
 	}
 	clients, peers, web := listeners[0], listeners[1], listeners[2]
 
-	s := &server{config: c, log: slog.Default(), replica: replica.New(replicaConfig(c)), outgoing: newMailbox()}
+	s := &server{config: c, log: slog.Default(), outgoing: newMailbox()}
+	s.replica = replica.New(s.watchdog.watch(replicaConfig(c)))
 	defer s.replica.Close()
 	for actor := range s.mailboxes {
 		s.mailboxes[actor] = newMailbox()
@@ -109,6 +110,7 @@ func Run(ctx context.Context, c *config.Config, progress func()) error {
 	running.Go(func() { s.runActor(ctx, replica.Machine) })
 	running.Go(func() { s.runKeeper(ctx) })
 	running.Go(func() { s.runFront(ctx) })
+	running.Go(func() { s.probePort(ctx, clients.Addr()) })
 	running.Go(func() { stop(fmt.Errorf("client port closed: %w", errors.Join(port.Serve(clients), net.ErrClosed))) })
 	running.Go(func() { stop(fmt.Errorf("HTTP port closed: %w", site.Serve(web))) })
 	s.log.Info("started", "clients", c.Listen.Client, "peers", c.Listen.Peer, "http", c.Listen.HTTP)
