@@ -25,7 +25,7 @@ func (r *Replica) catchUp(ticked bool) {
 		// And what was derived from the strays may have rotted.
 		g.changed = g.changed || r.beat%uint64(oneSecond) == 0
 	}
-	if g.changed && (len(g.strays) <= fewStrays || ticked || len(g.gaps) == 0) {
+	if g.changed && (len(g.strays) <= fewStrays || ticked || len(g.gaps)+len(g.wants) == 0) {
 		r.review()
 	}
 	if tip := g.tip(); tip.Base.Position > g.anchor.Position && r.holds(tip.Base) &&
@@ -81,7 +81,7 @@ func (r *Replica) footings() []footing {
 			r.gather(l)
 		}
 		f := footing{from: l.Position - 1}
-		if parent, ok := g.stray(l.Position-1, l.Prev); ok {
+		if parent, ok := g.parent(i); ok {
 			f = footings[parent]
 		} else if g.has(l.Position-1, l.Prev) {
 			f = footing{g.anchor.Position, g.anchor, true}
@@ -177,7 +177,7 @@ func (r *Replica) survey() {
 		if need.floor == 0 {
 			continue
 		}
-		parent, found := g.stray(l.Position-1, l.Prev)
+		parent, found := g.parent(i)
 		if found {
 			needs[parent].floor = min(cmp.Or(needs[parent].floor, need.floor), need.floor)
 			needs[parent].inRun = !l.complete() && l.Position%fetchCount != 0

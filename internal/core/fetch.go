@@ -140,7 +140,7 @@ func (r *Replica) onFetched(from Seat, reply *Fetched) {
 	if from == r.self() {
 		r.machine.reading = 0
 	} else if g.changed {
-		g.gaps = nil // which gets the strays looked at in this step, however many they are
+		g.gaps, g.wants = nil, nil // which gets the strays looked at in this step, however many they are
 	}
 }
 

@@ -144,6 +144,15 @@ func (g *log) find(position uint64, hash sum.Hash) *link {
 	return nil
 }
 
+// parent is like stray for the predecessor of a stray, which is nearly always next to it.
+func (g *log) parent(i int) (int, bool) {
+	l := g.strays[i]
+	if i > 0 && g.strays[i-1].Hash == l.Prev && g.strays[i-1].Position == l.Position-1 {
+		return i - 1, true
+	}
+	return g.stray(l.Position-1, l.Prev)
+}
+
 func (g *log) sortStrays() {
 	slices.SortFunc(g.strays, func(a, b *link) int { return compareLink(a, b.Point()) })
 	g.strays = slices.CompactFunc(g.strays, func(a, b *link) bool { return a.Hash == b.Hash })

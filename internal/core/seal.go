@@ -189,7 +189,11 @@ func (r *Replica) tickSeals() {
 	if s.dissent.up(); dissenters == 0 {
 		s.dissent = 0
 	}
-	if s.dissent > 2*retry && m.reloads < maxReloads {
+	// One that has just replayed first waits for those who are still at it.
+	present := r.present()
+	replaying := present & r.where(func(_ Seat, p *peer) bool { return !p.status.Accepting })
+	hopeful := m.reloads > 0 && replaying != 0 && (present&^dissenters).Count() >= r.majority() && s.dissent < grace
+	if s.dissent > 2*retry && m.reloads < maxReloads && !hopeful {
 		r.disown(NoteSplit, m.Stamp.Position)
 	}
 	r.tickProof()
