@@ -73,7 +73,7 @@ func (p *pieces) open(number uint32) *segment {
 	}
 	g := &segment{number: number, file: file, version: file.Version()}
 	if g.size, _ = file.Size(); !g.readTable() {
-		g.scan()
+		g.scan(&p.scratch)
 	}
 	return g
 }
@@ -207,7 +207,7 @@ func (p *pieces) rescan(number uint32) {
 	p.remove(old)
 	if file, err := p.dir.Open(segmentName(number)); err == nil {
 		g := &segment{number: number, file: file, copying: old.copying}
-		g.scan()
+		g.scan(&p.scratch)
 		p.segments = slices.Insert(p.segments, i, g)
 		for j := range g.entries {
 			p.adopt(g, j)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -147,13 +148,18 @@ func (g *segment) writeTable() {
 // scan sets the entries from the real bytes, and replaces the table so that it
 // cannot vouch for a rotten piece after a restart. What it finds may have been
 // written just before the process died, so it is synced.
-func (g *segment) scan() {
+func (g *segment) scan(buffer *[]byte) {
 	g.entries, g.version = nil, g.file.Version()
 	g.size, _ = g.file.Size()
-	data := make([]byte, max(0, min(g.size, maxSegment)))
+	size := int(max(0, min(g.size, maxSegment)))
+	data := slices.Grow((*buffer)[:0], size)[:size]
+	*buffer = data
 	readable := true
 	for at := 0; at < len(data); at += 1 << 16 {
-		readable = g.readAt(data[at:min(at+1<<16, len(data))], int64(at)) && readable
+		if part := data[at:min(at+1<<16, len(data))]; !g.readAt(part, int64(at)) {
+			readable = false
+			clear(part)
+		}
 	}
 	entries, end := scanFrames(data), int64(0)
 	if len(entries) > 0 {
@@ -164,9 +170,8 @@ func (g *segment) scan() {
 	if cut {
 		g.size, g.version = end, g.file.Version()
 	}
-	synced := g.file.Sync() == nil
 	g.entries = entries
-	if cut && synced {
+	if len(entries) > 0 && g.file.Sync() == nil && cut {
 		g.writeTable()
 	}
 }

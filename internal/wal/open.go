@@ -91,7 +91,14 @@ func (l *Log) scan(visit Visit) error {
 		if content, err = l.load(s, content); err != nil {
 			return err
 		}
-		runs = append(runs, l.scanSegment(s, content, visit)...)
+		found := l.scanSegment(s, content, visit)
+		// A process that was killed may have left frames that only the page cache holds.
+		if len(found)+len(s.entries) > 0 {
+			if err := file.Sync(); err != nil {
+				return err
+			}
+		}
+		runs = append(runs, found...)
 	}
 
 	l.tail = newTail(nil, 0, 0)
@@ -121,10 +128,6 @@ func (l *Log) load(s *segment, reuse []byte) ([]byte, error) {
 	// No frame ends beyond this, whatever size the file has been given.
 	s.size = int(min(size, int64(l.codec.padded(l.options.Segment+headerSize+LargestRecord))))
 	content := slices.Grow(reuse[:0], s.size)[:s.size]
-	// A process that was killed may have left writes that only the page cache holds.
-	if err := s.file.Sync(); err != nil {
-		return nil, err
-	}
 	return content, readFully(s.file.ReadAt, content, 0)
 }
 
