@@ -17,6 +17,9 @@ import "github.com/keelhaul/keelhaul/internal/sum"
 type office struct {
 	// trust is what is left of the patience with the ballot's holder.
 	trust ticks
+	// vacant is how long it has been gone. In the end even a replica that is
+	// behind stands, since what it lacks may be with one that cannot send it.
+	vacant ticks
 	// eligible is how long this replica could have canvassed, and rest how long
 	// it leaves that to others after a failure.
 	eligible, rest ticks
@@ -59,7 +62,7 @@ func (r *Replica) able() bool {
 	tip, mark := r.log.tip(), &r.disk.mark
 	current := r.best().Position-tip.Position <= uint64(r.config.Window) && len(r.log.wants) == 0
 	return r.fit() && mark.Voter && tip.Roster[r.self()] == mark.Incarnation &&
-		r.office.rest == 0 && !r.stalled() && !r.grounds.outnumbered && (current || r.settled())
+		r.office.rest == 0 && !r.stalled() && !r.grounds.outnumbered && (current || r.settled() || r.office.vacant > oneSecond)
 }
 
 // floor is the highest ballot known to have existed.
@@ -182,6 +185,9 @@ func (r *Replica) tickOffice() {
 	o := &r.office
 	o.rest.down(term)
 	o.trust.down(patience)
+	if o.vacant.up(); o.trust > 0 {
+		o.vacant = 0
+	}
 	switch {
 	case r.leader():
 		o.trust = patience
