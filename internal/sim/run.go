@@ -129,7 +129,7 @@ func (g *Group) run(result *Result) {
 		}
 	}
 	if class == Arbitrary {
-		r.judgeFrom, g.clients.seal = g.now, core.Seal{}
+		r.judgeFrom, g.clients.seal, g.clients.newest = g.now, core.Seal{}, stamp{}
 		g.load(busy)
 		g.Run(time.Second)
 	}
