@@ -1,6 +1,9 @@
 package core
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // TickInterval is how often a replica expects a [Tick]. The protocol counts
 // ticks and never measures time, so a replica that wakes from a pause has seen
@@ -44,7 +47,8 @@ func (t *ticks) up() { *t = min(*t, forever-1) + 1 }
 // down spends one tick of at most limit.
 func (t *ticks) down(limit ticks) { *t = max(min(*t, limit), 1) - 1 }
 
-// Config is what a replica is told at its start. It is beyond corruption.
+// Config is what a replica is told at its start. The protocol takes it to be
+// beyond corruption; see [Replica.Settings].
 type Config struct {
 	Notary *Notary
 	// Random is the source of nonces.
@@ -53,6 +57,12 @@ type Config struct {
 	// waits for ever; otherwise it is at most two minutes.
 	GiveUpAfter time.Duration
 	Limits
+}
+
+// Settings spells out the configuration as it now lies in memory. Whoever runs
+// the replica starts it afresh if that ever changes.
+func (r *Replica) Settings() string {
+	return fmt.Sprint(r.config.Notary, r.config.GiveUpAfter, r.config.Limits)
 }
 
 // Limits bound everything that a replica holds.

@@ -34,6 +34,7 @@ func (n *Network) keepUp(ctx context.Context, l *link) {
 	var complained time.Time
 	for backoff := shortestBackoff; ; backoff = min(2*max(backoff, shortestBackoff), longestBackoff) {
 		began := time.Now()
+		l.idle.Store(0)
 		err := n.connect(ctx, l)
 		if ctx.Err() != nil {
 			return
@@ -79,6 +80,7 @@ func (n *Network) connect(ctx context.Context, l *link) error {
 			if err := awaitEcho(secure, echoTimeout); err != nil {
 				hangUp(err)
 			}
+			l.idle.Store(0)
 		}
 	})
 	l.setConnection(hangUp)

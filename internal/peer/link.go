@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 )
 
 // link is one lane to one peer. Frames flow one way, on a connection that the
@@ -13,6 +14,7 @@ type link struct {
 
 	queued chan struct{} // there may be frames to write
 	redial chan struct{} // the peer was just heard from
+	idle   atomic.Uint32 // checks since it last dialled or heard an echo
 
 	mutex   sync.Mutex
 	queue   []sealed

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -58,6 +59,10 @@ type Network struct {
 	links   [][lanes]*link
 	dropped atomic.Uint64
 
+	// These belong to Check. Addresses is a second copy of the configured ones.
+	own, addresses   string
+	checks, failures uint8
+
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -73,6 +78,7 @@ func Start(listener net.Listener, config Config, handler Handler) (*Network, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	n := &Network{config: config, handler: handler, stop: stop, links: make([][lanes]*link, len(config.Addresses))}
+	n.own, n.addresses = listener.Addr().String(), strings.Join(config.Addresses, " ")+" "
 	for seat := range n.links {
 		for lane := range lanes {
 			if seat != config.Seat {

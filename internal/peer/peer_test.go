@@ -214,3 +214,21 @@ func BenchmarkRoundTrips(b *testing.B) {
 		})
 	}
 }
+
+func TestCheckFindsARottenAuthority(t *testing.T) {
+	g := newGroup(t)
+	network, _ := g.collect(0)
+	check := func() (err error) {
+		for i := 0; i < 4 && err == nil; i++ {
+			err = network.Check(t.Context())
+		}
+		return err
+	}
+	if err := check(); err != nil {
+		t.Fatal(err)
+	}
+	*g.configs[0].Authority = *newGroup(t).configs[0].Authority
+	if check() == nil {
+		t.Fatal("it was not found")
+	}
+}

@@ -13,6 +13,7 @@
 package replica
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core"
@@ -176,6 +177,11 @@ func (r *Replica) Work(post func(any)) (saved int, more bool) { return r.keeper.
 
 // View belongs to the core, and may be called only where its mail is handled.
 func (r *Replica) View() core.View { return r.core.View() }
+
+// Settings spells out all that was configured. It belongs to the core too.
+func (r *Replica) Settings() string {
+	return fmt.Sprint(r.core.Settings(), r.scribe.config, r.machine.config == r.scribe.config, r.keeper.config == r.scribe.config)
+}
 
 // Close frees files and memory. No actor may be running.
 func (r *Replica) Close() {

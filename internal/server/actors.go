@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -113,12 +114,13 @@ func isLoad(mail any) bool {
 	return is
 }
 
-func (s *server) runCore(ctx context.Context, progress func()) {
+func (s *server) runCore(ctx context.Context, progress func()) error {
 	pacemaker, alarm := newPacemaker(), time.NewTimer(0)
 	defer pacemaker.Stop()
 	out := &bundles{server: s}
 	post, view := out.post, *s.view.Load()
-	var spoke time.Time
+	var spoke, audited time.Time
+	settings := s.settings()
 	for mail, ok := []any(nil), true; ok; mail, ok = s.next(ctx, replica.Core, pacemaker, alarm.C, mail) {
 		ticked := false
 		if len(mail) > 0 {
@@ -148,7 +150,13 @@ func (s *server) runCore(ctx context.Context, progress func()) {
 		if ticked && s.watchdog.content() {
 			progress()
 		}
+		if ticked && now.Sub(audited).Abs() > time.Second {
+			if audited = now; s.settings() != settings {
+				return fmt.Errorf("%w: the configuration has changed", errDamaged)
+			}
+		}
 	}
+	return nil
 }
 
 // Checkpoints are written no faster than they need be, to leave the disk to the log.

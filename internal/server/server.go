@@ -105,12 +105,12 @@ func Run(ctx context.Context, c *config.Config, progress func()) error {
 
 	ctx, stop := context.WithCancelCause(ctx)
 	var running sync.WaitGroup
-	running.Go(func() { s.runCore(ctx, progress) })
+	running.Go(func() { stop(s.runCore(ctx, progress)) })
 	running.Go(func() { s.runActor(ctx, replica.Scribe) })
 	running.Go(func() { s.runActor(ctx, replica.Machine) })
 	running.Go(func() { s.runKeeper(ctx) })
 	running.Go(func() { s.runFront(ctx) })
-	running.Go(func() { s.probePort(ctx, clients.Addr()) })
+	running.Go(func() { stop(s.probe(ctx, clients.Addr(), web.Addr())) })
 	running.Go(func() { stop(fmt.Errorf("client port closed: %w", errors.Join(port.Serve(clients), net.ErrClosed))) })
 	running.Go(func() { stop(fmt.Errorf("HTTP port closed: %w", site.Serve(web))) })
 	s.log.Info("started", "clients", c.Listen.Client, "peers", c.Listen.Peer, "http", c.Listen.HTTP)
@@ -121,7 +121,7 @@ func Run(ctx context.Context, c *config.Config, progress func()) error {
 	hub.Close()
 	_ = site.Close()
 	running.Wait()
-	if err := context.Cause(ctx); errors.Is(err, net.ErrClosed) || errors.Is(err, http.ErrServerClosed) {
+	if err := context.Cause(ctx); errors.Is(err, net.ErrClosed) || errors.Is(err, http.ErrServerClosed) || errors.Is(err, errDamaged) {
 		return err
 	}
 	return nil

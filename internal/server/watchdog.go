@@ -3,7 +3,11 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
 // watchdog lets the core vouch for the goroutines beside it. It counts the
@@ -58,10 +63,21 @@ func (w *watchdog) watch(c *replica.Config) *replica.Config {
 	return c
 }
 
-// probePort keeps reading a key as a new client would. Any reply will do, even
-// a refusal, and so will a failure to connect: only silence shows a hang. One
-// silence is forgiven, since a replica that is merely swamped must not restart.
-func (s *server) probePort(ctx context.Context, address net.Addr) {
+// errDamaged ends a worker for damage that only its successor will be free of.
+var errDamaged = errors.New("the memory is damaged")
+
+// settings sums up what was configured. The protocol trusts that, and it rots
+// like any other memory. It is for the core's goroutine.
+func (s *server) settings() sum.Hash {
+	c := s.config
+	return sum.Of(fmt.Append(nil, s.replica.Settings(), c.Seat, c.Group, c.Replicas, c.InsecureClients, c.ServerCertificate.Certificate))
+}
+
+// probe keeps calling at the replica's own three ports, as a newcomer would. Any
+// reply will do, even a refusal, and so will a failure to connect: only silence
+// shows a hang. One silence is forgiven, since a replica that is merely swamped
+// must not restart.
+func (s *server) probe(ctx context.Context, clients, web net.Addr) error {
 	security := insecure.NewCredentials()
 	if s.config.ClientsNeedTLS() {
 		security = credentials.NewTLS(&tls.Config{
@@ -69,26 +85,59 @@ func (s *server) probePort(ctx context.Context, address net.Addr) {
 		})
 	}
 	for {
-		if !silent(ctx, address, security) {
+		if err := s.network.Check(ctx); err != nil {
+			return fmt.Errorf("%w: %w", errDamaged, err)
+		}
+		if !silent(ctx, clients, security) && showsStatus(ctx, web) {
 			s.watchdog.hunger[clientPort].Store(-starved / 2)
 		}
 		select {
 		case <-ctx.Done():
-			return
+			return nil
 		case <-time.After(probeInterval):
 		}
 	}
 }
 
+// showsStatus is stricter, since the page depends on nobody else.
+func showsStatus(ctx context.Context, address net.Addr) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	dial, reached := dialer()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address.String()+"/status", nil)
+	if err != nil {
+		return true
+	}
+	response, err := (&http.Transport{DisableKeepAlives: true, DialContext: dial}).RoundTrip(request)
+	if err != nil {
+		return !reached.Load()
+	}
+	defer response.Body.Close()
+	var status Status
+	return json.NewDecoder(response.Body).Decode(&status) == nil && status.State != ""
+}
+
 func silent(ctx context.Context, address net.Addr, security credentials.TransportCredentials) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	connection, err := grpc.NewClient("passthrough:///"+address.String(), grpc.WithTransportCredentials(security), grpc.WithNoProxy())
+	dial, reached := dialer()
+	connection, err := grpc.NewClient("passthrough:///"+address.String(), grpc.WithTransportCredentials(security),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) { return dial(ctx, "tcp", address) }))
 	if err != nil {
 		return false
 	}
 	defer connection.Close()
 	began := time.Now()
 	_, err = etcdserverpb.NewKVClient(connection).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte("watchdog"), CountOnly: true})
-	return err != nil && time.Since(began) > probeTimeout*9/10
+	return err != nil && reached.Load() && time.Since(began) > probeTimeout*9/10
+}
+
+// dialer notes whether it got through. If not, a firewall or the kernel is to blame.
+func dialer() (dial func(ctx context.Context, network, address string) (net.Conn, error), reached *atomic.Bool) {
+	reached = new(atomic.Bool)
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		reached.Store(err == nil)
+		return connection, err
+	}, reached
 }
