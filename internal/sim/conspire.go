@@ -19,16 +19,11 @@ type plot struct {
 // conspire plays a few plots that must cost nothing, and sometimes one that may.
 func (s *storm) conspire() {
 	s.calm = true
-	for range 3 {
+	for range 5 {
 		s.perform(pick(s.Group, plots...))
-		if s.referee.notes[core.NoteEvicted] > 0 {
-			s.fail("a living voter lost its seat")
-		}
-		if s.referee.notes[core.NoteRestarted] > 0 {
-			s.fail("a core restarted, though its memory was sound")
-		}
+		s.forbid(core.NoteEvicted, core.NoteRestarted, core.NoteAnchorLost, core.NoteRecordLost)
 	}
-	if s.chance(0.4) {
+	if s.chance(0.5) {
 		s.settle()
 		s.referee.strict = false
 		s.perform(pick(s.Group, ruins...))

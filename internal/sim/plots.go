@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/store"
 )
 
@@ -26,7 +27,10 @@ var plots = []plot{
 	{"a replica hears that all others are blank", slander},
 	{"an entry outlives its batches", orphanedEntry},
 	{"an old replica falls behind the base", oldStraggler},
-	{"the power fails everywhere in one write", blackout},
+	{"slow disks reboot while checkpoints come and go", slowKeepers},
+	{"the power fails everywhere as records are written", blackout(func(n *node, _ *core.Write) *disk.Memory { return n.log })},
+	{"the power fails everywhere as marks are written", blackout(func(n *node, _ *core.Write) *disk.Memory { return n.marks })},
+	{"the power fails everywhere as logs are trimmed", blackout(ifTrimming)},
 	{"the disks are full for a long time", fullDisks},
 }
 
@@ -68,10 +72,13 @@ func deposedLeader(s *storm, leader *node, rest []*node) {
 	loyal := with(rest[s.majority():], leader, blank)
 	s.stage(loyal...)
 	if s.chance(0.5) {
-		s.Run(s.between(0, 500*time.Millisecond))
+		s.cue(time.Second, func(n *node, mail any) bool {
+			w, ok := mail.(core.Written)
+			return ok && n == blank && w.Mark.Head.Roster[n.seat] == w.Mark.Incarnation
+		})
 		reboot(blank)
 	}
-	s.Run(s.between(0, 5*time.Second))
+	s.Run(s.between(2*time.Second, 6*time.Second))
 }
 
 // thinMajority leaves a write's only trace with a replica whose disk then fails it.
@@ -80,7 +87,7 @@ func thinMajority(s *storm, leader *node, rest []*node) {
 	s.writes(time.Second, leader)
 	s.Run(s.between(0, pick(s.Group, 50*time.Millisecond, time.Second)))
 	s.stage(with(rest[s.majority()-1:], rest[0])...)
-	s.spoil(pick(s.Group, pick(s.Group, losses...), oldMark), rest[0])
+	s.spoil(pick(s.Group, pick(s.Group, losses...), loseData, oldMark), rest[0])
 	s.Run(s.between(time.Second, 3*time.Second))
 }
 
@@ -348,28 +355,50 @@ func oldStraggler(s *storm, _ *node, rest []*node) {
 	s.Run(s.between(2*time.Second, 4*time.Second))
 }
 
-// blackout tears the same write on every replica, often one that lets the log be
-// trimmed. They come back together, some with slow disks.
-func blackout(s *storm, _ *node, _ []*node) {
-	trimming, inMark, step := s.chance(0.5), s.chance(0.2), pick(s.Group, 1, 1, 1, 2, 3)
-	var armed core.Seats
-	s.cue(3*time.Second, func(n *node, mail any) bool {
-		if w, ok := mail.(core.Write); ok && !armed.Has(n.seat) && len(w.Records) > 0 && (w.Trim > 0 || !trimming) {
-			armed = armed.With(n.seat)
-			if inMark {
-				n.marks.CutPowerAt(step)
-			} else {
-				n.log.CutPowerAt(step)
-			}
+// slowKeepers change their minds about which checkpoints to keep, while reports
+// on them are on their way.
+func slowKeepers(s *storm, _ *node, rest []*node) {
+	slow := rest[:s.majority()-1]
+	s.load(busy / 2)
+	for range 3 {
+		if s.chance(0.2) {
+			s.spoil(loseData, slow...)
 		}
-		return armed.Count() == len(s.nodes)
-	})
-	s.roundTrips()
-	reboot(s.nodes...)
-	for _, n := range s.some(s.random.IntN(len(s.nodes))) {
-		n.diskDelay = s.between(100*time.Millisecond, 2*time.Second)
+		reboot(slow...)
+		for _, n := range slow {
+			n.diskDelay = s.between(20*time.Millisecond, 500*time.Millisecond)
+		}
+		s.Run(s.between(0, 1500*time.Millisecond))
 	}
-	s.Run(s.between(0, 2*time.Second))
+}
+
+// blackout tears the first write of each replica for which aim returns a disk.
+// They come back together, and some are slow to read.
+func blackout(aim func(*node, *core.Write) *disk.Memory) func(*storm, *node, []*node) {
+	return func(s *storm, _ *node, _ []*node) {
+		step := pick(s.Group, 1, 1, 1, 2, 3)
+		var armed core.Seats
+		s.cue(3*time.Second, func(n *node, mail any) bool {
+			if w, ok := mail.(core.Write); ok && !armed.Has(n.seat) && len(w.Records) > 0 && aim(n, &w) != nil {
+				armed = armed.With(n.seat)
+				aim(n, &w).CutPowerAt(step)
+			}
+			return armed.Count() == len(s.nodes)
+		})
+		s.roundTrips()
+		reboot(s.nodes...)
+		for _, n := range s.some(s.random.IntN(len(s.nodes))) {
+			n.diskDelay = s.between(100*time.Millisecond, 2*time.Second)
+		}
+		s.Run(s.between(0, 2*time.Second))
+	}
+}
+
+func ifTrimming(n *node, w *core.Write) *disk.Memory {
+	if w.Trim == 0 {
+		return nil
+	}
+	return n.log
 }
 
 // fullDisks lasts until the replicas have run out of room, and of patience.

@@ -81,6 +81,15 @@ func (r *referee) watch(n *node, mail any) {
 	}
 }
 
+// forbid fails a run that has made repairs for which its faults gave no cause.
+func (g *Group) forbid(kinds ...core.NoteKind) {
+	for _, kind := range kinds {
+		if g.referee.notes[kind] > 0 {
+			g.fail("a replica noted %q, and no fault was of that kind", kind)
+		}
+	}
+}
+
 // Whatever the counters say, a replica never holds more than this.
 const mostMemory, mostDisk = 4 << 20, 4 << 20
 

@@ -128,6 +128,10 @@ func (g *Group) run(result *Result) {
 			g.fail("the group is in doubt with everybody up")
 		}
 	}
+	if class == Crashes {
+		g.forbid(core.NoteBlank, core.NoteEvicted, core.NoteRestarted, core.NoteAnchorLost, core.NoteRecordLost,
+			core.NoteStateDamaged, core.NoteOutvoted, core.NoteSplit)
+	}
 	if class == Arbitrary {
 		r.judgeFrom, g.clients.seal, g.clients.newest = g.now, core.Seal{}, stamp{}
 		g.load(busy)

@@ -115,7 +115,7 @@ func (v *vows) checkOpenings(g *Group, confirmed core.Point) {
 		for position := opening.Position; position > confirmed.Position && hash != (sum.Hash{}); position-- {
 			hash = v.parents[hash]
 		}
-		if hash != confirmed.Hash {
+		if hash != confirmed.Hash && hash != (sum.Hash{}) {
 			g.fail("%v was won without %v, which is confirmed", opening.Ballot, confirmed)
 		}
 	}

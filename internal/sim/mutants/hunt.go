@@ -52,7 +52,27 @@ func (h *hunter) hunt(m *mutant) catch {
 	if out, err := h.goTool("build", "-overlay", overlay, "-ldflags", "-s -w", "-o", program, "./internal/sim/mutants"); err != nil {
 		return catch{err: fmt.Errorf("it does not build: %s", out)}
 	}
+	if err := h.checkSubtle(program); err != nil && !m.blunt {
+		return catch{err: err}
+	}
 	return h.search(m, program)
+}
+
+// checkSubtle refuses a mutant that fails without any fault, since catching that
+// would show nothing.
+func (h *hunter) checkSubtle(program string) error {
+	h.cores <- struct{}{}
+	defer func() { <-h.cores }()
+	for seed, left := h.from, 3; left > 0; seed++ {
+		if sim.ClassOf(seed, sim.SizeOf(seed)) != sim.Quiet {
+			continue
+		}
+		if failure := runMutant(program, seed); failure != "" {
+			return fmt.Errorf("seed %d has no faults, and fails: %s", seed, failure)
+		}
+		left--
+	}
+	return nil
 }
 
 // overlay writes the changed files aside, and returns the list that Go's tools take.

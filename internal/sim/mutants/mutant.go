@@ -33,6 +33,8 @@ type mutant struct {
 	name, title string
 	// class, if set, spares the runner the seeds of other classes.
 	class sim.Class
+	// blunt excuses it, for the reason given, from passing the seeds without faults.
+	blunt bool
 	// test names a package whose tests are to fail, in place of the simulator.
 	test string
 	// expect matches a failure that is for the rule's own reason. Others do not count.
@@ -62,6 +64,8 @@ func parse(name, text string) (m *mutant, err error) {
 		switch word, rest, _ := strings.Cut(line, " "); {
 		case word == "class:":
 			m.class = sim.Class(rest)
+		case word == "blunt:":
+			m.blunt = true
 		case word == "test:":
 			m.test = rest
 		case word == "expect:":
