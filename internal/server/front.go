@@ -52,6 +52,7 @@ type front struct {
 	flights map[core.Nonce]*flight
 	// requests and bytes are what is queued or in flight.
 	requests, bytes int
+	admission       admission
 	followers       []func([]byte)
 	closed          bool
 }
@@ -72,7 +73,8 @@ type flight struct {
 	calls    []call
 	readOnly bool
 	relay    *relay
-	left     time.Time
+	// gathered is when its calls began to be gathered, and left when it set off.
+	gathered, left time.Time
 }
 
 func newFront(s *server) *front { return &front{server: s, flights: map[core.Nonce]*flight{}} }
@@ -97,7 +99,7 @@ func (f *front) enqueue(request backend.Request, done func(backend.Reply, error)
 	switch {
 	case f.closed:
 		return false, errStopping
-	case f.requests >= mostRequests || f.bytes >= mostBytes:
+	case f.requests >= f.admission.limit() || f.bytes >= mostBytes:
 		return false, errOverloaded
 	}
 	q := &f.queues[0]
@@ -128,8 +130,8 @@ func (f *front) cut(mail []any, view *core.View, now time.Time) (_ []any, more b
 		taken := view.Accepting && (readOnly || view.Pending < inFlight) || !view.Accepting && others != 0
 		if len(q.calls) > 0 && taken {
 			submit, calls := q.batch(readOnly)
+			f.flights[submit.Ticket] = &flight{calls: calls, readOnly: readOnly, gathered: q.since, left: now}
 			q.since = now
-			f.flights[submit.Ticket] = &flight{calls: calls, readOnly: readOnly, left: now}
 			if view.Accepting {
 				mail = append(mail, submit)
 			} else {
@@ -163,6 +165,9 @@ func (f *front) land(ticket core.Nonce, replies [][]byte, seal []byte, err error
 	f.mu.Lock()
 	fl := f.flights[ticket]
 	delete(f.flights, ticket)
+	if fl != nil && fl.relay == nil && err == nil {
+		f.admission.observe(len(fl.calls), time.Since(fl.gathered))
+	}
 	f.mu.Unlock()
 	switch {
 	case fl == nil:
@@ -170,6 +175,7 @@ func (f *front) land(ticket core.Nonce, replies [][]byte, seal []byte, err error
 		f.answerRelay(fl.relay, replies, seal, err)
 	case err == nil && len(replies) == len(fl.calls):
 		f.latency.Add(int64(min(time.Since(fl.left), 16*mostInterval))/32 - f.latency.Load()/32)
+		f.server.metrics.waits.Observe(time.Since(fl.gathered).Seconds())
 		f.finish(fl.calls, replies, seal, nil)
 	case fl.readOnly:
 		f.finish(fl.calls, nil, nil, errNotTaken) // a read has no effect to be unsure of
@@ -205,6 +211,7 @@ func (f *front) expire(now time.Time) {
 	var late []core.Nonce
 	var stale []call
 	f.mu.Lock()
+	f.admission.review(now)
 	// The totals are worked out afresh, so that a bit that flips in one cannot
 	// refuse requests for ever.
 	f.requests, f.bytes = 0, 0

@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,13 +34,9 @@ const (
 	CheckpointDirectory = "checkpoints"
 )
 
-// headroom keeps the collector from running all the time on a small heap. The
-// state is not on the heap, so without it the heap is a few megabytes.
-const headroom = 128 << 20
-
 type server struct {
 	config    *config.Config
-	log       *slog.Logger
+	story     *story
 	replica   *replica.Replica
 	mailboxes [replica.Actors]*mailbox
 	// outgoing is the mail for the front.
@@ -71,9 +66,7 @@ func Format(c *config.Config) error { return replica.Format(replicaConfig(c)) }
 
 // Run serves until ctx ends, and calls progress for as long as it works.
 func Run(ctx context.Context, c *config.Config, progress func()) error {
-	ballast := make([]byte, headroom)
-	defer runtime.KeepAlive(ballast)
-
+	shareCores(c)
 	var listeners []net.Listener
 	for _, address := range c.Listen.All() {
 		listener, err := net.Listen("tcp", address)
@@ -85,7 +78,7 @@ func Run(ctx context.Context, c *config.Config, progress func()) error {
 	}
 	clients, peers, web := listeners[0], listeners[1], listeners[2]
 
-	s := &server{config: c, log: slog.Default(), outgoing: newMailbox()}
+	s := &server{config: c, story: newStory(slog.Default(), time.Now()), outgoing: newMailbox()}
 	s.replica = replica.New(s.watchdog.watch(replicaConfig(c)))
 	defer s.replica.Close()
 	for actor := range s.mailboxes {
@@ -103,6 +96,7 @@ func Run(ctx context.Context, c *config.Config, progress func()) error {
 	port := etcdapi.NewPort(etcdapi.Config{Backend: s.front, Hub: hub, TLS: c.ServerTLS(), Register: nativeapi.New(s.front, hub).Register})
 	site := &http.Server{Handler: s.site(), ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute}
 
+	s.story.tell(time.Now(), kindStarted, "", "clients", c.Listen.Client, "peers", c.Listen.Peer, "http", c.Listen.HTTP)
 	ctx, stop := context.WithCancelCause(ctx)
 	var running sync.WaitGroup
 	running.Go(func() { stop(s.runCore(ctx, progress)) })
@@ -110,10 +104,10 @@ func Run(ctx context.Context, c *config.Config, progress func()) error {
 	running.Go(func() { s.runActor(ctx, replica.Machine) })
 	running.Go(func() { s.runKeeper(ctx) })
 	running.Go(func() { s.runFront(ctx) })
+	running.Go(func() { paceCollector(ctx) })
 	running.Go(func() { stop(s.probe(ctx, clients.Addr(), web.Addr())) })
 	running.Go(func() { stop(fmt.Errorf("client port closed: %w", errors.Join(port.Serve(clients), net.ErrClosed))) })
 	running.Go(func() { stop(fmt.Errorf("HTTP port closed: %w", site.Serve(web))) })
-	s.log.Info("started", "clients", c.Listen.Client, "peers", c.Listen.Peer, "http", c.Listen.HTTP)
 
 	<-ctx.Done()
 	s.front.close()

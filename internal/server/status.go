@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/dashboard"
 	"github.com/keelhaul/keelhaul/internal/peer"
 )
 
@@ -33,12 +34,14 @@ type Status struct {
 	Absent []string `json:"absent,omitempty"`
 	// Reason says why a request would not be served.
 	Reason string `json:"reason,omitempty"`
+	*Detail
 }
 
 type metrics struct {
 	registry                           *prometheus.Registry
 	answered, refused, failed          prometheus.Counter
 	troubles                           prometheus.Counter
+	waits                              prometheus.Histogram
 	events                             *prometheus.CounterVec
 	sent                               [peer.Relay + 1]prometheus.Counter
 	leaderChanges, resets, repairBytes atomic.Uint64
@@ -46,8 +49,6 @@ type metrics struct {
 	// leader and epoch are the last seen, and belong to the core's goroutine.
 	leader core.Ballot
 	epoch  uint64
-	// complained is when trouble was last logged, and belongs to the front's.
-	complained time.Time
 }
 
 func newMetrics(s *server) *metrics {
@@ -59,8 +60,12 @@ func newMetrics(s *server) *metrics {
 	}
 	requests := with.NewCounterVec(counter("requests_total", "Clients' requests, by what came of them."), []string{"outcome"})
 	m.answered, m.refused, m.failed = requests.WithLabelValues("answered"), requests.WithLabelValues("refused"), requests.WithLabelValues("failed")
+	m.waits = with.NewHistogram(prometheus.HistogramOpts{
+		Namespace: "keelhaul", Name: "batch_wait_seconds", Help: "How long batches of requests waited to be answered.",
+		Buckets: []float64{.001, .002, .003, .005, .0075, .01, .015, .02, .03, .05, .075, .1, .2, .3, .5, 1, 2, 5, 10},
+	})
 	m.events = with.NewCounterVec(counter("events_total", "Elections, repairs and resets, by kind."), []string{"kind"})
-	m.troubles = with.NewCounter(counter("disk_troubles_total", "Errors of the disk, and damage to its bookkeeping."))
+	m.troubles = with.NewCounter(counter("disk_troubles_total", "Errors of the disk."))
 	sent := with.NewCounterVec(counter("peer_sent_bytes_total", "Bytes sent to other replicas."), []string{"lane"})
 	for lane := range m.sent {
 		m.sent[lane] = sent.WithLabelValues(peer.Lane(lane).String())
@@ -96,16 +101,15 @@ func newMetrics(s *server) *metrics {
 
 // publish makes the core's view known to the other goroutines.
 func (s *server) publish(view core.View) {
-	m, before := s.metrics, s.view.Swap(&view)
-	if view.State != before.State {
-		s.log.Info(string(view.State), "was", before.State, "position", view.Applied.Position)
-	}
+	m, now := s.metrics, time.Now()
+	s.view.Store(&view)
+	s.story.observe(now, &view, m.repairBytes.Load())
 	if view.Leader != (core.Ballot{}) && view.Leader != m.leader {
 		if m.leader != (core.Ballot{}) {
 			m.leaderChanges.Add(1)
 		}
 		m.leader = view.Leader
-		s.log.Info("following", "leader", view.Leader.Seat, "ballot", view.Leader)
+		s.story.tell(now, kindLeader, "", "leader", view.Leader.Seat, "ballot", view.Leader)
 	}
 	if view.State == core.StateResetting && m.epoch == 0 {
 		m.epoch = 1 // it came too late to see the old epoch, but not to see it end
@@ -113,26 +117,13 @@ func (s *server) publish(view core.View) {
 	if epoch := view.Confirmed.Epoch; epoch > m.epoch {
 		if m.epoch != 0 {
 			m.resets.Add(1)
-			s.log.Warn("a new epoch has begun", "epoch", epoch, "index", view.Confirmed.Index)
+			s.story.tell(now, kindEpoch, fmt.Sprint("epoch ", epoch), "index", view.Confirmed.Index)
 		}
 		m.epoch = epoch
 	}
 }
 
-func (s *server) note(note core.Note) {
-	s.metrics.events.WithLabelValues(string(note.Kind)).Inc()
-	s.log.Warn(string(note.Kind), "detail", note.Detail)
-}
-
-func (s *server) trouble(err error) {
-	s.metrics.troubles.Inc()
-	if time.Since(s.metrics.complained).Abs() > 5*time.Second {
-		s.metrics.complained = time.Now()
-		s.log.Error("trouble with the disk", "error", err)
-	}
-}
-
-func (s *server) status() Status {
+func (s *server) status(detailed bool) Status {
 	view, m := s.view.Load(), s.metrics
 	status := Status{
 		Name: s.config.Name, State: string(view.State), Absent: view.Absent.Names(),
@@ -144,6 +135,9 @@ func (s *server) status() Status {
 	}
 	if err := s.front.Ready(); err != nil {
 		status.Reason = err.Error()
+	}
+	if detailed {
+		status.Detail = s.detail()
 	}
 	return status
 }
@@ -159,10 +153,16 @@ func (s *server) site() http.Handler {
 		}
 		fmt.Fprintln(w, "ready")
 	})
-	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET /status", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(s.status()) // the client has gone
+		_ = json.NewEncoder(w).Encode(s.status(r.URL.Query().Has("detail"))) // the client has gone
 	})
+	board := &dashboard.Dashboard{
+		Config: s.config, Epochs: s.epochs,
+		Own:   func() any { return s.status(true) },
+		Epoch: func() uint64 { return s.view.Load().Confirmed.Epoch },
+	}
+	board.Register(mux)
 	s.addProfiler(mux)
 	return mux
 }
