@@ -172,4 +172,17 @@ func (r *Replica) tickCatchUp() {
 	for _, l := range r.log.gaps {
 		l.wait.down(oneSecond)
 	}
+	// If the link from the leader has stalled, the others' words show it long
+	// before their statuses do, and any of them can stand in for the leader.
+	g, best := &r.log, r.best().Point()
+	late := g.rumour
+	g.rumour.head = Point{}
+	for seat := range r.others(r.live()) {
+		if head := r.peers[seat].word.Head; head.above(best) && head.above(g.rumour.head) && seat != r.promised().Seat {
+			g.rumour.head, g.rumour.from = head, seat
+		}
+	}
+	if head := g.rumour.head; late.head.above(best) && head.Ballot == best.Ballot && head.Position-best.Position <= fetchCount {
+		r.send(1<<g.rumour.from, &Fetch{head.Position, head.Hash, head.Position - best.Position})
+	}
 }

@@ -32,6 +32,11 @@ type log struct {
 	highest Entry
 	gaps    []*link
 	wants   []Checkpoint
+	// rumour is the best head that a peer had, and this replica did not, at the last tick.
+	rumour struct {
+		head Point
+		from Seat
+	}
 }
 
 // link is an entry, and what this replica has of its record.

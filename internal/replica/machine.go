@@ -14,6 +14,9 @@ import (
 // scrubTicks is how long the scrubber takes to get round the whole store.
 const scrubTicks = 400
 
+// scrubSlice takes about a tenth of a millisecond.
+const scrubSlice = 384 << 10
+
 // lastRoot is the key under which each state keeps the root of the one before.
 // A seal on one root then vouches for all before it, and for what was read there.
 var lastRoot = []byte("p")
@@ -30,6 +33,8 @@ type machine struct {
 	kv    *kv.Machine
 	// infancy counts down the ticks until the last load is known to have been sound.
 	infancy uint16
+	// owed is what the scrubber has yet to read for this tick.
+	owed int
 }
 
 func (m *machine) handle(mail any, keeper *keeper, post func(any)) {
@@ -54,6 +59,16 @@ func (m *machine) handle(mail any, keeper *keeper, post func(any)) {
 		progress.Results, progress.Size = results, uint64(m.store.Size())
 	}
 	post(progress)
+	m.scrub(scrubSlice)
+}
+
+// scrub pays off some of what the ticks have asked for. Under load that happens a
+// slice at a time, after each result has left, so that no request waits long for it.
+func (m *machine) scrub(most int) {
+	if budget := min(m.owed, most); budget > 0 && m.Loaded {
+		m.store.Scrub(budget)
+		m.owed -= budget
+	}
 }
 
 func (m *machine) sound() bool {
@@ -90,7 +105,9 @@ func (m *machine) load(load core.Load, keeper *keeper, post func(any)) {
 
 func (m *machine) tick(tick Tick, post func(any)) {
 	m.infancy = max(min(m.infancy, scrubTicks), 1) - 1
-	m.store.Scrub(int(min(max(m.store.Size(), 0), 1<<36)/scrubTicks) + m.config.Store.ChunkSize)
+	share := int(min(max(m.store.Size(), 0), 1<<36)/scrubTicks) + m.config.Store.ChunkSize
+	m.scrub(share)
+	m.owed = share
 	if votes := m.kv.Tick(tick.Elapsed); votes != nil && m.sound() {
 		post(core.Submit{Ticket: core.Nonce(m.config.Random() | 1), Data: kv.AppendVotes(nil, votes)})
 	}
