@@ -1,0 +1,45 @@
+package server
+
+import "time"
+
+const (
+	// standing is a wait that, if even the quickest batch has it, shows a queue
+	// that is not draining. An election is shorter.
+	standing = 200 * time.Millisecond
+	// leastRequests are always let in, so that the group's speed can be seen.
+	leastRequests = 512
+)
+
+// admission decides how many requests may wait. Under overload a long queue
+// serves nobody sooner, and serves everybody after they have given up.
+type admission struct {
+	// cut is taken off mostRequests.
+	cut int
+	// answered and quickest are of the period that began at since.
+	since    time.Time
+	answered int
+	quickest time.Duration
+}
+
+func (a *admission) limit() int { return min(max(mostRequests-a.cut, leastRequests), mostRequests) }
+
+func (a *admission) observe(requests int, wait time.Duration) {
+	if a.answered == 0 || wait < a.quickest {
+		a.quickest = wait
+	}
+	a.answered += requests
+}
+
+// review ends a period. It lets in what can be served within the standing wait
+// if there is a queue, and otherwise more and more.
+func (a *admission) review(now time.Time) {
+	period := now.Sub(a.since).Abs()
+	if period < standing {
+		return
+	}
+	limit := a.limit() * 5 / 4
+	if a.answered > 0 && a.quickest > standing {
+		limit = max(int(int64(a.answered)*int64(standing)/int64(period)), a.limit()/2)
+	}
+	*a = admission{cut: mostRequests - limit, since: now}
+}
