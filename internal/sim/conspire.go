@@ -116,8 +116,8 @@ func (s *storm) spoil(f fault, victims ...*node) {
 	}
 }
 
-func (s *storm) healed(limit time.Duration) bool {
-	return s.await(limit, func() bool {
+func (s *storm) healed(limit time.Duration) {
+	s.await(limit, func() bool {
 		s.noticeHealing()
 		return s.referee.hurt == 0
 	})
@@ -146,7 +146,7 @@ func sent[M core.Message](mail any) (message M, ok bool) {
 
 // stands reports whether the mail shows a certificate of the sender's own, for a
 // ballot that it has not opened.
-func stands(n *node, mail any) bool {
+func stands(mail any) bool {
 	pulse, ok := sent[*core.Pulse](mail)
 	return ok && pulse.Leading && pulse.Status != nil && pulse.Status.Promised != pulse.Status.Tip.Certificate.Ballot
 }

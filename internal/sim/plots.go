@@ -41,7 +41,7 @@ func stalePromise(s *storm, leader *node, rest []*node) {
 	var voters []*node
 	s.stage(rest...)
 	if !s.cue(time.Second, func(n *node, mail any) bool {
-		if stands(n, mail) {
+		if stands(mail) {
 			candidate, rest = n, without(rest, n)
 			voters, rest = rest[:s.majority()-2], rest[s.majority()-2:]
 			s.stage(with(voters, n)...)

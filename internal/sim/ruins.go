@@ -72,7 +72,7 @@ func abandonedReset(s *storm, _ *node, _ []*node) {
 	s.spoil(loseData, lacking...)
 	var candidate *node
 	if !s.cue(bound, func(n *node, mail any) bool {
-		if opened && noted(mail, core.NoteResetCorrupt) || !opened && stands(n, mail) {
+		if opened && noted(mail, core.NoteResetCorrupt) || !opened && stands(mail) {
 			candidate = n
 		}
 		if candidate != nil && opened {
