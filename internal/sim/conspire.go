@@ -85,13 +85,10 @@ func (s *storm) cue(limit time.Duration, test func(n *node, mail any) bool) (cam
 }
 
 // await is RunUntil with a finer eye.
-func (s *storm) await(limit time.Duration, condition func() bool) bool {
-	for end := s.now + limit; s.failure == nil && s.now < end; s.Run(time.Millisecond) {
-		if condition() {
-			return true
-		}
+func (s *storm) await(limit time.Duration, condition func() bool) {
+	for end := s.now + limit; s.failure == nil && s.now < end && !condition(); {
+		s.Run(time.Millisecond)
 	}
-	return false
 }
 
 // roundTrips lets a few of them pass, with the writes between.
