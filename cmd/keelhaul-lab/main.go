@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/keelhaul/keelhaul/internal/demo"
 	"github.com/keelhaul/keelhaul/internal/inject"
 	"github.com/keelhaul/keelhaul/internal/sim"
 	"github.com/keelhaul/keelhaul/internal/torture"
@@ -21,7 +22,7 @@ func main() {
 		Short:        "Simulate, corrupt and torture Keelhaul groups",
 		SilenceUsage: true,
 	}
-	root.AddCommand(sim.Command(), inject.Command(), torture.Command(), torture.JudgeCommand())
+	root.AddCommand(demo.Command(), sim.Command(), inject.Command(), torture.Command(), torture.JudgeCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
