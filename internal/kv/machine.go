@@ -32,6 +32,7 @@ type Machine struct {
 	page    page    // history on its way to the store
 	session session // the one last used, on its way to the store
 
+	opener   opener
 	request  request
 	response pb.Response
 	header   pb.Header
@@ -117,7 +118,7 @@ func (m *Machine) applyBatch(batch Batch, keep bool) (responses [][]byte) {
 
 // applyRequest appends the sealed response to a buffer.
 func (m *Machine) applyRequest(buffer, sealed []byte, author author, seat int) []byte {
-	r, err := pb.OpenRequest(sealed)
+	r, err := m.opener.open(sealed)
 	if err == nil && author == byReplica && r.GetExpiryVotes() != nil {
 		m.countVotes(r.GetExpiryVotes(), seat)
 		return m.appendResponse(buffer, new(pb.Response), sealed)

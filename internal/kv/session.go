@@ -18,8 +18,8 @@ type session struct {
 	floor uint64
 	// used is the serial of its latest use.
 	used int64
-	// newest numbers the bucket in responses.
-	newest uint64
+	// highest is the greatest sequence number applied. Its bucket is in responses.
+	highest uint64
 	// olderBytes is the size of the buckets before that.
 	olderBytes int64
 	responses  []byte
@@ -39,13 +39,14 @@ const (
 
 func decodeSession(id int64, row []byte) session {
 	in := reader{rest: row}
-	s := session{id: id, used: in.number(), floor: uint64(in.number()), newest: uint64(in.number()), olderBytes: in.number()}
+	s := session{id: id, used: in.number(), floor: uint64(in.number()), highest: uint64(in.number()), olderBytes: in.number()}
 	s.loaded, s.responses = !in.broken, in.rest
 	s.savedFloor, s.savedBytes = s.floor, s.bytes()
 	return s
 }
 
-func (s *session) bytes() int64 { return s.olderBytes + int64(len(s.responses)) }
+func (s *session) newest() uint64 { return s.highest / bucketSize }
+func (s *session) bytes() int64   { return s.olderBytes + int64(len(s.responses)) }
 
 func needsSession(r *pb.Request) bool {
 	return r.Session != nil && r.GetSessionOpen() == nil && r.GetSessionClose() == nil && !ReadOnly(r)
@@ -63,7 +64,7 @@ func (m *Machine) applyOnce(buffer []byte, r *pb.Request, sealed []byte) []byte 
 		return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, sealed)
 	}
 	s.floor = max(s.floor, min(r.Session.AnsweredBelow, sequence))
-	for in := (reader{rest: m.bucket(sequence / bucketSize)}); in.more(); {
+	for in := (reader{rest: m.bucket(sequence / bucketSize)}); sequence <= s.highest && in.more(); {
 		if slot, first := in.number(), in.bytes(); uint64(slot) == sequence%bucketSize {
 			if !pb.Answers(first, sealed) {
 				return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, sealed)
@@ -81,9 +82,9 @@ func (m *Machine) applyOnce(buffer []byte, r *pb.Request, sealed []byte) []byte 
 func (m *Machine) bucket(number uint64) []byte {
 	s := &m.session
 	switch {
-	case number > s.newest:
+	case number > s.newest():
 		return nil
-	case number == s.newest:
+	case number == s.newest():
 		return s.responses
 	}
 	responses, _ := m.store.Get(m.bucketKey(number))
@@ -99,14 +100,14 @@ func (m *Machine) keepResponse(sequence uint64, sealed []byte) {
 		sealed = nil
 	}
 	s, number := &m.session, sequence/bucketSize
-	if number > s.newest {
-		if s.newest >= s.floor/bucketSize && len(s.responses) > 0 {
-			m.store.Put(m.bucketKey(s.newest), s.responses)
+	if number > s.newest() {
+		if s.newest() >= s.floor/bucketSize && len(s.responses) > 0 {
+			m.store.Put(m.bucketKey(s.newest()), s.responses)
 			s.olderBytes += int64(len(s.responses))
 		}
-		s.newest, s.responses = number, s.responses[:0]
+		s.responses = s.responses[:0]
 	}
-	if number == s.newest {
+	if s.highest = max(s.highest, sequence); number == s.newest() {
 		s.responses = appendBytes(appendNumbers(s.responses, int64(sequence%bucketSize)), sealed)
 		return
 	}
@@ -136,17 +137,27 @@ func (m *Machine) saveSession() {
 		return
 	}
 	m.forgetOlder()
-	row := appendNumbers(reuse(m.rowBuffer), m.meta.nextSerial(), int64(s.floor), int64(s.newest), s.olderBytes)
+	row := appendNumbers(reuse(m.rowBuffer), m.meta.nextSerial(), int64(s.floor), int64(s.highest), s.olderBytes)
 	head := len(row)
-	for in := (reader{rest: s.responses}); in.more(); {
-		if slot, sealed := in.number(), in.bytes(); s.newest*bucketSize+uint64(slot) >= s.floor {
-			row = appendBytes(appendNumbers(row, slot), sealed)
-		}
-	}
+	row = s.appendUnanswered(row)
 	m.store.Put(m.key(sessions, nil, m.meta.epoch, s.id), row)
 	m.meta.sessionBytes += s.olderBytes + int64(len(row)-head) - s.savedBytes
 	m.rowBuffer, s.loaded = row, false
 	m.evictSessions()
+}
+
+// appendUnanswered appends the responses of the newest bucket from the floor on.
+func (s *session) appendUnanswered(row []byte) []byte {
+	first := s.newest() * bucketSize
+	if s.floor <= first {
+		return append(row, s.responses...)
+	}
+	for in := (reader{rest: s.responses}); in.more(); {
+		if slot, sealed := in.number(), in.bytes(); first+uint64(slot) >= s.floor {
+			row = appendBytes(appendNumbers(row, slot), sealed)
+		}
+	}
+	return row
 }
 
 // forgetOlder drops the buckets below the floor, and more if the session is too large.

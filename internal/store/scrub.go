@@ -15,8 +15,11 @@ func (s *Store) Scrub(budget int) (passed bool) {
 	s.account(0, 0)
 	s.reclaim()
 	s.arena.trim()
-	for ; budget > 0 && int(s.scrubbed) < len(s.blocks); s.scrubbed++ {
-		budget -= max(s.scrubSlot(s.scrubbed), NodeSize)
+	for first := s.scrubbed; budget > 0 && int(s.scrubbed) < len(s.blocks); s.scrubbed++ {
+		slot := s.scrubbed
+		// Slots under one node have one path to the root.
+		check(slot != first && slot%Fanout != 0 || s.tree.proves(slot), "a node of the tree does not match its hash")
+		budget -= max(s.scrubSlot(slot), NodeSize)
 	}
 	if int(s.scrubbed) < len(s.blocks) {
 		return false
@@ -30,10 +33,11 @@ func (s *Store) scrubSlot(slot uint32) (size int) {
 	b := s.blocks[slot]
 	check(s.taken.has(slot) == (b.size > 0) && s.taken.sound(slot), "the free slots are wrong")
 	if b.size == 0 {
-		check(s.tree.leaf(slot) == sum.Hash{} && s.tree.proves(slot), "a chunk is missing")
+		check(s.tree.leaf(slot) == sum.Hash{}, "a chunk is missing")
 		return 0
 	}
-	c := s.open(slot)
+	c := s.peek(slot)
+	check(sum.Of(c.data) == s.tree.leaf(slot), "a chunk does not match its hash")
 	check(s.index.has(c.low, slot), "the index lacks a chunk")
 	if s.arena.stray(b) && !s.shared(slot, b) {
 		s.move(slot, c.data)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/sum"
@@ -24,8 +25,10 @@ const (
 // Child returns the i-th hash in a node.
 func Child(node []byte, i int) sum.Hash { return sum.Hash(node[i*hashSize:]) }
 
+var emptyNode [NodeSize]byte
+
 func hashNode(node []byte) sum.Hash {
-	if [NodeSize]byte(node) == [NodeSize]byte{} {
+	if bytes.Equal(node, emptyNode[:]) {
 		return sum.Hash{}
 	}
 	return sum.Of(node)
