@@ -43,6 +43,7 @@ type round struct {
 	todo    []want // nodes to visit, level by level
 	nodes   []want // missing, and not being asked for
 	chunks  []want
+	unsaved []want // nodes of the snapshot whose children have been visited
 	// balance has each want added when it is made and taken away when it is
 	// settled, so a round whose lists were damaged ends with no conclusion.
 	balance uint64
@@ -205,7 +206,7 @@ func (s *Shelf) walk() bool {
 	c.renewVerdict()
 	if s.saving(c) {
 		for _, w := range batch {
-			s.copyPiece(c, w)
+			s.exploreSnapshot(c, w)
 		}
 		return true
 	}
@@ -225,16 +226,28 @@ func (s *Shelf) walk() bool {
 // visit settles a want if its piece is here. For a node it needs the bytes, and
 // goes on to the children.
 func (s *Shelf) visit(c *checkpoint, w want, node []byte) bool {
+	if w.height > 0 && len(node) != store.NodeSize || !s.settle(c, w) {
+		return false
+	}
+	if w.height > 0 {
+		s.visitChildren(c, w, node)
+	}
+	return true
+}
+
+func (s *Shelf) settle(c *checkpoint, w want) bool {
 	e := s.pieces.find(w.hash)
-	if e == nil || w.height > 0 && len(node) != store.NodeSize {
+	if e == nil {
 		return false
 	}
 	e.marks |= c.mark
-	c.balance -= w.weight()
-	if w.height == 0 {
+	if c.balance -= w.weight(); w.height == 0 {
 		c.bytes += int64(e.size())
-		return true
 	}
+	return true
+}
+
+func (s *Shelf) visitChildren(c *checkpoint, w want, node []byte) {
 	for i := range store.Fanout {
 		child := want{hash: store.Child(node, i), number: w.number*store.Fanout + uint32(i), height: w.height - 1}
 		if child.hash == (sum.Hash{}) {
@@ -243,40 +256,62 @@ func (s *Shelf) visit(c *checkpoint, w want, node []byte) bool {
 		c.balance += child.weight()
 		if child.height > 0 {
 			c.todo = append(c.todo, child)
-		} else if !s.visit(c, child, nil) {
+		} else if !s.settle(c, child) {
 			c.chunks, c.held = append(c.chunks, child), sum.Hash{}
 			c.lacked = c.lacked || !s.saving(c)
+		}
+	}
+}
+
+// exploreSnapshot visits a node of the Save, and leaves the writing of it to
+// supply. If the snapshot is damaged here the round fails, but the rest is still
+// worth writing: a peer can then fill the gap.
+func (s *Shelf) exploreSnapshot(c *checkpoint, w want) {
+	node, err := s.snapshot.AppendPiece(s.pieces.scratch[:0], int(w.height), w.number, w.hash)
+	s.pieces.scratch = node
+	switch {
+	case s.visit(c, w, node):
+	case err == nil && len(node) == store.NodeSize:
+		c.unsaved = append(c.unsaved, w)
+		s.visitChildren(c, w, node)
+	default:
+		c.blind, c.lacked = true, true
+		c.change()
+	}
+}
+
+// supply stages a slice of the pieces that the Save lacks. Chunks come in order
+// of slot, so the store can have the memory of those before them back.
+//
+// Each seat writes the nodes at another point among them. A node is worth all
+// that lies under it, so a fault that takes the same file from every disk must
+// not take every copy of one.
+func (s *Shelf) supply() bool {
+	c := s.checkpoint(s.saved)
+	if s.snapshot == nil || len(c.todo) > 0 || len(c.chunks)+len(c.unsaved) == 0 || s.pieces.backlog(s.slice) {
+		return false
+	}
+	const places = 9
+	c.chunks, c.unsaved = slices.Insert(c.chunks, len(c.chunks)*(s.seat*4%places)/(places-1), c.unsaved...), nil
+	for len(c.chunks) > 0 && !s.pieces.backlog(s.slice) {
+		w := c.chunks[0]
+		c.chunks = c.chunks[1:]
+		if s.copyPiece(c, w); w.height == 0 {
+			s.snapshot.Release(w.number + 1)
 		}
 	}
 	return true
 }
 
-// supply stages a slice of the chunks that the Save lacks. They come in order
-// of slot, so the store can have the memory of those before them back.
-func (s *Shelf) supply() bool {
-	c := s.checkpoint(s.saved)
-	if s.snapshot == nil || len(c.todo) > 0 || len(c.chunks) == 0 || s.pieces.backlog(s.slice) {
-		return false
-	}
-	for len(c.chunks) > 0 && !s.pieces.backlog(s.slice) {
-		w := c.chunks[0]
-		c.chunks = c.chunks[1:]
-		s.copyPiece(c, w)
-		s.snapshot.Release(w.number + 1)
-	}
-	return true
-}
-
-// copyPiece settles a want from the snapshot. If that is damaged here the round
-// fails, but the rest is still worth writing: a peer can then fill the gap.
+// copyPiece settles a want from the snapshot.
 func (s *Shelf) copyPiece(c *checkpoint, w want) {
 	piece, err := s.snapshot.AppendPiece(s.pieces.scratch[:0], int(w.height), w.number, w.hash)
 	s.pieces.scratch = piece
 	if err == nil && s.pieces.find(w.hash) == nil {
 		s.pieces.stage(w.hash, int(w.height), piece)
 	}
-	if !s.visit(c, w, piece) {
-		c.blind, c.lacked = c.blind || w.height > 0, true
+	if !s.settle(c, w) {
+		c.lacked = true
 		c.change()
 	}
 }
@@ -292,7 +327,7 @@ func (s *Shelf) endRounds() (more bool) {
 			c.explored, s.upkeep.replan = true, true
 		}
 		c.surviving = max(c.surviving, c.bytes)
-		if c.running && len(c.todo)+len(c.nodes)+len(c.chunks) == 0 && !s.repair.asking(c.root, false) &&
+		if c.running && len(c.todo)+len(c.nodes)+len(c.chunks) == 0 && !(s.saving(c) && len(c.unsaved) > 0) && !s.repair.asking(c.root, false) &&
 			!slices.ContainsFunc(s.pieces.staged, func(e entry) bool { return e.marks&c.mark != 0 }) {
 			more = s.conclude(c) || more
 		}

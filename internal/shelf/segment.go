@@ -89,8 +89,11 @@ func appendFrame(to []byte, e entry, piece []byte) []byte {
 // scanFrames finds the pieces that are intact, on either side of any damage.
 func scanFrames(data []byte) (entries []entry) {
 	for at := 0; at+frameSize <= len(data); {
+		if at += unguarded(data[at:]); at+frameSize > len(data) {
+			break
+		}
 		e := entry{offset: uint32(at), shape: le.Uint32(data[at:])}
-		if le.Uint32(data[at+4:]) != guard(e.shape) || at+frameSize+e.size() > len(data) {
+		if at+frameSize+e.size() > len(data) {
 			at += 8
 			continue
 		}
@@ -101,6 +104,18 @@ func scanFrames(data []byte) (entries []entry) {
 		at += e.span()
 	}
 	return entries
+}
+
+// unguarded returns how many bytes come before anything that may begin a frame.
+// A destroyed disk is gigabytes of them.
+func unguarded(data []byte) int {
+	rest := data
+	for ; len(rest) >= 8; rest = rest[8:] {
+		if word := le.Uint64(rest); uint32(word>>32) == guard(uint32(word)) {
+			break
+		}
+	}
+	return len(data) - len(rest)
 }
 
 func segmentName(number uint32) string { return fmt.Sprintf("%s%08x", namePrefix, number) }

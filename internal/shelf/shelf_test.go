@@ -303,6 +303,23 @@ func TestNineShelvesEachDamagedLoseNothing(t *testing.T) {
 	}
 }
 
+func TestSameFileLostOnEveryDiskCostsOnlyItsShare(t *testing.T) {
+	for _, file := range []uint32{1, 2, 3} {
+		g := newGroup(t, 3, 0)
+		root := g.save(0, 1, 2)
+		for seat, dir := range g.dirs {
+			dir.Delete(segmentName(file))
+			g.reopen(seat).Want(roots(root))
+		}
+		g.until("whole or stuck", 400, func() bool { return g.holds(0, root) || g.stuck(0) })
+		for _, lack := range g.shelves[0].Report().Lacking {
+			if size := int64(g.state.Size()); lack.Surviving < size/2 {
+				t.Errorf("without file %d, %d of %d bytes survive", file, lack.Surviving, size)
+			}
+		}
+	}
+}
+
 func TestStuckOnlyWhileEveryReachableSeatRefuses(t *testing.T) {
 	g := newGroup(t, 4, 0)
 	root := g.save(0, 1, 3)
