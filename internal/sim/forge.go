@@ -117,11 +117,13 @@ func (g *Group) rotRecord(n *node) {
 	}
 }
 
-// forgeState edits a running node's store, and makes the machine's stamp match.
+// forgeState edits a running node's store, and every copy of its root. Just before
+// an entry is applied, that is the same as a flip while it is: only peers can tell.
 func (n *node) forgeState(edit func(*store.Store)) {
 	owner := n.machine()
 	if s := find[store.Store](owner); s != nil {
 		edit(s)
+		find[core.Progress](find[core.Replica](n.replica)).Stamp.Root = s.Root()
 		find[core.Stamp](owner).Root = s.Root()
 	}
 }

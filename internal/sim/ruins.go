@@ -106,12 +106,18 @@ func abandonedReset(s *storm, _ *node, _ []*node) {
 }
 
 // splitDigests leaves the leader's pulse beating, and no digest with a majority.
-func splitDigests(s *storm, _ *node, _ []*node) {
-	for _, n := range s.nodes {
-		s.corrupt(n, fault{"gains a stray record", func(_ *storm, n *node) {
-			n.forgeState(func(state *store.Store) { state.Put([]byte{'z', byte(n.seat)}, nil) })
-		}})
-	}
+func splitDigests(s *storm, leader *node, _ []*node) {
+	var forged core.Seats
+	s.put(leader, keyName(0))
+	s.cue(time.Second, func(n *node, mail any) bool {
+		if _, applies := mail.(core.Apply); applies && !forged.Has(n.seat) {
+			forged = forged.With(n.seat)
+			s.corrupt(n, fault{"gains a stray record", func(_ *storm, n *node) {
+				n.forgeState(func(state *store.Store) { state.Put([]byte{'z', byte(n.seat)}, nil) })
+			}})
+		}
+		return forged.Count() == len(s.nodes)
+	})
 	if !s.writes(bound, s.nodes...) {
 		s.fail("the digests stay split: %s", s.describe())
 	}
