@@ -1,7 +1,5 @@
 package core
 
-import "slices"
-
 // machine is what the core knows of the state machine.
 //
 // Invariant: the state is the anchor with the chain applied, up to some point.
@@ -136,17 +134,16 @@ func (r *Replica) load() {
 
 func (r *Replica) askToLoad() {
 	if !r.anchored() {
-		r.restart("no entry names the anchor")
+		r.restart("the anchor is not the mark's")
 	} else if len(r.log.chain) > 0 {
 		r.emit(Load{r.machine.life, r.log.anchor})
 	}
 }
 
-// anchored reports whether a leader signed for the anchor's root.
+// anchored reports whether the chain starts where the mark says.
 func (r *Replica) anchored() bool {
-	g := &r.log
-	names := func(l *link) bool { return l.Base == g.anchor && r.validEntry(&l.Entry) }
-	return g.anchor == Checkpoint{} || slices.ContainsFunc(g.chain, names) || slices.ContainsFunc(g.strays, names)
+	mark := &r.disk.mark
+	return len(r.log.chain) == 0 && r.log.anchor == Checkpoint{} || r.log.anchor == mark.Anchor && r.config.Notary.owns(mark)
 }
 
 // astray reports whether this replica needs a new checkpoint, because neither

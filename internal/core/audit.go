@@ -35,12 +35,12 @@ func (r *Replica) audit() {
 	g.unwritten = slices.DeleteFunc(g.unwritten, func(l *link) bool { return !l.cached() || g.find(l.Position, l.Hash) != l })
 
 	total := uint64(len(g.chain) + len(g.strays))
-	sound := len(g.chain) > 0 && r.soundLink(len(g.chain)-1) || len(g.chain) == 0 && g.anchor == Checkpoint{}
+	sound := r.anchored() && (len(g.chain) > 0 && r.soundLink(len(g.chain)-1) || len(g.chain) == 0 && g.anchor == Checkpoint{})
 	var stored []sum.Hash
 	for range min(total, total/auditTicks+1) {
 		r.auditing = (r.auditing + 1) % total
 		i := int(r.auditing)
-		sound = sound && r.soundLink(i) && (i > 0 || r.anchored())
+		sound = sound && r.soundLink(i)
 		if l := g.link(i); l.stored {
 			stored = append(stored, l.Hash)
 			r.evict(l)

@@ -30,7 +30,7 @@ func (r *Replica) catchUp(ticked bool) {
 	}
 	if tip := g.tip(); tip.Base.Position > g.anchor.Position && r.holds(tip.Base) &&
 		g.has(tip.Base.Position, tip.Base.Entry) && r.validEntry(tip) {
-		g.trim(tip.Base)
+		r.trim(tip.Base)
 	}
 	r.fetch()
 	if ticked {
@@ -40,10 +40,8 @@ func (r *Replica) catchUp(ticked bool) {
 
 // review looks through the strays.
 func (r *Replica) review() {
-	g, whole, anchor := &r.log, r.whole(), r.log.anchor
-	if r.graft(); g.anchor != anchor {
-		r.graft() // a better log may branch off the new chain without naming its anchor
-	}
+	g, whole := &r.log, r.whole()
+	r.graft()
 	r.survey()
 	g.changed = false
 	if !whole && r.whole() && r.disk.listened {
@@ -67,15 +65,17 @@ func (r *Replica) supersedes(e *Entry, c Checkpoint) bool {
 type footing struct {
 	// from is the position above which all its predecessors are complete.
 	from uint64
-	// base is a checkpoint on the shelf from which they lead to it, if usable.
+	// base is a checkpoint on the shelf from which they lead to it, if usable,
+	// and namer the entry that vouches for that, unless the mark does.
 	base   Checkpoint
 	usable bool
+	namer  *Entry
 }
 
 // footings works out what each stray stands on, from the bottom up.
 func (r *Replica) footings() []footing {
-	g := &r.log
-	footings, goal := make([]footing, len(g.strays)), r.best().Base
+	g, best, marked := &r.log, r.best(), r.disk.mark.Anchor
+	footings := make([]footing, len(g.strays))
 	for i, l := range g.strays {
 		if !l.complete() {
 			r.gather(l)
@@ -84,19 +84,22 @@ func (r *Replica) footings() []footing {
 		if parent, ok := g.parent(i); ok {
 			f = footings[parent]
 		} else if g.has(l.Position-1, l.Prev) {
-			f = footing{g.anchor.Position, g.anchor, true}
+			f = footing{from: g.anchor.Position, base: g.anchor, usable: true}
 		}
+		follows := func(c Checkpoint) bool { return l.Position-1 == c.Position && l.Prev == c.Entry && r.holds(c) }
 		switch {
 		case !l.complete():
 			f = footing{from: l.Position}
 		case l.Reset.Salvaged:
-			f.base, f.usable = l.Base, f.from <= l.Base.Position && r.holds(l.Base) && g.follows(l.Base)
+			f = footing{f.from, l.Base, f.from <= l.Base.Position && r.holds(l.Base) && g.follows(l.Base), &l.Entry}
+		case follows(marked) && (!f.usable || f.base.Position < marked.Position) && !r.supersedes(&l.Entry, marked):
+			f = footing{f.from, marked, true, nil}
 		case f.usable && l.Base.Position <= f.base.Position:
 		case f.from <= l.Base.Position && r.holds(l.Base) && g.follows(l.Base) && !r.supersedes(&l.Entry, l.Base):
-			f.base, f.usable = l.Base, true
-		case !f.usable && l.Position-1 == goal.Position && l.Prev == goal.Entry && r.holds(goal):
+			f = footing{f.from, l.Base, true, &l.Entry}
+		case !f.usable && follows(best.Base):
 			// The entry that names this checkpoint lies beyond a hole.
-			f.base, f.usable = goal, true
+			f = footing{f.from, best.Base, true, best}
 		}
 		footings[i] = f
 	}
@@ -105,30 +108,27 @@ func (r *Replica) footings() []footing {
 
 // graft makes the best usable stray the tip, if that is an improvement.
 func (r *Replica) graft() {
-	g := &r.log
-	footings := r.footings()
+	g, tip := &r.log, r.log.tip().Point()
 	var top *link
-	var base Checkpoint
-	for i, l := range g.strays {
-		if footings[i].usable && l.Point().above(g.tip().Point()) && (top == nil || l.Point().above(top.Point())) {
-			top, base = l, footings[i].base
+	var on footing
+	for i, f := range r.footings() {
+		if l := g.strays[i]; f.usable && l.Point().above(tip) && (top == nil || l.Point().above(top.Point())) {
+			top, on = l, f
 		}
 	}
 	if top == nil || !r.validEntry(&top.Entry) {
 		return
 	}
-	var path []*link
-	for l := top; l != nil && l.Position > base.Position && g.at(l.Position) != l; l = g.find(l.Position-1, l.Prev) {
-		if len(path) > 0 && l.Position >= path[len(path)-1].Position {
-			return
-		}
-		path = append(path, l)
+	base := on.base
+	path := g.path(base, top)
+	if path == nil { // an entry names a base that is not in its own log
+		base, path = g.anchor, g.path(g.anchor, top)
 	}
-	if len(path) == 0 {
+	vouched := base == r.disk.mark.Anchor || base == Checkpoint{} || on.namer != nil && on.namer.Base == base && r.validEntry(on.namer)
+	if path == nil || !vouched {
 		return
 	}
-	slices.Reverse(path)
-	first, tip := path[0], g.tip().Point()
+	first := path[0]
 	if first.Position <= tip.Position && top.Certificate.Ballot == tip.Ballot {
 		return // a rival, not a successor
 	}
@@ -136,24 +136,41 @@ func (r *Replica) graft() {
 		return // the chain must not outgrow a checkpoint that this replica never got
 	}
 
-	joined := g.has(first.Position-1, first.Prev) && base.Position >= g.anchor.Position
-	keep := 0
-	if joined {
-		keep = int(first.Position - 1 - g.anchor.Position)
-	} else if r.disk.listened && base.Position > 0 {
+	anchor, keep := g.anchor, 0
+	if g.has(first.Position-1, first.Prev) && base.Position >= anchor.Position {
+		keep = int(first.Position - 1 - anchor.Position)
+	} else if anchor = base; r.disk.listened && base.Position > 0 {
 		r.note(NoteJumped, "from %v to the checkpoint at position %d", tip, base.Position)
 	}
 	if keep < len(g.chain) {
-		anchor := g.anchor
 		g.cut(keep)
-		g.anchor = anchor
 	}
-	if !joined {
-		g.anchor = base
-	}
-	g.chain = append(g.chain, path...)
-	g.trim(base)
+	g.anchor, g.chain = anchor, append(g.chain, path...)
+	r.trim(base)
 	g.strays = slices.DeleteFunc(g.strays, func(l *link) bool { return g.at(l.Position) == l })
+}
+
+// path returns the strays that lead to one from a checkpoint, or from the chain
+// where it runs through that checkpoint; or nil if there are none.
+func (g *log) path(from Checkpoint, top *link) (path []*link) {
+	for l := top; l != nil && l.complete() && l.Position > from.Position; l = g.find(l.Position-1, l.Prev) {
+		if len(path) > 0 && l.Position >= path[len(path)-1].Position {
+			return nil
+		}
+		path = append(path, l)
+		if l.Position-1 == from.Position && l.Prev == from.Entry || g.has(l.Position-1, l.Prev) && g.has(from.Position, from.Entry) {
+			slices.Reverse(path)
+			return path
+		}
+	}
+	return nil
+}
+
+// trim moves the anchor up the chain, to a checkpoint that a leader signed for.
+func (r *Replica) trim(anchor Checkpoint) {
+	if r.log.trim(anchor); r.disk.mark.Anchor != anchor {
+		r.amend(func(m *Mark) { m.Anchor = anchor })
+	}
 }
 
 // survey drops the strays that lead to no better log, and finds out what is
@@ -196,13 +213,14 @@ func (r *Replica) survey() {
 	}
 	if head := &r.disk.mark.Head; !r.whole() {
 		r.want(head)
+		if anchor := r.disk.mark.Anchor; anchor.Position > head.Base.Position && !slices.Contains(g.wants, anchor) {
+			g.wants = append(g.wants, anchor)
+		}
 	}
 
-	// The entry that named the anchor may have lost to one with an older base. Its
-	// branch is then all that vouches for the anchor, until the chain names it again.
-	kept, vouching := g.strays[:0], g.tip().Base.Position < g.anchor.Position
+	kept := g.strays[:0]
 	for i, l := range g.strays {
-		if needs[i].floor != 0 || !r.whole() || vouching && l.Position > g.anchor.Position {
+		if needs[i].floor != 0 || !r.whole() {
 			kept = append(kept, l)
 		} else if l.stored {
 			r.disk.drop = append(r.disk.drop, l.Point())

@@ -263,6 +263,7 @@ func (m *markBody) code(c *coder) {
 	c.flags(&m.Voter)
 	m.Promise.code(c)
 	m.Head.code(c)
+	m.Anchor.code(c)
 	m.Saved.code(c)
 	m.Seal.code(c)
 }

@@ -69,7 +69,7 @@ func (r *Replica) count() {
 	// knows nothing of.
 	r.note(NoteEvicted, "at %v", l.Point())
 	promise := mark.Promise
-	r.reincarnate()
+	r.reincarnate(mark.Anchor)
 	r.promise(&promise)
 }
 

@@ -11,6 +11,9 @@ type Mark struct {
 	// Promise and Head never fall within an incarnation.
 	Promise Certificate
 	Head    Entry
+	// Anchor is the checkpoint that the log starts from. A leader signed for it,
+	// but perhaps in an entry that has since lost to another.
+	Anchor Checkpoint
 	// Saved is a checkpoint that the leader may have counted this seat as holding.
 	Saved Checkpoint
 	// Seal is the latest that this replica's log bore out, or one that it belies.
@@ -96,13 +99,16 @@ func (r *Replica) onRecovered(found *Recovered) {
 	r.shelf = shelf{}
 	r.disk = disk{mark: found.Mark, urgent: true}
 	if !r.goodMark(&found.Mark) {
-		r.reincarnate()
+		r.reincarnate(Checkpoint{})
 		r.note(NoteBlank, "no good mark; joining as incarnation %x", r.disk.mark.Incarnation)
 	}
 	// The copy makes up for a mark that has gone back in time. Its head is no
 	// debt, since it was written before the records were known to be safe.
 	if r.config.Notary.owns(&found.Copy) {
 		r.promise(&found.Copy.Promise)
+		if found.Copy.Anchor.Position > r.disk.mark.Anchor.Position {
+			r.amend(func(m *Mark) { m.Anchor = found.Copy.Anchor })
+		}
 		r.weigh(&found.Copy.Seal)
 	}
 	r.recoverLog(found.Entries)
@@ -110,8 +116,8 @@ func (r *Replica) onRecovered(found *Recovered) {
 }
 
 // reincarnate makes this replica somebody new, who is no voter and owes nothing.
-func (r *Replica) reincarnate() {
-	r.disk.mark = Mark{Incarnation: Incarnation(r.nonce())}
+func (r *Replica) reincarnate(anchor Checkpoint) {
+	r.disk.mark = Mark{Incarnation: Incarnation(r.nonce()), Anchor: anchor}
 	r.config.Notary.SignMark(&r.disk.mark)
 	r.disk.urgent = true
 	r.peers[r.self()].word = Word{}
