@@ -145,7 +145,7 @@ func (r *Replica) tickBatches() {
 		p := &b.outbox[i]
 		p.age.up()
 		hopeless = hopeless || p.age > linger || p.Epoch != tip.Epoch
-		if !reached(tip.Lanes[r.self()], p.Sequence) && (newLeader || p.age%retry == 0) {
+		if !reached(tip.Lanes[r.self()], p.Sequence) && (newLeader || p.age%(4*retry) == retry) {
 			batch := p.Batch
 			r.onBatch(&batch)
 			r.send(1<<b.sentTo.Seat, &batch)

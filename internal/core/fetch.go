@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
@@ -64,7 +65,7 @@ func (r *Replica) fetch() {
 		}
 		untried := peers &^ l.refused
 		switch {
-		case l.wait > 0 && untried != 0:
+		case untried != 0 && (l.wait > 0 || r.awaited(l)):
 			room--
 		case l.wait > 0 || peers == 0:
 		case untried != 0:
@@ -83,6 +84,15 @@ func (r *Replica) fetch() {
 			l.wait = oneSecond
 		}
 	}
+}
+
+// awaited reports whether a new entry's batches are probably still on their way.
+// On a full link, fetching them as well would only make them later.
+func (r *Replica) awaited(l *link) bool {
+	return !l.complete() && l.age < retry && l.Certificate.Ballot == r.promised() &&
+		!slices.ContainsFunc(l.Batches, func(name BatchName) bool {
+			return r.batches.find(name) == nil && r.peers[name.Seat%MaxSeats].silence > 1
+		}) && l.Position-r.log.tip().Position <= uint64(r.config.Window) && r.whole()
 }
 
 func (r *Replica) anyOf(seats Seats) Seat {
@@ -171,6 +181,7 @@ func (r *Replica) settled() bool { return r.asked().includes(r.present()) }
 func (r *Replica) tickCatchUp() {
 	for _, l := range r.log.gaps {
 		l.wait.down(oneSecond)
+		l.age.up()
 	}
 	// If the link from the leader has stalled, the others' words show it long
 	// before their statuses do, and any of them can stand in for the leader.
@@ -182,7 +193,8 @@ func (r *Replica) tickCatchUp() {
 			g.rumour.head, g.rumour.from = head, seat
 		}
 	}
-	if head := g.rumour.head; late.head.above(best) && head.Ballot == best.Ballot && head.Position-best.Position <= fetchCount {
+	if head := g.rumour.head; late.head.above(best) && r.peers[r.promised().Seat%MaxSeats].silence > 1 &&
+		head.Ballot == best.Ballot && head.Position-best.Position <= fetchCount {
 		r.send(1<<g.rumour.from, &Fetch{head.Position, head.Hash, head.Position - best.Position})
 	}
 }

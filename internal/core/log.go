@@ -45,9 +45,9 @@ type link struct {
 	// not needed soon.
 	Record
 	stored bool
-	// wait and refused track the fetching of the record, or of its predecessor.
-	wait    ticks
-	refused Seats
+	// age, wait and refused track the fetching of the record, or of its predecessor.
+	age, wait ticks
+	refused   Seats
 }
 
 func (l *link) cached() bool   { return len(l.Bodies) == len(l.Batches) }

@@ -33,6 +33,9 @@ type View struct {
 	// Absent is the seats that it does not hear, and Willing those that answer
 	// promptly and take requests.
 	Absent, Willing Seats
+	// Ahead is a majority that has applied much more than this replica, if there
+	// is one. Any of them would answer a request sooner.
+	Ahead Seats
 	// Pending is how many of its batches have not been applied.
 	Pending int
 	// Log is how many entries it keeps, and Backlog how many checkpoints' worth
@@ -56,6 +59,12 @@ func (r *Replica) View() View {
 		Absent:  r.all() &^ r.present(), Pending: len(r.batches.outbox), Size: r.machine.Size,
 		Willing: r.live() & r.where(func(_ Seat, p *peer) bool { return p.status.Accepting }),
 		Log:     len(r.log.chain) + len(r.log.strays), Backlog: float64(r.log.tip().Weight) / float64(r.saveBytes()),
+	}
+	ahead := r.where(func(_ Seat, p *peer) bool {
+		return p.latestAge < patience && p.latest.Position > v.Applied.Position+uint64(r.config.Window/2)
+	})
+	if ahead.Count() >= r.majority() {
+		v.Ahead = ahead
 	}
 	if r.leaderHeard() && (r.committed().Ballot == r.promised() || r.seals.ahead.Ballot == r.promised()) {
 		v.Leader = r.promised()

@@ -120,19 +120,23 @@ func (f *front) interval() time.Duration {
 }
 
 // cut adds a batch of writes and one of reads to the core's mail, and reports
-// whether requests are left. A replica that cannot take them sends them to one that can.
+// whether requests are left. A replica that cannot take them, or is slow, passes them on.
 func (f *front) cut(mail []any, view *core.View, now time.Time) (_ []any, more bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	others := view.Willing &^ (1 << f.server.config.Seat)
+	here := view.Accepting
+	if ahead := others & view.Ahead; ahead != 0 {
+		here, others = false, ahead
+	}
 	for kind := range f.queues {
 		q, readOnly := &f.queues[kind], kind == 1
-		taken := view.Accepting && (readOnly || view.Pending < inFlight) || !view.Accepting && others != 0
+		taken := here && (readOnly || view.Pending < inFlight) || !here && others != 0
 		if len(q.calls) > 0 && taken {
 			submit, calls := q.batch(readOnly)
 			f.flights[submit.Ticket] = &flight{calls: calls, readOnly: readOnly, gathered: q.since, left: now}
 			q.since = now
-			if view.Accepting {
+			if here {
 				mail = append(mail, submit)
 			} else {
 				f.passOn(submit, others)

@@ -3,6 +3,8 @@ package server
 import (
 	"bytes"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/peer"
 	"github.com/keelhaul/keelhaul/internal/replica"
@@ -26,12 +28,39 @@ func laneOf(message core.Message) peer.Lane {
 	return peer.Control
 }
 
+// squeezedTag begins a message that is compressed. Batches are most of what a
+// slow link carries, and a compare-and-set names its key three times.
+const squeezedTag = 0xff
+
+func encode(to []byte, message core.Message) []byte {
+	plain := core.Encode(to, message)
+	if batch, ok := message.(*core.Batch); ok && len(batch.Data) > 256 {
+		if squeezed := s2.Encode(nil, plain); len(squeezed) < len(plain)*15/16 {
+			return append(append(plain[:0], squeezedTag), squeezed...)
+		}
+	}
+	return plain
+}
+
+func decode(part []byte) (core.Message, error) {
+	if squeezed, ok := bytes.CutPrefix(part, []byte{squeezedTag}); ok {
+		size, err := s2.DecodedLen(squeezed)
+		if err != nil || size > peer.LargestFrame {
+			return nil, core.ErrMalformed
+		}
+		if part, err = s2.Decode(nil, squeezed); err != nil {
+			return nil, err
+		}
+	}
+	return core.DecodeMessage(part)
+}
+
 func (s *server) send(mail any) {
 	switch mail := mail.(type) {
 	case replica.Pieces:
 		s.sendFrame(mail.To, peer.Repair, append([]byte{piecesTag}, mail.Data...))
 	case core.Send:
-		frame := replica.Join(nil, core.Encode(nil, mail.Message))
+		frame := replica.Join(nil, encode(nil, mail.Message))
 		for seat := range core.Seat(core.MaxSeats) {
 			if mail.To.Has(seat) {
 				s.sendFrame(seat, laneOf(mail.Message), frame)
@@ -54,7 +83,7 @@ func (b *bundles) post(mail any) {
 		b.server.post(mail)
 		return
 	}
-	b.scratch = core.Encode(b.scratch[:0], send.Message)
+	b.scratch = encode(b.scratch[:0], send.Message)
 	for seat := range core.Seat(core.MaxSeats) {
 		if send.To.Has(seat) {
 			b.frames[seat] = replica.Join(b.frames[seat], b.scratch)
@@ -94,7 +123,7 @@ func (s *server) receive(from int, lane peer.Lane, frame []byte) {
 		s.post(replica.PiecesReceived{From: core.Seat(from), Data: frame[1:]})
 	default:
 		for _, part := range replica.Split(frame) {
-			if message, err := core.DecodeMessage(part); err == nil {
+			if message, err := decode(part); err == nil {
 				s.post(core.Received{From: core.Seat(from), Message: message})
 			}
 		}
