@@ -131,10 +131,23 @@ func (r *Replica) hold(results []Result, stamp Stamp) {
 			s.waiting = append(s.waiting, result)
 		}
 	}
-	for len(s.waiting) > r.config.Confirmations+4*r.config.Window {
+	for len(s.waiting) > r.config.Confirmations+4*r.config.Window || overweight(s.waiting) {
 		r.fail(s.waiting[0])
 		s.waiting[0], s.waiting = Result{}, s.waiting[1:]
 	}
+}
+
+// waitingBytes bounds the replies that wait for a seal, apart from the newest result.
+const waitingBytes = 256 << 20
+
+func overweight(waiting []Result) bool {
+	size := 0
+	for _, result := range waiting[:max(len(waiting)-1, 0)] {
+		for _, reply := range result.Replies {
+			size += len(reply)
+		}
+	}
+	return size > waitingBytes
 }
 
 func (r *Replica) fail(result Result) {

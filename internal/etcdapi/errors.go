@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -19,6 +20,8 @@ import (
 // errNotExecuted borrows its odd text from clientv3, which retries a write after
 // this error and after no other that a server can sensibly give.
 var errNotExecuted = status.Error(codes.Unavailable, "there is no connection available")
+
+var errBusy = fmt.Errorf("%w: too many large requests at once", backend.ErrRefused)
 
 // etcd's clients match errors by their text.
 var etcdErrors = map[v1.Error]error{

@@ -92,7 +92,11 @@ func (c *call) open() (*v1.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	return v1.OpenResponse(reply, request.Sealed)
+	response, err := v1.OpenResponse(reply, request.Sealed)
+	if response.GetError() == v1.Error_ERROR_BUSY {
+		return nil, errBusy
+	}
+	return response, err
 }
 
 // ask returns a response, which may hold an error of the state machine's. Every

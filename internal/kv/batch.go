@@ -20,6 +20,8 @@ type author uint64
 const (
 	byClient author = iota
 	byReplica
+	// byOperator marks a vote for settings, which is not a sealed request.
+	byOperator
 )
 
 // AppendRequest adds a client's sealed request to a batch's data.

@@ -14,6 +14,8 @@ type request struct {
 	room    int64    // left in the response
 	copies  []byte   // backs the keys and values in the response
 
+	rationed bool // see ration.go
+
 	// What to go back to.
 	changesBefore   int
 	dataBytesBefore int64
@@ -43,6 +45,10 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 	m.startRequest()
 	m.response = pb.Response{}
 	response := &m.response
+	if !m.ration(r) {
+		response.Error = m.request.failure
+		return response
+	}
 	switch op := r.Op.(type) {
 	case *pb.Request_Range:
 		response.Result = &pb.Response_Range{Range: m.rangeKeys(op.Range)}
@@ -79,7 +85,7 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 	case *pb.Request_Epochs:
 		response.Result = &pb.Response_Epochs{Epochs: m.listEpochs(op.Epochs.After)}
 	}
-	if m.meta.dataBytes > max(m.limits.QuotaBytes, m.request.dataBytesBefore) {
+	if m.meta.dataBytes > max(m.settings().QuotaBytes, m.request.dataBytesBefore) {
 		m.fail(pb.Error_ERROR_NO_SPACE)
 	}
 	if !m.failed() {
@@ -95,6 +101,9 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 }
 
 func (m *Machine) fail(code pb.Error) {
+	if code == pb.Error_ERROR_TOO_MUCH_WORK && m.request.rationed {
+		code = pb.Error_ERROR_BUSY
+	}
 	if !m.failed() {
 		m.request.failure = code
 	}
@@ -104,7 +113,9 @@ func (m *Machine) failed() bool { return m.request.failure != pb.Error_ERROR_NON
 
 // spend charges the request for work, and reports whether it may go on.
 func (m *Machine) spend(work, bytes int) bool {
-	m.request.work -= int64(work + bytes/bytesPerWork)
+	cost := int64(work + bytes/bytesPerWork)
+	m.request.work -= cost
+	m.spent.work += cost
 	if m.request.work < 0 {
 		m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
 	}

@@ -97,7 +97,7 @@ func (m *Machine) trimHistory() {
 	var deletions []row
 	m.scan(pages.all(), func(key, rows []byte) bool {
 		revision := lastNumber(key[:max(len(key)-8, 0)])
-		excess := m.meta.historyBytes > m.limits.HistoryBytes && revision < m.meta.index
+		excess := m.meta.historyBytes > m.settings().HistoryBytes && revision < m.meta.index
 		if budget < 0 || revision >= m.meta.compacted && !excess {
 			return false
 		}

@@ -65,7 +65,7 @@ func (m *Machine) grant(r *pb.LeaseGrantRequest) *pb.LeaseGrantResponse {
 	}
 	if _, found := m.lease(id); found {
 		m.fail(pb.Error_ERROR_LEASE_EXISTS)
-	} else if m.meta.dataBytes > m.limits.QuotaBytes-keyOverhead || m.meta.leases >= m.limits.Leases {
+	} else if m.meta.dataBytes > m.settings().QuotaBytes-keyOverhead || m.meta.leases >= m.limits.Leases {
 		m.fail(pb.Error_ERROR_NO_SPACE)
 	}
 	if m.failed() {
@@ -163,6 +163,7 @@ func (m *Machine) timeToLive(r *pb.LeaseTimeToLiveRequest) *pb.LeaseTimeToLiveRe
 	}
 	for _, key := range response.Keys {
 		m.reserve(len(key))
+		m.spend(1, len(key))
 	}
 	return response
 }

@@ -3,13 +3,14 @@ package kv
 import "cmp"
 
 // Limits bound the state and the work of one request. They decide outcomes, so
-// they must be the same on every replica. A zero field has its default.
+// they are part of the program, and never configured: see Settings. A zero field
+// has its default.
 type Limits struct {
 	// Seats is the size of the group, of which a majority ends a lease. Default 1.
 	Seats int
-	// QuotaBytes bounds keys, values and leases. Default 8 GiB.
+	// QuotaBytes bounds keys, values and leases, until the group votes. Default 8 GiB.
 	QuotaBytes int64
-	// HistoryBytes bounds past revisions. Default 256 MiB.
+	// HistoryBytes bounds past revisions, likewise. Default 256 MiB.
 	HistoryBytes int64
 	// Leases bounds their number, since every tick visits each one's timer.
 	// Default 500,000.
@@ -23,6 +24,9 @@ type Limits struct {
 	// Work bounds one request, in keys looked at; changing one counts for
 	// about twenty. Default 32 million.
 	Work int64
+	// ShareWork and ShareBytes are what one entry, or one tick's reads, may spend
+	// before further requests are rationed. Default 8 million and 64 MiB.
+	ShareWork, ShareBytes int64
 	// MinTTL is the shortest lease in seconds. Default 2, as in etcd.
 	MinTTL int64
 }
@@ -37,6 +41,8 @@ func (l Limits) orDefaults() Limits {
 		SessionBytes:  cmp.Or(l.SessionBytes, 128<<20),
 		ResponseBytes: cmp.Or(l.ResponseBytes, 64<<20),
 		Work:          cmp.Or(l.Work, 32_000_000),
+		ShareWork:     cmp.Or(l.ShareWork, 8_000_000),
+		ShareBytes:    cmp.Or(l.ShareBytes, 64<<20),
 		MinTTL:        cmp.Or(l.MinTTL, 2),
 	}
 }

@@ -31,6 +31,10 @@ type Machine struct {
 	changes []byte  // what it has changed, see changes.go
 	page    page    // history on its way to the store
 	session session // the one last used, on its way to the store
+	spent   expense
+
+	// spentReading is since the last tick.
+	spentReading expense
 
 	opener   opener
 	request  request
@@ -99,7 +103,9 @@ func (m *Machine) applyBatch(batch Batch, keep bool) (responses [][]byte) {
 	var ends []int
 	buffer := reuse(m.responseBuffer)
 	for author, sealed := range requests(batch.Data) {
+		start := len(buffer)
 		buffer = m.applyRequest(buffer, sealed, author, batch.Seat)
+		m.spent.bytes += int64(len(buffer) - start)
 		m.results = append(m.results, buffer[len(buffer)-pb.ChecksumSize:]...)
 		if keep {
 			ends = append(ends, len(buffer))
@@ -118,6 +124,10 @@ func (m *Machine) applyBatch(batch Batch, keep bool) (responses [][]byte) {
 
 // applyRequest appends the sealed response to a buffer.
 func (m *Machine) applyRequest(buffer, sealed []byte, author author, seat int) []byte {
+	if author == byOperator {
+		m.countWish(sealed, seat)
+		return m.appendResponse(buffer, new(pb.Response), sealed)
+	}
 	r, err := m.opener.open(sealed)
 	if err == nil && author == byReplica && r.GetExpiryVotes() != nil {
 		m.countVotes(r.GetExpiryVotes(), seat)
@@ -148,12 +158,15 @@ func (m *Machine) Read(sealed []byte) []byte {
 	if err != nil {
 		return m.appendError(nil, err, sealed)
 	}
+	m.spent = m.spentReading
 	response := m.execute(r)
 	// Timers differ between replicas, so only a read may show them.
 	if lease := response.GetLeaseTimeToLive(); lease != nil {
 		lease.Ttl = m.timeLeft(lease.Id)
 	}
-	return m.appendResponse(nil, response, sealed)
+	reply := m.appendResponse(nil, response, sealed)
+	m.spentReading = expense{m.spent.work, m.spent.bytes + int64(len(reply))}
+	return reply
 }
 
 // appendResponse uses the response up.
@@ -178,7 +191,7 @@ func (m *Machine) begin() {
 	m.loadMeta()
 	m.changes, m.results = reuse(m.changes), reuse(m.results)
 	m.page = page{rows: reuse(m.page.rows)}
-	m.session.loaded = false
+	m.session.loaded, m.spent = false, expense{}
 }
 
 func (m *Machine) finish(outcome Outcome) Outcome {

@@ -23,15 +23,17 @@ type meta struct {
 	// Eviction looks from the session at hand on for one last used by idle.
 	hand, idle int64
 
+	settings Settings
+
 	// results is a hash of every response and event.
 	results sum.Hash
 }
 
-func (t *meta) numbers() [13]*int64 {
+func (t *meta) numbers() [15]*int64 {
 	return [...]*int64{
 		&t.epoch, &t.index, &t.compacted, &t.serial, &t.chain,
 		&t.keys, &t.leases, &t.sessions, &t.dataBytes, &t.historyBytes, &t.sessionBytes,
-		&t.hand, &t.idle,
+		&t.hand, &t.idle, &t.settings.QuotaBytes, &t.settings.HistoryBytes,
 	}
 }
 
@@ -79,7 +81,7 @@ func (m *Machine) status() *pb.StatusResponse {
 		Sessions:        m.meta.sessions,
 		DataBytes:       m.meta.dataBytes,
 		HistoryBytes:    m.meta.historyBytes,
-		QuotaBytes:      m.limits.QuotaBytes,
+		QuotaBytes:      m.settings().QuotaBytes,
 		CompactRevision: max(m.meta.compacted, 0),
 	}
 }

@@ -124,5 +124,6 @@ func (m *Machine) selectRows(r *pb.HistoryRequest, start int64) (rows []row, nex
 		}
 		return true
 	})
+	m.spent.work += int64(scanned / bytesPerWork)
 	return rows, next
 }

@@ -13,7 +13,7 @@ type visitor func(key []byte, found record) bool
 
 func (m *Machine) eachCurrent(key, end []byte, visit visitor) {
 	if len(end) == 0 {
-		if found := m.current(key); found.live() {
+		if found := m.current(key); m.spend(1, len(found.encoded)/8) && found.live() {
 			visit(key, found)
 		}
 		return

@@ -58,6 +58,9 @@ func (m *Machine) applyOnce(buffer []byte, r *pb.Request, sealed []byte) []byte 
 	switch {
 	case r.Session.Epoch != uint64(m.meta.epoch):
 		return m.appendError(buffer, pb.Error_ERROR_SESSION_EPOCH, sealed)
+	case m.spent.work > m.limits.ShareWork+m.limits.Work:
+		// Merely to find a session that remembers large responses is costly.
+		return m.appendError(buffer, pb.Error_ERROR_BUSY, sealed)
 	case !m.loadSession(int64(r.Session.Id)):
 		return m.appendError(buffer, pb.Error_ERROR_SESSION_NOT_FOUND, sealed)
 	case sequence < s.floor:
@@ -69,12 +72,18 @@ func (m *Machine) applyOnce(buffer []byte, r *pb.Request, sealed []byte) []byte 
 			if !pb.Answers(first, sealed) {
 				return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, sealed)
 			}
+			if len(first) > rationBytes && m.shareIsSpent() {
+				return m.appendError(buffer, pb.Error_ERROR_BUSY, sealed)
+			}
 			return append(buffer, first...)
 		}
 	}
 	start := len(buffer)
-	buffer = m.appendResponse(buffer, m.execute(r), sealed)
-	m.keepResponse(sequence, buffer[start:])
+	response := m.execute(r)
+	refused := response.Error == pb.Error_ERROR_BUSY
+	if buffer = m.appendResponse(buffer, response, sealed); !refused {
+		m.keepResponse(sequence, buffer[start:])
+	}
 	return buffer
 }
 
@@ -88,6 +97,7 @@ func (m *Machine) bucket(number uint64) []byte {
 		return s.responses
 	}
 	responses, _ := m.store.Get(m.bucketKey(number))
+	m.spent.work += int64(len(responses) / bytesPerWork)
 	return responses
 }
 
@@ -125,6 +135,7 @@ func (m *Machine) loadSession(id int64) (found bool) {
 	}
 	m.saveSession()
 	row, _ := m.store.Get(m.key(sessions, nil, m.meta.epoch, id))
+	m.spent.work += int64(len(row) / bytesPerWork)
 	buffer := reuse(m.session.responses)
 	m.session = decodeSession(id, row)
 	m.session.responses = append(buffer, m.session.responses...)

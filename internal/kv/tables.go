@@ -18,6 +18,7 @@ const (
 	metadata    table = 'm' // nothing: the meta
 	buckets     table = 'r' // epoch, session, bucket: responses
 	sessions    table = 's' // epoch, session: a session
+	wishes      table = 'w' // seat: the settings that it votes for
 )
 
 // span is the keys of the store from from up to, and without, to.

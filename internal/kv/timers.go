@@ -47,6 +47,7 @@ const (
 // AppendVotes if leases have run out here, or else nil. The store is only read.
 func (m *Machine) Tick(elapsed time.Duration) (sealed []byte) {
 	m.begin()
+	m.spentReading = expense{}
 	t := m.Timers
 	for i := range t.timers {
 		timer := &t.timers[i]

@@ -35,6 +35,8 @@ type machine struct {
 	infancy uint16
 	// owed is what the scrubber has yet to read for this tick.
 	owed int
+
+	proposer proposer
 }
 
 func (m *machine) handle(mail any, keeper *keeper, post func(any)) {
@@ -111,6 +113,7 @@ func (m *machine) tick(tick Tick, post func(any)) {
 	if votes := m.kv.Tick(tick.Elapsed); votes != nil && m.sound() {
 		post(core.Submit{Ticket: core.Nonce(m.config.Random() | 1), Data: kv.AppendVotes(nil, votes)})
 	}
+	m.propose(post)
 }
 
 func (m *machine) apply(record *core.Record, keeper *keeper) (results []core.Result) {

@@ -36,6 +36,8 @@ type Config struct {
 
 	Random      func() uint64
 	GiveUpAfter time.Duration
+	// Settings are what this replica votes for. The group's are in its state.
+	Settings kv.Settings
 
 	Core  core.Limits
 	KV    kv.Limits

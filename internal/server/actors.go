@@ -101,6 +101,9 @@ func (s *server) runActor(ctx context.Context, actor replica.Address) {
 	pacemaker := newPacemaker()
 	defer pacemaker.Stop()
 	post := s.post
+	if actor == replica.Machine {
+		post = s.watchdog.applying(post)
+	}
 	for mail, ok := []any(nil), true; ok; mail, ok = s.next(ctx, actor, pacemaker, nil, mail) {
 		if actor == replica.Machine {
 			s.watchdog.loading.Store(slices.ContainsFunc(mail, isLoad))

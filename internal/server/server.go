@@ -55,8 +55,9 @@ func replicaConfig(c *config.Config) *replica.Config {
 		Checkpoints: disk.OS(filepath.Join(c.DataDir, CheckpointDirectory)),
 		Marks:       disk.Direct(filepath.Dir(c.Mark)), MarkName: filepath.Base(c.Mark),
 		Random: rand.Uint64, GiveUpAfter: c.GiveUpAfter,
+		Settings: kv.Settings{QuotaBytes: c.Quota, HistoryBytes: c.History},
+
 		Core:  core.DefaultLimits,
-		KV:    kv.Limits{QuotaBytes: c.Quota, HistoryBytes: c.History},
 		Store: store.Options{ChunkSize: store.DefaultChunkSize, OffHeap: true},
 	}
 }

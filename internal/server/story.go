@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/shelf"
 	"github.com/keelhaul/keelhaul/internal/store"
 )
@@ -51,13 +52,15 @@ var lines = map[any]line{
 	kindEpoch:   {slog.LevelWarn, "a new epoch has begun"},
 	kindTrouble: {slog.LevelError, "trouble with the disk"},
 
+	replica.NoteOverruled: {slog.LevelWarn, "its quota or history is not the group's, which hold until a majority is configured alike"},
+
 	core.StateStarting:   {slog.LevelInfo, "reading its disk and listening to the others"},
 	core.StateIsolated:   {slog.LevelWarn, "hears no majority, so refuses requests"},
 	core.StateDoubt:      {slog.LevelWarn, "in doubt: a confirmed write may be only on an absent replica"},
 	core.StateResetting:  {slog.LevelInfo, "agreeing on a new epoch"},
 	core.StateRepairing:  {slog.LevelInfo, "fetching what it lacks from the others"},
 	core.StateElecting:   {slog.LevelInfo, "waiting for an election"},
-	core.StateCatchingUp: {slog.LevelInfo, "replaying the log"},
+	core.StateCatchingUp: {slog.LevelInfo, "loading its state and replaying the log"},
 	core.StateJoining:    {slog.LevelInfo, "waiting to be admitted as a voter"},
 	core.StateServing:    {slog.LevelInfo, "serving"},
 

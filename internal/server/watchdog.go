@@ -63,6 +63,19 @@ func (w *watchdog) watch(c *replica.Config) *replica.Config {
 	return c
 }
 
+// applying makes each entry count as work. A mailbox full of costly ones keeps the
+// machine from its ticks, and would do the same to each worker that replayed them.
+func (w *watchdog) applying(post func(any)) func(any) {
+	var position uint64
+	return func(mail any) {
+		if progress, ok := mail.(core.Progress); ok && progress.Stamp.Position != position {
+			position = progress.Stamp.Position
+			w.fed(replica.Machine)
+		}
+		post(mail)
+	}
+}
+
 // errDamaged ends a worker for damage that only its successor will be free of.
 var errDamaged = errors.New("the memory is damaged")
 

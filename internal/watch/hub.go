@@ -226,7 +226,7 @@ func (h *Hub) read(ctx context.Context, request *v1.Request) (*v1.Response, erro
 			if err == nil && response.Error == v1.Error_ERROR_COMPACTED {
 				return response, nil
 			}
-			if err == nil {
+			if err == nil && response.Error != v1.Error_ERROR_BUSY {
 				return response, response.Err()
 			}
 		}

@@ -31,6 +31,7 @@ var errorTexts = map[Error]string{
 	Error_ERROR_FUTURE_REVISION:     "revision is in the future",
 	Error_ERROR_NO_SPACE:            "data would exceed the quota",
 	Error_ERROR_TOO_MUCH_WORK:       "request would return or change too much at once; narrow its range or set a limit",
+	Error_ERROR_BUSY:                "too many large requests at once; try again",
 	Error_ERROR_NOT_A_NUMBER:        "value is not a 64-bit decimal number",
 	Error_ERROR_OVERFLOW:            "counter would overflow",
 	Error_ERROR_LEASE_NOT_FOUND:     "lease not found",

@@ -62,6 +62,9 @@ const (
 	// The session no longer remembers this sequence number, or remembers it for
 	// a different request.
 	Error_ERROR_SESSION_FORGOTTEN Error = 22
+	// Other requests in the same batch took all the time or memory that it may
+	// have. This copy was not executed. Send it again after a pause.
+	Error_ERROR_BUSY Error = 23
 )
 
 // Enum value maps for Error.
@@ -90,6 +93,7 @@ var (
 		20: "ERROR_SESSION_EPOCH",
 		21: "ERROR_SESSION_NOT_FOUND",
 		22: "ERROR_SESSION_FORGOTTEN",
+		23: "ERROR_BUSY",
 	}
 	Error_value = map[string]int32{
 		"ERROR_NONE":                0,
@@ -115,6 +119,7 @@ var (
 		"ERROR_SESSION_EPOCH":       20,
 		"ERROR_SESSION_NOT_FOUND":   21,
 		"ERROR_SESSION_FORGOTTEN":   22,
+		"ERROR_BUSY":                23,
 	}
 )
 
@@ -1746,7 +1751,7 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"lostLeases\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end*\xb6\x04\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end*\xc6\x04\n" +
 	"\x05Error\x12\x0e\n" +
 	"\n" +
 	"ERROR_NONE\x10\x00\x12\x12\n" +
@@ -1772,7 +1777,9 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x19ERROR_LEASE_TTL_TOO_LARGE\x10\x13\x12\x17\n" +
 	"\x13ERROR_SESSION_EPOCH\x10\x14\x12\x1b\n" +
 	"\x17ERROR_SESSION_NOT_FOUND\x10\x15\x12\x1b\n" +
-	"\x17ERROR_SESSION_FORGOTTEN\x10\x16B9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
+	"\x17ERROR_SESSION_FORGOTTEN\x10\x16\x12\x0e\n" +
+	"\n" +
+	"ERROR_BUSY\x10\x17B9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
 
 var (
 	file_keelhaul_v1_request_proto_rawDescOnce sync.Once

@@ -1,0 +1,68 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+)
+
+// Settings are the limits that an operator chooses. They decide outcomes, so a
+// replica's configuration must not reach Apply: the log would replay differently
+// after an edit. The group's are in the state, and each replica only votes for
+// its own. A zero field stands for the one in Limits.
+//
+// Invariant: the group's settings are those that a majority is configured with,
+// if there are such, and a seat has a vote on record only while it wants others.
+// Restored: each replica votes whenever the state misrepresents it.
+type Settings struct {
+	QuotaBytes, HistoryBytes int64
+}
+
+func (m *Machine) orDefaults(s Settings) Settings {
+	return Settings{cmp.Or(s.QuotaBytes, m.limits.QuotaBytes), cmp.Or(s.HistoryBytes, m.limits.HistoryBytes)}
+}
+
+// settings are the group's.
+func (m *Machine) settings() Settings { return m.orDefaults(m.meta.settings) }
+
+func (s Settings) encode() []byte { return appendNumbers(nil, s.QuotaBytes, s.HistoryBytes) }
+
+// Propose returns the data of a batch by which a seat votes for its own settings,
+// or nil if the state says so already. It also returns the group's settings, and
+// whether they are the seat's. The store is only read.
+func (m *Machine) Propose(seat int, own Settings) (data []byte, group Settings, agreed bool) {
+	m.begin()
+	own, group = m.orDefaults(own), m.settings()
+	recorded, found := m.store.Get(m.key(wishes, nil, int64(seat)))
+	if !found {
+		recorded = group.encode()
+	}
+	if wish := own.encode(); !bytes.Equal(recorded, wish) {
+		data = appendBytes(binary.AppendUvarint(nil, uint64(byOperator)), wish)
+	}
+	return data, group, own == group
+}
+
+// countWish records a seat's vote, and adopts what a majority has now voted for.
+func (m *Machine) countWish(encoded []byte, seat int) {
+	in := reader{rest: encoded}
+	wish := Settings{in.number(), in.number()}
+	if wish.QuotaBytes <= 0 || wish.HistoryBytes <= 0 || seat < 0 || seat >= m.limits.Seats {
+		return
+	}
+	if wish == m.settings() {
+		m.store.Delete(m.key(wishes, nil, int64(seat)))
+		return
+	}
+	m.store.Put(m.key(wishes, nil, int64(seat)), encoded)
+	votes := 0
+	for voter := range m.limits.Seats {
+		if recorded, _ := m.store.Get(m.key(wishes, nil, int64(voter))); bytes.Equal(recorded, encoded) {
+			votes++
+		}
+	}
+	if votes > m.limits.Seats/2 {
+		m.meta.settings = wish
+		m.drop(wishes.all())
+	}
+}

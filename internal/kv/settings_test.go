@@ -1,0 +1,45 @@
+package kv
+
+import "testing"
+
+// vote has each seat propose its quota, and returns how many had to.
+func (r rig) vote(quotas ...int64) (votes int) {
+	for seat, quota := range quotas {
+		if data, _, _ := r.Propose(seat, Settings{QuotaBytes: quota}); data != nil {
+			r.Apply([]Batch{{seat, data}}, 0)
+			votes++
+		}
+	}
+	return votes
+}
+
+func TestSettingsFollowTheMajorityAndThenRest(t *testing.T) {
+	r := newRig(t, Limits{Seats: 3, QuotaBytes: 100})
+	for _, step := range []struct {
+		story  string
+		quotas []int64
+		want   int64
+	}{
+		{"nothing is configured", []int64{0, 0, 0}, 100},
+		{"one differs", []int64{200, 0, 0}, 100},
+		{"all differ", []int64{200, 300, 400}, 100},
+		{"they take their votes back", []int64{0, 0, 0}, 100},
+		{"a vote that was taken back does not count", []int64{0, 200, 0}, 100},
+		{"a majority agrees", []int64{0, 200, 200}, 200},
+		{"and goes back", []int64{0, 0, 200}, 100},
+		{"a stranger has no vote", []int64{0, 0, 200, 200}, 100},
+	} {
+		r.vote(step.quotas...)
+		r.vote(step.quotas...)
+		if got, again := r.totals().QuotaBytes, r.vote(step.quotas[:3]...); got != step.want || again != 0 {
+			t.Fatalf("%s: the quota is %d, and %d vote again", step.story, got, again)
+		}
+	}
+}
+
+func TestSettingsOutliveAReset(t *testing.T) {
+	r := newRig(t, Limits{})
+	r.vote(40)
+	r.Reset(Reset{Epoch: 2, Index: 100}) // with no horizon, it mends
+	r.expect(put("key", "more than fits"), "NO_SPACE")
+}
