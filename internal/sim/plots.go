@@ -34,7 +34,7 @@ var plots = []plot{
 	{"the disks are full for a long time", fullDisks},
 }
 
-// stalePromise freezes a candidate one vote short. Its voters are wiped and join
+// stalePromise freezes a candidate one vote short. Its voters forget it and join
 // the old leader, and it wakes to find the vote that it lacked.
 func stalePromise(s *storm, leader *node, rest []*node) {
 	var candidate *node
@@ -52,7 +52,7 @@ func stalePromise(s *storm, leader *node, rest []*node) {
 	}
 	s.roundTrips()
 	s.stage(with(with(rest, leader), voters...)...)
-	s.spoil(wipe, voters...)
+	s.spoil(pick(s.Group, wipe, wipe, oldMark), voters...)
 	s.healed(3 * time.Second)
 	s.stage(with(with(rest[1:], leader), voters...)...)
 	s.writes(time.Second, leader)
@@ -88,6 +88,9 @@ func thinMajority(s *storm, leader *node, rest []*node) {
 	s.Run(s.between(0, pick(s.Group, 50*time.Millisecond, time.Second)))
 	s.stage(with(rest[s.majority()-1:], rest[0])...)
 	s.spoil(pick(s.Group, pick(s.Group, losses...), loseData, oldMark), rest[0])
+	if s.chance(0.5) {
+		rest[0].diskDelay = s.between(100*time.Millisecond, time.Second)
+	}
 	s.Run(s.between(time.Second, 3*time.Second))
 }
 

@@ -12,6 +12,7 @@ import (
 var ruins = []plot{
 	{"a majority is wiped while the rest are loading", lateSurvivors},
 	{"a reset is abandoned", abandonedReset},
+	{"a blank replica stands for a reset, and its grounds vanish", blankCandidate},
 	{"every replica has a digest of its own", splitDigests},
 }
 
@@ -103,6 +104,18 @@ func abandonedReset(s *storm, _ *node, _ []*node) {
 	if leader := s.settle(); leader != nil && s.writes(time.Second, leader) && s.clients.newest.epoch != epoch {
 		s.fail("epoch %d was serving, and the return of a replica ended it", epoch)
 	}
+}
+
+// blankCandidate may win an ordinary election, and lead without being a voter.
+func blankCandidate(s *storm, _ *node, _ []*node) {
+	lacking := s.nodes[:s.majority()]
+	s.stage(lacking...)
+	s.spoil(wipe, lacking[0])
+	s.spoil(loseData, lacking[1:]...)
+	s.load(0)
+	s.cue(bound, func(_ *node, mail any) bool { return stands(mail) })
+	s.stage(s.nodes...)
+	s.settle()
 }
 
 // splitDigests leaves the leader's pulse beating, and no digest with a majority.
