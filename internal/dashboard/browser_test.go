@@ -106,13 +106,13 @@ func TestPageFollowsAGroupThroughDoubtAndAReset(t *testing.T) {
 		}
 	}()
 	defer stop()
-	b.sees("calm", "3 of 3 replicas are whole", "as seen from r1", "index 2", "half under", "elected leader")
+	b.sees("calm", "3 of 3 replicas are whole", "as seen from r1", "Index\n2", "half under", "elected leader")
 	stop()
 
 	restart := group.Kill(2)
 	b.sees("absent", "Serving, while r3 does not answer")
 	ruin(1)()
-	b.sees("doubt", "In doubt: waiting for r3", "r2 its mark is missing or damaged")
+	b.sees("doubt", "In doubt: waiting for r3", "r2 · its mark is missing or damaged")
 	restart()
 	b.sees("healed", "3 of 3 replicas are whole", "admitted as a voter")
 

@@ -88,8 +88,8 @@ function showFigures(head) {
   const figure = (label, value, ...rest) => element("div", "", small(label), element("b", "", value), ...rest);
   const now = samples.at(-1) ?? {};
   show("figures",
-    figure("Leader", head.leader || "none", small(`${bytes(head.state_bytes)} of state, with its history`)),
-    figure("Epoch", `${head.epoch}`, small(`index ${head.index}`)),
+    figure("Leader", head.leader || "none", figure("State, with its history", bytes(head.state_bytes))),
+    figure("Epoch", `${head.epoch}`, figure("Index", `${head.index}`)),
     figure("Requests a second", now.rate === undefined ? "–" : number(now.rate), small(`${number(now.unanswered ?? 0)} refused or failed`), chart("rate")),
     figure("99% of batches wait under", now.tail ? wait(now.tail) : "–", small(now.median ? `half under ${wait(now.median)}` : "none to time"), chart("tail")));
 }
@@ -100,11 +100,11 @@ function card({ name, status: s }, head) {
   const bar = (value, max) => Object.assign(element("progress", ""), { max: max || 1, value });
   const details = {
     // Only what is damaged is fetched, so a repair may end well before its bar does.
-    repairing: () => [small(`${bytes(s.fetched)} fetched`), small(`state: ${bytes(head.state_bytes)}`), bar(s.fetched, head.state_bytes)],
-    "catching-up": () => [small(`${plural(Math.max(head.position - s.position, 0), "position")} behind`)],
+    repairing: () => [small(`${bytes(s.fetched)} fetched; the state is ${bytes(head.state_bytes)}`), bar(s.fetched, head.state_bytes)],
+    "catching-up": () => [small(s.position ? `${number(Math.max(head.position - s.position, 0))} behind` : "loading its state")],
     doubt: () => [small(`waits for ${list(s.absent ?? [], "disjunction")}`)],
     isolated: () => [small(`cannot hear ${list(s.absent ?? [], "disjunction")}`)],
-  }[s.state]?.() ?? [small(`position ${number(s.position)}`), small(s.repair_bytes > 0 && `${bytes(s.repair_bytes)} fetched in all`)];
+  }[s.state]?.() ?? [small(`position ${number(s.position)}`), small(s.position > 0 && `digest ${s.digest.slice(0, 8)}`)];
   const tone = { serving: "good", doubt: "bad", isolated: "bad" }[s.state] ?? "busy";
   return element("li", tone, title, element("p", "", s.state.replace("-", " ")), ...details);
 }
@@ -139,11 +139,11 @@ function showTimeline(heard, resets) {
   for (const r of resets ?? []) {
     // An epoch's number is the group's clock, in seconds, when it opened.
     const line = lines.find(l => l.kind === "epoch" && l.detail === `epoch ${r.epoch}`) ?? lines[lines.push({ at: r.epoch * 1000 }) - 1];
-    Object.assign(line, { names: [`Epoch ${r.epoch}`], text: "began", detail: loss(r), tone: r.lossy ? "bad" : "note" });
+    Object.assign(line, { names: [`Epoch ${r.epoch}`], text: r.lossy ? "may have lost confirmed writes" : "began", detail: loss(r), tone: r.lossy ? "bad" : "note" });
   }
   const when = at => Date.now() - at < 864e5 ? new Date(at).toLocaleTimeString("en-GB") : new Date(at).toLocaleDateString("en-GB", { dateStyle: "medium" });
   show("timeline", ...lines.sort((a, b) => b.at - a.at).filter((l, i) => i < shownLines || l.tone === "bad").map(l =>
-    element("li", l.tone, element("time", "", when(l.at)), element("div", "", element("b", "", l.names.join(" ")), " ", l.text, small(l.detail)))));
+    element("li", l.tone, element("time", "", when(l.at)), element("div", "", element("b", "", l.names.join(" ")), " · ", l.text, small(l.detail)))));
 }
 
 function draw({ self, replicas, resets }) {
