@@ -56,7 +56,7 @@ func (r *Replica) leaderHeard() bool {
 
 // listen decides when the word of a replica that has just started begins to
 // count. Its disk may have gone back in time without a trace, so it first hears
-// a leader or everybody within reach, and takes the best log that they have.
+// everybody within reach, and takes the best log that they have.
 func (r *Replica) listen() {
 	d := &r.disk
 	d.awake.up()
@@ -67,14 +67,14 @@ func (r *Replica) listen() {
 	if d.listened || !d.reported {
 		return
 	}
-	// A replica that knows no ballot always waits out the second, so that a group
-	// that is wiped twice cannot take two epochs from one reading of the clock.
+	// A leader at work is no reason to stop listening: it may have been deposed by
+	// this very replica. And one that knows no ballot always waits out the second, so
+	// that a group that is wiped twice cannot take two epochs from one reading of the clock.
 	waited := d.awake > absence+statusEvery
-	if r.leaderHeard() {
-		d.listened = !r.peers[r.promised().Seat].status.Tip.Point().above(tip)
-	} else if waited || present == r.all() && tip.Position != 0 {
+	if waited || present == r.all() && tip.Position != 0 {
 		starting := r.where(func(_ Seat, p *peer) bool { return p.status.Condition == Starting })
-		d.listened = r.settled() && (starting&present == 0 || d.awake > grace)
+		current := r.leaderHeard() && !r.peers[r.promised().Seat].status.Tip.Point().above(tip)
+		d.listened = (current || r.settled()) && (starting&present == 0 || d.awake > grace || current && waited)
 	}
 	// A replica with no vote has nothing to be careful with.
 	d.listened = d.listened || waited && !d.mark.Voter

@@ -79,8 +79,9 @@ func (r *Replica) admit(e *Entry) {
 	}
 }
 
-// saveBytes is how much log a checkpoint is worth.
-func (r *Replica) saveBytes() uint64 { return max(r.config.SaveBytes, min(r.machine.Size, 1<<40)/8) }
+// saveBytes is how much log a checkpoint is worth. Less log is replayed sooner
+// after a restart; more of it lets a checkpoint write each hot chunk once.
+func (r *Replica) saveBytes() uint64 { return max(r.config.SaveBytes, min(r.machine.Size, 1<<40)/20) }
 
 // newestSaved returns the checkpoint last ordered, if a majority has signed for
 // one root, and those who have.
@@ -130,7 +131,7 @@ func (r *Replica) checkpointDue(e *Entry) bool {
 // would otherwise chase one after another and never get any.
 func (r *Replica) keepsBase(e *Entry) bool {
 	behind := r.where(func(_ Seat, p *peer) bool { return p.status.Tip.Position < e.Base.Position && !p.status.Astray })
-	return behind&r.present() != 0 && e.Weight < 3*r.saveBytes() && e.Position-e.Base.Position < uint64(r.config.Log/8*5)
+	return behind&r.present() != 0 && e.Weight < 3*r.saveBytes()+8*r.config.SaveBytes && e.Position-e.Base.Position < uint64(r.config.Log/8*5)
 }
 
 // orderCheckpoint has every replica save the state after this entry. There is
