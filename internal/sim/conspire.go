@@ -16,14 +16,14 @@ type plot struct {
 	play func(s *storm, leader *node, rest []*node)
 }
 
-// conspire plays a few plots that must cost nothing, and sometimes one that may.
+// conspire plays a few plots that must cost nothing, and mostly one that may.
 func (s *storm) conspire() {
 	s.calm = true
 	for range 5 {
 		s.perform(pick(s.Group, plots...))
 		s.forbid(core.NoteEvicted, core.NoteRestarted, core.NoteAnchorLost, core.NoteRecordLost)
 	}
-	if s.chance(0.5) {
+	if s.chance(0.8) {
 		s.settle()
 		s.referee.strict = false
 		s.perform(pick(s.Group, ruins...))

@@ -52,7 +52,7 @@ func stalePromise(s *storm, leader *node, rest []*node) {
 	}
 	s.roundTrips()
 	s.stage(with(with(rest, leader), voters...)...)
-	s.spoil(pick(s.Group, wipe, wipe, oldMark), voters...)
+	s.spoil(pick(s.Group, wipe, wipe, wipe, oldMark), voters...)
 	s.healed(3 * time.Second)
 	s.stage(with(with(rest[1:], leader), voters...)...)
 	s.writes(time.Second, leader)

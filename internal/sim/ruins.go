@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core"
@@ -22,10 +23,9 @@ func lateSurvivors(s *storm, leader *node, _ []*node) {
 	const key = "witness"
 	put := s.put(leader, key)
 	s.load(0)
-	if !s.RunUntil(time.Second, func() bool { return put.outcome == answered && s.agrees() }) {
+	if !s.RunUntil(time.Second, func() bool { return put.outcome == answered && s.agreesOnDisk() }) {
 		return
 	}
-	s.Run(50 * time.Millisecond)
 	cast := s.some(len(s.nodes))
 	wiped, survivors := cast[:s.majority()], cast[s.majority():]
 	for _, n := range survivors {
@@ -58,6 +58,12 @@ func lateSurvivors(s *storm, leader *node, _ []*node) {
 	}
 }
 
+// agreesOnDisk adds that every disk has the state: a replica applies what others
+// have made durable, without waiting for its own.
+func (g *Group) agreesOnDisk() bool {
+	return g.agrees() && !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.view().Durable })
+}
+
 const year = core.Time(365 * 24 * time.Hour / time.Microsecond)
 
 // abandonedReset freezes a reset's candidate before or after its opening entry.
@@ -67,8 +73,7 @@ func abandonedReset(s *storm, _ *node, _ []*node) {
 	cast := s.some(len(s.nodes))
 	lacking, absent, opened := cast[:s.majority()], cast[s.majority():], s.chance(0.5)
 	s.load(0)
-	s.RunUntil(time.Second, s.agrees)
-	s.Run(50 * time.Millisecond)
+	s.RunUntil(time.Second, s.agreesOnDisk)
 	s.stage(lacking...)
 	s.spoil(loseData, lacking...)
 	var candidate *node
