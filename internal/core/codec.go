@@ -294,7 +294,7 @@ func (w *Word) code(c *coder) {
 
 func (s *Status) code(c *coder) {
 	number(c, &s.Incarnation)
-	c.flags(&s.Voter, &s.Alarm, &s.Leaderless, &s.Able, &s.Busy, &s.Astray, &s.Accepting, &s.Cornered)
+	c.flags(&s.Voter, &s.Alarm, &s.Leaderless, &s.Able, &s.Busy, &s.Astray, &s.Accepting, &s.Cornered, &s.Stalled)
 	number(c, &s.Condition)
 	number(c, &s.Asked)
 	number(c, &s.Rivals)

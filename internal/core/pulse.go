@@ -62,6 +62,8 @@ type Status struct {
 	Seal, Ahead Seal
 	// Holding is its signature on Saved.
 	Holding Signature
+	// Stalled is set while its disk takes no writes. It only explains an outage.
+	Stalled bool
 }
 
 // Stance is the part of a status whose change is news.
@@ -164,7 +166,7 @@ func (r *Replica) pulse(ticked bool) {
 		status = &Status{
 			Stance: stance, Clock: r.clock, Promise: mark.Promise, Head: mark.Head.Point(),
 			Tip: *r.log.tip(), Best: *r.best(), Reach: r.reach(), Seal: mark.Seal, Ahead: r.seals.ahead,
-			Holding: r.config.Notary.sign(forCheckpoint, &stance.Saved),
+			Holding: r.config.Notary.sign(forCheckpoint, &stance.Saved), Stalled: r.stalled(),
 		}
 		me.status = *status
 	}

@@ -33,6 +33,8 @@ type View struct {
 	// Absent is the seats that it does not hear, and Willing those that answer
 	// promptly and take requests.
 	Absent, Willing Seats
+	// Stalled is the seats that say that their disks take no writes.
+	Stalled Seats
 	// Ahead is a majority that has applied much more than this replica, if there
 	// is one. Any of them would answer a request sooner.
 	Ahead Seats
@@ -60,6 +62,7 @@ func (r *Replica) View() View {
 		Willing: r.live() & r.where(func(_ Seat, p *peer) bool { return p.status.Accepting }),
 		Log:     len(r.log.chain) + len(r.log.strays), Backlog: float64(r.log.tip().Weight) / float64(r.saveBytes()),
 	}
+	v.Stalled = r.present() & r.where(func(_ Seat, p *peer) bool { return p.status.Stalled })
 	ahead := r.where(func(_ Seat, p *peer) bool {
 		return p.latestAge < patience && p.latest.Position > v.Applied.Position+uint64(r.config.Window/2)
 	})

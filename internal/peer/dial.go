@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -45,7 +46,11 @@ func (n *Network) keepUp(ctx context.Context, l *link) {
 		// A peer that is not running is ordinary, and the failure detector's news.
 		if l.lane == Control && !errors.Is(err, syscall.ECONNREFUSED) && time.Since(complained) > time.Minute {
 			complained = time.Now()
-			logger.Info("link is down", "reason", err)
+			if errors.As(err, new(x509.UnknownAuthorityError)) {
+				logger.Warn("the replica at this peer's address has another group's keys", "reason", err)
+			} else {
+				logger.Info("link is down", "reason", err)
+			}
 		}
 		select {
 		case <-ctx.Done():

@@ -91,7 +91,7 @@ func (f *front) Submit(request backend.Request, done func(backend.Reply, error))
 }
 
 func (f *front) enqueue(request backend.Request, done func(backend.Reply, error)) (first bool, err error) {
-	if view := f.server.view.Load(); view.State == core.StateIsolated || view.State == core.StateDoubt {
+	if view := f.server.view.Load(); view.State == core.StateIsolated || view.State == core.StateDoubt || f.stalled(view) {
 		return false, fmt.Errorf("%w: %w", backend.ErrRefused, f.Ready())
 	}
 	f.mu.Lock()
@@ -331,12 +331,19 @@ func (f *front) Ready() error {
 		return fmt.Errorf("in doubt: a confirmed write may be only on replicas that are absent; waiting for one of %v", view.Absent)
 	case view.State == core.StateIsolated:
 		return fmt.Errorf("isolated: no majority is within reach; %v cannot be heard", view.Absent)
+	case f.stalled(view):
+		return fmt.Errorf("the disks of %v are full or failing, so no majority can write", view.Stalled)
 	case view.Leader == core.Ballot{} || view.State == core.StateResetting:
 		return fmt.Errorf("%s: there is no leader", view.State)
 	case view.Willing.Count() <= len(f.server.config.Replicas)/2:
 		return fmt.Errorf("%s: no majority has caught up yet", view.State)
 	}
 	return nil
+}
+
+// stalled reports whether it is for want of disks that there is no leader.
+func (f *front) stalled(view *core.View) bool {
+	return view.Leader == core.Ballot{} && view.Stalled != 0 && (view.Stalled|view.Absent).Count() > len(f.server.config.Replicas)/2
 }
 
 // Group implements [backend.Backend].

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/core"
 )
 
 func (m *member) awaitQuota(want int64) {
@@ -72,5 +75,16 @@ func TestCrowdOfWideRequestsIsServedInTurn(t *testing.T) {
 	running.Wait()
 	if got, err := theirs.Get(t.Context(), "count"); err != nil || string(got.Kvs[0].Value) != fmt.Sprint(crowd) {
 		t.Fatal(got, err)
+	}
+}
+
+func TestFullDisksAreNamedInTheRefusal(t *testing.T) {
+	s := &server{config: newGroup(t, 3)[0].Config}
+	for stalled, refused := range map[core.Seats]bool{0b010: false, 0b110: true} {
+		s.view.Store(&core.View{State: core.StateElecting, Stalled: stalled})
+		_, err := newFront(s).enqueue(backend.Request{}, nil)
+		if errors.Is(err, backend.ErrRefused) != refused || refused && !strings.Contains(err.Error(), "disks of {r2 r3} are full") {
+			t.Errorf("%v: %v", stalled, err)
+		}
 	}
 }
