@@ -8,7 +8,7 @@ import (
 )
 
 // chunkRecords is the number of records above which a chunk splits.
-const chunkRecords = 32
+const chunkRecords = 64
 
 // Put sets the value of a key. It keeps neither argument, and either may be
 // bytes that Get or Scan just returned.
@@ -19,13 +19,13 @@ func (s *Store) Put(key, value []byte) {
 	defer s.catch()
 	c := s.find(key, new(chunk))
 	old, at := c.seek(key)
-	count := 0
+	count := 0 // matters only if it rises
 	if !old.is(key) {
 		old, count = record{}, c.count()+1
 	}
 	s.scratch[1] = appendPair(s.scratch[1][:0], key, value)
 	pair := s.scratch[1]
-	if s.weigh(len(c.data)-old.size+len(pair), count) <= s.chunkSize {
+	if growth := len(pair) - old.size; growth <= 0 || s.weigh(len(c.data)+growth, count) <= s.chunkSize {
 		s.splice(c, at, at+old.size, pair)
 		return
 	}
