@@ -48,8 +48,11 @@ func (r *Replica) onProgress(p *Progress) {
 			r.forgetStamps()
 		}
 		// A state never goes back, or changes in place, within one life.
-		m.wrong = m.wrong || p.Loaded && (p.Stamp.Position <= m.Stamp.Position && p.Stamp != m.Stamp ||
-			p.Stamp.Position == m.Stamp.Position+1 && p.Before != m.Stamp.Root)
+		if p.Loaded && (p.Stamp.Position <= m.Stamp.Position && p.Stamp != m.Stamp ||
+			p.Stamp.Position == m.Stamp.Position+1 && p.Before != m.Stamp.Root) {
+			r.note(NoteStateDamaged, "it changed by itself at position %d", m.Stamp.Position)
+			m.wrong = true
+		}
 	}
 	if p.Stamp != m.Stamp {
 		m.idle = 0

@@ -24,6 +24,10 @@ type office struct {
 	// it leaves that to others after a failure.
 	eligible, rest ticks
 	canvass        Certificate
+	// backed is the one ballot that it endorses, for as long as backing lasts, so
+	// that two who stand at the same moment are not both certified.
+	backed  Ballot
+	backing ticks
 
 	tenure Signature
 	// idle is the time since the last progress, and lonely without a majority.
@@ -91,8 +95,25 @@ func (r *Replica) endorses(b Ballot) bool {
 	return r.grounds.ripe && b.Era > floor.Era && b.Era+skew-r.nextEra() <= 2*skew
 }
 
+// back chooses whom to endorse: the first seat that asks, and may.
+func (r *Replica) back() {
+	o, live := &r.office, r.live()
+	for seat := range r.size() {
+		ballot := r.peers[seat].status.Canvass
+		if seat == r.self() {
+			ballot = o.canvass.Ballot
+		}
+		if o.backing == 0 && ballot.Seat == seat && live.Has(seat) && r.endorses(ballot) {
+			if o.backed != ballot {
+				r.owe(1 << seat)
+			}
+			o.backed, o.backing = ballot, stagger+1
+		}
+	}
+}
+
 func (r *Replica) endorsement(seat Seat) Signature {
-	if ballot := &r.peers[seat].status.Canvass; ballot.Seat == seat && r.endorses(*ballot) {
+	if ballot := &r.office.backed; ballot.Seat == seat && r.office.backing > 0 && r.endorses(*ballot) {
 		return r.config.Notary.sign(forBallot, ballot)
 	}
 	return Signature{}
@@ -119,6 +140,8 @@ func (r *Replica) campaign(ticked bool) {
 	o := &r.office
 	if o.tenure == (Signature{}) {
 		r.canvass(ticked)
+		r.back()
+		r.stand()
 	}
 	if !r.candidate() {
 		return
@@ -155,9 +178,18 @@ func (r *Replica) canvass(ticked bool) {
 		ballot.Nonce = r.nonce()
 		o.canvass.Ballot = ballot
 	}
-	r.config.Notary.Endorse(&o.canvass)
+}
+
+// stand makes a candidate of a replica whose ballot a majority has endorsed.
+func (r *Replica) stand() {
+	o := &r.office
+	if o.canvass.Ballot == (Ballot{}) {
+		return
+	}
+	o.canvass.Signatures[r.self()] = r.endorsement(r.self())
 	certificate := o.canvass
-	if r.promise(&certificate); r.promised() == ballot {
+	if ballot := certificate.Ballot; ballot.above(r.promised()) && r.validCertificate(&certificate) {
+		r.promise(&certificate)
 		o.tenure = r.config.Notary.sign(forOffice, &Point{Ballot: ballot})
 		o.witnesses = r.grounds.witnesses
 	}
@@ -184,6 +216,7 @@ func (r *Replica) voters(test func(*Word) bool) Seats {
 func (r *Replica) tickOffice() {
 	o := &r.office
 	o.rest.down(term)
+	o.backing.down(stagger + 1)
 	o.trust.down(patience)
 	if o.vacant.up(); o.trust > 0 {
 		o.vacant = 0

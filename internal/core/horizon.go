@@ -26,7 +26,11 @@ func (r *Replica) keepTime(clock Time) {
 		clocks = append(clocks, r.peers[seat].status.Clock)
 	}
 	slices.Sort(clocks)
-	r.median, r.clocks = clocks[(len(clocks)-1)/2], len(clocks)
+	median := clocks[(len(clocks)-1)/2]
+	if r.clocks = len(clocks); r.clocks < r.majority() {
+		median = max(median, r.median) // too few to bring the horizon nearer
+	}
+	r.median = median
 }
 
 func (r *Replica) now() Time { return min(max(r.median, Built), Built+50*year) }

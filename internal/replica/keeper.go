@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -143,7 +144,9 @@ func (k *keeper) load(root sum.Hash, old *store.Store) (*store.Store, error) {
 	if root == (sum.Hash{}) {
 		root = store.EmptyRoot()
 	}
-	return k.shelf.Load(root, old, k.config.Store)
+	loaded, err := k.shelf.Load(root, old, k.config.Store)
+	// If it fell over, the disk is not to blame, and the old store may be.
+	return loaded, cmp.Or(k.shelf.Err(), err)
 }
 
 func (k *keeper) close() {
