@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -215,11 +214,7 @@ func (g *stage) ForgeState(nodes []*node, edit func(i int, s *store.Store)) {
 			return
 		}
 		spared, n.mailboxes[replica.Machine] = spared.With(n.seat), nil
-		field := reflect.ValueOf(n.replica).Elem().FieldByName("machine")
-		machine := reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface()
-		s := find[store.Store](machine)
-		edit(slices.Index(nodes, n), s)
-		find[core.Stamp](machine).Root = s.Root()
+		n.forgeState(func(s *store.Store) { edit(slices.Index(nodes, n), s) })
 	}
 }
 
