@@ -170,7 +170,9 @@ func (r *region) settle(ctx context.Context) (Report, error) {
 		}
 	}
 	// Left to expire, the leases would all do so in the middle of the next run.
-	// That is only a courtesy, so a failure does not spoil this one.
+	// That is only a courtesy, so a failure does not spoil this one, nor is it worth waiting long for.
+	ctx, cancel := context.WithTimeout(ctx, 4*time.Second)
+	defer cancel()
 	_ = r.each(ctx, "revoke", len(r.leases), 256, func(ctx context.Context, controller int) error {
 		return r.driver.Revoke(ctx, controller, r.leases[controller].id.Load())
 	})

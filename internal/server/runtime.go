@@ -27,7 +27,7 @@ func shareCores(c *config.Config) {
 	}
 	if neighbours > 1 && os.Getenv("GOMAXPROCS") == "" {
 		cores := runtime.GOMAXPROCS(0)
-		runtime.GOMAXPROCS(min(cores, max(4, cores/neighbours+1)))
+		runtime.GOMAXPROCS(min(cores, max(3, cores/neighbours)))
 	}
 }
 
