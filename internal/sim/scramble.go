@@ -60,7 +60,11 @@ func parts(v reflect.Value, only func(n int) int, visit func(reflect.Value)) {
 			visit(reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Elem())
 		})
 	case reflect.Array, reflect.Slice:
-		each(v.Len(), func(i int) { visit(v.Index(i)) })
+		each(v.Len(), func(i int) {
+			if i < v.Len() { // an element may lead back here, and shorten it
+				visit(v.Index(i))
+			}
+		})
 	case reflect.Pointer:
 		if !v.IsNil() {
 			visit(v.Elem())
