@@ -64,11 +64,13 @@ func stalePromise(s *storm, leader *node, rest []*node) {
 // leaves it alone with that leader and those who missed the change.
 func deposedLeader(s *storm, leader *node, rest []*node) {
 	usurpers, blank := rest[:s.majority()], rest[0]
+	s.load(0) // or the clients' seals would tell the leader of its fall
 	s.stage(usurpers...)
 	s.writes(2*time.Second, usurpers...)
 	s.stage(blank)
 	s.spoil(wipe, blank)
-	s.Run(s.between(0, 200*time.Millisecond))
+	// Mostly it has done listening by the time that the leader wakes.
+	s.Run(s.between(time.Second, 2*time.Second))
 	loyal := with(rest[s.majority():], leader, blank)
 	s.stage(loyal...)
 	if s.chance(0.5) {
@@ -78,7 +80,7 @@ func deposedLeader(s *storm, leader *node, rest []*node) {
 		})
 		reboot(blank)
 	}
-	s.Run(s.between(2*time.Second, 6*time.Second))
+	s.writes(s.between(2*time.Second, 6*time.Second), loyal...)
 }
 
 // thinMajority leaves a write's only trace with a replica whose disk then fails it.
