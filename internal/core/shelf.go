@@ -44,8 +44,13 @@ func (r *Replica) onShelved(report Shelved) {
 			s.holdOnly(before)
 		}
 	}
-	g.changed = g.changed || !r.disk.reported || !slices.Equal(s.Held, before)
-	r.disk.reported = true
+	g.changed = g.changed || !slices.Equal(s.Held, before)
+	if !r.disk.reported && r.disk.recovered() {
+		r.disk.reported = true
+		if r.review(); !r.whole() {
+			r.note(NoteRecordLost, "its disk does not reach its mark, at %v", r.disk.mark.Head.Point())
+		}
+	}
 	if !r.holds(g.anchor) && !r.mends() {
 		r.note(NoteAnchorLost, "the checkpoint at position %d", g.anchor.Position)
 		g.cut(0)

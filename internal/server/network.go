@@ -112,7 +112,8 @@ func (s *server) sendFrame(to core.Seat, lane peer.Lane, frame []byte) bool {
 }
 
 func (s *server) receive(from int, lane peer.Lane, frame []byte) {
-	if lane == peer.Repair {
+	// A record that is fetched while this replica serves was only late.
+	if lane == peer.Repair && len(frame) > 0 && (frame[0] == piecesTag || s.view.Load().State != core.StateServing) {
 		s.metrics.repairBytes.Add(uint64(len(frame)))
 	}
 	switch {
