@@ -182,6 +182,12 @@ var forgeries = []fault{
 		}
 	}},
 	{"gets certified nonsense in memory", func(s *storm, n *node) { s.forgeMemory(n) }},
+	{"is shown a seal whose index is about to overflow", func(s *storm, n *node) {
+		seal := s.clients.seal
+		seal.Position, seal.Index = seal.Position+1000, math.MaxInt64-s.random.Uint64N(200)
+		s.seal(&seal)
+		s.present(n, seal)
+	}},
 	{"is shown a seal from nowhere", func(s *storm, n *node) {
 		seal := s.clients.seal
 		s.scrambleSome(&seal.Stamp, 2)

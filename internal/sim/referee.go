@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core"
@@ -25,14 +26,16 @@ type referee struct {
 	proposed  map[core.Point]sum.Hash
 	vows
 
-	notes    map[core.NoteKind]int
-	lastNote time.Duration
-	troubles int
+	notes map[core.NoteKind]int
+	// explained counts those in which a replica, as it starts, tells of damage done to it.
+	explained map[core.NoteKind]int
+	lastNote  time.Duration
+	troubles  int
 }
 
 func newReferee() referee {
 	return referee{
-		strict: true, notes: map[core.NoteKind]int{}, vows: newVows(),
+		strict: true, notes: map[core.NoteKind]int{}, explained: map[core.NoteKind]int{}, vows: newVows(),
 		committed: map[uint64]sum.Hash{}, proposed: map[core.Point]sum.Hash{},
 	}
 }
@@ -40,6 +43,9 @@ func newReferee() referee {
 func (r *referee) note(n *node, note core.Note) {
 	n.group.tell(n, "%s: %s", note.Kind, note.Detail)
 	r.notes[note.Kind]++
+	if r.hurt.Has(n.seat) && note.Kind == core.NoteRecordLost && strings.HasPrefix(note.Detail, "its disk does not reach") {
+		r.explained[note.Kind]++
+	}
 	r.lastNote = n.group.now
 }
 
@@ -84,7 +90,7 @@ func (r *referee) watch(n *node, mail any) {
 // forbid fails a run that has made repairs for which its faults gave no cause.
 func (g *Group) forbid(kinds ...core.NoteKind) {
 	for _, kind := range kinds {
-		if g.referee.notes[kind] > 0 {
+		if g.referee.notes[kind] > g.referee.explained[kind] {
 			g.fail("a replica noted %q, and no fault was of that kind", kind)
 		}
 	}
