@@ -257,12 +257,16 @@ func misalignment(p []byte) int { return int(uintptr(unsafe.Pointer(unsafe.Slice
 // ReadMedium is ReadAt for scrubbers: where it can, it reads what the device
 // holds, not the page cache's memory of it.
 func ReadMedium(file File, p []byte, offset int64) (int, error) {
-	inner := file
-	if observed, ok := file.(observedFile); ok {
-		inner = observed.File
-	}
-	if real, ok := inner.(*osFile); ok && len(p) > 0 {
-		evict(real.file, offset, int64(len(p)))
-	}
+	Uncache(file, offset, int64(len(p)))
 	return file.ReadAt(p, offset)
+}
+
+// Uncache advises the page cache to let go of part of a file.
+func Uncache(file File, offset, length int64) {
+	if observed, ok := file.(observedFile); ok {
+		file = observed.File
+	}
+	if real, ok := file.(*osFile); ok && length > 0 {
+		evict(real.file, offset, length)
+	}
 }

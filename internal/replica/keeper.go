@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/shelf"
@@ -24,7 +25,12 @@ type keeper struct {
 	// counts the ticks from then.
 	salvaged sum.Hash
 	since    uint8
+	// offered counts the [Chunks] that the machine has yet to take. Its ticks clear it.
+	offered atomic.Int32
 }
+
+// mostOffered bounds the memory of fetched chunks that wait for the machine.
+const mostOffered = 256
 
 func (k *keeper) handle(mail any, post func(any)) {
 	k.mu.Lock()
@@ -59,7 +65,11 @@ func (k *keeper) handle(mail any, post func(any)) {
 			k.report(post)
 		}
 	case PiecesReceived:
-		k.shelf.Receive(int(mail.From), mail.Data)
+		chunks := k.shelf.Receive(int(mail.From), mail.Data)
+		if len(chunks) > 0 && k.offered.Load() < mostOffered {
+			k.offered.Add(1)
+			post(Chunks(chunks))
+		}
 	}
 	k.send(post)
 }

@@ -85,6 +85,9 @@ type (
 		Data []byte
 	}
 
+	// Chunks are on their way from the keeper, who has just fetched them, to the machine.
+	Chunks []shelf.Chunk
+
 	// Trouble is an error of the disk, or damage that an actor mended by itself.
 	Trouble struct{ Err error }
 )
@@ -94,7 +97,7 @@ func AddressOf(mail any) Address {
 	switch mail.(type) {
 	case core.Recover, core.Write, core.Supply, core.Check:
 		return Scribe
-	case core.Load, core.Apply, core.Read, core.Save:
+	case core.Load, core.Apply, core.Read, core.Save, Chunks:
 		return Machine
 	case core.Shelve, PiecesReceived:
 		return Keeper

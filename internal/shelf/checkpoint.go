@@ -380,7 +380,7 @@ func (s *Shelf) afterSave() {
 }
 
 func (s *Shelf) resurvey() {
-	if s.pieces.survey() != nil {
+	if s.pieces.survey(0) != nil {
 		return
 	}
 	for _, c := range s.checkpoints {

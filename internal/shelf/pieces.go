@@ -42,7 +42,8 @@ type pieces struct {
 type place struct{ segment, entry uint32 }
 
 // survey forgets all that is known, marks too, and reads it from the disk.
-func (p *pieces) survey() error {
+// Given a slice, it leaves unscanned the files in which samples show no frame.
+func (p *pieces) survey(slice int) error {
 	names, err := p.dir.List()
 	if err != nil {
 		return err
@@ -51,7 +52,7 @@ func (p *pieces) survey() error {
 	count := 0
 	for _, name := range names {
 		if number, ok := segmentNumber(name); ok {
-			if g := p.open(number); g != nil {
+			if g := p.open(number, slice); g != nil {
 				p.segments = append(p.segments, g)
 				count += len(g.entries)
 			}
@@ -66,13 +67,17 @@ func (p *pieces) survey() error {
 	return nil
 }
 
-func (p *pieces) open(number uint32) *segment {
+func (p *pieces) open(number uint32, slice int) *segment {
 	file, err := p.dir.Open(segmentName(number))
 	if err != nil {
 		return nil
 	}
 	g := &segment{number: number, file: file, version: file.Version()}
-	if g.size, _ = file.Size(); !g.readTable() {
+	switch g.size, _ = file.Size(); {
+	case g.readTable():
+	case slice > 0 && g.looksLikeGarbage(slice/128):
+		g.unscanned = true
+	default:
 		g.scan(&p.scratch)
 	}
 	return g
@@ -280,8 +285,9 @@ func (p *pieces) restage(entries []entry) {
 }
 
 // flush makes the staged pieces durable, up to a segment's worth, and returns
-// their size. If it cannot, they stay staged.
-func (p *pieces) flush(slice int) int {
+// their size. If it cannot, they stay staged. What comes in bulk from peers is
+// on its way into the store as well, so it need not fill the page cache too.
+func (p *pieces) flush(slice int, bulk bool) int {
 	p.due = false
 	n, size := 0, 0
 	for ; n < len(p.staged) && size < segmentSlices*slice; n++ {
@@ -307,6 +313,9 @@ func (p *pieces) flush(slice int) int {
 	}
 	if g.size += int64(size); g.size >= int64(segmentSlices*slice) {
 		g.entries = slices.Clone(g.entries)
+		if bulk {
+			disk.Uncache(g.file, 0, g.size)
+		}
 		g.writeTable()
 		p.active = staging
 	}

@@ -54,10 +54,11 @@ func (s *Shelf) Messages() []Message {
 	return messages
 }
 
-// Receive takes a message from the shelf in another seat, and does not keep data.
-func (s *Shelf) Receive(from int, data []byte) {
+// Receive takes a message from the shelf in another seat, and does not keep
+// data. It returns the parts of it that are chunks which the shelf lacked.
+func (s *Shelf) Receive(from int, data []byte) (fetched []Chunk) {
 	if s.err != nil || from < 0 || from >= maxSeats {
-		return
+		return nil
 	}
 	defer s.catch()
 	switch m := decode(data); m.kind {
@@ -65,9 +66,10 @@ func (s *Shelf) Receive(from int, data []byte) {
 		s.serve(from, m, sum.Of(data))
 	case giveKind:
 		s.counters.BytesReceived += uint64(len(data))
-		s.take(from, m)
+		fetched = s.take(from, m)
 		s.ask()
 	}
+	return fetched
 }
 
 func (s *Shelf) serve(to int, m message, checksum sum.Hash) {
@@ -102,11 +104,11 @@ func (s *Shelf) serve(to int, m message, checksum sum.Hash) {
 	}
 }
 
-func (s *Shelf) take(from int, m message) {
+func (s *Shelf) take(from int, m message) (fetched []Chunk) {
 	r := &s.repair
 	i := slices.IndexFunc(r.asks, func(a ask) bool { return a.nonce == m.nonce && a.seat == from })
 	if i < 0 {
-		return
+		return nil
 	}
 	a := r.asks[i]
 	r.asks = slices.Delete(r.asks, i, i+1)
@@ -119,12 +121,15 @@ func (s *Shelf) take(from int, m message) {
 	for _, piece := range m.pieces {
 		hash := sum.Of(piece)
 		if j := slices.IndexFunc(a.wants, func(w want) bool { return w.hash == hash }); j >= 0 && s.pieces.find(hash) == nil {
-			s.pieces.stage(hash, int(a.wants[j].height), piece)
+			w := a.wants[j]
+			if s.pieces.stage(hash, int(w.height), piece); w.height == 0 {
+				fetched = append(fetched, Chunk{w.number, piece})
+			}
 		}
 	}
 	c := s.checkpoint(a.root)
 	if a.late || c == nil {
-		return
+		return fetched
 	}
 	all := slices.Contains(m.hashes, a.checksum)
 	for _, w := range a.wants {
@@ -138,6 +143,7 @@ func (s *Shelf) take(from int, m message) {
 	if len(m.hashes) > 0 {
 		c.renewVerdict()
 	}
+	return fetched
 }
 
 // arrived settles a missing piece if it has come, by whatever way.

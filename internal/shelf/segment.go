@@ -46,6 +46,8 @@ type segment struct {
 	used    int64 // by marked pieces, when there were this many entries:
 	counted int
 	copying bool // some of its pieces have moved, and are not yet durable there
+	// unscanned is set while it is taken for garbage on the evidence of samples.
+	unscanned bool
 }
 
 type entry struct {
@@ -143,6 +145,22 @@ func (g *segment) readTable() bool {
 	for i := range g.entries {
 		row := table[i*rowSize:]
 		g.entries[i] = entry{hash: sum.Hash(row), offset: le.Uint32(row[16:]), shape: le.Uint32(row[20:])}
+	}
+	return true
+}
+
+// looksLikeGarbage reports whether no frame begins in any of some windows. To
+// read all of a destroyed disk takes as long as to fetch it again.
+func (g *segment) looksLikeGarbage(window int) bool {
+	const windows = 32
+	data, stride := make([]byte, window&^7), g.size/windows&^7
+	if stride < 2*int64(window) {
+		return false
+	}
+	for i := range int64(windows) {
+		if !g.readAt(data, i*stride) || unguarded(data) < len(data) {
+			return false
+		}
 	}
 	return true
 }

@@ -72,6 +72,12 @@ type Lack struct {
 	Surviving int64
 }
 
+// Chunk is one that was fetched, and its slot in the checkpoint that it was fetched for.
+type Chunk struct {
+	Slot uint32
+	Data []byte
+}
+
 // Counters are for metrics; they start at zero with each Open.
 type Counters struct {
 	BytesReceived, BytesServed, BytesWritten uint64
@@ -98,8 +104,9 @@ type Shelf struct {
 	err      error
 }
 
-// Open finds what it can in a directory, whatever its condition. It fails only
-// if the directory cannot be listed.
+// Open finds what it can in a directory, whatever its condition; what is left
+// in files that are nearly all garbage is found later. It fails only if the
+// directory cannot be listed.
 func Open(dir disk.Dir, options Options) (*Shelf, error) {
 	s := &Shelf{seat: options.Seat, slice: 1 << 20}
 	if options.SliceSize > 0 {
@@ -108,7 +115,7 @@ func Open(dir disk.Dir, options Options) (*Shelf, error) {
 	s.seal = s.sealed()
 	s.pieces.dir = dir
 	s.repair.nonce = options.Nonce
-	if err := s.pieces.survey(); err != nil {
+	if err := s.pieces.survey(s.slice); err != nil {
 		return nil, fmt.Errorf("opening the shelf: %w", err)
 	}
 	// The tables vouch for files that anybody may have written to meanwhile.
@@ -216,7 +223,7 @@ func (s *Shelf) Step() (written int, more bool) {
 	more = s.clean() || s.supply() || more
 	// Fetched pieces wait a little for company, since a sync costs more than their bytes.
 	if p := &s.pieces; p.due || p.writeErr == nil && (len(p.buffer) >= s.slice || s.repair.inFlight() == 0) {
-		written = p.flush(s.slice)
+		written = p.flush(s.slice, s.repair.inFlight() >= minWindow)
 		s.counters.BytesWritten += uint64(written)
 	}
 	s.noteLosses()

@@ -303,6 +303,46 @@ func TestNineShelvesEachDamagedLoseNothing(t *testing.T) {
 	}
 }
 
+func TestPiecesAmidGarbageAreFoundBeforeAnyIsCalledLost(t *testing.T) {
+	g := newGroup(t, 1, 0)
+	root, dir := g.save(0), g.dirs[0]
+	for _, name := range g.files(0) {
+		// The frames end up between the first two samples.
+		data := dir.Bytes(name)
+		buried := make([]byte, 64*len(data))
+		copy(buried[testSlice:], data)
+		dir.Overwrite(name, buried)
+	}
+	s := g.reopen(0)
+	if s.Want(roots(root)); !s.pieces.segments[0].unscanned {
+		t.Fatal("the samples found a frame")
+	}
+	g.until("held", 100, func() bool { return g.stuck(0) || g.holds(0, root) })
+	if !g.holds(0, root) {
+		t.Fatal("it is stuck")
+	}
+}
+
+func TestFetchedChunksSpareTheLoadItsReading(t *testing.T) {
+	g := newGroup(t, 2, 0)
+	root := g.save(1)
+	var stash *store.Store
+	g.carry = func(from int, m Message) ([][]byte, int) {
+		for _, chunk := range g.shelves[m.To].Receive(from, m.Data) {
+			stash = store.Stash(stash, small, chunk.Slot, chunk.Data)
+		}
+		return nil, 0
+	}
+	g.shelves[0].Want(roots(root))
+	g.untilHeld(root, 1000, 0)
+	for _, hash := range g.pieces(0, 0) {
+		g.rot(0, hash)
+	}
+	if loaded, err := g.shelves[0].Load(root, stash, small); err != nil || loaded.Root() != root {
+		t.Fatal(err)
+	}
+}
+
 func TestSameFileLostOnEveryDiskCostsOnlyItsShare(t *testing.T) {
 	for _, file := range []uint32{1, 2, 3} {
 		g := newGroup(t, 3, 0)

@@ -41,9 +41,11 @@ func (s *Shelf) tickUpkeep() {
 	if u.hurry > 0 {
 		n *= 4
 	}
+	// What looked like garbage is searched, and so cut away, when nothing is more urgent.
+	leisure := p.writeErr != nil || u.allowed && !slices.ContainsFunc(s.wanted, func(root sum.Hash) bool { return !s.holds(root) })
 	for n, rescans := min(n, len(p.segments)), 0; n > 0 && rescans < mostRescans; n-- {
 		g := p.next(u.watched + 1)
-		if u.watched = g.number; !g.unchanged() {
+		if u.watched = g.number; !g.unchanged() || g.unscanned && leisure {
 			// A file that has gone costs nothing to scan.
 			if p.rescan(g.number); p.segment(g.number) != nil {
 				rescans++
@@ -158,7 +160,7 @@ func (s *Shelf) chooseVictim(recount bool) (victim uint32) {
 		}
 		size := max(g.size, int64(s.slice)) // so that tiny files cannot pile up
 		total, live = total+size, live+g.used
-		if share := float64(g.used) / float64(size); share < emptiest && g.number != s.pieces.active && !g.copying {
+		if share := float64(g.used) / float64(size); share < emptiest && g.number != s.pieces.active && !g.copying && !g.unscanned {
 			victim, emptiest = g.number, share
 		}
 	}
