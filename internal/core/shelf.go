@@ -62,7 +62,9 @@ func (r *Replica) onShelved(report Shelved) {
 // mends reports whether a damaged anchor is given a little time to be repaired
 // before it counts as lost. That is as safe as having found the damage a little
 // later, and it lets a group serve on while rot is mended on all its disks.
-func (r *Replica) mends() bool { return r.shelf.mending < slack && r.onChain() && r.leaderHeard() }
+func (r *Replica) mends() bool {
+	return r.shelf.mending < slack && r.machine.loaded() && r.grounds.verdict <= Elect
+}
 
 // shelve tells the keeper which checkpoints matter.
 func (r *Replica) shelve() {
