@@ -126,6 +126,8 @@ func (k *keeper) work(post func(any)) (saved int, more bool) {
 	k.send(post)
 	if len(k.order.Want) > 0 || k.order.Salvage != (sum.Hash{}) {
 		saved = 0 // a repair is not to be paced
+	} else if k.shelf.Pressed() {
+		saved /= 4 // and four times the pace keeps the memory within its bound
 	}
 	return saved, more
 }

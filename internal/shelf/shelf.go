@@ -232,6 +232,9 @@ func (s *Shelf) Step() (written int, more bool) {
 	return written, more || written > 0
 }
 
+// Pressed reports that the Save in progress ties up too much memory to be paced.
+func (s *Shelf) Pressed() bool { return s.snapshot != nil && s.snapshot.Costly() }
+
 // Report is cheap enough for every tick.
 func (s *Shelf) Report() (r Report) {
 	r.Held = []sum.Hash{store.EmptyRoot()}

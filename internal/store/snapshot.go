@@ -23,6 +23,8 @@ type Snapshot struct {
 
 	released  atomic.Uint32 // the reader is done with the slots before this one
 	reclaimed uint32        // the owner has freed what it could before this one
+	// room is how many more bytes of old chunks may be kept before it is costly.
+	room atomic.Int64
 }
 
 // Snapshot copies the tree and shares the chunks. It returns nil after a failed check.
@@ -31,12 +33,17 @@ func (s *Store) Snapshot() *Snapshot {
 		return nil
 	}
 	snapshot := &Snapshot{tree: s.tree.clone(), blocks: slices.Clone(s.blocks), arena: s.arena.view()}
+	snapshot.room.Store(s.size/4 + 32<<20)
 	s.snapshots = append(s.snapshots, snapshot)
 	return snapshot
 }
 
 // Root returns the root that the store had.
 func (p *Snapshot) Root() sum.Hash { return p.tree.root }
+
+// Costly reports that the old chunks kept for it come to a quarter of the store,
+// so that its reader should hurry.
+func (p *Snapshot) Costly() bool { return p.room.Load() < 0 }
 
 // AppendPiece appends a piece to a buffer, and checks the copy against the hash
 // that the caller has from the piece's parent.
@@ -95,6 +102,7 @@ func (s *Store) reclaim() {
 			p.reclaimed++
 			if b := p.blocks[slot]; b != s.blocks[slot] && !s.shared(slot, b) {
 				s.arena.free(b)
+				p.room.Add(int64(b.size))
 			}
 		}
 		if int(p.reclaimed) >= len(p.blocks) {

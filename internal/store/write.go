@@ -218,6 +218,8 @@ func (s *Store) move(slot uint32, data []byte) {
 	s.blocks[slot] = s.arena.put(data)
 	if !s.shared(slot, old) {
 		s.arena.free(old)
+	} else {
+		s.snapshots[len(s.snapshots)-1].room.Add(-int64(old.size))
 	}
 	s.reclaim()
 }
