@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"runtime"
@@ -36,13 +37,16 @@ func shareCores(c *config.Config) {
 // collect all the time, and too much for the bound on a large one's memory.
 const headroom = 160 << 20
 
-func paceCollector(ctx context.Context) {
+// paceCollector also watches the collector, whose own memory may rot. If it does
+// not start when it should it is pushed, and if that does not help the worker ends.
+func paceCollector(ctx context.Context, stop context.CancelCauseFunc) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	ticker := time.NewTicker(250 * time.Millisecond)
 	defer ticker.Stop()
 	live, percent := []gometrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}, uint64(100)
+	heap, overdue := []gometrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}, 0
 	for {
 		select {
 		case <-ctx.Done():
@@ -55,6 +59,18 @@ func paceCollector(ctx context.Context) {
 		if 5*want < 4*percent || 4*want > 5*percent {
 			percent = want
 			debug.SetGCPercent(int(percent))
+		}
+
+		gometrics.Read(heap)
+		const mostOverdue = 20
+		needed := live[0].Value.Uint64() + live[1].Value.Uint64()
+		switch overdue++; {
+		case heap[0].Value.Uint64() < needed+max(needed, 3*headroom/2):
+			overdue = 0
+		case overdue == 1:
+			go runtime.GC()
+		case overdue > mostOverdue:
+			stop(fmt.Errorf("%w: garbage is not collected", errDamaged))
 		}
 	}
 }
