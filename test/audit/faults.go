@@ -75,11 +75,11 @@ func (j *jury) faults(faults []Fault) {
 		}
 		agreement := fmt.Sprintf("%.1f", agreed-f.End)
 		if agreed > next {
-			agreement += " (into the next)"
+			agreement = fmt.Sprintf("over %.1f (cut short)", next-f.End)
 		}
 		// A later fault restarts the clock, if it comes in time.
 		if min(agreed, next)-f.End > recovery || i == len(faults)-1 && agreed > finish {
-			j.miss("converge", "%s: all agree after %s s", f.Name, agreement)
+			j.miss("converge", "%s: seconds until all agree: %s", f.Name, agreement)
 		}
 		if epochs < f.Epochs[0] || epochs > f.Epochs[1] {
 			j.miss("epochs", "%s: %d new epochs, want %v", f.Name, epochs, f.Epochs)
@@ -98,21 +98,28 @@ func (j *jury) faults(faults []Fault) {
 	}
 }
 
-func count(views []string, leader string) (n int) {
-	for _, view := range views {
-		if view == leader {
+func count(all []string, wanted string) (n int) {
+	for _, one := range all {
+		if one == wanted {
 			n++
 		}
 	}
 	return n
 }
 
-// whole returns the moments at which every replica answered for one revision; agreement compares the answers.
+// whole returns the moments at which every replica said that it was serving, and
+// answered for one revision; agreement compares the answers. An answer alone
+// proves nothing, since a replica that is being repaired gives them too.
 func (j *jury) whole() (moments []float64) {
-	answers := map[float64]int{}
-	for _, op := range j.only("hash") {
-		if answers[op.Call]++; answers[op.Call] == j.seats {
-			moments = append(moments, op.Call)
+	answers, states := map[float64]int{}, make([]string, j.seats+1)
+	for _, op := range j.ops {
+		switch op.Kind {
+		case "status":
+			states[op.Replica] = op.State
+		case "hash":
+			if answers[op.Call]++; answers[op.Call] == j.seats && count(states, "serving") == j.seats {
+				moments = append(moments, op.Call)
+			}
 		}
 	}
 	return moments

@@ -99,6 +99,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"minority answers", "silent", func(s *story) { s.ops["put d"].Call = 46 }},
 		{"slow recovery", "converge", func(s *story) { s.ops["hash 1"].Call, s.ops["hash 2"].Call = 81, 82 }},
 		{"no recovery", "converge", func(s *story) { s.ops["doubt"].Call = 55; s.ops["memory"].Call = 60 }},
+		{"answers but never serves", "converge", func(s *story) { s.ops["leader 2"].State = "repairing" }},
 		{"needless epoch", "epochs", func(s *story) { s.fault.Epochs = [2]int{} }},
 		{"long stall", "stall", func(s *story) { s.fault.Stall = 2 }},
 		{"churn", "churn", func(s *story) { s.ops["doubt"].Leader = "r3" }},
