@@ -353,7 +353,7 @@ func TestSameFileLostOnEveryDiskCostsOnlyItsShare(t *testing.T) {
 		}
 		g.until("whole or stuck", 400, func() bool { return g.holds(0, root) || g.stuck(0) })
 		for _, lack := range g.shelves[0].Report().Lacking {
-			if size := int64(g.state.Size()); lack.Surviving < size/2 {
+			if size := g.state.Size(); lack.Surviving < size/2 {
 				t.Errorf("without file %d, %d of %d bytes survive", file, lack.Surviving, size)
 			}
 		}
