@@ -202,8 +202,8 @@ func (p *pieces) bytes(number, from uint32, to int64, medium bool) []byte {
 
 // rescan believes only the real bytes of the file that now has a segment's name.
 func (p *pieces) rescan(number uint32) {
-	p.damaged = true
 	i, ok := p.search(number)
+	p.damaged = p.damaged || !ok || !p.segments[i].unscanned
 	if !ok {
 		p.restage(p.staged)
 		return

@@ -256,6 +256,8 @@ func (r *repair) inFlight() (n int) {
 	return n
 }
 
+func (r *repair) inBulk() bool { return r.inFlight() >= minWindow }
+
 // asking reports whether a round waits for a reply.
 func (r *repair) asking(root sum.Hash, forNodes bool) bool {
 	return slices.ContainsFunc(r.asks, func(a ask) bool {

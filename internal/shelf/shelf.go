@@ -161,6 +161,8 @@ func (s *Shelf) Want(roots []sum.Hash) {
 	// What was fetched for a root that is given up will mostly serve the next.
 	s.upkeep.hoarding = len(roots) == 0 &&
 		(s.upkeep.hoarding || slices.ContainsFunc(s.wanted, func(root sum.Hash) bool { return !s.holds(root) }))
+	// A replica that has just started wants a root before a tick has said who is there.
+	s.repair.ticked = s.repair.ticked && (s.repair.reachable != 0 || len(s.wanted) > 0)
 	s.wanted = append(s.wanted[:0], roots[:min(len(roots), MaxWanted)]...)
 	s.track()
 }
@@ -223,7 +225,7 @@ func (s *Shelf) Step() (written int, more bool) {
 	more = s.clean() || s.supply() || more
 	// Fetched pieces wait a little for company, since a sync costs more than their bytes.
 	if p := &s.pieces; p.due || p.writeErr == nil && (len(p.buffer) >= s.slice || s.repair.inFlight() == 0) {
-		written = p.flush(s.slice, s.repair.inFlight() >= minWindow)
+		written = p.flush(s.slice, s.repair.inBulk())
 		s.counters.BytesWritten += uint64(written)
 	}
 	s.noteLosses()

@@ -58,7 +58,7 @@ func (s *Shelf) tickUpkeep() {
 		p.damaged, u.hurry = false, len(p.segments)+1
 	}
 	u.credit = 1
-	if u.hurry = min(u.hurry, len(p.segments)+1); u.hurry > 0 {
+	if u.hurry = min(u.hurry, len(p.segments)+1); u.hurry > 0 && !s.repair.inBulk() {
 		u.credit = hurrySlices
 	}
 }
