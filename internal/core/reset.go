@@ -83,6 +83,7 @@ func (r *Replica) reset() {
 	}
 	kind := map[Verdict]NoteKind{Doubt: NoteResetGaveUp, Corrupt: NoteResetCorrupt, Hopeless: NoteResetHopeless, Alarmed: NoteResetAlarm}
 	r.note(kind[r.grounds.verdict], "epoch %d from position %d, founded by %v", e.Epoch, e.Position-1, founders)
+	r.seals.dissent = 0 // or it would find itself unfit at the next tick, and another reset would follow
 	r.open(e)
 }
 

@@ -206,7 +206,11 @@ func (r *Replica) tickSeals() {
 	present := r.present()
 	replaying := present & r.where(func(_ Seat, p *peer) bool { return !p.status.Accepting })
 	hopeful := m.reloads > 0 && replaying != 0 && (present&^dissenters).Count() >= r.majority() && s.dissent < grace
-	if s.dissent > 2*retry && m.reloads < maxReloads && !hopeful {
+	// The count may be as wrong as the state, so nobody gives up before those who
+	// differ have replayed twice. That is not asked while they may be waiting.
+	trying := dissenters & r.where(func(_ Seat, p *peer) bool { return !p.status.Astray })
+	silent := r.live() & r.where(func(seat Seat, p *peer) bool { return seat != r.self() && p.latestAge >= patience })
+	if s.dissent > 2*retry && (m.reloads < maxReloads || trying != 0 && silent == 0) && !hopeful {
 		r.disown(NoteSplit, m.Stamp.Position)
 	}
 	r.tickProof()

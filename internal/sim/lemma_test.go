@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/store"
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
@@ -118,4 +121,61 @@ func TestOldMarkDoesNotCountUntilItsHeadIsRestored(t *testing.T) {
 		n.start()
 		mustAgree(t, g, 10*time.Second)
 	}
+}
+
+// In a bare majority nobody is outvoted, so the split lasts until the culprit replays.
+func TestWrongStateThatClaimsToHaveReplayedOpensNoEpoch(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts, cast := g.Fill(), g.Cast()
+		culprit := cast[4]
+		g.CutOff(cast[5:]...)
+		g.ForgeState([]*node{culprit}, func(_ int, s *store.Store) { s.Delete([]byte("k" + puts[0].key)) })
+		g.put(cast[0], "breaker/7")
+		g.Demand(g.RunUntil(time.Second, func() bool { return culprit.view().Applied != culprit.view().Confirmed }), "nothing is applied")
+		reloads := reflect.ValueOf(find[core.Replica](culprit.replica)).Elem().FieldByName("machine").FieldByName("reloads")
+		reflect.NewAt(reloads.Type(), reloads.Addr().UnsafePointer()).Elem().SetUint(1000)
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+	})
+}
+
+// The core's own copy of the root shows this at once, even if all nine agree.
+func TestStateForgedBetweenEntriesIsNotBelieved(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts := g.Fill()
+		spared := core.Seats(0)
+		g.onMail = func(n *node, mail any) {
+			if _, ok := mail.(core.Apply); ok && !spared.Has(n.seat) {
+				spared, n.mailboxes[replica.Machine] = spared.With(n.seat), nil
+				s := find[store.Store](n.machine())
+				s.Delete([]byte("k" + puts[0].key))
+				find[core.Stamp](n.machine()).Root = s.Root()
+			}
+		}
+		g.put(g.leader(), "breaker/7")
+		g.Run(time.Second)
+		g.Demand(spared.Count() == len(g.nodes), "only %v were forged", spared)
+		g.ConvergesWithin(time.Second)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+	})
+}
+
+// Here every replay goes wrong again, and replaying must not go on for ever.
+func TestSplitThatNoReplayCuresEndsInOneReset(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts := g.Fill()
+		g.AllowResets()
+		g.onMail = func(n *node, mail any) {
+			if apply, ok := mail.(core.Apply); ok && apply.Epoch == 1 && g.resets() == 0 {
+				n.forgeState(func(s *store.Store) { s.Put([]byte("forged"), []byte{byte(n.seat % 3)}) })
+			}
+		}
+		g.put(g.leader(), "breaker/7")
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.ResetOnce()
+		g.Reads(puts...)
+	})
 }
