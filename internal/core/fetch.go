@@ -70,9 +70,10 @@ func (r *Replica) fetch() {
 		case l.wait > 0 || peers == 0:
 		case untried != 0:
 			room--
-			// Those that are live, and have said that they have it, first.
+			// Those that are live, and have said that they have it, first; but
+			// not for ever, since they may be unable to send it.
 			likely := r.live() & r.where(func(_ Seat, p *peer) bool { return !l.Point().above(p.word.Head) })
-			if untried&likely != 0 {
+			if untried&likely != 0 && l.age < 2*retry {
 				untried &= likely
 			}
 			fetch := g.missing(l)
