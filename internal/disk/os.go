@@ -263,10 +263,21 @@ func ReadMedium(file File, p []byte, offset int64) (int, error) {
 
 // Uncache advises the page cache to let go of part of a file.
 func Uncache(file File, offset, length int64) {
+	if real, ok := underlying(file); ok && length > 0 {
+		evict(real.file, offset, length)
+	}
+}
+
+// Cached reports whether a byte of a file is known to be in the page cache.
+func Cached(file File, offset int64) bool {
+	real, ok := underlying(file)
+	return ok && resident(real.file, offset)
+}
+
+func underlying(file File) (*osFile, bool) {
 	if observed, ok := file.(observedFile); ok {
 		file = observed.File
 	}
-	if real, ok := file.(*osFile); ok && length > 0 {
-		evict(real.file, offset, length)
-	}
+	real, ok := file.(*osFile)
+	return real, ok
 }

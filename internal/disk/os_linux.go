@@ -44,3 +44,8 @@ func changeTime(file *os.File) int64 {
 	_ = unix.Fstat(int(file.Fd()), &stat) // zero is a time like any other
 	return stat.Ctim.Nano()
 }
+
+func resident(file *os.File, offset int64) bool {
+	n, _ := unix.Preadv2(int(file.Fd()), [][]byte{{0}}, offset, unix.RWF_NOWAIT)
+	return n == 1
+}

@@ -20,3 +20,5 @@ func changeTime(file *os.File) int64 {
 	}
 	return info.ModTime().UnixNano()
 }
+
+func resident(*os.File, int64) bool { return false }

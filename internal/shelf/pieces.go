@@ -75,7 +75,8 @@ func (p *pieces) open(number uint32, slice int) *segment {
 	g := &segment{number: number, file: file, version: file.Version()}
 	switch g.size, _ = file.Size(); {
 	case g.readTable():
-	case slice > 0 && g.looksLikeGarbage(slice/128):
+	// Cached garbage is quick to search, and is best cut away before the kernel writes it out.
+	case slice > 0 && !disk.Cached(file, g.size/3) && g.looksLikeGarbage(slice/128):
 		g.unscanned = true
 	default:
 		g.scan(&p.scratch)
