@@ -78,6 +78,33 @@ func TestCrowdOfWideRequestsIsServedInTurn(t *testing.T) {
 	}
 }
 
+// One session may forget some of such a crowd, but must say so and apply none twice.
+func TestCrowdInOneSessionIsAppliedAtMostOnce(t *testing.T) {
+	const crowd, size = 100, 1 << 20
+	group := startGroup(t, 3)
+	group[0].put("wide", string(make([]byte, size)))
+	ours, outcomes := group[0].native(), make([]error, crowd)
+	var running sync.WaitGroup
+	for i := range crowd {
+		running.Go(func() {
+			_, outcomes[i] = ours.Do(t.Context(), client.If().Then(client.Add(fmt.Sprint("count/", i), 1), client.Get("wide")))
+		})
+	}
+	running.Wait()
+	theirs := group[1].etcd()
+	for i, outcome := range outcomes {
+		got, err := theirs.Get(t.Context(), fmt.Sprint("count/", i))
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, unknown := errors.AsType[*client.UnknownOutcomeError](outcome)
+		once := len(got.Kvs) == 1 && string(got.Kvs[0].Value) == "1"
+		if outcome != nil && !unknown || !once && (!unknown || len(got.Kvs) > 0) {
+			t.Errorf("write %d ended with %v, and left %v", i, outcome, got.Kvs)
+		}
+	}
+}
+
 func TestFullDisksAreNamedInTheRefusal(t *testing.T) {
 	s := &server{config: newGroup(t, 3)[0].Config}
 	for stalled, refused := range map[core.Seats]bool{0b010: false, 0b110: true} {

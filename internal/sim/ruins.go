@@ -23,7 +23,11 @@ func lateSurvivors(s *storm, leader *node, _ []*node) {
 	const key = "witness"
 	put := s.put(leader, key)
 	s.load(0)
-	if !s.RunUntil(time.Second, func() bool { return put.outcome == answered && s.agreesOnDisk() }) {
+	if !s.RunUntil(time.Second, func() bool { return put.outcome == answered && s.agrees() }) {
+		return
+	}
+	if !s.RunUntil(bound, s.agreesOnDisk) {
+		s.fail("a write that all have applied does not reach every disk: %s", s.describe())
 		return
 	}
 	cast := s.some(len(s.nodes))
