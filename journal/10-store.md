@@ -9,8 +9,8 @@ changes, so the real bytes have to be hashed at every use.
 - **Chunks sit in numbered slots under a tree of fixed shape** (16 children, 6 levels). A tree over
   keys would change shape with each split; over slots, a write dirties six nodes of 256 bytes. A new
   chunk takes the lowest free slot, which a replica loaded from a checkpoint can work out too.
-- **Every access is proved up to the root**, writes as well as reads. We planned a cheaper mode for
-  writes, but after the first writes of an entry the upper nodes are dirty and the climb stops early.
+- **Every chunk is proved up to the root**, for writes as well as reads. After the first writes of an
+  entry the upper nodes are dirty and the climb stops early, so at first we built no cheaper mode.
   A node is checked when it becomes dirty, so damage is not folded into the next root.
 - **Go's bounds checks are our checks.** The index and the allocator are full of numbers that may be
   nonsense. A failed bounds check is caught at the exported method and becomes `ErrCorrupt`. This could
@@ -44,6 +44,7 @@ changed record. The aim was 300,000 writes a second; the final runs gave 316,000
   across a batch. The best of seven runs went from 3.24 to 3.08 µs. It was removed. Hints inside one
   lookup did more (3.55 to 3.15 µs, run side by side), and stayed.
 - A fast path for short lengths in the record parser gained 3%, within the noise. Removed.
-- Put hashes its chunk again even just after a Get of the same key. Skipping that would leave a window,
-  as long as the replica is idle, in which a flip gets a fresh checksum. We did not try it, nor a sum
-  for each record: hashing whole chunks is about a sixth of the profile.
+- At first Put hashed its chunk again even just after a Get of the same key, since skipping that would
+  leave a window, as long as the replica is idle, in which a flip gets a fresh checksum. [Later](31-apply.md)
+  we closed the window at the end of each entry, and within one a chunk is now proved once. The figures
+  above are from before that.

@@ -4,8 +4,8 @@
 
 etcd's clients read past revisions and watch from them, so we must keep history.
 A minute of the `grid` mix is about a million revisions. It has to live in the
-store, where it is checked and repaired, and every access to the store hashes a
-whole chunk. One thread on each replica pays for all of it.
+store, where it is checked and repaired, and the store hashes a whole chunk for
+each that an entry touches. One thread on each replica pays for all of it.
 
 ## Options
 
@@ -66,6 +66,6 @@ With 8 million records, on a machine with a load of 20 to 37 on 32 cores:
 That is about 200,000 writes a second, short of the 300,000 that was the aim. In
 a profile about 70% is inside the store, and finding and proving the chunk is the
 largest part. With 2,000 records the mixes still take 3.7 and 4.0 µs, so cache
-misses are not the whole story. Two things are left to try: proving a chunk once
-for a read and the write that follows it, and fetching an entry's chunks ahead of
-applying it.
+misses are not the whole story. A chunk was then proved again at every access.
+[Later](31-apply.md) we proved it once for a read and the write that
+follows, which paid, and fetched an entry's chunks ahead, which did not.
