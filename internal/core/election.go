@@ -35,6 +35,9 @@ type office struct {
 	// saving is the time since the leader last ordered a checkpoint or saw one
 	// being written, and saved since a majority has held it.
 	saving, saved ticks
+	// lagging is how long a majority has taken to apply what was committed at awaited.
+	lagging ticks
+	awaited uint64
 	// witnesses are the incarnations whose testimony a reset's ballot rests on.
 	witnesses Roster
 	// salvaging and salvaged are a reset's work on a checkpoint.

@@ -49,6 +49,12 @@ func (r *Replica) sanePoint(p Point) bool {
 	return r.saneBallot(p.Ballot) && p.Position <= uint64(r.horizon())
 }
 
+// disputable reports whether some clock would put a point beyond the horizon.
+func disputable(p Point) bool {
+	const nearest = Built + 100*year
+	return p.Ballot.Era > nearest.seconds() || max(p.Ballot.Round, p.Position) > uint64(nearest)
+}
+
 func (r *Replica) validCertificate(c *Certificate) bool {
 	return r.saneBallot(c.Ballot) && r.config.Notary.Certifies(c)
 }

@@ -44,7 +44,7 @@ func (r *Replica) propose(ticked bool) {
 	}
 	e := r.successor()
 	var bodies []Batch
-	if e.Position-e.Base.Position < uint64(r.config.Log) && e.Weight < 4*r.saveBytes()+8*r.config.SaveBytes {
+	if r.office.lagging < oneSecond/2 && e.Position-e.Base.Position < uint64(r.config.Log) && e.Weight < 4*r.saveBytes()+8*r.config.SaveBytes {
 		bodies = r.order(e)
 	}
 	if ticked {
@@ -163,6 +163,16 @@ func (r *Replica) tickLeader() {
 	o.lonely.up()
 	if r.committed() == tip.Point() {
 		o.idle = 0
+	}
+
+	// Work that is ordered faster than it can be applied is done after its clients
+	// have given up, and they send it again. So it waits outside the log.
+	o.awaited = min(o.awaited, r.committed().Position)
+	applied := r.where(func(seat Seat, p *peer) bool {
+		return p.latest.Position >= o.awaited || seat == r.self() && r.machine.Stamp.Position >= o.awaited
+	})
+	if o.lagging.up(); applied.Count() >= r.majority() {
+		o.lagging, o.awaited = 0, r.committed().Position
 	}
 
 	followers, limit := r.voters(func(*Word) bool { return true }), term

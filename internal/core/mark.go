@@ -84,14 +84,14 @@ func (r *Replica) goodMark(m *Mark) bool {
 }
 
 func (r *Replica) onRecovered(found *Recovered) {
-	// One clock alone must not put a mark beyond the horizon, so that waits for a
-	// majority of them. The disk will be read again.
-	insane := !r.saneBallot(found.Mark.Promise.Ballot) || !r.sanePoint(found.Mark.Head.Point()) ||
-		slices.ContainsFunc(found.Entries, func(e Entry) bool { return !r.sanePoint(e.Point()) })
+	// One clock alone must not say on which side of the horizon a counter lies, so
+	// that waits for a majority of them. The disk will be read again.
+	far := disputable(Point{Ballot: found.Mark.Promise.Ballot}) || disputable(found.Mark.Head.Point()) ||
+		slices.ContainsFunc(found.Entries, func(e Entry) bool { return disputable(e.Point()) })
 	if r.disk.recovered() {
 		return
 	}
-	if insane && r.clocks < r.majority() {
+	if far && r.clocks < r.majority() {
 		// The first time, that is as soon as the others can have been heard.
 		r.disk.waited = max(r.disk.waited, oneSecond-2*retry)
 		return

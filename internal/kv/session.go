@@ -25,6 +25,7 @@ type session struct {
 	responses  []byte
 
 	// As it was loaded.
+	saved      bool
 	savedFloor uint64
 	savedBytes int64
 }
@@ -41,7 +42,7 @@ func decodeSession(id int64, row []byte) session {
 	in := reader{rest: row}
 	s := session{id: id, used: in.number(), floor: uint64(in.number()), highest: uint64(in.number()), olderBytes: in.number()}
 	s.loaded, s.responses = !in.broken, in.rest
-	s.savedFloor, s.savedBytes = s.floor, s.bytes()
+	s.saved, s.savedFloor, s.savedBytes = true, s.floor, s.bytes()
 	return s
 }
 
@@ -110,6 +111,7 @@ func (m *Machine) keepResponse(sequence uint64, sealed []byte) {
 		sealed = nil
 	}
 	s, number := &m.session, sequence/bucketSize
+	s.saved = false
 	if number > s.newest() {
 		if s.newest() >= s.floor/bucketSize && len(s.responses) > 0 {
 			m.store.Put(m.bucketKey(s.newest()), s.responses)
@@ -147,6 +149,11 @@ func (m *Machine) saveSession() {
 	if !s.loaded {
 		return
 	}
+	// A retry changes nothing, and must not cost as much as the write did.
+	if s.saved && s.floor == s.savedFloor {
+		s.loaded = false
+		return
+	}
 	m.forgetOlder()
 	row := appendNumbers(reuse(m.rowBuffer), m.meta.nextSerial(), int64(s.floor), int64(s.highest), s.olderBytes)
 	head := len(row)
@@ -154,6 +161,7 @@ func (m *Machine) saveSession() {
 	m.store.Put(m.key(sessions, nil, m.meta.epoch, s.id), row)
 	m.meta.sessionBytes += s.olderBytes + int64(len(row)-head) - s.savedBytes
 	m.rowBuffer, s.loaded = row, false
+	m.spent.bytes += int64(len(row))
 	m.evictSessions()
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/store"
@@ -12,6 +13,8 @@ import (
 
 const (
 	staging = 0 // the segment number of pieces that are not yet durable
+
+	mostWorkers = 7
 
 	maxRun = 1 << 20  // bytes in one read, unless one piece is bigger
 	maxGap = 16 << 10 // unwanted bytes that cost less than a second read
@@ -25,6 +28,7 @@ const (
 // the right hash; when those do not, the segment is scanned again.
 type pieces struct {
 	dir      disk.Dir
+	workers  uint8
 	segments []*segment // in order of number
 	index    map[sum.Hash]place
 	active   uint32 // the segment to append to, if there is such a one
@@ -50,12 +54,10 @@ func (p *pieces) survey(slice int) error {
 	}
 	p.close()
 	count := 0
-	for _, name := range names {
-		if number, ok := segmentNumber(name); ok {
-			if g := p.open(number, slice); g != nil {
-				p.segments = append(p.segments, g)
-				count += len(g.entries)
-			}
+	for _, g := range p.openAll(names, slice) {
+		if g != nil {
+			p.segments = append(p.segments, g)
+			count += len(g.entries)
 		}
 	}
 	p.index = make(map[sum.Hash]place, count)
@@ -67,7 +69,28 @@ func (p *pieces) survey(slice int) error {
 	return nil
 }
 
-func (p *pieces) open(number uint32, slice int) *segment {
+// openAll returns a segment or nil for each name. Workers take shares of the
+// files, and are done when it returns.
+func (p *pieces) openAll(names []string, slice int) []*segment {
+	opened, shares := make([]*segment, len(names)), 1+int(min(p.workers, mostWorkers))
+	share := func(first int) {
+		var buffer []byte
+		for i := first; i < len(names); i += shares {
+			if number, ok := segmentNumber(names[i]); ok {
+				opened[i] = p.open(number, slice, &buffer)
+			}
+		}
+	}
+	var workers sync.WaitGroup
+	for first := 1; first < shares; first++ {
+		workers.Go(func() { share(first) })
+	}
+	share(0)
+	workers.Wait()
+	return opened
+}
+
+func (p *pieces) open(number uint32, slice int, buffer *[]byte) *segment {
 	file, err := p.dir.Open(segmentName(number))
 	if err != nil {
 		return nil
@@ -76,10 +99,10 @@ func (p *pieces) open(number uint32, slice int) *segment {
 	switch g.size, _ = file.Size(); {
 	case g.readTable():
 	// Cached garbage is quick to search, and is best cut away before the kernel writes it out.
-	case slice > 0 && !disk.Cached(file, g.size/3) && g.looksLikeGarbage(slice/128):
+	case slice > 0 && !disk.Cached(file, g.size/3) && g.looksLikeGarbage(max(slice/128, 512)):
 		g.unscanned = true
 	default:
-		g.scan(&p.scratch)
+		g.scan(buffer)
 	}
 	return g
 }
@@ -303,7 +326,11 @@ func (p *pieces) flush(slice int, bulk bool) int {
 		p.writeErr = nil
 		return 0
 	}
-	g, err := p.append(p.buffer[:size], slice+slice/2)
+	part := slice + slice/2
+	if bulk {
+		part = 4 * slice // nobody waits for the log of a replica that is being refilled
+	}
+	g, err := p.append(p.buffer[:size], part)
 	if p.writeErr = err; err != nil {
 		return 0
 	}
