@@ -24,6 +24,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/nativeapi"
 	"github.com/keelhaul/keelhaul/internal/peer"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/shelf"
 	"github.com/keelhaul/keelhaul/internal/store"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
@@ -59,6 +60,7 @@ func replicaConfig(c *config.Config) *replica.Config {
 
 		Core:  core.DefaultLimits,
 		Store: store.Options{ChunkSize: store.DefaultChunkSize, OffHeap: true},
+		Shelf: shelf.Options{Workers: 3},
 	}
 }
 

@@ -40,6 +40,8 @@ type Options struct {
 	// SliceSize is about how many bytes are written between syncs, and scrubbed
 	// in a tick; 1 MiB by default. Files and messages are sized in proportion.
 	SliceSize int
+	// Workers is how many more goroutines may search damaged files at Open.
+	Workers uint8
 }
 
 // Report is what the shelf holds and lacks.
@@ -113,7 +115,7 @@ func Open(dir disk.Dir, options Options) (*Shelf, error) {
 		s.slice = min(options.SliceSize, maxSegment/4/segmentSlices)
 	}
 	s.seal = s.sealed()
-	s.pieces.dir = dir
+	s.pieces.dir, s.pieces.workers = dir, options.Workers
 	s.repair.nonce = options.Nonce
 	if err := s.pieces.survey(s.slice); err != nil {
 		return nil, fmt.Errorf("opening the shelf: %w", err)
