@@ -5,8 +5,9 @@ These figures were taken on 2027-01-04 on a quiet 32-core virtual machine (AMD E
 nine replicas and the load generator. Runs of etcd 3.7.4 and of Keelhaul alternated, three of each,
 with a fresh group and 2 GB of fresh data for each run.
 
-**Keelhaul's half is complete. etcd's half failed through a mistake in our method**, described below,
-so this page supports no ratio of throughput or of waits.
+etcd's half of that sitting failed through a mistake in our method, described below. **etcd's throughput
+and waits come from a later sitting that day, on another machine of the same kind**, so a ratio between
+the two tables is only approximate.
 
 ## Keelhaul
 
@@ -32,13 +33,36 @@ The replicas together use 22 cores at 10,000 ops/s, and 22 to 24 in every other 
 rate the cost hardly depends on the number of operations, and at 50,000 ops/s the machine is nearly
 full: the generator itself ran 16 to 18 ms late at p99 (under 2 ms at 10,000), which the waits include.
 
-## What went wrong with etcd
+## etcd, from the later sitting
+
+The machine again had 32 cores (AMD EPYC, family 25, model 1). The phases and flags were the same, but
+the generator was that of commit `2ac32582e735` and was given `--lease-ttl 30m`. Each cell has runs 1, 2
+and 3. A failed request counts as infinitely slow.
+
+| phase | ops/s | failed | p50 ms | p99 ms | server CPU, µs/op | largest RSS, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `grid`, 10,000 offered | 10,057; 9,981; 10,014 | 0 | 11.8; 5.7; 6.0 | 57; 401; 434 | 1,357; 1,453; 1,443 | 4,831; 4,410; 4,422 |
+| `grid` peak | 25,648; 33,647; 25,021 | 0 | 56; 53; 59 | 252; 223; 406 | 771; 656; 875 | 5,917; 5,550; 5,475 |
+| `writes` peak | 12,793; 19,597; 19,698 | 0; 7%; 9% | 96; 79; 72 | 942; ∞; ∞ | 1,462; 1,066; 1,063 | 6,144; 6,076; 6,019 |
+| `reads` peak | 51,459; 62,833; 65,779 | 0 | 37; 30; 29 | 133; 100; 84 | 403; 356; 341 | 6,577; 6,485; 6,438 |
+| `grid`, 50,000 offered | 17,440; 21,688; 21,822 | 66%; 57%; 56% | ∞ | ∞ | 1,135; 928; 941 | 7,172; 7,115; 7,005 |
+
+Loading took 121, 79 and 85 s, and the nine ended with 27,578, 28,424 and 27,795 MiB on disk.
+
+Other tenants disturbed run 1: the machine's CPUs waited 402 s in all for the host, against 3 s in each
+of the others. We did not keep the kinds of failure. At 50,000 ops/s the generator ran 0.8 to 2.5 s late
+at p99, so those failures may include requests that it never sent.
+
+## What went wrong with etcd the first time
 
 Each phase had a time limit, so that a collapsed group could not hang the run: 40 s for the first and
 35 s for a peak. After measuring, and before it prints its report, `keelhaul bench` revokes its 20,000
 leases. We had tried the script with only 50. With 20,000, etcd was still revoking when the limit came,
 in all twelve of these phases, and their reports were lost. That left too little of the run's 262 s
 for the phase at 50,000 ops/s. This says nothing about how etcd served the load itself.
+
+The generator now gives up revoking after 4 s. The long time to live keeps the leases that are left from
+expiring in a later phase.
 
 ## Commands
 
