@@ -58,10 +58,14 @@ type disk struct {
 	// writing is the signature of the mark in flight, and waited how long the
 	// disk has been silent.
 	writing Signature
-	waited  ticks
+	// next is that mark's anchor, which a crash may yet make the one that counts.
+	next   Checkpoint
+	waited ticks
 	// urgent is set when the mark has a change that somebody waits for.
 	urgent bool
-	drop   []Point
+	// drop is the records to give up, and trimmed the anchor below which all have been.
+	drop    []Point
+	trimmed Checkpoint
 }
 
 func (d *disk) recovered() bool { return d.mark.Incarnation != 0 }
@@ -97,7 +101,7 @@ func (r *Replica) onRecovered(found *Recovered) {
 		return
 	}
 	r.shelf = shelf{}
-	r.disk = disk{mark: found.Mark, urgent: true}
+	r.disk = disk{mark: found.Mark, anchor: found.Mark.Anchor, saved: found.Mark.Saved, urgent: true}
 	if !r.goodMark(&found.Mark) {
 		r.reincarnate(Checkpoint{})
 		r.note(NoteBlank, "no good mark; joining as incarnation %x", r.disk.mark.Incarnation)
@@ -172,10 +176,10 @@ func (r *Replica) write(ticked bool) {
 	for _, l := range r.log.unwritten {
 		write.Records = append(write.Records, l.Record)
 	}
-	if r.whole() && r.log.anchor != d.anchor {
-		write.Trim = r.log.anchor.Position + 1
+	if r.whole() && r.log.anchor != d.trimmed {
+		write.Trim, d.trimmed = r.log.anchor.Position+1, r.log.anchor
 	}
-	d.writing, d.urgent, d.drop = d.mark.Signature, false, nil
+	d.writing, d.next, d.urgent, d.drop = d.mark.Signature, d.mark.Anchor, false, nil
 	r.emit(write)
 }
 
@@ -185,9 +189,7 @@ func (r *Replica) onWritten(w *Write) {
 		return
 	}
 	d.synced, d.saved, d.writing, d.waited = w.Mark.Signature, w.Mark.Saved, Signature{}, 0
-	if w.Trim == r.log.anchor.Position+1 {
-		d.anchor = r.log.anchor
-	}
+	d.anchor = w.Mark.Anchor
 	r.onStored(w.Records)
 	r.giveWord(&w.Mark)
 }

@@ -71,7 +71,7 @@ func (r *Replica) shelve() {
 	g, d, s := &r.log, &r.disk, &r.shelf
 	base := g.tip().Base
 	order := Shelve{Present: r.present() &^ (1 << r.self()), Salvage: r.office.salvaging}
-	for _, c := range []Checkpoint{g.anchor, base, d.mark.Head.Base, d.mark.Anchor, d.mark.Saved, d.anchor, d.saved, r.office.salvaged} {
+	for _, c := range []Checkpoint{g.anchor, base, d.mark.Head.Base, d.mark.Anchor, d.mark.Saved, d.anchor, d.next, d.saved, r.office.salvaged} {
 		order.Keep = append(order.Keep, c.Root)
 	}
 	if s.mending.up(); r.holds(g.anchor) {
