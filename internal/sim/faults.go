@@ -92,7 +92,9 @@ var losses = []fault{
 		s.replace(n, disks{old.log, old.checkpoints, n.marks.Clone()})
 	}},
 	{"gets another replica's disks", func(s *storm, n *node) {
-		if other := s.anyNode(); other != n {
+		// To get its own back from a replica that has not used them is to go back in time.
+		if other := s.anyNode(); other != n && !(s.referee.hurt.Has(other.seat) && s.borrowed[other.seat].Has(n.seat)) {
+			s.borrowed[n.seat] = s.borrowed[other.seat].With(other.seat)
 			s.replace(n, other.clone())
 		}
 	}},

@@ -24,6 +24,8 @@ type storm struct {
 	backups      [core.MaxSeats][]disks
 	promised     [core.MaxSeats]core.Ballot
 	insaneClocks core.Seats
+	// borrowed is whose disks each replica has been given.
+	borrowed [core.MaxSeats]core.Seats
 	// oldMarks have had one, and are spared other corruption; corrupted are spared that.
 	oldMarks, corrupted core.Seats
 	other               *Group
