@@ -26,9 +26,15 @@ its whole log. That costs about 350 bytes an entry, and it replaces the table of
 - *Believing the keeper's last report.* A checkpoint could be reported, dropped, and then trimmed to. It showed in a
   run with no fault but a power cut (seed 2202). Reports now echo the order that they answer.
 - *Trimming to a base that an uncommitted entry names.* If that entry lost, nothing vouched for the anchor and the audit
-  restarted the replica for ever: about one seed in 5,000, with no corruption at all.
+  restarted the replica for ever: about one seed in 5,000, with no corruption at all. The first cure kept the losing
+  branch as a witness (87f1be8), and still failed when two entries named one position. The anchor is now in the mark
+  (033f1fb), which was also less code.
+- *Asking only the peer that claims to have a record.* If it heard but could not send, nobody else was ever asked.
 - *Opening a ballot on a base that only the dead had.* Nobody could catch up, so nothing committed. An opening entry
   now falls back to the leader's own anchor.
+- *Ending the listening after a start as soon as a leader is heard.* A replica whose disk had gone back in time heard
+  only the leader that it had helped to depose, and the log forked: one seed in 48,000, and the only fork ever seen
+  outside the mutants. It now hears everybody, or waits a second.
 
-**Wrong guess.** I expected the bugs to be in elections and admission, where the known traps are. The simulator found
-none there. Nearly all were where the log meets the checkpoint, which no model had covered.
+**Wrong guess.** I expected the bugs to be in elections and admission, where the known traps are. Few were. Most were
+where the log meets the checkpoint, which no model had covered.

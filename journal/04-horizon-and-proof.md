@@ -27,6 +27,7 @@ makes the leader step down; the next ballot is above it, and then it is judged.
 **What failed.**
 
 - After a restart in memory the median was zero for one tick, the horizon came nearer, and a mark near it was thrown
-  away and later came back to life (seed 1374). A mark is now void only by a majority's clocks.
+  away and later came back to life (seed 1374). A clock in the future did the opposite, and revived void records.
+  A disk with counters that clocks could disagree about is now read only by a majority's clocks.
 - The model checker found that a reset must not take as founder an incarnation younger than its own ballot: see
   [05](05-spin-model.md).

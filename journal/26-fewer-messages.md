@@ -41,10 +41,18 @@ as a whole record, 54 MB of them at one replica, which made the next ones later 
 
 Now an entry's batches are awaited for 200 ms while their makers are being heard, a batch is sent again less often, and
 batches are compressed on the wire. A replica sends 39 Mbit/s at 40,000 ops/s. At 50,000 none failed, the leader
-stayed, and p99 was 96 ms, in one run of 15 s. I made the three changes together, so I do not know what each gave.
+stayed, and p99 was 96 ms at first, and 65 to 70 ms in three later runs. I made the three changes together, so I do not know what each gave.
 
 **Left.** Nothing yet keeps a full link's queue short, so a load well past the link's capacity can still delay pulses
 and change the leader. The next thing to try is a window of bytes in flight, set by how much the round trip has grown.
+
+## Work that nobody waits for
+
+With large replies on a slow machine, the leader ordered faster than anybody applied. Results came after their
+requests had expired, clients sent them again, and the backlog never drained. The leader now takes no batch while a
+majority is half a second behind, and a retry no longer rewrites its session. That was not enough under the race
+detector, where a single entry of such a flood outlasts its requests; a share of time, in place of a share of bytes,
+would not be deterministic. The flood tests therefore run without it.
 
 ## Cores and the collector
 

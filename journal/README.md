@@ -1,0 +1,45 @@
+# The journal
+
+One file for each design decision: the problem, what was tried, the numbers, and what we got wrong. Figures are of
+their day, and many were taken on a busy machine; [docs/PERFORMANCE.md](../docs/PERFORMANCE.md) has the current ones.
+A seed names a run only for the commit at which it was found.
+
+**The protocol**
+
+- [Evidence is cheap, so check it at every use](01-evidence.md)
+- [The log is a set of records, and there is one way to catch up](02-one-way-to-catch-up.md)
+- [Bad memory is cured by replay, not by a reset](03-replay-before-reset.md)
+- [Counters, epochs, and proof of a rollback](04-horizon-and-proof.md)
+- [The Spin model: what to leave out, and what it found](05-spin-model.md)
+- [Can the simulator fail?](06-mutants.md)
+
+**State and disks**
+
+- [The store: chunks that prove themselves](10-store.md)
+- [The shelf: checkpoints with no manifest](11-shelf.md)
+- [Repair: fetching pieces, and knowing when to stop](12-repair.md)
+- [History as an undo log](13-history.md)
+- [Leases, sessions and resets in a machine with no clock](14-leases-and-sessions.md)
+- [The log and the mark](15-log-and-mark.md)
+- [Links and credentials](16-links-and-credentials.md)
+- [The supervisor](17-supervisor.md)
+
+**Clients and tools**
+
+- [One client port](20-one-client-port.md)
+- [Watches: one number for every way to fall behind](21-watches.md)
+- [Hedging without storms](22-client-hedging.md)
+- [What a client may say about a write, a lease and a lock](22-client-outcomes.md)
+- [A benchmark that checks every answer, and is fair to etcd](23-benchmark.md)
+- [Judging real groups](24-judging-real-groups.md)
+
+**Speed, healing and running it**
+
+- [The baseline](25-baseline.md)
+- [A message costs far more than a byte in one](26-fewer-messages.md)
+- [One command for every check, and what real clients showed](30-checks-and-real-clients.md)
+- [What a write costs](31-apply.md)
+- [Healing at full size](32-healing-at-full-size.md)
+- [Rot outside the protocol](33-rot-outside-the-protocol.md)
+- [Showing a repair: the log, the dashboard and the demo](34-showing-a-repair.md)
+- [Limits that decide outcomes](35-limits-that-decide-outcomes.md)
