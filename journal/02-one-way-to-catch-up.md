@@ -29,6 +29,8 @@ its whole log. That costs about 350 bytes an entry, and it replaces the table of
   restarted the replica for ever: about one seed in 5,000, with no corruption at all. The first cure kept the losing
   branch as a witness (87f1be8), and still failed when two entries named one position. The anchor is now in the mark
   (033f1fb), which was also less code.
+- *Keeping only the checkpoints that memory names.* After a start the replica moved to a newer one and let the old go,
+  while the mark on disk still named it. A second crash then left a hole: one seed in 100,000.
 - *Asking only the peer that claims to have a record.* If it heard but could not send, nobody else was ever asked.
 - *Opening a ballot on a base that only the dead had.* Nobody could catch up, so nothing committed. An opening entry
   now falls back to the leader's own anchor.

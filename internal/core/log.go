@@ -13,7 +13,7 @@ import (
 // and a log is whatever leads to it.
 //
 // Invariant: the chain is an unbroken run of complete records that starts from a
-// checkpoint on the shelf, and every entry is authentic.
+// checkpoint on the shelf, which the mark names, and every entry is authentic.
 // Restored: what the disk loses is moved to the strays at once. The audit
 // checks every link within five seconds, and restarts from disk if one fails.
 type log struct {

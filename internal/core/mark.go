@@ -49,17 +49,17 @@ type disk struct {
 	listened bool
 	// heard is the tip when the listening ended; see [Replica.counts].
 	heard Point
-	// synced is the signature of the last mark written, and anchor and saved are
-	// the checkpoints that go with it.
+	// synced is the signature of the last mark written.
 	synced Signature
 	// given is the signature of this replica's word, so that an old one cannot pass for it.
-	given         Signature
+	given Signature
+	// anchor and saved are the checkpoints that the mark on disk names.
 	anchor, saved Checkpoint
-	// writing is the signature of the mark in flight, and waited how long the
-	// disk has been silent.
+	// writing is the signature of the mark in flight.
 	writing Signature
 	// next is that mark's anchor, which a crash may yet make the one that counts.
-	next   Checkpoint
+	next Checkpoint
+	// waited is how long the disk has been silent.
 	waited ticks
 	// urgent is set when the mark has a change that somebody waits for.
 	urgent bool
