@@ -197,8 +197,13 @@ func (g *log) unneeded(drop []Point) (hashes []sum.Hash) {
 
 func (r *Replica) recoverLog(entries []Entry) {
 	r.log = log{}
+	// A record that was dropped as void may still lie on the disk when the horizon
+	// has moved past it. A voter's promise tells it from those that it accepted.
+	promised, voter := r.promised(), r.disk.mark.Voter
 	for i := range entries {
-		if e := &entries[i]; r.validEntry(e) {
+		e := &entries[i]
+		revived := voter && disputable(e.Point()) && e.Certificate.Ballot.above(promised)
+		if !revived && r.validEntry(e) {
 			r.promise(&e.Certificate)
 			r.log.strays = append(r.log.strays, &link{Record: Record{Entry: *e}, stored: true})
 		} else {
