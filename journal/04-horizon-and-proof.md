@@ -29,5 +29,9 @@ makes the leader step down; the next ballot is above it, and then it is judged.
 - After a restart in memory the median was zero for one tick, the horizon came nearer, and a mark near it was thrown
   away and later came back to life (seed 1374). A clock in the future did the opposite, and revived void records.
   A disk with counters that clocks could disagree about is now read only by a majority's clocks.
+- A moving horizon lets a void value come back. An era just beyond it was dropped from the log but not erased, and a
+  restart seconds later found it valid and above the new epoch: one seed in 200,000. A voter now ignores such a record if
+  it is above its own promise. A replica that was absent can still bring one back; that costs a second epoch, and may
+  cost the first one's writes, announced. Option 3 would have closed this too, so I chose the fourth too lightly.
 - The model checker found that a reset must not take as founder an incarnation younger than its own ballot: see
   [05](05-spin-model.md).
