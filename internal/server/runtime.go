@@ -39,7 +39,7 @@ const headroom = 160 << 20
 
 // paceCollector also watches the collector, whose own memory may rot. If it does
 // not start when it should it is pushed, and if that does not help the worker ends.
-func paceCollector(ctx context.Context, stop context.CancelCauseFunc) {
+func (s *server) paceCollector(ctx context.Context, stop context.CancelCauseFunc) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -47,6 +47,7 @@ func paceCollector(ctx context.Context, stop context.CancelCauseFunc) {
 	defer ticker.Stop()
 	live, percent := []gometrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}, uint64(100)
 	heap, overdue := []gometrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}, 0
+	var bloat bloat
 	for {
 		select {
 		case <-ctx.Done():
@@ -64,6 +65,9 @@ func paceCollector(ctx context.Context, stop context.CancelCauseFunc) {
 		gometrics.Read(heap)
 		const mostOverdue = 20
 		needed := live[0].Value.Uint64() + live[1].Value.Uint64()
+		if err := bloat.check(time.Now(), s.view.Load(), needed, resident()); err != nil {
+			stop(err)
+		}
 		switch overdue++; {
 		case heap[0].Value.Uint64() < needed+max(needed, 3*headroom/2):
 			overdue = 0

@@ -107,7 +107,7 @@ func Run(ctx context.Context, c *config.Config, progress func()) error {
 	running.Go(func() { s.runActor(ctx, replica.Machine) })
 	running.Go(func() { s.runKeeper(ctx) })
 	running.Go(func() { s.runFront(ctx) })
-	running.Go(func() { paceCollector(ctx, stop) })
+	running.Go(func() { s.paceCollector(ctx, stop) })
 	running.Go(func() { stop(s.probe(ctx, clients.Addr(), web.Addr())) })
 	running.Go(func() { stop(fmt.Errorf("client port closed: %w", errors.Join(port.Serve(clients), net.ErrClosed))) })
 	running.Go(func() { stop(fmt.Errorf("HTTP port closed: %w", site.Serve(web))) })
