@@ -39,6 +39,7 @@ type Options struct {
 type Group struct {
 	options Options
 	dir     string
+	claim   net.Listener // on the group's ports
 	seats   []*seat
 	gates   [][]gate // by sender, then receiver
 	stop    context.CancelFunc
@@ -76,7 +77,11 @@ func Start(options Options) (_ *Group, err error) {
 			return nil, err
 		}
 	}
-	if err := command(g.options.Binary, "init", "--dir", g.dir, "--replicas", strconv.Itoa(options.Replicas), "--base-port", strconv.Itoa(freePorts())); err != nil {
+	var base int
+	if base, g.claim, err = claimPorts(); err != nil {
+		return nil, err
+	}
+	if err := command(g.options.Binary, "init", "--dir", g.dir, "--replicas", strconv.Itoa(options.Replicas), "--base-port", strconv.Itoa(base)); err != nil {
 		return nil, err
 	}
 	for i := range options.Replicas {
@@ -110,22 +115,28 @@ func command(name string, args ...string) error {
 	return nil
 }
 
-// freePorts stays below the ports that the kernel hands out, so that nobody
-// takes those of a replica while it is down.
-func freePorts() (base int) {
+// claimPorts finds a hundred free ports below those that the kernel hands out.
+// The last stays bound until claim is closed: otherwise a second group could
+// take the rest while the replicas are down, and answer their clients.
+func claimPorts() (base int, claim net.Listener, err error) {
+	listen := func(port int) (net.Listener, error) { return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)) }
 next:
 	for range 100 {
 		base = 10000 + 100*rand.IntN(220)
-		for port := base; port < base+100; port++ {
-			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+		if claim, err = listen(base + 99); err != nil {
+			continue
+		}
+		for port := base; port < base+99; port++ {
+			listener, err := listen(port)
 			if err != nil {
+				claim.Close()
 				continue next
 			}
 			listener.Close()
 		}
-		break
+		return base, claim, nil
 	}
-	return base
+	return 0, nil, errors.New("found no hundred free ports in a row")
 }
 
 // reroute rewrites a replica's configuration so that it dials its peers through relays.
@@ -202,6 +213,9 @@ func (g *Group) Close() {
 	for i, s := range g.seats {
 		g.Kill(i)
 		s.log.Close()
+	}
+	if g.claim != nil {
+		g.claim.Close()
 	}
 	os.RemoveAll(g.dir)
 }

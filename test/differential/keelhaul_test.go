@@ -32,7 +32,7 @@ func startKeelhaul(t *testing.T) (addresses []string) {
 	build.Dir, build.Stderr = "../..", t.Output()
 	must(t, build.Run())
 
-	base := freePorts(10 * replicas)
+	base := freePorts()
 	up := exec.CommandContext(t.Context(), program, "up",
 		"--dir", filepath.Join(directory, "group"), "--replicas", fmt.Sprint(replicas), "--base-port", fmt.Sprint(base))
 	up.Stdout, up.Stderr = t.Output(), t.Output()
@@ -49,12 +49,13 @@ func startKeelhaul(t *testing.T) (addresses []string) {
 }
 
 // freePorts looks below the ports that the system gives to outgoing connections.
-func freePorts(count int) int {
-	base := 10_000 + rand.IntN(20_000)
-	for port := base; port < base+count; port++ {
+// It asks for a whole hundred, because the lab claims one by binding its last.
+func freePorts() int {
+	base := 10_000 + 100*rand.IntN(220)
+	for port := base; port < base+100; port++ {
 		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
 		if err != nil {
-			return freePorts(count)
+			return freePorts()
 		}
 		listener.Close()
 	}
