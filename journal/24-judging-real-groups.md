@@ -62,6 +62,15 @@ With 5 replicas and 83 MiB, on a busy machine, no run gave a wrong answer or los
   59 s to be whole again. In the end a new checkpoint cured it.
 - `kill-followers`: writes stalled for 53 ms, against a target of 50 ms.
 
+## Two mistakes of ours
+
+- **Wrong answers from a stranger.** One of twelve torture runs side by side broke ten promises. Ports were only
+  probed, so two groups could choose the same ones, and one answered the other's clients. With eight groups and nine
+  blocks of ports, 2 runs of 8 failed, both with "address already in use"; with each block held, none of 8.
+- **A check loosened after it failed.** The audit found 11 of 360 leases late, since a restarted majority gives each
+  a whole TTL again. We documented that and excused it in the check (fdb89d6). The strict check is back, and will
+  fail until a lease's remaining time survives a restart.
+
 ## Known gaps
 
 - A seed fixes the faults, not the timing, nor what lies at an address. A failure leaves its record, not a replay.

@@ -282,22 +282,13 @@ func (j *jury) watches() {
 }
 
 // leases checks that a lease never ends early, and that it ends soon after its
-// TTL. Lateness leaves out the time in which nobody could have seen it end,
-// and counts afresh once a majority has restarted, as docs/ETCD.md allows.
+// TTL. Lateness leaves out the time in which nobody could have seen it end.
 func (j *jury) leases() {
 	const late = 3 // seconds
 	shortest, longest := math.Inf(1), 0.0
 	for _, op := range j.only("lease") {
 		lived, served, previous := op.Return-op.Call, 0.0, op.Call
-		reloading := map[int]bool{}
 		for _, other := range j.ops[position(j.ops, op.Call):position(j.ops, op.Return)] {
-			if other.State == "starting" || other.State == "catching-up" {
-				if reloading[other.Replica] = true; len(reloading) > j.seats/2 {
-					served = 0
-				}
-			} else if other.State == "serving" {
-				delete(reloading, other.Replica)
-			}
 			if other.wrote() {
 				served += min(other.Return-previous, skew)
 				previous = other.Return
