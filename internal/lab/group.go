@@ -78,7 +78,7 @@ func Start(options Options) (_ *Group, err error) {
 		}
 	}
 	var base int
-	if base, g.claim, err = claimPorts(); err != nil {
+	if base, g.claim, err = ClaimPorts(); err != nil {
 		return nil, err
 	}
 	if err := command(g.options.Binary, "init", "--dir", g.dir, "--replicas", strconv.Itoa(options.Replicas), "--base-port", strconv.Itoa(base)); err != nil {
@@ -115,10 +115,10 @@ func command(name string, args ...string) error {
 	return nil
 }
 
-// claimPorts finds a hundred free ports below those that the kernel hands out.
+// ClaimPorts finds a hundred free ports below those that the kernel hands out.
 // The last stays bound until claim is closed: otherwise a second group could
 // take the rest while the replicas are down, and answer their clients.
-func claimPorts() (base int, claim net.Listener, err error) {
+func ClaimPorts() (base int, claim net.Listener, err error) {
 	listen := func(port int) (net.Listener, error) { return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)) }
 next:
 	for range 100 {

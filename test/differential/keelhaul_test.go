@@ -3,7 +3,6 @@ package differential
 import (
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -15,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/backend/backendtest"
 	"github.com/keelhaul/keelhaul/internal/etcdapi"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/lab"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
@@ -32,7 +32,9 @@ func startKeelhaul(t *testing.T) (addresses []string) {
 	build.Dir, build.Stderr = "../..", t.Output()
 	must(t, build.Run())
 
-	base := freePorts()
+	base, claim, err := lab.ClaimPorts()
+	must(t, err)
+	t.Cleanup(func() { claim.Close() })
 	up := exec.CommandContext(t.Context(), program, "up",
 		"--dir", filepath.Join(directory, "group"), "--replicas", fmt.Sprint(replicas), "--base-port", fmt.Sprint(base))
 	up.Stdout, up.Stderr = t.Output(), t.Output()
@@ -46,20 +48,6 @@ func startKeelhaul(t *testing.T) (addresses []string) {
 		awaitHealth(t, addresses[seat])
 	}
 	return addresses
-}
-
-// freePorts looks below the ports that the system gives to outgoing connections.
-// It asks for a whole hundred, because the lab claims one by binding its last.
-func freePorts() int {
-	base := 10_000 + 100*rand.IntN(220)
-	for port := base; port < base+100; port++ {
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
-		if err != nil {
-			return freePorts()
-		}
-		listener.Close()
-	}
-	return base
 }
 
 func awaitHealth(t *testing.T, address string) {
