@@ -34,7 +34,9 @@ func (r *Replica) onChain() bool {
 func (r *Replica) onProgress(p *Progress) {
 	m := &r.machine
 	if m.life == 0 {
-		m.life, m.Life = p.Life, p.Life
+		// The core has restarted, and with it went the last root by which it could
+		// tell that the state had changed by itself. Alone, nobody else can tell it.
+		m.life, m.Life, m.wrong = p.Life, p.Life, r.majority() == 1
 	}
 	if p.Life != m.life || !r.disk.recovered() {
 		if p.Life != m.life && m.Life == m.life {
