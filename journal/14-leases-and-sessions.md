@@ -4,10 +4,10 @@
 
 If the leader alone times leases, an election extends them all, and one bad clock
 ends them early. A median of clocks is no cure: with five replicas up, three fast
-clocks are the median. So the replicated state holds no time at all. Each replica
+clocks are the median. So no clock is believed alone. Each replica
 times each lease for itself, and when its timer runs out it puts a vote in the
 log, naming the renewal that it timed. A majority of votes ends the lease; a
-renewal or a reset voids them.
+renewal or a reset voids them. [Later](36-lease-time-through-restarts.md) we made that time outlive a restart.
 
 Timers are not replicated, so they must heal by themselves. Every tick checks 512
 leases against their timers and 64 timers against the store. With 20,000 leases a

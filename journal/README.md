@@ -43,3 +43,4 @@ A seed names a run only for the commit at which it was found.
 - [Rot outside the protocol](33-rot-outside-the-protocol.md)
 - [Showing a repair: the log, the dashboard and the demo](34-showing-a-repair.md)
 - [Limits that decide outcomes](35-limits-that-decide-outcomes.md)
+- [A lease's time, through restarts](36-lease-time-through-restarts.md)

@@ -22,6 +22,8 @@ const (
 	byReplica
 	// byOperator marks a vote for settings, which is not a sealed request.
 	byOperator
+	// byClock marks a replica's claims of the cohorts' ages, which are not one either.
+	byClock
 )
 
 // AppendRequest adds a client's sealed request to a batch's data.

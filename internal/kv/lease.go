@@ -101,6 +101,7 @@ func (m *Machine) renew(id int64) *pb.LeaseRenewResponse {
 func (m *Machine) startLease(id, ttl int64) {
 	l := lease{ttl: ttl, renewal: m.meta.nextSerial()}
 	m.saveLease(id, l)
+	m.meta.longestTTL = max(m.meta.longestTTL, ttl)
 	m.Timers.restart(id, l, m.meta.epoch)
 }
 

@@ -20,7 +20,7 @@ import (
 // it returns is worthless if the store's Err is set afterwards.
 type Machine struct {
 	// Timers may be handed on to the machine that replaces this one. Otherwise
-	// every lease starts its TTL afresh here, which is late but safe.
+	// each lease goes on from its cohort's age, which is a little late but safe.
 	Timers *Timers
 
 	store  *store.Store
@@ -42,6 +42,7 @@ type Machine struct {
 	header   pb.Header
 
 	keyBuffer, rowBuffer, responseBuffer, results []byte
+	cohortBuffer                                  []cohort
 }
 
 // New returns a machine over a store. An empty store is at epoch 1, index 1.
@@ -126,6 +127,10 @@ func (m *Machine) applyBatch(batch Batch, keep bool) (responses [][]byte) {
 func (m *Machine) applyRequest(buffer, sealed []byte, author author, seat int) []byte {
 	if author == byOperator {
 		m.countWish(sealed, seat)
+		return m.appendResponse(buffer, new(pb.Response), sealed)
+	}
+	if author == byClock {
+		m.countClaims(sealed, seat)
 		return m.appendResponse(buffer, new(pb.Response), sealed)
 	}
 	r, err := m.opener.open(sealed)

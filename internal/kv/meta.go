@@ -23,17 +23,20 @@ type meta struct {
 	// Eviction looks from the session at hand on for one last used by idle.
 	hand, idle int64
 
+	// longestTTL is of the leases started since the last cohort closed.
+	longestTTL int64
+
 	settings Settings
 
 	// results is a hash of every response and event.
 	results sum.Hash
 }
 
-func (t *meta) numbers() [15]*int64 {
+func (t *meta) numbers() [16]*int64 {
 	return [...]*int64{
 		&t.epoch, &t.index, &t.compacted, &t.serial, &t.chain,
 		&t.keys, &t.leases, &t.sessions, &t.dataBytes, &t.historyBytes, &t.sessionBytes,
-		&t.hand, &t.idle, &t.settings.QuotaBytes, &t.settings.HistoryBytes,
+		&t.hand, &t.idle, &t.settings.QuotaBytes, &t.settings.HistoryBytes, &t.longestTTL,
 	}
 }
 

@@ -47,6 +47,8 @@ func (m *Machine) Reset(r Reset) Outcome {
 	if !sane {
 		lost = append(lost, m.mend()...)
 	}
+	m.drop(cohorts.all())
+	m.meta.longestTTL = MaxTTL // the first cohort has every lease
 	record.LostKeys, record.LostLeases = lostKeys(lost), len(clip(lost, leases)) > 0
 	record.Lossy = r.Lossy || len(record.LostKeys) > 0 || record.LostLeases
 	m.saveEpoch(record)

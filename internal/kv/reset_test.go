@@ -183,7 +183,7 @@ func samples() []any {
 // reset that mends it leaves one that works.
 func (r rig) survive() {
 	for range 2 {
-		r.Apply([]Batch{batchOf(samples()...), {Data: AppendVotes(nil, r.Tick(time.Hour))}}, 0)
+		r.Apply([]Batch{batchOf(samples()...), {Data: AppendVotes(nil, r.Tick(time.Hour))}, {Data: r.Claim()}}, 0)
 		for _, request := range samples() {
 			r.Read(seal(request))
 		}
@@ -203,8 +203,8 @@ var smallLimits = Limits{HistoryBytes: 2000, Sessions: 2, SessionBytes: 8000}
 func TestNonsenseInTheStoreIsSurvived(t *testing.T) {
 	for seed := range uint64(500) {
 		r, random := newRig(t, smallLimits), rand.New(rand.NewPCG(seed, 0))
-		r.Apply([]Batch{batchOf(samples()...)}, -1)
-		for _, t := range []table{attachments, tombstones, pages, records, leases, metadata, buckets, sessions} {
+		r.Apply([]Batch{batchOf(samples()...), claimOf(1)}, -1)
+		for _, t := range []table{attachments, cohorts, tombstones, pages, records, leases, metadata, buckets, sessions} {
 			for _, key := range r.collect(t, func(_, _ []byte) bool { return random.IntN(3) == 0 }) {
 				row, _ := r.store.Get(key)
 				row = append(bytes.Clone(row), 0)[:max(len(row), 1)]
@@ -227,7 +227,7 @@ func TestNonsenseInTheStoreIsSurvived(t *testing.T) {
 
 func FuzzStore(f *testing.F) {
 	seed := newRig(f, smallLimits)
-	seed.Apply([]Batch{batchOf(samples()...)}, -1)
+	seed.Apply([]Batch{batchOf(samples()...), claimOf(1)}, -1)
 	seed.store.Scan(nil, nil, func(key, row []byte) bool {
 		f.Add(bytes.Clone(key), bytes.Clone(row))
 		return true
@@ -264,7 +264,7 @@ func FuzzApply(f *testing.F) {
 		if (response.Err() != nil || outcome.Changes == nil) && !bytes.Equal(pb.SealResponse(before, nil), pb.SealResponse(after, nil)) {
 			t.Fatalf("keys changed, with response %v", response)
 		}
-		r.Apply([]Batch{{Data: AppendVotes(nil, sealed)}, {Data: body}}, 0)
+		r.Apply([]Batch{{Data: AppendVotes(nil, sealed)}, {Data: body}, claimOf(1), claimOf(1, body...)}, 0)
 		r.must(since(r.totals().CompactRevision))
 	})
 }

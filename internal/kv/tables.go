@@ -10,6 +10,7 @@ type table byte
 
 const (
 	attachments table = 'a' // lease, key: nothing
+	cohorts     table = 'c' // nothing: the ages of the leases
 	tombstones  table = 'd' // key: the record of its deletion, while history has that
 	epochs      table = 'e' // epoch: a pb.Epoch
 	pages       table = 'h' // moment of the last row: rows of history

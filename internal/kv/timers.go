@@ -10,7 +10,7 @@ import (
 // saved, and the zero value is ready for use.
 //
 // Invariant: each lease has one timer, which names its latest renewal and has at
-// most its TTL left.
+// most its TTL left, less the age of its cohort.
 // Restored: every tick checks some leases against the timers, and some timers
 // against the store, so from any state a lease is voted on within its TTL and a
 // lap of each. A timer that runs out early casts one vote, which ends nothing.
@@ -21,6 +21,9 @@ type Timers struct {
 	// Where the three laps have got to.
 	nextLease          int64
 	nextAudit, nextDue uint
+
+	stopwatches []stopwatch
+	sinceClaim  time.Duration
 }
 
 type timer struct {
@@ -56,7 +59,9 @@ func (m *Machine) Tick(elapsed time.Duration) (sealed []byte) {
 		}
 		timer.running = true
 	}
-	m.sweepLeases()
+	list := m.cohorts()
+	t.timeCohorts(list, m.meta.epoch, max(elapsed, 0))
+	m.sweepLeases(list)
 	m.auditTimers()
 	votes := m.dueVotes()
 	if len(votes) == 0 {
@@ -67,8 +72,9 @@ func (m *Machine) Tick(elapsed time.Duration) (sealed []byte) {
 	}})
 }
 
-// sweepLeases gives the next few leases a timer that fits them.
-func (m *Machine) sweepLeases() {
+// sweepLeases gives the next few leases a timer that fits them. Only a tick may
+// shorten one: between ticks, the next would count some of the same time again.
+func (m *Machine) sweepLeases(list []cohort) {
 	t, count := m.Timers, 0
 	from := t.nextLease
 	t.nextLease = 0
@@ -77,7 +83,9 @@ func (m *Machine) sweepLeases() {
 			t.nextLease = id
 			return false
 		}
-		t.fit(id, l, m.meta.epoch)
+		if timer := t.fit(id, l, m.meta.epoch); !timer.voted {
+			timer.left = min(timer.left, l.mostLeft(list))
+		}
 		return true
 	})
 }
@@ -124,7 +132,11 @@ func (m *Machine) timeLeft(id int64) int64 {
 	if timer.voted {
 		return 0
 	}
-	return int64(max(timer.left, 0) / time.Second)
+	return int64(max(min(timer.left, l.mostLeft(m.cohorts())), 0) / time.Second)
+}
+
+func (l lease) mostLeft(list []cohort) time.Duration {
+	return time.Duration(l.ttl)*time.Second - timeSince(l.renewal, list)
 }
 
 // fit returns a lease's timer, which starts afresh if it was timing something else.

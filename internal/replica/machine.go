@@ -133,6 +133,9 @@ func (m *machine) tick(tick Tick, post func(any)) {
 	if votes := m.kv.Tick(tick.Elapsed); votes != nil && m.sound() {
 		post(core.Submit{Ticket: core.Nonce(m.config.Random() | 1), Data: kv.AppendVotes(nil, votes)})
 	}
+	if claims := m.kv.Claim(); claims != nil && m.sound() {
+		post(core.Submit{Ticket: core.Nonce(m.config.Random() | 1), Data: claims})
+	}
 	m.propose(post)
 }
 

@@ -1,0 +1,153 @@
+package kv
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+	"time"
+)
+
+// cohort is the leases that were started, by a grant or a renewal, in about the
+// same half second. The state keeps each cohort's age, so that the time that a
+// lease has run outlives the timers, at a cost that does not grow with the leases.
+//
+// Invariant: an age is one that a majority has timed, so a minority cannot raise
+// it, and the cohort is at least that old. It only ever shortens a timer.
+// Restored: a lease whose cohort is gone counts from the next, which is late but
+// safe. A reset forgets them all.
+type cohort struct {
+	// last is its last renewal; it begins after that of the cohort before.
+	last int64
+	// longest is the longest TTL in it.
+	longest int64
+	// age, and each seat's claim of it, are in milliseconds.
+	age    int64
+	claims [maxSeats]int64
+}
+
+const (
+	maxSeats = 9
+	// maxCohorts is enough for a minute. Beyond that old cohorts merge.
+	maxCohorts = 128
+	maxAge     = MaxTTL * 1000
+	// cohortGrace is how many seconds a cohort outlasts its leases' time, while they are voted on.
+	cohortGrace = 5
+
+	// claimInterval bounds what a restart of the majority loses, twice over: once
+	// before a lease has a cohort, and once after the last claim.
+	claimInterval = 500 * time.Millisecond
+)
+
+// cohorts are the state's, oldest first. They last until the next call.
+func (m *Machine) cohorts() []cohort {
+	row, _ := m.store.Get(m.key(cohorts, nil))
+	list := m.cohortBuffer[:0]
+	for in := (reader{rest: row}); in.more() && len(list) < maxCohorts; {
+		c := cohort{last: in.number(), longest: in.number(), age: saneAge(in.number())}
+		for seat := range c.claims {
+			c.claims[seat] = saneAge(in.number())
+		}
+		list = append(list, c)
+	}
+	m.cohortBuffer = list
+	return list
+}
+
+func saneAge(age int64) int64 { return min(max(age, 0), maxAge) }
+
+// timeSince returns how much time a majority knows to have passed since a renewal.
+func timeSince(renewal int64, list []cohort) time.Duration {
+	i := sort.Search(len(list), func(i int) bool { return list[i].last >= renewal })
+	if i == len(list) {
+		return 0
+	}
+	return time.Duration(list[i].age) * time.Millisecond
+}
+
+// countClaims records how old a seat has timed the cohorts to be. It also closes
+// the open cohort, once a majority is timing the one before.
+func (m *Machine) countClaims(encoded []byte, seat int) {
+	in, seats := reader{rest: encoded}, min(m.limits.Seats, maxSeats)
+	if in.number() != m.meta.epoch || seat < 0 || seat >= seats {
+		return
+	}
+	list := m.cohorts()
+	for i := 0; in.more() && i < len(list); {
+		last, age := in.number(), saneAge(in.number())
+		for i < len(list) && list[i].last < last {
+			i++
+		}
+		if i < len(list) && list[i].last == last {
+			list[i].claims[seat] = age
+			claims := list[i].claims
+			slices.Sort(claims[:seats])
+			list[i].age = max(list[i].age, claims[(seats-1)/2])
+		}
+	}
+	list = slices.DeleteFunc(list, func(c cohort) bool { return c.age/1000-cohortGrace >= c.longest })
+	if m.meta.longestTTL > 0 && (len(list) == 0 || list[len(list)-1].age > 0) {
+		list = append(makeRoom(list), cohort{last: m.meta.serial, longest: m.meta.longestTTL})
+		m.meta.longestTTL = 0
+	}
+	row := reuse(m.rowBuffer)
+	for _, c := range list {
+		row = appendNumbers(appendNumbers(row, c.last, c.longest, c.age), c.claims[:]...)
+	}
+	m.rowBuffer = row
+	m.store.Put(m.key(cohorts, nil), row)
+}
+
+// makeRoom merges a cohort into the next, where that loses least for its age.
+func makeRoom(list []cohort) []cohort {
+	if len(list) < maxCohorts {
+		return list
+	}
+	loss := func(i int) int64 { return (list[i-1].age - list[i+1].age) << 16 / (list[i].age + 1) }
+	least := 1
+	for i := 2; i < len(list)-1; i++ {
+		if loss(i) < loss(least) {
+			least = i
+		}
+	}
+	list[least+1].longest = max(list[least+1].longest, list[least].longest)
+	return slices.Delete(list, least, least+1)
+}
+
+// stopwatch is one replica's own timing of a cohort.
+type stopwatch struct {
+	last, epoch int64
+	age         time.Duration
+}
+
+// timeCohorts makes the stopwatches anew, one for each cohort. Each goes on from
+// the age in the state, if that is more than it has timed itself.
+func (t *Timers) timeCohorts(list []cohort, epoch int64, elapsed time.Duration) {
+	const most = maxAge * time.Millisecond
+	old, watches := t.stopwatches, make([]stopwatch, len(list))
+	for i, c := range list {
+		watches[i] = stopwatch{c.last, epoch, time.Duration(c.age) * time.Millisecond}
+		for len(old) > 0 && old[0].last < c.last {
+			old = old[1:]
+		}
+		if len(old) > 0 && old[0].last == c.last && old[0].epoch == epoch {
+			watches[i].age = max(watches[i].age, min(max(old[0].age, 0), most-min(elapsed, most))+elapsed)
+		}
+	}
+	t.stopwatches = watches
+	t.sinceClaim = min(max(t.sinceClaim, 0), claimInterval) + min(elapsed, claimInterval)
+}
+
+// Claim is for after a Tick. Now and then, while there are leases, it returns
+// the data of a batch that says how long this replica has timed them.
+func (m *Machine) Claim() (data []byte) {
+	t := m.Timers
+	if t.sinceClaim < claimInterval || m.meta.leases <= 0 {
+		return nil
+	}
+	t.sinceClaim = 0
+	claims := appendNumbers(nil, m.meta.epoch)
+	for _, watch := range t.stopwatches {
+		claims = appendNumbers(claims, watch.last, watch.age.Milliseconds())
+	}
+	return appendBytes(binary.AppendUvarint(nil, uint64(byClock)), claims)
+}

@@ -1,0 +1,113 @@
+package kv
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// run is wait, with the claims that a replica makes too.
+func (g group) run(duration time.Duration) {
+	for range duration / tick {
+		batches := g.tick()
+		for seat, r := range g {
+			if claims := r.Claim(); claims != nil {
+				batches = append(batches, Batch{seat, claims})
+			}
+		}
+		if len(batches) > 0 {
+			g.apply(batches...)
+		}
+	}
+}
+
+func claimOf(epoch int64, rest ...byte) Batch {
+	return Batch{Data: appendBytes([]byte{byte(byClock)}, append(appendNumbers(nil, epoch), rest...))}
+}
+
+func (g group) restart() {
+	for _, r := range g {
+		r.Timers = new(Timers)
+	}
+}
+
+func TestLeaseKeepsItsTimeThroughRestarts(t *testing.T) {
+	g := newGroup(t, 5)
+	g.run(2400 * time.Millisecond)
+	g.restart()
+	g.run(1600 * time.Millisecond)
+	g.restart()
+	if left := g[0].must(&pb.LeaseTimeToLiveRequest{Id: 7}).GetLeaseTimeToLive().Ttl; left > 2 {
+		t.Fatalf("%d s are left", left)
+	}
+	g.endsAfter(time.Second, 3*claimInterval)
+}
+
+func TestRollingRestartsCostALeaseNothing(t *testing.T) {
+	g := newGroup(t, 5)
+	g.apply(batchOf(&pb.LeaseRevokeRequest{Id: 7}, grant(8, 60)))
+	for seat := range 50 {
+		g.run(time.Second)
+		g[seat%5:][:1].restart()
+	}
+	g.endsAfter(10*time.Second, 4*claimInterval)
+}
+
+func TestMinorityCannotAgeACohort(t *testing.T) {
+	for _, age := range []time.Duration{math.MaxInt64, time.Hour, math.MinInt64} {
+		g := newGroup(t, 5)
+		g.run(time.Second)
+		for range 3 * time.Second / tick {
+			g[0].Timers.stopwatches[0].age, g[1].Timers.stopwatches[0].age = age, age
+			g.run(tick)
+		}
+		g.restart()
+		g.endsAfter(time.Second, 2*claimInterval+2*tick)
+	}
+}
+
+func TestRenewalAndResetLeaveTheOldAgeBehind(t *testing.T) {
+	g := newGroup(t, 3)
+	g.run(4 * time.Second)
+	g.apply(batchOf(&pb.LeaseRenewRequest{Id: 7}))
+	g.run(4 * time.Second)
+	for _, r := range g {
+		r.Reset(Reset{Epoch: 2, Horizon: horizon})
+	}
+	g.run(4 * time.Second)
+	g.restart()
+	g.endsAfter(time.Second, 2*claimInterval+2*tick)
+}
+
+func TestGroupWithoutLeasesClaimsNothing(t *testing.T) {
+	g := newGroup(t, 3)
+	g.run(6 * time.Second)
+	before := g[0].store.Root()
+	if g.run(10 * time.Second); g[0].store.Root() != before {
+		t.Fatal("an idle group wrote")
+	}
+}
+
+// Long leases that start all the time make more cohorts than are kept.
+func TestMergedCohortsAreNeverTooOld(t *testing.T) {
+	const steps = 3600 * 2
+	r := newRig(t, Limits{Seats: 1})
+	r.must(grant(7, 4000))
+	var renewals []int64
+	for range steps {
+		r.must(&pb.LeaseRenewRequest{Id: 7})
+		renewals = append(renewals, r.meta.serial)
+		r.Tick(0)
+		r.Tick(claimInterval)
+		r.Apply([]Batch{{0, r.Claim()}}, -1)
+	}
+	list := r.cohorts()
+	for i, renewal := range renewals {
+		age := time.Duration(steps-i) * claimInterval
+		if known := timeSince(renewal, list); known > age || known < age*9/10-2*claimInterval {
+			t.Fatalf("a renewal of %v ago is known to be %v old", age, known)
+		}
+	}
+}
