@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/heap"
 	"github.com/keelhaul/keelhaul/internal/server"
 	"github.com/keelhaul/keelhaul/internal/supervisor"
 )
@@ -54,6 +55,7 @@ func (f serveFlags) work(ctx context.Context, progress func()) error {
 	}
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)).With("replica", c.Name))
 	return supervisor.Exclusively(ctx, c.DataDir, c.Listen.All(), func(ctx context.Context) error {
+		heap.UseHugePages(server.UsualHeap)
 		err := server.Run(ctx, c, progress)
 		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EADDRINUSE) {
 			return supervisor.Refuse(err)

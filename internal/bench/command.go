@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/heap"
 )
 
 const help = `Play a region's field controllers against a group, and check every answer.
@@ -187,6 +188,7 @@ func (o *options) run(command *cobra.Command, c config) error {
 	// Never touched, so never resident: it only makes the collector run less often.
 	ballast := make([]byte, 512<<20)
 	defer runtime.KeepAlive(ballast)
+	heap.UseHugePages(2 * len(ballast))
 
 	p := newProgress(command.ErrOrStderr())
 	report, err := run(command.Context(), c, drivers, p)

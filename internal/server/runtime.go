@@ -37,6 +37,9 @@ func shareCores(c *config.Config) {
 // collect all the time, and too much for the bound on a large one's memory.
 const headroom = 160 << 20
 
+// UsualHeap is about the most that the heap takes under load.
+const UsualHeap = 2 * headroom
+
 // paceCollector also watches the collector, whose own memory may rot. If it does
 // not start when it should it is pushed, and if that does not help the worker ends.
 func (s *server) paceCollector(ctx context.Context, stop context.CancelCauseFunc) {

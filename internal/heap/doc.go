@@ -1,0 +1,2 @@
+// Package heap tunes Go's heap for a process that makes garbage quickly.
+package heap

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package heap
+
+// UseHugePages does nothing here.
+func UseHugePages(int) {}
