@@ -124,6 +124,11 @@ func (c *Client) Go(ctx context.Context, op Op, done func(Result, error)) {
 	})
 }
 
+// Ask is Do for a request that no [Op] makes, such as one for a page of a backup.
+func (c *Client) Ask(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	return c.ask(ctx, request)
+}
+
 // ask returns a response whenever there is one, even if it holds an error.
 func (c *Client) ask(ctx context.Context, request *pb.Request) (response *pb.Response, err error) {
 	ended := make(chan struct{})

@@ -22,6 +22,10 @@ type Epoch struct {
 	LostKeys []Span
 	// LostLeases is whether leases, and their keys with them, may be missing.
 	LostLeases bool
+	// Restored is where the backup stood, if the epoch ended a restore. Unless
+	// Complete is set too, only some of it was restored.
+	Restored Stamp
+	Complete bool
 }
 
 // EpochChange says that a group was reset, and what that may have cost. It is
@@ -96,6 +100,7 @@ func epochOf(record **pb.Epoch) Epoch {
 	return Epoch{
 		Opened: Stamp{r.Epoch, r.Index}, Previous: Stamp{r.PreviousEpoch, r.PreviousIndex},
 		Lossy: r.Lossy, LostLeases: r.LostLeases,
+		Restored: Stamp{r.Restore.GetBackup().GetEpoch(), r.Restore.GetBackup().GetIndex()}, Complete: r.Restore.GetComplete(),
 		LostKeys: convert(r.LostKeys, func(keys **pb.KeyRange) Span {
 			return Range(string((*keys).Start), string((*keys).End))
 		}),

@@ -185,7 +185,7 @@ func seconds(n int64) time.Duration {
 // writes reports whether a request needs a session to be safe to repeat.
 func writes(request *pb.Request) bool {
 	switch op := request.Op.(type) {
-	case *pb.Request_Put, *pb.Request_DeleteRange, *pb.Request_Add, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke:
+	case *pb.Request_Put, *pb.Request_DeleteRange, *pb.Request_Add, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke, *pb.Request_Restore:
 		return true
 	case *pb.Request_Txn:
 		return txnWrites(op.Txn)

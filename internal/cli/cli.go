@@ -16,13 +16,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/backup"
 )
 
-// Commands returns get, put, del, add, watch, lease, lock and epochs.
+// Commands returns them all.
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		getCommand(), putCommand(), delCommand(), addCommand(),
 		watchCommand(), leaseCommand(), lockCommand(), epochsCommand(),
+		backupCommand(), restoreCommand(), importCommand(),
 	}
 }
 
@@ -139,6 +141,9 @@ func (a advised) Error() string {
 }
 
 func adviceFor(err error) string {
+	if errors.Is(err, backup.ErrUnfinished) {
+		return `Run it again, with --replace. Left alone, the group opens a new epoch in 20 s on what it has; see "keelhaul epochs".`
+	}
 	if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown {
 		return `Read the key with "keelhaul get" before you try again.`
 	}
@@ -150,6 +155,7 @@ func adviceFor(err error) string {
 		advice string
 	}{
 		{context.Canceled, ""},
+		{backup.ErrDamaged, "Nothing was changed. Use another copy, or an earlier backup."},
 		{client.ErrUnavailable, `Nothing was changed. Check --endpoints and the TLS flags, and look at the group with "keelhaul status"; "keelhaul up" starts a local one.`},
 		{client.ErrLeaseNotFound, `It has run out or been revoked. Make another with "keelhaul lease grant".`},
 		{client.ErrCompacted, "History is trimmed as it grows. Read the keys as they are now, and go on from there."},

@@ -15,14 +15,16 @@ type epochJSON struct {
 	Lossy      bool         `json:"lossy"`
 	LostKeys   []string     `json:"lost_keys,omitempty"`
 	LostLeases bool         `json:"lost_leases"`
+	Restored   client.Stamp `json:"restored,omitzero"`
+	Complete   bool         `json:"complete,omitempty"`
 }
 
 func epochsCommand() *cobra.Command {
 	return connected(&cobra.Command{
 		Use:   "epochs",
 		Short: "List the group's resets, and what each may have lost",
-		Long: `A group loses confirmed data only when a majority of it is corrupted, and then
-it opens a new epoch. This lists the latest such resets, oldest first.`,
+		Long: `A group loses confirmed data only when a majority of it is corrupted or a backup
+is restored, and then it opens a new epoch. This lists the latest, oldest first.`,
 		Example: `  keelhaul epochs
   keelhaul epochs --json`,
 		Args: cobra.NoArgs,
@@ -35,6 +37,7 @@ it opens a new epoch. This lists the latest such resets, oldest first.`,
 		resets := []epochJSON{}
 		for _, epoch := range epochs {
 			reset := epochJSON{Stamp: epoch.Opened, Previous: epoch.Previous, Lossy: epoch.Lossy, LostLeases: epoch.LostLeases}
+			reset.Restored, reset.Complete = epoch.Restored, epoch.Complete
 			for _, span := range epoch.LostKeys {
 				reset.LostKeys = append(reset.LostKeys, span.String())
 			}
@@ -54,6 +57,10 @@ it opens a new epoch. This lists the latest such resets, oldest first.`,
 func describe(reset epochJSON) string {
 	text := fmt.Sprintf("epoch %d opened at index %d\n", reset.Epoch, reset.Index)
 	switch {
+	case reset.Complete:
+		return text + fmt.Sprintf("  restored a backup of %v, in place of %v\n", reset.Restored, reset.Previous)
+	case reset.Restored != client.Stamp{}:
+		return text + fmt.Sprintf("  ended a restore of %v that was not finished\n  may have lost: anything\n", reset.Restored)
 	case reset.Previous == client.Stamp{}:
 		text += "  may have lost: anything\n"
 	case reset.Lossy:

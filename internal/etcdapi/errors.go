@@ -21,7 +21,7 @@ import (
 // this error and after no other that a server can sensibly give.
 var errNotExecuted = status.Error(codes.Unavailable, "there is no connection available")
 
-var errBusy = fmt.Errorf("%w: too many large requests at once", backend.ErrRefused)
+var errBusy = fmt.Errorf("%w: too many large requests at once, or a restore is under way", backend.ErrRefused)
 
 // etcd's clients match errors by their text.
 var etcdErrors = map[v1.Error]error{

@@ -2,12 +2,15 @@ package etcdapi
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/backup"
 )
 
 // Clients turn features on by etcd's version, so we give the one that we match.
@@ -100,6 +103,33 @@ func (s *service) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmRespo
 		return nil, err
 	}
 	return &pb.AlarmResponse{Header: header}, nil
+}
+
+// Snapshot sends a backup for `keelhaul restore`. It ends as etcd's snapshots do,
+// so that etcdctl saves it, but it is no database of etcd's.
+func (s *service) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
+	ask := func(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+		response, err := s.do(ctx, request)
+		for tries := 0; status.Code(err) == codes.Unavailable && tries < 100; tries++ {
+			time.Sleep(50 * time.Millisecond)
+			response, err = s.do(ctx, request)
+		}
+		return response, err
+	}
+	_, err := backup.Write(blobs{stream}, backup.Take(stream.Context(), ask))
+	return err
+}
+
+// blobs keeps each message well within what any client takes.
+type blobs struct{ pb.Maintenance_SnapshotServer }
+
+func (b blobs) Write(data []byte) (int, error) {
+	for blob := range slices.Chunk(data, 256<<10) {
+		if err := b.Send(&pb.SnapshotResponse{Blob: blob, Version: etcdClusterVersion}); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
 }
 
 // Defragment has nothing to do.

@@ -45,7 +45,7 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 	m.startRequest()
 	m.response = pb.Response{}
 	response := &m.response
-	if !m.ration(r) {
+	if !m.ration(r) || m.closedTo(r) {
 		response.Error = m.request.failure
 		return response
 	}
@@ -84,6 +84,10 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 		response.Result = &pb.Response_Hash{Hash: m.hash(op.Hash.Revision)}
 	case *pb.Request_Epochs:
 		response.Result = &pb.Response_Epochs{Epochs: m.listEpochs(op.Epochs.After)}
+	case *pb.Request_Backup:
+		response.Result = &pb.Response_Backup{Backup: m.backUp(op.Backup)}
+	case *pb.Request_Restore:
+		response.Result = &pb.Response_Restore{Restore: m.restore(op.Restore)}
 	}
 	if m.meta.dataBytes > max(m.settings().QuotaBytes, m.request.dataBytesBefore) {
 		m.fail(pb.Error_ERROR_NO_SPACE)

@@ -138,7 +138,7 @@ func (m *Machine) countVotes(r *pb.ExpiryVotes, seat int) {
 	}
 	for _, vote := range r.Votes {
 		l, found := m.lease(vote.Id)
-		if !found || uint64(l.renewal) != vote.Renewal {
+		if !found || uint64(l.renewal) != vote.Renewal || m.meta.restoring != 0 && vote.Id != restoreLease {
 			continue
 		}
 		if l.epoch != m.meta.epoch {

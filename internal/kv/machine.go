@@ -58,6 +58,8 @@ type Outcome struct {
 	// Changes is for DecodeChanges. It is nil unless the index rose.
 	Changes      []byte
 	Epoch, Index uint64
+	// Spent means that the state is of no use until a reset: a restore has ended.
+	Spent bool
 }
 
 // Epoch returns the epoch of the last reset.
@@ -97,6 +99,7 @@ func (m *Machine) apply(batches []Batch, keepSeat int) (outcome Outcome) {
 	if len(m.changes) > 0 {
 		outcome.Changes = m.sealChanges(first)
 	}
+	outcome.Spent = m.restoreEnded()
 	return m.finish(outcome)
 }
 

@@ -28,15 +28,18 @@ type meta struct {
 
 	settings Settings
 
+	// restoring is the id of the restore that is under way, or 0.
+	restoring int64
+
 	// results is a hash of every response and event.
 	results sum.Hash
 }
 
-func (t *meta) numbers() [16]*int64 {
+func (t *meta) numbers() [17]*int64 {
 	return [...]*int64{
 		&t.epoch, &t.index, &t.compacted, &t.serial, &t.chain,
 		&t.keys, &t.leases, &t.sessions, &t.dataBytes, &t.historyBytes, &t.sessionBytes,
-		&t.hand, &t.idle, &t.settings.QuotaBytes, &t.settings.HistoryBytes, &t.longestTTL,
+		&t.hand, &t.idle, &t.settings.QuotaBytes, &t.settings.HistoryBytes, &t.longestTTL, &t.restoring,
 	}
 }
 

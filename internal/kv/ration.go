@@ -28,8 +28,8 @@ func (m *Machine) ration(r *pb.Request) bool {
 		return true
 	}
 	m.request.rationed, m.request.work, m.request.room = true, rationWork, rationBytes
-	// These two cannot be stopped part of the way.
-	if r.GetHistory() != nil || r.GetLeaseTimeToLive().GetKeys() {
+	// These cannot be stopped part of the way.
+	if r.GetHistory() != nil || r.GetBackup() != nil || r.GetRestore() != nil || r.GetLeaseTimeToLive().GetKeys() {
 		m.fail(pb.Error_ERROR_BUSY)
 	}
 	return !m.failed()

@@ -41,6 +41,11 @@ func (m *Machine) Reset(r Reset) Outcome {
 		}
 	}
 	sane := hasMeta && len(lost) == 0 && index < r.Horizon && epoch < r.Epoch
+	if m.meta.restoring != 0 {
+		m.endRestore(record, r.Horizon)
+		sane = sane && record.Restore.Complete
+		record.Restore.Complete, lost = sane, []store.Range{{}}
+	}
 
 	m.meta.epoch, m.meta.index, m.meta.compacted = int64(r.Epoch), int64(record.Index), int64(record.Index)
 	m.meta.sessions, m.meta.sessionBytes = 0, 0

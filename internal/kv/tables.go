@@ -20,6 +20,7 @@ const (
 	buckets     table = 'r' // epoch, session, bucket: responses
 	sessions    table = 's' // epoch, session: a session
 	wishes      table = 'w' // seat: the settings that it votes for
+	restoration table = 'x' // nothing: a pb.Restore, while one is under way
 )
 
 // span is the keys of the store from from up to, and without, to.

@@ -12,7 +12,7 @@ import (
 func ReadOnly(r *pb.Request) bool {
 	switch op := r.Op.(type) {
 	case *pb.Request_Range, *pb.Request_History, *pb.Request_Status, *pb.Request_Hash,
-		*pb.Request_Epochs, *pb.Request_LeaseTimeToLive, *pb.Request_LeaseList:
+		*pb.Request_Epochs, *pb.Request_LeaseTimeToLive, *pb.Request_LeaseList, *pb.Request_Backup:
 		return true
 	case *pb.Request_Txn:
 		return !writes(op.Txn)
@@ -50,6 +50,9 @@ func validate(r *pb.Request, size int) error {
 		code = validateTxn(op.Txn)
 	case *pb.Request_LeaseGrant:
 		code = unless(op.LeaseGrant.GetTtl() <= MaxTTL, pb.Error_ERROR_LEASE_TTL_TOO_LARGE)
+	case *pb.Request_Restore:
+		code = validateRestore(op.Restore)
+		size -= restoreOverhead
 	}
 	if code == valid && size > MaxRequestBytes && !ReadOnly(r) {
 		code = pb.Error_ERROR_REQUEST_TOO_LARGE

@@ -28,6 +28,8 @@ const (
 	requestHash        = 17
 	requestEpochs      = 18
 	requestExpiryVotes = 19
+	requestBackup      = 22
+	requestRestore     = 23
 
 	txnSuccess, txnFailure = 2, 3
 	opRange, opTxn         = 1, 4
@@ -63,7 +65,9 @@ func (s *skim) request(message []byte) {
 		switch number {
 		case requestSession:
 			return
-		case requestRange, requestTimeToLive, requestLeaseList, requestHistory, requestStatus, requestHash, requestEpochs:
+		case requestRange, requestTimeToLive, requestLeaseList, requestHistory, requestStatus, requestHash, requestEpochs, requestBackup:
+		case requestRestore:
+			s.writes = true
 		case requestTxn:
 			s.txn(value, 1)
 		default:

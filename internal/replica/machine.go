@@ -159,8 +159,8 @@ func (m *machine) apply(record *core.Record, keeper *keeper) (results []core.Res
 	}
 
 	stamp := core.Stamp{Point: record.Point(), Epoch: record.Epoch, Index: outcome.Index, Root: m.store.Root()}
-	if outcome.Epoch != record.Epoch {
-		// Replies would carry the wrong epoch. If a majority says so, it takes a reset.
+	if outcome.Epoch != record.Epoch || outcome.Spent {
+		// No reply may come from this state. If a majority says so, it takes a reset.
 		stamp.Index = math.MaxUint64
 	}
 	if m.store.Err() != nil {

@@ -82,7 +82,7 @@ var lines = map[any]line{
 	core.NoteRollback:      {slog.LevelWarn, "was shown proof that a confirmed write is missing"},
 	core.NoteResetCorrupt:  {slog.LevelWarn, "opens a new epoch, because a majority is corrupt"},
 	core.NoteResetHopeless: {slog.LevelWarn, "opens a new epoch, because the old one cannot be carried on"},
-	core.NoteResetAlarm:    {slog.LevelWarn, "opens a new epoch, because of a rollback or an impossible counter"},
+	core.NoteResetAlarm:    {slog.LevelWarn, "opens a new epoch, because of a restore, a rollback or an impossible counter"},
 	core.NoteResetGaveUp:   {slog.LevelWarn, "opens a new epoch, because doubt lasted too long"},
 	core.NoteSalvagedState: {slog.LevelWarn, "goes on from the state in its memory"},
 	core.NoteSalvagedPart:  {slog.LevelWarn, "goes on from what is left of a checkpoint"},

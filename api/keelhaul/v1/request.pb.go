@@ -63,8 +63,11 @@ const (
 	// a different request.
 	Error_ERROR_SESSION_FORGOTTEN Error = 22
 	// Other requests in the same batch took all the time or memory that it may
-	// have. This copy was not executed. Send it again after a pause.
+	// have, or a restore is under way. This copy was not executed. Send it again
+	// after a pause.
 	Error_ERROR_BUSY Error = 23
+	// The restore was given up or taken over, or its pages do not add up to their summary.
+	Error_ERROR_RESTORE_ENDED Error = 24
 )
 
 // Enum value maps for Error.
@@ -94,6 +97,7 @@ var (
 		21: "ERROR_SESSION_NOT_FOUND",
 		22: "ERROR_SESSION_FORGOTTEN",
 		23: "ERROR_BUSY",
+		24: "ERROR_RESTORE_ENDED",
 	}
 	Error_value = map[string]int32{
 		"ERROR_NONE":                0,
@@ -120,6 +124,7 @@ var (
 		"ERROR_SESSION_NOT_FOUND":   21,
 		"ERROR_SESSION_FORGOTTEN":   22,
 		"ERROR_BUSY":                23,
+		"ERROR_RESTORE_ENDED":       24,
 	}
 )
 
@@ -175,6 +180,8 @@ type Request struct {
 	//	*Request_Status
 	//	*Request_Hash
 	//	*Request_Epochs
+	//	*Request_Backup
+	//	*Request_Restore
 	//	*Request_ExpiryVotes
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -378,6 +385,24 @@ func (x *Request) GetEpochs() *EpochsRequest {
 	return nil
 }
 
+func (x *Request) GetBackup() *BackupRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Backup); ok {
+			return x.Backup
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRestore() *RestoreRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetExpiryVotes() *ExpiryVotes {
 	if x != nil {
 		if x, ok := x.Op.(*Request_ExpiryVotes); ok {
@@ -459,6 +484,14 @@ type Request_Epochs struct {
 	Epochs *EpochsRequest `protobuf:"bytes,18,opt,name=epochs,proto3,oneof"`
 }
 
+type Request_Backup struct {
+	Backup *BackupRequest `protobuf:"bytes,22,opt,name=backup,proto3,oneof"`
+}
+
+type Request_Restore struct {
+	Restore *RestoreRequest `protobuf:"bytes,23,opt,name=restore,proto3,oneof"`
+}
+
 type Request_ExpiryVotes struct {
 	// For replicas only: from a client it is ERROR_MALFORMED.
 	ExpiryVotes *ExpiryVotes `protobuf:"bytes,19,opt,name=expiry_votes,json=expiryVotes,proto3,oneof"`
@@ -498,6 +531,10 @@ func (*Request_Hash) isRequest_Op() {}
 
 func (*Request_Epochs) isRequest_Op() {}
 
+func (*Request_Backup) isRequest_Op() {}
+
+func (*Request_Restore) isRequest_Op() {}
+
 func (*Request_ExpiryVotes) isRequest_Op() {}
 
 // Response has an error, or else the result that matches its request.
@@ -526,6 +563,8 @@ type Response struct {
 	//	*Response_Status
 	//	*Response_Hash
 	//	*Response_Epochs
+	//	*Response_Backup
+	//	*Response_Restore
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -742,6 +781,24 @@ func (x *Response) GetEpochs() *EpochsResponse {
 	return nil
 }
 
+func (x *Response) GetBackup() *BackupResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Backup); ok {
+			return x.Backup
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetRestore() *RestoreResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -814,6 +871,14 @@ type Response_Epochs struct {
 	Epochs *EpochsResponse `protobuf:"bytes,18,opt,name=epochs,proto3,oneof"`
 }
 
+type Response_Backup struct {
+	Backup *BackupResponse `protobuf:"bytes,22,opt,name=backup,proto3,oneof"`
+}
+
+type Response_Restore struct {
+	Restore *RestoreResponse `protobuf:"bytes,23,opt,name=restore,proto3,oneof"`
+}
+
 func (*Response_Range) isResponse_Result() {}
 
 func (*Response_Put) isResponse_Result() {}
@@ -847,6 +912,10 @@ func (*Response_Status) isResponse_Result() {}
 func (*Response_Hash) isResponse_Result() {}
 
 func (*Response_Epochs) isResponse_Result() {}
+
+func (*Response_Backup) isResponse_Result() {}
+
+func (*Response_Restore) isResponse_Result() {}
 
 // Header says where the group stood once the request was done.
 type Header struct {
@@ -1494,7 +1563,9 @@ type Epoch struct {
 	// Ranges in which keys may be missing, however old.
 	LostKeys []*KeyRange `protobuf:"bytes,8,rep,name=lost_keys,json=lostKeys,proto3" json:"lost_keys,omitempty"`
 	// Whether leases may be missing. The keys of a missing lease are deleted.
-	LostLeases    bool `protobuf:"varint,9,opt,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
+	LostLeases bool `protobuf:"varint,9,opt,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
+	// Set if the epoch ends a restore. Any key or lease may then be lost.
+	Restore       *Restore `protobuf:"bytes,10,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1592,6 +1663,13 @@ func (x *Epoch) GetLostLeases() bool {
 	return false
 }
 
+func (x *Epoch) GetRestore() *Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
 // KeyRange is the keys from start up to, and without, end.
 type KeyRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1650,7 +1728,7 @@ var File_keelhaul_v1_request_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelhaul/v1/request.proto\x12\vkeelhaul.v1\x1a\x16keelhaul/v1/keys.proto\x1a\x18keelhaul/v1/leases.proto\"\xfb\b\n" +
+	"\x19keelhaul/v1/request.proto\x12\vkeelhaul.v1\x1a\x18keelhaul/v1/backup.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x18keelhaul/v1/leases.proto\"\xea\t\n" +
 	"\aRequest\x12.\n" +
 	"\asession\x18\x01 \x01(\v2\x14.keelhaul.v1.SessionR\asession\x121\n" +
 	"\x05range\x18\x02 \x01(\v2\x19.keelhaul.v1.RangeRequestH\x00R\x05range\x12+\n" +
@@ -1673,9 +1751,12 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\rsession_close\x18\x0f \x01(\v2 .keelhaul.v1.SessionCloseRequestH\x00R\fsessionClose\x124\n" +
 	"\x06status\x18\x10 \x01(\v2\x1a.keelhaul.v1.StatusRequestH\x00R\x06status\x12.\n" +
 	"\x04hash\x18\x11 \x01(\v2\x18.keelhaul.v1.HashRequestH\x00R\x04hash\x124\n" +
-	"\x06epochs\x18\x12 \x01(\v2\x1a.keelhaul.v1.EpochsRequestH\x00R\x06epochs\x12=\n" +
+	"\x06epochs\x18\x12 \x01(\v2\x1a.keelhaul.v1.EpochsRequestH\x00R\x06epochs\x124\n" +
+	"\x06backup\x18\x16 \x01(\v2\x1a.keelhaul.v1.BackupRequestH\x00R\x06backup\x127\n" +
+	"\arestore\x18\x17 \x01(\v2\x1b.keelhaul.v1.RestoreRequestH\x00R\arestore\x12=\n" +
 	"\fexpiry_votes\x18\x13 \x01(\v2\x18.keelhaul.v1.ExpiryVotesH\x00R\vexpiryVotesB\x04\n" +
-	"\x02op\"\xa4\t\n" +
+	"\x02op\"\x95\n" +
+	"\n" +
 	"\bResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.keelhaul.v1.HeaderR\x06header\x12(\n" +
 	"\x05error\x18\x14 \x01(\x0e2\x12.keelhaul.v1.ErrorR\x05error\x12)\n" +
@@ -1700,7 +1781,9 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\rsession_close\x18\x0f \x01(\v2!.keelhaul.v1.SessionCloseResponseH\x00R\fsessionClose\x125\n" +
 	"\x06status\x18\x10 \x01(\v2\x1b.keelhaul.v1.StatusResponseH\x00R\x06status\x12/\n" +
 	"\x04hash\x18\x11 \x01(\v2\x19.keelhaul.v1.HashResponseH\x00R\x04hash\x125\n" +
-	"\x06epochs\x18\x12 \x01(\v2\x1b.keelhaul.v1.EpochsResponseH\x00R\x06epochsB\b\n" +
+	"\x06epochs\x18\x12 \x01(\v2\x1b.keelhaul.v1.EpochsResponseH\x00R\x06epochs\x125\n" +
+	"\x06backup\x18\x16 \x01(\v2\x1b.keelhaul.v1.BackupResponseH\x00R\x06backup\x128\n" +
+	"\arestore\x18\x17 \x01(\v2\x1c.keelhaul.v1.RestoreResponseH\x00R\arestoreB\b\n" +
 	"\x06result\"4\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -1737,7 +1820,7 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\rEpochsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"<\n" +
 	"\x0eEpochsResponse\x12*\n" +
-	"\x06epochs\x18\x01 \x03(\v2\x12.keelhaul.v1.EpochR\x06epochs\"\xa2\x02\n" +
+	"\x06epochs\x18\x01 \x03(\v2\x12.keelhaul.v1.EpochR\x06epochs\"\xd2\x02\n" +
 	"\x05Epoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12%\n" +
@@ -1748,10 +1831,12 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\alost_to\x18\a \x01(\x04R\x06lostTo\x122\n" +
 	"\tlost_keys\x18\b \x03(\v2\x15.keelhaul.v1.KeyRangeR\blostKeys\x12\x1f\n" +
 	"\vlost_leases\x18\t \x01(\bR\n" +
-	"lostLeases\"2\n" +
+	"lostLeases\x12.\n" +
+	"\arestore\x18\n" +
+	" \x01(\v2\x14.keelhaul.v1.RestoreR\arestore\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end*\xc6\x04\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end*\xdf\x04\n" +
 	"\x05Error\x12\x0e\n" +
 	"\n" +
 	"ERROR_NONE\x10\x00\x12\x12\n" +
@@ -1779,7 +1864,8 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x17ERROR_SESSION_NOT_FOUND\x10\x15\x12\x1b\n" +
 	"\x17ERROR_SESSION_FORGOTTEN\x10\x16\x12\x0e\n" +
 	"\n" +
-	"ERROR_BUSY\x10\x17B9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
+	"ERROR_BUSY\x10\x17\x12\x17\n" +
+	"\x13ERROR_RESTORE_ENDED\x10\x18B9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
 
 var (
 	file_keelhaul_v1_request_proto_rawDescOnce sync.Once
@@ -1825,19 +1911,24 @@ var file_keelhaul_v1_request_proto_goTypes = []any{
 	(*LeaseListRequest)(nil),        // 26: keelhaul.v1.LeaseListRequest
 	(*HistoryRequest)(nil),          // 27: keelhaul.v1.HistoryRequest
 	(*CompactRequest)(nil),          // 28: keelhaul.v1.CompactRequest
-	(*ExpiryVotes)(nil),             // 29: keelhaul.v1.ExpiryVotes
-	(*RangeResponse)(nil),           // 30: keelhaul.v1.RangeResponse
-	(*PutResponse)(nil),             // 31: keelhaul.v1.PutResponse
-	(*DeleteRangeResponse)(nil),     // 32: keelhaul.v1.DeleteRangeResponse
-	(*AddResponse)(nil),             // 33: keelhaul.v1.AddResponse
-	(*TxnResponse)(nil),             // 34: keelhaul.v1.TxnResponse
-	(*LeaseRenewResponse)(nil),      // 35: keelhaul.v1.LeaseRenewResponse
-	(*LeaseGrantResponse)(nil),      // 36: keelhaul.v1.LeaseGrantResponse
-	(*LeaseRevokeResponse)(nil),     // 37: keelhaul.v1.LeaseRevokeResponse
-	(*LeaseTimeToLiveResponse)(nil), // 38: keelhaul.v1.LeaseTimeToLiveResponse
-	(*LeaseListResponse)(nil),       // 39: keelhaul.v1.LeaseListResponse
-	(*HistoryResponse)(nil),         // 40: keelhaul.v1.HistoryResponse
-	(*CompactResponse)(nil),         // 41: keelhaul.v1.CompactResponse
+	(*BackupRequest)(nil),           // 29: keelhaul.v1.BackupRequest
+	(*RestoreRequest)(nil),          // 30: keelhaul.v1.RestoreRequest
+	(*ExpiryVotes)(nil),             // 31: keelhaul.v1.ExpiryVotes
+	(*RangeResponse)(nil),           // 32: keelhaul.v1.RangeResponse
+	(*PutResponse)(nil),             // 33: keelhaul.v1.PutResponse
+	(*DeleteRangeResponse)(nil),     // 34: keelhaul.v1.DeleteRangeResponse
+	(*AddResponse)(nil),             // 35: keelhaul.v1.AddResponse
+	(*TxnResponse)(nil),             // 36: keelhaul.v1.TxnResponse
+	(*LeaseRenewResponse)(nil),      // 37: keelhaul.v1.LeaseRenewResponse
+	(*LeaseGrantResponse)(nil),      // 38: keelhaul.v1.LeaseGrantResponse
+	(*LeaseRevokeResponse)(nil),     // 39: keelhaul.v1.LeaseRevokeResponse
+	(*LeaseTimeToLiveResponse)(nil), // 40: keelhaul.v1.LeaseTimeToLiveResponse
+	(*LeaseListResponse)(nil),       // 41: keelhaul.v1.LeaseListResponse
+	(*HistoryResponse)(nil),         // 42: keelhaul.v1.HistoryResponse
+	(*CompactResponse)(nil),         // 43: keelhaul.v1.CompactResponse
+	(*BackupResponse)(nil),          // 44: keelhaul.v1.BackupResponse
+	(*RestoreResponse)(nil),         // 45: keelhaul.v1.RestoreResponse
+	(*Restore)(nil),                 // 46: keelhaul.v1.Restore
 }
 var file_keelhaul_v1_request_proto_depIdxs = []int32{
 	4,  // 0: keelhaul.v1.Request.session:type_name -> keelhaul.v1.Session
@@ -1858,33 +1949,38 @@ var file_keelhaul_v1_request_proto_depIdxs = []int32{
 	9,  // 15: keelhaul.v1.Request.status:type_name -> keelhaul.v1.StatusRequest
 	11, // 16: keelhaul.v1.Request.hash:type_name -> keelhaul.v1.HashRequest
 	13, // 17: keelhaul.v1.Request.epochs:type_name -> keelhaul.v1.EpochsRequest
-	29, // 18: keelhaul.v1.Request.expiry_votes:type_name -> keelhaul.v1.ExpiryVotes
-	3,  // 19: keelhaul.v1.Response.header:type_name -> keelhaul.v1.Header
-	0,  // 20: keelhaul.v1.Response.error:type_name -> keelhaul.v1.Error
-	30, // 21: keelhaul.v1.Response.range:type_name -> keelhaul.v1.RangeResponse
-	31, // 22: keelhaul.v1.Response.put:type_name -> keelhaul.v1.PutResponse
-	32, // 23: keelhaul.v1.Response.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
-	33, // 24: keelhaul.v1.Response.add:type_name -> keelhaul.v1.AddResponse
-	34, // 25: keelhaul.v1.Response.txn:type_name -> keelhaul.v1.TxnResponse
-	35, // 26: keelhaul.v1.Response.lease_renew:type_name -> keelhaul.v1.LeaseRenewResponse
-	36, // 27: keelhaul.v1.Response.lease_grant:type_name -> keelhaul.v1.LeaseGrantResponse
-	37, // 28: keelhaul.v1.Response.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeResponse
-	38, // 29: keelhaul.v1.Response.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveResponse
-	39, // 30: keelhaul.v1.Response.lease_list:type_name -> keelhaul.v1.LeaseListResponse
-	40, // 31: keelhaul.v1.Response.history:type_name -> keelhaul.v1.HistoryResponse
-	41, // 32: keelhaul.v1.Response.compact:type_name -> keelhaul.v1.CompactResponse
-	6,  // 33: keelhaul.v1.Response.session_open:type_name -> keelhaul.v1.SessionOpenResponse
-	8,  // 34: keelhaul.v1.Response.session_close:type_name -> keelhaul.v1.SessionCloseResponse
-	10, // 35: keelhaul.v1.Response.status:type_name -> keelhaul.v1.StatusResponse
-	12, // 36: keelhaul.v1.Response.hash:type_name -> keelhaul.v1.HashResponse
-	14, // 37: keelhaul.v1.Response.epochs:type_name -> keelhaul.v1.EpochsResponse
-	15, // 38: keelhaul.v1.EpochsResponse.epochs:type_name -> keelhaul.v1.Epoch
-	16, // 39: keelhaul.v1.Epoch.lost_keys:type_name -> keelhaul.v1.KeyRange
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	29, // 18: keelhaul.v1.Request.backup:type_name -> keelhaul.v1.BackupRequest
+	30, // 19: keelhaul.v1.Request.restore:type_name -> keelhaul.v1.RestoreRequest
+	31, // 20: keelhaul.v1.Request.expiry_votes:type_name -> keelhaul.v1.ExpiryVotes
+	3,  // 21: keelhaul.v1.Response.header:type_name -> keelhaul.v1.Header
+	0,  // 22: keelhaul.v1.Response.error:type_name -> keelhaul.v1.Error
+	32, // 23: keelhaul.v1.Response.range:type_name -> keelhaul.v1.RangeResponse
+	33, // 24: keelhaul.v1.Response.put:type_name -> keelhaul.v1.PutResponse
+	34, // 25: keelhaul.v1.Response.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
+	35, // 26: keelhaul.v1.Response.add:type_name -> keelhaul.v1.AddResponse
+	36, // 27: keelhaul.v1.Response.txn:type_name -> keelhaul.v1.TxnResponse
+	37, // 28: keelhaul.v1.Response.lease_renew:type_name -> keelhaul.v1.LeaseRenewResponse
+	38, // 29: keelhaul.v1.Response.lease_grant:type_name -> keelhaul.v1.LeaseGrantResponse
+	39, // 30: keelhaul.v1.Response.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeResponse
+	40, // 31: keelhaul.v1.Response.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveResponse
+	41, // 32: keelhaul.v1.Response.lease_list:type_name -> keelhaul.v1.LeaseListResponse
+	42, // 33: keelhaul.v1.Response.history:type_name -> keelhaul.v1.HistoryResponse
+	43, // 34: keelhaul.v1.Response.compact:type_name -> keelhaul.v1.CompactResponse
+	6,  // 35: keelhaul.v1.Response.session_open:type_name -> keelhaul.v1.SessionOpenResponse
+	8,  // 36: keelhaul.v1.Response.session_close:type_name -> keelhaul.v1.SessionCloseResponse
+	10, // 37: keelhaul.v1.Response.status:type_name -> keelhaul.v1.StatusResponse
+	12, // 38: keelhaul.v1.Response.hash:type_name -> keelhaul.v1.HashResponse
+	14, // 39: keelhaul.v1.Response.epochs:type_name -> keelhaul.v1.EpochsResponse
+	44, // 40: keelhaul.v1.Response.backup:type_name -> keelhaul.v1.BackupResponse
+	45, // 41: keelhaul.v1.Response.restore:type_name -> keelhaul.v1.RestoreResponse
+	15, // 42: keelhaul.v1.EpochsResponse.epochs:type_name -> keelhaul.v1.Epoch
+	16, // 43: keelhaul.v1.Epoch.lost_keys:type_name -> keelhaul.v1.KeyRange
+	46, // 44: keelhaul.v1.Epoch.restore:type_name -> keelhaul.v1.Restore
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_request_proto_init() }
@@ -1892,6 +1988,7 @@ func file_keelhaul_v1_request_proto_init() {
 	if File_keelhaul_v1_request_proto != nil {
 		return
 	}
+	file_keelhaul_v1_backup_proto_init()
 	file_keelhaul_v1_keys_proto_init()
 	file_keelhaul_v1_leases_proto_init()
 	file_keelhaul_v1_request_proto_msgTypes[0].OneofWrappers = []any{
@@ -1912,6 +2009,8 @@ func file_keelhaul_v1_request_proto_init() {
 		(*Request_Status)(nil),
 		(*Request_Hash)(nil),
 		(*Request_Epochs)(nil),
+		(*Request_Backup)(nil),
+		(*Request_Restore)(nil),
 		(*Request_ExpiryVotes)(nil),
 	}
 	file_keelhaul_v1_request_proto_msgTypes[1].OneofWrappers = []any{
@@ -1932,6 +2031,8 @@ func file_keelhaul_v1_request_proto_init() {
 		(*Response_Status)(nil),
 		(*Response_Hash)(nil),
 		(*Response_Epochs)(nil),
+		(*Response_Backup)(nil),
+		(*Response_Restore)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

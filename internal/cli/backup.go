@@ -1,0 +1,174 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/backup"
+)
+
+// patient gives a command time for large pages, and for the group to heal in between.
+func patient(command *cobra.Command) *cobra.Command {
+	timeout := command.Flags().Lookup("timeout")
+	timeout.DefValue = time.Minute.String()
+	cobra.CheckErr(timeout.Value.Set(timeout.DefValue))
+	command.ValidArgsFunction = nil
+	return command
+}
+
+func backupCommand() *cobra.Command {
+	return patient(connected(&cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save every key and lease, while the group serves",
+		Long: `Save every key and lease as they were at one moment, the end of the backup. Each
+page is confirmed by a majority. The file is read back before it gets its name, so
+a backup that fails leaves an earlier one alone. It needs full rights.`,
+		Example: "  keelhaul backup north.backup",
+		Args:    cobra.ExactArgs(1),
+	}, func(r *run) error {
+		state, err := r.state()
+		if err != nil {
+			return err
+		}
+		summary, err := save(r.args[0], r.withBar("reading", state.GetStatus().GetKeys(), backup.Take(r.ctx, r.Ask)))
+		if errors.Is(err, client.ErrCompacted) {
+			return errors.New(`the backup fell behind the group's history, or a new epoch began; try again, over a faster link or with a larger "history"`)
+		}
+		if err != nil {
+			return err
+		}
+		return r.print(summaryOf(summary), "saved %v", summaryOf(summary))
+	}))
+}
+
+func restoreCommand() *cobra.Command {
+	var replace, check bool
+	command := patient(connected(&cobra.Command{
+		Use:   "restore FILE",
+		Short: "Replace all that a running group holds with a backup",
+		Long: `Check a backup, and replace every key and lease in a running group with it. The
+group refuses other requests meanwhile, and then opens a new epoch, above its own
+and the backup's. Leases get their whole TTL again. It needs full rights.`,
+		Example: `  keelhaul restore north.backup --check
+  keelhaul restore north.backup --replace`,
+		Args: cobra.ExactArgs(1),
+	}, func(r *run) error {
+		file, err := os.Open(r.args[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		summary, err := backup.Verify(file)
+		switch {
+		case err != nil:
+			return fmt.Errorf("%s: %w", r.args[0], err)
+		case check:
+			return r.print(summaryOf(summary), "intact: %v", summaryOf(summary))
+		}
+		return r.restore(file, summary, replace)
+	}))
+	command.Flags().BoolVar(&check, "check", false, "only check the file, and say what it holds")
+	addReplaceFlag(command, &replace)
+	return command
+}
+
+func addReplaceFlag(command *cobra.Command, replace *bool) {
+	command.Flags().BoolVar(replace, "replace", false, "go ahead even if the group has keys or leases, which are deleted")
+}
+
+func (r *run) state() (*pb.Response, error) {
+	return r.Ask(r.ctx, &pb.Request{Op: &pb.Request_Status{Status: new(pb.StatusRequest)}})
+}
+
+// save gives a file its name only when it is whole and durable.
+func save(path string, pages backup.Pages) (*pb.Summary, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s is not a plain file", path)
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	file, err := os.CreateTemp(directory.Name(), filepath.Base(path)+".part")
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	if _, err := backup.Write(file, pages); err != nil {
+		return nil, err
+	}
+	if err := file.Sync(); err != nil {
+		return nil, err
+	}
+	summary, err := backup.Verify(fromStart(file))
+	if err != nil {
+		return nil, err
+	}
+	return summary, errors.Join(os.Rename(file.Name(), path), directory.Sync())
+}
+
+func fromStart(file *os.File) io.Reader { return io.NewSectionReader(file, 0, 1<<62) }
+
+// takes returns an error if the group is not to be given a backup.
+func (r *run) takes(summary *pb.Summary, replace bool) error {
+	response, err := r.state()
+	switch state := response.GetStatus(); {
+	case err != nil:
+		return err
+	case state.Keys+state.Leases > 0 && !replace:
+		return fmt.Errorf("the group has %d keys and %d leases, which would be deleted\n"+
+			`Save them with "keelhaul backup", and then add --replace`, state.Keys, state.Leases)
+	case summary.DataBytes >= state.QuotaBytes:
+		return fmt.Errorf(`the group's quota is %s, but this takes %s; raise "quota" first`, size(state.QuotaBytes), size(summary.DataBytes))
+	case summary.Epoch > max(response.Header.Epoch, uint64(time.Now().Unix())):
+		return fmt.Errorf("the backup's epoch, %d, is later than the clock, so a new epoch would not be above it; set the clocks", summary.Epoch)
+	}
+	return nil
+}
+
+func (r *run) restore(file *os.File, summary *pb.Summary, replace bool) error {
+	if err := r.takes(summary, replace); err != nil {
+		return err
+	}
+	epoch, err := backup.Restore(r.ctx, r.Ask, summary, r.withBar("restoring", summary.Keys, backup.Read(fromStart(file))))
+	if err != nil {
+		return err
+	}
+	opened := client.Stamp{Epoch: epoch.Epoch, Index: epoch.Index}
+	if opened.Epoch <= summary.Epoch {
+		return fmt.Errorf("restored at %v, which is not above the backup's epoch; set the replicas' clocks, and restore again", opened)
+	}
+	return r.print(struct {
+		client.Stamp
+		Backup summaryJSON `json:"backup"`
+	}{opened, summaryOf(summary)}, "restored %v\nnow at %v", summaryOf(summary), opened)
+}
+
+type summaryJSON struct {
+	client.Stamp
+	Keys   int64     `json:"keys"`
+	Leases int64     `json:"leases"`
+	Bytes  int64     `json:"bytes"`
+	Taken  time.Time `json:"taken"`
+}
+
+func summaryOf(s *pb.Summary) summaryJSON {
+	return summaryJSON{client.Stamp{Epoch: s.Epoch, Index: s.Index}, s.Keys, s.Leases, s.DataBytes, time.Unix(s.Taken, 0).UTC()}
+}
+
+func (s summaryJSON) String() string {
+	return fmt.Sprintf("%d keys and %d leases (%s) as of %v, %s", s.Keys, s.Leases, size(s.Bytes), s.Stamp, s.Taken.Format(time.RFC3339))
+}
+
+func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }

@@ -1,0 +1,78 @@
+package kv
+
+import (
+	"bytes"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// A backup pins nothing, so a slow or dead reader costs no memory. Each page is
+// read from the state as it is then, and first makes good the pages before it:
+// history says which of their keys have changed.
+
+// backupShare is the part of the largest response that a page has: 1 MiB, which
+// holds up the writes behind it for a millisecond or two.
+const backupShare = 64
+
+func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
+	if len(r.Key) > 0 && (r.Epoch != uint64(m.meta.epoch) || r.Revision < m.meta.compacted) {
+		m.fail(pb.Error_ERROR_COMPACTED)
+		return nil
+	}
+	page, room := new(pb.Page), max(m.limits.ResponseBytes/backupShare, 1)
+	take := func(key []byte, found record) {
+		kv := &pb.KeyValue{}
+		if found.live() {
+			kv = found.keyValue(nil)
+			kv.Value = m.keep(found.value)
+		}
+		kv.Key = m.keep(key)
+		page.Kvs = append(page.Kvs, kv)
+		room -= int64(keyOverhead + len(key) + len(kv.Value))
+	}
+
+	next := &pb.BackupRequest{Epoch: uint64(m.meta.epoch), Key: r.Key, Revision: m.meta.index + 1}
+	if len(r.Key) > 0 {
+		m.savePage()
+		scanned, taken := 0, map[string]bool{}
+		m.eachRowFrom(moment{revision: r.Revision}, func(changed row) bool {
+			if changed.at.step == 0 && (room <= 0 || scanned >= historyScanBytes) {
+				next.Revision = changed.at.revision
+				return false
+			}
+			scanned += keyOverhead + len(changed.key) + len(changed.before)
+			if bytes.Compare(changed.key, r.Key) < 0 && !taken[string(changed.key)] {
+				taken[string(changed.key)] = true
+				take(changed.key, m.current(changed.key))
+			}
+			return true
+		})
+	}
+	if next.Revision <= m.meta.index {
+		return &pb.BackupResponse{Page: page, Next: next}
+	}
+
+	// New keys have room of their own, so that no rate of change can crowd them out.
+	room, next.Key = max(m.limits.ResponseBytes/backupShare, 1), nil
+	m.scan(records.between(r.Key, []byte{0}), func(stored, encoded []byte) bool {
+		if room <= 0 {
+			next.Key = m.keep(stored[1:])
+			return false
+		}
+		take(stored[1:], decodeRecord(encoded))
+		return true
+	})
+	if len(next.Key) > 0 {
+		return &pb.BackupResponse{Page: page, Next: next}
+	}
+
+	m.eachLease(0, func(id int64, l lease) bool {
+		page.Leases = append(page.Leases, &pb.SavedLease{Id: id, Ttl: l.ttl})
+		return m.reserve(0)
+	})
+	page.Summary = &pb.Summary{
+		Epoch: uint64(m.meta.epoch), Index: uint64(m.meta.index),
+		Keys: m.meta.keys, Leases: m.meta.leases, DataBytes: m.meta.dataBytes,
+	}
+	return &pb.BackupResponse{Page: page}
+}

@@ -1,0 +1,141 @@
+package kv
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+func backupOf(r *pb.BackupRequest) *pb.Request { return &pb.Request{Op: &pb.Request_Backup{Backup: r}} }
+
+func begin(id uint32, summary *pb.Summary) *pb.Request {
+	return &pb.Request{Op: &pb.Request_Restore{Restore: &pb.RestoreRequest{Id: id, Step: &pb.RestoreRequest_Begin{Begin: summary}}}}
+}
+
+func load(id uint32, page *pb.Page) *pb.Request {
+	return &pb.Request{Op: &pb.Request_Restore{Restore: &pb.RestoreRequest{Id: id, Step: &pb.RestoreRequest_Page{Page: page}}}}
+}
+
+func (r rig) backUp(betweenPages func()) (pages []*pb.Page, summary *pb.Summary) {
+	for next := new(pb.BackupRequest); next != nil; {
+		betweenPages()
+		r.Tick(0)
+		response := r.must(backupOf(next)).GetBackup()
+		pages, summary, next = append(pages, response.Page), response.Page.Summary, response.Next
+	}
+	return pages, summary
+}
+
+func (r rig) spent() bool { return r.Apply(nil, 0).Spent }
+
+func (r rig) newEpoch() *pb.Epoch {
+	r.Reset(Reset{Epoch: r.Epoch() + 1, Index: 2, Horizon: 1 << 53})
+	epochs := r.must(&pb.EpochsRequest{}).GetEpochs().Epochs
+	return epochs[len(epochs)-1]
+}
+
+// content is all that a client can learn of the present.
+func (r rig) content() (lines []string) {
+	for _, key := range r.collect(records, func(_, _ []byte) bool { return true }) {
+		lines = append(lines, fmt.Sprint(r.must(get(string(key[1:]), "")).GetRange().Kvs))
+	}
+	for _, id := range r.must(&pb.LeaseListRequest{}).GetLeaseList().Ids {
+		lines = append(lines, fmt.Sprint(r.must(&pb.LeaseTimeToLiveRequest{Id: id, Keys: true}).GetLeaseTimeToLive()))
+	}
+	totals := r.totals()
+	return append(lines, fmt.Sprint(totals.Keys, totals.Leases, totals.DataBytes))
+}
+
+func (r rig) churn(random *rand.Rand, requests int) {
+	for range requests {
+		n, lease := random.IntN(300), 1+random.Int64N(8)
+		key := fmt.Sprintf("k%03d", n)
+		r.do([]any{
+			put(key, strings.Repeat("v", random.IntN(100))), put(key, "1"), add(key, 7), leased(key, lease), grant(lease, 60+lease),
+			txn(put(key, "both"), put("a"+key, "both"), put("z"+key, "both")),
+			del(key, fmt.Sprintf("k%03d", n+random.IntN(4))), &pb.LeaseRevokeRequest{Id: lease * random.Int64N(4)},
+		}[random.IntN(8)])
+	}
+}
+
+func TestBackupUnderWritesIsTheStateAtItsEnd(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		from, to := newRig(t, Limits{ResponseBytes: 32 << 10}), newRig(t, Limits{})
+		from.churn(random, 2000)
+		to.churn(random, int(seed)*20)
+		pages, summary := from.backUp(func() { from.churn(random, random.IntN(1+int(seed))) })
+		if summary.Index != from.Index() || len(pages) < 10 {
+			t.Fatal(len(pages), "pages, and", summary)
+		}
+
+		for to.must(begin(1, summary)).GetRestore().More {
+		}
+		for _, page := range pages {
+			if to.expect(get("k", ""), "BUSY"); to.spent() {
+				t.Fatal("it asks for a reset too soon")
+			}
+			to.must(load(1, page))
+		}
+		to.expect(put("k", ""), "BUSY")
+		if !to.spent() {
+			t.Fatal("it asks for no reset")
+		}
+		if epoch := to.newEpoch(); !epoch.Restore.Complete || !epoch.Lossy || epoch.Index <= summary.Index || to.spent() {
+			t.Fatal(epoch, "after", summary)
+		}
+		if got, want := to.content(), from.content(); !slices.Equal(got, want) {
+			t.Fatalf("seed %d\n got %v\nwant %v", seed, got, want)
+		}
+	}
+}
+
+func TestBackupThatHistoryLeavesBehindFails(t *testing.T) {
+	for _, leave := range []func(rig){
+		func(r rig) { r.must(put("a", "1"), put("b", "1"), &pb.CompactRequest{Revision: int64(r.Index()) + 2}) },
+		func(r rig) { r.newEpoch() },
+	} {
+		r := newRig(t, Limits{ResponseBytes: 32 << 10})
+		r.churn(rand.New(rand.NewPCG(1, 1)), 500)
+		next := r.must(backupOf(new(pb.BackupRequest))).GetBackup().Next
+		leave(r)
+		r.expect(backupOf(next), "COMPACTED")
+	}
+}
+
+func TestRestoreThatGoesWrongSaysSo(t *testing.T) {
+	summary := &pb.Summary{Epoch: 1, Index: 900, Keys: 1}
+	key := func(lease int64) []*pb.KeyValue {
+		return []*pb.KeyValue{{Key: text("k"), CreateRevision: 5, ModRevision: 900, Version: 2, Lease: lease}}
+	}
+	for name, spoil := range map[string]func(rig){
+		"a page is missing":   func(r rig) { r.must(load(1, &pb.Page{Summary: summary})) },
+		"a lease is missing":  func(r rig) { r.must(load(1, &pb.Page{Kvs: key(7), Summary: summary})) },
+		"its lease is forged": func(r rig) { r.saveLease(restoreLease, lease{ttl: MaxTTL}) },
+		"it is taken over, and left": func(r rig) {
+			r.must(load(1, &pb.Page{Kvs: key(0)}), begin(2, summary))
+			r.expect(load(1, &pb.Page{Summary: summary}), "RESTORE_ENDED")
+			for range restoreTTL + 2 {
+				r.Apply([]Batch{{Data: AppendVotes(nil, r.Tick(time.Second))}}, 0)
+			}
+		},
+	} {
+		r := newRig(t, Limits{})
+		r.must(put("old", "1"), begin(1, summary))
+		if spoil(r); !r.spent() {
+			t.Fatal(name, "and no reset is asked for")
+		}
+		if epoch := r.newEpoch(); epoch.Restore.Complete || !epoch.Lossy || epoch.Index <= 900 || len(epoch.LostKeys) != 1 {
+			t.Error(name, epoch)
+		}
+		if totals := r.totals(); totals.Keys+totals.Leases+totals.DataBytes != 0 {
+			t.Error(name, totals)
+		}
+		r.must(put("k", "again"))
+	}
+}

@@ -1,0 +1,106 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/cli"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+// command runs a line of keelhaul's against this member.
+func (m *member) command(args ...string) (string, error) {
+	var out strings.Builder
+	root := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
+	root.AddCommand(cli.Commands()...)
+	root.SetArgs(append(args, "--endpoints", m.Listen.Client))
+	root.SetOut(&out)
+	err := root.ExecuteContext(m.t.Context())
+	return out.String(), err
+}
+
+func (m *member) says(want string, args ...string) {
+	m.t.Helper()
+	if out, err := m.command(args...); !strings.Contains(fmt.Sprint(out, err), want) {
+		m.t.Fatalf("%v gives %q, %v; want %q", args, out, err, want)
+	}
+}
+
+func TestBackupUnderLoadAndRestore(t *testing.T) {
+	group, ctx := startGroup(t, 3), t.Context()
+	c := group[0].native()
+	largest := bytes.Repeat([]byte("x"), kv.MaxRequestBytes-16)
+	_, err := group[0].etcd().Put(ctx, "large", string(largest))
+	must(t, err)
+	for i := range 100 {
+		group[0].says("OK", "put", fmt.Sprint("middle/", i), string(largest[:100<<10]))
+	}
+	lease, err := c.Do(ctx, client.GrantLease(time.Hour))
+	must(t, err)
+	held, err := c.Do(ctx, client.Put("lock", nil).WithLease(lease.Lease))
+	must(t, err)
+
+	// The first key and the last always add up to nothing.
+	loading, stop := context.WithCancel(ctx)
+	var load sync.WaitGroup
+	for range 4 {
+		load.Go(func() {
+			for loading.Err() == nil {
+				_, _ = c.Do(ctx, client.Txn(client.Add("a", 1), client.Add("z", -1)))
+			}
+		})
+	}
+	group[0].says("1", "add", "counter")
+	path := filepath.Join(t.TempDir(), "backup")
+	group[1].says("saved 105 keys and 1 leases", "backup", path)
+	snapshot, err := group[2].etcd().SnapshotWithVersion(ctx)
+	must(t, err)
+	streamed, err := io.ReadAll(snapshot.Snapshot)
+	must(t, err)
+	must(t, snapshot.Snapshot.Close())
+	stop()
+	load.Wait()
+	must(t, os.WriteFile(path+".streamed", streamed, 0o600))
+	streamed[len(streamed)/2]++
+	must(t, os.WriteFile(path+".damaged", streamed, 0o600))
+
+	last := group[0].put("later", "than the backup")
+	group[0].says("is damaged", "restore", path+".damaged", "--replace")
+	group[0].says("add --replace", "restore", path)
+	group[0].says("intact: 105 keys", "restore", path, "--check")
+	group[0].reads("later", "than the backup", last)
+
+	watch := group[1].etcd().Watch(ctx, "a")
+	for file, into := range map[string][]*member{path: group, path + ".streamed": startGroup(t, 1)} {
+		into[0].says("restored 105 keys", "restore", file, "--replace")
+		into[0].says("restored a backup of epoch 1", "epochs")
+		agree(t, into...)
+		r, err := into[0].native().Do(ctx, client.Txn(client.Get("a"), client.Get("z"), client.Get("later"), client.Get("lock"), client.Get("large")))
+		must(t, err)
+		a, _ := strconv.Atoi(string(r.Results[0].Value()))
+		if lock := r.Results[3].Entry(); a == 0 || string(r.Results[1].Value()) != strconv.Itoa(-a) || r.Results[2].Found() ||
+			lock.Lease != lease.Lease || lock.Created != held.Stamp.Index || !bytes.Equal(r.Results[4].Value(), largest) {
+			t.Fatalf("%s gave %.200v", file, fmt.Sprint(r.Results[:4]))
+		}
+		if r.Stamp.Epoch <= last.Epoch || r.Stamp.Index <= last.Index {
+			t.Fatal(r.Stamp, "is not above", last)
+		}
+		into[0].says("", "lease", "revoke", lease.Lease.String())
+		into[0].says("no key", "get", "lock")
+	}
+	if response := <-watch; response.CompactRevision == 0 {
+		t.Fatal("a watch from before the restore got", response)
+	}
+}
