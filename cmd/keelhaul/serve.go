@@ -48,7 +48,7 @@ condition: missing, empty, old or full of random bytes.`,
 	return command
 }
 
-func (f serveFlags) work(ctx context.Context, progress func()) error {
+func (f serveFlags) work(ctx context.Context, progress func(uint64)) error {
 	c, err := f.load()
 	if err != nil {
 		return supervisor.Refuse(err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/store"
 )
 
 // mailboxSize bounds a mailbox. The core asks again for whatever is dropped.
@@ -117,7 +118,7 @@ func isLoad(mail any) bool {
 	return is
 }
 
-func (s *server) runCore(ctx context.Context, progress func()) error {
+func (s *server) runCore(ctx context.Context, progress func(needs uint64)) error {
 	pacemaker, alarm := newPacemaker(), time.NewTimer(0)
 	defer pacemaker.Stop()
 	out := &bundles{server: s}
@@ -151,7 +152,7 @@ func (s *server) runCore(ctx context.Context, progress func()) error {
 			s.publish(view)
 		}
 		if ticked && s.watchdog.content() {
-			progress()
+			progress(s.allowance.bytes(&view, store.Mapped()))
 		}
 		if ticked && now.Sub(audited).Abs() > time.Second {
 			if audited = now; s.settings() != settings {

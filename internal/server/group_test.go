@@ -87,7 +87,7 @@ func start(members ...*member) {
 		done := make(chan struct{})
 		go func() {
 			defer close(done)
-			if err := Run(ctx, m.Config, func() { m.progress.Add(1) }); err != nil {
+			if err := Run(ctx, m.Config, func(uint64) { m.progress.Add(1) }); err != nil {
 				m.t.Errorf("%s: %v", m.Name, err)
 			}
 		}()

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"os"
 	"runtime"
@@ -40,44 +39,35 @@ const headroom = 160 << 20
 // UsualHeap is about the most that the heap takes under load.
 const UsualHeap = 2 * headroom
 
-// paceCollector also watches the collector, whose own memory may rot. If it does
-// not start when it should it is pushed, and if that does not help the worker ends.
-func (s *server) paceCollector(ctx context.Context, stop context.CancelCauseFunc) {
-	if os.Getenv("GOGC") != "" {
-		return
-	}
+// paceCollector also tells the allowance what the heap needs. If rot stops it,
+// the collector keeps a pace that suited a smaller heap; but then the allowance
+// stops growing too.
+func (s *server) paceCollector(ctx context.Context) {
 	ticker := time.NewTicker(250 * time.Millisecond)
 	defer ticker.Stop()
-	live, percent := []gometrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}, uint64(100)
-	heap, overdue := []gometrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}, 0
-	var bloat bloat
+	samples := []gometrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"},
+		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/heap/goal:bytes"},
+	}
+	operatorPaces, percent := os.Getenv("GOGC") != "", uint64(100)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		gometrics.Read(live)
+		gometrics.Read(samples)
+		live, stacks, goal := samples[0].Value.Uint64()+samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()
+		s.allowance.heap.raise(live+max(live, headroom)+stacks, mostHeap)
+		if operatorPaces {
+			s.allowance.heap.raise(min(goal*9/8+stacks, mostHeap), mostHeap)
+			continue
+		}
 		// A change stops the world for a moment, so small ones are not made.
-		want := min(max(100*headroom/(live[0].Value.Uint64()+live[1].Value.Uint64()+1), 40), 1000)
+		want := min(max(100*headroom/(live+1), 40), 1000)
 		if 5*want < 4*percent || 4*want > 5*percent {
 			percent = want
 			debug.SetGCPercent(int(percent))
-		}
-
-		gometrics.Read(heap)
-		const mostOverdue = 20
-		needed := live[0].Value.Uint64() + live[1].Value.Uint64()
-		if err := bloat.check(time.Now(), s.view.Load(), needed, resident()); err != nil {
-			stop(err)
-		}
-		switch overdue++; {
-		case heap[0].Value.Uint64() < needed+max(needed, 3*headroom/2):
-			overdue = 0
-		case overdue == 1:
-			go runtime.GC()
-		case overdue > mostOverdue:
-			stop(fmt.Errorf("%w: garbage is not collected", errDamaged))
 		}
 	}
 }

@@ -41,12 +41,13 @@ type server struct {
 	replica   *replica.Replica
 	mailboxes [replica.Actors]*mailbox
 	// outgoing is the mail for the front.
-	outgoing *mailbox
-	network  *peer.Network
-	front    *front
-	metrics  *metrics
-	view     atomic.Pointer[core.View]
-	watchdog watchdog
+	outgoing  *mailbox
+	network   *peer.Network
+	front     *front
+	metrics   *metrics
+	view      atomic.Pointer[core.View]
+	watchdog  watchdog
+	allowance allowance
 }
 
 func replicaConfig(c *config.Config) *replica.Config {
@@ -67,8 +68,9 @@ func replicaConfig(c *config.Config) *replica.Config {
 // Format writes a new replica's first mark.
 func Format(c *config.Config) error { return replica.Format(replicaConfig(c)) }
 
-// Run serves until ctx ends, and calls progress for as long as it works.
-func Run(ctx context.Context, c *config.Config, progress func()) error {
+// Run serves until ctx ends, and calls progress for as long as it works, with
+// the bytes of memory that it needs.
+func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) error {
 	shareCores(c)
 	var listeners []net.Listener
 	for _, address := range c.Listen.All() {
@@ -107,7 +109,7 @@ func Run(ctx context.Context, c *config.Config, progress func()) error {
 	running.Go(func() { s.runActor(ctx, replica.Machine) })
 	running.Go(func() { s.runKeeper(ctx) })
 	running.Go(func() { s.runFront(ctx) })
-	running.Go(func() { s.paceCollector(ctx, stop) })
+	running.Go(func() { s.paceCollector(ctx) })
 	running.Go(func() { stop(s.probe(ctx, clients.Addr(), web.Addr())) })
 	running.Go(func() { stop(fmt.Errorf("client port closed: %w", errors.Join(port.Serve(clients), net.ErrClosed))) })
 	running.Go(func() { stop(fmt.Errorf("HTTP port closed: %w", site.Serve(web))) })

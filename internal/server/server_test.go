@@ -219,7 +219,7 @@ func TestMinorityRefusesAndEndsItsStreams(t *testing.T) {
 }
 
 func TestTakenPortIsAnError(t *testing.T) {
-	if err := Run(t.Context(), newGroup(t, 1)[0].Config, func() {}); err == nil {
+	if err := Run(t.Context(), newGroup(t, 1)[0].Config, func(uint64) {}); err == nil {
 		t.Error("it ran on ports that are taken")
 	}
 }

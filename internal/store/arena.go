@@ -3,6 +3,7 @@ package store
 import (
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
@@ -11,6 +12,11 @@ const (
 	slabSize  = 2 << 20       // a huge page
 	maxShared = slabSize / 16 // a bigger block has a slab to itself
 )
+
+var mappedBytes atomic.Int64
+
+// Mapped returns the memory that this process's stores have outside the heap.
+func Mapped() uint64 { return uint64(mappedBytes.Load()) }
 
 // block says where a chunk's bytes are: its size names a class, and its number
 // a place in that class. The zero block is nowhere.

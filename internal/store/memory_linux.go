@@ -9,6 +9,7 @@ func mapMemory(size int, huge bool) (data []byte, mapped bool) {
 	if err != nil {
 		return make([]byte, size), false
 	}
+	mappedBytes.Add(int64(size))
 	if huge {
 		_ = unix.Madvise(data, unix.MADV_HUGEPAGE) // only a matter of speed
 	}
@@ -16,4 +17,8 @@ func mapMemory(size int, huge bool) (data []byte, mapped bool) {
 }
 
 // unmapMemory ignores a slice that mapMemory did not return.
-func unmapMemory(data []byte) { _ = unix.Munmap(data) }
+func unmapMemory(data []byte) {
+	if unix.Munmap(data) == nil {
+		mappedBytes.Add(-int64(len(data)))
+	}
+}

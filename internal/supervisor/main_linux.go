@@ -19,9 +19,11 @@ const (
 	roleVariable = "KEELHAUL_ROLE"
 	workerRole   = "worker"
 
-	// The bytes on the line between the two.
+	// What the supervisor says on the line between the two.
 	beat     = '.'
 	farewell = 'q'
+	// beatSize is of the worker's beat, a number. So short a message is never split.
+	beatSize = 8
 )
 
 // Main takes on this process's role, and never returns. The program runs again
@@ -49,9 +51,9 @@ func EndsWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeaths
 
 func environment(role string) []string { return append(os.Environ(), roleVariable+"="+role) }
 
-// say never waits. A byte that does not get through is silence, which the other side handles.
-func say(line int, word byte) {
-	_ = unix.Sendto(line, []byte{word}, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, nil)
+// say never waits. What does not get through is silence, which the other side handles.
+func say(line int, word ...byte) {
+	_ = unix.Sendto(line, word, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, nil)
 }
 
 // hear returns what has been said since it was last called.

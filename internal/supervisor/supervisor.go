@@ -2,9 +2,10 @@
 // overwritten, the Go runtime's included.
 //
 // The process that was started is the supervisor. It runs the same program
-// again as the worker, and the two exchange a byte every tick:
+// again as the worker, and the two exchange a beat every tick:
 //
 //	the worker crashes or falls silent      the supervisor re-executes itself, then starts another
+//	the worker holds more than it needs     the same; each of its beats says how much memory that is
 //	the supervisor crashes or falls silent  the worker starts an heir, kills the supervisor, and dies with it
 //	the supervisor is killed                the kernel kills the worker
 //	both are paused                         nothing: silence is counted in ticks lived, not read off a clock
@@ -27,8 +28,9 @@ import (
 )
 
 // Work runs a replica until ctx ends. It calls progress about every 100 ms for
-// as long as it can show that it works, while it starts up too.
-type Work func(ctx context.Context, progress func()) error
+// as long as it can show that it works, while it starts up too, with the
+// bytes of memory that it needs.
+type Work func(ctx context.Context, progress func(needs uint64)) error
 
 // Refuse marks an error that starting again will not cure. If the first worker
 // returns one, the program ends with it. Later workers are always replaced:
@@ -46,6 +48,8 @@ const (
 	patience        = 40
 	startupPatience = 150
 	stopPatience    = 50
+	// bloatPatience is how long a worker may hold more memory than it needs.
+	bloatPatience = 10
 )
 
 // A worker's exit codes. Any other, or a signal, is a crash.
@@ -56,7 +60,7 @@ const (
 )
 
 // perform runs work until it is told to stop, and returns the exit code.
-func perform(work Work, stop chan os.Signal, progress func()) int {
+func perform(work Work, stop chan os.Signal, progress func(uint64)) int {
 	signal.Notify(stop, syscall.SIGTERM, syscall.SIGINT)
 	ctx, cancel := context.WithCancelCause(context.Background())
 	told := errors.New("told to stop")

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,12 +20,15 @@ const stageVariable = "SUPERVISOR_TEST_STAGE"
 
 // TestMain lets this binary play the program. Each worker appends its pid and
 // its supervisor's to the file "workers", and refuses if the file "refuse" exists.
+// The first to find the file "leak" takes more memory than it says.
 func TestMain(m *testing.M) {
 	stage := os.Getenv(stageVariable)
 	if stage == "" {
 		os.Exit(m.Run())
 	}
-	Main(func(ctx context.Context, progress func()) error {
+	Main(func(ctx context.Context, report func(uint64)) error {
+		const needs = 256 << 20
+		progress := func() { report(needs) }
 		_, absent := os.Stat(stage + "/refuse")
 		progress()
 		roll, err := os.OpenFile(stage+"/workers", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
@@ -35,6 +40,9 @@ func TestMain(m *testing.M) {
 			return Refuse(errors.New("as asked"))
 		}
 		for ; ctx.Err() == nil; time.Sleep(tick) {
+			if os.Remove(stage+"/leak") == nil {
+				defer runtime.KeepAlive(bytes.Repeat([]byte{1}, needs))
+			}
 			progress()
 		}
 		return os.WriteFile(stage+"/stopped", nil, 0o600)
@@ -98,6 +106,18 @@ func TestWorkerIsReplaced(t *testing.T) {
 		if _, supervisor := p.worker(n + 2); supervisor != p.Process.Pid || !isGone(worker) {
 			t.Fatalf("%v: the old worker lives, or the supervisor changed", fault)
 		}
+	}
+}
+
+func TestSwollenWorkerIsReplaced(t *testing.T) {
+	p := newProgram(t).start()
+	worker, _ := p.worker(1)
+	if time.Sleep(2 * bloatPatience * tick); isGone(worker) {
+		t.Fatal("a sound worker was replaced")
+	}
+	p.must(os.WriteFile(p.stage+"/leak", nil, 0o600))
+	if p.worker(2); !isGone(worker) {
+		t.Fatal("the old worker lives")
 	}
 }
 

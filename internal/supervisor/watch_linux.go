@@ -95,7 +95,7 @@ func attend(worker life, line int, stop chan os.Signal) (code int, err error) {
 	if err != nil {
 		return 1, err
 	}
-	watch(line, patience+worker.strikes*strikePatience, stop)
+	watch(line, patience+worker.strikes*strikePatience, newScales(worker.pid), stop)
 	if len(stop) == 0 {
 		return 1, successor.exec()
 	}
@@ -110,16 +110,20 @@ func attend(worker life, line int, stop chan os.Signal) (code int, err error) {
 	return 0, nil
 }
 
-// watch returns when the worker has ended or fallen silent, when this process
+// watch returns when the worker has ended, fallen silent or swollen, when this process
 // is told to stop, or when it finds itself damaged.
-func watch(line, limit int, stop chan os.Signal) {
+func watch(line, limit int, scales *scales, stop chan os.Signal) {
 	debug.SetPanicOnFault(true)
 	defer func() { _ = recover() }()
 	underSystemd, ready := os.Getenv("NOTIFY_SOCKET") != "", false
-	var buffer [256]byte
+	var buffer [256 * beatSize]byte
 	for credit := startupPatience; credit > 0 && len(stop) == 0 && !hasEnded(line); credit = min(credit, startupPatience) - 1 {
 		say(line, beat)
-		if len(hear(line, buffer[:])) > 0 {
+		beats := hear(line, buffer[:])
+		if scales.tooHeavy(beats) {
+			return
+		}
+		if len(beats) > 0 {
 			credit = limit
 			if !ready {
 				ready = true

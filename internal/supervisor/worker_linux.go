@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"os"
@@ -20,7 +21,7 @@ func runWorker(work Work) int {
 	syscall.CloseOnExec(workerSnare)
 	stop := make(chan os.Signal, 2)
 	go watchSupervisor(stop)
-	return perform(work, stop, func() { say(workerLine, beat) })
+	return perform(work, stop, func(needs uint64) { say(workerLine, binary.NativeEndian.AppendUint64(nil, needs)...) })
 }
 
 func watchSupervisor(stop chan<- os.Signal) {
