@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -125,6 +126,14 @@ func (c *Client) run(connection *connection) error {
 		}
 		c.receiveAll(message.Replies, seal, connection)
 	}
+}
+
+// Group returns the id of the group that the client has met, or zero before it has.
+func (c *Client) Group() uint64 {
+	c.mutex.Lock()
+	defer c.unlock()
+	id, _ := strconv.ParseUint(c.witness.group, 16, 64)
+	return id
 }
 
 // checkGroup keeps a wrong endpoint from mixing two groups' answers.

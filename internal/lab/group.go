@@ -5,6 +5,7 @@ package lab
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -37,6 +38,9 @@ type Options struct {
 // Group is a running group. Each fault returns the function that undoes it, and
 // faults may overlap.
 type Group struct {
+	// ID is what its answers bear.
+	ID uint64
+
 	options Options
 	dir     string
 	claim   net.Listener // on the group's ports
@@ -84,6 +88,11 @@ func Start(options Options) (_ *Group, err error) {
 	if err := command(g.options.Binary, "init", "--dir", g.dir, "--replicas", strconv.Itoa(options.Replicas), "--base-port", strconv.Itoa(base)); err != nil {
 		return nil, err
 	}
+	first, err := config.Load(config.Path(g.dir, 0))
+	if err != nil {
+		return nil, err
+	}
+	g.ID = binary.BigEndian.Uint64(first.Group[:])
 	for i := range options.Replicas {
 		s := new(seat)
 		if s.Replica, err = Find(config.Path(g.dir, i)); err != nil {

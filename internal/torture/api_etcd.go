@@ -22,9 +22,10 @@ type etcdAPI struct {
 	*clientv3.Client
 	// oneEpoch is for etcd itself, whose term is no epoch: it rises at each election.
 	oneEpoch bool
+	recorder *recorder
 }
 
-func dialEtcd(oneEpoch bool, endpoints ...string) (*etcdAPI, error) {
+func (r *recorder) dialEtcd(oneEpoch bool, endpoints ...string) (*etcdAPI, error) {
 	// gRPC would otherwise back off for longer than the group has to recover.
 	redial := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, MaxDelay: 500 * time.Millisecond}
 	client, err := clientv3.New(clientv3.Config{
@@ -32,12 +33,13 @@ func dialEtcd(oneEpoch bool, endpoints ...string) (*etcdAPI, error) {
 		Logger:      zap.NewNop(),
 		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: requestTimeout})},
 	})
-	return &etcdAPI{client, oneEpoch}, err
+	return &etcdAPI{client, oneEpoch, r}, err
 }
 
 func (e *etcdAPI) close() { e.Close() }
 
 func (e *etcdAPI) stamp(header *etcdserverpb.ResponseHeader) Stamp {
+	e.recorder.answeredBy(header.GetClusterId())
 	if e.oneEpoch {
 		return Stamp{1, header.GetRevision()}
 	}

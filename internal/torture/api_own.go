@@ -9,14 +9,23 @@ import (
 )
 
 // ownAPI is Keelhaul's own client.
-type ownAPI struct{ *client.Client }
-
-func dialOwn(endpoints []string) (ownAPI, error) {
-	c, err := client.New(client.Config{Endpoints: endpoints})
-	return ownAPI{c}, err
+type ownAPI struct {
+	*client.Client
+	recorder *recorder
 }
 
-func (o ownAPI) close() { o.Close() }
+func (r *recorder) dialOwn(endpoints []string) (ownAPI, error) {
+	c, err := client.New(client.Config{Endpoints: endpoints})
+	return ownAPI{c, r}, err
+}
+
+// close speaks for all its answers, since the client keeps to the first group that it meets.
+func (o ownAPI) close() {
+	if group := o.Group(); group != 0 {
+		o.recorder.answeredBy(group)
+	}
+	o.Close()
+}
 
 func ownStamp(s client.Stamp) Stamp { return Stamp{s.Epoch, int64(s.Index)} }
 

@@ -23,7 +23,7 @@ func (r *run) startBackground(load *crew, b ballast) error {
 	for range connections {
 		var client api = r.auditor
 		if !r.Etcd {
-			own, err := dialOwn(r.Endpoints)
+			own, err := r.dialOwn(r.Endpoints)
 			if err != nil {
 				return err
 			}

@@ -2,11 +2,21 @@ package torture
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/lab"
 )
+
+func checkOneGroup(r *Record, v *Verdict) {
+	for _, group := range slices.Sorted(maps.Keys(r.Answerers)) {
+		v.Checked += r.Answerers[group]
+		if group != r.Group && (r.Group != 0 || len(r.Answerers) > 1) {
+			v.fail("group %x gave %d answers", group, r.Answerers[group])
+		}
+	}
+}
 
 func checkAnswers(r *Record, v *Verdict) {
 	ops := r.where(func(o *Op) bool { return o.wrote() && o.Replica > 0 })

@@ -43,8 +43,9 @@ type recorder struct {
 	began  time.Time
 	prefix string
 
-	mutex sync.Mutex
-	ops   []Op
+	mutex     sync.Mutex
+	ops       []Op
+	answerers map[uint64]int
 }
 
 func (r *recorder) now() time.Duration { return time.Since(r.began) }
@@ -53,6 +54,13 @@ func (r *recorder) keep(op Op) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.ops = append(r.ops, op)
+}
+
+// answeredBy notes which group gave an answer.
+func (r *recorder) answeredBy(group uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.answerers[group]++
 }
 
 // actor is one client: it makes one request at a time.

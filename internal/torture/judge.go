@@ -59,6 +59,7 @@ var checks = []struct {
 	name, promise string
 	check         func(*Record, *Verdict)
 }{
+	{"one-group", "every answer comes from the group under test", checkOneGroup},
 	{"linearizable", "each key is linearizable within each epoch", checkLinearizable},
 	{"durable", "no acknowledged write is lost without a new epoch", checkDurable},
 	{"genuine", "no reply holds a value that nobody wrote", checkGenuine},

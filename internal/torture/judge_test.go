@@ -49,7 +49,7 @@ func (s *story) sample(seat int, at time.Duration) *Sample {
 func at(index int64) Stamp { return Stamp{Index: index} }
 
 func honest() *story {
-	s := &story{Record: Record{Replicas: 3, FirstEpoch: 1, LoadEnd: 60 * second, Audit: Audit{Records: 100}}}
+	s := &story{Record: Record{Replicas: 3, Group: 7, Answerers: map[uint64]int{7: 20}, FirstEpoch: 1, LoadEnd: 60 * second, Audit: Audit{Records: 100}}}
 	s.Faults = []Fault{{Start: 10 * second, End: 11 * second, Seats: []int{0}, Corrupts: true}, {Start: 10 * second, End: 12 * second, Seats: []int{1, 2}}}
 	for now := time.Duration(0); now <= 62*second; now += second {
 		for seat := range s.Replicas {
@@ -106,6 +106,8 @@ func TestDoctoredRecords(t *testing.T) {
 		{"a corrupt majority loses writes, and says so", func(s *story) { s.corruptMajority(); s.rollBack("a", 2) }, nil},
 		{"a corrupt minority is excused if the group gives up", func(s *story) { s.Expect.GivesUp = true; s.rollBack("e", 6) }, nil},
 
+		{"a stranger gives every answer", func(s *story) { s.Group = 8 }, []string{"one-group"}},
+		{"two outside groups answer", func(s *story) { s.Group, s.Answerers[8] = 0, 1 }, []string{"one-group"}},
 		{"stale read", func(s *story) { s.op("get b").Got, s.op("get b").Version = "a", 2 }, []string{"linearizable", "durable"}},
 		{"swap of the wrong value", func(s *story) { s.op("b").Expect = "" }, []string{"linearizable"}},
 		{"swap fails for no reason", func(s *story) { s.op("failed swap").Expect = "b" }, []string{"linearizable"}},

@@ -23,6 +23,10 @@ type Record struct {
 	Seed     uint64
 	Replicas int
 	Expect   Expect
+	// Group is the id of the group under test, unless it is an outside one.
+	// Answerers counts answers by the id that they bore.
+	Group     uint64
+	Answerers map[uint64]int
 	// FirstEpoch is the epoch in which the run's keys were known to be absent.
 	FirstEpoch uint64
 	// StateBytes is the largest size that the group reported for its state.

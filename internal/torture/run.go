@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -116,13 +117,16 @@ func (r *run) perform(scenario scenario, ballast *ballast) error {
 		return err
 	}
 	defer injections.Close()
-	r.injections, r.recorder = injections, &recorder{began: time.Now(), prefix: freshPrefix()}
+	r.injections, r.recorder = injections, &recorder{began: time.Now(), prefix: freshPrefix(), answerers: map[uint64]int{}}
 	r.record = Record{Scenario: scenario.name, Seed: r.Seed, Replicas: len(r.Endpoints), Expect: Expect{GivesUp: r.Group.GiveUpAfter > 0}}
-	if r.auditor, err = dialEtcd(r.Etcd, r.Endpoints...); err != nil {
+	if r.auditor, err = r.dialEtcd(r.Etcd, r.Endpoints...); err != nil {
 		return err
 	}
 	defer r.auditor.close()
 
+	if r.group != nil {
+		r.record.Group = r.group.ID
+	}
 	exits := r.exits()
 	if err := r.prepare(ballast); err != nil {
 		return err
@@ -138,7 +142,7 @@ func (r *run) perform(scenario scenario, ballast *ballast) error {
 	if r.misses > 0 {
 		r.record.Notes = append(r.record.Notes, fmt.Sprintf("%d injections found nothing to damage", r.misses))
 	}
-	r.record.Ops = r.ops
+	r.locked(func() { r.record.Ops, r.record.Answerers = r.ops, maps.Clone(r.answerers) })
 	return nil
 }
 
@@ -267,10 +271,10 @@ func (r *run) startClients(load, watches *crew) error {
 			var err error
 			replica := 0
 			if role.own {
-				api, err = dialOwn(r.Endpoints)
+				api, err = r.dialOwn(r.Endpoints)
 			} else {
 				replica, turn = turn%len(r.Endpoints)+1, turn+1
-				api, err = dialEtcd(r.Etcd, r.Endpoints[replica-1])
+				api, err = r.dialEtcd(r.Etcd, r.Endpoints[replica-1])
 			}
 			if err != nil {
 				return err
