@@ -119,6 +119,14 @@ func (c *Client) answer(a *attempt, response *pb.Response, now time.Time) {
 		c.sessionEnded(a, response.Error, now)
 		return
 	}
+	if response.Error == pb.Error_ERROR_DENIED && call.write && (call.doubt || len(call.attempts) > 1) {
+		// Another copy may have gone with an earlier certificate, and other rights.
+		c.retry(a, true, response.Error, now)
+		if len(call.attempts) == 0 {
+			c.finish(call, nil, &UnknownOutcomeError{response.Error})
+		}
+		return
+	}
 	outran := c.hedge.settle(a, now)
 	winner := a.connection.replica
 	c.finish(call, response, response.Err())

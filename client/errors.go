@@ -17,7 +17,10 @@ var (
 	ErrOverflow       error = pb.Error_ERROR_OVERFLOW
 	ErrNoSpace        error = pb.Error_ERROR_NO_SPACE
 	ErrTooLarge       error = pb.Error_ERROR_REQUEST_TOO_LARGE
-	ErrTooMuchWork    error = pb.Error_ERROR_TOO_MUCH_WORK
+	// ErrDenied means that the client's certificate does not allow the request. Another
+	// client's lease is not denied, but not found.
+	ErrDenied      error = pb.Error_ERROR_DENIED
+	ErrTooMuchWork error = pb.Error_ERROR_TOO_MUCH_WORK
 )
 
 // Errors that the client makes. Match them with [errors.Is].

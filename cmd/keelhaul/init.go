@@ -23,7 +23,7 @@ its machine; a replacement machine gets the first two only.
 
 With P = base-port + 10*(N-1), it serves clients on P, peers on P+1 and HTTP on P+2.
 
-No replica needs DIR/authority/. Keep it safe: its key can sign new certificates.`,
+No replica needs DIR/authority/. Keep it safe: "keelhaul cert" signs with its key.`,
 		Example: "  keelhaul init --dir north --replicas 3 --hosts 10.0.0.1,10.0.0.2,10.0.0.3",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -40,6 +40,8 @@ No replica needs DIR/authority/. Keep it safe: its key can sign new certificates
 	addPlanFlags(command, &plan, "")
 	command.Flags().StringSliceVar(&plan.Hosts, "hosts", nil, "each replica's host, in order (default: all on 127.0.0.1)")
 	command.Flags().BoolVar(&plan.InsecureClients, "insecure-clients", false, "let clients use plain text, with all rights, on any address")
+	command.Flags().BoolVar(&plan.SecureClients, "secure-clients", false, "make clients use TLS and a certificate on loopback too")
+	command.MarkFlagsMutuallyExclusive("insecure-clients", "secure-clients")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	return command
 }
@@ -57,7 +59,7 @@ func describeGroup(out io.Writer, dir string, configs []*config.Config) error {
 		fmt.Fprintf(table, "%s\t%s\tkeelhaul serve --config %s\n", c.Name, c.ClientURL(seat), config.Path(dir, seat))
 	}
 	if slices.ContainsFunc(configs, (*config.Config).ClientsNeedTLS) {
-		fmt.Fprintf(table, "\nClients need TLS: give them ca.crt, client.crt and client.key from %s.\n", config.ClientKeys(dir))
+		fmt.Fprintf(table, "\nClients need TLS: ca.crt, client.crt and client.key in %s give all rights.\n\"keelhaul cert issue\" makes certificates with fewer.\n", config.ClientKeys(dir))
 	}
 	return table.Flush()
 }

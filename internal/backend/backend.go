@@ -1,7 +1,11 @@
 // Package backend is what the client-facing APIs know of a replica.
 package backend
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
 
 // Backend orders, executes and confirms requests. It is safe for concurrent use.
 type Backend interface {
@@ -33,6 +37,8 @@ type Request struct {
 	Sealed []byte
 	// ReadOnly requests pass a barrier and skip the log.
 	ReadOnly bool
+	// Owner is set by package gate, for a client with limited rights.
+	Owner kv.Owner
 }
 
 // Reply is one sealed response.

@@ -5,6 +5,7 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+	protobuf "google.golang.org/protobuf/proto"
 )
 
 // Codec is gRPC's protobuf codec, made faster for messages that have generated
@@ -26,23 +27,40 @@ type fast interface {
 func (Codec) Name() string { return proto.Name }
 
 func (Codec) Marshal(v any) (mem.BufferSlice, error) {
-	message, ok := v.(fast)
-	if !ok {
+	var size int
+	switch message := v.(type) {
+	case fast:
+		size = message.SizeVT()
+	case protobuf.Message:
+		size = protobuf.Size(message)
+	default:
 		return encoding.GetCodecV2(proto.Name).Marshal(v)
 	}
-	size := message.SizeVT()
-	if mem.IsBelowBufferPoolingThreshold(size) {
+	if mem.IsBelowBufferPoolingThreshold(size) || size > largestPooled {
 		data := make([]byte, size)
-		_, err := message.MarshalToSizedBufferVT(data)
-		return mem.BufferSlice{mem.SliceBuffer(data)}, err
+		return mem.BufferSlice{mem.SliceBuffer(data)}, marshal(data, v)
 	}
 	pool := mem.DefaultBufferPool()
 	data := pool.Get(size)
-	if _, err := message.MarshalToSizedBufferVT(*data); err != nil {
+	if err := marshal(*data, v); err != nil {
 		pool.Put(data)
 		return nil, err
 	}
 	return mem.BufferSlice{mem.NewBuffer(data, pool)}, nil
+}
+
+// largestPooled is because the pool's next size is 1 MiB, which a client that does
+// not read would get thirty times more of than it is charged for.
+const largestPooled = 32 << 10
+
+// marshal fills a buffer that is of the message's size.
+func marshal(data []byte, v any) (err error) {
+	if message, ok := v.(fast); ok {
+		_, err = message.MarshalToSizedBufferVT(data)
+	} else {
+		_, err = protobuf.MarshalOptions{UseCachedSize: true}.MarshalAppend(data[:0], v.(protobuf.Message))
+	}
+	return err
 }
 
 func (c Codec) Unmarshal(data mem.BufferSlice, v any) error {

@@ -32,9 +32,9 @@ type Config struct {
 	Mark    string
 	Listen  Addresses
 
-	InsecureClients bool
-	GiveUpAfter     time.Duration // zero: wait out any doubt
-	Quota, History  int64         // bytes
+	InsecureClients, SecureClients   bool
+	GiveUpAfter                      time.Duration // zero: wait out any doubt
+	Quota, History, ConnectionMemory int64         // bytes
 
 	Credentials
 }
@@ -59,7 +59,9 @@ type Replica struct {
 func (c *Config) Binding() [16]byte { return sum.Of(append(c.Group[:], byte(c.Seat))) }
 
 // ClientsNeedTLS reports whether the client port refuses plain text.
-func (c *Config) ClientsNeedTLS() bool { return !c.InsecureClients && !isLoopback(c.Listen.Client) }
+func (c *Config) ClientsNeedTLS() bool {
+	return c.SecureClients || !c.InsecureClients && !isLoopback(c.Listen.Client)
+}
 
 // ClientURL is what a seat advertises to clients.
 func (c *Config) ClientURL(seat int) string {
@@ -72,22 +74,25 @@ func (c *Config) ClientURL(seat int) string {
 
 // file is a configuration as it is written.
 type file struct {
-	Name            string    `toml:"name"`
-	Group           string    `toml:"group"`
-	DataDir         string    `toml:"data_dir"`
-	Mark            string    `toml:"mark"`
-	Keys            string    `toml:"keys"`
-	InsecureClients bool      `toml:"insecure_clients"`
-	GiveUpAfter     string    `toml:"give_up_after"`
-	Quota           string    `toml:"quota"`
-	History         string    `toml:"history"`
-	Listen          Addresses `toml:"listen"`
-	Replicas        []Replica `toml:"replicas"`
+	Name             string    `toml:"name"`
+	Group            string    `toml:"group"`
+	DataDir          string    `toml:"data_dir"`
+	Mark             string    `toml:"mark"`
+	Keys             string    `toml:"keys"`
+	InsecureClients  bool      `toml:"insecure_clients"`
+	SecureClients    bool      `toml:"secure_clients"`
+	ConnectionMemory string    `toml:"connection_memory"`
+	GiveUpAfter      string    `toml:"give_up_after"`
+	Quota            string    `toml:"quota"`
+	History          string    `toml:"history"`
+	Listen           Addresses `toml:"listen"`
+	Replicas         []Replica `toml:"replicas"`
 }
 
 const (
-	defaultQuota   = "8GiB"
-	defaultHistory = "256MiB"
+	defaultQuota            = "8GiB"
+	defaultHistory          = "256MiB"
+	defaultConnectionMemory = "1GiB"
 )
 
 // Load reads and checks a replica's configuration and credentials.
@@ -137,7 +142,10 @@ func parse(text []byte, base string) (c *Config, keys string, err error) {
 		}
 		return filepath.Join(base, path)
 	}
-	c = &Config{Name: f.Name, Replicas: f.Replicas, InsecureClients: f.InsecureClients}
+	c = &Config{Name: f.Name, Replicas: f.Replicas, InsecureClients: f.InsecureClients, SecureClients: f.SecureClients}
+	if c.InsecureClients && c.SecureClients {
+		return nil, "", errors.New("insecure_clients and secure_clients cannot both be true")
+	}
 	group, err := hex.DecodeString(f.Group)
 	if err != nil || len(group) != len(c.Group) {
 		return nil, "", errors.New("group must be the 32 hexadecimal digits that `keelhaul init` wrote")
@@ -155,6 +163,7 @@ func parse(text []byte, base string) (c *Config, keys string, err error) {
 		c.SetGiveUpAfter(cmp.Or(f.GiveUpAfter, "never")),
 		parseSize(&c.Quota, "quota", cmp.Or(f.Quota, defaultQuota)),
 		parseSize(&c.History, "history", cmp.Or(f.History, defaultHistory)),
+		parseSize(&c.ConnectionMemory, "connection_memory", cmp.Or(f.ConnectionMemory, defaultConnectionMemory)),
 	)
 }
 

@@ -11,25 +11,57 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/peer"
+	"github.com/keelhaul/keelhaul/internal/rights"
 )
 
 // Credentials are the contents of a replica's keys directory.
 type Credentials struct {
 	Secret            [32]byte // shared by the group's replicas, and by no client
 	Authority         *x509.CertPool
+	AuthorityKey      *ecdsa.PublicKey
 	PeerCertificate   tls.Certificate
 	ServerCertificate tls.Certificate
+	// Dir is where they are read again from, so that a renewal needs no restart.
+	Dir string
+}
+
+// renewed returns a function that gives one of the certificates as it is on disk now,
+// or was a second ago. While the files are half copied or wrong, it gives the last good one.
+func (c *Config) renewed(pick func(*Credentials) *tls.Certificate) func() *tls.Certificate {
+	var mutex sync.Mutex
+	var read time.Time
+	latest := c.Credentials
+	return func() *tls.Certificate {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Since(read).Abs() > time.Second {
+			read = time.Now()
+			if loaded, err := loadCredentials(c.Dir, c); err == nil && loaded.AuthorityKey.Equal(c.AuthorityKey) {
+				latest = loaded
+			}
+		}
+		return new(*pick(&latest))
+	}
+}
+
+// InstalledRevocations returns the list among the credentials, if there is one.
+func (c *Credentials) InstalledRevocations() []byte {
+	signed, _ := os.ReadFile(filepath.Join(c.Dir, revokedFile))
+	return signed
 }
 
 // PeerConfig is what peer.Start needs.
 func (c *Config) PeerConfig() peer.Config {
 	config := peer.Config{Seat: c.Seat, Certificate: c.PeerCertificate, Authority: c.Authority}
+	config.Renewed = c.renewed(func(c *Credentials) *tls.Certificate { return &c.PeerCertificate })
 	for _, r := range c.Replicas {
 		config.Addresses = append(config.Addresses, r.Peer)
 	}
@@ -42,12 +74,13 @@ func (c *Config) ServerTLS() *tls.Config {
 	if !c.ClientsNeedTLS() {
 		return nil
 	}
+	renewed := c.renewed(func(c *Credentials) *tls.Certificate { return &c.ServerCertificate })
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS12,
-		Certificates: []tls.Certificate{c.ServerCertificate},
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-		ClientCAs:    c.Authority,
-		NextProtos:   []string{"h2", "http/1.1"},
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return renewed(), nil },
+		ClientAuth:     tls.RequireAndVerifyClientCert,
+		ClientCAs:      c.Authority,
+		NextProtos:     []string{"h2", "http/1.1"},
 	}
 }
 
@@ -77,9 +110,15 @@ func loadCredentials(keys string, c *Config) (loaded Credentials, err error) {
 		return loaded, fmt.Errorf("%s belongs to another group", keys)
 	}
 	options := x509.VerifyOptions{Roots: loaded.Authority, DNSName: peer.CertificateName(c.Seat), CurrentTime: leaf.NotBefore}
-	if _, err := leaf.Verify(options); err != nil {
+	chains, err := leaf.Verify(options)
+	if err != nil {
 		return loaded, fmt.Errorf("%s is not %s's: %w", keys, c.Name, err)
 	}
+	authority := chains[0][len(chains[0])-1]
+	if loaded.AuthorityKey, _ = authority.PublicKey.(*ecdsa.PublicKey); loaded.AuthorityKey == nil {
+		return loaded, fmt.Errorf("%s was not made by `keelhaul init`", filepath.Join(keys, "ca.crt"))
+	}
+	loaded.Dir = keys
 	loaded.ServerCertificate, err = loadPair(keys, "server")
 	return loaded, err
 }
@@ -142,21 +181,26 @@ func peerTemplate(seat int) *x509.Certificate {
 	}
 }
 
-func serverTemplate(seat int, host string) *x509.Certificate {
+func serverTemplate(seat int, hosts ...string) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: nameOf(seat)},
 		DNSNames:    []string{"localhost"},
 		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
-	if ip := net.ParseIP(host); ip != nil {
-		template.IPAddresses = append(template.IPAddresses, ip)
-	} else {
-		template.DNSNames = append(template.DNSNames, host)
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
 	}
 	return template
 }
 
-func clientTemplate() *x509.Certificate {
-	return &x509.Certificate{Subject: pkix.Name{CommonName: "client"}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+func clientTemplate(id *rights.Identity) *x509.Certificate {
+	return &x509.Certificate{
+		Subject: pkix.Name{CommonName: id.Name}, URIs: []*url.URL{id.URI()},
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
 }

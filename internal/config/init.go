@@ -16,15 +16,17 @@ import (
 	"slices"
 	"strconv"
 	"text/template"
+
+	"github.com/keelhaul/keelhaul/internal/rights"
 )
 
 // Plan describes a group to be made.
 type Plan struct {
-	Dir             string
-	Replicas        int
-	Hosts           []string // one for each replica, or one for all; none means loopback
-	BasePort        int
-	InsecureClients bool
+	Dir                            string
+	Replicas                       int
+	Hosts                          []string // one for each replica, or one for all; none means loopback
+	BasePort                       int
+	InsecureClients, SecureClients bool
 }
 
 // ErrExists refuses to make a group where there is one, or part of one.
@@ -128,7 +130,7 @@ func (p Plan) build(replicas []Replica, format func(*Config) error) (configs []*
 
 		var text bytes.Buffer
 		w.note(layout.Execute(&text, file{
-			Name: r.Name, Group: hex.EncodeToString(group[:]), InsecureClients: p.InsecureClients,
+			Name: r.Name, Group: hex.EncodeToString(group[:]), InsecureClients: p.InsecureClients, SecureClients: p.SecureClients, ConnectionMemory: defaultConnectionMemory,
 			Quota: defaultQuota, History: defaultHistory, Listen: r.Addresses, Replicas: replicas,
 		}))
 		w.write(Path(p.Dir, seat), text.Bytes(), 0o644)
@@ -146,13 +148,11 @@ func (p Plan) build(replicas []Replica, format func(*Config) error) (configs []*
 		configs = append(configs, c)
 	}
 	if slices.ContainsFunc(configs, (*Config).ClientsNeedTLS) {
-		w.write(filepath.Join(ClientKeys(p.Dir), "ca.crt"), authority.certificatePEM(), 0o644)
-		w.issue(filepath.Join(ClientKeys(p.Dir), "client"), authority, clientTemplate())
+		_, err := (&Authority{dir: p.Dir, self: authority}).Issue(rights.Identity{Name: "client", All: true})
+		w.note(err)
 	}
-	for _, path := range append(w.paths, filepath.Join(p.Dir, "keys"), p.Dir, filepath.Join(p.Dir, "..")) {
-		w.note(syncPath(path))
-	}
-	return configs, w.err
+	w.paths = append(w.paths, p.Dir, filepath.Join(p.Dir, ".."))
+	return configs, w.sync()
 }
 
 // writer writes files, and keeps the first error.
@@ -169,8 +169,21 @@ func (w *writer) note(err error) {
 
 func (w *writer) write(path string, content []byte, mode fs.FileMode) {
 	w.note(os.MkdirAll(filepath.Dir(path), 0o700))
-	w.note(os.WriteFile(path, content, mode))
-	w.paths = append(w.paths, path, filepath.Dir(path))
+	// Whoever is reading the file meanwhile gets all of the old one or all of the new.
+	w.note(os.WriteFile(path+".new", content, mode))
+	if w.note(syncPath(path + ".new")); w.err == nil {
+		w.note(os.Rename(path+".new", path))
+	}
+	w.paths = append(w.paths, filepath.Dir(path), filepath.Dir(filepath.Dir(path)))
+}
+
+func (w *writer) sync() error {
+	slices.Sort(w.paths)
+	for _, path := range slices.Compact(w.paths) {
+		w.note(syncPath(path))
+	}
+	w.paths = nil
+	return w.err
 }
 
 func (w *writer) issue(stem string, authority issued, template *x509.Certificate) issued {
@@ -178,11 +191,15 @@ func (w *writer) issue(stem string, authority issued, template *x509.Certificate
 	if w.note(err); err != nil {
 		return issued{}
 	}
+	w.save(stem, made)
+	return made
+}
+
+func (w *writer) save(stem string, made issued) {
 	key, err := made.keyPEM()
 	w.note(err)
 	w.write(stem+".crt", made.certificatePEM(), 0o644)
 	w.write(stem+".key", key, 0o600)
-	return made
 }
 
 func syncPath(path string) error {

@@ -6,99 +6,108 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"google.golang.org/grpc/credentials"
+
+	"github.com/keelhaul/keelhaul/internal/gate"
 )
 
+// What a connection and a call cost while idle, in heap and stacks, as measured.
 const (
-	maxConnections = 1 << 16
-	// spareDescriptors are kept from clients, for the log and for peers.
-	spareDescriptors = 512
+	connectionBytes = 20 << 10
+	tlsBytes        = 16 << 10
+	callBytes       = 20 << 10
+	// maxHandshakeBytes has room for a certificate with hundreds of prefixes.
+	maxHandshakeBytes = 32 << 10
 )
 
-// connections limits how many are open. gRPC shares read buffers only among bare
-// TCP connections, so we cannot wrap one to hear it close, and look instead.
-type connections struct {
-	list    []net.Conn
-	limit   int
-	sweptAt time.Time
+// socket is a connection that has a caller, and tells it when it is closed.
+type socket struct {
+	net.Conn
+	address gate.Address
+	// allowance is what may yet be read before the handshake is over.
+	allowance int
 }
 
-func newConnections() *connections {
-	c := &connections{limit: maxConnections}
-	var descriptors syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) == nil {
-		allowed := int(min(descriptors.Cur, maxConnections+spareDescriptors))
-		c.limit = max(allowed-spareDescriptors, allowed/2)
+func (p *Port) enter(conn net.Conn) *socket {
+	cost := connectionBytes
+	if p.tls != nil {
+		cost += tlsBytes
 	}
-	return c
+	caller := p.gate.Enter(conn, conn.RemoteAddr(), cost)
+	return &socket{Conn: conn, address: gate.Address{Addr: conn.LocalAddr(), Caller: caller}, allowance: -1}
 }
 
-func (c *connections) admit(conn net.Conn) bool {
-	if since := time.Since(c.sweptAt); since > time.Second || len(c.list) >= c.limit && since > 50*time.Millisecond {
-		c.list, c.sweptAt = slices.DeleteFunc(c.list, closed), time.Now()
+func (s *socket) LocalAddr() net.Addr { return &s.address }
+func (s *socket) Close() error        { return s.address.Caller.Close() }
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	if s.allowance == 0 {
+		return 0, errors.New("the handshake is too long")
 	}
-	if len(c.list) >= c.limit {
-		return false
+	n, err := s.Conn.Read(buffer)
+	if s.allowance > 0 {
+		s.allowance = max(s.allowance-n, 0)
 	}
-	c.list = append(c.list, conn)
-	return true
+	return n, err
 }
 
-func (c *connections) closeAll() {
-	for _, conn := range c.list {
-		conn.Close()
+// CloseWrite lets HTTP finish an error before the rest of a request resets it.
+func (s *socket) CloseWrite() error {
+	if conn, ok := s.Conn.(*net.TCPConn); ok {
+		return conn.CloseWrite()
 	}
+	return nil
 }
 
-func socket(conn net.Conn) (syscall.RawConn, error) {
+func rawConn(conn net.Conn) (syscall.RawConn, error) {
 	if conn, ok := conn.(syscall.Conn); ok {
 		return conn.SyscallConn()
 	}
 	return nil, errors.New("the client port needs a listener of bare sockets")
 }
 
-func closed(conn net.Conn) bool {
-	raw, err := socket(conn)
-	return err != nil || raw.Control(func(uintptr) {}) != nil
-}
-
-// route finds out what a new connection speaks, and hands it to that server.
-func (p *Port) route(conn net.Conn, toGRPC, toHTTP *handoff) {
+// route finds out who a new connection is and what it speaks, and hands it to that server.
+func (p *Port) route(s *socket, toGRPC, toHTTP *handoff) {
+	var conn net.Conn = s
 	var isGRPC bool
-	err := conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	raw, err := rawConn(s.Conn)
+	if err == nil {
+		err = conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	}
 	if err == nil && p.tls != nil {
-		secure := tls.Server(conn, p.tls)
+		secure := tls.Server(s, p.tls)
+		s.allowance = maxHandshakeBytes
 		err = secure.Handshake()
-		conn, isGRPC = secure, secure.ConnectionState().NegotiatedProtocol == "h2"
+		state := secure.ConnectionState()
+		if conn, isGRPC, s.allowance = secure, state.NegotiatedProtocol == "h2", -1; err == nil && len(state.VerifiedChains) > 0 {
+			s.address.Caller.Identify(state.VerifiedChains[0][0])
+		}
 	} else if err == nil {
-		isGRPC, err = startsHTTP2(conn)
+		isGRPC, err = startsHTTP2(raw)
 	}
 	switch {
 	case err != nil || conn.SetDeadline(time.Time{}) != nil:
 		conn.Close()
+	case isGRPC && p.tls != nil:
+		toGRPC.give(newMeter(conn, &s.address))
 	case isGRPC:
-		toGRPC.give(conn)
+		toGRPC.give(newBareMeter(s, raw))
 	default:
 		toHTTP.give(conn)
 	}
 }
 
 // startsHTTP2 peeks, and so leaves the connection as it was.
-func startsHTTP2(conn net.Conn) (bool, error) {
+func startsHTTP2(raw syscall.RawConn) (bool, error) {
 	const preface = "PRI"
-	raw, err := socket(conn)
-	if err != nil {
-		return false, err
-	}
 	var start [len(preface)]byte
 	var size int
 	var peekErr error
-	err = raw.Read(func(descriptor uintptr) bool {
+	err := raw.Read(func(descriptor uintptr) bool {
 		size, _, peekErr = syscall.Recvfrom(int(descriptor), start[:], syscall.MSG_PEEK)
 		if peekErr != nil {
 			return !errors.Is(peekErr, syscall.EAGAIN)
@@ -152,7 +161,7 @@ func (h *handoff) Addr() net.Addr { return h.address }
 type handshaken struct{}
 
 func (handshaken) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return conn, tlsInfo(conn.(*tls.Conn).ConnectionState()), nil
+	return conn, tlsInfo(conn.(*meter).Conn.(*tls.Conn).ConnectionState()), nil
 }
 
 func tlsInfo(state tls.ConnectionState) credentials.TLSInfo {

@@ -13,7 +13,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
-	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/gate"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
@@ -22,6 +22,8 @@ import (
 var errNotExecuted = status.Error(codes.Unavailable, "there is no connection available")
 
 var errBusy = fmt.Errorf("%w: too many large requests at once, or a restore is under way", backend.ErrRefused)
+
+var errRevoked = status.Error(codes.Unauthenticated, "keelhaul: the client's certificate has been revoked")
 
 // etcd's clients match errors by their text.
 var etcdErrors = map[v1.Error]error{
@@ -37,6 +39,7 @@ var etcdErrors = map[v1.Error]error{
 	v1.Error_ERROR_FUTURE_REVISION:     rpctypes.ErrGRPCFutureRev,
 	v1.Error_ERROR_NO_SPACE:            rpctypes.ErrGRPCNoSpace,
 	v1.Error_ERROR_LEASE_NOT_FOUND:     rpctypes.ErrGRPCLeaseNotFound,
+	v1.Error_ERROR_DENIED:              rpctypes.ErrGRPCPermissionDenied,
 	v1.Error_ERROR_LEASE_EXISTS:        rpctypes.ErrGRPCLeaseExist,
 	v1.Error_ERROR_LEASE_TTL_TOO_LARGE: rpctypes.ErrGRPCLeaseTTLTooLarge,
 
@@ -59,11 +62,13 @@ func etcdError(code v1.Error) error {
 // unavailable words a request's lack of a response so that clientv3 tries again
 // exactly when that is safe. It retries reads after any Unavailable, so they can
 // be told the reason; but it takes every transaction for a write.
-func unavailable(request *v1.Request, err error) error {
+func unavailable(readOnly, isTxn bool, err error) error {
 	switch {
-	case kv.ReadOnly(request) && request.GetTxn() == nil:
+	case errors.Is(err, gate.ErrRevoked):
+		return errRevoked
+	case readOnly && !isTxn:
 		return status.Error(codes.Unavailable, "keelhaul: "+err.Error())
-	case kv.ReadOnly(request) || errors.Is(err, backend.ErrRefused):
+	case readOnly || errors.Is(err, backend.ErrRefused):
 		return errNotExecuted
 	default:
 		return rpctypes.ErrGRPCTimeout
@@ -75,6 +80,12 @@ func unavailable(request *v1.Request, err error) error {
 func streamError(ctx context.Context, err error) error {
 	if _, ok := status.FromError(err); ok {
 		return err
+	}
+	if errors.Is(err, gate.ErrRevoked) {
+		return errRevoked
+	}
+	if code, ok := err.(v1.Error); ok {
+		return etcdError(code)
 	}
 	if ctx.Err() != nil {
 		return status.FromContextError(ctx.Err()).Err()

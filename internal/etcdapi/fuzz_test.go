@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/keelhaul/keelhaul/internal/gate"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
@@ -98,6 +99,7 @@ func FuzzGateway(f *testing.F) {
 		// A watch ends only when its client goes.
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 		defer cancel()
+		ctx = context.WithValue(ctx, http.LocalAddrContextKey, &gate.Address{Caller: new(gate.Caller)})
 		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v3/"+paths[int(path)%len(paths)], bytes.NewReader(body))
 		recorder := httptest.NewRecorder()
 		newGateway(fuzzService(t)).ServeHTTP(recorder, request)

@@ -6,9 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"net"
 	"net/http"
-	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -17,9 +15,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/keelhaul/keelhaul/internal/gate"
 )
 
 // maxJSONBytes allows for base64.
@@ -61,17 +60,8 @@ func newGateway(s *service) http.Handler {
 		if rest, ok := strings.CutPrefix(r.URL.Path, "/v3beta/"); ok {
 			r.URL.Path = "/v3/" + rest
 		}
-		routes.ServeHTTP(w, r.WithContext(peer.NewContext(r.Context(), caller(r))))
+		serveCharged(routes, w, r)
 	}))
-}
-
-func caller(r *http.Request) *peer.Peer {
-	address, _ := netip.ParseAddrPort(r.RemoteAddr)
-	caller := &peer.Peer{Addr: net.TCPAddrFromAddrPort(address)}
-	if r.TLS != nil {
-		caller.AuthInfo = tlsInfo(*r.TLS)
-	}
-	return caller
 }
 
 func (s *service) serveHealth(w http.ResponseWriter, _ *http.Request) {
@@ -96,11 +86,11 @@ func writeError(w http.ResponseWriter, err error) {
 
 // A jsonStream reads requests from a body, and writes one response on each line.
 type jsonStream[Request, Response any] struct {
-	ctx     context.Context
-	body    *io.LimitedReader
-	decoder runtime.Decoder
-	writer  http.ResponseWriter
-	begun   bool
+	ctx             context.Context
+	body            *io.LimitedReader
+	decoder         runtime.Decoder
+	writer          http.ResponseWriter
+	begun, received bool
 }
 
 func serveStream[Request, Response any](serve func(duplex[Request, Response]) error) http.HandlerFunc {
@@ -133,6 +123,10 @@ func (s *jsonStream[Request, Response]) Context() context.Context { return s.ctx
 
 func (s *jsonStream[Request, Response]) Recv() (*Request, error) {
 	s.body.N = maxJSONBytes
+	if s.received {
+		tabOf(s.ctx).settleBody()
+	}
+	s.received = true
 	request := new(Request)
 	err := s.decoder.Decode(request)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -148,6 +142,9 @@ func (s *jsonStream[Request, Response]) Send(response *Response) error {
 		return err
 	}
 	s.begun = true
+	caller := gate.From(s.ctx)
+	caller.Hold(2 * len(result))
+	defer caller.Hold(-2 * len(result))
 	if _, err := s.writer.Write(slices.Concat([]byte(`{"result":`), result, []byte("}\n"))); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/gate"
 )
 
 // maxRenewals is how many renewals one stream may have in flight.
@@ -89,6 +90,7 @@ func (s *service) keepAlive(stream keepAliveStream) error {
 }
 
 func (s *service) submitRenewals(ctx context.Context, stream keepAliveStream, renewals chan<- renewal) error {
+	caller := gate.From(ctx)
 	for {
 		r, err := stream.Recv()
 		if err != nil {
@@ -96,7 +98,7 @@ func (s *service) submitRenewals(ctx context.Context, stream keepAliveStream, re
 		}
 		sealed := v1.SealRequest(&v1.Request{Op: &v1.Request_LeaseRenew{LeaseRenew: &v1.LeaseRenewRequest{Id: r.ID}}})
 		select {
-		case renewals <- renewal{r.ID, s.start(backend.Request{Sealed: sealed})}:
+		case renewals <- renewal{r.ID, s.start(caller, backend.Request{Sealed: sealed})}:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

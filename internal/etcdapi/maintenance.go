@@ -11,6 +11,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backup"
+	"github.com/keelhaul/keelhaul/internal/gate"
 )
 
 // Clients turn features on by etcd's version, so we give the one that we match.
@@ -134,6 +135,9 @@ func (b blobs) Write(data []byte) (int, error) {
 
 // Defragment has nothing to do.
 func (s *service) Defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+	if err := gate.From(ctx).MayAll(); err != nil {
+		return nil, streamError(ctx, err)
+	}
 	header, _, err := s.status(ctx)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,29 +9,25 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
-	"google.golang.org/grpc/status"
 
 	"github.com/keelhaul/keelhaul/internal/backend"
 	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/gate"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
 const (
 	// Some clients open a stream for each watch, and block at this limit.
 	maxCallsInConnection = 1 << 14
-	// maxStreams limits the long-lived calls of all connections together.
-	maxStreams     = 1 << 17
-	maxHeaderBytes = 16 << 10
+	maxHeaderBytes       = 8 << 10
 	// handshakeTimeout is also how long a new connection may stay silent.
 	handshakeTimeout = 20 * time.Second
 	healthInterval   = 100 * time.Millisecond
@@ -41,6 +38,8 @@ type Config struct {
 	Backend backend.Backend
 	// Hub serves the watches. It stays the caller's to close.
 	Hub *watch.Hub
+	// Gate admits the clients, and the port runs it. Without one they all have all rights.
+	Gate *gate.Gate
 	// TLS is nil for plain text.
 	TLS *tls.Config
 	// Register, if set, adds gRPC services beside etcd's.
@@ -55,7 +54,7 @@ type Port struct {
 	grpc    *grpc.Server
 	http    *http.Server
 	health  *health.Server
-	streams atomic.Int64
+	gate    *gate.Gate
 
 	life context.Context
 	stop context.CancelFunc
@@ -63,7 +62,7 @@ type Port struct {
 
 // NewPort prepares a port, which does nothing until Serve.
 func NewPort(config Config) *Port {
-	p := &Port{backend: config.Backend, health: health.NewServer()}
+	p := &Port{backend: config.Backend, health: health.NewServer(), gate: cmp.Or(config.Gate, gate.New(gate.Config{}))}
 	p.life, p.stop = context.WithCancel(context.Background())
 	if config.TLS != nil {
 		// A client that offers both, such as curl, wants JSON; gRPC offers only h2.
@@ -94,7 +93,7 @@ func NewPort(config Config) *Port {
 
 func (p *Port) options() []grpc.ServerOption {
 	options := []grpc.ServerOption{
-		grpc.ForceServerCodecV2(codec.Codec{Share: true}),
+		grpc.ForceServerCodecV2(meteredCodec{codec.Codec{Share: true}}),
 		// Workers keep their grown stacks; when all are busy, calls get new goroutines.
 		// A stream holds its worker for life, and a replica has some 2,200 of renewals.
 		grpc.NumStreamWorkers(4096),
@@ -107,7 +106,7 @@ func (p *Port) options() []grpc.ServerOption {
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 100 * time.Millisecond, PermitWithoutStream: true}),
-		grpc.StreamInterceptor(p.limitStreams),
+		grpc.StreamInterceptor(meterStream),
 	}
 	if p.tls != nil {
 		// Over plain TCP gRPC borrows a read buffer only while it reads. Over TLS
@@ -115,14 +114,6 @@ func (p *Port) options() []grpc.ServerOption {
 		options = append(options, grpc.Creds(handshaken{}), grpc.ReadBufferSize(2<<10))
 	}
 	return options
-}
-
-func (p *Port) limitStreams(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	defer p.streams.Add(-1)
-	if p.streams.Add(1) > maxStreams {
-		return status.Error(codes.Unavailable, "keelhaul: too many streams")
-	}
-	return handle(server, stream)
 }
 
 // Serve takes over the listener, and may be called once. It returns nil after
@@ -134,12 +125,11 @@ func (p *Port) Serve(listener net.Listener) error {
 	running.Go(func() { _ = p.grpc.Serve(toGRPC) })
 	running.Go(func() { _ = p.http.Serve(toHTTP) })
 	running.Go(p.reportHealth)
+	running.Go(func() { p.gate.Run(p.life, p.backend) })
 	context.AfterFunc(p.life, func() { listener.Close() })
 
-	open := newConnections()
 	defer func() {
 		p.stop()
-		open.closeAll()
 		p.grpc.Stop()
 		p.http.Close()
 		running.Wait()
@@ -147,10 +137,9 @@ func (p *Port) Serve(listener net.Listener) error {
 	for {
 		conn, err := listener.Accept()
 		switch {
-		case err == nil && open.admit(conn):
-			running.Go(func() { p.route(conn, toGRPC, toHTTP) })
 		case err == nil:
-			conn.Close()
+			entered := p.enter(conn)
+			running.Go(func() { p.route(entered, toGRPC, toHTTP) })
 		case p.life.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):

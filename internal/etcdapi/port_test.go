@@ -140,22 +140,6 @@ func TestRequestThatArrivesByteByByteIsRouted(t *testing.T) {
 	}
 }
 
-func TestClosedConnectionsMakeRoom(t *testing.T) {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	first, second := must(net.Dial("tcp", listener.Addr().String())), must(net.Dial("tcp", listener.Addr().String()))
-	defer second.Close()
-	open := &connections{limit: 1}
-	if !open.admit(first) || open.admit(second) {
-		t.Fatal("the limit was not one")
-	}
-	first.Close()
-	time.Sleep(60 * time.Millisecond)
-	if !open.admit(second) {
-		t.Error("a closed connection still counts")
-	}
-}
-
 func TestHealthFollowsTheBackend(t *testing.T) {
 	b := newBackend(t)
 	address := serve(t, Config{Backend: b})

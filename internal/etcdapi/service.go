@@ -17,6 +17,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/gate"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/sum"
 	"github.com/keelhaul/keelhaul/internal/watch"
@@ -60,6 +61,9 @@ func (s *service) headerAt(epoch uint64, index int64) *pb.ResponseHeader {
 
 // A call is one request in the backend's hands.
 type call struct {
+	caller *gate.Caller
+	// held is what the caller is charged for the reply.
+	held    int
 	request backend.Request
 	reply   []byte
 	err     error
@@ -70,16 +74,32 @@ type call struct {
 var calls = sync.Pool{New: func() any {
 	c := &call{done: make(chan struct{}, 1)}
 	c.finish = func(reply backend.Reply, err error) {
-		c.reply, c.err = reply.Sealed, err
+		if c.reply, c.err = reply.Sealed, err; len(c.reply) > smallReply {
+			c.hold()
+		}
 		c.done <- struct{}{}
 	}
 	return c
 }}
 
-func (s *service) start(request backend.Request) *call {
+// A reply up to smallReply is part of what any call costs. A larger one is in memory
+// three times over: sealed, decoded, and encoded again.
+const smallReply, replyCopies = 1 << 10, 3
+
+// hold charges for a large reply. If there is no room, a read is better refused.
+func (c *call) hold() {
+	switch c.held = replyCopies * len(c.reply); {
+	case !c.request.ReadOnly:
+		c.caller.Hold(c.held)
+	case !c.caller.Reserve(c.held):
+		c.held, c.reply, c.err = 0, nil, errBusy
+	}
+}
+
+func (s *service) start(caller *gate.Caller, request backend.Request) *call {
 	c := calls.Get().(*call)
-	c.request = request
-	s.backend.Submit(request, c.finish)
+	c.caller, c.request = caller, request
+	caller.Submit(s.backend, request, c.finish)
 	return c
 }
 
@@ -87,7 +107,7 @@ func (s *service) start(request backend.Request) *call {
 // goroutine that sends it, so it lies unguarded for only microseconds.
 func (c *call) open() (*v1.Response, error) {
 	request, reply, err := c.request, c.reply, c.err
-	c.request, c.reply, c.err = backend.Request{}, nil, nil
+	c.caller, c.held, c.request, c.reply, c.err = nil, 0, backend.Request{}, nil, nil
 	calls.Put(c)
 	if err != nil {
 		return nil, err
@@ -111,11 +131,15 @@ func (s *service) ask(ctx context.Context, request *v1.Request) (*v1.Response, e
 	}
 	// The wait ignores ctx. The backend answers within seconds, and a client that
 	// could walk away sooner could pile up work beyond its connection's limit.
-	c := s.start(backend.Request{Sealed: v1.SealRequest(request), ReadOnly: kv.ReadOnly(request)})
-	<-c.done
+	// Nor does it keep the request, which decoded can be eighty times its size.
+	readOnly, isTxn := kv.ReadOnly(request), request.GetTxn() != nil
+	c := s.start(gate.From(ctx), backend.Request{Sealed: v1.SealRequest(request), ReadOnly: readOnly})
+	if <-c.done; c.held > 0 {
+		gate.ReleaseWithCall(ctx, c.held)
+	}
 	response, err := c.open()
 	if err != nil {
-		return nil, unavailable(request, err)
+		return nil, unavailable(readOnly, isTxn, err)
 	}
 	return response, nil
 }

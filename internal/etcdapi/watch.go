@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
@@ -109,6 +110,8 @@ func cancelReason(err error) string {
 	switch {
 	case err == nil:
 		return ""
+	case errors.Is(err, v1.Error_ERROR_DENIED):
+		return rpctypes.ErrGRPCPermissionDenied.Error()
 	case errors.Is(err, watch.ErrEmptyRange):
 		return "mvcc: watcher range is empty"
 	case errors.Is(err, watch.ErrDuplicateID):

@@ -67,7 +67,7 @@ func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
 	}
 
 	m.eachLease(0, func(id int64, l lease) bool {
-		page.Leases = append(page.Leases, &pb.SavedLease{Id: id, Ttl: l.ttl})
+		page.Leases = append(page.Leases, &pb.SavedLease{Id: id, Ttl: l.ttl, Owner: uint64(l.owner)})
 		return m.reserve(0)
 	})
 	page.Summary = &pb.Summary{

@@ -13,8 +13,7 @@ type Batch struct {
 }
 
 // author says who made a request. The replica that took it in says so, beside
-// the sealed bytes, where a client cannot. Further values are free for a
-// client's identity.
+// the sealed bytes, where a client cannot. Any further value is an Owner.
 type author uint64
 
 const (
@@ -27,8 +26,11 @@ const (
 )
 
 // AppendRequest adds a client's sealed request to a batch's data.
-func AppendRequest(data, sealed []byte) []byte {
-	return appendBytes(binary.AppendUvarint(data, uint64(byClient)), sealed)
+func AppendRequest(data, sealed []byte) []byte { return Owner(byClient).AppendRequest(data, sealed) }
+
+// AppendRequest adds a sealed request of this owner's to a batch's data.
+func (o Owner) AppendRequest(data, sealed []byte) []byte {
+	return appendBytes(binary.AppendUvarint(data, uint64(o)), sealed)
 }
 
 // AppendVotes adds what Tick returned to a batch's data. Like any request, it

@@ -88,6 +88,8 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 		response.Result = &pb.Response_Backup{Backup: m.backUp(op.Backup)}
 	case *pb.Request_Restore:
 		response.Result = &pb.Response_Restore{Restore: m.restore(op.Restore)}
+	case *pb.Request_Revocations:
+		response.Result = &pb.Response_Revocations{Revocations: m.swapRevocations(op.Revocations)}
 	}
 	if m.meta.dataBytes > max(m.settings().QuotaBytes, m.request.dataBytesBefore) {
 		m.fail(pb.Error_ERROR_NO_SPACE)

@@ -16,11 +16,15 @@ type lease struct {
 	renewal int64
 	// votes has a bit for each seat that timed that renewal out in epoch.
 	votes, epoch int64
+	// owner granted it. The row leaves out the zero Owner.
+	owner Owner
 }
 
 func decodeLease(row []byte) (l lease, ok bool) {
 	in := reader{rest: row}
-	l = lease{in.number(), in.number(), in.number(), in.number()}
+	if l = (lease{in.number(), in.number(), in.number(), in.number(), 0}); in.more() {
+		l.owner = Owner(in.number())
+	}
 	l.ttl = min(max(l.ttl, 1), MaxTTL)
 	return l, !in.broken
 }
@@ -32,6 +36,9 @@ func (m *Machine) lease(id int64) (l lease, found bool) {
 
 func (m *Machine) saveLease(id int64, l lease) {
 	m.rowBuffer = appendNumbers(reuse(m.rowBuffer), l.ttl, l.renewal, l.votes, l.epoch)
+	if l.owner != 0 {
+		m.rowBuffer = appendNumbers(m.rowBuffer, int64(l.owner))
+	}
 	m.store.Put(m.key(leases, nil, id), m.rowBuffer)
 }
 
@@ -43,12 +50,13 @@ func (m *Machine) eachLease(from int64, visit func(id int64, l lease) bool) {
 	})
 }
 
-// mustLease fails the request if there is no such lease.
+// mustLease fails the request if the client has no such lease.
 func (m *Machine) mustLease(id int64) (l lease, found bool) {
-	if l, found = m.lease(id); !found {
+	if l, found = m.lease(id); !found || !m.client.sees(l.owner) {
 		m.fail(pb.Error_ERROR_LEASE_NOT_FOUND)
+		return lease{}, false
 	}
-	return l, found
+	return l, true
 }
 
 // requireLease is mustLease for a put, where 0 means none.
@@ -73,7 +81,7 @@ func (m *Machine) grant(r *pb.LeaseGrantRequest) *pb.LeaseGrantResponse {
 	}
 	m.meta.countLease(+1)
 	ttl := max(r.Ttl, m.limits.MinTTL)
-	m.startLease(id, ttl)
+	m.startLease(id, ttl, m.client)
 	return &pb.LeaseGrantResponse{Id: id, Ttl: ttl}
 }
 
@@ -94,12 +102,12 @@ func (m *Machine) renew(id int64) *pb.LeaseRenewResponse {
 	if !found {
 		return nil
 	}
-	m.startLease(id, l.ttl)
+	m.startLease(id, l.ttl, l.owner)
 	return &pb.LeaseRenewResponse{Id: id, Ttl: l.ttl}
 }
 
-func (m *Machine) startLease(id, ttl int64) {
-	l := lease{ttl: ttl, renewal: m.meta.nextSerial()}
+func (m *Machine) startLease(id, ttl int64, owner Owner) {
+	l := lease{ttl: ttl, renewal: m.meta.nextSerial(), owner: owner}
 	m.saveLease(id, l)
 	m.meta.longestTTL = max(m.meta.longestTTL, ttl)
 	m.Timers.restart(id, l, m.meta.epoch)
@@ -171,7 +179,10 @@ func (m *Machine) timeToLive(r *pb.LeaseTimeToLiveRequest) *pb.LeaseTimeToLiveRe
 
 func (m *Machine) listLeases() *pb.LeaseListResponse {
 	response := new(pb.LeaseListResponse)
-	m.eachLease(0, func(id int64, _ lease) bool {
+	m.eachLease(0, func(id int64, l lease) bool {
+		if !m.client.sees(l.owner) {
+			return m.spend(1, 0)
+		}
 		response.Ids = append(response.Ids, id)
 		return m.reserve(0)
 	})

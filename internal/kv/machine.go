@@ -37,6 +37,7 @@ type Machine struct {
 	spentReading expense
 
 	opener   opener
+	client   Owner
 	request  request
 	response pb.Response
 	header   pb.Header
@@ -138,11 +139,12 @@ func (m *Machine) applyRequest(buffer, sealed []byte, author author, seat int) [
 	}
 	r, err := m.opener.open(sealed)
 	if err == nil && author == byReplica && r.GetExpiryVotes() != nil {
+		m.client = 0
 		m.countVotes(r.GetExpiryVotes(), seat)
 		return m.appendResponse(buffer, new(pb.Response), sealed)
 	}
 	if err == nil {
-		err = validate(r, len(sealed)-pb.ChecksumSize)
+		err = m.admit(r, sealed, author)
 	}
 	switch {
 	case err != nil:
@@ -153,12 +155,30 @@ func (m *Machine) applyRequest(buffer, sealed []byte, author author, seat int) [
 	return m.appendResponse(buffer, m.execute(r), sealed)
 }
 
-// Read answers a sealed request that is ReadOnly, and changes nothing.
-func (m *Machine) Read(sealed []byte) []byte {
+// admit makes a request's author the client in hand, and checks both.
+func (m *Machine) admit(r *pb.Request, sealed []byte, author author) error {
+	if m.client = Owner(author); !m.client.sane() {
+		return pb.Error_ERROR_CHECKSUM
+	}
+	return validate(r, len(sealed)-pb.ChecksumSize)
+}
+
+// ReadBatch answers a batch's data, in which each request is ReadOnly.
+func (m *Machine) ReadBatch(data []byte) (responses [][]byte) {
+	for author, sealed := range requests(data) {
+		responses = append(responses, m.read(sealed, author))
+	}
+	return responses
+}
+
+// Read answers a sealed request that is ReadOnly, with all rights, and changes nothing.
+func (m *Machine) Read(sealed []byte) []byte { return m.read(sealed, byClient) }
+
+func (m *Machine) read(sealed []byte, author author) []byte {
 	m.begin()
 	r, err := pb.OpenRequest(sealed)
 	if err == nil {
-		err = validate(r, len(sealed)-pb.ChecksumSize)
+		err = m.admit(r, sealed, author)
 	}
 	if err == nil && !ReadOnly(r) {
 		err = pb.Error_ERROR_MALFORMED
@@ -199,7 +219,7 @@ func (m *Machine) begin() {
 	m.loadMeta()
 	m.changes, m.results = reuse(m.changes), reuse(m.results)
 	m.page = page{rows: reuse(m.page.rows)}
-	m.session.loaded, m.spent = false, expense{}
+	m.session.loaded, m.spent, m.client = false, expense{}, 0
 }
 
 func (m *Machine) finish(outcome Outcome) Outcome {

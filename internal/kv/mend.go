@@ -26,7 +26,7 @@ func (m *Machine) mendLeases() (dropped []store.Range) {
 			continue
 		}
 		m.meta.countLease(+1)
-		m.saveLease(lastNumber(key), lease{ttl: l.ttl, renewal: m.meta.nextSerial()})
+		m.saveLease(lastNumber(key), lease{ttl: l.ttl, renewal: m.meta.nextSerial(), owner: l.owner})
 	}
 	return dropped
 }

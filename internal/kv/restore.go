@@ -43,7 +43,7 @@ func (m *Machine) closedTo(r *pb.Request) bool {
 		return false
 	}
 	switch r.Op.(type) {
-	case *pb.Request_Restore, *pb.Request_SessionOpen, *pb.Request_SessionClose, *pb.Request_Status, *pb.Request_Epochs:
+	case *pb.Request_Restore, *pb.Request_SessionOpen, *pb.Request_SessionClose, *pb.Request_Status, *pb.Request_Epochs, *pb.Request_Revocations:
 		return false
 	}
 	m.fail(pb.Error_ERROR_BUSY)
@@ -56,7 +56,7 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 		m.fail(pb.Error_ERROR_RESTORE_ENDED)
 		return nil
 	}
-	m.startLease(restoreLease, restoreTTL)
+	m.startLease(restoreLease, restoreTTL, 0)
 	if backup := r.GetBegin(); backup != nil {
 		m.meta.restoring, m.meta.keys, m.meta.leases, m.meta.dataBytes = int64(r.Id), 0, 0, 0
 		m.meta.countLease(+1)
@@ -79,7 +79,7 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 	for _, l := range page.GetLeases() {
 		if _, found := m.lease(l.Id); !found && m.meta.leases <= m.limits.Leases {
 			m.meta.countLease(+1)
-			m.saveLease(l.Id, lease{ttl: max(l.Ttl, m.limits.MinTTL), renewal: m.meta.nextSerial()})
+			m.saveLease(l.Id, lease{ttl: max(l.Ttl, m.limits.MinTTL), renewal: m.meta.nextSerial(), owner: Owner(l.Owner)})
 		}
 	}
 	if summary := page.GetSummary(); summary != nil {

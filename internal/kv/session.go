@@ -14,6 +14,7 @@ import (
 type session struct {
 	loaded bool
 	id     int64
+	owner  Owner
 
 	floor uint64
 	// used is the serial of its latest use.
@@ -40,7 +41,7 @@ const (
 
 func decodeSession(id int64, row []byte) session {
 	in := reader{rest: row}
-	s := session{id: id, used: in.number(), floor: uint64(in.number()), highest: uint64(in.number()), olderBytes: in.number()}
+	s := session{id: id, used: in.number(), floor: uint64(in.number()), highest: uint64(in.number()), olderBytes: in.number(), owner: Owner(in.number())}
 	s.loaded, s.responses = !in.broken, in.rest
 	s.saved, s.savedFloor, s.savedBytes = true, s.floor, s.bytes()
 	return s
@@ -62,7 +63,7 @@ func (m *Machine) applyOnce(buffer []byte, r *pb.Request, sealed []byte) []byte 
 	case m.spent.work > m.limits.ShareWork+m.limits.Work:
 		// Merely to find a session that remembers large responses is costly.
 		return m.appendError(buffer, pb.Error_ERROR_BUSY, sealed)
-	case !m.loadSession(int64(r.Session.Id)):
+	case !m.loadSession(int64(r.Session.Id)) || !m.client.sees(s.owner):
 		return m.appendError(buffer, pb.Error_ERROR_SESSION_NOT_FOUND, sealed)
 	case sequence < s.floor:
 		return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, sealed)
@@ -155,7 +156,7 @@ func (m *Machine) saveSession() {
 		return
 	}
 	m.forgetOlder()
-	row := appendNumbers(reuse(m.rowBuffer), m.meta.nextSerial(), int64(s.floor), int64(s.highest), s.olderBytes)
+	row := appendNumbers(reuse(m.rowBuffer), m.meta.nextSerial(), int64(s.floor), int64(s.highest), s.olderBytes, int64(s.owner))
 	head := len(row)
 	row = s.appendUnanswered(row)
 	m.store.Put(m.key(sessions, nil, m.meta.epoch, s.id), row)
@@ -201,7 +202,7 @@ func (m *Machine) forgetOlder() {
 
 func (m *Machine) openSession() *pb.SessionOpenResponse {
 	m.saveSession()
-	m.session = session{loaded: true, id: m.meta.nextSerial()}
+	m.session = session{loaded: true, id: m.meta.nextSerial(), owner: m.client}
 	m.meta.sessions++
 	m.saveSession()
 	return &pb.SessionOpenResponse{Id: uint64(m.session.id)}
@@ -210,7 +211,8 @@ func (m *Machine) openSession() *pb.SessionOpenResponse {
 // closeSession succeeds if the session has already ended.
 func (m *Machine) closeSession(r *pb.SessionCloseRequest) *pb.SessionCloseResponse {
 	m.saveSession()
-	if r.Epoch == uint64(m.meta.epoch) {
+	row, _ := m.store.Get(m.key(sessions, nil, m.meta.epoch, int64(r.Id)))
+	if r.Epoch == uint64(m.meta.epoch) && m.client.sees(decodeSession(0, row).owner) {
 		m.endSession(int64(r.Id))
 	}
 	return new(pb.SessionCloseResponse)

@@ -19,6 +19,7 @@ const (
 	metadata    table = 'm' // nothing: the meta
 	buckets     table = 'r' // epoch, session, bucket: responses
 	sessions    table = 's' // epoch, session: a session
+	revocations table = 'v' // nothing: a hash, and the signed list
 	wishes      table = 'w' // seat: the settings that it votes for
 	restoration table = 'x' // nothing: a pb.Restore, while one is under way
 )

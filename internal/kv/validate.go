@@ -16,6 +16,8 @@ func ReadOnly(r *pb.Request) bool {
 		return true
 	case *pb.Request_Txn:
 		return !writes(op.Txn)
+	case *pb.Request_Revocations:
+		return len(op.Revocations.GetReplacement()) == 0
 	}
 	return false
 }

@@ -31,6 +31,8 @@ type Options struct {
 	GiveUpAfter time.Duration
 	// Relays sends the peers' traffic through this process, so that Cut works.
 	Relays bool
+	// TLS makes clients show certificates.
+	TLS bool
 	// Parent is where the group's directory is made, and Logs where each replica's output goes.
 	Parent, Logs string
 }
@@ -85,7 +87,7 @@ func Start(options Options) (_ *Group, err error) {
 	if base, g.claim, err = ClaimPorts(); err != nil {
 		return nil, err
 	}
-	if err := command(g.options.Binary, "init", "--dir", g.dir, "--replicas", strconv.Itoa(options.Replicas), "--base-port", strconv.Itoa(base)); err != nil {
+	if err := command(g.options.Binary, "init", "--dir", g.dir, "--replicas", strconv.Itoa(options.Replicas), "--base-port", strconv.Itoa(base), fmt.Sprint("--secure-clients=", options.TLS)); err != nil {
 		return nil, err
 	}
 	first, err := config.Load(config.Path(g.dir, 0))

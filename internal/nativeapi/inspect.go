@@ -13,6 +13,9 @@ const (
 	maxRequestBytes = 1536<<10 + 128
 	// maxDepth is beyond the nesting that the limit on operations allows.
 	maxDepth = 130
+	// maxTxnParts bounds comparisons and operations before they are decoded, which
+	// makes a hundred bytes of two.
+	maxTxnParts = 1 << 14
 )
 
 // Field numbers in Request, TxnRequest and Op. A fuzz test holds them to the
@@ -55,9 +58,9 @@ func inspect(sealed []byte) (backend.Request, pb.Error) {
 }
 
 type skim struct {
-	ops    int
-	writes bool
-	code   pb.Error
+	ops, parts int
+	writes     bool
+	code       pb.Error
 }
 
 func (s *skim) request(message []byte) {
@@ -86,6 +89,9 @@ func (s *skim) txn(message []byte, depth int) {
 		return
 	}
 	s.fields(message, func(number protowire.Number, op []byte) {
+		if s.parts++; s.parts > maxTxnParts {
+			s.code = pb.Error_ERROR_TOO_MANY_OPS
+		}
 		if number != txnSuccess && number != txnFailure {
 			return
 		}

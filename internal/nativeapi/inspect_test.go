@@ -33,7 +33,7 @@ func TestInspectAgreesWithTheStateMachine(t *testing.T) {
 	for _, request := range everyRequest() {
 		sealed := pb.SealRequest(request)
 		got, code := inspect(sealed)
-		if internal := request.GetExpiryVotes() != nil; internal != (code != pb.Error_ERROR_NONE) || got.ReadOnly != kv.ReadOnly(request) {
+		if internal := request.GetExpiryVotes() != nil || request.GetRevocations() != nil; internal != (code != pb.Error_ERROR_NONE) || !internal && got.ReadOnly != kv.ReadOnly(request) {
 			t.Errorf("%v: read-only %v, %v", request, got.ReadOnly, code)
 		}
 		if allocations := testing.AllocsPerRun(10, func() { inspect(sealed) }); allocations > 0 {
@@ -68,7 +68,7 @@ func FuzzInspect(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if request.GetExpiryVotes() != nil {
+		if request.GetExpiryVotes() != nil || request.GetRevocations() != nil {
 			t.Fatalf("let through %v", request)
 		}
 		// An empty step counts as a write to the machine, which rejects it on either path.

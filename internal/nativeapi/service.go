@@ -10,7 +10,6 @@ import (
 	"errors"
 	"strconv"
 	"sync"
-	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -18,6 +17,8 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/gate"
+	"github.com/keelhaul/keelhaul/internal/rights"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
@@ -30,8 +31,6 @@ type Service struct {
 	backend backend.Backend
 	hub     *watch.Hub
 	group   string
-	// held is the bytes of requests and replies that all streams hold.
-	held atomic.Int64
 
 	mutex sync.Mutex
 	// serving ends when the hub finds that the backend stays unready.
@@ -50,7 +49,7 @@ func (s *Service) Register(server grpc.ServiceRegistrar) { pb.RegisterKeelhaulSe
 
 // Do does not watch its context: the backend answers within seconds, and a
 // client that could walk away sooner could pile up work unseen.
-func (s *Service) Do(_ context.Context, call *pb.Call) (*pb.Replies, error) {
+func (s *Service) Do(ctx context.Context, call *pb.Call) (*pb.Replies, error) {
 	reply := &pb.Reply{Id: call.Id}
 	replies := &pb.Replies{Replies: []*pb.Reply{reply}}
 	request, code := inspect(call.Sealed)
@@ -59,7 +58,13 @@ func (s *Service) Do(_ context.Context, call *pb.Call) (*pb.Replies, error) {
 		return replies, nil
 	}
 	done := make(chan struct{})
-	s.backend.Submit(request, func(answer backend.Reply, err error) {
+	caller := gate.From(ctx)
+	caller.Submit(s.backend, request, func(answer backend.Reply, err error) {
+		if size := len(answer.Sealed); size > ownBytes && caller.Reserve(2*size) {
+			gate.ReleaseWithCall(ctx, 2*size)
+		} else if size > ownBytes {
+			err = errUnread
+		}
 		fill(reply, answer.Sealed, err)
 		replies.Seal = answer.Seal
 		close(done)
@@ -68,14 +73,33 @@ func (s *Service) Do(_ context.Context, call *pb.Call) (*pb.Replies, error) {
 	return replies, nil
 }
 
-func (s *Service) Present(_ context.Context, request *pb.PresentRequest) (*pb.PresentResponse, error) {
+func (s *Service) Present(ctx context.Context, request *pb.PresentRequest) (*pb.PresentResponse, error) {
+	if err := gate.From(ctx).Err(); err != nil {
+		return nil, s.unavailable(err)
+	}
 	if plausible(request.Seal) {
 		s.backend.Present(request.Seal)
 	}
 	return &pb.PresentResponse{}, nil
 }
 
-func (s *Service) Members(context.Context, *pb.MembersRequest) (*pb.MembersResponse, error) {
+func (s *Service) Revoke(ctx context.Context, request *pb.Revocations) (*pb.Revocations, error) {
+	switch newest, err := gate.From(ctx).Revoke(s.backend, request.List); {
+	case errors.Is(err, rights.ErrForged) || errors.Is(err, pb.Error_ERROR_DENIED):
+		return nil, status.Error(codes.PermissionDenied, err.Error())
+	case err != nil:
+		return nil, s.unavailable(err)
+	default:
+		gate.From(ctx).Hold(len(newest))
+		gate.ReleaseWithCall(ctx, len(newest))
+		return &pb.Revocations{List: newest}, nil
+	}
+}
+
+func (s *Service) Members(ctx context.Context, _ *pb.MembersRequest) (*pb.MembersResponse, error) {
+	if err := gate.From(ctx).Err(); err != nil {
+		return nil, s.unavailable(err)
+	}
 	group := s.backend.Group()
 	response := &pb.MembersResponse{GroupId: group.ID, Self: int32(group.Self), Leader: int32(group.Leader)}
 	for _, member := range group.Members {
@@ -120,6 +144,9 @@ func (s *Service) inOutage() bool {
 
 // unavailable ends a stream in the way that sends its client elsewhere.
 func (s *Service) unavailable(err error) error {
+	if errors.Is(err, gate.ErrRevoked) {
+		return status.Error(codes.Unauthenticated, err.Error())
+	}
 	if reason := s.backend.Ready(); reason != nil {
 		return status.Errorf(codes.Unavailable, "%v: %v", err, reason)
 	}

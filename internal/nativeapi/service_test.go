@@ -19,6 +19,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
 	"github.com/keelhaul/keelhaul/internal/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/gate"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
@@ -53,10 +54,27 @@ func (p *parking) answer(t *testing.T, count int, reply backend.Reply) {
 	}
 }
 
+type served struct {
+	*Service
+	*gate.Gate
+}
+
+type admitted struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (a admitted) Context() context.Context { return a.ctx }
+
 // serve uses gRPC's own codec at both ends, as a client in another language would.
-func serve(t *testing.T, b backend.Backend) (*Service, pb.KeelhaulClient) {
+func serve(t *testing.T, b backend.Backend) (served, pb.KeelhaulClient) {
+	g := gate.New(gate.Config{})
+	address := &gate.Address{Caller: g.Enter(io.NopCloser(nil), &net.TCPAddr{}, 0)}
+	admit := func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+		return handle(server, admitted{stream, address.Context(stream.Context())})
+	}
 	hub := watch.NewHub(b)
-	service, server := New(b, hub), grpc.NewServer(grpc.WaitForHandlers(true))
+	service, server := New(b, hub), grpc.NewServer(grpc.WaitForHandlers(true), grpc.StreamInterceptor(admit))
 	service.Register(server)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go server.Serve(listener)
@@ -66,11 +84,11 @@ func serve(t *testing.T, b backend.Backend) (*Service, pb.KeelhaulClient) {
 		channel.Close()
 		server.Stop()
 		hub.Close()
-		if held := service.held.Load(); held != 0 {
+		if held := g.Held().Passing; held != 0 {
 			t.Errorf("%d bytes are still held", held)
 		}
 	})
-	return service, pb.NewKeelhaulClient(channel)
+	return served{service, g}, pb.NewKeelhaulClient(channel)
 }
 
 func newBackend(t *testing.T) *backendtest.Backend {
@@ -162,7 +180,7 @@ func TestAClientThatDoesNotReadHoldsLittle(t *testing.T) {
 	service, api := serve(t, b)
 	stream := open(t, api, 1000)
 	b.answer(t, 1000, backend.Reply{Sealed: make([]byte, 1<<20)})
-	if held := service.held.Load(); held > maxStreamBytes+2<<20 {
+	if held := service.Held().Passing; held > maxStreamBytes+2<<20 {
 		t.Fatalf("holds %d bytes", held)
 	}
 	// Every call still gets a reply, and none of those that ran is called refused.

@@ -13,6 +13,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/gate"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
@@ -20,12 +21,10 @@ const (
 	// maxInFlight bounds one stream's calls in the backend's hands. As many
 	// replies again may wait to be sent; after that the stream is not read.
 	maxInFlight = 1 << 14
-	// Limits on the bytes of requests and replies that one stream holds, and that
-	// all do. Each stream has a little of its own, so that a few clients that do
-	// not read cannot shut out the rest.
-	maxStreamBytes  = 32 << 20
-	maxServiceBytes = 192 << 20
-	ownBytes        = 4 << 10
+	// Limits on the bytes of requests and replies that one stream holds. It has a
+	// little of its own, even when the gate has no room.
+	maxStreamBytes = 32 << 20
+	ownBytes       = 4 << 10
 	// replyOverhead is about what a waiting reply takes, apart from its response.
 	replyOverhead = 128
 	// A message of replies is cut at about this size.
@@ -42,6 +41,7 @@ var (
 // submits, and one sends whatever replies have gathered since it last sent.
 type stream struct {
 	service *Service
+	caller  *gate.Caller
 	wire    pb.Keelhaul_StreamServer
 	// wake tells the sender of work, and drained tells the reader of room.
 	wake, drained chan struct{}
@@ -64,6 +64,10 @@ type stream struct {
 }
 
 func (s *Service) Stream(wire pb.Keelhaul_StreamServer) error {
+	caller := gate.From(wire.Context())
+	if err := caller.Err(); err != nil {
+		return s.unavailable(err)
+	}
 	if s.inOutage() {
 		return s.unavailable(watch.ErrNotServing)
 	}
@@ -72,7 +76,7 @@ func (s *Service) Stream(wire pb.Keelhaul_StreamServer) error {
 	if err := wire.SendHeader(metadata.Pairs("keelhaul-group", s.group)); err != nil {
 		return err
 	}
-	st := &stream{service: s, wire: wire, wake: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
+	st := &stream{service: s, caller: caller, wire: wire, wake: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
 	st.waiting = time.NewTimer(math.MaxInt64)
 	defer st.close()
 	go func() {
@@ -163,7 +167,7 @@ func (s *stream) start(call *pb.Call) bool {
 		s.mutex.Unlock()
 		p := newPending()
 		p.stream, p.id, p.size = s, call.Id, size
-		s.service.backend.Submit(request, p.done)
+		s.caller.Submit(s.service.backend, request, p.done)
 		return true
 	}
 	s.mutex.Unlock()
@@ -202,7 +206,7 @@ func (p *pending) finish(reply backend.Reply, err error) {
 	if err == nil && !s.fits(len(reply.Sealed)) {
 		reply.Sealed, err = nil, errUnread
 	}
-	if err == nil {
+	if err == nil && reply.Seal != nil {
 		s.seal, s.answered = reply.Seal, true
 	}
 	s.post(id, reply.Sealed, err)
@@ -210,13 +214,13 @@ func (p *pending) finish(reply backend.Reply, err error) {
 
 // fits lets one request or reply, of any size, take a stream past its limit.
 func (s *stream) fits(size int) bool {
-	return s.held+size <= ownBytes || s.held < maxStreamBytes && s.service.held.Load() < maxServiceBytes
+	return s.held+size <= ownBytes || s.held < maxStreamBytes && s.caller.HasRoom()
 }
 
 func (s *stream) charge(size int) {
 	if !s.closed {
 		s.held += size
-		s.service.held.Add(int64(size))
+		s.caller.Hold(size)
 	}
 }
 

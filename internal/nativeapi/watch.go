@@ -57,6 +57,9 @@ func responseOf(r watch.Response) *pb.Response {
 	header := &pb.Header{Epoch: r.Epoch, Index: uint64(r.Index)}
 	switch r.Kind {
 	case watch.Rejected:
+		if errors.Is(r.Reason, pb.Error_ERROR_DENIED) {
+			return &pb.Response{Error: pb.Error_ERROR_DENIED}
+		}
 		return &pb.Response{Error: pb.Error_ERROR_MALFORMED}
 	case watch.Compacted:
 		return &pb.Response{Header: header, Error: pb.Error_ERROR_COMPACTED, CompactRevision: r.CompactRevision}

@@ -27,9 +27,16 @@ func seatOf(certificate *x509.Certificate, seats int) int {
 func (l Lane) protocol() string { return "keelhaul/1/" + l.String() }
 
 func (c Config) baseTLS() *tls.Config {
+	certificate := func() *tls.Certificate {
+		if c.Renewed != nil {
+			return c.Renewed()
+		}
+		return &c.Certificate
+	}
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.Certificate},
+		MinVersion:           tls.VersionTLS13,
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate(), nil },
 		// A machine that boots with a nonsense clock must still reach its group.
 		Time:                        func() time.Time { return c.Certificate.Leaf.NotBefore },
 		SessionTicketsDisabled:      true,

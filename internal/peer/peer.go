@@ -48,8 +48,10 @@ type Config struct {
 	Seat        int
 	Addresses   []string // what to dial for each seat; this one's is ignored
 	Certificate tls.Certificate
-	Authority   *x509.CertPool
-	Logger      *slog.Logger // nil: the default
+	// Renewed, if set, gives the certificate for each new connection.
+	Renewed   func() *tls.Certificate
+	Authority *x509.CertPool
+	Logger    *slog.Logger // nil: the default
 }
 
 // Network is one replica's links to the others.

@@ -187,19 +187,7 @@ func (m *machine) read(read core.Read) []core.Result {
 	if read.After.Compare(m.Stamp.Point) > 0 {
 		return nil
 	}
-	var replies [][]byte
-	for _, request := range Split(read.Data) {
-		replies = append(replies, m.kv.Read(request))
-	}
-	return []core.Result{core.NewResult(read.Ticket, m.Stamp, replies)}
-}
-
-// AppendRequest adds a sealed request to the data of a [core.Submit].
-func AppendRequest(data, sealed []byte, readOnly bool) []byte {
-	if readOnly {
-		return Join(data, sealed)
-	}
-	return kv.AppendRequest(data, sealed)
+	return []core.Result{core.NewResult(read.Ticket, m.Stamp, m.kv.ReadBatch(read.Data))}
 }
 
 // Join appends parts to data so that [Split] can find them again.

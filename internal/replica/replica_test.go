@@ -10,6 +10,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/store"
 	"github.com/keelhaul/keelhaul/internal/sum"
 	"github.com/keelhaul/keelhaul/internal/wal"
@@ -54,7 +55,7 @@ func logged(t *testing.T) (records []core.Record) {
 		}
 		if !submitted && r.View().State == core.StateServing {
 			put := pb.SealRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("feeder/7"), Value: []byte("open")}}})
-			post(core.Submit{Ticket: 7, Data: AppendRequest(nil, put, false)})
+			post(core.Submit{Ticket: 7, Data: kv.AppendRequest(nil, put)})
 			submitted = true
 		}
 		for ; len(mail) > 0; mail = mail[1:] {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/backend"
 	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
@@ -59,6 +60,7 @@ type front struct {
 
 type call struct {
 	sealed []byte
+	owner  kv.Owner
 	done   func(backend.Reply, error)
 }
 
@@ -109,7 +111,7 @@ func (f *front) enqueue(request backend.Request, done func(backend.Reply, error)
 	if first = len(q.calls) == 0; first {
 		q.since = time.Now()
 	}
-	q.calls = append(q.calls, call{request.Sealed, done})
+	q.calls = append(q.calls, call{request.Sealed, request.Owner, done})
 	f.requests++
 	f.bytes += len(request.Sealed)
 	return first, nil
@@ -159,7 +161,7 @@ func (q *queue) batch(readOnly bool) (core.Submit, []call) {
 	}
 	submit := core.Submit{Ticket: core.Nonce(rand.Uint64() | 1), ReadOnly: readOnly, Data: make([]byte, 0, size)}
 	for _, c := range calls {
-		submit.Data = replica.AppendRequest(submit.Data, c.sealed, readOnly)
+		submit.Data = c.owner.AppendRequest(submit.Data, c.sealed)
 	}
 	return submit, calls
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/etcdapi"
+	"github.com/keelhaul/keelhaul/internal/gate"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/nativeapi"
 	"github.com/keelhaul/keelhaul/internal/peer"
@@ -44,6 +45,7 @@ type server struct {
 	outgoing  *mailbox
 	network   *peer.Network
 	front     *front
+	gate      *gate.Gate
 	metrics   *metrics
 	view      atomic.Pointer[core.View]
 	watchdog  watchdog
@@ -90,7 +92,7 @@ func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) err
 		s.mailboxes[actor] = newMailbox()
 	}
 	s.view.Store(&core.View{State: core.StateStarting})
-	s.metrics, s.front = newMetrics(s), newFront(s)
+	s.metrics, s.front, s.gate = newMetrics(s), newFront(s), s.newGate()
 	var err error
 	if s.network, err = peer.Start(peers, c.PeerConfig(), s.receive); err != nil {
 		return err
@@ -98,8 +100,7 @@ func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) err
 	defer s.network.Close()
 
 	hub := watch.NewHub(s.front)
-	port := etcdapi.NewPort(etcdapi.Config{Backend: s.front, Hub: hub, TLS: c.ServerTLS(), Register: nativeapi.New(s.front, hub).Register})
-	site := &http.Server{Handler: s.site(), ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute}
+	port := etcdapi.NewPort(etcdapi.Config{Backend: s.front, Hub: hub, Gate: s.gate, TLS: c.ServerTLS(), Register: nativeapi.New(s.front, hub).Register})
 
 	s.story.tell(time.Now(), kindStarted, "", "clients", c.Listen.Client, "peers", c.Listen.Peer, "http", c.Listen.HTTP)
 	ctx, stop := context.WithCancelCause(ctx)
@@ -112,13 +113,12 @@ func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) err
 	running.Go(func() { s.paceCollector(ctx) })
 	running.Go(func() { stop(s.probe(ctx, clients.Addr(), web.Addr())) })
 	running.Go(func() { stop(fmt.Errorf("client port closed: %w", errors.Join(port.Serve(clients), net.ErrClosed))) })
-	running.Go(func() { stop(fmt.Errorf("HTTP port closed: %w", site.Serve(web))) })
+	running.Go(func() { stop(fmt.Errorf("HTTP port closed: %w", s.serveSite(ctx, web))) })
 
 	<-ctx.Done()
 	s.front.close()
 	port.Close()
 	hub.Close()
-	_ = site.Close()
 	running.Wait()
 	if err := context.Cause(ctx); errors.Is(err, net.ErrClosed) || errors.Is(err, http.ErrServerClosed) || errors.Is(err, errDamaged) {
 		return err

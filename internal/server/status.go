@@ -40,7 +40,7 @@ type Status struct {
 type metrics struct {
 	registry                           *prometheus.Registry
 	answered, refused, failed          prometheus.Counter
-	troubles                           prometheus.Counter
+	troubles, evicted                  prometheus.Counter
 	waits                              prometheus.Histogram
 	events                             *prometheus.CounterVec
 	sent                               [peer.Relay + 1]prometheus.Counter
@@ -66,6 +66,12 @@ func newMetrics(s *server) *metrics {
 	})
 	m.events = with.NewCounterVec(counter("events_total", "Elections, repairs and resets, by kind."), []string{"kind"})
 	m.troubles = with.NewCounter(counter("disk_troubles_total", "Errors of the disk."))
+	m.evicted = with.NewCounter(counter("evicted_connections_total", "Clients' connections that were closed for want of room."))
+	with.NewGaugeFunc(prometheus.GaugeOpts(counter("client_connections", "Clients' connections.")), func() float64 { return float64(s.gate.Held().Connections) })
+	with.NewGaugeFunc(prometheus.GaugeOpts(counter("client_bytes", "The memory that clients are charged for.")), func() float64 {
+		held := s.gate.Held()
+		return float64(held.Standing + held.Passing)
+	})
 	sent := with.NewCounterVec(counter("peer_sent_bytes_total", "Bytes sent to other replicas."), []string{"lane"})
 	for lane := range m.sent {
 		m.sent[lane] = sent.WithLabelValues(peer.Lane(lane).String())

@@ -39,6 +39,8 @@ const (
 // The kinds of event that are neither notes nor states.
 const kindStarted, kindEpoch, kindLeader, kindTrouble = "started", "epoch", "leader", "disk-trouble"
 
+const kindEvicted = "evicted"
+
 type line struct {
 	level slog.Level
 	text  string
@@ -50,6 +52,7 @@ var lines = map[any]line{
 	kindStarted: {slog.LevelInfo, "started"},
 	kindLeader:  {slog.LevelInfo, "following a leader"},
 	kindEpoch:   {slog.LevelWarn, "a new epoch has begun"},
+	kindEvicted: {slog.LevelWarn, "clients hold too much, so it closed connections of the one that holds most"},
 	kindTrouble: {slog.LevelError, "trouble with the disk"},
 
 	replica.NoteOverruled: {slog.LevelWarn, "its quota or history is not the group's, which hold until a majority is configured alike"},

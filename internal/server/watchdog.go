@@ -83,7 +83,7 @@ var errDamaged = errors.New("the memory is damaged")
 // like any other memory. It is for the core's goroutine.
 func (s *server) settings() sum.Hash {
 	c := s.config
-	return sum.Of(fmt.Append(nil, s.replica.Settings(), c.Seat, c.Group, c.Replicas, c.InsecureClients, c.ServerCertificate.Certificate))
+	return sum.Of(fmt.Append(nil, s.replica.Settings(), c.Seat, c.Group, c.Replicas, c.InsecureClients, c.SecureClients, c.ServerCertificate.Certificate))
 }
 
 // probe keeps calling at the replica's own three ports, as a newcomer would. Any
@@ -141,7 +141,8 @@ func silent(ctx context.Context, address net.Addr, security credentials.Transpor
 	}
 	defer connection.Close()
 	began := time.Now()
-	_, err = etcdserverpb.NewKVClient(connection).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte("watchdog"), CountOnly: true})
+	// This passes the barrier like any read, and is all that a peer's certificate may ask.
+	_, err = etcdserverpb.NewMaintenanceClient(connection).Status(ctx, &etcdserverpb.StatusRequest{})
 	return err != nil && reached.Load() && time.Since(began) > probeTimeout*9/10
 }
 

@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
@@ -125,7 +126,7 @@ func (g *Group) begin(through *node, o *operation, request *pb.Request) *operati
 	}
 	ticket, readOnly := core.Nonce(g.random.Uint64()|1), o.value == ""
 	c.history, c.waiting[ticket] = append(c.history, o), o
-	through.deliver(replica.Core, core.Submit{Ticket: ticket, ReadOnly: readOnly, Data: replica.AppendRequest(nil, o.sealed, readOnly)})
+	through.deliver(replica.Core, core.Submit{Ticket: ticket, ReadOnly: readOnly, Data: kv.AppendRequest(nil, o.sealed)})
 	return o
 }
 

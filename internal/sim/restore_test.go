@@ -24,7 +24,7 @@ func (g *stage) Operator(_ context.Context, request *pb.Request) (response *pb.R
 				response, err = pb.OpenResponse(answer.Replies[0], sealed)
 			}
 		}
-		g.anyServing().deliver(replica.Core, core.Submit{Ticket: ticket, ReadOnly: readOnly, Data: replica.AppendRequest(nil, sealed, readOnly)})
+		g.anyServing().deliver(replica.Core, core.Submit{Ticket: ticket, ReadOnly: readOnly, Data: kv.AppendRequest(nil, sealed)})
 		g.RunUntil(3*time.Second, func() bool { return response != nil })
 	}
 	g.Demand(response != nil && err == nil, "no answer: %v", err)

@@ -12,6 +12,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/store"
 )
@@ -149,7 +150,7 @@ func (g *stage) Ask(sealed []byte, readOnly bool) (reply []byte) {
 			reply = answer.Replies[0]
 		}
 	}
-	g.anyServing().deliver(replica.Core, core.Submit{Ticket: ticket, ReadOnly: readOnly, Data: replica.AppendRequest(nil, sealed, readOnly)})
+	g.anyServing().deliver(replica.Core, core.Submit{Ticket: ticket, ReadOnly: readOnly, Data: kv.AppendRequest(nil, sealed)})
 	g.Demand(g.RunUntil(time.Second, func() bool { return reply != nil }), "no answer")
 	return reply
 }

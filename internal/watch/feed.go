@@ -17,8 +17,7 @@ const (
 
 	maxQueuedInStream = 1 << 15
 	maxQueuedInHub    = 1 << 22
-	// A queued event keeps its whole entry in memory. No queue outlives two
-	// sweeps, so all queues together keep about twice this much.
+	// No queue outlives two sweeps, so all queues together keep about twice this much.
 	sweepBytes = 16 << 20
 )
 
@@ -27,12 +26,25 @@ type change struct {
 	full, bare *v1.Event // with and without the previous value
 	// Events may wait here for seconds, long after their seal was checked.
 	checksum uint64
+	size     int
 }
 
 func newChange(event *v1.Event) *change {
 	c := &change{full: event, bare: &v1.Event{Type: event.Type, Kv: event.Kv}}
-	c.checksum = c.sum()
+	c.checksum, c.size = c.sum(), event.SizeVT()+changeOverhead
 	return c
+}
+
+// detach gives an event bytes of its own, so that a small one does not keep its whole
+// entry in memory for as long as a client takes to read it.
+func detach(event *v1.Event) *v1.Event {
+	for _, pair := range [...]*v1.KeyValue{event.Kv, event.PrevKv} {
+		if pair != nil {
+			own := slices.Concat(pair.Key, pair.Value)
+			pair.Key, pair.Value = own[:len(pair.Key):len(pair.Key)], own[len(pair.Key):]
+		}
+	}
+	return event
 }
 
 func (c *change) key() []byte     { return c.full.GetKv().GetKey() }
@@ -115,7 +127,7 @@ func (h *Hub) publish(changes kv.Changes, size int) {
 				return
 			}
 			if shared == nil {
-				shared = newChange(event)
+				shared = newChange(detach(event))
 			}
 			if w.enqueue(shared); w.stream.queued > maxQueuedInStream {
 				w.stream.spill(last + 1)

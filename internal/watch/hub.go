@@ -18,6 +18,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/gate"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
@@ -60,9 +61,9 @@ type Hub struct {
 	fed      bool          // whether the feed spoke since the last poll
 	watchers index
 	streams  map[*Stream]struct{}
-	// What all streams hold: bytes of watches, queued events, and bytes of feed
+	// What all streams hold: queued events, and bytes of feed
 	// that were queued from since the last sweep.
-	watchBytes, queued, unswept int
+	queued, unswept int
 
 	serving    context.Context
 	endServing context.CancelCauseFunc
@@ -90,15 +91,18 @@ func (h *Hub) Close() {
 }
 
 // WhileServing derives a context for any long-lived call. It is cancelled, with
-// ErrNotServing as its cause, once the backend has not been ready for a second.
+// ErrNotServing as its cause, once the backend has not been ready for a second;
+// or with gate.ErrRevoked.
 func (h *Hub) WhileServing(parent context.Context) (context.Context, context.CancelCauseFunc) {
 	h.mutex.Lock()
 	serving := h.serving
 	h.mutex.Unlock()
 	ctx, cancel := context.WithCancelCause(parent)
 	detach := context.AfterFunc(serving, func() { cancel(ErrNotServing) })
+	forget := gate.From(parent).OnRevoked(cancel)
 	return ctx, func(cause error) {
 		detach()
+		forget()
 		cancel(cause)
 	}
 }
@@ -150,9 +154,8 @@ func (h *Hub) survey(now time.Time) (silent bool, due []*Stream) {
 	if len(h.feed) == 0 {
 		h.feedBytes.Store(0)
 	}
-	h.watchBytes, h.queued = 0, 0
+	h.queued = 0
 	for s := range h.streams {
-		h.watchBytes += s.watchBytes
 		h.queued += s.queued
 		if wait := s.reportAt.Sub(now); s.reporting > 0 && (wait <= 0 || wait > 2*progressInterval) {
 			due = append(due, s)

@@ -30,8 +30,8 @@ func tell(t *testing.T, plot func(*story)) {
 		plot(s)
 		s.stream.Close()
 		synctest.Wait()
-		if h := s.hub; h.queued != 0 || h.watchBytes != 0 || !h.watchers.empty() {
-			t.Errorf("the hub still holds %d events and %d bytes of watches", h.queued, h.watchBytes)
+		if h := s.hub; h.queued != 0 || !h.watchers.empty() {
+			t.Errorf("the hub still holds %d events", h.queued)
 		}
 	})
 }
@@ -288,7 +288,7 @@ func TestWrongTotalsHeal(t *testing.T) {
 	tell(t, func(s *story) {
 		s.watch(Spec{Key: []byte("other")})
 		s.hub.mutex.Lock()
-		s.hub.watchBytes, s.hub.queued = 1<<30, 1<<30
+		s.hub.queued = 1 << 30
 		s.hub.mutex.Unlock()
 		s.hub.listening.Store(false)
 		s.hub.feedBytes.Store(1 << 60)
@@ -437,6 +437,7 @@ func BenchmarkPublish(b *testing.B) {
 		hub.index = 0
 		changes, _ := decodeChanges(entries[i%len(entries)])
 		hub.publish(changes, 0)
-		stream.take(nil).responses()
+		taken, _ := stream.take(nil)
+		taken.responses()
 	}
 }

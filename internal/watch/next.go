@@ -1,6 +1,10 @@
 package watch
 
-import "context"
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
 
 const (
 	// responseBytes ends a response at the next revision. Clients often accept
@@ -9,6 +13,8 @@ const (
 	// maxReplayed bounds what one call of Next takes from a page, for all the
 	// stream's watchers together.
 	maxReplayed = 1 << 14
+	// roomInterval is how often a stream looks for room for a large batch.
+	roomInterval = 20 * time.Millisecond
 )
 
 // A delivery is what one watcher is owed before next.
@@ -39,7 +45,13 @@ func (s *Stream) Next() ([]Response, error) {
 				return nil, err
 			}
 		}
-		responses, whole := s.take(p).responses()
+		taken, room := s.take(p)
+		if !room {
+			// The queue waits too, and if that lasts is left to history.
+			_ = sleep(s.ctx, roomInterval+rand.N(roomInterval))
+			continue
+		}
+		responses, whole := taken.responses()
 		if !whole {
 			s.hub.history.forget()
 			s.cancel(ErrDamaged)
@@ -61,6 +73,7 @@ func (s *Stream) Next() ([]Response, error) {
 func (s *Stream) oldestOwed() (epoch uint64, oldest int64, behind bool) {
 	s.hub.mutex.Lock()
 	defer s.hub.mutex.Unlock()
+	s.release()
 	for w := range s.behind {
 		if !behind || w.next < oldest {
 			oldest, behind = w.next, true
@@ -69,12 +82,18 @@ func (s *Stream) oldestOwed() (epoch uint64, oldest int64, behind bool) {
 	return s.hub.epoch, oldest, behind
 }
 
-func (s *Stream) take(p *page) batch {
+func (s *Stream) take(p *page) (b batch, room bool) {
 	h := s.hub
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	var b batch
+	size := min(s.bulk, 2*sweepBytes)
 	if p != nil {
+		size += p.size
+	}
+	if !s.caller.Reserve(size) {
+		return b, false
+	}
+	if s.bulk, s.held = 0, s.held+size; p != nil {
 		h.enter(p.epoch, p.compacted)
 		if p.epoch == h.epoch {
 			b.deliveries = s.replay(p)
@@ -94,7 +113,13 @@ func (s *Stream) take(p *page) batch {
 		}
 	}
 	b.epoch, b.index, b.reports = h.epoch, h.index, s.reports()
-	return b
+	return b, true
+}
+
+// release repays the last batch, which has been sent or given up.
+func (s *Stream) release() {
+	s.caller.Hold(-s.held)
+	s.held = 0
 }
 
 // replay moves on every watcher whose place is in the page.

@@ -2,18 +2,19 @@ package watch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/gate"
 )
 
 const (
 	// Watches are limited by their size, since keys can be long.
-	watchOverhead         = 400
+	watchOverhead         = 600
 	maxWatchBytesInStream = 32 << 20
-	maxWatchBytesInHub    = 128 << 20
 	// maxUnanswered is how many requests may wait for Next before the next blocks.
 	maxUnanswered = 64
 )
@@ -22,7 +23,7 @@ const (
 type Spec struct {
 	// ID names the watch in its stream. With 0 the stream chooses, from 0 up.
 	ID int64
-	// Key and RangeEnd are as in a range request. The watch keeps them.
+	// Key and RangeEnd are as in a range request.
 	Key, RangeEnd []byte
 	// StartRevision is the first revision wanted; 0 means from now.
 	StartRevision int64
@@ -60,7 +61,7 @@ const (
 // NoID stands for no watch in particular.
 const NoID = -1
 
-// The reasons for Rejected.
+// The reasons for Rejected, besides ERROR_DENIED.
 var (
 	ErrEmptyRange     = errors.New("the range is empty")
 	ErrDuplicateID    = errors.New("the ID is taken")
@@ -89,6 +90,7 @@ type Response struct {
 // of them ends the stream: it is the context's, ErrNotServing or ErrDamaged.
 type Stream struct {
 	hub    *Hub
+	caller *gate.Caller
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	wake   chan struct{}
@@ -102,7 +104,10 @@ type Stream struct {
 	nextID         int64
 	watchBytes     int
 	queued         int
-	stale          bool // whether queued has been above zero since the last sweep
+	// bulk is the bytes of the events that were queued since the last batch, and
+	// held what the caller is charged for that batch.
+	bulk, held int
+	stale      bool // whether queued has been above zero since the last sweep
 
 	progressAsked bool
 	reporting     int // watchers that want periodic progress
@@ -114,6 +119,7 @@ type Stream struct {
 func (h *Hub) Open(ctx context.Context) *Stream {
 	s := &Stream{
 		hub:        h,
+		caller:     gate.From(ctx),
 		wake:       make(chan struct{}, 1),
 		unanswered: make(chan struct{}, maxUnanswered),
 		watchers:   map[int64]*watcher{},
@@ -137,6 +143,7 @@ func (s *Stream) Close() {
 		s.remove(w)
 	}
 	delete(s.hub.streams, s)
+	s.release()
 }
 
 // Create passes a barrier and adds a watch. Next gives Created or Rejected.
@@ -144,8 +151,14 @@ func (s *Stream) Create(spec Spec) error {
 	if err := s.reserveNotice(); err != nil {
 		return err
 	}
+	denial := s.caller.MayWatch(spec.Key, spec.RangeEnd)
+	if denial != nil && denial != v1.Error_ERROR_DENIED {
+		return denial
+	}
+	// The request that they came in may be far larger.
+	spec.Key, spec.RangeEnd = bytes.Clone(spec.Key), bytes.Clone(spec.RangeEnd)
 	return s.hub.barrier(s.ctx, func(status *v1.StatusResponse) {
-		if reason := s.objection(&spec); reason != nil {
+		if reason := cmp.Or(denial, s.objection(&spec)); reason != nil {
 			s.notify(Response{Kind: Rejected, ID: NoID, Reason: reason})
 			return
 		}
@@ -178,7 +191,7 @@ func (s *Stream) objection(spec *Spec) error {
 		return ErrEmptyRange
 	case spec.ID == NoID || spec.ID != 0 && s.watchers[spec.ID] != nil:
 		return ErrDuplicateID
-	case s.watchBytes+spec.size() > maxWatchBytesInStream || s.hub.watchBytes+spec.size() > maxWatchBytesInHub:
+	case s.watchBytes+spec.size() > maxWatchBytesInStream:
 		return ErrTooManyWatches
 	}
 	return nil
@@ -222,14 +235,14 @@ func (s *Stream) reserveNotice() error {
 func (s *Stream) add(w *watcher) {
 	s.watchers[w.spec.ID] = w
 	s.watchBytes += w.spec.size()
-	s.hub.watchBytes += w.spec.size()
+	s.caller.Occupy(w.spec.size())
 	w.enlist()
 }
 
 func (s *Stream) remove(w *watcher) {
 	delete(s.watchers, w.spec.ID)
 	s.watchBytes -= w.spec.size()
-	s.hub.watchBytes -= w.spec.size()
+	s.caller.Occupy(-w.spec.size())
 	if w.compacted == 0 {
 		w.retire()
 	}
@@ -240,6 +253,7 @@ func (s *Stream) spill(live int64) {
 	for w := range s.filled {
 		w.spill(live)
 	}
+	s.bulk = 0
 }
 
 // notify stamps the notice now, not when it is taken: clients resume a watch

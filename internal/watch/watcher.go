@@ -55,6 +55,7 @@ func (w *watcher) enqueue(c *change) {
 		w.stream.filled[w] = struct{}{}
 		w.stream.signal()
 	}
+	w.stream.bulk += c.size
 	w.stream.queued++
 	w.stream.hub.queued++
 }

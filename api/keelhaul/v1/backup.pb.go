@@ -89,7 +89,9 @@ type SavedLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// As granted. A restored lease has all of it before it.
-	Ttl           int64 `protobuf:"varint,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Ttl int64 `protobuf:"varint,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// Stands for the name of the client that granted it, if its rights were limited.
+	Owner         uint64 `protobuf:"varint,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +136,13 @@ func (x *SavedLease) GetId() int64 {
 func (x *SavedLease) GetTtl() int64 {
 	if x != nil {
 		return x.Ttl
+	}
+	return 0
+}
+
+func (x *SavedLease) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
 	}
 	return 0
 }
@@ -554,11 +563,12 @@ const file_keelhaul_v1_backup_proto_rawDesc = "" +
 	"\x04Page\x12'\n" +
 	"\x03kvs\x18\x01 \x03(\v2\x15.keelhaul.v1.KeyValueR\x03kvs\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.keelhaul.v1.SavedLeaseR\x06leases\x12.\n" +
-	"\asummary\x18\x03 \x01(\v2\x14.keelhaul.v1.SummaryR\asummary\".\n" +
+	"\asummary\x18\x03 \x01(\v2\x14.keelhaul.v1.SummaryR\asummary\"D\n" +
 	"\n" +
 	"SavedLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
-	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\"\x96\x01\n" +
+	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\x04R\x05owner\"\x96\x01\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

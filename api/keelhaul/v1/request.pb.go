@@ -68,6 +68,9 @@ const (
 	Error_ERROR_BUSY Error = 23
 	// The restore was given up or taken over, or its pages do not add up to their summary.
 	Error_ERROR_RESTORE_ENDED Error = 24
+	// The client's certificate does not give it the right. Another client's lease
+	// or session is not denied, but not found.
+	Error_ERROR_DENIED Error = 30
 )
 
 // Enum value maps for Error.
@@ -98,6 +101,7 @@ var (
 		22: "ERROR_SESSION_FORGOTTEN",
 		23: "ERROR_BUSY",
 		24: "ERROR_RESTORE_ENDED",
+		30: "ERROR_DENIED",
 	}
 	Error_value = map[string]int32{
 		"ERROR_NONE":                0,
@@ -125,6 +129,7 @@ var (
 		"ERROR_SESSION_FORGOTTEN":   22,
 		"ERROR_BUSY":                23,
 		"ERROR_RESTORE_ENDED":       24,
+		"ERROR_DENIED":              30,
 	}
 )
 
@@ -183,6 +188,7 @@ type Request struct {
 	//	*Request_Backup
 	//	*Request_Restore
 	//	*Request_ExpiryVotes
+	//	*Request_Revocations
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -412,6 +418,15 @@ func (x *Request) GetExpiryVotes() *ExpiryVotes {
 	return nil
 }
 
+func (x *Request) GetRevocations() *RevocationsRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Revocations); ok {
+			return x.Revocations
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -497,6 +512,11 @@ type Request_ExpiryVotes struct {
 	ExpiryVotes *ExpiryVotes `protobuf:"bytes,19,opt,name=expiry_votes,json=expiryVotes,proto3,oneof"`
 }
 
+type Request_Revocations struct {
+	// Likewise.
+	Revocations *RevocationsRequest `protobuf:"bytes,30,opt,name=revocations,proto3,oneof"`
+}
+
 func (*Request_Range) isRequest_Op() {}
 
 func (*Request_Put) isRequest_Op() {}
@@ -537,6 +557,8 @@ func (*Request_Restore) isRequest_Op() {}
 
 func (*Request_ExpiryVotes) isRequest_Op() {}
 
+func (*Request_Revocations) isRequest_Op() {}
+
 // Response has an error, or else the result that matches its request.
 type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -565,6 +587,7 @@ type Response struct {
 	//	*Response_Epochs
 	//	*Response_Backup
 	//	*Response_Restore
+	//	*Response_Revocations
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -799,6 +822,15 @@ func (x *Response) GetRestore() *RestoreResponse {
 	return nil
 }
 
+func (x *Response) GetRevocations() *RevocationsResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Revocations); ok {
+			return x.Revocations
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -879,6 +911,10 @@ type Response_Restore struct {
 	Restore *RestoreResponse `protobuf:"bytes,23,opt,name=restore,proto3,oneof"`
 }
 
+type Response_Revocations struct {
+	Revocations *RevocationsResponse `protobuf:"bytes,30,opt,name=revocations,proto3,oneof"`
+}
+
 func (*Response_Range) isResponse_Result() {}
 
 func (*Response_Put) isResponse_Result() {}
@@ -916,6 +952,8 @@ func (*Response_Epochs) isResponse_Result() {}
 func (*Response_Backup) isResponse_Result() {}
 
 func (*Response_Restore) isResponse_Result() {}
+
+func (*Response_Revocations) isResponse_Result() {}
 
 // Header says where the group stood once the request was done.
 type Header struct {
@@ -1453,6 +1491,114 @@ func (x *HashResponse) GetCompactRevision() int64 {
 	return 0
 }
 
+// RevocationsRequest reads the group's list of revoked certificates, or replaces it.
+type RevocationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version last seen.
+	Seen []byte `protobuf:"bytes,1,opt,name=seen,proto3" json:"seen,omitempty"`
+	// If set, it takes the place of that version, and of no other.
+	Replacement   []byte `protobuf:"bytes,2,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationsRequest) Reset() {
+	*x = RevocationsRequest{}
+	mi := &file_keelhaul_v1_request_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationsRequest) ProtoMessage() {}
+
+func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_v1_request_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationsRequest.ProtoReflect.Descriptor instead.
+func (*RevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RevocationsRequest) GetSeen() []byte {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *RevocationsRequest) GetReplacement() []byte {
+	if x != nil {
+		return x.Replacement
+	}
+	return nil
+}
+
+type RevocationsResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version []byte                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Left out if this version had been seen.
+	List          []byte `protobuf:"bytes,2,opt,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationsResponse) Reset() {
+	*x = RevocationsResponse{}
+	mi := &file_keelhaul_v1_request_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationsResponse) ProtoMessage() {}
+
+func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_v1_request_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationsResponse.ProtoReflect.Descriptor instead.
+func (*RevocationsResponse) Descriptor() ([]byte, []int) {
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RevocationsResponse) GetVersion() []byte {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *RevocationsResponse) GetList() []byte {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
 type EpochsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only epochs above this one are wanted.
@@ -1463,7 +1609,7 @@ type EpochsRequest struct {
 
 func (x *EpochsRequest) Reset() {
 	*x = EpochsRequest{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[12]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1621,7 @@ func (x *EpochsRequest) String() string {
 func (*EpochsRequest) ProtoMessage() {}
 
 func (x *EpochsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[12]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1634,7 @@ func (x *EpochsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochsRequest.ProtoReflect.Descriptor instead.
 func (*EpochsRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{12}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EpochsRequest) GetAfter() uint64 {
@@ -1509,7 +1655,7 @@ type EpochsResponse struct {
 
 func (x *EpochsResponse) Reset() {
 	*x = EpochsResponse{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[13]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1667,7 @@ func (x *EpochsResponse) String() string {
 func (*EpochsResponse) ProtoMessage() {}
 
 func (x *EpochsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[13]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1680,7 @@ func (x *EpochsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochsResponse.ProtoReflect.Descriptor instead.
 func (*EpochsResponse) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{13}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EpochsResponse) GetEpochs() []*Epoch {
@@ -1572,7 +1718,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[14]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1730,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[14]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1743,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Epoch) GetEpoch() uint64 {
@@ -1682,7 +1828,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[15]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1840,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[15]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1853,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeyRange) GetStart() []byte {
@@ -1728,7 +1874,8 @@ var File_keelhaul_v1_request_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelhaul/v1/request.proto\x12\vkeelhaul.v1\x1a\x18keelhaul/v1/backup.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x18keelhaul/v1/leases.proto\"\xea\t\n" +
+	"\x19keelhaul/v1/request.proto\x12\vkeelhaul.v1\x1a\x18keelhaul/v1/backup.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x18keelhaul/v1/leases.proto\"\xaf\n" +
+	"\n" +
 	"\aRequest\x12.\n" +
 	"\asession\x18\x01 \x01(\v2\x14.keelhaul.v1.SessionR\asession\x121\n" +
 	"\x05range\x18\x02 \x01(\v2\x19.keelhaul.v1.RangeRequestH\x00R\x05range\x12+\n" +
@@ -1754,8 +1901,9 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x06epochs\x18\x12 \x01(\v2\x1a.keelhaul.v1.EpochsRequestH\x00R\x06epochs\x124\n" +
 	"\x06backup\x18\x16 \x01(\v2\x1a.keelhaul.v1.BackupRequestH\x00R\x06backup\x127\n" +
 	"\arestore\x18\x17 \x01(\v2\x1b.keelhaul.v1.RestoreRequestH\x00R\arestore\x12=\n" +
-	"\fexpiry_votes\x18\x13 \x01(\v2\x18.keelhaul.v1.ExpiryVotesH\x00R\vexpiryVotesB\x04\n" +
-	"\x02op\"\x95\n" +
+	"\fexpiry_votes\x18\x13 \x01(\v2\x18.keelhaul.v1.ExpiryVotesH\x00R\vexpiryVotes\x12C\n" +
+	"\vrevocations\x18\x1e \x01(\v2\x1f.keelhaul.v1.RevocationsRequestH\x00R\vrevocationsB\x04\n" +
+	"\x02op\"\xdb\n" +
 	"\n" +
 	"\bResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.keelhaul.v1.HeaderR\x06header\x12(\n" +
@@ -1783,7 +1931,8 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x04hash\x18\x11 \x01(\v2\x19.keelhaul.v1.HashResponseH\x00R\x04hash\x125\n" +
 	"\x06epochs\x18\x12 \x01(\v2\x1b.keelhaul.v1.EpochsResponseH\x00R\x06epochs\x125\n" +
 	"\x06backup\x18\x16 \x01(\v2\x1b.keelhaul.v1.BackupResponseH\x00R\x06backup\x128\n" +
-	"\arestore\x18\x17 \x01(\v2\x1c.keelhaul.v1.RestoreResponseH\x00R\arestoreB\b\n" +
+	"\arestore\x18\x17 \x01(\v2\x1c.keelhaul.v1.RestoreResponseH\x00R\arestore\x12D\n" +
+	"\vrevocations\x18\x1e \x01(\v2 .keelhaul.v1.RevocationsResponseH\x00R\vrevocationsB\b\n" +
 	"\x06result\"4\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -1816,7 +1965,13 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\fHashResponse\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\rR\x04hash\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12)\n" +
-	"\x10compact_revision\x18\x03 \x01(\x03R\x0fcompactRevision\"%\n" +
+	"\x10compact_revision\x18\x03 \x01(\x03R\x0fcompactRevision\"J\n" +
+	"\x12RevocationsRequest\x12\x12\n" +
+	"\x04seen\x18\x01 \x01(\fR\x04seen\x12 \n" +
+	"\vreplacement\x18\x02 \x01(\fR\vreplacement\"C\n" +
+	"\x13RevocationsResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\fR\aversion\x12\x12\n" +
+	"\x04list\x18\x02 \x01(\fR\x04list\"%\n" +
 	"\rEpochsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"<\n" +
 	"\x0eEpochsResponse\x12*\n" +
@@ -1836,7 +1991,7 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	" \x01(\v2\x14.keelhaul.v1.RestoreR\arestore\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end*\xdf\x04\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end*\xf1\x04\n" +
 	"\x05Error\x12\x0e\n" +
 	"\n" +
 	"ERROR_NONE\x10\x00\x12\x12\n" +
@@ -1865,7 +2020,8 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x17ERROR_SESSION_FORGOTTEN\x10\x16\x12\x0e\n" +
 	"\n" +
 	"ERROR_BUSY\x10\x17\x12\x17\n" +
-	"\x13ERROR_RESTORE_ENDED\x10\x18B9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
+	"\x13ERROR_RESTORE_ENDED\x10\x18\x12\x10\n" +
+	"\fERROR_DENIED\x10\x1eB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
 
 var (
 	file_keelhaul_v1_request_proto_rawDescOnce sync.Once
@@ -1880,7 +2036,7 @@ func file_keelhaul_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_keelhaul_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelhaul_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_keelhaul_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_keelhaul_v1_request_proto_goTypes = []any{
 	(Error)(0),                      // 0: keelhaul.v1.Error
 	(*Request)(nil),                 // 1: keelhaul.v1.Request
@@ -1895,92 +2051,96 @@ var file_keelhaul_v1_request_proto_goTypes = []any{
 	(*StatusResponse)(nil),          // 10: keelhaul.v1.StatusResponse
 	(*HashRequest)(nil),             // 11: keelhaul.v1.HashRequest
 	(*HashResponse)(nil),            // 12: keelhaul.v1.HashResponse
-	(*EpochsRequest)(nil),           // 13: keelhaul.v1.EpochsRequest
-	(*EpochsResponse)(nil),          // 14: keelhaul.v1.EpochsResponse
-	(*Epoch)(nil),                   // 15: keelhaul.v1.Epoch
-	(*KeyRange)(nil),                // 16: keelhaul.v1.KeyRange
-	(*RangeRequest)(nil),            // 17: keelhaul.v1.RangeRequest
-	(*PutRequest)(nil),              // 18: keelhaul.v1.PutRequest
-	(*DeleteRangeRequest)(nil),      // 19: keelhaul.v1.DeleteRangeRequest
-	(*AddRequest)(nil),              // 20: keelhaul.v1.AddRequest
-	(*TxnRequest)(nil),              // 21: keelhaul.v1.TxnRequest
-	(*LeaseRenewRequest)(nil),       // 22: keelhaul.v1.LeaseRenewRequest
-	(*LeaseGrantRequest)(nil),       // 23: keelhaul.v1.LeaseGrantRequest
-	(*LeaseRevokeRequest)(nil),      // 24: keelhaul.v1.LeaseRevokeRequest
-	(*LeaseTimeToLiveRequest)(nil),  // 25: keelhaul.v1.LeaseTimeToLiveRequest
-	(*LeaseListRequest)(nil),        // 26: keelhaul.v1.LeaseListRequest
-	(*HistoryRequest)(nil),          // 27: keelhaul.v1.HistoryRequest
-	(*CompactRequest)(nil),          // 28: keelhaul.v1.CompactRequest
-	(*BackupRequest)(nil),           // 29: keelhaul.v1.BackupRequest
-	(*RestoreRequest)(nil),          // 30: keelhaul.v1.RestoreRequest
-	(*ExpiryVotes)(nil),             // 31: keelhaul.v1.ExpiryVotes
-	(*RangeResponse)(nil),           // 32: keelhaul.v1.RangeResponse
-	(*PutResponse)(nil),             // 33: keelhaul.v1.PutResponse
-	(*DeleteRangeResponse)(nil),     // 34: keelhaul.v1.DeleteRangeResponse
-	(*AddResponse)(nil),             // 35: keelhaul.v1.AddResponse
-	(*TxnResponse)(nil),             // 36: keelhaul.v1.TxnResponse
-	(*LeaseRenewResponse)(nil),      // 37: keelhaul.v1.LeaseRenewResponse
-	(*LeaseGrantResponse)(nil),      // 38: keelhaul.v1.LeaseGrantResponse
-	(*LeaseRevokeResponse)(nil),     // 39: keelhaul.v1.LeaseRevokeResponse
-	(*LeaseTimeToLiveResponse)(nil), // 40: keelhaul.v1.LeaseTimeToLiveResponse
-	(*LeaseListResponse)(nil),       // 41: keelhaul.v1.LeaseListResponse
-	(*HistoryResponse)(nil),         // 42: keelhaul.v1.HistoryResponse
-	(*CompactResponse)(nil),         // 43: keelhaul.v1.CompactResponse
-	(*BackupResponse)(nil),          // 44: keelhaul.v1.BackupResponse
-	(*RestoreResponse)(nil),         // 45: keelhaul.v1.RestoreResponse
-	(*Restore)(nil),                 // 46: keelhaul.v1.Restore
+	(*RevocationsRequest)(nil),      // 13: keelhaul.v1.RevocationsRequest
+	(*RevocationsResponse)(nil),     // 14: keelhaul.v1.RevocationsResponse
+	(*EpochsRequest)(nil),           // 15: keelhaul.v1.EpochsRequest
+	(*EpochsResponse)(nil),          // 16: keelhaul.v1.EpochsResponse
+	(*Epoch)(nil),                   // 17: keelhaul.v1.Epoch
+	(*KeyRange)(nil),                // 18: keelhaul.v1.KeyRange
+	(*RangeRequest)(nil),            // 19: keelhaul.v1.RangeRequest
+	(*PutRequest)(nil),              // 20: keelhaul.v1.PutRequest
+	(*DeleteRangeRequest)(nil),      // 21: keelhaul.v1.DeleteRangeRequest
+	(*AddRequest)(nil),              // 22: keelhaul.v1.AddRequest
+	(*TxnRequest)(nil),              // 23: keelhaul.v1.TxnRequest
+	(*LeaseRenewRequest)(nil),       // 24: keelhaul.v1.LeaseRenewRequest
+	(*LeaseGrantRequest)(nil),       // 25: keelhaul.v1.LeaseGrantRequest
+	(*LeaseRevokeRequest)(nil),      // 26: keelhaul.v1.LeaseRevokeRequest
+	(*LeaseTimeToLiveRequest)(nil),  // 27: keelhaul.v1.LeaseTimeToLiveRequest
+	(*LeaseListRequest)(nil),        // 28: keelhaul.v1.LeaseListRequest
+	(*HistoryRequest)(nil),          // 29: keelhaul.v1.HistoryRequest
+	(*CompactRequest)(nil),          // 30: keelhaul.v1.CompactRequest
+	(*BackupRequest)(nil),           // 31: keelhaul.v1.BackupRequest
+	(*RestoreRequest)(nil),          // 32: keelhaul.v1.RestoreRequest
+	(*ExpiryVotes)(nil),             // 33: keelhaul.v1.ExpiryVotes
+	(*RangeResponse)(nil),           // 34: keelhaul.v1.RangeResponse
+	(*PutResponse)(nil),             // 35: keelhaul.v1.PutResponse
+	(*DeleteRangeResponse)(nil),     // 36: keelhaul.v1.DeleteRangeResponse
+	(*AddResponse)(nil),             // 37: keelhaul.v1.AddResponse
+	(*TxnResponse)(nil),             // 38: keelhaul.v1.TxnResponse
+	(*LeaseRenewResponse)(nil),      // 39: keelhaul.v1.LeaseRenewResponse
+	(*LeaseGrantResponse)(nil),      // 40: keelhaul.v1.LeaseGrantResponse
+	(*LeaseRevokeResponse)(nil),     // 41: keelhaul.v1.LeaseRevokeResponse
+	(*LeaseTimeToLiveResponse)(nil), // 42: keelhaul.v1.LeaseTimeToLiveResponse
+	(*LeaseListResponse)(nil),       // 43: keelhaul.v1.LeaseListResponse
+	(*HistoryResponse)(nil),         // 44: keelhaul.v1.HistoryResponse
+	(*CompactResponse)(nil),         // 45: keelhaul.v1.CompactResponse
+	(*BackupResponse)(nil),          // 46: keelhaul.v1.BackupResponse
+	(*RestoreResponse)(nil),         // 47: keelhaul.v1.RestoreResponse
+	(*Restore)(nil),                 // 48: keelhaul.v1.Restore
 }
 var file_keelhaul_v1_request_proto_depIdxs = []int32{
 	4,  // 0: keelhaul.v1.Request.session:type_name -> keelhaul.v1.Session
-	17, // 1: keelhaul.v1.Request.range:type_name -> keelhaul.v1.RangeRequest
-	18, // 2: keelhaul.v1.Request.put:type_name -> keelhaul.v1.PutRequest
-	19, // 3: keelhaul.v1.Request.delete_range:type_name -> keelhaul.v1.DeleteRangeRequest
-	20, // 4: keelhaul.v1.Request.add:type_name -> keelhaul.v1.AddRequest
-	21, // 5: keelhaul.v1.Request.txn:type_name -> keelhaul.v1.TxnRequest
-	22, // 6: keelhaul.v1.Request.lease_renew:type_name -> keelhaul.v1.LeaseRenewRequest
-	23, // 7: keelhaul.v1.Request.lease_grant:type_name -> keelhaul.v1.LeaseGrantRequest
-	24, // 8: keelhaul.v1.Request.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeRequest
-	25, // 9: keelhaul.v1.Request.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveRequest
-	26, // 10: keelhaul.v1.Request.lease_list:type_name -> keelhaul.v1.LeaseListRequest
-	27, // 11: keelhaul.v1.Request.history:type_name -> keelhaul.v1.HistoryRequest
-	28, // 12: keelhaul.v1.Request.compact:type_name -> keelhaul.v1.CompactRequest
+	19, // 1: keelhaul.v1.Request.range:type_name -> keelhaul.v1.RangeRequest
+	20, // 2: keelhaul.v1.Request.put:type_name -> keelhaul.v1.PutRequest
+	21, // 3: keelhaul.v1.Request.delete_range:type_name -> keelhaul.v1.DeleteRangeRequest
+	22, // 4: keelhaul.v1.Request.add:type_name -> keelhaul.v1.AddRequest
+	23, // 5: keelhaul.v1.Request.txn:type_name -> keelhaul.v1.TxnRequest
+	24, // 6: keelhaul.v1.Request.lease_renew:type_name -> keelhaul.v1.LeaseRenewRequest
+	25, // 7: keelhaul.v1.Request.lease_grant:type_name -> keelhaul.v1.LeaseGrantRequest
+	26, // 8: keelhaul.v1.Request.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeRequest
+	27, // 9: keelhaul.v1.Request.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveRequest
+	28, // 10: keelhaul.v1.Request.lease_list:type_name -> keelhaul.v1.LeaseListRequest
+	29, // 11: keelhaul.v1.Request.history:type_name -> keelhaul.v1.HistoryRequest
+	30, // 12: keelhaul.v1.Request.compact:type_name -> keelhaul.v1.CompactRequest
 	5,  // 13: keelhaul.v1.Request.session_open:type_name -> keelhaul.v1.SessionOpenRequest
 	7,  // 14: keelhaul.v1.Request.session_close:type_name -> keelhaul.v1.SessionCloseRequest
 	9,  // 15: keelhaul.v1.Request.status:type_name -> keelhaul.v1.StatusRequest
 	11, // 16: keelhaul.v1.Request.hash:type_name -> keelhaul.v1.HashRequest
-	13, // 17: keelhaul.v1.Request.epochs:type_name -> keelhaul.v1.EpochsRequest
-	29, // 18: keelhaul.v1.Request.backup:type_name -> keelhaul.v1.BackupRequest
-	30, // 19: keelhaul.v1.Request.restore:type_name -> keelhaul.v1.RestoreRequest
-	31, // 20: keelhaul.v1.Request.expiry_votes:type_name -> keelhaul.v1.ExpiryVotes
-	3,  // 21: keelhaul.v1.Response.header:type_name -> keelhaul.v1.Header
-	0,  // 22: keelhaul.v1.Response.error:type_name -> keelhaul.v1.Error
-	32, // 23: keelhaul.v1.Response.range:type_name -> keelhaul.v1.RangeResponse
-	33, // 24: keelhaul.v1.Response.put:type_name -> keelhaul.v1.PutResponse
-	34, // 25: keelhaul.v1.Response.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
-	35, // 26: keelhaul.v1.Response.add:type_name -> keelhaul.v1.AddResponse
-	36, // 27: keelhaul.v1.Response.txn:type_name -> keelhaul.v1.TxnResponse
-	37, // 28: keelhaul.v1.Response.lease_renew:type_name -> keelhaul.v1.LeaseRenewResponse
-	38, // 29: keelhaul.v1.Response.lease_grant:type_name -> keelhaul.v1.LeaseGrantResponse
-	39, // 30: keelhaul.v1.Response.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeResponse
-	40, // 31: keelhaul.v1.Response.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveResponse
-	41, // 32: keelhaul.v1.Response.lease_list:type_name -> keelhaul.v1.LeaseListResponse
-	42, // 33: keelhaul.v1.Response.history:type_name -> keelhaul.v1.HistoryResponse
-	43, // 34: keelhaul.v1.Response.compact:type_name -> keelhaul.v1.CompactResponse
-	6,  // 35: keelhaul.v1.Response.session_open:type_name -> keelhaul.v1.SessionOpenResponse
-	8,  // 36: keelhaul.v1.Response.session_close:type_name -> keelhaul.v1.SessionCloseResponse
-	10, // 37: keelhaul.v1.Response.status:type_name -> keelhaul.v1.StatusResponse
-	12, // 38: keelhaul.v1.Response.hash:type_name -> keelhaul.v1.HashResponse
-	14, // 39: keelhaul.v1.Response.epochs:type_name -> keelhaul.v1.EpochsResponse
-	44, // 40: keelhaul.v1.Response.backup:type_name -> keelhaul.v1.BackupResponse
-	45, // 41: keelhaul.v1.Response.restore:type_name -> keelhaul.v1.RestoreResponse
-	15, // 42: keelhaul.v1.EpochsResponse.epochs:type_name -> keelhaul.v1.Epoch
-	16, // 43: keelhaul.v1.Epoch.lost_keys:type_name -> keelhaul.v1.KeyRange
-	46, // 44: keelhaul.v1.Epoch.restore:type_name -> keelhaul.v1.Restore
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	15, // 17: keelhaul.v1.Request.epochs:type_name -> keelhaul.v1.EpochsRequest
+	31, // 18: keelhaul.v1.Request.backup:type_name -> keelhaul.v1.BackupRequest
+	32, // 19: keelhaul.v1.Request.restore:type_name -> keelhaul.v1.RestoreRequest
+	33, // 20: keelhaul.v1.Request.expiry_votes:type_name -> keelhaul.v1.ExpiryVotes
+	13, // 21: keelhaul.v1.Request.revocations:type_name -> keelhaul.v1.RevocationsRequest
+	3,  // 22: keelhaul.v1.Response.header:type_name -> keelhaul.v1.Header
+	0,  // 23: keelhaul.v1.Response.error:type_name -> keelhaul.v1.Error
+	34, // 24: keelhaul.v1.Response.range:type_name -> keelhaul.v1.RangeResponse
+	35, // 25: keelhaul.v1.Response.put:type_name -> keelhaul.v1.PutResponse
+	36, // 26: keelhaul.v1.Response.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
+	37, // 27: keelhaul.v1.Response.add:type_name -> keelhaul.v1.AddResponse
+	38, // 28: keelhaul.v1.Response.txn:type_name -> keelhaul.v1.TxnResponse
+	39, // 29: keelhaul.v1.Response.lease_renew:type_name -> keelhaul.v1.LeaseRenewResponse
+	40, // 30: keelhaul.v1.Response.lease_grant:type_name -> keelhaul.v1.LeaseGrantResponse
+	41, // 31: keelhaul.v1.Response.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeResponse
+	42, // 32: keelhaul.v1.Response.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveResponse
+	43, // 33: keelhaul.v1.Response.lease_list:type_name -> keelhaul.v1.LeaseListResponse
+	44, // 34: keelhaul.v1.Response.history:type_name -> keelhaul.v1.HistoryResponse
+	45, // 35: keelhaul.v1.Response.compact:type_name -> keelhaul.v1.CompactResponse
+	6,  // 36: keelhaul.v1.Response.session_open:type_name -> keelhaul.v1.SessionOpenResponse
+	8,  // 37: keelhaul.v1.Response.session_close:type_name -> keelhaul.v1.SessionCloseResponse
+	10, // 38: keelhaul.v1.Response.status:type_name -> keelhaul.v1.StatusResponse
+	12, // 39: keelhaul.v1.Response.hash:type_name -> keelhaul.v1.HashResponse
+	16, // 40: keelhaul.v1.Response.epochs:type_name -> keelhaul.v1.EpochsResponse
+	46, // 41: keelhaul.v1.Response.backup:type_name -> keelhaul.v1.BackupResponse
+	47, // 42: keelhaul.v1.Response.restore:type_name -> keelhaul.v1.RestoreResponse
+	14, // 43: keelhaul.v1.Response.revocations:type_name -> keelhaul.v1.RevocationsResponse
+	17, // 44: keelhaul.v1.EpochsResponse.epochs:type_name -> keelhaul.v1.Epoch
+	18, // 45: keelhaul.v1.Epoch.lost_keys:type_name -> keelhaul.v1.KeyRange
+	48, // 46: keelhaul.v1.Epoch.restore:type_name -> keelhaul.v1.Restore
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_request_proto_init() }
@@ -2012,6 +2172,7 @@ func file_keelhaul_v1_request_proto_init() {
 		(*Request_Backup)(nil),
 		(*Request_Restore)(nil),
 		(*Request_ExpiryVotes)(nil),
+		(*Request_Revocations)(nil),
 	}
 	file_keelhaul_v1_request_proto_msgTypes[1].OneofWrappers = []any{
 		(*Response_Range)(nil),
@@ -2033,6 +2194,7 @@ func file_keelhaul_v1_request_proto_init() {
 		(*Response_Epochs)(nil),
 		(*Response_Backup)(nil),
 		(*Response_Restore)(nil),
+		(*Response_Revocations)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2040,7 +2202,7 @@ func file_keelhaul_v1_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_v1_request_proto_rawDesc), len(file_keelhaul_v1_request_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

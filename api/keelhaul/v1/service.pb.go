@@ -405,6 +405,50 @@ func (*PresentResponse) Descriptor() ([]byte, []int) {
 	return file_keelhaul_v1_service_proto_rawDescGZIP(), []int{5}
 }
 
+type Revocations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	List          []byte                 `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocations) Reset() {
+	*x = Revocations{}
+	mi := &file_keelhaul_v1_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocations) ProtoMessage() {}
+
+func (x *Revocations) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_v1_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
+func (*Revocations) Descriptor() ([]byte, []int) {
+	return file_keelhaul_v1_service_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Revocations) GetList() []byte {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
 type MembersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -413,7 +457,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_keelhaul_v1_service_proto_msgTypes[6]
+	mi := &file_keelhaul_v1_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +469,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_service_proto_msgTypes[6]
+	mi := &file_keelhaul_v1_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +482,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_service_proto_rawDescGZIP(), []int{6}
+	return file_keelhaul_v1_service_proto_rawDescGZIP(), []int{7}
 }
 
 type MembersResponse struct {
@@ -456,7 +500,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_keelhaul_v1_service_proto_msgTypes[7]
+	mi := &file_keelhaul_v1_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +512,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_service_proto_msgTypes[7]
+	mi := &file_keelhaul_v1_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +525,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_service_proto_rawDescGZIP(), []int{7}
+	return file_keelhaul_v1_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MembersResponse) GetGroupId() uint64 {
@@ -522,7 +566,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_keelhaul_v1_service_proto_msgTypes[8]
+	mi := &file_keelhaul_v1_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +578,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_service_proto_msgTypes[8]
+	mi := &file_keelhaul_v1_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +591,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_service_proto_rawDescGZIP(), []int{8}
+	return file_keelhaul_v1_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Member) GetName() string {
@@ -587,7 +631,9 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\"$\n" +
 	"\x0ePresentRequest\x12\x12\n" +
 	"\x04seal\x18\x01 \x01(\fR\x04seal\"\x11\n" +
-	"\x0fPresentResponse\"\x10\n" +
+	"\x0fPresentResponse\"!\n" +
+	"\vRevocations\x12\x12\n" +
+	"\x04list\x18\x01 \x01(\fR\x04list\"\x10\n" +
 	"\x0eMembersRequest\"\x87\x01\n" +
 	"\x0fMembersResponse\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12-\n" +
@@ -601,12 +647,13 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\aFailure\x12\x10\n" +
 	"\fFAILURE_NONE\x10\x00\x12\x13\n" +
 	"\x0fFAILURE_REFUSED\x10\x01\x12\x13\n" +
-	"\x0fFAILURE_UNKNOWN\x10\x022\xaf\x02\n" +
+	"\x0fFAILURE_UNKNOWN\x10\x022\xed\x02\n" +
 	"\bKeelhaul\x12-\n" +
 	"\x02Do\x12\x11.keelhaul.v1.Call\x1a\x14.keelhaul.v1.Replies\x126\n" +
 	"\x06Stream\x12\x12.keelhaul.v1.Calls\x1a\x14.keelhaul.v1.Replies(\x010\x01\x120\n" +
 	"\x05Watch\x12\x11.keelhaul.v1.Call\x1a\x12.keelhaul.v1.Reply0\x01\x12D\n" +
-	"\aPresent\x12\x1b.keelhaul.v1.PresentRequest\x1a\x1c.keelhaul.v1.PresentResponse\x12D\n" +
+	"\aPresent\x12\x1b.keelhaul.v1.PresentRequest\x1a\x1c.keelhaul.v1.PresentResponse\x12<\n" +
+	"\x06Revoke\x12\x18.keelhaul.v1.Revocations\x1a\x18.keelhaul.v1.Revocations\x12D\n" +
 	"\aMembers\x12\x1b.keelhaul.v1.MembersRequest\x1a\x1c.keelhaul.v1.MembersResponseB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
 
 var (
@@ -622,7 +669,7 @@ func file_keelhaul_v1_service_proto_rawDescGZIP() []byte {
 }
 
 var file_keelhaul_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelhaul_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_keelhaul_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_keelhaul_v1_service_proto_goTypes = []any{
 	(Failure)(0),            // 0: keelhaul.v1.Failure
 	(*Call)(nil),            // 1: keelhaul.v1.Call
@@ -631,30 +678,33 @@ var file_keelhaul_v1_service_proto_goTypes = []any{
 	(*Replies)(nil),         // 4: keelhaul.v1.Replies
 	(*PresentRequest)(nil),  // 5: keelhaul.v1.PresentRequest
 	(*PresentResponse)(nil), // 6: keelhaul.v1.PresentResponse
-	(*MembersRequest)(nil),  // 7: keelhaul.v1.MembersRequest
-	(*MembersResponse)(nil), // 8: keelhaul.v1.MembersResponse
-	(*Member)(nil),          // 9: keelhaul.v1.Member
+	(*Revocations)(nil),     // 7: keelhaul.v1.Revocations
+	(*MembersRequest)(nil),  // 8: keelhaul.v1.MembersRequest
+	(*MembersResponse)(nil), // 9: keelhaul.v1.MembersResponse
+	(*Member)(nil),          // 10: keelhaul.v1.Member
 }
 var file_keelhaul_v1_service_proto_depIdxs = []int32{
-	1, // 0: keelhaul.v1.Calls.calls:type_name -> keelhaul.v1.Call
-	0, // 1: keelhaul.v1.Reply.failure:type_name -> keelhaul.v1.Failure
-	3, // 2: keelhaul.v1.Replies.replies:type_name -> keelhaul.v1.Reply
-	9, // 3: keelhaul.v1.MembersResponse.members:type_name -> keelhaul.v1.Member
-	1, // 4: keelhaul.v1.Keelhaul.Do:input_type -> keelhaul.v1.Call
-	2, // 5: keelhaul.v1.Keelhaul.Stream:input_type -> keelhaul.v1.Calls
-	1, // 6: keelhaul.v1.Keelhaul.Watch:input_type -> keelhaul.v1.Call
-	5, // 7: keelhaul.v1.Keelhaul.Present:input_type -> keelhaul.v1.PresentRequest
-	7, // 8: keelhaul.v1.Keelhaul.Members:input_type -> keelhaul.v1.MembersRequest
-	4, // 9: keelhaul.v1.Keelhaul.Do:output_type -> keelhaul.v1.Replies
-	4, // 10: keelhaul.v1.Keelhaul.Stream:output_type -> keelhaul.v1.Replies
-	3, // 11: keelhaul.v1.Keelhaul.Watch:output_type -> keelhaul.v1.Reply
-	6, // 12: keelhaul.v1.Keelhaul.Present:output_type -> keelhaul.v1.PresentResponse
-	8, // 13: keelhaul.v1.Keelhaul.Members:output_type -> keelhaul.v1.MembersResponse
-	9, // [9:14] is the sub-list for method output_type
-	4, // [4:9] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1,  // 0: keelhaul.v1.Calls.calls:type_name -> keelhaul.v1.Call
+	0,  // 1: keelhaul.v1.Reply.failure:type_name -> keelhaul.v1.Failure
+	3,  // 2: keelhaul.v1.Replies.replies:type_name -> keelhaul.v1.Reply
+	10, // 3: keelhaul.v1.MembersResponse.members:type_name -> keelhaul.v1.Member
+	1,  // 4: keelhaul.v1.Keelhaul.Do:input_type -> keelhaul.v1.Call
+	2,  // 5: keelhaul.v1.Keelhaul.Stream:input_type -> keelhaul.v1.Calls
+	1,  // 6: keelhaul.v1.Keelhaul.Watch:input_type -> keelhaul.v1.Call
+	5,  // 7: keelhaul.v1.Keelhaul.Present:input_type -> keelhaul.v1.PresentRequest
+	7,  // 8: keelhaul.v1.Keelhaul.Revoke:input_type -> keelhaul.v1.Revocations
+	8,  // 9: keelhaul.v1.Keelhaul.Members:input_type -> keelhaul.v1.MembersRequest
+	4,  // 10: keelhaul.v1.Keelhaul.Do:output_type -> keelhaul.v1.Replies
+	4,  // 11: keelhaul.v1.Keelhaul.Stream:output_type -> keelhaul.v1.Replies
+	3,  // 12: keelhaul.v1.Keelhaul.Watch:output_type -> keelhaul.v1.Reply
+	6,  // 13: keelhaul.v1.Keelhaul.Present:output_type -> keelhaul.v1.PresentResponse
+	7,  // 14: keelhaul.v1.Keelhaul.Revoke:output_type -> keelhaul.v1.Revocations
+	9,  // 15: keelhaul.v1.Keelhaul.Members:output_type -> keelhaul.v1.MembersResponse
+	10, // [10:16] is the sub-list for method output_type
+	4,  // [4:10] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_service_proto_init() }
@@ -668,7 +718,7 @@ func file_keelhaul_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_v1_service_proto_rawDesc), len(file_keelhaul_v1_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

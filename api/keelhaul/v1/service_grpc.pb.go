@@ -23,6 +23,7 @@ const (
 	Keelhaul_Stream_FullMethodName  = "/keelhaul.v1.Keelhaul/Stream"
 	Keelhaul_Watch_FullMethodName   = "/keelhaul.v1.Keelhaul/Watch"
 	Keelhaul_Present_FullMethodName = "/keelhaul.v1.Keelhaul/Present"
+	Keelhaul_Revoke_FullMethodName  = "/keelhaul.v1.Keelhaul/Revoke"
 	Keelhaul_Members_FullMethodName = "/keelhaul.v1.Keelhaul/Members"
 )
 
@@ -59,6 +60,10 @@ type KeelhaulClient interface {
 	// Present shows the group a seal that it gave out earlier. If the seal proves
 	// a rollback, the group opens a new epoch. Anything else is ignored.
 	Present(ctx context.Context, in *PresentRequest, opts ...grpc.CallOption) (*PresentResponse, error)
+	// Revoke gives a replica a list of revoked certificates, signed by the group's
+	// authority. If it is the newest, the replica obeys it at once, and answers when
+	// the group has stored it. With no list, it only asks for the newest.
+	Revoke(ctx context.Context, in *Revocations, opts ...grpc.CallOption) (*Revocations, error)
 	// Members lists the group's replicas, as this one sees them.
 	Members(ctx context.Context, in *MembersRequest, opts ...grpc.CallOption) (*MembersResponse, error)
 }
@@ -123,6 +128,16 @@ func (c *keelhaulClient) Present(ctx context.Context, in *PresentRequest, opts .
 	return out, nil
 }
 
+func (c *keelhaulClient) Revoke(ctx context.Context, in *Revocations, opts ...grpc.CallOption) (*Revocations, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Revocations)
+	err := c.cc.Invoke(ctx, Keelhaul_Revoke_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *keelhaulClient) Members(ctx context.Context, in *MembersRequest, opts ...grpc.CallOption) (*MembersResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MembersResponse)
@@ -166,6 +181,10 @@ type KeelhaulServer interface {
 	// Present shows the group a seal that it gave out earlier. If the seal proves
 	// a rollback, the group opens a new epoch. Anything else is ignored.
 	Present(context.Context, *PresentRequest) (*PresentResponse, error)
+	// Revoke gives a replica a list of revoked certificates, signed by the group's
+	// authority. If it is the newest, the replica obeys it at once, and answers when
+	// the group has stored it. With no list, it only asks for the newest.
+	Revoke(context.Context, *Revocations) (*Revocations, error)
 	// Members lists the group's replicas, as this one sees them.
 	Members(context.Context, *MembersRequest) (*MembersResponse, error)
 	mustEmbedUnimplementedKeelhaulServer()
@@ -189,6 +208,9 @@ func (UnimplementedKeelhaulServer) Watch(*Call, grpc.ServerStreamingServer[Reply
 }
 func (UnimplementedKeelhaulServer) Present(context.Context, *PresentRequest) (*PresentResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Present not implemented")
+}
+func (UnimplementedKeelhaulServer) Revoke(context.Context, *Revocations) (*Revocations, error) {
+	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
 }
 func (UnimplementedKeelhaulServer) Members(context.Context, *MembersRequest) (*MembersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Members not implemented")
@@ -268,6 +290,24 @@ func _Keelhaul_Present_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Keelhaul_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Revocations)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).Revoke(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_Revoke_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).Revoke(ctx, req.(*Revocations))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Keelhaul_Members_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(MembersRequest)
 	if err := dec(in); err != nil {
@@ -300,6 +340,10 @@ var Keelhaul_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Present",
 			Handler:    _Keelhaul_Present_Handler,
+		},
+		{
+			MethodName: "Revoke",
+			Handler:    _Keelhaul_Revoke_Handler,
 		},
 		{
 			MethodName: "Members",

@@ -182,9 +182,9 @@ func (b *Backend) serve(c call) {
 	var reply backend.Reply
 	b.applying.Lock()
 	if c.ReadOnly {
-		reply.Sealed = b.machine.Read(c.Sealed)
+		reply.Sealed = b.machine.ReadBatch(c.Owner.AppendRequest(nil, c.Sealed))[0]
 	} else {
-		reply.Sealed = b.apply(kv.AppendRequest(nil, c.Sealed))
+		reply.Sealed = b.apply(c.Owner.AppendRequest(nil, c.Sealed))
 	}
 	reply.Seal = fmt.Appendf(nil, "seal %d %d", b.machine.Epoch(), b.machine.Index())
 	b.applying.Unlock()

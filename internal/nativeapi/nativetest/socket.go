@@ -1,6 +1,10 @@
 package nativetest
 
-import "net"
+import (
+	"net"
+
+	"github.com/keelhaul/keelhaul/internal/gate"
+)
 
 // Disconnect closes the replica's connections, as a restart would.
 func (r *Replica) Disconnect() {
@@ -38,6 +42,11 @@ func (l listener) Accept() (net.Conn, error) {
 type socket struct {
 	net.Conn
 	replica *Replica
+}
+
+// LocalAddr gives the client all rights, with TLS too.
+func (s socket) LocalAddr() net.Addr {
+	return &gate.Address{Addr: s.Conn.LocalAddr(), Caller: new(gate.Caller)}
 }
 
 func (s socket) Read(buffer []byte) (int, error) {

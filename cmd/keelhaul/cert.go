@@ -1,0 +1,236 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/rights"
+)
+
+// certRun is one run of a cert command.
+type certRun struct {
+	*config.Authority
+	ctx context.Context
+	out io.Writer
+	// wanted has the name in the arguments, and the rights in the flags.
+	wanted rights.Identity
+	hosts  []string
+	old    bool
+}
+
+func certCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "cert",
+		Short: "Issue, renew and revoke certificates",
+		Long: `A client's certificate has a name, and rights to read or write the keys under some
+prefixes. Its leases and sessions belong to the name. Run these commands where
+"keelhaul init" was run: they need DIR/authority/, which no replica has.`,
+	}
+	var dir string
+	var r certRun
+	root.PersistentFlags().StringVar(&dir, "dir", defaultDir, "the group's directory")
+	add := func(command *cobra.Command, action func() error) *cobra.Command {
+		command.RunE = func(command *cobra.Command, args []string) (err error) {
+			r.ctx, r.out, r.wanted.Name = command.Context(), command.OutOrStdout(), strings.Join(args, "")
+			if r.Authority, err = config.OpenAuthority(dir); err != nil {
+				return err
+			}
+			return action()
+		}
+		root.AddCommand(command)
+		return command
+	}
+
+	issue := add(&cobra.Command{
+		Use: "issue NAME", Args: cobra.ExactArgs(1),
+		Short:   "Make a client's certificate, in DIR/keys/NAME/",
+		Example: "  keelhaul cert issue feeder-7 --dir north --write feeder/7/ --read setpoints/",
+	}, r.issue)
+	renew := add(&cobra.Command{
+		Use: "renew NAME", Args: cobra.ExactArgs(1),
+		Short: "Give a client or a replica a new key",
+		Long: `Write a new key and certificate to DIR/keys/NAME/. Copy them over the old ones: a
+replica takes them up within a second, and a client at its next connection. A client
+keeps its leases, and its rights unless you give others. Its old certificate stays
+good until "keelhaul cert revoke NAME --old".`,
+		Example: "  keelhaul cert renew feeder-7 --dir north\n  keelhaul cert renew r3 --dir north --host n3.spare",
+	}, r.renew)
+	renew.Flags().StringSliceVar(&r.hosts, "host", nil, "for a replica, a host to name besides the one in its configuration")
+	for _, command := range []*cobra.Command{issue, renew} {
+		command.Flags().StringArrayVar(&r.wanted.Read, "read", nil, "a prefix of keys that it may read; may be repeated")
+		command.Flags().StringArrayVar(&r.wanted.Write, "write", nil, "a prefix of keys that it may read and write; may be repeated")
+		command.Flags().BoolVar(&r.wanted.All, "all", false, "all rights: every key, everybody's leases, and maintenance")
+		command.MarkFlagsMutuallyExclusive("all", "read")
+		command.MarkFlagsMutuallyExclusive("all", "write")
+	}
+	issue.MarkFlagsOneRequired("all", "read", "write")
+	add(&cobra.Command{
+		Use: "revoke NAME", Args: cobra.ExactArgs(1),
+		Short: "Withdraw a client's certificates",
+		Long: `Add a client to the signed list of revocations, and give the list to the running
+group, which ends that client's connections and watches. Its keys stay, and its
+leases run out. It is safe to run again.
+
+The list is also written to DIR/keys/rN/revoked. A replica that has that file
+remembers the revocation even if the whole group loses all its data.`,
+		Example: "  keelhaul cert revoke feeder-7 --dir north",
+	}, r.revoke).Flags().BoolVar(&r.old, "old", false, "keep the latest certificate, and withdraw those before it")
+	add(&cobra.Command{Use: "list", Args: cobra.NoArgs, Short: "List the clients and their rights"}, r.list)
+	return root
+}
+
+func (r *certRun) issue() error {
+	latest, err := r.Client(r.wanted.Name)
+	if err != nil && !errors.Is(err, config.ErrUnknownClient) {
+		return err
+	}
+	if revoked, _ := r.Revocations(); err == nil && revoked != nil && !revoked.Revokes(&latest) {
+		return fmt.Errorf(`%s has a certificate already; "keelhaul cert renew" gives it a new key or other rights`, latest.Name)
+	}
+	return r.sign(r.wanted)
+}
+
+func (r *certRun) renew() error {
+	name, changed := r.wanted.Name, r.wanted.All || len(r.wanted.Read)+len(r.wanted.Write) > 0
+	seat := r.Seat(name)
+	if seat >= 0 && changed || seat < 0 && len(r.hosts) > 0 {
+		return errors.New("--host is for a replica, and rights are for a client")
+	}
+	if seat >= 0 {
+		if err := r.RenewReplica(seat, r.hosts); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(r.out, "Copy peer.* and server.* from %s over those on %s's machine. It needs no restart.\n", r.Keys(name), name)
+		return err
+	}
+	latest, err := r.Client(name)
+	if err != nil {
+		return err
+	}
+	if revoked, _ := r.Revocations(); revoked != nil && revoked.Revokes(&latest) {
+		return fmt.Errorf(`%s has been revoked; "keelhaul cert issue" lets it back in`, name)
+	}
+	if changed {
+		latest = r.wanted
+	}
+	return r.sign(latest)
+}
+
+func (r *certRun) sign(id rights.Identity) error {
+	id, err := r.Issue(id)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(r.out, "%s may %s.\nGive it ca.crt, client.crt and client.key from %s.\n", id.Name, describeRights(id), r.Keys(id.Name))
+	if !r.Group.ClientsNeedTLS() {
+		fmt.Fprintln(r.out, "But this group serves plain text, in which every client has all rights. Set secure_clients = true in its configurations.")
+	}
+	return nil
+}
+
+func describeRights(id rights.Identity) string {
+	if id.All {
+		return "do anything"
+	}
+	var parts []string
+	for _, prefix := range id.Write {
+		parts = append(parts, "write "+strconv.Quote(prefix))
+	}
+	for _, prefix := range id.Read {
+		parts = append(parts, "read "+strconv.Quote(prefix))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (r *certRun) list() error {
+	clients, err := r.Clients()
+	revoked, failure := r.Revocations()
+	if err = errors.Join(err, failure); err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(r.out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tGOOD CERTIFICATES\tTHE LATEST MAY")
+	for _, id := range clients {
+		good := "revoked"
+		if !revoked.Revokes(&id) {
+			good = fmt.Sprint(id.Generation + 1 - max(revoked.Below[id.Name], 1))
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", id.Name, good, describeRights(id))
+	}
+	return table.Flush()
+}
+
+func (r *certRun) revoke() error {
+	if r.Seat(r.wanted.Name) >= 0 {
+		return errors.New("a replica cannot be revoked: it has the group's secret and all its data. If one is stolen, make a new group")
+	}
+	id, err := r.Client(r.wanted.Name)
+	if err != nil {
+		return err
+	}
+	if !r.old {
+		id.Generation++
+	}
+	// Another copy of this directory may have revoked others.
+	more := []map[string]uint64{{id.Name: id.Generation}}
+	lists, _ := r.tellReplicas(nil)
+	for _, signed := range lists {
+		if theirs, err := r.Verify(signed); err == nil {
+			more = append(more, theirs.Below)
+		}
+	}
+	list, err := r.Revoke(more...)
+	if err != nil {
+		return err
+	}
+	if lists, err = r.tellReplicas(list.Signed); len(lists) == 0 {
+		return fmt.Errorf("the list is signed, but the group has not stored it; run this again, or copy %s/revoked to the replicas' keys:\n%w", r.Keys("r1"), err)
+	}
+	_, err = fmt.Fprintf(r.out, "Revoked. The group has stored the list, and %d of %d replicas obey it already.\n", len(lists), len(r.Group.Replicas))
+	return err
+}
+
+// tellReplicas returns the newest list of each that answers.
+func (r *certRun) tellReplicas(signed []byte) (lists [][]byte, failures error) {
+	security, err := r.TLS()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
+	defer cancel()
+	var mutex sync.Mutex
+	var asking sync.WaitGroup
+	for _, replica := range r.Group.Replicas {
+		asking.Go(func() {
+			var newest *pb.Revocations
+			conn, err := grpc.NewClient("passthrough:///"+replica.Client, grpc.WithTransportCredentials(credentials.NewTLS(security)))
+			if err == nil {
+				defer conn.Close()
+				newest, err = pb.NewKeelhaulClient(conn).Revoke(ctx, &pb.Revocations{List: signed})
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				failures = errors.Join(failures, fmt.Errorf("%s: %s", replica.Name, status.Convert(err).Message()))
+			} else {
+				lists = append(lists, newest.List)
+			}
+		})
+	}
+	asking.Wait()
+	return lists, failures
+}

@@ -1,0 +1,198 @@
+package config
+
+import (
+	"cmp"
+	"crypto/ecdsa"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/rights"
+)
+
+// Authority issues and revokes a group's certificates. It lives in the directory
+// that Init made, on the operator's machine, and no replica ever has its key.
+//
+//	authority/ca.key, ca.crt
+//	authority/issued/NAME.crt   each client's latest certificate
+//	authority/revoked           the signed list, of which keys/rN/revoked are copies
+//	keys/NAME/                  what is handed to a client or a replica
+type Authority struct {
+	// Group is the first replica's configuration, without credentials.
+	Group *Config
+	dir   string
+	self  issued
+}
+
+// revokedFile is the name of the list of revocations.
+const revokedFile = "revoked"
+
+// OpenAuthority opens a group's directory.
+func OpenAuthority(dir string) (*Authority, error) {
+	pair, err := loadPair(filepath.Join(dir, "authority"), "ca")
+	key, isOurs := pair.PrivateKey.(*ecdsa.PrivateKey)
+	if err != nil || !isOurs {
+		return nil, fmt.Errorf("%w; give --dir the directory that `keelhaul init` made", cmp.Or(err, errors.New("the authority's key is of an unknown kind")))
+	}
+	group, err := LoadPublic(Path(dir, 0))
+	return &Authority{Group: group, dir: dir, self: issued{pair.Leaf, key}}, err
+}
+
+// Keys returns the directory of a client's or a replica's credentials.
+func (a *Authority) Keys(name string) string { return filepath.Join(a.dir, "keys", name) }
+
+func (a *Authority) record(name string) string {
+	return filepath.Join(a.dir, "authority", "issued", name+".crt")
+}
+
+var (
+	clientName  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
+	replicaName = regexp.MustCompile(`^[rR][1-9]$`)
+)
+
+// maxRightsBytes keeps a certificate well within what a replica reads of a handshake.
+const maxRightsBytes = 16 << 10
+
+// ErrUnknownClient means that no certificate was ever issued for a name.
+var ErrUnknownClient = errors.New("no certificate has been issued for that name")
+
+// Client returns the identity in a client's latest certificate.
+func (a *Authority) Client(name string) (rights.Identity, error) {
+	if !clientName.MatchString(name) || replicaName.MatchString(name) {
+		return rights.Identity{}, fmt.Errorf("%q cannot be a client's name: use up to 64 letters, digits, dots, dashes and underscores, and no replica's name", name)
+	}
+	text, err := os.ReadFile(a.record(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return rights.Identity{}, fmt.Errorf("%s: %w", name, ErrUnknownClient)
+	}
+	block, _ := pem.Decode(text)
+	if err != nil || block == nil {
+		return rights.Identity{}, cmp.Or(err, fmt.Errorf("%s holds no certificate", a.record(name)))
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return rights.Identity{}, fmt.Errorf("%s: %w", a.record(name), err)
+	}
+	return rights.Of(certificate), nil
+}
+
+// Clients returns every client's latest identity, by name.
+func (a *Authority) Clients() (all []rights.Identity, err error) {
+	entries, err := os.ReadDir(filepath.Dir(a.record("")))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if name, found := strings.CutSuffix(entry.Name(), ".crt"); found {
+			id, failure := a.Client(name)
+			all, err = append(all, id), errors.Join(err, failure)
+		}
+	}
+	return all, err
+}
+
+// Issue gives a client a new key, and a certificate of the next generation. Its
+// earlier ones stay good until they are revoked.
+func (a *Authority) Issue(id rights.Identity) (rights.Identity, error) {
+	latest, err := a.Client(id.Name)
+	if err != nil && !errors.Is(err, ErrUnknownClient) {
+		return id, err
+	}
+	revoked, err := a.Revocations()
+	if err != nil {
+		return id, err
+	}
+	if id.Generation = max(latest.Generation+1, revoked.Below[id.Name]); len(id.URI().String()) > maxRightsBytes {
+		return id, errors.New("that is too many prefixes for one certificate")
+	}
+	made, err := issue(a.self, clientTemplate(&id))
+	if err != nil {
+		return id, err
+	}
+	// The record comes first, so that no certificate gets out that cannot be revoked.
+	var w writer
+	if w.write(a.record(id.Name), made.certificatePEM(), 0o644); w.sync() == nil {
+		w.write(filepath.Join(a.Keys(id.Name), "ca.crt"), a.self.certificatePEM(), 0o644)
+		w.save(filepath.Join(a.Keys(id.Name), "client"), made)
+	}
+	return id, w.sync()
+}
+
+// RenewReplica gives a replica new keys. The certificate that it shows clients names
+// the host in its configuration, and any others.
+func (a *Authority) RenewReplica(seat int, hosts []string) error {
+	c, err := LoadPublic(Path(a.dir, seat))
+	if err != nil {
+		return err
+	}
+	host, _ := hostOf(c.Replicas[seat].Client)
+	var w writer
+	w.issue(filepath.Join(a.Keys(c.Name), "peer"), a.self, peerTemplate(seat))
+	w.issue(filepath.Join(a.Keys(c.Name), "server"), a.self, serverTemplate(seat, append(hosts, host)...))
+	return w.sync()
+}
+
+// Revocations returns the list as the authority last signed it.
+func (a *Authority) Revocations() (*rights.Revocations, error) {
+	signed, err := os.ReadFile(filepath.Join(a.dir, "authority", revokedFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return a.Verify(signed)
+}
+
+// Verify opens a list that this authority has signed.
+func (a *Authority) Verify(signed []byte) (*rights.Revocations, error) {
+	return rights.OpenRevocations(signed, &a.self.key.PublicKey)
+}
+
+// Revoke adds to the list all that some others have, and writes it to the authority's
+// directory and to each replica's. It is for the caller to tell the running group.
+func (a *Authority) Revoke(more ...map[string]uint64) (*rights.Revocations, error) {
+	list, err := a.Revocations()
+	if err != nil {
+		return nil, err
+	}
+	below := maps.Clone(list.Below)
+	for _, other := range more {
+		for name, generation := range other {
+			below[name] = max(below[name], generation)
+		}
+	}
+	if list, err = rights.SignRevocations(below, a.self.key); err != nil {
+		return nil, err
+	}
+	var w writer
+	w.write(filepath.Join(a.dir, "authority", revokedFile), list.Signed, 0o644)
+	for _, r := range a.Group.Replicas {
+		w.write(filepath.Join(a.Keys(r.Name), revokedFile), list.Signed, 0o644)
+	}
+	return list, w.sync()
+}
+
+// TLS lets the authority reach its group with all rights, by a key that is never
+// written down and a name that no client can have.
+func (a *Authority) TLS() (*tls.Config, error) {
+	made, err := issue(a.self, clientTemplate(&rights.Identity{Name: "the authority", All: true}))
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(a.self.certificate)
+	certificate := tls.Certificate{Certificate: [][]byte{made.certificate.Raw}, PrivateKey: made.key}
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, Certificates: []tls.Certificate{certificate}}, nil
+}
+
+// Seat returns the seat of the replica with a name, or -1.
+func (a *Authority) Seat(name string) int {
+	return slices.IndexFunc(a.Group.Replicas, func(r Replica) bool { return r.Name == name })
+}

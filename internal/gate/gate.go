@@ -1,0 +1,153 @@
+// Package gate stands between a replica's clients and the rest of it. Each
+// connection, whatever it speaks, is one [Caller]. Every request goes through
+// [Caller.Submit] and every watch through [Caller.MayWatch], which check its rights;
+// and what the replica keeps in memory for it is charged to it, so that the gate
+// knows whom to turn out when there is too much.
+package gate
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/peer"
+
+	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/rights"
+)
+
+const reviewInterval = 500 * time.Millisecond
+
+// Config describes a gate. The zero Config is for plain text, with the default limits.
+type Config struct {
+	Limits Limits
+	// Authority is set if clients show certificates.
+	Authority *ecdsa.PublicKey
+	// Installed reads the list of revocations that is among the replica's credentials.
+	Installed func() []byte
+	// Evicted is told of connections that were closed for want of room.
+	Evicted func(party string, connections int)
+}
+
+// Gate knows all the callers of one port.
+type Gate struct {
+	config Config
+	// relieving admits one at a time to choose whom to turn out.
+	relieving sync.Mutex
+
+	// mutex also guards each caller's account.
+	mutex   sync.Mutex
+	totals  [pools]int64
+	callers map[*Caller]struct{}
+	entered uint64
+	shut    bool
+
+	revocations atomic.Pointer[rights.Revocations]
+	// informed is set once the group has been asked whom it has revoked.
+	informed atomic.Bool
+	// stored belongs to whoever holds syncing.
+	syncing sync.Mutex
+	stored  storedList
+}
+
+// New returns a gate. It needs Run.
+func New(config Config) *Gate {
+	config.Limits = config.Limits.orDefaults()
+	g := &Gate{config: config, callers: map[*Caller]struct{}{}}
+	g.revocations.Store(new(rights.Revocations))
+	g.informed.Store(config.Authority == nil)
+	return g
+}
+
+// Run looks over the callers until ctx ends, and then turns them all out. If
+// clients show certificates, it also follows the group's list of revocations.
+func (g *Gate) Run(ctx context.Context, group backend.Backend) {
+	var running sync.WaitGroup
+	if g.config.Authority != nil {
+		running.Go(func() { g.followRevocations(ctx, group) })
+	}
+	for sleep(ctx, reviewInterval) {
+		g.review()
+	}
+	g.mutex.Lock()
+	g.shut = true
+	g.mutex.Unlock()
+	for _, c := range g.list() {
+		c.Close()
+	}
+	running.Wait()
+}
+
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// Enter makes a caller of a new connection, which costs so much for as long as it
+// is open. There may be no room for it, and then it is closed already.
+func (g *Gate) Enter(conn io.Closer, from net.Addr, cost int) *Caller {
+	c := &Caller{gate: g, conn: conn, stranger: g.config.Authority != nil}
+	c.host, _, _ = net.SplitHostPort(from.String())
+	g.mutex.Lock()
+	g.entered++
+	c.serial = g.entered
+	g.callers[c] = struct{}{}
+	shut := g.shut
+	if g.mutex.Unlock(); shut {
+		c.Close()
+	}
+	c.charge(connections, 1)
+	c.Occupy(cost)
+	return c
+}
+
+func (g *Gate) list() []*Caller {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	list := make([]*Caller, 0, len(g.callers))
+	for c := range g.callers {
+		list = append(list, c)
+	}
+	return list
+}
+
+// Address is a connection's local address with its caller attached. It is how
+// the caller reaches a handler: gRPC puts it in every call's context, at no cost.
+type Address struct {
+	net.Addr
+	Caller *Caller
+	// Transport, if set, knows when the reply to a call has left.
+	Transport interface {
+		ReleaseWithCall(ctx context.Context, size int)
+	}
+}
+
+// Context is for transports other than gRPC. It returns a context in which [From]
+// finds the caller.
+func (a *Address) Context(ctx context.Context) context.Context {
+	return peer.NewContext(ctx, &peer.Peer{LocalAddr: a})
+}
+
+// From returns the caller of a call. One that did not come through a gate is the
+// replica's own, and has all rights; unless it came with TLS, and then has none.
+func From(ctx context.Context) *Caller { return AddressOf(ctx).Caller }
+
+// AddressOf is From with the rest of the address.
+func AddressOf(ctx context.Context) *Address {
+	p, ok := peer.FromContext(ctx)
+	if !ok {
+		return &Address{Caller: new(Caller)}
+	}
+	if address, ok := p.LocalAddr.(*Address); ok {
+		return address
+	}
+	return &Address{Caller: &Caller{stranger: p.AuthInfo != nil && p.AuthInfo.AuthType() == "tls"}}
+}
