@@ -161,7 +161,7 @@ func (g *Group) scrambleSome(root any, places int) {
 // scrambleAll damages each place with the given chance.
 func (g *Group) scrambleAll(root any, chance float64) {
 	walk(root, func(v reflect.Value) bool {
-		leaf := v.Kind() < reflect.Array || isBytes(v)
+		leaf := v.Kind() < reflect.Array || v.Kind() == reflect.String || isBytes(v)
 		if v.CanSet() && g.chance(chance) && (leaf || g.chance(0.1)) && g.damage(v) {
 			return false
 		}
