@@ -3,7 +3,8 @@ package core
 import "slices"
 
 // The replica that makes a batch sends it to all, and the leader orders only its
-// name, so no link carries everybody's writes eight times over.
+// name, so no link carries everybody's writes eight times over. Only a batch that
+// is small enough for a hub goes by way of that.
 //
 // Each seat numbers its batches, each entry says which number came last, and the
 // leader takes only the next. So a batch can be sent again for as long as its
@@ -26,6 +27,8 @@ type batches struct {
 type parcel struct {
 	Batch
 	age ticks
+	// handed is set if its maker sends it to the hub alone, and sent once it has.
+	handed, sent bool
 }
 
 // reached reports whether a lane has got to a sequence number. They wrap, so
@@ -44,28 +47,46 @@ func (r *Replica) submitBatch(s Submit) {
 	}
 	batch := &Batch{BatchName{Seat: r.self()}, tip.Epoch, last + 1, s.Ticket, s.Data}
 	batch.Hash = batch.hash()
-	b.outbox = append(b.outbox, parcel{Batch: *batch})
-	r.onBatch(batch)
-	r.send(r.all(), batch)
+	handed := uint64(len(batch.Data)) < r.carried() && !r.isHub()
+	b.outbox = append(b.outbox, parcel{Batch: *batch, handed: handed})
+	if r.onBatch(batch, handed); handed {
+		r.owe(1 << r.promised().Seat)
+	} else {
+		r.send(r.all(), batch)
+	}
 }
 
-func (r *Replica) onBatch(batch *Batch) {
-	if batch.Seat >= r.size() || r.batches.find(batch.BatchName) != nil {
+// handOver returns the batches that the hub has yet to be sent.
+func (b *batches) handOver() (list []Batch) {
+	for i := range b.outbox {
+		if p := &b.outbox[i]; p.handed && !p.sent && len(list) < maxBatches {
+			list, p.sent = append(list, p.Batch), true
+		}
+	}
+	return list
+}
+
+func (r *Replica) onBatch(batch *Batch, handed bool) {
+	if batch.Seat >= r.size() {
+		return
+	}
+	if known := r.batches.find(batch.BatchName); known != nil {
+		known.age = 0
 		return
 	}
 	inbox := &r.batches.inbox[batch.Seat]
 	if len(*inbox) >= 2*r.config.Window {
 		*inbox = slices.Delete(*inbox, 0, 1)
 	}
-	*inbox = append(*inbox, parcel{Batch: *batch})
+	*inbox = append(*inbox, parcel{Batch: *batch, handed: handed})
 	r.log.changed = r.log.changed || len(r.log.gaps) > 0
 }
 
-func (b *batches) find(name BatchName) *Batch {
+func (b *batches) find(name BatchName) *parcel {
 	inbox := b.inbox[name.Seat%MaxSeats]
 	for i := range inbox {
 		if inbox[i].BatchName == name {
-			return &inbox[i].Batch
+			return &inbox[i]
 		}
 	}
 	return nil
@@ -75,11 +96,11 @@ func (b *batches) find(name BatchName) *Batch {
 func (r *Replica) gather(l *link) {
 	bodies := make([]Batch, 0, len(l.Batches))
 	for _, name := range l.Batches {
-		batch := r.batches.find(name)
-		if batch == nil {
+		p := r.batches.find(name)
+		if p == nil {
 			return
 		}
-		bodies = append(bodies, *batch)
+		bodies = append(bodies, p.Batch)
 	}
 	if record := (Record{l.Entry, bodies}); record.Intact() {
 		r.fill(l, bodies)
@@ -101,6 +122,9 @@ func (r *Replica) order(e *Entry) (bodies []Batch) {
 				continue
 			}
 			batch := inbox[next].Batch
+			if inbox[next].handed {
+				r.send(r.all()&^(1<<seat), &batch)
+			}
 			bodies, e.Batches = append(bodies, batch), append(e.Batches, batch.BatchName)
 			e.Lanes[seat]++
 			size += len(batch.Data)
@@ -146,9 +170,13 @@ func (r *Replica) tickBatches() {
 		p.age.up()
 		hopeless = hopeless || p.age > linger || p.Epoch != tip.Epoch
 		if !reached(tip.Lanes[r.self()], p.Sequence) && (newLeader || p.age%(4*retry) == retry) {
-			batch := p.Batch
-			r.onBatch(&batch)
-			r.send(1<<b.sentTo.Seat, &batch)
+			batch, to := p.Batch, Seats(1<<b.sentTo.Seat)
+			// The others may never have had it, or have dropped it by now.
+			if p.handed || p.age > oneSecond {
+				to, p.handed = r.all(), false
+			}
+			r.onBatch(&batch, false)
+			r.send(to, &batch)
 		}
 	}
 	// Each batch waits for the one before, so they are given up together.

@@ -116,6 +116,19 @@ func list[T any, P interface {
 	}
 }
 
+func optional[T any, P interface {
+	*T
+	statement
+}](c *coder, item *P) {
+	present := *item != nil
+	if c.flags(&present); present {
+		if c.reading {
+			*item = new(T)
+		}
+		(*item).code(c)
+	}
+}
+
 func (s *Signature) code(c *coder) {
 	present := *s != Signature{}
 	if c.flags(&present); present {
@@ -275,7 +288,9 @@ func (m *Mark) code(c *coder) {
 
 func (q *queryBody) code(c *coder) {
 	random(c, &q.ticket)
-	random(c, &q.probe)
+	for i := range q.probes {
+		random(c, &q.probes[i])
+	}
 	q.after.code(c)
 }
 
@@ -284,7 +299,9 @@ func (w *wordBody) code(c *coder) {
 	c.flags(&w.Counts)
 	w.Promise.code(c)
 	w.Head.code(c)
-	number(c, &w.Probe)
+	for seat := range w.Probes {
+		number(c, &w.Probes[seat])
+	}
 }
 
 func (w *Word) code(c *coder) {
@@ -314,13 +331,11 @@ func (p *Pulse) code(c *coder) {
 	list(c, &p.Relayed, MaxSeats)
 	list(c, &p.Confirmations, maxConfirmations)
 	p.Endorsement.code(c)
-	status := p.Status != nil
-	if c.flags(&p.Leading, &status); status {
-		if c.reading {
-			p.Status = new(Status)
-		}
-		p.Status.code(c)
-	}
+	list(c, &p.Batches, maxBatches)
+	number(c, &p.Carries)
+	c.flags(&p.Leading, &p.Gathered)
+	optional(c, &p.Seal)
+	optional(c, &p.Status)
 }
 
 func (f *Fetch) code(c *coder) {

@@ -25,6 +25,10 @@ func (r *Replica) acknowledged(test func(*Word) bool) []uint64 {
 	if r.log.tip().Certificate.Ballot != ballot {
 		return nil
 	}
+	// Most steps bring no majority, which shows without checking any signature.
+	if r.where(func(_ Seat, p *peer) bool { return test(&p.word) }).Count() < r.majority() {
+		return nil
+	}
 	voters := r.voters(func(w *Word) bool { return w.Head.Ballot == ballot && !r.log.rivals(w.Head) && test(w) })
 	if voters.Count() < r.majority() {
 		return nil
@@ -42,10 +46,11 @@ func (r *Replica) acknowledged(test func(*Word) bool) []uint64 {
 // count commits the last entry of this ballot that a majority of voters has.
 func (r *Replica) count() {
 	tip, mark, self := r.log.tip(), &r.disk.mark, r.self()
-	if r.committed() == tip.Point() && mark.Voter == (tip.Roster[self] == mark.Incarnation) {
+	known, settled := r.committed(), mark.Voter == (tip.Roster[self] == mark.Incarnation)
+	if known == tip.Point() && settled {
 		return
 	}
-	heads := r.acknowledged(func(*Word) bool { return true })
+	heads := r.acknowledged(func(w *Word) bool { return w.Head.Position > known.Position || !settled })
 	if heads == nil {
 		return
 	}

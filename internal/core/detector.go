@@ -9,11 +9,19 @@ package core
 // status, within statusEvery ticks. Peers' counters are never compared.
 type peer struct {
 	silence ticks
+	// heard is the best position known when it last spoke.
+	heard uint64
 	// beat and probe are the peer's latest, to be echoed.
 	beat  uint64
 	probe Nonce
 	// owed is set when the peer should hear from this replica at once.
 	owed bool
+	// told is how many of the fresh confirmations it has been sent.
+	told uint64
+	// carries and gathered are from its last pulse, and news is set while a hub
+	// has yet to pass its word on.
+	carries        uint64
+	gathered, news bool
 
 	word   Word
 	status Status

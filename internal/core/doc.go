@@ -19,6 +19,7 @@
 //	replica.go, event.go  the step, and what goes in and out
 //	mark.go               what a replica must never forget, and what if it does
 //	detector.go, pulse.go who is alive, and what they tell each other
+//	hub.go                a short cut, for quick links under load
 //	log.go, shelf.go      the log, and the checkpoint under it
 //	catchup.go, fetch.go  taking a better log from anybody
 //	verdict.go            elect, wait, doubt or reset

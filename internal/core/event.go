@@ -26,6 +26,10 @@ type (
 	// another will soon follow. A message costs far more than a byte in one.
 	Hush struct{}
 
+	// Carry says each tick up to what size a leader should pass batches on for the
+	// others. With zero it is no hub. Any value is safe.
+	Carry struct{ Bytes uint64 }
+
 	// Received is a message from an authenticated peer.
 	Received struct {
 		From    Seat
@@ -190,6 +194,7 @@ type (
 
 func (Tick) event()      {}
 func (Hush) event()      {}
+func (Carry) event()     {}
 func (Received) event()  {}
 func (Submit) event()    {}
 func (Presented) event() {}

@@ -25,6 +25,8 @@ const (
 	fetchCount, fetches = 256, 8
 	// forkCount is how many entries are fetched at a time in search of a fork.
 	forkCount = 8
+	// grant is how many ticks a new entry's batches are given to arrive.
+	grant = 2
 )
 
 // missing returns what is to be fetched for a gap.
@@ -65,7 +67,7 @@ func (r *Replica) fetch() {
 		}
 		untried := peers &^ l.refused
 		switch {
-		case untried != 0 && (l.wait > 0 || r.awaited(l)):
+		case untried != 0 && (l.wait > 0 || r.awaited(l)) && !r.stranded(l):
 			room--
 		case l.wait > 0 || peers == 0:
 		case untried != 0:
@@ -73,8 +75,15 @@ func (r *Replica) fetch() {
 			// Those that are live, and have said that they have it, first; but
 			// not for ever, since they may be unable to send it.
 			likely := r.live() & r.where(func(_ Seat, p *peer) bool { return !l.Point().above(p.word.Head) })
+			if l.Certificate.Ballot == r.promised() {
+				likely |= r.live() & (1 << r.promised().Seat)
+			}
 			if untried&likely != 0 && l.age < 2*retry {
 				untried &= likely
+			}
+			// One that has just died still looks live, and asking it would cost a retry.
+			if recent := r.heardSince(r.best().Position); untried&recent != 0 && l.age < retry {
+				untried &= recent
 			}
 			fetch := g.missing(l)
 			r.send(1<<r.anyOf(untried), &fetch)
@@ -94,6 +103,22 @@ func (r *Replica) awaited(l *link) bool {
 		!slices.ContainsFunc(l.Batches, func(name BatchName) bool {
 			return r.batches.find(name) == nil && r.peers[name.Seat%MaxSeats].silence > 1
 		}) && l.Position-r.log.tip().Position <= uint64(r.config.Window) && r.whole()
+}
+
+// stranded reports whether the group seems to wait for a new entry whose batch's
+// maker died while sending it. Later entries show that sooner than ticks do.
+func (r *Replica) stranded(l *link) bool {
+	const later = 4
+	holders := r.where(func(_ Seat, p *peer) bool { return !l.Point().above(p.word.Head) })
+	return l.age+l.wait <= grant && r.best().Position-l.Position >= later && holders.Count() < r.majority() &&
+		slices.ContainsFunc(l.Batches, func(name BatchName) bool {
+			return r.batches.find(name) == nil && !r.heardSince(l.Position+1).Has(name.Seat%MaxSeats)
+		})
+}
+
+// heardSince returns the seats that have spoken since a position was heard of.
+func (r *Replica) heardSince(position uint64) Seats {
+	return r.where(func(_ Seat, p *peer) bool { return p.heard >= position })
 }
 
 func (r *Replica) anyOf(seats Seats) Seat {

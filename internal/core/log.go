@@ -232,7 +232,7 @@ func (r *Replica) admitEntry(e *Entry) *link {
 	}
 	r.promise(&e.Certificate)
 	// Its batches were sent before it, so they are given a moment to arrive.
-	l := &link{Record: Record{Entry: *e}, wait: 2}
+	l := &link{Record: Record{Entry: *e}, wait: grant}
 	i, _ := g.stray(e.Position, e.Hash)
 	g.strays = slices.Insert(g.strays, i, l)
 	g.changed = true

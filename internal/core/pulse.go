@@ -10,13 +10,19 @@ type Pulse struct {
 	Probe Nonce
 	Word  Word
 	// Leading is set while the sender holds the ballot that it has promised.
-	Leading       bool
+	Leading bool
+	// Carries is a hub's offer, and Gathered is set by one who takes it; see hub.go.
+	Carries  uint64
+	Gathered bool
+	// Batches are for the hub to pass on.
+	Batches       []Batch
 	Confirmations []Confirmation
 	// Endorsement is for the ballot that the receiver is canvassing for.
 	Endorsement Signature
-	// Relayed has the others' words, by seat, for a receiver that hears too few
-	// to count for itself. They are signed, so they are evidence from anybody.
+	// Relayed has the others' words, by seat, from a hub or for a receiver that
+	// hears too few. Like Seal they are signed, and so evidence from anybody.
 	Relayed []Word
+	Seal    *Seal
 	// Status is nil in most pulses.
 	Status *Status
 }
@@ -27,10 +33,11 @@ type Pulse struct {
 type Word struct {
 	Incarnation Incarnation
 	// Counts is set by a voter whose log is whole.
-	Counts    bool
-	Promise   Ballot
-	Head      Point
-	Probe     Nonce
+	Counts  bool
+	Promise Ballot
+	Head    Point
+	// Probes has the last that it heard of from each seat.
+	Probes    [MaxSeats]Nonce
 	Signature Signature
 }
 
@@ -97,7 +104,7 @@ func (r *Replica) giveWord(m *Mark) {
 	word := Word{Incarnation: m.Incarnation, Counts: m.Voter, Promise: m.Promise.Ballot, Head: m.Head.Point()}
 	word.Signature = r.config.Notary.sign(forWord, (*wordBody)(&word))
 	r.peers[r.self()].word, r.disk.given = word, word.Signature
-	r.owe(r.all())
+	r.owe(r.audience())
 }
 
 // word returns a seat's latest word, or nil if it is not that seat's.
@@ -170,25 +177,32 @@ func (r *Replica) pulse(ticked bool) {
 		}
 		me.status = *status
 	}
-	everybody := ticked || status != nil || len(r.seals.fresh) > 0
-	confirmations := r.confirmations(ticked)
+	everybody := ticked || status != nil
 	due := r.where(func(seat Seat, p *peer) bool { return seat != r.self() && (everybody || p.owed) })
 	if due == 0 {
 		return
 	}
 
-	own, counts, leading := r.word(r.self()), r.counts(), r.inOffice()
-	for seat := range r.others(due) {
-		p := &r.peers[seat]
-		p.owed = false
-		pulse := &Pulse{
-			Beat: r.beat, Echo: p.beat, Probe: r.barrier.probe, Leading: leading,
-			Confirmations: confirmations, Endorsement: r.endorsement(seat), Status: status,
+	common := Pulse{Beat: r.beat, Probe: r.barrier.probe, Leading: r.inOffice(), Gathered: r.carried() > 0, Status: status}
+	if own := r.word(r.self()); own != nil {
+		common.Word = *own
+		common.Word.Counts = own.Counts && r.counts()
+		for seat := range r.others(r.all()) {
+			common.Word.Probes[seat] = r.peers[seat].probe
 		}
-		if own != nil {
-			pulse.Word = *own
-			pulse.Word.Counts, pulse.Word.Probe = own.Counts && counts, p.probe
-			pulse.Word.Signature = r.config.Notary.sign(forWord, (*wordBody)(&pulse.Word))
+		common.Word.Signature = r.config.Notary.sign(forWord, (*wordBody)(&common.Word))
+	}
+	if r.isHub() {
+		common.Relayed, common.Seal = r.relay()
+	}
+	for seat := range r.others(due) {
+		p, pulse := &r.peers[seat], common
+		pulse.Echo, pulse.Confirmations, pulse.Endorsement = p.beat, r.confirmations(p, ticked), r.endorsement(seat)
+		if p.owed = false; r.isHub() && p.silence < lapse {
+			pulse.Carries = r.carried()
+		}
+		if seat == r.promised().Seat {
+			pulse.Batches = r.batches.handOver()
 		}
 		if p.status.Cornered && r.live().Has(seat) {
 			pulse.Relayed = make([]Word, r.size())
@@ -196,7 +210,10 @@ func (r *Replica) pulse(ticked bool) {
 				pulse.Relayed[other] = r.peers[other].word
 			}
 		}
-		r.send(1<<seat, pulse)
+		r.send(1<<seat, &pulse)
+	}
+	if everybody {
+		r.forgetTold()
 	}
 }
 
@@ -205,8 +222,11 @@ func (r *Replica) onPulse(from Seat, pulse *Pulse) {
 		return
 	}
 	p := &r.peers[from]
-	p.owed = p.owed || pulse.Probe != p.probe && pulse.Probe != 0
-	p.beat, p.probe = pulse.Beat, pulse.Probe
+	asks := pulse.Probe != p.probe && pulse.Probe != 0
+	p.beat, p.probe, p.gathered = pulse.Beat, pulse.Probe, pulse.Gathered
+	if asks {
+		r.owe(r.audience() & (1 << from))
+	}
 
 	// An echo of a recent beat shows that both directions work, and that this
 	// is no message from long ago.
@@ -214,11 +234,15 @@ func (r *Replica) onPulse(from Seat, pulse *Pulse) {
 	if age >= uint64(absence) {
 		return
 	}
-	p.silence, p.word = 0, pulse.Word
-	for seat := range r.others(^r.live()) {
-		if int(seat) < len(pulse.Relayed) && pulse.Relayed[seat] != (Word{}) {
-			r.peers[seat].word = pulse.Relayed[seat]
-		}
+	if r.isHub() && (asks || p.word != pulse.Word || len(pulse.Confirmations) > 0) {
+		p.news = true
+		r.owe(r.all())
+	}
+	p.silence, p.word, p.carries = 0, pulse.Word, pulse.Carries
+	p.heard = r.best().Position
+	r.onRelayed(from, pulse)
+	for i := 0; i < len(pulse.Batches) && r.disk.recovered(); i++ {
+		r.onBatch(&pulse.Batches[i], true)
 	}
 	if status := pulse.Status; status != nil {
 		p.owed = p.owed || status.Canvass != p.status.Canvass

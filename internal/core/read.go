@@ -10,8 +10,8 @@ import "slices"
 
 // barrier is the reads on their way. One probe serves all that came before it.
 //
-// Invariant: a read's probe was drawn after it arrived, and its point came from
-// a majority's answers to that probe.
+// Invariant: a read's probes were drawn after it arrived, and its point came from
+// a majority's answers to them.
 // Restored: each read carries this seat's signature on both, and is refused if
 // that fails. None stays for longer than linger.
 type barrier struct {
@@ -19,7 +19,7 @@ type barrier struct {
 	queries []query
 }
 
-// query is one batch of reads. It has no probe, then a probe, then a point too.
+// query is one batch of reads. It has no probe, then probes, then a point too.
 type query struct {
 	queryBody
 	signature Signature
@@ -30,8 +30,10 @@ type query struct {
 }
 
 type queryBody struct {
-	ticket, probe Nonce
-	after         Point
+	ticket Nonce
+	// probes were drawn since it arrived, the latest first.
+	probes [4]Nonce
+	after  Point
 }
 
 func (r *Replica) submitRead(s Submit) {
@@ -46,34 +48,36 @@ func (r *Replica) submitRead(s Submit) {
 func (r *Replica) passBarrier() {
 	b, notary := &r.barrier, r.config.Notary
 	if len(b.queries) == 0 {
-		b.probe = 0
 		return
 	}
 	genuine := func(q *query) bool { return notary.signedBy(r.self(), forQuery, &q.queryBody, q.signature) }
 
-	if b.probe == 0 && slices.ContainsFunc(b.queries, func(q query) bool { return q.after.Position == 0 }) {
+	// A new probe does not wait for the answers to the last. Answers to it overwrite
+	// those, so it is drawn only if every read that waits has room to remember it.
+	waiting := func(test func(*query) bool) bool {
+		return slices.ContainsFunc(b.queries, func(q query) bool { return q.after.Position == 0 && test(&q) })
+	}
+	if waiting(func(q *query) bool { return b.probe == 0 || q.probes[0] != b.probe }) &&
+		!waiting(func(q *query) bool { return b.probe != 0 && q.probes[0] == b.probe && q.probes[len(q.probes)-1] != 0 }) {
 		b.probe = r.nonce()
-		r.owe(r.all())
+		r.owe(r.audience())
 		for i := range b.queries {
 			if q := &b.queries[i]; q.after.Position == 0 {
-				q.probe = b.probe
+				if !genuine(q) {
+					clear(q.probes[:])
+				}
+				copy(q.probes[1:], q.probes[:])
+				q.probes[0] = b.probe
 				q.signature = notary.sign(forQuery, &q.queryBody)
 			}
 		}
-	}
-	if after, ok := r.probed(); ok {
-		for i := range b.queries {
-			if q := &b.queries[i]; q.probe == b.probe && genuine(q) {
-				q.after = after
-				q.signature = notary.sign(forQuery, &q.queryBody)
-			}
-		}
-		b.probe = 0
-		r.passBarrier()
-		return
 	}
 	for i := range b.queries {
 		q := &b.queries[i]
+		if after, ok := r.probed(q); ok && genuine(q) {
+			q.after = after
+			q.signature = notary.sign(forQuery, &q.queryBody)
+		}
 		if !q.running && q.after.Position != 0 && !q.after.above(r.machine.Stamp.Point) && r.onChain() && genuine(q) {
 			q.running = true
 			r.emit(Read{q.ticket, q.after, q.data})
@@ -82,15 +86,17 @@ func (r *Replica) passBarrier() {
 }
 
 // probed returns the lowest point that covers the heads of a majority that has
-// answered the probe.
-func (r *Replica) probed() (Point, bool) {
-	probe := r.barrier.probe
-	if probe == 0 {
+// answered a read's probes.
+func (r *Replica) probed(q *query) (Point, bool) {
+	if q.probes[0] == 0 || q.after.Position != 0 {
 		return Point{}, false
 	}
 	// This replica's own word is as fresh as can be.
 	own := &r.peers[r.self()].word
-	heads := r.acknowledged(func(w *Word) bool { return w.Probe == probe || w == own })
+	heads := r.acknowledged(func(w *Word) bool {
+		probe := w.Probes[r.self()]
+		return probe != 0 && slices.Contains(q.probes[:], probe) || w == own
+	})
 	if heads == nil || heads[r.majority()-1] == 0 {
 		return Point{}, false
 	}

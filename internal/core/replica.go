@@ -55,6 +55,8 @@ func (r *Replica) Step(out []Effect, events ...Event) []Effect {
 			ticked = true
 		case Hush:
 			hushed = true
+		case Carry:
+			r.peers[r.self()].carries = event.Bytes
 		case Received:
 			r.onReceived(event.From, event.Message)
 		case Submit:
@@ -126,7 +128,7 @@ func (r *Replica) onReceived(from Seat, message Message) {
 	}
 	switch message := message.(type) {
 	case *Batch:
-		r.onBatch(message)
+		r.onBatch(message, false)
 	case *Entry:
 		r.learn(message)
 	case *Fetch:

@@ -21,7 +21,7 @@ type Confirmation struct {
 type seals struct {
 	// said has what each seat confirmed at a position, modulo its length.
 	said [][MaxSeats]Confirmation
-	// fresh is this replica's own that the others have yet to hear.
+	// fresh is this replica's own since the last pulse to everybody.
 	fresh     []Confirmation
 	confirmed Seal
 	waiting   []Result
@@ -51,7 +51,8 @@ func (r *Replica) forgetStamps() {
 	for _, result := range s.waiting {
 		r.fail(result)
 	}
-	s.fresh, s.confirmed, s.waiting, s.dissent = nil, Seal{}, nil, 0
+	s.confirmed, s.waiting, s.dissent = Seal{}, nil, 0
+	r.forgetTold()
 }
 
 // confirm signs a stamp. Only entries that were committed in their own ballot
@@ -64,6 +65,7 @@ func (r *Replica) confirm(stamp Stamp) {
 	}
 	c := Confirmation{stamp, r.config.Notary.sign(forStamp, &stamp)}
 	r.seals.fresh = append(r.seals.fresh, c)
+	r.owe(r.audience())
 	r.tally(r.self(), &c)
 }
 
@@ -73,15 +75,23 @@ func (r *Replica) signed(stamp Stamp) bool {
 	return own.Stamp == stamp && r.config.Notary.signedBy(r.self(), forStamp, &own.Stamp, own.Signature)
 }
 
-// confirmations returns what the next pulses carry: the news, or else each tick
-// the latest again.
-func (r *Replica) confirmations(ticked bool) []Confirmation {
-	fresh := r.seals.fresh
-	r.seals.fresh = nil
+// confirmations returns what a peer's next pulse carries: the news, or else each
+// tick the latest again.
+func (r *Replica) confirmations(p *peer, ticked bool) []Confirmation {
+	all := uint64(len(r.seals.fresh))
+	fresh := r.seals.fresh[min(p.told, all):]
+	p.told = all
 	if stamp := r.machine.Stamp; len(fresh) == 0 && ticked && r.signed(stamp) {
 		return []Confirmation{r.said(stamp.Position)[r.self()]}
 	}
 	return fresh[max(0, len(fresh)-maxConfirmations):]
+}
+
+func (r *Replica) forgetTold() {
+	r.seals.fresh = nil
+	for seat := range r.peers {
+		r.peers[seat].told = 0
+	}
 }
 
 func (r *Replica) onConfirmations(from Seat, confirmations []Confirmation) {
@@ -98,14 +108,7 @@ func (r *Replica) tally(from Seat, c *Confirmation) {
 	if own.Point != c.Point || own.Stamp == c.Stamp && !c.above(s.confirmed.Point) {
 		return
 	}
-	seal, count := Seal{Stamp: c.Stamp}, 0
-	for seat := range r.size() {
-		if said[seat].Stamp == c.Stamp {
-			seal.Signatures[seat] = said[seat].Signature
-			count++
-		}
-	}
-	switch {
+	switch seal, count := r.collect(c.Stamp); {
 	case count < r.majority() || !r.validSeal(&seal):
 	case own.Stamp == c.Stamp:
 		if s.confirmed = seal; seal.Position >= r.machine.disputed {
@@ -114,6 +117,19 @@ func (r *Replica) tally(from Seat, c *Confirmation) {
 	default:
 		r.disown(NoteOutvoted, c.Position)
 	}
+}
+
+// collect returns the signatures that have been heard for a stamp, unchecked.
+func (r *Replica) collect(stamp Stamp) (seal Seal, count int) {
+	said := r.said(stamp.Position)
+	seal.Stamp = stamp
+	for seat := range r.size() {
+		if said[seat].Stamp == stamp {
+			seal.Signatures[seat] = said[seat].Signature
+			count++
+		}
+	}
+	return seal, count
 }
 
 func (r *Replica) disown(kind NoteKind, position uint64) {

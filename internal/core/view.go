@@ -25,6 +25,10 @@ type View struct {
 	Accepting bool
 	// Durable is set when its disk has all that its log does.
 	Durable bool
+	// Gathered is set while it is a hub or has one.
+	Gathered bool
+	// Tip and Committed are positions, and Ordered counts the batches in its log.
+	Tip, Committed, Ordered uint64
 	// Leader is zero unless a leader has committed in its ballot.
 	Leader Ballot
 	// Applied is what its state machine has got to, and Confirmed the part of
@@ -61,6 +65,10 @@ func (r *Replica) View() View {
 		Absent:  r.all() &^ r.present(), Pending: len(r.batches.outbox), Size: r.machine.Size,
 		Willing: r.live() & r.where(func(_ Seat, p *peer) bool { return p.status.Accepting }),
 		Log:     len(r.log.chain) + len(r.log.strays), Backlog: float64(r.log.tip().Weight) / float64(r.saveBytes()),
+	}
+	v.Gathered, v.Tip, v.Committed = r.carried() > 0, r.log.tip().Position, r.committed().Position
+	for _, last := range r.log.tip().Lanes {
+		v.Ordered += last
 	}
 	v.Stalled = r.present() & r.where(func(_ Seat, p *peer) bool { return p.status.Stalled })
 	ahead := r.where(func(_ Seat, p *peer) bool {

@@ -118,37 +118,51 @@ func isLoad(mail any) bool {
 	return is
 }
 
+func isWritten(mail any) bool {
+	_, is := mail.(core.Written)
+	return is
+}
+
 func (s *server) runCore(ctx context.Context, progress func(needs uint64)) error {
 	pacemaker, alarm := newPacemaker(), time.NewTimer(0)
 	defer pacemaker.Stop()
 	out := &bundles{server: s}
 	post, view := out.post, *s.view.Load()
-	var spoke, audited time.Time
+	pace := pace{seat: core.Seat(s.config.Seat)}
+	var audited time.Time
 	settings := s.settings()
 	for mail, ok := []any(nil), true; ok; mail, ok = s.next(ctx, replica.Core, pacemaker, alarm.C, mail) {
 		ticked := false
 		if len(mail) > 0 {
 			_, ticked = mail[len(mail)-1].(replica.Tick)
 		}
-		now, interval := time.Now(), s.front.interval()
-		if wait := interval - now.Sub(spoke).Abs(); wait > 0 && !ticked {
-			alarm.Reset(wait)
-			if len(mail) == 0 {
-				continue
+		now, before := time.Now(), view
+		step := func(mail []any) {
+			if s.replica.Handle(replica.Core, mail, post); out.flush() {
+				pace.spoke = now
 			}
-			mail = append(mail, core.Hush{})
+			view = s.replica.View()
+			pace.observe(&view, now)
+		}
+		interval, written := s.front.interval(view.Gathered), slices.ContainsFunc(mail, isWritten)
+		if ticked {
+			mail = append(mail, pace.review(&view, now))
+		} else if len(mail) > 0 && (view.Gathered || pace.wait(&view, interval, written, now) > 0) {
+			step(append(mail, core.Hush{}))
+			clear(mail)
+			mail = mail[:0]
+		}
+		if wait := pace.wait(&view, interval, written, now); wait > 0 && !ticked {
+			alarm.Reset(wait)
 		} else {
 			var more bool
 			if mail, more = s.front.cut(mail, &view, now); more {
 				alarm.Reset(interval)
 			}
-		}
-		if s.replica.Handle(replica.Core, mail, post); out.flush() {
-			spoke = now
+			step(mail)
 		}
 
-		before := view
-		if view = s.replica.View(); ticked || view.State != before.State || view.Leader != before.Leader {
+		if ticked || view.State != before.State || view.Leader != before.Leader {
 			s.publish(view)
 		}
 		if ticked && s.watchdog.content() {

@@ -117,7 +117,10 @@ func (f *front) enqueue(request backend.Request, done func(backend.Reply, error)
 	return first, nil
 }
 
-func (f *front) interval() time.Duration {
+func (f *front) interval(gathered bool) time.Duration {
+	if gathered {
+		return roundInterval
+	}
 	return min(max(time.Duration(f.latency.Load())/8, leastInterval), mostInterval)
 }
 

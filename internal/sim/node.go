@@ -132,6 +132,12 @@ func (n *node) tick() {
 			n.deliver(actor, tick)
 		}
 	}
+	if n.running() {
+		// A leader is no hub, a hub for small batches or one for all, and changes often.
+		sizes := [...]uint64{0, 40, 1 << 20, 0, 1 << 20}
+		turn := uint64(n.group.now/(300*time.Millisecond)) + uint64(n.tickInterval)
+		n.deliver(replica.Core, core.Carry{Bytes: sizes[turn%uint64(len(sizes))]})
+	}
 	if n.group.trace != nil && n.up() {
 		if view := n.view(); view.State != n.state {
 			n.state = view.State

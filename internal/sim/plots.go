@@ -266,7 +266,7 @@ func passingFlip(s *storm, leader *node, rest []*node) {
 	s.network.tamper = func(_, to *node, message core.Message) core.Message {
 		if pulse, ok := message.(*core.Pulse); ok && to == victim {
 			bare := *pulse
-			bare.Confirmations = nil
+			bare.Confirmations, bare.Seal = nil, nil
 			return &bare
 		}
 		return message
