@@ -85,6 +85,7 @@ func (r *Replica) Step(out []Effect, events ...Event) []Effect {
 		}
 		r.write(ticked)
 		r.feed()
+		r.confirmEarly()
 		r.passBarrier()
 		r.release()
 	}

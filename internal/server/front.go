@@ -105,7 +105,7 @@ func (f *front) enqueue(request backend.Request, done func(backend.Reply, error)
 		return false, errOverloaded
 	}
 	q := &f.queues[0]
-	if request.ReadOnly {
+	if request.ReadOnly && !readsInLog {
 		q = &f.queues[1]
 	}
 	if first = len(q.calls) == 0; first {

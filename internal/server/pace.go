@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core"
 )
 
+// knob reads the setting of an experiment.
 func knob(name string, usual int) int {
 	if n, err := strconv.Atoi(os.Getenv("KEELHAUL_TRY_" + name)); err == nil {
 		return n
@@ -19,6 +20,8 @@ var (
 	// roundInterval is the least time between a hub's rounds.
 	roundInterval = time.Duration(knob("ROUND", 1500)) * time.Microsecond
 	mostCarried   = uint64(knob("CARRY", smallBatch))
+	alwaysCarry   = knob("ALWAYS", 0) == 1
+	readsInLog    = knob("READS_IN_LOG", 0) == 1
 )
 
 const (
@@ -75,6 +78,8 @@ func (p *pace) review(view *core.View, _ time.Time) core.Carry {
 	switch {
 	case view.Leader == core.Ballot{} || view.Leader.Seat != p.seat:
 		p.carried = 0
+	case alwaysCarry:
+		p.carried = 1 << 30
 	case p.quick && busy:
 		p.carried = min(p.carried+carryStep, mostCarried)
 	default:
