@@ -16,8 +16,10 @@ type Epoch struct {
 	// Previous is the state that it went on from; zero if even that is unknown.
 	// What was written after Previous and before Opened is lost.
 	Previous Stamp
-	// Lossy is whether confirmed writes may have been lost.
-	Lossy bool
+	// Lossy is whether confirmed writes may have been lost, and LostFrom the
+	// first position of the old log that the epoch does not have.
+	Lossy    bool
+	LostFrom uint64
 	// LostKeys are spans in which keys may be missing, however old.
 	LostKeys []Span
 	// LostLeases is whether leases, and their keys with them, may be missing.
@@ -99,7 +101,7 @@ func epochOf(record **pb.Epoch) Epoch {
 	r := *record
 	return Epoch{
 		Opened: Stamp{r.Epoch, r.Index}, Previous: Stamp{r.PreviousEpoch, r.PreviousIndex},
-		Lossy: r.Lossy, LostLeases: r.LostLeases,
+		Lossy: r.Lossy, LostFrom: r.LostFrom, LostLeases: r.LostLeases,
 		Restored: Stamp{r.Restore.GetBackup().GetEpoch(), r.Restore.GetBackup().GetIndex()}, Complete: r.Restore.GetComplete(),
 		LostKeys: convert(r.LostKeys, func(keys **pb.KeyRange) Span {
 			return Range(string((*keys).Start), string((*keys).End))

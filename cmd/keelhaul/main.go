@@ -40,7 +40,7 @@ To try it, run "keelhaul up" and then any etcd client.`,
 		return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")
 	})
 	root.AddCommand(cli.Commands()...)
-	root.AddCommand(initCommand(), serveCommand(), upCommand(), statusCommand(), certCommand(), bench.Command(), &cobra.Command{
+	root.AddCommand(initCommand(), serveCommand(), upCommand(), statusCommand(), certCommand(), exportCommand(), bench.Command(), &cobra.Command{
 		Use:   "version",
 		Short: "Print the version",
 		Args:  cobra.NoArgs,

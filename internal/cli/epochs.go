@@ -13,6 +13,7 @@ type epochJSON struct {
 	client.Stamp
 	Previous   client.Stamp `json:"previous"`
 	Lossy      bool         `json:"lossy"`
+	LostFrom   uint64       `json:"lost_from,omitempty"`
 	LostKeys   []string     `json:"lost_keys,omitempty"`
 	LostLeases bool         `json:"lost_leases"`
 	Restored   client.Stamp `json:"restored,omitzero"`
@@ -37,7 +38,7 @@ is restored, and then it opens a new epoch. This lists the latest, oldest first.
 		resets := []epochJSON{}
 		for _, epoch := range epochs {
 			reset := epochJSON{Stamp: epoch.Opened, Previous: epoch.Previous, Lossy: epoch.Lossy, LostLeases: epoch.LostLeases}
-			reset.Restored, reset.Complete = epoch.Restored, epoch.Complete
+			reset.LostFrom, reset.Restored, reset.Complete = epoch.LostFrom, epoch.Restored, epoch.Complete
 			for _, span := range epoch.LostKeys {
 				reset.LostKeys = append(reset.LostKeys, span.String())
 			}
@@ -64,7 +65,7 @@ func describe(reset epochJSON) string {
 	case reset.Previous == client.Stamp{}:
 		text += "  may have lost: anything\n"
 	case reset.Lossy:
-		text += fmt.Sprintf("  may have lost: writes after %v\n", reset.Previous)
+		text += fmt.Sprintf("  may have lost: writes after %v (from position %d of the log)\n", reset.Previous, reset.LostFrom)
 	default:
 		text += fmt.Sprintf("  went on from %v, and lost nothing\n", reset.Previous)
 	}

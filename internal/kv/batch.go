@@ -3,6 +3,8 @@ package kv
 import (
 	"encoding/binary"
 	"iter"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
 // Batch is the requests that one replica gathered.
@@ -37,6 +39,21 @@ func (o Owner) AppendRequest(data, sealed []byte) []byte {
 // gets a response.
 func AppendVotes(data, sealed []byte) []byte {
 	return appendBytes(binary.AppendUvarint(data, uint64(byReplica)), sealed)
+}
+
+// Writes yields the requests in a batch that could change a key, or make a lease.
+func Writes(data []byte) iter.Seq[*pb.Request] {
+	return func(yield func(*pb.Request) bool) {
+		for _, sealed := range requests(data) {
+			r, _ := pb.OpenRequest(sealed)
+			switch r.GetOp().(type) {
+			case *pb.Request_Put, *pb.Request_DeleteRange, *pb.Request_Add, *pb.Request_Txn, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke:
+				if !yield(r) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // requests yields a batch's sealed requests, up to the first broken frame.

@@ -8,9 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/format"
 )
 
 const (
@@ -48,6 +51,8 @@ func (n *Network) keepUp(ctx context.Context, l *link) {
 			complained = time.Now()
 			if errors.As(err, new(x509.UnknownAuthorityError)) {
 				logger.Warn("the replica at this peer's address has another group's keys", "reason", err)
+			} else if strings.Contains(err.Error(), "no application protocol") { // crypto/tls has no type for it
+				logger.Warn("this peer runs a keelhaul that does not speak this one's wire format; upgrade the older", "format", format.Wire)
 			} else {
 				logger.Info("link is down", "reason", err)
 			}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/format"
 )
 
 // CertificateName is the DNS name by which a certificate lets its holder speak
@@ -24,7 +26,7 @@ func seatOf(certificate *x509.Certificate, seats int) int {
 
 // protocol is negotiated in the handshake, so replicas that would
 // misunderstand each other never exchange a frame.
-func (l Lane) protocol() string { return "keelhaul/1/" + l.String() }
+func (l Lane) protocol() string { return fmt.Sprintf("keelhaul/%d/%v", format.Wire, l) }
 
 func (c Config) baseTLS() *tls.Config {
 	certificate := func() *tls.Certificate {

@@ -33,6 +33,8 @@ type Config struct {
 
 	Log, Checkpoints, Marks disk.Dir
 	MarkName                string
+	// Superseded takes the records that a new epoch leaves behind, unless it is nil.
+	Superseded disk.Dir
 
 	Random      func() uint64
 	GiveUpAfter time.Duration

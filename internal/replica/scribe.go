@@ -28,6 +28,8 @@ type scribe struct {
 	// rest is the last mark written, without its head.
 	rest    []byte
 	skipped uint8
+	// epoch is that of the mark on disk.
+	epoch uint64
 }
 
 func (s *scribe) handle(mail any, post func(any)) {
@@ -62,7 +64,11 @@ func (s *scribe) serve(mail any, post func(any)) (err error) {
 		lost, err = s.log.Scrub(logScrubBytes)
 		err = errors.Join(err, s.log.Maintain())
 	case core.Write:
+		if err := s.setAside(&mail); err != nil {
+			post(Trouble{fmt.Errorf("setting aside a superseded log: %w", err)}) // the group comes first
+		}
 		if err = s.write(&mail); err == nil {
+			s.epoch = mail.Mark.Head.Epoch
 			post(core.Written{Write: mail})
 		}
 	case core.Supply:
@@ -94,6 +100,7 @@ func (s *scribe) open() (found core.Recovered, err error) {
 		return found, err
 	}
 	s.log, found.Mark, found.Copy = log, decodeMark(marks.Mark), decodeMark(marks.Copy)
+	s.epoch = found.Mark.Head.Epoch
 	return found, nil
 }
 

@@ -34,6 +34,7 @@ import (
 const (
 	LogDirectory        = "log"
 	CheckpointDirectory = "checkpoints"
+	SupersededDirectory = "superseded"
 )
 
 type server struct {
@@ -60,6 +61,7 @@ func replicaConfig(c *config.Config) *replica.Config {
 		Secret: c.Secret[:], Binding: c.Binding(), Seats: len(c.Replicas), Seat: core.Seat(c.Seat),
 		Log:         disk.Direct(filepath.Join(c.DataDir, LogDirectory)),
 		Checkpoints: disk.OS(filepath.Join(c.DataDir, CheckpointDirectory)),
+		Superseded:  disk.OS(filepath.Join(c.DataDir, SupersededDirectory)),
 		Marks:       disk.Direct(filepath.Dir(c.Mark)), MarkName: filepath.Base(c.Mark),
 		Random: rand.Uint64, GiveUpAfter: c.GiveUpAfter,
 		Settings: kv.Settings{QuotaBytes: c.Quota, HistoryBytes: c.History},
@@ -76,6 +78,9 @@ func Format(c *config.Config) error { return replica.Format(replicaConfig(c)) }
 // Run serves until ctx ends, and calls progress for as long as it works, with
 // the bytes of memory that it needs.
 func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) error {
+	if err := standBy(ctx, c, progress); err != nil || ctx.Err() != nil {
+		return err
+	}
 	shareCores(c)
 	var listeners []net.Listener
 	for _, address := range c.Listen.All() {

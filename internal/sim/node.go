@@ -73,7 +73,7 @@ func newNode(g *Group, seat core.Seat, seats int) *node {
 	n.clockOffset = core.Time(g.random.IntN(100_000))
 	n.config = &replica.Config{
 		Secret: secret, Binding: [16]byte{byte(seat)}, Seats: seats, Seat: seat,
-		Log: n.log, Checkpoints: n.checkpoints, Marks: n.marks, MarkName: markName,
+		Log: n.log, Checkpoints: n.checkpoints, Marks: n.marks, MarkName: markName, Superseded: disk.NewMemory(0),
 		Random: g.random.Uint64, GiveUpAfter: g.giveUpAfter,
 		Core: limits, KV: kv.Limits{HistoryBytes: 2 << 10}, Store: store.Options{ChunkSize: 256},
 		WAL: walOptions, Shelf: shelf.Options{SliceSize: 4 << 10},

@@ -8,22 +8,24 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/format"
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
 // A frame stands alone, so that it is found whatever became of its neighbours:
 //
-//	 0  magic       3 bytes
+//	 0  magic       2 bytes
+//	 2  version     1   format.Disk. No later one may move this, or the header sum.
 //	 3  kind        1
 //	 4  body size   4
 //	 8  generation  8   orders the frames of one seat
 //	16  owner       8   the binding's checksum
 //	24  name       16   for a mark, its sequence number
 //	40  body sum    8
-//	48  header sum  8   keyed by the secret and by the frame's offset in its file
+//	48  header sum  8   keyed by the secret, the version and the frame's offset in its file
 //	56  body
 const (
-	magic      = "\xf7KH"
+	magic      = "\xf7K" + string(rune(format.Disk))
 	headerSize = 56
 )
 
@@ -66,13 +68,17 @@ func (c codec) encode(to []byte, offset int, f frame) {
 	order.PutUint64(to[16:], c.owner)
 	copy(to[24:], f.name[:])
 	order.PutUint64(to[40:], xxh3.Hash(f.body))
-	order.PutUint64(to[48:], xxh3.HashSeed(to[:48], c.key+uint64(offset)))
+	order.PutUint64(to[48:], c.headerSum(to, offset, format.Disk))
 	copy(to[headerSize:], f.body)
+}
+
+func (c codec) headerSum(header []byte, offset int, version byte) uint64 {
+	return xxh3.HashSeed(header[:48], c.key+uint64(offset)+uint64(version)<<56)
 }
 
 // decode verifies the frame at the start of raw, which was read at offset.
 func (c codec) decode(raw []byte, offset int) (frame, bool) {
-	if len(raw) < headerSize || order.Uint64(raw[48:]) != xxh3.HashSeed(raw[:48], c.key+uint64(offset)) {
+	if len(raw) < headerSize || order.Uint64(raw[48:]) != c.headerSum(raw, offset, format.Disk) {
 		return frame{}, false
 	}
 	size := uint64(order.Uint32(raw[4:]))
