@@ -37,6 +37,8 @@ type Config struct {
 	Quota, History, ConnectionMemory int64         // bytes
 
 	Credentials
+
+	moves *moves
 }
 
 // Addresses are a replica's three ports, each as host:port.
@@ -65,7 +67,7 @@ func (c *Config) ClientsNeedTLS() bool {
 
 // ClientURL is what a seat advertises to clients.
 func (c *Config) ClientURL(seat int) string {
-	address := c.Replicas[seat].Client
+	address := c.Current(seat).Client
 	if c.InsecureClients || isLoopback(address) && !c.ClientsNeedTLS() {
 		return "http://" + address
 	}
@@ -104,6 +106,7 @@ func Load(path string) (*Config, error) {
 	if c.Credentials, err = loadCredentials(keys, c); err != nil {
 		return nil, fmt.Errorf("%s: keys: %w; copy keys/%s from where `keelhaul init` made this group", path, err, c.Name)
 	}
+	c.followMoves(path)
 	return c, nil
 }
 

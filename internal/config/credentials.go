@@ -62,6 +62,10 @@ func (c *Credentials) InstalledRevocations() []byte {
 func (c *Config) PeerConfig() peer.Config {
 	config := peer.Config{Seat: c.Seat, Certificate: c.PeerCertificate, Authority: c.Authority}
 	config.Renewed = c.renewed(func(c *Credentials) *tls.Certificate { return &c.PeerCertificate })
+	config.Moved = func(seat int) (string, bool) {
+		address := c.Current(seat).Peer
+		return address, address != c.Replicas[seat].Peer
+	}
 	for _, r := range c.Replicas {
 		config.Addresses = append(config.Addresses, r.Peer)
 	}

@@ -91,7 +91,7 @@ func (d *Dashboard) group() []byte {
 		if members[seat].Name = replica.Name; seat == d.Config.Seat {
 			members[seat].Status = d.Own()
 		} else {
-			asking.Go(func() { members[seat].Status = ask(ctx, replica) })
+			asking.Go(func() { members[seat].Status = ask(ctx, d.Config.Current(seat)) })
 		}
 	}
 	d.readResets(ctx)

@@ -49,11 +49,12 @@ func (n *Network) keepUp(ctx context.Context, l *link) {
 		// A peer that is not running is ordinary, and the failure detector's news.
 		if l.lane == Control && !errors.Is(err, syscall.ECONNREFUSED) && time.Since(complained) > time.Minute {
 			complained = time.Now()
-			if errors.As(err, new(x509.UnknownAuthorityError)) {
+			switch {
+			case errors.As(err, new(x509.UnknownAuthorityError)):
 				logger.Warn("the replica at this peer's address has another group's keys", "reason", err)
-			} else if strings.Contains(err.Error(), "no application protocol") { // crypto/tls has no type for it
+			case strings.Contains(err.Error(), "no application protocol"): // crypto/tls has no type for it
 				logger.Warn("this peer runs a keelhaul that does not speak this one's wire format; upgrade the older", "format", format.Wire)
-			} else {
+			default:
 				logger.Info("link is down", "reason", err)
 			}
 		}
@@ -71,7 +72,13 @@ func (n *Network) connect(ctx context.Context, l *link) error {
 	if l.lane == Control {
 		dialer.Control = limitUnacknowledged
 	}
-	raw, err := dialer.DialContext(ctx, "tcp", n.config.Addresses[l.to])
+	address := n.config.Addresses[l.to]
+	if n.config.Moved != nil {
+		if now, moved := n.config.Moved(l.to); moved {
+			address = now
+		}
+	}
+	raw, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}

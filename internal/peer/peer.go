@@ -45,8 +45,10 @@ type Handler func(from int, lane Lane, frame []byte)
 
 // Config says who this replica is and where the others are. Seats count from 0.
 type Config struct {
-	Seat        int
-	Addresses   []string // what to dial for each seat; this one's is ignored
+	Seat      int
+	Addresses []string // what to dial for each seat; this one's is ignored
+	// Moved, if set, is asked before each dial whether a seat has a new address.
+	Moved       func(seat int) (address string, moved bool)
 	Certificate tls.Certificate
 	// Renewed, if set, gives the certificate for each new connection.
 	Renewed   func() *tls.Certificate

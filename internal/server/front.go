@@ -355,7 +355,8 @@ func (f *front) stalled(view *core.View) bool {
 func (f *front) Group() backend.Group {
 	c := f.server.config
 	group := backend.Group{ID: binary.BigEndian.Uint64(c.Group[:]), Self: c.Seat, Leader: -1}
-	for seat, member := range c.Replicas {
+	for seat := range c.Replicas {
+		member := c.Current(seat)
 		group.Members = append(group.Members, backend.Member{Name: member.Name, ClientURL: c.ClientURL(seat), PeerURL: "https://" + member.Peer})
 	}
 	if leader := f.server.view.Load().Leader; leader != (core.Ballot{}) {
