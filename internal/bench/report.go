@@ -22,6 +22,8 @@ type Report struct {
 	All        Waits            `json:"all"`
 	Operations map[string]Waits `json:"operations"`
 	Failures   map[string]int64 `json:"failures"`
+	// Failing is how long the requests that failed took to do so.
+	Failing Waits `json:"failing"`
 	// LongestStall is the longest time with no write acknowledged.
 	LongestStall Millis `json:"longest_write_stall_ms"`
 	// Written has a bit for each millisecond, set if a write was acknowledged in it.
@@ -122,6 +124,7 @@ func (r *Report) add(part Report) {
 	for i, bits := range part.Written {
 		r.Written[i] |= bits
 	}
+	r.Failing.merge(part.Failing)
 	r.SwapsLost += part.SwapsLost
 	r.AddsRetried += part.AddsRetried
 	r.Repeated += part.Repeated
@@ -149,6 +152,7 @@ func (r *Report) summarize() {
 		r.All.merge(waits)
 	}
 	r.All.summarize()
+	r.Failing.summarize()
 	r.Generator.Lateness.summarize()
 
 	var completed float64

@@ -70,20 +70,23 @@ type outcome[Reply any] struct {
 // group that always takes longer than retryAfter is measured as slow, not dead.
 func call[Reply any](ctx context.Context, p *pool, controller int, send func(context.Context, *connection) (Reply, error)) (_ Reply, repeated bool, _ error) {
 	home := int(p.homes[controller].Load())
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-
-	var rescued chan outcome[Reply]
-	var timer *time.Timer
-	if p.retryAfter > 0 {
-		rescued = make(chan outcome[Reply], 1)
-		timer = time.AfterFunc(p.retryAfter, func() {
-			rescued <- rescue(ctx, p, home, send)
-			cancel()
-		})
+	if p.retryAfter == 0 {
+		reply, err := send(ctx, p.connections[home])
+		if status.Code(err) == codes.Unavailable {
+			p.homes[controller].Store(int32(p.other(home)))
+		}
+		return reply, false, err
 	}
-	reply, err := send(ctx, p.connections[home])
-	repeated = timer != nil && !timer.Stop()
+
+	race, cancel := context.WithCancel(ctx)
+	defer cancel()
+	rescued := make(chan outcome[Reply], 1)
+	timer := time.AfterFunc(p.retryAfter, func() {
+		rescued <- rescue(race, p, home, send)
+		cancel()
+	})
+	reply, err := send(race, p.connections[home])
+	repeated = !timer.Stop()
 
 	var result outcome[Reply]
 	switch {
@@ -91,11 +94,8 @@ func call[Reply any](ctx context.Context, p *pool, controller int, send func(con
 		result = <-rescued
 	case status.Code(err) != codes.Unavailable:
 		return reply, repeated, err
-	case p.retryAfter == 0:
-		p.homes[controller].Store(int32(p.other(home)))
-		return reply, false, err
 	default:
-		result = rescue(ctx, p, home, send)
+		result = rescue(race, p, home, send)
 	}
 	if result.err == nil {
 		p.homes[controller].Store(int32(result.connection))

@@ -54,6 +54,9 @@ func (r Report) printFigures(out io.Writer) {
 	for _, kind := range slices.Sorted(maps.Keys(r.Failures)) {
 		line("failed", "%s %s", humanize.Comma(r.Failures[kind]), kind)
 	}
+	if r.Failing.Answered > 0 {
+		line("failed after", "p50 %v ms, p99 %v ms", r.Failing.P50, r.Failing.P99)
+	}
 	line("contention", "%s compare-and-sets lost, %s adds retried", humanize.Comma(r.SwapsLost), humanize.Comma(r.AddsRetried))
 	if r.Repeated > 0 {
 		line("second replica tried", "%s times", humanize.Comma(r.Repeated))

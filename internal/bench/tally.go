@@ -14,6 +14,7 @@ type tally struct {
 
 	operations [operationCount]histogram
 	lateness   histogram
+	failing    histogram
 	seconds    []secondTally
 	// written has a bit for each millisecond in which a write was acknowledged.
 	written []atomic.Uint32
@@ -68,6 +69,7 @@ func (t *tally) failed(op operation, due time.Duration, kind string) {
 		return
 	}
 	t.operations[op].failed.Add(1)
+	t.failing.add(t.now() - due)
 	t.seconds[due/time.Second].waits.failed.Add(1)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -77,7 +79,7 @@ func (t *tally) failed(op operation, due time.Duration, kind string) {
 func (t *tally) report() Report {
 	r := Report{
 		Start: t.start, Seconds: t.length.Seconds(),
-		Operations: map[string]Waits{}, Failures: t.failures,
+		Operations: map[string]Waits{}, Failures: t.failures, Failing: t.failing.waits(),
 		SwapsLost: t.swapsLost.Load(), AddsRetried: t.addsRetried.Load(), Repeated: t.repeated.Load(),
 		WatchEvents: t.events.Load(), WatchesRestarted: t.watchesRestarted.Load(),
 		Generator: Generator{Lateness: t.lateness.waits()},

@@ -3,6 +3,7 @@ package lean
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -49,9 +50,11 @@ type link struct {
 	framer       *http2.Framer
 	encoder      *hpack.Encoder
 	queue, block bytes.Buffer
-	streams      map[uint32]*Stream
-	nextID       uint32
-	consumed     uint32
+	// headers are each method's, once the server's table holds all their fields.
+	headers  map[string][]byte
+	streams  map[uint32]*Stream
+	nextID   uint32
+	consumed uint32
 	// The server's limits. room, if anyone waits for it, is closed when one eases.
 	window, streamWindow, maxStreams int
 	room                             chan struct{}
@@ -61,7 +64,8 @@ type link struct {
 func idleLink(address string, secure *tls.Config) *link {
 	l := &link{
 		authority: address, scheme: "http", queued: make(chan struct{}, 1), streams: map[uint32]*Stream{}, nextID: 1,
-		window: initialWindow, streamWindow: initialWindow, maxStreams: math.MaxInt32,
+		headers: map[string][]byte{},
+		window:  initialWindow, streamWindow: initialWindow, maxStreams: math.MaxInt32,
 	}
 	if secure != nil {
 		l.scheme = "https"
@@ -155,14 +159,28 @@ func (l *link) begin(s *Stream) {
 	s.id = l.nextID
 	l.nextID += 2
 	l.streams[s.id] = s
+	l.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: l.headersOf(s.method), EndHeaders: true})
+}
+
+func (l *link) headersOf(method string) []byte {
+	if block, ok := l.headers[method]; ok {
+		return block
+	}
 	l.block.Reset()
-	for _, field := range [...][2]string{
-		{":method", "POST"}, {":scheme", l.scheme}, {":path", s.method}, {":authority", l.authority},
+	fields := [...][2]string{
+		{":method", "POST"}, {":scheme", l.scheme}, {":path", method}, {":authority", l.authority},
 		{"content-type", "application/grpc"}, {"user-agent", "keelhaul-bench"}, {"te", "trailers"},
-	} {
+	}
+	for _, field := range fields {
 		l.encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
 	}
-	l.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: l.block.Bytes(), EndHeaders: true})
+	// A field that is in the table takes one byte. Any other renumbers the table.
+	if l.block.Len() == len(fields) {
+		l.headers[method] = bytes.Clone(l.block.Bytes())
+	} else {
+		clear(l.headers)
+	}
+	return l.block.Bytes()
 }
 
 func (l *link) write(socket io.Writer) error {
@@ -186,14 +204,22 @@ func (l *link) read(socket io.Reader) error {
 	framer := http2.NewFramer(nil, bufio.NewReaderSize(socket, 8<<10))
 	framer.SetReuseFrames()
 	framer.SetMaxReadFrameSize(frameBytes)
-	framer.ReadMetaHeaders = hpack.NewDecoder(tableBytes, nil)
+	var fields []hpack.HeaderField
+	decoder := hpack.NewDecoder(tableBytes, func(field hpack.HeaderField) { fields = append(fields, field) })
 	for {
 		frame, err := framer.ReadFrame()
+		if headers, ok := frame.(*http2.HeadersFrame); ok {
+			fields = fields[:0]
+			if _, err = decoder.Write(headers.HeaderBlockFragment()); !headers.HeadersEnded() {
+				err = errors.New("headers take more than one frame")
+			}
+			err = cmp.Or(err, decoder.Close())
+		}
 		if err != nil {
 			return err
 		}
 		l.mutex.Lock()
-		l.onFrame(frame)
+		l.onFrame(frame, fields)
 		l.flush()
 		err = l.err
 		l.mutex.Unlock()
@@ -203,7 +229,7 @@ func (l *link) read(socket io.Reader) error {
 	}
 }
 
-func (l *link) onFrame(frame http2.Frame) {
+func (l *link) onFrame(frame http2.Frame, fields []hpack.HeaderField) {
 	s := l.streams[frame.Header().StreamID]
 	switch frame := frame.(type) {
 	case *http2.DataFrame:
@@ -214,9 +240,9 @@ func (l *link) onFrame(frame http2.Frame) {
 				s.end(statusOf(nil))
 			}
 		}
-	case *http2.MetaHeadersFrame:
+	case *http2.HeadersFrame:
 		if s != nil && frame.StreamEnded() {
-			s.end(statusOf(frame.Fields))
+			s.end(statusOf(fields))
 		}
 	case *http2.RSTStreamFrame:
 		if s != nil {
@@ -252,6 +278,7 @@ func (l *link) onSetting(setting http2.Setting) error {
 		l.maxStreams = int(setting.Val)
 	case http2.SettingHeaderTableSize:
 		l.encoder.SetMaxDynamicTableSize(setting.Val)
+		clear(l.headers)
 	}
 	return nil
 }

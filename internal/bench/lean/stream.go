@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/url"
 	"strconv"
+	"sync"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -52,8 +53,13 @@ func (s *Stream) Wait(ctx context.Context) error {
 	return s.err
 }
 
+var buffers = sync.Pool{New: func() any { return new(make([]byte, prefixBytes)) }}
+
 func (s *Stream) send(ctx context.Context, message proto.Message, last bool) error {
-	data, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, prefixBytes, 64), message)
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	data, err := proto.MarshalOptions{}.MarshalAppend((*buffer)[:prefixBytes], message)
+	*buffer = data
 	if err != nil {
 		s.cancel(err)
 		return err
