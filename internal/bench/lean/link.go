@@ -13,6 +13,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -82,7 +83,7 @@ func idleLink(address string, secure *tls.Config) *link {
 func newLink(address string, secure *tls.Config) *link {
 	l := idleLink(address, secure)
 	go func() {
-		dialer := &net.Dialer{Timeout: dialTimeout}
+		dialer := &net.Dialer{Timeout: dialTimeout, Control: discardOnClose}
 		dial := dialer.DialContext
 		if secure != nil {
 			dial = (&tls.Dialer{NetDialer: dialer, Config: secure}).DialContext
@@ -96,6 +97,16 @@ func newLink(address string, secure *tls.Config) *link {
 		l.fail(err)
 	}()
 	return l
+}
+
+// discardOnClose stops the kernel from sending what is left when the process ends.
+// Over a lossy network that takes many seconds, and would put this run's
+// abandoned writes into the next.
+func discardOnClose(_, _ string, socket syscall.RawConn) (err error) {
+	reached := socket.Control(func(fd uintptr) {
+		err = syscall.SetsockoptLinger(int(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
+	})
+	return errors.Join(reached, err)
 }
 
 // brokenFor is 0 while the link works.
