@@ -9,6 +9,8 @@ package core
 // status, within statusEvery ticks. Peers' counters are never compared.
 type peer struct {
 	silence ticks
+	// delay is how old its last echo was.
+	delay ticks
 	// heard is the best position known when it last spoke.
 	heard uint64
 	// beat and probe are the peer's latest, to be echoed.

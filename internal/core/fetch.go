@@ -27,6 +27,9 @@ const (
 	forkCount = 8
 	// grant is how many ticks a new entry's batches are given to arrive.
 	grant = 2
+	// clearLink is the most delay of a link with no queue. Past it, fetches go one
+	// at a time: each that is asked again for being late makes all the rest later.
+	clearLink = 2
 )
 
 // missing returns what is to be fetched for a gap.
@@ -60,9 +63,16 @@ func (r *Replica) fetch() {
 	if len(g.gaps) == 0 || r.backlogged() {
 		return
 	}
-	peers, room := r.present()&^(1<<r.self()), fetches
+	peers, room, delay := r.present()&^(1<<r.self()), fetches, r.delay()
+	ask := func(seats Seats, l *link, wait ticks) {
+		g.last, l.wait = g.missing(l), wait
+		r.send(seats, new(g.last))
+		if delay > clearLink || r.refilling() {
+			g.rest = 2 * (retry + delay)
+		}
+	}
 	for _, l := range g.gaps {
-		if room == 0 {
+		if room == 0 || g.rest > 0 {
 			return
 		}
 		untried := peers &^ l.refused
@@ -85,24 +95,38 @@ func (r *Replica) fetch() {
 			if recent := r.heardSince(r.best().Position); untried&recent != 0 && l.age < retry {
 				untried &= recent
 			}
-			fetch := g.missing(l)
-			r.send(1<<r.anyOf(untried), &fetch)
-			l.wait = retry
+			ask(1<<r.anyOf(untried), l, retry+delay)
 		default:
-			fetch := g.missing(l)
-			r.send(peers, &fetch)
-			l.wait = oneSecond
+			ask(peers, l, oneSecond)
 		}
 	}
 }
 
+// delay is how long the quickest peer takes to echo. A peer that is slow delays
+// only its own echoes, but a queue on this replica's link delays them all.
+func (r *Replica) delay() ticks {
+	delay := absence
+	for seat := range r.others(r.present()) {
+		delay = min(delay, r.peers[seat].delay)
+	}
+	return delay
+}
+
+// refilling reports whether a checkpoint must come before the log is of any use.
+func (r *Replica) refilling() bool {
+	return slices.ContainsFunc(r.log.wants, func(c Checkpoint) bool { return !r.holds(c) })
+}
+
 // awaited reports whether a new entry's batches are probably still on their way.
-// On a full link, fetching them as well would only make them later.
+// On a full link, fetching them as well would only make them later. And a replica
+// that has a checkpoint to fetch first is in no hurry.
 func (r *Replica) awaited(l *link) bool {
-	return !l.complete() && l.age < retry && l.Certificate.Ballot == r.promised() &&
-		!slices.ContainsFunc(l.Batches, func(name BatchName) bool {
-			return r.batches.find(name) == nil && r.peers[name.Seat%MaxSeats].silence > 1
-		}) && l.Position-r.log.tip().Position <= uint64(r.config.Window) && r.whole()
+	if l.complete() || l.age >= retry || l.Certificate.Ballot != r.promised() {
+		return false
+	}
+	return r.refilling() || !slices.ContainsFunc(l.Batches, func(name BatchName) bool {
+		return r.batches.find(name) == nil && r.peers[name.Seat%MaxSeats].silence > 1
+	}) && l.Position-r.log.tip().Position <= uint64(r.config.Window) && r.whole()
 }
 
 // stranded reports whether the group seems to wait for a new entry whose batch's
@@ -152,6 +176,9 @@ func (r *Replica) onFetched(from Seat, reply *Fetched) {
 	g := &r.log
 	if from != r.self() && r.backlogged() {
 		return // records that there is no room for must not pass for a refusal
+	}
+	if reply.Fetch == g.last {
+		g.rest = 0
 	}
 	for _, l := range g.gaps {
 		wanted := l.Hash
@@ -205,6 +232,7 @@ func (r *Replica) asked() Seats {
 func (r *Replica) settled() bool { return r.asked().includes(r.present()) }
 
 func (r *Replica) tickCatchUp() {
+	r.log.rest.down(oneSecond)
 	for _, l := range r.log.gaps {
 		l.wait.down(oneSecond)
 		l.age.up()
@@ -219,8 +247,8 @@ func (r *Replica) tickCatchUp() {
 			g.rumour.head, g.rumour.from = head, seat
 		}
 	}
-	if head := g.rumour.head; late.head.above(best) && r.peers[r.promised().Seat%MaxSeats].silence > 1 &&
-		head.Ballot == best.Ballot && head.Position-best.Position <= fetchCount {
+	if head := g.rumour.head; late.head.above(best) && r.peers[r.promised().Seat%MaxSeats].silence > 1 && !r.refilling() &&
+		r.delay() <= clearLink && head.Ballot == best.Ballot && head.Position-best.Position <= fetchCount {
 		r.send(1<<g.rumour.from, &Fetch{head.Position, head.Hash, head.Position - best.Position})
 	}
 }

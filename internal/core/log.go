@@ -32,6 +32,9 @@ type log struct {
 	highest Entry
 	gaps    []*link
 	wants   []Checkpoint
+	// rest is how long the next fetch may wait for the answer to the last.
+	rest ticks
+	last Fetch
 	// rumour is the best head that a peer had, and this replica did not, at the last tick.
 	rumour struct {
 		head Point

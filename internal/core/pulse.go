@@ -239,7 +239,7 @@ func (r *Replica) onPulse(from Seat, pulse *Pulse) {
 		r.owe(r.all())
 	}
 	p.silence, p.word, p.carries = 0, pulse.Word, pulse.Carries
-	p.heard = r.best().Position
+	p.heard, p.delay = r.best().Position, ticks(age)
 	r.onRelayed(from, pulse)
 	for i := 0; i < len(pulse.Batches) && r.disk.recovered(); i++ {
 		r.onBatch(&pulse.Batches[i], true)
