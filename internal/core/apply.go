@@ -114,7 +114,7 @@ func (r *Replica) feed() {
 			r.reread(m.fed + 1)
 			return
 		}
-		r.emit(Apply{l.Record})
+		r.emit(Apply{l.Record, l.Position < g.tip().Base.Position})
 		if l.stored {
 			l.Bodies = nil
 		}

@@ -11,8 +11,8 @@ import (
 // from an empty disk are therefore all the same: entries become strays, missing
 // records are fetched by hash, and the best usable stray becomes the tip.
 
-// fewStrays is how many can be looked through at every step.
-const fewStrays = 256
+// So many strays can be looked through at every step, and so many at every tick.
+const fewStrays, manyStrays = 256, 8 << 10
 
 func (r *Replica) catchUp(ticked bool) {
 	g := &r.log
@@ -25,8 +25,11 @@ func (r *Replica) catchUp(ticked bool) {
 		// And what was derived from the strays may have rotted.
 		g.changed = g.changed || r.beat%uint64(oneSecond) == 0
 	}
-	if g.changed && (len(g.strays) <= fewStrays || ticked || len(g.gaps)+len(g.wants) == 0) {
+	due := ticked && r.beat%uint64(len(g.strays)/manyStrays+1) == 0
+	if g.changed && (len(g.strays) <= fewStrays || due || len(g.gaps)+len(g.wants) == 0) {
 		r.review()
+	} else if ticked && len(g.strays) > manyStrays {
+		r.gatherNewest()
 	}
 	if tip := g.tip(); tip.Base.Position > g.anchor.Position && r.holds(tip.Base) &&
 		g.has(tip.Base.Position, tip.Base.Entry) && r.validEntry(tip) {
@@ -51,6 +54,18 @@ func (r *Replica) review() {
 	// log then runs through the chain, and must be followed from further down.
 	if len(g.chain) > 0 && len(g.gaps) == 0 && r.supersedes(g.tip(), g.anchor) {
 		g.cut(0)
+	}
+}
+
+// gatherNewest is the part of a review that cannot wait: the inbox is short.
+func (r *Replica) gatherNewest() {
+	g := &r.log
+	for _, l := range g.strays[len(g.strays)-fewStrays:] {
+		if !l.complete() {
+			if r.gather(l); l.complete() {
+				g.gaps = slices.DeleteFunc(g.gaps, func(gap *link) bool { return gap == l })
+			}
+		}
 	}
 }
 
@@ -189,7 +204,7 @@ func (r *Replica) survey() {
 	for i, l := range slices.Backward(g.strays) {
 		need := &needs[i]
 		if need.floor == 0 && l.Point().above(tip) {
-			tops, need.floor = append(tops, l), l.Base.Position+1
+			tops, need.floor = append(tops, l), r.shelf.pursuit.floor(&l.Entry)
 		}
 		if need.floor == 0 {
 			continue

@@ -78,7 +78,7 @@ type Limits struct {
 	// Log is how many entries may follow the base.
 	Log int
 	// SaveBytes is the least log between checkpoints. A large state waits for
-	// a twentieth of its size.
+	// a fortieth of its size.
 	SaveBytes uint64
 	// Unwritten is how many bytes may wait for the disk.
 	Unwritten int

@@ -123,7 +123,11 @@ type (
 	}
 
 	// Apply asks for a committed record to be applied, if it is the next one.
-	Apply struct{ Record }
+	Apply struct {
+		Record
+		// Outdated is set if the log has a later base, so a checkpoint here is of no use.
+		Outdated bool
+	}
 
 	// Read asks for read-only requests to be executed at or after a point.
 	Read struct {

@@ -44,7 +44,7 @@ func (r *Replica) propose(ticked bool) {
 	}
 	e := r.successor()
 	var bodies []Batch
-	if r.office.lagging < oneSecond/2 && e.Position-e.Base.Position < uint64(r.config.Log) && e.Weight < 4*r.saveBytes()+8*r.config.SaveBytes {
+	if r.office.lagging < oneSecond/2 && e.Position-e.Base.Position < uint64(r.config.Log) && e.Weight < 12*r.saveBytes() {
 		bodies = r.order(e)
 	}
 	if ticked {
@@ -81,7 +81,7 @@ func (r *Replica) admit(e *Entry) {
 
 // saveBytes is how much log a checkpoint is worth. Less log is replayed sooner
 // after a restart; more of it lets a checkpoint write each hot chunk once.
-func (r *Replica) saveBytes() uint64 { return max(r.config.SaveBytes, min(r.machine.Size, 1<<40)/20) }
+func (r *Replica) saveBytes() uint64 { return max(r.config.SaveBytes, min(r.machine.Size, 1<<40)/40) }
 
 // newestSaved returns the checkpoint last ordered, if a majority has signed for
 // one root, and those who have.
@@ -126,14 +126,6 @@ func (r *Replica) checkpointDue(e *Entry) bool {
 	return e.Weight >= r.saveBytes() || e.Position-e.Saving >= uint64(r.config.Log/4)
 }
 
-// keepsBase reports whether the next checkpoint is put off, as far as the log's
-// bounds allow, for a replica that has yet to fetch the last. On a slow link it
-// would otherwise chase one after another and never get any.
-func (r *Replica) keepsBase(e *Entry) bool {
-	behind := r.where(func(_ Seat, p *peer) bool { return p.status.Tip.Position < e.Base.Position && !p.status.Astray })
-	return behind&r.present() != 0 && e.Weight < 3*r.saveBytes()+8*r.config.SaveBytes && e.Position-e.Base.Position < uint64(r.config.Log/8*5)
-}
-
 // orderCheckpoint has every replica save the state after this entry. There is
 // one at a time, but one that came to nothing is ordered again.
 func (r *Replica) orderCheckpoint(e *Entry) {
@@ -143,7 +135,7 @@ func (r *Replica) orderCheckpoint(e *Entry) {
 	var due bool
 	switch {
 	case e.Saving <= e.Base.Position:
-		due = r.checkpointDue(e) && !r.keepsBase(e) || astray != 0 && o.saving > term
+		due = r.checkpointDue(e) || astray != 0 && o.saving > term
 	case busy.Count() >= r.majority() || r.seals.confirmed.Position < e.Saving:
 		o.saving = 0
 	default:

@@ -18,6 +18,7 @@ type shelf struct {
 	listed []sum.Hash
 	// mending is how long the anchor has lacked a piece.
 	mending ticks
+	pursuit pursuit
 }
 
 func (r *Replica) holds(c Checkpoint) bool {
@@ -81,6 +82,9 @@ func (r *Replica) shelve() {
 			r.note(NoteAnchorDamaged, "the checkpoint at position %d", g.anchor.Position)
 		}
 		order.Want = append(order.Want, g.anchor.Root)
+	}
+	if r.pursue(); s.pursuit.quarry != s.pursuit.newest {
+		order.Want = append(order.Want, s.pursuit.quarry.Root)
 	}
 	for _, c := range g.wants {
 		order.Want = append(order.Want, c.Root)

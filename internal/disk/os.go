@@ -261,6 +261,29 @@ func ReadMedium(file File, p []byte, offset int64) (int, error) {
 	return file.ReadAt(p, offset)
 }
 
+// ReadBulk returns as much of a range as there is, in the scratch buffer. What is
+// not in the page cache is read past it: to fill a cache with gigabytes that are
+// read once costs more than reading them, and takes the memory from somebody.
+func ReadBulk(file File, scratch *[]byte, offset int64, size int) []byte {
+	skip := int(offset % Block)
+	whole := (skip + size + Block - 1) / Block * Block
+	if cap(*scratch) < whole || misalignment(*scratch) != 0 {
+		*scratch = Aligned(whole + whole/4)
+	}
+	data := (*scratch)[:whole]
+	if real, ok := underlying(file); ok && size > 0 && !resident(real.file, offset, int64(size)) {
+		if direct := reopenDirect(real.file, real.identity); direct != nil {
+			defer direct.Close()
+			if n, _ := direct.ReadAt(data, offset-int64(skip)); n >= skip+size {
+				_, _ = file.ReadAt(nil, offset) // for whoever observes the file
+				return data[skip : skip+size]
+			}
+		}
+	}
+	n, _ := file.ReadAt(data[:size], offset)
+	return data[:n]
+}
+
 // Uncache advises the page cache to let go of part of a file.
 func Uncache(file File, offset, length int64) {
 	if real, ok := underlying(file); ok && length > 0 {
@@ -271,7 +294,7 @@ func Uncache(file File, offset, length int64) {
 // Cached reports whether a byte of a file is known to be in the page cache.
 func Cached(file File, offset int64) bool {
 	real, ok := underlying(file)
-	return ok && resident(real.file, offset)
+	return ok && resident(real.file, offset, 1)
 }
 
 func underlying(file File) (*osFile, bool) {

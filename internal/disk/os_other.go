@@ -21,4 +21,4 @@ func changeTime(file *os.File) int64 {
 	return info.ModTime().UnixNano()
 }
 
-func resident(*os.File, int64) bool { return false }
+func resident(*os.File, int64, int64) bool { return false }

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -216,7 +217,7 @@ func TestForgedPieceBreaksItsCheckpoint(t *testing.T) {
 				_, more = s.Step()
 			}
 		}
-		_, err = s.Load(state.Root(), nil, store.Options{})
+		_, err = s.Load(state.Root(), nil, store.Options{}, new(sync.Mutex))
 		return err == nil
 	}
 	if !held(true) || !held(false) {

@@ -25,6 +25,8 @@ type keeper struct {
 	// counts the ticks from then.
 	salvaged sum.Hash
 	since    uint8
+	// prompted is set once the machine has been sent a [Preload].
+	prompted bool
 	// offered counts the [Chunks] that the machine has yet to take. Its ticks clear it.
 	offered atomic.Int32
 }
@@ -96,6 +98,10 @@ func (k *keeper) report(post func(any)) {
 	}
 	shelved := core.Shelved{Order: k.order.Order, Held: slices.Clone(report.Held), Busy: report.Saving != sum.Hash{}}
 	for _, lack := range report.Lacking {
+		if lack.Explored && !k.prompted {
+			k.prompted = true
+			post(Preload{lack.Root})
+		}
 		if lack.Stuck {
 			stuck := core.Stuck{Root: lack.Root, Refused: core.Seats(lack.Refused), Partial: lack.Surviving > 0}
 			if lack.Root == k.order.Salvage {
@@ -149,16 +155,25 @@ var errNoShelf = errors.New("the checkpoints cannot be read")
 // old store of the next try.
 func (k *keeper) load(root sum.Hash, old *store.Store) (*store.Store, error) {
 	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.shelf == nil {
+	opened := k.shelf
+	k.mu.Unlock()
+	if opened == nil {
 		return old, errNoShelf
 	}
-	if root == (sum.Hash{}) {
-		root = store.EmptyRoot()
-	}
-	loaded, err := k.shelf.Load(root, old, k.config.Store)
-	// If it fell over, the disk is not to blame, and the old store may be.
-	return loaded, cmp.Or(k.shelf.Err(), err)
+	return opened.Load(cmp.Or(root, store.EmptyRoot()), old, k.config.Store, borrowed{k})
+}
+
+// borrowed is the keeper's lock in the hands of the machine.
+type borrowed struct{ *keeper }
+
+func (b borrowed) Lock() {
+	b.mu.Lock()
+	b.config.Loading(true)
+}
+
+func (b borrowed) Unlock() {
+	b.config.Loading(false)
+	b.mu.Unlock()
 }
 
 func (k *keeper) close() {

@@ -45,6 +45,12 @@ func (m *machine) handle(mail any, keeper *keeper, post func(any)) {
 		keeper.offered.Add(-1)
 		m.stash(mail)
 		return
+	case Preload:
+		if m.kv == nil {
+			// All that this makes is an old store, which the real load will check.
+			m.store, _ = keeper.load(mail.Root, m.store)
+		}
+		return
 	case Tick:
 		keeper.offered.Store(0)
 	case core.Load:
@@ -58,7 +64,7 @@ func (m *machine) handle(mail any, keeper *keeper, post func(any)) {
 		case Tick:
 			m.tick(mail, post)
 		case core.Apply:
-			results = m.apply(&mail.Record, keeper)
+			results = m.apply(&mail, keeper)
 		case core.Read:
 			results = m.read(mail)
 		case core.Save:
@@ -99,12 +105,12 @@ func (m *machine) stash(chunks Chunks) {
 }
 
 func (m *machine) load(load core.Load, keeper *keeper, post func(any)) {
-	m.Progress = core.Progress{Life: load.Life, Origin: load.Checkpoint}
 	// The old store saves reading most chunks again, but it may be what is wrong.
-	if m.infancy > 0 && m.store != nil {
+	if m.infancy > 0 && m.store != nil && !m.sound() {
 		m.store.Close()
 		m.store, m.kv = nil, nil
 	}
+	m.Progress = core.Progress{Life: load.Life, Origin: load.Checkpoint}
 	m.infancy = scrubTicks
 	var err error
 	if m.store, err = keeper.load(load.Checkpoint.Root, m.store); err != nil {
@@ -139,7 +145,7 @@ func (m *machine) tick(tick Tick, post func(any)) {
 	m.propose(post)
 }
 
-func (m *machine) apply(record *core.Record, keeper *keeper) (results []core.Result) {
+func (m *machine) apply(record *core.Apply, keeper *keeper) (results []core.Result) {
 	if record.Position != m.Stamp.Position+1 || record.Prev != m.Stamp.Hash || !record.Intact() {
 		return nil
 	}
@@ -166,7 +172,7 @@ func (m *machine) apply(record *core.Record, keeper *keeper) (results []core.Res
 	if m.store.Err() != nil {
 		return nil
 	}
-	if m.Before, m.Stamp = m.Stamp.Root, stamp; record.Saves() {
+	if m.Before, m.Stamp = m.Stamp.Root, stamp; record.Saves() && !record.Outdated {
 		m.Saved = stamp.Checkpoint()
 		keeper.save(m.store)
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/shelf"
 	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/sum"
 	"github.com/keelhaul/keelhaul/internal/wal"
 )
 
@@ -38,6 +39,8 @@ type Config struct {
 
 	Random      func() uint64
 	GiveUpAfter time.Duration
+	// Loading, if set, is told when it is the machine that reads Checkpoints, and when no longer.
+	Loading func(bool)
 	// Settings are what this replica votes for. The group's are in its state.
 	Settings kv.Settings
 
@@ -93,6 +96,10 @@ type (
 	// Chunks are on their way from the keeper, who has just fetched them, to the machine.
 	Chunks []shelf.Chunk
 
+	// Preload tells the machine of a checkpoint that is being repaired, so that it
+	// can take in the part that is already here.
+	Preload struct{ Root sum.Hash }
+
 	// Trouble is an error of the disk, or damage that an actor mended by itself.
 	Trouble struct{ Err error }
 )
@@ -102,7 +109,7 @@ func AddressOf(mail any) Address {
 	switch mail.(type) {
 	case core.Recover, core.Write, core.Supply, core.Check:
 		return Scribe
-	case core.Load, core.Apply, core.Read, core.Save, Chunks:
+	case core.Load, core.Apply, core.Read, core.Save, Chunks, Preload:
 		return Machine
 	case core.Shelve, PiecesReceived:
 		return Keeper
@@ -125,6 +132,9 @@ type Replica struct {
 // New returns a replica that has not touched its disk yet.
 func New(config *Config) *Replica {
 	config.KV.Seats, config.WAL.Secret, config.Shelf.Seat = config.Seats, config.Secret, int(config.Seat)
+	if config.Loading == nil {
+		config.Loading = func(bool) {}
+	}
 	return &Replica{
 		core: core.New(core.Config{
 			Notary: core.NewNotary(config.Secret, config.Seats, config.Seat),

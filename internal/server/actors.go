@@ -106,16 +106,8 @@ func (s *server) runActor(ctx context.Context, actor replica.Address) {
 		post = s.watchdog.applying(post)
 	}
 	for mail, ok := []any(nil), true; ok; mail, ok = s.next(ctx, actor, pacemaker, nil, mail) {
-		if actor == replica.Machine {
-			s.watchdog.loading.Store(slices.ContainsFunc(mail, isLoad))
-		}
 		s.replica.Handle(actor, mail, post)
 	}
-}
-
-func isLoad(mail any) bool {
-	_, is := mail.(core.Load)
-	return is
 }
 
 func isWritten(mail any) bool {

@@ -27,7 +27,7 @@ import (
 type watchdog struct {
 	// hunger is the ticks since each actor, the client port and the front were seen at work.
 	hunger [replica.Front + 1]atomic.Int64
-	// loading is set while the machine waits for a checkpoint to be read.
+	// loading is set while it is the machine that reads checkpoints.
 	loading atomic.Bool
 }
 
@@ -60,6 +60,7 @@ func (w *watchdog) watch(c *replica.Config) *replica.Config {
 			w.fed(replica.Machine)
 		}
 	})
+	c.Loading = w.loading.Store
 	return c
 }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -103,7 +104,7 @@ func BenchmarkLifeOfACheckpoint(b *testing.B) {
 	load := func(old *store.Store) func() {
 		return func() {
 			var err error
-			state, err = shelves[0].Load(root, old, options)
+			state, err = shelves[0].Load(root, old, options, new(sync.Mutex))
 			check(err)
 		}
 	}

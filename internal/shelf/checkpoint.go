@@ -12,6 +12,7 @@ const (
 	auditTicks   = 1200 // between the rounds of a checkpoint that needs nothing
 	retryTicks   = 8    // between the rounds of one that is stuck
 	verdictTicks = 40   // for which refusals count
+	loanTicks    = 120  // for which a checkpoint is kept after a peer last asked for it
 )
 
 // A checkpoint is looked after in rounds. A round walks the tree from the root
@@ -118,7 +119,7 @@ func (s *Shelf) saving(c *checkpoint) bool { return s.snapshot != nil && s.saved
 
 // roots lists what must be looked after.
 func (s *Shelf) roots() (roots []sum.Hash) {
-	for _, root := range slices.Concat([]sum.Hash{s.saved, s.salvaged}, s.wanted, s.kept) {
+	for _, root := range slices.Concat([]sum.Hash{s.saved, s.salvaged}, s.wanted, s.kept, []sum.Hash{s.lent}) {
 		if root != (sum.Hash{}) && root != store.EmptyRoot() && !slices.Contains(roots, root) {
 			roots = append(roots, root)
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -152,7 +153,7 @@ func (g *group) whole(seat int, root sum.Hash) *store.Store {
 	if err != nil {
 		g.Fatal(err)
 	}
-	loaded, err := s.Load(root, nil, small)
+	loaded, err := s.Load(root, nil, small, new(sync.Mutex))
 	if err != nil || loaded.Root() != root {
 		g.Fatalf("seat %d cannot load %v: %v; %s", seat, root, err, g.note)
 	}

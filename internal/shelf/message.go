@@ -7,7 +7,7 @@ import (
 )
 
 // Message is for the shelf in another seat, which takes it with Receive. It may
-// be lost, repeated, delayed or damaged. It is at most about a quarter of a
+// be lost, repeated, delayed or damaged. It is at most about a
 // slice long, plus one chunk.
 type Message struct {
 	To   int

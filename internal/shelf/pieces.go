@@ -17,7 +17,7 @@ const (
 	mostWorkers = 7
 
 	maxRun = 1 << 20  // bytes in one read, unless one piece is bigger
-	maxGap = 16 << 10 // unwanted bytes that cost less than a second read
+	maxGap = 32 << 10 // unwanted bytes that cost less than a second read
 )
 
 // pieces is a set of pieces on disk. It knows nothing of checkpoints but the
@@ -215,13 +215,10 @@ func (p *pieces) bytes(number, from uint32, to int64, medium bool) []byte {
 		return p.buffer[min(int(from), len(p.buffer)):]
 	}
 	size := int(max(0, min(to, g.size)-int64(from)))
-	p.scratch = slices.Grow(p.scratch[:0], size)[:size]
-	read := disk.File.ReadAt
 	if medium {
-		read = disk.ReadMedium
+		disk.Uncache(g.file, int64(from), int64(size))
 	}
-	n, _ := read(g.file, p.scratch, int64(from))
-	return p.scratch[:n]
+	return disk.ReadBulk(g.file, &p.scratch, int64(from), size)
 }
 
 // rescan believes only the real bytes of the file that now has a segment's name.

@@ -10,8 +10,8 @@ import (
 const (
 	maxSeats = 16
 
-	minWindow   = 4 // asks in flight
-	maxWindow   = 64
+	minWindow   = 4 // asks in flight, each of which counts once for every askHashes
+	maxWindow   = 128
 	minPatience = 8 // ticks before an ask is made again
 	maxAge      = 200
 	maxOutbox   = 4 * maxWindow
@@ -76,9 +76,12 @@ func (s *Shelf) serve(to int, m message, checksum sum.Hash) {
 	if len(s.repair.outbox) >= maxOutbox {
 		return
 	}
+	if s.holds(m.root) && (s.lentTicks == 0 || s.lent == m.root) {
+		s.lent, s.lentTicks = m.root, loanTicks
+	}
 	var here, lacking []sum.Hash
-	size := 0
-	for i := 0; i < len(m.hashes) && size <= s.slice/4; i++ {
+	size, most := 0, s.slice/4*min(max(len(m.hashes)/(2*askHashes), 1), 4)
+	for i := 0; i < len(m.hashes) && size <= most; i++ {
 		if e := s.pieces.find(m.hashes[i]); e != nil {
 			here, size = append(here, e.hash), size+e.span()
 		} else {
@@ -198,7 +201,8 @@ func (s *Shelf) ask() {
 func (s *Shelf) askOnce(c *checkpoint, queue *[]want) {
 	r := &s.repair
 	a := ask{root: c.root}
-	for limit := askHashes; len(*queue) > 0 && len(a.wants) < limit; *queue = (*queue)[1:] {
+	// A peer reads neighbors together, so on a fast link asks are long rather than many.
+	for limit := askHashes * min(max(r.window/8, 1), 8); len(*queue) > 0 && len(a.wants) < limit; *queue = (*queue)[1:] {
 		w := (*queue)[0]
 		// It may have come for another root. Looking is dear, so look first and last.
 		if (w.refused == 0 || r.reachable&^w.refused == 0) && s.arrived(c, w) {
@@ -250,7 +254,7 @@ func (r *repair) choose(seats uint16) int {
 func (r *repair) inFlight() (n int) {
 	for _, a := range r.asks {
 		if !a.late {
-			n++
+			n += min((len(a.wants)+askHashes-1)/askHashes, max(r.window/8, 1))
 		}
 	}
 	return n

@@ -12,10 +12,12 @@
 package shelf
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/store"
@@ -72,6 +74,8 @@ type Lack struct {
 	// Surviving is the bytes in the chunks that are here and can be proved
 	// against the root. It is exact when the root is stuck.
 	Surviving int64
+	// Explored says that it is known which chunks it has.
+	Explored bool
 }
 
 // Chunk is one that was fetched, and its slot in the checkpoint that it was fetched for.
@@ -101,6 +105,10 @@ type Shelf struct {
 	saved        sum.Hash // the last to be saved or salvaged: kept until Keep
 	salvaged     sum.Hash // has named it, or the next one begins
 	snapshot     *store.Snapshot
+	// lent is kept for a peer that is fetching it, until it has not been asked for
+	// in a while. There is room on the disk for only one.
+	lent      sum.Hash
+	lentTicks int
 
 	counters Counters
 	err      error
@@ -204,6 +212,9 @@ func (s *Shelf) Tick(reachable uint16) {
 	}
 	defer s.catch()
 	s.pieces.due = true
+	if s.lentTicks = min(s.lentTicks, loanTicks) - 1; s.lentTicks <= 0 || s.pieces.writeErr != nil || !s.holds(s.lent) {
+		s.lent, s.lentTicks = sum.Hash{}, 0
+	}
 	s.track()
 	s.tickUpkeep()
 	s.tickCheckpoints()
@@ -259,7 +270,7 @@ func (s *Shelf) Report() (r Report) {
 		if c := s.checkpoint(root); c != nil && !c.whole() {
 			refused, ok := c.verdict.read(root)
 			stuck := ok && s.repair.reachable&^refused == 0
-			r.Lacking = append(r.Lacking, Lack{root, stuck, refused, c.surviving})
+			r.Lacking = append(r.Lacking, Lack{root, stuck, refused, c.surviving, c.explored})
 		}
 	}
 	return r
@@ -269,15 +280,61 @@ func (s *Shelf) Report() (r Report) {
 // old, and for what is returned on failure. A piece that turns out to be rotten
 // makes the root not held. The Save in progress is given up if there is an old
 // store, whose memory it may be reading.
-func (s *Shelf) Load(root sum.Hash, old *store.Store, options store.Options) (*store.Store, error) {
+//
+// A load takes seconds, so it may run beside the shelf's other calls. It holds
+// their lock only while it reads.
+func (s *Shelf) Load(root sum.Hash, old *store.Store, options store.Options, lock sync.Locker) (*store.Store, error) {
+	locked := func(do func()) {
+		lock.Lock()
+		defer lock.Unlock()
+		do()
+	}
 	if old != nil {
-		s.abandonSave()
+		locked(s.abandonSave)
 	}
-	loaded, err := store.Load(options, root, old, s.source)
-	if errors.Is(err, store.ErrIncomplete) {
-		s.doubt(root)
-	}
+	var batch batch
+	loaded, err := store.Load(options, root, old, func(hashes []sum.Hash, found func(int, []byte)) {
+		for done := 0; done < len(hashes); done += batch.covers {
+			locked(func() { s.readBatch(hashes[done:], &batch) })
+			for _, piece := range batch.pieces {
+				found(done+piece.i, batch.data[piece.from:piece.to])
+			}
+		}
+	})
+	locked(func() {
+		if errors.Is(err, store.ErrIncomplete) {
+			s.doubt(root)
+		}
+		// If the shelf fell over, the disk is not to blame, and the old store may be.
+		err = cmp.Or(s.err, err)
+	})
 	return loaded, err
+}
+
+// batch is copies of the pieces that are here, of the first so many that were asked for.
+type batch struct {
+	covers int
+	pieces []struct{ i, from, to int }
+	data   []byte
+}
+
+func (s *Shelf) readBatch(hashes []sum.Hash, b *batch) {
+	b.covers, b.pieces, b.data = len(hashes), b.pieces[:0], b.data[:0]
+	if s.err != nil {
+		return
+	}
+	defer s.catch()
+	n, size := 0, 0
+	for ; n < len(hashes) && n < 8<<10 && size <= segmentSlices*s.slice; n++ {
+		if e := s.pieces.find(hashes[n]); e != nil {
+			size += e.size()
+		}
+	}
+	b.covers = max(n, 1)
+	s.source(hashes[:b.covers], func(i int, piece []byte) {
+		b.pieces = append(b.pieces, struct{ i, from, to int }{i, len(b.data), len(b.data) + len(piece)})
+		b.data = append(b.data, piece...)
+	})
 }
 
 // Salvage makes a whole checkpoint out of what is here of another, with the

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -338,7 +339,7 @@ func TestFetchedChunksSpareTheLoadItsReading(t *testing.T) {
 	for _, hash := range g.pieces(0, 0) {
 		g.rot(0, hash)
 	}
-	if loaded, err := g.shelves[0].Load(root, stash, small); err != nil || loaded.Root() != root {
+	if loaded, err := g.shelves[0].Load(root, stash, small, new(sync.Mutex)); err != nil || loaded.Root() != root {
 		t.Fatal(err)
 	}
 }
@@ -454,14 +455,14 @@ func TestLoadMeetsRotAndIsTriedAgain(t *testing.T) {
 	root, s := g.save(0, 1), g.shelves[0]
 	chunks := g.pieces(0, 0)
 	g.rot(0, chunks[5])
-	partial, err := s.Load(root, nil, small)
+	partial, err := s.Load(root, nil, small, new(sync.Mutex))
 	if !errors.Is(err, store.ErrIncomplete) || g.holds(0, root) || partial.Err() == nil {
 		t.Fatalf("Load: %v", err)
 	}
 	s.Want(roots(root))
 	g.untilHeld(root, 5, 0)
 	g.rot(0, chunks[6]) // is in memory by now
-	if loaded, err := s.Load(root, partial, small); err != nil || loaded.Root() != root {
+	if loaded, err := s.Load(root, partial, small, new(sync.Mutex)); err != nil || loaded.Root() != root {
 		t.Fatal(err)
 	}
 }
@@ -496,7 +497,7 @@ func FuzzOpen(f *testing.F) {
 		dir.Replace(segmentName(1), data)
 		s, _ := Open(dir, Options{})
 		for _, root := range s.Report().Held {
-			if loaded, err := s.Load(root, nil, small); err == nil && loaded.Root() != root {
+			if loaded, err := s.Load(root, nil, small, new(sync.Mutex)); err == nil && loaded.Root() != root {
 				t.Fatal("loaded another root")
 			}
 		}

@@ -17,6 +17,9 @@ type network struct {
 	// cut[from] is the seats that from cannot reach, and lag[from][to] a delay on top.
 	cut [core.MaxSeats]core.Seats
 	lag [core.MaxSeats][core.MaxSeats]time.Duration
+	// perByte is what a byte of pieces takes on a replica's link, which is busy until then.
+	perByte time.Duration
+	busy    [core.MaxSeats]time.Duration
 	// tamper, if set, sees each of the cores' messages, and returns another or nil.
 	tamper func(from, to *node, message core.Message) core.Message
 }
@@ -60,6 +63,10 @@ func (g *Group) transmit(p packet) {
 		delay := g.between(w.latency, 3*w.latency/2) + w.lag[p.from][p.to]
 		if g.chance(w.straggling) {
 			delay += g.between(0, pick(g, 20*time.Millisecond, 200*time.Millisecond, 3*time.Second))
+		}
+		if p.pieces && w.perByte > 0 {
+			w.busy[p.to] = max(w.busy[p.to], g.now) + w.perByte*time.Duration(len(p.bytes))
+			delay += w.busy[p.to] - g.now
 		}
 		g.schedule(delay, &action{packet: p})
 	}

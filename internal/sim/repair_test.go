@@ -40,6 +40,22 @@ func TestWritesOutliveDestroyedMinority(t *testing.T) {
 	})
 }
 
+func TestRefillEndsOnALinkSlowerThanTheStateChanges(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts := g.Fill()
+		g.KeepWriting()
+		g.Run(time.Second)
+		g.network.perByte = time.Second / (4 << 10)
+		cast := g.Cast()
+		g.Wipe(cast[1])
+		g.Demand(g.RunUntil(bound, func() bool { return cast[1].up() && cast[1].view().State == core.StateServing }), "it chases checkpoints")
+		g.StalledAtMost(100 * time.Millisecond)
+		g.ConvergesWithin(time.Second)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+	})
+}
+
 func TestForgedBallotOnFourMovesNobodyElse(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		put, cast := g.Put("feeder/7"), g.Cast()

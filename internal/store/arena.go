@@ -157,6 +157,9 @@ func (a *arena) forget() {
 // intact reports whether a block, which may be nonsense, holds bytes with this
 // hash in a slab that is fit to use again.
 func (a *arena) intact(b block, hash sum.Hash) bool {
+	if b.size == 0 {
+		return false
+	}
 	defer ignoreBounds()
 	_, slab, _ := a.locate(b)
 	_, size := classOf(int(b.size))
