@@ -60,6 +60,8 @@ type reset struct {
 	LostTo        uint64 `json:"lost_to"`
 	LostRanges    int    `json:"lost_ranges"`
 	LostLeases    bool   `json:"lost_leases"`
+	// Restored is the index of the backup, if a restore was completed.
+	Restored uint64 `json:"restored,omitempty"`
 }
 
 // Register adds the page, and GET /group for its data.
@@ -113,7 +115,13 @@ func (d *Dashboard) readResets(ctx context.Context) {
 	}
 	d.known, d.resets = epoch, nil
 	for _, r := range records {
-		d.resets = append(d.resets, reset{r.Epoch, r.Index, r.PreviousEpoch, r.PreviousIndex, r.Lossy, r.LostFrom, r.LostTo, len(r.LostKeys), r.LostLeases})
+		shown := reset{r.Epoch, r.Index, r.PreviousEpoch, r.PreviousIndex, r.Lossy, r.LostFrom, r.LostTo, len(r.LostKeys), r.LostLeases, 0}
+		if r.Restore.GetComplete() {
+			shown.Restored = r.Restore.Backup.GetIndex()
+		} else if r.Restore != nil {
+			shown.PreviousEpoch, shown.PreviousIndex = 0, 0
+		}
+		d.resets = append(d.resets, shown)
 	}
 }
 

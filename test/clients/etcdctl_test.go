@@ -5,6 +5,7 @@ package clients
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -32,6 +33,7 @@ func TestEtcdctl(t *testing.T) {
 			if strings.Count(status, "true") != 1 {
 				t.Errorf("not exactly one leader:\n%s", status)
 			}
+			e.snapshot()
 		})
 	}
 }
@@ -74,6 +76,15 @@ func (e etcdctl) leases() {
 	e.says(`attached keys\(\[controller/1\]\)`, "lease", "timetolive", "--keys", id)
 	e.says("revoked", "lease", "revoke", id)
 	e.says("^$", "get", "controller/1")
+}
+
+func (e etcdctl) snapshot() {
+	file := filepath.Join(e.t.TempDir(), "snapshot")
+	e.says("^OK$", "put", "feeder/7", "saved")
+	e.says("Snapshot saved", "snapshot", "save", file)
+	e.says("^OK$", "put", "feeder/7", "later")
+	run(e.t, keelhaul, "restore", file, "--replace")
+	e.says("^feeder/7\nsaved$", "get", "feeder/7")
 }
 
 // queue runs a command that prints a key when its turn comes, and holds on until it is interrupted.

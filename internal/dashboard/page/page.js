@@ -110,6 +110,7 @@ function card({ name, status: s }, head) {
 }
 
 function loss(r) {
+  if (r.restored) return `A backup of index ${r.restored} was restored. Whatever it lacks is gone.`;
   const from = r.previous_index > 1 ? `It went on from index ${r.previous_index} of epoch ${r.previous_epoch}.` : "";
   if (!r.lossy) return `Nothing was lost. ${from}`;
   return [from ? `${from} Writes confirmed after that, if any, are lost.` : "Anything written before it may be lost.",
