@@ -28,6 +28,8 @@ type call struct {
 	attempts []*attempt
 	retryAt  time.Time
 	failures int
+	// refused is whether a busy replica has refused it.
+	refused bool
 	// trouble is why the last attempt failed.
 	trouble error
 
@@ -51,7 +53,7 @@ type attempt struct {
 // callTable holds the calls in flight, oldest first, and their attempts.
 type callTable struct {
 	oldest, newest *call
-	count          int
+	count, refused int
 	attempts       map[uint64]*attempt
 	lastID         uint64
 	// ended calls wait here for the client's mutex to be released.
@@ -83,6 +85,16 @@ func (t *callTable) remove(call *call) {
 	}
 	call.older = nil
 	t.count--
+	if call.refused {
+		t.refused--
+	}
+}
+
+func (t *callTable) markRefused(call *call) {
+	if !call.refused {
+		call.refused = true
+		t.refused++
+	}
 }
 
 func (t *callTable) newAttempt(call *call, connection *connection, now time.Time) *attempt {

@@ -20,6 +20,9 @@ const (
 	maxAttempts = 16
 	// A busy replica's refusal counts as this many failures: a pause of 8 ms.
 	busyFailures = 4
+	// While so many calls that were refused for that reason are still being tried,
+	// new ones fail at once. They would only make a backlog that outlasts the overload.
+	maxRefused = 1024
 )
 
 var errDamagedReply = errors.New("the reply was damaged on its way")
@@ -44,7 +47,8 @@ func (c *Client) begin(ctx context.Context, request *pb.Request, done func(*pb.R
 		c.finish(call, nil, fmt.Errorf("%w: an Op is empty, or a transaction holds one on a lease", pb.Error_ERROR_MALFORMED))
 	case tooLarge:
 		c.finish(call, nil, ErrTooLarge)
-	case c.calls.count > c.config.MaxInFlight+c.session.callsInFlight():
+	case c.calls.count > c.config.MaxInFlight+c.session.callsInFlight(),
+		c.calls.refused >= maxRefused && request.GetLeaseRenew() == nil:
 		c.finish(call, nil, ErrBusy)
 	default:
 		call.floor = c.witness.newest
@@ -144,6 +148,7 @@ func (c *Client) failed(a *attempt, reply *pb.Reply, now time.Time) {
 	}
 	// If one replica is busy the others probably are, and a new connection would
 	// only add to their work. So wait, and move only if that does not help.
+	c.calls.markRefused(a.call)
 	a.call.failures = max(a.call.failures, busyFailures)
 	if a.call.failures >= busyFailures+3 && now.Sub(a.connection.answered) > c.hedge.patience(now) {
 		c.replicas.demote(a.connection.replica, now)

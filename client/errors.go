@@ -28,8 +28,10 @@ var (
 	// ErrUnavailable means that a call ended unanswered and changed nothing. It
 	// comes with the reason why the call ended, such as its context's error.
 	ErrUnavailable = errors.New("keelhaul: no answer from the group")
-	ErrBusy        = errors.New("keelhaul: too many calls in flight")
-	ErrClosed      = errors.New("keelhaul: client is closed")
+	// ErrBusy means that a call was not sent: the client has [Config.MaxInFlight]
+	// calls, or a thousand that an overloaded group has refused.
+	ErrBusy   = errors.New("keelhaul: too many calls in flight")
+	ErrClosed = errors.New("keelhaul: client is closed")
 
 	// ErrLeaseLapsed means that a lease has ended, or may have by now.
 	ErrLeaseLapsed = errors.New("keelhaul: lease may have lapsed")

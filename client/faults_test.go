@@ -313,3 +313,20 @@ func TestARollbackIsNeverReturnedAndItsProofIsPresented(t *testing.T) {
 	past.NewEpoch(true)
 	wantValue(t, c, "k", "old")
 }
+
+func TestAnOverloadRefusesNewCallsAndKeepsOldOnes(t *testing.T) {
+	g := startGroup(t, 1)
+	c := connect(t, g, neverHedge)
+	lease := do(t, c, GrantLease(time.Minute)).Lease
+	g.Set(faults{Refuse: 1})
+	old := start(t.Context(), c, Add("n", 1), maxRefused)
+	eventually(t, "a call fails at once", func() bool {
+		_, err := c.Get(briefly(t), "n")
+		return errors.Is(err, ErrBusy)
+	})
+	renewal := start(t.Context(), c, RenewLease(lease), 1)
+	g.Set(faults{})
+	succeed(t, old)
+	succeed(t, renewal)
+	wantValue(t, c, "n", fmt.Sprint(maxRefused))
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/tap"
 
 	"github.com/keelhaul/keelhaul/internal/backend"
 	"github.com/keelhaul/keelhaul/internal/codec"
@@ -36,6 +38,8 @@ const (
 // Config is what a Port needs.
 type Config struct {
 	Backend backend.Backend
+	// Shed, if set, reports whether the backend is so full that a call should be refused.
+	Shed func() bool
 	// Hub serves the watches. It stays the caller's to close.
 	Hub *watch.Hub
 	// Gate admits the clients, and the port runs it. Without one they all have all rights.
@@ -70,7 +74,7 @@ func NewPort(config Config) *Port {
 		p.tls.NextProtos = []string{"http/1.1", "h2"}
 	}
 	s := newService(config.Backend, config.Hub)
-	p.grpc = grpc.NewServer(p.options()...)
+	p.grpc = grpc.NewServer(append(p.options(), shedding(config.Shed))...)
 	pb.RegisterKVServer(p.grpc, s)
 	pb.RegisterWatchServer(p.grpc, s)
 	pb.RegisterLeaseServer(p.grpc, s)
@@ -95,8 +99,8 @@ func (p *Port) options() []grpc.ServerOption {
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(meteredCodec{codec.Codec{Share: true}}),
 		// Workers keep their grown stacks; when all are busy, calls get new goroutines.
-		// A stream holds its worker for life, and a replica has some 2,200 of renewals.
-		grpc.NumStreamWorkers(4096),
+		// A stream holds its worker for life, but each idle one costs every collection.
+		grpc.NumStreamWorkers(1024),
 		// Static windows spare each connection the pings that estimate its bandwidth.
 		grpc.StaticStreamWindowSize(256 << 10),
 		grpc.StaticConnWindowSize(4 << 20),
@@ -114,6 +118,18 @@ func (p *Port) options() []grpc.ServerOption {
 		options = append(options, grpc.Creds(handshaken{}), grpc.ReadBufferSize(2<<10))
 	}
 	return options
+}
+
+// shedding refuses calls in an overload as soon as their headers have come, with no
+// goroutine and no decoding. Calls that show or end something go on being served.
+func shedding(shed func() bool) grpc.ServerOption {
+	return grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
+		addsWork := strings.HasPrefix(call.FullMethodName, "/etcdserverpb.KV/") || call.FullMethodName == pb.Lease_LeaseGrant_FullMethodName
+		if addsWork && shed != nil && shed() {
+			return ctx, errNotExecuted
+		}
+		return ctx, nil
+	})
 }
 
 // Serve takes over the listener, and may be called once. It returns nil after

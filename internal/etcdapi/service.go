@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -133,7 +134,8 @@ func (s *service) ask(ctx context.Context, request *v1.Request) (*v1.Response, e
 	// could walk away sooner could pile up work beyond its connection's limit.
 	// Nor does it keep the request, which decoded can be eighty times its size.
 	readOnly, isTxn := kv.ReadOnly(request), request.GetTxn() != nil
-	c := s.start(gate.From(ctx), backend.Request{Sealed: v1.SealRequest(request), ReadOnly: readOnly})
+	admitted := grpc.ServerTransportStreamFromContext(ctx) != nil // by shedding
+	c := s.start(gate.From(ctx), backend.Request{Sealed: v1.SealRequest(request), ReadOnly: readOnly, Admitted: admitted})
 	if <-c.done; c.held > 0 {
 		gate.ReleaseWithCall(ctx, c.held)
 	}

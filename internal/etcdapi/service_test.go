@@ -16,6 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	"github.com/keelhaul/keelhaul/internal/backend"
@@ -261,5 +262,26 @@ func TestTheRestIsUnimplemented(t *testing.T) {
 		if status.Code(err) != codes.Unimplemented {
 			t.Error(err)
 		}
+	}
+}
+
+func TestOverloadShedsCallsButNotRenewals(t *testing.T) {
+	var full atomic.Bool
+	conn := dial(t, serve(t, Config{Backend: newBackend(t), Shed: full.Load}), insecure.NewCredentials())
+	keys, leases, ctx := pb.NewKVClient(conn), pb.NewLeaseClient(conn), t.Context()
+	must(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: 1, TTL: 60}))
+
+	full.Store(true)
+	if _, err := keys.Put(ctx, &pb.PutRequest{Key: []byte("a"), Value: make([]byte, 1<<20)}); !errors.Is(err, errNotExecuted) {
+		t.Errorf("a put ended with %v", err)
+	}
+	renewals := must(leases.LeaseKeepAlive(ctx))
+	if err := renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}); err != nil || must(renewals.Recv()).TTL != 60 {
+		t.Errorf("the lease was not renewed: %v", err)
+	}
+
+	full.Store(false)
+	if got := must(keys.Range(ctx, &pb.RangeRequest{Key: []byte("a")})); got.Count != 0 {
+		t.Errorf("the put that was refused left %v", got)
 	}
 }

@@ -24,6 +24,7 @@ const (
 	requestSession     = 1
 	requestRange       = 2
 	requestTxn         = 6
+	requestLeaseRenew  = 7
 	requestTimeToLive  = 10
 	requestLeaseList   = 11
 	requestHistory     = 12
@@ -54,13 +55,13 @@ func inspect(sealed []byte) (backend.Request, pb.Error) {
 	if s.code == pb.Error_ERROR_NONE && s.ops != 1 {
 		s.code = pb.Error_ERROR_MALFORMED
 	}
-	return backend.Request{Sealed: sealed, ReadOnly: !s.writes}, s.code
+	return backend.Request{Sealed: sealed, ReadOnly: !s.writes, Admitted: s.renews}, s.code
 }
 
 type skim struct {
-	ops, parts int
-	writes     bool
-	code       pb.Error
+	ops, parts     int
+	writes, renews bool
+	code           pb.Error
 }
 
 func (s *skim) request(message []byte) {
@@ -69,6 +70,8 @@ func (s *skim) request(message []byte) {
 		case requestSession:
 			return
 		case requestRange, requestTimeToLive, requestLeaseList, requestHistory, requestStatus, requestHash, requestEpochs, requestBackup:
+		case requestLeaseRenew:
+			s.writes, s.renews = true, true
 		case requestRestore:
 			s.writes = true
 		case requestTxn:

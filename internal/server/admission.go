@@ -31,15 +31,16 @@ func (a *admission) observe(requests int, wait time.Duration) {
 }
 
 // review ends a period. It lets in what can be served within the standing wait
-// if there is a queue, and otherwise more and more.
-func (a *admission) review(now time.Time) {
+// if there is a queue, and otherwise more and more. The first cut is gentle,
+// since the queue may be what a stall has left.
+func (a *admission) review(now time.Time, waiting int) {
 	period := now.Sub(a.since).Abs()
 	if period < standing {
 		return
 	}
 	limit := a.limit() * 5 / 4
 	if a.answered > 0 && a.quickest > standing {
-		limit = max(int(int64(a.answered)*int64(standing)/int64(period)), a.limit()/2)
+		limit = max(int(int64(a.answered)*int64(standing)/int64(period)), min(a.limit()/2, waiting*5/4))
 	}
 	*a = admission{cut: mostRequests - limit, since: now}
 }

@@ -101,7 +101,7 @@ func (f *front) enqueue(request backend.Request, done func(backend.Reply, error)
 	switch {
 	case f.closed:
 		return false, errStopping
-	case f.requests >= f.admission.limit() || f.bytes >= mostBytes:
+	case f.requests >= mostRequests || f.bytes >= mostBytes || !request.Admitted && f.requests >= f.admission.limit():
 		return false, errOverloaded
 	}
 	q := &f.queues[0]
@@ -122,6 +122,17 @@ func (f *front) interval(gathered bool) time.Duration {
 		return roundInterval
 	}
 	return min(max(time.Duration(f.latency.Load())/8, leastInterval), mostInterval)
+}
+
+// shed reports whether a request should be refused unread, and counts it if so.
+func (f *front) shed() bool {
+	f.mu.Lock()
+	full := f.requests >= f.admission.limit()
+	f.mu.Unlock()
+	if full {
+		f.server.metrics.refused.Inc()
+	}
+	return full
 }
 
 // cut adds a batch of writes and one of reads to the core's mail, and reports
@@ -220,7 +231,7 @@ func (f *front) expire(now time.Time) {
 	var late []core.Nonce
 	var stale []call
 	f.mu.Lock()
-	f.admission.review(now)
+	f.admission.review(now, f.requests)
 	// The totals are worked out afresh, so that a bit that flips in one cannot
 	// refuse requests for ever.
 	f.requests, f.bytes = 0, 0

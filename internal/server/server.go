@@ -108,7 +108,9 @@ func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) err
 	defer s.network.Close()
 
 	hub := watch.NewHub(s.front)
-	port := etcdapi.NewPort(etcdapi.Config{Backend: s.front, Hub: hub, Gate: s.gate, TLS: c.ServerTLS(), Register: nativeapi.New(s.front, hub).Register})
+	port := etcdapi.NewPort(etcdapi.Config{
+		Backend: s.front, Shed: s.front.shed, Hub: hub, Gate: s.gate, TLS: c.ServerTLS(), Register: nativeapi.New(s.front, hub).Register,
+	})
 
 	s.story.tell(time.Now(), kindStarted, "", "clients", c.Listen.Client, "peers", c.Listen.Peer, "http", c.Listen.HTTP)
 	ctx, stop := context.WithCancelCause(ctx)

@@ -1,0 +1,59 @@
+package server
+
+import (
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/core"
+)
+
+// offer runs a queue that serves ten requests a millisecond, and returns how many
+// it refused, and the wait at the end.
+func offer(a *admission, now *time.Time, waiting *int, perMilli int, length time.Duration) (refused int, wait time.Duration) {
+	const served = 10
+	for end := now.Add(length); now.Before(end); *now = now.Add(time.Millisecond) {
+		taken := min(perMilli, max(a.limit()-*waiting, 0))
+		refused, *waiting = refused+perMilli-taken, *waiting+taken
+		wait = time.Duration(*waiting) * time.Millisecond / served
+		a.observe(min(*waiting, served), wait)
+		*waiting -= min(*waiting, served)
+		a.review(*now, *waiting)
+	}
+	return refused, wait
+}
+
+func TestAdmissionTakesABurstAndRefusesAnOverload(t *testing.T) {
+	for _, cut := range []int{0, math.MaxInt, math.MinInt} {
+		a, now, waiting := admission{cut: cut}, time.Now(), 0
+		offer(&a, &now, &waiting, 5, 5*time.Second)
+		if refused, _ := offer(&a, &now, &waiting, 25, 100*time.Millisecond); refused > 0 {
+			t.Errorf("%d of a burst were refused", refused)
+		}
+		offer(&a, &now, &waiting, 5, time.Second)
+		if refused, wait := offer(&a, &now, &waiting, 20, time.Second); refused == 0 || wait > 2*standing {
+			t.Errorf("after a second of overload %d were refused, and the rest wait %v", refused, wait)
+		}
+		if _, wait := offer(&a, &now, &waiting, 5, time.Second); wait > time.Millisecond {
+			t.Errorf("a second after the overload requests wait %v", wait)
+		}
+	}
+}
+
+func TestOverloadSparesWhatWasAdmitted(t *testing.T) {
+	s := &server{config: newGroup(t, 3)[0].Config}
+	s.view.Store(&core.View{State: core.StateServing})
+	f := newFront(s)
+	f.admission.cut = mostRequests
+	for admitted, want := range []int{leastRequests, mostRequests} {
+		var err error
+		for err == nil {
+			_, err = f.enqueue(backend.Request{Admitted: admitted == 1}, nil)
+		}
+		if f.requests != want || !errors.Is(err, errOverloaded) {
+			t.Errorf("took %d requests, want %d: %v", f.requests, want, err)
+		}
+	}
+}
