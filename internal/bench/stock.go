@@ -36,6 +36,10 @@ func newPool(c config, endpoints []string, secure *tls.Config) *pool {
 	for i := range c.connections() {
 		p.connections = append(p.connections, &connection{Conn: lean.New(endpoints[(i+c.Shard-1)%len(endpoints)], secure)})
 	}
+	// They all connect together, as controllers do when their network returns.
+	for _, c := range p.connections {
+		c.Dial()
+	}
 	for controller := range p.homes {
 		p.homes[controller].Store(int32(controller % len(p.connections)))
 	}

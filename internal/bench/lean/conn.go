@@ -46,6 +46,9 @@ func (c *Conn) current() *link {
 	return c.link
 }
 
+// Dial starts to connect, unless that has been done.
+func (c *Conn) Dial() { c.current() }
+
 // Down reports whether a call would fail at once.
 func (c *Conn) Down() bool { return c.current().brokenFor() > 0 }
 
