@@ -316,6 +316,7 @@ func (s *Status) code(c *coder) {
 	number(c, &s.Asked)
 	number(c, &s.Rivals)
 	number(c, &s.Clock)
+	number(c, &s.Size)
 	for _, part := range []statement{
 		&s.Promised, &s.Canvass, &s.Saved, &s.Promise, &s.Head, &s.Tip, &s.Best, &s.Reach, &s.Seal, &s.Ahead, &s.Holding,
 	} {

@@ -71,6 +71,8 @@ type Status struct {
 	Holding Signature
 	// Stalled is set while its disk takes no writes. It only explains an outage.
 	Stalled bool
+	// Size is that of its state, if loaded. It only lets others get memory ready.
+	Size uint64
 }
 
 // Stance is the part of a status whose change is news.
@@ -173,7 +175,7 @@ func (r *Replica) pulse(ticked bool) {
 		status = &Status{
 			Stance: stance, Clock: r.clock, Promise: mark.Promise, Head: mark.Head.Point(),
 			Tip: *r.log.tip(), Best: *r.best(), Reach: r.reach(), Seal: mark.Seal, Ahead: r.seals.ahead,
-			Holding: r.config.Notary.sign(forCheckpoint, &stance.Saved), Stalled: r.stalled(),
+			Holding: r.config.Notary.sign(forCheckpoint, &stance.Saved), Stalled: r.stalled(), Size: r.machine.Size,
 		}
 		me.status = *status
 	}

@@ -48,8 +48,8 @@ type View struct {
 	// have come since the last was ordered.
 	Log     int
 	Backlog float64
-	// Size is the bytes in its state.
-	Size uint64
+	// Size is the bytes in its state, and OthersSize the least that another has loaded.
+	Size, OthersSize uint64
 }
 
 // accepting reports whether a request would be answered as soon as the group can.
@@ -69,6 +69,11 @@ func (r *Replica) View() View {
 	v.Gathered, v.Tip, v.Committed = r.carried() > 0, r.log.tip().Position, r.committed().Position
 	for _, last := range r.log.tip().Lanes {
 		v.Ordered += last
+	}
+	for seat := range r.others(r.present()) {
+		if size := r.peers[seat].status.Size; size != 0 && (v.OthersSize == 0 || size < v.OthersSize) {
+			v.OthersSize = size
+		}
 	}
 	v.Stalled = r.present() & r.where(func(_ Seat, p *peer) bool { return p.status.Stalled })
 	ahead := r.where(func(_ Seat, p *peer) bool {

@@ -261,6 +261,17 @@ func ReadMedium(file File, p []byte, offset int64) (int, error) {
 	return file.ReadAt(p, offset)
 }
 
+// bulk is the size from which a read keeps a device busy by itself.
+const bulk = 128 << 10
+
+// Expect says that a range will soon be given to ReadBulk. Small ones are asked
+// of the device at once, so that it can work on many together.
+func Expect(file File, offset int64, size int) {
+	if real, ok := underlying(file); ok && size > 0 && size < bulk {
+		readAhead(real.file, offset, int64(size))
+	}
+}
+
 // ReadBulk returns as much of a range as there is, in the scratch buffer. What is
 // not in the page cache is read past it: to fill a cache with gigabytes that are
 // read once costs more than reading them, and takes the memory from somebody.
@@ -271,7 +282,7 @@ func ReadBulk(file File, scratch *[]byte, offset int64, size int) []byte {
 		*scratch = Aligned(whole + whole/4)
 	}
 	data := (*scratch)[:whole]
-	if real, ok := underlying(file); ok && size > 0 && !resident(real.file, offset, int64(size)) {
+	if real, ok := underlying(file); ok && size >= bulk && !resident(real.file, offset, int64(size)) {
 		if direct := reopenDirect(real.file, real.identity); direct != nil {
 			defer direct.Close()
 			if n, _ := direct.ReadAt(data, offset-int64(skip)); n >= skip+size {

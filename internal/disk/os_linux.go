@@ -38,6 +38,10 @@ func evict(file *os.File, offset, length int64) {
 	_ = unix.Fadvise(int(file.Fd()), start, offset-start+length+Block-1, unix.FADV_DONTNEED)
 }
 
+func readAhead(file *os.File, offset, length int64) {
+	_ = unix.Fadvise(int(file.Fd()), offset, length, unix.FADV_WILLNEED) // only advice
+}
+
 // changeTime is the one time of a file that its writer cannot set back.
 func changeTime(file *os.File) int64 {
 	var stat unix.Stat_t

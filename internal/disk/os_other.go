@@ -13,6 +13,8 @@ func syncData(file *os.File) error { return file.Sync() }
 
 func evict(*os.File, int64, int64) {}
 
+func readAhead(*os.File, int64, int64) {}
+
 func changeTime(file *os.File) int64 {
 	info, err := file.Stat()
 	if err != nil {

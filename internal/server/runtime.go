@@ -1,15 +1,19 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	gometrics "runtime/metrics"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/store"
 )
 
 // shareCores takes fewer processors when several replicas are on one machine.
@@ -28,6 +32,29 @@ func shareCores(c *config.Config) {
 	if neighbours > 1 && os.Getenv("GOMAXPROCS") == "" {
 		cores := runtime.GOMAXPROCS(0)
 		runtime.GOMAXPROCS(min(cores, max(3, cores/neighbours)))
+	}
+}
+
+// reserveMemory gets memory ready for the store. While there is no state, that
+// is as much as the others have, or else half of what the checkpoints take.
+func (s *server) reserveMemory(ctx context.Context) {
+	var onDisk uint64
+	files, _ := os.ReadDir(filepath.Join(s.config.DataDir, CheckpointDirectory))
+	for _, file := range files {
+		if info, err := file.Info(); err == nil {
+			onDisk += uint64(info.Size())
+		}
+	}
+	ticker := time.NewTicker(core.TickInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		var expected uint64
+		if view := s.view.Load(); view.Size == 0 {
+			expected = min(cmp.Or(view.OthersSize, onDisk/2), uint64(s.config.Quota))
+		}
+		if !store.Reserve(expected) {
+			<-ticker.C
+		}
 	}
 }
 

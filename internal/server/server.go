@@ -121,6 +121,7 @@ func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) err
 	running.Go(func() { s.runKeeper(ctx) })
 	running.Go(func() { s.runFront(ctx) })
 	running.Go(func() { s.paceCollector(ctx) })
+	running.Go(func() { s.reserveMemory(ctx) })
 	running.Go(func() { stop(s.probe(ctx, clients.Addr(), web.Addr())) })
 	running.Go(func() { stop(fmt.Errorf("client port closed: %w", errors.Join(port.Serve(clients), net.ErrClosed))) })
 	running.Go(func() { stop(fmt.Errorf("HTTP port closed: %w", s.serveSite(ctx, web))) })

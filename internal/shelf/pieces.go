@@ -16,8 +16,8 @@ const (
 
 	mostWorkers = 7
 
-	maxRun = 1 << 20  // bytes in one read, unless one piece is bigger
-	maxGap = 32 << 10 // unwanted bytes that cost less than a second read
+	maxRun = 1 << 20 // bytes in one read, unless one piece is bigger
+	maxGap = 8 << 10 // unwanted bytes that cost less than a second read
 )
 
 // pieces is a set of pieces on disk. It knows nothing of checkpoints but the
@@ -184,22 +184,29 @@ func (p *pieces) readOnce(hashes []sum.Hash, wanted []int, found func(int, []byt
 	slices.SortFunc(items, func(a, b item) int {
 		return cmp.Compare(uint64(a.segment)<<32|uint64(a.offset), uint64(b.segment)<<32|uint64(b.offset))
 	})
-	var suspects []uint32
+	var runs [][]item
 	for len(items) > 0 {
 		first, n := items[0], 1
 		for n < len(items) && items[n].segment == first.segment &&
 			int64(items[n].offset) <= items[n-1].end()+maxGap && items[n].end() <= int64(first.offset)+maxRun {
 			n++
 		}
-		data := p.bytes(first.segment, first.offset, items[n-1].end(), false)
-		for _, it := range items[:n] {
+		if g := p.segment(first.segment); g != nil {
+			disk.Expect(g.file, int64(first.offset), int(items[n-1].end())-int(first.offset))
+		}
+		runs, items = append(runs, items[:n]), items[n:]
+	}
+	var suspects []uint32
+	for _, run := range runs {
+		first := run[0]
+		data := p.bytes(first.segment, first.offset, run[len(run)-1].end(), false)
+		for _, it := range run {
 			if piece := it.in(data, first.offset); piece != nil {
 				found(it.i, piece)
 			} else {
 				failed, suspects = append(failed, it.i), append(suspects, it.segment)
 			}
 		}
-		items = items[n:]
 	}
 	for _, number := range slices.Compact(suspects) {
 		p.rescan(number)

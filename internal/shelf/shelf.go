@@ -30,6 +30,10 @@ const (
 	MaxWanted = 8
 )
 
+// foundRoots is how many checkpoints Open looks at: the base, the next, and one
+// that was being written. Each takes a walk, and any other is found when it is named.
+const foundRoots = 3
+
 // ErrConfused means that the shelf's own memory is damaged. Close it and open it again.
 var ErrConfused = errors.New("shelf's bookkeeping is corrupt")
 
@@ -130,7 +134,7 @@ func Open(dir disk.Dir, options Options) (*Shelf, error) {
 	}
 	// The tables vouch for files that anybody may have written to meanwhile.
 	s.upkeep.hurry = len(s.pieces.segments)
-	s.kept = s.pieces.newestRoots(MaxKept / 2)
+	s.kept = s.pieces.newestRoots(foundRoots)
 	s.track()
 	for s.walk() {
 	}

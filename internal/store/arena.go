@@ -104,7 +104,13 @@ func (a *arena) put(data []byte) block {
 	default:
 		a.trim()
 		// A class that may never fill its first slab should not pay for all of it.
-		s.data, s.mapped = mapMemory(slabSize, b.number >= per)
+		huge := b.number >= per
+		if huge {
+			s.data, s.mapped = reserved(), true
+		}
+		if s.data == nil {
+			s.data, s.mapped = mapMemory(slabSize, huge)
+		}
 	}
 	copy(a.bytes(b), data)
 	return b
