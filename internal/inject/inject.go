@@ -75,6 +75,7 @@ var faults = []fault{
 	{"forge-tail", "lengthen a stopped replica's log with well-chained entries that no leader made", inLog(onMark(forgeTail))},
 	{"forge-mark", "nonsense ballots and positions in a stopped replica's mark, which it has signed", inLog(onMark(forgeMark))},
 	{"overflow", "a ballot near 2^64 in a stopped replica's mark, certified by the whole group", inLog(onMark(overflow))},
+	{"overflow-seal", "show a running replica an index near 2^64, sealed by the whole group", overflowSeal},
 }
 
 type job struct {

@@ -36,6 +36,7 @@ var scenarios = []scenario{
 	{name: "minority-everything", about: "each kind of corruption in turn on the largest minority, with the leader", play: minorityEverything},
 	{name: "counters", about: "counters near 2^64 in followers do not delay the replacing of a paused leader", play: counters},
 	{name: "overflow-everywhere", about: "all restart with a certified ballot near 2^64: one reset, and the data is kept", play: overflowEverywhere},
+	{name: "overflow-live", about: "all are shown a sealed index near 2^64 as they run: one reset, and writes stall under a second", play: overflowLive},
 	{name: "split-digests", about: "every replica holds a different wrong record: at most one reset", play: splitDigests},
 	{name: "rot-everywhere", about: "different parts of all replicas' data rot: nothing lost, same epoch", play: rotEverywhere},
 	{name: "five-destroyed", about: "the smallest majority restarts on random bytes: one reset, and what survived is kept", play: destroyed(func(r *run) int { return r.minority() + 1 })},
@@ -142,6 +143,11 @@ func counters(r *run) {
 func overflowEverywhere(r *run) {
 	r.record.Expect.NewEpochs, r.record.Expect.Salvage = new(1), true
 	r.landed(r.corruptCold(inject.Order{Fault: "overflow"}, r.seats(r.random)...))
+}
+
+func overflowLive(r *run) {
+	r.record.Expect.NewEpochs, r.record.Expect.Salvage, r.record.Expect.Stall = new(1), true, time.Second
+	r.landed(r.corrupt(inject.Order{Fault: "overflow-seal"}, r.seats(r.random)...))
 }
 
 func splitDigests(r *run) {

@@ -1,0 +1,54 @@
+package inject
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/core"
+)
+
+// overflowSeal is overflow for a replica that runs, and whose data is whole: it is
+// shown that the group once sealed an index near 2^64, far beyond its log.
+func overflowSeal(j *job) error {
+	connection, err := grpc.NewClient(j.Replicas[j.Seat].Client, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	service := pb.NewKeelhaulClient(connection)
+
+	seal, err := latestSeal(ctx, service)
+	if err != nil {
+		return fmt.Errorf("%w: it gives no seal to a plain-text client: %w", ErrNoTarget, err)
+	}
+	seal.Position, seal.Index = seal.Position+1<<40, j.nearMaximum()
+	for seat := range j.Replicas {
+		j.notary(seat).Confirm(&seal)
+	}
+	j.say("it is shown a seal on index %d of epoch %d", seal.Index, seal.Epoch)
+	_, err = service.Present(ctx, &pb.PresentRequest{Seal: core.Encode(nil, &seal)})
+	return err
+}
+
+func latestSeal(ctx context.Context, service pb.KeelhaulClient) (seal core.Seal, err error) {
+	stream, err := service.Stream(ctx)
+	if err != nil {
+		return seal, err
+	}
+	read := pb.SealRequest(&pb.Request{Op: &pb.Request_Range{Range: &pb.RangeRequest{Key: []byte("any")}}})
+	if err := stream.Send(&pb.Calls{Calls: []*pb.Call{{Id: 1, Sealed: read}}}); err != nil {
+		return seal, err
+	}
+	replies, err := stream.Recv()
+	if err != nil {
+		return seal, err
+	}
+	return seal, core.Decode(replies.Seal, &seal)
+}
