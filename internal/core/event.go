@@ -23,8 +23,9 @@ type (
 	Tick struct{ Clock Time }
 
 	// Hush asks that a step without a tick send no pulse and no entry, because
-	// another will soon follow. A message costs far more than a byte in one.
-	Hush struct{}
+	// another will soon follow. A message costs far more than a byte in one, and an
+	// entry costs every replica a write. With Pulses it holds back entries alone.
+	Hush struct{ Pulses bool }
 
 	// Carry says each tick up to what size a leader should pass batches on for the
 	// others. With zero it is no hub. Any value is safe.

@@ -47,14 +47,14 @@ func (r *Replica) forget() {
 // and appends the effects to out. Several events to a step cost less than one.
 func (r *Replica) Step(out []Effect, events ...Event) []Effect {
 	r.out = out
-	ticked, hushed := false, false
+	ticked, hushed, quiet := false, false, false
 	for _, event := range events {
 		switch event := event.(type) {
 		case Tick:
 			r.onTick(event.Clock)
 			ticked = true
 		case Hush:
-			hushed = true
+			hushed, quiet = true, !event.Pulses
 		case Carry:
 			r.peers[r.self()].carries = event.Bytes
 		case Received:
@@ -75,12 +75,11 @@ func (r *Replica) Step(out []Effect, events ...Event) []Effect {
 			r.onShelved(event)
 		}
 	}
-	speak := ticked || !hushed
 	if r.disk.recovered() {
 		r.catchUp(ticked)
 		r.campaign(ticked)
 		r.count()
-		if speak {
+		if ticked || !hushed {
 			r.propose(ticked)
 		}
 		r.write(ticked)
@@ -89,7 +88,7 @@ func (r *Replica) Step(out []Effect, events ...Event) []Effect {
 		r.passBarrier()
 		r.release()
 	}
-	if speak {
+	if ticked || !quiet {
 		r.pulse(ticked)
 	}
 	out, r.out = r.out, nil

@@ -27,8 +27,8 @@ type View struct {
 	Durable bool
 	// Gathered is set while it is a hub or has one.
 	Gathered bool
-	// Tip and Committed are positions, and Ordered counts the batches in its log.
-	Tip, Committed, Ordered uint64
+	// Tip, Stored and Committed are positions, and Ordered counts the batches in its log.
+	Tip, Stored, Committed, Ordered uint64
 	// Leader is zero unless a leader has committed in its ballot.
 	Leader Ballot
 	// Applied is what its state machine has got to, and Confirmed the part of
@@ -67,6 +67,7 @@ func (r *Replica) View() View {
 		Log:     len(r.log.chain) + len(r.log.strays), Backlog: float64(r.log.tip().Weight) / float64(r.saveBytes()),
 	}
 	v.Gathered, v.Tip, v.Committed = r.carried() > 0, r.log.tip().Position, r.committed().Position
+	v.Stored = r.peers[r.self()].word.Head.Position
 	for _, last := range r.log.tip().Lanes {
 		v.Ordered += last
 	}

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -110,11 +109,6 @@ func (s *server) runActor(ctx context.Context, actor replica.Address) {
 	}
 }
 
-func isWritten(mail any) bool {
-	_, is := mail.(core.Written)
-	return is
-}
-
 func (s *server) runCore(ctx context.Context, progress func(needs uint64)) error {
 	pacemaker, alarm := newPacemaker(), time.NewTimer(0)
 	defer pacemaker.Stop()
@@ -130,25 +124,26 @@ func (s *server) runCore(ctx context.Context, progress func(needs uint64)) error
 		}
 		now, before := time.Now(), view
 		step := func(mail []any) {
-			if s.replica.Handle(replica.Core, mail, post); out.flush() {
-				pace.spoke = now
-			}
+			s.replica.Handle(replica.Core, mail, post)
 			view = s.replica.View()
-			pace.observe(&view, now)
+			pace.observe(&view, out.flush(), now)
 		}
-		interval, written := s.front.interval(view.Gathered), slices.ContainsFunc(mail, isWritten)
+		interval := s.front.interval(view.Gathered)
 		if ticked {
-			mail = append(mail, pace.review(&view, now))
-		} else if len(mail) > 0 && (view.Gathered || pace.wait(&view, interval, written, now) > 0) {
+			mail = append(mail, pace.review(&view))
+		} else if len(mail) > 0 && (view.Gathered || pace.wait(&view, interval, now) > 0) {
 			step(append(mail, core.Hush{}))
 			clear(mail)
 			mail = mail[:0]
 		}
-		if wait := pace.wait(&view, interval, written, now); wait > 0 && !ticked {
+		if wait := pace.wait(&view, interval, now); wait > 0 && !ticked {
 			alarm.Reset(wait)
 		} else {
+			if pace.early(&view, interval, now) {
+				mail = append(mail, core.Hush{Pulses: true})
+			}
 			var more bool
-			if mail, more = s.front.cut(mail, &view, now); more {
+			if mail, more = s.front.cut(mail, &view, now); more || view.Gathered {
 				alarm.Reset(interval)
 			}
 			step(mail)

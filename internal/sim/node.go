@@ -205,7 +205,7 @@ func (n *node) run(actor replica.Address) {
 		}
 	}
 	if actor == replica.Core && len(mail) > 0 && n.group.chance(0.1) {
-		mail = append(mail, core.Hush{})
+		mail = append(mail, core.Hush{Pulses: len(mail)%2 == 0})
 		n.wake(actor)
 	}
 	p.replica.Handle(actor, mail, post)
