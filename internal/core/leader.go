@@ -169,10 +169,12 @@ func (r *Replica) tickLeader() {
 
 	followers, limit := r.voters(func(*Word) bool { return true }), term
 	if r.committed().Ballot != ballot && tip.Founders != 0 {
-		// Founders may have the whole state to fetch before they can count.
+		// Founders may have the whole state to fetch before they can count. Until
+		// then they are still alarmed by whatever this epoch is the answer to.
 		limit = forever - 1
 		followers |= tip.Founders & r.where(func(seat Seat, p *peer) bool {
-			return p.word.Promise == ballot && p.word.Incarnation == tip.Roster[seat] && !p.status.Alarm
+			return p.word.Promise == ballot && p.word.Incarnation == tip.Roster[seat] &&
+				(!p.status.Alarm || p.status.Tip.Epoch < tip.Epoch)
 		})
 	}
 	if (followers & r.live()).Count() >= r.majority() {
