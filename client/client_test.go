@@ -241,6 +241,37 @@ func TestRouter(t *testing.T) {
 	}
 }
 
+func TestRouterKeepsOneRegionsTroubleFromAnother(t *testing.T) {
+	stuck := startGroup(t, 1)
+	r, _ := NewRouter(map[string]*Client{"n/": connect(t, stuck, func(c *Config) { c.MaxInFlight = 8 }), "s/": connect(t, startGroup(t, 1))})
+	stuck.Set(faults{Held: true})
+	errs := make(chan error, 8)
+	for range cap(errs) {
+		r.Go(t.Context(), Add("n/trips", 1), func(_ Result, err error) { errs <- err })
+	}
+	before, err := r.Put(t.Context(), "s/1", nil)
+	if err != nil || len(errs) > 0 {
+		t.Fatal(err, len(errs))
+	}
+	stuck.Set(faults{})
+	succeed(t, errs)
+
+	stuck.Backend.NewEpoch(true)
+	north, _ := r.Put(t.Context(), "n/1", nil)
+	south, _ := r.Put(t.Context(), "s/2", nil)
+	if north.Stamp.Epoch <= before.Stamp.Epoch || south.Stamp.Epoch != before.Stamp.Epoch {
+		t.Errorf("after %v, north is at %v and south at %v", before.Stamp, north.Stamp, south.Stamp)
+	}
+	for span, want := range map[Span]error{Prefix("s/"): nil, Range("n/", "t"): ErrSpansGroups} {
+		for change, err := range r.Watch(t.Context(), span, before.Stamp) {
+			if !errors.Is(err, want) || err == nil && change.Events[0].Key != "s/2" {
+				t.Errorf("a watch of %v gave %v, %v", span, change, err)
+			}
+			break
+		}
+	}
+}
+
 // BenchmarkPipeline measures the client, the service and the state machine together.
 func BenchmarkPipeline(b *testing.B) {
 	for name, op := range map[string]Op{"get": Get("k"), "put": Put("k", make([]byte, 256))} {

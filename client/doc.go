@@ -31,4 +31,8 @@
 // is told what may have been lost. The client also keeps the group's signed
 // word for the newest state that it has seen, and shows it to every replica
 // that it connects to, so that a group that went back unawares finds out.
+//
+// # Regions
+//
+// A [Router] spreads keys over independent groups, by prefix.
 package client
