@@ -27,6 +27,7 @@ type repair struct {
 	reachable uint16
 	ticked    bool // reachable is known
 	nonce     uint64
+	reminded  uint8 // ticks since peers were reminded
 	asks      []ask
 	outbox    []Message
 
@@ -276,9 +277,28 @@ func (r *repair) forget(root sum.Hash) {
 	}
 }
 
+// remind asks every peer for nothing, which renews its loan of the checkpoint that
+// is being fetched. One that was slow once may not be asked for pieces for longer
+// than a loan lasts, and over minutes that happens to them all.
+func (s *Shelf) remind() {
+	r := &s.repair
+	if r.reminded++; r.reminded < loanTicks/4 {
+		return
+	}
+	r.reminded = 0
+	i := slices.IndexFunc(s.wanted, func(root sum.Hash) bool { return r.asking(root, false) })
+	for seat := 0; seat < maxSeats && i >= 0 && len(r.outbox) < maxOutbox; seat++ {
+		if r.reachable&(1<<seat) != 0 {
+			r.nonce++
+			r.outbox = append(r.outbox, Message{seat, encodeAsk(r.nonce, s.wanted[i], nil)})
+		}
+	}
+}
+
 func (s *Shelf) tickRepair(reachable uint16) {
 	r := &s.repair
 	r.reachable, r.ticked = reachable, true
+	s.remind()
 	if r.quick {
 		r.window += r.window / 2
 	} else {

@@ -507,3 +507,27 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestPeerThatIsPassedOverGoesOnLending(t *testing.T) {
+	g := newGroup(t, 3, 1)
+	old := g.save(1, 2)
+	g.carry = func(from int, m Message) ([][]byte, int) {
+		if from == 2 {
+			return nil, 0
+		}
+		return [][]byte{m.Data}, 12 * from
+	}
+	g.shelves[0].Want([]sum.Hash{old})
+	g.run(10)
+	g.write(testKeys)
+	g.save(1, 2)
+	g.run(2 * loanTicks)
+	if g.holds(0, old) || !g.holds(2, old) {
+		t.Fatalf("fetched already: %v; still lent: %v", g.holds(0, old), g.holds(2, old))
+	}
+	g.untilHeld(old, 10*loanTicks, 0)
+	g.run(2 * loanTicks)
+	if g.holds(1, old) || g.holds(2, old) {
+		t.Error("the loan never ends")
+	}
+}
