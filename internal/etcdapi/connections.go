@@ -28,8 +28,8 @@ const (
 type socket struct {
 	net.Conn
 	address gate.Address
-	// allowance is what may yet be read before the handshake is over.
-	allowance int
+	// handshake is nil unless one is under way.
+	handshake *handshake
 }
 
 func (p *Port) enter(conn net.Conn) *socket {
@@ -38,21 +38,53 @@ func (p *Port) enter(conn net.Conn) *socket {
 		cost += tlsBytes
 	}
 	caller := p.gate.Enter(conn, conn.RemoteAddr(), cost)
-	return &socket{Conn: conn, address: gate.Address{Addr: conn.LocalAddr(), Caller: caller}, allowance: -1}
+	return &socket{Conn: conn, address: gate.Address{Addr: conn.LocalAddr(), Caller: caller}}
 }
 
 func (s *socket) LocalAddr() net.Addr { return &s.address }
 func (s *socket) Close() error        { return s.address.Caller.Close() }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if s.allowance == 0 {
+	if s.handshake != nil {
+		return s.handshake.read(s.Conn, buffer)
+	}
+	return s.Conn.Read(buffer)
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	if s.handshake != nil {
+		s.handshake.yield()
+	}
+	return s.Conn.Write(data)
+}
+
+// A handshake computes only in its turn. Go has no priorities, so the core would
+// otherwise wait behind all of a wave of them, at each step. It never waits for
+// its client in its turn.
+type handshake struct {
+	turns  chan struct{}
+	inTurn bool
+	// allowance is what may yet be read.
+	allowance int
+}
+
+func (h *handshake) read(conn net.Conn, buffer []byte) (int, error) {
+	if h.yield(); h.allowance <= 0 {
 		return 0, errors.New("the handshake is too long")
 	}
-	n, err := s.Conn.Read(buffer)
-	if s.allowance > 0 {
-		s.allowance = max(s.allowance-n, 0)
+	n, err := conn.Read(buffer)
+	if h.allowance -= n; err == nil {
+		h.turns <- struct{}{}
+		h.inTurn = true
 	}
 	return n, err
+}
+
+func (h *handshake) yield() {
+	if h.inTurn {
+		h.inTurn = false
+		<-h.turns
+	}
 }
 
 // CloseWrite lets HTTP finish an error before the rest of a request resets it.
@@ -80,10 +112,11 @@ func (p *Port) route(s *socket, toGRPC, toHTTP *handoff) {
 	}
 	if err == nil && p.tls != nil {
 		secure := tls.Server(s, p.tls)
-		s.allowance = maxHandshakeBytes
+		s.handshake = &handshake{turns: p.turns, allowance: maxHandshakeBytes}
 		err = secure.Handshake()
+		s.handshake.yield()
 		state := secure.ConnectionState()
-		if conn, isGRPC, s.allowance = secure, state.NegotiatedProtocol == "h2", -1; err == nil && len(state.VerifiedChains) > 0 {
+		if conn, isGRPC, s.handshake = secure, state.NegotiatedProtocol == "h2", nil; err == nil && len(state.VerifiedChains) > 0 {
 			s.address.Caller.Identify(state.VerifiedChains[0][0])
 		}
 	} else if err == nil {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -59,6 +60,8 @@ type Port struct {
 	http    *http.Server
 	health  *health.Server
 	gate    *gate.Gate
+	// turns has a place for each handshake that may compute at once.
+	turns chan struct{}
 
 	life context.Context
 	stop context.CancelFunc
@@ -71,6 +74,7 @@ func NewPort(config Config) *Port {
 	if config.TLS != nil {
 		// A client that offers both, such as curl, wants JSON; gRPC offers only h2.
 		p.tls = config.TLS.Clone()
+		p.turns = make(chan struct{}, max(runtime.GOMAXPROCS(0)/3, 1))
 		p.tls.NextProtos = []string{"http/1.1", "h2"}
 	}
 	s := newService(config.Backend, config.Hub)
