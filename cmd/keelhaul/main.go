@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/bench"
 	"github.com/keelhaul/keelhaul/internal/cli"
+	"github.com/keelhaul/keelhaul/internal/format"
 )
 
 // defaultDir is where up makes a group, and where status looks for one.
@@ -40,13 +41,26 @@ To try it, run "keelhaul up" and then any etcd client.`,
 		return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")
 	})
 	root.AddCommand(cli.Commands()...)
-	root.AddCommand(initCommand(), serveCommand(), upCommand(), statusCommand(), certCommand(), exportCommand(), bench.Command(), &cobra.Command{
-		Use:   "version",
-		Short: "Print the version",
-		Args:  cobra.NoArgs,
-		Run:   func(command *cobra.Command, _ []string) { fmt.Fprintln(command.OutOrStdout(), "keelhaul", version()) },
-	})
+	root.AddCommand(initCommand(), serveCommand(), upCommand(), statusCommand(), certCommand(), exportCommand(), bench.Command(), versionCommand())
 	return root
+}
+
+func versionCommand() *cobra.Command {
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "version",
+		Short: "Print the version, and those of the formats",
+		Args:  cobra.NoArgs,
+		Run: func(command *cobra.Command, _ []string) {
+			layout := "keelhaul %s, disk format %d, wire format %d\n"
+			if asJSON {
+				layout = `{"version":%q,"disk_format":%d,"wire_format":%d}` + "\n"
+			}
+			fmt.Fprintf(command.OutOrStdout(), layout, version(), format.Disk, format.Wire)
+		},
+	}
+	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return command
 }
 
 func version() string {

@@ -42,10 +42,10 @@ const stepBytes = 5 << 18
 func Restore(ctx context.Context, ask Ask, summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
 	r := restorer{ctx, ask, 1 + rand.N[uint32](math.MaxUint32)}
 	epoch, err := r.run(summary, pages)
-	if err != nil {
+	if err != nil && !errors.Is(err, pb.Error_ERROR_DENIED) {
 		return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
 	}
-	return epoch, nil
+	return epoch, err
 }
 
 type restorer struct {

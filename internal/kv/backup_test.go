@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
 func backupOf(r *pb.BackupRequest) *pb.Request { return &pb.Request{Op: &pb.Request_Backup{Backup: r}} }
@@ -138,4 +139,34 @@ func TestRestoreThatGoesWrongSaysSo(t *testing.T) {
 		}
 		r.must(put("k", "again"))
 	}
+}
+
+// FuzzRestore wants a state that serves after any two steps, and the reset.
+func FuzzRestore(f *testing.F) {
+	encode := func(r *pb.Request) []byte { body, _ := r.MarshalVT(); return body }
+	summary := &pb.Summary{Epoch: 1, Index: 9, Keys: 1, Leases: 1}
+	page := &pb.Page{
+		Kvs:    []*pb.KeyValue{{Key: text("k"), CreateRevision: 5, ModRevision: 9, Version: 2, Lease: 7}},
+		Leases: []*pb.SavedLease{{Id: 7, Ttl: 60}}, Summary: summary,
+	}
+	f.Add(encode(load(1, page)), encode(backupOf(&pb.BackupRequest{Epoch: 1, Key: text("k"), Revision: 1})))
+	f.Add(encode(begin(2, summary)), encode(load(2, page)))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		r := newRig(t, Limits{})
+		r.must(grant(7, 60), leased("old", 7), begin(1, summary))
+		for _, body := range [][]byte{first, second} {
+			checksum := sum.Of(body)
+			r.Apply([]Batch{{Data: AppendRequest(nil, slices.Concat(body, checksum[:]))}}, 0)
+		}
+		r.newEpoch()
+		all := r.must(get(noEnd, noEnd))
+		if _, backup := r.backUp(func() {}); backup.Keys != all.GetRange().Count {
+			t.Fatal(backup, "counts", all)
+		}
+		for _, kv := range all.GetRange().Kvs {
+			if _, found := r.lease(kv.Lease); found != (kv.Lease != 0) || uint64(kv.ModRevision) > all.Header.Index {
+				t.Fatal(kv, "at", all.Header)
+			}
+		}
+	})
 }
