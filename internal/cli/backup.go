@@ -16,15 +16,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/backup"
 )
 
-// bulk marks the commands that move a whole state.
-const bulk = "bulk"
-
 // patient gives a command time for large pages, and for the group to heal in between.
 func patient(command *cobra.Command) *cobra.Command {
 	timeout := command.Flags().Lookup("timeout")
 	timeout.DefValue = time.Minute.String()
 	cobra.CheckErr(timeout.Value.Set(timeout.DefValue))
-	command.ValidArgsFunction, command.Annotations = nil, map[string]string{bulk: "yes"}
+	command.ValidArgsFunction = nil
 	return command
 }
 

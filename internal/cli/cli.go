@@ -77,9 +77,6 @@ func connected(command *cobra.Command, action func(*run) error) *cobra.Command {
 
 func (r *run) connect() (err error) {
 	config := client.Config{Endpoints: r.endpoints, Timeout: r.timeout}
-	if r.command.Annotations[bulk] != "" {
-		config.HedgeAfter = 2 * time.Second // second copies of pages would only fill the link
-	}
 	if len(config.Endpoints) == 0 {
 		config.Endpoints = defaultEndpoints()
 	}
