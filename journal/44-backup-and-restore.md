@@ -27,7 +27,7 @@ These are single runs, and the last two rows show that the machines' noise is as
 that a replica had was 3,389 MiB, against about 3,340 under the same load with no backup and a bound of 3,990.
 
 **A wrong guess.** A page took 28 ms there and 10 ms on loopback, and we blamed the client for hedging after 25 ms.
-Without hedging (cb0e8ba) the idle backup took 62 s again, so that was taken out. Pages go one at a time.
+Without hedging (2067414) the idle backup took 62 s again, so that was taken out. Pages go one at a time.
 
 ## Restore
 

@@ -64,6 +64,8 @@ func describe(reset epochJSON) string {
 		return text + fmt.Sprintf("  ended a restore of %v that was not finished\n  may have lost: anything\n", reset.Restored)
 	case reset.Previous == client.Stamp{}:
 		text += "  may have lost: anything\n"
+	case reset.Lossy && reset.LostFrom == 0:
+		text += fmt.Sprintf("  may have lost: writes after %v\n", reset.Previous)
 	case reset.Lossy:
 		text += fmt.Sprintf("  may have lost: writes after %v (from position %d of the log)\n", reset.Previous, reset.LostFrom)
 	default:
