@@ -125,6 +125,9 @@ func (c *Client) run(connection *connection) error {
 			seal = message.Seal
 		}
 		c.receiveAll(message.Replies, seal, connection)
+		if message.Repairing {
+			c.relieve(connection.replica)
+		}
 	}
 }
 

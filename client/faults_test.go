@@ -164,6 +164,20 @@ func TestASlowHomeIsLeftWhileItsRepliesKeepComing(t *testing.T) {
 	})
 }
 
+func TestAHomeUnderRepairIsLeftUnlessItIsTheOnlyOne(t *testing.T) {
+	g := startGroup(t, 3)
+	c := connect(t, g, neverHedge)
+	first := ranked(c, g)[0]
+	first.Set(faults{Repairing: true})
+	alone := connect(t, g, func(config *Config) { config.Endpoints = []string{first.Address} })
+	eventually(t, "a new home", func() bool {
+		do(t, c, Get("k"))
+		do(t, alone, Get("k"))
+		return ranked(c, g)[0] != first
+	})
+	do(t, alone, Get("k"))
+}
+
 func TestAClientGoesBackToItsFirstHome(t *testing.T) {
 	g := startGroup(t, 3)
 	c := connect(t, g, neverHedge)

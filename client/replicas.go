@@ -44,6 +44,8 @@ type replicas struct {
 
 	favourite *replica
 	returnAt  time.Time
+	// relieved is when it last left a home that was under repair.
+	relieved time.Time
 
 	// stay ends when home changes, and takes the watches along.
 	stay  context.Context
@@ -115,6 +117,20 @@ func (c *Client) moveTo(home *replica, now time.Time) {
 		if len(call.attempts) > 0 && !call.tried(home, now) {
 			c.send(call, home, now)
 		}
+	}
+}
+
+// relieve sends further calls past a replica that is under repair, if another
+// seems well. It does so seldom, since that may be the only one within reach.
+func (c *Client) relieve(one *replica) {
+	c.mutex.Lock()
+	defer c.unlock()
+	r, now := &c.replicas, time.Now()
+	well := slices.IndexFunc(r.order, func(other *replica) bool { return other != one && other.failures == 0 })
+	if r.order[0] == one && well > 0 && now.Sub(r.relieved) > spareLife {
+		r.relieved = now
+		r.promote(r.order[well], now)
+		r.demote(one, now)
 	}
 }
 

@@ -51,6 +51,8 @@ type Reply struct {
 	// Seal is a majority's signed word for a state at or after the reply's.
 	// Many replies share one; nobody may change it.
 	Seal []byte
+	// Repairing is set if this replica is under repair, so that a client may prefer another.
+	Repairing bool
 }
 
 // Group is a replica's view of its group. Seats count from 0.

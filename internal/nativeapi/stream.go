@@ -59,6 +59,8 @@ type stream struct {
 	presented [][]byte
 	// answered is whether the outbox holds a reply that the group confirmed.
 	answered bool
+	// repairing is what the last such reply said of the replica.
+	repairing bool
 	// halfClosed is whether the client has sent its last call.
 	halfClosed, closed bool
 }
@@ -207,7 +209,7 @@ func (p *pending) finish(reply backend.Reply, err error) {
 		reply.Sealed, err = nil, errUnread
 	}
 	if err == nil && reply.Seal != nil {
-		s.seal, s.answered = reply.Seal, true
+		s.seal, s.answered, s.repairing = reply.Seal, true, reply.Repairing
 	}
 	s.post(id, reply.Sealed, err)
 }
@@ -256,6 +258,7 @@ func (s *stream) flush(out *sender) (finished bool, err error) {
 		s.restartWaiting()
 	}
 	seal := s.seal
+	out.message.Repairing = s.repairing
 	var presented [][]byte
 	if s.answered {
 		// A replica that is still starting could not have judged them, and the

@@ -207,13 +207,13 @@ func (f *front) land(ticket core.Nonce, replies [][]byte, seal []byte, err error
 }
 
 func (f *front) finish(calls []call, replies [][]byte, seal []byte, err error) {
-	size := 0
+	size, repairing := 0, f.server.view.Load().State == core.StateRepairing
 	for i, c := range calls {
 		size += len(c.sealed)
 		if err != nil {
 			c.done(backend.Reply{}, err)
 		} else {
-			c.done(backend.Reply{Sealed: replies[i], Seal: seal}, nil)
+			c.done(backend.Reply{Sealed: replies[i], Seal: seal, Repairing: repairing}, nil)
 		}
 	}
 	f.mu.Lock()

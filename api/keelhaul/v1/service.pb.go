@@ -276,7 +276,10 @@ type Replies struct {
 	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	// A majority's signed word for a recent state of the group. It is opaque, and
 	// may be absent. Keep the latest, to Present it later.
-	Seal          []byte `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal []byte `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The replica is under repair, and had a peer answer. It goes on doing so, but
+	// another replica would be quicker, and the repair needs the link.
+	Repairing     bool `protobuf:"varint,3,opt,name=repairing,proto3" json:"repairing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +326,13 @@ func (x *Replies) GetSeal() []byte {
 		return x.Seal
 	}
 	return nil
+}
+
+func (x *Replies) GetRepairing() bool {
+	if x != nil {
+		return x.Repairing
+	}
+	return false
 }
 
 type PresentRequest struct {
@@ -625,10 +635,11 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12.\n" +
 	"\afailure\x18\x03 \x01(\x0e2\x14.keelhaul.v1.FailureR\afailure\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04busy\x18\x05 \x01(\bR\x04busy\"K\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busy\"i\n" +
 	"\aReplies\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.keelhaul.v1.ReplyR\areplies\x12\x12\n" +
-	"\x04seal\x18\x02 \x01(\fR\x04seal\"$\n" +
+	"\x04seal\x18\x02 \x01(\fR\x04seal\x12\x1c\n" +
+	"\trepairing\x18\x03 \x01(\bR\trepairing\"$\n" +
 	"\x0ePresentRequest\x12\x12\n" +
 	"\x04seal\x18\x01 \x01(\fR\x04seal\"\x11\n" +
 	"\x0fPresentResponse\"!\n" +

@@ -86,6 +86,8 @@ type Faults struct {
 	Delay time.Duration
 	// NotReady refuses everything, for this reason.
 	NotReady error
+	// Repairing answers as usual, but says that it is under repair.
+	Repairing bool
 	// Instead, if set, answers in the group's place.
 	Instead backend.Backend
 
@@ -188,7 +190,7 @@ func (r *Replica) misbehave(request backend.Request, faults Faults, changed <-ch
 	if happens(faults.Forget) {
 		return backend.Reply{}, backend.ErrUnknown
 	}
-	reply.Sealed = flip(reply.Sealed, faults.FlipReply)
+	reply.Sealed, reply.Repairing = flip(reply.Sealed, faults.FlipReply), faults.Repairing
 	return reply, err
 }
 
