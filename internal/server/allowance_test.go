@@ -1,7 +1,9 @@
 package server
 
 import (
+	"errors"
 	"math"
+	"runtime"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core"
@@ -30,5 +32,16 @@ func TestAllowanceIsTheBoundOrWhatIsAccountedFor(t *testing.T) {
 		if got := a.bytes(&core.View{State: core.StateServing}, 0); got != c.wants*mib+spare {
 			t.Errorf("%s, and then deleting everything: %d MiB", c.name, got/mib)
 		}
+	}
+}
+
+func TestCollectorsFiguresMustAddUp(t *testing.T) {
+	runtime.GC()
+	heap := readHeap()
+	if err := heap.check(); err != nil || heap.marked == 0 || heap.scanned == 0 {
+		t.Fatalf("%+v: %v", heap, err)
+	}
+	if heap.scanned += 1 << 40; !errors.Is(heap.check(), errDamaged) {
+		t.Fatal("a terabyte of stacks was believed")
 	}
 }

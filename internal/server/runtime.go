@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -66,28 +67,54 @@ const headroom = 160 << 20
 // UsualHeap is about the most that the heap takes under load.
 const UsualHeap = 2 * headroom
 
+// heapFigures are the runtime's, in bytes.
+type heapFigures struct {
+	// marked and scanned are what the last collection found in the heap and on
+	// stacks. From them it set the goal, at which the next is due.
+	marked, scanned, goal uint64
+	stacks, total         uint64
+}
+
+func readHeap() heapFigures {
+	samples := []gometrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/goal:bytes"},
+		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/total:bytes"},
+	}
+	gometrics.Read(samples)
+	at := func(i int) uint64 { return samples[i].Value.Uint64() }
+	return heapFigures{at(0), at(1), at(2), at(3), at(4)}
+}
+
+// check finds the rot that turns the collector off. It adds up sizes from all
+// over its tables, and one absurd size sets a goal that the heap never reaches.
+func (h heapFigures) check() error {
+	if max(h.marked, h.scanned) > h.total {
+		return fmt.Errorf("%w: the collector found %d bytes in the heap and %d on stacks, of %d", errDamaged, h.marked, h.scanned, h.total)
+	}
+	return nil
+}
+
 // paceCollector also tells the allowance what the heap needs. If rot stops it,
 // the collector keeps a pace that suited a smaller heap; but then the allowance
 // stops growing too.
-func (s *server) paceCollector(ctx context.Context) {
+func (s *server) paceCollector(ctx context.Context) error {
 	ticker := time.NewTicker(250 * time.Millisecond)
 	defer ticker.Stop()
-	samples := []gometrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"},
-		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/heap/goal:bytes"},
-	}
 	operatorPaces, percent := os.Getenv("GOGC") != "", uint64(100)
 	for {
 		select {
 		case <-ctx.Done():
-			return
+			return nil
 		case <-ticker.C:
 		}
-		gometrics.Read(samples)
-		live, stacks, goal := samples[0].Value.Uint64()+samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()
-		s.allowance.heap.raise(live+max(live, headroom)+stacks, mostHeap)
+		heap := readHeap()
+		if err := heap.check(); err != nil {
+			return err
+		}
+		live := heap.marked + heap.scanned
+		s.allowance.heap.raise(live+max(live, headroom)+heap.stacks, mostHeap)
 		if operatorPaces {
-			s.allowance.heap.raise(min(goal*9/8+stacks, mostHeap), mostHeap)
+			s.allowance.heap.raise(min(min(heap.goal, mostHeap)*9/8+heap.stacks, mostHeap), mostHeap)
 			continue
 		}
 		// A change stops the world for a moment, so small ones are not made.
