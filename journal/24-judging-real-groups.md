@@ -66,7 +66,8 @@ With 5 replicas and 83 MiB, on a busy machine, no run gave a wrong answer or los
 
 - **Wrong answers from a stranger.** One of twelve torture runs side by side broke ten promises. Ports were only
   probed, so two groups could choose the same ones, and one answered the other's clients. With eight groups and nine
-  blocks of ports, 2 runs of 8 failed, both with "address already in use"; with each block held, none of 8.
+  blocks of ports, 2 runs of 8 failed, both with "address already in use"; with each block held, none of 8. The judge now also checks
+  which group gave each answer.
 - **A check loosened after it failed.** The audit found 11 of 360 leases late, since a restarted majority gives each
   a whole TTL again. We documented that and excused it in the check (fdb89d6). The strict check is back, and
   [a lease's time now survives a restart](36-lease-time-through-restarts.md).

@@ -46,7 +46,4 @@ and ends if that does not help. No test reaches this.
 ## A leak that the runtime did not see
 
 In a later audit at 2 GB, a worker that had taken random bytes grew by 130 MB/s to 7.1 GB, and the guard on the
-collector never fired. We did not find the cause: the rate fits both garbage that is never swept and old chunks that
-are never freed. So the worker now also asks the kernel what it holds, and ends if, while serving, that is for 3 s more
-than 1.5 times its state, twice its heap and 1 GiB. That bounds the leak at about 5.4 GB, which is above the 4.2 GB
-that we aim at. Only a unit test has exercised it.
+collector never fired. [The cause, and the guard that replaced it](37-a-collector-that-rots.md).
