@@ -20,10 +20,12 @@ import (
 // A meter charges a connection's caller for what gRPC holds on its behalf. gRPC
 // bounds each stream but not their sum, and tells nobody of a message that is half
 // received, or of a reply that is queued for a client who does not read. So the
-// meter follows the headers of HTTP/2's frames, both ways, and changes nothing.
+// meter follows the headers of HTTP/2's frames, both ways.
 type meter struct {
 	net.Conn
 	caller *gate.Caller
+	// ping belongs to gRPC's one writer.
+	ping heldPing
 
 	mutex   sync.Mutex
 	in, out frames
@@ -150,11 +152,16 @@ func (m *meter) unlock(more charge) {
 	m.caller.Hold(more.passing)
 }
 
-func (m *meter) Write(data []byte) (int, error) {
+func (m *meter) Write(data []byte) (n int, err error) {
 	m.mutex.Lock()
 	m.writing = true
+	betweenFrames := m.out.filled == 0 && m.out.skip == 0
 	m.mutex.Unlock()
-	n, err := m.Conn.Write(data)
+	if betweenFrames {
+		n, err = m.ping.write(m.Conn, data)
+	} else {
+		n, err = m.Conn.Write(data)
+	}
 	m.mutex.Lock()
 	m.writing = false
 	for f, found := m.out.next(&data); found; f, found = m.out.next(&data) {
