@@ -48,7 +48,8 @@ func (r *Replica) onShelved(report Shelved) {
 	g.changed = g.changed || !slices.Equal(s.Held, before)
 	if !r.disk.reported && r.disk.recovered() {
 		r.disk.reported = true
-		if r.review(); !r.whole() {
+		// A new group's first mark may be installed without a log, and names only itself.
+		if r.review(); !r.whole() && r.disk.mark.Head.Position != 1 {
 			r.note(NoteRecordLost, "its disk does not reach its mark, at %v", r.disk.mark.Head.Point())
 		}
 	}
