@@ -43,6 +43,9 @@ type Request struct {
 	Admitted bool
 	// Owner is set by package gate, for a client with limited rights.
 	Owner kv.Owner
+	// Modest is set by it too, if nearly all other requests are from one other client.
+	// There is a little more room for these, so that a flood shuts out only its sender.
+	Modest bool
 }
 
 // Reply is one sealed response.

@@ -48,14 +48,22 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.handshake != nil {
 		return s.handshake.read(s.Conn, buffer)
 	}
+	s.address.Caller.Pace()
 	return s.Conn.Read(buffer)
 }
 
-func (s *socket) Write(data []byte) (int, error) {
+// Write goes a piece at a time, so that a long reply shows its progress.
+func (s *socket) Write(data []byte) (written int, err error) {
 	if s.handshake != nil {
 		s.handshake.yield()
 	}
-	return s.Conn.Write(data)
+	for written < len(data) && err == nil {
+		var n int
+		n, err = s.Conn.Write(data[written:min(len(data), written+1<<20)])
+		s.address.Caller.Sent(n)
+		written += n
+	}
+	return written, err
 }
 
 // A handshake computes only in its turn. Go has no priorities, so the core would
@@ -115,6 +123,9 @@ func (p *Port) route(s *socket, toGRPC, toHTTP *handoff) {
 		s.handshake = &handshake{turns: p.turns, allowance: maxHandshakeBytes}
 		err = secure.Handshake()
 		s.handshake.yield()
+		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+			_, _ = io.WriteString(s, "HTTP/1.0 400 Bad Request\r\n\r\nkeelhaul: this port needs TLS, and a client's certificate\n") // it is closed either way
+		}
 		state := secure.ConnectionState()
 		if conn, isGRPC, s.handshake = secure, state.NegotiatedProtocol == "h2", nil; err == nil && len(state.VerifiedChains) > 0 {
 			s.address.Caller.Identify(state.VerifiedChains[0][0])

@@ -109,6 +109,13 @@ func (s *service) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmRespo
 // Snapshot sends a backup for `keelhaul restore`. It ends as etcd's snapshots do,
 // so that etcdctl saves it, but it is no database of etcd's.
 func (s *service) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
+	// A page is in memory several times over on its way into the file.
+	const pageCopiesBytes = 3 << 20
+	caller := gate.From(stream.Context())
+	if !caller.Reserve(pageCopiesBytes) {
+		return status.Error(codes.Unavailable, "keelhaul: too many large replies at once")
+	}
+	defer caller.Hold(-pageCopiesBytes)
 	ask := func(ctx context.Context, request *v1.Request) (*v1.Response, error) {
 		response, err := s.do(ctx, request)
 		for tries := 0; status.Code(err) == codes.Unavailable && tries < 100; tries++ {

@@ -242,6 +242,7 @@ func newBareMeter(s *socket, raw syscall.RawConn) *bareMeter {
 // ReadOnReady is looked for by gRPC.
 func (m *bareMeter) ReadOnReady(size int, pool mem.BufferPool) (buffer *[]byte, n int, err error) {
 	m.size, m.pool = size, pool
+	m.caller.Pace()
 	if err = m.raw.Read(m.try); err == nil {
 		err = m.err
 	}

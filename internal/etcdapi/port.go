@@ -129,7 +129,7 @@ func (p *Port) options() []grpc.ServerOption {
 func shedding(shed func() bool) grpc.ServerOption {
 	return grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
 		addsWork := strings.HasPrefix(call.FullMethodName, "/etcdserverpb.KV/") || call.FullMethodName == pb.Lease_LeaseGrant_FullMethodName
-		if addsWork && shed != nil && shed() {
+		if addsWork && shed != nil && shed() && !gate.From(ctx).Modest(0) {
 			return ctx, errNotExecuted
 		}
 		return ctx, nil

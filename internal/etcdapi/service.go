@@ -84,8 +84,8 @@ var calls = sync.Pool{New: func() any {
 }}
 
 // A reply up to smallReply is part of what any call costs. A larger one is in memory
-// three times over: sealed, decoded, and encoded again.
-const smallReply, replyCopies = 1 << 10, 3
+// twice: sealed, and encoded again.
+const smallReply, replyCopies = 1 << 10, 2
 
 // hold charges for a large reply. If there is no room, a read is better refused.
 func (c *call) hold() {

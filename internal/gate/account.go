@@ -3,6 +3,7 @@ package gate
 import (
 	"cmp"
 	"context"
+	"maps"
 	"syscall"
 )
 
@@ -12,13 +13,13 @@ type Limits struct {
 	Connections int64
 	// Standing bounds the memory of connections and calls that are open, however idle.
 	Standing int64
-	// Passing bounds the memory of requests and replies. At half of it large replies
-	// have to wait, and callers that hold on to theirs are turned out.
+	// Passing bounds the memory of requests and replies. Large replies have to wait
+	// well before it is reached.
 	Passing int64
 }
 
 func (l Limits) orDefaults() Limits {
-	return Limits{cmp.Or(l.Connections, mostConnections()), cmp.Or(l.Standing, 1<<30), cmp.Or(l.Passing, 256<<20)}
+	return Limits{cmp.Or(l.Connections, mostConnections()), cmp.Or(l.Standing, 1<<30), cmp.Or(l.Passing, 224<<20)}
 }
 
 // spareDescriptors are kept from clients, for the log, the peers and the HTTP port.
@@ -45,9 +46,9 @@ func (l *Limits) of(p pool) int64 { return [pools]int64{l.Connections, l.Standin
 const (
 	// smallBytes is a size at which a reply never has to wait.
 	smallBytes = 16 << 10
-	// A caller is stuck if for stuckReviews in a row it lets go of less than one
-	// part in stuckShare of what it holds.
-	stuckReviews, stuckShare = 2, 16
+	// A caller is stuck if for stuckReviews in a row it reads or lets go of less than
+	// one part in stuckShare of what it holds. It is turned out if others want the room.
+	stuckReviews, stuckShare = 3, 64
 )
 
 // account is what one caller is charged.
@@ -56,11 +57,9 @@ const (
 // Restored: each review adds them up afresh. An account that has rotted ends with
 // its connection, which is the first to go if it claims much.
 type account struct {
-	held [pools]int64
-	// released is the passing bytes that it has let go of since the last review.
-	released int64
-	stuck    int
-	closed   bool
+	held   [pools]int64
+	stuck  int
+	closed bool
 }
 
 // Occupy charges the caller for something that lasts, or with a negative size repays it.
@@ -69,20 +68,41 @@ func (c *Caller) Occupy(size int) { c.charge(standing, int64(size)) }
 // Hold is Occupy for a request or a reply that is in memory already.
 func (c *Caller) Hold(size int) { c.charge(passing, int64(size)) }
 
-// Reserve is Hold for a reply that can wait or be refused, and reports whether there
-// was room. While there is any, there is room for one of any size.
+// Reserve is Hold for a reply that can wait or be refused, and reports whether there was room.
 func (c *Caller) Reserve(size int) bool {
-	if size > smallBytes && !c.HasRoom() {
-		return false
+	room := c.HasRoom(size)
+	if room {
+		c.Hold(size)
 	}
-	c.Hold(size)
-	return true
+	return room
 }
 
-// HasRoom reports whether large replies may be made.
-func (c *Caller) HasRoom() bool {
-	return c.gate == nil || c.gate.Held().Passing < c.gate.config.Limits.Passing/2
+// HasRoom judges such a reply. A large one needs as much again to spare, so it never shuts out small ones.
+// The party that holds most takes no room from the others: if they fill it, it goes.
+func (c *Caller) HasRoom(size int) bool {
+	g := c.gate
+	if g == nil || size <= smallBytes {
+		return true
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if c.account.closed {
+		return false // its calls have yet to notice, and can no longer be charged
+	}
+	if c.party.Load().wait() > 0 {
+		return false
+	}
+	taken, limit := g.totals[passing], g.config.Limits.Passing
+	if g.heaviest != c.party.Load() && g.heaviest.held[passing] > limit/2 {
+		taken += limit/16 - g.heaviest.held[passing]
+	}
+	room := taken < limit/8 || taken+2*int64(size) < limit*3/4
+	g.wanted = g.wanted || !room
+	return room
 }
+
+// Sent notes bytes that have left for the caller, which shows that it is not stuck.
+func (c *Caller) Sent(size int) { c.progress.Add(int64(size)) }
 
 // ReleaseWithCall hands bytes that the caller holds over to the transport, which
 // repays them once the call's reply has left.
@@ -96,20 +116,30 @@ func ReleaseWithCall(ctx context.Context, size int) {
 
 // charge may close connections, this one too, but waits for none of their goroutines.
 func (c *Caller) charge(p pool, size int64) {
-	g, a := c.gate, &c.account
+	g := c.gate
 	if g == nil || size == 0 {
 		return
 	}
 	g.mutex.Lock()
-	if !a.closed {
-		if a.held[p], g.totals[p] = a.held[p]+size, g.totals[p]+size; p == passing && size < 0 {
-			a.released -= size
-		}
+	if !c.account.closed {
+		c.account.held[p] += size
+		c.count(p, size)
 	}
 	total := g.totals[p]
 	g.mutex.Unlock()
 	if limit := g.config.Limits.of(p); size > 0 && total > limit {
 		g.relieve(p, limit, 0)
+	} else if size < 0 && p == passing {
+		c.progress.Add(-size)
+	}
+}
+
+// count adds to the sums that the caller is part of. It needs the gate's mutex.
+func (c *Caller) count(p pool, size int64) {
+	g, own := c.gate, c.party.Load()
+	g.totals[p] += size
+	if own.held[p] += size; g.heaviest == nil || own.held[passing] > g.heaviest.held[passing] {
+		g.heaviest = own
 	}
 }
 
@@ -117,8 +147,8 @@ func (c *Caller) charge(p pool, size int64) {
 func (c *Caller) Close() error {
 	g := c.gate
 	g.mutex.Lock()
-	for p, size := range c.account.held {
-		g.totals[p] -= size
+	for p := range pools {
+		c.count(p, -c.account.held[p])
 	}
 	c.account = account{closed: true}
 	delete(g.callers, c)
@@ -137,15 +167,17 @@ func (g *Gate) review() {
 	var dismissed []*Caller
 	g.mutex.Lock()
 	g.totals = [pools]int64{}
+	for _, party := range g.parties {
+		party.held = [pools]int64{}
+	}
 	for c := range g.callers {
 		a := &c.account
-		for p, size := range a.held {
-			g.totals[p] += size
+		for p := range pools {
+			c.count(p, a.held[p])
 		}
-		if a.stuck++; a.released >= a.held[passing]/stuckShare {
+		if a.stuck++; c.progress.Swap(0) >= a.held[passing]/stuckShare {
 			a.stuck = 0
 		}
-		a.released = 0
 		// A revoked caller stays for long enough to be told.
 		if b := c.badge.Load(); b != nil && b.life.Err() != nil {
 			if b.warned {
@@ -154,9 +186,15 @@ func (g *Gate) review() {
 			b.warned = true
 		}
 	}
+	g.findGreedy()
+	maps.DeleteFunc(g.parties, func(_ string, p *party) bool { return p.held[connections] == 0 && p.wait() == 0 })
+	wanted := g.wanted
+	g.wanted = false
 	g.mutex.Unlock()
 	for _, c := range dismissed {
 		c.Close()
 	}
-	g.relieve(passing, g.config.Limits.Passing/4, stuckReviews)
+	if wanted {
+		g.relieve(passing, g.config.Limits.Passing/16, stuckReviews)
+	}
 }

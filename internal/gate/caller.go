@@ -3,6 +3,7 @@ package gate
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -18,14 +19,14 @@ import (
 var (
 	ErrRevoked    = fmt.Errorf("%w: the client's certificate has been revoked", backend.ErrRefused)
 	errStranger   = fmt.Errorf("%w: the client has shown no certificate", backend.ErrRefused)
-	errUninformed = fmt.Errorf("%w: this replica has not yet learnt which certificates are revoked", backend.ErrRefused)
+	errUninformed = errors.New("starting: it has not yet learnt which certificates are revoked")
 )
 
 // Caller is the other end of one connection. It is safe for concurrent use.
 type Caller struct {
 	gate   *Gate
 	conn   io.Closer
-	host   string
+	party  atomic.Pointer[party]
 	serial uint64
 	// stranger is whether it has no rights without a badge.
 	stranger bool
@@ -33,7 +34,9 @@ type Caller struct {
 	// used is whether it has ever asked for anything.
 	used atomic.Bool
 
-	account account
+	// progress is the bytes that it has read or let go of since the last review.
+	progress atomic.Int64
+	account  account
 }
 
 // badge is what a certificate has shown.
@@ -57,6 +60,9 @@ func (c *Caller) Identify(certificate *x509.Certificate) {
 		b.owner = kv.OwnerOf(b.Name)
 	}
 	b.checksum = b.sum()
+	c.gate.mutex.Lock()
+	c.join(b.Name)
+	c.gate.mutex.Unlock()
 	b.life, b.revoke = context.WithCancelCause(context.Background())
 	// In this order, since a new list is stored first and then shown to the badges.
 	c.badge.Store(b)
@@ -77,7 +83,7 @@ func (c *Caller) Err() error {
 	case b == nil:
 		return nil
 	case !c.gate.informed.Load():
-		return errUninformed
+		return fmt.Errorf("%w: %w", backend.ErrRefused, errUninformed)
 	default:
 		return context.Cause(b.life)
 	}
@@ -109,6 +115,7 @@ func (c *Caller) enquire() (*badge, error) {
 // Submit is [backend.Backend.Submit] with the caller's rights. What it has no right
 // to is answered here, with ERROR_DENIED and no header.
 func (c *Caller) Submit(to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
+	request.Modest = c.Modest(len(request.Sealed))
 	switch b, err := c.enquire(); {
 	case err != nil:
 		done(backend.Reply{}, err)

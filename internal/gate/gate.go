@@ -44,7 +44,13 @@ type Gate struct {
 	totals  [pools]int64
 	callers map[*Caller]struct{}
 	entered uint64
-	shut    bool
+	parties map[string]*party
+	// heaviest is the party that holds most passing bytes, and wanted is whether a reply
+	// has found no room since the last review.
+	heaviest *party
+	wanted   bool
+	greedy   atomic.Pointer[party]
+	shut     bool
 
 	revocations atomic.Pointer[rights.Revocations]
 	// informed is set once the group has been asked whom it has revoked.
@@ -57,7 +63,7 @@ type Gate struct {
 // New returns a gate. It needs Run.
 func New(config Config) *Gate {
 	config.Limits = config.Limits.orDefaults()
-	g := &Gate{config: config, callers: map[*Caller]struct{}{}}
+	g := &Gate{config: config, callers: map[*Caller]struct{}{}, parties: map[string]*party{}}
 	g.revocations.Store(new(rights.Revocations))
 	g.informed.Store(config.Authority == nil)
 	return g
@@ -95,8 +101,14 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 // is open. There may be no room for it, and then it is closed already.
 func (g *Gate) Enter(conn io.Closer, from net.Addr, cost int) *Caller {
 	c := &Caller{gate: g, conn: conn, stranger: g.config.Authority != nil}
-	c.host, _, _ = net.SplitHostPort(from.String())
+	name := strangers
+	if !c.stranger {
+		name, _, _ = net.SplitHostPort(from.String())
+	}
 	g.mutex.Lock()
+	c.join(name)
+	c.account.held[connections] = 1
+	c.count(connections, 1)
 	g.entered++
 	c.serial = g.entered
 	g.callers[c] = struct{}{}
@@ -104,7 +116,7 @@ func (g *Gate) Enter(conn io.Closer, from net.Addr, cost int) *Caller {
 	if g.mutex.Unlock(); shut {
 		c.Close()
 	}
-	c.charge(connections, 1)
+	g.relieve(connections, g.config.Limits.Connections, 0)
 	c.Occupy(cost)
 	return c
 }

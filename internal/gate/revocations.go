@@ -27,6 +27,14 @@ type storedList struct {
 	looks uint8
 }
 
+// Ready returns nil, or why every client would be refused.
+func (g *Gate) Ready() error {
+	if g != nil && !g.informed.Load() {
+		return errUninformed
+	}
+	return nil
+}
+
 func (g *Gate) followRevocations(ctx context.Context, group backend.Backend) {
 	for pause := time.Duration(0); sleep(ctx, pause); {
 		if pause = syncInterval; g.sync(group) != nil {
@@ -80,6 +88,7 @@ func (g *Gate) sync(group backend.Backend) error {
 	defer g.syncing.Unlock()
 	if g.stored.looks%16 == 0 {
 		g.refresh()
+		g.stored = storedList{}
 	}
 	g.stored.looks++
 	request := &pb.RevocationsRequest{Seen: g.stored.version}
@@ -92,6 +101,9 @@ func (g *Gate) sync(group backend.Backend) error {
 			g.stored.version = append([]byte(nil), response.GetVersion()...)
 			g.stored.number, _ = g.adopt(response.GetList()) // one that is forged counts as empty
 		}
+		if g.revocations.Load().Number() > g.stored.number {
+			g.refresh()
+		}
 		g.informed.Store(true)
 		own := g.revocations.Load()
 		if own.Number() <= g.stored.number {
@@ -102,7 +114,7 @@ func (g *Gate) sync(group backend.Backend) error {
 	return errors.New("the list of revoked certificates keeps changing")
 }
 
-// refresh works out again all that is held in memory, where it may have rotted.
+// refresh verifies the list in memory, where it may have rotted, and reads the installed one.
 func (g *Gate) refresh() {
 	own := g.revocations.Load()
 	list, err := rights.OpenRevocations(own.Signed, g.config.Authority)
@@ -111,7 +123,6 @@ func (g *Gate) refresh() {
 		g.informed.Store(false)
 	}
 	g.revocations.CompareAndSwap(own, list)
-	g.stored = storedList{}
 	if g.config.Installed != nil {
 		_, _ = g.adopt(g.config.Installed()) // it may be half written, and is read again
 	}

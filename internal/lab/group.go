@@ -87,7 +87,11 @@ func Start(options Options) (_ *Group, err error) {
 	if base, g.claim, err = ClaimPorts(); err != nil {
 		return nil, err
 	}
-	if err := command(g.options.Binary, "init", "--dir", g.dir, "--replicas", strconv.Itoa(options.Replicas), "--base-port", strconv.Itoa(base), fmt.Sprint("--secure-clients=", options.TLS)); err != nil {
+	args := []string{"init", "--dir", g.dir, "--replicas", strconv.Itoa(options.Replicas), "--base-port", strconv.Itoa(base)}
+	if options.TLS {
+		args = append(args, "--secure-clients")
+	}
+	if err := command(g.options.Binary, args...); err != nil {
 		return nil, err
 	}
 	first, err := config.Load(config.Path(g.dir, 0))

@@ -21,8 +21,8 @@ const (
 	// maxInFlight bounds one stream's calls in the backend's hands. As many
 	// replies again may wait to be sent; after that the stream is not read.
 	maxInFlight = 1 << 14
-	// Limits on the bytes of requests and replies that one stream holds. It has a
-	// little of its own, even when the gate has no room.
+	// Limits on the bytes of requests and replies that one stream holds. One up to
+	// ownBytes is taken in any case.
 	maxStreamBytes = 32 << 20
 	ownBytes       = 4 << 10
 	// replyOverhead is about what a waiting reply takes, apart from its response.
@@ -205,7 +205,7 @@ func (p *pending) finish(reply backend.Reply, err error) {
 	defer s.mutex.Unlock()
 	s.inFlight--
 	s.charge(-size)
-	if err == nil && !s.fits(len(reply.Sealed)) {
+	if size := len(reply.Sealed); err == nil && (!s.fits(size) || !s.caller.HasRoom(size)) {
 		reply.Sealed, err = nil, errUnread
 	}
 	if err == nil && reply.Seal != nil {
@@ -216,7 +216,7 @@ func (p *pending) finish(reply backend.Reply, err error) {
 
 // fits lets one request or reply, of any size, take a stream past its limit.
 func (s *stream) fits(size int) bool {
-	return s.held+size <= ownBytes || s.held < maxStreamBytes && s.caller.HasRoom()
+	return s.held+size <= ownBytes || s.held < maxStreamBytes
 }
 
 func (s *stream) charge(size int) {

@@ -3,6 +3,7 @@ package peer
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -55,6 +56,13 @@ func (c Config) dialTLS(to int, lane Lane) *tls.Config {
 func (c Config) acceptTLS() *tls.Config {
 	config := c.baseTLS()
 	config.ClientCAs, config.ClientAuth = c.Authority, tls.RequireAndVerifyClientCert
+	// Refused in the handshake, a client that came to the wrong port is told why.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if seatOf(state.PeerCertificates[0], len(c.Addresses)) < 0 {
+			return errors.New("the certificate is not a replica's")
+		}
+		return nil
+	}
 	for lane := range lanes {
 		config.NextProtos = append(config.NextProtos, lane.protocol())
 	}

@@ -74,8 +74,7 @@ func (id *Identity) Allows(r *pb.Request) bool {
 	case *pb.Request_Txn:
 		return id.allowsTxn(op.Txn)
 	case *pb.Request_LeaseGrant:
-		// One who chose the id could find out whether it was taken, or take it first.
-		return len(id.Write) > 0 && op.LeaseGrant.GetId() == 0
+		return len(id.Write) > 0
 	case *pb.Request_LeaseRenew, *pb.Request_LeaseRevoke, *pb.Request_LeaseTimeToLive, *pb.Request_LeaseList,
 		*pb.Request_SessionOpen, *pb.Request_SessionClose, *pb.Request_Epochs:
 		return len(id.Read)+len(id.Write) > 0

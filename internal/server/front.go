@@ -101,6 +101,7 @@ func (f *front) enqueue(request backend.Request, done func(backend.Reply, error)
 	switch {
 	case f.closed:
 		return false, errStopping
+	case request.Modest && f.requests < mostRequests*9/8 && f.bytes < mostBytes*9/8:
 	case f.requests >= mostRequests || f.bytes >= mostBytes || !request.Admitted && f.requests >= f.admission.limit():
 		return false, errOverloaded
 	}
@@ -354,7 +355,7 @@ func (f *front) Ready() error {
 	case view.Willing.Count() <= len(f.server.config.Replicas)/2:
 		return fmt.Errorf("%s: no majority has caught up yet", view.State)
 	}
-	return nil
+	return f.server.gate.Ready()
 }
 
 // stalled reports whether it is for want of disks that there is no leader.

@@ -100,7 +100,7 @@ func (h heapFigures) check() error {
 func (s *server) paceCollector(ctx context.Context) error {
 	ticker := time.NewTicker(250 * time.Millisecond)
 	defer ticker.Stop()
-	operatorPaces, percent := os.Getenv("GOGC") != "", uint64(100)
+	operatorPaces, percent, limit := os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") != "", uint64(100), int64(0)
 	for {
 		select {
 		case <-ctx.Done():
@@ -116,6 +116,13 @@ func (s *server) paceCollector(ctx context.Context) error {
 		if operatorPaces {
 			s.allowance.heap.raise(min(min(heap.goal, mostHeap)*9/8+heap.stacks, mostHeap), mostHeap)
 			continue
+		}
+		// The percentage suits the heap as it was. If a burst makes that ten times larger,
+		// the limit keeps the garbage from being so too. What clients hold leaves less room for it.
+		held := min(max(s.gate.Held().Passing, 0), headroom*3/4)
+		if want := int64(live+heap.stacks+max(live/2, headroom)+headroom/2) - held; want > limit || want < limit-headroom/2 {
+			limit = want + headroom/8
+			debug.SetMemoryLimit(limit)
 		}
 		// A change stops the world for a moment, so small ones are not made.
 		want := min(max(100*headroom/(live+1), 40), 1000)

@@ -13,6 +13,9 @@ const (
 	// maxReplayed bounds what one call of Next takes from a page, for all the
 	// stream's watchers together.
 	maxReplayed = 1 << 14
+	// batchWeight leaves room for the copies that are made of a batch as it is sent,
+	// which cannot wait, and would otherwise cost a crowd of slow readers their connections.
+	batchWeight = 4
 	// roomInterval is how often a stream looks for room for a large batch.
 	roomInterval = 20 * time.Millisecond
 )
@@ -90,7 +93,7 @@ func (s *Stream) take(p *page) (b batch, room bool) {
 	if p != nil {
 		size += p.size
 	}
-	if !s.caller.Reserve(size) {
+	if size *= batchWeight; !s.caller.Reserve(size) {
 		return b, false
 	}
 	if s.bulk, s.held = 0, s.held+size; p != nil {

@@ -1,0 +1,36 @@
+package kv
+
+import (
+	"testing"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+func (r rig) as(owner Owner, op any) string {
+	data := owner.AppendRequest(nil, seal(op))
+	if ReadOnly(wrap(op)) {
+		return show(r.open(r.ReadBatch(data)[0], seal(op)))
+	}
+	return show(r.open(r.Apply([]Batch{{Data: data}}, 0).Responses[0][0], seal(op)))
+}
+
+func TestLeaseKeepsItsOwnerThroughAMendingReset(t *testing.T) {
+	r, alice, renew := newRig(t, Limits{}), OwnerOf("alice"), &pb.LeaseRenewRequest{Id: 7}
+	r.as(alice, grant(7, 60))
+	r.Reset(Reset{Epoch: 1, Index: 100, Horizon: 1000}) // an epoch that does not rise is not sane
+	if hers, his := r.as(alice, renew), r.as(OwnerOf("bob"), renew); hers != "ok" || his != "LEASE_NOT_FOUND" {
+		t.Fatal(hers, his)
+	}
+}
+
+func TestRottenOwnerIsDamageAndNotAStranger(t *testing.T) {
+	r := newRig(t, Limits{})
+	r.as(OwnerOf("alice"), grant(7, 60))
+	for _, owner := range []Owner{0, OwnerOf("alice")} {
+		for bit := 2; bit < 64; bit++ {
+			if got := r.as(owner^1<<bit, &pb.LeaseTimeToLiveRequest{Id: 7}); got != "CHECKSUM" {
+				t.Errorf("%x with bit %d flipped: %s", owner, bit, got)
+			}
+		}
+	}
+}

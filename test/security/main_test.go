@@ -1,0 +1,98 @@
+package security
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/lab"
+)
+
+// patience only keeps a broken test from hanging. It says nothing about speed.
+const patience = time.Minute
+
+var binary = flag.String("binary", "", "the keelhaul program (default: build it)")
+
+func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() || runtime.GOOS != "linux" {
+		return
+	}
+	dir := must(os.MkdirTemp("", "keelhaul-security-"))
+	defer os.RemoveAll(dir)
+	if *binary == "" {
+		*binary = filepath.Join(dir, "keelhaul")
+		if output, err := exec.Command("go", "build", "-o", *binary, "../../cmd/keelhaul").CombinedOutput(); err != nil {
+			panic(fmt.Sprint(err, string(output)))
+		}
+	}
+	m.Run()
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+type group struct {
+	*lab.Group
+	t    *testing.T
+	logs string
+}
+
+func startGroup(t *testing.T, replicas int, tls bool) *group {
+	g := &group{t: t, logs: t.ArtifactDir()}
+	g.Group = must(lab.Start(lab.Options{Binary: *binary, Replicas: replicas, TLS: tls, Parent: t.TempDir(), Logs: g.logs}))
+	t.Cleanup(g.Close)
+	g.awaitServing()
+	return g
+}
+
+func (g *group) awaitServing() {
+	for _, endpoint := range g.Endpoints() {
+		eventually(g.t, func(context.Context) error {
+			if state, reason := lab.ReadStatus(endpoint).State, lab.ReadReason(endpoint); state != lab.Serving || reason != "ready" {
+				return fmt.Errorf("%s is %s: %s", endpoint, state, reason)
+			}
+			return nil
+		})
+	}
+}
+
+// page returns what the HTTP port shows, or nothing.
+func (g *group) page(seat int, path string) []byte {
+	return fetch("http://" + g.Replica(seat).Listen.HTTP + path)
+}
+
+func fetch(url string) []byte {
+	response, err := http.Get(url)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return body
+}
+
+// eventually tries until it works. A busy machine can make a sound replica refuse.
+func eventually(t *testing.T, try func(context.Context) error) {
+	t.Helper()
+	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		err := try(ctx)
+		if cancel(); err == nil {
+			return
+		} else if time.Since(began) > patience {
+			t.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,187 @@
+package security
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/lab"
+	"github.com/keelhaul/keelhaul/internal/peer"
+)
+
+const revoked = "certificate has been revoked"
+
+// shutOut waits until each replica says that an identity is revoked, and fails if any serves it meanwhile.
+func (g *group) shutOut(id *identity, seats ...int) {
+	g.t.Helper()
+	for _, seat := range seats {
+		eventually(g.t, func(ctx context.Context) error {
+			conn := g.dial(seat, id.tls)
+			defer conn.Close()
+			_, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("m/x")})
+			if err == nil {
+				g.t.Fatal(lab.Name(seat), " served a client that is revoked")
+			}
+			return says(err, revoked)
+		})
+	}
+}
+
+func (g *group) wipe(seats ...int) {
+	var restarts []func()
+	for _, seat := range seats {
+		restarts = append(restarts, g.Kill(seat))
+		os.RemoveAll(g.Replica(seat).DataDir)
+		os.Remove(g.Replica(seat).Mark)
+	}
+	for _, restart := range restarts {
+		restart()
+	}
+}
+
+func TestRevocation(t *testing.T) {
+	g, all := startGroup(t, 9, true), []int{0, 1, 2, 3, 4, 5, 6, 7, 8}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	defer cancel()
+	mallory, admin := g.issue("mallory", "--write", "m/"), g.identity("client")
+	// As on machines of their own, the replicas must do without the file at first.
+	for _, seat := range all {
+		keys := filepath.Join(g.Dir(), "keys", lab.Name(seat))
+		os.Rename(keys, keys+".away")
+		path := filepath.Join(g.Dir(), lab.Name(seat)+".toml")
+		os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte(`"keys/`+lab.Name(seat)), []byte(`"keys/`+lab.Name(seat)+".away"), 1), 0o644)
+		g.Kill(seat)()
+	}
+	g.awaitServing()
+	eventually(t, func(ctx context.Context) error { return errorOf(mallory.own.Put(ctx, "m/x", nil)) })
+
+	conn := g.dial(2, mallory.tls)
+	watch, renewals := must(pb.NewWatchClient(conn).Watch(ctx)), must(pb.NewLeaseClient(conn).LeaseKeepAlive(ctx))
+	watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("m/x")}}})
+	renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1})
+	calls := must(v1.NewKeelhaulClient(conn).Stream(ctx))
+	must(watch.Recv())
+	must(renewals.Recv())
+	must(calls.Header())
+
+	restart := g.Kill(8)
+	g.cert("revoke", "mallory")
+	must(admin.own.Put(ctx, "m/x", []byte("not for her")))
+	refused(t, revoked, map[string]error{
+		"open watch":       errorOf(watch.Recv()),
+		"open renewals":    errorOf(renewals.Recv()),
+		"open stream":      errorOf(calls.Recv()),
+		"the gateway":      mallory.post(ctx, "/v3/kv/range", `{"key":"bS94"}`),
+		"the command line": mallory.command("get", "m/x", "--timeout", "2s"),
+	})
+	g.shutOut(mallory, all[:8]...)
+
+	t.Log("a replica that was away learns it before it serves anybody")
+	restart()
+	g.shutOut(mallory, 8)
+
+	t.Log("the list outlives a reset, here with only one replica's memory to go on")
+	resume := g.Pause(0)
+	g.wipe(all[1:]...)
+	eventually(t, func(ctx context.Context) error {
+		_, now, err := admin.own.Epochs(ctx)
+		if err == nil && now.Epoch == 1 {
+			err = errors.New("there is no new epoch")
+		}
+		return err
+	})
+	resume()
+	eventually(t, func(ctx context.Context) error {
+		newest, err := v1.NewKeelhaulClient(g.dial(5, admin.tls)).Revoke(ctx, &v1.Revocations{})
+		if err == nil && len(newest.List) == 0 {
+			err = errors.New("the list is lost")
+		}
+		return err
+	})
+	g.shutOut(mallory, 0, 5)
+
+	t.Log("and, where it is installed, the loss of everything")
+	for _, seat := range all {
+		keys := filepath.Join(g.Dir(), "keys", lab.Name(seat))
+		os.Rename(filepath.Join(keys, "revoked"), filepath.Join(keys+".away", "revoked"))
+	}
+	g.wipe(all...)
+	g.shutOut(mallory, all...)
+
+	again := g.issue("mallory", "--write", "m/")
+	must(again.own.Put(ctx, "m/x", nil))
+	g.shutOut(mallory, 0)
+}
+
+func TestRenewalCostsNoRequest(t *testing.T) {
+	g := startGroup(t, 9, true)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	defer cancel()
+	old := g.issue("meter", "--write", "m/")
+	lease := must(old.etcd.Grant(ctx, 600)).ID
+	var workers []int
+	for seat := range 9 {
+		_, worker := g.Replica(seat).Processes()
+		workers = append(workers, worker)
+	}
+
+	adding, stop := context.WithCancel(ctx)
+	var adder sync.WaitGroup
+	defer adder.Wait()
+	defer stop()
+	adder.Go(func() {
+		for count, last := 1, false; !last; count++ {
+			last = adding.Err() != nil
+			if result, err := old.own.Add(ctx, "m/count", 1); err != nil || result.Counter != int64(count) {
+				t.Errorf("add %d: %+v, %v", count, result, err)
+				return
+			}
+			time.Sleep(time.Millisecond)
+		}
+	})
+
+	g.cert("renew", "meter")
+	g.cert("revoke", "meter", "--old")
+	g.shutOut(old, 0, 8)
+	if _, err := old.own.Do(ctx, client.RenewLease(client.LeaseID(lease))); err != nil {
+		t.Error("the lease did not stay with the name: ", err)
+	}
+
+	for seat := range 9 {
+		g.cert("renew", lab.Name(seat), "--host", "spare.example")
+	}
+	for seat := range 9 {
+		r := must(lab.Find(filepath.Join(g.Dir(), lab.Name(seat)+".toml")))
+		shows := func(address, name string, want tls.Certificate) error {
+			conn, err := tls.Dial("tcp", address, &tls.Config{RootCAs: old.tls.RootCAs, ServerName: name})
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			if !conn.ConnectionState().PeerCertificates[0].Equal(want.Leaf) {
+				return fmt.Errorf("%s shows its old certificate", address)
+			}
+			return nil
+		}
+		eventually(t, func(context.Context) error {
+			return errors.Join(shows(r.Listen.Client, "spare.example", r.ServerCertificate), shows(r.Listen.Peer, peer.CertificateName(seat), r.PeerCertificate))
+		})
+		if _, worker := r.Processes(); worker != workers[seat] {
+			t.Error(r.Name, " was restarted")
+		}
+	}
+	// Links are made afresh, with the new certificates.
+	g.Kill(4)()
+	g.awaitServing()
+}
