@@ -52,16 +52,20 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	held, err := c.Do(ctx, client.Put("lock", nil).WithLease(lease.Lease))
 	must(t, err)
 
-	// The first key and the last always add up to nothing.
+	// The first key and the last always add up to nothing, unless somebody sees half a state.
 	loading, stop := context.WithCancel(ctx)
 	var load sync.WaitGroup
 	for range 4 {
 		load.Go(func() {
 			for loading.Err() == nil {
-				_, _ = c.Do(ctx, client.Txn(client.Add("a", 1), client.Add("z", -1)))
+				if r, err := c.Do(ctx, client.Txn(client.Add("a", 1), client.Add("z", -1))); err == nil && r.Results[0].Counter != -r.Results[1].Counter {
+					t.Error("a client saw", r)
+				}
 			}
 		})
 	}
+	defer load.Wait()
+	defer stop()
 	group[0].says("1", "add", "counter")
 	path := filepath.Join(t.TempDir(), "backup")
 	group[1].says("saved 105 keys and 1 leases", "backup", path)
@@ -70,8 +74,6 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	streamed, err := io.ReadAll(snapshot.Snapshot)
 	must(t, err)
 	must(t, snapshot.Snapshot.Close())
-	stop()
-	load.Wait()
 	must(t, os.WriteFile(path+".streamed", streamed, 0o600))
 	streamed[len(streamed)/2]++
 	must(t, os.WriteFile(path+".damaged", streamed, 0o600))
@@ -82,9 +84,12 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	group[0].says("intact: 105 keys", "restore", path, "--check")
 	group[0].reads("later", "than the backup", last)
 
-	watch := group[1].etcd().Watch(ctx, "a")
-	for file, into := range map[string][]*member{path: group, path + ".streamed": startGroup(t, 1)} {
+	watch := group[1].etcd().Watch(ctx, "later") // which the restore deletes
+	for i, into := range [][]*member{group, startGroup(t, 1)} {
+		file := path + []string{"", ".streamed"}[i]
 		into[0].says("restored 105 keys", "restore", file, "--replace")
+		stop()
+		load.Wait()
 		into[0].says("restored a backup of epoch 1", "epochs")
 		agree(t, into...)
 		r, err := into[0].native().Do(ctx, client.Txn(client.Get("a"), client.Get("z"), client.Get("later"), client.Get("lock"), client.Get("large")))
