@@ -35,6 +35,17 @@ func (m *Machine) appendChange(key, before, afterHead, afterValue []byte) change
 	return readChange(&reader{rest: m.changes[start:]})
 }
 
+// removalSize is about what the removal of a record adds to the changes.
+func removalSize(key []byte, found *record) int { return keyOverhead + len(key) + len(found.encoded) }
+
+// expectChanges makes room for many at once. A request keeps each buffer that its changes
+// have outgrown, which a quarter at a time would come to five times their size.
+func (m *Machine) expectChanges(size int) {
+	if size > cap(m.changes)-len(m.changes) {
+		m.changes = slices.Grow(m.changes, max(size, len(m.changes))+changesFooter)
+	}
+}
+
 func readChange(in *reader) change { return change{in.bytes(), in.bytes(), in.bytes()} }
 
 func (m *Machine) sealChanges(first int64) []byte {
@@ -43,6 +54,9 @@ func (m *Machine) sealChanges(first int64) []byte {
 	}
 	checksum := sum.Of(m.changes)
 	m.changes = append(m.changes, checksum[:]...)
+	if reuse(m.changes) == nil {
+		return m.changes // too large to be used again
+	}
 	return slices.Clone(m.changes)
 }
 

@@ -185,3 +185,18 @@ func TestBusyKeysPastIsFewStepsAway(t *testing.T) {
 		r.expect(getAt("n", "", revision), fmt.Sprintf("n=%d@%d of 1", revision-1, revision))
 	}
 }
+
+func TestLargeRemovalIsBoundedAndCopiedOnce(t *testing.T) {
+	const size = 64 << 10
+	r := newRig(t, Limits{ResponseBytes: 1 << 20})
+	r.must(grant(1, 60))
+	for i := range 200 {
+		r.must(&pb.PutRequest{Key: text(fmt.Sprint(i)), Value: make([]byte, size), Lease: 1})
+	}
+	r.expect(del(noEnd, noEnd), "TOO_MUCH_WORK")
+	r.startRequest()
+	r.revoke(1)
+	if pending := r.request.pending; len(pending) != 200 || &pending[0].key[0] != &r.changes[r.request.changesBefore+1] {
+		t.Error("a lease's keys did not go into one buffer")
+	}
+}

@@ -118,7 +118,13 @@ func (m *Machine) revoke(id int64) *pb.LeaseRevokeResponse {
 	if _, found := m.mustLease(id); !found {
 		return nil
 	}
-	for _, key := range m.attachedKeys(id) {
+	keys, size := m.attachedKeys(id), 0
+	for _, key := range keys {
+		found := m.current(key)
+		size += removalSize(key, &found)
+	}
+	m.expectChanges(size)
+	for _, key := range keys {
 		if found := m.current(key); found.live() && found.lease == id {
 			m.remove(key, found)
 		}

@@ -66,11 +66,20 @@ func parseCounter(text []byte) (count int64, ok bool) {
 	return count, err == nil
 }
 
+// deletionShare is how many of the largest responses one request may delete. All of it is
+// in memory again, as changes and as history, on every replica at once.
+const deletionShare = 6
+
 func (m *Machine) deleteRange(r *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
 	response := new(pb.DeleteRangeResponse)
 	var keys [][]byte
+	size := 0
 	m.eachCurrent(r.Key, r.RangeEnd, func(key []byte, found record) bool {
 		keys = append(keys, bytes.Clone(key))
+		size += removalSize(key, &found)
+		if int64(len(m.changes)-m.request.changesBefore+size) > deletionShare*m.limits.ResponseBytes {
+			m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
+		}
 		if r.PrevKv {
 			response.PrevKvs = append(response.PrevKvs, m.export(key, &found))
 		}
@@ -79,6 +88,7 @@ func (m *Machine) deleteRange(r *pb.DeleteRangeRequest) *pb.DeleteRangeResponse 
 	if m.failed() {
 		return nil
 	}
+	m.expectChanges(size)
 	for _, key := range keys {
 		m.remove(key, m.current(key))
 	}

@@ -36,7 +36,8 @@ type Spec struct {
 	Fragment bool
 }
 
-func (spec *Spec) size() int { return watchOverhead + 2*(len(spec.Key)+len(spec.RangeEnd)) }
+// size counts a key for more than its two copies, since no sane one is long.
+func (spec *Spec) size() int { return watchOverhead + 8*(len(spec.Key)+len(spec.RangeEnd)) }
 
 // Kind says what a Response tells.
 type Kind int
