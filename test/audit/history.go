@@ -17,7 +17,7 @@ const (
 
 // Op is one line of the record: a call and its reply.
 type Op struct {
-	// Kind is get, put, cas, add, event, lease, lock, status, hash, memory or reset.
+	// Kind is get, put, cas, add, event, lease, lock, status, hash, memory, reset or trespass.
 	Kind    string
 	Client  string `json:",omitempty"`
 	Replica int    `json:",omitempty"` // from 1; 0 if the client chose
@@ -39,6 +39,7 @@ type Op struct {
 	State, Leader   string   `json:",omitempty"`
 	Bytes, Requests int64    `json:",omitempty"` // the state's size; requests answered
 	Lost            []string `json:",omitempty"` // keys that a reset says may be missing
+	Restored        uint64   `json:",omitempty"` // the index of the backup that a reset went on from
 }
 
 func (o Op) writes() bool   { return o.Kind == "put" || o.Kind == "cas" }

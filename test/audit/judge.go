@@ -34,6 +34,8 @@ func judge(out io.Writer, ops []Op, faults []Fault, seats int, memory int64) *ju
 	j.registers()
 	j.stamps()
 	j.announcements()
+	j.restores()
+	j.rights()
 	j.counters()
 	j.watches()
 	j.leases()
@@ -229,6 +231,37 @@ func (j *jury) announcements() {
 		}
 	}
 	fmt.Fprintln(j.out, "keys first met in a new epoch: intact", kept, "rolled back", lost)
+}
+
+// restores checks that a restored key has the value that it had at the backup's index.
+func (j *jury) restores() {
+	for _, reset := range j.only("reset") {
+		if reset.Restored == 0 {
+			continue
+		}
+		saved, first, open := map[string]Op{}, map[string]Op{}, map[string]bool{}
+		for _, op := range j.ops {
+			switch earliest, met := first[op.Key]; {
+			case op.writes() && op.Outcome == unknown:
+				open[op.Value] = true
+			case !op.register() || op.Outcome != answered:
+			case op.Index <= reset.Restored && op.Index >= saved[op.Key].Index:
+				saved[op.Key] = op
+			case op.Epoch == reset.Epoch && (!met || op.Index < earliest.Index || op.Index == earliest.Index && op.wrote()):
+				first[op.Key] = op
+			}
+		}
+		for key, op := range first {
+			want := saved[key].Found
+			if saved[key].wrote() {
+				want = saved[key].Value
+			}
+			if op.Found != want && !open[op.Found] {
+				j.miss("restore", "%v, but the backup at %d came after %v", op, reset.Restored, saved[key])
+			}
+		}
+		fmt.Fprintf(j.out, "epoch %d restored index %d: %d keys compared\n", reset.Epoch, reset.Restored, len(first))
+	}
 }
 
 // counters checks that an addition applies exactly once. Each counter has one client.

@@ -28,15 +28,19 @@ func run(args []string) error {
 	flags := flag.NewFlagSet(args[0], flag.ExitOnError)
 	path := flags.String("history", "history.jsonl", "the record")
 	if args[0] == "record" {
-		endpoints := flags.String("endpoints", "", "the replicas' plain-text client addresses, in seat order")
+		endpoints := flags.String("endpoints", "", "the replicas' client addresses, in seat order")
 		pages := flags.String("http", "", "their HTTP addresses, in the same order")
+		var keys credentials
+		flags.StringVar(&keys.full, "keys", "", "use TLS, with the directory of a client that has all rights")
+		flags.StringVar(&keys.limited, "limited", "", "also trespass, with the directory of a client that may write only "+permitted)
+		flags.StringVar(&keys.revoked, "revoked", "", "also trespass, with the directory of a client that has been revoked")
 		flags.Parse(args[1:])
 		if *endpoints == "" || strings.Count(*endpoints, ",") != strings.Count(*pages, ",") {
 			return errors.New("give as many --http addresses as --endpoints")
 		}
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
-		return record(ctx, *path, strings.Split(*endpoints, ","), strings.Split(*pages, ","))
+		return record(ctx, *path, strings.Split(*endpoints, ","), strings.Split(*pages, ","), keys)
 	}
 	faultsPath := flags.String("faults", "faults.jsonl", "the faults that were injected, one JSON object to a line")
 	seats := flags.Int("replicas", 9, "the size of the group")

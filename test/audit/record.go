@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	grpctls "google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 )
@@ -45,27 +47,26 @@ type recorder struct {
 }
 
 // record runs every workload until ctx ends. The group must not have been audited before.
-func record(ctx context.Context, path string, endpoints, pages []string) error {
+func record(ctx context.Context, path string, endpoints, pages []string, keys credentials) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	r := &recorder{ctx: ctx, began: time.Now(), out: json.NewEncoder(file)}
-	// Redial quickly, so that the times measured are the group's and not gRPC's.
-	redial := grpc.WithConnectParams(grpc.ConnectParams{
-		Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1, MaxDelay: 100 * time.Millisecond},
-		MinConnectTimeout: time.Second,
-	})
+	secure, err := loadTLS(keys.full)
+	if err != nil {
+		return err
+	}
 	for _, endpoint := range endpoints {
-		conn, err := grpc.NewClient("passthrough:///"+endpoint, redial, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		conn, err := dial(endpoint, secure)
 		if err != nil {
 			return err
 		}
 		defer conn.Close()
 		r.conns = append(r.conns, conn)
 	}
-	if r.stock, err = clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()}); err != nil {
+	if r.stock, err = clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: secure, Logger: zap.NewNop()}); err != nil {
 		return err
 	}
 	defer r.stock.Close()
@@ -73,7 +74,7 @@ func record(ctx context.Context, path string, endpoints, pages []string) error {
 	var workers sync.WaitGroup
 	seats := len(endpoints)
 	for i := range seats {
-		own, err := client.New(client.Config{Endpoints: endpoints, Timeout: 10 * time.Second})
+		own, err := client.New(client.Config{Endpoints: endpoints, TLS: secure, Timeout: 10 * time.Second})
 		if err != nil {
 			return err
 		}
@@ -93,10 +94,34 @@ func record(ctx context.Context, path string, endpoints, pages []string) error {
 			workers.Go(func() { r.resets(own) })
 		}
 	}
+	for name, dir := range map[string]string{limited: keys.limited, revoked: keys.revoked} {
+		if dir == "" {
+			continue
+		}
+		stranger, err := loadTLS(dir)
+		if err != nil {
+			return err
+		}
+		for i, endpoint := range endpoints {
+			workers.Go(func() { r.trespass(name, i+1, endpoint, stranger) })
+		}
+	}
 	workers.Go(r.watch)
 	workers.Go(r.hashes)
 	workers.Wait()
 	return r.err
+}
+
+// dial redials quickly, so that the times measured are the group's and not gRPC's.
+func dial(endpoint string, secure *tls.Config) (*grpc.ClientConn, error) {
+	transport := insecure.NewCredentials()
+	if secure != nil {
+		transport = grpctls.NewTLS(secure)
+	}
+	return grpc.NewClient("passthrough:///"+endpoint, grpc.WithTransportCredentials(transport), grpc.WithConnectParams(grpc.ConnectParams{
+		Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1, MaxDelay: 100 * time.Millisecond},
+		MinConnectTimeout: time.Second,
+	}))
 }
 
 func (r *recorder) now() float64 {
@@ -316,6 +341,9 @@ func (r *recorder) resets(own *client.Client) {
 			}
 			seen[epoch.Opened] = true
 			op := Op{Kind: "reset", Call: r.now(), Epoch: epoch.Opened.Epoch, Index: epoch.Opened.Index, Number: int64(epoch.Previous.Index), State: "lossless"}
+			if epoch.Complete {
+				op.Restored = epoch.Restored.Index
+			}
 			if epoch.Lossy {
 				op.State = "lossy"
 			}
