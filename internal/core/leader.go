@@ -126,6 +126,9 @@ func (r *Replica) checkpointDue(e *Entry) bool {
 	return e.Weight >= r.saveBytes() || e.Position-e.Saving >= uint64(r.config.Log/4)
 }
 
+// patientSaves is how many checkpoints' worth of log may gather while a minority saves.
+const patientSaves = 4
+
 // orderCheckpoint has every replica save the state after this entry. There is
 // one at a time, but one that came to nothing is ordered again.
 func (r *Replica) orderCheckpoint(e *Entry) {
@@ -135,7 +138,10 @@ func (r *Replica) orderCheckpoint(e *Entry) {
 	var due bool
 	switch {
 	case e.Saving <= e.Base.Position:
-		due = r.checkpointDue(e) || astray != 0 && o.saving > term
+		// A new save replaces the one in hand, and has more to write. So a replica
+		// that was late once would never finish another, unless it is waited for.
+		waiting := busy != 0 && e.Weight < patientSaves*r.saveBytes() && e.Position-e.Saving < uint64(r.config.Log/4)
+		due = r.checkpointDue(e) && !waiting || astray != 0 && o.saving > term
 	case busy.Count() >= r.majority() || r.seals.confirmed.Position < e.Saving:
 		o.saving = 0
 	default:
