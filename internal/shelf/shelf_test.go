@@ -531,3 +531,22 @@ func TestPeerThatIsPassedOverGoesOnLending(t *testing.T) {
 		t.Error("the loan never ends")
 	}
 }
+
+// Saves that are given up leave files in which a few pieces are still of use.
+func TestDiskFullOfItsOwnGarbageIsCleaned(t *testing.T) {
+	g := newGroup(t, 1, 0)
+	first, s := g.save(0), g.shelves[0]
+	g.dirs[0].SetCapacity(g.dirs[0].Used() * 3)
+	g.write(5 * testKeys)
+	for s.upkeep.hoarding = true; s.Report().WriteErr == nil; {
+		g.write(testKeys / 8)
+		s.Save(g.state.Snapshot())
+		for written := 0; written < int(g.state.Size()/3) && s.Report().WriteErr == nil; {
+			n, _ := s.Step()
+			written += n
+		}
+	}
+	g.untilHeld(g.state.Root(), 100, 0)
+	g.whole(0, first)
+	g.whole(0, g.state.Root())
+}

@@ -1,8 +1,10 @@
 package shelf
 
 import (
+	"errors"
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
@@ -116,6 +118,9 @@ func (s *Shelf) clean() bool {
 	if !s.mayClean() {
 		return false
 	}
+	if p.due && errors.Is(p.writeErr, disk.ErrFull) && s.squeeze() {
+		return true
+	}
 	if u.replan || u.active != p.active {
 		u.replan, u.active, u.victim = false, p.active, s.chooseVictim(u.replan)
 	}
@@ -132,6 +137,36 @@ func (s *Shelf) clean() bool {
 	p.remove(g)
 	_ = p.dir.Remove(segmentName(g.number)) // if it stays, the next Open finds it
 	u.victim = s.chooseVictim(false)
+	return true
+}
+
+// squeeze makes room on a full disk, where a file's pieces cannot be copied before
+// it is deleted. They wait in memory instead, so it takes only a file that no whole
+// checkpoint needs. It reports whether there was one.
+func (s *Shelf) squeeze() bool {
+	p, whole := &s.pieces, uint32(0)
+	for _, c := range s.checkpoints {
+		if c != nil && c.whole() {
+			whole |= c.mark
+		}
+	}
+	var victim *segment
+	emptiest := 0.75
+	for _, g := range p.segments {
+		g.count()
+		share := float64(g.used) / float64(max(g.size, 1))
+		if share < emptiest && g.number != p.active && !g.copying && !g.unscanned &&
+			!slices.ContainsFunc(g.entries, func(e entry) bool { return e.marks&whole != 0 }) {
+			victim, emptiest = g, share
+		}
+	}
+	if victim == nil || p.backlog(slackSlices*s.slice) {
+		return false
+	}
+	if p.evacuate(victim, int(victim.size)); p.segment(victim.number) == victim {
+		p.remove(victim)
+		_ = p.dir.Remove(segmentName(victim.number)) // if it stays, the next Open finds it
+	}
 	return true
 }
 
