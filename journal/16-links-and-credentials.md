@@ -27,7 +27,7 @@ That path has a test. The 2 s path needs dropped packets, and this package's tes
 
 Nobody is at a substation to renew a certificate or set a clock, and an expiry would stop all nine
 replicas in the same second. So certificates run from 1970 to 9999, and peers check them at a fixed
-time. The price is that there is no revocation: a stolen replica key means a new group.
+time. The price is that a stolen replica key means a new group. Clients' can be [revoked](41-revocation.md).
 
 A seat is a DNS name that only that replica's peer certificate carries, so client and server
 certificates from the same authority cannot speak as peers. The version and the lane are negotiated

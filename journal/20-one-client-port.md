@@ -7,7 +7,8 @@ both. And gRPC is most of what a request costs, so sharing the port must cost it
 cmux wraps each connection, and grpc-go shares read buffers only among bare `*net.TCPConn`s: 32 KiB each, otherwise,
 for thousands of idle controllers. So we peek at three bytes with `MSG_PEEK` and hand over the socket itself. Under
 TLS, ALPN decides, and we prefer HTTP/1.1, since curl offers both and gRPC only h2. The price: without a wrapper we do
-not hear a connection close, so the limit on connections sweeps a list instead. We measured neither alternative.
+not hear a connection close, so the limit on connections sweeps a list instead. We measured neither alternative. (Later we
+found [a wrapper that keeps the shared buffers](42-hostile-clients.md).)
 
 **Translate, or pass bytes through?** Our messages mostly have etcd's field numbers, so replies could be spliced without
 decoding. In a profile of the `grid` mix (15,000 ops/s, 1,000 connections, 4 cores, a busy machine) encoding replies

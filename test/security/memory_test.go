@@ -63,8 +63,7 @@ func (g *group) stateMiB() int {
 	return status.Bytes >> 20
 }
 
-// Each attack would make a replica hold gigabytes. The replica must stay within its
-// bound, without a restart, and go on serving a client on another host.
+// Under each attack the replica must stay within its bound, without a restart, and go on serving a client on another host.
 func TestMemoryUnderAttack(t *testing.T) {
 	g := startGroup(t, 1, false)
 	connectionMemory := 1024

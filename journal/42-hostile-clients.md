@@ -1,0 +1,51 @@
+# Whom to turn out
+
+**The problem.** Each limit on the client port stood alone, and their product was terabytes. `test/security` has 27
+attacks. In two seconds each, about half of them took the replica as it was past its bound, or stopped it serving: 1.6 GB
+by half-sent requests, 2.6 by unread watches, 4.0 by half-sent JSON, 3.2 by long headers on the HTTP port, and 7.2 after
+messages of two-byte parts, each of which decodes to a hundred. Several by unread replies were too slow for that.
+All figures here are of one replica, on six cores of a busy machine.
+
+**Options.** We built only the last.
+
+- *A quota for each connection* that allows one 1.5 MiB request allows 30 GB to 20,000.
+- *Watch the heap, and shed when it is large.* It covers everything, but blames nobody, and a repair would evict clients.
+- *Count gRPC's buffer pool.* Small frames bypass it, and it does not know whose a buffer is.
+- *Charge each connection for what it holds, and when the sum is too much close the one that holds most.*
+
+gRPC tells nobody of a half-received message, or of a reply that is still queued after its handler has returned. So a
+meter under it follows the nine-byte headers of HTTP/2's frames. It needs a stream's number, which it takes by
+reflection. A wrapped connection can keep gRPC's shared read buffers after all, if it has `ReadOnReady`.
+
+What things cost while idle, in KiB of heap and stacks, from 8,000 of each:
+
+| a connection with | plain | TLS |
+| --- | --- | --- |
+| nothing | 18 | 36 |
+| a stream of renewals | 41 | 59 |
+| a watch | 42 | 58 |
+
+Lasting and passing memory have a limit each, so that room for 20,000 controllers is not also room for a gigabyte of
+half-sent requests.
+
+**What the attacks taught us,** after the accounts were right:
+
+1. *Bounded is not served.* With the room for replies full, or the queue of requests, an honest client was refused for a
+   whole minute. Now all shortages fall on the party, a name or a host, that has most.
+2. *The collector's pace is for the heap as it was.* At 20 MB it may grow ninefold, and a burst made that 2 GB until the
+   next adjustment. It has a limit as well now.
+3. *Closing is not freeing.* An attacker refilled the room faster than goroutines ended: 1.1 GB resident with 270 MB live.
+   A party that loses connections is now not listened to for 5 ms a MiB. The same attack peaks at 0.5 GB.
+4. *One small request can be enough.* Deleting 600 MiB took a replica from 0.8 to 4.5 GB, and would on all nine at once,
+   because the request kept every buffer that its changes outgrew. Sized beforehand, it peaks at 1.3 GB.
+
+**Now.** With the default limits, 4 s each and 340 MiB of state, most attacks peak between 0.7 and 1.2 GB. The worst are
+idle streams, at 1.7 GB, which cannot be told from 25,000 controllers; and a range of 1.5 million tiny keys, at 1.5 GB.
+The honest client's slowest write was 2.3 s. 19,000 honest controllers on one replica take 0.85 GB. With 5,000 watches of
+one 1 MiB value, and 64 large writes at once, that comes to 2.0 GB, and nobody is turned out.
+
+    go test -v ./test/security -run 'Memory|Crowd' -full -attack 4s
+
+**Cost.** The meter and the accounts are 1.8% of a replica's CPU through etcd's API, and 1.2% through our own, in a
+profile of `grid` at 15,000 ops/s. Three runs each, before and after, gave 132–140 against 133–139 µs an operation, and
+94–104 against 99–111.
