@@ -84,7 +84,10 @@ func (r *Replica) feed() {
 	case m.Life != m.life || len(g.chain) == 0:
 		return
 	case !m.Loaded || m.wrong:
-		r.load()
+		// A state that the group has left behind would only be in the way of the next.
+		if len(g.wants) == 0 || !r.leaderHeard() || r.holds(g.wants[0]) || r.stuck(g.wants[0]).Root == g.wants[0].Root {
+			r.load()
+		}
 		return
 	case !r.onChain():
 		// Until the group has moved on, this state may be the best that is left.

@@ -12,7 +12,7 @@ import (
 // records are fetched by hash, and the best usable stray becomes the tip.
 
 // So many strays can be looked through at every step, and so many at every tick.
-const fewStrays, manyStrays = 256, 8 << 10
+const fewStrays, manyStrays = 256, 2 << 10
 
 func (r *Replica) catchUp(ticked bool) {
 	g := &r.log

@@ -65,7 +65,7 @@ func (r *Replica) onShelved(report Shelved) {
 // before it counts as lost. That is as safe as having found the damage a little
 // later, and it lets a group serve on while rot is mended on all its disks.
 func (r *Replica) mends() bool {
-	return r.shelf.mending < slack && r.machine.loaded() && r.grounds.verdict <= Elect
+	return r.shelf.mending < slack && (r.machine.loaded() || r.leaderHeard()) && r.grounds.verdict <= Elect
 }
 
 // shelve tells the keeper which checkpoints matter.

@@ -32,7 +32,7 @@ type keeper struct {
 }
 
 // mostOffered bounds the memory of fetched chunks that wait for the machine.
-const mostOffered = 256
+const mostOffered = 128
 
 func (k *keeper) handle(mail any, post func(any)) {
 	k.mu.Lock()

@@ -249,6 +249,7 @@ func (s *Shelf) settle(c *checkpoint, w want) bool {
 }
 
 func (s *Shelf) visitChildren(c *checkpoint, w want, node []byte) {
+	s.pieces.index.warm(store.Fanout, func(i int) sum.Hash { return store.Child(node, i) })
 	for i := range store.Fanout {
 		child := want{hash: store.Child(node, i), number: w.number*store.Fanout + uint32(i), height: w.height - 1}
 		if child.hash == (sum.Hash{}) {

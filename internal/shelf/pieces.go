@@ -30,7 +30,7 @@ type pieces struct {
 	dir      disk.Dir
 	workers  uint8
 	segments []*segment // in order of number
-	index    map[sum.Hash]place
+	index    index
 	active   uint32 // the segment to append to, if there is such a one
 
 	staged   []entry // their offsets are in buffer
@@ -60,10 +60,11 @@ func (p *pieces) survey(slice int) error {
 			count += len(g.entries)
 		}
 	}
-	p.index = make(map[sum.Hash]place, count)
+	p.index = newIndex(count)
 	for _, g := range p.segments {
+		p.warm(g.entries)
 		for i, e := range g.entries {
-			p.index[e.hash] = place{g.number, uint32(i)}
+			p.index.set(e.hash, place{g.number, uint32(i)})
 		}
 	}
 	return nil
@@ -145,7 +146,7 @@ func (p *pieces) find(hash sum.Hash) *entry {
 }
 
 func (p *pieces) locate(hash sum.Hash) (*entry, uint32) {
-	at, ok := p.index[hash]
+	at, ok := p.index.get(hash)
 	if !ok {
 		return nil, 0
 	}
@@ -157,6 +158,10 @@ func (p *pieces) locate(hash sum.Hash) (*entry, uint32) {
 		return nil, 0
 	}
 	return &entries[at.entry], at.segment
+}
+
+func (p *pieces) warm(entries []entry) {
+	p.index.warm(len(entries), func(i int) sum.Hash { return entries[i].hash })
 }
 
 // read is a store.Source. It reads in the order of the disk, and neighbors together.
@@ -176,6 +181,7 @@ func (p *pieces) readOnce(hashes []sum.Hash, wanted []int, found func(int, []byt
 		i       int
 	}
 	items := make([]item, 0, len(wanted))
+	p.index.warm(len(wanted), func(i int) sum.Hash { return hashes[wanted[i]] })
 	for _, i := range wanted {
 		if e, segment := p.locate(hashes[i]); e != nil {
 			items = append(items, item{*e, segment, i})
@@ -196,7 +202,7 @@ func (p *pieces) readOnce(hashes []sum.Hash, wanted []int, found func(int, []byt
 		}
 		runs, items = append(runs, items[:n]), items[n:]
 	}
-	var suspects []uint32
+	var suspects []item
 	for _, run := range runs {
 		first := run[0]
 		data := p.bytes(first.segment, first.offset, run[len(run)-1].end(), false)
@@ -204,12 +210,17 @@ func (p *pieces) readOnce(hashes []sum.Hash, wanted []int, found func(int, []byt
 			if piece := it.in(data, first.offset); piece != nil {
 				found(it.i, piece)
 			} else {
-				failed, suspects = append(failed, it.i), append(suspects, it.segment)
+				failed, suspects = append(failed, it.i), append(suspects, it)
 			}
 		}
 	}
-	for _, number := range slices.Compact(suspects) {
-		p.rescan(number)
+	for len(suspects) > 0 {
+		number := suspects[0].segment
+		var rotten []entry
+		for ; len(suspects) > 0 && suspects[0].segment == number; suspects = suspects[1:] {
+			rotten = append(rotten, suspects[0].entry)
+		}
+		p.condemn(number, rotten)
 	}
 	return failed
 }
@@ -226,6 +237,44 @@ func (p *pieces) bytes(number, from uint32, to int64, medium bool) []byte {
 		disk.Uncache(g.file, int64(from), int64(size))
 	}
 	return disk.ReadBulk(g.file, &p.scratch, int64(from), size)
+}
+
+// condemn deals with entries that failed a check. If they are as the table has
+// them, it is their bytes that are wrong, and they alone are struck out. Rot is
+// mostly a little in many files, and to scan them all took longer than a refill.
+func (p *pieces) condemn(number uint32, suspects []entry) {
+	const mostStruck = 64
+	g := p.segment(number)
+	if g == nil || len(suspects) > mostStruck || number == p.active || !g.unchanged() || !g.matchesTable() {
+		p.rescan(number)
+		return
+	}
+	for _, e := range suspects {
+		// It may have been the cache that was wrong, and this may be the last copy.
+		if data := p.bytes(number, e.offset, e.end(), true); len(data) < e.span() || e.framed(data, e.offset) {
+			p.rescan(number)
+			return
+		}
+	}
+	old := g.entries
+	g.entries, p.damaged = make([]entry, 0, len(old)), true
+	p.warm(old)
+	for i, e := range old {
+		struck := slices.ContainsFunc(suspects, func(suspect entry) bool { return suspect.offset == e.offset })
+		if at, _ := p.index.get(e.hash); at == (place{number, uint32(i)}) {
+			if p.index.set(e.hash, place{number, uint32(len(g.entries))}); struck {
+				p.index.remove(e.hash)
+			}
+		}
+		if struck {
+			defer p.carryMarks(e)
+		} else {
+			g.entries = append(g.entries, e)
+		}
+	}
+	if g.size -= int64(len(old))*rowSize + endSize; g.file.Truncate(g.size) == nil {
+		g.writeTable()
+	}
 }
 
 // rescan believes only the real bytes of the file that now has a segment's name.
@@ -264,15 +313,16 @@ func (p *pieces) carryMarks(e entry) {
 // adopt indexes an entry that was just verified, unless its piece has another.
 func (p *pieces) adopt(g *segment, i int) {
 	if hash := g.entries[i].hash; p.find(hash) == nil {
-		p.index[hash] = place{g.number, uint32(i)}
+		p.index.set(hash, place{g.number, uint32(i)})
 	}
 }
 
 // remove forgets a segment, and leaves its file.
 func (p *pieces) remove(g *segment) {
+	p.warm(g.entries)
 	for _, e := range g.entries {
-		if p.index[e.hash].segment == g.number {
-			delete(p.index, e.hash)
+		if at, _ := p.index.get(e.hash); at.segment == g.number {
+			p.index.remove(e.hash)
 		}
 	}
 	if p.active == g.number {
@@ -285,7 +335,7 @@ func (p *pieces) remove(g *segment) {
 // stage adds a piece, which can be read at once and is durable after a flush.
 func (p *pieces) stage(hash sum.Hash, height int, piece []byte) *entry {
 	e := entry{hash: hash, offset: uint32(len(p.buffer)), shape: uint32(height)<<28 | uint32(len(piece))}
-	p.index[hash] = place{staging, uint32(len(p.staged))}
+	p.index.set(hash, place{staging, uint32(len(p.staged))})
 	p.staged, p.buffer = append(p.staged, e), appendFrame(p.buffer, e, piece)
 	return &p.staged[len(p.staged)-1]
 }
@@ -340,7 +390,7 @@ func (p *pieces) flush(slice int, bulk bool) int {
 	}
 	for _, e := range p.staged[:n] {
 		e.offset += uint32(g.size)
-		p.index[e.hash] = place{g.number, uint32(len(g.entries))}
+		p.index.set(e.hash, place{g.number, uint32(len(g.entries))})
 		g.entries = append(g.entries, e)
 	}
 	if g.size += int64(size); g.size >= int64(segmentSlices*slice) {

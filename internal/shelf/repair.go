@@ -202,6 +202,7 @@ func (s *Shelf) ask() {
 func (s *Shelf) askOnce(c *checkpoint, queue *[]want) {
 	r := &s.repair
 	a := ask{root: c.root}
+	s.pieces.index.warm(min(len(*queue), maxAskHashes/2), func(i int) sum.Hash { return (*queue)[i].hash })
 	// A peer reads neighbors together, so on a fast link asks are long rather than many.
 	for limit := askHashes * min(max(r.window/8, 1), 8); len(*queue) > 0 && len(a.wants) < limit; *queue = (*queue)[1:] {
 		w := (*queue)[0]

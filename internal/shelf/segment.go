@@ -149,6 +149,14 @@ func (g *segment) readTable() bool {
 	return true
 }
 
+func (g *segment) matchesTable() bool {
+	fresh := segment{file: g.file, size: g.size}
+	return fresh.readTable() && slices.EqualFunc(fresh.entries, g.entries, func(a, b entry) bool {
+		b.marks = 0
+		return a == b
+	})
+}
+
 // looksLikeGarbage reports whether no frame begins in any of some windows. To
 // read all of a destroyed disk takes as long as to fetch it again.
 func (g *segment) looksLikeGarbage(window int) bool {
@@ -185,13 +193,14 @@ func (g *segment) scan(buffer *[]byte) {
 	g.entries, g.version = nil, g.file.Version()
 	g.size, _ = g.file.Size()
 	size := int(max(0, min(g.size, maxSegment)))
-	data := slices.Grow((*buffer)[:0], size)[:size]
-	*buffer = data
-	readable := true
-	for at := 0; at < len(data); at += 1 << 16 {
-		if part := data[at:min(at+1<<16, len(data))]; !g.readAt(part, int64(at)) {
-			readable = false
-			clear(part)
+	data, readable := disk.ReadBulk(g.file, buffer, 0, size), true
+	if len(data) < size {
+		data = make([]byte, size)
+		for at := 0; at < len(data); at += 1 << 16 {
+			if part := data[at:min(at+1<<16, len(data))]; !g.readAt(part, int64(at)) {
+				readable = false
+				clear(part)
+			}
 		}
 	}
 	entries, end := scanFrames(data), int64(0)

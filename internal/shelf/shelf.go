@@ -328,8 +328,10 @@ func (s *Shelf) readBatch(hashes []sum.Hash, b *batch) {
 		return
 	}
 	defer s.catch()
-	n, size := 0, 0
-	for ; n < len(hashes) && n < 8<<10 && size <= segmentSlices*s.slice; n++ {
+	s.upkeep.loading = watchTicks
+	n, size, most := 0, 0, min(len(hashes), 4<<10)
+	s.pieces.index.warm(most, func(i int) sum.Hash { return hashes[i] })
+	for ; n < most && size <= segmentSlices*s.slice; n++ {
 		if e := s.pieces.find(hashes[n]); e != nil {
 			size += e.size()
 		}

@@ -22,6 +22,7 @@ type upkeep struct {
 	passes  uint32
 	credit  int    // slices that may be scrubbed before the next tick
 	hurry   int    // segments to scrub before slowing down
+	loading int    // ticks for which a Load, which checks the same pieces, goes first
 	watched uint32 // the last segment whose file was looked at
 
 	allowed  bool   // Keep has been called
@@ -60,7 +61,8 @@ func (s *Shelf) tickUpkeep() {
 		p.damaged, u.hurry = false, len(p.segments)+1
 	}
 	u.credit = 1
-	if u.hurry = min(u.hurry, len(p.segments)+1); u.hurry > 0 && !s.repair.inBulk() {
+	u.loading = max(min(u.loading, watchTicks), 1) - 1
+	if u.hurry = min(u.hurry, len(p.segments)+1); u.hurry > 0 && !s.repair.inBulk() && u.loading == 0 {
 		u.credit = hurrySlices
 	}
 }
@@ -79,12 +81,12 @@ func (s *Shelf) scrub() bool {
 			u.cursor = place{segment: g.number}
 		}
 		medium := u.hurry == 0 && (g.number+u.passes)%mediumPasses == 0
-		end, ok := p.verify(g, int(u.cursor.entry), s.slice, medium)
-		if u.cursor.entry = uint32(end); !ok || end >= len(g.entries) {
+		end, suspects := p.verify(g, int(u.cursor.entry), s.slice, medium)
+		if u.cursor.entry = uint32(end - len(suspects)); end >= len(g.entries) {
 			u.cursor, u.hurry = place{segment: g.number + 1}, max(u.hurry, 1)-1
 		}
-		if !ok {
-			p.rescan(g.number)
+		if len(suspects) > 0 {
+			p.condemn(g.number, suspects)
 			break
 		}
 	}
@@ -93,22 +95,24 @@ func (s *Shelf) scrub() bool {
 
 // verify checks the pieces in about size bytes of a segment, and the index's
 // account of them. It returns the first entry that it did not reach.
-func (p *pieces) verify(g *segment, from, size int, medium bool) (end int, ok bool) {
+func (p *pieces) verify(g *segment, from, size int, medium bool) (end int, suspects []entry) {
 	if from >= len(g.entries) {
-		return from, true
+		return from, nil
 	}
 	start := g.entries[from].offset
 	for end = from + 1; end < len(g.entries) && g.entries[end].end() <= int64(start)+int64(size); {
 		end++
 	}
 	data := p.bytes(g.number, start, g.entries[end-1].end(), medium)
+	p.warm(g.entries[from:end])
 	for i := from; i < end; i++ {
-		if !g.entries[i].framed(data, start) {
-			return i, false
+		if e := &g.entries[i]; e.framed(data, start) {
+			p.adopt(g, i)
+		} else {
+			suspects = append(suspects, *e)
 		}
-		p.adopt(g, i)
 	}
-	return end, true
+	return end, suspects
 }
 
 // clean takes back space: it moves a slice of the pieces in use out of the
