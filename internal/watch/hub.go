@@ -95,6 +95,10 @@ func (h *Hub) Close() {
 // or with gate.ErrRevoked.
 func (h *Hub) WhileServing(parent context.Context) (context.Context, context.CancelCauseFunc) {
 	h.mutex.Lock()
+	if h.serving.Err() != nil && h.backend.Ready() == nil {
+		// The monitor has yet to notice, but a client may have seen /readyz.
+		h.serving, h.endServing = context.WithCancelCause(h.life)
+	}
 	serving := h.serving
 	h.mutex.Unlock()
 	ctx, cancel := context.WithCancelCause(parent)
