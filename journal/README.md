@@ -39,6 +39,8 @@ A seed names a run only for the commit at which it was found.
 - [A message costs far more than a byte in one](26-fewer-messages.md)
 - [One command for every check, and what real clients showed](30-checks-and-real-clients.md)
 - [What a write costs](31-apply.md)
+- [What a call costs at the edge](57-cost-of-a-call.md)
+- [Overloads and waves](58-overload.md)
 - [Healing at full size](32-healing-at-full-size.md)
 - [Rot outside the protocol](33-rot-outside-the-protocol.md)
 - [Showing a repair: the log, the dashboard and the demo](34-showing-a-repair.md)

@@ -1,0 +1,47 @@
+# Overloads and waves
+
+`bench/surge` runs all of these, with nine replicas and 100 MB on one 32-core machine. Each figure is one run.
+
+## Twice the peak
+
+**Problem.** A replica already limited its queue by how long requests wait in it. But held to six cores and offered
+twice the peak, the group served three-quarters of it, took up to five seconds to refuse, and through our own client was
+still slow seconds after the overload had ended.
+
+Three causes:
+
+1. **Refusing cost nearly as much as serving.** By then gRPC had started a goroutine, read the message and decoded it. Calls
+   are now refused as their headers arrive, by gRPC's tap, on the goroutine that reads the socket.
+2. **A refused renewal ended its stream**, and with it every other renewal on that connection. Worse, an overload that costs
+   leases makes more load. Renewals are cheap, so they are now always taken, up to the fixed bound.
+3. **Our client tried each refused call until its deadline**, so the overload became a backlog in the client.
+
+| six cores | peak ops/s | served at twice that | refused after, p50 and p99 ms | a light load beside it is normal again after |
+| --- | --- | --- | --- | --- |
+| etcd's API, before | 37,700 | 27,100 | 92; 1,638 | under a second |
+| after | 37,900 | 39,600 | 14; 299 | under a second |
+| our client, before | 55,200 | 38,000 | 1; 5,046 | about 5 s |
+| after | 55,600 | 62,700 | 0; 10 | about a second |
+
+More than the peak can be served because a longer queue makes larger batches.
+
+**A design that failed.** At first the client gave a call up if refusals had gone on for a second. The test that every add
+applies once through any fault then failed: it refuses a share of calls at random, and rightly expects them all to get
+through. Now a call that has begun is never dropped. While 1,024 refused calls are waiting, *new* ones fail at once, which
+costs the group nothing at all.
+
+**Left.** A light client never has 1,024 calls, so it waits instead of failing, for seconds if its replica is the slowest.
+Nothing shares a full replica fairly among its clients. And a client that answers each refusal by trying several other
+replicas offers far more than twice the peak: on a small machine our generator, set to do so, drowned before we could
+tell what the group would have served.
+
+## 20,000 connections at once
+
+In plain text a wave of connections, lease grants and then expiries lifted a steady 50,000 ops/s to a p99 of 126 ms in
+its worst second. With TLS it was 2.4 s, and 10,939 requests were refused. Go has no priorities: at each step the core went
+to the back of a queue of two thousand handshakes.
+
+A limit on handshakes under way would let a few silent clients block the rest. So a handshake holds its turn only while it
+computes, and gives it up whenever it reads or writes. A third of the processors have turns. The worst second was then 88 ms,
+nothing failed, and all 20,000 had their leases after 6 s. We lowered the priority of the wave's own processes at the same
+time, and the host was quieter, so the turns deserve only part of that.
