@@ -23,7 +23,8 @@ setup, two runs each:
 | 256 | 5.4%, 5.5% | 108, 111 | 442 MiB |
 | 4,096 | 1.1%, 0.5% | 111, 107 | 459 MiB |
 
-The total is within the noise, and includes a stand-in backend that applies each request alone. We took 4,096.
+The total is within the noise, and includes a stand-in backend that applies each request alone. We took 4,096,
+and [later](57-cost-of-a-call.md) 1,024.
 
 **Which errors are retried.** clientv3 retries a read after any `Unavailable`, and a write only after two exact texts.
 A refused write is safe to retry, so it borrows one of them, "there is no connection available", and a stock client

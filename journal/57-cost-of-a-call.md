@@ -72,7 +72,8 @@ stack on a worker for good.
 
 ## Wrong guesses
 
-- **"4,096 requests in flight find the peak."** They left a quarter of the machine idle, since a request waits through
-  several rounds. With 16,000, `reads` rose from 150,000 to 202,000 ops/s. Each side now gets its own best number.
+- **"4,096 requests in flight find the peak."** At 2 GB, 12,288 took `grid` from 118,000 to 177,000 ops/s and `reads` from
+  184,000 to 196,000, in single short runs. Nor was one number right for etcd, whose `grid` did 29,900 with 1,024 and 24,100
+  with 4,096, and whose `reads` did 58,500 with 1,024 and 70,300 with 16,384. Each side now gets the best that we found.
 - **"Without the collector the tail would be shorter."** With `GOGC=off` an operation cost a fifth more, and p99 was 46 ms.
   Fresh memory is dearer than collected memory on these machines.

@@ -1,11 +1,12 @@
 # Overloads and waves
 
-`bench/surge` runs all of these, with nine replicas and 100 MB on one 32-core machine. Each figure is one run.
+`bench/surge` runs these, but for the one with `clientv3`, with nine replicas and 100 MB on one 32-core machine. Each
+figure is one run.
 
 ## Twice the peak
 
 **Problem.** A replica already limited its queue by how long requests wait in it. But held to six cores and offered
-twice the peak, the group served three-quarters of it, took up to five seconds to refuse, and through our own client was
+twice the peak, the group served about three-quarters of it, took up to five seconds to refuse, and through our own client was
 still slow seconds after the overload had ended.
 
 Three causes:
@@ -20,8 +21,8 @@ Three causes:
 | --- | --- | --- | --- | --- |
 | etcd's API, before | 37,700 | 27,100 | 92; 1,638 | under a second |
 | after | 37,900 | 39,600 | 14; 299 | under a second |
-| our client, before | 55,200 | 38,000 | 1; 5,046 | about 5 s |
-| after | 55,600 | 62,700 | 0; 10 | about a second |
+| our client, before | 55,200 | 38,000 | 1; 5,046 | about 3 s |
+| after | 55,600 | 62,700 | 0; 10 | under a second |
 
 More than the peak can be served because a longer queue makes larger batches.
 
@@ -30,10 +31,20 @@ applies once through any fault then failed: it refuses a share of calls at rando
 through. Now a call that has begun is never dropped. While 1,024 refused calls are waiting, *new* ones fail at once, which
 costs the group nothing at all.
 
-**Left.** A light client never has 1,024 calls, so it waits instead of failing, for seconds if its replica is the slowest.
-Nothing shares a full replica fairly among its clients. And a client that answers each refusal by trying several other
-replicas offers far more than twice the peak: on a small machine our generator, set to do so, drowned before we could
-tell what the group would have served.
+**What our generator hid.** Those runs send each request once. etcd's real client tries a refused one again, every 25 ms,
+up to a hundred times. With 300 `clientv3` clients, half puts and half gets, three cores for the replicas and a busy
+machine, twice the peak was a collapse. It retries any read that is `Unavailable`, unless the text is one that it knows, so
+we now send etcd's own "too many requests". But a burst, or the backlog of an election, is better retried than reported. So
+a replica invites 4,096 retries, and after that only 320 a second.
+
+| | peak ops/s | served at twice that | a failure took, mean |
+| --- | --- | --- | --- |
+| every refusal invites a retry | 23,900; 26,900; 26,900; 25,200 | 5,200; 5,800; 6,800; 7,700 | 5 s |
+| a budget of invitations | 21,100; 20,900 | 17,800; 21,800 | 276 ms; 45 ms |
+
+**Left.** A light client of ours never has 1,024 calls, so it waits instead of failing, for seconds if its replica is the
+slowest. And a program that answers each refusal by trying several other replicas offers far more than twice the peak: on a
+small machine our generator, set to do so, drowned before we could tell what the group would have served.
 
 ## 20,000 connections at once
 

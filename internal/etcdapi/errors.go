@@ -21,6 +21,9 @@ import (
 // this error and after no other that a server can sensibly give.
 var errNotExecuted = status.Error(codes.Unavailable, "there is no connection available")
 
+// errOverloaded has etcd's text, after which clientv3 retries nothing.
+var errOverloaded = status.Error(codes.Unavailable, rpctypes.ErrTooManyRequests.Error())
+
 var errBusy = fmt.Errorf("%w: too many large requests at once, or a restore is under way", backend.ErrRefused)
 
 var errRevoked = status.Error(codes.Unauthenticated, "keelhaul: the client's certificate has been revoked")

@@ -39,8 +39,9 @@ const (
 // Config is what a Port needs.
 type Config struct {
 	Backend backend.Backend
-	// Shed, if set, reports whether the backend is so full that a call should be refused.
-	Shed func() bool
+	// Shed, if set, reports whether the backend is so full that a call should be
+	// refused, and whether that is likely to pass soon.
+	Shed func() (full, retry bool)
 	// Hub serves the watches. It stays the caller's to close.
 	Hub *watch.Hub
 	// Gate admits the clients, and the port runs it. Without one they all have all rights.
@@ -126,13 +127,20 @@ func (p *Port) options() []grpc.ServerOption {
 
 // shedding refuses calls in an overload as soon as their headers have come, with no
 // goroutine and no decoding. Calls that show or end something go on being served.
-func shedding(shed func() bool) grpc.ServerOption {
+func shedding(shed func() (full, retry bool)) grpc.ServerOption {
 	return grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
 		addsWork := strings.HasPrefix(call.FullMethodName, "/etcdserverpb.KV/") || call.FullMethodName == pb.Lease_LeaseGrant_FullMethodName
-		if addsWork && shed != nil && shed() && !gate.From(ctx).Modest(0) {
-			return ctx, errNotExecuted
+		if !addsWork || shed == nil {
+			return ctx, nil
 		}
-		return ctx, nil
+		switch full, retry := shed(); {
+		case !full || gate.From(ctx).Modest(0):
+			return ctx, nil
+		case retry:
+			return ctx, errNotExecuted
+		default:
+			return ctx, errOverloaded
+		}
 	})
 }
 

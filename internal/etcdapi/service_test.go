@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	"go.uber.org/zap"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
@@ -267,7 +268,7 @@ func TestTheRestIsUnimplemented(t *testing.T) {
 
 func TestOverloadShedsCallsButNotRenewals(t *testing.T) {
 	var full atomic.Bool
-	conn := dial(t, serve(t, Config{Backend: newBackend(t), Shed: full.Load}), insecure.NewCredentials())
+	conn := dial(t, serve(t, Config{Backend: newBackend(t), Shed: func() (bool, bool) { return full.Load(), true }}), insecure.NewCredentials())
 	keys, leases, ctx := pb.NewKVClient(conn), pb.NewLeaseClient(conn), t.Context()
 	must(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: 1, TTL: 60}))
 
@@ -283,5 +284,15 @@ func TestOverloadShedsCallsButNotRenewals(t *testing.T) {
 	full.Store(false)
 	if got := must(keys.Range(ctx, &pb.RangeRequest{Key: []byte("a")})); got.Count != 0 {
 		t.Errorf("the put that was refused left %v", got)
+	}
+}
+
+func TestStockClientRetriesAfterABurstButNotAnOverload(t *testing.T) {
+	var tries atomic.Int64
+	address := serve(t, Config{Backend: newBackend(t), Shed: func() (full, retry bool) { return true, tries.Add(1) < 3 }})
+	client := must(clientv3.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop()}))
+	defer client.Close()
+	if _, err := client.Get(t.Context(), "a"); !errors.Is(err, rpctypes.ErrTooManyRequests) || tries.Load() != 3 {
+		t.Errorf("after %d tries: %v", tries.Load(), err)
 	}
 }

@@ -8,6 +8,9 @@ const (
 	standing = 200 * time.Millisecond
 	// leastRequests are always let in, so that the group's speed can be seen.
 	leastRequests = 512
+	// So many refusals in a row may invite another try, and then so many in each
+	// period. Inviting all would turn twice the peak into a hundred times.
+	mostRetries, retriesInPeriod = 4096, 64
 )
 
 // admission decides how many requests may wait. Under overload a long queue
@@ -15,6 +18,8 @@ const (
 type admission struct {
 	// cut is taken off mostRequests.
 	cut int
+	// retries counts the invitations that have not been forgotten yet.
+	retries int
 	// answered and quickest are of the period that began at since.
 	since    time.Time
 	answered int
@@ -22,6 +27,12 @@ type admission struct {
 }
 
 func (a *admission) limit() int { return min(max(mostRequests-a.cut, leastRequests), mostRequests) }
+
+// invite reports whether a request that is refused should be tried again.
+func (a *admission) invite() bool {
+	a.retries = min(max(a.retries, 0), mostRetries) + 1
+	return a.retries <= mostRetries
+}
 
 func (a *admission) observe(requests int, wait time.Duration) {
 	if a.answered == 0 || wait < a.quickest {
@@ -42,5 +53,5 @@ func (a *admission) review(now time.Time, waiting int) {
 	if a.answered > 0 && a.quickest > standing {
 		limit = max(int(int64(a.answered)*int64(standing)/int64(period)), min(a.limit()/2, waiting*5/4))
 	}
-	*a = admission{cut: mostRequests - limit, since: now}
+	*a = admission{cut: mostRequests - limit, retries: max(a.retries, retriesInPeriod) - retriesInPeriod, since: now}
 }

@@ -57,3 +57,20 @@ func TestOverloadSparesWhatWasAdmitted(t *testing.T) {
 		}
 	}
 }
+
+func TestInvitationsToRetryRunOutAndComeBack(t *testing.T) {
+	a := admission{retries: math.MinInt}
+	invited := func() (count int) {
+		for a.invite() {
+			count++
+		}
+		return count
+	}
+	if got := invited(); got != mostRetries {
+		t.Errorf("%d were invited at first", got)
+	}
+	a.review(time.Now(), 0)
+	if got := invited(); got == 0 || got > retriesInPeriod {
+		t.Errorf("%d were invited in the next period", got)
+	}
+}

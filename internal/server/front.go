@@ -125,15 +125,17 @@ func (f *front) interval(gathered bool) time.Duration {
 	return min(max(time.Duration(f.latency.Load())/8, leastInterval), mostInterval)
 }
 
-// shed reports whether a request should be refused unread, and counts it if so.
-func (f *front) shed() bool {
+// shed reports whether a request should be refused unread, and if so whether its
+// client should try again.
+func (f *front) shed() (full, retry bool) {
 	f.mu.Lock()
-	full := f.requests >= f.admission.limit()
+	full = f.requests >= f.admission.limit()
+	retry = full && f.admission.invite()
 	f.mu.Unlock()
 	if full {
 		f.server.metrics.refused.Inc()
 	}
-	return full
+	return full, retry
 }
 
 // cut adds a batch of writes and one of reads to the core's mail, and reports
