@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -96,7 +98,7 @@ func call[Reply any](ctx context.Context, p *pool, controller int, send func(con
 	switch {
 	case err != nil && repeated:
 		result = <-rescued
-	case status.Code(err) != codes.Unavailable:
+	case !retriable(err):
 		return reply, repeated, err
 	default:
 		result = rescue(race, p, home, send)
@@ -105,6 +107,11 @@ func call[Reply any](ctx context.Context, p *pool, controller int, send func(con
 		p.homes[controller].Store(int32(result.connection))
 	}
 	return result.reply, true, result.err
+}
+
+// retriable follows etcd's client, which gives up on "too many requests" whatever its code.
+func retriable(err error) bool {
+	return status.Code(err) == codes.Unavailable && !errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests)
 }
 
 // rescue tries another replica now, and one more each time the wait has
@@ -128,7 +135,7 @@ func rescue[Reply any](ctx context.Context, p *pool, last int, send func(context
 			next.Reset(pause)
 			pause *= 2
 		case result := <-outcomes:
-			if status.Code(result.err) != codes.Unavailable {
+			if !retriable(result.err) {
 				return result
 			}
 			refusal = result.err
