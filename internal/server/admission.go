@@ -41,17 +41,23 @@ func (a *admission) observe(requests int, wait time.Duration) {
 	a.answered += requests
 }
 
-// review ends a period. It lets in what can be served within the standing wait
-// if there is a queue, and otherwise more and more. The first cut is gentle,
-// since the queue may be what a stall has left.
+// review ends a period. If there is a queue it lets in what can be served in half
+// the standing wait, since clients try a second replica not long after that wait.
+// Otherwise it lets in more and more. The first cut is gentle, since the queue may
+// be what a stall has left.
 func (a *admission) review(now time.Time, waiting int) {
 	period := now.Sub(a.since).Abs()
 	if period < standing {
 		return
 	}
-	limit := a.limit() * 5 / 4
-	if a.answered > 0 && a.quickest > standing {
-		limit = max(int(int64(a.answered)*int64(standing)/int64(period)), min(a.limit()/2, waiting*5/4))
+	limit := a.limit()
+	switch {
+	case a.answered == 0 || a.quickest < standing/2:
+		limit += limit / 4
+	case a.quickest <= standing:
+		limit += limit / 32
+	default:
+		limit = max(int(int64(a.answered)*int64(standing/2)/int64(period)), min(limit/2, waiting*5/4))
 	}
 	*a = admission{cut: mostRequests - limit, retries: max(a.retries, retriesInPeriod) - retriesInPeriod, since: now}
 }
