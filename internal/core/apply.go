@@ -85,7 +85,7 @@ func (r *Replica) feed() {
 		return
 	case !m.Loaded || m.wrong:
 		// A state that the group has left behind would only be in the way of the next.
-		if len(g.wants) == 0 || !r.leaderHeard() || r.holds(g.wants[0]) || r.stuck(g.wants[0]).Root == g.wants[0].Root {
+		if len(g.wants) == 0 || !r.leaderHeard() || r.settled() {
 			r.load()
 		}
 		return

@@ -117,7 +117,11 @@ func (r *Replica) nameBase(e *Entry) {
 		return
 	}
 	o.saving = 0
-	if o.saved.up(); holders == r.all() || o.saved > slack || r.checkpointDue(e) {
+	// Those that have the log so far, or are past its help, lose nothing.
+	safe := holders | r.present()&r.where(func(_ Seat, p *peer) bool {
+		return p.status.Condition != Starting && (p.status.Tip.Position > saved.Position || p.status.Head.Position < e.Base.Position)
+	})
+	if o.saved.up(); safe == r.all() || o.saved > slack || r.checkpointDue(e) {
 		e.Base = saved
 	}
 }

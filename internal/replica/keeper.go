@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/shelf"
@@ -25,14 +24,9 @@ type keeper struct {
 	// counts the ticks from then.
 	salvaged sum.Hash
 	since    uint8
-	// prompted is set once the machine has been sent a [Preload].
-	prompted bool
-	// offered counts the [Chunks] that the machine has yet to take. Its ticks clear it.
-	offered atomic.Int32
+	// loaded is set once the machine has asked for a state.
+	loaded bool
 }
-
-// mostOffered bounds the memory of fetched chunks that wait for the machine.
-const mostOffered = 128
 
 func (k *keeper) handle(mail any, post func(any)) {
 	k.mu.Lock()
@@ -44,6 +38,9 @@ func (k *keeper) handle(mail any, post func(any)) {
 	if k.shelf == nil {
 		options := k.config.Shelf
 		options.Nonce = k.config.Random()
+		if !k.loaded {
+			options.Stash = new(k.config.Store)
+		}
 		var err error
 		if k.shelf, err = shelf.Open(k.config.Checkpoints, options); err != nil {
 			post(Trouble{fmt.Errorf("checkpoints: %w", err)})
@@ -67,11 +64,7 @@ func (k *keeper) handle(mail any, post func(any)) {
 			k.report(post)
 		}
 	case PiecesReceived:
-		chunks := k.shelf.Receive(int(mail.From), mail.Data)
-		if len(chunks) > 0 && k.offered.Load() < mostOffered {
-			k.offered.Add(1)
-			post(Chunks(chunks))
-		}
+		k.shelf.Receive(int(mail.From), mail.Data)
 	}
 	k.send(post)
 }
@@ -98,10 +91,6 @@ func (k *keeper) report(post func(any)) {
 	}
 	shelved := core.Shelved{Order: k.order.Order, Held: slices.Clone(report.Held), Busy: report.Saving != sum.Hash{}}
 	for _, lack := range report.Lacking {
-		if lack.Explored && !k.prompted {
-			k.prompted = true
-			post(Preload{lack.Root})
-		}
 		if lack.Stuck {
 			stuck := core.Stuck{Root: lack.Root, Refused: core.Seats(lack.Refused), Partial: lack.Surviving > 0}
 			if lack.Root == k.order.Salvage {
@@ -156,6 +145,7 @@ var errNoShelf = errors.New("the checkpoints cannot be read")
 func (k *keeper) load(root sum.Hash, old *store.Store) (*store.Store, error) {
 	k.mu.Lock()
 	opened := k.shelf
+	k.loaded = true
 	k.mu.Unlock()
 	if opened == nil {
 		return old, errNoShelf

@@ -40,23 +40,8 @@ type machine struct {
 }
 
 func (m *machine) handle(mail any, keeper *keeper, post func(any)) {
-	switch mail := mail.(type) {
-	case Chunks:
-		keeper.offered.Add(-1)
-		m.stash(mail)
-		return
-	case Preload:
-		if m.kv == nil {
-			// All that this makes is an old store, which the real load will check.
-			m.store, _ = keeper.load(mail.Root, m.store)
-		}
-		return
-	case Tick:
-		keeper.offered.Store(0)
-	case core.Load:
-		if mail.Life != m.Life {
-			m.load(mail, keeper, post)
-		}
+	if load, ok := mail.(core.Load); ok && load.Life != m.Life {
+		m.load(load, keeper, post)
 	}
 	var results []core.Result
 	if m.sound() {
@@ -91,17 +76,6 @@ func (m *machine) scrub(most int) {
 func (m *machine) sound() bool {
 	m.Loaded = m.Loaded && m.kv != nil && m.store.Err() == nil && m.store.Root() == m.Stamp.Root
 	return m.Loaded
-}
-
-// stash has a machine that has never had a state take in chunks as they are
-// fetched. It has nothing else to do, and its load will find little left to read.
-func (m *machine) stash(chunks Chunks) {
-	if m.kv != nil {
-		return
-	}
-	for _, chunk := range chunks {
-		m.store = store.Stash(m.store, m.config.Store, chunk.Slot, chunk.Data)
-	}
 }
 
 func (m *machine) load(load core.Load, keeper *keeper, post func(any)) {

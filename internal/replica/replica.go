@@ -21,7 +21,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/shelf"
 	"github.com/keelhaul/keelhaul/internal/store"
-	"github.com/keelhaul/keelhaul/internal/sum"
 	"github.com/keelhaul/keelhaul/internal/wal"
 )
 
@@ -93,13 +92,6 @@ type (
 		Data []byte
 	}
 
-	// Chunks are on their way from the keeper, who has just fetched them, to the machine.
-	Chunks []shelf.Chunk
-
-	// Preload tells the machine of a checkpoint that is being repaired, so that it
-	// can take in the part that is already here.
-	Preload struct{ Root sum.Hash }
-
 	// Trouble is an error of the disk, or damage that an actor mended by itself.
 	Trouble struct{ Err error }
 )
@@ -109,7 +101,7 @@ func AddressOf(mail any) Address {
 	switch mail.(type) {
 	case core.Recover, core.Write, core.Supply, core.Check:
 		return Scribe
-	case core.Load, core.Apply, core.Read, core.Save, Chunks, Preload:
+	case core.Load, core.Apply, core.Read, core.Save:
 		return Machine
 	case core.Shelve, PiecesReceived:
 		return Keeper

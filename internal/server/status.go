@@ -131,9 +131,14 @@ func (s *server) publish(view core.View) {
 
 func (s *server) status(detailed bool) Status {
 	view, m := s.view.Load(), s.metrics
+	// A replica that says that it serves must not show a root that the others may yet outvote.
+	stamp := view.Applied
+	if view.State == core.StateServing {
+		stamp = view.Confirmed
+	}
 	status := Status{
 		Name: s.config.Name, State: string(view.State), Absent: view.Absent.Names(),
-		Epoch: view.Applied.Epoch, Index: view.Applied.Index, Position: view.Applied.Position, Digest: view.Applied.Root.String(),
+		Epoch: stamp.Epoch, Index: stamp.Index, Position: stamp.Position, Digest: stamp.Root.String(),
 		LeaderChanges: m.leaderChanges.Load(), Resets: m.resets.Load(), RepairBytes: m.repairBytes.Load(),
 	}
 	if view.Leader != (core.Ballot{}) {

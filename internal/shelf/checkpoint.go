@@ -45,6 +45,8 @@ type round struct {
 	nodes   []want // missing, and not being asked for
 	chunks  []want
 	unsaved []want // nodes of the snapshot whose children have been visited
+	// unstashed is the chunks that are here, and have yet to be read into memory.
+	unstashed []want
 	// balance has each want added when it is made and taken away when it is
 	// settled, so a round whose lists were damaged ends with no conclusion.
 	balance uint64
@@ -249,6 +251,7 @@ func (s *Shelf) settle(c *checkpoint, w want) bool {
 }
 
 func (s *Shelf) visitChildren(c *checkpoint, w want, node []byte) {
+	stashes := s.stashes(c)
 	s.pieces.index.warm(store.Fanout, func(i int) sum.Hash { return store.Child(node, i) })
 	for i := range store.Fanout {
 		child := want{hash: store.Child(node, i), number: w.number*store.Fanout + uint32(i), height: w.height - 1}
@@ -256,11 +259,14 @@ func (s *Shelf) visitChildren(c *checkpoint, w want, node []byte) {
 			continue
 		}
 		c.balance += child.weight()
-		if child.height > 0 {
+		switch {
+		case child.height > 0:
 			c.todo = append(c.todo, child)
-		} else if !s.settle(c, child) {
+		case !s.settle(c, child):
 			c.chunks, c.held = append(c.chunks, child), sum.Hash{}
 			c.lacked = c.lacked || !s.saving(c)
+		case stashes && s.stash.lacks(child):
+			c.unstashed = append(c.unstashed, child)
 		}
 	}
 }
@@ -329,7 +335,7 @@ func (s *Shelf) endRounds() (more bool) {
 			c.explored, s.upkeep.replan = true, true
 		}
 		c.surviving = max(c.surviving, c.bytes)
-		if c.running && len(c.todo)+len(c.nodes)+len(c.chunks) == 0 && !(s.saving(c) && len(c.unsaved) > 0) && !s.repair.asking(c.root, false) &&
+		if c.running && len(c.todo)+len(c.nodes)+len(c.chunks)+len(c.unstashed) == 0 && !(s.saving(c) && len(c.unsaved) > 0) && !s.repair.asking(c.root, false) &&
 			!slices.ContainsFunc(s.pieces.staged, func(e entry) bool { return e.marks&c.mark != 0 }) {
 			more = s.conclude(c) || more
 		}

@@ -55,11 +55,10 @@ func (s *Shelf) Messages() []Message {
 	return messages
 }
 
-// Receive takes a message from the shelf in another seat, and does not keep
-// data. It returns the parts of it that are chunks which the shelf lacked.
-func (s *Shelf) Receive(from int, data []byte) (fetched []Chunk) {
+// Receive takes a message from the shelf in another seat, and does not keep data.
+func (s *Shelf) Receive(from int, data []byte) {
 	if s.err != nil || from < 0 || from >= maxSeats {
-		return nil
+		return
 	}
 	defer s.catch()
 	switch m := decode(data); m.kind {
@@ -67,10 +66,9 @@ func (s *Shelf) Receive(from int, data []byte) (fetched []Chunk) {
 		s.serve(from, m, sum.Of(data))
 	case giveKind:
 		s.counters.BytesReceived += uint64(len(data))
-		fetched = s.take(from, m)
+		s.take(from, m)
 		s.ask()
 	}
-	return fetched
 }
 
 func (s *Shelf) serve(to int, m message, checksum sum.Hash) {
@@ -108,11 +106,11 @@ func (s *Shelf) serve(to int, m message, checksum sum.Hash) {
 	}
 }
 
-func (s *Shelf) take(from int, m message) (fetched []Chunk) {
+func (s *Shelf) take(from int, m message) {
 	r := &s.repair
 	i := slices.IndexFunc(r.asks, func(a ask) bool { return a.nonce == m.nonce && a.seat == from })
 	if i < 0 {
-		return nil
+		return
 	}
 	a := r.asks[i]
 	r.asks = slices.Delete(r.asks, i, i+1)
@@ -127,13 +125,13 @@ func (s *Shelf) take(from int, m message) (fetched []Chunk) {
 		if j := slices.IndexFunc(a.wants, func(w want) bool { return w.hash == hash }); j >= 0 && s.pieces.find(hash) == nil {
 			w := a.wants[j]
 			if s.pieces.stage(hash, int(w.height), piece); w.height == 0 {
-				fetched = append(fetched, Chunk{w.number, piece})
+				s.stash.put(w, piece)
 			}
 		}
 	}
 	c := s.checkpoint(a.root)
 	if a.late || c == nil {
-		return fetched
+		return
 	}
 	all := slices.Contains(m.hashes, a.checksum)
 	for _, w := range a.wants {
@@ -147,7 +145,6 @@ func (s *Shelf) take(from int, m message) (fetched []Chunk) {
 	if len(m.hashes) > 0 {
 		c.renewVerdict()
 	}
-	return fetched
 }
 
 // arrived settles a missing piece if it has come, by whatever way.

@@ -30,9 +30,9 @@ const (
 	MaxWanted = 8
 )
 
-// foundRoots is how many checkpoints Open looks at: the base, the next, and one
-// that was being written. Each takes a walk, and any other is found when it is named.
-const foundRoots = 3
+// foundRoots is how many checkpoints Open looks at: enough for the base,
+// the next, and some that came to nothing. Any other is found when it is named.
+const foundRoots = 5
 
 // ErrConfused means that the shelf's own memory is damaged. Close it and open it again.
 var ErrConfused = errors.New("shelf's bookkeeping is corrupt")
@@ -48,6 +48,9 @@ type Options struct {
 	SliceSize int
 	// Workers is how many more goroutines may search damaged files at Open.
 	Workers uint8
+	// Stash, if set, is the options of a store that is yet to be loaded. What is
+	// wanted is then moved into memory while it is repaired.
+	Stash *store.Options
 }
 
 // Report is what the shelf holds and lacks.
@@ -78,14 +81,6 @@ type Lack struct {
 	// Surviving is the bytes in the chunks that are here and can be proved
 	// against the root. It is exact when the root is stuck.
 	Surviving int64
-	// Explored says that it is known which chunks it has.
-	Explored bool
-}
-
-// Chunk is one that was fetched, and its slot in the checkpoint that it was fetched for.
-type Chunk struct {
-	Slot uint32
-	Data []byte
 }
 
 // Counters are for metrics; they start at zero with each Open.
@@ -103,6 +98,7 @@ type Shelf struct {
 	pieces pieces
 	repair repair
 	upkeep upkeep
+	stash  stash
 
 	checkpoints  [32]*checkpoint // a piece has a mark for each of them
 	kept, wanted []sum.Hash
@@ -128,7 +124,7 @@ func Open(dir disk.Dir, options Options) (*Shelf, error) {
 	}
 	s.seal = s.sealed()
 	s.pieces.dir, s.pieces.workers = dir, options.Workers
-	s.repair.nonce = options.Nonce
+	s.repair.nonce, s.stash.options = options.Nonce, options.Stash
 	if err := s.pieces.survey(s.slice); err != nil {
 		return nil, fmt.Errorf("opening the shelf: %w", err)
 	}
@@ -148,6 +144,9 @@ func (s *Shelf) Close() {
 	s.err = errors.New("shelf is closed")
 	s.endSave()
 	s.pieces.close()
+	if stashed := s.stash.take(); stashed != nil {
+		stashed.Close()
+	}
 }
 
 // Err returns ErrConfused once the shelf has found its own memory damaged. It
@@ -238,7 +237,7 @@ func (s *Shelf) Step() (written int, more bool) {
 		return 0, false
 	}
 	more = s.scrub()
-	more = s.walk() || more
+	more = s.walk() || s.gather() || more
 	more = s.clean() || s.supply() || more
 	// Fetched pieces wait a little for company, since a sync costs more than their bytes.
 	if p := &s.pieces; p.due || p.writeErr == nil && (len(p.buffer) >= s.slice || s.repair.inFlight() == 0) {
@@ -274,7 +273,7 @@ func (s *Shelf) Report() (r Report) {
 		if c := s.checkpoint(root); c != nil && !c.whole() {
 			refused, ok := c.verdict.read(root)
 			stuck := ok && s.repair.reachable&^refused == 0
-			r.Lacking = append(r.Lacking, Lack{root, stuck, refused, c.surviving, c.explored})
+			r.Lacking = append(r.Lacking, Lack{root, stuck, refused, c.surviving})
 		}
 	}
 	return r
@@ -293,9 +292,12 @@ func (s *Shelf) Load(root sum.Hash, old *store.Store, options store.Options, loc
 		defer lock.Unlock()
 		do()
 	}
-	if old != nil {
-		locked(s.abandonSave)
-	}
+	locked(func() {
+		if old != nil {
+			s.abandonSave()
+		}
+		old = cmp.Or(old, s.stash.take())
+	})
 	var batch batch
 	loaded, err := store.Load(options, root, old, func(hashes []sum.Hash, found func(int, []byte)) {
 		for done := 0; done < len(hashes); done += batch.covers {

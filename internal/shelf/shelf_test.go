@@ -327,19 +327,13 @@ func TestPiecesAmidGarbageAreFoundBeforeAnyIsCalledLost(t *testing.T) {
 func TestFetchedChunksSpareTheLoadItsReading(t *testing.T) {
 	g := newGroup(t, 2, 0)
 	root := g.save(1)
-	var stash *store.Store
-	g.carry = func(from int, m Message) ([][]byte, int) {
-		for _, chunk := range g.shelves[m.To].Receive(from, m.Data) {
-			stash = store.Stash(stash, small, chunk.Slot, chunk.Data)
-		}
-		return nil, 0
-	}
+	g.shelves[0].stash.options = &small
 	g.shelves[0].Want(roots(root))
 	g.untilHeld(root, 1000, 0)
 	for _, hash := range g.pieces(0, 0) {
 		g.rot(0, hash)
 	}
-	if loaded, err := g.shelves[0].Load(root, stash, small, new(sync.Mutex)); err != nil || loaded.Root() != root {
+	if loaded, err := g.shelves[0].Load(root, nil, small, new(sync.Mutex)); err != nil || loaded.Root() != root {
 		t.Fatal(err)
 	}
 }

@@ -133,7 +133,8 @@ func (s *Shelf) clean() bool {
 		return false
 	}
 	if slices.ContainsFunc(g.entries, func(e entry) bool { return e.marks != 0 }) {
-		return !p.backlog(s.slice) && p.evacuate(g, s.slice)
+		// A refill or a load has better uses for the disk.
+		return !p.backlog(s.slice) && !s.repair.inBulk() && u.loading == 0 && p.evacuate(g, s.slice)
 	}
 	if g.copying && len(p.staged) > 0 {
 		return false

@@ -10,7 +10,7 @@ func Stash(s *Store, options Options, slot uint32, chunk []byte) (stash *Store) 
 	}
 	defer stash.catch()
 	stash.err = ErrIncomplete
-	if slot >= 1<<(4*Height) {
+	if slot >= MaxSlots {
 		return stash
 	}
 	if more := int(slot) + 1 - len(stash.blocks); more > 0 {

@@ -17,9 +17,10 @@ const (
 	Height = 6
 	// NodeSize is the length of a node in bytes.
 	NodeSize = Fanout * hashSize
+	// MaxSlots is the number of leaves.
+	MaxSlots = 1 << (4 * Height)
 
 	hashSize = len(sum.Hash{})
-	maxSlots = 1 << (4 * Height)
 )
 
 // Child returns the i-th hash in a node.

@@ -181,7 +181,7 @@ func (s *Store) merge(slot uint32) {
 // the chunk that starts at low.
 func (s *Store) claim(low []byte) uint32 {
 	slot := s.taken.take()
-	check(int(slot) <= len(s.blocks) && slot < maxSlots, "the free slots are wrong")
+	check(int(slot) <= len(s.blocks) && slot < MaxSlots, "the free slots are wrong")
 	if int(slot) == len(s.blocks) {
 		s.blocks = append(s.blocks, block{})
 		s.tree.grow(slot)
