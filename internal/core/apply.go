@@ -69,9 +69,6 @@ func (r *Replica) onProgress(p *Progress) {
 	m.Results = nil
 	if r.onChain() {
 		r.confirm(p.Stamp)
-		if r.config.Eager && !r.signed(p.Stamp) && len(r.seals.early) < r.config.Window {
-			r.seals.early = append(r.seals.early, p.Stamp)
-		}
 		r.hold(p.Results, p.Stamp)
 	}
 }
@@ -101,11 +98,7 @@ func (r *Replica) feed() {
 	if m.fed-applied > window {
 		m.fed = applied
 	}
-	through := committed.Position
-	for r.config.Eager && committed.Ballot == r.promised() && g.at(through+1) != nil && !g.at(through+1).Saves() {
-		through++
-	}
-	for ; m.fed < through && m.fed-applied < window; m.fed++ {
+	for ; m.fed < committed.Position && m.fed-applied < window; m.fed++ {
 		l := g.at(m.fed + 1)
 		switch {
 		case l == nil:

@@ -82,9 +82,6 @@ type Limits struct {
 	SaveBytes uint64
 	// Unwritten is how many bytes may wait for the disk.
 	Unwritten int
-	// Eager is an experiment: entries are applied when they are accepted. One that
-	// then loses to another is undone by loading the anchor and replaying.
-	Eager bool
 }
 
 // DefaultLimits suit a few gigabytes of state at full load.

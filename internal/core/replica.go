@@ -84,7 +84,6 @@ func (r *Replica) Step(out []Effect, events ...Event) []Effect {
 		}
 		r.write(ticked)
 		r.feed()
-		r.confirmEarly()
 		r.passBarrier()
 		r.release()
 	}

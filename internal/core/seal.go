@@ -24,9 +24,7 @@ type seals struct {
 	// fresh is this replica's own since the last pulse to everybody.
 	fresh     []Confirmation
 	confirmed Seal
-	// early are stamps that wait for this replica's word to cover them.
-	early   []Stamp
-	waiting []Result
+	waiting   []Result
 	// dissent is how long stamps have differed with no majority for any.
 	dissent ticks
 	// ahead is the highest seal seen that lies beyond the tip.
@@ -54,29 +52,13 @@ func (r *Replica) forgetStamps() {
 		r.fail(result)
 	}
 	s.confirmed, s.waiting, s.dissent = Seal{}, nil, 0
-	s.early = nil
 	r.forgetTold()
-}
-
-func (r *Replica) confirmEarly() {
-	r.seals.early = slices.DeleteFunc(r.seals.early, func(stamp Stamp) bool {
-		if stamp.Ballot != r.promised() || !r.log.has(stamp.Position, stamp.Hash) {
-			return true
-		}
-		r.confirm(stamp)
-		return r.signed(stamp)
-	})
 }
 
 // confirm signs a stamp. Only entries that were committed in their own ballot
 // are confirmed, so that every later ballot's log must have a sealed entry.
 func (r *Replica) confirm(stamp Stamp) {
 	committed := r.committed()
-	// A stamp is then an acknowledgement too, and a seal a commit.
-	if w := r.word(r.self()); r.config.Eager && w != nil && w.Counts && r.counts() && w.Promise == r.promised() &&
-		w.Head.Ballot == w.Promise && committed.Ballot == w.Promise && w.Incarnation == r.log.tip().Roster[r.self()] {
-		committed.Position = max(committed.Position, w.Head.Position)
-	}
 	if stamp.Ballot != committed.Ballot || stamp.Position > committed.Position || stamp.Position == 0 ||
 		stamp.Epoch != r.log.tip().Epoch || r.signed(stamp) {
 		return

@@ -43,9 +43,6 @@ type Config struct {
 	// Settings are what this replica votes for. The group's are in its state.
 	Settings kv.Settings
 
-	// OneSync is an experiment: the mark's head may lag behind the log.
-	OneSync bool
-
 	Core  core.Limits
 	KV    kv.Limits
 	Store store.Options

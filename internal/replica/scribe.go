@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -25,9 +24,6 @@ type scribe struct {
 	config *Config
 	log    *wal.Log
 	pause  uint8
-	// rest is the last mark written, without its head.
-	rest    []byte
-	skipped uint8
 	// epoch is that of the mark on disk.
 	epoch uint64
 }
@@ -137,16 +133,8 @@ func (s *scribe) write(w *core.Write) error {
 			return errRotten
 		}
 	}
-	mark, rest := core.Encode(nil, &w.Mark), w.Mark
-	rest.Head, rest.Seal, rest.Signature = core.Entry{}, core.Seal{}, core.Signature{}
-	if s.skipped++; s.config.OneSync && s.skipped%32 != 0 && len(records) > 0 && bytes.Equal(core.Encode(nil, &rest), s.rest) {
-		mark = nil
-	}
-	if err := s.log.Append(records, mark); err != nil {
+	if err := s.log.Append(records, core.Encode(nil, &w.Mark)); err != nil {
 		return err
-	}
-	if s.config.OneSync {
-		s.rest = core.Encode(nil, &rest)
 	}
 	s.log.Drop(w.Drop...)
 	if w.Trim > 0 {

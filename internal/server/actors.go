@@ -139,7 +139,7 @@ func (s *server) runCore(ctx context.Context, progress func(needs uint64)) error
 		if wait := pace.wait(&view, interval, now); wait > 0 && !ticked {
 			alarm.Reset(wait)
 		} else {
-			if pace.early(&view, interval, now) {
+			if pace.holds(&view, interval, now) {
 				mail = append(mail, core.Hush{Pulses: true})
 			}
 			var more bool

@@ -106,7 +106,7 @@ func (f *front) enqueue(request backend.Request, done func(backend.Reply, error)
 		return false, errOverloaded
 	}
 	q := &f.queues[0]
-	if request.ReadOnly && !readsInLog {
+	if request.ReadOnly {
 		q = &f.queues[1]
 	}
 	if first = len(q.calls) == 0; first {
@@ -119,10 +119,11 @@ func (f *front) enqueue(request backend.Request, done func(backend.Reply, error)
 }
 
 func (f *front) interval(gathered bool) time.Duration {
+	least := leastInterval
 	if gathered {
-		return roundInterval
+		least = hubInterval
 	}
-	return min(max(time.Duration(f.latency.Load())/8, leastInterval), mostInterval)
+	return min(max(time.Duration(f.latency.Load())/8, least), mostInterval)
 }
 
 // shed reports whether a request should be refused unread, and if so whether its

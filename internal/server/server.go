@@ -54,9 +54,6 @@ type server struct {
 }
 
 func replicaConfig(c *config.Config) *replica.Config {
-	limits := core.DefaultLimits
-	limits.Eager = knob("EAGER", 0) == 1
-	limits.SaveBytes = uint64(knob("SAVE", 32)) << 20
 	return &replica.Config{
 		Secret: c.Secret[:], Binding: c.Binding(), Seats: len(c.Replicas), Seat: core.Seat(c.Seat),
 		Log:         disk.Direct(filepath.Join(c.DataDir, LogDirectory)),
@@ -66,7 +63,7 @@ func replicaConfig(c *config.Config) *replica.Config {
 		Random: rand.Uint64, GiveUpAfter: c.GiveUpAfter,
 		Settings: kv.Settings{QuotaBytes: c.Quota, HistoryBytes: c.History},
 
-		Core: limits, OneSync: knob("ONE_SYNC", 0) == 1,
+		Core:  core.DefaultLimits,
 		Store: store.Options{ChunkSize: store.DefaultChunkSize, OffHeap: true},
 		Shelf: shelf.Options{Workers: 3},
 	}

@@ -1,0 +1,41 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+)
+
+// carriedAfter plays a second in which each tick has one entry.
+func carriedAfter(p *pace, batches uint64, commit time.Duration) (carried uint64) {
+	view, now := p.reviewed, time.Now()
+	view.Leader = core.Ballot{Era: 1}
+	for range time.Second / core.TickInterval {
+		view.Tip, view.Ordered = view.Tip+1, view.Ordered+batches
+		p.observe(&view, true, now)
+		view.Committed = view.Tip
+		p.observe(&view, true, now.Add(commit))
+		carried, now = p.review(&view).Bytes, now.Add(core.TickInterval)
+	}
+	return carried
+}
+
+func TestOnlyABusyLeaderOnQuickLinksIsAHub(t *testing.T) {
+	for name, c := range map[string]struct {
+		seat          core.Seat
+		batches, want uint64
+		commit        time.Duration
+	}{
+		"busy and quick": {batches: 8, commit: 2 * time.Millisecond, want: smallBatch},
+		"one client":     {batches: 1, commit: 2 * time.Millisecond},
+		"long links":     {batches: 8, commit: 12 * time.Millisecond},
+		"a follower":     {seat: 1, batches: 8, commit: 2 * time.Millisecond},
+	} {
+		for _, p := range []pace{{seat: c.seat}, {seat: c.seat, carried: 1 << 63, timed: 1 << 63, quick: true}} {
+			if got := carriedAfter(&p, c.batches, c.commit); got != c.want {
+				t.Errorf("%s: it carries %d bytes, not %d", name, got, c.want)
+			}
+		}
+	}
+}
