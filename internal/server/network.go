@@ -3,7 +3,7 @@ package server
 import (
 	"bytes"
 
-	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/peer"
@@ -35,7 +35,7 @@ const squeezedTag = 0xff
 func encode(to []byte, message core.Message) []byte {
 	plain := core.Encode(to, message)
 	if batch, ok := message.(*core.Batch); ok && len(batch.Data) > 256 {
-		if squeezed := snappy.Encode(nil, plain); len(squeezed) < len(plain)*15/16 {
+		if squeezed := s2.EncodeSnappy(nil, plain); len(squeezed) < len(plain)*15/16 {
 			return append(append(plain[:0], squeezedTag), squeezed...)
 		}
 	}
@@ -44,11 +44,11 @@ func encode(to []byte, message core.Message) []byte {
 
 func decode(part []byte) (core.Message, error) {
 	if squeezed, ok := bytes.CutPrefix(part, []byte{squeezedTag}); ok {
-		size, err := snappy.DecodedLen(squeezed)
+		size, err := s2.DecodedLen(squeezed)
 		if err != nil || size > peer.LargestFrame {
 			return nil, core.ErrMalformed
 		}
-		if part, err = snappy.Decode(nil, squeezed); err != nil {
+		if part, err = s2.Decode(nil, squeezed); err != nil {
 			return nil, err
 		}
 	}
