@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/core"
@@ -15,7 +14,11 @@ import (
 // overflowSeal is overflow for a replica that runs, and whose data is whole: it is
 // shown that the group once sealed an index near 2^64, far beyond its log.
 func overflowSeal(j *job) error {
-	connection, err := grpc.NewClient(j.Replicas[j.Seat].Client, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	security, err := j.ClientCredentials()
+	if err != nil {
+		return err
+	}
+	connection, err := grpc.NewClient(j.Replicas[j.Seat].Client, grpc.WithTransportCredentials(security))
 	if err != nil {
 		return err
 	}
@@ -26,7 +29,7 @@ func overflowSeal(j *job) error {
 
 	seal, err := latestSeal(ctx, service)
 	if err != nil {
-		return fmt.Errorf("%w: it gives no seal to a plain-text client: %w", ErrNoTarget, err)
+		return fmt.Errorf("%w: it gives no seal: %w", ErrNoTarget, err)
 	}
 	seal.Position, seal.Index = seal.Position+1<<40, j.nearMaximum()
 	for seat := range j.Replicas {

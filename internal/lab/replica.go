@@ -2,6 +2,7 @@ package lab
 
 import (
 	"bytes"
+	"crypto/tls"
 	"fmt"
 	"io/fs"
 	"os"
@@ -10,6 +11,9 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/keelhaul/keelhaul/internal/config"
 )
@@ -24,6 +28,16 @@ type Replica struct {
 func Find(path string) (Replica, error) {
 	c, err := config.Load(path)
 	return Replica{c, path}, err
+}
+
+// ClientCredentials are those that init left beside the configuration, if the replica asks for any.
+func (r Replica) ClientCredentials() (credentials.TransportCredentials, error) {
+	if !r.ClientsNeedTLS() {
+		return insecure.NewCredentials(), nil
+	}
+	stem := filepath.Join(config.ClientKeys(filepath.Dir(r.path)), "client")
+	pair, err := tls.LoadX509KeyPair(stem+".crt", stem+".key")
+	return credentials.NewTLS(&tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: r.Authority}), err
 }
 
 // process is what /proc/PID/stat says.
