@@ -15,6 +15,8 @@ const (
 	quickCommit = 8 * time.Millisecond
 	// carryStep is how much more a hub offers to carry after each good tick.
 	carryStep = 256
+	// A leader that was too slow as a hub waits between these many ticks to try again.
+	leastRest, mostRest = 8, 2400
 )
 
 // pace decides when the core speaks, and how much it carries if it leads. Nothing
@@ -36,6 +38,8 @@ type pace struct {
 	quick    bool
 	reviewed core.View
 	carried  uint64
+	// rest is the ticks until it may be a hub again, and penalty the last such wait.
+	rest, penalty uint
 }
 
 func (p *pace) leads(view *core.View) bool {
@@ -87,15 +91,20 @@ func (p *pace) observe(view *core.View, spoke bool, now time.Time) {
 
 // review lets a leader carry more while commits are quick and several replicas have
 // batches for each entry. If it fills its own link they slow down, and it backs off.
+// A link that is too thin for any hub would be filled by every try, so tries grow rare.
 func (p *pace) review(view *core.View) core.Carry {
 	busy := 2*(view.Ordered-p.reviewed.Ordered) > 5*(view.Tip-p.reviewed.Tip)
-	switch {
-	case !p.leads(view):
+	slow := !p.quick && (view.Committed < view.Tip || view.Committed != p.reviewed.Committed)
+	switch p.rest = max(min(p.rest, mostRest), 1) - 1; {
+	case !p.leads(view) || p.rest > 0:
 		p.carried = 0
 	case p.quick && busy:
-		p.carried = min(p.carried+carryStep, smallBatch)
-	default:
-		p.carried = min(p.carried, smallBatch) / (2 * carryStep) * carryStep
+		p.carried, p.penalty = min(p.carried+carryStep, smallBatch), p.penalty*31/32
+	case p.carried > 0:
+		if p.carried = min(p.carried, smallBatch) / (2 * carryStep) * carryStep; p.carried == 0 && slow {
+			p.penalty = min(4*p.penalty+leastRest, mostRest)
+			p.rest = p.penalty
+		}
 	}
 	p.quick, p.reviewed = false, *view
 	return core.Carry{Bytes: p.carried}

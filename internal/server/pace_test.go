@@ -39,3 +39,22 @@ func TestOnlyABusyLeaderOnQuickLinksIsAHub(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkTooThinForAHubIsSeldomTried(t *testing.T) {
+	var p pace
+	view, now, tries := core.View{Leader: core.Ballot{Era: 1}}, time.Now(), 0
+	for range 2 * time.Minute / core.TickInterval {
+		commit := time.Millisecond
+		if p.carried > 0 {
+			commit, tries = 20*time.Millisecond, tries+1
+		}
+		view.Tip, view.Ordered = view.Tip+1, view.Ordered+8
+		p.observe(&view, true, now)
+		view.Committed = view.Tip
+		p.observe(&view, true, now.Add(commit))
+		p.review(&view)
+	}
+	if tries < 2 || tries > 8 {
+		t.Errorf("it tried %d times in two minutes", tries)
+	}
+}
