@@ -37,9 +37,9 @@ type Request struct {
 	Sealed []byte
 	// ReadOnly requests pass a barrier and skip the log.
 	ReadOnly bool
-	// Admitted requests are taken in an overload too, up to a fixed bound. They are
-	// renewals, since an overload must not cost anybody a lease, and calls that
-	// were let in at the door, where refusing them would have been cheaper.
+	// Renewals have room of their own in an overload, which must not cost anybody a lease.
+	Renewal bool
+	// Admitted requests were let in at the door, where refusing them is cheaper.
 	Admitted bool
 	// Owner is set by package gate, for a client with limited rights.
 	Owner kv.Owner

@@ -98,7 +98,7 @@ func (s *service) submitRenewals(ctx context.Context, stream keepAliveStream, re
 		}
 		sealed := v1.SealRequest(&v1.Request{Op: &v1.Request_LeaseRenew{LeaseRenew: &v1.LeaseRenewRequest{Id: r.ID}}})
 		select {
-		case renewals <- renewal{r.ID, s.start(caller, backend.Request{Sealed: sealed, Admitted: true})}:
+		case renewals <- renewal{r.ID, s.start(caller, backend.Request{Sealed: sealed, Renewal: true})}:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -41,7 +41,7 @@ type Config struct {
 	Backend backend.Backend
 	// Shed, if set, reports whether the backend is so full that a call should be
 	// refused, and whether that is likely to pass soon.
-	Shed func() (full, retry bool)
+	Shed func(renewal bool) (full, retry bool)
 	// Hub serves the watches. It stays the caller's to close.
 	Hub *watch.Hub
 	// Gate admits the clients, and the port runs it. Without one they all have all rights.
@@ -127,13 +127,14 @@ func (p *Port) options() []grpc.ServerOption {
 
 // shedding refuses calls in an overload as soon as their headers have come, with no
 // goroutine and no decoding. Calls that show or end something go on being served.
-func shedding(shed func() (full, retry bool)) grpc.ServerOption {
+func shedding(shed func(renewal bool) (full, retry bool)) grpc.ServerOption {
 	return grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
-		addsWork := strings.HasPrefix(call.FullMethodName, "/etcdserverpb.KV/") || call.FullMethodName == pb.Lease_LeaseGrant_FullMethodName
+		renewal := call.FullMethodName == pb.Lease_LeaseKeepAlive_FullMethodName
+		addsWork := renewal || strings.HasPrefix(call.FullMethodName, "/etcdserverpb.KV/") || call.FullMethodName == pb.Lease_LeaseGrant_FullMethodName
 		if !addsWork || shed == nil {
 			return ctx, nil
 		}
-		switch full, retry := shed(); {
+		switch full, retry := shed(renewal); {
 		case !full || gate.From(ctx).Modest(0):
 			return ctx, nil
 		case retry:

@@ -55,7 +55,7 @@ func inspect(sealed []byte) (backend.Request, pb.Error) {
 	if s.code == pb.Error_ERROR_NONE && s.ops != 1 {
 		s.code = pb.Error_ERROR_MALFORMED
 	}
-	return backend.Request{Sealed: sealed, ReadOnly: !s.writes, Admitted: s.renews}, s.code
+	return backend.Request{Sealed: sealed, ReadOnly: !s.writes, Renewal: s.renews}, s.code
 }
 
 type skim struct {

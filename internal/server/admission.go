@@ -7,7 +7,7 @@ const (
 	// that is not draining. An election is shorter.
 	standing = 200 * time.Millisecond
 	// leastRequests are always let in, so that the group's speed can be seen.
-	leastRequests = 512
+	leastRequests = 256
 	// So many refusals in a row may invite another try, and then so many in each
 	// period. Inviting all would turn twice the peak into a hundred times.
 	mostRetries, retriesInPeriod = 4096, 64

@@ -42,20 +42,26 @@ func TestAdmissionTakesABurstAndRefusesAnOverload(t *testing.T) {
 	}
 }
 
-func TestOverloadSparesWhatWasAdmitted(t *testing.T) {
+func TestEachKindOfRequestHasItsRoom(t *testing.T) {
 	s := &server{config: newGroup(t, 3)[0].Config}
 	s.view.Store(&core.View{State: core.StateServing})
+	s.metrics = newMetrics(s)
 	f := newFront(s)
 	f.admission.cut = mostRequests
-	for admitted, want := range []int{leastRequests, mostRequests} {
+	fill := func(request backend.Request, want int) {
+		t.Helper()
 		var err error
 		for err == nil {
-			_, err = f.enqueue(backend.Request{Admitted: admitted == 1}, nil)
+			_, err = f.enqueue(request, nil)
 		}
 		if f.requests != want || !errors.Is(err, errOverloaded) {
-			t.Errorf("took %d requests, want %d: %v", f.requests, want, err)
+			t.Errorf("%+v: took %d requests, want %d: %v", request, f.requests, want, err)
 		}
 	}
+	fill(backend.Request{Renewal: true}, leastRequests)
+	f.shed(false) // A call that is let in has a place kept.
+	fill(backend.Request{}, 2*leastRequests-1)
+	fill(backend.Request{Admitted: true}, mostRequests)
 }
 
 func TestInvitationsToRetryRunOutAndComeBack(t *testing.T) {

@@ -51,17 +51,32 @@ type front struct {
 	// queues has the writes and the reads that are in no batch yet.
 	queues  [2]queue
 	flights map[core.Nonce]*flight
-	// requests and bytes are what is queued or in flight.
-	requests, bytes int
-	admission       admission
-	followers       []func([]byte)
-	closed          bool
+	// load is what is queued or in flight.
+	load
+	// expected counts the requests that were let in at the door and have yet to come.
+	expected  int
+	admission admission
+	followers []func([]byte)
+	closed    bool
+}
+
+type load struct{ requests, renewals, bytes int }
+
+// add counts calls in, or with a sign of -1 out.
+func (l *load) add(sign int, calls ...call) {
+	for _, c := range calls {
+		l.requests, l.bytes = l.requests+sign, l.bytes+sign*len(c.sealed)
+		if c.renewal {
+			l.renewals += sign
+		}
+	}
 }
 
 type call struct {
-	sealed []byte
-	owner  kv.Owner
-	done   func(backend.Reply, error)
+	sealed  []byte
+	renewal bool
+	owner   kv.Owner
+	done    func(backend.Reply, error)
 }
 
 type queue struct {
@@ -98,11 +113,14 @@ func (f *front) enqueue(request backend.Request, done func(backend.Reply, error)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if request.Admitted {
+		f.expected = max(f.expected-1, 0)
+	}
 	switch {
 	case f.closed:
 		return false, errStopping
 	case request.Modest && f.requests < mostRequests*9/8 && f.bytes < mostBytes*9/8:
-	case f.requests >= mostRequests || f.bytes >= mostBytes || !request.Admitted && f.requests >= f.admission.limit():
+	case f.requests >= mostRequests || f.bytes >= mostBytes || !request.Admitted && f.full(request.Renewal):
 		return false, errOverloaded
 	}
 	q := &f.queues[0]
@@ -112,10 +130,19 @@ func (f *front) enqueue(request backend.Request, done func(backend.Reply, error)
 	if first = len(q.calls) == 0; first {
 		q.since = time.Now()
 	}
-	q.calls = append(q.calls, call{request.Sealed, request.Owner, done})
-	f.requests++
-	f.bytes += len(request.Sealed)
+	c := call{request.Sealed, request.Renewal, request.Owner, done}
+	q.calls = append(q.calls, c)
+	f.add(1, c)
 	return first, nil
+}
+
+// full holds renewals and other requests to the limit apart, so that neither can
+// shut the other out.
+func (f *front) full(renewal bool) bool {
+	if renewal {
+		return f.renewals >= f.admission.limit()
+	}
+	return f.requests-f.renewals+f.expected >= f.admission.limit()
 }
 
 func (f *front) interval(gathered bool) time.Duration {
@@ -128,10 +155,13 @@ func (f *front) interval(gathered bool) time.Duration {
 
 // shed reports whether a request should be refused unread, and if so whether its
 // client should try again.
-func (f *front) shed() (full, retry bool) {
+func (f *front) shed(renewal bool) (full, retry bool) {
 	f.mu.Lock()
-	full = f.requests >= f.admission.limit()
-	retry = full && f.admission.invite()
+	if full = f.full(renewal); full {
+		retry = f.admission.invite()
+	} else if !renewal {
+		f.expected++
+	}
 	f.mu.Unlock()
 	if full {
 		f.server.metrics.refused.Inc()
@@ -211,9 +241,8 @@ func (f *front) land(ticket core.Nonce, replies [][]byte, seal []byte, err error
 }
 
 func (f *front) finish(calls []call, replies [][]byte, seal []byte, err error) {
-	size, repairing := 0, f.server.view.Load().State == core.StateRepairing
+	repairing := f.server.view.Load().State == core.StateRepairing
 	for i, c := range calls {
-		size += len(c.sealed)
 		if err != nil {
 			c.done(backend.Reply{}, err)
 		} else {
@@ -221,7 +250,7 @@ func (f *front) finish(calls []call, replies [][]byte, seal []byte, err error) {
 		}
 	}
 	f.mu.Lock()
-	f.requests, f.bytes = f.requests-len(calls), f.bytes-size
+	f.add(-1, calls...)
 	f.mu.Unlock()
 	if err != nil {
 		f.server.metrics.failed.Add(float64(len(calls)))
@@ -235,25 +264,19 @@ func (f *front) expire(now time.Time) {
 	var late []core.Nonce
 	var stale []call
 	f.mu.Lock()
-	f.admission.review(now, f.requests)
+	f.admission.review(now, max(f.renewals, f.requests-f.renewals))
 	// The totals are worked out afresh, so that a bit that flips in one cannot
-	// refuse requests for ever.
-	f.requests, f.bytes = 0, 0
-	count := func(calls []call) {
-		f.requests += len(calls)
-		for _, c := range calls {
-			f.bytes += len(c.sealed)
-		}
-	}
+	// refuse requests for ever. Some that were expected never come.
+	f.load, f.expected = load{}, min(max(f.expected, 0), mostRequests)/2
 	for ticket, fl := range f.flights {
-		count(fl.calls)
+		f.add(1, fl.calls...)
 		if now.Sub(fl.left).Abs() > deadline || f.closed {
 			late = append(late, ticket)
 		}
 	}
 	for kind := range f.queues {
 		q := &f.queues[kind]
-		if count(q.calls); now.Sub(q.since).Abs() > hold || f.closed {
+		if f.add(1, q.calls...); now.Sub(q.since).Abs() > hold || f.closed {
 			stale, q.calls = append(stale, q.calls...), nil
 		}
 	}
