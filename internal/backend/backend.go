@@ -3,6 +3,7 @@ package backend
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
@@ -76,6 +77,8 @@ type Member struct {
 var (
 	// ErrRefused means that the request was not executed and never will be.
 	ErrRefused = errors.New("request refused")
+	// ErrOverloaded is the ErrRefused of a replica that has too much to do.
+	ErrOverloaded = fmt.Errorf("%w: too many requests", ErrRefused)
 	// ErrUnknown means that a write may or may not take effect.
 	ErrUnknown = errors.New("outcome unknown")
 )

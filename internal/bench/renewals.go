@@ -32,6 +32,9 @@ func (c *connection) renew(ctx context.Context, lease int64) (*pb.LeaseKeepAlive
 	case response := <-reply:
 		return response, nil
 	case <-r.Done():
+		if err := r.Wait(ctx); overloaded(err) {
+			return nil, err
+		}
 		return nil, status.Errorf(codes.Unavailable, "the keep-alive stream ended: %v", r.Wait(ctx))
 	case <-ctx.Done():
 		return nil, ctx.Err()

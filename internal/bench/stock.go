@@ -88,8 +88,10 @@ func call[Reply any](ctx context.Context, p *pool, controller int, send func(con
 	defer cancel()
 	rescued := make(chan outcome[Reply], 1)
 	timer := time.AfterFunc(p.retryAfter, func() {
-		rescued <- rescue(race, p, home, send)
-		cancel()
+		result := rescue(race, p, home, send)
+		if rescued <- result; !overloaded(result.err) {
+			cancel()
+		}
 	})
 	reply, err := send(race, p.connections[home])
 	repeated = !timer.Stop()
@@ -111,8 +113,10 @@ func call[Reply any](ctx context.Context, p *pool, controller int, send func(con
 
 // retriable follows etcd's client, which gives up on "too many requests" whatever its code.
 func retriable(err error) bool {
-	return status.Code(err) == codes.Unavailable && !errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests)
+	return status.Code(err) == codes.Unavailable && !overloaded(err)
 }
+
+func overloaded(err error) bool { return errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests) }
 
 // rescue tries another replica now, and one more each time the wait has
 // doubled, which bounds the extra load on a group that is merely overloaded.

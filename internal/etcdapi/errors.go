@@ -87,6 +87,9 @@ func streamError(ctx context.Context, err error) error {
 	if errors.Is(err, gate.ErrRevoked) {
 		return errRevoked
 	}
+	if errors.Is(err, backend.ErrOverloaded) {
+		return errOverloaded
+	}
 	if code, ok := err.(v1.Error); ok {
 		return etcdError(code)
 	}

@@ -97,10 +97,15 @@ func (s *service) submitRenewals(ctx context.Context, stream keepAliveStream, re
 			return err
 		}
 		sealed := v1.SealRequest(&v1.Request{Op: &v1.Request_LeaseRenew{LeaseRenew: &v1.LeaseRenewRequest{Id: r.ID}}})
+		call := s.start(caller, backend.Request{Sealed: sealed, Renewal: true})
+		refused := call.failed()
 		select {
-		case renewals <- renewal{r.ID, s.start(caller, backend.Request{Sealed: sealed, Renewal: true})}:
+		case renewals <- renewal{r.ID, call}:
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		if refused {
+			return io.EOF // The stream will end there, so later ones would be work for nothing.
 		}
 	}
 }

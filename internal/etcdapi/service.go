@@ -104,6 +104,17 @@ func (s *service) start(caller *gate.Caller, request backend.Request) *call {
 	return c
 }
 
+// failed reports whether a call has ended already, without a reply.
+func (c *call) failed() bool {
+	select {
+	case <-c.done:
+		c.done <- struct{}{}
+		return c.err != nil
+	default:
+		return false
+	}
+}
+
 // open ends a call that is done. The reply's checksum is checked here, on the
 // goroutine that sends it, so it lies unguarded for only microseconds.
 func (c *call) open() (*v1.Response, error) {

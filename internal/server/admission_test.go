@@ -54,13 +54,13 @@ func TestEachKindOfRequestHasItsRoom(t *testing.T) {
 		for err == nil {
 			_, err = f.enqueue(request, nil)
 		}
-		if f.requests != want || !errors.Is(err, errOverloaded) {
+		if f.requests != want || !errors.Is(err, backend.ErrOverloaded) {
 			t.Errorf("%+v: took %d requests, want %d: %v", request, f.requests, want, err)
 		}
 	}
-	fill(backend.Request{Renewal: true}, leastRequests)
+	fill(backend.Request{Renewal: true}, 2*leastRequests)
 	f.shed(false) // A call that is let in has a place kept.
-	fill(backend.Request{}, 2*leastRequests-1)
+	fill(backend.Request{}, 3*leastRequests-1)
 	fill(backend.Request{Admitted: true}, mostRequests)
 }
 

@@ -34,7 +34,6 @@ const (
 )
 
 var (
-	errOverloaded = fmt.Errorf("%w: too many requests", backend.ErrRefused)
 	errStopping   = fmt.Errorf("%w: the replica is stopping", backend.ErrRefused)
 	errNotTaken   = fmt.Errorf("%w: no replica within reach can serve", backend.ErrRefused)
 	errUnanswered = fmt.Errorf("%w: no majority confirmed it in time", backend.ErrUnknown)
@@ -121,7 +120,7 @@ func (f *front) enqueue(request backend.Request, done func(backend.Reply, error)
 		return false, errStopping
 	case request.Modest && f.requests < mostRequests*9/8 && f.bytes < mostBytes*9/8:
 	case f.requests >= mostRequests || f.bytes >= mostBytes || !request.Admitted && f.full(request.Renewal):
-		return false, errOverloaded
+		return false, backend.ErrOverloaded
 	}
 	q := &f.queues[0]
 	if request.ReadOnly {
@@ -136,11 +135,11 @@ func (f *front) enqueue(request backend.Request, done func(backend.Reply, error)
 	return first, nil
 }
 
-// full holds renewals and other requests to the limit apart, so that neither can
-// shut the other out.
+// full holds renewals and other requests to limits of their own, so that neither
+// can shut the other out. Renewals are cheap, and are the last to be refused.
 func (f *front) full(renewal bool) bool {
 	if renewal {
-		return f.renewals >= f.admission.limit()
+		return f.renewals >= 2*f.admission.limit()
 	}
 	return f.requests-f.renewals+f.expected >= f.admission.limit()
 }
@@ -264,7 +263,7 @@ func (f *front) expire(now time.Time) {
 	var late []core.Nonce
 	var stale []call
 	f.mu.Lock()
-	f.admission.review(now, max(f.renewals, f.requests-f.renewals))
+	f.admission.review(now, max(f.renewals/2, f.requests-f.renewals))
 	// The totals are worked out afresh, so that a bit that flips in one cannot
 	// refuse requests for ever. Some that were expected never come.
 	f.load, f.expected = load{}, min(max(f.expected, 0), mostRequests)/2

@@ -73,7 +73,7 @@ func (f *front) onRelay(from core.Seat, frame []byte) {
 		if room {
 			f.server.post(submit)
 		} else {
-			f.answerRelay(origin, nil, nil, errOverloaded)
+			f.answerRelay(origin, nil, nil, backend.ErrOverloaded)
 		}
 	case relayReplies:
 		if parts := replica.Split(rest); len(parts) > 0 {
