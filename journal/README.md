@@ -47,6 +47,7 @@ A seed names a run only for the commit at which it was found.
 - [Limits that decide outcomes](35-limits-that-decide-outcomes.md)
 - [A lease's time, through restarts](36-lease-time-through-restarts.md)
 - [A collector that rots](37-a-collector-that-rots.md)
+- [The replica that never saved again](38-the-replica-that-never-saved.md)
 - [Rights in the certificate, owners in the state](40-rights.md)
 - [A revocation that a reset cannot undo](41-revocation.md)
 - [Whom to turn out](42-hostile-clients.md)
