@@ -43,7 +43,8 @@ type round struct {
 	running bool
 	todo    []want // nodes to visit, level by level
 	nodes   []want // missing, and not being asked for
-	chunks  []want
+	chunks  []want // to be saved, or asked for once more
+	shares  shares // not asked for yet
 	unsaved []want // nodes of the snapshot whose children have been visited
 	// unstashed is the chunks that are here, and have yet to be read into memory.
 	unstashed []want
@@ -195,15 +196,26 @@ func (s *Shelf) noteLosses() {
 	}
 }
 
-// walk visits a slice's worth of nodes, and reports whether there were any.
+// walk visits a slice's worth of nodes, or gathers some chunks, and reports whether
+// there were any. The checkpoints take turns in order of need: each piece of rot
+// sends them all round again, and the one that is waited for must not queue.
 func (s *Shelf) walk() bool {
-	i := slices.IndexFunc(s.checkpoints[:], func(c *checkpoint) bool {
-		return c != nil && len(c.todo) > 0 && !(s.saving(c) && s.pieces.backlog(2*s.slice))
-	})
-	if i < 0 {
-		return false
+	for _, root := range s.roots() {
+		c := s.checkpoint(root)
+		switch {
+		case c == nil || s.saving(c) && s.pieces.backlog(2*s.slice):
+		case len(c.todo) > 0:
+			s.visitSome(c)
+			return true
+		case len(c.unstashed) > 0:
+			s.gather(c)
+			return true
+		}
 	}
-	c := s.checkpoints[i]
+	return false
+}
+
+func (s *Shelf) visitSome(c *checkpoint) {
 	batch := c.todo[:min(len(c.todo), s.slice>>12+4)]
 	c.todo = c.todo[len(batch):]
 	c.renewVerdict()
@@ -211,7 +223,7 @@ func (s *Shelf) walk() bool {
 		for _, w := range batch {
 			s.exploreSnapshot(c, w)
 		}
-		return true
+		return
 	}
 	hashes, found := make([]sum.Hash, len(batch)), make([]bool, len(batch))
 	for i, w := range batch {
@@ -223,7 +235,6 @@ func (s *Shelf) walk() bool {
 			c.nodes, c.lacked, c.held = append(c.nodes, w), true, sum.Hash{}
 		}
 	}
-	return true
 }
 
 // visit settles a want if its piece is here. For a node it needs the bytes, and
@@ -262,11 +273,15 @@ func (s *Shelf) visitChildren(c *checkpoint, w want, node []byte) {
 		switch {
 		case child.height > 0:
 			c.todo = append(c.todo, child)
-		case !s.settle(c, child):
+		case s.settle(c, child):
+			if stashes && s.stash.lacks(child) {
+				c.unstashed = append(c.unstashed, child)
+			}
+		case s.saving(c):
 			c.chunks, c.held = append(c.chunks, child), sum.Hash{}
-			c.lacked = c.lacked || !s.saving(c)
-		case stashes && s.stash.lacks(child):
-			c.unstashed = append(c.unstashed, child)
+		default:
+			c.shares.add(child)
+			c.lacked, c.held = true, sum.Hash{}
 		}
 	}
 }
@@ -335,7 +350,7 @@ func (s *Shelf) endRounds() (more bool) {
 			c.explored, s.upkeep.replan = true, true
 		}
 		c.surviving = max(c.surviving, c.bytes)
-		if c.running && len(c.todo)+len(c.nodes)+len(c.chunks)+len(c.unstashed) == 0 && !(s.saving(c) && len(c.unsaved) > 0) && !s.repair.asking(c.root, false) &&
+		if c.running && len(c.todo)+len(c.nodes)+len(c.chunks)+c.shares.count()+len(c.unstashed) == 0 && !(s.saving(c) && len(c.unsaved) > 0) && !s.repair.asking(c.root, false) &&
 			!slices.ContainsFunc(s.pieces.staged, func(e entry) bool { return e.marks&c.mark != 0 }) {
 			more = s.conclude(c) || more
 		}

@@ -38,6 +38,45 @@ type repair struct {
 	penalty  [maxSeats]int // for silence or refusal; counts like asks in flight
 }
 
+// shares divides the chunks among the seats. Each fetches its own share first, and
+// asks a peer that lacks things too for that peer's. So when many are refilled
+// from a few, they soon fetch from each other.
+type shares struct {
+	wants [9][]want
+	needy uint16
+}
+
+// shareRun is how many slots in a row go to one share, so that they are read together.
+const shareRun = 1 << 10
+
+func (h *shares) add(w want) {
+	share := &h.wants[int(w.number/shareRun)%len(h.wants)]
+	*share = append(*share, w)
+}
+
+func (h *shares) count() (n int) {
+	for _, share := range h.wants {
+		n += len(share)
+	}
+	return n
+}
+
+// of returns the share to ask of a peer, or else the longest.
+func (h *shares) of(peer, self int) *[]want {
+	if peer < 0 || h.needy>>peer&1 == 0 {
+		peer = self
+	}
+	best := &h.wants[peer%len(h.wants)]
+	if len(*best) == 0 {
+		for i := range h.wants {
+			if len(h.wants[i]) > len(*best) {
+				best = &h.wants[i]
+			}
+		}
+	}
+	return best
+}
+
 type ask struct {
 	nonce    uint64
 	seat     int
@@ -143,6 +182,7 @@ func (s *Shelf) take(from int, m message) {
 		}
 	}
 	if len(m.hashes) > 0 {
+		c.shares.needy |= 1 << from
 		c.renewVerdict()
 	}
 }
@@ -181,12 +221,19 @@ func (s *Shelf) ask() {
 			continue
 		}
 		// Nodes go first: until they are in, nobody knows what else is missing.
-		for _, queue := range []*[]want{&c.nodes, &c.chunks} {
-			for len(*queue) > 0 {
-				if r.inFlight() >= r.window || len(r.outbox) >= maxOutbox || s.pieces.backlog(maxBacklog*s.slice) {
-					return
-				}
-				s.askOnce(c, queue)
+		for len(c.nodes)+c.shares.count()+len(c.chunks) > 0 {
+			if r.inFlight() >= r.window || len(r.outbox) >= maxOutbox || s.pieces.backlog(maxBacklog*s.slice) {
+				return
+			}
+			switch seat := r.choose(r.reachable); {
+			case r.swamped(seat):
+				return
+			case len(c.nodes) > 0:
+				s.askOnce(c, &c.nodes)
+			case c.shares.count() > 0:
+				s.askOnce(c, c.shares.of(seat, s.seat))
+			default:
+				s.askOnce(c, &c.chunks)
 			}
 		}
 		if c.changed && c.quiet < retryTicks {
@@ -218,7 +265,7 @@ func (s *Shelf) askOnce(c *checkpoint, queue *[]want) {
 			continue
 		}
 		if len(a.wants) == 0 {
-			if a.seat = r.choose(r.reachable &^ w.refused); r.refusing&(1<<a.seat) != 0 {
+			if a.seat = r.choose(r.reachable &^ w.refused); r.refusing&(1<<a.seat) != 0 && c.shares.count() == 0 {
 				limit = maxAskHashes
 			}
 		} else if w.refused&(1<<a.seat) != 0 {
@@ -248,6 +295,18 @@ func (r *repair) choose(seats uint16) int {
 		}
 	}
 	return best
+}
+
+// swamped reports whether a peer is slow to answer what it has been asked already.
+// The window does not show it while others answer quickly.
+func (r *repair) swamped(seat int) bool {
+	count, oldest := 0, 0
+	for _, a := range r.asks {
+		if a.seat == seat && !a.late {
+			count, oldest = count+1, max(oldest, a.age)
+		}
+	}
+	return count >= 2 && oldest > 0 || count >= 4
 }
 
 func (r *repair) inFlight() (n int) {

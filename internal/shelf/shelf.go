@@ -237,7 +237,7 @@ func (s *Shelf) Step() (written int, more bool) {
 		return 0, false
 	}
 	more = s.scrub()
-	more = s.walk() || s.gather() || more
+	more = s.walk() || more
 	more = s.clean() || s.supply() || more
 	// Fetched pieces wait a little for company, since a sync costs more than their bytes.
 	if p := &s.pieces; p.due || p.writeErr == nil && (len(p.buffer) >= s.slice || s.repair.inFlight() == 0) {

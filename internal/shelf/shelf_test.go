@@ -3,6 +3,7 @@ package shelf
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -176,6 +177,31 @@ func TestSlowLinkIsFilledAndNotWasted(t *testing.T) {
 		if received := int(g.shelves[0].Report().BytesReceived); received > size*11/10 {
 			t.Errorf("received %d bytes for %d", received, size)
 		}
+	}
+}
+
+func TestManyWhoFetchFromOneFetchFromEachOther(t *testing.T) {
+	g := newGroup(t, 9, 0)
+	for _, s := range g.shelves {
+		s.slice = 64 << 10 // so many chunks to a slice as in a real shelf
+		s.seal = s.sealed()
+	}
+	for i := range 800_000 {
+		g.state.Put(fmt.Appendf(nil, "more/%06d", i), fmt.Appendf(nil, "%x%x", g.Uint64(), g.Uint64()))
+	}
+	root := g.save(0)
+	const perTick = 160_000
+	var busyUntil [9]int
+	g.carry = func(from int, m Message) ([][]byte, int) {
+		busyUntil[from] = max(busyUntil[from], g.now*perTick) + len(m.Data)
+		return [][]byte{m.Data}, busyUntil[from]/perTick - g.now
+	}
+	for _, s := range g.shelves[1:] {
+		s.Want(roots(root))
+	}
+	g.untilHeld(root, 5000, 1, 2, 3, 4, 5, 6, 7, 8)
+	if copies := float64(g.shelves[0].Report().BytesServed) / float64(g.state.Size()); copies > 2.5 {
+		t.Errorf("the one sent %.1f copies", copies)
 	}
 }
 

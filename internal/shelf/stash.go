@@ -38,25 +38,17 @@ func (s *Shelf) stashes(c *checkpoint) bool {
 	return s.stash.options != nil && len(s.wanted) > 0 && s.wanted[0] == c.root
 }
 
-// gather stashes some of the chunks that were here all along, and so also finds
-// their rot. It reports whether there were any.
-func (s *Shelf) gather() bool {
-	for _, c := range s.checkpoints {
-		if c == nil || len(c.unstashed) == 0 {
-			continue
-		}
-		if !s.stashes(c) {
-			c.unstashed = nil
-			continue
-		}
-		hashes := make([]sum.Hash, min(len(c.unstashed), s.slice>>9+4))
-		for i := range hashes {
-			hashes[i] = c.unstashed[i].hash
-		}
-		s.pieces.read(hashes, func(i int, chunk []byte) { s.stash.put(c.unstashed[i], chunk) })
-		c.unstashed, s.upkeep.loading = c.unstashed[len(hashes):], watchTicks
-		c.renewVerdict()
-		return true
+// gather stashes some of the chunks that were here all along, and so also finds their rot.
+func (s *Shelf) gather(c *checkpoint) {
+	if !s.stashes(c) {
+		c.unstashed = nil
+		return
 	}
-	return false
+	hashes := make([]sum.Hash, min(len(c.unstashed), s.slice>>9+4))
+	for i := range hashes {
+		hashes[i] = c.unstashed[i].hash
+	}
+	s.pieces.read(hashes, func(i int, chunk []byte) { s.stash.put(c.unstashed[i], chunk) })
+	c.unstashed, s.upkeep.loading = c.unstashed[len(hashes):], watchTicks
+	c.renewVerdict()
 }
