@@ -91,9 +91,12 @@ func (r *Replica) shelve() {
 		order.Want = append(order.Want, c.Root)
 	}
 	// A replica makes its own checkpoints, and fetches one only if it failed
-	// to, or if replaying does not give it the group's state.
+	// to, if replaying does not give it the group's state, or if that would take
+	// longer: it has not even reached the checkpoint before.
 	m := &r.machine
-	if !r.holds(base) && (m.reloads > 1 || m.Stamp.Position > base.Position && !s.Busy && m.sinceSave > retry) {
+	ordered := g.at(base.Position)
+	far := ordered != nil && max(g.anchor.Position, m.Stamp.Position) < ordered.Base.Position
+	if !r.holds(base) && (m.reloads > 1 || far || m.Stamp.Position > base.Position && !s.Busy && m.sinceSave > retry) {
 		order.Want = append(order.Want, base.Root)
 	}
 	if listed := slices.Concat(order.Keep, order.Want); !slices.Equal(listed, s.listed) || s.order == 0 {
