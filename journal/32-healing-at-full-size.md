@@ -3,7 +3,7 @@
 **Problem.** At 1 GB the scenarios that destroy replicas passed. With 2 GB and 50,000 requests a second, four destroyed
 replicas took 40 s to be whole, and five took 36 s; the promise is 30. All nine shared one busy machine and one
 virtual disk, so the times below say where the time went more than how much there is.
-[HEALING.md](../docs/HEALING.md) has the latest results.
+[A later round](48-healing-in-seconds.md) changed much of this, and [HEALING.md](../docs/HEALING.md) has the latest results.
 
 ## Where the time went
 

@@ -42,6 +42,8 @@ A seed names a run only for the commit at which it was found.
 - [What a call costs at the edge](57-cost-of-a-call.md)
 - [Overloads and waves](58-overload.md)
 - [Healing at full size](32-healing-at-full-size.md)
+- [Healing with slack](48-healing-in-seconds.md)
+- [Getting a checkpoint over a slow link](49-pursuit.md)
 - [Rot outside the protocol](33-rot-outside-the-protocol.md)
 - [Showing a repair: the log, the dashboard and the demo](34-showing-a-repair.md)
 - [Limits that decide outcomes](35-limits-that-decide-outcomes.md)
