@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"archive/zip"
+	"bytes"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/prototext"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/format"
+	"github.com/keelhaul/keelhaul/internal/format/golden"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/store"
+)
+
+// alone is a group of one.
+type alone struct {
+	*Replica
+	config *Config
+	mail   []any
+	stamps []core.Stamp
+}
+
+func newAlone(t *testing.T) *alone {
+	config := founded(t)
+	config.Store.ChunkSize, config.Core.SaveBytes, config.WAL.Spares = store.DefaultChunkSize, 48<<10, 1
+	return &alone{Replica: New(config), config: config}
+}
+
+func (a *alone) post(mail any) { a.mail = append(a.mail, mail) }
+
+func (a *alone) run(ticks int) {
+	for range ticks {
+		for actor := range Actors {
+			a.Handle(actor, []any{Tick{Clock: core.Built, Elapsed: core.TickInterval}}, a.post)
+		}
+		for a.Work(a.post); len(a.mail) > 0; a.mail = a.mail[1:] {
+			if progress, ok := a.mail[0].(core.Progress); ok {
+				a.stamps = append(a.stamps, progress.Stamp)
+			}
+			if actor := AddressOf(a.mail[0]); actor < Actors {
+				a.Handle(actor, a.mail[:1], a.post)
+			}
+		}
+	}
+}
+
+func (a *alone) directories() map[string]disk.Dir {
+	return map[string]disk.Dir{"log": a.config.Log, "checkpoints": a.config.Checkpoints, "marks": a.config.Marks}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// everyKindOfWrite has # for the number of its round.
+const everyKindOfWrite = `session_open{}
+lease_grant{id:#1 ttl:2}
+lease_grant{ttl:600}
+lease_grant{id:#2 ttl:600}
+put{key:"brief/#" lease:#1}
+put{key:"held/#" lease:#2}
+lease_renew{id:#2}
+put{key:"large/#" value:"LARGE"}
+session{id:1 epoch:1 sequence:#} add{key:"count" delta:#}
+txn{compare{key:"count" target:COMPARE_TARGET_VERSION relation:RELATION_GREATER} success{put{key:"a#"}} success{put{key:"b#"}}}
+delete_range{key:"a" range_end:"b" prev_kv:true}
+add{key:"large/#"}
+lease_revoke{id:22}
+compact{revision:#}`
+
+// goldenDisk has a checkpoint, a log after it, and a mark with the last seal.
+func goldenDisk(t *testing.T) []byte {
+	a := newAlone(t)
+	defer a.Close()
+	a.run(100)
+	for round, last := 1, 1<<30; round <= last; round++ {
+		lines := strings.NewReplacer("#", fmt.Sprint(round), "LARGE", strings.Repeat("v", 3000)).Replace(everyKindOfWrite)
+		var data []byte
+		for line := range strings.Lines(lines) {
+			request := new(pb.Request)
+			must(0, prototext.Unmarshal([]byte(line), request))
+			data = kv.AppendRequest(data, pb.SealRequest(request))
+		}
+		a.post(core.Submit{Ticket: core.Nonce(round), Data: data})
+		if a.run(50); a.machine.Saved.Position > 0 {
+			last = min(last, round+3)
+		}
+	}
+	var archive bytes.Buffer
+	out := zip.NewWriter(&archive)
+	for _, place := range []string{"log", "checkpoints", "marks"} {
+		directory := a.directories()[place]
+		for _, name := range must(directory.List()) {
+			file := must(directory.Open(name))
+			must(io.Copy(must(out.Create(place+"/"+name)), io.NewSectionReader(file, 0, must(file.Size()))))
+		}
+	}
+	must(0, out.Close())
+	return archive.Bytes()
+}
+
+// This program must read an earlier one's files, and replay its log to the very state that it sealed.
+func TestGoldenDisk(t *testing.T) {
+	archive := golden.File(t, fmt.Sprintf("disk-%d.zip", format.Disk), func() []byte { return goldenDisk(t) })
+	a := newAlone(t)
+	defer a.Close()
+	a.config.Log, a.config.Marks = disk.NewMemory(0), disk.NewMemory(0)
+	for _, entry := range must(zip.NewReader(bytes.NewReader(archive), int64(len(archive)))).File {
+		file := must(a.directories()[path.Dir(entry.Name)].Create(path.Base(entry.Name)))
+		must(file.WriteAt(must(io.ReadAll(must(entry.Open()))), 0))
+	}
+	mark := posted[core.Recovered](New(a.config), core.Recover{})[0].Mark
+	if mark.Anchor.Position == 0 || mark.Seal.Position < mark.Anchor.Position+3 {
+		t.Fatalf("The mark cannot be read, or leaves nothing to replay: %+v%s", mark, golden.Advice)
+	}
+	a.run(200)
+	if view := a.View(); !slices.Contains(a.stamps, mark.Seal.Stamp) || view.State != core.StateServing || view.Applied.Epoch != 1 {
+		t.Fatalf("It is %s in epoch %d, and has not passed through %v.%s", view.State, view.Applied.Epoch, mark.Seal.Stamp, golden.Advice)
+	}
+}
