@@ -102,6 +102,7 @@ func (c *Client) receive(reply *pb.Reply, from *connection, now time.Time) bool 
 		c.distrust(a, true, response.Error, now)
 	case response.Error == pb.Error_ERROR_BUSY:
 		from.answered, call.failures = now, max(call.failures, busyFailures)
+		c.calls.markRefused(call)
 		c.retry(a, true, response.Error, now)
 	case stamp.Before(call.floor) && (response.Header != nil || response.Error == pb.Error_ERROR_NONE):
 		// Only a request that is wrong in itself is answered without a stamp.

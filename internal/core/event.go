@@ -154,6 +154,8 @@ type (
 		Saved   Checkpoint
 		Size    uint64
 		Results []Result
+		// Restoring is only for the view.
+		Restoring bool
 	}
 
 	// Result is the replies to one [Submit], or with ticket zero the changes

@@ -50,6 +50,8 @@ type View struct {
 	Backlog float64
 	// Size is the bytes in its state, and OthersSize the least that another has loaded.
 	Size, OthersSize uint64
+	// Restoring is set while a restore keeps clients from the keys.
+	Restoring bool
 }
 
 // accepting reports whether a request would be answered as soon as the group can.
@@ -67,6 +69,7 @@ func (r *Replica) View() View {
 		Log:     len(r.log.chain) + len(r.log.strays), Backlog: float64(r.log.tip().Weight) / float64(r.saveBytes()),
 	}
 	v.Gathered, v.Tip, v.Committed = r.carried() > 0, r.log.tip().Position, r.committed().Position
+	v.Restoring = r.machine.Restoring
 	v.Stored = r.peers[r.self()].word.Head.Position
 	for _, last := range r.log.tip().Lanes {
 		v.Ordered += last

@@ -37,6 +37,9 @@ func validateRestore(r *pb.RestoreRequest) pb.Error {
 	return unless(ok, pb.Error_ERROR_MALFORMED)
 }
 
+// Restoring reports whether the last call found the state closed.
+func (m *Machine) Restoring() bool { return m.meta.restoring != 0 }
+
 // closedTo fails a request that a restore shuts out.
 func (m *Machine) closedTo(r *pb.Request) bool {
 	if m.meta.restoring == 0 {

@@ -58,7 +58,7 @@ func (m *machine) handle(mail any, keeper *keeper, post func(any)) {
 	}
 	progress := m.Progress
 	if progress.Loaded = m.sound(); progress.Loaded {
-		progress.Results, progress.Size = results, uint64(m.store.Size())
+		progress.Results, progress.Size, progress.Restoring = results, uint64(m.store.Size()), m.kv.Restoring()
 	}
 	post(progress)
 	m.scrub(scrubSlice)

@@ -3,8 +3,10 @@ package server
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/cli"
 	"github.com/keelhaul/keelhaul/internal/kv"
@@ -108,4 +111,23 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	if response := <-watch; response.CompactRevision == 0 {
 		t.Fatal("a watch from before the restore got", response)
 	}
+}
+
+func TestGroupIsNotReadyDuringARestore(t *testing.T) {
+	group := startGroup(t, 3)
+	path := filepath.Join(t.TempDir(), "backup")
+	group[0].says("saved", "backup", path)
+	begin := &pb.RestoreRequest{Id: 1, Step: &pb.RestoreRequest_Begin{Begin: new(pb.Summary)}}
+	_, err := group[0].native().Ask(t.Context(), &pb.Request{Op: &pb.Request_Restore{Restore: begin}})
+	must(t, err)
+	for _, m := range group {
+		eventually(t, func(context.Context) error {
+			if code, text := m.page("/readyz"); code != http.StatusServiceUnavailable || !strings.Contains(text, "restore") {
+				return errors.New(text)
+			}
+			return nil
+		})
+	}
+	group[1].says("restored", "restore", path, "--replace")
+	agree(t, group...)
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -144,7 +145,7 @@ func (s *server) status(detailed bool) Status {
 	if view.Leader != (core.Ballot{}) {
 		status.Leader = view.Leader.Seat.String()
 	}
-	if err := s.front.Ready(); err != nil {
+	if err := s.ready(); err != nil {
 		status.Reason = err.Error()
 	}
 	if detailed {
@@ -153,12 +154,21 @@ func (s *server) status(detailed bool) Status {
 	return status
 }
 
+// ready is stricter than the front, which must go on taking a restore's own requests.
+func (s *server) ready() error {
+	err := s.front.Ready()
+	if err == nil && s.view.Load().Restoring {
+		return errors.New("a restore is under way")
+	}
+	return err
+}
+
 // site is the HTTP port. It shows no key and no value.
 func (s *server) site() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := s.front.Ready(); err != nil {
+		if err := s.ready(); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
