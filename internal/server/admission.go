@@ -6,8 +6,9 @@ const (
 	// standing is a wait that, if even the quickest batch has it, shows a queue
 	// that is not draining. An election is shorter.
 	standing = 200 * time.Millisecond
-	// leastRequests are always let in, so that the group's speed can be seen.
-	leastRequests = 256
+	// leastRequests are always let in, so that the group's speed can be seen. With
+	// fewer, batches are too small for a machine that is short of processors.
+	leastRequests = 640
 	// So many refusals in a row may invite another try, and then so many in each
 	// period. Inviting all would turn twice the peak into a hundred times.
 	mostRetries, retriesInPeriod = 4096, 64
@@ -35,7 +36,7 @@ func (a *admission) invite() bool {
 }
 
 func (a *admission) observe(requests int, wait time.Duration) {
-	if a.answered == 0 || wait < a.quickest {
+	if a.quickest == 0 || wait < a.quickest {
 		a.quickest = wait
 	}
 	a.answered += requests
@@ -52,7 +53,8 @@ func (a *admission) review(now time.Time, waiting int) {
 	}
 	limit := a.limit()
 	switch {
-	case a.answered == 0 || a.quickest < standing/2:
+	case a.quickest == 0 && waiting > 0: // a stall, which shows nothing
+	case a.quickest < standing/2:
 		limit += limit / 4
 	case a.quickest <= standing:
 		limit += limit / 32

@@ -80,3 +80,18 @@ func TestInvitationsToRetryRunOutAndComeBack(t *testing.T) {
 		t.Errorf("%d were invited in the next period", got)
 	}
 }
+
+func TestAQueueSoLongThatAllOfItExpiresIsCut(t *testing.T) {
+	var a admission
+	now := time.Now()
+	for range 10 {
+		a.observe(0, deadline)
+		for range 3 {
+			now = now.Add(standing)
+			a.review(now, a.limit())
+		}
+	}
+	if a.limit() != leastRequests {
+		t.Errorf("the limit is %d", a.limit())
+	}
+}

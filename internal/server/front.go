@@ -220,6 +220,8 @@ func (f *front) land(ticket core.Nonce, replies [][]byte, seal []byte, err error
 	delete(f.flights, ticket)
 	if fl != nil && fl.relay == nil && err == nil {
 		f.admission.observe(len(fl.calls), time.Since(fl.gathered))
+	} else if fl != nil && time.Since(fl.left) > deadline {
+		f.admission.observe(0, deadline)
 	}
 	f.mu.Unlock()
 	switch {
