@@ -67,7 +67,9 @@ func (r *Replica) fetch() {
 	ask := func(seats Seats, l *link, wait ticks) {
 		g.last, l.wait = g.missing(l), wait
 		r.send(seats, new(g.last))
-		if delay > clearLink || r.refilling() {
+		// What has been refused will probably be again. That fills no link, and it
+		// would take the turn of the gaps below for ever.
+		if l.refused == 0 && (delay > clearLink || r.refilling()) {
 			g.rest = 2 * (retry + delay)
 		}
 	}

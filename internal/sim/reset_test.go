@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -156,5 +157,32 @@ func TestMemoryOutlivesEveryDataDirectory(t *testing.T) {
 			}
 		}
 		g.Reads(puts...)
+	})
+}
+
+// Holes that all have refused are asked for again each second. That must leave time for the rest.
+func TestManyHolesOnEveryDiskEndInOneReset(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		lost := g.Fill()[18:19]
+		for _, n := range g.nodes {
+			n.config.Core.SaveBytes, n.config.Core.Log = 1<<20, 1<<10
+			n.kill()
+			n.start()
+		}
+		g.ConvergesWithin(3 * time.Second)
+		for i := range 60 {
+			lost = append(lost, g.Put(fmt.Sprint("breaker/", i)))
+			g.Put("filler")
+		}
+		g.ConvergesWithin(time.Second)
+		g.AllowResets()
+		for _, n := range g.nodes {
+			g.Rot(n, lost...)
+			for to := range g.nodes {
+				g.network.lag[n.seat][to] = core.TickInterval
+			}
+		}
+		g.ConvergesWithin(bound)
+		g.Lost(g.ResetOnce(), lost...)
 	})
 }
