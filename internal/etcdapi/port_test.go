@@ -23,6 +23,7 @@ import (
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
 	"github.com/keelhaul/keelhaul/internal/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/gate"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
@@ -137,6 +138,28 @@ func TestRequestThatArrivesByteByByteIsRouted(t *testing.T) {
 	}
 	if reply := must(io.ReadAll(conn)); string(reply[:12]) != "HTTP/1.0 200" {
 		t.Errorf("%s", reply)
+	}
+}
+
+func TestClosedConnectionsMakeRoom(t *testing.T) {
+	g := gate.New(gate.Config{Limits: gate.Limits{Connections: 1}})
+	address := serve(t, Config{Backend: newBackend(t), Gate: g})
+	await := func(connections int64) {
+		t.Helper()
+		for end := time.Now().Add(handshakeTimeout / 2); g.Held().Connections != connections; time.Sleep(time.Millisecond) {
+			if time.Now().After(end) {
+				t.Fatalf("%+v is held, not %d connections", g.Held(), connections)
+			}
+		}
+	}
+	for _, opening := range []string{"", "GET /version HTTP/1.1\r\nHost: a\r\n\r\n", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"} {
+		conn := must(net.Dial("tcp", address))
+		if must(io.WriteString(conn, opening)); opening != "" {
+			must(conn.Read(make([]byte, 1)))
+		}
+		await(1)
+		conn.Close()
+		await(0)
 	}
 }
 

@@ -33,7 +33,8 @@ func TestInspectAgreesWithTheStateMachine(t *testing.T) {
 	for _, request := range everyRequest() {
 		sealed := pb.SealRequest(request)
 		got, code := inspect(sealed)
-		if internal := request.GetExpiryVotes() != nil || request.GetRevocations() != nil; internal != (code != pb.Error_ERROR_NONE) || !internal && got.ReadOnly != kv.ReadOnly(request) {
+		internal := request.GetExpiryVotes() != nil || request.GetRevocations() != nil
+		if internal != (code != pb.Error_ERROR_NONE) || got.ReadOnly != (!internal && kv.ReadOnly(request)) {
 			t.Errorf("%v: read-only %v, %v", request, got.ReadOnly, code)
 		}
 		if allocations := testing.AllocsPerRun(10, func() { inspect(sealed) }); allocations > 0 {

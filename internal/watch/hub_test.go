@@ -3,13 +3,16 @@ package watch
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/gate"
 )
 
 // A story has a hub, its backend and one stream, in simulated time.
@@ -26,12 +29,14 @@ func tell(t *testing.T, plot func(*story)) {
 		s := &story{T: t, fakeBackend: newFakeBackend()}
 		s.hub = newHub(s.fakeBackend, decodeChanges)
 		defer s.hub.Close()
-		s.stream = s.hub.Open(t.Context())
+		g := gate.New(gate.Config{})
+		address := &gate.Address{Caller: g.Enter(io.NopCloser(nil), &net.TCPAddr{}, 0)}
+		s.stream = s.hub.Open(address.Context(t.Context()))
 		plot(s)
 		s.stream.Close()
 		synctest.Wait()
-		if h := s.hub; h.queued != 0 || !h.watchers.empty() {
-			t.Errorf("the hub still holds %d events", h.queued)
+		if h := s.hub; h.queued != 0 || !h.watchers.empty() || g.Held() != (gate.Limits{Connections: 1}) {
+			t.Errorf("the hub still holds %d events, and its client is charged %+v", h.queued, g.Held())
 		}
 	})
 }
