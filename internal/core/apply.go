@@ -110,7 +110,7 @@ func (r *Replica) feed() {
 			r.reread(m.fed + 1)
 			return
 		}
-		r.emit(Apply{l.Record, l.Position < g.tip().Base.Position})
+		r.emit(Apply{l.Record, l.Position < g.tip().Base.Position, committed.Position-l.Position > 4*window})
 		if l.stored {
 			l.Bodies = nil
 		}

@@ -127,7 +127,8 @@ type (
 	Apply struct {
 		Record
 		// Outdated is set if the log has a later base, so a checkpoint here is of no use.
-		Outdated bool
+		// Replayed is set if the group is far ahead.
+		Outdated, Replayed bool
 	}
 
 	// Read asks for read-only requests to be executed at or after a point.

@@ -138,6 +138,14 @@ func (k *keeper) save(s *store.Store) {
 	}
 }
 
+func (k *keeper) abandon() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.shelf != nil && k.shelf.Pressed() {
+		k.shelf.AbandonSave()
+	}
+}
+
 var errNoShelf = errors.New("the checkpoints cannot be read")
 
 // load consumes the old store. What it returns on failure is good only as the

@@ -150,6 +150,11 @@ func (m *machine) apply(record *core.Apply, keeper *keeper) (results []core.Resu
 		m.Saved = stamp.Checkpoint()
 		keeper.save(m.store)
 	}
+	// A replay changes chunks faster than any disk saves their old versions, which
+	// would break the bound on memory. What the save lacks can be fetched.
+	if record.Replayed && m.store.Burdened() {
+		keeper.abandon()
+	}
 	if outcome.Changes != nil {
 		results = append(results, core.NewResult(0, stamp, [][]byte{outcome.Changes}))
 	}

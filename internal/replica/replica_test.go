@@ -149,6 +149,29 @@ func TestMachineAppliesOnlyTheNextIntactRecordToASoundStore(t *testing.T) {
 	}
 }
 
+func TestReplayGivesUpASaveThatTiesUpTooMuchMemory(t *testing.T) {
+	records := logged(t)
+	for _, replayed := range []bool{false, true} {
+		r := New(founded(t))
+		posted[any](r, core.Shelve{})
+		posted[any](r, core.Load{Life: 1})
+		fill := func(with byte) {
+			for i := range byte(64) {
+				r.machine.store.Put([]byte{'z', i}, bytes.Repeat([]byte{with}, 1<<20))
+			}
+			r.machine.Stamp.Root = r.machine.store.Root()
+		}
+		fill(1)
+		posted[any](r, core.Save{})
+		fill(2)
+		posted[any](r, core.Apply{Record: records[0], Replayed: replayed})
+		if saving := r.keeper.shelf.Report().Saving != (sum.Hash{}); saving == replayed || r.machine.store.Burdened() != saving {
+			t.Errorf("replayed %t, and saving %t", replayed, saving)
+		}
+		r.Close()
+	}
+}
+
 func FuzzSplit(f *testing.F) {
 	f.Add(Join(nil, []byte("one"), nil, []byte("three")))
 	f.Add([]byte("\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"))

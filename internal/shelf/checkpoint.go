@@ -152,7 +152,7 @@ func (s *Shelf) track() {
 		s.restart(s.checkpoints[i])
 	}
 	if s.snapshot != nil && s.snapshot.Root() != s.saved {
-		s.abandonSave()
+		s.AbandonSave()
 	}
 }
 
@@ -163,7 +163,8 @@ func (s *Shelf) restart(c *checkpoint) {
 	c.rest = auditTicks
 }
 
-func (s *Shelf) abandonSave() {
+// AbandonSave gives up the Save in progress. What it has written stays.
+func (s *Shelf) AbandonSave() {
 	defer s.catch()
 	if s.snapshot != nil {
 		s.endSave()

@@ -294,7 +294,7 @@ func (s *Shelf) Load(root sum.Hash, old *store.Store, options store.Options, loc
 	}
 	locked(func() {
 		if old != nil {
-			s.abandonSave()
+			s.AbandonSave()
 		}
 		old = cmp.Or(old, s.stash.take())
 	})

@@ -45,6 +45,12 @@ func (p *Snapshot) Root() sum.Hash { return p.tree.root }
 // so that its reader should hurry.
 func (p *Snapshot) Costly() bool { return p.room.Load() < 0 }
 
+// Burdened reports whether a snapshot that is still being read is Costly.
+func (s *Store) Burdened() bool {
+	defer ignoreBounds()
+	return slices.ContainsFunc(s.snapshots, func(p *Snapshot) bool { return p.Costly() && int(p.released.Load()) < len(p.blocks) })
+}
+
 // AppendPiece appends a piece to a buffer, and checks the copy against the hash
 // that the caller has from the piece's parent.
 func (p *Snapshot) AppendPiece(to []byte, height int, number uint32, hash sum.Hash) ([]byte, error) {
