@@ -164,7 +164,7 @@ func (s *Shelf) take(from int, m message) {
 		if j := slices.IndexFunc(a.wants, func(w want) bool { return w.hash == hash }); j >= 0 && s.pieces.find(hash) == nil {
 			w := a.wants[j]
 			if s.pieces.stage(hash, int(w.height), piece); w.height == 0 {
-				s.stash.put(w, piece)
+				s.stash.put(w, piece, &s.pieces)
 			}
 		}
 	}

@@ -19,8 +19,9 @@ func (t *stash) lacks(w want) bool {
 	return t.options != nil && (int(w.number) >= len(t.names) || t.names[w.number] != le.Uint64(w.hash[:]))
 }
 
-func (t *stash) put(w want, chunk []byte) {
-	if !t.lacks(w) || w.number >= store.MaxSlots {
+// put passes over a slot that is beyond what the nodes here could name.
+func (t *stash) put(w want, chunk []byte, pieces *pieces) {
+	if !t.lacks(w) || int(w.number) >= min(store.Fanout*len(pieces.index.rows), store.MaxSlots) {
 		return
 	}
 	t.names = append(t.names, make([]uint64, max(int(w.number)+1-len(t.names), 0))...)
@@ -48,7 +49,7 @@ func (s *Shelf) gather(c *checkpoint) {
 	for i := range hashes {
 		hashes[i] = c.unstashed[i].hash
 	}
-	s.pieces.read(hashes, func(i int, chunk []byte) { s.stash.put(c.unstashed[i], chunk) })
+	s.pieces.read(hashes, func(i int, chunk []byte) { s.stash.put(c.unstashed[i], chunk, &s.pieces) })
 	c.unstashed, s.upkeep.loading = c.unstashed[len(hashes):], watchTicks
 	c.renewVerdict()
 }

@@ -21,7 +21,7 @@ func (s *storm) conspire() {
 	s.calm = true
 	for range 5 {
 		s.perform(pick(s.Group, plots...))
-		s.forbid(core.NoteEvicted, core.NoteRestarted, core.NoteAnchorLost, core.NoteRecordLost)
+		s.forbid(core.NoteEvicted, core.NoteRestarted, core.NoteAnchorDamaged, core.NoteAnchorLost, core.NoteRecordLost)
 	}
 	if s.chance(0.8) {
 		s.settle()

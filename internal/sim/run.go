@@ -129,7 +129,7 @@ func (g *Group) run(result *Result) {
 		}
 	}
 	if class == Crashes {
-		g.forbid(core.NoteBlank, core.NoteEvicted, core.NoteRestarted, core.NoteAnchorLost, core.NoteRecordLost,
+		g.forbid(core.NoteBlank, core.NoteEvicted, core.NoteRestarted, core.NoteAnchorDamaged, core.NoteAnchorLost, core.NoteRecordLost,
 			core.NoteStateDamaged, core.NoteOutvoted, core.NoteSplit)
 	}
 	if class == Arbitrary {
