@@ -309,6 +309,11 @@ func (w *Word) code(c *coder) {
 	w.Signature.code(c)
 }
 
+func (h *Hearsay) code(c *coder) {
+	number(c, &h.Seat)
+	h.Word.code(c)
+}
+
 func (s *Status) code(c *coder) {
 	number(c, &s.Incarnation)
 	c.flags(&s.Voter, &s.Alarm, &s.Leaderless, &s.Able, &s.Busy, &s.Astray, &s.Accepting, &s.Cornered, &s.Stalled)

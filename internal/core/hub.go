@@ -9,6 +9,12 @@ package core
 // Invariant: a replica leaves its news to a hub only while that offers to take it.
 // Restored: the offer is overwritten by each pulse, and lapses with silence.
 
+// Hearsay is one seat's word, as another passes it on.
+type Hearsay struct {
+	Seat Seat
+	Word Word
+}
+
 // lapse is how many ticks of silence end an offer, on either side.
 const lapse = 3
 
@@ -34,12 +40,11 @@ func (r *Replica) audience() Seats {
 
 // relay returns what a hub passes on: the words that are news, and the latest
 // seal. It need not have signed that itself, so its own state delays nobody.
-func (r *Replica) relay() (words []Word, latest *Seal) {
-	words = make([]Word, r.size())
+func (r *Replica) relay() (words []Hearsay, latest *Seal) {
 	for seat := range r.size() {
 		p, stamp := &r.peers[seat], r.peers[seat].latest
 		if p.news {
-			words[seat], p.news = p.word, false
+			words, p.news = append(words, Hearsay{seat, p.word}), false
 		}
 		if seat == r.self() {
 			stamp = r.machine.Stamp
@@ -65,9 +70,9 @@ func (r *Replica) onRelayed(from Seat, pulse *Pulse) {
 			}
 		}
 	}
-	for seat := range r.others(second) {
-		if int(seat) < len(pulse.Relayed) && pulse.Relayed[seat].Incarnation != 0 {
-			r.peers[seat].word = pulse.Relayed[seat]
+	for i := range pulse.Relayed {
+		if h := &pulse.Relayed[i]; h.Seat != r.self() && h.Seat != from && (second & r.all()).Has(h.Seat) {
+			r.peers[h.Seat].word = h.Word
 		}
 	}
 	if seal := pulse.Seal; seal != nil && seal.above(r.seals.confirmed.Point) && r.validSeal(seal) {

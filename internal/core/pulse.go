@@ -19,9 +19,9 @@ type Pulse struct {
 	Confirmations []Confirmation
 	// Endorsement is for the ballot that the receiver is canvassing for.
 	Endorsement Signature
-	// Relayed has the others' words, by seat, from a hub or for a receiver that
+	// Relayed has the others' words, from a hub or for a receiver that
 	// hears too few. Like Seal they are signed, and so evidence from anybody.
-	Relayed []Word
+	Relayed []Hearsay
 	Seal    *Seal
 	// Status is nil in most pulses.
 	Status *Status
@@ -207,9 +207,9 @@ func (r *Replica) pulse(ticked bool) {
 			pulse.Batches = r.batches.handOver()
 		}
 		if p.status.Cornered && r.live().Has(seat) {
-			pulse.Relayed = make([]Word, r.size())
+			pulse.Relayed = nil
 			for other := range r.others(r.live()) {
-				pulse.Relayed[other] = r.peers[other].word
+				pulse.Relayed = append(pulse.Relayed, Hearsay{other, r.peers[other].word})
 			}
 		}
 		r.send(1<<seat, &pulse)
