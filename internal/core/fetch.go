@@ -87,15 +87,14 @@ func (r *Replica) fetch() {
 			// Those that are live, and have said that they have it, first; but
 			// not for ever, since they may be unable to send it.
 			likely := r.live() & r.where(func(_ Seat, p *peer) bool { return !l.Point().above(p.word.Head) })
-			if l.Certificate.Ballot == r.promised() {
-				likely |= r.live() & (1 << r.promised().Seat)
+			// Any that has just died still looks live, and asking it would cost a retry.
+			// A new entry waits for nobody but its leader, who has it.
+			if leader := r.promised().Seat % MaxSeats; l.Certificate.Ballot == r.promised() && l.age < retry && !r.refilling() &&
+				l.Position-g.tip().Position <= uint64(r.config.Window) && untried.Has(leader) && r.peers[leader].silence <= grant {
+				likely = 1 << leader
 			}
 			if untried&likely != 0 && l.age < 2*retry {
 				untried &= likely
-			}
-			// One that has just died still looks live, and asking it would cost a retry.
-			if recent := r.heardSince(r.best().Position); untried&recent != 0 && l.age < retry {
-				untried &= recent
 			}
 			ask(1<<r.anyOf(untried), l, retry+delay)
 		default:
@@ -138,13 +137,8 @@ func (r *Replica) stranded(l *link) bool {
 	holders := r.where(func(_ Seat, p *peer) bool { return !l.Point().above(p.word.Head) })
 	return l.age+l.wait <= grant && r.best().Position-l.Position >= later && holders.Count() < r.majority() &&
 		slices.ContainsFunc(l.Batches, func(name BatchName) bool {
-			return r.batches.find(name) == nil && !r.heardSince(l.Position+1).Has(name.Seat%MaxSeats)
+			return r.batches.find(name) == nil && r.peers[name.Seat%MaxSeats].heard <= l.Position
 		})
-}
-
-// heardSince returns the seats that have spoken since a position was heard of.
-func (r *Replica) heardSince(position uint64) Seats {
-	return r.where(func(_ Seat, p *peer) bool { return p.heard >= position })
 }
 
 func (r *Replica) anyOf(seats Seats) Seat {

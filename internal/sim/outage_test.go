@@ -143,3 +143,34 @@ func TestEverySizeOutlivesWhatItShould(t *testing.T) {
 		})
 	}
 }
+
+// The dead had the entry, and look live for a while. Asking one of them cost 200 ms.
+func TestFourFollowersDieWhileOneSendsABatch(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.KeepWriting()
+		cast := g.Cast()
+		maker, missed, dead := cast[1], cast[8], false
+		g.network.tamper = func(from, to *node, message core.Message) core.Message {
+			if _, ok := message.(*core.Batch); !ok || from != maker || to != missed {
+				return message
+			}
+			if !dead {
+				dead = true
+				g.after(4*g.network.latency+2*time.Millisecond, func() {
+					for _, n := range cast[1:5] {
+						n.kill()
+					}
+				})
+			}
+			return nil
+		}
+		g.Demand(g.RunUntil(3*time.Second, func() bool { return dead }), "%v sent no batch to all", maker)
+		g.Run(time.Second)
+		g.StalledAtMost(120 * time.Millisecond)
+		g.ChangedLeader(0)
+		g.network.tamper = nil
+		for _, n := range cast[1:5] {
+			n.start()
+		}
+	})
+}
