@@ -55,3 +55,4 @@ A seed names a run only for the commit at which it was found.
 - [Whom to turn out](42-hostile-clients.md)
 - [A backup that pins nothing, and a restore that is a reset](44-backup-and-restore.md)
 - [What must not be healed: later formats, lost writes, and a seat that moves](45-formats-and-moves.md)
+- [A refill on a slow link](63-refill-on-a-slow-link.md)
