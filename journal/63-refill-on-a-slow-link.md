@@ -21,6 +21,8 @@ The core has no clock, but it has a free measure of the queue: the age of the qu
 - **Kept:** only the answer to the *last* fetch releases the next; that holds for the whole of a refill, and not only
   once there is a queue; and a replica that is being refilled gives live batches 200 ms to arrive.
   It had 63 MB of checkpoint after 13 s, and was ready throughout.
+- **What that broke.** Holes that every peer had refused took the one slot again each second. With many of them a
+  group never concluded that its data was gone, and never reset. The simulator's seeds did not find it; a reader did (`5a725e0`).
 
 ## 2. The checkpoint moved on
 
