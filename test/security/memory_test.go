@@ -66,9 +66,10 @@ func (g *group) stateMiB() int {
 // Under each attack the replica must stay within its bound, without a restart, and go on serving a client on another host.
 func TestMemoryUnderAttack(t *testing.T) {
 	g := startGroup(t, 1, false)
-	connectionMemory := 1024
+	// A small connection_memory must fit in the usual bound. The default does not, and comes on top.
+	spare := 512 + 1024
 	if !*full {
-		connectionMemory = 64
+		spare = 512
 		restart, path := g.Kill(0), config.Path(g.Dir(), 0)
 		os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte(`connection_memory = "1GiB"`), []byte(`connection_memory = "64MiB"`), 1), 0o644)
 		restart()
@@ -82,7 +83,7 @@ func TestMemoryUnderAttack(t *testing.T) {
 			g.awaitServing()
 			_, worker := g.Replica(0).Processes()
 			os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", worker), []byte("5"), 0) // forgets the peak
-			bound := g.stateMiB()*3/2 + 512 + connectionMemory
+			bound := g.stateMiB()*3/2 + spare
 			before := memory(worker, "VmRSS")
 			ctx, stop := context.WithCancel(t.Context())
 			var attackers sync.WaitGroup
@@ -105,7 +106,7 @@ func TestMemoryUnderAttack(t *testing.T) {
 				}
 				time.Sleep(100 * time.Millisecond)
 			}
-			bound = max(bound, g.stateMiB()*3/2+512+connectionMemory)
+			bound = max(bound, g.stateMiB()*3/2+spare)
 			peak := memory(worker, "VmHWM")
 			t.Logf("from %d MiB to a peak of %d, of %d allowed; the slowest of %d honest writes took %v", before, peak, bound, served, slowest.Round(time.Millisecond))
 			if _, now := g.Replica(0).Processes(); now != worker {
