@@ -14,7 +14,7 @@ Three causes:
 1. **Refusing cost nearly as much as serving.** By then gRPC had started a goroutine, read the message and decoded it. Calls
    are now refused as their headers arrive, by gRPC's tap, on the goroutine that reads the socket.
 2. **A refused renewal ended its stream**, and with it every other renewal on that connection. Worse, an overload that costs
-   leases makes more load. Renewals are cheap, so they are now always taken, up to the fixed bound.
+   leases makes more load. Renewals now have a limit of their own, twice that of the rest.
 3. **Our client tried each refused call until its deadline**, so the overload became a backlog in the client.
 
 | six cores | peak ops/s | served at twice that | refused after, p50 and p99 ms | a light load beside it is normal again after |
@@ -42,9 +42,27 @@ a replica invites 4,096 retries, and after that only 320 a second.
 | every refusal invites a retry | 23,900; 26,900; 26,900; 25,200 | 5,200; 5,800; 6,800; 7,700 | 5 s |
 | a budget of invitations | 21,100; 20,900 | 17,800; 21,800 | 276 ms; 45 ms |
 
-**Left.** A light client of ours never has 1,024 calls, so it waits instead of failing, for seconds if its replica is the
-slowest. And a program that answers each refusal by trying several other replicas offers far more than twice the peak: on a
-small machine our generator, set to do so, drowned before we could tell what the group would have served.
+**Clients that try a second replica.** Then we let the generator do as the stock controller does, and send a copy elsewhere
+after 300 ms. Any wait over that doubles the load, which lengthens the wait. Each row adds to the one before, and the cells are
+the share of the peak that was served, with the longest stall of writes.
+
+| | six cores | four cores |
+| --- | --- | --- |
+| as above, with renewals never refused | 54%, 1.8 s | 24%, 0.7 s |
+| aim at waits of 100 ms, not 200 | 63%, 2.5 s | 29%, 4.1 s |
+| a limit for renewals; count a call from the tap; at least 256 let in, not 512 | 37%, 0.3 s; 37%, 0.3 s | 20%, 0.8 s |
+| a refused renewal says "too many requests", and its stream is read no further | (the host was busy) | 11%, and it stayed down |
+| at least 640 let in | 70%, 0.2 s | 59%, 0.2 s |
+| cut the limit when requests expire | 87%, 0.2 s | 50%, 0.2 s |
+
+Our first guess, that renewals should never be refused, let their copies shut out every write. Our second, that fewer
+requests would wait less, was wrong too: on a starved machine most of a wait is the kernel's turns among nine processes, so a
+smaller limit only made smaller batches. We did not catch the run that stayed down in the act. One replica had failed 60,000
+requests as too old, and the limit then rose in any period without an answer, which would keep a group a whole deadline
+behind for good. With the fourth row the generator also stopped cancelling a first copy when a second was refused.
+
+**Left.** On four cores, copies still cost half the peak. A light client of ours never has 1,024 calls, so it waits instead
+of failing, for seconds. And the leader changed in about half of these runs.
 
 ## 20,000 connections at once
 
