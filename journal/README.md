@@ -37,6 +37,10 @@ A seed names a run only for the commit at which it was found.
 
 - [The baseline](25-baseline.md)
 - [A message costs far more than a byte in one](26-fewer-messages.md)
+- [A hub that nobody has to trust](50-hub.md)
+- [Four trade-offs, each built both ways](51-four-trade-offs.md): [who sends a batch](52-who-sends-a-batch.md),
+  [reads](53-reads-on-one-replica.md), [when to apply](54-apply-after-commit.md) and [two syncs](55-two-syncs.md)
+- [Four followers die, and the fifth asks one of them](56-four-followers.md)
 - [One command for every check, and what real clients showed](30-checks-and-real-clients.md)
 - [What a write costs](31-apply.md)
 - [What a call costs at the edge](57-cost-of-a-call.md)
