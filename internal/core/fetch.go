@@ -78,10 +78,10 @@ func (r *Replica) fetch() {
 			return
 		}
 		untried := peers &^ l.refused
-		switch {
-		case untried != 0 && (l.wait > 0 || r.awaited(l)) && !r.stranded(l):
+		switch waits := l.wait > 0 && !r.stranded(l); {
+		case untried != 0 && (waits || r.awaited(l) && !r.stranded(l)):
 			room--
-		case l.wait > 0 || peers == 0:
+		case waits || peers == 0:
 		case untried != 0:
 			room--
 			// Those that are live, and have said that they have it, first; but
