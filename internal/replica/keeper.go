@@ -58,7 +58,8 @@ func (k *keeper) handle(mail any, post func(any)) {
 		}
 		changed := mail.Order != k.order.Order
 		k.order = mail
-		k.shelf.Keep(roots(mail.Keep))
+		// What is only wanted is kept too, or the shelf would forget it between the two calls.
+		k.shelf.Keep(roots(slices.Concat(mail.Keep, mail.Want)))
 		k.shelf.Want(roots(mail.Want))
 		if changed {
 			k.report(post)
