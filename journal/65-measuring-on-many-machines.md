@@ -21,7 +21,7 @@ The lesson holds for any client: a write that timed out can take effect long aft
 
 ## One client machine was not enough
 
-With one 8-core client, 50,000 ops/s through etcd's API failed one request in five, though the servers were over half idle.
+With one 8-core client, 50,000 ops/s through etcd's API failed one request in five.
 The sign was the generator's own lateness, 1.6 s. With three 4-core clients it ran 3 ms late, and nothing failed.
 
 ## Keeping machines in step
