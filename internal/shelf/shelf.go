@@ -32,7 +32,7 @@ const (
 
 // foundRoots is how many checkpoints Open looks at: enough for the base,
 // the next, and some that came to nothing. Any other is found when it is named.
-const foundRoots = 5
+const foundRoots = 8
 
 // ErrConfused means that the shelf's own memory is damaged. Close it and open it again.
 var ErrConfused = errors.New("shelf's bookkeeping is corrupt")
