@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
@@ -87,6 +88,9 @@ func (n *connection) enqueue(a *attempt, now time.Time) {
 func (c *Client) broke(connection *connection, err error) {
 	c.mutex.Lock()
 	defer c.unlock()
+	if connection.replica.connection == connection {
+		connection.replica.rebuffed = status.Code(err) == codes.Unauthenticated
+	}
 	c.fail(connection, errors.New(status.Convert(err).Message()), time.Now())
 }
 

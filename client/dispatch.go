@@ -197,6 +197,12 @@ func (c *Client) giveUp(call *call, why error) {
 }
 
 func (c *Client) troubleOf(call *call) error {
+	// That says more than the silence of whichever replica happened to be tried last.
+	for _, one := range c.replicas.order {
+		if one.rebuffed && one.trouble != nil {
+			return one.trouble
+		}
+	}
 	switch {
 	case call.trouble != nil:
 		return call.trouble

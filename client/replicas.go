@@ -30,6 +30,8 @@ type replica struct {
 	failures int
 	rested   time.Time
 	trouble  error
+	// rebuffed is set if that was its refusal of this client's certificate.
+	rebuffed bool
 }
 
 func (r *replica) available(now time.Time) bool { return !now.Before(r.rested) }
