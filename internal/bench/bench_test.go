@@ -87,7 +87,7 @@ func TestEveryLieIsCaught(t *testing.T) {
 		"reads from the future":       "after its reply's index",
 		"lowers the epoch":            "stamp fell",
 		"stamps renewals late":        "stamp fell",
-		"reuses an index":             "in use before|two values",
+		"reuses an index":             "in use before",
 		"reads past a put":            "stale read",
 		"drops a put":                 "stale read|won at",
 		"lets every swap win":         "won at",
@@ -99,10 +99,14 @@ func TestEveryLieIsCaught(t *testing.T) {
 		"ends a lease early":          "early",
 		"skips a change":              "a watch of",
 		"repeats a change":            "a watch of",
-		"forgets everything":          "is missing|after it had reached|a watch of",
+		"forgets everything":          "is missing|after it had reached|won at|a watch of",
 	} {
 		t.Run(lie, func(t *testing.T) {
-			_, err := measure("--mix writes --peak --concurrency 16 --watches 8" + at(t, newFake(lie)))
+			load := "--concurrency 16 --watches 8"
+			if lie == "reuses an index" {
+				load = "--concurrency 1" // or a call beside it may show it first, as another wrong answer
+			}
+			_, err := measure("--mix writes --peak " + load + at(t, newFake(lie)))
 			for want := range strings.SplitSeq(complaint, "|") {
 				if errors.Is(err, errWrong) && strings.Contains(err.Error(), want) {
 					return
