@@ -81,7 +81,7 @@ groups:
           summary: "{{ $labels.job }} refuses or fails {{ $value | humanizePercentage }} of requests."
 
       - alert: KeelhaulNearQuota
-        expr: max by (job) (keelhaul_state_bytes) > 0.8 * 8 * 2^30 # the default quota is 8 GiB
+        expr: max by (job) (keelhaul_state_bytes) > 0.8 * min by (job) (keelhaul_quota_bytes)
         for: 15m
         labels: { severity: ticket }
         annotations:

@@ -66,6 +66,12 @@ func newMetrics(s *server) *metrics {
 		Buckets: []float64{.001, .002, .003, .005, .0075, .01, .015, .02, .03, .05, .075, .1, .2, .3, .5, 1, 2, 5, 10},
 	})
 	m.events = with.NewCounterVec(counter("events_total", "Elections, repairs and resets, by kind."), []string{"kind"})
+	// A series that first appears at 1 shows no increase, and no alert would fire on it.
+	for kind := range lines {
+		if kind, ok := kind.(core.NoteKind); ok {
+			m.events.WithLabelValues(string(kind))
+		}
+	}
 	m.troubles = with.NewCounter(counter("disk_troubles_total", "Errors of the disk."))
 	m.evicted = with.NewCounter(counter("evicted_connections_total", "Clients' connections that were closed for want of room."))
 	with.NewGaugeFunc(prometheus.GaugeOpts(counter("client_connections", "Clients' connections.")), func() float64 { return float64(s.gate.Held().Connections) })
@@ -103,6 +109,7 @@ func newMetrics(s *server) *metrics {
 	gauge("absent_replicas", "Replicas that this one does not hear.", func(v *core.View) uint64 { return uint64(v.Absent.Count()) })
 	gauge("log_entries", "Entries of the log that are kept.", func(v *core.View) uint64 { return uint64(v.Log) })
 	gauge("state_bytes", "The size of the replicated state, with its history.", func(v *core.View) uint64 { return v.Size })
+	gauge("quota_bytes", "The quota that this replica votes for.", func(*core.View) uint64 { return uint64(s.config.Quota) })
 	return m
 }
 
