@@ -87,7 +87,7 @@ func TestEveryLieIsCaught(t *testing.T) {
 		"reads from the future":       "after its reply's index",
 		"lowers the epoch":            "stamp fell",
 		"stamps renewals late":        "stamp fell",
-		"reuses an index":             "in use before",
+		"reuses an index":             "in use before|two values|stale read|won at|a watch of",
 		"reads past a put":            "stale read",
 		"drops a put":                 "stale read|won at",
 		"lets every swap win":         "won at",
@@ -102,19 +102,33 @@ func TestEveryLieIsCaught(t *testing.T) {
 		"forgets everything":          "is missing|after it had reached|won at|a watch of",
 	} {
 		t.Run(lie, func(t *testing.T) {
-			load := "--concurrency 16 --watches 8"
-			if lie == "reuses an index" {
-				load = "--concurrency 1" // or a call beside it may show it first, as another wrong answer
-			}
-			_, err := measure("--mix writes --peak " + load + at(t, newFake(lie)))
-			for want := range strings.SplitSeq(complaint, "|") {
-				if errors.Is(err, errWrong) && strings.Contains(err.Error(), want) {
-					return
-				}
-			}
-			t.Errorf("got %v, want a wrong answer: %s", err, complaint)
+			mustCatch(t, lie, "--concurrency 16 --watches 8", complaint)
 		})
 	}
+}
+
+// Among many callers, a race decides which check meets these lies first. A lone
+// caller leaves no race, so the checks meant for them must be the ones that speak.
+func TestLiesToOneCallerAreCaughtByName(t *testing.T) {
+	t.Run("reuses an index", func(t *testing.T) {
+		mustCatch(t, "reuses an index", "--concurrency 1", "in use before")
+	})
+	t.Run("forgets everything", func(t *testing.T) {
+		// The loss comes some 400 calls in, and the run ends when it is caught.
+		mustCatch(t, "forgets everything", "--concurrency 1 --duration 10s", "is missing|after it had reached")
+	})
+}
+
+// mustCatch wants one of the complaints, which are separated by "|".
+func mustCatch(t *testing.T, lie, load, complaints string) {
+	t.Helper()
+	_, err := measure("--mix writes --peak " + load + at(t, newFake(lie)))
+	for want := range strings.SplitSeq(complaints, "|") {
+		if errors.Is(err, errWrong) && strings.Contains(err.Error(), want) {
+			return
+		}
+	}
+	t.Errorf("got %v, want a wrong answer: %s", err, complaints)
 }
 
 func TestSilentWatchesAreReported(t *testing.T) {
