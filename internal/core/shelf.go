@@ -65,7 +65,9 @@ func (r *Replica) onShelved(report Shelved) {
 // before it counts as lost. That is as safe as having found the damage a little
 // later, and it lets a group serve on while rot is mended on all its disks.
 func (r *Replica) mends() bool {
-	return r.shelf.mending < slack && (r.machine.loaded() || r.leaderHeard()) && r.grounds.verdict <= Elect
+	// One that has no state yet, and is refused the pieces, had better go for a newer checkpoint.
+	hopeful := r.leaderHeard() && r.stuck(r.log.anchor).Root != r.log.anchor.Root
+	return r.shelf.mending < slack && (r.machine.loaded() || hopeful) && r.grounds.verdict <= Elect
 }
 
 // shelve tells the keeper which checkpoints matter.

@@ -144,9 +144,7 @@ func (s *Shelf) Close() {
 	s.err = errors.New("shelf is closed")
 	s.endSave()
 	s.pieces.close()
-	if stashed := s.stash.take(); stashed != nil {
-		stashed.Close()
-	}
+	s.stash.close()
 }
 
 // Err returns ErrConfused once the shelf has found its own memory damaged. It
@@ -189,6 +187,7 @@ func (s *Shelf) Save(snapshot *store.Snapshot) {
 	}
 	defer s.catch()
 	s.endSave()
+	s.stash.close() // there is a state in memory, and no room for two
 	s.snapshot, s.saved, s.salvaged = snapshot, snapshot.Root(), sum.Hash{}
 	if s.err == nil {
 		s.track()
@@ -296,7 +295,17 @@ func (s *Shelf) Load(root sum.Hash, old *store.Store, options store.Options, loc
 		if old != nil {
 			s.AbandonSave()
 		}
-		old = cmp.Or(old, s.stash.take())
+		// A disk that is nearly new loads the empty state before it learns how far
+		// behind it is, and the stash is for the load after that.
+		if root == store.EmptyRoot() {
+			return
+		}
+		if stashed := s.stash.take(); stashed != nil {
+			if old != nil {
+				old.Close()
+			}
+			old = stashed
+		}
 	})
 	var batch batch
 	loaded, err := store.Load(options, root, old, func(hashes []sum.Hash, found func(int, []byte)) {

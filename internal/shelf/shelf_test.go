@@ -364,6 +364,21 @@ func TestFetchedChunksSpareTheLoadItsReading(t *testing.T) {
 	}
 }
 
+func TestLoadOfTheEmptyStateLeavesTheStash(t *testing.T) {
+	g := newGroup(t, 2, 0)
+	root, s := g.save(1), g.shelves[0]
+	s.stash.options = &small
+	empty, _ := s.Load(store.EmptyRoot(), nil, small, new(sync.Mutex))
+	s.Want(roots(root))
+	g.untilHeld(root, 1000, 0)
+	for _, hash := range g.pieces(0, 0) {
+		g.rot(0, hash)
+	}
+	if loaded, err := s.Load(root, empty, small, new(sync.Mutex)); err != nil || loaded.Root() != root {
+		t.Fatal(err)
+	}
+}
+
 func TestSameFileLostOnEveryDiskCostsOnlyItsShare(t *testing.T) {
 	for _, file := range []uint32{1, 2, 3} {
 		g := newGroup(t, 3, 0)

@@ -35,6 +35,12 @@ func (t *stash) take() *store.Store {
 	return taken
 }
 
+func (t *stash) close() {
+	if taken := t.take(); taken != nil {
+		taken.Close()
+	}
+}
+
 func (s *Shelf) stashes(c *checkpoint) bool {
 	return s.stash.options != nil && len(s.wanted) > 0 && s.wanted[0] == c.root
 }
