@@ -39,3 +39,20 @@ Memory follows the state closely: 0.4 GB, and 1.13 times what `keelhaul_state_by
 256 MiB of history, which is most of a small state. So the bound holds everywhere on the replica's own count, and is
 missed by up to 12% at 0.1 and 0.5 GB on the user's. We report both, and left the default: a smaller history would cut
 watchers off sooner, to save memory where there is plenty.
+
+## Twelve regions
+
+The plan was the hardest arrangement: each of twelve clients routes to all twelve groups, so that a dead region could
+hurt the others through the process that they share. The rehearsal, with two small groups, went well. At full size it
+measured the load generators instead.
+
+- Two clients were starved by their hosts, and on them 2.2 million requests to healthy regions failed. On the other ten, none did.
+- Every client's waits rose every 20 s or so, each at its own times, at first to seconds and less as the run went on.
+  We suspect the generator's collector and fresh pages: twelve ledgers are 2.2 GB of heap. That was not profiled.
+- On the four clients that ran least late, the other regions' p99 was 307 ms in the first 40 s, then 38 with four replicas
+  destroyed, 35, and 46 with all nine.
+
+While the machines were still there we offered the same load and faults again, with a process for each region and none on
+the two starved clients. The generators then ran under 2 ms late, but for the hit region's, and the eleven noticed nothing.
+That shows that the groups are independent. That a *shared router* is too, at this rate, rests on the first run's
+better clients and on a unit test. It should be run again with a generator whose ledgers are off the heap.
