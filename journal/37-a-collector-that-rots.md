@@ -22,7 +22,8 @@ heap grew as fast as it was allocated. In 1,400 more, with a check that prints w
 
 A collection adds up sizes from the runtime's tables, and the next is due when the heap has grown by a share of the sum.
 One bad size turns it off. Our guard measured growth against that same sum. We cannot prove that the audit's
-worker had this, but it fits the rate and the silent guard.
+worker had this, but it fits the rate and the silent guard. And in [an hour of faults](../docs/HEALING.md) at 2 GB, the same
+injection set off the new check once, within half a second.
 
 ## What we do now
 
