@@ -62,7 +62,7 @@ requests as too old, and the limit then rose in any period without an answer, wh
 behind for good. With the fourth row the generator also stopped cancelling a first copy when a second was refused.
 
 **Left.** On four cores, copies still cost half the peak. A light client of ours never has 1,024 calls, so it waits instead
-of failing, for seconds. And the leader changed in about half of these runs.
+of failing, for seconds. And the leader changed in many of these runs.
 
 ## 20,000 connections at once
 
