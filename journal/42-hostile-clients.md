@@ -49,3 +49,8 @@ one 1 MiB value, and 64 large writes at once, that comes to 2.0 GB, and nobody i
 **Cost.** The meter and the accounts are 1.8% of a replica's CPU through etcd's API, and 1.2% through our own, in a
 profile of `grid` at 15,000 ops/s. Three runs each, before and after, gave 132–140 against 133–139 µs an operation, and
 94–104 against 99–111.
+
+**Later.** Held to the exact bound, the test failed two runs in ten on a busy machine, by 28 and 63 MiB. The collector's limit
+followed the heap up whatever the size of the state, and one tick's reads could make 64 MiB of replies. The limit now heeds
+the bound, and reads get 24 MiB. At a load average of 70 to 85, failures went from two runs of three to one of twelve. That one
+was a flood of large writes, which can still pass the bound when the replica is starved of time.

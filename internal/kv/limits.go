@@ -27,6 +27,8 @@ type Limits struct {
 	// ShareWork and ShareBytes are what one entry, or one tick's reads, may spend
 	// before further requests are rationed. Default 8 million and 64 MiB.
 	ShareWork, ShareBytes int64
+	// readBytes stands in for ShareBytes in reads, since several ticks' replies may wait together.
+	readBytes int64
 	// MinTTL is the shortest lease in seconds. Default 2, as in etcd.
 	MinTTL int64
 }
@@ -43,6 +45,7 @@ func (l Limits) orDefaults() Limits {
 		Work:          cmp.Or(l.Work, 32_000_000),
 		ShareWork:     cmp.Or(l.ShareWork, 8_000_000),
 		ShareBytes:    cmp.Or(l.ShareBytes, 64<<20),
+		readBytes:     cmp.Or(l.ShareBytes, 24<<20),
 		MinTTL:        cmp.Or(l.MinTTL, 2),
 	}
 }

@@ -187,6 +187,9 @@ func (m *Machine) read(sealed []byte, author author) []byte {
 		return m.appendError(nil, err, sealed)
 	}
 	m.spent = m.spentReading
+	if m.spent.bytes > m.limits.readBytes {
+		m.spent.bytes = max(m.spent.bytes, m.limits.ShareBytes+1)
+	}
 	response := m.execute(r)
 	// Timers differ between replicas, so only a read may show them.
 	if lease := response.GetLeaseTimeToLive(); lease != nil {

@@ -64,6 +64,10 @@ func (s *server) reserveMemory(ctx context.Context) {
 // collect all the time, and too much for the bound on a large one's memory.
 const headroom = 160 << 20
 
+// heapBeyondState is the part of the bound's 512 MiB that garbage may fill. The
+// rest is for the program, and for a burst that outruns the collector.
+const heapBeyondState = 240 << 20
+
 // UsualHeap is about the most that the heap takes under load.
 const UsualHeap = 2 * headroom
 
@@ -120,7 +124,13 @@ func (s *server) paceCollector(ctx context.Context) error {
 		// The percentage suits the heap as it was. If a burst makes that ten times larger,
 		// the limit keeps the garbage from being so too. What clients hold leaves less room for it.
 		held := min(max(s.gate.Held().Passing, 0), headroom*3/4)
-		if want := int64(live+heap.stacks+max(live/2, headroom)+headroom/2) - held; want > limit || want < limit-headroom/2 {
+		usual := int64(live+heap.stacks+max(live/2, headroom)+headroom/2) - held
+		// Beside a small state, the bound on memory leaves less than that.
+		room := usual
+		if state := min(s.view.Load().Size, mostState); state > 0 {
+			room = int64(state*3/2) + heapBeyondState - int64(store.Mapped())
+		}
+		if want := min(usual, max(room, int64(live+heap.stacks+live/4)+headroom/4)); want > limit || want < limit-headroom/4 {
 			limit = want + headroom/8
 			debug.SetMemoryLimit(limit)
 		}
