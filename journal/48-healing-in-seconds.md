@@ -90,6 +90,17 @@ replica that once fell behind never finished another; the leader now waits a whi
 **What is left is replay on a slow machine.** It gains on the writes at 1.5 times their rate there, so each second of fetching
 costs most of another. A replica that has not reached even the checkpoint before the last now fetches the last instead.
 
+**Four late corrections.**
+
+- Open looked at three checkpoints instead of eight, to start sooner, and then at five. Both were wrong: a replica that
+  was restarted while it fetched had more new roots than that, and said that its log was damaged. It is eight again.
+- A save during a replay kept 0.9 GB of old chunks, and took a replica to 4,412 MiB against 4,352. A replay now gives such a
+  save up. Making it wait for the disk was not built, since a full disk would then stop the replay. Only a unit test has seen this work.
+- A nearly new disk loaded the empty state at once, which ended the stash. An audit timed empty and foreign disks at 32.9 s
+  before the fix and 23.3 s after, one run each, the first on busier hosts.
+- Mending an anchor under any leader hid a mutant that throws one away. The stricter check that caught it again also found a
+  real race, in which the shelf forgot a checkpoint between two calls.
+
 **Not built.** Serving pieces from the peers' memory, which would need no disk at all but would take time from the one
 thread that applies. And curing memory from a fresh snapshot of a peer, which would spare the replay but fetch far more
 than the damage.
