@@ -50,14 +50,17 @@ func (c *coder) take(n uint64) (taken []byte) {
 }
 
 func number[T ~uint8 | ~uint16 | ~uint64](c *coder, v *T) {
-	if !c.reading {
+	switch {
+	case c.reading:
+		n, size := binary.Uvarint(c.bytes)
+		c.failed = c.failed || size <= 0 || uint64(T(n)) != n
+		c.take(uint64(size))
+		*v = T(n)
+	case *v < 0x80:
+		c.bytes = append(c.bytes, byte(*v))
+	default:
 		c.bytes = binary.AppendUvarint(c.bytes, uint64(*v))
-		return
 	}
-	n, size := binary.Uvarint(c.bytes)
-	c.failed = c.failed || size <= 0 || uint64(T(n)) != n
-	c.take(uint64(size))
-	*v = T(n)
 }
 
 func random[T ~uint64](c *coder, v *T) {

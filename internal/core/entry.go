@@ -52,11 +52,15 @@ type Ballot struct {
 
 // Compare orders ballots.
 func (b Ballot) Compare(o Ballot) int {
-	if b == o {
-		return 0
+	switch {
+	case b.Era != o.Era:
+		return cmp.Compare(b.Era, o.Era)
+	case b.Round != o.Round:
+		return cmp.Compare(b.Round, o.Round)
+	case b.Seat != o.Seat:
+		return cmp.Compare(b.Seat, o.Seat)
 	}
-	return cmp.Or(cmp.Compare(b.Era, o.Era), cmp.Compare(b.Round, o.Round),
-		cmp.Compare(b.Seat, o.Seat), cmp.Compare(b.Nonce, o.Nonce))
+	return cmp.Compare(b.Nonce, o.Nonce)
 }
 
 func (b Ballot) above(o Ballot) bool { return b.Compare(o) > 0 }
@@ -72,7 +76,10 @@ type Point struct {
 
 // Compare ranks logs by their last entry's ballot, then by length.
 func (p Point) Compare(o Point) int {
-	return cmp.Or(p.Ballot.Compare(o.Ballot), cmp.Compare(p.Position, o.Position))
+	if p.Ballot != o.Ballot {
+		return p.Ballot.Compare(o.Ballot)
+	}
+	return cmp.Compare(p.Position, o.Position)
 }
 
 func (p Point) above(o Point) bool { return p.Compare(o) > 0 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // ErrPowerCut is what a Memory answers between CutPowerAt's moment and Crash.
@@ -22,7 +23,7 @@ type Memory struct {
 	capacity int64
 	boots    int // a handle dies with the boot that opened it
 	fuse     int // changes until the power goes; zero if it is not lit
-	off      bool
+	off      atomic.Bool
 }
 
 const (
@@ -67,19 +68,16 @@ func (m *Memory) CutPowerAt(n int) {
 }
 
 // PowerIsOff reports whether CutPowerAt's moment has come.
-func (m *Memory) PowerIsOff() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.off
-}
+func (m *Memory) PowerIsOff() bool { return m.off.Load() }
 
 // change counts one step towards a power cut.
 func (m *Memory) change() error {
 	if m.fuse > 0 {
-		m.fuse--
-		m.off = m.off || m.fuse == 0
+		if m.fuse--; m.fuse == 0 {
+			m.off.Store(true)
+		}
 	}
-	if m.off {
+	if m.off.Load() {
 		return ErrPowerCut
 	}
 	return nil
@@ -98,7 +96,8 @@ func (m *Memory) Crash(random *rand.Rand) {
 	for _, name := range m.names() {
 		m.files[name].tear(random)
 	}
-	m.removed, m.fuse, m.off = nil, 0, false
+	m.removed, m.fuse = nil, 0
+	m.off.Store(false)
 	m.boots++
 }
 
@@ -255,7 +254,7 @@ func (f *memoryFile) WriteAt(p []byte, offset int64) (n int, err error) {
 		if offset < 0 {
 			return fs.ErrInvalid
 		}
-		if f.disk.off {
+		if f.disk.off.Load() {
 			return ErrPowerCut
 		}
 		if n = int(min(int64(len(p)), max(0, f.room()-offset))); n > 0 {
