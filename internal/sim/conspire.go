@@ -36,7 +36,7 @@ func (s *storm) perform(p plot) {
 		return
 	}
 	s.tell("plot", "%s", p.name)
-	s.count++
+	s.record("plot: " + p.name)
 	s.takeBackups()
 	s.network.duplication = pick(s.Group, 0, 0.1)
 	s.load(busy)

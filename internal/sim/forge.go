@@ -141,6 +141,7 @@ func (g *Group) forgeChannels(from *node) {
 		if a.do != nil || p.from != from.seat {
 			continue
 		}
+		*p = p.spelled()
 		p.bytes = bytes.Clone(p.bytes)
 		if message, err := core.DecodeMessage(p.bytes); err == nil && !p.pieces {
 			g.scrambleSome(message, 1+g.random.IntN(4))

@@ -4,7 +4,6 @@
 package sim
 
 import (
-	"container/heap"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -56,43 +55,11 @@ func NewGroup(o Options) *Group {
 	return g
 }
 
-// action is something that will happen: a call, or the arrival of a packet.
-type action struct {
-	at     time.Duration
-	serial uint64
-	do     func()
-	packet packet
-}
-
-type agenda []*action
-
-func (a agenda) Len() int      { return len(a) }
-func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
-func (a *agenda) Push(x any)   { *a = append(*a, x.(*action)) }
-
-func (a agenda) Less(i, j int) bool {
-	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].serial < a[j].serial
-}
-
-func (a *agenda) Pop() any {
-	last := (*a)[len(*a)-1]
-	*a = (*a)[:len(*a)-1]
-	return last
-}
-
-func (g *Group) schedule(delay time.Duration, a *action) {
-	g.serial++
-	a.at, a.serial = g.now+delay, g.serial
-	heap.Push(&g.agenda, a)
-}
-
-func (g *Group) after(delay time.Duration, do func()) { g.schedule(delay, &action{do: do}) }
-
 // Run lets time pass, or stops at the first failure.
 func (g *Group) Run(d time.Duration) {
 	end := g.now + d
 	for g.failure == nil && len(g.agenda) > 0 && g.agenda[0].at <= end {
-		a := heap.Pop(&g.agenda).(*action)
+		a := g.agenda.pop()
 		if g.now = a.at; a.do != nil {
 			a.do()
 		} else {

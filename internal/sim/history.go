@@ -3,8 +3,14 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 )
+
+// judgeable returns the operations that began from a moment on, and were answered.
+func judgeable(history []*operation, from time.Duration) []*operation {
+	return slices.DeleteFunc(slices.Clone(history), func(o *operation) bool { return o.outcome != answered || o.began < from })
+}
 
 // checkHistory judges what clients saw from a moment on, by the stamps alone.
 //
@@ -50,12 +56,8 @@ func checkHistory(history []*operation, from time.Duration) error {
 		return nil
 	}
 
-	var judged []*operation
-	for _, o := range history {
-		if o.outcome != answered || o.began < from {
-			continue
-		}
-		judged = append(judged, o)
+	judged := judgeable(history, from)
+	for _, o := range judged {
 		if o.stamp.epoch < o.floor.epoch || o.stamp.index < o.floor.index {
 			return fmt.Errorf("a stamp fell below %d/%d: %v", o.floor.epoch, o.floor.index, o)
 		}

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"math/bits"
+	"reflect"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core"
@@ -29,28 +31,86 @@ type packet struct {
 	// pieces is set if the bytes are a keeper's, and not the core's.
 	pieces bool
 	bytes  []byte
+	// pulse, if set, is what the bytes would decode to, and stands in for them.
+	pulse *core.Pulse
+}
+
+// spelled returns the packet as bytes alone.
+func (p packet) spelled() packet {
+	if p.pulse != nil {
+		p.bytes, p.pulse = core.Encode(nil, p.pulse), nil
+	}
+	return p
 }
 
 func (g *Group) send(from *node, mail any) {
 	switch mail := mail.(type) {
 	case replica.Pieces:
-		g.transmit(packet{from.seat, mail.To, true, mail.Data})
+		g.transmit(packet{from: from.seat, to: mail.To, pieces: true, bytes: mail.Data})
 	case core.Send:
+		sampled := g.random.IntN(256) == 0
+		if pulse, ok := mail.Message.(*core.Pulse); ok && g.network.tamper == nil && mail.To.Count() == 1 && detach(pulse) {
+			p := packet{from: from.seat, to: core.Seat(bits.TrailingZeros16(uint16(mail.To))), pulse: pulse}
+			if sampled {
+				g.sample(p)
+			}
+			g.transmit(p)
+			return
+		}
 		encoded := core.Encode(make([]byte, 0, 256), mail.Message)
-		if g.random.IntN(256) == 0 {
-			g.donors.keepMessage(g, encoded)
+		if sampled {
+			g.sample(packet{bytes: encoded})
 		}
 		for _, to := range g.nodes {
 			switch tamper := g.network.tamper; {
 			case !mail.To.Has(to.seat):
 			case tamper == nil:
-				g.transmit(packet{from.seat, to.seat, false, encoded})
+				g.transmit(packet{from: from.seat, to: to.seat, bytes: encoded})
 			default:
 				if message := tamper(from, to, mail.Message); message != nil {
-					g.transmit(packet{from.seat, to.seat, false, core.Encode(nil, message)})
+					g.transmit(packet{from: from.seat, to: to.seat, bytes: core.Encode(nil, message)})
 				}
 			}
 		}
+	}
+}
+
+// detach makes a pulse share no memory with its sender, as if it had been decoded.
+// Nine messages in ten are pulses, and to encode them all took a third of a run.
+// It declines those that carry batches, or lists that a decoder might refuse.
+func detach(p *core.Pulse) bool {
+	const short = core.MaxSeats
+	if len(p.Batches) > 0 || len(p.Relayed) > short || len(p.Confirmations) > short ||
+		p.Status != nil && len(p.Status.Tip.Batches)+len(p.Status.Best.Batches) > short {
+		return false
+	}
+	p.Batches, p.Relayed, p.Confirmations = nil, own(p.Relayed), own(p.Confirmations)
+	if p.Seal != nil {
+		p.Seal = new(*p.Seal)
+	}
+	if p.Status != nil {
+		s := new(*p.Status)
+		p.Status, s.Tip.Batches, s.Best.Batches = s, own(s.Tip.Batches), own(s.Best.Batches)
+	}
+	return true
+}
+
+func own[T any](list []T) []T {
+	if len(list) == 0 {
+		return nil
+	}
+	copied := make([]T, len(list))
+	copy(copied, list)
+	return copied
+}
+
+// sample gives a message to the donors, and checks that a pulse is what its bytes would be.
+func (g *Group) sample(p packet) {
+	message, err := core.DecodeMessage(p.spelled().bytes)
+	if p.pulse != nil && (err != nil || !reflect.DeepEqual(message, p.pulse)) {
+		g.fail("a pulse from %v is not the same once encoded and decoded", p.from)
+	} else if err == nil {
+		g.donors.keep(g, message)
 	}
 }
 
@@ -59,7 +119,7 @@ func (g *Group) transmit(p packet) {
 	if int(p.to) >= len(g.nodes) || w.cut[p.from].Has(p.to) || g.chance(w.loss) {
 		return
 	}
-	for again := true; again; again = g.chance(w.duplication) {
+	for {
 		delay := g.between(w.latency, 3*w.latency/2) + w.lag[p.from][p.to]
 		if g.chance(w.straggling) {
 			delay += g.between(0, pick(g, 20*time.Millisecond, 200*time.Millisecond, 3*time.Second))
@@ -68,7 +128,10 @@ func (g *Group) transmit(p packet) {
 			w.busy[p.to] = max(w.busy[p.to], g.now) + w.perByte*time.Duration(len(p.bytes))
 			delay += w.busy[p.to] - g.now
 		}
-		g.schedule(delay, &action{packet: p})
+		if g.schedule(delay, &action{packet: p}); !g.chance(w.duplication) {
+			return
+		}
+		p = p.spelled()
 	}
 }
 
@@ -79,6 +142,10 @@ func (g *Group) arrive(p packet) {
 	}
 	if p.pieces {
 		to.deliver(replica.Keeper, replica.PiecesReceived{From: p.from, Data: bytes.Clone(p.bytes)})
+		return
+	}
+	if p.pulse != nil {
+		to.deliver(replica.Core, core.Received{From: p.from, Message: p.pulse})
 		return
 	}
 	// A message shares the bytes it was decoded from, and each node's are its own.

@@ -40,6 +40,10 @@ func emptyDisks() disks { return disks{disk.NewMemory(0), disk.NewMemory(0), dis
 func (d disks) all() []*disk.Memory { return []*disk.Memory{d.log, d.checkpoints, d.marks} }
 func (d disks) clone() disks        { return disks{d.log.Clone(), d.checkpoints.Clone(), d.marks.Clone()} }
 
+func (d disks) powerIsOff() bool {
+	return d.log.PowerIsOff() || d.checkpoints.PowerIsOff() || d.marks.PowerIsOff()
+}
+
 // process is all that a node loses in a crash.
 type process struct {
 	replica   *replica.Replica
@@ -54,8 +58,12 @@ type node struct {
 	disks
 	// process is nil while the node is down.
 	*process
+	// turns run the actors, and scheduled says which are on the agenda.
+	turns     [replica.Actors]action
 	scheduled [replica.Actors]bool
-	paused    bool
+	// emptied is a mailbox for reuse.
+	emptied []any
+	paused  bool
 	// scrambled is set once the process's memory has been tampered with.
 	scrambled bool
 
@@ -80,6 +88,9 @@ func newNode(g *Group, seat core.Seat, seats int) *node {
 	}
 	if err := replica.Format(n.config); err != nil {
 		g.fail("formatting %v: %w", seat, err)
+	}
+	for actor := range replica.Actors {
+		n.turns[actor].do = func() { n.run(actor) }
 	}
 	g.after(g.between(0, core.TickInterval), n.tick)
 	return n
@@ -187,7 +198,7 @@ func (n *node) wake(actor replica.Address) {
 		delay = n.diskDelay
 	}
 	n.scheduled[actor] = true
-	n.group.after(n.group.between(0, delay), func() { n.run(actor) })
+	n.group.schedule(n.group.between(0, delay), &n.turns[actor])
 }
 
 func (n *node) run(actor replica.Address) {
@@ -197,10 +208,10 @@ func (n *node) run(actor replica.Address) {
 	defer n.survive(actor)
 	p := n.process
 	mail := p.mailboxes[actor]
-	p.mailboxes[actor] = nil
+	p.mailboxes[actor], n.emptied = n.emptied, nil
 	// What an actor sends after the power has failed never leaves the machine.
 	post := func(mail any) {
-		if n.process == p && !slices.ContainsFunc(n.all(), (*disk.Memory).PowerIsOff) {
+		if n.process == p && !n.powerIsOff() {
 			n.post(mail)
 		}
 	}
@@ -209,12 +220,13 @@ func (n *node) run(actor replica.Address) {
 		n.wake(actor)
 	}
 	p.replica.Handle(actor, mail, post)
+	n.emptied = mail[:0]
 	if actor == replica.Keeper {
 		if _, more := p.replica.Work(post); more && n.up() {
 			n.wake(actor)
 		}
 	}
-	if actor != replica.Core && slices.ContainsFunc(n.all(), (*disk.Memory).PowerIsOff) {
+	if actor != replica.Core && n.powerIsOff() {
 		n.group.tell(n, "loses power in the middle of a write")
 		n.cutPower()
 		n.group.after(n.group.between(0, time.Second), n.restart)

@@ -26,7 +26,8 @@ type referee struct {
 	proposed  map[core.Point]sum.Hash
 	vows
 
-	notes map[core.NoteKind]int
+	faults map[string]int
+	notes  map[core.NoteKind]int
 	// explained counts those in which a replica, as it starts, tells of damage done to it.
 	explained map[core.NoteKind]int
 	lastNote  time.Duration
@@ -35,7 +36,7 @@ type referee struct {
 
 func newReferee() referee {
 	return referee{
-		strict: true, notes: map[core.NoteKind]int{}, explained: map[core.NoteKind]int{}, vows: newVows(),
+		strict: true, faults: map[string]int{}, notes: map[core.NoteKind]int{}, explained: map[core.NoteKind]int{}, vows: newVows(),
 		committed: map[uint64]sum.Hash{}, proposed: map[core.Point]sum.Hash{},
 	}
 }

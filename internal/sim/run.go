@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"maps"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -51,19 +52,32 @@ type Result struct {
 	Replicas int
 	Class    Class
 	// Err is nil if everything held.
-	Err                error
-	Operations, Faults int
+	Err error
+	// Judged is how many of the operations had an answer that was checked.
+	Operations, Judged int
+	// Faults counts those of each name, and plots.
+	Faults map[string]int
 	// Recovery is the time from the last fault until the last sign of it.
 	Recovery time.Duration
-	Notes    map[core.NoteKind]int
+	// Simulated is how long the run was by its own clock.
+	Simulated time.Duration
+	Notes     map[core.NoteKind]int
 }
 
 // RunSeed runs the one simulation that a seed and a size stand for.
-func RunSeed(seed uint64, replicas int, trace func(string)) Result {
+func RunSeed(seed uint64, replicas int, trace func(string)) (result Result) {
 	g := NewGroup(Options{Seed: seed, Replicas: replicas, Trace: trace})
-	result := Result{Seed: seed, Replicas: replicas, Class: pick(g, classes...)}
+	result = Result{Seed: seed, Replicas: replicas, Class: pick(g, classes...)}
+	defer func() {
+		// A panic while a fault is made fails its seed, and not the whole campaign.
+		if cause := recover(); cause != nil {
+			g.fail("the simulator panics: %v\n%s", cause, debug.Stack())
+		}
+		result.Err, result.Faults, result.Notes = g.failure, g.referee.faults, g.referee.notes
+		result.Operations, result.Judged = len(g.clients.history), len(judgeable(g.clients.history, g.referee.judgeFrom))
+		result.Simulated = g.now
+	}()
 	g.run(&result)
-	result.Err, result.Operations, result.Notes = g.failure, len(g.clients.history), g.referee.notes
 	return result
 }
 
@@ -107,7 +121,6 @@ func (g *Group) run(result *Result) {
 		s.blow(g.between(4*time.Second, 8*time.Second))
 	}
 	g.checkBounds(g.anyNode())
-	result.Faults = s.count
 
 	var away []*node
 	if class != Rollback && g.chance(0.4) {
@@ -161,6 +174,7 @@ func (s *storm) rollBack() {
 	s.Run(s.between(50*time.Millisecond, time.Second))
 	s.load(0)
 	s.tell("fault", "every disk goes back in time")
+	s.record("every disk goes back in time")
 	for i, n := range s.nodes {
 		s.replace(n, backups[i])
 	}

@@ -241,12 +241,6 @@ type donors struct {
 	byType map[reflect.Type][]reflect.Value
 }
 
-func (d *donors) keepMessage(g *Group, encoded []byte) {
-	if message, err := core.DecodeMessage(encoded); err == nil {
-		d.keep(g, message)
-	}
-}
-
 func (d *donors) keep(g *Group, root any) {
 	if d.byType == nil {
 		d.byType = map[reflect.Type][]reflect.Value{}

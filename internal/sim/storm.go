@@ -85,8 +85,13 @@ func (s *storm) strike(n *node) {
 
 func (s *storm) inflict(n *node, f fault) {
 	s.tell("fault", "%v %s", n, f.name)
-	s.count++
+	s.record("a replica " + f.name)
 	f.apply(s, n)
+}
+
+func (s *storm) record(fault string) {
+	s.count++
+	s.referee.faults[fault]++
 }
 
 // corrupt inflicts a fault, unless that would take the run out of its class.

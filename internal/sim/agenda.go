@@ -1,0 +1,55 @@
+package sim
+
+import "time"
+
+// action is something that will happen: a call, or the arrival of a packet.
+type action struct {
+	do     func()
+	packet packet
+}
+
+// appointment is when an action is due. The serial number breaks ties.
+type appointment struct {
+	at     time.Duration
+	serial uint64
+	*action
+}
+
+func (a appointment) before(b appointment) bool {
+	return a.at < b.at || a.at == b.at && a.serial < b.serial
+}
+
+// agenda is a binary heap. Through container/heap it took a tenth of a run.
+type agenda []appointment
+
+func (a *agenda) push(next appointment) {
+	*a = append(*a, next)
+	heap, i := *a, len(*a)-1
+	for ; i > 0 && next.before(heap[(i-1)/2]); i = (i - 1) / 2 {
+		heap[i] = heap[(i-1)/2]
+	}
+	heap[i] = next
+}
+
+func (a *agenda) pop() appointment {
+	heap, size := *a, len(*a)-1
+	first, last, i := heap[0], heap[size], 0
+	for child := 1; child < size; i, child = child, 2*child+1 {
+		if child+1 < size && heap[child+1].before(heap[child]) {
+			child++
+		}
+		if !heap[child].before(last) {
+			break
+		}
+		heap[i] = heap[child]
+	}
+	heap[i], *a = last, heap[:size]
+	return first
+}
+
+func (g *Group) schedule(delay time.Duration, a *action) {
+	g.serial++
+	g.agenda.push(appointment{g.now + delay, g.serial, a})
+}
+
+func (g *Group) after(delay time.Duration, do func()) { g.schedule(delay, &action{do: do}) }
