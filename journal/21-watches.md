@@ -14,6 +14,7 @@ writes to the client, so a client that does not read causes no reads either.
 - *Each watcher reads history for its own keys.* History is in revision order, so 5,000 watches that resume together
   would scan it 5,000 times, on the goroutine that applies writes. We read unfiltered pages, one at a time, and cache
   them for 5 s. In a test, 1,000 resuming watches cause one read. A lone watcher pays by decoding others' events.
+  That was a mistake, and [was replaced](70-a-watch-that-fell-behind.md).
 - *A limit in bytes for each stream.* Events are shared, and each keeps its whole entry alive, so that counts the
   wrong thing. Instead, every 16 MiB of feed, streams that were not drained since the last time lose their queues.
 

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math"
@@ -159,6 +160,7 @@ func BenchmarkMachine(b *testing.B) {
 			}
 			b.ResetTimer()
 			for i := range b.N {
+				r.spentReading = expense{} // as at a tick; otherwise reads are soon refused
 				r.Read(sealed[i%len(sealed)])
 			}
 		})
@@ -167,7 +169,21 @@ func BenchmarkMachine(b *testing.B) {
 	b.Logf("history holds %d revisions in %d bytes", int64(r.Index())-oldest, r.totals().HistoryBytes)
 	read("read", func() any { return &pb.RangeRequest{Key: recordKey(r.pick())} })
 	read("read-oldest", func() any { return &pb.RangeRequest{Key: recordKey(r.pick()), Revision: oldest} })
-	read("history-page", func() any { return since(oldest + r.random.Int64N(int64(r.Index())-oldest)) })
+	for _, key := range []string{"", "nothing"} {
+		for _, effort := range []uint32{1, 4, MaxHistoryEffort} {
+			b.Run(fmt.Sprintf("history-of-%s-%d", cmp.Or(key, "all"), effort), func(b *testing.B) {
+				var revisions int64
+				for b.Loop() {
+					request := since(oldest + r.random.Int64N(int64(r.Index())-oldest))
+					request.Parts, request.Effort, request.MaxBytes = AppendBound(nil, key), effort, 4<<20
+					r.spentReading = expense{}
+					response, _ := pb.OpenResponse(r.Read(seal(request)), seal(request))
+					revisions += response.GetHistory().NextRevision - request.StartRevision
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(revisions), "ns/revision")
+			})
+		}
+	}
 	b.Run("tick", func(b *testing.B) {
 		for b.Loop() {
 			r.Tick(time.Nanosecond)

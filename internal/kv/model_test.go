@@ -242,9 +242,18 @@ func TestMachineAgreesWithModelAndTwin(t *testing.T) {
 func (m *model) checkHistory(r rig, d dice) {
 	d.oldest, d.index = max(r.totals().CompactRevision, 1), m.index
 	request := &pb.HistoryRequest{Key: d.key(), RangeEnd: d.end(), StartRevision: d.revision(), PrevKv: true, MaxBytes: d.Int64N(2000)}
+	bounds := []string{string(d.key()), string(d.key()), string(d.key())}[:d.IntN(4)]
+	slices.Sort(bounds)
+	for _, bound := range bounds {
+		request.Parts = AppendBound(request.Parts, bound)
+	}
 	var got, want []*pb.Event
 	for _, event := range m.events {
-		if event.Kv.ModRevision >= request.StartRevision && inRange(event.Kv.Key, request.Key, request.RangeEnd) {
+		inPart := len(bounds) == 0
+		for _, bound := range bounds {
+			inPart = inPart != (bound <= string(event.Kv.Key))
+		}
+		if event.Kv.ModRevision >= request.StartRevision && inRange(event.Kv.Key, request.Key, request.RangeEnd) && inPart {
 			want = append(want, event)
 		}
 	}

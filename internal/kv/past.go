@@ -1,7 +1,9 @@
 package kv
 
 import (
+	"bytes"
 	"slices"
+	"sort"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
@@ -61,13 +63,37 @@ func (m *Machine) eachPast(key, end []byte, revision int64, visit visitor) {
 	}
 }
 
-// A history read stops at the first end of a revision after any of these, so
-// that it holds up the writes behind it for a few milliseconds at most.
+// A history read stops at the first end of a revision after about 2 ms for
+// each unit of effort, since it holds up the writes behind it. An event takes a walk
+// through the store, and costs as much as passing over eventScanBytes of other rows.
 const (
-	historyEvents    = 256
 	historyBytes     = 1 << 20
 	historyScanBytes = 4 << 20
+	eventScanBytes   = 16 << 10
+
+	// MaxHistoryEffort and MaxHistoryBounds are the limits on a request's effort and parts.
+	MaxHistoryEffort, MaxHistoryBounds = 16, 1 << 15
 )
+
+// parts are the bounds of a history request's parts. A key is in a part if an odd
+// number of them are at or below it.
+type parts [][]byte
+
+// AppendBound adds a bound to a history request's parts.
+func AppendBound(parts []byte, bound string) []byte { return appendBytes(parts, []byte(bound)) }
+
+func decodeParts(encoded []byte) (p parts) {
+	for in := (reader{rest: encoded}); in.more(); {
+		if p = append(p, in.bytes()); in.broken || len(p) > MaxHistoryBounds {
+			return nil
+		}
+	}
+	return p
+}
+
+func (p parts) hold(key []byte) bool {
+	return len(p) == 0 || sort.Search(len(p), func(i int) bool { return bytes.Compare(p[i], key) > 0 })%2 == 1
+}
 
 func (m *Machine) history(r *pb.HistoryRequest) *pb.HistoryResponse {
 	start := r.StartRevision
@@ -107,15 +133,16 @@ func (m *Machine) selectRows(r *pb.HistoryRequest, start int64) (rows []row, nex
 	if r.MaxBytes > 0 {
 		room = min(r.MaxBytes, m.limits.ResponseBytes)
 	}
-	scanned := 0
+	parts, scanned := decodeParts(r.Parts), len(r.Parts)
+	most := scanned + int(min(max(r.Effort, 1), MaxHistoryEffort))*historyScanBytes
 	next = max(start, m.meta.index+1)
 	m.eachRowFrom(moment{revision: start}, func(found row) bool {
-		if found.at.step == 0 && (room <= 0 || len(rows) >= historyEvents || scanned >= historyScanBytes) {
+		if found.at.step == 0 && (room <= 0 || scanned+len(rows)*eventScanBytes >= most) {
 			next = found.at.revision
 			return false
 		}
 		scanned += keyOverhead + len(found.key) + len(found.before)
-		if inRange(found.key, r.Key, r.RangeEnd) {
+		if inRange(found.key, r.Key, r.RangeEnd) && parts.hold(found.key) {
 			rows = append(rows, found)
 			room -= int64(keyOverhead+len(found.key)) + found.size
 			if r.PrevKv {

@@ -2,7 +2,11 @@ package watch
 
 import (
 	"errors"
+	"sort"
 	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
@@ -20,7 +24,10 @@ type fakeBackend struct {
 	revisions    map[int64][]*v1.Event
 	follower     func([]byte)
 	silent, down bool
-	historyReads int
+	// roundTrip is how long a reply takes.
+	roundTrip time.Duration
+	// historyReads made so many events, and passed over so many revisions.
+	historyReads, eventsRead, revisionsRead int
 }
 
 func newFakeBackend() *fakeBackend {
@@ -84,17 +91,31 @@ func (b *fakeBackend) Submit(request backend.Request, done func(backend.Reply, e
 	case r.Epoch != b.epoch || r.StartRevision < b.compacted:
 		response.Error, response.CompactRevision = v1.Error_ERROR_COMPACTED, b.compacted
 	default:
-		b.historyReads++
-		page := &v1.HistoryResponse{NextRevision: r.StartRevision}
-		for size := 0; page.NextRevision <= b.index && size < int(r.MaxBytes); page.NextRevision++ {
-			for _, event := range b.revisions[page.NextRevision] {
-				page.Events = append(page.Events, event)
-				size += event.SizeVT()
+		response.Result = &v1.Response_History{History: b.history(r)}
+	}
+	reply := backend.Reply{Sealed: v1.SealResponse(response, request.Sealed)}
+	time.AfterFunc(b.roundTrip, func() { done(reply, nil) })
+}
+
+// history stops where the state machine would, with rows of 256 bytes.
+func (b *fakeBackend) history(r *v1.HistoryRequest) *v1.HistoryResponse {
+	var bounds []string
+	for rest := r.Parts; len(rest) > 0; {
+		bound, size := protowire.ConsumeString(rest)
+		bounds, rest = append(bounds, bound), rest[size:]
+	}
+	page := &v1.HistoryResponse{NextRevision: r.StartRevision}
+	for size, work := 0, 0; page.NextRevision <= b.index && size < int(r.MaxBytes) && work < int(max(r.Effort, 1))<<14; page.NextRevision++ {
+		for _, event := range b.revisions[page.NextRevision] {
+			below := sort.Search(len(bounds), func(i int) bool { return bounds[i] > string(event.Kv.Key) })
+			if work++; len(bounds) == 0 || below%2 == 1 {
+				page.Events, size, work = append(page.Events, event), size+event.SizeVT(), work+64
 			}
 		}
-		response.Result = &v1.Response_History{History: page}
 	}
-	done(backend.Reply{Sealed: v1.SealResponse(response, request.Sealed)}, nil)
+	b.historyReads, b.eventsRead = b.historyReads+1, b.eventsRead+len(page.Events)
+	b.revisionsRead += int(page.NextRevision - r.StartRevision)
+	return page
 }
 
 func encodeChanges(epoch uint64, index int64, events []*v1.Event) []byte {

@@ -29,22 +29,25 @@ type change struct {
 	size     int
 }
 
+// changeOverhead is about what the decoded form of an event adds to its bytes.
+const changeOverhead = 400
+
 func newChange(event *v1.Event) *change {
+	detach(event)
 	c := &change{full: event, bare: &v1.Event{Type: event.Type, Kv: event.Kv}}
 	c.checksum, c.size = c.sum(), event.SizeVT()+changeOverhead
 	return c
 }
 
 // detach gives an event bytes of its own, so that a small one does not keep its whole
-// entry in memory for as long as a client takes to read it.
-func detach(event *v1.Event) *v1.Event {
+// entry or page in memory for as long as a client takes to read it.
+func detach(event *v1.Event) {
 	for _, pair := range [...]*v1.KeyValue{event.Kv, event.PrevKv} {
 		if pair != nil {
 			own := slices.Concat(pair.Key, pair.Value)
 			pair.Key, pair.Value = own[:len(pair.Key):len(pair.Key)], own[len(pair.Key):]
 		}
 	}
-	return event
 }
 
 func (c *change) key() []byte     { return c.full.GetKv().GetKey() }
@@ -127,7 +130,7 @@ func (h *Hub) publish(changes kv.Changes, size int) {
 				return
 			}
 			if shared == nil {
-				shared = newChange(detach(event))
+				shared = newChange(event)
 			}
 			if w.enqueue(shared); w.stream.queued > maxQueuedInStream {
 				w.stream.spill(last + 1)

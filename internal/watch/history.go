@@ -1,161 +1,177 @@
 package watch
 
 import (
-	"bytes"
-	"context"
+	"cmp"
 	"slices"
-	"sort"
-	"sync"
+	"time"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
 const (
-	pageBytes      = 512 << 10
-	maxCachedBytes = 32 << 20
-	// pagePolls is how many polls a page stays cached.
-	pagePolls = 50
+	// A watcher is read for only while it has fewer pages than this to take from,
+	// so a client that does not read causes no reads.
+	pagesAhead = 2
+	// reach is how far ahead of a read a watcher may be, and still have its keys in it.
+	reach = 1 << 17
+	// maxPartsBytes bounds the keys in a request.
+	maxPartsBytes = 256 << 10
+	// A unit of effort takes the machine about 2 ms, and a read gets one for each
+	// effortInterval that the last one took. So history has about half of the machine
+	// however long a round trip is, and holds writes up for about one.
+	effortInterval = 5 * time.Millisecond
 )
 
-// A page is every change, to any key, in the revisions from first up to next.
-// If compacted is set, first could not be read and there is nothing else.
-type page struct {
-	epoch       uint64
-	first, next int64
-	compacted   int64
-	changes     []*change
-	byKey       []int32 // places in changes, in order of their keys
-	size, polls int
-}
-
-// history caches pages. They are not filtered by key, so that a wave of
-// thousands of resuming watches costs the state machine one scan.
+// history is the state of the hub's reading of the past. Only kept is shared,
+// under the hub's mutex. None of the rest can make an event wrong.
 type history struct {
-	read func(context.Context, *v1.Request) (*v1.Response, error)
-	// turn admits one read at a time; those who wait often find their page cached.
-	turn chan struct{}
-
-	mutex sync.Mutex
-	pages []*page // oldest first
-	size  int
+	wake chan struct{}
+	kept keptPages
+	// turn counts the reads, and swept is where the sweep has got to.
+	turn   uint
+	swept  int64
+	effort uint32
 }
 
-func newHistory(read func(context.Context, *v1.Request) (*v1.Response, error)) *history {
-	return &history{read: read, turn: make(chan struct{}, 1)}
+// A reading is one read of history, for all the watchers that it can serve.
+type reading struct {
+	epoch uint64
+	// It is for the revisions from first up to, at most, until.
+	first, until int64
+	watchers     []*watcher
 }
 
-// page returns a page that begins at or before the revision.
-func (h *history) page(ctx context.Context, epoch uint64, revision int64) (*page, error) {
-	if p := h.cached(epoch, revision); p != nil {
-		return p, nil
+func (h *Hub) wantHistory() { ring(h.history.wake) }
+
+// catchUp reads history for the watchers that are behind, one page at a time.
+func (h *Hub) catchUp() {
+	for {
+		if r := h.plan(); r != nil {
+			began := time.Now()
+			p, err := h.fetch(r)
+			h.history.effort = uint32(min(1+time.Since(began).Abs()/effortInterval, kv.MaxHistoryEffort))
+			h.handOut(r, p, err)
+			continue
+		}
+		select {
+		case <-h.life.Done():
+			return
+		case <-h.history.wake:
+		}
 	}
-	select {
-	case h.turn <- struct{}{}:
-		defer func() { <-h.turn }()
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+}
+
+// plan returns nil if nobody wants a page.
+func (h *Hub) plan() *reading {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var waiting []*watcher
+	for s := range h.streams {
+		if len(s.behind) > 0 && s.ctx.Err() == nil {
+			for w := range s.behind {
+				if len(w.pages) < pagesAhead && w.unread() < w.live {
+					waiting = append(waiting, w)
+				}
+			}
+		}
 	}
-	if p := h.cached(epoch, revision); p != nil {
-		return p, nil
+	if len(waiting) == 0 {
+		return nil
 	}
-	response, err := h.read(ctx, &v1.Request{Op: &v1.Request_History{History: &v1.HistoryRequest{
-		Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: revision, PrevKv: true, MaxBytes: pageBytes, Epoch: epoch,
+	r := &reading{epoch: h.epoch, first: h.history.start(waiting), until: h.index + 1}
+	for _, w := range waiting {
+		if ahead := w.unread() - r.first; ahead >= reach {
+			r.until = min(r.until, w.unread()) // and from there they go on together
+		} else if ahead >= 0 {
+			r.watchers = append(r.watchers, w)
+		}
+	}
+	return r
+}
+
+// start chooses where to read. A sweep goes up through history and collects watchers
+// as it comes to them, so any number cost about one scan. It takes turns with the
+// oldest, who have least time left, and the newest, who need least.
+func (h *history) start(waiting []*watcher) int64 {
+	place := func(w *watcher) uint64 { return uint64(w.unread() - h.swept) }
+	switch h.turn++; h.turn % 3 {
+	case 1:
+		place = func(w *watcher) uint64 { return uint64(w.unread()) }
+	case 2:
+		place = func(w *watcher) uint64 { return ^uint64(w.unread()) }
+	}
+	first := slices.MinFunc(waiting, func(a, b *watcher) int { return cmp.Compare(place(a), place(b)) }).unread()
+	if h.turn%3 == 0 {
+		h.swept = first + 1
+	}
+	return first
+}
+
+func (h *Hub) fetch(r *reading) (*page, error) {
+	response, err := h.read(h.life, &v1.Request{Op: &v1.Request_History{History: &v1.HistoryRequest{
+		Key: []byte{0}, RangeEnd: []byte{0}, Parts: parts(r.watchers), StartRevision: r.first, PrevKv: true,
+		MaxBytes: pageBytes, Effort: h.history.effort, Epoch: r.epoch,
 	}}})
 	if err != nil {
 		return nil, err
 	}
-	p := newPage(response, revision)
-	if p.compacted == 0 {
-		if p.next <= revision {
-			// We asked for a revision that the group has not reached.
-			return nil, ErrDamaged
-		}
-		h.keep(p)
+	p := newPage(response, r.first, r.until)
+	if p.epoch == r.epoch && max(p.next, p.compacted) <= r.first {
+		return nil, ErrDamaged // we asked for a revision that the group has not reached
 	}
 	return p, nil
 }
 
-func newPage(response *v1.Response, first int64) *page {
-	p := &page{epoch: response.GetHeader().GetEpoch(), first: first, size: response.SizeVT()}
-	if response.Error == v1.Error_ERROR_COMPACTED {
-		p.compacted = max(response.CompactRevision, 1)
-		return p
-	}
-	p.next = response.GetHistory().GetNextRevision()
-	lookBehindRevisions(response.GetHistory().GetEvents())
-	for i, event := range response.GetHistory().GetEvents() {
-		p.changes = append(p.changes, newChange(event))
-		p.byKey = append(p.byKey, int32(i))
-		p.size += changeOverhead
-	}
-	slices.SortFunc(p.byKey, func(a, b int32) int { return bytes.Compare(p.changes[a].key(), p.changes[b].key()) })
-	return p
-}
-
-// changeOverhead is about what the decoded form of an event adds to its bytes.
-const changeOverhead = 400
-
-// missed returns, in order, the changes that the watcher has left to history.
-func (p *page) missed(w *watcher) []*change {
-	start := sort.Search(len(p.byKey), func(i int) bool { return string(p.changes[p.byKey[i]].key()) >= w.start })
-	var places []int32
-	for _, place := range p.byKey[start:] {
-		c := p.changes[place]
-		if !before(c.key(), w.end) {
-			break
-		}
-		if c.revision() >= w.next && c.revision() < w.live && w.wants(c.full) {
-			places = append(places, place)
+// parts covers the watchers' keys, and some between them if they are very many.
+func parts(watchers []*watcher) []byte {
+	sorted := slices.SortedFunc(slices.Values(watchers), func(a, b *watcher) int { return cmp.Compare(a.start, b.start) })
+	var bounds []string
+	for _, w := range sorted {
+		if last := len(bounds) - 1; last < 0 || !before([]byte(w.start), bounds[last]) {
+			bounds = append(bounds, w.start, w.end)
+		} else {
+			bounds[last] = further(bounds[last], w.end)
 		}
 	}
-	slices.Sort(places)
-	changes := make([]*change, len(places))
-	for i, place := range places {
-		changes[i] = p.changes[place]
-	}
-	return changes
-}
-
-func (h *history) cached(epoch uint64, revision int64) *page {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for _, p := range slices.Backward(h.pages) {
-		if p.epoch == epoch && p.first <= revision && revision < p.next {
-			return p
+	for step := 2; step < 2*len(bounds); step *= 2 {
+		var encoded []byte
+		for group := range slices.Chunk(bounds, step) {
+			if encoded = kv.AppendBound(encoded, group[0]); group[len(group)-1] != unbounded {
+				encoded = kv.AppendBound(encoded, group[len(group)-1])
+			}
+		}
+		if len(encoded) <= maxPartsBytes && 2*(len(bounds)/step+1) <= kv.MaxHistoryBounds {
+			return encoded
 		}
 	}
 	return nil
 }
 
-func (h *history) keep(p *page) {
+// handOut wakes only the streams for which the page has something.
+func (h *Hub) handOut(r *reading, p *page, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.pages = append(h.pages, p)
-	for h.size += p.size; h.size > maxCachedBytes && len(h.pages) > 1; {
-		h.dropOldest()
+	if err == nil {
+		h.enter(p.epoch, p.compacted)
+		h.history.kept.add(p)
 	}
-}
-
-// age is called once a poll.
-func (h *history) age() {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for _, p := range h.pages {
-		p.polls++
+	for _, w := range r.watchers {
+		if _, behind := w.stream.behind[w]; !behind {
+			continue
+		}
+		switch from := w.unread(); {
+		case err != nil:
+			w.stream.cancel(err)
+		case p.epoch != h.epoch:
+		case from < p.compacted:
+			w.compact(p.compacted)
+		case from < p.first || from >= p.next:
+		case len(w.pages) == 0 && len(p.within(w)) == 0:
+			w.moveTo(p.next)
+		default:
+			w.pages = append(w.pages, p)
+			w.stream.signal()
+		}
 	}
-	for len(h.pages) > 0 && h.pages[0].polls > pagePolls {
-		h.dropOldest()
-	}
-}
-
-// forget drops pages that may be damaged.
-func (h *history) forget() {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.pages, h.size = nil, 0
-}
-
-func (h *history) dropOldest() {
-	h.size -= h.pages[0].size
-	h.pages = slices.Delete(h.pages, 0, 1)
 }

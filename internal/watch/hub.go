@@ -2,7 +2,7 @@
 //
 // There are two sources. The feed is what the replica applies: it is decoded
 // once, and queued for the watchers whose keys it touches. History is read
-// through the backend, in pages that all watchers share. Each watcher has one
+// through the backend, in pages that watchers share. Each watcher has one
 // number, live, that divides them: it takes revisions from live on from the
 // feed, and those before it from history. Starting in the past, reading too
 // slowly, a gap in the feed and a silent feed are all the same case: drop the
@@ -45,7 +45,7 @@ type Hub struct {
 	life    context.Context
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
-	history *history
+	history history
 
 	// listening is false while there is no watch, and the feed is then ignored.
 	listening atomic.Bool
@@ -74,11 +74,12 @@ func NewHub(b backend.Backend) *Hub { return newHub(b, kv.DecodeChanges) }
 
 func newHub(b backend.Backend, decode func([]byte) (kv.Changes, error)) *Hub {
 	h := &Hub{backend: b, decode: decode, feed: make(chan []byte, maxFeedEntries), streams: map[*Stream]struct{}{}}
-	h.history = newHistory(h.read)
+	h.history.wake = make(chan struct{}, 1)
 	h.life, h.stop = context.WithCancelCause(context.Background())
 	h.serving, h.endServing = context.WithCancelCause(h.life)
 	b.Follow(h.follow)
 	h.running.Go(h.dispatch)
+	h.running.Go(h.catchUp)
 	h.running.Go(h.poll)
 	h.running.Go(h.monitor)
 	return h
@@ -116,8 +117,9 @@ func (h *Hub) WhileServing(parent context.Context) (context.Context, context.Can
 func (h *Hub) monitor() {
 	for unready := time.Duration(0); sleep(h.life, pollInterval) == nil; {
 		ready := h.backend.Ready() == nil
-		h.history.age()
+		h.wantHistory() // in case a wish was lost
 		h.mutex.Lock()
+		h.history.kept.age()
 		if unready += pollInterval; ready {
 			unready = 0
 			if h.serving.Err() != nil {
@@ -240,6 +242,13 @@ func (h *Hub) read(ctx context.Context, request *v1.Request) (*v1.Response, erro
 		if err := sleep(ctx, pollInterval); err != nil {
 			return nil, err
 		}
+	}
+}
+
+func ring(bell chan<- struct{}) {
+	select {
+	case bell <- struct{}{}:
+	default:
 	}
 }
 

@@ -170,21 +170,6 @@ func TestSlowStreamHoldsLittleAndLosesNothing(t *testing.T) {
 	}
 }
 
-func TestResumingWatchesShareHistory(t *testing.T) {
-	tell(t, func(s *story) {
-		for i := range 1000 {
-			s.put(nil, fmt.Sprint(i))
-		}
-		for i := range 1000 {
-			s.watch(Spec{Key: fmt.Append(nil, i), StartRevision: 1})
-			s.expectRevisions(int64(i+2), int64(i+2))
-		}
-		if s.historyReads != 1 {
-			s.Errorf("%d reads of history, want 1", s.historyReads)
-		}
-	})
-}
-
 func TestTrimmedHistoryEndsAWatchWithNoEvents(t *testing.T) {
 	tell(t, func(s *story) {
 		s.watch(Spec{Key: keyA})
@@ -442,7 +427,7 @@ func BenchmarkPublish(b *testing.B) {
 		hub.index = 0
 		changes, _ := decodeChanges(entries[i%len(entries)])
 		hub.publish(changes, 0)
-		taken, _ := stream.take(nil)
+		taken, _ := stream.take()
 		taken.responses()
 	}
 }

@@ -64,6 +64,13 @@ const unbounded = ""
 
 func before(key []byte, end string) bool { return end == unbounded || string(key) < end }
 
+func further(end, other string) string {
+	if end == unbounded || other == unbounded {
+		return unbounded
+	}
+	return max(end, other)
+}
+
 func (n *node) visit(key []byte, visit func(*watcher)) {
 	for ; n != nil && before(key, n.reach); n = n.right {
 		n.left.visit(key, visit)
@@ -107,8 +114,8 @@ func join(lower, upper *node) *node {
 func (n *node) mend() *node {
 	n.reach = n.watcher.end
 	for _, child := range [...]*node{n.left, n.right} {
-		if child != nil && n.reach != unbounded && (child.reach == unbounded || child.reach > n.reach) {
-			n.reach = child.reach
+		if child != nil {
+			n.reach = further(n.reach, child.reach)
 		}
 	}
 	return n

@@ -10,9 +10,9 @@ const (
 	// responseBytes ends a response at the next revision. Clients often accept
 	// no more than 4 MiB.
 	responseBytes = 1 << 20
-	// maxReplayed bounds what one call of Next takes from a page, for all the
-	// stream's watchers together.
-	maxReplayed = 1 << 14
+	// replayBytes is about the most that one call of Next takes from pages, for all
+	// the stream's watchers together.
+	replayBytes = 1 << 20
 	// batchWeight leaves room for the copies that are made of a batch as it is sent,
 	// which cannot wait, and would otherwise cost a crowd of slow readers their connections.
 	batchWeight = 4
@@ -36,19 +36,10 @@ type batch struct {
 	reports    []Response
 }
 
-// Next waits for one or more responses. History is read only here, so a stream
-// whose client does not read costs nothing but its bounded queue.
+// Next waits for one or more responses.
 func (s *Stream) Next() ([]Response, error) {
 	for s.ctx.Err() == nil {
-		var p *page
-		epoch, oldest, behind := s.oldestOwed()
-		if behind {
-			var err error
-			if p, err = s.hub.history.page(s.ctx, epoch, oldest); err != nil {
-				return nil, err
-			}
-		}
-		taken, room := s.take(p)
+		taken, room := s.take()
 		if !room {
 			// The queue waits too, and if that lasts is left to history.
 			_ = sleep(s.ctx, roomInterval+rand.N(roomInterval))
@@ -56,51 +47,38 @@ func (s *Stream) Next() ([]Response, error) {
 		}
 		responses, whole := taken.responses()
 		if !whole {
-			s.hub.history.forget()
 			s.cancel(ErrDamaged)
 			break
 		}
 		if len(responses) > 0 && s.ctx.Err() == nil {
 			return responses, nil
 		}
-		if !behind {
-			select {
-			case <-s.wake:
-			case <-s.ctx.Done():
-			}
+		select {
+		case <-s.wake:
+		case <-s.ctx.Done():
 		}
 	}
 	return nil, context.Cause(s.ctx)
 }
 
-func (s *Stream) oldestOwed() (epoch uint64, oldest int64, behind bool) {
-	s.hub.mutex.Lock()
-	defer s.hub.mutex.Unlock()
-	s.release()
-	for w := range s.behind {
-		if !behind || w.next < oldest {
-			oldest, behind = w.next, true
-		}
-	}
-	return s.hub.epoch, oldest, behind
-}
-
-func (s *Stream) take(p *page) (b batch, room bool) {
+func (s *Stream) take() (b batch, room bool) {
 	h := s.hub
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	size := min(s.bulk, 2*sweepBytes)
-	if p != nil {
-		size += p.size
-	}
-	if size *= batchWeight; !s.caller.Reserve(size) {
+	if s.release(); !s.caller.HasRoom(min(s.wanted, batchWeight*replayBytes)) {
 		return b, false
 	}
-	if s.bulk, s.held = 0, s.held+size; p != nil {
-		h.enter(p.epoch, p.compacted)
-		if p.epoch == h.epoch {
-			b.deliveries = s.replay(p)
+	replayed, size := s.missed()
+	if s.wanted = batchWeight * (size + min(s.bulk, 2*sweepBytes)); !s.caller.Reserve(s.wanted) {
+		return b, false
+	}
+	s.bulk, s.held, s.wanted = 0, s.wanted, 0
+	for _, d := range replayed {
+		if d.watcher.moveTo(d.next); len(d.changes) > 0 {
+			d.watcher.spoke = true
+			b.deliveries = append(b.deliveries, d)
 		}
+		s.signal() // there may be more
 	}
 	for w := range s.filled {
 		if !w.behind() {
@@ -125,28 +103,20 @@ func (s *Stream) release() {
 	s.held = 0
 }
 
-// replay moves on every watcher whose place is in the page.
-func (s *Stream) replay(p *page) (deliveries []delivery) {
-	replayed := 0
+// missed finds what the watchers can have from their pages. It moves none of them on,
+// since there may be no room.
+func (s *Stream) missed() (deliveries []delivery, size int) {
 	for w := range s.behind {
-		if w.next < p.compacted {
-			w.compact(p.compacted)
-			continue
+		for len(w.pages) > 0 && (w.next < w.pages[0].first || w.next >= w.pages[0].next) {
+			w.pages = w.pages[1:]
+			s.hub.wantHistory()
 		}
-		if w.next < p.first || w.next >= p.next || replayed > maxReplayed {
-			continue
-		}
-		changes := p.missed(w)
-		if w.next = min(p.next, w.live); !w.behind() {
-			delete(s.behind, w)
-		}
-		if len(changes) > 0 {
-			w.spoke = true
-			replayed += len(changes)
-			deliveries = append(deliveries, delivery{w, changes, w.next})
+		if len(w.pages) > 0 && size < replayBytes {
+			d, bytes := w.pages[0].missed(w, replayBytes-size)
+			deliveries, size = append(deliveries, d), size+bytes
 		}
 	}
-	return deliveries
+	return deliveries, size
 }
 
 // reports must follow the emptying of the queues, in the same step.

@@ -108,6 +108,7 @@ type Stream struct {
 	// bulk is the bytes of the events that were queued since the last batch, and
 	// held what the caller is charged for that batch.
 	bulk, held int
+	wanted     int  // the size of a batch for which there was no room
 	stale      bool // whether queued has been above zero since the last sweep
 
 	progressAsked bool
@@ -265,9 +266,4 @@ func (s *Stream) notify(notice Response) {
 	s.signal()
 }
 
-func (s *Stream) signal() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
+func (s *Stream) signal() { ring(s.wake) }

@@ -14,6 +14,8 @@ type watcher struct {
 	// from history, and those from live up to the hub's index are in queue.
 	next, live int64
 	queue      []*change
+	// pages have been read for it. They follow each other from next on, unless one was dropped.
+	pages []*page
 	// floor is the oldest revision retained when the watch began. As in etcd,
 	// its events come without previous values.
 	floor int64
@@ -45,6 +47,23 @@ func (w *watcher) wants(event *v1.Event) bool {
 }
 
 func (w *watcher) behind() bool { return w.next < w.live }
+
+// unread is the first revision that history has yet to be read for.
+func (w *watcher) unread() int64 {
+	if len(w.pages) == 0 {
+		return w.next
+	}
+	return max(w.next, w.pages[len(w.pages)-1].next)
+}
+
+// moveTo notes that nothing before a revision is owed from history.
+func (w *watcher) moveTo(next int64) {
+	if w.next = min(next, w.live); !w.behind() {
+		w.pages = nil
+		delete(w.stream.behind, w)
+		w.stream.signal()
+	}
+}
 
 // begun is false while the start is in the future. Progress would then make a
 // client resume from before its start.
@@ -83,7 +102,7 @@ func (w *watcher) spill(live int64) {
 	}
 	if w.live = live; w.behind() {
 		w.stream.behind[w] = struct{}{}
-		w.stream.signal()
+		w.stream.hub.wantHistory()
 	}
 }
 
@@ -105,6 +124,7 @@ func (w *watcher) enlist() {
 	}
 	if w.behind() {
 		s.behind[w] = struct{}{}
+		s.hub.wantHistory()
 	}
 }
 
@@ -115,5 +135,6 @@ func (w *watcher) retire() {
 		s.reporting--
 	}
 	delete(s.behind, w)
+	w.pages = nil
 	w.dequeue()
 }

@@ -1401,7 +1401,13 @@ type HistoryRequest struct {
 	// Stop after the revision that reaches this size; 0 means about 1 MiB.
 	MaxBytes int64 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// If set, the answer is ERROR_COMPACTED in any other epoch.
-	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Narrows the range to many parts. These are their bounds, rising, each after its
+	// length as a varint: a start, an end, a start and so on. The last end may be
+	// left out. More than 32,768 bounds narrow nothing.
+	Parts []byte `protobuf:"bytes,7,opt,name=parts,proto3" json:"parts,omitempty"`
+	// A read stops after about 2 ms of work. This asks for up to 16 times that.
+	Effort        uint32 `protobuf:"varint,8,opt,name=effort,proto3" json:"effort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1474,6 +1480,20 @@ func (x *HistoryRequest) GetMaxBytes() int64 {
 func (x *HistoryRequest) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetParts() []byte {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *HistoryRequest) GetEffort() uint32 {
+	if x != nil {
+		return x.Effort
 	}
 	return 0
 }
@@ -1761,14 +1781,16 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\x03txn\x18\x04 \x01(\v2\x18.keelhaul.v1.TxnResponseH\x00R\x03txn\x12,\n" +
 	"\x03add\x18\x05 \x01(\v2\x18.keelhaul.v1.AddResponseH\x00R\x03add\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x03R\brevisionB\b\n" +
-	"\x06result\"\xb2\x01\n" +
+	"\x06result\"\xe0\x01\n" +
 	"\x0eHistoryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\trange_end\x18\x02 \x01(\fR\brangeEnd\x12%\n" +
 	"\x0estart_revision\x18\x03 \x01(\x03R\rstartRevision\x12\x17\n" +
 	"\aprev_kv\x18\x04 \x01(\bR\x06prevKv\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\x03R\bmaxBytes\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"b\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05parts\x18\a \x01(\fR\x05parts\x12\x16\n" +
+	"\x06effort\x18\b \x01(\rR\x06effort\"b\n" +
 	"\x0fHistoryResponse\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.keelhaul.v1.EventR\x06events\x12#\n" +
 	"\rnext_revision\x18\x02 \x01(\x03R\fnextRevision\"\x8a\x01\n" +

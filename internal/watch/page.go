@@ -1,0 +1,110 @@
+package watch
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+const (
+	pageBytes    = 2 << 20
+	maxKeptBytes = 32 << 20
+	// pagePolls is how many polls a page is kept for a slow reader.
+	pagePolls = 50
+)
+
+// A page is the changes in the revisions from first up to next, to the keys of the
+// watchers for whom it was read. If compacted is set, first could not be read.
+// The hub's mutex guards it once it has been handed out.
+type page struct {
+	epoch       uint64
+	first, next int64
+	compacted   int64
+	changes     []*change
+	byKey       []int32 // places in changes, in order of their keys
+	size, polls int
+}
+
+func newPage(response *v1.Response, first, until int64) *page {
+	p := &page{epoch: response.GetHeader().GetEpoch(), first: first}
+	if response.Error == v1.Error_ERROR_COMPACTED {
+		p.compacted = max(response.CompactRevision, 1)
+		return p
+	}
+	p.next = min(response.GetHistory().GetNextRevision(), until)
+	lookBehindRevisions(response.GetHistory().GetEvents())
+	for i, event := range response.GetHistory().GetEvents() {
+		if event.GetKv().GetModRevision() < p.next {
+			c := newChange(event)
+			p.changes, p.byKey, p.size = append(p.changes, c), append(p.byKey, int32(i)), p.size+c.size
+		}
+	}
+	slices.SortFunc(p.byKey, func(a, b int32) int { return bytes.Compare(p.changes[a].key(), p.changes[b].key()) })
+	return p
+}
+
+// within returns the part of byKey that is in the watcher's range.
+func (p *page) within(w *watcher) []int32 {
+	key := func(i int) []byte { return p.changes[p.byKey[i]].key() }
+	start := sort.Search(len(p.byKey), func(i int) bool { return string(key(i)) >= w.start })
+	end := sort.Search(len(p.byKey), func(i int) bool { return !before(key(i), w.end) })
+	return p.byKey[start:max(start, end)]
+}
+
+// missed returns what the watcher has left to history, up to the end of the revision
+// that fills the room.
+func (p *page) missed(w *watcher, room int) (d delivery, size int) {
+	var places []int32
+	for _, place := range p.within(w) {
+		if c := p.changes[place]; c.revision() >= w.next && c.revision() < w.live && w.wants(c.full) {
+			places = append(places, place)
+		}
+	}
+	slices.Sort(places)
+	d = delivery{watcher: w, next: min(p.next, w.live)}
+	for i, place := range places {
+		c := p.changes[place]
+		if size >= room && i > 0 && c.revision() != d.changes[i-1].revision() {
+			d.next = c.revision()
+			break
+		}
+		d.changes, size = append(d.changes, c), size+c.size
+	}
+	return d, size
+}
+
+// keptPages bounds the pages that watchers have yet to take from, oldest first.
+// One that is dropped covers nothing any more, and is read again if need be.
+type keptPages []*page
+
+func (k *keptPages) add(p *page) {
+	if len(p.changes) == 0 {
+		return
+	}
+	size := p.size
+	for _, older := range *k {
+		size += older.size
+	}
+	for size > maxKeptBytes && len(*k) > 0 {
+		size -= (*k)[0].size
+		k.dropOldest()
+	}
+	*k = append(*k, p)
+}
+
+// age is called once a poll.
+func (k *keptPages) age() {
+	for _, p := range *k {
+		p.polls++
+	}
+	for len(*k) > 0 && (*k)[0].polls > pagePolls {
+		k.dropOldest()
+	}
+}
+
+func (k *keptPages) dropOldest() {
+	*(*k)[0] = page{}
+	*k = slices.Delete(*k, 0, 1)
+}
