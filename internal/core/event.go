@@ -180,6 +180,9 @@ type (
 		Salvage    sum.Hash
 	}
 
+	// Seek asks for the disk to be searched for a checkpoint, and for a report.
+	Seek struct{ Root sum.Hash }
+
 	// Shelved is the keeper's report, each tick. It echoes the last order.
 	Shelved struct {
 		Order Nonce
@@ -187,6 +190,8 @@ type (
 		Stuck []Stuck
 		// Busy is set while a checkpoint is being saved.
 		Busy bool
+		// Sought is set in the answer to a [Seek].
+		Sought sum.Hash
 	}
 
 	// Stuck is a wanted checkpoint with pieces that some seats have said they lack.
@@ -225,3 +230,4 @@ func (Apply) effect()   {}
 func (Read) effect()    {}
 func (Save) effect()    {}
 func (Shelve) effect()  {}
+func (Seek) effect()    {}

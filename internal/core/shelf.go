@@ -46,7 +46,12 @@ func (r *Replica) onShelved(report Shelved) {
 		}
 	}
 	g.changed = g.changed || !slices.Equal(s.Held, before)
-	if !r.disk.reported && r.disk.recovered() {
+	switch anchor := r.disk.mark.Anchor; {
+	case r.disk.reported || !r.disk.recovered():
+	case !r.holds(anchor) && report.Sought != anchor.Root:
+		// Unasked, the keeper looks only at the newest checkpoints.
+		r.emit(Seek{anchor.Root})
+	default:
 		r.disk.reported = true
 		// A new group's first mark may be installed without a log, and names only itself.
 		if r.review(); !r.whole() && r.disk.mark.Head.Position != 1 {

@@ -51,7 +51,7 @@ func (k *keeper) handle(mail any, post func(any)) {
 	case Tick:
 		k.shelf.Tick(uint16(k.order.Present))
 		k.salvage()
-		k.report(post)
+		k.report(sum.Hash{}, post)
 	case core.Shelve:
 		if mail.Salvage != k.order.Salvage {
 			k.salvaged = sum.Hash{}
@@ -62,8 +62,11 @@ func (k *keeper) handle(mail any, post func(any)) {
 		k.shelf.Keep(roots(slices.Concat(mail.Keep, mail.Want)))
 		k.shelf.Want(roots(mail.Want))
 		if changed {
-			k.report(post)
+			k.report(sum.Hash{}, post)
 		}
+	case core.Seek:
+		k.shelf.Seek(mail.Root)
+		k.report(mail.Root, post)
 	case PiecesReceived:
 		k.shelf.Receive(int(mail.From), mail.Data)
 	}
@@ -85,12 +88,12 @@ func (k *keeper) salvage() {
 	}
 }
 
-func (k *keeper) report(post func(any)) {
+func (k *keeper) report(sought sum.Hash, post func(any)) {
 	report := k.shelf.Report()
 	if k.shelf.Err() != nil {
 		return // its word that nothing is held would pass for the loss of every checkpoint
 	}
-	shelved := core.Shelved{Order: k.order.Order, Held: slices.Clone(report.Held), Busy: report.Saving != sum.Hash{}}
+	shelved := core.Shelved{Order: k.order.Order, Held: slices.Clone(report.Held), Busy: report.Saving != sum.Hash{}, Sought: sought}
 	for _, lack := range report.Lacking {
 		if lack.Stuck {
 			stuck := core.Stuck{Root: lack.Root, Refused: core.Seats(lack.Refused), Partial: lack.Surviving > 0}

@@ -100,7 +100,7 @@ func AddressOf(mail any) Address {
 		return Scribe
 	case core.Load, core.Apply, core.Read, core.Save:
 		return Machine
-	case core.Shelve, PiecesReceived:
+	case core.Shelve, core.Seek, PiecesReceived:
 		return Keeper
 	case core.Send, Pieces:
 		return Network

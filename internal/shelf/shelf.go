@@ -30,9 +30,9 @@ const (
 	MaxWanted = 8
 )
 
-// foundRoots is how many checkpoints Open looks at: enough for the base,
-// the next, and some that came to nothing. Any other is found when it is named.
-const foundRoots = 8
+// foundRoots is how many checkpoints Open looks at, so that the one that matters
+// is usually known by the time the log has been read. Any other is found by Seek.
+const foundRoots = 4
 
 // ErrConfused means that the shelf's own memory is damaged. Close it and open it again.
 var ErrConfused = errors.New("shelf's bookkeeping is corrupt")
@@ -130,12 +130,22 @@ func Open(dir disk.Dir, options Options) (*Shelf, error) {
 	}
 	// The tables vouch for files that anybody may have written to meanwhile.
 	s.upkeep.hurry = len(s.pieces.segments)
-	s.kept = s.pieces.newestRoots(foundRoots)
+	s.Seek(s.pieces.newestRoots(foundRoots)...)
+	return s, nil
+}
+
+// Seek finds out at once whether checkpoints are held, and keeps them until the next Keep.
+func (s *Shelf) Seek(roots ...sum.Hash) {
+	if s.err != nil {
+		return
+	}
+	defer s.catch()
+	s.kept = slices.Concat(roots, slices.DeleteFunc(s.kept, func(root sum.Hash) bool { return slices.Contains(roots, root) }))
+	s.kept = s.kept[:min(len(s.kept), MaxKept)]
 	s.track()
 	for s.walk() {
 	}
 	s.endRounds()
-	return s, nil
 }
 
 // Close gives up the Save in progress and closes the files.

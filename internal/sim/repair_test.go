@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/shelf"
 	"github.com/keelhaul/keelhaul/internal/store"
 )
 
@@ -155,5 +156,31 @@ func TestOldDiskCatchesUpBeforeItVotes(t *testing.T) {
 		g.Demand(voted, "%v never voted", late)
 		g.Demand(early.outcome != answered || early.saw.value == puts[0].value, "a stale answer: %v", early)
 		g.KeptItsEpoch()
+	})
+}
+
+// A replica that is stopped while it fetches can have any number of newer roots.
+func TestAnchorIsFoundUnderNewerCheckpoints(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		for range 3 { // until the start of the log has left the disks
+			g.Fill()
+		}
+		n := g.Cast()[1]
+		n.kill()
+		litter, err := shelf.Open(n.checkpoints, n.config.Shelf)
+		g.Demand(err == nil, "%v", err)
+		state := store.New(n.config.Store)
+		for i := range byte(20) {
+			state.Put([]byte{i}, []byte{i})
+			litter.Save(state.Snapshot())
+			litter.Tick(0)
+			for more := true; more; {
+				_, more = litter.Step()
+			}
+		}
+		litter.Close()
+		n.start()
+		g.ConvergesWithin(3 * time.Second)
+		g.Demand(g.referee.notes[core.NoteRecordLost] == 0, "%v says that its disk has lost something", n)
 	})
 }
