@@ -22,6 +22,9 @@ type batches struct {
 	outbox []parcel
 	// sentTo is the ballot whose leader has been sent the outbox.
 	sentTo Ballot
+	// waited is how long that leader has left this seat's lane at ordered.
+	ordered uint64
+	waited  ticks
 }
 
 type parcel struct {
@@ -162,28 +165,57 @@ func (r *Replica) tickBatches() {
 		})
 	}
 
-	newLeader := b.sentTo != tip.Certificate.Ballot
-	b.sentTo = tip.Certificate.Ballot
-	hopeless := false
-	for i := range b.outbox {
-		p := &b.outbox[i]
-		p.age.up()
-		hopeless = hopeless || p.age > linger || p.Epoch != tip.Epoch
-		if !reached(tip.Lanes[r.self()], p.Sequence) && (newLeader || p.age%(4*retry) == retry) {
-			batch, to := p.Batch, Seats(1<<b.sentTo.Seat)
-			// The others may never have had it, or have dropped it by now.
-			if p.handed || p.age > oneSecond {
-				to, p.handed = r.all(), false
-			}
-			r.onBatch(&batch, false)
-			r.send(to, &batch)
-		}
+	// A batch that was given up may still be ordered, in place of the next to get
+	// its number. That one has no result to wait for.
+	if applied := r.log.at(r.machine.Stamp.Position); applied != nil && r.onChain() {
+		r.giveUp(func(p parcel) bool { return p.Epoch == applied.Epoch && reached(applied.Lanes[r.self()], p.Sequence) })
 	}
-	// Each batch waits for the one before, so they are given up together.
-	if hopeless {
-		for _, p := range b.outbox {
+	for i := range b.outbox {
+		b.outbox[i].age.up()
+	}
+	// One that is in the log holds up no other. The rest each wait for the one before.
+	r.giveUp(func(p parcel) bool { return p.age > linger && reached(tip.Lanes[r.self()], p.Sequence) })
+	if slices.ContainsFunc(b.outbox, func(p parcel) bool { return p.age > linger || p.Epoch != tip.Epoch }) {
+		r.giveUp(func(parcel) bool { return true })
+	}
+	r.resend()
+}
+
+func (r *Replica) giveUp(hopeless func(parcel) bool) {
+	r.batches.outbox = slices.DeleteFunc(r.batches.outbox, func(p parcel) bool {
+		if hopeless(p) {
 			r.emit(Failure{Ticket: p.Ticket})
 		}
-		b.outbox = nil
+		return hopeless(p)
+	})
+}
+
+// resend sends the start of the outbox to a leader that is new, or has stopped taking
+// from it. While batches are being ordered, however late, the rest are behind them
+// on the link, and copies would only make them later.
+func (r *Replica) resend() {
+	b, last := &r.batches, r.log.tip()
+	newLeader := b.sentTo != last.Certificate.Ballot
+	if b.sentTo = last.Certificate.Ballot; r.best().Certificate.Ballot == b.sentTo {
+		last = r.best()
+	}
+	lane := last.Lanes[r.self()]
+	first := slices.IndexFunc(b.outbox, func(p parcel) bool { return !reached(lane, p.Sequence) })
+	if b.waited = (b.waited + 1) % (2 * retry); first < 0 || lane != b.ordered {
+		b.ordered, b.waited = lane, 0
+	}
+	if first < 0 || !newLeader && b.waited != retry {
+		return
+	}
+	room := r.config.EntryBytes / 16
+	for i := range b.outbox[first:] {
+		p := &b.outbox[first+i]
+		batch := p.Batch
+		if r.onBatch(&batch, false); p.handed {
+			r.send(r.all(), &batch) // the others may never have had it
+		} else if room > 0 {
+			r.send(1<<b.sentTo.Seat, &batch)
+		}
+		p.handed, room = false, room-len(batch.Data)
 	}
 }

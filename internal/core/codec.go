@@ -351,6 +351,7 @@ func (f *Fetch) code(c *coder) {
 	number(c, &f.Position)
 	c.hash(&f.Hash)
 	number(c, &f.Count)
+	number(c, &f.Omit)
 }
 
 func (f *Fetched) code(c *coder) {

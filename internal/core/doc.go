@@ -22,6 +22,7 @@
 //	hub.go                a short cut, for quick links under load
 //	log.go, shelf.go      the log, and the checkpoint under it
 //	catchup.go, fetch.go  taking a better log from anybody
+//	late.go               asking for a batch that is late, without filling a link
 //	pursuit.go            getting a checkpoint over a slow link
 //	verdict.go            elect, wait, doubt or reset
 //	election.go, reset.go how a ballot is certified, won and opened

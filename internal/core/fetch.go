@@ -12,6 +12,8 @@ type Fetch struct {
 	Position uint64
 	Hash     sum.Hash
 	Count    uint64
+	// Omit is the seats whose batches are to be left out; see late.go.
+	Omit Seats
 }
 
 // Fetched has those that the sender holds, last first. It refuses the rest.
@@ -25,17 +27,12 @@ const (
 	fetchCount, fetches = 256, 8
 	// forkCount is how many entries are fetched at a time in search of a fork.
 	forkCount = 8
-	// grant is how many ticks a new entry's batches are given to arrive.
-	grant = 2
-	// clearLink is the most delay of a link with no queue. Past it, fetches go one
-	// at a time: each that is asked again for being late makes all the rest later.
-	clearLink = 2
 )
 
 // missing returns what is to be fetched for a gap.
 func (g *log) missing(l *link) Fetch {
 	if !l.complete() {
-		fetch := Fetch{l.Position, l.Hash, 1}
+		fetch := Fetch{Position: l.Position, Hash: l.Hash, Count: 1}
 		for l.Position%fetchCount != 0 {
 			if l = g.find(l.Position-1, l.Prev); l == nil || l.complete() || fetch.Count == fetchCount {
 				break
@@ -53,7 +50,7 @@ func (g *log) missing(l *link) Fetch {
 	if known < l.Position-1 {
 		count = min(l.Position-1-known, fetchCount)
 	}
-	return Fetch{l.Position - 1, l.Prev, count}
+	return Fetch{Position: l.Position - 1, Hash: l.Prev, Count: count}
 }
 
 // fetch asks for what the gaps need, from one peer after another. What all have
@@ -63,11 +60,16 @@ func (r *Replica) fetch() {
 	if len(g.gaps) == 0 || r.backlogged() {
 		return
 	}
+	overdue := r.overdue()
+	if overdue != nil {
+		r.askForLate(overdue)
+	}
 	peers, room, delay := r.present()&^(1<<r.self()), fetches, r.delay()
 	ask := func(seats Seats, l *link, wait ticks) {
 		g.last, l.wait = g.missing(l), wait
 		r.send(seats, new(g.last))
-		// What has been refused will probably be again. That fills no link, and it
+		// On a link with a queue, each that is asked again for being late makes all the
+		// rest later. What has been refused will probably be again. That fills no link, and it
 		// would take the turn of the gaps below for ever.
 		if l.refused == 0 && (delay > clearLink || r.refilling()) {
 			g.rest = 2 * (retry + delay)
@@ -78,21 +80,16 @@ func (r *Replica) fetch() {
 			return
 		}
 		untried := peers &^ l.refused
-		switch waits := l.wait > 0 && !r.stranded(l); {
-		case untried != 0 && (waits || r.awaited(l) && !r.stranded(l)):
+		switch {
+		case overdue != nil && !l.complete() && l.Certificate.Ballot == r.promised():
+		case untried != 0 && (l.wait > 0 || r.awaited(l)):
 			room--
-		case waits || peers == 0:
+		case l.wait > 0 || peers == 0:
 		case untried != 0:
 			room--
 			// Those that are live, and have said that they have it, first; but
 			// not for ever, since they may be unable to send it.
 			likely := r.live() & r.where(func(_ Seat, p *peer) bool { return !l.Point().above(p.word.Head) })
-			// Any that has just died still looks live, and asking it would cost a retry.
-			// A new entry waits for nobody but its leader, who has it.
-			if leader := r.promised().Seat % MaxSeats; l.Certificate.Ballot == r.promised() && l.age < retry && !r.refilling() &&
-				l.Position-g.tip().Position <= uint64(r.config.Window) && untried.Has(leader) && r.peers[leader].silence <= grant {
-				likely = 1 << leader
-			}
 			if untried&likely != 0 && l.age < 2*retry {
 				untried &= likely
 			}
@@ -118,27 +115,10 @@ func (r *Replica) refilling() bool {
 	return slices.ContainsFunc(r.log.wants, func(c Checkpoint) bool { return !r.holds(c) })
 }
 
-// awaited reports whether a new entry's batches are probably still on their way.
-// On a full link, fetching them as well would only make them later. And a replica
-// that has a checkpoint to fetch first is in no hurry.
+// awaited reports whether a new entry's batches are probably still on their way, to
+// a replica that has a checkpoint to fetch first and so is in no hurry.
 func (r *Replica) awaited(l *link) bool {
-	if l.complete() || l.age >= retry || l.Certificate.Ballot != r.promised() {
-		return false
-	}
-	return r.refilling() || !slices.ContainsFunc(l.Batches, func(name BatchName) bool {
-		return r.batches.find(name) == nil && r.peers[name.Seat%MaxSeats].silence > 1
-	}) && l.Position-r.log.tip().Position <= uint64(r.config.Window) && r.whole()
-}
-
-// stranded reports whether the group seems to wait for a new entry whose batch's
-// maker died while sending it. Later entries show that sooner than ticks do.
-func (r *Replica) stranded(l *link) bool {
-	const later = 4
-	holders := r.where(func(_ Seat, p *peer) bool { return !l.Point().above(p.word.Head) })
-	return l.age+l.wait <= grant && r.best().Position-l.Position >= later && holders.Count() < r.majority() &&
-		slices.ContainsFunc(l.Batches, func(name BatchName) bool {
-			return r.batches.find(name) == nil && r.peers[name.Seat%MaxSeats].heard <= l.Position
-		})
+	return !l.complete() && l.age < retry && l.Certificate.Ballot == r.promised() && r.refilling()
 }
 
 func (r *Replica) anyOf(seats Seats) Seat {
@@ -173,6 +153,20 @@ func (r *Replica) onFetched(from Seat, reply *Fetched) {
 	if from != r.self() && r.backlogged() {
 		return // records that there is no room for must not pass for a refusal
 	}
+	if reply.Omit != 0 {
+		r.onPart(reply)
+	} else {
+		r.onWhole(from, reply)
+	}
+	if from == r.self() {
+		r.machine.reading = 0
+	} else if g.changed {
+		g.gaps, g.wants = nil, nil // which gets the strays looked at in this step, however many they are
+	}
+}
+
+func (r *Replica) onWhole(from Seat, reply *Fetched) {
+	g := &r.log
 	if reply.Fetch == g.last {
 		g.rest = 0
 	}
@@ -195,11 +189,6 @@ func (r *Replica) onFetched(from Seat, reply *Fetched) {
 		} else if l != nil && l.refused == 0 {
 			l.wait = 0
 		}
-	}
-	if from == r.self() {
-		r.machine.reading = 0
-	} else if g.changed {
-		g.gaps, g.wants = nil, nil // which gets the strays looked at in this step, however many they are
 	}
 }
 
@@ -233,18 +222,5 @@ func (r *Replica) tickCatchUp() {
 		l.wait.down(oneSecond)
 		l.age.up()
 	}
-	// If the link from the leader has stalled, the others' words show it long
-	// before their statuses do, and any of them can stand in for the leader.
-	g, best := &r.log, r.best().Point()
-	late := g.rumour
-	g.rumour.head = Point{}
-	for seat := range r.others(r.live()) {
-		if head := r.peers[seat].word.Head; head.above(best) && head.above(g.rumour.head) && seat != r.promised().Seat {
-			g.rumour.head, g.rumour.from = head, seat
-		}
-	}
-	if head := g.rumour.head; late.head.above(best) && r.peers[r.promised().Seat%MaxSeats].silence > 1 && !r.refilling() &&
-		r.delay() <= clearLink && head.Ballot == best.Ballot && head.Position-best.Position <= fetchCount {
-		r.send(1<<g.rumour.from, &Fetch{head.Position, head.Hash, head.Position - best.Position})
-	}
+	r.tickLate()
 }

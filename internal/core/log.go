@@ -35,11 +35,6 @@ type log struct {
 	// rest is how long the next fetch may wait for the answer to the last.
 	rest ticks
 	last Fetch
-	// rumour is the best head that a peer had, and this replica did not, at the last tick.
-	rumour struct {
-		head Point
-		from Seat
-	}
 }
 
 // link is an entry, and what this replica has of its record.

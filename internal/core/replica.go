@@ -17,6 +17,7 @@ type Replica struct {
 
 	disk     disk
 	log      log
+	late     late
 	shelf    shelf
 	office   office
 	grounds  grounds

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/sum"
@@ -159,6 +160,9 @@ func (s *scribe) supply(supply core.Supply, post func(any)) (lost []sum.Hash, er
 				lost = append(lost, name)
 				continue
 			}
+		}
+		if supply.Omit != 0 {
+			record.Bodies = slices.DeleteFunc(slices.Clone(record.Bodies), func(b core.Batch) bool { return supply.Omit.Has(b.Seat) })
 		}
 		reply.Records = append(reply.Records, record)
 		for _, body := range record.Bodies {

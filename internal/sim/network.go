@@ -22,6 +22,8 @@ type network struct {
 	// perByte is what a byte of pieces takes on a replica's link, which is busy until then.
 	perByte time.Duration
 	busy    [core.MaxSeats]time.Duration
+	// thin is set if no leader is to be a hub.
+	thin bool
 	// tamper, if set, sees each of the cores' messages, and returns another or nil.
 	tamper func(from, to *node, message core.Message) core.Message
 }

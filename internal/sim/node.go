@@ -143,7 +143,9 @@ func (n *node) tick() {
 			n.deliver(actor, tick)
 		}
 	}
-	if n.running() {
+	if n.running() && n.group.network.thin {
+		n.deliver(replica.Core, core.Carry{})
+	} else if n.running() {
 		// A leader is no hub, a hub for small batches or one for all, and changes often.
 		sizes := [...]uint64{0, 40, 1 << 20, 0, 1 << 20}
 		turn := uint64(n.group.now/(300*time.Millisecond)) + uint64(n.tickInterval)

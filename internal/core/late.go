@@ -1,0 +1,161 @@
+package core
+
+import "slices"
+
+// A new entry often comes before one of its batches. Links are reliable, so late
+// is seldom lost, and all that is asked for arrives twice: on a full link, asking
+// makes everything later, and so makes more to ask for. A follower therefore asks
+// only when its log has stopped, only for the makers that have stopped it, and
+// only when its last question has been answered.
+
+// late is a follower's wait for the batches of the entry after its tip.
+//
+// Invariant: none is needed. It only holds off fetch.go, which asks for whole records.
+// Restored: it does so for a second at most, unless the log grows.
+type late struct {
+	// The tip has been at position for waited, and tried have been asked meanwhile.
+	position uint64
+	waited   ticks
+	tried    Seats
+	// rest is how long the question may still take to be answered.
+	question Fetch
+	rest     ticks
+	// rumour is the best head that a peer had, and this replica did not, at the last tick.
+	rumour Point
+}
+
+const (
+	// grant is how many ticks a new entry's batches are given to arrive.
+	grant = 2
+	// clearLink is the most delay of a link with no queue.
+	clearLink = 2
+)
+
+// overdue returns the strays that continue the log under a leader, a window of them
+// at most, if the first lacks batches and there is still hope of getting just those.
+func (r *Replica) overdue() (run []*link) {
+	g, w, tip := &r.log, &r.late, r.log.tip()
+	if w.position != tip.Position {
+		w.position, w.waited, w.tried = tip.Position, 0, 0
+	}
+	if r.office.trust == 0 || len(g.wants) > 0 || w.waited >= oneSecond || w.rest == 0 && w.tried.With(r.self()).includes(r.present()) {
+		return nil
+	}
+	first, _ := g.stray(tip.Position+1, Point{}.Hash)
+	for _, l := range g.strays[first:min(first+r.config.Window, len(g.strays))] {
+		if l.Position == tip.Position+1 && l.Prev == tip.Hash && l.Certificate.Ballot == r.promised() {
+			run, tip = append(run, l), &l.Entry
+		}
+	}
+	if len(run) == 0 || run[0].complete() {
+		return nil
+	}
+	return run
+}
+
+// makers returns the seats whose batches a link waits for.
+func (r *Replica) makers(l *link) (seats Seats) {
+	for _, name := range l.Batches {
+		if !l.complete() && r.batches.find(name) == nil {
+			seats = seats.With(name.Seat)
+		}
+	}
+	return seats
+}
+
+func (r *Replica) silent() Seats {
+	return r.where(func(_ Seat, p *peer) bool { return p.silence > grant })
+}
+
+// askForLate asks one peer to stand in for the makers that hold up a run.
+func (r *Replica) askForLate(run []*link) {
+	w, next := &r.late, run[0]
+	if w.rest > 0 {
+		return
+	}
+	holders := r.where(func(_ Seat, p *peer) bool { return !next.Point().above(p.word.Head) })
+	makers, silent := r.makers(next), r.silent()
+	// So far behind, the inbox has begun to drop what did arrive.
+	far := r.best().Position-next.Position >= 2*uint64(r.config.Window)
+	if !far && w.waited < grant && makers&silent == 0 && !r.stranded(next, makers, holders) {
+		return
+	}
+	var top *link
+	for _, l := range run {
+		if far {
+			makers |= r.makers(l)
+		}
+		if lacking := r.makers(l) & (makers | silent); lacking != 0 {
+			top, makers = l, makers|lacking
+		}
+	}
+
+	// Any that has just died still looks live, except that the group would not be
+	// waiting for this if the leader had. So the leader is first, unless it is the
+	// one that is late. A peer whose link has a queue is the last.
+	leader, untried := Seats(1)<<r.promised().Seat, r.present()&^w.tried&^(1<<r.self())
+	prompt := untried &^ silent & r.where(func(_ Seat, p *peer) bool { return p.delay <= clearLink })
+	choices := []Seats{prompt & leader, prompt & holders &^ leader}
+	if far || makers&leader != 0 {
+		slices.Reverse(choices)
+	}
+	if far || w.waited >= retry {
+		choices = append(choices, untried&(holders|leader)&^silent, untried)
+	}
+	if i := slices.IndexFunc(choices, func(s Seats) bool { return s != 0 }); i >= 0 && top != nil {
+		seat := r.anyOf(choices[i])
+		w.tried = w.tried.With(seat)
+		r.askPart(seat, top.Point(), top.Position-next.Position+1, makers)
+	}
+}
+
+func (r *Replica) askPart(seat Seat, top Point, count uint64, makers Seats) {
+	w := &r.late
+	w.question = Fetch{top.Position, top.Hash, count, ^makers}
+	w.rest = retry/2*ticks(max(w.tried.Count(), 1)) + 2*r.peers[seat].delay
+	r.send(1<<seat, new(w.question))
+}
+
+// stranded reports whether the group seems to wait for an entry whose batch's maker
+// died while sending it. Later entries show that sooner than ticks do.
+func (r *Replica) stranded(l *link, makers, holders Seats) bool {
+	const later = 4
+	return r.best().Position-l.Position >= later && holders.Count() < r.majority() &&
+		makers&r.where(func(_ Seat, p *peer) bool { return p.heard <= l.Position }) != 0
+}
+
+// onPart takes what was asked for as if it had come from its makers. It refuses nothing.
+func (r *Replica) onPart(reply *Fetched) {
+	if reply.Fetch == r.late.question {
+		r.late.rest = 0
+	}
+	for i := range reply.Records {
+		record := &reply.Records[i]
+		r.learn(&record.Entry)
+		for j := range record.Bodies {
+			r.onBatch(&record.Bodies[j], false)
+		}
+	}
+}
+
+func (r *Replica) tickLate() {
+	w, best, leader := &r.late, r.best().Point(), r.promised().Seat%MaxSeats
+	w.rest.down(oneSecond)
+	if w.waited.up(); best == r.log.tip().Point() {
+		w.waited, w.tried = 0, 0
+	}
+
+	// If the link from the leader has stalled, the others' words show it long
+	// before their statuses do, and any of them can stand in for the leader.
+	stalled, from := w.rumour.above(best) && r.peers[leader].silence > 1, leader
+	w.rumour = best
+	for seat := range r.others(r.live() &^ (1 << leader)) {
+		if head := r.peers[seat].word.Head; head.above(w.rumour) {
+			w.rumour, from = head, seat
+		}
+	}
+	if count := w.rumour.Position - best.Position; stalled && from != leader && w.rest == 0 && !r.refilling() &&
+		r.delay() <= clearLink && w.rumour.Ballot == best.Ballot && count <= fetchCount {
+		r.askPart(from, w.rumour, count, r.silent().With(leader))
+	}
+}
