@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"strconv"
 	"sync"
 	"syscall"
@@ -24,7 +25,8 @@ import (
 
 // Options describe a group.
 type Options struct {
-	// Binary is the keelhaul program. If it is empty, Start builds one.
+	// Binary is the keelhaul program. If it is empty, Start builds one,
+	// with the race detector if this program has it.
 	Binary   string
 	Replicas int
 	// GiveUpAfter is passed to serve, unless it is zero.
@@ -79,7 +81,8 @@ func Start(options Options) (_ *Group, err error) {
 	}
 	if options.Binary == "" {
 		g.options.Binary = filepath.Join(g.dir, "keelhaul")
-		if err := command("go", "build", "-o", g.options.Binary, "github.com/keelhaul/keelhaul/cmd/keelhaul"); err != nil {
+		own, _ := debug.ReadBuildInfo()
+		if err := command("go", "build", fmt.Sprint("-race=", raced(own)), "-o", g.options.Binary, "github.com/keelhaul/keelhaul/cmd/keelhaul"); err != nil {
 			return nil, err
 		}
 	}

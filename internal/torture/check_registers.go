@@ -140,32 +140,3 @@ func checkGenuine(r *Record, v *Verdict) {
 		v.fail("%d preloaded records hold what nobody wrote", r.Audit.Wrong)
 	}
 }
-
-// checkWatches takes each watch to be a client of its own. A watch that was
-// not ended by the group must have seen every write of the run after its start.
-func checkWatches(r *Record, v *Verdict) {
-	writes := r.where((*Op).wrote)
-	epochOf := map[string]uint64{}
-	for _, write := range writes {
-		epochOf[write.Value] = write.Epoch
-	}
-	for _, ops := range grouped(r.where(func(o *Op) bool { return o.answered() && (o.Kind == Watch || o.Kind == Event) }), byClient) {
-		watch, last, seen := ops[0], ops[0].Index, map[string]bool{}
-		for _, event := range ops[1:] {
-			v.Checked++
-			if event.Version <= last || seen[event.Got] {
-				v.fail("%v is repeated or out of order, after index %d", event, last)
-			}
-			if epoch, known := epochOf[event.Got]; known && epoch != watch.Epoch {
-				v.fail("%v ran on into epoch %d without ending", watch, epoch)
-			}
-			last, seen[event.Got] = max(last, event.Version), true
-		}
-		ended := watch.Error != ""
-		for _, write := range writes {
-			if write.Index > watch.Index && (write.Index <= last || !ended) && !seen[write.Value] {
-				v.fail("%s never delivered %v", watch.Client, write)
-			}
-		}
-	}
-}

@@ -104,7 +104,7 @@ func checkBounded(r *Record, v *Verdict) {
 			continue
 		}
 		v.Checked++
-		if s.Memory > memory {
+		if s.Memory > memory && !r.Raced { // the detector takes several times what it watches
 			v.fail("r%d used %d MiB of memory at %v; the bound is %d MiB", s.Seat+1, s.Memory>>20, s.At, memory>>20)
 		}
 		if s.Disk > disk {

@@ -210,7 +210,7 @@ func (a *actor) follow(ctx context.Context) {
 		a.keep(event)
 		a.watched.Store(event.Version)
 	})
-	if ctx.Err() == nil {
+	if start.Until = a.now(); ctx.Err() == nil {
 		start.Error = fmt.Sprint("ended: ", err)
 	}
 	a.keep(start)

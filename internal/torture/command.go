@@ -26,6 +26,9 @@ Several scenarios run in turn on one group. NAME:COUNT gives one its own --count
 With --endpoints, record and judge a group that runs elsewhere. Apply its faults
 yourself, and undo them within --duration. Endpoints must list every replica.
 
+Built with the race detector (go run -race), it builds the server with it too, and
+fails on any report.
+
 Scenarios:
 `
 	for _, s := range scenarios {

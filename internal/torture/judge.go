@@ -70,6 +70,7 @@ var checks = []struct {
 	{"leases", "a lease lasts its TTL, and ends if it is not renewed", checkLeases},
 	{"locks", "a lock has one holder, and its fencing tokens rise", checkLocks},
 	{"watches", "a watch delivers every change once and in order", checkWatches},
+	{"watch-lag", "a watch is at most 5 s behind, from 30 s after the last fault", checkWatchLag},
 	{"answers", "every replica answers within 30 s of the last fault", checkAnswers},
 	{"converges", "all replicas serve one state within 30 s of the last fault", checkConverges},
 	{"bounded", "memory and disk stay within their bounds", checkBounded},

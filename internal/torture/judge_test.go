@@ -158,6 +158,18 @@ func TestDoctoredRecords(t *testing.T) {
 			s.add("f", 62*second, Op{Kind: Put, Key: "x", Value: "f", Stamp: Stamp{2, 1000}})
 			s.add("event f", 63*second, Op{Client: "watch", Kind: Event, Key: "x", Got: "f", Version: 1000, Stamp: Stamp{2, 1000}})
 		}, []string{"watches"}},
+		{"a watch is slow while the group recovers", func(s *story) { s.op("event e").Call, s.op("event e").Return = 41*second, 41*second }, nil},
+		{"a watch is still behind 30 s after the faults", func(s *story) { s.op("event e").Call, s.op("event e").Return = 43*second, 43*second }, []string{"watch-lag"}},
+		{"a watch lags long before any fault", func(s *story) {
+			for _, name := range []string{"event a", "event b"} {
+				s.op(name).Call += 5 * second
+				s.op(name).Return += 5 * second
+			}
+		}, []string{"watch-lag"}},
+		{"a watch falls behind for a minute, and is then ended", func(s *story) {
+			s.drop("event e")
+			s.op("watch").Until, s.op("watch").Error = 75*second, "ended: compacted"
+		}, []string{"watch-lag"}},
 		{"a replica never answers", func(s *story) { s.op("e").Replica = 1 }, []string{"answers"}},
 		{"a replica relapses", func(s *story) { s.sample(0, 45*second).State = "repairing" }, []string{"converges"}},
 		{"digests differ for a while", func(s *story) { s.sample(0, 45*second).Digest = "other" }, []string{"converges"}},

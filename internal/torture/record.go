@@ -31,6 +31,8 @@ type Record struct {
 	FirstEpoch uint64
 	// StateBytes is the largest size that the group reported for its state.
 	StateBytes int64
+	// Raced is set if the replicas ran under the race detector.
+	Raced bool
 	// LoadEnd is when the load stopped and the final reads began.
 	LoadEnd time.Duration
 
@@ -76,7 +78,7 @@ const (
 	Probe Kind = "probe"
 	// Lock answers with a fencing token in Number, and is held until Until.
 	Lock Kind = "lock"
-	// Watch starts a watch after its stamp, and Event is one change that it delivered.
+	// Watch starts a watch after its stamp, which lasts until Until. Event is one change that it delivered.
 	Watch Kind = "watch"
 	Event Kind = "event"
 )

@@ -128,6 +128,7 @@ func (r *run) perform(scenario scenario, ballast *ballast) error {
 		r.record.Group = r.group.ID
 	}
 	exits := r.exits()
+	r.record.Raced = r.group != nil && r.group.Raced()
 	if err := r.prepare(ballast); err != nil {
 		return err
 	}
@@ -138,6 +139,11 @@ func (r *run) perform(scenario scenario, ballast *ballast) error {
 	ballast.loaded = audit.Missing+audit.Wrong+audit.Unread == 0
 	if exits = r.exits() - exits; exits > 0 {
 		r.record.Notes = append(r.record.Notes, fmt.Sprintf("%d times a whole replica ended by itself, and was started again as a service manager would", exits))
+	}
+	if r.record.Raced {
+		races, err := r.group.Races()
+		r.must(err)
+		r.find("no-races", "the race detector reports nothing", len(races) == 0, "see the logs of %s", names(races))
 	}
 	if r.misses > 0 {
 		r.record.Notes = append(r.record.Notes, fmt.Sprintf("%d injections found nothing to damage", r.misses))
