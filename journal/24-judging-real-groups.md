@@ -72,6 +72,12 @@ With 5 replicas and 83 MiB, on a busy machine, no run gave a wrong answer or los
   a whole TTL again. We documented that and excused it in the check (fdb89d6). The strict check is back, and
   [a lease's time now survives a restart](36-lease-time-through-restarts.md).
 
+## Timing the watches
+
+A watch that [lagged by a minute](70-a-watch-that-fell-behind.md) passed, because it then ended with an error, and an
+ended watch owed nothing. Now each acknowledged write is timed until the watch delivers it *or ends*. It gets 5 s, or
+until 30 s after the last fault if that is later. So within a long storm a watch's lag is still not judged.
+
 ## Known gaps
 
 - A seed fixes the faults, not the timing, nor what lies at an address. A failure leaves its record, not a replay.

@@ -19,6 +19,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/supervisor"
 )
 
+// memoryFactor is 1 except under the race detector.
+var memoryFactor uint64 = 1
+
 type serveFlags struct{ config, dataDir, mark, giveUpAfter string }
 
 func serveCommand() *cobra.Command {
@@ -56,7 +59,7 @@ func (f serveFlags) work(ctx context.Context, progress func(uint64)) error {
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)).With("replica", c.Name))
 	return supervisor.Exclusively(ctx, c.DataDir, c.Listen.All(), func(ctx context.Context) error {
 		heap.UseHugePages(server.UsualHeap)
-		err := server.Run(ctx, c, progress)
+		err := server.Run(ctx, c, func(needs uint64) { progress(memoryFactor * needs) })
 		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EADDRINUSE) {
 			return supervisor.Refuse(err)
 		}
