@@ -37,8 +37,10 @@ const (
 	// grace is how long a reset waits for absent replicas.
 	grace = 10 * oneSecond
 	// forever is how long a reset waits for replicas that are still checking,
-	// and where every count saturates.
+	// and where counts saturate.
 	forever = 120 * oneSecond
+	// never is where the time in doubt saturates instead, after three years.
+	never = ^ticks(0)
 )
 
 // up counts one tick, and saturates.
@@ -54,7 +56,7 @@ type Config struct {
 	// Random is the source of nonces.
 	Random func() uint64
 	// GiveUpAfter is how long doubt may last before it ends in a reset. Zero
-	// waits for ever; otherwise it is at most two minutes.
+	// waits for ever.
 	GiveUpAfter time.Duration
 	Limits
 }

@@ -163,7 +163,7 @@ func (r *Replica) tickGrounds() {
 		g.witnesses, g.steady = witnesses, 0
 	}
 	g.steady.up()
-	g.held.up()
+	g.held = min(g.held, never-1) + 1
 	g.lossless = verdict == Alarmed && electable(group, true)
 	g.ripe = g.steady > max(oldest+1, retry) && g.held > r.wait(verdict)
 }
@@ -172,9 +172,9 @@ func (r *Replica) tickGrounds() {
 func (r *Replica) wait(verdict Verdict) ticks {
 	switch {
 	case verdict == Doubt && r.config.GiveUpAfter == 0:
-		return forever
+		return never
 	case verdict == Doubt:
-		return ticks(min(int64(r.config.GiveUpAfter/TickInterval), int64(forever-1)))
+		return ticks(min(int64(r.config.GiveUpAfter/TickInterval), int64(never-1)))
 	case r.present() == r.all() || r.grounds.lossless:
 		return 0
 	}

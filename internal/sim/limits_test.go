@@ -81,6 +81,19 @@ func TestGivingUpEndsDoubtInAnAnnouncedEpoch(t *testing.T) {
 	})
 }
 
+func TestGivingUpWaitsForAsLongAsItWasTold(t *testing.T) {
+	tell(t, Options{Replicas: 9, GiveUpAfter: 130 * time.Second}, func(g *stage) {
+		g.AllowResets()
+		put, _, _ := g.WriteOnFive(g.wipe)
+		g.Run(128 * time.Second)
+		g.Demand(g.resets() == 0, "they gave up a write too soon")
+		g.ConvergesWithin(bound)
+		g.Lost(g.ResetOnce(), put)
+		g.Heal()
+		g.ConvergesWithin(5 * time.Second)
+	})
+}
+
 func TestDataAndMarkThatGoBackTogetherAreFoundOutOnlyByProof(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		g.AllowResets()
