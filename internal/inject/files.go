@@ -16,25 +16,20 @@ type file struct {
 	size int64
 }
 
-// roots returns the places that the job is aimed at, by their names in a saved copy.
-func (j *job) roots() map[string]string {
-	switch j.In {
-	case "":
-		return map[string]string{Data: j.DataDir, Mark: j.Mark}
-	case Mark:
-		return map[string]string{Mark: j.Mark}
+// roots yields the places that the job is aimed at, by their names in a saved copy.
+func (j *job) roots(yield func(name, path string) bool) {
+	if j.In != Mark && !yield(Data, j.DataDir) {
+		return
 	}
-	return map[string]string{Data: j.DataDir}
+	if j.In == Mark || j.In == "" {
+		yield(Mark, j.Mark)
+	}
 }
 
 // files returns the files with something in them that the job is aimed at.
 func (j *job) files() []file {
 	var files []file
-	for _, name := range []string{Data, Mark} {
-		root, aimed := j.roots()[name]
-		if !aimed {
-			continue
-		}
+	for name, root := range j.roots {
 		// A running replica deletes files, so errors here only shorten the list.
 		_ = filepath.WalkDir(root, func(path string, _ fs.DirEntry, _ error) error {
 			info, err := os.Stat(path)
@@ -147,13 +142,11 @@ func destroy(j *job) error {
 }
 
 func wipe(j *job) error {
-	for _, name := range []string{Data, Mark} {
-		if root, aimed := j.roots()[name]; aimed {
-			j.say("%s: gone", root)
-			// A running replica may be making new files already.
-			if err := os.RemoveAll(root); err != nil && !errors.Is(err, syscall.ENOTEMPTY) {
-				return err
-			}
+	for _, root := range j.roots {
+		j.say("%s: gone", root)
+		// A running replica may be making new files already.
+		if err := os.RemoveAll(root); err != nil && !errors.Is(err, syscall.ENOTEMPTY) {
+			return err
 		}
 	}
 	return nil
@@ -180,11 +173,9 @@ func (j *job) transfer(move func(own, saved string) error) error {
 	if j.Copy == "" {
 		return errors.New("name the directory that holds the copy")
 	}
-	for _, name := range []string{Data, Mark} {
-		if root, aimed := j.roots()[name]; aimed {
-			if err := move(root, filepath.Join(j.Copy, name)); err != nil {
-				return err
-			}
+	for name, root := range j.roots {
+		if err := move(root, filepath.Join(j.Copy, name)); err != nil {
+			return err
 		}
 	}
 	return nil
