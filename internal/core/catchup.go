@@ -19,13 +19,15 @@ func (r *Replica) catchUp(ticked bool) {
 	if !r.disk.reported {
 		return
 	}
+	every := uint64(len(g.strays)/manyStrays + 1)
+	due := ticked && r.beat%every == 0
 	if ticked {
 		// What the mark names is wanted even if no peer mentions it.
 		r.learn(&r.disk.mark.Head)
-		// And what was derived from the strays may have rotted.
-		g.changed = g.changed || r.beat%uint64(oneSecond) == 0
+		// And what was derived from the strays may have rotted. That is doubted only when
+		// a review follows at once, since until then this replica would be checking again.
+		g.changed = g.changed || due && r.beat%uint64(oneSecond) < every
 	}
-	due := ticked && r.beat%uint64(len(g.strays)/manyStrays+1) == 0
 	if g.changed && (len(g.strays) <= fewStrays || due || len(g.gaps)+len(g.wants) == 0) {
 		r.review()
 	} else if ticked && len(g.strays) > manyStrays {

@@ -179,3 +179,40 @@ func TestSplitThatNoReplayCuresEndsInOneReset(t *testing.T) {
 		g.Reads(puts...)
 	})
 }
+
+// With the shipped limits a lightly loaded group has up to 65,536 entries past its base.
+func TestHoleAtTheStartOfALongLogEndsInOneReset(t *testing.T) {
+	t.Parallel()
+	const entries = 25_000
+	g := &stage{Group: NewGroup(Options{Seed: 2, Replicas: 9}), t: t}
+	for _, n := range g.nodes {
+		n.config.Core.SaveBytes, n.config.Core.Log = 1<<30, core.DefaultLimits.Log
+		n.kill()
+		n.start()
+	}
+	g.ConvergesWithin(3 * time.Second)
+	lost := g.Put("breaker/7")
+	g.ConvergesWithin(time.Second)
+	g.AllowResets()
+	// Empty entries stand in for some minutes of light load.
+	e, more := g.Mark(g.leader()).Head, []core.Record(nil)
+	for range entries {
+		e.Position, e.Prev, e.Batches = e.Position+1, e.Hash, nil
+		g.notary(e.Certificate.Ballot.Seat).SignEntry(&e)
+		more = append(more, core.Record{Entry: e})
+	}
+	for _, n := range g.nodes {
+		n.kill()
+		n.rewriteDisk(func(mark *core.Mark, records []core.Record) []core.Record {
+			mark.Head = e
+			g.notary(n.seat).SignMark(mark)
+			return append(records, more...)
+		})
+	}
+	for _, n := range g.nodes {
+		g.Rot(n, lost)
+		g.Run(g.between(0, 200*time.Millisecond)) // machines do not boot together
+	}
+	g.ConvergesWithin(5 * time.Second)
+	g.Demand(g.resets() == 1, "%d resets", g.resets())
+}
