@@ -188,8 +188,11 @@ func (r *Replica) onWritten(w *Write) {
 	if w.Mark.Incarnation != d.mark.Incarnation || !r.goodMark(&w.Mark) {
 		return
 	}
-	d.synced, d.saved, d.writing, d.waited = w.Mark.Signature, w.Mark.Saved, Signature{}, 0
-	d.anchor = w.Mark.Anchor
+	d.synced, d.saved, d.anchor, d.waited = w.Mark.Signature, w.Mark.Saved, w.Mark.Anchor, 0
+	// After a stall several are in flight. If each started another, they would stay so many.
+	if d.writing == d.synced {
+		d.writing = Signature{}
+	}
 	r.onStored(w.Records)
 	r.giveWord(&w.Mark)
 }

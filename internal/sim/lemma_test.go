@@ -216,3 +216,43 @@ func TestHoleAtTheStartOfALongLogEndsInOneReset(t *testing.T) {
 	g.ConvergesWithin(5 * time.Second)
 	g.Demand(g.resets() == 1, "%d resets", g.resets())
 }
+
+// A write that is asked for again must not stay in the disk's queue for ever.
+func TestWritesThatPiledUpBehindAStalledDiskDrain(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		n, byHand, stalled := g.Cast()[1], true, true
+		g.Run(100 * time.Millisecond)
+		queued := func() (count int) {
+			for _, mail := range n.mailboxes[replica.Scribe] {
+				if _, ok := mail.(core.Write); ok {
+					count++
+				}
+			}
+			return count
+		}
+		// As in the server, each write takes its time and is reported by itself.
+		var scribe func()
+		scribe = func() {
+			if n.scheduled[replica.Scribe] = byHand; !byHand {
+				return
+			}
+			for box := &n.mailboxes[replica.Scribe]; !stalled && len(*box) > 0; {
+				mail := (*box)[0]
+				*box = (*box)[1:]
+				n.replica.Handle(replica.Scribe, []any{mail}, n.post)
+				if _, ok := mail.(core.Write); ok {
+					break
+				}
+			}
+			g.after(20*time.Millisecond, scribe)
+		}
+		scribe()
+		g.KeepWriting()
+		g.Run(5 * time.Second)
+		stalled = false
+		g.Run(10 * time.Second)
+		count := queued()
+		byHand = false
+		g.Demand(count <= 1, "%d writes are queued, ten seconds after the disk came back", count)
+	})
+}
