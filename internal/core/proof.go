@@ -31,6 +31,10 @@ func (r *Replica) alarmed() bool {
 // weigh learns what it can from a seal, whoever brought it.
 func (r *Replica) weigh(s *Seal) {
 	own := &r.disk.mark.Seal
+	// Those who made this seal may have moved on, and will not help to make it again.
+	if r.insane(s) && !r.insane(own) && !r.belies(own) && r.validSeal(s) {
+		r.amend(func(m *Mark) { m.Seal = *s })
+	}
 	switch l := r.log.at(s.Position); {
 	case !r.disk.recovered() || s.Position == 0:
 	case r.belies(s):

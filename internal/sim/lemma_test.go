@@ -2,6 +2,7 @@ package sim
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -254,5 +255,35 @@ func TestWritesThatPiledUpBehindAStalledDiskDrain(t *testing.T) {
 		count := queued()
 		byHand = false
 		g.Demand(count <= 1, "%d writes are queued, ten seconds after the disk came back", count)
+	})
+}
+
+// Whoever is shown a seal with an insane index must be alarmed too, since it may never make that seal itself.
+func TestInsaneSealAlarmsABareMajority(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Fill()
+		cast := g.Cast()
+		g.AllowResets()
+		g.CutOff(cast[2])
+		g.ForgeState(cast[:2], func(_ int, s *store.Store) {
+			meta, _ := s.Get([]byte("m"))
+			s.Put([]byte("m"), append([]byte{1}, meta[1:]...)) // the epoch
+		})
+		first := cast[0].view().Tip + 1
+		g.network.tamper = func(_, _ *node, message core.Message) core.Message {
+			if pulse, ok := message.(*core.Pulse); ok {
+				late := *pulse
+				late.Seal, late.Confirmations = nil, slices.DeleteFunc(slices.Clone(pulse.Confirmations), func(c core.Confirmation) bool { return c.Position > first })
+				return &late
+			}
+			return message
+		}
+		g.put(cast[0], "a")
+		g.Run(time.Millisecond)
+		g.put(cast[0], "b")
+		g.RunUntil(time.Second, func() bool { return cast[0].view().State == core.StateResetting })
+		g.CutOff(cast[1])
+		g.ConvergesWithin(bound)
+		g.Heal()
 	})
 }
