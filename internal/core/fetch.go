@@ -68,10 +68,11 @@ func (r *Replica) fetch() {
 	ask := func(seats Seats, l *link, wait ticks) {
 		g.last, l.wait = g.missing(l), wait
 		r.send(seats, new(g.last))
-		// On a link with a queue, each that is asked again for being late makes all the
-		// rest later. What has been refused will probably be again. That fills no link, and it
-		// would take the turn of the gaps below for ever.
-		if l.refused == 0 && (delay > clearLink || r.refilling()) {
+		// On a link with a queue, each fetch that is made again for being late makes all
+		// the rest later, so they go one at a time. A checkpoint leaves room for small holes
+		// only. What has been refused fills no link, and must not take the others' turn.
+		small := l.complete() && g.last.Count <= forkCount
+		if l.refused == 0 && (delay > clearLink || r.refilling() && !small) {
 			g.rest = 2 * (retry + delay)
 		}
 	}
@@ -161,7 +162,13 @@ func (r *Replica) onFetched(from Seat, reply *Fetched) {
 	if from == r.self() {
 		r.machine.reading = 0
 	} else if g.changed {
-		g.gaps, g.wants = nil, nil // which gets the strays looked at in this step, however many they are
+		// A review costs as much as the log is long, so the other holes are asked for first.
+		g.gaps = slices.DeleteFunc(g.gaps, func(l *link) bool {
+			return l.complete() && (l.Hash == reply.Hash || g.find(l.Position-1, l.Prev) != nil)
+		})
+		if !slices.ContainsFunc(g.gaps, func(l *link) bool { return l.complete() && l.refused == 0 }) {
+			g.gaps, g.wants = nil, nil // which gets the strays looked at in this step, however many they are
+		}
 	}
 }
 
