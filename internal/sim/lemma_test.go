@@ -185,7 +185,7 @@ func TestSplitThatNoReplayCuresEndsInOneReset(t *testing.T) {
 func TestHoleAtTheStartOfALongLogEndsInOneReset(t *testing.T) {
 	t.Parallel()
 	const entries = 25_000
-	g := &stage{Group: NewGroup(Options{Seed: 2, Replicas: 9}), t: t}
+	g := &stage{Group: NewGroup(Options{Seed: 1, Replicas: 9}), t: t}
 	for _, n := range g.nodes {
 		n.config.Core.SaveBytes, n.config.Core.Log = 1<<30, core.DefaultLimits.Log
 		n.kill()

@@ -92,15 +92,16 @@ func TestLeaderWithFullDiskMakesWay(t *testing.T) {
 func TestServiceOutlivesOddPartitions(t *testing.T) {
 	// Each says whether one replica reaches another. The leader is 0.
 	variants(t, nine, map[string]func(from, to int) bool{
-		"leader is mute":              func(from, _ int) bool { return from != 0 },
-		"leader is deaf":              func(_, to int) bool { return to != 0 },
-		"four are mute":               func(from, _ int) bool { return from > 3 },
-		"four are deaf":               func(_, to int) bool { return to > 3 },
-		"leader reaches three":        func(from, to int) bool { return min(from, to) > 0 || max(from, to) <= 3 },
-		"leader reaches four":         func(from, to int) bool { return min(from, to) > 0 || max(from, to) <= 4 },
-		"a follower joins halves":     func(from, to int) bool { return from == 4 || to == 4 || from < 4 == (to < 4) },
-		"only the leader reaches all": func(from, to int) bool { return from == 0 || to == 0 },
-		"only a follower reaches all": func(from, to int) bool { return from == 4 || to == 4 },
+		"leader is mute":                  func(from, _ int) bool { return from != 0 },
+		"leader is deaf":                  func(_, to int) bool { return to != 0 },
+		"four are mute":                   func(from, _ int) bool { return from > 3 },
+		"four are deaf":                   func(_, to int) bool { return to > 3 },
+		"leader reaches three":            func(from, to int) bool { return min(from, to) > 0 || max(from, to) <= 3 },
+		"leader reaches four":             func(from, to int) bool { return min(from, to) > 0 || max(from, to) <= 4 },
+		"a follower joins halves":         func(from, to int) bool { return from == 4 || to == 4 || from < 4 == (to < 4) },
+		"only the leader reaches all":     func(from, to int) bool { return from == 0 || to == 0 },
+		"only a follower reaches all":     func(from, to int) bool { return from == 4 || to == 4 },
+		"each reaches two on either side": func(from, to int) bool { return (from-to+11)%9 <= 4 },
 	}, func(g *stage, reaches func(from, to int) bool) {
 		put, cast := g.Put("feeder/7"), g.Cast()
 		for i, from := range cast {
