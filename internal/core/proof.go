@@ -32,7 +32,7 @@ func (r *Replica) alarmed() bool {
 func (r *Replica) weigh(s *Seal) {
 	own := &r.disk.mark.Seal
 	// Those who made this seal may have moved on, and will not help to make it again.
-	if r.insane(s) && !r.insane(own) && !r.belies(own) && r.validSeal(s) {
+	if r.insane(s) && !r.belies(own) && !r.insane(own) && r.validSeal(s) {
 		r.amend(func(m *Mark) { m.Seal = *s })
 	}
 	switch l := r.log.at(s.Position); {
