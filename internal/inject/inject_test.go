@@ -217,7 +217,7 @@ func TestForgedPieceBreaksItsCheckpoint(t *testing.T) {
 				_, more = s.Step()
 			}
 		}
-		_, err = s.Load(state.Root(), nil, store.Options{}, new(sync.Mutex))
+		_, err = s.Load(state.Root(), nil, store.Options{}, new(sync.Mutex), func() {})
 		return err == nil
 	}
 	if !held(true) || !held(false) {

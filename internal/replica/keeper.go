@@ -162,20 +162,7 @@ func (k *keeper) load(root sum.Hash, old *store.Store) (*store.Store, error) {
 	if opened == nil {
 		return old, errNoShelf
 	}
-	return opened.Load(cmp.Or(root, store.EmptyRoot()), old, k.config.Store, borrowed{k})
-}
-
-// borrowed is the keeper's lock in the hands of the machine.
-type borrowed struct{ *keeper }
-
-func (b borrowed) Lock() {
-	b.mu.Lock()
-	b.config.Loading(true)
-}
-
-func (b borrowed) Unlock() {
-	b.config.Loading(false)
-	b.mu.Unlock()
+	return opened.Load(cmp.Or(root, store.EmptyRoot()), old, k.config.Store, &k.mu, k.config.Loading)
 }
 
 func (k *keeper) close() {

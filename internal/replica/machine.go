@@ -19,7 +19,7 @@ const scrubSlice = 384 << 10
 
 // lastRoot is the key under which each state keeps the root of the one before.
 // A seal on one root then vouches for all before it, and for what was read there.
-var lastRoot = []byte("p")
+const lastRoot = "p"
 
 // machine applies the log to the store, and reads from it.
 //
@@ -35,6 +35,8 @@ type machine struct {
 	infancy uint16
 	// owed is what the scrubber has yet to read for this tick.
 	owed int
+	// replaying is set if it has been far behind since the last tick.
+	replaying bool
 
 	proposer proposer
 }
@@ -109,7 +111,10 @@ func (m *machine) tick(tick Tick, post func(any)) {
 	m.infancy = max(min(m.infancy, scrubTicks), 1) - 1
 	share := int(min(max(m.store.Size(), 0), 1<<36)/scrubTicks) + m.config.Store.ChunkSize
 	m.scrub(share)
-	m.owed = share
+	// A replay gains on the group only with the time that it has to spare.
+	if m.owed = share; m.replaying {
+		m.owed, m.replaying = share/8+1, false
+	}
 	if votes := m.kv.Tick(tick.Elapsed); votes != nil && m.sound() {
 		post(core.Submit{Ticket: core.Nonce(m.config.Random() | 1), Data: kv.AppendVotes(nil, votes)})
 	}
@@ -123,7 +128,7 @@ func (m *machine) apply(record *core.Apply, keeper *keeper) (results []core.Resu
 	if record.Position != m.Stamp.Position+1 || record.Prev != m.Stamp.Hash || !record.Intact() {
 		return nil
 	}
-	m.store.Put(lastRoot, m.Stamp.Root[:])
+	m.store.Put([]byte(lastRoot), m.Stamp.Root[:])
 	var outcome kv.Outcome
 	if reset := record.Reset; record.Resets() {
 		outcome = m.kv.Reset(kv.Reset{
@@ -152,7 +157,7 @@ func (m *machine) apply(record *core.Apply, keeper *keeper) (results []core.Resu
 	}
 	// A replay changes chunks faster than any disk saves their old versions, which
 	// would break the bound on memory. What the save lacks can be fetched.
-	if record.Replayed && m.store.Burdened() {
+	if m.replaying = record.Replayed; record.Replayed && m.store.Burdened() {
 		keeper.abandon()
 	}
 	if outcome.Changes != nil {

@@ -38,8 +38,8 @@ type Config struct {
 
 	Random      func() uint64
 	GiveUpAfter time.Duration
-	// Loading, if set, is told when it is the machine that reads Checkpoints, and when no longer.
-	Loading func(bool)
+	// Loading, if set, is called as long as the machine gets on with a checkpoint.
+	Loading func()
 	// Settings are what this replica votes for. The group's are in its state.
 	Settings kv.Settings
 
@@ -122,7 +122,7 @@ type Replica struct {
 func New(config *Config) *Replica {
 	config.KV.Seats, config.WAL.Secret, config.Shelf.Seat = config.Seats, config.Secret, int(config.Seat)
 	if config.Loading == nil {
-		config.Loading = func(bool) {}
+		config.Loading = func() {}
 	}
 	return &Replica{
 		core: core.New(core.Config{

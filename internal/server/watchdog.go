@@ -27,8 +27,6 @@ import (
 type watchdog struct {
 	// hunger is the ticks since each actor, the client port and the front were seen at work.
 	hunger [replica.Front + 1]atomic.Int64
-	// loading is set while it is the machine that reads checkpoints.
-	loading atomic.Bool
 }
 
 const (
@@ -55,12 +53,8 @@ func (w *watchdog) content() bool {
 // checkpoint: on a slow disk the worker would be replaced again and again.
 func (w *watchdog) watch(c *replica.Config) *replica.Config {
 	c.Log = disk.Observed(c.Log, func() { w.fed(replica.Scribe) })
-	c.Checkpoints = disk.Observed(c.Checkpoints, func() {
-		if w.fed(replica.Keeper); w.loading.Load() {
-			w.fed(replica.Machine)
-		}
-	})
-	c.Loading = w.loading.Store
+	c.Checkpoints = disk.Observed(c.Checkpoints, func() { w.fed(replica.Keeper) })
+	c.Loading = func() { w.fed(replica.Machine) }
 	return c
 }
 

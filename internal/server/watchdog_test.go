@@ -12,22 +12,24 @@ import (
 
 func TestSlowLoadIsNoHangButAStuckMachineIs(t *testing.T) {
 	var w watchdog
-	file, err := w.watch(&replica.Config{Checkpoints: disk.NewMemory(0)}).Checkpoints.Create("pieces")
+	config := w.watch(&replica.Config{Checkpoints: disk.NewMemory(0)})
+	file, err := config.Checkpoints.Create("pieces")
 	must(t, err)
-	readOn := func() (content bool) {
+	readOn := func(machine func()) (content bool) {
 		for range 3 * starved {
 			for _, actor := range []replica.Address{replica.Core, replica.Scribe, replica.Front, clientPort} {
 				w.fed(actor)
 			}
 			_, _ = file.ReadAt(nil, 0)
+			machine()
 			content = w.content()
 		}
 		return content
 	}
-	if w.loading.Store(true); !readOn() {
+	if !readOn(config.Loading) {
 		t.Error("a load that kept reading was taken for a hang")
 	}
-	if w.loading.Store(false); readOn() {
+	if readOn(func() {}) {
 		t.Error("the scrubber's reads hid a machine that was stuck")
 	}
 }

@@ -104,7 +104,7 @@ func BenchmarkLifeOfACheckpoint(b *testing.B) {
 	load := func(old *store.Store) func() {
 		return func() {
 			var err error
-			state, err = shelves[0].Load(root, old, options, new(sync.Mutex))
+			state, err = shelves[0].Load(root, old, options, new(sync.Mutex), func() {})
 			check(err)
 		}
 	}

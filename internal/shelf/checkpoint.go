@@ -46,8 +46,6 @@ type round struct {
 	chunks  []want // to be saved, or asked for once more
 	shares  shares // not asked for yet
 	unsaved []want // nodes of the snapshot whose children have been visited
-	// unstashed is the chunks that are here, and have yet to be read into memory.
-	unstashed []want
 	// balance has each want added when it is made and taken away when it is
 	// settled, so a round whose lists were damaged ends with no conclusion.
 	balance uint64
@@ -197,19 +195,13 @@ func (s *Shelf) noteLosses() {
 	}
 }
 
-// walk visits a slice's worth of nodes, or gathers some chunks, and reports whether
-// there were any. The checkpoints take turns in order of need: each piece of rot
-// sends them all round again, and the one that is waited for must not queue.
+// walk visits a slice's worth of nodes, and reports whether there were any. The
+// checkpoints take turns in order of need: each piece of rot sends them all round
+// again, and the one that is waited for must not queue.
 func (s *Shelf) walk() bool {
 	for _, root := range s.roots() {
-		c := s.checkpoint(root)
-		switch {
-		case c == nil || s.saving(c) && s.pieces.backlog(2*s.slice):
-		case len(c.todo) > 0:
+		if c := s.checkpoint(root); c != nil && len(c.todo) > 0 && !(s.saving(c) && s.pieces.backlog(2*s.slice)) {
 			s.visitSome(c)
-			return true
-		case len(c.unstashed) > 0:
-			s.gather(c)
 			return true
 		}
 	}
@@ -263,7 +255,6 @@ func (s *Shelf) settle(c *checkpoint, w want) bool {
 }
 
 func (s *Shelf) visitChildren(c *checkpoint, w want, node []byte) {
-	stashes := s.stashes(c)
 	s.pieces.index.warm(store.Fanout, func(i int) sum.Hash { return store.Child(node, i) })
 	for i := range store.Fanout {
 		child := want{hash: store.Child(node, i), number: w.number*store.Fanout + uint32(i), height: w.height - 1}
@@ -275,9 +266,6 @@ func (s *Shelf) visitChildren(c *checkpoint, w want, node []byte) {
 		case child.height > 0:
 			c.todo = append(c.todo, child)
 		case s.settle(c, child):
-			if stashes && s.stash.lacks(child) {
-				c.unstashed = append(c.unstashed, child)
-			}
 		case s.saving(c):
 			c.chunks, c.held = append(c.chunks, child), sum.Hash{}
 		default:
@@ -351,7 +339,7 @@ func (s *Shelf) endRounds() (more bool) {
 			c.explored, s.upkeep.replan = true, true
 		}
 		c.surviving = max(c.surviving, c.bytes)
-		if c.running && len(c.todo)+len(c.nodes)+len(c.chunks)+c.shares.count()+len(c.unstashed) == 0 && !(s.saving(c) && len(c.unsaved) > 0) && !s.repair.asking(c.root, false) &&
+		if c.running && len(c.todo)+len(c.nodes)+len(c.chunks)+c.shares.count() == 0 && !(s.saving(c) && len(c.unsaved) > 0) && !s.repair.asking(c.root, false) &&
 			!slices.ContainsFunc(s.pieces.staged, func(e entry) bool { return e.marks&c.mark != 0 }) {
 			more = s.conclude(c) || more
 		}

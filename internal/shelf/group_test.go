@@ -153,7 +153,7 @@ func (g *group) whole(seat int, root sum.Hash) *store.Store {
 	if err != nil {
 		g.Fatal(err)
 	}
-	loaded, err := s.Load(root, nil, small, new(sync.Mutex))
+	loaded, err := s.Load(root, nil, small, new(sync.Mutex), func() {})
 	if err != nil || loaded.Root() != root {
 		g.Fatalf("seat %d cannot load %v: %v; %s", seat, root, err, g.note)
 	}

@@ -164,43 +164,64 @@ func (p *pieces) warm(entries []entry) {
 	p.index.warm(len(entries), func(i int) sum.Hash { return entries[i].hash })
 }
 
-// read is a store.Source. It reads in the order of the disk, and neighbors together.
-func (p *pieces) read(hashes []sum.Hash, found func(int, []byte)) {
-	wanted := make([]int, len(hashes))
-	for i := range wanted {
-		wanted[i] = i
-	}
-	// The second try finds a piece whose entry was wrong and whose bytes are right.
-	p.readOnce(hashes, p.readOnce(hashes, wanted, found), found)
+// item is an entry, and the place of its hash among those that were asked for.
+type item struct {
+	entry
+	segment uint32
+	i       int
 }
 
-func (p *pieces) readOnce(hashes []sum.Hash, wanted []int, found func(int, []byte)) (failed []int) {
-	type item struct {
-		entry
-		segment uint32
-		i       int
-	}
-	items := make([]item, 0, len(wanted))
-	p.index.warm(len(wanted), func(i int) sum.Hash { return hashes[wanted[i]] })
-	for _, i := range wanted {
-		if e, segment := p.locate(hashes[i]); e != nil {
-			items = append(items, item{*e, segment, i})
+// items looks up some of the hashes, or all if it is given no places.
+func (p *pieces) items(hashes []sum.Hash, places []int) []item {
+	const abreast = 64
+	if places == nil {
+		places = make([]int, len(hashes))
+		for i := range places {
+			places[i] = i
 		}
 	}
+	items := make([]item, 0, len(places))
+	for some := range slices.Chunk(places, abreast) {
+		p.index.warm(len(some), func(i int) sum.Hash { return hashes[some[i]] })
+		for _, i := range some {
+			if e, segment := p.locate(hashes[i]); e != nil {
+				items = append(items, item{*e, segment, i})
+			}
+		}
+	}
+	return items
+}
+
+// inRuns puts items in the order of the disk, and neighbors together.
+func inRuns(items []item, gap int64) (runs [][]item) {
 	slices.SortFunc(items, func(a, b item) int {
 		return cmp.Compare(uint64(a.segment)<<32|uint64(a.offset), uint64(b.segment)<<32|uint64(b.offset))
 	})
-	var runs [][]item
 	for len(items) > 0 {
 		first, n := items[0], 1
 		for n < len(items) && items[n].segment == first.segment &&
-			int64(items[n].offset) <= items[n-1].end()+maxGap && items[n].end() <= int64(first.offset)+maxRun {
+			int64(items[n].offset) <= items[n-1].end()+gap && items[n].end() <= int64(first.offset)+maxRun {
 			n++
 		}
-		if g := p.segment(first.segment); g != nil {
-			disk.Expect(g.file, int64(first.offset), int(items[n-1].end())-int(first.offset))
-		}
 		runs, items = append(runs, items[:n]), items[n:]
+	}
+	return runs
+}
+
+// read is a store.Source.
+func (p *pieces) read(hashes []sum.Hash, found func(int, []byte)) {
+	// The second try finds a piece whose entry was wrong and whose bytes are right.
+	if failed := p.readOnce(p.items(hashes, nil), found); len(failed) > 0 {
+		p.readOnce(p.items(hashes, failed), found)
+	}
+}
+
+func (p *pieces) readOnce(items []item, found func(int, []byte)) (failed []int) {
+	runs := inRuns(items, maxGap)
+	for _, run := range runs {
+		if g := p.segment(run[0].segment); g != nil {
+			disk.Expect(g.file, int64(run[0].offset), int(run[len(run)-1].end())-int(run[0].offset))
+		}
 	}
 	var suspects []item
 	for _, run := range runs {
@@ -232,11 +253,10 @@ func (p *pieces) bytes(number, from uint32, to int64, medium bool) []byte {
 	if g == nil {
 		return p.buffer[min(int(from), len(p.buffer)):]
 	}
-	size := int(max(0, min(to, g.size)-int64(from)))
 	if medium {
-		disk.Uncache(g.file, int64(from), int64(size))
+		disk.Uncache(g.file, int64(from), to-int64(from))
 	}
-	return disk.ReadBulk(g.file, &p.scratch, int64(from), size)
+	return g.bytes(&p.scratch, from, to)
 }
 
 // condemn deals with entries that failed a check. If they are as the table has

@@ -159,6 +159,7 @@ func (s *Shelf) take(from int, m message) {
 	} else {
 		r.refusing &^= 1 << from
 	}
+	s.pieces.index.warm(len(a.wants), func(i int) sum.Hash { return a.wants[i].hash })
 	for _, piece := range m.pieces {
 		hash := sum.Of(piece)
 		if j := slices.IndexFunc(a.wants, func(w want) bool { return w.hash == hash }); j >= 0 && s.pieces.find(hash) == nil {

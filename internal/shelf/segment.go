@@ -48,6 +48,8 @@ type segment struct {
 	copying bool // some of its pieces have moved, and are not yet durable there
 	// unscanned is set while it is taken for garbage on the evidence of samples.
 	unscanned bool
+	// vouched is set if a Load has just read all of it that is in use.
+	vouched bool
 }
 
 type entry struct {
@@ -216,6 +218,11 @@ func (g *segment) scan(buffer *[]byte) {
 	if len(entries) > 0 && g.file.Sync() == nil && cut {
 		g.writeTable()
 	}
+}
+
+// bytes returns what it can of a part of the file, in the scratch buffer.
+func (g *segment) bytes(scratch *[]byte, from uint32, to int64) []byte {
+	return disk.ReadBulk(g.file, scratch, int64(from), int(max(0, min(to, g.size)-int64(from))))
 }
 
 func (g *segment) readAt(data []byte, offset int64) bool {

@@ -12,12 +12,10 @@
 package shelf
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/store"
@@ -46,10 +44,10 @@ type Options struct {
 	// SliceSize is about how many bytes are written between syncs, and scrubbed
 	// in a tick; 1 MiB by default. Files and messages are sized in proportion.
 	SliceSize int
-	// Workers is how many more goroutines may search damaged files at Open.
+	// Workers is how many more goroutines may search damaged files at Open, and read for Load.
 	Workers uint8
 	// Stash, if set, is the options of a store that is yet to be loaded. What is
-	// wanted is then moved into memory while it is repaired.
+	// fetched then goes into memory as well.
 	Stash *store.Options
 }
 
@@ -286,82 +284,6 @@ func (s *Shelf) Report() (r Report) {
 		}
 	}
 	return r
-}
-
-// Load builds the store that has this root; see store.Load for what becomes of
-// old, and for what is returned on failure. A piece that turns out to be rotten
-// makes the root not held. The Save in progress is given up if there is an old
-// store, whose memory it may be reading.
-//
-// A load takes seconds, so it may run beside the shelf's other calls. It holds
-// their lock only while it reads.
-func (s *Shelf) Load(root sum.Hash, old *store.Store, options store.Options, lock sync.Locker) (*store.Store, error) {
-	locked := func(do func()) {
-		lock.Lock()
-		defer lock.Unlock()
-		do()
-	}
-	locked(func() {
-		if old != nil {
-			s.AbandonSave()
-		}
-		// A disk that is nearly new loads the empty state before it learns how far
-		// behind it is, and the stash is for the load after that.
-		if root == store.EmptyRoot() {
-			return
-		}
-		if stashed := s.stash.take(); stashed != nil {
-			if old != nil {
-				old.Close()
-			}
-			old = stashed
-		}
-	})
-	var batch batch
-	loaded, err := store.Load(options, root, old, func(hashes []sum.Hash, found func(int, []byte)) {
-		for done := 0; done < len(hashes); done += batch.covers {
-			locked(func() { s.readBatch(hashes[done:], &batch) })
-			for _, piece := range batch.pieces {
-				found(done+piece.i, batch.data[piece.from:piece.to])
-			}
-		}
-	})
-	locked(func() {
-		if errors.Is(err, store.ErrIncomplete) {
-			s.doubt(root)
-		}
-		// If the shelf fell over, the disk is not to blame, and the old store may be.
-		err = cmp.Or(s.err, err)
-	})
-	return loaded, err
-}
-
-// batch is copies of the pieces that are here, of the first so many that were asked for.
-type batch struct {
-	covers int
-	pieces []struct{ i, from, to int }
-	data   []byte
-}
-
-func (s *Shelf) readBatch(hashes []sum.Hash, b *batch) {
-	b.covers, b.pieces, b.data = len(hashes), b.pieces[:0], b.data[:0]
-	if s.err != nil {
-		return
-	}
-	defer s.catch()
-	s.upkeep.loading = watchTicks
-	n, size, most := 0, 0, min(len(hashes), 4<<10)
-	s.pieces.index.warm(most, func(i int) sum.Hash { return hashes[i] })
-	for ; n < most && size <= segmentSlices*s.slice; n++ {
-		if e := s.pieces.find(hashes[n]); e != nil {
-			size += e.size()
-		}
-	}
-	b.covers = max(n, 1)
-	s.source(hashes[:b.covers], func(i int, piece []byte) {
-		b.pieces = append(b.pieces, struct{ i, from, to int }{i, len(b.data), len(b.data) + len(piece)})
-		b.data = append(b.data, piece...)
-	})
 }
 
 // Salvage makes a whole checkpoint out of what is here of another, with the

@@ -359,7 +359,7 @@ func TestFetchedChunksSpareTheLoadItsReading(t *testing.T) {
 	for _, hash := range g.pieces(0, 0) {
 		g.rot(0, hash)
 	}
-	if loaded, err := g.shelves[0].Load(root, nil, small, new(sync.Mutex)); err != nil || loaded.Root() != root {
+	if loaded, err := g.shelves[0].Load(root, nil, small, new(sync.Mutex), func() {}); err != nil || loaded.Root() != root {
 		t.Fatal(err)
 	}
 }
@@ -368,13 +368,13 @@ func TestLoadOfTheEmptyStateLeavesTheStash(t *testing.T) {
 	g := newGroup(t, 2, 0)
 	root, s := g.save(1), g.shelves[0]
 	s.stash.options = &small
-	empty, _ := s.Load(store.EmptyRoot(), nil, small, new(sync.Mutex))
+	empty, _ := s.Load(store.EmptyRoot(), nil, small, new(sync.Mutex), func() {})
 	s.Want(roots(root))
 	g.untilHeld(root, 1000, 0)
 	for _, hash := range g.pieces(0, 0) {
 		g.rot(0, hash)
 	}
-	if loaded, err := s.Load(root, empty, small, new(sync.Mutex)); err != nil || loaded.Root() != root {
+	if loaded, err := s.Load(root, empty, small, new(sync.Mutex), func() {}); err != nil || loaded.Root() != root {
 		t.Fatal(err)
 	}
 }
@@ -490,14 +490,14 @@ func TestLoadMeetsRotAndIsTriedAgain(t *testing.T) {
 	root, s := g.save(0, 1), g.shelves[0]
 	chunks := g.pieces(0, 0)
 	g.rot(0, chunks[5])
-	partial, err := s.Load(root, nil, small, new(sync.Mutex))
+	partial, err := s.Load(root, nil, small, new(sync.Mutex), func() {})
 	if !errors.Is(err, store.ErrIncomplete) || g.holds(0, root) || partial.Err() == nil {
 		t.Fatalf("Load: %v", err)
 	}
 	s.Want(roots(root))
 	g.untilHeld(root, 5, 0)
 	g.rot(0, chunks[6]) // is in memory by now
-	if loaded, err := s.Load(root, partial, small, new(sync.Mutex)); err != nil || loaded.Root() != root {
+	if loaded, err := s.Load(root, partial, small, new(sync.Mutex), func() {}); err != nil || loaded.Root() != root {
 		t.Fatal(err)
 	}
 }
@@ -532,7 +532,7 @@ func FuzzOpen(f *testing.F) {
 		dir.Replace(segmentName(1), data)
 		s, _ := Open(dir, Options{})
 		for _, root := range s.Report().Held {
-			if loaded, err := s.Load(root, nil, small, new(sync.Mutex)); err == nil && loaded.Root() != root {
+			if loaded, err := s.Load(root, nil, small, new(sync.Mutex), func() {}); err == nil && loaded.Root() != root {
 				t.Fatal("loaded another root")
 			}
 		}

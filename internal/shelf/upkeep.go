@@ -59,9 +59,12 @@ func (s *Shelf) tickUpkeep() {
 	// Damage seldom comes alone.
 	if p.damaged {
 		p.damaged, u.hurry = false, len(p.segments)+1
+		for _, g := range p.segments {
+			g.vouched = false
+		}
 	}
 	u.credit = 1
-	u.loading = max(min(u.loading, watchTicks), 1) - 1
+	u.loading = max(min(u.loading, loadTicks), 1) - 1
 	if u.hurry = min(u.hurry, len(p.segments)+1); u.hurry > 0 && !s.repair.inBulk() && u.loading == 0 {
 		u.credit = hurrySlices
 	}
@@ -80,6 +83,10 @@ func (s *Shelf) scrub() bool {
 		if g.number != u.cursor.segment {
 			u.cursor = place{segment: g.number}
 		}
+		if g.vouched && u.hurry > 0 {
+			g.vouched, u.cursor, u.hurry = false, place{segment: g.number + 1}, u.hurry-1
+			continue
+		}
 		medium := u.hurry == 0 && (g.number+u.passes)%mediumPasses == 0
 		end, suspects := p.verify(g, int(u.cursor.entry), s.slice, medium)
 		if u.cursor.entry = uint32(end - len(suspects)); end >= len(g.entries) {
@@ -91,6 +98,16 @@ func (s *Shelf) scrub() bool {
 		}
 	}
 	return u.credit > 0 && len(p.segments) > 0
+}
+
+// vouch spares the scrubber's hurry the files in which only this checkpoint, which
+// was just read, has a use. When all replicas restart, that is most of their reading.
+func (s *Shelf) vouch(root sum.Hash) {
+	if c := s.checkpoint(root); c != nil && c.whole() && s.counters.PiecesLost == 0 {
+		for _, g := range s.pieces.segments {
+			g.vouched = !slices.ContainsFunc(g.entries, func(e entry) bool { return e.marks != 0 && e.marks&c.mark == 0 })
+		}
+	}
 }
 
 // verify checks the pieces in about size bytes of a segment, and the index's
