@@ -167,8 +167,7 @@ func (r *Replica) write(ticked bool) {
 	if !due || !r.config.Notary.owns(&d.mark) {
 		return
 	}
-	if w := r.word(r.self()); w != nil && w.Incarnation == d.mark.Incarnation &&
-		(w.Promise.above(r.promised()) || w.Head.above(d.mark.Head.Point())) {
+	if r.outdated(&d.mark) {
 		r.restart("the mark in memory is older than the one on disk")
 		return
 	}
@@ -183,9 +182,15 @@ func (r *Replica) write(ticked bool) {
 	r.emit(write)
 }
 
+// outdated reports whether a mark says less than this replica's word has.
+func (r *Replica) outdated(m *Mark) bool {
+	w := r.word(r.self())
+	return w != nil && w.Incarnation == m.Incarnation && (w.Promise.above(m.Promise.Ballot) || w.Head.above(m.Head.Point()))
+}
+
 func (r *Replica) onWritten(w *Write) {
 	d := &r.disk
-	if w.Mark.Incarnation != d.mark.Incarnation || !r.goodMark(&w.Mark) {
+	if w.Mark.Incarnation != d.mark.Incarnation || !r.goodMark(&w.Mark) || r.outdated(&w.Mark) {
 		return
 	}
 	d.synced, d.saved, d.anchor, d.waited = w.Mark.Signature, w.Mark.Saved, w.Mark.Anchor, 0

@@ -287,3 +287,27 @@ func TestInsaneSealAlarmsABareMajority(t *testing.T) {
 		g.Heal()
 	})
 }
+
+// Corruption may put back any old signed value, and that goes for the mark in the scribe's report.
+func TestOldMarkInTheScribesReportLowersNoWord(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		n := g.Cast()[1]
+		g.Put("a")
+		g.ConvergesWithin(time.Second)
+		old := *g.Mark(n)
+		g.Put("b")
+		g.Run(200 * time.Millisecond)
+		acknowledged := g.Mark(n).Head.Point()
+		g.onMail = func(from *node, mail any) {
+			if send, ok := mail.(core.Send); ok && from == n {
+				if pulse, ok := send.Message.(*core.Pulse); ok && pulse.Word.Counts && pulse.Word.Head.Compare(acknowledged) < 0 {
+					g.fail("%v counts with the head %v, having acknowledged %v", n, pulse.Word.Head, acknowledged)
+				}
+			}
+		}
+		for range 5 {
+			n.deliver(replica.Core, core.Written{Write: core.Write{Mark: old}})
+			g.Run(110 * time.Millisecond)
+		}
+	})
+}
