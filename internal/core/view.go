@@ -39,8 +39,8 @@ type View struct {
 	Absent, Willing Seats
 	// Stalled is the seats that say that their disks take no writes.
 	Stalled Seats
-	// Ahead is a majority that has applied much more than this replica, if there
-	// is one. Any of them would answer a request sooner.
+	// Ahead would each answer a request sooner than this replica: a majority that
+	// has applied much more, or those that hear a leader whom it does not.
 	Ahead Seats
 	// Pending is how many of its batches have not been applied.
 	Pending int
@@ -85,6 +85,10 @@ func (r *Replica) View() View {
 	})
 	if ahead.Count() >= r.majority() {
 		v.Ahead = ahead
+	}
+	// After so long, those who had lost the leader too would have said so.
+	if r.office.vacant > patience {
+		v.Ahead = r.live() & r.where(func(_ Seat, p *peer) bool { return !p.status.Leaderless && p.status.Promised == r.promised() })
 	}
 	if r.leaderHeard() && (r.committed().Ballot == r.promised() || r.seals.ahead.Ballot == r.promised()) {
 		v.Leader = r.promised()

@@ -175,3 +175,16 @@ func TestFourFollowersDieWhileOneSendsABatch(t *testing.T) {
 		}
 	})
 }
+
+// Such a replica's own batches never reach the leader, so its front must pass them on.
+func TestReplicaOutOfTheLeadersReachNamesThoseWithin(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		cast := g.Cast()
+		g.network.cut[cast[0].seat] = seatsOf(cast[7:]...)
+		g.Run(500 * time.Millisecond)
+		g.Demand(cast[8].view().Ahead == seatsOf(cast[1:7]...), "%v names %v", cast[8], cast[8].view().Ahead)
+		g.Heal()
+		g.Run(100 * time.Millisecond)
+		g.Demand(cast[8].view().Ahead == 0, "%v still names %v", cast[8], cast[8].view().Ahead)
+	})
+}
