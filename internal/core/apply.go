@@ -158,7 +158,7 @@ func (r *Replica) anchored() bool {
 // replaying nor fetching gives it the group's state.
 func (r *Replica) astray() bool {
 	base := r.log.tip().Base
-	return r.machine.reloads > 1 || !r.holds(base) && r.stuck(base).Root == base.Root
+	return r.machine.reloads > 1 || !r.holds(base) && r.stuck(base)
 }
 
 func (r *Replica) tickMachine() {

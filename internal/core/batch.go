@@ -126,7 +126,7 @@ func (r *Replica) order(e *Entry) (bodies []Batch) {
 			}
 			batch := inbox[next].Batch
 			if inbox[next].handed {
-				r.send(r.all()&^(1<<seat), &batch)
+				r.send(r.all().without(seat), &batch)
 			}
 			bodies, e.Batches = append(bodies, batch), append(e.Batches, batch.BatchName)
 			e.Lanes[seat]++

@@ -206,7 +206,7 @@ func (r *Replica) survey() {
 	for i, l := range slices.Backward(g.strays) {
 		need := &needs[i]
 		if need.floor == 0 && l.Point().above(tip) {
-			tops, need.floor = append(tops, l), r.shelf.pursuit.floor(&l.Entry)
+			tops, need.floor = append(tops, l), r.pursuit.floor(&l.Entry)
 		}
 		if need.floor == 0 {
 			continue

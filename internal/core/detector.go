@@ -20,10 +20,6 @@ type peer struct {
 	owed bool
 	// told is how many of the fresh confirmations it has been sent.
 	told uint64
-	// carries and gathered are from its last pulse, and news is set while a hub
-	// has yet to pass its word on.
-	carries        uint64
-	gathered, news bool
 
 	word   Word
 	status Status
@@ -40,7 +36,7 @@ func (r *Replica) tickDetector() {
 		r.peers[seat].age.up()
 		r.peers[seat].latestAge.up()
 	}
-	me := &r.peers[r.self()]
+	me := r.me()
 	me.silence, me.age = 0, 0
 }
 
@@ -52,6 +48,21 @@ func (r *Replica) live() Seats {
 // present returns the seats whose status is recent enough to reason from.
 func (r *Replica) present() Seats {
 	return r.where(func(_ Seat, p *peer) bool { return p.age < 2*absence && p.silence < absence })
+}
+
+// silent returns the seats that have missed a few beats, though they may yet be live.
+func (r *Replica) silent() Seats {
+	return r.where(func(_ Seat, p *peer) bool { return p.silence > grant })
+}
+
+// delay is how long the quickest peer takes to echo. A peer that is slow delays
+// only its own echoes, but a queue on this replica's link delays them all.
+func (r *Replica) delay() ticks {
+	delay := absence
+	for seat := range r.others(r.present()) {
+		delay = min(delay, r.peers[seat].delay)
+	}
+	return delay
 }
 
 // leaderHeard reports whether the ballot promised has a leader that is at work.

@@ -1,7 +1,5 @@
 package core
 
-import "github.com/keelhaul/keelhaul/internal/sum"
-
 // An election has three steps. A replica canvasses for a ballot until a majority
 // has endorsed it, which nobody does while they trust a leader. It then is a
 // candidate, and all who see the certificate promise it. It wins when its log
@@ -32,17 +30,8 @@ type office struct {
 	tenure Signature
 	// idle is the time since the last progress, and lonely without a majority.
 	idle, lonely ticks
-	// saving is the time since the leader last ordered a checkpoint or saw one
-	// being written, and saved since a majority has held it.
-	saving, saved ticks
-	// lagging is how long a majority has taken to apply what was committed at awaited.
-	lagging ticks
-	awaited uint64
-	// witnesses are the incarnations whose testimony a reset's ballot rests on.
-	witnesses Roster
-	// salvaging and salvaged are a reset's work on a checkpoint.
-	salvaging sum.Hash
-	salvaged  Checkpoint
+	pacing
+	founding
 }
 
 func (r *Replica) holdsOffice(at Point) bool {

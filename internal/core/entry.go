@@ -26,6 +26,8 @@ func (s Seats) Has(seat Seat) bool { return s&(1<<seat) != 0 }
 // With returns the set with the seat added.
 func (s Seats) With(seat Seat) Seats { return s | 1<<seat }
 
+func (s Seats) without(seat Seat) Seats { return s &^ (1 << seat) }
+
 // Count returns the size of the set.
 func (s Seats) Count() int { return bits.OnesCount16(uint16(s)) }
 

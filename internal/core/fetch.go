@@ -29,6 +29,19 @@ const (
 	forkCount = 8
 )
 
+// question is the last fetch of its kind, and how long the next may wait for its
+// answer. So each takes the place of another on the link, and none adds to a queue.
+type question struct {
+	Fetch
+	rest ticks
+}
+
+func (q *question) onAnswer(reply *Fetched) {
+	if reply.Fetch == q.Fetch {
+		q.rest = 0
+	}
+}
+
 // missing returns what is to be fetched for a gap.
 func (g *log) missing(l *link) Fetch {
 	if !l.complete() {
@@ -64,20 +77,21 @@ func (r *Replica) fetch() {
 	if overdue != nil {
 		r.askForLate(overdue)
 	}
-	peers, room, delay := r.present()&^(1<<r.self()), fetches, r.delay()
+	peers, room, delay := r.present().without(r.self()), fetches, r.delay()
 	ask := func(seats Seats, l *link, wait ticks) {
-		g.last, l.wait = g.missing(l), wait
-		r.send(seats, new(g.last))
+		fetch := g.missing(l)
+		r.question.Fetch, l.wait = fetch, wait
+		r.send(seats, &fetch)
 		// On a link with a queue, each fetch that is made again for being late makes all
 		// the rest later, so they go one at a time. A checkpoint leaves room for small holes
 		// only. What has been refused fills no link, and must not take the others' turn.
-		small := l.complete() && g.last.Count <= forkCount
+		small := l.complete() && fetch.Count <= forkCount
 		if l.refused == 0 && (delay > clearLink || r.refilling() && !small) {
-			g.rest = 2 * (retry + delay)
+			r.question.rest = 2 * (retry + delay)
 		}
 	}
 	for _, l := range g.gaps {
-		if room == 0 || g.rest > 0 {
+		if room == 0 || r.question.rest > 0 {
 			return
 		}
 		untried := peers &^ l.refused
@@ -90,7 +104,7 @@ func (r *Replica) fetch() {
 			room--
 			// Those that are live, and have said that they have it, first; but
 			// not for ever, since they may be unable to send it.
-			likely := r.live() & r.where(func(_ Seat, p *peer) bool { return !l.Point().above(p.word.Head) })
+			likely := r.live() & r.holders(l)
 			if untried&likely != 0 && l.age < 2*retry {
 				untried &= likely
 			}
@@ -101,14 +115,9 @@ func (r *Replica) fetch() {
 	}
 }
 
-// delay is how long the quickest peer takes to echo. A peer that is slow delays
-// only its own echoes, but a queue on this replica's link delays them all.
-func (r *Replica) delay() ticks {
-	delay := absence
-	for seat := range r.others(r.present()) {
-		delay = min(delay, r.peers[seat].delay)
-	}
-	return delay
+// holders returns the seats whose words say that they have stored an entry.
+func (r *Replica) holders(l *link) Seats {
+	return r.where(func(_ Seat, p *peer) bool { return !l.Point().above(p.word.Head) })
 }
 
 // refilling reports whether a checkpoint must come before the log is of any use.
@@ -174,9 +183,7 @@ func (r *Replica) onFetched(from Seat, reply *Fetched) {
 
 func (r *Replica) onWhole(from Seat, reply *Fetched) {
 	g := &r.log
-	if reply.Fetch == g.last {
-		g.rest = 0
-	}
+	r.question.onAnswer(reply)
 	for _, l := range g.gaps {
 		wanted := l.Hash
 		if l.complete() {
@@ -209,10 +216,10 @@ func (r *Replica) asked() Seats {
 		asked &= l.refused.With(r.self())
 	}
 	for _, c := range g.wants {
-		switch stuck := r.stuck(c); {
+		switch {
 		case r.holds(c):
-		case stuck.Root == c.Root:
-			asked &= stuck.Refused.With(r.self())
+		case r.stuck(c):
+			asked &= r.shelf.remains(c).Refused.With(r.self())
 		default:
 			return 0
 		}
@@ -224,7 +231,7 @@ func (r *Replica) asked() Seats {
 func (r *Replica) settled() bool { return r.asked().includes(r.present()) }
 
 func (r *Replica) tickCatchUp() {
-	r.log.rest.down(oneSecond)
+	r.question.rest.down(oneSecond)
 	for _, l := range r.log.gaps {
 		l.wait.down(oneSecond)
 		l.age.up()

@@ -1,6 +1,10 @@
 package core
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
 
 // A new entry often comes before one of its batches. Links are reliable, so late
 // is seldom lost, and all that is asked for arrives twice: on a full link, asking
@@ -17,9 +21,7 @@ type late struct {
 	position uint64
 	waited   ticks
 	tried    Seats
-	// rest is how long the question may still take to be answered.
-	question Fetch
-	rest     ticks
+	question
 	// rumour is the best head that a peer had, and this replica did not, at the last tick.
 	rumour Point
 }
@@ -41,7 +43,7 @@ func (r *Replica) overdue() (run []*link) {
 	if r.office.trust == 0 || len(g.wants) > 0 || w.waited >= oneSecond || w.rest == 0 && w.tried.With(r.self()).includes(r.present()) {
 		return nil
 	}
-	first, _ := g.stray(tip.Position+1, Point{}.Hash)
+	first, _ := g.stray(tip.Position+1, sum.Hash{})
 	for _, l := range g.strays[first:min(first+r.config.Window, len(g.strays))] {
 		if l.Position == tip.Position+1 && l.Prev == tip.Hash && l.Certificate.Ballot == r.promised() {
 			run, tip = append(run, l), &l.Entry
@@ -63,17 +65,13 @@ func (r *Replica) makers(l *link) (seats Seats) {
 	return seats
 }
 
-func (r *Replica) silent() Seats {
-	return r.where(func(_ Seat, p *peer) bool { return p.silence > grant })
-}
-
 // askForLate asks one peer to stand in for the makers that hold up a run.
 func (r *Replica) askForLate(run []*link) {
 	w, next := &r.late, run[0]
 	if w.rest > 0 {
 		return
 	}
-	holders := r.where(func(_ Seat, p *peer) bool { return !next.Point().above(p.word.Head) })
+	holders := r.holders(next)
 	makers, silent := r.makers(next), r.silent()
 	// So far behind, the inbox has begun to drop what did arrive.
 	far := r.best().Position-next.Position >= 2*uint64(r.config.Window)
@@ -93,7 +91,7 @@ func (r *Replica) askForLate(run []*link) {
 	// Any that has just died still looks live, except that the group would not be
 	// waiting for this if the leader had. So the leader is first, unless it is the
 	// one that is late. A peer whose link has a queue is the last.
-	leader, untried := Seats(1)<<r.promised().Seat, r.present()&^w.tried&^(1<<r.self())
+	leader, untried := Seats(1)<<r.promised().Seat, r.present().without(r.self())&^w.tried
 	prompt := untried &^ silent & r.where(func(_ Seat, p *peer) bool { return p.delay <= clearLink })
 	choices := []Seats{prompt & leader, prompt & holders &^ leader}
 	if far || makers&leader != 0 {
@@ -111,9 +109,9 @@ func (r *Replica) askForLate(run []*link) {
 
 func (r *Replica) askPart(seat Seat, top Point, count uint64, makers Seats) {
 	w := &r.late
-	w.question = Fetch{top.Position, top.Hash, count, ^makers}
+	w.Fetch = Fetch{top.Position, top.Hash, count, ^makers}
 	w.rest = retry/2*ticks(max(w.tried.Count(), 1)) + 2*r.peers[seat].delay
-	r.send(1<<seat, new(w.question))
+	r.send(1<<seat, new(w.Fetch))
 }
 
 // stranded reports whether the group seems to wait for an entry whose batch's maker
@@ -126,9 +124,7 @@ func (r *Replica) stranded(l *link, makers, holders Seats) bool {
 
 // onPart takes what was asked for as if it had come from its makers. It refuses nothing.
 func (r *Replica) onPart(reply *Fetched) {
-	if reply.Fetch == r.late.question {
-		r.late.rest = 0
-	}
+	r.late.onAnswer(reply)
 	for i := range reply.Records {
 		record := &reply.Records[i]
 		r.learn(&record.Entry)
@@ -139,7 +135,7 @@ func (r *Replica) onPart(reply *Fetched) {
 }
 
 func (r *Replica) tickLate() {
-	w, best, leader := &r.late, r.best().Point(), r.promised().Seat%MaxSeats
+	w, best, leader := &r.late, r.best().Point(), r.leaderSeat()
 	w.rest.down(oneSecond)
 	if w.waited.up(); best == r.log.tip().Point() {
 		w.waited, w.tried = 0, 0
@@ -149,7 +145,7 @@ func (r *Replica) tickLate() {
 	// before their statuses do, and any of them can stand in for the leader.
 	stalled, from := w.rumour.above(best) && r.peers[leader].silence > 1, leader
 	w.rumour = best
-	for seat := range r.others(r.live() &^ (1 << leader)) {
+	for seat := range r.others(r.live().without(leader)) {
 		if head := r.peers[seat].word.Head; head.above(w.rumour) {
 			w.rumour, from = head, seat
 		}

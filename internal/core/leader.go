@@ -1,5 +1,15 @@
 package core
 
+// pacing is the part of an office that times checkpoints, and holds back work.
+type pacing struct {
+	// saving is the time since the leader last ordered a checkpoint or saw one
+	// being written, and saved since a majority has held it.
+	saving, saved ticks
+	// lagging is how long a majority has taken to apply what was committed at awaited.
+	lagging ticks
+	awaited uint64
+}
+
 // successor returns an entry that follows the tip and changes nothing.
 func (r *Replica) successor() *Entry {
 	tip := r.log.tip()
@@ -11,7 +21,7 @@ func (r *Replica) successor() *Entry {
 		e.Founders = tip.Founders
 	}
 	// Whoever is behind has to fetch the base, so it must be one that can be had.
-	opening, lost := e.Certificate.Ballot != tip.Certificate.Ballot, r.stuck(e.Base).Root == e.Base.Root
+	opening, lost := e.Certificate.Ballot != tip.Certificate.Ballot, r.stuck(e.Base)
 	unsure := opening && !r.holds(e.Base) && (lost || r.promised().Round == 0)
 	if (unsure || !r.log.has(e.Base.Position, e.Base.Entry)) && r.anchored() {
 		e.Base = r.log.anchor

@@ -32,9 +32,6 @@ type log struct {
 	highest Entry
 	gaps    []*link
 	wants   []Checkpoint
-	// rest is how long the next fetch may wait for the answer to the last.
-	rest ticks
-	last Fetch
 }
 
 // link is an entry, and what this replica has of its record.

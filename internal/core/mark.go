@@ -72,6 +72,9 @@ func (d *disk) recovered() bool { return d.mark.Incarnation != 0 }
 
 func (r *Replica) promised() Ballot { return r.disk.mark.Promise.Ballot }
 
+// leaderSeat is the seat that holds the ballot promised, or held it.
+func (r *Replica) leaderSeat() Seat { return r.promised().Seat % MaxSeats }
+
 // amend changes the mark, but never signs one that it has not just verified.
 func (r *Replica) amend(change func(*Mark)) {
 	if mark := &r.disk.mark; r.config.Notary.owns(mark) {
@@ -124,7 +127,7 @@ func (r *Replica) reincarnate(anchor Checkpoint) {
 	r.disk.mark = Mark{Incarnation: Incarnation(r.nonce()), Anchor: anchor}
 	r.config.Notary.SignMark(&r.disk.mark)
 	r.disk.urgent = true
-	r.peers[r.self()].word = Word{}
+	r.me().word = Word{}
 }
 
 // promise adopts a certified ballot that is higher than any before. That is

@@ -105,7 +105,7 @@ type Stance struct {
 func (r *Replica) giveWord(m *Mark) {
 	word := Word{Incarnation: m.Incarnation, Counts: m.Voter, Promise: m.Promise.Ballot, Head: m.Head.Point()}
 	word.Signature = r.config.Notary.sign(forWord, (*wordBody)(&word))
-	r.peers[r.self()].word, r.disk.given = word, word.Signature
+	r.me().word, r.disk.given = word, word.Signature
 	r.owe(r.audience())
 }
 
@@ -126,7 +126,7 @@ func (r *Replica) fit() bool {
 
 // counts reports whether this replica's word may count. Until what it found by
 // listening is in the mark on disk, the word may name less than it once acknowledged.
-func (r *Replica) counts() bool { return r.fit() && !r.disk.heard.above(r.peers[r.self()].word.Head) }
+func (r *Replica) counts() bool { return r.fit() && !r.disk.heard.above(r.me().word.Head) }
 
 func (r *Replica) owe(seats Seats) {
 	for seat := range r.others(seats) {
@@ -168,7 +168,7 @@ func (r *Replica) stance() Stance {
 
 // pulse tells the others whatever is due.
 func (r *Replica) pulse(ticked bool) {
-	me := &r.peers[r.self()]
+	me := r.me()
 	var status *Status
 	if stance := r.stance(); stance != me.status.Stance || ticked && r.beat%statusEvery == 0 {
 		mark := &r.disk.mark
@@ -225,7 +225,7 @@ func (r *Replica) onPulse(from Seat, pulse *Pulse) {
 	}
 	p := &r.peers[from]
 	asks := pulse.Probe != p.probe && pulse.Probe != 0
-	p.beat, p.probe, p.gathered = pulse.Beat, pulse.Probe, pulse.Gathered
+	p.beat, p.probe, r.hub.gathered[from] = pulse.Beat, pulse.Probe, pulse.Gathered
 	if asks {
 		r.owe(r.audience() & (1 << from))
 	}
@@ -237,10 +237,10 @@ func (r *Replica) onPulse(from Seat, pulse *Pulse) {
 		return
 	}
 	if r.isHub() && (asks || p.word != pulse.Word || len(pulse.Confirmations) > 0) {
-		p.news = true
+		r.hub.news = r.hub.news.With(from)
 		r.owe(r.all())
 	}
-	p.silence, p.word, p.carries = 0, pulse.Word, pulse.Carries
+	p.silence, p.word, r.hub.offers[from] = 0, pulse.Word, pulse.Carries
 	p.heard, p.delay = r.best().Position, ticks(age)
 	r.onRelayed(from, pulse)
 	for i := 0; i < len(pulse.Batches) && r.disk.recovered(); i++ {

@@ -24,19 +24,24 @@ const (
 	passedToGiveUp = 64
 )
 
-func (r *Replica) pursue() {
-	g, p := &r.log, &r.shelf.pursuit
+// pursue returns the checkpoints to fetch, the first ones first.
+func (r *Replica) pursue() []Checkpoint {
+	g, p := &r.log, &r.pursuit
 	if len(g.wants) == 0 {
 		*p = pursuit{}
-		return
+		return nil
 	}
 	if p.newest != g.wants[0] {
 		p.newest, p.passed = g.wants[0], p.passed%passedToGiveUp+1
 	}
 	refused := slices.ContainsFunc(g.gaps, func(l *link) bool { return l.refused.With(r.self()).includes(r.present()) })
-	if p.passed < passedToSettle || refused || r.stuck(p.quarry).Root == p.quarry.Root {
+	if p.passed < passedToSettle || refused || r.stuck(p.quarry) || p.quarry == (Checkpoint{}) {
 		p.quarry = p.newest
 	}
+	if p.quarry == p.newest {
+		return g.wants
+	}
+	return append([]Checkpoint{p.quarry}, g.wants...)
 }
 
 // floor returns the first position that is needed for the log that ends in an entry.

@@ -92,7 +92,7 @@ func (r *Replica) probed(q *query) (Point, bool) {
 		return Point{}, false
 	}
 	// This replica's own word is as fresh as can be.
-	own := &r.peers[r.self()].word
+	own := &r.me().word
 	heads := r.acknowledged(func(w *Word) bool {
 		probe := w.Probes[r.self()]
 		return probe != 0 && slices.Contains(q.probes[:], probe) || w == own

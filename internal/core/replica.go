@@ -14,11 +14,14 @@ type Replica struct {
 	// beat counts ticks from a random start, and wraps.
 	beat  uint64
 	peers [MaxSeats]peer
+	hub   hub
 
 	disk     disk
 	log      log
+	question question
 	late     late
 	shelf    shelf
+	pursuit  pursuit
 	office   office
 	grounds  grounds
 	batches  batches
@@ -57,7 +60,7 @@ func (r *Replica) Step(out []Effect, events ...Event) []Effect {
 		case Hush:
 			hushed, quiet = true, !event.Pulses
 		case Carry:
-			r.peers[r.self()].carries = event.Bytes
+			r.hub.offers[r.self()] = event.Bytes
 		case Received:
 			r.onReceived(event.From, event.Message)
 		case Submit:
@@ -150,6 +153,7 @@ func (r *Replica) onSubmit(s Submit) {
 }
 
 func (r *Replica) self() Seat    { return r.config.Notary.self }
+func (r *Replica) me() *peer     { return &r.peers[r.self()] }
 func (r *Replica) size() Seat    { return Seat(len(r.config.Notary.keys)) }
 func (r *Replica) majority() int { return r.config.Notary.majority() }
 func (r *Replica) all() Seats    { return 1<<r.size() - 1 }
@@ -177,7 +181,7 @@ func (r *Replica) others(seats Seats) iter.Seq[Seat] {
 }
 
 func (r *Replica) send(to Seats, message Message) {
-	if to &= r.all() &^ (1 << r.self()); to != 0 {
+	if to &= r.all().without(r.self()); to != 0 {
 		r.emit(Send{to, message})
 	}
 }

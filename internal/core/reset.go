@@ -11,6 +11,15 @@ import (
 // go on from. It needs no particular replica, and since resets are ordered by
 // their ballots, those that overlap collapse into one.
 
+// founding is the part of an office that only a reset's candidate has.
+type founding struct {
+	// witnesses are the incarnations whose testimony the ballot rests on.
+	witnesses Roster
+	// salvaging and salvaged are its work on a checkpoint.
+	salvaging sum.Hash
+	salvaged  Checkpoint
+}
+
 // reach is how far this replica could carry the old history into a new epoch.
 func (r *Replica) reach() Point {
 	tip := r.log.tip().Point()
@@ -97,13 +106,13 @@ func (r *Replica) salvage() *Entry {
 
 	// The newest checkpoint of which anything survives, if it is further on.
 	i := slices.IndexFunc(g.wants, func(c Checkpoint) bool {
-		return (c.Position > reach || reach == 0) && c.Root != sum.Hash{} && (r.holds(c) || r.stuck(c).Partial)
+		return (c.Position > reach || reach == 0) && c.Root != sum.Hash{} && (r.holds(c) || r.shelf.remains(c).Partial)
 	})
 	switch {
 	case i >= 0:
 		o.salvaged = g.wants[i]
 		if !r.holds(o.salvaged) {
-			o.salvaging, o.salvaged.Root = o.salvaged.Root, r.stuck(o.salvaged).Salvaged
+			o.salvaging, o.salvaged.Root = o.salvaged.Root, r.shelf.remains(o.salvaged).Salvaged
 		}
 	case memory:
 		o.salvaged = m.Stamp.Checkpoint()

@@ -18,17 +18,19 @@ type shelf struct {
 	listed []sum.Hash
 	// mending is how long the anchor has lacked a piece.
 	mending ticks
-	pursuit pursuit
 }
 
 func (r *Replica) holds(c Checkpoint) bool {
 	return c.Root == sum.Hash{} || slices.Contains(r.shelf.Held, c.Root)
 }
 
-// stuck returns the keeper's report on a checkpoint that cannot be had.
-func (r *Replica) stuck(c Checkpoint) Stuck {
-	if i := slices.IndexFunc(r.shelf.Stuck, func(s Stuck) bool { return s.Root == c.Root }); i >= 0 {
-		return r.shelf.Stuck[i]
+// stuck reports whether some seats have refused pieces of a checkpoint.
+func (r *Replica) stuck(c Checkpoint) bool { return r.shelf.remains(c) != Stuck{} }
+
+// remains returns the keeper's report on a checkpoint that is stuck.
+func (s *shelf) remains(c Checkpoint) Stuck {
+	if i := slices.IndexFunc(s.Stuck, func(stuck Stuck) bool { return stuck.Root == c.Root }); i >= 0 {
+		return s.Stuck[i]
 	}
 	return Stuck{}
 }
@@ -71,7 +73,7 @@ func (r *Replica) onShelved(report Shelved) {
 // later, and it lets a group serve on while rot is mended on all its disks.
 func (r *Replica) mends() bool {
 	// One that has no state yet, and is refused the pieces, had better go for a newer checkpoint.
-	hopeful := r.leaderHeard() && r.stuck(r.log.anchor).Root != r.log.anchor.Root
+	hopeful := r.leaderHeard() && !r.stuck(r.log.anchor)
 	return r.shelf.mending < slack && (r.machine.loaded() || hopeful) && r.grounds.verdict <= Elect
 }
 
@@ -79,7 +81,7 @@ func (r *Replica) mends() bool {
 func (r *Replica) shelve() {
 	g, d, s := &r.log, &r.disk, &r.shelf
 	base := g.tip().Base
-	order := Shelve{Present: r.present() &^ (1 << r.self()), Salvage: r.office.salvaging}
+	order := Shelve{Present: r.present().without(r.self()), Salvage: r.office.salvaging}
 	for _, c := range []Checkpoint{g.anchor, base, d.mark.Head.Base, d.mark.Anchor, d.mark.Saved, d.anchor, d.next, d.saved, r.office.salvaged} {
 		order.Keep = append(order.Keep, c.Root)
 	}
@@ -91,10 +93,7 @@ func (r *Replica) shelve() {
 		}
 		order.Want = append(order.Want, g.anchor.Root)
 	}
-	if r.pursue(); s.pursuit.quarry != s.pursuit.newest {
-		order.Want = append(order.Want, s.pursuit.quarry.Root)
-	}
-	for _, c := range g.wants {
+	for _, c := range r.pursue() {
 		order.Want = append(order.Want, c.Root)
 	}
 	// A replica makes its own checkpoints, and fetches one only if it failed

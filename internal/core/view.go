@@ -63,14 +63,14 @@ func (r *Replica) accepting() bool {
 func (r *Replica) View() View {
 	v := View{
 		Accepting: r.accepting(), Applied: r.machine.Stamp, Confirmed: r.seals.confirmed.Stamp,
-		Durable: r.peers[r.self()].word.Head == r.log.tip().Point(),
+		Durable: r.me().word.Head == r.log.tip().Point(),
 		Absent:  r.all() &^ r.present(), Pending: len(r.batches.outbox), Size: r.machine.Size,
 		Willing: r.live() & r.where(func(_ Seat, p *peer) bool { return p.status.Accepting }),
 		Log:     len(r.log.chain) + len(r.log.strays), Backlog: float64(r.log.tip().Weight) / float64(r.saveBytes()),
 	}
 	v.Gathered, v.Tip, v.Committed = r.carried() > 0, r.log.tip().Position, r.committed().Position
 	v.Restoring = r.machine.Restoring
-	v.Stored = r.peers[r.self()].word.Head.Position
+	v.Stored = r.me().word.Head.Position
 	for _, last := range r.log.tip().Lanes {
 		v.Ordered += last
 	}
@@ -109,7 +109,7 @@ func (r *Replica) View() View {
 		v.State = StateElecting
 	case !v.Accepting || v.Confirmed.Ballot != v.Leader:
 		v.State = StateCatchingUp
-	case !r.peers[r.self()].word.Counts:
+	case !r.me().word.Counts:
 		v.State = StateJoining
 	default:
 		v.State = StateServing
