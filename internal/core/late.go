@@ -31,6 +31,8 @@ const (
 	grant = 2
 	// clearLink is the most delay of a link with no queue.
 	clearLink = 2
+	// partBytes bounds the log that one question is about.
+	partBytes = 512 << 10
 )
 
 // overdue returns the strays that continue the log under a leader, a window of them
@@ -80,6 +82,10 @@ func (r *Replica) askForLate(run []*link) {
 	}
 	var top *link
 	for _, l := range run {
+		// An answer is cut short from the bottom, and it is the bottom that is needed.
+		if l.Weight-next.Weight > partBytes {
+			break
+		}
 		if far {
 			makers |= r.makers(l)
 		}
