@@ -12,6 +12,7 @@ A seed names a run only for the commit at which it was found.
 - [Counters, epochs, and proof of a rollback](04-horizon-and-proof.md)
 - [The Spin model: what to leave out, and what it found](05-spin-model.md)
 - [Can the simulator fail?](06-mutants.md)
+- [What a seed costs](80-what-a-seed-costs.md)
 
 **State and disks**
 

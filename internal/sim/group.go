@@ -1,6 +1,7 @@
 // Package sim runs whole groups in simulated time. The replicas are the real
-// ones: core, log, store, checkpoints, state machine and encodings. Only the
-// network, the disks, the clocks and the scheduler are made up, from one seed.
+// ones: core, log, store, checkpoints, state machine and encodings (but see
+// [detach]). Only the network, the disks, the clocks and the scheduler are made
+// up, from one seed.
 package sim
 
 import (
