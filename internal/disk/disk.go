@@ -24,6 +24,8 @@ type Dir interface {
 	List() ([]string, error)
 	// Remove deletes a file. A crash may bring it back.
 	Remove(name string) error
+	// Rename gives a closed file a name that is free, which is durable when it returns.
+	Rename(from, to string) error
 }
 
 // File is an open file. Until Sync returns, a crash may keep any part of a

@@ -52,6 +52,13 @@ func TestEveryDirKeepsTheContract(t *testing.T) {
 			if !file.Detached() {
 				t.Fatal("a replaced file is not detached")
 			}
+			must(dir.Create("g")).Close()
+			if err := dir.Rename("f", "g"); !errors.Is(err, fs.ErrExist) {
+				t.Fatalf("renaming onto a file: %v", err)
+			}
+			if err := dir.Rename("f", "h"); err != nil || !slices.Equal(must(dir.List()), []string{"g", "h"}) {
+				t.Fatalf("after renaming there are %v: %v", must(dir.List()), err)
+			}
 		})
 	}
 }

@@ -211,6 +211,25 @@ func (m *Memory) Remove(name string) error {
 	return nil
 }
 
+// Rename implements Dir.
+func (m *Memory) Rename(from, to string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch err := m.change(); {
+	case err != nil:
+		return err
+	case m.files[from] == nil:
+		return &fs.PathError{Op: "rename", Path: from, Err: fs.ErrNotExist}
+	case m.files[to] != nil:
+		return &fs.PathError{Op: "rename", Path: to, Err: fs.ErrExist}
+	}
+	m.files[to] = m.files[from]
+	m.files[to].name = to
+	delete(m.files, from)
+	m.forgetRemoved(to)
+	return nil
+}
+
 type memoryFile struct {
 	disk   *Memory
 	node   *inode

@@ -96,6 +96,17 @@ func (d osDir) Remove(name string) error {
 	return nil
 }
 
+func (d osDir) Rename(from, to string) error {
+	to = filepath.Join(d.path, to)
+	if _, err := os.Lstat(to); err == nil {
+		return &fs.PathError{Op: "rename", Path: to, Err: fs.ErrExist}
+	}
+	if err := os.Rename(filepath.Join(d.path, from), to); err != nil {
+		return classify(err)
+	}
+	return classify(syncDirectory(d.path))
+}
+
 func isAbsent(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/shelf"
@@ -13,9 +14,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
-// keeper keeps the checkpoints. The machine takes its lock to save and to load,
-// since a store and its snapshots cannot be sent by mail that may be dropped.
+// keeper keeps the checkpoints. A store and its snapshots cannot be sent by mail
+// that may be dropped, so the machine takes its lock to load.
 type keeper struct {
+	// unsaved is where the machine leaves a snapshot. Every replica makes one at the
+	// same position, so if it waited for the lock then all requests would.
+	unsaved atomic.Pointer[store.Snapshot]
+
 	mu     sync.Mutex
 	config *Config
 	shelf  *shelf.Shelf
@@ -47,6 +52,7 @@ func (k *keeper) handle(mail any, post func(any)) {
 			return
 		}
 	}
+	k.shelf.Save(k.unsaved.Swap(nil))
 	switch mail := mail.(type) {
 	case Tick:
 		k.shelf.Tick(uint16(k.order.Present))
@@ -115,30 +121,25 @@ func (k *keeper) send(post func(any)) {
 	}
 }
 
-func (k *keeper) work(post func(any)) (saved int, more bool) {
+func (k *keeper) work(post func(any)) (w Work) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.shelf == nil {
-		return 0, false
+		return w
 	}
-	saved, more = k.shelf.Step()
+	w.Written, w.More = k.shelf.Step()
+	w.Unsaved, w.Pressed = k.shelf.Unsaved(), k.shelf.Pressed()
 	k.send(post)
 	if len(k.order.Want) > 0 || k.order.Salvage != (sum.Hash{}) {
-		saved = 0 // a repair is not to be paced
-	} else if k.shelf.Pressed() {
-		saved /= 4 // and four times the pace keeps the memory within its bound
+		w.Written = 0 // a repair is not to be paced
 	}
-	return saved, more
+	return w
 }
 
-func (k *keeper) save(s *store.Store) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.shelf == nil {
-		return
-	}
-	if snapshot := s.Snapshot(); snapshot != nil {
-		k.shelf.Save(snapshot)
+// offer leaves a snapshot to be saved, or nil, in place of any that is still waiting.
+func (k *keeper) offer(snapshot *store.Snapshot) {
+	if old := k.unsaved.Swap(snapshot); old != nil {
+		old.Close()
 	}
 }
 
@@ -146,6 +147,15 @@ func (k *keeper) abandon() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.shelf != nil && k.shelf.Pressed() {
+		k.shelf.AbandonSave()
+	}
+}
+
+// forget returns once nothing is reading the machine's store.
+func (k *keeper) forget() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.offer(nil); k.shelf != nil {
 		k.shelf.AbandonSave()
 	}
 }
@@ -158,6 +168,7 @@ func (k *keeper) load(root sum.Hash, old *store.Store) (*store.Store, error) {
 	k.mu.Lock()
 	opened := k.shelf
 	k.loaded = true
+	k.offer(nil)
 	k.mu.Unlock()
 	if opened == nil {
 		return old, errNoShelf

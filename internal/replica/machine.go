@@ -55,7 +55,7 @@ func (m *machine) handle(mail any, keeper *keeper, post func(any)) {
 		case core.Read:
 			results = m.read(mail)
 		case core.Save:
-			keeper.save(m.store)
+			keeper.offer(m.store.Snapshot())
 		}
 	}
 	progress := m.Progress
@@ -83,6 +83,7 @@ func (m *machine) sound() bool {
 func (m *machine) load(load core.Load, keeper *keeper, post func(any)) {
 	// The old store saves reading most chunks again, but it may be what is wrong.
 	if m.infancy > 0 && m.store != nil && !m.sound() {
+		keeper.forget()
 		m.store.Close()
 		m.store, m.kv = nil, nil
 	}
@@ -153,7 +154,7 @@ func (m *machine) apply(record *core.Apply, keeper *keeper) (results []core.Resu
 	}
 	if m.Before, m.Stamp = m.Stamp.Root, stamp; record.Saves() && !record.Outdated {
 		m.Saved = stamp.Checkpoint()
-		keeper.save(m.store)
+		keeper.offer(m.store.Snapshot())
 	}
 	// A replay changes chunks faster than any disk saves their old versions, which
 	// would break the bound on memory. What the save lacks can be fetched.

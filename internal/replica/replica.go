@@ -180,9 +180,18 @@ func (r *Replica) step(mail []any, post func(any)) {
 	}
 }
 
-// Work has the keeper do a few milliseconds of saving or repair. It returns the
-// bytes that it saved, by which it can be paced, and whether there is more to do.
-func (r *Replica) Work(post func(any)) (saved int, more bool) { return r.keeper.work(post) }
+// Work is what came of a step of the keeper's. By this its owner can pace it.
+type Work struct {
+	// Written counts the bytes that were in no hurry, and Unsaved those that a
+	// checkpoint still needs.
+	Written, Unsaved int
+	// Pressed is set if that checkpoint ties up too much memory to be dawdled over.
+	Pressed bool
+	More    bool
+}
+
+// Work has the keeper do a few milliseconds of saving or repair.
+func (r *Replica) Work(post func(any)) Work { return r.keeper.work(post) }
 
 // View belongs to the core, and may be called only where its mail is handled.
 func (r *Replica) View() core.View { return r.core.View() }

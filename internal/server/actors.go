@@ -164,17 +164,12 @@ func (s *server) runCore(ctx context.Context, progress func(needs uint64)) error
 	return nil
 }
 
-// Checkpoints are written no faster than they need be, to leave the disk to the log.
-const (
-	leastSaveRate = 64 << 20
-	mostSaveRate  = 512 << 20
-)
-
 func (s *server) runKeeper(ctx context.Context) {
 	pacemaker, alarm := newPacemaker(), time.NewTimer(0)
 	defer pacemaker.Stop()
 	post := s.post
 	var resume time.Time
+	var pace savePace
 	for mail, ok := []any(nil), true; ok; mail, ok = s.next(ctx, replica.Keeper, pacemaker, alarm.C, mail) {
 		s.replica.Handle(replica.Keeper, mail, post)
 		start := time.Now()
@@ -182,14 +177,9 @@ func (s *server) runKeeper(ctx context.Context) {
 			alarm.Reset(wait)
 			continue
 		}
-		saved, more := s.replica.Work(post)
-		// The closer the next checkpoint is to being due, the faster this one goes.
-		rate := float64(mostSaveRate)
-		if view := s.view.Load(); view.State == core.StateServing {
-			rate = min(leastSaveRate*(1+4*view.Backlog*view.Backlog), rate)
-		}
-		resume = start.Add(time.Duration(float64(saved) / rate * float64(time.Second)))
-		if more {
+		work := s.replica.Work(post)
+		resume = start.Add(pace.pause(work, s.view.Load(), len(s.config.Replicas), start))
+		if work.More {
 			alarm.Reset(time.Until(resume))
 		}
 	}

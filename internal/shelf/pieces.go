@@ -447,8 +447,10 @@ func (p *pieces) append(data []byte, part int) (*segment, error) {
 	if err != nil {
 		// The next try writes every byte again, so it does not matter what a
 		// failed sync left in the page cache. If this fails, that try rescans.
-		_ = g.file.Truncate(g.size)
-		if !errors.Is(err, disk.ErrFull) && len(g.entries) > 0 {
+		g.cut()
+		if errors.Is(err, disk.ErrFull) {
+			p.removeSpares(p.spares())
+		} else if len(g.entries) > 0 {
 			p.active = staging
 		}
 	}
@@ -470,15 +472,16 @@ func (p *pieces) activeSegment() (*segment, error) {
 		if taken || number == staging {
 			continue
 		}
+		stale := p.reuse(number)
 		file, err := p.dir.Create(segmentName(number))
 		if err != nil {
 			return nil, err
 		}
-		g := &segment{number: number, file: file}
+		g := &segment{number: number, file: file, stale: stale}
 		p.segments = slices.Insert(p.segments, i, g)
 		if size, err := file.Size(); err != nil {
 			return nil, err
-		} else if size == 0 {
+		} else if size == stale {
 			p.active = number
 			return g, nil
 		}

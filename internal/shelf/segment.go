@@ -14,7 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
-// A segment is a file of pieces. It is only ever appended to, so no write can
+// A segment is a file of pieces. It is only ever written in order, so no write can
 // tear a piece that is already durable.
 //
 //	frames: shape, guard, 8 bytes of the hash, the piece, padding to 8 bytes
@@ -41,6 +41,7 @@ type segment struct {
 	number  uint32
 	file    disk.File
 	size    int64
+	stale   int64 // the length of the spare that it is being written over
 	version int64 // of the file, when the shelf last wrote or opened it
 	entries []entry
 	used    int64 // by marked pieces, when there were this many entries:
@@ -183,9 +184,18 @@ func (g *segment) writeTable() {
 	}
 	hash := sum.Of(table)
 	table = append(le.AppendUint32(table, uint32(len(g.entries))), hash[:]...)
-	_, _ = g.file.WriteAt(table, g.size)
+	if _, _ = g.file.WriteAt(table, g.size); g.stale > g.size {
+		g.size += int64(len(table))
+		g.cut()
+	}
 	g.size, _ = g.file.Size()
 	g.version = g.file.Version()
+}
+
+// cut ends the file at the segment's size. If it cannot, the file counts as changed.
+func (g *segment) cut() {
+	_ = g.file.Truncate(g.size)
+	g.stale = 0
 }
 
 // scan sets the entries from the real bytes, and replaces the table so that it
@@ -234,5 +244,5 @@ func (g *segment) readAt(data []byte, offset int64) bool {
 // nobody else has written to it.
 func (g *segment) unchanged() bool {
 	size, err := g.file.Size()
-	return err == nil && size == g.size && g.file.Version() == g.version && !g.file.Detached()
+	return err == nil && size == max(g.size, g.stale) && g.file.Version() == g.version && !g.file.Detached()
 }

@@ -260,6 +260,15 @@ func (s *Shelf) Step() (written int, more bool) {
 // Pressed reports that the Save in progress ties up too much memory to be paced.
 func (s *Shelf) Pressed() bool { return s.snapshot != nil && s.snapshot.Costly() }
 
+// Unsaved is about how many bytes the Save in progress has yet to write.
+func (s *Shelf) Unsaved() int {
+	defer s.catch()
+	if c := s.checkpoint(s.saved); s.snapshot != nil && c != nil {
+		return len(c.chunks) * store.DefaultChunkSize * 3 / 4
+	}
+	return 0
+}
+
 // Report is cheap enough for every tick.
 func (s *Shelf) Report() (r Report) {
 	r.Held = []sum.Hash{store.EmptyRoot()}

@@ -585,3 +585,58 @@ func TestDiskFullOfItsOwnGarbageIsCleaned(t *testing.T) {
 	g.whole(0, first)
 	g.whole(0, g.state.Root())
 }
+
+// removals counts the files that are deleted.
+type removals struct {
+	disk.Dir
+	count int
+}
+
+func (r *removals) Remove(name string) error {
+	r.count++
+	return r.Dir.Remove(name)
+}
+
+func TestSteadySavingDeletesFewFiles(t *testing.T) {
+	g := newGroup(t, 1, 0)
+	dir := &removals{Dir: g.dirs[0]}
+	s := g.shelves[0]
+	s.pieces.dir = dir
+	for range 200 {
+		g.write(20)
+		g.save(0)
+	}
+	made := int(s.pieces.segments[len(s.pieces.segments)-1].number)
+	if emptied := made - len(s.pieces.segments); emptied < 10 || dir.count > emptied/4 {
+		t.Errorf("%d files were deleted, of %d that were emptied", dir.count, emptied)
+	}
+}
+
+func TestPowerCutWhileASpareIsWrittenOverLosesNothing(t *testing.T) {
+	for cut := 1; cut < 60; cut++ {
+		g := newGroup(t, 1, 0)
+		s, root := g.shelves[0], sum.Hash{}
+		for saves := 0; len(s.pieces.spares()) == 0; saves++ {
+			if saves > 100 {
+				t.Fatal("there is never a spare")
+			}
+			g.write(100)
+			root = g.save(0)
+			s.Keep(roots(root))
+			g.run(2)
+		}
+		g.write(100)
+		g.dirs[0].CutPowerAt(cut)
+		s.Save(g.state.Snapshot())
+		g.run(5)
+		if g.holds(0, g.state.Root()) {
+			root = g.state.Root()
+		}
+		g.dirs[0].Crash(g.Rand)
+		s = g.reopen(0)
+		s.Seek(root)
+		if _, err := s.Load(root, nil, small, new(sync.Mutex), func() {}); err != nil || s.Report().PiecesLost > 0 {
+			t.Fatalf("cut at change %d: %d pieces were lost, and Load says %v", cut, s.Report().PiecesLost, err)
+		}
+	}
+}

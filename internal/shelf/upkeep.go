@@ -133,7 +133,7 @@ func (p *pieces) verify(g *segment, from, size int, medium bool) (end int, suspe
 }
 
 // clean takes back space: it moves a slice of the pieces in use out of the
-// victim, or deletes the victim once it has none. It reports whether it did either.
+// victim, or discards the victim once it has none. It reports whether it did either.
 func (s *Shelf) clean() bool {
 	u, p := &s.upkeep, &s.pieces
 	if !s.mayClean() {
@@ -156,8 +156,7 @@ func (s *Shelf) clean() bool {
 	if g.copying && len(p.staged) > 0 {
 		return false
 	}
-	p.remove(g)
-	_ = p.dir.Remove(segmentName(g.number)) // if it stays, the next Open finds it
+	p.discard(g, s.slice)
 	u.victim = s.chooseVictim(false)
 	return true
 }
@@ -186,8 +185,7 @@ func (s *Shelf) squeeze() bool {
 		return false
 	}
 	if p.evacuate(victim, int(victim.size)); p.segment(victim.number) == victim {
-		p.remove(victim)
-		_ = p.dir.Remove(segmentName(victim.number)) // if it stays, the next Open finds it
+		p.discard(victim, s.slice)
 	}
 	return true
 }

@@ -224,7 +224,7 @@ func (n *node) run(actor replica.Address) {
 	p.replica.Handle(actor, mail, post)
 	n.emptied = mail[:0]
 	if actor == replica.Keeper {
-		if _, more := p.replica.Work(post); more && n.up() {
+		if p.replica.Work(post).More && n.up() {
 			n.wake(actor)
 		}
 	}

@@ -32,10 +32,24 @@ func (s *Store) Snapshot() *Snapshot {
 	if s.Root(); s.err != nil {
 		return nil
 	}
-	snapshot := &Snapshot{tree: s.tree.clone(), blocks: slices.Clone(s.blocks), arena: s.arena.view()}
+	// Every replica does this at the same position, so all requests wait for it, and
+	// fresh memory for the copies would take ten times as long as to make them.
+	used := s.closed
+	if s.closed = nil; used == nil || used.released.Load() != math.MaxUint32 {
+		used = new(Snapshot)
+	}
+	snapshot := &Snapshot{tree: s.tree.clone(&used.tree), blocks: copyOver(used.blocks, s.blocks), arena: s.arena.view()}
 	snapshot.room.Store(s.size/4 + 32<<20)
 	s.snapshots = append(s.snapshots, snapshot)
 	return snapshot
+}
+
+// copyOver returns a copy in the memory of an old one, or else with room to grow.
+func copyOver[T any](old, from []T) []T {
+	if cap(old) < len(from) || cap(old) > 2*len(from) {
+		old = make([]T, 0, len(from)+len(from)/16)
+	}
+	return append(old[:0], from...)
 }
 
 // Root returns the root that the store had.
@@ -63,11 +77,11 @@ func (p *Snapshot) AppendPiece(to []byte, height int, number uint32, hash sum.Ha
 
 func (p *Snapshot) piece(height int, number uint32) []byte {
 	defer ignoreBounds()
-	switch {
+	switch released := p.released.Load(); {
+	case released == math.MaxUint32 || height == 0 && number < released:
+		return nil
 	case height > 0:
 		return p.tree.levels[height-1].node(number)
-	case number < p.released.Load():
-		return nil
 	}
 	return p.arena.bytes(p.blocks[number])
 }
@@ -112,7 +126,7 @@ func (s *Store) reclaim() {
 			}
 		}
 		if int(p.reclaimed) >= len(p.blocks) {
-			s.snapshots = slices.Delete(s.snapshots, i, i+1)
+			s.snapshots, s.closed = slices.Delete(s.snapshots, i, i+1), p
 			return
 		}
 	}

@@ -58,7 +58,8 @@ type Store struct {
 	run    run
 
 	snapshots []*Snapshot
-	scrubbed  uint32 // the slot that Scrub checks next
+	closed    *Snapshot // the last to go, whose memory the next may have
+	scrubbed  uint32    // the slot that Scrub checks next
 	scratch   [2][]byte
 	err       error
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
@@ -121,11 +120,11 @@ func (t *tree) settle() bool {
 	return t.root == sum.Of(t.levels[Height-1].node(0))
 }
 
-// clone copies a settled tree, for reading only.
-func (t *tree) clone() tree {
+// clone copies a settled tree, for reading only, in the memory of an old copy.
+func (t *tree) clone(old *tree) tree {
 	c := tree{root: t.root}
 	for i := range t.levels {
-		c.levels[i].nodes = slices.Clone(t.levels[i].nodes)
+		c.levels[i].nodes = copyOver(old.levels[i].nodes, t.levels[i].nodes)
 	}
 	return c
 }
