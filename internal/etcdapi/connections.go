@@ -137,9 +137,9 @@ func (p *Port) route(s *socket, toGRPC, toHTTP *handoff) {
 	case err != nil || conn.SetDeadline(time.Time{}) != nil:
 		conn.Close()
 	case isGRPC && p.tls != nil:
-		toGRPC.give(newMeter(conn, &s.address))
+		toGRPC.give(p.newMeter(conn, s, raw))
 	case isGRPC:
-		toGRPC.give(newBareMeter(s, raw))
+		toGRPC.give(newBareMeter(p.newMeter(conn, s, raw)))
 	default:
 		toHTTP.give(conn)
 	}

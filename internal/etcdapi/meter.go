@@ -2,13 +2,13 @@ package etcdapi
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
 	"reflect"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
@@ -24,6 +24,11 @@ import (
 type meter struct {
 	net.Conn
 	caller *gate.Caller
+	raw    syscall.RawConn
+	// forget takes it off the port's list.
+	forget func()
+	// locked counts the looks that found the mutex taken, and belongs to the witness.
+	locked uint8
 	// ping belongs to gRPC's one writer.
 	ping heldPing
 
@@ -35,6 +40,9 @@ type meter struct {
 	// until it returns.
 	writing bool
 	owed    charge
+	// starved counts the looks at which the client had no window to send in.
+	starved uint8
+	silence silence
 }
 
 type charge struct{ standing, passing int }
@@ -50,6 +58,15 @@ type tab struct {
 	// unsent has the sizes of the messages that are queued, of which written bytes have left.
 	unsent  []int
 	written int
+
+	// window is what the client has granted, less what was sent.
+	window int
+	// complete is whether the whole request has come, and came is when.
+	came     time.Duration
+	complete bool
+	// lasting calls may wait for ever. Of others, waited counts the looks since any progress.
+	lasting bool
+	waited  uint8
 }
 
 const (
@@ -59,36 +76,28 @@ const (
 	messagePrefix = 5
 )
 
-func newMeter(conn net.Conn, address *gate.Address) *meter {
-	m := &meter{Conn: conn, caller: address.Caller, in: frames{skip: len(http2.ClientPreface)}, tabs: map[uint32]tab{}}
-	address.Transport = m
+// newMeter is for a socket, or for TLS on top of it.
+func (p *Port) newMeter(conn net.Conn, s *socket, raw syscall.RawConn) *meter {
+	m := &meter{Conn: conn, caller: s.address.Caller, raw: raw, in: newFrames(len(http2.ClientPreface)), out: newFrames(0), tabs: map[uint32]tab{}}
+	m.forget = func() {
+		p.metersMutex.Lock()
+		defer p.metersMutex.Unlock()
+		delete(p.meters, m)
+	}
+	s.address.Transport = m
+	p.metersMutex.Lock()
+	defer p.metersMutex.Unlock()
+	p.meters[m] = struct{}{}
 	return m
 }
 
-// frames finds the frames in a stream of bytes.
-type frames struct {
-	header       [9]byte
-	filled, skip int
+func (m *meter) Close() error {
+	defer m.forget()
+	return m.Conn.Close()
 }
 
-type frame struct {
-	kind   http2.FrameType
-	flags  http2.Flags
-	stream uint32
-	size   int
-}
-
-// next takes bytes up to the end of the next header, and reports whether there was one.
-func (f *frames) next(data *[]byte) (_ frame, found bool) {
-	skipped := min(f.skip, len(*data))
-	taken := copy(f.header[f.filled:], (*data)[skipped:])
-	f.skip, f.filled, *data = f.skip-skipped, f.filled+taken, (*data)[skipped+taken:]
-	if f.filled < len(f.header) {
-		return frame{}, false
-	}
-	f.filled, f.skip = 0, int(binary.BigEndian.Uint32(f.header[:])>>8)
-	return frame{http2.FrameType(f.header[3]), http2.Flags(f.header[4]), binary.BigEndian.Uint32(f.header[5:]) &^ (1 << 31), f.skip}, true
-}
+// origin makes times small.
+var origin = time.Now()
 
 func (m *meter) Read(buffer []byte) (int, error) {
 	n, err := m.Conn.Read(buffer)
@@ -99,7 +108,7 @@ func (m *meter) Read(buffer []byte) (int, error) {
 func (m *meter) received(data []byte) {
 	var more charge
 	m.mutex.Lock()
-	for f, found := m.in.next(&data); found; f, found = m.in.next(&data) {
+	for f, found := m.in.next(&data, &m.out); found; f, found = m.in.next(&data, &m.out) {
 		t, open := m.tabs[f.stream]
 		before := t.charge
 		switch {
@@ -113,8 +122,12 @@ func (m *meter) received(data []byte) {
 			cost := frameCost(f.size)
 			t.unread, t.unreadCost, t.passing = t.unread+f.size, t.unreadCost+cost, t.passing+cost
 		case f.kind == http2.FrameRSTStream:
+			m.silence.fresh = m.silence.fresh || t.complete && !t.lasting && time.Since(origin)-t.came >= fairWait
 			m.end(f.stream)
 			continue
+		}
+		if t.window += f.grant; f.ends() {
+			t.complete, t.came = true, time.Since(origin)
 		}
 		m.tabs[f.stream] = t
 		more.standing, more.passing = more.standing+t.standing-before.standing, more.passing+t.passing-before.passing
@@ -164,19 +177,29 @@ func (m *meter) Write(data []byte) (n int, err error) {
 	}
 	m.mutex.Lock()
 	m.writing = false
-	for f, found := m.out.next(&data); found; f, found = m.out.next(&data) {
-		if f.kind == http2.FrameRSTStream || f.kind == http2.FrameHeaders && f.flags.Has(http2.FlagHeadersEndStream) {
-			m.end(f.stream)
-		} else if t := m.tabs[f.stream]; f.kind == http2.FrameData && len(t.unsent) > 0 {
-			for t.written += f.size; len(t.unsent) > 0 && t.written >= t.unsent[0]; t.unsent = t.unsent[1:] {
-				cost := queuedBytes + t.unsent[0]
-				t.written, t.passing, m.owed.passing = t.written-t.unsent[0], t.passing-cost, m.owed.passing+cost
-			}
-			m.tabs[f.stream] = t
-		}
+	for f, found := m.out.next(&data, &m.in); found; f, found = m.out.next(&data, &m.in) {
+		m.sent(f)
 	}
 	m.unlock(charge{})
 	return n, err
+}
+
+func (m *meter) sent(f frame) {
+	t, open := m.tabs[f.stream]
+	if open && !t.lasting && (f.kind == http2.FrameData || f.ends()) {
+		m.silence = silence{}
+	}
+	switch {
+	case f.kind == http2.FrameRSTStream || f.ends():
+		m.end(f.stream)
+	case f.kind == http2.FrameData && open:
+		t.window, t.waited, t.written = t.window-f.size, 0, t.written+f.size
+		for ; len(t.unsent) > 0 && t.written >= t.unsent[0]; t.unsent = t.unsent[1:] {
+			cost := queuedBytes + t.unsent[0]
+			t.written, t.passing, m.owed.passing = t.written-t.unsent[0], t.passing-cost, m.owed.passing+cost
+		}
+		m.tabs[f.stream] = t
+	}
 }
 
 // amend changes a stream's tab, if it is still open, and charges the difference.
@@ -210,7 +233,6 @@ func streamID(ctx context.Context) uint32 {
 // something to read, as it does for a connection that is not wrapped.
 type bareMeter struct {
 	*meter
-	raw syscall.RawConn
 	// Fields, so that a read allocates nothing.
 	try    func(descriptor uintptr) bool
 	pool   mem.BufferPool
@@ -220,8 +242,8 @@ type bareMeter struct {
 	err    error
 }
 
-func newBareMeter(s *socket, raw syscall.RawConn) *bareMeter {
-	m := &bareMeter{meter: newMeter(s, &s.address), raw: raw}
+func newBareMeter(meter *meter) *bareMeter {
+	m := &bareMeter{meter: meter}
 	m.try = func(descriptor uintptr) bool {
 		m.buffer = m.pool.Get(m.size)
 		for m.err = syscall.EINTR; errors.Is(m.err, syscall.EINTR); {

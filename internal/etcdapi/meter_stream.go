@@ -29,6 +29,7 @@ type envelope struct {
 
 func meterStream(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 	ctx := stream.Context()
+	mayLast(ctx)
 	empty := envelope{meter: gate.AddressOf(ctx).Transport.(*meter), stream: streamID(ctx)}
 	return handle(server, &meteredStream{stream, empty, empty})
 }

@@ -50,6 +50,11 @@ type Config struct {
 	TLS *tls.Config
 	// Register, if set, adds gRPC services beside etcd's.
 	Register func(grpc.ServiceRegistrar)
+	// Hung, if set, is told of connections that were ended because they had hung.
+	Hung func(connections int)
+
+	// lookInterval is for tests.
+	lookInterval time.Duration
 }
 
 // A Port serves gRPC and HTTP/1.1 on one listener. Each connection goes to one
@@ -64,6 +69,11 @@ type Port struct {
 	// turns has a place for each handshake that may compute at once.
 	turns chan struct{}
 
+	hung         func(connections int)
+	lookInterval time.Duration
+	metersMutex  sync.Mutex
+	meters       map[*meter]struct{}
+
 	life context.Context
 	stop context.CancelFunc
 }
@@ -71,6 +81,7 @@ type Port struct {
 // NewPort prepares a port, which does nothing until Serve.
 func NewPort(config Config) *Port {
 	p := &Port{backend: config.Backend, health: health.NewServer(), gate: cmp.Or(config.Gate, gate.New(gate.Config{}))}
+	p.hung, p.lookInterval, p.meters = config.Hung, cmp.Or(config.lookInterval, lookInterval), map[*meter]struct{}{}
 	p.life, p.stop = context.WithCancel(context.Background())
 	if config.TLS != nil {
 		// A client that offers both, such as curl, wants JSON; gRPC offers only h2.
@@ -154,6 +165,8 @@ func (p *Port) Serve(listener net.Listener) error {
 	running.Go(func() { _ = p.grpc.Serve(toGRPC) })
 	running.Go(func() { _ = p.http.Serve(toHTTP) })
 	running.Go(p.reportHealth)
+	running.Go(func() { p.endHungConnections(p.lookAtMeters) })
+	running.Go(func() { p.endHungConnections(lookAtSockets(listener.Addr())) })
 	running.Go(func() { p.gate.Run(p.life, p.backend) })
 	context.AfterFunc(p.life, func() { listener.Close() })
 

@@ -39,6 +39,7 @@ func (s *service) unlock(ctx context.Context, r *queuepb.UnlockRequest) (*queuep
 }
 
 func (s *service) campaign(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.CampaignResponse, error) {
+	mayLast(ctx)
 	place, err := s.join(ctx, r)
 	if err != nil {
 		return nil, err

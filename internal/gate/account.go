@@ -55,7 +55,8 @@ const (
 //
 // Invariant: the gate's totals are the sums of the accounts, and within the limits.
 // Restored: each review adds them up afresh. An account that has rotted ends with
-// its connection, which is the first to go if it claims much.
+// its connection, which is the first to go if it claims much, and goes at the next
+// review if it claims the impossible.
 type account struct {
 	held   [pools]int64
 	stuck  int
@@ -163,6 +164,13 @@ func (g *Gate) Held() Limits {
 	return Limits{g.totals[connections], g.totals[standing], g.totals[passing]}
 }
 
+// sane allows for a repayment that has overtaken its charge.
+func (c *Caller) sane() bool {
+	a := &c.account
+	return !a.closed && a.held[connections] == 1 && min(a.held[standing], a.held[passing]) > -1<<30 &&
+		c.stranger == (c.gate.config.Authority != nil)
+}
+
 func (g *Gate) review() {
 	var dismissed []*Caller
 	g.mutex.Lock()
@@ -172,6 +180,10 @@ func (g *Gate) review() {
 	}
 	for c := range g.callers {
 		a := &c.account
+		if !c.sane() {
+			*a = account{closed: true}
+			dismissed = append(dismissed, c)
+		}
 		for p := range pools {
 			c.count(p, a.held[p])
 		}
@@ -192,7 +204,7 @@ func (g *Gate) review() {
 	g.wanted = false
 	g.mutex.Unlock()
 	for _, c := range dismissed {
-		c.Close()
+		go c.Close() // which waits for goroutines that may have rotted too
 	}
 	if wanted {
 		g.relieve(passing, g.config.Limits.Passing/16, stuckReviews)

@@ -122,16 +122,16 @@ func (c *Caller) Submit(to backend.Backend, request backend.Request, done func(b
 	case b == nil:
 		to.Submit(request, done)
 	default:
-		b.submit(to, request, done)
+		c.submit(b, to, request, done)
 	}
 }
 
 // submit decodes a request just as the state machine will, so that no encoding
 // can mean one thing here and another there.
-func (b *badge) submit(to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
+func (c *Caller) submit(b *badge, to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
 	opened, err := pb.OpenRequest(request.Sealed)
 	if err == nil && !b.Allows(opened) {
-		err = b.denial()
+		err = c.denial(b)
 	}
 	if code, rejected := err.(pb.Error); rejected {
 		done(backend.Reply{Sealed: pb.SealResponse(&pb.Response{Error: code}, request.Sealed)}, nil)
@@ -155,9 +155,10 @@ func (b *badge) submit(to backend.Backend, request backend.Request, done func(ba
 	})
 }
 
-// denial does not let rot pass for a lack of rights.
-func (b *badge) denial() pb.Error {
+// denial does not let rot pass for a lack of rights. A new connection gets a new badge.
+func (c *Caller) denial(b *badge) pb.Error {
 	if b.sum() != b.checksum {
+		go c.Close()
 		return pb.Error_ERROR_CHECKSUM
 	}
 	return pb.Error_ERROR_DENIED
@@ -167,7 +168,7 @@ func (b *badge) denial() pb.Error {
 func (c *Caller) MayWatch(key, end []byte) error {
 	b, err := c.enquire()
 	if b != nil && !b.MayRead(key, end) {
-		return pb.Error_ERROR_DENIED
+		return c.denial(b)
 	}
 	return err
 }

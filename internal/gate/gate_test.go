@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/url"
 	"testing"
+	"testing/synctest"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend/backendtest"
@@ -105,6 +106,25 @@ func TestWrongTotalsHeal(t *testing.T) {
 		if g.review(); v.out || g.Held() != (Limits{1, 6, 0}) || !v.HasRoom(1<<20) {
 			t.Error(v.out, g.Held())
 		}
+	}
+}
+
+func TestImpossibleAccountEndsItsConnection(t *testing.T) {
+	for i, rot := range []func(*Caller){
+		func(c *Caller) { c.account.closed = true },
+		func(c *Caller) { c.account.held[passing] = -1 << 60 },
+		func(c *Caller) { c.account.held[connections] = 1 << 60 },
+		func(c *Caller) { c.stranger = true },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g := New(Config{})
+			hit, other := enter(g, 1), enter(g, 1)
+			rot(hit.Caller)
+			g.review()
+			if synctest.Wait(); !hit.out || other.out || g.Held() != (Limits{1, 1, 0}) {
+				t.Error(i, hit.out, other.out, g.Held())
+			}
+		})
 	}
 }
 

@@ -107,6 +107,10 @@ func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) err
 	hub := watch.NewHub(s.front)
 	port := etcdapi.NewPort(etcdapi.Config{
 		Backend: s.front, Shed: s.front.shed, Hub: hub, Gate: s.gate, TLS: c.ServerTLS(), Register: nativeapi.New(s.front, hub).Register,
+		Hung: func(connections int) {
+			s.metrics.events.WithLabelValues(kindHung).Add(float64(connections))
+			s.story.tell(time.Now(), kindHung, "", "connections", connections)
+		},
 	})
 
 	s.story.tell(time.Now(), kindStarted, "", "clients", c.Listen.Client, "peers", c.Listen.Peer, "http", c.Listen.HTTP)

@@ -39,7 +39,7 @@ const (
 // The kinds of event that are neither notes nor states.
 const kindStarted, kindEpoch, kindLeader, kindTrouble = "started", "epoch", "leader", "disk-trouble"
 
-const kindEvicted = "evicted"
+const kindEvicted, kindHung = "evicted", "hung-connection"
 
 type line struct {
 	level slog.Level
@@ -53,6 +53,7 @@ var lines = map[any]line{
 	kindLeader:  {slog.LevelInfo, "following a leader"},
 	kindEpoch:   {slog.LevelWarn, "a new epoch has begun"},
 	kindEvicted: {slog.LevelWarn, "clients hold too much, so it closed connections of the one that holds most"},
+	kindHung:    {slog.LevelWarn, "ended connections whose calls went unanswered, so that their clients reconnect"},
 	kindTrouble: {slog.LevelError, "trouble with the disk"},
 
 	replica.NoteOverruled: {slog.LevelWarn, "its quota or history is not the group's, which hold until a majority is configured alike"},

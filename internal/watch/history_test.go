@@ -98,9 +98,12 @@ func TestClientThatDoesNotReadCausesFewReads(t *testing.T) {
 	tell(t, func(s *story) {
 		s.writeBacklog()
 		s.watch(Spec{RangeEnd: []byte{0}, StartRevision: 2})
-		if time.Sleep(time.Minute); s.historyReads > pagesAhead {
-			s.Errorf("%d reads", s.historyReads)
-		}
+		time.Sleep(time.Minute)
+		s.with(func() {
+			if s.historyReads > pagesAhead {
+				s.Errorf("%d reads", s.historyReads)
+			}
+		})
 		s.expectRevisions(2, backlog)
 	})
 }
