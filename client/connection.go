@@ -34,7 +34,7 @@ const (
 type connection struct {
 	replica *replica
 	ctx     context.Context
-	close   context.CancelFunc
+	close   context.CancelCauseFunc
 	wake    chan struct{}
 	// api may be used once open is closed.
 	open chan struct{}
@@ -59,7 +59,7 @@ func (c *Client) connect(to *replica, now time.Time) *connection {
 		return to.connection
 	}
 	connection := &connection{replica: to, wake: make(chan struct{}, 1), open: make(chan struct{}), used: now}
-	connection.ctx, connection.close = context.WithCancel(c.life)
+	connection.ctx, connection.close = context.WithCancelCause(c.life)
 	connection.present(c.witness.seals)
 	to.connection = connection
 	c.replicas.connections++
@@ -88,10 +88,17 @@ func (n *connection) enqueue(a *attempt, now time.Time) {
 func (c *Client) broke(connection *connection, err error) {
 	c.mutex.Lock()
 	defer c.unlock()
-	if connection.replica.connection == connection {
-		connection.replica.rebuffed = status.Code(err) == codes.Unauthenticated
+	trouble := errors.New(status.Convert(err).Message())
+	if connection.replica.connection == connection && status.Code(err) == codes.Unauthenticated {
+		// The first may be of a certificate that has since been renewed, or be one replica's rot.
+		if c.replicas.rebuffs++; c.replicas.rebuffs > 1 {
+			trouble = ErrRevoked
+		}
 	}
-	c.fail(connection, errors.New(status.Convert(err).Message()), time.Now())
+	c.fail(connection, trouble, time.Now())
+	for trouble == ErrRevoked && c.calls.oldest != nil {
+		c.giveUp(c.calls.oldest, ErrRevoked)
+	}
 }
 
 // run connects, and then reads replies until the stream ends.

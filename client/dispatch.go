@@ -110,7 +110,7 @@ func (c *Client) receive(reply *pb.Reply, from *connection, now time.Time) bool 
 		c.distrust(a, false, fmt.Errorf("the group has gone back from %v to %v, and has not announced it yet", call.floor, stamp), now)
 	default:
 		from.answered = now
-		from.replica.failures, from.replica.trouble, c.replicas.failures = 0, nil, 0
+		from.replica.failures, from.replica.trouble, c.replicas.failures, c.replicas.rebuffs = 0, nil, 0, 0
 		c.observe(stamp, now)
 		c.answer(a, response, now)
 		return stamp == c.witness.newest
@@ -184,25 +184,20 @@ func (c *Client) giveUp(call *call, why error) {
 		return
 	}
 	c.calls.dropAll(call)
-	if trouble := c.troubleOf(call); trouble != nil && why != ErrClosed {
+	final := why == ErrClosed || why == ErrRevoked
+	if trouble := c.troubleOf(call); trouble != nil && !final {
 		why = fmt.Errorf("%w (last from %w)", why, trouble)
 	}
 	switch {
 	case call.write && call.doubt:
 		why = &UnknownOutcomeError{why}
-	case why != ErrClosed:
+	case !final:
 		why = fmt.Errorf("%w: %w", ErrUnavailable, why)
 	}
 	c.finish(call, nil, why)
 }
 
 func (c *Client) troubleOf(call *call) error {
-	// That says more than the silence of whichever replica happened to be tried last.
-	for _, one := range c.replicas.order {
-		if one.rebuffed && one.trouble != nil {
-			return one.trouble
-		}
-	}
 	switch {
 	case call.trouble != nil:
 		return call.trouble

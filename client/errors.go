@@ -32,6 +32,9 @@ var (
 	// calls, or a thousand that an overloaded group has refused.
 	ErrBusy   = errors.New("keelhaul: too many calls in flight")
 	ErrClosed = errors.New("keelhaul: client is closed")
+	// ErrRevoked means that replicas refuse the client's certificate. Later calls try
+	// again, and succeed once [LoadTLS] finds a new one.
+	ErrRevoked = errors.New("keelhaul: the client's certificate has been revoked")
 
 	// ErrLeaseLapsed means that a lease has ended, or may have by now.
 	ErrLeaseLapsed = errors.New("keelhaul: lease may have lapsed")

@@ -30,8 +30,6 @@ type replica struct {
 	failures int
 	rested   time.Time
 	trouble  error
-	// rebuffed is set if that was its refusal of this client's certificate.
-	rebuffed bool
 }
 
 func (r *replica) available(now time.Time) bool { return !now.Before(r.rested) }
@@ -41,8 +39,9 @@ func (r *replica) available(now time.Time) bool { return !now.Before(r.rested) }
 type replicas struct {
 	order       []*replica
 	connections int
-	// failures counts the connections that have failed since the last answer.
-	failures int
+	// failures counts the connections that have failed since the last answer, and rebuffs
+	// those of them that were told that the certificate is revoked.
+	failures, rebuffs int
 
 	favourite *replica
 	returnAt  time.Time
@@ -186,7 +185,7 @@ func (c *Client) fail(connection *connection, trouble error, now time.Time) {
 func (c *Client) disconnect(connection *connection, trouble error, now time.Time) {
 	connection.replica.connection = nil
 	c.replicas.connections--
-	connection.close()
+	connection.close(trouble)
 	for _, a := range c.calls.attempts {
 		if a.connection != connection {
 			continue

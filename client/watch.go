@@ -34,8 +34,8 @@ const watchSilence = 3 * time.Second
 // across any failure of replicas. Give it the stamp of a read to miss nothing
 // since that read, or the zero Stamp to begin when the loop does.
 //
-// It yields an error once, and last: the context's, [ErrClosed], [ErrCompacted]
-// if it fell behind the group's history, or an [*EpochChange]. After the last
+// It yields an error once, and last: the context's, [ErrClosed], [ErrRevoked],
+// [ErrCompacted] if it fell behind the group's history, or an [*EpochChange]. After the last
 // two, read the span again and watch from that read's stamp.
 func (c *Client) Watch(ctx context.Context, span Span, after Stamp) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
@@ -97,6 +97,12 @@ func (w *watch) follow(ctx context.Context) error {
 	select {
 	case <-connection.open:
 	case <-streamCtx.Done():
+		// Home changes just before the connection is closed, under the same hold of the mutex.
+		w.client.mutex.Lock()
+		defer w.client.unlock()
+		if context.Cause(connection.ctx) == ErrRevoked {
+			return ErrRevoked
+		}
 		return errResume
 	}
 

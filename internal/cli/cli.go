@@ -157,6 +157,7 @@ func adviceFor(err error) string {
 		{context.Canceled, ""},
 		{backup.ErrDamaged, "Nothing was changed. Use another copy, or an earlier backup."},
 		{client.ErrUnavailable, `Nothing was changed. Check --endpoints and the TLS flags, and look at the group with "keelhaul status"; "keelhaul up" starts a local one.`},
+		{client.ErrRevoked, `Get a new one with "keelhaul cert issue", where the group was made.`},
 		{client.ErrDenied, `"keelhaul cert list", where the group was made, shows each client's rights.`},
 		{client.ErrLeaseNotFound, `It has run out, been revoked, or is another client's. Make another with "keelhaul lease grant".`},
 		{client.ErrCompacted, "History is trimmed as it grows. Read the keys as they are now, and go on from there."},

@@ -86,6 +86,14 @@ func TestRevocation(t *testing.T) {
 		"the command line": mallory.command("get", "m/x", "--timeout", "2s"),
 	})
 	g.shutOut(mallory, all[:8]...)
+	if _, err := mallory.own.Put(ctx, "m/x", nil); !errors.Is(err, client.ErrRevoked) {
+		t.Error("our own client waited, or gave another reason: ", err)
+	}
+	for _, err := range mallory.own.Watch(ctx, client.Prefix("m/"), client.Stamp{Epoch: 1, Index: 1}) {
+		if !errors.Is(err, client.ErrRevoked) {
+			t.Error("its watch waited, or gave another reason: ", err)
+		}
+	}
 
 	t.Log("a replica that was away learns it before it serves anybody")
 	restart()
