@@ -2,9 +2,11 @@
 package backend
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
@@ -31,6 +33,26 @@ type Backend interface {
 
 	// Group describes the group as this replica sees it.
 	Group() Group
+}
+
+// Ask makes a request of the replica's own, and waits. The response may hold an error.
+func Ask(ctx context.Context, b Backend, request *pb.Request) (*pb.Response, error) {
+	sealed := pb.SealRequest(request)
+	var reply Reply
+	done := make(chan error, 1)
+	b.Submit(Request{Sealed: sealed, ReadOnly: kv.ReadOnly(request)}, func(r Reply, err error) {
+		reply = r
+		done <- err
+	})
+	select {
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	case err := <-done:
+		if err != nil {
+			return nil, err
+		}
+		return pb.OpenResponse(reply.Sealed, sealed)
+	}
 }
 
 // Request is one sealed request. Its bytes travel and rest unchanged.

@@ -129,17 +129,7 @@ func (g *Gate) refresh() {
 }
 
 func ask(group backend.Backend, request *pb.RevocationsRequest) (*pb.RevocationsResponse, error) {
-	sealed := pb.SealRequest(&pb.Request{Op: &pb.Request_Revocations{Revocations: request}})
-	var reply backend.Reply
-	done := make(chan error, 1)
-	group.Submit(backend.Request{Sealed: sealed, ReadOnly: len(request.Replacement) == 0}, func(r backend.Reply, err error) {
-		reply = r
-		done <- err
-	})
-	if err := <-done; err != nil {
-		return nil, err
-	}
-	response, err := pb.OpenResponse(reply.Sealed, sealed)
+	response, err := backend.Ask(context.Background(), group, &pb.Request{Op: &pb.Request_Revocations{Revocations: request}})
 	if err != nil {
 		return nil, err
 	}

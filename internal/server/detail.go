@@ -47,19 +47,6 @@ func (s *server) detail() *Detail {
 
 // epochs reads the group's records of its resets, as any client would.
 func (s *server) epochs(ctx context.Context) ([]*pb.Epoch, error) {
-	request := pb.SealRequest(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{}}})
-	var response *pb.Response
-	done := make(chan error, 1)
-	s.front.Submit(backend.Request{Sealed: request, ReadOnly: true}, func(reply backend.Reply, err error) {
-		if err == nil {
-			response, err = pb.OpenResponse(reply.Sealed, request)
-		}
-		done <- err
-	})
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case err := <-done:
-		return response.GetEpochs().GetEpochs(), err
-	}
+	response, err := backend.Ask(ctx, s.front, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{}}})
+	return response.GetEpochs().GetEpochs(), err
 }

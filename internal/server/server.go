@@ -47,6 +47,7 @@ type server struct {
 	network   *peer.Network
 	front     *front
 	gate      *gate.Gate
+	hub       *watch.Hub
 	metrics   *metrics
 	view      atomic.Pointer[core.View]
 	watchdog  watchdog
@@ -104,9 +105,9 @@ func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) err
 	}
 	defer s.network.Close()
 
-	hub := watch.NewHub(s.front)
+	s.hub = watch.NewHub(s.front)
 	port := etcdapi.NewPort(etcdapi.Config{
-		Backend: s.front, Shed: s.front.shed, Hub: hub, Gate: s.gate, TLS: c.ServerTLS(), Register: nativeapi.New(s.front, hub).Register,
+		Backend: s.front, Shed: s.front.shed, Hub: s.hub, Gate: s.gate, TLS: c.ServerTLS(), Register: nativeapi.New(s.front, s.hub).Register,
 		Hung: func(connections int) {
 			s.metrics.events.WithLabelValues(kindHung).Add(float64(connections))
 			s.story.tell(time.Now(), kindHung, "", "connections", connections)
@@ -130,7 +131,7 @@ func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) err
 	<-ctx.Done()
 	s.front.close()
 	port.Close()
-	hub.Close()
+	s.hub.Close()
 	running.Wait()
 	if err := context.Cause(ctx); errors.Is(err, net.ErrClosed) || errors.Is(err, http.ErrServerClosed) || errors.Is(err, errDamaged) {
 		return err

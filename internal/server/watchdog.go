@@ -93,7 +93,7 @@ func (s *server) probe(ctx context.Context, clients, web net.Addr) error {
 		})
 	}
 	for {
-		if err := s.network.Check(ctx); err != nil {
+		if err := errors.Join(s.network.Check(ctx), s.hub.Check()); err != nil {
 			return fmt.Errorf("%w: %w", errDamaged, err)
 		}
 		if !silent(ctx, clients, security) && showsStatus(ctx, web) {

@@ -84,9 +84,12 @@ func lookBehindRevisions(events []*v1.Event) {
 
 // follow runs on the backend's goroutine, so it only hands over.
 func (h *Hub) follow(changes []byte) {
-	if !h.listening.Load() || len(changes) == 0 || h.feedBytes.Load() > maxFeedBytes {
-		return
+	if h.listening.Load() && h.feedBytes.Load() <= maxFeedBytes {
+		h.offer(changes)
 	}
+}
+
+func (h *Hub) offer(changes []byte) {
 	select {
 	case h.feed <- changes:
 		h.feedBytes.Add(int64(len(changes)))
@@ -100,6 +103,7 @@ func (h *Hub) dispatch() {
 		case <-h.life.Done():
 			return
 		case encoded := <-h.feed:
+			h.unseen[dispatching].Store(0)
 			h.feedBytes.Add(-int64(len(encoded)))
 			// Changes that cannot be read are one more gap.
 			if changes, err := h.decode(encoded); err == nil {

@@ -46,7 +46,8 @@ func (h *Hub) wantHistory() { ring(h.history.wake) }
 
 // catchUp reads history for the watchers that are behind, one page at a time.
 func (h *Hub) catchUp() {
-	for {
+	for h.life.Err() == nil {
+		h.unseen[catchingUp].Store(0)
 		if r := h.plan(); r != nil {
 			began := time.Now()
 			p, err := h.fetch(r)
@@ -56,7 +57,6 @@ func (h *Hub) catchUp() {
 		}
 		select {
 		case <-h.life.Done():
-			return
 		case <-h.history.wake:
 		}
 	}

@@ -38,6 +38,15 @@ var (
 	ErrDamaged    = errors.New("the watch's memory was damaged")
 )
 
+// The hub's goroutines.
+const (
+	dispatching = iota
+	catchingUp
+	polling
+	monitoring
+	goroutines
+)
+
 // A Hub serves all the watches of one replica.
 type Hub struct {
 	backend backend.Backend
@@ -46,6 +55,10 @@ type Hub struct {
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
 	history history
+	// unseen counts the calls of Check since each goroutine last went round, and
+	// refused is whether a read has failed since the last.
+	unseen  [goroutines]atomic.Uint32
+	refused atomic.Bool
 
 	// listening is false while there is no watch, and the feed is then ignored.
 	listening atomic.Bool
@@ -91,6 +104,23 @@ func (h *Hub) Close() {
 	h.running.Wait()
 }
 
+// stuckChecks are far longer than a read takes, at a check every two seconds.
+const stuckChecks = 7
+
+// Check returns ErrDamaged if rot has stopped a goroutine or left the mutex locked,
+// so that watches hang. Only a new hub cures that. A backend that refuses is an excuse.
+func (h *Hub) Check() error {
+	excused := h.refused.Swap(false)
+	for i := range h.unseen {
+		if excused {
+			h.unseen[i].Store(0)
+		} else if h.unseen[i].Add(1) > stuckChecks {
+			return ErrDamaged
+		}
+	}
+	return nil
+}
+
 // WhileServing derives a context for any long-lived call. It is cancelled, with
 // ErrNotServing as its cause, once the backend has not been ready for a second;
 // or with gate.ErrRevoked.
@@ -117,7 +147,12 @@ func (h *Hub) WhileServing(parent context.Context) (context.Context, context.Can
 func (h *Hub) monitor() {
 	for unready := time.Duration(0); sleep(h.life, pollInterval) == nil; {
 		ready := h.backend.Ready() == nil
-		h.wantHistory() // in case a wish was lost
+		// So that even an idle hub's goroutines go round.
+		h.wantHistory()
+		if len(h.feed) == 0 {
+			h.offer(nil)
+		}
+		h.unseen[monitoring].Store(0)
 		h.mutex.Lock()
 		h.history.kept.age()
 		if unready += pollInterval; ready {
@@ -136,6 +171,7 @@ func (h *Hub) monitor() {
 // no changes or a repair, and before reporting progress, which must not be stale.
 func (h *Hub) poll() {
 	for sleep(h.life, pollInterval) == nil {
+		h.unseen[polling].Store(0)
 		silent, due := h.survey(time.Now())
 		if !h.listening.Load() || !silent && len(due) == 0 || h.backend.Ready() != nil {
 			continue
@@ -221,23 +257,14 @@ func (h *Hub) awaitFeed() bool {
 
 // read tries until it has a response, or the error of a compacted one.
 func (h *Hub) read(ctx context.Context, request *v1.Request) (*v1.Response, error) {
-	sealed := v1.SealRequest(request)
 	for {
-		replies := make(chan []byte, 1)
-		h.backend.Submit(backend.Request{Sealed: sealed, ReadOnly: true}, func(reply backend.Reply, _ error) {
-			replies <- reply.Sealed
-		})
-		select {
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		case reply := <-replies:
-			response, err := v1.OpenResponse(reply, sealed)
-			if err == nil && response.Error == v1.Error_ERROR_COMPACTED {
-				return response, nil
-			}
-			if err == nil && response.Error != v1.Error_ERROR_BUSY {
-				return response, response.Err()
-			}
+		switch response, err := backend.Ask(ctx, h.backend, request); {
+		case err != nil || response.Error == v1.Error_ERROR_BUSY:
+			h.refused.Store(true)
+		case response.Error == v1.Error_ERROR_COMPACTED:
+			return response, nil
+		default:
+			return response, response.Err()
 		}
 		if err := sleep(ctx, pollInterval); err != nil {
 			return nil, err

@@ -274,6 +274,26 @@ func TestDamagedMemoryEndsTheStreamAndHeals(t *testing.T) {
 	}
 }
 
+func TestCheckFindsAStuckHubButForgivesAnOutage(t *testing.T) {
+	tell(t, func(s *story) {
+		check := func() (err error) {
+			for range 3 * stuckChecks {
+				time.Sleep(2 * time.Second)
+				err = errors.Join(err, s.hub.Check())
+			}
+			return err
+		}
+		s.must(check())
+		s.watch(Spec{Key: keyA})
+		s.with(func() { s.down = true })
+		s.must(check())
+		s.with(func() { s.down, s.roundTrip = false, time.Hour })
+		if check() == nil {
+			s.Error("a goroutine that waits for ever passed")
+		}
+	})
+}
+
 func TestWrongTotalsHeal(t *testing.T) {
 	tell(t, func(s *story) {
 		s.watch(Spec{Key: []byte("other")})
