@@ -40,7 +40,8 @@ and ends if that does not help. No test reaches this.
 
 ## Still open
 
-- Rot in a part of the gRPC server that the probe's read does not use stays until the next restart.
+- Rot in a part of the gRPC server that the probe's read does not use stays until the next restart, unless it is
+  [in one connection](71-a-connection-that-hangs.md).
 - If the store's list of its own slabs is hit, the memory that it named is not given back until a restart.
 
 ## A leak that the runtime did not see

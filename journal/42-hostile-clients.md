@@ -54,3 +54,11 @@ profile of `grid` at 15,000 ops/s. Three runs each, before and after, gave 132â€
 followed the heap up whatever the size of the state, and one tick's reads could make 64 MiB of replies. The limit now heeds
 the bound, and reads get 24 MiB. At a load average of 70 to 85, failures went from two runs of three to one of twelve. That one
 was a flood of large writes, which can still pass the bound when the replica is starved of time.
+
+**Later still.** With four busy loops for each core, floods of idle streams reached 934 MiB against a bound of 641. The accounts
+were right; two things got round them. A connection that was closed for what it had just sent still had that read handed to
+gRPC, and one read holds hundreds of calls. And a party's pause was checked before a read, so every connection that was already
+waiting in one went ahead. With both mended the same floods peak at 310 to 370 MiB, and large writes at 520 of 780.
+
+The default `connection_memory` is still beyond the bound: with it, idle streams peak at 1.4 GB, where they took 1.55. A limit
+that fits the bound would turn out honest controllers once a few thousand are on one replica, and we think that worse.

@@ -48,7 +48,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.handshake != nil {
 		return s.handshake.read(s.Conn, buffer)
 	}
-	s.address.Caller.Pace()
+	defer s.address.Caller.Pace()
 	return s.Conn.Read(buffer)
 }
 

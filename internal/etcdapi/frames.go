@@ -34,6 +34,8 @@ type frame struct {
 	size   int
 	// grant is what it adds to its stream's window, the other way.
 	grant int
+	// fault is whether it ends a stream for a breach of the protocol.
+	fault bool
 }
 
 // next takes bytes up to the start of the next frame, and reports whether there was one.
@@ -49,7 +51,7 @@ func (f *frames) next(data *[]byte, back *frames) (_ frame, found bool) {
 		stream: binary.BigEndian.Uint32(f.start[5:]) &^ (1 << 31), size: int(binary.BigEndian.Uint32(f.start[:]) >> 8),
 	}
 	wanted := frameHeader
-	if next.kind == http2.FrameWindowUpdate || next.kind == http2.FrameSettings {
+	if next.kind == http2.FrameWindowUpdate || next.kind == http2.FrameSettings || next.kind == http2.FrameRSTStream {
 		wanted = min(frameHeader+next.size, len(f.start))
 	}
 	if !f.fill(data, wanted) {
@@ -65,6 +67,9 @@ func (f *frames) next(data *[]byte, back *frames) (_ frame, found bool) {
 		if next.grant = int(binary.BigEndian.Uint32(body) &^ (1 << 31)); next.stream == 0 {
 			back.window += next.grant
 		}
+	case next.kind == http2.FrameRSTStream && len(body) == 4:
+		code := http2.ErrCode(binary.BigEndian.Uint32(body))
+		next.fault = code != http2.ErrCodeNo && code != http2.ErrCodeCancel
 	case next.kind == http2.FrameSettings:
 		for setting := range slices.Chunk(body, settingBytes) {
 			if len(setting) == settingBytes && http2.SettingID(binary.BigEndian.Uint16(setting)) == http2.SettingInitialWindowSize {

@@ -7,9 +7,12 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
 
 	"github.com/keelhaul/keelhaul/internal/gate"
 )
@@ -65,6 +68,20 @@ func (p *Port) lookAtMeters() (ended int) {
 	return ended
 }
 
+// symptoms are what a meter has seen of a connection that may have rotted.
+type symptoms struct {
+	silence silence
+	// starved counts the looks at which the client had no window to send in.
+	starved uint8
+	// fault is whether gRPC has thrown out a call since the last look. It does that to
+	// every call once a limit or its table of headers has rotted, and to no sound client.
+	fault  bool
+	faults uint8
+}
+
+// A look that finds a fault adds faultWeight, and each takes one off: the third soon after the first is too many.
+const faultWeight, mostFaults = 20, 40
+
 // silence is what a meter knows of calls that their client gave up on. An answer clears it.
 type silence struct {
 	// fresh is whether there was one since the last look.
@@ -93,22 +110,8 @@ func (m *meter) hung() bool {
 		}
 		m.tabs[stream], longest = t, max(longest, t.waited)
 	}
-	if m.starved++; m.in.window > 0 {
-		m.starved = 0
-	}
-	s := &m.silence
-	if s.fresh {
-		s.found = min(s.found, hungLooks) + 1
-	}
-	if s.found > 0 {
-		s.looks = min(s.looks, hungLooks) + 1
-	}
-	longest = max(longest, m.starved)
-	if s.fresh && s.found >= 3 {
-		longest = max(longest, s.looks)
-	}
-	if s.fresh = false; longest > 1 && m.heldUp() {
-		m.starved, m.silence = 0, silence{}
+	if longest = max(longest, m.symptoms.look(m.in.window <= 0)); longest > 1 && m.heldUp() {
+		m.symptoms = symptoms{}
 		for stream, t := range m.tabs {
 			t.waited = 0
 			m.tabs[stream] = t
@@ -116,6 +119,44 @@ func (m *meter) hung() bool {
 		return false
 	}
 	return longest >= hungLooks
+}
+
+// look returns for how many looks the connection has seemed hung.
+func (s *symptoms) look(starved bool) (longest uint8) {
+	if s.starved++; !starved {
+		s.starved = 0
+	}
+	if s.faults = max(s.faults, 1) - 1; s.fault {
+		s.faults += faultWeight
+	}
+	if s.fault = false; s.faults > mostFaults {
+		return hungLooks
+	}
+	return max(s.starved, s.silence.look())
+}
+
+// look wants more than a burst of calls that were given up, and one of them recent.
+func (s *silence) look() (longest uint8) {
+	if s.fresh {
+		s.found = min(s.found, hungLooks) + 1
+	}
+	if s.found > 0 {
+		s.looks = min(s.looks, hungLooks) + 1
+	}
+	if s.fresh && s.found >= 3 {
+		longest = s.looks
+	}
+	s.fresh = false
+	return longest
+}
+
+// tapped notes that gRPC has understood a call's headers.
+func (p *Port) tapped(ctx context.Context, method string) {
+	service, name, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
+	known := slices.ContainsFunc(p.services[service].Methods, func(m grpc.MethodInfo) bool { return m.Name == name })
+	if known || service == pb.Auth_ServiceDesc.ServiceName {
+		gate.AddressOf(ctx).Transport.(*meter).untapped--
+	}
 }
 
 // heldUp reports whether the client has yet to take what was written.

@@ -153,6 +153,29 @@ func TestHungConnectionIsEnded(t *testing.T) {
 	}
 }
 
+// A client that says what a rotten table of headers would make of its calls.
+func TestConnectionWhoseCallsAreThrownOutIsEnded(t *testing.T) {
+	for name, call := range map[string]func(*patient){
+		"unknown method": func(p *patient) {
+			_ = p.conn.Invoke(p.Context(), "/etcdserverpb.KV/Pud", new(pb.PutRequest), new(pb.PutResponse))
+		},
+		"reset": func(p *patient) {
+			if m := p.meter(); m != nil {
+				_, _ = m.Write([]byte("\x00\x00\x04\x03\x00\x00\x00\x00\x01\x00\x00\x00\x01"))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := admit(t)
+			for end := time.Now().Add(patience); p.ended.Load() == 0; time.Sleep(quickLook / 2) {
+				if call(p); time.Now().After(end) {
+					t.Fatal("it goes on")
+				}
+			}
+		})
+	}
+}
+
 func TestWatchWhoseEventsDoNotLeaveIsEnded(t *testing.T) {
 	p := admit(t)
 	stream := p.watch()

@@ -29,6 +29,8 @@ type meter struct {
 	forget func()
 	// locked counts the looks that found the mutex taken, and belongs to the witness.
 	locked uint8
+	// untapped counts the calls that have come and not reached the tap. It belongs to gRPC's one reader.
+	untapped int
 	// ping belongs to gRPC's one writer.
 	ping heldPing
 
@@ -38,11 +40,9 @@ type meter struct {
 	tabs    map[uint32]tab
 	// While a write is stuck gRPC frees nothing, so what ends meanwhile is owed
 	// until it returns.
-	writing bool
-	owed    charge
-	// starved counts the looks at which the client had no window to send in.
-	starved uint8
-	silence silence
+	writing  bool
+	owed     charge
+	symptoms symptoms
 }
 
 type charge struct{ standing, passing int }
@@ -101,19 +101,28 @@ var origin = time.Now()
 
 func (m *meter) Read(buffer []byte) (int, error) {
 	n, err := m.Conn.Read(buffer)
-	m.received(buffer[:n])
+	if err := m.received(buffer[:n]); err != nil {
+		return 0, err
+	}
 	return n, err
 }
 
-func (m *meter) received(data []byte) {
+// received fails if the data has cost the connection its place. One read can hold a
+// thousand calls, which would each be started, and charged to nobody.
+func (m *meter) received(data []byte) error {
 	var more charge
 	m.mutex.Lock()
+	// gRPC has dealt with all that came before, but perhaps for half a call.
+	if m.untapped > 1 || m.untapped < 0 {
+		m.untapped, m.symptoms.fault = 1, true
+	}
 	for f, found := m.in.next(&data, &m.out); found; f, found = m.in.next(&data, &m.out) {
 		t, open := m.tabs[f.stream]
 		before := t.charge
 		switch {
 		case f.kind == http2.FrameHeaders && f.stream > m.latest:
 			m.latest, t.standing = f.stream, callBytes+headerCost(f.size)
+			m.untapped++
 		case !open:
 			continue
 		case f.kind == http2.FrameContinuation:
@@ -122,7 +131,7 @@ func (m *meter) received(data []byte) {
 			cost := frameCost(f.size)
 			t.unread, t.unreadCost, t.passing = t.unread+f.size, t.unreadCost+cost, t.passing+cost
 		case f.kind == http2.FrameRSTStream:
-			m.silence.fresh = m.silence.fresh || t.complete && !t.lasting && time.Since(origin)-t.came >= fairWait
+			m.symptoms.silence.fresh = m.symptoms.silence.fresh || t.complete && !t.lasting && time.Since(origin)-t.came >= fairWait
 			m.end(f.stream)
 			continue
 		}
@@ -132,7 +141,10 @@ func (m *meter) received(data []byte) {
 		m.tabs[f.stream] = t
 		more.standing, more.passing = more.standing+t.standing-before.standing, more.passing+t.passing-before.passing
 	}
-	m.unlock(more)
+	if m.unlock(more); m.caller.Closed() {
+		return net.ErrClosed
+	}
+	return nil
 }
 
 // headerCost allows for compression, by which one byte can stand for a whole field.
@@ -185,9 +197,10 @@ func (m *meter) Write(data []byte) (n int, err error) {
 }
 
 func (m *meter) sent(f frame) {
+	m.symptoms.fault = m.symptoms.fault || f.fault
 	t, open := m.tabs[f.stream]
 	if open && !t.lasting && (f.kind == http2.FrameData || f.ends()) {
-		m.silence = silence{}
+		m.symptoms.silence = silence{}
 	}
 	switch {
 	case f.kind == http2.FrameRSTStream || f.ends():
@@ -264,13 +277,16 @@ func newBareMeter(meter *meter) *bareMeter {
 // ReadOnReady is looked for by gRPC.
 func (m *bareMeter) ReadOnReady(size int, pool mem.BufferPool) (buffer *[]byte, n int, err error) {
 	m.size, m.pool = size, pool
-	m.caller.Pace()
 	if err = m.raw.Read(m.try); err == nil {
 		err = m.err
 	}
 	if buffer, m.buffer = m.buffer, nil; err != nil {
 		return nil, 0, err
 	}
-	m.received((*buffer)[:m.n])
+	m.caller.Pace()
+	if err := m.received((*buffer)[:m.n]); err != nil {
+		pool.Put(buffer)
+		return nil, 0, err
+	}
 	return buffer, m.n, nil
 }

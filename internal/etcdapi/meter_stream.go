@@ -101,14 +101,14 @@ func tooManyParts(data mem.BufferSlice, message any) bool {
 	}
 	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer whole.Free()
-	return countParts(whole.ReadOnlyData(), depth) > most
+	return countParts(whole.ReadOnlyData(), depth, most) > most
 }
 
 // countParts counts a message's fields, and below maxNesting those of the
-// transactions in it. By turns it is a TxnRequest and a RequestOp.
-func countParts(message []byte, depth int) (parts int) {
+// transactions in it, until it is past the most. By turns it is a TxnRequest and a RequestOp.
+func countParts(message []byte, depth, most int) (parts int) {
 	const success, failure, nested = 2, 3, 4
-	for len(message) > 0 {
+	for len(message) > 0 && parts <= most {
 		field, kind, size := protowire.ConsumeField(message)
 		if size < 0 {
 			break
@@ -121,7 +121,7 @@ func countParts(message []byte, depth int) (parts int) {
 			if depth < maxNesting {
 				_, _, tagSize := protowire.ConsumeTag(message)
 				inner, _ := protowire.ConsumeBytes(message[tagSize:])
-				parts += countParts(inner, depth+1)
+				parts += countParts(inner, depth+1, most-parts)
 			}
 		}
 		message = message[size:]

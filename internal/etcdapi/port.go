@@ -60,12 +60,13 @@ type Config struct {
 // A Port serves gRPC and HTTP/1.1 on one listener. Each connection goes to one
 // server or the other for good, so gRPC runs on its own, faster, transport.
 type Port struct {
-	backend backend.Backend
-	tls     *tls.Config
-	grpc    *grpc.Server
-	http    *http.Server
-	health  *health.Server
-	gate    *gate.Gate
+	backend  backend.Backend
+	tls      *tls.Config
+	grpc     *grpc.Server
+	services map[string]grpc.ServiceInfo
+	http     *http.Server
+	health   *health.Server
+	gate     *gate.Gate
 	// turns has a place for each handshake that may compute at once.
 	turns chan struct{}
 
@@ -90,7 +91,7 @@ func NewPort(config Config) *Port {
 		p.tls.NextProtos = []string{"http/1.1", "h2"}
 	}
 	s := newService(config.Backend, config.Hub)
-	p.grpc = grpc.NewServer(append(p.options(), shedding(config.Shed))...)
+	p.grpc = grpc.NewServer(append(p.options(), p.tap(config.Shed))...)
 	pb.RegisterKVServer(p.grpc, s)
 	pb.RegisterWatchServer(p.grpc, s)
 	pb.RegisterLeaseServer(p.grpc, s)
@@ -102,6 +103,7 @@ func NewPort(config Config) *Port {
 	if config.Register != nil {
 		config.Register(p.grpc)
 	}
+	p.services = p.grpc.GetServiceInfo()
 	p.http = &http.Server{
 		Handler:           newGateway(s),
 		ReadHeaderTimeout: handshakeTimeout,
@@ -136,10 +138,11 @@ func (p *Port) options() []grpc.ServerOption {
 	return options
 }
 
-// shedding refuses calls in an overload as soon as their headers have come, with no
+// tap refuses calls in an overload as soon as their headers have come, with no
 // goroutine and no decoding. Calls that show or end something go on being served.
-func shedding(shed func(renewal bool) (full, retry bool)) grpc.ServerOption {
+func (p *Port) tap(shed func(renewal bool) (full, retry bool)) grpc.ServerOption {
 	return grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
+		p.tapped(ctx, call.FullMethodName)
 		renewal := call.FullMethodName == pb.Lease_LeaseKeepAlive_FullMethodName
 		addsWork := renewal || strings.HasPrefix(call.FullMethodName, "/etcdserverpb.KV/") || call.FullMethodName == pb.Lease_LeaseGrant_FullMethodName
 		if !addsWork || shed == nil {

@@ -145,7 +145,7 @@ func (s *service) ask(ctx context.Context, request *v1.Request) (*v1.Response, e
 	// could walk away sooner could pile up work beyond its connection's limit.
 	// Nor does it keep the request, which decoded can be eighty times its size.
 	readOnly, isTxn := kv.ReadOnly(request), request.GetTxn() != nil
-	admitted := grpc.ServerTransportStreamFromContext(ctx) != nil // by shedding
+	admitted := grpc.ServerTransportStreamFromContext(ctx) != nil // by the tap
 	c := s.start(gate.From(ctx), backend.Request{Sealed: v1.SealRequest(request), ReadOnly: readOnly, Admitted: admitted})
 	if <-c.done; c.held > 0 {
 		gate.ReleaseWithCall(ctx, c.held)

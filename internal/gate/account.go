@@ -147,6 +147,7 @@ func (c *Caller) count(p pool, size int64) {
 // Close closes the connection, and clears its account for good.
 func (c *Caller) Close() error {
 	g := c.gate
+	c.closed.Store(true)
 	g.mutex.Lock()
 	for p := range pools {
 		c.count(p, -c.account.held[p])
@@ -156,6 +157,9 @@ func (c *Caller) Close() error {
 	g.mutex.Unlock()
 	return c.conn.Close()
 }
+
+// Closed reports whether Close has been called.
+func (c *Caller) Closed() bool { return c.closed.Load() }
 
 // Held returns what all callers are charged.
 func (g *Gate) Held() Limits {

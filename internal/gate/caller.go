@@ -32,7 +32,7 @@ type Caller struct {
 	stranger bool
 	badge    atomic.Pointer[badge]
 	// used is whether it has ever asked for anything.
-	used atomic.Bool
+	used, closed atomic.Bool
 
 	// progress is the bytes that it has read or let go of since the last review.
 	progress atomic.Int64

@@ -42,7 +42,7 @@ func (p *party) pause(freed int64) {
 	p.resume.Store(new(time.Now().Add(min(p.wait()+time.Duration(freed>>10)*pausePerMiB>>10, longestPause))))
 }
 
-// Pace is for a transport to call before it reads. It waits while the caller's party is paused.
+// Pace is for a transport to call when it has read, before it acts. It waits while the caller's party is paused.
 func (c *Caller) Pace() {
 	if wait := c.party.Load().wait(); wait > 0 {
 		time.Sleep(wait)
