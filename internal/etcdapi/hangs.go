@@ -2,7 +2,6 @@ package etcdapi
 
 import (
 	"context"
-	"maps"
 	"net"
 	"os"
 	"slices"
@@ -53,10 +52,8 @@ func (p *Port) endHungConnections(witness func() (ended int)) {
 
 // lookAtMeters is the witness of answers that do not leave.
 func (p *Port) lookAtMeters() (ended int) {
-	p.metersMutex.Lock()
-	meters := slices.Collect(maps.Keys(p.meters))
-	p.metersMutex.Unlock()
-	for _, m := range meters {
+	for key := range p.meters.Range {
+		m := key.(*meter)
 		if m.hung() && ended < mostHung {
 			// Closing waits for the connection's goroutines, which may be what is stuck.
 			_ = m.raw.Control(func(descriptor uintptr) { shutDown(int(descriptor)) })
@@ -101,11 +98,7 @@ func (m *meter) hung() bool {
 	var longest uint8
 	for stream, t := range m.tabs {
 		owed := len(t.unsent) > 0 || t.complete && !t.lasting
-		if owed && m.out.window > 0 && m.out.streamWindow+t.window > 0 {
-			t.waited++
-		} else if t.waited == 0 {
-			continue
-		} else {
+		if t.waited++; !owed || m.out.window <= 0 || m.out.streamWindow+t.window <= 0 {
 			t.waited = 0
 		}
 		m.tabs[stream], longest = t, max(longest, t.waited)

@@ -69,10 +69,8 @@ func (p *patient) watch() pb.Watch_WatchClient {
 }
 
 func (p *patient) meter() *meter {
-	p.port.metersMutex.Lock()
-	defer p.port.metersMutex.Unlock()
-	for m := range p.port.meters {
-		return m
+	for m := range p.port.meters.Range {
+		return m.(*meter)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -79,15 +80,8 @@ const (
 // newMeter is for a socket, or for TLS on top of it.
 func (p *Port) newMeter(conn net.Conn, s *socket, raw syscall.RawConn) *meter {
 	m := &meter{Conn: conn, caller: s.address.Caller, raw: raw, in: newFrames(len(http2.ClientPreface)), out: newFrames(0), tabs: map[uint32]tab{}}
-	m.forget = func() {
-		p.metersMutex.Lock()
-		defer p.metersMutex.Unlock()
-		delete(p.meters, m)
-	}
-	s.address.Transport = m
-	p.metersMutex.Lock()
-	defer p.metersMutex.Unlock()
-	p.meters[m] = struct{}{}
+	m.forget, s.address.Transport = func() { p.meters.Delete(m) }, m
+	p.meters.Store(m, nil)
 	return m
 }
 
@@ -248,6 +242,7 @@ type bareMeter struct {
 	*meter
 	// Fields, so that a read allocates nothing.
 	try    func(descriptor uintptr) bool
+	paced  bool
 	pool   mem.BufferPool
 	size   int
 	buffer *[]byte
@@ -258,6 +253,9 @@ type bareMeter struct {
 func newBareMeter(meter *meter) *bareMeter {
 	m := &bareMeter{meter: meter}
 	m.try = func(descriptor uintptr) bool {
+		if m.buffer, m.err = nil, nil; !m.paced && m.caller.Paused() {
+			return true // and it waits with no buffer
+		}
 		m.buffer = m.pool.Get(m.size)
 		for m.err = syscall.EINTR; errors.Is(m.err, syscall.EINTR); {
 			m.n, m.err = syscall.Read(int(descriptor), *m.buffer)
@@ -276,14 +274,16 @@ func newBareMeter(meter *meter) *bareMeter {
 
 // ReadOnReady is looked for by gRPC.
 func (m *bareMeter) ReadOnReady(size int, pool mem.BufferPool) (buffer *[]byte, n int, err error) {
-	m.size, m.pool = size, pool
-	if err = m.raw.Read(m.try); err == nil {
-		err = m.err
+	m.size, m.pool, m.paced = size, pool, false
+	if err = m.raw.Read(m.try); err == nil && m.err == nil && m.buffer == nil {
+		m.caller.Pace()
+		m.paced = true
+		err = m.raw.Read(m.try)
 	}
+	err = cmp.Or(err, m.err)
 	if buffer, m.buffer = m.buffer, nil; err != nil {
 		return nil, 0, err
 	}
-	m.caller.Pace()
 	if err := m.received((*buffer)[:m.n]); err != nil {
 		pool.Put(buffer)
 		return nil, 0, err

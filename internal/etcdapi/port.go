@@ -72,8 +72,8 @@ type Port struct {
 
 	hung         func(connections int)
 	lookInterval time.Duration
-	metersMutex  sync.Mutex
-	meters       map[*meter]struct{}
+	// meters has every gRPC connection's meter as a key.
+	meters sync.Map
 
 	life context.Context
 	stop context.CancelFunc
@@ -82,7 +82,7 @@ type Port struct {
 // NewPort prepares a port, which does nothing until Serve.
 func NewPort(config Config) *Port {
 	p := &Port{backend: config.Backend, health: health.NewServer(), gate: cmp.Or(config.Gate, gate.New(gate.Config{}))}
-	p.hung, p.lookInterval, p.meters = config.Hung, cmp.Or(config.lookInterval, lookInterval), map[*meter]struct{}{}
+	p.hung, p.lookInterval = config.Hung, cmp.Or(config.lookInterval, lookInterval)
 	p.life, p.stop = context.WithCancel(context.Background())
 	if config.TLS != nil {
 		// A client that offers both, such as curl, wants JSON; gRPC offers only h2.

@@ -90,7 +90,7 @@ func (c *Caller) HasRoom(size int) bool {
 	if c.account.closed {
 		return false // its calls have yet to notice, and can no longer be charged
 	}
-	if c.party.Load().wait() > 0 {
+	if c.Paused() {
 		return false
 	}
 	taken, limit := g.totals[passing], g.config.Limits.Passing

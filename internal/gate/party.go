@@ -42,7 +42,10 @@ func (p *party) pause(freed int64) {
 	p.resume.Store(new(time.Now().Add(min(p.wait()+time.Duration(freed>>10)*pausePerMiB>>10, longestPause))))
 }
 
-// Pace is for a transport to call when it has read, before it acts. It waits while the caller's party is paused.
+// Paused reports whether Pace would wait.
+func (c *Caller) Paused() bool { return c.party.Load().wait() > 0 }
+
+// Pace is for a transport to call when bytes have come. It waits while the caller's party is paused.
 func (c *Caller) Pace() {
 	if wait := c.party.Load().wait(); wait > 0 {
 		time.Sleep(wait)
