@@ -2,15 +2,12 @@ package etcdapi
 
 import (
 	"context"
-	"net"
-	"os"
 	"slices"
-	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
 	"github.com/keelhaul/keelhaul/internal/gate"
@@ -154,7 +151,7 @@ func (p *Port) tapped(ctx context.Context, method string) {
 
 // heldUp reports whether the client has yet to take what was written.
 func (m *meter) heldUp() (held bool) {
-	_ = m.raw.Control(func(descriptor uintptr) { held = queued(int(descriptor), unix.SIOCOUTQNSD) > 0 })
+	_ = m.raw.Control(func(descriptor uintptr) { held = backedUp(int(descriptor)) })
 	return held || m.out.window <= 0
 }
 
@@ -168,78 +165,4 @@ func mayLast(ctx context.Context) {
 	}
 }
 
-// unread is a socket with bytes waiting, of which so many had been read before.
-type unread struct{ inode, read uint64 }
-
-// lookAtSockets makes the witness of bytes that nobody reads. It asks the kernel for the
-// sockets too, since rot may have made the process forget one.
-func lookAtSockets(listener net.Addr) func() int {
-	var waited map[unread]int
-	address, _ := listener.(*net.TCPAddr)
-	return func() (ended int) {
-		before := waited
-		waited = map[unread]int{}
-		for _, descriptor := range descriptors() {
-			if socket, found := unreadAt(descriptor, address); found {
-				if waited[socket] = before[socket] + 1; waited[socket] >= hungLooks && ended < mostHung {
-					shutDown(descriptor)
-					ended++
-				}
-			}
-		}
-		return ended
-	}
-}
-
-func descriptors() (all []int) {
-	directory, err := os.Open("/proc/self/fd")
-	if err != nil {
-		return nil
-	}
-	defer directory.Close()
-	names, _ := directory.Readdirnames(0)
-	for _, name := range names {
-		if descriptor, err := strconv.Atoi(name); err == nil {
-			all = append(all, descriptor)
-		}
-	}
-	return all
-}
-
-// unreadAt leaves out a client that does not read, since it is then not listened to either.
-func unreadAt(descriptor int, listener *net.TCPAddr) (_ unread, found bool) {
-	waiting := queued(descriptor, unix.SIOCINQ)
-	if waiting <= 0 || !acceptedBy(descriptor, listener) || queued(descriptor, unix.SIOCOUTQNSD) > 0 {
-		return unread{}, false
-	}
-	var file unix.Stat_t
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil || info.State != unix.BPF_TCP_ESTABLISHED || unix.Fstat(descriptor, &file) != nil {
-		return unread{}, false
-	}
-	// If more came meanwhile, the two figures do not fit.
-	return unread{file.Ino, info.Bytes_received - uint64(waiting)}, queued(descriptor, unix.SIOCINQ) == waiting
-}
-
-func acceptedBy(descriptor int, listener *net.TCPAddr) bool {
-	var ip net.IP
-	var port int
-	switch local, _ := unix.Getsockname(descriptor); local := local.(type) {
-	case *unix.SockaddrInet4:
-		ip, port = local.Addr[:], local.Port
-	case *unix.SockaddrInet6:
-		ip, port = local.Addr[:], local.Port
-	}
-	return listener != nil && port == listener.Port && (listener.IP.IsUnspecified() || listener.IP.Equal(ip))
-}
-
-// queued is 0 for what is not a socket.
-func queued(descriptor int, which uint) int {
-	size, err := unix.IoctlGetUint32(descriptor, which)
-	if err != nil {
-		return 0
-	}
-	return int(size)
-}
-
-func shutDown(descriptor int) { _ = unix.Shutdown(descriptor, unix.SHUT_RDWR) } // it may have ended already
+func shutDown(descriptor int) { _ = syscall.Shutdown(descriptor, syscall.SHUT_RDWR) } // it may have ended already

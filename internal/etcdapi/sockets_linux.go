@@ -1,0 +1,86 @@
+package etcdapi
+
+import (
+	"net"
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// unread is a socket with bytes waiting, of which so many had been read before.
+type unread struct{ inode, read uint64 }
+
+// lookAtSockets makes the witness of bytes that nobody reads. It asks the kernel for the
+// sockets too, since rot may have made the process forget one.
+func lookAtSockets(listener net.Addr) func() int {
+	var waited map[unread]int
+	address, _ := listener.(*net.TCPAddr)
+	return func() (ended int) {
+		before := waited
+		waited = map[unread]int{}
+		for _, descriptor := range descriptors() {
+			if socket, found := unreadAt(descriptor, address); found {
+				if waited[socket] = before[socket] + 1; waited[socket] >= hungLooks && ended < mostHung {
+					shutDown(descriptor)
+					ended++
+				}
+			}
+		}
+		return ended
+	}
+}
+
+func descriptors() (all []int) {
+	directory, err := os.Open("/proc/self/fd")
+	if err != nil {
+		return nil
+	}
+	defer directory.Close()
+	names, _ := directory.Readdirnames(0)
+	for _, name := range names {
+		if descriptor, err := strconv.Atoi(name); err == nil {
+			all = append(all, descriptor)
+		}
+	}
+	return all
+}
+
+// unreadAt leaves out a client that does not read, since it is then not listened to either.
+func unreadAt(descriptor int, listener *net.TCPAddr) (_ unread, found bool) {
+	waiting := queued(descriptor, unix.SIOCINQ)
+	if waiting <= 0 || !acceptedBy(descriptor, listener) || backedUp(descriptor) {
+		return unread{}, false
+	}
+	var file unix.Stat_t
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.State != unix.BPF_TCP_ESTABLISHED || unix.Fstat(descriptor, &file) != nil {
+		return unread{}, false
+	}
+	// If more came meanwhile, the two figures do not fit.
+	return unread{file.Ino, info.Bytes_received - uint64(waiting)}, queued(descriptor, unix.SIOCINQ) == waiting
+}
+
+func acceptedBy(descriptor int, listener *net.TCPAddr) bool {
+	var ip net.IP
+	var port int
+	switch local, _ := unix.Getsockname(descriptor); local := local.(type) {
+	case *unix.SockaddrInet4:
+		ip, port = local.Addr[:], local.Port
+	case *unix.SockaddrInet6:
+		ip, port = local.Addr[:], local.Port
+	}
+	return listener != nil && port == listener.Port && (listener.IP.IsUnspecified() || listener.IP.Equal(ip))
+}
+
+// queued is 0 for what is not a socket.
+func queued(descriptor int, which uint) int {
+	size, err := unix.IoctlGetUint32(descriptor, which)
+	if err != nil {
+		return 0
+	}
+	return int(size)
+}
+
+// backedUp reports whether written bytes are waiting for the client to take them.
+func backedUp(descriptor int) bool { return queued(descriptor, unix.SIOCOUTQNSD) > 0 }
