@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/shelf"
@@ -19,7 +18,7 @@ import (
 type keeper struct {
 	// unsaved is where the machine leaves a snapshot. Every replica makes one at the
 	// same position, so if it waited for the lock then all requests would.
-	unsaved atomic.Pointer[store.Snapshot]
+	unsaved handover
 
 	mu     sync.Mutex
 	config *Config
@@ -31,6 +30,18 @@ type keeper struct {
 	since    uint8
 	// loaded is set once the machine has asked for a state.
 	loaded bool
+}
+
+type handover struct {
+	mu       sync.Mutex
+	snapshot *store.Snapshot
+}
+
+func (h *handover) swap(next *store.Snapshot) (old *store.Snapshot) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	old, h.snapshot = h.snapshot, next
+	return old
 }
 
 func (k *keeper) handle(mail any, post func(any)) {
@@ -52,7 +63,7 @@ func (k *keeper) handle(mail any, post func(any)) {
 			return
 		}
 	}
-	k.shelf.Save(k.unsaved.Swap(nil))
+	k.shelf.Save(k.unsaved.swap(nil))
 	switch mail := mail.(type) {
 	case Tick:
 		k.shelf.Tick(uint16(k.order.Present))
@@ -138,7 +149,7 @@ func (k *keeper) work(post func(any)) (w Work) {
 
 // offer leaves a snapshot to be saved, or nil, in place of any that is still waiting.
 func (k *keeper) offer(snapshot *store.Snapshot) {
-	if old := k.unsaved.Swap(snapshot); old != nil {
+	if old := k.unsaved.swap(snapshot); old != nil {
 		old.Close()
 	}
 }

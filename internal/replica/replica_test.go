@@ -163,6 +163,7 @@ func TestReplayGivesUpASaveThatTiesUpTooMuchMemory(t *testing.T) {
 		}
 		fill(1)
 		posted[any](r, core.Save{})
+		posted[any](r, core.Shelve{}) // the keeper takes the snapshot with its next mail
 		fill(2)
 		posted[any](r, core.Apply{Record: records[0], Replayed: replayed})
 		if saving := r.keeper.shelf.Report().Saving != (sum.Hash{}); saving == replayed || r.machine.store.Burdened() != saving {
