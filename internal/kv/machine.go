@@ -51,6 +51,10 @@ func New(s *store.Store, limits Limits) *Machine {
 	return &Machine{Timers: new(Timers), store: s, limits: limits.orDefaults()}
 }
 
+// Renew takes the limits afresh. A copy that had rotted might ration reads for
+// ever, and no root would show it.
+func (m *Machine) Renew(limits Limits) { m.limits = limits.orDefaults() }
+
 // Outcome is what came of one entry. Its bytes are the caller's to keep.
 type Outcome struct {
 	// Responses has, for each batch of the kept seat in order, the sealed

@@ -15,7 +15,7 @@ type record struct {
 	written                 moment
 	created, version, lease int64
 	// shortcuts lead to earlier changes of this key, oldest first: its first in
-	// each of the blocks of revisions that hold this one. See blockBits.
+	// each of the blocks of revisions that hold this one. See widestBlock.
 	shortcuts []byte
 	value     []byte
 
@@ -26,7 +26,8 @@ type record struct {
 // back from its record. A busy key's chain has tens of thousands of links; with
 // a shortcut for each of these nested blocks of revisions a walk takes about
 // twenty, and a key that is seldom written has no shortcuts to store.
-var blockBits = [...]int{17, 14, 11, 8, 5}
+// Their sizes are in bits.
+const widestBlock, narrowestBlock, blockStep = 17, 5, 3
 
 // keyOverhead is what the quota charges for a key or a lease beyond its bytes.
 const keyOverhead = 32
@@ -64,7 +65,7 @@ func (r *record) nextShortcut(in *reader) moment {
 // appendShortcuts encodes those of the record that replaces r at a revision.
 func (r *record) appendShortcuts(to []byte, revision int64) []byte {
 	in := reader{rest: r.shortcuts}
-	for _, bits := range blockBits {
+	for bits := widestBlock; bits >= narrowestBlock; bits -= blockStep {
 		if len(r.encoded) == 0 || r.written.revision>>bits != revision>>bits {
 			break
 		}

@@ -116,6 +116,7 @@ func (m *machine) tick(tick Tick, post func(any)) {
 	if m.owed = share; m.replaying {
 		m.owed, m.replaying = share/8+1, false
 	}
+	m.kv.Renew(m.config.KV)
 	if votes := m.kv.Tick(tick.Elapsed); votes != nil && m.sound() {
 		post(core.Submit{Ticket: core.Nonce(m.config.Random() | 1), Data: kv.AppendVotes(nil, votes)})
 	}

@@ -288,6 +288,12 @@ func (f *front) expire(now time.Time) {
 	f.finish(stale, nil, nil, errNotTaken)
 }
 
+func (f *front) isClosed() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.closed
+}
+
 func (f *front) close() {
 	f.mu.Lock()
 	f.closed = true

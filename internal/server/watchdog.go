@@ -75,10 +75,12 @@ func (w *watchdog) applying(post func(any)) func(any) {
 var errDamaged = errors.New("the memory is damaged")
 
 // settings sums up what was configured. The protocol trusts that, and it rots
-// like any other memory. It is for the core's goroutine.
+// like any other memory. So does the flag that closes the front, which is not set
+// until the server is stopping. It is for the core's goroutine.
 func (s *server) settings() sum.Hash {
 	c := s.config
-	return sum.Of(fmt.Append(nil, s.replica.Settings(), c.Seat, c.Group, c.Replicas, c.InsecureClients, c.SecureClients, c.ServerCertificate.Certificate))
+	return sum.Of(fmt.Append(nil, s.replica.Settings(), c.Seat, c.Group, c.Replicas, c.InsecureClients, c.SecureClients, c.ServerCertificate.Certificate,
+		s.front.isClosed()))
 }
 
 // probe keeps calling at the replica's own three ports, as a newcomer would. Any

@@ -14,7 +14,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/shelf"
 	"github.com/keelhaul/keelhaul/internal/store"
-	"github.com/keelhaul/keelhaul/internal/wal"
 )
 
 // The scrambler reaches state by reflection, unexported fields and all, so a new
@@ -23,7 +22,7 @@ import (
 // of its own.
 var incorruptible = []reflect.Type{
 	reflect.TypeFor[*replica.Config](), reflect.TypeFor[core.Config](), reflect.TypeFor[kv.Limits](),
-	reflect.TypeFor[store.Options](), reflect.TypeFor[shelf.Options](), reflect.TypeFor[wal.Options](),
+	reflect.TypeFor[store.Options](), reflect.TypeFor[shelf.Options](),
 	reflect.TypeFor[error](),
 }
 

@@ -17,10 +17,10 @@ var ErrIncomplete = errors.New("checkpoint is incomplete")
 // pieces that it has. The data need last only for the call.
 type Source func(hashes []sum.Hash, found func(i int, data []byte))
 
-// EmptyRoot returns the root of a new store.
-func EmptyRoot() sum.Hash { return emptyRoot }
-
-var emptyRoot = New(Options{}).Root()
+// EmptyRoot returns the root of a new store. It is spelled out because a variable could rot.
+func EmptyRoot() sum.Hash {
+	return sum.Hash([]byte("\xeb\xf0\xf2\xc2\x11\x6f\x6d\x78\x0f\xbd\xf3\x14\xf4\x15\x9d\x5f"))
+}
 
 // Load builds the store that has this root, and checks all of it.
 //
@@ -36,7 +36,7 @@ func Load(options Options, root sum.Hash, old *Store, source Source) (*Store, er
 	}
 	old.revokeSnapshots()
 	old.err = ErrIncomplete
-	if root == emptyRoot {
+	if root == EmptyRoot() {
 		old.Close()
 		return New(options), nil
 	}

@@ -114,3 +114,9 @@ func TestBehavesLikeAMap(t *testing.T) {
 		b.Close()
 	}
 }
+
+func TestEmptyRootIsThatOfANewStore(t *testing.T) {
+	if root := New(Options{}).Root(); root != EmptyRoot() {
+		t.Errorf("a new store has the root %x", root[:])
+	}
+}

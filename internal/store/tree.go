@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
@@ -25,10 +23,8 @@ const (
 // Child returns the i-th hash in a node.
 func Child(node []byte, i int) sum.Hash { return sum.Hash(node[i*hashSize:]) }
 
-var emptyNode [NodeSize]byte
-
 func hashNode(node []byte) sum.Hash {
-	if bytes.Equal(node, emptyNode[:]) {
+	if [NodeSize]byte(node) == [NodeSize]byte{} {
 		return sum.Hash{}
 	}
 	return sum.Of(node)

@@ -38,9 +38,11 @@ func Open(data, marks disk.Dir, markName string, binding [16]byte, options Optio
 	options.Slice = cmp.Or(options.Slice, 512<<10)
 	options.LargestMark = cmp.Or(options.LargestMark, 3<<10)
 	c := newCodec(binding, options)
+	options.Secret = nil // only the codec needs it
 	l := &Log{
 		directory: data,
 		options:   options,
+		sealed:    options.seal(),
 		codec:     c,
 		marks:     markFile{directory: marks, name: markName, codec: c, slot: c.padded(headerSize + options.LargestMark)},
 		index:     map[sum.Hash]*entry{},

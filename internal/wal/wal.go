@@ -50,6 +50,10 @@ type Options struct {
 	LargestMark int
 }
 
+func (o *Options) seal() uint64 {
+	return sealOf(uint64(o.Block), uint64(o.Segment), uint64(o.Spares), uint64(o.Slice), uint64(o.LargestMark))
+}
+
 // Record is one named piece of the log. Its position matters only to Trim.
 type Record struct {
 	Name     sum.Hash
@@ -61,6 +65,7 @@ type Record struct {
 type Log struct {
 	directory disk.Dir
 	options   Options
+	sealed    uint64 // the options
 	codec     codec
 	marks     markFile
 
@@ -80,12 +85,12 @@ type Log struct {
 // log has, and leaves the mark as it is if newMark is nil. After an error the
 // mark is the old one or the new, and the call may be repeated.
 func (l *Log) Append(records []Record, newMark []byte) error {
+	if err := l.check(); err != nil {
+		return err
+	}
 	if len(newMark) > l.options.LargestMark ||
 		slices.ContainsFunc(records, func(r Record) bool { return len(r.Data) > LargestRecord }) {
 		return ErrTooLarge
-	}
-	if err := l.check(); err != nil {
-		return err
 	}
 	if newMark == nil {
 		return l.write(records, nil)
@@ -178,7 +183,7 @@ func (l *Log) check() error {
 		listed += len(s.entries)
 	}
 	if listed != len(l.index) || !l.tail.intact() || !l.marks.intact() || l.codec != l.marks.codec ||
-		l.options.Block != l.codec.block || l.copyAt != nil && !l.copyAt.intact() {
+		l.options.seal() != l.sealed || l.copyAt != nil && !l.copyAt.intact() {
 		l.broken = true
 	}
 	if l.broken {
