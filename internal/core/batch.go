@@ -82,7 +82,7 @@ func (r *Replica) onBatch(batch *Batch, handed bool) {
 		*inbox = slices.Delete(*inbox, 0, 1)
 	}
 	*inbox = append(*inbox, parcel{Batch: *batch, handed: handed})
-	r.log.changed = r.log.changed || len(r.log.gaps) > 0
+	r.log.arrived = r.log.arrived || len(r.log.gaps) > 0
 }
 
 func (b *batches) find(name BatchName) *parcel {
@@ -175,10 +175,17 @@ func (r *Replica) tickBatches() {
 	}
 	// One that is in the log holds up no other. The rest each wait for the one before.
 	r.giveUp(func(p parcel) bool { return p.age > linger && reached(tip.Lanes[r.self()], p.Sequence) })
-	if slices.ContainsFunc(b.outbox, func(p parcel) bool { return p.age > linger || p.Epoch != tip.Epoch }) {
+	if slices.ContainsFunc(b.outbox, func(p parcel) bool { return p.age > linger || p.Epoch != tip.Epoch }) || b.orphaned(tip.Lanes[r.self()]) {
 		r.giveUp(func(parcel) bool { return true })
 	}
 	r.resend()
+}
+
+// orphaned reports whether the outbox waits for a batch that is not in it. That happens
+// when it was numbered after an entry that has since lost to another.
+func (b *batches) orphaned(lane uint64) bool {
+	first := slices.IndexFunc(b.outbox, func(p parcel) bool { return !reached(lane, p.Sequence) })
+	return first >= 0 && b.outbox[first].Sequence != lane+1 && b.outbox[first].age > 2*retry
 }
 
 func (r *Replica) giveUp(hopeless func(parcel) bool) {
@@ -207,7 +214,12 @@ func (r *Replica) resend() {
 	if first < 0 || !newLeader && b.waited != retry {
 		return
 	}
+	// On a link with no queue, what has not arrived is lost. A little at a time would
+	// be so slow that the leader dropped the later batches before their turn came.
 	room := r.config.EntryBytes / 16
+	if leader := r.leaderSeat(); !newLeader && r.live().Has(leader) && r.peers[leader].delay <= clearLink {
+		room = r.config.EntryBytes
+	}
 	for i := range b.outbox[first:] {
 		p := &b.outbox[first+i]
 		batch := p.Batch

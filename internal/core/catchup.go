@@ -11,15 +11,12 @@ import (
 // from an empty disk are therefore all the same: entries become strays, missing
 // records are fetched by hash, and the best usable stray becomes the tip.
 
-// So many strays can be looked through at every step, and so many at every tick.
-const fewStrays, manyStrays = 256, 2 << 10
-
 func (r *Replica) catchUp(ticked bool) {
 	g := &r.log
 	if !r.disk.reported {
 		return
 	}
-	every := uint64(len(g.strays)/manyStrays + 1)
+	every := uint64(len(g.strays)/r.config.ManyStrays + 1)
 	due := ticked && r.beat%every == 0
 	if ticked {
 		// What the mark names is wanted even if no peer mentions it.
@@ -28,9 +25,9 @@ func (r *Replica) catchUp(ticked bool) {
 		// a review follows at once, since until then this replica would be checking again.
 		g.changed = g.changed || due && r.beat%uint64(oneSecond) < every
 	}
-	if g.changed && (len(g.strays) <= fewStrays || due || len(g.gaps)+len(g.wants) == 0) {
+	if (g.changed || g.arrived) && (len(g.strays) <= r.config.FewStrays || due || len(g.gaps)+len(g.wants) == 0) {
 		r.review()
-	} else if ticked && len(g.strays) > manyStrays {
+	} else if ticked && len(g.strays) > r.config.ManyStrays {
 		r.gatherNewest()
 	}
 	if tip := g.tip(); tip.Base.Position > g.anchor.Position && r.holds(tip.Base) &&
@@ -48,7 +45,7 @@ func (r *Replica) review() {
 	g, whole := &r.log, r.whole()
 	r.graft()
 	r.survey()
-	g.changed = false
+	g.changed, g.arrived = false, false
 	if !whole && r.whole() && r.disk.listened {
 		r.note(NoteHolesFilled, "whole through %v", g.tip().Point())
 	}
@@ -62,7 +59,7 @@ func (r *Replica) review() {
 // gatherNewest is the part of a review that cannot wait: the inbox is short.
 func (r *Replica) gatherNewest() {
 	g := &r.log
-	for _, l := range g.strays[len(g.strays)-fewStrays:] {
+	for _, l := range g.strays[len(g.strays)-r.config.FewStrays:] {
 		if !l.complete() {
 			if r.gather(l); l.complete() {
 				g.gaps = slices.DeleteFunc(g.gaps, func(gap *link) bool { return gap == l })

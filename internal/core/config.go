@@ -79,6 +79,8 @@ type Limits struct {
 	Confirmations int
 	// Log is how many entries may follow the base.
 	Log int
+	// FewStrays can be looked through at every step, and ManyStrays at every tick.
+	FewStrays, ManyStrays int
 	// SaveBytes is the least log between checkpoints. A large state waits for
 	// a fortieth of its size.
 	SaveBytes uint64
@@ -93,6 +95,8 @@ var DefaultLimits = Limits{
 	Window:        64,
 	Confirmations: 1024,
 	Log:           1 << 18,
+	FewStrays:     256,
+	ManyStrays:    2 << 10,
 	SaveBytes:     32 << 20,
 	Unwritten:     64 << 20,
 }

@@ -170,7 +170,7 @@ func (r *Replica) onFetched(from Seat, reply *Fetched) {
 	}
 	if from == r.self() {
 		r.machine.reading = 0
-	} else if g.changed {
+	} else if g.changed || g.arrived {
 		// A review costs as much as the log is long, so the other holes are asked for first.
 		g.gaps = slices.DeleteFunc(g.gaps, func(l *link) bool {
 			return l.complete() && (l.Hash == reply.Hash || g.find(l.Position-1, l.Prev) != nil)

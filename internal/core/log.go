@@ -19,6 +19,8 @@ import (
 type log struct {
 	anchor Checkpoint
 	chain  []*link
+	// nothing is the tip of an empty chain.
+	nothing Entry
 	// strays are not on the chain: they wait for their batches, a predecessor or
 	// a checkpoint. They are in order of position, then hash.
 	strays []*link
@@ -26,7 +28,9 @@ type log struct {
 	unwritten []*link
 
 	// changed is set when the strays need another look, which finds the rest.
-	changed bool
+	// So does a batch that has arrived. But that leaves what is known to be missing
+	// as it is, or clients could put off a reset for as long as they kept writing.
+	changed, arrived bool
 	// highest is the best stray, gaps are those that something is missing for,
 	// and wants the checkpoints that would make some of them usable.
 	highest Entry
@@ -58,12 +62,10 @@ func (l *link) size() (size int) {
 // entryWeight is roughly what an entry costs without its batches.
 const entryWeight = 512
 
-// nothing is the tip of an empty log.
-var nothing Entry
-
 func (g *log) tip() *Entry {
 	if len(g.chain) == 0 {
-		return &nothing
+		g.nothing = Entry{} // in case it has rotted
+		return &g.nothing
 	}
 	return &g.chain[len(g.chain)-1].Entry
 }

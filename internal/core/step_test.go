@@ -20,7 +20,10 @@ type rig struct {
 }
 
 func newRig(secret []byte, seat Seat) *rig {
-	limits := Limits{Pipeline: 4, EntryBytes: 512, Window: 8, Confirmations: 16, Log: 64, SaveBytes: 4 << 10, Unwritten: 64 << 10}
+	limits := Limits{
+		Pipeline: 4, EntryBytes: 512, Window: 8, Confirmations: 16, Log: 64, FewStrays: 256, ManyStrays: 256,
+		SaveBytes: 4 << 10, Unwritten: 64 << 10,
+	}
 	config := Config{Notary: NewNotary(secret, rigSeats, seat), Random: rand.New(rand.NewPCG(1, uint64(seat))).Uint64, Limits: limits}
 	return &rig{Replica: New(config), mark: Found(secret, rigSeats, seat)}
 }

@@ -21,6 +21,7 @@ var (
 	secret = []byte("simulated")
 	limits = core.Limits{
 		Pipeline: 4, EntryBytes: 512, Window: 8, Confirmations: 32, Log: 256, SaveBytes: 24 << 10, Unwritten: 64 << 10,
+		FewStrays: core.DefaultLimits.FewStrays, ManyStrays: core.DefaultLimits.ManyStrays,
 	}
 	walOptions = wal.Options{Secret: secret, Block: 64, Segment: 32 << 10, Spares: 1, Slice: 16 << 10, LargestMark: 1536}
 )
