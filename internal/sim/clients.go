@@ -19,6 +19,8 @@ type clients struct {
 	// interval is the mean time between requests, or zero for none.
 	interval time.Duration
 	ticking  bool
+	// gateways each take a steady stream of writes besides.
+	gateways []*node
 	history  []*operation
 	waiting  map[core.Nonce]*operation
 	// newest is the highest stamp of any reply so far, and seal the one that came with it.

@@ -71,6 +71,7 @@ type node struct {
 	clockOffset  core.Time
 	tickInterval time.Duration
 	diskDelay    time.Duration
+	toil         toil
 	// state and trouble are the last that the trace told of.
 	state   core.State
 	trouble string
@@ -211,7 +212,8 @@ func (n *node) run(actor replica.Address) {
 	defer n.survive(actor)
 	p := n.process
 	mail := p.mailboxes[actor]
-	p.mailboxes[actor], n.emptied = n.emptied, nil
+	done := n.getsThrough(actor, mail)
+	mail, p.mailboxes[actor], n.emptied = mail[:done], append(n.emptied, mail[done:]...), nil
 	// What an actor sends after the power has failed never leaves the machine.
 	post := func(mail any) {
 		if n.process == p && !n.powerIsOff() {

@@ -97,16 +97,20 @@ func (g *Group) forbid(kinds ...core.NoteKind) {
 	}
 }
 
-// Whatever the counters say, a replica never holds more than this.
+// Whatever the counters say, a replica never holds more than this for the usual length of log.
 const mostMemory, mostDisk = 4 << 20, 4 << 20
 
 func (g *Group) checkBounds(n *node) {
+	scale := 1
+	if g.strained() {
+		scale = n.config.Core.Log / limits.Log
+	}
 	if n.up() {
-		if size := footprint(n.process); size > mostMemory {
+		if size := footprint(n.process); size > scale*mostMemory {
 			g.fail("%v holds %d bytes of memory", n, size)
 		}
 	}
-	if size := n.log.Used() + n.checkpoints.Used() + n.marks.Used(); size > mostDisk {
+	if size := n.log.Used() + n.checkpoints.Used() + n.marks.Used(); size > int64(scale)*mostDisk {
 		g.fail("%v holds %d bytes of disk", n, size)
 	}
 }

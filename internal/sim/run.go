@@ -31,12 +31,15 @@ const (
 	// Arbitrary adds forgeries that bear everybody's signature. All must hold
 	// from the moment that the group has converged.
 	Arbitrary Class = "arbitrary"
+	// Strain has the faults of Crashes, Minority or Wreck under a heavy load, with long
+	// logs, and disks and machines that take their time. Afterwards no request may suffer.
+	Strain Class = "strain"
 )
 
 var classes = []Class{
 	Quiet, Rollback, Crashes, Crashes, Crashes, Minority, Minority, Minority, Minority, Minority, Minority, Minority,
 	Wreck, Wreck, Wreck, Wreck, Arbitrary, Arbitrary, Arbitrary, Arbitrary,
-	Plots, Plots, Plots, Plots, Plots,
+	Plots, Plots, Plots, Plots, Plots, Strain,
 }
 
 const (
@@ -88,6 +91,9 @@ func ClassOf(seed uint64, replicas int) Class {
 
 func (g *Group) run(result *Result) {
 	class, r := result.Class, &g.referee
+	if class == Strain {
+		class = g.strain()
+	}
 	r.strict = class == Quiet || class == Crashes || class == Minority || class == Plots
 	if !r.strict && class != Rollback && g.chance(0.5) {
 		g.setGiveUpAfter(15 * time.Second)
@@ -115,6 +121,9 @@ func (g *Group) run(result *Result) {
 		r.judgeFrom = never
 		s = newStorm(g, pick(g, nil, losses, rots), forgeries)
 	}
+	if g.strained() {
+		s.addStrain()
+	}
 	if class == Plots && len(g.nodes) > 1 {
 		s.conspire()
 	} else {
@@ -127,6 +136,7 @@ func (g *Group) run(result *Result) {
 		away = g.some(g.random.IntN(g.majority()))
 	}
 	s.abate(away)
+	abated := g.now
 	if class == Rollback {
 		s.rollBack()
 	}
@@ -140,6 +150,9 @@ func (g *Group) run(result *Result) {
 		if result.Recovery, inDoubt = g.converge(); inDoubt {
 			g.fail("the group is in doubt with everybody up")
 		}
+	}
+	if g.strained() {
+		g.checkEase(abated)
 	}
 	if class == Crashes {
 		g.forbid(core.NoteBlank, core.NoteEvicted, core.NoteRestarted, core.NoteAnchorDamaged, core.NoteAnchorLost, core.NoteRecordLost,

@@ -120,7 +120,7 @@ func (s *storm) noticeHealing() {
 			continue
 		}
 		// Nothing is scrubbed while the replica stands still.
-		if healsAt := &s.healsAt[n.seat]; *healsAt > s.now && (!n.running() || n.diskDelay > time.Millisecond) {
+		if healsAt := &s.healsAt[n.seat]; *healsAt > s.now && (!n.running() || n.diskDelay > time.Millisecond || n.toil.hampered(s.now)) {
 			*healsAt = s.now + healing
 		} else if *healsAt <= s.now && n.view().State == core.StateServing && n.view().Durable {
 			s.tell(n, "has healed")
@@ -208,7 +208,7 @@ func (s *storm) abate(away []*node) {
 				d.CutPowerAt(0)
 			}
 		}
-		n.diskDelay = time.Millisecond
+		n.diskDelay, n.toil.stalled, n.toil.slowed = time.Millisecond, 0, 0
 		n.resume()
 		n.restart()
 	}

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/sum"
+	"github.com/keelhaul/keelhaul/internal/wal"
+)
+
+// Limit restarts all replicas with other limits.
+func (g *stage) Limit(change func(*core.Limits)) {
+	for _, n := range g.nodes {
+		change(&n.config.Core)
+		n.kill()
+		n.start()
+	}
+	g.ConvergesWithin(3 * time.Second)
+}
+
+func TestOutboxThatWasLostIsSentAgainAtOnce(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Limit(func(l *core.Limits) { l.Window, l.EntryBytes = inFlight, 2<<10 })
+		n := g.Cast()[1]
+		g.network.thin = true
+		g.Run(100 * time.Millisecond)
+		g.partition(seatsOf(n))
+		var puts []*operation
+		for range inFlight {
+			puts = append(puts, g.put(n, "a"))
+		}
+		g.Run(50 * time.Millisecond)
+		g.Heal()
+		g.Run(800 * time.Millisecond)
+		for _, o := range puts {
+			g.Demand(o.outcome == answered, "no answer to %v", o)
+		}
+	})
+}
+
+func TestBatchThatFollowsALostEntryHoldsUpNoOthers(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		n := g.Cast()[0]
+		g.CutOff(n)
+		g.put(n, "a")
+		g.Run(50 * time.Millisecond)
+		reboot(n)
+		g.Demand(g.RunUntil(3*time.Second, func() bool { return n.view().Accepting }), "it takes no write")
+		g.put(n, "b")
+		g.Heal()
+		g.Run(time.Second)
+		g.await(g.put(n, "c"))
+	})
+}
+
+// A replica that is whole takes writes even without a leader, and sends them to all.
+func TestWritesDoNotPutOffAReset(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Limit(func(l *core.Limits) { l.Log, l.SaveBytes, l.FewStrays, l.ManyStrays = 4<<10, 1<<20, 2, 2 })
+		lost := g.Put("breaker/7")
+		for range 60 {
+			g.Put("filler")
+		}
+		g.ConvergesWithin(time.Second)
+		g.AllowResets()
+		for _, n := range g.nodes {
+			g.Rot(n, lost)
+		}
+		for i := range 100 {
+			batch := core.Batch{BatchName: core.BatchName{Hash: sum.Hash{byte(i)}}}
+			g.nodes[1].deliver(replica.Core, core.Received{Message: &batch})
+			g.nodes[2].deliver(replica.Core, core.Received{Message: &batch})
+			g.Run(50 * time.Millisecond)
+		}
+		g.Demand(g.resets() == 1, "%d resets", g.resets())
+	})
+}
+
+// The log and the state machine keep copies of their limits, which the server's check does not see.
+func TestRottenCopiesOfTheConfigurationAreRestored(t *testing.T) {
+	field := func(of any, name string) reflect.Value {
+		v := reflect.ValueOf(of).Elem().FieldByName(name)
+		return reflect.NewAt(v.Type(), v.Addr().UnsafePointer())
+	}
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		n := g.Cast()[1]
+		field(find[wal.Log](n.replica), "options").Interface().(*wal.Options).LargestMark = -5
+		field(field(find[kv.Machine](n.replica), "limits").Interface(), "readBytes").Elem().SetInt(-5)
+		g.Run(2 * core.TickInterval)
+		g.Demand(field(field(find[kv.Machine](n.replica), "limits").Interface(), "readBytes").Elem().Int() > 0, "reads are rationed")
+		g.Put("a")
+		g.Demand(g.RunUntil(3*time.Second, g.agreesOnDisk), "its disk takes no write")
+	})
+}
