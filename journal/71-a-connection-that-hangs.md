@@ -28,6 +28,7 @@ of compressed headers. So the meter also counts calls that gRPC throws out, and 
 | --- | --- | --- | --- | --- |
 | before | 438 | 7 | 0 | 7 |
 | with the witnesses | 450 | 9 | 5 | 4 |
+| and with calls that are thrown out | 498 | 5 | 4 | 1, for 13 s, while the whole worker was being replaced |
 
 In the same spirit, the gate ends a connection whose account is impossible or whose rights have rotted, and the watchdog ends a
 worker whose hub of watches has stopped going round.
