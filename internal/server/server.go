@@ -138,3 +138,18 @@ func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) err
 	}
 	return nil
 }
+
+func (s *server) newGate() *gate.Gate {
+	c := s.config
+	config := gate.Config{
+		Limits: gate.Limits{Standing: c.ConnectionMemory},
+		Evicted: func(party string, connections int) {
+			s.metrics.evicted.Add(float64(connections))
+			s.story.tell(time.Now(), kindEvicted, "", "of", party, "connections", connections)
+		},
+	}
+	if c.ClientsNeedTLS() {
+		config.Authority, config.Installed = c.AuthorityKey, c.InstalledRevocations
+	}
+	return gate.New(config)
+}

@@ -1,0 +1,88 @@
+package server
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/peer"
+)
+
+type metrics struct {
+	registry                           *prometheus.Registry
+	answered, refused, failed          prometheus.Counter
+	troubles, evicted                  prometheus.Counter
+	waits                              prometheus.Histogram
+	events                             *prometheus.CounterVec
+	sent                               [peer.Relay + 1]prometheus.Counter
+	leaderChanges, resets, repairBytes atomic.Uint64
+
+	// leader and epoch are the last seen, and belong to the core's goroutine.
+	leader core.Ballot
+	epoch  uint64
+}
+
+func newMetrics(s *server) *metrics {
+	m := &metrics{registry: prometheus.NewRegistry()}
+	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	with := promauto.With(m.registry)
+	counter := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Namespace: "keelhaul", Name: name, Help: help}
+	}
+	requests := with.NewCounterVec(counter("requests_total", "Clients' requests, by what came of them."), []string{"outcome"})
+	m.answered, m.refused, m.failed = requests.WithLabelValues("answered"), requests.WithLabelValues("refused"), requests.WithLabelValues("failed")
+	m.waits = with.NewHistogram(prometheus.HistogramOpts{
+		Namespace: "keelhaul", Name: "batch_wait_seconds", Help: "How long batches of requests waited to be answered.",
+		Buckets: []float64{.001, .002, .003, .005, .0075, .01, .015, .02, .03, .05, .075, .1, .2, .3, .5, 1, 2, 5, 10},
+	})
+	m.events = with.NewCounterVec(counter("events_total", "Elections, repairs and resets, by kind."), []string{"kind"})
+	// A series that first appears at 1 shows no increase, and no alert would fire on it.
+	for kind := range lines {
+		if kind, ok := kind.(core.NoteKind); ok {
+			m.events.WithLabelValues(string(kind))
+		}
+	}
+	m.events.WithLabelValues(kindHung)
+	m.troubles = with.NewCounter(counter("disk_troubles_total", "Errors of the disk."))
+	m.evicted = with.NewCounter(counter("evicted_connections_total", "Clients' connections that were closed for want of room."))
+	with.NewGaugeFunc(prometheus.GaugeOpts(counter("client_connections", "Clients' connections.")), func() float64 { return float64(s.gate.Held().Connections) })
+	with.NewGaugeFunc(prometheus.GaugeOpts(counter("client_bytes", "The memory that clients are charged for.")), func() float64 {
+		held := s.gate.Held()
+		return float64(held.Standing + held.Passing)
+	})
+	sent := with.NewCounterVec(counter("peer_sent_bytes_total", "Bytes sent to other replicas."), []string{"lane"})
+	for lane := range m.sent {
+		m.sent[lane] = sent.WithLabelValues(peer.Lane(lane).String())
+	}
+	total := func(name, help string, value *atomic.Uint64) {
+		with.NewCounterFunc(counter(name, help), func() float64 { return float64(value.Load()) })
+	}
+	total("leader_changes_total", "Changes of leader seen.", &m.leaderChanges)
+	total("resets_total", "New epochs seen.", &m.resets)
+	total("repair_bytes_total", "Bytes received from other replicas for repair.", &m.repairBytes)
+
+	gauge := func(name, help string, value func(*core.View) uint64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts(counter(name, help)), func() float64 { return float64(value(s.view.Load())) })
+	}
+	state := func(state core.State) func(*core.View) uint64 {
+		return func(v *core.View) uint64 {
+			if v.State == state {
+				return 1
+			}
+			return 0
+		}
+	}
+	gauge("serving", "1 while this replica is a voter, and its copy is whole and current.", state(core.StateServing))
+	gauge("in_doubt", "1 while the group waits for an absent replica.", state(core.StateDoubt))
+	gauge("epoch", "The epoch applied.", func(v *core.View) uint64 { return v.Applied.Epoch })
+	gauge("index", "The index applied.", func(v *core.View) uint64 { return v.Applied.Index })
+	gauge("position", "The position of the log applied.", func(v *core.View) uint64 { return v.Applied.Position })
+	gauge("absent_replicas", "Replicas that this one does not hear.", func(v *core.View) uint64 { return uint64(v.Absent.Count()) })
+	gauge("log_entries", "Entries of the log that are kept.", func(v *core.View) uint64 { return uint64(v.Log) })
+	gauge("state_bytes", "The size of the replicated state, with its history.", func(v *core.View) uint64 { return v.Size })
+	gauge("quota_bytes", "The quota that this replica votes for.", func(*core.View) uint64 { return uint64(s.config.Quota) })
+	return m
+}

@@ -1,0 +1,86 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/keelhaul/keelhaul/internal/dashboard"
+	"github.com/keelhaul/keelhaul/internal/gate"
+)
+
+// site is the HTTP port. It shows no key and no value.
+func (s *server) site() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := s.ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	mux.HandleFunc("GET /status", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(s.status(r.URL.Query().Has("detail"))) // the client has gone
+	})
+	board := &dashboard.Dashboard{
+		Config: s.config, Epochs: s.epochs,
+		Own:   func() any { return s.status(true) },
+		Epoch: func() uint64 { return s.view.Load().Confirmed.Epoch },
+	}
+	board.Register(mux)
+	s.addProfiler(mux)
+	return mux
+}
+
+// addProfiler serves Go's profiles if KEELHAUL_PROFILE is set. They cost time to
+// take, so the open port does not offer them by default.
+func (s *server) addProfiler(mux *http.ServeMux) {
+	if os.Getenv("KEELHAUL_PROFILE") != "" {
+		mux.HandleFunc("GET /debug/pprof/", func(w http.ResponseWriter, r *http.Request) {
+			// With debug=2 a dump of the goroutines has their arguments, and so pieces of values.
+			if debug := r.FormValue("debug"); debug != "" && debug != "0" && debug != "1" {
+				http.Error(w, "debug must be 0 or 1: more could show keys and values", http.StatusForbidden)
+				return
+			}
+			pprof.Index(w, r)
+		})
+		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+}
+
+// siteConnections is enough for a few scrapers and browsers, and the other replicas.
+const siteConnections = 128
+
+// serveSite serves the HTTP port until ctx ends. It has a gate of its own, so that
+// a host that floods it loses its own connections, and the watchdog still gets in.
+func (s *server) serveSite(ctx context.Context, listener net.Listener) error {
+	g := gate.New(gate.Config{Limits: gate.Limits{Connections: siteConnections}})
+	var callers sync.Map
+	site := &http.Server{
+		Handler: s.site(), MaxHeaderBytes: 8 << 10,
+		ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: time.Minute,
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateNew {
+				callers.Store(conn, g.Enter(conn, conn.RemoteAddr(), 0))
+			} else if state == http.StateClosed {
+				if caller, found := callers.LoadAndDelete(conn); found {
+					caller.(*gate.Caller).Close()
+				}
+			}
+		},
+	}
+	defer context.AfterFunc(ctx, func() { site.Close() })()
+	defer site.Close()
+	return site.Serve(listener)
+}
