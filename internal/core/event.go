@@ -190,6 +190,8 @@ type (
 		Stuck []Stuck
 		// Busy is set while a checkpoint is being saved.
 		Busy bool
+		// LastSave is how many bytes the last one had to write.
+		LastSave uint64
 		// Sought is set in the answer to a [Seek].
 		Sought sum.Hash
 	}

@@ -140,8 +140,13 @@ func (r *Replica) checkpointDue(e *Entry) bool {
 	return e.Weight >= r.saveBytes() || e.Position-e.Saving >= uint64(r.config.Log/4)
 }
 
-// patientSaves is how many checkpoints' worth of log may gather while a minority saves.
-const patientSaves = 4
+const (
+	// patientSaves is how many checkpoints' worth of log may gather while a minority saves or heals.
+	patientSaves = 4
+	// A save is dear if it writes so many times its worth of log, as it does when
+	// writes are spread evenly over a large state.
+	dearSave = 6
+)
 
 // orderCheckpoint has every replica save the state after this entry. There is
 // one at a time, but one that came to nothing is ordered again.
@@ -154,7 +159,11 @@ func (r *Replica) orderCheckpoint(e *Entry) {
 	case e.Saving <= e.Base.Position:
 		// A new save replaces the one in hand, and has more to write. So a replica
 		// that was late once would never finish another, unless it is waited for.
-		waiting := busy != 0 && e.Weight < patientSaves*r.saveBytes() && e.Position-e.Saving < uint64(r.config.Log/4)
+		// And one that is dear to write is dear to fetch: it would cost a replica that
+		// is healing more than the replay that it spares.
+		healing := present & r.where(func(_ Seat, p *peer) bool { return !p.status.Accepting })
+		awaited := busy != 0 || healing != 0 && r.shelf.LastSave > dearSave*r.saveBytes()
+		waiting := awaited && e.Weight < patientSaves*r.saveBytes() && e.Position-e.Saving < uint64(r.config.Log/4)
 		due = r.checkpointDue(e) && !waiting || astray != 0 && o.saving > term
 	case busy.Count() >= r.majority() || r.seals.confirmed.Position < e.Saving:
 		o.saving = 0

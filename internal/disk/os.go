@@ -286,14 +286,15 @@ func Expect(file File, offset int64, size int) {
 // ReadBulk returns as much of a range as there is, in the scratch buffer. What is
 // not in the page cache is read past it: to fill a cache with gigabytes that are
 // read once costs more than reading them, and takes the memory from somebody.
-func ReadBulk(file File, scratch *[]byte, offset int64, size int) []byte {
+// With medium it is read past the cache in any case, as by ReadMedium.
+func ReadBulk(file File, scratch *[]byte, offset int64, size int, medium bool) []byte {
 	skip := int(offset % Block)
 	whole := (skip + size + Block - 1) / Block * Block
 	if cap(*scratch) < whole || misalignment(*scratch) != 0 {
 		*scratch = Aligned(whole + whole/4)
 	}
 	data := (*scratch)[:whole]
-	if real, ok := underlying(file); ok && size >= bulk && !resident(real.file, offset, int64(size)) {
+	if real, ok := underlying(file); ok && (medium || size >= bulk && !resident(real.file, offset, int64(size))) {
 		if direct := reopenDirect(real.file, real.identity); direct != nil {
 			defer direct.Close()
 			if n, _ := direct.ReadAt(data, offset-int64(skip)); n >= skip+size {
@@ -301,6 +302,9 @@ func ReadBulk(file File, scratch *[]byte, offset int64, size int) []byte {
 				return data[skip : skip+size]
 			}
 		}
+	}
+	if medium {
+		Uncache(file, offset, int64(size))
 	}
 	n, _ := file.ReadAt(data[:size], offset)
 	return data[:n]
@@ -317,6 +321,12 @@ func Uncache(file File, offset, length int64) {
 func Cached(file File, offset int64) bool {
 	real, ok := underlying(file)
 	return ok && resident(real.file, offset, 1)
+}
+
+// Cold reports whether it is known not to be.
+func Cold(file File, offset int64) bool {
+	real, ok := underlying(file)
+	return ok && !resident(real.file, offset, 1)
 }
 
 func underlying(file File) (*osFile, bool) {

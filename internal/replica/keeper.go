@@ -110,7 +110,7 @@ func (k *keeper) report(sought sum.Hash, post func(any)) {
 	if k.shelf.Err() != nil {
 		return // its word that nothing is held would pass for the loss of every checkpoint
 	}
-	shelved := core.Shelved{Order: k.order.Order, Held: slices.Clone(report.Held), Busy: report.Saving != sum.Hash{}, Sought: sought}
+	shelved := core.Shelved{Order: k.order.Order, Held: slices.Clone(report.Held), Busy: report.Saving != sum.Hash{}, LastSave: uint64(report.LastSave), Sought: sought}
 	for _, lack := range report.Lacking {
 		if lack.Stuck {
 			stuck := core.Stuck{Root: lack.Root, Refused: core.Seats(lack.Refused), Partial: lack.Surviving > 0}

@@ -51,7 +51,8 @@ type round struct {
 	balance uint64
 
 	bytes    int64
-	blind    bool // a node could not be had
+	copied   int64 // from the snapshot
+	blind    bool  // a node could not be had
 	lacked   bool
 	changed  bool
 	refusers uint16
@@ -321,6 +322,7 @@ func (s *Shelf) copyPiece(c *checkpoint, w want) {
 	s.pieces.scratch = piece
 	if err == nil && s.pieces.find(w.hash) == nil {
 		s.pieces.stage(w.hash, int(w.height), piece)
+		c.copied += int64(len(piece))
 	}
 	if !s.settle(c, w) {
 		c.lacked = true
@@ -356,6 +358,7 @@ func (s *Shelf) conclude(c *checkpoint) (more bool) {
 	saved := s.saving(c)
 	if saved {
 		s.endSave()
+		s.lastSave = c.copied
 	}
 	switch before, twice := c.refused.read(c.root); {
 	case c.changed || c.balance != 0:

@@ -121,7 +121,7 @@ func readRuns(runs [][]item, files map[uint32]segment, workers int, visit func(i
 	read := func(r *reader, run []item) {
 		var data []byte
 		if g := files[run[0].segment]; g.file != nil {
-			data = g.bytes(&r.scratch, run[0].offset, run[len(run)-1].end())
+			data = g.bytes(&r.scratch, run[0].offset, run[len(run)-1].end(), false)
 		}
 		for _, it := range run {
 			r.pieces = append(r.pieces, it.in(data, run[0].offset))

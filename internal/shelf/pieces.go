@@ -253,10 +253,7 @@ func (p *pieces) bytes(number, from uint32, to int64, medium bool) []byte {
 	if g == nil {
 		return p.buffer[min(int(from), len(p.buffer)):]
 	}
-	if medium {
-		disk.Uncache(g.file, int64(from), to-int64(from))
-	}
-	return g.bytes(&p.scratch, from, to)
+	return g.bytes(&p.scratch, from, to, medium)
 }
 
 // condemn deals with entries that failed a check. If they are as the table has
@@ -271,7 +268,8 @@ func (p *pieces) condemn(number uint32, suspects []entry) {
 	}
 	for _, e := range suspects {
 		// It may have been the cache that was wrong, and this may be the last copy.
-		if data := p.bytes(number, e.offset, e.end(), true); len(data) < e.span() || e.framed(data, e.offset) {
+		disk.Uncache(g.file, int64(e.offset), int64(e.span()))
+		if data := p.bytes(number, e.offset, e.end(), false); len(data) < e.span() || e.framed(data, e.offset) {
 			p.rescan(number)
 			return
 		}

@@ -205,7 +205,7 @@ func (g *segment) scan(buffer *[]byte) {
 	g.entries, g.version = nil, g.file.Version()
 	g.size, _ = g.file.Size()
 	size := int(max(0, min(g.size, maxSegment)))
-	data, readable := disk.ReadBulk(g.file, buffer, 0, size), true
+	data, readable := disk.ReadBulk(g.file, buffer, 0, size, false), true
 	if len(data) < size {
 		data = make([]byte, size)
 		for at := 0; at < len(data); at += 1 << 16 {
@@ -231,8 +231,8 @@ func (g *segment) scan(buffer *[]byte) {
 }
 
 // bytes returns what it can of a part of the file, in the scratch buffer.
-func (g *segment) bytes(scratch *[]byte, from uint32, to int64) []byte {
-	return disk.ReadBulk(g.file, scratch, int64(from), int(max(0, min(to, g.size)-int64(from))))
+func (g *segment) bytes(scratch *[]byte, from uint32, to int64, medium bool) []byte {
+	return disk.ReadBulk(g.file, scratch, int64(from), int(max(0, min(to, g.size)-int64(from))), medium)
 }
 
 func (g *segment) readAt(data []byte, offset int64) bool {

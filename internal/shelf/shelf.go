@@ -62,6 +62,8 @@ type Report struct {
 	// Saving is the root of the Save in progress, or zero. A root that leaves
 	// Saving without being held met with damage; save it or a newer one again.
 	Saving sum.Hash
+	// LastSave is the bytes that the last Save had to write.
+	LastSave int64
 	// WriteErr is why the last write failed, if it did. It is tried again each tick.
 	WriteErr error
 	Counters
@@ -103,6 +105,7 @@ type Shelf struct {
 	saved        sum.Hash // the last to be saved or salvaged: kept until Keep
 	salvaged     sum.Hash // has named it, or the next one begins
 	snapshot     *store.Snapshot
+	lastSave     int64
 	// lent is kept for a peer that is fetching it, until it has not been asked for
 	// in a while. There is room on the disk for only one.
 	lent      sum.Hash
@@ -276,7 +279,7 @@ func (s *Shelf) Report() (r Report) {
 		return r
 	}
 	defer s.catch()
-	r.Counters, r.WriteErr = s.counters, s.pieces.writeErr
+	r.Counters, r.WriteErr, r.LastSave = s.counters, s.pieces.writeErr, s.lastSave
 	if s.snapshot != nil {
 		r.Saving = s.saved
 	}

@@ -13,6 +13,7 @@ const (
 	watchTicks   = 20 // in which every file's name, length and version are checked
 	mostRescans  = 2  // of changed files in a tick, so that peers are still served
 	mediumPasses = 8  // in which each segment is read once from the device, not the cache
+	deviceTicks  = 4  // for each slice of a file that is not in the cache, unless in a hurry
 	slackSlices  = 4 * segmentSlices
 )
 
@@ -20,7 +21,7 @@ const (
 type upkeep struct {
 	cursor  place // the next entry to scrub
 	passes  uint32
-	credit  int    // slices that may be scrubbed before the next tick
+	credit  int    // slices that may be scrubbed before the next tick, or else ticks to wait
 	hurry   int    // segments to scrub before slowing down
 	loading int    // ticks for which a Load, which checks the same pieces, goes first
 	watched uint32 // the last segment whose file was looked at
@@ -63,7 +64,7 @@ func (s *Shelf) tickUpkeep() {
 			g.vouched = false
 		}
 	}
-	u.credit = 1
+	u.credit = min(max(u.credit, 1-deviceTicks), 0) + 1
 	u.loading = max(min(u.loading, loadTicks), 1) - 1
 	if u.hurry = min(u.hurry, len(p.segments)+1); u.hurry > 0 && !s.repair.inBulk() && u.loading == 0 {
 		u.credit = hurrySlices
@@ -88,11 +89,15 @@ func (s *Shelf) scrub() bool {
 			continue
 		}
 		medium := u.hurry == 0 && (g.number+u.passes)%mediumPasses == 0
+		if u.hurry == 0 && disk.Cold(g.file, g.size/2) {
+			u.credit -= deviceTicks - 1
+		}
 		end, suspects := p.verify(g, int(u.cursor.entry), s.slice, medium)
 		if u.cursor.entry = uint32(end - len(suspects)); end >= len(g.entries) {
 			u.cursor, u.hurry = place{segment: g.number + 1}, max(u.hurry, 1)-1
 		}
 		if len(suspects) > 0 {
+			disk.Uncache(g.file, 0, g.size) // or a good copy there would hide rot on the device
 			p.condemn(g.number, suspects)
 			break
 		}
