@@ -68,11 +68,18 @@ func (e *entry) end() int64  { return int64(e.offset) + int64(e.span()) }
 // in returns the piece if it is intact in data, which begins at this offset of the file.
 func (e *entry) in(data []byte, offset uint32) []byte {
 	start := int(e.offset) - int(offset) + frameSize
-	if start < 0 || start+e.size() > len(data) || sum.Of(data[start:start+e.size()]) != e.hash {
+	if start < 0 || start+e.size() > len(data) {
 		return nil
 	}
-	return data[start : start+e.size()]
+	if piece := data[start : start+e.size()]; sum.Of(piece) == e.hash && e.usable(piece) {
+		return piece
+	}
+	return nil
 }
+
+// usable is false of a chunk on which every load would fail in the same place. Such a
+// one counts as rotten, so it is neither saved nor served, and in the end is lost.
+func (e *entry) usable(piece []byte) bool { return e.height() > 0 || store.WellFormed(piece) }
 
 // framed is like in, and also checks the frame, without which a scan would miss the piece.
 func (e *entry) framed(data []byte, offset uint32) bool {
@@ -103,7 +110,7 @@ func scanFrames(data []byte) (entries []entry) {
 			continue
 		}
 		e.hash = sum.Of(data[at+frameSize:][:e.size()])
-		if [8]byte(e.hash[:]) == [8]byte(data[at+8:]) && e.height() <= store.Height {
+		if [8]byte(e.hash[:]) == [8]byte(data[at+8:]) && e.height() <= store.Height && e.usable(data[at+frameSize:][:e.size()]) {
 			entries = append(entries, e)
 		}
 		at += e.span()

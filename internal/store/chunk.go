@@ -84,6 +84,17 @@ func parseChunk(data []byte) (chunk, bool) {
 	return chunk{data: data, low: r.key, high: r.value, start: 1 + r.size, lost: data[0] == 1}, r.size > 0
 }
 
+// WellFormed reports whether a chunk can be read to its end. The right hash does not
+// show that: a flip while the chunk is being changed goes into the hash too.
+func WellFormed(data []byte) bool {
+	c, ok := parseChunk(data)
+	for rest := c.records(); ok && len(rest) > 0; {
+		_, _, end := bounds(rest)
+		rest, ok = rest[end:], end > 0
+	}
+	return ok
+}
+
 func (c *chunk) records() []byte { return c.data[c.start:] }
 
 func (c *chunk) covers(key []byte) bool { return bytes.Compare(c.low, key) <= 0 && below(key, c.high) }

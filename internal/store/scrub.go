@@ -38,6 +38,7 @@ func (s *Store) scrubSlot(slot uint32) (size int) {
 	}
 	c := s.peek(slot)
 	check(sum.Of(c.data) == s.tree.leaf(slot), "a chunk does not match its hash")
+	check(WellFormed(c.data), "a record is malformed")
 	check(s.index.has(c.low, slot), "the index lacks a chunk")
 	if s.arena.stray(b) && !s.shared(slot, b) {
 		s.move(slot, c.data)
