@@ -13,12 +13,14 @@ A seed names a run only for the commit at which it was found.
 - [The Spin model: what to leave out, and what it found](05-spin-model.md)
 - [Can the simulator fail?](06-mutants.md)
 - [What a seed costs](80-what-a-seed-costs.md)
+- [Seeds under strain](85-seeds-under-strain.md)
 
 **State and disks**
 
 - [The store: chunks that prove themselves](10-store.md)
 - [The shelf: checkpoints with no manifest](11-shelf.md)
 - [Repair: fetching pieces, and knowing when to stop](12-repair.md)
+- [Damage that has the right hash, or no check at all](86-damage-with-the-right-hash.md)
 - [History as an undo log](13-history.md)
 - [Leases, sessions and resets in a machine with no clock](14-leases-and-sessions.md)
 - [The log and the mark](15-log-and-mark.md)
