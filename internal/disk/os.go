@@ -275,7 +275,7 @@ func ReadMedium(file File, p []byte, offset int64) (int, error) {
 // bulk is the size from which a read keeps a device busy by itself.
 const bulk = 128 << 10
 
-// Expect says that a range will soon be given to ReadBulk. Small ones are asked
+// Expect says that a range will soon be read. Small ones are asked
 // of the device at once, so that it can work on many together.
 func Expect(file File, offset int64, size int) {
 	if real, ok := underlying(file); ok && size > 0 && size < bulk {

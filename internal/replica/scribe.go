@@ -146,6 +146,11 @@ func (s *scribe) write(w *core.Write) error {
 
 // supply reads the bodies that records lack, and leaves out those that are lost.
 func (s *scribe) supply(supply core.Supply, post func(any)) (lost []sum.Hash, err error) {
+	for i := range supply.Records {
+		if record := &supply.Records[i]; len(record.Bodies) != len(record.Batches) {
+			s.log.Expect(record.Hash)
+		}
+	}
 	reply, size := &core.Fetched{Fetch: supply.Fetch}, 0
 	for _, record := range supply.Records {
 		if len(record.Bodies) != len(record.Batches) {

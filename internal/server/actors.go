@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -97,15 +98,34 @@ func (s *server) next(ctx context.Context, actor replica.Address, p *pacemaker, 
 	return box.take(before), true
 }
 
-func (s *server) runActor(ctx context.Context, actor replica.Address) {
-	pacemaker := newPacemaker()
+func (s *server) runMachine(ctx context.Context) {
+	pacemaker, post := newPacemaker(), s.watchdog.applying(s.post)
 	defer pacemaker.Stop()
-	post := s.post
-	if actor == replica.Machine {
-		post = s.watchdog.applying(post)
+	for mail, ok := []any(nil), true; ok; mail, ok = s.next(ctx, replica.Machine, pacemaker, nil, mail) {
+		s.replica.Handle(replica.Machine, mail, post)
 	}
-	for mail, ok := []any(nil), true; ok; mail, ok = s.next(ctx, actor, pacemaker, nil, mail) {
-		s.replica.Handle(actor, mail, post)
+}
+
+// runScribe reads for one peer between two writes. When four replicas catch up at
+// once, every request needs the writes of all the five that they are asking.
+func (s *server) runScribe(ctx context.Context) {
+	const mostSupplies = 256
+	pacemaker, post := newPacemaker(), s.post
+	defer pacemaker.Stop()
+	var supplies []any
+	for mail, ok := []any(nil), true; ok; mail, ok = s.next(ctx, replica.Scribe, pacemaker, nil, mail) {
+		mail = slices.DeleteFunc(mail, func(piece any) bool {
+			supply, ok := piece.(core.Supply)
+			if ok = ok && int(supply.To) != s.config.Seat; ok && len(supplies) < mostSupplies {
+				supplies = append(supplies, piece)
+			}
+			return ok
+		})
+		if len(supplies) > 0 {
+			mail, supplies = append(mail, supplies[0]), slices.Delete(supplies, 0, 1)
+			s.mailboxes[replica.Scribe].ring()
+		}
+		s.replica.Handle(replica.Scribe, mail, post)
 	}
 }
 

@@ -118,8 +118,8 @@ func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) err
 	ctx, stop := context.WithCancelCause(ctx)
 	var running sync.WaitGroup
 	running.Go(func() { stop(s.runCore(ctx, progress)) })
-	running.Go(func() { s.runActor(ctx, replica.Scribe) })
-	running.Go(func() { s.runActor(ctx, replica.Machine) })
+	running.Go(func() { s.runScribe(ctx) })
+	running.Go(func() { s.runMachine(ctx) })
 	running.Go(func() { s.runKeeper(ctx) })
 	running.Go(func() { s.runFront(ctx) })
 	running.Go(func() { s.reserveMemory(ctx) })

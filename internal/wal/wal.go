@@ -112,6 +112,13 @@ func (l *Log) Append(records []Record, newMark []byte) error {
 // Has reports whether the log holds a record, as far as it knows.
 func (l *Log) Has(name sum.Hash) bool { return l.find(name) != nil }
 
+// Expect says that a record will soon be read, so that the device can find many at once.
+func (l *Log) Expect(name sum.Hash) {
+	if found := l.find(name); found != nil {
+		disk.Expect(found.segment.file, int64(found.offset), found.size)
+	}
+}
+
 // Read returns a record's verified data, which the caller may keep.
 func (l *Log) Read(name sum.Hash) ([]byte, error) {
 	found := l.find(name)
