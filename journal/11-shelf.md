@@ -45,5 +45,5 @@ paced, one run on a busy machine (load average about 40 on 32 cores).
 ## Limits
 
 - With no hit the scrubber reads 40 MiB/s, so a lone flipped bit in 4 GB can wait 100 s, or eight
-  times that if the page cache hides it. Open trusts tables: Load or the scrubber finds the rot.
+  times that if the page cache hides it. Files that are not in the cache are [now](66-the-disk-and-the-tail.md) read at 10. Open trusts tables: Load or the scrubber finds the rot.
 - Three checkpoints that share nothing need three times the state. The caller decides how many to keep.

@@ -47,9 +47,11 @@ A seed names a run only for the commit at which it was found.
 - [One command for every check, and what real clients showed](30-checks-and-real-clients.md)
 - [What a write costs](31-apply.md)
 - [What a call costs at the edge](57-cost-of-a-call.md)
+- [It was not the writing but the deleting](66-the-disk-and-the-tail.md)
 - [Overloads and waves](58-overload.md)
 - [Healing at full size](32-healing-at-full-size.md)
 - [Healing with slack](48-healing-in-seconds.md)
+- [Where a slow machine's thirty seconds went](67-loading-and-refilling.md)
 - [Getting a checkpoint over a slow link](49-pursuit.md)
 - [Rot outside the protocol](33-rot-outside-the-protocol.md)
 - [Showing a repair: the log, the dashboard and the demo](34-showing-a-repair.md)

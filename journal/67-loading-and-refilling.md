@@ -1,0 +1,41 @@
+# Where a slow machine's thirty seconds went
+
+**Problem.** After a power cut on nine machines, seven served within 20 s and two took 32. On one machine, four
+destroyed replicas took 33 to 36 s under even writes. [The last round](48-healing-in-seconds.md) ended by blaming replay.
+
+**The sum.** A replica that is ready to replay after *t* seconds, from a checkpoint of age *a*, at *k* times the rate of the writes,
+serves after *t* + (*a* + *t*)/(*k* − 1). On the slowest machines *k* is under 3, so a second of loading costs more than one and a half.
+
+**Replay was not the place.** We meant to skip the hashing while far behind, and to take the chain of roots from a seal. That
+changes the protocol, so we profiled first: all hashing is a tenth of a replay, and nothing else is over a seventh. Not built.
+The scrubber, which has nothing to find in a store that was just checked, now takes an eighth of its share during a replay.
+
+**Opening and loading were.** From a cold disk, one replica took 3.2 s to open and 7.5 to load, all on one thread.
+
+- Open walked eight checkpoints in case one was the mark's. Now it walks four, and the core asks for its own.
+- Load read 4,096 pieces at a time in order of slot, so it came back to a file up to two hundred times, and the keeper's lock was held
+  meanwhile. Now it sorts them all by their place on the disk, and six goroutines read and check ahead of the one that builds the
+  store. They hold no lock: a piece that has moved fails its check, and is looked for again the old way.
+- That made it pointless to gather chunks into memory during a repair, so that code is gone. Only what is fetched is stashed.
+- After a start the scrubber hurried through every file, 5 GB on each replica, just as it replayed. It now passes over those that the load has read.
+
+| seconds until serving, on one busy machine under `grid`; single runs | before | after |
+| --- | --- | --- |
+| four killed, their files not in the page cache | 26.5 to 27.4 | 14.7 to 15.9 |
+| one, the same | 15.4 | 15.7, of which 2 went on a jump to a newer checkpoint |
+| four wiped | 16.4 to 16.9 | 14.7 to 15.2 |
+
+A cold load is now bound by the device: live pieces are half of the files, and it reads nearly all of them.
+
+## Checkpoints that hurt the one they are for
+
+Under even writes a checkpoint is 600 MB for 8 s of log. While four were refilled, the other five went on writing those, and took
+half of the shared disk. The four then fetched them too: 3.1 GB each, for a state of 2.6. Replaying those 8 s takes under 2.
+
+Putting checkpoints off during a refill had been [built and removed](49-pursuit.md), and by the sum above it is wrong for `grid`,
+where one is 170 MB for 11 s and a slow machine replays for longer than it fetches. So the leader goes by what its own last save
+wrote. If that was over six times the log, it waits for those who heal, for up to four checkpoints' worth. With that and
+[a warm cache](66-the-disk-and-the-tail.md), `minority-destroyed` went from 33.3 s to 21.2, on the same busy machine with the same seed.
+
+**Split digests gained nothing:** 9 and 10.6 s without writes. All nine load at once from one disk, and a quarter of their chunks,
+scattered over every file. To fetch only the chunk that differs from a peer's memory would avoid that; we have not built it.
