@@ -74,3 +74,8 @@ A limit on handshakes under way would let a few silent clients block the rest. S
 computes, and gives it up whenever it reads or writes. A third of the processors have turns. The worst second was then 88 ms,
 nothing failed, and all 20,000 had their leases after 6 s. We lowered the priority of the wave's own processes at the same
 time, and the host was quieter, so the turns deserve only part of that.
+
+**Later, and undecided.** With nine replicas on two cores, one profile of twice the peak showed 78,000 refusals a second, copies
+included, and batches that waited 1.9 s. Reading and answering sockets took half of the CPU, and the core waited its turn behind
+that. We tried resting a connection for 50 or 100 ms after a refusal, so that each system call carries several calls. But the
+machine was so busy that the peak itself moved between 10,000 and 21,000 ops/s. The runs showed nothing, and it was not kept.
