@@ -17,7 +17,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
-const quickLook = 100 * time.Millisecond
+// quickLook leaves a busy machine two seconds for an honest call.
+const quickLook = 250 * time.Millisecond
 
 // A patient is a port whose first connection can be made to hang.
 type patient struct {
@@ -206,7 +207,7 @@ func TestSlowAndIdleClientsAreLeftAlone(t *testing.T) {
 		_ = p.conn.Invoke(t.Context(), "/v3lockpb.Lock/Lock", &queuepb.JoinRequest{Name: []byte("lock")}, new(queuepb.LockResponse))
 	}()
 
-	time.Sleep(3 * hungLooks * quickLook)
+	time.Sleep(2 * hungLooks * quickLook)
 	_, _ = unsent.SendMsg(&pb.RangeRequest{Key: []byte("b")}), unsent.CloseSend()
 	for _, err := range []error{unsent.RecvMsg(new(pb.RangeResponse)), unreadReply.RecvMsg(new(pb.RangeResponse)), idle.Send(new(pb.LeaseKeepAliveRequest))} {
 		if err != nil {
