@@ -199,7 +199,7 @@ func (r *Replica) giveUp(hopeless func(parcel) bool) {
 
 // resend sends the start of the outbox to a leader that is new, or has stopped taking
 // from it. While batches are being ordered, however late, the rest are behind them
-// on the link, and copies would only make them later.
+// on the link, and copies would only make them later. A large one is given a second.
 func (r *Replica) resend() {
 	b, last := &r.batches, r.log.tip()
 	newLeader := b.sentTo != last.Certificate.Ballot
@@ -208,10 +208,10 @@ func (r *Replica) resend() {
 	}
 	lane := last.Lanes[r.self()]
 	first := slices.IndexFunc(b.outbox, func(p parcel) bool { return !reached(lane, p.Sequence) })
-	if b.waited = (b.waited + 1) % (2 * retry); first < 0 || lane != b.ordered {
+	if b.waited = (b.waited + 1) % (oneSecond + retry); first < 0 || lane != b.ordered {
 		b.ordered, b.waited = lane, 0
 	}
-	if first < 0 || !newLeader && b.waited != retry {
+	if first < 0 || !newLeader && b.waited%(2*retry) != retry {
 		return
 	}
 	// On a link with no queue, what has not arrived is lost. A little at a time would
@@ -225,7 +225,7 @@ func (r *Replica) resend() {
 		batch := p.Batch
 		if r.onBatch(&batch, false); p.handed {
 			r.send(r.all(), &batch) // the others may never have had it
-		} else if room > 0 {
+		} else if room > 0 && (len(batch.Data) <= tickBytes || b.waited == oneSecond) {
 			r.send(1<<b.sentTo.Seat, &batch)
 		}
 		p.handed, room = false, room-len(batch.Data)

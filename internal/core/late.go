@@ -33,6 +33,8 @@ const (
 	clearLink = 2
 	// partBytes bounds the log that one question is about.
 	partBytes = 512 << 10
+	// tickBytes is how much of a batch a thin link takes to every peer in a tick.
+	tickBytes = 32 << 10
 )
 
 // overdue returns the strays that continue the log under a leader, a window of them
@@ -77,7 +79,11 @@ func (r *Replica) askForLate(run []*link) {
 	makers, silent := r.makers(next), r.silent()
 	// So far behind, the inbox has begun to drop what did arrive.
 	far := r.best().Position-next.Position >= 2*uint64(r.config.Window)
-	if !far && w.waited < grant && makers&silent == 0 && !r.stranded(next, makers, holders) {
+	// A maker that still speaks is probably still sending, and a large batch takes its time.
+	doubtful := r.where(func(_ Seat, p *peer) bool { return p.silence > 1 })
+	gone := makers&silent != 0 || makers&doubtful != 0 && w.waited >= grant || r.stranded(next, makers, holders)
+	sending := ticks(min(next.Weight-r.log.tip().Weight, partBytes) / tickBytes)
+	if !far && !gone && w.waited < grant+sending {
 		return
 	}
 	var top *link
@@ -94,13 +100,13 @@ func (r *Replica) askForLate(run []*link) {
 		}
 	}
 
-	// Any that has just died still looks live, except that the group would not be
-	// waiting for this if the leader had. So the leader is first, unless it is the
-	// one that is late. A peer whose link has a queue is the last.
+	// Any that died with the maker still looks live, except that the group would not be
+	// waiting for this if the leader had. Otherwise the leader's link is the one to
+	// spare. A peer whose link has a queue is the last.
 	leader, untried := Seats(1)<<r.promised().Seat, r.present().without(r.self())&^w.tried
 	prompt := untried &^ silent & r.where(func(_ Seat, p *peer) bool { return p.delay <= clearLink })
 	choices := []Seats{prompt & leader, prompt & holders &^ leader}
-	if far || makers&leader != 0 {
+	if far || !gone || makers&leader != 0 {
 		slices.Reverse(choices)
 	}
 	if far || w.waited >= retry {
