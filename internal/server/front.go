@@ -54,7 +54,6 @@ type front struct {
 	// expected counts the requests that were let in at the door and have yet to come.
 	expected  int
 	admission admission
-	window    window
 	followers []func([]byte)
 	closed    bool
 }
@@ -88,7 +87,6 @@ type queue struct {
 type flight struct {
 	calls    []call
 	readOnly bool
-	size     int
 	relay    *relay
 	// gathered is when its calls began to be gathered, and left when it set off.
 	gathered, left time.Time
@@ -182,13 +180,9 @@ func (f *front) cut(mail []any, view *core.View, now time.Time) (_ []any, more b
 	for kind := range f.queues {
 		q, readOnly := &f.queues[kind], kind == 1
 		taken := here && (readOnly || view.Pending < inFlight) || !here && others != 0
-		room := batchBytes
-		if !readOnly && len(q.calls) > 0 {
-			room = min(room, f.window.bytes()-f.flying())
-		}
-		if len(q.calls) > 0 && taken && room > 0 {
-			submit, calls := q.batch(readOnly, room)
-			f.flights[submit.Ticket] = &flight{calls: calls, readOnly: readOnly, size: len(submit.Data), gathered: q.since, left: now}
+		if len(q.calls) > 0 && taken {
+			submit, calls := q.batch(readOnly)
+			f.flights[submit.Ticket] = &flight{calls: calls, readOnly: readOnly, gathered: q.since, left: now}
 			q.since = now
 			if here {
 				mail = append(mail, submit)
@@ -201,20 +195,10 @@ func (f *front) cut(mail []any, view *core.View, now time.Time) (_ []any, more b
 	return mail, more
 }
 
-// flying returns the bytes of this replica's writes that are on their way.
-func (f *front) flying() (bytes int) {
-	for _, fl := range f.flights {
-		if !fl.readOnly {
-			bytes += fl.size
-		}
-	}
-	return bytes
-}
-
 // batch takes as many calls from the queue as fit.
-func (q *queue) batch(readOnly bool, room int) (core.Submit, []call) {
+func (q *queue) batch(readOnly bool) (core.Submit, []call) {
 	n, size := 0, 0
-	for ; n < min(len(q.calls), batchRequests) && size < room; n++ {
+	for ; n < min(len(q.calls), batchRequests) && size < batchBytes; n++ {
 		size += len(q.calls[n].sealed) + binary.MaxVarintLen32
 	}
 	calls := q.calls[:n:n]
@@ -232,9 +216,6 @@ func (q *queue) batch(readOnly bool, room int) (core.Submit, []call) {
 func (f *front) land(ticket core.Nonce, replies [][]byte, seal []byte, err error) {
 	f.mu.Lock()
 	fl := f.flights[ticket]
-	if fl != nil && !fl.readOnly {
-		f.window.observe(fl.size, f.flying(), time.Since(fl.left))
-	}
 	delete(f.flights, ticket)
 	if fl != nil && fl.relay == nil && err == nil {
 		f.admission.observe(len(fl.calls), time.Since(fl.gathered))
