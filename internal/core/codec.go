@@ -351,6 +351,10 @@ func (f *Fetch) code(c *coder) {
 	number(c, &f.Position)
 	c.hash(&f.Hash)
 	number(c, &f.Count)
+}
+
+func (f *FetchPart) code(c *coder) {
+	f.Fetch.code(c)
 	number(c, &f.Omit)
 }
 
@@ -369,6 +373,9 @@ const (
 	kindRecord
 	kindMark
 	kindSeal
+	// A program from before these two drops them, and is asked for whole records instead.
+	kindFetchPart
+	kindFetchedPart
 )
 
 func (*Pulse) kind() uint8   { return kindPulse }
@@ -379,6 +386,9 @@ func (*Fetched) kind() uint8 { return kindFetched }
 func (*Record) kind() uint8  { return kindRecord }
 func (*Mark) kind() uint8    { return kindMark }
 func (*Seal) kind() uint8    { return kindSeal }
+
+func (*FetchPart) kind() uint8   { return kindFetchPart }
+func (*FetchedPart) kind() uint8 { return kindFetchedPart }
 
 // ErrMalformed means that bytes are not the encoding of what was expected.
 var ErrMalformed = errors.New("malformed encoding")
@@ -418,6 +428,10 @@ func DecodeMessage(bytes []byte) (Message, error) {
 		m = new(Entry)
 	case kindFetch:
 		m = new(Fetch)
+	case kindFetchPart:
+		m = new(FetchPart)
+	case kindFetchedPart:
+		m = new(FetchedPart)
 	default:
 		m = new(Fetched)
 	}

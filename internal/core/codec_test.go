@@ -17,7 +17,10 @@ var testSecret = []byte("test")
 
 // encodable returns a zero value of everything that has an encoding.
 func encodable() []Message {
-	return []Message{new(Pulse), new(Batch), new(Entry), new(Fetch), new(Fetched), new(Record), new(Mark), new(Seal)}
+	return []Message{
+		new(Pulse), new(Batch), new(Entry), new(Fetch), new(Fetched), new(Record), new(Mark), new(Seal),
+		new(FetchPart), new(FetchedPart),
+	}
 }
 
 // leaves visits each flag and number in a value, and gives its slices two items
@@ -106,7 +109,7 @@ func TestDecodeTakesOnlyWholeValuesOfItsKind(t *testing.T) {
 				t.Errorf("decoding a %T as a %T: %v", sent, other, err)
 			}
 		}
-		if _, err := DecodeMessage(encoded); (err == nil) != (sent.kind() <= kindFetched) {
+		if _, err := DecodeMessage(encoded); (err == nil) != (sent.kind() <= kindFetched || sent.kind() >= kindFetchPart) {
 			t.Errorf("decoding a %T as a message: %v", sent, err)
 		}
 	}

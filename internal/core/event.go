@@ -11,7 +11,8 @@ type Event interface{ event() }
 type Effect interface{ effect() }
 
 // Message is what replicas send each other: a [*Pulse], [*Batch], [*Entry],
-// [*Fetch] or [*Fetched]. Neither sender nor receiver changes one.
+// [*Fetch], [*Fetched], [*FetchPart] or [*FetchedPart]. Neither sender nor
+// receiver changes one.
 type Message interface {
 	statement
 	kind() uint8
@@ -106,6 +107,8 @@ type (
 	Supply struct {
 		To Seat
 		Fetched
+		// Omit, unless it is zero, asks for a [FetchedPart] without these seats' batches.
+		Omit Seats
 	}
 
 	// Check asks whether the disk still knows these records.

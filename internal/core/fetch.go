@@ -12,8 +12,6 @@ type Fetch struct {
 	Position uint64
 	Hash     sum.Hash
 	Count    uint64
-	// Omit is the seats whose batches are to be left out; see late.go.
-	Omit Seats
 }
 
 // Fetched has those that the sender holds, last first. It refuses the rest.
@@ -139,7 +137,7 @@ func (r *Replica) anyOf(seats Seats) Seat {
 	return seat
 }
 
-func (r *Replica) onFetch(from Seat, fetch *Fetch) {
+func (r *Replica) onFetch(from Seat, fetch *Fetch, omit Seats) {
 	reply := Fetched{Fetch: *fetch}
 	g, hash := &r.log, fetch.Hash
 	for i := range min(max(fetch.Count, 1), fetchCount) {
@@ -155,7 +153,7 @@ func (r *Replica) onFetch(from Seat, fetch *Fetch) {
 			}
 		}
 	}
-	r.emit(Supply{from, reply})
+	r.emit(Supply{from, reply, omit})
 }
 
 func (r *Replica) onFetched(from Seat, reply *Fetched) {
@@ -163,26 +161,6 @@ func (r *Replica) onFetched(from Seat, reply *Fetched) {
 	if from != r.self() && r.backlogged() {
 		return // records that there is no room for must not pass for a refusal
 	}
-	if reply.Omit != 0 {
-		r.onPart(reply)
-	} else {
-		r.onWhole(from, reply)
-	}
-	if from == r.self() {
-		r.machine.reading = 0
-	} else if g.changed || g.arrived {
-		// A review costs as much as the log is long, so the other holes are asked for first.
-		g.gaps = slices.DeleteFunc(g.gaps, func(l *link) bool {
-			return l.complete() && (l.Hash == reply.Hash || g.find(l.Position-1, l.Prev) != nil)
-		})
-		if !slices.ContainsFunc(g.gaps, func(l *link) bool { return l.complete() && l.refused == 0 }) {
-			g.gaps, g.wants = nil, nil // which gets the strays looked at in this step, however many they are
-		}
-	}
-}
-
-func (r *Replica) onWhole(from Seat, reply *Fetched) {
-	g := &r.log
 	r.question.onAnswer(reply)
 	for _, l := range g.gaps {
 		wanted := l.Hash
@@ -203,6 +181,26 @@ func (r *Replica) onWhole(from Seat, reply *Fetched) {
 		} else if l != nil && l.refused == 0 {
 			l.wait = 0
 		}
+	}
+	if from == r.self() {
+		r.machine.reading = 0
+	} else {
+		r.hurry(reply)
+	}
+}
+
+// hurry gets the strays looked at in this step, however many they are. That costs
+// as much as the log is long, so any other holes are asked for first.
+func (r *Replica) hurry(reply *Fetched) {
+	g := &r.log
+	if !g.changed && !g.arrived {
+		return
+	}
+	g.gaps = slices.DeleteFunc(g.gaps, func(l *link) bool {
+		return l.complete() && (l.Hash == reply.Hash || g.find(l.Position-1, l.Prev) != nil)
+	})
+	if !slices.ContainsFunc(g.gaps, func(l *link) bool { return l.complete() && l.refused == 0 }) {
+		g.gaps, g.wants = nil, nil
 	}
 }
 

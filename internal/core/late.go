@@ -12,6 +12,15 @@ import (
 // only when its log has stopped, only for the makers that have stopped it, and
 // only when its last question has been answered.
 
+// FetchPart is a [Fetch] that leaves out some seats' batches.
+type FetchPart struct {
+	Fetch
+	Omit Seats
+}
+
+// FetchedPart is the answer to that. It refuses nothing.
+type FetchedPart struct{ Fetched }
+
 // late is a follower's wait for the batches of the entry after its tip.
 //
 // Invariant: none is needed. It only holds off fetch.go, which asks for whole records.
@@ -101,12 +110,12 @@ func (r *Replica) askForLate(run []*link) {
 	}
 
 	// Any that died with the maker still looks live, except that the group would not be
-	// waiting for this if the leader had. Otherwise the leader's link is the one to
-	// spare. A peer whose link has a queue is the last.
+	// waiting for this if the leader had. So the leader is first, unless that would
+	// load its link or it is the one that is late. A peer with a queue is the last.
 	leader, untried := Seats(1)<<r.promised().Seat, r.present().without(r.self())&^w.tried
 	prompt := untried &^ silent & r.where(func(_ Seat, p *peer) bool { return p.delay <= clearLink })
 	choices := []Seats{prompt & leader, prompt & holders &^ leader}
-	if far || !gone || makers&leader != 0 {
+	if far || !gone && sending > 0 || makers&leader != 0 {
 		slices.Reverse(choices)
 	}
 	if far || w.waited >= retry {
@@ -121,9 +130,9 @@ func (r *Replica) askForLate(run []*link) {
 
 func (r *Replica) askPart(seat Seat, top Point, count uint64, makers Seats) {
 	w := &r.late
-	w.Fetch = Fetch{top.Position, top.Hash, count, ^makers}
+	w.Fetch = Fetch{top.Position, top.Hash, count}
 	w.rest = retry/2*ticks(max(w.tried.Count(), 1)) + 2*r.peers[seat].delay
-	r.send(1<<seat, new(w.Fetch))
+	r.send(1<<seat, &FetchPart{w.Fetch, ^makers})
 }
 
 // stranded reports whether the group seems to wait for an entry whose batch's maker
@@ -134,8 +143,11 @@ func (r *Replica) stranded(l *link, makers, holders Seats) bool {
 		makers&r.where(func(_ Seat, p *peer) bool { return p.heard <= l.Position }) != 0
 }
 
-// onPart takes what was asked for as if it had come from its makers. It refuses nothing.
-func (r *Replica) onPart(reply *Fetched) {
+// onFetchedPart takes what was asked for as if it had come from its makers.
+func (r *Replica) onFetchedPart(reply *Fetched) {
+	if r.backlogged() {
+		return
+	}
 	r.late.onAnswer(reply)
 	for i := range reply.Records {
 		record := &reply.Records[i]
@@ -144,6 +156,7 @@ func (r *Replica) onPart(reply *Fetched) {
 			r.onBatch(&record.Bodies[j], false)
 		}
 	}
+	r.hurry(reply)
 }
 
 func (r *Replica) tickLate() {

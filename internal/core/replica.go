@@ -135,7 +135,11 @@ func (r *Replica) onReceived(from Seat, message Message) {
 	case *Entry:
 		r.learn(message)
 	case *Fetch:
-		r.onFetch(from, message)
+		r.onFetch(from, message, 0)
+	case *FetchPart:
+		r.onFetch(from, &message.Fetch, message.Omit)
+	case *FetchedPart:
+		r.onFetchedPart(&message.Fetched)
 	case *Fetched:
 		r.onFetched(from, message)
 	}

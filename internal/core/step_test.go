@@ -111,7 +111,8 @@ func conversation(t testing.TB) (said [][]byte) {
 		t.Fatal("three cores commit nothing, so the fuzzer would start from nothing")
 	}
 	first := Record{Entry: rigs[0].mark.Head}
-	return append(said, Encode(nil, &Fetch{Position: 1, Count: 8}), Encode(nil, &Fetched{Records: []Record{first}}))
+	return append(said, Encode(nil, &Fetch{Position: 1, Count: 8}), Encode(nil, &Fetched{Records: []Record{first}}),
+		Encode(nil, &FetchPart{Fetch{Position: 1, Count: 8}, 2}), Encode(nil, &FetchedPart{Fetched{Records: []Record{first}}}))
 }
 
 // vouch signs all that a message says, with everybody's keys, and has its

@@ -177,9 +177,12 @@ func (s *scribe) supply(supply core.Supply, post func(any)) (lost []sum.Hash, er
 			break
 		}
 	}
-	if supply.To == s.config.Seat {
+	switch {
+	case supply.To == s.config.Seat:
 		post(core.Received{From: supply.To, Message: reply})
-	} else {
+	case supply.Omit != 0:
+		post(core.Send{To: 1 << supply.To, Message: &core.FetchedPart{Fetched: *reply}})
+	default:
 		post(core.Send{To: 1 << supply.To, Message: reply})
 	}
 	return lost, nil

@@ -18,7 +18,7 @@ const smallBatch = 8 << 10
 
 func laneOf(message core.Message) peer.Lane {
 	switch message := message.(type) {
-	case *core.Fetched:
+	case *core.Fetched, *core.FetchedPart:
 		return peer.Repair
 	case *core.Batch:
 		if len(message.Data) > smallBatch {

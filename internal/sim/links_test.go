@@ -30,9 +30,9 @@ func (g *stage) ThinLinks(perBatch time.Duration) *thinLinks {
 		case *core.Batch:
 			batches = 1
 		case *core.Fetched:
-			for _, record := range message.Records {
-				batches += len(record.Bodies)
-			}
+			batches = bodies(message)
+		case *core.FetchedPart:
+			batches = bodies(&message.Fetched)
 		}
 		p := packet{from: from.seat, to: to.seat, bytes: core.Encode(nil, message)}
 		pass(&links.out[p.from], batches, func() {
@@ -41,6 +41,13 @@ func (g *stage) ThinLinks(perBatch time.Duration) *thinLinks {
 		return nil
 	}
 	return links
+}
+
+func bodies(reply *core.Fetched) (count int) {
+	for _, record := range reply.Records {
+		count += len(record.Bodies)
+	}
+	return count
 }
 
 // Whatever is sent again for being late makes the rest later. That once kept the
