@@ -20,6 +20,7 @@ and only for a new entry, so a replica that is far behind does not load its link
 twice, links from the leader timed out, and it was replaced once. No run without the rule was as long, so this is not proved.
 Asking whoever has stored most, and the leader only failing that, ran for two minutes with no failure and 3 MB of records
 from the leader. But the long run's first 100 s were as good, and this stalls in 1 of the test's 100 seeds. It is not in.
+[The causes](75-late-is-not-lost.md) turned out to be three, and this was part of one.
 
 **Sooner.** Two ticks are most of the 50 ms. So the fetch also goes once four more entries have come, if no majority has
 this one and its maker has been silent since. That rule did nothing at first, since the next case of a `switch` waited all

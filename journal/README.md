@@ -69,3 +69,4 @@ A seed names a run only for the commit at which it was found.
 - [A refill on a slow link](63-refill-on-a-slow-link.md)
 - [What an idle replica costs](64-what-an-idle-replica-costs.md)
 - [Measuring on many machines, and a wrong answer that was the benchmark's](65-measuring-on-many-machines.md)
+- [Late is not lost: a collapse on thin links](75-late-is-not-lost.md)
