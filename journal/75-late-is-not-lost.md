@@ -57,6 +57,9 @@ It spares elections and serves less. It also lies on every write's way, and I ha
   0.02% of the calls were refused by the client itself, as too many in flight. Nothing tells it that a replica's link is nearly full.
 - Its bulk load of large requests does not finish there. I suspect the copies that it sends when it moves, but did not count them.
 - Links that carry less than the load still cost elections, since pulses wait in the same queue.
+- That machine is a poor witness. In two runs of the final code, at a load average of about 100 on 32 cores, most requests failed
+  from the start. Little was fetched, so I blame the processors; with half that load it recovered as in the table.
+- The runs on nine machines came before the change for large batches.
 - Packets were of up to 60,000 bytes everywhere. With 1,500 the machine could not keep up, before or after, so that is not measured.
 
 ## A ring
