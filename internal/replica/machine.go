@@ -35,8 +35,9 @@ type machine struct {
 	infancy uint16
 	// owed is what the scrubber has yet to read for this tick.
 	owed int
-	// replaying is set if it has been far behind since the last tick.
-	replaying bool
+	// replaying is set if it has been far behind since the last tick, and rushed if
+	// it has been since the last snapshot.
+	replaying, rushed bool
 
 	proposer proposer
 }
@@ -154,12 +155,13 @@ func (m *machine) apply(record *core.Apply, keeper *keeper) (results []core.Resu
 		return nil
 	}
 	if m.Before, m.Stamp = m.Stamp.Root, stamp; record.Saves() && !record.Outdated {
-		m.Saved = stamp.Checkpoint()
+		m.Saved, m.rushed = stamp.Checkpoint(), false
 		keeper.offer(m.store.Snapshot())
 	}
 	// A replay changes chunks faster than any disk saves their old versions, which
 	// would break the bound on memory. What the save lacks can be fetched.
-	if m.replaying = record.Replayed; record.Replayed && m.store.Burdened() {
+	m.replaying, m.rushed = record.Replayed, m.rushed || record.Replayed
+	if m.rushed && m.store.Burdened() {
 		keeper.abandon()
 	}
 	if outcome.Changes != nil {

@@ -119,6 +119,21 @@ func (s *Shelf) holds(root sum.Hash) bool {
 
 func (s *Shelf) saving(c *checkpoint) bool { return s.snapshot != nil && s.saved == c.root }
 
+// fetching returns a wanted checkpoint whose repair is getting on, if there is one.
+// The replica waits for that, and a Save can wait too.
+func (s *Shelf) fetching() *checkpoint {
+	for _, root := range s.wanted {
+		c := s.checkpoint(root)
+		if c == nil || c.whole() || s.saving(c) {
+			continue
+		}
+		if _, refused := c.refused.read(root); !refused && (len(c.todo) > 0 || c.changed && c.quiet < retryTicks) {
+			return c
+		}
+	}
+	return nil
+}
+
 // roots lists what must be looked after.
 func (s *Shelf) roots() (roots []sum.Hash) {
 	for _, root := range slices.Concat([]sum.Hash{s.saved, s.salvaged}, s.wanted, s.kept, []sum.Hash{s.lent}) {
@@ -309,25 +324,25 @@ func (s *Shelf) supply() bool {
 	for len(c.chunks) > 0 && !s.pieces.backlog(s.slice) {
 		w := c.chunks[0]
 		c.chunks = c.chunks[1:]
-		if s.copyPiece(c, w); w.height == 0 {
+		if c.copied += int64(s.copyPiece(w)); !s.settle(c, w) {
+			c.lacked = true
+			c.change()
+		}
+		if w.height == 0 {
 			s.snapshot.Release(w.number + 1)
 		}
 	}
 	return true
 }
 
-// copyPiece settles a want from the snapshot.
-func (s *Shelf) copyPiece(c *checkpoint, w want) {
+// copyPiece stages a piece if the snapshot has it, and the shelf does not.
+func (s *Shelf) copyPiece(w want) (copied int) {
 	piece, err := s.snapshot.AppendPiece(s.pieces.scratch[:0], int(w.height), w.number, w.hash)
-	s.pieces.scratch = piece
-	if err == nil && s.pieces.find(w.hash) == nil {
-		s.pieces.stage(w.hash, int(w.height), piece)
-		c.copied += int64(len(piece))
+	if s.pieces.scratch = piece; err != nil || s.pieces.find(w.hash) != nil {
+		return 0
 	}
-	if !s.settle(c, w) {
-		c.lacked = true
-		c.change()
-	}
+	s.pieces.stage(w.hash, int(w.height), piece)
+	return len(piece)
 }
 
 // endRounds concludes the rounds that have nothing left to do, and reports

@@ -251,6 +251,13 @@ func (s *Shelf) askOnce(c *checkpoint, queue *[]want) {
 	// A peer reads neighbors together, so on a fast link asks are long rather than many.
 	for limit := askHashes * min(max(r.window/8, 1), 8); len(*queue) > 0 && len(a.wants) < limit; *queue = (*queue)[1:] {
 		w := (*queue)[0]
+		// A replica whose disk has failed under it still has most of what it lacks in memory.
+		if s.snapshot != nil && w.refused == 0 {
+			if s.pieces.backlog(maxBacklog * s.slice) {
+				break
+			}
+			s.copyPiece(w)
+		}
 		// It may have come for another root. Looking is dear, so look first and last.
 		if (w.refused == 0 || r.reachable&^w.refused == 0) && s.arrived(c, w) {
 			continue

@@ -246,9 +246,15 @@ func (s *Shelf) Step() (written int, more bool) {
 		s.err = ErrConfused
 		return 0, false
 	}
-	more = s.scrub()
-	more = s.walk() || more
-	more = s.clean() || s.supply() || more
+	// A walk is two hundred short steps, and each would take as long as the rest of this.
+	if c := s.fetching(); c != nil && len(c.todo) > 0 {
+		s.visitSome(c)
+		more = true
+	} else {
+		more = s.scrub()
+		more = s.walk() || more
+		more = s.clean() || c == nil && s.supply() || more
+	}
 	// Fetched pieces wait a little for company, since a sync costs more than their bytes.
 	if p := &s.pieces; p.due || p.writeErr == nil && (len(p.buffer) >= s.slice || s.repair.inFlight() == 0) {
 		written = p.flush(s.slice, s.repair.inBulk())

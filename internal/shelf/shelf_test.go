@@ -650,3 +650,18 @@ func TestMalformedChunkOnDiskCountsAsRotten(t *testing.T) {
 		}
 	}
 }
+
+func TestLostDiskIsRefilledFromMemoryAsFarAsThatGoes(t *testing.T) {
+	g := newGroup(t, 2, 0)
+	base, s := g.save(1), g.shelves[0]
+	size := uint64(g.state.Size())
+	g.write(testKeys / 20)
+	s.Save(g.state.Snapshot())
+	s.Want(roots(base))
+	g.untilHeld(base, 1000, 0)
+	if got := s.Report(); got.BytesReceived > size/2 {
+		t.Errorf("it fetched %d bytes, for a state of %d", got.BytesReceived, size)
+	}
+	g.whole(0, base)
+	g.untilHeld(g.state.Root(), 2*retryTicks, 0)
+}
