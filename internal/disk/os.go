@@ -33,7 +33,7 @@ func (d osDir) Create(name string) (File, error) {
 		return nil, classify(err)
 	}
 	path := filepath.Join(d.path, name)
-	if info, err := os.Stat(path); err == nil && info.Mode()&(fs.ModeDir|fs.ModeNamedPipe|fs.ModeSocket) != 0 {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		if err := clearAway(path); err != nil {
 			return nil, classify(err)
 		}
