@@ -83,5 +83,9 @@ func (f serveFlags) load() (*config.Config, error) {
 	if entries, _ := os.ReadDir(c.Mark); len(entries) > 0 {
 		return nil, fmt.Errorf("the mark must be a file, but %s is a directory with files in it", c.Mark)
 	}
+	// Anything else that is not a file is moved aside, which must not happen in /dev.
+	if info, err := os.Stat(c.Mark); err == nil && info.Mode()&os.ModeDevice != 0 {
+		return nil, fmt.Errorf("the mark must be a file, but %s is a device", c.Mark)
+	}
 	return c, nil
 }
