@@ -18,7 +18,8 @@ import (
 )
 
 // shareCores takes fewer processors when several replicas are on one machine.
-// Each idle one spins in search of work, and nine replicas spin a great deal.
+// Each idle one spins in search of work, and nine replicas spin a great deal. But
+// the scribe and the keeper each hold one for a while as they wait for the disk.
 func shareCores(c *config.Config) {
 	host := func(address string) string {
 		host, _, _ := net.SplitHostPort(address)
@@ -30,9 +31,9 @@ func shareCores(c *config.Config) {
 			neighbours++
 		}
 	}
-	if neighbours > 1 && os.Getenv("GOMAXPROCS") == "" {
-		cores := runtime.GOMAXPROCS(0)
-		runtime.GOMAXPROCS(min(cores, max(3, cores/neighbours)))
+	cores := runtime.GOMAXPROCS(0)
+	if share := max(3, cores/max(neighbours, 1)); share != cores && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(share)
 	}
 }
 

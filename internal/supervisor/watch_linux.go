@@ -171,7 +171,13 @@ func describe(status unix.WaitStatus) string {
 	return fmt.Sprint("code ", status.ExitStatus())
 }
 
+// timerSlack is how late the kernel may wake a sleeper. While a thread waits for the
+// disk, Go's monitor naps for 20 µs at a time, and that took a seventh of a replica's time.
+const timerSlack = 400 * time.Microsecond
+
 func startWorker() (pid, line int, err error) {
+	// A process cannot set it for the runtime's threads, but they inherit it from this one.
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) // only a matter of speed
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
 		return 0, 0, err
