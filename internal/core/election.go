@@ -57,7 +57,9 @@ func (r *Replica) stepDown(reason string) {
 func (r *Replica) able() bool {
 	tip, mark := r.log.tip(), &r.disk.mark
 	current := r.best().Position-tip.Position <= uint64(r.config.Window) && len(r.log.wants) == 0
-	return r.fit() && mark.Voter && tip.Roster[r.self()] == mark.Incarnation &&
+	// A disk that is being mended may have more damage to show.
+	sound := r.shelf.mending == 0 || r.office.vacant > patience
+	return r.fit() && sound && mark.Voter && tip.Roster[r.self()] == mark.Incarnation &&
 		r.office.rest == 0 && !r.stalled() && !r.grounds.outnumbered && (current || r.settled() || r.office.vacant > oneSecond)
 }
 
@@ -147,6 +149,8 @@ func (r *Replica) campaign(ticked bool) {
 		// This holds for a reset's ballot too: whatever the grounds were, they are gone.
 		r.note(NoteElected, "%v, by %v", r.promised(), votes)
 		r.open(r.successor())
+	case r.promised().Round > 0 && !r.whole():
+		r.stepDown("it has lost part of its log")
 	case r.promised().Round == 0 && ticked:
 		r.reset()
 	}

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
 // Stories of replicas that stop, slow down or cannot be reached.
@@ -85,6 +88,40 @@ func TestLeaderWithFullDiskMakesWay(t *testing.T) {
 		g.Demand(g.leader() != leader, "%v still leads", leader)
 		leader.log.SetCapacity(0)
 		g.ConvergesWithin(5 * time.Second)
+		g.KeptItsEpoch()
+	})
+}
+
+func TestCandidateThatLosesItsLogMakesWay(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.KeepWriting()
+		g.Run(time.Second)
+		leader, before := g.Cast()[0], g.Mark(g.Cast()[0]).Promise.Ballot
+		var candidate *node
+		// Its disk fails just as it stands, and the others go on pulsing.
+		g.network.tamper = func(from, _ *node, message core.Message) core.Message {
+			if ballot := g.Mark(from).Promise.Ballot; candidate == nil && ballot != before && ballot.Seat == from.seat {
+				candidate = from
+				for _, d := range []*disk.Memory{from.log, from.checkpoints} {
+					names, _ := d.List()
+					for _, name := range names {
+						d.Delete(name)
+					}
+				}
+				from.deliver(replica.Core, core.Lost{Records: []sum.Hash{g.Mark(from).Head.Hash}})
+			}
+			if fetched, ok := message.(*core.Fetched); ok && len(fetched.Records) > 0 && candidate != nil && g.leader() == nil {
+				return nil // as if there were gigabytes to fetch first
+			}
+			return message
+		}
+		leader.kill()
+		g.Run(3 * time.Second)
+		g.Demand(candidate != nil, "nobody stood")
+		g.StalledAtMost(700 * time.Millisecond)
+		g.network.tamper = nil
+		leader.start()
+		g.ConvergesWithin(10 * time.Second)
 		g.KeptItsEpoch()
 	})
 }
