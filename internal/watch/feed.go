@@ -130,7 +130,7 @@ func (h *Hub) publish(changes kv.Changes, size int) {
 		}
 		var shared *change
 		h.watchers.visit(event.GetKv().GetKey(), func(w *watcher) {
-			if event.GetKv().GetModRevision() < max(w.next, w.live) || !w.wants(event) {
+			if w.verify(); event.GetKv().GetModRevision() < max(w.next, w.live) || !w.wants(event) {
 				return
 			}
 			if shared == nil {
@@ -147,8 +147,9 @@ func (h *Hub) publish(changes kv.Changes, size int) {
 	if h.unswept += size; h.unswept > sweepBytes {
 		h.sweep(last + 1)
 	}
-	h.fed = true
-	h.advanceTo(last)
+	if h.fed = true; h.verify() {
+		h.moveTo(h.epoch, last)
+	}
 }
 
 // sweep sends to history the streams that were not drained since the last sweep.
@@ -172,27 +173,20 @@ func (h *Hub) skipTo(index int64) {
 			w.spill(index + 1)
 		}
 	}
-	h.advanceTo(index)
+	if h.verify() {
+		h.moveTo(h.epoch, index)
+	}
 }
 
 // enter ends every watch if the epoch is new: what they saw may have been lost.
 func (h *Hub) enter(epoch uint64, index int64) {
-	if epoch <= h.epoch {
+	if h.verify(); epoch <= h.epoch {
 		return
 	}
-	h.epoch = epoch
-	h.advanceTo(index)
+	h.moveTo(epoch, index)
 	for s := range h.streams {
 		for _, w := range s.watchers {
 			w.compact(max(index, 1))
 		}
-	}
-}
-
-func (h *Hub) advanceTo(index int64) {
-	h.index = index
-	if h.advanced != nil {
-		close(h.advanced)
-		h.advanced = nil
 	}
 }

@@ -70,7 +70,7 @@ func (h *Hub) plan() *reading {
 	for s := range h.streams {
 		if len(s.behind) > 0 && s.ctx.Err() == nil {
 			for w := range s.behind {
-				if len(w.pages) < pagesAhead && w.unread() < w.live {
+				if w.verify(); len(w.pages) < pagesAhead && w.unread() < w.live {
 					waiting = append(waiting, w)
 				}
 			}

@@ -70,6 +70,7 @@ type Hub struct {
 	// Every change up to index is in the queues, or is known to be left to history.
 	epoch    uint64
 	index    int64
+	seal     uint64        // of those two
 	advanced chan struct{} // if not nil, is closed when index next moves
 	fed      bool          // whether the feed spoke since the last poll
 	watchers index
@@ -222,15 +223,12 @@ func (h *Hub) barrier(ctx context.Context, then func(*v1.StatusResponse)) error 
 
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if epoch < epochBefore || epoch == epochBefore && index < indexBefore {
+	if h.verify(); epoch < epochBefore || epoch == epochBefore && index < indexBefore {
 		// The group never goes back, so our own numbers were wrong.
-		for s := range h.streams {
-			s.cancel(ErrDamaged)
-		}
-		h.epoch, h.index = epoch, index
+		h.startOver()
 	}
 	h.enter(epoch, index)
-	for epoch == h.epoch && h.index < index {
+	for h.verify() && epoch == h.epoch && h.index < index {
 		if h.watchers.empty() || !h.awaitFeed() {
 			h.skipTo(index)
 		}

@@ -274,6 +274,35 @@ func TestDamagedMemoryEndsTheStreamAndHeals(t *testing.T) {
 	}
 }
 
+func TestWrongRevisionInMemoryNeitherRepeatsNorSkips(t *testing.T) {
+	for name, damage := range map[string]func(*Hub, *watcher){
+		"index one too high": func(h *Hub, _ *watcher) { h.index++ },
+		"index too low":      func(h *Hub, _ *watcher) { h.index -= 2 },
+		"next too high":      func(_ *Hub, w *watcher) { w.next += 4 },
+		"live too high":      func(_ *Hub, w *watcher) { w.live += 4 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *story) {
+				s.watch(Spec{Key: keyA})
+				for range 3 {
+					revision := s.put(nil, "a")
+					s.expectRevisions(revision, revision)
+				}
+				s.hub.mutex.Lock()
+				damage(s.hub, s.stream.watchers[0])
+				s.hub.mutex.Unlock()
+				revision := s.put(nil, "a")
+				s.put(nil, "a")
+				defer time.AfterFunc(time.Minute, s.stream.Close).Stop()
+				responses, err := s.stream.Next()
+				if !errors.Is(err, ErrDamaged) && (err != nil || responses[0].Events[0].Kv.ModRevision != revision) {
+					t.Fatalf("owed revision %d, it gave %+v, %v", revision, responses, err)
+				}
+			})
+		})
+	}
+}
+
 func TestCheckFindsAStuckHubButForgivesAnOutage(t *testing.T) {
 	tell(t, func(s *story) {
 		check := func() (err error) {

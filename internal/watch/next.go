@@ -65,6 +65,7 @@ func (s *Stream) take() (b batch, room bool) {
 	h := s.hub
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.verify()
 	if s.release(); !s.caller.HasRoom(min(s.wanted, batchWeight*replayBytes)) {
 		return b, false
 	}
@@ -81,7 +82,7 @@ func (s *Stream) take() (b batch, room bool) {
 		s.signal() // there may be more
 	}
 	for w := range s.filled {
-		if !w.behind() {
+		if w.verify(); !w.behind() {
 			w.spoke = true
 			b.deliveries = append(b.deliveries, delivery{w, w.dequeue(), h.index + 1})
 		}
@@ -107,7 +108,7 @@ func (s *Stream) release() {
 // since there may be no room.
 func (s *Stream) missed() (deliveries []delivery, size int) {
 	for w := range s.behind {
-		for len(w.pages) > 0 && (w.next < w.pages[0].first || w.next >= w.pages[0].next) {
+		for w.verify(); len(w.pages) > 0 && (w.next < w.pages[0].first || w.next >= w.pages[0].next); w.verify() {
 			w.pages = w.pages[1:]
 			s.hub.wantHistory()
 		}

@@ -21,6 +21,7 @@ const (
 type page struct {
 	epoch       uint64
 	first, next int64
+	seal        uint64 // of those two
 	compacted   int64
 	changes     []*change
 	byKey       []int32 // places in changes, in order of their keys
@@ -34,6 +35,7 @@ func newPage(response *v1.Response, first, until int64) *page {
 		return p
 	}
 	p.next = min(response.GetHistory().GetNextRevision(), until)
+	p.seal = sealOf(p.first, p.next)
 	lookBehindRevisions(response.GetHistory().GetEvents())
 	for i, event := range response.GetHistory().GetEvents() {
 		if event.GetKv().GetModRevision() < p.next {

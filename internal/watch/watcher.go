@@ -1,6 +1,10 @@
 package watch
 
-import v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+import (
+	"cmp"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
 
 // A watcher is the server's side of one watch. The hub's mutex guards it.
 type watcher struct {
@@ -13,6 +17,7 @@ type watcher struct {
 	// Nothing before next is owed. The revisions from next up to live are owed
 	// from history, and those from live up to the hub's index are in queue.
 	next, live int64
+	seal       uint64 // of those two
 	queue      []*change
 	// pages have been read for it. They follow each other from next on, unless one was dropped.
 	pages []*page
@@ -26,16 +31,14 @@ type watcher struct {
 }
 
 func newWatcher(s *Stream, spec Spec) *watcher {
-	w := &watcher{stream: s, spec: spec, start: string(spec.Key), end: string(spec.RangeEnd), live: s.hub.index + 1}
+	w := &watcher{stream: s, spec: spec, start: string(spec.Key), end: string(spec.RangeEnd)}
 	switch w.end {
 	case "":
 		w.end = w.start + "\x00"
 	case "\x00":
 		w.end = unbounded
 	}
-	if w.next = spec.StartRevision; w.next == 0 {
-		w.next = w.live
-	}
+	w.owe(cmp.Or(spec.StartRevision, s.hub.index+1), s.hub.index+1)
 	return w
 }
 
@@ -58,7 +61,7 @@ func (w *watcher) unread() int64 {
 
 // moveTo notes that nothing before a revision is owed from history.
 func (w *watcher) moveTo(next int64) {
-	if w.next = min(next, w.live); !w.behind() {
+	if w.owe(min(next, w.live), w.live); !w.behind() {
 		w.pages = nil
 		delete(w.stream.behind, w)
 		w.stream.signal()
@@ -93,14 +96,15 @@ func (w *watcher) spill(live int64) {
 	if w.compacted != 0 {
 		return
 	}
+	next := w.next
 	switch queue := w.dequeue(); {
 	case w.behind():
 	case len(queue) > 0:
-		w.next = queue[0].revision()
+		next = queue[0].revision()
 	default:
-		w.next = max(w.next, w.stream.hub.index+1)
+		next = max(next, w.stream.hub.index+1)
 	}
-	if w.live = live; w.behind() {
+	if w.owe(next, live); w.behind() {
 		w.stream.behind[w] = struct{}{}
 		w.stream.hub.wantHistory()
 	}
