@@ -219,7 +219,7 @@ func (e *entryBody) code(c *coder) {
 	number(c, &e.Reset.Index)
 	number(c, &e.Reset.Horizon)
 	number(c, &e.Reset.LostThrough)
-	c.flags(&e.Reset.Lossy, &e.Reset.Salvaged)
+	c.flags(&e.Reset.Lossy, &e.Reset.Salvaged, &e.Reset.Forked)
 }
 
 func (e *Entry) hash() sum.Hash { return hashOf((*entryBody)(e)) }

@@ -143,6 +143,8 @@ type Reset struct {
 	// LostThrough, and more may be.
 	Lossy       bool
 	LostThrough uint64
+	// Forked is set if the log went another way than a sealed one, from nobody knows where.
+	Forked bool
 	// Salvaged means that the entry's Base was put together for this reset, so
 	// that replaying the old log does not lead to it.
 	Salvaged bool

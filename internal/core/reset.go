@@ -75,7 +75,8 @@ func (r *Replica) reset() {
 	e.Epoch, e.Founders, e.Roster = ballot.Era, founders, r.best().Roster
 	// The era is a majority's reading of the clock, which this replica's is not.
 	e.Reset.Index, e.Reset.Horizon = ballot.Era*uint64(second), uint64(r.horizon())
-	e.Reset.Lossy = !r.grounds.lossless || r.belies(&r.disk.mark.Seal) || e.Reset.Salvaged || r.best() != r.log.tip()
+	e.Reset.Forked = r.belies(&r.disk.mark.Seal)
+	e.Reset.Lossy = !r.grounds.lossless || e.Reset.Forked || e.Reset.Salvaged || r.best() != r.log.tip()
 	if best := r.best(); best.Position >= e.Position {
 		e.Reset.LostThrough = best.Position
 	}

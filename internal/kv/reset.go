@@ -15,8 +15,9 @@ type Reset struct {
 	Index, Horizon uint64
 	// From and To are the span of log positions that may be lost.
 	From, To uint64
-	// Lossy says that confirmed writes may be lost.
-	Lossy bool
+	// Lossy says that confirmed writes may be lost, and Forked that they may be
+	// older than the state.
+	Lossy, Forked bool
 }
 
 // Bounds on the records of resets.
@@ -36,7 +37,7 @@ func (m *Machine) Reset(r Reset) Outcome {
 	epoch, index := uint64(m.meta.epoch), uint64(m.meta.index)
 	if index < r.Horizon {
 		record.Index = max(r.Index, index+1)
-		if hasMeta || len(lost) == 0 {
+		if (hasMeta || len(lost) == 0) && !r.Forked {
 			record.PreviousEpoch, record.PreviousIndex = epoch, index
 		}
 	}

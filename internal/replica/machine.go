@@ -136,7 +136,7 @@ func (m *machine) apply(record *core.Apply, keeper *keeper) (results []core.Resu
 	if reset := record.Reset; record.Resets() {
 		outcome = m.kv.Reset(kv.Reset{
 			Epoch: record.Epoch, Index: reset.Index, Horizon: reset.Horizon,
-			From: record.Position, To: reset.LostThrough, Lossy: reset.Lossy,
+			From: record.Position, To: reset.LostThrough, Lossy: reset.Lossy, Forked: reset.Forked,
 		})
 	} else {
 		batches := make([]kv.Batch, len(record.Bodies))
@@ -151,7 +151,9 @@ func (m *machine) apply(record *core.Apply, keeper *keeper) (results []core.Resu
 		// No reply may come from this state. If a majority says so, it takes a reset.
 		stamp.Index = math.MaxUint64
 	}
-	if m.store.Err() != nil {
+	// A group of one has nobody else to notice that.
+	fell := !record.Resets() && stamp.Index < m.Stamp.Index && m.Stamp.Index <= math.MaxInt64
+	if m.Loaded = !fell; fell || m.store.Err() != nil {
 		return nil
 	}
 	if m.Before, m.Stamp = m.Stamp.Root, stamp; record.Saves() && !record.Outdated {

@@ -110,6 +110,22 @@ func TestDataAndMarkThatGoBackTogetherAreFoundOutOnlyByProof(t *testing.T) {
 	})
 }
 
+func TestRecordOfARollbackCoversWritesBelowTheTip(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.AllowResets()
+		put, _, _ := g.WriteOnFive(g.Swap)
+		g.ConvergesWithin(5 * time.Second)
+		for range 5 {
+			g.Put("on the other side of the fork")
+		}
+		g.Heal()
+		g.Run(3 * time.Second)
+		g.ConvergesWithin(time.Second)
+		g.referee.judgeFrom = g.now
+		g.Lost(g.ResetOnce(), put)
+	})
+}
+
 // Every replica has every key, so one that means to can certify a ballot alone,
 // for a log that leaves a write out. The others' seals still give it away.
 func TestLiarCanUndoAWriteButNotQuietly(t *testing.T) {
