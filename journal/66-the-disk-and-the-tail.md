@@ -43,6 +43,22 @@ was 39 and 55 before, and 25 to 39 after. [PERFORMANCE.md](../docs/PERFORMANCE.m
 but that [costs a fifth more at the peak](57-cost-of-a-call.md#not-kept). A hub's entry every millisecond (34), smaller slices (39),
 and no scrubbing at all (26) were within the noise. Collecting a tenth as often was far worse (78), since fresh memory is so dear.
 
+## Go's monitor
+
+One thread of each replica made 14,000 context switches a second, and took 9% of its time. It was the runtime's monitor, which naps
+for 20 µs at a time for as long as it keeps taking processors away from blocked calls, as it does for each write to the log. Linux lets a
+sleeper be woken late, by a slack that threads inherit. Cells are two runs of 8 s on a busy machine, taken in turns.
+
+| slack | CPU at 50,000 ops/s, µs/op | p50, ms | p50 of one client alone, ms | that client's CPU, ms/op |
+| --- | --- | --- | --- | --- |
+| 50 µs, as usual | 258; 277 | 6.9; 8.0 | 3.9; 3.7 | 23; 21 |
+| 1 ms, for the monitor alone | 224; 246 | 6.1; 6.9 | 3.8; 3.8 | 16; 15 |
+| 0.5 ms, for every thread | 225; 236 | 7.2; 7.0 | 3.8; 3.8 | 15; 17 |
+| 1 ms, for every thread | 223; 227 | 8.1; 7.7 | 3.6; 3.6 | 16; 17 |
+
+The monitor alone is best, but to set another thread's slack takes a privilege. So the supervisor sets 0.4 ms for the whole worker, in one
+line. A blocked call now keeps its processor for up to a millisecond, so a worker has at least three even on one core.
+
 ## When four come back
 
 The p99 of the second in which four restarted replicas asked for their log was 240 to 370 ms. Each fetch read a hundred cold

@@ -37,5 +37,19 @@ where one is 170 MB for 11 s and a slow machine replays for longer than it fetch
 wrote. If that was over six times the log, it waits for those who heal, for up to four checkpoints' worth. With that and
 [a warm cache](66-the-disk-and-the-tail.md), `minority-destroyed` went from 33.3 s to 21.2, on the same busy machine with the same seed.
 
+## One fault after another
+
+`minority-everything` then showed three more things, on a machine that was very busy.
+
+- **Two to seven seconds passed between the last piece and the load.** The last walk is two hundred short steps, and each took its turn with
+  4 MB of the scrubber's cold reads, or with a save. A repair that is getting on now has the keeper to itself.
+- **A disk that failed under a running replica was slower than an empty one.** It was given the state in memory, in case that is the last copy,
+  and also the group's checkpoint: 4 GB of writes for a state of 2.6. Now the snapshot is the first place to look for the checkpoint's
+  pieces, and its own save waits. Under `grid` four such replicas fetched 260 to 350 MB each, and served after 18 to 19 s.
+- **A save that began during a replay** was no longer given up once the replay had nearly ended, and took a replica to 4,518 MiB.
+
+Deleting four running replicas' disks also stalled writes for 2.1 s. The leader stepped down; the next in line stood, found its own loss a moment
+later, and held off all others for its term. Now such a candidate makes way at once, and one whose disk is being mended lets the others go first.
+
 **Split digests gained nothing:** 9 and 10.6 s without writes. All nine load at once from one disk, and a quarter of their chunks,
 scattered over every file. To fetch only the chunk that differs from a peer's memory would avoid that; we have not built it.

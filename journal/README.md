@@ -66,6 +66,7 @@ A seed names a run only for the commit at which it was found.
 - [What must not be healed: later formats, lost writes, and a seat that moves](45-formats-and-moves.md)
 - [A watch that fell behind](70-a-watch-that-fell-behind.md)
 - [A connection that hangs](71-a-connection-that-hangs.md)
+- [Three wrong answers that an outsider found](68-what-a-stranger-found.md)
 - [A refill on a slow link](63-refill-on-a-slow-link.md)
 - [What an idle replica costs](64-what-an-idle-replica-costs.md)
 - [Measuring on many machines, and a wrong answer that was the benchmark's](65-measuring-on-many-machines.md)
