@@ -665,3 +665,13 @@ func TestLostDiskIsRefilledFromMemoryAsFarAsThatGoes(t *testing.T) {
 	g.whole(0, base)
 	g.untilHeld(g.state.Root(), 2*retryTicks, 0)
 }
+
+// The watchdog hears of a load by this alone, and replaces a worker that is silent.
+func TestLoadTellsOfItsProgressWithEveryChunk(t *testing.T) {
+	g := newGroup(t, 1, 0)
+	root, told := g.save(0), 0
+	_, err := g.shelves[0].Load(root, nil, small, new(sync.Mutex), func() { told++ })
+	if chunks := len(g.pieces(0, 0)); err != nil || told < chunks {
+		t.Errorf("it told of progress %d times in %d chunks: %v", told, chunks, err)
+	}
+}

@@ -94,6 +94,37 @@ func TestThousandsOfWatchesShareTheirReads(t *testing.T) {
 	})
 }
 
+// The first has a read to itself, and all who come during that share the next.
+func TestWatchesThatResumeTogetherShareOneRead(t *testing.T) {
+	tell(t, func(s *story) {
+		s.with(func() { s.silent, s.roundTrip = true, slowRead })
+		for i := range 200 {
+			s.put(nil, fmt.Sprint(i))
+		}
+		var watching sync.WaitGroup
+		for i := range int64(1000) {
+			watching.Go(func() {
+				stream := s.hub.Open(s.Context())
+				defer stream.Close()
+				err := stream.Create(Spec{Key: fmt.Append(nil, i%200), StartRevision: 1})
+				for responses := []Response(nil); err == nil; responses, err = stream.Next() {
+					if last := len(responses) - 1; last >= 0 && responses[last].Kind == Events {
+						if events := responses[last].Events; len(events) != 1 || events[0].Kv.ModRevision != i%200+2 {
+							s.Errorf("watch %d got %v", i, events)
+						}
+						return
+					}
+				}
+				s.Error(err)
+			})
+			time.Sleep(slowRead / 2000)
+		}
+		if watching.Wait(); s.historyReads > 2 {
+			s.Errorf("%d reads of history, want 2", s.historyReads)
+		}
+	})
+}
+
 func TestClientThatDoesNotReadCausesFewReads(t *testing.T) {
 	tell(t, func(s *story) {
 		s.writeBacklog()
