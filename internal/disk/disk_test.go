@@ -74,7 +74,9 @@ func TestCreateClearsJunkAway(t *testing.T) {
 		t.Fatalf("opened a directory: %v", err)
 	}
 	must(dir.Create("g")).Close()
-	if names := must(dir.List()); !slices.Equal(names, []string{"f", "g"}) {
+	must(0, os.Symlink("h", filepath.Join(path, "h")))
+	must(dir.Create("h")).Close()
+	if names := must(dir.List()); !slices.Equal(names, []string{"f", "g", "h"}) {
 		t.Fatal(names)
 	}
 }

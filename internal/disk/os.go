@@ -33,7 +33,7 @@ func (d osDir) Create(name string) (File, error) {
 		return nil, classify(err)
 	}
 	path := filepath.Join(d.path, name)
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() || errors.Is(err, syscall.ELOOP) {
 		if err := clearAway(path); err != nil {
 			return nil, classify(err)
 		}
@@ -108,7 +108,7 @@ func (d osDir) Rename(from, to string) error {
 }
 
 func isAbsent(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP)
 }
 
 // MakeDirectory durably makes path a directory, whatever is there now.
@@ -117,7 +117,7 @@ func MakeDirectory(path string) error {
 	switch {
 	case err == nil && info.IsDir():
 		return nil
-	case err == nil && info.Mode().IsRegular():
+	case err == nil && info.Mode().IsRegular(), errors.Is(err, syscall.ELOOP):
 		err = clearAway(path)
 	case isAbsent(err) && filepath.Dir(path) != path:
 		err = MakeDirectory(filepath.Dir(path))

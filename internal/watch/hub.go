@@ -247,6 +247,7 @@ func (h *Hub) awaitFeed() bool {
 	defer h.mutex.Lock()
 	select {
 	case <-advanced:
+		h.unseen[polling].Store(0) // to wait for a feed that is far behind is not to be stuck
 		return true
 	case <-time.After(feedGrace):
 		return len(h.feed) > 0 && h.life.Err() == nil
