@@ -141,7 +141,7 @@ func (r *Replica) checkpointDue(e *Entry) bool {
 }
 
 const (
-	// patientSaves is how many checkpoints' worth of log may gather while a minority saves or heals.
+	// patientSaves is how many checkpoints' worth of log may gather while a minority saves or is refilled.
 	patientSaves = 4
 	// A save is dear if it writes so many times its worth of log, as it does when
 	// writes are spread evenly over a large state.
@@ -160,9 +160,11 @@ func (r *Replica) orderCheckpoint(e *Entry) {
 		// A new save replaces the one in hand, and has more to write. So a replica
 		// that was late once would never finish another, unless it is waited for.
 		// And one that is dear to write is dear to fetch: it would cost a replica that
-		// is healing more than the replay that it spares.
-		healing := present & r.where(func(_ Seat, p *peer) bool { return !p.status.Accepting })
-		awaited := busy != 0 || healing != 0 && r.shelf.LastSave > dearSave*r.saveBytes()
+		// is being refilled more than the replay that it spares.
+		refilling := present & r.where(func(_ Seat, p *peer) bool {
+			return p.status.Condition != Starting && p.status.Tip.Position < e.Base.Position
+		})
+		awaited := busy != 0 || refilling != 0 && r.shelf.LastSave > dearSave*r.saveBytes()
 		waiting := awaited && e.Weight < patientSaves*r.saveBytes() && e.Position-e.Saving < uint64(r.config.Log/4)
 		due = r.checkpointDue(e) && !waiting || astray != 0 && o.saving > term
 	case busy.Count() >= r.majority() || r.seals.confirmed.Position < e.Saving:

@@ -39,7 +39,7 @@ func (s *Store) Snapshot() *Snapshot {
 		used = new(Snapshot)
 	}
 	snapshot := &Snapshot{tree: s.tree.clone(&used.tree), blocks: copyOver(used.blocks, s.blocks), arena: s.arena.view()}
-	snapshot.room.Store(s.size/4 + 32<<20)
+	snapshot.room.Store(s.size/5 + 32<<20)
 	s.snapshots = append(s.snapshots, snapshot)
 	return snapshot
 }
@@ -55,7 +55,7 @@ func copyOver[T any](old, from []T) []T {
 // Root returns the root that the store had.
 func (p *Snapshot) Root() sum.Hash { return p.tree.root }
 
-// Costly reports that the old chunks kept for it come to a quarter of the store,
+// Costly reports that the old chunks kept for it come to a fifth of the store,
 // so that its reader should hurry.
 func (p *Snapshot) Costly() bool { return p.room.Load() < 0 }
 
