@@ -34,7 +34,7 @@ half of the shared disk. The four then fetched them too: 3.1 GB each, for a stat
 
 Putting checkpoints off during a refill had been [built and removed](49-pursuit.md), and by the sum above it is wrong for `grid`,
 where one is 170 MB for 11 s and a slow machine replays for longer than it fetches. So the leader goes by what its own last save
-wrote. If that was over six times the log, it waits for those who heal, for up to four checkpoints' worth. With that and
+wrote. If that was over six times the log, it waits for those who are being refilled, for up to four checkpoints' worth. With that and
 [a warm cache](66-the-disk-and-the-tail.md), `minority-destroyed` went from 33.3 s to 21.2, on the same busy machine with the same seed.
 
 ## One fault after another
@@ -50,6 +50,9 @@ wrote. If that was over six times the log, it waits for those who heal, for up t
 
 Deleting four running replicas' disks also stalled writes for 2.1 s. The leader stepped down; the next in line stood, found its own loss a moment
 later, and held off all others for its term. Now such a candidate makes way at once, and one whose disk is being mended lets the others go first.
+
+**Putting checkpoints off was wrong at first.** The leader waited for anybody who was not serving. With one fault after another somebody always
+was replaying, so checkpoints grew a minute old, and a plain restart took 30 s. It now waits only for one whose log does not reach the last checkpoint.
 
 **Split digests gained nothing:** 9 and 10.6 s without writes. All nine load at once from one disk, and a quarter of their chunks,
 scattered over every file. To fetch only the chunk that differs from a peer's memory would avoid that; we have not built it.
