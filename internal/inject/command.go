@@ -49,6 +49,7 @@ func Command() *cobra.Command {
 	flags.IntVar(&order.Bytes, "bytes", 0, "random bytes at each place (default one flipped bit)")
 	flags.BoolVar(&order.Supervisor, "supervisor", false, "hit the supervisor's memory, not the worker's")
 	flags.StringVar(&order.Copy, "copy", "", "the directory that save fills and restore reads")
+	flags.Int64Var(&order.At, "at", 0, "for overflow-seal on many replicas at once: forge now, and show it at this Unix time")
 	flags.Uint64Var(&order.Seed, "seed", 0, "fixes every choice (default random)")
 	_ = command.MarkFlagRequired("config")
 	return command

@@ -23,7 +23,8 @@ func overflowSeal(j *job) error {
 		return err
 	}
 	defer connection.Close()
-	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	at := time.Unix(j.At, 0)
+	ctx, cancel := context.WithTimeout(context.Background(), max(time.Until(at), 0)+5*time.Second)
 	defer cancel()
 	service := pb.NewKeelhaulClient(connection)
 
@@ -36,6 +37,7 @@ func overflowSeal(j *job) error {
 		j.notary(seat).Confirm(&seal)
 	}
 	j.say("it is shown a seal on index %d of epoch %d", seal.Index, seal.Epoch)
+	time.Sleep(time.Until(at))
 	_, err = service.Present(ctx, &pb.PresentRequest{Seal: core.Encode(nil, &seal)})
 	return err
 }

@@ -48,6 +48,9 @@ type Order struct {
 	Supervisor bool
 	// Copy is the directory that save fills and restore reads.
 	Copy string
+	// At is the Unix time at which overflow-seal shows the seal that it has forged. Without
+	// it, a late injection forges one of the epoch that an early one has opened.
+	At   int64
 	Seed uint64
 }
 

@@ -147,7 +147,7 @@ func overflowEverywhere(r *run) {
 
 func overflowLive(r *run) {
 	r.record.Expect.NewEpochs, r.record.Expect.Salvage, r.record.Expect.Stall = new(1), true, time.Second
-	r.landed(r.corrupt(inject.Order{Fault: "overflow-seal"}, r.seats(r.random)...))
+	r.landed(r.corrupt(inject.Order{Fault: "overflow-seal", At: time.Now().Unix() + 2}, r.seats(r.random)...))
 }
 
 func splitDigests(r *run) {
