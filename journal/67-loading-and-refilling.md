@@ -54,5 +54,8 @@ later, and held off all others for its term. Now such a candidate makes way at o
 **Putting checkpoints off was wrong at first.** The leader waited for anybody who was not serving. With one fault after another somebody always
 was replaying, so checkpoints grew a minute old, and a plain restart took 30 s. It now waits only for one whose log does not reach the last checkpoint.
 
+None of this made `minority-everything` pass on one disk, and a later `minority-destroyed` took 35 s against the old code's 38
+([HEALING.md](../docs/HEALING.md#known-misses)). On nine machines, where each has a disk, the audit's slowest recovery fell from 36 s to 27.
+
 **Split digests gained nothing:** 9 and 10.6 s without writes. All nine load at once from one disk, and a quarter of their chunks,
 scattered over every file. To fetch only the chunk that differs from a peer's memory would avoid that; we have not built it.
