@@ -36,6 +36,10 @@ the session's own row, which makes it two. With 8 million records on a busy
 machine a write of the `grid` mix took 5.0 µs with no session, 5.5 µs with 32
 pipelined sessions, and 7.0 µs with a session for each of 20,000 clients.
 
+At first only each response was bounded, at 2 MiB. A dozen large ones in a bucket made a row
+that was over the 16 MiB of a message, so no checkpoint that held it could be fetched. Now a
+bucket takes 4 MiB, and of a response that does not fit it keeps only the fact.
+
 Eviction needs the idle sessions, and an exact list by age would cost every write
 two more rows. My first plan was to evict the oldest of the next 16. But sessions
 opened together sit together, so the sample would often hold only busy ones. Now a

@@ -31,7 +31,12 @@ type session struct {
 	savedBytes int64
 }
 
-const bucketSize = 32
+const (
+	bucketSize = 32
+	// mostBucketBytes is because a row is never split: it goes to a peer in one
+	// message, which has a limit and must cross a slow link in a few seconds.
+	mostBucketBytes = 4 << 20
+)
 
 // Shares of Limits.SessionBytes.
 const (
@@ -107,11 +112,13 @@ func (m *Machine) bucketKey(number uint64) []byte {
 	return m.key(buckets, nil, m.meta.epoch, m.session.id, int64(number))
 }
 
+// keepResponse remembers a response or, if there is no room for it, only that there was one.
 func (m *Machine) keepResponse(sequence uint64, sealed []byte) {
-	if int64(len(sealed)) > m.limits.SessionBytes/responseShare {
+	s, number := &m.session, sequence/bucketSize
+	bucket := m.bucket(number)
+	if int64(len(sealed)) > m.limits.SessionBytes/responseShare || len(bucket)+len(sealed) > mostBucketBytes {
 		sealed = nil
 	}
-	s, number := &m.session, sequence/bucketSize
 	s.saved = false
 	if number > s.newest() {
 		if s.newest() >= s.floor/bucketSize && len(s.responses) > 0 {
@@ -124,9 +131,8 @@ func (m *Machine) keepResponse(sequence uint64, sealed []byte) {
 		s.responses = appendBytes(appendNumbers(s.responses, int64(sequence%bucketSize)), sealed)
 		return
 	}
-	older := m.bucket(number)
-	m.rowBuffer = appendBytes(appendNumbers(append(reuse(m.rowBuffer), older...), int64(sequence%bucketSize)), sealed)
-	s.olderBytes += int64(len(m.rowBuffer) - len(older))
+	m.rowBuffer = appendBytes(appendNumbers(append(reuse(m.rowBuffer), bucket...), int64(sequence%bucketSize)), sealed)
+	s.olderBytes += int64(len(m.rowBuffer) - len(bucket))
 	m.store.Put(m.bucketKey(number), m.rowBuffer)
 }
 

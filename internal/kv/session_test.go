@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/peer"
 )
 
 func (r rig) newSession() func(op any, sequence, answeredBelow uint64) *pb.Request {
@@ -120,5 +121,36 @@ func (r rig) checkSessionBytes() {
 	r.eachSession(0, func(s session) bool { total += int64(len(s.responses)); return true })
 	if total != r.meta.sessionBytes || total > r.limits.SessionBytes {
 		r.t.Fatalf("sessions hold %d bytes, and count %d", total, r.meta.sessionBytes)
+	}
+}
+
+// A row is never split, so a larger one would be in every checkpoint and could be sent to nobody.
+func TestLargeResponsesMakeNoRowTooLargeToFetch(t *testing.T) {
+	r := newRig(t, Limits{})
+	value := strings.Repeat("v", 1<<20)
+	r.must(put("a", value))
+	in := r.newSession()
+	swap := func(sequence uint64) *pb.Request {
+		return in(&pb.PutRequest{Key: text("a"), Value: text(value), PrevKv: true}, sequence, 0)
+	}
+	// The newest bucket fills, and then the one before it.
+	for i := range uint64(2 * bucketSize) {
+		r.do(swap((i + bucketSize) % (2 * bucketSize)))
+	}
+	r.store.Scan(nil, nil, func(key, row []byte) bool {
+		if len(row) > peer.LargestFrame/2 {
+			t.Errorf("table %c has a row of %d MiB", key[0], len(row)>>20)
+		}
+		return true
+	})
+	index := r.Index()
+	if r.do(swap(bucketSize)).Err() != nil {
+		t.Error("the first response was forgotten")
+	}
+	if r.do(swap(2*bucketSize-1)).Error != pb.Error_ERROR_SESSION_FORGOTTEN {
+		t.Error("the last response was remembered")
+	}
+	if r.Index() != index {
+		t.Fatal("a retry was applied")
 	}
 }
