@@ -39,7 +39,7 @@ paced, one run on a busy machine (load average about 40 on 32 cores).
   segments are counted again only when marks have changed in bulk.
 - Scrambling the shelf's memory found that a staged piece that is forgotten looks like one that was
   written, so a root was reported held when it was not. Each step now checks that the staged pieces add
-  up. It also found a seal that zero satisfied, and a want with a wrong height that was asked for
+  up. It also found a checksum that zero satisfied, and a want with a wrong height that was asked for
   without end.
 
 ## Limits

@@ -11,7 +11,7 @@ must not come from a flipped bit or a peer that is merely slow.
   missing. Wants are summed as they are made and settled, so a round with damaged lists concludes nothing.
 - **Stuck takes two fruitless rounds**, in which each reachable peer refuses each missing piece. Between
   them the shelf throws away its index and reads the disk again. Silence is not refusal, and a peer
-  that is still saving that root keeps silent. The verdict is sealed, and lapses in a second without replies.
+  that is still saving that root keeps silent. The verdict has a checksum, and lapses in a second without replies.
 - **The window follows the quickest reply of each tick.** A queue on the link delays every reply; a peer
   that is busy with its own disk delays only its own. Late replies still count, and lengthen the timeout.
   On simulated links scaled to 100 and 10 Mbit/s, the test requires 80% of the link's rate with under

@@ -9,7 +9,7 @@ said that it was serving and acknowledged nothing. A few globals were as bad, si
 We thought of one cure for all: end the process when reloading or writing keeps failing. But a disk that really fails
 would then restart it for ever, and reads that are rationed fail nothing that it could count. So the state went instead.
 Three globals are constants, one is cleared at each use, the state machine takes its limits afresh at each tick, and
-the log's are under its seal, where the simulator now scrambles them.
+the log's are under its checksum, where the simulator now scrambles them.
 
 **A malformed chunk.** A flip while a chunk is being changed goes into its hash. If that reached the agreed checkpoint,
 every replica loaded it, failed at the same entry and loaded it again, five times a second. We first reckoned on a new

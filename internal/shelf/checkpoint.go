@@ -67,18 +67,18 @@ type want struct {
 }
 
 func (w want) weight() uint64 {
-	return mix(le.Uint64(w.hash[:]), mix(le.Uint64(w.hash[8:]), uint64(w.height)))
+	return sum.OfNumbers(le.Uint64(w.hash[:]), le.Uint64(w.hash[8:]), uint64(w.height))
 }
 
-// verdict is a set of seats that refused. It is sealed because a group may reset on it.
+// verdict is a set of seats that refused. It has a checksum because a group may reset on it.
 type verdict struct {
-	seats uint16
-	ticks int // for which it still counts
-	seal  uint64
+	seats    uint16
+	ticks    int // for which it still counts
+	checksum uint64
 }
 
 func newVerdict(root sum.Hash, seats uint16, ticks int) verdict {
-	return verdict{seats, ticks, mix(le.Uint64(root[:]), mix(uint64(seats), uint64(ticks)))}
+	return verdict{seats, ticks, sum.OfNumbers(le.Uint64(root[:]), uint64(seats), uint64(ticks))}
 }
 
 func (v verdict) read(root sum.Hash) (uint16, bool) {

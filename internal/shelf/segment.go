@@ -90,7 +90,11 @@ func (e *entry) framed(data []byte, offset uint32) bool {
 
 func (e *entry) isNode() bool { return e.size() == store.NodeSize }
 
-func guard(shape uint32) uint32 { return uint32(mix(uint64(shape), 0) >> 32) }
+// guard follows a frame's shape, so that a search can pass over garbage without hashing it.
+func guard(shape uint32) uint32 {
+	const odd = 0x9e3779b97f4a7c15
+	return uint32((uint64(shape) + 1) * odd * odd >> 32)
+}
 
 func appendFrame(to []byte, e entry, piece []byte) []byte {
 	to = le.AppendUint32(le.AppendUint32(to, e.shape), guard(e.shape))

@@ -92,13 +92,13 @@ type Counters struct {
 
 // Shelf is the checkpoints in one directory.
 type Shelf struct {
-	seat   int
-	slice  int
-	seal   uint64 // of seat and slice
-	pieces pieces
-	repair repair
-	upkeep upkeep
-	stash  stash
+	seat     int
+	slice    int
+	checksum uint64 // of seat and slice
+	pieces   pieces
+	repair   repair
+	upkeep   upkeep
+	stash    stash
 
 	checkpoints  [32]*checkpoint // a piece has a mark for each of them
 	kept, wanted []sum.Hash
@@ -123,7 +123,7 @@ func Open(dir disk.Dir, options Options) (*Shelf, error) {
 	if options.SliceSize > 0 {
 		s.slice = min(options.SliceSize, maxSegment/4/segmentSlices)
 	}
-	s.seal = s.sealed()
+	s.checksum = s.sum()
 	s.pieces.dir, s.pieces.workers = dir, options.Workers
 	s.repair.nonce, s.stash.options = options.Nonce, options.Stash
 	if err := s.pieces.survey(s.slice); err != nil {
@@ -242,7 +242,7 @@ func (s *Shelf) Step() (written int, more bool) {
 		return 0, false
 	}
 	defer s.catch()
-	if s.seal != s.sealed() || !s.pieces.stagedAddsUp() {
+	if s.checksum != s.sum() || !s.pieces.stagedAddsUp() {
 		s.err = ErrConfused
 		return 0, false
 	}
@@ -337,12 +337,7 @@ func (s *Shelf) source(hashes []sum.Hash, found func(int, []byte)) {
 	s.noteLosses()
 }
 
-func (s *Shelf) sealed() uint64 { return mix(mix(0, uint64(s.slice)), uint64(s.seat)) }
-
-func mix(a, b uint64) uint64 {
-	const odd = 0x9e3779b97f4a7c15
-	return ((a+1)*odd ^ b) * odd
-}
+func (s *Shelf) sum() uint64 { return sum.OfNumbers(uint64(s.slice), uint64(s.seat)) }
 
 // catch turns a failed bounds check into ErrConfused. Nothing in a file or a
 // message can cause one, only a nonsense number in memory.

@@ -184,7 +184,7 @@ func TestManyWhoFetchFromOneFetchFromEachOther(t *testing.T) {
 	g := newGroup(t, 9, 0)
 	for _, s := range g.shelves {
 		s.slice = 64 << 10 // so many chunks to a slice as in a real shelf
-		s.seal = s.sealed()
+		s.checksum = s.sum()
 	}
 	for i := range 800_000 {
 		g.state.Put(fmt.Appendf(nil, "more/%06d", i), fmt.Appendf(nil, "%x%x", g.Uint64(), g.Uint64()))

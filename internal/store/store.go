@@ -48,7 +48,7 @@ type Store struct {
 	chunkSize int
 	size      int64
 	lost      int    // chunks that stand in for lost ranges
-	seal      uint64 // of the three numbers above, which no chunk vouches for
+	checksum  uint64 // of the three numbers above, which no chunk vouches for
 
 	tree   tree
 	blocks []block // by slot: where the chunk's bytes are
@@ -76,7 +76,7 @@ func blank(options Options) *Store {
 	if options.ChunkSize > 0 {
 		s.chunkSize = options.ChunkSize
 	}
-	s.seal = s.sealed()
+	s.checksum = s.sum()
 	return s
 }
 
@@ -194,15 +194,14 @@ func (s *Store) open(slot uint32) chunk {
 }
 
 func (s *Store) account(size, lost int) {
-	check(s.seal == s.sealed(), "the totals do not match their seal")
+	check(s.checksum == s.sum(), "the totals do not match their checksum")
 	s.size += int64(size)
 	s.lost += lost
-	s.seal = s.sealed()
+	s.checksum = s.sum()
 }
 
-func (s *Store) sealed() uint64 {
-	const odd = 0x9e3779b97f4a7c15
-	return ((uint64(s.chunkSize)*odd+uint64(s.size))*odd + uint64(s.lost) + 1) * odd
+func (s *Store) sum() uint64 {
+	return sum.OfNumbers(uint64(s.chunkSize), uint64(s.size), uint64(s.lost))
 }
 
 // failedCheck unwinds an operation to the catch of its exported method.

@@ -127,15 +127,5 @@ func (c codec) allocate(size int) []byte {
 	return make([]byte, size)
 }
 
-// sealOf is a checksum over numbers that are kept in memory.
-func sealOf(numbers ...uint64) uint64 {
-	var space [64]byte
-	raw := space[:0]
-	for _, number := range numbers {
-		raw = order.AppendUint64(raw, number)
-	}
-	return xxh3.Hash(raw)
-}
-
 // precedes compares counters on a circle, so that none is too large to go on from.
 func precedes(a, b uint64) bool { return int64(b-a) > 0 }

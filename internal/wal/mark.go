@@ -9,13 +9,14 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
 // mark is one version of the mark. The zero value is none.
 type mark struct {
 	sequence uint64
 	body     []byte
-	seal     uint64
+	checksum uint64
 }
 
 func newMarkAt(sequence uint64, body []byte) mark {
@@ -27,7 +28,7 @@ func markOf(f frame) mark { return newMarkAt(order.Uint64(f.name[:]), f.body) }
 
 func (m mark) exists() bool { return m.body != nil }
 
-func (m mark) intact() bool { return m.seal == xxh3.HashSeed(m.body, m.sequence) }
+func (m mark) intact() bool { return m.checksum == xxh3.HashSeed(m.body, m.sequence) }
 
 func (m mark) frame(k kind) frame {
 	f := frame{kind: k, body: m.body}
@@ -47,17 +48,17 @@ type markFile struct {
 
 	sequence uint64 // of the newest mark
 	image    []byte // what the file should hold; nil while there is no mark
-	seal     uint64
+	checksum uint64
 	suspect  bool // the file may differ from the image
 }
 
 const slots = 4
 
-func (m *markFile) checksum() uint64 {
-	return sealOf(xxh3.Hash(m.image), m.sequence, uint64(m.slot), xxh3.HashString(m.name))
+func (m *markFile) sum() uint64 {
+	return sum.OfNumbers(xxh3.Hash(m.image), m.sequence, uint64(m.slot), xxh3.HashString(m.name))
 }
 
-func (m *markFile) intact() bool { return m.seal == m.checksum() }
+func (m *markFile) intact() bool { return m.checksum == m.sum() }
 
 // recover returns the mark, given the newest copy in the log. It never returns
 // a mark that a lost pair may have superseded:
@@ -89,7 +90,7 @@ func (m *markFile) recover(copied mark) ([]byte, error) {
 	if !previous.exists() {
 		// The gap keeps a leftover from pairing up with the next mark.
 		m.sequence = newest.sequence + 2
-		m.seal = m.checksum()
+		m.checksum = m.sum()
 		return nil, nil
 	}
 	m.adopt(previous, newest)
@@ -135,7 +136,7 @@ func (m *markFile) adopt(marks ...mark) (pair []byte, offset int) {
 		m.codec.encode(pair[m.slot:], offset+m.slot, version.frame(kindMark))
 		m.sequence = version.sequence
 	}
-	m.seal = m.checksum()
+	m.checksum = m.sum()
 	return pair, offset
 }
 

@@ -42,7 +42,7 @@ func Open(data, marks disk.Dir, markName string, binding [16]byte, options Optio
 	l := &Log{
 		directory: data,
 		options:   options,
-		sealed:    options.seal(),
+		checksum:  options.sum(),
 		codec:     c,
 		marks:     markFile{directory: marks, name: markName, codec: c, slot: c.padded(headerSize + options.LargestMark)},
 		index:     map[sum.Hash]*entry{},

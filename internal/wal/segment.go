@@ -41,20 +41,20 @@ type entry struct {
 	position     uint64
 	segment      *segment
 	offset, size int
-	seal         uint64
+	checksum     uint64
 }
 
 func newEntry(name sum.Hash, position uint64, s *segment, offset, size int) *entry {
 	e := &entry{name: name, position: position, segment: s, offset: offset, size: size}
-	e.seal = e.checksum()
+	e.checksum = e.sum()
 	return e
 }
 
-func (e *entry) checksum() uint64 {
-	return sealOf(order.Uint64(e.name[:]), order.Uint64(e.name[8:]), e.position, e.segment.number, uint64(e.offset), uint64(e.size))
+func (e *entry) sum() uint64 {
+	return sum.OfNumbers(order.Uint64(e.name[:]), order.Uint64(e.name[8:]), e.position, e.segment.number, uint64(e.offset), uint64(e.size))
 }
 
-func (e *entry) intact() bool { return e != nil && e.segment != nil && e.seal == e.checksum() }
+func (e *entry) intact() bool { return e != nil && e.segment != nil && e.checksum == e.sum() }
 
 func (e *entry) end() int { return e.offset + e.size }
 

@@ -50,8 +50,8 @@ type Options struct {
 	LargestMark int
 }
 
-func (o *Options) seal() uint64 {
-	return sealOf(uint64(o.Block), uint64(o.Segment), uint64(o.Spares), uint64(o.Slice), uint64(o.LargestMark))
+func (o *Options) sum() uint64 {
+	return sum.OfNumbers(uint64(o.Block), uint64(o.Segment), uint64(o.Spares), uint64(o.Slice), uint64(o.LargestMark))
 }
 
 // Record is one named piece of the log. Its position matters only to Trim.
@@ -65,7 +65,7 @@ type Record struct {
 type Log struct {
 	directory disk.Dir
 	options   Options
-	sealed    uint64 // the options
+	checksum  uint64 // of the options
 	codec     codec
 	marks     markFile
 
@@ -190,7 +190,7 @@ func (l *Log) check() error {
 		listed += len(s.entries)
 	}
 	if listed != len(l.index) || !l.tail.intact() || !l.marks.intact() || l.codec != l.marks.codec ||
-		l.options.seal() != l.sealed || l.copyAt != nil && !l.copyAt.intact() {
+		l.options.sum() != l.checksum || l.copyAt != nil && !l.copyAt.intact() {
 		l.broken = true
 	}
 	if l.broken {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
 // tail is where the next frame goes. It is always on a block's edge, so a torn
@@ -18,23 +19,23 @@ type tail struct {
 	segment    *segment // nil: take a spare
 	offset     int
 	generation uint64
-	seal       uint64
+	checksum   uint64
 }
 
 func newTail(s *segment, offset int, generation uint64) tail {
 	t := tail{segment: s, offset: offset, generation: generation}
-	t.seal = t.checksum()
+	t.checksum = t.sum()
 	return t
 }
 
-func (t tail) checksum() uint64 {
+func (t tail) sum() uint64 {
 	if t.segment == nil {
-		return sealOf(t.generation)
+		return sum.OfNumbers(t.generation)
 	}
-	return sealOf(t.generation, t.segment.number, uint64(t.offset))
+	return sum.OfNumbers(t.generation, t.segment.number, uint64(t.offset))
 }
 
-func (t tail) intact() bool { return t.seal == t.checksum() }
+func (t tail) intact() bool { return t.checksum == t.sum() }
 
 // leave makes sure that nothing more is added to s.
 func (l *Log) leave(s *segment) {

@@ -1,5 +1,7 @@
 package watch
 
+import "github.com/keelhaul/keelhaul/internal/sum"
+
 // One wrong number here would skip or repeat events, with no majority to notice. So
 // the revisions that outlast a call are sealed, and checked before they are replaced
 // and before anything is delivered. A stream that fails is ended, and its client
@@ -7,8 +9,7 @@ package watch
 
 // sealOf is zero for zeros, so that a new hub and a dropped page are in order.
 func sealOf(a, b int64) uint64 {
-	const odd = 0x9e3779b97f4a7c15
-	return (uint64(a)*odd + uint64(b)) * odd
+	return sum.OfNumbers(uint64(a), uint64(b)) ^ sum.OfNumbers(0, 0)
 }
 
 // verify reports whether the hub knows where it is, and if not starts it over.
