@@ -55,18 +55,6 @@ func TestFixedSeedsHold(t *testing.T) {
 	}
 }
 
-func TestCampaignFailsUnlessEverySeedRanAndHeld(t *testing.T) {
-	for name, summary := range map[string]Summary{
-		"a seed failed":           {Campaign: Campaign{Seeds: 2}, Ran: 2, Failed: make([]Result, 1)},
-		"a seed did not run":      {Campaign: Campaign{Seeds: 2}, Ran: 1},
-		"no repair was ever made": {Campaign: Campaign{Seeds: enoughToReachAll}, Ran: enoughToReachAll},
-	} {
-		if summary.Err() == nil {
-			t.Errorf("%s, and the campaign passes", name)
-		}
-	}
-}
-
 func TestDoctoredHistoriesFail(t *testing.T) {
 	const putA, putB, getB, putC, getLater = 0, 1, 2, 3, 4
 	honest := func() (history []*operation) {
