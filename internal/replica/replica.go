@@ -149,17 +149,17 @@ func Format(config *Config) error {
 
 // Handle gives an actor its mail, and has it post what follows from each piece.
 func (r *Replica) Handle(actor Address, mail []any, post func(any)) {
-	if actor == Core {
+	switch actor {
+	case Core:
 		r.step(mail, post)
-		return
-	}
-	for _, piece := range mail {
-		switch actor {
-		case Scribe:
-			r.scribe.handle(piece, post)
-		case Machine:
+	case Scribe:
+		r.scribe.handleAll(mail, post)
+	case Machine:
+		for _, piece := range mail {
 			r.machine.handle(piece, &r.keeper, post)
-		case Keeper:
+		}
+	case Keeper:
+		for _, piece := range mail {
 			r.keeper.handle(piece, post)
 		}
 	}

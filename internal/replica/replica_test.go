@@ -123,6 +123,18 @@ func TestScribeNeitherStoresNorSuppliesRot(t *testing.T) {
 	}
 }
 
+func TestScribeReadsForOnePeerBetweenWrites(t *testing.T) {
+	var mail []any
+	for range 2 * mostSupplies {
+		mail = append(mail, core.Supply{To: 1})
+	}
+	var order []string
+	New(founded(t)).Handle(Scribe, append(mail, core.Write{}), func(piece any) { order = append(order, reflect.TypeOf(piece).Name()) })
+	if want := append(slices.Repeat([]string{"Supply"}, mostSupplies), "Written", "Send"); !slices.Equal(order, want) {
+		t.Errorf("it posts %v", order)
+	}
+}
+
 func TestMachineAppliesOnlyTheNextIntactRecordToASoundStore(t *testing.T) {
 	records, r := logged(t), New(founded(t))
 	last := records[len(records)-1]

@@ -13,6 +13,8 @@ import (
 const (
 	// supplyBytes bounds one answer to a fetch, past its first record.
 	supplyBytes = 1 << 20
+	// mostSupplies bounds the peers' fetches that wait. They ask again for the rest.
+	mostSupplies = 256
 	// logScrubBytes is read again each tick.
 	logScrubBytes = 64 << 10
 	// recoverPause is how many ticks must pass between two readings of the whole
@@ -27,6 +29,36 @@ type scribe struct {
 	pause  uint8
 	// epoch is that of the mark on disk.
 	epoch uint64
+}
+
+// handleAll reads for one peer between two writes, and puts the other peers' fetches
+// back in the mailbox. When four replicas catch up at once, every request needs the
+// writes of all the five that they are asking.
+func (s *scribe) handleAll(mail []any, post func(any)) {
+	forPeer := func(piece any) bool {
+		supply, ok := piece.(core.Supply)
+		return ok && supply.To != s.config.Seat
+	}
+	var first any
+	waiting := 0
+	for _, piece := range mail {
+		switch {
+		case !forPeer(piece):
+		case first == nil:
+			first = piece
+		case waiting < mostSupplies:
+			waiting++
+			post(piece)
+		}
+	}
+	for _, piece := range mail {
+		if !forPeer(piece) {
+			s.handle(piece, post)
+		}
+	}
+	if first != nil {
+		s.handle(first, post)
+	}
 }
 
 func (s *scribe) handle(mail any, post func(any)) {

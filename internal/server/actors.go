@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -106,25 +105,10 @@ func (s *server) runMachine(ctx context.Context) {
 	}
 }
 
-// runScribe reads for one peer between two writes. When four replicas catch up at
-// once, every request needs the writes of all the five that they are asking.
 func (s *server) runScribe(ctx context.Context) {
-	const mostSupplies = 256
 	pacemaker, post := newPacemaker(), s.post
 	defer pacemaker.Stop()
-	var supplies []any
 	for mail, ok := []any(nil), true; ok; mail, ok = s.next(ctx, replica.Scribe, pacemaker, nil, mail) {
-		mail = slices.DeleteFunc(mail, func(piece any) bool {
-			supply, ok := piece.(core.Supply)
-			if ok = ok && int(supply.To) != s.config.Seat; ok && len(supplies) < mostSupplies {
-				supplies = append(supplies, piece)
-			}
-			return ok
-		})
-		if len(supplies) > 0 {
-			mail, supplies = append(mail, supplies[0]), slices.Delete(supplies, 0, 1)
-			s.mailboxes[replica.Scribe].ring()
-		}
 		s.replica.Handle(replica.Scribe, mail, post)
 	}
 }
