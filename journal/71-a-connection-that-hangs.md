@@ -13,8 +13,8 @@ injections kill the worker, which cures everything. We noted each connection tha
 - *Check the state.* It is gRPC's and the runtime's.
 - *Judge a connection by what its client sees, with witnesses that share none of its state.*
 
-The **kernel** shows bytes that nobody has read for 8 s. We list the sockets through `/proc`, in case the process has forgotten
-one. The **meter**, which [already followed HTTP/2's frames](42-hostile-clients.md), now keeps its own copy of the windows. It sees a
+The **kernel** shows bytes that nobody has read for 8 s. We ask it about every descriptor, in case the process has
+forgotten one. The **meter**, which [already followed HTTP/2's frames](42-hostile-clients.md), now keeps its own copy of the windows. It sees a
 whole request with no answer, a queued message that could leave and does not, a client left without a window, and calls that
 keep being given up with none answered. Nothing is owed while the client withholds its window, does not read, or has yet to
 finish its request; and streams, locks and campaigns may wait for ever. The connection is ended by `shutdown(2)`, since `Close`
@@ -29,6 +29,10 @@ of compressed headers. So the meter also counts calls that gRPC throws out, and 
 | before | 438 | 7 | 0 | 7 |
 | with the witnesses | 450 | 9 | 5 | 4 |
 | and with calls that are thrown out | 498 | 5 | 4 | 1, for 13 s, while the whole worker was being replaced |
+
+**Later.** A client that merely kept calling a method that we lack was thrown out too. Now an unknown name counts only if it is
+malformed, or one byte from a known one. The injections were not run again. And listing `/proc/self/fd`, with an `ioctl` for
+each, took 22 ms a look at 10,000 idle descriptors. One `poll` for each 64 takes 2.3 (`BenchmarkLookAtSockets`, on a busy machine).
 
 In the same spirit, the gate ends a connection whose account is impossible or whose rights have rotted, and the watchdog ends a
 worker whose hub of watches has stopped going round.

@@ -10,6 +10,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
+// MaxMessageBytes bounds a client's message. It is above the limit on a write, so that a
+// client near that limit gets the API's own error and not gRPC's.
+const MaxMessageBytes = kv.MaxRequestBytes + 512<<10
+
 // Backend orders, executes and confirms requests. It is safe for concurrent use.
 type Backend interface {
 	// Submit never blocks. It calls done exactly once, within a few seconds, on
@@ -62,7 +66,7 @@ type Request struct {
 	ReadOnly bool
 	// Renewals have room of their own in an overload, which must not cost anybody a lease.
 	Renewal bool
-	// Admitted requests were let in at the door, where refusing them is cheaper.
+	// Admitted requests were judged before they were read, when refusing them was cheaper.
 	Admitted bool
 	// Owner is set by package gate, for a client with limited rights.
 	Owner kv.Owner

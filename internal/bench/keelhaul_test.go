@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/etcdapi"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/nativeapi"
+	"github.com/keelhaul/keelhaul/internal/port"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
@@ -21,7 +22,7 @@ func serveKeelhaul(t *testing.T) (address string, group *backendtest.Backend) {
 	}
 	group = backendtest.New(kv.Limits{})
 	hub := watch.NewHub(group)
-	port := etcdapi.NewPort(etcdapi.Config{Backend: group, Hub: hub, Register: nativeapi.New(group, hub).Register})
+	port := port.New(port.Config{Backend: group, APIs: []port.API{etcdapi.New(group, hub, nil), nativeapi.New(group, hub)}})
 	go port.Serve(listener)
 	t.Cleanup(func() { port.Close(); hub.Close(); group.Close() })
 	return listener.Addr().String(), group

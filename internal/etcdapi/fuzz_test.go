@@ -18,11 +18,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
-func fuzzService(t *testing.T) *service {
+func fuzzService(t *testing.T) *Service {
 	b := newBackend(t)
 	hub := watch.NewHub(b)
 	t.Cleanup(hub.Close)
-	s := newService(b, hub)
+	s := New(b, hub, nil)
 	must(s.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: 1, TTL: 600}))
 	must(s.Put(t.Context(), &pb.PutRequest{Key: []byte("a"), Value: []byte("1"), Lease: 1}))
 	must(s.Put(t.Context(), &pb.PutRequest{Key: []byte("b"), Value: []byte("2")}))
@@ -102,7 +102,7 @@ func FuzzGateway(f *testing.F) {
 		ctx = context.WithValue(ctx, http.LocalAddrContextKey, &gate.Address{Caller: new(gate.Caller)})
 		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v3/"+paths[int(path)%len(paths)], bytes.NewReader(body))
 		recorder := httptest.NewRecorder()
-		newGateway(fuzzService(t)).ServeHTTP(recorder, request)
+		fuzzService(t).Gateway().ServeHTTP(recorder, request)
 		// etcd's own code for a failed election is Unknown, which is also a 500.
 		if recorder.Code == http.StatusInternalServerError && !strings.HasPrefix(request.URL.Path, "/v3/election") {
 			t.Fatal(recorder.Body)

@@ -18,20 +18,21 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/keelhaul/keelhaul/internal/backend"
 	"github.com/keelhaul/keelhaul/internal/gate"
 )
 
 // maxJSONBytes allows for base64.
-const maxJSONBytes = maxMessageBytes * 3 / 2
+const maxJSONBytes = backend.MaxMessageBytes * 3 / 2
 
 var etcdJSON = &runtime.JSONPb{
 	MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
 	UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
 }
 
-// newGateway serves etcd's JSON. It calls the service directly, with the caller
+// Gateway serves etcd's JSON. It calls the service directly, with the caller
 // in the context as gRPC would put it there.
-func newGateway(s *service) http.Handler {
+func (s *Service) Gateway() http.Handler {
 	calls := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, etcdJSON),
 		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
@@ -46,7 +47,13 @@ func newGateway(s *service) http.Handler {
 	_ = gw.RegisterAuthHandlerServer(ctx, calls, pb.UnimplementedAuthServer{})
 
 	routes := http.NewServeMux()
-	routes.Handle("/v3/", http.MaxBytesHandler(calls, maxJSONBytes))
+	routes.Handle("/v3/", http.MaxBytesHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := s.admitJSON(r.Context(), r.URL.Path); err != nil {
+			writeError(w, err)
+			return
+		}
+		calls.ServeHTTP(w, r)
+	}), maxJSONBytes))
 	routes.Handle("POST /v3/watch", serveStream(s.watch))
 	routes.Handle("POST /v3/lease/keepalive", serveStream(s.keepAlive))
 	s.routeQueues(routes)
@@ -64,7 +71,7 @@ func newGateway(s *service) http.Handler {
 	}))
 }
 
-func (s *service) serveHealth(w http.ResponseWriter, _ *http.Request) {
+func (s *Service) serveHealth(w http.ResponseWriter, _ *http.Request) {
 	if err := s.backend.Ready(); err != nil {
 		writeJSON(w, http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": err.Error()})
 		return

@@ -23,7 +23,7 @@ func contains(t *testing.T, text, want string) {
 }
 
 func TestGatewayCalls(t *testing.T) {
-	url := "http://" + serve(t, Config{Backend: newBackend(t)})
+	url := "http://" + serve(t, newBackend(t), nil)
 	for _, c := range []struct {
 		path, body string
 		code       int
@@ -55,7 +55,7 @@ func TestGatewayCalls(t *testing.T) {
 
 func TestGatewayWatch(t *testing.T) {
 	b := newBackend(t)
-	url := "http://" + serve(t, Config{Backend: b})
+	url := "http://" + serve(t, b, nil)
 	const create = `{"create_request": {"key": "YQ=="}}`
 	requests, asking := io.Pipe()
 	defer asking.Close()
@@ -82,12 +82,24 @@ func TestGatewayWatch(t *testing.T) {
 }
 
 func TestGatewayRefusesOtherSitesPages(t *testing.T) {
-	url := "http://" + serve(t, Config{Backend: newBackend(t)})
+	url := "http://" + serve(t, newBackend(t), nil)
 	request := must(http.NewRequest(http.MethodPost, url+"/v3/kv/put", strings.NewReader(`{"key": "YQ=="}`)))
 	request.Header.Set("Origin", "https://example.com")
 	response := must(http.DefaultClient.Do(request))
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusForbidden {
 		t.Error(response.Status)
+	}
+}
+
+func TestOverloadShedsTheGatewaysCallsToo(t *testing.T) {
+	url := "http://" + serve(t, newBackend(t), func(renewal bool) (full, retry bool) { return !renewal, false })
+	for path, want := range map[string]int{
+		"/v3/kv/put": 503, "/v3beta/kv/range": 503, "/v3/lease/grant": 503,
+		"/v3/lease/keepalive": 200, "/v3/kv/lease/timetolive": 200, "/v3/maintenance/status": 200,
+	} {
+		if got := post(t, url+path, strings.NewReader(`{"key": "YQ==", "ID": 7, "TTL": 60}`)).StatusCode; got != want {
+			t.Errorf("%s gives %d, want %d", path, got, want)
+		}
 	}
 }

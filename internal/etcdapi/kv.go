@@ -8,7 +8,7 @@ import (
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
-func (s *service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
+func (s *Service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Range{Range: rangeRequest(r)}})
 	if err != nil {
 		return nil, err
@@ -16,7 +16,7 @@ func (s *service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeRespo
 	return rangeResponse(s.header(response.Header), response.GetRange()), nil
 }
 
-func (s *service) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {
+func (s *Service) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Put{Put: putRequest(r)}})
 	if err != nil {
 		return nil, err
@@ -24,7 +24,7 @@ func (s *service) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, e
 	return putResponse(s.header(response.Header), response.GetPut()), nil
 }
 
-func (s *service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+func (s *Service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_DeleteRange{DeleteRange: deleteRequest(r)}})
 	if err != nil {
 		return nil, err
@@ -32,7 +32,7 @@ func (s *service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 	return deleteResponse(s.header(response.Header), response.GetDeleteRange()), nil
 }
 
-func (s *service) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
+func (s *Service) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: txnRequest(r)}})
 	if err != nil {
 		return nil, err
@@ -40,7 +40,7 @@ func (s *service) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, e
 	return txnResponse(s.header(response.Header), response.GetTxn()), nil
 }
 
-func (s *service) Compact(ctx context.Context, r *pb.CompactionRequest) (*pb.CompactionResponse, error) {
+func (s *Service) Compact(ctx context.Context, r *pb.CompactionRequest) (*pb.CompactionResponse, error) {
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Compact{Compact: &v1.CompactRequest{Revision: r.Revision}}})
 	if err != nil {
 		return nil, err

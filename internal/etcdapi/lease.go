@@ -15,7 +15,7 @@ import (
 // maxRenewals is how many renewals one stream may have in flight.
 const maxRenewals = 256
 
-func (s *service) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
+func (s *Service) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_LeaseGrant{LeaseGrant: &v1.LeaseGrantRequest{Id: r.ID, Ttl: r.TTL}}})
 	if err != nil {
 		return nil, err
@@ -24,7 +24,7 @@ func (s *service) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.
 	return &pb.LeaseGrantResponse{Header: s.header(response.Header), ID: lease.GetId(), TTL: lease.GetTtl()}, nil
 }
 
-func (s *service) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
+func (s *Service) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_LeaseRevoke{LeaseRevoke: &v1.LeaseRevokeRequest{Id: r.ID}}})
 	if err != nil {
 		return nil, err
@@ -32,7 +32,7 @@ func (s *service) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*p
 	return &pb.LeaseRevokeResponse{Header: s.header(response.Header)}, nil
 }
 
-func (s *service) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+func (s *Service) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
 	request := &v1.LeaseTimeToLiveRequest{Id: r.ID, Keys: r.Keys}
 	response, err := s.ask(ctx, &v1.Request{Op: &v1.Request_LeaseTimeToLive{LeaseTimeToLive: request}})
 	if err != nil {
@@ -47,7 +47,7 @@ func (s *service) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequ
 	return out, etcdError(response.Error)
 }
 
-func (s *service) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
+func (s *Service) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_LeaseList{LeaseList: &v1.LeaseListRequest{}}})
 	if err != nil {
 		return nil, err
@@ -70,12 +70,12 @@ type renewal struct {
 	call *call
 }
 
-func (s *service) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+func (s *Service) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	return s.keepAlive(stream)
 }
 
 // keepAlive submits renewals as they come, and answers them in that order.
-func (s *service) keepAlive(stream keepAliveStream) error {
+func (s *Service) keepAlive(stream keepAliveStream) error {
 	ctx, cancel := s.hub.WhileServing(stream.Context())
 	defer cancel(nil)
 	renewals := make(chan renewal, maxRenewals)
@@ -89,7 +89,7 @@ func (s *service) keepAlive(stream keepAliveStream) error {
 	return streamError(stream.Context(), s.answerRenewals(ctx, stream, renewals))
 }
 
-func (s *service) submitRenewals(ctx context.Context, stream keepAliveStream, renewals chan<- renewal) error {
+func (s *Service) submitRenewals(ctx context.Context, stream keepAliveStream, renewals chan<- renewal) error {
 	caller := gate.From(ctx)
 	for {
 		r, err := stream.Recv()
@@ -110,7 +110,7 @@ func (s *service) submitRenewals(ctx context.Context, stream keepAliveStream, re
 	}
 }
 
-func (s *service) answerRenewals(ctx context.Context, stream keepAliveStream, renewals <-chan renewal) error {
+func (s *Service) answerRenewals(ctx context.Context, stream keepAliveStream, renewals <-chan renewal) error {
 	var latest *v1.Header
 	for {
 		id, response, err := nextRenewal(ctx, renewals)

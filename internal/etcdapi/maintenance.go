@@ -21,12 +21,12 @@ const (
 )
 
 // status is also the barrier for replies that need nothing but a header.
-func (s *service) status(ctx context.Context) (*pb.ResponseHeader, *v1.StatusResponse, error) {
+func (s *Service) status(ctx context.Context) (*pb.ResponseHeader, *v1.StatusResponse, error) {
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}})
 	return s.header(response.GetHeader()), response.GetStatus(), err
 }
 
-func (s *service) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+func (s *Service) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
 	header, _, err := s.status(ctx)
 	if err != nil {
 		return nil, err
@@ -43,7 +43,7 @@ func (s *service) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.
 	return out, nil
 }
 
-func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+func (s *Service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
 	header, state, err := s.status(ctx)
 	if err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 	return out, nil
 }
 
-func (s *service) HashKV(ctx context.Context, r *pb.HashKVRequest) (*pb.HashKVResponse, error) {
+func (s *Service) HashKV(ctx context.Context, r *pb.HashKVRequest) (*pb.HashKVResponse, error) {
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Hash{Hash: &v1.HashRequest{Revision: r.Revision}}})
 	if err != nil {
 		return nil, err
@@ -85,7 +85,7 @@ func (s *service) HashKV(ctx context.Context, r *pb.HashKVRequest) (*pb.HashKVRe
 	return out, nil
 }
 
-func (s *service) Hash(ctx context.Context, _ *pb.HashRequest) (*pb.HashResponse, error) {
+func (s *Service) Hash(ctx context.Context, _ *pb.HashRequest) (*pb.HashResponse, error) {
 	latest, err := s.HashKV(ctx, &pb.HashKVRequest{})
 	if err != nil {
 		return nil, err
@@ -95,7 +95,7 @@ func (s *service) Hash(ctx context.Context, _ *pb.HashRequest) (*pb.HashResponse
 
 // Alarm never has one to list or clear: corruption is repaired, and a full
 // group takes writes again as soon as there is room.
-func (s *service) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+func (s *Service) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmResponse, error) {
 	if r.Action == pb.AlarmRequest_ACTIVATE {
 		return nil, status.Error(codes.Unimplemented, "keelhaul: alarms cannot be raised")
 	}
@@ -108,7 +108,7 @@ func (s *service) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmRespo
 
 // Snapshot sends a backup for `keelhaul restore`. It ends as etcd's snapshots do,
 // so that etcdctl saves it, but it is no database of etcd's.
-func (s *service) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
+func (s *Service) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
 	// A page is in memory several times over on its way into the file.
 	const pageCopiesBytes = 3 << 20
 	caller := gate.From(stream.Context())
@@ -141,7 +141,7 @@ func (b blobs) Write(data []byte) (int, error) {
 }
 
 // Defragment has nothing to do.
-func (s *service) Defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+func (s *Service) Defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
 	if err := gate.From(ctx).MayAll(); err != nil {
 		return nil, streamError(ctx, err)
 	}

@@ -268,7 +268,7 @@ func TestTheRestIsUnimplemented(t *testing.T) {
 
 func TestOverloadShedsCallsButNotRenewals(t *testing.T) {
 	var full atomic.Bool
-	conn := dial(t, serve(t, Config{Backend: newBackend(t), Shed: func(renewal bool) (bool, bool) { return full.Load() && !renewal, true }}), insecure.NewCredentials())
+	conn := dial(t, serve(t, newBackend(t), func(renewal bool) (bool, bool) { return full.Load() && !renewal, true }), insecure.NewCredentials())
 	keys, leases, ctx := pb.NewKVClient(conn), pb.NewLeaseClient(conn), t.Context()
 	must(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: 1, TTL: 60}))
 
@@ -289,7 +289,7 @@ func TestOverloadShedsCallsButNotRenewals(t *testing.T) {
 
 func TestStockClientRetriesAfterABurstButNotAnOverload(t *testing.T) {
 	var tries atomic.Int64
-	address := serve(t, Config{Backend: newBackend(t), Shed: func(bool) (full, retry bool) { return true, tries.Add(1) < 3 }})
+	address := serve(t, newBackend(t), func(bool) (full, retry bool) { return true, tries.Add(1) < 3 })
 	client := must(clientv3.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop()}))
 	defer client.Close()
 	if _, err := client.Get(t.Context(), "a"); !errors.Is(err, rpctypes.ErrTooManyRequests) || tries.Load() != 3 {

@@ -18,9 +18,9 @@ const fragmentBytes = 1536 << 10
 
 type watchStream = duplex[pb.WatchRequest, pb.WatchResponse]
 
-func (s *service) Watch(stream pb.Watch_WatchServer) error { return s.watch(stream) }
+func (s *Service) Watch(stream pb.Watch_WatchServer) error { return s.watch(stream) }
 
-func (s *service) watch(stream watchStream) error {
+func (s *Service) watch(stream watchStream) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	watches := s.hub.Open(ctx)
@@ -77,7 +77,7 @@ func watchSpec(r *pb.WatchCreateRequest) watch.Spec {
 	return spec
 }
 
-func (s *service) sendWatchResponse(stream watchStream, r *watch.Response) error {
+func (s *Service) sendWatchResponse(stream watchStream, r *watch.Response) error {
 	header := s.headerAt(r.Epoch, r.Index)
 	events := r.Events
 	for r.Fragment {

@@ -2,7 +2,6 @@ package gate
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"syscall"
 )
@@ -32,6 +31,10 @@ func mostConnections() int64 {
 	return max(allowed-spareDescriptors, allowed/2)
 }
 
+// CallBytes is what an open call costs while idle, in heap and stacks, as measured.
+const CallBytes = 20 << 10
+
+// A pool is one of the things that Limits bound.
 type pool int
 
 const (
@@ -104,16 +107,6 @@ func (c *Caller) HasRoom(size int) bool {
 
 // Sent notes bytes that have left for the caller, which shows that it is not stuck.
 func (c *Caller) Sent(size int) { c.progress.Add(int64(size)) }
-
-// ReleaseWithCall hands bytes that the caller holds over to the transport, which
-// repays them once the call's reply has left.
-func ReleaseWithCall(ctx context.Context, size int) {
-	if address := AddressOf(ctx); address.Transport != nil {
-		address.Transport.ReleaseWithCall(ctx, size)
-	} else {
-		address.Caller.Hold(-size)
-	}
-}
 
 // charge may close connections, this one too, but waits for none of their goroutines.
 func (c *Caller) charge(p pool, size int64) {

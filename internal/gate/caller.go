@@ -115,7 +115,8 @@ func (c *Caller) enquire() (*badge, error) {
 // Submit is [backend.Backend.Submit] with the caller's rights. What it has no right
 // to is answered here, with ERROR_DENIED and no header.
 func (c *Caller) Submit(to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
-	request.Modest = c.Modest(len(request.Sealed))
+	c.Asks(len(request.Sealed))
+	request.Modest = c.Modest()
 	switch b, err := c.enquire(); {
 	case err != nil:
 		done(backend.Reply{}, err)

@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/peer"
-
 	"github.com/keelhaul/keelhaul/internal/backend"
 	"github.com/keelhaul/keelhaul/internal/rights"
 )
@@ -129,37 +127,4 @@ func (g *Gate) list() []*Caller {
 		list = append(list, c)
 	}
 	return list
-}
-
-// Address is a connection's local address with its caller attached. It is how
-// the caller reaches a handler: gRPC puts it in every call's context, at no cost.
-type Address struct {
-	net.Addr
-	Caller *Caller
-	// Transport, if set, knows when the reply to a call has left.
-	Transport interface {
-		ReleaseWithCall(ctx context.Context, size int)
-	}
-}
-
-// Context is for transports other than gRPC. It returns a context in which [From]
-// finds the caller.
-func (a *Address) Context(ctx context.Context) context.Context {
-	return peer.NewContext(ctx, &peer.Peer{LocalAddr: a})
-}
-
-// From returns the caller of a call. One that did not come through a gate is the
-// replica's own, and has all rights; unless it came with TLS, and then has none.
-func From(ctx context.Context) *Caller { return AddressOf(ctx).Caller }
-
-// AddressOf is From with the rest of the address.
-func AddressOf(ctx context.Context) *Address {
-	p, ok := peer.FromContext(ctx)
-	if !ok {
-		return &Address{Caller: new(Caller)}
-	}
-	if address, ok := p.LocalAddr.(*Address); ok {
-		return address
-	}
-	return &Address{Caller: &Caller{stranger: p.AuthInfo != nil && p.AuthInfo.AuthType() == "tls"}}
 }

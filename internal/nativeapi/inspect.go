@@ -1,6 +1,8 @@
 package nativeapi
 
 import (
+	"errors"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -124,5 +126,25 @@ func (s *skim) fields(message []byte, visit func(protowire.Number, []byte)) {
 		}
 		visit(number, value)
 		message = message[tagSize+valueSize:]
+	}
+}
+
+var errTooManyCalls = errors.New("keelhaul: the message has too many parts")
+
+// Screen has the calls in a message counted before it is decoded. No valid one is
+// shorter than its checksum.
+func (*Service) Screen(message any) func(encoded []byte) error {
+	if _, ok := message.(*pb.Calls); !ok {
+		return nil
+	}
+	return func(encoded []byte) error {
+		for room := len(encoded) / pb.ChecksumSize; room >= 0; room-- {
+			_, _, size := protowire.ConsumeField(encoded)
+			if size < 0 {
+				return nil // that is the end, or the decoder will fail there
+			}
+			encoded = encoded[size:]
+		}
+		return errTooManyCalls
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/nativeapi"
 	"github.com/keelhaul/keelhaul/internal/peer"
+	"github.com/keelhaul/keelhaul/internal/port"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/shelf"
 	"github.com/keelhaul/keelhaul/internal/store"
@@ -106,8 +107,10 @@ func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) err
 	defer s.network.Close()
 
 	s.hub = watch.NewHub(s.front)
-	port := etcdapi.NewPort(etcdapi.Config{
-		Backend: s.front, Shed: s.front.shed, Hub: s.hub, Gate: s.gate, TLS: c.ServerTLS(), Register: nativeapi.New(s.front, s.hub).Register,
+	etcd := etcdapi.New(s.front, s.hub, s.front.shed)
+	clientPort := port.New(port.Config{
+		Backend: s.front, Gate: s.gate, TLS: c.ServerTLS(),
+		APIs: []port.API{etcd, nativeapi.New(s.front, s.hub)}, Admit: etcd.Admit, HTTP: etcd.Gateway(),
 		Hung: func(connections int) {
 			s.metrics.events.WithLabelValues(kindHung).Add(float64(connections))
 			s.story.tell(time.Now(), kindHung, "", "connections", connections)
@@ -125,12 +128,14 @@ func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) err
 	running.Go(func() { s.reserveMemory(ctx) })
 	running.Go(func() { stop(s.paceCollector(ctx)) })
 	running.Go(func() { stop(s.probe(ctx, clients.Addr(), web.Addr())) })
-	running.Go(func() { stop(fmt.Errorf("client port closed: %w", errors.Join(port.Serve(clients), net.ErrClosed))) })
+	running.Go(func() {
+		stop(fmt.Errorf("client port closed: %w", errors.Join(clientPort.Serve(clients), net.ErrClosed)))
+	})
 	running.Go(func() { stop(fmt.Errorf("HTTP port closed: %w", s.serveSite(ctx, web))) })
 
 	<-ctx.Done()
 	s.front.close()
-	port.Close()
+	clientPort.Close()
 	s.hub.Close()
 	running.Wait()
 	if err := context.Cause(ctx); errors.Is(err, net.ErrClosed) || errors.Is(err, http.ErrServerClosed) || errors.Is(err, errDamaged) {

@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/etcdapi"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/lab"
+	"github.com/keelhaul/keelhaul/internal/port"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
@@ -69,7 +70,8 @@ func startInProcess(t *testing.T) []string {
 	t.Cleanup(hub.Close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	port := etcdapi.NewPort(etcdapi.Config{Backend: backend, Hub: hub})
+	etcd := etcdapi.New(backend, hub, nil)
+	port := port.New(port.Config{Backend: backend, APIs: []port.API{etcd}, HTTP: etcd.Gateway()})
 	go port.Serve(listener)
 	t.Cleanup(port.Close)
 	return []string{listener.Addr().String()}

@@ -20,7 +20,7 @@ type method struct {
 	json http.HandlerFunc
 }
 
-func (s *service) queueMethods() map[string][]method {
+func (s *Service) queueMethods() map[string][]method {
 	return map[string][]method{
 		"Lock": {newMethod("Lock", s.lock), newMethod("Unlock", s.unlock)},
 		"Election": {
@@ -30,7 +30,7 @@ func (s *service) queueMethods() map[string][]method {
 	}
 }
 
-func (s *service) registerQueues(server grpc.ServiceRegistrar) {
+func (s *Service) registerQueues(server grpc.ServiceRegistrar) {
 	for name, methods := range s.queueMethods() {
 		description := &grpc.ServiceDesc{
 			ServiceName: "v3" + strings.ToLower(name) + "pb." + name,
@@ -45,7 +45,7 @@ func (s *service) registerQueues(server grpc.ServiceRegistrar) {
 	}
 }
 
-func (s *service) routeQueues(routes *http.ServeMux) {
+func (s *Service) routeQueues(routes *http.ServeMux) {
 	for name, methods := range s.queueMethods() {
 		for _, m := range methods {
 			routes.Handle("POST "+strings.ToLower("/v3/"+name+"/"+m.MethodName), m.json)

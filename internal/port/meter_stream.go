@@ -1,15 +1,10 @@
-package etcdapi
+package port
 
 import (
-	"errors"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/encoding/protowire"
 
-	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/gate"
 )
 
@@ -29,7 +24,7 @@ type envelope struct {
 
 func meterStream(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 	ctx := stream.Context()
-	mayLast(ctx)
+	gate.MayLast(ctx)
 	empty := envelope{meter: gate.AddressOf(ctx).Transport.(*meter), stream: streamID(ctx)}
 	return handle(server, &meteredStream{stream, empty, empty})
 }
@@ -56,7 +51,10 @@ func (s *meteredStream) SendMsg(message any) error {
 	return err
 }
 
-type meteredCodec struct{ encoding.CodecV2 }
+type meteredCodec struct {
+	encoding.CodecV2
+	apis []API
+}
 
 func (c meteredCodec) Marshal(message any) (mem.BufferSlice, error) {
 	e, ok := message.(*envelope)
@@ -72,59 +70,29 @@ func (c meteredCodec) Marshal(message any) (mem.BufferSlice, error) {
 	return data, err
 }
 
-// Decoding makes a hundred bytes of an empty part that took two, so the parts of a
-// long message are counted first. No valid request has more than maxParts, and no
-// valid call is shorter than its checksum.
-const maxParts, maxNesting = 1 << 14, 512
-
-var errTooManyParts = errors.New("keelhaul: the message has too many parts")
+// screenedBytes is a size up to which no message can decode to much.
+const screenedBytes = 1 << 10
 
 func (c meteredCodec) Unmarshal(data mem.BufferSlice, message any) error {
 	size := data.Len()
 	if e, ok := message.(*envelope); ok {
 		e.size, message = messagePrefix+size, e.message
 	}
-	if size > 1<<10 && tooManyParts(data, message) {
-		return errTooManyParts
+	if size > screenedBytes {
+		if err := c.screen(data, message); err != nil {
+			return err
+		}
 	}
 	return c.CodecV2.Unmarshal(data, message)
 }
 
-func tooManyParts(data mem.BufferSlice, message any) bool {
-	most, depth := maxParts, 0
-	switch message.(type) {
-	case *pb.TxnRequest:
-	case *v1.Calls:
-		most, depth = data.Len()/v1.ChecksumSize, maxNesting
-	default:
-		return false
-	}
-	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
-	defer whole.Free()
-	return countParts(whole.ReadOnlyData(), depth, most) > most
-}
-
-// countParts counts a message's fields, and below maxNesting those of the
-// transactions in it, until it is past the most. By turns it is a TxnRequest and a RequestOp.
-func countParts(message []byte, depth, most int) (parts int) {
-	const success, failure, nested = 2, 3, 4
-	for len(message) > 0 && parts <= most {
-		field, kind, size := protowire.ConsumeField(message)
-		if size < 0 {
-			break
+func (c meteredCodec) screen(data mem.BufferSlice, message any) error {
+	for _, api := range c.apis {
+		if screen := api.Screen(message); screen != nil {
+			whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
+			defer whole.Free()
+			return screen(whole.ReadOnlyData())
 		}
-		leadsOn := depth%2 == 0 && (field == success || field == failure) || depth%2 == 1 && field == nested
-		if parts += 1 - depth%2; kind == protowire.BytesType && leadsOn {
-			if depth == maxNesting-1 {
-				return maxParts + 1
-			}
-			if depth < maxNesting {
-				_, _, tagSize := protowire.ConsumeTag(message)
-				inner, _ := protowire.ConsumeBytes(message[tagSize:])
-				parts += countParts(inner, depth+1, most-parts)
-			}
-		}
-		message = message[size:]
 	}
-	return parts
+	return nil
 }

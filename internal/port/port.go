@@ -1,4 +1,12 @@
-package etcdapi
+// Package port is a replica's client port: one listener for gRPC and HTTP/1.1, in plain
+// text or under TLS. It knows nothing of what the calls mean; the APIs are plugged in.
+//
+//	port.go, route.go        accepting a connection, and finding out what it speaks
+//	socket.go, handshake.go  making it a caller of the gate, with its certificate's rights
+//	meter*.go, frames.go     charging that caller for what gRPC buffers on its behalf
+//	hangs.go, unread_*.go    ending a connection whose state has rotted
+//	pings.go                 sparing etcd's Go client a ping for each call
+package port
 
 import (
 	"cmp"
@@ -9,11 +17,9 @@ import (
 	"net"
 	"net/http"
 	"runtime"
-	"strings"
 	"sync"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -24,7 +30,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/backend"
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/gate"
-	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
 const (
@@ -36,20 +41,27 @@ const (
 	healthInterval   = 100 * time.Millisecond
 )
 
+// An API is a set of gRPC services.
+type API interface {
+	Register(grpc.ServiceRegistrar)
+	// Screen returns a check to make on the bytes of a long message before it is decoded,
+	// or nil. Decoding can make a hundred bytes of two.
+	Screen(message any) func(encoded []byte) error
+}
+
 // Config is what a Port needs.
 type Config struct {
 	Backend backend.Backend
-	// Shed, if set, reports whether the backend is so full that a call should be
-	// refused, and whether that is likely to pass soon.
-	Shed func(renewal bool) (full, retry bool)
-	// Hub serves the watches. It stays the caller's to close.
-	Hub *watch.Hub
 	// Gate admits the clients, and the port runs it. Without one they all have all rights.
 	Gate *gate.Gate
 	// TLS is nil for plain text.
-	TLS *tls.Config
-	// Register, if set, adds gRPC services beside etcd's.
-	Register func(grpc.ServiceRegistrar)
+	TLS  *tls.Config
+	APIs []API
+	// Admit, if set, may refuse a gRPC call as soon as its headers have come, which costs no
+	// goroutine and no decoding. It must not block.
+	Admit func(ctx context.Context, method string) error
+	// HTTP finds a [gate.Address] under [http.LocalAddrContextKey].
+	HTTP http.Handler
 	// Hung, if set, is told of connections that were ended because they had hung.
 	Hung func(connections int)
 
@@ -60,18 +72,17 @@ type Config struct {
 // A Port serves gRPC and HTTP/1.1 on one listener. Each connection goes to one
 // server or the other for good, so gRPC runs on its own, faster, transport.
 type Port struct {
-	backend  backend.Backend
-	tls      *tls.Config
-	grpc     *grpc.Server
-	services map[string]grpc.ServiceInfo
-	http     *http.Server
-	health   *health.Server
-	gate     *gate.Gate
+	config Config
+	gate   *gate.Gate
+	tls    *tls.Config
 	// turns has a place for each handshake that may compute at once.
 	turns chan struct{}
 
-	hung         func(connections int)
-	lookInterval time.Duration
+	grpc   *grpc.Server
+	http   *http.Server
+	health *health.Server
+	// methods has the full names of all that gRPC serves.
+	methods map[string]bool
 	// meters has every gRPC connection's meter as a key.
 	meters sync.Map
 
@@ -79,33 +90,29 @@ type Port struct {
 	stop context.CancelFunc
 }
 
-// NewPort prepares a port, which does nothing until Serve.
-func NewPort(config Config) *Port {
-	p := &Port{backend: config.Backend, health: health.NewServer(), gate: cmp.Or(config.Gate, gate.New(gate.Config{}))}
-	p.hung, p.lookInterval = config.Hung, cmp.Or(config.lookInterval, lookInterval)
+// New prepares a port, which does nothing until Serve.
+func New(config Config) *Port {
+	p := &Port{config: config, gate: cmp.Or(config.Gate, gate.New(gate.Config{})), health: health.NewServer(), methods: map[string]bool{}}
 	p.life, p.stop = context.WithCancel(context.Background())
 	if config.TLS != nil {
+		p.turns = make(chan struct{}, max(runtime.GOMAXPROCS(0)/3, 1))
 		// A client that offers both, such as curl, wants JSON; gRPC offers only h2.
 		p.tls = config.TLS.Clone()
-		p.turns = make(chan struct{}, max(runtime.GOMAXPROCS(0)/3, 1))
 		p.tls.NextProtos = []string{"http/1.1", "h2"}
 	}
-	s := newService(config.Backend, config.Hub)
-	p.grpc = grpc.NewServer(append(p.options(), p.tap(config.Shed))...)
-	pb.RegisterKVServer(p.grpc, s)
-	pb.RegisterWatchServer(p.grpc, s)
-	pb.RegisterLeaseServer(p.grpc, s)
-	pb.RegisterClusterServer(p.grpc, s)
-	pb.RegisterMaintenanceServer(p.grpc, s)
-	s.registerQueues(p.grpc)
+	p.grpc = grpc.NewServer(p.options()...)
+	for _, api := range config.APIs {
+		api.Register(p.grpc)
+	}
 	grpc_health_v1.RegisterHealthServer(p.grpc, p.health)
 	reflection.Register(p.grpc)
-	if config.Register != nil {
-		config.Register(p.grpc)
+	for service, info := range p.grpc.GetServiceInfo() {
+		for _, method := range info.Methods {
+			p.methods["/"+service+"/"+method.Name] = true
+		}
 	}
-	p.services = p.grpc.GetServiceInfo()
 	p.http = &http.Server{
-		Handler:           newGateway(s),
+		Handler:           config.HTTP,
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -115,20 +122,21 @@ func NewPort(config Config) *Port {
 
 func (p *Port) options() []grpc.ServerOption {
 	options := []grpc.ServerOption{
-		grpc.ForceServerCodecV2(meteredCodec{codec.Codec{Share: true}}),
+		grpc.ForceServerCodecV2(meteredCodec{codec.Codec{Share: true}, p.config.APIs}),
 		// Workers keep their grown stacks; when all are busy, calls get new goroutines.
 		// A stream holds its worker for life, but each idle one costs every collection.
 		grpc.NumStreamWorkers(1024),
 		// Static windows spare each connection the pings that estimate its bandwidth.
 		grpc.StaticStreamWindowSize(256 << 10),
 		grpc.StaticConnWindowSize(4 << 20),
-		grpc.MaxRecvMsgSize(maxMessageBytes),
+		grpc.MaxRecvMsgSize(backend.MaxMessageBytes),
 		grpc.MaxConcurrentStreams(maxCallsInConnection),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 100 * time.Millisecond, PermitWithoutStream: true}),
 		grpc.StreamInterceptor(meterStream),
+		grpc.InTapHandle(p.onHeaders),
 	}
 	if p.tls != nil {
 		// Over plain TCP gRPC borrows a read buffer only while it reads. Over TLS
@@ -138,25 +146,15 @@ func (p *Port) options() []grpc.ServerOption {
 	return options
 }
 
-// tap refuses calls in an overload as soon as their headers have come, with no
-// goroutine and no decoding. Calls that show or end something go on being served.
-func (p *Port) tap(shed func(renewal bool) (full, retry bool)) grpc.ServerOption {
-	return grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
-		p.tapped(ctx, call.FullMethodName)
-		renewal := call.FullMethodName == pb.Lease_LeaseKeepAlive_FullMethodName
-		addsWork := renewal || strings.HasPrefix(call.FullMethodName, "/etcdserverpb.KV/") || call.FullMethodName == pb.Lease_LeaseGrant_FullMethodName
-		if !addsWork || shed == nil {
-			return ctx, nil
-		}
-		switch full, retry := shed(renewal); {
-		case !full || gate.From(ctx).Modest(0):
-			return ctx, nil
-		case retry:
-			return ctx, errNotExecuted
-		default:
-			return ctx, errOverloaded
-		}
-	})
+// onHeaders runs on the goroutine that reads the connection.
+func (p *Port) onHeaders(ctx context.Context, call *tap.Info) (context.Context, error) {
+	if !p.garbled(call.FullMethodName) {
+		gate.AddressOf(ctx).Transport.(*meter).unparsed--
+	}
+	if p.config.Admit == nil {
+		return ctx, nil
+	}
+	return ctx, p.config.Admit(ctx, call.FullMethodName)
 }
 
 // Serve takes over the listener, and may be called once. It returns nil after
@@ -170,7 +168,7 @@ func (p *Port) Serve(listener net.Listener) error {
 	running.Go(p.reportHealth)
 	running.Go(func() { p.endHungConnections(p.lookAtMeters) })
 	running.Go(func() { p.endHungConnections(lookAtSockets(listener.Addr())) })
-	running.Go(func() { p.gate.Run(p.life, p.backend) })
+	running.Go(func() { p.gate.Run(p.life, p.config.Backend) })
 	context.AfterFunc(p.life, func() { listener.Close() })
 
 	defer func() {
@@ -202,7 +200,7 @@ func (p *Port) Close() { p.stop() }
 func (p *Port) reportHealth() {
 	for p.life.Err() == nil {
 		state := grpc_health_v1.HealthCheckResponse_SERVING
-		if p.backend.Ready() != nil {
+		if p.config.Backend.Ready() != nil {
 			state = grpc_health_v1.HealthCheckResponse_NOT_SERVING
 		}
 		p.health.SetServingStatus("", state)

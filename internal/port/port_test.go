@@ -1,4 +1,4 @@
-package etcdapi
+package port
 
 import (
 	"context"
@@ -12,8 +12,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -21,8 +19,8 @@ import (
 	"google.golang.org/grpc/peer"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/backend"
 	"github.com/keelhaul/keelhaul/internal/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/etcdapi"
 	"github.com/keelhaul/keelhaul/internal/gate"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/watch"
@@ -45,32 +43,27 @@ func newBackend(t testing.TB) *backendtest.Backend {
 	return b
 }
 
+func withEtcd(t testing.TB, config Config) Config {
+	hub := watch.NewHub(config.Backend)
+	t.Cleanup(hub.Close)
+	etcd := etcdapi.New(config.Backend, hub, nil)
+	config.APIs, config.Admit, config.HTTP = append(config.APIs, etcd), etcd.Admit, etcd.Gateway()
+	return config
+}
+
 // serve returns the address of a new port.
 func serve(t testing.TB, config Config) string {
-	config.Hub = watch.NewHub(config.Backend)
+	config = withEtcd(t, config)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	port, served := NewPort(config), make(chan error)
+	port, served := New(config), make(chan error)
 	go func() { served <- port.Serve(listener) }()
 	t.Cleanup(func() {
 		port.Close()
 		if err := <-served; err != nil {
 			t.Error(err)
 		}
-		config.Hub.Close()
 	})
 	return listener.Addr().String()
-}
-
-func stockClient(t *testing.T, backends ...backend.Backend) (context.Context, *clientv3.Client) {
-	config := clientv3.Config{Logger: zap.NewNop()}
-	for _, b := range backends {
-		config.Endpoints = append(config.Endpoints, serve(t, Config{Backend: b}))
-	}
-	client := must(clientv3.New(config))
-	t.Cleanup(func() { client.Close() })
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	t.Cleanup(cancel)
-	return ctx, client
 }
 
 func dial(t testing.TB, address string, security credentials.TransportCredentials) *grpc.ClientConn {
@@ -81,6 +74,9 @@ func dial(t testing.TB, address string, security credentials.TransportCredential
 
 // whoCalls answers with the kind of security that its caller has.
 type whoCalls struct{ v1.UnimplementedKeelhaulServer }
+
+func (w whoCalls) Register(server grpc.ServiceRegistrar) { v1.RegisterKeelhaulServer(server, w) }
+func (whoCalls) Screen(any) func([]byte) error           { return nil }
 
 func (whoCalls) Do(ctx context.Context, call *v1.Call) (*v1.Replies, error) {
 	reply := &v1.Reply{Sealed: call.Sealed}
@@ -107,8 +103,7 @@ func TestOnePortServesEtcdOurOwnServiceAndHTTP(t *testing.T) {
 		{"https", "tls", web.TLS, credentials.NewTLS(trust)},
 	} {
 		t.Run(c.scheme, func(t *testing.T) {
-			register := func(server grpc.ServiceRegistrar) { v1.RegisterKeelhaulServer(server, whoCalls{}) }
-			address := serve(t, Config{Backend: newBackend(t), TLS: c.server, Register: register})
+			address := serve(t, Config{Backend: newBackend(t), TLS: c.server, APIs: []API{whoCalls{}}})
 			silent := must(net.Dial("tcp", address))
 			defer silent.Close()
 

@@ -11,6 +11,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/etcdapi/queuepb"
+	"github.com/keelhaul/keelhaul/internal/gate"
 	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
@@ -28,18 +29,18 @@ var (
 	errNoLeaderKey = status.Error(codes.Unknown, `"leader" field must be provided`)
 )
 
-func (s *service) lock(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.LockResponse, error) {
+func (s *Service) lock(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.LockResponse, error) {
 	won, err := s.campaign(ctx, r)
 	return &queuepb.LockResponse{Header: won.GetHeader(), Key: won.GetLeader().GetKey()}, err
 }
 
-func (s *service) unlock(ctx context.Context, r *queuepb.UnlockRequest) (*queuepb.Done, error) {
+func (s *Service) unlock(ctx context.Context, r *queuepb.UnlockRequest) (*queuepb.Done, error) {
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_DeleteRange{DeleteRange: &v1.DeleteRangeRequest{Key: r.Key}}})
 	return &queuepb.Done{Header: s.queueHeader(response)}, err
 }
 
-func (s *service) campaign(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.CampaignResponse, error) {
-	mayLast(ctx)
+func (s *Service) campaign(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.CampaignResponse, error) {
+	gate.MayLast(ctx)
 	place, err := s.join(ctx, r)
 	if err != nil {
 		return nil, err
@@ -69,7 +70,7 @@ func (s *service) campaign(ctx context.Context, r *queuepb.JoinRequest) (*queuep
 }
 
 // join keeps the place that the lease already has, if any.
-func (s *service) join(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.LeaderKey, error) {
+func (s *Service) join(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.LeaderKey, error) {
 	place := &queuepb.LeaderKey{Name: r.Name, Lease: r.Lease}
 	if place.Lease == 0 {
 		granted, err := s.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultTTL})
@@ -93,13 +94,13 @@ func (s *service) join(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.Le
 }
 
 // awaitDeletion also returns when the watch is compacted; the caller looks again.
-func (s *service) awaitDeletion(ctx context.Context, key []byte, after int64) error {
+func (s *Service) awaitDeletion(ctx context.Context, key []byte, after int64) error {
 	spec := watch.Spec{Key: key, StartRevision: after + 1, NoPut: true}
 	return s.follow(ctx, spec, func(r *watch.Response) (bool, error) { return r.Kind == watch.Created, nil })
 }
 
 // follow shows a watch's responses for as long as visit asks for more.
-func (s *service) follow(ctx context.Context, spec watch.Spec, visit func(*watch.Response) (more bool, err error)) error {
+func (s *Service) follow(ctx context.Context, spec watch.Spec, visit func(*watch.Response) (more bool, err error)) error {
 	stream := s.hub.Open(ctx)
 	defer stream.Close()
 	if err := stream.Create(spec); err != nil {
@@ -121,7 +122,7 @@ func (s *service) follow(ctx context.Context, spec watch.Spec, visit func(*watch
 	}
 }
 
-func (s *service) proclaim(ctx context.Context, r *queuepb.ProclaimRequest) (*queuepb.Done, error) {
+func (s *Service) proclaim(ctx context.Context, r *queuepb.ProclaimRequest) (*queuepb.Done, error) {
 	if r.Leader == nil {
 		return nil, errNoLeaderKey
 	}
@@ -133,7 +134,7 @@ func (s *service) proclaim(ctx context.Context, r *queuepb.ProclaimRequest) (*qu
 	return &queuepb.Done{Header: s.queueHeader(response)}, err
 }
 
-func (s *service) resign(ctx context.Context, r *queuepb.ProclaimRequest) (*queuepb.Done, error) {
+func (s *Service) resign(ctx context.Context, r *queuepb.ProclaimRequest) (*queuepb.Done, error) {
 	if r.Leader == nil {
 		return nil, errNoLeaderKey
 	}
@@ -141,7 +142,7 @@ func (s *service) resign(ctx context.Context, r *queuepb.ProclaimRequest) (*queu
 	return &queuepb.Done{Header: s.queueHeader(response)}, err
 }
 
-func (s *service) leader(ctx context.Context, r *queuepb.LeaderRequest) (*queuepb.LeaderResponse, error) {
+func (s *Service) leader(ctx context.Context, r *queuepb.LeaderRequest) (*queuepb.LeaderResponse, error) {
 	leader, err := s.leaderAt(ctx, r.Name, 0)
 	if err == nil && leader.Kv == nil {
 		err = errNoLeader
@@ -149,7 +150,7 @@ func (s *service) leader(ctx context.Context, r *queuepb.LeaderRequest) (*queuep
 	return leader, err
 }
 
-func (s *service) leaderAt(ctx context.Context, name []byte, revision int64) (*queuepb.LeaderResponse, error) {
+func (s *Service) leaderAt(ctx context.Context, name []byte, revision int64) (*queuepb.LeaderResponse, error) {
 	front := queueFront(name)
 	front.Revision = revision
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Range{Range: front}})
@@ -161,7 +162,7 @@ func (s *service) leaderAt(ctx context.Context, name []byte, revision int64) (*q
 }
 
 // observe sends the leader, and then every new leader and every proclamation.
-func (s *service) observe(stream duplex[queuepb.LeaderRequest, queuepb.LeaderResponse]) error {
+func (s *Service) observe(stream duplex[queuepb.LeaderRequest, queuepb.LeaderResponse]) error {
 	ctx := stream.Context()
 	request, err := stream.Recv()
 	if err != nil {
@@ -203,7 +204,7 @@ func queueFront(name []byte) *v1.RangeRequest {
 	}
 }
 
-func (s *service) when(ctx context.Context, condition *v1.Compare, then *v1.Op) (*v1.Response, error) {
+func (s *Service) when(ctx context.Context, condition *v1.Compare, then *v1.Op) (*v1.Response, error) {
 	return s.do(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: &v1.TxnRequest{Compare: []*v1.Compare{condition}, Success: []*v1.Op{then}}}})
 }
 
@@ -215,7 +216,7 @@ func deletion(key []byte) *v1.Op {
 	return &v1.Op{Op: &v1.Op_DeleteRange{DeleteRange: &v1.DeleteRangeRequest{Key: key}}}
 }
 
-func (s *service) queueHeader(response *v1.Response) *queuepb.Header {
+func (s *Service) queueHeader(response *v1.Response) *queuepb.Header {
 	h := response.GetHeader()
 	return &queuepb.Header{ClusterId: s.clusterID, MemberId: s.memberID, Revision: int64(h.GetIndex()), RaftTerm: h.GetEpoch()}
 }

@@ -1,4 +1,4 @@
-package etcdapi
+package port
 
 import (
 	"context"
@@ -10,11 +10,12 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"github.com/keelhaul/keelhaul/internal/backend"
 	"github.com/keelhaul/keelhaul/internal/etcdapi/queuepb"
-	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
 // quickLook leaves a busy machine two seconds for an honest call.
@@ -36,15 +37,13 @@ type patient struct {
 func admit(t *testing.T) *patient {
 	t.Parallel()
 	p := &patient{T: t, Backend: newBackend(t), Listener: must(net.Listen("tcp", "127.0.0.1:0")), released: make(chan struct{})}
-	hub := watch.NewHub(p.Backend)
-	p.port = NewPort(Config{Backend: p, Hub: hub, lookInterval: quickLook, Hung: func(n int) { p.ended.Add(int32(n)) }})
+	p.port = New(withEtcd(t, Config{Backend: p, lookInterval: quickLook, Hung: func(n int) { p.ended.Add(int32(n)) }}))
 	served := make(chan error)
 	go func() { served <- p.port.Serve(p) }()
 	t.Cleanup(func() {
 		close(p.released)
 		p.port.Close()
 		<-served
-		hub.Close()
 	})
 	// Its windows do not grow.
 	p.conn = must(grpc.NewClient(p.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(1<<16)))
@@ -158,6 +157,9 @@ func TestConnectionWhoseCallsAreThrownOutIsEnded(t *testing.T) {
 		"unknown method": func(p *patient) {
 			_ = p.conn.Invoke(p.Context(), "/etcdserverpb.KV/Pud", new(pb.PutRequest), new(pb.PutResponse))
 		},
+		"no method's name": func(p *patient) {
+			_ = p.conn.Invoke(p.Context(), "/etcdse~!#rpb.KV/Put", new(pb.PutRequest), new(pb.PutResponse))
+		},
 		"reset": func(p *patient) {
 			if m := p.meter(); m != nil {
 				_, _ = m.Write([]byte("\x00\x00\x04\x03\x00\x00\x00\x00\x01\x00\x00\x00\x01"))
@@ -172,6 +174,21 @@ func TestConnectionWhoseCallsAreThrownOutIsEnded(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestClientMayKeepTryingWhatTheServerLacks(t *testing.T) {
+	p := admit(t)
+	for range 2 * hungLooks {
+		for _, method := range []string{pb.Auth_AuthStatus_FullMethodName, "/etcdserverpb.KV/Novel", "/grpc.channelz.v1.Channelz/GetServers"} {
+			if err := p.conn.Invoke(p.Context(), method, new(pb.PutRequest), new(pb.PutResponse)); status.Code(err) != codes.Unimplemented {
+				t.Fatal(method, err)
+			}
+		}
+		time.Sleep(quickLook / 2)
+	}
+	if p.ended.Load() > 0 {
+		t.Error("its connection was ended")
 	}
 }
 
@@ -200,12 +217,13 @@ func TestSlowAndIdleClientsAreLeftAlone(t *testing.T) {
 	unsent, unreadReply := call(pb.KV_Range_FullMethodName), call(pb.KV_Range_FullMethodName)
 	_, _ = unreadReply.SendMsg(&pb.RangeRequest{Key: keyOfPatient}), unreadReply.CloseSend()
 
-	s := newService(p.Backend, watch.NewHub(p.Backend))
-	defer s.hub.Close()
-	must(s.lock(t.Context(), &queuepb.JoinRequest{Name: []byte("lock")}))
-	go func() {
-		_ = p.conn.Invoke(t.Context(), "/v3lockpb.Lock/Lock", &queuepb.JoinRequest{Name: []byte("lock")}, new(queuepb.LockResponse))
-	}()
+	lock := func() error {
+		return p.conn.Invoke(t.Context(), "/v3lockpb.Lock/Lock", &queuepb.JoinRequest{Name: []byte("lock")}, new(queuepb.LockResponse))
+	}
+	if err := lock(); err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = lock() }()
 
 	time.Sleep(2 * hungLooks * quickLook)
 	_, _ = unsent.SendMsg(&pb.RangeRequest{Key: []byte("b")}), unsent.CloseSend()

@@ -1,10 +1,7 @@
-package etcdapi
+package port
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"io"
 	"net"
 	"reflect"
 	"sync"
@@ -21,17 +18,19 @@ import (
 // A meter charges a connection's caller for what gRPC holds on its behalf. gRPC
 // bounds each stream but not their sum, and tells nobody of a message that is half
 // received, or of a reply that is queued for a client who does not read. So the
-// meter follows the headers of HTTP/2's frames, both ways.
+// meter follows the headers of HTTP/2's frames, both ways. What it learns from them
+// also shows whether the connection hangs; see hangs.go.
 type meter struct {
 	net.Conn
 	caller *gate.Caller
 	raw    syscall.RawConn
 	// forget takes it off the port's list.
 	forget func()
-	// locked counts the looks that found the mutex taken, and belongs to the witness.
+	// locked counts the looks that found the mutex taken, and belongs to lookAtMeters.
 	locked uint8
-	// untapped counts the calls that have come and not reached the tap. It belongs to gRPC's one reader.
-	untapped int
+	// unparsed counts the calls that have come, less those whose headers gRPC has made
+	// sense of. It belongs to gRPC's one reader.
+	unparsed int
 	// ping belongs to gRPC's one writer.
 	ping heldPing
 
@@ -48,7 +47,7 @@ type meter struct {
 
 type charge struct{ standing, passing int }
 
-// A tab is what one stream is charged.
+// A tab is what one stream is charged, and how far its call has got.
 type tab struct {
 	charge
 	// unread is the bytes that have come and not been dealt with, and unreadCost
@@ -78,8 +77,8 @@ const (
 )
 
 // newMeter is for a socket, or for TLS on top of it.
-func (p *Port) newMeter(conn net.Conn, s *socket, raw syscall.RawConn) *meter {
-	m := &meter{Conn: conn, caller: s.address.Caller, raw: raw, in: newFrames(len(http2.ClientPreface)), out: newFrames(0), tabs: map[uint32]tab{}}
+func (p *Port) newMeter(conn net.Conn, s *socket) *meter {
+	m := &meter{Conn: conn, caller: s.address.Caller, raw: s.raw, in: newFrames(len(http2.ClientPreface)), out: newFrames(0), tabs: map[uint32]tab{}}
 	m.forget, s.address.Transport = func() { p.meters.Delete(m) }, m
 	p.meters.Store(m, nil)
 	return m
@@ -107,16 +106,16 @@ func (m *meter) received(data []byte) error {
 	var more charge
 	m.mutex.Lock()
 	// gRPC has dealt with all that came before, but perhaps for half a call.
-	if m.untapped > 1 || m.untapped < 0 {
-		m.untapped, m.symptoms.fault = 1, true
+	if m.unparsed > 1 || m.unparsed < 0 {
+		m.unparsed, m.symptoms.fault = 1, true
 	}
 	for f, found := m.in.next(&data, &m.out); found; f, found = m.in.next(&data, &m.out) {
 		t, open := m.tabs[f.stream]
 		before := t.charge
 		switch {
 		case f.kind == http2.FrameHeaders && f.stream > m.latest:
-			m.latest, t.standing = f.stream, callBytes+headerCost(f.size)
-			m.untapped++
+			m.latest, t.standing = f.stream, gate.CallBytes+headerCost(f.size)
+			m.unparsed++
 		case !open:
 			continue
 		case f.kind == http2.FrameContinuation:
@@ -221,7 +220,7 @@ func (m *meter) amend(stream uint32, change func(tab) tab) {
 	m.unlock(charge{passing: after.passing - before.passing})
 }
 
-// ReleaseWithCall implements [gate.Address.Transport].
+// ReleaseWithCall implements [gate.Transport].
 func (m *meter) ReleaseWithCall(ctx context.Context, size int) {
 	m.caller.Hold(-size)
 	m.amend(streamID(ctx), func(t tab) tab {
@@ -230,63 +229,16 @@ func (m *meter) ReleaseWithCall(ctx context.Context, size int) {
 	})
 }
 
+// MayLast implements [gate.Transport].
+func (m *meter) MayLast(ctx context.Context) {
+	m.amend(streamID(ctx), func(t tab) tab {
+		t.lasting = true
+		return t
+	})
+}
+
 // streamID is by reflection, since gRPC does not export it. A test fails if it moves.
 func streamID(ctx context.Context) uint32 {
 	stream := reflect.Indirect(reflect.ValueOf(grpc.ServerTransportStreamFromContext(ctx)))
 	return uint32(stream.FieldByName("id").Uint())
-}
-
-// A bareMeter is a meter on plain TCP. gRPC lends it a buffer only while there is
-// something to read, as it does for a connection that is not wrapped.
-type bareMeter struct {
-	*meter
-	// Fields, so that a read allocates nothing.
-	try    func(descriptor uintptr) bool
-	paced  bool
-	pool   mem.BufferPool
-	size   int
-	buffer *[]byte
-	n      int
-	err    error
-}
-
-func newBareMeter(meter *meter) *bareMeter {
-	m := &bareMeter{meter: meter}
-	m.try = func(descriptor uintptr) bool {
-		if m.buffer, m.err = nil, nil; !m.paced && m.caller.Paused() {
-			return true // and it waits with no buffer
-		}
-		m.buffer = m.pool.Get(m.size)
-		for m.err = syscall.EINTR; errors.Is(m.err, syscall.EINTR); {
-			m.n, m.err = syscall.Read(int(descriptor), *m.buffer)
-		}
-		if m.err == nil && m.n == 0 {
-			m.err = io.EOF
-		}
-		if m.err != nil {
-			m.pool.Put(m.buffer)
-			m.buffer = nil
-		}
-		return !errors.Is(m.err, syscall.EAGAIN)
-	}
-	return m
-}
-
-// ReadOnReady is looked for by gRPC.
-func (m *bareMeter) ReadOnReady(size int, pool mem.BufferPool) (buffer *[]byte, n int, err error) {
-	m.size, m.pool, m.paced = size, pool, false
-	if err = m.raw.Read(m.try); err == nil && m.err == nil && m.buffer == nil {
-		m.caller.Pace()
-		m.paced = true
-		err = m.raw.Read(m.try)
-	}
-	err = cmp.Or(err, m.err)
-	if buffer, m.buffer = m.buffer, nil; err != nil {
-		return nil, 0, err
-	}
-	if err := m.received((*buffer)[:m.n]); err != nil {
-		pool.Put(buffer)
-		return nil, 0, err
-	}
-	return buffer, m.n, nil
 }

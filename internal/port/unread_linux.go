@@ -1,9 +1,10 @@
-package etcdapi
+package port
 
 import (
+	"fmt"
 	"net"
 	"os"
-	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,7 +20,7 @@ func lookAtSockets(listener net.Addr) func() int {
 	return func() (ended int) {
 		before := waited
 		waited = map[unread]int{}
-		for _, descriptor := range descriptors() {
+		for _, descriptor := range readable() {
 			if socket, found := unreadAt(descriptor, address); found {
 				if waited[socket] = before[socket] + 1; waited[socket] >= hungLooks && ended < mostHung {
 					shutDown(descriptor)
@@ -31,19 +32,26 @@ func lookAtSockets(listener net.Addr) func() int {
 	}
 }
 
-func descriptors() (all []int) {
-	directory, err := os.Open("/proc/self/fd")
-	if err != nil {
-		return nil
-	}
-	defer directory.Close()
-	names, _ := directory.Readdirnames(0)
-	for _, name := range names {
-		if descriptor, err := strconv.Atoi(name); err == nil {
-			all = append(all, descriptor)
+// readable returns the process's descriptors from which there is something to read.
+func readable() (descriptors []int) {
+	status, _ := os.ReadFile("/proc/self/status")
+	_, field, _ := strings.Cut(string(status), "FDSize:")
+	var size int
+	_, _ = fmt.Sscan(field, &size) // then there are none
+	var polled [64]unix.PollFd
+	for first := 0; first < size; first += len(polled) {
+		for i := range polled {
+			polled[i] = unix.PollFd{Fd: int32(first + i), Events: unix.POLLIN}
+		}
+		_, err := unix.Poll(polled[:], 0)
+		for _, p := range polled {
+			// After an error any may be.
+			if err != nil || p.Revents&unix.POLLIN != 0 {
+				descriptors = append(descriptors, int(p.Fd))
+			}
 		}
 	}
-	return all
+	return descriptors
 }
 
 // unreadAt leaves out a client that does not read, since it is then not listened to either.

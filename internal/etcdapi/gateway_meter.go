@@ -30,8 +30,8 @@ func serveCharged(handler http.Handler, w http.ResponseWriter, r *http.Request) 
 	address := *r.Context().Value(http.LocalAddrContextKey).(*gate.Address)
 	t := &jsonTab{ReadCloser: r.Body, caller: address.Caller}
 	address.Transport = t
-	t.caller.Occupy(2 * callBytes)
-	defer t.caller.Occupy(-2 * callBytes)
+	t.caller.Occupy(2 * gate.CallBytes)
+	defer t.caller.Occupy(-2 * gate.CallBytes)
 	defer t.amend(func() { t.body, t.reply, t.closed = 0, 0, true })
 	r = r.WithContext(address.Context(r.Context()))
 	r.Body = t
@@ -67,16 +67,19 @@ func (t *jsonTab) Read(buffer []byte) (int, error) {
 // charge for a large one stays, and covers those after it.
 func (t *jsonTab) settleBody() {
 	t.amend(func() {
-		if t.body > callBytes {
+		if t.body > gate.CallBytes {
 			t.reply = max(t.reply, t.body/2)
 		}
 		t.body, t.parts = 0, 0
 	})
 }
 
-// ReleaseWithCall implements [gate.Address.Transport]. A stream may make any number of
+// ReleaseWithCall implements [gate.Transport]. A stream may make any number of
 // requests, one after another, so only the largest reply counts.
 func (t *jsonTab) ReleaseWithCall(_ context.Context, size int) {
 	t.caller.Hold(-size)
 	t.amend(func() { t.reply = max(t.reply, size*3/2) })
 }
+
+// MayLast implements [gate.Transport]. Nobody times the gateway's calls.
+func (*jsonTab) MayLast(context.Context) {}

@@ -1,22 +1,16 @@
-package etcdapi
+package port
 
 import (
-	"context"
-	"slices"
-	"strings"
+	"cmp"
+	"regexp"
 	"syscall"
 	"time"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
-
-	"github.com/keelhaul/keelhaul/internal/gate"
 )
 
 // Rot in one connection's state can leave its calls neither answered nor refused, while
 // the replica serves all others. The state is gRPC's and the runtime's, and cannot be
-// checked. So two witnesses that share none of it look at what the client sees: the
-// kernel, for bytes that nobody reads, and the meter, for answers that do not leave.
+// checked. So two witnesses that share none of it look, once a second, at what the client
+// sees: the kernel, for bytes that nobody reads, and the meter, for answers that do not leave.
 //
 // Invariant: a connection that owes its client something makes progress.
 // Restored: after hungLooks without any it is shut down, and the client reconnects.
@@ -39,10 +33,10 @@ func (p *Port) endHungConnections(witness func() (ended int)) {
 		select {
 		case <-p.life.Done():
 			return
-		case <-time.After(p.lookInterval):
+		case <-time.After(cmp.Or(p.config.lookInterval, lookInterval)):
 		}
-		if ended := witness(); ended > 0 && p.hung != nil {
-			p.hung(ended)
+		if ended := witness(); ended > 0 && p.config.Hung != nil {
+			p.config.Hung(ended)
 		}
 	}
 }
@@ -73,7 +67,8 @@ type symptoms struct {
 	faults uint8
 }
 
-// A look that finds a fault adds faultWeight, and each takes one off: the third soon after the first is too many.
+// A look that finds a fault adds faultWeight, and every look takes one off. So three
+// faults within twenty looks are too many.
 const faultWeight, mostFaults = 20, 40
 
 // silence is what a meter knows of calls that their client gave up on. An answer clears it.
@@ -140,29 +135,36 @@ func (s *silence) look() (longest uint8) {
 	return longest
 }
 
-// tapped notes that gRPC has understood a call's headers.
-func (p *Port) tapped(ctx context.Context, method string) {
-	service, name, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
-	known := slices.ContainsFunc(p.services[service].Methods, func(m grpc.MethodInfo) bool { return m.Name == name })
-	if known || service == pb.Auth_ServiceDesc.ServiceName {
-		gate.AddressOf(ctx).Transport.(*meter).untapped--
+// garbled reports whether a method's name looks like one that has rotted in gRPC's table
+// of headers: it is no name at all, or one byte from a known one. Any other unknown name
+// is just a client trying what this server lacks.
+func (p *Port) garbled(method string) bool {
+	if p.methods[method] {
+		return false
 	}
+	for known := range p.methods {
+		if len(known) == len(method) && differences(known, method) == 1 {
+			return true
+		}
+	}
+	return !methodName.MatchString(method)
+}
+
+var methodName = regexp.MustCompile(`^/[\w.]+/\w+$`)
+
+func differences(a, b string) (count int) {
+	for i := range len(a) {
+		if a[i] != b[i] {
+			count++
+		}
+	}
+	return count
 }
 
 // heldUp reports whether the client has yet to take what was written.
 func (m *meter) heldUp() (held bool) {
 	_ = m.raw.Control(func(descriptor uintptr) { held = backedUp(int(descriptor)) })
 	return held || m.out.window <= 0
-}
-
-// mayLast excuses a call from being answered soon.
-func mayLast(ctx context.Context) {
-	if m, ok := gate.AddressOf(ctx).Transport.(*meter); ok {
-		m.amend(streamID(ctx), func(t tab) tab {
-			t.lasting = true
-			return t
-		})
-	}
 }
 
 func shutDown(descriptor int) { _ = syscall.Shutdown(descriptor, syscall.SHUT_RDWR) } // it may have ended already

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package etcdapi
+package port
 
 import "net"
 
