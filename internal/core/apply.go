@@ -44,17 +44,14 @@ func (r *Replica) onProgress(p *Progress) {
 		}
 		return
 	}
-	if m.loaded() {
-		if !p.Loaded {
-			r.note(NoteStateDamaged, "at position %d", m.Stamp.Position)
-			r.forgetStamps()
-		}
-		// A state never goes back, or changes in place, within one life.
-		if p.Loaded && (p.Stamp.Position <= m.Stamp.Position && p.Stamp != m.Stamp ||
-			p.Stamp.Position == m.Stamp.Position+1 && p.Before != m.Stamp.Root) {
-			r.note(NoteStateDamaged, "it changed by itself at position %d", m.Stamp.Position)
-			m.wrong = true
-		}
+	switch {
+	case !m.loaded():
+	case !p.Loaded:
+		r.note(NoteStateDamaged, "at position %d", m.Stamp.Position)
+		r.forgetStamps()
+	case !p.follows(m.Stamp):
+		r.note(NoteStateDamaged, "it changed by itself at position %d", m.Stamp.Position)
+		m.wrong = true
 	}
 	if p.Stamp != m.Stamp {
 		m.idle = 0
@@ -73,27 +70,38 @@ func (r *Replica) onProgress(p *Progress) {
 	}
 }
 
-// feed hands the state machine what is committed.
+// follows reports whether a report can come after a stamp of the same life. A state
+// never goes back, or changes in place.
+func (p *Progress) follows(last Stamp) bool {
+	if p.Stamp.Position == last.Position+1 && p.Before != last.Root {
+		return false
+	}
+	return p.Stamp.Position > last.Position || p.Stamp == last
+}
+
+// feed gives the state machine what it needs next: a state, or what is committed.
 func (r *Replica) feed() {
-	m, g := &r.machine, &r.log
-	committed := r.committed()
+	m := &r.machine
 	switch {
-	case m.Life != m.life || len(g.chain) == 0:
-		return
+	case m.Life != m.life || len(r.log.chain) == 0:
 	case !m.Loaded || m.wrong:
 		// A state that the group has left behind would only be in the way of the next.
-		if len(g.wants) == 0 || !r.leaderHeard() || r.settled() {
+		if len(r.log.wants) == 0 || !r.leaderHeard() || r.settled() {
 			r.load()
 		}
-		return
 	case !r.onChain():
 		// Until the group has moved on, this state may be the best that is left.
-		if committed.Ballot == r.promised() && r.whole() {
+		if r.committed().Ballot == r.promised() && r.whole() {
 			r.load()
 		}
-		return
+	default:
+		r.apply()
 	}
+}
 
+// apply hands over the committed records, a window at a time.
+func (r *Replica) apply() {
+	m, g, committed := &r.machine, &r.log, r.committed()
 	applied, window := m.Stamp.Position, uint64(r.config.Window)
 	if m.fed-applied > window {
 		m.fed = applied
@@ -104,13 +112,13 @@ func (r *Replica) feed() {
 		case l == nil:
 			return
 		case l.Reset.Salvaged && l.Base == g.anchor && m.Origin != l.Base && m.Stamp.Root != l.Base.Root:
-			m.wrong = true
+			m.wrong = true // the new epoch goes on from a state that this one does not lead to
 			return
 		case !l.cached():
 			r.reread(m.fed + 1)
 			return
 		}
-		r.emit(Apply{l.Record, l.Position < g.tip().Base.Position, committed.Position-l.Position > 4*window})
+		r.emit(Apply{Record: l.Record, Outdated: l.Position < g.tip().Base.Position, Replayed: committed.Position-l.Position > 4*window})
 		if l.stored {
 			l.Bodies = nil
 		}
@@ -152,13 +160,6 @@ func (r *Replica) askToLoad() {
 func (r *Replica) anchored() bool {
 	mark := &r.disk.mark
 	return len(r.log.chain) == 0 && r.log.anchor == Checkpoint{} || r.log.anchor == mark.Anchor && r.config.Notary.owns(mark)
-}
-
-// astray reports whether this replica needs a new checkpoint, because neither
-// replaying nor fetching gives it the group's state.
-func (r *Replica) astray() bool {
-	base := r.log.tip().Base
-	return r.machine.reloads > 1 || !r.holds(base) && r.stuck(base)
 }
 
 func (r *Replica) tickMachine() {

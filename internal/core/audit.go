@@ -32,16 +32,16 @@ func (r *Replica) audit() {
 		w.Counts != d.mark.Voter || w.Promise != r.promised() || w.Head != d.mark.Head.Point()) {
 		d.urgent = true
 	}
-	g.unwritten = slices.DeleteFunc(g.unwritten, func(l *link) bool { return !l.cached() || g.find(l.Position, l.Hash) != l })
+	g.unwritten = slices.DeleteFunc(g.unwritten, func(l *item) bool { return !l.cached() || g.find(l.Position, l.Hash) != l })
 
 	total := uint64(len(g.chain) + len(g.strays))
-	sound := r.anchored() && (len(g.chain) > 0 && r.soundLink(len(g.chain)-1) || len(g.chain) == 0 && g.anchor == Checkpoint{})
+	sound := r.anchored() && (len(g.chain) > 0 && r.soundItem(len(g.chain)-1) || len(g.chain) == 0 && g.anchor == Checkpoint{})
 	var stored []sum.Hash
 	for range min(total, total/auditTicks+1) {
 		r.auditing = (r.auditing + 1) % total
 		i := int(r.auditing)
-		sound = sound && r.soundLink(i)
-		if l := g.link(i); l.stored {
+		sound = sound && r.soundItem(i)
+		if l := g.item(i); l.stored {
 			stored = append(stored, l.Hash)
 			r.evict(l)
 		} else if l.cached() && !slices.Contains(g.unwritten, l) {
@@ -55,22 +55,22 @@ func (r *Replica) audit() {
 	}
 }
 
-// link counts through the chain, then the strays.
-func (g *log) link(i int) *link {
+// item counts through the chain, then the strays.
+func (g *log) item(i int) *item {
 	if i < len(g.chain) {
 		return g.chain[i]
 	}
 	return g.strays[i-len(g.chain)]
 }
 
-func (r *Replica) soundLink(i int) bool {
+func (r *Replica) soundItem(i int) bool {
 	g := &r.log
-	l := g.link(i)
+	l := g.item(i)
 	if !r.validEntry(&l.Entry) || len(l.Bodies) > 0 && !l.Intact() {
 		return false
 	}
 	if i < len(g.chain) {
 		return g.at(l.Position) == l && g.has(l.Position-1, l.Prev) && l.complete()
 	}
-	return g.at(l.Position) != l && (i == len(g.chain) || compareLink(g.link(i-1), l.Point()) < 0)
+	return g.at(l.Position) != l && (i == len(g.chain) || compareItem(g.item(i-1), l.Point()) < 0)
 }

@@ -95,8 +95,8 @@ func (b *batches) find(name BatchName) *parcel {
 	return nil
 }
 
-// gather completes a link from the inbox, if all its batches are there.
-func (r *Replica) gather(l *link) {
+// gather completes an item from the inbox, if all its batches are there.
+func (r *Replica) gather(l *item) {
 	bodies := make([]Batch, 0, len(l.Batches))
 	for _, name := range l.Batches {
 		p := r.batches.find(name)

@@ -45,12 +45,12 @@ func (r *Replica) acknowledged(test func(*Word) bool) []uint64 {
 
 // count commits the last entry of this ballot that a majority of voters has.
 func (r *Replica) count() {
-	tip, mark, self := r.log.tip(), &r.disk.mark, r.self()
-	known, settled := r.committed(), mark.Voter == (tip.Roster[self] == mark.Incarnation)
-	if known == tip.Point() && settled {
+	// A replica whose seat is in question counts again what it knows to be committed.
+	tip, known, agrees := r.log.tip(), r.committed(), r.seatAgrees()
+	if known == tip.Point() && agrees {
 		return
 	}
-	heads := r.acknowledged(func(w *Word) bool { return w.Head.Position > known.Position || !settled })
+	heads := r.acknowledged(func(w *Word) bool { return w.Head.Position > known.Position || !agrees })
 	if heads == nil {
 		return
 	}
@@ -59,26 +59,10 @@ func (r *Replica) count() {
 		return
 	}
 	r.commitThrough(l)
-
-	listed, stillListed := l.Roster[self] == mark.Incarnation, tip.Roster[self] == mark.Incarnation
-	if listed == mark.Voter || listed != stillListed || !r.whole() || !r.validEntry(&l.Entry) || !r.validEntry(tip) {
-		return
-	}
-	if listed {
-		r.note(NoteAdmitted, "at %v", l.Point())
-		r.amend(func(m *Mark) { m.Voter, m.Head = true, *tip })
-		r.disk.urgent = true
-		return
-	}
-	// Somebody else held the seat meanwhile, and made promises that this replica
-	// knows nothing of.
-	r.note(NoteEvicted, "at %v", l.Point())
-	promise := mark.Promise
-	r.reincarnate(mark.Anchor)
-	r.promise(&promise)
+	r.obeyRoster(&l.Entry)
 }
 
-func (r *Replica) commitThrough(l *link) {
+func (r *Replica) commitThrough(l *item) {
 	if l.Position > r.committed().Position {
 		r.commit = l.Point()
 		r.office.idle = 0

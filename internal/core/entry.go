@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
@@ -32,6 +33,18 @@ func (s Seats) without(seat Seat) Seats { return s &^ (1 << seat) }
 func (s Seats) Count() int { return bits.OnesCount16(uint16(s)) }
 
 func (s Seats) includes(other Seats) bool { return other&^s == 0 }
+
+// Names returns the seats' names, in order.
+func (s Seats) Names() (names []string) {
+	for seat := range Seat(MaxSeats) {
+		if s.Has(seat) {
+			names = append(names, seat.String())
+		}
+	}
+	return names
+}
+
+func (s Seats) String() string { return "{" + strings.Join(s.Names(), " ") + "}" }
 
 // Nonce is a random number, only ever compared for equality. It has no maximum
 // that corruption could drive it to.

@@ -41,7 +41,7 @@ func (q *question) onAnswer(reply *Fetched) {
 }
 
 // missing returns what is to be fetched for a gap.
-func (g *log) missing(l *link) Fetch {
+func (g *log) missing(l *item) Fetch {
 	if !l.complete() {
 		fetch := Fetch{Position: l.Position, Hash: l.Hash, Count: 1}
 		for l.Position%fetchCount != 0 {
@@ -76,7 +76,7 @@ func (r *Replica) fetch() {
 		r.askForLate(overdue)
 	}
 	peers, room, delay := r.present().without(r.self()), fetches, r.delay()
-	ask := func(seats Seats, l *link, wait ticks) {
+	ask := func(seats Seats, l *item, wait ticks) {
 		fetch := g.missing(l)
 		r.question.Fetch, l.wait = fetch, wait
 		r.send(seats, &fetch)
@@ -114,7 +114,7 @@ func (r *Replica) fetch() {
 }
 
 // holders returns the seats whose words say that they have stored an entry.
-func (r *Replica) holders(l *link) Seats {
+func (r *Replica) holders(l *item) Seats {
 	return r.where(func(_ Seat, p *peer) bool { return !l.Point().above(p.word.Head) })
 }
 
@@ -125,16 +125,8 @@ func (r *Replica) refilling() bool {
 
 // awaited reports whether a new entry's batches are probably still on their way, to
 // a replica that has a checkpoint to fetch first and so is in no hurry.
-func (r *Replica) awaited(l *link) bool {
+func (r *Replica) awaited(l *item) bool {
 	return !l.complete() && l.age < retry && l.Certificate.Ballot == r.promised() && r.refilling()
-}
-
-func (r *Replica) anyOf(seats Seats) Seat {
-	seat := Seat(r.config.Random() % MaxSeats)
-	for !seats.Has(seat) {
-		seat = (seat + 1) % MaxSeats
-	}
-	return seat
 }
 
 func (r *Replica) onFetch(from Seat, fetch *Fetch, omit Seats) {
@@ -176,7 +168,7 @@ func (r *Replica) onFetched(from Seat, reply *Fetched) {
 		if !record.Intact() || from == r.self() && g.find(record.Position, record.Hash) == nil {
 			continue
 		}
-		if l := r.admitEntry(&record.Entry); l != nil && !l.cached() {
+		if l := r.takeEntry(&record.Entry); l != nil && !l.cached() {
 			r.fill(l, record.Bodies)
 		} else if l != nil && l.refused == 0 {
 			l.wait = 0
@@ -196,37 +188,13 @@ func (r *Replica) hurry(reply *Fetched) {
 	if !g.changed && !g.arrived {
 		return
 	}
-	g.gaps = slices.DeleteFunc(g.gaps, func(l *link) bool {
+	g.gaps = slices.DeleteFunc(g.gaps, func(l *item) bool {
 		return l.complete() && (l.Hash == reply.Hash || g.find(l.Position-1, l.Prev) != nil)
 	})
-	if !slices.ContainsFunc(g.gaps, func(l *link) bool { return l.complete() && l.refused == 0 }) {
+	if !slices.ContainsFunc(g.gaps, func(l *item) bool { return l.complete() && l.refused == 0 }) {
 		g.gaps, g.wants = nil, nil
 	}
 }
-
-// asked returns the seats that have refused all that this replica is missing.
-func (r *Replica) asked() Seats {
-	g, asked := &r.log, r.all()
-	if g.changed || !r.disk.reported {
-		return 0
-	}
-	for _, l := range g.gaps {
-		asked &= l.refused.With(r.self())
-	}
-	for _, c := range g.wants {
-		switch {
-		case r.holds(c):
-		case r.stuck(c):
-			asked &= r.shelf.remains(c).Refused.With(r.self())
-		default:
-			return 0
-		}
-	}
-	return asked
-}
-
-// settled reports whether catching up has got as far as those present allow.
-func (r *Replica) settled() bool { return r.asked().includes(r.present()) }
 
 func (r *Replica) tickCatchUp() {
 	r.question.rest.down(oneSecond)

@@ -1,7 +1,7 @@
 package core
 
 import (
-	"slices"
+	"cmp"
 
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
@@ -48,7 +48,7 @@ const (
 
 // overdue returns the strays that continue the log under a leader, a window of them
 // at most, if the first lacks batches and there is still hope of getting just those.
-func (r *Replica) overdue() (run []*link) {
+func (r *Replica) overdue() (run []*item) {
 	g, w, tip := &r.log, &r.late, r.log.tip()
 	if w.position != tip.Position {
 		w.position, w.waited, w.tried = tip.Position, 0, 0
@@ -68,8 +68,8 @@ func (r *Replica) overdue() (run []*link) {
 	return run
 }
 
-// makers returns the seats whose batches a link waits for.
-func (r *Replica) makers(l *link) (seats Seats) {
+// makers returns the seats whose batches an item waits for.
+func (r *Replica) makers(l *item) (seats Seats) {
 	for _, name := range l.Batches {
 		if !l.complete() && r.batches.find(name) == nil {
 			seats = seats.With(name.Seat)
@@ -78,54 +78,87 @@ func (r *Replica) makers(l *link) (seats Seats) {
 	return seats
 }
 
-// askForLate asks one peer to stand in for the makers that hold up a run.
-func (r *Replica) askForLate(run []*link) {
-	w, next := &r.late, run[0]
+// askForLate asks one peer to stand in for the makers that hold up a run, unless
+// they are probably still sending.
+func (r *Replica) askForLate(run []*item) {
+	w := &r.late
 	if w.rest > 0 {
 		return
 	}
-	holders := r.holders(next)
-	makers, silent := r.makers(next), r.silent()
-	// So far behind, the inbox has begun to drop what did arrive.
-	far := r.best().Position-next.Position >= 2*uint64(r.config.Window)
-	// A maker that still speaks is probably still sending, and a large batch takes its time.
-	doubtful := r.where(func(_ Seat, p *peer) bool { return p.silence > 1 })
-	gone := makers&silent != 0 || makers&doubtful != 0 && w.waited >= grant || r.stranded(next, makers, holders)
-	sending := ticks(min(next.Weight-r.log.tip().Weight, partBytes) / tickBytes)
-	if !far && !gone && w.waited < grant+sending {
+	h := r.holdupOf(run[0])
+	if !h.far && !h.gone && w.waited < grant+h.sending {
 		return
 	}
-	var top *link
+	top, makers := r.heldUp(run, h)
+	if choice := r.standIns(h); choice != 0 && top != nil {
+		seat := r.anyOf(choice)
+		w.tried = w.tried.With(seat)
+		r.askPart(seat, top.Point(), top.Position-run[0].Position+1, makers)
+	}
+}
+
+// holdup is what keeps the entry after the tip from being complete.
+type holdup struct {
+	// makers' batches are missing, and holders say that they have them all.
+	makers, holders Seats
+	// far is set so far behind that the inbox has begun to drop what did arrive.
+	far bool
+	// gone is set if a maker seems to have stopped.
+	gone bool
+	// sending is how long batches of this size take over a thin link.
+	sending ticks
+}
+
+func (r *Replica) holdupOf(next *item) holdup {
+	makers, holders, behind := r.makers(next), r.holders(next), r.best().Position-next.Position
+	doubtful := r.where(func(_ Seat, p *peer) bool { return p.silence > 1 })
+	// If a maker died while sending, the group waits too. Later entries show that sooner than ticks do.
+	const later = 4
+	stranded := behind >= later && holders.Count() < r.majority() &&
+		makers&r.where(func(_ Seat, p *peer) bool { return p.heard <= next.Position }) != 0
+	return holdup{
+		makers: makers, holders: holders,
+		far:     behind >= 2*uint64(r.config.Window),
+		gone:    makers&r.silent() != 0 || makers&doubtful != 0 && r.late.waited >= grant || stranded,
+		sending: ticks(min(next.Weight-r.log.tip().Weight, partBytes) / tickBytes),
+	}
+}
+
+// heldUp returns the last of a run that the same question can help, and whose batches to ask for.
+func (r *Replica) heldUp(run []*item, h holdup) (top *item, makers Seats) {
+	makers, silent := h.makers, r.silent()
 	for _, l := range run {
 		// An answer is cut short from the bottom, and it is the bottom that is needed.
-		if l.Weight-next.Weight > partBytes {
+		if l.Weight-run[0].Weight > partBytes {
 			break
 		}
-		if far {
-			makers |= r.makers(l)
+		lacking := r.makers(l)
+		if !h.far {
+			lacking &= makers | silent
 		}
-		if lacking := r.makers(l) & (makers | silent); lacking != 0 {
+		if lacking != 0 {
 			top, makers = l, makers|lacking
 		}
 	}
+	return top, makers
+}
 
-	// Any that died with the maker still looks live, except that the group would not be
-	// waiting for this if the leader had. So the leader is first, unless that would
-	// load its link or it is the one that is late. A peer with a queue is the last.
-	leader, untried := Seats(1)<<r.promised().Seat, r.present().without(r.self())&^w.tried
-	prompt := untried &^ silent & r.where(func(_ Seat, p *peer) bool { return p.delay <= clearLink })
-	choices := []Seats{prompt & leader, prompt & holders &^ leader}
-	if far || !gone && sending > 0 || makers&leader != 0 {
-		slices.Reverse(choices)
+// standIns returns the best of the peers that have not been asked yet. Any that died
+// with the maker still looks live, except that the group would not be waiting for
+// this if the leader had. So the leader is first, unless that would load its link
+// or it is the one that is late. A peer with a queue is the last.
+func (r *Replica) standIns(h holdup) Seats {
+	leader, untried := Seats(1)<<r.promised().Seat, r.present().without(r.self())&^r.late.tried
+	speaking := untried &^ r.silent()
+	prompt := speaking & r.where(func(_ Seat, p *peer) bool { return p.delay <= clearLink })
+	first, second := prompt&leader, prompt&h.holders&^leader
+	if h.far || !h.gone && h.sending > 0 || h.makers&leader != 0 {
+		first, second = second, first
 	}
-	if far || w.waited >= retry {
-		choices = append(choices, untried&(holders|leader)&^silent, untried)
+	if h.far || r.late.waited >= retry {
+		return cmp.Or(first, second, speaking&(h.holders|leader), untried)
 	}
-	if i := slices.IndexFunc(choices, func(s Seats) bool { return s != 0 }); i >= 0 && top != nil {
-		seat := r.anyOf(choices[i])
-		w.tried = w.tried.With(seat)
-		r.askPart(seat, top.Point(), top.Position-next.Position+1, makers)
-	}
+	return cmp.Or(first, second)
 }
 
 func (r *Replica) askPart(seat Seat, top Point, count uint64, makers Seats) {
@@ -133,14 +166,6 @@ func (r *Replica) askPart(seat Seat, top Point, count uint64, makers Seats) {
 	w.Fetch = Fetch{top.Position, top.Hash, count}
 	w.rest = retry/2*ticks(max(w.tried.Count(), 1)) + 2*r.peers[seat].delay
 	r.send(1<<seat, &FetchPart{w.Fetch, ^makers})
-}
-
-// stranded reports whether the group seems to wait for an entry whose batch's maker
-// died while sending it. Later entries show that sooner than ticks do.
-func (r *Replica) stranded(l *link, makers, holders Seats) bool {
-	const later = 4
-	return r.best().Position-l.Position >= later && holders.Count() < r.majority() &&
-		makers&r.where(func(_ Seat, p *peer) bool { return p.heard <= l.Position }) != 0
 }
 
 // onFetchedPart takes what was asked for as if it had come from its makers.
@@ -160,14 +185,18 @@ func (r *Replica) onFetchedPart(reply *Fetched) {
 }
 
 func (r *Replica) tickLate() {
-	w, best, leader := &r.late, r.best().Point(), r.leaderSeat()
+	w := &r.late
 	w.rest.down(oneSecond)
-	if w.waited.up(); best == r.log.tip().Point() {
+	if w.waited.up(); r.best().Point() == r.log.tip().Point() {
 		w.waited, w.tried = 0, 0
 	}
+	r.followRumour()
+}
 
-	// If the link from the leader has stalled, the others' words show it long
-	// before their statuses do, and any of them can stand in for the leader.
+// followRumour asks for entries that the others have. If the link from the leader has
+// stalled, their words show it long before their statuses do, and any can stand in for it.
+func (r *Replica) followRumour() {
+	w, best, leader := &r.late, r.best().Point(), r.leaderSeat()
 	stalled, from := w.rumour.above(best) && r.peers[leader].silence > 1, leader
 	w.rumour = best
 	for seat := range r.others(r.live().without(leader)) {

@@ -15,17 +15,17 @@ import (
 // Invariant: the chain is an unbroken run of complete records that starts from a
 // checkpoint on the shelf, which the mark names, and every entry is authentic.
 // Restored: what the disk loses is moved to the strays at once. The audit
-// checks every link within five seconds, and restarts from disk if one fails.
+// checks every item within five seconds, and restarts from disk if one fails.
 type log struct {
 	anchor Checkpoint
-	chain  []*link
+	chain  []*item
 	// nothing is the tip of an empty chain.
 	nothing Entry
 	// strays are not on the chain: they wait for their batches, a predecessor or
 	// a checkpoint. They are in order of position, then hash.
-	strays []*link
+	strays []*item
 	// unwritten is the complete records that the disk does not have yet.
-	unwritten []*link
+	unwritten []*item
 
 	// changed is set when the strays need another look, which finds the rest.
 	// So does a batch that has arrived. But that leaves what is known to be missing
@@ -34,12 +34,12 @@ type log struct {
 	// highest is the best stray, gaps are those that something is missing for,
 	// and wants the checkpoints that would make some of them usable.
 	highest Entry
-	gaps    []*link
+	gaps    []*item
 	wants   []Checkpoint
 }
 
-// link is an entry, and what this replica has of its record.
-type link struct {
+// item is an entry, and what this replica has of its record.
+type item struct {
 	// Bodies is nil until all have arrived, and again once they are stored and
 	// not needed soon.
 	Record
@@ -49,10 +49,10 @@ type link struct {
 	refused   Seats
 }
 
-func (l *link) cached() bool   { return len(l.Bodies) == len(l.Batches) }
-func (l *link) complete() bool { return l.stored || l.cached() }
+func (l *item) cached() bool   { return len(l.Bodies) == len(l.Batches) }
+func (l *item) complete() bool { return l.stored || l.cached() }
 
-func (l *link) size() (size int) {
+func (l *item) size() (size int) {
 	for i := range l.Bodies {
 		size += len(l.Bodies[i].Data)
 	}
@@ -70,8 +70,8 @@ func (g *log) tip() *Entry {
 	return &g.chain[len(g.chain)-1].Entry
 }
 
-// at returns the chain's link at a position, or nil.
-func (g *log) at(position uint64) *link {
+// at returns the chain's item at a position, or nil.
+func (g *log) at(position uint64) *item {
 	if i := position - g.anchor.Position - 1; i < uint64(len(g.chain)) {
 		return g.chain[i]
 	}
@@ -123,7 +123,7 @@ func (r *Replica) best() *Entry {
 	return &r.log.highest
 }
 
-func compareLink(l *link, to Point) int {
+func compareItem(l *item, to Point) int {
 	if c := cmp.Compare(l.Position, to.Position); c != 0 {
 		return c
 	}
@@ -132,11 +132,11 @@ func compareLink(l *link, to Point) int {
 
 // stray returns where an entry is among the strays, or would go.
 func (g *log) stray(position uint64, hash sum.Hash) (int, bool) {
-	return slices.BinarySearchFunc(g.strays, Point{Position: position, Hash: hash}, compareLink)
+	return slices.BinarySearchFunc(g.strays, Point{Position: position, Hash: hash}, compareItem)
 }
 
-// find returns an entry's link wherever it is, or nil.
-func (g *log) find(position uint64, hash sum.Hash) *link {
+// find returns an entry's item wherever it is, or nil.
+func (g *log) find(position uint64, hash sum.Hash) *item {
 	if l := g.at(position); l != nil && l.Hash == hash {
 		return l
 	}
@@ -156,8 +156,8 @@ func (g *log) parent(i int) (int, bool) {
 }
 
 func (g *log) sortStrays() {
-	slices.SortFunc(g.strays, func(a, b *link) int { return compareLink(a, b.Point()) })
-	g.strays = slices.CompactFunc(g.strays, func(a, b *link) bool { return a.Hash == b.Hash })
+	slices.SortFunc(g.strays, func(a, b *item) int { return compareItem(a, b.Point()) })
+	g.strays = slices.CompactFunc(g.strays, func(a, b *item) bool { return a.Hash == b.Hash })
 	g.changed = true
 }
 
@@ -202,7 +202,7 @@ func (r *Replica) recoverLog(entries []Entry) {
 		revived := voter && disputable(e.Point()) && e.Certificate.Ballot.above(promised)
 		if !revived && r.validEntry(e) {
 			r.promise(&e.Certificate)
-			r.log.strays = append(r.log.strays, &link{Record: Record{Entry: *e}, stored: true})
+			r.log.strays = append(r.log.strays, &item{Record: Record{Entry: *e}, stored: true})
 		} else {
 			r.disk.drop = append(r.disk.drop, e.Point())
 		}
@@ -213,13 +213,13 @@ func (r *Replica) recoverLog(entries []Entry) {
 // learn takes note of an entry that might lead to a better log, from anybody.
 func (r *Replica) learn(e *Entry) {
 	if e.Point().above(r.log.tip().Point()) {
-		r.admitEntry(e)
+		r.takeEntry(e)
 	}
 }
 
-// admitEntry returns an entry's link, which is new if the entry is authentic and
+// takeEntry returns an entry's item, which is new if the entry is authentic and
 // there is room for it.
-func (r *Replica) admitEntry(e *Entry) *link {
+func (r *Replica) takeEntry(e *Entry) *item {
 	g := &r.log
 	if l := g.find(e.Position, e.Hash); l != nil {
 		return l
@@ -229,7 +229,7 @@ func (r *Replica) admitEntry(e *Entry) *link {
 	}
 	r.promise(&e.Certificate)
 	// Its batches were sent before it, so they are given a moment to arrive.
-	l := &link{Record: Record{Entry: *e}, wait: grant}
+	l := &item{Record: Record{Entry: *e}, wait: grant}
 	i, _ := g.stray(e.Position, e.Hash)
 	g.strays = slices.Insert(g.strays, i, l)
 	g.changed = true
@@ -248,7 +248,7 @@ func (r *Replica) makeRoom(e *Entry) bool {
 		e = best
 	}
 	from, to := e.Base.Position, e.Position
-	g.strays = slices.DeleteFunc(g.strays, func(l *link) bool {
+	g.strays = slices.DeleteFunc(g.strays, func(l *item) bool {
 		unneeded := l.Position <= from || l.Position > to
 		if unneeded && l.stored {
 			r.disk.drop = append(r.disk.drop, l.Point())
@@ -259,8 +259,8 @@ func (r *Replica) makeRoom(e *Entry) bool {
 	return len(g.strays) < before
 }
 
-// fill gives a link its batches.
-func (r *Replica) fill(l *link, bodies []Batch) {
+// fill gives an item its batches.
+func (r *Replica) fill(l *item, bodies []Batch) {
 	if !l.complete() {
 		if r.backlogged() {
 			return
@@ -288,13 +288,13 @@ func (r *Replica) onStored(records []Record) {
 			r.evict(l)
 		}
 	}
-	r.log.unwritten = slices.DeleteFunc(r.log.unwritten, func(l *link) bool {
+	r.log.unwritten = slices.DeleteFunc(r.log.unwritten, func(l *item) bool {
 		return l.stored || r.log.find(l.Position, l.Hash) != l
 	})
 }
 
 // evict lets go of batches that are on disk, unless they are soon to be applied.
-func (r *Replica) evict(l *link) {
+func (r *Replica) evict(l *item) {
 	if l.stored && l.Position-r.machine.fed-1 >= 4*uint64(r.config.Window) {
 		l.Bodies = nil
 	}
@@ -315,7 +315,7 @@ func (r *Replica) onLost(hashes []sum.Hash) {
 			}
 		}
 	}
-	if hole := slices.IndexFunc(g.chain, func(l *link) bool { return !l.complete() }); hole >= 0 {
+	if hole := slices.IndexFunc(g.chain, func(l *item) bool { return !l.complete() }); hole >= 0 {
 		g.cut(hole)
 	}
 	if count > 0 {

@@ -91,13 +91,13 @@ func (r *Replica) goodMark(m *Mark) bool {
 }
 
 func (r *Replica) onRecovered(found *Recovered) {
+	if r.disk.recovered() {
+		return
+	}
 	// One clock alone must not say on which side of the horizon a counter lies, so
 	// that waits for a majority of them. The disk will be read again.
 	far := disputable(Point{Ballot: found.Mark.Promise.Ballot}) || disputable(found.Mark.Head.Point()) ||
 		slices.ContainsFunc(found.Entries, func(e Entry) bool { return disputable(e.Point()) })
-	if r.disk.recovered() {
-		return
-	}
 	if far && r.clocks < r.majority() {
 		// The first time, that is as soon as the others can have been heard.
 		r.disk.waited = max(r.disk.waited, oneSecond-2*retry)

@@ -34,7 +34,7 @@ func (r *Replica) pursue() []Checkpoint {
 	if p.newest != g.wants[0] {
 		p.newest, p.passed = g.wants[0], p.passed%passedToGiveUp+1
 	}
-	refused := slices.ContainsFunc(g.gaps, func(l *link) bool { return l.refused.With(r.self()).includes(r.present()) })
+	refused := slices.ContainsFunc(g.gaps, func(l *item) bool { return l.refused.With(r.self()).includes(r.present()) })
 	if p.passed < passedToSettle || refused || r.stuck(p.quarry) || p.quarry == (Checkpoint{}) {
 		p.quarry = p.newest
 	}

@@ -45,42 +45,59 @@ func (r *Replica) submitRead(s Submit) {
 	b.queries = append(b.queries, query{queryBody: queryBody{ticket: s.Ticket}, data: s.Data})
 }
 
+// passBarrier moves each read on: to a probe, to a point, and to the state machine.
 func (r *Replica) passBarrier() {
-	b, notary := &r.barrier, r.config.Notary
-	if len(b.queries) == 0 {
-		return
-	}
-	genuine := func(q *query) bool { return notary.signedBy(r.self(), forQuery, &q.queryBody, q.signature) }
-
-	// A new probe does not wait for the answers to the last. Answers to it overwrite
-	// those, so it is drawn only if every read that waits has room to remember it.
-	waiting := func(test func(*query) bool) bool {
-		return slices.ContainsFunc(b.queries, func(q query) bool { return q.after.Position == 0 && test(&q) })
-	}
-	if waiting(func(q *query) bool { return b.probe == 0 || q.probes[0] != b.probe }) &&
-		!waiting(func(q *query) bool { return b.probe != 0 && q.probes[0] == b.probe && q.probes[len(q.probes)-1] != 0 }) {
-		b.probe = r.nonce()
-		r.owe(r.audience())
-		for i := range b.queries {
-			if q := &b.queries[i]; q.after.Position == 0 {
-				if !genuine(q) {
-					clear(q.probes[:])
-				}
-				copy(q.probes[1:], q.probes[:])
-				q.probes[0] = b.probe
-				q.signature = notary.sign(forQuery, &q.queryBody)
-			}
-		}
+	b := &r.barrier
+	if b.needsProbe() {
+		r.drawProbe()
 	}
 	for i := range b.queries {
 		q := &b.queries[i]
-		if after, ok := r.probed(q); ok && genuine(q) {
+		if after, ok := r.probed(q); ok && r.genuine(q) {
 			q.after = after
-			q.signature = notary.sign(forQuery, &q.queryBody)
+			r.vouchFor(q)
 		}
-		if !q.running && q.after.Position != 0 && !q.after.above(r.machine.Stamp.Point) && r.onChain() && genuine(q) {
+		if !q.running && q.after.Position != 0 && !q.after.above(r.machine.Stamp.Point) && r.onChain() && r.genuine(q) {
 			q.running = true
 			r.emit(Read{q.ticket, q.after, q.data})
+		}
+	}
+}
+
+func (r *Replica) vouchFor(q *query) { q.signature = r.config.Notary.sign(forQuery, &q.queryBody) }
+
+func (r *Replica) genuine(q *query) bool {
+	return r.config.Notary.signedBy(r.self(), forQuery, &q.queryBody, q.signature)
+}
+
+// needsProbe reports whether a read has come since the last probe. A new one does not
+// wait for the answers to the last. Answers to it overwrite those, so it is drawn
+// only if every read that waits has room to remember it.
+func (b *barrier) needsProbe() (needed bool) {
+	for i := range b.queries {
+		switch q := &b.queries[i]; {
+		case q.after.Position != 0:
+		case b.probe == 0 || q.probes[0] != b.probe:
+			needed = true
+		case q.probes[len(q.probes)-1] != 0:
+			return false
+		}
+	}
+	return needed
+}
+
+func (r *Replica) drawProbe() {
+	b := &r.barrier
+	b.probe = r.nonce()
+	r.owe(r.audience())
+	for i := range b.queries {
+		if q := &b.queries[i]; q.after.Position == 0 {
+			if !r.genuine(q) {
+				clear(q.probes[:])
+			}
+			copy(q.probes[1:], q.probes[:])
+			q.probes[0] = b.probe
+			r.vouchFor(q)
 		}
 	}
 }

@@ -51,14 +51,14 @@ func (r *Replica) forget() {
 // and appends the effects to out. Several events to a step cost less than one.
 func (r *Replica) Step(out []Effect, events ...Event) []Effect {
 	r.out = out
-	ticked, hushed, quiet := false, false, false
+	var ticked, holdEntries, holdPulses bool
 	for _, event := range events {
 		switch event := event.(type) {
 		case Tick:
 			r.onTick(event.Clock)
 			ticked = true
 		case Hush:
-			hushed, quiet = true, !event.Pulses
+			holdEntries, holdPulses = true, !event.Pulses
 		case Carry:
 			r.hub.offers[r.self()] = event.Bytes
 		case Received:
@@ -83,7 +83,7 @@ func (r *Replica) Step(out []Effect, events ...Event) []Effect {
 		r.catchUp(ticked)
 		r.campaign(ticked)
 		r.count()
-		if ticked || !hushed {
+		if ticked || !holdEntries {
 			r.propose(ticked)
 		}
 		r.write(ticked)
@@ -91,7 +91,7 @@ func (r *Replica) Step(out []Effect, events ...Event) []Effect {
 		r.passBarrier()
 		r.release()
 	}
-	if ticked || !quiet {
+	if ticked || !holdPulses {
 		r.pulse(ticked)
 	}
 	out, r.out = r.out, nil
@@ -114,6 +114,8 @@ func (r *Replica) onTick(clock Time) {
 	r.tickBatches()
 	r.tickMachine()
 	r.tickSeals()
+	r.tickSplit()
+	r.tickProof()
 	r.tickBarrier()
 }
 
@@ -188,4 +190,17 @@ func (r *Replica) send(to Seats, message Message) {
 	if to &= r.all().without(r.self()); to != 0 {
 		r.emit(Send{to, message})
 	}
+}
+
+// accepting reports whether a request would be answered as soon as the group can.
+func (r *Replica) accepting() bool {
+	return r.fit() && r.onChain() && r.best().Position-r.machine.Stamp.Position <= uint64(r.config.Confirmations)
+}
+
+func (r *Replica) anyOf(seats Seats) Seat {
+	seat := Seat(r.config.Random() % MaxSeats)
+	for !seats.Has(seat) {
+		seat = (seat + 1) % MaxSeats
+	}
+	return seat
 }

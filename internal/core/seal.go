@@ -1,7 +1,5 @@
 package core
 
-import "slices"
-
 // Agreeing on the log is not agreeing on the answers: a flip in one replica's
 // memory gives a wrong reply from a perfect log. So each replica signs the stamp
 // that applying gave, and a result leaves only under a majority's seal.
@@ -30,9 +28,6 @@ type seals struct {
 	// ahead is the highest seal seen that lies beyond the tip.
 	ahead Seal
 }
-
-// maxReloads is how often a state is replayed before a split is beyond cure.
-const maxReloads = 3
 
 func (r *Replica) said(position uint64) *[MaxSeats]Confirmation {
 	s := &r.seals
@@ -132,73 +127,6 @@ func (r *Replica) collect(stamp Stamp) (seal Seal, count int) {
 	return seal, count
 }
 
-func (r *Replica) disown(kind NoteKind, position uint64) {
-	r.note(kind, "at position %d", position)
-	r.forgetStamps()
-	r.machine.wrong, r.machine.disputed = true, position
-	r.machine.reloads.up()
-}
-
-// hold keeps the results that somebody waits for until they are sealed.
-func (r *Replica) hold(results []Result, stamp Stamp) {
-	s := &r.seals
-	for _, result := range results {
-		if result.Stamp == stamp && (result.Ticket == 0 || r.batches.take(result.Ticket) || r.barrier.take(result.Ticket)) {
-			s.waiting = append(s.waiting, result)
-		}
-	}
-	for len(s.waiting) > r.config.Confirmations+4*r.config.Window || overweight(s.waiting) {
-		r.fail(s.waiting[0])
-		s.waiting[0], s.waiting = Result{}, s.waiting[1:]
-	}
-}
-
-// waitingBytes bounds the replies that wait for a seal, apart from the newest result.
-const waitingBytes = 256 << 20
-
-func overweight(waiting []Result) bool {
-	size := 0
-	for _, result := range waiting[:max(len(waiting)-1, 0)] {
-		for _, reply := range result.Replies {
-			size += len(reply)
-		}
-	}
-	return size > waitingBytes
-}
-
-func (r *Replica) fail(result Result) {
-	if result.Ticket != 0 {
-		r.emit(Failure{Ticket: result.Ticket})
-	}
-}
-
-// release answers with the results that the latest seal covers.
-func (r *Replica) release() {
-	s := &r.seals
-	seal := &s.confirmed
-	if len(s.waiting) == 0 || s.waiting[0].Stamp.above(seal.Point) && s.waiting[0].Intact() ||
-		!r.signed(seal.Stamp) || !r.validSeal(seal) {
-		return
-	}
-	sound := !r.alarmed() && !r.insane(seal) && seal.Epoch == r.log.tip().Epoch
-	s.waiting = slices.DeleteFunc(s.waiting, func(result Result) bool {
-		intact := result.Intact()
-		switch {
-		case intact && result.Stamp.above(seal.Point):
-			return false
-		case intact && sound && result.Stamp.Epoch == seal.Epoch &&
-			(result.Stamp == seal.Stamp || result.Stamp.Position < seal.Position):
-			r.emit(Answer{result, *seal})
-		default:
-			r.fail(result)
-		}
-		return true
-	})
-}
-
-// split reports whether replaying has failed to bring the digests together.
-func (r *Replica) split() bool { return r.machine.reloads >= maxReloads && r.seals.dissent > 0 }
-
 func (r *Replica) tickSeals() {
 	s, m := &r.seals, &r.machine
 	if !r.signed(s.confirmed.Stamp) || !r.validSeal(&s.confirmed) {
@@ -207,27 +135,4 @@ func (r *Replica) tickSeals() {
 	if s.confirmed.Position != 0 && s.confirmed.Stamp == m.Stamp && m.Stamp.Position >= m.disputed {
 		m.reloads = 0
 	}
-
-	// Without a majority nobody can tell who is wrong, so all who differ replay.
-	// They start from one checkpoint and one log, and so come to one state.
-	dissenters := r.where(func(seat Seat, p *peer) bool {
-		own := &r.said(p.latest.Position)[r.self()]
-		return p.latestAge < patience && own.Point == p.latest.Point && own.Stamp != p.latest &&
-			own.above(s.confirmed.Point) && own.Epoch == r.log.tip().Epoch
-	})
-	if s.dissent.up(); dissenters == 0 {
-		s.dissent = 0
-	}
-	// One that has just replayed first waits for those who are still at it.
-	present := r.present()
-	replaying := present & r.where(func(_ Seat, p *peer) bool { return !p.status.Accepting })
-	hopeful := m.reloads > 0 && replaying != 0 && (present&^dissenters).Count() >= r.majority() && s.dissent < grace
-	// The count may be as wrong as the state, so nobody gives up before those who
-	// differ have replayed twice. That is not asked while they may be waiting.
-	trying := dissenters & r.where(func(_ Seat, p *peer) bool { return !p.status.Astray })
-	silent := r.live() & r.where(func(seat Seat, p *peer) bool { return seat != r.self() && p.latestAge >= patience })
-	if s.dissent > 2*retry && (m.reloads < maxReloads || trying != 0 && silent == 0) && !hopeful {
-		r.disown(NoteSplit, m.Stamp.Position)
-	}
-	r.tickProof()
 }

@@ -43,28 +43,36 @@ func (r *Replica) onShelved(report Shelved) {
 	g, s := &r.log, &r.shelf
 	before := s.Held
 	if s.Shelved = report; s.order != 0 {
-		if s.holdOnly(s.listed); report.Order != s.order {
+		s.holdOnly(s.listed)
+		if report.Order != s.order {
 			s.holdOnly(before)
 		}
 	}
 	g.changed = g.changed || !slices.Equal(s.Held, before)
-	switch anchor := r.disk.mark.Anchor; {
-	case r.disk.reported || !r.disk.recovered():
-	case !r.holds(anchor) && report.Sought != anchor.Root:
-		// Unasked, the keeper looks only at the newest checkpoints.
-		r.emit(Seek{anchor.Root})
-	default:
-		r.disk.reported = true
-		// A new group's first mark may be installed without a log, and names only itself.
-		if r.review(); !r.whole() && r.disk.mark.Head.Position != 1 {
-			r.note(NoteRecordLost, "its disk does not reach its mark, at %v", r.disk.mark.Head.Point())
-		}
+	if r.disk.recovered() && !r.disk.reported {
+		r.onFirstReport(report.Sought)
 	}
 	if !r.holds(g.anchor) && !r.mends() {
 		r.note(NoteAnchorLost, "the checkpoint at position %d", g.anchor.Position)
 		g.cut(0)
 		// Most of what the disk has lost is still in memory.
 		r.emit(Save{})
+	}
+}
+
+// onFirstReport ends the reading of the disk: the log can now be put on its checkpoint.
+func (r *Replica) onFirstReport(sought sum.Hash) {
+	mark := &r.disk.mark
+	if !r.holds(mark.Anchor) && sought != mark.Anchor.Root {
+		// Unasked, the keeper looks only at the newest checkpoints.
+		r.emit(Seek{mark.Anchor.Root})
+		return
+	}
+	r.disk.reported = true
+	r.review()
+	// A new group's first mark may be installed without a log, and names only itself.
+	if !r.whole() && mark.Head.Position != 1 {
+		r.note(NoteRecordLost, "its disk does not reach its mark, at %v", mark.Head.Point())
 	}
 }
 
@@ -96,13 +104,7 @@ func (r *Replica) shelve() {
 	for _, c := range r.pursue() {
 		order.Want = append(order.Want, c.Root)
 	}
-	// A replica makes its own checkpoints, and fetches one only if it failed
-	// to, if replaying does not give it the group's state, or if that would take
-	// longer: it has not even reached the checkpoint before.
-	m := &r.machine
-	ordered := g.at(base.Position)
-	far := ordered != nil && max(g.anchor.Position, m.Stamp.Position) < ordered.Base.Position
-	if !r.holds(base) && (m.reloads > 1 || far || m.Stamp.Position > base.Position && !s.Busy && m.sinceSave > retry) {
+	if !r.holds(base) && r.mustFetch(base) {
 		order.Want = append(order.Want, base.Root)
 	}
 	if listed := slices.Concat(order.Keep, order.Want); !slices.Equal(listed, s.listed) || s.order == 0 {
@@ -111,4 +113,14 @@ func (r *Replica) shelve() {
 	}
 	order.Order = s.order
 	r.emit(order)
+}
+
+// mustFetch reports whether the base is to come from the others. A replica makes its
+// own checkpoints, and fetches one only if it failed to, if replaying does not give it
+// the group's state, or if that would take longer: it has not even reached the one before.
+func (r *Replica) mustFetch(base Checkpoint) bool {
+	m, ordered := &r.machine, r.log.at(base.Position)
+	failed := m.Stamp.Position > base.Position && !r.shelf.Busy && m.sinceSave > retry
+	far := ordered != nil && max(r.log.anchor.Position, m.Stamp.Position) < ordered.Base.Position
+	return failed || m.reloads > 1 || far
 }

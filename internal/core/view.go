@@ -1,7 +1,5 @@
 package core
 
-import "strings"
-
 // State is a word for whether a replica serves, or why not.
 type State string
 
@@ -52,11 +50,6 @@ type View struct {
 	Size, OthersSize uint64
 	// Restoring is set while a restore keeps clients from the keys.
 	Restoring bool
-}
-
-// accepting reports whether a request would be answered as soon as the group can.
-func (r *Replica) accepting() bool {
-	return r.fit() && r.onChain() && r.best().Position-r.machine.Stamp.Position <= uint64(r.config.Confirmations)
 }
 
 // View returns how things stand.
@@ -116,15 +109,3 @@ func (r *Replica) View() View {
 	}
 	return v
 }
-
-// Names returns the seats' names, in order.
-func (s Seats) Names() (names []string) {
-	for seat := range Seat(MaxSeats) {
-		if s.Has(seat) {
-			names = append(names, seat.String())
-		}
-	}
-	return names
-}
-
-func (s Seats) String() string { return "{" + strings.Join(s.Names(), " ") + "}" }
