@@ -2,26 +2,32 @@ package core
 
 import "slices"
 
+// answers is the results that wait for a seal, oldest first.
+//
+// Invariant: a result leaves only if a majority and this replica signed one
+// stamp, at or after the result's, in the life that made the result.
+// Restored: each is checked as it leaves, and the oldest give way to new ones.
+type answers []Result
+
 // hold keeps the results that somebody waits for until they are sealed.
 func (r *Replica) hold(results []Result, stamp Stamp) {
-	s := &r.seals
 	for _, result := range results {
-		if result.Stamp == stamp && (result.Ticket == 0 || r.batches.take(result.Ticket) || r.barrier.take(result.Ticket)) {
-			s.waiting = append(s.waiting, result)
+		if result.Stamp == stamp && (result.Ticket == 0 || r.outbox.take(result.Ticket) || r.barrier.take(result.Ticket)) {
+			r.answers = append(r.answers, result)
 		}
 	}
-	for len(s.waiting) > r.config.Confirmations+4*r.config.Window || overweight(s.waiting) {
-		r.fail(s.waiting[0])
-		s.waiting[0], s.waiting = Result{}, s.waiting[1:]
+	for len(r.answers) > r.config.Confirmations+4*r.config.Window || r.answers.overweight() {
+		r.fail(r.answers[0])
+		r.answers[0], r.answers = Result{}, r.answers[1:]
 	}
 }
 
 // waitingBytes bounds the replies that wait for a seal, apart from the newest result.
 const waitingBytes = 256 << 20
 
-func overweight(waiting []Result) bool {
+func (a answers) overweight() bool {
 	size := 0
-	for _, result := range waiting[:max(len(waiting)-1, 0)] {
+	for _, result := range a[:max(len(a)-1, 0)] {
 		for _, reply := range result.Replies {
 			size += len(reply)
 		}
@@ -37,14 +43,13 @@ func (r *Replica) fail(result Result) {
 
 // release answers with the results that the latest seal covers.
 func (r *Replica) release() {
-	s := &r.seals
-	seal := &s.confirmed
-	if len(s.waiting) == 0 || s.waiting[0].Stamp.above(seal.Point) && s.waiting[0].Intact() ||
+	seal := &r.seals.confirmed
+	if len(r.answers) == 0 || r.answers[0].Stamp.above(seal.Point) && r.answers[0].Intact() ||
 		!r.signed(seal.Stamp) || !r.validSeal(seal) {
 		return
 	}
 	sound := !r.alarmed() && !r.insane(seal) && seal.Epoch == r.log.tip().Epoch
-	s.waiting = slices.DeleteFunc(s.waiting, func(result Result) bool {
+	r.answers = slices.DeleteFunc(r.answers, func(result Result) bool {
 		intact := result.Intact()
 		switch {
 		case intact && result.Stamp.above(seal.Point):

@@ -16,12 +16,8 @@ type machine struct {
 	// reading and rest delay the next read from disk, and the next load.
 	reading, rest ticks
 	sinceSave     ticks
-	// wrong is set when the state must be loaded again, and reloads counts how
-	// often that has happened since a majority last agreed with it. Agreement
-	// below the disputed position does not count: every replay passes through that.
-	wrong    bool
-	reloads  ticks
-	disputed uint64
+	// wrong is set when the state must be loaded again.
+	wrong bool
 }
 
 func (m *machine) loaded() bool { return m.Life == m.life && m.Loaded && !m.wrong }
@@ -143,7 +139,7 @@ func (r *Replica) load() {
 	if m.rest > 0 {
 		return
 	}
-	*m = machine{life: r.nonce(), rest: retry, reloads: m.reloads, disputed: m.disputed}
+	*m = machine{life: r.nonce(), rest: retry}
 	r.forgetStamps()
 	r.askToLoad()
 }
@@ -167,7 +163,6 @@ func (r *Replica) tickMachine() {
 	m.reading.down(retry)
 	m.rest.down(retry)
 	m.sinceSave.up()
-	m.disputed = min(m.disputed, r.best().Position)
 	if m.idle = (m.idle + 1) % (2 * retry); m.idle != 0 {
 		return
 	}

@@ -38,8 +38,8 @@ func (r *Replica) audit() {
 	sound := r.anchored() && (len(g.chain) > 0 && r.soundItem(len(g.chain)-1) || len(g.chain) == 0 && g.anchor == Checkpoint{})
 	var stored []sum.Hash
 	for range min(total, total/auditTicks+1) {
-		r.auditing = (r.auditing + 1) % total
-		i := int(r.auditing)
+		g.audited = (g.audited + 1) % total
+		i := int(g.audited)
 		sound = sound && r.soundItem(i)
 		if l := g.item(i); l.stored {
 			stored = append(stored, l.Hash)

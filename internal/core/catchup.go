@@ -12,7 +12,7 @@ import (
 
 func (r *Replica) catchUp(ticked bool) {
 	g := &r.log
-	if !r.disk.reported {
+	if !r.shelf.reported {
 		return
 	}
 	// A review costs as much as there are strays, so with many it waits for a tick, or several.
@@ -46,7 +46,7 @@ func (r *Replica) review() {
 	r.graft()
 	r.survey()
 	g.changed, g.arrived = false, false
-	if !whole && r.whole() && r.disk.listened {
+	if !whole && r.whole() && r.listening.done {
 		r.note(NoteHolesFilled, "whole through %v", g.tip().Point())
 	}
 	// A later epoch may have been salvaged from below this chain's anchor. Its

@@ -66,6 +66,6 @@ func (r *Replica) commitThrough(l *item) {
 	if l.Position > r.committed().Position {
 		r.commit = l.Point()
 		r.office.idle = 0
-		r.batches.onCommitted(&l.Entry)
+		r.inbox.onCommitted(&l.Entry)
 	}
 }

@@ -15,22 +15,39 @@
 // telling all others where it stands, and each decision is a function of the
 // latest words heard. To read the protocol, go in this order:
 //
-//	entry.go, notary.go   the vocabulary, and what counts as evidence
-//	replica.go, event.go  the step, and what goes in and out
-//	mark.go               what a replica must never forget, and what if it does
-//	detector.go, pulse.go who is alive, and what they tell each other
-//	hub.go                a short cut, for quick links under load
-//	log.go, shelf.go      the log, and the checkpoint under it
-//	catchup.go, fetch.go  taking a better log from anybody
-//	late.go               asking for a batch that is late, without filling a link
-//	pursuit.go            getting a checkpoint over a slow link
-//	verdict.go            elect, wait, doubt or reset
-//	election.go, reset.go how a ballot is certified, won and opened
-//	leader.go, batch.go   what goes into entries
-//	commit.go, apply.go   counting, and feeding the state machine
-//	seal.go, read.go      when a reply may leave
-//	proof.go, horizon.go  what shows a rollback, and which counters are insane
-//	audit.go              the checks that never stop
+//	entry.go, notary.go      the vocabulary, and what counts as evidence
+//	replica.go, event.go     the step, and what goes in and out
+//	mark.go, word.go         what a replica must never forget, and how it says so
+//	detector.go, pulse.go    who is alive, and what they tell each other (status.go)
+//
+// A request:
+//
+//	outbox.go, inbox.go      a batch goes to all
+//	leader.go                the leader puts it in an entry
+//	log.go, record.go        each replica stores that
+//	commit.go, apply.go      counts the words, and feeds its state machine
+//	seal.go, answer.go       a majority confirms the result, and it leaves
+//	read.go                  a read needs no entry
+//
+// Who leads, and who votes:
+//
+//	office.go, election.go   how a ballot is certified, won and given up
+//	roster.go, listen.go     a replica with no disk, or an old one
+//
+// Repair:
+//
+//	audit.go, horizon.go     the checks that never stop, and which counters are insane
+//	checkpoint.go, shelf.go  what the log stands on
+//	catchup.go               taking a better log from anybody (survey.go, fetch.go, graft.go)
+//	split.go, proof.go       when states differ, and what shows a rollback
+//	verdict.go, grounds.go   elect, wait, doubt or reset
+//	reset.go, salvage.go     a new epoch, on all that can be saved
+//
+// The rest changes only how soon things arrive, and can be read last:
+//
+//	hub.go                   fewer messages, on quick links under load
+//	late.go                  asking for a batch that is late, without filling a link
+//	pursuit.go               getting a checkpoint over a slow link
 //
 // docs/CONVERGENCE.md has the model and the proof.
 package core

@@ -5,6 +5,18 @@ package core
 // candidate, and all who see the certificate promise it. It wins when its log
 // covers the heads of a majority of voters, and opens the ballot with an entry.
 
+// candidacy is the part of an office that seeks endorsements, and gives one.
+type candidacy struct {
+	// eligible is how long this replica could have canvassed, and rest how long
+	// it leaves that to others after a failure.
+	eligible, rest ticks
+	canvass        Certificate
+	// backed is the one ballot that it endorses, for as long as backing lasts, so
+	// that two who stand at the same moment are not both certified.
+	backed  Ballot
+	backing ticks
+}
+
 // campaign takes whichever step of an election is next.
 func (r *Replica) campaign(ticked bool) {
 	o := &r.office
@@ -73,7 +85,7 @@ func (r *Replica) ambition() (ballot Ballot, turn ticks, ok bool) {
 // able reports whether this replica would make a good leader.
 func (r *Replica) able() bool {
 	tip, mark := r.log.tip(), &r.disk.mark
-	current := r.best().Position-tip.Position <= uint64(r.config.Window) && len(r.log.wants) == 0
+	current := r.log.best().Position-tip.Position <= uint64(r.config.Window) && len(r.log.wants) == 0
 	// A disk that is being mended may have more damage to show.
 	sound := r.shelf.mending == 0 || r.office.vacant > patience
 	return r.fit() && sound && mark.Voter && tip.Roster[r.self()] == mark.Incarnation &&
@@ -90,7 +102,7 @@ func (r *Replica) highestBallot() Ballot {
 
 // nextEra is above every certified era, and at least the time in seconds, which
 // keeps it rising when nobody remembers the last.
-func (r *Replica) nextEra() uint64 { return max(r.highestBallot().Era+1, r.now().seconds()) }
+func (r *Replica) nextEra() uint64 { return max(r.highestBallot().Era+1, r.clock.now().seconds()) }
 
 // back chooses whom to endorse: the first seat that asks, and may.
 func (r *Replica) back() {

@@ -78,18 +78,18 @@ func (r *Replica) fetch() {
 	peers, room, delay := r.present().without(r.self()), fetches, r.delay()
 	ask := func(seats Seats, l *item, wait ticks) {
 		fetch := g.missing(l)
-		r.question.Fetch, l.wait = fetch, wait
+		r.fetching.Fetch, l.wait = fetch, wait
 		r.send(seats, &fetch)
 		// On a link with a queue, each fetch that is made again for being late makes all
 		// the rest later, so they go one at a time. A checkpoint leaves room for small holes
 		// only. What has been refused fills no link, and must not take the others' turn.
 		small := l.complete() && fetch.Count <= forkCount
 		if l.refused == 0 && (delay > clearLink || r.refilling() && !small) {
-			r.question.rest = 2 * (retry + delay)
+			r.fetching.rest = 2 * (retry + delay)
 		}
 	}
 	for _, l := range g.gaps {
-		if room == 0 || r.question.rest > 0 {
+		if room == 0 || r.fetching.rest > 0 {
 			return
 		}
 		untried := peers &^ l.refused
@@ -153,7 +153,7 @@ func (r *Replica) onFetched(from Seat, reply *Fetched) {
 	if from != r.self() && r.backlogged() {
 		return // records that there is no room for must not pass for a refusal
 	}
-	r.question.onAnswer(reply)
+	r.fetching.onAnswer(reply)
 	for _, l := range g.gaps {
 		wanted := l.Hash
 		if l.complete() {
@@ -197,7 +197,7 @@ func (r *Replica) hurry(reply *Fetched) {
 }
 
 func (r *Replica) tickCatchUp() {
-	r.question.rest.down(oneSecond)
+	r.fetching.rest.down(oneSecond)
 	for _, l := range r.log.gaps {
 		l.wait.down(oneSecond)
 		l.age.up()

@@ -34,7 +34,7 @@ func (r *Replica) graft() {
 	case top.Position-base.Position > 3*uint64(r.config.Log) && base.Position < top.Base.Position:
 		return // the chain must not outgrow a checkpoint that this replica never got
 	}
-	if jumped := g.splice(base, path); jumped && r.disk.listened && base.Position > 0 {
+	if jumped := g.splice(base, path); jumped && r.listening.done && base.Position > 0 {
 		r.note(NoteJumped, "from %v to the checkpoint at position %d", tip, base.Position)
 	}
 	r.trim(base)
@@ -44,7 +44,7 @@ func (r *Replica) graft() {
 // bestUsable works out what each stray stands on, from the bottom up, and returns
 // the best that could replace the tip, or nil.
 func (r *Replica) bestUsable() (top *item, on footing) {
-	g, best, bar := &r.log, r.best(), r.log.tip().Point()
+	g, best, bar := &r.log, r.log.best(), r.log.tip().Point()
 	footings := make([]footing, len(g.strays))
 	for i, l := range g.strays {
 		if !l.complete() {
@@ -89,7 +89,7 @@ func (r *Replica) footingOf(l *item, below footing, best *Entry) footing {
 // supersedes reports whether the best entry known makes a checkpoint of an
 // earlier epoch useless, by starting from a lower one that is on the shelf.
 func (r *Replica) supersedes(e *Entry, c Checkpoint) bool {
-	best := r.best()
+	best := r.log.best()
 	return best.Epoch > e.Epoch && best.Base.Position < c.Position && r.holds(best.Base)
 }
 

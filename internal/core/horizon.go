@@ -17,36 +17,43 @@ const (
 
 func (t Time) seconds() uint64 { return uint64(t / second) }
 
-// keepTime sets the group's time to the median of the clocks present, so that
-// replicas that hear each other agree on the horizon.
-func (r *Replica) keepTime(clock Time) {
-	r.clock = clock
-	clocks := append(make([]Time, 0, MaxSeats), clock)
-	for seat := range r.others(r.present()) {
-		clocks = append(clocks, r.peers[seat].status.Clock)
-	}
-	slices.Sort(clocks)
-	median := clocks[(len(clocks)-1)/2]
-	if r.clocks = len(clocks); r.clocks < r.majority() {
-		median = max(median, r.median) // too few to bring the horizon nearer
-	}
-	r.median = median
+// clock is the group's time, as far as this replica can tell.
+//
+// Invariant: replicas that hear a majority agree on the horizon, to within their skew.
+// Restored: each tick then takes the median afresh.
+type clock struct {
+	// median is of so many readings, this replica's own among them.
+	own, median Time
+	readings    int
 }
 
-func (r *Replica) now() Time { return min(max(r.median, Built), Built+50*year) }
+func (r *Replica) keepTime(own Time) {
+	readings := append(make([]Time, 0, MaxSeats), own)
+	for seat := range r.others(r.present()) {
+		readings = append(readings, r.peers[seat].status.Clock)
+	}
+	slices.Sort(readings)
+	median := readings[(len(readings)-1)/2]
+	if len(readings) < r.majority() {
+		median = max(median, r.clock.median) // too few to bring the horizon nearer
+	}
+	r.clock = clock{own, median, len(readings)}
+}
+
+func (c *clock) now() Time { return min(max(c.median, Built), Built+50*year) }
 
 // horizon is what a counter could reach a century from now, at one era a second
 // and a million of everything else. It moves faster than they do, so a sane
 // group never meets it, and under any clock it lies a century past Built.
 // Whatever is beyond it is void, certified or not.
-func (r *Replica) horizon() Time { return r.now() + 100*year }
+func (c *clock) horizon() Time { return c.now() + 100*year }
 
-func (r *Replica) saneBallot(b Ballot) bool {
-	return b.Era <= r.horizon().seconds() && b.Round <= uint64(r.horizon())
+func (c *clock) saneBallot(b Ballot) bool {
+	return b.Era <= c.horizon().seconds() && b.Round <= uint64(c.horizon())
 }
 
-func (r *Replica) sanePoint(p Point) bool {
-	return r.saneBallot(p.Ballot) && p.Position <= uint64(r.horizon())
+func (c *clock) sanePoint(p Point) bool {
+	return c.saneBallot(p.Ballot) && p.Position <= uint64(c.horizon())
 }
 
 // disputable reports whether some clock would put a point beyond the horizon.
@@ -56,14 +63,14 @@ func disputable(p Point) bool {
 }
 
 func (r *Replica) validCertificate(c *Certificate) bool {
-	return r.saneBallot(c.Ballot) && r.config.Notary.Certifies(c)
+	return r.clock.saneBallot(c.Ballot) && r.config.Notary.Certifies(c)
 }
 
 func (r *Replica) validEntry(e *Entry) bool {
-	return r.sanePoint(e.Point()) && e.Base.Position < e.Position && e.Saving <= e.Position &&
+	return r.clock.sanePoint(e.Point()) && e.Base.Position < e.Position && e.Saving <= e.Position &&
 		e.Epoch <= e.Certificate.Ballot.Era && r.config.Notary.Authenticates(e)
 }
 
 func (r *Replica) validSeal(s *Seal) bool {
-	return r.sanePoint(s.Point) && s.Position > 0 && s.Epoch <= s.Ballot.Era && r.config.Notary.Seals(s)
+	return r.clock.sanePoint(s.Point) && s.Position > 0 && s.Epoch <= s.Ballot.Era && r.config.Notary.Seals(s)
 }

@@ -71,7 +71,7 @@ func (r *Replica) overdue() (run []*item) {
 // makers returns the seats whose batches an item waits for.
 func (r *Replica) makers(l *item) (seats Seats) {
 	for _, name := range l.Batches {
-		if !l.complete() && r.batches.find(name) == nil {
+		if !l.complete() && r.inbox.find(name) == nil {
 			seats = seats.With(name.Seat)
 		}
 	}
@@ -110,7 +110,7 @@ type holdup struct {
 }
 
 func (r *Replica) holdupOf(next *item) holdup {
-	makers, holders, behind := r.makers(next), r.holders(next), r.best().Position-next.Position
+	makers, holders, behind := r.makers(next), r.holders(next), r.log.best().Position-next.Position
 	doubtful := r.where(func(_ Seat, p *peer) bool { return p.silence > 1 })
 	// If a maker died while sending, the group waits too. Later entries show that sooner than ticks do.
 	const later = 4
@@ -187,7 +187,7 @@ func (r *Replica) onFetchedPart(reply *Fetched) {
 func (r *Replica) tickLate() {
 	w := &r.late
 	w.rest.down(oneSecond)
-	if w.waited.up(); r.best().Point() == r.log.tip().Point() {
+	if w.waited.up(); r.log.best().Point() == r.log.tip().Point() {
 		w.waited, w.tried = 0, 0
 	}
 	r.followRumour()
@@ -196,7 +196,7 @@ func (r *Replica) tickLate() {
 // followRumour asks for entries that the others have. If the link from the leader has
 // stalled, their words show it long before their statuses do, and any can stand in for it.
 func (r *Replica) followRumour() {
-	w, best, leader := &r.late, r.best().Point(), r.leaderSeat()
+	w, best, leader := &r.late, r.log.best().Point(), r.leaderSeat()
 	stalled, from := w.rumour.above(best) && r.peers[leader].silence > 1, leader
 	w.rumour = best
 	for seat := range r.others(r.live().without(leader)) {

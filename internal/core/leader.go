@@ -1,5 +1,7 @@
 package core
 
+import "slices"
+
 // pacing is the part of an office that times checkpoints, and holds back work.
 type pacing struct {
 	// saving is the time since the leader last ordered a checkpoint or saw one
@@ -85,4 +87,32 @@ func (r *Replica) tickLagging() {
 	if o.lagging.up(); applied.Count() >= r.majority() {
 		o.lagging, o.awaited = 0, committed
 	}
+}
+
+// order puts the waiting batches into an entry, a seat at a time, so that none starves.
+func (r *Replica) order(e *Entry) (bodies []Batch) {
+	size := 0
+	for more := true; more; {
+		more = false
+		for i := range uint64(r.size()) {
+			seat := Seat((e.Position + i) % uint64(r.size()))
+			waiting := r.inbox[seat]
+			next := slices.IndexFunc(waiting, func(p parcel) bool {
+				return p.Sequence == e.Lanes[seat]+1 && p.Epoch == e.Epoch && p.Seat == seat && p.intact()
+			})
+			if next < 0 || size >= r.config.EntryBytes || len(bodies) >= maxBatches {
+				continue
+			}
+			batch := waiting[next].Batch
+			if waiting[next].handed {
+				r.send(r.all().without(seat), &batch)
+			}
+			bodies, e.Batches = append(bodies, batch), append(e.Batches, batch.BatchName)
+			e.Lanes[seat]++
+			size += len(batch.Data)
+			more = true
+		}
+	}
+	e.Weight += uint64(size)
+	return bodies
 }

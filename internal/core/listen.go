@@ -1,27 +1,39 @@
 package core
 
-// listen decides when the word of a replica that has just started begins to
-// count. Its disk may have gone back in time without a trace, so it first hears
-// everybody within reach, and takes the best log that they have.
+// listening is the wait of a replica that has just started, before its word counts.
+// Its disk may have gone back in time without a trace, so it first hears everybody
+// within reach, and takes the best log that they have.
+//
+// Invariant: it ends, and owes no more than the log holds.
+// Restored: the count only grows, and heard is lowered to the tip at each tick.
+type listening struct {
+	// awake is the time since the disk was read.
+	awake ticks
+	done  bool
+	// heard is the tip when it ended; see [Replica.counts].
+	heard Point
+}
+
 func (r *Replica) listen() {
-	d := &r.disk
-	d.awake.up()
+	l := &r.listening
+	l.awake.up()
 	tip, present := r.log.tip().Point(), r.present()
-	if !d.listened || d.heard.above(tip) {
-		d.heard = tip
+	if !l.done || l.heard.above(tip) {
+		l.heard = tip
 	}
-	if d.listened || !d.reported {
+	if l.done || !r.shelf.reported {
 		return
 	}
 	// A leader at work is no reason to stop listening: it may have been deposed by
 	// this very replica. And one that knows no ballot always waits out the second, so
 	// that a group that is wiped twice cannot take two epochs from one reading of the clock.
-	waited := d.awake > absence+statusEvery
-	if waited || present == r.all() && tip.Position != 0 {
-		starting := r.where(func(_ Seat, p *peer) bool { return p.status.Condition == Starting })
-		current := r.leaderHeard() && !r.peers[r.promised().Seat].status.Tip.Point().above(tip)
-		d.listened = (current || r.settled()) && (starting&present == 0 || d.awake > grace || current && waited)
+	waited := l.awake > absence+statusEvery
+	switch {
+	case waited && !r.disk.mark.Voter:
+		l.done = true // it has nothing to be careful with
+	case waited || present == r.all() && tip.Position != 0:
+		starting := present & r.where(func(_ Seat, p *peer) bool { return p.status.Condition == Starting })
+		current := r.leaderHeard() && !r.peers[r.leaderSeat()].status.Tip.Point().above(tip)
+		l.done = (current || r.settled()) && (starting == 0 || l.awake > grace || current && waited)
 	}
-	// A replica with no vote has nothing to be careful with.
-	d.listened = d.listened || waited && !d.mark.Voter
 }

@@ -26,6 +26,11 @@ type log struct {
 	strays []*item
 	// unwritten is the complete records that the disk does not have yet.
 	unwritten []*item
+	// discarded is those that it may give up, and trimmed the anchor below which it has.
+	discarded []Point
+	trimmed   Checkpoint
+	// audited counts through the chain, then the strays.
+	audited uint64
 
 	// changed is set when the strays need another look, which finds the rest.
 	// So does a batch that has arrived. But that leaves what is known to be missing
@@ -116,11 +121,11 @@ func (g *log) covers(head Point) bool { return !head.above(g.tip().Point()) && !
 func (r *Replica) whole() bool { return r.log.covers(r.disk.mark.Head.Point()) }
 
 // best returns the highest entry that this replica knows of.
-func (r *Replica) best() *Entry {
-	if tip := r.log.tip(); !r.log.highest.Point().above(tip.Point()) {
+func (g *log) best() *Entry {
+	if tip := g.tip(); !g.highest.Point().above(tip.Point()) {
 		return tip
 	}
-	return &r.log.highest
+	return &g.highest
 }
 
 func compareItem(l *item, to Point) int {
@@ -182,143 +187,46 @@ func (g *log) trim(anchor Checkpoint) {
 	g.anchor = anchor
 }
 
-// unneeded filters records to be dropped, in case one has been taken up again.
-func (g *log) unneeded(drop []Point) (hashes []sum.Hash) {
-	for _, p := range drop {
-		if g.find(p.Position, p.Hash) == nil {
-			hashes = append(hashes, p.Hash)
+// discard has the disk give up a stray that is being forgotten.
+func (g *log) discard(l *item) {
+	if l.stored {
+		g.discarded = append(g.discarded, l.Point())
+	}
+}
+
+// changes returns what the disk is to be told next. Only a whole log is trimmed.
+func (g *log) changes(whole bool) (write Write) {
+	for _, l := range g.unwritten {
+		write.Records = append(write.Records, l.Record)
+	}
+	for _, p := range g.discarded {
+		if g.find(p.Position, p.Hash) == nil { // it may have been taken up again
+			write.Drop = append(write.Drop, p.Hash)
 		}
 	}
-	return hashes
-}
-
-func (r *Replica) recoverLog(entries []Entry) {
-	r.log = log{}
-	// A record that was dropped as void may still lie on the disk when the horizon
-	// has moved past it. A voter's promise tells it from those that it accepted.
-	promised, voter := r.promised(), r.disk.mark.Voter
-	for i := range entries {
-		e := &entries[i]
-		revived := voter && disputable(e.Point()) && e.Certificate.Ballot.above(promised)
-		if !revived && r.validEntry(e) {
-			r.promise(&e.Certificate)
-			r.log.strays = append(r.log.strays, &item{Record: Record{Entry: *e}, stored: true})
-		} else {
-			r.disk.drop = append(r.disk.drop, e.Point())
-		}
+	g.discarded = nil
+	if whole && g.anchor != g.trimmed {
+		write.Trim, g.trimmed = g.anchor.Position+1, g.anchor
 	}
-	r.log.sortStrays()
-}
-
-// learn takes note of an entry that might lead to a better log, from anybody.
-func (r *Replica) learn(e *Entry) {
-	if e.Point().above(r.log.tip().Point()) {
-		r.takeEntry(e)
-	}
-}
-
-// takeEntry returns an entry's item, which is new if the entry is authentic and
-// there is room for it.
-func (r *Replica) takeEntry(e *Entry) *item {
-	g := &r.log
-	if l := g.find(e.Position, e.Hash); l != nil {
-		return l
-	}
-	if !r.validEntry(e) || len(g.strays) >= 3*r.config.Log && !r.makeRoom(e) {
-		return nil
-	}
-	r.promise(&e.Certificate)
-	// Its batches were sent before it, so they are given a moment to arrive.
-	l := &item{Record: Record{Entry: *e}, wait: grant}
-	i, _ := g.stray(e.Position, e.Hash)
-	g.strays = slices.Insert(g.strays, i, l)
-	g.changed = true
-	if l.cached() {
-		g.unwritten = append(g.unwritten, l)
-	}
-	return l
+	return write
 }
 
 // makeRoom drops the strays that the best log known does not need, and reports
 // whether there were any. Without it, a replica that fell far behind could never
 // learn of a checkpoint that its peers still have.
-func (r *Replica) makeRoom(e *Entry) bool {
-	g, before := &r.log, len(r.log.strays)
-	if best := r.best(); best.Point().above(e.Point()) {
+func (g *log) makeRoom(e *Entry) bool {
+	before := len(g.strays)
+	if best := g.best(); best.Point().above(e.Point()) {
 		e = best
 	}
 	from, to := e.Base.Position, e.Position
 	g.strays = slices.DeleteFunc(g.strays, func(l *item) bool {
 		unneeded := l.Position <= from || l.Position > to
-		if unneeded && l.stored {
-			r.disk.drop = append(r.disk.drop, l.Point())
+		if unneeded {
+			g.discard(l)
 		}
 		return unneeded
 	})
 	g.changed = true
 	return len(g.strays) < before
-}
-
-// fill gives an item its batches.
-func (r *Replica) fill(l *item, bodies []Batch) {
-	if !l.complete() {
-		if r.backlogged() {
-			return
-		}
-		r.log.unwritten = append(r.log.unwritten, l)
-		r.log.changed = true
-		l.wait, l.refused = 0, 0
-	}
-	l.Bodies = bodies
-}
-
-// backlogged reports whether too much waits for the disk to take on more.
-func (r *Replica) backlogged() bool {
-	size := 0
-	for _, l := range r.log.unwritten {
-		size += l.size()
-	}
-	return size > r.config.Unwritten
-}
-
-func (r *Replica) onStored(records []Record) {
-	for i := range records {
-		if l := r.log.find(records[i].Position, records[i].Hash); l != nil {
-			l.stored = true
-			r.evict(l)
-		}
-	}
-	r.log.unwritten = slices.DeleteFunc(r.log.unwritten, func(l *item) bool {
-		return l.stored || r.log.find(l.Position, l.Hash) != l
-	})
-}
-
-// evict lets go of batches that are on disk, unless they are soon to be applied.
-func (r *Replica) evict(l *item) {
-	if l.stored && l.Position-r.machine.fed-1 >= 4*uint64(r.config.Window) {
-		l.Bodies = nil
-	}
-}
-
-// onLost writes again the records that are still in memory, and makes holes of the rest.
-func (r *Replica) onLost(hashes []sum.Hash) {
-	lost := make(map[sum.Hash]bool, len(hashes))
-	for _, hash := range hashes {
-		lost[hash] = true
-	}
-	g, count := &r.log, 0
-	for _, l := range slices.Concat(g.chain, g.strays) {
-		if l.stored && lost[l.Hash] {
-			l.stored, l.refused, g.changed = false, 0, true
-			if count++; l.cached() {
-				g.unwritten = append(g.unwritten, l)
-			}
-		}
-	}
-	if hole := slices.IndexFunc(g.chain, func(l *item) bool { return !l.complete() }); hole >= 0 {
-		g.cut(hole)
-	}
-	if count > 0 {
-		r.note(NoteRecordLost, "%d records", count)
-	}
 }

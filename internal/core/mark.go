@@ -42,13 +42,6 @@ func Found(secret []byte, seats int, seat Seat) Mark {
 // replica starts again from its disk.
 type disk struct {
 	mark Mark
-	// reported is set once the keeper has said which checkpoints it holds.
-	reported bool
-	// awake is the time since the disk was read; see [Replica.listen].
-	awake    ticks
-	listened bool
-	// heard is the tip when the listening ended; see [Replica.counts].
-	heard Point
 	// synced is the signature of the last mark written.
 	synced Signature
 	// given is the signature of this replica's word, so that an old one cannot pass for it.
@@ -63,9 +56,6 @@ type disk struct {
 	waited ticks
 	// urgent is set when the mark has a change that somebody waits for.
 	urgent bool
-	// drop is the records to give up, and trimmed the anchor below which all have been.
-	drop    []Point
-	trimmed Checkpoint
 }
 
 func (d *disk) recovered() bool { return d.mark.Incarnation != 0 }
@@ -98,12 +88,12 @@ func (r *Replica) onRecovered(found *Recovered) {
 	// that waits for a majority of them. The disk will be read again.
 	far := disputable(Point{Ballot: found.Mark.Promise.Ballot}) || disputable(found.Mark.Head.Point()) ||
 		slices.ContainsFunc(found.Entries, func(e Entry) bool { return disputable(e.Point()) })
-	if far && r.clocks < r.majority() {
+	if far && r.clock.readings < r.majority() {
 		// The first time, that is as soon as the others can have been heard.
 		r.disk.waited = max(r.disk.waited, oneSecond-2*retry)
 		return
 	}
-	r.shelf = shelf{}
+	r.shelf, r.listening = shelf{}, listening{}
 	r.disk = disk{mark: found.Mark, anchor: found.Mark.Anchor, saved: found.Mark.Saved, urgent: true}
 	if !r.goodMark(&found.Mark) {
 		r.reincarnate(Checkpoint{})
@@ -174,14 +164,9 @@ func (r *Replica) write(ticked bool) {
 		r.restart("the mark in memory is older than the one on disk")
 		return
 	}
-	write := Write{Mark: d.mark, Drop: r.log.unneeded(d.drop)}
-	for _, l := range r.log.unwritten {
-		write.Records = append(write.Records, l.Record)
-	}
-	if r.whole() && r.log.anchor != d.trimmed {
-		write.Trim, d.trimmed = r.log.anchor.Position+1, r.log.anchor
-	}
-	d.writing, d.next, d.urgent, d.drop = d.mark.Signature, d.mark.Anchor, false, nil
+	write := r.log.changes(r.whole())
+	write.Mark = d.mark
+	d.writing, d.next, d.urgent = d.mark.Signature, d.mark.Anchor, false
 	r.emit(write)
 }
 

@@ -13,18 +13,11 @@ type office struct {
 	// vacant is how long it has been gone. In the end even a replica that is
 	// behind stands, since what it lacks may be with one that cannot send it.
 	vacant ticks
-	// eligible is how long this replica could have canvassed, and rest how long
-	// it leaves that to others after a failure.
-	eligible, rest ticks
-	canvass        Certificate
-	// backed is the one ballot that it endorses, for as long as backing lasts, so
-	// that two who stand at the same moment are not both certified.
-	backed  Ballot
-	backing ticks
 
 	tenure Signature
 	// idle is the time since the last progress, and lonely without a majority.
 	idle, lonely ticks
+	candidacy
 	pacing
 	founding
 }
@@ -117,12 +110,12 @@ func (r *Replica) tickLeader() {
 		r.stepDown("it reaches no majority of voters")
 	case o.idle > limit:
 		r.stepDown("nothing commits")
-	case rivals != 0 || r.best() != tip || r.seals.ahead.above(tip.Point()):
+	case rivals != 0 || r.log.best() != tip || r.seals.ahead.above(tip.Point()):
 		r.stepDown("its log is not the latest")
 	}
 }
 
 func (r *Replica) stepDown(reason string) {
 	r.note(NoteSteppedDown, "%v: %s", r.promised(), reason)
-	r.office = office{rest: term}
+	r.office = office{candidacy: candidacy{rest: term}}
 }

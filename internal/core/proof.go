@@ -19,7 +19,7 @@ func (r *Replica) belies(s *Seal) bool {
 
 // insane reports whether a seal shows this epoch's index beyond the horizon.
 func (r *Replica) insane(s *Seal) bool {
-	return s.Epoch == r.log.tip().Epoch && s.Index > uint64(r.horizon())
+	return s.Epoch == r.log.tip().Epoch && s.Index > uint64(r.clock.horizon())
 }
 
 // alarmed reports whether this replica holds evidence that the epoch must end.

@@ -57,7 +57,7 @@ func (r *Replica) pulse(ticked bool) {
 			pulse.Carries = r.carried()
 		}
 		if seat == r.promised().Seat {
-			pulse.Batches = r.batches.handOver()
+			pulse.Batches = r.outbox.handOver()
 		}
 		if p.status.Cornered && r.live().Has(seat) {
 			pulse.Relayed = nil
@@ -94,7 +94,7 @@ func (r *Replica) onPulse(from Seat, pulse *Pulse) {
 		r.owe(r.all())
 	}
 	p.silence, p.word, r.hub.offers[from] = 0, pulse.Word, pulse.Carries
-	p.heard, p.delay = r.best().Position, ticks(age)
+	p.heard, p.delay = r.log.best().Position, ticks(age)
 	r.onRelayed(from, pulse)
 	for i := 0; i < len(pulse.Batches) && r.disk.recovered(); i++ {
 		r.onBatch(&pulse.Batches[i], true)

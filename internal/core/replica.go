@@ -2,34 +2,39 @@ package core
 
 import "iter"
 
-// Replica is one seat's share of the protocol. Each part of its state belongs to
-// the file that declares its type, which also says how it is restored.
+// Replica is one seat's share of the protocol. Each part of its state is declared in
+// the file that has its rules, with what holds of it and what restores that.
 type Replica struct {
 	config Config
 	out    []Effect
 
-	// median is of so many clocks, this replica's among them.
-	clock, median Time
-	clocks        int
 	// beat counts ticks from a random start, and wraps.
-	beat  uint64
-	peers [MaxSeats]peer
-	hub   hub
+	beat      uint64
+	clock     clock
+	peers     [MaxSeats]peer
+	disk      disk
+	listening listening
 
-	disk     disk
 	log      log
-	question question
-	late     late
 	shelf    shelf
-	pursuit  pursuit
-	office   office
-	grounds  grounds
-	batches  batches
-	commit   Point
-	machine  machine
-	seals    seals
-	barrier  barrier
-	auditing uint64
+	fetching question
+
+	office  office
+	grounds grounds
+
+	inbox   inbox
+	outbox  outbox
+	commit  Point
+	machine machine
+	seals   seals
+	dispute dispute
+	answers answers
+	barrier barrier
+
+	// These change only how soon things arrive.
+	hub     hub
+	late    late
+	pursuit pursuit
 }
 
 // New returns a replica that knows nothing. It will ask for its disk's contents.
@@ -41,7 +46,7 @@ func New(config Config) *Replica {
 
 // forget drops all that is in memory, as a crash would.
 func (r *Replica) forget() {
-	*r = Replica{config: r.config, out: r.out, clock: r.clock, median: r.median, beat: r.config.Random()}
+	*r = Replica{config: r.config, out: r.out, clock: clock{own: r.clock.own, median: r.clock.median}, beat: r.config.Random()}
 	for seat := range r.peers {
 		r.peers[seat] = peer{silence: forever, age: forever}
 	}
@@ -98,9 +103,9 @@ func (r *Replica) Step(out []Effect, events ...Event) []Effect {
 	return out
 }
 
-func (r *Replica) onTick(clock Time) {
+func (r *Replica) onTick(now Time) {
 	r.beat++
-	r.keepTime(clock)
+	r.keepTime(now)
 	r.tickDetector()
 	r.audit()
 	r.tickDisk()
@@ -111,7 +116,8 @@ func (r *Replica) onTick(clock Time) {
 	r.tickCatchUp()
 	r.tickGrounds()
 	r.tickOffice()
-	r.tickBatches()
+	r.inbox.tick()
+	r.tickOutbox()
 	r.tickMachine()
 	r.tickSeals()
 	r.tickSplit()
@@ -194,7 +200,7 @@ func (r *Replica) send(to Seats, message Message) {
 
 // accepting reports whether a request would be answered as soon as the group can.
 func (r *Replica) accepting() bool {
-	return r.fit() && r.onChain() && r.best().Position-r.machine.Stamp.Position <= uint64(r.config.Confirmations)
+	return r.fit() && r.onChain() && r.log.best().Position-r.machine.Stamp.Position <= uint64(r.config.Confirmations)
 }
 
 func (r *Replica) anyOf(seats Seats) Seat {

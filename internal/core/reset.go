@@ -13,9 +13,10 @@ import (
 type founding struct {
 	// witnesses are the incarnations whose testimony the ballot rests on.
 	witnesses Roster
-	// salvaging and salvaged are its work on a checkpoint.
+	// salvaging and salvaged are its work on a checkpoint, which has lasted for preparing.
 	salvaging sum.Hash
 	salvaged  Checkpoint
+	preparing ticks
 }
 
 // turnToReset leaves a second to each replica that can save more than this one.
@@ -35,7 +36,7 @@ func (r *Replica) turnToReset() (turn ticks) {
 func (r *Replica) reset() {
 	founders, ok := r.founders()
 	switch {
-	case !ok || r.grounds.verdict == Elect || r.best().Epoch == r.promised().Era:
+	case !ok || r.grounds.verdict == Elect || r.log.best().Epoch == r.promised().Era:
 		return
 	case r.grounds.verdict == Wait || !r.settled():
 		// Nobody has a better claim, so the term does not run while data is on its way.
@@ -46,13 +47,13 @@ func (r *Replica) reset() {
 	}
 	e := r.salvage()
 	if e == nil {
-		if r.office.saving.up(); r.shelf.Busy || r.office.saving < grace {
+		if r.office.preparing.up(); r.shelf.Busy || r.office.preparing < grace {
 			r.office.idle = 0
 		}
 		return
 	}
 
-	e.Epoch, e.Founders, e.Roster = r.promised().Era, founders, r.best().Roster
+	e.Epoch, e.Founders, e.Roster = r.promised().Era, founders, r.log.best().Roster
 	for seat := range r.size() {
 		if founders.Has(seat) {
 			e.Roster[seat] = r.peers[seat].status.Incarnation
@@ -61,7 +62,7 @@ func (r *Replica) reset() {
 	r.announce(e)
 	kind := map[Verdict]NoteKind{Doubt: NoteResetGaveUp, Corrupt: NoteResetCorrupt, Hopeless: NoteResetHopeless, Alarmed: NoteResetAlarm}
 	r.note(kind[r.grounds.verdict], "epoch %d from position %d, founded by %v", e.Epoch, e.Position-1, founders)
-	r.seals.dissent = 0 // or it would find itself unfit at the next tick, and another reset would follow
+	r.dispute.dissent = 0 // or it would find itself unfit at the next tick, and another reset would follow
 	r.open(e)
 }
 
@@ -93,7 +94,7 @@ func (r *Replica) faithfulFounders() Seats {
 // index starts, and what may have been lost.
 func (r *Replica) announce(e *Entry) {
 	// The era is a majority's reading of the clock, which this replica's is not.
-	e.Reset.Index, e.Reset.Horizon = e.Epoch*uint64(second), uint64(r.horizon())
+	e.Reset.Index, e.Reset.Horizon = e.Epoch*uint64(second), uint64(r.clock.horizon())
 	for seat := range r.size() {
 		status := &r.peers[seat].status
 		for _, seal := range []*Seal{&status.Seal, &status.Ahead} {
@@ -103,8 +104,8 @@ func (r *Replica) announce(e *Entry) {
 		}
 	}
 	e.Reset.Forked = r.belies(&r.disk.mark.Seal)
-	e.Reset.Lossy = !r.grounds.lossless || e.Reset.Forked || e.Reset.Salvaged || r.best() != r.log.tip()
-	if best := r.best(); best.Position >= e.Position {
+	e.Reset.Lossy = !r.grounds.lossless || e.Reset.Forked || e.Reset.Salvaged || r.log.best() != r.log.tip()
+	if best := r.log.best(); best.Position >= e.Position {
 		e.Reset.LostThrough = best.Position
 	}
 }

@@ -72,7 +72,7 @@ func (r *Replica) salvageCheckpoint(c Checkpoint) {
 // salvageMemory has the state saved as it is.
 func (r *Replica) salvageMemory() {
 	o, stamp := &r.office, r.machine.Stamp
-	if o.salvaged = stamp.Checkpoint(); !r.sanePoint(stamp.Point) {
+	if o.salvaged = stamp.Checkpoint(); !r.clock.sanePoint(stamp.Point) {
 		o.salvaged.Position, o.salvaged.Entry = 0, stamp.Root
 	}
 	if !r.holds(o.salvaged) && !r.shelf.Busy && r.beat%retry == 0 {

@@ -10,10 +10,10 @@ type Confirmation struct {
 	Signature Signature
 }
 
-// seals is the stamps heard lately, and the results that wait for them.
+// seals is the stamps heard lately.
 //
-// Invariant: a result leaves only if a majority and this replica signed one
-// stamp, at or after the result's, in the life that made the result.
+// Invariant: confirmed bears a majority's signatures, and this replica's from the
+// state machine's present life.
 // Restored: nothing here is believed unless its signatures verify, and all of it
 // is sent again each tick.
 type seals struct {
@@ -22,9 +22,6 @@ type seals struct {
 	// fresh is this replica's own since the last pulse to everybody.
 	fresh     []Confirmation
 	confirmed Seal
-	waiting   []Result
-	// dissent is how long stamps have differed with no majority for any.
-	dissent ticks
 	// ahead is the highest seal seen that lies beyond the tip.
 	ahead Seal
 }
@@ -43,10 +40,10 @@ func (r *Replica) forgetStamps() {
 	for i := range s.said {
 		s.said[i][r.self()] = Confirmation{}
 	}
-	for _, result := range s.waiting {
+	for _, result := range r.answers {
 		r.fail(result)
 	}
-	s.confirmed, s.waiting, s.dissent = Seal{}, nil, 0
+	s.confirmed, r.answers, r.dispute.dissent = Seal{}, nil, 0
 	r.forgetTold()
 }
 
@@ -106,9 +103,8 @@ func (r *Replica) tally(from Seat, c *Confirmation) {
 	switch seal, count := r.collect(c.Stamp); {
 	case count < r.majority() || !r.validSeal(&seal):
 	case own.Stamp == c.Stamp:
-		if s.confirmed = seal; seal.Position >= r.machine.disputed {
-			r.machine.reloads = 0
-		}
+		s.confirmed = seal
+		r.dispute.onAgreed(seal.Position)
 	default:
 		r.disown(NoteOutvoted, c.Position)
 	}
@@ -128,11 +124,7 @@ func (r *Replica) collect(stamp Stamp) (seal Seal, count int) {
 }
 
 func (r *Replica) tickSeals() {
-	s, m := &r.seals, &r.machine
-	if !r.signed(s.confirmed.Stamp) || !r.validSeal(&s.confirmed) {
+	if s := &r.seals; !r.signed(s.confirmed.Stamp) || !r.validSeal(&s.confirmed) {
 		s.confirmed = Seal{}
-	}
-	if s.confirmed.Position != 0 && s.confirmed.Stamp == m.Stamp && m.Stamp.Position >= m.disputed {
-		m.reloads = 0
 	}
 }

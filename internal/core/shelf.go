@@ -13,6 +13,8 @@ import (
 // Restored: order and report are both sent again each tick.
 type shelf struct {
 	Shelved
+	// reported is set once the keeper has said whether it holds the mark's anchor.
+	reported bool
 	// order names the list of checkpoints last sent, which is listed.
 	order  Nonce
 	listed []sum.Hash
@@ -49,7 +51,7 @@ func (r *Replica) onShelved(report Shelved) {
 		}
 	}
 	g.changed = g.changed || !slices.Equal(s.Held, before)
-	if r.disk.recovered() && !r.disk.reported {
+	if r.disk.recovered() && !r.shelf.reported {
 		r.onFirstReport(report.Sought)
 	}
 	if !r.holds(g.anchor) && !r.mends() {
@@ -68,7 +70,7 @@ func (r *Replica) onFirstReport(sought sum.Hash) {
 		r.emit(Seek{mark.Anchor.Root})
 		return
 	}
-	r.disk.reported = true
+	r.shelf.reported = true
 	r.review()
 	// A new group's first mark may be installed without a log, and names only itself.
 	if !r.whole() && mark.Head.Position != 1 {
@@ -122,5 +124,5 @@ func (r *Replica) mustFetch(base Checkpoint) bool {
 	m, ordered := &r.machine, r.log.at(base.Position)
 	failed := m.Stamp.Position > base.Position && !r.shelf.Busy && m.sinceSave > retry
 	far := ordered != nil && max(r.log.anchor.Position, m.Stamp.Position) < ordered.Base.Position
-	return failed || m.reloads > 1 || far
+	return failed || r.dispute.reloads > 1 || far
 }

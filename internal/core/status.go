@@ -83,7 +83,7 @@ func (r *Replica) stance() Stance {
 		s.Saved = r.disk.saved
 	}
 	switch {
-	case !r.disk.listened:
+	case !r.listening.done:
 	case r.whole():
 		s.Condition = Whole
 	case r.settled():
@@ -99,8 +99,8 @@ func (r *Replica) statusDue(ticked bool) *Status {
 		return nil
 	}
 	status := &Status{
-		Stance: stance, Clock: r.clock, Promise: mark.Promise, Head: mark.Head.Point(),
-		Tip: *r.log.tip(), Best: *r.best(), Reach: r.reach(), Seal: mark.Seal, Ahead: r.seals.ahead,
+		Stance: stance, Clock: r.clock.own, Promise: mark.Promise, Head: mark.Head.Point(),
+		Tip: *r.log.tip(), Best: *r.log.best(), Reach: r.reach(), Seal: mark.Seal, Ahead: r.seals.ahead,
 		Holding: r.config.Notary.sign(forCheckpoint, &stance.Saved), Stalled: r.stalled(), Size: r.machine.Size,
 	}
 	r.me().status = *status

@@ -30,8 +30,8 @@ func (r *Replica) survey() {
 	for i, l := range g.strays {
 		if needs[i].floor != 0 {
 			kept = append(kept, l)
-		} else if l.stored {
-			r.disk.drop = append(r.disk.drop, l.Point())
+		} else {
+			g.discard(l)
 		}
 	}
 	clear(g.strays[len(kept):])
@@ -85,7 +85,7 @@ func (g *log) want(e *Entry) {
 // asked returns the seats that have refused all that this replica is missing.
 func (r *Replica) asked() Seats {
 	g, asked := &r.log, r.all()
-	if g.changed || !r.disk.reported {
+	if g.changed || !r.shelf.reported {
 		return 0
 	}
 	for _, l := range g.gaps {

@@ -57,7 +57,7 @@ func (r *Replica) View() View {
 	v := View{
 		Accepting: r.accepting(), Applied: r.machine.Stamp, Confirmed: r.seals.confirmed.Stamp,
 		Durable: r.me().word.Head == r.log.tip().Point(),
-		Absent:  r.all() &^ r.present(), Pending: len(r.batches.outbox), Size: r.machine.Size,
+		Absent:  r.all() &^ r.present(), Pending: len(r.outbox.parcels), Size: r.machine.Size,
 		Willing: r.live() & r.where(func(_ Seat, p *peer) bool { return p.status.Accepting }),
 		Log:     len(r.log.chain) + len(r.log.strays), Backlog: float64(r.log.tip().Weight) / float64(r.saveBytes()),
 	}
@@ -88,7 +88,7 @@ func (r *Replica) View() View {
 	}
 	led := v.Leader != Ballot{}
 	switch verdict := r.grounds.verdict; {
-	case !r.disk.recovered() || !r.disk.listened && !led:
+	case !r.disk.recovered() || !r.listening.done && !led:
 		v.State = StateStarting
 	case r.present().Count() < r.majority():
 		v.State = StateIsolated

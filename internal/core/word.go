@@ -50,12 +50,12 @@ func (r *Replica) spokenWord() (spoken Word) {
 
 // fit reports whether this replica may vote, acknowledge and answer.
 func (r *Replica) fit() bool {
-	return r.disk.recovered() && r.disk.listened && r.whole() && !r.alarmed()
+	return r.disk.recovered() && r.listening.done && r.whole() && !r.alarmed()
 }
 
 // counts reports whether this replica's word may count. Until what it found by
 // listening is in the mark on disk, the word may name less than it once acknowledged.
-func (r *Replica) counts() bool { return r.fit() && !r.disk.heard.above(r.me().word.Head) }
+func (r *Replica) counts() bool { return r.fit() && !r.listening.heard.above(r.me().word.Head) }
 
 // voters returns the seats whose words count in the promised ballot and pass
 // the test. They count by the roster at the tip, committed or not: the word of

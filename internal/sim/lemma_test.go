@@ -133,7 +133,7 @@ func TestWrongStateThatClaimsToHaveReplayedOpensNoEpoch(t *testing.T) {
 		g.ForgeState([]*node{culprit}, func(_ int, s *store.Store) { s.Delete([]byte("k" + puts[0].key)) })
 		g.put(cast[0], "breaker/7")
 		g.Demand(g.RunUntil(time.Second, func() bool { return culprit.view().Applied != culprit.view().Confirmed }), "nothing is applied")
-		reloads := reflect.ValueOf(find[core.Replica](culprit.replica)).Elem().FieldByName("machine").FieldByName("reloads")
+		reloads := reflect.ValueOf(find[core.Replica](culprit.replica)).Elem().FieldByName("dispute").FieldByName("reloads")
 		reflect.NewAt(reloads.Type(), reloads.Addr().UnsafePointer()).Elem().SetUint(1000)
 		g.ConvergesWithin(bound)
 		g.Reads(puts...)
