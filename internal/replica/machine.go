@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -113,51 +112,66 @@ func (m *machine) tick(tick Tick, post func(any)) {
 	m.infancy = max(min(m.infancy, scrubTicks), 1) - 1
 	share := int(min(max(m.store.Size(), 0), 1<<36)/scrubTicks) + m.config.Store.ChunkSize
 	m.scrub(share)
-	// A replay gains on the group only with the time that it has to spare.
-	if m.owed = share; m.replaying {
+	m.owed = share
+	if m.replaying { // it gains on the group only with the time that it has to spare
 		m.owed, m.replaying = share/8+1, false
 	}
 	m.kv.Renew(m.config.KV)
 	if votes := m.kv.Tick(tick.Elapsed); votes != nil && m.sound() {
-		post(core.Submit{Ticket: core.Nonce(m.config.Random() | 1), Data: kv.AppendVotes(nil, votes)})
+		m.submit(kv.AppendVotes(nil, votes), post)
 	}
 	if claims := m.kv.Claim(); claims != nil && m.sound() {
-		post(core.Submit{Ticket: core.Nonce(m.config.Random() | 1), Data: claims})
+		m.submit(claims, post)
 	}
 	m.propose(post)
 }
 
-func (m *machine) apply(record *core.Apply, keeper *keeper) (results []core.Result) {
+// submit puts something of this replica's own in the log. Nobody waits for the reply.
+func (m *machine) submit(data []byte, post func(any)) {
+	post(core.Submit{Ticket: core.Nonce(m.config.Random() | 1), Data: data})
+}
+
+// apply runs the next record, and returns the results that this replica is to pass on.
+func (m *machine) apply(record *core.Apply, keeper *keeper) []core.Result {
 	if record.Position != m.Stamp.Position+1 || record.Prev != m.Stamp.Hash || !record.Intact() {
 		return nil
 	}
 	m.store.Put([]byte(lastRoot), m.Stamp.Root[:])
-	var outcome kv.Outcome
-	if reset := record.Reset; record.Resets() {
-		outcome = m.kv.Reset(kv.Reset{
-			Epoch: record.Epoch, Index: reset.Index, Horizon: reset.Horizon,
-			From: record.Position, To: reset.LostThrough, Lossy: reset.Lossy, Forked: reset.Forked,
-		})
-	} else {
-		batches := make([]kv.Batch, len(record.Bodies))
-		for i, body := range record.Bodies {
-			batches[i] = kv.Batch{Seat: int(body.Seat), Data: body.Data}
-		}
-		outcome = m.kv.Apply(batches, int(m.config.Seat))
-	}
-
+	outcome := m.execute(&record.Record)
 	stamp := core.Stamp{Point: record.Point(), Epoch: record.Epoch, Index: outcome.Index, Root: m.store.Root()}
 	if outcome.Epoch != record.Epoch || outcome.Spent {
 		// No reply may come from this state. If a majority says so, it takes a reset.
 		stamp.Index = math.MaxUint64
 	}
-	// A group of one has nobody else to notice that.
+	// A group of one has nobody else to notice an index that falls.
 	fell := !record.Resets() && stamp.Index < m.Stamp.Index && m.Stamp.Index <= math.MaxInt64
-	if m.Loaded = !fell; fell || m.store.Err() != nil {
+	if fell || m.store.Err() != nil {
+		m.Loaded = false
 		return nil
 	}
-	if m.Before, m.Stamp = m.Stamp.Root, stamp; record.Saves() && !record.Outdated {
-		m.Saved, m.rushed = stamp.Checkpoint(), false
+	m.Before, m.Stamp = m.Stamp.Root, stamp
+	m.checkpoint(record, keeper)
+	return m.results(record.Bodies, &outcome)
+}
+
+func (m *machine) execute(record *core.Record) kv.Outcome {
+	if reset := record.Reset; record.Resets() {
+		return m.kv.Reset(kv.Reset{
+			Epoch: record.Epoch, Index: reset.Index, Horizon: reset.Horizon,
+			From: record.Position, To: reset.LostThrough, Lossy: reset.Lossy, Forked: reset.Forked,
+		})
+	}
+	batches := make([]kv.Batch, len(record.Bodies))
+	for i, body := range record.Bodies {
+		batches[i] = kv.Batch{Seat: int(body.Seat), Data: body.Data}
+	}
+	return m.kv.Apply(batches, int(m.config.Seat))
+}
+
+// checkpoint starts the save that a record orders, or gives up one that a replay has made too dear.
+func (m *machine) checkpoint(record *core.Apply, keeper *keeper) {
+	if record.Saves() && !record.Outdated {
+		m.Saved, m.rushed = m.Stamp.Checkpoint(), false
 		keeper.offer(m.store.Snapshot())
 	}
 	// A replay changes chunks faster than any disk saves their old versions, which
@@ -166,13 +180,17 @@ func (m *machine) apply(record *core.Apply, keeper *keeper) (results []core.Resu
 	if m.rushed && m.store.Burdened() {
 		keeper.abandon()
 	}
+}
+
+// results returns an entry's changes, for watches, and the replies to this seat's batches.
+func (m *machine) results(bodies []core.Batch, outcome *kv.Outcome) (results []core.Result) {
 	if outcome.Changes != nil {
-		results = append(results, core.NewResult(0, stamp, [][]byte{outcome.Changes}))
+		results = append(results, core.NewResult(0, m.Stamp, [][]byte{outcome.Changes}))
 	}
 	responses := outcome.Responses
-	for _, body := range record.Bodies {
+	for _, body := range bodies {
 		if body.Seat == m.config.Seat && len(responses) > 0 {
-			results = append(results, core.NewResult(body.Ticket, stamp, responses[0]))
+			results = append(results, core.NewResult(body.Ticket, m.Stamp, responses[0]))
 			responses = responses[1:]
 		}
 	}
@@ -184,24 +202,4 @@ func (m *machine) read(read core.Read) []core.Result {
 		return nil
 	}
 	return []core.Result{core.NewResult(read.Ticket, m.Stamp, m.kv.ReadBatch(read.Data))}
-}
-
-// Join appends parts to data so that [Split] can find them again.
-func Join(data []byte, parts ...[]byte) []byte {
-	for _, part := range parts {
-		data = append(binary.AppendUvarint(data, uint64(len(part))), part...)
-	}
-	return data
-}
-
-// Split returns the parts that were joined, up to the first that is broken.
-func Split(data []byte) (parts [][]byte) {
-	for {
-		size, n := binary.Uvarint(data)
-		if n <= 0 || size > uint64(len(data)-n) {
-			return parts
-		}
-		end := n + int(size)
-		parts, data = append(parts, data[n:end:end]), data[end:]
-	}
 }

@@ -29,7 +29,7 @@ func (m *machine) propose(post func(any)) {
 		return
 	}
 	if vote != nil {
-		post(core.Submit{Ticket: core.Nonce(m.config.Random() | 1), Data: vote})
+		m.submit(vote, post)
 	}
 	if agreed {
 		p.differed = 0

@@ -1,0 +1,23 @@
+package replica
+
+import "encoding/binary"
+
+// Join appends parts to data so that [Split] can find them again.
+func Join(data []byte, parts ...[]byte) []byte {
+	for _, part := range parts {
+		data = append(binary.AppendUvarint(data, uint64(len(part))), part...)
+	}
+	return data
+}
+
+// Split returns the parts that were joined, up to the first that is broken.
+func Split(data []byte) (parts [][]byte) {
+	for {
+		size, n := binary.Uvarint(data)
+		if n <= 0 || size > uint64(len(data)-n) {
+			return parts
+		}
+		end := n + int(size)
+		parts, data = append(parts, data[n:end:end]), data[end:]
+	}
+}
