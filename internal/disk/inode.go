@@ -13,6 +13,8 @@ type inode struct {
 	version    int64
 	syncedSize int
 	unsynced   []overwritten
+	// undo is the room that their old bytes lie in, which each sync frees.
+	undo []byte
 }
 
 type overwritten struct {
@@ -34,20 +36,25 @@ func (n *inode) resize(size int) {
 
 func (n *inode) write(p []byte, offset int) {
 	n.resize(max(len(n.data), offset+len(p)))
-	n.unsynced = append(n.unsynced, overwritten{offset, slices.Clone(n.data[offset : offset+len(p)])})
+	n.remember(offset, offset+len(p))
 	copy(n.data[offset:], p)
 }
 
 func (n *inode) truncate(size int) {
 	if size < len(n.data) {
-		n.unsynced = append(n.unsynced, overwritten{size, slices.Clone(n.data[size:])})
+		n.remember(size, len(n.data))
 	}
 	n.resize(size)
 }
 
+func (n *inode) remember(from, to int) {
+	n.undo = append(n.undo, n.data[from:to]...)
+	n.unsynced = append(n.unsynced, overwritten{from, n.undo[len(n.undo)-(to-from):]})
+}
+
 func (n *inode) settle() {
 	clear(n.unsynced)
-	n.syncedSize, n.unsynced = len(n.data), n.unsynced[:0]
+	n.syncedSize, n.unsynced, n.undo = len(n.data), n.unsynced[:0], n.undo[:0]
 }
 
 // tear leaves the file as a power cut might.
