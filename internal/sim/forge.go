@@ -137,11 +137,11 @@ func (n *node) machine() any {
 // forgeChannels scrambles the messages on their way from a node.
 func (g *Group) forgeChannels(from *node) {
 	for _, a := range g.agenda {
-		p := &a.packet
-		if a.do != nil || p.from != from.seat {
+		p, ok := a.action.(*envelope)
+		if !ok || p.from != from.seat {
 			continue
 		}
-		*p = p.spelled()
+		p.packet = p.spelled()
 		p.bytes = bytes.Clone(p.bytes)
 		if message, err := core.DecodeMessage(p.bytes); err == nil && !p.pieces {
 			g.scrambleSome(message, 1+g.random.IntN(4))

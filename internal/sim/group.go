@@ -1,6 +1,6 @@
 // Package sim runs whole groups in simulated time. The replicas are the real
 // ones: core, log, store, checkpoints, state machine and encodings (but see
-// [detach]). Only the network, the disks, the clocks and the scheduler are made
+// [envelope]). Only the network, the disks, the clocks and the scheduler are made
 // up, from one seed.
 package sim
 
@@ -25,6 +25,8 @@ type Group struct {
 	clients     clients
 	referee     referee
 	donors      donors
+	// envelopes are empty ones.
+	envelopes []*envelope
 	// onMail, if set, sees all mail as it is posted, so that faults can be aimed.
 	onMail func(*node, any)
 
@@ -61,11 +63,8 @@ func (g *Group) Run(d time.Duration) {
 	end := g.now + d
 	for g.failure == nil && len(g.agenda) > 0 && g.agenda[0].at <= end {
 		a := g.agenda.pop()
-		if g.now = a.at; a.do != nil {
-			a.do()
-		} else {
-			g.arrive(a.packet)
-		}
+		g.now = a.at
+		a.happen(g)
 	}
 	if g.failure == nil {
 		g.now = end

@@ -36,7 +36,7 @@ func (g *stage) ThinLinks(perBatch time.Duration) *thinLinks {
 		}
 		p := packet{from: from.seat, to: to.seat, bytes: core.Encode(nil, message)}
 		pass(&links.out[p.from], batches, func() {
-			g.after(5*time.Millisecond+g.network.lag[p.from][p.to], func() { pass(&links.in[p.to], batches, func() { g.arrive(p) }) })
+			g.after(5*time.Millisecond+g.network.lag[p.from][p.to], func() { pass(&links.in[p.to], batches, func() { g.enclose(p).happen(g.Group) }) })
 		})
 		return nil
 	}

@@ -51,10 +51,10 @@ func (g *Group) send(from *node, mail any) {
 		g.transmit(packet{from: from.seat, to: mail.To, pieces: true, bytes: mail.Data})
 	case core.Send:
 		sampled := g.random.IntN(256) == 0
-		if pulse, ok := mail.Message.(*core.Pulse); ok && g.network.tamper == nil && mail.To.Count() == 1 && detach(pulse) {
+		if pulse, ok := mail.Message.(*core.Pulse); ok && g.network.tamper == nil && mail.To.Count() == 1 && detachable(pulse) {
 			p := packet{from: from.seat, to: core.Seat(bits.TrailingZeros16(uint16(mail.To))), pulse: pulse}
 			if sampled {
-				g.sample(p)
+				g.sample(g.enclose(p).packet)
 			}
 			g.transmit(p)
 			return
@@ -75,35 +75,6 @@ func (g *Group) send(from *node, mail any) {
 			}
 		}
 	}
-}
-
-// detach makes a pulse share no memory with its sender, as if it had been decoded.
-// Nine messages in ten are pulses, and to encode them all took a third of a run.
-// It declines those that carry batches, or lists that a decoder might refuse.
-func detach(p *core.Pulse) bool {
-	const short = core.MaxSeats
-	if len(p.Batches) > 0 || len(p.Relayed) > short || len(p.Confirmations) > short ||
-		p.Status != nil && len(p.Status.Tip.Batches)+len(p.Status.Best.Batches) > short {
-		return false
-	}
-	p.Batches, p.Relayed, p.Confirmations = nil, own(p.Relayed), own(p.Confirmations)
-	if p.Seal != nil {
-		p.Seal = new(*p.Seal)
-	}
-	if p.Status != nil {
-		s := new(*p.Status)
-		p.Status, s.Tip.Batches, s.Best.Batches = s, own(s.Tip.Batches), own(s.Best.Batches)
-	}
-	return true
-}
-
-func own[T any](list []T) []T {
-	if len(list) == 0 {
-		return nil
-	}
-	copied := make([]T, len(list))
-	copy(copied, list)
-	return copied
 }
 
 // sample gives a message to the donors, and checks that a pulse is what its bytes would be.
@@ -130,30 +101,31 @@ func (g *Group) transmit(p packet) {
 			w.busy[p.to] = max(w.busy[p.to], g.now) + w.perByte*time.Duration(len(p.bytes))
 			delay += w.busy[p.to] - g.now
 		}
-		if g.schedule(delay, &action{packet: p}); !g.chance(w.duplication) {
+		if g.schedule(delay, g.enclose(p)); !g.chance(w.duplication) {
 			return
 		}
 		p = p.spelled()
 	}
 }
 
-func (g *Group) arrive(p packet) {
-	to := g.nodes[p.to]
-	if !to.up() {
-		return
+// happen is a packet's arrival.
+func (e *envelope) happen(g *Group) {
+	switch to := g.nodes[e.to]; {
+	case !to.up():
+	case e.pieces:
+		to.deliver(replica.Keeper, replica.PiecesReceived{From: e.from, Data: bytes.Clone(e.bytes)})
+	case e.pulse != nil:
+		if to.deliver(replica.Core, core.Received{From: e.from, Message: e.pulse}) {
+			to.opened = append(to.opened, e)
+			return
+		}
+	default:
+		// A message shares the bytes it was decoded from, and each node's are its own.
+		if message, err := core.DecodeMessage(bytes.Clone(e.bytes)); err == nil {
+			to.deliver(replica.Core, core.Received{From: e.from, Message: message})
+		}
 	}
-	if p.pieces {
-		to.deliver(replica.Keeper, replica.PiecesReceived{From: p.from, Data: bytes.Clone(p.bytes)})
-		return
-	}
-	if p.pulse != nil {
-		to.deliver(replica.Core, core.Received{From: p.from, Message: p.pulse})
-		return
-	}
-	// A message shares the bytes it was decoded from, and each node's are its own.
-	if message, err := core.DecodeMessage(bytes.Clone(p.bytes)); err == nil {
-		to.deliver(replica.Core, core.Received{From: p.from, Message: message})
-	}
+	g.envelopes = append(g.envelopes, e)
 }
 
 func seatsOf(nodes ...*node) (seats core.Seats) {

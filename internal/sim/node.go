@@ -60,11 +60,13 @@ type node struct {
 	// process is nil while the node is down.
 	*process
 	// turns run the actors, and scheduled says which are on the agenda.
-	turns     [replica.Actors]action
+	turns     [replica.Actors]call
 	scheduled [replica.Actors]bool
 	// emptied is a mailbox for reuse.
 	emptied []any
-	paused  bool
+	// opened are the envelopes whose pulses the core has yet to see.
+	opened []*envelope
+	paused bool
 	// scrambled is set once the process's memory has been tampered with.
 	scrambled bool
 
@@ -92,7 +94,7 @@ func newNode(g *Group, seat core.Seat, seats int) *node {
 		g.fail("formatting %v: %w", seat, err)
 	}
 	for actor := range replica.Actors {
-		n.turns[actor].do = func() { n.run(actor) }
+		n.turns[actor] = func() { n.run(actor) }
 	}
 	g.after(g.between(0, core.TickInterval), n.tick)
 	return n
@@ -185,11 +187,12 @@ func (n *node) post(mail any) {
 	}
 }
 
-func (n *node) deliver(actor replica.Address, mail any) {
-	if n.up() && len(n.mailboxes[actor]) < mailboxSize {
+func (n *node) deliver(actor replica.Address, mail any) (taken bool) {
+	if taken = n.up() && len(n.mailboxes[actor]) < mailboxSize; taken {
 		n.mailboxes[actor] = append(n.mailboxes[actor], mail)
 		n.wake(actor)
 	}
+	return taken
 }
 
 // wake has an actor run after a while: the order of the four is the seed's to choose.
@@ -202,7 +205,7 @@ func (n *node) wake(actor replica.Address) {
 		delay = n.diskDelay
 	}
 	n.scheduled[actor] = true
-	n.group.schedule(n.group.between(0, delay), &n.turns[actor])
+	n.group.schedule(n.group.between(0, delay), n.turns[actor])
 }
 
 func (n *node) run(actor replica.Address) {
@@ -226,10 +229,11 @@ func (n *node) run(actor replica.Address) {
 	}
 	p.replica.Handle(actor, mail, post)
 	n.emptied = mail[:0]
-	if actor == replica.Keeper {
-		if p.replica.Work(post).More && n.up() {
-			n.wake(actor)
-		}
+	if actor == replica.Core {
+		n.group.envelopes, n.opened = append(n.group.envelopes, n.opened...), n.opened[:0]
+	}
+	if actor == replica.Keeper && p.replica.Work(post).More && n.up() {
+		n.wake(actor)
 	}
 	if actor != replica.Core && n.powerIsOff() {
 		n.group.tell(n, "loses power in the middle of a write")

@@ -67,7 +67,7 @@ func (r *referee) watch(n *node, mail any) {
 		r.committed[mail.Position] = mail.Hash
 	case core.Write:
 		if g.random.IntN(64) == 0 {
-			g.donors.keep(g, &mail.Mark)
+			g.donors.keep(g, new(mail.Mark))
 		}
 	case core.Send:
 		e, ok := mail.Message.(*core.Entry)

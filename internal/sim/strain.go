@@ -41,7 +41,7 @@ func (n *node) getsThrough(actor replica.Address, mail []any) int {
 	g, t := n.group, &n.toil
 	busy := func(d time.Duration) {
 		n.scheduled[actor] = true
-		g.schedule(d, &n.turns[actor])
+		g.schedule(d, n.turns[actor])
 	}
 	if g.now < t.stalled && (actor == replica.Scribe || actor == replica.Keeper) {
 		busy(core.TickInterval)
