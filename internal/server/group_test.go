@@ -78,11 +78,15 @@ func startGroup(t *testing.T, size int) []*member {
 	return group
 }
 
+func (m *member) release() {
+	for _, address := range m.Listen.All() {
+		_ = reserved[address].Close()
+	}
+}
+
 func start(members ...*member) {
 	for _, m := range members {
-		for _, address := range m.Listen.All() {
-			_ = reserved[address].Close()
-		}
+		m.release()
 		ctx, cancel := context.WithCancel(context.Background())
 		done := make(chan struct{})
 		go func() {

@@ -4,13 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/backend"
-	"github.com/keelhaul/keelhaul/internal/core"
 )
 
 func (m *member) awaitQuota(want int64) {
@@ -103,17 +100,6 @@ func TestCrowdInOneSessionIsAppliedAtMostOnce(t *testing.T) {
 		once := len(got.Kvs) == 1 && string(got.Kvs[0].Value) == "1"
 		if outcome != nil && !unknown || !once && (!unknown || len(got.Kvs) > 0) {
 			t.Errorf("write %d ended with %v, and left %v", i, outcome, got.Kvs)
-		}
-	}
-}
-
-func TestFullDisksAreNamedInTheRefusal(t *testing.T) {
-	s := &server{config: newGroup(t, 3)[0].Config}
-	for stalled, refused := range map[core.Seats]bool{0b010: false, 0b110: true} {
-		s.view.Store(&core.View{State: core.StateElecting, Stalled: stalled})
-		_, err := newFront(s).enqueue(backend.Request{}, nil)
-		if errors.Is(err, backend.ErrRefused) != refused || refused && !strings.Contains(err.Error(), "disks of {r2 r3} are full") {
-			t.Errorf("%v: %v", stalled, err)
 		}
 	}
 }

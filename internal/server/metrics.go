@@ -13,16 +13,10 @@ import (
 
 type metrics struct {
 	registry                           *prometheus.Registry
-	answered, refused, failed          prometheus.Counter
 	troubles, evicted                  prometheus.Counter
-	waits                              prometheus.Histogram
 	events                             *prometheus.CounterVec
 	sent                               [peer.Relay + 1]prometheus.Counter
 	leaderChanges, resets, repairBytes atomic.Uint64
-
-	// leader and epoch are the last seen, and belong to the core's goroutine.
-	leader core.Ballot
-	epoch  uint64
 }
 
 func newMetrics(s *server) *metrics {
@@ -32,12 +26,6 @@ func newMetrics(s *server) *metrics {
 	counter := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Namespace: "keelhaul", Name: name, Help: help}
 	}
-	requests := with.NewCounterVec(counter("requests_total", "Clients' requests, by what came of them."), []string{"outcome"})
-	m.answered, m.refused, m.failed = requests.WithLabelValues("answered"), requests.WithLabelValues("refused"), requests.WithLabelValues("failed")
-	m.waits = with.NewHistogram(prometheus.HistogramOpts{
-		Namespace: "keelhaul", Name: "batch_wait_seconds", Help: "How long batches of requests waited to be answered.",
-		Buckets: []float64{.001, .002, .003, .005, .0075, .01, .015, .02, .03, .05, .075, .1, .2, .3, .5, 1, 2, 5, 10},
-	})
 	m.events = with.NewCounterVec(counter("events_total", "Elections, repairs and resets, by kind."), []string{"kind"})
 	// A series that first appears at 1 shows no increase, and no alert would fire on it.
 	for kind := range lines {
@@ -65,7 +53,7 @@ func newMetrics(s *server) *metrics {
 	total("repair_bytes_total", "Bytes received from other replicas for repair.", &m.repairBytes)
 
 	gauge := func(name, help string, value func(*core.View) uint64) {
-		with.NewGaugeFunc(prometheus.GaugeOpts(counter(name, help)), func() float64 { return float64(value(s.view.Load())) })
+		with.NewGaugeFunc(prometheus.GaugeOpts(counter(name, help)), func() float64 { return float64(value(s.View())) })
 	}
 	state := func(state core.State) func(*core.View) uint64 {
 		return func(v *core.View) uint64 {

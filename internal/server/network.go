@@ -28,27 +28,27 @@ func laneOf(message core.Message) peer.Lane {
 	return peer.Control
 }
 
-// squeezedTag begins a message that is compressed. Batches are most of what a
+// compressedTag begins a message that is compressed. Batches are most of what a
 // slow link carries, and a compare-and-set names its key three times.
-const squeezedTag = 0xff
+const compressedTag = 0xff
 
 func encode(to []byte, message core.Message) []byte {
 	plain := core.Encode(to, message)
 	if batch, ok := message.(*core.Batch); ok && len(batch.Data) > 256 {
-		if squeezed := s2.EncodeSnappy(nil, plain); len(squeezed) < len(plain)*15/16 {
-			return append(append(plain[:0], squeezedTag), squeezed...)
+		if compressed := s2.EncodeSnappy(nil, plain); len(compressed) < len(plain)*15/16 {
+			return append(append(plain[:0], compressedTag), compressed...)
 		}
 	}
 	return plain
 }
 
 func decode(part []byte) (core.Message, error) {
-	if squeezed, ok := bytes.CutPrefix(part, []byte{squeezedTag}); ok {
-		size, err := s2.DecodedLen(squeezed)
+	if compressed, ok := bytes.CutPrefix(part, []byte{compressedTag}); ok {
+		size, err := s2.DecodedLen(compressed)
 		if err != nil || size > peer.LargestFrame {
 			return nil, core.ErrMalformed
 		}
-		if part, err = s2.Decode(nil, squeezed); err != nil {
+		if part, err = s2.Decode(nil, compressed); err != nil {
 			return nil, err
 		}
 	}
@@ -80,7 +80,7 @@ type bundles struct {
 func (b *bundles) post(mail any) {
 	send, ok := mail.(core.Send)
 	if b.spoke = b.spoke || ok; !ok || laneOf(send.Message) != peer.Control {
-		b.server.post(mail)
+		b.server.Post(mail)
 		return
 	}
 	b.scratch = encode(b.scratch[:0], send.Message)
@@ -103,6 +103,11 @@ func (b *bundles) flush() (spoke bool) {
 	return spoke
 }
 
+// SendRelay implements [front.Host].
+func (s *server) SendRelay(to core.Seat, frame []byte) bool {
+	return s.sendFrame(to, peer.Relay, frame)
+}
+
 func (s *server) sendFrame(to core.Seat, lane peer.Lane, frame []byte) bool {
 	if int(to) >= len(s.config.Replicas) || int(to) == s.config.Seat {
 		return false
@@ -113,19 +118,19 @@ func (s *server) sendFrame(to core.Seat, lane peer.Lane, frame []byte) bool {
 
 func (s *server) receive(from int, lane peer.Lane, frame []byte) {
 	// A record that is fetched while this replica serves was only late.
-	if lane == peer.Repair && len(frame) > 0 && (frame[0] == piecesTag || s.view.Load().State != core.StateServing) {
+	if lane == peer.Repair && len(frame) > 0 && (frame[0] == piecesTag || s.View().State != core.StateServing) {
 		s.metrics.repairBytes.Add(uint64(len(frame)))
 	}
 	switch {
 	case len(frame) == 0:
 	case lane == peer.Relay:
-		s.front.onRelay(core.Seat(from), frame)
+		s.front.OnRelay(core.Seat(from), frame)
 	case frame[0] == piecesTag:
-		s.post(replica.PiecesReceived{From: core.Seat(from), Data: frame[1:]})
+		s.Post(replica.PiecesReceived{From: core.Seat(from), Data: frame[1:]})
 	default:
 		for _, part := range replica.Split(frame) {
 			if message, err := decode(part); err == nil {
-				s.post(core.Received{From: core.Seat(from), Message: message})
+				s.Post(core.Received{From: core.Seat(from), Message: message})
 			}
 		}
 	}

@@ -32,7 +32,7 @@ func standBy(ctx context.Context, c *config.Config, progress func(needs uint64))
 	if err != nil {
 		return err
 	}
-	site := &http.Server{ReadHeaderTimeout: 5 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	web := &http.Server{ReadHeaderTimeout: 5 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/status" {
 			http.Error(w, status.Reason, http.StatusServiceUnavailable)
 			return
@@ -41,8 +41,8 @@ func standBy(ctx context.Context, c *config.Config, progress func(needs uint64))
 		_ = json.NewEncoder(w).Encode(status) // the client has gone
 	})}
 	defer listener.Close()
-	defer site.Close()
-	go func() { _ = site.Serve(listener) }()
+	defer web.Close()
+	go func() { _ = web.Serve(listener) }()
 
 	for tick := 1; tick%10 != 0 || version() > format.Disk; tick++ {
 		select {

@@ -7,6 +7,10 @@ import (
 )
 
 const (
+	// A replica that has just spoken to the others keeps quiet for an eighth of
+	// what a request takes, within these bounds. So an idle group answers at once,
+	// and a busy or a distant one says more in fewer messages.
+	leastInterval, mostInterval = time.Millisecond, 5 * time.Millisecond
 	// hubInterval is the least time between a hub's entries. Each costs every
 	// replica two synced writes.
 	hubInterval = 2 * time.Millisecond
@@ -19,8 +23,17 @@ const (
 	leastRest, mostRest = 8, 2400
 )
 
-// pace decides when the core speaks, and how much it carries if it leads. Nothing
-// here bears on safety, and each tick has the core speak whatever it says.
+func quietInterval(latency time.Duration, aroundHub bool) time.Duration {
+	least := leastInterval
+	if aroundHub {
+		least = hubInterval
+	}
+	return min(max(latency/8, least), mostInterval)
+}
+
+// pace decides when the core speaks to its peers, and, if it leads, up to what size it
+// passes their batches on as a hub. Nothing here bears on safety, and at each tick the
+// core speaks regardless.
 type pace struct {
 	seat core.Seat
 	// spoke is when the core last did, and told its news at that time.

@@ -1,6 +1,16 @@
-// Package server runs one replica on real sockets, disks and clocks. It decides
-// nothing: it gives each of the replica's actors a goroutine, carries their mail,
-// and gathers clients' requests into batches.
+// Package server runs one replica on real sockets, disks and clocks. It decides nothing
+// that bears on safety: it gives each of the replica's actors a goroutine, carries their
+// mail, and plugs the ports in.
+//
+//	server.go                    what is made, started and stopped
+//	actors.go, mail.go           the goroutines, and the mail between them
+//	network.go                   mail to and from the peers
+//	pace.go, savepace.go         how often the core speaks, and how fast the keeper saves
+//	view.go, status.go, http.go  what the replica says of itself,
+//	story*.go, metrics.go        and what it logs and counts
+//	watchdog.go, probe.go        whether the worker still works
+//	memory.go, collector.go      how much memory it may have
+//	outdated.go                  standing by, on files that a later program wrote
 package server
 
 import (
@@ -11,7 +21,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +32,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/etcdapi"
+	"github.com/keelhaul/keelhaul/internal/front"
 	"github.com/keelhaul/keelhaul/internal/gate"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/nativeapi"
@@ -39,18 +52,22 @@ const (
 )
 
 type server struct {
-	config    *config.Config
-	story     *story
-	replica   *replica.Replica
-	mailboxes [replica.Actors]*mailbox
-	// outgoing is the mail for the front.
-	outgoing  *mailbox
+	config  *config.Config
+	replica *replica.Replica
+	// mailboxes has none for the network.
+	mailboxes [replica.Front + 1]*mailbox
 	network   *peer.Network
-	front     *front
-	gate      *gate.Gate
-	hub       *watch.Hub
-	metrics   *metrics
+
+	// A request goes through these in turn.
+	port  *port.Port
+	gate  *gate.Gate
+	front *front.Front
+	hub   *watch.Hub
+
 	view      atomic.Pointer[core.View]
+	seen      seen
+	story     *story
+	metrics   *metrics
 	watchdog  watchdog
 	allowance allowance
 }
@@ -81,6 +98,26 @@ func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) err
 		return err
 	}
 	shareCores(c)
+	return newServer(c).run(ctx, progress)
+}
+
+// newServer starts nothing, and touches no disk.
+func newServer(c *config.Config) *server {
+	s := &server{config: c, story: newStory(slog.Default(), time.Now())}
+	s.replica = replica.New(s.watchdog.observe(replicaConfig(c)))
+	for address := range replica.Actors {
+		s.mailboxes[address] = newMailbox()
+	}
+	s.mailboxes[replica.Front] = newMailbox()
+	s.view.Store(&core.View{State: core.StateStarting})
+	s.metrics, s.gate = newMetrics(s), s.newGate()
+	s.front = front.New(s, c, s.gate, s.metrics.registry)
+	return s
+}
+
+func (s *server) run(ctx context.Context, progress func(needs uint64)) (err error) {
+	defer s.replica.Close()
+	c := s.config
 	var listeners []net.Listener
 	for _, address := range c.Listen.All() {
 		listener, err := net.Listen("tcp", address)
@@ -91,31 +128,12 @@ func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) err
 		listeners = append(listeners, listener)
 	}
 	clients, peers, web := listeners[0], listeners[1], listeners[2]
-
-	s := &server{config: c, story: newStory(slog.Default(), time.Now()), outgoing: newMailbox()}
-	s.replica = replica.New(s.watchdog.watch(replicaConfig(c)))
-	defer s.replica.Close()
-	for actor := range s.mailboxes {
-		s.mailboxes[actor] = newMailbox()
-	}
-	s.view.Store(&core.View{State: core.StateStarting})
-	s.metrics, s.front, s.gate = newMetrics(s), newFront(s), s.newGate()
-	var err error
 	if s.network, err = peer.Start(peers, c.PeerConfig(), s.receive); err != nil {
 		return err
 	}
 	defer s.network.Close()
-
 	s.hub = watch.NewHub(s.front)
-	etcd := etcdapi.New(s.front, s.hub, s.front.shed)
-	clientPort := port.New(port.Config{
-		Backend: s.front, Gate: s.gate, TLS: c.ServerTLS(),
-		APIs: []port.API{etcd, nativeapi.New(s.front, s.hub)}, Admit: etcd.Admit, HTTP: etcd.Gateway(),
-		Hung: func(connections int) {
-			s.metrics.events.WithLabelValues(kindHung).Add(float64(connections))
-			s.story.tell(time.Now(), kindHung, "", "connections", connections)
-		},
-	})
+	s.port = s.newPort()
 
 	s.story.tell(time.Now(), kindStarted, "", "clients", c.Listen.Client, "peers", c.Listen.Peer, "http", c.Listen.HTTP)
 	ctx, stop := context.WithCancelCause(ctx)
@@ -129,19 +147,31 @@ func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) err
 	running.Go(func() { stop(s.paceCollector(ctx)) })
 	running.Go(func() { stop(s.probe(ctx, clients.Addr(), web.Addr())) })
 	running.Go(func() {
-		stop(fmt.Errorf("client port closed: %w", errors.Join(clientPort.Serve(clients), net.ErrClosed)))
+		stop(fmt.Errorf("client port closed: %w", errors.Join(s.port.Serve(clients), net.ErrClosed)))
 	})
-	running.Go(func() { stop(fmt.Errorf("HTTP port closed: %w", s.serveSite(ctx, web))) })
+	running.Go(func() { stop(fmt.Errorf("HTTP port closed: %w", s.serveHTTP(ctx, web))) })
 
 	<-ctx.Done()
-	s.front.close()
-	clientPort.Close()
+	s.front.Close()
+	s.port.Close()
 	s.hub.Close()
 	running.Wait()
 	if err := context.Cause(ctx); errors.Is(err, net.ErrClosed) || errors.Is(err, http.ErrServerClosed) || errors.Is(err, errDamaged) {
 		return err
 	}
 	return nil
+}
+
+func (s *server) newPort() *port.Port {
+	etcd := etcdapi.New(s.front, s.hub, s.front.Shed)
+	return port.New(port.Config{
+		Backend: s.front, Gate: s.gate, TLS: s.config.ServerTLS(),
+		APIs: []port.API{etcd, nativeapi.New(s.front, s.hub)}, Admit: etcd.Admit, HTTP: etcd.Gateway(),
+		Hung: func(connections int) {
+			s.metrics.events.WithLabelValues(kindHung).Add(float64(connections))
+			s.story.tell(time.Now(), kindHung, "", "connections", connections)
+		},
+	})
 }
 
 func (s *server) newGate() *gate.Gate {
@@ -157,4 +187,24 @@ func (s *server) newGate() *gate.Gate {
 		config.Authority, config.Installed = c.AuthorityKey, c.InstalledRevocations
 	}
 	return gate.New(config)
+}
+
+// shareCores takes fewer processors when several replicas are on one machine.
+// Each idle one spins in search of work, and nine replicas spin a great deal. But
+// the scribe and the keeper each hold one for a while as they wait for the disk.
+func shareCores(c *config.Config) {
+	host := func(address string) string {
+		host, _, _ := net.SplitHostPort(address)
+		return host
+	}
+	neighbours := 0
+	for _, other := range c.Replicas {
+		if host(other.Peer) == host(c.Replicas[c.Seat].Peer) {
+			neighbours++
+		}
+	}
+	cores := runtime.GOMAXPROCS(0)
+	if share := max(3, cores/max(neighbours, 1)); share != cores && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(share)
+	}
 }

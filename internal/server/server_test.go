@@ -9,7 +9,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -17,10 +16,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/backend"
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/core"
-	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
 func TestBothClientsSeeEachOthersWrites(t *testing.T) {
@@ -224,43 +219,14 @@ func TestTakenPortIsAnError(t *testing.T) {
 	}
 }
 
-// No core runs here, so the queues fill however fast the machine is.
-func TestOverloadIsRefusedAtOnceAndPasses(t *testing.T) {
-	for size, room := range map[int]int{1: mostRequests, 1 << 20: mostBytes >> 20} {
-		s := &server{config: &config.Config{}}
-		s.mailboxes[replica.Core] = newMailbox()
-		view := &core.View{State: core.StateServing, Accepting: true}
-		s.view.Store(view)
-		s.metrics, s.front = newMetrics(s), newFront(s)
-
-		var refused, unknown int
-		request := backend.Request{Sealed: make([]byte, size)}
-		submit := func(count int) {
-			for range count {
-				s.front.Submit(request, func(_ backend.Reply, err error) {
-					if errors.Is(err, backend.ErrRefused) {
-						refused++
-					} else if errors.Is(err, backend.ErrUnknown) {
-						unknown++
-					}
-				})
-			}
-		}
-		if submit(room + 10); refused != 10 || unknown != 0 {
-			t.Fatalf("of %d too many requests of %d bytes, %d are refused", 10, size, refused)
-		}
-
-		// Only those that got as far as the core may yet take effect.
-		s.front.cut(nil, view, time.Now())
-		sent := min(batchRequests, max(batchBytes/size, 1))
-		if s.front.expire(time.Now().Add(deadline + time.Second)); unknown != sent || refused != 10+room-sent {
-			t.Fatalf("of %d that went stale with %d sent, %d are refused and %d unknown", room, sent, refused-10, unknown)
-		}
-		if submit(room); refused+unknown != 10+room {
-			t.Fatal("the room that was freed is not used")
-		}
-		if s.front.close(); refused+unknown != 10+2*room {
-			t.Fatal("some requests outlive the front")
-		}
+// Only the server itself may close its front. A flag that rot has set would refuse every request for good.
+func TestFrontThatClosesByItselfEndsTheWorker(t *testing.T) {
+	m := newGroup(t, 1)[0]
+	m.release()
+	s := newServer(m.Config)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if err := s.run(ctx, func(uint64) { s.front.Close() }); !errors.Is(err, errDamaged) {
+		t.Errorf("it ends with %v", err)
 	}
 }

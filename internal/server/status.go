@@ -1,10 +1,15 @@
 package server
 
 import (
+	"context"
 	"errors"
-	"fmt"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/backend"
 	"github.com/keelhaul/keelhaul/internal/core"
 )
 
@@ -28,32 +33,8 @@ type Status struct {
 	*Detail
 }
 
-// publish makes the core's view known to the other goroutines.
-func (s *server) publish(view core.View) {
-	m, now := s.metrics, time.Now()
-	s.view.Store(&view)
-	s.story.observe(now, &view, m.repairBytes.Load())
-	if view.Leader != (core.Ballot{}) && view.Leader != m.leader {
-		if m.leader != (core.Ballot{}) {
-			m.leaderChanges.Add(1)
-		}
-		m.leader = view.Leader
-		s.story.tell(now, kindLeader, "", "leader", view.Leader.Seat, "ballot", view.Leader)
-	}
-	if view.State == core.StateResetting && m.epoch == 0 {
-		m.epoch = 1 // it came too late to see the old epoch, but not to see it end
-	}
-	if epoch := view.Confirmed.Epoch; epoch > m.epoch {
-		if m.epoch != 0 {
-			m.resets.Add(1)
-			s.story.tell(now, kindEpoch, fmt.Sprint("epoch ", epoch), "index", view.Confirmed.Index)
-		}
-		m.epoch = epoch
-	}
-}
-
 func (s *server) status(detailed bool) Status {
-	view, m := s.view.Load(), s.metrics
+	view, m := s.View(), s.metrics
 	// A replica that says that it serves must not show a root that the others may yet outvote.
 	stamp := view.Applied
 	if view.State == core.StateServing {
@@ -79,8 +60,48 @@ func (s *server) status(detailed bool) Status {
 // ready is stricter than the front, which must go on taking a restore's own requests.
 func (s *server) ready() error {
 	err := s.front.Ready()
-	if err == nil && s.view.Load().Restoring {
+	if err == nil && s.View().Restoring {
 		return errors.New("a restore is under way")
 	}
 	return err
+}
+
+// Detail is what GET /status?detail adds, for the dashboard.
+type Detail struct {
+	// Time is the replica's clock, against which to read those of its events.
+	Time       time.Time `json:"time"`
+	StateBytes uint64    `json:"state_bytes"`
+	// Fetched is the part of RepairBytes that has come since it last served.
+	Fetched uint64 `json:"fetched"`
+	// Answered, Unanswered and Waits count from the start of the process. Waits
+	// has the batches that took at most so many seconds.
+	Answered   float64      `json:"answered"`
+	Unanswered float64      `json:"unanswered"`
+	Waits      [][2]float64 `json:"waits"`
+	Events     []Event      `json:"events"`
+}
+
+func (s *server) detail() *Detail {
+	read := func(metric prometheus.Metric) *dto.Metric {
+		value := new(dto.Metric)
+		_ = metric.Write(value) // counters and histograms have no way to fail
+		return value
+	}
+	count := func(counter prometheus.Counter) float64 { return read(counter).GetCounter().GetValue() }
+	m := &s.front.Metrics
+	events, fetched := s.story.recall()
+	detail := &Detail{
+		Time: time.Now(), StateBytes: s.View().Size, Fetched: s.metrics.repairBytes.Load() - fetched,
+		Answered: count(m.Answered), Unanswered: count(m.Refused) + count(m.Failed), Events: events,
+	}
+	for _, bucket := range read(m.Waits).GetHistogram().GetBucket() {
+		detail.Waits = append(detail.Waits, [2]float64{bucket.GetUpperBound(), float64(bucket.GetCumulativeCount())})
+	}
+	return detail
+}
+
+// epochs reads the group's records of its resets, as any client would.
+func (s *server) epochs(ctx context.Context) ([]*pb.Epoch, error) {
+	response, err := backend.Ask(ctx, s.front, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{}}})
+	return response.GetEpochs().GetEpochs(), err
 }

@@ -12,11 +12,11 @@ import (
 
 func TestSlowLoadIsNoHangButAStuckMachineIs(t *testing.T) {
 	var w watchdog
-	config := w.watch(&replica.Config{Checkpoints: disk.NewMemory(0)})
+	config := w.observe(&replica.Config{Checkpoints: disk.NewMemory(0)})
 	file, err := config.Checkpoints.Create("pieces")
 	must(t, err)
 	readOn := func(machine func()) (content bool) {
-		for range 3 * starved {
+		for range 3 * mostIdle {
 			for _, actor := range []replica.Address{replica.Core, replica.Scribe, replica.Front, clientPort} {
 				w.fed(actor)
 			}

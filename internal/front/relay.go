@@ -1,14 +1,14 @@
-package server
+package front
 
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"math/rand/v2"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/backend"
 	"github.com/keelhaul/keelhaul/internal/core"
-	"github.com/keelhaul/keelhaul/internal/peer"
 	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
@@ -39,30 +39,34 @@ func relayFrame(kind byte, ticket core.Nonce) []byte {
 	return binary.BigEndian.AppendUint64([]byte{kind}, uint64(ticket))
 }
 
-func (f *front) passOn(submit core.Submit, willing core.Seats) {
+func (f *Front) passOn(submit core.Submit, willing core.Seats) {
 	kind := byte(relayWrites)
 	if submit.ReadOnly {
 		kind = relayReads
 	}
-	seat := core.Seat(rand.IntN(core.MaxSeats))
-	for range core.MaxSeats {
-		if seat = (seat + 1) % core.MaxSeats; willing.Has(seat) {
-			break
-		}
-	}
-	if !f.server.sendFrame(seat, peer.Relay, append(relayFrame(kind, submit.Ticket), submit.Data...)) {
-		f.server.post(core.Failure{Ticket: submit.Ticket, Refused: true})
+	if !f.host.SendRelay(anyOf(willing), append(relayFrame(kind, submit.Ticket), submit.Data...)) {
+		// Cut holds the mutex, so this goes by mail.
+		f.host.Post(core.Failure{Ticket: submit.Ticket, Refused: true})
 	}
 }
 
-func (f *front) onRelay(from core.Seat, frame []byte) {
+// anyOf favours no seat, or the neighbour of several under repair would get all their work.
+func anyOf(seats core.Seats) core.Seat {
+	for range rand.IntN(seats.Count()) {
+		seats &= seats - 1
+	}
+	return core.Seat(bits.TrailingZeros(uint(seats)))
+}
+
+// OnRelay takes a frame from another seat's front.
+func (f *Front) OnRelay(from core.Seat, frame []byte) {
 	if len(frame) < relayHeader {
 		return
 	}
 	kind, ticket, rest := frame[0], core.Nonce(binary.BigEndian.Uint64(frame[1:])), frame[relayHeader:]
 	switch kind {
 	case relayWrites, relayReads:
-		submit := core.Submit{Ticket: core.Nonce(rand.Uint64() | 1), ReadOnly: kind == relayReads, Data: rest}
+		submit := core.Submit{Ticket: newTicket(), ReadOnly: kind == relayReads, Data: rest}
 		origin := &relay{from, ticket}
 		f.mu.Lock()
 		room := len(f.flights) < mostFlights
@@ -71,7 +75,7 @@ func (f *front) onRelay(from core.Seat, frame []byte) {
 		}
 		f.mu.Unlock()
 		if room {
-			f.server.post(submit)
+			f.host.Post(submit)
 		} else {
 			f.answerRelay(origin, nil, nil, backend.ErrOverloaded)
 		}
@@ -80,16 +84,16 @@ func (f *front) onRelay(from core.Seat, frame []byte) {
 			f.land(ticket, parts[1:], parts[0], nil)
 		}
 	default:
-		f.land(ticket, nil, nil, failure(kind == relayRefused))
+		f.Fail(core.Failure{Ticket: ticket, Refused: kind == relayRefused})
 	}
 }
 
-func (f *front) answerRelay(to *relay, replies [][]byte, seal []byte, err error) {
+func (f *Front) answerRelay(to *relay, replies [][]byte, seal []byte, err error) {
 	kind := byte(relayUnknown)
 	if errors.Is(err, backend.ErrRefused) {
 		kind = relayRefused
-	} else if err == nil && f.server.sendFrame(to.from, peer.Relay, replica.Join(replica.Join(relayFrame(relayReplies, to.ticket), seal), replies...)) {
+	} else if err == nil && f.host.SendRelay(to.from, replica.Join(replica.Join(relayFrame(relayReplies, to.ticket), seal), replies...)) {
 		return
 	}
-	f.server.sendFrame(to.from, peer.Relay, relayFrame(kind, to.ticket))
+	f.host.SendRelay(to.from, relayFrame(kind, to.ticket))
 }

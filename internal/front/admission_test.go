@@ -1,4 +1,4 @@
-package server
+package front
 
 import (
 	"errors"
@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/backend"
-	"github.com/keelhaul/keelhaul/internal/core"
 )
 
 // offer runs a queue that serves ten requests a millisecond, and returns how many
@@ -33,7 +32,7 @@ func TestAdmissionTakesABurstAndRefusesAnOverload(t *testing.T) {
 			t.Errorf("%d of a burst were refused", refused)
 		}
 		offer(&a, &now, &waiting, 5, time.Second)
-		if refused, wait := offer(&a, &now, &waiting, 20, time.Second); refused == 0 || wait > 2*standing {
+		if refused, wait := offer(&a, &now, &waiting, 20, time.Second); refused == 0 || wait > 2*tooLong {
 			t.Errorf("after a second of overload %d were refused, and the rest wait %v", refused, wait)
 		}
 		if _, wait := offer(&a, &now, &waiting, 5, time.Second); wait > time.Millisecond {
@@ -43,10 +42,7 @@ func TestAdmissionTakesABurstAndRefusesAnOverload(t *testing.T) {
 }
 
 func TestEachKindOfRequestHasItsRoom(t *testing.T) {
-	s := &server{config: newGroup(t, 3)[0].Config}
-	s.view.Store(&core.View{State: core.StateServing})
-	s.metrics = newMetrics(s)
-	f := newFront(s)
+	f, _ := newFront(3)
 	f.admission.cut = mostRequests
 	fill := func(request backend.Request, want int) {
 		t.Helper()
@@ -59,7 +55,7 @@ func TestEachKindOfRequestHasItsRoom(t *testing.T) {
 		}
 	}
 	fill(backend.Request{Renewal: true}, 2*leastRequests)
-	f.shed(false) // A call that is let in has a place kept.
+	f.Shed(false) // A call that is let in has a place kept.
 	fill(backend.Request{}, 3*leastRequests-1)
 	fill(backend.Request{Admitted: true}, mostRequests)
 }
@@ -87,7 +83,7 @@ func TestAQueueSoLongThatAllOfItExpiresIsCut(t *testing.T) {
 	for range 10 {
 		a.observe(0, deadline)
 		for range 3 {
-			now = now.Add(standing)
+			now = now.Add(tooLong)
 			a.review(now, a.limit())
 		}
 	}

@@ -1,64 +1,15 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"os"
-	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	gometrics "runtime/metrics"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/store"
 )
-
-// shareCores takes fewer processors when several replicas are on one machine.
-// Each idle one spins in search of work, and nine replicas spin a great deal. But
-// the scribe and the keeper each hold one for a while as they wait for the disk.
-func shareCores(c *config.Config) {
-	host := func(address string) string {
-		host, _, _ := net.SplitHostPort(address)
-		return host
-	}
-	neighbours := 0
-	for _, other := range c.Replicas {
-		if host(other.Peer) == host(c.Replicas[c.Seat].Peer) {
-			neighbours++
-		}
-	}
-	cores := runtime.GOMAXPROCS(0)
-	if share := max(3, cores/max(neighbours, 1)); share != cores && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(share)
-	}
-}
-
-// reserveMemory gets memory ready for the store. While there is no state, that
-// is as much as the others have, or else half of what the checkpoints take.
-func (s *server) reserveMemory(ctx context.Context) {
-	var onDisk uint64
-	files, _ := os.ReadDir(filepath.Join(s.config.DataDir, CheckpointDirectory))
-	for _, file := range files {
-		if info, err := file.Info(); err == nil {
-			onDisk += uint64(info.Size())
-		}
-	}
-	ticker := time.NewTicker(core.TickInterval)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
-		var expected uint64
-		if view := s.view.Load(); view.Size == 0 {
-			expected = min(cmp.Or(view.OthersSize, onDisk/2), uint64(s.config.Quota))
-		}
-		if !store.Reserve(expected) {
-			<-ticker.C
-		}
-	}
-}
 
 // headroom is how far the heap may grow between collections. The state is not on
 // the heap, so the usual doubling is too little for a small replica, which would
@@ -128,7 +79,7 @@ func (s *server) paceCollector(ctx context.Context) error {
 		usual := int64(live+heap.stacks+max(live/2, headroom)+headroom/2) - held
 		// Beside a small state, the bound on memory leaves less than that.
 		room := usual
-		if state := min(s.view.Load().Size, mostState); state > 0 {
+		if state := min(s.View().Size, mostState); state > 0 {
 			room = int64(state*3/2) + heapBeyondState - int64(store.Mapped())
 		}
 		if want := min(usual, max(room, int64(live+heap.stacks+live/4)+headroom/4)); want > limit || want < limit-headroom/4 {

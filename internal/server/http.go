@@ -17,8 +17,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gate"
 )
 
-// site is the HTTP port. It shows no key and no value.
-func (s *server) site() http.Handler {
+// pages are what the HTTP port serves. They show no key and no value.
+func (s *server) pages() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
@@ -35,16 +35,16 @@ func (s *server) site() http.Handler {
 	board := &dashboard.Dashboard{
 		Config: s.config, Epochs: s.epochs,
 		Own:   func() any { return s.status(true) },
-		Epoch: func() uint64 { return s.view.Load().Confirmed.Epoch },
+		Epoch: func() uint64 { return s.View().Confirmed.Epoch },
 	}
 	board.Register(mux)
-	s.addProfiler(mux)
+	addProfiler(mux)
 	return mux
 }
 
 // addProfiler serves Go's profiles if KEELHAUL_PROFILE is set. They cost time to
 // take, so the open port does not offer them by default.
-func (s *server) addProfiler(mux *http.ServeMux) {
+func addProfiler(mux *http.ServeMux) {
 	if os.Getenv("KEELHAUL_PROFILE") != "" {
 		mux.HandleFunc("GET /debug/pprof/", func(w http.ResponseWriter, r *http.Request) {
 			// With debug=2 a dump of the goroutines has their arguments, and so pieces of values.
@@ -59,16 +59,16 @@ func (s *server) addProfiler(mux *http.ServeMux) {
 	}
 }
 
-// siteConnections is enough for a few scrapers and browsers, and the other replicas.
-const siteConnections = 128
+// httpConnections is enough for a few scrapers and browsers, and the other replicas.
+const httpConnections = 128
 
-// serveSite serves the HTTP port until ctx ends. It has a gate of its own, so that
+// serveHTTP serves the HTTP port until ctx ends. It has a gate of its own, so that
 // a host that floods it loses its own connections, and the watchdog still gets in.
-func (s *server) serveSite(ctx context.Context, listener net.Listener) error {
-	g := gate.New(gate.Config{Limits: gate.Limits{Connections: siteConnections}})
+func (s *server) serveHTTP(ctx context.Context, listener net.Listener) error {
+	g := gate.New(gate.Config{Limits: gate.Limits{Connections: httpConnections}})
 	var callers sync.Map
-	site := &http.Server{
-		Handler: s.site(), MaxHeaderBytes: 8 << 10,
+	web := &http.Server{
+		Handler: s.pages(), MaxHeaderBytes: 8 << 10,
 		ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: time.Minute,
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateNew {
@@ -80,7 +80,7 @@ func (s *server) serveSite(ctx context.Context, listener net.Listener) error {
 			}
 		},
 	}
-	defer context.AfterFunc(ctx, func() { site.Close() })()
-	defer site.Close()
-	return site.Serve(listener)
+	defer context.AfterFunc(ctx, func() { web.Close() })()
+	defer web.Close()
+	return web.Serve(listener)
 }

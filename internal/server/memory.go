@@ -1,9 +1,16 @@
 package server
 
 import (
+	"context"
+	"os"
+	"path/filepath"
 	"sync/atomic"
+	"time"
+
+	"cmp"
 
 	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/store"
 )
 
 // allowance is how much memory the worker says that it needs. The supervisor holds
@@ -48,4 +55,27 @@ func (p *peak) raise(to, sane uint64) uint64 {
 	}
 	p.CompareAndSwap(was, to)
 	return to
+}
+
+// reserveMemory gets memory ready for the store. While there is no state, that
+// is as much as the others have, or else half of what the checkpoints take.
+func (s *server) reserveMemory(ctx context.Context) {
+	var onDisk uint64
+	files, _ := os.ReadDir(filepath.Join(s.config.DataDir, CheckpointDirectory))
+	for _, file := range files {
+		if info, err := file.Info(); err == nil {
+			onDisk += uint64(info.Size())
+		}
+	}
+	ticker := time.NewTicker(core.TickInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		var expected uint64
+		if view := s.View(); view.Size == 0 {
+			expected = min(cmp.Or(view.OthersSize, onDisk/2), uint64(s.config.Quota))
+		}
+		if !store.Reserve(expected) {
+			<-ticker.C
+		}
+	}
 }

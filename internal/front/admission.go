@@ -1,11 +1,11 @@
-package server
+package front
 
 import "time"
 
 const (
-	// standing is a wait that, if even the quickest batch has it, shows a queue
+	// tooLong is a wait that, if even the quickest batch has it, shows a queue
 	// that is not draining. An election is shorter.
-	standing = 200 * time.Millisecond
+	tooLong = 200 * time.Millisecond
 	// leastRequests are always let in, so that the group's speed can be seen. With
 	// fewer, batches are too small for a machine that is short of processors.
 	leastRequests = 640
@@ -43,23 +43,23 @@ func (a *admission) observe(requests int, wait time.Duration) {
 }
 
 // review ends a period. If there is a queue it lets in what can be served in half
-// the standing wait, since clients try a second replica not long after that wait.
+// of tooLong, since clients try a second replica soon after that long.
 // Otherwise it lets in more and more. The first cut is gentle, since the queue may
 // be what a stall has left.
 func (a *admission) review(now time.Time, waiting int) {
 	period := now.Sub(a.since).Abs()
-	if period < standing {
+	if period < tooLong {
 		return
 	}
 	limit := a.limit()
 	switch {
 	case a.quickest == 0 && waiting > 0: // a stall, which shows nothing
-	case a.quickest < standing/2:
+	case a.quickest < tooLong/2:
 		limit += limit / 4
-	case a.quickest <= standing:
+	case a.quickest <= tooLong:
 		limit += limit / 32
 	default:
-		limit = max(int(int64(a.answered)*int64(standing/2)/int64(period)), min(limit/2, waiting*5/4))
+		limit = max(int(int64(a.answered)*int64(tooLong/2)/int64(period)), min(limit/2, waiting*5/4))
 	}
 	*a = admission{cut: mostRequests - limit, retries: max(a.retries, retriesInPeriod) - retriesInPeriod, since: now}
 }
