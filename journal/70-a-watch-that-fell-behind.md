@@ -3,7 +3,7 @@
 **The problem.** In [an hour of faults](../docs/HEALING.md), a stock watch of a few keys lagged by 1.5 million revisions and
 ended with the compaction error, four times.
 
-**The cause.** We guessed that pages of 512 KiB were too small. They never got that large. The hub read history unfiltered, one
+**The cause.** We guessed that pages of 512 KiB were too small. They never got that large. The broker read history unfiltered, one
 page for each round trip, and the state machine [stops a page at 256 events](13-history.md) to spare the writes behind it. So
 any watch, even of a key that never changed, moved 256 revisions for each read. `grid` writes that many in 15 ms. On loopback a
 watch barely gained, and with slower reads it lost. Watches at different revisions also took turns, each with a scan of its own.

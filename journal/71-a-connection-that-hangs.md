@@ -35,7 +35,7 @@ malformed, or one byte from a known one. The injections were not run again. And 
 each, took 22 ms a look at 10,000 idle descriptors. One `poll` for each 64 takes 2.3 (`BenchmarkLookAtSockets`, on a busy machine).
 
 In the same spirit, the gate ends a connection whose account is impossible or whose rights have rotted, and the watchdog ends a
-worker whose hub of watches has stopped going round.
+worker whose broker of watches has stopped going round.
 
 **Not covered.** A goroutine that serves one stream, if it stops with nothing queued: that watch stays silent, and only
 `progress_notify` would tell its client. A JSON connection has only the kernel for a witness.

@@ -21,10 +21,10 @@ func serveKeelhaul(t *testing.T) (address string, group *backendtest.Backend) {
 		t.Fatal(err)
 	}
 	group = backendtest.New(kv.Limits{})
-	hub := watch.NewHub(group)
-	port := port.New(port.Config{Backend: group, APIs: []port.API{etcdapi.New(group, hub, nil), nativeapi.New(group, hub)}})
+	broker := watch.NewBroker(group)
+	port := port.New(port.Config{Backend: group, APIs: []port.API{etcdapi.New(group, broker, nil), nativeapi.New(group, broker)}})
 	go port.Serve(listener)
-	t.Cleanup(func() { port.Close(); hub.Close(); group.Close() })
+	t.Cleanup(func() { port.Close(); broker.Close(); group.Close() })
 	return listener.Addr().String(), group
 }
 

@@ -20,9 +20,9 @@ import (
 
 func fuzzService(t *testing.T) *Service {
 	b := newBackend(t)
-	hub := watch.NewHub(b)
-	t.Cleanup(hub.Close)
-	s := New(b, hub, nil)
+	broker := watch.NewBroker(b)
+	t.Cleanup(broker.Close)
+	s := New(b, broker, nil)
 	must(s.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: 1, TTL: 600}))
 	must(s.Put(t.Context(), &pb.PutRequest{Key: []byte("a"), Value: []byte("1"), Lease: 1}))
 	must(s.Put(t.Context(), &pb.PutRequest{Key: []byte("b"), Value: []byte("2")}))

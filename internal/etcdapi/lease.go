@@ -76,7 +76,7 @@ func (s *Service) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 
 // keepAlive submits renewals as they come, and answers them in that order.
 func (s *Service) keepAlive(stream keepAliveStream) error {
-	ctx, cancel := s.hub.WhileServing(stream.Context())
+	ctx, cancel := s.broker.WhileServing(stream.Context())
 	defer cancel(nil)
 	renewals := make(chan renewal, maxRenewals)
 	go func() {

@@ -101,7 +101,7 @@ func (s *Service) awaitDeletion(ctx context.Context, key []byte, after int64) er
 
 // follow shows a watch's responses for as long as visit asks for more.
 func (s *Service) follow(ctx context.Context, spec watch.Spec, visit func(*watch.Response) (more bool, err error)) error {
-	stream := s.hub.Open(ctx)
+	stream := s.broker.Open(ctx)
 	defer stream.Close()
 	if err := stream.Create(spec); err != nil {
 		return err

@@ -38,8 +38,8 @@ func newBackend(t testing.TB) *backendtest.Backend {
 
 // serve returns the address of a new port.
 func serve(t testing.TB, b backend.Backend, shed Shed) string {
-	hub := watch.NewHub(b)
-	s := New(b, hub, shed)
+	broker := watch.NewBroker(b)
+	s := New(b, broker, shed)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	port, served := port.New(port.Config{Backend: b, APIs: []port.API{s}, Admit: s.Admit, HTTP: s.Gateway()}), make(chan error)
 	go func() { served <- port.Serve(listener) }()
@@ -48,7 +48,7 @@ func serve(t testing.TB, b backend.Backend, shed Shed) string {
 		if err := <-served; err != nil {
 			t.Error(err)
 		}
-		hub.Close()
+		broker.Close()
 	})
 	return listener.Addr().String()
 }

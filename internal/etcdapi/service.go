@@ -31,15 +31,15 @@ type Service struct {
 	pb.UnimplementedMaintenanceServer
 
 	backend             backend.Backend
-	hub                 *watch.Hub
+	broker              *watch.Broker
 	shed                Shed
 	clusterID, memberID uint64
 }
 
-// New returns a service. The hub stays the caller's to close, and shed may be nil.
-func New(b backend.Backend, hub *watch.Hub, shed Shed) *Service {
+// New returns a service. The broker stays the caller's to close, and shed may be nil.
+func New(b backend.Backend, broker *watch.Broker, shed Shed) *Service {
 	group := b.Group()
-	return &Service{backend: b, hub: hub, shed: shed, clusterID: group.ID, memberID: memberID(group.ID, group.Self)}
+	return &Service{backend: b, broker: broker, shed: shed, clusterID: group.ID, memberID: memberID(group.ID, group.Self)}
 }
 
 // Register adds the services to a gRPC server.

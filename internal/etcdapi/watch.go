@@ -23,7 +23,7 @@ func (s *Service) Watch(stream pb.Watch_WatchServer) error { return s.watch(stre
 func (s *Service) watch(stream watchStream) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
-	watches := s.hub.Open(ctx)
+	watches := s.broker.Open(ctx)
 	defer watches.Close()
 	go func() {
 		// A client that has no more to ask still wants its events.

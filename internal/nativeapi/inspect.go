@@ -7,12 +7,13 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
 const (
 	// maxRequestBytes is etcd's limit, with room for a session and a checksum.
-	maxRequestBytes = 1536<<10 + 128
+	maxRequestBytes = kv.MaxRequestBytes + 128
 	// maxDepth is beyond the nesting that the limit on operations allows.
 	maxDepth = 130
 	// maxTxnParts bounds comparisons and operations before they are decoded, which

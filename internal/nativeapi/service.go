@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"strconv"
-	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -29,19 +28,13 @@ const maxSealBytes = 4 << 10
 type Service struct {
 	pb.UnimplementedKeelhaulServer
 	backend backend.Backend
-	hub     *watch.Hub
+	broker  *watch.Broker
 	group   string
-
-	mutex sync.Mutex
-	// serving ends when the hub finds that the backend stays unready.
-	serving context.Context
 }
 
-// New returns a service. The hub stays the caller's to close.
-func New(b backend.Backend, hub *watch.Hub) *Service {
-	s := &Service{backend: b, hub: hub, group: strconv.FormatUint(b.Group().ID, 16)}
-	s.serving, _ = hub.WhileServing(context.Background())
-	return s
+// New returns a service. The broker stays the caller's to close.
+func New(b backend.Backend, broker *watch.Broker) *Service {
+	return &Service{backend: b, broker: broker, group: strconv.FormatUint(b.Group().ID, 16)}
 }
 
 // Register adds the service to a gRPC server.
@@ -125,21 +118,6 @@ func fill(reply *pb.Reply, sealed []byte, err error) {
 	default:
 		reply.Failure, reply.Reason = pb.Failure_FAILURE_UNKNOWN, err.Error()
 	}
-}
-
-// inOutage reports whether the backend is unready, and has been for longer than
-// an election takes.
-func (s *Service) inOutage() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.serving.Err() == nil {
-		return false
-	}
-	if s.backend.Ready() != nil {
-		return true
-	}
-	s.serving, _ = s.hub.WhileServing(context.Background())
-	return false
 }
 
 // unavailable ends a stream in the way that sends its client elsewhere.

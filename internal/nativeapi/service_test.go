@@ -73,8 +73,8 @@ func serve(t *testing.T, b backend.Backend) (served, pb.KeelhaulClient) {
 	admit := func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 		return handle(server, admitted{stream, address.Context(stream.Context())})
 	}
-	hub := watch.NewHub(b)
-	service, server := New(b, hub), grpc.NewServer(grpc.WaitForHandlers(true), grpc.StreamInterceptor(admit))
+	broker := watch.NewBroker(b)
+	service, server := New(b, broker), grpc.NewServer(grpc.WaitForHandlers(true), grpc.StreamInterceptor(admit))
 	service.Register(server)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go server.Serve(listener)
@@ -83,7 +83,7 @@ func serve(t *testing.T, b backend.Backend) (served, pb.KeelhaulClient) {
 	t.Cleanup(func() {
 		channel.Close()
 		server.Stop()
-		hub.Close()
+		broker.Close()
 		if held := g.Held().Passing; held != 0 {
 			t.Errorf("%d bytes are still held", held)
 		}
@@ -211,7 +211,7 @@ func TestASealWaitsUntilTheReplicaCanJudgeIt(t *testing.T) {
 
 func TestAReplicaThatStaysUnreadyEndsItsStreams(t *testing.T) {
 	b := newBackend(t)
-	service, api := serve(t, b)
+	_, api := serve(t, b)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	history := pb.SealRequest(&pb.Request{Op: &pb.Request_History{History: &pb.HistoryRequest{Key: []byte("k")}}})
@@ -224,7 +224,6 @@ func TestAReplicaThatStaysUnreadyEndsItsStreams(t *testing.T) {
 	for watchErr == nil {
 		_, watchErr = changes.Recv()
 	}
-	eventually(t, "the service notices too", service.inOutage)
 	late := must(api.Stream(ctx))
 	headers, _ := late.Header()
 	_, lateErr := late.Recv()

@@ -14,7 +14,6 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/backend"
 	"github.com/keelhaul/keelhaul/internal/gate"
-	"github.com/keelhaul/keelhaul/internal/watch"
 )
 
 const (
@@ -70,11 +69,11 @@ func (s *Service) Stream(wire pb.Keelhaul_StreamServer) error {
 	if err := caller.Err(); err != nil {
 		return s.unavailable(err)
 	}
-	if s.inOutage() {
-		return s.unavailable(watch.ErrNotServing)
-	}
-	ctx, cancel := s.hub.WhileServing(wire.Context())
+	ctx, cancel := s.broker.WhileServing(wire.Context())
 	defer cancel(nil)
+	if err := context.Cause(ctx); err != nil {
+		return s.unavailable(err)
+	}
 	if err := wire.SendHeader(metadata.Pairs("keelhaul-group", s.group)); err != nil {
 		return err
 	}

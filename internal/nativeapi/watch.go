@@ -20,7 +20,7 @@ func (s *Service) Watch(call *pb.Call, wire pb.Keelhaul_WatchServer) error {
 	}
 	out.startHeartbeat()
 	defer out.stopHeartbeat()
-	stream := s.hub.Open(wire.Context())
+	stream := s.broker.Open(wire.Context())
 	defer stream.Close()
 	err := stream.Create(watch.Spec{
 		Key: wanted.Key, RangeEnd: wanted.RangeEnd, StartRevision: wanted.StartRevision,

@@ -136,7 +136,7 @@ func (l *link) pump(ctx context.Context, secure *tls.Conn, socket *corkable) err
 	plain := bufio.NewWriterSize(secure, largestTLSRecord)
 	ping := time.NewTicker(pingInterval)
 	defer ping.Stop()
-	var batch []sealed
+	var batch []summed
 	for {
 		select {
 		case <-ctx.Done():
@@ -144,7 +144,7 @@ func (l *link) pump(ctx context.Context, secure *tls.Conn, socket *corkable) err
 		case <-l.queued:
 			batch = l.take(batch)
 		case <-ping.C:
-			batch = append(l.take(batch), seal(nil))
+			batch = append(l.take(batch), withSum(nil))
 		}
 		socket.cork()
 		for _, item := range batch {

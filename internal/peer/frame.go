@@ -16,15 +16,16 @@ const headerSize = 12
 
 var errBadFrame = errors.New("damaged frame")
 
-type sealed struct {
+// summed is a frame with the checksum that it had when it was sent.
+type summed struct {
 	frame []byte
 	sum   uint64
 }
 
-func seal(frame []byte) sealed { return sealed{frame, xxh3.Hash(frame)} }
+func withSum(frame []byte) summed { return summed{frame, xxh3.Hash(frame)} }
 
 // writeTo leaves any error in w, for Flush to report.
-func (s sealed) writeTo(w *bufio.Writer) {
+func (s summed) writeTo(w *bufio.Writer) {
 	header := binary.LittleEndian.AppendUint32(w.AvailableBuffer(), uint32(len(s.frame)))
 	_, _ = w.Write(binary.LittleEndian.AppendUint64(header, s.sum))
 	_, _ = w.Write(s.frame)

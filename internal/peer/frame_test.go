@@ -10,7 +10,7 @@ func encode(frames ...[]byte) []byte {
 	var stream bytes.Buffer
 	w := bufio.NewWriter(&stream)
 	for _, frame := range frames {
-		seal(frame).writeTo(w)
+		withSum(frame).writeTo(w)
 	}
 	w.Flush()
 	return stream.Bytes()

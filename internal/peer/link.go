@@ -17,7 +17,7 @@ type link struct {
 	idle   atomic.Uint32 // checks since it last dialled or heard an echo
 
 	mutex   sync.Mutex
-	queue   []sealed
+	queue   []summed
 	bytes   int
 	hangUp  context.CancelCauseFunc // ends our connection; nil while there is none
 	inbound context.CancelFunc      // ends the peer's connection to us
@@ -36,7 +36,7 @@ func signal(c chan struct{}) {
 
 func (l *link) enqueue(frame []byte) bool {
 	const overhead = 64
-	item := seal(frame)
+	item := withSum(frame)
 	l.mutex.Lock()
 	first := len(l.queue) == 0
 	accepted := l.hangUp != nil && (first || l.bytes+len(frame) <= queueLimits[l.lane])
@@ -51,7 +51,7 @@ func (l *link) enqueue(frame []byte) bool {
 }
 
 // take empties the queue, and gives it spent's memory.
-func (l *link) take(spent []sealed) []sealed {
+func (l *link) take(spent []summed) []summed {
 	clear(spent)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

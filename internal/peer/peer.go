@@ -13,7 +13,6 @@ import (
 	"net"
 	"strings"
 	"sync"
-	"sync/atomic"
 )
 
 // LargestFrame bounds a frame.
@@ -61,7 +60,6 @@ type Network struct {
 	config  Config
 	handler Handler
 	links   [][lanes]*link
-	dropped atomic.Uint64
 
 	// These belong to Check. Addresses is a second copy of the configured ones.
 	own, addresses   string
@@ -105,11 +103,8 @@ func Start(listener net.Listener, config Config, handler Handler) (*Network, err
 // many peers, but must never change again. Send reports false if it dropped the
 // frame because the lane is down or full, or the frame is empty or too large.
 func (n *Network) Send(to int, lane Lane, frame []byte) bool {
-	if l := n.link(to, lane); l != nil && len(frame) > 0 && len(frame) <= LargestFrame && l.enqueue(frame) {
-		return true
-	}
-	n.dropped.Add(1)
-	return false
+	l := n.link(to, lane)
+	return l != nil && len(frame) > 0 && len(frame) <= LargestFrame && l.enqueue(frame)
 }
 
 // Connected reports whether Send has somewhere to put a frame.
@@ -117,9 +112,6 @@ func (n *Network) Connected(to int, lane Lane) bool {
 	l := n.link(to, lane)
 	return l != nil && l.isUp()
 }
-
-// Dropped counts the frames that Send refused.
-func (n *Network) Dropped() uint64 { return n.dropped.Load() }
 
 // Close ends all connections, and waits for calls of the Handler to return.
 func (n *Network) Close() {

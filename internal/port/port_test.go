@@ -44,9 +44,9 @@ func newBackend(t testing.TB) *backendtest.Backend {
 }
 
 func withEtcd(t testing.TB, config Config) Config {
-	hub := watch.NewHub(config.Backend)
-	t.Cleanup(hub.Close)
-	etcd := etcdapi.New(config.Backend, hub, nil)
+	broker := watch.NewBroker(config.Backend)
+	t.Cleanup(broker.Close)
+	etcd := etcdapi.New(config.Backend, broker, nil)
 	config.APIs, config.Admit, config.HTTP = append(config.APIs, etcd), etcd.Admit, etcd.Gateway()
 	return config
 }

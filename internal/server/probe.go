@@ -33,7 +33,7 @@ func (s *server) probe(ctx context.Context, clients, web net.Addr) error {
 		})
 	}
 	for {
-		if err := errors.Join(s.network.Check(ctx), s.hub.Check()); err != nil {
+		if err := errors.Join(s.network.Check(ctx), s.broker.Check()); err != nil {
 			return fmt.Errorf("%w: %w", errDamaged, err)
 		}
 		if !silent(ctx, clients, security) && showsStatus(ctx, web) {

@@ -59,10 +59,10 @@ type server struct {
 	network   *peer.Network
 
 	// A request goes through these in turn.
-	port  *port.Port
-	gate  *gate.Gate
-	front *front.Front
-	hub   *watch.Hub
+	port   *port.Port
+	gate   *gate.Gate
+	front  *front.Front
+	broker *watch.Broker
 
 	view      atomic.Pointer[core.View]
 	seen      seen
@@ -132,7 +132,7 @@ func (s *server) run(ctx context.Context, progress func(needs uint64)) (err erro
 		return err
 	}
 	defer s.network.Close()
-	s.hub = watch.NewHub(s.front)
+	s.broker = watch.NewBroker(s.front)
 	s.port = s.newPort()
 
 	s.story.tell(time.Now(), kindStarted, "", "clients", c.Listen.Client, "peers", c.Listen.Peer, "http", c.Listen.HTTP)
@@ -154,7 +154,7 @@ func (s *server) run(ctx context.Context, progress func(needs uint64)) (err erro
 	<-ctx.Done()
 	s.front.Close()
 	s.port.Close()
-	s.hub.Close()
+	s.broker.Close()
 	running.Wait()
 	if err := context.Cause(ctx); errors.Is(err, net.ErrClosed) || errors.Is(err, http.ErrServerClosed) || errors.Is(err, errDamaged) {
 		return err
@@ -163,10 +163,10 @@ func (s *server) run(ctx context.Context, progress func(needs uint64)) (err erro
 }
 
 func (s *server) newPort() *port.Port {
-	etcd := etcdapi.New(s.front, s.hub, s.front.Shed)
+	etcd := etcdapi.New(s.front, s.broker, s.front.Shed)
 	return port.New(port.Config{
 		Backend: s.front, Gate: s.gate, TLS: s.config.ServerTLS(),
-		APIs: []port.API{etcd, nativeapi.New(s.front, s.hub)}, Admit: etcd.Admit, HTTP: etcd.Gateway(),
+		APIs: []port.API{etcd, nativeapi.New(s.front, s.broker)}, Admit: etcd.Admit, HTTP: etcd.Gateway(),
 		Hung: func(connections int) {
 			s.metrics.events.WithLabelValues(kindHung).Add(float64(connections))
 			s.story.tell(time.Now(), kindHung, "", "connections", connections)

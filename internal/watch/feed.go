@@ -16,7 +16,7 @@ const (
 	maxFeedBytes   = 32 << 20
 
 	maxQueuedInStream = 1 << 15
-	maxQueuedInHub    = 1 << 22
+	maxQueuedInBroker = 1 << 22
 	// No queue outlives two sweeps, so all queues together keep about twice this much.
 	sweepBytes = 16 << 20
 )
@@ -24,7 +24,7 @@ const (
 // A change is an event, made ready to be shared by many watchers.
 type change struct {
 	full, bare *v1.Event // with and without the previous value
-	// Events may wait here for seconds, long after their seal was checked.
+	// Events may wait here for seconds, long after their entry was checked.
 	checksum uint64
 	size     int
 }
@@ -83,53 +83,53 @@ func lookBehindRevisions(events []*v1.Event) {
 }
 
 // follow runs on the backend's goroutine, so it only hands over.
-func (h *Hub) follow(changes []byte) {
-	if h.listening.Load() && h.feedBytes.Load() <= maxFeedBytes {
-		h.offer(changes)
+func (b *Broker) follow(changes []byte) {
+	if b.listening.Load() && b.feedBytes.Load() <= maxFeedBytes {
+		b.offer(changes)
 	}
 }
 
-func (h *Hub) offer(changes []byte) {
+func (b *Broker) offer(changes []byte) {
 	select {
-	case h.feed <- changes:
-		h.feedBytes.Add(int64(len(changes)))
+	case b.feed <- changes:
+		b.feedBytes.Add(int64(len(changes)))
 	default:
 	}
 }
 
-func (h *Hub) dispatch() {
+func (b *Broker) dispatch() {
 	for {
 		select {
-		case <-h.life.Done():
+		case <-b.life.Done():
 			return
-		case encoded := <-h.feed:
-			h.unseen[dispatching].Store(0)
-			h.feedBytes.Add(-int64(len(encoded)))
+		case encoded := <-b.feed:
+			b.unseen[dispatching].Store(0)
+			b.feedBytes.Add(-int64(len(encoded)))
 			// Changes that cannot be read are one more gap.
-			if changes, err := h.decode(encoded); err == nil {
-				h.publish(changes, len(encoded))
+			if changes, err := b.decode(encoded); err == nil {
+				b.publish(changes, len(encoded))
 			}
 		}
 	}
 }
 
 // publish queues the events of whole, consecutive revisions.
-func (h *Hub) publish(changes kv.Changes, size int) {
+func (b *Broker) publish(changes kv.Changes, size int) {
 	first, last := int64(changes.First), int64(changes.Last)
 	lookBehindRevisions(changes.Events)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.enter(changes.Epoch, first-1)
-	if changes.Epoch != h.epoch || last <= h.index {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.enter(changes.Epoch, first-1)
+	if changes.Epoch != b.epoch || last <= b.index {
 		return
 	}
-	h.skipTo(first - 1)
+	b.skipTo(first - 1)
 	for _, event := range changes.Events {
-		if event.GetKv().GetModRevision() <= h.index {
+		if event.GetKv().GetModRevision() <= b.index {
 			continue
 		}
 		var shared *change
-		h.watchers.visit(event.GetKv().GetKey(), func(w *watcher) {
+		b.watchers.visit(event.GetKv().GetKey(), func(w *watcher) {
 			if w.verify(); event.GetKv().GetModRevision() < max(w.next, w.live) || !w.wants(event) {
 				return
 			}
@@ -140,22 +140,22 @@ func (h *Hub) publish(changes kv.Changes, size int) {
 				w.stream.spill(last + 1)
 			}
 		})
-		if h.queued > maxQueuedInHub {
-			h.sweep(last + 1)
+		if b.queued > maxQueuedInBroker {
+			b.sweep(last + 1)
 		}
 	}
-	if h.unswept += size; h.unswept > sweepBytes {
-		h.sweep(last + 1)
+	if b.unswept += size; b.unswept > sweepBytes {
+		b.sweep(last + 1)
 	}
-	if h.fed = true; h.verify() {
-		h.moveTo(h.epoch, last)
+	if b.fed = true; b.verify() {
+		b.moveTo(b.epoch, last)
 	}
 }
 
 // sweep sends to history the streams that were not drained since the last sweep.
-func (h *Hub) sweep(live int64) {
-	h.unswept = 0
-	for s := range h.streams {
+func (b *Broker) sweep(live int64) {
+	b.unswept = 0
+	for s := range b.streams {
 		if s.stale {
 			s.spill(live)
 		}
@@ -164,27 +164,27 @@ func (h *Hub) sweep(live int64) {
 }
 
 // skipTo leaves the revisions up to index to history, for every watcher.
-func (h *Hub) skipTo(index int64) {
-	if index <= h.index {
+func (b *Broker) skipTo(index int64) {
+	if index <= b.index {
 		return
 	}
-	for s := range h.streams {
+	for s := range b.streams {
 		for _, w := range s.watchers {
 			w.spill(index + 1)
 		}
 	}
-	if h.verify() {
-		h.moveTo(h.epoch, index)
+	if b.verify() {
+		b.moveTo(b.epoch, index)
 	}
 }
 
 // enter ends every watch if the epoch is new: what they saw may have been lost.
-func (h *Hub) enter(epoch uint64, index int64) {
-	if h.verify(); epoch <= h.epoch {
+func (b *Broker) enter(epoch uint64, index int64) {
+	if b.verify(); epoch <= b.epoch {
 		return
 	}
-	h.moveTo(epoch, index)
-	for s := range h.streams {
+	b.moveTo(epoch, index)
+	for s := range b.streams {
 		for _, w := range s.watchers {
 			w.compact(max(index, 1))
 		}

@@ -23,8 +23,8 @@ const (
 	effortInterval = 5 * time.Millisecond
 )
 
-// history is the state of the hub's reading of the past. Only kept is shared,
-// under the hub's mutex. None of the rest can make an event wrong.
+// history is the state of the broker's reading of the past. Only kept is shared,
+// under the broker's mutex. None of the rest can make an event wrong.
 type history struct {
 	wake chan struct{}
 	kept keptPages
@@ -42,32 +42,32 @@ type reading struct {
 	watchers     []*watcher
 }
 
-func (h *Hub) wantHistory() { ring(h.history.wake) }
+func (b *Broker) wantHistory() { ring(b.history.wake) }
 
 // catchUp reads history for the watchers that are behind, one page at a time.
-func (h *Hub) catchUp() {
-	for h.life.Err() == nil {
-		h.unseen[catchingUp].Store(0)
-		if r := h.plan(); r != nil {
+func (b *Broker) catchUp() {
+	for b.life.Err() == nil {
+		b.unseen[catchingUp].Store(0)
+		if r := b.plan(); r != nil {
 			began := time.Now()
-			p, err := h.fetch(r)
-			h.history.effort = uint32(min(1+time.Since(began).Abs()/effortInterval, kv.MaxHistoryEffort))
-			h.handOut(r, p, err)
+			p, err := b.fetch(r)
+			b.history.effort = uint32(min(1+time.Since(began).Abs()/effortInterval, kv.MaxHistoryEffort))
+			b.handOut(r, p, err)
 			continue
 		}
 		select {
-		case <-h.life.Done():
-		case <-h.history.wake:
+		case <-b.life.Done():
+		case <-b.history.wake:
 		}
 	}
 }
 
 // plan returns nil if nobody wants a page.
-func (h *Hub) plan() *reading {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+func (b *Broker) plan() *reading {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	var waiting []*watcher
-	for s := range h.streams {
+	for s := range b.streams {
 		if len(s.behind) > 0 && s.ctx.Err() == nil {
 			for w := range s.behind {
 				if w.verify(); len(w.pages) < pagesAhead && w.unread() < w.live {
@@ -79,7 +79,7 @@ func (h *Hub) plan() *reading {
 	if len(waiting) == 0 {
 		return nil
 	}
-	r := &reading{epoch: h.epoch, first: h.history.start(waiting), until: h.index + 1}
+	r := &reading{epoch: b.epoch, first: b.history.start(waiting), until: b.index + 1}
 	for _, w := range waiting {
 		if ahead := w.unread() - r.first; ahead >= reach {
 			r.until = min(r.until, w.unread()) // and from there they go on together
@@ -108,10 +108,10 @@ func (h *history) start(waiting []*watcher) int64 {
 	return first
 }
 
-func (h *Hub) fetch(r *reading) (*page, error) {
-	response, err := h.read(h.life, &v1.Request{Op: &v1.Request_History{History: &v1.HistoryRequest{
+func (b *Broker) fetch(r *reading) (*page, error) {
+	response, err := b.read(b.life, &v1.Request{Op: &v1.Request_History{History: &v1.HistoryRequest{
 		Key: []byte{0}, RangeEnd: []byte{0}, Parts: parts(r.watchers), StartRevision: r.first, PrevKv: true,
-		MaxBytes: pageBytes, Effort: h.history.effort, Epoch: r.epoch,
+		MaxBytes: pageBytes, Effort: b.history.effort, Epoch: r.epoch,
 	}}})
 	if err != nil {
 		return nil, err
@@ -149,12 +149,12 @@ func parts(watchers []*watcher) []byte {
 }
 
 // handOut wakes only the streams for which the page has something.
-func (h *Hub) handOut(r *reading, p *page, err error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+func (b *Broker) handOut(r *reading, p *page, err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	if err == nil {
-		h.enter(p.epoch, p.compacted)
-		h.history.kept.add(p)
+		b.enter(p.epoch, p.compacted)
+		b.history.kept.add(p)
 	}
 	for _, w := range r.watchers {
 		if _, behind := w.stream.behind[w]; !behind {
@@ -163,7 +163,7 @@ func (h *Hub) handOut(r *reading, p *page, err error) {
 		switch from := w.unread(); {
 		case err != nil:
 			w.stream.cancel(err)
-		case p.epoch != h.epoch:
+		case p.epoch != b.epoch:
 		case from < p.compacted:
 			w.compact(p.compacted)
 		case from < p.first || from >= p.next:

@@ -32,7 +32,7 @@ func (s *story) writeBacklog() {
 
 // resume reads all of the backlog that a watch is owed, on a stream of its own.
 func (s *story) resume(spec Spec, step int64) {
-	stream := s.hub.Open(s.Context())
+	stream := s.broker.Open(s.Context())
 	defer stream.Close()
 	err := stream.Create(spec)
 	for next := spec.StartRevision; next <= backlog && err == nil; {
@@ -104,7 +104,7 @@ func TestWatchesThatResumeTogetherShareOneRead(t *testing.T) {
 		var watching sync.WaitGroup
 		for i := range int64(1000) {
 			watching.Go(func() {
-				stream := s.hub.Open(s.Context())
+				stream := s.broker.Open(s.Context())
 				defer stream.Close()
 				err := stream.Create(Spec{Key: fmt.Append(nil, i%200), StartRevision: 1})
 				for responses := []Response(nil); err == nil; responses, err = stream.Next() {
@@ -141,7 +141,7 @@ func TestClientThatDoesNotReadCausesFewReads(t *testing.T) {
 
 func TestPartsCoverEveryWatcherAndAreBounded(t *testing.T) {
 	for _, shape := range []struct{ watchers, keyBytes int }{{1, 1}, {50, 1}, {40_000, 1}, {100, 10_000}, {3, 1 << 20}} {
-		stream := &Stream{hub: new(Hub)}
+		stream := &Stream{broker: new(Broker)}
 		var watchers []*watcher
 		for i := range shape.watchers {
 			key := fmt.Sprintf("%05d", rand.N(2*shape.watchers)) + strings.Repeat("k", shape.keyBytes)

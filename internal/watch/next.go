@@ -62,10 +62,9 @@ func (s *Stream) Next() ([]Response, error) {
 }
 
 func (s *Stream) take() (b batch, room bool) {
-	h := s.hub
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.verify()
+	s.broker.mutex.Lock()
+	defer s.broker.mutex.Unlock()
+	s.broker.verify()
 	if s.release(); !s.caller.HasRoom(min(s.wanted, batchWeight*replayBytes)) {
 		return b, false
 	}
@@ -84,7 +83,7 @@ func (s *Stream) take() (b batch, room bool) {
 	for w := range s.filled {
 		if w.verify(); !w.behind() {
 			w.spoke = true
-			b.deliveries = append(b.deliveries, delivery{w, w.dequeue(), h.index + 1})
+			b.deliveries = append(b.deliveries, delivery{w, w.dequeue(), s.broker.index + 1})
 		}
 	}
 	s.stale = s.stale && s.queued > 0
@@ -94,7 +93,7 @@ func (s *Stream) take() (b batch, room bool) {
 			<-s.unanswered
 		}
 	}
-	b.epoch, b.index, b.reports = h.epoch, h.index, s.reports()
+	b.epoch, b.index, b.reports = s.broker.epoch, s.broker.index, s.reports()
 	return b, true
 }
 
@@ -110,7 +109,7 @@ func (s *Stream) missed() (deliveries []delivery, size int) {
 	for w := range s.behind {
 		for w.verify(); len(w.pages) > 0 && (w.next < w.pages[0].first || w.next >= w.pages[0].next); w.verify() {
 			w.pages = w.pages[1:]
-			s.hub.wantHistory()
+			s.broker.wantHistory()
 		}
 		if len(w.pages) > 0 && size < replayBytes {
 			d, bytes := w.pages[0].missed(w, replayBytes-size)
@@ -122,7 +121,7 @@ func (s *Stream) missed() (deliveries []delivery, size int) {
 
 // reports must follow the emptying of the queues, in the same step.
 func (s *Stream) reports() (reports []Response) {
-	next := s.hub.index + 1
+	next := s.broker.index + 1
 	if s.reportDue {
 		s.reportDue = false
 		for id, w := range s.watchers {

@@ -17,11 +17,11 @@ const (
 
 // A page is the changes in the revisions from first up to next, to the keys of the
 // watchers for whom it was read. If compacted is set, first could not be read.
-// The hub's mutex guards it once it has been handed out.
+// The broker's mutex guards it once it has been handed out.
 type page struct {
 	epoch       uint64
 	first, next int64
-	seal        uint64 // of those two
+	checksum    uint64 // of those two
 	compacted   int64
 	changes     []*change
 	byKey       []int32 // places in changes, in order of their keys
@@ -35,7 +35,7 @@ func newPage(response *v1.Response, first, until int64) *page {
 		return p
 	}
 	p.next = min(response.GetHistory().GetNextRevision(), until)
-	p.seal = sealOf(p.first, p.next)
+	p.checksum = checksumOf(p.first, p.next)
 	lookBehindRevisions(response.GetHistory().GetEvents())
 	for i, event := range response.GetHistory().GetEvents() {
 		if event.GetKv().GetModRevision() < p.next {

@@ -90,7 +90,7 @@ type Response struct {
 // Next while another calls Create, Cancel and RequestProgress. An error from any
 // of them ends the stream: it is the context's, ErrNotServing or ErrDamaged.
 type Stream struct {
-	hub    *Hub
+	broker *Broker
 	caller *gate.Caller
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -98,7 +98,7 @@ type Stream struct {
 	// unanswered holds a token for each notice that a request will cause.
 	unanswered chan struct{}
 
-	// The hub's mutex guards the rest.
+	// The broker's mutex guards the rest.
 	watchers       map[int64]*watcher
 	filled, behind map[*watcher]struct{}
 	notices        []Response
@@ -118,9 +118,9 @@ type Stream struct {
 }
 
 // Open starts a stream that lasts until ctx ends. The caller must Close it.
-func (h *Hub) Open(ctx context.Context) *Stream {
+func (b *Broker) Open(ctx context.Context) *Stream {
 	s := &Stream{
-		hub:        h,
+		broker:     b,
 		caller:     gate.From(ctx),
 		wake:       make(chan struct{}, 1),
 		unanswered: make(chan struct{}, maxUnanswered),
@@ -129,22 +129,22 @@ func (h *Hub) Open(ctx context.Context) *Stream {
 		behind:     map[*watcher]struct{}{},
 		reportAt:   time.Now().Add(progressInterval),
 	}
-	s.ctx, s.cancel = h.WhileServing(ctx)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.streams[s] = struct{}{}
+	s.ctx, s.cancel = b.WhileServing(ctx)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.streams[s] = struct{}{}
 	return s
 }
 
 // Close ends the stream and frees its watches.
 func (s *Stream) Close() {
 	s.cancel(nil)
-	s.hub.mutex.Lock()
-	defer s.hub.mutex.Unlock()
+	s.broker.mutex.Lock()
+	defer s.broker.mutex.Unlock()
 	for _, w := range s.watchers {
 		s.remove(w)
 	}
-	delete(s.hub.streams, s)
+	delete(s.broker.streams, s)
 	s.release()
 }
 
@@ -159,7 +159,7 @@ func (s *Stream) Create(spec Spec) error {
 	}
 	// The request that they came in may be far larger.
 	spec.Key, spec.RangeEnd = bytes.Clone(spec.Key), bytes.Clone(spec.RangeEnd)
-	return s.hub.barrier(s.ctx, func(status *v1.StatusResponse) {
+	return s.broker.barrier(s.ctx, func(status *v1.StatusResponse) {
 		if reason := cmp.Or(denial, s.objection(&spec)); reason != nil {
 			s.notify(Response{Kind: Rejected, ID: NoID, Reason: reason})
 			return
@@ -175,7 +175,7 @@ func (s *Stream) Create(spec Spec) error {
 		w.floor = status.GetCompactRevision()
 		s.add(w)
 		s.notify(Response{Kind: Created, ID: spec.ID, NextRevision: w.next})
-		if w.next < w.floor || spec.Epoch != 0 && spec.Epoch != s.hub.epoch {
+		if w.next < w.floor || spec.Epoch != 0 && spec.Epoch != s.broker.epoch {
 			w.compact(max(w.floor, 1))
 		}
 	})
@@ -204,8 +204,8 @@ func (s *Stream) Cancel(id int64) error {
 	if err := s.reserveNotice(); err != nil {
 		return err
 	}
-	s.hub.mutex.Lock()
-	defer s.hub.mutex.Unlock()
+	s.broker.mutex.Lock()
+	defer s.broker.mutex.Unlock()
 	if w := s.watchers[id]; w != nil {
 		s.remove(w)
 		s.notify(Response{Kind: Cancelled, ID: id})
@@ -219,7 +219,7 @@ func (s *Stream) Cancel(id int64) error {
 // Progress with NoID. As in etcd, it gives none if the stream has no watch, or
 // one that starts in the future.
 func (s *Stream) RequestProgress() error {
-	return s.hub.barrier(s.ctx, func(*v1.StatusResponse) {
+	return s.broker.barrier(s.ctx, func(*v1.StatusResponse) {
 		s.progressAsked = true
 		s.signal()
 	})
@@ -261,7 +261,7 @@ func (s *Stream) spill(live int64) {
 // notify stamps the notice now, not when it is taken: clients resume a watch
 // from the index at which it was created.
 func (s *Stream) notify(notice Response) {
-	notice.Epoch, notice.Index = s.hub.epoch, s.hub.index
+	notice.Epoch, notice.Index = s.broker.epoch, s.broker.index
 	s.notices = append(s.notices, notice)
 	s.signal()
 }

@@ -6,25 +6,25 @@ import (
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
-// A watcher is the server's side of one watch. The hub's mutex guards it.
+// A watcher is the server's side of one watch. The broker's mutex guards it.
 type watcher struct {
 	stream *Stream
 	spec   Spec
 	// It watches the keys from start up to, and without, end.
 	start, end string
-	place      uint64 // belongs to the index
+	place      uint64 // belongs to the registry
 
 	// Nothing before next is owed. The revisions from next up to live are owed
-	// from history, and those from live up to the hub's index are in queue.
+	// from history, and those from live up to the broker's index are in queue.
 	next, live int64
-	seal       uint64 // of those two
+	checksum   uint64 // of those two
 	queue      []*change
 	// pages have been read for it. They follow each other from next on, unless one was dropped.
 	pages []*page
 	// floor is the oldest revision retained when the watch began. As in etcd,
 	// its events come without previous values.
 	floor int64
-	// compacted is not zero once the watcher has left the index.
+	// compacted is not zero once the watcher has left the registry.
 	compacted int64
 	// spoke is whether it had events since progress was last due.
 	spoke bool
@@ -38,7 +38,7 @@ func newWatcher(s *Stream, spec Spec) *watcher {
 	case "\x00":
 		w.end = unbounded
 	}
-	w.owe(cmp.Or(spec.StartRevision, s.hub.index+1), s.hub.index+1)
+	w.owe(cmp.Or(spec.StartRevision, s.broker.index+1), s.broker.index+1)
 	return w
 }
 
@@ -70,7 +70,7 @@ func (w *watcher) moveTo(next int64) {
 
 // begun is false while the start is in the future. Progress would then make a
 // client resume from before its start.
-func (w *watcher) begun() bool { return w.spec.StartRevision-1 <= w.stream.hub.index }
+func (w *watcher) begun() bool { return w.spec.StartRevision-1 <= w.stream.broker.index }
 
 func (w *watcher) enqueue(c *change) {
 	if w.queue = append(w.queue, c); len(w.queue) == 1 {
@@ -79,7 +79,7 @@ func (w *watcher) enqueue(c *change) {
 	}
 	w.stream.bulk += c.size
 	w.stream.queued++
-	w.stream.hub.queued++
+	w.stream.broker.queued++
 }
 
 func (w *watcher) dequeue() []*change {
@@ -87,7 +87,7 @@ func (w *watcher) dequeue() []*change {
 	w.queue = nil
 	delete(w.stream.filled, w)
 	w.stream.queued -= len(queue)
-	w.stream.hub.queued -= len(queue)
+	w.stream.broker.queued -= len(queue)
 	return queue
 }
 
@@ -102,11 +102,11 @@ func (w *watcher) spill(live int64) {
 	case len(queue) > 0:
 		next = queue[0].revision()
 	default:
-		next = max(next, w.stream.hub.index+1)
+		next = max(next, w.stream.broker.index+1)
 	}
 	if w.owe(next, live); w.behind() {
 		w.stream.behind[w] = struct{}{}
-		w.stream.hub.wantHistory()
+		w.stream.broker.wantHistory()
 	}
 }
 
@@ -121,20 +121,20 @@ func (w *watcher) compact(revision int64) {
 
 func (w *watcher) enlist() {
 	s := w.stream
-	s.hub.watchers.add(w)
-	s.hub.listening.Store(true)
+	s.broker.watchers.add(w)
+	s.broker.listening.Store(true)
 	if w.spec.Progress {
 		s.reporting++
 	}
 	if w.behind() {
 		s.behind[w] = struct{}{}
-		s.hub.wantHistory()
+		s.broker.wantHistory()
 	}
 }
 
 func (w *watcher) retire() {
 	s := w.stream
-	s.hub.watchers.remove(w)
+	s.broker.watchers.remove(w)
 	if w.spec.Progress {
 		s.reporting--
 	}

@@ -36,7 +36,7 @@ func Start(replicas int, limits kv.Limits, options ...grpc.ServerOption) *Group 
 		r := &Replica{Backend: g.Backend, Address: "127.0.0.1:0"}
 		r.options = append(slices.Clip(options), grpc.ForceServerCodecV2(codec.Codec{Share: true}), grpc.WaitForHandlers(true))
 		r.Set(Faults{})
-		r.hub = watch.NewHub(r)
+		r.broker = watch.NewBroker(r)
 		r.start()
 		g.Replicas = append(g.Replicas, r)
 	}
@@ -71,7 +71,7 @@ func (g *Group) Close() {
 	g.Set(Faults{})
 	for _, r := range g.Replicas {
 		r.server.Stop()
-		r.hub.Close()
+		r.broker.Close()
 	}
 	g.Backend.Close()
 }
@@ -108,7 +108,7 @@ type Replica struct {
 	Submitted, Accepted atomic.Int64
 
 	options []grpc.ServerOption
-	hub     *watch.Hub
+	broker  *watch.Broker
 	server  *grpc.Server
 
 	mutex  sync.Mutex
@@ -140,7 +140,7 @@ func (r *Replica) start() {
 		panic(err)
 	}
 	r.Address, r.server = inner.Addr().String(), grpc.NewServer(r.options...)
-	nativeapi.New(r, r.hub).Register(r.server)
+	nativeapi.New(r, r.broker).Register(r.server)
 	go r.server.Serve(listener{inner, r}) //nolint:errcheck // it fails only once it is stopped
 }
 

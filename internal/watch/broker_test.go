@@ -15,11 +15,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gate"
 )
 
-// A story has a hub, its backend and one stream, in simulated time.
+// A story has a broker, its backend and one stream, in simulated time.
 type story struct {
 	*testing.T
 	*fakeBackend
-	hub    *Hub
+	broker *Broker
 	stream *Stream
 	unread []Response
 }
@@ -27,16 +27,16 @@ type story struct {
 func tell(t *testing.T, plot func(*story)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &story{T: t, fakeBackend: newFakeBackend()}
-		s.hub = newHub(s.fakeBackend, decodeChanges)
-		defer s.hub.Close()
+		s.broker = newBroker(s.fakeBackend, decodeChanges)
+		defer s.broker.Close()
 		g := gate.New(gate.Config{})
 		address := &gate.Address{Caller: g.Enter(io.NopCloser(nil), &net.TCPAddr{}, 0)}
-		s.stream = s.hub.Open(address.Context(t.Context()))
+		s.stream = s.broker.Open(address.Context(t.Context()))
 		plot(s)
 		s.stream.Close()
 		synctest.Wait()
-		if h := s.hub; h.queued != 0 || !h.watchers.empty() || g.Held() != (gate.Limits{Connections: 1}) {
-			t.Errorf("the hub still holds %d events, and its client is charged %+v", h.queued, g.Held())
+		if h := s.broker; h.queued != 0 || !h.watchers.empty() || g.Held() != (gate.Limits{Connections: 1}) {
+			t.Errorf("the broker still holds %d events, and its client is charged %+v", h.queued, g.Held())
 		}
 	})
 }
@@ -138,7 +138,7 @@ func TestDamagedFeedIsAGap(t *testing.T) {
 		s.watch(Spec{Key: keyA})
 		s.follower = func(changes []byte) {
 			changes[len(changes)/2] ^= 1
-			s.hub.follow(changes)
+			s.broker.follow(changes)
 		}
 		revision := s.put([]byte("a long enough value to be hit"), "a")
 		s.expectRevisions(revision, revision)
@@ -160,7 +160,7 @@ func TestSlowStreamHoldsLittleAndLosesNothing(t *testing.T) {
 				for range load.puts {
 					s.put(value, "a")
 					synctest.Wait()
-					if queued := s.hub.queued; queued > maxQueuedInStream || queued*load.size > 3*sweepBytes {
+					if queued := s.broker.queued; queued > maxQueuedInStream || queued*load.size > 3*sweepBytes {
 						s.Fatalf("%d events are queued", queued)
 					}
 				}
@@ -242,7 +242,7 @@ func TestOutageEndsStreamsButAnElectionDoesNot(t *testing.T) {
 		s.stream.Close()
 		s.with(func() { s.down = false })
 		time.Sleep(2 * pollInterval)
-		s.stream = s.hub.Open(s.Context())
+		s.stream = s.broker.Open(s.Context())
 		s.watch(Spec{Key: keyA})
 	})
 }
@@ -250,23 +250,23 @@ func TestOutageEndsStreamsButAnElectionDoesNot(t *testing.T) {
 func TestDamagedMemoryEndsTheStreamAndHeals(t *testing.T) {
 	for name, damage := range map[string]func(*story){
 		"queued value": func(s *story) { s.stream.watchers[0].queue[0].full.Kv.Value[0] ^= 1 },
-		"index":        func(s *story) { s.hub.index = 1 << 62 },
-		"epoch":        func(s *story) { s.hub.epoch = 1 << 63 },
+		"index":        func(s *story) { s.broker.index = 1 << 62 },
+		"epoch":        func(s *story) { s.broker.epoch = 1 << 63 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *story) {
 				s.watch(Spec{Key: keyA})
 				revision := s.put([]byte("open"), "a")
 				synctest.Wait()
-				s.hub.mutex.Lock()
+				s.broker.mutex.Lock()
 				damage(s)
-				s.hub.mutex.Unlock()
+				s.broker.mutex.Unlock()
 				time.Sleep(time.Second)
 				if _, err := s.stream.Next(); !errors.Is(err, ErrDamaged) {
 					s.Fatal(err)
 				}
 				s.stream.Close()
-				s.stream = s.hub.Open(s.Context())
+				s.stream = s.broker.Open(s.Context())
 				s.watch(Spec{Key: keyA, StartRevision: revision})
 				s.expectRevisions(revision, revision)
 			})
@@ -275,11 +275,11 @@ func TestDamagedMemoryEndsTheStreamAndHeals(t *testing.T) {
 }
 
 func TestWrongRevisionInMemoryNeitherRepeatsNorSkips(t *testing.T) {
-	for name, damage := range map[string]func(*Hub, *watcher){
-		"index one too high": func(h *Hub, _ *watcher) { h.index++ },
-		"index too low":      func(h *Hub, _ *watcher) { h.index -= 2 },
-		"next too high":      func(_ *Hub, w *watcher) { w.next += 4 },
-		"live too high":      func(_ *Hub, w *watcher) { w.live += 4 },
+	for name, damage := range map[string]func(*Broker, *watcher){
+		"index one too high": func(h *Broker, _ *watcher) { h.index++ },
+		"index too low":      func(h *Broker, _ *watcher) { h.index -= 2 },
+		"next too high":      func(_ *Broker, w *watcher) { w.next += 4 },
+		"live too high":      func(_ *Broker, w *watcher) { w.live += 4 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *story) {
@@ -288,9 +288,9 @@ func TestWrongRevisionInMemoryNeitherRepeatsNorSkips(t *testing.T) {
 					revision := s.put(nil, "a")
 					s.expectRevisions(revision, revision)
 				}
-				s.hub.mutex.Lock()
-				damage(s.hub, s.stream.watchers[0])
-				s.hub.mutex.Unlock()
+				s.broker.mutex.Lock()
+				damage(s.broker, s.stream.watchers[0])
+				s.broker.mutex.Unlock()
 				revision := s.put(nil, "a")
 				s.put(nil, "a")
 				defer time.AfterFunc(time.Minute, s.stream.Close).Stop()
@@ -303,12 +303,12 @@ func TestWrongRevisionInMemoryNeitherRepeatsNorSkips(t *testing.T) {
 	}
 }
 
-func TestCheckFindsAStuckHubButForgivesAnOutage(t *testing.T) {
+func TestCheckFindsAStuckBrokerButForgivesAnOutage(t *testing.T) {
 	tell(t, func(s *story) {
 		check := func() (err error) {
 			for range 3 * stuckChecks {
 				time.Sleep(2 * time.Second)
-				err = errors.Join(err, s.hub.Check())
+				err = errors.Join(err, s.broker.Check())
 			}
 			return err
 		}
@@ -326,11 +326,11 @@ func TestCheckFindsAStuckHubButForgivesAnOutage(t *testing.T) {
 func TestWrongTotalsHeal(t *testing.T) {
 	tell(t, func(s *story) {
 		s.watch(Spec{Key: []byte("other")})
-		s.hub.mutex.Lock()
-		s.hub.queued = 1 << 30
-		s.hub.mutex.Unlock()
-		s.hub.listening.Store(false)
-		s.hub.feedBytes.Store(1 << 60)
+		s.broker.mutex.Lock()
+		s.broker.queued = 1 << 30
+		s.broker.mutex.Unlock()
+		s.broker.listening.Store(false)
+		s.broker.feedBytes.Store(1 << 60)
 		time.Sleep(2 * pollInterval)
 		s.watch(Spec{Key: keyA})
 		revision := s.put(nil, "a")
@@ -452,10 +452,10 @@ func (a *audit) covers(id int64, r Response) {
 
 // One iteration is an entry of 30 changes, past 5,000 watches of which half are of ranges.
 func BenchmarkPublish(b *testing.B) {
-	hub := NewHub(newFakeBackend())
-	hub.Close()
-	stream := &Stream{hub: hub, watchers: map[int64]*watcher{}, filled: map[*watcher]struct{}{}}
-	hub.epoch = 1
+	broker := NewBroker(newFakeBackend())
+	broker.Close()
+	stream := &Stream{broker: broker, watchers: map[int64]*watcher{}, filled: map[*watcher]struct{}{}}
+	broker.epoch = 1
 	for i := range int64(5000) {
 		spec := Spec{ID: i, Key: fmt.Appendf(nil, "controller/%05d/", i*4)}
 		if i%2 == 0 {
@@ -473,9 +473,9 @@ func BenchmarkPublish(b *testing.B) {
 		entries = append(entries, encodeChanges(1, 30, events))
 	}
 	for i := 0; b.Loop(); i++ {
-		hub.index = 0
+		broker.index = 0
 		changes, _ := decodeChanges(entries[i%len(entries)])
-		hub.publish(changes, 0)
+		broker.publish(changes, 0)
 		taken, _ := stream.take()
 		taken.responses()
 	}

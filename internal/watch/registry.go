@@ -2,52 +2,52 @@ package watch
 
 import "math/rand/v2"
 
-// An index finds the watchers of a key: by hash for those of one key, and in an
+// A registry finds the watchers of a key: by hash for those of one key, and in an
 // interval tree for those of a range.
-type index struct {
+type registry struct {
 	keys   map[string][]*watcher
 	ranges *node
 	added  uint64
 }
 
-func (x *index) empty() bool { return len(x.keys) == 0 && x.ranges == nil }
+func (r *registry) empty() bool { return len(r.keys) == 0 && r.ranges == nil }
 
-func (x *index) add(w *watcher) {
+func (r *registry) add(w *watcher) {
 	if len(w.spec.RangeEnd) == 0 {
-		if x.keys == nil {
-			x.keys = map[string][]*watcher{}
+		if r.keys == nil {
+			r.keys = map[string][]*watcher{}
 		}
-		w.place = uint64(len(x.keys[w.start]))
-		x.keys[w.start] = append(x.keys[w.start], w)
+		w.place = uint64(len(r.keys[w.start]))
+		r.keys[w.start] = append(r.keys[w.start], w)
 		return
 	}
-	x.added++
-	w.place = x.added
-	lower, upper := split(x.ranges, w.start, w.place)
-	x.ranges = join(join(lower, &node{watcher: w, priority: rand.Uint32(), reach: w.end}), upper)
+	r.added++
+	w.place = r.added
+	lower, upper := split(r.ranges, w.start, w.place)
+	r.ranges = join(join(lower, &node{watcher: w, priority: rand.Uint32(), reach: w.end}), upper)
 }
 
-func (x *index) remove(w *watcher) {
+func (r *registry) remove(w *watcher) {
 	if len(w.spec.RangeEnd) != 0 {
-		lower, rest := split(x.ranges, w.start, w.place)
+		lower, rest := split(r.ranges, w.start, w.place)
 		_, upper := split(rest, w.start, w.place+1)
-		x.ranges = join(lower, upper)
+		r.ranges = join(lower, upper)
 		return
 	}
-	list := x.keys[w.start]
+	list := r.keys[w.start]
 	last := len(list) - 1
 	list[last].place = w.place
 	list[w.place], list[last] = list[last], nil
-	if x.keys[w.start] = list[:last]; last == 0 {
-		delete(x.keys, w.start)
+	if r.keys[w.start] = list[:last]; last == 0 {
+		delete(r.keys, w.start)
 	}
 }
 
-func (x *index) visit(key []byte, visit func(*watcher)) {
-	for _, w := range x.keys[string(key)] {
+func (r *registry) visit(key []byte, visit func(*watcher)) {
+	for _, w := range r.keys[string(key)] {
 		visit(w)
 	}
-	x.ranges.visit(key, visit)
+	r.ranges.visit(key, visit)
 }
 
 // A node is part of a treap, ordered by its watcher's start and place.
