@@ -216,19 +216,19 @@ func BenchmarkRoundTrips(b *testing.B) {
 }
 
 func TestCheckFindsARottenAuthority(t *testing.T) {
-	g := newGroup(t)
-	network, _ := g.collect(0)
-	check := func() (err error) {
+	// The rot comes before any handshake, since the race detector cannot see that one has ended.
+	for _, rotten := range []bool{false, true} {
+		g := newGroup(t)
+		network, _ := g.collect(0)
+		if rotten {
+			*g.configs[0].Authority = *newGroup(t).configs[0].Authority
+		}
+		var err error
 		for i := 0; i < 4 && err == nil; i++ {
 			err = network.Check(t.Context())
 		}
-		return err
-	}
-	if err := check(); err != nil {
-		t.Fatal(err)
-	}
-	*g.configs[0].Authority = *newGroup(t).configs[0].Authority
-	if check() == nil {
-		t.Fatal("it was not found")
+		if rotten != (err != nil) {
+			t.Errorf("rotten is %t, and it finds %v", rotten, err)
+		}
 	}
 }
