@@ -161,27 +161,62 @@ func TestMachineAppliesOnlyTheNextIntactRecordToASoundStore(t *testing.T) {
 	}
 }
 
+// fill writes 64 MiB behind the machine's back.
+func fill(r *Replica, with byte) {
+	for i := range byte(64) {
+		r.machine.store.Put([]byte{'z', i}, bytes.Repeat([]byte{with}, 1<<20))
+	}
+	r.machine.Stamp.Root = r.machine.store.Root()
+}
+
 func TestReplayGivesUpASaveThatTiesUpTooMuchMemory(t *testing.T) {
 	records := logged(t)
 	for _, replayed := range []bool{false, true} {
 		r := New(founded(t))
 		posted[any](r, core.Shelve{})
 		posted[any](r, core.Load{Life: 1})
-		fill := func(with byte) {
-			for i := range byte(64) {
-				r.machine.store.Put([]byte{'z', i}, bytes.Repeat([]byte{with}, 1<<20))
-			}
-			r.machine.Stamp.Root = r.machine.store.Root()
-		}
-		fill(1)
+		fill(r, 1)
 		posted[any](r, core.Save{})
 		posted[any](r, core.Shelve{}) // the keeper takes the snapshot with its next mail
-		fill(2)
+		fill(r, 2)
 		posted[any](r, core.Apply{Record: records[0], Replayed: replayed})
 		if saving := r.keeper.shelf.Report().Saving != (sum.Hash{}); saving == replayed || r.machine.store.Burdened() != saving {
 			t.Errorf("replayed %t, and saving %t", replayed, saving)
 		}
 		r.Close()
+	}
+}
+
+// A replay may end before the save that it has burdened is seen to be so.
+func TestSaveIsGivenUpEvenAfterTheReplayHasEnded(t *testing.T) {
+	records, r := logged(t), New(founded(t))
+	defer r.Close()
+	posted[any](r, core.Shelve{})
+	posted[any](r, core.Load{Life: 1})
+	fill(r, 1)
+	posted[any](r, core.Save{})
+	posted[any](r, core.Shelve{})
+	posted[any](r, core.Apply{Record: records[0], Replayed: true})
+	if r.keeper.shelf.Report().Saving == (sum.Hash{}) {
+		t.Fatal("a save that ties up nothing is given up")
+	}
+	fill(r, 2)
+	if posted[any](r, core.Apply{Record: records[1]}); r.keeper.shelf.Report().Saving != (sum.Hash{}) {
+		t.Error("it goes on saving")
+	}
+}
+
+func TestMachineWhoseIndexFallsIsNotLoaded(t *testing.T) {
+	records, r := logged(t), New(founded(t))
+	defer r.Close()
+	posted[any](r, core.Shelve{})
+	posted[any](r, core.Load{Life: 1})
+	for _, record := range records[:len(records)-1] {
+		posted[any](r, core.Apply{Record: record})
+	}
+	r.machine.Stamp.Index += 10
+	if got := posted[core.Progress](r, core.Apply{Record: records[len(records)-1]})[0]; got.Loaded || len(got.Results) > 0 {
+		t.Errorf("it says %+v", got)
 	}
 }
 
