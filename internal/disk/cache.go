@@ -2,13 +2,6 @@ package disk
 
 // These steer a real file's reads through the page cache or past it. Any other File is just read.
 
-// ReadMedium is ReadAt for scrubbers: where it can, it reads what the device
-// holds, not the page cache's memory of it.
-func ReadMedium(file File, p []byte, offset int64) (int, error) {
-	Uncache(file, offset, int64(len(p)))
-	return file.ReadAt(p, offset)
-}
-
 // bulk is the size from which a read keeps a device busy by itself.
 const bulk = 128 << 10
 
@@ -23,15 +16,15 @@ func Expect(file File, offset int64, size int) {
 // ReadBulk returns as much of a range as there is, in the scratch buffer. What is
 // not in the page cache is read past it: to fill a cache with gigabytes that are
 // read once costs more than reading them, and takes the memory from somebody.
-// With medium it is read past the cache in any case, as by ReadMedium.
-func ReadBulk(file File, scratch *[]byte, offset int64, size int, medium bool) []byte {
+// A scrubber asks for it fromDevice, since a good copy in the cache would hide rot.
+func ReadBulk(file File, scratch *[]byte, offset int64, size int, fromDevice bool) []byte {
 	skip := int(offset % Block)
 	whole := (skip + size + Block - 1) / Block * Block
 	if cap(*scratch) < whole || misalignment(*scratch) != 0 {
 		*scratch = Aligned(whole + whole/4)
 	}
 	data := (*scratch)[:whole]
-	if real, ok := underlying(file); ok && (medium || size >= bulk && !resident(real.file, offset, int64(size))) {
+	if real, ok := underlying(file); ok && (fromDevice || size >= bulk && !resident(real.file, offset, int64(size))) {
 		if direct := reopenDirect(real.file, real.identity); direct != nil {
 			defer direct.Close()
 			if n, _ := direct.ReadAt(data, offset-int64(skip)); n >= skip+size {
@@ -40,30 +33,25 @@ func ReadBulk(file File, scratch *[]byte, offset int64, size int, medium bool) [
 			}
 		}
 	}
-	if medium {
+	if fromDevice {
 		Uncache(file, offset, int64(size))
 	}
 	n, _ := file.ReadAt(data[:size], offset)
 	return data[:n]
 }
 
-// Uncache advises the page cache to let go of part of a file.
+// Uncache advises the page cache to let go of part of a file, so that the next
+// read shows what the device holds.
 func Uncache(file File, offset, length int64) {
 	if real, ok := underlying(file); ok && length > 0 {
 		evict(real.file, offset, length)
 	}
 }
 
-// Cached reports whether a byte of a file is known to be in the page cache.
-func Cached(file File, offset int64) bool {
+// Cached reports whether a byte of a file is in the page cache, if that can be known.
+func Cached(file File, offset int64) (cached, known bool) {
 	real, ok := underlying(file)
-	return ok && resident(real.file, offset, 1)
-}
-
-// Cold reports whether it is known not to be.
-func Cold(file File, offset int64) bool {
-	real, ok := underlying(file)
-	return ok && !resident(real.file, offset, 1)
+	return ok && resident(real.file, offset, 1), ok
 }
 
 func underlying(file File) (*osFile, bool) {

@@ -40,7 +40,7 @@ type File interface {
 	// Detached reports that the name no longer leads to this file, so that
 	// what is written here will not be found after a restart.
 	Detached() bool
-	// Version changes when anybody writes to the file, but not when the medium
+	// Version changes when anybody writes to the file, but not when the device
 	// rots. It tells a scrubber where to look first, and proves nothing.
 	Version() int64
 }

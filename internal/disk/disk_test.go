@@ -38,7 +38,8 @@ func TestEveryDirKeepsTheContract(t *testing.T) {
 				t.Fatal(err)
 			}
 			got := make([]byte, 3*Block)
-			n, err := ReadMedium(file, got, 0)
+			Uncache(file, 0, int64(len(got)))
+			n, err := file.ReadAt(got, 0)
 			if err != io.EOF || !bytes.Equal(got[:n], append(want, "tail"...)) || must(file.Size()) != int64(n) {
 				t.Fatalf("read %d bytes, %v", n, err)
 			}

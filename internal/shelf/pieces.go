@@ -97,10 +97,11 @@ func (p *pieces) open(number uint32, slice int, buffer *[]byte) *segment {
 		return nil
 	}
 	g := &segment{number: number, file: file, version: file.Version()}
-	switch g.size, _ = file.Size(); {
+	g.size, _ = file.Size()
+	switch cached, _ := disk.Cached(file, g.size/3); {
 	case g.readTable():
 	// Cached garbage is quick to search, and is best cut away before the kernel writes it out.
-	case slice > 0 && !disk.Cached(file, g.size/3) && g.looksLikeGarbage(max(slice/128, 512)):
+	case slice > 0 && !cached && g.looksLikeGarbage(max(slice/128, 512)):
 		g.unscanned = true
 	default:
 		g.scan(buffer)

@@ -89,7 +89,7 @@ func (s *Shelf) scrub() bool {
 			continue
 		}
 		medium := u.hurry == 0 && (g.number+u.passes)%mediumPasses == 0
-		if u.hurry == 0 && disk.Cold(g.file, g.size/2) {
+		if cached, known := disk.Cached(g.file, g.size/2); u.hurry == 0 && known && !cached {
 			u.credit -= deviceTicks - 1
 		}
 		end, suspects := p.verify(g, int(u.cursor.entry), s.slice, medium)

@@ -111,7 +111,7 @@ func (m *markFile) load() ([]mark, error) {
 	}
 	m.file = file
 	raw := make([]byte, slots*m.slot)
-	if err := readFully(file.ReadAt, raw, 0); err != nil {
+	if err := readFully(file, raw, 0); err != nil {
 		return nil, err
 	}
 	var found []mark
@@ -195,7 +195,8 @@ func (m *markFile) rewrite() error {
 		}
 	}
 	actual := make([]byte, len(m.image))
-	if err := readFully(medium(m.file), actual, 0); err != nil {
+	disk.Uncache(m.file, 0, int64(len(actual)))
+	if err := readFully(m.file, actual, 0); err != nil {
 		return err
 	}
 	for offset := 0; offset < len(actual); offset += m.slot {

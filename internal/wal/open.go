@@ -130,7 +130,7 @@ func (l *Log) load(s *segment, reuse []byte) ([]byte, error) {
 	// No frame ends beyond this, whatever size the file has been given.
 	s.size = int(min(size, int64(l.codec.padded(l.options.Segment+headerSize+LargestRecord))))
 	content := slices.Grow(reuse[:0], s.size)[:s.size]
-	return content, readFully(s.file.ReadAt, content, 0)
+	return content, readFully(s.file, content, 0)
 }
 
 func (l *Log) scanSegment(s *segment, content []byte, visit Visit) (runs []run) {

@@ -112,7 +112,7 @@ func (l *Log) probe(s *segment) error {
 		samples = append(samples, l.copyAt)
 	}
 	for i := range samples {
-		if err := l.verify(s, samples[i:i+1], s.file.ReadAt); err != nil {
+		if err := l.verify(s, samples[i:i+1], fromCache); err != nil {
 			return err
 		}
 	}
@@ -132,7 +132,7 @@ func (l *Log) reread(budget int) error {
 		}
 		start := min(s.search(s.entries[end-1].end()-budget), end-1)
 		s.unread = s.entries[start].offset
-		return l.verify(s, s.entries[start:end], s.file.ReadAt)
+		return l.verify(s, s.entries[start:end], fromCache)
 	}
 	return nil
 }
@@ -165,7 +165,7 @@ func (l *Log) sweep(budget int) error {
 		}
 		if count > 0 {
 			budget -= rest[count-1].end() - rest[0].offset
-			if err := l.verify(s, rest[:count], medium(s.file)); err != nil {
+			if err := l.verify(s, rest[:count], fromDevice); err != nil {
 				return err
 			}
 		}
@@ -173,8 +173,13 @@ func (l *Log) sweep(budget int) error {
 	return nil
 }
 
+// source says whether a read may come from the page cache, which can hide rot.
+type source bool
+
+const fromCache, fromDevice source = false, true
+
 // verify reads neighbouring entries in one piece, and loses those that are bad.
-func (l *Log) verify(s *segment, entries []*entry, read func([]byte, int64) (int, error)) error {
+func (l *Log) verify(s *segment, entries []*entry, from source) error {
 	start, end := entries[0].offset, 0
 	for _, e := range entries {
 		if !e.intact() || e.segment != s || e.offset < end || e != l.copyAt && l.index[e.name] != e {
@@ -184,7 +189,10 @@ func (l *Log) verify(s *segment, entries []*entry, read func([]byte, int64) (int
 		end = e.end()
 	}
 	raw := l.scratch(end - start)
-	if err := readFully(read, raw, start); err != nil {
+	if from == fromDevice {
+		disk.Uncache(s.file, int64(start), int64(len(raw)))
+	}
+	if err := readFully(s.file, raw, start); err != nil {
 		return err
 	}
 	bad := map[*entry]bool{}
@@ -223,8 +231,4 @@ func (l *Log) noteDamage(s *segment) {
 		l.scrubber.segment, l.scrubber.offset = uint(max(0, slices.Index(l.segments, s))), 0
 	}
 	l.scrubber.hurried = uint(len(l.segments))
-}
-
-func medium(file disk.File) func([]byte, int64) (int, error) {
-	return func(raw []byte, offset int64) (int, error) { return disk.ReadMedium(file, raw, offset) }
 }

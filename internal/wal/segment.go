@@ -138,9 +138,9 @@ func (s *segment) write(raw []byte, offset int) error {
 
 // readFully fills raw. What lies past the file's end, or in a block that the
 // device cannot read, is bad content rather than an error, and reads as zeros.
-func readFully(read func([]byte, int64) (int, error), raw []byte, offset int) error {
+func readFully(file io.ReaderAt, raw []byte, offset int) error {
 	for len(raw) > 0 {
-		n, err := read(raw, int64(offset))
+		n, err := file.ReadAt(raw, int64(offset))
 		if err == nil || errors.Is(err, io.EOF) {
 			clear(raw[n:])
 			return nil

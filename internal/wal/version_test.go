@@ -29,7 +29,7 @@ func TestOnlyALaterProgramCanRaiseTheVersion(t *testing.T) {
 			opened, err := directory.Open(file)
 			r.must(err)
 			header := make([]byte, headerSize)
-			r.must(readFully(opened.ReadAt, header, 0))
+			r.must(readFully(opened, header, 0))
 			header[2] = later
 			order.PutUint64(header[48:], c.sum(header))
 			_, err = opened.WriteAt(header, 0)

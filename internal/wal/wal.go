@@ -129,7 +129,7 @@ func (l *Log) Read(name sum.Hash) ([]byte, error) {
 		return nil, ErrMissing
 	}
 	raw := make([]byte, found.size)
-	if err := readFully(found.segment.file.ReadAt, raw, found.offset); err != nil {
+	if err := readFully(found.segment.file, raw, found.offset); err != nil {
 		return nil, fmt.Errorf("read the log: %w", err)
 	}
 	if !l.verifies(found, raw) {
