@@ -39,7 +39,7 @@ linters:
     depguard:
       rules:
         simulated:
-          files: ["**/internal/{core,kv,replica,shelf,store,wal}/*.go", "!$test"]
+          files: ["**/internal/{core,kv,replica,shelf,shelf/pieces,store,wal}/*.go", "!$test"]
           deny:
             - { pkg: os$, desc: the simulator runs this code; use internal/disk }
             - { pkg: net, desc: the simulator runs this code; return a message to be sent }

@@ -13,9 +13,9 @@ records change. The disk may hold anything at start, and must stay within 2.3 ti
 - **A segment's table is only a short cut.** It is written after the pieces are synced, so it cannot
   vouch for a torn write, and it needs no sync of its own. Without it the file is searched for frames.
   After any hit the file is searched and its table replaced, so a restart does not forget the damage.
-- **Marks, not counts.** A walk marks the pieces that its root uses. A wrong reference count stays
-  wrong; a mark comes back with the next walk, within 30 s.
-- **The cleaner waits while a node is missing**, since unmarked pieces may lie under it. Otherwise one
+- **Pins, not counts.** A walk pins the pieces that its root uses. A wrong reference count stays
+  wrong; a pin comes back with the next walk, within 30 s.
+- **The cleaner waits while a node is missing**, since unpinned pieces may lie under it. Otherwise one
   flipped bit near the root would cost the whole checkpoint.
 - **The budget is twice the state even when one checkpoint is kept.** Most pieces die by themselves.
 
@@ -36,7 +36,7 @@ paced, one run on a busy machine (load average about 40 on 32 cores).
 ## Mistakes
 
 - Choosing a victim counted every entry after each deleted file: 11 of the benchmark's 83 seconds. Now
-  segments are counted again only when marks have changed in bulk.
+  segments are counted again only when pins have changed in bulk.
 - Scrambling the shelf's memory found that a staged piece that is forgotten looks like one that was
   written, so a root was reported held when it was not. Each step now checks that the staged pieces add
   up. It also found a checksum that zero satisfied, and a want with a wrong height that was asked for

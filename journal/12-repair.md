@@ -6,7 +6,7 @@ must not come from a flipped bit or a peer that is merely slow.
 
 ## Choices
 
-- **One loop for saving, auditing and repair.** A round walks from the root and gets each missing piece
+- **One loop for saving, checking and repair.** A round walks from the root and gets each missing piece
   from a snapshot or a peer. A round that fetched anything is followed by one that must find nothing
   missing. Wants are summed as they are made and settled, so a round with damaged lists concludes nothing.
 - **Stuck takes two fruitless rounds**, in which each reachable peer refuses each missing piece. Between

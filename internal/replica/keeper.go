@@ -139,7 +139,7 @@ func (k *keeper) work(post func(any)) (w Work) {
 		return w
 	}
 	w.Written, w.More = k.shelf.Step()
-	w.Unsaved, w.Pressed = k.shelf.Unsaved(), k.shelf.Pressed()
+	w.Unsaved, w.Pressed = k.shelf.Unsaved()
 	k.send(post)
 	if len(k.order.Want) > 0 || k.order.Salvage != (sum.Hash{}) {
 		w.Written = 0 // a repair is not to be paced
@@ -157,7 +157,10 @@ func (k *keeper) offer(snapshot *store.Snapshot) {
 func (k *keeper) abandon() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.shelf != nil && k.shelf.Pressed() {
+	if k.shelf == nil {
+		return
+	}
+	if _, costly := k.shelf.Unsaved(); costly {
 		k.shelf.AbandonSave()
 	}
 }

@@ -177,7 +177,7 @@ func (m *machine) checkpoint(record *core.Apply, keeper *keeper) {
 	// A replay changes chunks faster than any disk saves their old versions, which
 	// would break the bound on memory. What the save lacks can be fetched.
 	m.replaying, m.rushed = record.Replayed, m.rushed || record.Replayed
-	if m.rushed && m.store.Burdened() {
+	if m.rushed && m.store.HasCostlySnapshot() {
 		keeper.abandon()
 	}
 }

@@ -180,7 +180,7 @@ func TestReplayGivesUpASaveThatTiesUpTooMuchMemory(t *testing.T) {
 		posted[any](r, core.Shelve{}) // the keeper takes the snapshot with its next mail
 		fill(r, 2)
 		posted[any](r, core.Apply{Record: records[0], Replayed: replayed})
-		if saving := r.keeper.shelf.Report().Saving != (sum.Hash{}); saving == replayed || r.machine.store.Burdened() != saving {
+		if saving := r.keeper.shelf.Report().Saving != (sum.Hash{}); saving == replayed || r.machine.store.HasCostlySnapshot() != saving {
 			t.Errorf("replayed %t, and saving %t", replayed, saving)
 		}
 		r.Close()

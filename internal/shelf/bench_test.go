@@ -117,28 +117,30 @@ func BenchmarkLifeOfACheckpoint(b *testing.B) {
 	timed("fetch all into an empty shelf", func() { runUntil(func() bool { return shelves[1].holds(root) }) })
 
 	s := shelves[0]
-	g := s.pieces.segments[len(s.pieces.segments)-2]
-	e := g.entries[slices.IndexFunc(g.entries, func(e entry) bool { return e.marks != 0 })]
-	_, err := g.file.WriteAt([]byte("rot"), int64(e.offset)+frameSize)
-	check(err)
+	rot := func(seat int, hash sum.Hash) {
+		name, offset := shelves[seat].pieces.Where(hash)
+		file, err := disk.OS(paths[seat]).Open(name)
+		check(err)
+		defer file.Close()
+		_, err = file.WriteAt([]byte("rot"), int64(offset))
+		check(err)
+	}
+	newest := slices.Collect(s.pieces.Newest(0))[0]
+	rot(0, newest)
 	s.Want(roots(root))
 	timed("mend one piece", func() {
-		s.source(roots(e.hash), func(int, []byte) {})
+		s.source(roots(newest), func(int, []byte) {})
 		runUntil(func() bool { return s.holds(root) })
 	})
-	timed("scrub all after that hit", func() { runUntil(func() bool { return s.upkeep.hurry == 0 }) })
+	timed("scrub all after that hit", func() { runUntil(func() bool { return !hurrying(s) }) })
 
 	shelves[1].Want(nil)
-	for _, shelf := range shelves {
-		for _, g := range shelf.pieces.segments {
-			for i, e := range g.entries {
-				if e.height() == 0 && e.hash[0]%2 == 0 {
-					_, err := g.file.WriteAt([]byte("rot"), int64(g.entries[i].offset)+frameSize)
-					check(err)
-				}
-			}
-			shelf.pieces.rescan(g.number)
+	for seat, shelf := range shelves {
+		half := slices.DeleteFunc(slices.Collect(shelf.pieces.Newest(0)), func(hash sum.Hash) bool { return hash[0]%2 != 0 })
+		for _, hash := range half {
+			rot(seat, hash)
 		}
+		shelf.source(half, func(int, []byte) {})
 	}
 	timed("stuck, half of the chunks gone", func() {
 		runUntil(func() bool { lacking := s.Report().Lacking; return len(lacking) > 0 && lacking[0].Stuck })

@@ -3,7 +3,9 @@ package shelf
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -23,6 +25,7 @@ var small = store.Options{ChunkSize: 256}
 type group struct {
 	*testing.T
 	*rand.Rand
+	slice     int
 	state     *store.Store
 	dirs      []*disk.Memory
 	shelves   []*Shelf
@@ -40,7 +43,11 @@ type parcel struct {
 }
 
 func newGroup(t *testing.T, seats int, seed uint64) *group {
-	g := &group{T: t, Rand: rand.New(rand.NewPCG(seed, 1)), state: store.New(small), reachable: 1<<seats - 1}
+	return newSlicedGroup(t, seats, seed, testSlice)
+}
+
+func newSlicedGroup(t *testing.T, seats int, seed uint64, slice int) *group {
+	g := &group{T: t, slice: slice, Rand: rand.New(rand.NewPCG(seed, 1)), state: store.New(small), reachable: 1<<seats - 1}
 	g.carry = func(_ int, m Message) ([][]byte, int) { return [][]byte{m.Data}, 0 }
 	g.shelves = make([]*Shelf, seats)
 	for seat := range seats {
@@ -55,7 +62,7 @@ func (g *group) reopen(seat int) *Shelf {
 	if old := g.shelves[seat]; old != nil {
 		old.Close()
 	}
-	s, err := Open(g.dirs[seat], Options{Seat: seat, Nonce: g.Uint64(), SliceSize: testSlice})
+	s, err := Open(g.dirs[seat], Options{Seat: seat, Nonce: g.Uint64(), SliceSize: g.slice})
 	if err != nil {
 		g.Fatal(err)
 	}
@@ -165,22 +172,35 @@ func (g *group) files(seat int) []string {
 	return names
 }
 
-// rot flips a bit of a piece on a seat's disk.
-func (g *group) rot(seat int, hash sum.Hash) {
-	e, number := g.shelves[seat].pieces.locate(hash)
-	g.dirs[seat].Bytes(segmentName(number))[int(e.offset)+frameSize+g.IntN(e.size())] ^= 1 << g.IntN(8)
+func (g *group) filesCalled(seat int, prefix string) []string {
+	return slices.DeleteFunc(g.files(seat), func(name string) bool { return !strings.HasPrefix(name, prefix) })
 }
 
-// pieces lists what a seat has at one height.
-func (g *group) pieces(seat, height int) (hashes []sum.Hash) {
-	for _, segment := range g.shelves[seat].pieces.segments {
-		for _, e := range segment.entries {
-			if e.height() == height {
-				hashes = append(hashes, e.hash)
-			}
-		}
-	}
+func segmentName(number int) string { return fmt.Sprintf("pieces-%08x", number) }
+
+// rot flips a bit of a piece on a seat's disk.
+func (g *group) rot(seat int, hash sum.Hash) {
+	file, offset := g.shelves[seat].pieces.Where(hash)
+	size, _ := g.shelves[seat].pieces.Size(hash)
+	g.dirs[seat].Bytes(file)[offset+g.IntN(size)] ^= 1 << g.IntN(8)
+}
+
+// pieces lists what a seat has at one height, oldest first.
+func (g *group) pieces(seat, height int) []sum.Hash {
+	hashes := slices.Collect(g.shelves[seat].pieces.Newest(height))
+	slices.Reverse(hashes)
 	return hashes
 }
+
+// peek reads what a shelf's set of pieces keeps to itself.
+func peek(s *Shelf, path ...string) reflect.Value {
+	v := reflect.ValueOf(s.pieces).Elem()
+	for _, name := range path {
+		v = v.FieldByName(name)
+	}
+	return v
+}
+
+func hurrying(s *Shelf) bool { return peek(s, "scrubber", "hurry").Int() > 0 }
 
 func roots(hashes ...sum.Hash) []sum.Hash { return hashes }

@@ -3,17 +3,18 @@ package shelf
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/keelhaul/keelhaul/internal/shelf/pieces"
 	"github.com/keelhaul/keelhaul/internal/store"
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
 const (
-	loadGap   = 32 << 10 // as maxGap, for reads that the device gets few of at a time
-	loadTicks = 1200     // for which upkeep leaves the disk to a Load
-	loadBatch = 256      // pieces that are looked for again at a time
+	loadTicks = 1200 // for which the scrubber and the cleaner leave the disk to a Load
+	loadBatch = 256  // pieces that are looked for again at a time
 )
 
 // Load builds the store that has this root; see store.Load for what becomes of
@@ -38,11 +39,13 @@ func (s *Shelf) Load(root sum.Hash, old *store.Store, options store.Options, loc
 	})
 	loaded, err := store.Load(options, root, old, l.source)
 	l.locked(func() {
-		switch s.upkeep.loading = 0; {
+		switch s.loading = 0; {
 		case errors.Is(err, store.ErrIncomplete):
 			s.doubt(root)
-		case err == nil && l.read >= loaded.Size():
-			s.vouch(root)
+		case err == nil && l.read >= loaded.Size() && s.counters.PiecesLost == 0:
+			if c := s.checkpoint(root); c != nil && c.whole() {
+				s.pieces.JustRead(c.pin)
+			}
 		}
 	})
 	// If the shelf fell over, the disk is not to blame, and the old store may be.
@@ -66,86 +69,95 @@ func (l *loader) locked(do func()) {
 	do()
 }
 
-// source is a store.Source. It reads in the order of the disk, whatever that of
-// the hashes: a checkpoint lies scattered over the files of forty earlier ones.
+// source is a store.Source that reads without the lock.
 func (l *loader) source(hashes []sum.Hash, found func(int, []byte)) {
-	var (
-		items   []item
-		files   = map[uint32]segment{}
-		workers int
-	)
+	var plan pieces.Plan
 	l.locked(func() {
-		s := l.shelf
-		if s.err != nil {
-			return
+		if s := l.shelf; s.err == nil {
+			s.loading, plan = loadTicks, s.pieces.Plan(hashes)
 		}
-		s.upkeep.loading, workers = loadTicks, int(min(s.pieces.workers, mostWorkers))
-		for _, g := range s.pieces.segments {
-			files[g.number] = segment{file: g.file, size: g.size}
-		}
-		items = s.pieces.items(hashes, nil)
 	})
-	var missed []sum.Hash
-	var places []int
-	readRuns(inRuns(items, loadGap), files, workers, func(it item, piece []byte) {
+	var missed []int
+	plan.Read(func(i, height int, piece []byte) {
 		if l.progress(); piece == nil {
-			missed, places = append(missed, it.hash), append(places, it.i)
-			return
-		}
-		if found(it.i, piece); it.height() == 0 {
+			missed = append(missed, i)
+		} else if found(i, piece); height == 0 {
 			l.read += int64(len(piece))
 		}
 	})
-	// These are rotten, or not yet written, or have been moved meanwhile.
-	for from := 0; from < len(missed); from += loadBatch {
-		pieces := make([][]byte, min(len(missed)-from, loadBatch))
-		l.locked(func() {
-			l.shelf.source(missed[from:][:len(pieces)], func(i int, piece []byte) { pieces[i] = slices.Clone(piece) })
-		})
-		for i, piece := range pieces {
+	for places := range slices.Chunk(missed, loadBatch) {
+		again, copies := make([]sum.Hash, len(places)), make([][]byte, len(places))
+		for j, i := range places {
+			again[j] = hashes[i]
+		}
+		l.locked(func() { l.shelf.source(again, func(j int, piece []byte) { copies[j] = slices.Clone(piece) }) })
+		for j, piece := range copies {
 			if piece != nil {
-				found(places[from+i], piece)
+				found(places[j], piece)
 			}
 		}
 	}
 }
 
-// readRuns calls visit for each item, with its piece if that is intact. Workers
-// read and check a few runs ahead, and are done when it returns.
-func readRuns(runs [][]item, files map[uint32]segment, workers int, visit func(item, []byte)) {
-	type reader struct {
-		sync.WaitGroup
-		scratch []byte
-		pieces  [][]byte
+// source is a store.Source for whoever holds the lock.
+func (s *Shelf) source(hashes []sum.Hash, found func(int, []byte)) {
+	if s.err != nil {
+		return
 	}
-	read := func(r *reader, run []item) {
-		var data []byte
-		if g := files[run[0].segment]; g.file != nil {
-			data = g.bytes(&r.scratch, run[0].offset, run[len(run)-1].end(), false)
-		}
-		for _, it := range run {
-			r.pieces = append(r.pieces, it.in(data, run[0].offset))
-		}
+	defer s.catch()
+	s.pieces.Read(hashes, found)
+	s.noteLosses()
+}
+
+// Salvage makes a whole checkpoint out of what is here of another, with the
+// rest recorded as lost; see store.Salvage. The new root is held after a few
+// steps, and is kept until Keep has named it or the next Save or Salvage begins.
+// If it meets rot that was not known it fails, since a peer may have that piece.
+func (s *Shelf) Salvage(root sum.Hash) (salvaged sum.Hash, err error) {
+	if s.err != nil || root == store.EmptyRoot() {
+		return root, s.err
 	}
-	// Half of them wait for the device while the others check.
-	readers := make([]reader, max(2*workers, 1))
-	defer func() {
-		for i := range readers {
-			readers[i].Wait()
-		}
-	}()
-	for i := range len(runs) + len(readers) {
-		r := &readers[i%len(readers)]
-		r.Wait()
-		for j, piece := range r.pieces {
-			visit(runs[i-len(readers)][j], piece)
-		}
-		switch r.pieces = r.pieces[:0]; {
-		case i >= len(runs):
-		case workers == 0:
-			read(r, runs[i])
-		default:
-			r.Go(func() { read(r, runs[i]) })
-		}
+	defer func() { err = errors.Join(err, s.err) }()
+	defer s.catch()
+	lost := s.counters.PiecesLost
+	salvaged, err = store.Salvage(root, s.source, func(height int, piece []byte) { s.pieces.Add(sum.Of(piece), height, piece) })
+	if s.counters.PiecesLost != lost {
+		return sum.Hash{}, fmt.Errorf("%w: more of %v was found rotten", store.ErrIncomplete, root)
+	}
+	s.keep.salvaged = salvaged
+	s.track()
+	return salvaged, err
+}
+
+// stash keeps in memory the chunks that are fetched before the first Load, which
+// then need not read them back. Load checks all that it finds there, so nothing
+// here needs to be right.
+type stash struct {
+	options *store.Options // nil once there is no use for it
+	store   *store.Store
+}
+
+// put passes over a slot that is beyond what so many nodes could name.
+func (t *stash) put(slot uint32, chunk []byte, nodes int) {
+	if t.options != nil && int(slot) < store.Fanout*nodes {
+		t.store = store.Stash(t.store, *t.options, slot, chunk)
+	}
+}
+
+// replace ends the stashing. If there is a stash, it takes the place of an old store.
+func (t *stash) replace(old *store.Store) *store.Store {
+	stashed := t.store
+	if *t = (stash{}); stashed == nil {
+		return old
+	}
+	if old != nil {
+		old.Close()
+	}
+	return stashed
+}
+
+func (t *stash) close() {
+	if stashed := t.replace(nil); stashed != nil {
+		stashed.Close()
 	}
 }

@@ -66,7 +66,7 @@ func TestScrambledMemoryHeals(t *testing.T) {
 				}
 				return g.holds(0, kept) && g.holds(0, fetched) && g.holds(0, saved)
 			}
-			for range auditTicks + 1 {
+			for range restTicks + 1 {
 				tend()
 				g.shelves[0].Tick(g.reachable)
 				if g.now++; g.now%50 == 0 {

@@ -1,7 +1,10 @@
 package shelf
 
 import (
+	"encoding/binary"
 	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/shelf/pieces"
 
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
@@ -12,6 +15,31 @@ import (
 type Message struct {
 	To   int
 	Data []byte
+}
+
+const maxOutbox = 4 * maxWindow
+
+// Messages returns what is to be sent, once.
+func (s *Shelf) Messages() []Message {
+	messages := s.outbox
+	s.outbox = nil
+	return messages
+}
+
+// Receive takes a message from the shelf in another seat, and does not keep data.
+func (s *Shelf) Receive(from int, data []byte) {
+	if s.err != nil || from < 0 || from >= maxSeats {
+		return
+	}
+	defer s.catch()
+	switch m := decode(data); m.kind {
+	case askKind:
+		s.serve(from, m, sum.Of(data))
+	case giveKind:
+		s.counters.BytesReceived += uint64(len(data))
+		s.take(from, m)
+		s.fetchSome()
+	}
 }
 
 // There are two messages:
@@ -31,6 +59,8 @@ const (
 	askHashes    = 32
 	maxAskHashes = 512 // for a peer that has been refusing, and whose replies are short
 )
+
+var le = binary.LittleEndian
 
 type message struct {
 	kind   byte
@@ -75,7 +105,7 @@ func decode(data []byte) (m message) {
 		switch {
 		case size == 0 && len(rest) >= hashSize:
 			m.hashes, data = append(m.hashes, sum.Hash(rest)), rest[hashSize:]
-		case size > 0 && size <= maxPiece && int(size) <= len(rest):
+		case size > 0 && size <= pieces.MaxSize && int(size) <= len(rest):
 			m.pieces, data = append(m.pieces, rest[:size]), rest[size:]
 		default:
 			return m

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/shelf/pieces"
+
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/store"
 	"github.com/keelhaul/keelhaul/internal/sum"
@@ -71,7 +73,7 @@ func TestDiskStaysFlat(t *testing.T) {
 		g.write([]int{10, 100, 600, 3000}[g.IntN(4)])
 		s.Save(g.state.Snapshot())
 		// Chunks of 256 bytes have a third as much again in frames, rows and nodes.
-		limit := g.state.Size()*4/3*23/10 + (slackSlices+2*segmentSlices)*testSlice
+		limit := g.state.Size()*4/3*23/10 + 6*16*testSlice // six segments of slack
 		for more := true; more; {
 			if _, more = s.Step(); g.dirs[0].Used() > limit {
 				t.Fatalf("%d bytes on disk for a state of %d", g.dirs[0].Used(), g.state.Size())
@@ -80,7 +82,7 @@ func TestDiskStaysFlat(t *testing.T) {
 		g.whole(0, kept)
 		kept = g.save(0)
 	}
-	if lost := s.Report().PiecesLost; lost > 0 || s.upkeep.hurry > 0 {
+	if lost := s.Report().PiecesLost; lost > 0 || hurrying(s) {
 		t.Fatalf("a healthy shelf saw damage, and lost %d pieces", lost)
 	}
 }
@@ -105,7 +107,7 @@ func TestFullDiskIsWaitedOut(t *testing.T) {
 	g.dirs[0].SetCapacity(g.dirs[0].Used() * 3 / 2)
 	g.write(3 * testKeys)
 	g.shelves[0].Save(g.state.Snapshot())
-	g.run(2 * auditTicks)
+	g.run(2 * restTicks)
 	if r := g.shelves[0].Report(); !errors.Is(r.WriteErr, disk.ErrFull) || g.holds(0, g.state.Root()) || !g.holds(0, first) {
 		t.Fatalf("report: %+v", r)
 	}
@@ -181,11 +183,7 @@ func TestSlowLinkIsFilledAndNotWasted(t *testing.T) {
 }
 
 func TestManyWhoFetchFromOneFetchFromEachOther(t *testing.T) {
-	g := newGroup(t, 9, 0)
-	for _, s := range g.shelves {
-		s.slice = 64 << 10 // so many chunks to a slice as in a real shelf
-		s.checksum = s.sum()
-	}
+	g := newSlicedGroup(t, 9, 0, 64<<10) // so many chunks to a slice as in a real shelf
 	for i := range 800_000 {
 		g.state.Put(fmt.Appendf(nil, "more/%06d", i), fmt.Appendf(nil, "%x%x", g.Uint64(), g.Uint64()))
 	}
@@ -295,11 +293,11 @@ func TestStrangersWriteIsNoticedBeforeTheScrubberComes(t *testing.T) {
 	g := newGroup(t, 1, 0)
 	root := g.save(0)
 	s, dir := g.shelves[0], g.dirs[0]
-	g.until("the scrubber is at ease", 1000, func() bool { return s.upkeep.hurry == 0 && s.upkeep.cursor.segment == 2 })
+	g.until("the scrubber is at ease", 1000, func() bool { return !hurrying(s) && peek(s, "scrubber", "cursor", "segment").Uint() == 2 })
 	data := slices.Clone(dir.Bytes(segmentName(1)))
-	data[frameSize] ^= 1
+	data[pieces.Span(0)] ^= 1
 	dir.Overwrite(segmentName(1), data)
-	g.until("noticed", watchTicks, func() bool { return !g.holds(0, root) })
+	g.until("noticed", 20, func() bool { return !g.holds(0, root) })
 }
 
 func TestNineShelvesEachDamagedLoseNothing(t *testing.T) {
@@ -341,7 +339,7 @@ func TestPiecesAmidGarbageAreFoundBeforeAnyIsCalledLost(t *testing.T) {
 		dir.Overwrite(name, buried)
 	}
 	s := g.reopen(0)
-	if s.Want(roots(root)); !s.pieces.segments[0].unscanned {
+	if s.Want(roots(root)); !peek(s, "segments").Index(0).Elem().FieldByName("unscanned").Bool() {
 		t.Fatal("the samples found a frame")
 	}
 	g.until("held", 100, func() bool { return g.stuck(0) || g.holds(0, root) })
@@ -380,7 +378,7 @@ func TestLoadOfTheEmptyStateLeavesTheStash(t *testing.T) {
 }
 
 func TestSameFileLostOnEveryDiskCostsOnlyItsShare(t *testing.T) {
-	for _, file := range []uint32{1, 2, 3} {
+	for _, file := range []int{1, 2, 3} {
 		g := newGroup(t, 3, 0)
 		root := g.save(0, 1, 2)
 		for seat, dir := range g.dirs {
@@ -573,7 +571,7 @@ func TestDiskFullOfItsOwnGarbageIsCleaned(t *testing.T) {
 	first, s := g.save(0), g.shelves[0]
 	g.dirs[0].SetCapacity(g.dirs[0].Used() * 3)
 	g.write(5 * testKeys)
-	for s.upkeep.hoarding = true; s.Report().WriteErr == nil; {
+	for s.keep.hoarding = true; s.Report().WriteErr == nil; {
 		g.write(testKeys / 8)
 		s.Save(g.state.Snapshot())
 		for written := 0; written < int(g.state.Size()/3) && s.Report().WriteErr == nil; {
@@ -600,14 +598,14 @@ func (r *removals) Remove(name string) error {
 func TestSteadySavingDeletesFewFiles(t *testing.T) {
 	g := newGroup(t, 1, 0)
 	dir := &removals{Dir: g.dirs[0]}
-	s := g.shelves[0]
-	s.pieces.dir = dir
+	g.shelves[0], _ = Open(dir, Options{SliceSize: testSlice})
 	for range 200 {
 		g.write(20)
 		g.save(0)
 	}
-	made := int(s.pieces.segments[len(s.pieces.segments)-1].number)
-	if emptied := made - len(s.pieces.segments); emptied < 10 || dir.count > emptied/4 {
+	files, made := g.filesCalled(0, "pieces-"), 0
+	fmt.Sscanf(files[len(files)-1], "pieces-%x", &made)
+	if emptied := made - len(files); emptied < 10 || dir.count > emptied/4 {
 		t.Errorf("%d files were deleted, of %d that were emptied", dir.count, emptied)
 	}
 }
@@ -616,7 +614,7 @@ func TestPowerCutWhileASpareIsWrittenOverLosesNothing(t *testing.T) {
 	for cut := 1; cut < 60; cut++ {
 		g := newGroup(t, 1, 0)
 		s, root := g.shelves[0], sum.Hash{}
-		for saves := 0; len(s.pieces.spares()) == 0; saves++ {
+		for saves := 0; len(g.filesCalled(0, "spare-")) == 0; saves++ {
 			if saves > 100 {
 				t.Fatal("there is never a spare")
 			}
@@ -637,16 +635,6 @@ func TestPowerCutWhileASpareIsWrittenOverLosesNothing(t *testing.T) {
 		s.Seek(root)
 		if _, err := s.Load(root, nil, small, new(sync.Mutex), func() {}); err != nil || s.Report().PiecesLost > 0 {
 			t.Fatalf("cut at change %d: %d pieces were lost, and Load says %v", cut, s.Report().PiecesLost, err)
-		}
-	}
-}
-
-func TestMalformedChunkOnDiskCountsAsRotten(t *testing.T) {
-	for chunk, sound := range map[string]bool{"\x00\x00\x00\x01\x01kv": true, "\x00\x00\x00\x09\x01kv": false} {
-		e := entry{hash: sum.Of([]byte(chunk)), shape: uint32(len(chunk))}
-		file := appendFrame(nil, e, []byte(chunk))
-		if read, scanned := e.in(file, 0) != nil, len(scanFrames(file)) > 0; read != sound || scanned != sound {
-			t.Errorf("%q: read %v, and found by a scan %v", chunk, read, scanned)
 		}
 	}
 }

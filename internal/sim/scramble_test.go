@@ -105,7 +105,7 @@ func TestScramblerReachesEveryField(t *testing.T) {
 	unreached := map[string]bool{}
 	fieldsOf(reflect.TypeFor[process](), "", unreached, map[reflect.Type]bool{})
 	t.Logf("a replica has %d fields", len(unreached))
-	for _, known := range []string{"core.peer.silence", "core.Ballot.Era", "kv.meta.index", "shelf.entry.offset", "replica.scribe.pause"} {
+	for _, known := range []string{"core.peer.silence", "core.Ballot.Era", "kv.meta.index", "pieces.entry.offset", "replica.scribe.pause"} {
 		if !unreached[known] {
 			t.Fatalf("the list of fields lacks %s", known)
 		}

@@ -59,8 +59,8 @@ func (p *Snapshot) Root() sum.Hash { return p.tree.root }
 // so that its reader should hurry.
 func (p *Snapshot) Costly() bool { return p.room.Load() < 0 }
 
-// Burdened reports whether a snapshot that is still being read is Costly.
-func (s *Store) Burdened() bool {
+// HasCostlySnapshot reports whether a snapshot that is still being read is Costly.
+func (s *Store) HasCostlySnapshot() bool {
 	defer ignoreBounds()
 	return slices.ContainsFunc(s.snapshots, func(p *Snapshot) bool { return p.Costly() && int(p.released.Load()) < len(p.blocks) })
 }

@@ -1,4 +1,4 @@
-package shelf
+package pieces
 
 import (
 	"math/bits"
@@ -16,6 +16,9 @@ type index struct {
 	rows  []row
 	count int
 }
+
+// place is a segment, and an entry in it.
+type place struct{ segment, entry uint32 }
 
 type row struct {
 	hash sum.Hash
@@ -55,10 +58,10 @@ func (x *index) get(hash sum.Hash) (place, bool) {
 	return place{}, false
 }
 
-// warm brings the rows of so many hashes into the cache, all at once.
+// prefetch brings the rows of so many hashes into the cache, all at once.
 //
 //go:noinline
-func (x *index) warm(count int, hash func(int) sum.Hash) (anything byte) { //nolint:unparam // the result keeps the loads from being dropped
+func (x *index) prefetch(count int, hash func(int) sum.Hash) (anything byte) { //nolint:unparam // the result keeps the loads from being dropped
 	for i := range count {
 		anything += x.rows[x.home(hash(i))].hash[0]
 	}

@@ -1,4 +1,4 @@
-package shelf
+package pieces
 
 import (
 	"math/rand/v2"

@@ -1,4 +1,4 @@
-package shelf
+package pieces
 
 import (
 	"slices"
@@ -10,33 +10,33 @@ import (
 // writes for ten milliseconds. Only the directory knows which spares there are.
 const sparePrefix = "spare-"
 
-func (p *pieces) spares() []string {
+func (p *Set) spares() []string {
 	names, _ := p.dir.List()
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, sparePrefix) })
 }
 
 // discard gives up a segment. If its file stays, the next Open finds it.
-func (p *pieces) discard(g *segment, slice int) {
-	p.remove(g)
+func (p *Set) discard(g *segment) {
+	p.forget(g)
 	name, spares, most := segmentName(g.number), p.spares(), len(p.segments)/16+1
 	if p.writeErr != nil {
 		most = 0
 	}
-	full := int64(segmentSlices * slice)
+	full := int64(segmentSlices * p.slice)
 	if len(spares) >= most || g.size < full || g.size > 2*full || p.dir.Rename(name, sparePrefix+name) != nil {
 		_ = p.dir.Remove(name)
 	}
 	p.removeSpares(spares[min(most, len(spares)):])
 }
 
-func (p *pieces) removeSpares(names []string) {
+func (p *Set) removeSpares(names []string) {
 	for _, name := range names {
 		_ = p.dir.Remove(name) // it is listed again next time
 	}
 }
 
 // reuse gives a spare a segment's name, and returns its length, or zero if there is none.
-func (p *pieces) reuse(number uint32) (length int64) {
+func (p *Set) reuse(number uint32) (length int64) {
 	spares := p.spares()
 	if len(spares) == 0 {
 		return 0
@@ -50,7 +50,7 @@ func (p *pieces) reuse(number uint32) (length int64) {
 
 // spoilTable keeps a file's old table from vouching for what is about to be written
 // over. Its old frames may stay, since each proves itself.
-func (p *pieces) spoilTable(name string) (length int64) {
+func (p *Set) spoilTable(name string) (length int64) {
 	file, err := p.dir.Open(name)
 	if err != nil {
 		return 0

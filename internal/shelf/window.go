@@ -1,0 +1,169 @@
+package shelf
+
+import (
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/shelf/pieces"
+	"github.com/keelhaul/keelhaul/internal/sum"
+)
+
+const (
+	maxSeats = 16
+
+	minWindow   = 4 // asks in flight, each of which counts once for every askHashes
+	maxWindow   = 128
+	minPatience = 8   // ticks before an ask is made again
+	maxAge      = 200 // ticks for which a reply is welcome
+)
+
+// asks is what has been asked of the peers. It decides whom to ask next, and how much.
+//
+// The window follows delay. A queue on a slow link delays every reply, and the
+// clients' traffic with them, while a busy peer delays only its own; so the
+// window shrinks in a tick when even the quickest reply was slow.
+type asks struct {
+	reachable uint16
+	ticked    bool // reachable is known
+	nonce     uint64
+	reminded  uint8 // ticks since peers were reminded of their loans
+	open      []ask
+
+	window   int
+	quick    bool          // some reply in this tick came at once
+	slowest  int           // the age of recent replies
+	refusing uint16        // the seats whose last reply gave nothing
+	penalty  [maxSeats]int // for silence or refusal; counts like asks in flight
+}
+
+type ask struct {
+	nonce    uint64
+	seat     int
+	root     sum.Hash
+	wants    []want
+	checksum sum.Hash
+	age      int
+	late     bool // its wants have been taken back, but its pieces are still welcome
+}
+
+// send opens an ask, and returns its message.
+func (r *asks) send(a ask) Message {
+	r.nonce++
+	data := encodeAsk(r.nonce, a.root, a.wants)
+	a.nonce, a.checksum = r.nonce, sum.Of(data)
+	if len(a.wants) > 0 { // else no reply is waited for
+		r.open = append(r.open, a)
+	}
+	return Message{a.seat, data}
+}
+
+// answered closes the ask that a give is for, if it is open.
+func (r *asks) answered(from int, give message) (a ask, ok bool) {
+	i := slices.IndexFunc(r.open, func(a ask) bool { return a.nonce == give.nonce && a.seat == from })
+	if i < 0 {
+		return ask{}, false
+	}
+	a = r.open[i]
+	r.open = slices.Delete(r.open, i, i+1)
+	r.quick, r.slowest = r.quick || a.age <= 1, max(r.slowest-1, a.age)
+	if len(give.pieces) == 0 {
+		r.penalty[from], r.refusing = maxWindow/4, r.refusing|1<<from
+	} else {
+		r.refusing &^= 1 << from
+	}
+	return a, true
+}
+
+// tick moves the window, and returns the asks that have just become late.
+func (r *asks) tick() (late []ask) {
+	if r.quick {
+		r.window += r.window / 2
+	} else {
+		r.window -= r.window / 4
+	}
+	r.window, r.quick = min(max(r.window, minWindow), maxWindow), false
+	r.slowest = min(max(r.slowest, 0), maxAge/4)
+	for seat, penalty := range r.penalty {
+		r.penalty[seat] = min(max(penalty, 1), maxWindow) - 1
+	}
+	for i := range r.open {
+		a := &r.open[i]
+		a.age = min(max(a.age, 0), maxAge) + 1
+		if !a.late && (a.age > minPatience+2*r.slowest || r.reachable&(1<<uint(a.seat)) == 0) {
+			a.late, r.penalty[a.seat] = true, maxWindow
+			late = append(late, *a)
+		}
+	}
+	excess := len(r.open) - 4*maxWindow
+	r.open = slices.DeleteFunc(r.open, func(a ask) bool {
+		excess--
+		return a.late && (a.age > maxAge || excess >= 0)
+	})
+	return late
+}
+
+// disown makes the asks of a round that is over late, without taking their wants back.
+func (r *asks) disown(root sum.Hash) {
+	for i := range r.open {
+		r.open[i].late = r.open[i].late || r.open[i].root == root
+	}
+}
+
+// choose returns the least busy of these seats, and takes equals in turn. It is -1 if there is none.
+func (r *asks) choose(seats uint16) int {
+	load, best := r.penalty, -1
+	for _, a := range r.open {
+		if !a.late {
+			load[a.seat]++
+		}
+	}
+	for i := range uint64(maxSeats) {
+		if seat := int((r.nonce + i) % maxSeats); seats&(1<<seat) != 0 && (best < 0 || load[seat] < load[best]) {
+			best = seat
+		}
+	}
+	return best
+}
+
+// swamped reports whether a peer is slow to answer what it has been asked already.
+// The window does not show it while others answer quickly.
+func (r *asks) swamped(seat int) bool {
+	count, oldest := 0, 0
+	for _, a := range r.open {
+		if a.seat == seat && !a.late {
+			count, oldest = count+1, max(oldest, a.age)
+		}
+	}
+	return count >= 2 && oldest > 0 || count >= 4
+}
+
+// length is how many hashes to put in an ask. A peer reads neighbors together, so
+// on a fast link asks are long rather than many.
+func (r *asks) length() int { return askHashes * min(max(r.window/8, 1), 8) }
+
+func (r *asks) inFlight() (n int) {
+	for _, a := range r.open {
+		if !a.late {
+			n += min((len(a.wants)+askHashes-1)/askHashes, max(r.window/8, 1))
+		}
+	}
+	return n
+}
+
+func (r *asks) inflow() pieces.Inflow {
+	switch n := r.inFlight(); {
+	case n == 0:
+		return pieces.Dry
+	case n < minWindow:
+		return pieces.Trickle
+	}
+	return pieces.Flood
+}
+
+// waiting reports whether a root's round waits for a reply.
+func (r *asks) waiting(root sum.Hash) bool {
+	return slices.ContainsFunc(r.open, func(a ask) bool { return !a.late && a.root == root })
+}
+
+func (r *asks) waitingForNodes(root sum.Hash) bool {
+	return slices.ContainsFunc(r.open, func(a ask) bool { return !a.late && a.root == root && a.wants[0].isNode() })
+}
