@@ -28,7 +28,31 @@ var coders = sync.Pool{New: func() any { return new(coder) }}
 func spell(p purpose, s statement) *coder {
 	c := coders.Get().(*coder)
 	c.bytes = append(c.bytes[:0], byte(p))
-	s.code(c)
+	// Called through the interface, code would move whatever is signed to the heap.
+	switch s := s.(type) {
+	case *wordBody:
+		s.code(c)
+	case *entryBody:
+		s.code(c)
+	case *batchBody:
+		s.code(c)
+	case *resultBody:
+		s.code(c)
+	case *markBody:
+		s.code(c)
+	case *queryBody:
+		s.code(c)
+	case *Ballot:
+		s.code(c)
+	case *Point:
+		s.code(c)
+	case *Stamp:
+		s.code(c)
+	case *Checkpoint:
+		s.code(c)
+	default:
+		panic("a kind of statement that cannot be spelled")
+	}
 	return c
 }
 
@@ -59,8 +83,20 @@ func number[T ~uint8 | ~uint16 | ~uint64](c *coder, v *T) {
 	case *v < 0x80:
 		c.bytes = append(c.bytes, byte(*v))
 	default:
-		c.bytes = binary.AppendUvarint(c.bytes, uint64(*v))
+		c.bytes = appendUvarint(c.bytes, uint64(*v))
 	}
+}
+
+// appendUvarint is binary.AppendUvarint, but spreads the low 56 bits of a nonce all at once.
+func appendUvarint(bytes []byte, v uint64) []byte {
+	if v < 1<<56 {
+		return binary.AppendUvarint(bytes, v)
+	}
+	low := v&0x0fffffff | v<<4&0x0fffffff_00000000
+	low = low&0x00003fff_00003fff | low<<2&0x3fff0000_3fff0000
+	low = low&0x007f007f_007f007f | low<<1&0x7f007f00_7f007f00
+	bytes = append(binary.LittleEndian.AppendUint64(bytes, low|0x80808080_80808080), byte(v>>56), 1)
+	return bytes[:len(bytes)-1+int(v>>63)]
 }
 
 func random[T ~uint64](c *coder, v *T) {
@@ -133,10 +169,16 @@ func optional[T any, P interface {
 }
 
 func (s *Signature) code(c *coder) {
-	present := *s != Signature{}
-	if c.flags(&present); present {
-		random(c, &s[0])
-		random(c, &s[1])
+	switch present := *s != (Signature{}); {
+	case c.reading:
+		if c.flags(&present); present {
+			random(c, &s[0])
+			random(c, &s[1])
+		}
+	case present:
+		c.bytes = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(append(c.bytes, 1), s[0]), s[1])
+	default:
+		c.bytes = append(c.bytes, 0)
 	}
 }
 

@@ -140,6 +140,14 @@ type Entry struct {
 // Point returns the entry's name.
 func (e *Entry) Point() Point { return Point{e.Certificate.Ballot, e.Position, e.Hash} }
 
+// above ranks entries as their points would, without copying those out.
+func (e *Entry) above(o *Entry) bool {
+	if e.Certificate.Ballot != o.Certificate.Ballot {
+		return e.Certificate.Ballot.above(o.Certificate.Ballot)
+	}
+	return e.Position > o.Position
+}
+
 // Saves reports whether a checkpoint is to be taken after this entry.
 func (e *Entry) Saves() bool { return e.Saving == e.Position }
 

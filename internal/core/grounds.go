@@ -20,8 +20,8 @@ type grounds struct {
 	ripe                  bool
 }
 
-func (r *Replica) testimonies() []Testimony {
-	group, present := make([]Testimony, r.size()), r.present()
+func (r *Replica) testimonies() (group [MaxSeats]Testimony) {
+	present := r.present()
 	for seat := range r.size() {
 		s := &r.peers[seat].status
 		// A reset needs no particular replica, not even one that never finishes checking.
@@ -32,7 +32,8 @@ func (r *Replica) testimonies() []Testimony {
 }
 
 func (r *Replica) tickGrounds() {
-	g, group := &r.grounds, r.testimonies()
+	testimonies := r.testimonies()
+	g, group := &r.grounds, testimonies[:r.size()]
 	verdict := Decide(group)
 	if verdict == Doubt && g.verdict != Doubt && r.office.trust == 0 {
 		r.note(NoteDoubt, "waiting for one of %v", r.all()&^r.present())

@@ -118,11 +118,14 @@ func (g *log) rivals(head Point) bool {
 func (g *log) covers(head Point) bool { return !head.above(g.tip().Point()) && !g.rivals(head) }
 
 // whole reports whether the log has no holes: it covers the replica's own mark.
-func (r *Replica) whole() bool { return r.log.covers(r.disk.mark.Head.Point()) }
+func (r *Replica) whole() bool {
+	head := &r.disk.mark.Head
+	return !head.above(r.log.tip()) && !r.log.rivals(head.Point())
+}
 
 // best returns the highest entry that this replica knows of.
 func (g *log) best() *Entry {
-	if tip := g.tip(); !g.highest.Point().above(tip.Point()) {
+	if tip := g.tip(); !g.highest.above(tip) {
 		return tip
 	}
 	return &g.highest

@@ -14,6 +14,7 @@ package replica
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core"
@@ -165,6 +166,8 @@ func (r *Replica) Handle(actor Address, mail []any, post func(any)) {
 	}
 }
 
+var outboxes = sync.Pool{New: func() any { return new([]core.Effect) }}
+
 func (r *Replica) step(mail []any, post func(any)) {
 	events := make([]core.Event, 0, 16)
 	for _, piece := range mail {
@@ -175,9 +178,13 @@ func (r *Replica) step(mail []any, post func(any)) {
 			events = append(events, piece)
 		}
 	}
-	for _, effect := range r.core.Step(make([]core.Effect, 0, 16), events...) {
+	effects := outboxes.Get().(*[]core.Effect)
+	*effects = r.core.Step((*effects)[:0], events...)
+	for _, effect := range *effects {
 		post(effect)
 	}
+	clear(*effects)
+	outboxes.Put(effects)
 }
 
 // Work is what came of a step of the keeper's. By this its owner can pace it.

@@ -166,7 +166,7 @@ func (s *scribe) write(w *core.Write) error {
 			return errRotten
 		}
 	}
-	if err := s.log.Append(records, core.Encode(nil, &w.Mark)); err != nil {
+	if err := s.log.Append(records, core.Encode(make([]byte, 0, 1024), &w.Mark)); err != nil {
 		return err
 	}
 	s.log.Drop(w.Drop...)
