@@ -25,7 +25,7 @@ func (n *node) rewriteDisk(edit func(mark *core.Mark, records []core.Record) []c
 	wasUp := n.up()
 	n.kill()
 	var records []core.Record
-	log, found, err := wal.Open(n.log, n.marks, markName, n.config.Binding, walOptions, func(_ sum.Hash, data []byte) (uint64, bool) {
+	log, found, err := wal.Open(n.log, n.marks, markName, n.config.Binding, n.config.WAL, func(_ sum.Hash, data []byte) (uint64, bool) {
 		var record core.Record
 		if core.Decode(bytes.Clone(data), &record) == nil {
 			records = append(records, record)
@@ -43,7 +43,7 @@ func (n *node) rewriteDisk(edit func(mark *core.Mark, records []core.Record) []c
 			rewritten = append(rewritten, wal.Record{Name: record.Hash, Position: record.Position, Data: core.Encode(nil, &record)})
 		}
 		n.log.Restore(emptyDisks().log)
-		if log, _, err = wal.Open(n.log, n.marks, markName, n.config.Binding, walOptions, nil); err == nil {
+		if log, _, err = wal.Open(n.log, n.marks, markName, n.config.Binding, n.config.WAL, nil); err == nil {
 			_ = log.Append(rewritten, core.Encode(nil, &mark)) // a full disk just makes the damage worse
 		}
 	}

@@ -90,14 +90,18 @@ func newNode(g *Group, seat core.Seat, seats int) *node {
 		Core: limits, KV: kv.Limits{HistoryBytes: 2 << 10}, Store: store.Options{ChunkSize: 256},
 		WAL: walOptions, Shelf: shelf.Options{SliceSize: 4 << 10},
 	}
-	if err := replica.Format(n.config); err != nil {
-		g.fail("formatting %v: %w", seat, err)
-	}
+	n.format()
 	for actor := range replica.Actors {
 		n.turns[actor] = func() { n.run(actor) }
 	}
 	g.after(g.between(0, core.TickInterval), n.tick)
 	return n
+}
+
+func (n *node) format() {
+	if err := replica.Format(n.config); err != nil {
+		n.group.fail("formatting %v: %w", n, err)
+	}
 }
 
 func (n *node) String() string { return n.seat.String() }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
@@ -23,6 +24,8 @@ const (
 	ease = 3500 * time.Millisecond
 	// prompt is the longest that a request may take meanwhile.
 	prompt = 250 * time.Millisecond
+	// roomyMark holds any mark, as what ships does. Only here do entries have dozens of batches.
+	roomyMark = 2304
 )
 
 // toil is what a node's work takes. With none, its actors empty their mailboxes at once.
@@ -83,6 +86,11 @@ func (g *Group) strain() Class {
 	for _, n := range g.nodes {
 		n.config.Core, n.toil = l, toil{write: g.between(write/2, write), apply: g.between(100*time.Microsecond, time.Millisecond)}
 		n.kill()
+		n.config.WAL.LargestMark = roomyMark
+		for _, d := range n.all() {
+			d.Restore(disk.NewMemory(0))
+		}
+		n.format()
 		n.start()
 	}
 

@@ -1,11 +1,15 @@
 package sim
 
 import (
+	"bytes"
+	"math"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/sum"
@@ -77,6 +81,60 @@ func TestWritesDoNotPutOffAReset(t *testing.T) {
 			g.Run(50 * time.Millisecond)
 		}
 		g.Demand(g.resets() == 1, "%d resets", g.resets())
+	})
+}
+
+// A mark that did not fit would stop every disk at the same entry, for good.
+func TestLargestMarkFitsItsSlot(t *testing.T) {
+	var mark core.Mark
+	for core.Decode(core.Encode(nil, &mark), new(core.Mark)) == nil {
+		mark.Head.Batches = append(mark.Head.Batches, core.BatchName{})
+	}
+	mark.Head.Batches = mark.Head.Batches[1:]
+	walk(&mark, func(v reflect.Value) bool {
+		if v.CanUint() {
+			v.SetUint(math.MaxUint64)
+		}
+		return true
+	})
+	largest := core.Encode(nil, &mark)
+	for name, options := range map[string]wal.Options{"as it ships": {}, "under strain": {LargestMark: roomyMark}} {
+		log, _, err := wal.Open(disk.NewMemory(0), disk.NewMemory(0), markName, [16]byte{}, options, nil)
+		if err == nil {
+			err = log.Append(nil, largest)
+		}
+		if err != nil {
+			t.Errorf("%s, with %d bytes: %v", name, len(largest), err)
+		}
+	}
+}
+
+// One at a time, they would take a round trip each for as long as the checkpoint is on its way.
+func TestManySmallHolesAreFilledTogether(t *testing.T) {
+	const holes, roundTrip = 100, 30 * time.Millisecond
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		saved := g.Fill()
+		g.Limit(func(l *core.Limits) { l.Log, l.SaveBytes = 4<<10, 1<<20 })
+		var rotten []*operation
+		for range holes {
+			rotten = append(rotten, g.Put("breaker/7"))
+			g.Put("filler")
+		}
+		g.Demand(g.RunUntil(time.Second, g.agreesOnDisk), "the puts do not reach every disk")
+		n := g.Cast()[1]
+		g.network.latency, g.network.perByte = roundTrip*2/5, time.Second/(1<<10)
+		g.Rot(n, rotten...)
+		n.checkpoints.Restore(disk.NewMemory(0))
+
+		names := func() []string { names, _ := n.log.List(); return names }
+		lacks := func(put *operation) bool {
+			return !slices.ContainsFunc(names(), func(name string) bool { return bytes.Contains(n.log.Bytes(name), []byte(put.value)) })
+		}
+		g.Demand(g.RunUntil(holes*roundTrip/3, func() bool { return !slices.ContainsFunc(rotten, lacks) }), "%v still has holes", n)
+		g.Demand(n.view().Applied.Position == 0, "%v had its checkpoint all along", n)
+		g.ConvergesWithin(bound)
+		g.Reads(append(saved, rotten[holes-1])...)
+		g.KeptItsEpoch()
 	})
 }
 
