@@ -71,3 +71,4 @@ A seed names a run only for the commit at which it was found.
 - [What an idle replica costs](64-what-an-idle-replica-costs.md)
 - [Measuring on many machines, and a wrong answer that was the benchmark's](65-measuring-on-many-machines.md)
 - [Late is not lost: a collapse on thin links](75-late-is-not-lost.md)
+- [How far behind is still `serving`?](92-how-late-is-current.md)

@@ -21,6 +21,9 @@ type View struct {
 	State State
 	// Accepting is set while it takes requests, if only to delay them.
 	Accepting bool
+	// Lag is set if it is catching up for no other reason than that it is so many
+	// entries behind: it is a voter, and a majority has sealed its state in this ballot.
+	Lag uint64
 	// Durable is set when its disk has all that its log does.
 	Durable bool
 	// Gathered is set while it is a hub or has one.
@@ -102,6 +105,9 @@ func (r *Replica) View() View {
 		v.State = StateElecting
 	case !v.Accepting || v.Confirmed.Ballot != v.Leader:
 		v.State = StateCatchingUp
+		if v.Confirmed.Ballot == v.Leader && r.fit() && r.onChain() && r.me().word.Counts {
+			v.Lag = r.log.best().Position - v.Applied.Position
+		}
 	case !r.me().word.Counts:
 		v.State = StateJoining
 	default:

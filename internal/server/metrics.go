@@ -34,6 +34,7 @@ func newMetrics(s *server) *metrics {
 		}
 	}
 	m.events.WithLabelValues(kindHung)
+	m.events.WithLabelValues(kindBehind)
 	m.troubles = with.NewCounter(counter("disk_troubles_total", "Errors of the disk."))
 	m.evicted = with.NewCounter(counter("evicted_connections_total", "Clients' connections that were closed for want of room."))
 	with.NewGaugeFunc(prometheus.GaugeOpts(counter("client_connections", "Clients' connections.")), func() float64 { return float64(s.gate.Held().Connections) })

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -29,7 +30,7 @@ type Event struct {
 
 const (
 	keptEvents = 48
-	// A state is told of only once it has lasted this long.
+	// A state gets a line of its own only once it has lasted this long.
 	settled = 500 * time.Millisecond
 	// Each kind of event may be told burst times at once, and then once in a gap.
 	burst, gap = 4, 30 * time.Second
@@ -37,7 +38,7 @@ const (
 
 // story tells what happens to a replica, in its log and on the dashboard: what it
 // noticed, what it did, and when it served again. Metrics count every event, but
-// the story leaves out flickers and repetitions.
+// the story sums up flickers and rations repetitions.
 type story struct {
 	log *slog.Logger
 
@@ -49,6 +50,9 @@ type story struct {
 	// state is the current one, entered when it began, and told the last told of.
 	state, told core.State
 	entered     time.Time
+	// brief has the time spent in states that did not settle, since briefSince.
+	brief      map[core.State]time.Duration
+	briefSince time.Time
 	// left is when the replica last served steadily, and fetched what it had received
 	// for repair by then. Hurt says that it has had a warning since.
 	left    time.Time
@@ -62,7 +66,7 @@ type ration struct {
 }
 
 func newStory(log *slog.Logger, now time.Time) *story {
-	return &story{log: log, rations: map[string]ration{}, state: core.StateStarting, told: core.StateStarting, entered: now, left: now}
+	return &story{log: log, rations: map[string]ration{}, brief: map[core.State]time.Duration{}, state: core.StateStarting, told: core.StateStarting, entered: now, left: now}
 }
 
 // tell takes a key of lines. What is private goes to the log, but not to the open port.
@@ -102,7 +106,8 @@ func (s *story) record(at time.Time, kind any, detail string, private ...any) {
 		attributes, s.rations[name] = append(attributes, "omitted", r.omitted), ration{whole: r.whole}
 	}
 	s.log.Log(context.Background(), line.level, line.text, append(attributes, private...)...)
-	if kind != kindLeader { // the winner's "elected" says it once for all
+	// These would crowd the dashboard. The winner's "elected" tells of a leader once for all.
+	if kind != kindLeader && kind != kindBrief {
 		s.events = append(s.events[max(len(s.events)+1-keptEvents, 0):], Event{at, name, line.text, detail, line.level > slog.LevelInfo})
 	}
 }
@@ -113,9 +118,19 @@ func (s *story) observe(now time.Time, view *core.View, fetched uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if view.State != s.state {
+		if spent := now.Sub(s.entered).Abs(); spent < settled && s.state != s.told {
+			if len(s.brief) == 0 {
+				s.briefSince = now
+			}
+			s.brief[s.state] += spent
+		}
 		s.state, s.entered = view.State, now
 	}
-	if now.Sub(s.entered).Abs() < settled {
+	steady := now.Sub(s.entered).Abs() >= settled
+	if len(s.brief) > 0 && (steady || now.Sub(s.briefSince).Abs() > gap) && s.allow(now, kindBrief) {
+		s.tellBrief(now)
+	}
+	if !steady {
 		return
 	}
 	serving := s.state == core.StateServing
@@ -130,6 +145,15 @@ func (s *story) observe(now time.Time, view *core.View, fetched uint64) {
 	if serving {
 		s.left, s.fetched, s.hurt = now, fetched, false
 	}
+}
+
+func (s *story) tellBrief(now time.Time) {
+	var spells []string
+	for _, state := range slices.Sorted(maps.Keys(s.brief)) {
+		spells = append(spells, fmt.Sprint(state, " for ", s.brief[state].Round(time.Millisecond)))
+	}
+	s.record(now, kindBrief, strings.Join(spells, ", "))
+	clear(s.brief)
 }
 
 func (s *story) describe(view *core.View, fetched uint64) string {

@@ -12,6 +12,8 @@ const (
 	kindStarted = "started"
 	kindEpoch   = "epoch"
 	kindLeader  = "leader"
+	kindBehind  = "fell-behind"
+	kindBrief   = "brief-states"
 	kindTrouble = "disk-trouble"
 	kindEvicted = "evicted-connections"
 	kindHung    = "hung-connection"
@@ -27,6 +29,8 @@ type line struct {
 var lines = map[any]line{
 	kindStarted: {slog.LevelInfo, "started"},
 	kindLeader:  {slog.LevelInfo, "following a leader"},
+	kindBehind:  {slog.LevelInfo, "has fallen behind, and passes its requests to others meanwhile"},
+	kindBrief:   {slog.LevelInfo, "was briefly in other states"},
 	kindEpoch:   {slog.LevelWarn, "a new epoch has begun"},
 	kindEvicted: {slog.LevelWarn, "clients hold too much, so it closed connections of the one that holds most"},
 	kindHung:    {slog.LevelWarn, "ended connections whose calls went unanswered, so that their clients reconnect"},

@@ -86,6 +86,58 @@ func TestFlappingDoesNotFloodAndEndsOnTheTruth(t *testing.T) {
 	}
 }
 
+func TestEveryBriefStateIsInTheLog(t *testing.T) {
+	s := newTeller()
+	s.stay(core.StateCatchingUp, 200*time.Millisecond)
+	s.stay(core.StateElecting, 50*time.Millisecond)
+	s.stay(core.StateServing, time.Second)
+	if !strings.Contains(s.written.String(), `"catching-up for 200ms, electing for 50ms"`) {
+		t.Fatal(s.written.String())
+	}
+
+	// A replica that never settles is told of too, but seldom.
+	s.written.Reset()
+	for range time.Hour / (200 * time.Millisecond) {
+		s.stay(core.StateJoining, 100*time.Millisecond)
+		s.stay(core.StateServing, 100*time.Millisecond)
+	}
+	if n := strings.Count(s.written.String(), "joining for"); n == 0 || n > int(burst+time.Hour/gap) {
+		t.Errorf("%d lines", n)
+	}
+}
+
+func TestOnlyABriefLagOfARightCopyCountsAsServing(t *testing.T) {
+	serving, unsound := core.View{State: core.StateServing}, core.View{State: core.StateCatchingUp}
+	lagging := core.View{State: core.StateCatchingUp, Lag: 1200}
+	told := newTeller()
+	s := newServer(newGroup(t, 3)[0].Config)
+	s.story = told.story
+	for i, step := range []struct {
+		view  core.View
+		after time.Duration
+		want  core.State
+	}{
+		{lagging, 0, core.StateCatchingUp}, // it has not served yet
+		{serving, 0, core.StateServing},
+		{lagging, time.Minute, core.StateServing},
+		{lagging, lagGrace / 2, core.StateServing},
+		{lagging, lagGrace / 2, core.StateCatchingUp},
+		{lagging, 0, core.StateCatchingUp},
+		{serving, 0, core.StateServing},
+		{lagging, 0, core.StateServing},
+		{unsound, 0, core.StateCatchingUp},
+		{lagging, 0, core.StateCatchingUp},
+	} {
+		told.now = told.now.Add(step.after)
+		if s.publish(step.view, told.now); s.status(false).State != string(step.want) {
+			t.Errorf("at step %d it is %s", i, s.View().State)
+		}
+	}
+	if strings.Count(told.written.String(), `event=fell-behind detail="by 1200 entries"`) != 2 {
+		t.Error(told.written.String())
+	}
+}
+
 func TestEveryNoteHasWords(t *testing.T) {
 	for _, kind := range core.NoteKinds {
 		if lines[kind].text == "" && kind != core.NoteDoubt {
