@@ -35,7 +35,7 @@ type stamp struct{ epoch, index uint64 }
 type operation struct {
 	key, value string
 	through    core.Seat
-	sealed     []byte
+	request    []byte
 	began      time.Duration
 	// floor is the highest stamp that any client had seen when it began.
 	floor stamp
@@ -118,7 +118,7 @@ func (g *Group) get(through *node, key string) *operation {
 
 func (g *Group) begin(through *node, o *operation, request *pb.Request) *operation {
 	c := &g.clients
-	o.through, o.sealed, o.began, o.floor = through.seat, pb.SealRequest(request), g.now, c.newest
+	o.through, o.request, o.began, o.floor = through.seat, pb.SealRequest(request), g.now, c.newest
 	if !through.up() {
 		o.outcome = refused
 		return o
@@ -128,7 +128,7 @@ func (g *Group) begin(through *node, o *operation, request *pb.Request) *operati
 	}
 	ticket, readOnly := core.Nonce(g.random.Uint64()|1), o.value == ""
 	c.history, c.waiting[ticket] = append(c.history, o), o
-	through.deliver(replica.Core, core.Submit{Ticket: ticket, ReadOnly: readOnly, Data: kv.AppendRequest(nil, o.sealed)})
+	through.deliver(replica.Core, core.Submit{Ticket: ticket, ReadOnly: readOnly, Data: kv.AppendRequest(nil, o.request)})
 	return o
 }
 
@@ -162,9 +162,9 @@ func (g *Group) end(n *node, ticket core.Nonce) *operation {
 	return o
 }
 
-func (g *Group) onReply(o *operation, sealed []byte, seal *core.Seal) {
+func (g *Group) onReply(o *operation, reply []byte, seal *core.Seal) {
 	c := &g.clients
-	response, err := pb.OpenResponse(sealed, o.sealed)
+	response, err := pb.OpenResponse(reply, o.request)
 	if err != nil {
 		return // the request rotted before it was in a batch
 	}

@@ -62,9 +62,9 @@ func (s *storm) settle() (leader *node) {
 	return leader
 }
 
-// stage connects some nodes, and freezes the others. A frozen replica sees no time
+// runOnly connects some nodes, and freezes the others. A frozen replica sees no time
 // pass, so it comes back still in office and with every word that it had heard.
-func (s *storm) stage(cast ...*node) {
+func (s *storm) runOnly(cast ...*node) {
 	s.tell("fault", "only %v run", seatsOf(cast...))
 	for _, n := range s.nodes {
 		if s.network.cut[n.seat] = ^seatsOf(cast...); slices.Contains(cast, n) {

@@ -17,7 +17,7 @@ func (g *Group) dump() {
 		state := reflect.ValueOf(find[core.Replica](n.replica)).Elem()
 		for i := range state.NumField() {
 			if field := state.Type().Field(i); !spared(field.Type) && !state.Field(i).IsZero() {
-				g.trace(fmt.Sprintf("state of %v %s: %s", n, field.Name, brief(reflect.NewAt(field.Type, state.Field(i).Addr().UnsafePointer()).Elem())))
+				g.trace(fmt.Sprintf("state of %v %s: %s", n, field.Name, brief(expose(state.Field(i)))))
 			}
 		}
 	}

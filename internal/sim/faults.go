@@ -78,7 +78,7 @@ var mishaps = []fault{
 		// Epochs rest on most clocks in any majority being sane. Nothing else does.
 		if insane := s.insaneClocks.With(n.seat); s.referee.strict || 2*insane.Count() < s.majority() {
 			s.insaneClocks = insane
-			n.clockOffset = core.Time(s.badNumber(uint64(n.clock()), 64)) - epoch
+			n.clockOffset = core.Time(s.badNumber(uint64(n.clock()), 64)) - dawn
 		}
 	}},
 }
@@ -201,9 +201,7 @@ var forgeries = []fault{
 // replace stops a node and gives it other disks.
 func (s *storm) replace(n *node, with disks) {
 	n.cutPower()
-	for i, d := range n.all() {
-		d.Restore(with.all()[i])
-	}
+	n.restore(with)
 	s.after(s.between(0, pick(s.Group, 5*time.Millisecond, time.Second)), n.restart)
 }
 

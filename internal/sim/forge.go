@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/store"
 	"github.com/keelhaul/keelhaul/internal/sum"
 	"github.com/keelhaul/keelhaul/internal/wal"
@@ -42,7 +43,7 @@ func (n *node) rewriteDisk(edit func(mark *core.Mark, records []core.Record) []c
 		for _, record := range edit(&mark, records) {
 			rewritten = append(rewritten, wal.Record{Name: record.Hash, Position: record.Position, Data: core.Encode(nil, &record)})
 		}
-		n.log.Restore(emptyDisks().log)
+		n.log.Restore(disk.NewMemory(0))
 		if log, _, err = wal.Open(n.log, n.marks, markName, n.config.Binding, n.config.WAL, nil); err == nil {
 			_ = log.Append(rewritten, core.Encode(nil, &mark)) // a full disk just makes the damage worse
 		}
@@ -129,10 +130,7 @@ func (n *node) forgeState(edit func(*store.Store)) {
 }
 
 // machine returns the actor that owns a running node's store.
-func (n *node) machine() any {
-	machine := reflect.ValueOf(n.replica).Elem().FieldByName("machine")
-	return reflect.NewAt(machine.Type(), machine.Addr().UnsafePointer()).Interface()
-}
+func (n *node) machine() any { return field(n.replica, "machine").Addr().Interface() }
 
 // forgeChannels scrambles the messages on their way from a node.
 func (g *Group) forgeChannels(from *node) {
@@ -185,7 +183,7 @@ func (g *Group) anyShift() shift {
 		return pick(g, 0, 0, 0, 0, 0, 0, g.random.Uint64N(5), g.random.Uint64N(horizon),
 			horizon-g.random.Uint64N(50), math.MaxInt64-g.random.Uint64N(1000), math.MaxUint64-2000)
 	}
-	horizon := uint64(epoch) + 100*365*24*3600*1e6
+	horizon := uint64(dawn) + 100*365*24*3600*1e6
 	s := shift{era: far(horizon / 1e6), round: far(horizon), position: far(horizon), lanes: far(horizon), fork: math.MaxUint64}
 	if g.chance(0.5) {
 		s.fork = g.random.Uint64N(uint64(len(g.clients.history))/2 + 2)

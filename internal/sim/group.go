@@ -1,7 +1,3 @@
-// Package sim runs whole groups in simulated time. The replicas are the real
-// ones: core, log, store, checkpoints, state machine and encodings (but see
-// [envelope]). Only the network, the disks, the clocks and the scheduler are made
-// up, from one seed.
 package sim
 
 import (
@@ -56,6 +52,15 @@ func NewGroup(o Options) *Group {
 		n.start()
 	}
 	return g
+}
+
+// reconfigure stops each replica in turn, changes it, and starts it again.
+func (g *Group) reconfigure(change func(*node)) {
+	for _, n := range g.nodes {
+		n.kill()
+		change(n)
+		n.start()
+	}
 }
 
 // Run lets time pass, or stops at the first failure.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -133,8 +132,7 @@ func TestWrongStateThatClaimsToHaveReplayedOpensNoEpoch(t *testing.T) {
 		g.ForgeState([]*node{culprit}, func(_ int, s *store.Store) { s.Delete([]byte("k" + puts[0].key)) })
 		g.put(cast[0], "breaker/7")
 		g.Demand(g.RunUntil(time.Second, func() bool { return culprit.view().Applied != culprit.view().Confirmed }), "nothing is applied")
-		reloads := reflect.ValueOf(find[core.Replica](culprit.replica)).Elem().FieldByName("dispute").FieldByName("reloads")
-		reflect.NewAt(reloads.Type(), reloads.Addr().UnsafePointer()).Elem().SetUint(1000)
+		field(culprit.replica, "core", "dispute", "reloads").SetUint(1000)
 		g.ConvergesWithin(bound)
 		g.Reads(puts...)
 		g.KeptItsEpoch()
@@ -186,12 +184,7 @@ func TestHoleAtTheStartOfALongLogEndsInOneReset(t *testing.T) {
 	t.Parallel()
 	const entries = 25_000
 	g := &stage{Group: NewGroup(Options{Seed: 1, Replicas: 9}), t: t}
-	for _, n := range g.nodes {
-		n.config.Core.SaveBytes, n.config.Core.Log = 1<<30, core.DefaultLimits.Log
-		n.kill()
-		n.start()
-	}
-	g.ConvergesWithin(3 * time.Second)
+	g.Limit(func(l *core.Limits) { l.SaveBytes, l.Log = 1<<30, core.DefaultLimits.Log })
 	lost := g.Put("breaker/7")
 	g.ConvergesWithin(time.Second)
 	g.AllowResets()
@@ -223,14 +216,6 @@ func TestWritesThatPiledUpBehindAStalledDiskDrain(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		n, byHand, stalled := g.Cast()[1], true, true
 		g.Run(100 * time.Millisecond)
-		queued := func() (count int) {
-			for _, mail := range n.mailboxes[replica.Scribe] {
-				if _, ok := mail.(core.Write); ok {
-					count++
-				}
-			}
-			return count
-		}
 		// As in the server, each write takes its time and is reported by itself.
 		var scribe func()
 		scribe = func() {
@@ -252,9 +237,9 @@ func TestWritesThatPiledUpBehindAStalledDiskDrain(t *testing.T) {
 		g.Run(5 * time.Second)
 		stalled = false
 		g.Run(10 * time.Second)
-		count := queued()
+		queued := count[core.Write](n.mailboxes[replica.Scribe])
 		byHand = false
-		g.Demand(count <= 1, "%d writes are queued, ten seconds after the disk came back", count)
+		g.Demand(queued <= 1, "%d writes are queued, ten seconds after the disk came back", queued)
 	})
 }
 

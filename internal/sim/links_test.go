@@ -77,12 +77,7 @@ func TestLinksThatWereFullClearAtOnce(t *testing.T) {
 			clear(g.network.lag[:])
 		},
 	}, func(g *stage, kick func(*stage, *thinLinks)) {
-		for _, n := range g.nodes {
-			n.config.Core.Window, n.config.Core.Pipeline, n.config.Core.EntryBytes = 64, 8, 1<<10
-			n.kill()
-			n.start()
-		}
-		g.ConvergesWithin(3 * time.Second)
+		g.Limit(func(l *core.Limits) { l.Window, l.Pipeline, l.EntryBytes = 64, 8, 1<<10 })
 		g.elections = g.referee.notes[core.NoteElected]
 		links := g.ThinLinks(perBatch)
 		puts := make([]*operation, 5*time.Second/interval)
@@ -107,12 +102,7 @@ func TestLinksThatWereFullClearAtOnce(t *testing.T) {
 // the old ones already. That must not make the next be given up in turn.
 func TestOneBatchThatIsGivenUpDoesNotFailOthersForEver(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
-		for _, n := range g.nodes {
-			n.config.Core.Window = 64
-			n.kill()
-			n.start()
-		}
-		g.ConvergesWithin(3 * time.Second)
+		g.Limit(func(l *core.Limits) { l.Window = 64 })
 		g.network.latency = 2 * time.Millisecond
 		through := g.Cast()[1]
 		var writes []*operation

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"runtime/debug"
 	"slices"
@@ -29,8 +30,8 @@ var (
 const (
 	markName    = "mark"
 	mailboxSize = 2048
-	// epoch is the wall clock when a run begins.
-	epoch = core.Built + 1e12
+	// dawn is the wall clock when a run begins.
+	dawn = core.Built + 1e12
 )
 
 // disks is all that a node keeps through a crash.
@@ -40,6 +41,25 @@ func emptyDisks() disks { return disks{disk.NewMemory(0), disk.NewMemory(0), dis
 
 func (d disks) all() []*disk.Memory { return []*disk.Memory{d.log, d.checkpoints, d.marks} }
 func (d disks) clone() disks        { return disks{d.log.Clone(), d.checkpoints.Clone(), d.marks.Clone()} }
+
+func (d disks) restore(from disks) {
+	for i, disk := range d.all() {
+		disk.Restore(from.all()[i])
+	}
+}
+
+// deface spoils every copy of a put's value, and reports whether there was one.
+func (d disks) deface(put *operation) (found bool) {
+	value := []byte(put.value)
+	for _, disk := range d.all() {
+		names, _ := disk.List()
+		for _, name := range names {
+			found = found || bytes.Contains(disk.Bytes(name), value)
+			disk.Overwrite(name, bytes.ReplaceAll(disk.Bytes(name), value, bytes.ToUpper(value)))
+		}
+	}
+	return found
+}
 
 func (d disks) powerIsOff() bool {
 	return d.log.PowerIsOff() || d.checkpoints.PowerIsOff() || d.marks.PowerIsOff()
@@ -139,7 +159,7 @@ func (n *node) view() core.View {
 }
 
 func (n *node) clock() core.Time {
-	return epoch + core.Time(n.group.now.Microseconds()) + n.clockOffset
+	return dawn + core.Time(n.group.now.Microseconds()) + n.clockOffset
 }
 
 func (n *node) tick() {

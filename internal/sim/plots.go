@@ -39,24 +39,24 @@ var plots = []plot{
 func stalePromise(s *storm, leader *node, rest []*node) {
 	var candidate *node
 	var voters []*node
-	s.stage(rest...)
+	s.runOnly(rest...)
 	if !s.cue(time.Second, func(n *node, mail any) bool {
 		if stands(mail) {
 			candidate, rest = n, without(rest, n)
 			voters, rest = rest[:s.majority()-2], rest[s.majority()-2:]
-			s.stage(with(voters, n)...)
+			s.runOnly(with(voters, n)...)
 		}
 		return candidate != nil
 	}) {
 		return
 	}
 	s.roundTrips()
-	s.stage(with(with(rest, leader), voters...)...)
+	s.runOnly(with(with(rest, leader), voters...)...)
 	s.spoil(pick(s.Group, wipe, wipe, wipe, oldMark), voters...)
 	s.healed(3 * time.Second)
-	s.stage(with(with(rest[1:], leader), voters...)...)
+	s.runOnly(with(with(rest[1:], leader), voters...)...)
 	s.writes(time.Second, leader)
-	s.stage(candidate, rest[0])
+	s.runOnly(candidate, rest[0])
 	s.Run(s.between(0, time.Second))
 }
 
@@ -65,14 +65,14 @@ func stalePromise(s *storm, leader *node, rest []*node) {
 func deposedLeader(s *storm, leader *node, rest []*node) {
 	usurpers, blank := rest[:s.majority()], rest[0]
 	s.load(0) // or the clients' seals would tell the leader of its fall
-	s.stage(usurpers...)
+	s.runOnly(usurpers...)
 	s.writes(2*time.Second, usurpers...)
-	s.stage(blank)
+	s.runOnly(blank)
 	s.spoil(wipe, blank)
 	// Mostly it has done listening by the time that the leader wakes.
 	s.Run(s.between(time.Second, 2*time.Second))
 	loyal := with(rest[s.majority():], leader, blank)
-	s.stage(loyal...)
+	s.runOnly(loyal...)
 	if s.chance(0.5) {
 		s.cue(time.Second, func(n *node, mail any) bool {
 			w, ok := mail.(core.Written)
@@ -85,10 +85,10 @@ func deposedLeader(s *storm, leader *node, rest []*node) {
 
 // thinMajority leaves a write's only trace with a replica whose disk then fails it.
 func thinMajority(s *storm, leader *node, rest []*node) {
-	s.stage(with(rest[:s.majority()-1], leader)...)
+	s.runOnly(with(rest[:s.majority()-1], leader)...)
 	s.writes(time.Second, leader)
 	s.Run(s.between(0, pick(s.Group, 50*time.Millisecond, time.Second)))
-	s.stage(with(rest[s.majority()-1:], rest[0])...)
+	s.runOnly(with(rest[s.majority()-1:], rest[0])...)
 	s.spoil(pick(s.Group, pick(s.Group, losses...), loseData, oldMark), rest[0])
 	if s.chance(0.5) {
 		rest[0].diskDelay = s.between(100*time.Millisecond, time.Second)
@@ -101,7 +101,7 @@ func thinMajority(s *storm, leader *node, rest []*node) {
 func slowHolders(s *storm, leader *node, rest []*node) {
 	victim, holders := rest[0], with(rest[1:s.majority()-1], leader)
 	old := victim.clone()
-	s.stage(with(holders, victim)...)
+	s.runOnly(with(holders, victim)...)
 	s.writes(time.Second, leader)
 	if !s.corrupt(victim, fault{"goes back in time", func(s *storm, n *node) { s.replace(n, old) }}) {
 		return
@@ -114,7 +114,7 @@ func slowHolders(s *storm, leader *node, rest []*node) {
 		}
 	}
 	victim.start()
-	s.stage(s.nodes...)
+	s.runOnly(s.nodes...)
 	s.Run(2 * time.Second)
 }
 
@@ -146,7 +146,7 @@ func hastyWipes(s *storm, leader *node, rest []*node) {
 	s.spoil(pick(s.Group, wipe, loseMark), with(rest[2:s.majority()], leader)...)
 	if deaf {
 		s.Run(s.between(0, 200*time.Millisecond))
-		s.stage(without(s.nodes, newcomer)...)
+		s.runOnly(without(s.nodes, newcomer)...)
 	} else {
 		reboot(s.nodes...)
 	}
@@ -156,16 +156,16 @@ func hastyWipes(s *storm, leader *node, rest []*node) {
 // wipedWinner has a successor find its seat's ballot promised by all, and unused.
 func wipedWinner(s *storm, _ *node, rest []*node) {
 	var winner *node
-	s.stage(rest...)
+	s.runOnly(rest...)
 	if s.cue(time.Second, func(n *node, mail any) bool {
 		if noted(mail, core.NoteElected) {
 			winner = n
-			s.stage(without(s.nodes, n)...)
+			s.runOnly(without(s.nodes, n)...)
 		}
 		return winner != nil
 	}) {
 		s.spoil(pick(s.Group, wipe, loseMark), winner)
-		s.stage(s.nodes...)
+		s.runOnly(s.nodes...)
 		s.Run(s.between(0, 2*time.Second))
 	}
 }
@@ -174,19 +174,19 @@ func wipedWinner(s *storm, _ *node, rest []*node) {
 // tail of an old ballot committed by a new one.
 func frozenWinners(s *storm, leader *node, _ []*node) {
 	for range 2 + s.random.IntN(4) {
-		s.stage(leader)
+		s.runOnly(leader)
 		s.put(leader, keyName(0))
 		s.roundTrips()
-		s.stage(without(s.nodes, leader)...)
+		s.runOnly(without(s.nodes, leader)...)
 		s.cue(3*time.Second, func(n *node, mail any) bool {
 			if noted(mail, core.NoteElected) {
 				leader = n
-				s.stage(n)
+				s.runOnly(n)
 			}
 			return leader == n && noted(mail, core.NoteElected)
 		})
 	}
-	s.stage(without(s.nodes, leader)...)
+	s.runOnly(without(s.nodes, leader)...)
 	s.writes(3*time.Second, s.nodes...)
 }
 
@@ -233,18 +233,18 @@ func orphanedBase(s *storm, _ *node, _ []*node) {
 	if !s.cue(3*time.Second, func(n *node, mail any) bool {
 		if e, ok := sent[*core.Entry](mail); ok && e.Base.Position > base.Position {
 			trimmer = n
-			s.stage(n)
+			s.runOnly(n)
 		}
 		return trimmer != nil
 	}) {
 		return
 	}
 	s.roundTrips()
-	s.stage(without(s.nodes, trimmer)...)
+	s.runOnly(without(s.nodes, trimmer)...)
 	s.cue(time.Second, func(n *node, mail any) bool {
 		_, opens := sent[*core.Entry](mail)
 		if opens {
-			s.stage(n, trimmer)
+			s.runOnly(n, trimmer)
 		}
 		return opens
 	})
@@ -355,7 +355,7 @@ func orphanedEntry(s *storm, leader *node, _ []*node) {
 func oldStraggler(s *storm, _ *node, rest []*node) {
 	s.load(0)
 	s.Run(11 * time.Second)
-	s.stage(without(s.nodes, rest[0])...)
+	s.runOnly(without(s.nodes, rest[0])...)
 	s.load(busy)
 	s.Run(s.between(2*time.Second, 4*time.Second))
 }

@@ -164,12 +164,7 @@ func TestMemoryOutlivesEveryDataDirectory(t *testing.T) {
 func TestManyHolesOnEveryDiskEndInOneReset(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		lost := g.Fill()[18:19]
-		for _, n := range g.nodes {
-			n.config.Core.SaveBytes, n.config.Core.Log = 1<<20, 1<<10
-			n.kill()
-			n.start()
-		}
-		g.ConvergesWithin(3 * time.Second)
+		g.Limit(func(l *core.Limits) { l.SaveBytes, l.Log = 1<<20, 1<<10 })
 		for i := range 60 {
 			lost = append(lost, g.Put(fmt.Sprint("breaker/", i)))
 			g.Put("filler")

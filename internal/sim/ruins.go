@@ -78,7 +78,7 @@ func abandonedReset(s *storm, _ *node, _ []*node) {
 	lacking, absent, opened := cast[:s.majority()], cast[s.majority():], s.chance(0.5)
 	s.load(0)
 	s.RunUntil(time.Second, s.agreesOnDisk)
-	s.stage(lacking...)
+	s.runOnly(lacking...)
 	s.spoil(loseData, lacking...)
 	var candidate *node
 	if !s.cue(bound, func(n *node, mail any) bool {
@@ -86,7 +86,7 @@ func abandonedReset(s *storm, _ *node, _ []*node) {
 			candidate = n
 		}
 		if candidate != nil && opened {
-			s.stage(n)
+			s.runOnly(n)
 		}
 		return candidate != nil
 	}) {
@@ -97,13 +97,13 @@ func abandonedReset(s *storm, _ *node, _ []*node) {
 		s.sever(^seatsOf(candidate))
 	}
 	s.roundTrips()
-	s.stage(without(cast, candidate)...)
+	s.runOnly(without(cast, candidate)...)
 	s.load(idle)
 	if !s.writes(5*time.Second, absent...) {
 		return
 	}
 	if !opened {
-		s.stage(lacking...)
+		s.runOnly(lacking...)
 		s.spoil(wipe, without(lacking, candidate)...)
 		if !s.writes(bound, lacking...) {
 			return
@@ -118,12 +118,12 @@ func abandonedReset(s *storm, _ *node, _ []*node) {
 // blankCandidate may win an ordinary election, and lead without being a voter.
 func blankCandidate(s *storm, _ *node, _ []*node) {
 	lacking := s.nodes[:s.majority()]
-	s.stage(lacking...)
+	s.runOnly(lacking...)
 	s.spoil(wipe, lacking[0])
 	s.spoil(loseData, lacking[1:]...)
 	s.load(0)
 	s.cue(bound, func(_ *node, mail any) bool { return stands(mail) })
-	s.stage(s.nodes...)
+	s.runOnly(s.nodes...)
 	s.settle()
 }
 

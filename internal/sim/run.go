@@ -96,63 +96,20 @@ func (g *Group) run(result *Result) {
 	}
 	r.strict = class == Quiet || class == Crashes || class == Minority || class == Plots
 	if !r.strict && class != Rollback && g.chance(0.5) {
-		g.setGiveUpAfter(15 * time.Second)
+		g.giveUpAfter = 15 * time.Second
+		g.reconfigure(func(n *node) { n.config.GiveUpAfter = g.giveUpAfter })
 	}
 	g.tell("run", "class %s, give_up_after %v", class, g.giveUpAfter)
 	g.load(busy)
 	g.Run(g.between(0, 1500*time.Millisecond))
 
-	var s *storm
-	switch class {
-	case Quiet:
+	if class == Quiet {
 		g.Run(6 * time.Second)
 		if want := map[core.NoteKind]int{core.NoteElected: 1}; !maps.Equal(r.notes, want) || r.troubles > 0 {
 			g.fail("a run without faults had %v, and %d troubles", r.notes, r.troubles)
 		}
-		g.finish()
-		return
-	case Crashes, Rollback:
-		s = newStorm(g)
-	case Minority, Plots:
-		s = newStorm(g, pick(g, losses, slices.Concat(losses, rots, []fault{oldMark})))
-	case Wreck:
-		s = newStorm(g, losses, rots)
-	case Arbitrary:
-		r.judgeFrom = never
-		s = newStorm(g, pick(g, nil, losses, rots), forgeries)
-	}
-	if g.strained() {
-		s.addStrain()
-	}
-	if class == Plots && len(g.nodes) > 1 {
-		s.conspire()
 	} else {
-		s.blow(g.between(4*time.Second, 8*time.Second))
-	}
-	g.checkBounds(g.anyNode())
-
-	var away []*node
-	if class != Rollback && g.chance(0.4) {
-		away = g.some(g.random.IntN(g.majority()))
-	}
-	s.abate(away)
-	abated := g.now
-	if class == Rollback {
-		s.rollBack()
-	}
-	var inDoubt bool
-	if result.Recovery, inDoubt = g.converge(); inDoubt {
-		if present := ^r.away; g.giveUpAfter > 0 || len(away) == 0 || r.strict && r.hurt&present == 0 {
-			g.fail("the group is in doubt, and should not be")
-		}
-		g.tell("run", "the absent return")
-		s.abate(nil)
-		if result.Recovery, inDoubt = g.converge(); inDoubt {
-			g.fail("the group is in doubt with everybody up")
-		}
-	}
-	if g.strained() {
-		g.checkEase(abated)
+		result.Recovery = g.weather(class).aftermath(class)
 	}
 	if class == Crashes {
 		g.forbid(core.NoteBlank, core.NoteEvicted, core.NoteRestarted, core.NoteAnchorDamaged, core.NoteAnchorLost, core.NoteRecordLost,
@@ -166,13 +123,58 @@ func (g *Group) run(result *Result) {
 	g.finish()
 }
 
-func (g *Group) setGiveUpAfter(after time.Duration) {
-	g.giveUpAfter = after
-	for _, n := range g.nodes {
-		n.config.GiveUpAfter = after
-		n.kill()
-		n.start()
+// weather takes a group through the faults of a class.
+func (g *Group) weather(class Class) (s *storm) {
+	switch class {
+	case Crashes, Rollback:
+		s = newStorm(g)
+	case Minority, Plots:
+		s = newStorm(g, pick(g, losses, slices.Concat(losses, rots, []fault{oldMark})))
+	case Wreck:
+		s = newStorm(g, losses, rots)
+	case Arbitrary:
+		g.referee.judgeFrom = never
+		s = newStorm(g, pick(g, nil, losses, rots), forgeries)
 	}
+	if g.strained() {
+		s.addStrain()
+	}
+	if class == Plots && len(g.nodes) > 1 {
+		s.conspire()
+	} else {
+		s.blow(g.between(4*time.Second, 8*time.Second))
+	}
+	g.checkBounds(g.anyNode())
+	return s
+}
+
+// aftermath ends the faults, perhaps with a minority down, and returns how long the group takes to converge.
+func (s *storm) aftermath(class Class) time.Duration {
+	r := &s.referee
+	var away []*node
+	if class != Rollback && s.chance(0.4) {
+		away = s.some(s.random.IntN(s.majority()))
+	}
+	s.abate(away)
+	abated := s.now
+	if class == Rollback {
+		s.rollBack()
+	}
+	recovery, inDoubt := s.converge()
+	if inDoubt {
+		if present := ^r.away; s.giveUpAfter > 0 || len(away) == 0 || r.strict && r.hurt&present == 0 {
+			s.fail("the group is in doubt, and should not be")
+		}
+		s.tell("run", "the absent return")
+		s.abate(nil)
+		if recovery, inDoubt = s.converge(); inDoubt {
+			s.fail("the group is in doubt with everybody up")
+		}
+	}
+	if s.strained() {
+		s.checkEase(abated)
+	}
+	return recovery
 }
 
 // rollBack takes all disks back by some writes. Clients then show their seal

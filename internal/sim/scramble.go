@@ -1,140 +1,9 @@
 package sim
 
 import (
-	"cmp"
-	"fmt"
 	"math"
 	"reflect"
-	"slices"
-	"strings"
-	"unsafe"
-
-	"github.com/keelhaul/keelhaul/internal/core"
-	"github.com/keelhaul/keelhaul/internal/kv"
-	"github.com/keelhaul/keelhaul/internal/replica"
-	"github.com/keelhaul/keelhaul/internal/shelf"
-	"github.com/keelhaul/keelhaul/internal/store"
 )
-
-// The scrambler reaches state by reflection, unexported fields and all, so a new
-// field cannot escape it. It leaves alone only what the fault model calls
-// incorruptible, and pointers: a wild one crashes the process, which is a fault
-// of its own.
-var incorruptible = []reflect.Type{
-	reflect.TypeFor[*replica.Config](), reflect.TypeFor[core.Config](), reflect.TypeFor[kv.Limits](),
-	reflect.TypeFor[store.Options](), reflect.TypeFor[shelf.Options](),
-	reflect.TypeFor[error](),
-}
-
-func spared(t reflect.Type) bool {
-	if t.Kind() == reflect.Pointer && t.Elem().Kind() == reflect.Struct && strings.HasSuffix(t.Elem().PkgPath(), "/disk") {
-		return true // files have faults of their own
-	}
-	return t.Kind() == reflect.Func || t.PkgPath() == "sync" || slices.Contains(incorruptible, t)
-}
-
-// parts calls visit for the things that a value is made of, each of which it may
-// set. If only is given, it chooses one of them.
-func parts(v reflect.Value, only func(n int) int, visit func(reflect.Value)) {
-	each := func(n int, part func(int)) {
-		if only != nil && n > 0 {
-			part(only(n))
-			return
-		}
-		for i := range n {
-			part(i)
-		}
-	}
-	// What is in a map or an interface can be changed only by putting in another.
-	swap := func(old reflect.Value, set func(reflect.Value)) {
-		fresh := reflect.New(old.Type()).Elem()
-		fresh.Set(old)
-		visit(fresh)
-		set(fresh)
-	}
-	switch v.Kind() {
-	case reflect.Struct:
-		each(v.NumField(), func(i int) {
-			field := v.Field(i)
-			visit(reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Elem())
-		})
-	case reflect.Array, reflect.Slice:
-		each(v.Len(), func(i int) {
-			if i < v.Len() { // an element may lead back here, and shorten it
-				visit(v.Index(i))
-			}
-		})
-	case reflect.Pointer:
-		if !v.IsNil() {
-			visit(v.Elem())
-		}
-	case reflect.Interface:
-		if !v.IsNil() {
-			swap(v.Elem(), v.Set)
-		}
-	case reflect.Map:
-		keys := sortedKeys(v)
-		each(len(keys), func(i int) {
-			swap(v.MapIndex(keys[i]), func(value reflect.Value) { v.SetMapIndex(keys[i], value) })
-		})
-	case reflect.Chan, reflect.UnsafePointer, reflect.Uintptr:
-		panic(fmt.Sprintf("the scrambler cannot reach into a %v", v.Type()))
-	}
-}
-
-// sortedKeys keeps Go's map order out of the run.
-func sortedKeys(m reflect.Value) []reflect.Value {
-	type named struct {
-		name string
-		key  reflect.Value
-	}
-	var all []named
-	for _, key := range m.MapKeys() {
-		all = append(all, named{fmt.Sprint(key), key})
-	}
-	slices.SortFunc(all, func(a, b named) int { return cmp.Compare(a.name, b.name) })
-	keys := make([]reflect.Value, len(all))
-	for i := range all {
-		keys[i] = all[i].key
-	}
-	return keys
-}
-
-// walk visits all that a value leads to, parents first, unless told to go no deeper.
-func walk(root any, visit func(reflect.Value) (deeper bool)) {
-	seen := map[unsafe.Pointer]reflect.Type{}
-	var descend func(reflect.Value)
-	descend = func(v reflect.Value) {
-		if v.Kind() == reflect.Pointer {
-			if seen[v.UnsafePointer()] == v.Type() {
-				return
-			}
-			seen[v.UnsafePointer()] = v.Type()
-		}
-		if !spared(v.Type()) && visit(v) {
-			parts(v, nil, descend)
-		}
-	}
-	descend(reflect.ValueOf(root))
-}
-
-func isBytes(v reflect.Value) bool {
-	return (v.Kind() == reflect.Slice || v.Kind() == reflect.Array) && v.Type().Elem().Kind() == reflect.Uint8
-}
-
-// footprint returns roughly how much memory a value holds.
-func footprint(root any) (size int) {
-	walk(root, func(v reflect.Value) bool {
-		switch v.Kind() {
-		case reflect.Slice, reflect.Map:
-			size += v.Len() * int(v.Type().Elem().Size())
-		case reflect.Pointer:
-			size += int(v.Type().Elem().Size())
-		}
-		return !isBytes(v) && v.Type() != reflect.TypeFor[core.Confirmation]()
-	})
-	return size
-}
 
 // scrambleSome damages a few places. It finds each by a random descent, so that
 // a lone counter is hit as often as a whole log.
@@ -144,9 +13,9 @@ func (g *Group) scrambleSome(root any, places int) {
 		depth := 0
 		descend = func(v reflect.Value) {
 			depth++
-			switch leaf := v.Kind() < reflect.Array || v.Kind() == reflect.String || isBytes(v); {
+			switch {
 			case spared(v.Type()) || depth > 32:
-			case v.CanSet() && (leaf || g.chance(0.1)) && g.damage(v):
+			case v.CanSet() && (isLeaf(v) || g.chance(0.1)) && g.damage(v):
 			case v.CanAddr() && depth > 3 && g.chance(0.03):
 				g.scrambleAll(v.Addr().Interface(), 1)
 			default:
@@ -160,7 +29,7 @@ func (g *Group) scrambleSome(root any, places int) {
 // scrambleAll damages each place with the given chance.
 func (g *Group) scrambleAll(root any, chance float64) {
 	walk(root, func(v reflect.Value) bool {
-		leaf := v.Kind() < reflect.Array || v.Kind() == reflect.String || isBytes(v)
+		leaf := isLeaf(v)
 		if v.CanSet() && g.chance(chance) && (leaf || g.chance(0.1)) && g.damage(v) {
 			return false
 		}
@@ -255,32 +124,4 @@ func (d *donors) keep(g *Group, root any) {
 		}
 		return v.Kind() != reflect.Array && !isBytes(v)
 	})
-}
-
-func deepCopy(v reflect.Value) reflect.Value {
-	copied := reflect.New(v.Type())
-	copied.Elem().Set(v)
-	walk(copied.Interface(), func(v reflect.Value) bool {
-		switch {
-		case v.Kind() == reflect.Slice && !v.IsNil():
-			v.Set(reflect.AppendSlice(reflect.MakeSlice(v.Type(), 0, v.Len()), v))
-		case v.Kind() == reflect.Pointer && v.CanSet() && !v.IsNil():
-			fresh := reflect.New(v.Type().Elem())
-			fresh.Elem().Set(v.Elem())
-			v.Set(fresh)
-		}
-		return v.Kind() != reflect.Array && !isBytes(v)
-	})
-	return copied.Elem()
-}
-
-// find returns the first T in a value, or nil.
-func find[T any](root any) (found *T) {
-	walk(root, func(v reflect.Value) bool {
-		if found == nil && v.Type() == reflect.TypeFor[T]() {
-			found = v.Addr().Interface().(*T)
-		}
-		return found == nil && v.Kind() != reflect.Slice && v.Kind() != reflect.Array && v.Kind() != reflect.Map
-	})
-	return found
 }

@@ -14,8 +14,8 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 		wanted[class] = 2
 	}
 	for seed := uint64(1); len(wanted) > 0; seed++ {
-		size := Campaign{}.size(seed)
-		class := pick(NewGroup(Options{Seed: seed, Replicas: size}), classes...)
+		size := SizeOf(seed)
+		class := ClassOf(seed, size)
 		if wanted[class] == 0 {
 			continue
 		}
@@ -117,6 +117,6 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 
 func BenchmarkSeed(b *testing.B) {
 	for seed := uint64(1); b.Loop(); seed++ {
-		RunSeed(seed, Campaign{}.size(seed), nil)
+		RunSeed(seed, SizeOf(seed), nil)
 	}
 }

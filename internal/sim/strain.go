@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core"
-	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
@@ -83,16 +81,12 @@ func (g *Group) strain() Class {
 		l.Log, l.SaveBytes = 4<<10, 1<<20
 	}
 	write := g.between(time.Millisecond, 25*time.Millisecond)
-	for _, n := range g.nodes {
+	g.reconfigure(func(n *node) {
 		n.config.Core, n.toil = l, toil{write: g.between(write/2, write), apply: g.between(100*time.Microsecond, time.Millisecond)}
-		n.kill()
 		n.config.WAL.LargestMark = roomyMark
-		for _, d := range n.all() {
-			d.Restore(disk.NewMemory(0))
-		}
+		n.restore(emptyDisks())
 		n.format()
-		n.start()
-	}
+	})
 
 	g.clients.gateways = g.some(min(1+g.random.IntN(2), len(g.nodes)))
 	interval := g.between(3*time.Millisecond, 6*time.Millisecond) * time.Duration(len(g.clients.gateways))
@@ -139,17 +133,11 @@ func (s *storm) holeInEveryLog() {
 	if i < 0 {
 		return
 	}
-	value := []byte(s.clients.history[i].value)
 	s.tell("fault", "every disk loses %v", s.clients.history[i])
 	s.record("every disk loses one put")
 	for _, n := range s.nodes {
 		n.kill()
-		for _, d := range n.all() {
-			names, _ := d.List()
-			for _, name := range names {
-				d.Overwrite(name, bytes.ReplaceAll(d.Bytes(name), value, bytes.ToUpper(value)))
-			}
-		}
+		n.deface(s.clients.history[i])
 		s.referee.hurt = s.referee.hurt.With(n.seat)
 		s.after(s.between(0, time.Second), n.restart)
 	}

@@ -16,16 +16,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/wal"
 )
 
-// Limit restarts all replicas with other limits.
-func (g *stage) Limit(change func(*core.Limits)) {
-	for _, n := range g.nodes {
-		change(&n.config.Core)
-		n.kill()
-		n.start()
-	}
-	g.ConvergesWithin(3 * time.Second)
-}
-
 func TestOutboxThatWasLostIsSentAgainAtOnce(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		g.Limit(func(l *core.Limits) { l.Window, l.EntryBytes = inFlight, 2<<10 })
@@ -140,16 +130,12 @@ func TestManySmallHolesAreFilledTogether(t *testing.T) {
 
 // The log and the state machine keep copies of their limits, which the server's check does not see.
 func TestRottenCopiesOfTheConfigurationAreRestored(t *testing.T) {
-	field := func(of any, name string) reflect.Value {
-		v := reflect.ValueOf(of).Elem().FieldByName(name)
-		return reflect.NewAt(v.Type(), v.Addr().UnsafePointer())
-	}
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		n := g.Cast()[1]
-		field(find[wal.Log](n.replica), "options").Interface().(*wal.Options).LargestMark = -5
-		field(field(find[kv.Machine](n.replica), "limits").Interface(), "readBytes").Elem().SetInt(-5)
+		field(find[wal.Log](n.replica), "options", "LargestMark").SetInt(-5)
+		field(find[kv.Machine](n.replica), "limits", "readBytes").SetInt(-5)
 		g.Run(2 * core.TickInterval)
-		g.Demand(field(field(find[kv.Machine](n.replica), "limits").Interface(), "readBytes").Elem().Int() > 0, "reads are rationed")
+		g.Demand(field(find[kv.Machine](n.replica), "limits", "readBytes").Int() > 0, "reads are rationed")
 		g.Put("a")
 		g.Demand(g.RunUntil(3*time.Second, g.agreesOnDisk), "its disk takes no write")
 	})

@@ -134,19 +134,30 @@ func printTotals[K cmp.Ordered](table io.Writer, by string, totals map[K]Totals)
 	}
 }
 
-func (r Result) complaint() string {
+// Reason is the first line of a failure.
+func (r Result) Reason() string {
 	reason, _, _ := strings.Cut(r.Err.Error(), "\n")
+	return reason
+}
+
+func (r Result) complaint() string {
 	return fmt.Sprintf("FAILED seed %d (%s): %s\n  go run ./cmd/keelhaul-lab sim --from %d --replicas %d --trace\n",
-		r.Seed, r.Class, reason, r.Seed, r.Replicas)
+		r.Seed, r.Class, r.Reason(), r.Seed, r.Replicas)
 }
 
 // story runs a seed again, and returns the end of its trace.
 func story(r Result) string {
 	var lines []string
 	RunSeed(r.Seed, r.Replicas, func(line string) {
-		if !strings.Contains(line, " client ") && !strings.Contains(line, " proposes ") && !strings.HasPrefix(line, "state") || strings.Contains(line, "FAILED") {
+		if notable(line) {
 			lines = append(lines, line)
 		}
 	})
 	return strings.Join(lines[max(0, len(lines)-80):], "\n")
+}
+
+// notable leaves requests, entries and the dump out of a trace.
+func notable(line string) bool {
+	return strings.Contains(line, "FAILED") ||
+		!strings.Contains(line, " client ") && !strings.Contains(line, " proposes ") && !strings.HasPrefix(line, "state")
 }

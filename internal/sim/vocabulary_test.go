@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"flag"
 	"fmt"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/core"
-	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/store"
@@ -45,7 +43,7 @@ func tell(t *testing.T, o Options, plot func(g *stage)) {
 				}
 			}()
 			o.Seed, o.Trace = seed, func(line string) {
-				if !strings.Contains(line, " client ") && !strings.Contains(line, " proposes ") && !strings.HasPrefix(line, "state") {
+				if notable(line) {
 					trace = append(trace, line)
 				}
 			}
@@ -86,6 +84,12 @@ func (g *stage) Cast() []*node {
 	leader := g.leader()
 	g.Demand(leader != nil, "there is no leader")
 	return append([]*node{leader}, slices.DeleteFunc(g.some(len(g.nodes)), func(n *node) bool { return n == leader })...)
+}
+
+// Limit restarts all replicas with other limits.
+func (g *stage) Limit(change func(*core.Limits)) {
+	g.reconfigure(func(n *node) { change(&n.config.Core) })
+	g.ConvergesWithin(3 * time.Second)
 }
 
 // What clients do.
@@ -140,8 +144,8 @@ func (g *stage) KeepWriting() {
 
 func (g *stage) StopWriting() { g.writing = false }
 
-// Ask sends sealed bytes as they are, and returns the sealed reply.
-func (g *stage) Ask(sealed []byte, readOnly bool) (reply []byte) {
+// Ask sends an encoded request as it is, and returns the encoded reply.
+func (g *stage) Ask(encoded []byte, readOnly bool) (reply []byte) {
 	g.t.Helper()
 	ticket := core.Nonce(g.random.Uint64() | 1)
 	defer func(before func(*node, any)) { g.onMail = before }(g.onMail)
@@ -150,7 +154,7 @@ func (g *stage) Ask(sealed []byte, readOnly bool) (reply []byte) {
 			reply = answer.Replies[0]
 		}
 	}
-	g.anyServing().deliver(replica.Core, core.Submit{Ticket: ticket, ReadOnly: readOnly, Data: kv.AppendRequest(nil, sealed)})
+	g.anyServing().deliver(replica.Core, core.Submit{Ticket: ticket, ReadOnly: readOnly, Data: kv.AppendRequest(nil, encoded)})
 	g.Demand(g.RunUntil(time.Second, func() bool { return reply != nil }), "no answer")
 	return reply
 }
@@ -164,9 +168,7 @@ func (g *stage) AllowResets() { g.referee.strict = false }
 func (g *stage) Swap(n *node, with disks) {
 	g.tell("fault", "%v gets other disks", n)
 	n.cutPower()
-	for i, d := range n.all() {
-		d.Restore(with.all()[i])
-	}
+	n.restore(with)
 	n.start()
 }
 
@@ -191,15 +193,7 @@ func (g *stage) Rot(n *node, puts ...*operation) {
 	g.t.Helper()
 	n.kill()
 	for _, put := range puts {
-		hit, value := false, []byte(put.value)
-		for _, d := range []*disk.Memory{n.log, n.checkpoints} {
-			names, _ := d.List()
-			for _, name := range names {
-				hit = hit || bytes.Contains(d.Bytes(name), value)
-				d.Overwrite(name, bytes.ReplaceAll(d.Bytes(name), value, bytes.ToUpper(value)))
-			}
-		}
-		g.Demand(hit, "%v does not have %v on disk", n, put)
+		g.Demand(n.deface(put), "%v does not have %v on disk", n, put)
 	}
 	n.start()
 }
@@ -292,8 +286,8 @@ func (g *stage) ChangedLeader(times int) {
 // Epochs returns the records of resets, as a client gets them.
 func (g *stage) Epochs() []*pb.Epoch {
 	g.t.Helper()
-	sealed := pb.SealRequest(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{}}})
-	response, err := pb.OpenResponse(g.Ask(sealed, true), sealed)
+	encoded := pb.SealRequest(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{}}})
+	response, err := pb.OpenResponse(g.Ask(encoded, true), encoded)
 	g.Demand(err == nil, "%v", err)
 	return response.GetEpochs().GetEpochs()
 }

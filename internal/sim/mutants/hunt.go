@@ -154,8 +154,7 @@ func runSeed(seed uint64) string {
 	if result.Err == nil {
 		return ""
 	}
-	reason, _, _ := strings.Cut(result.Err.Error(), "\n")
-	return fmt.Sprintf("%s of %d: %s", result.Class, result.Replicas, reason)
+	return fmt.Sprintf("%s of %d: %s", result.Class, result.Replicas, result.Reason())
 }
 
 func runMutant(program string, seed uint64) string {
