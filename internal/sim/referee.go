@@ -98,7 +98,7 @@ func (g *Group) forbid(kinds ...core.NoteKind) {
 }
 
 // Whatever the counters say, a replica never holds more than this for the usual length of log.
-const mostMemory, mostDisk = 4 << 20, 4 << 20
+const mostMemory, mostDisk = 4_000_000, 4 << 20
 
 func (g *Group) checkBounds(n *node) {
 	scale := 1

@@ -139,3 +139,14 @@ func TestScramblerReachesMail(t *testing.T) {
 		t.Errorf("mail has escaped: %+v", got)
 	}
 }
+
+func TestFootprintCountsWhatIsThere(t *testing.T) {
+	type kilobyte [1000]byte
+	holder := struct {
+		present, absent *kilobyte
+		list            []kilobyte
+	}{present: new(kilobyte), list: make([]kilobyte, 2)}
+	if size := footprint(&holder); size/1000 != 3 {
+		t.Errorf("%d bytes, for three kilobytes", size)
+	}
+}

@@ -129,7 +129,9 @@ func footprint(root any) (size int) {
 		case reflect.Slice, reflect.Map:
 			size += v.Len() * int(v.Type().Elem().Size())
 		case reflect.Pointer:
-			size += int(v.Type().Elem().Size())
+			if !v.IsNil() {
+				size += int(v.Type().Elem().Size())
+			}
 		}
 		return !isBytes(v) && v.Type() != reflect.TypeFor[core.Confirmation]()
 	})
