@@ -8,7 +8,7 @@ said that it was serving and acknowledged nothing. A few globals were as bad, si
 
 We thought of one cure for all: end the process when reloading or writing keeps failing. But a disk that really fails
 would then restart it for ever, and reads that are rationed fail nothing that it could count. So the state went instead.
-Three globals are constants, one is cleared at each use, the state machine takes its limits afresh at each tick, and
+Three globals are constants, one is cleared at each use, the state machine takes its limits afresh in each call, and
 the log's are under its checksum, where the simulator now scrambles them.
 
 **A malformed chunk.** A flip while a chunk is being changed goes into its hash. If that reached the agreed checkpoint,

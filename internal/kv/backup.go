@@ -35,7 +35,7 @@ func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
 	if len(r.Key) > 0 {
 		m.savePage()
 		scanned, taken := 0, map[string]bool{}
-		m.eachRowFrom(moment{revision: r.Revision}, func(changed row) bool {
+		m.eachNoteFrom(moment{revision: r.Revision}, func(changed note) bool {
 			if changed.at.step == 0 && (room <= 0 || scanned >= historyScanBytes) {
 				next.Revision = changed.at.revision
 				return false

@@ -32,7 +32,7 @@ func (r rig) backUp(betweenPages func()) (pages []*pb.Page, summary *pb.Summary)
 	return pages, summary
 }
 
-func (r rig) spent() bool { return r.Apply(nil, 0).Spent }
+func (r rig) spent() bool { return r.Apply(nil, 0).NeedsReset }
 
 func (r rig) newEpoch() *pb.Epoch {
 	r.Reset(Reset{Epoch: r.Epoch() + 1, Index: 2, Horizon: 1 << 53})
@@ -117,12 +117,12 @@ func TestRestoreThatGoesWrongSaysSo(t *testing.T) {
 	for name, spoil := range map[string]func(rig){
 		"a page is missing":   func(r rig) { r.must(load(1, &pb.Page{Summary: summary})) },
 		"a lease is missing":  func(r rig) { r.must(load(1, &pb.Page{Kvs: key(7), Summary: summary})) },
-		"its lease is forged": func(r rig) { r.saveLease(restoreLease, lease{ttl: MaxTTL}) },
+		"its lease is forged": func(r rig) { r.saveLease(restoreLease, lease{ttl: maxTTL}) },
 		"it is taken over, and left": func(r rig) {
 			r.must(load(1, &pb.Page{Kvs: key(0)}), begin(2, summary))
 			r.expect(load(1, &pb.Page{Summary: summary}), "RESTORE_ENDED")
 			for range restoreTTL + 2 {
-				r.Apply([]Batch{{Data: AppendVotes(nil, r.Tick(time.Second))}}, 0)
+				r.Apply([]Batch{{Data: r.Tick(time.Second)}}, 0)
 			}
 		},
 	} {

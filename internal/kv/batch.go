@@ -10,7 +10,7 @@ import (
 // Batch is the requests that one replica gathered.
 type Batch struct {
 	Seat int
-	// Data is made by AppendRequest and AppendVotes. Two such are one, end to end.
+	// Data is made by AppendRequest, Tick, Claim or Propose. Two such are one, end to end.
 	Data []byte
 }
 
@@ -20,26 +20,24 @@ type author uint64
 
 const (
 	byClient author = iota
-	byReplica
+	// byTimers marks a replica's votes that leases have run out.
+	byTimers
 	// byOperator marks a vote for settings, which is not a sealed request.
 	byOperator
 	// byClock marks a replica's claims of the cohorts' ages, which are not one either.
 	byClock
 )
 
+// append adds a request to a batch's data. Whoever made it, it gets a response.
+func (a author) append(data, request []byte) []byte {
+	return appendBytes(binary.AppendUvarint(data, uint64(a)), request)
+}
+
 // AppendRequest adds a client's sealed request to a batch's data.
-func AppendRequest(data, sealed []byte) []byte { return Owner(byClient).AppendRequest(data, sealed) }
+func AppendRequest(data, sealed []byte) []byte { return byClient.append(data, sealed) }
 
 // AppendRequest adds a sealed request of this owner's to a batch's data.
-func (o Owner) AppendRequest(data, sealed []byte) []byte {
-	return appendBytes(binary.AppendUvarint(data, uint64(o)), sealed)
-}
-
-// AppendVotes adds what Tick returned to a batch's data. Like any request, it
-// gets a response.
-func AppendVotes(data, sealed []byte) []byte {
-	return appendBytes(binary.AppendUvarint(data, uint64(byReplica)), sealed)
-}
+func (o Owner) AppendRequest(data, sealed []byte) []byte { return author(o).append(data, sealed) }
 
 // Writes yields the requests in a batch that could change a key, or make a lease.
 func Writes(data []byte) iter.Seq[*pb.Request] {

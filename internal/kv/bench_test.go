@@ -32,7 +32,7 @@ type region struct {
 func newRegion(b *testing.B) *region {
 	s := store.New(store.Options{OffHeap: true})
 	b.Cleanup(s.Close)
-	r := &region{rig: rig{New(s, Limits{HistoryBytes: 32 * int64(*benchRecords)}), b}, random: rand.New(rand.NewPCG(1, 1)), value: make([]byte, 232)}
+	r := &region{rig: rig{New(s, &Limits{HistoryBytes: 32 * int64(*benchRecords)}), b}, random: rand.New(rand.NewPCG(1, 1)), value: make([]byte, 232)}
 	// Straight into the store, which is several times quicker than by requests.
 	r.begin()
 	var encoded []byte

@@ -48,7 +48,7 @@ func (m *Machine) expectChanges(size int) {
 
 func readChange(in *reader) change { return change{in.bytes(), in.bytes(), in.bytes()} }
 
-func (m *Machine) sealChanges(first int64) []byte {
+func (m *Machine) finishChanges(first int64) []byte {
 	for _, n := range [...]int64{m.meta.epoch, first, m.meta.index} {
 		m.changes = binary.BigEndian.AppendUint64(m.changes, uint64(n))
 	}

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"encoding/binary"
 	"slices"
 	"sort"
 	"time"
@@ -29,7 +28,7 @@ const (
 	maxSeats = 9
 	// maxCohorts is enough for a minute. Beyond that old cohorts merge.
 	maxCohorts = 128
-	maxAge     = MaxTTL * 1000
+	maxAge     = maxTTL * 1000
 	// cohortGrace is how many seconds a cohort outlasts its leases' time, while they are voted on.
 	cohortGrace = 5
 
@@ -149,5 +148,5 @@ func (m *Machine) Claim() (data []byte) {
 	for _, watch := range t.stopwatches {
 		claims = appendNumbers(claims, watch.last, watch.age.Milliseconds())
 	}
-	return appendBytes(binary.AppendUvarint(nil, uint64(byClock)), claims)
+	return byClock.append(nil, claims)
 }

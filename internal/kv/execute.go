@@ -176,7 +176,7 @@ func (m *Machine) rollBack() {
 
 // forgetPending lets go of the buffers that a large request outgrew.
 func (m *Machine) forgetPending() {
-	if m.request.pending = m.request.pending[:0]; cap(m.request.pending) > MaxTxnOps {
+	if m.request.pending = m.request.pending[:0]; cap(m.request.pending) > maxTxnOps {
 		m.request.pending = nil
 	}
 }

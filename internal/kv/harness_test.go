@@ -16,7 +16,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB, limits Limits) rig {
-	return rig{New(store.New(store.Options{ChunkSize: 512}), limits), t}
+	return rig{New(store.New(store.Options{ChunkSize: 512}), &limits), t}
 }
 
 // wrap makes a Request of any of the messages that one can hold.
@@ -200,3 +200,6 @@ func showResult(r interface {
 	}
 	return strings.Join(words, " ")
 }
+
+// Read answers a sealed request, with all rights.
+func (r rig) Read(sealed []byte) []byte { return r.ReadBatch(AppendRequest(nil, sealed))[0] }

@@ -8,10 +8,10 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
-// row is history's note of one change. It holds the record that was replaced:
-// the new one is in the key's next row, or is still current. So no value is
+// note is what history keeps of one change. It holds the record that was replaced:
+// the new one is in the key's next note, or is still current. So no value is
 // stored twice, and a write touches the store in one random place only.
-type row struct {
+type note struct {
 	at moment
 	// chain is the meta's chain before this revision.
 	chain int64
@@ -20,14 +20,14 @@ type row struct {
 	key, before []byte
 }
 
-// page is rows in order. The store proves a whole chunk at every access, so
-// rows go in and out by the page.
+// page is notes in order. The store proves a whole chunk at every access, so
+// notes go in and out by the page.
 type page struct {
-	rows []byte
-	last moment
+	notes []byte
+	last  moment
 }
 
-// pageSize leaves room for a last row in a chunk of the default size.
+// pageSize leaves room for a last note in a chunk of the default size.
 const pageSize = 3500
 
 // remember adds the next revision to the history.
@@ -38,9 +38,9 @@ func (m *Machine) remember(changes []change, encoded []byte) {
 			size = 0
 		}
 		m.page.last = moment{m.meta.index + 1, int64(step)}
-		m.page.rows = appendNumbers(m.page.rows, m.page.last.revision, m.page.last.step, m.meta.chain, size)
-		m.page.rows = appendBytes(appendBytes(m.page.rows, c.key), c.before)
-		if len(m.page.rows) >= pageSize {
+		m.page.notes = appendNumbers(m.page.notes, m.page.last.revision, m.page.last.step, m.meta.chain, size)
+		m.page.notes = appendBytes(appendBytes(m.page.notes, c.key), c.before)
+		if len(m.page.notes) >= pageSize {
 			m.savePage()
 		}
 	}
@@ -48,32 +48,32 @@ func (m *Machine) remember(changes []change, encoded []byte) {
 }
 
 func (m *Machine) savePage() {
-	if len(m.page.rows) == 0 {
+	if len(m.page.notes) == 0 {
 		return
 	}
-	m.store.Put(m.key(pages, nil, m.page.last.revision, m.page.last.step), m.page.rows)
-	m.meta.historyBytes += pageCost(m.page.rows)
-	m.page.rows = m.page.rows[:0]
+	m.store.Put(m.key(pages, nil, m.page.last.revision, m.page.last.step), m.page.notes)
+	m.meta.historyBytes += pageCost(m.page.notes)
+	m.page.notes = m.page.notes[:0]
 }
 
-func pageCost(rows []byte) int64 { return int64(keyOverhead + len(rows)) }
+func pageCost(notes []byte) int64 { return int64(keyOverhead + len(notes)) }
 
-// eachRow shows a page's rows until visit returns false, and reports if it never did.
-func eachRow(rows []byte, visit func(row) bool) bool {
-	for in := (reader{rest: rows}); in.more(); {
-		r := row{moment{in.number(), in.number()}, in.number(), in.number(), in.bytes(), in.bytes()}
-		if !in.broken && !visit(r) {
+// eachNote shows a page's notes until visit returns false, and reports if it never did.
+func eachNote(notes []byte, visit func(note) bool) bool {
+	for in := (reader{rest: notes}); in.more(); {
+		n := note{moment{in.number(), in.number()}, in.number(), in.number(), in.bytes(), in.bytes()}
+		if !in.broken && !visit(n) {
 			return false
 		}
 	}
 	return true
 }
 
-// eachRowFrom shows the saved rows from a moment on.
-func (m *Machine) eachRowFrom(start moment, visit func(row) bool) {
+// eachNoteFrom shows the saved notes from a moment on.
+func (m *Machine) eachNoteFrom(start moment, visit func(note) bool) {
 	from := pages.append(nil, start.revision, start.step)
-	m.scan(span{from, pages.all().to}, func(_, rows []byte) bool {
-		return eachRow(rows, func(r row) bool { return r.at.before(start) || visit(r) })
+	m.scan(span{from, pages.all().to}, func(_, notes []byte) bool {
+		return eachNote(notes, func(n note) bool { return n.at.before(start) || visit(n) })
 	})
 }
 
@@ -88,37 +88,37 @@ func (m *Machine) compact(revision int64) *pb.CompactResponse {
 
 // trimHistory drops the oldest pages while they are compacted or too many.
 //
-// Invariant: every row from the compacted revision on is there, and history is
+// Invariant: every note from the compacted revision on is there, and history is
 // within its limit, but for the latest revision.
 // Restored: each entry may drop more than it added, and never so much as to stall.
 func (m *Machine) trimHistory() {
 	budget := int64(2*len(m.changes) + 64<<10)
 	var last []byte
-	var deletions []row
-	m.scan(pages.all(), func(key, rows []byte) bool {
+	var deletions []note
+	m.scan(pages.all(), func(key, notes []byte) bool {
 		revision := lastNumber(key[:max(len(key)-8, 0)])
 		excess := m.meta.historyBytes > m.settings().HistoryBytes && revision < m.meta.index
 		if budget < 0 || revision >= m.meta.compacted && !excess {
 			return false
 		}
-		eachRow(rows, func(r row) bool {
-			if r.size == 0 {
-				deletions = append(deletions, row{at: r.at, key: bytes.Clone(r.key)})
+		eachNote(notes, func(n note) bool {
+			if n.size == 0 {
+				deletions = append(deletions, note{at: n.at, key: bytes.Clone(n.key)})
 			}
 			return true
 		})
 		last = key
-		budget -= pageCost(rows)
-		m.meta.historyBytes -= pageCost(rows)
+		budget -= pageCost(notes)
+		m.meta.historyBytes -= pageCost(notes)
 		m.meta.compacted = max(m.meta.compacted, revision+1)
 		return true
 	})
 	if last != nil {
 		m.drop(span{pages.all().from, append(bytes.Clone(last), 0)})
 	}
-	for _, r := range deletions {
-		key := m.key(tombstones, r.key)
-		if encoded, found := m.store.Get(key); found && decodeRecord(encoded).written == r.at {
+	for _, n := range deletions {
+		key := m.key(tombstones, n.key)
+		if encoded, found := m.store.Get(key); found && decodeRecord(encoded).written == n.at {
 			m.store.Delete(key)
 		}
 	}
@@ -131,8 +131,8 @@ func (m *Machine) hash(revision int64) *pb.HashResponse {
 	response := &pb.HashResponse{Hash: uint32(m.meta.chain), Revision: revision, CompactRevision: m.meta.compacted}
 	if m.requireRevision(revision) {
 		m.savePage()
-		m.eachRowFrom(moment{revision: revision + 1}, func(r row) bool {
-			response.Hash = uint32(r.chain)
+		m.eachNoteFrom(moment{revision: revision + 1}, func(n note) bool {
+			response.Hash = uint32(n.chain)
 			return false
 		})
 	}

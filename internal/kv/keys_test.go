@@ -70,7 +70,7 @@ func TestRequests(t *testing.T) {
 		{"a key is put once", txn(put("a", "1"), txn(add("a", 1))), "DUPLICATE_KEY", false},
 		{"a key is not put and deleted", txn(put("b", "1"), del("a", "c")), "DUPLICATE_KEY", false},
 		{"branches may overlap", txn(&pb.TxnRequest{Success: ops(put("a", "1")), Failure: ops(put("a", "2"))}), "true (true (ok))", true},
-		{"lists are bounded", txn(slices.Repeat([]any{get("a", "")}, MaxTxnOps+1)...), "TOO_MANY_OPS", false},
+		{"lists are bounded", txn(slices.Repeat([]any{get("a", "")}, maxTxnOps+1)...), "TOO_MANY_OPS", false},
 		{"a late failure undoes the rest", txn(del("c", ""), put("z", "v"), add("b", 1)), "NOT_A_NUMBER", false},
 		{"the transaction that crashes etcd", txn(del("a", noEnd), &pb.PutRequest{Key: text("b"), IgnoreLease: true}), "KEY_NOT_FOUND", false},
 

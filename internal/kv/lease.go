@@ -25,7 +25,7 @@ func decodeLease(row []byte) (l lease, ok bool) {
 	if l = (lease{in.number(), in.number(), in.number(), in.number(), 0}); in.more() {
 		l.owner = Owner(in.number())
 	}
-	l.ttl = min(max(l.ttl, 1), MaxTTL)
+	l.ttl = min(max(l.ttl, 1), maxTTL)
 	return l, !in.broken
 }
 
@@ -80,7 +80,7 @@ func (m *Machine) grant(r *pb.LeaseGrantRequest) *pb.LeaseGrantResponse {
 		return nil
 	}
 	m.meta.countLease(+1)
-	ttl := max(r.Ttl, m.limits.MinTTL)
+	ttl := max(r.Ttl, minTTL)
 	m.startLease(id, ttl, m.client)
 	return &pb.LeaseGrantResponse{Id: id, Ttl: ttl}
 }
@@ -169,7 +169,7 @@ func (m *Machine) countVotes(r *pb.ExpiryVotes, seat int) {
 	}
 }
 
-// timeToLive leaves it to Read to say how much time is left.
+// timeToLive leaves it to a read to say how much time is left.
 func (m *Machine) timeToLive(r *pb.LeaseTimeToLiveRequest) *pb.LeaseTimeToLiveResponse {
 	l, found := m.mustLease(r.Id)
 	response := &pb.LeaseTimeToLiveResponse{Id: r.Id, Ttl: l.ttl, GrantedTtl: l.ttl}

@@ -14,7 +14,7 @@ func TestLeases(t *testing.T) {
 	r := newRig(t, Limits{Leases: 2})
 	r.must(grant(7, 10), leased("a", 7), leased("b", 7), leased("c", 7), put("b", "free"))
 	r.expect(grant(7, 10), "LEASE_EXISTS")
-	r.expect(grant(8, MaxTTL+1), "LEASE_TTL_TOO_LARGE")
+	r.expect(grant(8, maxTTL+1), "LEASE_TTL_TOO_LARGE")
 	if chosen := r.must(grant(0, -5)).GetLeaseGrant(); chosen.Id <= 0 || chosen.Ttl != 2 {
 		t.Fatal(chosen)
 	}
@@ -42,7 +42,7 @@ const tick = 25 * time.Millisecond
 
 func newGroup(t *testing.T, seats int) (g group) {
 	for range seats {
-		g = append(g, rig{New(store.New(store.Options{}), Limits{Seats: seats}), t})
+		g = append(g, rig{New(store.New(store.Options{}), &Limits{Seats: seats}), t})
 	}
 	g.apply(batchOf(grant(7, 5), leased("lock", 7)))
 	return g
@@ -60,7 +60,7 @@ func (g group) apply(batches ...Batch) {
 func (g group) tick() (batches []Batch) {
 	for seat, r := range g {
 		if votes := r.Tick(tick); votes != nil {
-			batches = append(batches, Batch{seat, AppendVotes(nil, votes)})
+			batches = append(batches, Batch{seat, votes})
 		}
 	}
 	return batches

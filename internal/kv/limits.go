@@ -29,8 +29,6 @@ type Limits struct {
 	ShareWork, ShareBytes int64
 	// readBytes stands in for ShareBytes in reads, since several ticks' replies may wait together.
 	readBytes int64
-	// MinTTL is the shortest lease in seconds. Default 2, as in etcd.
-	MinTTL int64
 }
 
 func (l Limits) orDefaults() Limits {
@@ -46,7 +44,6 @@ func (l Limits) orDefaults() Limits {
 		ShareWork:     cmp.Or(l.ShareWork, 8_000_000),
 		ShareBytes:    cmp.Or(l.ShareBytes, 64<<20),
 		readBytes:     cmp.Or(l.ShareBytes, 24<<20),
-		MinTTL:        cmp.Or(l.MinTTL, 2),
 	}
 }
 
@@ -54,8 +51,8 @@ func (l Limits) orDefaults() Limits {
 const (
 	// MaxRequestBytes is the size of the largest write.
 	MaxRequestBytes = 3 << 19
-	// MaxTxnOps is the length of the longest list in a transaction.
-	MaxTxnOps = 128
-	// MaxTTL is the longest lease in seconds.
-	MaxTTL = 9_000_000_000
+	// maxTxnOps is the length of the longest list in a transaction.
+	maxTxnOps = 128
+	// minTTL and maxTTL are the shortest and the longest lease, in seconds.
+	minTTL, maxTTL = 2, 9_000_000_000
 )

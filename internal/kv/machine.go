@@ -6,6 +6,18 @@
 // can make it panic. All replicated state is in the store, because the store is
 // what is checked, checkpointed and repaired. Only the lease timers outlive a
 // call, and they decide nothing but when this replica votes.
+//
+//	machine.go, batch.go            an entry's batches in, and sealed responses out
+//	execute.go                      one request, and its roll-back; validate.go comes before it
+//	tables.go, meta.go, record.go   what is in the store
+//	write.go, range.go, txn.go      keys
+//	history.go, past.go, events.go  past revisions: keeping them, reading at one, and reading on from one
+//	changes.go                      what an entry did, for watchers
+//	lease.go, timers.go, cohorts.go leases, and how a majority times them out
+//	session.go, evict.go            applying a retried write once
+//	reset.go, mend.go               opening an epoch, on a state that may have gaps
+//	backup.go, restore.go           the whole state, a page at a time
+//	limits.go, settings.go          bounds; ration.go shares them among the requests of an entry
 package kv
 
 import (
@@ -23,37 +35,39 @@ type Machine struct {
 	// each lease goes on from its cohort's age, which is a little late but safe.
 	Timers *Timers
 
-	store  *store.Store
-	limits Limits
-
-	// Of the entry in hand.
-	meta    meta
-	changes []byte  // what it has changed, see changes.go
-	page    page    // history on its way to the store
-	session session // the one last used, on its way to the store
-	spent   expense
-
+	store *store.Store
+	given *Limits
 	// spentReading is since the last tick.
 	spentReading expense
 
+	// Of the call in hand; see begin.
+	limits  Limits // as given, with the defaults
+	meta    meta
+	changes []byte  // what it has changed, see changes.go
+	results []byte  // the checksums of its responses
+	page    page    // history on its way to the store
+	session session // the one last used, on its way to the store
+
+	spent, share expense // see ration.go
+
+	// Of the request in hand.
 	opener   opener
 	client   Owner
 	request  request
 	response pb.Response
 	header   pb.Header
 
-	keyBuffer, rowBuffer, responseBuffer, results []byte
-	cohortBuffer                                  []cohort
+	keyBuffer, rowBuffer, responseBuffer []byte
+	cohortBuffer                         []cohort
 }
 
 // New returns a machine over a store. An empty store is at epoch 1, index 1.
-func New(s *store.Store, limits Limits) *Machine {
-	return &Machine{Timers: new(Timers), store: s, limits: limits.orDefaults()}
+//
+// The limits are read afresh in each call, since a copy that had rotted might
+// ration reads for ever, and no root would show it.
+func New(s *store.Store, limits *Limits) *Machine {
+	return &Machine{Timers: new(Timers), store: s, given: limits}
 }
-
-// Renew takes the limits afresh. A copy that had rotted might ration reads for
-// ever, and no root would show it.
-func (m *Machine) Renew(limits Limits) { m.limits = limits.orDefaults() }
 
 // Outcome is what came of one entry. Its bytes are the caller's to keep.
 type Outcome struct {
@@ -63,8 +77,8 @@ type Outcome struct {
 	// Changes is for DecodeChanges. It is nil unless the index rose.
 	Changes      []byte
 	Epoch, Index uint64
-	// Spent means that the state is of no use until a reset: a restore has ended.
-	Spent bool
+	// NeedsReset means that the state is of no use until then: a restore has ended.
+	NeedsReset bool
 }
 
 // Epoch returns the epoch of the last reset.
@@ -102,9 +116,9 @@ func (m *Machine) apply(batches []Batch, keepSeat int) (outcome Outcome) {
 	m.trimHistory()
 	m.sweepSessions()
 	if len(m.changes) > 0 {
-		outcome.Changes = m.sealChanges(first)
+		outcome.Changes = m.finishChanges(first)
 	}
-	outcome.Spent = m.restoreEnded()
+	outcome.NeedsReset = m.restoreEnded()
 	return m.finish(outcome)
 }
 
@@ -133,16 +147,16 @@ func (m *Machine) applyBatch(batch Batch, keep bool) (responses [][]byte) {
 
 // applyRequest appends the sealed response to a buffer.
 func (m *Machine) applyRequest(buffer, sealed []byte, author author, seat int) []byte {
-	if author == byOperator {
-		m.countWish(sealed, seat)
+	switch author {
+	case byOperator:
+		m.countProposal(sealed, seat)
 		return m.appendResponse(buffer, new(pb.Response), sealed)
-	}
-	if author == byClock {
+	case byClock:
 		m.countClaims(sealed, seat)
 		return m.appendResponse(buffer, new(pb.Response), sealed)
 	}
 	r, err := m.opener.open(sealed)
-	if err == nil && author == byReplica && r.GetExpiryVotes() != nil {
+	if err == nil && author == byTimers && r.GetExpiryVotes() != nil {
 		m.client = 0
 		m.countVotes(r.GetExpiryVotes(), seat)
 		return m.appendResponse(buffer, new(pb.Response), sealed)
@@ -175,9 +189,6 @@ func (m *Machine) ReadBatch(data []byte) (responses [][]byte) {
 	return responses
 }
 
-// Read answers a sealed request that is ReadOnly, with all rights, and changes nothing.
-func (m *Machine) Read(sealed []byte) []byte { return m.read(sealed, byClient) }
-
 func (m *Machine) read(sealed []byte, author author) []byte {
 	m.begin()
 	r, err := pb.OpenRequest(sealed)
@@ -190,10 +201,7 @@ func (m *Machine) read(sealed []byte, author author) []byte {
 	if err != nil {
 		return m.appendError(nil, err, sealed)
 	}
-	m.spent = m.spentReading
-	if m.spent.bytes > m.limits.readBytes {
-		m.spent.bytes = max(m.spent.bytes, m.limits.ShareBytes+1)
-	}
+	m.spent, m.share.bytes = m.spentReading, m.limits.readBytes
 	response := m.execute(r)
 	// Timers differ between replicas, so only a read may show them.
 	if lease := response.GetLeaseTimeToLive(); lease != nil {
@@ -223,10 +231,12 @@ func (m *Machine) appendError(buffer []byte, err error, sealedRequest []byte) []
 
 // begin forgets everything that the last call left outside the store.
 func (m *Machine) begin() {
+	m.limits = m.given.orDefaults()
 	m.loadMeta()
 	m.changes, m.results = reuse(m.changes), reuse(m.results)
-	m.page = page{rows: reuse(m.page.rows)}
-	m.session.loaded, m.spent, m.client = false, expense{}, 0
+	m.page = page{notes: reuse(m.page.notes)}
+	m.spent, m.share = expense{}, expense{m.limits.ShareWork, m.limits.ShareBytes}
+	m.session.loaded, m.client = false, 0
 }
 
 func (m *Machine) finish(outcome Outcome) Outcome {

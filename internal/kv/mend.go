@@ -10,7 +10,7 @@ import (
 // epoch and index. It believes only leases and records, and works out the rest
 // again in one pass over each. It returns the ranges from which it dropped nonsense.
 func (m *Machine) mend() (dropped []store.Range) {
-	for _, t := range [...]table{attachments, tombstones, pages, buckets, sessions, wishes} {
+	for _, t := range [...]table{attachments, tombstones, pages, buckets, sessions, proposals} {
 		m.drop(t.all())
 	}
 	m.meta = meta{epoch: m.meta.epoch, index: m.meta.index, compacted: m.meta.compacted, settings: m.meta.settings, results: m.meta.results}

@@ -226,7 +226,7 @@ func TestMachineAgreesWithModelAndTwin(t *testing.T) {
 			if d.IntN(20) == 0 {
 				twin = twin.reload(func() bool { return false })
 			}
-			if New(twin.store, limits).Apply(entry, -1); twin.store.Root() != r.store.Root() {
+			if New(twin.store, &limits).Apply(entry, -1); twin.store.Root() != r.store.Root() {
 				t.Fatalf("seed %d: the twin differs", seed)
 			}
 		}

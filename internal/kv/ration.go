@@ -15,11 +15,11 @@ const (
 	rationBytes = 4 << 10
 )
 
-// expense is what has been spent of a share.
+// expense is a share, or what has been spent of one.
 type expense struct{ work, bytes int64 }
 
 func (m *Machine) shareIsSpent() bool {
-	return m.spent.work > m.limits.ShareWork || m.spent.bytes+int64(len(m.changes)) > m.limits.ShareBytes
+	return m.spent.work > m.share.work || m.spent.bytes+int64(len(m.changes)) > m.share.bytes
 }
 
 // ration narrows the request in hand if the share is spent, and reports whether it may run.

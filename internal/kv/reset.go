@@ -54,11 +54,11 @@ func (m *Machine) Reset(r Reset) Outcome {
 		lost = append(lost, m.mend()...)
 	}
 	m.drop(cohorts.all())
-	m.meta.longestTTL = MaxTTL // the first cohort has every lease
+	m.meta.longestTTL = maxTTL // the first cohort has every lease
 	record.LostKeys, record.LostLeases = lostKeys(lost), len(clip(lost, leases)) > 0
 	record.Lossy = r.Lossy || len(record.LostKeys) > 0 || record.LostLeases
 	m.saveEpoch(record)
-	return m.finish(Outcome{Changes: m.sealChanges(m.meta.index + 1)})
+	return m.finish(Outcome{Changes: m.finishChanges(m.meta.index + 1)})
 }
 
 // clip returns the parts of some ranges that lie in a table, as its clients' keys.

@@ -104,7 +104,7 @@ func (r rig) reload(lose func() bool) rig {
 	if err != nil || loadErr != nil {
 		r.t.Fatal(err, loadErr)
 	}
-	return rig{New(loaded, r.limits), r.t}
+	return rig{New(loaded, r.given), r.t}
 }
 
 func TestNoLossIsSilent(t *testing.T) {
@@ -183,7 +183,7 @@ func samples() []any {
 // reset that mends it leaves one that works.
 func (r rig) survive() {
 	for range 2 {
-		r.Apply([]Batch{batchOf(samples()...), {Data: AppendVotes(nil, r.Tick(time.Hour))}, {Data: r.Claim()}}, 0)
+		r.Apply([]Batch{batchOf(samples()...), {Data: r.Tick(time.Hour)}, {Data: r.Claim()}}, 0)
 		for _, request := range samples() {
 			r.Read(seal(request))
 		}
@@ -264,7 +264,7 @@ func FuzzApply(f *testing.F) {
 		if (response.Err() != nil || outcome.Changes == nil) && !bytes.Equal(pb.SealResponse(before, nil), pb.SealResponse(after, nil)) {
 			t.Fatalf("keys changed, with response %v", response)
 		}
-		r.Apply([]Batch{{Data: AppendVotes(nil, sealed)}, {Data: body}, claimOf(1), claimOf(1, body...)}, 0)
+		r.Apply([]Batch{{Data: byTimers.append(nil, sealed)}, {Data: body}, claimOf(1), claimOf(1, body...)}, 0)
 		r.must(since(r.totals().CompactRevision))
 	})
 }

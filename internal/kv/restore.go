@@ -32,7 +32,7 @@ func validateRestore(r *pb.RestoreRequest) pb.Error {
 		ok = ok && len(kv.GetKey()) > 0 && (kv.Version == 0 || ordered)
 	}
 	for _, l := range r.GetPage().GetLeases() {
-		ok = ok && l.GetId() != restoreLease && l.Ttl <= MaxTTL
+		ok = ok && l.GetId() != restoreLease && l.Ttl <= maxTTL
 	}
 	return unless(ok, pb.Error_ERROR_MALFORMED)
 }
@@ -82,7 +82,7 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 	for _, l := range page.GetLeases() {
 		if _, found := m.lease(l.Id); !found && m.meta.leases <= m.limits.Leases {
 			m.meta.countLease(+1)
-			m.saveLease(l.Id, lease{ttl: max(l.Ttl, m.limits.MinTTL), renewal: m.meta.nextSerial(), owner: Owner(l.Owner)})
+			m.saveLease(l.Id, lease{ttl: max(l.Ttl, minTTL), renewal: m.meta.nextSerial(), owner: Owner(l.Owner)})
 		}
 	}
 	if summary := page.GetSummary(); summary != nil {
@@ -95,7 +95,7 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 
 // clear deletes some of the old state, and reports whether none is left.
 func (m *Machine) clear() (done bool) {
-	m.page.rows, m.meta.historyBytes = m.page.rows[:0], 0
+	m.page.notes, m.meta.historyBytes = m.page.notes[:0], 0
 	clients := span{leases.append(nil, restoreLease+1), leases.all().to}
 	for _, part := range [...]span{pages.all(), tombstones.all(), attachments.all(), clients, records.all()} {
 		end, size := part.to, 0

@@ -3,7 +3,6 @@ package kv
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 )
 
 // Settings are the limits that an operator chooses. They decide outcomes, so a
@@ -33,36 +32,36 @@ func (s Settings) encode() []byte { return appendNumbers(nil, s.QuotaBytes, s.Hi
 func (m *Machine) Propose(seat int, own Settings) (data []byte, group Settings, agreed bool) {
 	m.begin()
 	own, group = m.orDefaults(own), m.settings()
-	recorded, found := m.store.Get(m.key(wishes, nil, int64(seat)))
+	recorded, found := m.store.Get(m.key(proposals, nil, int64(seat)))
 	if !found {
 		recorded = group.encode()
 	}
-	if wish := own.encode(); !bytes.Equal(recorded, wish) {
-		data = appendBytes(binary.AppendUvarint(nil, uint64(byOperator)), wish)
+	if proposal := own.encode(); !bytes.Equal(recorded, proposal) {
+		data = byOperator.append(nil, proposal)
 	}
 	return data, group, own == group
 }
 
-// countWish records a seat's vote, and adopts what a majority has now voted for.
-func (m *Machine) countWish(encoded []byte, seat int) {
+// countProposal records a seat's vote, and adopts what a majority has now voted for.
+func (m *Machine) countProposal(encoded []byte, seat int) {
 	in := reader{rest: encoded}
-	wish := Settings{in.number(), in.number()}
-	if wish.QuotaBytes <= 0 || wish.HistoryBytes <= 0 || seat < 0 || seat >= m.limits.Seats {
+	proposal := Settings{in.number(), in.number()}
+	if proposal.QuotaBytes <= 0 || proposal.HistoryBytes <= 0 || seat < 0 || seat >= m.limits.Seats {
 		return
 	}
-	if wish == m.settings() {
-		m.store.Delete(m.key(wishes, nil, int64(seat)))
+	if proposal == m.settings() {
+		m.store.Delete(m.key(proposals, nil, int64(seat)))
 		return
 	}
-	m.store.Put(m.key(wishes, nil, int64(seat)), encoded)
+	m.store.Put(m.key(proposals, nil, int64(seat)), encoded)
 	votes := 0
 	for voter := range m.limits.Seats {
-		if recorded, _ := m.store.Get(m.key(wishes, nil, int64(voter))); bytes.Equal(recorded, encoded) {
+		if recorded, _ := m.store.Get(m.key(proposals, nil, int64(voter))); bytes.Equal(recorded, encoded) {
 			votes++
 		}
 	}
 	if votes > m.limits.Seats/2 {
-		m.meta.settings = wish
-		m.drop(wishes.all())
+		m.meta.settings = proposal
+		m.drop(proposals.all())
 	}
 }

@@ -6,6 +6,7 @@ import (
 )
 
 // table is the first byte of a key in the store. Numbers in keys are big-endian.
+// A value there is a row. The store's owner keeps a row of its own under 'p'.
 type table byte
 
 const (
@@ -13,14 +14,14 @@ const (
 	cohorts     table = 'c' // nothing: the ages of the leases
 	tombstones  table = 'd' // key: the record of its deletion, while history has that
 	epochs      table = 'e' // epoch: a pb.Epoch
-	pages       table = 'h' // moment of the last row: rows of history
+	pages       table = 'h' // moment of the last note: a page of history
 	records     table = 'k' // key: a record
 	leases      table = 'l' // id: a lease
 	metadata    table = 'm' // nothing: the meta
 	buckets     table = 'r' // epoch, session, bucket: responses
 	sessions    table = 's' // epoch, session: a session
 	revocations table = 'v' // nothing: a hash, and the signed list
-	wishes      table = 'w' // seat: the settings that it votes for
+	proposals   table = 'w' // seat: the settings that it votes for
 	restoration table = 'x' // nothing: a pb.Restore, while one is under way
 )
 
@@ -94,44 +95,3 @@ func (m *Machine) scan(s span, visit func(key, value []byte) bool) {
 }
 
 func (m *Machine) drop(s span) { m.store.DeleteRange(s.from, s.to) }
-
-func appendNumbers(to []byte, numbers ...int64) []byte {
-	for _, n := range numbers {
-		to = binary.AppendUvarint(to, uint64(n))
-	}
-	return to
-}
-
-func appendBytes(to, data []byte) []byte {
-	return append(binary.AppendUvarint(to, uint64(len(data))), data...)
-}
-
-// reader decodes what appendNumbers and appendBytes wrote. Once broken it gives
-// zeros, so a decoder need check only at its end.
-type reader struct {
-	rest   []byte
-	broken bool
-}
-
-func (r *reader) more() bool { return len(r.rest) > 0 }
-
-func (r *reader) number() int64 {
-	n, size := binary.Uvarint(r.rest)
-	if size <= 0 {
-		*r = reader{broken: true}
-		return 0
-	}
-	r.rest = r.rest[size:]
-	return int64(n)
-}
-
-func (r *reader) bytes() []byte {
-	size := uint64(r.number())
-	if size > uint64(len(r.rest)) {
-		*r = reader{broken: true}
-		return nil
-	}
-	data := r.rest[:size:size]
-	r.rest = r.rest[size:]
-	return data
-}

@@ -46,9 +46,9 @@ const (
 	revoteAfter = time.Second
 )
 
-// Tick lets time pass, by a monotonic clock. It returns a sealed request for
-// AppendVotes if leases have run out here, or else nil. The store is only read.
-func (m *Machine) Tick(elapsed time.Duration) (sealed []byte) {
+// Tick lets time pass, by a monotonic clock. If leases have run out here, it returns
+// the data of a batch that votes to end them. The store is only read.
+func (m *Machine) Tick(elapsed time.Duration) (data []byte) {
 	m.begin()
 	m.spentReading = expense{}
 	t := m.Timers
@@ -67,9 +67,9 @@ func (m *Machine) Tick(elapsed time.Duration) (sealed []byte) {
 	if len(votes) == 0 {
 		return nil
 	}
-	return pb.SealRequest(&pb.Request{Op: &pb.Request_ExpiryVotes{
+	return byTimers.append(nil, pb.SealRequest(&pb.Request{Op: &pb.Request_ExpiryVotes{
 		ExpiryVotes: &pb.ExpiryVotes{Epoch: uint64(m.meta.epoch), Votes: votes},
-	}})
+	}}))
 }
 
 // sweepLeases gives the next few leases a timer that fits them. Only a tick may

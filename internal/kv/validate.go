@@ -8,7 +8,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
-// ReadOnly reports whether a request is for Read rather than for the log.
+// ReadOnly reports whether a request is for ReadBatch rather than for the log.
 func ReadOnly(r *pb.Request) bool {
 	switch op := r.Op.(type) {
 	case *pb.Request_Range, *pb.Request_History, *pb.Request_Status, *pb.Request_Hash,
@@ -51,7 +51,7 @@ func validate(r *pb.Request, size int) error {
 	case *pb.Request_Txn:
 		code = validateTxn(op.Txn)
 	case *pb.Request_LeaseGrant:
-		code = unless(op.LeaseGrant.GetTtl() <= MaxTTL, pb.Error_ERROR_LEASE_TTL_TOO_LARGE)
+		code = unless(op.LeaseGrant.GetTtl() <= maxTTL, pb.Error_ERROR_LEASE_TTL_TOO_LARGE)
 	case *pb.Request_Restore:
 		code = validateRestore(op.Restore)
 		size -= restoreOverhead
@@ -94,7 +94,7 @@ const maxNestedOps = 4096
 
 func validateTxn(r *pb.TxnRequest) pb.Error {
 	total := 0
-	if code := validateOps(r, MaxTxnOps, &total); code != valid {
+	if code := validateOps(r, maxTxnOps, &total); code != valid {
 		return code
 	}
 	if total > maxNestedOps {

@@ -98,7 +98,7 @@ func (m *machine) load(load core.Load, keeper *keeper, post func(any)) {
 		return
 	}
 	old := m.kv
-	if m.kv = kv.New(m.store, m.config.KV); old != nil {
+	if m.kv = kv.New(m.store, &m.config.KV); old != nil {
 		m.kv.Timers = old.Timers
 	}
 	m.Loaded = true
@@ -116,9 +116,8 @@ func (m *machine) tick(tick Tick, post func(any)) {
 	if m.replaying { // it gains on the group only with the time that it has to spare
 		m.owed, m.replaying = share/8+1, false
 	}
-	m.kv.Renew(m.config.KV)
 	if votes := m.kv.Tick(tick.Elapsed); votes != nil && m.sound() {
-		m.submit(kv.AppendVotes(nil, votes), post)
+		m.submit(votes, post)
 	}
 	if claims := m.kv.Claim(); claims != nil && m.sound() {
 		m.submit(claims, post)
@@ -139,7 +138,7 @@ func (m *machine) apply(record *core.Apply, keeper *keeper) []core.Result {
 	m.store.Put([]byte(lastRoot), m.Stamp.Root[:])
 	outcome := m.execute(&record.Record)
 	stamp := core.Stamp{Point: record.Point(), Epoch: record.Epoch, Index: outcome.Index, Root: m.store.Root()}
-	if outcome.Epoch != record.Epoch || outcome.Spent {
+	if outcome.Epoch != record.Epoch || outcome.NeedsReset {
 		// No reply may come from this state. If a majority says so, it takes a reset.
 		stamp.Index = math.MaxUint64
 	}

@@ -51,7 +51,7 @@ func New(limits kv.Limits) *Backend {
 	b := &Backend{
 		queue:   make(chan call, queueSize),
 		stop:    make(chan struct{}),
-		machine: kv.New(store.New(store.Options{}), limits),
+		machine: kv.New(store.New(store.Options{}), &limits),
 		group:   backend.Group{ID: 1, Members: []backend.Member{{Name: "r1"}}},
 	}
 	b.stopped.Go(b.run)
@@ -201,7 +201,7 @@ func (b *Backend) expire(elapsed time.Duration) {
 	b.applying.Lock()
 	defer b.applying.Unlock()
 	if votes := b.machine.Tick(elapsed); votes != nil {
-		b.apply(kv.AppendVotes(nil, votes))
+		b.apply(votes)
 	}
 }
 
