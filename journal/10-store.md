@@ -13,7 +13,7 @@ changes, so the real bytes have to be hashed at every use.
   entry the upper nodes are dirty and the climb stops early, so at first we built no cheaper mode.
   A node is checked when it becomes dirty, so damage is not folded into the next root.
 - **Go's bounds checks are our checks.** The index and the allocator are full of numbers that may be
-  nonsense. A failed bounds check is caught at the exported method and becomes `ErrCorrupt`. This could
+  nonsense. A failed bounds check is caught at the exported method and becomes `errCorrupt`. This could
   hide a bug, so tests without faults fail on any error. A visitor's panic is not caught.
 - **Chunks take only the room they need**, in classes 128 bytes apart. Fixed pages would be about 70%
   full after random inserts. The scrubber moves stray blocks forward, so emptied slabs go back to the

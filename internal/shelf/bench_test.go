@@ -125,11 +125,11 @@ func BenchmarkLifeOfACheckpoint(b *testing.B) {
 		_, err = file.WriteAt([]byte("rot"), int64(offset))
 		check(err)
 	}
-	newest := slices.Collect(s.pieces.Newest(0))[0]
-	rot(0, newest)
+	chunk := slices.Collect(shelves[1].pieces.Newest(0))[0] // that shelf has nothing but this root
+	rot(0, chunk)
 	s.Want(roots(root))
 	timed("mend one piece", func() {
-		s.source(roots(newest), func(int, []byte) {})
+		s.source(roots(chunk), func(int, []byte) {})
 		runUntil(func() bool { return s.holds(root) })
 	})
 	timed("scrub all after that hit", func() { runUntil(func() bool { return !hurrying(s) }) })

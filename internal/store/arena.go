@@ -175,6 +175,7 @@ func (a *arena) intact(b block, hash sum.Hash) bool {
 	return len(slab.data) == size && sum.Of(a.bytes(b)) == hash
 }
 
+// keep takes back an intact block after forget.
 func (a *arena) keep(b block) {
 	c, slab, _ := a.locate(b)
 	c.taken.set(b.number)

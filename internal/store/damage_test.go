@@ -149,7 +149,7 @@ func TestEveryFlippedBitIsNoticed(t *testing.T) {
 			s.Scan(nil, nil, func(_, _ []byte) bool { return true })
 			byScan := s.Err()
 			s.err, s.scrubbed = nil, 0
-			if byScrub := scrub(s); !errors.Is(byScan, ErrCorrupt) || !errors.Is(byScrub, ErrCorrupt) {
+			if byScrub := scrub(s); !errors.Is(byScan, errCorrupt) || !errors.Is(byScrub, errCorrupt) {
 				t.Fatalf("bit %d: %v, %v", bit, byScan, byScrub)
 			}
 			s.err = nil
@@ -201,7 +201,7 @@ func TestScrambledStoreNeverLies(t *testing.T) {
 			s.Root()
 			s.Scrub(1000)
 		}
-		if err := scrub(s); err != nil && !errors.Is(err, ErrCorrupt) {
+		if err := scrub(s); err != nil && !errors.Is(err, errCorrupt) {
 			t.Fatalf("seed %d, %s: %v", seed, hit, err)
 		}
 		s, err := Load(options, root, s, pieces.source)

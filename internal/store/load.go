@@ -1,11 +1,8 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
@@ -140,64 +137,23 @@ func (v *coverage) add(c chunk) {
 	v.balance += binary.LittleEndian.Uint64(low[:]) - binary.LittleEndian.Uint64(high[:])
 }
 
-// Salvage makes a whole checkpoint out of one that lacks pieces, and returns
-// its root. Every chunk that the source has, and that can be proved against the
-// old root, keeps its slot. Each gap becomes an empty chunk that TakeLost will
-// report. Emit is given every node, and every new chunk.
-func Salvage(root sum.Hash, source Source, emit func(height int, piece []byte)) (sum.Hash, error) {
-	old, _ := readTree(root, source)
-	hashes, slots := old.levels[0].children()
-	var (
-		t      tree
-		taken  bitmap
-		ranges []Range
-	)
-	place := func(slot uint32, hash sum.Hash) {
-		t.grow(slot)
-		t.set(slot, hash)
-		taken.set(slot)
+// Stash puts a chunk where the next Load will look for it, so that a checkpoint
+// can move into memory while the rest of it is still being fetched. The store,
+// which may be nil, is good for nothing afterwards but to be Load's old one.
+// Load checks all that it finds there, so a wrong chunk or slot costs only time.
+func Stash(s *Store, options Options, slot uint32, chunk []byte) (stash *Store) {
+	if stash = s; stash == nil {
+		stash = blank(options)
 	}
-	source(hashes, func(i int, data []byte) {
-		if c, ok := parseChunk(data); ok && sum.Of(data) == hashes[i] {
-			ranges = append(ranges, Range{slices.Clone(c.low), slices.Clone(c.high)})
-			place(slots[i], hashes[i])
-		}
-	})
-	missing, ok := gaps(ranges)
-	if !ok {
-		return sum.Hash{}, fmt.Errorf("%w: the chunks of %v overlap", ErrCorrupt, root)
+	defer stash.catch()
+	stash.err = ErrIncomplete
+	if slot >= maxSlots {
+		return stash
 	}
-	for _, gap := range missing {
-		data := appendHeader(nil, true, gap.From, gap.To)
-		place(taken.take(), sum.Of(data))
-		emit(0, data)
+	if more := int(slot) + 1 - len(stash.blocks); more > 0 {
+		stash.blocks = append(stash.blocks, make([]block, more)...)
 	}
-	t.settle()
-	for height := 1; height <= Height; height++ {
-		for node := range slices.Chunk(t.levels[height-1].nodes, NodeSize) {
-			if hashNode(node) != (sum.Hash{}) {
-				emit(height, node)
-			}
-		}
-	}
-	return t.root, nil
-}
-
-// gaps returns what the ranges leave uncovered, unless they overlap.
-func gaps(ranges []Range) (missing []Range, ok bool) {
-	slices.SortFunc(ranges, func(a, b Range) int { return bytes.Compare(a.From, b.From) })
-	var next []byte
-	for i, r := range ranges {
-		switch order := bytes.Compare(next, r.From); {
-		case order > 0 || i > 0 && len(next) == 0:
-			return nil, false
-		case order < 0:
-			missing = append(missing, Range{next, r.From})
-		}
-		next = r.To
-	}
-	if len(ranges) == 0 || len(next) > 0 {
-		missing = append(missing, Range{From: next})
-	}
-	return missing, true
+	stash.arena.free(stash.blocks[slot])
+	stash.blocks[slot] = stash.arena.put(chunk)
+	return stash
 }

@@ -46,7 +46,7 @@ func TestRunTrustsNothingFromBeforeIt(t *testing.T) {
 		s.Run(func() { s.Put(key, []byte("open")) })
 		data := s.arena.bytes(s.blocks[0])
 		data[len(data)-1] ^= 1
-		if s.Run(func() { use(s) }); !errors.Is(s.Err(), ErrCorrupt) {
+		if s.Run(func() { use(s) }); !errors.Is(s.Err(), errCorrupt) {
 			t.Fatal("a flip between two runs went unnoticed")
 		}
 	}

@@ -45,12 +45,3 @@ func (s *Store) scrubSlot(slot uint32) (size int) {
 	}
 	return len(c.data)
 }
-
-func (t *tree) endsBefore(slots int) bool {
-	for _, b := range t.levels[0].nodes[slots*hashSize:] {
-		if b != 0 {
-			return false
-		}
-	}
-	return true
-}

@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 	"math"
-	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -70,7 +69,7 @@ func (s *Store) HasCostlySnapshot() bool {
 func (p *Snapshot) AppendPiece(to []byte, height int, number uint32, hash sum.Hash) ([]byte, error) {
 	with := append(to, p.piece(height, number)...)
 	if sum.Of(with[len(to):]) != hash {
-		return to, fmt.Errorf("%w: a snapshot lacks piece %v", ErrCorrupt, hash)
+		return to, fmt.Errorf("%w: a snapshot lacks piece %v", errCorrupt, hash)
 	}
 	return with, nil
 }
@@ -91,15 +90,6 @@ func (p *Snapshot) Release(slot uint32) { p.released.Store(max(p.released.Load()
 
 // Close gives up all the chunks. It may be called twice.
 func (p *Snapshot) Close() { p.Release(math.MaxUint32) }
-
-// ignoreBounds makes a function return zeros if it follows a number that leads nowhere.
-func ignoreBounds() {
-	switch cause := recover().(type) {
-	case nil, runtime.Error:
-	default:
-		panic(cause)
-	}
-}
 
 // shared reports whether a snapshot holds a slot's block, which may then be
 // neither changed nor freed.

@@ -9,20 +9,21 @@
 // The same writes give the same chunks in the same slots, and so the same root,
 // whether a store took all of them or was loaded from a checkpoint on the way.
 //
+//	store.go, write.go   reading and writing; run.go spares a burst of them some proofs
+//	chunk.go, tree.go    the content, and the hashes over it
+//	index.go, arena.go   what is derived: where a key's chunk is, and where its bytes are
+//	check.go, scrub.go   noticing damage
+//	snapshot.go          the way to a checkpoint, and load.go and salvage.go the way back
+//
 // A Store has one owner. Only a Snapshot may be handed to another goroutine.
 package store
 
 import (
 	"bytes"
 	"errors"
-	"fmt"
-	"runtime"
 
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
-
-// ErrCorrupt is wrapped by every error that a failed check causes.
-var ErrCorrupt = errors.New("store is corrupt")
 
 var errClosed = errors.New("store is closed")
 
@@ -38,9 +39,6 @@ type Options struct {
 	// sight. Such a store must be closed, or reused by Load.
 	OffHeap bool
 }
-
-// Range is the keys from From up to, and not including, To. An empty To has no end.
-type Range struct{ From, To []byte }
 
 // Store is the map. After a check has failed, Err says so for good, reads find
 // nothing and writes do nothing.
@@ -171,7 +169,7 @@ func (s *Store) find(key []byte, spare *chunk) *chunk {
 	if s.run.on {
 		c = s.makeRoom()
 	}
-	*c = s.open(slot)
+	*c = s.prove(slot)
 	check(c.covers(key), "the index leads to the wrong chunk")
 	return c
 }
@@ -184,8 +182,8 @@ func (s *Store) peek(slot uint32) chunk {
 	return c
 }
 
-// open returns a chunk whose bytes were just proved up to the root.
-func (s *Store) open(slot uint32) chunk {
+// prove returns a chunk whose bytes were just proved up to the root.
+func (s *Store) prove(slot uint32) chunk {
 	c := s.peek(slot)
 	check(sum.Of(c.data) == s.tree.leaf(slot), "a chunk does not match its hash")
 	// A run will most likely write here, and then need not check the path again.
@@ -193,6 +191,7 @@ func (s *Store) open(slot uint32) chunk {
 	return c
 }
 
+// account adds to the totals, once they have passed their check.
 func (s *Store) account(size, lost int) {
 	check(s.checksum == s.sum(), "the totals do not match their checksum")
 	s.size += int64(size)
@@ -202,28 +201,6 @@ func (s *Store) account(size, lost int) {
 
 func (s *Store) sum() uint64 {
 	return sum.OfNumbers(uint64(s.chunkSize), uint64(s.size), uint64(s.lost))
-}
-
-// failedCheck unwinds an operation to the catch of its exported method.
-type failedCheck string
-
-func check(ok bool, otherwise failedCheck) {
-	if !ok {
-		panic(otherwise)
-	}
-}
-
-// catch turns a failed check into the sticky error. Go's own bounds checks
-// count as checks: any number in derived state may be nonsense, and this way
-// none can be forgotten.
-func (s *Store) catch() {
-	switch cause := recover().(type) {
-	case nil:
-	case failedCheck, runtime.Error:
-		s.err = fmt.Errorf("%w: %v", ErrCorrupt, cause)
-	default:
-		panic(cause)
-	}
 }
 
 // below reports whether a key comes before the end of a range.

@@ -14,8 +14,8 @@ const (
 	Height = 6
 	// NodeSize is the length of a node in bytes.
 	NodeSize = Fanout * hashSize
-	// MaxSlots is the number of leaves.
-	MaxSlots = 1 << (4 * Height)
+	// maxSlots is the number of leaves.
+	maxSlots = 1 << (4 * Height)
 
 	hashSize = len(sum.Hash{})
 )
@@ -87,6 +87,7 @@ func (t *tree) set(slot uint32, hash sum.Hash) bool {
 	return true
 }
 
+// climb is proves, and may also make the path dirty.
 func (t *tree) climb(n uint32, makeDirty bool) bool {
 	for i := range t.levels {
 		l := &t.levels[i]
@@ -123,4 +124,14 @@ func (t *tree) clone(old *tree) tree {
 		c.levels[i].nodes = copyOver(old.levels[i].nodes, t.levels[i].nodes)
 	}
 	return c
+}
+
+// endsBefore reports whether every leaf from a slot on is free.
+func (t *tree) endsBefore(slots int) bool {
+	for _, b := range t.levels[0].nodes[slots*hashSize:] {
+		if b != 0 {
+			return false
+		}
+	}
+	return true
 }

@@ -75,39 +75,11 @@ func (s *Store) DeleteRange(from, to []byte) {
 	}
 }
 
-// TakeLost returns, in order, the ranges whose records Salvage could not find,
-// and forgets them. It is a write: it changes the root if there were any.
-func (s *Store) TakeLost() []Range {
-	if s.err != nil {
-		return nil
-	}
-	defer s.catch()
-	s.account(0, 0)
-	s.endRun()
-	var lost []Range
-	for key := []byte{}; s.lost != 0; {
-		c := s.find(key, new(chunk))
-		key = slices.Clone(c.high)
-		if c.lost {
-			if n := len(lost); n > 0 && bytes.Equal(lost[n-1].To, c.low) {
-				lost[n-1].To = key
-			} else {
-				lost = append(lost, Range{slices.Clone(c.low), key})
-			}
-			s.write(c.slot, append(appendHeader(nil, false, c.low, c.high), c.records()...))
-		}
-		check(len(key) > 0 || s.lost == 0, "a lost range is missing")
-	}
-	return lost
-}
-
 // splice puts other bytes, which are not the store's, in place of some of a chunk's.
 func (s *Store) splice(c *chunk, from, to int, with []byte) {
 	growth := len(with) - (to - from)
 	size := len(c.data) + growth
-	if b := s.blocks[c.slot]; b.holds(size) && !s.shared(c.slot, b) {
-		s.blocks[c.slot].size = uint32(size)
-		data := s.arena.bytes(s.blocks[c.slot])
+	if data := s.resize(c.slot, size); data != nil {
 		copy(data[to+growth:], c.data[to:])
 		copy(data[from:], with)
 		c.data = data
@@ -154,13 +126,13 @@ func (s *Store) split(slot uint32, data []byte, appended bool) {
 
 // merge joins a chunk that has become small to its neighbor, if they fit together.
 func (s *Store) merge(slot uint32) {
-	c := s.open(slot)
+	c := s.prove(slot)
 	var left, right chunk
 	switch {
 	case len(c.high) > 0:
-		left, right = c, s.open(s.index.find(c.high))
+		left, right = c, s.prove(s.index.find(c.high))
 	case len(c.low) > 0:
-		left, right = s.open(s.index.before(c.low)), c
+		left, right = s.prove(s.index.before(c.low)), c
 	default:
 		return
 	}
@@ -181,7 +153,7 @@ func (s *Store) merge(slot uint32) {
 // the chunk that starts at low.
 func (s *Store) claim(low []byte) uint32 {
 	slot := s.taken.take()
-	check(int(slot) <= len(s.blocks) && slot < MaxSlots, "the free slots are wrong")
+	check(int(slot) <= len(s.blocks) && slot < maxSlots, "the free slots are wrong")
 	if int(slot) == len(s.blocks) {
 		s.blocks = append(s.blocks, block{})
 		s.tree.grow(slot)
@@ -204,12 +176,21 @@ func (s *Store) write(slot uint32, data []byte) {
 	}
 	s.account(len(data)-int(s.blocks[slot].size), lost)
 	s.setLeaf(slot, hash)
-	if old := s.blocks[slot]; data != nil && old.holds(len(data)) && !s.shared(slot, old) {
-		s.blocks[slot].size = uint32(len(data))
-		copy(s.arena.bytes(s.blocks[slot]), data)
-		return
+	if room := s.resize(slot, len(data)); room != nil {
+		copy(room, data)
+	} else {
+		s.move(slot, data)
 	}
-	s.move(slot, data)
+}
+
+// resize returns a slot's bytes at a new length, or nil if they cannot be changed where they are.
+func (s *Store) resize(slot uint32, size int) []byte {
+	b := &s.blocks[slot]
+	if size == 0 || !b.holds(size) || s.shared(slot, *b) {
+		return nil
+	}
+	b.size = uint32(size)
+	return s.arena.bytes(*b)
 }
 
 // move gives a slot a fresh block that holds data.

@@ -82,7 +82,7 @@ func (c codec) decode(raw []byte, offset int) (frame, bool) {
 		return frame{}, false
 	}
 	size := uint64(order.Uint32(raw[4:]))
-	if size > uint64(min(len(raw)-headerSize, LargestRecord)) {
+	if size > uint64(min(len(raw)-headerSize, largestRecord)) {
 		return frame{}, false
 	}
 	f := frame{

@@ -128,7 +128,7 @@ func (l *Log) load(s *segment, reuse []byte) ([]byte, error) {
 		return nil, err
 	}
 	// No frame ends beyond this, whatever size the file has been given.
-	s.size = int(min(size, int64(l.codec.padded(l.options.Segment+headerSize+LargestRecord))))
+	s.size = int(min(size, int64(l.codec.padded(l.options.Segment+headerSize+largestRecord))))
 	content := slices.Grow(reuse[:0], s.size)[:s.size]
 	return content, readFully(s.file, content, 0)
 }

@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	// PatrolCalls is how many calls of Scrub it takes to look at every file.
-	PatrolCalls = 16
-	// haste multiplies the budget for one whole pass after damage was seen.
-	haste = 16
-	// eagerness multiplies it for files that have been written to.
-	eagerness = 4
+	// patrolCalls is how many calls of Scrub it takes to look at every file.
+	patrolCalls = 16
+	// hurryFactor multiplies the budget for one whole pass after damage was seen.
+	hurryFactor = 16
+	// changedFactor multiplies it for files that have been written to.
+	changedFactor = 4
 	// tailPatrols is how many patrols pass between two readings of the file that
 	// is being written, whose version changes all the time.
 	tailPatrols = 25
@@ -26,20 +26,20 @@ type scrubber struct {
 	calls   uint
 	segment uint // the cursor: an index into the segments, and an offset there
 	offset  int
-	hurried uint // segments still to be read in haste
+	hurry   uint // segments still to be read in a hurry
 	lost    []sum.Hash
 }
 
 // Scrub re-reads about budget bytes of records from the device, and more once
-// it has seen damage. Within PatrolCalls calls it also notices any file that
-// was deleted, replaced, cut short or written to, reads that first, and writes the mark and its
+// it has seen damage. Within 16 calls it also notices any file that was deleted,
+// replaced, cut short or written to, reads that first, and writes the mark and its
 // copy again if they suffered. It returns the records that the log has lost,
 // even beside an error; they may be appended again.
 func (l *Log) Scrub(budget int) (lost []sum.Hash, err error) {
 	if err := l.check(); err != nil {
 		return nil, err
 	}
-	err = errors.Join(l.patrol(), l.reread(eagerness*budget), l.sweep(budget))
+	err = errors.Join(l.patrol(), l.reread(changedFactor*budget), l.sweep(budget))
 	if err == nil && !l.broken {
 		err = l.restoreMarks()
 	}
@@ -51,7 +51,7 @@ func (l *Log) Scrub(budget int) (lost []sum.Hash, err error) {
 }
 
 func (l *Log) restoreMarks() error {
-	if l.marks.image != nil && (l.marks.suspect || l.scrubber.calls%PatrolCalls == 0) {
+	if l.marks.image != nil && (l.marks.suspect || l.scrubber.calls%patrolCalls == 0) {
 		if err := l.marks.mend(); err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func (l *Log) restoreMarks() error {
 func (l *Log) patrol() error {
 	l.scrubber.calls++
 	for _, s := range slices.Clone(l.segments) {
-		if uint(s.number%PatrolCalls) == l.scrubber.calls%PatrolCalls && !l.dropIfDetached(s) {
+		if uint(s.number%patrolCalls) == l.scrubber.calls%patrolCalls && !l.dropIfDetached(s) {
 			if err := l.probe(s); err != nil {
 				return err
 			}
@@ -86,7 +86,7 @@ func (l *Log) dropIfDetached(s *segment) bool {
 	}
 	l.lose(s, func(*entry) bool { return true })
 	l.leave(s)
-	l.letGo(s)
+	l.release(s)
 	return true
 }
 
@@ -100,7 +100,7 @@ func (l *Log) probe(s *segment) error {
 		l.noteDamage(s)
 	}
 	// The log's own writes cannot be told from a stranger's, so all are read back.
-	resting := s == l.tail.segment && l.scrubber.calls/PatrolCalls%tailPatrols != 0
+	resting := s == l.tail.segment && l.scrubber.calls/patrolCalls%tailPatrols != 0
 	if version := s.file.Version(); version != s.version && s.unread <= 0 && !resting {
 		s.version, s.unread = version, s.size
 	}
@@ -145,9 +145,9 @@ func (s *segment) search(offset int) int {
 // sweep verifies the records at the cursor, at least one if there is any.
 func (l *Log) sweep(budget int) error {
 	cursor := &l.scrubber
-	cursor.hurried = min(cursor.hurried, uint(len(l.segments)))
-	if cursor.hurried > 0 {
-		budget *= haste
+	cursor.hurry = min(cursor.hurry, uint(len(l.segments)))
+	if cursor.hurry > 0 {
+		budget *= hurryFactor
 	}
 	for visits := len(l.segments); visits > 0 && budget > 0 && !l.broken; visits-- {
 		cursor.segment %= uint(len(l.segments))
@@ -161,7 +161,7 @@ func (l *Log) sweep(budget int) error {
 			cursor.offset = rest[count].offset
 			budget = 0
 		} else {
-			cursor.segment, cursor.offset, cursor.hurried = cursor.segment+1, 0, max(cursor.hurried, 1)-1
+			cursor.segment, cursor.offset, cursor.hurry = cursor.segment+1, 0, max(cursor.hurry, 1)-1
 		}
 		if count > 0 {
 			budget -= rest[count-1].end() - rest[0].offset
@@ -227,8 +227,8 @@ func (l *Log) lose(s *segment, damaged func(*entry) bool) (found bool) {
 // the scrubber hurries through everything, and through s first.
 func (l *Log) noteDamage(s *segment) {
 	l.leave(s)
-	if l.scrubber.hurried == 0 {
+	if l.scrubber.hurry == 0 {
 		l.scrubber.segment, l.scrubber.offset = uint(max(0, slices.Index(l.segments, s))), 0
 	}
-	l.scrubber.hurried = uint(len(l.segments))
+	l.scrubber.hurry = uint(len(l.segments))
 }

@@ -117,8 +117,8 @@ func (l *Log) addSegment() (*segment, error) {
 	return s, nil
 }
 
-// letGo closes a segment that holds nothing that is needed.
-func (l *Log) letGo(s *segment) {
+// release closes a segment that holds nothing that is needed.
+func (l *Log) release(s *segment) {
 	_ = s.file.Close() // nothing in it is needed
 	l.segments = slices.DeleteFunc(l.segments, func(other *segment) bool { return other == s })
 }

@@ -5,6 +5,12 @@
 // added and dropped; which of them form a chain is the caller's business. The
 // mark is one small value in a file elsewhere, with a copy in the log.
 //
+//	write.go     appending; maintain.go keeps files ready for that
+//	mark.go      the mark's file, and which mark survives a torn write
+//	open.go      finding both again
+//	scrub.go     noticing damage while running
+//	frame.go     the bytes on disk; segment.go is what memory holds of them
+//
 // A Log has one owner, no clock and no goroutines.
 package wal
 
@@ -17,16 +23,16 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
-// LargestRecord bounds a record's data.
-const LargestRecord = 16 << 20
+// largestRecord bounds a record's data.
+const largestRecord = 16 << 20
 
 var (
 	// ErrMissing means that the log holds no record of that name.
 	ErrMissing = errors.New("record is not in the log")
 	// ErrDamaged means that a record's bytes did not verify. It is forgotten.
 	ErrDamaged = errors.New("record is damaged")
-	// ErrTooLarge refuses a record or a mark that is over its bound.
-	ErrTooLarge = errors.New("record or mark is too large")
+	// errTooLarge refuses a record or a mark that is over its bound.
+	errTooLarge = errors.New("record or mark is too large")
 	// ErrReopen means that the Log's own memory is damaged. It writes nothing
 	// more; Close it and Open it again.
 	ErrReopen = errors.New("the log's memory is damaged")
@@ -89,8 +95,8 @@ func (l *Log) Append(records []Record, newMark []byte) error {
 		return err
 	}
 	if len(newMark) > l.options.LargestMark ||
-		slices.ContainsFunc(records, func(r Record) bool { return len(r.Data) > LargestRecord }) {
-		return ErrTooLarge
+		slices.ContainsFunc(records, func(r Record) bool { return len(r.Data) > largestRecord }) {
+		return errTooLarge
 	}
 	if newMark == nil {
 		return l.write(records, nil)
@@ -163,14 +169,6 @@ func (l *Log) Drop(names ...sum.Hash) {
 	for _, s := range touched {
 		l.forget(s, func(e *entry) bool { return doomed[e] })
 	}
-}
-
-// Usage returns how many records the log holds, and the size of its files.
-func (l *Log) Usage() (records int, bytes int64) {
-	for _, s := range l.segments {
-		bytes += int64(s.size)
-	}
-	return len(l.index), bytes
 }
 
 // Close closes the files. There is nothing to flush.

@@ -89,7 +89,7 @@ func (r *rig) holds(first, last uint64) {
 }
 
 func (r *rig) scrubAwhile() (lost []sum.Hash) {
-	for range 2 * PatrolCalls {
+	for range 2 * patrolCalls {
 		names, err := r.Scrub(256)
 		r.must(err)
 		lost = append(lost, names...)
@@ -321,7 +321,7 @@ func TestStrangersWriteIsNoticedBeforeTheSweepComes(t *testing.T) {
 	victim, data := *s.entries[1], slices.Clone(r.data.Bytes(segmentName(s.number)))
 	data[victim.end()-1] ^= 1
 	r.data.Overwrite(segmentName(s.number), data)
-	if lost := scrub(PatrolCalls + 2); !slices.Contains(lost, victim.name) {
+	if lost := scrub(patrolCalls + 2); !slices.Contains(lost, victim.name) {
 		t.Fatalf("lost %v, want %v", lost, victim.name)
 	}
 }
