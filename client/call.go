@@ -48,6 +48,7 @@ type attempt struct {
 	connection *connection
 	queued     time.Time
 	sent       time.Time // Zero until it leaves.
+	large      bool
 }
 
 // callTable holds the calls in flight, oldest first, and their attempts.
@@ -106,6 +107,9 @@ func (t *callTable) newAttempt(call *call, connection *connection, now time.Time
 		t.attempts = make(map[uint64]*attempt)
 	}
 	t.attempts[a.id] = a
+	if a.large = len(call.sealed) > largeBytes; a.large {
+		connection.large++
+	}
 	if call.attempts == nil {
 		call.attempts = call.room[:0]
 	}
@@ -117,6 +121,9 @@ func (t *callTable) newAttempt(call *call, connection *connection, now time.Time
 // executed, one that was sent may have been.
 func (t *callTable) drop(a *attempt, unexecuted bool) {
 	delete(t.attempts, a.id)
+	if a.large {
+		a.connection.large--
+	}
 	call := a.call
 	call.attempts = slices.DeleteFunc(call.attempts, func(other *attempt) bool { return other == a })
 	call.doubt = call.doubt || !unexecuted && !a.sent.IsZero()

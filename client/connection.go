@@ -42,6 +42,8 @@ type connection struct {
 
 	// The client's mutex guards the rest.
 	queue []*attempt
+	// large counts the large attempts that await a reply.
+	large int
 	// seals are to be presented with the next message.
 	seals [][]byte
 	// returning makes the replica home when the connection opens.

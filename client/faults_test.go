@@ -344,3 +344,20 @@ func TestAnOverloadRefusesNewCallsAndKeepsOldOnes(t *testing.T) {
 	succeed(t, renewal)
 	wantValue(t, c, "n", fmt.Sprint(maxRefused))
 }
+
+func TestLargeCallsAreNotCopiedForTakingAsLongAsTheyDo(t *testing.T) {
+	const calls = 6
+	g := startGroup(t, 9)
+	c := connect(t, g)
+	do(t, c, Add("n", 1))
+	g.Set(faults{Delay: 500 * time.Millisecond})
+	before := g.Submitted()
+	for range calls / 2 {
+		succeed(t, start(t.Context(), c, Put("k", make([]byte, 200<<10)), 2))
+	}
+	if sent := g.Submitted() - before; sent > calls+1 {
+		t.Errorf("%d calls were sent %d times", calls, sent)
+	}
+	ranked(c, g)[0].Set(faults{Paused: true})
+	do(t, c, Put("k", make([]byte, 200<<10)))
+}

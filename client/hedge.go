@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -15,6 +16,11 @@ import (
 // Even one scout each is a storm of handshakes when a whole fleet sends them,
 // as it would in every election. So a replica that is alive and waiting for its
 // group says so, and is excused once, for as long as an election takes.
+//
+// Every copy of a write crosses every replica's link. On thin links a large one
+// takes most of a second, and holds up all behind it, and copies of those would
+// leave no room for anything else. So a connection that carries a large call is
+// judged by how long large calls have lately taken.
 type hedge struct {
 	scout *call
 	// next is the earliest time for another copy, and gap the last wait for one.
@@ -33,6 +39,9 @@ type hedge struct {
 	least     time.Duration
 	fruitless int
 	last      time.Time
+
+	// largeWait is about the longest that the last few large calls took, or zero.
+	largeWait time.Duration
 }
 
 const (
@@ -45,6 +54,12 @@ const (
 	majorityGap = 2 * time.Second
 	// connectAllowance multiplies patience while a connection is being made.
 	connectAllowance = 4
+
+	largeBytes = 16 << 10
+	// A large call is given firstLargePatience until one has been timed. By
+	// longestLargePatience a replica that is alive has given up on it.
+	firstLargePatience   = 1500 * time.Millisecond
+	longestLargePatience = 4 * time.Second
 )
 
 func (h *hedge) patience(now time.Time) time.Duration {
@@ -53,6 +68,15 @@ func (h *hedge) patience(now time.Time) time.Duration {
 		patience += patience / 2
 	}
 	return patience
+}
+
+// allowance is how long the calls on a connection may take for the sake of the
+// large ones among them.
+func (h *hedge) allowance(connection *connection) time.Duration {
+	if connection.large == 0 {
+		return 0
+	}
+	return min(cmp.Or(3*h.largeWait, firstLargePatience), longestLargePatience)
 }
 
 // notifyAfter has a replica's excuse arrive just before patience runs out.
@@ -82,6 +106,9 @@ func (h *hedge) unforgiven(now time.Time) int {
 // settle is told of each attempt that brings an answer, and reports whether it
 // was a scout's copy that outran the original.
 func (h *hedge) settle(winner *attempt, now time.Time) bool {
+	if winner.large {
+		h.largeWait = max(now.Sub(winner.queued), h.largeWait-h.largeWait/8)
+	}
 	if winner.call != h.scout {
 		if h.excused && now.Sub(winner.queued) < h.patience(now) {
 			h.excused = false
@@ -146,7 +173,7 @@ func (c *Client) scout(now time.Time) {
 	if asked > len(c.replicas.order)/2+1 {
 		h.gap = majorityGap
 	}
-	h.next = now.Add(h.gap)
+	h.next = now.Add(max(h.gap, h.allowance(scout.attempts[len(scout.attempts)-1].connection)))
 	c.wakeBy(h.next)
 }
 
@@ -159,9 +186,10 @@ func (c *Client) overdue(now time.Time) *call {
 			continue
 		}
 		latest := call.attempts[len(call.attempts)-1]
-		due := latest.sent.Add(patience)
+		allowance := c.hedge.allowance(latest.connection)
+		due := latest.sent.Add(max(patience, allowance))
 		if latest.sent.IsZero() {
-			due = latest.queued.Add(connectAllowance * patience)
+			due = latest.queued.Add(max(connectAllowance*patience, allowance))
 		}
 		if !now.Before(due) {
 			return call
