@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -125,15 +126,23 @@ func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) erro
 // look reads, if the lock's own key is still there, the key just ahead of it in
 // the queue and the marker.
 func (l *Lock) look(ctx context.Context) (Result, error) {
-	op := If(l.Held()).Then(List(Prefix(l.name+"/")).KeysOnly().Descending().Limit(1), Get(l.marker()))
-	request := op.request()
-	ahead := request.GetTxn().Success[0].GetRange()
-	ahead.SortTarget, ahead.MaxCreateRevision = pb.SortTarget_SORT_TARGET_CREATE, int64(l.token-1)
-	queue, err := resultOf(l.client.ask(ctx, request))
-	if err == nil && queue.Succeeded && len(queue.Results) != 2 {
-		return queue, pb.Error_ERROR_MALFORMED
+	for below := l.token; ; {
+		op := If(l.Held()).Then(List(Prefix(l.name+"/")).KeysOnly().Descending().Limit(1), Get(l.marker()))
+		request := op.request()
+		ahead := request.GetTxn().Success[0].GetRange()
+		ahead.SortTarget, ahead.MaxCreateRevision = pb.SortTarget_SORT_TARGET_CREATE, int64(below-1)
+		queue, err := resultOf(l.client.Ask(ctx, request))
+		switch {
+		case err != nil || !queue.Succeeded:
+			return queue, err
+		case len(queue.Results) != 2:
+			return queue, pb.Error_ERROR_MALFORMED
+		case !strings.HasSuffix(queue.Results[0].Entry().Key, markerSuffix):
+			return queue, nil
+		}
+		// The marker of the lock "a/b" lies in the queue of "a", and never leaves.
+		below = queue.Results[0].Entry().Created
 	}
-	return queue, err
 }
 
 func (l *Lock) awaitChange(ctx context.Context, key string, after Stamp) error {
@@ -147,7 +156,9 @@ func (l *Lock) awaitChange(ctx context.Context, key string, after Stamp) error {
 
 // marker is the key that names the last epoch whose grace has been waited out,
 // so that not every later holder has to wait again.
-func (l *Lock) marker() string { return l.name + ".epoch" }
+func (l *Lock) marker() string { return l.name + markerSuffix }
+
+const markerSuffix = ".epoch"
 
 // settle reports whether no forgotten holder can still be at work. If one can,
 // it waits, and the queue has to be looked at again.

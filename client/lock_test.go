@@ -137,6 +137,24 @@ func TestALockThatAResetForgotHasNoSecondHolder(t *testing.T) {
 	}
 }
 
+func TestTheMarkerOfOneLockDoesNotHoldAnother(t *testing.T) {
+	g := startGroup(t, 1)
+	c := connect(t, g)
+	g.NewEpoch(true)
+	for _, name := range []string{"feeder/7", "feeder"} {
+		l, err := c.TryLock(t.Context(), name, LockOptions{Grace: time.Millisecond})
+		if err != nil {
+			t.Fatal(name, err)
+		}
+		if _, err := c.TryLock(t.Context(), "feeder", LockOptions{}); err != ErrLocked {
+			t.Fatal(name, err)
+		}
+		if err := l.Unlock(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestALockAndItsWaiterOutliveAHarmlessReset(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t, 1)
