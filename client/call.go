@@ -98,11 +98,15 @@ func (t *callTable) markRefused(call *call) {
 	}
 }
 
-func (t *callTable) newAttempt(call *call, connection *connection, now time.Time) *attempt {
-	// A refusal has no checksum. Scattered ids keep one with a flipped bit from
-	// being taken for another call's.
+// nextID scatters the ids. A refusal has no checksum, and one with a flipped bit
+// must not be taken for another call's.
+func (t *callTable) nextID() uint64 {
 	t.lastID += 0x9e3779b97f4a7c15
-	a := &attempt{id: t.lastID, call: call, connection: connection, queued: now}
+	return t.lastID
+}
+
+func (t *callTable) newAttempt(call *call, connection *connection, now time.Time) *attempt {
+	a := &attempt{id: t.nextID(), call: call, connection: connection, queued: now}
 	if t.attempts == nil {
 		t.attempts = make(map[uint64]*attempt)
 	}

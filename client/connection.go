@@ -46,8 +46,7 @@ type connection struct {
 	large int
 	// seals are to be presented with the next message.
 	seals [][]byte
-	// returning makes the replica home when the connection opens.
-	returning bool
+	probe probe
 
 	used, answered time.Time
 	// owing is when it was first given a call since it was last heard, or zero.
@@ -81,6 +80,10 @@ func (n *connection) enqueue(a *attempt, now time.Time) {
 	if n.owing.IsZero() {
 		n.owing = now
 	}
+	n.wakeWriter()
+}
+
+func (n *connection) wakeWriter() {
 	select {
 	case n.wake <- struct{}{}:
 	default:
@@ -137,10 +140,7 @@ func (c *Client) run(connection *connection) error {
 		if len(message.Seal) > 0 {
 			seal = message.Seal
 		}
-		c.receiveAll(message.Replies, seal, connection)
-		if message.Repairing {
-			c.relieve(connection.replica)
-		}
+		c.receiveAll(message, seal, connection)
 	}
 }
 
@@ -162,8 +162,8 @@ func (c *Client) checkGroup(group string) error {
 	return nil
 }
 
-func (c *Client) receiveAll(replies []*pb.Reply, seal []byte, from *connection) {
-	now := time.Now()
+func (c *Client) receiveAll(message *pb.Replies, seal []byte, from *connection) {
+	now, replies := time.Now(), message.Replies
 	c.mutex.Lock()
 	defer c.unlock()
 	if c.hedge.groupWaiting = len(replies) == 0; c.hedge.groupWaiting {
@@ -173,7 +173,14 @@ func (c *Client) receiveAll(replies []*pb.Reply, seal []byte, from *connection) 
 	c.calls.ended = make([]*call, 0, len(replies))
 	newest := false
 	for _, reply := range replies {
-		newest = c.receive(reply, from, now) || newest
+		if reply.Id == from.probe.id && !from.probe.sent.IsZero() {
+			c.probed(reply, from, message.Repairing, now)
+		} else if c.receive(reply, from, now) {
+			newest = true
+		}
+	}
+	if message.Repairing {
+		c.replicas.relieve(from.replica, now)
 	}
 	if newest {
 		c.witness.seals.keep(seal, from.replica)
@@ -201,10 +208,6 @@ func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
 	c.mutex.Lock()
 	defer c.unlock()
 	now := time.Now()
-	if connection.returning && connection.replica.connection == connection {
-		connection.returning = false
-		c.replicas.promote(connection.replica, now)
-	}
 	clear(*room)
 	calls, size, taken := (*room)[:0], 0, 0
 	for _, a := range connection.queue {
@@ -218,6 +221,9 @@ func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
 		taken++
 	}
 	connection.queue = slices.Delete(connection.queue, 0, taken)
+	if probe := &connection.probe; probe.id != 0 && probe.sent.IsZero() {
+		probe.sent, calls = now, append(calls, pb.Call{Id: probe.id, Sealed: probeRequest})
+	}
 	if *room = calls; len(calls) == 0 {
 		if !connection.asked {
 			connection.owing = time.Time{} // The calls ended before they could be sent.

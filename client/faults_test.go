@@ -188,11 +188,62 @@ func TestAClientGoesBackToItsFirstHome(t *testing.T) {
 	first.Disconnect()
 	eventually(t, "the return", func() bool {
 		c.mutex.Lock()
-		c.replicas.returnAt = time.Time{}
+		c.replicas.homing.due = time.Time{}
 		c.unlock()
 		do(t, c, Get("k"))
 		return ranked(c, g)[0] == first
 	})
+}
+
+func TestAClientGoesBackOnlyToAHomeThatIsWell(t *testing.T) {
+	for name, fault := range map[string]faults{
+		"slow": {Delay: 2 * time.Second}, "stuck": {Held: true}, "under repair": {Repairing: true}, "garbling replies": {FlipReply: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := startGroup(t, 2)
+			c := connect(t, g, func(config *Config) { config.HedgeAfter = 200 * time.Millisecond })
+			first := ranked(c, g)[0]
+			// probe has one sent now, and reports whether the client then goes back.
+			probe := func() bool {
+				c.mutex.Lock()
+				c.replicas.homing.due, c.replicas.relieved = time.Time{}, time.Now()
+				c.unlock()
+				do(t, c, Get("k"))
+				time.Sleep(50 * time.Millisecond)
+				return ranked(c, g)[0] == first
+			}
+			first.Set(fault)
+			eventually(t, "a new home", func() bool {
+				do(t, c, Get("k"))
+				return ranked(c, g)[0] != first
+			})
+			for range 5 {
+				if probe() {
+					t.Fatal("went back")
+				}
+			}
+			first.Set(faults{})
+			eventually(t, "the return", probe)
+		})
+	}
+}
+
+func TestProbesAreSoonAfterAStumbleAndSeldomAfterMany(t *testing.T) {
+	favourite, other, now := new(replica), new(replica), time.Now()
+	h := homing{favourite: favourite}
+	leaveAfter := func(stay time.Duration) (pause time.Duration) {
+		h.moved(other, favourite, now)
+		now = now.Add(stay)
+		h.moved(favourite, other, now)
+		return h.due.Sub(now)
+	}
+	for range 5 {
+		leaveAfter(time.Second)
+	}
+	if many, one := leaveAfter(time.Second), leaveAfter(time.Minute); many < longestProbePause/2 || one > firstProbePause {
+		t.Errorf("pauses of %v and %v", many, one)
+	}
 }
 
 func TestAnElectionIsWaitedOutWithoutAStorm(t *testing.T) {

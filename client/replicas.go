@@ -15,9 +15,6 @@ const (
 	deadAfter = 10 * time.Second
 	// spareLife is how long an unused connection, other than home's, is kept.
 	spareLife = 5 * time.Second
-	// After about this long a client goes back to its first home, or else a
-	// rolling restart would leave all clients on a few replicas.
-	returnAfter = 30 * time.Second
 )
 
 var errSilent = errors.New("the replica is silent")
@@ -43,8 +40,7 @@ type replicas struct {
 	// those of them that were told that the certificate is revoked.
 	failures, rebuffs int
 
-	favourite *replica
-	returnAt  time.Time
+	homing homing
 	// relieved is when it last left a home that was under repair.
 	relieved time.Time
 
@@ -65,7 +61,7 @@ func newReplicas(addresses []string) replicas {
 	// The clients of a replica that fails should scatter, not move as one.
 	rest := order[1:]
 	rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
-	return replicas{order: order, favourite: order[0]}
+	return replicas{order: order, homing: homing{favourite: order[0]}}
 }
 
 func (r *replicas) promote(one *replica, now time.Time) { r.place(one, 0, now) }
@@ -78,7 +74,7 @@ func (r *replicas) place(one *replica, rank int, now time.Time) {
 	if r.order[0] == home {
 		return
 	}
-	r.returnAt = now.Add(returnAfter/2 + rand.N(returnAfter))
+	r.homing.moved(home, r.order[0], now)
 	if r.leave != nil {
 		r.leave()
 		r.stay, r.leave = nil, nil
@@ -91,12 +87,8 @@ func (r *replicas) firstRested() time.Time {
 
 // home returns the replica for the next call, or nil if all are resting.
 func (c *Client) home(now time.Time) *replica {
+	c.probeFavourite(now)
 	r := &c.replicas
-	if first := r.favourite; r.order[0] != first && now.After(r.returnAt) && first.connection == nil && first.available(now) {
-		// It becomes home only once it has taken the connection.
-		r.returnAt = now.Add(returnAfter)
-		c.connect(first, now).returning = true
-	}
 	for rank, one := range r.order {
 		if one.available(now) {
 			if rank > 0 {
@@ -123,10 +115,7 @@ func (c *Client) moveTo(home *replica, now time.Time) {
 
 // relieve sends further calls past a replica that is under repair, if another
 // seems well. It does so seldom, since that may be the only one within reach.
-func (c *Client) relieve(one *replica) {
-	c.mutex.Lock()
-	defer c.unlock()
-	r, now := &c.replicas, time.Now()
+func (r *replicas) relieve(one *replica, now time.Time) {
 	well := slices.IndexFunc(r.order, func(other *replica) bool { return other != one && other.failures == 0 })
 	if r.order[0] == one && well > 0 && now.Sub(r.relieved) > spareLife {
 		r.relieved = now
