@@ -153,6 +153,21 @@ func TestPauseReplacesNobody(t *testing.T) {
 	}
 }
 
+// Each stop and each resumption of the worker sends the supervisor a signal.
+func TestAWorkerThatStuttersKeepsItsSupervisor(t *testing.T) {
+	p := newProgram(t).start()
+	worker, supervisor := p.worker(1)
+	for range 2 * (patience + 15) {
+		p.must(syscall.Kill(worker, syscall.SIGSTOP))
+		time.Sleep(tick / 4)
+		p.must(syscall.Kill(worker, syscall.SIGCONT))
+		time.Sleep(tick / 4)
+	}
+	if isGone(worker) || isGone(supervisor) || len(p.workers()) != 1 {
+		t.Fatal(p.workers())
+	}
+}
+
 func TestKillTakesEvenAStoppedWorker(t *testing.T) {
 	p := newProgram(t).start()
 	worker, supervisor := p.worker(1)

@@ -136,10 +136,12 @@ func watch(line, limit int, scales *scales, stop chan os.Signal) {
 	}
 }
 
-// hasEnded waits up to a tick for the worker's end of the line to close.
+// hasEnded waits up to a tick for the worker's end of the line to close. Signals
+// do not lengthen the wait, or a stream of them would keep this process from beating.
 func hasEnded(line int) bool {
-	for {
-		n, err := unix.Poll([]unix.PollFd{{Fd: int32(line), Events: unix.POLLRDHUP}}, int(tick.Milliseconds()))
+	for began := sinceBoot(); ; {
+		left := min(max(began+tick-sinceBoot(), 0), tick)
+		n, err := unix.Poll([]unix.PollFd{{Fd: int32(line), Events: unix.POLLRDHUP}}, int(left.Milliseconds()))
 		if err != unix.EINTR {
 			return n != 0
 		}
