@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 )
 
@@ -75,4 +76,22 @@ func (c *Client) tick() {
 	} else if c.replicas.connections > 1 {
 		c.wakeBy(now.Add(spareLife))
 	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// backoff is the pause after some failures in a row. It is jittered, so that
+// clients that failed together do not return together.
+func backoff(failures int, first, longest time.Duration) time.Duration {
+	if failures == 0 {
+		return 0
+	}
+	pause := min(first<<min(failures-1, 16), longest)
+	return pause/2 + rand.N(pause/2+1)
 }

@@ -13,7 +13,8 @@ type call struct {
 	ctx      context.Context
 	deadline time.Time // Zero if ctx has one.
 	done     func(*pb.Response, error)
-	sealed   []byte
+	// request is encoded, and ends with its checksum.
+	request []byte
 	// floor is the newest stamp that the client had seen when the call began.
 	floor Stamp
 
@@ -111,7 +112,7 @@ func (t *callTable) newAttempt(call *call, connection *connection, now time.Time
 		t.attempts = make(map[uint64]*attempt)
 	}
 	t.attempts[a.id] = a
-	if a.large = len(call.sealed) > largeBytes; a.large {
+	if a.large = len(call.request) > largeBytes; a.large {
 		connection.large++
 	}
 	if call.attempts == nil {
@@ -138,4 +139,12 @@ func (t *callTable) dropAll(call *call) {
 	for len(call.attempts) > 0 {
 		t.drop(call.attempts[0], false)
 	}
+}
+
+// tried reports whether a replica has a copy of the call that is too recent to
+// have been lost.
+func (call *call) tried(one *replica, now time.Time) bool {
+	return slices.ContainsFunc(call.attempts, func(a *attempt) bool {
+		return a.connection.replica == one && (a.sent.IsZero() || now.Sub(a.sent) < time.Second)
+	})
 }

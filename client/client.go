@@ -111,7 +111,7 @@ func parseEndpoints(endpoints []string) (addresses []string, secure bool, err er
 
 // Do runs an operation and waits for its result.
 func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
-	return resultOf(c.ask(ctx, op.request()))
+	return resultOf(c.Ask(ctx, op.request()))
 }
 
 // Go starts an operation and returns at once; the operation's bytes have been
@@ -125,12 +125,8 @@ func (c *Client) Go(ctx context.Context, op Op, done func(Result, error)) {
 }
 
 // Ask is Do for a request that no [Op] makes, such as one for a page of a backup.
-func (c *Client) Ask(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	return c.ask(ctx, request)
-}
-
-// ask returns a response whenever there is one, even if it holds an error.
-func (c *Client) ask(ctx context.Context, request *pb.Request) (response *pb.Response, err error) {
+// It returns a response whenever there is one, even if it holds an error.
+func (c *Client) Ask(ctx context.Context, request *pb.Request) (response *pb.Response, err error) {
 	ended := make(chan struct{})
 	call := c.begin(ctx, request, func(r *pb.Response, e error) {
 		response, err = r, e
@@ -145,13 +141,6 @@ func (c *Client) ask(ctx context.Context, request *pb.Request) (response *pb.Res
 		<-ended
 	}
 	return response, err
-}
-
-// Stamp returns the newest stamp that the client has seen.
-func (c *Client) Stamp() Stamp {
-	c.mutex.Lock()
-	defer c.unlock()
-	return c.witness.newest
 }
 
 // Close ends every call and watch with [ErrClosed], and stops renewing leases,

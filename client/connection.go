@@ -1,33 +1,26 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/codec"
 )
 
 const (
-	// A message of calls is cut at about this size.
-	messageBytes = 256 << 10
-	// maxReplyBytes bounds what a replica can make the client allocate at once.
-	maxReplyBytes = 256 << 20
-	// A fixed window spares the pings with which gRPC would size one.
-	windowBytes = 4 << 20
+	// A replica answers or refuses within a few seconds, so a connection that
+	// owes a reply and is silent for this long is dead.
+	deadAfter = 10 * time.Second
+	// spareLife is how long an unused connection, other than home's, is kept.
+	spareLife = 5 * time.Second
 )
+
+var errSilent = errors.New("the replica is silent")
 
 // connection is one stream of calls to one replica. It is never reopened: after
 // a failure, the replica gets a new one.
@@ -106,154 +99,59 @@ func (c *Client) broke(connection *connection, err error) {
 	}
 }
 
-// run connects, and then reads replies until the stream ends.
-func (c *Client) run(connection *connection) error {
-	channel, err := grpc.NewClient("passthrough:///"+connection.replica.address, c.dialOptions()...)
-	if err != nil {
-		return err
-	}
-	defer channel.Close()
-	connection.api = pb.NewKeelhaulClient(channel)
-	stream, err := connection.api.Stream(connection.ctx)
-	if err != nil {
-		return err
-	}
-	// A replica that is not serving ends the stream instead of sending headers.
-	headers, _ := stream.Header()
-	if headers == nil {
-		_, err := stream.Recv()
-		return err
-	}
-	if err := c.checkGroup(strings.Join(headers["keelhaul-group"], "")); err != nil {
-		return err
-	}
-	close(connection.open)
-	c.goroutines.Go(func() { c.write(connection, stream) })
-
-	// A replica sends a seal only when it has a newer one.
-	var seal []byte
-	for {
-		message, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		if len(message.Seal) > 0 {
-			seal = message.Seal
-		}
-		c.receiveAll(message, seal, connection)
-	}
-}
-
-// Group returns the id of the group that the client has met, or zero before it has.
-func (c *Client) Group() uint64 {
-	c.mutex.Lock()
-	defer c.unlock()
-	id, _ := strconv.ParseUint(c.witness.group, 16, 64)
-	return id
-}
-
-// checkGroup keeps a wrong endpoint from mixing two groups' answers.
-func (c *Client) checkGroup(group string) error {
-	c.mutex.Lock()
-	defer c.unlock()
-	if c.witness.group = cmp.Or(c.witness.group, group); group != c.witness.group {
-		return fmt.Errorf("it belongs to group %s, and another endpoint to group %s", group, c.witness.group)
-	}
-	return nil
-}
-
-func (c *Client) receiveAll(message *pb.Replies, seal []byte, from *connection) {
-	now, replies := time.Now(), message.Replies
-	c.mutex.Lock()
-	defer c.unlock()
-	if c.hedge.groupWaiting = len(replies) == 0; c.hedge.groupWaiting {
+// closeUseless closes the connections that are dead, and those that are spare.
+func (c *Client) closeUseless(now time.Time) {
+	if c.replicas.connections == 0 {
 		return
 	}
-	from.owing, from.asked = time.Time{}, false
-	c.calls.ended = make([]*call, 0, len(replies))
-	newest := false
-	for _, reply := range replies {
-		if reply.Id == from.probe.id && !from.probe.sent.IsZero() {
-			c.probed(reply, from, message.Repairing, now)
-		} else if c.receive(reply, from, now) {
-			newest = true
-		}
-	}
-	if message.Repairing {
-		c.replicas.relieve(from.replica, now)
-	}
-	if newest {
-		c.witness.seals.keep(seal, from.replica)
-	}
-}
-
-// write sends what is queued. Calls that arrive while it sends travel together.
-func (c *Client) write(connection *connection, stream pb.Keelhaul_StreamClient) {
-	var calls []pb.Call
-	for connection.ctx.Err() == nil {
-		message := c.take(connection, &calls)
-		if message == nil {
-			select {
-			case <-connection.wake:
-			case <-connection.ctx.Done():
-			}
-		} else if stream.Send(message) != nil {
-			return // The reader learns why.
+	for rank, one := range slices.Clone(c.replicas.order) {
+		switch connection := one.connection; {
+		case connection == nil:
+		case !connection.owing.IsZero() && now.Sub(connection.owing) > deadAfter:
+			c.fail(connection, errSilent, now)
+		case rank > 0 && connection.owing.IsZero() && now.Sub(connection.used) > spareLife:
+			c.disconnect(connection, errSilent, now)
 		}
 	}
 }
 
-// take makes the next message in room, or returns nil if there is none to send.
-func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
-	c.mutex.Lock()
-	defer c.unlock()
-	now := time.Now()
-	clear(*room)
-	calls, size, taken := (*room)[:0], 0, 0
-	for _, a := range connection.queue {
-		if a.call != nil {
-			if size += len(a.call.sealed); size > messageBytes && len(calls) > 0 {
-				break
-			}
-			a.sent = now
-			calls = append(calls, pb.Call{Id: a.id, Sealed: a.call.sealed})
+// fail closes a connection, and gives its replica a rest.
+func (c *Client) fail(connection *connection, trouble error, now time.Time) {
+	one := connection.replica
+	if one.connection != connection {
+		return
+	}
+	one.failures++
+	one.rested = now.Add(backoff(one.failures, 50*time.Millisecond, time.Second))
+	one.trouble = &replicaError{one.address, trouble}
+	c.replicas.demote(one, now)
+	c.disconnect(connection, trouble, now)
+
+	// Once a majority has failed the group is down, and a fleet that dialled every
+	// replica in turn would keep it down with handshakes. Try one at a time.
+	c.replicas.failures++
+	rested := now.Add(backoff(max(c.replicas.failures-len(c.replicas.order)/2, 0), 10*time.Millisecond, time.Second))
+	for _, other := range c.replicas.order {
+		if other.connection == nil && other.rested.Before(rested) {
+			other.rested = rested
 		}
-		taken++
 	}
-	connection.queue = slices.Delete(connection.queue, 0, taken)
-	if probe := &connection.probe; probe.id != 0 && probe.sent.IsZero() {
-		probe.sent, calls = now, append(calls, pb.Call{Id: probe.id, Sealed: probeRequest})
-	}
-	if *room = calls; len(calls) == 0 {
-		if !connection.asked {
-			connection.owing = time.Time{} // The calls ended before they could be sent.
-		}
-		return nil
-	}
-	connection.asked = true
-	message := &pb.Calls{
-		Calls: convert(calls, func(call *pb.Call) *pb.Call { return call }), Seals: connection.seals,
-		NotifyAfterMs: uint32(c.hedge.notifyAfter(now).Milliseconds()),
-	}
-	connection.seals = nil
-	return message
 }
 
-func (c *Client) dialOptions() []grpc.DialOption {
-	security := insecure.NewCredentials()
-	if c.config.TLS != nil {
-		security = credentials.NewTLS(c.config.TLS)
+func (c *Client) disconnect(connection *connection, trouble error, now time.Time) {
+	connection.replica.connection = nil
+	c.replicas.connections--
+	connection.close(trouble)
+	for _, a := range c.calls.attempts {
+		if a.connection != connection {
+			continue
+		}
+		if a.call == c.hedge.scout && len(a.call.attempts) > 1 {
+			c.hedge.next = now
+			c.wakeBy(now)
+		}
+		// The replica rests, so the call need not.
+		a.call.failures = 0
+		c.retry(a, false, trouble, now)
 	}
-	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(security),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(maxReplyBytes)),
-		grpc.WithStaticStreamWindowSize(windowBytes),
-		grpc.WithStaticConnWindowSize(windowBytes),
-		grpc.WithDisableRetry(),
-		grpc.WithIdleTimeout(0),
-	}
-	if c.config.Dial != nil {
-		options = append(options, grpc.WithContextDialer(c.config.Dial))
-	}
-	return options
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -52,7 +51,7 @@ func (c *Client) begin(ctx context.Context, request *pb.Request, done func(*pb.R
 		c.finish(call, nil, ErrBusy)
 	default:
 		call.floor = c.witness.newest
-		c.session.seal(call, request)
+		c.session.encode(call, request)
 		c.dispatch(call, now)
 	}
 	return call
@@ -93,7 +92,7 @@ func (c *Client) receive(reply *pb.Reply, from *connection, now time.Time) bool 
 		return false
 	}
 
-	response, err := pb.OpenResponse(reply.Sealed, call.sealed)
+	response, err := pb.OpenResponse(reply.Sealed, call.request)
 	stamp := stampOf(response)
 	switch {
 	case err != nil:
@@ -222,23 +221,3 @@ func (c *Client) finish(call *call, response *pb.Response, err error) {
 		c.alarm.stop()
 	}
 }
-
-// backoff is the pause after some failures in a row. It is jittered, so that
-// clients that failed together do not return together.
-func backoff(failures int, first, longest time.Duration) time.Duration {
-	if failures == 0 {
-		return 0
-	}
-	pause := min(first<<min(failures-1, 16), longest)
-	return pause/2 + rand.N(pause/2+1)
-}
-
-// replicaError says where a trouble was met.
-type replicaError struct {
-	address string
-	trouble error
-}
-
-// Error has no Unwrap beside it: the trouble explains an outcome, and must not
-// be mistaken for one.
-func (e *replicaError) Error() string { return e.address + ": " + e.trouble.Error() }

@@ -28,11 +28,23 @@
 // Every [Result] carries a [Stamp], which is never below one that the client
 // had seen before the call began. A group loses confirmed data only if a
 // majority of it is corrupted, and then it opens a new epoch; [Config.OnEpoch]
-// is told what may have been lost. The client also keeps the group's signed
-// word for the newest state that it has seen, and shows it to every replica
-// that it connects to, so that a group that went back unawares finds out.
+// is told what may have been lost. The client also keeps a seal, which
+// is a majority's signatures on the newest state that it has seen, and shows it
+// to every replica that it connects to, so that a group that went back unawares
+// finds out.
 //
 // # Regions
 //
 // A [Router] spreads keys over independent groups, by prefix.
 package client
+
+// A guide to the files. All that is in flight is under the Client's one mutex.
+//
+//	op, span, result, wire   what can be asked, and its translation
+//	call, dispatch           the life of a call, and of its attempts
+//	session                  the numbers that make a write apply once
+//	witness, epoch           the newest stamp and seal, and news of a reset
+//	replicas, hedge, homing  which replica is home, when to leave it, and when to go back
+//	connection, stream       one replica's connection, and its two goroutines
+//	alarm                    the one timer
+//	lease, lock, watch       what is built on calls

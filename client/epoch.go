@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
@@ -93,7 +92,7 @@ func (c *Client) Since(ctx context.Context, stamp Stamp) (*EpochChange, error) {
 }
 
 func (c *Client) epochsAfter(ctx context.Context, epoch uint64) ([]Epoch, Stamp, error) {
-	response, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{After: epoch}}})
+	response, err := c.Ask(ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{After: epoch}}})
 	return convert(response.GetEpochs().GetEpochs(), epochOf), stampOf(response), err
 }
 
@@ -107,82 +106,4 @@ func epochOf(record **pb.Epoch) Epoch {
 			return Range(string((*keys).Start), string((*keys).End))
 		}),
 	}
-}
-
-// witness is what the client can testify to about its group.
-type witness struct {
-	// group is the id of the first group that it reached.
-	group  string
-	newest Stamp
-	// epochSeen is when the newest epoch was first seen. It opened no later.
-	epochSeen time.Time
-	seals     seals
-	// announcing is whether a goroutine is busy telling OnEpoch.
-	announcing bool
-}
-
-// seals are the newest seal, and the newest from another replica. The client
-// cannot verify one, so it does not let a single replica spoil its only proof.
-type seals struct {
-	newest, other []byte
-	from          *replica
-}
-
-func (s *seals) keep(seal []byte, from *replica) {
-	if len(seal) == 0 {
-		return
-	}
-	if from != s.from {
-		s.other = s.newest
-	}
-	s.newest, s.from = seal, from
-}
-
-func (s seals) list() [][]byte {
-	return slices.DeleteFunc([][]byte{s.newest, s.other}, func(seal []byte) bool { return seal == nil })
-}
-
-// observe takes note of a verified stamp.
-func (c *Client) observe(stamp Stamp, now time.Time) {
-	w := &c.witness
-	before := w.newest
-	if !before.Before(stamp) {
-		return
-	}
-	w.newest = stamp
-	if stamp.Epoch == before.Epoch {
-		return
-	}
-	w.epochSeen = now
-	if c.session.epoch != 0 && c.session.epoch < stamp.Epoch {
-		c.session = session{}
-	}
-	if before.Epoch != 0 && c.config.OnEpoch != nil && !w.announcing && !c.closed {
-		w.announcing = true
-		c.goroutines.Go(func() { c.announce(before) })
-	}
-}
-
-// announce tells OnEpoch of every change since a stamp, however long it takes.
-func (c *Client) announce(told Stamp) {
-	for announcing := true; announcing; {
-		if change, _ := c.Since(c.life, told); change != nil {
-			c.config.OnEpoch(change)
-			told = change.To
-		} else if sleep(c.life, 100*time.Millisecond) != nil {
-			return
-		}
-		c.mutex.Lock()
-		announcing = told.Epoch < c.witness.newest.Epoch
-		c.witness.announcing = announcing
-		c.unlock()
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

@@ -59,3 +59,13 @@ func (e *UnknownOutcomeError) Error() string {
 }
 
 func (e *UnknownOutcomeError) Unwrap() error { return e.Cause }
+
+// replicaError says where a trouble was met.
+type replicaError struct {
+	address string
+	trouble error
+}
+
+// Error has no Unwrap beside it: the trouble explains an outcome, and must not
+// be mistaken for one.
+func (e *replicaError) Error() string { return e.address + ": " + e.trouble.Error() }

@@ -379,6 +379,14 @@ func TestARollbackIsNeverReturnedAndItsProofIsPresented(t *testing.T) {
 	wantValue(t, c, "k", "old")
 }
 
+func TestATicketMayOutliveASessionWhoseNameIsGivenOutAgain(t *testing.T) {
+	s := session{id: 7, epoch: 1, first: 1}
+	s.encode(&call{write: true}, new(Put("k", nil)).request())
+	if s.release(ticket{id: 7, epoch: 1, sequence: 40}); s.first != 1 {
+		t.Fatalf("the session now begins at %d", s.first)
+	}
+}
+
 func TestAnOverloadRefusesNewCallsAndKeepsOldOnes(t *testing.T) {
 	g := startGroup(t, 1)
 	c := connect(t, g, neverHedge)

@@ -2,22 +2,11 @@ package client
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 )
-
-const (
-	// A replica answers or refuses within a few seconds, so a connection that
-	// owes a reply and is silent for this long is dead.
-	deadAfter = 10 * time.Second
-	// spareLife is how long an unused connection, other than home's, is kept.
-	spareLife = 5 * time.Second
-)
-
-var errSilent = errors.New("the replica is silent")
 
 // replica is what the client knows of one endpoint.
 type replica struct {
@@ -121,70 +110,5 @@ func (r *replicas) relieve(one *replica, now time.Time) {
 		r.relieved = now
 		r.promote(r.order[well], now)
 		r.demote(one, now)
-	}
-}
-
-// tried reports whether a replica has a copy of the call that is too recent to
-// have been lost.
-func (call *call) tried(one *replica, now time.Time) bool {
-	return slices.ContainsFunc(call.attempts, func(a *attempt) bool {
-		return a.connection.replica == one && (a.sent.IsZero() || now.Sub(a.sent) < time.Second)
-	})
-}
-
-// closeUseless closes the connections that are dead, and those that are spare.
-func (c *Client) closeUseless(now time.Time) {
-	if c.replicas.connections == 0 {
-		return
-	}
-	for rank, one := range slices.Clone(c.replicas.order) {
-		switch connection := one.connection; {
-		case connection == nil:
-		case !connection.owing.IsZero() && now.Sub(connection.owing) > deadAfter:
-			c.fail(connection, errSilent, now)
-		case rank > 0 && connection.owing.IsZero() && now.Sub(connection.used) > spareLife:
-			c.disconnect(connection, errSilent, now)
-		}
-	}
-}
-
-// fail closes a connection, and gives its replica a rest.
-func (c *Client) fail(connection *connection, trouble error, now time.Time) {
-	one := connection.replica
-	if one.connection != connection {
-		return
-	}
-	one.failures++
-	one.rested = now.Add(backoff(one.failures, 50*time.Millisecond, time.Second))
-	one.trouble = &replicaError{one.address, trouble}
-	c.replicas.demote(one, now)
-	c.disconnect(connection, trouble, now)
-
-	// Once a majority has failed the group is down, and a fleet that dialled every
-	// replica in turn would keep it down with handshakes. Try one at a time.
-	c.replicas.failures++
-	rested := now.Add(backoff(max(c.replicas.failures-len(c.replicas.order)/2, 0), 10*time.Millisecond, time.Second))
-	for _, other := range c.replicas.order {
-		if other.connection == nil && other.rested.Before(rested) {
-			other.rested = rested
-		}
-	}
-}
-
-func (c *Client) disconnect(connection *connection, trouble error, now time.Time) {
-	connection.replica.connection = nil
-	c.replicas.connections--
-	connection.close(trouble)
-	for _, a := range c.calls.attempts {
-		if a.connection != connection {
-			continue
-		}
-		if a.call == c.hedge.scout && len(a.call.attempts) > 1 {
-			c.hedge.next = now
-			c.wakeBy(now)
-		}
-		// The replica rests, so the call need not.
-		a.call.failures = 0
-		c.retry(a, false, trouble, now)
 	}
 }

@@ -37,17 +37,20 @@ func (s *session) hasRoom() bool { return s.epoch != 0 && len(s.ended) < session
 // since the group has to keep all their responses.
 const sessionWindow = 1 << 14
 
-// seal seals a call's request, with a ticket if it needs one and one can be had.
-func (s *session) seal(call *call, request *pb.Request) {
+// encode gives a call its request, with a ticket if it needs one and one can be had.
+func (s *session) encode(call *call, request *pb.Request) {
 	if call.write && s.hasRoom() {
 		call.ticket = ticket{s.id, s.epoch, s.first + uint64(len(s.ended))}
 		s.ended = append(s.ended, false)
 		request.Session = &pb.Session{Id: s.id, Epoch: s.epoch, Sequence: call.ticket.sequence, AnsweredBelow: s.first}
 	}
-	call.sealed = pb.SealRequest(request)
+	call.request = pb.SealRequest(request)
 }
 
-func (s *session) issued(t ticket) bool { return t.sequence != 0 && t.id == s.id && t.epoch == s.epoch }
+// issued checks the number too: a group that went back unawares can give out an id again.
+func (s *session) issued(t ticket) bool {
+	return t.id == s.id && t.epoch == s.epoch && t.sequence-s.first < uint64(len(s.ended))
+}
 
 func (s *session) release(t ticket) {
 	if !s.issued(t) {
@@ -69,20 +72,20 @@ func (c *Client) enrol(call *call, now time.Time) bool {
 		return false
 	}
 	// Never make a new checksum over bytes that were not just verified.
-	request, err := pb.OpenRequest(call.sealed)
+	request, err := pb.OpenRequest(call.request)
 	if err != nil {
 		c.finish(call, nil, fmt.Errorf("in this process's memory: %w", err))
 		return false
 	}
-	c.session.seal(call, request)
+	c.session.encode(call, request)
 	return true
 }
 
 func (c *Client) openSession(now time.Time) {
 	c.session.opening = &call{
 		ctx: c.life, deadline: now.Add(c.config.Timeout), floor: c.witness.newest,
-		sealed: pb.SealRequest(&pb.Request{Op: &pb.Request_SessionOpen{SessionOpen: &pb.SessionOpenRequest{}}}),
-		done:   func(*pb.Response, error) {},
+		request: pb.SealRequest(&pb.Request{Op: &pb.Request_SessionOpen{SessionOpen: &pb.SessionOpenRequest{}}}),
+		done:    func(*pb.Response, error) {},
 	}
 	c.calls.add(c.session.opening)
 	c.dispatch(c.session.opening, now)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -35,8 +36,9 @@ const watchSilence = 3 * time.Second
 // since that read, or the zero Stamp to begin when the loop does.
 //
 // It yields an error once, and last: the context's, [ErrClosed], [ErrRevoked],
-// [ErrCompacted] if it fell behind the group's history, or an [*EpochChange]. After the last
-// two, read the span again and watch from that read's stamp.
+// [ErrDenied], [ErrCompacted] if it fell behind the group's history, or an
+// [*EpochChange]. After the last two, read the span again and watch from that
+// read's stamp.
 func (c *Client) Watch(ctx context.Context, span Span, after Stamp) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
 		w := watch{client: c, span: span, after: after, yield: yield}
@@ -63,7 +65,7 @@ type watch struct {
 func (w *watch) run(ctx context.Context) error {
 	if w.after.Epoch == 0 {
 		// A definite start is what lets the very first stream be resumed.
-		_, now, err := w.client.epochsAfter(ctx, ^uint64(0))
+		_, now, err := w.client.epochsAfter(ctx, math.MaxUint64)
 		if err != nil {
 			return err
 		}
@@ -106,14 +108,14 @@ func (w *watch) follow(ctx context.Context) error {
 		return errResume
 	}
 
-	sealed := pb.SealRequest(&pb.Request{Op: &pb.Request_History{History: &pb.HistoryRequest{
+	request := pb.SealRequest(&pb.Request{Op: &pb.Request_History{History: &pb.HistoryRequest{
 		Key: []byte(w.span.start), RangeEnd: []byte(w.span.end), PrevKv: true,
 		StartRevision: int64(w.after.Index + 1), Epoch: w.after.Epoch,
 	}}})
-	stream, err := connection.api.Watch(streamCtx, &pb.Call{Sealed: sealed})
+	stream, err := connection.api.Watch(streamCtx, &pb.Call{Sealed: request})
 	for err == nil {
 		var response *pb.Response
-		if response, err = nextResponse(stream, sealed); err == nil {
+		if response, err = nextResponse(stream, request); err == nil {
 			silence.Stop()
 			if err := w.deliver(ctx, response); err != nil {
 				return err
@@ -130,12 +132,12 @@ func (w *watch) follow(ctx context.Context) error {
 }
 
 // nextResponse returns nil for a sign of life.
-func nextResponse(stream pb.Keelhaul_WatchClient, sealedRequest []byte) (*pb.Response, error) {
+func nextResponse(stream pb.Keelhaul_WatchClient, request []byte) (*pb.Response, error) {
 	reply, err := stream.Recv()
 	if err != nil || len(reply.Sealed) == 0 {
 		return nil, err
 	}
-	response, err := pb.OpenResponse(reply.Sealed, sealedRequest)
+	response, err := pb.OpenResponse(reply.Sealed, request)
 	if response.GetError() == pb.Error_ERROR_CHECKSUM {
 		return nil, response.Error
 	}

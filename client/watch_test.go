@@ -84,7 +84,7 @@ func TestAWatchSaysWhyItCannotGoOn(t *testing.T) {
 	first := do(t, c, Put("k", nil)).Stamp
 	do(t, c, Put("k", nil))
 	last := do(t, c, Put("k", nil)).Stamp
-	if _, err := c.ask(t.Context(), &pb.Request{Op: &pb.Request_Compact{Compact: &pb.CompactRequest{Revision: int64(last.Index)}}}); err != nil {
+	if _, err := c.Ask(t.Context(), &pb.Request{Op: &pb.Request_Compact{Compact: &pb.CompactRequest{Revision: int64(last.Index)}}}); err != nil {
 		t.Fatal(err)
 	}
 	if _, ended := follow(t.Context(), c, Key("k"), first); !errors.Is(await(t, ended), ErrCompacted) {

@@ -1,0 +1,157 @@
+package client
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/codec"
+)
+
+const (
+	// A message of calls is cut at about this size.
+	messageBytes = 256 << 10
+	// maxReplyBytes bounds what a replica can make the client allocate at once.
+	maxReplyBytes = 256 << 20
+	// A fixed window spares the pings with which gRPC would size one.
+	windowBytes = 4 << 20
+)
+
+// run connects, and then reads replies until the stream ends.
+func (c *Client) run(connection *connection) error {
+	channel, err := grpc.NewClient("passthrough:///"+connection.replica.address, c.dialOptions()...)
+	if err != nil {
+		return err
+	}
+	defer channel.Close()
+	connection.api = pb.NewKeelhaulClient(channel)
+	stream, err := connection.api.Stream(connection.ctx)
+	if err != nil {
+		return err
+	}
+	// A replica that is not serving ends the stream instead of sending headers.
+	headers, _ := stream.Header()
+	if headers == nil {
+		_, err := stream.Recv()
+		return err
+	}
+	if err := c.checkGroup(strings.Join(headers["keelhaul-group"], "")); err != nil {
+		return err
+	}
+	close(connection.open)
+	c.goroutines.Go(func() { c.write(connection, stream) })
+
+	// A replica sends a seal only when it has a newer one.
+	var seal []byte
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if len(message.Seal) > 0 {
+			seal = message.Seal
+		}
+		c.receiveAll(message, seal, connection)
+	}
+}
+
+func (c *Client) receiveAll(message *pb.Replies, seal []byte, from *connection) {
+	now, replies := time.Now(), message.Replies
+	c.mutex.Lock()
+	defer c.unlock()
+	if c.hedge.groupWaiting = len(replies) == 0; c.hedge.groupWaiting {
+		return
+	}
+	from.owing, from.asked = time.Time{}, false
+	c.calls.ended = make([]*call, 0, len(replies))
+	newest := false
+	for _, reply := range replies {
+		if reply.Id == from.probe.id && !from.probe.sent.IsZero() {
+			c.probed(reply, from, message.Repairing, now)
+		} else if c.receive(reply, from, now) {
+			newest = true
+		}
+	}
+	if message.Repairing {
+		c.replicas.relieve(from.replica, now)
+	}
+	if newest {
+		c.witness.seals.keep(seal, from.replica)
+	}
+}
+
+// write sends what is queued. Calls that arrive while it sends travel together.
+func (c *Client) write(connection *connection, stream pb.Keelhaul_StreamClient) {
+	var calls []pb.Call
+	for connection.ctx.Err() == nil {
+		message := c.take(connection, &calls)
+		if message == nil {
+			select {
+			case <-connection.wake:
+			case <-connection.ctx.Done():
+			}
+		} else if stream.Send(message) != nil {
+			return // The reader learns why.
+		}
+	}
+}
+
+// take makes the next message in room, or returns nil if there is none to send.
+func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
+	c.mutex.Lock()
+	defer c.unlock()
+	now := time.Now()
+	clear(*room)
+	calls, size, taken := (*room)[:0], 0, 0
+	for _, a := range connection.queue {
+		if a.call != nil {
+			if size += len(a.call.request); size > messageBytes && len(calls) > 0 {
+				break
+			}
+			a.sent = now
+			calls = append(calls, pb.Call{Id: a.id, Sealed: a.call.request})
+		}
+		taken++
+	}
+	connection.queue = slices.Delete(connection.queue, 0, taken)
+	if probe := &connection.probe; probe.id != 0 && probe.sent.IsZero() {
+		probe.sent, calls = now, append(calls, pb.Call{Id: probe.id, Sealed: probeRequest})
+	}
+	if *room = calls; len(calls) == 0 {
+		if !connection.asked {
+			connection.owing = time.Time{} // The calls ended before they could be sent.
+		}
+		return nil
+	}
+	connection.asked = true
+	message := &pb.Calls{
+		Calls: convert(calls, func(call *pb.Call) *pb.Call { return call }), Seals: connection.seals,
+		NotifyAfterMs: uint32(c.hedge.notifyAfter(now).Milliseconds()),
+	}
+	connection.seals = nil
+	return message
+}
+
+func (c *Client) dialOptions() []grpc.DialOption {
+	security := insecure.NewCredentials()
+	if c.config.TLS != nil {
+		security = credentials.NewTLS(c.config.TLS)
+	}
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(security),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(maxReplyBytes)),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithDisableRetry(),
+		grpc.WithIdleTimeout(0),
+	}
+	if c.config.Dial != nil {
+		options = append(options, grpc.WithContextDialer(c.config.Dial))
+	}
+	return options
+}
