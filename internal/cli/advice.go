@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/backup"
+)
+
+// advise adds what to do next to an error.
+func advise(err error) error {
+	if err == nil {
+		return nil
+	}
+	return advised{err, adviceFor(err)}
+}
+
+type advised struct {
+	error
+	advice string
+}
+
+func (a advised) Unwrap() error { return a.error }
+
+// Error leaves out the program's name, which main puts in front.
+func (a advised) Error() string {
+	return strings.TrimSpace(strings.ReplaceAll(a.error.Error(), "keelhaul: ", "") + "\n" + a.advice)
+}
+
+func adviceFor(err error) string {
+	if errors.Is(err, backup.ErrUnfinished) {
+		return `Run it again, with --replace. Left alone, the group opens a new epoch in 20 s on what it has; see "keelhaul epochs".`
+	}
+	if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown {
+		return `Read the key with "keelhaul get" before you try again.`
+	}
+	if _, reset := errors.AsType[*client.EpochChange](err); reset {
+		return `See "keelhaul epochs", read the keys again, and start a new watch.`
+	}
+	for _, known := range []struct {
+		err    error
+		advice string
+	}{
+		{context.Canceled, ""},
+		{backup.ErrDamaged, "Nothing was changed. Use another copy, or an earlier backup."},
+		{client.ErrUnavailable, `Nothing was changed. Check --endpoints and the TLS flags, and look at the group with "keelhaul status"; "keelhaul up" starts a local one.`},
+		{client.ErrRevoked, `Get a new one with "keelhaul cert issue", where the group was made.`},
+		{client.ErrDenied, `"keelhaul cert list", where the group was made, shows each client's rights.`},
+		{client.ErrLeaseNotFound, `It has run out, been revoked, or is another client's. Make another with "keelhaul lease grant".`},
+		{client.ErrCompacted, "History is trimmed as it grows. Read the keys as they are now, and go on from there."},
+		{client.ErrFutureRevision, `"keelhaul epochs" shows the latest index.`},
+		{client.ErrNotANumber, `Set the counter with "keelhaul put KEY 0", or use another key.`},
+		{client.ErrOverflow, `The counter is unchanged. Set it with "keelhaul put".`},
+		{client.ErrNoSpace, `Free some with "keelhaul del"; writes resume by themselves.`},
+		{client.ErrTooLarge, "A request may be 1.5 MiB. Split the value over several keys."},
+		{client.ErrTooMuchWork, "Use a longer prefix."},
+		{client.ErrLocked, "Leave out --no-wait to wait for it."},
+	} {
+		if errors.Is(err, known.err) {
+			return known.advice
+		}
+	}
+	return ""
+}

@@ -1,0 +1,92 @@
+package config
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/hex"
+	"encoding/pem"
+	"net"
+	"net/url"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/peer"
+	"github.com/keelhaul/keelhaul/internal/rights"
+)
+
+// issued is a certificate with its key. P-256 is what every client can use.
+type issued struct {
+	certificate *x509.Certificate
+	key         *ecdsa.PrivateKey
+}
+
+// issue signs a template; an empty authority signs its own. Nobody is there to
+// renew a certificate or to set a clock, so it is valid at all times.
+func issue(authority issued, template *x509.Certificate) (issued, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return issued{}, err
+	}
+	template.NotBefore = time.Unix(0, 0)
+	template.NotAfter = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
+	template.BasicConstraintsValid = true
+	template.KeyUsage |= x509.KeyUsageDigitalSignature
+	if authority.key == nil {
+		authority = issued{template, key}
+	}
+	raw, err := x509.CreateCertificate(rand.Reader, template, authority.certificate, key.Public(), authority.key)
+	if err != nil {
+		return issued{}, err
+	}
+	certificate, err := x509.ParseCertificate(raw)
+	return issued{certificate, key}, err
+}
+
+func (i issued) certificatePEM() []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: i.certificate.Raw})
+}
+
+func (i issued) keyPEM() ([]byte, error) {
+	raw, err := x509.MarshalPKCS8PrivateKey(i.key)
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: raw}), err
+}
+
+func authorityTemplate(group [16]byte) *x509.Certificate {
+	return &x509.Certificate{Subject: pkix.Name{CommonName: authorityName(group)}, IsCA: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign}
+}
+
+func peerTemplate(seat int) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:     pkix.Name{CommonName: nameOf(seat) + " peer"},
+		DNSNames:    []string{peer.CertificateName(seat)},
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+}
+
+func serverTemplate(seat int, hosts ...string) *x509.Certificate {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: nameOf(seat)},
+		DNSNames:    []string{"localhost"},
+		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return template
+}
+
+func clientTemplate(id *rights.Identity) *x509.Certificate {
+	return &x509.Certificate{
+		Subject: pkix.Name{CommonName: id.Name}, URIs: []*url.URL{id.URI()},
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+}
+
+func authorityName(group [16]byte) string { return "Keelhaul group " + hex.EncodeToString(group[:]) }

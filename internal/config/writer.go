@@ -1,0 +1,69 @@
+package config
+
+import (
+	"crypto/x509"
+	_ "embed"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// writer writes files, and keeps the first error.
+type writer struct {
+	err   error
+	paths []string // to be synced: credentials cannot be made again
+}
+
+func (w *writer) note(err error) {
+	if w.err == nil {
+		w.err = err
+	}
+}
+
+func (w *writer) write(path string, content []byte, mode fs.FileMode) {
+	w.note(os.MkdirAll(filepath.Dir(path), 0o700))
+	// Whoever is reading the file meanwhile gets all of the old one or all of the new.
+	w.note(os.WriteFile(path+".new", content, mode))
+	if w.note(syncPath(path + ".new")); w.err == nil {
+		w.note(os.Rename(path+".new", path))
+	}
+	w.paths = append(w.paths, filepath.Dir(path), filepath.Dir(filepath.Dir(path)))
+}
+
+func (w *writer) sync() error {
+	slices.Sort(w.paths)
+	for _, path := range slices.Compact(w.paths) {
+		w.note(syncPath(path))
+	}
+	w.paths = nil
+	return w.err
+}
+
+func (w *writer) issue(stem string, authority issued, template *x509.Certificate) issued {
+	made, err := issue(authority, template)
+	if w.note(err); err != nil {
+		return issued{}
+	}
+	w.save(stem, made)
+	return made
+}
+
+func (w *writer) save(stem string, made issued) {
+	key, err := made.keyPEM()
+	w.note(err)
+	w.write(stem+".crt", made.certificatePEM(), 0o644)
+	w.write(stem+".key", key, 0o600)
+}
+
+func syncPath(path string) error {
+	opened, err := os.Open(path)
+	if errors.Is(err, fs.ErrPermission) {
+		return nil // a parent that we may not read is not one that we made
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(opened.Sync(), opened.Close())
+}
