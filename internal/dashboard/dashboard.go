@@ -35,7 +35,7 @@ type Dashboard struct {
 	Epoch  func() uint64
 	Epochs func(context.Context) ([]*pb.Epoch, error)
 
-	mu       sync.Mutex
+	mutex    sync.Mutex
 	answer   []byte
 	gathered time.Time
 	// resets are as they were read in the epoch known.
@@ -80,8 +80,8 @@ func (d *Dashboard) Register(mux *http.ServeMux) {
 }
 
 func (d *Dashboard) group() []byte {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if time.Since(d.gathered).Abs() < fresh {
 		return d.answer
 	}

@@ -47,7 +47,7 @@ type controller struct {
 
 type fleet struct {
 	controllers []*controller
-	mu          sync.Mutex
+	mutex       sync.Mutex
 	tally       tally
 }
 
@@ -70,8 +70,8 @@ func (f *fleet) close() {
 }
 
 func (f *fleet) update(change func(*tally)) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	change(&f.tally)
 }
 
@@ -196,8 +196,8 @@ func (c *controller) read(ctx context.Context, i int) error {
 	return nil
 }
 
-// audit reads back everything that was ever confirmed.
-func (f *fleet) audit(ctx context.Context) error {
+// readBack reads everything that was ever confirmed.
+func (f *fleet) readBack(ctx context.Context) error {
 	return f.everySetpoint(ctx, func(c *controller, ctx context.Context, i int) error {
 		if i == 0 {
 			return errors.Join(c.add(ctx), c.read(ctx, i))

@@ -51,7 +51,7 @@ func TestControllersNoticeBrokenPromises(t *testing.T) {
 	defer f.close()
 	ctx, c, d := t.Context(), f.controllers[0], &demo{screen: newScreen(t.Output())}
 	must(f.everySetpoint(ctx, (*controller).write))
-	must(f.audit(ctx))
+	must(f.readBack(ctx))
 	must(d.judge(false, f.take()))
 
 	key, _ := c.setpoint(7)
@@ -63,13 +63,13 @@ func TestControllersNoticeBrokenPromises(t *testing.T) {
 	} {
 		_, err := c.Do(ctx, op)
 		must(err)
-		if must(f.audit(ctx)); d.judge(false, f.take()) != errBroken {
+		if must(f.readBack(ctx)); d.judge(false, f.take()) != errBroken {
 			t.Errorf("%s went unnoticed", what)
 		}
 		must(c.write(ctx, 7))
 	}
 	c.seen.Index += 1000
-	if must(f.audit(ctx)); d.judge(false, f.take()) != errBroken {
+	if must(f.readBack(ctx)); d.judge(false, f.take()) != errBroken {
 		t.Error("an index that went back went unnoticed")
 	}
 }

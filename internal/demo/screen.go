@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/lab"
@@ -103,9 +102,5 @@ func names(seats []int, replicas int) string {
 	if len(seats) == replicas {
 		return fmt.Sprint("all ", replicas)
 	}
-	var all []string
-	for _, seat := range slices.Sorted(slices.Values(seats)) {
-		all = append(all, lab.Name(seat))
-	}
-	return strings.Join(all, " ")
+	return lab.Names(seats)
 }

@@ -149,3 +149,5 @@ func (j *job) damage(target interface {
 	_, err := target.WriteAt(data, offset)
 	return what, err
 }
+
+func (j *job) nearMaximum() uint64 { return math.MaxUint64 - j.random.Uint64N(4) }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"slices"
 )
 
 // region is a run of a process's resident, writable pages.
@@ -114,4 +115,9 @@ func (m *memory) copyHeap() []image {
 		}
 	}
 	return images
+}
+
+// maps reports that a word may be a pointer.
+func (m *memory) maps(word uint64) bool {
+	return slices.ContainsFunc(m.regions, func(r region) bool { return word-uint64(r.start) < uint64(r.size) })
 }

@@ -6,15 +6,6 @@ import (
 	"time"
 )
 
-func (s *seat) signal(signal syscall.Signal) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.group != 0 {
-		s.note(signal.String())
-		_ = syscall.Kill(-s.group, signal) // they may have ended
-	}
-}
-
 // Kill sends SIGKILL to a replica's processes, and returns when they are gone.
 func (g *Group) Kill(seat int) (restart func()) {
 	s := g.seats[seat]
@@ -73,10 +64,10 @@ func (g *Group) Cut(seat int, peers []int, out, in bool) (mend func()) {
 	var mends []func()
 	for _, peer := range peers {
 		if out {
-			mends = append(mends, g.gates[seat][peer].cut())
+			mends = append(mends, g.valves[seat][peer].cut())
 		}
 		if in {
-			mends = append(mends, g.gates[peer][seat].cut())
+			mends = append(mends, g.valves[peer][seat].cut())
 		}
 	}
 	return func() {

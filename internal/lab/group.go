@@ -3,7 +3,6 @@
 package lab
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -19,7 +18,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/supervisor"
 )
 
 // Options describe a group.
@@ -48,19 +46,9 @@ type Group struct {
 	dir     string
 	claim   net.Listener // on the group's ports
 	seats   []*seat
-	gates   [][]gate // by sender, then receiver
+	valves  [][]valve // by sender, then receiver
 	stop    context.CancelFunc
 	keepers sync.WaitGroup
-}
-
-type seat struct {
-	Replica
-	log *os.File
-
-	mutex sync.Mutex
-	group int // of its processes; 0 while it is down
-	kills int // not yet undone
-	exits int
 }
 
 // Start makes a new group and starts it. It does not wait for it to serve.
@@ -109,7 +97,7 @@ func Start(options Options) (_ *Group, err error) {
 		if s.log, err = os.Create(filepath.Join(options.Logs, s.Name+".log")); err != nil {
 			return nil, err
 		}
-		g.seats, g.gates = append(g.seats, s), append(g.gates, make([]gate, options.Replicas))
+		g.seats, g.valves = append(g.seats, s), append(g.valves, make([]valve, options.Replicas))
 	}
 	for i, s := range g.seats {
 		if options.Relays {
@@ -156,73 +144,6 @@ next:
 	return 0, nil, errors.New("found no hundred free ports in a row")
 }
 
-// reroute rewrites a replica's configuration so that it dials its peers through relays.
-func (g *Group) reroute(ctx context.Context, from int) error {
-	s := g.seats[from]
-	text, err := os.ReadFile(s.path)
-	if err != nil {
-		return err
-	}
-	for to, peer := range s.Replicas {
-		if to == from {
-			continue
-		}
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return err
-		}
-		go relay(ctx, listener, peer.Peer, &g.gates[from][to], &g.gates[to][from])
-		address := []byte(strconv.Quote(peer.Peer))
-		if !bytes.Contains(text, address) {
-			return fmt.Errorf("%s does not name %s", s.path, address)
-		}
-		text = bytes.ReplaceAll(text, address, []byte(strconv.Quote(listener.Addr().String())))
-	}
-	return os.WriteFile(s.path, text, 0o644)
-}
-
-func (s *seat) note(text string) {
-	fmt.Fprintln(s.log, time.Now().Format(time.StampMilli), "lab:", text)
-}
-
-// Write keeps the replica's output on a pipe, which a full disk does not stop.
-func (s *seat) Write(p []byte) (int, error) { return s.log.Write(p) }
-
-func (g *Group) launch(s *seat) error {
-	serve := exec.Command(g.options.Binary, "serve", "--config", s.path)
-	if g.options.GiveUpAfter > 0 {
-		serve.Args = append(serve.Args, "--give-up-after", g.options.GiveUpAfter.String())
-	}
-	serve.Stdout, serve.Stderr, serve.SysProcAttr = s, s, supervisor.EndsWithParent()
-	serve.SysProcAttr.Setpgid = true
-	s.note("start")
-	if err := serve.Start(); err != nil {
-		s.note(err.Error())
-		return err
-	}
-	s.group = serve.Process.Pid
-	go func() { _ = serve.Wait() }() // keep notices that it ended
-	return nil
-}
-
-// keep stands in for the service manager: it starts a replica again if all its
-// processes have ended by themselves.
-func (g *Group) keep(ctx context.Context, s *seat) {
-	for ticks := time.Tick(time.Second); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
-		s.mutex.Lock()
-		if s.kills == 0 && (s.group == 0 || len(members(s.group)) == 0) {
-			s.exits, s.group = s.exits+1, 0
-			_ = g.launch(s) // logged, and tried again
-		}
-		s.mutex.Unlock()
-	}
-}
-
 // Close kills the group and deletes its files.
 func (g *Group) Close() {
 	g.stop()
@@ -267,14 +188,4 @@ func (g *Group) Usage(seat int) Usage {
 	usage := Usage{Disk: s.diskUsage()}
 	s.each(func(p process) { usage.Memory += p.resident })
 	return usage
-}
-
-func (s *seat) each(do func(process)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.group != 0 {
-		for _, p := range members(s.group) {
-			do(p)
-		}
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -33,6 +34,15 @@ type Status struct {
 // Name returns the name of the replica in a seat, which counts from 0.
 func Name(seat int) string { return fmt.Sprint("r", seat+1) }
 
+// Names lists the replicas in some seats, in order.
+func Names(seats []int) string {
+	var all []string
+	for _, seat := range slices.Sorted(slices.Values(seats)) {
+		all = append(all, Name(seat))
+	}
+	return strings.Join(all, " ")
+}
+
 // ReadStatus asks the replica whose clients use an endpoint how it is.
 func ReadStatus(endpoint string) Status {
 	var status Status
@@ -40,6 +50,11 @@ func ReadStatus(endpoint string) Status {
 		return Status{State: Silent}
 	}
 	return status
+}
+
+// ReadDetail decodes the long form of a replica's status, or leaves it empty.
+func ReadDetail(endpoint string, status any) {
+	_ = json.Unmarshal(page(endpoint, "/status?detail"), status)
 }
 
 // ReadReason returns what a replica says when asked whether it is ready.

@@ -14,8 +14,8 @@ type Background struct{ Offered, Failed, Wrong int }
 // startBackground offers reads and writes all over the preloaded data, in an
 // open loop. Writes put back the value that is there. They keep to the odd
 // records, so that the even ones, which share their chunks, still show a loss.
-func (r *run) startBackground(load *crew, b ballast) error {
-	if r.Rate == 0 || b.pages == 0 {
+func (r *run) startBackground(load *crew, p preload) error {
+	if r.Rate == 0 || p.pages == 0 {
 		return nil
 	}
 	const connections, mostWaiting = 9, 8192
@@ -44,7 +44,7 @@ func (r *run) startBackground(load *crew, b ballast) error {
 		defer func() { <-slots }()
 		ctx, cancel := context.WithTimeout(load.ctx, 5*time.Second)
 		defer cancel()
-		op, send := Op{Key: b.key(record), Value: string(b.value(record))}, client.get
+		op, send := Op{Key: p.key(record), Value: string(p.value(record))}, client.get
 		if write {
 			send = client.put
 		}
@@ -57,7 +57,7 @@ func (r *run) startBackground(load *crew, b ballast) error {
 	random := rand.New(rand.NewPCG(r.Seed, 1))
 	load.repeat(time.Millisecond, func(context.Context) {
 		for due := int((r.now() - began).Seconds() * float64(r.Rate)); totals.Offered < due; totals.Offered++ {
-			client, record, write := clients[totals.Offered%connections], random.IntN(b.pages*pageRecords), random.IntN(2) == 0
+			client, record, write := clients[totals.Offered%connections], random.IntN(p.pages*pageRecords), random.IntN(2) == 0
 			if write {
 				record |= 1
 			}

@@ -2,7 +2,6 @@ package torture
 
 import (
 	"slices"
-	"sort"
 )
 
 // newEpochs returns the first reply of each epoch after the run's first.
@@ -76,78 +75,4 @@ func checkRealTimeStamps(r *Record, v *Verdict) {
 			highest.check(op, v)
 		}
 	})
-}
-
-// checkAdds needs no search, because every add is of one: a counter is at least
-// what was seen before, at most the adds begun so far, and no add repeats a total.
-func checkAdds(r *Record, v *Verdict) {
-	for _, ops := range grouped(r.where(func(o *Op) bool { return o.Kind == Add || o.Kind == Count }), byKey) {
-		begun := slices.DeleteFunc(slices.Clone(ops), func(o *Op) bool { return o.Kind != Add || o.Outcome == Refused })
-		answered := slices.DeleteFunc(ops, func(o *Op) bool { return !o.answered() })
-		for _, ops := range grouped(answered, byKeyInEpoch) {
-			var least int64
-			taken := map[int64]*Op{}
-			sweep(ops, func(op *Op) { least = max(least, op.Number) }, func(op *Op) {
-				most := sort.Search(len(begun), func(i int) bool { return begun[i].Call > op.Return })
-				switch {
-				case op.Number > int64(most):
-					v.fail("%v counts more than the %d adds begun by then", op, most)
-				case op.Number < least || op.Kind == Add && op.Number == least:
-					v.fail("%v began after the counter had reached %d", op, least)
-				case op.Kind == Add && taken[op.Number] != nil:
-					v.fail("%v and %v reached the same total", op, taken[op.Number])
-				}
-				if op.Kind == Add {
-					v.Checked++
-					taken[op.Number] = op
-				}
-			})
-		}
-	}
-}
-
-// checkLeases counts a TTL from when its renewal was sent, as a careful holder must.
-func checkLeases(r *Record, v *Verdict) {
-	ops := r.where(func(o *Op) bool { return o.answered() && (o.Kind == Grant || o.Kind == Renew || o.Kind == Probe) })
-	for _, ops := range grouped(ops, byKeyInEpoch) {
-		var renewed, ended *Op
-		for _, op := range ops {
-			v.Checked++
-			switch {
-			case !op.Yes && renewed != nil && op.Return < renewed.Call+renewed.TTL:
-				v.fail("%v found the lease gone within the TTL of %v", op, renewed)
-			case op.Yes && ended != nil:
-				v.fail("%v found the lease alive after %v", op, ended)
-			}
-			if op.Yes && op.Kind != Probe {
-				renewed = op
-			}
-			// Only a missing key is final: etcd refuses to renew a moment before it deletes.
-			if !op.Yes && op.Kind == Probe {
-				ended = op
-			}
-		}
-	}
-	if r.Audit.Leases < 0 {
-		v.Result, v.Evidence = Undecided, append(v.Evidence, "the leases could not be counted at the end")
-	} else if r.Audit.Leases > 0 {
-		v.fail("%d leases were still there %v after their last renewal", r.Audit.Leases, Patience)
-	}
-}
-
-// checkLocks judges only the time for which a holder could be sure of its lock:
-// from the reply until it let go, or until its lease could first have run out.
-func checkLocks(r *Record, v *Verdict) {
-	sure := func(o *Op) bool { return o.Kind == Lock && o.answered() && o.Return < o.Call+o.TTL }
-	for _, holds := range grouped(byReturn(r.where(sure)), byKey) {
-		for i, hold := range holds[1:] {
-			v.Checked++
-			before := holds[i]
-			if hold.Epoch == before.Epoch && hold.Return < min(before.Until, before.Call+before.TTL) {
-				v.fail("%v and %v held the lock at once", before, hold)
-			} else if hold.Epoch >= before.Epoch && hold.Number <= before.Number {
-				v.fail("the token of %v is not above that of %v", hold, before)
-			}
-		}
-	}
 }

@@ -215,23 +215,3 @@ func (a *actor) follow(ctx context.Context) {
 	}
 	a.keep(start)
 }
-
-// sleep reports whether it slept for the whole time.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return ctx.Err() == nil
-	}
-}
-
-// await reports whether a condition came true in time.
-func await(ctx context.Context, limit time.Duration, condition func() bool) bool {
-	for deadline := time.Now().Add(limit); !condition(); {
-		if time.Now().After(deadline) || !sleep(ctx, 2*pace) {
-			return false
-		}
-	}
-	return true
-}

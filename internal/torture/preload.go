@@ -12,9 +12,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// ballast is the preloaded data. It follows from the seed, so that every byte
+// preload is the preloaded data. It follows from the seed, so that every byte
 // can be audited without being remembered.
-type ballast struct {
+type preload struct {
 	prefix string
 	seed   uint64
 	pages  int
@@ -28,14 +28,14 @@ const (
 	pageRecords = 128
 )
 
-func newBallast(prefix string, seed uint64, size int64) ballast {
-	return ballast{prefix: prefix + "ballast/", seed: seed, pages: int(size / recordBytes / pageRecords)}
+func newPreload(prefix string, seed uint64, size int64) preload {
+	return preload{prefix: prefix + "ballast/", seed: seed, pages: int(size / recordBytes / pageRecords)}
 }
 
-func (b ballast) key(record int) string { return fmt.Sprintf("%s%08x", b.prefix, record) }
+func (p preload) key(record int) string { return fmt.Sprintf("%s%08x", p.prefix, record) }
 
-func (b ballast) value(record int) []byte {
-	random, size := rand.NewPCG(b.seed, uint64(record)), recordBytes-len(b.key(0))
+func (p preload) value(record int) []byte {
+	random, size := rand.NewPCG(p.seed, uint64(record)), recordBytes-len(p.key(0))
 	value := make([]byte, 0, recordBytes)
 	for len(value) < size {
 		value = binary.LittleEndian.AppendUint64(value, random.Uint64())
@@ -45,14 +45,14 @@ func (b ballast) value(record int) []byte {
 
 // eachPage visits the pages in parallel, retries those that fail, and returns
 // how many it gave up on. Once one page has failed for Patience, it gives up on all.
-func (b ballast) eachPage(ctx context.Context, visit func(ctx context.Context, first int) error) int {
+func (p preload) eachPage(ctx context.Context, visit func(ctx context.Context, first int) error) int {
 	var next, done atomic.Int64
 	var workers sync.WaitGroup
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	for range 32 {
 		workers.Go(func() {
-			for page := int(next.Add(1) - 1); page < b.pages; page = int(next.Add(1) - 1) {
+			for page := int(next.Add(1) - 1); page < p.pages; page = int(next.Add(1) - 1) {
 				if !await(ctx, Patience, func() bool {
 					ctx, cancel := context.WithTimeout(ctx, 5*requestTimeout)
 					defer cancel()
@@ -66,28 +66,28 @@ func (b ballast) eachPage(ctx context.Context, visit func(ctx context.Context, f
 		})
 	}
 	workers.Wait()
-	return b.pages - int(done.Load())
+	return p.pages - int(done.Load())
 }
 
-func (b ballast) load(ctx context.Context, client clientv3.KV) error {
-	failed := b.eachPage(ctx, func(ctx context.Context, first int) error {
+func (p preload) load(ctx context.Context, client clientv3.KV) error {
+	failed := p.eachPage(ctx, func(ctx context.Context, first int) error {
 		puts := make([]clientv3.Op, pageRecords)
 		for i := range puts {
-			puts[i] = clientv3.OpPut(b.key(first+i), string(b.value(first+i)))
+			puts[i] = clientv3.OpPut(p.key(first+i), string(p.value(first+i)))
 		}
 		_, err := client.Txn(ctx).Then(puts...).Commit()
 		return err
 	})
 	if failed > 0 {
-		return fmt.Errorf("could not preload %d of %d records", failed*pageRecords, b.pages*pageRecords)
+		return fmt.Errorf("could not preload %d of %d records", failed*pageRecords, p.pages*pageRecords)
 	}
 	return nil
 }
 
-func (b ballast) audit(ctx context.Context, client clientv3.KV) Audit {
+func (p preload) audit(ctx context.Context, client clientv3.KV) Audit {
 	var missing, wrong atomic.Int64
-	failed := b.eachPage(ctx, func(ctx context.Context, first int) error {
-		reply, err := client.Get(ctx, b.key(first), clientv3.WithRange(b.key(first+pageRecords)))
+	failed := p.eachPage(ctx, func(ctx context.Context, first int) error {
+		reply, err := client.Get(ctx, p.key(first), clientv3.WithRange(p.key(first+pageRecords)))
 		if err != nil {
 			return err
 		}
@@ -97,14 +97,14 @@ func (b ballast) audit(ctx context.Context, client clientv3.KV) Audit {
 		}
 		right := 0
 		for record := first; record < first+pageRecords; record++ {
-			if value, ok := got[b.key(record)]; !ok {
+			if value, ok := got[p.key(record)]; !ok {
 				missing.Add(1)
-			} else if bytes.Equal(value, b.value(record)) {
+			} else if bytes.Equal(value, p.value(record)) {
 				right++
 			}
 		}
 		wrong.Add(int64(len(reply.Kvs) - right))
 		return nil
 	})
-	return Audit{Records: b.pages * pageRecords, Missing: int(missing.Load()), Wrong: int(wrong.Load()), Unread: failed * pageRecords}
+	return Audit{Records: p.pages * pageRecords, Missing: int(missing.Load()), Wrong: int(wrong.Load()), Unread: failed * pageRecords}
 }

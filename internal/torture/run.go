@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/lab"
@@ -94,11 +93,11 @@ func RunSeveral(ctx context.Context, runs []Options, seen func(Options, *Record)
 		first.Endpoints = group.Endpoints()
 	}
 
-	ballast := newBallast(freshPrefix(), first.Seed, first.Preload)
+	preload := newPreload(freshPrefix(), first.Seed, first.Preload)
 	for i, options := range runs {
 		options.Group, options.Endpoints = first.Group, first.Endpoints
 		r := &run{Options: options, ctx: ctx, group: group, random: rand.New(rand.NewPCG(options.Seed, 0))}
-		if err := r.perform(plan[i], &ballast); err != nil {
+		if err := r.perform(plan[i], &preload); err != nil {
 			return err
 		}
 		seen(options, &r.record)
@@ -111,7 +110,7 @@ func RunSeveral(ctx context.Context, runs []Options, seen func(Options, *Record)
 
 func freshPrefix() string { return fmt.Sprintf("torture/%06x/", rand.Uint32N(1<<24)) }
 
-func (r *run) perform(scenario scenario, ballast *ballast) error {
+func (r *run) perform(scenario scenario, preload *preload) error {
 	injections, err := os.Create(filepath.Join(r.Report, "injections.log"))
 	if err != nil {
 		return err
@@ -129,21 +128,21 @@ func (r *run) perform(scenario scenario, ballast *ballast) error {
 	}
 	exits := r.exits()
 	r.record.Raced = r.group != nil && r.group.Raced()
-	if err := r.prepare(ballast); err != nil {
+	if err := r.prepare(preload); err != nil {
 		return err
 	}
-	if err := r.play(scenario, *ballast); err != nil {
+	if err := r.play(scenario, *preload); err != nil {
 		return err
 	}
 	audit := r.record.Audit
-	ballast.loaded = audit.Missing+audit.Wrong+audit.Unread == 0
+	preload.loaded = audit.Missing+audit.Wrong+audit.Unread == 0
 	if exits = r.exits() - exits; exits > 0 {
 		r.record.Notes = append(r.record.Notes, fmt.Sprintf("%d times a whole replica ended by itself, and was started again as a service manager would", exits))
 	}
 	if r.record.Raced {
 		races, err := r.group.Races()
 		r.must(err)
-		r.find("no-races", "the race detector reports nothing", len(races) == 0, "see the logs of %s", names(races))
+		r.find("no-races", "the race detector reports nothing", len(races) == 0, "see the logs of %s", lab.Names(races))
 	}
 	if r.misses > 0 {
 		r.record.Notes = append(r.record.Notes, fmt.Sprintf("%d injections found nothing to damage", r.misses))
@@ -159,14 +158,14 @@ func (r *run) exits() int {
 	return r.group.Exits()
 }
 
-func (r *run) play(scenario scenario, ballast ballast) error {
+func (r *run) play(scenario scenario, preload preload) error {
 	load, watches, samplers := newCrew(r.ctx), newCrew(r.ctx), newCrew(r.ctx)
 	defer samplers.dismiss()
 	defer watches.dismiss()
 	defer load.dismiss()
 	r.began = time.Now()
 	r.say("%s begins at %s", scenario.name, r.began.Format("15:04:05.000"))
-	if err := errors.Join(r.startBackground(load, ballast), r.startClients(load, watches)); err != nil {
+	if err := errors.Join(r.startBackground(load, preload), r.startClients(load, watches)); err != nil {
 		return err
 	}
 	r.startSamplers(samplers)
@@ -181,7 +180,7 @@ func (r *run) play(scenario scenario, ballast ballast) error {
 	r.say("reading everything back")
 	r.readBack()
 	watches.dismiss()
-	r.record.Audit = ballast.audit(r.ctx, r.auditor)
+	r.record.Audit = preload.audit(r.ctx, r.auditor)
 	r.record.Audit.Leases = r.leftoverLeases()
 	samplers.dismiss()
 	r.awaitAgreement()
@@ -203,7 +202,7 @@ func (r *run) must(err error) {
 	r.locked(func() { r.err = errors.Join(r.err, err) })
 }
 
-func (r *run) prepare(ballast *ballast) error {
+func (r *run) prepare(preload *preload) error {
 	var first Op
 	a := r.actor("first", 0, r.auditor)
 	if !await(r.ctx, Patience, func() bool {
@@ -213,84 +212,9 @@ func (r *run) prepare(ballast *ballast) error {
 		return fmt.Errorf("the group did not start serving (see %s) %s", r.Report, first.Error)
 	}
 	r.record.FirstEpoch = first.Epoch
-	if ballast.loaded {
+	if preload.loaded {
 		return nil
 	}
 	r.say("preloading %d MiB", r.Preload>>20)
-	return ballast.load(r.ctx, r.auditor)
-}
-
-// crew is some goroutines that are stopped together.
-type crew struct {
-	sync.WaitGroup
-	ctx  context.Context
-	stop context.CancelFunc
-}
-
-func newCrew(ctx context.Context) *crew {
-	c := new(crew)
-	c.ctx, c.stop = context.WithCancel(ctx)
-	return c
-}
-
-func (c *crew) repeat(gap time.Duration, step func(context.Context), last func()) {
-	c.Go(func() {
-		defer last()
-		for step(c.ctx); sleep(c.ctx, gap); {
-			step(c.ctx)
-		}
-	})
-}
-
-func (c *crew) dismiss() {
-	c.stop()
-	c.Wait()
-}
-
-func (r *run) actor(name string, replica int, api api) *actor {
-	return &actor{recorder: r.recorder, api: api, name: name, replica: replica, random: rand.New(rand.NewPCG(r.Seed, r.random.Uint64()))}
-}
-
-// startClients ties each stock client to one replica, so that a replica which
-// is cut off or corrupt goes on being asked. Keelhaul's own clients roam.
-func (r *run) startClients(load, watches *crew) error {
-	turn := 0
-	for _, role := range []struct {
-		name  string
-		own   bool
-		count int
-		crew  *crew
-		step  func(*actor, context.Context)
-		list  *[]*actor
-	}{
-		{"etcd-work", false, max(9, len(r.Endpoints)), load, (*actor).work, &r.writers},
-		{"etcd-lease", false, 3, load, (*actor).lease, nil},
-		{"etcd-lock", false, 3, load, (*actor).hold, nil},
-		{"etcd-watch", false, 2, watches, (*actor).follow, &r.watchers},
-		{"own-work", true, 4, load, (*actor).work, &r.writers},
-		{"own-lease", true, 2, load, (*actor).lease, nil},
-		{"own-lock", true, 2, load, (*actor).hold, nil},
-		{"own-watch", true, 1, watches, (*actor).follow, &r.watchers},
-	} {
-		for i := 0; i < role.count && !(role.own && r.Etcd); i++ {
-			var api api
-			var err error
-			replica := 0
-			if role.own {
-				api, err = r.dialOwn(r.Endpoints)
-			} else {
-				replica, turn = turn%len(r.Endpoints)+1, turn+1
-				api, err = r.dialEtcd(r.Etcd, r.Endpoints[replica-1])
-			}
-			if err != nil {
-				return err
-			}
-			a := r.actor(fmt.Sprint(role.name, "-", i), replica, api)
-			if role.list != nil {
-				*role.list = append(*role.list, a)
-			}
-			role.crew.repeat(pace, func(ctx context.Context) { role.step(a, ctx) }, api.close)
-		}
-	}
-	return nil
+	return preload.load(r.ctx, r.auditor)
 }

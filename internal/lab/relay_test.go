@@ -18,7 +18,7 @@ func must[T any](value T, err error) T {
 func TestCutHoldsBackOneDirectionUntilEveryCutIsMended(t *testing.T) {
 	target, front := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
 	defer target.Close()
-	var out, back gate
+	var out, back valve
 	go relay(t.Context(), front, target.Addr().String(), &out, &back)
 	near := must(net.Dial("tcp", front.Addr().String()))
 	defer near.Close()

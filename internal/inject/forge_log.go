@@ -2,15 +2,12 @@ package inject
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
-	"github.com/keelhaul/keelhaul/internal/store"
 	"github.com/keelhaul/keelhaul/internal/sum"
 	"github.com/keelhaul/keelhaul/internal/wal"
 )
@@ -101,47 +98,4 @@ func isForgedFrom(forged, original []byte) bool {
 		}
 	}
 	return differences == 1
-}
-
-// forgePiece changes chunks in one of the shelf's files, and the checksums in
-// their frames. It spoils the file's table, so the frames are what is believed.
-func forgePiece(j *job) error {
-	j.In = Checkpoints
-	files := j.files()
-	for _, i := range j.random.Perm(len(files)) {
-		content, err := os.ReadFile(files[i].path)
-		frames := chunkFrames(content)
-		if err != nil || len(frames) == 0 {
-			continue
-		}
-		for _, i := range j.some(len(frames)) {
-			checksum, chunk := frames[i][8:frameHeader], frames[i][frameHeader:]
-			was := sum.Of(chunk)
-			chunk[len(chunk)-1] ^= 1 << j.random.IntN(8)
-			now := sum.Of(chunk)
-			copy(checksum, now[:])
-			j.say("chunk %v: changed its last record, and it is now %v", was, now)
-		}
-		content[len(content)-1] ^= 1
-		return overwrite(file{files[i].path, int64(len(content))}, bytes.NewReader(content))
-	}
-	return fmt.Errorf("%w: there is no checkpoint", ErrNoTarget)
-}
-
-// A piece's frame is its size, a guard, and half of its hash.
-const frameHeader = 16
-
-func chunkFrames(content []byte) (frames [][]byte) {
-	for len(content) > frameHeader {
-		size := int(binary.LittleEndian.Uint32(content) & (1<<26 - 1))
-		if size == 0 || frameHeader+size > len(content) {
-			break
-		}
-		frame := content[:frameHeader+size]
-		if hash := sum.Of(frame[frameHeader:]); size != store.NodeSize && slices.Equal(hash[:8], frame[8:frameHeader]) {
-			frames = append(frames, frame)
-		}
-		content = content[min((len(frame)+7)&^7, len(content)):]
-	}
-	return frames
 }

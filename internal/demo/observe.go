@@ -2,9 +2,7 @@ package demo
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -12,8 +10,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/lab"
 	"github.com/keelhaul/keelhaul/internal/server"
 )
-
-var web = http.Client{Timeout: time.Second, Transport: new(http.Transport)}
 
 func leads(s server.Status) bool { return s.Leader != "" && s.Leader == s.Name }
 
@@ -26,12 +22,7 @@ func (d *demo) look() (statuses []server.Status, fresh []news) {
 	statuses = make([]server.Status, d.replicas)
 	var asking sync.WaitGroup
 	for seat := range statuses {
-		asking.Go(func() {
-			if response, err := web.Get("http://" + d.group.Replica(seat).Listen.HTTP + "/status?detail"); err == nil {
-				defer response.Body.Close()
-				_ = json.NewDecoder(response.Body).Decode(&statuses[seat]) // it stays empty
-			}
-		})
+		asking.Go(func() { lab.ReadDetail(d.group.Replica(seat).Listen.Client, &statuses[seat]) })
 	}
 	asking.Wait()
 	for seat, status := range statuses {
