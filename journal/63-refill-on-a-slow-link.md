@@ -44,3 +44,22 @@ twice as quick. Now a reply says that its replica is under repair, and our own c
 stay, and are served.
 
 [PERFORMANCE.md](../docs/PERFORMANCE.md#a-refill-on-substation-links) has the result.
+
+## Later: values of a megabyte
+
+Every test had small values. Reading the code showed that a chunk with one large value cannot be split to suit the link,
+while an ask was made again after at most 2.7 s and its reply ignored after 5. The copies filled the link, so every
+reply came too late, for ever. Now a reply is welcome for a minute, and one with a huge piece may stretch the wait to
+30 s. Other replies may not, or one paused peer would make every lost ask that dear.
+
+In the shelf's simulation, with eight peers sharing one link evenly, these are the bytes received for each that was
+needed. Before, the state was 40 MB; after, 100.
+
+| Mbit/s | 1.4 MB values, before | after | 4 MiB rows, before | after |
+| --- | --- | --- | --- | --- |
+| 100 | 1.1 | 1.1 | 3.6 | 1.9 |
+| 10 | no progress | 1.5 | no progress | 3.2 |
+| 4 | no progress | 2.0 | no progress | a fifth done after 15 |
+
+Only a session with many large responses in flight makes a row of 4 MiB. Pieces that can be sent in parts would cure
+the last case, but need a new message.

@@ -119,7 +119,7 @@ func (c *checkpoint) giveUp(w want, self int) {
 
 // take stages what a peer has given, and puts back the wants that are still open.
 func (s *Shelf) take(from int, give message) {
-	a, ok := s.asks.answered(from, give)
+	a, ok := s.asks.answered(from, give, s.pieces.Slice())
 	if !ok {
 		return
 	}

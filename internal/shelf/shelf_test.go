@@ -182,6 +182,28 @@ func TestSlowLinkIsFilledAndNotWasted(t *testing.T) {
 	}
 }
 
+// At full scale these are the largest values, and the link is 4 Mbit/s. Asks were made
+// again before any reply could arrive, until every reply was too late to be taken.
+func TestSlowLinkCarriesHugePieces(t *testing.T) {
+	const perTick = 48
+	g := newGroup(t, 9, 0)
+	g.state = store.New(small)
+	for i := range 70 {
+		g.state.Put(fmt.Appendf(nil, "key/%04d", i), make([]byte, testSlice*3/2))
+	}
+	root := g.save(1, 2, 3, 4, 5, 6, 7, 8)
+	busyUntil := 0
+	g.carry = func(from int, m Message) ([][]byte, int) {
+		if from == 0 {
+			return [][]byte{m.Data}, 0
+		}
+		busyUntil = max(busyUntil, g.now*perTick) + len(m.Data)
+		return [][]byte{m.Data}, busyUntil/perTick - g.now
+	}
+	g.shelves[0].Want(roots(root))
+	g.untilHeld(root, 2*int(g.state.Size())/perTick, 0)
+}
+
 func TestManyWhoFetchFromOneFetchFromEachOther(t *testing.T) {
 	g := newSlicedGroup(t, 9, 0, 64<<10) // so many chunks to a slice as in a real shelf
 	for i := range 800_000 {

@@ -12,8 +12,14 @@ const (
 
 	minWindow   = 4 // asks in flight, each of which counts once for every askHashes
 	maxWindow   = 128
-	minPatience = 8   // ticks before an ask is made again
-	maxAge      = 200 // ticks for which a reply is welcome
+	minPatience = 8 // ticks before an ask is made again, beyond twice the age of recent replies
+
+	// usualAge is the most that the age of a reply counts for. An older one more likely
+	// waited for a pause than for the link, unless it has a huge piece.
+	usualAge = 50
+	// maxAge is how many ticks a reply is welcome for. If every one came later, the
+	// link would be full for ever and nothing would be fetched.
+	maxAge = 2400
 )
 
 // asks is what has been asked of the peers. It decides whom to ask next, and how much.
@@ -29,10 +35,32 @@ type asks struct {
 	open      []ask
 
 	window   int
-	quick    bool          // some reply in this tick came at once
-	slowest  int           // the age of recent replies
+	quick    bool // some reply in this tick came at once
+	slowest  int  // the age of recent replies
+	huge     hugeAge
 	refusing uint16        // the seats whose last reply gave nothing
 	penalty  [maxSeats]int // for silence or refusal; counts like asks in flight
+}
+
+// hugeAge is the age of recent replies with a piece of over a quarter slice, which
+// cannot be split to suit a slow link. It has a checksum because it can make a
+// replica wait half a minute for an ask that was lost. It lasts while any is in flight.
+type hugeAge struct {
+	ticks    int
+	checksum uint64
+}
+
+func (h hugeAge) read() int {
+	if h.checksum != sum.OfNumbers(uint64(h.ticks)) {
+		return 0
+	}
+	return h.ticks
+}
+
+// note counts an age for up to usualAge more for each quarter slice.
+func (h *hugeAge) note(age, quarters int) {
+	ticks := max(h.read()-1, min(age, usualAge*(1+quarters), maxAge/4))
+	*h = hugeAge{ticks, sum.OfNumbers(uint64(ticks))}
 }
 
 type ask struct {
@@ -57,7 +85,7 @@ func (r *asks) send(a ask) Message {
 }
 
 // answered closes the ask that a give is for, if it is open.
-func (r *asks) answered(from int, give message) (a ask, ok bool) {
+func (r *asks) answered(from int, give message, slice int) (a ask, ok bool) {
 	i := slices.IndexFunc(r.open, func(a ask) bool { return a.nonce == give.nonce && a.seat == from })
 	if i < 0 {
 		return ask{}, false
@@ -65,6 +93,11 @@ func (r *asks) answered(from int, give message) (a ask, ok bool) {
 	a = r.open[i]
 	r.open = slices.Delete(r.open, i, i+1)
 	r.quick, r.slowest = r.quick || a.age <= 1, max(r.slowest-1, a.age)
+	for _, piece := range give.pieces {
+		if quarters := 4 * len(piece) / slice; quarters > 0 {
+			r.huge.note(a.age, quarters)
+		}
+	}
 	if len(give.pieces) == 0 {
 		r.penalty[from], r.refusing = maxWindow/4, r.refusing|1<<from
 	} else {
@@ -81,14 +114,18 @@ func (r *asks) tick() (late []ask) {
 		r.window -= r.window / 4
 	}
 	r.window, r.quick = min(max(r.window, minWindow), maxWindow), false
-	r.slowest = min(max(r.slowest, 0), maxAge/4)
+	r.slowest = min(max(r.slowest, 0), usualAge)
+	if r.inFlight() == 0 {
+		r.huge = hugeAge{}
+	}
+	patience := minPatience + 2*max(r.slowest, r.huge.read())
 	for seat, penalty := range r.penalty {
 		r.penalty[seat] = min(max(penalty, 1), maxWindow) - 1
 	}
 	for i := range r.open {
 		a := &r.open[i]
 		a.age = min(max(a.age, 0), maxAge) + 1
-		if !a.late && (a.age > minPatience+2*r.slowest || r.reachable&(1<<uint(a.seat)) == 0) {
+		if !a.late && (a.age > patience || r.reachable&(1<<uint(a.seat)) == 0) {
 			a.late, r.penalty[a.seat] = true, maxWindow
 			late = append(late, *a)
 		}
