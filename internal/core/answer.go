@@ -6,7 +6,8 @@ import "slices"
 //
 // Invariant: a result leaves only if a majority and this replica signed one
 // stamp, at or after the result's, in the life that made the result.
-// Restored: each is checked as it leaves, and the oldest give way to new ones.
+// Restored: each is checked as it leaves, one from beyond the state is failed, and
+// the oldest give way to new ones.
 type answers []Result
 
 // hold keeps the results that somebody waits for until they are sealed.
@@ -44,17 +45,19 @@ func (r *Replica) fail(result Result) {
 // release answers with the results that the latest seal covers.
 func (r *Replica) release() {
 	seal := &r.seals.confirmed
-	if len(r.answers) == 0 || r.answers[0].Stamp.above(seal.Point) && r.answers[0].Intact() ||
-		!r.signed(seal.Stamp) || !r.validSeal(seal) {
+	early := func(result *Result) bool {
+		return result.Stamp.above(seal.Point) && !result.Stamp.above(r.machine.Stamp.Point)
+	}
+	if len(r.answers) == 0 || early(&r.answers[0]) && r.answers[0].Intact() || !r.signed(seal.Stamp) || !r.validSeal(seal) {
 		return
 	}
 	sound := !r.alarmed() && !r.insane(seal) && seal.Epoch == r.log.tip().Epoch
 	r.answers = slices.DeleteFunc(r.answers, func(result Result) bool {
 		intact := result.Intact()
 		switch {
-		case intact && result.Stamp.above(seal.Point):
+		case intact && early(&result):
 			return false
-		case intact && sound && result.Stamp.Epoch == seal.Epoch &&
+		case intact && sound && !result.Stamp.above(seal.Point) && result.Stamp.Epoch == seal.Epoch &&
 			(result.Stamp == seal.Stamp || result.Stamp.Position < seal.Position):
 			r.emit(Answer{result, *seal})
 		default:

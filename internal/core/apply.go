@@ -48,6 +48,9 @@ func (r *Replica) onProgress(p *Progress) {
 	case !p.follows(m.Stamp):
 		r.note(NoteStateDamaged, "it changed by itself at position %d", m.Stamp.Position)
 		m.wrong = true
+	case r.log.contradicts(p.Stamp):
+		r.note(NoteStateDamaged, "its stamp is not that of the entry at position %d", p.Stamp.Position)
+		m.wrong = true
 	}
 	if p.Stamp != m.Stamp {
 		m.idle = 0
@@ -73,6 +76,13 @@ func (p *Progress) follows(last Stamp) bool {
 		return false
 	}
 	return p.Stamp.Position > last.Position || p.Stamp == last
+}
+
+// contradicts reports whether a stamp names an entry of the chain, but another
+// ballot or epoch. It would never be confirmed, and so never outvoted.
+func (g *log) contradicts(s Stamp) bool {
+	l := g.at(s.Position)
+	return l != nil && l.Hash == s.Hash && (l.Point() != s.Point || l.Epoch != s.Epoch)
 }
 
 // feed gives the state machine what it needs next: a state, or what is committed.

@@ -35,7 +35,8 @@ func (r *Replica) audit() {
 	g.unwritten = slices.DeleteFunc(g.unwritten, func(l *item) bool { return !l.cached() || g.find(l.Position, l.Hash) != l })
 
 	total := uint64(len(g.chain) + len(g.strays))
-	sound := r.anchored() && (len(g.chain) > 0 && r.soundItem(len(g.chain)-1) || len(g.chain) == 0 && g.anchor == Checkpoint{})
+	sound := r.anchored() && g.length == len(g.chain) &&
+		(len(g.chain) > 0 && r.soundItem(len(g.chain)-1) || len(g.chain) == 0 && g.anchor == Checkpoint{})
 	var stored []sum.Hash
 	for range min(total, total/auditTicks+1) {
 		g.audited = (g.audited + 1) % total

@@ -40,7 +40,7 @@ func (r *Replica) orderCheckpoint(e *Entry) {
 			worth = patientSaves
 		}
 		due = r.accrued(e, worth) || astray != 0 && o.saving > term
-	case busy.Count() >= r.majority() || r.seals.confirmed.Position < e.Saving: // it is on its way
+	case busy.Count() >= r.majority() || !r.mostApplied(e.Saving): // it is on its way
 		o.saving = 0
 	default:
 		due = o.saving > term && (busy == 0 || o.saving > grace)

@@ -74,7 +74,10 @@ func (r *Replica) ambition() (ballot Ballot, turn ticks, ok bool) {
 		return
 	}
 	if r.grounds.ripe {
-		return Ballot{Era: r.nextEra(), Seat: r.self()}, r.turnToReset(), r.office.rest == 0 && !r.stalled()
+		// Only a reset that failed is cause to rest from the next. A leader that has
+		// just stepped down may be the one that can save most.
+		rested := r.office.rest == 0 || r.disk.mark.Seal.Epoch == r.promised().Era
+		return Ballot{Era: r.nextEra(), Seat: r.self()}, r.turnToReset(), rested && !r.stalled()
 	}
 	before := live & r.where(func(seat Seat, p *peer) bool { return seat < r.self() && p.status.Able })
 	last := r.highestBallot()

@@ -120,6 +120,6 @@ func (g *log) splice(base Checkpoint, path []*item) (jumped bool) {
 	if keep < len(g.chain) {
 		g.cut(keep)
 	}
-	g.anchor, g.chain = anchor, append(g.chain, path...)
+	g.anchor, g.chain, g.length = anchor, append(g.chain, path...), g.length+len(path)
 	return !continues
 }

@@ -81,12 +81,17 @@ func (r *Replica) roomForWork(e *Entry) bool {
 func (r *Replica) tickLagging() {
 	o, committed := &r.office, r.committed().Position
 	o.awaited = min(o.awaited, committed)
-	applied := r.where(func(seat Seat, p *peer) bool {
-		return p.latest.Position >= o.awaited || seat == r.self() && r.machine.Stamp.Position >= o.awaited
-	})
-	if o.lagging.up(); applied.Count() >= r.majority() {
+	if o.lagging.up(); r.mostApplied(o.awaited) {
 		o.lagging, o.awaited = 0, committed
 	}
+}
+
+// mostApplied reports whether a majority has got to a position. The leader's own
+// seal cannot tell that, since it has none while its state is wrong.
+func (r *Replica) mostApplied(position uint64) bool {
+	return r.where(func(seat Seat, p *peer) bool {
+		return p.latest.Position >= position || seat == r.self() && r.machine.Stamp.Position >= position
+	}).Count() >= r.majority()
 }
 
 // order puts the waiting batches into an entry, a seat at a time, so that none starves.

@@ -19,6 +19,8 @@ import (
 type log struct {
 	anchor Checkpoint
 	chain  []*item
+	// length repeats the chain's. One that is cut short would pass for a disk that has lost its end.
+	length int
 	// nothing is the tip of an empty chain.
 	nothing Entry
 	// strays are not on the chain: they wait for their batches, a predecessor or
@@ -172,6 +174,7 @@ func (g *log) sortStrays() {
 // cut turns the chain from an index on into strays.
 func (g *log) cut(from int) {
 	g.strays = append(g.strays, g.chain[from:]...)
+	g.length -= len(g.chain) - from
 	g.chain = slices.Delete(g.chain, from, len(g.chain))
 	if from == 0 {
 		g.anchor = Checkpoint{}
@@ -183,9 +186,9 @@ func (g *log) cut(from int) {
 func (g *log) trim(anchor Checkpoint) {
 	if n := anchor.Position - g.anchor.Position; n < uint64(len(g.chain)) {
 		clear(g.chain[:n])
-		g.chain = g.chain[n:]
+		g.chain, g.length = g.chain[n:], g.length-int(n)
 	} else {
-		g.chain = nil
+		g.chain, g.length = nil, 0
 	}
 	g.anchor = anchor
 }

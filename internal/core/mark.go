@@ -164,6 +164,11 @@ func (r *Replica) write(ticked bool) {
 		r.restart("the mark in memory is older than the one on disk")
 		return
 	}
+	// The anchor says what the disk may give up, and where in the chain a record is.
+	if !r.anchored() {
+		r.restart("the anchor is not the mark's")
+		return
+	}
 	write := r.log.changes(r.whole())
 	write.Mark = d.mark
 	d.writing, d.next, d.urgent = d.mark.Signature, d.mark.Anchor, false

@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/shelf"
 	"github.com/keelhaul/keelhaul/internal/store"
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
@@ -123,6 +124,40 @@ func TestOldMarkDoesNotCountUntilItsHeadIsRestored(t *testing.T) {
 	}
 }
 
+// logField returns part of the log in a running replica's memory.
+func logField(n *node, name string) reflect.Value {
+	v := reflect.ValueOf(find[core.Replica](n.replica)).Elem().FieldByName("log").FieldByName(name)
+	return reflect.NewAt(v.Type(), v.Addr().UnsafePointer()).Elem()
+}
+
+// Damage to memory alone must not cost the log on disk, though a write comes before the audit.
+func TestFlipInTheLogInMemoryLosesNothingOnDisk(t *testing.T) {
+	variants(t, Options{Replicas: 1}, map[string]func(*node){
+		"anchor": func(n *node) { logField(n, "anchor").Addr().Interface().(*core.Checkpoint).Position ^= 1 << 40 },
+		"length": func(n *node) { logField(n, "chain").SetLen(logField(n, "chain").Len() - 3) },
+	}, func(g *stage, flip func(*node)) {
+		n, puts := g.nodes[0], g.Fill()
+		for i := range 12 {
+			puts = append(puts, g.Put(keyName(keys+i)))
+		}
+		// The next write waits for this one to be reported.
+		g.onMail = func(_ *node, mail any) {
+			if _, ok := mail.(core.Written); ok {
+				g.onMail, n.scrambled = nil, true
+				flip(n)
+			}
+		}
+		n.diskDelay = 10 * time.Millisecond
+		g.put(n, "a")
+		g.Run(time.Millisecond)
+		g.put(n, "b")
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+	})
+}
+
 // In a bare majority nobody is outvoted, so the split lasts until the culprit replays.
 func TestWrongStateThatClaimsToHaveReplayedOpensNoEpoch(t *testing.T) {
 	tell(t, nine, func(g *stage) {
@@ -179,6 +214,29 @@ func TestSplitThatNoReplayCuresEndsInOneReset(t *testing.T) {
 	})
 }
 
+// A leader whose own state is outvoted sees no seal, and must still order the checkpoint that cures it.
+func TestAstrayLeaderOrdersAgainACheckpointThatCameToNothing(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		puts, cast := g.Fill(), g.Cast()
+		n, lost := cast[1], false
+		g.ForgeState(cast[1:], func(_ int, s *store.Store) { s.Delete([]byte("k" + puts[0].key)) })
+		g.await(g.put(n, "breaker/7"))
+		g.onMail = func(to *node, mail any) {
+			if apply, ok := mail.(core.Apply); ok && apply.Saves() && to == n && !lost {
+				n.checkpoints.SetCapacity(1)
+				g.after(50*time.Millisecond, func() { find[shelf.Shelf](n.replica).Close() })
+				g.after(100*time.Millisecond, func() { n.checkpoints.SetCapacity(0) })
+				lost = true
+			}
+		}
+		g.Run(3 * time.Second)
+		g.Demand(lost, "no checkpoint was ordered")
+		g.ConvergesWithin(bound)
+		g.KeptItsEpoch()
+		g.referee.judgeFrom = g.now
+	})
+}
+
 // With the shipped limits a lightly loaded group has up to 65,536 entries past its base.
 func TestHoleAtTheStartOfALongLogEndsInOneReset(t *testing.T) {
 	t.Parallel()
@@ -209,6 +267,54 @@ func TestHoleAtTheStartOfALongLogEndsInOneReset(t *testing.T) {
 	}
 	g.ConvergesWithin(5 * time.Second)
 	g.Demand(g.resets() == 1, "%d resets", g.resets())
+}
+
+// A stamp with a wrong ballot is never confirmed. Its leader then holds back all
+// work, so no later entry would come and replace it.
+func TestStampThatIsNotItsEntrysIsLoadedAgain(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Fill()
+		cast := g.Cast()
+		g.onMail = func(n *node, mail any) {
+			if _, ok := mail.(core.Progress); !ok || n == cast[0] || n.scrambled {
+				return
+			}
+			// It strikes as the entry is applied, so that the core sees no change.
+			if stamp := find[core.Stamp](n.machine()); stamp.Position > n.view().Applied.Position {
+				stamp.Ballot.Round ^= 1 << 20
+				n.scrambled = true
+				g.after(0, func() {
+					box := n.mailboxes[replica.Core]
+					for i := range box {
+						if p, ok := box[i].(core.Progress); ok && p.Stamp.Position == stamp.Position {
+							p.Stamp = *stamp
+							box[i] = p
+						}
+					}
+				})
+			}
+		}
+		g.put(cast[0], "a")
+		g.Run(time.Second)
+		g.Demand(cast[1].scrambled && cast[2].scrambled, "nothing was applied")
+		g.KeepWriting()
+		g.Run(bound)
+		g.Put("b")
+		g.KeptItsEpoch()
+	})
+}
+
+// A result that no seal will ever cover must not hold up those behind it.
+func TestResultFromBeyondTheStateHoldsUpNoOther(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		n := g.Cast()[1]
+		stamp := n.view().Applied
+		stamp.Ballot.Round ^= 1 << 20
+		held := reflect.ValueOf(find[core.Replica](n.replica)).Elem().FieldByName("answers")
+		*(*[]core.Result)(held.Addr().UnsafePointer()) = []core.Result{core.NewResult(1, stamp, nil)}
+		g.Run(bound)
+		g.await(g.put(n, "a"))
+	})
 }
 
 // A write that is asked for again must not stay in the disk's queue for ever.
@@ -243,6 +349,26 @@ func TestWritesThatPiledUpBehindAStalledDiskDrain(t *testing.T) {
 	})
 }
 
+// The replica that can save most may be the leader that has just stepped down.
+func TestDeposedLeaderSavesWhatOnlyItsMemoryHas(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Fill()
+		g.AllowResets()
+		put := g.Put("breaker/7")
+		g.ConvergesWithin(time.Second)
+		cast := g.Cast()
+		running := cast[0].process
+		for _, n := range cast {
+			g.Rot(n, put)
+		}
+		cast[0].process = running
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.ResetOnce()
+		g.Reads(put)
+	})
+}
+
 // Whoever is shown a seal with an insane index must be alarmed too, since it may never make that seal itself.
 func TestInsaneSealAlarmsABareMajority(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
@@ -269,6 +395,21 @@ func TestInsaneSealAlarmsABareMajority(t *testing.T) {
 		g.RunUntil(time.Second, func() bool { return cast[0].view().State == core.StateResetting })
 		g.CutOff(cast[1])
 		g.ConvergesWithin(bound)
+		g.Heal()
+	})
+}
+
+// A mark that does not verify is read again from disk. It is no reason to give up the seat.
+func TestFlipInTheIncarnationCostsNoVote(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		put, cast := g.Put("breaker/7"), g.Cast()
+		g.CutOff(cast[2])
+		g.ConvergesWithin(time.Second)
+		g.Mark(cast[1]).Incarnation ^= 1 << 20
+		cast[1].deliver(replica.Core, core.Hush{}) // any step that comes before the audit
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.Reads(put)
 		g.Heal()
 	})
 }
