@@ -165,7 +165,7 @@ func (r *Replica) askToLoad() {
 // anchored reports whether the chain starts where the mark says.
 func (r *Replica) anchored() bool {
 	mark := &r.disk.mark
-	return len(r.log.chain) == 0 && r.log.anchor == Checkpoint{} || r.log.anchor == mark.Anchor && r.config.Notary.owns(mark)
+	return len(r.log.chain) == 0 && r.log.anchor == Checkpoint{} || r.log.anchor == mark.Anchor && r.config.Notary.Owns(mark)
 }
 
 func (r *Replica) tickMachine() {

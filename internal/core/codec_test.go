@@ -163,7 +163,7 @@ func TestEveryFieldIsUnderItsHashOrSignature(t *testing.T) {
 		{&record.Entry, func() bool { return me.Authenticates(&record.Entry) }, unneeded},
 		{&record.Certificate, func() bool { return me.Certifies(&record.Certificate) }, unneeded},
 		{seal, func() bool { return me.Seals(seal) }, unneeded},
-		{mark, func() bool { return me.owns(mark) }, nil},
+		{mark, func() bool { return me.Owns(mark) }, nil},
 		{word, func() bool { return me.signedBy(0, forWord, (*wordBody)(word), word.Signature) }, nil},
 		{query, func() bool { return me.signedBy(0, forQuery, query, onQuery) }, nil},
 		{saved, func() bool { return me.signedBy(0, forCheckpoint, saved, onSaved) }, nil},
@@ -184,13 +184,13 @@ func TestEveryFieldIsUnderItsHashOrSignature(t *testing.T) {
 func TestSignaturesAreBoundToGroupSeatAndPurpose(t *testing.T) {
 	mark, point := Found(testSecret, 5, 0), Point{Position: 1, Hash: sum.Of(nil)}
 	me := NewNotary(testSecret, 5, 0)
-	if !me.owns(&mark) || !me.Authenticates(&mark.Head) {
+	if !me.Owns(&mark) || !me.Authenticates(&mark.Head) {
 		t.Fatal("a first mark is not good")
 	}
 	for name, other := range map[string]*Notary{
 		"seat": NewNotary(testSecret, 5, 1), "size": NewNotary(testSecret, 3, 0), "secret": NewNotary([]byte("other"), 5, 0),
 	} {
-		if other.owns(&mark) {
+		if other.Owns(&mark) {
 			t.Errorf("a mark passes with another %s", name)
 		}
 	}
@@ -230,7 +230,7 @@ func fuzzDecoder(f *testing.F, decode func([]byte) (Message, error), like ...Mes
 		case *Record:
 			evidence = m.Intact() || notary.Authenticates(&m.Entry)
 		case *Mark:
-			evidence = notary.owns(m)
+			evidence = notary.Owns(m)
 		case *Seal:
 			evidence = notary.Seals(m)
 		}

@@ -200,6 +200,23 @@ func (g *log) discard(l *item) {
 	}
 }
 
+// writesAllAbove reports whether the next write leaves the chain on disk from a position
+// up. Otherwise its mark would acknowledge a record that was never there.
+func (g *log) writesAllAbove(position uint64) bool {
+	missing := 0
+	for i := len(g.chain) - 1; i >= 0 && g.chain[i].Position > position; i-- {
+		if !g.chain[i].stored {
+			missing++
+		}
+	}
+	for _, l := range g.unwritten {
+		if !l.stored && l.Position > position && g.at(l.Position) == l {
+			missing--
+		}
+	}
+	return missing <= 0
+}
+
 // changes returns what the disk is to be told next. Only a whole log is trimmed.
 func (g *log) changes(whole bool) (write Write) {
 	for _, l := range g.unwritten {

@@ -67,7 +67,7 @@ func (r *Replica) leaderSeat() Seat { return r.promised().Seat % MaxSeats }
 
 // amend changes the mark, but never signs one that it has not just verified.
 func (r *Replica) amend(change func(*Mark)) {
-	if mark := &r.disk.mark; r.config.Notary.owns(mark) {
+	if mark := &r.disk.mark; r.config.Notary.Owns(mark) {
 		change(mark)
 		r.config.Notary.SignMark(mark)
 	}
@@ -75,7 +75,7 @@ func (r *Replica) amend(change func(*Mark)) {
 
 // goodMark reports whether a mark is this seat's and all in it is evidence.
 func (r *Replica) goodMark(m *Mark) bool {
-	return r.config.Notary.owns(m) && m.Incarnation != 0 &&
+	return r.config.Notary.Owns(m) && m.Incarnation != 0 &&
 		(!m.Voter && m.Promise.Ballot == Ballot{} || r.validCertificate(&m.Promise)) &&
 		(!m.Voter && m.Head.Point() == Point{} || r.validEntry(&m.Head))
 }
@@ -101,7 +101,7 @@ func (r *Replica) onRecovered(found *Recovered) {
 	}
 	// The copy makes up for a mark that has gone back in time. Its head is no
 	// debt, since it was written before the records were known to be safe.
-	if r.config.Notary.owns(&found.Copy) {
+	if r.config.Notary.Owns(&found.Copy) {
 		r.promise(&found.Copy.Promise)
 		if found.Copy.Anchor.Position > r.disk.mark.Anchor.Position {
 			r.amend(func(m *Mark) { m.Anchor = found.Copy.Anchor })
@@ -157,7 +157,7 @@ func (r *Replica) write(ticked bool) {
 	}
 	r.advanceHead()
 	due := d.urgent || len(r.log.unwritten) > 0 || ticked && d.mark.Signature != d.synced
-	if !due || !r.config.Notary.owns(&d.mark) {
+	if !due || !r.config.Notary.Owns(&d.mark) {
 		return
 	}
 	if r.outdated(&d.mark) {
@@ -167,6 +167,10 @@ func (r *Replica) write(ticked bool) {
 	// The anchor says what the disk may give up, and where in the chain a record is.
 	if !r.anchored() {
 		r.restart("the anchor is not the mark's")
+		return
+	}
+	if !r.log.writesAllAbove(r.me().word.Head.Position) {
+		r.restart("a record of the log would not be written")
 		return
 	}
 	write := r.log.changes(r.whole())

@@ -132,4 +132,5 @@ func (n *Notary) Authenticates(e *Entry) bool {
 		n.Certifies(&e.Certificate)
 }
 
-func (n *Notary) owns(m *Mark) bool { return n.signedBy(n.self, forMark, (*markBody)(m), m.Signature) }
+// Owns reports whether a mark bears this seat's signature.
+func (n *Notary) Owns(m *Mark) bool { return n.signedBy(n.self, forMark, (*markBody)(m), m.Signature) }

@@ -105,6 +105,10 @@ func (r *Replica) onLost(hashes []sum.Hash) {
 	g, count := &r.log, 0
 	for _, l := range slices.Concat(g.chain, g.strays) {
 		if l.stored && lost[l.Hash] {
+			if !r.validEntry(&l.Entry) {
+				r.restart("the disk was asked for a record that does not verify")
+				return
+			}
 			l.stored, l.refused, g.changed = false, 0, true
 			if count++; l.cached() {
 				g.unwritten = append(g.unwritten, l)

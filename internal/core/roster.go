@@ -38,7 +38,7 @@ func (r *Replica) obeyRoster(committed *Entry) {
 	tip, mark, self := r.log.tip(), &r.disk.mark, r.self()
 	listed, stillListed := committed.Roster[self] == mark.Incarnation, tip.Roster[self] == mark.Incarnation
 	if listed == mark.Voter || listed != stillListed || !r.whole() || !r.validEntry(committed) || !r.validEntry(tip) ||
-		!r.config.Notary.owns(mark) {
+		!r.config.Notary.Owns(mark) {
 		return
 	}
 	if listed {

@@ -127,4 +127,8 @@ func (r *Replica) tickSeals() {
 	if s := &r.seals; !r.signed(s.confirmed.Stamp) || !r.validSeal(&s.confirmed) {
 		s.confirmed = Seal{}
 	}
+	// The others repeat their stamps, and that makes the seal again. A group of one has no others.
+	if stamp := r.machine.Stamp; r.seals.confirmed.Position == 0 && r.signed(stamp) {
+		r.tally(r.self(), &r.said(stamp.Position)[r.self()])
+	}
 }

@@ -49,6 +49,17 @@ type Config struct {
 	Store store.Options
 	WAL   wal.Options
 	Shelf shelf.Options
+
+	notary *core.Notary
+}
+
+// complete fills in what follows from the rest.
+func (c *Config) complete() {
+	c.KV.Seats, c.WAL.Secret, c.Shelf.Seat = c.Seats, c.Secret, int(c.Seat)
+	c.notary = core.NewNotary(c.Secret, c.Seats, c.Seat)
+	if c.Loading == nil {
+		c.Loading = func() {}
+	}
 }
 
 // Address is where mail goes: to an actor, or out of the replica.
@@ -121,14 +132,10 @@ type Replica struct {
 
 // New returns a replica that has not touched its disk yet.
 func New(config *Config) *Replica {
-	config.KV.Seats, config.WAL.Secret, config.Shelf.Seat = config.Seats, config.Secret, int(config.Seat)
-	if config.Loading == nil {
-		config.Loading = func() {}
-	}
+	config.complete()
 	return &Replica{
 		core: core.New(core.Config{
-			Notary: core.NewNotary(config.Secret, config.Seats, config.Seat),
-			Random: config.Random, GiveUpAfter: config.GiveUpAfter, Limits: config.Core,
+			Notary: config.notary, Random: config.Random, GiveUpAfter: config.GiveUpAfter, Limits: config.Core,
 		}),
 		scribe:  scribe{config: config},
 		machine: machine{config: config},
@@ -138,7 +145,7 @@ func New(config *Config) *Replica {
 
 // Format writes the first mark of a seat in a new group.
 func Format(config *Config) error {
-	config.WAL.Secret = config.Secret
+	config.complete()
 	s := scribe{config: config}
 	defer s.close()
 	if _, err := s.open(); err != nil {

@@ -99,10 +99,16 @@ func TestScribeFindsTheFirstMarkOnlyInItsOwnSeat(t *testing.T) {
 func TestScribeNeitherStoresNorSuppliesRot(t *testing.T) {
 	records, config := logged(t), founded(t)
 	r, record := New(config), records[len(records)-1]
-	if len(posted[core.Written](r, core.Write{Records: []core.Record{rotten(record)}})) > 0 {
+	mark := core.Found(config.Secret, 1, 0)
+	if len(posted[core.Written](r, core.Write{Records: []core.Record{rotten(record)}, Mark: mark})) > 0 {
 		t.Fatal("a rotten record is written")
 	}
-	if len(posted[core.Written](r, core.Write{Records: []core.Record{record}})) != 1 {
+	rottenMark := mark
+	rottenMark.Incarnation++
+	if len(posted[core.Written](r, core.Write{Mark: rottenMark})) > 0 {
+		t.Fatal("a rotten mark is written")
+	}
+	if len(posted[core.Written](r, core.Write{Records: []core.Record{record}, Mark: mark})) != 1 {
 		t.Fatal("a good record is not written")
 	}
 	supply := core.Supply{Fetched: core.Fetched{Records: []core.Record{{Entry: record.Entry}}}}
@@ -129,7 +135,9 @@ func TestScribeReadsForOnePeerBetweenWrites(t *testing.T) {
 		mail = append(mail, core.Supply{To: 1})
 	}
 	var order []string
-	New(founded(t)).Handle(Scribe, append(mail, core.Write{}), func(piece any) { order = append(order, reflect.TypeOf(piece).Name()) })
+	config := founded(t)
+	mail = append(mail, core.Write{Mark: core.Found(config.Secret, 1, 0)})
+	New(config).Handle(Scribe, mail, func(piece any) { order = append(order, reflect.TypeOf(piece).Name()) })
 	if want := append(slices.Repeat([]string{"Supply"}, mostSupplies), "Written", "Send"); !slices.Equal(order, want) {
 		t.Errorf("it posts %v", order)
 	}

@@ -109,9 +109,13 @@ func (s *scribe) serve(mail any, post func(any)) (err error) {
 			}
 		}
 	}
-	if len(lost) > 0 {
-		post(core.Lost{Records: lost})
+	if len(lost) == 0 {
+		return err
 	}
+	if confused := s.log.Err(); confused != nil {
+		return confused // the audit asks again, of a log that has been read afresh
+	}
+	post(core.Lost{Records: lost})
 	return err
 }
 
@@ -151,7 +155,7 @@ func decodeMark(data []byte) (mark core.Mark) {
 	return mark
 }
 
-var errRotten = errors.New("a record rotted on its way to the disk")
+var errRotten = errors.New("a record or the mark rotted on its way to the disk")
 
 func (s *scribe) write(w *core.Write) error {
 	records := make([]wal.Record, len(w.Records))
@@ -166,7 +170,12 @@ func (s *scribe) write(w *core.Write) error {
 			return errRotten
 		}
 	}
-	if err := s.log.Append(records, core.Encode(make([]byte, 0, 1024), &w.Mark)); err != nil {
+	// A good mark must not give way to a bad one, which would cost the replica its vote.
+	mark := core.Encode(make([]byte, 0, 1024), &w.Mark)
+	if !s.config.notary.Owns(&w.Mark) {
+		return errRotten
+	}
+	if err := s.log.Append(records, mark); err != nil {
 		return err
 	}
 	s.log.Drop(w.Drop...)

@@ -124,17 +124,11 @@ func TestOldMarkDoesNotCountUntilItsHeadIsRestored(t *testing.T) {
 	}
 }
 
-// logField returns part of the log in a running replica's memory.
-func logField(n *node, name string) reflect.Value {
-	v := reflect.ValueOf(find[core.Replica](n.replica)).Elem().FieldByName("log").FieldByName(name)
-	return reflect.NewAt(v.Type(), v.Addr().UnsafePointer()).Elem()
-}
-
 // Damage to memory alone must not cost the log on disk, though a write comes before the audit.
 func TestFlipInTheLogInMemoryLosesNothingOnDisk(t *testing.T) {
 	variants(t, Options{Replicas: 1}, map[string]func(*node){
-		"anchor": func(n *node) { logField(n, "anchor").Addr().Interface().(*core.Checkpoint).Position ^= 1 << 40 },
-		"length": func(n *node) { logField(n, "chain").SetLen(logField(n, "chain").Len() - 3) },
+		"anchor": func(n *node) { field(n.replica, "core", "log", "anchor").Addr().Interface().(*core.Checkpoint).Position ^= 1 << 40 },
+		"length": func(n *node) { field(n.replica, "core", "log", "chain").SetLen(field(n.replica, "core", "log", "chain").Len() - 3) },
 	}, func(g *stage, flip func(*node)) {
 		n, puts := g.nodes[0], g.Fill()
 		for i := range 12 {
@@ -310,7 +304,7 @@ func TestResultFromBeyondTheStateHoldsUpNoOther(t *testing.T) {
 		n := g.Cast()[1]
 		stamp := n.view().Applied
 		stamp.Ballot.Round ^= 1 << 20
-		held := reflect.ValueOf(find[core.Replica](n.replica)).Elem().FieldByName("answers")
+		held := field(n.replica, "core", "answers")
 		*(*[]core.Result)(held.Addr().UnsafePointer()) = []core.Result{core.NewResult(1, stamp, nil)}
 		g.Run(bound)
 		g.await(g.put(n, "a"))

@@ -118,6 +118,10 @@ func (l *Log) Append(records []Record, newMark []byte) error {
 // Has reports whether the log holds a record, as far as it knows.
 func (l *Log) Has(name sum.Hash) bool { return l.find(name) != nil }
 
+// Err returns ErrReopen once the Log has found its own memory damaged. What it
+// then says that it lacks may well be on the disk.
+func (l *Log) Err() error { return l.check() }
+
 // Expect says that a record will soon be read, so that the device can find many at once.
 func (l *Log) Expect(name sum.Hash) {
 	if found := l.find(name); found != nil {
