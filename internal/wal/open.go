@@ -88,7 +88,7 @@ func (l *Log) scan(visit Visit) error {
 		if err != nil {
 			return err
 		}
-		s := &segment{number: number, file: file}
+		s := &segment{number: number, checksum: sum.OfNumbers(number), file: file}
 		l.segments = append(l.segments, s)
 		if content, err = l.load(s, content); err != nil {
 			return err

@@ -15,12 +15,13 @@ import (
 
 // segment is one file of the log. Its number says nothing of its age.
 type segment struct {
-	number  uint64
-	file    disk.File
-	size    int
-	entries []*entry // its records, by offset
-	retired bool     // Open would find nothing in it
-	failing bool     // a write failed for another reason than room: never reuse it
+	number   uint64
+	checksum uint64 // of number, by which its file is deleted
+	file     disk.File
+	size     int
+	entries  []*entry // its records, by offset
+	retired  bool     // Open would find nothing in it
+	failing  bool     // a write failed for another reason than room: never reuse it
 
 	// version is the file's when it was last found changed, and unread where the
 	// reading of it since then has got to, counted from the end.
@@ -112,7 +113,7 @@ func (l *Log) addSegment() (*segment, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	s := &segment{number: number, file: file, size: int(size), retired: size == 0}
+	s := &segment{number: number, checksum: sum.OfNumbers(number), file: file, size: int(size), retired: size == 0}
 	l.segments = append(l.segments, s)
 	return s, nil
 }

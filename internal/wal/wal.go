@@ -190,6 +190,7 @@ func (l *Log) check() error {
 	listed := 0
 	for _, s := range l.segments {
 		listed += len(s.entries)
+		l.broken = l.broken || s.checksum != sum.OfNumbers(s.number)
 	}
 	if listed != len(l.index) || !l.tail.intact() || !l.marks.intact() || l.codec != l.marks.codec ||
 		l.options.sum() != l.checksum || l.copyAt != nil && !l.copyAt.intact() {
