@@ -58,7 +58,9 @@ func (r *Replica) onProgress(p *Progress) {
 	if p.Saved != m.Saved {
 		m.sinceSave = 0
 	}
-	if p.Saved != r.disk.mark.Saved && p.Saved.Position >= r.log.tip().Saving && r.log.has(p.Saved.Position, p.Saved.Entry) {
+	// Only the stamp is ever checked, so a checkpoint is believed only beside its own.
+	if p.Saved != r.disk.mark.Saved && p.Saved == p.Stamp.Checkpoint() && p.Saved.Position >= r.log.tip().Saving &&
+		r.log.has(p.Saved.Position, p.Saved.Entry) {
 		r.amend(func(mark *Mark) { mark.Saved = p.Saved })
 	}
 	m.Progress = *p

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -94,6 +95,27 @@ func TestBaseThatIsNotInItsOwnLogIsOutlived(t *testing.T) {
 	}
 }
 
+// A mark that rots on its way to the disk must not take the place of a good one.
+func TestMarkThatRotsInTheScribesMailIsNotWritten(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		cast := g.Cast()
+		n := cast[1]
+		g.CutOff(cast[2])
+		g.onMail = func(from *node, mail any) {
+			// The mark in memory shares these bytes, so a restart follows.
+			if w, ok := mail.(core.Write); ok && from == n && len(w.Records) == 0 && len(w.Mark.Head.Batches) > 0 {
+				g.onMail, n.scrambled = nil, true
+				w.Mark.Head.Batches[0].Hash[0] ^= 1
+			}
+		}
+		g.put(cast[0], "a")
+		g.Run(time.Second)
+		g.Demand(n.scrambled, "no mark was written")
+		g.ConvergesWithin(bound)
+		g.Heal()
+	})
+}
+
 // A word that counts must never name a lower head than one that counted before.
 func TestOldMarkDoesNotCountUntilItsHeadIsRestored(t *testing.T) {
 	g := busyGroup(t, 3, time.Second)
@@ -127,8 +149,12 @@ func TestOldMarkDoesNotCountUntilItsHeadIsRestored(t *testing.T) {
 // Damage to memory alone must not cost the log on disk, though a write comes before the audit.
 func TestFlipInTheLogInMemoryLosesNothingOnDisk(t *testing.T) {
 	variants(t, Options{Replicas: 1}, map[string]func(*node){
-		"anchor": func(n *node) { field(n.replica, "core", "log", "anchor").Addr().Interface().(*core.Checkpoint).Position ^= 1 << 40 },
-		"length": func(n *node) { field(n.replica, "core", "log", "chain").SetLen(field(n.replica, "core", "log", "chain").Len() - 3) },
+		"anchor": func(n *node) {
+			field(n.replica, "core", "log", "anchor").Addr().Interface().(*core.Checkpoint).Position ^= 1 << 40
+		},
+		"length": func(n *node) {
+			field(n.replica, "core", "log", "chain").SetLen(field(n.replica, "core", "log", "chain").Len() - 3)
+		},
 	}, func(g *stage, flip func(*node)) {
 		n, puts := g.nodes[0], g.Fill()
 		for i := range 12 {
@@ -168,6 +194,17 @@ func TestWrongStateThatClaimsToHaveReplayedOpensNoEpoch(t *testing.T) {
 	})
 }
 
+// Alone, a replica has nobody to repeat a confirmation, and reads make no new one.
+func TestLoneReplicaMakesItsSealAgain(t *testing.T) {
+	tell(t, Options{Replicas: 1}, func(g *stage) {
+		put := g.Put("breaker/7")
+		g.Run(time.Second)
+		field(g.nodes[0].replica, "core", "seals", "confirmed", "Index").SetUint(0)
+		g.Run(bound)
+		g.Reads(put)
+	})
+}
+
 // The core's own copy of the root shows this at once, even if all nine agree.
 func TestStateForgedBetweenEntriesIsNotBelieved(t *testing.T) {
 	tell(t, nine, func(g *stage) {
@@ -188,6 +225,35 @@ func TestStateForgedBetweenEntriesIsNotBelieved(t *testing.T) {
 		g.Reads(puts...)
 		g.KeptItsEpoch()
 	})
+}
+
+// The zero root is the empty state, which everybody holds. It must not become the base.
+func TestRootThatNoEntryGaveIsNotSignedFor(t *testing.T) {
+	for _, replicas := range []int{1, 3} {
+		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
+			tell(t, Options{Replicas: replicas}, func(g *stage) {
+				puts, hit := g.Fill(), core.Seats(0)
+				g.onMail = func(n *node, mail any) {
+					if p, ok := mail.(core.Progress); ok && p.Saved.Position > g.Mark(n).Anchor.Position && !hit.Has(n.seat) {
+						hit, find[core.Progress](n.machine()).Saved.Root = hit.With(n.seat), sum.Hash{}
+					}
+				}
+				for hit.Count() < replicas {
+					g.Put("filler")
+				}
+				g.onMail = nil
+				g.Run(time.Second)
+				for _, n := range g.nodes {
+					n.cutPower()
+					n.start()
+				}
+				g.AllowResets()
+				g.ConvergesWithin(bound)
+				g.Demand(g.resets() == 0, "the epoch has changed")
+				g.Reads(puts...)
+			})
+		})
+	}
 }
 
 // Here every replay goes wrong again, and replaying must not go on for ever.
