@@ -30,6 +30,6 @@ What the low price bought:
 
 **Wrong guesses.**
 
-- I assumed that a value with a valid signature is safe in memory. An *old* valid value is not: the generator that puts
-  once-true marks and words back needs a second copy to be compared with (`disk.given`, and the check in `write`).
+- I assumed that a value with a valid signature is safe in memory. An *old* valid value is not: the simulator puts
+  once-true marks and words back, and to notice that takes a second copy to compare with (`core/word.go`, `core/mark.go`).
 - I limited an entry to 1,024 batches without noticing that the mark holds a whole entry, and is limited to 3 KiB.

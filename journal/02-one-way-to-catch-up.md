@@ -40,3 +40,6 @@ its whole log. That costs about 350 bytes an entry, and it replaces the table of
 
 **Wrong guess.** I expected the bugs to be in elections and admission, where the known traps are. Few were. Most were
 where the log meets the checkpoint, which no model had covered.
+
+**Since then.** Fetching many runs at once filled thin links, both [in a refill](63-refill-on-a-slow-link.md) and
+[for batches that were only late](75-late-is-not-lost.md). There a replica now asks one question at a time.

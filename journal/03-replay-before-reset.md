@@ -1,6 +1,6 @@
 # Bad memory is cured by replay, not by a reset
 
-**Problem.** The starting design resets the group when no digest can reach a majority, and repairs bad memory by
+**Problem.** Our design on paper, before there was any code, resets the group when no digest can reach a majority, and repairs bad memory by
 fetching chunks from peers. But peers move on 30,000 times a second, so the chunk as it was at my position is usually
 gone. And a reset after a 3/3/3 split has to choose one of three states, with no way to know which is right.
 

@@ -19,7 +19,7 @@ hear, so those that are connected agree.
 An era is at least the time in seconds, the epoch *is* the era of the reset, and the first index is the era in
 microseconds. So one certified number gives all three, and a leader with a forged clock cannot choose any of them.
 
-**Proof of a rollback needs no barrier.** The starting design compares a seal with the log after a read barrier, lest
+**Proof of a rollback needs no barrier.** Our design on paper compares a seal with the log after a read barrier, lest
 the replica merely be behind. But only entries committed in their own ballot are sealed, and every later ballot's log
 must have those. So a later ballot without the entry is proof, at once. A seal from a ballot higher than the group's
 makes the leader step down; the next ballot is above it, and then it is judged.
@@ -34,4 +34,4 @@ makes the leader step down; the next ballot is above it, and then it is judged.
   it is above its own promise. A replica that was absent can still bring one back; that costs a second epoch, and may
   cost the first one's writes, announced. Option 3 would have closed this too, so I chose the fourth too lightly.
 - The model checker found that a reset must not take as founder an incarnation younger than its own ballot: see
-  [05](05-spin-model.md).
+  [the Spin model](05-spin-model.md).

@@ -16,7 +16,7 @@ and the mutant passes runs without faults (06 cannot: every run ends with a powe
 **Plots.** Many of these rules fail only after four or five faults in order, each within milliseconds
 of its cue. We did not measure how long storms alone would take. One seed in five now plays scripted
 plots (`plots.go`, `ruins.go`), with a random cast and timing. Their best tool is to freeze a replica:
-it wakes still in office, with every word that it had heard. The referee also checks what consensus
+it wakes still in office, with every word that it had heard. The referee, which judges each run, also checks what consensus
 rests on (`vows.go`), and fails a run that makes a repair which no fault explains. With plots, 600 seeds
 took 268 s of CPU, against 253 s without.
 
@@ -98,3 +98,6 @@ The simulator has no leases or transactions, so 23 and 25 are left to the state 
   confirmed a freshly loaded checkpoint. All were rewritten, and the runner now refuses the first kind.
 - One plot blamed a reset for losing a write that its survivors had applied but, after a full disk, not
   yet stored. It now waits until they have.
+
+**Since then.** Bugs that were found later have become mutants too, such as
+[three that needed a heavy load](85-seeds-under-strain.md). The table has only the first 45.

@@ -4,6 +4,8 @@
 2 GB, and never serve a byte that rotted. A hash that is cached stays right while the memory under it
 changes, so the real bytes have to be hashed at every use.
 
+The *store* is the ordered map that holds the state in memory. It keeps runs of sorted records in *chunks*.
+
 ## Choices
 
 - **Chunks sit in numbered slots under a tree of fixed shape** (16 children, 6 levels). A tree over

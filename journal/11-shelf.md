@@ -3,6 +3,8 @@
 **Problem.** A checkpoint is 550,000 pieces, and scattered writes change a third of them when 3% of the
 records change. The disk may hold anything at start, and must stay within 2.3 times the state.
 
+The *shelf* holds checkpoints on disk. A *piece* is one chunk of [the store](10-store.md), or one node of its hash tree.
+
 ## Choices
 
 - **Append-only segments of 16 MiB, and a cleaner.** Filling holes in place would move nothing, but it
@@ -47,3 +49,7 @@ paced, one run on a busy machine (load average about 40 on 32 cores).
 - With no hit the scrubber reads 40 MiB/s, so a lone flipped bit in 4 GB can wait 100 s, or eight
   times that if the page cache hides it. Files that are not in the cache are [now](66-the-disk-and-the-tail.md) read at 10. Open trusts tables: Load or the scrubber finds the rot.
 - Three checkpoints that share nothing need three times the state. The caller decides how many to keep.
+
+**Since then.** Emptied segments are [written over and not deleted](66-the-disk-and-the-tail.md). A little rot
+[no longer costs a search of its file](48-healing-in-seconds.md), and a load
+[reads in the order of the disk](67-loading-and-refilling.md).

@@ -38,3 +38,7 @@ its peers, so it pays for the serving too, and there is no network.
 
 The first version wrote one slice of the fetched pieces in each step and moved the rest up, which was 30%
 of a fetch's processor time. Now a step writes them all, and still syncs them in parts.
+
+**Since then.** On a real slow link [a refill at first never ended](63-refill-on-a-slow-link.md), though this window was
+not to blame. The fetcher now [settles on one checkpoint](49-pursuit.md), and
+[asks for more at once on a fast link](48-healing-in-seconds.md).

@@ -20,7 +20,7 @@ tick took 0.17 ms on a busy machine. Two details matter:
   repeat different votes for ever. 20,000 leases that run out together end within
   2.5 s of simulated time, even when most replicas have lost their timers.
 
-Votes are marked as such by the replica that batches them, outside the sealed
+Votes are marked as such by the replica that batches them, outside the request's own
 bytes, so a client cannot cast one even if an edge forgets to check.
 
 ## A session never forgets quietly

@@ -5,6 +5,9 @@
 A usual write-ahead log is a sequence, and recovery stops at the first bad checksum. Here one flipped
 bit would then throw away everything after it, and a power cut would look the same as corruption.
 
+The *mark* is a small record, kept apart from the log, of what a replica has promised and how far its log went.
+With it, a replica that has lost part of its log knows that it has.
+
 ## The log is a set
 
 Records are named by hash and never overwritten; the core picks its chain among them. Each frame
@@ -51,3 +54,6 @@ writes), mean µs in three runs, on a virtual disk shared with other work:
 
 Tails were not measured. `disk.Direct` and `disk.OS` are interchangeable, so a whole group on a quiet
 machine should decide between them.
+
+**Since then.** The server uses `disk.Direct` for the log and the mark. [One sync in place of two](55-two-syncs.md) was
+built, and rejected.

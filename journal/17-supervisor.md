@@ -48,3 +48,7 @@ under systemd it also feeds the watchdog.
 The lock is on the data directory itself, not on a file in it that could be deleted alone, and it is
 taken again within a tick if the directory is replaced. A new process waits 3 s for the lock and the
 ports before it refuses, because a killed replica frees them only after its memory.
+
+**Since then.** The supervisor also [weighs the worker's memory](37-a-collector-that-rots.md). And its beat had a fault:
+each signal began the wait for the next tick afresh. A worker that was stopped and resumed ten times a second sent it
+that many signals, heard no beat, and killed a sound supervisor. The wait now has a deadline.

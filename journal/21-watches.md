@@ -29,3 +29,5 @@ then would have skipped events. Notices are now stamped when they are made.
 **Damage.** An event may wait in a queue long after its seal was checked, so each has a checksum that is checked as it
 leaves. A barrier that returns less than the broker's own epoch or index ends all streams and corrects the broker. A
 watcher's own numbers are not guarded: a flip there can skip or repeat events for that one watch.
+
+**Since then.** A watcher's own numbers did rot, and [have checksums now](68-what-a-stranger-found.md).

@@ -51,3 +51,6 @@ No call failed in any run. Cells are: calls over 50 ms / the longest wait / new 
 
 When the whole group is slow for seconds, each client opens about five connections before it has learnt
 patience. Learning faster would strand clients on a slow replica; we have not looked for a better balance.
+
+**Since then.** On thin links copies of large calls kept a bulk load from ever finishing, and clients that had fled
+gathered on a few replicas. [The cures](94-the-client-on-thin-links.md).

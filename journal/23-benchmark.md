@@ -66,3 +66,6 @@ shows when that has happened.
 
 Not yet shown, for want of a quiet machine: 400,000 ops/s through our own client. Through etcd's
 API it has offered 150,000 with none failed, and reached 200,000 in a closed loop.
+
+**Since then.** [PERFORMANCE.md](../docs/PERFORMANCE.md) has the peaks that were reached. One wrong answer turned out to
+be [the benchmark's own](65-measuring-on-many-machines.md).

@@ -83,3 +83,6 @@ until 30 s after the last fault if that is later. So within a long storm a watch
 - A seed fixes the faults, not the timing, nor what lies at an address. A failure leaves its record, not a replay.
 - The bounds on memory and disk use the size that the group itself reports for its state.
 - An old mark and old data are never combined, since together they look like a restart.
+
+**Since then.** The slow refill of a log led to [fetching holes in runs](02-one-way-to-catch-up.md). A later stall with
+four followers dead led to [a rule on whom to ask](56-four-followers.md).

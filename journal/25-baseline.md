@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `899ed6fe6b0a` is the first that does the main job from start to finish. Nothing in it is tuned.
+Commit `899ed6fe6b0a` is the first that serves a region's load from start to finish. Nothing in it is tuned.
 These figures were taken on 2027-01-04 on a quiet 32-core virtual machine (AMD EPYC), which ran all
 nine replicas and the load generator. Runs of etcd 3.7.4 and of Keelhaul alternated, three of each,
 with a fresh group and 2 GB of fresh data for each run.

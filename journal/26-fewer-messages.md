@@ -76,3 +76,7 @@ and the process stays at 3.1 to 3.3 GB at that load.
 After a power cut on all nine, service took 14 to 16 s to return, 12 of them replay. With a checkpoint at a twentieth of
 the state in place of an eighth, it takes 9 to 12 s. Writes to hot keys share chunks, so this should cost about a third
 more writing; I did not measure that.
+
+**Since then.** The first option was built after all, for quick links only, as [a hub](50-hub.md). The window of bytes
+was [built and removed](75-late-is-not-lost.md). Checkpoints now come at
+[a fortieth of the state](48-healing-in-seconds.md).

@@ -28,3 +28,6 @@ stop deletes its key and would test no lease. With a TTL of 20 s the standby too
 **Not tried.** The unit has not run under a real systemd. It passes `systemd-analyze verify`; its command line was run
 as its user; `READY`, `WATCHDOG` and `STOPPING` arrived on a stand-in socket; and every system call that `strace` saw
 while a replica joined and took 80 MB is inside its filter. The arm64 program is built, but has not been run.
+
+**Since then.** The torture does run under the race detector now, and then leaves the bound on memory unjudged
+([CONTRIBUTING.md](../CONTRIBUTING.md)).

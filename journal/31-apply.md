@@ -59,3 +59,5 @@ The profile is flat: finding the chunk 17%, waiting for it 12%, all hashing 15%,
   process, not for the store.
 - Not built: a sum for each record, since a chunk's name is the hash of all its bytes and a write would still
   read them all; and chunks of 2 KiB, which were a fifth faster but cost 8% more memory, which we do not have.
+
+**Since then.** The heap [has huge pages](57-cost-of-a-call.md).

@@ -56,3 +56,6 @@ running replica has 5 s to mend its checkpoint first.
   bound of 4,352. It now goes four times as fast once those come to a quarter of the state. That does not help
   a replica that saves while it replays, which is already at full speed; one reached 4,407 MiB.
 - **`Load` still holds the keeper's lock.** Peers that ask meanwhile get silence and go elsewhere.
+
+**Since then.** Putting off a checkpoint for a slow link was [removed](49-pursuit.md). The stash
+[now holds only what is fetched](67-loading-and-refilling.md), and a load no longer holds the keeper's lock.

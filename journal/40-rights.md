@@ -9,7 +9,7 @@ with no operator to mend it, or everybody may. Credentials cannot be corrupted, 
 The price is that changing them means a new certificate. A certificate with no such URI, such as a peer's, may only
 ask for the status.
 
-**One place.** Everything becomes a sealed request before it reaches the group, so `gate.Caller.Submit` judges that,
+**One place.** Everything becomes a `keelhaul.v1` request before it reaches the group, so `gate.Caller.Submit` judges that,
 and a handler cannot forget to. It decodes with the state machine's own decoder. A skimmer that allocates nothing would
 be quicker, but a field may come twice and the last one counts, so two readers are two chances to disagree. A new kind
 of request needs all rights until it is named: backup and restore were written at the same time, and needed no check.
@@ -23,14 +23,14 @@ Write includes read, because a comparison, `prev_kv`, a counter and a count of d
 | --- | --- |
 | etcd's rule: you may revoke a lease if you may write all its keys | an empty lease is anybody's |
 | the owner's hash in the id's top bits, so no state | at 32 bits, two of 20,000 names collide one time in twenty |
-| the owner inside the request | the client seals that, and could write what it liked |
+| the owner inside the request | the client writes that, and could name whom it liked |
 
-So the replica writes an owner beside the sealed bytes, and a lease's row keeps it. For all rights it is the zero byte
+So the replica writes an owner beside the request's bytes, and a lease's row keeps it. For all rights it is the zero byte
 that was there already. It is outside the request's checksum, where one flipped bit would turn a live lease into "not
 found", so 14 of its 64 bits check the rest. Another's lease is not denied but not found, which every client handles.
 
 **Two replies name keys that the request did not:** the keys on a lease, which somebody with all rights may have
-attached, and the bounds of what a reset lost. The gate opens those, cuts them down, and seals them again.
+attached, and the bounds of what a reset lost. The gate opens those, cuts them down, and gives them a new checksum.
 
 **A wrong guess: a limited client should not choose a lease's id,** since "already exists" tells it something. The
 first test against a real group failed: our own client chooses ids, so that a group that has lost data cannot give one

@@ -104,3 +104,6 @@ costs most of another. A replica that has not reached even the checkpoint before
 **Not built.** Serving pieces from the peers' memory, which would need no disk at all but would take time from the one
 thread that applies. And curing memory from a fresh snapshot of a peer, which would spare the replay but fetch far more
 than the damage.
+
+**Since then.** [The next round](67-loading-and-refilling.md) changed how a checkpoint is opened and loaded. Open looks
+at four checkpoints, and the core [asks for its own by name](80-what-a-seed-costs.md).

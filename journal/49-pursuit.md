@@ -24,3 +24,6 @@ A replay that passes old checkpoints no longer writes them. And a review of the 
 
 **Left.** Two replicas that settle on different checkpoints are served one after the other. A link that needs more than
 64 checkpoints' time, a quarter of an hour under full load, never finishes until the load falls; it serves through its peers.
+
+**Since then.** The leader does put a checkpoint off in one case:
+[during a refill, when checkpoints are far larger than the log](67-loading-and-refilling.md).

@@ -11,7 +11,7 @@ There were four causes, each hidden by the one before. A healthy replica receive
 
 The first guess was the shelf's window. But that follows delay, and had politely shrunk to nothing. The core fetched
 records eight runs at a time, a megabyte each, and asked again after 200 ms. Once the link had a queue, every answer was
-late and every live batch looked lost, so more was asked for. Beats waited behind it all, and the replica lost its leader.
+late and every live batch looked lost, so more was asked for. Pulses waited behind it all, and the replica lost its leader.
 
 The core has no clock, but it has a free measure of the queue: the age of the quickest peer's echo.
 

@@ -67,3 +67,6 @@ It spares elections and serves less. It also lies on every write's way, and I ha
 When each replica reaches only two on either side, an audit saw writes stop for 2.4 s. I could not make the group stall: 14 ms at
 most on one machine, before and after. But the four that cannot reach the leader took writes, and held them for 3 s, which would stop
 a few callers that each wait for an answer. After 300 ms such a replica now passes requests to one that hears the leader.
+
+**Since then.** The copies were indeed what kept our own client's bulk load from finishing.
+[That, and its gathering, are mended](94-the-client-on-thin-links.md).

@@ -23,3 +23,6 @@ would renew for ever. So in each new epoch a holder checks its key before it tru
 **Waiting out a lossy epoch, once.** No clock says when the epoch opened, so a client counts from when it first saw
 it. That alone would make every new process wait a TTL for ever after. The first holder to wait writes the
 epoch beside the lock, and later ones skip the wait.
+
+**Since then.** That key, `NAME.epoch`, has no lease. For the lock `a/b` it lies in the queue of the lock `a`, which
+took it for a holder and waited for ever. A waiter now looks past such keys. We found this by reading.

@@ -1,0 +1,64 @@
+package docs
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	// A link is a path, with no scheme, and perhaps a heading.
+	link        = regexp.MustCompile(`\]\(([\w./@-]*)(?:#([\w-]+))?\)`)
+	heading     = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	punctuation = regexp.MustCompile(`[^\w -]`)
+)
+
+func TestLinksLeadSomewhere(t *testing.T) {
+	links := 0
+	err := filepath.WalkDir(root, func(document string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == "node_modules" {
+			return fs.SkipDir
+		}
+		if err != nil || !strings.HasSuffix(document, ".md") {
+			return err
+		}
+		for _, found := range link.FindAllStringSubmatch(read(t, document), -1) {
+			links++
+			target := document
+			if found[1] != "" {
+				target = filepath.Join(filepath.Dir(document), found[1])
+			}
+			if _, err := os.Stat(target); err != nil || found[2] != "" && !slices.Contains(anchors(t, target), found[2]) {
+				t.Errorf("%s has the link %s", document, found[0][1:])
+			}
+		}
+		return nil
+	})
+	if err != nil || links == 0 {
+		t.Fatalf("%d links: %v", links, err)
+	}
+}
+
+func anchors(t *testing.T, document string) (names []string) {
+	for _, found := range heading.FindAllStringSubmatch(read(t, document), -1) {
+		names = append(names, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(found[1]), ""), " ", "-"))
+	}
+	return names
+}
+
+func TestTheJournalsIndexHasEveryPage(t *testing.T) {
+	index := read(t, root+"/journal/README.md")
+	pages, err := filepath.Glob(root + "/journal/[0-9]*.md")
+	if err != nil || len(pages) == 0 {
+		t.Fatalf("%d pages: %v", len(pages), err)
+	}
+	for _, page := range pages {
+		if !strings.Contains(index, "("+filepath.Base(page)+")") {
+			t.Errorf("journal/README.md lacks %s", filepath.Base(page))
+		}
+	}
+}
