@@ -62,3 +62,20 @@ waiting in one went ahead. With both mended the same floods peak at 310 to 370 M
 
 The default `connection_memory` is still beyond the bound: with it, idle streams peak at 1.4 GB, where they took 1.55. A limit
 that fits the bound would turn out honest controllers once a few thousand are on one replica, and we think that worse.
+
+**Still open: a starved replica can be kept from writing.** With the replica, the attacker and eight busy loops on two cores, "unread streams
+of our own" keeps the honest write waiting for more than its 15 s, in three runs of three. The flood's first 16,000 reads are let in before
+admission has seen a queue. Each has a 1 MiB chunk checked even if it is then refused, and entries wait behind them in the machine's
+mailbox: 10 s for one load of mail. Worse, the core gave the machine each waiting read again every 0.4 s, in case it had been dropped. It now does
+that only after a load. That is no cure, and nor were these, which we did not keep:
+
+| also | runs that passed |
+| --- | --- |
+| nothing | 0 of 3 |
+| one stream of a connection submits at a time | 0 of 3 |
+| the machine puts reads beyond 32 KiB behind the entries | 0 of 4 |
+| the core lets it have 64 KiB of reads at a time | 2 of 6 |
+| that, and one stream at a time | 1 of 4 |
+| the same with 4 KiB, whose cost to honest reads we did not measure | 3 of 4 |
+
+At worst a hundred reads took the machine 2.7 s, since it shares its scraps of processor with thousands of the attacker's goroutines.

@@ -127,14 +127,18 @@ func (b *barrier) take(ticket Nonce) bool {
 	return len(b.queries) < before
 }
 
+// rerun is for a state machine that is loaded afresh, and may have dropped its reads. One
+// that is merely slow is not asked again: that would only make it slower.
+func (b *barrier) rerun() {
+	for i := range b.queries {
+		b.queries[i].running = false
+	}
+}
+
 func (r *Replica) tickBarrier() {
 	b := &r.barrier
 	for i := range b.queries {
-		q := &b.queries[i]
-		// The state machine may have been loaded afresh, and dropped it.
-		if q.age.up(); q.age%(2*retry) == 0 {
-			q.running = false
-		}
+		b.queries[i].age.up()
 	}
 	b.queries = slices.DeleteFunc(b.queries, func(q query) bool {
 		if q.age > linger {

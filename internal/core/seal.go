@@ -45,6 +45,7 @@ func (r *Replica) forgetStamps() {
 	}
 	s.confirmed, r.answers, r.dispute.dissent = Seal{}, nil, 0
 	r.forgetTold()
+	r.barrier.rerun()
 }
 
 // confirm signs a stamp. Only entries that were committed in their own ballot

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
 // The server lets a replica with a Lag say for a moment that it serves, so one that replays from disk must have none.
@@ -21,5 +22,25 @@ func TestOnlyARightCopyThatIsBehindLags(t *testing.T) {
 		reboot(n)
 		g.Demand(g.RunUntil(3*time.Second, func() bool { return n.view().State == core.StateCatchingUp }), "it does not replay")
 		g.Demand(n.view().Lag == 0, "%+v", n.view())
+	})
+}
+
+func TestSlowMachineIsNotGivenAReadTwice(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		n, given := g.Cast()[1], 0
+		g.onMail = func(from *node, mail any) {
+			if _, ok := mail.(core.Read); ok && from == n {
+				given++
+			}
+		}
+		g.Put("breaker/7")
+		g.ConvergesWithin(time.Second)
+		n.scheduled[replica.Machine] = true // so nothing wakes it
+		read := g.get(n, "breaker/7")
+		g.Run(time.Second)
+		n.scheduled[replica.Machine] = false
+		n.wake(replica.Machine)
+		g.await(read)
+		g.Demand(given == 1, "it is given the read %d times", given)
 	})
 }
