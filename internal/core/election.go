@@ -59,7 +59,7 @@ func (r *Replica) canvass(ticked bool) {
 	switch {
 	case o.eligible < turn:
 		o.canvass = Certificate{}
-	case ballot != o.canvass.Ballot:
+	case ballot != o.canvass.Ballot && (ticked || ballot.Round > 0): // an era takes a fresh reading of the clock
 		ballot.Nonce = r.nonce()
 		o.canvass = Certificate{Ballot: ballot}
 	}
@@ -77,7 +77,10 @@ func (r *Replica) ambition() (ballot Ballot, turn ticks, ok bool) {
 		// Only a reset that failed is cause to rest from the next. A leader that has
 		// just stepped down may be the one that can save most.
 		rested := r.office.rest == 0 || r.disk.mark.Seal.Epoch == r.promised().Era
-		return Ballot{Era: r.nextEra(), Seat: r.self()}, r.turnToReset(), rested && !r.stalled()
+		// Eras must not gain on the clock, which is all that is left when the last is forgotten.
+		// A second is the most that this can take, and the most that is given to a clock that is wrong.
+		early := r.nextEra() > r.clock.now().seconds() && r.office.vacant <= oneSecond+1
+		return Ballot{Era: r.nextEra(), Seat: r.self()}, r.turnToReset(), rested && !early && !r.stalled()
 	}
 	before := live & r.where(func(seat Seat, p *peer) bool { return seat < r.self() && p.status.Able })
 	last := r.highestBallot()

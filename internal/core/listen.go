@@ -10,6 +10,8 @@ type listening struct {
 	// awake is the time since the disk was read.
 	awake ticks
 	done  bool
+	// remembers is set if the disk had a voter's mark, void or not, and the entry that it names.
+	remembers bool
 	// heard is the tip when it ended; see [Replica.counts].
 	heard Point
 }
@@ -25,13 +27,14 @@ func (r *Replica) listen() {
 		return
 	}
 	// A leader at work is no reason to stop listening: it may have been deposed by
-	// this very replica. And one that knows no ballot always waits out the second, so
-	// that a group that is wiped twice cannot take two epochs from one reading of the clock.
+	// this very replica. And one that may have forgotten a reset waits out the second,
+	// so that the group cannot take two epochs from one reading of the clock.
 	waited := l.awake > absence+statusEvery
+	informed := tip.Position != 0 && (r.disk.mark.Voter || l.remembers || r.leaderHeard())
 	switch {
 	case waited && !r.disk.mark.Voter:
 		l.done = true // it has nothing to be careful with
-	case waited || present == r.all() && tip.Position != 0:
+	case waited || present == r.all() && informed:
 		starting := present & r.where(func(_ Seat, p *peer) bool { return p.status.Condition == Starting })
 		current := r.leaderHeard() && !r.peers[r.leaderSeat()].status.Tip.Point().above(tip)
 		l.done = (current || r.settled()) && (starting == 0 || l.awake > grace || current && waited)

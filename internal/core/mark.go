@@ -93,7 +93,8 @@ func (r *Replica) onRecovered(found *Recovered) {
 		r.disk.waited = max(r.disk.waited, oneSecond-2*retry)
 		return
 	}
-	r.shelf, r.listening = shelf{}, listening{}
+	r.shelf, r.listening = shelf{}, listening{remembers: found.Mark.Voter && r.config.Notary.Owns(&found.Mark) &&
+		slices.ContainsFunc(found.Entries, func(e Entry) bool { return e.Hash == found.Mark.Head.Hash })}
 	r.disk = disk{mark: found.Mark, anchor: found.Mark.Anchor, saved: found.Mark.Saved, urgent: true}
 	if !r.goodMark(&found.Mark) {
 		r.reincarnate(Checkpoint{})

@@ -142,7 +142,7 @@ func (r *Replica) tickBarrier() {
 	}
 	b.queries = slices.DeleteFunc(b.queries, func(q query) bool {
 		if q.age > linger {
-			r.emit(Failure{q.ticket, true})
+			r.emit(Failure{Ticket: q.ticket}) // and no refusal, which a rotten ticket could pin on a write
 		}
 		return q.age > linger
 	})

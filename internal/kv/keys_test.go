@@ -107,7 +107,7 @@ func TestDamagedRequestChangesNothing(t *testing.T) {
 func TestReadRefusesWrites(t *testing.T) {
 	r := newRig(t, Limits{})
 	root, sealed := r.store.Root(), seal(txn(txn(put("a", "1"))))
-	if got := show(r.open(r.Read(sealed), sealed)); got != "MALFORMED" || r.store.Root() != root {
+	if got := show(r.open(r.Read(sealed), sealed)); got != "CHECKSUM" || r.store.Root() != root {
 		t.Fatal(got)
 	}
 }

@@ -196,7 +196,7 @@ func (m *Machine) read(sealed []byte, author author) []byte {
 		err = m.admit(r, sealed, author)
 	}
 	if err == nil && !ReadOnly(r) {
-		err = pb.Error_ERROR_MALFORMED
+		err = pb.Error_ERROR_CHECKSUM // it was sorted by what it is, so that has rotted since
 	}
 	if err != nil {
 		return m.appendError(nil, err, sealed)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/shelf"
 	"github.com/keelhaul/keelhaul/internal/store"
 )
@@ -182,5 +183,34 @@ func TestAnchorIsFoundUnderNewerCheckpoints(t *testing.T) {
 		n.start()
 		g.ConvergesWithin(3 * time.Second)
 		g.Demand(g.referee.notes[core.NoteRecordLost] == 0, "%v says that its disk has lost something", n)
+	})
+}
+
+// A refusal says that a write has had no effect, and MALFORMED that it never could.
+func TestRotBetweenReadsAndWritesMisleadsNoWriter(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]func(*stage, *node){
+		"a write is marked as a read": func(g *stage, n *node) {
+			g.put(n, "feeder/7")
+			box := n.mailboxes[replica.Core]
+			submit := box[len(box)-1].(core.Submit)
+			submit.ReadOnly = true
+			box[len(box)-1] = submit
+		},
+		"a read gets a write's ticket": func(g *stage, n *node) {
+			g.get(n, "feeder/7")
+			g.CutOff(n)
+			g.Run(10 * time.Millisecond)
+			g.put(n, "feeder/7")
+			box := n.mailboxes[replica.Core]
+			query := field(n.replica, "core", "barrier", "queries").Index(0).Addr().Interface()
+			field(query, "ticket").SetUint(uint64(box[len(box)-1].(core.Submit).Ticket))
+			field(query, "age").SetUint(1000)
+			g.Run(2 * core.TickInterval)
+			g.Heal()
+		},
+	}, func(g *stage, rot func(*stage, *node)) {
+		rot(g, g.Cast()[1])
+		g.Run(time.Second)
+		g.await(g.get(g.anyServing(), "feeder/7"))
 	})
 }

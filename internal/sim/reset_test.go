@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/store"
 )
 
@@ -179,5 +180,61 @@ func TestManyHolesOnEveryDiskEndInOneReset(t *testing.T) {
 		}
 		g.ConvergesWithin(bound)
 		g.Lost(g.ResetOnce(), lost...)
+	})
+}
+
+// When all trace of an epoch is gone, only the clock keeps the next one above it.
+func TestEpochsRiseWhenAllIsForgottenRightAfterAReset(t *testing.T) {
+	loseMarks := func(g *stage, data []disks) {
+		for i, n := range g.nodes {
+			g.Swap(n, disks{data[i].log, data[i].checkpoints, disk.NewMemory(0)})
+		}
+	}
+	type history struct {
+		resets int
+		forget func(g *stage, old []disks)
+	}
+	variants(t, Options{Replicas: 3}, map[string]history{
+		"quick resets, and then a wipe":      {8, func(g *stage, _ []disks) { g.Wipe(g.nodes...) }},
+		"one, and then old data and no mark": {1, loseMarks},
+	}, func(g *stage, c history) {
+		g.Fill()
+		g.AllowResets()
+		var old []disks
+		for _, n := range g.nodes {
+			old = append(old, n.clone())
+		}
+		g.Run(time.Second - g.now%time.Second) // so that all that follows could fit in one second
+		var before stamp
+		for range c.resets {
+			seal, resets := g.clients.seal, g.resets()
+			seal.Position, seal.Index = seal.Position+1000, math.MaxInt64
+			g.seal(&seal)
+			for _, n := range g.nodes {
+				g.present(n, seal)
+			}
+			g.Demand(g.RunUntil(3*time.Second, func() bool { return g.resets() > resets && g.agrees() }), "no reset")
+			before = g.Put("feeder/7").stamp
+		}
+		c.forget(g, old)
+		g.ConvergesWithin(bound)
+		after := g.Put("feeder/7").stamp
+		g.Demand(after.epoch > before.epoch && after.index > before.index, "stamps went from %v to %v", before, after)
+	})
+}
+
+// Alone, a replica is a majority of the clocks. A reading that has rotted lasts only until the next tick.
+func TestRottenClockReadingNamesNoEpoch(t *testing.T) {
+	tell(t, Options{Replicas: 1}, func(g *stage) {
+		n := g.nodes[0]
+		g.AllowResets()
+		g.Wipe(n)
+		g.Run(200 * time.Millisecond)
+		field(n.replica, "core", "clock", "median").SetUint(math.MaxUint64)
+		field(n.replica, "core", "grounds", "ripe").SetBool(true)
+		n.deliver(replica.Core, core.Carry{})
+		g.ConvergesWithin(bound)
+		epoch := g.Put("feeder/7").stamp.epoch
+		g.Demand(epoch <= uint64(n.clock())/1e6, "epoch %d is ahead of the clock", epoch)
 	})
 }
