@@ -84,7 +84,8 @@ func (s *Shelf) ask(c *checkpoint, queue *[]want) {
 			continue
 		}
 		// A piece that is here, and is not the node that it should be, is past help.
-		if w.isNode() && s.pieces.Has(w.hash) {
+		// So is a want whose height has rotted, and the round's balance will show it.
+		if w.isNode() && s.pieces.Has(w.hash) || w.height > store.Height {
 			w.refused = math.MaxUint16
 		}
 		hopes := r.reachable &^ w.refused

@@ -204,6 +204,17 @@ func TestSlowLinkCarriesHugePieces(t *testing.T) {
 	g.untilHeld(root, 2*int(g.state.Size())/perTick, 0)
 }
 
+func TestWantWithANonsenseHeightIsDropped(t *testing.T) {
+	g := newGroup(t, 2, 0)
+	root, s := g.save(1), g.shelves[0]
+	s.Want(roots(root))
+	s.Tick(g.reachable)
+	s.Step()
+	s.asks.open[0].wants[0].height = 200
+	g.untilHeld(root, 200, 0)
+	g.whole(0, root)
+}
+
 func TestManyWhoFetchFromOneFetchFromEachOther(t *testing.T) {
 	g := newSlicedGroup(t, 9, 0, 64<<10) // so many chunks to a slice as in a real shelf
 	for i := range 800_000 {

@@ -58,9 +58,11 @@ func (e *entry) in(data []byte, offset uint32) []byte {
 	return nil
 }
 
-// usable is false of a chunk on which every load would fail in the same place. Such a
-// one counts as rotten, so it is neither saved nor served, and in the end is lost.
-func (e *entry) usable(piece []byte) bool { return e.height() > 0 || store.WellFormed(piece) }
+// usable is false of a height that no tree has, and of a chunk on which every load would fail in
+// the same place. Such a piece counts as rotten: it is neither saved nor served, and in the end is lost.
+func (e *entry) usable(piece []byte) bool {
+	return e.height() <= store.Height && (e.height() > 0 || store.WellFormed(piece))
+}
 
 // framed is like in, and also checks the frame, without which a scan would miss the piece.
 func (e *entry) framed(data []byte, offset uint32) bool {
@@ -93,7 +95,7 @@ func scanFrames(data []byte) (entries []entry) {
 			continue
 		}
 		e.hash = sum.Of(data[at+frameSize:][:e.size()])
-		if [8]byte(e.hash[:]) == [8]byte(data[at+8:]) && e.height() <= store.Height && e.usable(data[at+frameSize:][:e.size()]) {
+		if [8]byte(e.hash[:]) == [8]byte(data[at+8:]) && e.usable(data[at+frameSize:][:e.size()]) {
 			entries = append(entries, e)
 		}
 		at += e.span()

@@ -15,3 +15,16 @@ func TestMalformedChunkOnDiskCountsAsRotten(t *testing.T) {
 		}
 	}
 }
+
+// A flip in a want can give a piece any height. If a read took one that a scan
+// passes over, a checkpoint would be held until the next restart and no longer.
+func TestReadAndScanAgreeOnHeights(t *testing.T) {
+	chunk := []byte("\x00\x00\x00\x01\x01kv")
+	for height := range 16 {
+		e := entry{hash: sum.Of(chunk), shape: shapeOf(height, len(chunk))}
+		file := appendFrame(nil, e, chunk)
+		if read, scanned := e.in(file, 0) != nil, len(scanFrames(file)) > 0; read != scanned {
+			t.Errorf("height %d: read %v, and found by a scan %v", height, read, scanned)
+		}
+	}
+}

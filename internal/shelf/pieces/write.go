@@ -69,7 +69,7 @@ func (p *Set) Flush(inflow Inflow) (written int) {
 	n, size := 0, 0
 	for ; n < len(p.staged) && size < segmentSlices*p.slice; n++ {
 		e := p.staged[n]
-		if int(e.offset) != size || e.in(p.buffer, 0) == nil {
+		if int(e.offset) != size || !e.framed(p.buffer, 0) {
 			p.restage(p.staged)
 			return 0
 		}
