@@ -180,10 +180,11 @@ func (r *Replica) write(ticked bool) {
 	r.emit(write)
 }
 
-// outdated reports whether a mark says less than this replica's word has.
+// outdated reports whether a mark says less than this replica's word has, or is
+// an earlier incarnation's: a new one begins without a word.
 func (r *Replica) outdated(m *Mark) bool {
 	w := r.word(r.self())
-	return w != nil && w.Incarnation == m.Incarnation && (w.Promise.above(m.Promise.Ballot) || w.Head.above(m.Head.Point()))
+	return w != nil && (w.Incarnation != m.Incarnation || w.Promise.above(m.Promise.Ballot) || w.Head.above(m.Head.Point()))
 }
 
 func (r *Replica) onWritten(w *Write) {

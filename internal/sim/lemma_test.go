@@ -497,3 +497,18 @@ func TestOldMarkInTheScribesReportLowersNoWord(t *testing.T) {
 		}
 	})
 }
+
+// A replica that has been blank must not go back to an earlier life, with all that it had forgotten since.
+func TestMarkOfAnEarlierIncarnationIsNotWritten(t *testing.T) {
+	tell(t, Options{Replicas: 1}, func(g *stage) {
+		n := g.nodes[0]
+		first := core.Found(secret, 1, n.seat)
+		put := g.Put("feeder/7")
+		g.AllowResets()
+		g.Wipe(n)
+		g.Run(200 * time.Millisecond)
+		*g.Mark(n) = first
+		g.ConvergesWithin(bound)
+		g.Lost(g.ResetOnce(), put)
+	})
+}
