@@ -47,6 +47,9 @@ func TestOneFlipInABareMajorityCostsOnlyTime(t *testing.T) {
 						g.Run(g.between(0, 1500*time.Millisecond))
 					}
 					g.Run(g.between(0, 2*core.TickInterval))
+					if victim.up() {
+						g.donors.keep(g.Group, victim.replica)
+					}
 					g.flip(victim, c.actors)
 					g.Run(100 * time.Millisecond)
 					g.load(0)
@@ -62,7 +65,7 @@ func TestOneFlipInABareMajorityCostsOnlyTime(t *testing.T) {
 	}
 }
 
-// flip changes one bit of a replica's memory, in a number, a hash or a length. Each
+// flip changes one number, hash or length in a replica's memory, mostly by one bit. Each
 // field is as likely as any other, however many of it there are.
 func (g *stage) flip(n *node, actors []string) {
 	if !n.up() {
@@ -77,6 +80,7 @@ func (g *stage) flip(n *node, actors []string) {
 	g.tell("fault", "%v has a flip in %s", n, name)
 	n.scrambled = true
 	switch {
+	case g.chance(0.3) && g.damage(v): // zeros, edges, and values that were once right
 	case v.Kind() == reflect.Bool:
 		v.SetBool(!v.Bool())
 	case v.CanUint():
