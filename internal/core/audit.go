@@ -71,7 +71,7 @@ func (r *Replica) soundItem(i int) bool {
 		return false
 	}
 	if i < len(g.chain) {
-		return g.at(l.Position) == l && g.has(l.Position-1, l.Prev) && l.complete()
+		return l.Position == g.anchor.Position+1+uint64(i) && g.has(l.Position-1, l.Prev) && l.complete()
 	}
 	return g.at(l.Position) != l && (i == len(g.chain) || compareItem(g.item(i-1), l.Point()) < 0)
 }

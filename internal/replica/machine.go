@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
 // scrubTicks is how long the scrubber takes to get round the whole store.
@@ -22,14 +23,16 @@ const lastRoot = "p"
 
 // machine applies the log to the store, and reads from it.
 //
-// Invariant: the store's root is the stamp's.
+// Invariant: the store's root is the stamp's, and the stamp is as it was made.
 // Restored: it is compared before anything is done. If they differ the machine
 // says that it is not loaded, and the core has it load a checkpoint.
 type machine struct {
 	config *Config
 	core.Progress
-	store *store.Store
-	kv    *kv.Machine
+	// checksum is of the stamp's numbers, which the root does not cover.
+	checksum uint64
+	store    *store.Store
+	kv       *kv.Machine
 	// infancy counts down the ticks until the last load is known to have been sound.
 	infancy uint16
 	// owed is what the scrubber has yet to read for this tick.
@@ -76,8 +79,13 @@ func (m *machine) scrub(most int) {
 }
 
 func (m *machine) sound() bool {
-	m.Loaded = m.Loaded && m.kv != nil && m.store.Err() == nil && m.store.Root() == m.Stamp.Root
+	m.Loaded = m.Loaded && m.kv != nil && m.store.Err() == nil && m.store.Root() == m.Stamp.Root && m.checksum == m.sum()
 	return m.Loaded
+}
+
+func (m *machine) sum() uint64 {
+	s := &m.Stamp
+	return sum.OfNumbers(s.Ballot.Era, s.Ballot.Round, uint64(s.Ballot.Seat), uint64(s.Ballot.Nonce), s.Position, s.Epoch, s.Index)
 }
 
 func (m *machine) load(load core.Load, keeper *keeper, post func(any)) {
@@ -106,6 +114,7 @@ func (m *machine) load(load core.Load, keeper *keeper, post func(any)) {
 		Point: core.Point{Position: load.Checkpoint.Position, Hash: load.Checkpoint.Entry},
 		Epoch: m.kv.Epoch(), Index: m.kv.Index(), Root: m.store.Root(),
 	}
+	m.checksum = m.sum()
 }
 
 func (m *machine) tick(tick Tick, post func(any)) {
@@ -149,6 +158,7 @@ func (m *machine) apply(record *core.Apply, keeper *keeper) []core.Result {
 		return nil
 	}
 	m.Before, m.Stamp = m.Stamp.Root, stamp
+	m.checksum = m.sum()
 	m.checkpoint(record, keeper)
 	return m.results(record.Bodies, &outcome)
 }

@@ -166,7 +166,7 @@ func (s *scribe) write(w *core.Write) error {
 		}
 		records[i] = wal.Record{Name: record.Hash, Position: record.Position, Data: core.Encode(make([]byte, 0, size), record)}
 		// The log is about to checksum these bytes, which must not bless damage.
-		if !record.Intact() {
+		if !record.Intact() || !s.config.notary.Authenticates(&record.Entry) {
 			return errRotten
 		}
 	}
@@ -180,7 +180,7 @@ func (s *scribe) write(w *core.Write) error {
 	}
 	s.log.Drop(w.Drop...)
 	if w.Trim > 0 {
-		s.log.Trim(w.Trim)
+		s.log.Trim(min(w.Trim, w.Mark.Anchor.Position+1))
 	}
 	return nil
 }

@@ -48,6 +48,29 @@ func TestOutnumberedForkDoesNotStandForEver(t *testing.T) {
 	mustAgree(t, g, bound)
 }
 
+// A core that has restarted has nothing to compare the machine's stamp with.
+func TestOldStampAppliesNothingTwice(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.ConvergesWithin(time.Second)
+		old := g.leader().view().Applied.Point
+		puts := []*operation{g.Put("a"), g.Put("b")}
+		g.Run(time.Second)
+		for _, n := range g.nodes {
+			g.Mark(n).Signature[0] ^= 1
+		}
+		g.onMail = func(n *node, mail any) {
+			if note, ok := mail.(core.Note); ok && note.Kind == core.NoteRestarted {
+				n.mailboxes[replica.Core], find[core.Stamp](n.machine()).Point = nil, old
+				n.deliver(replica.Machine, replica.Tick{})
+			}
+		}
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+	})
+}
+
 func TestReplicaOutlivesALongSpellOfFullDisk(t *testing.T) {
 	g := busyGroup(t, 3, time.Second)
 	for _, d := range g.nodes[2].all() {
@@ -113,6 +136,34 @@ func TestMarkThatRotsInTheScribesMailIsNotWritten(t *testing.T) {
 		g.Demand(n.scrambled, "no mark was written")
 		g.ConvergesWithin(bound)
 		g.Heal()
+	})
+}
+
+func TestWriteThatRotsInTheScribesMailLosesNothing(t *testing.T) {
+	variants(t, Options{Replicas: 1}, map[string]func(*core.Write){
+		"trim":      func(w *core.Write) { w.Trim ^= 1 << 40 },
+		"signature": func(w *core.Write) { w.Records[0].Signature[0] ^= 1 },
+	}, func(g *stage, flip func(*core.Write)) {
+		n, puts := g.nodes[0], g.Fill()
+		for i := range 12 {
+			puts = append(puts, g.Put(keyName(keys+i)))
+		}
+		g.onMail = func(_ *node, mail any) {
+			if w, ok := mail.(core.Write); ok && len(w.Records) > 0 {
+				g.onMail = nil
+				g.after(0, func() {
+					flip(&w)
+					n.mailboxes[replica.Scribe] = []any{w}
+				})
+			}
+		}
+		g.put(n, "a")
+		g.Run(2 * time.Second)
+		n.kill()
+		n.start()
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
 	})
 }
 
