@@ -4,8 +4,8 @@ package core
 //
 // Invariant: the state is the anchor with the chain applied, up to some point.
 // Restored: a state that is damaged, off the chain or outvoted is loaded from
-// the anchor again, and the log replayed. So no fault of memory, on any number
-// of replicas, loses anything. The rest is overwritten by each tick's report.
+// the anchor again, and the log replayed. So damage to the state, on any number
+// of replicas, loses nothing. The rest is overwritten by each tick's report.
 type machine struct {
 	Progress
 	// life names the load last asked for; reports of any other are stale.
@@ -48,7 +48,7 @@ func (r *Replica) onProgress(p *Progress) {
 	case !p.follows(m.Stamp):
 		r.note(NoteStateDamaged, "it changed by itself at position %d", m.Stamp.Position)
 		m.wrong = true
-	case r.log.contradicts(p.Stamp):
+	case p.Stamp.Checkpoint() != p.Origin && r.log.contradicts(p.Stamp): // a load knows no ballot
 		r.note(NoteStateDamaged, "its stamp is not that of the entry at position %d", p.Stamp.Position)
 		m.wrong = true
 	}

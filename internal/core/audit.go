@@ -6,8 +6,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
-// auditTicks is how long the audit takes to get round the whole log.
-const auditTicks = 5 * uint64(oneSecond)
+// auditTicks is how long the audit takes to get round the whole log. It takes up to
+// twice that if the log grows meanwhile.
+const auditTicks = 150
 
 // restart is the cure for memory that cannot be trusted. It is as safe as a
 // crash, and the disk is checked in turn as it is read.

@@ -83,20 +83,8 @@ func number[T ~uint8 | ~uint16 | ~uint64](c *coder, v *T) {
 	case *v < 0x80:
 		c.bytes = append(c.bytes, byte(*v))
 	default:
-		c.bytes = appendUvarint(c.bytes, uint64(*v))
+		c.bytes = binary.AppendUvarint(c.bytes, uint64(*v))
 	}
-}
-
-// appendUvarint is binary.AppendUvarint, but spreads the low 56 bits of a nonce all at once.
-func appendUvarint(bytes []byte, v uint64) []byte {
-	if v < 1<<56 {
-		return binary.AppendUvarint(bytes, v)
-	}
-	low := v&0x0fffffff | v<<4&0x0fffffff_00000000
-	low = low&0x00003fff_00003fff | low<<2&0x3fff0000_3fff0000
-	low = low&0x007f007f_007f007f | low<<1&0x7f007f00_7f007f00
-	bytes = append(binary.LittleEndian.AppendUint64(bytes, low|0x80808080_80808080), byte(v>>56), 1)
-	return bytes[:len(bytes)-1+int(v>>63)]
 }
 
 func random[T ~uint64](c *coder, v *T) {

@@ -2,7 +2,6 @@ package core
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -251,14 +250,3 @@ func FuzzDecodeMessage(f *testing.F) { fuzzDecoder(f, DecodeMessage, encodable()
 func FuzzDecodeRecord(f *testing.F)  { fuzzStored(f, new(Record)) }
 func FuzzDecodeMark(f *testing.F)    { fuzzStored(f, new(Mark)) }
 func FuzzDecodeSeal(f *testing.F)    { fuzzStored(f, new(Seal)) }
-
-func TestNumbersAreOrdinaryVarints(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for i := range 6400 {
-		for _, v := range []uint64{random.Uint64() >> (i % 64), 1 << (i % 64), 1<<(i%65) - 1} {
-			if got, want := appendUvarint([]byte{7}, v), binary.AppendUvarint([]byte{7}, v); !bytes.Equal(got, want) {
-				t.Fatalf("%#x is written as %x, not %x", v, got, want)
-			}
-		}
-	}
-}

@@ -15,7 +15,7 @@ import (
 // Invariant: the chain is an unbroken run of complete records that starts from a
 // checkpoint on the shelf, which the mark names, and every entry is authentic.
 // Restored: what the disk loses is moved to the strays at once. The audit
-// checks every item within five seconds, and restarts from disk if one fails.
+// checks every item within eight seconds, and restarts from disk if one fails.
 type log struct {
 	anchor Checkpoint
 	chain  []*item

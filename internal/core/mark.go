@@ -93,8 +93,9 @@ func (r *Replica) onRecovered(found *Recovered) {
 		r.disk.waited = max(r.disk.waited, oneSecond-2*retry)
 		return
 	}
-	r.shelf, r.listening = shelf{}, listening{remembers: found.Mark.Voter && r.config.Notary.Owns(&found.Mark) &&
-		slices.ContainsFunc(found.Entries, func(e Entry) bool { return e.Hash == found.Mark.Head.Hash })}
+	hasHead := slices.ContainsFunc(found.Entries, func(e Entry) bool { return e.Hash == found.Mark.Head.Hash })
+	r.listening = listening{remembers: hasHead && found.Mark.Voter && r.config.Notary.Owns(&found.Mark)}
+	r.shelf = shelf{}
 	r.disk = disk{mark: found.Mark, anchor: found.Mark.Anchor, saved: found.Mark.Saved, urgent: true}
 	if !r.goodMark(&found.Mark) {
 		r.reincarnate(Checkpoint{})
@@ -161,23 +162,28 @@ func (r *Replica) write(ticked bool) {
 	if !due || !r.config.Notary.Owns(&d.mark) {
 		return
 	}
-	if r.outdated(&d.mark) {
-		r.restart("the mark in memory is older than the one on disk")
-		return
-	}
-	// The anchor says what the disk may give up, and where in the chain a record is.
-	if !r.anchored() {
-		r.restart("the anchor is not the mark's")
-		return
-	}
-	if !r.log.writesAllAbove(r.me().word.Head.Position) {
-		r.restart("a record of the log would not be written")
+	if flaw := r.flaw(); flaw != "" {
+		r.restart(flaw)
 		return
 	}
 	write := r.log.changes(r.whole())
 	write.Mark = d.mark
 	d.writing, d.next, d.urgent = d.mark.Signature, d.mark.Anchor, false
 	r.emit(write)
+}
+
+// flaw says why memory is not fit to be written, if it is not. What a write does to
+// the disk cannot be undone, so this does not wait for the audit.
+func (r *Replica) flaw() string {
+	switch {
+	case r.outdated(&r.disk.mark):
+		return "the mark in memory is older than the one on disk"
+	case !r.anchored(): // it says what the disk may give up
+		return "the anchor is not the mark's"
+	case !r.log.writesAllAbove(r.me().word.Head.Position):
+		return "a record of the log would not be written"
+	}
+	return ""
 }
 
 // outdated reports whether a mark says less than this replica's word has, or is

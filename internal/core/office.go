@@ -67,6 +67,9 @@ func (r *Replica) tickOffice() {
 	if o.vacant.up(); o.trust > 0 {
 		o.vacant = 0
 	}
+	if !r.candidate() {
+		o.founding = founding{} // or the keeper would go on salvaging
+	}
 	switch {
 	case r.leader():
 		o.trust = patience

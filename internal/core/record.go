@@ -78,14 +78,15 @@ func (r *Replica) backlogged() bool {
 }
 
 func (r *Replica) onStored(records []Record) {
+	written := make(map[*item]bool, len(records))
 	for i := range records {
 		if l := r.log.find(records[i].Position, records[i].Hash); l != nil {
-			l.stored = true
+			l.stored, written[l] = true, true
 			r.evict(l)
 		}
 	}
 	r.log.unwritten = slices.DeleteFunc(r.log.unwritten, func(l *item) bool {
-		return l.stored || r.log.find(l.Position, l.Hash) != l
+		return written[l] || r.log.find(l.Position, l.Hash) != l
 	})
 }
 

@@ -563,3 +563,40 @@ func TestMarkOfAnEarlierIncarnationIsNotWritten(t *testing.T) {
 		g.Lost(g.ResetOnce(), put)
 	})
 }
+
+// A record that only seems to be stored must still be written.
+func TestFlipInStoredSkipsNoWrite(t *testing.T) {
+	tell(t, Options{Replicas: 1}, func(g *stage) {
+		n := g.nodes[0]
+		n.diskDelay = 10 * time.Millisecond
+		g.onMail = func(_ *node, mail any) {
+			// The second record waits for the first to be reported.
+			waiting := field(n.replica, "core", "log", "unwritten")
+			if w, ok := mail.(core.Written); ok && waiting.Len() > len(w.Records) {
+				g.onMail, n.scrambled = nil, true
+				field(waiting.Index(waiting.Len()-1).Interface(), "stored").SetBool(true)
+			}
+		}
+		var last *operation
+		for i := 0; !n.scrambled; i++ {
+			last = g.put(n, keyName(keys+i))
+			g.Run(time.Millisecond)
+		}
+		g.await(last)
+		n.cutPower()
+		n.start()
+		g.ConvergesWithin(bound)
+		g.Reads(last)
+		g.KeptItsEpoch()
+	})
+}
+
+// While the keeper is told to salvage, it does not pace its saves.
+func TestSalvagingEndsWithTheReset(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		n := g.leader()
+		field(n.replica, "core", "office", "salvaging").Bytes()[0] = 1
+		g.Run(time.Second)
+		g.Demand(field(n.replica, "keeper", "order", "Salvage").IsZero(), "it is still salvaging")
+	})
+}
