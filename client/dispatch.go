@@ -87,12 +87,12 @@ func (c *Client) receive(reply *pb.Reply, from *connection, now time.Time) bool 
 		return false
 	}
 	call := a.call
-	if len(reply.Sealed) == 0 && reply.Failure != pb.Failure_FAILURE_NONE {
+	if len(reply.Wrapped) == 0 && reply.Failure != pb.Failure_FAILURE_NONE {
 		c.failed(a, reply, now)
 		return false
 	}
 
-	response, err := pb.OpenResponse(reply.Sealed, call.request)
+	response, err := pb.UnwrapResponse(reply.Wrapped, call.request)
 	stamp := stampOf(response)
 	switch {
 	case err != nil:

@@ -117,10 +117,10 @@ func wantValue(t *testing.T, c *Client, key, want string) {
 
 // readDirectly bypasses the replicas and their faults.
 func readDirectly(g *nativetest.Group, key string) []byte {
-	sealed := pb.SealRequest(new(Get(key)).request())
+	wrapped := pb.WrapRequest(new(Get(key)).request())
 	value := make(chan []byte)
-	g.Backend.Submit(backend.Request{Sealed: sealed, ReadOnly: true}, func(reply backend.Reply, _ error) {
-		result, _ := resultOf(pb.OpenResponse(reply.Sealed, sealed))
+	g.Backend.Submit(backend.Request{Wrapped: wrapped, ReadOnly: true}, func(reply backend.Reply, _ error) {
+		result, _ := resultOf(pb.UnwrapResponse(reply.Wrapped, wrapped))
 		value <- result.Value()
 	})
 	return <-value

@@ -35,7 +35,7 @@ type probe struct {
 }
 
 // probeRequest asks for no epochs, which any client may.
-var probeRequest = pb.SealRequest(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{After: math.MaxUint64}}})
+var probeRequest = pb.WrapRequest(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{After: math.MaxUint64}}})
 
 // moved is told of each change of home.
 func (h *homing) moved(from, to *replica, now time.Time) {
@@ -71,7 +71,7 @@ func (c *Client) probeFavourite(now time.Time) {
 func (c *Client) probed(reply *pb.Reply, from *connection, repairing bool, now time.Time) {
 	prompt := now.Sub(from.probe.sent) < c.hedge.patience(now)
 	from.probe = probe{}
-	response, err := pb.OpenResponse(reply.Sealed, probeRequest)
+	response, err := pb.UnwrapResponse(reply.Wrapped, probeRequest)
 	if prompt && !repairing && err == nil && response.Err() == nil && from.replica.connection == from {
 		from.replica.failures, from.replica.trouble = 0, nil
 		c.replicas.promote(from.replica, now)

@@ -44,7 +44,7 @@ func (s *session) encode(call *call, request *pb.Request) {
 		s.ended = append(s.ended, false)
 		request.Session = &pb.Session{Id: s.id, Epoch: s.epoch, Sequence: call.ticket.sequence, AnsweredBelow: s.first}
 	}
-	call.request = pb.SealRequest(request)
+	call.request = pb.WrapRequest(request)
 }
 
 // issued checks the number too: a group that went back unawares can give out an id again.
@@ -72,7 +72,7 @@ func (c *Client) enrol(call *call, now time.Time) bool {
 		return false
 	}
 	// Never make a new checksum over bytes that were not just verified.
-	request, err := pb.OpenRequest(call.request)
+	request, err := pb.UnwrapRequest(call.request)
 	if err != nil {
 		c.finish(call, nil, fmt.Errorf("in this process's memory: %w", err))
 		return false
@@ -84,7 +84,7 @@ func (c *Client) enrol(call *call, now time.Time) bool {
 func (c *Client) openSession(now time.Time) {
 	c.session.opening = &call{
 		ctx: c.life, deadline: now.Add(c.config.Timeout), floor: c.witness.newest,
-		request: pb.SealRequest(&pb.Request{Op: &pb.Request_SessionOpen{SessionOpen: &pb.SessionOpenRequest{}}}),
+		request: pb.WrapRequest(&pb.Request{Op: &pb.Request_SessionOpen{SessionOpen: &pb.SessionOpenRequest{}}}),
 		done:    func(*pb.Response, error) {},
 	}
 	c.calls.add(c.session.opening)

@@ -114,13 +114,13 @@ func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
 				break
 			}
 			a.sent = now
-			calls = append(calls, pb.Call{Id: a.id, Sealed: a.call.request})
+			calls = append(calls, pb.Call{Id: a.id, Wrapped: a.call.request})
 		}
 		taken++
 	}
 	connection.queue = slices.Delete(connection.queue, 0, taken)
 	if probe := &connection.probe; probe.id != 0 && probe.sent.IsZero() {
-		probe.sent, calls = now, append(calls, pb.Call{Id: probe.id, Sealed: probeRequest})
+		probe.sent, calls = now, append(calls, pb.Call{Id: probe.id, Wrapped: probeRequest})
 	}
 	if *room = calls; len(calls) == 0 {
 		if !connection.asked {

@@ -108,11 +108,11 @@ func (w *watch) follow(ctx context.Context) error {
 		return errResume
 	}
 
-	request := pb.SealRequest(&pb.Request{Op: &pb.Request_History{History: &pb.HistoryRequest{
+	request := pb.WrapRequest(&pb.Request{Op: &pb.Request_History{History: &pb.HistoryRequest{
 		Key: []byte(w.span.start), RangeEnd: []byte(w.span.end), PrevKv: true,
 		StartRevision: int64(w.after.Index + 1), Epoch: w.after.Epoch,
 	}}})
-	stream, err := connection.api.Watch(streamCtx, &pb.Call{Sealed: request})
+	stream, err := connection.api.Watch(streamCtx, &pb.Call{Wrapped: request})
 	for err == nil {
 		var response *pb.Response
 		if response, err = nextResponse(stream, request); err == nil {
@@ -134,10 +134,10 @@ func (w *watch) follow(ctx context.Context) error {
 // nextResponse returns nil for a sign of life.
 func nextResponse(stream pb.Keelhaul_WatchClient, request []byte) (*pb.Response, error) {
 	reply, err := stream.Recv()
-	if err != nil || len(reply.Sealed) == 0 {
+	if err != nil || len(reply.Wrapped) == 0 {
 		return nil, err
 	}
-	response, err := pb.OpenResponse(reply.Sealed, request)
+	response, err := pb.UnwrapResponse(reply.Wrapped, request)
 	if response.GetError() == pb.Error_ERROR_CHECKSUM {
 		return nil, response.Error
 	}

@@ -11,11 +11,11 @@ import (
 )
 
 func TestExportShowsEachWriteOnce(t *testing.T) {
-	add := pb.SealRequest(&pb.Request{Session: &pb.Session{Id: 1, Epoch: 1, Sequence: 1}, Op: &pb.Request_Add{Add: &pb.AddRequest{Key: []byte("n")}}})
-	renew := pb.SealRequest(&pb.Request{Op: &pb.Request_LeaseRenew{LeaseRenew: &pb.LeaseRenewRequest{Id: 1}}})
+	add := pb.WrapRequest(&pb.Request{Session: &pb.Session{Id: 1, Epoch: 1, Sequence: 1}, Op: &pb.Request_Add{Add: &pb.AddRequest{Key: []byte("n")}}})
+	renew := pb.WrapRequest(&pb.Request{Op: &pb.Request_LeaseRenew{LeaseRenew: &pb.LeaseRenewRequest{Id: 1}}})
 	var data []byte
-	for _, sealed := range [][]byte{renew, add, []byte("rot"), add} {
-		data = kv.AppendRequest(data, sealed)
+	for _, wrapped := range [][]byte{renew, add, []byte("rot"), add} {
+		data = kv.AppendRequest(data, wrapped)
 	}
 	history := replica.Superseded{By: 9, Records: []core.Record{{Entry: core.Entry{Position: 4}, Bodies: []core.Batch{{Data: data}}}}}
 	var out strings.Builder

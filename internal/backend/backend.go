@@ -41,10 +41,10 @@ type Backend interface {
 
 // Ask makes a request of the replica's own, and waits. The response may hold an error.
 func Ask(ctx context.Context, b Backend, request *pb.Request) (*pb.Response, error) {
-	sealed := pb.SealRequest(request)
+	wrapped := pb.WrapRequest(request)
 	var reply Reply
 	done := make(chan error, 1)
-	b.Submit(Request{Sealed: sealed, ReadOnly: kv.ReadOnly(request)}, func(r Reply, err error) {
+	b.Submit(Request{Wrapped: wrapped, ReadOnly: kv.ReadOnly(request)}, func(r Reply, err error) {
 		reply = r
 		done <- err
 	})
@@ -55,13 +55,13 @@ func Ask(ctx context.Context, b Backend, request *pb.Request) (*pb.Response, err
 		if err != nil {
 			return nil, err
 		}
-		return pb.OpenResponse(reply.Sealed, sealed)
+		return pb.UnwrapResponse(reply.Wrapped, wrapped)
 	}
 }
 
-// Request is one sealed request. Its bytes travel and rest unchanged.
+// Request is one wrapped request. Its bytes travel and rest unchanged.
 type Request struct {
-	Sealed []byte
+	Wrapped []byte
 	// ReadOnly requests pass a barrier and skip the log.
 	ReadOnly bool
 	// Renewals have room of their own in an overload, which must not cost anybody a lease.
@@ -75,9 +75,9 @@ type Request struct {
 	Modest bool
 }
 
-// Reply is one sealed response.
+// Reply is one wrapped response.
 type Reply struct {
-	Sealed []byte
+	Wrapped []byte
 	// Seal is a majority's signed word for a state at or after the reply's.
 	// Many replies share one; nobody may change it.
 	Seal []byte

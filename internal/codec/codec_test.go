@@ -13,8 +13,8 @@ import (
 
 func TestMessagesOutliveTheirBuffers(t *testing.T) {
 	messages := []proto.Message{
-		&v1.Call{Id: 1, Sealed: []byte("small")},
-		&v1.Call{Id: 2, Sealed: bytes.Repeat([]byte("pooled"), 1000)},
+		&v1.Call{Id: 1, Wrapped: []byte("small")},
+		&v1.Call{Id: 2, Wrapped: bytes.Repeat([]byte("pooled"), 1000)},
 		wrapperspb.String("without generated methods"),
 	}
 	for _, codec := range []Codec{{}, {Share: true}} {

@@ -171,7 +171,7 @@ type Reset struct {
 	Salvaged bool
 }
 
-// Batch is requests that one replica gathered. It is sealed where it is made,
+// Batch is requests that one replica gathered. It is hashed where it is made,
 // and travels and rests as the same bytes.
 type Batch struct {
 	BatchName

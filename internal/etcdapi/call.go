@@ -23,7 +23,7 @@ type call struct {
 var calls = sync.Pool{New: func() any {
 	c := &call{done: make(chan struct{}, 1)}
 	c.finish = func(reply backend.Reply, err error) {
-		if c.reply, c.err = reply.Sealed, err; len(c.reply) > smallReply {
+		if c.reply, c.err = reply.Wrapped, err; len(c.reply) > smallReply {
 			c.hold()
 		}
 		c.done <- struct{}{}
@@ -32,7 +32,7 @@ var calls = sync.Pool{New: func() any {
 }}
 
 // A reply up to smallReply is part of what any call costs. A larger one is in memory
-// twice: sealed, and encoded again.
+// twice: wrapped, and encoded again.
 const smallReply, replyCopies = 1 << 10, 2
 
 // hold charges for a large reply. If there is no room, a read is better refused.
@@ -72,7 +72,7 @@ func (c *call) open() (*v1.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	response, err := v1.OpenResponse(reply, request.Sealed)
+	response, err := v1.UnwrapResponse(reply, request.Wrapped)
 	if response.GetError() == v1.Error_ERROR_BUSY {
 		return nil, errBusy
 	}

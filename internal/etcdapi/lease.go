@@ -96,8 +96,8 @@ func (s *Service) submitRenewals(ctx context.Context, stream keepAliveStream, re
 		if err != nil {
 			return err
 		}
-		sealed := v1.SealRequest(&v1.Request{Op: &v1.Request_LeaseRenew{LeaseRenew: &v1.LeaseRenewRequest{Id: r.ID}}})
-		call := s.start(caller, backend.Request{Sealed: sealed, Renewal: true})
+		wrapped := v1.WrapRequest(&v1.Request{Op: &v1.Request_LeaseRenew{LeaseRenew: &v1.LeaseRenewRequest{Id: r.ID}}})
+		call := s.start(caller, backend.Request{Wrapped: wrapped, Renewal: true})
 		refused := call.failed()
 		select {
 		case renewals <- renewal{r.ID, call}:

@@ -1,6 +1,6 @@
 // Package etcdapi serves etcd's v3 API from a backend, over gRPC and as JSON.
 //
-// etcd's types stop here. Each request is translated to keelhaul.v1 and sealed,
+// etcd's types stop here. Each request is translated to keelhaul.v1 and wrapped,
 // and the state machine decides everything about it, its errors included. Every
 // reply comes through the backend, even one that needs no data, so its epoch
 // and index never fall for any client. docs/ETCD.md lists what differs from etcd.
@@ -80,7 +80,7 @@ func (s *Service) ask(ctx context.Context, request *v1.Request) (*v1.Response, e
 	// could walk away sooner could pile up work beyond its connection's limit.
 	// Nor does it keep the request, which decoded can be eighty times its size.
 	readOnly, isTxn := kv.ReadOnly(request), request.GetTxn() != nil
-	c := s.start(gate.From(ctx), backend.Request{Sealed: v1.SealRequest(request), ReadOnly: readOnly, Admitted: true})
+	c := s.start(gate.From(ctx), backend.Request{Wrapped: v1.WrapRequest(request), ReadOnly: readOnly, Admitted: true})
 	if <-c.done; c.held > 0 {
 		gate.ReleaseWithCall(ctx, c.held)
 	}

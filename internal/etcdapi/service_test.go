@@ -77,7 +77,7 @@ func TestStockClientNeverRepeatsAWriteThatMayHaveHappened(t *testing.T) {
 			done(backend.Reply{}, backend.ErrUnknown)
 		},
 		"damaged reply": func(reply backend.Reply, err error, done func(backend.Reply, error)) {
-			reply.Sealed[3] ^= 1
+			reply.Wrapped[3] ^= 1
 			done(reply, err)
 		},
 	} {

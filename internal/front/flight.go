@@ -55,7 +55,7 @@ func (f *Front) Cut(mail []any, view *core.View, now time.Time) (_ []any, more b
 func (q *queue) batch(readOnly bool) (core.Submit, []call) {
 	n, size := 0, 0
 	for ; n < min(len(q.calls), batchRequests) && size < batchBytes; n++ {
-		size += len(q.calls[n].sealed) + binary.MaxVarintLen32
+		size += len(q.calls[n].wrapped) + binary.MaxVarintLen32
 	}
 	calls := q.calls[:n:n]
 	if q.calls = q.calls[n:]; len(q.calls) == 0 {
@@ -63,7 +63,7 @@ func (q *queue) batch(readOnly bool) (core.Submit, []call) {
 	}
 	submit := core.Submit{Ticket: newTicket(), ReadOnly: readOnly, Data: make([]byte, 0, size)}
 	for _, c := range calls {
-		submit.Data = c.owner.AppendRequest(submit.Data, c.sealed)
+		submit.Data = c.owner.AppendRequest(submit.Data, c.wrapped)
 	}
 	return submit, calls
 }
@@ -102,7 +102,7 @@ func (f *Front) finish(calls []call, replies [][]byte, seal []byte, err error) {
 		if err != nil {
 			c.done(backend.Reply{}, err)
 		} else {
-			c.done(backend.Reply{Sealed: replies[i], Seal: seal, Repairing: repairing}, nil)
+			c.done(backend.Reply{Wrapped: replies[i], Seal: seal, Repairing: repairing}, nil)
 		}
 	}
 	f.mu.Lock()
@@ -122,8 +122,8 @@ func (f *Front) Latency() time.Duration { return time.Duration(f.latency.Load())
 // ticket an entry's changes. It is for one goroutine.
 func (f *Front) Answer(answer *core.Answer) {
 	if answer.Ticket != 0 {
-		if answer.Seal.Stamp != f.sealed {
-			f.sealed, f.seal = answer.Seal.Stamp, core.Encode(nil, &answer.Seal)
+		if answer.Seal.Stamp != f.wrapped {
+			f.wrapped, f.seal = answer.Seal.Stamp, core.Encode(nil, &answer.Seal)
 		}
 		f.land(answer.Ticket, answer.Replies, f.seal, nil)
 		return

@@ -68,8 +68,8 @@ type Front struct {
 	// latency is a moving average of how long batches take.
 	latency atomic.Int64
 	// seal is the last that Answer encoded, of this stamp.
-	seal   []byte
-	sealed core.Stamp
+	seal    []byte
+	wrapped core.Stamp
 
 	mu sync.Mutex
 	// queues has the writes and the reads that are in no batch yet.
@@ -89,7 +89,7 @@ type load struct{ requests, renewals, bytes int }
 // add counts calls in, or with a sign of -1 out.
 func (l *load) add(sign int, calls ...call) {
 	for _, c := range calls {
-		l.requests, l.bytes = l.requests+sign, l.bytes+sign*len(c.sealed)
+		l.requests, l.bytes = l.requests+sign, l.bytes+sign*len(c.wrapped)
 		if c.renewal {
 			l.renewals += sign
 		}
@@ -97,7 +97,7 @@ func (l *load) add(sign int, calls ...call) {
 }
 
 type call struct {
-	sealed  []byte
+	wrapped []byte
 	renewal bool
 	owner   kv.Owner
 	done    func(backend.Reply, error)
@@ -164,7 +164,7 @@ func (f *Front) enqueue(request backend.Request, done func(backend.Reply, error)
 	if first = len(q.calls) == 0; first {
 		q.since = time.Now()
 	}
-	c := call{request.Sealed, request.Renewal, request.Owner, done}
+	c := call{request.Wrapped, request.Renewal, request.Owner, done}
 	q.calls = append(q.calls, c)
 	f.add(1, c)
 	return first, nil

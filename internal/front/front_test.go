@@ -42,7 +42,7 @@ func TestOverloadIsRefusedAtOnceAndPasses(t *testing.T) {
 	for size, room := range map[int]int{1: mostRequests, 1 << 20: mostBytes >> 20} {
 		f, h := newFront(3)
 		var refused, unknown int
-		request := backend.Request{Sealed: make([]byte, size)}
+		request := backend.Request{Wrapped: make([]byte, size)}
 		submit := func(count int) {
 			for range count {
 				f.Submit(request, func(_ backend.Reply, err error) {
@@ -111,13 +111,13 @@ func TestRelayedBatchGetsItsRepliesOrItsFate(t *testing.T) {
 		other, whole := newFront(3)
 		repairing.view = core.View{State: core.StateRepairing, Willing: 0b010}
 		reply, got := backend.Reply{}, errors.New("no answer")
-		origin.Submit(backend.Request{Sealed: []byte("request"), ReadOnly: c.readOnly}, func(r backend.Reply, err error) { reply, got = r, err })
+		origin.Submit(backend.Request{Wrapped: []byte("request"), ReadOnly: c.readOnly}, func(r backend.Reply, err error) { reply, got = r, err })
 		origin.Cut(nil, &repairing.view, time.Now())
 		other.OnRelay(2, repairing.relayed[1][0])
 		submit := whole.posted[0].(core.Submit)
 		c.end(other, submit.Ticket)
 		origin.OnRelay(1, whole.relayed[2][0])
-		if submit.ReadOnly != c.readOnly || !errors.Is(got, c.want) || got == nil && (string(reply.Sealed) != "reply" || !reply.Repairing) {
+		if submit.ReadOnly != c.readOnly || !errors.Is(got, c.want) || got == nil && (string(reply.Wrapped) != "reply" || !reply.Repairing) {
 			t.Errorf("%+v ends with %+v and %v, not %v", submit, reply, got, c.want)
 		}
 	}

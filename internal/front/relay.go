@@ -13,7 +13,7 @@ import (
 )
 
 // A replica under repair passes its batches to one that is whole, which submits
-// them as its own and sends the sealed replies back.
+// them as its own and sends the wrapped replies back.
 
 // A frame on the relay lane is one of these, a ticket, and then a batch's data,
 // or a seal and replies, or nothing.

@@ -115,7 +115,7 @@ func (c *Caller) enquire() (*badge, error) {
 // Submit is [backend.Backend.Submit] with the caller's rights. What it has no right
 // to is answered here, with ERROR_DENIED and no header.
 func (c *Caller) Submit(to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
-	c.Asks(len(request.Sealed))
+	c.Asks(len(request.Wrapped))
 	request.Modest = c.Modest()
 	switch b, err := c.enquire(); {
 	case err != nil:
@@ -130,12 +130,12 @@ func (c *Caller) Submit(to backend.Backend, request backend.Request, done func(b
 // submit decodes a request just as the state machine will, so that no encoding
 // can mean one thing here and another there.
 func (c *Caller) submit(b *badge, to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
-	opened, err := pb.OpenRequest(request.Sealed)
+	opened, err := pb.UnwrapRequest(request.Wrapped)
 	if err == nil && !b.Allows(opened) {
 		err = c.denial(b)
 	}
 	if code, rejected := err.(pb.Error); rejected {
-		done(backend.Reply{Sealed: pb.SealResponse(&pb.Response{Error: code}, request.Sealed)}, nil)
+		done(backend.Reply{Wrapped: pb.WrapResponse(&pb.Response{Error: code}, request.Wrapped)}, nil)
 		return
 	}
 	if request.Owner = b.owner; !b.Censors(opened) {
@@ -145,9 +145,9 @@ func (c *Caller) submit(b *badge, to backend.Backend, request backend.Request, d
 	to.Submit(request, func(reply backend.Reply, err error) {
 		if err == nil {
 			var response *pb.Response
-			if response, err = pb.OpenResponse(reply.Sealed, request.Sealed); err == nil {
+			if response, err = pb.UnwrapResponse(reply.Wrapped, request.Wrapped); err == nil {
 				b.Censor(response)
-				done(backend.Reply{Sealed: pb.SealResponse(response, request.Sealed), Seal: reply.Seal}, nil)
+				done(backend.Reply{Wrapped: pb.WrapResponse(response, request.Wrapped), Seal: reply.Seal}, nil)
 				return
 			}
 			err = fmt.Errorf("%w: %w", backend.ErrRefused, err) // both are reads

@@ -47,8 +47,8 @@ func latestSeal(ctx context.Context, service pb.KeelhaulClient) (seal core.Seal,
 	if err != nil {
 		return seal, err
 	}
-	read := pb.SealRequest(&pb.Request{Op: &pb.Request_Range{Range: &pb.RangeRequest{Key: []byte("any")}}})
-	if err := stream.Send(&pb.Calls{Calls: []*pb.Call{{Id: 1, Sealed: read}}}); err != nil {
+	read := pb.WrapRequest(&pb.Request{Op: &pb.Request_Range{Range: &pb.RangeRequest{Key: []byte("any")}}})
+	if err := stream.Send(&pb.Calls{Calls: []*pb.Call{{Id: 1, Wrapped: read}}}); err != nil {
 		return seal, err
 	}
 	replies, err := stream.Recv()

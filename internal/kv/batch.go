@@ -15,14 +15,14 @@ type Batch struct {
 }
 
 // author says who made a request. The replica that took it in says so, beside
-// the sealed bytes, where a client cannot. Any further value is an Owner.
+// the wrapped bytes, where a client cannot. Any further value is an Owner.
 type author uint64
 
 const (
 	byClient author = iota
 	// byTimers marks a replica's votes that leases have run out.
 	byTimers
-	// byOperator marks a vote for settings, which is not a sealed request.
+	// byOperator marks a vote for settings, which is not a wrapped request.
 	byOperator
 	// byClock marks a replica's claims of the cohorts' ages, which are not one either.
 	byClock
@@ -33,17 +33,17 @@ func (a author) append(data, request []byte) []byte {
 	return appendBytes(binary.AppendUvarint(data, uint64(a)), request)
 }
 
-// AppendRequest adds a client's sealed request to a batch's data.
-func AppendRequest(data, sealed []byte) []byte { return byClient.append(data, sealed) }
+// AppendRequest adds a client's wrapped request to a batch's data.
+func AppendRequest(data, wrapped []byte) []byte { return byClient.append(data, wrapped) }
 
-// AppendRequest adds a sealed request of this owner's to a batch's data.
-func (o Owner) AppendRequest(data, sealed []byte) []byte { return author(o).append(data, sealed) }
+// AppendRequest adds a wrapped request of this owner's to a batch's data.
+func (o Owner) AppendRequest(data, wrapped []byte) []byte { return author(o).append(data, wrapped) }
 
 // Writes yields the requests in a batch that could change a key, or make a lease.
 func Writes(data []byte) iter.Seq[*pb.Request] {
 	return func(yield func(*pb.Request) bool) {
-		for _, sealed := range requests(data) {
-			r, _ := pb.OpenRequest(sealed)
+		for _, wrapped := range requests(data) {
+			r, _ := pb.UnwrapRequest(wrapped)
 			switch r.GetOp().(type) {
 			case *pb.Request_Put, *pb.Request_DeleteRange, *pb.Request_Add, *pb.Request_Txn, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke:
 				if !yield(r) {
@@ -54,12 +54,12 @@ func Writes(data []byte) iter.Seq[*pb.Request] {
 	}
 }
 
-// requests yields a batch's sealed requests, up to the first broken frame.
+// requests yields a batch's wrapped requests, up to the first broken frame.
 func requests(data []byte) iter.Seq2[author, []byte] {
 	return func(yield func(author, []byte) bool) {
 		for in := (reader{rest: data}); in.more(); {
-			by, sealed := author(in.number()), in.bytes()
-			if in.broken || !yield(by, sealed) {
+			by, wrapped := author(in.number()), in.bytes()
+			if in.broken || !yield(by, wrapped) {
 				return
 			}
 		}

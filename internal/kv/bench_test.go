@@ -110,7 +110,7 @@ func (r *region) entry(x mix, index *int64) (batches []Batch) {
 				s.AnsweredBelow = max(s.Sequence+1, uint64(x.window)) - uint64(x.window)
 				request.Session = s
 			}
-			batch.Data = AppendRequest(batch.Data, pb.SealRequest(request))
+			batch.Data = AppendRequest(batch.Data, pb.WrapRequest(request))
 		}
 		batches = append(batches, batch)
 	}
@@ -154,14 +154,14 @@ func BenchmarkMachine(b *testing.B) {
 	read := func(name string, request func() any) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
-			sealed := make([][]byte, min(b.N, 1<<18))
-			for i := range sealed {
-				sealed[i] = seal(request())
+			wrapped := make([][]byte, min(b.N, 1<<18))
+			for i := range wrapped {
+				wrapped[i] = seal(request())
 			}
 			b.ResetTimer()
 			for i := range b.N {
 				r.spentReading = expense{} // as at a tick; otherwise reads are soon refused
-				r.Read(sealed[i%len(sealed)])
+				r.Read(wrapped[i%len(wrapped)])
 			}
 		})
 	}
@@ -177,7 +177,7 @@ func BenchmarkMachine(b *testing.B) {
 					request := since(oldest + r.random.Int64N(int64(r.Index())-oldest))
 					request.Parts, request.Effort, request.MaxBytes = AppendBound(nil, key), effort, 4<<20
 					r.spentReading = expense{}
-					response, _ := pb.OpenResponse(r.Read(seal(request)), seal(request))
+					response, _ := pb.UnwrapResponse(r.Read(seal(request)), seal(request))
 					revisions += response.GetHistory().NextRevision - request.StartRevision
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(revisions), "ns/revision")

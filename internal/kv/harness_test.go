@@ -109,9 +109,9 @@ func since(revision int64) *pb.HistoryRequest {
 	return &pb.HistoryRequest{RangeEnd: text(noEnd), StartRevision: revision, PrevKv: true}
 }
 
-func seal(op any) []byte { return pb.SealRequest(wrap(op)) }
+func seal(op any) []byte { return pb.WrapRequest(wrap(op)) }
 
-// batchOf seals each request.
+// batchOf wraps each request.
 func batchOf(list ...any) Batch {
 	var batch Batch
 	for _, op := range list {
@@ -120,9 +120,9 @@ func batchOf(list ...any) Batch {
 	return batch
 }
 
-func (r rig) open(sealed, request []byte) *pb.Response {
+func (r rig) open(wrapped, request []byte) *pb.Response {
 	r.t.Helper()
-	response, err := pb.OpenResponse(sealed, request)
+	response, err := pb.UnwrapResponse(wrapped, request)
 	if err != nil || r.store.Err() != nil {
 		r.t.Fatal(err, r.store.Err())
 	}
@@ -201,5 +201,5 @@ func showResult(r interface {
 	return strings.Join(words, " ")
 }
 
-// Read answers a sealed request, with all rights.
-func (r rig) Read(sealed []byte) []byte { return r.ReadBatch(AppendRequest(nil, sealed))[0] }
+// Read answers a wrapped request, with all rights.
+func (r rig) Read(wrapped []byte) []byte { return r.ReadBatch(AppendRequest(nil, wrapped))[0] }

@@ -96,18 +96,18 @@ func TestRequests(t *testing.T) {
 
 func TestDamagedRequestChangesNothing(t *testing.T) {
 	r := newRig(t, Limits{})
-	sealed := seal(put("a", "1"))
-	sealed[3] ^= 1
-	outcome := r.Apply([]Batch{{Data: AppendRequest(nil, sealed)}}, 0)
-	if got := show(r.open(outcome.Responses[0][0], sealed)); got != "CHECKSUM" || outcome.Index != 1 || outcome.Changes != nil {
+	wrapped := seal(put("a", "1"))
+	wrapped[3] ^= 1
+	outcome := r.Apply([]Batch{{Data: AppendRequest(nil, wrapped)}}, 0)
+	if got := show(r.open(outcome.Responses[0][0], wrapped)); got != "CHECKSUM" || outcome.Index != 1 || outcome.Changes != nil {
 		t.Fatal(got, outcome)
 	}
 }
 
 func TestReadRefusesWrites(t *testing.T) {
 	r := newRig(t, Limits{})
-	root, sealed := r.store.Root(), seal(txn(txn(put("a", "1"))))
-	if got := show(r.open(r.Read(sealed), sealed)); got != "CHECKSUM" || r.store.Root() != root {
+	root, wrapped := r.store.Root(), seal(txn(txn(put("a", "1"))))
+	if got := show(r.open(r.Read(wrapped), wrapped)); got != "CHECKSUM" || r.store.Root() != root {
 		t.Fatal(got)
 	}
 }

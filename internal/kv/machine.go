@@ -7,7 +7,7 @@
 // what is checked, checkpointed and repaired. Only the lease timers outlive a
 // call, and they decide nothing but when this replica votes.
 //
-//	machine.go, batch.go            an entry's batches in, and sealed responses out
+//	machine.go, batch.go            an entry's batches in, and wrapped responses out
 //	execute.go                      one request, and its roll-back; validate.go comes before it
 //	tables.go, meta.go, record.go   what is in the store
 //	write.go, range.go, txn.go      keys
@@ -71,7 +71,7 @@ func New(s *store.Store, limits *Limits) *Machine {
 
 // Outcome is what came of one entry. Its bytes are the caller's to keep.
 type Outcome struct {
-	// Responses has, for each batch of the kept seat in order, the sealed
+	// Responses has, for each batch of the kept seat in order, the wrapped
 	// response to each of its requests in order.
 	Responses [][][]byte
 	// Changes is for DecodeChanges. It is nil unless the index rose.
@@ -125,9 +125,9 @@ func (m *Machine) apply(batches []Batch, keepSeat int) (outcome Outcome) {
 func (m *Machine) applyBatch(batch Batch, keep bool) (responses [][]byte) {
 	var ends []int
 	buffer := reuse(m.responseBuffer)
-	for author, sealed := range requests(batch.Data) {
+	for author, wrapped := range requests(batch.Data) {
 		start := len(buffer)
-		buffer = m.applyRequest(buffer, sealed, author, batch.Seat)
+		buffer = m.applyRequest(buffer, wrapped, author, batch.Seat)
 		m.spent.bytes += int64(len(buffer) - start)
 		m.results = append(m.results, buffer[len(buffer)-pb.ChecksumSize:]...)
 		if keep {
@@ -145,61 +145,61 @@ func (m *Machine) applyBatch(batch Batch, keep bool) (responses [][]byte) {
 	return responses
 }
 
-// applyRequest appends the sealed response to a buffer.
-func (m *Machine) applyRequest(buffer, sealed []byte, author author, seat int) []byte {
+// applyRequest appends the wrapped response to a buffer.
+func (m *Machine) applyRequest(buffer, wrapped []byte, author author, seat int) []byte {
 	switch author {
 	case byOperator:
-		m.countProposal(sealed, seat)
-		return m.appendResponse(buffer, new(pb.Response), sealed)
+		m.countProposal(wrapped, seat)
+		return m.appendResponse(buffer, new(pb.Response), wrapped)
 	case byClock:
-		m.countClaims(sealed, seat)
-		return m.appendResponse(buffer, new(pb.Response), sealed)
+		m.countClaims(wrapped, seat)
+		return m.appendResponse(buffer, new(pb.Response), wrapped)
 	}
-	r, err := m.opener.open(sealed)
+	r, err := m.opener.open(wrapped)
 	if err == nil && author == byTimers && r.GetExpiryVotes() != nil {
 		m.client = 0
 		m.countVotes(r.GetExpiryVotes(), seat)
-		return m.appendResponse(buffer, new(pb.Response), sealed)
+		return m.appendResponse(buffer, new(pb.Response), wrapped)
 	}
 	if err == nil {
-		err = m.admit(r, sealed, author)
+		err = m.admit(r, wrapped, author)
 	}
 	switch {
 	case err != nil:
-		return m.appendError(buffer, err, sealed)
+		return m.appendError(buffer, err, wrapped)
 	case needsSession(r):
-		return m.applyOnce(buffer, r, sealed)
+		return m.applyOnce(buffer, r, wrapped)
 	}
-	return m.appendResponse(buffer, m.execute(r), sealed)
+	return m.appendResponse(buffer, m.execute(r), wrapped)
 }
 
 // admit makes a request's author the client in hand, and checks both.
-func (m *Machine) admit(r *pb.Request, sealed []byte, author author) error {
+func (m *Machine) admit(r *pb.Request, wrapped []byte, author author) error {
 	if m.client = Owner(author); !m.client.sane() {
 		return pb.Error_ERROR_CHECKSUM
 	}
-	return validate(r, len(sealed)-pb.ChecksumSize)
+	return validate(r, len(wrapped)-pb.ChecksumSize)
 }
 
 // ReadBatch answers a batch's data, in which each request is ReadOnly.
 func (m *Machine) ReadBatch(data []byte) (responses [][]byte) {
-	for author, sealed := range requests(data) {
-		responses = append(responses, m.read(sealed, author))
+	for author, wrapped := range requests(data) {
+		responses = append(responses, m.read(wrapped, author))
 	}
 	return responses
 }
 
-func (m *Machine) read(sealed []byte, author author) []byte {
+func (m *Machine) read(wrapped []byte, author author) []byte {
 	m.begin()
-	r, err := pb.OpenRequest(sealed)
+	r, err := pb.UnwrapRequest(wrapped)
 	if err == nil {
-		err = m.admit(r, sealed, author)
+		err = m.admit(r, wrapped, author)
 	}
 	if err == nil && !ReadOnly(r) {
 		err = pb.Error_ERROR_CHECKSUM // it was sorted by what it is, so that has rotted since
 	}
 	if err != nil {
-		return m.appendError(nil, err, sealed)
+		return m.appendError(nil, err, wrapped)
 	}
 	m.spent, m.share.bytes = m.spentReading, m.limits.readBytes
 	response := m.execute(r)
@@ -207,26 +207,26 @@ func (m *Machine) read(sealed []byte, author author) []byte {
 	if lease := response.GetLeaseTimeToLive(); lease != nil {
 		lease.Ttl = m.timeLeft(lease.Id)
 	}
-	reply := m.appendResponse(nil, response, sealed)
+	reply := m.appendResponse(nil, response, wrapped)
 	m.spentReading = expense{m.spent.work, m.spent.bytes + int64(len(reply))}
 	return reply
 }
 
 // appendResponse uses the response up.
-func (m *Machine) appendResponse(buffer []byte, response *pb.Response, sealedRequest []byte) []byte {
+func (m *Machine) appendResponse(buffer []byte, response *pb.Response, wrappedRequest []byte) []byte {
 	m.header.Epoch, m.header.Index = uint64(m.meta.epoch), uint64(m.meta.index)
 	response.Header = &m.header
-	buffer = pb.AppendSealedResponse(buffer, response, sealedRequest)
+	buffer = pb.AppendWrappedResponse(buffer, response, wrappedRequest)
 	*response = pb.Response{}
 	return buffer
 }
 
-func (m *Machine) appendError(buffer []byte, err error, sealedRequest []byte) []byte {
+func (m *Machine) appendError(buffer []byte, err error, wrappedRequest []byte) []byte {
 	code, ok := err.(pb.Error)
 	if !ok {
 		code = pb.Error_ERROR_MALFORMED
 	}
-	return m.appendResponse(buffer, &pb.Response{Error: code}, sealedRequest)
+	return m.appendResponse(buffer, &pb.Response{Error: code}, wrappedRequest)
 }
 
 // begin forgets everything that the last call left outside the store.

@@ -7,10 +7,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
-// opener is pb.OpenRequest without its allocations, of which a compare-and-set
+// opener is pb.UnwrapRequest without its allocations, of which a compare-and-set
 // takes fourteen. It only splits the commonest requests into their messages,
 // which the generated code then decodes in place. Anything else, and anything
-// odd, is left to pb.OpenRequest.
+// odd, is left to pb.UnwrapRequest.
 type opener struct {
 	request pb.Request
 	session pb.Session
@@ -48,12 +48,12 @@ const (
 )
 
 // open returns a request that lasts until the next call.
-func (o *opener) open(sealed []byte) (*pb.Request, error) {
-	if size := len(sealed) - pb.ChecksumSize; size >= 0 &&
-		o.openRequest(sealed[:size:size]) && sum.Of(sealed[:size]) == sum.Hash(sealed[size:]) {
+func (o *opener) open(wrapped []byte) (*pb.Request, error) {
+	if size := len(wrapped) - pb.ChecksumSize; size >= 0 &&
+		o.openRequest(wrapped[:size:size]) && sum.Of(wrapped[:size]) == sum.Hash(wrapped[size:]) {
 		return &o.request, nil
 	}
-	return pb.OpenRequest(sealed)
+	return pb.UnwrapRequest(wrapped)
 }
 
 func (o *opener) openRequest(encoded []byte) bool {

@@ -30,10 +30,10 @@ func commonRequests() (bodies [][]byte) {
 
 func opensLikeTheGeneratedCode(t *testing.T, o *opener, body []byte) {
 	checksum := sum.Of(body)
-	for _, sealed := range [][]byte{slices.Concat(body, checksum[:]), slices.Concat(body, make([]byte, len(checksum))), body} {
-		want, wantErr := pb.OpenRequest(sealed)
-		if got, err := o.open(sealed); err != wantErr || !proto.Equal(got, want) {
-			t.Fatalf("%x: got %v, %v; want %v, %v", sealed, got, err, want, wantErr)
+	for _, wrapped := range [][]byte{slices.Concat(body, checksum[:]), slices.Concat(body, make([]byte, len(checksum))), body} {
+		want, wantErr := pb.UnwrapRequest(wrapped)
+		if got, err := o.open(wrapped); err != wantErr || !proto.Equal(got, want) {
+			t.Fatalf("%x: got %v, %v; want %v, %v", wrapped, got, err, want, wantErr)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 // Owner stands for a client with limited rights. To it, the leases and sessions
 // of anybody else do not exist. The zero Owner has all rights.
 //
-// It travels beside a sealed request, outside that checksum, so it has one of
+// It travels beside a wrapped request, outside that checksum, so it has one of
 // its own: otherwise rot could make a live lease "not found".
 type Owner uint64
 

@@ -21,8 +21,8 @@ func crowdedRig(t *testing.T, limits Limits) rig {
 var shares = map[string]Limits{"bytes": {ShareBytes: 20_000}, "work": {ShareWork: 1500}}
 
 func (r rig) errorsOf(list ...any) (codes []pb.Error) {
-	for i, sealed := range r.Apply([]Batch{batchOf(list...)}, 0).Responses[0] {
-		codes = append(codes, r.open(sealed, seal(list[i])).Error)
+	for i, wrapped := range r.Apply([]Batch{batchOf(list...)}, 0).Responses[0] {
+		codes = append(codes, r.open(wrapped, seal(list[i])).Error)
 	}
 	return codes
 }

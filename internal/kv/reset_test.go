@@ -250,21 +250,21 @@ func FuzzApply(f *testing.F) {
 	setUp := batchOf(samples()...)
 	f.Fuzz(func(t *testing.T, body []byte) {
 		checksum := sum.Of(body)
-		sealed := append(bytes.Clone(body), checksum[:]...)
-		DecodeChanges(sealed)
+		wrapped := append(bytes.Clone(body), checksum[:]...)
+		DecodeChanges(wrapped)
 
 		r := newRig(t, smallLimits)
 		r.Apply([]Batch{setUp}, -1)
 		root, before := r.store.Root(), r.must(get(noEnd, noEnd))
-		if r.open(r.Read(sealed), sealed); r.store.Root() != root {
+		if r.open(r.Read(wrapped), wrapped); r.store.Root() != root {
 			t.Fatal("a read changed the store")
 		}
-		outcome := r.Apply([]Batch{{Data: AppendRequest(nil, sealed)}}, 0)
-		response, after := r.open(outcome.Responses[0][0], sealed), r.must(get(noEnd, noEnd))
-		if (response.Err() != nil || outcome.Changes == nil) && !bytes.Equal(pb.SealResponse(before, nil), pb.SealResponse(after, nil)) {
+		outcome := r.Apply([]Batch{{Data: AppendRequest(nil, wrapped)}}, 0)
+		response, after := r.open(outcome.Responses[0][0], wrapped), r.must(get(noEnd, noEnd))
+		if (response.Err() != nil || outcome.Changes == nil) && !bytes.Equal(pb.WrapResponse(before, nil), pb.WrapResponse(after, nil)) {
 			t.Fatalf("keys changed, with response %v", response)
 		}
-		r.Apply([]Batch{{Data: byTimers.append(nil, sealed)}, {Data: body}, claimOf(1), claimOf(1, body...)}, 0)
+		r.Apply([]Batch{{Data: byTimers.append(nil, wrapped)}, {Data: body}, claimOf(1), claimOf(1, body...)}, 0)
 		r.must(since(r.totals().CompactRevision))
 	})
 }

@@ -60,27 +60,27 @@ func needsSession(r *pb.Request) bool {
 }
 
 // applyOnce is applyRequest for a write in a session.
-func (m *Machine) applyOnce(buffer []byte, r *pb.Request, sealed []byte) []byte {
+func (m *Machine) applyOnce(buffer []byte, r *pb.Request, wrapped []byte) []byte {
 	s, sequence := &m.session, r.Session.Sequence
 	switch {
 	case r.Session.Epoch != uint64(m.meta.epoch):
-		return m.appendError(buffer, pb.Error_ERROR_SESSION_EPOCH, sealed)
+		return m.appendError(buffer, pb.Error_ERROR_SESSION_EPOCH, wrapped)
 	case m.spent.work > m.limits.ShareWork+m.limits.Work:
 		// Merely to find a session that remembers large responses is costly.
-		return m.appendError(buffer, pb.Error_ERROR_BUSY, sealed)
+		return m.appendError(buffer, pb.Error_ERROR_BUSY, wrapped)
 	case !m.loadSession(int64(r.Session.Id)) || !m.client.sees(s.owner):
-		return m.appendError(buffer, pb.Error_ERROR_SESSION_NOT_FOUND, sealed)
+		return m.appendError(buffer, pb.Error_ERROR_SESSION_NOT_FOUND, wrapped)
 	case sequence < s.floor:
-		return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, sealed)
+		return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, wrapped)
 	}
 	s.floor = max(s.floor, min(r.Session.AnsweredBelow, sequence))
 	for in := (reader{rest: m.bucket(sequence / bucketSize)}); sequence <= s.highest && in.more(); {
 		if slot, first := in.number(), in.bytes(); uint64(slot) == sequence%bucketSize {
-			if !pb.Answers(first, sealed) {
-				return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, sealed)
+			if !pb.Answers(first, wrapped) {
+				return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, wrapped)
 			}
 			if len(first) > rationBytes && m.shareIsSpent() {
-				return m.appendError(buffer, pb.Error_ERROR_BUSY, sealed)
+				return m.appendError(buffer, pb.Error_ERROR_BUSY, wrapped)
 			}
 			return append(buffer, first...)
 		}
@@ -88,13 +88,13 @@ func (m *Machine) applyOnce(buffer []byte, r *pb.Request, sealed []byte) []byte 
 	start := len(buffer)
 	response := m.execute(r)
 	refused := response.Error == pb.Error_ERROR_BUSY
-	if buffer = m.appendResponse(buffer, response, sealed); !refused {
+	if buffer = m.appendResponse(buffer, response, wrapped); !refused {
 		m.keepResponse(sequence, buffer[start:])
 	}
 	return buffer
 }
 
-// bucket returns a slot and a sealed response for each of its writes.
+// bucket returns a slot and a wrapped response for each of its writes.
 func (m *Machine) bucket(number uint64) []byte {
 	s := &m.session
 	switch {
@@ -113,11 +113,11 @@ func (m *Machine) bucketKey(number uint64) []byte {
 }
 
 // keepResponse remembers a response or, if there is no room for it, only that there was one.
-func (m *Machine) keepResponse(sequence uint64, sealed []byte) {
+func (m *Machine) keepResponse(sequence uint64, wrapped []byte) {
 	s, number := &m.session, sequence/bucketSize
 	bucket := m.bucket(number)
-	if int64(len(sealed)) > m.limits.SessionBytes/responseShare || len(bucket)+len(sealed) > mostBucketBytes {
-		sealed = nil
+	if int64(len(wrapped)) > m.limits.SessionBytes/responseShare || len(bucket)+len(wrapped) > mostBucketBytes {
+		wrapped = nil
 	}
 	s.saved = false
 	if number > s.newest() {
@@ -128,10 +128,10 @@ func (m *Machine) keepResponse(sequence uint64, sealed []byte) {
 		s.responses = s.responses[:0]
 	}
 	if s.highest = max(s.highest, sequence); number == s.newest() {
-		s.responses = appendBytes(appendNumbers(s.responses, int64(sequence%bucketSize)), sealed)
+		s.responses = appendBytes(appendNumbers(s.responses, int64(sequence%bucketSize)), wrapped)
 		return
 	}
-	m.rowBuffer = appendBytes(appendNumbers(append(reuse(m.rowBuffer), bucket...), int64(sequence%bucketSize)), sealed)
+	m.rowBuffer = appendBytes(appendNumbers(append(reuse(m.rowBuffer), bucket...), int64(sequence%bucketSize)), wrapped)
 	s.olderBytes += int64(len(m.rowBuffer) - len(bucket))
 	m.store.Put(m.bucketKey(number), m.rowBuffer)
 }
@@ -179,8 +179,8 @@ func (s *session) appendUnanswered(row []byte) []byte {
 		return append(row, s.responses...)
 	}
 	for in := (reader{rest: s.responses}); in.more(); {
-		if slot, sealed := in.number(), in.bytes(); first+uint64(slot) >= s.floor {
-			row = appendBytes(appendNumbers(row, slot), sealed)
+		if slot, wrapped := in.number(), in.bytes(); first+uint64(slot) >= s.floor {
+			row = appendBytes(appendNumbers(row, slot), wrapped)
 		}
 	}
 	return row

@@ -98,11 +98,11 @@ func TestWritesApplyOnceInAnyOrder(t *testing.T) {
 						batch.Data = AppendRequest(batch.Data, entry[len(entry)-1])
 					}
 				}
-				for i, sealed := range r.Apply([]Batch{batch}, 0).Responses[0] {
+				for i, wrapped := range r.Apply([]Batch{batch}, 0).Responses[0] {
 					first, seen := firsts[string(entry[i])]
-					if r.open(sealed, entry[i]).Err() != nil {
+					if r.open(wrapped, entry[i]).Err() != nil {
 						refused++
-					} else if firsts[string(entry[i])] = sealed; seen && !bytes.Equal(first, sealed) {
+					} else if firsts[string(entry[i])] = wrapped; seen && !bytes.Equal(first, wrapped) {
 						t.Fatal("a retry got a different response")
 					}
 				}

@@ -67,7 +67,7 @@ func (m *Machine) Tick(elapsed time.Duration) (data []byte) {
 	if len(votes) == 0 {
 		return nil
 	}
-	return byTimers.append(nil, pb.SealRequest(&pb.Request{Op: &pb.Request_ExpiryVotes{
+	return byTimers.append(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_ExpiryVotes{
 		ExpiryVotes: &pb.ExpiryVotes{Epoch: uint64(m.meta.epoch), Votes: votes},
 	}}))
 }

@@ -45,20 +45,20 @@ const (
 // inspect decides whether a client may make a request, and whether it can skip
 // the log. The state machine decodes and judges it anyway, so here it is only
 // skimmed, which allocates nothing.
-func inspect(sealed []byte) (backend.Request, pb.Error) {
-	size := len(sealed) - pb.ChecksumSize
+func inspect(wrapped []byte) (backend.Request, pb.Error) {
+	size := len(wrapped) - pb.ChecksumSize
 	switch {
-	case len(sealed) > maxRequestBytes:
+	case len(wrapped) > maxRequestBytes:
 		return backend.Request{}, pb.Error_ERROR_REQUEST_TOO_LARGE
-	case size < 0 || sum.Of(sealed[:size]) != sum.Hash(sealed[size:]):
+	case size < 0 || sum.Of(wrapped[:size]) != sum.Hash(wrapped[size:]):
 		return backend.Request{}, pb.Error_ERROR_CHECKSUM
 	}
 	var s skim
-	s.request(sealed[:size])
+	s.request(wrapped[:size])
 	if s.code == pb.Error_ERROR_NONE && s.ops != 1 {
 		s.code = pb.Error_ERROR_MALFORMED
 	}
-	return backend.Request{Sealed: sealed, ReadOnly: !s.writes, Renewal: s.renews}, s.code
+	return backend.Request{Wrapped: wrapped, ReadOnly: !s.writes, Renewal: s.renews}, s.code
 }
 
 type skim struct {

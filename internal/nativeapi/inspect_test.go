@@ -31,13 +31,13 @@ func everyRequest() (requests []*pb.Request) {
 
 func TestInspectAgreesWithTheStateMachine(t *testing.T) {
 	for _, request := range everyRequest() {
-		sealed := pb.SealRequest(request)
-		got, code := inspect(sealed)
+		wrapped := pb.WrapRequest(request)
+		got, code := inspect(wrapped)
 		internal := request.GetExpiryVotes() != nil || request.GetRevocations() != nil
 		if internal != (code != pb.Error_ERROR_NONE) || got.ReadOnly != (!internal && kv.ReadOnly(request)) {
 			t.Errorf("%v: read-only %v, %v", request, got.ReadOnly, code)
 		}
-		if allocations := testing.AllocsPerRun(10, func() { inspect(sealed) }); allocations > 0 {
+		if allocations := testing.AllocsPerRun(10, func() { inspect(wrapped) }); allocations > 0 {
 			t.Errorf("%v: %v allocations", request, allocations)
 		}
 	}
@@ -48,7 +48,7 @@ func TestInspectStopsAtEndlessNesting(t *testing.T) {
 	for range 2 * maxDepth {
 		txn = &pb.TxnRequest{Success: []*pb.Op{{Op: &pb.Op_Txn{Txn: txn}}}}
 	}
-	if _, code := inspect(pb.SealRequest(&pb.Request{Op: &pb.Request_Txn{Txn: txn}})); code != pb.Error_ERROR_TOO_MANY_OPS {
+	if _, code := inspect(pb.WrapRequest(&pb.Request{Op: &pb.Request_Txn{Txn: txn}})); code != pb.Error_ERROR_TOO_MANY_OPS {
 		t.Fatal(code)
 	}
 }
@@ -60,12 +60,12 @@ func FuzzInspect(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		checksum := sum.Of(body)
-		sealed := append(body[:len(body):len(body)], checksum[:]...)
-		got, code := inspect(sealed)
+		wrapped := append(body[:len(body):len(body)], checksum[:]...)
+		got, code := inspect(wrapped)
 		if code != pb.Error_ERROR_NONE {
 			return
 		}
-		request, err := pb.OpenRequest(sealed)
+		request, err := pb.UnwrapRequest(wrapped)
 		if err != nil {
 			return
 		}

@@ -1,7 +1,7 @@
 // Package nativeapi serves keelhaul.v1, Keelhaul's own gRPC API, from a backend.
 //
 // It is a pipe. A request goes to the backend as the bytes that its client
-// sealed, and a response comes back as the bytes that a majority confirmed, so
+// wrapped, and a response comes back as the bytes that a majority confirmed, so
 // nothing here can damage either without the client noticing.
 package nativeapi
 
@@ -45,20 +45,20 @@ func (s *Service) Register(server grpc.ServiceRegistrar) { pb.RegisterKeelhaulSe
 func (s *Service) Do(ctx context.Context, call *pb.Call) (*pb.Replies, error) {
 	reply := &pb.Reply{Id: call.Id}
 	replies := &pb.Replies{Replies: []*pb.Reply{reply}}
-	request, code := inspect(call.Sealed)
+	request, code := inspect(call.Wrapped)
 	if code != pb.Error_ERROR_NONE {
-		reply.Sealed = rejection(code, call.Sealed)
+		reply.Wrapped = rejection(code, call.Wrapped)
 		return replies, nil
 	}
 	done := make(chan struct{})
 	caller := gate.From(ctx)
 	caller.Submit(s.backend, request, func(answer backend.Reply, err error) {
-		if size := len(answer.Sealed); size > ownBytes && caller.Reserve(2*size) {
+		if size := len(answer.Wrapped); size > ownBytes && caller.Reserve(2*size) {
 			gate.ReleaseWithCall(ctx, 2*size)
 		} else if size > ownBytes {
 			err = errUnread
 		}
-		fill(reply, answer.Sealed, err)
+		fill(reply, answer.Wrapped, err)
 		replies.Seal = answer.Seal
 		close(done)
 	})
@@ -105,14 +105,14 @@ func plausible(seal []byte) bool { return len(seal) > 0 && len(seal) <= maxSealB
 
 // rejection answers a request that is wrong in itself. It has no header, since
 // it says nothing about the group's state.
-func rejection(code pb.Error, sealedRequest []byte) []byte {
-	return pb.SealResponse(&pb.Response{Error: code}, sealedRequest)
+func rejection(code pb.Error, wrappedRequest []byte) []byte {
+	return pb.WrapResponse(&pb.Response{Error: code}, wrappedRequest)
 }
 
-func fill(reply *pb.Reply, sealed []byte, err error) {
+func fill(reply *pb.Reply, wrapped []byte, err error) {
 	switch {
 	case err == nil:
-		reply.Sealed = sealed
+		reply.Wrapped = wrapped
 	case errors.Is(err, backend.ErrRefused):
 		reply.Failure, reply.Reason = pb.Failure_FAILURE_REFUSED, err.Error()
 	default:

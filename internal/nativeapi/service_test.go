@@ -113,12 +113,12 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
-var add = pb.SealRequest(&pb.Request{Op: &pb.Request_Add{Add: &pb.AddRequest{Key: []byte("n"), Delta: 1}}})
+var add = pb.WrapRequest(&pb.Request{Op: &pb.Request_Add{Add: &pb.AddRequest{Key: []byte("n"), Delta: 1}}})
 
 func open(t *testing.T, api pb.KeelhaulClient, calls int, seals ...[]byte) pb.Keelhaul_StreamClient {
 	stream, message := must(api.Stream(t.Context())), &pb.Calls{Seals: seals}
 	for id := range calls {
-		message.Calls = append(message.Calls, &pb.Call{Id: uint64(id), Sealed: add})
+		message.Calls = append(message.Calls, &pb.Call{Id: uint64(id), Wrapped: add})
 	}
 	must(0, stream.Send(message))
 	return stream
@@ -126,17 +126,17 @@ func open(t *testing.T, api pb.KeelhaulClient, calls int, seals ...[]byte) pb.Ke
 
 func TestDoAnswersOrRejects(t *testing.T) {
 	_, api := serve(t, newBackend(t))
-	votes := pb.SealRequest(&pb.Request{Op: &pb.Request_ExpiryVotes{ExpiryVotes: &pb.ExpiryVotes{Epoch: 1}}})
-	for sealed, want := range map[string]pb.Error{
+	votes := pb.WrapRequest(&pb.Request{Op: &pb.Request_ExpiryVotes{ExpiryVotes: &pb.ExpiryVotes{Epoch: 1}}})
+	for wrapped, want := range map[string]pb.Error{
 		string(add):                           pb.Error_ERROR_NONE,
 		string(add[1:]):                       pb.Error_ERROR_CHECKSUM,
 		"":                                    pb.Error_ERROR_CHECKSUM,
 		string(votes):                         pb.Error_ERROR_MALFORMED,
-		string(pb.SealRequest(&pb.Request{})): pb.Error_ERROR_MALFORMED,
+		string(pb.WrapRequest(&pb.Request{})): pb.Error_ERROR_MALFORMED,
 		string(make([]byte, 2<<20)):           pb.Error_ERROR_REQUEST_TOO_LARGE,
 	} {
-		reply := must(api.Do(t.Context(), &pb.Call{Id: 7, Sealed: []byte(sealed)})).Replies[0]
-		if got := must(pb.OpenResponse(reply.Sealed, []byte(sealed))).Error; got != want || reply.Id != 7 {
+		reply := must(api.Do(t.Context(), &pb.Call{Id: 7, Wrapped: []byte(wrapped)})).Replies[0]
+		if got := must(pb.UnwrapResponse(reply.Wrapped, []byte(wrapped))).Error; got != want || reply.Id != 7 {
 			t.Errorf("got %v, want %v", got, want)
 		}
 	}
@@ -154,7 +154,7 @@ func TestAHalfClosedStreamAnswersEveryCall(t *testing.T) {
 	for message, err := stream.Recv(); err != io.EOF; message, err = stream.Recv() {
 		for _, reply := range must(message, err).Replies {
 			answered[reply.Id] = true
-			must(0, must(pb.OpenResponse(reply.Sealed, add)).Err())
+			must(0, must(pb.UnwrapResponse(reply.Wrapped, add)).Err())
 		}
 		if message.Seal != nil {
 			seal = message.Seal
@@ -172,14 +172,14 @@ func TestCallsBeyondTheLimitAreRefusedAtOnce(t *testing.T) {
 	if reply.Id != maxInFlight || reply.Failure != pb.Failure_FAILURE_REFUSED || !reply.Busy {
 		t.Fatal(reply)
 	}
-	b.answer(t, maxInFlight, backend.Reply{Sealed: []byte("x")})
+	b.answer(t, maxInFlight, backend.Reply{Wrapped: []byte("x")})
 }
 
 func TestAClientThatDoesNotReadHoldsLittle(t *testing.T) {
 	b := &parking{Backend: newBackend(t)}
 	service, api := serve(t, b)
 	stream := open(t, api, 1000)
-	b.answer(t, 1000, backend.Reply{Sealed: make([]byte, 1<<20)})
+	b.answer(t, 1000, backend.Reply{Wrapped: make([]byte, 1<<20)})
 	if held := service.Held().Passing; held > maxStreamBytes+2<<20 {
 		t.Fatalf("holds %d bytes", held)
 	}
@@ -202,7 +202,7 @@ func TestASealWaitsUntilTheReplicaCanJudgeIt(t *testing.T) {
 		t.Fatal(reply, b.Presented())
 	}
 	b.SetReady(nil)
-	must(0, stream.Send(&pb.Calls{Calls: []*pb.Call{{Sealed: add}}}))
+	must(0, stream.Send(&pb.Calls{Calls: []*pb.Call{{Wrapped: add}}}))
 	must(stream.Recv())
 	if seals := b.Presented(); len(seals) != 1 || !bytes.Equal(seals[0], []byte("proof")) {
 		t.Fatalf("%q", seals)
@@ -214,8 +214,8 @@ func TestAReplicaThatStaysUnreadyEndsItsStreams(t *testing.T) {
 	_, api := serve(t, b)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	history := pb.SealRequest(&pb.Request{Op: &pb.Request_History{History: &pb.HistoryRequest{Key: []byte("k")}}})
-	calls, changes := must(api.Stream(ctx)), must(api.Watch(ctx, &pb.Call{Sealed: history}))
+	history := pb.WrapRequest(&pb.Request{Op: &pb.Request_History{History: &pb.HistoryRequest{Key: []byte("k")}}})
+	calls, changes := must(api.Stream(ctx)), must(api.Watch(ctx, &pb.Call{Wrapped: history}))
 	must(changes.Recv())
 	b.SetReady(errors.New("cut off"))
 

@@ -149,15 +149,15 @@ func (s *stream) restartWaiting() {
 
 // start submits or answers a call, unless there is no room even for a refusal.
 func (s *stream) start(call *pb.Call) bool {
-	request, code := inspect(call.Sealed)
-	size := len(call.Sealed)
+	request, code := inspect(call.Wrapped)
+	size := len(call.Wrapped)
 	s.mutex.Lock()
 	switch {
 	case len(s.outbox) >= maxInFlight || len(s.outbox) > 0 && !s.fits(0):
 		s.mutex.Unlock()
 		return false
 	case code != pb.Error_ERROR_NONE:
-		s.post(call.Id, rejection(code, call.Sealed), nil)
+		s.post(call.Id, rejection(code, call.Wrapped), nil)
 	case s.inFlight >= maxInFlight || !s.fits(size):
 		s.post(call.Id, nil, errBusy)
 	default:
@@ -204,13 +204,13 @@ func (p *pending) finish(reply backend.Reply, err error) {
 	defer s.mutex.Unlock()
 	s.inFlight--
 	s.charge(-size)
-	if size := len(reply.Sealed); err == nil && (!s.fits(size) || !s.caller.HasRoom(size)) {
-		reply.Sealed, err = nil, errUnread
+	if size := len(reply.Wrapped); err == nil && (!s.fits(size) || !s.caller.HasRoom(size)) {
+		reply.Wrapped, err = nil, errUnread
 	}
 	if err == nil && reply.Seal != nil {
 		s.seal, s.answered, s.repairing = reply.Seal, true, reply.Repairing
 	}
-	s.post(id, reply.Sealed, err)
+	s.post(id, reply.Wrapped, err)
 }
 
 // fits lets one request or reply, of any size, take a stream past its limit.
@@ -225,20 +225,20 @@ func (s *stream) charge(size int) {
 	}
 }
 
-func (s *stream) post(id uint64, sealed []byte, err error) {
+func (s *stream) post(id uint64, wrapped []byte, err error) {
 	if s.closed {
 		return
 	}
 	s.outbox = append(s.outbox, pb.Reply{Id: id})
 	reply := &s.outbox[len(s.outbox)-1]
-	fill(reply, sealed, err)
+	fill(reply, wrapped, err)
 	s.charge(sizeOf(reply))
 	if len(s.outbox) == 1 {
 		signal(s.wake)
 	}
 }
 
-func sizeOf(reply *pb.Reply) int { return len(reply.Sealed) + replyOverhead }
+func sizeOf(reply *pb.Reply) int { return len(reply.Wrapped) + replyOverhead }
 
 // sender is what the sending goroutine keeps between flushes.
 type sender struct {

@@ -14,7 +14,7 @@ const heartbeat = time.Second
 
 func (s *Service) Watch(call *pb.Call, wire pb.Keelhaul_WatchServer) error {
 	out := &watchWire{call: call, wire: wire}
-	wanted, code := historyRequest(call.Sealed)
+	wanted, code := historyRequest(call.Wrapped)
 	if code != pb.Error_ERROR_NONE {
 		return out.send(&pb.Response{Error: code})
 	}
@@ -42,11 +42,11 @@ func (s *Service) Watch(call *pb.Call, wire pb.Keelhaul_WatchServer) error {
 	return s.unavailable(err)
 }
 
-func historyRequest(sealed []byte) (*pb.HistoryRequest, pb.Error) {
-	if _, code := inspect(sealed); code != pb.Error_ERROR_NONE {
+func historyRequest(wrapped []byte) (*pb.HistoryRequest, pb.Error) {
+	if _, code := inspect(wrapped); code != pb.Error_ERROR_NONE {
 		return nil, code
 	}
-	request, err := pb.OpenRequest(sealed)
+	request, err := pb.UnwrapRequest(wrapped)
 	if err != nil || request.GetHistory() == nil {
 		return nil, pb.Error_ERROR_MALFORMED
 	}
@@ -78,13 +78,13 @@ type watchWire struct {
 }
 
 func (w *watchWire) send(response *pb.Response) error {
-	sealed := pb.SealResponse(response, w.call.Sealed)
+	wrapped := pb.WrapResponse(response, w.call.Wrapped)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.timer != nil {
 		w.timer.Reset(heartbeat)
 	}
-	return w.wire.Send(&pb.Reply{Id: w.call.Id, Sealed: sealed})
+	return w.wire.Send(&pb.Reply{Id: w.call.Id, Wrapped: wrapped})
 }
 
 func (w *watchWire) startHeartbeat() {

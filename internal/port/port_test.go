@@ -79,7 +79,7 @@ func (w whoCalls) Register(server grpc.ServiceRegistrar) { v1.RegisterKeelhaulSe
 func (whoCalls) Screen(any) func([]byte) error           { return nil }
 
 func (whoCalls) Do(ctx context.Context, call *v1.Call) (*v1.Replies, error) {
-	reply := &v1.Reply{Sealed: call.Sealed}
+	reply := &v1.Reply{Wrapped: call.Wrapped}
 	if caller, _ := peer.FromContext(ctx); caller.AuthInfo != nil {
 		reply.Reason = caller.AuthInfo.AuthType()
 	}
@@ -110,9 +110,9 @@ func TestOnePortServesEtcdOurOwnServiceAndHTTP(t *testing.T) {
 			conn := dial(t, address, c.client)
 			must(pb.NewKVClient(conn).Put(t.Context(), &pb.PutRequest{Key: []byte("a")}))
 			for _, size := range []int{10, 100_000} {
-				reply := must(v1.NewKeelhaulClient(conn).Do(t.Context(), &v1.Call{Sealed: make([]byte, size)})).Replies[0]
-				if reply.Reason != c.security || len(reply.Sealed) != size {
-					t.Errorf("got %d bytes under security %q", len(reply.Sealed), reply.Reason)
+				reply := must(v1.NewKeelhaulClient(conn).Do(t.Context(), &v1.Call{Wrapped: make([]byte, size)})).Replies[0]
+				if reply.Reason != c.security || len(reply.Wrapped) != size {
+					t.Errorf("got %d bytes under security %q", len(reply.Wrapped), reply.Reason)
 				}
 			}
 			response := must(web.Client().Get(c.scheme + "://" + address + "/version"))

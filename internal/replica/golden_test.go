@@ -91,7 +91,7 @@ func goldenDisk(t *testing.T) []byte {
 		for line := range strings.Lines(lines) {
 			request := new(pb.Request)
 			must(0, prototext.Unmarshal([]byte(line), request))
-			data = kv.AppendRequest(data, pb.SealRequest(request))
+			data = kv.AppendRequest(data, pb.WrapRequest(request))
 		}
 		a.post(core.Submit{Ticket: core.Nonce(round), Data: data})
 		if a.run(50); a.machine.Saved.Position > 0 {

@@ -54,7 +54,7 @@ func logged(t *testing.T) (records []core.Record) {
 			r.Handle(actor, []any{Tick{Clock: core.Built}}, post)
 		}
 		if !submitted && r.View().State == core.StateServing {
-			put := pb.SealRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("feeder/7"), Value: []byte("open")}}})
+			put := pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("feeder/7"), Value: []byte("open")}}})
 			post(core.Submit{Ticket: 7, Data: kv.AppendRequest(nil, put)})
 			submitted = true
 		}

@@ -118,7 +118,7 @@ func (g *Group) get(through *node, key string) *operation {
 
 func (g *Group) begin(through *node, o *operation, request *pb.Request) *operation {
 	c := &g.clients
-	o.through, o.request, o.began, o.floor = through.seat, pb.SealRequest(request), g.now, c.newest
+	o.through, o.request, o.began, o.floor = through.seat, pb.WrapRequest(request), g.now, c.newest
 	if !through.up() {
 		o.outcome = refused
 		return o
@@ -164,7 +164,7 @@ func (g *Group) end(n *node, ticket core.Nonce) *operation {
 
 func (g *Group) onReply(o *operation, reply []byte, seal *core.Seal) {
 	c := &g.clients
-	response, err := pb.OpenResponse(reply, o.request)
+	response, err := pb.UnwrapResponse(reply, o.request)
 	if err != nil {
 		return // the request rotted before it was in a batch
 	}

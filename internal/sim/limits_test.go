@@ -173,23 +173,23 @@ func TestMajorityForgedToAgreeIsBelieved(t *testing.T) {
 	})
 }
 
-func TestFlipsOutsideTheSealsAreForTheClientToCatch(t *testing.T) {
+func TestFlipsOutsideTheChecksumsAreForTheClientToCatch(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		flip := func(data []byte) []byte { return bytes.Replace(data, []byte("open"), []byte("opan"), 1) }
 		put := func(value []byte) []byte {
-			return pb.SealRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("feeder/7"), Value: value}}})
+			return pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("feeder/7"), Value: value}}})
 		}
-		get := pb.SealRequest(&pb.Request{Op: &pb.Request_Range{Range: &pb.RangeRequest{Key: []byte("feeder/7")}}})
+		get := pb.WrapRequest(&pb.Request{Op: &pb.Request_Range{Range: &pb.RangeRequest{Key: []byte("feeder/7")}}})
 
 		g.Ask(flip(put([]byte("open"))), false)
-		response, err := pb.OpenResponse(g.Ask(get, true), get)
-		g.Demand(err == nil && len(response.GetRange().GetKvs()) == 0, "a request that rotted under its seal took effect")
+		response, err := pb.UnwrapResponse(g.Ask(get, true), get)
+		g.Demand(err == nil && len(response.GetRange().GetKvs()) == 0, "a request that rotted under its checksum took effect")
 
 		g.Ask(put(flip([]byte("open"))), false)
-		g.Demand(bytes.Contains(g.Ask(get, true), []byte("opan")), "the group knew of a flip from before the seal")
+		g.Demand(bytes.Contains(g.Ask(get, true), []byte("opan")), "the group knew of a flip from before the checksum")
 
 		g.Ask(put([]byte("open")), false)
-		_, err = pb.OpenResponse(flip(g.Ask(get, true)), get)
+		_, err = pb.UnwrapResponse(flip(g.Ask(get, true)), get)
 		g.Demand(err != nil, "a client that checks did not see a flip in its reply")
 	})
 }

@@ -15,13 +15,13 @@ import (
 
 // Operator asks as a client does that sends a request again until it is answered.
 func (g *stage) Operator(_ context.Context, request *pb.Request) (response *pb.Response, err error) {
-	encoded, readOnly := pb.SealRequest(request), kv.ReadOnly(request)
+	encoded, readOnly := pb.WrapRequest(request), kv.ReadOnly(request)
 	defer func() { g.onMail = nil }()
 	for end := g.now + 30*time.Second; response == nil && g.now < end; {
 		ticket := core.Nonce(g.random.Uint64() | 1)
 		g.onMail = func(_ *node, mail any) {
 			if answer, ok := mail.(core.Answer); ok && answer.Ticket == ticket {
-				response, err = pb.OpenResponse(answer.Replies[0], encoded)
+				response, err = pb.UnwrapResponse(answer.Replies[0], encoded)
 			}
 		}
 		g.anyServing().deliver(replica.Core, core.Submit{Ticket: ticket, ReadOnly: readOnly, Data: kv.AppendRequest(nil, encoded)})

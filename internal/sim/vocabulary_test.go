@@ -286,8 +286,8 @@ func (g *stage) ChangedLeader(times int) {
 // Epochs returns the records of resets, as a client gets them.
 func (g *stage) Epochs() []*pb.Epoch {
 	g.t.Helper()
-	encoded := pb.SealRequest(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{}}})
-	response, err := pb.OpenResponse(g.Ask(encoded, true), encoded)
+	encoded := pb.WrapRequest(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{}}})
+	response, err := pb.UnwrapResponse(g.Ask(encoded, true), encoded)
 	g.Demand(err == nil, "%v", err)
 	return response.GetEpochs().GetEpochs()
 }

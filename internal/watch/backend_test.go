@@ -79,7 +79,7 @@ func (b *fakeBackend) Ready() (err error) {
 func (b *fakeBackend) Submit(request backend.Request, done func(backend.Reply, error)) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	opened, err := v1.OpenRequest(request.Sealed)
+	opened, err := v1.UnwrapRequest(request.Wrapped)
 	if b.down || err != nil {
 		done(backend.Reply{}, backend.ErrRefused)
 		return
@@ -93,7 +93,7 @@ func (b *fakeBackend) Submit(request backend.Request, done func(backend.Reply, e
 	default:
 		response.Result = &v1.Response_History{History: b.history(r)}
 	}
-	reply := backend.Reply{Sealed: v1.SealResponse(response, request.Sealed)}
+	reply := backend.Reply{Wrapped: v1.WrapResponse(response, request.Wrapped)}
 	time.AfterFunc(b.roundTrip, func() { done(reply, nil) })
 }
 
@@ -119,14 +119,14 @@ func (b *fakeBackend) history(r *v1.HistoryRequest) *v1.HistoryResponse {
 }
 
 func encodeChanges(epoch uint64, index int64, events []*v1.Event) []byte {
-	return v1.SealResponse(&v1.Response{
+	return v1.WrapResponse(&v1.Response{
 		Header: &v1.Header{Epoch: epoch, Index: uint64(index)},
 		Result: &v1.Response_History{History: &v1.HistoryResponse{Events: events, NextRevision: index + 1}},
 	}, nil)
 }
 
 func decodeChanges(encoded []byte) (kv.Changes, error) {
-	response, err := v1.OpenResponse(encoded, nil)
+	response, err := v1.UnwrapResponse(encoded, nil)
 	if err != nil {
 		return kv.Changes{}, err
 	}

@@ -49,7 +49,7 @@ var (
 	everything = &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}
 
 	txnOfRanges = &pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: oneLarge}}}, 60)}
-	nativeRange = &v1.Call{Sealed: v1.SealRequest(&v1.Request{Op: &v1.Request_Range{Range: &v1.RangeRequest{Key: oneLarge.Key}}})}
+	nativeRange = &v1.Call{Wrapped: v1.WrapRequest(&v1.Request{Op: &v1.Request_Range{Range: &v1.RangeRequest{Key: oneLarge.Key}}})}
 
 	// emptyParts is a TxnRequest, or Calls, of 750,000 parts that take two bytes each.
 	emptyParts = bytes.Repeat([]byte{1<<3 | 2, 0}, 750_000)
@@ -60,10 +60,10 @@ func watchOf(key []byte, from int64) *pb.WatchRequest {
 	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}
 }
 
-func sealedEmptyParts() *v1.Call {
+func wrappedEmptyParts() *v1.Call {
 	body := protowire.AppendBytes([]byte{6<<3 | 2}, emptyParts)
 	checksum := sum.Of(body)
-	return &v1.Call{Sealed: append(body, checksum[:]...)}
+	return &v1.Call{Wrapped: append(body, checksum[:]...)}
 }
 
 var attacks = []attack{
@@ -81,7 +81,7 @@ var attacks = []attack{
 	}},
 	{name: "large writes", connections: 8, do: calls(1000, putPath, message(&pb.PutRequest{Key: []byte("w"), Value: make([]byte, 1_500_000)}), true)},
 	{name: "transactions of empty parts", connections: 32, do: calls(1000, txnPath, framed(emptyParts), true)},
-	{name: "sealed transactions of empty parts", connections: 32, do: calls(1000, doPath, message(sealedEmptyParts()), true)},
+	{name: "wrapped transactions of empty parts", connections: 32, do: calls(1000, doPath, message(wrappedEmptyParts()), true)},
 	{name: "messages of empty calls", connections: 32, do: calls(1000, streamPath, framed(emptyParts), false)},
 
 	{name: "unread medium values", connections: 8, do: calls(16_000, rangePath, message(oneMedium), true)},

@@ -199,15 +199,15 @@ func (s *scene) leases(t *testing.T) {
 }
 
 func (s *scene) do(id *identity, request *v1.Request) *v1.Response {
-	return s.doSealed(id, v1.SealRequest(request))
+	return s.doWrapped(id, v1.WrapRequest(request))
 }
 
-func (s *scene) doSealed(id *identity, sealed []byte) (response *v1.Response) {
+func (s *scene) doWrapped(id *identity, wrapped []byte) (response *v1.Response) {
 	api := v1.NewKeelhaulClient(s.dial(2, id.tls))
 	eventually(s.t, func(ctx context.Context) error {
-		replies, err := api.Do(ctx, &v1.Call{Sealed: sealed})
+		replies, err := api.Do(ctx, &v1.Call{Wrapped: wrapped})
 		if err == nil {
-			response, err = v1.OpenResponse(replies.Replies[0].Sealed, sealed)
+			response, err = v1.UnwrapResponse(replies.Replies[0].Wrapped, wrapped)
 		}
 		return err
 	})
@@ -278,7 +278,7 @@ func (s *scene) encodings(t *testing.T) {
 	twice := func(first, second []byte) error {
 		body := append([]byte{2<<3 | 2, byte(len(first) + len(second))}, append(first, second...)...)
 		checksum := sum.Of(body)
-		return s.doSealed(s.alice, append(body, checksum[:]...)).Err()
+		return s.doWrapped(s.alice, append(body, checksum[:]...)).Err()
 	}
 	encoded := func(r *v1.RangeRequest) []byte { return must(r.MarshalVT()) }
 	refused(t, denied, map[string]error{
@@ -380,12 +380,12 @@ func (s *scene) asPeer(t *testing.T) {
 }
 
 func (s *scene) stamps(t *testing.T) {
-	status := v1.SealRequest(&v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}})
+	status := v1.WrapRequest(&v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}})
 	for seat := range 9 {
 		api := v1.NewKeelhaulClient(s.dial(seat, s.admin.tls))
 		var real core.Seal
 		eventually(t, func(ctx context.Context) error {
-			replies, err := api.Do(ctx, &v1.Call{Sealed: status})
+			replies, err := api.Do(ctx, &v1.Call{Wrapped: status})
 			return errors.Join(err, core.Decode(replies.GetSeal(), &real))
 		})
 		for _, forge := range []func(*core.Seal){

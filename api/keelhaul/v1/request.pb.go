@@ -1013,7 +1013,7 @@ func (x *Header) GetIndex() uint64 {
 
 // Session numbers a client's writes. A retry gets the first response again,
 // header and all. Writes may be in flight together, through different replicas,
-// and are applied in any order. A retry must be the very same sealed bytes.
+// and are applied in any order. A retry must be the very same wrapped bytes.
 type Session struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From SessionOpenResponse, and the epoch from its header.

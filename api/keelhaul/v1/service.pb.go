@@ -77,8 +77,8 @@ type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client, and echoed in the reply.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// A sealed Request.
-	Sealed        []byte `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// A wrapped Request.
+	Wrapped       []byte `protobuf:"bytes,2,opt,name=wrapped,proto3" json:"wrapped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,9 +120,9 @@ func (x *Call) GetId() uint64 {
 	return 0
 }
 
-func (x *Call) GetSealed() []byte {
+func (x *Call) GetWrapped() []byte {
 	if x != nil {
-		return x.Sealed
+		return x.Wrapped
 	}
 	return nil
 }
@@ -194,8 +194,8 @@ func (x *Calls) GetNotifyAfterMs() uint32 {
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// A sealed Response, unless there is a failure.
-	Sealed  []byte  `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// A wrapped Response, unless there is a failure.
+	Wrapped []byte  `protobuf:"bytes,2,opt,name=wrapped,proto3" json:"wrapped,omitempty"`
 	Failure Failure `protobuf:"varint,3,opt,name=failure,proto3,enum=keelhaul.v1.Failure" json:"failure,omitempty"`
 	// The failure in words.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -243,9 +243,9 @@ func (x *Reply) GetId() uint64 {
 	return 0
 }
 
-func (x *Reply) GetSealed() []byte {
+func (x *Reply) GetWrapped() []byte {
 	if x != nil {
-		return x.Sealed
+		return x.Wrapped
 	}
 	return nil
 }
@@ -622,17 +622,17 @@ var File_keelhaul_v1_service_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelhaul/v1/service.proto\x12\vkeelhaul.v1\".\n" +
+	"\x19keelhaul/v1/service.proto\x12\vkeelhaul.v1\"0\n" +
 	"\x04Call\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"n\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\awrapped\x18\x02 \x01(\fR\awrapped\"n\n" +
 	"\x05Calls\x12'\n" +
 	"\x05calls\x18\x01 \x03(\v2\x11.keelhaul.v1.CallR\x05calls\x12\x14\n" +
 	"\x05seals\x18\x02 \x03(\fR\x05seals\x12&\n" +
-	"\x0fnotify_after_ms\x18\x03 \x01(\rR\rnotifyAfterMs\"\x8b\x01\n" +
+	"\x0fnotify_after_ms\x18\x03 \x01(\rR\rnotifyAfterMs\"\x8d\x01\n" +
 	"\x05Reply\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12.\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\awrapped\x18\x02 \x01(\fR\awrapped\x12.\n" +
 	"\afailure\x18\x03 \x01(\x0e2\x14.keelhaul.v1.FailureR\afailure\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\"i\n" +

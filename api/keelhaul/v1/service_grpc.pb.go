@@ -31,13 +31,13 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Keelhaul carries sealed requests to a group and sealed responses back. Any
+// Keelhaul carries wrapped requests to a group and wrapped responses back. Any
 // replica takes any request.
 //
 // With H for XXH3-128 (seed 0, 16 bytes, big-endian) and + for concatenation:
 //
-//	sealed request  = request  + H(request)
-//	sealed response = response + H(H(response) + H(request))
+//	wrapped request  = request  + H(request)
+//	wrapped response = response + H(H(response) + H(request))
 //
 // where request is an encoded Request and response an encoded Response. A
 // request travels and rests as the bytes that its client made, and a response
@@ -152,13 +152,13 @@ func (c *keelhaulClient) Members(ctx context.Context, in *MembersRequest, opts .
 // All implementations must embed UnimplementedKeelhaulServer
 // for forward compatibility.
 //
-// Keelhaul carries sealed requests to a group and sealed responses back. Any
+// Keelhaul carries wrapped requests to a group and wrapped responses back. Any
 // replica takes any request.
 //
 // With H for XXH3-128 (seed 0, 16 bytes, big-endian) and + for concatenation:
 //
-//	sealed request  = request  + H(request)
-//	sealed response = response + H(H(response) + H(request))
+//	wrapped request  = request  + H(request)
+//	wrapped response = response + H(H(response) + H(request))
 //
 // where request is an encoded Request and response an encoded Response. A
 // request travels and rests as the bytes that its client made, and a response

@@ -49,10 +49,10 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Sealed) > 0 {
-		i -= len(m.Sealed)
-		copy(dAtA[i:], m.Sealed)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Sealed)))
+	if len(m.Wrapped) > 0 {
+		i -= len(m.Wrapped)
+		copy(dAtA[i:], m.Wrapped)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Wrapped)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -175,10 +175,10 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if len(m.Sealed) > 0 {
-		i -= len(m.Sealed)
-		copy(dAtA[i:], m.Sealed)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Sealed)))
+	if len(m.Wrapped) > 0 {
+		i -= len(m.Wrapped)
+		copy(dAtA[i:], m.Wrapped)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Wrapped)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -514,7 +514,7 @@ func (m *Call) SizeVT() (n int) {
 	if m.Id != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
 	}
-	l = len(m.Sealed)
+	l = len(m.Wrapped)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -556,7 +556,7 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Id != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
 	}
-	l = len(m.Sealed)
+	l = len(m.Wrapped)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -738,7 +738,7 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Wrapped", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -765,9 +765,9 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Sealed = append(m.Sealed[:0], dAtA[iNdEx:postIndex]...)
-			if m.Sealed == nil {
-				m.Sealed = []byte{}
+			m.Wrapped = append(m.Wrapped[:0], dAtA[iNdEx:postIndex]...)
+			if m.Wrapped == nil {
+				m.Wrapped = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -978,7 +978,7 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Wrapped", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -1005,9 +1005,9 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Sealed = append(m.Sealed[:0], dAtA[iNdEx:postIndex]...)
-			if m.Sealed == nil {
-				m.Sealed = []byte{}
+			m.Wrapped = append(m.Wrapped[:0], dAtA[iNdEx:postIndex]...)
+			if m.Wrapped == nil {
+				m.Wrapped = []byte{}
 			}
 			iNdEx = postIndex
 		case 3:
@@ -1821,7 +1821,7 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Wrapped", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -1848,7 +1848,7 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Sealed = dAtA[iNdEx:postIndex]
+			m.Wrapped = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -2057,7 +2057,7 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Wrapped", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -2084,7 +2084,7 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Sealed = dAtA[iNdEx:postIndex]
+			m.Wrapped = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {

@@ -182,9 +182,9 @@ func (b *Backend) serve(c call) {
 	var reply backend.Reply
 	b.applying.Lock()
 	if c.ReadOnly {
-		reply.Sealed = b.machine.ReadBatch(c.Owner.AppendRequest(nil, c.Sealed))[0]
+		reply.Wrapped = b.machine.ReadBatch(c.Owner.AppendRequest(nil, c.Wrapped))[0]
 	} else {
-		reply.Sealed = b.apply(c.Owner.AppendRequest(nil, c.Sealed))
+		reply.Wrapped = b.apply(c.Owner.AppendRequest(nil, c.Wrapped))
 	}
 	reply.Seal = fmt.Appendf(nil, "seal %d %d", b.machine.Epoch(), b.machine.Index())
 	b.applying.Unlock()
@@ -206,7 +206,7 @@ func (b *Backend) expire(elapsed time.Duration) {
 }
 
 // apply takes a batch of one request.
-func (b *Backend) apply(batch []byte) (sealed []byte) {
+func (b *Backend) apply(batch []byte) (wrapped []byte) {
 	outcome := b.machine.Apply([]kv.Batch{{Data: batch}}, 0)
 	b.tell(outcome.Changes)
 	return outcome.Responses[0][0]

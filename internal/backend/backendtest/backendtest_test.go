@@ -10,12 +10,12 @@ import (
 )
 
 func add(b backend.Backend) (count int64, err error) {
-	sealed := pb.SealRequest(&pb.Request{Op: &pb.Request_Add{Add: &pb.AddRequest{Key: []byte("n"), Delta: 1}}})
+	wrapped := pb.WrapRequest(&pb.Request{Op: &pb.Request_Add{Add: &pb.AddRequest{Key: []byte("n"), Delta: 1}}})
 	done := make(chan error, 1)
-	b.Submit(backend.Request{Sealed: sealed}, func(reply backend.Reply, err error) {
+	b.Submit(backend.Request{Wrapped: wrapped}, func(reply backend.Reply, err error) {
 		if err == nil {
 			var response *pb.Response
-			response, err = pb.OpenResponse(reply.Sealed, sealed)
+			response, err = pb.UnwrapResponse(reply.Wrapped, wrapped)
 			count = response.GetAdd().GetValue()
 		}
 		done <- err

@@ -173,7 +173,7 @@ func (r *Replica) misbehave(request backend.Request, faults Faults, changed <-ch
 		<-changed
 	}
 	time.Sleep(faults.Delay)
-	request.Sealed = flip(request.Sealed, faults.FlipRequest)
+	request.Wrapped = flip(request.Wrapped, faults.FlipRequest)
 	answered := make(chan struct{})
 	r.Backend.Submit(request, func(answer backend.Reply, failure error) {
 		reply, err = answer, failure
@@ -190,7 +190,7 @@ func (r *Replica) misbehave(request backend.Request, faults Faults, changed <-ch
 	if happens(faults.Forget) {
 		return backend.Reply{}, backend.ErrUnknown
 	}
-	reply.Sealed, reply.Repairing = flip(reply.Sealed, faults.FlipReply), faults.Repairing
+	reply.Wrapped, reply.Repairing = flip(reply.Wrapped, faults.FlipReply), faults.Repairing
 	return reply, err
 }
 

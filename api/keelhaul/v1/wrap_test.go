@@ -15,12 +15,12 @@ func add(delta int64) *Request {
 
 func TestEveryFlippedBitIsCaught(t *testing.T) {
 	answer := &Response{Header: &Header{Epoch: 1, Index: 2}}
-	request := SealRequest(add(1))
-	response := SealResponse(answer, request)
-	if got, err := OpenRequest(request); err != nil || !proto.Equal(got, add(1)) {
+	request := WrapRequest(add(1))
+	response := WrapResponse(answer, request)
+	if got, err := UnwrapRequest(request); err != nil || !proto.Equal(got, add(1)) {
 		t.Fatal(got, err)
 	}
-	if got, err := OpenResponse(response, request); err != nil || !proto.Equal(got, answer) {
+	if got, err := UnwrapResponse(response, request); err != nil || !proto.Equal(got, answer) {
 		t.Fatal(got, err)
 	}
 	flip := func(data []byte, bit int) []byte {
@@ -29,16 +29,16 @@ func TestEveryFlippedBitIsCaught(t *testing.T) {
 		return data
 	}
 	for bit := range 8 * len(request) {
-		if _, err := OpenRequest(flip(request, bit)); err != Error_ERROR_CHECKSUM {
+		if _, err := UnwrapRequest(flip(request, bit)); err != Error_ERROR_CHECKSUM {
 			t.Fatalf("request bit %d: %v", bit, err)
 		}
 	}
 	for bit := range 8 * len(response) {
-		if _, err := OpenResponse(flip(response, bit), request); err != Error_ERROR_CHECKSUM {
+		if _, err := UnwrapResponse(flip(response, bit), request); err != Error_ERROR_CHECKSUM {
 			t.Fatalf("response bit %d: %v", bit, err)
 		}
 	}
-	if Answers(response, SealRequest(add(2))) {
+	if Answers(response, WrapRequest(add(2))) {
 		t.Fatal("a response answered another request")
 	}
 }
@@ -52,12 +52,12 @@ func TestNestingIsBounded(t *testing.T) {
 				txn = &TxnRequest{Failure: ops}
 			}
 		}
-		return SealRequest(&Request{Op: &Request_Txn{Txn: txn}})
+		return WrapRequest(&Request{Op: &Request_Txn{Txn: txn}})
 	}
-	if _, err := OpenRequest(nested(200)); err != nil {
+	if _, err := UnwrapRequest(nested(200)); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := OpenRequest(nested(300)); err != Error_ERROR_MALFORMED {
+	if _, err := UnwrapRequest(nested(300)); err != Error_ERROR_MALFORMED {
 		t.Fatal(err)
 	}
 }
@@ -69,11 +69,11 @@ func FuzzOpen(f *testing.F) {
 		shallow(body, 0)
 		checksum := sum.Of(body)
 		request := append(bytes.Clone(body), checksum[:]...)
-		if _, err := OpenRequest(request); err == Error_ERROR_CHECKSUM {
+		if _, err := UnwrapRequest(request); err == Error_ERROR_CHECKSUM {
 			t.Fatal(err)
 		}
 		checksum = responseChecksum(body, request)
-		if _, err := OpenResponse(append(bytes.Clone(body), checksum[:]...), request); err == Error_ERROR_CHECKSUM {
+		if _, err := UnwrapResponse(append(bytes.Clone(body), checksum[:]...), request); err == Error_ERROR_CHECKSUM {
 			t.Fatal(err)
 		}
 	})

@@ -12,20 +12,20 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
-// ChecksumSize is the number of bytes that sealing adds to a message.
+// ChecksumSize is the number of bytes that wrapping adds to a message.
 const ChecksumSize = len(sum.Hash{})
 
-// SealRequest encodes a request and adds its checksum.
-func SealRequest(request *Request) []byte {
+// WrapRequest encodes a request and adds its checksum.
+func WrapRequest(request *Request) []byte {
 	body := appendMessage(nil, request)
 	checksum := sum.Of(body)
 	return append(body, checksum[:]...)
 }
 
-// OpenRequest checks and decodes a sealed request, whose bytes the result
+// UnwrapRequest checks and decodes a wrapped request, whose bytes the result
 // shares. It fails with Error_ERROR_CHECKSUM or Error_ERROR_MALFORMED.
-func OpenRequest(sealed []byte) (*Request, error) {
-	body, checksum := split(sealed)
+func UnwrapRequest(wrapped []byte) (*Request, error) {
+	body, checksum := split(wrapped)
 	if sum.Of(body) != checksum {
 		return nil, Error_ERROR_CHECKSUM
 	}
@@ -36,35 +36,35 @@ func OpenRequest(sealed []byte) (*Request, error) {
 	return request, nil
 }
 
-// SealResponse encodes a response and adds a checksum that ties it to the
-// sealed request that it answers.
-func SealResponse(response *Response, sealedRequest []byte) []byte {
-	return AppendSealedResponse(nil, response, sealedRequest)
+// WrapResponse encodes a response and adds a checksum that ties it to the
+// wrapped request that it answers.
+func WrapResponse(response *Response, wrappedRequest []byte) []byte {
+	return AppendWrappedResponse(nil, response, wrappedRequest)
 }
 
-// AppendSealedResponse is SealResponse into the end of a buffer.
-func AppendSealedResponse(buffer []byte, response *Response, sealedRequest []byte) []byte {
+// AppendWrappedResponse is WrapResponse into the end of a buffer.
+func AppendWrappedResponse(buffer []byte, response *Response, wrappedRequest []byte) []byte {
 	start := len(buffer)
 	buffer = appendMessage(buffer, response)
-	checksum := responseChecksum(buffer[start:], sealedRequest)
+	checksum := responseChecksum(buffer[start:], wrappedRequest)
 	return append(buffer, checksum[:]...)
 }
 
-// Answers reports whether a sealed response is whole, and was made for this
-// sealed request.
-func Answers(sealed, sealedRequest []byte) bool {
-	body, checksum := split(sealed)
-	return responseChecksum(body, sealedRequest) == checksum
+// Answers reports whether a wrapped response is whole, and was made for this
+// wrapped request.
+func Answers(wrapped, wrappedRequest []byte) bool {
+	body, checksum := split(wrapped)
+	return responseChecksum(body, wrappedRequest) == checksum
 }
 
-// OpenResponse checks and decodes a sealed response, whose bytes the result
+// UnwrapResponse checks and decodes a wrapped response, whose bytes the result
 // shares. It fails with Error_ERROR_CHECKSUM or Error_ERROR_MALFORMED, which
 // say nothing of what became of the request: its own error is in the result.
-func OpenResponse(sealed, sealedRequest []byte) (*Response, error) {
-	if !Answers(sealed, sealedRequest) {
+func UnwrapResponse(wrapped, wrappedRequest []byte) (*Response, error) {
+	if !Answers(wrapped, wrappedRequest) {
 		return nil, Error_ERROR_CHECKSUM
 	}
-	body, _ := split(sealed)
+	body, _ := split(wrapped)
 	response := new(Response)
 	if response.UnmarshalVTUnsafe(body) != nil {
 		return nil, Error_ERROR_MALFORMED
@@ -72,20 +72,20 @@ func OpenResponse(sealed, sealedRequest []byte) (*Response, error) {
 	return response, nil
 }
 
-func responseChecksum(body, sealedRequest []byte) sum.Hash {
+func responseChecksum(body, wrappedRequest []byte) sum.Hash {
 	var both [2 * ChecksumSize]byte
 	*(*sum.Hash)(both[:]) = sum.Of(body)
-	_, *(*sum.Hash)(both[ChecksumSize:]) = split(sealedRequest)
+	_, *(*sum.Hash)(both[ChecksumSize:]) = split(wrappedRequest)
 	return sum.Of(both[:])
 }
 
 // split gives a message that is too short the zero checksum, which fits nothing.
-func split(sealed []byte) (body []byte, checksum sum.Hash) {
-	size := len(sealed) - ChecksumSize
+func split(wrapped []byte) (body []byte, checksum sum.Hash) {
+	size := len(wrapped) - ChecksumSize
 	if size < 0 {
 		return nil, sum.Hash{}
 	}
-	return sealed[:size:size], sum.Hash(sealed[size:])
+	return wrapped[:size:size], sum.Hash(wrapped[size:])
 }
 
 type message interface {
