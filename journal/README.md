@@ -137,8 +137,9 @@ From *Healing at full size* to *A slow machine's thirty seconds* is one story, i
 | --- | --- |
 | [The Spin model](05-spin-model.md) | Without channels it is small enough to try every run. It found two flaws in the protocol. |
 | [Can the simulator fail?](06-mutants.md) | 45 wrong protocols are all caught, and they showed tests that had quietly stopped testing. |
-| [What a seed costs](80-what-a-seed-costs.md) | A seed of nine went from 793 ms to 504, far from the 60 that we wanted. |
+| [What a seed costs](80-what-a-seed-costs.md) | A seed of nine went from 793 ms to 504, far from the 60 that we wanted; and one heap kept 32 cores from helping. |
 | [Seeds under strain](85-seeds-under-strain.md) | What makes a seed cheap hid three bugs from eighty thousand of them. |
+| [Small groups find more](96-small-groups-find-more.md) | Half a minute of groups of one showed that an epoch could be used twice. |
 | [Judging real groups](24-judging-real-groups.md) | The judge is a pure function of a record, and a check that saw nothing fails. |
 | [One command for every check](30-checks-and-real-clients.md) | Fresh seeds earn their place, and real clients needed no change. |
 | [A benchmark that checks every answer](23-benchmark.md) | 24 bytes a key are enough to catch a stale read, with no history. |

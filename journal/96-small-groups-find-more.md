@@ -1,0 +1,46 @@
+# Small groups find more
+
+Twenty-five thousand more seeds of 3, 5 and 9 replicas gave one failure, and that was the simulator's own. Then we ran
+8,000 of one replica, which took 33 s, and two failed. A fault that must hit every replica within one second is rare
+among three and common in one. But nothing in these bugs was peculiar to a group of one. So we ran only the class
+`wreck`: 11 of 16,000 seeds of one replica failed, and one of 16,000 of three.
+
+## An epoch was used twice, with every clock sane
+
+A new era is the last plus one, or the clock's second if that is more. When all trace of the last is gone, only the
+clock is left, and two things let it repeat itself. An audit of real processes found the first in the same minutes.
+
+- Resets can come every third of a second, so eras **ran ahead of the clock**. Eight resets and a wipe took the epoch
+  down by four. Now an era that would be ahead waits for its second. It waits a second at most, since a dead clock
+  never gets there, and that is enough never to gain.
+- A replica with nothing on its disk listened for a second before it took part, but one with **old data and no mark** did
+  not. Now it does, unless it hears a leader. A voter's mark that is only void, beside the entry that it names, shows
+  that nothing has been forgotten, so the reset after an overflow is as quick as it was.
+
+The cost: resets come at most once a second, and a majority that loses only its marks is back a second later. We thought
+of two other cures, and built neither. To open an era only when its second has passed would slow every reset. Eras in
+milliseconds would need no wait at all, but would change what every epoch means and where the horizon lies.
+
+## Four smaller ones
+
+Each has a story that failed before.
+
+- A rotten reading of the clock was used before the next tick replaced it, and named an epoch 50 years ahead. An era is now
+  named only in a step with a tick.
+- A write whose `ReadOnly` flag had flipped was told that it was malformed. It is now told that it was damaged, and is sent again.
+- A read that timed out was *refused*, under a ticket that had rotted into a write's. The write had been applied. The core
+  no longer says so of a read: the front knows for itself that a read has no effect.
+- A blank replica whose memory got back the mark of its earlier life wrote it, and was a voter again. It now restarts.
+
+**Not cured.** If that old mark arrives before the blank one has reached the disk, nothing is left to contradict it. It is
+then a disk that has gone back in time, and a group of one rolls back without a new epoch: 3 of 32,000 seeds of `wreck`.
+Of three replicas, 12,800 such seeds all held.
+
+## Twice the test was wrong
+
+- Seed 8100001567 stopped for good, because no disk would take its mark. An entry of 64 batches makes a mark of up to 2,220
+  bytes. The slots that ship hold 3,072, but the simulator's held 1,536. Those of class `strain` are larger now, and the seed
+  runs as it did up to that write, and holds. Until then nothing had tested that the largest mark fits what ships.
+- A paused replica was charged 4.4 MB for a mailbox that held 1.4. We suspected a storm of pulses, but the meter counted
+  what nil pointers might have pointed to. It no longer does, and the bound is lower by more than the error was
+  in a replica's own state.
