@@ -49,6 +49,8 @@ For the ideas in half an hour, read these in order:
 | [One way to catch up](02-one-way-to-catch-up.md) | With records named by hash, five protocols become one. The bugs were where the log meets the checkpoint. |
 | [Replay before reset](03-replay-before-reset.md) | Bad memory is cured from the replica's own disk, even on all nine at once, with no loss. |
 | [Counters, epochs, and proof of a rollback](04-horizon-and-proof.md) | A counter beyond what a century could reach is void, and any replica may say so alone. |
+| [One flip, with nobody to spare](97-nobody-to-spare.md) | Seeds that let a minority come to harm cannot see it harm itself. A stricter question found a dozen bugs. |
+| [The shape of the core](98-the-shape-of-the-core.md) | A file for each word of the design. Equal traces made the move safe; it did not get shorter. |
 | [Four followers die](56-four-followers.md) | With a bare majority left, asking a dead peer for one batch stalls everybody. Ask the leader. |
 | [Late is not lost](75-late-is-not-lost.md) | Three loops of sending again made thin links collapse. Only a stream that has stopped is a reason to act. |
 

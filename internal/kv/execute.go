@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"math"
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -160,7 +161,10 @@ func (m *Machine) revision() int64 {
 func (m *Machine) commit() {
 	if len(m.request.pending) > 0 {
 		m.remember(m.request.pending, m.changes[m.request.changesBefore:])
-		m.meta.index++
+		// An index that is beyond the horizon must stay there, to be reset. Back at zero, it would look sane.
+		if uint64(m.meta.index) != math.MaxUint64 {
+			m.meta.index++
+		}
 	}
 	m.forgetPending()
 }

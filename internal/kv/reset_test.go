@@ -59,6 +59,18 @@ func TestResetComesBackFromBeyondTheHorizon(t *testing.T) {
 	}
 }
 
+func TestIndexAtItsLimitDoesNotComeRound(t *testing.T) {
+	r := newRig(t, Limits{})
+	r.must(put("a", "1"))
+	r.Reset(Reset{Epoch: 8, Index: math.MaxUint64})
+	r.must(put("b", "1"), put("b", "2"), put("b", "3"))
+	if r.Index() < horizon {
+		t.Fatalf("the index is %d", r.Index())
+	}
+	r.Reset(Reset{Epoch: 9, Index: 1000, Horizon: horizon})
+	r.expect(get("a", "c"), "a=1@1000 b=3@1000 of 2")
+}
+
 func TestResetMendsWhatLossBroke(t *testing.T) {
 	r := newRig(t, Limits{})
 	r.must(grant(7, 5), grant(8, 5), leased("orphan", 7), leased("detached", 8), leased("lost", 8), put("plain", "v"))
