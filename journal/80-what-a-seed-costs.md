@@ -58,7 +58,7 @@ same neighbours, and compared their CPU time over 84 seeds.
 | packets in envelopes that are used again, and one undo buffer for each simulated file | 1.5%, for 36 MB less | yes |
 | in the code that ships: nothing moves to the heap to be signed, a step's list of effects is pooled, entries are ranked in place | 10% | yes |
 
-We guessed that allocation was most of it. Halving it gave an eighth; what is left is the protocol's own work.
+We guessed that allocation was most of it. Two fifths less of it gave an eighth; what is left is the protocol's own work.
 The traces of 147 seeds were the same before and after each change.
 
 | on 32 cores that others were using too | their share | seeds a second | ms of a core for each |
