@@ -23,7 +23,7 @@ type flight struct {
 
 func newTicket() core.Nonce { return core.Nonce(rand.Uint64() | 1) }
 
-// Cut adds a batch of writes and one of reads to the core's mail, and reports
+// Cut adds a batch of each kind to the core's mail, and reports
 // whether requests are left. A replica that cannot take them, or is slow, passes them on.
 func (f *Front) Cut(mail []any, view *core.View, now time.Time) (_ []any, more bool) {
 	f.mu.Lock()
@@ -34,9 +34,9 @@ func (f *Front) Cut(mail []any, view *core.View, now time.Time) (_ []any, more b
 		here, others = false, ahead
 	}
 	for kind := range f.queues {
-		q, readOnly := &f.queues[kind], kind == 1
+		q, readOnly := &f.queues[kind], kind == reads
 		taken := here && (readOnly || view.Pending < inFlight) || !here && others != 0
-		if len(q.calls) > 0 && taken {
+		if len(q.calls) > 0 && taken && (kind != largeWrites || f.linksClear(view)) {
 			submit, calls := q.batch(readOnly)
 			f.flights[submit.Ticket] = &flight{calls: calls, readOnly: readOnly, gathered: q.since, left: now}
 			q.since = now
@@ -49,6 +49,14 @@ func (f *Front) Cut(mail []any, view *core.View, now time.Time) (_ []any, more b
 		more = more || len(q.calls) > 0
 	}
 	return mail, more
+}
+
+// linksClear reports whether a batch would go straight to the leader and a majority.
+// One that waits on a link cannot be called back: it would arrive after its clients
+// had given up and sent it again. So it waits here, where it can still be refused.
+func (f *Front) linksClear(view *core.View) bool {
+	backlogged := f.host.Backlogged() & view.Willing
+	return backlogged == 0 || !backlogged.Has(view.Leader.Seat) && (view.Willing&^backlogged).Count() > len(f.config.Replicas)/2
 }
 
 // batch takes as many calls from the queue as fit.
@@ -122,8 +130,8 @@ func (f *Front) Latency() time.Duration { return time.Duration(f.latency.Load())
 // ticket an entry's changes. It is for one goroutine.
 func (f *Front) Answer(answer *core.Answer) {
 	if answer.Ticket != 0 {
-		if answer.Seal.Stamp != f.wrapped {
-			f.wrapped, f.seal = answer.Seal.Stamp, core.Encode(nil, &answer.Seal)
+		if answer.Seal.Stamp != f.sealed {
+			f.sealed, f.seal = answer.Seal.Stamp, core.Encode(nil, &answer.Seal)
 		}
 		f.land(answer.Ticket, answer.Replies, f.seal, nil)
 		return

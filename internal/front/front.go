@@ -35,13 +35,17 @@ const (
 	// hold is how long a request waits for this replica or another to take it,
 	// and deadline how long for its reply after that.
 	hold, deadline = time.Second, 3500 * time.Millisecond
-	// LongestWait is about the most that passes before a request is answered or given up.
+	// A write of over largeBytes waits apart, so that it holds up no renewal, and for
+	// largeHold, since a thin link takes most of a second over each that is before it.
+	largeBytes, largeHold = 16 << 10, 3 * time.Second
+	// LongestWait is about the most that passes before a small request is answered or given up.
 	LongestWait = hold + deadline
 )
 
 var (
 	errStopping   = fmt.Errorf("%w: the replica is stopping", backend.ErrRefused)
 	errNotTaken   = fmt.Errorf("%w: no replica within reach can serve", backend.ErrRefused)
+	errLinksFull  = fmt.Errorf("%w: the links between the replicas are full", backend.ErrOverloaded)
 	errUnanswered = fmt.Errorf("%w: no majority confirmed it in time", backend.ErrUnknown)
 )
 
@@ -54,6 +58,8 @@ type Host interface {
 	Offer(mail core.Event)
 	// Wake has the core call Cut soon.
 	Wake()
+	// Backlogged returns the seats whose links have yet to take earlier batches.
+	Backlogged() core.Seats
 	// SendRelay sends a frame to another seat's OnRelay, and reports whether it could.
 	SendRelay(to core.Seat, frame []byte) bool
 }
@@ -68,12 +74,12 @@ type Front struct {
 	// latency is a moving average of how long batches take.
 	latency atomic.Int64
 	// seal is the last that Answer encoded, of this stamp.
-	seal    []byte
-	wrapped core.Stamp
+	seal   []byte
+	sealed core.Stamp
 
 	mu sync.Mutex
-	// queues has the writes and the reads that are in no batch yet.
-	queues  [2]queue
+	// queues has the calls that are in no batch yet.
+	queues  [kinds]queue
 	flights map[core.Nonce]*flight
 	// load is what is queued or in flight.
 	load
@@ -101,7 +107,17 @@ type call struct {
 	renewal bool
 	owner   kv.Owner
 	done    func(backend.Reply, error)
+	// came is set for a large write.
+	came time.Time
 }
+
+// The kinds of call, which each have a queue and batches of their own.
+const (
+	writes = iota
+	reads
+	largeWrites
+	kinds
+)
 
 type queue struct {
 	calls []call
@@ -157,14 +173,15 @@ func (f *Front) enqueue(request backend.Request, done func(backend.Reply, error)
 	case f.requests >= mostRequests || f.bytes >= mostBytes || !request.Admitted && f.full(request.Renewal):
 		return false, backend.ErrOverloaded
 	}
-	q := &f.queues[0]
+	q, c := &f.queues[writes], call{wrapped: request.Wrapped, renewal: request.Renewal, owner: request.Owner, done: done}
 	if request.ReadOnly {
-		q = &f.queues[1]
+		q = &f.queues[reads]
+	} else if len(c.wrapped) > largeBytes {
+		q, c.came = &f.queues[largeWrites], time.Now()
 	}
 	if first = len(q.calls) == 0; first {
 		q.since = time.Now()
 	}
-	c := call{request.Wrapped, request.Renewal, request.Owner, done}
 	q.calls = append(q.calls, c)
 	f.add(1, c)
 	return first, nil
@@ -198,7 +215,7 @@ func (f *Front) Shed(renewal bool) (full, retry bool) {
 // Expire ends what has waited too long, or everything once the front is closed.
 func (f *Front) Expire(now time.Time) {
 	var late []core.Nonce
-	var stale []call
+	var stale, unsent []call
 	f.mu.Lock()
 	f.admission.review(now, max(f.renewals/2, f.requests-f.renewals))
 	// The totals are worked out afresh, so that a bit that flips in one cannot
@@ -212,7 +229,10 @@ func (f *Front) Expire(now time.Time) {
 	}
 	for kind := range f.queues {
 		q := &f.queues[kind]
-		if f.add(1, q.calls...); now.Sub(q.since).Abs() > hold || f.closed {
+		f.add(1, q.calls...)
+		if kind == largeWrites && !f.closed {
+			unsent = q.takeOlder(largeHold, now)
+		} else if now.Sub(q.since).Abs() > hold || f.closed {
 			stale, q.calls = append(stale, q.calls...), nil
 		}
 	}
@@ -221,6 +241,15 @@ func (f *Front) Expire(now time.Time) {
 		f.land(ticket, nil, nil, errUnanswered)
 	}
 	f.finish(stale, nil, nil, errNotTaken)
+	f.finish(unsent, nil, nil, errLinksFull)
+}
+
+// takeOlder removes the calls that came more than so long ago.
+func (q *queue) takeOlder(age time.Duration, now time.Time) (old []call) {
+	for len(q.calls) > 0 && now.Sub(q.calls[0].came).Abs() > age {
+		old, q.calls[0], q.calls = append(old, q.calls[0]), call{}, q.calls[1:]
+	}
+	return old
 }
 
 // Closed reports whether Close has been called, unless memory has rotted.

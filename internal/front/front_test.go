@@ -15,15 +15,17 @@ import (
 
 // host is a replica that only notes what it is given.
 type host struct {
-	view    core.View
-	posted  []any
-	relayed [core.MaxSeats][][]byte
+	view       core.View
+	backlogged core.Seats
+	posted     []any
+	relayed    [core.MaxSeats][][]byte
 }
 
-func (h *host) View() *core.View      { return &h.view }
-func (h *host) Post(mail any)         { h.posted = append(h.posted, mail) }
-func (h *host) Offer(mail core.Event) { h.Post(mail) }
-func (h *host) Wake()                 {}
+func (h *host) View() *core.View       { return &h.view }
+func (h *host) Post(mail any)          { h.posted = append(h.posted, mail) }
+func (h *host) Offer(mail core.Event)  { h.Post(mail) }
+func (h *host) Backlogged() core.Seats { return h.backlogged }
+func (h *host) Wake()                  {}
 
 func (h *host) SendRelay(to core.Seat, frame []byte) bool {
 	h.relayed[to] = append(h.relayed[to], frame)
@@ -69,6 +71,27 @@ func TestOverloadIsRefusedAtOnceAndPasses(t *testing.T) {
 		}
 		if f.Close(); refused+unknown != 10+2*room {
 			t.Fatal("some requests outlive the front")
+		}
+	}
+}
+
+func TestLargeWritesWaitForTheLinksAndHoldUpNoOther(t *testing.T) {
+	for backlogged, waits := range map[core.Seats]bool{0: false, 0b01100: false, 0b11100: true, 0b00010: true} {
+		f, h := newFront(5)
+		h.view.Willing, h.view.Leader, h.backlogged = 0b11111, core.Ballot{Round: 1, Seat: 1}, backlogged
+		var fate error
+		f.Submit(backend.Request{Wrapped: make([]byte, 1<<20)}, func(_ backend.Reply, err error) { fate = err })
+		f.Submit(backend.Request{Renewal: true}, func(backend.Reply, error) {})
+		now := time.Now()
+		mail, more := f.Cut(nil, &h.view, now)
+		if more != waits || (len(mail) == 1) != waits || len(mail[0].(core.Submit).Data) > largeBytes {
+			t.Fatalf("with %v backlogged, %d batches leave", backlogged, len(mail))
+		}
+		if f.Expire(now.Add(largeHold / 2)); fate != nil {
+			t.Errorf("with %v backlogged it ends early: %v", backlogged, fate)
+		}
+		if f.Expire(now.Add(largeHold + time.Millisecond)); errors.Is(fate, backend.ErrOverloaded) != waits {
+			t.Errorf("with %v backlogged it ends with %v", backlogged, fate)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (n *Network) receive(ctx context.Context, secure *tls.Conn) {
 	l.replaceInbound(end)
 	signal(l.redial)
 	// The sender learns of any failure from the close, and reports it.
-	_ = readFrames(&echoing{Conn: secure}, func(frame []byte) { n.handler(from, lane, frame) })
+	_ = readFrames(&echoing{Conn: secure}, &l.inflow, func(frame []byte) { n.handler(from, lane, frame) })
 }
 
 // echoing tells the sender that its bytes are being read, even in the middle

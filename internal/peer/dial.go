@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -86,7 +87,7 @@ func (n *Network) connect(ctx context.Context, l *link) error {
 	defer hangUp(nil)
 	context.AfterFunc(ctx, func() { abort(raw) })
 
-	socket := &corkable{Conn: raw}
+	socket := &corkable{paced: paced{Conn: raw, measure: measurePath}}
 	secure := tls.Client(socket, n.config.dialTLS(l.to, l.lane))
 	// The first echo says that the peer has accepted our certificate too.
 	if err := awaitEcho(secure, handshakeTimeout); err != nil {
@@ -146,28 +147,29 @@ func (l *link) pump(ctx context.Context, secure *tls.Conn, socket *corkable) err
 		case <-ping.C:
 			batch = append(l.take(batch), withSum(nil))
 		}
-		socket.cork()
+		socket.cork(l.lane == Data && slices.ContainsFunc(batch, summed.huge))
 		for _, item := range batch {
 			item.writeTo(plain)
 		}
 		if err := errors.Join(plain.Flush(), socket.uncork()); err != nil {
 			return err
 		}
+		l.written()
 	}
 }
 
 // corkable gathers TLS records, which would otherwise cost a system call each.
 type corkable struct {
-	net.Conn
+	paced
 	mutex  sync.Mutex // TLS may also write while it reads
 	corked bool
 	held   []byte
 }
 
-func (c *corkable) cork() {
+func (c *corkable) cork(pace bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.corked = true
+	c.corked, c.paced.on = true, pace
 }
 
 func (c *corkable) uncork() error {
@@ -191,7 +193,7 @@ func (c *corkable) flush() error {
 	if len(c.held) == 0 {
 		return nil
 	}
-	_, err := c.Conn.Write(c.held)
+	_, err := c.paced.Write(c.held)
 	c.held = c.held[:0]
 	return err
 }

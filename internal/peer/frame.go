@@ -32,7 +32,7 @@ func (s summed) writeTo(w *bufio.Writer) {
 }
 
 // readFrames delivers frames until the stream fails.
-func readFrames(r io.Reader, deliver func([]byte)) error {
+func readFrames(r io.Reader, a *inflow, deliver func([]byte)) error {
 	header := make([]byte, headerSize)
 	for {
 		if _, err := io.ReadFull(r, header); err != nil {
@@ -43,7 +43,7 @@ func readFrames(r io.Reader, deliver func([]byte)) error {
 			return errBadFrame
 		}
 		frame := make([]byte, size)
-		if _, err := io.ReadFull(r, frame); err != nil {
+		if err := a.readFull(r, frame); err != nil {
 			return err
 		}
 		if xxh3.Hash(frame) != binary.LittleEndian.Uint64(header[4:]) {

@@ -16,9 +16,12 @@ type link struct {
 	redial chan struct{} // the peer was just heard from
 	idle   atomic.Uint32 // checks since it last dialled or heard an echo
 
+	inflow inflow // of what the peer sends on this lane
+
 	mutex   sync.Mutex
 	queue   []summed
 	bytes   int
+	writing int                     // the bytes that were last taken, until the kernel has them
 	hangUp  context.CancelCauseFunc // ends our connection; nil while there is none
 	inbound context.CancelFunc      // ends the peer's connection to us
 }
@@ -56,15 +59,21 @@ func (l *link) take(spent []summed) []summed {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	taken := l.queue
-	l.queue, l.bytes = spent[:0], 0
+	l.queue, l.bytes, l.writing = spent[:0], 0, l.bytes
 	return taken
+}
+
+func (l *link) written() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.writing = 0
 }
 
 // setConnection also drops the queue: what waited for a dead connection is stale.
 func (l *link) setConnection(hangUp context.CancelCauseFunc) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.hangUp, l.queue, l.bytes = hangUp, nil, 0
+	l.hangUp, l.queue, l.bytes, l.writing = hangUp, nil, 0, 0
 }
 
 func (l *link) isUp() bool {

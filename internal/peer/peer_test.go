@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -114,6 +115,21 @@ func TestStuckLaneDropsAndHoldsUpNoOther(t *testing.T) {
 	}
 	await(t, func() bool { return sender.Send(1, peer.Control, []byte{1}) })
 	await(t, func() bool { return len(heard) > 0 })
+}
+
+func TestLaneIsBackloggedUntilItsPeerReads(t *testing.T) {
+	g := newGroup(t)
+	release := make(chan struct{})
+	resume := sync.OnceFunc(func() { close(release) })
+	defer resume()
+	g.start(1, func(int, peer.Lane, []byte) { <-release })
+	sender, _ := g.collect(0)
+	await(t, func() bool { return sender.Send(1, peer.Data, []byte{1}) })
+	if !sender.Send(1, peer.Data, make([]byte, peer.LargestFrame)) || !sender.Backlogged(1, peer.Data) || sender.Backlogged(2, peer.Data) {
+		t.Error("the backlog is not seen")
+	}
+	resume()
+	await(t, func() bool { return !sender.Backlogged(1, peer.Data) })
 }
 
 func TestReconnectsAfterRestart(t *testing.T) {

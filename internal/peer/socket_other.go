@@ -2,6 +2,11 @@
 
 package peer
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 func limitUnacknowledged(_, _ string, _ syscall.RawConn) error { return nil }
+
+func measurePath(net.Conn) (path, bool) { return path{}, false }

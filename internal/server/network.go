@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -75,10 +76,17 @@ type bundles struct {
 	frames  [core.MaxSeats][]byte
 	scratch []byte
 	spoke   bool
+	overdue overdue
 }
 
 func (b *bundles) post(mail any) {
 	send, ok := mail.(core.Send)
+	switch s := b.server; send.Message.(type) {
+	case *core.Fetch, *core.FetchPart:
+		if !b.overdue.worthAsking(send.Message, s.seatsWhose(s.network.Arriving), s.View(), time.Now()) {
+			return
+		}
+	}
 	if b.spoke = b.spoke || ok; !ok || laneOf(send.Message) != peer.Control {
 		b.server.Post(mail)
 		return
