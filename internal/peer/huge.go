@@ -44,8 +44,10 @@ func (p *paced) Write(data []byte) (written int, err error) {
 	if !p.on {
 		return p.Conn.Write(data)
 	}
-	for n := 0; written < len(data) && err == nil; written += n {
+	for written < len(data) && err == nil {
+		var n int
 		n, err = p.Conn.Write(data[written:min(written+p.awaitRoom(), len(data))])
+		written += n
 	}
 	return written, err
 }
