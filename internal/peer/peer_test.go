@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -231,20 +232,50 @@ func BenchmarkRoundTrips(b *testing.B) {
 	}
 }
 
+// countingListener counts the connections that it accepted, and that are still open.
+type countingListener struct {
+	net.Listener
+	open atomic.Int32
+}
+
+type countedConn struct {
+	*net.TCPConn
+	closed func()
+}
+
+func (l *countingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	l.open.Add(1)
+	return countedConn{conn.(*net.TCPConn), sync.OnceFunc(func() { l.open.Add(-1) })}, nil
+}
+
+func (c countedConn) Close() error {
+	c.closed()
+	return c.TCPConn.Close()
+}
+
+// The rot comes after checks that passed, since a check that remembered its success would be of no use.
 func TestCheckFindsARottenAuthority(t *testing.T) {
-	// The rot comes before any handshake, since the race detector cannot see that one has ended.
-	for _, rotten := range []bool{false, true} {
-		g := newGroup(t)
-		network, _ := g.collect(0)
-		if rotten {
-			*g.configs[0].Authority = *newGroup(t).configs[0].Authority
-		}
-		var err error
+	g := newGroup(t)
+	listener := &countingListener{Listener: g.listeners[0]}
+	g.listeners[0] = listener
+	network, _ := g.collect(0)
+	check := func() (err error) {
 		for i := 0; i < 4 && err == nil; i++ {
 			err = network.Check(t.Context())
 		}
-		if rotten != (err != nil) {
-			t.Errorf("rotten is %t, and it finds %v", rotten, err)
-		}
+		return err
+	}
+	if err := check(); err != nil {
+		t.Fatal(err)
+	}
+	// This shows the race detector that those handshakes have ended.
+	await(t, func() bool { return listener.open.Load() == 0 })
+	*g.configs[0].Authority = *newGroup(t).configs[0].Authority
+	if check() == nil {
+		t.Fatal("it was not found")
 	}
 }

@@ -64,7 +64,7 @@ func newMetrics(s *server) *metrics {
 			return 0
 		}
 	}
-	gauge("serving", "1 while this replica is a voter, and its copy is whole and current.", state(core.StateServing))
+	gauge("serving", "1 while this replica is a voter, and its copy is whole and was current within the last second.", state(core.StateServing))
 	gauge("in_doubt", "1 while the group waits for an absent replica.", state(core.StateDoubt))
 	gauge("epoch", "The epoch applied.", func(v *core.View) uint64 { return v.Applied.Epoch })
 	gauge("index", "The index applied.", func(v *core.View) uint64 { return v.Applied.Index })

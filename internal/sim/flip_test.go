@@ -7,13 +7,15 @@ import (
 	"testing"
 	"time"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/core"
 )
 
 // A storm hides what one flip does: the others outvote its replica, and soon all is
 // well. Here there is nobody to spare. The disks are sound, so whatever happens to one
 // replica's memory must cost nothing but time. The exception is the keeper's, which may
-// cost a checkpoint. A group of one has no other, and then must announce the loss.
+// cost a checkpoint. A group of one has no other, so that may be all its data, and it
+// must announce the loss.
 func TestOneFlipInABareMajorityCostsOnlyTime(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -27,7 +29,9 @@ func TestOneFlipInABareMajorityCostsOnlyTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, Options{Replicas: c.replicas}, func(g *stage) {
+				var puts []*operation
 				if c.mayReset {
+					puts = g.Fill()
 					g.AllowResets()
 				}
 				cast := g.Cast()
@@ -57,8 +61,13 @@ func TestOneFlipInABareMajorityCostsOnlyTime(t *testing.T) {
 				}
 				_, inDoubt := g.converge()
 				g.Demand(!inDoubt, "doubt")
-				if !c.mayReset {
+				if !c.mayReset || g.referee.notes[core.NoteAnchorDamaged]+g.referee.notes[core.NoteRecordLost] == 0 {
 					g.KeptItsEpoch()
+				}
+				records := g.Epochs()
+				for _, put := range puts {
+					announced := slices.ContainsFunc(records, func(record *pb.Epoch) bool { return ownsUpTo(record, put) })
+					g.Demand(announced || g.Has(put), "%v is gone, and %v say nothing of it", put, records)
 				}
 			})
 		})

@@ -103,6 +103,14 @@ func (g *segment) looksLikeGarbage(window int) bool {
 	return true
 }
 
+// endsInAFrame reports whether more frames may follow. Behind a table, a scan would not find them.
+func (g *segment) endsInAFrame() bool {
+	if n := len(g.entries); n > 0 {
+		return g.entries[n-1].end() == g.size
+	}
+	return g.size == 0
+}
+
 // writeTable ends a segment whose frames are synced. It may fail harmlessly.
 func (g *segment) writeTable() {
 	table := make([]byte, 0, len(g.entries)*rowSize+endSize)

@@ -139,7 +139,7 @@ func (p *Set) append(data []byte, part int) (*segment, error) {
 
 // activeSegment begins one if there is none.
 func (p *Set) activeSegment() (*segment, error) {
-	if g := p.segment(p.active); g != nil {
+	if g := p.segment(p.active); g != nil && g.endsInAFrame() {
 		return g, nil
 	}
 	number := uint32(none)

@@ -23,3 +23,30 @@ func TestFrameThatRotsWhileStagedIsNotWritten(t *testing.T) {
 		}
 	}
 }
+
+// Frames behind a table would read well, but be out of step for the scan at the next start.
+func TestNothingIsAppendedToASegmentThatHasEnded(t *testing.T) {
+	dir := disk.NewMemory(0)
+	reopen := func() *Set {
+		p, err := Open(dir, 4<<10, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return p
+	}
+	write := func(p *Set, chunk string) sum.Hash {
+		hash := sum.Of([]byte(chunk))
+		p.Add(hash, 0, []byte(chunk))
+		if p.Flush(Dry); !p.Flushed() {
+			t.Fatal("it is not written")
+		}
+		return hash
+	}
+	first := write(reopen(), "\x00\x00\x00\x01\x01kv")
+	p := reopen()
+	p.active ^= 1
+	second := write(p, "\x00\x00\x00\x01\x01kw")
+	if p = reopen(); !p.Has(first) || !p.Has(second) {
+		t.Errorf("it has the first piece: %t, and the second: %t", p.Has(first), p.Has(second))
+	}
+}
