@@ -41,7 +41,7 @@ every fault is a majority's.
 ## Two more, from elsewhere
 
 - **An epoch was used twice.** Each reset took the clock or the last era plus one, whichever was more. Nine resets in a second and a half ran
-  ahead of the clock, and a group that was then wiped started from below them. An outside check saw it on real processes, five minutes after
+  ahead of the clock, and a group that was then wiped started from below them. An outside check saw it on real processes, minutes after
   a seed of one replica did. Now an era that would be ahead of the clock waits, for a second at most.
 - **The index came round.** A forged reset put it at 2^64 − 1. That raised the alarm, but the writes in flight took it back through
   zero, so the reset that followed found a sane index and mended nothing. It now stays at its limit.

@@ -39,6 +39,7 @@ func (r *Replica) salvage() *Entry {
 	return &Entry{
 		Certificate: r.disk.mark.Promise, Position: last.Position + 1, Prev: last.Hash,
 		Base: base, Saving: base.Position, Reset: Reset{Salvaged: true},
+		Weight: r.saveBytes(), // a checkpoint is due, so that the old log need not be replayed again
 	}
 }
 
@@ -81,13 +82,15 @@ func (r *Replica) salvageMemory() {
 }
 
 // furthest returns the best entry that complete records lead to from a checkpoint.
+// It stops before an earlier reset, which would put down what is lost in a record that
+// clients have read already.
 func (g *log) furthest(from Checkpoint) Point {
 	best := Point{Position: from.Position, Hash: from.Entry}
 	reached := map[Point]bool{best: true}
 	items := slices.Concat(g.chain, g.strays)
 	slices.SortFunc(items, func(a, b *item) int { return compareItem(a, b.Point()) })
 	for _, l := range items {
-		if reached[Point{Position: l.Position - 1, Hash: l.Prev}] && l.complete() && !l.Reset.Salvaged {
+		if reached[Point{Position: l.Position - 1, Hash: l.Prev}] && l.complete() && !l.Resets() {
 			reached[Point{Position: l.Position, Hash: l.Hash}] = true
 			if l.Point().above(best) {
 				best = l.Point()

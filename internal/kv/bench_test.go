@@ -156,7 +156,7 @@ func BenchmarkMachine(b *testing.B) {
 			b.ReportAllocs()
 			wrapped := make([][]byte, min(b.N, 1<<18))
 			for i := range wrapped {
-				wrapped[i] = seal(request())
+				wrapped[i] = encoded(request())
 			}
 			b.ResetTimer()
 			for i := range b.N {
@@ -177,7 +177,7 @@ func BenchmarkMachine(b *testing.B) {
 					request := since(oldest + r.random.Int64N(int64(r.Index())-oldest))
 					request.Parts, request.Effort, request.MaxBytes = AppendBound(nil, key), effort, 4<<20
 					r.spentReading = expense{}
-					response, _ := pb.UnwrapResponse(r.Read(seal(request)), seal(request))
+					response, _ := pb.UnwrapResponse(r.Read(encoded(request)), encoded(request))
 					revisions += response.GetHistory().NextRevision - request.StartRevision
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(revisions), "ns/revision")

@@ -95,6 +95,9 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 	if m.meta.dataBytes > max(m.settings().QuotaBytes, m.request.dataBytesBefore) {
 		m.fail(pb.Error_ERROR_NO_SPACE)
 	}
+	if m.guessed() {
+		m.fail(pb.Error_ERROR_BUSY)
+	}
 	if !m.failed() {
 		m.commit()
 		return response

@@ -109,13 +109,13 @@ func since(revision int64) *pb.HistoryRequest {
 	return &pb.HistoryRequest{RangeEnd: text(noEnd), StartRevision: revision, PrevKv: true}
 }
 
-func seal(op any) []byte { return pb.WrapRequest(wrap(op)) }
+func encoded(op any) []byte { return pb.WrapRequest(wrap(op)) }
 
 // batchOf wraps each request.
 func batchOf(list ...any) Batch {
 	var batch Batch
 	for _, op := range list {
-		batch.Data = AppendRequest(batch.Data, seal(op))
+		batch.Data = AppendRequest(batch.Data, encoded(op))
 	}
 	return batch
 }
@@ -132,9 +132,9 @@ func (r rig) open(wrapped, request []byte) *pb.Response {
 func (r rig) do(op any) *pb.Response {
 	r.t.Helper()
 	if ReadOnly(wrap(op)) {
-		return r.open(r.Read(seal(op)), seal(op))
+		return r.open(r.Read(encoded(op)), encoded(op))
 	}
-	return r.open(r.Apply([]Batch{batchOf(op)}, 0).Responses[0][0], seal(op))
+	return r.open(r.Apply([]Batch{batchOf(op)}, 0).Responses[0][0], encoded(op))
 }
 
 // must returns the response to the last request.

@@ -96,7 +96,7 @@ func TestRequests(t *testing.T) {
 
 func TestDamagedRequestChangesNothing(t *testing.T) {
 	r := newRig(t, Limits{})
-	wrapped := seal(put("a", "1"))
+	wrapped := encoded(put("a", "1"))
 	wrapped[3] ^= 1
 	outcome := r.Apply([]Batch{{Data: AppendRequest(nil, wrapped)}}, 0)
 	if got := show(r.open(outcome.Responses[0][0], wrapped)); got != "CHECKSUM" || outcome.Index != 1 || outcome.Changes != nil {
@@ -106,7 +106,7 @@ func TestDamagedRequestChangesNothing(t *testing.T) {
 
 func TestReadRefusesWrites(t *testing.T) {
 	r := newRig(t, Limits{})
-	root, wrapped := r.store.Root(), seal(txn(txn(put("a", "1"))))
+	root, wrapped := r.store.Root(), encoded(txn(txn(put("a", "1"))))
 	if got := show(r.open(r.Read(wrapped), wrapped)); got != "CHECKSUM" || r.store.Root() != root {
 		t.Fatal(got)
 	}

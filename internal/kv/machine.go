@@ -15,7 +15,7 @@
 //	changes.go                      what an entry did, for watchers
 //	lease.go, timers.go, cohorts.go leases, and how a majority times them out
 //	session.go, evict.go            applying a retried write once
-//	reset.go, mend.go               opening an epoch, on a state that may have gaps
+//	reset.go, mend.go               opening an epoch, on a state that may have gaps; salvage.go comes before it
 //	backup.go, restore.go           the whole state, a page at a time
 //	limits.go, settings.go          bounds; ration.go shares them among the requests of an entry
 package kv
@@ -42,6 +42,7 @@ type Machine struct {
 
 	// Of the call in hand; see begin.
 	limits  Limits // as given, with the defaults
+	guesses uint64 // see salvage.go
 	meta    meta
 	changes []byte  // what it has changed, see changes.go
 	results []byte  // the checksums of its responses
@@ -77,7 +78,8 @@ type Outcome struct {
 	// Changes is for DecodeChanges. It is nil unless the index rose.
 	Changes      []byte
 	Epoch, Index uint64
-	// NeedsReset means that the state is of no use until then: a restore has ended.
+	// NeedsReset means that the state is of no use until then: a restore has ended,
+	// or a replay has met what a salvage lost.
 	NeedsReset bool
 }
 
@@ -103,6 +105,9 @@ func (m *Machine) Apply(batches []Batch, keepSeat int) (outcome Outcome) {
 
 func (m *Machine) apply(batches []Batch, keepSeat int) (outcome Outcome) {
 	m.begin()
+	if m.stopped() {
+		return Outcome{Epoch: uint64(m.meta.epoch), Index: uint64(m.meta.index), NeedsReset: true}
+	}
 	first := m.meta.index + 1
 	for _, batch := range batches {
 		if batch.Seat == keepSeat {
@@ -118,7 +123,10 @@ func (m *Machine) apply(batches []Batch, keepSeat int) (outcome Outcome) {
 	if len(m.changes) > 0 {
 		outcome.Changes = m.finishChanges(first)
 	}
-	outcome.NeedsReset = m.restoreEnded()
+	outcome.NeedsReset = m.restoreEnded() || m.guessed()
+	if m.guessed() {
+		m.stop()
+	}
 	return m.finish(outcome)
 }
 
@@ -147,6 +155,9 @@ func (m *Machine) applyBatch(batch Batch, keep bool) (responses [][]byte) {
 
 // applyRequest appends the wrapped response to a buffer.
 func (m *Machine) applyRequest(buffer, wrapped []byte, author author, seat int) []byte {
+	if m.guessed() {
+		return m.appendError(buffer, pb.Error_ERROR_BUSY, wrapped)
+	}
 	switch author {
 	case byOperator:
 		m.countProposal(wrapped, seat)
@@ -231,7 +242,7 @@ func (m *Machine) appendError(buffer []byte, err error, wrappedRequest []byte) [
 
 // begin forgets everything that the last call left outside the store.
 func (m *Machine) begin() {
-	m.limits = m.given.orDefaults()
+	m.limits, m.guesses = m.given.orDefaults(), m.store.Guesses()
 	m.loadMeta()
 	m.changes, m.results = reuse(m.changes), reuse(m.results)
 	m.page = page{notes: reuse(m.page.notes)}

@@ -54,14 +54,6 @@ func (m *Machine) loadMeta() (found bool) {
 	row, _ := m.store.Get(m.key(metadata, nil))
 	numbers := m.meta.numbers()
 	if len(row) != 8*len(numbers)+len(sum.Hash{}) {
-		// A salvage that lost the meta replays the log all the same, and must not
-		// give its writes the revisions of records that survived.
-		m.collect(records, func(_, encoded []byte) bool {
-			if revision := decodeRecord(encoded).written.revision; revision < 1<<60 {
-				m.meta.index = max(m.meta.index, revision)
-			}
-			return false
-		})
 		return false
 	}
 	for i, n := range numbers {

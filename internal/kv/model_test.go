@@ -209,7 +209,7 @@ func TestMachineAgreesWithModelAndTwin(t *testing.T) {
 			entry, eventsBefore := []Batch{batchOf(list...)}, len(m.events)
 			outcome := r.Apply(entry, 0)
 			for i, request := range list {
-				got := r.open(outcome.Responses[0][i], seal(request))
+				got := r.open(outcome.Responses[0][i], encoded(request))
 				want, ok := m.do(wrap(request))
 				if ok != (got.Err() == nil) || !proto.Equal(got.GetTxn(), want) || got.Header.Index != uint64(m.index) {
 					t.Fatalf("seed %d: %v\n got %v\nwant %v", seed, request, got, want)

@@ -7,11 +7,11 @@ import (
 )
 
 func (r rig) as(owner Owner, op any) string {
-	data := owner.AppendRequest(nil, seal(op))
+	data := owner.AppendRequest(nil, encoded(op))
 	if ReadOnly(wrap(op)) {
-		return show(r.open(r.ReadBatch(data)[0], seal(op)))
+		return show(r.open(r.ReadBatch(data)[0], encoded(op)))
 	}
-	return show(r.open(r.Apply([]Batch{{Data: data}}, 0).Responses[0][0], seal(op)))
+	return show(r.open(r.Apply([]Batch{{Data: data}}, 0).Responses[0][0], encoded(op)))
 }
 
 func TestLeaseKeepsItsOwnerThroughAMendingReset(t *testing.T) {

@@ -22,7 +22,7 @@ var shares = map[string]Limits{"bytes": {ShareBytes: 20_000}, "work": {ShareWork
 
 func (r rig) errorsOf(list ...any) (codes []pb.Error) {
 	for i, wrapped := range r.Apply([]Batch{batchOf(list...)}, 0).Responses[0] {
-		codes = append(codes, r.open(wrapped, seal(list[i])).Error)
+		codes = append(codes, r.open(wrapped, encoded(list[i])).Error)
 	}
 	return codes
 }

@@ -31,6 +31,9 @@ const (
 // all three lazily, so it takes no time unless the store has lost something.
 func (m *Machine) Reset(r Reset) Outcome {
 	m.begin()
+	if m.store.Incomplete() {
+		m.store.Delete(m.key(metadata, stoppedRow))
+	}
 	lost := m.store.TakeLost()
 	record := &pb.Epoch{Epoch: r.Epoch, Index: r.Index, LostFrom: r.From, LostTo: r.To}
 	hasMeta := m.loadMeta()

@@ -2,12 +2,15 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/store"
@@ -144,6 +147,48 @@ func TestNoLossIsSilent(t *testing.T) {
 	}
 }
 
+// Each write depends on the revision of its key, so one that goes wrong turns all that follow.
+func TestReplayOnASalvagedStateMakesNothingUp(t *testing.T) {
+	const keys = 300
+	name := func(i int) string { return fmt.Sprint("key", i) }
+	advanced := 0
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		whole := newRig(t, Limits{})
+		for i := range keys {
+			whole.must(put(name(i), "first"))
+		}
+		r, saved := whole.reload(func() bool { return random.Uint64N(500) < seed }), whole.Index()
+		for i := range 200 {
+			key := name(random.IntN(keys))
+			swap := txn(put(key, fmt.Sprint(i)))
+			seen := whole.must(get(key, "")).GetRange().Kvs[0].ModRevision - random.Int64N(2)
+			swap.Compare = []*pb.Compare{{Key: text(key), Target: pb.CompareTarget_COMPARE_TARGET_MOD, Number: seen}}
+			entry := []Batch{batchOf(swap, add(name(i)+"/count", 1))}
+			whole.Apply(entry, -1)
+			r.Apply(entry, -1)
+		}
+		r.Reset(Reset{Epoch: 5, Index: 1000, Horizon: horizon})
+		e := r.lastEpoch()
+		if e.PreviousIndex > saved && len(e.LostKeys) > 0 {
+			advanced++
+		}
+		truth := whole.must(getAt(noEnd, noEnd, int64(cmp.Or(e.PreviousIndex, saved)))).GetRange().Kvs
+		kept := r.must(get(noEnd, noEnd)).GetRange().Kvs
+		for _, kv := range kept {
+			if !slices.ContainsFunc(truth, func(was *pb.KeyValue) bool { return proto.Equal(was, kv) }) {
+				t.Fatalf("seed %d: %v never was, at the index of %v", seed, kv, e)
+			}
+		}
+		if len(e.LostKeys) == 0 && len(kept) != len(truth) {
+			t.Fatalf("seed %d: %d keys of %d, after %v", seed, len(kept), len(truth), e)
+		}
+	}
+	if advanced < 10 {
+		t.Errorf("only %d replays went any way at all", advanced)
+	}
+}
+
 func TestLostRangesBecomeClientsKeys(t *testing.T) {
 	for _, c := range [][3]string{
 		{"", "", `["":""]`}, {"a", "k", "[]"}, {"l", "", "[]"},
@@ -197,7 +242,7 @@ func (r rig) survive() {
 	for range 2 {
 		r.Apply([]Batch{batchOf(samples()...), {Data: r.Tick(time.Hour)}, {Data: r.Claim()}}, 0)
 		for _, request := range samples() {
-			r.Read(seal(request))
+			r.Read(encoded(request))
 		}
 	}
 	r.drop(metadata.all())

@@ -92,7 +92,7 @@ func TestWritesApplyOnceInAnyOrder(t *testing.T) {
 					if c.next++; i > 0 && c.next > 150 {
 						c.answered = c.next - 150
 					}
-					sent = append(sent, seal(c.in(add("n", 1), c.next, c.answered)))
+					sent = append(sent, encoded(c.in(add("n", 1), c.next, c.answered)))
 					for range 2 {
 						entry = append(entry, sent[len(sent)-1-random.IntN(min(len(sent), 1<<random.IntN(13)))])
 						batch.Data = AppendRequest(batch.Data, entry[len(entry)-1])

@@ -73,6 +73,12 @@ func gaps(ranges []Range) (missing []Range, ok bool) {
 	return missing, true
 }
 
+// Incomplete reports whether there are ranges for TakeLost to return.
+func (s *Store) Incomplete() bool { return s.lost != 0 }
+
+// Guesses changes whenever a key in one of those is read or written.
+func (s *Store) Guesses() uint64 { return s.guesses }
+
 // TakeLost returns, in order, the ranges whose records Salvage could not find,
 // and forgets them. It is a write: it changes the root if there were any.
 func (s *Store) TakeLost() []Range {

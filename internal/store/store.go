@@ -58,6 +58,7 @@ type Store struct {
 	snapshots []*Snapshot
 	closed    *Snapshot // the last to go, whose memory the next may have
 	scrubbed  uint32    // the slot that Scrub checks next
+	guesses   uint64
 	scratch   [2][]byte
 	err       error
 }
@@ -159,9 +160,17 @@ func (s *Store) recordsFrom(key []byte) (records, next []byte) {
 // find returns the proved chunk that answers for a key: one that the run holds,
 // until the next find, or else in spare.
 func (s *Store) find(key []byte, spare *chunk) *chunk {
-	if c := s.run.holding(key); c != nil {
-		return c
+	c := s.run.holding(key)
+	if c == nil {
+		c = s.lookUp(key, spare)
 	}
+	if c.lost {
+		s.guesses++
+	}
+	return c
+}
+
+func (s *Store) lookUp(key []byte, spare *chunk) *chunk {
 	slot := s.index.find(key)
 	s.prefetchSlot(slot)
 	prefetch(s.arena.bytes(s.blocks[slot]))

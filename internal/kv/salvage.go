@@ -1,0 +1,24 @@
+package kv
+
+// After a salvage the old log is replayed on a state that has lost some ranges. That
+// is exact until a request looks into one. From there a guard may go the other way,
+// which renumbers every later revision, and so turns guards on keys that were never
+// lost. So the replay stops at that request, which is rolled back, and the reset
+// announces the true state that it had reached.
+
+// stoppedRow is in the metadata from then until the reset.
+var stoppedRow = []byte("stopped")
+
+// guessed reports whether anything since begin has looked into a lost range.
+func (m *Machine) guessed() bool { return m.store.Guesses() != m.guesses }
+
+// stopped reports whether an entry is not to be applied at all.
+func (m *Machine) stopped() bool {
+	if !m.store.Incomplete() {
+		return false
+	}
+	_, found := m.store.Get(m.key(metadata, stoppedRow))
+	return found || m.guessed()
+}
+
+func (m *Machine) stop() { m.store.Put(m.key(metadata, stoppedRow), nil) }

@@ -1,0 +1,29 @@
+# A replay that made things up
+
+**Problem.** When a piece of the checkpoint is lost on every replica, a reset salvages the rest and replays the log on it. We had
+reasoned that only the lost keys could suffer. An outside check, which compared every transaction with its receipt, showed
+otherwise. With 30 places of a 100 MB checkpoint spoiled on all nine, and none of the checker's keys among them:
+
+- 404 acknowledged writes were gone, all older than what the epoch's record owned up to;
+- 509 of 653 transactions that had been told "the guard failed" had taken effect.
+
+**Cause.** One transaction on a lost key goes the other way. That moves every later revision by one. A compare-and-set
+guards on the revision, so from then on guards fail and succeed at random, on all keys. The simulator's clients only put and get,
+and a put is the same at any revision.
+
+**Options.** Only the last was built.
+
+- *Replay everything, and announce more.* Nothing silent, and most kept. But values would exist that nobody wrote, which is worse than a loss.
+- *Replay nothing.* Simple and true, but it gives up the whole log for one cold chunk.
+- *Let plain puts through a gap.* A put takes one revision whatever it meets. But the size of what it replaces feeds the quota, the
+  trimming of history and the rationing of work, and each of those can turn a later request. We could not have called it exact.
+- *Stop at the first look into a gap.* Until then the replay is the true one, with no argument needed. The store counts such looks, the request
+  in hand is rolled back, and the record names the index reached.
+
+**Price.** Under load a gap in the hot keys is met at once, so the group goes back about as far as its checkpoint, and says so. The
+writes after that are intact in the log, and are neither applied nor set aside for `keelhaul export`. Setting them aside is the next step.
+
+**Found on the way.** If the replayed log held an earlier reset, that one took the list of lost ranges for its own record, which clients
+had read long before. A salvage now stops short of it. And a checkpoint is ordered at once, since a second such fault went back to the same old one.
+
+**Lesson.** A test of lost data needs writes that *depend* on data.
