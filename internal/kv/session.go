@@ -35,7 +35,8 @@ const (
 	bucketSize = 32
 	// mostBucketBytes is because a row is never split: it goes to a peer in one
 	// message, which has a limit and must cross a slow link in a few seconds.
-	mostBucketBytes = 4 << 20
+	// It is 4 MiB of values, and room for the rest of their responses.
+	mostBucketBytes = 4<<20 + 64<<10
 )
 
 // Shares of Limits.SessionBytes.

@@ -154,3 +154,17 @@ func TestLargeResponsesMakeNoRowTooLargeToFetch(t *testing.T) {
 		t.Fatal("a retry was applied")
 	}
 }
+
+func TestBucketRemembersFourValuesOfAMebibyte(t *testing.T) {
+	r := newRig(t, Limits{})
+	value := strings.Repeat("v", 1<<20)
+	r.must(put("a", value))
+	in := r.newSession()
+	for try := range 2 {
+		for sequence := range uint64(4) {
+			if err := r.do(in(&pb.PutRequest{Key: text("a"), Value: text(value), PrevKv: true}, sequence, 0)).Err(); err != nil {
+				t.Errorf("try %d of write %d: %v", try, sequence, err)
+			}
+		}
+	}
+}
