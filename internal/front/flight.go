@@ -23,7 +23,7 @@ type flight struct {
 
 func newTicket() core.Nonce { return core.Nonce(rand.Uint64() | 1) }
 
-// Cut adds a batch of each kind to the core's mail, and reports
+// Cut adds a batch of each kind, or several of reads, to the core's mail, and reports
 // whether requests are left. A replica that cannot take them, or is slow, passes them on.
 func (f *Front) Cut(mail []any, view *core.View, now time.Time) (_ []any, more bool) {
 	f.mu.Lock()
@@ -36,8 +36,12 @@ func (f *Front) Cut(mail []any, view *core.View, now time.Time) (_ []any, more b
 	for kind := range f.queues {
 		q, readOnly := &f.queues[kind], kind == reads
 		taken := here && (readOnly || view.Pending < inFlight) || !here && others != 0
-		if len(q.calls) > 0 && taken && (kind != largeWrites || f.linksClear(view)) {
-			submit, calls := q.batch(readOnly)
+		most := batchRequests
+		if readOnly {
+			most = batchReads
+		}
+		for n := 0; n < batchRequests && len(q.calls) > 0 && taken && (kind != largeWrites || f.linksClear(view)); n += most {
+			submit, calls := q.batch(readOnly, most)
 			f.flights[submit.Ticket] = &flight{calls: calls, readOnly: readOnly, gathered: q.since, left: now}
 			q.since = now
 			if here {
@@ -60,9 +64,9 @@ func (f *Front) linksClear(view *core.View) bool {
 }
 
 // batch takes as many calls from the queue as fit.
-func (q *queue) batch(readOnly bool) (core.Submit, []call) {
+func (q *queue) batch(readOnly bool, most int) (core.Submit, []call) {
 	n, size := 0, 0
-	for ; n < min(len(q.calls), batchRequests) && size < batchBytes; n++ {
+	for ; n < min(len(q.calls), most) && size < batchBytes; n++ {
 		size += len(q.calls[n].wrapped) + binary.MaxVarintLen32
 	}
 	calls := q.calls[:n:n]

@@ -28,6 +28,8 @@ const (
 	// batchBytes is the size past which a batch takes no further request, and
 	// batchRequests the most that it takes.
 	batchBytes, batchRequests = 256 << 10, 2048
+	// batchReads is the most for reads, since entries can overtake them only between batches.
+	batchReads = 128
 	// inFlight is how many batches of writes may be on their way at once.
 	inFlight = 16
 	// Requests are refused at once beyond these, rather than left to go stale.

@@ -96,6 +96,16 @@ func TestLargeWritesWaitForTheLinksAndHoldUpNoOther(t *testing.T) {
 	}
 }
 
+func TestReadsLeaveTogetherInSmallBatches(t *testing.T) {
+	f, h := newFront(3)
+	for range batchRequests {
+		f.Submit(backend.Request{ReadOnly: true}, nil)
+	}
+	if mail, more := f.Cut(nil, &h.view, time.Now()); more || len(mail) != batchRequests/batchReads {
+		t.Errorf("%d batches leave", len(mail))
+	}
+}
+
 func TestFullDisksAreNamedInTheRefusal(t *testing.T) {
 	for stalled, refused := range map[core.Seats]bool{0b010: false, 0b110: true} {
 		f, h := newFront(3)

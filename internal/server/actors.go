@@ -17,8 +17,13 @@ func (s *server) runScribe(ctx context.Context) {
 }
 
 func (s *server) runMachine(ctx context.Context) {
-	for in, post := s.inbox(replica.Machine), s.watchdog.applying(s.Post); in.wait(ctx); {
-		s.replica.Handle(replica.Machine, in.mail, post)
+	var reading reading
+	in, post := s.inbox(replica.Machine), s.watchdog.applying(s.Post)
+	machine := func(mail []any) { s.replica.Handle(replica.Machine, mail, post) }
+	for in.wait(ctx) {
+		if reading.handle(in.mail, machine) {
+			in.box.ring()
+		}
 	}
 }
 
