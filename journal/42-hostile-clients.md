@@ -79,3 +79,20 @@ that only after a load. That is no cure, and nor were these, which we did not ke
 | the same with 4 KiB, whose cost to honest reads we did not measure | 3 of 4 |
 
 At worst a hundred reads took the machine 2.7 s, since it shares its scraps of processor with thousands of the attacker's goroutines.
+
+**Rarer now, but not cured.** A trace showed where the write waits. It is let in and ordered promptly, and then its entry lies in the machine's
+mailbox: three batches of 2,048 reads took 6 s, and the next four 8.6. Putting entries first had failed because one batch alone took most of the
+3 s for which a write is kept. So reads now go in batches of 128, and after 25 ms of them the rest are put off behind the other mail (`server/reading.go`).
+
+| | runs that passed | the slowest write in those, s |
+| --- | --- | --- |
+| before | 1 of 3 | 13 |
+| batches of 128, and entries first | 11 of 12 | 2.9 to 12 |
+| batches of 64; not kept | 9 of 12 | 3.0 to 14 |
+
+Honest reads lose nothing that we can see. On three replicas, in turns, their peak was 165, 128 and 146 thousand a second before, and 188, 179 and 135
+after; that of `grid` 160, 167 and 130, and then 151, 150 and 135.
+
+What is left looks like Go's scheduler. With 5,000 to 8,000 of the attacker's goroutines, one batch of 128 still took up to 2.8 s, and the core went up to
+1 s between turns. The next things to try are to stop reading a party's streams while its calls are being refused, and to refuse a rationed read
+before its chunk is checked.

@@ -51,4 +51,4 @@ the four cores, and nearly all of it failed, so there is no comparison with a st
 ## Still open
 
 With 32 requests of 1 MB in flight, neither our client nor etcd's API loaded 50 MB in 40 s. That is about what the links carry in the 3 s
-for which a replica keeps a request. A loader on such links must keep less in flight.
+for which a replica keeps a request. That has [since been mended](93-megabytes-on-thin-links.md) in the replicas.

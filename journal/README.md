@@ -105,6 +105,7 @@ From *Healing at full size* to *A slow machine's thirty seconds* is one story, i
 | [A watch that fell behind](70-a-watch-that-fell-behind.md) | Scanning history is cheap and making events is not. We had saved on the wrong one. |
 | [What a client may say](19-client-outcomes.md) | An outcome is unknown only if a copy may have run, and a renewed lease does not prove a lock. |
 | [Hedging without storms](22-client-hedging.md) | Copy one late call, not all; and let a replica say that it is only waiting for an election. |
+| [Megabytes on thin links](93-megabytes-on-thin-links.md) | Let the links say when they have room, keep their queues short, and do not fetch what is half-way here. |
 | [The client on thin links](94-the-client-on-thin-links.md) | Large calls must be judged by their own pace, and a client that has fled should soon go back. |
 | [Overloads and waves](58-overload.md) | Refusing cost nearly as much as serving, and clients' retries made the rest of the collapse. |
 

@@ -3,7 +3,7 @@
 //
 //	front.go      a request joins a queue, unless it is refused
 //	admission.go  how many may wait
-//	flight.go     a batch leaves the queue, and lands with its replies or an error
+//	flight.go     a batch leaves the queue when there is room, and lands with its replies or an error
 //	relay.go      a replica that cannot serve passes its batches to another
 //	group.go      what else the APIs may ask
 package front
