@@ -27,3 +27,18 @@ writes after that are intact in the log, and are neither applied nor set aside f
 had read long before. A salvage now stops short of it. And a checkpoint is ordered at once, since a second such fault went back to the same old one.
 
 **Lesson.** A test of lost data needs writes that *depend* on data.
+
+## And it was slow
+
+On nine 4-core virtual machines at 2 GB, with eight wiped and 300 bits flipped in the ninth's checkpoint, there was no service for 48.5 s. Without
+the flips it had been 16.6. We guessed that the survivor was busy walking its tree again after each find. A profile showed that it was busy *serving*.
+
+Eight who refill from one each fetch a different share from it, and the rest from each other. They told the source from their
+fellows by whether it had ever lacked a piece. With one rotten piece it had, so all eight asked it for the same share. The other
+delay was ours too: refusals counted for one second, a salvage kept its replica silent for several, and so each salvage put the group back to waiting.
+
+| nine replicas on one machine, three cores each, files in memory; one run each | until all serve, s |
+| --- | --- |
+| as it was | 30.6; 36.4; 33.6 |
+| a peer is a fellow only if it has lacked more than it has given, and refusals count for 7 s | 25.4 |
+| and the salvage reads the chunks that are still in memory | 23.6 |

@@ -114,7 +114,7 @@ func (r rig) reload(lose func() bool) rig {
 			}
 		}
 	}
-	root, err := store.Salvage(snapshot.Root(), source, func(_ int, piece []byte) { pieces[sum.Of(piece)] = bytes.Clone(piece) })
+	root, err := store.Salvage(snapshot.Root(), source, nil, func(_ int, piece []byte) { pieces[sum.Of(piece)] = bytes.Clone(piece) })
 	loaded, loadErr := store.Load(store.Options{ChunkSize: 512}, root, nil, source)
 	if err != nil || loadErr != nil {
 		r.t.Fatal(err, loadErr)

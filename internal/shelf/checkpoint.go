@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	restTicks    = 1200 // between the rounds of a checkpoint that needs nothing
-	retryTicks   = 8    // between the rounds of one that is stuck
-	verdictTicks = 40   // for which refusals count
+	restTicks  = 1200 // between the rounds of a checkpoint that needs nothing
+	retryTicks = 8    // between the rounds of one that is stuck
+	// verdictTicks is how long refusals count, unless they are repeated. A peer says
+	// nothing while it salvages, and that can take five seconds.
+	verdictTicks = 280
 )
 
 // A checkpoint is looked after in rounds. A round walks the tree from the root

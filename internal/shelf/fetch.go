@@ -137,17 +137,18 @@ func (s *Shelf) take(from int, give message) {
 	if a.late || c == nil {
 		return
 	}
-	lacksAll := slices.Contains(give.hashes, a.checksum)
+	lacksAll, lacked := slices.Contains(give.hashes, a.checksum), 0
 	for _, w := range a.wants {
 		if lacksAll || slices.Contains(give.hashes, w.hash) {
 			w.refused |= 1 << from
+			lacked++
 			c.requeue(w)
 		} else if !s.arrived(c, w) {
 			c.requeue(w)
 		}
 	}
+	c.shares.note(from, len(give.pieces), lacked)
 	if len(give.hashes) > 0 {
-		c.shares.needy |= 1 << from
 		c.extendVerdict(verdictTicks)
 	}
 }
@@ -209,7 +210,16 @@ func (s *Shelf) remind() {
 // from a few, they soon fetch from each other.
 type shares struct {
 	wants [9][]want
-	needy uint16 // the seats that have lacked something
+	needy uint16 // the seats that have at some time lacked more than they had given
+	given [maxSeats]int
+}
+
+// note counts a reply. A little rot must not make the only source pass for one that
+// is being refilled, or all would ask it for the same share, and have nothing for each other.
+func (h *shares) note(peer, given, lacked int) {
+	if h.given[peer] += given - lacked; h.given[peer] < 0 {
+		h.needy |= 1 << peer
+	}
 }
 
 // shareRun is how many slots in a row go to one share, so that they are read together.

@@ -120,7 +120,14 @@ func (s *Shelf) Salvage(root sum.Hash) (salvaged sum.Hash, err error) {
 	defer func() { err = errors.Join(err, s.err) }()
 	defer s.catch()
 	lost := s.counters.PiecesLost
-	salvaged, err = store.Salvage(root, s.source, func(height int, piece []byte) { s.pieces.Add(sum.Of(piece), height, piece) })
+	// What has just been fetched is still in memory, and no longer in the page cache.
+	recall := func(slot uint32, hash sum.Hash) []byte {
+		if !s.pieces.Has(hash) {
+			return nil
+		}
+		return store.Stashed(s.stash.store, slot)
+	}
+	salvaged, err = store.Salvage(root, s.source, recall, func(height int, piece []byte) { s.pieces.Add(sum.Of(piece), height, piece) })
 	if s.counters.PiecesLost != lost {
 		return sum.Hash{}, fmt.Errorf("%w: more of %v was found rotten", store.ErrIncomplete, root)
 	}

@@ -215,12 +215,21 @@ func TestWantWithANonsenseHeightIsDropped(t *testing.T) {
 	g.whole(0, root)
 }
 
-func TestManyWhoFetchFromOneFetchFromEachOther(t *testing.T) {
+func TestManyWhoFetchFromOneFetchFromEachOther(t *testing.T) { refillFromOne(t, false) }
+
+func TestALittleRotOnTheOneDoesNotEndTheSharing(t *testing.T) { refillFromOne(t, true) }
+
+func refillFromOne(t *testing.T, rotten bool) {
 	g := newSlicedGroup(t, 9, 0, 64<<10) // so many chunks to a slice as in a real shelf
 	for i := range 800_000 {
 		g.state.Put(fmt.Appendf(nil, "more/%06d", i), fmt.Appendf(nil, "%x%x", g.Uint64(), g.Uint64()))
 	}
 	root := g.save(0)
+	for i, chunk := range g.pieces(0, 0) {
+		if rotten && i%1500 == 0 {
+			g.rot(0, chunk)
+		}
+	}
 	const perTick = 160_000
 	var busyUntil [9]int
 	g.carry = func(from int, m Message) ([][]byte, int) {
@@ -230,7 +239,13 @@ func TestManyWhoFetchFromOneFetchFromEachOther(t *testing.T) {
 	for _, s := range g.shelves[1:] {
 		s.Want(roots(root))
 	}
-	g.untilHeld(root, 5000, 1, 2, 3, 4, 5, 6, 7, 8)
+	if !rotten {
+		g.untilHeld(root, 5000, 1, 2, 3, 4, 5, 6, 7, 8)
+	} else {
+		g.until("all are stuck", 5000, func() bool {
+			return !slices.ContainsFunc([]int{1, 2, 3, 4, 5, 6, 7, 8}, func(seat int) bool { return !g.stuck(seat) })
+		})
+	}
 	if copies := float64(g.shelves[0].Report().BytesServed) / float64(g.state.Size()); copies > 2.5 {
 		t.Errorf("the one sent %.1f copies", copies)
 	}
@@ -459,6 +474,23 @@ func TestStuckOnlyWhileEveryReachableSeatRefuses(t *testing.T) {
 	}
 	g.carry = carry
 	g.untilHeld(root, 20, 0)
+}
+
+// A reset waits while anybody is unsure, and its candidate is silent while it salvages.
+func TestRefusalOutlastsAPeersSilence(t *testing.T) {
+	g := newGroup(t, 2, 0)
+	root := g.save(0)
+	g.rot(0, g.pieces(0, 0)[7])
+	g.shelves[0].Want(roots(root))
+	g.until("stuck", 100, func() bool { return g.stuck(0) })
+	g.carry = func(int, Message) ([][]byte, int) { return nil, 0 }
+	const fiveSeconds = 200
+	if g.run(fiveSeconds); !g.stuck(0) {
+		t.Fatal("the refusal has lapsed")
+	}
+	if g.run(fiveSeconds); g.stuck(0) {
+		t.Fatal("the refusal counts for ever")
+	}
 }
 
 func TestPeerThatIsSavingDoesNotRefuse(t *testing.T) {

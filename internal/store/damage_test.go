@@ -225,7 +225,7 @@ func FuzzChunk(f *testing.F) {
 			root = sum.Of(node)
 			pieces[root] = node
 		}
-		_, _ = Salvage(root, pieces.source, func(int, []byte) {})
+		_, _ = Salvage(root, pieces.source, nil, func(int, []byte) {})
 		s, _ := Load(Options{ChunkSize: 16}, root, nil, pieces.source)
 		s.Put([]byte("ab"), make([]byte, 20))
 		s.Scan(nil, nil, func(_, _ []byte) bool { return true })

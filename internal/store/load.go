@@ -157,3 +157,12 @@ func Stash(s *Store, options Options, slot uint32, chunk []byte) (stash *Store) 
 	stash.blocks[slot] = stash.arena.put(chunk)
 	return stash
 }
+
+// Stashed returns what Stash has put in a slot, unchecked, or nil.
+func Stashed(s *Store, slot uint32) []byte {
+	if s == nil || int(slot) >= len(s.blocks) || s.blocks[slot].size == 0 {
+		return nil
+	}
+	defer s.catch()
+	return s.arena.bytes(s.blocks[slot])
+}

@@ -14,8 +14,9 @@ type Range struct{ From, To []byte }
 // Salvage makes a whole checkpoint out of one that lacks pieces, and returns
 // its root. Every chunk that the source has, and that can be proved against the
 // old root, keeps its slot. Each gap becomes an empty chunk that TakeLost will
-// report. Emit is given every node, and every new chunk.
-func Salvage(root sum.Hash, source Source, emit func(height int, piece []byte)) (sum.Hash, error) {
+// report. Emit is given every node, and every new chunk. Recall may give a chunk
+// that the source has too, and so spare the reading of it.
+func Salvage(root sum.Hash, source Source, recall func(slot uint32, hash sum.Hash) []byte, emit func(height int, piece []byte)) (sum.Hash, error) {
 	old, _ := readTree(root, source)
 	hashes, slots := old.levels[0].children()
 	var (
@@ -28,12 +29,22 @@ func Salvage(root sum.Hash, source Source, emit func(height int, piece []byte)) 
 		t.set(slot, hash)
 		taken.set(slot)
 	}
-	source(hashes, func(i int, data []byte) {
-		if c, ok := parseChunk(data); ok && sum.Of(data) == hashes[i] {
+	keep := func(slot uint32, hash sum.Hash, data []byte) bool {
+		c, ok := parseChunk(data)
+		if ok = ok && sum.Of(data) == hash; ok {
 			ranges = append(ranges, Range{slices.Clone(c.low), slices.Clone(c.high)})
-			place(slots[i], hashes[i])
+			place(slot, hash)
 		}
-	})
+		return ok
+	}
+	unread := 0
+	for i, slot := range slots {
+		if recall == nil || !keep(slot, hashes[i], recall(slot, hashes[i])) {
+			hashes[unread], slots[unread] = hashes[i], slot
+			unread++
+		}
+	}
+	source(hashes[:unread], func(i int, data []byte) { keep(slots[i], hashes[i], data) })
 	missing, ok := gaps(ranges)
 	if !ok {
 		return sum.Hash{}, fmt.Errorf("%w: the chunks of %v overlap", errCorrupt, root)
