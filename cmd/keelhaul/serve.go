@@ -30,7 +30,8 @@ func serveCommand() *cobra.Command {
 		Use:   "serve --config FILE",
 		Short: "Run one replica",
 		Long: `Run one replica in the foreground, as a supervisor and a worker that replace each
-other if they crash or hang. SIGTERM or Ctrl-C stops both.
+other if they crash or hang. SIGTERM or Ctrl-C stops both, and so does a kill -9 of
+the supervisor.
 
 It writes only its data directory and its mark, and starts on them in any
 condition: missing, empty, old or full of random bytes.`,

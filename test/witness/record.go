@@ -1,0 +1,214 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"time"
+)
+
+// The recorder's keys. Only those under watched are replayed by the judge.
+const (
+	root     = "witness/"
+	watched  = root + "w/"
+	leased   = watched + "lease/"
+	receipts = root + "receipt/"
+	lockName = root + "lock"
+)
+
+// Time is in microseconds since 1970.
+type Time int64
+
+const second Time = 1e6
+
+var began = time.Now()
+
+// now follows the monotonic clock, so that the order of calls survives a clock that is set.
+func now() Time { return Time(began.UnixMicro() + time.Since(began).Microseconds()) }
+
+func (t Time) seconds() float64 { return float64(t) / float64(second) }
+
+// Stamp is what every reply carries: etcd's raft_term and revision.
+type Stamp struct{ Epoch, Index int64 }
+
+// Span is one key, or if End is set the keys from Key up to End.
+type Span struct {
+	Key string
+	End string `json:",omitzero"`
+}
+
+func prefix(p string) Span { return Span{p, p[:len(p)-1] + string(p[len(p)-1]+1)} }
+
+func (s Span) has(key string) bool { return key == s.Key || s.Key < key && key < s.End }
+
+// KV is a key with its value, abridged. With no Version it is a deletion, or a missing key.
+type KV struct {
+	Key                          string
+	Value                        string `json:",omitzero"`
+	Created, Mod, Version, Lease int64  `json:",omitzero"`
+}
+
+// abridge keeps large values out of the record, but not damage to them.
+func abridge(value []byte) string {
+	if len(value) <= 24 {
+		return string(value)
+	}
+	return fmt.Sprintf("%d#%x", len(value), crc32.ChecksumIEEE(value))
+}
+
+// Op is one step of a request. Puts and deletes always ask for what they replace.
+type Op struct {
+	Do string // get, count, put, delete or add
+	Span
+	Value            string `json:",omitzero"` // unique, so that it names its write
+	At, Limit, Lease int64  `json:",omitzero"`
+	Descending       bool   `json:",omitzero"`
+	whole            []byte // Value, unabridged
+}
+
+// Guard holds if all keys of the span were last written below an index, or at one; or, with neither, if the key exists.
+type Guard struct {
+	Span
+	Below, At int64 `json:",omitzero"`
+}
+
+// Result answers an Op.
+type Result struct {
+	KVs   []KV  `json:",omitzero"`
+	Count int64 `json:",omitzero"` // of a count or a delete, or the sum of an add
+	More  bool  `json:",omitzero"`
+}
+
+// The ways in which a call ends.
+const (
+	answered = "answered"
+	refused  = "refused" // promised never to take effect
+	unknown  = "unknown"
+)
+
+// Call is a request and its reply.
+type Call struct {
+	Kind       string // kv, receipt, audit, fenced, grant, renew, revoke, compact, hash, or one of recorder.header's
+	Client     string
+	Replica    int `json:",omitzero"` // from 1, if the client talks to no other
+	Start, End Time
+	If         *Guard `json:",omitzero"`
+	Then, Else []Op   `json:",omitzero"`
+	Arg        int64  `json:",omitzero"` // the lease, the fencing token, or the revision to compact or hash
+
+	Outcome string
+	Err     string `json:",omitzero"`
+	Stamp
+	Failed  bool     `json:",omitzero"` // the guard did not hold
+	Results []Result `json:",omitzero"`
+	Number  int64    `json:",omitzero"` // the TTL, or the hash
+}
+
+// ran returns the branch that the reply says was run.
+func (c *Call) ran() []Op {
+	if c.Failed {
+		return c.Else
+	}
+	return c.Then
+}
+
+// wrote reports whether the reply says that a key changed.
+func (c *Call) wrote() bool {
+	for i, op := range c.ran() {
+		if i < len(c.Results) && (op.Do == "put" || op.Do == "add" || op.Do == "delete" && c.Results[i].Count > 0) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Call) String() string {
+	text, _ := json.Marshal(c)
+	return fmt.Sprintf("%.900s", text)
+}
+
+// Watch is a read of all watched keys at Stamp, and the start of a watch from there.
+type Watch struct {
+	ID     int64
+	Client string
+	Stamp
+	KVs []KV
+}
+
+// Event is a key after a change, and before it.
+type Event struct{ New, Old KV }
+
+// Change is one revision as a watch delivered it. Without events, it is a notice of progress.
+type Change struct {
+	Watch int64
+	Seen  Time
+	Stamp
+	Events []Event `json:",omitzero"`
+}
+
+// Status is what a replica says of itself. State is empty if it did not answer.
+type Status struct {
+	Replica               int
+	Seen                  Time
+	State, Leader, Digest string
+	Epoch, Position       uint64
+}
+
+// Epoch is the group's record of a reset.
+type Epoch struct {
+	Opened, Previous  Stamp
+	Lossy, LostLeases bool
+	LostSpans         int
+	LostKeys          map[string]bool // those of the recorder's keys that are in the spans
+}
+
+// Summary ends a record.
+type Summary struct {
+	Replicas  int
+	Stopped   Time  // when the load ended
+	LastWrite int64 // the index of a write after that, which every watch must deliver
+	StateSize int64 // the most that a replica reported
+	Epochs    []Epoch
+}
+
+// Line is one line of a record, in JSON. One field is set.
+type Line struct {
+	Call    *Call    `json:",omitzero"`
+	Watch   *Watch   `json:",omitzero"`
+	Change  *Change  `json:",omitzero"`
+	Status  *Status  `json:",omitzero"`
+	Summary *Summary `json:",omitzero"`
+}
+
+// Record is all that the clients sent and got.
+type Record struct {
+	Calls    []*Call
+	Watches  []*Watch
+	Changes  []*Change
+	Statuses []*Status
+	Summary
+}
+
+func readRecord(from io.Reader) (*Record, error) {
+	r := new(Record)
+	for decoder := json.NewDecoder(from); r.Replicas == 0; {
+		var line Line
+		switch err := decoder.Decode(&line); {
+		case err != nil:
+			return nil, errors.Join(errors.New("the record has no end"), err)
+		case line.Call != nil:
+			r.Calls = append(r.Calls, line.Call)
+		case line.Watch != nil:
+			r.Watches = append(r.Watches, line.Watch)
+		case line.Change != nil:
+			r.Changes = append(r.Changes, line.Change)
+		case line.Status != nil:
+			r.Statuses = append(r.Statuses, line.Status)
+		case line.Summary != nil:
+			r.Summary = *line.Summary
+		}
+	}
+	return r, nil
+}

@@ -1,0 +1,62 @@
+# Ways to hurt replicas, as shell functions that take their numbers. Source it, with these set:
+#   BIN    holds keelhaul and keelhaul-lab
+#   GROUP  is what "keelhaul init" made
+#   RUN    takes logs, notes and copies
+#   SEATS  lists the replicas of this machine. Others are skipped, so all machines can run the same line.
+
+ALL="1 2 3 4 5 6 7 8 9"
+
+note() { echo "$EPOCHREALTIME $*" >>"$RUN/notes"; }
+
+# each FUNCTION REPLICA... runs it for all at once, with $r and $n set.
+each() {
+	local do=$1 jobs=() n r
+	shift
+	for n; do
+		[[ " $SEATS " == *" $n "* ]] || continue
+		r=$GROUP/r$n
+		eval "$do" &
+		jobs+=($!)
+	done
+	((${#jobs[@]} == 0)) || wait "${jobs[@]}"
+}
+
+# A supervisor and its worker replace each other, so only their process group names them for good.
+members() { [[ -s $RUN/r$n.pid ]] && ps -o "$1=,stat=" -s "$(<"$RUN/r$n.pid")" | awk '$2 !~ /Z/ {print $1; n++} END {exit !n}'; }
+signal() { members pid >/dev/null && kill "-$1" -- "-$(<"$RUN/r$n.pid")"; }
+launch() {
+	# An instant restart could otherwise meet the last process, still holding its ports.
+	while members pid >/dev/null; do sleep 0.05; done
+	${ENTER:+$ENTER$n} setsid "$BIN/keelhaul" serve --config "$r.toml" ${GIVE_UP:+--give-up-after $GIVE_UP} >>"$RUN/r$n.log" 2>&1 </dev/null &
+	echo $! >"$RUN/r$n.new" && mv "$RUN/r$n.new" "$RUN/r$n.pid"
+}
+
+start() { each launch "$@"; }
+crash() { each 'while signal KILL; do sleep 0.05; done' "$@"; }
+pause() { each 'signal STOP' "$@"; }
+resume() { each 'signal CONT' "$@"; }
+
+# inject "FAULT FLAGS" REPLICA... notes its failures, since a fault that missed proves nothing.
+inject() {
+	local fault=$1
+	shift
+	each '{ echo "$EPOCHREALTIME r$n '"$fault"'"; ${ENTER:+$ENTER$n} "$BIN/keelhaul-lab" inject '"$fault"' --config "$r.toml" || echo "MISSED r$n"; } >>"$RUN/injected" 2>&1' "$@"
+}
+
+# stutter SECONDS ASLEEP AWAKE REPLICA... pauses them over and over.
+stutter() {
+	local until=$((SECONDS + $1)) asleep=$2 awake=$3
+	shift 3
+	each 'while ((SECONDS < until)); do signal STOP; sleep $asleep; signal CONT; sleep $awake; done' "$@"
+}
+
+status() { curl -s -m 1 "$(awk -F'"' '/^http = / && ++i == '"$1"' {print $2}' "$GROUP/r1.toml")/status"; }
+leader() { for i in $ALL; do status "$i" | grep -oP '"leader":"r\K\d' && return; done; }
+
+# others COUNT REPLICA... names that many replicas besides those.
+others() { printf '%s\n' $ALL | grep -v "[${*:2}]" | head -n "$1" | xargs; }
+
+# measure notes what each replica takes, as the kernel counts it.
+measure() {
+	each 'note usage r$n memory=$(members rss | awk "{k += \$1} END {printf \"%.0f\", k * 1024}") disk=$(du -sB1 "$r" 2>/dev/null | awk "{b = \$1} END {printf \"%.0f\", b}")' $SEATS
+}
