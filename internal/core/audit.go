@@ -6,8 +6,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sum"
 )
 
-// auditTicks is how long the audit takes to get round the whole log. It takes up to
-// twice that if the log grows meanwhile.
+// auditTicks is how long the audit takes to get round the whole log. What is
+// added meanwhile waits for the next round.
 const auditTicks = 150
 
 // restart is the cure for memory that cannot be trusted. It is as safe as a
@@ -40,7 +40,8 @@ func (r *Replica) audit() {
 		(len(g.chain) > 0 && r.soundItem(len(g.chain)-1) || len(g.chain) == 0 && g.anchor == Checkpoint{})
 	var stored []sum.Hash
 	for range min(total, total/auditTicks+1) {
-		g.audited = (g.audited + 1) % total
+		// It goes downwards. Going up, it would never get to the end of a log that grows quickly.
+		g.audited = min(g.audited-1, total-1)
 		i := int(g.audited)
 		sound = sound && r.soundItem(i)
 		if l := g.item(i); l.stored {

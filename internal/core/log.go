@@ -31,7 +31,7 @@ type log struct {
 	// discarded is those that it may give up, and trimmed the anchor below which it has.
 	discarded []Point
 	trimmed   Checkpoint
-	// audited counts through the chain, then the strays.
+	// audited counts down through the strays, then the chain.
 	audited uint64
 
 	// changed is set when the strays need another look, which finds the rest.
