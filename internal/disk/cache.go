@@ -13,16 +13,6 @@ func Expect(file File, offset int64, size int) {
 	}
 }
 
-// Warm asks for a whole file to be brought into the page cache.
-func Warm(file File, size int64) {
-	const most = 512 << 10 // the kernel cuts longer advice short
-	if real, ok := underlying(file); ok {
-		for offset := int64(0); offset < size; offset += most {
-			readAhead(real.file, offset, most)
-		}
-	}
-}
-
 // ReadBulk returns as much of a range as there is, in the scratch buffer. What is
 // not in the page cache is read past it: to fill a cache with gigabytes that are
 // read once costs more than reading them, and takes the memory from somebody.

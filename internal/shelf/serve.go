@@ -1,7 +1,6 @@
 package shelf
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/shelf/pieces"
@@ -24,28 +23,6 @@ func (s *Shelf) tickLoan() {
 	}
 }
 
-// demand is how many more ticks each peer counts as being refilled from here.
-type demand [maxSeats]uint8
-
-const demandTicks = 40
-
-func (d *demand) tick() {
-	for seat, ticks := range d {
-		d[seat] = max(min(ticks, demandTicks), 1) - 1
-	}
-}
-
-// fromNearlyAll reports whether this shelf is about the only source. All of it will then be
-// read, in the order of the slots. From a cold disk that is a read for each piece,
-// which takes several times as long as to read every file from end to end.
-func (d *demand) fromNearlyAll(reachable uint16) bool {
-	count := 0
-	for _, ticks := range d {
-		count += int(min(ticks, 1))
-	}
-	return count > 0 && 4*count >= 3*bits.OnesCount16(reachable)
-}
-
 // serve answers an ask, whose checksum it is given, with as many pieces as make one message.
 func (s *Shelf) serve(to int, m message, checksum sum.Hash) {
 	if len(s.outbox) >= maxOutbox {
@@ -63,13 +40,6 @@ func (s *Shelf) serve(to int, m message, checksum sum.Hash) {
 		} else {
 			lacking = append(lacking, m.hashes[i])
 		}
-	}
-	// A shelf that is being refilled itself is asked by all too.
-	if len(here) >= askHashes/2 && s.asks.inflow() != pieces.Flood {
-		s.demand[to] = demandTicks
-	}
-	if s.demand.fromNearlyAll(s.asks.reachable) {
-		s.pieces.Warm()
 	}
 	reply := slices.Grow(begin(giveKind, m.nonce), size)
 	empty := len(reply)

@@ -99,7 +99,6 @@ type Shelf struct {
 	checkpoints [32]*checkpoint // a piece has a pin for each of them
 	save        save
 	asks        asks
-	demand      demand
 	outbox      []Message
 	stash       stash
 	loading     int // ticks for which a Load, which checks the same pieces, goes before the scrubber
@@ -152,7 +151,6 @@ func (s *Shelf) Tick(reachable uint16) {
 	}
 	defer s.catch()
 	s.tickLoan()
-	s.demand.tick()
 	s.track()
 	s.loading = max(min(s.loading, loadTicks), 1) - 1
 	s.pieces.Tick(s.keep.told && !s.lacksWanted(), s.diskIsBusy())

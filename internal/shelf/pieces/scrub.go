@@ -22,7 +22,6 @@ type scrubber struct {
 	alarmed   bool   // something was wrong since the last tick
 	hurry     int    // segments to scrub before slowing down
 	patrolled uint32 // the last segment whose file was looked at
-	warmed    uint32 // the last that Warm asked for
 }
 
 // Tick marks the passing of 25 ms. With leisure nothing is waiting to be fetched,
@@ -136,14 +135,5 @@ func (p *Set) verify(g *segment, from int, fromDevice bool) (end int, suspects [
 func (p *Set) JustRead(pin Pins) {
 	for _, g := range p.segments {
 		g.justRead = !slices.ContainsFunc(g.entries, func(e entry) bool { return e.pins != 0 && e.pins&pin == 0 })
-	}
-}
-
-// Warm brings the next file into the page cache.
-func (p *Set) Warm() {
-	if len(p.segments) > 0 {
-		g := p.next(p.scrubber.warmed + 1)
-		p.scrubber.warmed = g.number
-		disk.Warm(g.file, min(g.size, maxSegment))
 	}
 }
