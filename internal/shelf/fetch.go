@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -10,6 +11,9 @@ import (
 
 // maxBacklog is how many slices of fetched pieces may wait for the disk.
 const maxBacklog = 8
+
+// sourceTicks is how long the only source may stall before its silence is believed.
+const sourceTicks = 120
 
 // needsPeers returns a wanted root's checkpoint, unless it is whole or is being saved.
 func (s *Shelf) needsPeers(root sum.Hash) *checkpoint {
@@ -48,7 +52,7 @@ func (s *Shelf) fetchSome() {
 			if r.inFlight() >= r.window || len(s.outbox) >= maxOutbox || s.pieces.Backlog(maxBacklog) {
 				return
 			}
-			switch seat := r.choose(r.reachable); {
+			switch seat := r.choose(cmp.Or(r.reachable&^s.early(c), r.reachable)); {
 			case r.swamped(seat):
 				return
 			case len(c.nodes) > 0: // until they are in, nobody knows what else is missing
@@ -138,8 +142,13 @@ func (s *Shelf) take(from int, give message) {
 		return
 	}
 	lacksAll, lacked := slices.Contains(give.hashes, a.checksum), 0
+	// A refusal lasts for the round. If a fellow's counted while it was still fetching its
+	// share, all of that would have to come from the source once more for each who asked.
+	early := lacksAll && c.shares.needy>>from&1 != 0 && s.fetchesOwnShare(c)
 	for _, w := range a.wants {
-		if lacksAll || slices.Contains(give.hashes, w.hash) {
+		if early && !w.isNode() && w.refused == 0 {
+			c.requeue(w)
+		} else if lacksAll || slices.Contains(give.hashes, w.hash) {
 			w.refused |= 1 << from
 			lacked++
 			c.requeue(w)
@@ -169,11 +178,33 @@ func (s *Shelf) arrived(c *checkpoint, w want) bool {
 }
 
 func (c *checkpoint) requeue(w want) {
-	if w.isNode() {
+	switch {
+	case w.isNode():
 		c.nodes = append(c.nodes, w)
-	} else {
+	case w.refused == 0:
+		c.shares.putBack(w)
+	default:
 		c.chunks = append(c.chunks, w)
 	}
+}
+
+// fetchesOwnShare reports whether this shelf is still at its share, and so are its fellows.
+// That needs a source, and ends when nothing has come for a while.
+func (s *Shelf) fetchesOwnShare(c *checkpoint) bool {
+	return c.shares.left(s.seat) > 0 && s.asks.reachable&^c.shares.needy != 0 && c.changed && c.quiet < sourceTicks
+}
+
+// early returns the fellows that have just had nothing to give, and will have soon.
+func (s *Shelf) early(c *checkpoint) (seats uint16) {
+	if !s.fetchesOwnShare(c) {
+		return 0
+	}
+	for seat, penalty := range s.asks.penalty {
+		if penalty > refusalPenalty-retryTicks {
+			seats |= 1 << seat
+		}
+	}
+	return seats & c.shares.needy
 }
 
 func (s *Shelf) tickFetch(reachable uint16) {
@@ -209,9 +240,10 @@ func (s *Shelf) remind() {
 // asks a peer that lacks things too for that peer's. So when many are refilled
 // from a few, they soon fetch from each other.
 type shares struct {
-	wants [9][]want
-	needy uint16 // the seats that have at some time lacked more than they had given
-	given [maxSeats]int
+	// again goes before the rest of its share.
+	wants, again [9][]want
+	needy        uint16 // the seats that have at some time lacked more than they had given
+	given        [maxSeats]int
 }
 
 // note counts a reply. A little rot must not make the only source pass for one that
@@ -225,14 +257,18 @@ func (h *shares) note(peer, given, lacked int) {
 // shareRun is how many slots in a row go to one share, so that they are read together.
 const shareRun = 1 << 10
 
-func (h *shares) add(w want) {
-	share := &h.wants[int(w.number/shareRun)%len(h.wants)]
-	*share = append(*share, w)
+func (h *shares) index(w want) int { return int(w.number/shareRun) % len(h.wants) }
+func (h *shares) add(w want)       { h.wants[h.index(w)] = append(h.wants[h.index(w)], w) }
+func (h *shares) putBack(w want)   { h.again[h.index(w)] = append(h.again[h.index(w)], w) }
+
+// left counts what is left of a seat's share.
+func (h *shares) left(seat int) int {
+	return len(h.wants[seat%len(h.wants)]) + len(h.again[seat%len(h.wants)])
 }
 
 func (h *shares) count() (n int) {
-	for _, share := range h.wants {
-		n += len(share)
+	for seat := range h.wants {
+		n += h.left(seat)
 	}
 	return n
 }
@@ -242,13 +278,16 @@ func (h *shares) of(peer, self int) *[]want {
 	if peer < 0 || h.needy>>peer&1 == 0 {
 		peer = self
 	}
-	best := &h.wants[peer%len(h.wants)]
-	if len(*best) == 0 {
+	best := peer % len(h.wants)
+	if h.left(best) == 0 {
 		for i := range h.wants {
-			if len(h.wants[i]) > len(*best) {
-				best = &h.wants[i]
+			if h.left(i) > h.left(best) {
+				best = i
 			}
 		}
 	}
-	return best
+	if len(h.again[best]) > 0 {
+		return &h.again[best]
+	}
+	return &h.wants[best]
 }

@@ -41,6 +41,9 @@ func (s *Shelf) serve(to int, m message, checksum sum.Hash) {
 			lacking = append(lacking, m.hashes[i])
 		}
 	}
+	if len(here) >= askHashes {
+		s.serving = retryTicks
+	}
 	reply := slices.Grow(begin(giveKind, m.nonce), size)
 	empty := len(reply)
 	s.pieces.Read(here, func(_ int, piece []byte) { reply = appendGiven(reply, piece) })

@@ -102,6 +102,7 @@ type Shelf struct {
 	outbox      []Message
 	stash       stash
 	loading     int // ticks for which a Load, which checks the same pieces, goes before the scrubber
+	serving     int // the same, for a peer's refill
 
 	counters Counters
 	err      error
@@ -152,8 +153,9 @@ func (s *Shelf) Tick(reachable uint16) {
 	defer s.catch()
 	s.tickLoan()
 	s.track()
+	s.serving = max(min(s.serving, retryTicks), 1) - 1
 	s.loading = max(min(s.loading, loadTicks), 1) - 1
-	s.pieces.Tick(s.keep.told && !s.lacksWanted(), s.diskIsBusy())
+	s.pieces.Tick(s.keep.told && !s.lacksWanted(), s.diskIsBusy() || s.serving > 0)
 	s.noteLosses()
 	s.tickCheckpoints()
 	s.tickFetch(reachable &^ (1 << s.seat))

@@ -215,11 +215,13 @@ func TestWantWithANonsenseHeightIsDropped(t *testing.T) {
 	g.whole(0, root)
 }
 
-func TestManyWhoFetchFromOneFetchFromEachOther(t *testing.T) { refillFromOne(t, false) }
+func TestManyWhoFetchFromOneFetchFromEachOther(t *testing.T) { refillFromOne(t, false, 0) }
 
-func TestALittleRotOnTheOneDoesNotEndTheSharing(t *testing.T) { refillFromOne(t, true) }
+func TestALittleRotOnTheOneDoesNotEndTheSharing(t *testing.T) { refillFromOne(t, true, 0) }
 
-func refillFromOne(t *testing.T, rotten bool) {
+func TestStallsOfTheOneDoNotEndTheSharing(t *testing.T) { refillFromOne(t, false, 30) }
+
+func refillFromOne(t *testing.T, rotten bool, stall int) {
 	g := newSlicedGroup(t, 9, 0, 64<<10) // so many chunks to a slice as in a real shelf
 	for i := range 800_000 {
 		g.state.Put(fmt.Appendf(nil, "more/%06d", i), fmt.Appendf(nil, "%x%x", g.Uint64(), g.Uint64()))
@@ -234,6 +236,9 @@ func refillFromOne(t *testing.T, rotten bool) {
 	var busyUntil [9]int
 	g.carry = func(from int, m Message) ([][]byte, int) {
 		busyUntil[from] = max(busyUntil[from], g.now*perTick) + len(m.Data)
+		if from == 0 && g.now%100 == 50 {
+			busyUntil[0] = max(busyUntil[0], (g.now+stall)*perTick)
+		}
 		return [][]byte{m.Data}, busyUntil[from]/perTick - g.now
 	}
 	for _, s := range g.shelves[1:] {
@@ -248,6 +253,8 @@ func refillFromOne(t *testing.T, rotten bool) {
 	}
 	if copies := float64(g.shelves[0].Report().BytesServed) / float64(g.state.Size()); copies > 2.5 {
 		t.Errorf("the one sent %.1f copies", copies)
+	} else {
+		t.Logf("the one sent %.1f copies, in %d ticks", copies, g.now)
 	}
 }
 

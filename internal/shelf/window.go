@@ -14,6 +14,8 @@ const (
 	maxWindow   = 128
 	minPatience = 8 // ticks before an ask is made again, beyond twice the age of recent replies
 
+	refusalPenalty = maxWindow / 4
+
 	// usualAge is the most that the age of a reply counts for. An older one more likely
 	// waited for a pause than for the link, unless it has a huge piece.
 	usualAge = 50
@@ -99,7 +101,7 @@ func (r *asks) answered(from int, give message, slice int) (a ask, ok bool) {
 		}
 	}
 	if len(give.pieces) == 0 {
-		r.penalty[from], r.refusing = maxWindow/4, r.refusing|1<<from
+		r.penalty[from], r.refusing = refusalPenalty, r.refusing|1<<from
 	} else {
 		r.refusing &^= 1 << from
 	}
