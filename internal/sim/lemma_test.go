@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -598,5 +599,24 @@ func TestSalvagingEndsWithTheReset(t *testing.T) {
 		field(n.replica, "core", "office", "salvaging").Bytes()[0] = 1
 		g.Run(time.Second)
 		g.Demand(field(n.replica, "keeper", "order", "Salvage").IsZero(), "it is still salvaging")
+	})
+}
+
+// The strays lie beyond the chain, which can grow faster than the audit goes. So a round begins with them.
+func TestAuditReachesTheStraysOfABusyLog(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		n := g.Cast()[1]
+		g.network.latency = 100 * time.Microsecond
+		g.load(time.Millisecond)
+		g.Run(time.Second)
+		strays := field(n.replica, "core", "log", "strays")
+		rotten := reflect.New(strays.Type().Elem().Elem())
+		entry := find[core.Entry](rotten.Interface())
+		entry.Position, entry.Certificate.Ballot.Era = 1<<62, 1<<62
+		strays.Set(reflect.Append(strays, rotten))
+		field(n.replica, "core", "log", "audited").SetUint(0)
+		g.Demand(g.RunUntil(time.Second/4, func() bool { return g.referee.notes[core.NoteRestarted] > 0 }), "it is not found")
+		g.load(0)
+		g.ConvergesWithin(bound)
 	})
 }
