@@ -37,7 +37,7 @@ With that, three smaller things.
 
 In the real system, on a quiet machine that the group and the load kept three quarters busy, each replica had this many log writes
 of over 4 ms in 24 s: 519 and 555 before, 443 with spares, and 259 to 306 with the spread as well. The p99 of such short runs
-was 39 and 55 before, and 25 to 39 after. In [whole runs](../docs/PERFORMANCE.md) the gain is small or none: 29, 23 and 27 against 67, 29 and 34 on fresh
+was 39 and 55 before, and 25 to 39 after. In whole runs the gain is small or none: 29, 23 and 27 against 67, 29 and 34 on fresh
 groups, with one busy host on each side, and 119, 52 and 26 just after the peaks. The worse two had stalls of 112 and 68 ms that we have not traced. A guess
 is the files that a peak leaves to be deleted, which are more than the spares.
 

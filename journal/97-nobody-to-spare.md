@@ -45,3 +45,7 @@ every fault is a majority's.
   a seed of one replica did. Now an era that would be ahead of the clock waits, for a second at most.
 - **The index came round.** A forged reset put it at 2^64 − 1. That raised the alarm, but the writes in flight took it back through
   zero, so the reset that followed found a sane index and mended nothing. It now stays at its limit.
+
+And one more. **The audit never reached the end of a busy log.** It went upwards, 2 entries a tick, while the log grew by 7, so a rotten stray stayed for good: one seed
+in 75,000. The reader of the proof had warned that a growing log doubles its round, and we had only made it quicker. It now goes downwards.
+

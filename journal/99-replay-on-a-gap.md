@@ -42,3 +42,20 @@ delay was ours too: refusals counted for one second, a salvage kept its replica 
 | as it was | 30.6; 36.4; 33.6 |
 | a peer is a fellow only if it has lacked more than it has given, and refusals count for 7 s | 25.4 |
 | and the salvage reads the chunks that are still in memory | 23.6 |
+
+We thought that settled it. **On nine machines it then took 54 s.** The next guess was the survivor's cold disk, and we had it read all its files
+ahead (750882f, removed in 3048f2f). That was wrong too: the disk was nearly idle, and the refill got worse, which gave the cause away. One late reply from the source sent the
+eight to each other too early. A refusal counted for the whole round, so in a second each had been refused everything by all but the source.
+
+| the fault alone, on nine 4-core virtual machines; one run each | until all serve, s | GB that the source sent |
+| --- | --- | --- |
+| as above | 42 (eight of them in 39) | over 4 |
+| reading ahead | 60 | over 8 |
+| a fellow's refusal does not count while we are still at our own share, and the scrubber yields to serving | 40, on slower machines | 4.9 |
+
+In a test with a source that stalls, the last took its work from 8.7 copies to 1.8. **But the 30 s is still missed**, and on one machine it was no faster: 27 to 28 s from a
+cold disk, against 23 in one run before. Putting the source first whatever its delays made it send over three copies, and was not kept.
+
+What is left is the source's one thread. It sent its first copy in some 20 s, while it walked its whole tree again after each rotten piece, and each
+slow reply shrank the others' windows. Next we would let it rest from rounds that fetch nothing, and serve from more than one thread.
+
