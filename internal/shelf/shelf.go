@@ -10,6 +10,7 @@
 //	checkpoint.go   the rounds that find out what one lacks
 //	save.go         getting that from a snapshot
 //	fetch.go        or from peers, at the pace that window.go sets; serve.go is their side
+//	shares.go       how many who are refilled from a few fetch from each other
 //	load.go         making a store of one, or salvaging what is left of it
 //	pieces/         the files
 //
