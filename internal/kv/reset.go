@@ -32,7 +32,7 @@ const (
 func (m *Machine) Reset(r Reset) Outcome {
 	m.begin()
 	if m.store.Incomplete() {
-		m.store.Delete(m.key(metadata, stoppedRow))
+		m.store.Delete(m.stoppedKey())
 	}
 	lost := m.store.TakeLost()
 	record := &pb.Epoch{Epoch: r.Epoch, Index: r.Index, LostFrom: r.From, LostTo: r.To}

@@ -6,8 +6,8 @@ package kv
 // lost. So the replay stops at that request, which is rolled back, and the reset
 // announces the true state that it had reached.
 
-// stoppedRow is in the metadata from then until the reset.
-var stoppedRow = []byte("stopped")
+// stoppedKey names a row that is there from then until the reset.
+func (m *Machine) stoppedKey() []byte { return m.key(metadata, []byte("stopped")) }
 
 // guessed reports whether anything since begin has looked into a lost range.
 func (m *Machine) guessed() bool { return m.store.Guesses() != m.guesses }
@@ -17,8 +17,8 @@ func (m *Machine) stopped() bool {
 	if !m.store.Incomplete() {
 		return false
 	}
-	_, found := m.store.Get(m.key(metadata, stoppedRow))
+	_, found := m.store.Get(m.stoppedKey())
 	return found || m.guessed()
 }
 
-func (m *Machine) stop() { m.store.Put(m.key(metadata, stoppedRow), nil) }
+func (m *Machine) stop() { m.store.Put(m.stoppedKey(), nil) }
