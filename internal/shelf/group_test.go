@@ -90,6 +90,18 @@ func (g *group) save(seats ...int) sum.Hash {
 	return root
 }
 
+// narrow makes all that the others send share one link, of so many bytes a tick.
+func (g *group) narrow(perTick int) {
+	busyUntil := 0
+	g.carry = func(from int, m Message) ([][]byte, int) {
+		if from == 0 {
+			return [][]byte{m.Data}, 0
+		}
+		busyUntil = max(busyUntil, g.now*perTick) + len(m.Data)
+		return [][]byte{m.Data}, busyUntil/perTick - g.now
+	}
+}
+
 func (g *group) tick() {
 	g.now++
 	for _, s := range g.shelves {

@@ -165,14 +165,7 @@ func TestSlowLinkIsFilledAndNotWasted(t *testing.T) {
 	for _, perTick := range []int{1200, 120} {
 		g := newGroup(t, 4, 0)
 		root := g.save(1, 2, 3)
-		busyUntil := 0
-		g.carry = func(from int, m Message) ([][]byte, int) {
-			if from == 0 {
-				return [][]byte{m.Data}, 0
-			}
-			busyUntil = max(busyUntil, g.now*perTick) + len(m.Data)
-			return [][]byte{m.Data}, busyUntil/perTick - g.now
-		}
+		g.narrow(perTick)
 		size := int(g.state.Size()) * 11 / 10 // with the nodes
 		g.shelves[0].Want(roots(root))
 		g.untilHeld(root, size/perTick*5/4, 0)
@@ -192,14 +185,7 @@ func TestSlowLinkCarriesHugePieces(t *testing.T) {
 		g.state.Put(fmt.Appendf(nil, "key/%04d", i), make([]byte, testSlice*3/2))
 	}
 	root := g.save(1, 2, 3, 4, 5, 6, 7, 8)
-	busyUntil := 0
-	g.carry = func(from int, m Message) ([][]byte, int) {
-		if from == 0 {
-			return [][]byte{m.Data}, 0
-		}
-		busyUntil = max(busyUntil, g.now*perTick) + len(m.Data)
-		return [][]byte{m.Data}, busyUntil/perTick - g.now
-	}
+	g.narrow(perTick)
 	g.shelves[0].Want(roots(root))
 	g.untilHeld(root, 2*int(g.state.Size())/perTick, 0)
 }
