@@ -11,7 +11,7 @@ type grounds struct {
 	verdict Verdict
 	// lossless is set when the log has every acknowledged write all the same.
 	lossless bool
-	// outnumbered is set when logs fork within one ballot, and this one cannot win.
+	// outnumbered is set when this log cannot win, and is not about to catch up with one that can.
 	outnumbered bool
 	// witnesses have testified without change for steady; the verdict has held
 	// for held; and somebody has been checking for checked.
@@ -42,7 +42,10 @@ func (r *Replica) tickGrounds() {
 	switch verdict {
 	case Elect:
 		forked := slices.ContainsFunc(group, func(t Testimony) bool { return t.Present && t.Rivals != 0 })
-		*g = grounds{verdict: Elect, outnumbered: forked && !wouldWin(group, &group[r.self()], false)}
+		// One that is behind mostly catches up while it stands. But once a ballot has come
+		// to nothing, two such could take turns for ever.
+		wasted := r.promised().above(r.log.tip().Certificate.Ballot)
+		*g = grounds{verdict: Elect, outnumbered: (forked || wasted) && !wouldWin(group, &group[r.self()], false)}
 		return
 	case Wait:
 		if g.steady = 0; r.present().Count() < r.majority() {

@@ -620,3 +620,44 @@ func TestAuditReachesTheStraysOfABusyLog(t *testing.T) {
 		g.ConvergesWithin(bound)
 	})
 }
+
+// Two who cannot win take as long as each rests, so the third would never have a turn.
+func TestThoseWhoCannotWinLeaveATurnToOneWhoCan(t *testing.T) {
+	tell(t, Options{Replicas: 5}, func(g *stage) {
+		behind, ahead := g.nodes[:2], g.nodes[2]
+		for _, n := range behind {
+			n.kill()
+		}
+		g.Demand(g.RunUntil(bound, func() bool { return g.leader() == ahead }), "the third does not lead")
+		for _, n := range behind {
+			n.start()
+		}
+		g.ConvergesWithin(bound)
+		for _, n := range g.nodes {
+			if n != ahead {
+				n.kill()
+			}
+		}
+		g.put(ahead, "only here")
+		g.Run(3 * time.Second)
+
+		elected := g.referee.notes[core.NoteElected]
+		// As if its log stood on a checkpoint that is of no use to them.
+		g.network.tamper = func(_, _ *node, message core.Message) core.Message {
+			if reply, ok := message.(*core.Fetched); ok {
+				return &core.Fetched{Fetch: reply.Fetch}
+			}
+			return message
+		}
+		for _, n := range behind {
+			n.start()
+		}
+		g.Demand(g.RunUntil(6*time.Second, func() bool { return g.referee.notes[core.NoteElected] > elected }), "nobody is elected")
+		g.network.tamper = nil
+		for _, n := range g.nodes[3:] {
+			n.start()
+		}
+		g.ConvergesWithin(bound)
+		g.KeptItsEpoch()
+	})
+}
