@@ -213,7 +213,7 @@ func (s *Shelf) visitChildren(c *checkpoint, w want, node []byte) {
 		case s.saving(c):
 			c.chunks, c.held = append(c.chunks, child), sum.Hash{}
 		default:
-			c.shares.add(child)
+			c.shares.add(child, s.seat)
 			c.lacked, c.held = true, sum.Hash{}
 		}
 	}

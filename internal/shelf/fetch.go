@@ -55,6 +55,9 @@ func (s *Shelf) fetchSome() {
 			case len(c.nodes) > 0: // until they are in, nobody knows what else is missing
 				s.ask(c, &c.nodes)
 			case c.shares.count() > 0:
+				if !c.shares.sorted && len(c.todo) == 0 && !r.waitingForNodes(root) {
+					c.shares.sort()
+				}
 				s.ask(c, c.shares.of(seat, s.seat))
 			default:
 				s.ask(c, &c.chunks)
@@ -141,17 +144,17 @@ func (s *Shelf) take(from int, give message) {
 	lacksAll, lacked := slices.Contains(give.hashes, a.checksum), 0
 	// A refusal lasts for the round. If a fellow's counted while it was still fetching its
 	// share, all of that would have to come from the source once more for each who asked.
-	early := lacksAll && c.shares.needy>>from&1 != 0 && s.fetchesOwnShare(c)
+	early := lacksAll && c.shares.needy>>from&1 != 0 && s.sharing(c)
 	for _, w := range a.wants {
 		switch {
 		case early && !w.isNode() && w.refused == 0:
-			c.requeue(w)
+			c.requeue(w, s.seat)
 		case lacksAll || slices.Contains(give.hashes, w.hash):
 			w.refused |= 1 << from
 			lacked++
-			c.requeue(w)
+			c.requeue(w, s.seat)
 		case !s.arrived(c, w):
-			c.requeue(w)
+			c.requeue(w, s.seat)
 		}
 	}
 	c.shares.note(from, len(give.pieces), lacked)
@@ -175,12 +178,12 @@ func (s *Shelf) arrived(c *checkpoint, w want) bool {
 	return true
 }
 
-func (c *checkpoint) requeue(w want) {
+func (c *checkpoint) requeue(w want, self int) {
 	switch {
 	case w.isNode():
 		c.nodes = append(c.nodes, w)
 	case w.refused == 0:
-		c.shares.putBack(w)
+		c.shares.putBack(w, self)
 	default:
 		c.chunks = append(c.chunks, w)
 	}
@@ -192,7 +195,7 @@ func (s *Shelf) tickFetch(reachable uint16) {
 	for _, a := range s.asks.tick() {
 		if c := s.checkpoint(a.root); c != nil {
 			for _, w := range a.wants {
-				c.requeue(w)
+				c.requeue(w, s.seat)
 			}
 		}
 	}

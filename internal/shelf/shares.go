@@ -1,6 +1,12 @@
 package shelf
 
-// shares divides the chunks among the seats. Each fetches its own share first, and
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+)
+
+// shares divides the chunks among those who lack them. Each fetches its own share first, and
 // asks a peer that lacks things too for that peer's. So when many are refilled
 // from a few, they soon fetch from each other.
 type shares struct {
@@ -8,6 +14,7 @@ type shares struct {
 	wants, again [9][]want
 	needy        uint16 // the seats that have at some time lacked more than they had given
 	given        [maxSeats]int
+	sorted       bool
 }
 
 // note counts a reply. A little rot must not make the only source pass for one that
@@ -21,9 +28,35 @@ func (h *shares) note(peer, given, lacked int) {
 // shareRun is how many slots in a row go to one share, so that they are read together.
 const shareRun = 1 << 10
 
-func (h *shares) index(w want) int { return int(w.number/shareRun) % len(h.wants) }
-func (h *shares) add(w want)       { h.wants[h.index(w)] = append(h.wants[h.index(w)], w) }
-func (h *shares) putBack(w want)   { h.again[h.index(w)] = append(h.again[h.index(w)], w) }
+// owner returns the seat whose share a chunk is. Sources have none, or all would ask them for it.
+// Fellows that disagree on who is needy only fetch less from each other.
+func (h *shares) owner(w want, self int) int {
+	seats := h.needy | 1<<self
+	for range int(w.number/shareRun) % bits.OnesCount16(seats) {
+		seats &= seats - 1
+	}
+	return bits.TrailingZeros16(seats) % len(h.wants)
+}
+
+func (h *shares) add(w want, self int) {
+	i := h.owner(w, self)
+	h.wants[i], h.sorted = append(h.wants[i], w), false
+}
+
+func (h *shares) putBack(w want, self int) {
+	i := h.owner(w, self)
+	h.again[i] = append(h.again[i], w)
+}
+
+// sort puts each share in the order in which its owner fetches it. Nodes reach each
+// seat in another order, and to wait for a fellow's last chunks first is to get none.
+func (h *shares) sort() {
+	for i := range h.wants {
+		h.wants[i], h.again[i] = append(h.wants[i], h.again[i]...), nil
+		slices.SortFunc(h.wants[i], func(a, b want) int { return cmp.Compare(a.number, b.number) })
+	}
+	h.sorted = true
+}
 
 // left counts what is left of a seat's share.
 func (h *shares) left(seat int) int {
@@ -59,15 +92,15 @@ func (h *shares) of(peer, self int) *[]want {
 // sourceTicks is how long the only source may stall before its silence is believed.
 const sourceTicks = 120
 
-// fetchesOwnShare reports whether this shelf is still at its share, and so are its fellows.
-// That needs a source, and ends when nothing has come for a while.
-func (s *Shelf) fetchesOwnShare(c *checkpoint) bool {
-	return c.shares.left(s.seat) > 0 && s.asks.reachable&^c.shares.needy != 0 && c.changed && c.quiet < sourceTicks
+// sharing reports whether fellows are still fetching their shares. That needs a source,
+// and ends when nothing has come for a while.
+func (s *Shelf) sharing(c *checkpoint) bool {
+	return s.asks.reachable&^c.shares.needy != 0 && c.changed && c.quiet < sourceTicks
 }
 
 // early returns the fellows that have just had nothing to give, and will have soon.
 func (s *Shelf) early(c *checkpoint) (seats uint16) {
-	if !s.fetchesOwnShare(c) {
+	if !s.sharing(c) {
 		return 0
 	}
 	for seat, penalty := range s.asks.penalty {

@@ -237,7 +237,7 @@ func refillFromOne(t *testing.T, rotten bool, stall int) {
 			return !slices.ContainsFunc([]int{1, 2, 3, 4, 5, 6, 7, 8}, func(seat int) bool { return !g.stuck(seat) })
 		})
 	}
-	if copies := float64(g.shelves[0].Report().BytesServed) / float64(g.state.Size()); copies > 2.5 {
+	if copies := float64(g.shelves[0].Report().BytesServed) / float64(g.state.Size()); copies > 1.6 {
 		t.Errorf("the one sent %.1f copies", copies)
 	} else {
 		t.Logf("the one sent %.1f copies, in %d ticks", copies, g.now)

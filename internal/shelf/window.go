@@ -103,7 +103,8 @@ func (r *asks) answered(from int, give message, slice int) (a ask, ok bool) {
 	if len(give.pieces) == 0 {
 		r.penalty[from], r.refusing = refusalPenalty, r.refusing|1<<from
 	} else {
-		r.refusing &^= 1 << from
+		// A peer that was taken for silent has only been slow, and may be the only source.
+		r.penalty[from], r.refusing = min(r.penalty[from], a.age), r.refusing&^(1<<from)
 	}
 	return a, true
 }
