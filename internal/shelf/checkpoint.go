@@ -38,7 +38,6 @@ type checkpoint struct {
 	refused   verdict  // of the last round, if it got nothing
 	verdict   verdict  // of the last two
 	rest      int      // ticks until the next round
-	yield     int      // ticks for which that may wait for a peer's refill
 	quiet     int      // ticks since a piece was fetched or it was first wanted
 }
 
@@ -232,7 +231,7 @@ func (s *Shelf) endRounds() (more bool) {
 		if s.finished(c) {
 			more = s.conclude(c) || more
 		}
-		if !c.running && c.rest <= 0 && c.yield <= 0 {
+		if !c.running && c.rest <= 0 {
 			s.restart(c)
 			more = true
 		}
@@ -254,10 +253,6 @@ func (s *Shelf) finished(c *checkpoint) bool {
 func (s *Shelf) conclude(c *checkpoint) (more bool) {
 	c.running, c.rest, c.surviving = false, 0, c.bytes
 	saved := s.saving(c)
-	// Each rotten piece that is found in serving would send it round again, for nothing.
-	if s.serving > 0 && !saved && c.quiet > retryTicks {
-		c.yield = sourceTicks
-	}
 	if saved {
 		s.save.end()
 		s.save.lastWritten = c.copied
@@ -294,9 +289,6 @@ func (s *Shelf) tickCheckpoints() {
 		c.extendVerdict(c.verdict.ticks - 1)
 		c.quiet = min(max(c.quiet, 0), restTicks) + 1
 		c.rest = max(min(c.rest, restTicks), 1) - 1
-		if c.yield = max(min(c.yield, sourceTicks), 1) - 1; s.serving == 0 {
-			c.yield = 0
-		}
 		wanted := slices.Contains(s.keep.wanted, c.root)
 		if wanted && !c.running && !c.whole() {
 			c.rest = min(c.rest, retryTicks)
