@@ -41,7 +41,8 @@ type machine struct {
 	// it has been since the last snapshot.
 	replaying, rushed bool
 
-	proposer proposer
+	unapplied unapplied
+	proposer  proposer
 }
 
 func (m *machine) handle(mail any, keeper *keeper, post func(any)) {
@@ -54,7 +55,7 @@ func (m *machine) handle(mail any, keeper *keeper, post func(any)) {
 		case Tick:
 			m.tick(mail, post)
 		case core.Apply:
-			results = m.apply(&mail, keeper)
+			results = m.apply(&mail, keeper, post)
 		case core.Read:
 			results = m.read(mail)
 		case core.Save:
@@ -96,7 +97,7 @@ func (m *machine) load(load core.Load, keeper *keeper, post func(any)) {
 		m.store, m.kv = nil, nil
 	}
 	m.Progress = core.Progress{Life: load.Life, Origin: load.Checkpoint}
-	m.infancy = scrubTicks
+	m.infancy, m.unapplied = scrubTicks, unapplied{}
 	var err error
 	if m.store, err = keeper.load(load.Checkpoint.Root, m.store); err != nil {
 		if errors.Is(err, store.ErrIncomplete) {
@@ -140,7 +141,7 @@ func (m *machine) submit(data []byte, post func(any)) {
 }
 
 // apply runs the next record, and returns the results that this replica is to pass on.
-func (m *machine) apply(record *core.Apply, keeper *keeper) []core.Result {
+func (m *machine) apply(record *core.Apply, keeper *keeper, post func(any)) []core.Result {
 	if record.Position != m.Stamp.Position+1 || record.Prev != m.Stamp.Hash || !record.Intact() {
 		return nil
 	}
@@ -160,6 +161,12 @@ func (m *machine) apply(record *core.Apply, keeper *keeper) []core.Result {
 	m.Before, m.Stamp = m.Stamp.Root, stamp
 	m.checksum = m.sum()
 	m.checkpoint(record, keeper)
+	if outcome.NeedsReset && m.store.Incomplete() && len(record.Bodies) > 0 {
+		m.unapplied.add(&record.Record)
+	} else if record.Resets() && len(m.unapplied.records) > 0 {
+		post(unapplied{epoch: record.Epoch, records: m.unapplied.records})
+		m.unapplied = unapplied{}
+	}
 	return m.results(record.Bodies, &outcome)
 }
 

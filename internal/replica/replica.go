@@ -108,7 +108,7 @@ type (
 // AddressOf returns where a piece of mail goes.
 func AddressOf(mail any) Address {
 	switch mail.(type) {
-	case core.Recover, core.Write, core.Supply, core.Check:
+	case core.Recover, core.Write, core.Supply, core.Check, unapplied:
 		return Scribe
 	case core.Load, core.Apply, core.Read, core.Save:
 		return Machine

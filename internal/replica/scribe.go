@@ -93,12 +93,16 @@ func (s *scribe) serve(mail any, post func(any)) (err error) {
 		lost, err = s.log.Scrub(logScrubBytes)
 		err = errors.Join(err, s.log.Maintain())
 	case core.Write:
-		if err := s.setAside(&mail); err != nil {
+		if err := s.setAsideDropped(&mail); err != nil {
 			post(Trouble{fmt.Errorf("setting aside a superseded log: %w", err)}) // the group comes first
 		}
 		if err = s.write(&mail); err == nil {
 			s.epoch = mail.Mark.Head.Epoch
 			post(core.Written{Write: mail})
+		}
+	case unapplied:
+		if err := s.setAsideUnapplied(mail); err != nil {
+			post(Trouble{fmt.Errorf("setting aside what was not replayed: %w", err)})
 		}
 	case core.Supply:
 		lost, err = s.supply(mail, post)

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
+	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -20,28 +22,71 @@ const (
 )
 
 // supersededName sorts by epoch.
-const supersededName = "before-epoch-%020d"
+const supersededName, unappliedSuffix = "before-epoch-%020d", "-unapplied"
 
-// setAside keeps the newest of the records that a write into a new epoch drops.
-func (s *scribe) setAside(w *core.Write) error {
-	directory, epoch := s.config.Superseded, w.Mark.Head.Epoch
-	if epoch <= s.epoch || len(w.Drop) == 0 || directory == nil {
+// unapplied is records that a new epoch keeps in its log, but whose replay stopped at
+// what a salvage had lost. Only the machine can tell which, and it mails them to the scribe.
+type unapplied struct {
+	epoch   uint64
+	records []core.Record
+	size    int
+}
+
+// add forgets the oldest, if there are more than can be set aside.
+func (u *unapplied) add(record *core.Record) {
+	weight := func(record *core.Record) (size int) {
+		for _, body := range record.Bodies {
+			size += len(body.Data)
+		}
+		return size
+	}
+	u.records, u.size = append(u.records, *record), u.size+weight(record)
+	for u.size > supersededBytes && len(u.records) > 1 {
+		u.size -= weight(&u.records[0])
+		u.records[0], u.records = core.Record{}, u.records[1:]
+	}
+}
+
+func (s *scribe) setAsideUnapplied(u unapplied) error {
+	return s.setAside(fmt.Sprintf(supersededName+unappliedSuffix, u.epoch), func(yield func([]byte) bool) {
+		for _, record := range slices.Backward(u.records) {
+			if !yield(core.Encode(nil, &record)) {
+				return
+			}
+		}
+	})
+}
+
+// setAsideDropped keeps the records that a write into a new epoch drops.
+func (s *scribe) setAsideDropped(w *core.Write) error {
+	epoch := w.Mark.Head.Epoch
+	if epoch <= s.epoch {
+		return nil
+	}
+	return s.setAside(fmt.Sprintf(supersededName, epoch), func(yield func([]byte) bool) {
+		for _, name := range slices.Backward(w.Drop) {
+			data, _ := s.log.Read(name) // what is damaged cannot be kept
+			if record, ok := decodeRecord(name, data); ok && record.Epoch < epoch && len(record.Bodies) > 0 && !yield(data) {
+				return
+			}
+		}
+	})
+}
+
+// setAside puts as many encoded records in a file as fit.
+func (s *scribe) setAside(name string, newestFirst iter.Seq[[]byte]) error {
+	if s.config.Superseded == nil {
 		return nil
 	}
 	var file disk.File
 	var size int64
-	for _, name := range slices.Backward(w.Drop) {
-		data, _ := s.log.Read(name) // what is damaged cannot be kept
-		record, ok := decodeRecord(name, data)
-		if !ok || record.Epoch >= epoch || len(record.Bodies) == 0 {
-			continue
-		}
+	for data := range newestFirst {
 		if data = Join(nil, data); size+int64(len(data)) > supersededBytes {
 			break
 		}
 		if file == nil {
 			var err error
-			if file, err = createSuperseded(directory, epoch); err != nil {
+			if file, err = createSuperseded(s.config.Superseded, name); err != nil {
 				return err
 			}
 			defer file.Close()
@@ -57,15 +102,16 @@ func (s *scribe) setAside(w *core.Write) error {
 	return errors.Join(file.Truncate(size), file.Sync())
 }
 
-func createSuperseded(directory disk.Dir, epoch uint64) (disk.File, error) {
-	names, err := directory.List()
-	for _, name := range names[:max(len(names)-supersededFiles+1, 0)] {
-		err = errors.Join(err, directory.Remove(name))
+func createSuperseded(directory disk.Dir, name string) (disk.File, error) {
+	others, err := directory.List()
+	others = slices.DeleteFunc(others, func(other string) bool { return other == name })
+	for _, other := range others[:max(len(others)-supersededFiles+1, 0)] {
+		err = errors.Join(err, directory.Remove(other))
 	}
 	if err != nil {
 		return nil, err
 	}
-	return directory.Create(fmt.Sprintf(supersededName, epoch))
+	return directory.Create(name)
 }
 
 // Superseded is the records that one new epoch left behind, in their order.
@@ -74,6 +120,8 @@ type Superseded struct {
 	Records []core.Record
 	// Damaged means that there were more.
 	Damaged bool
+	// Unapplied means that the epoch has them in its log, but not in its state.
+	Unapplied bool
 }
 
 // ReadSuperseded returns all that was set aside in a directory, oldest first.
@@ -87,6 +135,7 @@ func ReadSuperseded(directory disk.Dir) (all []Superseded, err error) {
 		if _, err := fmt.Sscanf(name, supersededName, &found.By); err != nil {
 			continue
 		}
+		found.Unapplied = strings.HasSuffix(name, unappliedSuffix)
 		file, err := directory.Open(name)
 		if err != nil {
 			return nil, err

@@ -59,3 +59,23 @@ func TestHoldersSetAsideAWriteThatWasGivenUp(t *testing.T) {
 		}
 	})
 }
+
+func TestWritesPastALostPieceAreSetAside(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		saved := g.Fill()
+		applied, stopped, later := g.Put("breaker/1"), g.Put(saved[18].key), g.Put("breaker/2")
+		g.ConvergesWithin(time.Second)
+		g.AllowResets()
+		for _, n := range g.nodes {
+			g.Rot(n, saved[18])
+		}
+		g.ConvergesWithin(bound)
+		record := g.ResetOnce()
+		g.Lost(record, later)
+		g.Reads(applied)
+		for _, n := range g.nodes {
+			g.Demand(g.SetAside(n, stopped, record.Epoch) && g.SetAside(n, later, record.Epoch), "%v has not kept what it did not replay", n)
+			g.Demand(!g.SetAside(n, applied, record.Epoch), "%v has set aside what was not lost", n)
+		}
+	})
+}
