@@ -24,7 +24,7 @@ func exportCommand() *cobra.Command {
 		Use:   "export --data-dir DIR",
 		Short: "Print the writes that new epochs left behind on this replica",
 		Long: `A replica whose log went further than a new epoch keeps what it had to give up:
-the last 64 MiB, for each of the last four such epochs. This prints those requests,
+the last 64 MiB, for the last two to four such epochs. This prints those requests,
 oldest first, each after the epoch that superseded it and its position in the log.
 
 Those before the position that "keelhaul epochs" names were not lost, unless a note

@@ -152,7 +152,11 @@ func ReadSuperseded(directory disk.Dir) (all []Superseded, err error) {
 		}
 		slices.SortStableFunc(found.Records, func(a, b core.Record) int { return cmp.Compare(a.Position, b.Position) })
 		found.Damaged = unread != 0
-		all = append(all, found)
+		at := len(all)
+		if found.Unapplied && at > 0 && all[at-1].By == found.By {
+			at-- // what an epoch keeps in its log comes before what it drops
+		}
+		all = slices.Insert(all, at, found)
 	}
 	return all, nil
 }
