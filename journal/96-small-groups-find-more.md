@@ -36,6 +36,15 @@ Each has a story that failed before.
 then a disk that has gone back in time, and a group of one rolls back without a new epoch: 3 of 32,000 seeds of `wreck`.
 Of three replicas, 12,800 such seeds all held.
 
+## Two who could not win took turns for ever
+
+Seed 1618422341059 left three voters of five. The third had the best log, and the other two could not take it, since a forged entry of a later epoch
+made its checkpoint look useless. A replica that is behind may stand, because it usually catches up while it does, and that makes a failover quicker.
+These two stood in turn, each for 2 s, and each rested for 2 s. The third, last in the order of seats, never had a turn.
+
+We could have let the order of seats go round, but that may waste eight terms. Instead, once a ballot has come to nothing, only a log that would win stands.
+That costs nothing, since catching up needs no office. The rule was there already for forks: we had mended one case of it and not seen the rest.
+
 ## Twice the test was wrong
 
 - Seed 8100001567 stopped for good, because no disk would take its mark. An entry of 64 batches makes a mark of up to 2,220

@@ -21,7 +21,8 @@ and a put is the same at any revision.
   in hand is rolled back, and the record names the index reached.
 
 **Price.** Under load a gap in the hot keys is met at once, so the group goes back about as far as its checkpoint, and says so. The
-writes after that are intact in the log, and are neither applied nor set aside for `keelhaul export`. Setting them aside is the next step.
+writes after that are intact in the log, so they are set aside for `keelhaul export`. The machine does that, since only it knows where the
+replay stopped. The scribe could have kept all since the checkpoint, but an operator would then apply some writes twice.
 
 **Found on the way.** If the replayed log held an earlier reset, that one took the list of lost ranges for its own record, which clients
 had read long before. A salvage now stops short of it. And a checkpoint is ordered at once, since a second such fault went back to the same old one.
@@ -53,9 +54,32 @@ eight to each other too early. A refusal counted for the whole round, so in a se
 | reading ahead | 60 | over 8 |
 | a fellow's refusal does not count while we are still at our own share, and the scrubber yields to serving | 40, on slower machines | 4.9 |
 
-In a test with a source that stalls, the last took its work from 8.7 copies to 1.8. **But the 30 s is still missed**, and on one machine it was no faster: 27 to 28 s from a
+In a test with a source that stalls, the last took its work from 8.7 copies to 1.8. **But the 30 s was still missed**, and on one machine it was no faster: 27 to 28 s from a
 cold disk, against 23 in one run before. Putting the source first whatever its delays made it send over three copies, and was not kept.
 
-What is left is the source's one thread. It sent its first copy in some 20 s, while it walked its whole tree again after each rotten piece, and each
-slow reply shrank the others' windows. Next we would let it rest from rounds that fetch nothing, and serve from more than one thread.
+### The cause
 
+We then blamed the source's one thread, which walked its whole tree again after each rotten piece. That was our third wrong guess. What helped was
+to make the miss cheap to see: with two cores for each replica and a cold disk, one machine took 38 s, much as nine had. Each replica printed its queues once a
+second, and those showed four faults in how the eight shared the work.
+
+1. **One late reply cost the source three seconds.** It was taken for silent, and shunned even after it had answered. Now a reply ends that.
+2. **Whoever finished its own share first believed every refusal.** One moved 386,000 chunks to "ask the source" within a second. A fellow's refusal
+   now does not count for as long as there is a source and pieces keep coming.
+3. **The shares were in different orders.** Each replica lists chunks as their nodes arrive. One would wait for what its fellow was to fetch last, and take
+   nothing from it meanwhile. They are now sorted.
+4. **The source had a share of its own,** which nobody fetched first and all fetched last, from the source. Only the needy have one now.
+
+| on one machine, two cores each; every run | until all serve, s | GB that the source sent, of 2.3 |
+| --- | --- | --- |
+| before | 37.9 | 9.7 |
+| 1 and 2 | 23.2 | 3.9 |
+| and the source rests from its walks while it serves (77b17e8, removed in ff43ef2) | 25.4; 21.3 | 4.0; 4.3 |
+| 1, 2 and 4 | 25.2; 22.8 | 4.0; 3.9 |
+| 1, 2 and 3 | 21.8; 20.7 | 3.8; 3.6 |
+| **all four** | 23.3; 20.3 | 3.1; 3.0 |
+
+The time is nearly all owed to the first two. The others spare the source's link, which on one machine costs nothing. Of the 20 s, the refill is now about half;
+the rest is starting, finding that pieces are gone, salvaging and loading. **This has not been run on separate machines.**
+
+**Lesson.** A profile shows who is busy. It does not show who is waiting, or why: for that, print the queues.

@@ -93,7 +93,7 @@ From *Healing at full size* to *A slow machine's thirty seconds* is one story, i
 | [Rot outside the protocol](33-rot-outside-the-protocol.md) | One replica's rot stranded another. Each now uses, every two seconds, what it needs only on a bad day. |
 | [A collector that rots](37-a-collector-that-rots.md) | One bad size turns Go's collector off, so memory is judged from outside. |
 | [A connection that hangs](71-a-connection-that-hangs.md) | Rot in gRPC is found by what the client sees. Some connections answer, but only with errors. |
-| [A replay that made things up](99-replay-on-a-gap.md) | Replaying a log on a state with a gap is not a lesser truth but another history. It now stops at the gap, but is still too slow. |
+| [A replay that made things up](99-replay-on-a-gap.md) | Replaying a log on a state with a gap is not a lesser truth but another history. It now stops at the gap. Three wrong guesses at why it was slow. |
 | [Three wrong answers that an outsider found](68-what-a-stranger-found.md) | A watch went back, an index fell, and an epoch's record was untrue. |
 
 ## Clients
