@@ -45,6 +45,15 @@ These two stood in turn, each for 2 s, and each rested for 2 s. The third, last 
 We could have let the order of seats go round, but that may waste eight terms. Instead, once a ballot has come to nothing, only a log that would win stands.
 That costs nothing, since catching up needs no office. The rule was there already for forks: we had mended one case of it and not seen the rest.
 
+## A reset went on from a state that was known to be wrong
+
+In seed 9700187664 every log was deleted, and the only state left in memory had a forged value with all its hashes right. The core would have seen the root change, but
+had just restarted. The reset saved that state, and **the forged value was served**, while the replica's own mark held a majority's seal on the true root. Stamps were
+compared only by a replica with a log.
+
+A state that any seal refutes is now passed over, even if nothing else is left: an announced loss is better than a value that nobody wrote. We did not go on to demand
+a seal *for* the state. A replica is often an entry ahead of the last seal, and that would throw away the last copy of everything on mere suspicion.
+
 ## Twice the test was wrong
 
 - Seed 8100001567 stopped for good, because no disk would take its mark. An entry of 64 batches makes a mark of up to 2,220

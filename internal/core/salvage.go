@@ -9,10 +9,19 @@ import (
 // reach is how far this replica could carry the old history into a new epoch.
 func (r *Replica) reach() Point {
 	tip := r.log.tip().Point()
-	if m := &r.machine; m.loaded() && m.Stamp.above(tip) {
+	if m := &r.machine; m.loaded() && m.Stamp.above(tip) && !r.refuted() {
 		return m.Stamp.Point
 	}
 	return tip
+}
+
+// refuted reports whether anybody has a seal on another state at the same point. Without
+// a log nothing else compares the two, and a reset would make wrong values the group's.
+func (r *Replica) refuted() bool {
+	stamp := &r.machine.Stamp
+	refutes := func(s *Seal) bool { return s.Point == stamp.Point && s.Root != stamp.Root && r.validSeal(s) }
+	return refutes(&r.disk.mark.Seal) ||
+		r.where(func(_ Seat, p *peer) bool { return refutes(&p.status.Seal) || refutes(&p.status.Ahead) }) != 0
 }
 
 // salvage returns an entry that follows the most history that can be saved, or
@@ -59,7 +68,7 @@ func (r *Replica) furtherCheckpoint() (Checkpoint, bool) {
 // is all that there is to go on from, as it is when replays do not agree.
 func (r *Replica) memoryIsBest() bool {
 	m := &r.machine
-	return r.reach() != r.log.tip().Point() || m.loaded() && (len(r.log.chain) == 0 && m.Stamp.Position > 0 || r.split())
+	return r.reach() != r.log.tip().Point() || m.loaded() && (len(r.log.chain) == 0 && m.Stamp.Position > 0 && !r.refuted() || r.split())
 }
 
 // salvageCheckpoint has the keeper put together what is left of one, unless it is whole.

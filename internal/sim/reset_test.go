@@ -129,6 +129,34 @@ func TestEntryLostEverywhereCostsOnlyTheLogFromThere(t *testing.T) {
 	})
 }
 
+func TestResetDoesNotGoOnFromMemoryThatASealRefutes(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]int{"no other is left": 2, "another is sound": 1}, func(g *stage, lost int) {
+		put := g.Put("feeder/7")
+		g.ConvergesWithin(time.Second)
+		g.Run(time.Second)
+		g.AllowResets()
+		for _, n := range g.nodes {
+			n.log.Restore(disk.NewMemory(0))
+			n.checkpoints.Restore(disk.NewMemory(0))
+		}
+		g.CutOff(g.nodes[0])
+		g.Wipe(g.nodes[3-lost:]...)
+		g.Run(healing)
+		g.nodes[0].forgeState(func(s *store.Store) {
+			value, _ := s.Get([]byte("kfeeder/7"))
+			s.Put([]byte("kfeeder/7"), bytes.Replace(value, []byte("v"), []byte("F"), 1))
+		})
+		g.Heal()
+		g.ConvergesWithin(bound)
+		if lost == 1 {
+			g.Reads(put)
+		} else {
+			g.Demand(g.await(g.get(g.anyServing(), put.key)).saw.value == "", "the forged value is served")
+			g.Lost(g.ResetOnce(), put)
+		}
+	})
+}
+
 func TestMemoryOutlivesEveryDataDirectory(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		puts := append(g.Fill(), g.Put("breaker/7"))
