@@ -54,6 +54,13 @@ compared only by a replica with a log.
 A state that any seal refutes is now passed over, even if nothing else is left: an announced loss is better than a value that nobody wrote. We did not go on to demand
 a seal *for* the state. A replica is often an entry ahead of the last seal, and that would throw away the last copy of everything on mere suspicion.
 
+## A write was both refused and applied
+
+Such failures came once in 100,000 to 200,000 seeds, and nearly all in small groups of the classes `wreck` and `arbitrary`, which are also the cheapest. So we ran only
+those. In seed 20000076490, rot in a paused replica's mailbox wrote one request over another. The core took the first copy and refused the second, and the client
+heard the refusal. With room for both it would have applied both. The core now remembers the tickets of its last 256 writes. Asking only the outbox would have
+missed a copy that comes after a refusal.
+
 ## Twice the test was wrong
 
 - Seed 8100001567 stopped for good, because no disk would take its mark. An entry of 64 batches makes a mark of up to 2,220

@@ -661,3 +661,21 @@ func TestThoseWhoCannotWinLeaveATurnToOneWhoCan(t *testing.T) {
 		g.KeptItsEpoch()
 	})
 }
+
+func TestWriteThatIsCopiedInAMailboxAppliesOnce(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]int{"the copy has room": 0, "the copy has none": 40}, func(g *stage, between int) {
+		g.ConvergesWithin(time.Second)
+		n := g.nodes[1]
+		first := g.put(n, "first")
+		copied := n.mailboxes[replica.Core][len(n.mailboxes[replica.Core])-1]
+		for range between {
+			g.put(n, "filler")
+		}
+		n.deliver(replica.Core, copied)
+		g.Run(time.Second)
+		g.Demand(first.outcome == answered, "%v was not answered", first)
+		seen := g.await(g.get(n, first.key))
+		g.Demand(seen.saw.index == first.stamp.index, "%v, and then %v", first, seen)
+	})
+}
+
