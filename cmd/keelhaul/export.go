@@ -28,7 +28,7 @@ the last 64 MiB, for the last two to four such epochs. This prints those request
 oldest first, each after the epoch that superseded it and its position in the log.
 
 Those before the position that "keelhaul epochs" names were not lost, unless a note
-says that a replay stopped there. Of the rest, some may never have been confirmed,
+names an earlier one, at which a replay stopped. Of the rest, some may never have been confirmed,
 or have failed. Run it on the replica's machine, which may go on serving.`,
 		Example: "  keelhaul export --data-dir /var/lib/keelhaul/r3",
 		Args:    cobra.NoArgs,
@@ -47,9 +47,9 @@ or have failed. Run it on the replica's machine, which may go on serving.`,
 			}
 			out := bufio.NewWriter(command.OutOrStdout())
 			for _, history := range all {
-				if n := len(history.Records); history.Unapplied && n > 0 {
-					command.PrintErrf("epoch %d lacks positions %d (perhaps only in part) to %d: its replay stopped at lost keys\n",
-						history.By, history.Records[0].Position, history.Records[n-1].Position)
+				if history.UnappliedTo != 0 {
+					command.PrintErrf("epoch %d lacks positions %d (perhaps only in part) to %d: its replay stopped at lost keys; earlier ones were not lost\n",
+						history.By, history.UnappliedFrom, history.UnappliedTo)
 				}
 				if export(out, history, asJSON); history.Damaged {
 					command.PrintErrf("some of what epoch %d superseded is damaged; try another replica\n", history.By)

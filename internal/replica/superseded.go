@@ -120,8 +120,9 @@ type Superseded struct {
 	Records []core.Record
 	// Damaged means that there were more.
 	Damaged bool
-	// Unapplied means that the epoch has them in its log, but not in its state.
-	Unapplied bool
+	// UnappliedFrom and UnappliedTo are positions that the epoch has in its log but
+	// not in its state, or zero.
+	UnappliedFrom, UnappliedTo uint64
 }
 
 // ReadSuperseded returns all that was set aside in a directory, oldest first.
@@ -131,32 +132,39 @@ func ReadSuperseded(directory disk.Dir) (all []Superseded, err error) {
 		return nil, err
 	}
 	for _, name := range names {
-		var found Superseded
-		if _, err := fmt.Sscanf(name, supersededName, &found.By); err != nil {
+		var by uint64
+		if _, err := fmt.Sscanf(name, supersededName, &by); err != nil {
 			continue
 		}
-		found.Unapplied = strings.HasSuffix(name, unappliedSuffix)
-		file, err := directory.Open(name)
+		records, damaged, err := readRecords(directory, name)
 		if err != nil {
 			return nil, err
 		}
-		content, err := io.ReadAll(io.NewSectionReader(file, 0, supersededBytes))
-		if err = errors.Join(err, file.Close()); err != nil {
-			return nil, err
+		if len(all) == 0 || all[len(all)-1].By != by {
+			all = append(all, Superseded{By: by})
 		}
-		unread := len(content)
-		for _, data := range Split(content) {
-			if record := new(core.Record); core.Decode(data, record) == nil && record.Intact() {
-				found.Records, unread = append(found.Records, *record), unread-len(Join(nil, data))
-			}
+		found := &all[len(all)-1]
+		if n := len(records); n > 0 && strings.HasSuffix(name, unappliedSuffix) {
+			found.UnappliedFrom, found.UnappliedTo = records[n-1].Position, records[0].Position
 		}
+		found.Records, found.Damaged = append(found.Records, records...), found.Damaged || damaged
 		slices.SortStableFunc(found.Records, func(a, b core.Record) int { return cmp.Compare(a.Position, b.Position) })
-		found.Damaged = unread != 0
-		at := len(all)
-		if found.Unapplied && at > 0 && all[at-1].By == found.By {
-			at-- // what an epoch keeps in its log comes before what it drops
-		}
-		all = slices.Insert(all, at, found)
+		found.Records = slices.CompactFunc(found.Records, func(a, b core.Record) bool { return a.Hash == b.Hash })
 	}
 	return all, nil
+}
+
+func readRecords(directory disk.Dir, name string) (records []core.Record, damaged bool, err error) {
+	file, err := directory.Open(name)
+	if err != nil {
+		return nil, false, err
+	}
+	content, err := io.ReadAll(io.NewSectionReader(file, 0, supersededBytes))
+	unread := len(content)
+	for _, data := range Split(content) {
+		if record := new(core.Record); core.Decode(data, record) == nil && record.Intact() {
+			records, unread = append(records, *record), unread-len(Join(nil, data))
+		}
+	}
+	return records, unread != 0, errors.Join(err, file.Close())
 }
