@@ -61,6 +61,15 @@ those. In seed 20000076490, rot in a paused replica's mailbox wrote one request 
 heard the refusal. With room for both it would have applied both. The core now remembers the tickets of its last 256 writes. Asking only the outbox would have
 missed a copy that comes after a refusal.
 
+## A history lay in wait on one disk
+
+In seed 22000190404 a disk held certified entries of a far later era, and its core, whose memory had been forged, knew nothing of them. The group converged and served.
+At the next power cut that replica read its disk, the forgotten log outranked all others, and a new epoch undid every write since. The audit had asked only whether
+the disk has all that memory names, and never the other way round.
+
+Ignoring records above the mark's promise would have been one line. But those records are what saves a replica whose mark has gone back in time, which is the likelier
+fault. So the scribe now tells the core of the best entry on disk whenever a mark falls short of it, and the damage is done while the group is still converging.
+
 ## Twice the test was wrong
 
 - Seed 8100001567 stopped for good, because no disk would take its mark. An entry of 64 batches makes a mark of up to 2,220

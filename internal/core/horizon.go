@@ -56,8 +56,8 @@ func (c *clock) sanePoint(p Point) bool {
 	return c.saneBallot(p.Ballot) && p.Position <= uint64(c.horizon())
 }
 
-// disputable reports whether some clock would put a point beyond the horizon.
-func disputable(p Point) bool {
+// Disputable reports whether some clock would put a point beyond the horizon.
+func (p Point) Disputable() bool {
 	const nearest = Built + 100*year
 	return p.Ballot.Era > nearest.seconds() || max(p.Ballot.Round, p.Position) > uint64(nearest)
 }

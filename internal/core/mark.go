@@ -86,8 +86,8 @@ func (r *Replica) onRecovered(found *Recovered) {
 	}
 	// One clock alone must not say on which side of the horizon a counter lies, so
 	// that waits for a majority of them. The disk will be read again.
-	far := disputable(Point{Ballot: found.Mark.Promise.Ballot}) || disputable(found.Mark.Head.Point()) ||
-		slices.ContainsFunc(found.Entries, func(e Entry) bool { return disputable(e.Point()) })
+	far := Point{Ballot: found.Mark.Promise.Ballot}.Disputable() || found.Mark.Head.Point().Disputable() ||
+		slices.ContainsFunc(found.Entries, func(e Entry) bool { return e.Point().Disputable() })
 	if far && r.clock.readings < r.majority() {
 		// The first time, that is as soon as the others can have been heard.
 		r.disk.waited = max(r.disk.waited, oneSecond-2*retry)

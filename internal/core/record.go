@@ -15,7 +15,7 @@ func (r *Replica) recoverLog(entries []Entry) {
 	promised, voter := r.promised(), r.disk.mark.Voter
 	for i := range entries {
 		e := &entries[i]
-		revived := voter && disputable(e.Point()) && e.Certificate.Ballot.above(promised)
+		revived := voter && e.Point().Disputable() && e.Certificate.Ballot.above(promised)
 		if !revived && r.validEntry(e) {
 			r.promise(&e.Certificate)
 			r.log.strays = append(r.log.strays, &item{Record: Record{Entry: *e}, stored: true})

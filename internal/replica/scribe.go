@@ -29,6 +29,8 @@ type scribe struct {
 	pause  uint8
 	// epoch is that of the mark on disk.
 	epoch uint64
+	// best is the highest entry on disk.
+	best core.Entry
 }
 
 // handleAll reads for one peer between two writes, and puts the other peers' fetches
@@ -99,6 +101,7 @@ func (s *scribe) serve(mail any, post func(any)) (err error) {
 		if err = s.write(&mail); err == nil {
 			s.epoch = mail.Mark.Head.Epoch
 			post(core.Written{Write: mail})
+			s.remind(&mail, post)
 		}
 	case unapplied:
 		if err := s.setAsideUnapplied(mail); err != nil {
@@ -126,10 +129,12 @@ func (s *scribe) serve(mail any, post func(any)) (err error) {
 func (s *scribe) open() (found core.Recovered, err error) {
 	s.close()
 	c := s.config
+	s.best = core.Entry{}
 	log, marks, err := wal.Open(c.Log, c.Marks, c.MarkName, c.Binding, c.WAL, func(name sum.Hash, data []byte) (uint64, bool) {
 		record, ok := decodeRecord(name, data)
 		if ok {
 			found.Entries = append(found.Entries, record.Entry)
+			s.rank(&record.Entry)
 		}
 		return record.Position, ok
 	})
@@ -139,6 +144,28 @@ func (s *scribe) open() (found core.Recovered, err error) {
 	s.log, found.Mark, found.Copy = log, decodeMark(marks.Mark), decodeMark(marks.Copy)
 	s.epoch = found.Mark.Head.Epoch
 	return found, nil
+}
+
+// remind tells the core of an entry on disk that outranks its head. If the core has
+// forgotten it, it would lie in wait, and undo all that was written since at the next start.
+func (s *scribe) remind(w *core.Write, post func(any)) {
+	for i := range w.Records {
+		s.rank(&w.Records[i].Entry)
+	}
+	switch {
+	case s.best.Point().Compare(w.Mark.Head.Point()) <= 0:
+	case s.config.notary.Authenticates(&s.best):
+		post(core.Received{From: s.config.Seat, Message: new(s.best)})
+	default:
+		s.best = core.Entry{}
+	}
+}
+
+// rank passes over what may be void, which the core has a rule for when it starts.
+func (s *scribe) rank(e *core.Entry) {
+	if point := e.Point(); point.Compare(s.best.Point()) > 0 && !point.Disputable() {
+		s.best = *e
+	}
 }
 
 func (s *scribe) close() {

@@ -679,3 +679,30 @@ func TestWriteThatIsCopiedInAMailboxAppliesOnce(t *testing.T) {
 	})
 }
 
+
+// The disk has a later history than the core remembers. It must not wait for the next start.
+func TestEntriesThatTheCoreHasForgottenDoNotLieInWait(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Put("feeder/6")
+		g.ConvergesWithin(time.Second)
+		g.AllowResets()
+		n := g.nodes[2]
+		g.CutOff(n)
+		remembered := find[core.Replica](n.replica)
+		g.rewriteHistory(n, shift{era: 1 << 31})
+		g.Run(100 * time.Millisecond)
+		*find[core.Replica](n.replica) = *remembered
+		g.Heal()
+		g.Put("filler")
+		g.Run(healing)
+		g.ConvergesWithin(bound)
+
+		put := g.Put("feeder/7")
+		n.kill()
+		n.start()
+		g.Run(3 * time.Second)
+		g.ConvergesWithin(bound)
+		g.Reads(put)
+	})
+}
+
