@@ -679,7 +679,6 @@ func TestWriteThatIsCopiedInAMailboxAppliesOnce(t *testing.T) {
 	})
 }
 
-
 // The disk has a later history than the core remembers. It must not wait for the next start.
 func TestEntriesThatTheCoreHasForgottenDoNotLieInWait(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
@@ -705,4 +704,3 @@ func TestEntriesThatTheCoreHasForgottenDoNotLieInWait(t *testing.T) {
 		g.Reads(put)
 	})
 }
-
