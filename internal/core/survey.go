@@ -60,8 +60,10 @@ func (g *log) findGaps(p *pursuit) (needs []need, tops []*item) {
 		}
 		parent, found := g.parent(i)
 		if found {
+			// Where logs fork, each asks for itself: the other's run may have been refused higher up.
+			forks := needs[parent].floor != 0
 			needs[parent].floor = min(cmp.Or(needs[parent].floor, need.floor), need.floor)
-			needs[parent].inRun = !l.complete() && l.Position%fetchCount != 0
+			needs[parent].inRun = !forks && !l.complete() && l.Position%fetchCount != 0
 		}
 		orphan := !found && !g.has(l.Position-1, l.Prev) && l.Position > need.floor
 		if l.complete() && orphan || !l.complete() && !need.inRun && l.Position >= need.floor {
