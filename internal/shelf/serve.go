@@ -41,6 +41,10 @@ func (s *Shelf) serve(to int, m message, checksum sum.Hash) {
 			lacking = append(lacking, m.hashes[i])
 		}
 	}
+	// Either the peer is wrong or this shelf is, and a reset may be waiting for the piece.
+	if c := s.checkpoint(m.root); c != nil && c.whole() && len(lacking) > 0 {
+		c.rest = min(c.rest, retryTicks)
+	}
 	if len(here) >= askHashes {
 		s.serving = retryTicks
 	}

@@ -721,3 +721,16 @@ func TestLoadTellsOfItsProgressWithEveryChunk(t *testing.T) {
 		t.Errorf("it told of progress %d times in %d chunks: %v", told, chunks, err)
 	}
 }
+
+func TestShelfThatIsAskedForWhatItOnlyThinksItHoldsLooksAgain(t *testing.T) {
+	g := newGroup(t, 3, 0)
+	root := g.save(2)
+	g.shelves[2].Close()
+	wrong, asker := g.shelves[0], g.shelves[1]
+	wrong.Keep(roots(root))
+	g.run(10)
+	c := wrong.checkpoint(root)
+	c.round, c.held, c.rest = round{}, root, restTicks
+	asker.Want(roots(root))
+	g.until("it knows better", 4*retryTicks, func() bool { return !g.holds(0, root) })
+}
