@@ -80,6 +80,10 @@ second, and those showed four faults in how the eight shared the work.
 | **all four** | 23.3; 20.3 | 3.1; 3.0 |
 
 The time is nearly all owed to the first two. The others spare the source's link, which on one machine costs nothing. Of the 20 s, the refill is now about half;
-the rest is starting, finding that pieces are gone, salvaging and loading. **This has not been run on separate machines.**
+the rest is starting, finding that pieces are gone, salvaging and loading.
+
+The outside check then ran it on one machine under full load, and it passed with only 2 s to spare: 27.6 s. The fourth cure had a fault of its own. A replica divided the
+chunks among the fellows that it knew of *by then*, and with the survivor's files in memory that was three. They are now divided afresh whenever another turns up. In one run
+each with the queues printed, that took the source from 6.9 GB to 3.6, and the wait from 24.6 s to 21.5. **None of this has been run on separate machines.**
 
 **Lesson.** A profile shows who is busy. It does not show who is waiting, or why: for that, print the queues.

@@ -55,8 +55,8 @@ func (s *Shelf) fetchSome() {
 			case len(c.nodes) > 0: // until they are in, nobody knows what else is missing
 				s.ask(c, &c.nodes)
 			case c.shares.count() > 0:
-				if !c.shares.sorted && len(c.todo) == 0 && !r.waitingForNodes(root) {
-					c.shares.sort()
+				if !c.shares.divided && len(c.todo) == 0 && !r.waitingForNodes(root) {
+					c.shares.divide(s.seat)
 				}
 				s.ask(c, c.shares.of(seat, s.seat))
 			default:

@@ -14,14 +14,14 @@ type shares struct {
 	wants, again [9][]want
 	needy        uint16 // the seats that have at some time lacked more than they had given
 	given        [maxSeats]int
-	sorted       bool
+	divided      bool
 }
 
 // note counts a reply. A little rot must not make the only source pass for one that
 // is being refilled, or all would ask it for the same share, and have nothing for each other.
 func (h *shares) note(peer, given, lacked int) {
-	if h.given[peer] += given - lacked; h.given[peer] < 0 {
-		h.needy |= 1 << peer
+	if h.given[peer] += given - lacked; h.given[peer] < 0 && h.needy>>peer&1 == 0 {
+		h.needy, h.divided = h.needy|1<<peer, false
 	}
 }
 
@@ -40,7 +40,7 @@ func (h *shares) owner(w want, self int) int {
 
 func (h *shares) add(w want, self int) {
 	i := h.owner(w, self)
-	h.wants[i], h.sorted = append(h.wants[i], w), false
+	h.wants[i], h.divided = append(h.wants[i], w), false
 }
 
 func (h *shares) putBack(w want, self int) {
@@ -48,14 +48,18 @@ func (h *shares) putBack(w want, self int) {
 	h.again[i] = append(h.again[i], w)
 }
 
-// sort puts each share in the order in which its owner fetches it. Nodes reach each
-// seat in another order, and to wait for a fellow's last chunks first is to get none.
-func (h *shares) sort() {
-	for i := range h.wants {
-		h.wants[i], h.again[i] = append(h.wants[i], h.again[i]...), nil
-		slices.SortFunc(h.wants[i], func(a, b want) int { return cmp.Compare(a.number, b.number) })
+// divide makes the shares afresh, as every fellow does: among all who are now known to be
+// needy, and in order. Nodes reach each seat in another order, and to wait for a fellow's
+// last chunks first is to get none.
+func (h *shares) divide(self int) {
+	all := slices.Concat(append(h.wants[:], h.again[:]...)...)
+	slices.SortFunc(all, func(a, b want) int { return cmp.Compare(a.number, b.number) })
+	clear(h.wants[:])
+	clear(h.again[:])
+	for _, w := range all {
+		h.add(w, self)
 	}
-	h.sorted = true
+	h.divided = true
 }
 
 // left counts what is left of a seat's share.

@@ -207,6 +207,24 @@ func TestALittleRotOnTheOneDoesNotEndTheSharing(t *testing.T) { refillFromOne(t,
 
 func TestStallsOfTheOneDoNotEndTheSharing(t *testing.T) { refillFromOne(t, false, 30) }
 
+func TestFellowsWhoLearnLateOfEachOtherAgreeOnTheShares(t *testing.T) {
+	var early, late shares
+	early.note(1, 0, 1)
+	for i := range uint32(4 * shareRun) {
+		early.add(want{number: i}, 0)
+		late.add(want{number: 4*shareRun - 1 - i}, 1)
+	}
+	late.divide(1)
+	if late.note(0, 0, 1); !late.divided {
+		late.divide(1)
+	}
+	for seat := range 2 {
+		if len(late.wants[seat]) != 2*shareRun || !slices.Equal(early.wants[seat], late.wants[seat]) {
+			t.Errorf("they differ on the share of seat %d", seat)
+		}
+	}
+}
+
 func refillFromOne(t *testing.T, rotten bool, stall int) {
 	g := newSlicedGroup(t, 9, 0, 64<<10) // so many chunks to a slice as in a real shelf
 	for i := range 800_000 {
