@@ -70,13 +70,15 @@ the disk has all that memory names, and never the other way round.
 Ignoring records above the mark's promise would have been one line. But those records are what saves a replica whose mark has gone back in time, which is the likelier
 fault. So the scribe now tells the core of the best entry on disk whenever a mark falls short of it, and the damage is done while the group is still converging.
 
-## Two that only stalled
+## Three that only stalled
 
 - Seed 24100077235: missing records are fetched in runs, from the top. Where an old log and a new one forked, the old one's run claimed the entries that they shared, and
   everybody had refused its top. So a founder never asked for them, and the new epoch never had its majority. Each side of a fork now asks for itself.
 - Seed 24000021761 held, but took 26 s where the usual worst is 18, so we read it too. A shelf with rotten bookkeeping said that it held a checkpoint, and a reset was
   built on that. It refused its peers the pieces, and saw no contradiction until its next round, 30 s later. Such a refusal now starts a round at once. It does not make
   the shelf give up its claim, since it may be the asker that is wrong.
+- Seed 9800003326: rot left a log writing to a file that its own list did not have, and then the directory was emptied. The log looked for
+  vanished files only in the list, and wrote to that one for ever. Every number had a checksum, but a pointer to a *copy* passes them all.
 
 ## Twice the test was wrong
 

@@ -192,8 +192,10 @@ func (l *Log) check() error {
 		listed += len(s.entries)
 		l.broken = l.broken || s.checksum != sum.OfNumbers(s.number)
 	}
-	if listed != len(l.index) || !l.tail.intact() || !l.marks.intact() || l.codec != l.marks.codec ||
-		l.options.sum() != l.checksum || l.copyAt != nil && !l.copyAt.intact() {
+	// Nothing watches a file that is not listed, or stops its being taken for a new one.
+	stray := func(s *segment) bool { return s != nil && !slices.Contains(l.segments, s) }
+	if listed != len(l.index) || !l.tail.intact() || stray(l.tail.segment) || !l.marks.intact() || l.codec != l.marks.codec ||
+		l.options.sum() != l.checksum || l.copyAt != nil && (!l.copyAt.intact() || stray(l.copyAt.segment)) {
 		l.broken = true
 	}
 	if l.broken {

@@ -355,6 +355,8 @@ func TestDamagedMemoryWritesNothing(t *testing.T) {
 		"image":    func(l *Log) { l.marks.image[60]++ },
 		"key":      func(l *Log) { l.codec.key++ },
 		"entries":  func(l *Log) { l.segments[0].entries = nil },
+		"tail":     func(l *Log) { l.tail.segment = new(*l.tail.segment) },
+		"copy":     func(l *Log) { l.copyAt.segment = new(*l.copyAt.segment) },
 		"size":     func(l *Log) { l.index[record(2).Name].size = math.MaxInt },
 		"position": func(l *Log) { l.index[record(9).Name].position = 0; l.Trim(1) },
 	} {
