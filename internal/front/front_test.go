@@ -156,6 +156,22 @@ func TestRelayedBatchGetsItsRepliesOrItsFate(t *testing.T) {
 	}
 }
 
+// The core knows a copy by its ticket.
+func TestCopyOfARelayedBatchHasTheSameTicket(t *testing.T) {
+	front, host := newFront(3)
+	frame := append(relayFrame(relayWrites, newTicket()), "request"...)
+	front.OnRelay(2, frame)
+	front.OnRelay(2, frame)
+	if len(host.posted) != 1 {
+		t.Fatalf("it was submitted %d times", len(host.posted))
+	}
+	ticket := host.posted[0].(core.Submit).Ticket
+	front.Fail(core.Failure{Ticket: ticket})
+	if front.OnRelay(2, frame); host.posted[1].(core.Submit).Ticket != ticket {
+		t.Error("a late copy passes for a new batch")
+	}
+}
+
 func TestRelayedBatchesAreSpreadOverTheWilling(t *testing.T) {
 	const each = 400
 	f, h := newFront(9)

@@ -66,17 +66,20 @@ func (f *Front) OnRelay(from core.Seat, frame []byte) {
 	kind, ticket, rest := frame[0], core.Nonce(binary.BigEndian.Uint64(frame[1:])), frame[relayHeader:]
 	switch kind {
 	case relayWrites, relayReads:
-		submit := core.Submit{Ticket: newTicket(), ReadOnly: kind == relayReads, Data: rest}
+		// It keeps its ticket, by which a copy that rot has made is known.
+		submit := core.Submit{Ticket: ticket | 1, ReadOnly: kind == relayReads, Data: rest}
 		origin := &relay{from, ticket}
 		f.mu.Lock()
-		room := len(f.flights) < mostFlights
-		if room {
+		room, copied := len(f.flights) < mostFlights, f.flights[submit.Ticket] != nil
+		if room && !copied {
 			f.flights[submit.Ticket] = &flight{relay: origin, left: time.Now()}
 		}
 		f.mu.Unlock()
-		if room {
+		switch {
+		case copied:
+		case room:
 			f.host.Post(submit)
-		} else {
+		default:
 			f.answerRelay(origin, nil, nil, backend.ErrOverloaded)
 		}
 	case relayReplies:
