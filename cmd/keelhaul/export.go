@@ -51,6 +51,9 @@ or have failed. Run it on the replica's machine, which may go on serving.`,
 					command.PrintErrf("epoch %d lacks positions %d (perhaps only in part) to %d: its replay stopped at lost keys; earlier ones were not lost\n",
 						history.By, history.UnappliedFrom, history.UnappliedTo)
 				}
+				if history.Cut {
+					command.PrintErrln("the oldest of those could not be kept")
+				}
 				if export(out, history, asJSON); history.Damaged {
 					command.PrintErrf("some of what epoch %d superseded is damaged; try another replica\n", history.By)
 				}

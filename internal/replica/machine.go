@@ -164,7 +164,7 @@ func (m *machine) apply(record *core.Apply, keeper *keeper, post func(any)) []co
 	if outcome.NeedsReset && m.store.Incomplete() && len(record.Bodies) > 0 {
 		m.unapplied.add(&record.Record)
 	} else if record.Resets() && len(m.unapplied.records) > 0 {
-		post(unapplied{epoch: record.Epoch, records: m.unapplied.records})
+		post(unapplied{epoch: record.Epoch, from: m.unapplied.from, records: m.unapplied.records})
 		m.unapplied = unapplied{}
 	}
 	return m.results(record.Bodies, &outcome)

@@ -7,7 +7,6 @@ import (
 	"io"
 	"iter"
 	"slices"
-	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/core"
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -21,13 +20,17 @@ const (
 	supersededBytes = 64 << 20
 )
 
-// supersededName sorts by epoch.
-const supersededName, unappliedSuffix = "before-epoch-%020d", "-unapplied"
+// The names sort by epoch. The second has a position too, since its oldest records may not fit.
+const (
+	supersededName = "before-epoch-%020d"
+	unappliedName  = supersededName + "-unapplied-from-%d"
+)
 
 // unapplied is records that a new epoch keeps in its log, but whose replay stopped at
 // what a salvage had lost. Only the machine can tell which, and it mails them to the scribe.
 type unapplied struct {
 	epoch   uint64
+	from    uint64
 	records []core.Record
 	size    int
 }
@@ -40,6 +43,7 @@ func (u *unapplied) add(record *core.Record) {
 		}
 		return size
 	}
+	u.from = cmp.Or(u.from, record.Position)
 	u.records, u.size = append(u.records, *record), u.size+weight(record)
 	for u.size > supersededBytes && len(u.records) > 1 {
 		u.size -= weight(&u.records[0])
@@ -48,7 +52,7 @@ func (u *unapplied) add(record *core.Record) {
 }
 
 func (s *scribe) setAsideUnapplied(u unapplied) error {
-	return s.setAside(fmt.Sprintf(supersededName+unappliedSuffix, u.epoch), func(yield func([]byte) bool) {
+	return s.setAside(fmt.Sprintf(unappliedName, u.epoch, u.from), func(yield func([]byte) bool) {
 		for _, record := range slices.Backward(u.records) {
 			if !yield(core.Encode(nil, &record)) {
 				return
@@ -123,6 +127,8 @@ type Superseded struct {
 	// UnappliedFrom and UnappliedTo are positions that the epoch has in its log but
 	// not in its state, or zero.
 	UnappliedFrom, UnappliedTo uint64
+	// Cut means that the first of those are not among the records.
+	Cut bool
 }
 
 // ReadSuperseded returns all that was set aside in a directory, oldest first.
@@ -132,8 +138,8 @@ func ReadSuperseded(directory disk.Dir) (all []Superseded, err error) {
 		return nil, err
 	}
 	for _, name := range names {
-		var by uint64
-		if _, err := fmt.Sscanf(name, supersededName, &by); err != nil {
+		var by, from uint64
+		if n, _ := fmt.Sscanf(name, unappliedName, &by, &from); n == 0 {
 			continue
 		}
 		records, damaged, err := readRecords(directory, name)
@@ -144,8 +150,9 @@ func ReadSuperseded(directory disk.Dir) (all []Superseded, err error) {
 			all = append(all, Superseded{By: by})
 		}
 		found := &all[len(all)-1]
-		if n := len(records); n > 0 && strings.HasSuffix(name, unappliedSuffix) {
-			found.UnappliedFrom, found.UnappliedTo = records[n-1].Position, records[0].Position
+		if n := len(records); n > 0 && from != 0 {
+			found.UnappliedFrom, found.UnappliedTo = from, records[0].Position
+			found.Cut = records[n-1].Position > from
 		}
 		found.Records, found.Damaged = append(found.Records, records...), found.Damaged || damaged
 		slices.SortStableFunc(found.Records, func(a, b core.Record) int { return cmp.Compare(a.Position, b.Position) })

@@ -25,10 +25,9 @@ func TestUnappliedAndDroppedRecordsAreReadInOneOrder(t *testing.T) {
 		}
 	}
 	for epoch := range 3 {
-		name := fmt.Sprintf(supersededName, epoch)
-		keep(name, 9, 5, 1)
-		keep(name+unappliedSuffix, 5, 4)
-		keep(name+unappliedSuffix, 5, 4) // a replay may be repeated
+		keep(fmt.Sprintf(supersededName, epoch), 9, 5, 1)
+		keep(fmt.Sprintf(unappliedName, epoch, 4), 5, 4)
+		keep(fmt.Sprintf(unappliedName, epoch, 4), 5, 4) // a replay may be repeated
 	}
 	all, err := ReadSuperseded(directory)
 	var got string
@@ -41,5 +40,22 @@ func TestUnappliedAndDroppedRecordsAreReadInOneOrder(t *testing.T) {
 	}
 	if want := "epoch 1 lacks 4 to 5: 1 4 5 9\nepoch 2 lacks 4 to 5: 1 4 5 9\n"; err != nil || got != want {
 		t.Errorf("read\n%s%v", got, err)
+	}
+}
+
+func TestUnappliedRecordsThatDoNotFitStillCountAsLost(t *testing.T) {
+	directory := disk.NewMemory(0)
+	s, notary := scribe{config: &Config{Superseded: directory}}, core.NewNotary([]byte("secret"), 1, 0)
+	huge, small := core.Record{Entry: core.Entry{Position: 4}}, core.Record{Entry: core.Entry{Position: 5}}
+	huge.Bodies = []core.Batch{{Data: make([]byte, supersededBytes+1)}}
+	notary.SignEntry(&small.Entry)
+	var u unapplied
+	u.add(&huge)
+	u.add(&small)
+	if err := s.setAsideUnapplied(u); err != nil {
+		t.Fatal(err)
+	}
+	if all, err := ReadSuperseded(directory); err != nil || all[0].UnappliedFrom != 4 || all[0].UnappliedTo != 5 || !all[0].Cut {
+		t.Errorf("read %+v, %v", all, err)
 	}
 }
