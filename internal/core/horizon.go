@@ -67,8 +67,12 @@ func (r *Replica) validCertificate(c *Certificate) bool {
 }
 
 func (r *Replica) validEntry(e *Entry) bool {
-	return r.clock.sanePoint(e.Point()) && e.Base.Position < e.Position && e.Saving <= e.Position &&
-		e.Epoch <= e.Certificate.Ballot.Era && r.config.Notary.Authenticates(e)
+	return r.clock.sanePoint(e.Point()) && e.Sound(r.config.Notary)
+}
+
+// Sound reports whether an entry is valid, as far as that needs no clock.
+func (e *Entry) Sound(notary *Notary) bool {
+	return e.Base.Position < e.Position && e.Saving <= e.Position && e.Epoch <= e.Certificate.Ballot.Era && notary.Authenticates(e)
 }
 
 func (r *Replica) validSeal(s *Seal) bool {

@@ -63,7 +63,7 @@ func (r *Replica) tickProof() {
 	r.weigh(&ahead)
 	r.weigh(&own)
 	if own = r.disk.mark.Seal; s.confirmed.Position != 0 && s.confirmed.Stamp != own.Stamp &&
-		!own.above(s.confirmed.Point) && !r.belies(&own) {
+		!own.above(s.confirmed.Point) && !r.belies(&own) && !r.insane(&own) {
 		r.amend(func(m *Mark) { m.Seal = s.confirmed })
 	}
 }

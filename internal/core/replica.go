@@ -44,9 +44,12 @@ func New(config Config) *Replica {
 	return r
 }
 
-// forget drops all that is in memory, as a crash would.
+// forget drops all that is in memory, as a crash would. The tickets stay, since the mailbox does.
 func (r *Replica) forget() {
-	*r = Replica{config: r.config, out: r.out, clock: clock{own: r.clock.own, median: r.clock.median}, beat: r.config.Random()}
+	*r = Replica{
+		config: r.config, out: r.out, beat: r.config.Random(),
+		clock: clock{own: r.clock.own, median: r.clock.median}, outbox: outbox{tickets: r.outbox.tickets},
+	}
 	for seat := range r.peers {
 		r.peers[seat] = peer{silence: forever, age: forever}
 	}

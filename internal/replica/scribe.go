@@ -29,8 +29,16 @@ type scribe struct {
 	pause  uint8
 	// epoch is that of the mark on disk.
 	epoch uint64
-	// best is the highest entry on disk.
-	best core.Entry
+	// best is the highest entry on disk, and head the one that the mark there names.
+	// If their checksum fails, the disk is read again.
+	best     core.Entry
+	head     core.Point
+	checksum uint64
+}
+
+func (s *scribe) sum() uint64 {
+	best, head := s.best.Point(), s.head
+	return sum.OfNumbers(best.Ballot.Era, best.Ballot.Round, best.Position, head.Ballot.Era, head.Ballot.Round, head.Position)
 }
 
 // handleAll reads for one peer between two writes, and puts the other peers' fetches
@@ -69,7 +77,7 @@ func (s *scribe) handle(mail any, post func(any)) {
 	switch {
 	case recovering && s.pause > 0:
 		return
-	case recovering || s.log == nil:
+	case recovering || s.log == nil || s.checksum != s.sum():
 		var found core.Recovered
 		if found, err = s.open(); err == nil && recovering {
 			s.pause = recoverPause
@@ -93,15 +101,17 @@ func (s *scribe) serve(mail any, post func(any)) (err error) {
 	case Tick:
 		s.pause = max(min(s.pause, recoverPause), 1) - 1
 		lost, err = s.log.Scrub(logScrubBytes)
-		err = errors.Join(err, s.log.Maintain())
+		err = errors.Join(err, s.log.Maintain(), s.remind(post))
 	case core.Write:
 		if err := s.setAsideDropped(&mail); err != nil {
 			post(Trouble{fmt.Errorf("setting aside a superseded log: %w", err)}) // the group comes first
 		}
 		if err = s.write(&mail); err == nil {
-			s.epoch = mail.Mark.Head.Epoch
 			post(core.Written{Write: mail})
-			s.remind(&mail, post)
+			for i := range slices.Backward(mail.Records) {
+				s.rank(&mail.Records[i].Entry)
+			}
+			s.noteMark(&mail.Mark)
 		}
 	case unapplied:
 		if err := s.setAsideUnapplied(mail); err != nil {
@@ -142,28 +152,31 @@ func (s *scribe) open() (found core.Recovered, err error) {
 		return found, err
 	}
 	s.log, found.Mark, found.Copy = log, decodeMark(marks.Mark), decodeMark(marks.Copy)
-	s.epoch = found.Mark.Head.Epoch
+	s.noteMark(&found.Mark)
 	return found, nil
+}
+
+func (s *scribe) noteMark(mark *core.Mark) {
+	s.epoch, s.head = mark.Head.Epoch, mark.Head.Point()
+	s.checksum = s.sum()
 }
 
 // remind tells the core of an entry on disk that outranks its head. If the core has
 // forgotten it, it would lie in wait, and undo all that was written since at the next start.
-func (s *scribe) remind(w *core.Write, post func(any)) {
-	for i := range w.Records {
-		s.rank(&w.Records[i].Entry)
-	}
+func (s *scribe) remind(post func(any)) error {
 	switch {
-	case s.best.Point().Compare(w.Mark.Head.Point()) <= 0:
-	case s.config.notary.Authenticates(&s.best):
-		post(core.Received{From: s.config.Seat, Message: new(s.best)})
+	case s.best.Point().Compare(s.head) <= 0:
+	case !s.best.Sound(s.config.notary):
+		return wal.ErrReopen
 	default:
-		s.best = core.Entry{}
+		post(core.Received{From: s.config.Seat, Message: new(s.best)})
 	}
+	return nil
 }
 
 // rank passes over what may be void, which the core has a rule for when it starts.
 func (s *scribe) rank(e *core.Entry) {
-	if point := e.Point(); point.Compare(s.best.Point()) > 0 && !point.Disputable() {
+	if point := e.Point(); point.Compare(s.best.Point()) > 0 && !point.Disputable() && e.Sound(s.config.notary) {
 		s.best = *e
 	}
 }

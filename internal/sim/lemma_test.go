@@ -679,9 +679,51 @@ func TestWriteThatIsCopiedInAMailboxAppliesOnce(t *testing.T) {
 	})
 }
 
+func TestWriteThatIsCopiedIsNotRefusedByACoreThatHasRestarted(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.ConvergesWithin(time.Second)
+		n := g.Cast()[1]
+		first := g.put(n, "first")
+		copied := n.mailboxes[replica.Core][len(n.mailboxes[replica.Core])-1]
+		r := find[core.Replica](n.replica)
+		find[core.Mark](r).Signature[0] ^= 1
+		n.deliver(replica.Core, core.Tick{Clock: field(r, "clock", "own").Interface().(core.Time)})
+		n.deliver(replica.Core, copied)
+		g.Run(4 * time.Second)
+		seen := g.await(g.get(g.anyServing(), first.key))
+		g.Demand(first.outcome != refused || seen.saw.value == "", "%v, and then %v", first, seen)
+	})
+}
+
+// Each replica's own later seal used to replace it at every tick, until a peer brought it back.
+func TestOldSealBeyondTheHorizonRaisesASteadyAlarm(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowResets()
+		g.Put("feeder/6")
+		seal := g.clients.seal
+		put := g.Put("feeder/7")
+		g.ConvergesWithin(time.Second)
+		seal.Index = 1 << 63
+		g.seal(&seal)
+		g.present(g.nodes[0], seal)
+		g.Run(time.Second)
+		g.ConvergesWithin(time.Second)
+		g.ResetOnce()
+		g.Reads(put)
+	})
+}
+
 // The disk has a later history than the core remembers. It must not wait for the next start.
 func TestEntriesThatTheCoreHasForgottenDoNotLieInWait(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
+	variants(t, Options{Replicas: 3}, map[string]func(*stage, *core.Entry){
+		"the scribe knows of it":     func(*stage, *core.Entry) {},
+		"its copy has a flipped bit": func(_ *stage, best *core.Entry) { best.Weight ^= 1 },
+		"its copy is gone":           func(_ *stage, best *core.Entry) { *best = core.Entry{} },
+		"its copy is nonsense": func(g *stage, best *core.Entry) {
+			best.Saving = best.Position + 1
+			g.certify(best)
+		},
+	}, func(g *stage, harm func(*stage, *core.Entry)) {
 		g.Put("feeder/6")
 		g.ConvergesWithin(time.Second)
 		g.AllowResets()
@@ -691,6 +733,7 @@ func TestEntriesThatTheCoreHasForgottenDoNotLieInWait(t *testing.T) {
 		g.rewriteHistory(n, shift{era: 1 << 31})
 		g.Run(100 * time.Millisecond)
 		*find[core.Replica](n.replica) = *remembered
+		harm(g, field(n.replica, "scribe", "best").Addr().Interface().(*core.Entry))
 		g.Heal()
 		g.Put("filler")
 		g.Run(healing)
