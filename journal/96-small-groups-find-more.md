@@ -51,7 +51,7 @@ In seed 9700187664 every log was deleted, and the only state left in memory had 
 had just restarted. The reset saved that state, and **the forged value was served**, while the replica's own mark held a majority's seal on the true root. Stamps were
 compared only by a replica with a log.
 
-A state that any seal refutes is now passed over, even if nothing else is left: an announced loss is better than a value that nobody wrote. We did not go on to demand
+A state that a seal *of the same entry* refutes is now passed over, even if nothing else is left, unless replays have split the group: an announced loss is better than a value that nobody wrote. We did not go on to demand
 a seal *for* the state. A replica is often an entry ahead of the last seal, and that would throw away the last copy of everything on mere suspicion.
 
 ## A write was both refused and applied
@@ -59,7 +59,8 @@ a seal *for* the state. A replica is often an entry ahead of the last seal, and 
 Such failures came once in 100,000 to 200,000 seeds, and nearly all in small groups of the classes `wreck` and `arbitrary`, which are also the cheapest. So we ran only
 those. In seed 20000076490, rot in a paused replica's mailbox wrote one request over another. The core took the first copy and refused the second, and the client
 heard the refusal. With room for both it would have applied both. The core now remembers the tickets of its last 256 writes. Asking only the outbox would have
-missed a copy that comes after a refusal.
+missed a copy that comes after a refusal. A second reader then showed that a core which restarts forgot them, though its mailbox stays, and saw that a
+relayed batch got a new ticket for each copy. Both are mended.
 
 ## A history lay in wait on one disk
 
@@ -69,6 +70,16 @@ the disk has all that memory names, and never the other way round.
 
 Ignoring records above the mark's promise would have been one line. But those records are what saves a replica whose mark has gone back in time, which is the likelier
 fault. So the scribe now tells the core of the best entry on disk whenever a mark falls short of it, and the damage is done while the group is still converging.
+
+That cure added state, and we gave it no invariant of its own: a second reader undid it with one flipped bit. The scribe's note of that entry now has a checksum, and is
+made again from the disk. **In a system like this, every fix is new state that can rot.**
+
+## An alarm that blinked
+
+Seed 9900007451 charged a paused replica 4.1 MB, against a bound of 4. Nearly all was 1,890 pulses in its mailbox, and we were about to call the test wrong, as it had
+been before. But four in five of them carried a status, which is sent only now and then, or as news. The news was an alarm that went on and off at every tick. An *old* seal with an
+index beyond the horizon was replaced in each mark by the replica's own later one, and then brought back by a peer. The group went through six leaders in 3.5 s, and never had a steady
+verdict. Such a seal now stays until the epoch ends. The bound is as it was.
 
 ## Three that only stalled
 
