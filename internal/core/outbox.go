@@ -13,18 +13,20 @@ type outbox struct {
 	// waited is how long that leader has left this seat's lane at ordered.
 	ordered uint64
 	waited  ticks
-	// tickets are those of the latest writes, whether taken or refused.
-	tickets []Nonce
+	tickets Tickets
 }
 
-// repeats notes a write's ticket, and reports whether it has come before. Rot in a mailbox
+// Tickets are those of the latest writes, whether taken or refused.
+type Tickets []Nonce
+
+// Repeats notes a write's ticket, and reports whether it has come before. Rot in a mailbox
 // can copy one, which would then be applied twice, or be both refused and applied.
-func (b *outbox) repeats(ticket Nonce) bool {
+func (t *Tickets) Repeats(ticket Nonce) bool {
 	const remembered = 256
-	if slices.Contains(b.tickets, ticket) {
+	if slices.Contains(*t, ticket) {
 		return true
 	}
-	b.tickets = append(b.tickets[max(len(b.tickets)-remembered+1, 0):], ticket)
+	*t = append((*t)[max(len(*t)-remembered+1, 0):], ticket)
 	return false
 }
 

@@ -158,7 +158,7 @@ func (r *Replica) onReceived(from Seat, message Message) {
 
 func (r *Replica) onSubmit(s Submit) {
 	switch {
-	case !s.ReadOnly && r.outbox.repeats(s.Ticket):
+	case !s.ReadOnly && r.outbox.tickets.Repeats(s.Ticket):
 	case !r.accepting():
 		r.emit(Failure{s.Ticket, true})
 	case s.ReadOnly:

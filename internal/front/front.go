@@ -83,6 +83,8 @@ type Front struct {
 	// queues has the calls that are in no batch yet.
 	queues  [kinds]queue
 	flights map[core.Nonce]*flight
+	// relayed has the other replicas' tickets.
+	relayed core.Tickets
 	// load is what is queued or in flight.
 	load
 	// expected counts the requests that Shed has let in, and that have yet to come.

@@ -156,19 +156,20 @@ func TestRelayedBatchGetsItsRepliesOrItsFate(t *testing.T) {
 	}
 }
 
-// The core knows a copy by its ticket.
-func TestCopyOfARelayedBatchHasTheSameTicket(t *testing.T) {
+func TestCopyOfARelayedWriteIsDroppedWhetherItWasTakenOrRefused(t *testing.T) {
 	front, host := newFront(3)
-	frame := append(relayFrame(relayWrites, newTicket()), "request"...)
-	front.OnRelay(2, frame)
-	front.OnRelay(2, frame)
-	if len(host.posted) != 1 {
-		t.Fatalf("it was submitted %d times", len(host.posted))
+	send := func(ticket core.Nonce) { front.OnRelay(2, append(relayFrame(relayWrites, ticket), "request"...)) }
+	for ticket := range core.Nonce(mostFlights + 1) {
+		send(ticket)
+		send(ticket)
 	}
-	ticket := host.posted[0].(core.Submit).Ticket
-	front.Fail(core.Failure{Ticket: ticket})
-	if front.OnRelay(2, frame); host.posted[1].(core.Submit).Ticket != ticket {
-		t.Error("a late copy passes for a new batch")
+	for _, mail := range host.posted {
+		front.Fail(core.Failure{Ticket: mail.(core.Submit).Ticket})
+	}
+	send(mostFlights - 1)
+	send(mostFlights) // it had found no room
+	if len(host.posted) != mostFlights || len(host.relayed[2]) != mostFlights+1 {
+		t.Errorf("%d were submitted, and %d answered", len(host.posted), len(host.relayed[2]))
 	}
 }
 

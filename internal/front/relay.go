@@ -66,20 +66,21 @@ func (f *Front) OnRelay(from core.Seat, frame []byte) {
 	kind, ticket, rest := frame[0], core.Nonce(binary.BigEndian.Uint64(frame[1:])), frame[relayHeader:]
 	switch kind {
 	case relayWrites, relayReads:
-		// It keeps its ticket, by which a copy that rot has made is known.
-		submit := core.Submit{Ticket: ticket | 1, ReadOnly: kind == relayReads, Data: rest}
+		submit := core.Submit{Ticket: newTicket(), ReadOnly: kind == relayReads, Data: rest}
 		origin := &relay{from, ticket}
 		f.mu.Lock()
-		room, copied := len(f.flights) < mostFlights, f.flights[submit.Ticket] != nil
-		if room && !copied {
+		if kind == relayWrites && f.relayed.Repeats(ticket) {
+			f.mu.Unlock()
+			return
+		}
+		room := len(f.flights) < mostFlights
+		if room {
 			f.flights[submit.Ticket] = &flight{relay: origin, left: time.Now()}
 		}
 		f.mu.Unlock()
-		switch {
-		case copied:
-		case room:
+		if room {
 			f.host.Post(submit)
-		default:
+		} else {
 			f.answerRelay(origin, nil, nil, backend.ErrOverloaded)
 		}
 	case relayReplies:

@@ -37,8 +37,10 @@ type scribe struct {
 }
 
 func (s *scribe) sum() uint64 {
-	best, head := s.best.Point(), s.head
-	return sum.OfNumbers(best.Ballot.Era, best.Ballot.Round, best.Position, head.Ballot.Era, head.Ballot.Round, head.Position)
+	of := func(p core.Point) uint64 {
+		return sum.OfNumbers(p.Ballot.Era, p.Ballot.Round, uint64(p.Ballot.Seat), uint64(p.Ballot.Nonce), p.Position)
+	}
+	return sum.OfNumbers(of(s.best.Point()), of(s.head))
 }
 
 // handleAll reads for one peer between two writes, and puts the other peers' fetches
@@ -108,6 +110,9 @@ func (s *scribe) serve(mail any, post func(any)) (err error) {
 		}
 		if err = s.write(&mail); err == nil {
 			post(core.Written{Write: mail})
+			if s.checksum != s.sum() { // a sync is long enough for rot
+				return wal.ErrReopen
+			}
 			for i := range slices.Backward(mail.Records) {
 				s.rank(&mail.Records[i].Entry)
 			}

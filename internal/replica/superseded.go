@@ -43,7 +43,9 @@ func (u *unapplied) add(record *core.Record) {
 		}
 		return size
 	}
-	u.from = cmp.Or(u.from, record.Position)
+	if len(u.records) == 0 {
+		u.from = record.Position
+	}
 	u.records, u.size = append(u.records, *record), u.size+weight(record)
 	for u.size > supersededBytes && len(u.records) > 1 {
 		u.size -= weight(&u.records[0])
@@ -151,7 +153,7 @@ func ReadSuperseded(directory disk.Dir) (all []Superseded, err error) {
 		}
 		found := &all[len(all)-1]
 		if n := len(records); n > 0 && from != 0 {
-			found.UnappliedFrom, found.UnappliedTo = from, records[0].Position
+			found.UnappliedFrom, found.UnappliedTo = min(from, records[n-1].Position), records[0].Position
 			found.Cut = records[n-1].Position > from
 		}
 		found.Records, found.Damaged = append(found.Records, records...), found.Damaged || damaged

@@ -49,7 +49,7 @@ func TestUnappliedRecordsThatDoNotFitStillCountAsLost(t *testing.T) {
 	huge, small := core.Record{Entry: core.Entry{Position: 4}}, core.Record{Entry: core.Entry{Position: 5}}
 	huge.Bodies = []core.Batch{{Data: make([]byte, supersededBytes+1)}}
 	notary.SignEntry(&small.Entry)
-	var u unapplied
+	u := unapplied{from: 1 << 20} // rot
 	u.add(&huge)
 	u.add(&small)
 	if err := s.setAsideUnapplied(u); err != nil {
