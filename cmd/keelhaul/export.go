@@ -28,8 +28,9 @@ the last 64 MiB, for the last two to four such epochs. This prints those request
 oldest first, each after the epoch that superseded it and its position in the log.
 
 Those before the position that "keelhaul epochs" names were not lost, unless a note
-names an earlier one, at which a replay stopped. Of the rest, some may never have been confirmed,
-or have failed. Run it on the replica's machine, which may go on serving.`,
+names an earlier one, at which a replay stopped, or their keys are in a lost range.
+Of the rest, some may never have been confirmed, or have failed.
+Run it on the replica's machine, which may go on serving.`,
 		Example: "  keelhaul export --data-dir /var/lib/keelhaul/r3",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -48,7 +49,7 @@ or have failed. Run it on the replica's machine, which may go on serving.`,
 			out := bufio.NewWriter(command.OutOrStdout())
 			for _, history := range all {
 				if history.UnappliedTo != 0 {
-					command.PrintErrf("epoch %d lacks positions %d (perhaps only in part) to %d: its replay stopped at lost keys; earlier ones were not lost\n",
+					command.PrintErrf("epoch %d lacks positions %d (perhaps only in part) to %d: its replay stopped at lost keys; earlier ones were kept, but for those keys\n",
 						history.By, history.UnappliedFrom, history.UnappliedTo)
 				}
 				if history.Cut {
