@@ -99,3 +99,7 @@ verdict. Such a seal now stays until the epoch ends. The bound is as it was.
 - A paused replica was charged 4.4 MB for a mailbox that held 1.4. We suspected a storm of pulses, but the meter counted
   what nil pointers might have pointed to. It no longer does, and the bound is lower by more than the error was
   in a replica's own state.
+
+## And then a million held
+
+Seeds 10100000000 and on took two and a half hours on 32 cores, and none failed. Two had failed in the 60,000 before, so we had expected to start again.
