@@ -44,6 +44,7 @@ These two stood in turn, each for 2 s, and each rested for 2 s. The third, last 
 
 We could have let the order of seats go round, but that may waste eight terms. Instead, once a ballot has come to nothing, only a log that would win stands.
 That costs nothing, since catching up needs no office. The rule was there already for forks: we had mended one case of it and not seen the rest.
+The proof had left the one wasted ballot out of its sum, so Lemma 12 now says 4.5 s instead of 2.5.
 
 ## A reset went on from a state that was known to be wrong
 
@@ -60,7 +61,8 @@ Such failures came once in 100,000 to 200,000 seeds, and nearly all in small gro
 those. In seed 20000076490, rot in a paused replica's mailbox wrote one request over another. The core took the first copy and refused the second, and the client
 heard the refusal. With room for both it would have applied both. The core now remembers the tickets of its last 256 writes. Asking only the outbox would have
 missed a copy that comes after a refusal. A second reader then showed that a core which restarts forgot them, though its mailbox stays, and saw that a
-relayed batch got a new ticket for each copy. Both are mended.
+relayed batch got a new ticket for each copy. For that we first let it keep its ticket, so that the core would know it. But a batch that finds no room never reaches
+the core, so the relay now remembers tickets itself.
 
 ## A history lay in wait on one disk
 

@@ -23,6 +23,7 @@ and a put is the same at any revision.
 **Price.** Under load a gap in the hot keys is met at once, so the group goes back about as far as its checkpoint, and says so. The
 writes after that are intact in the log, so they are set aside for `keelhaul export`. The machine does that, since only it knows where the
 replay stopped. The scribe could have kept all since the checkpoint, but an operator would then apply some writes twice.
+At first `export` took the oldest record that it had for the place where the replay stopped. Past 64 MiB that called lost writes safe, so the file's name now has the position.
 
 **Found on the way.** If the replayed log held an earlier reset, that one took the list of lost ranges for its own record, which clients
 had read long before. A salvage now stops short of it. And a checkpoint is ordered at once, since a second such fault went back to the same old one.
