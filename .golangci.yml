@@ -23,6 +23,7 @@ linters:
     - wastedassign
   settings:
     staticcheck:
+      dot-import-whitelist: [github.com/keelhaul/keelhaul/internal/consensus/protocol] # in package consensus
       checks: [all, -QF*] # the quick fixes are matters of taste
     gocritic:
       disabled-checks: [appendAssign] # buffers are reused that way on purpose
@@ -39,23 +40,22 @@ linters:
     depguard:
       rules:
         simulated:
-          files: ["**/internal/{core,kv,replica,shelf,shelf/pieces,store,wal}/*.go", "!$test"]
+          files: ["**/internal/{consensus,consensus/protocol,kv,replica}/*.go", "**/internal/storage/{checkpoint,checkpoint/blobs,merkle,wal}/*.go", "!$test"]
           deny:
-            - { pkg: os$, desc: the simulator runs this code; use internal/disk }
+            - { pkg: os$, desc: the simulator runs this code; use internal/storage/disk }
             - { pkg: net, desc: the simulator runs this code; return a message to be sent }
             - { pkg: crypto/rand, desc: one seed must give one run }
             - { pkg: go.etcd.io, desc: etcd's types stay at the edge }
         shipped:
-          files: ["**/cmd/keelhaul/*.go", "**/internal/server/*.go", "!$test"]
+          files: ["**/cmd/keelhaul/**", "**/client/**", "**/internal/**", "!**/internal/lab/**", "!$test"]
           deny:
-            - { pkg: github.com/keelhaul/keelhaul/internal/inject, desc: the server carries no way to corrupt itself }
-            - { pkg: github.com/keelhaul/keelhaul/internal/sim, desc: the server carries no way to corrupt itself }
+            - { pkg: github.com/keelhaul/keelhaul/internal/lab, desc: the server carries no way to corrupt itself }
   exclusions:
     # Close, Fprint and the like. Whatever must be durable is synced, and that error is checked.
     presets: [std-error-handling]
     rules:
       - { path: _test\.go, linters: [errcheck, unparam] }
-      - { path: internal/bench/lean/, linters: [errcheck], text: "framer|encoder|ForeachSetting" } # they write to memory
+      - { path: internal/cli/bench/rawgrpc/, linters: [errcheck], text: "framer|encoder|ForeachSetting" } # they write to memory
 
 formatters:
   enable: [gofmt]

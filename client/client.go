@@ -86,7 +86,7 @@ func New(config Config) (*Client, error) {
 
 	c := &Client{config: config, replicas: newReplicas(addresses)}
 	c.shortcuts = shortcuts{c}
-	c.hedge.least = config.HedgeAfter
+	c.hedge.minDelay = config.HedgeAfter
 	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
 }

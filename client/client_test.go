@@ -18,8 +18,8 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 	"github.com/keelhaul/keelhaul/internal/kv"
-	"github.com/keelhaul/keelhaul/internal/nativeapi/nativetest"
 )
 
 func keysOf(result Result) string {

@@ -88,7 +88,7 @@ func (c *Client) broke(connection *connection, err error) {
 	defer c.unlock()
 	trouble := errors.New(status.Convert(err).Message())
 	if connection.replica.connection == connection && status.Code(err) == codes.Unauthenticated {
-		// The first may be of a certificate that has since been renewed, or be one replica's rot.
+		// The first may be of a certificate that has since been renewed, or be due to one corrupt replica.
 		if c.replicas.rebuffs++; c.replicas.rebuffs > 1 {
 			trouble = ErrRevoked
 		}

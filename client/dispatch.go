@@ -139,7 +139,7 @@ func (c *Client) answer(a *attempt, response *pb.Response, now time.Time) {
 	}
 }
 
-// failed handles a replica's word that it has no response.
+// failed handles a replica's message that it has no response.
 func (c *Client) failed(a *attempt, reply *pb.Reply, now time.Time) {
 	refused, trouble := reply.Failure == pb.Failure_FAILURE_REFUSED, errors.New(reply.Reason)
 	if !reply.Busy {

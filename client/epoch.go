@@ -12,8 +12,9 @@ import (
 type Epoch struct {
 	// Opened is the epoch's number, and the index at which it opened.
 	Opened Stamp
-	// Previous is the state that it went on from; zero if even that is unknown.
-	// What was written after Previous and before Opened is lost.
+	// Previous is the epoch that it went on from, and the index up to which it kept
+	// every confirmed write, outside LostKeys; zero if even that is unknown.
+	// What was written after Previous and before Opened may be lost.
 	Previous Stamp
 	// Lossy is whether confirmed writes may have been lost, and LostFrom the
 	// first position of the old log that the epoch does not have.
@@ -60,7 +61,9 @@ func (e *EpochChange) MayHaveLost(key string, written Stamp) bool {
 	}
 	return !e.accounted() || slices.ContainsFunc(e.Epochs, func(epoch Epoch) bool {
 		inLostSpan := slices.ContainsFunc(epoch.LostKeys, func(span Span) bool { return span.Contains(key) })
-		return written.Epoch < epoch.Opened.Epoch && (inLostSpan || epoch.Previous.Before(written))
+		// The index alone counts too: if the previous epoch never served, it is one of an earlier epoch.
+		later := epoch.Previous.Before(written) || epoch.Previous.Index < written.Index
+		return written.Epoch < epoch.Opened.Epoch && (inLostSpan || later)
 	})
 }
 

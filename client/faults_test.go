@@ -12,8 +12,8 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 	"github.com/keelhaul/keelhaul/internal/kv"
-	"github.com/keelhaul/keelhaul/internal/nativeapi/nativetest"
 )
 
 var errCutOff = errors.New("cut off from its peers")
@@ -247,20 +247,21 @@ func TestProbesAreSoonAfterAStumbleAndSeldomAfterMany(t *testing.T) {
 }
 
 func TestAnElectionIsWaitedOutWithoutAStorm(t *testing.T) {
-	const calls = 1000
-	g := startGroup(t, 9)
-	c := connect(t, g)
-	do(t, c, Add("n", 0))
-	before := g.Submitted()
-	g.Set(faults{Held: true})
-	errs := start(t.Context(), c, Add("n", 1), calls)
-	time.Sleep(300 * time.Millisecond)
-	if sent := g.Submitted() - before; sent > calls+9 {
-		t.Errorf("%d calls were sent %d times", calls, sent)
-	}
-	g.Set(faults{})
-	succeed(t, errs)
-	wantValue(t, c, "n", strconv.Itoa(calls))
+	simulate(t, 9, func(t *testing.T, g *nativetest.Group) {
+		const calls = 1000
+		c := connect(t, g)
+		do(t, c, Add("n", 0))
+		before := g.Submitted()
+		g.Set(faults{Held: true})
+		errs := start(t.Context(), c, Add("n", 1), calls)
+		time.Sleep(300 * time.Millisecond)
+		if sent := g.Submitted() - before; sent > calls+9 {
+			t.Errorf("%d calls were sent %d times", calls, sent)
+		}
+		g.Set(faults{})
+		succeed(t, errs)
+		wantValue(t, c, "n", strconv.Itoa(calls))
+	})
 }
 
 func TestAReplicaThatWaitsForItsGroupIsExcusedOnce(t *testing.T) {
@@ -276,23 +277,24 @@ func TestAReplicaThatWaitsForItsGroupIsExcusedOnce(t *testing.T) {
 }
 
 func TestHedgingDiesDownWhenTheWholeGroupIsSlow(t *testing.T) {
-	const calls = 20
-	g := startGroup(t, 9)
-	g.Set(faults{Delay: 60 * time.Millisecond})
-	c := connect(t, g)
-	for range calls {
-		do(t, c, Get("k"))
-	}
-	if sent := g.Submitted(); sent > calls*3/2 {
-		t.Errorf("%d calls were sent %d times", calls, sent)
-	}
+	simulate(t, 9, func(t *testing.T, g *nativetest.Group) {
+		const calls = 20
+		g.Set(faults{Delay: 60 * time.Millisecond})
+		c := connect(t, g)
+		for range calls {
+			do(t, c, Get("k"))
+		}
+		if sent := g.Submitted(); sent > calls*3/2 {
+			t.Errorf("%d calls were sent %d times", calls, sent)
+		}
+	})
 }
 
 func TestOnlyACopyThatOutrunsTheOriginalMovesHome(t *testing.T) {
 	began := time.Now()
 	at := func(milliseconds time.Duration) time.Time { return began.Add(milliseconds * time.Millisecond) }
 	for _, test := range []struct {
-		story       string
+		name        string
 		winner      int
 		sent, heard time.Duration
 		moves       bool
@@ -303,34 +305,35 @@ func TestOnlyACopyThatOutrunsTheOriginalMovesHome(t *testing.T) {
 	} {
 		scout := &call{attempts: []*attempt{{queued: began, sent: began}, {sent: at(test.sent)}}}
 		scout.attempts[test.winner].call = scout
-		h := hedge{scout: scout, least: 25 * time.Millisecond}
+		h := hedge{scout: scout, minDelay: 25 * time.Millisecond}
 		moves := h.settle(scout.attempts[test.winner], at(test.heard))
-		if patient := h.patience(at(test.heard)) > h.least; moves != test.moves || patient == moves {
-			t.Errorf("%s: moves %v, more patient %v", test.story, moves, patient)
+		if patient := h.patience(at(test.heard)) > h.minDelay; moves != test.moves || patient == moves {
+			t.Errorf("%s: moves %v, more patient %v", test.name, moves, patient)
 		}
-		if h.patience(began.Add(time.Minute)) != h.least {
-			t.Errorf("%s: never forgiven", test.story)
+		if h.patience(began.Add(time.Minute)) != h.minDelay {
+			t.Errorf("%s: never forgiven", test.name)
 		}
 	}
 }
 
 func TestAGroupThatIsDownIsNotHammered(t *testing.T) {
-	g := startGroup(t, 9)
-	g.Set(faults{NotReady: errCutOff})
-	time.Sleep(1500 * time.Millisecond) // The replicas begin to turn streams away.
-	c := connect(t, g)
-	began := time.Now()
-	errs := start(t.Context(), c, Add("n", 1), 100)
-	time.Sleep(2 * time.Second)
-	var connections int64
-	for _, r := range g.Replicas {
-		connections += r.Accepted.Load()
-	}
-	if allowed := 12 + int64(2*time.Since(began).Seconds()+1); connections > allowed {
-		t.Errorf("%d connections, want at most %d", connections, allowed)
-	}
-	g.Set(faults{})
-	succeed(t, errs)
+	simulate(t, 9, func(t *testing.T, g *nativetest.Group) {
+		g.Set(faults{NotReady: errCutOff})
+		time.Sleep(1500 * time.Millisecond) // The replicas begin to turn streams away.
+		c := connect(t, g)
+		began := time.Now()
+		errs := start(t.Context(), c, Add("n", 1), 100)
+		time.Sleep(2 * time.Second)
+		var connections int64
+		for _, r := range g.Replicas {
+			connections += r.Accepted.Load()
+		}
+		if allowed := 12 + int64(2*time.Since(began).Seconds()+1); connections > allowed {
+			t.Errorf("%d connections, want at most %d", connections, allowed)
+		}
+		g.Set(faults{})
+		succeed(t, errs)
+	})
 }
 
 func TestAWriteIsUnknownOnlyIfACopyMayHaveRun(t *testing.T) {
@@ -405,18 +408,19 @@ func TestAnOverloadRefusesNewCallsAndKeepsOldOnes(t *testing.T) {
 }
 
 func TestLargeCallsAreNotCopiedForTakingAsLongAsTheyDo(t *testing.T) {
-	const calls = 6
-	g := startGroup(t, 9)
-	c := connect(t, g)
-	do(t, c, Add("n", 1))
-	g.Set(faults{Delay: 500 * time.Millisecond})
-	before := g.Submitted()
-	for range calls / 2 {
-		succeed(t, start(t.Context(), c, Put("k", make([]byte, 200<<10)), 2))
-	}
-	if sent := g.Submitted() - before; sent > calls+1 {
-		t.Errorf("%d calls were sent %d times", calls, sent)
-	}
-	ranked(c, g)[0].Set(faults{Paused: true})
-	do(t, c, Put("k", make([]byte, 200<<10)))
+	simulate(t, 9, func(t *testing.T, g *nativetest.Group) {
+		const calls = 6
+		c := connect(t, g)
+		do(t, c, Add("n", 1))
+		g.Set(faults{Delay: 500 * time.Millisecond})
+		before := g.Submitted()
+		for range calls / 2 {
+			succeed(t, start(t.Context(), c, Put("k", make([]byte, 200<<10)), 2))
+		}
+		if sent := g.Submitted() - before; sent > calls+1 {
+			t.Errorf("%d calls were sent %d times", calls, sent)
+		}
+		ranked(c, g)[0].Set(faults{Paused: true})
+		do(t, c, Put("k", make([]byte, 200<<10)))
+	})
 }

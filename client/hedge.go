@@ -34,9 +34,9 @@ type hedge struct {
 	// spared is whether the last tick was so late that it sent no scout.
 	spared bool
 
-	// Patience is least, made half as long again for each fruitless scout. One
+	// Patience is minDelay, made half as long again for each fruitless scout. One
 	// of those is forgiven for each forgiveAfter since the last.
-	least     time.Duration
+	minDelay  time.Duration
 	fruitless int
 	last      time.Time
 
@@ -63,7 +63,7 @@ const (
 )
 
 func (h *hedge) patience(now time.Time) time.Duration {
-	patience := h.least
+	patience := h.minDelay
 	for range h.unforgiven(now) {
 		patience += patience / 2
 	}
@@ -84,13 +84,13 @@ func (h *hedge) notifyAfter(now time.Time) time.Duration {
 	if h.excused {
 		return 0
 	}
-	return h.patience(now) - h.least/2
+	return h.patience(now) - h.minDelay/2
 }
 
 // overslept keeps a client that was itself held up from blaming a replica whose
 // replies it has yet to read.
 func (h *hedge) overslept(by time.Duration, now time.Time) {
-	h.spared = by > h.least/4 && !h.spared
+	h.spared = by > h.minDelay/4 && !h.spared
 	if next := now.Add(min(by, minorityGap)); h.spared && next.After(h.next) {
 		h.next = next
 	}

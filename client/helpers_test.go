@@ -4,15 +4,17 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.uber.org/goleak"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 	"github.com/keelhaul/keelhaul/internal/kv"
-	"github.com/keelhaul/keelhaul/internal/nativeapi/nativetest"
 )
 
 type faults = nativetest.Faults
@@ -25,8 +27,21 @@ func startGroup(t testing.TB, replicas int) *nativetest.Group {
 	return g
 }
 
+// simulate runs a test against a group in simulated time, which stands still while anything
+// computes. It is for tests that a stall of the machine would fail.
+func simulate(t *testing.T, replicas int, test func(*testing.T, *nativetest.Group)) {
+	synctest.Test(t, func(t *testing.T) {
+		g := nativetest.StartInMemory(replicas)
+		t.Cleanup(g.Close)
+		test(t, g)
+	})
+}
+
 func connect(t testing.TB, g *nativetest.Group, changes ...func(*Config)) *Client {
 	config := Config{Endpoints: g.Endpoints()}
+	if strings.HasPrefix(config.Endpoints[0], "memory:") {
+		config.Dial = g.Dial
+	}
 	for _, change := range changes {
 		change(&config)
 	}

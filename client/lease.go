@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -32,13 +30,11 @@ type Lease struct {
 // revoked, it lapses or the client is closed. The context covers only the grant.
 func (c *Client) KeepLease(ctx context.Context, ttl time.Duration) (*Lease, error) {
 	asked := time.Now()
-	// A group that has lost data could choose an id for the second time.
-	id := LeaseID(1 + rand.Int64N(math.MaxInt64))
-	granted, err := c.Do(ctx, GrantLease(ttl).WithLease(id))
+	granted, err := c.Do(ctx, GrantLease(ttl))
 	if err != nil {
 		return nil, err
 	}
-	l := &Lease{client: c, id: id, ttl: granted.TTL}
+	l := &Lease{client: c, id: granted.Lease, ttl: granted.TTL}
 	l.ctx, l.end = context.WithCancelCause(context.Background())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

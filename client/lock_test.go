@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 )
 
 func keepLease(t *testing.T, c *Client, key string) *Lease {
@@ -28,44 +30,45 @@ func lock(t *testing.T, c *Client, options LockOptions) *Lock {
 }
 
 func TestALeaseOutlivesItsTTLAndItsReplica(t *testing.T) {
-	t.Parallel()
-	g := startGroup(t, 3)
-	c := connect(t, g)
-	lease := keepLease(t, c, "k")
-	ranked(c, g)[0].Set(faults{Paused: true})
-	time.Sleep(lease.TTL() + time.Second)
-	if keys := keysOf(do(t, c, InspectLease(lease.ID()))); lease.Err() != nil || keys != "k" {
-		t.Fatal(lease.Err(), keys)
-	}
-	if err := lease.Revoke(t.Context()); err != nil || lease.Err() != ErrReleased {
-		t.Fatal(err, lease.Err())
-	}
-	wantValue(t, c, "k", "")
+	simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g)
+		lease := keepLease(t, c, "k")
+		ranked(c, g)[0].Set(faults{Paused: true})
+		time.Sleep(lease.TTL() + time.Second)
+		if keys := keysOf(do(t, c, InspectLease(lease.ID()))); lease.Err() != nil || keys != "k" {
+			t.Fatal(lease.Err(), keys)
+		}
+		if err := lease.Revoke(t.Context()); err != nil || lease.Err() != ErrReleased {
+			t.Fatal(err, lease.Err())
+		}
+		wantValue(t, c, "k", "")
+	})
 }
 
 func TestACutOffHolderKnowsBeforeItsKeysGo(t *testing.T) {
-	t.Parallel()
-	g := startGroup(t, 1)
-	lease := keepLease(t, connect(t, g), "k")
-	time.Sleep(lease.TTL() / 2)
-	g.Set(faults{Paused: true})
-	eventually(t, "the lease runs out", func() bool { return readDirectly(g, "k") == nil })
-	if !errors.Is(lease.Err(), ErrLeaseLapsed) {
-		t.Fatal(lease.Err())
-	}
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		lease := keepLease(t, connect(t, g), "k")
+		time.Sleep(lease.TTL() / 2)
+		g.Set(faults{Paused: true})
+		eventually(t, "the lease runs out", func() bool { return readDirectly(g, "k") == nil })
+		if !errors.Is(lease.Err(), ErrLeaseLapsed) {
+			t.Fatal(lease.Err())
+		}
+	})
 }
 
 func TestALeaseEndsWhenRevokedElsewhereOrItsClientCloses(t *testing.T) {
-	t.Parallel()
-	c := connect(t, startGroup(t, 1))
-	revoked, orphaned := keepLease(t, c, "a"), keepLease(t, c, "b")
-	do(t, c, RevokeLease(revoked.ID()))
-	await(t, revoked.Done())
-	c.Close()
-	await(t, orphaned.Done())
-	if !errors.Is(revoked.Err(), ErrLeaseNotFound) || !errors.Is(orphaned.Err(), ErrClosed) {
-		t.Fatal(revoked.Err(), orphaned.Err())
-	}
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g)
+		revoked, orphaned := keepLease(t, c, "a"), keepLease(t, c, "b")
+		do(t, c, RevokeLease(revoked.ID()))
+		await(t, revoked.Done())
+		c.Close()
+		await(t, orphaned.Done())
+		if !errors.Is(revoked.Err(), ErrLeaseNotFound) || !errors.Is(orphaned.Err(), ErrClosed) {
+			t.Fatal(revoked.Err(), orphaned.Err())
+		}
+	})
 }
 
 func TestALockExcludesAndItsTokensRiseThroughAnyFault(t *testing.T) {
@@ -96,45 +99,47 @@ func TestALockExcludesAndItsTokensRiseThroughAnyFault(t *testing.T) {
 }
 
 func TestThoseWhoGiveUpLeaveTheQueue(t *testing.T) {
-	c := connect(t, startGroup(t, 1))
-	held := lock(t, c, LockOptions{})
-	if _, err := c.TryLock(t.Context(), "lock", LockOptions{}); err != ErrLocked {
-		t.Fatal(err)
-	}
-	if _, err := c.Lock(briefly(t), "lock", LockOptions{}); err == nil {
-		t.Fatal("locked twice")
-	}
-	if queue := do(t, c, Count(Prefix("lock/"))).Count; queue != 1 {
-		t.Fatalf("%d in the queue", queue)
-	}
-	if err := held.Unlock(t.Context()); err != nil || do(t, c, If(held.Held())).Succeeded {
-		t.Fatal("still held", err)
-	}
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g)
+		held := lock(t, c, LockOptions{})
+		if _, err := c.TryLock(t.Context(), "lock", LockOptions{}); err != ErrLocked {
+			t.Fatal(err)
+		}
+		if _, err := c.Lock(briefly(t), "lock", LockOptions{}); err == nil {
+			t.Fatal("locked twice")
+		}
+		if queue := do(t, c, Count(Prefix("lock/"))).Count; queue != 1 {
+			t.Fatalf("%d in the queue", queue)
+		}
+		if err := held.Unlock(t.Context()); err != nil || do(t, c, If(held.Held())).Succeeded {
+			t.Fatal("still held", err)
+		}
+	})
 }
 
 func TestALockThatAResetForgotHasNoSecondHolder(t *testing.T) {
-	t.Parallel()
-	g := startGroup(t, 1)
-	options := LockOptions{TTL: 2 * time.Second}
-	c := connect(t, g)
-	forgotten := lock(t, connect(t, g), options)
-	// The reset loses the lock's key and spares its lease, so renewals still work.
-	do(t, c, Delete(forgotten.key))
-	g.NewEpoch(true)
-	reset := time.Now()
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		options := LockOptions{TTL: 2 * time.Second}
+		c := connect(t, g)
+		forgotten := lock(t, connect(t, g), options)
+		// The reset loses the lock's key and spares its lease, so renewals still work.
+		do(t, c, Delete(forgotten.key))
+		g.NewEpoch(true)
+		reset := time.Now()
 
-	next := lock(t, c, options)
-	if waited := time.Since(reset); waited < options.TTL || forgotten.Err() == nil || next.Token() <= forgotten.Token() {
-		t.Fatalf("waited %v; the old holder has %v; tokens %d, %d", waited, forgotten.Err(), forgotten.Token(), next.Token())
-	}
-	if err := next.Unlock(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	// Neither that epoch nor a harmless one makes a newcomer wait again.
-	g.NewEpoch(false)
-	if _, err := connect(t, g).Lock(t.Context(), "lock", LockOptions{Grace: time.Hour}); err != nil {
-		t.Fatal(err)
-	}
+		next := lock(t, c, options)
+		if waited := time.Since(reset); waited < options.TTL || forgotten.Err() == nil || next.Token() <= forgotten.Token() {
+			t.Fatalf("waited %v; the old holder has %v; tokens %d, %d", waited, forgotten.Err(), forgotten.Token(), next.Token())
+		}
+		if err := next.Unlock(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		// Neither that epoch nor a harmless one makes a newcomer wait again.
+		g.NewEpoch(false)
+		if _, err := connect(t, g).Lock(t.Context(), "lock", LockOptions{Grace: time.Hour}); err != nil {
+			t.Fatal(err)
+		}
+	})
 }
 
 func TestTheMarkerOfOneLockDoesNotHoldAnother(t *testing.T) {
@@ -156,22 +161,22 @@ func TestTheMarkerOfOneLockDoesNotHoldAnother(t *testing.T) {
 }
 
 func TestALockAndItsWaiterOutliveAHarmlessReset(t *testing.T) {
-	t.Parallel()
-	g := startGroup(t, 1)
-	c := connect(t, g)
-	held := lock(t, c, LockOptions{TTL: 2 * time.Second})
-	waiter := make(chan error, 1)
-	go func() {
-		_, err := c.Lock(t.Context(), "lock", LockOptions{Grace: time.Hour})
-		waiter <- err
-	}()
-	eventually(t, "the waiter queues", func() bool { return do(t, c, Count(Prefix("lock/"))).Count == 2 })
-	g.NewEpoch(false)
-	time.Sleep(2500 * time.Millisecond)
-	if held.Err() != nil || len(waiter) > 0 {
-		t.Fatal(held.Err(), len(waiter))
-	}
-	if err := errors.Join(held.Unlock(t.Context()), await(t, waiter)); err != nil {
-		t.Fatal(err)
-	}
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g)
+		held := lock(t, c, LockOptions{TTL: 2 * time.Second})
+		waiter := make(chan error, 1)
+		go func() {
+			_, err := c.Lock(t.Context(), "lock", LockOptions{Grace: time.Hour})
+			waiter <- err
+		}()
+		eventually(t, "the waiter queues", func() bool { return do(t, c, Count(Prefix("lock/"))).Count == 2 })
+		g.NewEpoch(false)
+		time.Sleep(2500 * time.Millisecond)
+		if held.Err() != nil || len(waiter) > 0 {
+			t.Fatal(held.Err(), len(waiter))
+		}
+		if err := errors.Join(held.Unlock(t.Context()), await(t, waiter)); err != nil {
+			t.Fatal(err)
+		}
+	})
 }

@@ -96,7 +96,7 @@ func (op Op) KeysOnly() Op { op.keysOnly = true; return op }
 func (op Op) Descending() Op { op.descending = true; return op }
 
 // WithLease makes a Put's key end with a lease, or names the lease that a
-// GrantLease makes.
+// GrantLease makes, which needs all rights.
 func (op Op) WithLease(lease LeaseID) Op { op.lease = lease; return op }
 
 // WithPrevious makes a Put or Delete return what it replaced, in [Result.Entries].

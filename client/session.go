@@ -112,7 +112,7 @@ func endsSession(code pb.Error) bool {
 		code == pb.Error_ERROR_SESSION_FORGOTTEN
 }
 
-// sessionEnded handles the group's word that this copy of a write was not
+// sessionEnded handles the group's reply that this copy of a write was not
 // applied, and that no later one will be. The write may start afresh only once
 // every copy that was sent is known to have come to nothing.
 func (c *Client) sessionEnded(a *attempt, code pb.Error, now time.Time) {

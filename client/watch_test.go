@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 )
 
 // follow runs a watch in the background.
@@ -68,14 +69,14 @@ func TestAWatchAloneLeavesAPausedReplica(t *testing.T) {
 }
 
 func TestAQuietWatchKeepsItsConnection(t *testing.T) {
-	t.Parallel()
-	g := startGroup(t, 1)
-	ctx, cancel := context.WithTimeout(t.Context(), watchSilence+time.Second)
-	defer cancel()
-	_, ended := follow(ctx, connect(t, g), Key("k"), Stamp{})
-	if err := await(t, ended); !errors.Is(err, context.DeadlineExceeded) || g.Replicas[0].Accepted.Load() != 1 {
-		t.Fatalf("%v, after %d connections", err, g.Replicas[0].Accepted.Load())
-	}
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		ctx, cancel := context.WithTimeout(t.Context(), watchSilence+time.Second)
+		defer cancel()
+		_, ended := follow(ctx, connect(t, g), Key("k"), Stamp{})
+		if err := await(t, ended); !errors.Is(err, context.DeadlineExceeded) || g.Replicas[0].Accepted.Load() != 1 {
+			t.Fatalf("%v, after %d connections", err, g.Replicas[0].Accepted.Load())
+		}
+	})
 }
 
 func TestAWatchSaysWhyItCannotGoOn(t *testing.T) {
@@ -131,6 +132,10 @@ func TestWhatAnEpochMayHaveLost(t *testing.T) {
 		{Opened: Stamp{9, 1000}, Previous: Stamp{1, 50}, Lossy: true, LostKeys: []Span{Prefix("x")}},
 	}}
 	unlinked := EpochChange{From: Stamp{3, 60}, To: change.To, Epochs: []Epoch{{Opened: Stamp{9, 1000}, Previous: Stamp{5, 70}}}}
+	// Epoch 5 never served, so the last seal that epoch 9 could vouch for is one of epoch 1.
+	unserved := EpochChange{From: Stamp{1, 60}, To: change.To, Epochs: []Epoch{
+		{Opened: Stamp{5, 500}, Previous: Stamp{1, 70}}, {Opened: Stamp{9, 1000}, Previous: Stamp{5, 50}, Lossy: true},
+	}}
 	for _, test := range []struct {
 		change  *EpochChange
 		key     string
@@ -142,6 +147,8 @@ func TestWhatAnEpochMayHaveLost(t *testing.T) {
 		{&change, "x1", Stamp{1, 2}, true},
 		{&change, "x1", Stamp{9, 1001}, false},
 		{&unlinked, "a", Stamp{3, 2}, true},
+		{&unserved, "a", Stamp{1, 50}, false},
+		{&unserved, "a", Stamp{1, 51}, true},
 	} {
 		if test.change.MayHaveLost(test.key, test.written) != test.lost || !test.change.Lossy() {
 			t.Errorf("%s at %v: want lost to be %v", test.key, test.written, test.lost)

@@ -21,7 +21,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.job }} refuses requests until an absent replica returns."
-          description: Bring back one of those that /status lists as `absent`, with its disks.
+          description: Bring back those that /status lists as `absent`, with their disks, or replace them.
 
       # Not resets_total: the faults that cause a reset also restart the processes that count it.
       - alert: KeelhaulNewEpoch
@@ -29,7 +29,14 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.job }} has been reset, and may have lost confirmed writes."
-          description: "`keelhaul epochs` says what may be lost."
+          description: "`keelhaul epochs` says what may be lost. After a power cut, a log with `reset-precaution` means that probably nothing was."
+
+      - alert: KeelhaulHistorySetAside
+        expr: keelhaul_superseded_histories > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} holds writes that a new epoch may lack."
+          description: Save them with `keelhaul export`, and then delete the files in `superseded` of its data directory.
 
       - alert: KeelhaulReplicaNotServing
         expr: up{job=~"keelhaul.*"} unless on (job, instance) keelhaul_serving == 1
@@ -58,6 +65,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps finding damage. Its memory or disk may be failing."
 
+      - alert: KeelhaulDamagedFiles
+        expr: keelhaul_damaged_files > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has a damaged or wrong configuration or key file."
+          description: "/status lists `damaged_files`, and the log says why. Correct them, or copy them again."
+
       - alert: KeelhaulRestarting
         expr: changes(process_start_time_seconds{job=~"keelhaul.*"}[1h]) > 3
         labels: { severity: ticket }
@@ -70,6 +85,14 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has a full or failing disk."
+
+      - alert: KeelhaulClockSkew
+        expr: abs(keelhaul_clock_skew_seconds) > 60
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from its group's median."
+          description: Set it or the others, whichever is wrong. A new epoch takes its number from that median.
 
       - alert: KeelhaulRequestsFailing
         expr: >-

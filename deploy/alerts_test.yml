@@ -30,3 +30,13 @@ tests:
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples: [{ labels: '{alertname="KeelhaulNewEpoch"}', value: 1 }]
       - { eval_time: 170m, expr: ALERTS, exp_samples: [] }
+
+  - name: a renewal that is half copied raises no alert, but a file that stays damaged does
+    interval: 1m
+    input_series:
+      - { series: 'keelhaul_damaged_files{job="keelhaul", instance="r1"}', values: 0 1 0x8 2x10 }
+    promql_expr_test:
+      - { eval_time: 9m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 17m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="KeelhaulDamagedFiles", instance="r1"}', value: 1 }]

@@ -1,150 +1,218 @@
 # The journal
 
-One page for each design decision: the problem, what was tried, the numbers, and what we got wrong. A page tells of
-its own day, and ends with *Since then* if it has been overtaken. The numbers in the files' names are only names.
+Each page records one design decision. Its title states the decision, and it opens with the date and five paragraphs:
+**Problem**, **How we knew**, **Options**, **Choice** and **Wrong guesses**. Where nothing was recorded, the page says
+so. The details and the failures follow.
 
-Figures are of their day, and many were taken on a busy machine; [PERFORMANCE.md](../docs/PERFORMANCE.md) has the current
-ones. A seed names a run only for the commit at which it was found.
+A page describes its own day, and has a paragraph *Since then* if it has been overtaken. Many figures were taken on a
+busy machine, and [PERFORMANCE.md](../docs/PERFORMANCE.md) has the current ones. A seed names a run only for the commit
+at which it was found.
 
-## Before you start
+## Start here
 
-Read [ARCHITECTURE.md](../docs/ARCHITECTURE.md), which takes five minutes, and keep [the glossary](../docs/GLOSSARY.md) at
-hand. Unless a page says otherwise, a group is nine replicas holding 2 GB, and *full load* is 50,000 operations a second of
-`grid`, one of [the benchmark's mixes](../docs/GLOSSARY.md#measuring-and-testing). *The promise* is that all serve again
-within 30 s of the last fault. *An audit* is a test of [the promises](../docs/PROMISES.md) by somebody who did not write the code.
+Read [ARCHITECTURE.md](../docs/ARCHITECTURE.md) first, and keep [the glossary](../docs/GLOSSARY.md) and [the terms
+below](#terms) at hand. Then, for the main ideas in half an hour:
 
-For the ideas in half an hour, read these in order:
-
-1. [Evidence is cheap](01-evidence.md), which all else rests on.
-2. [One way to catch up](02-one-way-to-catch-up.md), and [the log and the mark](15-log-and-mark.md).
-3. [Replay before reset](03-replay-before-reset.md), and [what comes after the largest counter](04-horizon-and-proof.md).
-4. [Can the simulator fail?](06-mutants.md), and [what it still missed](85-seeds-under-strain.md).
-5. [Late is not lost](75-late-is-not-lost.md), and [it was not the writing but the deleting](66-the-disk-and-the-tail.md): two
-   hunts, from symptom to cause.
+1. [Check signatures at every use](protocol/check-signatures-at-every-use.md), which everything else rests on.
+2. [One way to catch up](protocol/catch-up-by-fetching-records-by-hash.md), [the log and the
+   mark](storage/keep-the-mark-apart-from-the-log.md), and [a vote does not outlive a
+   boot](protocol/a-vote-does-not-outlive-a-boot.md).
+3. [Repair memory by replay](protocol/repair-memory-by-replay.md), and [what comes after the largest
+   counter](protocol/counters-beyond-a-horizon-are-invalid.md).
+4. [Test the simulator with mutants](testing/test-the-simulator-with-mutants.md), and [what it still
+   missed](testing/run-some-seeds-under-heavy-load.md).
+5. [Send again only when a stream has stopped](protocol/resend-only-when-a-stream-has-stopped.md), and [overwrite old
+   segments](speed/overwrite-old-segments.md): two investigations, from symptom to cause.
 
 ## Lessons that recur
 
-- **State that is not kept cannot rot.** The best cure was usually to delete a field, or to derive it:
-  [no cursors](02-one-way-to-catch-up.md), [no manifest](11-shelf.md), [no copies of the configuration](86-damage-with-the-right-hash.md).
-- **A guard must not share state with what it guards.** A check on the collector [believed the collector](37-a-collector-that-rots.md).
-  A hung connection is judged by [witnesses outside it](71-a-connection-that-hangs.md).
-- **Sending again what is only late makes it later.** We learnt that in [a fleet of clients](22-client-hedging.md), in
-  [an overload](58-overload.md), in [a refill](63-refill-on-a-slow-link.md), [between replicas](75-late-is-not-lost.md), and
-  [once more in the client](94-the-client-on-thin-links.md).
-- **The first guess at a cause was usually wrong.** We blamed [replay](48-healing-in-seconds.md), [syncs](66-the-disk-and-the-tail.md)
-  and [signatures](80-what-a-seed-costs.md). A profile, or a page of Go that did one thing, settled each.
-- **Test the tests.** [Wrong protocols](06-mutants.md), [a group that lies](23-benchmark.md) and
-  [doctored records](24-judging-real-groups.md) show that a check can fail. Some, it turned out, could not.
-- **Each way of looking finds its own bugs.** The [model](05-spin-model.md), the [simulator](02-one-way-to-catch-up.md),
-  [real processes](33-rot-outside-the-protocol.md), [a stranger](68-what-a-stranger-found.md) and
-  [plain reading](85-seeds-under-strain.md) each found some that the others had passed.
-- **Noise can be larger than the effect.** So rivals took turns [within one run](51-four-trade-offs.md) or
-  [as live processes](31-apply.md). We [nearly believed](57-cost-of-a-call.md#not-kept) a single run.
+- **State that is not kept cannot be corrupted.** The best fix was usually to delete a field, or to derive it: [no
+  cursors](protocol/catch-up-by-fetching-records-by-hash.md), [no manifest](storage/checkpoints-have-no-manifest.md),
+  [no unchecked copies of the configuration](healing/a-malformed-chunk-counts-as-corrupt.md).
+- **A guard must not share state with what it guards.** A check on the garbage collector [believed the
+  collector](process/the-supervisor-judges-the-workers-memory.md). A hung connection is [judged from
+  outside](process/judge-a-connection-from-outside.md).
+- **Sending again what is only late makes it later.** We learnt that in [a fleet of
+  clients](clients/hedge-one-late-call.md), in [an overload](clients/refuse-early-and-limit-retries.md), in [a
+  refill](healing/one-log-fetch-at-a-time-in-a-refill.md), [between
+  replicas](protocol/resend-only-when-a-stream-has-stopped.md), and [once more in the
+  client](clients/time-large-calls-apart-and-return-home-early.md).
+- **The first guess at a cause was usually wrong.** We blamed [replay](healing/reserve-memory-and-read-in-bulk.md),
+  [syncs](speed/overwrite-old-segments.md) and [signatures](testing/run-a-simulator-process-on-each-core.md). A profile,
+  or a page of Go that did one thing, settled each.
+- **Test the tests.** [Wrong protocols](testing/test-the-simulator-with-mutants.md), [a group that
+  lies](testing/the-benchmark-checks-every-answer.md) and [doctored
+  records](testing/record-first-and-judge-afterwards.md) show that a check can fail. Some checks, it turned out, could
+  not.
+- **Each way of looking finds its own bugs.** The [model](testing/model-the-protocol-without-channels.md), the
+  [simulator](protocol/catch-up-by-fetching-records-by-hash.md), [real processes](process/probe-what-is-rarely-used.md),
+  [an outside tester](process/checksum-a-watchers-position.md) and [plain
+  reading](testing/run-some-seeds-under-heavy-load.md) each found some that the others had passed.
+- **Noise can be larger than the effect.** So rival versions took turns [within one
+  run](speed/build-four-trade-offs-both-ways.md) or [as live processes](speed/verify-a-chunk-once-for-each-entry.md). We
+  [nearly believed](speed/cut-cache-misses-and-packets.md#not-kept) a single run.
 
 ## The protocol
 
-| page | what it found |
+| decision | what we found |
 | --- | --- |
-| [Evidence is cheap](01-evidence.md) | A keyed hash costs under 0.2 µs, so a signature can be checked at every use, and not just on arrival. |
-| [One way to catch up](02-one-way-to-catch-up.md) | With records named by hash, five protocols become one. The bugs were where the log meets the checkpoint. |
-| [Replay before reset](03-replay-before-reset.md) | Bad memory is cured from the replica's own disk, even on all nine at once, with no loss. |
-| [Counters, epochs, and proof of a rollback](04-horizon-and-proof.md) | A counter beyond what a century could reach is void, and any replica may say so alone. |
-| [One flip, with nobody to spare](97-nobody-to-spare.md) | Seeds that let a minority come to harm cannot see it harm itself. A stricter question found a dozen bugs. |
-| [The shape of the core](98-the-shape-of-the-core.md) | A file for each word of the design. Equal traces made the move safe; it did not get shorter. |
-| [Four followers die](56-four-followers.md) | With a bare majority left, asking a dead peer for one batch stalls everybody. Ask the leader. |
-| [Late is not lost](75-late-is-not-lost.md) | Three loops of sending again made thin links collapse. Only a stream that has stopped is a reason to act. |
+| [Sign with a cheap keyed hash, and check the signature at every use](protocol/check-signatures-at-every-use.md) | A keyed hash costs under 0.2 µs, so a signature can be checked at every use, and not just on arrival. |
+| [A replica catches up in only one way: it fetches records by hash](protocol/catch-up-by-fetching-records-by-hash.md) | With records named by hash, five protocols become one. The bugs were where the log meets the checkpoint. |
+| [Corrupt memory is repaired by replay from the local disk, not by a reset](protocol/repair-memory-by-replay.md) | Each replica repairs its memory from its own disk, even all nine at once, with no loss. |
+| [A counter beyond the horizon is invalid wherever it is seen](protocol/counters-beyond-a-horizon-are-invalid.md) | A counter beyond what a century could reach is invalid, and any replica may decide that alone. |
+| [An era that would be ahead of the clock waits for its second](protocol/an-era-waits-for-the-clock.md) | Quick resets ran ahead of the clock, and an epoch was used twice. |
+| [A vote does not outlive a boot](protocol/a-vote-does-not-outlive-a-boot.md) | One old disk and four slow boots could lose a confirmed write. |
+| [The default for `old_disks` stays at 2 of nine](protocol/the-default-for-old-disks-stays-at-two.md) | Each step up in the setting multiplies the waiting after blackouts by three or more. |
+| [A reset waits for each absent replica, and yields to survivors until it has a seal](protocol/a-reset-waits-for-each-absent-replica.md) | A pause of 3 s in the only survivor had cost over half of the keys. |
+| [A reset compares a complete older state with a damaged newer one, and vouches only for what is sealed](protocol/a-reset-compares-before-it-salvages.md) | Sizes do not say which state loses less. Comparing the keys does. |
+| [A salvage stops its replay at the first access to lost data](protocol/a-salvage-stops-replay-at-the-first-gap.md) | Replaying a log on a state with a gap produces a history that never happened. |
+| [A second fault must not block a roll call, or hurry a reset](protocol/a-second-fault-must-not-block-a-roll-call-or-hurry-a-reset.md) | A roll call needs every replica, so one slow disk after a power cut stopped the group. |
+| [Verify the replica's own memory before any step that cannot be undone](protocol/verify-memory-before-irreversible-steps.md) | Seeds that let a minority be damaged cannot see it damage itself. A stricter test found a dozen bugs. |
+| [A follower asks the leader first for a missing batch](protocol/ask-the-leader-for-a-missing-batch.md) | With a bare majority left, asking a dead peer for one batch stalls the group. |
+| [Send again, or fetch, only when a stream has stopped](protocol/resend-only-when-a-stream-has-stopped.md) | Three loops of sending again made slow links collapse. |
+| [The consensus package has one file for each concept](protocol/one-file-for-each-concept.md) | Equal traces made the move safe. The code did not get shorter. |
+| [Each part of the consensus node writes only itself](protocol/each-part-writes-only-itself.md) | From 211 methods on one type to 68, with a test as the guard and equal traces as the evidence. |
 
-## State and disks
+## Storage and state
 
-| page | what it found |
+| decision | what we found |
 | --- | --- |
-| [The store](10-store.md) | Chunks of 4 KiB under a tree of fixed shape can be proved at each use, in 1.1 times the data's memory. |
-| [The shelf](11-shelf.md) | Checkpoints need no manifest: a root is held when a walk from it finds every piece. |
-| [The log and the mark](15-log-and-mark.md) | One flipped bit costs one record, and the mark never goes back quietly. |
-| [History as an undo log](13-history.md) | Keeping the values that were replaced stores none twice, and gives transactions their rollback. |
-| [Leases, sessions and resets with no clock](14-leases-and-sessions.md) | Leases end by a majority's vote, and a session refuses what it has forgotten. |
-| [A lease's time, through restarts](36-lease-time-through-restarts.md) | "At least this long has passed" stays true for ever, so ages can be replicated without a clock. |
-| [Limits that decide outcomes](35-limits-that-decide-outcomes.md) | A quota read from a file made a replay differ. Settings belong in the state. |
-| [Backup and restore](44-backup-and-restore.md) | A backup of its last moment pins nothing, and a restore is an ordinary reset. |
-| [What must not be healed](45-formats-and-moves.md) | A later format must be told from rot, and superseded writes are kept aside. |
+| [The store keeps records in chunks of 4 KiB, under a hash tree of fixed shape](storage/keep-state-in-chunks-under-a-fixed-tree.md) | Every chunk can be verified at each use, in 1.1 times the data's memory. |
+| [Checkpoints have no manifest: a checkpoint is held when a walk from its root finds every blob](storage/checkpoints-have-no-manifest.md) | Swapped, old or foreign files are then just more blobs. |
+| [The log is a set of records, and the mark is kept apart from it in two pairs of slots](storage/keep-the-mark-apart-from-the-log.md) | One flipped bit costs one record, and the mark never goes back unnoticed. |
+| [A start reads a table for each full segment of the log, and searches only the last segment](storage/a-start-reads-tables-in-place-of-the-log.md) | A start reads 25 MB of the log in place of 453, and no record counts as missing on a table's word. |
+| [History is an undo log: it keeps the values that writes replaced](storage/history-is-an-undo-log.md) | It stores no value twice, and gives transactions their rollback. |
+| [A lease ends by a majority's vote, and a session refuses what it has forgotten](storage/leases-end-by-majority-vote.md) | No single clock can end a lease, and no late retry is applied twice. |
+| [The ages of leases are replicated, in cohorts, so that they survive a restart](storage/replicate-the-ages-of-leases.md) | "At least this long has passed" stays true for ever, so ages can be replicated without a clock. |
+| [Limits that decide a request's outcome live in the replicated state](storage/limits-live-in-the-replicated-state.md) | A quota read from a file made a replay differ. |
+| [A backup pins nothing, and a restore is a reset](storage/backups-pin-nothing-and-a-restore-is-a-reset.md) | A backup that shows its last moment needs no snapshot. |
+| [A restore opens its epoch above the backup's, and checks the content first](storage/a-restore-opens-its-epoch-above-the-backups.md) | A backup from a group with fast clocks could not be restored anywhere. |
+| [A later format is never repaired: its version is under a keyed checksum](storage/never-repair-a-later-format.md) | A plain version field would let one flipped bit stop a replica for ever. |
+| [A superseded checkpoint stays in the checkpoint store, and a file with its log keeps it there](storage/keep-a-superseded-checkpoint-in-place.md) | Four complete copies of the data had been deleted in favour of an empty state. |
 
 ## Healing
 
-From *Healing at full size* to *A slow machine's thirty seconds* is one story, in this order.
+The second to fifth pages follow one effort to meet the promise of 30 s, in this order.
 
-| page | what it found |
+| decision | what we found |
 | --- | --- |
-| [Repair](12-repair.md) | Fetching what is missing is easy. Concluding that nobody has it takes two fruitless rounds. |
-| [Healing at full size](32-healing-at-full-size.md) | What passed at 1 GB took 40 s at 2: page faults, and searching garbage. |
-| [Healing with slack](48-healing-in-seconds.md) | The seconds were not in replay, but in fresh memory, cold peers and an old disk. |
-| [The replica that never saved again](38-the-replica-that-never-saved.md) | One that missed a checkpoint had more to write for the next, and missed that too. |
-| [A slow machine's thirty seconds](67-loading-and-refilling.md) | A second of loading costs more than one and a half, and checkpoints can hurt the one they are for. |
-| [A refill on a slow link](63-refill-on-a-slow-link.md) | It never healed at all, for four causes, each hidden by the one before. |
-| [Getting a checkpoint over a slow link](49-pursuit.md) | A replica that fetches the newest never gets any, so it settles on one. |
-| [Damage with the right hash](86-damage-with-the-right-hash.md) | A flip in mid-write is hashed as good, and copies of the configuration were checked by nobody. |
-| [Showing a repair](34-showing-a-repair.md) | The log, the dashboard and the demo print one story, so none can say what no replica said. |
-| [How far behind is still `serving`?](92-how-late-is-current.md) | A word that flickered was right. A good copy that lags now gets a second's grace, and no state is silent. |
+| [A blob counts as lost only after two rounds in which every peer refuses it](healing/two-failed-rounds-before-a-blob-is-lost.md) | Fetching what is missing is easy. Concluding that nobody has it is not. |
+| [Preload chunks while they are fetched, and search garbage files later](healing/preload-chunks-during-a-fetch.md) | What passed at 1 GB took 40 s at 2, in page faults and in searching garbage. |
+| [To heal in seconds, reserve memory at the start and read cold files in bulk](healing/reserve-memory-and-read-in-bulk.md) | The seconds were not in replay, but in fresh memory, cold caches and an old disk. |
+| [The leader delays a checkpoint for a replica that is still saving the last](healing/wait-for-a-replica-that-is-still-saving.md) | A replica that missed one checkpoint had more to write for the next, and missed that too. |
+| [Load a checkpoint in the order of the disk, and put off checkpoints that would slow a refill](healing/load-checkpoints-in-disk-order.md) | On a slow machine a second of loading costs more than one and a half. |
+| [Replicas that refill from one source divide the chunks among themselves, in one order](healing/fetchers-divide-the-chunks-among-themselves.md) | Three wrong guesses at why eight replicas refilled slowly from one. Printing the queues found the cause. |
+| [A replica that is being refilled has one fetch of the log outstanding at a time](healing/one-log-fetch-at-a-time-in-a-refill.md) | On a slow link a refill never ended, for four causes, each hidden by the one before. |
+| [A slow fetcher settles on one checkpoint, and its peers keep that checkpoint](healing/settle-on-one-checkpoint-to-fetch.md) | A replica that always fetches the newest checkpoint never completes any. |
+| [A malformed chunk counts as corrupt, and no copy of the configuration goes unchecked](healing/a-malformed-chunk-counts-as-corrupt.md) | A bit that flips during a write is hashed as good. |
+| [A checkpoint that nobody can load counts as lost](healing/a-checkpoint-that-nobody-can-load-is-lost.md) | Every hash can be right while the chunks' ranges overlap. |
+| [The log, the dashboard and the demo show the same events](healing/one-event-log-for-every-display.md) | None of the three can say what no replica said. |
+| [A replica that only lags says `serving` for one more second](healing/a-lagging-replica-gets-a-second-of-grace.md) | A state that flickered was reported rightly. Now every state is logged. |
 
-## Rot outside the protocol
+## Corruption outside the protocol
 
-| page | what it found |
+| decision | what we found |
 | --- | --- |
-| [The supervisor](17-supervisor.md) | Two processes replace each other, and a crash of the supervisor is turned into a hang. |
-| [Rot outside the protocol](33-rot-outside-the-protocol.md) | One replica's rot stranded another. Each now uses, every two seconds, what it needs only on a bad day. |
-| [A collector that rots](37-a-collector-that-rots.md) | One bad size turns Go's collector off, so memory is judged from outside. |
-| [A connection that hangs](71-a-connection-that-hangs.md) | Rot in gRPC is found by what the client sees. Some connections answer, but only with errors. |
-| [A replay that made things up](99-replay-on-a-gap.md) | Replaying a log on a state with a gap is not a lesser truth but another history. It now stops at the gap. Three wrong guesses at why it was slow. |
-| [Three wrong answers that an outsider found](68-what-a-stranger-found.md) | A watch went back, an index fell, and an epoch's record was untrue. |
+| [The supervisor and the worker replace each other](process/supervisor-and-worker-replace-each-other.md) | A crash of the supervisor is turned into a hang, which the worker can repair. |
+| [Each worker probes, every two seconds, what it would otherwise use only rarely](process/probe-what-is-rarely-used.md) | Hidden corruption in the leader kept a healthy replica out of the group. |
+| [The supervisor judges the worker's memory, because the garbage collector can be corrupted](process/the-supervisor-judges-the-workers-memory.md) | One bad size turns Go's garbage collector off. |
+| [A connection is judged by what its client sees, with checks that share none of its state](process/judge-a-connection-from-outside.md) | Corrupt gRPC connections hang, or answer only with errors. |
+| [The numbers that say which events a watcher is owed have checksums](process/checksum-a-watchers-position.md) | An outside tester found a watch that went back, an index that fell, and an untrue record of an epoch. |
+| [Tell an edit from damage by its shape, and keep spare copies of the configuration and keys](process/tell-an-edit-from-damage-by-its-shape.md) | Of the single-bit flips in a replica's configuration and keys, 65% kept it from starting. |
+| [A few changed bytes in a configuration are damage, unless they are a number or the files have moved](process/a-few-changed-bytes-are-damage-unless-they-are-a-number.md) | A random byte passed for an edit, and an ignored edit of a path emptied a group. |
 
 ## Clients
 
-| page | what it found |
+| decision | what we found |
 | --- | --- |
-| [One client port](20-one-client-port.md) | gRPC and JSON share it at no cost. Comparing with etcd found bugs in both. |
-| [Watches](21-watches.md) | One number covers all four ways to fall behind. |
-| [A watch that fell behind](70-a-watch-that-fell-behind.md) | Scanning history is cheap and making events is not. We had saved on the wrong one. |
-| [What a client may say](19-client-outcomes.md) | An outcome is unknown only if a copy may have run, and a renewed lease does not prove a lock. |
-| [Hedging without storms](22-client-hedging.md) | Copy one late call, not all; and let a replica say that it is only waiting for an election. |
-| [Megabytes on thin links](93-megabytes-on-thin-links.md) | Let the links say when they have room, keep their queues short, and do not fetch what is half-way here. |
-| [The client on thin links](94-the-client-on-thin-links.md) | Large calls must be judged by their own pace, and a client that has fled should soon go back. |
-| [Overloads and waves](58-overload.md) | Refusing cost nearly as much as serving, and clients' retries made the rest of the collapse. |
+| [gRPC and JSON share one client port, sorted by a peek at the socket](clients/grpc-and-json-share-one-port.md) | Sharing costs gRPC nothing. Comparing with etcd found bugs in both systems. |
+| [One number covers every way in which a watcher can fall behind](clients/one-number-tracks-a-lagging-watcher.md) | There are four ways to fall behind, and one way to catch up. |
+| [One goroutine reads filtered history for all watchers that are behind](clients/read-history-once-for-all-lagging-watchers.md) | Scanning history is cheap and making events is not. We had saved on the wrong one. |
+| [The client calls a write's outcome unknown only if a copy may have run](clients/an-outcome-is-unknown-only-if-a-copy-may-have-run.md) | Also: a renewed lease does not prove a lock. |
+| [The client hedges one late call, not every late call](clients/hedge-one-late-call.md) | A thousand clients made eight thousand connections in one election. |
+| [The client times large calls separately, and returns to its first replica as soon as a probe succeeds](clients/time-large-calls-apart-and-return-home-early.md) | Copies of large calls kept a bulk load from finishing, and clients gathered on a few replicas. |
+| [A large write waits until the links have room for it](clients/large-writes-wait-for-the-links.md) | Keep the links' queues short, and do not fetch what is half received. |
+| [In an overload, refuse a call at its headers, and limit the retries that refusals invite](clients/refuse-early-and-limit-retries.md) | Refusing cost nearly as much as serving, and clients' retries made the rest of the collapse. |
 
 ## Security
 
-| page | what it found |
+| decision | what we found |
 | --- | --- |
-| [Links and credentials](16-links-and-credentials.md) | Each class of traffic has its own connection, and certificates never expire. |
-| [Rights](40-rights.md) | They live in the certificate, where they can neither rot nor be lost in a reset. |
-| [Revocation](41-revocation.md) | A signed list is evidence wherever it turns up, so one replica can bring it back. |
-| [Whom to turn out](42-hostile-clients.md) | Limits that stand alone multiply to terabytes. Charge each connection, and close the one that holds most. |
+| [Each class of traffic has its own connection, and certificates never expire](security/a-connection-for-each-class-of-traffic.md) | A heartbeat must not queue behind a repair, and nobody is on site to renew a certificate. |
+| [Rights live in the certificate, and owners in the state](security/rights-live-in-the-certificate.md) | There they can be neither corrupted with the state nor lost in a reset. |
+| [Certificates are revoked by a signed list, which a reset cannot undo](security/revoke-by-a-signed-list.md) | A signed list is evidence wherever it turns up, so one replica can bring it back. |
+| [Charge each connection for its memory, and close the connection that holds most](security/close-the-connection-that-holds-most.md) | Limits that stand alone multiply to terabytes. |
+| [Unauthenticated connections are rationed before any cryptography](security/strangers-are-rationed-before-any-cryptography.md) | Somebody with no credentials could stop a group from either port. |
+| [Data is named by HighwayHash under a key that no client sees](security/data-is-named-by-a-keyed-hash.md) | A client could make two chunks collide, and so lose a confirmed write. |
+| [Work is charged where the store is touched](security/work-is-charged-where-the-store-is-touched.md) | One costly entry stopped the group for good, at every replay. |
+| [A limited name holds no more of a pool than is left free](security/a-limited-name-holds-no-more-than-is-free.md) | A read-only client could use up all sessions, and another all leases. |
+| [A limited name repays its work and history by a replicated clock](security/a-limited-name-repays-its-work-by-a-replicated-clock.md) | A request of thirty bytes can cost seconds. |
+| [A client over its budget watches from history](security/a-client-over-its-budget-watches-from-history.md) | 150,000 watches of one prefix had every worker replaced. |
+| [Shared work is split before anybody is blamed, and whoever starts it pays](security/shared-work-is-split-before-anybody-is-blamed.md) | An attack on the new limits found the work that a replica does for many clients at once. |
 
 ## Speed
 
-| page | what it found |
+| decision | what we found |
 | --- | --- |
-| [The baseline](25-baseline.md) | The first whole version used 22 cores at 10,000 operations a second, and 24 at 50,000. |
-| [Fewer messages](26-fewer-messages.md) | A message costs far more than a byte in one, so a replica speaks once an interval. |
-| [A hub that nobody has to trust](50-hub.md) | Signed words may go through the leader. That saved a quarter, where we expected half. |
-| [Four trade-offs, each built both ways](51-four-trade-offs.md) | The method and the table for the next four. |
-| [Who sends a batch](52-who-sends-a-batch.md) | Neither way won: small ones go through the leader, and large ones direct. |
-| [Reads on one replica](53-reads-on-one-replica.md) | One replica with a proof beats all of them executing, by 236,000 to 182,000 a second. |
-| [Apply after commit](54-apply-after-commit.md) | Saving a round gained next to nothing, since that round has no disk in it. |
-| [One sync or two](55-two-syncs.md) | One is a little quicker, and can lose a write without a trace. |
-| [What a write costs](31-apply.md) | Proving a chunk once for each entry, and a deeper index, took a third off. Prefetching did not pay. |
-| [What a call costs at the edge](57-cost-of-a-call.md) | Cache misses and packets, not instructions. Profile-guided optimisation gave under 3%. |
-| [The disk and the tail](66-the-disk-and-the-tail.md) | It was not the writing of checkpoints but the deleting of old files that held up the log. |
-| [What an idle replica costs](64-what-an-idle-replica-costs.md) | An eighth of a core, nearly all of it waking up. Left as it is. |
+| [Commit `899ed6f`, untuned, is the baseline for speed](speed/measure-a-baseline-before-tuning.md) | The first whole version used 22 cores at 10,000 operations a second, and 24 at 50,000. |
+| [A replica sends once an interval, because a message costs far more than its bytes](speed/send-once-an-interval.md) | The cost was in the protocol's rounds, and not in the requests. |
+| [On quick links, followers send their votes through the leader, which nobody has to trust](speed/relay-votes-through-the-leader.md) | That saved a quarter of the fixed cost, where we expected half. |
+| [Four trade-offs were each built both ways, and compared within one run](speed/build-four-trade-offs-both-ways.md) | The method and the table for the next four pages. |
+| [Small batches go through the leader, and large batches go direct](speed/small-batches-go-through-the-leader.md) | Neither way won by itself. |
+| [One replica executes a read, and verifies it against a sealed root](speed/one-replica-executes-a-read.md) | That beats all replicas executing it, by 236,000 to 182,000 operations a second. |
+| [An entry is applied after it commits, not when it is accepted](speed/apply-after-commit.md) | Saving a round gained next to nothing, since that round has no disk write in it. |
+| [Each entry costs two syncs: the log, and then the mark](speed/sync-the-log-and-then-the-mark.md) | One sync is a little quicker, and can lose a write without a trace. |
+| [Records are compressed on disk, and the mark still costs two blocks](speed/compress-records-and-keep-both-slots-of-the-mark.md) | Records shrink by a third. Half of what is left is a fixed cost of each append. |
+| [A chunk is verified once for each entry, and the store's index has four levels](speed/verify-a-chunk-once-for-each-entry.md) | That took a third off a write. Prefetching did not pay. |
+| [Make a call cheaper by fewer cache misses and packets, not fewer instructions](speed/cut-cache-misses-and-packets.md) | Huge pages paid. Profile-guided optimisation gave under 3%. |
+| [Overwrite old checkpoint segments, because deleting them stalls the log](speed/overwrite-old-segments.md) | We had blamed the writing of checkpoints. |
+| [An idle replica takes an eighth of a core, and we leave it so](speed/accept-the-cost-of-an-idle-replica.md) | Nearly all of it is waking up for heartbeats. |
 
 ## Testing and measuring
 
-| page | what it found |
+| decision | what we found |
 | --- | --- |
-| [The Spin model](05-spin-model.md) | Without channels it is small enough to try every run. It found two flaws in the protocol. |
-| [Can the simulator fail?](06-mutants.md) | 45 wrong protocols are all caught, and they showed tests that had quietly stopped testing. |
-| [What a seed costs](80-what-a-seed-costs.md) | A seed of nine went from 793 ms to 504, far from the 60 that we wanted; and one heap kept 32 cores from helping. |
-| [Seeds under strain](85-seeds-under-strain.md) | What makes a seed cheap hid three bugs from eighty thousand of them. |
-| [Small groups find more](96-small-groups-find-more.md) | Half a minute of groups of one showed that an epoch could be used twice. |
-| [Judging real groups](24-judging-real-groups.md) | The judge is a pure function of a record, and a check that saw nothing fails. |
-| [One command for every check](30-checks-and-real-clients.md) | Fresh seeds earn their place, and real clients needed no change. |
-| [A benchmark that checks every answer](23-benchmark.md) | 24 bytes a key are enough to catch a stale read, with no history. |
-| [Measuring on many machines](65-measuring-on-many-machines.md) | A write that timed out can land long after its process has gone. |
+| [The Spin model has no channels, so that it can try every run](testing/model-the-protocol-without-channels.md) | It found two flaws in the protocol. |
+| [The Spin model checks boots and old disks, on five seats where three are too few](testing/the-model-checks-boots-and-old-disks.md) | The model had passed a protocol in which one old disk loses a write. |
+| [The simulator is tested with mutants: protocols that are wrong on purpose](testing/test-the-simulator-with-mutants.md) | The first 45 were all caught, and they exposed tests that had quietly stopped testing. |
+| [A campaign of seeds runs one simulator process on each core](testing/run-a-simulator-process-on-each-core.md) | A seed of nine went from 793 ms to 504, far from the 60 that we wanted. One heap kept 32 cores from helping. |
+| [One seed in 26 runs under heavy load, with slow disks and real limits](testing/run-some-seeds-under-heavy-load.md) | What makes a seed cheap hid three bugs from eighty thousand seeds. |
+| [Simulate groups of one and three, because they find more bugs](testing/simulate-small-groups.md) | Half a minute of groups of one found what 25,000 seeds of larger groups had not. |
+| [The torture test records first, and judges the record afterwards](testing/record-first-and-judge-afterwards.md) | The judge is a pure function of a record, and a check that saw nothing fails. |
+| [Keep two judges of real groups, and move the third one's checks into the witness](testing/keep-two-judges.md) | The older judge was stricter in a dozen small ways, beyond the four features that we knew of. |
+| [In the lab, a reboot is a kill that deletes the run directory, and a restore is no reboot](testing/a-reboot-in-the-lab-deletes-the-run-directory.md) | On real processes a hung disk still held up a reset, though it had passed in the simulator. |
+| [The lab caps disks and links from outside the server](testing/cap-hardware-from-outside.md) | One script measures any build, on one machine or on fourteen. |
+| [A second reader checks every changed test, by breaking what the test guards](testing/a-second-reader-checks-every-changed-test.md) | Seven tests had become weaker than they needed to be. |
+| [A test whose result depends on time runs in simulated time, or goes by counts](testing/timed-tests-run-in-simulated-time.md) | Under the race detector a starved host spends its time in page faults, and exact counts found a miscount. |
+| [One command runs every check, with fresh seeds and real clients](testing/one-command-runs-every-check.md) | Fresh seeds found a bug at once, and real clients needed no change. |
+| [The benchmark checks every answer as it comes, without a history](testing/the-benchmark-checks-every-answer.md) | 24 bytes a key are enough to catch a stale read. |
+| [The benchmark's sockets discard unsent data when they close](testing/benchmark-sockets-discard-unsent-data.md) | A write that timed out can land long after its process has gone. |
+
+## Terms
+
+Unless a page says otherwise, a group is nine replicas holding 2 GB.
+
+| term | meaning |
+| --- | --- |
+| the promise of 30 s | all replicas serve again within 30 s of the last fault |
+| independent test, outside check | a test of [the promises](../docs/PROMISES.md) by somebody who did not write the code |
+| `grid` | the benchmark's main mix: 40% reads, 25% lease renewals, 20% compare-and-sets and 15% adds |
+| `writes`, `reads` | mixes with 50% puts, and with 70% reads and 5,000 watches |
+| full load, peak | 50,000 operations a second of `grid`; the most that a group serves |
+| even writes | puts that are spread over all keys, where the mixes favour a few |
+| substation links | 100 Mbit/s for each replica, and round trips of 10 ms |
+| controller, stock client | a client in the field; an unchanged client of etcd's |
+| seed, mutant | one run of the simulator; a protocol that is wrong on purpose, which the simulator must catch |
+| consensus node, self-check | the part of a replica that runs the protocol; its check of its own memory at each tick |
+| origin, outbox | the replica that took a batch of requests from clients; its batches that are not in the log yet |
+| scrubber | the endless check of the state in memory, or of a disk |
+| refill | fetching nearly all of the state from peers |
+
+Names of files, types and tests are given as they were on the page's day, and may use the project's earlier words:
+
+| in an old name | in the text | in an old name | in the text |
+| --- | --- | --- | --- |
+| `core` | consensus | `shelf`, `piece` | checkpoint store, blob |
+| `word`, `pulse` | vote, heartbeat | `gate`, `front` | access control, batcher |
+| `scribe`, `keeper` | log writer, checkpointer | `plot`, `vow` | scenario, invariant |
+| `machine` | state machine | `rot`, `mend` | corruption, repair |

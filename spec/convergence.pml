@@ -2,7 +2,9 @@
  * most OLD_ENTRIES entries. Faults have stopped and the channels are flushed. Replicas
  * interleave freely, but a timer fires only when nothing else can happen.
  *
- * ONE_DOWN keeps a replica down for ever, and GIVE_UP resets in doubt. */
+ * ONE_DOWN keeps a replica down for ever, and GIVE_UP resets in doubt. POWER_CUT boots every
+ * replica first, and starts only from states in which a majority is whole and not blank.
+ * NONE_RETURNED leaves out the starting states in which a replica has returned. */
 
 #define SYNCHRONOUS
 #define BALLOTS (OLD_BALLOTS + 2)
@@ -23,14 +25,17 @@ bool written;			/* a client has written since */
  * that could hide a run that never converges. */
 #define ROOM          COMMITTED(OPENING(ME.promise), TIP(me))
 #define WRITES        (settled_in && !written)
+#define MAY_EVICT     true
 #define on_eviction() skip
+/* A candidate of the starting state may reset without grounds. */
+#define GROUNDS(absent) true
 
 /* Converged: one leader, and every running replica is a whole voter that follows it.
  * Settled: and no write is in flight, so there is one log. */
 #define FOLLOWS(s, b) (!replica[s].here || replica[s].voter && replica[s].whole && \
                        replica[s].promise == (b) && BALLOT(replica[s].head) == (b) && LISTED(s, LATEST(b)))
 #define HOLDS(s, b)   (!replica[s].here || replica[s].head == LATEST(b))
-#define CONVERGED(b)  (ballot[b].owner != NOBODY && ballot[b].length > 0 && ALL(FOLLOWS, b))
+#define CONVERGED(b)  (ballot[b].owner != LAPSED && ballot[b].length > 0 && ALL(FOLLOWS, b))
 bool settled;
 
 /* With flushed channels the rules read only entries that are somebody's head or tip.
@@ -55,7 +60,7 @@ inline collect_garbage() {
 		ballot[i].base = EMPTY;
 		ballot[i].last_reset = 0;
 		ballot[i].founders = (ballot[i].length > 0 -> ballot[i].founders & (NEEDY(0) | NEEDY(1) | NEEDY(2)) : 0);
-		ballot[i].resets = ballot[i].resets && ballot[i].length == 0 && ballot[i].owner != NOBODY
+		ballot[i].resets = ballot[i].resets && CONTESTED(i)
 	}
 }
 
@@ -73,20 +78,24 @@ inline check(_s) {
 #ifndef GIVE_UP
 #define GIVE_UP false
 #endif
-#define WILL_RESET (RESET(replica) || !ELECT(replica) && GIVE_UP)
+/* The precaution and giving up both wait for longer than an election or a roll call takes. */
+#define KEEPS_EPOCH (ELECT(replica) || ROLL_CALL(replica))
+#define WILL_RESET  (RESET(replica) || !KEEPS_EPOCH && (GIVE_UP || MAY_TAKE_PRECAUTION(COUNT(USABLE, replica, _))))
 
 inline campaign(me) {
 	REQUIRE(within_bounds, newest < BALLOTS);
+#if defined(POWER_CUT) && !defined(ONE_DOWN)
+	REQUIRE(no_reset, KEEPS_EPOCH);
+#endif
 	newest++;
-	printf("seat %d stands for ballot %d: elect %d\n", me, newest, ELECT(replica));
-	ballot[newest].owner = me;
-	ballot[newest].resets = !ELECT(replica);
-	promise_to(me, newest)
+	ballot[newest].resets = !KEEPS_EPOCH;
+	stand(me, newest);
+	finish_step(me)
 }
 
 #define ABLE(s)         (replica[s].voter && replica[s].whole && LISTED(s, replica[s].head))
 #define MAY_CAMPAIGN(s) (replica[s].here && !SOME(WORKING, _) && \
-                         (ELECT(replica) && ABLE(s) || WILL_RESET))
+                         (ELECT(replica) && ABLE(s) || ROLL_CALL(replica) && replica[s].whole || WILL_RESET))
 
 proctype Timers() {
 end:	do
@@ -98,9 +107,19 @@ end:	do
 
 #include "arbitrary.pml"
 
+inline power_cut() {
+	for (s : 0 .. SEATS - 1) {
+		d_step { step_down(s); AFTER_BOOT(s) }
+	}
+	s = 0
+}
+
 init {
 	atomic {
 		arbitrary_state();
+#ifdef POWER_CUT
+		power_cut();
+#endif
 		d_step { check(0); SHOW(0); SHOW(1); SHOW(2) }
 		run Timers();
 		if :: replica[0].here -> run Replica(0) :: else fi;

@@ -33,22 +33,28 @@
 #define VOTES(s, b, tip) VOTED(s, HOLDER(BEFORE(tip), s), b, tip)
 #endif
 
-/* Every boot is a new incarnation. */
-#ifdef REBOOT_IS_NEW
-#undef REBOOT_MATTERS
-#undef AFTER_REBOOT
-#define REBOOT_MATTERS(s) (replica[s].incarnation < 2)
-#define AFTER_REBOOT(s)   AFTER_WIPE(s)
+/* A killed process comes back as if its machine had booted. Two kills then need a roll call. */
+#ifdef KILL_IS_BOOT
+#undef KILL_MATTERS
+#undef AFTER_KILL
+#define KILL_MATTERS(s) (replica[s].incarnation < 2)
+#define AFTER_KILL(s)   AFTER_BOOT(s)
 #endif
 
-/* Being a non-voter is not durable: after a reboot, one that its own log lists looks sound. */
+/* A replica that boots comes back blank, so a power cut opens an epoch. */
+#ifdef BOOT_IS_BLANK
+#undef AFTER_BOOT
+#define AFTER_BOOT(s) AFTER_WIPE(s)
+#endif
+
+/* The voter flag is not durable: after a kill, a replica that its own log lists is a voter. */
 #ifdef FLAG_IN_MEMORY
-#undef REBOOT_MATTERS
-#undef AFTER_REBOOT
-#define REBOOT_MATTERS(s) true
-#define AFTER_REBOOT(s)   replica[s].voter = replica[s].voter || LISTED(s, replica[s].head)
+#undef KILL_MATTERS
+#undef AFTER_KILL
+#define KILL_MATTERS(s) true
+#define AFTER_KILL(s)   replica[s].voter = replica[s].voter || LISTED(s, replica[s].head)
 #undef EVICTED
-#define EVICTED(s, e)     false	/* so that the search goes on to the loss */
+#define EVICTED(s, e)   false	/* so that the search goes on to the loss */
 #endif
 
 /* Admission without compare-and-swap. */
@@ -107,14 +113,85 @@
 #define RESET(w) false
 #endif
 
-/* Only a corrupt majority resets; three answers that are not enough do not. */
-#ifdef RESET_ONLY_IF_CORRUPT
-#undef RESET
-#define RESET(w) (!ELECT(w) && MAJORITY(CORRUPT, w, _))
+/* There is no roll call. */
+#ifdef NO_ROLL_CALL
+#undef ROLL_CALLED
+#define ROLL_CALLED(b, tip) false
+#undef ROLL_CALL
+#define ROLL_CALL(w)        false
 #endif
 
 /* A voter that the roster omits goes on believing that it is one. */
 #ifdef NO_EVICTION
 #undef EVICTED
 #define EVICTED(s, e) false
+#endif
+
+/* A replica that boots keeps its incarnation and its vote. */
+#ifdef VOTE_OUTLIVES_BOOT
+#undef AFTER_BOOT
+#define AFTER_BOOT(s) skip
+#undef ROLL_CALLED
+#define ROLL_CALLED(b, tip) false	/* nobody needs one */
+#endif
+
+/* A replica that boots keeps its incarnation, and votes again once it is level with a majority of voters. */
+#ifdef VOUCHED_FOR
+#undef AFTER_BOOT
+#undef LEARNS
+#define AFTER_BOOT(s)       replica[s].returned = true; replica[s].voter = false
+#define NOT_AHEAD(p, s, _)  (replica[p].voter && replica[p].promise <= replica[s].promise && \
+                             !ABOVE(replica[p].head, replica[s].head))
+#define LEARNS(s, e)        (replica[s].returned && MAJORITY(NOT_AHEAD, s, _))
+#undef ROLL_CALLED
+#define ROLL_CALLED(b, tip) false	/* so that the loss is not a roll call's */
+#endif
+
+/* A roll call may miss one seat. */
+#ifdef ALL_BUT_ONE
+#undef ALL_COVERED
+#define ALL_COVERED(b, tip) (COUNT(COVERED, b, tip) >= SEATS - 1)
+#endif
+
+/* After the wait, the precaution goes on in the same epoch. */
+#ifdef QUIET_PRECAUTION
+#undef EPOCH_OF_RESET
+#define EPOCH_OF_RESET(b) ballot[b].epoch
+#endif
+
+/* Any majority that is whole and not blank may take the precaution, however many are absent. */
+#ifdef EAGER_PRECAUTION
+#undef MAY_TAKE_PRECAUTION
+#define MAY_TAKE_PRECAUTION(intact) ((intact) >= QUORUM)
+#endif
+
+/* The precaution counts blank replicas as if they still had their disks. */
+#ifdef BLANK_PRECAUTION
+#undef VOUCHES
+#define VOUCHES(s, absent, _) (!HAS(absent, s))
+#endif
+
+/* A blank replica that boots counts as returned. */
+#ifdef BLANK_RETURNS
+#undef AFTER_BOOT
+#define AFTER_BOOT(s) replica[s].incarnation++; replica[s].returned = true; replica[s].voter = false
+#endif
+
+/* A roll call takes promises from incarnations that are younger than the ballot. */
+#ifdef YOUNG_WITNESSES
+#undef note_witness
+#define note_witness(s) \
+	if \
+	:: CONTESTED(replica[s].promise) && WITNESS(replica[s].promise, s) != replica[s].incarnation -> \
+		NAME(ballot[replica[s].promise].witnesses, s, replica[s].incarnation); \
+		SAID(s).first[s] = 0; SAID(s).last[s] = 0 \
+	:: else \
+	fi
+#endif
+
+/* A roll call asks only that the tip cover the heads of a majority that is not blank, not that it equal them. */
+#ifdef NOT_LEVEL
+#undef MOST_LEVEL
+#define NOT_BLANK(s, b, _)  (votes[b].last[s] > 0)
+#define MOST_LEVEL(b, tip)  MAJORITY(NOT_BLANK, b, _)
 #endif

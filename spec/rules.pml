@@ -1,9 +1,9 @@
 /* The protocol's conditions, one macro each, so that a mutant can replace one.
- * VOTED, ACKED and ASKED say which words a replica may have heard: see network.pml. */
+ * VOTED, ACKED, ASKED, COVERED and LEVEL say which messages a replica may have heard: see network.pml. */
 
 #define ABOVE(a, b) ((a) > (b))
 
-/* Whose word is a vote, and whose an acknowledgement. */
+/* Whose message counts as a vote, and whose as an acknowledgement. */
 #define MAY_VOTE(w)  (w.voter && w.whole)
 #define MAY_ACK(w)   (w.voter && w.whole && BALLOT(w.head) == w.promise)
 #define VOTE_HEAD(w) w.head
@@ -11,6 +11,15 @@
 /* Election: a majority of the tip's own roster promised b, with heads that the tip covers. */
 #define VOTES(s, b, tip) VOTED(s, HOLDER(tip, s), b, tip)
 #define ELECTED(b, tip)  MAJORITY(VOTES, b, tip)
+
+/* Roll call: every seat promised b, through the incarnation that it had when the candidate stood.
+ * The tip covers every head, except where the log is lacking. A majority is whole, is not
+ * blank, and has exactly the tip as its head. */
+#define INTACT(w)           (w.whole && (w.voter || w.returned))
+#define ALL_COVERED(b, tip) (COUNT(COVERED, b, tip) == SEATS)
+#define MOST_LEVEL(b, tip)  MAJORITY(LEVEL, b, tip)
+#define ROLL_CALLED(b, tip) (ALL_COVERED(b, tip) && MOST_LEVEL(b, tip))
+#define note_witness(s)     skip	/* the witnesses of a ballot never change */
 
 /* Commit: counted by any replica, by the roster of its own tip, which is of e's ballot. */
 #define ACKS(s, e, tip)   ACKED(s, HOLDER(tip, s), e)
@@ -23,15 +32,33 @@
 #define LISTED(s, e)           (HOLDER(e, s) == replica[s].incarnation)
 #define SEATED(s, e)           (!replica[s].voter && LISTED(s, e) && LISTED(s, replica[s].head))
 #define EVICTED(s, e)          (replica[s].voter && !LISTED(s, e) && !LISTED(s, replica[s].head))
+#define LEARNS(s, e)           (replica[s].whole && replica[s].head != EMPTY && \
+                                BALLOT(replica[s].head) == replica[s].promise && (SEATED(s, e) || EVICTED(s, e)) && \
+                                COMMITTED(e, replica[s].head) && LAST_COMMITTED(e))
 
-/* The verdict on an array w of answers: elect, else reset, else doubt. */
+/* The decision on an array w of answers: elect, else roll call, else reset, else doubt.
+ * The best whole log covers every whole head, so a roll call needs no test of the logs here. */
 #define ANSWERED(s, w, _) w[s].here
-#define CORRUPT(s, w, _)  (w[s].here && !(w[s].voter && w[s].whole))
+#define USABLE(s, w, _)   (w[s].here && INTACT(w[s]))
+#define CORRUPT(s, w, _)  (w[s].here && !INTACT(w[s]))
 #define BACKS(s, w, tip)  (w[s].here && w[s].voter && w[s].whole && \
                            w[s].incarnation == HOLDER(tip, s) && !ABOVE(w[s].head, tip))
 #define ELECTABLE(s, w)   (w[s].here && w[s].whole && MAJORITY(BACKS, w, w[s].head))
 #define ELECT(w)          SOME(ELECTABLE, w)
-#define RESET(w)          (!ELECT(w) && (MAJORITY(CORRUPT, w, _) || w[0].here && w[1].here && w[2].here))
+#define ROLL_CALL(w)      (!ELECT(w) && COUNT(ANSWERED, w, _) == SEATS && MAJORITY(USABLE, w, _))
+#define RESET(w)          (!ELECT(w) && MAJORITY(CORRUPT, w, _))
+
+/* Precaution: a reset in doubt, when `intact` replicas are present, whole and not blank. A write
+ * has QUORUM holders, so to hide it, all its holders among those must have gone back unnoticed.
+ * That must be more old disks than the setting OLD_DISKS allows for. */
+#ifndef OLD_DISKS
+#define OLD_DISKS (QUORUM / 2)
+#endif
+#define MAY_TAKE_PRECAUTION(intact) ((intact) >= QUORUM && QUORUM - (SEATS - (intact)) > OLD_DISKS)
+#define VOUCHES(s, absent, _)       (!HAS(absent, s) && INTACT(replica[s]))
+
+/* Every reset opens a new epoch. */
+#define EPOCH_OF_RESET(b) ballot[b].era
 
 /* A reset's founders are older than its ballot, and the clock puts its era above every era
  * that was promised by then. So none of them has forgotten a promise of that era or later. */
@@ -49,10 +76,13 @@
 /* Rounds of answers that it takes to justify a reset. */
 #define ROUNDS 2
 
-/* What a reboot and the loss of the mark leave behind. Only a leader has anything to
- * forget: all else that is modelled is durable. */
-#define REBOOT_MATTERS(s) LEADER(s)
-#define AFTER_REBOOT(s)   skip
-#define AFTER_WIPE(s)     replica[s].incarnation++; replica[s].voter = false
+/* What a replica is after a fault. A kill keeps the copy of the mark in memory, so only a
+ * leader has anything to forget. A boot drops that copy: the replica keeps its log and its
+ * promise, but is a new incarnation with no vote. A blank replica stays blank. */
+#define KILL_MATTERS(s) LEADER(s)
+#define AFTER_KILL(s)   skip
+#define AFTER_BOOT(s)   replica[s].incarnation++; \
+                        replica[s].returned = replica[s].voter || replica[s].returned; replica[s].voter = false
+#define AFTER_WIPE(s)   replica[s].incarnation++; replica[s].returned = false; replica[s].voter = false
 
 #include "mutants.pml"

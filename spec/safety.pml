@@ -1,11 +1,50 @@
-/* Safety without any timing: every ballot is certified from the start, anyone may stand
- * for it, and every word and log ever sent may still arrive.
+/* Safety without any timing: any replica may stand for any unused ballot at any moment, and
+ * every vote and log ever sent may still arrive.
  *
- * By default only a minority is at fault at a time. With RESETS any replica may fail, and any
- * ballot may be a reset's, with or without grounds. SURVEY adds survey.pml. */
+ * Kills are unlimited. BOOTS, ROLLBACKS (boots on an old disk), WIPES and HOLES bound the other
+ * faults. Any replica may boot, but only a minority is damaged at a time. The switches:
+ *
+ *   PRECAUTION    a ballot may be a reset's, which opens if the precaution allows it
+ *   LOSSY         a reset may lose writes, if its epoch announces that
+ *   RESETS        LOSSY, and a reset needs no grounds, and wipes and holes may damage a majority
+ *   ANY_DAMAGE    old disks too may damage a majority
+ *   ANY_WINNER    every ballot exists from the start, and its winner may be the last to promise it.
+ *                 That is more than can happen, and lets three seats reach elections that really take
+ *                 five. There are then no roll calls, which rely on the candidate promising first.
+ *   LATE_COMMITS  demands that the precaution keep even what commits after it has opened
+ *   NO_READS      reads are not checked, so that the search of a mutant goes on to a lost write
+ *   SURVEY        adds survey.pml
+ *   READMITTED    starts from the end of story.pml */
 
+#ifndef BOOTS
+#define BOOTS 0
+#endif
+#ifndef ROLLBACKS
+#define ROLLBACKS 0
+#endif
+#ifndef WIPES
+#define WIPES 0
+#endif
 #ifndef HOLES
 #define HOLES 0
+#endif
+#ifndef PRECAUTION
+#define PRECAUTION 0
+#endif
+#ifndef RESETS
+#define RESETS 0
+#endif
+#ifndef LOSSY
+#define LOSSY RESETS
+#endif
+#ifndef ANY_DAMAGE
+#define ANY_DAMAGE 0
+#endif
+#ifndef LATE_COMMITS
+#define LATE_COMMITS 0
+#endif
+#ifndef NO_READS
+#define NO_READS 0
 #endif
 #define SPAN (APPENDS + 1)
 
@@ -13,7 +52,10 @@
 #include "rules.pml"
 #include "network.pml"
 
-byte wipes, holes;			/* marks, and data directories alone, lost so far */
+/* No replica can read these. */
+byte boots, rollbacks, wipes, holes;	/* the faults so far */
+byte old;				/* a bit for each seat that got an old disk and is not yet a voter again */
+bool refounded;				/* a reset or a roll call has replaced a whole roster */
 byte chosen[BALLOTS + 1];		/* the highest committed entry of each ballot */
 
 /* APPENDS bounds the writes and admissions of all ballots together. */
@@ -22,23 +64,35 @@ byte chosen[BALLOTS + 1];		/* the highest committed entry of each ballot */
 #define ROOM   (APPENDED(1) + APPENDED(2) + APPENDED(3) + APPENDED(4) < APPENDS)
 #define WRITES true
 
-#ifdef RESETS
-#define MAJORITY_FAULTS true
-#else
-#define MAJORITY_FAULTS false
-#endif
-#define on_eviction() REQUIRE(no_eviction, MAJORITY_FAULTS)
+#define GROUNDS(absent) (RESETS || PRECAUTION && MAY_TAKE_PRECAUTION(COUNT(VOUCHES, absent, _)))
 
-#define ANNOUNCED(a, b) (ballot[b].last_reset > (a) && ballot[b].epoch > ballot[a].epoch)
+/* Only a reset or a roll call may evict a live voter: it can name the voter's predecessor. */
+#define on_eviction() REQUIRE(no_eviction, RESETS || refounded)
+#define MAY_EVICT     (ME.incarnation < 2 || !refounded)
+
+#define ANNOUNCED(a, b) (LOSSY && ballot[b].last_reset > (a) && ballot[b].epoch > ballot[a].epoch)
+
+/* A reset waits for the promises of a majority only. The other seats can still complete a commit
+ * in an earlier ballot, with the help of a vote that an old disk has forgotten. No client is told
+ * of such a commit: a reply needs a seal, from a majority that has promised no later ballot. */
+#define RESET_OPENED(b, a) ((b) > (a) && (b) <= BALLOTS && ballot[(b) % (BALLOTS + 1)].last_reset == (b))
+#define TOO_LATE(a)        (!LOSSY && !LATE_COMMITS && (RESET_OPENED(2, a) || RESET_OPENED(3, a) || RESET_OPENED(4, a)))
+
+/* Seat s would answer the read of a replica with this tip, though its head is below entry e. */
+#define ANSWERS_BELOW(s, tip, e) (MAY_ACK(replica[s]) && replica[s].promise == BALLOT(tip) && \
+                                  LISTED(s, tip) && replica[s].head < (e))
 
 hidden byte entry, counter, earlier, later;
 
 inline check(s) {
+	old = old & ~(replica[s].voter << s);
+	refounded = refounded || ballot[replica[s].promise].founders != 0;
 	/* Whatever anybody could count as committed, from any tip, is taken as acknowledged. */
 	earlier = replica[s].promise;
 	for (counter : OPENING(earlier) .. LATEST(earlier)) {
 		for (entry : OPENING(earlier) .. counter) {
-			chosen[earlier] = (entry > chosen[earlier] && COMMITTED(entry, counter) -> entry : chosen[earlier])
+			chosen[earlier] = (entry > chosen[earlier] && !TOO_LATE(earlier) &&
+			                   COMMITTED(entry, counter) -> entry : chosen[earlier])
 		}
 	}
 	/* Every later leader holds it, unless a later reset announces that it may not. Commits
@@ -53,24 +107,54 @@ inline check(s) {
 			fi
 		}
 	}
-	REQUIRE(no_reset, MAJORITY_FAULTS || ELECT(replica))
+	/* A read runs at the highest head of a majority of voters. No majority is below the last commit. */
+	entry = EMPTY;
+	for (later : 1 .. BALLOTS) { entry = (chosen[later] > entry -> chosen[later] : entry) }
+	for (counter : 1 .. ENTRIES - 1) {
+		REQUIRE(no_stale_read, NO_READS || !EXISTS(counter) || !MAJORITY(ANSWERS_BELOW, counter, entry))
+	}
+	/* If all replicas can hear each other, they can go on in the same epoch. Without a boot they
+	 * do not even need a roll call. */
+	REQUIRE(no_reset, RESETS || ELECT(replica) || ROLL_CALL(replica));
+	REQUIRE(electable, RESETS || ANY_DAMAGE || refounded || boots > 0 || ELECT(replica))
 }
 
 #include "replica.pml"
 
-#define SOUND(s, but) ((s) == (but) || replica[s].voter && replica[s].whole)
-#define MAY_FAIL      (MAJORITY_FAULTS || ALL(SOUND, me))
-/* Where evictions can happen, one incarnation is left for them. */
-#define MAY_WIPE      (MAY_FAIL && wipes < WIPES && ME.incarnation < 2 - MAJORITY_FAULTS)
+/* A replica that has only booted is not damaged. */
+#define DAMAGED(s, also, _) ((s) == (also) || HAS(old, s) || !INTACT(replica[s]))
+#define STAYS_MINORITY      (ANY_DAMAGE || !MAJORITY(DAMAGED, me, _))
+#define MAY_DAMAGE          (STAYS_MINORITY || RESETS && old == 0)
+/* Incarnations are numbered 0 to 2. With RESETS, damage leaves the last number for a boot or an eviction. */
+#define MAY_REPLACE_DISK    (ME.incarnation < 2 - RESETS)
+
+inline roll_back(s) { rollbacks++; old = old | 1 << s; get_old_disk(s) }
+
+/* All followers start alike, so it is enough to let one of them stand for ballot 2. */
+#define MAY_STAND(b) ((b) <= BALLOTS && ballot[(b) % (BALLOTS + 1)].owner == UNUSED && (b) > ME.promise && \
+                      ((b) != 2 || me < 2))
 
 proctype Adversary(byte me) {
 end:	do
-	:: d_step { REBOOT_MATTERS(me) -> reboot(me) }
-	:: d_step { MAY_WIPE -> wipes++; lose_mark(me) }
-	:: d_step { MAY_FAIL && holes < HOLES && ME.whole && ME.head != EMPTY -> holes++; lose_data(me) }
+	:: atomic {
+		if
+		:: d_step { MAY_STAND(2) -> j = 2; stand(me, j) }
+		:: d_step { MAY_STAND(3) -> j = 3; stand(me, j) }
+		:: d_step { MAY_STAND(4) -> j = 4; stand(me, j) }
+		:: d_step { KILL_MATTERS(me) -> kill(me) }
+		:: d_step { boots < BOOTS && ME.incarnation < 2 -> boots++; boot(me) }
+		:: d_step { rollbacks < ROLLBACKS && STAYS_MINORITY && MAY_REPLACE_DISK -> roll_back(me) }
+		:: d_step { wipes < WIPES && MAY_DAMAGE && MAY_REPLACE_DISK -> wipes++; old = old & ~(1 << me); lose_mark(me) }
+		:: d_step { holes < HOLES && MAY_DAMAGE && ME.whole && ME.head != EMPTY -> holes++; lose_data(me) }
+		fi;
+		d_step { finish_step(me) }
+	}
 	od
 }
 
+#ifdef READMITTED
+#include "story.pml"
+#endif
 #ifdef SURVEY
 #include "survey.pml"
 #endif
@@ -79,10 +163,14 @@ init {
 	byte s;
 	atomic {
 		for (s : 1 .. BALLOTS) {
-			ballot[s].owner = ANYONE;
+#ifdef ANY_WINNER
+			ballot[s].owner = ANYONE; ballot[s].witnesses = VACANT;
+#else
+			ballot[s].owner = UNUSED;
+#endif
 			if
 			:: ballot[s].era = ballot[s - 1].era
-#ifdef RESETS
+#if RESETS || PRECAUTION
 			:: s > 1 -> ballot[s].era = ballot[s - 1].era + 1; ballot[s].resets = true
 			:: ballot[s - 1].resets -> ballot[s].era = ballot[s - 1].era; ballot[s].resets = true
 #endif
@@ -97,9 +185,12 @@ init {
 				replica[s].promise = 1; replica[s].head = 1;
 				publish(s); skip
 			}
-			run Replica(s); run Adversary(s)
 		}
 		chosen[1] = 1;
+#ifdef READMITTED
+		story();
+#endif
+		for (s : 0 .. SEATS - 1) { run Replica(s); run Adversary(s) }
 #ifdef SURVEY
 		run Surveyor()
 #endif

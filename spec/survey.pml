@@ -12,6 +12,7 @@ inline hear(s) {
 	answer[s].here = true;
 	answer[s].incarnation = replica[s].incarnation;
 	answer[s].voter = replica[s].voter;
+	answer[s].returned = replica[s].returned;
 	answer[s].whole = replica[s].whole;
 	answer[s].head = replica[s].head
 }
@@ -22,7 +23,7 @@ inline conclude() {
 	for (i : 0 .. SEATS - 1) {
 		witness[i] = (answer[i].here -> answer[i].incarnation : NOBODY);
 		answer[i].here = false; answer[i].incarnation = 0; answer[i].voter = false;
-		answer[i].whole = false; answer[i].head = EMPTY
+		answer[i].returned = false; answer[i].whole = false; answer[i].head = EMPTY
 	}
 	round++
 }

@@ -10,10 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelhaul/keelhaul/internal/demo"
-	"github.com/keelhaul/keelhaul/internal/inject"
-	"github.com/keelhaul/keelhaul/internal/sim"
-	"github.com/keelhaul/keelhaul/internal/torture"
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
+	"github.com/keelhaul/keelhaul/internal/lab/demo"
+	"github.com/keelhaul/keelhaul/internal/lab/inject"
+	"github.com/keelhaul/keelhaul/internal/lab/sim"
+	"github.com/keelhaul/keelhaul/internal/lab/torture"
 )
 
 func main() {
@@ -22,7 +23,7 @@ func main() {
 		Short:        "Simulate, corrupt and torture Keelhaul groups",
 		SilenceUsage: true,
 	}
-	root.AddCommand(demo.Command(), sim.Command(), inject.Command(), torture.Command(), torture.JudgeCommand())
+	root.AddCommand(demo.Command(), sim.Command(), inject.Command(), torture.Command(), torture.JudgeCommand(), cluster.CapCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

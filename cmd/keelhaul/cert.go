@@ -12,13 +12,15 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/rights"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
 
 // certRun is one run of a cert command.
@@ -82,8 +84,8 @@ good until "keelhaul cert revoke NAME --old".`,
 		Use: "revoke NAME", Args: cobra.ExactArgs(1),
 		Short: "Withdraw a client's certificates",
 		Long: `Add a client to the signed list of revocations, and give the list to the running
-group, which ends that client's connections and watches. Its keys stay, and its
-leases run out. It is safe to run again.
+group, which ends that client's connections and watches. Its leases of up to a minute
+run out, and longer ones are revoked. Its other keys stay. It is safe to run again.
 
 The list is also written to DIR/keys/rN/revoked. A replica that has that file
 remembers the revocation even if the whole group loses all its data.`,
@@ -200,7 +202,50 @@ func (r *certRun) revoke() error {
 	if lists, err = r.tellReplicas(list.Signed); len(lists) == 0 {
 		return fmt.Errorf("the list is signed, but the group has not stored it; run this again, or copy %s/revoked to the replicas' keys:\n%w", r.Keys("r1"), err)
 	}
-	_, err = fmt.Fprintf(r.out, "Revoked. The group has stored the list, and %d of %d replicas obey it already.\n", len(lists), len(r.Group.Replicas))
+	fmt.Fprintf(r.out, "Revoked. The group has stored the list, and %d of %d replicas obey it already.\n", len(lists), len(r.Group.Replicas))
+	if r.old {
+		return nil
+	}
+	if err := r.endLongLeases(id.Name); err != nil {
+		return fmt.Errorf("some of its leases are left; run this again: %w", err)
+	}
+	return nil
+}
+
+// endLongLeases revokes a client's leases of over a minute. Shorter leases are left to
+// run out, since a client that is still working relies on its locks until then.
+func (r *certRun) endLongLeases(name string) error {
+	security, err := r.TLS()
+	if err != nil {
+		return err
+	}
+	var endpoints []string
+	for _, replica := range r.Group.Replicas {
+		endpoints = append(endpoints, replica.Client)
+	}
+	group, err := client.New(client.Config{Endpoints: endpoints, TLS: security})
+	if err != nil {
+		return err
+	}
+	defer group.Close()
+	listed, err := group.Ask(r.ctx, &pb.Request{Op: &pb.Request_LeaseList{LeaseList: &pb.LeaseListRequest{Holder: name, MinTtl: 61}}})
+	if err != nil {
+		return err
+	}
+	ids := listed.GetLeaseList().GetIds()
+	revoking, ctx := errgroup.WithContext(r.ctx)
+	revoking.SetLimit(256)
+	for _, id := range ids {
+		revoking.Go(func() error {
+			if _, err := group.Do(ctx, client.RevokeLease(client.LeaseID(id))); !errors.Is(err, client.ErrLeaseNotFound) {
+				return err
+			}
+			return nil
+		})
+	}
+	if err = revoking.Wait(); err == nil && len(ids) > 0 {
+		_, err = fmt.Fprintf(r.out, "Ended its %d leases of over a minute, with their keys.\n", len(ids))
+	}
 	return err
 }
 

@@ -2,76 +2,123 @@ package main
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/prototext"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/server"
 )
 
-func exportCommand() *cobra.Command {
-	var dataDir string
-	var asJSON bool
-	command := &cobra.Command{
-		Use:   "export --data-dir DIR",
-		Short: "Print the writes that new epochs left behind on this replica",
-		Long: `A replica whose log went further than a new epoch keeps what it had to give up:
-the last 64 MiB, for the last two to four such epochs. This prints those requests,
-oldest first, each after the epoch that superseded it and its position in the log.
+type exportFlags struct {
+	config, dataDir, history string
+	requests, asJSON         bool
+}
 
-Those before the position that "keelhaul epochs" names were not lost, unless a note
-names an earlier one, at which a replay stopped, or their keys are in a lost range.
-Of the rest, some may never have been confirmed, or have failed.
-Run it on the replica's machine, which may go on serving.`,
-		Example: "  keelhaul export --data-dir /var/lib/keelhaul/r3",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			if names, err := disk.OS(filepath.Join(dataDir, server.LogDirectory)).List(); err != nil {
-				return err
-			} else if len(names) == 0 {
-				return fmt.Errorf("%s is not a replica's data directory", dataDir)
-			}
-			all, err := replica.ReadSuperseded(disk.OS(filepath.Join(dataDir, server.SupersededDirectory)))
-			if err != nil {
-				return err
-			}
-			if len(all) == 0 {
-				command.PrintErrln("this replica has given up nothing; try those that were absent when the epoch opened")
-			}
-			out := bufio.NewWriter(command.OutOrStdout())
-			for _, history := range all {
-				if history.UnappliedTo != 0 {
-					command.PrintErrf("epoch %d lacks positions %d (perhaps only in part) to %d: its replay stopped at lost keys; earlier ones were kept, but for those keys\n",
-						history.By, history.UnappliedFrom, history.UnappliedTo)
-				}
-				if history.Cut {
-					command.PrintErrln("the oldest of those could not be kept")
-				}
-				if export(out, history, asJSON); history.Damaged {
-					command.PrintErrf("some of what epoch %d superseded is damaged; try another replica\n", history.By)
-				}
-			}
-			return out.Flush()
-		},
+func exportCommand() *cobra.Command {
+	var flags exportFlags
+	command := &cobra.Command{
+		Use:   "export --config FILE [BACKUP]",
+		Short: "Make a backup of what this replica held before a lossy epoch",
+		Long: `A replica that holds writes which a new epoch lacks sets its history aside: its
+checkpoint, and its log after that. This writes such a history as a backup, which
+"keelhaul restore" accepts. Without a BACKUP it lists the histories.
+
+With --requests it prints the writes in the history's log instead, oldest first,
+each after its position. The last writes of a log may never have been confirmed.
+
+Run it on the replica's machine, which may go on serving. A backup takes as much
+memory as the state. To delete a history, delete its file in the directory
+"superseded" of the data directory.`,
+		Example: `  keelhaul export --config north/r3.toml
+  keelhaul export --config north/r3.toml before.backup
+  keelhaul export --config north/r3.toml --requests`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: flags.run,
 	}
-	command.Flags().StringVar(&dataDir, "data-dir", "", "the replica's data directory")
-	command.Flags().BoolVar(&asJSON, "json", false, "print JSON, an object to a line, with keys and values in base64")
-	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
+	command.Flags().StringVar(&flags.config, "config", "", "the replica's configuration")
+	command.Flags().StringVar(&flags.dataDir, "data-dir", "", "use this data directory instead of the configured one")
+	command.Flags().StringVar(&flags.history, "history", "", "the history to export, if there are several")
+	command.Flags().BoolVar(&flags.requests, "requests", false, "print the writes in the history's log")
+	command.Flags().BoolVar(&flags.asJSON, "json", false, "print them as JSON, an object to a line, with keys and values in base64")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
 }
 
-func export(out io.Writer, history replica.Superseded, asJSON bool) {
+func (f *exportFlags) run(command *cobra.Command, args []string) error {
+	c, err := config.LoadAt(f.config, f.dataDir, "")
+	if err != nil {
+		return err
+	}
+	files := server.ReplicaConfig(c)
+	all, err := replica.Histories(files.Superseded)
+	all = slices.DeleteFunc(all, func(h replica.History) bool { return f.history != "" && h.Name != f.history })
+	switch {
+	case err != nil:
+		return err
+	case len(all) == 0 && f.history != "":
+		return fmt.Errorf("%s has no history %s", c.DataDir, f.history)
+	case len(all) == 0:
+		return fmt.Errorf("nothing is set aside in %s; try the replicas that were absent when the epoch opened", c.DataDir)
+	case len(args) == 0 && !f.requests:
+		for _, h := range all {
+			fmt.Fprintln(command.OutOrStdout(), h.Name)
+		}
+		return nil
+	case len(all) > 1:
+		return errors.New("there are several histories; list them, and choose one with --history")
+	case len(args) == 0:
+		records, err := all[0].Records(files)
+		return errors.Join(err, printRequests(command.OutOrStdout(), records, f.asJSON))
+	case f.requests:
+		return errors.New("give either --requests or a file for the backup")
+	}
+	return exportBackup(command, files, all[0], args[0])
+}
+
+func exportBackup(command *cobra.Command, files *replica.Config, history replica.History, path string) error {
+	state, err := history.Replay(files)
+	if err != nil {
+		return fmt.Errorf("%s: %w", history.Name, err)
+	}
+	defer state.Close()
+	ask := func(_ context.Context, request *pb.Request) (*pb.Response, error) { return state.Ask(request) }
+	summary, err := backup.Save(path, backup.Take(command.Context(), ask))
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(command.OutOrStdout(), "saved %d keys and %d leases as of epoch %d, index %d\n", summary.Keys, summary.Leases, summary.Epoch, summary.Index)
+	if state.Position >= history.Position && state.Lost == nil {
+		return nil
+	}
+	for _, keys := range state.Lost.GetLostKeys() {
+		command.PrintErrf("may lack: keys from %q up to %q\n", keys.Start, keys.End)
+	}
+	if state.Lost.GetLostLeases() {
+		command.PrintErrln("may lack: leases, and their keys")
+	}
+	if state.Position < history.Position {
+		command.PrintErrf("lacks: the writes after position %d, the first perhaps only in part; --requests prints those that are left\n", state.Position)
+	}
+	return errors.New("this copy of the history is damaged, so the backup is incomplete; another replica may have a better one")
+}
+
+func printRequests(to io.Writer, records []protocol.Record, asJSON bool) error {
+	out := bufio.NewWriter(to)
 	// A client's write may be in the log twice, but was applied once.
 	seen := map[[3]uint64]bool{}
-	for _, record := range history.Records {
+	for _, record := range records {
 		for _, batch := range record.Bodies {
 			for request := range kv.Writes(batch.Data) {
 				if s := request.Session; s != nil {
@@ -84,12 +131,13 @@ func export(out io.Writer, history replica.Superseded, asJSON bool) {
 				write := &pb.Request{Op: request.Op}
 				if asJSON {
 					text, _ := protojson.Marshal(write)
-					fmt.Fprintf(out, `{"superseded_by":%d,"position":%d,"request":%s}`+"\n", history.By, record.Position, text)
+					fmt.Fprintf(out, `{"position":%d,"request":%s}`+"\n", record.Position, text)
 				} else {
 					text, _ := prototext.Marshal(write)
-					fmt.Fprintf(out, "%d\t%d\t%s\n", history.By, record.Position, text)
+					fmt.Fprintf(out, "%d\t%s\n", record.Position, text)
 				}
 			}
 		}
 	}
+	return out.Flush()
 }

@@ -1,13 +1,13 @@
 package main
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
-	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
 func TestExportShowsEachWriteOnce(t *testing.T) {
@@ -17,11 +17,12 @@ func TestExportShowsEachWriteOnce(t *testing.T) {
 	for _, wrapped := range [][]byte{renew, add, []byte("rot"), add} {
 		data = kv.AppendRequest(data, wrapped)
 	}
-	history := replica.Superseded{By: 9, Records: []core.Record{{Entry: core.Entry{Position: 4}, Bodies: []core.Batch{{Data: data}}}}}
+	records := []protocol.Record{{Entry: protocol.Entry{Position: 4}, Bodies: []protocol.Batch{{Data: data}}}}
 	var out strings.Builder
-	export(&out, history, false)
-	export(&out, history, true)
-	if got := strings.ReplaceAll(out.String(), " ", ""); got != "9\t4\tadd:{key:\"n\"}\n"+`{"superseded_by":9,"position":4,"request":{"add":{"key":"bg=="}}}`+"\n" {
+	if err := errors.Join(printRequests(&out, records, false), printRequests(&out, records, true)); err != nil {
+		t.Fatal(err)
+	}
+	if got := strings.ReplaceAll(out.String(), " ", ""); got != "4\tadd:{key:\"n\"}\n"+`{"position":4,"request":{"add":{"key":"bg=="}}}`+"\n" {
 		t.Fatal(got)
 	}
 }

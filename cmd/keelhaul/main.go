@@ -1,17 +1,18 @@
-// Keelhaul is a replicated coordination service that heals itself.
+// Keelhaul is a replicated coordination service that heals itself. This one program runs a replica
+// (serve), sets up and inspects a group, and has the client commands of package cli. `keelhaul
+// help` lists them all.
 package main
 
 import (
 	"fmt"
 	"os"
-	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelhaul/keelhaul/internal/bench"
+	"github.com/keelhaul/keelhaul/internal/base/format"
+	"github.com/keelhaul/keelhaul/internal/base/version"
 	"github.com/keelhaul/keelhaul/internal/cli"
-	"github.com/keelhaul/keelhaul/internal/format"
+	"github.com/keelhaul/keelhaul/internal/cli/bench"
 )
 
 // defaultDir is where up makes a group, and where status looks for one.
@@ -32,7 +33,7 @@ func rootCommand() *cobra.Command {
 etcd's v3 API, and recovers by itself from corrupted memory and disks.
 
 To try it, run "keelhaul up" and then any etcd client.`,
-		Version:       version(),
+		Version:       version.String(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -56,17 +57,9 @@ func versionCommand() *cobra.Command {
 			if asJSON {
 				layout = `{"version":%q,"disk_format":%d,"wire_format":%d}` + "\n"
 			}
-			fmt.Fprintf(command.OutOrStdout(), layout, version(), format.Disk, format.Wire)
+			fmt.Fprintf(command.OutOrStdout(), layout, version.String(), format.Disk, format.Wire)
 		},
 	}
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return command
-}
-
-func version() string {
-	release := "(devel)"
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		release = info.Main.Version
-	}
-	return fmt.Sprintf("%s %s %s/%s", release, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

@@ -13,16 +13,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/keelhaul/keelhaul/internal/base/heap"
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/heap"
 	"github.com/keelhaul/keelhaul/internal/server"
-	"github.com/keelhaul/keelhaul/internal/supervisor"
+	"github.com/keelhaul/keelhaul/internal/server/supervisor"
 )
 
 // memoryFactor is 1 except under the race detector.
 var memoryFactor uint64 = 1
 
-type serveFlags struct{ config, dataDir, mark, giveUpAfter string }
+type serveFlags struct{ config, dataDir, mark, runDir, giveUpAfter string }
 
 func serveCommand() *cobra.Command {
 	var flags serveFlags
@@ -33,8 +33,9 @@ func serveCommand() *cobra.Command {
 other if they crash or hang. SIGTERM or Ctrl-C stops both, and so does a kill -9 of
 the supervisor.
 
-It writes only its data directory and its mark, and starts on them in any
-condition: missing, empty, old or full of random bytes.`,
+It writes only its data directory, its mark, a spare copy of its configuration and
+keys beside the mark, and its run directory. It starts on them in any condition:
+missing, empty, old or full of random bytes.`,
 		Example: "  keelhaul serve --config north/r3.toml",
 		Args:    cobra.NoArgs,
 		Run: func(*cobra.Command, []string) {
@@ -47,6 +48,8 @@ condition: missing, empty, old or full of random bytes.`,
 	command.Flags().StringVar(&flags.config, "config", "", "the replica's configuration, made by init")
 	command.Flags().StringVar(&flags.dataDir, "data-dir", "", "use this data directory instead of the configured one")
 	command.Flags().StringVar(&flags.mark, "mark", "", "use this mark file instead of the configured one")
+	command.Flags().StringVar(&flags.runDir, "run-dir", "",
+		"keep here what must outlive a process but not a boot (default "+server.DefaultRunDirectory()+")")
 	command.Flags().StringVar(&flags.giveUpAfter, "give-up-after", "", `in doubt, open a new epoch after this long, such as 15s, or "never"`)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
@@ -69,7 +72,7 @@ func (f serveFlags) work(ctx context.Context, progress func(uint64)) error {
 }
 
 func (f serveFlags) load() (*config.Config, error) {
-	c, err := config.Load(f.config)
+	c, err := config.LoadAt(f.config, f.dataDir, f.mark)
 	if err != nil {
 		return nil, err
 	}
@@ -78,9 +81,7 @@ func (f serveFlags) load() (*config.Config, error) {
 			return nil, err
 		}
 	}
-	if err := c.SetPaths(f.dataDir, f.mark); err != nil {
-		return nil, err
-	}
+	c.RunDir = f.runDir
 	if entries, _ := os.ReadDir(c.Mark); len(entries) > 0 {
 		return nil, fmt.Errorf("the mark must be a file, but %s is a directory with files in it", c.Mark)
 	}
@@ -88,5 +89,5 @@ func (f serveFlags) load() (*config.Config, error) {
 	if info, err := os.Stat(c.Mark); err == nil && info.Mode()&os.ModeDevice != 0 {
 		return nil, fmt.Errorf("the mark must be a file, but %s is a device", c.Mark)
 	}
-	return c, nil
+	return c, c.CheckLeftovers(server.LogDirectory)
 }

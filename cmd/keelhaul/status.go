@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -70,11 +72,11 @@ func replicasAt(configuration string, addresses []string) (replicas []config.Rep
 
 // view is what one replica says of itself.
 type view struct {
-	Name, State, Leader, Digest string
-	Epoch, Index, Position      uint64
-	Resets                      uint64
-	LeaderChanges               uint64 `json:"leader_changes"`
-	RepairBytes                 uint64 `json:"repair_bytes"`
+	Name, State, Leader, Digest, Reason string
+	Epoch, Index, Position              uint64
+	Resets                              uint64
+	LeaderChanges                       uint64 `json:"leader_changes"`
+	RepairBytes                         uint64 `json:"repair_bytes"`
 
 	whole json.RawMessage
 	err   error
@@ -137,6 +139,16 @@ func showTable(out io.Writer, views []view) error {
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%.12s\t%d\t%d\t%s\n", v.Name, v.State, cmp.Or(v.Leader, "-"),
 			v.Epoch, v.Index, v.Position, v.Digest, v.LeaderChanges, v.Resets, humanize.IBytes(v.RepairBytes))
+	}
+	// Replicas that refuse requests for the same reason share a line.
+	refusing := map[string][]string{}
+	for _, v := range views {
+		if v.Reason != "" {
+			refusing[v.Reason] = append(refusing[v.Reason], v.Name)
+		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(refusing)) {
+		fmt.Fprintf(table, "%s: %s\n", strings.Join(refusing[reason], " "), reason)
 	}
 	return table.Flush()
 }

@@ -19,7 +19,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/server"
-	"github.com/keelhaul/keelhaul/internal/supervisor"
+	"github.com/keelhaul/keelhaul/internal/server/supervisor"
 )
 
 func upCommand() *cobra.Command {
@@ -74,6 +74,7 @@ func runGroup(ctx context.Context, out io.Writer, dir string, group *config.Conf
 	if err != nil {
 		return err
 	}
+	defer emptyRunDirectory(dir, len(group.Replicas))
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -107,6 +108,15 @@ func runGroup(ctx context.Context, out io.Writer, dir string, group *config.Conf
 		}
 	}
 	return errors.New("every replica has ended")
+}
+
+// emptyRunDirectory leaves nothing of the group in memory, so its next start is like a boot of all its machines.
+func emptyRunDirectory(dir string, replicas int) {
+	for seat := range replicas {
+		if c, err := config.LoadPublic(config.Path(dir, seat)); err == nil {
+			_ = os.Remove(server.RunFile(c)) // a file that stays is of no use to another group
+		}
+	}
 }
 
 func runReplica(ctx context.Context, program, configuration string) error {

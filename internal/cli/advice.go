@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/backup"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
 // advise adds what to do next to an error.

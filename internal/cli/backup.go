@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -13,7 +12,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/backup"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
 // patient gives a command time for large pages, and for the group to heal in between.
@@ -39,7 +38,7 @@ a backup that fails leaves an earlier one alone. It needs full rights.`,
 		if err != nil {
 			return err
 		}
-		summary, err := save(r.args[0], r.withBar("reading", state.GetStatus().GetKeys(), backup.Take(r.ctx, r.Ask)))
+		summary, err := backup.Save(r.args[0], r.withBar("reading", state.GetStatus().GetKeys(), backup.Take(r.ctx, r.Ask)))
 		if errors.Is(err, client.ErrCompacted) {
 			return errors.New(`the backup fell behind the group's history, or a new epoch began; try again, over a faster link or with a larger "history"`)
 		}
@@ -52,35 +51,6 @@ a backup that fails leaves an earlier one alone. It needs full rights.`,
 
 func (r *run) state() (*pb.Response, error) {
 	return r.Ask(r.ctx, &pb.Request{Op: &pb.Request_Status{Status: new(pb.StatusRequest)}})
-}
-
-// save gives a file its name only when it is whole and durable.
-func save(path string, pages backup.Pages) (*pb.Summary, error) {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return nil, fmt.Errorf("%s is not a plain file", path)
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return nil, err
-	}
-	defer directory.Close()
-	file, err := os.CreateTemp(directory.Name(), filepath.Base(path)+".part")
-	if err != nil {
-		return nil, err
-	}
-	defer os.Remove(file.Name())
-	defer file.Close()
-	if _, err := backup.Write(file, pages); err != nil {
-		return nil, err
-	}
-	if err := file.Sync(); err != nil {
-		return nil, err
-	}
-	summary, err := backup.Verify(fromStart(file))
-	if err != nil {
-		return nil, err
-	}
-	return summary, errors.Join(os.Rename(file.Name(), path), directory.Sync())
 }
 
 func fromStart(file *os.File) io.Reader { return io.NewSectionReader(file, 0, 1<<62) }

@@ -1,4 +1,5 @@
-// Package cli holds the commands that use a group as a client does.
+// Package cli has the commands that use a group as a client does, such as get, watch, lock and
+// backup. The program adds them to its root command by calling [Commands].
 package cli
 
 import (
@@ -110,8 +111,8 @@ func (r *run) print(object any, format string, args ...any) error {
 	return err
 }
 
-// note tells the person something, without disturbing what a script reads.
-func (r *run) note(format string, args ...any) {
+// warn tells the person something, without disturbing what a script reads.
+func (r *run) warn(format string, args ...any) {
 	fmt.Fprintf(r.command.ErrOrStderr(), format+"\n", args...)
 }
 

@@ -12,7 +12,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/backup"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
 type importFlags struct {
@@ -87,11 +87,14 @@ func (f *importFlags) run(r *run) error {
 	if _, err := backup.Write(file, r.withBar("reading", summary.Keys, etcd.Take(r.ctx, summary))); err != nil {
 		return fromEtcd(err)
 	}
+	if _, err := backup.Verify(fromStart(file)); err != nil {
+		return fromEtcd(err)
+	}
 	if err := r.restore(file, summary, f.replace); err != nil {
 		return err
 	}
 	if now, err := etcd.Count(r.ctx); err == nil && now.Index > summary.Index {
-		r.note("etcd has gone on from revision %d to %d, and those writes were not copied", summary.Index, now.Index)
+		r.warn("etcd has gone on from revision %d to %d, and those writes were not copied", summary.Index, now.Index)
 	}
 	return nil
 }

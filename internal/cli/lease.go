@@ -103,7 +103,7 @@ func keepLease(r *run, id client.LeaseID) error {
 			return nil
 		}
 		if _, err = r.renew(id); unanswered(err) && !r.interrupted() {
-			r.note("not renewed, still trying: %v", advised{error: err})
+			r.warn("not renewed, still trying: %v", advised{error: err})
 		}
 	}
 	return err

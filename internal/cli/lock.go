@@ -47,7 +47,7 @@ have what the lock protects refuse a token below one that it has seen.`,
 		}
 		err = r.hold(lock, r.args[1:])
 		if failure := lock.Unlock(context.WithoutCancel(r.ctx)); failure != nil {
-			r.note("the lock will be released when its time to live runs out: %v", advised{error: failure})
+			r.warn("the lock will be released when its time to live runs out: %v", advised{error: failure})
 		}
 		if failed, ok := errors.AsType[*exec.ExitError](err); ok {
 			exit(statusOf(failed))

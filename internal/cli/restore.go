@@ -3,13 +3,12 @@ package cli
 import (
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/backup"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
 func restoreCommand() *cobra.Command {
@@ -58,8 +57,6 @@ func (r *run) takes(summary *pb.Summary, replace bool) error {
 			`Save them with "keelhaul backup", and then add --replace`, state.Keys, state.Leases)
 	case summary.DataBytes >= state.QuotaBytes:
 		return fmt.Errorf(`the group's quota is %s, but this takes %s; raise "quota" first`, size(state.QuotaBytes), size(summary.DataBytes))
-	case summary.Epoch > max(response.Header.Epoch, uint64(time.Now().Unix())):
-		return fmt.Errorf("the backup's epoch, %d, is later than the clock, so a new epoch would not be above it; set the clocks", summary.Epoch)
 	}
 	return nil
 }
@@ -74,7 +71,7 @@ func (r *run) restore(file *os.File, summary *pb.Summary, replace bool) error {
 	}
 	opened := client.Stamp{Epoch: epoch.Epoch, Index: epoch.Index}
 	if opened.Epoch <= summary.Epoch {
-		return fmt.Errorf("restored at %v, which is not above the backup's epoch; set the replicas' clocks, and restore again", opened)
+		return fmt.Errorf("restored at %v, which is not above the backup's epoch; restore again before clients connect", opened)
 	}
 	return r.print(struct {
 		client.Stamp

@@ -16,7 +16,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/keelhaul/keelhaul/internal/rights"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
 
 // Authority issues and revokes a group's certificates. It lives in the directory
@@ -127,17 +127,33 @@ func (a *Authority) Issue(id rights.Identity) (rights.Identity, error) {
 	return id, w.sync()
 }
 
-// RenewReplica gives a replica new keys. The certificate that it shows clients names
-// the host in its configuration, and any others.
+// RenewReplica gives a replica new keys, for the identity that it had. The certificate
+// that it shows clients names the host in its configuration, and any others.
 func (a *Authority) RenewReplica(seat int, hosts []string) error {
-	c, err := LoadPublic(Path(a.dir, seat))
+	c, err := Load(Path(a.dir, seat))
+	if err != nil {
+		return err
+	}
+	if c.identity.seat != seat || !c.AuthorityKey.Equal(&a.self.key.PublicKey) {
+		return fmt.Errorf("%s is not the configuration of %s in this authority's group", Path(a.dir, seat), nameOf(seat))
+	}
+	revocations, err := a.Revocations()
 	if err != nil {
 		return err
 	}
 	host, _ := hostOf(c.Replicas[seat].Client)
+	accepted, keys := decodeSpare(c.source.accepted), a.Keys(c.Name)
 	var w writer
-	w.issue(filepath.Join(a.Keys(c.Name), "peer"), a.self, peerTemplate(seat))
-	w.issue(filepath.Join(a.Keys(c.Name), "server"), a.self, serverTemplate(seat, append(hosts, host)...))
+	// The files that do not change are written too, so that a renewal replaces any that is damaged.
+	if len(revocations.Signed) > 0 {
+		w.write(filepath.Join(keys, revokedFile), revocations.Signed, 0o644)
+	}
+	w.write(filepath.Join(keys, "ca.crt"), a.self.certificatePEM(), 0o644)
+	w.write(filepath.Join(keys, "secret"), accepted.Keys["secret"], 0o600)
+	w.write(filepath.Join(keys, hashKeyFile), accepted.Keys[hashKeyFile], 0o600)
+	w.issue(filepath.Join(keys, "peer"), a.self, peerTemplate(c.identity))
+	w.issue(filepath.Join(keys, "server"), a.self, serverTemplate(seat, append(hosts, host)...))
+	w.saveSpare(keys, c.source.path, accepted.Config)
 	return w.sync()
 }
 

@@ -12,8 +12,8 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/peer"
-	"github.com/keelhaul/keelhaul/internal/rights"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
+	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
 // issued is a certificate with its key. P-256 is what every client can use.
@@ -57,10 +57,11 @@ func authorityTemplate(group [16]byte) *x509.Certificate {
 	return &x509.Certificate{Subject: pkix.Name{CommonName: authorityName(group)}, IsCA: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign}
 }
 
-func peerTemplate(seat int) *x509.Certificate {
+func peerTemplate(id identity) *x509.Certificate {
 	return &x509.Certificate{
-		Subject:     pkix.Name{CommonName: nameOf(seat) + " peer"},
-		DNSNames:    []string{peer.CertificateName(seat)},
+		Subject:     pkix.Name{CommonName: nameOf(id.seat) + " peer"},
+		URIs:        []*url.URL{id.uri()},
+		DNSNames:    []string{transport.CertificateName(id.seat)},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 }

@@ -1,5 +1,12 @@
-// Package config makes a group's configurations and credentials, and loads one
-// replica's.
+// Package config makes a group's configurations and credentials ([Init]), and loads those of one
+// replica ([Load]).
+//
+// These files lie on the same unreliable disks as the data, and a replica may not write them. So a
+// replica keeps spare copies, and compares the files with a copy at each start and while it runs
+// ([Config.Review]). A file that differs was either changed by an operator or damaged. An
+// operator's change takes effect, or is refused if it disagrees with what the authority signed. For
+// a damaged file the copy is used. In the credentials, signatures tell the two cases apart; in the
+// configuration, the shape of the change does.
 package config
 
 import (
@@ -8,9 +15,10 @@ import (
 	"net"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/sum"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 // Config is all that one replica is told. Its paths are absolute.
@@ -22,15 +30,22 @@ type Config struct {
 
 	DataDir string
 	Mark    string
+	RunDir  string // empty: the default
 	Listen  Addresses
 
 	InsecureClients, SecureClients   bool
 	GiveUpAfter                      time.Duration // zero: wait out any doubt
+	OldDisks                         int           // how many may go back in time unnoticed without costing a write
 	Quota, History, ConnectionMemory int64         // bytes
 
 	Credentials
 
-	moves *moves
+	// Damage lists the files that a spare copy stood in for at loading.
+	Damage []Damage
+
+	source source
+	loaded []Replica               // Replicas as the file had them
+	latest *atomic.Pointer[Config] // the result of the last Review that succeeded
 }
 
 // Addresses are a replica's three ports, each as host:port.
@@ -50,7 +65,7 @@ type Replica struct {
 }
 
 // Binding names the group and the seat, for the files that belong to them.
-func (c *Config) Binding() [16]byte { return sum.Of(append(c.Group[:], byte(c.Seat))) }
+func (c *Config) Binding() [16]byte { return checksum.Of(append(c.Group[:], byte(c.Seat))) }
 
 // ClientsNeedTLS reports whether the client port refuses plain text.
 func (c *Config) ClientsNeedTLS() bool {
@@ -64,25 +79,6 @@ func (c *Config) ClientURL(seat int) string {
 		return "http://" + address
 	}
 	return "https://" + address
-}
-
-// Load reads and checks a replica's configuration and credentials.
-func Load(path string) (*Config, error) {
-	c, keys, err := read(path)
-	if err != nil {
-		return nil, err
-	}
-	if c.Credentials, err = loadCredentials(keys, c); err != nil {
-		return nil, fmt.Errorf("%s: keys: %w; copy keys/%s from where `keelhaul init` made this group", path, err, c.Name)
-	}
-	c.followMoves(path)
-	return c, nil
-}
-
-// LoadPublic is Load without the credentials, for tools that only need addresses.
-func LoadPublic(path string) (*Config, error) {
-	c, _, err := read(path)
-	return c, err
 }
 
 // SetPaths moves the data directory and the mark; an empty path stays as it is.

@@ -107,7 +107,7 @@ func FuzzParse(f *testing.F) {
 	text, _ := os.ReadFile(Path(dir, 0))
 	f.Add(text)
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if c, _, err := parse(text, "/"); err == nil && c.Replicas[c.Seat].Name != c.Name {
+		if c, err := parse(text, "/"); err == nil && c.Replicas[c.Seat].Name != c.Name {
 			t.Fatalf("%+v", c)
 		}
 	})

@@ -1,60 +1,46 @@
 package config
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
+	"encoding/pem"
+	"errors"
 	"fmt"
-	"os"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
-	"sync"
-	"time"
 
-	"github.com/keelhaul/keelhaul/internal/peer"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
+	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
 // Credentials are the contents of a replica's keys directory.
 type Credentials struct {
-	Secret            [32]byte // shared by the group's replicas, and by no client
+	Secret            [32]byte     // shared by the group's replicas, and by no client
+	HashKey           checksum.Key // names the group's data; shared likewise, and never replaced
 	Authority         *x509.CertPool
 	AuthorityKey      *ecdsa.PublicKey
 	PeerCertificate   tls.Certificate
 	ServerCertificate tls.Certificate
-	// Dir is where they are read again from, so that a renewal needs no restart.
-	Dir string
-}
+	Dir               string // the keys directory
 
-// renewed returns a function that gives one of the certificates as it is on disk now,
-// or was a second ago. While the files are half copied or wrong, it gives the last good one.
-func (c *Config) renewed(pick func(*Credentials) *tls.Certificate) func() *tls.Certificate {
-	var mutex sync.Mutex
-	var read time.Time
-	latest := c.Credentials
-	return func() *tls.Certificate {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if time.Since(read).Abs() > time.Second {
-			read = time.Now()
-			if loaded, err := loadCredentials(c.Dir, c); err == nil && loaded.AuthorityKey.Equal(c.AuthorityKey) {
-				latest = loaded
-			}
-		}
-		return new(*pick(&latest))
-	}
+	identity    identity
+	revocations []byte
 }
 
 // InstalledRevocations returns the list among the credentials, if there is one.
-func (c *Credentials) InstalledRevocations() []byte {
-	signed, _ := os.ReadFile(filepath.Join(c.Dir, revokedFile))
-	return signed
-}
+func (c *Config) InstalledRevocations() []byte { return c.latest.Load().revocations }
 
 // PeerConfig is what peer.Start needs.
-func (c *Config) PeerConfig() peer.Config {
-	config := peer.Config{Seat: c.Seat, Certificate: c.PeerCertificate, Authority: c.Authority}
-	config.Renewed = c.renewed(func(c *Credentials) *tls.Certificate { return &c.PeerCertificate })
+func (c *Config) PeerConfig() transport.Config {
+	config := transport.Config{Seat: c.Seat, Certificate: c.PeerCertificate, Authority: c.Authority, TokenKey: c.Secret[:]}
+	config.Renewed = func() *tls.Certificate { return new(c.latest.Load().PeerCertificate) }
 	config.Moved = func(seat int) (string, bool) {
 		address := c.Current(seat).Peer
 		return address, address != c.Replicas[seat].Peer
@@ -71,51 +57,176 @@ func (c *Config) ServerTLS() *tls.Config {
 	if !c.ClientsNeedTLS() {
 		return nil
 	}
-	renewed := c.renewed(func(c *Credentials) *tls.Certificate { return &c.ServerCertificate })
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return renewed(), nil },
-		ClientAuth:     tls.RequireAndVerifyClientCert,
-		ClientCAs:      c.Authority,
-		NextProtos:     []string{"h2", "http/1.1"},
+		MinVersion: tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return new(c.latest.Load().ServerCertificate), nil
+		},
+		ClientAuth: tls.RequireAndVerifyClientCert,
+		ClientCAs:  c.Authority,
+		NextProtos: []string{"h2", "http/1.1"},
 	}
 }
 
-func loadCredentials(keys string, c *Config) (loaded Credentials, err error) {
-	text, err := os.ReadFile(filepath.Join(keys, "secret"))
+// keyNames are the files of a keys directory, besides the spare copy. Only the
+// list of revocations is optional.
+var keyNames = []string{"ca.crt", hashKeyFile, "peer.crt", "peer.key", "secret", "server.crt", "server.key", revokedFile}
+
+// keyFiles holds those files by name. A file that cannot be read is left out.
+type keyFiles map[string][]byte
+
+func readKeys(dir string) keyFiles {
+	files := keyFiles{}
+	for _, name := range keyNames {
+		if content, err := readFile(filepath.Join(dir, name)); err == nil && len(content) > 0 {
+			files[name] = content
+		}
+	}
+	return files
+}
+
+// loadCredentials sets c.Credentials from the files in c.Dir, and returns the files
+// that it used. If they do not verify, it replaces as few as it can by their good
+// copies, and reports those as damaged. So a renewal, which verifies, takes effect
+// even while another file is damaged.
+func (c *Config) loadCredentials(good keyFiles) (used keyFiles, firstErr error) {
+	installed := readKeys(c.Dir)
+	var missing, changed []string
+	for _, name := range keyNames {
+		if installed[name] == nil && good[name] != nil {
+			missing = append(missing, name)
+		} else if !bytes.Equal(installed[name], good[name]) {
+			changed = append(changed, name)
+		}
+	}
+	for _, replaced := range subsets(changed) {
+		used, replaced = maps.Clone(installed), append(replaced, missing...)
+		for _, name := range replaced {
+			if delete(used, name); good[name] != nil {
+				used[name] = good[name]
+			}
+		}
+		loaded, err := used.verify()
+		if firstErr = cmp.Or(firstErr, err); err != nil {
+			continue
+		}
+		for _, name := range replaced {
+			reason := "it is missing, empty or unreadable"
+			if installed[name] != nil {
+				reason = "it differs from the spare copy, and does not agree with what the authority signed"
+			}
+			c.Damage = append(c.Damage, Damage{filepath.Join(c.Dir, name), reason})
+		}
+		loaded.Dir = c.Dir
+		c.Credentials = loaded
+		return used, nil
+	}
+	return nil, firstErr
+}
+
+// subsets returns every subset of a few names, smallest first.
+func subsets(names []string) [][]string {
+	all := [][]string{nil}
+	for _, name := range names {
+		for _, subset := range all {
+			all = append(all, append(slices.Clone(subset), name))
+		}
+	}
+	slices.SortStableFunc(all, func(a, b []string) int { return len(a) - len(b) })
+	return all
+}
+
+// verify checks every bit of the files. The certificates and the revocations bear the
+// authority's signature, each key must match its certificate, and the peer certificate
+// has fingerprints of the secret and the hash key. Parsers overlook some bits, so each file must also be
+// exactly as the authority would write it.
+func (f keyFiles) verify() (loaded Credentials, err error) {
+	var peerErr, serverErr error
+	loaded.PeerCertificate, peerErr = f.pair("peer")
+	loaded.ServerCertificate, serverErr = f.pair("server")
+	if err := cmp.Or(peerErr, serverErr); err != nil {
+		return loaded, err
+	}
+	if loaded.identity, err = f.signedIdentity(); err != nil {
+		return loaded, err
+	}
+	var ok bool
+	if loaded.Secret, ok = f.secret("secret"); !ok || fingerprint(loaded.Secret) != loaded.identity.secret {
+		return loaded, errors.New("secret is not the one that peer.crt was signed for")
+	}
+	hashKey, ok := f.secret(hashKeyFile)
+	if !ok || groupOf(hashKey[:]) != loaded.identity.group {
+		return loaded, errors.New(hashKeyFile + " is damaged, or belongs to another group")
+	}
+	loaded.HashKey = checksum.NewKey(hashKey)
+	authority, err := f.signedCertificate("ca.crt")
 	if err != nil {
 		return loaded, err
 	}
-	secret, err := hex.DecodeString(strings.TrimSpace(string(text)))
-	if err != nil || len(secret) != len(loaded.Secret) {
-		return loaded, fmt.Errorf("%s is not 64 hexadecimal digits", filepath.Join(keys, "secret"))
-	}
-	loaded.Secret, loaded.Authority = [32]byte(secret), x509.NewCertPool()
-	if text, err = os.ReadFile(filepath.Join(keys, "ca.crt")); err != nil {
-		return loaded, err
-	}
-	if !loaded.Authority.AppendCertsFromPEM(text) {
-		return loaded, fmt.Errorf("%s holds no certificate", filepath.Join(keys, "ca.crt"))
-	}
-	if loaded.PeerCertificate, err = loadPair(keys, "peer"); err != nil {
-		return loaded, err
-	}
-	leaf := loaded.PeerCertificate.Leaf
-	if leaf.Issuer.CommonName != authorityName(c.Group) {
-		return loaded, fmt.Errorf("%s belongs to another group", keys)
-	}
-	options := x509.VerifyOptions{Roots: loaded.Authority, DNSName: peer.CertificateName(c.Seat), CurrentTime: leaf.NotBefore}
-	chains, err := leaf.Verify(options)
-	if err != nil {
-		return loaded, fmt.Errorf("%s is not %s's: %w", keys, c.Name, err)
-	}
-	authority := chains[0][len(chains[0])-1]
 	if loaded.AuthorityKey, _ = authority.PublicKey.(*ecdsa.PublicKey); loaded.AuthorityKey == nil {
-		return loaded, fmt.Errorf("%s was not made by `keelhaul init`", filepath.Join(keys, "ca.crt"))
+		return loaded, errors.New("ca.crt was not made by `keelhaul init`")
 	}
-	loaded.Dir = keys
-	loaded.ServerCertificate, err = loadPair(keys, "server")
-	return loaded, err
+	loaded.Authority = x509.NewCertPool()
+	loaded.Authority.AddCert(authority)
+	server, err := f.signedCertificate("server.crt")
+	if err != nil {
+		return loaded, err
+	}
+	if name := nameOf(loaded.identity.seat); server.Subject.CommonName != name {
+		return loaded, fmt.Errorf("peer.crt is %s's, but server.crt is not", name)
+	}
+	loaded.revocations = f[revokedFile]
+	if _, err := rights.OpenRevocations(loaded.revocations, loaded.AuthorityKey); err != nil {
+		return loaded, fmt.Errorf("%s: %w", revokedFile, err)
+	}
+	return loaded, nil
+}
+
+func (f keyFiles) secret(name string) (secret [32]byte, ok bool) {
+	decoded, _ := hex.DecodeString(strings.TrimSpace(string(f[name])))
+	copy(secret[:], decoded)
+	return secret, string(f[name]) == fmt.Sprintf("%x\n", secret)
+}
+
+func (f keyFiles) signedIdentity() (identity, error) {
+	certificate, err := f.signedCertificate("peer.crt")
+	if err != nil {
+		return identity{}, err
+	}
+	return identityIn(certificate)
+}
+
+// signedCertificate returns a certificate if the key in ca.crt has signed it.
+func (f keyFiles) signedCertificate(name string) (*x509.Certificate, error) {
+	authority, authorityErr := f.certificate("ca.crt")
+	certificate, err := f.certificate(name)
+	if err = cmp.Or(authorityErr, err); err != nil {
+		return nil, err
+	}
+	if err := certificate.CheckSignatureFrom(authority); err != nil {
+		return nil, fmt.Errorf("%s is not signed by ca.crt: %w", name, err)
+	}
+	return certificate, nil
+}
+
+func (f keyFiles) certificate(name string) (*x509.Certificate, error) {
+	if block, _ := pem.Decode(f[name]); block != nil {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err == nil && bytes.Equal(f[name], issued{certificate: certificate}.certificatePEM()) {
+			return certificate, nil
+		}
+	}
+	return nil, fmt.Errorf("%s is missing, unreadable or damaged", name)
+}
+
+func (f keyFiles) pair(name string) (tls.Certificate, error) {
+	pair, err := tls.X509KeyPair(f[name+".crt"], f[name+".key"])
+	if key, isOurs := pair.PrivateKey.(*ecdsa.PrivateKey); err == nil && isOurs {
+		if written, err := (issued{key: key}).keyPEM(); err == nil && bytes.Equal(f[name+".key"], written) {
+			return pair, nil
+		}
+	}
+	return pair, fmt.Errorf("%s.crt or %[1]s.key is missing, unreadable or damaged", name)
 }
 
 func loadPair(keys, name string) (tls.Certificate, error) {

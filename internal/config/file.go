@@ -7,13 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
 // file is a configuration as it is written.
@@ -27,6 +29,7 @@ type file struct {
 	SecureClients    bool      `toml:"secure_clients"`
 	ConnectionMemory string    `toml:"connection_memory"`
 	GiveUpAfter      string    `toml:"give_up_after"`
+	OldDisks         *int      `toml:"old_disks"`
 	Quota            string    `toml:"quota"`
 	History          string    `toml:"history"`
 	Listen           Addresses `toml:"listen"`
@@ -39,58 +42,54 @@ const (
 	defaultConnectionMemory = "1GiB"
 )
 
-func read(path string) (c *Config, keys string, err error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, "", fmt.Errorf("%w (`keelhaul init` makes configurations)", err)
+func resolve(base, path string) string {
+	if filepath.IsAbs(path) {
+		return filepath.Clean(path)
 	}
-	base, err := filepath.Abs(filepath.Dir(path))
-	if err != nil {
-		return nil, "", err
-	}
-	if c, keys, err = parse(text, base); err != nil {
-		return nil, "", fmt.Errorf("%s: %w", path, err)
-	}
-	return c, keys, nil
+	return filepath.Join(base, path)
 }
 
-func parse(text []byte, base string) (c *Config, keys string, err error) {
+func parse(text []byte, base string) (*Config, error) {
 	var f file
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f); err != nil {
-		return nil, "", explain(err)
+		return nil, explain(err)
 	}
 	if f.DataDir == "" || f.Mark == "" || f.Keys == "" {
-		return nil, "", errors.New("data_dir, mark and keys must all be set")
+		return nil, errors.New("data_dir, mark and keys must all be set")
 	}
-	resolve := func(path string) string {
-		if filepath.IsAbs(path) {
-			return filepath.Clean(path)
-		}
-		return filepath.Join(base, path)
-	}
-	c = &Config{Name: f.Name, Replicas: f.Replicas, InsecureClients: f.InsecureClients, SecureClients: f.SecureClients}
+	c := &Config{Name: f.Name, Replicas: f.Replicas, InsecureClients: f.InsecureClients, SecureClients: f.SecureClients}
 	if c.InsecureClients && c.SecureClients {
-		return nil, "", errors.New("insecure_clients and secure_clients cannot both be true")
+		return nil, errors.New("insecure_clients and secure_clients cannot both be true")
 	}
 	group, err := hex.DecodeString(f.Group)
 	if err != nil || len(group) != len(c.Group) {
-		return nil, "", errors.New("group must be the 32 hexadecimal digits that `keelhaul init` wrote")
+		return nil, errors.New("group must be the 32 hexadecimal digits that `keelhaul init` wrote")
 	}
 	c.Group = [16]byte(group)
 	if err := checkReplicas(f.Replicas); err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	if c.Seat = slices.IndexFunc(f.Replicas, func(r Replica) bool { return r.Name == f.Name }); c.Seat < 0 {
-		return nil, "", fmt.Errorf("name is %q, but must be one of r1 to r%d", f.Name, len(f.Replicas))
+		return nil, fmt.Errorf("name is %q, but must be one of r1 to r%d", f.Name, len(f.Replicas))
 	}
-	return c, resolve(f.Keys), errors.Join(
+	c.Dir = resolve(base, f.Keys)
+	return c, errors.Join(
 		c.setListen(f.Listen),
-		c.SetPaths(resolve(f.DataDir), resolve(f.Mark)),
+		c.SetPaths(resolve(base, f.DataDir), resolve(base, f.Mark)),
 		c.SetGiveUpAfter(cmp.Or(f.GiveUpAfter, "never")),
+		c.setOldDisks(f.OldDisks),
 		parseSize(&c.Quota, "quota", cmp.Or(f.Quota, defaultQuota)),
 		parseSize(&c.History, "history", cmp.Or(f.History, defaultHistory)),
 		parseSize(&c.ConnectionMemory, "connection_memory", cmp.Or(f.ConnectionMemory, defaultConnectionMemory)),
 	)
+}
+
+func (c *Config) setOldDisks(given *int) error {
+	c.OldDisks = *cmp.Or(given, new(protocol.DefaultOldDisks(len(c.Replicas))))
+	if minority := len(c.Replicas) / 2; c.OldDisks < 0 || c.OldDisks > minority {
+		return fmt.Errorf("old_disks is %d, but must be from 0 to %d", c.OldDisks, minority)
+	}
+	return nil
 }
 
 func explain(err error) error {
@@ -126,7 +125,7 @@ func checkReplicas(replicas []Replica) error {
 			return fmt.Errorf("replica %d is named %q, but must be %s: keep [[replicas]] in order", seat+1, r.Name, nameOf(seat))
 		}
 		for _, address := range r.All() {
-			if host, ok := hostOf(address); !ok || host == "" {
+			if host, ok := hostOf(address); !ok || !isHost(host) {
 				return fmt.Errorf("%s has the address %q; its client, peer and http must each be host:port", r.Name, address)
 			}
 			if seen[address] {
@@ -136,6 +135,11 @@ func checkReplicas(replicas []Replica) error {
 		}
 	}
 	return nil
+}
+
+func isHost(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err == nil || hostName.MatchString(strings.TrimSuffix(host, "."))
 }
 
 func (c *Config) setListen(override Addresses) error {

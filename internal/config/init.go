@@ -15,7 +15,7 @@ import (
 	"strconv"
 	"text/template"
 
-	"github.com/keelhaul/keelhaul/internal/rights"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
 
 // Plan describes a group to be made.
@@ -64,7 +64,7 @@ func Init(plan Plan, format func(*Config) error) (configs []*Config, err error) 
 }
 
 var (
-	groupPart = regexp.MustCompile(`^(authority|keys|r[1-9](\.toml|\.mark)?)$`)
+	groupPart = regexp.MustCompile(`^(authority|keys|r[1-9](\.toml|\.mark|\.mark\.spare)?)$`)
 	hostName  = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9_.-]*[A-Za-z0-9_])?$`)
 )
 
@@ -107,10 +107,10 @@ func (p Plan) layOut() (replicas []Replica, err error) {
 var replicaTemplate string
 
 func (p Plan) build(replicas []Replica, format func(*Config) error) (configs []*Config, err error) {
-	var group [16]byte
-	var secret [32]byte
-	rand.Read(group[:])
+	var secret, hashKey [32]byte
 	rand.Read(secret[:])
+	rand.Read(hashKey[:])
+	group := groupOf(hashKey[:])
 	layout := template.Must(template.New("").Parse(replicaTemplate))
 
 	var w writer
@@ -123,22 +123,24 @@ func (p Plan) build(replicas []Replica, format func(*Config) error) (configs []*
 		host, _ := hostOf(r.Client)
 		w.write(filepath.Join(keys, "ca.crt"), authority.certificatePEM(), 0o644)
 		w.write(filepath.Join(keys, "secret"), fmt.Appendf(nil, "%x\n", secret), 0o600)
-		w.issue(filepath.Join(keys, "peer"), authority, peerTemplate(seat))
+		w.write(filepath.Join(keys, hashKeyFile), fmt.Appendf(nil, "%x\n", hashKey), 0o600)
+		w.issue(filepath.Join(keys, "peer"), authority, peerTemplate(identity{group, seat, len(replicas), fingerprint(secret)}))
 		w.issue(filepath.Join(keys, "server"), authority, serverTemplate(seat, host))
 
 		var text bytes.Buffer
-		w.note(layout.Execute(&text, file{
+		w.keepError(layout.Execute(&text, file{
 			Name: r.Name, Group: hex.EncodeToString(group[:]), InsecureClients: p.InsecureClients, SecureClients: p.SecureClients, ConnectionMemory: defaultConnectionMemory,
 			Quota: defaultQuota, History: defaultHistory, Listen: r.Addresses, Replicas: replicas,
 		}))
 		w.write(Path(p.Dir, seat), text.Bytes(), 0o644)
-		w.note(os.Mkdir(filepath.Join(p.Dir, r.Name), 0o700))
+		w.saveSpare(keys, Path(p.Dir, seat), text.Bytes())
+		w.keepError(os.Mkdir(filepath.Join(p.Dir, r.Name), 0o700))
 		if w.err != nil {
 			return nil, w.err
 		}
 		c, err := Load(Path(p.Dir, seat))
 		if err == nil {
-			err = format(c)
+			err = errors.Join(format(c), c.SaveSpares())
 		}
 		if err != nil {
 			return nil, err
@@ -147,7 +149,7 @@ func (p Plan) build(replicas []Replica, format func(*Config) error) (configs []*
 	}
 	if slices.ContainsFunc(configs, (*Config).ClientsNeedTLS) {
 		_, err := (&Authority{dir: p.Dir, self: authority}).Issue(rights.Identity{Name: "client", All: true})
-		w.note(err)
+		w.keepError(err)
 	}
 	w.paths = append(w.paths, p.Dir, filepath.Join(p.Dir, ".."))
 	return configs, w.sync()

@@ -16,18 +16,18 @@ type writer struct {
 	paths []string // to be synced: credentials cannot be made again
 }
 
-func (w *writer) note(err error) {
+func (w *writer) keepError(err error) {
 	if w.err == nil {
 		w.err = err
 	}
 }
 
 func (w *writer) write(path string, content []byte, mode fs.FileMode) {
-	w.note(os.MkdirAll(filepath.Dir(path), 0o700))
+	w.keepError(os.MkdirAll(filepath.Dir(path), 0o700))
 	// Whoever is reading the file meanwhile gets all of the old one or all of the new.
-	w.note(os.WriteFile(path+".new", content, mode))
-	if w.note(syncPath(path + ".new")); w.err == nil {
-		w.note(os.Rename(path+".new", path))
+	w.keepError(os.WriteFile(path+".new", content, mode))
+	if w.keepError(syncPath(path + ".new")); w.err == nil {
+		w.keepError(os.Rename(path+".new", path))
 	}
 	w.paths = append(w.paths, filepath.Dir(path), filepath.Dir(filepath.Dir(path)))
 }
@@ -35,7 +35,7 @@ func (w *writer) write(path string, content []byte, mode fs.FileMode) {
 func (w *writer) sync() error {
 	slices.Sort(w.paths)
 	for _, path := range slices.Compact(w.paths) {
-		w.note(syncPath(path))
+		w.keepError(syncPath(path))
 	}
 	w.paths = nil
 	return w.err
@@ -43,7 +43,7 @@ func (w *writer) sync() error {
 
 func (w *writer) issue(stem string, authority issued, template *x509.Certificate) issued {
 	made, err := issue(authority, template)
-	if w.note(err); err != nil {
+	if w.keepError(err); err != nil {
 		return issued{}
 	}
 	w.save(stem, made)
@@ -52,9 +52,17 @@ func (w *writer) issue(stem string, authority issued, template *x509.Certificate
 
 func (w *writer) save(stem string, made issued) {
 	key, err := made.keyPEM()
-	w.note(err)
+	w.keepError(err)
 	w.write(stem+".crt", made.certificatePEM(), 0o644)
 	w.write(stem+".key", key, 0o600)
+}
+
+// saveSpare adds a spare copy to a replica's credentials, once the others are written.
+func (w *writer) saveSpare(keys, configPath string, config []byte) {
+	if w.err == nil {
+		original := spare{Path: filepath.Base(configPath), Config: config, Keys: readKeys(keys)}
+		w.write(filepath.Join(keys, SpareFile), original.encode(), 0o600)
+	}
 }
 
 func syncPath(path string) error {

@@ -24,7 +24,7 @@ func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
 		kv := &pb.KeyValue{}
 		if found.live() {
 			kv = found.keyValue(nil)
-			kv.Value = m.keep(found.value)
+			kv.Value, kv.Owner = m.keep(found.value), uint64(found.owner)
 		}
 		kv.Key = m.keep(key)
 		page.Kvs = append(page.Kvs, kv)
@@ -35,17 +35,24 @@ func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
 	if len(r.Key) > 0 {
 		m.savePage()
 		scanned, taken := 0, map[string]bool{}
-		m.eachNoteFrom(moment{revision: r.Revision}, func(changed note) bool {
-			if changed.at.step == 0 && (room <= 0 || scanned >= historyScanBytes) {
+		m.eachItemFrom(moment{revision: r.Revision}, func(changed historyItem) bool {
+			if changed.at.step == 0 && (room <= 0 || scanned >= historyScanBytes || m.requestWork() > m.limits.sliceWork()) {
 				next.Revision = changed.at.revision
 				return false
 			}
 			scanned += keyOverhead + len(changed.key) + len(changed.before)
 			if bytes.Compare(changed.key, r.Key) < 0 && !taken[string(changed.key)] {
-				taken[string(changed.key)] = true
-				take(changed.key, m.current(changed.key))
+				// A key that has changed again waits for that item. Its value may be far
+				// larger by now, and a page cannot end inside a revision.
+				if found := m.current(changed.key); found.written.revision <= changed.at.revision {
+					taken[string(changed.key)] = true
+					take(changed.key, found)
+				}
 			}
-			return true
+			if room < -m.limits.ResponseBytes {
+				m.fail(pb.Error_ERROR_COMPACTED) // one revision is too large for a page, so the backup must start again
+			}
+			return !m.failed()
 		})
 	}
 	if next.Revision <= m.meta.index {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/sum"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 func backupOf(r *pb.BackupRequest) *pb.Request { return &pb.Request{Op: &pb.Request_Backup{Backup: r}} }
@@ -155,7 +155,7 @@ func FuzzRestore(f *testing.F) {
 		r := newRig(t, Limits{})
 		r.must(grant(7, 60), leased("old", 7), begin(1, summary))
 		for _, body := range [][]byte{first, second} {
-			checksum := sum.Of(body)
+			checksum := checksum.Of(body)
 			r.Apply([]Batch{{Data: AppendRequest(nil, slices.Concat(body, checksum[:]))}}, 0)
 		}
 		r.newEpoch()

@@ -10,12 +10,13 @@ import (
 // Batch is the requests that one replica gathered.
 type Batch struct {
 	Seat int
-	// Data is made by AppendRequest, Tick, Claim or Propose. Two such are one, end to end.
+	// Data is made by AppendRequest, Tick, Claim or Propose. The concatenation of two such values
+	// is also valid.
 	Data []byte
 }
 
-// author says who made a request. The replica that took it in says so, beside
-// the wrapped bytes, where a client cannot. Any further value is an Owner.
+// author says who made a request. The replica that received the request records the author outside
+// the wrapped bytes, so a client cannot forge it. Any value above byClock is an Owner.
 type author uint64
 
 const (
@@ -24,9 +25,18 @@ const (
 	byTimers
 	// byOperator marks a vote for settings, which is not a wrapped request.
 	byOperator
-	// byClock marks a replica's claims of the cohorts' ages, which are not one either.
+	// byClock marks a replica's claims of the cohorts' ages, which are not a wrapped request
+	// either.
 	byClock
 )
+
+// payer returns the Owner that is charged for a request, or zero.
+func (a author) payer() Owner {
+	if a <= byClock || !Owner(a).sane() {
+		return 0
+	}
+	return Owner(a)
+}
 
 // append adds a request to a batch's data. Whoever made it, it gets a response.
 func (a author) append(data, request []byte) []byte {

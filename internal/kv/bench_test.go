@@ -10,12 +10,13 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
 var (
 	benchRecords = flag.Int("records", 200_000, "how many records of 256 bytes the benchmarks load")
 	benchEntry   = flag.Int("entry", 300, "how many writes the benchmarks put in an entry")
+	benchLimited = flag.Bool("limited", false, "give each controller a limited name, with its own lease, session and keys")
 )
 
 const benchLeases = 20_000
@@ -29,8 +30,16 @@ type region struct {
 	sessions  []*pb.Session
 }
 
+// ownerOf returns the name of the controller that has a record, a counter or a lease.
+func ownerOf(i int) Owner {
+	if !*benchLimited {
+		return 0
+	}
+	return OwnerOf(fmt.Sprint("controller-", i%benchLeases))
+}
+
 func newRegion(b *testing.B) *region {
-	s := store.New(store.Options{OffHeap: true})
+	s := merkle.New(merkle.Options{Key: testKey, OffHeap: true})
 	b.Cleanup(s.Close)
 	r := &region{rig: rig{New(s, &Limits{HistoryBytes: 32 * int64(*benchRecords)}), b}, random: rand.New(rand.NewPCG(1, 1)), value: make([]byte, 232)}
 	// Straight into the store, which is several times quicker than by requests.
@@ -38,7 +47,7 @@ func newRegion(b *testing.B) *region {
 	var encoded []byte
 	for i := range *benchRecords {
 		r.meta.index++
-		loaded := record{written: moment{revision: r.meta.index}, created: r.meta.index, version: 1, value: r.value}
+		loaded := record{written: moment{revision: r.meta.index}, created: r.meta.index, version: 1, owner: ownerOf(i), value: r.value}
 		encoded = append(loaded.appendHead(encoded[:0]), r.value...)
 		loaded.encoded = encoded
 		r.replace(recordKey(i), &record{}, &loaded)
@@ -47,8 +56,8 @@ func newRegion(b *testing.B) *region {
 	r.meta.compacted = r.meta.index
 	r.saveMeta()
 	for id := range int64(benchLeases) {
-		r.must(grant(id+1, 10))
-		r.sessions = append(r.sessions, &pb.Session{Id: r.must(&pb.SessionOpenRequest{}).GetSessionOpen().Id, Epoch: 1})
+		r.doAs(ownerOf(int(id)), grant(id+1, 10))
+		r.sessions = append(r.sessions, &pb.Session{Id: r.doAs(ownerOf(int(id)), &pb.SessionOpenRequest{}).GetSessionOpen().Id, Epoch: 1})
 	}
 	// A full history, so that each write pays for trimming it too.
 	for index := int64(r.Index()); r.totals().CompactRevision <= int64(*benchRecords+1); {
@@ -73,11 +82,13 @@ type mix struct {
 	sessions, window int
 }
 
-func (r *region) write(x mix, index *int64) *pb.Request {
+func (r *region) write(x mix, index *int64) (_ *pb.Request, controller int) {
 	var op any
-	switch n, i := r.random.IntN(x.renew+x.cas+x.add+x.put), r.pick(); {
+	n, i := r.random.IntN(x.renew+x.cas+x.add+x.put), r.pick()
+	switch {
 	case n < x.renew:
-		return wrap(&pb.LeaseRenewRequest{Id: 1 + r.random.Int64N(benchLeases)})
+		controller = r.random.IntN(benchLeases)
+		return wrap(&pb.LeaseRenewRequest{Id: int64(1 + controller)}), controller
 	case n < x.renew+x.add:
 		op = add(fmt.Sprintf("grid/counter/%05d", i%benchLeases), 1)
 	case n < x.renew+x.add+x.cas:
@@ -92,7 +103,7 @@ func (r *region) write(x mix, index *int64) *pb.Request {
 		r.revisions[i] = *index + 1
 	}
 	*index++
-	return wrap(op)
+	return wrap(op), i % benchLeases
 }
 
 // entry has ten batches, whose writes come in runs from sessions of their own.
@@ -101,8 +112,10 @@ func (r *region) entry(x mix, index *int64) (batches []Batch) {
 		batch := Batch{Seat: seat}
 		var s *pb.Session
 		for i := range *benchEntry / 10 {
-			request := r.write(x, index)
-			if x.sessions > 0 && i%x.window == 0 {
+			request, controller := r.write(x, index)
+			if x.sessions > 0 && *benchLimited {
+				s = r.sessions[controller]
+			} else if x.sessions > 0 && i%x.window == 0 {
 				s = r.sessions[r.random.IntN(x.sessions)]
 			}
 			if s != nil && request.GetLeaseRenew() == nil {
@@ -110,9 +123,12 @@ func (r *region) entry(x mix, index *int64) (batches []Batch) {
 				s.AnsweredBelow = max(s.Sequence+1, uint64(x.window)) - uint64(x.window)
 				request.Session = s
 			}
-			batch.Data = AppendRequest(batch.Data, pb.WrapRequest(request))
+			batch.Data = ownerOf(controller).AppendRequest(batch.Data, pb.WrapRequest(request))
 		}
 		batches = append(batches, batch)
+	}
+	if *benchLimited { // time must pass, or the busiest name runs out of budget
+		batches[0].Data = byClock.append(batches[0].Data, appendNumbers(nil, 1))
 	}
 	return batches
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/sum"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 // Changes is what one entry did to the keys.
@@ -14,19 +14,21 @@ type Changes struct {
 	Epoch uint64
 	// First and Last are the revisions that it made. A reset makes none: its
 	// Last is the index at which the epoch opens, and its First is one more.
+	// An entry that is too large to decode at once looks the same, in the same
+	// epoch: its events must be read from history.
 	First, Last uint64
 	// Events are in order, each with the key as it was before.
 	Events []*pb.Event
 }
 
-// change is a key and its encoded records. An entry's changes are encoded as
-// these three strings for each, then epoch, first, last and a checksum. Making
-// them is only copying, since most replicas have no watcher to decode them for.
+// change is a key and its encoded records. An entry's changes are encoded as these three strings
+// for each change, then epoch, first, last and a checksum. Encoding is only copying, since most
+// replicas have no watchers and never decode the changes.
 type change struct{ key, before, after []byte }
 
-const changesFooter = 3*8 + len(sum.Hash{})
+const changesFooter = 3*8 + len(checksum.Hash{})
 
-// appendChange returns the change as it rests in m.changes.
+// appendChange appends a change to m.changes, and returns slices of the appended bytes.
 func (m *Machine) appendChange(key, before, afterHead, afterValue []byte) change {
 	start := len(m.changes)
 	m.changes = appendBytes(appendBytes(m.changes, key), before)
@@ -35,14 +37,32 @@ func (m *Machine) appendChange(key, before, afterHead, afterValue []byte) change
 	return readChange(&reader{rest: m.changes[start:]})
 }
 
-// removalSize is about what the removal of a record adds to the changes.
-func removalSize(key []byte, found *record) int { return keyOverhead + len(key) + len(found.encoded) }
+// changeOverhead covers a change's encoding beyond its bytes, and its place among the pending.
+const changeOverhead = 128
 
-// expectChanges makes room for many at once. A request keeps each buffer that its changes
-// have outgrown, which a quarter at a time would come to five times their size.
-func (m *Machine) expectChanges(size int) {
-	if size > cap(m.changes)-len(m.changes) {
-		m.changes = slices.Grow(m.changes, max(size, len(m.changes))+changesFooter)
+// changeSize is the memory that a change takes.
+func changeSize(key, before, value []byte) int64 {
+	return int64(changeOverhead + len(key) + len(before) + len(value))
+}
+
+// roomForChanges returns how much more the current request may change, by changeSize.
+func (m *Machine) roomForChanges() int64 {
+	if m.inDebt {
+		return allowanceBytes - m.request.changeBytes
+	}
+	if m.rationing {
+		return rationWork*copiedBytesPerWork - m.request.changeBytes
+	}
+	return responseWeight * m.request.room
+}
+
+// expectChanges makes room for more changes. A request retains every buffer that its changes have
+// outgrown, so a request that may make many changes first adds up their sizes, and calls
+// expectChanges once.
+func (m *Machine) expectChanges(size int64) {
+	if used := int64(len(m.changes)); size > int64(cap(m.changes))-used {
+		more := max(size+size/16, min(used, m.limits.ShareBytes))
+		m.changes = append(make([]byte, 0, used+more+int64(changesFooter)), m.changes...)
 	}
 }
 
@@ -52,13 +72,16 @@ func (m *Machine) finishChanges(first int64) []byte {
 	for _, n := range [...]int64{m.meta.epoch, first, m.meta.index} {
 		m.changes = binary.BigEndian.AppendUint64(m.changes, uint64(n))
 	}
-	checksum := sum.Of(m.changes)
+	checksum := checksum.Of(m.changes)
 	m.changes = append(m.changes, checksum[:]...)
 	if reuse(m.changes) == nil {
 		return m.changes // too large to be used again
 	}
 	return slices.Clone(m.changes)
 }
+
+// maxDecodedBytes is far above what a full entry of ordinary writes changes.
+const maxDecodedBytes = 32 << 20
 
 var errDamagedChanges = errors.New("changes are damaged")
 
@@ -68,7 +91,7 @@ func DecodeChanges(data []byte) (Changes, error) {
 		return Changes{}, errDamagedChanges
 	}
 	footer := data[len(data)-changesFooter:]
-	if sum.Of(data[:len(data)-len(sum.Hash{})]) != sum.Hash(footer[24:]) {
+	if checksum.Of(data[:len(data)-len(checksum.Hash{})]) != checksum.Hash(footer[24:]) {
 		return Changes{}, errDamagedChanges
 	}
 	changes := Changes{
@@ -80,6 +103,9 @@ func DecodeChanges(data []byte) (Changes, error) {
 		c := readChange(&in)
 		if in.broken {
 			return Changes{}, errDamagedChanges
+		}
+		if len(data)+len(changes.Events)*eventOverhead > maxDecodedBytes {
+			return Changes{Epoch: changes.Epoch, First: changes.Last + 1, Last: changes.Last}, nil
 		}
 		before, after := decodeRecord(c.before), decodeRecord(c.after)
 		event := newEvent(c.key, after.written.revision, after.keyValue(c.key))

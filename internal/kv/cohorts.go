@@ -6,16 +6,17 @@ import (
 	"time"
 )
 
-// cohort is the leases that were started, by a grant or a renewal, in about the
-// same half second. The state keeps each cohort's age, so that the time that a
-// lease has run outlives the timers, at a cost that does not grow with the leases.
+// cohort is the set of leases that were granted or renewed in about the same half second. The
+// replicated state keeps each cohort's age, so that a lease's elapsed time survives the loss of the
+// timers, at a cost that does not grow with the number of leases.
 //
-// Invariant: an age is one that a majority has timed, so a minority cannot raise
-// it, and the cohort is at least that old. It only ever shortens a timer.
-// Restored: a lease whose cohort is gone counts from the next, which is late but
-// safe. A reset forgets them all.
+// Invariant: a majority has measured at least the cohort's age, so a minority cannot raise the age,
+// and the cohort is at least that old. An age is only ever used to shorten a timer.
+// Restored: a lease whose cohort is gone uses the next cohort's age, which is late but safe. A
+// reset discards all cohorts.
 type cohort struct {
-	// last is its last renewal; it begins after that of the cohort before.
+	// last is the serial number of the cohort's last renewal. The cohort begins after the previous
+	// cohort's last.
 	last int64
 	// longest is the longest TTL in it.
 	longest int64
@@ -32,12 +33,13 @@ const (
 	// cohortGrace is how many seconds a cohort outlasts its leases' time, while they are voted on.
 	cohortGrace = 5
 
-	// claimInterval bounds what a restart of the majority loses, twice over: once
-	// before a lease has a cohort, and once after the last claim.
+	// claimInterval is how often a replica reports the ages. A restart of the majority loses up to
+	// twice this much of a lease's elapsed time: once before the lease has a cohort, and once after
+	// the last claim.
 	claimInterval = 500 * time.Millisecond
 )
 
-// cohorts are the state's, oldest first. They last until the next call.
+// cohorts returns the stored cohorts, oldest first. The slice is valid until the next call.
 func (m *Machine) cohorts() []cohort {
 	row, _ := m.store.Get(m.key(cohorts, nil))
 	list := m.cohortBuffer[:0]
@@ -64,12 +66,14 @@ func timeSince(renewal int64, list []cohort) time.Duration {
 }
 
 // countClaims records how old a seat has timed the cohorts to be. It also closes
-// the open cohort, once a majority is timing the one before.
+// the open cohort, once a majority is timing the one before, and advances the clock
+// by which debts are repaid.
 func (m *Machine) countClaims(encoded []byte, seat int) {
 	in, seats := reader{rest: encoded}, min(m.limits.Seats, maxSeats)
 	if in.number() != m.meta.epoch || seat < 0 || seat >= seats {
 		return
 	}
+	m.meta.clock += int64(claimInterval) / int64(seats)
 	list := m.cohorts()
 	for i := 0; in.more() && i < len(list); {
 		last, age := in.number(), saneAge(in.number())
@@ -96,20 +100,21 @@ func (m *Machine) countClaims(encoded []byte, seat int) {
 	m.store.Put(m.key(cohorts, nil), row)
 }
 
-// makeRoom merges a cohort into the next, where that loses least for its age.
+// makeRoom merges one cohort into the next if the list is full. It picks the merge that loses the
+// least time in proportion to the cohort's age.
 func makeRoom(list []cohort) []cohort {
 	if len(list) < maxCohorts {
 		return list
 	}
 	loss := func(i int) int64 { return (list[i-1].age - list[i+1].age) << 16 / (list[i].age + 1) }
-	least := 1
+	lowest := 1
 	for i := 2; i < len(list)-1; i++ {
-		if loss(i) < loss(least) {
-			least = i
+		if loss(i) < loss(lowest) {
+			lowest = i
 		}
 	}
-	list[least+1].longest = max(list[least+1].longest, list[least].longest)
-	return slices.Delete(list, least, least+1)
+	list[lowest+1].longest = max(list[lowest+1].longest, list[lowest].longest)
+	return slices.Delete(list, lowest, lowest+1)
 }
 
 // stopwatch is one replica's own timing of a cohort.
@@ -121,7 +126,7 @@ type stopwatch struct {
 // timeCohorts makes the stopwatches anew, one for each cohort. Each goes on from
 // the age in the state, if that is more than it has timed itself.
 func (t *Timers) timeCohorts(list []cohort, epoch int64, elapsed time.Duration) {
-	const most = maxAge * time.Millisecond
+	const ceiling = maxAge * time.Millisecond
 	old, watches := t.stopwatches, make([]stopwatch, len(list))
 	for i, c := range list {
 		watches[i] = stopwatch{c.last, epoch, time.Duration(c.age) * time.Millisecond}
@@ -129,18 +134,18 @@ func (t *Timers) timeCohorts(list []cohort, epoch int64, elapsed time.Duration) 
 			old = old[1:]
 		}
 		if len(old) > 0 && old[0].last == c.last && old[0].epoch == epoch {
-			watches[i].age = max(watches[i].age, min(max(old[0].age, 0), most-min(elapsed, most))+elapsed)
+			watches[i].age = max(watches[i].age, min(max(old[0].age, 0), ceiling-min(elapsed, ceiling))+elapsed)
 		}
 	}
 	t.stopwatches = watches
 	t.sinceClaim = min(max(t.sinceClaim, 0), claimInterval) + min(elapsed, claimInterval)
 }
 
-// Claim is for after a Tick. Now and then, while there are leases, it returns
+// Claim is for after a Tick. Now and then, while there are leases or debts, it returns
 // the data of a batch that says how long this replica has timed them.
 func (m *Machine) Claim() (data []byte) {
 	t := m.Timers
-	if t.sinceClaim < claimInterval || m.meta.leases <= 0 {
+	if t.sinceClaim < claimInterval || m.meta.leases <= 0 && m.debtUntil(m.meta.allRepaidAt) == 0 {
 		return nil
 	}
 	t.sinceClaim = 0

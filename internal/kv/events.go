@@ -10,7 +10,7 @@ import (
 
 // A history read stops at the first end of a revision after about 2 ms for
 // each unit of effort, since it holds up the writes behind it. An event takes a walk
-// through the store, and costs as much as passing over eventScanBytes of other notes.
+// through the store, and costs as much as passing over eventScanBytes of other items.
 const (
 	historyBytes     = 1 << 20
 	historyScanBytes = 4 << 20
@@ -20,8 +20,12 @@ const (
 	MaxHistoryEffort, MaxHistoryBounds = 16, 1 << 15
 )
 
-// parts are the bounds of a history request's parts. A key is in a part if an odd
-// number of them are at or below it.
+// eventOverhead is what an event counts for beyond its bytes. Between the machine
+// and a watcher's connection both are in memory about four times.
+const eventOverhead = 128
+
+// parts is the sorted bounds of the key ranges in a history request. A key is in a range if an odd
+// number of bounds are at or below it.
 type parts [][]byte
 
 // AppendBound adds a bound to a history request's parts.
@@ -50,52 +54,97 @@ func (m *Machine) history(r *pb.HistoryRequest) *pb.HistoryResponse {
 		return nil
 	}
 	m.savePage()
-	notes, next := m.selectNotes(r, max(start, 0))
-
-	// Backwards, each note gives the record that the key's note before it made.
-	events := make([]*pb.Event, len(notes))
-	replaced := make(map[string][]byte)
-	for i, n := range slices.Backward(notes) {
-		var after record
-		if encoded, ok := replaced[string(n.key)]; ok {
-			after = decodeRecord(encoded)
-		} else if n.size > 0 {
-			after = m.rewind(m.latest(n.key), n.at.revision)
-		}
-		replaced[string(n.key)] = n.before
-		events[i] = newEvent(n.key, n.at.revision, after.keyValue(n.key))
-		if before := decodeRecord(n.before); r.PrevKv {
-			events[i].PrevKv = before.keyValue(n.key)
-		}
+	m.request.maxWork = 2 * m.limits.Work // makeEvents stops itself, and a limited client too must get past a large revision
+	items, next, tooLarge := m.selectItems(r, max(start, 0))
+	events, left := m.makeEvents(items, r.PrevKv)
+	if len(left) > 0 {
+		next, tooLarge = left[0].at.revision, rangeOf(left)
+	}
+	m.response.HistoryWork = m.requestWork()
+	if tooLarge != nil && next <= start {
+		// Nobody can be sent this revision, so its watchers must read the keys again.
+		m.response.CompactRevision, m.response.CompactedKeys = start+1, tooLarge
+		m.fail(pb.Error_ERROR_COMPACTED)
 	}
 	return &pb.HistoryResponse{Events: events, NextRevision: next}
 }
 
-// selectNotes never splits a revision, or refuses one for its size: a watcher
-// could not get past it.
-func (m *Machine) selectNotes(r *pb.HistoryRequest, start int64) (notes []note, next int64) {
+// makeEvents turns whole revisions of items into events. If it stops early for their
+// cost, it also returns the items that it had reached of the next revision.
+func (m *Machine) makeEvents(items []historyItem, prevKV bool) (events []*pb.Event, left []historyItem) {
+	// The record that a change made is in the key's next item. Only a key's last item needs a walk
+	// through the store.
+	following := make([]*historyItem, len(items))
+	latest := make(map[string]*historyItem)
+	for i := range slices.Backward(items) {
+		following[i], latest[string(items[i].key)] = latest[string(items[i].key)], &items[i]
+	}
+	m.store.Charge(int64(len(items)) * itemWork)
+	events = make([]*pb.Event, 0, len(items))
+	first := 0 // of the current revision
+	for i, n := range items {
+		limit := m.limits.Work
+		if n.at.revision != items[first].at.revision {
+			first, limit = i, m.limits.maxWorkFor(m.client)/4
+		}
+		if m.requestWork() > limit {
+			return events[:first], items[first : i+1]
+		}
+		var after record
+		if following[i] != nil {
+			after = decodeRecord(following[i].before)
+		} else if n.size > 0 {
+			after = m.rewind(m.latest(n.key), n.at.revision)
+		}
+		event := newEvent(n.key, n.at.revision, after.keyValue(n.key))
+		if before := decodeRecord(n.before); prevKV {
+			event.PrevKv = before.keyValue(n.key)
+		}
+		events = append(events, event)
+	}
+	return events, nil
+}
+
+// selectItems selects the items of whole revisions. It stops before a revision whose events exceed
+// what a response may hold, and then also returns the range of the keys that filled the response.
+func (m *Machine) selectItems(r *pb.HistoryRequest, start int64) (items []historyItem, next int64, tooLarge *pb.KeyRange) {
 	room := int64(historyBytes)
 	if r.MaxBytes > 0 {
 		room = min(r.MaxBytes, m.limits.ResponseBytes)
 	}
 	parts, scanned := decodeParts(r.Parts), len(r.Parts)
-	most := scanned + int(min(max(r.Effort, 1), MaxHistoryEffort))*historyScanBytes
+	ceiling := scanned + int(min(max(r.Effort, 1), MaxHistoryEffort))*historyScanBytes
 	next = max(start, m.meta.index+1)
-	m.eachNoteFrom(moment{revision: start}, func(found note) bool {
-		if found.at.step == 0 && (room <= 0 || scanned+len(notes)*eventScanBytes >= most) {
-			next = found.at.revision
-			return false
+	// Of the current revision: where its items begin, and the memory that its events need.
+	var first int
+	var weight int64
+	m.eachItemFrom(moment{revision: start}, func(found historyItem) bool {
+		if found.at.step == 0 {
+			if first, weight = len(items), 0; room <= 0 || scanned+len(items)*eventScanBytes >= ceiling {
+				next = found.at.revision
+				return false
+			}
 		}
 		scanned += keyOverhead + len(found.key) + len(found.before)
 		if inRange(found.key, r.Key, r.RangeEnd) && parts.hold(found.key) {
-			notes = append(notes, found)
-			room -= int64(keyOverhead+len(found.key)) + found.size
+			items = append(items, found)
+			size := int64(len(found.key)) + found.size
 			if r.PrevKv {
-				room -= int64(len(found.key) + len(found.before))
+				size += int64(len(found.key) + len(found.before))
 			}
+			room, weight = room-keyOverhead-size, weight+eventOverhead+size
 		}
-		return true
+		if weight > m.limits.ResponseBytes {
+			items, next, tooLarge = items[:first], found.at.revision, rangeOf(items[first:])
+		}
+		return tooLarge == nil
 	})
-	m.spent.work += int64(scanned / bytesPerWork)
-	return notes, next
+	m.store.Charge(int64(scanned / copiedBytesPerWork))
+	return items, next, tooLarge
+}
+
+// rangeOf returns the narrowest range that holds the keys of some items.
+func rangeOf(items []historyItem) *pb.KeyRange {
+	byKey := func(a, b historyItem) int { return bytes.Compare(a.key, b.key) }
+	return &pb.KeyRange{Start: bytes.Clone(slices.MinFunc(items, byKey).key), End: append(bytes.Clone(slices.MaxFunc(items, byKey).key), 0)}
 }

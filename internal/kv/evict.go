@@ -5,43 +5,63 @@ import (
 	"math"
 )
 
+// hand is the position of a clock algorithm over sessions. Eviction looks from the session
+// with this owner and id on, for a session that was last used at or before the serial idle.
+// A list by age would be exact, but would cost every write two more rows.
+type hand struct {
+	owner, id, idle int64
+}
+
 // evictSessions ends idle sessions until the rest are within the limits.
 func (m *Machine) evictSessions() {
 	for m.meta.sessions > m.limits.Sessions || m.meta.sessionBytes > m.limits.SessionBytes {
-		if !m.evictIdle() {
-			m.startLap()
-			if !m.evictIdle() {
-				// There is none, so the totals were nonsense.
-				m.meta.sessions, m.meta.sessionBytes = 0, 0
-			}
+		if !m.evictIdle(&m.meta.hand, sessions.under(m.meta.epoch)) {
+			// There is no session, so the totals were corrupt.
+			m.meta.sessions, m.meta.sessionBytes = 0, 0
 		}
 	}
 }
 
-// evictIdle moves the hand on to the next idle session, and ends it. A list by
-// age would be exact, but would cost every write two more rows.
-func (m *Machine) evictIdle() (found bool) {
-	m.eachSession(m.meta.hand, func(s session) bool {
-		m.meta.hand, found = s.id, s.used <= m.meta.idle
-		return !found
-	})
-	return found && m.endSession(m.meta.hand)
+// evictOwnSessions ends an owner's idle sessions until the rest are within its share.
+func (m *Machine) evictOwnSessions(owner Owner) {
+	for a := m.account(owner); m.exceedsSessionShare(a.sessions); m.saveAccount(owner, a) {
+		h := hand{int64(owner), a.sessions.hand.id, a.sessions.hand.idle}
+		found := m.evictIdle(&h, sessions.under(m.meta.epoch, int64(owner)))
+		a = m.account(owner)
+		if a.sessions.hand = h; !found {
+			a.sessions = sessionAccount{}
+		}
+	}
 }
 
-// startLap calls idle the sessions last used in the older half of the time that
-// they span. There is always one, and seldom one that is in use.
-func (m *Machine) startLap() {
+// evictIdle moves a hand on to the next idle session in a span, and ends that session.
+// It reports false if the span is empty.
+func (m *Machine) evictIdle(h *hand, among span) (found bool) {
+	advance := func(s session) bool {
+		h.owner, h.id, found = int64(s.owner), s.id, s.used <= h.idle
+		return !found
+	}
+	if m.eachSession(span{sessions.append(nil, m.meta.epoch, h.owner, h.id), among.to}, advance); !found {
+		h.idle = m.idleSerial(among)
+		m.eachSession(among, advance)
+	}
+	return found && m.endSession(Owner(h.owner), h.id)
+}
+
+// idleSerial returns the midpoint between the oldest and the newest last use of some sessions. At
+// least one session was last used at or before that point, and seldom a session that is in use.
+func (m *Machine) idleSerial(among span) int64 {
 	oldest, newest := int64(math.MaxInt64), int64(math.MinInt64)
-	m.eachSession(0, func(s session) bool {
+	m.eachSession(among, func(s session) bool {
 		oldest, newest = min(oldest, s.used), max(newest, s.used)
 		return true
 	})
-	m.meta.hand, m.meta.idle = 0, oldest+int64(uint64(newest-oldest)/2)
+	return oldest + int64(uint64(newest-oldest)/2)
 }
 
-func (m *Machine) eachSession(from int64, visit func(session) bool) {
-	m.scan(span{sessions.append(nil, m.meta.epoch, from), sessions.under(m.meta.epoch).to}, func(key, row []byte) bool {
-		return visit(decodeSession(lastNumber(key), row))
+func (m *Machine) eachSession(among span, visit func(session) bool) {
+	m.scan(among, func(key, row []byte) bool {
+		return visit(decodeSession(Owner(lastNumber(key[:max(len(key)-8, 0)])), lastNumber(key), row))
 	})
 }
 

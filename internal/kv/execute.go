@@ -7,32 +7,28 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
-// request is the state of the request in hand. It writes straight to the store,
-// and is rolled back if it then fails.
+// request is the state of the current request. A request writes directly to the store, and is
+// rolled back if it then fails.
 type request struct {
 	failure pb.Error // the first; once set, results are thrown away
-	work    int64    // left to spend
 	room    int64    // left in the response
 	copies  []byte   // backs the keys and values in the response
 
-	rationed bool // see ration.go
+	// See ration.go.
+	workBefore, maxWork int64
 
-	// What to go back to.
+	// The values that a rollback restores.
 	changesBefore   int
 	dataBytesBefore int64
 
-	pending []change
+	pending     []change
+	changeBytes int64 // the sum of their changeSize
 }
-
-// What things cost, in keys looked at by a scan.
-const (
-	lookupWork   = 16
-	bytesPerWork = 64
-)
 
 func (m *Machine) startRequest() {
 	m.request = request{
-		work:            m.limits.Work,
+		workBefore:      m.work(),
+		maxWork:         m.limits.maxWorkFor(m.client),
 		room:            m.limits.ResponseBytes,
 		copies:          reuse(m.request.copies),
 		changesBefore:   len(m.changes),
@@ -66,11 +62,15 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 	case *pb.Request_LeaseGrant:
 		response.Result = &pb.Response_LeaseGrant{LeaseGrant: m.grant(op.LeaseGrant)}
 	case *pb.Request_LeaseRevoke:
-		response.Result = &pb.Response_LeaseRevoke{LeaseRevoke: m.revoke(op.LeaseRevoke.Id)}
+		if m.revoke(op.LeaseRevoke.Id) {
+			response.Result = &pb.Response_LeaseRevoke{LeaseRevoke: new(pb.LeaseRevokeResponse)}
+		} else {
+			response.Error = pb.Error_ERROR_LEASE_ENDING
+		}
 	case *pb.Request_LeaseTimeToLive:
 		response.Result = &pb.Response_LeaseTimeToLive{LeaseTimeToLive: m.timeToLive(op.LeaseTimeToLive)}
 	case *pb.Request_LeaseList:
-		response.Result = &pb.Response_LeaseList{LeaseList: m.listLeases()}
+		response.Result = &pb.Response_LeaseList{LeaseList: m.listLeases(op.LeaseList)}
 	case *pb.Request_History:
 		response.Result = &pb.Response_History{History: m.history(op.History)}
 	case *pb.Request_Compact:
@@ -92,8 +92,8 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 	case *pb.Request_Revocations:
 		response.Result = &pb.Response_Revocations{Revocations: m.swapRevocations(op.Revocations)}
 	}
-	if m.meta.dataBytes > max(m.settings().QuotaBytes, m.request.dataBytesBefore) {
-		m.fail(pb.Error_ERROR_NO_SPACE)
+	if m.meta.dataBytes > m.request.dataBytesBefore {
+		m.requireRoom(0, 0)
 	}
 	if m.guessed() {
 		m.fail(pb.Error_ERROR_BUSY)
@@ -105,13 +105,13 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 	m.rollBack()
 	response.Result, response.Error = nil, m.request.failure
 	if response.Error == pb.Error_ERROR_COMPACTED {
-		response.CompactRevision = m.meta.compacted
+		response.CompactRevision = max(response.CompactRevision, m.meta.compacted)
 	}
 	return response
 }
 
 func (m *Machine) fail(code pb.Error) {
-	if code == pb.Error_ERROR_TOO_MUCH_WORK && m.request.rationed {
+	if code == pb.Error_ERROR_TOO_MUCH_WORK && m.rationing {
 		code = pb.Error_ERROR_BUSY
 	}
 	if !m.failed() {
@@ -121,28 +121,9 @@ func (m *Machine) fail(code pb.Error) {
 
 func (m *Machine) failed() bool { return m.request.failure != pb.Error_ERROR_NONE }
 
-// spend charges the request for work, and reports whether it may go on.
-func (m *Machine) spend(work, bytes int) bool {
-	cost := int64(work + bytes/bytesPerWork)
-	m.request.work -= cost
-	m.spent.work += cost
-	if m.request.work < 0 {
-		m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
-	}
-	return !m.failed()
-}
-
-// reserve takes room in the response for one item, and reports whether there was any.
-func (m *Machine) reserve(bytes int) bool {
-	m.request.room -= int64(keyOverhead + bytes)
-	if m.request.room < 0 {
-		m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
-	}
-	return !m.failed()
-}
-
 // keep copies bytes out of the store, to last as long as the request.
 func (m *Machine) keep(data []byte) []byte {
+	m.store.Charge(int64(len(data) / copiedBytesPerWork))
 	copies := m.request.copies
 	if len(data) > cap(copies)-len(copies) {
 		// Earlier copies stay where they are, so there is nothing to move.
@@ -152,7 +133,8 @@ func (m *Machine) keep(data []byte) []byte {
 	return slices.Clip(m.request.copies[len(copies):])
 }
 
-// revision is the one that the request sees: its own, once it has written.
+// revision returns the revision that the request sees, which is the request's own new revision once
+// it has written.
 func (m *Machine) revision() int64 {
 	if len(m.request.pending) > 0 {
 		return m.meta.index + 1
@@ -164,7 +146,8 @@ func (m *Machine) revision() int64 {
 func (m *Machine) commit() {
 	if len(m.request.pending) > 0 {
 		m.remember(m.request.pending, m.changes[m.request.changesBefore:])
-		// An index that is beyond the horizon must stay there, to be reset. Back at zero, it would look sane.
+		// The index saturates. An index beyond the horizon must stay there so that it causes a
+		// reset; if it wrapped to zero, it would look valid.
 		if uint64(m.meta.index) != math.MaxUint64 {
 			m.meta.index++
 		}

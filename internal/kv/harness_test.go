@@ -2,12 +2,16 @@ package kv
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
+
+var testKey = checksum.NewKey([32]byte{1})
 
 // rig is a machine that takes one request at a time.
 type rig struct {
@@ -15,8 +19,10 @@ type rig struct {
 	t testing.TB
 }
 
-func newRig(t testing.TB, limits Limits) rig {
-	return rig{New(store.New(store.Options{ChunkSize: 512}), &limits), t}
+func newRig(t testing.TB, limits Limits) rig { return newRigWithChunks(t, limits, 512) }
+
+func newRigWithChunks(t testing.TB, limits Limits, chunkSize int) rig {
+	return rig{New(merkle.New(merkle.Options{Key: testKey, ChunkSize: chunkSize}), &limits), t}
 }
 
 // wrap makes a Request of any of the messages that one can hold.
@@ -156,6 +162,10 @@ func (r rig) expect(op any, want string) {
 }
 
 func (r rig) totals() *pb.StatusResponse { return r.must(&pb.StatusRequest{}).GetStatus() }
+
+func (m *Machine) collect(t table, wanted func(key, value []byte) bool) [][]byte {
+	return slices.Collect(m.keysOf(t.all(), wanted))
+}
 
 func (r rig) rows(t table) int { return len(r.collect(t, func(_, _ []byte) bool { return true })) }
 

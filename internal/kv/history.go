@@ -8,10 +8,10 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
-// note is what history keeps of one change. It holds the record that was replaced:
-// the new one is in the key's next note, or is still current. So no value is
-// stored twice, and a write touches the store in one random place only.
-type note struct {
+// historyItem is what history keeps of one change: the record that the change replaced. The new
+// record is in the key's next item, or is still current. So no value is stored twice, and a write
+// touches only one random place in the store.
+type historyItem struct {
 	at moment
 	// chain is the meta's chain before this revision.
 	chain int64
@@ -20,14 +20,14 @@ type note struct {
 	key, before []byte
 }
 
-// page is notes in order. The store proves a whole chunk at every access, so
-// notes go in and out by the page.
+// page is a sequence of encoded history items. The store verifies a whole chunk at every access, so
+// items are written and read a page at a time.
 type page struct {
-	notes []byte
+	items []byte
 	last  moment
 }
 
-// pageSize leaves room for a last note in a chunk of the default size.
+// pageSize leaves room for a last item in a chunk of the default size.
 const pageSize = 3500
 
 // remember adds the next revision to the history.
@@ -38,9 +38,9 @@ func (m *Machine) remember(changes []change, encoded []byte) {
 			size = 0
 		}
 		m.page.last = moment{m.meta.index + 1, int64(step)}
-		m.page.notes = appendNumbers(m.page.notes, m.page.last.revision, m.page.last.step, m.meta.chain, size)
-		m.page.notes = appendBytes(appendBytes(m.page.notes, c.key), c.before)
-		if len(m.page.notes) >= pageSize {
+		m.page.items = appendNumbers(m.page.items, m.page.last.revision, m.page.last.step, m.meta.chain, size)
+		m.page.items = appendBytes(appendBytes(m.page.items, c.key), c.before)
+		if len(m.page.items) >= pageSize {
 			m.savePage()
 		}
 	}
@@ -48,20 +48,21 @@ func (m *Machine) remember(changes []change, encoded []byte) {
 }
 
 func (m *Machine) savePage() {
-	if len(m.page.notes) == 0 {
+	if len(m.page.items) == 0 {
 		return
 	}
-	m.store.Put(m.key(pages, nil, m.page.last.revision, m.page.last.step), m.page.notes)
-	m.meta.historyBytes += pageCost(m.page.notes)
-	m.page.notes = m.page.notes[:0]
+	m.store.Put(m.key(pages, nil, m.page.last.revision, m.page.last.step), m.page.items)
+	m.meta.historyBytes += pageCost(m.page.items)
+	m.page.items = m.page.items[:0]
 }
 
-func pageCost(notes []byte) int64 { return int64(keyOverhead + len(notes)) }
+func pageCost(items []byte) int64 { return int64(keyOverhead + len(items)) }
 
-// eachNote shows a page's notes until visit returns false, and reports if it never did.
-func eachNote(notes []byte, visit func(note) bool) bool {
-	for in := (reader{rest: notes}); in.more(); {
-		n := note{moment{in.number(), in.number()}, in.number(), in.number(), in.bytes(), in.bytes()}
+// eachItem visits a page's items until visit returns false, and reports whether it visited them
+// all.
+func eachItem(items []byte, visit func(historyItem) bool) bool {
+	for in := (reader{rest: items}); in.more(); {
+		n := historyItem{moment{in.number(), in.number()}, in.number(), in.number(), in.bytes(), in.bytes()}
 		if !in.broken && !visit(n) {
 			return false
 		}
@@ -69,11 +70,14 @@ func eachNote(notes []byte, visit func(note) bool) bool {
 	return true
 }
 
-// eachNoteFrom shows the saved notes from a moment on.
-func (m *Machine) eachNoteFrom(start moment, visit func(note) bool) {
+// eachItemFrom visits the saved items from start onwards.
+func (m *Machine) eachItemFrom(start moment, visit func(historyItem) bool) {
 	from := pages.append(nil, start.revision, start.step)
-	m.scan(span{from, pages.all().to}, func(_, notes []byte) bool {
-		return eachNote(notes, func(n note) bool { return n.at.before(start) || visit(n) })
+	m.scan(span{from, pages.all().to}, func(_, items []byte) bool {
+		return eachItem(items, func(n historyItem) bool {
+			m.store.Charge(1)
+			return n.at.before(start) || visit(n)
+		})
 	})
 }
 
@@ -86,30 +90,34 @@ func (m *Machine) compact(revision int64) *pb.CompactResponse {
 	return new(pb.CompactResponse)
 }
 
-// trimHistory drops the oldest pages while they are compacted or too many.
+// trimHistory drops the oldest pages while they are compacted, or history exceeds its limit.
 //
-// Invariant: every note from the compacted revision on is there, and history is
-// within its limit, but for the latest revision.
-// Restored: each entry may drop more than it added, and never so much as to stall.
+// Invariant: every item from the compacted revision onwards is present, and history is within its
+// limit, not counting the latest revision.
+// Restored: each entry may drop more than it added, but not so much that it stalls the replica. If
+// trimming does not keep up, large requests wait: see historyIsOverdue.
 func (m *Machine) trimHistory() {
 	budget := int64(2*len(m.changes) + 64<<10)
+	if m.historyIsOverdue() {
+		budget = max(budget, m.limits.ShareBytes)
+	}
 	var last []byte
-	var deletions []note
-	m.scan(pages.all(), func(key, notes []byte) bool {
+	var deletions []historyItem
+	m.scan(pages.all(), func(key, items []byte) bool {
 		revision := lastNumber(key[:max(len(key)-8, 0)])
 		excess := m.meta.historyBytes > m.settings().HistoryBytes && revision < m.meta.index
-		if budget < 0 || revision >= m.meta.compacted && !excess {
+		if budget < 0 || int64(len(deletions))*tombstoneWork > m.limits.ShareWork || revision >= m.meta.compacted && !excess {
 			return false
 		}
-		eachNote(notes, func(n note) bool {
+		eachItem(items, func(n historyItem) bool {
 			if n.size == 0 {
-				deletions = append(deletions, note{at: n.at, key: bytes.Clone(n.key)})
+				deletions = append(deletions, historyItem{at: n.at, key: bytes.Clone(n.key)})
 			}
 			return true
 		})
 		last = key
-		budget -= pageCost(notes)
-		m.meta.historyBytes -= pageCost(notes)
+		budget -= pageCost(items)
+		m.meta.historyBytes -= pageCost(items)
 		m.meta.compacted = max(m.meta.compacted, revision+1)
 		return true
 	})
@@ -124,6 +132,16 @@ func (m *Machine) trimHistory() {
 	}
 }
 
+// tombstoneWork is about what it costs to delete one tombstone.
+const tombstoneWork = 32
+
+// historyIsOverdue reports that history is further over its limit than one revision can
+// take it. Small deletions are slower to drop than large values are to add, so until
+// trimming catches up, all requests are rationed.
+func (m *Machine) historyIsOverdue() bool {
+	return m.meta.historyBytes-m.limits.ceiling().bytes > m.settings().HistoryBytes
+}
+
 func (m *Machine) hash(revision int64) *pb.HashResponse {
 	if revision <= 0 {
 		revision = m.meta.index
@@ -131,7 +149,7 @@ func (m *Machine) hash(revision int64) *pb.HashResponse {
 	response := &pb.HashResponse{Hash: uint32(m.meta.chain), Revision: revision, CompactRevision: m.meta.compacted}
 	if m.requireRevision(revision) {
 		m.savePage()
-		m.eachNoteFrom(moment{revision: revision + 1}, func(n note) bool {
+		m.eachItemFrom(moment{revision: revision + 1}, func(n historyItem) bool {
 			response.Hash = uint32(n.chain)
 			return false
 		})

@@ -135,7 +135,7 @@ func TestQuotaRefusesOnlyGrowth(t *testing.T) {
 }
 
 func TestOneRequestIsBounded(t *testing.T) {
-	r := newRig(t, Limits{ResponseBytes: 1000, Work: 1000})
+	r := newRig(t, Limits{ResponseBytes: 1000, Work: 3000})
 	for i := range 100 {
 		r.must(put(fmt.Sprint(100+i), "value"))
 	}
@@ -175,8 +175,8 @@ func TestHistoryTrimsItself(t *testing.T) {
 }
 
 func TestBusyKeysPastIsFewStepsAway(t *testing.T) {
-	const writes = 140_000 // crosses a block of every size
-	r := newRig(t, Limits{Work: 64 * lookupWork})
+	const writes = 140_000                // crosses a block of every size
+	r := newRig(t, Limits{Work: 64 * 90}) // 64 steps, at what a step costs on average
 	thousand := Batch{Data: bytes.Repeat(batchOf(add("n", 1)).Data, 1000)}
 	for range writes / 1000 {
 		r.Apply([]Batch{thousand}, -1)
@@ -194,9 +194,23 @@ func TestLargeRemovalIsBoundedAndCopiedOnce(t *testing.T) {
 		r.must(&pb.PutRequest{Key: text(fmt.Sprint(i)), Value: make([]byte, size), Lease: 1})
 	}
 	r.expect(del(noEnd, noEnd), "TOO_MUCH_WORK")
-	r.startRequest()
-	r.revoke(1)
-	if pending := r.request.pending; len(pending) != 200 || &pending[0].key[0] != &r.changes[r.request.changesBefore+1] {
-		t.Error("a lease's keys did not go into one buffer")
+	var rewrites []any
+	for i := range 20 {
+		rewrites = append(rewrites, &pb.PutRequest{Key: text(fmt.Sprint(i)), IgnoreValue: true})
+	}
+	for i, request := range []struct {
+		run     func()
+		changes int
+	}{
+		{func() { r.txn(txn(rewrites...)) }, 20},
+		{func() { r.deleteRange(del("1", "14")) }, 45},
+		{func() { r.revoke(1) }, 63}, // the first slice of the lease's keys
+	} {
+		r.changes = nil
+		r.startRequest()
+		request.run()
+		if pending := r.request.pending; len(pending) != request.changes || &pending[0].key[0] != &r.changes[r.request.changesBefore+1] {
+			t.Errorf("the %d changes of request %d did not go into one buffer", len(pending), i)
+		}
 	}
 }

@@ -11,12 +11,13 @@ import (
 
 // lease is the replicated part of a lease. It holds no time: see Timers.
 type lease struct {
+	// ttl is zero if the lease has ended, and some of its keys are still to be deleted.
 	ttl int64
-	// renewal names the grant or the latest renewal.
+	// renewal is the serial number of the grant or the latest renewal.
 	renewal int64
-	// votes has a bit for each seat that timed that renewal out in epoch.
+	// votes has a bit for each seat that has voted, during epoch, that this renewal has expired.
 	votes, epoch int64
-	// owner granted it. The row leaves out the zero Owner.
+	// owner is the client that granted the lease. The row omits a zero Owner.
 	owner Owner
 }
 
@@ -25,7 +26,7 @@ func decodeLease(row []byte) (l lease, ok bool) {
 	if l = (lease{in.number(), in.number(), in.number(), in.number(), 0}); in.more() {
 		l.owner = Owner(in.number())
 	}
-	l.ttl = min(max(l.ttl, 1), maxTTL)
+	l.ttl = min(max(l.ttl, 0), maxTTL)
 	return l, !in.broken
 }
 
@@ -52,17 +53,21 @@ func (m *Machine) eachLease(from int64, visit func(id int64, l lease) bool) {
 
 // mustLease fails the request if the client has no such lease.
 func (m *Machine) mustLease(id int64) (l lease, found bool) {
-	if l, found = m.lease(id); !found || !m.client.sees(l.owner) {
+	if l, found = m.lease(id); !found || l.ttl == 0 || !m.client.sees(l.owner) {
 		m.fail(pb.Error_ERROR_LEASE_NOT_FOUND)
 		return lease{}, false
 	}
 	return l, true
 }
 
-// requireLease is mustLease for a put, where 0 means none.
+// requireLease fails a put unless its lease is 0 or the client's own. That holds for a
+// client with all rights too, since a lease's owner can delete every key on the lease.
 func (m *Machine) requireLease(id int64) {
-	if id != 0 {
-		m.mustLease(id)
+	if id == 0 {
+		return
+	}
+	if l, found := m.mustLease(id); found && l.owner != m.client {
+		m.fail(pb.Error_ERROR_DENIED)
 	}
 }
 
@@ -73,13 +78,11 @@ func (m *Machine) grant(r *pb.LeaseGrantRequest) *pb.LeaseGrantResponse {
 	}
 	if _, found := m.lease(id); found {
 		m.fail(pb.Error_ERROR_LEASE_EXISTS)
-	} else if m.meta.dataBytes > m.settings().QuotaBytes-keyOverhead || m.meta.leases >= m.limits.Leases {
-		m.fail(pb.Error_ERROR_NO_SPACE)
 	}
-	if m.failed() {
+	if m.requireRoom(keyOverhead, 1); m.failed() {
 		return nil
 	}
-	m.meta.countLease(+1)
+	m.countLease(m.client, +1)
 	ttl := max(r.Ttl, minTTL)
 	m.startLease(id, ttl, m.client)
 	return &pb.LeaseGrantResponse{Id: id, Ttl: ttl}
@@ -90,11 +93,6 @@ func (m *Machine) grant(r *pb.LeaseGrantRequest) *pb.LeaseGrantResponse {
 func (m *Machine) newLeaseID() int64 {
 	seed := appendNumbers(bytes.Clone(m.meta.results[:]), m.meta.epoch, m.meta.nextSerial())
 	return int64(xxh3.Hash(seed)>>1 | 1)
-}
-
-func (t *meta) countLease(sign int64) {
-	t.leases += sign
-	t.dataBytes += sign * keyOverhead
 }
 
 func (m *Machine) renew(id int64) *pb.LeaseRenewResponse {
@@ -113,35 +111,64 @@ func (m *Machine) startLease(id, ttl int64, owner Owner) {
 	m.Timers.restart(id, l, m.meta.epoch)
 }
 
-// revoke is not charged for its work: a lease must be able to end.
-func (m *Machine) revoke(id int64) *pb.LeaseRevokeResponse {
-	if _, found := m.mustLease(id); !found {
-		return nil
+// revoke ends a lease, and reports whether all of its keys are gone.
+//
+// A lease must be able to end however many keys it has. So revoke deletes as many as one
+// request may, which is nearly always all. If some remain, the lease stays with a TTL of
+// zero: clients no longer find it, and it runs out again at once, a slice of keys each time.
+func (m *Machine) revoke(id int64) (finished bool) {
+	l, found := m.lease(id)
+	if !found || !m.client.sees(l.owner) {
+		m.fail(pb.Error_ERROR_LEASE_NOT_FOUND)
+		return false
 	}
-	keys, size := m.attachedKeys(id), 0
-	for _, key := range keys {
-		found := m.current(key)
-		size += removalSize(key, &found)
+	m.request.maxWork = min(m.request.maxWork, m.limits.maxWorkFor(l.owner))
+	if l.ttl == 0 {
+		m.request.maxWork = min(m.request.maxWork, m.limits.sliceWork())
 	}
-	m.expectChanges(size)
-	for _, key := range keys {
-		if found := m.current(key); found.live() && found.lease == id {
-			m.remove(key, found)
-		}
+	finished = m.removeAttached(id)
+	switch {
+	case m.failed() || m.guessed():
+		m.fail(pb.Error_ERROR_BUSY)
+	case finished:
+		m.store.Delete(m.key(leases, nil, id))
+		m.countLease(l.owner, -1)
+		m.Timers.remove(id)
+	case m.rationing && l.ttl > 0:
+		m.fail(pb.Error_ERROR_BUSY) // with a whole request's limits it may end in one revision
+	default:
+		m.startLease(id, 0, l.owner)
 	}
-	m.store.Delete(m.key(leases, nil, id))
-	m.meta.countLease(-1)
-	m.Timers.remove(id)
-	return new(pb.LeaseRevokeResponse)
+	return finished
 }
 
-func (m *Machine) attachedKeys(id int64) (keys [][]byte) {
+// removeAttached deletes a lease's keys until the request reaches a limit, and reports whether none is left.
+func (m *Machine) removeAttached(id int64) (finished bool) {
 	attached := attachments.under(id)
-	m.scan(attached, func(key, _ []byte) bool {
-		keys = append(keys, m.keep(bytes.TrimPrefix(key, attached.from)))
-		return true
+	var size int64
+	m.scan(attached, func(stored, _ []byte) bool {
+		key := bytes.TrimPrefix(stored, attached.from)
+		size += changeSize(key, m.current(key).encoded, nil)
+		return size < m.roomForChanges() && m.requestWork() < m.request.maxWork/4
 	})
-	return keys
+	m.expectChanges(min(size, m.roomForChanges()))
+	for stored := range m.keysOf(attached, nil) {
+		key := bytes.TrimPrefix(stored, attached.from)
+		found := m.current(key)
+		full := changeSize(key, found.encoded, nil) > m.roomForChanges()
+		if m.requestWork() > m.request.maxWork || full {
+			m.workDecided = m.workDecided || !full
+			if len(m.request.pending) > 0 || full {
+				return false
+			}
+		}
+		if found.live() && found.lease == id {
+			m.remove(key, found)
+		} else {
+			m.store.Delete(stored) // a stale attachment, which would otherwise come first in every slice
+		}
+	}
+	return true
 }
 
 // countVotes ends each lease whose latest renewal a majority has now timed out,
@@ -159,35 +186,56 @@ func (m *Machine) countVotes(r *pb.ExpiryVotes, seat int) {
 			l.votes, l.epoch = 0, m.meta.epoch
 		}
 		l.votes |= 1 << seat
-		if bits.OnesCount64(uint64(l.votes)) <= m.limits.Seats/2 {
+		if bits.OnesCount64(uint64(l.votes)) <= m.limits.Seats/2 || !m.expire(vote.Id, l.owner) {
 			m.saveLease(vote.Id, l)
-			continue
 		}
-		m.startRequest()
-		m.revoke(vote.Id)
-		m.commit()
 	}
 }
 
-// timeToLive leaves it to a read to say how much time is left.
+// expire ends a lease that has run out. If the entry has no work budget left for that, expire
+// reports false and the next vote tries again: replicas repeat their votes every second.
+func (m *Machine) expire(id int64, owner Owner) bool {
+	if m.expiryWork > m.limits.sliceWork() || m.hasSpent(m.limits.ceiling()) {
+		m.workDecided = true
+		return false
+	}
+	m.chargeTo(owner)
+	defer m.chargeTo(0)
+	m.rationing = m.shareIsSpent()
+	m.startRequest()
+	m.ration(nil)
+	m.revoke(id)
+	if m.failed() {
+		m.rollBack()
+	} else {
+		m.commit()
+	}
+	m.expiryWork += m.requestWork()
+	return !m.failed()
+}
+
+// timeToLive reports the granted TTL as the time left. Timers differ between replicas, so only
+// Machine.read fills in the real time left.
 func (m *Machine) timeToLive(r *pb.LeaseTimeToLiveRequest) *pb.LeaseTimeToLiveResponse {
 	l, found := m.mustLease(r.Id)
 	response := &pb.LeaseTimeToLiveResponse{Id: r.Id, Ttl: l.ttl, GrantedTtl: l.ttl}
 	if found && r.Keys {
-		response.Keys = m.attachedKeys(r.Id)
-	}
-	for _, key := range response.Keys {
-		m.reserve(len(key))
-		m.spend(1, len(key))
+		attached := attachments.under(r.Id)
+		m.scan(attached, func(stored, _ []byte) bool {
+			key := bytes.TrimPrefix(stored, attached.from)
+			response.Keys = append(response.Keys, m.keep(key))
+			return m.reserve(len(key))
+		})
 	}
 	return response
 }
 
-func (m *Machine) listLeases() *pb.LeaseListResponse {
+func (m *Machine) listLeases(r *pb.LeaseListRequest) *pb.LeaseListResponse {
 	response := new(pb.LeaseListResponse)
+	holder := OwnerOf(r.GetHolder())
 	m.eachLease(0, func(id int64, l lease) bool {
-		if !m.client.sees(l.owner) {
-			return m.spend(1, 0)
+		if l.ttl == 0 || !m.client.sees(l.owner) || r.GetHolder() != "" && l.owner != holder || l.ttl < r.GetMinTtl() {
+			return m.withinLimit()
 		}
 		response.Ids = append(response.Ids, id)
 		return m.reserve(0)

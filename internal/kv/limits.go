@@ -21,13 +21,14 @@ type Limits struct {
 	SessionBytes int64
 	// ResponseBytes bounds the keys and values in one response. Default 64 MiB.
 	ResponseBytes int64
-	// Work bounds one request, in keys looked at; changing one counts for
-	// about twenty. Default 32 million.
+	// Work bounds one request, in units of about one key visited by a scan, or 256
+	// bytes hashed: see ration.go. Default 32 million.
 	Work int64
-	// ShareWork and ShareBytes are what one entry, or one tick's reads, may spend
-	// before further requests are rationed. Default 8 million and 64 MiB.
+	// ShareWork and ShareBytes are what one entry may spend before its further
+	// requests are rationed. Default 8 million and 16 MiB.
 	ShareWork, ShareBytes int64
-	// readBytes stands in for ShareBytes in reads, since several ticks' replies may wait together.
+	// One tick's reads may together spend ShareWork and readBytes, which is 24 MiB
+	// unless ShareBytes is set, and then the same.
 	readBytes int64
 }
 
@@ -42,10 +43,14 @@ func (l Limits) orDefaults() Limits {
 		ResponseBytes: cmp.Or(l.ResponseBytes, 64<<20),
 		Work:          cmp.Or(l.Work, 32_000_000),
 		ShareWork:     cmp.Or(l.ShareWork, 8_000_000),
-		ShareBytes:    cmp.Or(l.ShareBytes, 64<<20),
+		ShareBytes:    cmp.Or(l.ShareBytes, 16<<20),
 		readBytes:     cmp.Or(l.ShareBytes, 24<<20),
 	}
 }
+
+// MaxKeyBytes is the length of the longest key that a client may write. The store's index
+// now and then copies 64 keys, which cannot be charged: its shape differs among replicas.
+const MaxKeyBytes = 128 << 10
 
 // These limits are etcd's.
 const (

@@ -1,11 +1,14 @@
 // Package kv is the replicated state machine: etcd's keys, revisions and
 // leases, with counters, sessions and epochs added.
 //
-// It is deterministic and total: the same entries give the same responses and
-// the same store everywhere, and neither a request nor the content of the store
-// can make it panic. All replicated state is in the store, because the store is
-// what is checked, checkpointed and repaired. Only the lease timers outlive a
-// call, and they decide nothing but when this replica votes.
+// The state machine is deterministic and total: the same entries give the same responses and the
+// same store on every replica, and neither a request nor the content of the store can make it
+// panic. All replicated state is in the merkle store, because only the store is verified,
+// checkpointed and repaired. Only the lease timers outlive a call, and they decide only when this
+// replica votes to expire a lease.
+//
+// The replica makes a [Machine] with [New]. It calls Apply for each committed entry, Reset for an
+// entry that opens an epoch, ReadBatch for reads, and Tick to advance the lease timers.
 //
 //	machine.go, batch.go            an entry's batches in, and wrapped responses out
 //	execute.go                      one request, and its roll-back; validate.go comes before it
@@ -15,43 +18,58 @@
 //	changes.go                      what an entry did, for watchers
 //	lease.go, timers.go, cohorts.go leases, and how a majority times them out
 //	session.go, evict.go            applying a retried write once
-//	reset.go, mend.go               opening an epoch, on a state that may have gaps; salvage.go comes before it
+//	reset.go, repair.go             opening an epoch, on a state that may have gaps; salvage.go comes before it
 //	backup.go, restore.go           the whole state, a page at a time
-//	limits.go, settings.go          bounds; ration.go shares them among the requests of an entry
+//	owner.go, accounts.go           clients with limited rights, and their shares of the state
+//	budget.go                       their shares of time and history
+//	limits.go, settings.go          bounds; ration.go charges requests, and shares an entry among them
 package kv
 
 import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/store"
-	"github.com/keelhaul/keelhaul/internal/sum"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
-// Machine executes requests on a store, and has the same single owner. Whatever
-// it returns is worthless if the store's Err is set afterwards.
+// Machine executes requests on a store. Like the store, it is not safe for concurrent use. If the
+// store's Err is set after a call, the call's results must be discarded.
 type Machine struct {
-	// Timers may be handed on to the machine that replaces this one. Otherwise
-	// each lease goes on from its cohort's age, which is a little late but safe.
+	// Timers may be handed on to the machine that replaces this machine. Otherwise each lease's
+	// timer resumes from its cohort's age, so the lease expires a little late, which is safe.
 	Timers *Timers
+	// Progress, if set, is called every few milliseconds during a costly call, so that
+	// a watchdog can tell it from a hang.
+	Progress func()
 
-	store *store.Store
+	store *merkle.Store
 	given *Limits
-	// spentReading is since the last tick.
+	// spentReading is what reads have cost since the last tick.
 	spentReading expense
+	readDebts    map[Owner]readDebt // see budget.go
 
-	// Of the call in hand; see begin.
+	// State of the current call; see begin.
 	limits  Limits // as given, with the defaults
 	guesses uint64 // see salvage.go
 	meta    meta
 	changes []byte  // what it has changed, see changes.go
 	results []byte  // the checksums of its responses
-	page    page    // history on its way to the store
-	session session // the one last used, on its way to the store
+	page    page    // history not yet written to the store
+	session session // the session used last, not yet written to the store
 
-	spent, share expense // see ration.go
+	// See ration.go.
+	share       expense
+	spentBytes  int64 // on responses and sessions
+	expiryWork  int64 // on leases that ran out
+	rationing   bool  // the share was spent before the current request
+	workDecided bool  // a limit on work has changed an outcome
 
-	// Of the request in hand.
+	// See budget.go.
+	spending spending
+	inDebt   bool // the current client is over its budget
+
+	// State of the current request.
 	opener   opener
 	client   Owner
 	request  request
@@ -64,23 +82,26 @@ type Machine struct {
 
 // New returns a machine over a store. An empty store is at epoch 1, index 1.
 //
-// The limits are read afresh in each call, since a copy that had rotted might
-// ration reads for ever, and no root would show it.
-func New(s *store.Store, limits *Limits) *Machine {
-	return &Machine{Timers: new(Timers), store: s, given: limits}
+// The limits are read again in each call. A corrupt copy could throttle reads for ever, and the
+// store's root hash would not reveal that.
+func New(s *merkle.Store, limits *Limits) *Machine {
+	return &Machine{Timers: new(Timers), store: s, given: limits, readDebts: map[Owner]readDebt{}, spending: spending{byOwner: map[Owner]expense{}}}
 }
 
-// Outcome is what came of one entry. Its bytes are the caller's to keep.
+// Outcome is the result of applying one entry. The caller may keep its bytes.
 type Outcome struct {
-	// Responses has, for each batch of the kept seat in order, the wrapped
-	// response to each of its requests in order.
+	// Responses holds, for each batch from Apply's keepSeat, the wrapped response to each request,
+	// all in order.
 	Responses [][][]byte
 	// Changes is for DecodeChanges. It is nil unless the index rose.
 	Changes      []byte
 	Epoch, Index uint64
-	// NeedsReset means that the state is of no use until then: a restore has ended,
-	// or a replay has met what a salvage lost.
+	// NeedsReset means that the state is unusable until a reset: either a restore has ended, or a
+	// replayed entry has touched keys that a salvage lost.
 	NeedsReset bool
+	// BackupEpoch is the epoch of the backup being restored, or zero. The reset must open a higher
+	// epoch.
+	BackupEpoch uint64
 }
 
 // Epoch returns the epoch of the last reset.
@@ -95,9 +116,9 @@ func (m *Machine) Index() uint64 {
 	return uint64(m.meta.index)
 }
 
-// Apply executes one entry of the log, and returns the responses to the batches
-// that keepSeat made. All responses and events go into a running hash in the
-// store, so two replicas with one root gave the same answers.
+// Apply executes one log entry, and returns the responses to the batches that came from keepSeat.
+// All responses and events go into a running hash in the store, so two replicas with the same root
+// have given the same answers.
 func (m *Machine) Apply(batches []Batch, keepSeat int) (outcome Outcome) {
 	m.store.Run(func() { outcome = m.apply(batches, keepSeat) })
 	return outcome
@@ -108,6 +129,12 @@ func (m *Machine) apply(batches []Batch, keepSeat int) (outcome Outcome) {
 	if m.stopped() {
 		return Outcome{Epoch: uint64(m.meta.epoch), Index: uint64(m.meta.index), NeedsReset: true}
 	}
+	m.store.StartMeter(m.Progress, m.expectedWork())
+	if m.historyIsOverdue() {
+		m.share = expense{-1, -1}
+	}
+	m.spending.payer = 0
+	clear(m.spending.byOwner)
 	first := m.meta.index + 1
 	for _, batch := range batches {
 		if batch.Seat == keepSeat {
@@ -116,6 +143,7 @@ func (m *Machine) apply(batches []Batch, keepSeat int) (outcome Outcome) {
 			m.applyBatch(batch, false)
 		}
 	}
+	m.saveDebts()
 	m.saveSession()
 	m.savePage()
 	m.trimHistory()
@@ -123,6 +151,7 @@ func (m *Machine) apply(batches []Batch, keepSeat int) (outcome Outcome) {
 	if len(m.changes) > 0 {
 		outcome.Changes = m.finishChanges(first)
 	}
+	outcome.BackupEpoch = m.backupEpoch()
 	outcome.NeedsReset = m.restoreEnded() || m.guessed()
 	if m.guessed() {
 		m.stop()
@@ -136,7 +165,7 @@ func (m *Machine) applyBatch(batch Batch, keep bool) (responses [][]byte) {
 	for author, wrapped := range requests(batch.Data) {
 		start := len(buffer)
 		buffer = m.applyRequest(buffer, wrapped, author, batch.Seat)
-		m.spent.bytes += int64(len(buffer) - start)
+		m.spentBytes += int64(len(buffer) - start)
 		m.results = append(m.results, buffer[len(buffer)-pb.ChecksumSize:]...)
 		if keep {
 			ends = append(ends, len(buffer))
@@ -158,6 +187,7 @@ func (m *Machine) applyRequest(buffer, wrapped []byte, author author, seat int) 
 	if m.guessed() {
 		return m.appendError(buffer, pb.Error_ERROR_BUSY, wrapped)
 	}
+	m.chargeTo(author.payer())
 	switch author {
 	case byOperator:
 		m.countProposal(wrapped, seat)
@@ -168,12 +198,12 @@ func (m *Machine) applyRequest(buffer, wrapped []byte, author author, seat int) 
 	}
 	r, err := m.opener.open(wrapped)
 	if err == nil && author == byTimers && r.GetExpiryVotes() != nil {
-		m.client = 0
+		m.client, m.inDebt = 0, false
 		m.countVotes(r.GetExpiryVotes(), seat)
 		return m.appendResponse(buffer, new(pb.Response), wrapped)
 	}
 	if err == nil {
-		err = m.admit(r, wrapped, author)
+		err = m.admit(r, wrapped, author, false)
 	}
 	switch {
 	case err != nil:
@@ -184,11 +214,18 @@ func (m *Machine) applyRequest(buffer, wrapped []byte, author author, seat int) 
 	return m.appendResponse(buffer, m.execute(r), wrapped)
 }
 
-// admit makes a request's author the client in hand, and checks both.
-func (m *Machine) admit(r *pb.Request, wrapped []byte, author author) error {
+// admit makes a request's author the current client, and checks the client's budget and the
+// request's validity.
+func (m *Machine) admit(r *pb.Request, wrapped []byte, author author, read bool) error {
 	if m.client = Owner(author); !m.client.sane() {
 		return pb.Error_ERROR_CHECKSUM
 	}
+	work := validationWork(r, len(wrapped))
+	if m.overCeiling(r) || !m.withinBudget(r, work, read) {
+		return pb.Error_ERROR_BUSY
+	}
+	m.rationing = m.inDebt || m.shareIsSpent()
+	m.store.Charge(work)
 	return validate(r, len(wrapped)-pb.ChecksumSize)
 }
 
@@ -202,32 +239,38 @@ func (m *Machine) ReadBatch(data []byte) (responses [][]byte) {
 
 func (m *Machine) read(wrapped []byte, author author) []byte {
 	m.begin()
+	m.store.StartMeter(m.Progress, m.expectedWork())
+	m.store.Charge(m.spentReading.work)
+	m.spentBytes, m.share.bytes = m.spentReading.bytes, m.limits.readBytes
 	r, err := pb.UnwrapRequest(wrapped)
 	if err == nil {
-		err = m.admit(r, wrapped, author)
+		err = m.admit(r, wrapped, author, true)
 	}
 	if err == nil && !ReadOnly(r) {
-		err = pb.Error_ERROR_CHECKSUM // it was sorted by what it is, so that has rotted since
+		err = pb.Error_ERROR_CHECKSUM // the request was queued as read-only, so it has been corrupted since
 	}
 	if err != nil {
+		m.chargeRead(m.store.Work() - m.spentReading.work)
 		return m.appendError(nil, err, wrapped)
 	}
-	m.spent, m.share.bytes = m.spentReading, m.limits.readBytes
 	response := m.execute(r)
 	// Timers differ between replicas, so only a read may show them.
 	if lease := response.GetLeaseTimeToLive(); lease != nil {
 		lease.Ttl = m.timeLeft(lease.Id)
 	}
 	reply := m.appendResponse(nil, response, wrapped)
-	m.spentReading = expense{m.spent.work, m.spent.bytes + int64(len(reply))}
+	m.chargeRead(m.store.Work() - m.spentReading.work)
+	m.spentReading = expense{m.store.Work(), m.spentBytes + int64(len(reply))}
 	return reply
 }
 
-// appendResponse uses the response up.
+// appendResponse appends the wrapped response to a buffer, and then clears the response.
 func (m *Machine) appendResponse(buffer []byte, response *pb.Response, wrappedRequest []byte) []byte {
 	m.header.Epoch, m.header.Index = uint64(m.meta.epoch), uint64(m.meta.index)
 	response.Header = &m.header
+	start := len(buffer)
 	buffer = pb.AppendWrappedResponse(buffer, response, wrappedRequest)
+	m.chargeResponse(len(buffer) - start)
 	*response = pb.Response{}
 	return buffer
 }
@@ -240,28 +283,31 @@ func (m *Machine) appendError(buffer []byte, err error, wrappedRequest []byte) [
 	return m.appendResponse(buffer, &pb.Response{Error: code}, wrappedRequest)
 }
 
-// begin forgets everything that the last call left outside the store.
+// begin resets the per-call state, so that nothing outside the store carries over from the last
+// call.
 func (m *Machine) begin() {
+	m.store.StartMeter(nil, 0)
 	m.limits, m.guesses = m.given.orDefaults(), m.store.Guesses()
 	m.loadMeta()
 	m.changes, m.results = reuse(m.changes), reuse(m.results)
-	m.page = page{notes: reuse(m.page.notes)}
-	m.spent, m.share = expense{}, expense{m.limits.ShareWork, m.limits.ShareBytes}
+	m.page = page{items: reuse(m.page.items)}
+	m.share = expense{m.limits.ShareWork, m.limits.ShareBytes}
+	m.spentBytes, m.expiryWork, m.rationing, m.workDecided = 0, 0, false, false
 	m.session.loaded, m.client = false, 0
 }
 
 func (m *Machine) finish(outcome Outcome) Outcome {
 	if n := len(outcome.Changes); n > 0 {
-		m.results = append(m.results, outcome.Changes[n-len(sum.Hash{}):]...)
+		m.results = append(m.results, outcome.Changes[n-len(checksum.Hash{}):]...)
 	}
 	m.results = append(m.results, m.meta.results[:]...)
-	m.meta.results = sum.Of(m.results)
+	m.meta.results = m.store.Hash(m.results) // keyed, so that no client can foresee or steer a lease id
 	m.saveMeta()
 	outcome.Epoch, outcome.Index = uint64(m.meta.epoch), uint64(m.meta.index)
 	return outcome
 }
 
-// reuse empties a buffer, and lets it go if one large request has swollen it.
+// reuse empties a buffer, or drops it if a large request has made it too big to keep.
 func reuse[T any](buffer []T) []T {
 	if cap(buffer) > 4<<20 {
 		return nil

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/sum"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 // meta is the one row of totals, read once and written once for each entry.
@@ -12,7 +12,7 @@ type meta struct {
 	epoch, index int64
 	// compacted is the oldest readable revision; as in etcd, -1 at first.
 	compacted int64
-	// serial counts out names for renewals and sessions, and dates their use.
+	// serial is a counter that numbers renewals and sessions, and orders the uses of sessions.
 	serial int64
 	// chain is a hash of every change up to index.
 	chain int64
@@ -20,11 +20,14 @@ type meta struct {
 	keys, leases, sessions                int64
 	dataBytes, historyBytes, sessionBytes int64
 
-	// Eviction looks from the session at hand on for one last used by idle.
-	hand, idle int64
+	// hand is the position of the clock algorithm that evicts among all sessions.
+	hand hand
 
-	// longestTTL is of the leases started since the last cohort closed.
+	// longestTTL is the longest TTL of the leases started since the last cohort closed.
 	longestTTL int64
+
+	// clock counts nanoseconds, roughly, while there are leases or debts. No debt lasts beyond allRepaidAt.
+	clock, allRepaidAt int64
 
 	settings Settings
 
@@ -32,14 +35,15 @@ type meta struct {
 	restoring int64
 
 	// results is a hash of every response and event.
-	results sum.Hash
+	results checksum.Hash
 }
 
-func (t *meta) numbers() [17]*int64 {
+func (t *meta) numbers() [20]*int64 {
 	return [...]*int64{
 		&t.epoch, &t.index, &t.compacted, &t.serial, &t.chain,
 		&t.keys, &t.leases, &t.sessions, &t.dataBytes, &t.historyBytes, &t.sessionBytes,
-		&t.hand, &t.idle, &t.settings.QuotaBytes, &t.settings.HistoryBytes, &t.longestTTL, &t.restoring,
+		&t.hand.owner, &t.hand.id, &t.hand.idle, &t.clock, &t.allRepaidAt,
+		&t.settings.QuotaBytes, &t.settings.HistoryBytes, &t.longestTTL, &t.restoring,
 	}
 }
 
@@ -48,18 +52,18 @@ func (t *meta) nextSerial() int64 {
 	return t.serial
 }
 
-// loadMeta starts from the beginning if the store has no meta.
+// loadMeta reads the meta, or uses the initial values if the store has none.
 func (m *Machine) loadMeta() (found bool) {
 	m.meta = meta{epoch: 1, index: 1, compacted: -1}
 	row, _ := m.store.Get(m.key(metadata, nil))
 	numbers := m.meta.numbers()
-	if len(row) != 8*len(numbers)+len(sum.Hash{}) {
+	if len(row) != 8*len(numbers)+len(checksum.Hash{}) {
 		return false
 	}
 	for i, n := range numbers {
 		*n = int64(binary.BigEndian.Uint64(row[8*i:]))
 	}
-	m.meta.results = sum.Hash(row[8*len(numbers):])
+	m.meta.results = checksum.Hash(row[8*len(numbers):])
 	return true
 }
 

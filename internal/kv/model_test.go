@@ -230,9 +230,9 @@ func TestMachineAgreesWithModelAndTwin(t *testing.T) {
 				t.Fatalf("seed %d: the twin differs", seed)
 			}
 		}
-		// Mending counts everything afresh.
+		// Repairing counts everything afresh.
 		before, attached := r.totals(), r.rows(attachments)
-		r.mend()
+		r.repair()
 		if r.meta.keys != before.Keys || r.meta.dataBytes != before.DataBytes || r.rows(attachments) != attached {
 			t.Fatalf("seed %d: totals were %v, and are %+v", seed, before, r.meta)
 		}

@@ -4,7 +4,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/sum"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 // opener is pb.UnwrapRequest without its allocations, of which a compare-and-set
@@ -50,7 +50,7 @@ const (
 // open returns a request that lasts until the next call.
 func (o *opener) open(wrapped []byte) (*pb.Request, error) {
 	if size := len(wrapped) - pb.ChecksumSize; size >= 0 &&
-		o.openRequest(wrapped[:size:size]) && sum.Of(wrapped[:size]) == sum.Hash(wrapped[size:]) {
+		o.openRequest(wrapped[:size:size]) && checksum.Of(wrapped[:size]) == checksum.Hash(wrapped[size:]) {
 		return &o.request, nil
 	}
 	return pb.UnwrapRequest(wrapped)

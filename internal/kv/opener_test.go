@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/sum"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 func commonRequests() (bodies [][]byte) {
@@ -29,7 +29,7 @@ func commonRequests() (bodies [][]byte) {
 }
 
 func opensLikeTheGeneratedCode(t *testing.T, o *opener, body []byte) {
-	checksum := sum.Of(body)
+	checksum := checksum.Of(body)
 	for _, wrapped := range [][]byte{slices.Concat(body, checksum[:]), slices.Concat(body, make([]byte, len(checksum))), body} {
 		want, wantErr := pb.UnwrapRequest(wrapped)
 		if got, err := o.open(wrapped); err != wantErr || !proto.Equal(got, want) {

@@ -5,11 +5,11 @@ import (
 	"encoding/binary"
 )
 
-// Owner stands for a client with limited rights. To it, the leases and sessions
-// of anybody else do not exist. The zero Owner has all rights.
+// Owner identifies a client with limited rights. Such a client cannot see the leases and sessions
+// of other clients. The zero Owner has all rights.
 //
-// It travels beside a wrapped request, outside that checksum, so it has one of
-// its own: otherwise rot could make a live lease "not found".
+// An Owner travels beside a wrapped request, outside the request's checksum, so it includes check
+// bits of its own. Otherwise corruption could make a live lease "not found".
 type Owner uint64
 
 const ownerCheckBits = 14
@@ -28,5 +28,5 @@ func (o Owner) checked() Owner {
 
 func (o Owner) sane() bool { return o == o.checked() }
 
-// sees reports whether what belongs to an owner exists for this one.
+// sees reports whether o may see the leases and sessions of owner.
 func (o Owner) sees(owner Owner) bool { return o == 0 || o == owner }

@@ -6,15 +6,17 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
-func (r rig) as(owner Owner, op any) string {
+func (r rig) as(owner Owner, op any) string { return show(r.doAs(owner, op)) }
+
+func (r rig) doAs(owner Owner, op any) *pb.Response {
 	data := owner.AppendRequest(nil, encoded(op))
 	if ReadOnly(wrap(op)) {
-		return show(r.open(r.ReadBatch(data)[0], encoded(op)))
+		return r.open(r.ReadBatch(data)[0], encoded(op))
 	}
-	return show(r.open(r.Apply([]Batch{{Data: data}}, 0).Responses[0][0], encoded(op)))
+	return r.open(r.Apply([]Batch{{Data: data}}, 0).Responses[0][0], encoded(op))
 }
 
-func TestLeaseKeepsItsOwnerThroughAMendingReset(t *testing.T) {
+func TestLeaseKeepsItsOwnerThroughARepairingReset(t *testing.T) {
 	r, alice, renew := newRig(t, Limits{}), OwnerOf("alice"), &pb.LeaseRenewRequest{Id: 7}
 	r.as(alice, grant(7, 60))
 	r.Reset(Reset{Epoch: 1, Index: 100, Horizon: 1000}) // an epoch that does not rise is not sane
@@ -23,7 +25,7 @@ func TestLeaseKeepsItsOwnerThroughAMendingReset(t *testing.T) {
 	}
 }
 
-func TestRottenOwnerIsDamageAndNotAStranger(t *testing.T) {
+func TestCorruptOwnerIsDamageAndNotAStranger(t *testing.T) {
 	r := newRig(t, Limits{})
 	r.as(OwnerOf("alice"), grant(7, 60))
 	for _, owner := range []Owner{0, OwnerOf("alice")} {

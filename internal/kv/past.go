@@ -2,10 +2,10 @@ package kv
 
 // rewind returns the record that a key had at a revision, given a later one.
 func (m *Machine) rewind(r record, revision int64) record {
-	for r.written.revision > revision && m.spend(lookupWork, 0) {
+	for r.written.revision > revision && m.spend(itemWork) {
 		earlier := decodeRecord(m.replacedAt(r.oldestChangeAfter(revision)))
 		if !earlier.written.before(r.written) {
-			return record{} // nonsense, which must not loop
+			return record{} // a corrupt chain, which must not loop
 		}
 		r = earlier
 	}
@@ -17,7 +17,7 @@ func (m *Machine) replacedAt(at moment) (encoded []byte) {
 	if pending := m.request.pending; at.revision > m.meta.index && uint64(at.step) < uint64(len(pending)) {
 		return pending[at.step].before
 	}
-	m.eachNoteFrom(at, func(n note) bool {
+	m.eachItemFrom(at, func(n historyItem) bool {
 		if n.at == at {
 			encoded = n.before
 		}
@@ -26,31 +26,35 @@ func (m *Machine) replacedAt(at moment) (encoded []byte) {
 	return encoded
 }
 
-// eachPast is eachCurrent as of a revision. A key that lived then is either
-// live now or has a tombstone, so it merges the two tables.
+// eachPast is eachCurrent as of a revision. A key that lived then is either live now or
+// has a tombstone. So it visits the records, and the tombstones in each gap between them.
 func (m *Machine) eachPast(key, end []byte, revision int64, visit visitor) {
 	m.savePage()
-	going := true
-	offer := func(key, encoded []byte) bool {
+	going := m.withinLimit()
+	offer := func(stored, encoded []byte) bool {
 		found := m.rewind(decodeRecord(encoded), revision)
-		going = m.spend(1, len(encoded)/8) && (!found.live() || visit(key, found))
+		going = m.withinLimit() && (!found.live() || visit(stored[1:], found))
 		return going
 	}
-	type tombstone struct{ key, encoded []byte }
-	var deleted []tombstone
-	m.scan(tombstones.between(key, end), func(stored, encoded []byte) bool {
-		if decodeRecord(encoded).written.revision > revision {
-			deleted = append(deleted, tombstone{stored[1:], encoded})
+	// The next tombstone is remembered, so that a gap without one costs nothing.
+	dead := tombstones.between(key, end)
+	offerDeletedBefore := func(liveKey []byte) {
+		if !going || dead.from == nil || liveKey != nil && string(liveKey) < string(dead.from[1:]) {
+			return
 		}
-		return m.spend(1, 0)
-	})
-	m.scan(records.between(key, end), func(stored, encoded []byte) bool {
-		for ; going && len(deleted) > 0 && string(deleted[0].key) < string(stored[1:]); deleted = deleted[1:] {
-			offer(deleted[0].key, deleted[0].encoded)
-		}
-		return going && offer(stored[1:], encoded)
-	})
-	for ; going && len(deleted) > 0; deleted = deleted[1:] {
-		offer(deleted[0].key, deleted[0].encoded)
+		rest := dead
+		dead.from = nil
+		m.scan(rest, func(stored, encoded []byte) bool {
+			if liveKey != nil && string(stored[1:]) > string(liveKey) {
+				dead.from = stored
+				return false
+			}
+			return offer(stored, encoded)
+		})
 	}
+	m.scan(records.between(key, end), func(stored, encoded []byte) bool {
+		offerDeletedBefore(stored[1:])
+		return going && offer(stored, encoded)
+	})
+	offerDeletedBefore(nil)
 }

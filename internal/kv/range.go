@@ -3,24 +3,28 @@ package kv
 import (
 	"bytes"
 	"cmp"
+	"math/bits"
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
-// visitor is shown live records, in bytes that are the store's, until it returns false.
+// visitor is called for each live record until it returns false. The bytes belong to the store.
 type visitor func(key []byte, found record) bool
 
 func (m *Machine) eachCurrent(key, end []byte, visit visitor) {
+	if !m.withinLimit() {
+		return
+	}
 	if len(end) == 0 {
-		if found := m.current(key); m.spend(1, len(found.encoded)/8) && found.live() {
+		if found := m.current(key); found.live() {
 			visit(key, found)
 		}
 		return
 	}
 	m.scan(records.between(key, end), func(stored, encoded []byte) bool {
 		found := decodeRecord(encoded)
-		return m.spend(1, len(encoded)/8) && (!found.live() || visit(stored[1:], found))
+		return m.withinLimit() && (!found.live() || visit(stored[1:], found))
 	})
 }
 
@@ -37,12 +41,14 @@ func (m *Machine) export(key []byte, r *record) *pb.KeyValue {
 func (m *Machine) rangeKeys(r *pb.RangeRequest) *pb.RangeResponse {
 	s := newSelection(r)
 	visit := func(key []byte, found record) bool {
-		taken := s.offer(key, &found)
+		if s.offer(key, &found) && m.spend(itemWork) && s.Limit > 0 && int64(len(s.kvs)/2-32) > s.Limit {
+			m.prune(&s)
+		}
 		overfull := s.bytes > m.request.room && (r.Limit <= 0 || int64(len(s.kvs)) <= r.Limit)
 		if overfull {
 			m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
 		}
-		return !overfull && (!taken || m.spend(lookupWork/2, 0)) && !(r.SkipCount && s.full())
+		return !m.failed() && !(r.SkipCount && s.full())
 	}
 	switch {
 	case r.Revision <= 0 || r.Revision == m.revision():
@@ -53,7 +59,7 @@ func (m *Machine) rangeKeys(r *pb.RangeRequest) *pb.RangeResponse {
 	if m.failed() {
 		return nil
 	}
-	if s.prune(); !m.reserve(int(s.bytes)) {
+	if m.prune(&s); m.failed() || !m.reserve(int(s.bytes)) {
 		return nil
 	}
 	response := &pb.RangeResponse{Kvs: s.kvs, More: s.more}
@@ -124,14 +130,11 @@ func (s *selection) offer(key []byte, r *record) (taken bool) {
 	s.kvs = append(s.kvs, kv)
 	s.taken++
 	s.bytes += s.size(kv)
-	if s.Limit > 0 && int64(len(s.kvs)/2-32) > s.Limit {
-		s.prune()
-	}
 	return true
 }
 
-func within(revision, least, most int64) bool {
-	return revision >= least && (most == 0 || revision <= most)
+func within(revision, lowest, highest int64) bool {
+	return revision >= lowest && (highest == 0 || revision <= highest)
 }
 
 func (s *selection) size(kv *pb.KeyValue) int64 {
@@ -141,9 +144,21 @@ func (s *selection) size(kv *pb.KeyValue) int64 {
 	return int64(keyOverhead + len(kv.Key) + len(kv.Value))
 }
 
-// prune sorts what it has, and drops what is beyond the limit.
-func (s *selection) prune() {
-	if !s.inKeyOrder() {
+// sortWork is the charge for a sort in which every comparison reads its operands to the
+// end. Counting the real comparisons would make outcomes depend on Go's version.
+func (s *selection) sortWork() int {
+	compared := 0
+	for _, kv := range s.kvs {
+		if compared += len(kv.Key); s.SortTarget == pb.SortTarget_SORT_TARGET_VALUE {
+			compared += len(kv.Value)
+		}
+	}
+	return bits.Len(uint(len(s.kvs))) * (len(s.kvs)/comparisonsPerWork + compared/comparedBytesPerWork)
+}
+
+// prune sorts a selection, and drops what is beyond its limit.
+func (m *Machine) prune(s *selection) {
+	if !s.inKeyOrder() && m.spend(s.sortWork()) {
 		target, descend := s.SortTarget, s.SortOrder == pb.SortOrder_SORT_ORDER_DESCEND
 		slices.SortFunc(s.kvs, func(a, b *pb.KeyValue) int {
 			order := compareBy(target, a, b)

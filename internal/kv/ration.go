@@ -2,34 +2,129 @@ package kv
 
 import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 
-// A request of thirty bytes can cost a second and 64 MiB, and a batch holds
-// thousands. So once an entry has spent its share, each further request in it gets
-// a ration: enough for a few keys, so that one greedy client does not shut out
-// the rest. What needs more is rolled back and refused with ERROR_BUSY. The first
-// request is never rationed, so anything that is tried again gets through in the end.
+// Every replica applies every entry, and again at each replay, so an entry's time
+// and memory must be bounded whatever it holds.
+//
+// Work is counted in one place, the store's meter. The store charges each access by
+// the bytes that it hashes and copies. This package adds what happens outside the
+// store: decoding (admit), responses (reserve, chargeResponse), changes (write) and sorting (prune).
+// Loops whose length a client controls call spend, which stops them at the limit.
+//
+// There are three limits:
+//
+//   - One request may have Limits.Work, and ResponseBytes or maxChangeBytes. If it needs
+//     more, it is rolled back and refused with ERROR_TOO_MUCH_WORK.
+//   - Once an entry has spent its share, each further request gets a ration: enough for
+//     a few keys, so that one greedy client does not shut out the rest. What needs more
+//     is refused with ERROR_BUSY, and succeeds when it is retried early in an entry.
+//   - Rations add up, and one access can overshoot a ration by a large chunk. So an
+//     entry that reaches its ceiling refuses the rest of its requests unexecuted.
 //
 // Reads have one share for each tick, not each batch, since hundreds of batches
 // may wait together. They are not in the log, so that need not be deterministic.
 const (
-	rationWork  = 16 * lookupWork
+	rationWork  = 1024
 	rationBytes = 4 << 10
 )
 
-// expense is a share, or what has been spent of one.
+// What things cost outside the store, in units of about one key visited by a scan.
+const (
+	// itemWork is for making an item of a response, or a change.
+	itemWork            = 8
+	copiedBytesPerWork  = 64
+	decodedBytesPerWork = 16
+	// Sorting, and the check of a transaction for duplicates, compare many pairs of keys.
+	comparisonsPerWork   = 4
+	comparedBytesPerWork = 1024
+)
+
+// expense is an amount of work and bytes: either a limit, or what has been spent.
 type expense struct{ work, bytes int64 }
 
-func (m *Machine) shareIsSpent() bool {
-	return m.spent.work > m.share.work || m.spent.bytes+int64(len(m.changes)) > m.share.bytes
+// work returns what the entry, or this tick's reads, have been charged so far.
+func (m *Machine) work() int64 {
+	if m.store.Incomplete() {
+		return 2 * m.store.Work() // a margin: see guessed
+	}
+	return m.store.Work()
 }
 
-// ration narrows the request in hand if the share is spent, and reports whether it may run.
-func (m *Machine) ration(r *pb.Request) bool {
-	if !m.shareIsSpent() {
+// requestWork returns what the current request has been charged so far.
+func (m *Machine) requestWork() int64 { return m.work() - m.request.workBefore }
+
+// spend charges the request for work outside the store, and reports whether it may go on.
+func (m *Machine) spend(work int) bool {
+	m.store.Charge(int64(work))
+	if m.requestWork() > m.request.maxWork {
+		m.workDecided = true
+		m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
+	}
+	return !m.failed()
+}
+
+// withinLimit reports whether the request may go on, after what it has done in the store.
+func (m *Machine) withinLimit() bool { return m.spend(0) }
+
+// reserve takes room in the response for one item, and reports whether there was any.
+func (m *Machine) reserve(bytes int) bool {
+	m.request.room -= int64(keyOverhead + bytes)
+	if m.request.room < 0 {
+		m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
+		return false
+	}
+	return m.spend(itemWork)
+}
+
+// chargeResponse is for encoding a response, hashing it and copying it out.
+func (m *Machine) chargeResponse(size int) { m.store.Charge(int64(2 * size / copiedBytesPerWork)) }
+
+// maxChangeBytes bounds the changes of one request, as changeSize counts them.
+// They are in memory on every replica at once, and then again as history.
+func (l *Limits) maxChangeBytes() int64 { return responseWeight * l.ResponseBytes }
+
+// responseWeight is about how much memory a byte of a response takes while the response
+// is built. At that rate a request's changes and its response draw on the same room.
+const responseWeight = 4
+
+// sliceWork is what an entry spends on work that can wait, before it leaves the rest to later entries.
+func (l *Limits) sliceWork() int64 { return l.ShareWork / 8 }
+
+// ceiling leaves room for the largest request after a whole share, and a second share for rations.
+func (l *Limits) ceiling() expense {
+	return expense{2*l.ShareWork + l.Work, 2*l.ShareBytes + l.maxChangeBytes()}
+}
+
+// expectedWork is more than any correct entry or batch of reads can need. The factor is
+// for roll-backs and for the upkeep of history and sessions, which no request can stop.
+func (m *Machine) expectedWork() int64 { return 4*m.limits.ceiling().work + m.store.Size()/64 }
+
+func (m *Machine) hasSpent(limit expense) bool {
+	if m.work() > limit.work {
+		m.workDecided = true
 		return true
 	}
-	m.request.rationed, m.request.work, m.request.room = true, rationWork, rationBytes
+	return m.spentBytes+int64(len(m.changes)) > limit.bytes
+}
+
+func (m *Machine) shareIsSpent() bool { return m.hasSpent(m.share) }
+
+// overCeiling reports whether a request is to be refused unexecuted. A renewal outside a
+// session is not: it touches only the small rows of leases, and a lock may depend on it.
+func (m *Machine) overCeiling(r *pb.Request) bool {
+	return !isPlainRenewal(r) && m.hasSpent(m.limits.ceiling())
+}
+
+func isPlainRenewal(r *pb.Request) bool { return r.GetLeaseRenew() != nil && r.Session == nil }
+
+// ration lowers the current request's limits if the entry's share is spent, and reports whether the
+// request may run.
+func (m *Machine) ration(r *pb.Request) bool {
+	if !m.rationing {
+		return true
+	}
+	m.request.maxWork, m.request.room = rationWork, rationBytes
 	// These cannot be stopped part of the way.
-	if r.GetHistory() != nil || r.GetBackup() != nil || r.GetRestore() != nil || r.GetLeaseTimeToLive().GetKeys() {
+	if r.GetHistory() != nil || r.GetBackup() != nil || r.GetRestore() != nil {
 		m.fail(pb.Error_ERROR_BUSY)
 	}
 	return !m.failed()

@@ -18,7 +18,7 @@ func crowdedRig(t *testing.T, limits Limits) rig {
 	return r
 }
 
-var shares = map[string]Limits{"bytes": {ShareBytes: 20_000}, "work": {ShareWork: 1500}}
+var shares = map[string]Limits{"bytes": {ShareBytes: 20_000}, "work": {ShareWork: 3000}}
 
 func (r rig) errorsOf(list ...any) (codes []pb.Error) {
 	for i, wrapped := range r.Apply([]Batch{batchOf(list...)}, 0).Responses[0] {

@@ -2,7 +2,7 @@ package kv
 
 import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 
-// moment names one change: its revision, and its place among that revision's.
+// moment identifies one change: its revision, and its place among that revision's changes.
 type moment struct{ revision, step int64 }
 
 func (a moment) before(b moment) bool {
@@ -14,8 +14,10 @@ func (a moment) before(b moment) bool {
 type record struct {
 	written                 moment
 	created, version, lease int64
-	// shortcuts lead to earlier changes of this key, oldest first: its first in
-	// each of the blocks of revisions that hold this one. See widestBlock.
+	// owner is the client that wrote the record, and whose account is charged for it.
+	owner Owner
+	// shortcuts point to earlier changes of this key, oldest first: the key's first change in each
+	// of the nested blocks of revisions that contain this record's revision. See widestBlock.
 	shortcuts []byte
 	value     []byte
 
@@ -37,7 +39,7 @@ func (r *record) tombstone() bool { return r.version == 0 && len(r.encoded) > 0 
 
 // appendHead encodes all but the value, which follows it.
 func (r *record) appendHead(to []byte) []byte {
-	to = appendNumbers(to, r.written.revision, r.written.step, r.written.revision-r.created, r.version, r.lease)
+	to = appendNumbers(to, r.written.revision, r.written.step, r.written.revision-r.created, r.version, r.lease, int64(r.owner))
 	return appendBytes(to, r.shortcuts)
 }
 
@@ -45,7 +47,7 @@ func decodeRecord(encoded []byte) record {
 	in := reader{rest: encoded}
 	r := record{written: moment{in.number(), in.number()}, encoded: encoded}
 	r.created, r.version, r.lease = r.written.revision-in.number(), in.number(), in.number()
-	r.shortcuts = in.bytes()
+	r.owner, r.shortcuts = Owner(in.number()), in.bytes()
 	r.value = in.rest
 	if in.broken {
 		return record{}
@@ -53,8 +55,8 @@ func decodeRecord(encoded []byte) record {
 	return r
 }
 
-// nextShortcut reads one of r's shortcuts. In the blocks for which it has none,
-// its own change is the first.
+// nextShortcut reads one of r's shortcuts. In a block for which r has no shortcut, r's own change
+// is the first.
 func (r *record) nextShortcut(in *reader) moment {
 	if !in.more() {
 		return r.written
@@ -62,7 +64,7 @@ func (r *record) nextShortcut(in *reader) moment {
 	return moment{r.written.revision - in.number(), in.number()}
 }
 
-// appendShortcuts encodes those of the record that replaces r at a revision.
+// appendShortcuts encodes the shortcuts of the record that replaces r at a revision.
 func (r *record) appendShortcuts(to []byte, revision int64) []byte {
 	in := reader{rest: r.shortcuts}
 	for bits := widestBlock; bits >= narrowestBlock; bits -= blockStep {
@@ -137,13 +139,20 @@ func (m *Machine) replace(key []byte, before, after *record) {
 			m.store.Put(m.key(attachments, key, after.lease), nil)
 		}
 	}
-	m.meta.count(key, before, -1)
-	m.meta.count(key, after, +1)
+	m.countRecords(key, before, after)
 }
 
 func (t *meta) count(key []byte, r *record, sign int64) {
 	if r.live() {
 		t.keys += sign
-		t.dataBytes += sign * int64(keyOverhead+len(key)+len(r.value))
+		t.dataBytes += sign * r.size(key)
 	}
+}
+
+// size is what the quota charges for a key with this record.
+func (r *record) size(key []byte) int64 {
+	if !r.live() {
+		return 0
+	}
+	return int64(keyOverhead + len(key) + len(r.value))
 }

@@ -4,20 +4,21 @@ import (
 	"bytes"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
 // Reset is an entry that opens an epoch.
 type Reset struct {
 	Epoch uint64
-	// Index is the least index to open at. The machine's own index is not
-	// believed if it has reached Horizon.
+	// Index is the lowest index at which the epoch may open. The machine's own index is ignored, as
+	// corrupt, if it has reached Horizon.
 	Index, Horizon uint64
 	// From and To are the span of log positions that may be lost.
 	From, To uint64
-	// Lossy says that confirmed writes may be lost, and Forked that they may be
-	// older than the state.
-	Lossy, Forked bool
+	// Lossy says that confirmed writes above index Kept may be lost. The state's own
+	// index may be higher, since it can include writes that were never confirmed.
+	Lossy bool
+	Kept  uint64
 }
 
 // Bounds on the records of resets.
@@ -27,10 +28,11 @@ const (
 	keptKeyLength = 256
 )
 
-// Reset opens an epoch. History and sessions end, and lease timers start again;
-// all three lazily, so it takes no time unless the store has lost something.
+// Reset opens an epoch. It discards history and sessions, and restarts the lease timers. All three
+// happen lazily, so Reset is quick unless the store has lost data.
 func (m *Machine) Reset(r Reset) Outcome {
 	m.begin()
+	m.store.StartMeter(m.Progress, m.expectedWork()+repairWorkPerByte*m.store.Size())
 	if m.store.Incomplete() {
 		m.store.Delete(m.stoppedKey())
 	}
@@ -40,21 +42,25 @@ func (m *Machine) Reset(r Reset) Outcome {
 	epoch, index := uint64(m.meta.epoch), uint64(m.meta.index)
 	if index < r.Horizon {
 		record.Index = max(r.Index, index+1)
-		if (hasMeta || len(lost) == 0) && !r.Forked {
-			record.PreviousEpoch, record.PreviousIndex = epoch, index
+		kept := index
+		if r.Lossy {
+			kept = min(index, r.Kept)
+		}
+		if (hasMeta || len(lost) == 0) && kept > 0 {
+			record.PreviousEpoch, record.PreviousIndex = epoch, kept
 		}
 	}
 	sane := hasMeta && len(lost) == 0 && index < r.Horizon && epoch < r.Epoch
 	if m.meta.restoring != 0 {
 		m.endRestore(record, r.Horizon)
 		sane = sane && record.Restore.Complete
-		record.Restore.Complete, lost = sane, []store.Range{{}}
+		record.Restore.Complete, lost = sane, []merkle.Range{{}}
 	}
 
 	m.meta.epoch, m.meta.index, m.meta.compacted = int64(r.Epoch), int64(record.Index), int64(record.Index)
 	m.meta.sessions, m.meta.sessionBytes = 0, 0
 	if !sane {
-		lost = append(lost, m.mend()...)
+		lost = append(lost, m.repair()...)
 	}
 	m.drop(cohorts.all())
 	m.meta.longestTTL = maxTTL // the first cohort has every lease
@@ -65,7 +71,7 @@ func (m *Machine) Reset(r Reset) Outcome {
 }
 
 // clip returns the parts of some ranges that lie in a table, as its clients' keys.
-func clip(ranges []store.Range, t table) (clipped []*pb.KeyRange) {
+func clip(ranges []merkle.Range, t table) (clipped []*pb.KeyRange) {
 	all := t.all()
 	for _, r := range ranges {
 		endless := len(r.To) == 0 || bytes.Compare(r.To, all.to) >= 0
@@ -84,8 +90,9 @@ func clip(ranges []store.Range, t table) (clipped []*pb.KeyRange) {
 	return clipped
 }
 
-// lostKeys keeps an epoch's record small, only ever by widening what it says.
-func lostKeys(lost []store.Range) (ranges []*pb.KeyRange) {
+// lostKeys returns the lost ranges of clients' keys. To keep the epoch's record small it merges
+// ranges and shortens their bounds, but only ever widens a range.
+func lostKeys(lost []merkle.Range) (ranges []*pb.KeyRange) {
 	exact := clip(lost, records)
 	run := len(exact)/keptRanges + 1
 	for i, r := range exact {

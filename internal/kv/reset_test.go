@@ -7,14 +7,15 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/store"
-	"github.com/keelhaul/keelhaul/internal/sum"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
 const horizon = 1 << 53
@@ -74,7 +75,7 @@ func TestIndexAtItsLimitDoesNotComeRound(t *testing.T) {
 	r.expect(get("a", "c"), "a=1@1000 b=3@1000 of 2")
 }
 
-func TestResetMendsWhatLossBroke(t *testing.T) {
+func TestResetRepairsWhatLossBroke(t *testing.T) {
 	r := newRig(t, Limits{})
 	r.must(grant(7, 5), grant(8, 5), leased("orphan", 7), leased("detached", 8), leased("lost", 8), put("plain", "v"))
 	for _, lost := range []span{metadata.all(), leases.under(7), attachments.under(8), records.between(text("lost"), nil)} {
@@ -94,30 +95,30 @@ func TestResetMendsWhatLossBroke(t *testing.T) {
 
 // reload takes the store through a checkpoint, of which some chunks may be lost.
 func (r rig) reload(lose func() bool) rig {
-	pieces, snapshot := map[sum.Hash][]byte{}, r.store.Snapshot()
+	pieces, snapshot := map[checksum.Hash][]byte{}, r.store.Snapshot()
 	defer snapshot.Close()
-	var save func(height int, number uint32, hash sum.Hash)
-	save = func(height int, number uint32, hash sum.Hash) {
-		if hash == (sum.Hash{}) || height == 0 && lose() {
+	var save func(height int, number uint32, hash checksum.Hash)
+	save = func(height int, number uint32, hash checksum.Hash) {
+		if hash == (checksum.Hash{}) || height == 0 && lose() {
 			return
 		}
-		pieces[hash], _ = snapshot.AppendPiece(nil, height, number, hash)
-		for i := 0; height > 0 && i < store.Fanout; i++ {
-			save(height-1, number*store.Fanout+uint32(i), store.Child(pieces[hash], i))
+		pieces[hash], _ = snapshot.AppendBlob(nil, height, number, hash)
+		for i := 0; height > 0 && i < merkle.Fanout; i++ {
+			save(height-1, number*merkle.Fanout+uint32(i), merkle.Child(pieces[hash], i))
 		}
 	}
-	save(store.Height, 0, snapshot.Root())
-	source := func(hashes []sum.Hash, found func(int, []byte)) {
+	save(merkle.Height, 0, snapshot.Root())
+	source := func(hashes []checksum.Hash, found func(int, []byte)) {
 		for i, hash := range hashes {
 			if piece, ok := pieces[hash]; ok {
 				found(i, piece)
 			}
 		}
 	}
-	root, err := store.Salvage(snapshot.Root(), source, nil, func(_ int, piece []byte) { pieces[sum.Of(piece)] = bytes.Clone(piece) })
-	loaded, loadErr := store.Load(store.Options{ChunkSize: 512}, root, nil, source)
-	if err != nil || loadErr != nil {
-		r.t.Fatal(err, loadErr)
+	root := merkle.Salvage(testKey, snapshot.Root(), source, nil, func(_ int, piece []byte) { pieces[testKey.Of(piece)] = bytes.Clone(piece) })
+	loaded, err := merkle.Load(merkle.Options{Key: testKey, ChunkSize: 512}, root, nil, source)
+	if err != nil {
+		r.t.Fatal(err)
 	}
 	return rig{New(loaded, r.given), r.t}
 }
@@ -195,7 +196,7 @@ func TestLostRangesBecomeClientsKeys(t *testing.T) {
 		{"h1", "kb", `["":"b"]`}, {"kb", "kd", `["b":"d"]`}, {"kb", "l\x00", `["b":""]`},
 	} {
 		got := []string{}
-		for _, r := range lostKeys([]store.Range{{From: text(c[0]), To: text(c[1])}}) {
+		for _, r := range lostKeys([]merkle.Range{{From: text(c[0]), To: text(c[1])}}) {
 			got = append(got, fmt.Sprintf("%q:%q", r.Start, r.End))
 		}
 		if fmt.Sprint(got) != c[2] {
@@ -203,10 +204,10 @@ func TestLostRangesBecomeClientsKeys(t *testing.T) {
 		}
 	}
 
-	var many []store.Range
+	var many []merkle.Range
 	for i := range 1000 {
 		key := fmt.Appendf(nil, "k%04d%0300d", i, 0)
-		many = append(many, store.Range{From: key, To: append(key, 1)})
+		many = append(many, merkle.Range{From: key, To: append(key, 1)})
 	}
 	told := lostKeys(many)
 	for _, lost := range many {
@@ -236,11 +237,20 @@ func samples() []any {
 	}
 }
 
+// limitedSamples is the samples from a limited name, and enough more to put it in debt.
+func limitedSamples() (batch Batch) {
+	large := put("e", strings.Repeat("v", 3000))
+	for _, op := range append(samples(), &pb.SessionOpenRequest{}, &pb.SessionOpenRequest{}, large, large, large) {
+		batch.Data = OwnerOf("alice").AppendRequest(batch.Data, encoded(op))
+	}
+	return batch
+}
+
 // survive runs everything on a store that may hold nonsense, and checks that a
-// reset that mends it leaves one that works.
+// reset that repairs it leaves one that works.
 func (r rig) survive() {
 	for range 2 {
-		r.Apply([]Batch{batchOf(samples()...), {Data: r.Tick(time.Hour)}, {Data: r.Claim()}}, 0)
+		r.Apply([]Batch{batchOf(samples()...), {Data: r.Tick(time.Hour)}, {Data: r.Claim()}, limitedSamples()}, 0)
 		for _, request := range samples() {
 			r.Read(encoded(request))
 		}
@@ -260,8 +270,8 @@ var smallLimits = Limits{HistoryBytes: 2000, Sessions: 2, SessionBytes: 8000}
 func TestNonsenseInTheStoreIsSurvived(t *testing.T) {
 	for seed := range uint64(500) {
 		r, random := newRig(t, smallLimits), rand.New(rand.NewPCG(seed, 0))
-		r.Apply([]Batch{batchOf(samples()...), claimOf(1)}, -1)
-		for _, t := range []table{attachments, cohorts, tombstones, pages, records, leases, metadata, buckets, sessions} {
+		r.Apply([]Batch{batchOf(samples()...), claimOf(1), limitedSamples()}, -1)
+		for _, t := range []table{accounts, attachments, cohorts, tombstones, pages, records, leases, metadata, buckets, sessions} {
 			for _, key := range r.collect(t, func(_, _ []byte) bool { return random.IntN(3) == 0 }) {
 				row, _ := r.store.Get(key)
 				row = append(bytes.Clone(row), 0)[:max(len(row), 1)]
@@ -306,7 +316,7 @@ func FuzzApply(f *testing.F) {
 	}
 	setUp := batchOf(samples()...)
 	f.Fuzz(func(t *testing.T, body []byte) {
-		checksum := sum.Of(body)
+		checksum := checksum.Of(body)
 		wrapped := append(bytes.Clone(body), checksum[:]...)
 		DecodeChanges(wrapped)
 

@@ -20,13 +20,15 @@ const (
 	// clearBytes is how much of the old state one step deletes.
 	clearBytes = 8 << 20
 	// restoreOverhead is what a step may add to the put that wrote its one key.
-	restoreOverhead = 112
-	// highestIndex is within any clock's horizon.
-	highestIndex = 1 << 52
+	restoreOverhead = 124
+	// highestEpoch, in the year 2125, is a year within any clock's horizon. An epoch's first
+	// index is its number in microseconds.
+	highestEpoch = 156 * 365 * 24 * 3600
+	highestIndex = highestEpoch * 1_000_000
 )
 
 func validateRestore(r *pb.RestoreRequest) pb.Error {
-	ok := r.GetId() != 0 && r.GetStep() != nil && r.GetBegin().GetIndex() < highestIndex
+	ok := r.GetId() != 0 && r.GetStep() != nil && r.GetBegin().GetIndex() < highestIndex && r.GetBegin().GetEpoch() < highestEpoch
 	for _, kv := range r.GetPage().GetKvs() {
 		ordered := kv.GetVersion() > 0 && 0 < kv.CreateRevision && kv.CreateRevision <= kv.ModRevision
 		ok = ok && len(kv.GetKey()) > 0 && (kv.Version == 0 || ordered)
@@ -39,6 +41,14 @@ func validateRestore(r *pb.RestoreRequest) pb.Error {
 
 // Restoring reports whether the last call found the state closed.
 func (m *Machine) Restoring() bool { return m.meta.restoring != 0 }
+
+// backupEpoch returns the epoch of the backup that is being restored, or zero.
+func (m *Machine) backupEpoch() uint64 {
+	if m.meta.restoring == 0 {
+		return 0
+	}
+	return m.loadRestore().Backup.GetEpoch()
+}
 
 // closedTo fails a request that a restore shuts out.
 func (m *Machine) closedTo(r *pb.Request) bool {
@@ -62,7 +72,7 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 	m.startLease(restoreLease, restoreTTL, 0)
 	if backup := r.GetBegin(); backup != nil {
 		m.meta.restoring, m.meta.keys, m.meta.leases, m.meta.dataBytes = int64(r.Id), 0, 0, 0
-		m.meta.countLease(+1)
+		m.countLease(0, +1)
 		m.saveRestore(&pb.Restore{Id: r.Id, Backup: backup})
 		return &pb.RestoreResponse{More: !m.clear()}
 	}
@@ -81,7 +91,7 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 	}
 	for _, l := range page.GetLeases() {
 		if _, found := m.lease(l.Id); !found && m.meta.leases <= m.limits.Leases {
-			m.meta.countLease(+1)
+			m.countLease(Owner(l.Owner), +1)
 			m.saveLease(l.Id, lease{ttl: max(l.Ttl, minTTL), renewal: m.meta.nextSerial(), owner: Owner(l.Owner)})
 		}
 	}
@@ -95,9 +105,9 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 
 // clear deletes some of the old state, and reports whether none is left.
 func (m *Machine) clear() (done bool) {
-	m.page.notes, m.meta.historyBytes = m.page.notes[:0], 0
+	m.page.items, m.meta.historyBytes = m.page.items[:0], 0
 	clients := span{leases.append(nil, restoreLease+1), leases.all().to}
-	for _, part := range [...]span{pages.all(), tombstones.all(), attachments.all(), clients, records.all()} {
+	for _, part := range [...]span{accounts.all(), pages.all(), tombstones.all(), attachments.all(), clients, records.all()} {
 		end, size := part.to, 0
 		m.scan(part, func(key, value []byte) bool {
 			if size += keyOverhead + len(key) + len(value); size > clearBytes {
@@ -115,20 +125,29 @@ func (m *Machine) clear() (done bool) {
 func (m *Machine) restoreKey(kv *pb.KeyValue) {
 	before, after := m.current(kv.Key), record{}
 	if kv.Version != 0 {
-		after = record{written: moment{revision: kv.ModRevision}, created: kv.CreateRevision, version: kv.Version, lease: kv.Lease, value: kv.Value}
+		after = record{written: moment{revision: kv.ModRevision}, created: kv.CreateRevision, version: kv.Version, lease: kv.Lease, owner: Owner(kv.Owner), value: kv.Value}
 		m.rowBuffer = append(after.appendHead(reuse(m.rowBuffer)), kv.Value...)
 		after.encoded = m.rowBuffer
 	}
 	m.replace(kv.Key, &before, &after)
 }
 
+// everyKeyHasItsLease looks at the first key of each lease.
 func (m *Machine) everyKeyHasItsLease() bool {
-	found := true
-	m.scan(attachments.all(), func(key, _ []byte) bool {
-		_, found = m.lease(lastNumber(key[:min(len(key), 1+8)]))
-		return found
-	})
-	return found
+	for rest := attachments.all(); ; {
+		var prefix []byte
+		m.scan(rest, func(key, _ []byte) bool {
+			prefix = key[:min(len(key), 1+8)]
+			return false
+		})
+		if prefix == nil {
+			return true
+		}
+		if _, found := m.lease(lastNumber(prefix)); !found {
+			return false
+		}
+		rest.from = afterPrefix(prefix)
+	}
 }
 
 // restoreEnded reports whether a restore is over, for good or ill, and awaits its reset.

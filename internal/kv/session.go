@@ -15,6 +15,8 @@ type session struct {
 	loaded bool
 	id     int64
 	owner  Owner
+	// opened is 1 until the session is first saved, and so counted.
+	opened int64
 
 	floor uint64
 	// used is the serial of its latest use.
@@ -25,7 +27,7 @@ type session struct {
 	olderBytes int64
 	responses  []byte
 
-	// As it was loaded.
+	// The session's state when it was loaded.
 	saved      bool
 	savedFloor uint64
 	savedBytes int64
@@ -33,21 +35,21 @@ type session struct {
 
 const (
 	bucketSize = 32
-	// mostBucketBytes is because a row is never split: it goes to a peer in one
-	// message, which has a limit and must cross a slow link in a few seconds.
-	// It is 4 MiB of values, and room for the rest of their responses.
-	mostBucketBytes = 4<<20 + 64<<10
+	// maxBucketBytes bounds a bucket, because a row is never split: it goes to a peer in one
+	// message, which has a size limit and must cross a slow link in a few seconds. The bound allows
+	// 4 MiB of values, and the rest of their responses.
+	maxBucketBytes = 4<<20 + 64<<10
 )
 
 // Shares of Limits.SessionBytes.
 const (
 	sessionShare  = 8  // a session that holds more forgets its oldest responses
-	responseShare = 64 // of a larger response, only the fact of it is remembered
+	responseShare = 64 // for a larger response, only the fact that the write was applied is kept
 )
 
-func decodeSession(id int64, row []byte) session {
+func decodeSession(owner Owner, id int64, row []byte) session {
 	in := reader{rest: row}
-	s := session{id: id, used: in.number(), floor: uint64(in.number()), highest: uint64(in.number()), olderBytes: in.number(), owner: Owner(in.number())}
+	s := session{id: id, owner: owner, used: in.number(), floor: uint64(in.number()), highest: uint64(in.number()), olderBytes: in.number()}
 	s.loaded, s.responses = !in.broken, in.rest
 	s.saved, s.savedFloor, s.savedBytes = true, s.floor, s.bytes()
 	return s
@@ -66,10 +68,7 @@ func (m *Machine) applyOnce(buffer []byte, r *pb.Request, wrapped []byte) []byte
 	switch {
 	case r.Session.Epoch != uint64(m.meta.epoch):
 		return m.appendError(buffer, pb.Error_ERROR_SESSION_EPOCH, wrapped)
-	case m.spent.work > m.limits.ShareWork+m.limits.Work:
-		// Merely to find a session that remembers large responses is costly.
-		return m.appendError(buffer, pb.Error_ERROR_BUSY, wrapped)
-	case !m.loadSession(int64(r.Session.Id)) || !m.client.sees(s.owner):
+	case !m.loadSession(int64(r.Session.Id)):
 		return m.appendError(buffer, pb.Error_ERROR_SESSION_NOT_FOUND, wrapped)
 	case sequence < s.floor:
 		return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, wrapped)
@@ -80,9 +79,10 @@ func (m *Machine) applyOnce(buffer []byte, r *pb.Request, wrapped []byte) []byte
 			if !pb.Answers(first, wrapped) {
 				return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, wrapped)
 			}
-			if len(first) > rationBytes && m.shareIsSpent() {
+			if len(first) > rationBytes && m.rationing {
 				return m.appendError(buffer, pb.Error_ERROR_BUSY, wrapped)
 			}
+			m.chargeResponse(len(first))
 			return append(buffer, first...)
 		}
 	}
@@ -95,7 +95,7 @@ func (m *Machine) applyOnce(buffer []byte, r *pb.Request, wrapped []byte) []byte
 	return buffer
 }
 
-// bucket returns a slot and a wrapped response for each of its writes.
+// bucket returns an encoded bucket: a slot and a wrapped response for each write in it.
 func (m *Machine) bucket(number uint64) []byte {
 	s := &m.session
 	switch {
@@ -105,19 +105,23 @@ func (m *Machine) bucket(number uint64) []byte {
 		return s.responses
 	}
 	responses, _ := m.store.Get(m.bucketKey(number))
-	m.spent.work += int64(len(responses) / bytesPerWork)
 	return responses
+}
+
+// sessionKey includes the owner, so nobody else can find the session.
+func (m *Machine) sessionKey(owner Owner, id int64) []byte {
+	return m.key(sessions, nil, m.meta.epoch, int64(owner), id)
 }
 
 func (m *Machine) bucketKey(number uint64) []byte {
 	return m.key(buckets, nil, m.meta.epoch, m.session.id, int64(number))
 }
 
-// keepResponse remembers a response or, if there is no room for it, only that there was one.
+// keepResponse stores a response or, if there is no room, only the fact that the write was applied.
 func (m *Machine) keepResponse(sequence uint64, wrapped []byte) {
 	s, number := &m.session, sequence/bucketSize
 	bucket := m.bucket(number)
-	if int64(len(wrapped)) > m.limits.SessionBytes/responseShare || len(bucket)+len(wrapped) > mostBucketBytes {
+	if int64(len(wrapped)) > m.limits.SessionBytes/responseShare || len(bucket)+len(wrapped) > maxBucketBytes {
 		wrapped = nil
 	}
 	s.saved = false
@@ -140,14 +144,13 @@ func (m *Machine) keepResponse(sequence uint64, wrapped []byte) {
 // loadSession holds one session outside the store, since a batch tends to have
 // runs of writes from one client.
 func (m *Machine) loadSession(id int64) (found bool) {
-	if m.session.loaded && m.session.id == id {
+	if m.session.loaded && m.session.id == id && m.session.owner == m.client {
 		return true
 	}
 	m.saveSession()
-	row, _ := m.store.Get(m.key(sessions, nil, m.meta.epoch, id))
-	m.spent.work += int64(len(row) / bytesPerWork)
+	row, _ := m.store.Get(m.sessionKey(m.client, id))
 	buffer := reuse(m.session.responses)
-	m.session = decodeSession(id, row)
+	m.session = decodeSession(m.client, id, row)
 	m.session.responses = append(buffer, m.session.responses...)
 	return m.session.loaded
 }
@@ -163,13 +166,15 @@ func (m *Machine) saveSession() {
 		return
 	}
 	m.forgetOlder()
-	row := appendNumbers(reuse(m.rowBuffer), m.meta.nextSerial(), int64(s.floor), int64(s.highest), s.olderBytes, int64(s.owner))
+	row := appendNumbers(reuse(m.rowBuffer), m.meta.nextSerial(), int64(s.floor), int64(s.highest), s.olderBytes)
 	head := len(row)
 	row = s.appendUnanswered(row)
-	m.store.Put(m.key(sessions, nil, m.meta.epoch, s.id), row)
-	m.meta.sessionBytes += s.olderBytes + int64(len(row)-head) - s.savedBytes
+	m.store.Put(m.sessionKey(s.owner, s.id), row)
 	m.rowBuffer, s.loaded = row, false
-	m.spent.bytes += int64(len(row))
+	m.spentBytes += int64(len(row))
+	if m.countSession(s.owner, s.opened, s.savedBytes, s.olderBytes+int64(len(row)-head)) {
+		m.evictOwnSessions(s.owner)
+	}
 	m.evictSessions()
 }
 
@@ -209,8 +214,7 @@ func (m *Machine) forgetOlder() {
 
 func (m *Machine) openSession() *pb.SessionOpenResponse {
 	m.saveSession()
-	m.session = session{loaded: true, id: m.meta.nextSerial(), owner: m.client}
-	m.meta.sessions++
+	m.session = session{loaded: true, id: m.meta.nextSerial(), owner: m.client, opened: 1}
 	m.saveSession()
 	return &pb.SessionOpenResponse{Id: uint64(m.session.id)}
 }
@@ -218,21 +222,19 @@ func (m *Machine) openSession() *pb.SessionOpenResponse {
 // closeSession succeeds if the session has already ended.
 func (m *Machine) closeSession(r *pb.SessionCloseRequest) *pb.SessionCloseResponse {
 	m.saveSession()
-	row, _ := m.store.Get(m.key(sessions, nil, m.meta.epoch, int64(r.Id)))
-	if r.Epoch == uint64(m.meta.epoch) && m.client.sees(decodeSession(0, row).owner) {
-		m.endSession(int64(r.Id))
+	if r.Epoch == uint64(m.meta.epoch) {
+		m.endSession(m.client, int64(r.Id))
 	}
 	return new(pb.SessionCloseResponse)
 }
 
-func (m *Machine) endSession(id int64) (found bool) {
-	row, _ := m.store.Get(m.key(sessions, nil, m.meta.epoch, id))
-	s := decodeSession(id, row)
-	if !m.store.Delete(m.key(sessions, nil, m.meta.epoch, id)) {
+func (m *Machine) endSession(owner Owner, id int64) (found bool) {
+	row, _ := m.store.Get(m.sessionKey(owner, id))
+	s := decodeSession(owner, id, row)
+	if !m.store.Delete(m.sessionKey(owner, id)) {
 		return false
 	}
 	m.drop(buckets.under(m.meta.epoch, id))
-	m.meta.sessions--
-	m.meta.sessionBytes -= s.bytes()
+	m.countSession(owner, -1, s.bytes(), 0)
 	return true
 }

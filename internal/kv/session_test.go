@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/peer"
+	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
 func (r rig) newSession() func(op any, sequence, answeredBelow uint64) *pb.Request {
@@ -118,7 +118,7 @@ func TestWritesApplyOnceInAnyOrder(t *testing.T) {
 func (r rig) checkSessionBytes() {
 	var total int64
 	r.scan(buckets.all(), func(_, row []byte) bool { total += int64(len(row)); return true })
-	r.eachSession(0, func(s session) bool { total += int64(len(s.responses)); return true })
+	r.eachSession(sessions.all(), func(s session) bool { total += int64(len(s.responses)); return true })
 	if total != r.meta.sessionBytes || total > r.limits.SessionBytes {
 		r.t.Fatalf("sessions hold %d bytes, and count %d", total, r.meta.sessionBytes)
 	}
@@ -138,7 +138,7 @@ func TestLargeResponsesMakeNoRowTooLargeToFetch(t *testing.T) {
 		r.do(swap((i + bucketSize) % (2 * bucketSize)))
 	}
 	r.store.Scan(nil, nil, func(key, row []byte) bool {
-		if len(row) > peer.LargestFrame/2 {
+		if len(row) > transport.LargestFrame/2 {
 			t.Errorf("table %c has a row of %d MiB", key[0], len(row)>>20)
 		}
 		return true

@@ -40,6 +40,6 @@ func TestSettingsFollowTheMajorityAndThenRest(t *testing.T) {
 func TestSettingsOutliveAReset(t *testing.T) {
 	r := newRig(t, Limits{})
 	r.vote(40)
-	r.Reset(Reset{Epoch: 2, Index: 100}) // with no horizon, it mends
+	r.Reset(Reset{Epoch: 2, Index: 100}) // with no horizon, it repairs
 	r.expect(put("key", "more than fits"), "NO_SPACE")
 }

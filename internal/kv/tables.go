@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 )
 
 // table is the first byte of a key in the store. Numbers in keys are big-endian.
@@ -14,18 +15,22 @@ const (
 	cohorts     table = 'c' // nothing: the ages of the leases
 	tombstones  table = 'd' // key: the record of its deletion, while history has that
 	epochs      table = 'e' // epoch: a pb.Epoch
-	pages       table = 'h' // moment of the last note: a page of history
+	pages       table = 'h' // moment of the last item: a page of history
 	records     table = 'k' // key: a record
 	leases      table = 'l' // id: a lease
 	metadata    table = 'm' // nothing: the meta
+	accounts    table = 'o' // owner: an account
 	buckets     table = 'r' // epoch, session, bucket: responses
-	sessions    table = 's' // epoch, session: a session
+	sessions    table = 's' // epoch, owner, session: a session
 	revocations table = 'v' // nothing: a hash, and the signed list
 	proposals   table = 'w' // seat: the settings that it votes for
 	restoration table = 'x' // nothing: a pb.Restore, while one is under way
 )
 
-// span is the keys of the store from from up to, and without, to.
+// KeysPrefix returns what the clients' keys start with in the store.
+func KeysPrefix() []byte { return records.all().from }
+
+// span is the store's keys in [from, to).
 type span struct{ from, to []byte }
 
 func (t table) all() span { return span{[]byte{byte(t)}, []byte{byte(t) + 1}} }
@@ -92,6 +97,32 @@ func (m *Machine) key(t table, suffix []byte, numbers ...int64) []byte {
 
 func (m *Machine) scan(s span, visit func(key, value []byte) bool) {
 	m.store.Scan(s.from, s.to, visit)
+}
+
+// keysOf yields copies of the keys in a span whose rows are wanted, or of all if wanted is
+// nil. Unlike a scan it lets the loop write, and it holds only a few keys at a time.
+func (m *Machine) keysOf(s span, wanted func(key, value []byte) bool) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var few [32][]byte
+		for {
+			keys := few[:0]
+			m.scan(s, func(key, value []byte) bool {
+				if wanted == nil || wanted(key, value) {
+					keys = append(keys, bytes.Clone(key))
+				}
+				return len(keys) < len(few)
+			})
+			for _, key := range keys {
+				if !yield(key) {
+					return
+				}
+			}
+			if len(keys) < len(few) {
+				return
+			}
+			s.from = append(bytes.Clone(keys[len(keys)-1]), 0)
+		}
+	}
 }
 
 func (m *Machine) drop(s span) { m.store.DeleteRange(s.from, s.to) }

@@ -11,14 +11,14 @@ import (
 //
 // Invariant: each lease has one timer, which names its latest renewal and has at
 // most its TTL left, less the age of its cohort.
-// Restored: every tick checks some leases against the timers, and some timers
-// against the store, so from any state a lease is voted on within its TTL and a
-// lap of each. A timer that runs out early casts one vote, which ends nothing.
+// Restored: every tick checks some leases against the timers, and some timers against the store. So
+// from any state, a lease is voted on within its TTL plus one full pass of each check. A timer that
+// runs out early casts only one vote, which cannot end a lease.
 type Timers struct {
 	timers []timer
 	places map[int64]int // by lease id; checked at each use
 
-	// Where the three laps have got to.
+	// The cursors of sweepLeases, auditTimers and dueVotes.
 	nextLease          int64
 	nextAudit, nextDue uint
 
@@ -28,9 +28,10 @@ type Timers struct {
 
 type timer struct {
 	id, renewal, epoch int64
+	owner              Owner
 	// left runs down to the next vote.
 	left time.Duration
-	// running is false until the first tick, whose time passed before the start.
+	// running is false until the timer's first tick, whose elapsed time began before the timer did.
 	running bool
 	voted   bool
 }
@@ -41,6 +42,8 @@ const (
 	sweepsPerTick = 512
 	auditsPerTick = 64
 	votesPerTick  = 512
+	// fewVotes is how many votes an owner's leases may get out of turn in one tick; see dueVotes.
+	fewVotes = 32
 
 	// revoteAfter covers a vote that was lost on its way to the log.
 	revoteAfter = time.Second
@@ -51,6 +54,7 @@ const (
 func (m *Machine) Tick(elapsed time.Duration) (data []byte) {
 	m.begin()
 	m.spentReading = expense{}
+	m.repayReads(elapsed)
 	t := m.Timers
 	for i := range t.timers {
 		timer := &t.timers[i]
@@ -72,8 +76,9 @@ func (m *Machine) Tick(elapsed time.Duration) (data []byte) {
 	}}))
 }
 
-// sweepLeases gives the next few leases a timer that fits them. Only a tick may
-// shorten one: between ticks, the next would count some of the same time again.
+// sweepLeases makes sure that the next few leases each have a matching timer. Only a tick may
+// shorten a timer: if that happened between ticks, the next tick would count some of the same time
+// again.
 func (m *Machine) sweepLeases(list []cohort) {
 	t, count := m.Timers, 0
 	from := t.nextLease
@@ -84,13 +89,13 @@ func (m *Machine) sweepLeases(list []cohort) {
 			return false
 		}
 		if timer := t.fit(id, l, m.meta.epoch); !timer.voted {
-			timer.left = min(timer.left, l.mostLeft(list))
+			timer.left = min(timer.left, l.maxLeft(list))
 		}
 		return true
 	})
 }
 
-// auditTimers drops, of the next few timers, those that time nothing.
+// auditTimers checks the next few timers, and drops any that is a duplicate or whose lease is gone.
 func (m *Machine) auditTimers() {
 	t := m.Timers
 	for range min(auditsPerTick, len(t.timers)) {
@@ -102,27 +107,37 @@ func (m *Machine) auditTimers() {
 	}
 }
 
-// dueVotes goes on from where it stopped, or replicas that list their timers in
-// different orders could vote for different leases for ever.
-func (m *Machine) dueVotes() (votes []*pb.ExpiryVote) {
+// dueVotes returns votes for the leases whose timers have run out. It continues from where the last
+// call stopped. Otherwise replicas that list their timers in different orders could vote for
+// different leases for ever.
+//
+// If more are due than one tick takes, a few leases of each other owner go out of turn.
+// Otherwise one client's many leases would delay the release of everybody's locks.
+func (m *Machine) dueVotes() []*pb.ExpiryVote {
 	t := m.Timers
-	for i, due := 0, 0; i < len(t.timers) && due < votesPerTick; i++ {
-		if t.nextDue++; t.nextDue >= uint(len(t.timers)) {
-			t.nextDue = 0
+	var inTurn, outOfTurn []*pb.ExpiryVote
+	taken, due := map[Owner]int{}, 0
+	for i, place := 0, t.nextDue; i < len(t.timers) && due < 2*votesPerTick; i++ {
+		if place++; place >= uint(len(t.timers)) {
+			place = 0
 		}
-		if t.timers[t.nextDue].left > 0 {
+		votes, timer := &outOfTurn, &t.timers[place]
+		if due < votesPerTick {
+			votes, t.nextDue = &inTurn, place
+		}
+		if timer.left > 0 || due >= votesPerTick && taken[timer.owner] >= fewVotes {
 			continue
 		}
 		due++
-		id := t.timers[t.nextDue].id
-		if l, found := m.lease(id); found {
-			if timer := t.fit(id, l, m.meta.epoch); timer.left <= 0 {
+		taken[timer.owner]++
+		if l, found := m.lease(timer.id); found {
+			if timer = t.fit(timer.id, l, m.meta.epoch); timer.left <= 0 {
 				timer.left, timer.voted = revoteAfter, true
-				votes = append(votes, &pb.ExpiryVote{Id: id, Renewal: uint64(l.renewal)})
+				*votes = append(*votes, &pb.ExpiryVote{Id: timer.id, Renewal: uint64(l.renewal)})
 			}
 		}
 	}
-	return votes
+	return append(outOfTurn, inTurn...) // an entry may have work for only the first of them
 }
 
 // timeLeft is in whole seconds.
@@ -132,14 +147,14 @@ func (m *Machine) timeLeft(id int64) int64 {
 	if timer.voted {
 		return 0
 	}
-	return int64(max(min(timer.left, l.mostLeft(m.cohorts())), 0) / time.Second)
+	return int64(max(min(timer.left, l.maxLeft(m.cohorts())), 0) / time.Second)
 }
 
-func (l lease) mostLeft(list []cohort) time.Duration {
+func (l lease) maxLeft(list []cohort) time.Duration {
 	return time.Duration(l.ttl)*time.Second - timeSince(l.renewal, list)
 }
 
-// fit returns a lease's timer, which starts afresh if it was timing something else.
+// fit returns a lease's timer, and restarts the timer if it belongs to another renewal or epoch.
 func (t *Timers) fit(id int64, l lease, epoch int64) *timer {
 	found := t.find(id)
 	if found == nil || found.renewal != l.renewal || found.epoch != epoch {
@@ -159,7 +174,7 @@ func (t *Timers) restart(id int64, l lease, epoch int64) *timer {
 		t.timers = append(t.timers, timer{})
 		found = &t.timers[len(t.timers)-1]
 	}
-	*found = timer{id: id, renewal: l.renewal, epoch: epoch, left: time.Duration(l.ttl) * time.Second}
+	*found = timer{id: id, renewal: l.renewal, epoch: epoch, owner: l.owner, left: time.Duration(l.ttl) * time.Second}
 	return found
 }
 

@@ -13,8 +13,40 @@ import (
 func (m *Machine) txn(r *pb.TxnRequest) *pb.TxnResponse {
 	response := m.choose(r)
 	m.check(r, response)
+	if _, writes := countParts(r); writes > 2 {
+		// Deletions that overlap are counted twice, but no transaction changes more than rewriting every key would.
+		everything := 2*(m.meta.dataBytes+MaxRequestBytes) + changeOverhead*m.meta.keys
+		size := max(min(m.sizeOfChanges(r, response), everything, m.roomForChanges()), 0)
+		if m.spend(int(size / copiedBytesPerWork / 2)) {
+			m.expectChanges(size)
+		}
+	}
 	m.run(r, response)
 	return response
+}
+
+// sizeOfChanges estimates what the chosen operations will change, from the state before them.
+func (m *Machine) sizeOfChanges(r *pb.TxnRequest, chosen *pb.TxnResponse) (size int64) {
+	for i, op := range branch(r, chosen) {
+		switch op := op.Op.(type) {
+		case *pb.Op_Put:
+			size += changeSize(op.Put.Key, nil, op.Put.Value)
+			m.eachCurrent(op.Put.Key, nil, func(_ []byte, found record) bool {
+				if size += int64(len(found.encoded)); op.Put.IgnoreValue {
+					size += int64(len(found.value))
+				}
+				return true
+			})
+		case *pb.Op_DeleteRange:
+			m.eachCurrent(op.DeleteRange.Key, op.DeleteRange.RangeEnd, func(key []byte, found record) bool {
+				size += changeSize(key, found.encoded, nil)
+				return size < m.roomForChanges()
+			})
+		case *pb.Op_Txn:
+			size += m.sizeOfChanges(op.Txn, chosen.Results[i].GetTxn())
+		}
+	}
+	return size
 }
 
 // choose returns a response with the outcome of every comparison filled in.
@@ -43,6 +75,9 @@ func branch(r *pb.TxnRequest, chosen *pb.TxnResponse) []*pb.Op {
 
 func (m *Machine) check(r *pb.TxnRequest, chosen *pb.TxnResponse) {
 	for i, op := range branch(r, chosen) {
+		if !m.spend(itemWork) {
+			return
+		}
 		switch op := op.Op.(type) {
 		case *pb.Op_Range:
 			if op.Range.Revision != 0 {
@@ -63,7 +98,7 @@ func (m *Machine) check(r *pb.TxnRequest, chosen *pb.TxnResponse) {
 
 func (m *Machine) run(r *pb.TxnRequest, response *pb.TxnResponse) {
 	for i, op := range branch(r, response) {
-		if m.failed() {
+		if !m.withinLimit() {
 			return
 		}
 		result := response.Results[i]

@@ -47,7 +47,7 @@ func validate(r *pb.Request, size int) error {
 	case *pb.Request_DeleteRange:
 		code = validateKey(op.DeleteRange.GetKey())
 	case *pb.Request_Add:
-		code = validateKey(op.Add.GetKey())
+		code = validateWrittenKey(op.Add.GetKey())
 	case *pb.Request_Txn:
 		code = validateTxn(op.Txn)
 	case *pb.Request_LeaseGrant:
@@ -74,6 +74,10 @@ func unless(ok bool, code pb.Error) pb.Error {
 
 func validateKey(key []byte) pb.Error { return unless(len(key) > 0, pb.Error_ERROR_EMPTY_KEY) }
 
+func validateWrittenKey(key []byte) pb.Error {
+	return cmp.Or(validateKey(key), unless(len(key) <= MaxKeyBytes, pb.Error_ERROR_REQUEST_TOO_LARGE))
+}
+
 func validateRange(r *pb.RangeRequest) pb.Error {
 	known := uint32(r.GetSortOrder()) <= uint32(pb.SortOrder_SORT_ORDER_DESCEND) &&
 		uint32(r.GetSortTarget()) <= uint32(pb.SortTarget_SORT_TARGET_VALUE)
@@ -82,7 +86,7 @@ func validateRange(r *pb.RangeRequest) pb.Error {
 
 func validatePut(r *pb.PutRequest) pb.Error {
 	return cmp.Or(
-		validateKey(r.GetKey()),
+		validateWrittenKey(r.GetKey()),
 		unless(!r.GetIgnoreValue() || len(r.Value) == 0, pb.Error_ERROR_VALUE_PROVIDED),
 		unless(!r.GetIgnoreLease() || r.Lease == 0, pb.Error_ERROR_LEASE_PROVIDED),
 	)
@@ -91,6 +95,30 @@ func validatePut(r *pb.PutRequest) pb.Error {
 // maxNestedOps bounds the operations of a transaction at all depths together,
 // since the check for duplicate keys takes time in their square.
 const maxNestedOps = 4096
+
+// validationWork is the charge for decoding and validating a request of a size.
+func validationWork(r *pb.Request, size int) int64 {
+	parts, writes := countParts(r.GetTxn())
+	writes = min(writes, maxNestedOps)
+	duplicates := writes*writes/2/comparisonsPerWork + writes*int64(size)/2/comparedBytesPerWork
+	return int64(size/decodedBytesPerWork) + parts*itemWork + duplicates
+}
+
+// countParts returns a transaction's comparisons and operations at all depths, and how many of them write.
+func countParts(r *pb.TxnRequest) (parts, writes int64) {
+	parts = int64(len(r.GetCompare()) + len(r.GetSuccess()) + len(r.GetFailure()))
+	for _, ops := range [...][]*pb.Op{r.GetSuccess(), r.GetFailure()} {
+		for _, op := range ops {
+			if nested := op.GetTxn(); nested != nil {
+				nestedParts, nestedWrites := countParts(nested)
+				parts, writes = parts+nestedParts, writes+nestedWrites
+			} else if op.GetRange() == nil {
+				writes++
+			}
+		}
+	}
+	return parts, writes
+}
 
 func validateTxn(r *pb.TxnRequest) pb.Error {
 	total := 0
@@ -131,7 +159,7 @@ func validateOps(r *pb.TxnRequest, allowed int, total *int) pb.Error {
 			case *pb.Op_DeleteRange:
 				code = validateKey(op.DeleteRange.GetKey())
 			case *pb.Op_Add:
-				code = validateKey(op.Add.GetKey())
+				code = validateWrittenKey(op.Add.GetKey())
 			case *pb.Op_Txn:
 				code = validateOps(op.Txn, allowed, total)
 			}

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"strconv"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -24,7 +23,7 @@ func (m *Machine) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
 	if (r.IgnoreValue || r.IgnoreLease) && !before.live() {
 		m.fail(pb.Error_ERROR_KEY_NOT_FOUND)
 	}
-	if !m.spend(lookupWork, len(value)+len(before.value)) {
+	if !m.withinLimit() {
 		return nil
 	}
 	response := new(pb.PutResponse)
@@ -66,38 +65,37 @@ func parseCounter(text []byte) (count int64, ok bool) {
 	return count, err == nil
 }
 
-// deletionShare is how many of the largest responses one request may delete. All of it is
-// in memory again, as changes and as history, on every replica at once.
-const deletionShare = 6
-
 func (m *Machine) deleteRange(r *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
 	response := new(pb.DeleteRangeResponse)
-	var keys [][]byte
-	size := 0
+	// A first pass refuses what is too large while there is nothing to roll back.
+	var size int64
 	m.eachCurrent(r.Key, r.RangeEnd, func(key []byte, found record) bool {
-		keys = append(keys, bytes.Clone(key))
-		size += removalSize(key, &found)
-		if int64(len(m.changes)-m.request.changesBefore+size) > deletionShare*m.limits.ResponseBytes {
+		response.Deleted++
+		if size += changeSize(key, found.encoded, nil); size > m.roomForChanges() {
 			m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
-		}
-		if r.PrevKv {
+		} else if r.PrevKv {
 			response.PrevKvs = append(response.PrevKvs, m.export(key, &found))
 		}
-		return m.spend(lookupWork, len(key)+len(found.value))
+		return !m.failed()
 	})
-	if m.failed() {
-		return nil
+	if m.failed() || response.Deleted == 0 {
+		return response
 	}
 	m.expectChanges(size)
-	for _, key := range keys {
-		m.remove(key, m.current(key))
+	for stored := range m.keysOf(records.between(r.Key, r.RangeEnd), nil) {
+		if found := m.current(stored[1:]); found.live() {
+			m.remove(stored[1:], found)
+		}
+		// To stop and roll back doubles the cost so far, so a deletion may go on to twice the limit.
+		if m.requestWork() > 2*m.request.maxWork && !m.withinLimit() {
+			break
+		}
 	}
-	response.Deleted = int64(len(keys))
 	return response
 }
 
 func (m *Machine) set(key []byte, before record, value []byte, lease int64) {
-	after := record{created: before.created, version: before.version + 1, lease: lease, value: value}
+	after := record{created: before.created, version: before.version + 1, lease: lease, owner: m.client, value: value}
 	if !before.live() {
 		after.created = m.meta.index + 1
 	}
@@ -108,8 +106,18 @@ func (m *Machine) remove(key []byte, before record) {
 	m.write(key, before, record{created: m.meta.index + 1})
 }
 
-// write makes one change of the request in hand.
+// write makes one change of the current request, or fails the request if it has made too many.
 func (m *Machine) write(key []byte, before, after record) {
+	size := changeSize(key, before.encoded, after.value)
+	if size > m.roomForChanges() {
+		m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
+		return
+	}
+	if m.request.changeBytes += size; !m.rationing {
+		m.request.room -= size / responseWeight
+	}
+	m.store.Charge(itemWork + size/copiedBytesPerWork)
+	m.expectChanges(size)
 	after.written = moment{m.meta.index + 1, int64(len(m.request.pending))}
 	after.shortcuts = before.appendShortcuts(reuse(m.rowBuffer), after.written.revision)
 	m.rowBuffer = after.appendHead(after.shortcuts)

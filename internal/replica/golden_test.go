@@ -13,12 +13,13 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/core"
-	"github.com/keelhaul/keelhaul/internal/disk"
-	"github.com/keelhaul/keelhaul/internal/format"
-	"github.com/keelhaul/keelhaul/internal/format/golden"
+	"github.com/keelhaul/keelhaul/internal/base/format"
+	"github.com/keelhaul/keelhaul/internal/base/format/golden"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
-	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
 // alone is a group of one.
@@ -26,12 +27,12 @@ type alone struct {
 	*Replica
 	config *Config
 	mail   []any
-	stamps []core.Stamp
+	stamps []protocol.AppliedState
 }
 
 func newAlone(t *testing.T) *alone {
 	config := founded(t)
-	config.Store.ChunkSize, config.Core.SaveBytes, config.WAL.Spares = store.DefaultChunkSize, 48<<10, 1
+	config.Store.ChunkSize, config.Consensus.SaveBytes, config.WAL.Spares = merkle.DefaultChunkSize, 48<<10, 1
 	return &alone{Replica: New(config), config: config}
 }
 
@@ -40,11 +41,11 @@ func (a *alone) post(mail any) { a.mail = append(a.mail, mail) }
 func (a *alone) run(ticks int) {
 	for range ticks {
 		for actor := range Actors {
-			a.Handle(actor, []any{Tick{Clock: core.Built, Elapsed: core.TickInterval}}, a.post)
+			a.Handle(actor, []any{Tick{Clock: protocol.Built, Elapsed: protocol.TickInterval}}, a.post)
 		}
 		for a.Work(a.post); len(a.mail) > 0; a.mail = a.mail[1:] {
-			if progress, ok := a.mail[0].(core.Progress); ok {
-				a.stamps = append(a.stamps, progress.Stamp)
+			if progress, ok := a.mail[0].(protocol.Progress); ok {
+				a.stamps = append(a.stamps, progress.State)
 			}
 			if actor := AddressOf(a.mail[0]); actor < Actors {
 				a.Handle(actor, a.mail[:1], a.post)
@@ -93,8 +94,8 @@ func goldenDisk(t *testing.T) []byte {
 			must(0, prototext.Unmarshal([]byte(line), request))
 			data = kv.AppendRequest(data, pb.WrapRequest(request))
 		}
-		a.post(core.Submit{Ticket: core.Nonce(round), Data: data})
-		if a.run(50); a.machine.Saved.Position > 0 {
+		a.post(protocol.Submit{Ticket: protocol.Nonce(round), Data: data})
+		if a.run(50); a.stateMachine.Saved.Position > 0 {
 			last = min(last, round+3)
 		}
 	}
@@ -121,12 +122,12 @@ func TestGoldenDisk(t *testing.T) {
 		file := must(a.directories()[path.Dir(entry.Name)].Create(path.Base(entry.Name)))
 		must(file.WriteAt(must(io.ReadAll(must(entry.Open()))), 0))
 	}
-	mark := posted[core.Recovered](New(a.config), core.Recover{})[0].Mark
+	mark := posted[protocol.Recovered](New(a.config), protocol.Recover{})[0].Mark
 	if mark.Anchor.Position == 0 || mark.Seal.Position < mark.Anchor.Position+3 {
 		t.Fatalf("The mark cannot be read, or leaves nothing to replay: %+v%s", mark, golden.Advice)
 	}
 	a.run(200)
-	if view := a.View(); !slices.Contains(a.stamps, mark.Seal.Stamp) || view.State != core.StateServing || view.Applied.Epoch != 1 {
-		t.Fatalf("It is %s in epoch %d, and has not passed through %v.%s", view.State, view.Applied.Epoch, mark.Seal.Stamp, golden.Advice)
+	if view := a.View(); !slices.Contains(a.stamps, mark.Seal.AppliedState) || view.State != consensus.StateServing || view.Applied.Epoch != 1 {
+		t.Fatalf("It is %s in epoch %d, and has not passed through %v.%s", view.State, view.Applied.Epoch, mark.Seal.AppliedState, golden.Advice)
 	}
 }

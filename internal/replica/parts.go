@@ -2,7 +2,7 @@ package replica
 
 import "encoding/binary"
 
-// Join appends parts to data so that [Split] can find them again.
+// Join appends parts to data, each prefixed with its length, so that [Split] can separate them.
 func Join(data []byte, parts ...[]byte) []byte {
 	for _, part := range parts {
 		data = append(binary.AppendUvarint(data, uint64(len(part))), part...)
@@ -10,7 +10,7 @@ func Join(data []byte, parts ...[]byte) []byte {
 	return data
 }
 
-// Split returns the parts that were joined, up to the first that is broken.
+// Split returns the parts that [Join] appended. It stops at the first malformed part.
 func Split(data []byte) (parts [][]byte) {
 	for {
 		size, n := binary.Uvarint(data)

@@ -1,15 +1,19 @@
-// Package replica puts the core together with its disk and its state machine.
+// Package replica joins the consensus node to its disk and its state machine.
 //
 // A replica is four actors, each the only owner of its state:
 //
-//	Core     the protocol                          package core
-//	Scribe   the log and the mark                  package wal
-//	Machine  the keys, in memory                   packages kv and store
-//	Keeper   checkpoints, and their repair         package shelf
+//	Consensus     the protocol                   package consensus
+//	LogWriter     the log and the mark           package wal
+//	StateMachine  the keys, in memory            packages kv and merkle
+//	Checkpointer  checkpoints, and their repair  package checkpoint
 //
-// An actor takes mail and returns mail, and has no clock or goroutine. The server
-// gives each a goroutine, so that a slow disk delays no heartbeat; the simulator
-// runs the same four in an order of its choosing. Mail may be dropped.
+// Actors communicate by messages, called mail to tell them from the messages between replicas. The
+// owner passes an actor its mail with [Replica.Handle], and delivers whatever the actor posts to the
+// address that [AddressOf] gives. Any mail may be dropped.
+//
+// An actor has no clock and no goroutine. The server runs each actor on its own goroutine, so that a
+// slow disk delays no heartbeat. The simulator runs the same actors in an order that its seed
+// chooses.
 package replica
 
 import (
@@ -17,176 +21,196 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core"
-	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
-	"github.com/keelhaul/keelhaul/internal/shelf"
-	"github.com/keelhaul/keelhaul/internal/store"
-	"github.com/keelhaul/keelhaul/internal/wal"
+	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
+	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
-// Config is what a replica is told at its start. It is beyond corruption.
+// Config is a replica's fixed configuration. The actors assume that it is never corrupted; see
+// [Replica.Settings].
 type Config struct {
 	Secret  []byte
+	HashKey checksum.Key
 	Binding [16]byte
 	Seats   int
-	Seat    core.Seat
+	Seat    protocol.Seat
 
 	Log, Checkpoints, Marks disk.Dir
 	MarkName                string
-	// Superseded takes the records that a new epoch leaves behind, unless it is nil.
+	// Superseded is the directory for the histories that lossy epochs supersede.
 	Superseded disk.Dir
 
 	Random      func() uint64
 	GiveUpAfter time.Duration
-	// Loading, if set, is called as long as the machine gets on with a checkpoint.
-	Loading func()
-	// Settings are what this replica votes for. The group's are in its state.
+	OldDisks    int
+	// DiskReads, if set, returns how many reads of Log and Checkpoints have completed.
+	DiskReads func() uint64
+	// Working, if set, is called repeatedly while the state machine makes progress with a long task:
+	// loading a checkpoint, applying a costly entry, or answering reads.
+	Working func()
+	// Settings are the settings that this replica votes for. Those in force are part of the
+	// replicated state.
 	Settings kv.Settings
 
-	Core  core.Limits
-	KV    kv.Limits
-	Store store.Options
-	WAL   wal.Options
-	Shelf shelf.Options
+	Consensus       protocol.Limits
+	KV              kv.Limits
+	Store           merkle.Options
+	WAL             wal.Options
+	CheckpointStore checkpoint.Options
 
-	notary *core.Notary
+	signer *protocol.Signer
 }
 
-// complete fills in what follows from the rest.
+// complete fills in the derived fields and the defaults.
 func (c *Config) complete() {
-	c.KV.Seats, c.WAL.Secret, c.Shelf.Seat = c.Seats, c.Secret, int(c.Seat)
-	c.notary = core.NewNotary(c.Secret, c.Seats, c.Seat)
-	if c.Loading == nil {
-		c.Loading = func() {}
+	c.KV.Seats, c.WAL.Secret, c.CheckpointStore.Seat = c.Seats, c.Secret, int(c.Seat)
+	c.Store.Key, c.CheckpointStore.Key = c.HashKey, c.HashKey
+	c.signer = protocol.NewSigner(c.Secret, c.Seats, c.Seat)
+	if c.DiskReads == nil {
+		c.DiskReads = func() uint64 { return 0 }
+	}
+	if c.Working == nil {
+		c.Working = func() {}
 	}
 }
 
 // Address is where mail goes: to an actor, or out of the replica.
 type Address int
 
-// The actors, and the two ways out.
+// The four actors, and the two destinations outside the replica.
 const (
-	Core Address = iota
-	Scribe
-	Machine
-	Keeper
-	// Network takes [core.Send] and [Pieces].
+	Consensus Address = iota
+	LogWriter
+	StateMachine
+	Checkpointer
+	// Network takes [protocol.Send] and [Blobs].
 	Network
-	// Front takes [core.Answer], [core.Failure], [core.Note] and [Trouble].
-	Front
+	// Frontend takes [protocol.Answer], [protocol.Failure], [protocol.Notice] and [Trouble].
+	Frontend
 
-	// Actors is how many there are.
+	// Actors is the number of actors.
 	Actors = Network
 )
 
-// Mail that is not the core's.
+// The types of mail that package protocol does not define.
 type (
-	// Tick goes to every actor, each [core.TickInterval]. Elapsed is the time
-	// since its last, by a monotonic clock.
+	// Tick goes to every actor once each [protocol.TickInterval]. Elapsed is the time since that
+	// actor's previous tick, by a monotonic clock.
 	Tick struct {
-		Clock   core.Time
+		Clock   protocol.Time
 		Elapsed time.Duration
 	}
 
-	// Pieces is a message from the keeper to another seat's.
-	Pieces struct {
-		To   core.Seat
+	// Blobs is a message from this replica's checkpointer to another seat's.
+	Blobs struct {
+		To   protocol.Seat
 		Data []byte
 	}
 
-	// PiecesReceived is one from another seat's keeper.
-	PiecesReceived struct {
-		From core.Seat
+	// BlobsReceived is a message from another seat's checkpointer.
+	BlobsReceived struct {
+		From protocol.Seat
 		Data []byte
 	}
 
-	// Trouble is an error of the disk, or damage that an actor mended by itself.
+	// Trouble reports a disk error, or corruption that an actor has repaired by itself.
 	Trouble struct{ Err error }
 )
 
-// AddressOf returns where a piece of mail goes.
+// AddressOf returns the destination of an item of mail. It panics on a type that has none,
+// so that a new effect cannot be dropped silently. A [Tick] has none: each actor gets its own.
 func AddressOf(mail any) Address {
 	switch mail.(type) {
-	case core.Recover, core.Write, core.Supply, core.Check, unapplied:
-		return Scribe
-	case core.Load, core.Apply, core.Read, core.Save:
-		return Machine
-	case core.Shelve, core.Seek, PiecesReceived:
-		return Keeper
-	case core.Send, Pieces:
+	case protocol.Recover, protocol.Write, protocol.ReadRecords, protocol.Check:
+		return LogWriter
+	case protocol.Load, protocol.Apply, protocol.Read, protocol.Save, protocol.Compare:
+		return StateMachine
+	case protocol.RetainCheckpoints, protocol.FindCheckpoint, BlobsReceived:
+		return Checkpointer
+	case protocol.Send, Blobs:
 		return Network
-	case core.Event:
-		return Core
+	case protocol.Event:
+		return Consensus
+	case protocol.Answer, protocol.Failure, protocol.Notice, Trouble:
+		return Frontend
 	}
-	return Front
+	panic(fmt.Sprintf("mail of type %T has no address", mail))
 }
 
 // Replica is the four actors. Different actors may run at the same time.
 type Replica struct {
-	core    *core.Replica
-	scribe  scribe
-	machine machine
-	keeper  keeper
+	node         *consensus.Node
+	logWriter    logWriter
+	stateMachine stateMachine
+	checkpointer checkpointer
 }
 
 // New returns a replica that has not touched its disk yet.
 func New(config *Config) *Replica {
 	config.complete()
 	return &Replica{
-		core: core.New(core.Config{
-			Notary: config.notary, Random: config.Random, GiveUpAfter: config.GiveUpAfter, Limits: config.Core,
+		node: consensus.New(protocol.Config{
+			Signer: config.signer, Random: config.Random, GiveUpAfter: config.GiveUpAfter, OldDisks: config.OldDisks, Limits: config.Consensus,
 		}),
-		scribe:  scribe{config: config},
-		machine: machine{config: config},
-		keeper:  keeper{config: config},
+		logWriter:    logWriter{config: config},
+		stateMachine: stateMachine{config: config},
+		checkpointer: checkpointer{config: config},
 	}
 }
 
-// Format writes the first mark of a seat in a new group.
+// Format writes the first mark of a seat in a new group. It leaves nothing in the run directory, so
+// a group's first start counts as a reboot and begins with a roll call, even if its files have been
+// moved to other machines.
 func Format(config *Config) error {
 	config.complete()
-	s := scribe{config: config}
+	s := logWriter{config: new(*config)}
+	s.config.WAL.Run = nil
 	defer s.close()
 	if _, err := s.open(); err != nil {
 		return err
 	}
-	mark := core.Found(config.Secret, config.Seats, config.Seat)
-	return s.write(&core.Write{Records: []core.Record{{Entry: mark.Head}}, Mark: mark})
+	mark := protocol.FirstMark(config.Secret, config.Seats, config.Seat)
+	return s.write(&protocol.Write{Records: []protocol.Record{{Entry: mark.Head}}, Mark: mark})
 }
 
-// Handle gives an actor its mail, and has it post what follows from each piece.
+// Handle has an actor process its mail. The actor calls post with each item of mail that it sends in
+// response.
 func (r *Replica) Handle(actor Address, mail []any, post func(any)) {
 	switch actor {
-	case Core:
+	case Consensus:
 		r.step(mail, post)
-	case Scribe:
-		r.scribe.handleAll(mail, post)
-	case Machine:
-		for _, piece := range mail {
-			r.machine.handle(piece, &r.keeper, post)
+	case LogWriter:
+		r.logWriter.handleAll(mail, post)
+	case StateMachine:
+		for _, item := range mail {
+			r.stateMachine.handle(item, &r.checkpointer, post)
 		}
-	case Keeper:
-		for _, piece := range mail {
-			r.keeper.handle(piece, post)
+	case Checkpointer:
+		for _, item := range mail {
+			r.checkpointer.handle(item, post)
 		}
 	}
 }
 
-var outboxes = sync.Pool{New: func() any { return new([]core.Effect) }}
+var outboxes = sync.Pool{New: func() any { return new([]protocol.Effect) }}
 
 func (r *Replica) step(mail []any, post func(any)) {
-	events := make([]core.Event, 0, 16)
-	for _, piece := range mail {
-		switch piece := piece.(type) {
+	events := make([]protocol.Event, 0, 16)
+	for _, item := range mail {
+		switch item := item.(type) {
 		case Tick:
-			events = append(events, core.Tick{Clock: piece.Clock})
-		case core.Event:
-			events = append(events, piece)
+			events = append(events, protocol.Tick{Clock: item.Clock, DiskReads: r.logWriter.config.DiskReads()})
+		case protocol.Event:
+			events = append(events, item)
 		}
 	}
-	effects := outboxes.Get().(*[]core.Effect)
-	*effects = r.core.Step((*effects)[:0], events...)
+	effects := outboxes.Get().(*[]protocol.Effect)
+	*effects = r.node.Step((*effects)[:0], events...)
 	for _, effect := range *effects {
 		post(effect)
 	}
@@ -194,32 +218,35 @@ func (r *Replica) step(mail []any, post func(any)) {
 	outboxes.Put(effects)
 }
 
-// Work is what came of a step of the keeper's. By this its owner can pace it.
+// Work describes one step of the checkpointer's background work, so that the owner can pace the
+// steps.
 type Work struct {
-	// Written counts the bytes that were in no hurry, and Unsaved those that a
-	// checkpoint still needs.
+	// Written is the number of bytes written that were not urgent. Unsaved is the number that the
+	// current checkpoint has yet to write.
 	Written, Unsaved int
-	// Pressed is set if that checkpoint ties up too much memory to be dawdled over.
+	// Pressed is set if the current checkpoint holds so much memory that saving it must not be
+	// slowed down.
 	Pressed bool
 	More    bool
 }
 
-// Work has the keeper do a few milliseconds of saving or repair.
-func (r *Replica) Work(post func(any)) Work { return r.keeper.work(post) }
+// Work has the checkpointer do a few milliseconds of saving or repair.
+func (r *Replica) Work(post func(any)) Work { return r.checkpointer.work(post) }
 
-// View belongs to the core, and may be called only where its mail is handled.
-func (r *Replica) View() core.View { return r.core.View() }
+// View returns the node's view. It may be called only on the goroutine that handles the node's mail.
+func (r *Replica) View() consensus.View { return r.node.View() }
 
-// Settings spells out all that was configured. It belongs to the core too.
+// Settings returns the whole configuration as text, so that the owner can detect its corruption by
+// comparing two results. Like View, it may be called only on the node's goroutine.
 func (r *Replica) Settings() string {
-	return fmt.Sprint(r.core.Settings(), r.scribe.config, r.machine.config == r.scribe.config, r.keeper.config == r.scribe.config)
+	return fmt.Sprint(r.node.Settings(), r.logWriter.config, r.stateMachine.config == r.logWriter.config, r.checkpointer.config == r.logWriter.config)
 }
 
 // Close frees files and memory. No actor may be running.
 func (r *Replica) Close() {
-	r.scribe.close()
-	r.keeper.close()
-	if r.machine.store != nil {
-		r.machine.store.Close()
+	r.logWriter.close()
+	r.checkpointer.close()
+	if r.stateMachine.store != nil {
+		r.stateMachine.store.Close()
 	}
 }

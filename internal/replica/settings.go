@@ -3,23 +3,25 @@ package replica
 import (
 	"fmt"
 
-	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
-// NoteOverruled says that the group's settings are not this replica's.
-const NoteOverruled core.NoteKind = "overruled"
+// NoticeOverruled reports that the group's settings differ from those that this replica is
+// configured with.
+const NoticeOverruled protocol.NoticeKind = "overruled"
 
 const (
-	// proposeTicks is long enough for most votes to reach the log before the next.
+	// proposeTicks is the interval between proposals. It is long enough for most proposals to reach
+	// the log before the next is made.
 	proposeTicks = 8
-	// overruledAfter is how many proposals a difference must outlast to be told of.
+	// overruledAfter is for how many proposals the settings must differ before that is reported.
 	overruledAfter = 25
 )
 
-// proposer puts the configured settings to the group.
+// proposer submits this replica's configured settings to the group, as its vote.
 type proposer struct{ pause, differed uint8 }
 
-func (m *machine) propose(post func(any)) {
+func (m *stateMachine) propose(post func(any)) {
 	p := &m.proposer
 	if p.pause = (p.pause + 1) % proposeTicks; p.pause != 0 {
 		return
@@ -35,6 +37,6 @@ func (m *machine) propose(post func(any)) {
 		p.differed = 0
 	} else if p.differed = min(p.differed, overruledAfter) + 1; p.differed == overruledAfter {
 		detail := fmt.Sprintf("the group has quota %d KiB and history %d KiB", group.QuotaBytes>>10, group.HistoryBytes>>10)
-		post(core.Note{Kind: NoteOverruled, Detail: detail})
+		post(protocol.Notice{Kind: NoticeOverruled, Detail: detail})
 	}
 }

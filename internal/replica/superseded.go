@@ -1,179 +1,184 @@
 package replica
 
 import (
+	"bufio"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/core"
-	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
-// A new epoch may leave behind the end of this replica's log, with writes that
-// were confirmed. The scribe sets those records aside for an operator before it
-// writes the mark that gives them up. Nothing else ever reads them.
+// A history that a lossy epoch has superseded is one file in Config.Superseded. The file holds the
+// records, and its name contains the root of the checkpoint that they follow. The checkpoint is not
+// copied: as long as the file exists, the checkpointer keeps it in the checkpoint store, where it
+// shares blobs with the live checkpoints. So the directory is the only state, and an operator
+// deletes a history by deleting its file.
+
+// The notices about superseded histories.
 const (
-	supersededFiles = 4
-	supersededBytes = 64 << 20
+	NoticeSetAside  protocol.NoticeKind = "set-aside"
+	NoticePushedOut protocol.NoticeKind = "pushed-out"
 )
 
-// The names sort by epoch. The second has a position too, since its oldest records may not fit.
 const (
-	supersededName = "before-epoch-%020d"
-	unappliedName  = supersededName + "-unapplied-from-%d"
+	// maxHistories is how many histories are kept, and maxLesserBytes bounds the total size of all
+	// but the main history; see surplus.
+	maxHistories   = 4
+	maxLesserBytes = 256 << 20
+
+	historyName = "epoch-%d-position-%d-%x"
+	// unfinishedName is the name of a history's file while it is being written.
+	unfinishedName = "unfinished"
 )
 
-// unapplied is records that a new epoch keeps in its log, but whose replay stopped at
-// what a salvage had lost. Only the machine can tell which, and it mails them to the scribe.
-type unapplied struct {
-	epoch   uint64
-	from    uint64
-	records []core.Record
-	size    int
+// History identifies a superseded history that was set aside.
+type History struct {
+	// Name is the name of the history's file.
+	Name string
+	// Epoch and Position are those of its last record.
+	Epoch, Position uint64
+
+	root checksum.Hash
 }
 
-// add forgets the oldest, if there are more than can be set aside.
-func (u *unapplied) add(record *core.Record) {
-	weight := func(record *core.Record) (size int) {
-		for _, body := range record.Bodies {
-			size += len(body.Data)
-		}
-		return size
-	}
-	if len(u.records) == 0 {
-		u.from = record.Position
-	}
-	u.records, u.size = append(u.records, *record), u.size+weight(record)
-	for u.size > supersededBytes && len(u.records) > 1 {
-		u.size -= weight(&u.records[0])
-		u.records[0], u.records = core.Record{}, u.records[1:]
-	}
-}
+func (h History) fileName() string { return fmt.Sprintf(historyName, h.Epoch, h.Position, h.root[:]) }
 
-func (s *scribe) setAsideUnapplied(u unapplied) error {
-	return s.setAside(fmt.Sprintf(unappliedName, u.epoch, u.from), func(yield func([]byte) bool) {
-		for _, record := range slices.Backward(u.records) {
-			if !yield(core.Encode(nil, &record)) {
-				return
-			}
-		}
-	})
-}
-
-// setAsideDropped keeps the records that a write into a new epoch drops.
-func (s *scribe) setAsideDropped(w *core.Write) error {
-	epoch := w.Mark.Head.Epoch
-	if epoch <= s.epoch {
-		return nil
-	}
-	return s.setAside(fmt.Sprintf(supersededName, epoch), func(yield func([]byte) bool) {
-		for _, name := range slices.Backward(w.Drop) {
-			data, _ := s.log.Read(name) // what is damaged cannot be kept
-			if record, ok := decodeRecord(name, data); ok && record.Epoch < epoch && len(record.Bodies) > 0 && !yield(data) {
-				return
-			}
-		}
-	})
-}
-
-// setAside puts as many encoded records in a file as fit.
-func (s *scribe) setAside(name string, newestFirst iter.Seq[[]byte]) error {
-	if s.config.Superseded == nil {
-		return nil
-	}
-	var file disk.File
-	var size int64
-	for data := range newestFirst {
-		if data = Join(nil, data); size+int64(len(data)) > supersededBytes {
-			break
-		}
-		if file == nil {
-			var err error
-			if file, err = createSuperseded(s.config.Superseded, name); err != nil {
-				return err
-			}
-			defer file.Close()
-		}
-		if _, err := file.WriteAt(data, size); err != nil {
-			return err
-		}
-		size += int64(len(data))
-	}
-	if file == nil {
-		return nil
-	}
-	return errors.Join(file.Truncate(size), file.Sync())
-}
-
-func createSuperseded(directory disk.Dir, name string) (disk.File, error) {
-	others, err := directory.List()
-	others = slices.DeleteFunc(others, func(other string) bool { return other == name })
-	for _, other := range others[:max(len(others)-supersededFiles+1, 0)] {
-		err = errors.Join(err, directory.Remove(other))
-	}
-	if err != nil {
-		return nil, err
-	}
-	return directory.Create(name)
-}
-
-// Superseded is the records that one new epoch left behind, in their order.
-type Superseded struct {
-	By      uint64
-	Records []core.Record
-	// Damaged means that there were more.
-	Damaged bool
-	// UnappliedFrom and UnappliedTo are positions that the epoch has in its log but
-	// not in its state, or zero.
-	UnappliedFrom, UnappliedTo uint64
-	// Cut means that the first of those are not among the records.
-	Cut bool
-}
-
-// ReadSuperseded returns all that was set aside in a directory, oldest first.
-func ReadSuperseded(directory disk.Dir) (all []Superseded, err error) {
+// Histories lists the histories in a directory, oldest first.
+func Histories(directory disk.Dir) (all []History, err error) {
 	names, err := directory.List()
-	if err != nil {
-		return nil, err
-	}
 	for _, name := range names {
-		var by, from uint64
-		if n, _ := fmt.Sscanf(name, unappliedName, &by, &from); n == 0 {
-			continue
+		h, root := History{Name: name}, []byte(nil)
+		_, _ = fmt.Sscanf(name, historyName, &h.Epoch, &h.Position, &root) // a name that does not parse fails the comparison below
+		if copy(h.root[:], root); h.fileName() == name {
+			all = append(all, h)
 		}
-		records, damaged, err := readRecords(directory, name)
-		if err != nil {
-			return nil, err
-		}
-		if len(all) == 0 || all[len(all)-1].By != by {
-			all = append(all, Superseded{By: by})
-		}
-		found := &all[len(all)-1]
-		if n := len(records); n > 0 && from != 0 {
-			found.UnappliedFrom, found.UnappliedTo = min(from, records[n-1].Position), records[0].Position
-			found.Cut = records[n-1].Position > from
-		}
-		found.Records, found.Damaged = append(found.Records, records...), found.Damaged || damaged
-		slices.SortStableFunc(found.Records, func(a, b core.Record) int { return cmp.Compare(a.Position, b.Position) })
-		found.Records = slices.CompactFunc(found.Records, func(a, b core.Record) bool { return a.Hash == b.Hash })
 	}
-	return all, nil
+	slices.SortStableFunc(all, func(a, b History) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Position, b.Position))
+	})
+	return all, err
 }
 
-func readRecords(directory disk.Dir, name string) (records []core.Record, damaged bool, err error) {
-	file, err := directory.Open(name)
-	if err != nil {
-		return nil, false, err
+// setAside copies a history's records to its file, which gets its name only when it is
+// durable. The file is the checkpoint and then the records, joined as by [Join].
+func (s *logWriter) setAside(history *protocol.History, post func(any)) error {
+	directory := s.config.Superseded
+	if len(history.Records) == 0 {
+		return nil
 	}
-	content, err := io.ReadAll(io.NewSectionReader(file, 0, supersededBytes))
-	unread := len(content)
-	for _, data := range Split(content) {
-		if record := new(core.Record); core.Decode(data, record) == nil && record.Intact() {
-			records, unread = append(records, *record), unread-len(Join(nil, data))
+	name := History{Epoch: history.Epoch, Position: history.Position, root: history.Anchor.Root}.fileName()
+	if names, err := directory.List(); err != nil || slices.Contains(names, name) {
+		return err
+	}
+	file, err := directory.Create(unfinishedName)
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(s.copyRecords(history, file), file.Close()); err == nil {
+		err = directory.Rename(unfinishedName, name)
+	}
+	if err != nil {
+		return errors.Join(err, directory.Remove(unfinishedName))
+	}
+	post(protocol.Notice{Kind: NoticeSetAside, Detail: name})
+	return nil
+}
+
+func (s *logWriter) copyRecords(history *protocol.History, file disk.File) error {
+	if err := file.Truncate(0); err != nil {
+		return err
+	}
+	// The writer keeps its first error for Flush.
+	out := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), 64<<10)
+	anchor, _ := binary.Append(nil, binary.BigEndian, history.Anchor)
+	_, _ = out.Write(Join(nil, anchor))
+	for _, point := range history.Records {
+		if data, err := s.log.Read(point.Hash); err == nil { // skip damaged records
+			_, _ = out.Write(Join(nil, data))
 		}
 	}
-	return records, unread != 0, errors.Join(err, file.Close())
+	return errors.Join(s.log.Err(), out.Flush(), file.Sync())
+}
+
+// read returns a history's checkpoint, and those of its records that are intact.
+func (h History) read(directory disk.Dir) (anchor protocol.Checkpoint, records []protocol.Record, err error) {
+	file, err := directory.Open(h.Name)
+	if err != nil {
+		return anchor, nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<62))
+	for i, part := range Split(content) {
+		var record protocol.Record
+		if i == 0 {
+			_, _ = binary.Decode(part, binary.BigEndian, &anchor) // if this is damaged, no record follows it
+		} else if protocol.Decode(part, &record) == nil && record.Intact() {
+			records = append(records, record)
+		}
+	}
+	anchor.Root = h.root
+	return anchor, records, err
+}
+
+// supersededRoots returns the checkpoints of the histories, after it has deleted any that do not fit.
+func (k *checkpointer) supersededRoots(post func(any)) (roots []checksum.Hash, err error) {
+	all, err := Histories(k.config.Superseded)
+	if sizes, known := k.sizes(all); known {
+		for _, i := range surplus(sizes) {
+			if k.config.Superseded.Remove(all[i].Name) == nil { // on failure, the next call tries again
+				post(protocol.Notice{Kind: NoticePushedOut, Detail: all[i].Name})
+			}
+		}
+	}
+	for _, h := range all {
+		roots = append(roots, h.root)
+	}
+	return roots, err
+}
+
+// sizes returns the size of each history in bytes. The sizes are not known if there are fewer than
+// two histories, or until the checkpoint store has measured them all.
+func (k *checkpointer) sizes(all []History) (sizes []int64, known bool) {
+	for i := 0; i < len(all) && len(all) > 1; i++ {
+		checkpoint, known := k.checkpoints.Size(all[i].root)
+		file, err := k.config.Superseded.Open(all[i].Name)
+		if err != nil {
+			return nil, false
+		}
+		records, err := file.Size()
+		if err = errors.Join(err, file.Close()); err != nil || !known && len(all) <= maxHistories+1 {
+			return nil, false
+		}
+		sizes = append(sizes, checkpoint+records)
+	}
+	return sizes, len(sizes) > 0
+}
+
+// surplus returns the indexes of the histories to delete, given their sizes, oldest first.
+// The main history is the newest that is at least half as large as the largest, and always
+// stays. The others stay, largest first, as long as they fit in maxLesserBytes.
+func surplus(sizes []int64) (indexes []int) {
+	main, largest, others := 0, slices.Max(sizes), []int(nil)
+	for i, size := range sizes {
+		if others = append(others, i); size >= largest/2 {
+			main = i
+		}
+	}
+	others = slices.Delete(others, main, main+1)
+	slices.SortStableFunc(others, func(a, b int) int { return cmp.Compare(sizes[b], sizes[a]) })
+	room, places := int64(maxLesserBytes), maxHistories-1
+	for _, i := range others {
+		if sizes[i] <= room && places > 0 {
+			room, places = room-sizes[i], places-1
+		} else {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
 }

@@ -1,61 +1,25 @@
 package replica
 
 import (
-	"fmt"
+	"slices"
 	"testing"
-
-	"github.com/keelhaul/keelhaul/internal/core"
-	"github.com/keelhaul/keelhaul/internal/disk"
 )
 
-// An operator who replays an export must not put older writes over newer ones.
-func TestUnappliedAndDroppedRecordsAreReadInOneOrder(t *testing.T) {
-	directory := disk.NewMemory(0)
-	s, notary := scribe{config: &Config{Superseded: directory}}, core.NewNotary([]byte("secret"), 1, 0)
-	keep := func(name string, positions ...uint64) {
-		err := s.setAside(name, func(yield func([]byte) bool) {
-			for _, position := range positions {
-				record := core.Record{Entry: core.Entry{Position: position}}
-				notary.SignEntry(&record.Entry)
-				yield(core.Encode(nil, &record))
-			}
-		})
-		if err != nil {
-			t.Fatal(err)
+func TestWhichHistoriesAreDeleted(t *testing.T) {
+	const mib, gib = 1 << 20, 1 << 30
+	for name, c := range map[string]struct {
+		sizes   []int64
+		deleted []int
+	}{
+		"a small one stays beside a large one":     {[]int64{2 * gib, mib}, nil},
+		"a smaller one does not push out a large":  {[]int64{2 * gib, gib - 1}, []int{1}},
+		"many empty ones do not either":            {[]int64{2 * gib, 9, 7, 8, 6}, []int{4}},
+		"nor do they push out the largest of them": {[]int64{99, 9, 7, 8, 6}, []int{4}},
+		"a comparable one replaces it":             {[]int64{2 * gib, 2*gib - mib}, []int{0}},
+		"the lesser ones share their room":         {[]int64{100 * mib, 2 * gib, 200 * mib, mib}, []int{0}},
+	} {
+		if deleted := surplus(c.sizes); !slices.Equal(deleted, c.deleted) {
+			t.Errorf("%s: deleted %v, want %v", name, deleted, c.deleted)
 		}
-	}
-	for epoch := range 3 {
-		keep(fmt.Sprintf(supersededName, epoch), 9, 5, 1)
-		keep(fmt.Sprintf(unappliedName, epoch, 4), 5, 4)
-		keep(fmt.Sprintf(unappliedName, epoch, 4), 5, 4) // a replay may be repeated
-	}
-	all, err := ReadSuperseded(directory)
-	var got string
-	for _, history := range all {
-		got += fmt.Sprintf("epoch %d lacks %d to %d:", history.By, history.UnappliedFrom, history.UnappliedTo)
-		for _, record := range history.Records {
-			got += fmt.Sprint(" ", record.Position)
-		}
-		got += "\n"
-	}
-	if want := "epoch 1 lacks 4 to 5: 1 4 5 9\nepoch 2 lacks 4 to 5: 1 4 5 9\n"; err != nil || got != want {
-		t.Errorf("read\n%s%v", got, err)
-	}
-}
-
-func TestUnappliedRecordsThatDoNotFitStillCountAsLost(t *testing.T) {
-	directory := disk.NewMemory(0)
-	s, notary := scribe{config: &Config{Superseded: directory}}, core.NewNotary([]byte("secret"), 1, 0)
-	huge, small := core.Record{Entry: core.Entry{Position: 4}}, core.Record{Entry: core.Entry{Position: 5}}
-	huge.Bodies = []core.Batch{{Data: make([]byte, supersededBytes+1)}}
-	notary.SignEntry(&small.Entry)
-	u := unapplied{from: 1 << 20} // rot
-	u.add(&huge)
-	u.add(&small)
-	if err := s.setAsideUnapplied(u); err != nil {
-		t.Fatal(err)
-	}
-	if all, err := ReadSuperseded(directory); err != nil || all[0].UnappliedFrom != 4 || all[0].UnappliedTo != 5 || !all[0].Cut {
-		t.Errorf("read %+v, %v", all, err)
 	}
 }

@@ -5,34 +5,36 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
-	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
-func (s *server) runScribe(ctx context.Context) {
-	for in, post := s.inbox(replica.Scribe), s.Post; in.wait(ctx); {
-		s.replica.Handle(replica.Scribe, in.mail, post)
+func (s *server) runLogWriter(ctx context.Context) {
+	for in, post := s.inbox(replica.LogWriter), s.Post; in.wait(ctx); {
+		s.replica.Handle(replica.LogWriter, in.mail, post)
 	}
 }
 
-func (s *server) runMachine(ctx context.Context) {
+func (s *server) runStateMachine(ctx context.Context) {
 	var reading reading
-	in, post := s.inbox(replica.Machine), s.watchdog.applying(s.Post)
-	machine := func(mail []any) { s.replica.Handle(replica.Machine, mail, post) }
+	in, post := s.inbox(replica.StateMachine), s.watchdog.applying(s.Post)
+	machine := func(mail []any) { s.replica.Handle(replica.StateMachine, mail, post) }
 	for in.wait(ctx) {
 		if reading.handle(in.mail, machine) {
-			in.box.ring()
+			in.box.wake()
 		}
 	}
 }
 
-// runKeeper also has the keeper work between its mail, no faster than it needs to.
-func (s *server) runKeeper(ctx context.Context) {
+// runCheckpointer handles the checkpointer's mail. In between it runs the checkpointer's background
+// work, no faster than necessary.
+func (s *server) runCheckpointer(ctx context.Context) {
 	var resume time.Time
 	var pace savePace
-	for in, post := s.inbox(replica.Keeper), s.Post; in.wait(ctx); {
-		s.replica.Handle(replica.Keeper, in.mail, post)
+	for in, post := s.inbox(replica.Checkpointer), s.Post; in.wait(ctx); {
+		s.replica.Handle(replica.Checkpointer, in.mail, post)
 		start := time.Now()
 		if wait := resume.Sub(start); wait > 0 && wait < time.Second {
 			in.alarm.Reset(wait)
@@ -46,30 +48,31 @@ func (s *server) runKeeper(ctx context.Context) {
 	}
 }
 
-// runFront hands out replies and tells of events, so that the core need not.
-func (s *server) runFront(ctx context.Context) {
-	for in := s.inboxEvery(replica.Front, 4*core.TickInterval); in.wait(ctx); {
-		for _, piece := range in.mail {
-			switch piece := piece.(type) {
-			case core.Answer:
-				s.front.Answer(&piece)
-			case core.Failure:
-				s.front.Fail(piece)
-			case core.Note:
-				s.note(piece)
+// runFrontend delivers replies and logs events, which keeps that work off the node's goroutine.
+func (s *server) runFrontend(ctx context.Context) {
+	for in := s.inboxEvery(replica.Frontend, 4*protocol.TickInterval); in.wait(ctx); {
+		for _, item := range in.mail {
+			switch item := item.(type) {
+			case protocol.Answer:
+				s.batcher.Answer(&item)
+			case protocol.Failure:
+				s.batcher.Fail(item)
+			case protocol.Notice:
+				s.notice(item)
 			case replica.Trouble:
-				s.trouble(piece.Err)
+				s.trouble(item.Err)
 			case replica.Tick:
-				s.front.Expire(time.Now())
+				s.batcher.Expire(time.Now())
 			}
 		}
 	}
 }
 
-// runCore also makes the core's view known, and at each tick vouches for the worker
-// to its supervisor.
-func (s *server) runCore(ctx context.Context, progress func(needs uint64)) error {
-	c := coreLoop{server: s, in: s.inbox(replica.Core), out: bundles{server: s}, pace: pace{seat: core.Seat(s.config.Seat)}, latest: *s.View()}
+// runNode runs the consensus node and publishes its view. At each tick it also reports progress to
+// the supervisor, unless the watchdog has found a goroutine stuck. Once a second it checks that the
+// configuration in memory is unchanged.
+func (s *server) runNode(ctx context.Context, progress func(needs uint64)) error {
+	c := nodeLoop{server: s, in: s.inbox(replica.Consensus), out: bundles{server: s}, pace: pace{seat: protocol.Seat(s.config.Seat)}, latest: *s.View()}
 	c.post = c.out.post
 	settings, compared := s.settings(), time.Time{}
 	for c.in.wait(ctx) {
@@ -78,8 +81,8 @@ func (s *server) runCore(ctx context.Context, progress func(needs uint64)) error
 		if c.in.ticked || c.latest.State != state || c.latest.Leader != leader {
 			s.publish(c.latest, time.Now())
 		}
-		if c.in.ticked && s.watchdog.content() {
-			progress(s.allowance.bytes(&c.latest, store.Mapped()))
+		if c.in.ticked && s.watchdog.healthy() {
+			progress(s.allowance.bytes(&c.latest, merkle.Mapped()))
 		}
 		if c.in.ticked && now.Sub(compared).Abs() > time.Second {
 			if compared = now; s.settings() != settings {
@@ -90,27 +93,27 @@ func (s *server) runCore(ctx context.Context, progress func(needs uint64)) error
 	return nil
 }
 
-// coreLoop is what the core's goroutine keeps between turns.
-type coreLoop struct {
+// nodeLoop is the state that the node's goroutine keeps between turns.
+type nodeLoop struct {
 	*server
 	in     *inbox
 	out    bundles
 	post   func(any)
 	pace   pace
-	latest core.View
+	latest consensus.View
 }
 
-// turn gives the core its mail at once. But the core speaks to its peers, and takes
-// new batches, only as often as its pace allows; until then it is hushed.
-func (c *coreLoop) turn(now time.Time) {
+// turn gives the node its mail at once. But the node may send to its peers, and take new batches,
+// only as often as the pace allows. Until then its mail includes a [protocol.DeferSend].
+func (c *nodeLoop) turn(now time.Time) {
 	in, view := c.in, &c.latest
-	interval := quietInterval(c.front.Latency(), view.Gathered)
+	interval := quietInterval(c.batcher.Latency(), view.UsesHub)
 	if in.ticked {
 		in.mail = append(in.mail, c.pace.review(view))
 	} else {
-		// Around a hub, the mail may bring news that ends the wait.
-		if len(in.mail) > 0 && (view.Gathered || c.pace.wait(view, interval, now) > 0) {
-			in.mail = append(in.mail, core.Hush{})
+		// When a hub is in use, the mail may end the wait, so the node must see the mail first.
+		if len(in.mail) > 0 && (view.UsesHub || c.pace.wait(view, interval, now) > 0) {
+			in.mail = append(in.mail, protocol.DeferSend{})
 			c.step(now)
 		}
 		if wait := c.pace.wait(view, interval, now); wait > 0 {
@@ -119,17 +122,17 @@ func (c *coreLoop) turn(now time.Time) {
 		}
 	}
 	if c.pace.holds(view, interval, now) {
-		in.mail = append(in.mail, core.Hush{Pulses: true})
+		in.mail = append(in.mail, protocol.DeferSend{Heartbeats: true})
 	}
 	var more bool
-	if in.mail, more = c.front.Cut(in.mail, view, now); more || view.Gathered {
+	if in.mail, more = c.batcher.Cut(in.mail, view, now); more || view.UsesHub {
 		in.alarm.Reset(interval)
 	}
 	c.step(now)
 }
 
-func (c *coreLoop) step(now time.Time) {
-	c.replica.Handle(replica.Core, c.in.mail, c.post)
+func (c *nodeLoop) step(now time.Time) {
+	c.replica.Handle(replica.Consensus, c.in.mail, c.post)
 	clear(c.in.mail)
 	c.in.mail, c.latest = c.in.mail[:0], c.replica.View()
 	c.pace.observe(&c.latest, c.out.flush(), now)

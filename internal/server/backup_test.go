@@ -21,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/cli"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
 // command runs a line of keelhaul's against this member.
@@ -45,8 +46,11 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	group, ctx := startGroup(t, 3), t.Context()
 	c := group[0].native()
 	largest := bytes.Repeat([]byte("x"), kv.MaxRequestBytes-16)
-	_, err := group[0].etcd().Put(ctx, "large", string(largest))
-	must(t, err)
+	theirs := group[0].etcd()
+	eventually(t, func(ctx context.Context) error {
+		_, err := theirs.Put(ctx, "large", string(largest))
+		return err
+	})
 	for i := range 100 {
 		group[0].says("OK", "put", fmt.Sprint("middle/", i), string(largest[:100<<10]))
 	}
@@ -111,6 +115,55 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	if response := <-watch; response.CompactRevision == 0 {
 		t.Fatal("a watch from before the restore got", response)
 	}
+}
+
+// rewrittenBackup returns the path of a copy of a backup, with changed pages and right checksums.
+func rewrittenBackup(t *testing.T, path string, change func(*pb.Page)) string {
+	original, err := os.ReadFile(path)
+	must(t, err)
+	var changed bytes.Buffer
+	_, err = backup.Write(&changed, func(yield func(*pb.Page, error) bool) {
+		for page, err := range backup.Read(bytes.NewReader(original)) {
+			change(page)
+			yield(page, err)
+		}
+	})
+	must(t, err)
+	must(t, os.WriteFile(path+".changed", changed.Bytes(), 0o600))
+	return path + ".changed"
+}
+
+func TestInvalidBackupLeavesTheGroupAlone(t *testing.T) {
+	m, path := startGroup(t, 1)[0], filepath.Join(t.TempDir(), "backup")
+	written := m.put("precious", "1")
+	m.says("saved", "backup", path)
+	path = rewrittenBackup(t, path, func(page *pb.Page) { page.Kvs[0].Key = nil })
+	m.says("is damaged", "restore", path, "--check")
+	m.says("Nothing was changed", "restore", path, "--replace")
+	m.reads("precious", "1", written)
+}
+
+func TestBackupFromTheFutureGoesIntoANewGroup(t *testing.T) {
+	old, path := startGroup(t, 1)[0], filepath.Join(t.TempDir(), "backup")
+	old.put("precious", "1")
+	old.says("saved", "backup", path)
+	epoch := uint64(time.Now().AddDate(10, 0, 0).Unix())
+	index := epoch*1e6 + 5e6
+	path = rewrittenBackup(t, path, func(page *pb.Page) { page.Summary.Epoch, page.Summary.Index = epoch, index })
+
+	group := startGroup(t, 3)
+	group[0].says("restored 1 keys", "restore", path)
+	agree(t, group...)
+	r, err := group[1].native().Do(t.Context(), client.Get("precious"))
+	if must(t, err); r.Stamp.Epoch <= epoch || r.Stamp.Index <= index || !r.Found() {
+		t.Fatalf("got %v at %v", r.Found(), r.Stamp)
+	}
+	eventually(t, func(context.Context) error {
+		if _, text := group[2].page("/status?detail"); !strings.Contains(text, "the epoch is ahead of its clock") {
+			return errors.New(text)
+		}
+		return nil
+	})
 }
 
 func TestGroupIsNotReadyDuringARestore(t *testing.T) {

@@ -8,25 +8,25 @@ import (
 	gometrics "runtime/metrics"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
-// headroom is how far the heap may grow between collections. The state is not on
-// the heap, so the usual doubling is too little for a small replica, which would
-// collect all the time, and too much for the bound on a large one's memory.
+// headroom is how far the heap may grow between garbage collections. The state is not on the heap,
+// so Go's usual doubling does not fit: a small replica would collect all the time, and a large one
+// would exceed the bound on memory.
 const headroom = 160 << 20
 
-// heapBeyondState is the part of the bound's 512 MiB that garbage may fill. The
-// rest is for the program, and for a burst that outruns the collector.
+// heapBeyondState is the part of the memory bound's fixed 512 MiB that garbage may fill. The rest is
+// for the program, and for a burst of allocation that outruns the collector.
 const heapBeyondState = 240 << 20
 
-// UsualHeap is about the most that the heap takes under load.
+// UsualHeap is roughly the heap's largest size under load.
 const UsualHeap = 2 * headroom
 
-// heapFigures are the runtime's, in bytes.
+// heapFigures are the Go runtime's statistics, in bytes.
 type heapFigures struct {
-	// marked and scanned are what the last collection found in the heap and on
-	// stacks. From them it set the goal, at which the next is due.
+	// marked and scanned are the live bytes that the last collection found in the heap and on
+	// stacks. From them the runtime set goal, the heap size at which the next collection is due.
 	marked, scanned, goal uint64
 	stacks, total         uint64
 }
@@ -41,8 +41,8 @@ func readHeap() heapFigures {
 	return heapFigures{at(0), at(1), at(2), at(3), at(4)}
 }
 
-// check finds the rot that turns the collector off. It adds up sizes from all
-// over its tables, and one absurd size sets a goal that the heap never reaches.
+// check detects corruption that would turn the garbage collector off. The collector adds up sizes
+// from all over its tables, and one absurd size sets a goal that the heap never reaches.
 func (h heapFigures) check() error {
 	if max(h.marked, h.scanned) > h.total {
 		return fmt.Errorf("%w: the collector found %d bytes in the heap and %d on stacks, of %d", errDamaged, h.marked, h.scanned, h.total)
@@ -50,9 +50,9 @@ func (h heapFigures) check() error {
 	return nil
 }
 
-// paceCollector also tells the allowance what the heap needs. If rot stops it,
-// the collector keeps a pace that suited a smaller heap; but then the allowance
-// stops growing too.
+// paceCollector keeps adjusting the garbage collector's percentage and limit, and tells the
+// allowance what the heap needs. If corruption stops this goroutine, the collector keeps settings
+// that suited a smaller heap. But the allowance then stops growing too, so the supervisor notices.
 func (s *server) paceCollector(ctx context.Context) error {
 	ticker := time.NewTicker(250 * time.Millisecond)
 	defer ticker.Stop()
@@ -68,25 +68,26 @@ func (s *server) paceCollector(ctx context.Context) error {
 			return err
 		}
 		live := heap.marked + heap.scanned
-		s.allowance.heap.raise(live+max(live, headroom)+heap.stacks, mostHeap)
+		s.allowance.heap.raise(live+max(live, headroom)+heap.stacks, maxHeap)
 		if operatorPaces {
-			s.allowance.heap.raise(min(min(heap.goal, mostHeap)*9/8+heap.stacks, mostHeap), mostHeap)
+			s.allowance.heap.raise(min(min(heap.goal, maxHeap)*9/8+heap.stacks, maxHeap), maxHeap)
 			continue
 		}
-		// The percentage suits the heap as it was. If a burst makes that ten times larger,
-		// the limit keeps the garbage from being so too. What clients hold leaves less room for it.
-		held := min(max(s.gate.Held().Passing, 0), headroom*3/4)
+		// The percentage suits the heap as it was last measured. If a burst makes the live heap ten
+		// times larger, the limit keeps the garbage from growing tenfold too. Memory that clients
+		// hold leaves less room for garbage.
+		held := min(max(s.access.Held().Passing, 0), headroom*3/4)
 		usual := int64(live+heap.stacks+max(live/2, headroom)+headroom/2) - held
-		// Beside a small state, the bound on memory leaves less than that.
+		// With a small state, the bound on memory leaves less room than that.
 		room := usual
-		if state := min(s.View().Size, mostState); state > 0 {
-			room = int64(state*3/2) + heapBeyondState - int64(store.Mapped())
+		if state := min(s.View().Size, maxState); state > 0 {
+			room = int64(state*3/2) + heapBeyondState - int64(merkle.Mapped())
 		}
 		if want := min(usual, max(room, int64(live+heap.stacks+live/4)+headroom/4)); want > limit || want < limit-headroom/4 {
 			limit = want + headroom/8
 			debug.SetMemoryLimit(limit)
 		}
-		// A change stops the world for a moment, so small ones are not made.
+		// Changing the percentage briefly stops the world, so small changes are skipped.
 		want := min(max(100*headroom/(live+1), 40), 1000)
 		if 5*want < 4*percent || 4*want > 5*percent {
 			percent = want

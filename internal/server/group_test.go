@@ -60,6 +60,7 @@ func newGroup(t *testing.T, size int) (group []*member) {
 	configs, err := config.Init(config.Plan{Dir: t.TempDir(), Replicas: size, BasePort: 2379}, Format)
 	must(t, err)
 	for seat, c := range configs {
+		c.RunDir = t.TempDir()
 		c.Listen = config.Addresses{Client: freeAddress(t), Peer: freeAddress(t), HTTP: freeAddress(t)}
 		for _, other := range configs {
 			other.Replicas[seat].Addresses = c.Listen

@@ -13,8 +13,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/keelhaul/keelhaul/internal/dashboard"
-	"github.com/keelhaul/keelhaul/internal/gate"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/server/dashboard"
 )
 
 // pages are what the HTTP port serves. They show no key and no value.
@@ -30,7 +30,7 @@ func (s *server) pages() http.Handler {
 	})
 	mux.HandleFunc("GET /status", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(s.status(r.URL.Query().Has("detail"))) // the client has gone
+		_ = json.NewEncoder(w).Encode(s.status(r.URL.Query().Has("detail"))) // fails only if the client has gone
 	})
 	board := &dashboard.Dashboard{
 		Config: s.config, Epochs: s.epochs,
@@ -47,7 +47,7 @@ func (s *server) pages() http.Handler {
 func addProfiler(mux *http.ServeMux) {
 	if os.Getenv("KEELHAUL_PROFILE") != "" {
 		mux.HandleFunc("GET /debug/pprof/", func(w http.ResponseWriter, r *http.Request) {
-			// With debug=2 a dump of the goroutines has their arguments, and so pieces of values.
+			// With debug=2 a dump of the goroutines has their arguments, and so parts of values.
 			if debug := r.FormValue("debug"); debug != "" && debug != "0" && debug != "1" {
 				http.Error(w, "debug must be 0 or 1: more could show keys and values", http.StatusForbidden)
 				return
@@ -62,10 +62,10 @@ func addProfiler(mux *http.ServeMux) {
 // httpConnections is enough for a few scrapers and browsers, and the other replicas.
 const httpConnections = 128
 
-// serveHTTP serves the HTTP port until ctx ends. It has a gate of its own, so that
-// a host that floods it loses its own connections, and the watchdog still gets in.
+// serveHTTP serves the HTTP port until ctx ends. The port has its own access control, so that a host
+// that floods it loses its own connections, and the watchdog's probe can still connect.
 func (s *server) serveHTTP(ctx context.Context, listener net.Listener) error {
-	g := gate.New(gate.Config{Limits: gate.Limits{Connections: httpConnections}})
+	g := access.New(access.Config{Limits: access.Limits{Connections: httpConnections}})
 	var callers sync.Map
 	web := &http.Server{
 		Handler: s.pages(), MaxHeaderBytes: 8 << 10,
@@ -75,7 +75,7 @@ func (s *server) serveHTTP(ctx context.Context, listener net.Listener) error {
 				callers.Store(conn, g.Enter(conn, conn.RemoteAddr(), 0))
 			} else if state == http.StateClosed {
 				if caller, found := callers.LoadAndDelete(conn); found {
-					caller.(*gate.Caller).Close()
+					caller.(*access.Caller).Close()
 				}
 			}
 		},

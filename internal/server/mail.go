@@ -5,25 +5,27 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
-// mailboxSize bounds a mailbox. The core asks again for whatever is dropped.
+// mailboxSize bounds a mailbox. Further mail is dropped, and the node repeats whatever is still
+// needed.
 const mailboxSize = 1 << 14
 
 // mailbox is a queue that never blocks its senders, and is emptied all at once.
 type mailbox struct {
-	mu   sync.Mutex
-	mail []any
-	bell chan struct{}
+	mu     sync.Mutex
+	mail   []any
+	wakeup chan struct{}
 }
 
-func newMailbox() *mailbox { return &mailbox{bell: make(chan struct{}, 1)} }
+func newMailbox() *mailbox { return &mailbox{wakeup: make(chan struct{}, 1)} }
 
 func (m *mailbox) post(mail any) { m.postBelow(mailboxSize, mail) }
 
-// offer is for mail from clients, which must not crowd out the rest.
+// offer posts mail from clients. Its lower limit keeps clients from crowding out the replica's own
+// mail.
 func (m *mailbox) offer(mail any) { m.postBelow(mailboxSize/64, mail) }
 
 func (m *mailbox) postBelow(limit int, mail any) {
@@ -32,17 +34,18 @@ func (m *mailbox) postBelow(limit int, mail any) {
 		m.mail = append(m.mail, mail)
 	}
 	m.mu.Unlock()
-	m.ring()
+	m.wake()
 }
 
-func (m *mailbox) ring() {
+func (m *mailbox) wake() {
 	select {
-	case m.bell <- struct{}{}:
+	case m.wakeup <- struct{}{}:
 	default:
 	}
 }
 
-// take returns all the mail, and uses the slice that it returned before for the next.
+// take returns all queued mail. before is the result of the previous call, whose memory is reused
+// for the queue.
 func (m *mailbox) take(before []any) []any {
 	clear(before)
 	m.mu.Lock()
@@ -61,35 +64,35 @@ func (s *server) Post(mail any) {
 	}
 }
 
-// Offer implements [front.Host].
-func (s *server) Offer(mail core.Event) { s.mailboxes[replica.Core].offer(mail) }
+// Offer implements [batcher.Host].
+func (s *server) Offer(mail protocol.Event) { s.mailboxes[replica.Consensus].offer(mail) }
 
-// Wake implements [front.Host].
-func (s *server) Wake() { s.mailboxes[replica.Core].ring() }
+// Wake implements [batcher.Host].
+func (s *server) Wake() { s.mailboxes[replica.Consensus].wake() }
 
-// inbox is one goroutine's end of its mailbox.
+// inbox is the receiving end of a mailbox, and belongs to one goroutine.
 type inbox struct {
-	// mail is what the last wait took. If ticked is set, it ends with a [replica.Tick].
+	// mail is what the last call of wait received. If ticked is set, it ends with a [replica.Tick].
 	mail   []any
 	ticked bool
 	// alarm ends a wait when there is no mail.
 	alarm *time.Timer
 
 	box *mailbox
-	// Ticks that are missed are not made up for.
+	// ticker drops the ticks that the goroutine misses.
 	ticker   *time.Ticker
 	lastTick time.Time
 	onTick   func()
 }
 
 func (s *server) inbox(address replica.Address) *inbox {
-	return s.inboxEvery(address, core.TickInterval)
+	return s.inboxEvery(address, protocol.TickInterval)
 }
 
 func (s *server) inboxEvery(address replica.Address, tick time.Duration) *inbox {
 	return &inbox{
 		box: s.mailboxes[address], alarm: time.NewTimer(0),
-		ticker: time.NewTicker(tick), lastTick: time.Now(), onTick: func() { s.watchdog.fed(address) },
+		ticker: time.NewTicker(tick), lastTick: time.Now(), onTick: func() { s.watchdog.markAlive(address) },
 	}
 }
 
@@ -101,12 +104,12 @@ func (in *inbox) wait(ctx context.Context) bool {
 		return false
 	case <-in.ticker.C:
 		in.ticked = true
-	case <-in.box.bell:
+	case <-in.box.wakeup:
 	case <-in.alarm.C:
 	}
 	if in.mail = in.box.take(in.mail); in.ticked {
 		now := time.Now()
-		in.mail = append(in.mail, replica.Tick{Clock: core.Time(max(now.UnixMicro(), 0)), Elapsed: now.Sub(in.lastTick)})
+		in.mail = append(in.mail, replica.Tick{Clock: protocol.Time(max(now.UnixMicro(), 0)), Elapsed: now.Sub(in.lastTick)})
 		in.lastTick = now
 		in.onTick()
 	}

@@ -9,40 +9,42 @@ import (
 
 	"cmp"
 
-	"github.com/keelhaul/keelhaul/internal/core"
-	"github.com/keelhaul/keelhaul/internal/store"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
-// allowance is how much memory the worker says that it needs. The supervisor holds
-// it to that, since rot in the runtime can leak where no figure in here shows it,
-// and can stop whatever in here would notice.
+// allowance computes how much memory the worker tells the supervisor that it needs. The supervisor
+// replaces a worker that holds more. The check is in another process because corruption of the Go
+// runtime can leak memory that no figure in this process shows, and can stop the goroutine that
+// would notice.
 //
-// It is a little under the promised bound, unless the worker can account for more:
-// many clients or a slow disk would restart every replica at once.
+// The allowance is a little under the promised bound on memory, unless the worker can account for
+// more. Otherwise many clients or a slow disk would restart every replica at once.
 type allowance struct {
-	// state, chunks and heap are the most that each has been; none is given back at once.
+	// state, chunks and heap are peak values, because memory is not returned to the system at once.
 	state, chunks, heap peak
 }
 
 const (
 	// spare is the promised 512 MiB, less what may leak before the supervisor acts.
 	spare = 384 << 20
-	// Larger figures are rot.
-	mostState, mostHeap = 1 << 40, 8 << 30
+	// Larger figures can only come from corruption.
+	maxState, maxHeap = 1 << 40, 8 << 30
 )
 
-// bytes takes the memory that the store has mapped.
-func (a *allowance) bytes(view *core.View, mapped uint64) uint64 {
-	state := a.state.raise(view.Size, mostState)
-	// A replica that is loading does not know yet how large its state is. One that
-	// serves has at most an old copy of each chunk, for the checkpoint in hand.
-	if view.State == core.StateServing {
+// bytes returns the allowance. mapped is the memory that the store has mapped.
+func (a *allowance) bytes(view *consensus.View, mapped uint64) uint64 {
+	state := a.state.raise(view.Size, maxState)
+	// A replica that is loading does not know yet how large its state is, so mapped is taken as it
+	// is. A serving replica has at most one old copy of each chunk, for the checkpoint being saved.
+	if view.State == consensus.StateServing {
 		mapped = min(mapped, state*9/4+spare)
 	}
-	return max(state*3/2, a.chunks.raise(mapped, mostState)+a.heap.raise(0, mostHeap)) + spare
+	return max(state*3/2, a.chunks.raise(mapped, maxState)+a.heap.raise(0, maxHeap)) + spare
 }
 
-// peak is the highest sane value so far.
+// peak is the highest plausible value so far.
 type peak struct{ atomic.Uint64 }
 
 func (p *peak) raise(to, sane uint64) uint64 {
@@ -57,8 +59,8 @@ func (p *peak) raise(to, sane uint64) uint64 {
 	return to
 }
 
-// reserveMemory gets memory ready for the store. While there is no state, that
-// is as much as the others have, or else half of what the checkpoints take.
+// reserveMemory maps memory for the store ahead of its use. While no state is loaded, it expects the
+// size of the other replicas' states, or else half the size of the checkpoints on disk.
 func (s *server) reserveMemory(ctx context.Context) {
 	var onDisk uint64
 	files, _ := os.ReadDir(filepath.Join(s.config.DataDir, CheckpointDirectory))
@@ -67,14 +69,14 @@ func (s *server) reserveMemory(ctx context.Context) {
 			onDisk += uint64(info.Size())
 		}
 	}
-	ticker := time.NewTicker(core.TickInterval)
+	ticker := time.NewTicker(protocol.TickInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		var expected uint64
 		if view := s.View(); view.Size == 0 {
 			expected = min(cmp.Or(view.OthersSize, onDisk/2), uint64(s.config.Quota))
 		}
-		if !store.Reserve(expected) {
+		if !merkle.Reserve(expected) {
 			<-ticker.C
 		}
 	}

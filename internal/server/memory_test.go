@@ -6,30 +6,30 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/consensus"
 )
 
 func TestAllowanceIsTheBoundOrWhatIsAccountedFor(t *testing.T) {
 	const mib = 1 << 20
 	for _, c := range []struct {
 		name                      string
-		state                     core.State
+		state                     consensus.State
 		size, mapped, heap, wants uint64
 	}{
-		{"loading", core.StateRepairing, 0, 2000, 100, 2100},
-		{"serving", core.StateServing, 2400, 2500, 500, 3600},
-		{"saving to a slow disk", core.StateServing, 2400, 4000, 500, 4500},
-		{"many clients", core.StateServing, 10, 20, 3000, 3020},
-		{"chunks that leak", core.StateServing, 2400, 9000, 500, 5400 + 384 + 500},
-		{"a rotten figure for the heap", core.StateServing, 2400, 2500, 1 << 30, 3600},
+		{"loading", consensus.StateRepairing, 0, 2000, 100, 2100},
+		{"serving", consensus.StateServing, 2400, 2500, 500, 3600},
+		{"saving to a slow disk", consensus.StateServing, 2400, 4000, 500, 4500},
+		{"many clients", consensus.StateServing, 10, 20, 3000, 3020},
+		{"chunks that leak", consensus.StateServing, 2400, 9000, 500, 5400 + 384 + 500},
+		{"a corrupt figure for the heap", consensus.StateServing, 2400, 2500, 1 << 30, 3600},
 	} {
 		var a allowance
 		a.state.Store(math.MaxUint64)
-		a.heap.raise(c.heap*mib, mostHeap)
-		if got := a.bytes(&core.View{State: c.state, Size: c.size * mib}, c.mapped*mib); got != c.wants*mib+spare {
+		a.heap.raise(c.heap*mib, maxHeap)
+		if got := a.bytes(&consensus.View{State: c.state, Size: c.size * mib}, c.mapped*mib); got != c.wants*mib+spare {
 			t.Errorf("%s: %d MiB", c.name, got/mib)
 		}
-		if got := a.bytes(&core.View{State: core.StateServing}, 0); got != c.wants*mib+spare {
+		if got := a.bytes(&consensus.View{State: consensus.StateServing}, 0); got != c.wants*mib+spare {
 			t.Errorf("%s, and then deleting everything: %d MiB", c.name, got/mib)
 		}
 	}

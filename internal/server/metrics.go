@@ -7,15 +7,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/keelhaul/keelhaul/internal/core"
-	"github.com/keelhaul/keelhaul/internal/peer"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
 type metrics struct {
 	registry                           *prometheus.Registry
 	troubles, evicted                  prometheus.Counter
 	events                             *prometheus.CounterVec
-	sent                               [peer.Relay + 1]prometheus.Counter
+	sent                               [transport.Forward + 1]prometheus.Counter
 	leaderChanges, resets, repairBytes atomic.Uint64
 }
 
@@ -29,22 +30,26 @@ func newMetrics(s *server) *metrics {
 	m.events = with.NewCounterVec(counter("events_total", "Elections, repairs and resets, by kind."), []string{"kind"})
 	// A series that first appears at 1 shows no increase, and no alert would fire on it.
 	for kind := range lines {
-		if kind, ok := kind.(core.NoteKind); ok {
+		if kind, ok := kind.(protocol.NoticeKind); ok {
 			m.events.WithLabelValues(string(kind))
 		}
 	}
 	m.events.WithLabelValues(kindHung)
 	m.events.WithLabelValues(kindBehind)
+	m.events.WithLabelValues(kindFileDamaged)
+	m.events.WithLabelValues(kindSkew)
+	with.NewGaugeFunc(prometheus.GaugeOpts(counter("clock_skew_seconds", "This replica's clock minus the median of those that it hears.")),
+		func() float64 { return s.View().ClockSkew.Seconds() })
 	m.troubles = with.NewCounter(counter("disk_troubles_total", "Errors of the disk."))
 	m.evicted = with.NewCounter(counter("evicted_connections_total", "Clients' connections that were closed for want of room."))
-	with.NewGaugeFunc(prometheus.GaugeOpts(counter("client_connections", "Clients' connections.")), func() float64 { return float64(s.gate.Held().Connections) })
+	with.NewGaugeFunc(prometheus.GaugeOpts(counter("client_connections", "Clients' connections.")), func() float64 { return float64(s.access.Held().Connections) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(counter("client_bytes", "The memory that clients are charged for.")), func() float64 {
-		held := s.gate.Held()
+		held := s.access.Held()
 		return float64(held.Standing + held.Passing)
 	})
 	sent := with.NewCounterVec(counter("peer_sent_bytes_total", "Bytes sent to other replicas."), []string{"lane"})
 	for lane := range m.sent {
-		m.sent[lane] = sent.WithLabelValues(peer.Lane(lane).String())
+		m.sent[lane] = sent.WithLabelValues(transport.Lane(lane).String())
 	}
 	total := func(name, help string, value *atomic.Uint64) {
 		with.NewCounterFunc(counter(name, help), func() float64 { return float64(value.Load()) })
@@ -53,25 +58,27 @@ func newMetrics(s *server) *metrics {
 	total("resets_total", "New epochs seen.", &m.resets)
 	total("repair_bytes_total", "Bytes received from other replicas for repair.", &m.repairBytes)
 
-	gauge := func(name, help string, value func(*core.View) uint64) {
+	gauge := func(name, help string, value func(*consensus.View) uint64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts(counter(name, help)), func() float64 { return float64(value(s.View())) })
 	}
-	state := func(state core.State) func(*core.View) uint64 {
-		return func(v *core.View) uint64 {
+	state := func(state consensus.State) func(*consensus.View) uint64 {
+		return func(v *consensus.View) uint64 {
 			if v.State == state {
 				return 1
 			}
 			return 0
 		}
 	}
-	gauge("serving", "1 while this replica is a voter, and its copy is whole and was current within the last second.", state(core.StateServing))
-	gauge("in_doubt", "1 while the group waits for an absent replica.", state(core.StateDoubt))
-	gauge("epoch", "The epoch applied.", func(v *core.View) uint64 { return v.Applied.Epoch })
-	gauge("index", "The index applied.", func(v *core.View) uint64 { return v.Applied.Index })
-	gauge("position", "The position of the log applied.", func(v *core.View) uint64 { return v.Applied.Position })
-	gauge("absent_replicas", "Replicas that this one does not hear.", func(v *core.View) uint64 { return uint64(v.Absent.Count()) })
-	gauge("log_entries", "Entries of the log that are kept.", func(v *core.View) uint64 { return uint64(v.Log) })
-	gauge("state_bytes", "The size of the replicated state, with its history.", func(v *core.View) uint64 { return v.Size })
-	gauge("quota_bytes", "The quota that this replica votes for.", func(*core.View) uint64 { return uint64(s.config.Quota) })
+	gauge("serving", "1 while this replica is a voter, and its copy is whole and was current within the last second.", state(consensus.StateServing))
+	gauge("in_doubt", "1 while the group waits for an absent replica.", state(consensus.StateDoubt))
+	gauge("epoch", "The epoch applied.", func(v *consensus.View) uint64 { return v.Applied.Epoch })
+	gauge("index", "The index applied.", func(v *consensus.View) uint64 { return v.Applied.Index })
+	gauge("position", "The position of the log applied.", func(v *consensus.View) uint64 { return v.Applied.Position })
+	gauge("absent_replicas", "Replicas that this one does not hear.", func(v *consensus.View) uint64 { return uint64(v.Absent.Count()) })
+	gauge("log_entries", "Entries of the log that are kept.", func(v *consensus.View) uint64 { return uint64(v.Log) })
+	gauge("state_bytes", "The size of the replicated state, with its history.", func(v *consensus.View) uint64 { return v.Size })
+	gauge("damaged_files", "Files of the configuration and the keys that are damaged or wrong, and are not used.", func(*consensus.View) uint64 { return uint64(len(*s.damaged.Load())) })
+	gauge("superseded_histories", "Histories that lossy epochs superseded, which this replica keeps for export.", func(*consensus.View) uint64 { return uint64(len(s.superseded())) })
+	gauge("quota_bytes", "The quota that this replica votes for.", func(*consensus.View) uint64 { return uint64(s.config.Quota) })
 	return m
 }

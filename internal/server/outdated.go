@@ -9,22 +9,23 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/format"
+	"github.com/keelhaul/keelhaul/internal/base/version"
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/format"
-	"github.com/keelhaul/keelhaul/internal/wal"
+	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
-// standBy keeps a replica off files that a later program wrote, which it would
-// take for damage and heal away. It does not exit, since it would only be started
-// again: it says why it waits, until it is stopped or the files are gone.
+// standBy waits while the replica's files are in a newer format than this program knows. Otherwise
+// the replica would take the files for damaged, and overwrite them. Exiting would only cause a
+// restart, so standBy reports the reason on the HTTP port until ctx ends or the files are gone.
 func standBy(ctx context.Context, c *config.Config, progress func(needs uint64)) error {
-	files := replicaConfig(c)
-	version := func() int { return wal.Version(files.Log, files.Marks, files.MarkName, files.Secret) }
-	found := version()
+	files := ReplicaConfig(c)
+	diskFormat := func() int { return wal.Version(files.Log, files.Marks, files.MarkName, files.Secret) }
+	found := diskFormat()
 	if found <= format.Disk {
 		return nil
 	}
-	status := Status{Name: c.Name, State: "outdated", Reason: fmt.Sprintf(
+	status := Status{Name: c.Name, State: "outdated", Version: version.String(), Reason: fmt.Sprintf(
 		"its files have format %d, and this program knows only %d; they are left alone, so install the later keelhaul", found, format.Disk)}
 	slog.Error(status.Reason, "event", status.State)
 
@@ -38,13 +39,15 @@ func standBy(ctx context.Context, c *config.Config, progress func(needs uint64))
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(status) // the client has gone
+		current := status
+		current.DiskFreeBytes = diskFreeBytes(c.DataDir)
+		_ = json.NewEncoder(w).Encode(current) // fails only if the client has gone
 	})}
 	defer listener.Close()
 	defer web.Close()
 	go func() { _ = web.Serve(listener) }()
 
-	for tick := 1; tick%10 != 0 || version() > format.Disk; tick++ {
+	for tick := 1; tick%10 != 0 || diskFormat() > format.Disk; tick++ {
 		select {
 		case <-ctx.Done():
 			return nil

@@ -12,10 +12,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/keelhaul/keelhaul/internal/format"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 )
 
-func TestLaterFormatIsLeftAloneAndRotInItsPlaceIsHealed(t *testing.T) {
+func TestLaterFormatIsLeftAloneAndCorruptionInItsPlaceIsHealed(t *testing.T) {
 	group := startGroup(t, 3)
 	written, m := group[0].put("k", "v"), group[2]
 	stop(m)

@@ -4,26 +4,27 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
 func TestBatchThatIsArrivingIsNotFetchedForAWhile(t *testing.T) {
 	var o overdue
-	began, whole, part := time.Now(), new(core.Fetch), &core.FetchPart{Omit: ^core.Seats(0b010)}
+	began, whole, part := time.Now(), new(protocol.Fetch), &protocol.FetchPart{Omit: ^protocol.Seats(0b010)}
 	for i, c := range []struct {
-		question core.Message
-		arriving core.Seats
-		view     core.View
+		question protocol.Message
+		arriving protocol.Seats
+		view     consensus.View
 		after    time.Duration
 		asked    bool
 	}{
-		{part, 0b010, core.View{State: core.StateServing, Tip: 7}, 0, false},
-		{part, 0b100, core.View{State: core.StateServing, Tip: 7}, 0, true},
-		{whole, 0b100, core.View{State: core.StateServing, Tip: 7}, time.Second, false},
-		{whole, 0, core.View{State: core.StateServing, Tip: 7}, time.Second, true},
-		{whole, 0b100, core.View{State: core.StateRepairing, Tip: 7}, time.Second, true},
-		{whole, 0b100, core.View{State: core.StateServing, Tip: 7}, 2 * longestOverdue, true},
-		{whole, 0b100, core.View{State: core.StateServing, Tip: 8}, 2 * longestOverdue, false},
+		{part, 0b010, consensus.View{State: consensus.StateServing, Tip: 7}, 0, false},
+		{part, 0b100, consensus.View{State: consensus.StateServing, Tip: 7}, 0, true},
+		{whole, 0b100, consensus.View{State: consensus.StateServing, Tip: 7}, time.Second, false},
+		{whole, 0, consensus.View{State: consensus.StateServing, Tip: 7}, time.Second, true},
+		{whole, 0b100, consensus.View{State: consensus.StateRepairing, Tip: 7}, time.Second, true},
+		{whole, 0b100, consensus.View{State: consensus.StateServing, Tip: 7}, 2 * longestOverdue, true},
+		{whole, 0b100, consensus.View{State: consensus.StateServing, Tip: 8}, 2 * longestOverdue, false},
 	} {
 		if o.worthAsking(c.question, c.arriving, &c.view, began.Add(c.after)) != c.asked {
 			t.Errorf("case %d: it should be %v", i, c.asked)

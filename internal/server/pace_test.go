@@ -4,26 +4,27 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
 // carriedAfter plays a second in which each tick has one entry.
 func carriedAfter(p *pace, batches uint64, commit time.Duration) (carried uint64) {
 	view, now := p.reviewed, time.Now()
-	view.Leader = core.Ballot{Era: 1}
-	for range time.Second / core.TickInterval {
+	view.Leader = protocol.Ballot{Era: 1}
+	for range time.Second / protocol.TickInterval {
 		view.Tip, view.Ordered = view.Tip+1, view.Ordered+batches
 		p.observe(&view, true, now)
 		view.Committed = view.Tip
 		p.observe(&view, true, now.Add(commit))
-		carried, now = p.review(&view).Bytes, now.Add(core.TickInterval)
+		carried, now = p.review(&view).Bytes, now.Add(protocol.TickInterval)
 	}
 	return carried
 }
 
 func TestOnlyABusyLeaderOnQuickLinksIsAHub(t *testing.T) {
 	for name, c := range map[string]struct {
-		seat          core.Seat
+		seat          protocol.Seat
 		batches, want uint64
 		commit        time.Duration
 	}{
@@ -42,8 +43,8 @@ func TestOnlyABusyLeaderOnQuickLinksIsAHub(t *testing.T) {
 
 func TestALinkTooThinForAHubIsSeldomTried(t *testing.T) {
 	var p pace
-	view, now, tries := core.View{Leader: core.Ballot{Era: 1}}, time.Now(), 0
-	for range 2 * time.Minute / core.TickInterval {
+	view, now, tries := consensus.View{Leader: protocol.Ballot{Era: 1}}, time.Now(), 0
+	for range 2 * time.Minute / protocol.TickInterval {
 		commit := time.Millisecond
 		if p.carried > 0 {
 			commit, tries = 20*time.Millisecond, tries+1

@@ -4,14 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
 // readingTurn is how long reads may keep the machine from the rest of its mail.
-const readingTurn = core.TickInterval
+const readingTurn = protocol.TickInterval
 
-// mostPutOff is how many batches of reads the core waits for. It has given up any that are older.
-var mostPutOff = 4 * core.DefaultLimits.Window
+// maxPutOff is how many batches of reads the node waits for. It has given up any that are older.
+var maxPutOff = 4 * protocol.DefaultLimits.Window
 
 // reading keeps a flood of reads from holding up the log. A read of thirty bytes can
 // have a chunk of a megabyte checked, so only the clock can tell what a batch costs.
@@ -25,15 +25,15 @@ func (r *reading) handle(mail []any, machine func([]any)) (more bool) {
 	earlier := r.putOff
 	r.putOff = nil
 	for _, list := range [][]any{mail, earlier} {
-		for piece := range slices.Chunk(list, 1) {
-			if _, read := piece[0].(core.Read); !read {
-				machine(piece)
+		for item := range slices.Chunk(list, 1) {
+			if _, read := item[0].(protocol.Read); !read {
+				machine(item)
 			} else if spent < readingTurn {
 				began := time.Now()
-				machine(piece)
+				machine(item)
 				spent += time.Since(began)
-			} else if len(r.putOff) < mostPutOff {
-				r.putOff = append(r.putOff, piece[0])
+			} else if len(r.putOff) < maxPutOff {
+				r.putOff = append(r.putOff, item[0])
 			}
 		}
 	}

@@ -1,16 +1,11 @@
-// Package server runs one replica on real sockets, disks and clocks. It decides nothing
-// that bears on safety: it gives each of the replica's actors a goroutine, carries their
-// mail, and plugs the ports in.
+// Package server runs one replica on real sockets, disks and clocks. [Format] prepares the disk of a
+// replica in a new group, and [Run] serves until its context ends. Package supervisor calls Run in a
+// worker process, and replaces that process when Run fails or stops reporting progress.
 //
-//	server.go                    what is made, started and stopped
-//	actors.go, mail.go           the goroutines, and the mail between them
-//	network.go                   mail to and from the peers
-//	pace.go, savepace.go         how often the core speaks, and how fast the keeper saves
-//	view.go, status.go, http.go  what the replica says of itself,
-//	story*.go, metrics.go        and what it logs and counts
-//	watchdog.go, probe.go        whether the worker still works
-//	memory.go, collector.go      how much memory it may have
-//	outdated.go                  standing by, on files that a later program wrote
+// The server makes no decision that affects safety. It runs each actor of package replica on its own
+// goroutine, delivers the actors' mail, and connects them to the peers and the clients. It also
+// paces their work, reports on them (status, metrics and the event log), and detects hangs and
+// corruption that only a new process can cure.
 package server
 
 import (
@@ -28,23 +23,25 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/version"
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/core"
-	"github.com/keelhaul/keelhaul/internal/disk"
-	"github.com/keelhaul/keelhaul/internal/etcdapi"
-	"github.com/keelhaul/keelhaul/internal/front"
-	"github.com/keelhaul/keelhaul/internal/gate"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
+	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi"
+	"github.com/keelhaul/keelhaul/internal/frontend/listener"
+	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 	"github.com/keelhaul/keelhaul/internal/kv"
-	"github.com/keelhaul/keelhaul/internal/nativeapi"
-	"github.com/keelhaul/keelhaul/internal/peer"
-	"github.com/keelhaul/keelhaul/internal/port"
 	"github.com/keelhaul/keelhaul/internal/replica"
-	"github.com/keelhaul/keelhaul/internal/shelf"
-	"github.com/keelhaul/keelhaul/internal/store"
-	"github.com/keelhaul/keelhaul/internal/watch"
+	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
+	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
-// The data directory has one directory for each of these.
+// The subdirectories of the data directory.
 const (
 	LogDirectory        = "log"
 	CheckpointDirectory = "checkpoints"
@@ -54,64 +51,70 @@ const (
 type server struct {
 	config  *config.Config
 	replica *replica.Replica
-	// mailboxes has none for the network.
-	mailboxes [replica.Front + 1]*mailbox
-	network   *peer.Network
+	// mailboxes has a nil entry for the network, whose mail is sent at once.
+	mailboxes [replica.Frontend + 1]*mailbox
+	network   *transport.Network
 
-	// A request goes through these in turn.
-	port   *port.Port
-	gate   *gate.Gate
-	front  *front.Front
-	broker *watch.Broker
+	// A client's request passes through these in order.
+	listener *listener.Listener
+	access   *access.Controller
+	batcher  *batcher.Batcher
+	broker   *watch.Broker
 
-	view      atomic.Pointer[core.View]
+	view      atomic.Pointer[consensus.View]
+	damaged   atomic.Pointer[[]config.Damage]
 	seen      seen
-	story     *story
+	events    *eventLog
 	metrics   *metrics
 	watchdog  watchdog
 	allowance allowance
 }
 
-func replicaConfig(c *config.Config) *replica.Config {
+// ReplicaConfig returns the files and settings of the replica that a configuration describes.
+func ReplicaConfig(c *config.Config) *replica.Config {
 	return &replica.Config{
-		Secret: c.Secret[:], Binding: c.Binding(), Seats: len(c.Replicas), Seat: core.Seat(c.Seat),
+		Secret: c.Secret[:], HashKey: c.HashKey, Binding: c.Binding(), Seats: len(c.Replicas), Seat: protocol.Seat(c.Seat),
 		Log:         disk.Direct(filepath.Join(c.DataDir, LogDirectory)),
 		Checkpoints: disk.OS(filepath.Join(c.DataDir, CheckpointDirectory)),
 		Superseded:  disk.OS(filepath.Join(c.DataDir, SupersededDirectory)),
 		Marks:       disk.Direct(filepath.Dir(c.Mark)), MarkName: filepath.Base(c.Mark),
-		Random: rand.Uint64, GiveUpAfter: c.GiveUpAfter,
+		Random: rand.Uint64, GiveUpAfter: c.GiveUpAfter, OldDisks: c.OldDisks,
 		Settings: kv.Settings{QuotaBytes: c.Quota, HistoryBytes: c.History},
 
-		Core:  core.DefaultLimits,
-		Store: store.Options{ChunkSize: store.DefaultChunkSize, OffHeap: true},
-		Shelf: shelf.Options{Workers: 3},
+		Consensus:       protocol.DefaultLimits,
+		Store:           merkle.Options{ChunkSize: merkle.DefaultChunkSize, OffHeap: true},
+		CheckpointStore: checkpoint.Options{Workers: 3},
 	}
 }
 
 // Format writes a new replica's first mark.
-func Format(c *config.Config) error { return replica.Format(replicaConfig(c)) }
+func Format(c *config.Config) error { return replica.Format(ReplicaConfig(c)) }
 
-// Run serves until ctx ends, and calls progress for as long as it works, with
-// the bytes of memory that it needs.
+// Run serves until ctx ends. As long as all of its goroutines are working, it keeps calling progress
+// with the number of bytes of memory that it needs.
 func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) error {
 	if err := standBy(ctx, c, progress); err != nil || ctx.Err() != nil {
 		return err
 	}
+	setAsideForeignData(c)
 	shareCores(c)
 	return newServer(c).run(ctx, progress)
 }
 
-// newServer starts nothing, and touches no disk.
+// newServer builds a server. It starts no goroutine and does not touch the data directory.
 func newServer(c *config.Config) *server {
-	s := &server{config: c, story: newStory(slog.Default(), time.Now())}
-	s.replica = replica.New(s.watchdog.observe(replicaConfig(c)))
+	s := &server{config: c, events: newEventLog(slog.Default(), time.Now())}
+	files := s.watchdog.observe(ReplicaConfig(c))
+	files.WAL.Run, files.WAL.Boot = RunDirectory(c.RunDir)
+	s.replica = replica.New(files)
 	for address := range replica.Actors {
 		s.mailboxes[address] = newMailbox()
 	}
-	s.mailboxes[replica.Front] = newMailbox()
-	s.view.Store(&core.View{State: core.StateStarting})
-	s.metrics, s.gate = newMetrics(s), s.newGate()
-	s.front = front.New(s, c, s.gate, s.metrics.registry)
+	s.mailboxes[replica.Frontend] = newMailbox()
+	s.view.Store(&consensus.View{State: consensus.StateStarting})
+	s.damaged.Store(new([]config.Damage))
+	s.metrics, s.access = newMetrics(s), s.newAccessControl()
+	s.batcher = batcher.New(s, c, s.access, s.metrics.registry)
 	return s
 }
 
@@ -128,32 +131,33 @@ func (s *server) run(ctx context.Context, progress func(needs uint64)) (err erro
 		listeners = append(listeners, listener)
 	}
 	clients, peers, web := listeners[0], listeners[1], listeners[2]
-	if s.network, err = peer.Start(peers, c.PeerConfig(), s.receive); err != nil {
+	if s.network, err = transport.Start(peers, c.PeerConfig(), s.receive); err != nil {
 		return err
 	}
 	defer s.network.Close()
-	s.broker = watch.NewBroker(s.front)
-	s.port = s.newPort()
+	s.broker = watch.NewBroker(s.batcher)
+	s.listener = s.newListener()
 
-	s.story.tell(time.Now(), kindStarted, "", "clients", c.Listen.Client, "peers", c.Listen.Peer, "http", c.Listen.HTTP)
+	s.events.emit(time.Now(), kindStarted, "", "version", version.String(), "clients", c.Listen.Client, "peers", c.Listen.Peer, "http", c.Listen.HTTP)
 	ctx, stop := context.WithCancelCause(ctx)
 	var running sync.WaitGroup
-	running.Go(func() { stop(s.runCore(ctx, progress)) })
-	running.Go(func() { s.runScribe(ctx) })
-	running.Go(func() { s.runMachine(ctx) })
-	running.Go(func() { s.runKeeper(ctx) })
-	running.Go(func() { s.runFront(ctx) })
+	running.Go(func() { stop(s.runNode(ctx, progress)) })
+	running.Go(func() { s.runLogWriter(ctx) })
+	running.Go(func() { s.runStateMachine(ctx) })
+	running.Go(func() { s.runCheckpointer(ctx) })
+	running.Go(func() { s.runFrontend(ctx) })
 	running.Go(func() { s.reserveMemory(ctx) })
+	running.Go(func() { s.reviewFiles(ctx) })
 	running.Go(func() { stop(s.paceCollector(ctx)) })
 	running.Go(func() { stop(s.probe(ctx, clients.Addr(), web.Addr())) })
 	running.Go(func() {
-		stop(fmt.Errorf("client port closed: %w", errors.Join(s.port.Serve(clients), net.ErrClosed)))
+		stop(fmt.Errorf("client port closed: %w", errors.Join(s.listener.Serve(clients), net.ErrClosed)))
 	})
 	running.Go(func() { stop(fmt.Errorf("HTTP port closed: %w", s.serveHTTP(ctx, web))) })
 
 	<-ctx.Done()
-	s.front.Close()
-	s.port.Close()
+	s.batcher.Close()
+	s.listener.Close()
 	s.broker.Close()
 	running.Wait()
 	if err := context.Cause(ctx); errors.Is(err, net.ErrClosed) || errors.Is(err, http.ErrServerClosed) || errors.Is(err, errDamaged) {
@@ -162,36 +166,37 @@ func (s *server) run(ctx context.Context, progress func(needs uint64)) (err erro
 	return nil
 }
 
-func (s *server) newPort() *port.Port {
-	etcd := etcdapi.New(s.front, s.broker, s.front.Shed)
-	return port.New(port.Config{
-		Backend: s.front, Gate: s.gate, TLS: s.config.ServerTLS(),
-		APIs: []port.API{etcd, nativeapi.New(s.front, s.broker)}, Admit: etcd.Admit, HTTP: etcd.Gateway(),
+func (s *server) newListener() *listener.Listener {
+	etcd := etcdapi.New(s.batcher, s.broker, s.batcher.Shed)
+	return listener.New(listener.Config{
+		Backend: s.batcher, Access: s.access, TLS: s.config.ServerTLS(),
+		APIs: []listener.API{etcd, nativeapi.New(s.batcher, s.broker)}, Admit: etcd.Admit, HTTP: etcd.Gateway(),
 		Hung: func(connections int) {
 			s.metrics.events.WithLabelValues(kindHung).Add(float64(connections))
-			s.story.tell(time.Now(), kindHung, "", "connections", connections)
+			s.events.emit(time.Now(), kindHung, "", "connections", connections)
 		},
 	})
 }
 
-func (s *server) newGate() *gate.Gate {
+func (s *server) newAccessControl() *access.Controller {
 	c := s.config
-	config := gate.Config{
-		Limits: gate.Limits{Standing: c.ConnectionMemory},
-		Evicted: func(party string, connections int) {
+	config := access.Config{
+		Limits: access.Limits{Standing: c.ConnectionMemory},
+		Evicted: func(principal string, connections int) {
 			s.metrics.evicted.Add(float64(connections))
-			s.story.tell(time.Now(), kindEvicted, "", "of", party, "connections", connections)
+			s.events.emit(time.Now(), kindEvicted, "", "of", principal, "connections", connections)
 		},
 	}
 	if c.ClientsNeedTLS() {
 		config.Authority, config.Installed = c.AuthorityKey, c.InstalledRevocations
 	}
-	return gate.New(config)
+	return access.New(config)
 }
 
-// shareCores takes fewer processors when several replicas are on one machine.
-// Each idle one spins in search of work, and nine replicas spin a great deal. But
-// the scribe and the keeper each hold one for a while as they wait for the disk.
+// shareCores lowers GOMAXPROCS when several replicas share a machine, because Go's idle processors
+// spin while they look for work, and with nine replicas that is costly. It keeps at least three,
+// because the log writer and the checkpointer each hold a processor for a while as they wait for the
+// disk.
 func shareCores(c *config.Config) {
 	host := func(address string) string {
 		host, _, _ := net.SplitHostPort(address)

@@ -219,14 +219,27 @@ func TestTakenPortIsAnError(t *testing.T) {
 	}
 }
 
-// Only the server itself may close its front. A flag that rot has set would refuse every request for good.
-func TestFrontThatClosesByItselfEndsTheWorker(t *testing.T) {
+// The spare copies hold secrets, and are written wherever these paths lead.
+func TestCorruptionInThePathsChangesTheSettings(t *testing.T) {
+	m := newGroup(t, 1)[0]
+	m.release()
+	s := newServer(m.Config)
+	for _, path := range []*string{&m.Config.DataDir, &m.Config.Mark} {
+		before := s.settings()
+		if *path += "x"; s.settings() == before {
+			t.Errorf("%s goes unnoticed", *path)
+		}
+	}
+}
+
+// Only the server itself may close its batcher. A flag that corruption has set would refuse every request for good.
+func TestBatcherThatClosesByItselfEndsTheWorker(t *testing.T) {
 	m := newGroup(t, 1)[0]
 	m.release()
 	s := newServer(m.Config)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	if err := s.run(ctx, func(uint64) { s.front.Close() }); !errors.Is(err, errDamaged) {
+	if err := s.run(ctx, func(uint64) { s.batcher.Close() }); !errors.Is(err, errDamaged) {
 		t.Errorf("it ends with %v", err)
 	}
 }

@@ -3,14 +3,21 @@ package server
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/backend"
-	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/base/version"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // Status is a replica's own view, as GET /status gives it.
@@ -25,31 +32,67 @@ type Status struct {
 	LeaderChanges uint64 `json:"leader_changes"`
 	Resets        uint64 `json:"resets"`
 	RepairBytes   uint64 `json:"repair_bytes"`
-	// Absent names the replicas that this one does not hear. In doubt they are
-	// those that it waits for.
+	// Version is that of the program, as "keelhaul version" prints it.
+	Version string `json:"version"`
+	// DiskFreeBytes is the space available on the file system of the data directory.
+	DiskFreeBytes uint64 `json:"disk_free_bytes"`
+	// Absent names the replicas that this replica does not hear from. In the state of doubt, these
+	// are the replicas that it waits for.
 	Absent []string `json:"absent,omitempty"`
 	// Reason says why a request would not be served.
 	Reason string `json:"reason,omitempty"`
+	// DamagedFiles names the configuration and the key files that are damaged or wrong. The log says how.
+	DamagedFiles []string `json:"damaged_files,omitempty"`
+	// Superseded names the histories that this replica has set aside for "keelhaul export".
+	Superseded []string `json:"superseded,omitempty"`
 	*Detail
+}
+
+func (s *server) superseded() (names []string) {
+	all, _ := replica.Histories(disk.OS(filepath.Join(s.config.DataDir, SupersededDirectory))) // the log writer reports a failing disk
+	for _, h := range all {
+		names = append(names, h.Name)
+	}
+	return names
+}
+
+// diskFreeBytes returns the space that an unprivileged process may still use at path, or zero if the
+// disk does not say. A deleted data directory will be made again, so its nearest existing parent counts.
+func diskFreeBytes(path string) uint64 {
+	var stat syscall.Statfs_t
+	err := syscall.Statfs(path, &stat)
+	if parent := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
+		return diskFreeBytes(parent)
+	}
+	return stat.Bavail * uint64(stat.Bsize)
 }
 
 func (s *server) status(detailed bool) Status {
 	view, m := s.View(), s.metrics
-	// A replica that says that it serves must not show a root that the others may yet outvote.
-	stamp := view.Applied
-	if view.State == core.StateServing {
-		stamp = view.Confirmed
+	// A replica that says it is serving must show a root that a majority has signed. The applied
+	// root might still be outvoted, and the confirmed root might have been corrupted since the node
+	// last checked it, so verify the seal again here.
+	state, shown := view.State, view.Applied
+	if state == consensus.StateServing {
+		seal := protocol.Seal{AppliedState: view.Confirmed, Signatures: view.ConfirmedBy}
+		if shown = seal.AppliedState; !protocol.NewSigner(s.config.Secret[:], len(s.config.Replicas), protocol.Seat(s.config.Seat)).Seals(&seal) {
+			state = consensus.StateCatchingUp
+		}
 	}
 	status := Status{
-		Name: s.config.Name, State: string(view.State), Absent: view.Absent.Names(),
-		Epoch: stamp.Epoch, Index: stamp.Index, Position: stamp.Position, Digest: stamp.Root.String(),
+		Name: s.config.Name, State: string(state), Absent: view.Absent.Names(), Superseded: s.superseded(),
+		Epoch: shown.Epoch, Index: shown.Index, Position: shown.Position, Digest: shown.Root.String(),
 		LeaderChanges: m.leaderChanges.Load(), Resets: m.resets.Load(), RepairBytes: m.repairBytes.Load(),
+		Version: version.String(), DiskFreeBytes: diskFreeBytes(s.config.DataDir),
 	}
-	if view.Leader != (core.Ballot{}) {
+	if view.Leader != (protocol.Ballot{}) {
 		status.Leader = view.Leader.Seat.String()
 	}
 	if err := s.ready(); err != nil {
 		status.Reason = err.Error()
+	}
+	for _, damage := range *s.damaged.Load() {
+		status.DamagedFiles = append(status.DamagedFiles, filepath.Base(damage.Path))
 	}
 	if detailed {
 		status.Detail = s.detail()
@@ -57,9 +100,10 @@ func (s *server) status(detailed bool) Status {
 	return status
 }
 
-// ready is stricter than the front, which must go on taking a restore's own requests.
+// ready returns why the replica is not ready for clients, or nil. It is stricter than the batcher's
+// check, because the batcher must keep accepting the requests of a restore.
 func (s *server) ready() error {
-	err := s.front.Ready()
+	err := s.batcher.Ready()
 	if err == nil && s.View().Restoring {
 		return errors.New("a restore is under way")
 	}
@@ -68,13 +112,13 @@ func (s *server) ready() error {
 
 // Detail is what GET /status?detail adds, for the dashboard.
 type Detail struct {
-	// Time is the replica's clock, against which to read those of its events.
+	// Time is the replica's clock, to which the times of its events are relative.
 	Time       time.Time `json:"time"`
 	StateBytes uint64    `json:"state_bytes"`
-	// Fetched is the part of RepairBytes that has come since it last served.
+	// Fetched is the part of RepairBytes that has arrived since the replica last served.
 	Fetched uint64 `json:"fetched"`
-	// Answered, Unanswered and Waits count from the start of the process. Waits
-	// has the batches that took at most so many seconds.
+	// Answered, Unanswered and Waits count from the start of the process. Waits is a cumulative
+	// histogram: each pair is a number of seconds, and how many batches took at most that long.
 	Answered   float64      `json:"answered"`
 	Unanswered float64      `json:"unanswered"`
 	Waits      [][2]float64 `json:"waits"`
@@ -88,8 +132,8 @@ func (s *server) detail() *Detail {
 		return value
 	}
 	count := func(counter prometheus.Counter) float64 { return read(counter).GetCounter().GetValue() }
-	m := &s.front.Metrics
-	events, fetched := s.story.recall()
+	m := &s.batcher.Metrics
+	events, fetched := s.events.recent()
 	detail := &Detail{
 		Time: time.Now(), StateBytes: s.View().Size, Fetched: s.metrics.repairBytes.Load() - fetched,
 		Answered: count(m.Answered), Unanswered: count(m.Refused) + count(m.Failed), Events: events,
@@ -102,6 +146,6 @@ func (s *server) detail() *Detail {
 
 // epochs reads the group's records of its resets, as any client would.
 func (s *server) epochs(ctx context.Context) ([]*pb.Epoch, error) {
-	response, err := backend.Ask(ctx, s.front, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{}}})
+	response, err := backend.Ask(ctx, s.batcher, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{}}})
 	return response.GetEpochs().GetEpochs(), err
 }

@@ -4,55 +4,63 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
-// View returns the core's view, as of its last tick or change of state or leader.
-func (s *server) View() *core.View { return s.view.Load() }
+// View returns the node's view, as of its last tick or change of state or leader.
+func (s *server) View() *consensus.View { return s.view.Load() }
 
-// lagGrace is how long a replica may be too far behind to take requests, and still say
-// that it serves. Its copy is right, and it passes them on. After a stall of a few
-// seconds it needs a tenth of one to catch up, which is no reason to call it unwell.
+// lagGrace is how long a replica may be too far behind to accept requests, and still report that it
+// is serving. Its state is correct, and it forwards requests to others meanwhile. After a stall of a
+// few seconds it needs a tenth of a second to catch up, which is no reason to report it as
+// unhealthy.
 const lagGrace = time.Second
 
-// seen is what earlier views showed. It belongs to the core's goroutine.
+// seen is what earlier views showed. It belongs to the node's goroutine.
 type seen struct {
-	leader core.Ballot
+	leader protocol.Ballot
 	epoch  uint64
-	// lagging is when a replica that served fell too far behind to take requests, or zero.
+	// lagging is the time at which the serving replica fell too far behind to accept requests, or
+	// zero.
 	lagging time.Time
+	// skewedSince is when a clock was first found wrong, or zero, and skewTold whether that was logged.
+	skewedSince time.Time
+	skewLogged  bool
 }
 
-// publish makes a view known to the other goroutines, and counts and tells what is new in it.
-func (s *server) publish(view core.View, now time.Time) {
+// publish makes a view available to the other goroutines, and counts and logs what has changed since
+// the last view.
+func (s *server) publish(view consensus.View, now time.Time) {
 	m, seen := s.metrics, &s.seen
 	switch {
-	case view.Lag == 0 || s.View().State != core.StateServing:
+	case view.Lag == 0 || s.View().State != consensus.StateServing:
 		seen.lagging = time.Time{}
 	case seen.lagging.IsZero():
 		seen.lagging = now
 		m.events.WithLabelValues(kindBehind).Inc()
-		s.story.tell(now, kindBehind, fmt.Sprint("by ", view.Lag, " entries"))
+		s.events.emit(now, kindBehind, fmt.Sprint("by ", view.Lag, " entries"))
 	}
 	if !seen.lagging.IsZero() && now.Sub(seen.lagging).Abs() < lagGrace {
-		view.State = core.StateServing
+		view.State = consensus.StateServing
 	}
 	s.view.Store(&view)
-	s.story.observe(now, &view, m.repairBytes.Load())
-	if view.Leader != (core.Ballot{}) && view.Leader != seen.leader {
-		if seen.leader != (core.Ballot{}) {
+	s.watchClock(&view, now)
+	s.events.observe(now, &view, m.repairBytes.Load())
+	if view.Leader != (protocol.Ballot{}) && view.Leader != seen.leader {
+		if seen.leader != (protocol.Ballot{}) {
 			m.leaderChanges.Add(1)
 		}
 		seen.leader = view.Leader
-		s.story.tell(now, kindLeader, "", "leader", view.Leader.Seat, "ballot", view.Leader)
+		s.events.emit(now, kindLeader, "", "leader", view.Leader.Seat, "ballot", view.Leader)
 	}
-	if view.State == core.StateResetting && seen.epoch == 0 {
-		seen.epoch = 1 // it came too late to see the old epoch, but not to see it end
+	if view.State == consensus.StateResetting && seen.epoch == 0 {
+		seen.epoch = 1 // this process never saw the old epoch, but must still count the reset
 	}
 	if epoch := view.Confirmed.Epoch; epoch > seen.epoch {
 		if seen.epoch != 0 {
 			m.resets.Add(1)
-			s.story.tell(now, kindEpoch, fmt.Sprint("epoch ", epoch), "index", view.Confirmed.Index)
+			s.events.emit(now, kindEpoch, fmt.Sprint("epoch ", epoch), "index", view.Confirmed.Index)
 		}
 		seen.epoch = epoch
 	}

@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/lab"
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
 const (
@@ -41,31 +41,31 @@ func TestMain(m *testing.M) {
 }
 
 // startGroup returns a group that serves. Whatever the test does, it must keep its epoch.
-func startGroup(t *testing.T) *lab.Group {
+func startGroup(t *testing.T) *cluster.Group {
 	logs := t.ArtifactDir()
-	g, err := lab.Start(lab.Options{Binary: keelhaul, Replicas: replicas, Parent: t.TempDir(), Logs: logs})
+	g, err := cluster.Start(cluster.Options{Binary: keelhaul, Replicas: replicas, Parent: t.TempDir(), Logs: logs})
 	check(t, err)
 	t.Cleanup(func() {
 		defer g.Close()
 		for seat, endpoint := range g.Endpoints() {
-			if status := lab.ReadStatus(endpoint); status.Epoch > 1 {
-				t.Errorf("%s is in a new epoch: %+v", lab.Name(seat), status)
+			if status := cluster.ReadStatus(endpoint); status.Epoch > 1 {
+				t.Errorf("%s is in a new epoch: %+v", cluster.Name(seat), status)
 			}
 		}
 		for seat := 0; t.Failed() && seat < replicas; seat++ {
-			text, _ := os.ReadFile(filepath.Join(logs, lab.Name(seat)+".log"))
-			t.Logf("the end of %s's log:\n%s", lab.Name(seat), tail(string(text)))
+			text, _ := os.ReadFile(filepath.Join(logs, cluster.Name(seat)+".log"))
+			t.Logf("the end of %s's log:\n%s", cluster.Name(seat), tail(string(text)))
 		}
 	})
 	awaitServing(t, g)
 	return g
 }
 
-func awaitServing(t *testing.T, g *lab.Group) {
+func awaitServing(t *testing.T, g *cluster.Group) {
 	t.Helper()
 	await(t, "every replica to serve", func() bool {
 		for _, endpoint := range g.Endpoints() {
-			if lab.ReadStatus(endpoint).State != lab.Serving {
+			if cluster.ReadStatus(endpoint).State != cluster.Serving {
 				return false
 			}
 		}

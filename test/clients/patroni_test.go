@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/lab"
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
 const (
@@ -100,7 +100,7 @@ type database struct {
 	owner     *syscall.SysProcAttr
 }
 
-func startDatabase(t *testing.T, g *lab.Group, name string) *database {
+func startDatabase(t *testing.T, g *cluster.Group, name string) *database {
 	// Not under t.TempDir, which another user cannot reach.
 	dir, err := os.MkdirTemp("", "patroni-")
 	check(t, err)

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/bench"
-	"github.com/keelhaul/keelhaul/internal/lab"
+	"github.com/keelhaul/keelhaul/internal/cli/bench"
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
 // TestRollingRestart does to each replica in turn what `systemctl restart` would.
@@ -29,16 +29,16 @@ func TestRollingRestart(t *testing.T) {
 			}
 		})
 		if seat == first {
-			t.Fatal(lab.Name(seat), "did not catch up under load")
+			t.Fatal(cluster.Name(seat), "did not catch up under load")
 		}
 	}
 }
 
-func restart(t *testing.T, g *lab.Group, seat int) {
+func restart(t *testing.T, g *cluster.Group, seat int) {
 	exits := g.Exits()
 	supervisor, _ := g.Replica(seat).Processes()
 	if supervisor == 0 {
-		t.Fatal(lab.Name(seat), "is not running")
+		t.Fatal(cluster.Name(seat), "is not running")
 	}
 	check(t, syscall.Kill(supervisor, syscall.SIGTERM))
 	await(t, "the group to start it again", func() bool { return g.Exits() > exits })
@@ -46,7 +46,7 @@ func restart(t *testing.T, g *lab.Group, seat int) {
 }
 
 // underLoad fails the test if any request fails, or gets a wrong answer.
-func underLoad(t *testing.T, g *lab.Group, during func(end time.Time)) {
+func underLoad(t *testing.T, g *cluster.Group, during func(end time.Time)) {
 	const window = 45 * time.Second
 	var output bytes.Buffer
 	command := exec.Command(keelhaul, "bench", "--api", "keelhaul", "--endpoints", strings.Join(g.Endpoints(), ","), "--json",

@@ -11,12 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/backend/backendtest"
-	"github.com/keelhaul/keelhaul/internal/etcdapi"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi"
+	"github.com/keelhaul/keelhaul/internal/frontend/listener"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 	"github.com/keelhaul/keelhaul/internal/kv"
-	"github.com/keelhaul/keelhaul/internal/lab"
-	"github.com/keelhaul/keelhaul/internal/port"
-	"github.com/keelhaul/keelhaul/internal/watch"
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
 var inProcess = flag.Bool("in-process", false, "test the client port and the state machine alone, without replicas")
@@ -33,7 +33,7 @@ func startKeelhaul(t *testing.T) (addresses []string) {
 	build.Dir, build.Stderr = "../..", t.Output()
 	must(t, build.Run())
 
-	base, claim, err := lab.ClaimPorts()
+	base, claim, err := cluster.ClaimPorts()
 	must(t, err)
 	t.Cleanup(func() { claim.Close() })
 	up := exec.CommandContext(t.Context(), program, "up",
@@ -68,11 +68,11 @@ func startInProcess(t *testing.T) []string {
 	t.Cleanup(backend.Close)
 	broker := watch.NewBroker(backend)
 	t.Cleanup(broker.Close)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	etcd := etcdapi.New(backend, broker, nil)
-	port := port.New(port.Config{Backend: backend, APIs: []port.API{etcd}, HTTP: etcd.Gateway()})
-	go port.Serve(listener)
+	port := listener.New(listener.Config{Backend: backend, APIs: []listener.API{etcd}, HTTP: etcd.Gateway()})
+	go port.Serve(socket)
 	t.Cleanup(port.Close)
-	return []string{listener.Addr().String()}
+	return []string{socket.Addr().String()}
 }

@@ -29,8 +29,9 @@ func TestDocumentsCiteCodeThatExists(t *testing.T) {
 		return err
 	})
 	documents, _ := filepath.Glob(root + "/docs/*.md")
-	if err != nil || len(documents) == 0 {
-		t.Fatalf("%d documents: %v", len(documents), err)
+	results, _ := filepath.Glob(root + "/docs/results/*.md")
+	if err != nil || len(documents) == 0 || len(results) == 0 {
+		t.Fatalf("%d documents and %d pages of results: %v", len(documents), len(results), err)
 	}
 	has := func(file, pattern string) bool {
 		wanted := regexp.MustCompile(pattern)
@@ -41,7 +42,7 @@ func TestDocumentsCiteCodeThatExists(t *testing.T) {
 		}
 		return false
 	}
-	for _, document := range documents {
+	for _, document := range append(documents, results...) {
 		text := read(t, document)
 		for _, cited := range citation.FindAllStringSubmatch(text, -1) {
 			if !has("/"+cited[1], "package") {

@@ -52,13 +52,42 @@ func anchors(t *testing.T, document string) (names []string) {
 
 func TestTheJournalsIndexHasEveryPage(t *testing.T) {
 	index := read(t, root+"/journal/README.md")
-	pages, err := filepath.Glob(root + "/journal/[0-9]*.md")
+	pages, err := filepath.Glob(root + "/journal/*/*.md")
 	if err != nil || len(pages) == 0 {
 		t.Fatalf("%d pages: %v", len(pages), err)
 	}
 	for _, page := range pages {
-		if !strings.Contains(index, "("+filepath.Base(page)+")") {
-			t.Errorf("journal/README.md lacks %s", filepath.Base(page))
+		name := filepath.Base(filepath.Dir(page)) + "/" + filepath.Base(page)
+		if !strings.Contains(index, "("+name+")") {
+			t.Errorf("journal/README.md lacks %s", name)
+		}
+	}
+}
+
+func TestTheIndexOfResultsHasEveryPage(t *testing.T) {
+	index := read(t, root+"/docs/results/README.md")
+	pages, err := filepath.Glob(root + "/docs/results/*.md")
+	if err != nil || len(pages) == 0 {
+		t.Fatalf("%d pages: %v", len(pages), err)
+	}
+	for _, page := range pages {
+		if name := filepath.Base(page); name != "README.md" && !strings.Contains(index, "("+name+")") {
+			t.Errorf("docs/results/README.md lacks %s", name)
+		}
+	}
+}
+
+func TestEveryJournalPageOpensWithItsDateAndSummary(t *testing.T) {
+	opening := regexp.MustCompile(`(?s)\A# [^\n]+\n\n\d{4}-\d\d-\d\d\b.*\n\*\*Problem\.\*\*.*\n\*\*How we knew\.\*\*` +
+		`.*\n\*\*Options\.\*\*.*\n\*\*Choice\.\*\*.*\n\*\*Wrong guesses\.\*\*`)
+	pages, err := filepath.Glob(root + "/journal/*/*.md")
+	if err != nil || len(pages) == 0 {
+		t.Fatalf("%d pages: %v", len(pages), err)
+	}
+	for _, page := range pages {
+		beforeDetails, _, _ := strings.Cut(read(t, page), "\n## ")
+		if !opening.MatchString(beforeDetails) {
+			t.Errorf("%s does not open as journal/README.md says", page)
 		}
 	}
 }

@@ -18,7 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/sum"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 // An attack is what each of so many connections does. One that is closed comes back.
@@ -62,7 +62,7 @@ func watchOf(key []byte, from int64) *pb.WatchRequest {
 
 func wrappedEmptyParts() *v1.Call {
 	body := protowire.AppendBytes([]byte{6<<3 | 2}, emptyParts)
-	checksum := sum.Of(body)
+	checksum := checksum.Of(body)
 	return &v1.Call{Wrapped: append(body, checksum[:]...)}
 }
 

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/lab"
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
 // patience only keeps a broken test from hanging. It says nothing about speed.
@@ -44,14 +44,14 @@ func must[T any](value T, err error) T {
 }
 
 type group struct {
-	*lab.Group
+	*cluster.Group
 	t    *testing.T
 	logs string
 }
 
 func startGroup(t *testing.T, replicas int, tls bool) *group {
 	g := &group{t: t, logs: t.ArtifactDir()}
-	g.Group = must(lab.Start(lab.Options{Binary: *binary, Replicas: replicas, TLS: tls, Parent: t.TempDir(), Logs: g.logs}))
+	g.Group = must(cluster.Start(cluster.Options{Binary: *binary, Replicas: replicas, TLS: tls, Parent: t.TempDir(), Logs: g.logs}))
 	t.Cleanup(g.Close)
 	g.awaitServing()
 	return g
@@ -60,7 +60,7 @@ func startGroup(t *testing.T, replicas int, tls bool) *group {
 func (g *group) awaitServing() {
 	for _, endpoint := range g.Endpoints() {
 		eventually(g.t, func(context.Context) error {
-			if state, reason := lab.ReadStatus(endpoint).State, lab.ReadReason(endpoint); state != lab.Serving || reason != "ready" {
+			if state, reason := cluster.ReadStatus(endpoint).State, cluster.ReadReason(endpoint); state != cluster.Serving || reason != "ready" {
 				return fmt.Errorf("%s is %s: %s", endpoint, state, reason)
 			}
 			return nil

@@ -16,8 +16,8 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/lab"
-	"github.com/keelhaul/keelhaul/internal/peer"
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
+	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
 const revoked = "certificate has been revoked"
@@ -31,7 +31,7 @@ func (g *group) shutOut(id *identity, seats ...int) {
 			defer conn.Close()
 			_, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("m/x")})
 			if err == nil {
-				g.t.Fatal(lab.Name(seat), " served a client that is revoked")
+				g.t.Fatal(cluster.Name(seat), " served a client that is revoked")
 			}
 			return says(err, revoked)
 		})
@@ -57,10 +57,10 @@ func TestRevocation(t *testing.T) {
 	mallory, admin := g.issue("mallory", "--write", "m/"), g.identity("client")
 	// As on machines of their own, the replicas must do without the file at first.
 	for _, seat := range all {
-		keys := filepath.Join(g.Dir(), "keys", lab.Name(seat))
+		keys := filepath.Join(g.Dir(), "keys", cluster.Name(seat))
 		os.Rename(keys, keys+".away")
-		path := filepath.Join(g.Dir(), lab.Name(seat)+".toml")
-		os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte(`"keys/`+lab.Name(seat)), []byte(`"keys/`+lab.Name(seat)+".away"), 1), 0o644)
+		path := filepath.Join(g.Dir(), cluster.Name(seat)+".toml")
+		os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte(`"keys/`+cluster.Name(seat)), []byte(`"keys/`+cluster.Name(seat)+".away"), 1), 0o644)
 		g.Kill(seat)()
 	}
 	g.awaitServing()
@@ -121,7 +121,7 @@ func TestRevocation(t *testing.T) {
 
 	t.Log("and, where it is installed, the loss of everything")
 	for _, seat := range all {
-		keys := filepath.Join(g.Dir(), "keys", lab.Name(seat))
+		keys := filepath.Join(g.Dir(), "keys", cluster.Name(seat))
 		os.Rename(filepath.Join(keys, "revoked"), filepath.Join(keys+".away", "revoked"))
 	}
 	g.wipe(all...)
@@ -167,10 +167,10 @@ func TestRenewalCostsNoRequest(t *testing.T) {
 	}
 
 	for seat := range 9 {
-		g.cert("renew", lab.Name(seat), "--host", "spare.example")
+		g.cert("renew", cluster.Name(seat), "--host", "spare.example")
 	}
 	for seat := range 9 {
-		r := must(lab.Find(filepath.Join(g.Dir(), lab.Name(seat)+".toml")))
+		r := must(cluster.Find(filepath.Join(g.Dir(), cluster.Name(seat)+".toml")))
 		shows := func(address, name string, want tls.Certificate) error {
 			conn, err := tls.Dial("tcp", address, &tls.Config{RootCAs: old.tls.RootCAs, ServerName: name})
 			if err != nil {
@@ -183,7 +183,7 @@ func TestRenewalCostsNoRequest(t *testing.T) {
 			return nil
 		}
 		eventually(t, func(context.Context) error {
-			return errors.Join(shows(r.Listen.Client, "spare.example", r.ServerCertificate), shows(r.Listen.Peer, peer.CertificateName(seat), r.PeerCertificate))
+			return errors.Join(shows(r.Listen.Client, "spare.example", r.ServerCertificate), shows(r.Listen.Peer, transport.CertificateName(seat), r.PeerCertificate))
 		})
 		if _, worker := r.Processes(); worker != workers[seat] {
 			t.Error(r.Name, " was restarted")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,12 +24,12 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/core"
-	"github.com/keelhaul/keelhaul/internal/etcdapi/queuepb"
-	"github.com/keelhaul/keelhaul/internal/format"
-	"github.com/keelhaul/keelhaul/internal/lab"
-	"github.com/keelhaul/keelhaul/internal/peer"
-	"github.com/keelhaul/keelhaul/internal/sum"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/format"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
+	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
 const (
@@ -174,10 +175,8 @@ func (s *scene) leases(t *testing.T) {
 		"our renew":       errorOf(own.Do(ctx, client.RenewLease(client.LeaseID(s.lease)))),
 		"our inspection":  errorOf(own.Do(ctx, client.InspectLease(client.LeaseID(s.lease)))),
 	})
-	refused(t, "lease already exists", map[string]error{
-		"grant of his id": errorOf(pb.NewLeaseClient(s.dial(1, s.alice.tls)).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: int64(s.lease), TTL: 5})),
-	})
 	refused(t, denied, map[string]error{
+		"grant of his id":   errorOf(pb.NewLeaseClient(s.dial(1, s.alice.tls)).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: int64(s.lease), TTL: 5})),
 		"grant by a reader": errorOf(s.issue("reader", "--read", "").etcd.Grant(ctx, 5)),
 	})
 	if left := must(etcd.TimeToLive(ctx, s.lease, clientv3.WithAttachedKeys())); left.TTL != -1 || len(left.Keys) > 0 {
@@ -186,7 +185,9 @@ func (s *scene) leases(t *testing.T) {
 
 	hers := must(etcd.Grant(ctx, 600)).ID
 	must(etcd.Put(ctx, "a/held", "", clientv3.WithLease(hers)))
-	must(s.admin.etcd.Put(ctx, "c/held", "", clientv3.WithLease(hers)))
+	s.cert("renew", "alice", "--write", "c/")
+	must(s.identity("alice").etcd.Put(ctx, "c/held", "", clientv3.WithLease(hers)))
+	s.cert("renew", "alice", "--write", "a/", "--read", "public/")
 	if keys := must(etcd.TimeToLive(ctx, hers, clientv3.WithAttachedKeys())).Keys; len(keys) != 1 || string(keys[0]) != "a/held" {
 		t.Errorf("her lease shows her %q", keys)
 	}
@@ -277,7 +278,7 @@ func (s *scene) maintenance(t *testing.T) {
 func (s *scene) encodings(t *testing.T) {
 	twice := func(first, second []byte) error {
 		body := append([]byte{2<<3 | 2, byte(len(first) + len(second))}, append(first, second...)...)
-		checksum := sum.Of(body)
+		checksum := checksum.Of(body)
 		return s.doWrapped(s.alice, append(body, checksum[:]...)).Err()
 	}
 	encoded := func(r *v1.RangeRequest) []byte { return must(r.MarshalVT()) }
@@ -352,7 +353,7 @@ func (s *scene) strangers(t *testing.T) {
 	plain := must(grpc.NewClient(s.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials())))
 
 	refused(t, "certificate required", map[string]error{"none": handshake(&tls.Certificate{})})
-	refused(t, "unknown certificate authority", map[string]error{"another group's": handshake(&foreign)})
+	refused(t, "bad certificate", map[string]error{"another group's": handshake(&foreign)})
 	refused(t, "bad certificate", map[string]error{"a server's": handshake(&s.Replica(1).ServerCertificate)})
 	refused(t, denied, map[string]error{"a peer's": get(s.dial(0, showing(&s.Replica(1).PeerCertificate)))})
 	refused(t, "Unavailable", map[string]error{"plain text": get(plain)})
@@ -363,7 +364,7 @@ func (s *scene) asPeer(t *testing.T) {
 	// A replica sends a byte to a peer as soon as it has let it in.
 	knock := func(certificate tls.Certificate) error {
 		conn := must(tls.Dial("tcp", s.Replica(0).Listen.Peer, &tls.Config{
-			RootCAs: s.admin.tls.RootCAs, ServerName: peer.CertificateName(0), Certificates: []tls.Certificate{certificate},
+			RootCAs: s.admin.tls.RootCAs, ServerName: transport.CertificateName(0), Certificates: []tls.Certificate{certificate},
 			NextProtos: []string{fmt.Sprint("keelhaul/", format.Wire, "/relay")},
 		}))
 		defer conn.Close()
@@ -375,7 +376,7 @@ func (s *scene) asPeer(t *testing.T) {
 	}
 	refused(t, "bad certificate", map[string]error{
 		"with all rights":      knock(s.admin.tls.Certificates[0]),
-		"with a seat for name": knock(s.issue(peer.CertificateName(1), "--all").tls.Certificates[0]),
+		"with a seat for name": knock(s.issue(transport.CertificateName(1), "--all").tls.Certificates[0]),
 	})
 }
 
@@ -383,38 +384,38 @@ func (s *scene) stamps(t *testing.T) {
 	status := v1.WrapRequest(&v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}})
 	for seat := range 9 {
 		api := v1.NewKeelhaulClient(s.dial(seat, s.admin.tls))
-		var real core.Seal
+		var real protocol.Seal
 		eventually(t, func(ctx context.Context) error {
 			replies, err := api.Do(ctx, &v1.Call{Wrapped: status})
-			return errors.Join(err, core.Decode(replies.GetSeal(), &real))
+			return errors.Join(err, protocol.Decode(replies.GetSeal(), &real))
 		})
-		for _, forge := range []func(*core.Seal){
-			func(*core.Seal) {},
-			func(s *core.Seal) { s.Position += 1000 },
-			func(s *core.Seal) { s.Epoch, s.Ballot = s.Epoch+1, core.Ballot{} },
-			func(s *core.Seal) { s.Hash[0], s.Ballot = ^s.Hash[0], core.Ballot{} },
-			func(s *core.Seal) { s.Index = 1 << 63 },
-			func(s *core.Seal) { s.Ballot.Era++ },
+		for _, forge := range []func(*protocol.Seal){
+			func(*protocol.Seal) {},
+			func(s *protocol.Seal) { s.Position += 1000 },
+			func(s *protocol.Seal) { s.Epoch, s.Ballot = s.Epoch+1, protocol.Ballot{} },
+			func(s *protocol.Seal) { s.Hash[0], s.Ballot = ^s.Hash[0], protocol.Ballot{} },
+			func(s *protocol.Seal) { s.Index = 1 << 63 },
+			func(s *protocol.Seal) { s.Ballot.Era++ },
 		} {
 			forged := real
 			forge(&forged)
-			must(api.Present(s.ctx, &v1.PresentRequest{Seal: core.Encode(nil, &forged)}))
-			guesser := core.NewNotary(make([]byte, 32), 9, core.Seat(seat))
+			must(api.Present(s.ctx, &v1.PresentRequest{Seal: protocol.Encode(nil, &forged)}))
+			guesser := protocol.NewSigner(make([]byte, 32), 9, protocol.Seat(seat))
 			guesser.Confirm(&forged)
-			must(api.Present(s.ctx, &v1.PresentRequest{Seal: core.Encode(nil, &forged)}))
+			must(api.Present(s.ctx, &v1.PresentRequest{Seal: protocol.Encode(nil, &forged)}))
 		}
 	}
 	time.Sleep(time.Second) // for a reset to begin, if there were to be one
 	s.awaitServing()
 	for _, endpoint := range s.Endpoints() {
-		if status := lab.ReadStatus(endpoint); status.Epoch != 1 || status.Resets > 0 {
+		if status := cluster.ReadStatus(endpoint); status.Epoch != 1 || status.Resets > 0 {
 			t.Errorf("%s: %+v", endpoint, status)
 		}
 	}
 }
 
 func (s *scene) site(t *testing.T) {
-	// Damage gives the replica a story to tell.
+	// Damage gives the replica events to report.
 	restart := s.Kill(8)
 	filepath.WalkDir(s.Replica(8).DataDir, func(path string, _ fs.DirEntry, _ error) error {
 		content, _ := os.ReadFile(path)
@@ -425,7 +426,7 @@ func (s *scene) site(t *testing.T) {
 	s.awaitServing()
 	for _, seat := range []int{0, 8} {
 		must(pb.NewKVClient(s.dial(seat, s.bob.tls)).Range(s.ctx, &pb.RangeRequest{Key: []byte(secretKey)}))
-		shown := map[string][]byte{"the log": must(os.ReadFile(filepath.Join(s.logs, lab.Name(seat)+".log")))}
+		shown := map[string][]byte{"the log": must(os.ReadFile(filepath.Join(s.logs, cluster.Name(seat)+".log")))}
 		for _, path := range []string{
 			"/", "/status", "/status?detail", "/readyz", "/metrics", "/group", "/v3/kv/range", "/debug/vars", "/debug/pprof/cmdline",
 			"/debug/pprof/heap?debug=1", "/debug/pprof/allocs?debug=1", "/debug/pprof/goroutine?debug=1", "/debug/pprof/goroutine?debug=2",
@@ -452,14 +453,39 @@ func (s *scene) site(t *testing.T) {
 func (s *scene) replicaFiles(t *testing.T) {
 	s.cert("renew", "r1")
 	s.cert("revoke", "reader")
+	dir, authorityKey := filepath.Join(s.Dir(), "keys", "r1"), must(os.ReadFile(filepath.Join(s.Dir(), "authority", "ca.key")))
 	var names []string
-	for _, entry := range must(os.ReadDir(filepath.Join(s.Dir(), "keys", "r1"))) {
-		names = append(names, entry.Name())
-		if content := must(os.ReadFile(filepath.Join(s.Dir(), "keys", "r1", entry.Name()))); bytes.Contains(content, must(os.ReadFile(filepath.Join(s.Dir(), "authority", "ca.key")))) {
-			t.Error(entry.Name(), " has the authority's key")
+	for _, entry := range must(os.ReadDir(dir)) {
+		name := entry.Name()
+		names = append(names, name)
+		if bytes.Contains(must(os.ReadFile(filepath.Join(dir, name))), authorityKey) {
+			t.Error(name, " has the authority's key")
+		}
+		if public := strings.HasSuffix(name, ".crt") || name == "revoked"; !public && must(entry.Info()).Mode() != 0o600 {
+			t.Error(name, " is not private")
 		}
 	}
-	if want := "ca.crt peer.crt peer.key revoked secret server.crt server.key"; strings.Join(names, " ") != want {
+	// The spare copy is encoded, so a search would miss a key in it. It may hold only the files beside it.
+	for line := range bytes.Lines(must(os.ReadFile(filepath.Join(dir, "spare")))) {
+		var spare struct {
+			Serial     uint64
+			Host, Path string
+			Config     []byte
+			Keys       map[string][]byte
+		}
+		_, body, _ := bytes.Cut(line, []byte(" "))
+		decoder := json.NewDecoder(bytes.NewReader(body))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&spare); err != nil || !bytes.Equal(spare.Config, must(os.ReadFile(filepath.Join(s.Dir(), "r1.toml")))) {
+			t.Error("the spare copy does not have the configuration: ", err)
+		}
+		for name, content := range spare.Keys {
+			if beside, err := os.ReadFile(filepath.Join(dir, name)); err != nil || bytes.Contains(content, authorityKey) || name != "revoked" && !bytes.Equal(content, beside) {
+				t.Error("the spare copy has another ", name)
+			}
+		}
+	}
+	if want := "ca.crt hash.key peer.crt peer.key revoked secret server.crt server.key spare"; strings.Join(names, " ") != want {
 		t.Error(names)
 	}
 }

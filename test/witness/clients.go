@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/keelhaul/keelhaul/client"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -20,6 +20,8 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/keelhaul/keelhaul/client"
 )
 
 // A door is one way into the group: etcd's client, the JSON gateway or Keelhaul's client.
@@ -46,6 +48,10 @@ func (d *door) outcome(err error) string {
 		}
 		return refused
 	}
+	return etcdOutcome(err)
+}
+
+func etcdOutcome(err error) string {
 	for _, text := range []string{"there is no connection available", "too many requests", "mvcc: ", "lease not found"} {
 		if strings.Contains(err.Error(), text) {
 			return refused
@@ -54,12 +60,28 @@ func (d *door) outcome(err error) string {
 	return unknown
 }
 
-func etcdDoor(name string, replica int, endpoints ...string) *door {
+// doubtKey is the context key of a *bool, which noteDoubt sets.
+type doubtKey struct{}
+
+// noteDoubt sees each attempt of a call. clientv3 repeats a revocation whose outcome is unknown, and
+// returns only the last reply: "lease not found", if an earlier attempt took effect.
+func noteDoubt(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	err := invoke(ctx, method, request, reply, conn, options...)
+	if doubted, ok := ctx.Value(doubtKey{}).(*bool); ok && err != nil && etcdOutcome(err) == unknown {
+		*doubted = true
+	}
+	return err
+}
+
+func etcdDoor(name string, replica int, secure *tls.Config, endpoints ...string) *door {
 	// gRPC's own waits between connections grow to minutes, which would be blamed on the replica.
 	retry := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.5, MaxDelay: 300 * time.Millisecond}
 	c := must(clientv3.New(clientv3.Config{
-		Endpoints: endpoints, Logger: zap.NewNop(), DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second,
-		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 2 * time.Second})},
+		Endpoints: endpoints, TLS: secure, Logger: zap.NewNop(), DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second,
+		DialOptions: []grpc.DialOption{
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 2 * time.Second}),
+			grpc.WithChainUnaryInterceptor(noteDoubt),
+		},
 	}))
 	invoke := func(ctx context.Context, method string, request, reply proto.Message) (err error) {
 		kv, options := clientv3.RetryKVClient(c), []grpc.CallOption{grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(64 << 20)}
@@ -90,12 +112,22 @@ func etcdDoor(name string, replica int, endpoints ...string) *door {
 	return &door{name: name, replica: replica, send: invoker(invoke).send, watch: watch, etcd: c}
 }
 
-// gateway is the address of a replica's JSON gateway.
-type gateway string
+// gateway is a replica's JSON gateway.
+type gateway struct {
+	url string
+	web *http.Client
+}
 
-func (g gateway) post(ctx context.Context, path string, body []byte) (io.ReadCloser, error) {
-	request := must(http.NewRequestWithContext(ctx, "POST", "http://"+string(g)+"/v3/"+path, bytes.NewReader(body)))
-	response, err := http.DefaultClient.Do(request)
+func newGateway(endpoint string, secure *tls.Config) *gateway {
+	if secure == nil {
+		return &gateway{"http://" + endpoint, http.DefaultClient}
+	}
+	return &gateway{"https://" + endpoint, &http.Client{Transport: &http.Transport{TLSClientConfig: secure}}}
+}
+
+func (g *gateway) post(ctx context.Context, path string, body []byte) (io.ReadCloser, error) {
+	request := must(http.NewRequestWithContext(ctx, "POST", g.url+"/v3/"+path, bytes.NewReader(body)))
+	response, err := g.web.Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +139,7 @@ func (g gateway) post(ctx context.Context, path string, body []byte) (io.ReadClo
 	return response.Body, nil
 }
 
-func (g gateway) ask(ctx context.Context, path string, body []byte) ([]byte, error) {
+func (g *gateway) ask(ctx context.Context, path string, body []byte) ([]byte, error) {
 	reply, err := g.post(ctx, path, body)
 	if err != nil {
 		return nil, err
@@ -116,7 +148,7 @@ func (g gateway) ask(ctx context.Context, path string, body []byte) ([]byte, err
 	return io.ReadAll(reply)
 }
 
-func jsonDoor(replica int, g gateway) *door {
+func jsonDoor(replica int, g *gateway) *door {
 	invoke := func(ctx context.Context, method string, request, reply proto.Message) error {
 		text, err := g.ask(ctx, "kv/"+method, must(protojson.Marshal(request)))
 		if err != nil {
@@ -162,6 +194,9 @@ func (invoke invoker) send(ctx context.Context, c *Call) error {
 		}
 		if g.At != 0 {
 			compare = &pb.Compare{Key: []byte(g.Key), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: g.At}}
+		}
+		if g.Value != "" {
+			compare = &pb.Compare{Key: []byte(g.Key), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(g.Value)}}
 		}
 		request.Compare = []*pb.Compare{compare}
 	}
@@ -246,8 +281,8 @@ func deliverEtcd(header Stamp, events []*mvccpb.Event, deliver func(Stamp, []Eve
 	}
 }
 
-func ownDoor(name string, endpoints ...string) *door {
-	own := must(client.New(client.Config{Endpoints: endpoints}))
+func ownDoor(name string, secure *tls.Config, endpoints ...string) *door {
+	own := must(client.New(client.Config{Endpoints: endpoints, TLS: secure}))
 	send := func(ctx context.Context, c *Call) error {
 		op, plain := client.Txn(ownOps(c.Then)...), c.If == nil && len(c.Then) == 1
 		if plain {

@@ -13,12 +13,15 @@ const (
 	// blink is how long a replica may leave "serving" without undoing a recovery. Under load one that
 	// is a moment behind says "catching-up", and still answers. Blinks are reported all the same.
 	blink = second
+	// skew is how much later a fault may begin, or earlier end, than its notes say.
+	skew = second / 2
 )
 
 // notes are what whoever applies the faults has written down; README.md has the format.
 type notes struct {
 	faults       []*fault
 	memory, disk float64 // the most that any replica took, in bytes
+	maxResident  int64   // a further limit on resident memory, or 0
 }
 
 type fault struct {
@@ -27,6 +30,8 @@ type fault struct {
 	limits       map[string]float64
 	muted        []int
 	mute, unmute Time
+	states       []string        // each must be reported by some replica while the fault lasts
+	exported     map[string]bool // the keys that "keelhaul export" gave back
 }
 
 // destroys reports whether the fault may have destroyed every copy of a write that was acknowledged then.
@@ -43,7 +48,11 @@ func readNotes(text string) (*notes, error) {
 			return nil, fmt.Errorf("bad note %q", line)
 		}
 		numbers, limits := []float64{}, map[string]float64{}
-		for _, word := range slices.Concat(words[:1], words[3:]) {
+		numeric := slices.Concat(words[:1], words[3:])
+		if words[1] == "expect" || words[1] == "exported" {
+			numeric = words[:1]
+		}
+		for _, word := range numeric {
 			name, value, _ := strings.Cut(word, "=")
 			number, err := strconv.ParseFloat(cmp.Or(value, name), 64)
 			if err != nil {
@@ -57,7 +66,7 @@ func readNotes(text string) (*notes, error) {
 			continue
 		}
 		if byName[name] == nil {
-			byName[name] = &fault{name: name}
+			byName[name] = &fault{name: name, exported: map[string]bool{}}
 			n.faults = append(n.faults, byName[name])
 		}
 		switch f := byName[name]; verb {
@@ -72,6 +81,12 @@ func readNotes(text string) (*notes, error) {
 			}
 		case "unmute":
 			f.unmute = at
+		case "expect":
+			f.states = append(f.states, words[3:]...)
+		case "exported":
+			for _, key := range words[3:] {
+				f.exported[key] = true
+			}
 		default:
 			return nil, fmt.Errorf("bad note %q", line)
 		}
@@ -103,7 +118,9 @@ func (v *verdict) faults(n *notes) {
 	serves := v.check("service", "within 30 s of a fault's end, every replica acknowledges a write")
 	heals := v.check("healing", "within 30 s, every replica says serving and gives its hash, and stays so")
 	silent := v.check("silence", "a replica without a majority, or in doubt, answers nothing")
-	resets := v.check("resets", "no new epoch without a corrupt majority, and then only one")
+	resets := v.check("resets", "no new epoch without a corrupt majority, and then only one; and an epoch where one is due")
+	agrees := v.check("converges", "within 30 s, all say serving and hash one revision, and none leaves serving even for a moment")
+	reports := v.check("states", "a replica reports the state that the fault must cause, such as doubt")
 	smooth := v.check("stalls", "a minority's failure, or a reset with nothing to load, stalls writes for under 2 s")
 	steady := v.check("churn", "a pause of two replicas changes the leader once at most")
 	v.remark("%-26s %7s %7s %7s %7s %7s %7s %7s %6s", "fault (seconds)", "lasted", "quiet", "service", "healed", "blinked", "stall", "leaders", "epochs")
@@ -138,17 +155,28 @@ func (v *verdict) faults(n *notes) {
 			}
 			epoch = max(epoch, c.Epoch)
 		}
-		resets.that(epochs <= int(f.limits["epochs"]), "%s: %d new epochs", f.name, epochs)
+		resets.that(int(f.limits["min_epochs"]) <= epochs && epochs <= int(f.limits["epochs"]), "%s: %d new epochs", f.name, epochs)
+		if f != calm {
+			// A later fault restarts the 30 s, but the last fault must be seen to heal.
+			at, agreed := v.convergence(f.end, next)
+			agrees.that(at-f.end <= healWithin && (agreed || i+1 < len(faults)), "%s: %.1f s or more", f.name, (at - f.end).seconds())
+		}
+		for _, state := range f.states {
+			reported := slices.ContainsFunc(v.Statuses, func(s *Status) bool { return s.State == state && f.begin+skew < s.Seen && s.Seen < f.end-skew })
+			reports.that(reported, "%s: nobody said %s", f.name, state)
+		}
 		for _, c := range v.Calls {
-			if slices.Contains(f.muted, c.Replica) && f.mute < c.Start && c.Start < f.unmute {
+			// If every replica must be silent, so must be the clients that choose their own.
+			muted := slices.Contains(f.muted, c.Replica) || len(f.muted) == v.Replicas
+			if muted && f.mute < c.Start && c.Start < f.unmute {
 				silent.that(c.Outcome != answered || c.End > f.unmute, "%s: %v", f.name, c)
 			}
 		}
-		stall, _ := v.stalls(f.begin, next)
+		stall, _ := v.stalls(f.begin, v.stallEnd(next))
 		if limit, set := f.limits["stall"]; set {
 			smooth.that(stall.seconds() < limit, "%s: %.2f s", f.name, stall.seconds())
 		}
-		leaders := v.leaderChanges(f.begin, next)
+		leaders := max(v.leaderChanges(f.begin, next), v.elections(f.begin, next))
 		if limit, set := f.limits["leaders"]; set {
 			steady.that(leaders <= int(limit), "%s: %d changes", f.name, leaders)
 		}
@@ -194,6 +222,77 @@ func (v *verdict) recovery(from, to Time) (service, healed, blinked Time) {
 		healed = max(healed, whole, first(func(c *Call) bool { return c.Kind == "hash" }))
 	}
 	return service, healed, blinked
+}
+
+// convergence returns when, after the last moment at which any replica was not serving, all had said
+// that they serve and had hashed one revision, each in half a second. If that was not between from and to, it returns to and false.
+func (v *verdict) convergence(from, to Time) (at Time, agreed bool) {
+	for _, s := range v.Statuses {
+		if s.State != "serving" && s.Seen < to-skew {
+			from = max(from, s.Seen)
+		}
+	}
+	serving := map[int]bool{}
+	for _, s := range v.Statuses {
+		if s.State == "serving" && from <= s.Seen && s.Seen < to && !serving[s.Replica] {
+			serving[s.Replica], at = true, max(at, s.Seen)
+		}
+	}
+	hashed := map[int64]map[int]bool{}
+	for _, c := range v.answered {
+		if c.Kind != "hash" || c.Start < from || c.Start >= to || c.End-c.Start > second/2 {
+			continue
+		}
+		if hashed[c.Arg] == nil {
+			hashed[c.Arg] = map[int]bool{}
+		}
+		hashed[c.Arg][c.Replica] = true
+		if len(hashed[c.Arg]) == v.Replicas && len(serving) == v.Replicas {
+			return max(at, c.Start), true
+		}
+	}
+	return to, false
+}
+
+// stallEnd returns a moment, or if writes had already stalled by then, the end of that stall.
+func (v *verdict) stallEnd(at Time) Time {
+	i, _ := slices.BinarySearch(v.written, at-skew)
+	if i == len(v.written) {
+		return max(at, v.Stopped)
+	}
+	return max(at, min(v.written[i], v.Stopped))
+}
+
+// elections counts the changes of the leader that a majority names, whatever state those replicas are in.
+func (v *verdict) elections(from, to Time) (changes int) {
+	leader, named, votes := "", map[int]string{}, map[string]int{}
+	for _, s := range v.Statuses {
+		votes[named[s.Replica]]--
+		votes[s.Leader]++
+		named[s.Replica] = s.Leader
+		if s.Leader == "" || s.Leader == leader || votes[s.Leader] <= v.Replicas/2 {
+			continue
+		}
+		if leader != "" && from-second <= s.Seen && s.Seen < to {
+			changes++
+		}
+		leader = s.Leader
+	}
+	return changes
+}
+
+// resident judges memory by the replicas' own metrics, so it needs no notes on usage.
+func (v *verdict) resident(n *notes) {
+	check := v.check("resident", "by its own metrics, a replica's memory is within 1.5 times the state plus 512 MiB")
+	var state int64
+	for _, m := range v.Memories {
+		state = max(state, m.State)
+	}
+	limit := state*3/2 + 512<<20
+	limit = min(limit, cmp.Or(n.maxResident, limit))
+	for _, m := range v.Memories {
+		check.that(m.Resident <= limit, "r%d took %d MiB of %d", m.Replica, m.Resident>>20, limit>>20)
+	}
 }
 
 // leaderChanges is the most changes that any one replica was seen to go through.

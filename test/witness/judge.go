@@ -59,6 +59,13 @@ func judge(r *Record, n *notes) *verdict {
 	v.locks()
 	v.agreement()
 	v.faults(n)
+	v.values(n)
+	v.guards()
+	v.counters()
+	v.leaseTimes()
+	v.holds()
+	v.rights()
+	v.resident(n)
 	return v
 }
 
@@ -111,7 +118,7 @@ func (v *verdict) stamps() {
 		if i := sort.Search(len(known), func(i int) bool { return known[i].Seen >= c.Start }); i > 0 {
 			floor = known[i-1].Stamp
 		}
-		check.that(c.Epoch >= floor.Epoch && (c.Index > floor.Index || c.Index == floor.Index && !c.wrote()), "after %v: %v", floor, c)
+		check.that(c.Index > 0 && c.Epoch >= floor.Epoch && (c.Index > floor.Index || c.Index == floor.Index && !c.wrote()), "after %v: %v", floor, c)
 	}
 }
 
@@ -226,6 +233,10 @@ func (v *verdict) registers() {
 		},
 	}
 	for p, ops := range parts {
+		model := model
+		if p.epoch == v.answered[0].Epoch {
+			model.Init = func() any { return missing } // the group is new
+		}
 		result := porcupine.CheckOperationsTimeout(model, ops, 2*time.Minute)
 		check.that(result == porcupine.Ok, "%v: %v", p, result)
 		check.tried += len(ops) - 1
@@ -290,7 +301,7 @@ func (v *verdict) receipts(n *notes) {
 			if check.that(there || v.announced(op.Key, c.Stamp), "silently lost: %v", c) && !there {
 				lost++
 			}
-			salvage.that(there || slices.ContainsFunc(v.Epochs, func(e Epoch) bool { return e.LostKeys[op.Key] }) ||
+			salvage.that(there || slices.ContainsFunc(v.Epochs, func(e Epoch) bool { return e.LostKeys[op.Key] && e.Restored.Index == 0 }) ||
 				slices.ContainsFunc(n.faults, func(f *fault) bool { return f.destroys(c.End) }), "lost: %v", c)
 		}
 	}
@@ -312,28 +323,68 @@ func (v *verdict) epochs() {
 	}
 	for _, e := range v.Epochs {
 		from, opened := e.Previous.Index, e.Opened.Index
-		// A reset ends the watches, perhaps a few revisions short of where it goes on from.
-		var watchedTo int64
-		for _, s := range v.stretches {
-			if s.Index <= from && s.Epoch == e.Previous.Epoch {
-				watchedTo = min(s.to, from)
-			}
-		}
-		compared := watchedTo > 0 && v.covers(opened)
-		v.remark("epoch %v, from %v: lossy %t, %d spans lost, leases lost %t; compared key by key: %t", e.Opened, e.Previous, e.Lossy, e.LostSpans, e.LostLeases, compared)
 		for _, c := range v.answered {
 			if c.wrote() && from < c.Index && c.Index < opened {
 				check.that(e.Lossy, "epoch %v claims to have lost nothing, but went on from before %v", e.Opened, c)
 			}
 		}
-		for _, key := range v.keys {
-			if was, is := v.get(key, watchedTo), v.get(key, opened); compared && cmp.Or(was, is) != (KV{}) {
-				lost := is == KV{} && (e.LostKeys[key] || e.LostLeases && was.Lease != 0)
-				unwatched := watchedTo < is.Mod && is.Mod <= from || watchedTo < from && is == KV{} && !strings.HasSuffix(key, "/a")
-				check.that(was == is || lost || unwatched, "epoch %v opened with %v in place of %v", e.Opened, is, was)
+		if e.Restored.Index > 0 {
+			continue // its record names the backup's state, and restores compares every key with that
+		}
+		// A lossy epoch may have kept more than its record vouches for, but must still open on a state that once was.
+		differences, compared := v.differences(e, from)
+		last := min(from+maxUnsealed, v.lastSeenBefore(e))
+		for later := from + 1; e.Lossy && len(differences) > 0 && later <= last; later++ {
+			if others, ok := v.differences(e, later); ok && len(others) == 0 {
+				differences, from = nil, later
 			}
 		}
+		v.remark("epoch %v, from %v (its state from index %d): lossy %t, %d spans lost, leases lost %t; compared key by key: %t",
+			e.Opened, e.Previous, from, e.Lossy, e.LostSpans, e.LostLeases, compared)
+		check.that(len(differences) == 0, "epoch %v opened with %s", e.Opened, strings.Join(differences, "; "))
 	}
+}
+
+// maxUnsealed bounds the writes that a log may hold beyond its last seal.
+const maxUnsealed = 10_000
+
+// lastSeenBefore returns the highest index that the epoch before e is known to have reached: by a
+// reply, by a watch, or by a key with which e opened. Beyond that, any missing key could pass for deleted.
+func (v *verdict) lastSeenBefore(e Epoch) (last int64) {
+	for _, c := range v.known {
+		if c.Index < e.Opened.Index {
+			last = c.Index
+		}
+	}
+	for _, key := range v.keys {
+		if mod := v.get(key, e.Opened.Index).Mod; mod < e.Opened.Index {
+			last = max(last, mod)
+		}
+	}
+	return last
+}
+
+// differences compares the keys with which an epoch opened with those of the epoch before, at an index.
+func (v *verdict) differences(e Epoch, from int64) (found []string, compared bool) {
+	// A reset ends the watches, perhaps a few revisions short of where it goes on from.
+	var watchedTo int64
+	for _, s := range v.stretches {
+		if s.Index <= from && s.Epoch == e.Previous.Epoch {
+			watchedTo = min(s.to, from)
+		}
+	}
+	if watchedTo == 0 || !v.covers(e.Opened.Index) {
+		return nil, false
+	}
+	for _, key := range v.keys {
+		was, is := v.get(key, watchedTo), v.get(key, e.Opened.Index)
+		lost := is == KV{} && (e.LostKeys[key] || e.LostLeases && was.Lease != 0)
+		unwatched := watchedTo < is.Mod && is.Mod <= from || watchedTo < from && is == KV{} && !strings.HasSuffix(key, "/a")
+		if was != is && !lost && !unwatched {
+			found = append(found, fmt.Sprintf("%v in place of %v", is, was))
+		}
+	}
+	return found, true
 }
 
 func compacted(c *Call) bool { return strings.Contains(c.Err, "compacted") }
@@ -387,7 +438,9 @@ func (v *verdict) leases() {
 			}
 		}
 		early.that(slices.Equal(want, change.Events), "lease %x had %v, but ended with %v", id, want, change.Events)
-		revoked := slices.ContainsFunc(calls[id], func(c *Call) bool { return c.Kind == "revoke" && c.Outcome != refused && c.Start < gone })
+		revoked := slices.ContainsFunc(calls[id], func(c *Call) bool {
+			return c.Kind == "revoke" && (c.Outcome != refused || c.Doubted) && c.Start < gone
+		})
 		for _, c := range calls[id] {
 			// A lossy epoch can bring back a lease that had ended.
 			if c.Outcome == answered && !revoked && c.Epoch <= change.Epoch {

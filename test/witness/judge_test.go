@@ -8,11 +8,16 @@ import (
 	"testing"
 )
 
-// sample is a real record of a short run that held, with a pause, a partition and a lossy reset.
-func sample(t *testing.T) (*Record, *notes) {
-	file := must(os.Open("testdata/record.gz"))
+// samples are real records of short runs that held, each with the forgeries that are made of it.
+var samples = map[string][]forgery{
+	"testdata":     forgeries,    // a pause, a partition and a lossy reset
+	"testdata/tls": tlsForgeries, // TLS and rights, giving up, and a restore
+}
+
+func sample(dir string) (*Record, *notes) {
+	file := must(os.Open(dir + "/record.gz"))
 	defer file.Close()
-	return must(readRecord(must(gzip.NewReader(file)))), must(readNotes(string(must(os.ReadFile("testdata/notes")))))
+	return must(readRecord(must(gzip.NewReader(file)))), must(readNotes(string(must(os.ReadFile(dir + "/notes")))))
 }
 
 // pick returns the middle one of the items that match.
@@ -26,6 +31,12 @@ func call(r *Record, kind, do string) *Call {
 	return pick(r.Calls, func(c *Call) bool {
 		return c.Outcome == answered && c.Kind == kind && !c.Failed && (do == "" || c.If == nil && len(c.Then) == 1 && c.Then[0].Do == do && len(c.Results[0].KVs) > 0)
 	})
+}
+
+// revocation picks one whose effect a watch saw.
+func revocation(r *Record) *Call {
+	l := newLedger(r)
+	return pick(r.Calls, func(c *Call) bool { return c.Kind == "revoke" && c.Outcome == answered && len(l.events(c.Index)) > 0 })
 }
 
 func change(r *Record) *Change {
@@ -43,10 +54,13 @@ func outage(r *Record, from Time) {
 	}
 }
 
-var forgeries = []struct {
+// A forgery doctors a record so that a check must fail.
+type forgery struct {
 	check, name string
 	doctor      func(*Record, *notes)
-}{
+}
+
+var forgeries = []forgery{
 	{"stamps", "an index falls", func(r *Record, _ *notes) { call(r, "renew", "").Index -= 500 }},
 	{"stamps", "an epoch falls", func(r *Record, _ *notes) { call(r, "audit", "").Epoch = 1 }},
 	{"replies", "a wrong value", func(r *Record, _ *notes) { call(r, "kv", "get").Results[0].KVs[0].Value = "x" }},
@@ -88,6 +102,18 @@ var forgeries = []struct {
 	{"epochs", "no record", func(r *Record, _ *notes) { r.Epochs = nil }},
 	{"epochs", "a loss is denied", func(r *Record, _ *notes) { r.Epochs[0].Lossy = false }},
 	{"epochs", "another state than the record's", func(r *Record, _ *notes) { r.Epochs[0].Previous.Index += 100 }},
+	{"epochs", "a key vanishes where the watches saw all", func(r *Record, _ *notes) {
+		e := r.Epochs[0]
+		r.Changes = slices.DeleteFunc(r.Changes, func(c *Change) bool { return c.Epoch < e.Opened.Epoch && c.Index > e.Previous.Index })
+		r.Changes = append(r.Changes, &Change{Watch: r.Changes[0].Watch, Stamp: e.Previous})
+		r.Calls = slices.DeleteFunc(r.Calls, func(c *Call) bool { return c.Epoch < e.Opened.Epoch && c.Index > e.Previous.Index })
+		r.Watches = slices.DeleteFunc(r.Watches, func(w *Watch) bool { return w.Epoch < e.Opened.Epoch && w.Index > e.Previous.Index })
+		for _, w := range r.Watches {
+			if w.Epoch == e.Opened.Epoch {
+				w.KVs = slices.DeleteFunc(w.KVs, func(kv KV) bool { return kv.Key == watched+"1/n" })
+			}
+		}
+	}},
 	{"compaction", "it is undone", func(r *Record, _ *notes) { c := call(r, "compact", ""); c.Arg = c.Index }},
 	{"lease-keeps", "a lease ends early", func(r *Record, _ *notes) {
 		for _, c := range r.Calls {
@@ -95,6 +121,14 @@ var forgeries = []struct {
 				c.Number++
 			}
 		}
+	}},
+	{"lease-keeps", "a lease ends early, and its only revocation finds none", func(r *Record, _ *notes) {
+		c := revocation(r)
+		c.Outcome, c.Err, c.Stamp = refused, "etcdserver: requested lease not found", Stamp{}
+	}},
+	{"lease-keeps", "a lease ends early, before a revocation that was in doubt", func(r *Record, _ *notes) {
+		c := revocation(r)
+		c.Outcome, c.Doubted, c.Stamp, c.Start, c.End = refused, true, Stamp{}, c.End, c.End+1
 	}},
 	{"lease-ends", "a lease ends late", func(r *Record, _ *notes) {
 		for _, c := range r.Calls {
@@ -126,30 +160,39 @@ var forgeries = []struct {
 	{"bounds", "memory grows", func(_ *Record, n *notes) { n.memory *= 10 }},
 }
 
-func TestSampleHoldsAndEveryCheckHasAForgery(t *testing.T) {
-	for _, c := range judge(sample(t)).checks {
-		if c.tried == 0 || len(c.broken) > 0 {
-			t.Errorf("%s was tried %d times, and broken by %q", c.name, c.tried, c.broken)
+func TestSamplesHoldAndEveryCheckHasAForgery(t *testing.T) {
+	tried, forged := map[string]int{}, map[string]bool{}
+	for dir, forgeries := range samples {
+		for _, c := range judge(sample(dir)).checks {
+			if tried[c.name] += c.tried; len(c.broken) > 0 {
+				t.Errorf("%s: %s was broken by %q", dir, c.name, c.broken)
+			}
 		}
-		forged := false
 		for _, f := range forgeries {
-			forged = forged || f.check == c.name
+			forged[f.check] = true
 		}
-		if !forged {
-			t.Errorf("nothing shows that %s can fail", c.name)
+	}
+	for name, times := range tried {
+		if times == 0 {
+			t.Errorf("no sample tries %s", name)
+		}
+		if !forged[name] {
+			t.Errorf("nothing shows that %s can fail", name)
 		}
 	}
 }
 
 func TestForgeriesAreCaught(t *testing.T) {
-	for _, f := range forgeries {
-		t.Run(f.check+"/"+f.name, func(t *testing.T) {
-			t.Parallel()
-			r, n := sample(t)
-			f.doctor(r, n)
-			if !slices.ContainsFunc(judge(r, n).checks, func(c *check) bool { return c.name == f.check && len(c.broken) > 0 }) {
-				t.Error("the check held")
-			}
-		})
+	for dir, forgeries := range samples {
+		for _, f := range forgeries {
+			t.Run(f.check+"/"+f.name, func(t *testing.T) {
+				t.Parallel()
+				r, n := sample(dir)
+				f.doctor(r, n)
+				if !slices.ContainsFunc(judge(r, n).checks, func(c *check) bool { return c.name == f.check && len(c.broken) > 0 }) {
+					t.Error("the check held")
+				}
+			})
+		}
 	}
 }

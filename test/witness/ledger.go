@@ -103,9 +103,7 @@ func (l *ledger) list(span Span, index int64, more []Event) (kvs []KV) {
 func (l *ledger) run(c *Call, index int64) (failed bool, results []Result, events []Event) {
 	ops := c.Then
 	if g := c.If; g != nil {
-		kvs := l.list(g.Span, index, nil)
-		failed = g.Below == 0 && len(kvs) == 0 || g.Below != 0 && slices.ContainsFunc(kvs, func(kv KV) bool { return kv.Mod >= g.Below })
-		if failed {
+		if failed = g.fails(l.list(g.Span, index, nil)); failed {
 			ops = c.Else
 		}
 	}

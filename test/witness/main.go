@@ -13,8 +13,8 @@ import (
 	"time"
 )
 
-const usage = `usage: witness record [-pace D] HOST:PORT,... > RECORD   (until SIGTERM or Ctrl-C)
-       witness judge FAULTS < RECORD`
+const usage = `usage: witness record [-pace D] [-keys DIR [-limited DIR] [-revoked DIR]] HOST:PORT,... > RECORD   (until SIGTERM or Ctrl-C)
+       witness judge [-memory BYTES] FAULTS < RECORD`
 
 func main() {
 	log.SetFlags(0)
@@ -24,14 +24,21 @@ func main() {
 	switch os.Args[1] {
 	case "record":
 		pace := flag.Duration("pace", 15*time.Millisecond, "how long each client rests between calls")
+		var keys credentials
+		flag.StringVar(&keys.full, "keys", "", "use TLS, with the directory of a client that has all rights")
+		flag.StringVar(&keys.limited, "limited", "", "also try the rights of a client that may write only "+permitted)
+		flag.StringVar(&keys.revoked, "revoked", "", "also try the rights of a client that has been revoked")
 		flag.CommandLine.Parse(os.Args[2:])
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
-		if err := record(ctx, strings.Split(flag.Arg(0), ","), *pace, os.Stdout); err != nil {
+		if err := record(ctx, strings.Split(flag.Arg(0), ","), *pace, keys, os.Stdout); err != nil {
 			log.Fatal(err)
 		}
 	case "judge":
-		notes := must(readNotes(string(must(os.ReadFile(os.Args[2])))))
+		memory := flag.Int64("memory", 0, "a further limit on a replica's resident bytes")
+		flag.CommandLine.Parse(os.Args[2:])
+		notes := must(readNotes(string(must(os.ReadFile(flag.Arg(0))))))
+		notes.maxResident = *memory
 		if !judge(must(readRecord(os.Stdin)), notes).print(os.Stdout) {
 			os.Exit(1)
 		}

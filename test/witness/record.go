@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -15,7 +16,14 @@ const (
 	watched  = root + "w/"
 	leased   = watched + "lease/"
 	receipts = root + "receipt/"
+	// The cold keys are many, so each rests for long between its writes.
+	cold     = root + "cold/"
 	lockName = root + "lock"
+	// heldLock is a second lock, which only Keelhaul's client takes, and holds for a while.
+	heldLock = root + "held"
+	// The limited client may read and write under permitted, and nowhere else.
+	permitted = root + "permitted/"
+	forbidden = root + "forbidden/"
 )
 
 // Time is in microseconds since 1970.
@@ -68,10 +76,20 @@ type Op struct {
 	whole            []byte // Value, unabridged
 }
 
-// Guard holds if all keys of the span were last written below an index, or at one; or, with neither, if the key exists.
+// Guard holds if all keys of the span were last written below an index, or at one; or if the key has a value;
+// or, with none of these, if the key exists.
 type Guard struct {
 	Span
-	Below, At int64 `json:",omitzero"`
+	Below, At int64  `json:",omitzero"`
+	Value     string `json:",omitzero"`
+}
+
+// fails reports whether a guard without At fails, given the keys in its span.
+func (g *Guard) fails(kvs []KV) bool {
+	if g.Below != 0 {
+		return slices.ContainsFunc(kvs, func(kv KV) bool { return kv.Mod >= g.Below })
+	}
+	return len(kvs) == 0 || g.Value != "" && kvs[0].Value != g.Value
 }
 
 // Result answers an Op.
@@ -90,7 +108,7 @@ const (
 
 // Call is a request and its reply.
 type Call struct {
-	Kind       string // kv, receipt, audit, fenced, grant, renew, revoke, compact, hash, or one of recorder.header's
+	Kind       string // kv, receipt, reread, cold, audit, fenced, grant, renew, revoke, compact, hash, or one of recorder.header's
 	Client     string
 	Replica    int `json:",omitzero"` // from 1, if the client talks to no other
 	Start, End Time
@@ -100,6 +118,8 @@ type Call struct {
 
 	Outcome string
 	Err     string `json:",omitzero"`
+	// Doubted is set on a revocation if one of clientv3's attempts had an unknown outcome. Outcome is the last attempt's.
+	Doubted bool `json:",omitzero"`
 	Stamp
 	Failed  bool     `json:",omitzero"` // the guard did not hold
 	Results []Result `json:",omitzero"`
@@ -156,12 +176,36 @@ type Status struct {
 	Epoch, Position       uint64
 }
 
+// Memory is what a replica's metrics say of its resident memory and of the size of its state, in bytes.
+type Memory struct {
+	Replica         int
+	Resident, State int64
+}
+
+// Hold lasts from when a client was given heldLock until the last moment at which it was told that it still had the lock.
+type Hold struct {
+	Client     string
+	Start, End Time
+	Token      uint64
+}
+
+// Attempt is a request by a client that lacks some rights.
+type Attempt struct {
+	Client  string // limited or revoked
+	Replica int
+	Start   Time
+	Do, Key string // get, put, or nested for a put in a transaction in a transaction
+	Outcome string // answered, refused for lack of rights, or unknown
+	Err     string `json:",omitzero"`
+}
+
 // Epoch is the group's record of a reset.
 type Epoch struct {
 	Opened, Previous  Stamp
 	Lossy, LostLeases bool
 	LostSpans         int
 	LostKeys          map[string]bool // those of the recorder's keys that are in the spans
+	Restored          Stamp           `json:",omitzero"` // where the backup stood, if the epoch ended a complete restore
 }
 
 // Summary ends a record.
@@ -171,6 +215,8 @@ type Summary struct {
 	LastWrite int64 // the index of a write after that, which every watch must deliver
 	StateSize int64 // the most that a replica reported
 	Epochs    []Epoch
+	// Announced has every record of an epoch that was seen during the run. Epochs has only those that were left at the end.
+	Announced []Epoch `json:",omitzero"`
 }
 
 // Line is one line of a record, in JSON. One field is set.
@@ -179,6 +225,9 @@ type Line struct {
 	Watch   *Watch   `json:",omitzero"`
 	Change  *Change  `json:",omitzero"`
 	Status  *Status  `json:",omitzero"`
+	Memory  *Memory  `json:",omitzero"`
+	Hold    *Hold    `json:",omitzero"`
+	Attempt *Attempt `json:",omitzero"`
 	Summary *Summary `json:",omitzero"`
 }
 
@@ -188,6 +237,9 @@ type Record struct {
 	Watches  []*Watch
 	Changes  []*Change
 	Statuses []*Status
+	Memories []*Memory
+	Holds    []*Hold
+	Attempts []*Attempt
 	Summary
 }
 
@@ -206,6 +258,12 @@ func readRecord(from io.Reader) (*Record, error) {
 			r.Changes = append(r.Changes, line.Change)
 		case line.Status != nil:
 			r.Statuses = append(r.Statuses, line.Status)
+		case line.Memory != nil:
+			r.Memories = append(r.Memories, line.Memory)
+		case line.Hold != nil:
+			r.Holds = append(r.Holds, line.Hold)
+		case line.Attempt != nil:
+			r.Attempts = append(r.Attempts, line.Attempt)
 		case line.Summary != nil:
 			r.Summary = *line.Summary
 		}

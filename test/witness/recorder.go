@@ -8,23 +8,27 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/keelhaul/keelhaul/client"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+
+	"github.com/keelhaul/keelhaul/client"
 )
 
 const (
 	feeders  = 6 // groups of keys; few, so that clients collide
+	coldKeys = 4096
 	leaseTTL = 3
 	// patience outlasts the pauses, so that what a replica answers on waking is heard.
 	patience = 12 * time.Second
@@ -41,19 +45,24 @@ type recorder struct {
 	delivered map[string]int64 // by each door's watch
 	stateSize int64
 	keysUsed  map[string]bool
-	receipted *Call // the latest
+	receipted *Call    // the latest
+	resting   []string // the keys of all acknowledged receipts
+	announced map[client.Stamp]client.Epoch
 }
 
 // record runs every client until ctx ends, and then reads back what the group has kept.
-func record(ctx context.Context, endpoints []string, pace time.Duration, to io.Writer) error {
+func record(ctx context.Context, endpoints []string, pace time.Duration, keys credentials, to io.Writer) error {
 	out := bufio.NewWriterSize(to, 1<<20)
-	r := &recorder{pace: pace, out: json.NewEncoder(out), delivered: map[string]int64{}, keysUsed: map[string]bool{}}
-	stock, own := etcdDoor("etcd", 0, endpoints...), ownDoor("own", endpoints...)
-	roaming := []*door{stock, own, ownDoor("own-2", endpoints...)}
+	r := &recorder{pace: pace, out: json.NewEncoder(out), delivered: map[string]int64{}, keysUsed: map[string]bool{}, announced: map[client.Stamp]client.Epoch{}}
+	secure := loadTLS(keys.full)
+	stock, own := etcdDoor("etcd", 0, secure, endpoints...), ownDoor("own", secure, endpoints...)
+	roaming := []*door{stock, own, ownDoor("own-2", secure, endpoints...)}
 	var pinned, gateways []*door
+	var campaigns []*gateway
 	for i, endpoint := range endpoints {
-		pinned = append(pinned, etcdDoor(fmt.Sprint("etcd-r", i+1), i+1, endpoint))
-		gateways = append(gateways, jsonDoor(i+1, gateway(endpoint)))
+		pinned = append(pinned, etcdDoor(fmt.Sprint("etcd-r", i+1), i+1, secure, endpoint))
+		gateways = append(gateways, jsonDoor(i+1, newGateway(endpoint, secure)))
+		campaigns = append(campaigns, newGateway(endpoint, secure))
 	}
 
 	var load, watches sync.WaitGroup
@@ -78,7 +87,11 @@ func record(ctx context.Context, endpoints []string, pace time.Duration, to io.W
 		}
 	}
 	for i, d := range pinned {
-		repeat(200*time.Millisecond, func() { r.status(i+1, endpoints[i]) })
+		repeat(100*time.Millisecond, func() { r.status(i+1, endpoints[i]) })
+		repeat(time.Second, func() { r.memory(i+1, endpoints[i]) })
+		repeat(3*pace, func() { r.reread(d) })
+		repeat(3*pace, func() { r.cold(d) })
+		repeat(3*pace, func() { r.swap(d) })
 		repeat(300*time.Millisecond, func() { r.hash(d) })
 		repeat(200*time.Millisecond, func() { r.header(d) })
 		repeat(time.Second, func() { r.lease(ctx, d) })
@@ -88,8 +101,20 @@ func record(ctx context.Context, endpoints []string, pace time.Duration, to io.W
 	repeat(500*time.Millisecond, func() { r.locked(func() { r.past = append(r.past, r.newest) }) })
 	repeat(7*time.Second, func() { r.compact(stock) })
 	repeat(pace, func() { r.lockOwn(ctx, own) })
-	repeat(pace, func() { r.campaign(ctx, stock, "") })
-	repeat(pace, func() { r.campaign(ctx, stock, gateway(endpoints[rand.N(len(endpoints))])) })
+	repeat(pace, func() { r.campaign(ctx, stock, nil) })
+	repeat(pace, func() { r.campaign(ctx, stock, campaigns[rand.N(len(campaigns))]) })
+	repeat(500*time.Millisecond, func() { r.announcements(ctx, own) })
+	for i := range 3 {
+		holder := ownDoor(fmt.Sprint("holder-", i+1), secure, endpoints...)
+		repeat(pace, func() { r.hold(ctx, holder) })
+	}
+	for name, dir := range map[string]string{limited: keys.limited, revoked: keys.revoked} {
+		if certificate := loadTLS(dir); certificate != nil {
+			for i, endpoint := range endpoints {
+				repeat(250*time.Millisecond, func() { r.attempt(name, i+1, endpoint, certificate) })
+			}
+		}
+	}
 	<-ctx.Done()
 	summary := Summary{Replicas: len(endpoints), Stopped: now()}
 	load.Wait()
@@ -109,7 +134,8 @@ func record(ctx context.Context, endpoints []string, pace time.Duration, to io.W
 			}
 		}
 	}
-	summary.Epochs = r.epochs(ctx, own)
+	epochs, _, _ := own.own.Epochs(ctx) // without them, no loss is excused
+	summary.Epochs, summary.Announced = r.epochs(epochs), r.epochs(slices.Collect(maps.Values(r.announced)))
 	for _, d := range watchers {
 		for behind := true; behind && sleep(ctx, 10*time.Millisecond); {
 			r.locked(func() { behind = r.delivered[d.name] < summary.LastWrite })
@@ -122,8 +148,21 @@ func record(ctx context.Context, endpoints []string, pace time.Duration, to io.W
 	return out.Flush()
 }
 
-func (r *recorder) epochs(ctx context.Context, d *door) (out []Epoch) {
-	epochs, _, _ := d.own.Epochs(ctx) // without them, no loss is excused
+// announcements keeps each record of an epoch as it was first seen, since a later epoch may lose the record.
+func (r *recorder) announcements(ctx context.Context, d *door) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	epochs, _, _ := d.own.Epochs(ctx)
+	r.locked(func() {
+		for _, e := range epochs {
+			if _, seen := r.announced[e.Opened]; !seen {
+				r.announced[e.Opened] = e
+			}
+		}
+	})
+}
+
+func (r *recorder) epochs(epochs []client.Epoch) (out []Epoch) {
 	for _, e := range epochs {
 		lost := map[string]bool{}
 		for key := range r.keysUsed {
@@ -131,7 +170,11 @@ func (r *recorder) epochs(ctx context.Context, d *door) (out []Epoch) {
 				lost[key] = true
 			}
 		}
-		out = append(out, Epoch{ownStamp(e.Opened), ownStamp(e.Previous), e.Lossy, e.LostLeases, len(e.LostKeys), lost})
+		var restored Stamp
+		if e.Complete {
+			restored = ownStamp(e.Restored)
+		}
+		out = append(out, Epoch{ownStamp(e.Opened), ownStamp(e.Previous), e.Lossy, e.LostLeases, len(e.LostKeys), lost, restored})
 	}
 	return out
 }
@@ -177,7 +220,7 @@ func (r *recorder) call(d *door, timeout time.Duration, c *Call, send func(conte
 			r.keysUsed[op.Key] = true
 		}
 		if c.Kind == "receipt" && c.wrote() {
-			r.receipted = c
+			r.receipted, r.resting = c, append(r.resting, c.Then[0].Key)
 		}
 	})
 	return c
@@ -211,6 +254,40 @@ func (r *recorder) receipt() *Call {
 		}
 	})
 	return c
+}
+
+// reread reads a receipt of any age. An old one comes back from a checkpoint after a restart, and not from the log.
+func (r *recorder) reread(d *door) {
+	var key string
+	r.locked(func() {
+		if len(r.resting) > 0 {
+			key = r.resting[rand.N(len(r.resting))]
+		}
+	})
+	if key != "" {
+		r.keys(d, 2*time.Second, &Call{Kind: "reread", Then: []Op{{Do: "get", Span: Span{Key: key}}}})
+	}
+}
+
+// cold reads or overwrites a key that has rested, so that an older value which comes back is noticed.
+func (r *recorder) cold(d *door) {
+	op := Op{Do: "get", Span: Span{Key: fmt.Sprint(cold, rand.N(coldKeys))}}
+	if rand.N(3) == 0 {
+		op = r.put(op.Key)
+	}
+	r.keys(d, 2*time.Second, &Call{Kind: "cold", Then: []Op{op}})
+}
+
+// swap reads a feeder's key a, and replaces it if it still has that value. It needs etcd's client or the gateway.
+func (r *recorder) swap(d *door) {
+	get := Op{Do: "get", Span: Span{Key: fmt.Sprint(watched, rand.N(feeders), "/a")}}
+	read := r.keys(d, 2*time.Second, &Call{Kind: "kv", Then: []Op{get}})
+	if read.Outcome != answered || len(read.Results[0].KVs) == 0 {
+		return
+	}
+	if value := read.Results[0].KVs[0].Value; !strings.Contains(value, "#") { // an abridged value cannot be compared
+		r.keys(d, 2*time.Second, &Call{Kind: "kv", If: &Guard{Span: get.Span, Value: value}, Then: []Op{r.put(get.Key)}, Else: []Op{get}})
+	}
 }
 
 // work makes one random call on a feeder. Its key a is never deleted, and is Porcupine's register.
@@ -313,7 +390,7 @@ func (r *recorder) lease(ctx context.Context, d *door) {
 	}
 	if rand.N(4) == 0 {
 		r.call(d, patience, &Call{Kind: "revoke", Arg: grant.Arg}, func(ctx context.Context, c *Call) error {
-			reply, err := d.etcd.Revoke(ctx, id)
+			reply, err := d.etcd.Revoke(context.WithValue(ctx, doubtKey{}, &c.Doubted), id)
 			if err == nil {
 				c.Stamp = stampOf(reply.Header)
 			}
@@ -380,18 +457,61 @@ func (r *recorder) header(d *door) {
 	})
 }
 
-func (r *recorder) status(replica int, endpoint string) {
+// page returns a page from the HTTP port of the replica with this client port, or nothing after a second.
+func page(endpoint, path string) []byte {
 	host, port, _ := net.SplitHostPort(endpoint)
-	var s Status
-	web := http.Client{Timeout: 2 * time.Second}
-	if reply, err := web.Get("http://" + net.JoinHostPort(host, strconv.Itoa(must(strconv.Atoi(port))+2)) + "/status"); err == nil {
-		if json.NewDecoder(reply.Body).Decode(&s) != nil {
-			s = Status{}
-		}
-		reply.Body.Close()
+	web := http.Client{Timeout: time.Second}
+	reply, err := web.Get("http://" + net.JoinHostPort(host, strconv.Itoa(must(strconv.Atoi(port))+2)) + path)
+	if err != nil {
+		return nil
 	}
-	s.Replica, s.Seen, s.Digest = replica, now(), fmt.Sprintf("%.12s", s.Digest)
+	defer reply.Body.Close()
+	text, _ := io.ReadAll(reply.Body)
+	return text
+}
+
+func (r *recorder) status(replica int, endpoint string) {
+	var s Status
+	if json.Unmarshal(page(endpoint, "/status"), &s) != nil {
+		s = Status{}
+	}
+	s.Replica, s.Seen = replica, now()
 	r.write(Line{Status: &s})
+}
+
+func (r *recorder) memory(replica int, endpoint string) {
+	m := Memory{Replica: replica}
+	wanted := map[string]*int64{"process_resident_memory_bytes": &m.Resident, "keelhaul_state_bytes": &m.State}
+	for line := range strings.SplitSeq(string(page(endpoint, "/metrics")), "\n") {
+		if name, text, _ := strings.Cut(line, " "); wanted[name] != nil {
+			value, _ := strconv.ParseFloat(text, 64)
+			*wanted[name] = int64(value)
+		}
+	}
+	if m.Resident > 0 {
+		r.write(Line{Memory: &m})
+	}
+}
+
+// hold keeps heldLock for 0.4 s, and records for how long the client said that it had the lock.
+func (r *recorder) hold(ctx context.Context, d *door) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	lock, err := d.own.Lock(ctx, heldLock, client.LockOptions{TTL: leaseTTL * time.Second})
+	if err != nil {
+		return
+	}
+	defer lock.Unlock(ctx) // if this fails, the lease's end releases the lock
+	h := Hold{Client: d.name, Start: now(), Token: lock.Token()}
+	for range 20 {
+		if at := now(); lock.Err() == nil {
+			h.End = at
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	if h.End > 0 {
+		r.write(Line{Hold: &h})
+	}
 }
 
 // fenced is what a holder does: it writes if its key is still there, and lists the queue at that moment.
@@ -418,7 +538,7 @@ func (r *recorder) lockOwn(ctx context.Context, d *door) {
 }
 
 // campaign contends for the same lock as an election: etcd's library's, or with a gateway the replica's own.
-func (r *recorder) campaign(ctx context.Context, d *door, g gateway) {
+func (r *recorder) campaign(ctx context.Context, d *door, g *gateway) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	session, err := concurrency.NewSession(d.etcd, concurrency.WithTTL(leaseTTL), concurrency.WithContext(ctx))
@@ -426,7 +546,7 @@ func (r *recorder) campaign(ctx context.Context, d *door, g gateway) {
 		return
 	}
 	defer session.Close()
-	if g == "" {
+	if g == nil {
 		if e := concurrency.NewElection(session, lockName); e.Campaign(ctx, "") == nil {
 			r.fenced(d, Guard{Span: Span{Key: e.Key()}}, e.Rev())
 		}

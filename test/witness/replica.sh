@@ -27,12 +27,13 @@ signal() { members pid >/dev/null && kill "-$1" -- "-$(<"$RUN/r$n.pid")"; }
 launch() {
 	# An instant restart could otherwise meet the last process, still holding its ports.
 	while members pid >/dev/null; do sleep 0.05; done
-	${ENTER:+$ENTER$n} setsid "$BIN/keelhaul" serve --config "$r.toml" ${GIVE_UP:+--give-up-after $GIVE_UP} >>"$RUN/r$n.log" 2>&1 </dev/null &
+	${ENTER:+$ENTER$n} setsid "$BIN/keelhaul" serve --config "$r.toml" --run-dir "$r.run" ${GIVE_UP:+--give-up-after $GIVE_UP} >>"$RUN/r$n.log" 2>&1 </dev/null &
 	echo $! >"$RUN/r$n.new" && mv "$RUN/r$n.new" "$RUN/r$n.pid"
 }
 
 start() { each launch "$@"; }
 crash() { each 'while signal KILL; do sleep 0.05; done' "$@"; }
+reboot() { crash "$@" && each 'rm -rf "$r.run"' "$@"; }
 pause() { each 'signal STOP' "$@"; }
 resume() { each 'signal CONT' "$@"; }
 
@@ -40,7 +41,7 @@ resume() { each 'signal CONT' "$@"; }
 inject() {
 	local fault=$1
 	shift
-	each '{ echo "$EPOCHREALTIME r$n '"$fault"'"; ${ENTER:+$ENTER$n} "$BIN/keelhaul-lab" inject '"$fault"' --config "$r.toml" || echo "MISSED r$n"; } >>"$RUN/injected" 2>&1' "$@"
+	each '{ echo "$EPOCHREALTIME r$n '"$fault"'"; ${ENTER:+$ENTER$n} "$BIN/keelhaul-lab" inject '"$fault"' --config "$r.toml" --run-dir "$r.run" || echo "MISSED r$n"; } >>"$RUN/injected" 2>&1' "$@"
 }
 
 # stutter SECONDS ASLEEP AWAKE REPLICA... pauses them over and over.

@@ -46,15 +46,28 @@ begin() { note begin "$name" "$@"; }
 end() { note end "$name" && settle "$@"; }
 mute() { note mute "$name" "$@"; }
 unmute() { note unmute "$name"; }
+expect() { note expect "$name" "$@"; }
 
-"$BIN/keelhaul" init --dir "$GROUP" --hosts "$hosts" --base-port 25000 --insecure-clients >/dev/null || exit
+plain=(--insecure-clients) tls=() keys=()
+if [[ ${TLS:-} ]]; then
+	plain=() tls=(--cacert "$GROUP/keys/client/ca.crt" --cert "$GROUP/keys/client/client.crt" --key "$GROUP/keys/client/client.key")
+	keys=(-keys "$GROUP/keys/client" -limited "$GROUP/keys/limited" -revoked "$GROUP/keys/revoked")
+fi
+# operate COMMAND... runs one of keelhaul's commands on the group, with all rights.
+operate() { "$BIN/keelhaul" "$@" --endpoints "$endpoints" "${tls[@]}"; }
+
+"$BIN/keelhaul" init --dir "$GROUP" --hosts "$hosts" --base-port 25000 "${plain[@]}" >/dev/null || exit
 start $ALL
 settle 1
-load=("$BIN/keelhaul" bench --endpoints "$endpoints" --seed 1 --size "${SIZE:-20MB}" --controllers 200 --connections 18 --counters 2000)
+if [[ ${TLS:-} ]]; then
+	for client in limited revoked; do "$BIN/keelhaul" cert issue $client --dir "$GROUP" --write witness/permitted/ >>"$RUN/operated" || exit; done
+	"$BIN/keelhaul" cert revoke revoked --dir "$GROUP" >>"$RUN/operated" || exit
+fi
+load=(operate bench --seed 1 --size "${SIZE:-20MB}" --controllers 200 --connections 18 --counters 2000)
 "${load[@]}" --load-only >"$RUN/bench.log" 2>&1 || exit
 while :; do "${load[@]}" --rate "${RATE:-1000}" --duration 60s --warm-up 0s; sleep 1; done >>"$RUN/bench.log" 2>&1 &
 while sleep 2; do measure; done &
-"$BIN/witness" record -pace "${PACE:-15ms}" "$endpoints" >"$RUN/record" &
+"$BIN/witness" record -pace "${PACE:-15ms}" "${keys[@]}" "$endpoints" >"$RUN/record" &
 recorder=$!
 settle 5
 

@@ -3,7 +3,7 @@
 scenarios=(
 	pause_two stuttering_leader bridge sole_holder torn_sole_holder sleeper_wakes_among_strangers
 	theseus rot_while_asleep outvoted_witness spliced_disks crash_loop rot_on_all reset_behind_sleepers
-	reset_then_crash lossy_reset
+	reset_then_crash lossy_reset one_old_disk one_old_disk_and_reboot power_cut power_cut_two_dead power_cut_three_dead
 )
 
 pause_two() {
@@ -152,7 +152,7 @@ reset_then_crash() {
 
 # Five write alone and are destroyed, so acknowledged writes are really lost.
 lossy_reset() {
-	begin epochs=1 loses=1
+	begin epochs=1 min_epochs=1 loses=1
 	split "1 2 3 4 5" "6 7 8 9"; mute 6 7 8 9; sleep 5
 	crash 1 2 3 4 5; inject destroy 1 2 3 4 5
 	unmute; rejoin; start 1 2 3 4 5
@@ -168,7 +168,6 @@ resets_then_wipe() {
 	end
 }
 
-# Not run by default: this is a known limit, and shows the judge at work on real wrong answers.
 # One holder of some writes restarts on a disk from before them, while the other four are paused.
 one_old_disk() {
 	begin
@@ -181,7 +180,42 @@ one_old_disk() {
 	end
 }
 
-# Not run by default either. A firmware bug ruins the same pieces of the checkpoint on all nine, and leaves the log whole.
+# The same, but its machine boots too, so nothing is left to show that the disk is old.
+one_old_disk_and_reboot() {
+	begin
+	crash 5; inject 'save --copy $RUN/old' 5; start 5; settle 1
+	split "1 2 3 4 5" "6 7 8 9"; sleep 3
+	pause 1 2 3 4; reboot 5; rejoin
+	inject 'restore --copy $RUN/old' 5; rm -r "$RUN/old"
+	start 5; sleep 8
+	resume 1 2 3 4
+	end
+}
+
+# All nine lose power and return, so a roll call keeps the epoch.
+power_cut() {
+	begin
+	reboot $ALL; start $ALL
+	end
+}
+
+# Two stay dead, so the other seven open an epoch as a precaution, and lose nothing.
+power_cut_two_dead() {
+	begin epochs=1 min_epochs=1
+	reboot $ALL; start 1 2 3 4 5 6 7; sleep 25
+	start 8 9
+	end
+}
+
+# Three stay dead, so the other six must wait for them.
+power_cut_three_dead() {
+	begin
+	reboot $ALL; mute $ALL; start 1 2 3 4 5 6; sleep 25
+	unmute; start 7 8 9
+	end
+}
+
+# Not run by default. A firmware bug ruins the same pieces of the checkpoint on all nine, and leaves the log whole.
 same_pieces_lost() {
 	until [[ -d $GROUP/r1/checkpoints ]]; do sleep 1; done
 	sleep 20
@@ -204,4 +238,78 @@ rotten_survivor() {
 	inject wipe 2 3 4 5 6 7 8 9
 	start $ALL
 	end
+}
+
+# The rest are run by name. README.md has the command.
+
+# Five write alone. Four of them go away and the fifth is wiped, so the others must wait, and lose nothing.
+doubt_waits() {
+	begin
+	split "1 2 3 4 5" "6 7 8 9"; sleep 3
+	crash 1 2 3 4 5; mute $ALL; inject wipe 5; rejoin
+	start 5; expect doubt; sleep 18
+	unmute; start 1 2 3 4
+	end
+}
+
+# The same with give_up_after, so service returns in a new epoch before the four do. They must then export what was given up.
+# The replicas keep the setting until they next start.
+give_up() {
+	local GIVE_UP=15s
+	begin epochs=1 min_epochs=1 loses=1 stall=30 exports=1
+	split "1 2 3 4 5" "6 7 8 9"; sleep 3
+	crash $ALL; mute $ALL; inject wipe 5; rejoin
+	start 5 6 7 8 9; expect doubt; sleep 14
+	unmute; sleep 18
+	start 1 2 3 4
+	end
+	# A write is in the log of the history that was set aside, or else in its checkpoint.
+	each '{ "$BIN/keelhaul" export --config "$r.toml" --requests; "$BIN/keelhaul" export --config "$r.toml" "$r.backup"; } >"$RUN/exported$n" 2>&1' 1 2 3 4
+	note exported "$name" $(grep -ahoP 'witness/receipt/\d+' "$RUN"/exported? "$GROUP"/r?.backup | sort -u)
+}
+
+# A backup is taken under load while four replicas are killed. Clients write on, and then the backup is restored.
+backup_and_restore() {
+	begin epochs=1 min_epochs=1 loses=1 restores=1
+	operate backup "$GROUP/backup" >>"$RUN/operated" 2>&1 &
+	local backup=$! four=$(leader)
+	four+=" $(others 3 $four)"
+	crash $four; wait $backup
+	start $four; settle
+	operate restore "$GROUP/backup" --replace >>"$RUN/operated" 2>&1
+	end 6
+}
+
+# No side has a majority.
+three_sides() {
+	begin
+	split "1 2 3" "4 5 6 7 8 9"; split "4 5 6" "7 8 9"; mute $ALL; sleep 5
+	unmute; rejoin
+	end
+}
+
+# The leader and three more hear the others, but are not heard.
+one_way() {
+	local four=$(leader)
+	four+=" $(others 3 $four)"
+	begin stall=2
+	deafen "$four" "$(others 5 $four)"; sleep 6
+	rejoin
+	end
+}
+
+# Each replica reaches only the two on either side, so each has a different majority.
+ring() {
+	begin
+	for from in $ALL; do deafen $from "$(for step in 2 3 4 5; do echo $(((from + step) % 9 + 1)); done)"; done
+	sleep 8; rejoin
+	end
+}
+
+corrupt_supervisors() {
+	local four=$(leader)
+	four+=" $(others 3 $four)"
+	begin stall=2
+	inject "memory --supervisor --count 200 --bytes 8" $four
+	end 12
 }

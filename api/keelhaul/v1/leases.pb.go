@@ -23,7 +23,7 @@ const (
 
 type LeaseGrantRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 lets the group choose.
+	// 0 lets the group choose. Any other id needs all rights.
 	Id int64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Raised to the group's minimum if below it.
 	Ttl           int64 `protobuf:"varint,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
@@ -428,7 +428,11 @@ func (x *LeaseTimeToLiveResponse) GetKeys() [][]byte {
 }
 
 type LeaseListRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, lists only the leases of the client with limited rights that has this name.
+	Holder string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	// Lists only the leases that were granted with at least this TTL.
+	MinTtl        int64 `protobuf:"varint,2,opt,name=min_ttl,json=minTtl,proto3" json:"min_ttl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +465,20 @@ func (x *LeaseListRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LeaseListRequest.ProtoReflect.Descriptor instead.
 func (*LeaseListRequest) Descriptor() ([]byte, []int) {
 	return file_keelhaul_v1_leases_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LeaseListRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *LeaseListRequest) GetMinTtl() int64 {
+	if x != nil {
+		return x.MinTtl
+	}
+	return 0
 }
 
 type LeaseListResponse struct {
@@ -640,8 +658,10 @@ const file_keelhaul_v1_leases_proto_rawDesc = "" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x1f\n" +
 	"\vgranted_ttl\x18\x03 \x01(\x03R\n" +
 	"grantedTtl\x12\x12\n" +
-	"\x04keys\x18\x04 \x03(\fR\x04keys\"\x12\n" +
-	"\x10LeaseListRequest\"%\n" +
+	"\x04keys\x18\x04 \x03(\fR\x04keys\"C\n" +
+	"\x10LeaseListRequest\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x17\n" +
+	"\amin_ttl\x18\x02 \x01(\x03R\x06minTtl\"%\n" +
 	"\x11LeaseListResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x03R\x03ids\"R\n" +
 	"\vExpiryVotes\x12\x14\n" +

@@ -44,8 +44,9 @@ const (
 	Error_ERROR_KEY_NOT_FOUND   Error = 10
 	Error_ERROR_COMPACTED       Error = 11
 	Error_ERROR_FUTURE_REVISION Error = 12
-	// The request would grow the data past the quota. Requests that do not grow
-	// it still work, and there is no alarm to clear.
+	// The request would grow the data past the quota, or a client with limited
+	// rights would hold more bytes or leases than are left free. Requests that do not
+	// grow the data still work, and there is no alarm to clear.
 	Error_ERROR_NO_SPACE Error = 13
 	// The request would return or change too much at once. Narrow its range, or
 	// page through it with a limit.
@@ -55,6 +56,10 @@ const (
 	Error_ERROR_LEASE_NOT_FOUND     Error = 17
 	Error_ERROR_LEASE_EXISTS        Error = 18
 	Error_ERROR_LEASE_TTL_TOO_LARGE Error = 19
+	// The lease has been revoked, but it had too many keys to delete at once. The
+	// group is deleting the rest. Once they are gone, a revocation succeeds or
+	// gets ERROR_LEASE_NOT_FOUND.
+	Error_ERROR_LEASE_ENDING Error = 29
 	// The session was opened in another epoch.
 	Error_ERROR_SESSION_EPOCH Error = 20
 	// The session was closed, evicted or never opened.
@@ -96,6 +101,7 @@ var (
 		17: "ERROR_LEASE_NOT_FOUND",
 		18: "ERROR_LEASE_EXISTS",
 		19: "ERROR_LEASE_TTL_TOO_LARGE",
+		29: "ERROR_LEASE_ENDING",
 		20: "ERROR_SESSION_EPOCH",
 		21: "ERROR_SESSION_NOT_FOUND",
 		22: "ERROR_SESSION_FORGOTTEN",
@@ -124,6 +130,7 @@ var (
 		"ERROR_LEASE_NOT_FOUND":     17,
 		"ERROR_LEASE_EXISTS":        18,
 		"ERROR_LEASE_TTL_TOO_LARGE": 19,
+		"ERROR_LEASE_ENDING":        29,
 		"ERROR_SESSION_EPOCH":       20,
 		"ERROR_SESSION_NOT_FOUND":   21,
 		"ERROR_SESSION_FORGOTTEN":   22,
@@ -566,6 +573,11 @@ type Response struct {
 	Error  Error                  `protobuf:"varint,20,opt,name=error,proto3,enum=keelhaul.v1.Error" json:"error,omitempty"`
 	// With ERROR_COMPACTED, the oldest revision that can still be read.
 	CompactRevision int64 `protobuf:"varint,21,opt,name=compact_revision,json=compactRevision,proto3" json:"compact_revision,omitempty"`
+	// Set if history still has the revision that was asked for, but its events in this
+	// range of keys are too large for one response. Other keys can still be read there.
+	CompactedKeys *KeyRange `protobuf:"bytes,29,opt,name=compacted_keys,json=compactedKeys,proto3" json:"compacted_keys,omitempty"`
+	// What a read of history cost the replica, in units of about one key visited.
+	HistoryWork int64 `protobuf:"varint,31,opt,name=history_work,json=historyWork,proto3" json:"history_work,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Response_Range
@@ -640,6 +652,20 @@ func (x *Response) GetError() Error {
 func (x *Response) GetCompactRevision() int64 {
 	if x != nil {
 		return x.CompactRevision
+	}
+	return 0
+}
+
+func (x *Response) GetCompactedKeys() *KeyRange {
+	if x != nil {
+		return x.CompactedKeys
+	}
+	return nil
+}
+
+func (x *Response) GetHistoryWork() int64 {
+	if x != nil {
+		return x.HistoryWork
 	}
 	return 0
 }
@@ -1696,9 +1722,9 @@ type Epoch struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The index at which it opened.
 	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	// The state that it went on from; zero if even that is unknown. Writes that
-	// were confirmed with a later epoch or index than this, before the reset, are
-	// lost.
+	// The epoch that it went on from, and the index up to which it kept every
+	// confirmed write, outside lost_keys; zero if even that is unknown. Writes that
+	// were confirmed with a later epoch or index, before the reset, may be lost.
 	PreviousEpoch uint64 `protobuf:"varint,3,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
 	PreviousIndex uint64 `protobuf:"varint,4,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
 	// Whether confirmed writes may have been lost.
@@ -1904,12 +1930,13 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\arestore\x18\x17 \x01(\v2\x1b.keelhaul.v1.RestoreRequestH\x00R\arestore\x12=\n" +
 	"\fexpiry_votes\x18\x13 \x01(\v2\x18.keelhaul.v1.ExpiryVotesH\x00R\vexpiryVotes\x12C\n" +
 	"\vrevocations\x18\x1e \x01(\v2\x1f.keelhaul.v1.RevocationsRequestH\x00R\vrevocationsB\x04\n" +
-	"\x02op\"\xdb\n" +
-	"\n" +
+	"\x02op\"\xbc\v\n" +
 	"\bResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.keelhaul.v1.HeaderR\x06header\x12(\n" +
 	"\x05error\x18\x14 \x01(\x0e2\x12.keelhaul.v1.ErrorR\x05error\x12)\n" +
-	"\x10compact_revision\x18\x15 \x01(\x03R\x0fcompactRevision\x122\n" +
+	"\x10compact_revision\x18\x15 \x01(\x03R\x0fcompactRevision\x12<\n" +
+	"\x0ecompacted_keys\x18\x1d \x01(\v2\x15.keelhaul.v1.KeyRangeR\rcompactedKeys\x12!\n" +
+	"\fhistory_work\x18\x1f \x01(\x03R\vhistoryWork\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1a.keelhaul.v1.RangeResponseH\x00R\x05range\x12,\n" +
 	"\x03put\x18\x03 \x01(\v2\x18.keelhaul.v1.PutResponseH\x00R\x03put\x12E\n" +
 	"\fdelete_range\x18\x04 \x01(\v2 .keelhaul.v1.DeleteRangeResponseH\x00R\vdeleteRange\x12,\n" +
@@ -1992,7 +2019,7 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	" \x01(\v2\x14.keelhaul.v1.RestoreR\arestore\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end*\xf1\x04\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end*\x89\x05\n" +
 	"\x05Error\x12\x0e\n" +
 	"\n" +
 	"ERROR_NONE\x10\x00\x12\x12\n" +
@@ -2015,7 +2042,8 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x0eERROR_OVERFLOW\x10\x10\x12\x19\n" +
 	"\x15ERROR_LEASE_NOT_FOUND\x10\x11\x12\x16\n" +
 	"\x12ERROR_LEASE_EXISTS\x10\x12\x12\x1d\n" +
-	"\x19ERROR_LEASE_TTL_TOO_LARGE\x10\x13\x12\x17\n" +
+	"\x19ERROR_LEASE_TTL_TOO_LARGE\x10\x13\x12\x16\n" +
+	"\x12ERROR_LEASE_ENDING\x10\x1d\x12\x17\n" +
 	"\x13ERROR_SESSION_EPOCH\x10\x14\x12\x1b\n" +
 	"\x17ERROR_SESSION_NOT_FOUND\x10\x15\x12\x1b\n" +
 	"\x17ERROR_SESSION_FORGOTTEN\x10\x16\x12\x0e\n" +
@@ -2114,34 +2142,35 @@ var file_keelhaul_v1_request_proto_depIdxs = []int32{
 	13, // 21: keelhaul.v1.Request.revocations:type_name -> keelhaul.v1.RevocationsRequest
 	3,  // 22: keelhaul.v1.Response.header:type_name -> keelhaul.v1.Header
 	0,  // 23: keelhaul.v1.Response.error:type_name -> keelhaul.v1.Error
-	34, // 24: keelhaul.v1.Response.range:type_name -> keelhaul.v1.RangeResponse
-	35, // 25: keelhaul.v1.Response.put:type_name -> keelhaul.v1.PutResponse
-	36, // 26: keelhaul.v1.Response.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
-	37, // 27: keelhaul.v1.Response.add:type_name -> keelhaul.v1.AddResponse
-	38, // 28: keelhaul.v1.Response.txn:type_name -> keelhaul.v1.TxnResponse
-	39, // 29: keelhaul.v1.Response.lease_renew:type_name -> keelhaul.v1.LeaseRenewResponse
-	40, // 30: keelhaul.v1.Response.lease_grant:type_name -> keelhaul.v1.LeaseGrantResponse
-	41, // 31: keelhaul.v1.Response.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeResponse
-	42, // 32: keelhaul.v1.Response.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveResponse
-	43, // 33: keelhaul.v1.Response.lease_list:type_name -> keelhaul.v1.LeaseListResponse
-	44, // 34: keelhaul.v1.Response.history:type_name -> keelhaul.v1.HistoryResponse
-	45, // 35: keelhaul.v1.Response.compact:type_name -> keelhaul.v1.CompactResponse
-	6,  // 36: keelhaul.v1.Response.session_open:type_name -> keelhaul.v1.SessionOpenResponse
-	8,  // 37: keelhaul.v1.Response.session_close:type_name -> keelhaul.v1.SessionCloseResponse
-	10, // 38: keelhaul.v1.Response.status:type_name -> keelhaul.v1.StatusResponse
-	12, // 39: keelhaul.v1.Response.hash:type_name -> keelhaul.v1.HashResponse
-	16, // 40: keelhaul.v1.Response.epochs:type_name -> keelhaul.v1.EpochsResponse
-	46, // 41: keelhaul.v1.Response.backup:type_name -> keelhaul.v1.BackupResponse
-	47, // 42: keelhaul.v1.Response.restore:type_name -> keelhaul.v1.RestoreResponse
-	14, // 43: keelhaul.v1.Response.revocations:type_name -> keelhaul.v1.RevocationsResponse
-	17, // 44: keelhaul.v1.EpochsResponse.epochs:type_name -> keelhaul.v1.Epoch
-	18, // 45: keelhaul.v1.Epoch.lost_keys:type_name -> keelhaul.v1.KeyRange
-	48, // 46: keelhaul.v1.Epoch.restore:type_name -> keelhaul.v1.Restore
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	18, // 24: keelhaul.v1.Response.compacted_keys:type_name -> keelhaul.v1.KeyRange
+	34, // 25: keelhaul.v1.Response.range:type_name -> keelhaul.v1.RangeResponse
+	35, // 26: keelhaul.v1.Response.put:type_name -> keelhaul.v1.PutResponse
+	36, // 27: keelhaul.v1.Response.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
+	37, // 28: keelhaul.v1.Response.add:type_name -> keelhaul.v1.AddResponse
+	38, // 29: keelhaul.v1.Response.txn:type_name -> keelhaul.v1.TxnResponse
+	39, // 30: keelhaul.v1.Response.lease_renew:type_name -> keelhaul.v1.LeaseRenewResponse
+	40, // 31: keelhaul.v1.Response.lease_grant:type_name -> keelhaul.v1.LeaseGrantResponse
+	41, // 32: keelhaul.v1.Response.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeResponse
+	42, // 33: keelhaul.v1.Response.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveResponse
+	43, // 34: keelhaul.v1.Response.lease_list:type_name -> keelhaul.v1.LeaseListResponse
+	44, // 35: keelhaul.v1.Response.history:type_name -> keelhaul.v1.HistoryResponse
+	45, // 36: keelhaul.v1.Response.compact:type_name -> keelhaul.v1.CompactResponse
+	6,  // 37: keelhaul.v1.Response.session_open:type_name -> keelhaul.v1.SessionOpenResponse
+	8,  // 38: keelhaul.v1.Response.session_close:type_name -> keelhaul.v1.SessionCloseResponse
+	10, // 39: keelhaul.v1.Response.status:type_name -> keelhaul.v1.StatusResponse
+	12, // 40: keelhaul.v1.Response.hash:type_name -> keelhaul.v1.HashResponse
+	16, // 41: keelhaul.v1.Response.epochs:type_name -> keelhaul.v1.EpochsResponse
+	46, // 42: keelhaul.v1.Response.backup:type_name -> keelhaul.v1.BackupResponse
+	47, // 43: keelhaul.v1.Response.restore:type_name -> keelhaul.v1.RestoreResponse
+	14, // 44: keelhaul.v1.Response.revocations:type_name -> keelhaul.v1.RevocationsResponse
+	17, // 45: keelhaul.v1.EpochsResponse.epochs:type_name -> keelhaul.v1.Epoch
+	18, // 46: keelhaul.v1.Epoch.lost_keys:type_name -> keelhaul.v1.KeyRange
+	48, // 47: keelhaul.v1.Epoch.restore:type_name -> keelhaul.v1.Restore
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_request_proto_init() }

@@ -9,24 +9,24 @@ package keelhaulv1
 import (
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/sum"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 // ChecksumSize is the number of bytes that wrapping adds to a message.
-const ChecksumSize = len(sum.Hash{})
+const ChecksumSize = len(checksum.Hash{})
 
 // WrapRequest encodes a request and adds its checksum.
 func WrapRequest(request *Request) []byte {
 	body := appendMessage(nil, request)
-	checksum := sum.Of(body)
+	checksum := checksum.Of(body)
 	return append(body, checksum[:]...)
 }
 
 // UnwrapRequest checks and decodes a wrapped request, whose bytes the result
 // shares. It fails with Error_ERROR_CHECKSUM or Error_ERROR_MALFORMED.
 func UnwrapRequest(wrapped []byte) (*Request, error) {
-	body, checksum := split(wrapped)
-	if sum.Of(body) != checksum {
+	body, sum := split(wrapped)
+	if checksum.Of(body) != sum {
 		return nil, Error_ERROR_CHECKSUM
 	}
 	request := new(Request)
@@ -72,20 +72,20 @@ func UnwrapResponse(wrapped, wrappedRequest []byte) (*Response, error) {
 	return response, nil
 }
 
-func responseChecksum(body, wrappedRequest []byte) sum.Hash {
+func responseChecksum(body, wrappedRequest []byte) checksum.Hash {
 	var both [2 * ChecksumSize]byte
-	*(*sum.Hash)(both[:]) = sum.Of(body)
-	_, *(*sum.Hash)(both[ChecksumSize:]) = split(wrappedRequest)
-	return sum.Of(both[:])
+	*(*checksum.Hash)(both[:]) = checksum.Of(body)
+	_, *(*checksum.Hash)(both[ChecksumSize:]) = split(wrappedRequest)
+	return checksum.Of(both[:])
 }
 
 // split gives a message that is too short the zero checksum, which fits nothing.
-func split(wrapped []byte) (body []byte, checksum sum.Hash) {
+func split(wrapped []byte) (body []byte, sum checksum.Hash) {
 	size := len(wrapped) - ChecksumSize
 	if size < 0 {
-		return nil, sum.Hash{}
+		return nil, checksum.Hash{}
 	}
-	return wrapped[:size:size], sum.Hash(wrapped[size:])
+	return wrapped[:size:size], checksum.Hash(wrapped[size:])
 }
 
 type message interface {

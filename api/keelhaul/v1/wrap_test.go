@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/keelhaul/keelhaul/internal/sum"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 func add(delta int64) *Request {
@@ -67,7 +67,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, body []byte) {
 		shallow(body, 0)
-		checksum := sum.Of(body)
+		checksum := checksum.Of(body)
 		request := append(bytes.Clone(body), checksum[:]...)
 		if _, err := UnwrapRequest(request); err == Error_ERROR_CHECKSUM {
 			t.Fatal(err)

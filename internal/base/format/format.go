@@ -1,0 +1,15 @@
+// Package format has the version numbers of what replicas write to their disks and send to each
+// other.
+//
+// A replica repairs whatever it cannot read, so it must never mistake a later program's bytes for
+// damage. The golden files in testdata freeze each version.
+package format
+
+const (
+	// Disk covers the mark, the log, the checkpoints and the state in them. Every
+	// frame of the mark and the log bears it.
+	Disk = 1
+	// Wire covers the messages between replicas, and also what applying an entry
+	// does, since replicas that differ in that cannot agree. Each link begins with it.
+	Wire = 1
+)

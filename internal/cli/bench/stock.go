@@ -1,0 +1,152 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/keelhaul/keelhaul/internal/cli/bench/rawgrpc"
+)
+
+// pool is the connections to one group, used as stock clients would use them: a
+// controller stays with one replica until another answers it sooner.
+type pool struct {
+	// Connection i leads to replica i % replicas.
+	connections []*connection
+	replicas    int
+	homes       []atomic.Int32
+	retryAfter  time.Duration
+}
+
+type connection struct {
+	*rawgrpc.Conn
+	mutex    sync.Mutex
+	renewals *renewals
+}
+
+func newPool(c config, endpoints []string, secure *tls.Config) *pool {
+	p := &pool{replicas: len(endpoints), homes: make([]atomic.Int32, c.share(c.Controllers)), retryAfter: c.RetryAfter}
+	for i := range c.connections() {
+		conn := rawgrpc.New(endpoints[(i+c.Shard-1)%len(endpoints)], secure)
+		conn.Connect = c.connect
+		p.connections = append(p.connections, &connection{Conn: conn})
+	}
+	// They all connect together, as controllers do when their network returns.
+	for _, c := range p.connections {
+		c.Dial()
+	}
+	for controller := range p.homes {
+		p.homes[controller].Store(int32(controller % len(p.connections)))
+	}
+	return p
+}
+
+func (p *pool) close() {
+	for _, c := range p.connections {
+		c.Close()
+	}
+}
+
+// other picks a connection to another replica, and one that is up if it soon finds one.
+func (p *pool) other(than int) (pick int) {
+	for range 16 {
+		pick = rand.IntN(len(p.connections))
+		if pick%p.replicas != than%p.replicas && !p.connections[pick].Down() {
+			break
+		}
+	}
+	return pick
+}
+
+type outcome[Reply any] struct {
+	reply      Reply
+	err        error
+	connection int
+}
+
+// call sends a request to the controller's replica, and to others as well if
+// that one is unavailable or slow. The first copy stays in the race, so that a
+// group that always takes longer than retryAfter is measured as slow, not dead.
+func call[Reply any](ctx context.Context, p *pool, controller int, send func(context.Context, *connection) (Reply, error)) (_ Reply, repeated bool, _ error) {
+	home := int(p.homes[controller].Load())
+	if p.retryAfter == 0 {
+		reply, err := send(ctx, p.connections[home])
+		if status.Code(err) == codes.Unavailable {
+			p.homes[controller].Store(int32(p.other(home)))
+		}
+		return reply, false, err
+	}
+
+	race, cancel := context.WithCancel(ctx)
+	defer cancel()
+	rescued := make(chan outcome[Reply], 1)
+	timer := time.AfterFunc(p.retryAfter, func() {
+		result := rescue(race, p, home, send)
+		if rescued <- result; !overloaded(result.err) {
+			cancel()
+		}
+	})
+	reply, err := send(race, p.connections[home])
+	repeated = !timer.Stop()
+
+	var result outcome[Reply]
+	switch {
+	case err != nil && repeated:
+		result = <-rescued
+	case !retriable(err):
+		return reply, repeated, err
+	default:
+		result = rescue(race, p, home, send)
+	}
+	if result.err == nil {
+		p.homes[controller].Store(int32(result.connection))
+	}
+	return result.reply, true, result.err
+}
+
+// retriable follows etcd's client, which gives up on "too many requests" whatever its code.
+func retriable(err error) bool {
+	return status.Code(err) == codes.Unavailable && !overloaded(err)
+}
+
+func overloaded(err error) bool { return errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests) }
+
+// rescue tries another replica now, and one more each time the wait has
+// doubled, which bounds the extra load on a group that is merely overloaded.
+func rescue[Reply any](ctx context.Context, p *pool, last int, send func(context.Context, *connection) (Reply, error)) outcome[Reply] {
+	outcomes := make(chan outcome[Reply])
+	next := time.NewTimer(0)
+	defer next.Stop()
+	var refusal error
+	for pause := max(p.retryAfter, retryPause); ; {
+		select {
+		case <-next.C:
+			last = p.other(last)
+			go func(pick int) {
+				reply, err := send(ctx, p.connections[pick])
+				select {
+				case outcomes <- outcome[Reply]{reply, err, pick}:
+				case <-ctx.Done():
+				}
+			}(last)
+			next.Reset(pause)
+			pause *= 2
+		case result := <-outcomes:
+			if !retriable(result.err) {
+				return result
+			}
+			refusal = result.err
+		case <-ctx.Done():
+			return outcome[Reply]{err: cmp.Or(refusal, ctx.Err())}
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package consensus
+
+import . "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+
+// Report is what one seat says of itself, as far as a decision needs it.
+type Report struct {
+	Present bool
+	StatusSummary
+	Head, Tip Point
+	// Roster is that of the seat's tip.
+	Roster Roster
+	// Stalled is set while the seat's disk takes no writes, so that it cannot promise a ballot.
+	Stalled bool
+}
+
+// Decision is what the group should do to get a leader, given every seat's report.
+type Decision uint8
+
+// The decisions. Those from RollCall on can end in a reset.
+const (
+	// Wait: there is no majority, or some replica is still finding out what it has.
+	Wait Decision = iota
+	// Elect: a majority of voters can choose a log that has every acknowledged write.
+	Elect
+	// RollCall: too many machines have booted for an election. But every seat can be
+	// asked, so the best log has every acknowledged write. See rollcall.go.
+	RollCall
+	// Precaution: a roll call lacks some seats, but so few that the best log has every
+	// acknowledged write unless more than [Config.OldDisks] disks have gone back in time.
+	Precaution
+	// Doubt: a majority is present, but only an absent replica can say whether that
+	// majority lacks an acknowledged write.
+	Doubt
+	// Corrupt: a majority is corrupt, so no election will ever succeed.
+	Corrupt
+	// Hopeless: every seat is present, and neither an election nor a roll call can succeed.
+	Hopeless
+	// Alarmed: a majority holds evidence that the epoch must end.
+	Alarmed
+)
+
+func (d Decision) String() string {
+	return [...]string{"wait", "elect", "roll call", "precaution", "doubt", "corrupt", "hopeless", "alarmed"}[min(d, Alarmed)]
+}
+
+// waitsForAbsent reports whether the decision would change to an election or a roll call if all seats answered.
+func (d Decision) waitsForAbsent() bool { return d == Precaution || d == Doubt }
+
+// census counts the seats that are present by what they say. A seat may be in several counts.
+type census struct {
+	present Seats
+	// starting seats have not read their disks, and checking seats do not yet know what they can get.
+	starting, checking int
+	// damaged seats are starting or blank, lack data, or have only an overtaken reset.
+	// corrupt seats are damaged and have finished checking.
+	damaged, corrupt int
+	alarmed, stalled int
+}
+
+func takeCensus(group []Report) (c census) {
+	for seat := range group {
+		if group[seat].Present {
+			c.present = c.present.With(Seat(seat))
+		}
+	}
+	count := func(n *int, is bool) {
+		if is {
+			*n++
+		}
+	}
+	for i := range group {
+		if r := &group[i]; r.Present {
+			finished := r.Condition == Whole || r.Condition == Lacking && r.Asked.Includes(c.present)
+			damaged := r.Condition == Lacking || r.Condition == Starting || r.Blank() || r.Overtaken
+			count(&c.starting, r.Condition == Starting)
+			count(&c.checking, !finished)
+			count(&c.damaged, damaged)
+			count(&c.corrupt, damaged && finished)
+			count(&c.alarmed, r.Alarm)
+			count(&c.stalled, r.Stalled)
+		}
+	}
+	return c
+}
+
+// Decide takes one report for each seat. Every replica runs it for itself at
+// every tick, leader or not. oldDisks is [Config.OldDisks].
+func Decide(group []Report, oldDisks int) Decision {
+	c, majority := takeCensus(group), len(group)/2+1
+	switch {
+	case c.alarmed >= majority && (c.checking == 0 || electable(group, true)):
+		return Alarmed
+	case electable(group, false):
+		return Elect
+	}
+
+	absent := len(group) - c.present.Count()
+	callable := canCallRoll(group)
+	// An acknowledged write had a majority of holders. If no log here has it, each holder
+	// is absent, or known to be damaged, or has an old disk that nobody can recognise.
+	oldDisksToHideWrite := majority - absent - c.damaged
+	switch {
+	case callable && absent+c.starting+c.stalled == 0:
+		return RollCall
+	case callable && oldDisksToHideWrite > oldDisks:
+		return Precaution
+	case c.present.Count() < majority || c.checking > 0:
+		return Wait
+	case c.corrupt >= majority:
+		return Corrupt
+	case absent == 0 && !callable:
+		return Hopeless
+	}
+	return Doubt
+}
+
+// sound reports whether the seat's log could be chosen, and its vote could count.
+func (r *Report) sound(despiteAlarms bool) bool {
+	return r.Present && r.Condition == Whole && !r.Overtaken && (despiteAlarms || !r.Alarm)
+}
+
+// electable reports whether some seat's log would win an election.
+func electable(group []Report, despiteAlarms bool) bool {
+	for i := range group {
+		if wouldWin(group, &group[i], despiteAlarms) {
+			return true
+		}
+	}
+	return false
+}
+
+// wouldWin reports whether a log would get the votes of a majority of the voters that its own roster names.
+func wouldWin(group []Report, best *Report, despiteAlarms bool) bool {
+	votes := 0
+	for seat := range group {
+		r := &group[seat]
+		voter := r.sound(despiteAlarms) && r.Voter && r.Incarnation == best.Roster[seat]
+		if covered := !r.Head.Above(best.Tip) && !best.Diverged.Has(Seat(seat)); voter && covered {
+			votes++
+		}
+	}
+	return best.sound(despiteAlarms) && votes > len(group)/2
+}

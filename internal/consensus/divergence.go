@@ -1,0 +1,94 @@
+package consensus
+
+import . "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+
+// A replica whose state differs from a majority's is wrong, and loads its state again. When no
+// state has a majority, nobody can tell who is wrong, so all replicas that differ load theirs again.
+// They start from one checkpoint and replay one log, and so come to one state. Only if that fails
+// again and again does it take a reset.
+
+// divergence is the part of the confirmer that tracks a difference between this replica's state and others'.
+//
+// Invariant: it lasts only while states differ.
+// Restored: a tick at which no peer differs ends the duration, and a seal ends the count of reloads.
+type divergence struct {
+	// duration is how long states have differed with no majority for any.
+	duration ticks
+	// reloads is how often the state has been discarded since a majority last agreed
+	// with it, and position is where the last difference was.
+	reloads  ticks
+	position uint64
+}
+
+// maxReloads is how often a state is replayed before a difference counts as incurable.
+const maxReloads = 3
+
+// onAgreed ends the count of reloads, unless the seal is below the position that differed.
+// Every replay passes through those lower positions, so agreement there shows nothing.
+func (d *divergence) onAgreed(sealed uint64) {
+	if sealed >= d.position {
+		d.reloads = 0
+	}
+}
+
+// incurable reports whether replaying has failed to bring the states together.
+func (d *divergence) incurable() bool { return d.reloads >= maxReloads && d.duration > 0 }
+
+// replayFailed reports whether the state was still wrong after a replay from this replica's own checkpoint.
+func (d *divergence) replayFailed() bool { return d.reloads > 1 }
+
+func (c *confirmer) onDiscarded(position uint64) {
+	c.divergence.position = position
+	c.divergence.reloads.up()
+}
+
+// onReset ends the divergence for the leader of a reset. That leader would otherwise find
+// itself unfit at the next tick, and another reset would follow.
+func (c *confirmer) onReset() { c.divergence.duration = 0 }
+
+// needsNewCheckpoint reports whether neither replaying nor fetching gives this replica the group's state.
+func (c *confirmer) needsNewCheckpoint(held *checkpoints, log *chainLog) bool {
+	base := log.tip().Base
+	return c.divergence.replayFailed() || !held.holds(base) && held.stuck(base)
+}
+
+// tickDivergence times a difference that no majority settles, and reports whether the state is to be loaded again.
+func (c *confirmer) tickDivergence(env *environment, peers *peerTable, log *chainLog, state *applier) (discard bool) {
+	d := &c.divergence
+	d.position = min(d.position, log.best().Position)
+	if c.confirmed.Position != 0 && c.confirmed.AppliedState == state.State {
+		d.onAgreed(c.confirmed.Position)
+	}
+	differing := peers.where(env, func(_ Seat, p *peer) bool {
+		own := c.own(env, p.latest.Position)
+		differs := own.Point == p.latest.Point && own.AppliedState != p.latest
+		unsealed := own.Above(c.confirmed.Point) && own.Epoch == log.tip().Epoch
+		return p.latestAge < leaderTimeout && differs && unsealed
+	})
+	d.duration.up()
+	if differing == 0 {
+		d.duration = 0
+	}
+	if d.duration <= divergenceTimeout || d.awaitsReplays(env, peers, differing) {
+		return false
+	}
+	return d.reloads < maxReloads || othersStillTry(env, peers, differing)
+}
+
+// othersStillTry reports whether some peers that differ have yet to replay twice. This replica's
+// count of reloads may be as corrupt as its state, so it does not give up before those peers.
+// That does not hold while any live peer sends no confirmations, since that peer may be waiting for this replica.
+func othersStillTry(env *environment, peers *peerTable, differing Seats) bool {
+	trying := differing & peers.where(env, func(_ Seat, p *peer) bool { return !p.status.NeedsCheckpoint })
+	mute := peers.live(env) & peers.where(env, func(seat Seat, p *peer) bool { return seat != env.self() && p.latestAge >= leaderTimeout })
+	return trying != 0 && mute == 0
+}
+
+// awaitsReplays reports whether this replica has just replayed, and peers that are
+// still replaying may yet make a majority with it.
+func (d *divergence) awaitsReplays(env *environment, peers *peerTable, differing Seats) bool {
+	present := peers.present(env)
+	replaying := present & peers.where(env, func(_ Seat, p *peer) bool { return !p.status.Accepting })
+	majorityPossible := replaying != 0 && (present&^differing).Count() >= env.majority()
+	return d.reloads > 0 && majorityPossible && d.duration < replayTimeout
+}

@@ -1,0 +1,182 @@
+package consensus
+
+import . "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+
+// An election has three steps. A replica requests pre-votes for a ballot, which no replica grants
+// while it trusts a leader. A majority's pre-votes are the ballot's certificate: the replica is then
+// a candidate, and every replica that sees the certificate promises the ballot. The candidate wins
+// when its log covers the heads of a majority of voters, and then appends the ballot's first entry.
+
+// promise adopts a certified ballot if it is higher than any before, which ends this replica's own candidacy or leadership.
+func (n *Node) promise(c *Certificate) {
+	if adopted := n.mark.promise(&n.env, c); adopted {
+		n.leader.onNewBallot()
+		n.leadership.onNewBallot()
+	}
+}
+
+// campaign takes whichever step of an election is next.
+func (n *Node) campaign(ticked bool) {
+	env, mark := &n.env, &n.mark
+	if !n.leadership.hasToken() {
+		n.preVote(ticked)
+	}
+	if !n.leadership.isCandidate(env, mark) {
+		return
+	}
+	tip, ballot := n.log.tip(), mark.promised()
+	voters := n.votes().voters(func(vote *Vote) bool { return n.log.covers(vote.Head) })
+	switch {
+	case !ballot.Above(tip.Certificate.Ballot):
+		n.stepDown("the ballot has been used")
+	case voters.Count() >= env.majority() && n.fit() && env.validEntry(tip):
+		// This holds for a reset's ballot too: whatever the grounds for the reset were, they are gone.
+		env.notify(NoticeElected, "%v, by %v", ballot, voters)
+		n.becomeLeader(n.log.successor(env, mark, &n.checkpoints))
+	case n.leadership.wonRollCall(env, &n.peers, mark, &n.log) && n.fit() && env.validEntry(tip):
+		// Every seat becomes a founder, as after a reset, but the epoch stays.
+		env.notify(NoticeElected, "%v, by roll call", ballot)
+		e := n.log.successor(env, mark, &n.checkpoints)
+		e.Founders, e.Roster = env.all(), n.leadership.witnesses
+		n.becomeLeader(e)
+	case ballot.Round > 0 && !n.log.whole(mark):
+		n.stepDown("it has lost part of its log")
+	case ballot.Round > 0 && n.leadership.awaitsSlowDisk(env, &n.peers, &n.resets):
+		n.leadership.madeProgress()
+	case ballot.Round == 0 && ticked:
+		n.reset()
+	}
+}
+
+// preVote requests pre-votes if it is this replica's turn, and chooses whom to grant its own.
+// With a majority's pre-votes the replica becomes a candidate.
+func (n *Node) preVote(ticked bool) {
+	env, own := &n.env, &n.leadership
+	if ballot, turn, ok := n.nextBallot(); ok {
+		own.requestPreVotes(env, ballot, turn, ticked)
+	} else {
+		own.withdrawRequest()
+	}
+	n.peers.owe(env, own.choose(env, &n.peers, n.mayPreVote))
+	if own.request.Ballot == (Ballot{}) {
+		return
+	}
+	own.onPreVote(env.self(), own.preVoteFor(env, env.self(), n.mayPreVote))
+	if certificate := own.request; certificate.Ballot.Above(n.mark.promised()) && env.validCertificate(&certificate) {
+		n.promise(&certificate)
+		own.becomeCandidate(env, certificate.Ballot, n.resets.witnesses)
+	}
+}
+
+// nextBallot returns the ballot that this replica would request pre-votes for, and how long it leaves to better candidates first.
+func (n *Node) nextBallot() (ballot Ballot, turn ticks, ok bool) {
+	env, mark := &n.env, &n.mark
+	if n.leader.trusted() {
+		return Ballot{}, 0, false
+	}
+	live := n.peers.live(env)
+	leaderless := live & n.peers.where(env, func(_ Seat, p *peer) bool { return p.status.Leaderless })
+	if leaderless.With(env.self()).Count() < env.majority() {
+		return Ballot{}, 0, false
+	}
+	if n.resets.due {
+		// Only a failed reset is a reason to back off from the next. A leader that has just stepped
+		// down after its epoch was sealed may be the replica that can save most.
+		rested := n.leadership.backoff == 0 || mark.Seal.Epoch == mark.promised().Era
+		// Eras must not gain on the clock, which is all that is left when the last era is forgotten.
+		// The wait is a second at most, also if the clock is wrong.
+		early := n.nextEra() > env.clock.now().Seconds() && n.leader.leaderless <= oneSecond+1
+		able := !mark.stalled() && !n.overtaken(n.log.tip())
+		return Ballot{Era: n.nextEra(), Seat: env.self()}, turnByReach(env, &n.peers, n.reach()), rested && !early && able
+	}
+	last := n.confirmer.highestBallot(env, mark)
+	ballot = Ballot{Era: last.Era, Round: last.Round + 1, Seat: env.self()}
+	if n.resets.decision == RollCall {
+		ready := n.fit() && n.settled() && n.leadership.backoff == 0
+		return ballot, turnByReach(env, &n.peers, n.reach()), ready && !n.resets.cannotWin
+	}
+	before := live & n.peers.where(env, func(seat Seat, p *peer) bool { return seat < env.self() && p.status.CanLead })
+	return ballot, ticks(candidateStagger * before.Count()), n.resets.decision == Elect && n.canLead()
+}
+
+// turnByReach leaves a second to each live replica that can save more of the history than this replica.
+func turnByReach(env *environment, peers *peerTable, reach Point) (turn ticks) {
+	for seat := range env.others(peers.live(env)) {
+		if order := peers.seats[seat].status.Reach.Compare(reach); order > 0 {
+			turn += oneSecond
+		} else if order == 0 && seat < env.self() {
+			turn += candidateStagger
+		}
+	}
+	return turn
+}
+
+// canLead reports whether this replica would make a good leader.
+func (n *Node) canLead() bool {
+	env, mark, tip := &n.env, &n.mark, n.log.tip()
+	voter := mark.Voter && mark.inRoster(env, tip)
+	// A disk that is being repaired may have more damage to show, so other replicas go first.
+	diskSound := !mark.stalled() && (n.checkpoints.repairing == 0 || n.leader.leaderless > leaderTimeout)
+	mayWin := n.leadership.backoff == 0 && !n.resets.cannotWin
+	if !voter || !diskSound || !mayWin || !n.fit() {
+		return false
+	}
+	// In the end even a replica that is behind is a candidate, since what it lacks may be with a peer that cannot send it.
+	current := n.log.best().Position-tip.Position <= uint64(env.Window) && len(n.log.wants) == 0
+	return current || n.settled() || n.leader.leaderless > oneSecond
+}
+
+// nextEra is above every certified era, and above the epoch of a backup that is being restored. It is
+// at least the time in seconds, which keeps eras rising when nobody remembers the last.
+func (n *Node) nextEra() uint64 {
+	env := &n.env
+	return max(n.confirmer.highestBallot(env, &n.mark).Era+1, n.peers.backupEpoch(env, n.applier.BackupEpoch)+1, env.clock.now().Seconds())
+}
+
+// mayPreVote reports whether this replica would grant a pre-vote for a ballot. The ballot must follow
+// the highest ballot directly, so that a corrupted number moves nobody. A new era needs this
+// replica's own judgement that a reset is due.
+func (n *Node) mayPreVote(b Ballot) bool {
+	if n.leader.trusted() || !n.mark.recovered() {
+		return false
+	}
+	last := n.confirmer.highestBallot(&n.env, &n.mark)
+	if b.Round > 0 {
+		return b.Era == last.Era && b.Round == last.Round+1 && b.Era > 0
+	}
+	const clockSkew = 2 // seconds
+	return n.resets.due && b.Era > last.Era && b.Era+clockSkew-n.nextEra() <= 2*clockSkew
+}
+
+// becomeLeader appends the first entry of the candidate's ballot.
+func (n *Node) becomeLeader(first *Entry) {
+	n.leadership.madeProgress()
+	n.appendEntry(first, nil)
+}
+
+func (n *Node) tickLeadership() {
+	env, mark, own := &n.env, &n.mark, &n.leadership
+	n.leader.tick(&n.peers, mark)
+	own.tick(env, mark)
+	var failure string
+	switch {
+	case own.isLeader(env, mark, &n.log):
+		n.leader.trustSelf()
+		own.tickPacing(env, &n.peers, &n.log, &n.applier)
+		failure = own.tickLeader(env, &n.peers, mark, &n.log, &n.confirmer, n.votes())
+	case own.isCandidate(env, mark):
+		n.leader.trustSelf()
+		failure = own.tickCandidate(mark)
+	case own.hasToken():
+		failure = "its log changed under it"
+	}
+	if failure != "" {
+		n.stepDown(failure)
+	}
+}
+
+func (n *Node) stepDown(reason string) {
+	n.env.notify(NoticeSteppedDown, "%v: %s", n.mark.promised(), reason)
+	n.leader.onSteppedDown()
+	n.leadership.stepDown()
+}

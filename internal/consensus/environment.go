@@ -1,0 +1,115 @@
+package consensus
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// environment is what every part may use: the configuration, the time, and the list of effects.
+type environment struct {
+	Config
+	clock clock
+	// beat counts ticks from a random start, and wraps.
+	beat uint64
+	out  []Effect
+}
+
+// clock is the group's wall-clock time, as far as this replica can tell.
+//
+// Invariant: replicas that hear a majority agree on the horizon, to within their skew.
+// Restored: each tick takes the median afresh.
+type clock struct {
+	// median is that of this replica's own clock and those of the peers that are present.
+	own, median Time
+	// readings is how many clocks went into the median.
+	readings int
+}
+
+// tick advances the beat, and takes the median of this replica's clock and its peers'.
+func (env *environment) tick(own Time, peers []Time) {
+	readings := append(peers, own)
+	slices.Sort(readings)
+	median := readings[(len(readings)-1)/2]
+	if len(readings) < env.majority() {
+		median = max(median, env.clock.median) // too few clocks to bring the horizon nearer
+	}
+	env.beat++
+	env.clock = clock{own, median, len(readings)}
+}
+
+func (c *clock) now() Time { return min(max(c.median, Built), Built+50*Year) }
+
+// horizon is what a counter could reach a century from now, at one era a second and a million
+// of everything else. The horizon moves faster than the counters, so a sane group never reaches
+// it. A value beyond the horizon is ignored even if it is signed, so no counter can overflow.
+func (c *clock) horizon() Time { return c.now() + 100*Year }
+
+func (c *clock) saneBallot(b Ballot) bool {
+	return b.Era <= c.horizon().Seconds() && b.Round <= uint64(c.horizon())
+}
+
+func (c *clock) sanePoint(p Point) bool {
+	return c.saneBallot(p.Ballot) && p.Position <= uint64(c.horizon())
+}
+
+func (env *environment) validCertificate(c *Certificate) bool {
+	return env.clock.saneBallot(c.Ballot) && env.Signer.Certifies(c)
+}
+
+func (env *environment) validEntry(e *Entry) bool {
+	return env.clock.sanePoint(e.Point()) && e.Sound(env.Signer)
+}
+
+func (env *environment) validSeal(s *Seal) bool {
+	wellFormed := s.Position > 0 && s.Epoch <= s.Ballot.Era
+	return wellFormed && env.clock.sanePoint(s.Point) && env.Signer.Seals(s)
+}
+
+func (env *environment) self() Seat    { return env.Signer.Seat() }
+func (env *environment) size() Seat    { return Seat(env.Signer.GroupSize()) }
+func (env *environment) majority() int { return env.Signer.Majority() }
+func (env *environment) all() Seats    { return 1<<env.size() - 1 }
+func (env *environment) nonce() Nonce  { return Nonce(env.Random() | 1) }
+
+// others yields the seats of a set, except this replica's.
+func (env *environment) others(seats Seats) iter.Seq[Seat] {
+	return func(yield func(Seat) bool) {
+		for seat := range env.size() {
+			if seat != env.self() && seats.Has(seat) && !yield(seat) {
+				return
+			}
+		}
+	}
+}
+
+// anyOf returns a random seat of a set that is not empty.
+func (env *environment) anyOf(seats Seats) Seat {
+	seat := Seat(env.Random() % MaxSeats)
+	for !seats.Has(seat) {
+		seat = (seat + 1) % MaxSeats
+	}
+	return seat
+}
+
+// beginStep takes the slice to which this step's effects are appended, and endStep gives it back.
+func (env *environment) beginStep(out []Effect) { env.out = out }
+
+func (env *environment) endStep() (out []Effect) {
+	out, env.out = env.out, nil
+	return out
+}
+
+func (env *environment) emit(effect Effect) { env.out = append(env.out, effect) }
+
+func (env *environment) send(to Seats, message Message) {
+	if to &= env.all().Without(env.self()); to != 0 {
+		env.emit(Send{To: to, Message: message})
+	}
+}
+
+func (env *environment) notify(kind NoticeKind, format string, args ...any) {
+	env.emit(Notice{Kind: kind, Detail: fmt.Sprintf(format, args...)})
+}

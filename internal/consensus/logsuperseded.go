@@ -1,0 +1,99 @@
+package consensus
+
+import (
+	"slices"
+
+	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// A lossy epoch may lack writes that this replica holds. Before the replica stores anything
+// of such an epoch, it sets its own history aside for an operator: the log writer copies the
+// records, and the checkpointer goes on keeping the checkpoint below them. Nothing in the
+// protocol reads that copy again.
+
+// setAsideBefore is called before an entry enters the log. If the entry is the first of a
+// lineage that supersedes this replica's history, every write carries that history until
+// one has succeeded. So a disk that has an entry of the new lineage has set the old history aside.
+func (l *chainLog) setAsideBefore(mark *markState, held *checkpoints, e *Entry) {
+	known := func(it *item) bool { return it.Lineage == e.Lineage }
+	if e.Lineage == l.tip().Lineage || len(l.superseded.Records) > 0 || slices.ContainsFunc(l.unlinked, known) {
+		return
+	}
+	items, anchor := l.ownHistory(mark)
+	if len(items) == 0 {
+		if mark.Anchor.Position == 0 || mark.Anchor == e.Base || !held.holds(mark.Anchor) {
+			return
+		}
+		// The log is gone, but its checkpoint is not. The mark's head names the history.
+		items, anchor = []*item{{Record: Record{Entry: mark.Head}}}, mark.Anchor
+	}
+	last := highestRanked(items)
+	wrote := anchor.Position > 0 || slices.ContainsFunc(items, func(it *item) bool { return len(it.Batches) > 0 })
+	if !wrote || last.Epoch >= e.Epoch || e.Lineage.Keeps(&last.Entry) {
+		return
+	}
+	if len(l.chain) > 0 && l.whole(mark) {
+		last = l.chain[len(l.chain)-1] // the records beyond the chain were only fetched ahead
+	}
+	l.superseded = History{Anchor: anchor, Epoch: last.Epoch, Position: last.Position}
+	for _, it := range items {
+		l.superseded.Records = append(l.superseded.Records, it.Point())
+	}
+}
+
+func highestRanked(items []*item) *item {
+	return slices.MaxFunc(items, func(a, b *item) int { return a.Point().Compare(b.Point()) })
+}
+
+// ownHistory returns the chain with the stored records beyond a hole in it, and their checkpoint.
+// There is no chain while the checkpoint is damaged, or has not been looked for yet.
+func (l *chainLog) ownHistory(mark *markState) (items []*item, anchor Checkpoint) {
+	stored := slices.DeleteFunc(slices.Clone(l.unlinked), func(it *item) bool { return !it.stored })
+	if tip := l.tip(); len(l.chain) > 0 {
+		beyond := slices.DeleteFunc(stored, func(it *item) bool { return it.Position <= tip.Position || it.Lineage != tip.Lineage })
+		return slices.Concat(l.chain, beyond), l.anchor
+	}
+	if len(stored) == 0 {
+		return nil, Checkpoint{}
+	}
+	// The mark may be lost, or belong with other data than is on this disk.
+	anchor = mark.Anchor
+	if !l.follows(anchor) || anchor.Position == 0 {
+		anchor = highestRanked(stored).Base
+	}
+	return slices.DeleteFunc(stored, func(it *item) bool { return it.Position <= anchor.Position }), anchor
+}
+
+// onSetAside takes the report that a write has set a history aside.
+func (l *chainLog) onSetAside(done *History) {
+	if len(done.Records) > 0 && slices.Equal(done.Records, l.superseded.Records) {
+		l.superseded = History{}
+	}
+}
+
+// furthestFrom returns the best entry that complete records lead to from a checkpoint. It stops before
+// an earlier reset, because replaying that reset would rewrite an epoch's record that clients have read.
+func (l *chainLog) furthestFrom(from Checkpoint) Point {
+	best := Point{Position: from.Position, Hash: from.Entry}
+	reached := map[Point]bool{best: true}
+	items := slices.Concat(l.chain, l.unlinked)
+	slices.SortFunc(items, func(a, b *item) int { return compareItem(a, b.Point()) })
+	for _, it := range items {
+		if reached[Point{Position: it.Position - 1, Hash: it.Prev}] && it.complete() && !it.Resets() {
+			reached[Point{Position: it.Position, Hash: it.Hash}] = true
+			if it.Point().Above(best) {
+				best = it.Point()
+			}
+		}
+	}
+	return best
+}
+
+// ancestors returns the entries before e, from its predecessor down to its base, as far as they are known.
+func (l *chainLog) ancestors(e *Entry) (items []*item) {
+	position, hash := e.Position-1, e.Prev
+	for it := l.find(position, hash); it != nil && it.Position == position && position > e.Base.Position; it = l.find(position, hash) {
+		items, position, hash = append(items, it), position-1, it.Prev
+	}
+	return items
+}

@@ -1,0 +1,219 @@
+package consensus
+
+import (
+	"slices"
+
+	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// peerTable is the failure detector, and what each seat last said. A replica has a row for itself too.
+//
+// Invariant: a seat is silent unless it has echoed a recent beat.
+// Restored: silence only grows between echoes, and any echo zeroes it. From any
+// value, even 2^32-1, a dead peer is suspected within leaderTimeout, and a live peer is
+// trusted when next heard. Everything else here is overwritten by the next status,
+// within statusInterval. No replica's counter is ever compared with another's.
+type peerTable struct {
+	seats [MaxSeats]peer
+	// ownVote is the signature of this replica's latest vote, so that an older vote cannot pass for it.
+	ownVote Signature
+}
+
+type peer struct {
+	// silence is the time since the peer last echoed a recent beat, and delay is how old that beat was.
+	silence, delay ticks
+	// heard is the highest log position that this replica knew of at that moment.
+	heard uint64
+	// beat and probe are the peer's latest, which this replica echoes.
+	beat  uint64
+	probe Nonce
+	// owed is set when the peer should get a heartbeat at the end of this step.
+	owed bool
+
+	vote   Vote
+	status Status
+	// age is the time since this replica sent the beat that the status echoed.
+	age ticks
+	// latest is the last state that the peer confirmed, latestAge ticks ago.
+	latest    AppliedState
+	latestAge ticks
+}
+
+// promising reports whether the peer has yet to get its latest promise onto its disk.
+func (p *peer) promising() bool { return p.vote.Promise != p.status.Promised }
+
+func newPeerTable() (t peerTable) {
+	for seat := range t.seats {
+		t.seats[seat] = peer{silence: maxTicks, age: maxTicks}
+	}
+	return t
+}
+
+func (t *peerTable) own(env *environment) *peer { return &t.seats[env.self()] }
+
+// where returns the seats for which the test holds.
+func (t *peerTable) where(env *environment, test func(Seat, *peer) bool) (seats Seats) {
+	for seat := range env.size() {
+		if test(seat, &t.seats[seat]) {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
+
+func (t *peerTable) tick(env *environment) {
+	for seat := range env.size() {
+		t.seats[seat].silence.up()
+		t.seats[seat].age.up()
+		t.seats[seat].latestAge.up()
+	}
+	own := t.own(env)
+	own.silence, own.age = 0, 0
+}
+
+// live returns the seats that answer promptly enough to take part in an election.
+func (t *peerTable) live(env *environment) Seats {
+	return t.where(env, func(_ Seat, p *peer) bool { return p.silence < leaderTimeout })
+}
+
+// present returns the seats whose status is recent enough to reason from.
+func (t *peerTable) present(env *environment) Seats {
+	return t.where(env, func(_ Seat, p *peer) bool { return p.age < 2*peerTimeout && p.silence < peerTimeout })
+}
+
+// silent returns the seats that have missed a few beats, though they may still be live.
+func (t *peerTable) silent(env *environment) Seats {
+	return t.where(env, func(_ Seat, p *peer) bool { return p.silence > batchGrace })
+}
+
+// linkDelay is how long the quickest peer takes to echo. A slow peer delays only
+// its own echoes, but a queue on this replica's link delays them all.
+func (t *peerTable) linkDelay(env *environment) ticks {
+	delay := peerTimeout
+	for seat := range env.others(t.present(env)) {
+		delay = min(delay, t.seats[seat].delay)
+	}
+	return delay
+}
+
+// clocks returns the wall clocks of the other replicas that are present.
+func (t *peerTable) clocks(env *environment) []Time {
+	clocks := make([]Time, 0, MaxSeats)
+	for seat := range env.others(t.present(env)) {
+		clocks = append(clocks, t.seats[seat].status.Clock)
+	}
+	return clocks
+}
+
+// backupEpoch returns the epoch of the backup that the group is restoring, or zero. Like the
+// clock it is the median of what the present replicas say, so they agree on the next era, and a
+// corrupt minority cannot move it. A value that could be beyond anybody's horizon is ignored.
+func (t *peerTable) backupEpoch(env *environment, own uint64) uint64 {
+	epochs := append(make([]uint64, 0, MaxSeats), own)
+	for seat := range env.others(t.present(env)) {
+		epochs = append(epochs, t.seats[seat].status.BackupEpoch)
+	}
+	slices.Sort(epochs)
+	if median := epochs[(len(epochs)-1)/2]; median < (Built + 99*Year).Seconds() {
+		return median
+	}
+	return 0
+}
+
+// vote returns a seat's latest vote, or nil if its signature does not verify.
+func (t *peerTable) vote(env *environment, seat Seat) *Vote {
+	vote := &t.seats[seat].vote
+	if seat == env.self() && vote.Signature != t.ownVote || !env.Signer.VerifiesVote(seat, vote) {
+		return nil
+	}
+	return vote
+}
+
+// setOwnVote turns a mark that is now on disk into this replica's vote.
+func (t *peerTable) setOwnVote(env *environment, m *Mark) {
+	vote := Vote{Incarnation: m.Incarnation, Counts: m.Voter, Promise: m.Promise.Ballot, Head: m.Head.Point()}
+	env.Signer.SignVote(&vote)
+	t.own(env).vote, t.ownVote = vote, vote.Signature
+}
+
+// clearOwnVote leaves this replica without a vote until its next mark is on disk.
+func (t *peerTable) clearOwnVote(env *environment) { t.own(env).vote, t.ownVote = Vote{}, Signature{} }
+
+// voteToSend returns the vote for a heartbeat, or the zero vote. It echoes every peer's
+// probe, which shows a reader that the vote is fresh. It counts only while this replica is fit.
+func (t *peerTable) voteToSend(env *environment, fit bool) (vote Vote) {
+	own := t.vote(env, env.self())
+	if own == nil {
+		return vote
+	}
+	vote = *own
+	vote.Counts = own.Counts && fit
+	for seat := range env.others(env.all()) {
+		vote.Probes[seat] = t.seats[seat].probe
+	}
+	env.Signer.SignVote(&vote)
+	return vote
+}
+
+// owe marks seats to be sent a heartbeat at the end of this step, without waiting for a tick.
+func (t *peerTable) owe(env *environment, seats Seats) {
+	for seat := range env.others(seats) {
+		t.seats[seat].owed = true
+	}
+}
+
+func (t *peerTable) onHeartbeatSent(to Seat) { t.seats[to].owed = false }
+
+// onBeat takes what is to be echoed from any heartbeat, however old. It reports whether the probe is new.
+func (t *peerTable) onBeat(from Seat, h *Heartbeat) (newProbe bool) {
+	p := &t.seats[from]
+	newProbe = h.Probe != p.probe && h.Probe != 0
+	p.beat, p.probe = h.Beat, h.Probe
+	return newProbe
+}
+
+// onEcho takes the vote from a heartbeat that echoes a recent beat.
+func (t *peerTable) onEcho(from Seat, vote *Vote, delay ticks, bestPosition uint64) {
+	p := &t.seats[from]
+	p.silence, p.vote, p.heard, p.delay = 0, *vote, bestPosition, delay
+}
+
+// onStatus keeps a status. A new request for pre-votes is answered at once.
+func (t *peerTable) onStatus(from Seat, status *Status, age ticks) {
+	p := &t.seats[from]
+	p.owed = p.owed || status.PreVoteRequest != p.status.PreVoteRequest
+	p.status, p.age = *status, age
+}
+
+func (t *peerTable) setOwnStatus(env *environment, status *Status) { t.own(env).status = *status }
+
+func (t *peerTable) onConfirmed(from Seat, state AppliedState) {
+	t.seats[from].latest, t.seats[from].latestAge = state, 0
+}
+
+// onRelayedProbes takes the probes that a hub has echoed for the seats that use it, and answers the hub.
+func (t *peerTable) onRelayedProbes(env *environment, hub Seat, probes *[MaxSeats]Nonce, usesHub *[MaxSeats]bool) {
+	for seat := range env.others(env.all().Without(hub)) {
+		if p := &t.seats[seat]; probes[seat] != 0 && probes[seat] != p.probe && usesHub[seat] {
+			p.probe = probes[seat]
+			t.owe(env, 1<<hub)
+		}
+	}
+}
+
+// onRelayedVotes takes the votes of the wanted seats. Their signatures are checked when they are counted.
+func (t *peerTable) onRelayedVotes(votes []RelayedVote, wanted Seats) {
+	for i := range votes {
+		if relayed := &votes[i]; wanted.Has(relayed.Seat) {
+			t.seats[relayed.Seat].vote = relayed.Vote
+		}
+	}
+}
+
+// liveVotes returns the votes of the other live seats, for a peer that cannot hear those seats itself.
+func (t *peerTable) liveVotes(env *environment) (votes []RelayedVote) {
+	for seat := range env.others(t.live(env)) {
+		votes = append(votes, RelayedVote{Seat: seat, Vote: t.seats[seat].vote})
+	}
+	return votes
+}

@@ -1,0 +1,150 @@
+package consensus
+
+import . "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+
+// What a leader puts in an entry besides batches: admissions and checkpoints.
+//
+// Checkpoints are taken through the log, in two steps. The leader orders a checkpoint, and every
+// replica saves its state after that entry, so all save the same bytes. When a majority has
+// signed for the checkpoint's root, the leader names it as the base, and the log below may go.
+
+// pacing is the part of the leadership that times checkpoints, and holds back batches.
+type pacing struct {
+	// sinceOrder is the time since the leader last ordered a checkpoint or saw one being
+	// written. sinceSaved is the time for which a majority has held that checkpoint.
+	sinceOrder, sinceSaved ticks
+	// applyLag is how long a majority has been taking to apply the position awaited.
+	applyLag ticks
+	awaited  uint64
+}
+
+// These count log in units of [applier.checkpointWeight].
+const (
+	// patientBacklog is how much log may gather while a minority is saving or fetching a checkpoint.
+	patientBacklog = 4
+	// maxBacklog is how much log may gather before the leader orders no more batches.
+	maxBacklog = 12
+	// costlySave is how much a checkpoint must write to count as costly, as it does when
+	// writes are spread evenly over a large state.
+	costlySave = 6
+)
+
+func (l *leadership) tickPacing(env *environment, peers *peerTable, log *chainLog, state *applier) {
+	committed := log.committed().Position
+	l.sinceOrder.up()
+	l.applyLag.up()
+	l.awaited = min(l.awaited, committed)
+	if state.majorityApplied(env, peers, l.awaited) {
+		l.applyLag, l.awaited = 0, committed
+	}
+}
+
+// roomForBatches reports whether the group keeps up with applying its log, and with trimming it. Batches that
+// are ordered faster are applied after their clients have given up and sent them again. So they wait outside the log.
+func (l *leadership) roomForBatches(env *environment, state *applier, e *Entry) bool {
+	return l.applyLag < oneSecond/2 && e.Position-e.Base.Position < uint64(env.Log) &&
+		e.Weight < maxBacklog*state.checkpointWeight(env)
+}
+
+// admit puts a new incarnation in an entry's roster, once the incarnation has promised the leader's
+// ballot and its log has reached an entry of that ballot. A replica that loses its mark, or whose
+// machine boots, may have forgotten its promises, so it has no vote until it sees this entry
+// committed.
+//
+// The change is a compare-and-swap on the holder that the newcomer's own log shows, so that a late
+// message from a dead incarnation cannot evict its successor. An entry admits one replica at most,
+// so that no corruption of the leader's memory can unseat a majority at once.
+func admit(env *environment, peers *peerTable, e *Entry) {
+	here, ballot := peers.live(env)&peers.present(env), e.Certificate.Ballot
+	for seat := range env.size() {
+		s, vote := &peers.seats[seat].status, peers.vote(env, seat)
+		if !here.Has(seat) || vote == nil {
+			continue
+		}
+		hasPromised := vote.Incarnation == s.Incarnation && vote.Promise == ballot
+		newcomer := !vote.Counts && !s.Voter && s.Incarnation != e.Roster[seat]
+		caughtUp := s.Condition == Whole && s.Tip.Certificate.Ballot == ballot
+		if hasPromised && newcomer && caughtUp && s.Tip.Roster[seat] == e.Roster[seat] {
+			e.Roster[seat] = s.Incarnation
+			e.Founders &^= 1 << seat
+			return
+		}
+	}
+}
+
+// backlogReaches reports whether so much log has come since the last checkpoint was ordered.
+func backlogReaches(env *environment, state *applier, e *Entry, backlog uint64) bool {
+	return e.Weight >= backlog*state.checkpointWeight(env) || e.Position-e.Saving >= uint64(env.Log/4)
+}
+
+// orderCheckpoint has every replica save its state after this entry, if a checkpoint is due.
+// There is one checkpoint at a time, but an order that came to nothing is repeated.
+func (l *leadership) orderCheckpoint(env *environment, peers *peerTable, held *checkpoints, state *applier, e *Entry) {
+	present := peers.present(env)
+	needy := present & peers.where(env, func(_ Seat, p *peer) bool { return p.status.NeedsCheckpoint })
+	busy := present & peers.where(env, func(_ Seat, p *peer) bool { return p.status.Busy })
+	var due bool
+	switch {
+	case e.Saving <= e.Base.Position: // the last checkpoint has become the base
+		// A new save replaces an unfinished one, and has more to write. So a replica that was late
+		// once would never finish another, unless it is waited for. And a checkpoint that is costly
+		// to write costs a replica that is fetching the state more than the replay that it spares.
+		fetching := present & peers.where(env, func(_ Seat, p *peer) bool {
+			return p.status.Condition != Starting && p.status.Tip.Position < e.Base.Position
+		})
+		backlog := uint64(1)
+		if busy != 0 || fetching != 0 && held.LastSave > costlySave*state.checkpointWeight(env) {
+			backlog = patientBacklog
+		}
+		due = backlogReaches(env, state, e, backlog) || needy != 0 && l.sinceOrder > progressTimeout
+	case busy.Count() >= env.majority() || !state.majorityApplied(env, peers, e.Saving): // the checkpoint is on its way
+		l.sinceOrder = 0
+	default:
+		due = l.sinceOrder > progressTimeout && (busy == 0 || l.sinceOrder > saveTimeout)
+	}
+	if due {
+		e.Saving, e.Weight, l.sinceOrder = e.Position, 0, 0
+	}
+}
+
+// nameBase makes a checkpoint that a majority holds the entry's base, which lets the log be trimmed. A replica
+// that is behind the base has to fetch a checkpoint in place of a log, so stragglers are given some time.
+func (l *leadership) nameBase(env *environment, peers *peerTable, log *chainLog, state *applier, e *Entry) {
+	if e.Saving <= e.Base.Position {
+		l.sinceSaved = 0
+		return
+	}
+	saved, holders := newestSaved(env, peers, log)
+	if holders == 0 {
+		l.sinceSaved = 0
+		return
+	}
+	l.sinceOrder = 0
+	l.sinceSaved.up()
+	// A replica loses nothing if it has the log up to the checkpoint, or is behind the old base already.
+	unharmed := holders | peers.present(env)&peers.where(env, func(_ Seat, p *peer) bool {
+		return p.status.Condition != Starting && (p.status.Tip.Position > saved.Position || p.status.Head.Position < e.Base.Position)
+	})
+	if unharmed == env.all() || l.sinceSaved > stragglerGrace || backlogReaches(env, state, e, 1) {
+		e.Base = saved
+	}
+}
+
+// newestSaved returns the checkpoint that was last ordered and the seats that hold it, if a majority has signed for one root.
+func newestSaved(env *environment, peers *peerTable, log *chainLog) (Checkpoint, Seats) {
+	ordered := log.at(log.tip().Saving)
+	if ordered == nil {
+		return Checkpoint{}, 0
+	}
+	for seat := range env.size() {
+		c := peers.seats[seat].status.Saved
+		if c.Position != ordered.Position || c.Entry != ordered.Hash {
+			continue
+		}
+		holders := peers.where(env, func(seat Seat, p *peer) bool { return env.Signer.VerifiesHolding(seat, c, p.status.Holding) })
+		if holders.Count() >= env.majority() {
+			return c, holders
+		}
+	}
+	return Checkpoint{}, 0
+}

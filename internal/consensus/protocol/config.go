@@ -1,0 +1,62 @@
+package protocol
+
+import "time"
+
+// TickInterval is how often a node expects a [Tick]. The protocol counts ticks and never measures
+// time. So a replica that wakes from a pause has seen no time pass, and does not conclude that its
+// peers are dead.
+const TickInterval = 25 * time.Millisecond
+
+// Config is a node's fixed configuration. The protocol assumes that it is never corrupted. The
+// server enforces that, by restarting the process if the configuration in memory changes.
+type Config struct {
+	Signer *Signer
+	// Random is the source of nonces.
+	Random func() uint64
+	// GiveUpAfter is how long doubt may last before a reset ends it. Doubt is the state in which a
+	// majority is up, but an acknowledged write may exist only on an absent replica. Zero means to
+	// wait for ever.
+	GiveUpAfter time.Duration
+	// OldDisks is how many disks may have been rolled back unnoticed without the loss of a write.
+	// The higher it is, the fewer machines may stay dead after a power cut.
+	OldDisks int
+	Limits
+}
+
+// DefaultOldDisks is half of the largest minority, rounded up: 2 for nine seats.
+func DefaultOldDisks(seats int) int { return (seats/2 + 1) / 2 }
+
+// Limits bound the memory and the log that a node holds.
+type Limits struct {
+	// Pipeline is how many entries may be uncommitted. An entry that has reached EntryBytes takes no
+	// further batch.
+	Pipeline, EntryBytes int
+	// Window is how many entries may wait for the state machine, and also how many batches from one
+	// seat may wait for the leader.
+	Window int
+	// Confirmations is the number of log positions whose applied states are remembered.
+	Confirmations int
+	// Log is how many entries may follow the base.
+	Log int
+	// FewUnlinked and ManyUnlinked bound the work on entries that are not linked to the log yet. Up
+	// to FewUnlinked are searched at every step, and up to ManyUnlinked at every tick.
+	FewUnlinked, ManyUnlinked int
+	// SaveBytes is the minimum number of bytes logged between checkpoints. For a large state the
+	// minimum is a fortieth of the state's size.
+	SaveBytes uint64
+	// Unwritten is how many bytes of records may be waiting to be written to disk.
+	Unwritten int
+}
+
+// DefaultLimits suit a few gigabytes of state at full load.
+var DefaultLimits = Limits{
+	Pipeline:      8,
+	EntryBytes:    512 << 10,
+	Window:        64,
+	Confirmations: 1024,
+	Log:           1 << 18,
+	FewUnlinked:   256,
+	ManyUnlinked:  2 << 10,
+	SaveBytes:     32 << 20,
+	Unwritten:     64 << 20,
+}

@@ -1,0 +1,262 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+)
+
+// MaxSeats is the size of the largest group.
+const MaxSeats = 9
+
+// Seat is a replica's fixed place in its group, from 0.
+type Seat uint8
+
+func (s Seat) String() string { return fmt.Sprintf("r%d", int(s)+1) }
+
+// Seats is a set of seats.
+type Seats uint16
+
+// Has reports whether the set holds the seat.
+func (s Seats) Has(seat Seat) bool { return s&(1<<seat) != 0 }
+
+// With returns the set with the seat added.
+func (s Seats) With(seat Seat) Seats { return s | 1<<seat }
+
+// Without returns the set with the seat removed.
+func (s Seats) Without(seat Seat) Seats { return s &^ (1 << seat) }
+
+// Count returns the size of the set.
+func (s Seats) Count() int { return bits.OnesCount16(uint16(s)) }
+
+// Includes reports whether other is a subset of the set.
+func (s Seats) Includes(other Seats) bool { return other&^s == 0 }
+
+// Names returns the seats' names, in order.
+func (s Seats) Names() (names []string) {
+	for seat := range Seat(MaxSeats) {
+		if s.Has(seat) {
+			names = append(names, seat.String())
+		}
+	}
+	return names
+}
+
+func (s Seats) String() string { return "{" + strings.Join(s.Names(), " ") + "}" }
+
+// Nonce is a random number that is only compared for equality. Unlike a counter, it has no maximum
+// at which corruption could leave it stuck.
+type Nonce uint64
+
+// Incarnation distinguishes the successive holders of a seat. A replica that loses its mark, or
+// whose machine reboots, may have forgotten its promises, so it rejoins as a new incarnation.
+type Incarnation Nonce
+
+// Roster names the incarnation that holds each seat.
+type Roster [MaxSeats]Incarnation
+
+// Ballot identifies one attempt to lead, like a term in Raft. Round 0 opens an era, which only a
+// reset may do. The nonce ensures that no ballot is led twice, even if its seat forgets having led
+// it.
+type Ballot struct {
+	Era, Round uint64
+	Seat       Seat
+	Nonce      Nonce
+}
+
+// Compare orders ballots.
+func (b Ballot) Compare(o Ballot) int {
+	switch {
+	case b.Era != o.Era:
+		return cmp.Compare(b.Era, o.Era)
+	case b.Round != o.Round:
+		return cmp.Compare(b.Round, o.Round)
+	case b.Seat != o.Seat:
+		return cmp.Compare(b.Seat, o.Seat)
+	}
+	return cmp.Compare(b.Nonce, o.Nonce)
+}
+
+// Above reports whether b is a higher ballot than o.
+func (b Ballot) Above(o Ballot) bool { return b.Compare(o) > 0 }
+
+func (b Ballot) String() string { return fmt.Sprintf("%d.%d.%v", b.Era, b.Round, b.Seat) }
+
+// Point identifies an entry. Entries are chained by hash, so it also identifies the log up to that
+// entry.
+type Point struct {
+	Ballot   Ballot
+	Position uint64
+	Hash     checksum.Hash
+}
+
+// Compare ranks logs by their last entry's ballot, then by length.
+func (p Point) Compare(o Point) int {
+	if p.Ballot != o.Ballot {
+		return p.Ballot.Compare(o.Ballot)
+	}
+	return cmp.Compare(p.Position, o.Position)
+}
+
+// Above reports whether the log that ends at p is more up to date than the log that ends at o.
+func (p Point) Above(o Point) bool { return p.Compare(o) > 0 }
+
+func (p Point) String() string { return fmt.Sprintf("%v@%d", p.Ballot, p.Position) }
+
+// Checkpoint identifies a snapshot of the state after an entry, by the root of the state's hash
+// tree. The zero Checkpoint is the empty state, which every replica has.
+type Checkpoint struct {
+	Position uint64
+	Entry    checksum.Hash
+	Root     checksum.Hash
+}
+
+// Entry is one position of the log. It repeats all that the protocol needs to know about earlier
+// entries. So the last entry summarizes the whole log, and a node has no derived or cached values
+// that corruption could make inconsistent with the log.
+type Entry struct {
+	Certificate Certificate
+	Position    uint64
+	Prev        checksum.Hash
+	// Epoch is the era of the last reset in this log.
+	Epoch  uint64
+	Roster Roster
+	// Founders are the seats that this ballot's reset or roll call filled.
+	Founders Seats
+	// LastSequence has the sequence number of each seat's last batch in this log.
+	LastSequence [MaxSeats]uint64
+	// Base is the newest checkpoint that a majority holds. The log needs no
+	// entry at or below it.
+	Base Checkpoint
+	// Saving is the position at which the leader last ordered a checkpoint, and Weight is the number
+	// of bytes logged since then.
+	Saving, Weight uint64
+	Lineage        Lineage
+
+	Batches []BatchName
+	Reset   Reset
+
+	Hash      checksum.Hash
+	Signature Signature
+}
+
+// Point returns the point that identifies the entry.
+func (e *Entry) Point() Point { return Point{e.Certificate.Ballot, e.Position, e.Hash} }
+
+// Above is [Point.Above] for two entries. It avoids copying their points.
+func (e *Entry) Above(o *Entry) bool {
+	if e.Certificate.Ballot != o.Certificate.Ballot {
+		return e.Certificate.Ballot.Above(o.Certificate.Ballot)
+	}
+	return e.Position > o.Position
+}
+
+// Saves reports whether a checkpoint is to be taken after this entry.
+func (e *Entry) Saves() bool { return e.Saving == e.Position }
+
+// Resets reports whether this entry opens an epoch.
+func (e *Entry) Resets() bool { return e.Reset.Index != 0 }
+
+// Reset is what the first entry of an epoch tells the state machine.
+type Reset struct {
+	// Index is the minimum index of the new epoch. An old index beyond Horizon can only come from
+	// corruption, so the new epoch need not exceed it.
+	Index, Horizon uint64
+	// Lossy is set unless the log provably holds every acknowledged write. The positions from this
+	// entry's own through LostThrough are known to be lost, and later positions may be lost too.
+	Lossy       bool
+	LostThrough uint64
+	// Kept is the index up to which a lossy reset is known to keep every acknowledged
+	// write, or zero. The log may go further, with entries that were never committed.
+	Kept uint64
+	// Provisional is set if the reset stopped waiting for absent replicas, which may yet return with
+	// more of the old history and force another reset. Reach is then the last point of the old
+	// history that the reset's candidate could recover.
+	Provisional bool
+	Reach       Point
+	// Salvaged means that the entry's Base was assembled for this reset, so replaying the old log
+	// does not produce it.
+	Salvaged bool
+}
+
+// Batch is a group of client requests that one replica, its origin, has collected. The origin hashes
+// the batch, and the same bytes are then sent and stored, so later corruption is detected.
+type Batch struct {
+	BatchName
+	Epoch, Sequence uint64
+	// Ticket lets the origin match the replies to the batch.
+	Ticket Nonce
+	Data   []byte
+}
+
+// BatchName is how an entry refers to a batch.
+type BatchName struct {
+	Seat Seat
+	Hash checksum.Hash
+}
+
+// SetHash computes the hash of a new batch.
+func (b *Batch) SetHash() { b.Hash = b.hash() }
+
+// Intact reports whether the batch still matches its hash.
+func (b *Batch) Intact() bool { return b.Hash == b.hash() }
+
+// Record is an entry with the contents of its batches. A replica holds or acknowledges an entry, or
+// names it in its mark, only when it has the whole record.
+type Record struct {
+	Entry
+	Bodies []Batch
+}
+
+// Intact reports whether the entry and all of its batches match their hashes.
+func (r *Record) Intact() bool {
+	return r.Hash == r.hash() && slices.EqualFunc(r.Batches, r.Bodies,
+		func(name BatchName, body Batch) bool { return name == body.BatchName && body.Intact() })
+}
+
+// AppliedState describes the state that results from applying the log through a point. Root is the
+// hash of the whole state. The state contains a running hash, so Root also covers every earlier root
+// and result.
+type AppliedState struct {
+	Point
+	Epoch, Index uint64
+	Root         checksum.Hash
+}
+
+// Checkpoint returns the identity that a checkpoint of this state would have.
+func (s AppliedState) Checkpoint() Checkpoint { return Checkpoint{s.Position, s.Hash, s.Root} }
+
+// Sound reports whether an entry is consistent and correctly signed. It leaves out the check against
+// the horizon, which needs a clock.
+func (e *Entry) Sound(signer *Signer) bool {
+	return e.Base.Position < e.Position && e.Saving <= e.Position && e.Epoch <= e.Certificate.Ballot.Era && signer.Authenticates(e)
+}
+
+// Lineage names the last lossy reset in a log. Every entry carries it, so that a replica
+// can tell whether its own history is superseded even after the reset has been trimmed.
+type Lineage struct {
+	// Epoch is the epoch that the reset opened, or zero if the log has no lossy reset.
+	Epoch uint64
+	// Ballot and Position identify the last entry whose whole state the reset kept. They are zero if
+	// the reset continued from part of a checkpoint, or from the empty state.
+	Ballot   Ballot
+	Position uint64
+}
+
+// Keeps reports whether the reset is known to have kept an entry. Comparing positions is enough,
+// because the entries of one ballot form a single chain.
+func (l Lineage) Keeps(e *Entry) bool {
+	return e.Certificate.Ballot == l.Ballot && e.Position <= l.Position
+}
+
+// History is a checkpoint and the records that follow it, in order of position.
+type History struct {
+	Anchor  Checkpoint
+	Records []Point
+	// Epoch and Position belong to the last record that the replica acknowledged.
+	Epoch, Position uint64
+}

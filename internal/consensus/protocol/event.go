@@ -1,0 +1,276 @@
+package protocol
+
+import "github.com/keelhaul/keelhaul/internal/base/checksum"
+
+// Event is an input to a node's Step. Any event may be lost, and messages from peers may also be
+// repeated or reordered.
+type Event interface{ event() }
+
+// Effect is work that a node's Step returns to its caller. Any effect may be dropped, because the
+// node repeats those that are still needed.
+type Effect interface{ effect() }
+
+// Message is what replicas send each other: a [*Heartbeat], [*Batch], [*Entry], [*Fetch],
+// [*Fetched], [*FetchPart] or [*FetchedPart]. Neither the sender nor the receiver may modify a
+// message.
+type Message interface {
+	statement
+	kind() uint8
+}
+
+// Events from the clock, the network and clients.
+type (
+	// Tick says that a [TickInterval] has passed.
+	Tick struct {
+		Clock Time
+		// DiskReads counts the reads that the disk has completed for this process.
+		DiskReads uint64
+	}
+
+	// DeferSend asks a step without a tick to send no heartbeat and no entry, because another step
+	// will soon follow. This batches the traffic: an extra message costs far more than a longer one,
+	// and each entry costs every replica a disk write. If Heartbeats is set, heartbeats are sent and
+	// only entries are held back.
+	DeferSend struct{ Heartbeats bool }
+
+	// HubLimit gives, each tick, the size up to which a leader should forward batches for the other
+	// replicas. Zero means that the leader does not act as a hub. Any value is safe.
+	HubLimit struct{ Bytes uint64 }
+
+	// Received is a message from an authenticated peer.
+	Received struct {
+		From    Seat
+		Message Message
+	}
+
+	// Submit asks for a batch of requests to be executed. An [Answer] or a [Failure] with the same
+	// ticket may follow. Neither is guaranteed, so the caller needs its own deadline.
+	Submit struct {
+		Ticket   Nonce
+		ReadOnly bool
+		Data     []byte
+	}
+
+	// Presented carries a seal that a client received earlier and has now shown. If the log
+	// contradicts the seal, a confirmed write has been lost.
+	Presented struct{ Seal Seal }
+)
+
+// Effects for the network, clients and operators.
+type (
+	// Send asks for a message to be sent.
+	Send struct {
+		To      Seats
+		Message Message
+	}
+
+	// Answer releases a result that a majority has confirmed.
+	Answer struct {
+		Result
+		Seal Seal
+	}
+
+	// Failure ends a [Submit] without a result. Unless Refused is set, the requests may still take
+	// effect.
+	Failure struct {
+		Ticket  Nonce
+		Refused bool
+	}
+
+	// Notice reports something unusual. Self-repair can hide bugs, so every repair has a kind of
+	// notice, and a run without faults must produce no notice after its first election.
+	Notice struct {
+		Kind   NoticeKind
+		Detail string
+	}
+)
+
+// Effects for the log writer, which stores the log and the mark, and the events that it sends back.
+type (
+	// Recover asks the log writer to read the log's entries and the mark, and reply with [Recovered].
+	Recover struct{}
+
+	// Recovered has the entry of every record that is not known to be damaged, the mark, and the
+	// copy of the mark in the data directory. A mark that cannot be read is zero. InMemory is the copy
+	// in the run directory, which survives a restart of the process but not a reboot, so it is zero
+	// after a reboot.
+	Recovered struct {
+		Entries              []Entry
+		Mark, Copy, InMemory Mark
+		// Behind is set in place of InMemory if that copy may not have been kept up to date.
+		Behind Mark
+	}
+
+	// Write asks for three things, in this order: sync the records, sync the mark, and then delete
+	// the records that are named in Drop or lie below position Trim.
+	Write struct {
+		Records []Record
+		Mark    Mark
+		Drop    []checksum.Hash
+		Trim    uint64
+		// SetAside is a superseded history. If it has records, they are first copied to a file from
+		// which an operator can export them.
+		SetAside History
+	}
+
+	// Written reports that a [Write] is complete and durable.
+	Written struct{ Write }
+
+	// ReadRecords asks the log writer to read the batches that the records lack, and send the
+	// completed [Fetched] to a seat. If To is the replica's own seat, the result comes back to the
+	// node as a [Received].
+	ReadRecords struct {
+		To Seat
+		Fetched
+		// Omit, if it is not empty, asks for a [FetchedPart] that leaves out these seats' batches.
+		Omit Seats
+	}
+
+	// Check asks whether the log on disk still has these records. The log writer reports missing
+	// records in a [Lost].
+	Check struct{ Records []checksum.Hash }
+
+	// Lost reports records that the disk no longer has.
+	Lost struct{ Records []checksum.Hash }
+)
+
+// Effects for the state machine, and the event that it sends back.
+type (
+	// Load asks for the state to be replaced by a checkpoint. A Load with the same LoadID as the
+	// previous one is ignored, so the node can safely repeat it.
+	Load struct {
+		LoadID     Nonce
+		Checkpoint Checkpoint
+	}
+
+	// Apply asks for a committed record to be applied. It is ignored unless the record is the next
+	// in the log.
+	Apply struct {
+		Record
+		// Outdated is set if the log already has a later base, so a checkpoint at this record would
+		// be useless. Replayed is set if the group is far ahead of this record.
+		Outdated, Replayed bool
+	}
+
+	// Read asks for read-only requests to be executed at or after a point.
+	Read struct {
+		Ticket Nonce
+		After  Point
+		Data   []byte
+	}
+
+	// Save asks for a checkpoint of the current state.
+	Save struct{}
+
+	// Compare asks which would lose fewer bytes in a reset: the state in memory, or the surviving
+	// part of a later, damaged checkpoint. The answer stays valid as long as all three fields are
+	// unchanged.
+	Compare struct {
+		Root                checksum.Hash
+		Surviving, Position uint64
+	}
+
+	// Progress is the state machine's report, which it sends after each of the effects above and
+	// each tick.
+	Progress struct {
+		// LoadID identifies the last [Load], and Origin is the checkpoint that it loaded.
+		LoadID Nonce
+		Origin Checkpoint
+		// Loaded becomes false when an integrity check fails, and stays false until the next load.
+		Loaded bool
+		State  AppliedState
+		// Before is the root of the state before the last entry was applied.
+		Before checksum.Hash
+		// Saved is the checkpoint that the log ordered most recently since the last load.
+		Saved   Checkpoint
+		Size    uint64
+		Results []Result
+		// Compared is the last [Compare], and Better is set if the state in memory loses fewer
+		// bytes.
+		Compared Compare
+		Better   bool
+		// Restoring is set while a backup is being restored. It is only for status reports.
+		Restoring bool
+		// BackupEpoch is that of the backup being restored, or zero.
+		BackupEpoch uint64
+	}
+
+	// Result holds the replies to one [Submit]. If Ticket is zero, it holds instead the changes that
+	// an entry made, for watches.
+	Result struct {
+		Ticket  Nonce
+		State   AppliedState
+		Replies [][]byte
+		Sum     checksum.Hash
+	}
+)
+
+// Effects for the checkpointer, and the event that it sends back.
+type (
+	// RetainCheckpoints tells the checkpointer, each tick, which checkpoints to keep, which to fetch
+	// from the seats in Present (Want, most urgent first), and which to salvage. Order identifies
+	// this instruction.
+	RetainCheckpoints struct {
+		Order      Nonce
+		Keep, Want []checksum.Hash
+		Present    Seats
+		Salvage    checksum.Hash
+	}
+
+	// FindCheckpoint asks the checkpointer to search the disk for a checkpoint, and reply with a
+	// [CheckpointReport].
+	FindCheckpoint struct{ Root checksum.Hash }
+
+	// CheckpointReport says what the checkpointer holds. It is sent each tick, and echoes the Order
+	// of the last [RetainCheckpoints].
+	CheckpointReport struct {
+		Order Nonce
+		Held  []checksum.Hash
+		Stuck []Stuck
+		// Busy is set while a checkpoint is being saved.
+		Busy bool
+		// LastSave is how many bytes the last checkpoint had to write.
+		LastSave uint64
+		// Sought is set in the answer to a [FindCheckpoint].
+		Sought checksum.Hash
+	}
+
+	// Stuck describes a wanted checkpoint that cannot be completed so far: the seats in Refused have
+	// said that they lack its missing blobs.
+	Stuck struct {
+		Root    checksum.Hash
+		Refused Seats
+		// Surviving is how many of the checkpoint's bytes this replica has. Salvaged is the root of
+		// a checkpoint made of those bytes, once the node has asked for one.
+		Surviving uint64
+		Salvaged  checksum.Hash
+	}
+)
+
+func (Tick) event()             {}
+func (DeferSend) event()        {}
+func (HubLimit) event()         {}
+func (Received) event()         {}
+func (Submit) event()           {}
+func (Presented) event()        {}
+func (Recovered) event()        {}
+func (Written) event()          {}
+func (Lost) event()             {}
+func (Progress) event()         {}
+func (CheckpointReport) event() {}
+
+func (Send) effect()              {}
+func (Answer) effect()            {}
+func (Failure) effect()           {}
+func (Notice) effect()            {}
+func (Recover) effect()           {}
+func (Write) effect()             {}
+func (ReadRecords) effect()       {}
+func (Check) effect()             {}
+func (Load) effect()              {}
+func (Apply) effect()             {}
+func (Read) effect()              {}
+func (Save) effect()              {}
+func (Compare) effect()           {}
+func (RetainCheckpoints) effect() {}
+func (FindCheckpoint) effect()    {}

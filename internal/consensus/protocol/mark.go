@@ -1,0 +1,44 @@
+package protocol
+
+// Mark is the durable state on which a vote rests, like Raft's hard state. Data can be fetched again
+// but a promise cannot, so the mark is stored apart from the log and the checkpoints. A replica with
+// an intact mark knows what data it lacks, whatever happened to its other files.
+type Mark struct {
+	Incarnation Incarnation
+	Voter       bool
+	// Returned is set instead of Voter from the reboot of a voter's machine until its next
+	// incarnation is admitted.
+	Returned bool
+	// Promise is the highest ballot promised, and Head is the last entry acknowledged. Neither
+	// decreases within an incarnation.
+	Promise Certificate
+	Head    Entry
+	// Anchor is the checkpoint that the log starts from. A leader signed an entry that names this
+	// checkpoint, but that entry may since have been replaced.
+	Anchor Checkpoint
+	// Saved is a checkpoint that the leader may have counted this seat as holding.
+	Saved Checkpoint
+	// Seal is the latest seal that agrees with this replica's log, or else a seal that the log
+	// contradicts.
+	Seal      Seal
+	Signature Signature
+}
+
+// FirstMark returns the first mark of a seat in a new group: a voter, at epoch 1.
+func FirstMark(secret []byte, seats int, seat Seat) Mark {
+	first := Entry{Certificate: Certificate{Ballot: Ballot{Era: 1}}, Position: 1, Epoch: 1}
+	for seat := range Seat(seats) {
+		NewSigner(secret, seats, seat).AddPreVote(&first.Certificate)
+		first.Roster[seat] = 1
+	}
+	NewSigner(secret, seats, 0).SignEntry(&first)
+	mark := Mark{Incarnation: 1, Voter: true, Promise: first.Certificate, Head: first}
+	NewSigner(secret, seats, seat).SignMark(&mark)
+	return mark
+}
+
+// Includes reports whether m is the same mark as other, or a later mark of the same incarnation.
+func (m *Mark) Includes(other *Mark) bool {
+	behind := other.Promise.Ballot.Above(m.Promise.Ballot) || other.Head.Above(&m.Head) || other.Voter && !m.Voter
+	return m.Incarnation == other.Incarnation && !behind
+}

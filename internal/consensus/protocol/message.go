@@ -1,0 +1,170 @@
+package protocol
+
+import "github.com/keelhaul/keelhaul/internal/base/checksum"
+
+// Heartbeat is the message that each replica sends to the others every tick, and at once when its
+// state changes. It is built from the current state alone. So a lost heartbeat needs no
+// retransmission, and a replica never waits for the reply to a message that it wrongly believes it
+// has sent.
+type Heartbeat struct {
+	// Beat is the sender's heartbeat number, and Echo is the last Beat that the sender heard from
+	// the receiver.
+	Beat, Echo uint64
+	// Probe is a nonce for the receiver to echo in [Vote.Probes], which proves that the vote is
+	// newer than the probe. Linearizable reads rely on it; see readindex.go in package consensus.
+	Probe Nonce
+	Vote  Vote
+	// Leading is set while the sender is the candidate or leader of the ballot that it has promised.
+	Leading bool
+	// HubLimit is the size up to which the sender, as a hub, offers to forward batches. UsesHub is
+	// set by a sender that accepts such an offer. See hub.go in package consensus.
+	HubLimit uint64
+	UsesHub  bool
+	// Batches are for the hub to forward.
+	Batches       []Batch
+	Confirmations []Confirmation
+	// PreVote grants a pre-vote for the ballot that the receiver has requested.
+	PreVote Signature
+	// Relayed has other replicas' votes. They are sent by a hub, or to a receiver that hears too few
+	// peers. Like Seal they are signed, so they count whoever delivers them.
+	Relayed []RelayedVote
+	Seal    *Seal
+	// Status is nil in most heartbeats.
+	Status *Status
+}
+
+// Vote is a signed summary of the mark that a replica has on disk. It serves three purposes: it
+// votes for the candidate of the promised ballot, it acknowledges the log through Head, and it
+// proves to a reader that no later ballot had won when the reader sent its probe.
+type Vote struct {
+	Incarnation Incarnation
+	// Counts is set if the sender is a voter, its log reaches Head, and it has no evidence that a
+	// reset is due.
+	Counts  bool
+	Promise Ballot
+	Head    Point
+	// Probes has the last probe that the sender has heard from each seat.
+	Probes    [MaxSeats]Nonce
+	Signature Signature
+}
+
+// RelayedVote is one seat's vote, forwarded by another replica.
+type RelayedVote struct {
+	Seat Seat
+	Vote Vote
+}
+
+// Confirmation is one seat's signature on an applied state. Those of a majority make a [Seal].
+type Confirmation struct {
+	AppliedState
+	Signature Signature
+}
+
+// Status is a replica's report on its own log, mark and checkpoints. It goes out with a heartbeat
+// every fourth tick, and at once when its summary changes. It is never forwarded, so a corrupt
+// replica cannot speak for another.
+type Status struct {
+	StatusSummary
+	Clock   Time
+	Promise Certificate
+	Head    Point
+	// Tip is the last entry of the sender's log, and Best is the highest entry that the sender knows
+	// of.
+	Tip, Best Entry
+	// Reach is the end of the sender's log or the point of its state in memory, whichever is
+	// further.
+	Reach Point
+	// Seal is the seal in the sender's mark. Ahead is a later seal that the sender cannot check
+	// against its log yet.
+	Seal, Ahead Seal
+	// Holding is the sender's signature on the checkpoint in Saved.
+	Holding Signature
+	// Stalled is set while the sender's disk completes no writes.
+	Stalled bool
+	// Size is the size of the sender's state, if that is loaded. Other replicas use it only to
+	// reserve memory.
+	Size uint64
+	// DiskReads is [Tick.DiskReads]. It tells a slow disk from a disk that hangs.
+	DiskReads uint64
+}
+
+// StatusSummary is the part of a status whose changes are sent at once.
+type StatusSummary struct {
+	Incarnation     Incarnation
+	Voter, Returned bool
+	Condition       Condition
+	// Asked is the set of seats that were asked for the sender's missing records, and did not have
+	// them. It is every seat if nothing is missing. A whole replica sets it only during a roll call.
+	Asked Seats
+	// Diverged is the set of seats whose heads diverge from the sender's log within one ballot.
+	Diverged Seats
+	// Alarm is set when the sender has evidence of damage that only a reset can repair.
+	Alarm bool
+	// Overtaken is set when the sender's log ends in a provisional reset that must be repeated,
+	// because an absent replica has returned with more of the old history.
+	Overtaken bool
+	Promised  Ballot
+	// Leaderless is set when the sender knows of no live leader, and CanLead when the sender is fit
+	// to lead.
+	Leaderless, CanLead bool
+	// PreVoteRequest is the ballot for which the sender requests pre-votes.
+	PreVoteRequest Ballot
+	// Saved is the newest checkpoint ordered by the log that the sender holds, and Busy is set while
+	// the sender is writing a checkpoint. NeedsCheckpoint asks for a new checkpoint, because
+	// replaying the log did not give the sender the sealed state.
+	Saved                 Checkpoint
+	Busy, NeedsCheckpoint bool
+	// Accepting is set while the sender accepts client requests.
+	Accepting bool
+	// Isolated is set while the sender hears from no majority.
+	Isolated bool
+	// BackupEpoch is the epoch of the backup that the sender is restoring, or zero.
+	BackupEpoch uint64
+}
+
+// Blank reports whether the replica has lost its mark, and has not been admitted since.
+func (s *StatusSummary) Blank() bool { return !s.Voter && !s.Returned }
+
+// Finished reports whether the replica knows what its disk holds and what it lacks.
+func (s *StatusSummary) Finished() bool { return s.Condition == Whole || s.Condition == Lacking }
+
+// Condition is how a replica's data compares with what its own mark names.
+type Condition uint8
+
+const (
+	// Starting is a replica that has not read its disk yet.
+	Starting Condition = iota
+	// Checking is a replica that is still listening to the others, or fetching missing records.
+	Checking
+	// Whole is a replica that has all the data that its mark names.
+	Whole
+	// Lacking is a replica with missing data that none of the peers it has asked can provide.
+	Lacking
+)
+
+// Fetch asks for a record, and for Count-1 of its predecessors.
+type Fetch struct {
+	Position uint64
+	Hash     checksum.Hash
+	Count    uint64
+}
+
+// MaxFetch bounds the records of one fetch.
+const MaxFetch = 256
+
+// Fetched answers a [Fetch] with the requested records that the sender holds, last first. It also
+// tells the receiver that the sender cannot provide the others.
+type Fetched struct {
+	Fetch
+	Records []Record
+}
+
+// FetchPart is a [Fetch] that leaves out some seats' batches.
+type FetchPart struct {
+	Fetch
+	Omit Seats
+}
+
+// FetchedPart answers a [FetchPart]. Unlike [Fetched], it implies nothing about records that it
+// leaves out.
+type FetchedPart struct{ Fetched }

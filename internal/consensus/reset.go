@@ -1,0 +1,189 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// A reset is an election in a new era. It counts seats where an election counts voters, and its
+// first entry names a new epoch, a new roster and the state to go on from. It needs no particular
+// replica. Resets are ordered by their ballots, so resets that overlap collapse into one.
+
+var resetNotices = map[Decision]NoticeKind{
+	RollCall:   NoticeResetHopeless,
+	Precaution: NoticeResetPrecaution,
+	Doubt:      NoticeResetGaveUp,
+	Corrupt:    NoticeResetCorrupt,
+	Hopeless:   NoticeResetHopeless,
+	Alarmed:    NoticeResetAlarm,
+}
+
+// reset makes the candidate of a new era its leader, once the candidate has all the data that can be had.
+func (n *Node) reset() {
+	env, decision := &n.env, n.resets.decision
+	founders, enough := n.leadership.founders(env, &n.peers, &n.mark)
+	switch {
+	case !enough || decision == Elect || n.log.best().Epoch == n.mark.promised().Era:
+		return
+	case decision == Wait || !n.settled():
+		n.leadership.madeProgress() // data is on its way, and no other candidate would do better
+		return
+	case !n.resets.due:
+		return
+	}
+	e := n.salvage()
+	if e == nil {
+		n.leadership.awaitSalvage(&n.checkpoints)
+		return
+	}
+
+	e.Epoch, e.Founders, e.Roster = n.mark.promised().Era, founders, n.log.best().Roster
+	for seat := range env.size() {
+		if founders.Has(seat) {
+			e.Roster[seat] = n.peers.seats[seat].status.Incarnation
+		}
+	}
+	n.describeLoss(e)
+	env.notify(resetNotices[decision], "epoch %d from position %d, founded by %v", e.Epoch, e.Position-1, founders)
+	n.confirmer.onReset()
+	n.becomeLeader(e)
+}
+
+// reach returns how far this replica could carry the old history into a new epoch, by its log or by its state in memory.
+func (n *Node) reach() Point {
+	tip := n.log.tip()
+	if n.confirmer.provisional(&n.mark, tip) {
+		return tip.Reset.Reach
+	}
+	if state := &n.applier; state.loaded() && state.State.Above(tip.Point()) && !state.refuted(&n.env, &n.peers, &n.mark) {
+		return state.State.Point
+	}
+	return tip.Point()
+}
+
+// salvage returns an entry that follows the most history that can be saved, or nil while the checkpoint
+// for that entry is being made. If the log is whole, the entry simply follows the tip, and no data moves.
+func (n *Node) salvage() *Entry {
+	env, mark, held, log := &n.env, &n.mark, &n.checkpoints, &n.log
+	if n.resets.decision == RollCall || n.resets.decision == Precaution { // a whole log has all that can be vouched for
+		return log.successor(env, mark, held)
+	}
+	c, useCheckpoint := checkpointBeyond(held, log, n.reach().Position)
+	if useCheckpoint && !held.holds(c) {
+		ownIsBetter, known := n.applier.betterThanRemains(env, held, log, c)
+		if !known {
+			return nil
+		}
+		useCheckpoint = !ownIsBetter
+	}
+	var kind NoticeKind
+	var source string
+	switch {
+	case useCheckpoint:
+		kind, source = NoticeSalvagedPart, "checkpoint"
+		n.leadership.salvageCheckpoint(held, c)
+	case n.memoryIsBest():
+		kind, source = NoticeSalvagedState, "state"
+		n.leadership.salvageMemory(env, held, n.applier.State)
+	default:
+		return log.successor(env, mark, held)
+	}
+	base := n.leadership.salvaged
+	if base.Root == (checksum.Hash{}) || !held.holds(base) {
+		return nil
+	}
+	env.notify(kind, "the %s at position %d", source, base.Position)
+	last := log.furthestFrom(base)
+	return &Entry{
+		Certificate: mark.Promise, Position: last.Position + 1, Prev: last.Hash,
+		Base: base, Saving: base.Position, Reset: Reset{Salvaged: true},
+		Weight: n.applier.checkpointWeight(env), // so that a checkpoint is due, and the old log is not replayed again
+	}
+}
+
+// checkpointBeyond returns the newest checkpoint of which anything survives, if it lies beyond a position.
+func checkpointBeyond(held *checkpoints, log *chainLog, position uint64) (Checkpoint, bool) {
+	for _, c := range log.wants {
+		survives := c.Root != checksum.Hash{} && (held.holds(c) || held.remains(c).Surviving > 0)
+		if survives && (c.Position > position || position == 0) {
+			return c, true
+		}
+	}
+	return Checkpoint{}, false
+}
+
+// memoryIsBest reports whether the state in memory goes further than the log, or is all that
+// there is to go on from: when the log is lost, or when replaying it gives different states.
+func (n *Node) memoryIsBest() bool {
+	state := &n.applier
+	logLost := len(n.log.chain) == 0 && state.State.Position > 0 && !state.refuted(&n.env, &n.peers, &n.mark)
+	return n.reach().Above(n.log.tip().Point()) || state.loaded() && (logLost || n.confirmer.divergence.incurable())
+}
+
+// describeLoss puts in an epoch's first entry what clients will be told: where the
+// epoch's index starts, and what may have been lost.
+func (n *Node) describeLoss(e *Entry) {
+	env, log, reset := &n.env, &n.log, &e.Reset
+	// The index starts from the era, because that is a majority's reading of the clock and not this replica's alone.
+	reset.Index, reset.Horizon = e.Epoch*uint64(Second), uint64(env.clock.horizon())
+	var seals []*Seal
+	for seat := range env.size() {
+		seals = append(seals, &n.peers.seats[seat].status.Seal, &n.peers.seats[seat].status.Ahead)
+	}
+	for _, seal := range seals {
+		if seal.Index >= reset.Index && seal.Index < reset.Horizon && env.validSeal(seal) {
+			reset.Index = seal.Index + 1
+		}
+	}
+	// If the log went another way than a sealed log, nobody knows from which entry on.
+	forked := log.contradictsSeal(&n.mark.Seal)
+	if !forked {
+		reset.Kept = keptIndex(env, log, e, append(seals, &n.confirmer.confirmed, &n.mark.Seal))
+	}
+	reset.Lossy = !n.resets.lossless || forked || reset.Salvaged || log.best() != log.tip()
+	if decision := n.resets.decision; decision == Corrupt || decision == Doubt {
+		reset.Provisional, reset.Reach = true, n.reach()
+	}
+	if reset.Lossy {
+		e.Lineage = lineageAfter(log, &n.applier, e, reset.Salvaged && n.leadership.salvaging != checksum.Hash{})
+	}
+	if best := log.best(); best.Position >= e.Position {
+		reset.LostThrough = best.Position
+	}
+}
+
+// keptIndex returns the index up to which the log before a reset's entry has every
+// acknowledged write. The log's own last index will not do: its last entries may never
+// have been committed, and then their indexes may belong to writes that are lost.
+// So this is the index of the highest seal that is on the same history as the log.
+func keptIndex(env *environment, log *chainLog, e *Entry, seals []*Seal) (kept uint64) {
+	ancestors := log.ancestors(e)
+	if len(ancestors) == 0 {
+		return math.MaxUint64 // a checkpoint has only committed entries
+	}
+	last := ancestors[0]
+	for _, s := range seals {
+		// A ballot has one chain of entries, so a seal of the last ballot counts even if it is beyond the log.
+		sameHistory := s.Ballot == last.Certificate.Ballot || s.Epoch == last.Epoch && s.Position <= e.Base.Position ||
+			slices.ContainsFunc(ancestors, func(it *item) bool { return it.Point() == s.Point })
+		if s.Index > kept && sameHistory && env.validSeal(s) {
+			kept = s.Index
+		}
+	}
+	return kept
+}
+
+// lineageAfter returns the lineage that begins with the entry of a lossy reset.
+func lineageAfter(log *chainLog, state *applier, e *Entry, partial bool) Lineage {
+	last := state.State.Point // if the reset goes on from memory, the log may lack this entry
+	if it := log.find(e.Position-1, e.Prev); it != nil {
+		last = it.Point()
+	}
+	if last.Hash != e.Prev || partial {
+		return Lineage{Epoch: e.Epoch}
+	}
+	return Lineage{Epoch: e.Epoch, Ballot: last.Ballot, Position: last.Position}
+}

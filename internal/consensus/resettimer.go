@@ -1,0 +1,164 @@
+package consensus
+
+import (
+	"slices"
+
+	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// resetTimer takes the decision at every tick, and says when a reset is due.
+//
+// Invariant: a reset is due only after two rounds of the same reports.
+// Restored: any other decision clears it, at the next tick. A corrupted timer can only
+// make this one replica grant a pre-vote early, and a reset takes a majority's pre-votes.
+type resetTimer struct {
+	decision Decision
+	// lossless is set if a reset is called for although the log has every acknowledged write.
+	lossless bool
+	// cannotWin is set if this replica's log cannot win, and is not about to catch up with a log that can.
+	cannotWin bool
+	// witnesses are the incarnations whose reports gave the decision, and steady is how long they and the decision have not changed.
+	witnesses Roster
+	steady    ticks
+	// checking is how long the decision has been to wait for replicas that are checking their data.
+	checking ticks
+	// awaited is how long a majority has been waiting for each seat. A seat that answers
+	// starts its own count again, so a short pause late in a long repair is still short.
+	awaited [MaxSeats]ticks
+	// diskReads is each seat's [Status.DiskReads] at the last tick.
+	diskReads [MaxSeats]uint64
+	// precaution is how long the decision has been [Precaution]. Time in doubt does not count, so
+	// machines that end a long wait one after another have as long to boot as any others.
+	precaution ticks
+	due        bool
+}
+
+// working returns the seats that are present, except those whose disks hang while they
+// check their data. Such a replica neither sends data nor refuses to, so it counts as absent.
+func (t *resetTimer) working(env *environment, peers *peerTable) Seats {
+	hung := peers.where(env, func(seat Seat, p *peer) bool { return t.awaited[seat] > resetGrace && !p.status.Finished() })
+	return peers.present(env) &^ hung
+}
+
+func (t *resetTimer) reports(env *environment, peers *peerTable) (group [MaxSeats]Report) {
+	working := t.working(env, peers)
+	for seat := range env.size() {
+		s := &peers.seats[seat].status
+		stalled := s.Stalled || s.Finished() && t.awaited[seat] > progressTimeout
+		group[seat] = Report{working.Has(seat), s.StatusSummary, s.Head, s.Tip.Point(), s.Tip.Roster, stalled}
+	}
+	return group
+}
+
+// tickAwaited counts the wait for each seat that is absent or does not work, since a reset
+// must need no particular replica. A replica that is still reading a slow disk works, for
+// up to two minutes: it may have the last copy of the data.
+func (t *resetTimer) tickAwaited(env *environment, peers *peerTable) {
+	present := peers.present(env)
+	for seat := range env.size() {
+		s := &peers.seats[seat].status
+		works := s.DiskReads > t.diskReads[seat] && t.checking < maxTicks
+		if s.Finished() {
+			works = !s.Stalled && !peers.seats[seat].promising()
+		}
+		t.diskReads[seat] = s.DiskReads
+		t.awaited[seat] = min(t.awaited[seat], never-1) + 1
+		if present.Has(seat) && works {
+			t.awaited[seat] = 0
+		}
+	}
+}
+
+func (t *resetTimer) tick(env *environment, peers *peerTable, mark *markState, leader *leaderWatch, held *checkpoints, log *chainLog) {
+	t.tickAwaited(env, peers)
+	reports := t.reports(env, peers)
+	group, own := reports[:env.size()], &reports[env.self()]
+	decision := Decide(group, env.OldDisks)
+	if decision != t.decision {
+		t.steady = 0
+	}
+	t.decision, t.due = decision, false
+	switch decision {
+	case Elect:
+		// A candidate that is behind usually catches up in time. But if logs fork, or once a ballot has
+		// come to nothing, two candidates that cannot win could take turns for ever.
+		forked := slices.ContainsFunc(group, func(r Report) bool { return r.Present && r.Diverged != 0 })
+		wasted := mark.promised().Above(log.tip().Certificate.Ballot)
+		*t = resetTimer{decision: Elect, cannotWin: (forked || wasted) && !wouldWin(group, own, false)}
+		return
+	case Wait:
+		if peers.present(env).Count() < env.majority() {
+			*t = resetTimer{}
+		}
+		t.checking.up()
+		return
+	}
+
+	// Reports from different moments can add up to a majority that never existed. So the same
+	// witnesses must say the same again, in answer to a beat from after the last of them first said it.
+	var witnesses Roster
+	var oldest ticks
+	for seat := range env.size() {
+		if group[seat].Present {
+			witnesses[seat], oldest = group[seat].Incarnation, max(oldest, peers.seats[seat].age)
+		}
+	}
+	// A roll call's time starts only when no seat has anything left to fetch.
+	working := t.working(env, peers)
+	fetching := func(r Report) bool { return !r.Asked.Includes(working) }
+	if witnesses != t.witnesses || decision == RollCall && (!log.settled(env, held, working) || slices.ContainsFunc(group, fetching)) {
+		t.witnesses, t.steady = witnesses, 0
+	}
+	t.steady.up()
+	if decision == Precaution {
+		t.precaution.up()
+	}
+	if decision.waitsForAbsent() && t.steady == secondRoundDelay && !leader.heard(env, peers, mark) {
+		env.notify(NoticeDoubt, "waiting for %v", t.awaitedSeats(group))
+	}
+	t.cannotWin = decision == RollCall && !wouldWinRollCall(group, own)
+	t.lossless = decision == Alarmed && electable(group, true)
+	t.due = t.steady > max(oldest+1, secondRoundDelay) && t.waitedEnough(env, peers, group)
+}
+
+// awaitedSeats returns the seats that could change the decision: those that are absent, and
+// those that a roll call waits for because they have not read their disks or cannot write to them.
+func (t *resetTimer) awaitedSeats(group []Report) (seats Seats) {
+	for seat := range group {
+		r := &group[seat]
+		if cannotPromise := r.Stalled || r.Condition == Starting; !r.Present || cannotPromise && t.decision.waitsForAbsent() {
+			seats = seats.With(Seat(seat))
+		}
+	}
+	return seats
+}
+
+// waitedEnough reports whether every seat that could still prevent the reset has had its time to return.
+func (t *resetTimer) waitedEnough(env *environment, peers *peerTable, group []Report) bool {
+	wait := never
+	if env.GiveUpAfter > 0 {
+		wait = ticks(min(int64(env.GiveUpAfter/TickInterval), int64(never-1)))
+	}
+	switch {
+	case t.lossless:
+		return true
+	case t.decision == RollCall:
+		// Every seat answers and has fetched what it can, and still no majority has taken the best log.
+		// That takes logs which corruption has made contradict each other, and a new era settles those.
+		return t.steady > bootGrace
+	case t.decision == Precaution && t.precaution > bootGrace && t.waitedFor(env, peers, ^peers.present(env), bootGrace):
+		return true // a seat that is present has had that long to answer the roll call
+	case !t.decision.waitsForAbsent():
+		wait = resetGrace
+	}
+	return t.waitedFor(env, peers, t.awaitedSeats(group), wait)
+}
+
+// waitedFor reports whether each of the seats has been awaited for longer than a time. A seat
+// that has just gone silent gets the grace afresh, even if its disk has long taken no writes.
+func (t *resetTimer) waitedFor(env *environment, peers *peerTable, seats Seats, wait ticks) bool {
+	present := peers.present(env)
+	return seats&peers.where(env, func(seat Seat, p *peer) bool {
+		return t.awaited[seat] <= wait || !present.Has(seat) && p.silence <= min(wait, bootGrace)
+	}) == 0
+}

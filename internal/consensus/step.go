@@ -1,0 +1,219 @@
+package consensus
+
+import (
+	"fmt"
+
+	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// Node is the protocol state of one replica. Its parts are plain values that hold no pointer to each
+// other and cache none of each other's fields, so corruption cannot make two copies disagree. Each
+// part's comment gives an invariant, and says under "Restored" how the invariant comes to hold again
+// after corruption.
+type Node struct {
+	env         environment
+	peers       peerTable
+	mark        markState
+	leader      leaderWatch
+	hub         hub
+	checkpoints checkpoints
+	inbox       inbox
+	log         chainLog
+	applier     applier
+	outbox      outbox
+	confirmer   confirmer
+	reads       readIndex
+	fetcher     fetcher
+	resets      resetTimer
+	leadership  leadership
+}
+
+// New returns a node that knows nothing. At its first tick it asks for its disk's contents.
+func New(config Config) *Node {
+	n := &Node{env: environment{Config: config}}
+	n.forget()
+	return n
+}
+
+// Settings spells out the configuration as it now lies in memory. The protocol trusts its
+// configuration, so whoever runs the node must start it afresh if this ever changes.
+func (n *Node) Settings() string {
+	return fmt.Sprint(n.env.Signer, n.env.GiveUpAfter, n.env.OldDisks, n.env.Limits)
+}
+
+// forget drops all that is in memory, as a crash would. The tickets of recent writes stay,
+// because the mailbox, in which corruption may have copied a write, stays too.
+func (n *Node) forget() {
+	env := &n.env
+	*n = Node{
+		env:    environment{Config: env.Config, clock: clock{own: env.clock.own, median: env.clock.median}, beat: env.Random(), out: env.out},
+		peers:  newPeerTable(),
+		outbox: outbox{tickets: n.outbox.tickets},
+	}
+}
+
+// restart is the remedy for memory that cannot be trusted. It is as safe as a crash,
+// and the disk is verified in its turn as it is read.
+func (n *Node) restart(reason string) {
+	n.env.notify(NoticeRestarted, "%s", reason)
+	n.forget()
+}
+
+// Step takes in events, then applies every rule to the state that they leave, and
+// appends the effects to out. Several events in one step cost less than a step for each.
+func (n *Node) Step(out []Effect, events ...Event) []Effect {
+	n.env.beginStep(out)
+	var ticked, deferEntries, deferHeartbeats bool
+	for _, event := range events {
+		switch event := event.(type) {
+		case Tick:
+			n.onTick(event)
+			ticked = true
+		case DeferSend:
+			deferEntries, deferHeartbeats = true, !event.Heartbeats
+		case HubLimit:
+			n.hub.setOffer(n.env.self(), event.Bytes)
+		case Received:
+			n.onReceived(event.From, event.Message)
+		case Submit:
+			n.onSubmit(event)
+		case Presented:
+			n.onSeal(&event.Seal)
+		case Recovered:
+			n.onRecovered(&event)
+		case Written:
+			n.onWritten(&event.Write)
+		case Lost:
+			if corruption := n.log.onLost(&n.env, event.Records); corruption != "" {
+				n.restart(corruption)
+			}
+		case Progress:
+			n.onProgress(&event)
+		case CheckpointReport:
+			n.onCheckpointReport(event)
+		}
+	}
+	if n.mark.recovered() {
+		n.catchUp(ticked)
+		n.campaign(ticked)
+		n.commit()
+		if ticked || !deferEntries {
+			n.propose(ticked)
+		}
+		n.writeToDisk(ticked)
+		n.feedStateMachine()
+		n.advanceReads()
+		n.confirmer.release(&n.env, &n.mark, &n.log, &n.applier)
+	}
+	if ticked || !deferHeartbeats {
+		n.sendHeartbeats(ticked)
+	}
+	return n.env.endStep()
+}
+
+func (n *Node) onTick(tick Tick) {
+	env := &n.env
+	n.mark.setDiskReads(tick.DiskReads)
+	env.tick(tick.Clock, n.peers.clocks(env))
+	n.peers.tick(env)
+	n.audit()
+	n.mark.tick(env)
+	if !n.mark.recovered() {
+		return
+	}
+	n.mark.listen(env, &n.peers, n.checkpoints.reported, n.log.tip().Position != 0, n.leaderHeard())
+	n.log.tickGaps()
+	n.fetcher.tick(n.fetchView())
+	n.resets.tick(env, &n.peers, &n.mark, &n.leader, &n.checkpoints, &n.log)
+	n.tickLeadership()
+	n.inbox.tick()
+	n.outbox.tick(env, &n.log, &n.applier)
+	for _, batch := range n.outbox.resend(env, &n.peers, &n.mark, &n.log) {
+		n.onBatch(batch, false)
+	}
+	if repeatLoad := n.applier.tick(); repeatLoad {
+		n.requestLoad()
+	}
+	n.tickConfirmations()
+	n.tickSeals()
+	n.reads.tick(env)
+}
+
+func (n *Node) onReceived(from Seat, message Message) {
+	if !n.env.all().Has(from) {
+		return
+	}
+	if heartbeat, ok := message.(*Heartbeat); ok {
+		n.onHeartbeat(from, heartbeat)
+		return
+	}
+	// A replica that has not read its disk must not tell a peer that it lacks a record.
+	if !n.mark.recovered() {
+		return
+	}
+	switch message := message.(type) {
+	case *Batch:
+		n.onBatch(message, false)
+	case *Entry:
+		n.learn(message)
+	case *Fetch:
+		n.log.serve(&n.env, from, message, 0)
+	case *FetchPart:
+		n.log.serve(&n.env, from, &message.Fetch, message.Omit)
+	case *FetchedPart:
+		n.onFetchedPart(&message.Fetched)
+	case *Fetched:
+		n.onFetched(from, message)
+	}
+}
+
+// audit verifies the mark and a slice of the log at every tick, and restarts the node if either is corrupt.
+func (n *Node) audit() {
+	env := &n.env
+	if !n.mark.recovered() {
+		return
+	}
+	if !validMark(env, &n.mark.Mark) {
+		n.restart("the mark does not verify")
+		return
+	}
+	n.mark.checkVote(n.peers.vote(env, env.self()))
+	if !n.log.audit(env, &n.mark, n.applier.fed) {
+		n.restart("the log does not verify")
+	}
+}
+
+// fit reports whether this replica's data allows its vote to count and lets it answer clients: the log
+// reaches the mark's head, and the replica has no evidence that a reset is due. Whether the replica is
+// a voter is a separate condition.
+func (n *Node) fit() bool {
+	started := n.mark.recovered() && n.mark.listening.done
+	return started && n.log.whole(&n.mark) && !n.confirmer.alarmed(&n.env, &n.mark, &n.log) && !n.overtaken(n.log.tip())
+}
+
+// accepting reports whether this replica takes requests: it is fit, and its state is loaded and not
+// far behind the best known entry. The replica need not be a voter, or know of a leader.
+func (n *Node) accepting() bool {
+	lag := n.log.best().Position - n.applier.State.Position
+	return n.fit() && n.applier.onChain(&n.log) && lag <= uint64(n.env.Confirmations)
+}
+
+// These shorthands call a method of one part, and pass the other parts that the method reads.
+
+func (n *Node) leaderHeard() bool { return n.leader.heard(&n.env, &n.peers, &n.mark) }
+func (n *Node) settled() bool {
+	return n.log.settled(&n.env, &n.checkpoints, n.resets.working(&n.env, &n.peers))
+}
+func (n *Node) route() route            { return n.hub.route(&n.env, &n.peers, &n.mark, &n.leader) }
+func (n *Node) overtaken(e *Entry) bool { return n.confirmer.overtaken(&n.env, &n.peers, &n.mark, e) }
+
+func (n *Node) votes() voteCounter {
+	return voteCounter{&n.env, &n.peers, &n.log, n.mark.promised(), n.fit()}
+}
+
+func (n *Node) fetchView() fetchView {
+	return fetchView{
+		env: &n.env, peers: &n.peers, inbox: &n.inbox, log: &n.log, ballot: n.mark.promised(), trustsLeader: n.leader.trusted(),
+		working: n.resets.working(&n.env, &n.peers), needsCheckpoint: n.log.needsCheckpoint(&n.checkpoints),
+	}
+}

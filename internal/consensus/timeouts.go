@@ -1,0 +1,104 @@
+package consensus
+
+import (
+	"time"
+
+	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// ticks is a duration, in units of [TickInterval], which is 25 ms. A timer either counts up to
+// a limit, so that corruption can only make it expire early, or down from a limit that clamps it.
+type ticks uint32
+
+// up counts one tick, and saturates at maxTicks.
+func (t *ticks) up() { *t = min(*t, maxTicks-1) + 1 }
+
+// down clamps the timer to its limit, and then takes one tick off.
+func (t *ticks) down(limit ticks) { *t = max(min(*t, limit), 1) - 1 }
+
+const (
+	oneSecond = ticks(time.Second / TickInterval)
+	// maxTicks is where timers saturate. It also bounds how long a reset waits for a replica that
+	// is still checking its data, and how long a new leader waits for founders to fetch the state.
+	maxTicks = 120 * oneSecond
+	// never is where the wait for an absent replica saturates instead, after three years.
+	never = ^ticks(0)
+)
+
+// Failure detection.
+const (
+	// leaderTimeout is how long a leader may be silent. Any replica that is silent for so long is not live.
+	leaderTimeout = 6
+	// peerTimeout is how long a replica may be silent and still be present, and how old an echo may be.
+	peerTimeout = oneSecond
+	// hubTimeout is how much silence, on either side, ends a leader's offer to forward messages.
+	hubTimeout = 3
+	// statusInterval is how often a heartbeat carries a status that has not changed.
+	statusInterval = 4
+	// idleLinkDelay is the longest round trip on a link that has no queue.
+	idleLinkDelay = 2
+)
+
+// Elections and resets.
+const (
+	// candidateStagger separates the turns of replicas that could each win, so that they do not split the pre-votes.
+	candidateStagger = 2
+	// progressTimeout is how long a candidate may take to win, a leader to commit, or a disk to write.
+	progressTimeout = 2 * oneSecond
+	// secondRoundDelay is the least time for which the same replicas must repeat the grounds for a reset.
+	secondRoundDelay = 8
+	// resetGrace is how long a reset waits for an absent replica, which may have the last copy of the data.
+	resetGrace = 10 * oneSecond
+	// bootGrace is how long a roll call waits for a machine that has not booted yet.
+	bootGrace = 15 * oneSecond
+	// salvageTimeout is how long a reset's candidate may go without a checkpoint to start the epoch from.
+	salvageTimeout = 10 * oneSecond
+	// salvageInterval is how often that candidate repeats its request to save or compare a state.
+	salvageInterval = 8
+	// clockWait is how long a replica that has just started needs to hear its peers' clocks.
+	clockWait = 16
+)
+
+// Requests.
+const (
+	// requestTimeout is how long a replica works on a request before it reports a failure.
+	requestTimeout = 3 * oneSecond
+	// resendDelay is how long the leader may order none of a replica's batches before they are sent again.
+	resendDelay = 8
+	// orphanTimeout is how long a batch waits for a predecessor that is neither in the log nor in the outbox.
+	orphanTimeout = 16
+	// batchCheckInterval is how often the checksum of a waiting batch is verified.
+	batchCheckInterval = 8
+)
+
+// Fetching the log.
+const (
+	// batchGrace is how long a new entry's batches are given to arrive before they are fetched.
+	batchGrace = 2
+	// fetchTimeout is how long a peer may take to answer a fetch, on top of the link's delay.
+	fetchTimeout = 8
+	// auditTicks is how long the audit takes to verify the whole log in memory.
+	auditTicks = 150
+)
+
+// The state machine and its checkpoints.
+const (
+	// reloadInterval is the least time between two loads of the state.
+	reloadInterval = 8
+	// rereadTimeout is how long the disk may take to return records for the state machine.
+	rereadTimeout = 8
+	// refeedInterval is how long the state machine may apply nothing before its entries are sent again.
+	refeedInterval = 16
+	// saveStartTimeout is how long the checkpointer may take to report a save that has been ordered.
+	saveStartTimeout = 8
+	// saveTimeout is how long a leader waits for a checkpoint that only a minority is still writing.
+	saveTimeout = 10 * oneSecond
+	// stragglerGrace is how long the log is kept for replicas that lack the newest checkpoint.
+	stragglerGrace = 5 * oneSecond
+	// anchorRepairTimeout is how long a replica goes on voting while its damaged checkpoint is repaired.
+	anchorRepairTimeout = 5 * oneSecond
+	// divergenceTimeout is how long states may differ, with no majority for any, before they are loaded again.
+	divergenceTimeout = 16
+	// replayTimeout is how long a replica that has loaded its state again waits for others to do so.
+	replayTimeout = 10 * oneSecond
+)

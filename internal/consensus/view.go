@@ -1,0 +1,141 @@
+package consensus
+
+import (
+	"time"
+
+	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// State is a word for whether a replica serves, or why not.
+type State string
+
+// The states, in the order in which a replica gets past them.
+const (
+	StateStarting   State = "starting"    // it is reading its disk, or listening to the others
+	StateIsolated   State = "isolated"    // it hears no majority
+	StateDoubt      State = "doubt"       // only an absent replica can say whether a write is missing
+	StateResetting  State = "resetting"   // a new epoch is about to open
+	StateRepairing  State = "repairing"   // it lacks data that it had, or that the group has
+	StateElecting   State = "electing"    // there is no leader
+	StateCatchingUp State = "catching-up" // it is replaying the log
+	StateJoining    State = "joining"     // it is not a voter yet
+	StateServing    State = "serving"
+)
+
+// View is a replica's own account of itself, for the server around the node and for operators.
+type View struct {
+	State State
+	// Accepting is set while the replica takes requests, if only to delay them.
+	Accepting bool
+	// Lag is how many entries the replica is behind, if that is its only reason for
+	// catching up: it is a voter, and a majority has sealed its state in this ballot.
+	Lag uint64
+	// Durable is set when the disk has the whole log.
+	Durable bool
+	// UsesHub is set while the replica is a hub or has one.
+	UsesHub bool
+	// Tip, Stored and Committed are positions, and Ordered counts the batches in the log.
+	Tip, Stored, Committed, Ordered uint64
+	// Leader is zero unless a leader has committed an entry of its ballot.
+	Leader Ballot
+	// Applied is the state machine's state, and Confirmed the latest of its states that a majority has sealed.
+	Applied, Confirmed AppliedState
+	// ConfirmedBy has the signatures of that seal, so that a reader can tell whether Confirmed has been corrupted since.
+	ConfirmedBy Signatures
+	// Absent is the seats that the replica does not hear, and in doubt also those whose disks do not work.
+	// Willing is the seats that answer promptly and take requests.
+	Absent, Willing Seats
+	// Stalled is the seats that say that their disks take no writes.
+	Stalled Seats
+	// Ahead is the seats that would each answer a request sooner than this replica: a majority
+	// that has applied much more, or those that hear a leader which this replica does not.
+	Ahead Seats
+	// Pending is how many of the replica's own batches have not been applied.
+	Pending int
+	// Log is how many entries the replica keeps. Backlog is the log since the last checkpoint
+	// was ordered, as a multiple of the usual log between two checkpoints.
+	Log     int
+	Backlog float64
+	// Size is the bytes in the state, and OthersSize the smallest state that a peer has loaded.
+	Size, OthersSize uint64
+	// Restoring is set while a restore keeps clients from the keys.
+	Restoring bool
+	// ClockSkew is the replica's own clock minus the median of the clocks that it hears.
+	ClockSkew time.Duration
+}
+
+// View returns how things stand.
+func (n *Node) View() View {
+	env, peers, log := &n.env, &n.peers, &n.log
+	tip, stored, present := log.tip(), peers.own(env).vote.Head, peers.present(env)
+	v := View{
+		Accepting: n.accepting(), Durable: stored == tip.Point(), UsesHub: n.route().hubLimit > 0,
+		Tip: tip.Position, Stored: stored.Position, Committed: log.committed().Position,
+		Applied: n.applier.State, Confirmed: n.confirmer.confirmed.AppliedState, ConfirmedBy: n.confirmer.confirmed.Signatures,
+		Absent:  env.all() &^ present,
+		Willing: peers.live(env) & peers.where(env, func(_ Seat, p *peer) bool { return p.status.Accepting }),
+		Stalled: present & peers.where(env, func(_ Seat, p *peer) bool { return p.status.Stalled }),
+		Ahead:   seatsAhead(env, peers, &n.mark, &n.leader, &n.applier),
+		Pending: len(n.outbox.pending),
+		Log:     len(log.chain) + len(log.unlinked), Backlog: float64(tip.Weight) / float64(n.applier.checkpointWeight(env)),
+		Size: n.applier.Size, Restoring: n.applier.Restoring,
+		ClockSkew: time.UnixMicro(int64(env.clock.own)).Sub(time.UnixMicro(int64(env.clock.median))),
+	}
+	for _, last := range tip.LastSequence {
+		v.Ordered += last
+	}
+	for seat := range env.others(present) {
+		if size := peers.seats[seat].status.Size; size != 0 && (v.OthersSize == 0 || size < v.OthersSize) {
+			v.OthersSize = size
+		}
+	}
+	if ballot := n.mark.promised(); n.leaderHeard() && (log.committed().Ballot == ballot || n.confirmer.ahead.Ballot == ballot) {
+		v.Leader = ballot
+	}
+	n.explainState(&v)
+	return v
+}
+
+func seatsAhead(env *environment, peers *peerTable, mark *markState, leader *leaderWatch, own *applier) Seats {
+	// After so long, the peers that had lost the leader too would have said so.
+	if leader.leaderless > leaderTimeout {
+		return peers.live(env) & peers.where(env, func(_ Seat, p *peer) bool { return !p.status.Leaderless && p.status.Promised == mark.promised() })
+	}
+	ahead := peers.where(env, func(_ Seat, p *peer) bool {
+		return p.latestAge < leaderTimeout && p.latest.Position > own.State.Position+uint64(env.Window/2)
+	})
+	if ahead.Count() < env.majority() {
+		return 0
+	}
+	return ahead
+}
+
+// explainState sets a view's state to the first reason why the replica does not serve.
+func (n *Node) explainState(v *View) {
+	env, mark, log := &n.env, &n.mark, &n.log
+	led, voter := v.Leader != Ballot{}, n.peers.own(env).vote.Counts
+	switch decision := n.resets.decision; {
+	case !mark.recovered() || !mark.listening.done && !led:
+		v.State = StateStarting
+	case n.peers.present(env).Count() < env.majority():
+		v.State = StateIsolated
+	case decision.waitsForAbsent() && !n.leaderHeard():
+		group := n.resets.reports(env, &n.peers)
+		v.State, v.Absent = StateDoubt, n.resets.awaitedSeats(group[:env.size()])
+	case decision > Doubt && !led || n.confirmer.alarmed(env, mark, log):
+		v.State = StateResetting
+	case !log.whole(mark) || len(log.wants) > 0 && led:
+		v.State = StateRepairing
+	case !led:
+		v.State = StateElecting
+	case !v.Accepting || v.Confirmed.Ballot != v.Leader:
+		v.State = StateCatchingUp
+		if onlyBehind := voter && n.fit() && n.applier.onChain(log); onlyBehind && v.Confirmed.Ballot == v.Leader {
+			v.Lag = log.best().Position - v.Applied.Position
+		}
+	case !voter:
+		v.State = StateJoining
+	default:
+		v.State = StateServing
+	}
+}

@@ -1,0 +1,65 @@
+package access
+
+import (
+	"context"
+	"net"
+
+	"google.golang.org/grpc/peer"
+)
+
+// Address is a connection's local address with its caller attached. It is how
+// the caller reaches a handler: gRPC puts it in every call's context, at no cost.
+type Address struct {
+	net.Addr
+	Caller *Caller
+	// Transport may be nil.
+	Transport Transport
+}
+
+// Transport is what carries a connection's calls. Its methods take a call's context.
+type Transport interface {
+	// ReleaseWithCall releases bytes that are charged to the caller, once the call's reply has been
+	// sent.
+	ReleaseWithCall(ctx context.Context, size int)
+	// MayLast exempts the call from the detection of hung connections.
+	MayLast(ctx context.Context)
+}
+
+// Context is for transports other than gRPC. It returns a context in which [From]
+// finds the caller.
+func (a *Address) Context(ctx context.Context) context.Context {
+	return peer.NewContext(ctx, &peer.Peer{LocalAddr: a})
+}
+
+// From returns the caller of a call. A call that did not come through a controller is the replica's
+// own and has all rights, unless it came over TLS, in which case it has none.
+func From(ctx context.Context) *Caller { return AddressOf(ctx).Caller }
+
+// AddressOf is From with the rest of the address.
+func AddressOf(ctx context.Context) *Address {
+	p, ok := peer.FromContext(ctx)
+	if !ok {
+		return &Address{Caller: new(Caller)}
+	}
+	if address, ok := p.LocalAddr.(*Address); ok {
+		return address
+	}
+	return &Address{Caller: &Caller{stranger: p.AuthInfo != nil && p.AuthInfo.AuthType() == "tls"}}
+}
+
+// ReleaseWithCall has the transport release bytes that are charged to the caller, once the call's
+// reply has been sent.
+func ReleaseWithCall(ctx context.Context, size int) {
+	if address := AddressOf(ctx); address.Transport != nil {
+		address.Transport.ReleaseWithCall(ctx, size)
+	} else {
+		address.Caller.Hold(-size)
+	}
+}
+
+// MayLast says that a call may wait for ever, so its connection does not seem to hang.
+func MayLast(ctx context.Context) {
+	if transport := AddressOf(ctx).Transport; transport != nil {
+		transport.MayLast(ctx)
+	}
+}

@@ -1,0 +1,224 @@
+package access
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"sync/atomic"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+// The reasons for which a caller is refused everything.
+var (
+	ErrRevoked    = fmt.Errorf("%w: the client's certificate has been revoked", backend.ErrRefused)
+	errStranger   = fmt.Errorf("%w: the client has shown no certificate", backend.ErrRefused)
+	errUninformed = errors.New("starting: it has not yet learnt which certificates are revoked")
+)
+
+// Caller is the other end of one connection. It is safe for concurrent use.
+type Caller struct {
+	controller *Controller
+	conn       io.Closer
+	principal  atomic.Pointer[principal]
+	serial     uint64
+	source     netip.Prefix
+	// stranger is set if the caller has no rights until it shows a certificate.
+	stranger bool
+	badge    atomic.Pointer[badge]
+	// used is set once the caller has made a request.
+	used, closed atomic.Bool
+	// done is closed when closed is set.
+	done chan struct{}
+
+	// progress is the bytes that the caller has read or released since the last review.
+	progress atomic.Int64
+	account  account
+}
+
+// badge is the identity and the rights from a verified certificate.
+type badge struct {
+	rights.Identity
+	owner    kv.Owner
+	checksum checksum.Hash
+	// life ends when the certificate is revoked.
+	life   context.Context
+	revoke context.CancelCauseFunc
+	// warned is set once a review has seen the revocation. Only review uses it.
+	warned bool
+}
+
+func (b *badge) sum() checksum.Hash { return checksum.Of(fmt.Append(nil, b.Identity, b.owner)) }
+
+// Identify gives the caller the rights of a certificate that has been verified.
+func (c *Caller) Identify(certificate *x509.Certificate) {
+	b := &badge{Identity: rights.Of(certificate)}
+	if !b.All {
+		b.owner = kv.OwnerOf(b.Name)
+	}
+	b.checksum = b.sum()
+	c.controller.mutex.Lock()
+	c.join(b.Name)
+	c.controller.mutex.Unlock()
+	b.life, b.revoke = context.WithCancelCause(context.Background())
+	// Store the badge before reading the list. adopt stores a new list before it reads the badges,
+	// so no revocation is missed.
+	c.badge.Store(b)
+	b.obey(c.controller.revocations.Load())
+}
+
+func (b *badge) obey(list *rights.Revocations) {
+	if list.Revokes(&b.Identity) {
+		b.revoke(ErrRevoked)
+	}
+}
+
+// Client returns the name in the caller's certificate or, in plain text, its host; and
+// whether its rights are limited to some prefixes.
+func (c *Caller) Client() (name string, limited bool) {
+	if principal := c.principal.Load(); principal != nil {
+		name = principal.name
+	}
+	b := c.badge.Load()
+	return name, b != nil && !b.All
+}
+
+// Err returns nil, or why the caller is refused everything.
+func (c *Caller) Err() error {
+	switch b := c.badge.Load(); {
+	case b == nil && c.stranger:
+		return errStranger
+	case b == nil:
+		return nil
+	case !c.controller.informed.Load():
+		return fmt.Errorf("%w: %w", backend.ErrRefused, errUninformed)
+	default:
+		return context.Cause(b.life)
+	}
+}
+
+// OnRevoked arranges for a long-lived call to be cancelled, with ErrRevoked.
+func (c *Caller) OnRevoked(cancel context.CancelCauseFunc) (detach func() bool) {
+	b := c.badge.Load()
+	if b == nil {
+		return func() bool { return false }
+	}
+	return context.AfterFunc(b.life, func() { cancel(ErrRevoked) })
+}
+
+// enquire returns the caller's badge if its rights are limited.
+func (c *Caller) enquire() (*badge, error) {
+	if err := c.Err(); err != nil {
+		return nil, err
+	}
+	if !c.used.Load() {
+		c.used.Store(true)
+	}
+	if b := c.badge.Load(); b != nil && !b.All {
+		return b, nil
+	}
+	return nil, nil
+}
+
+// Submit is [backend.Backend.Submit] under the caller's rights. A request beyond those rights is
+// answered here, with ERROR_DENIED and no header.
+func (c *Caller) Submit(to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
+	c.CountRequest(len(request.Wrapped))
+	request.Modest = c.Modest()
+	switch b, err := c.enquire(); {
+	case err != nil:
+		done(backend.Reply{}, err)
+	case b == nil:
+		to.Submit(request, done)
+	default:
+		c.submit(b, to, request, done)
+	}
+}
+
+// submit decodes a request just as the state machine will, so that no encoding
+// can mean one thing here and another there.
+func (c *Caller) submit(b *badge, to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
+	opened, err := pb.UnwrapRequest(request.Wrapped)
+	if err == nil && !b.Allows(opened) {
+		err = c.denial(b)
+	}
+	if code, rejected := err.(pb.Error); rejected {
+		done(backend.Reply{Wrapped: pb.WrapResponse(&pb.Response{Error: code}, request.Wrapped)}, nil)
+		return
+	}
+	if request.Owner = b.owner; !request.ReadOnly && len(request.Wrapped) > largeWriteBytes {
+		paused := &c.principal.Load().largeWrites
+		if paused.wait() > 0 {
+			done(backend.Reply{}, errOverBudget)
+			return
+		}
+		done = pauseIfRefused(paused, request.Wrapped, done)
+	}
+	if !b.Censors(opened) {
+		to.Submit(request, done)
+		return
+	}
+	to.Submit(request, func(reply backend.Reply, err error) {
+		if err == nil {
+			var response *pb.Response
+			if response, err = pb.UnwrapResponse(reply.Wrapped, request.Wrapped); err == nil {
+				b.Censor(response)
+				done(backend.Reply{Wrapped: pb.WrapResponse(response, request.Wrapped), Seal: reply.Seal}, nil)
+				return
+			}
+			err = fmt.Errorf("%w: %w", backend.ErrRefused, err) // both are reads
+		}
+		done(backend.Reply{}, err)
+	})
+}
+
+var errOverBudget = fmt.Errorf("%w: the client's name is over its budget for large writes", backend.ErrRefused)
+
+func pauseIfRefused(p *pause, request []byte, done func(backend.Reply, error)) func(backend.Reply, error) {
+	const longestRefusal = 128 // spares decoding other replies
+	return func(reply backend.Reply, err error) {
+		if len(reply.Wrapped) <= longestRefusal {
+			if response, _ := pb.UnwrapResponse(reply.Wrapped, request); response.GetError() == pb.Error_ERROR_BUSY {
+				p.extend(int64(len(request)), pausePerRefusedMiB)
+			}
+		}
+		done(reply, err)
+	}
+}
+
+// denial returns the error for a request that the badge does not allow. If the badge is corrupt,
+// denial returns a checksum error instead and closes the connection, so that the client reconnects
+// and gets a new badge.
+func (c *Caller) denial(b *badge) pb.Error {
+	if b.sum() != b.checksum {
+		go c.Close()
+		return pb.Error_ERROR_CHECKSUM
+	}
+	return pb.Error_ERROR_DENIED
+}
+
+// MayWatch returns nil, ERROR_DENIED, or an error of Err's.
+func (c *Caller) MayWatch(key, end []byte) error {
+	b, err := c.enquire()
+	if b != nil && !b.MayRead(key, end) {
+		return c.denial(b)
+	}
+	return err
+}
+
+// MayAll returns nil if the caller has all rights, and otherwise an error as MayWatch does. It is
+// for privileged calls that submit no privileged request.
+func (c *Caller) MayAll() error {
+	b, err := c.enquire()
+	if b != nil {
+		return pb.Error_ERROR_DENIED
+	}
+	return err
+}

@@ -1,0 +1,135 @@
+// Package access enforces clients' rights, and limits the connections and memory that clients may
+// hold on a replica.
+//
+// The listener calls [Controller.Enter] for each connection, whatever its protocol, and gets a
+// [Caller]. The APIs pass every request through [Caller.Submit] and every watch through
+// [Caller.MayWatch], which check the caller's rights. Memory that the replica holds for a
+// connection is charged to its caller, so that the controller knows which connections to close when
+// a limit is exceeded.
+package access
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/keelhaul/keelhaul/internal/config/rights"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+)
+
+const reviewInterval = 500 * time.Millisecond
+
+// Config describes a controller. The zero Config is for plain text, with the default limits.
+type Config struct {
+	Limits Limits
+	// Authority is set if clients show certificates.
+	Authority *ecdsa.PublicKey
+	// Installed reads the list of revocations that is among the replica's credentials.
+	Installed func() []byte
+	// Evicted is told of connections that were closed for want of room.
+	Evicted func(principal string, connections int)
+}
+
+// Controller tracks the rights and the resource use of all callers on one listener.
+type Controller struct {
+	config Config
+	// relieving lets only one goroutine at a time choose callers to evict.
+	relieving sync.Mutex
+	// catchingUp lets a principal's connections share one wait for the runtime.
+	catchingUp singleflight.Group
+
+	// mutex also guards each caller's account.
+	mutex      sync.Mutex
+	totals     [pools]int64
+	callers    map[*Caller]struct{}
+	entered    uint64
+	principals map[string]*principal
+	// heaviest is the principal that holds most passing bytes.
+	heaviest *principal
+	greedy   atomic.Pointer[principal]
+	shut     bool
+
+	revocations atomic.Pointer[rights.Revocations]
+	// informed is set once the group's list of revoked certificates has been read.
+	informed atomic.Bool
+	// syncing guards stored.
+	syncing sync.Mutex
+	stored  storedList
+}
+
+// New returns a controller. The caller must start Run.
+func New(config Config) *Controller {
+	config.Limits = config.Limits.orDefaults()
+	ctl := &Controller{config: config, callers: map[*Caller]struct{}{}, principals: map[string]*principal{}}
+	ctl.revocations.Store(new(rights.Revocations))
+	ctl.informed.Store(config.Authority == nil)
+	return ctl
+}
+
+// Run reviews the callers periodically until ctx ends, and then closes them all. If clients show
+// certificates, Run also follows the group's list of revocations.
+func (ctl *Controller) Run(ctx context.Context, group backend.Backend) {
+	var running sync.WaitGroup
+	if ctl.config.Authority != nil {
+		running.Go(func() { ctl.followRevocations(ctx, group) })
+	}
+	for sleep(ctx, reviewInterval) {
+		ctl.review()
+	}
+	ctl.mutex.Lock()
+	ctl.shut = true
+	ctl.mutex.Unlock()
+	for _, c := range ctl.list() {
+		c.Close()
+	}
+	running.Wait()
+}
+
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// Enter registers a new connection, and charges it cost bytes for as long as it is open. If there
+// is no room for the connection, the returned caller is already closed.
+func (ctl *Controller) Enter(conn io.Closer, from net.Addr, cost int) *Caller {
+	c := &Caller{controller: ctl, conn: conn, done: make(chan struct{}), source: SourceOf(from), stranger: ctl.config.Authority != nil}
+	name := strangers
+	if !c.stranger {
+		name, _, _ = net.SplitHostPort(from.String())
+	}
+	ctl.mutex.Lock()
+	c.join(name)
+	c.account.held[connections] = 1
+	c.count(connections, 1)
+	ctl.entered++
+	c.serial = ctl.entered
+	ctl.callers[c] = struct{}{}
+	shut := ctl.shut
+	if ctl.mutex.Unlock(); shut {
+		c.Close()
+	}
+	ctl.relieve(connections, ctl.config.Limits.Connections, anyCaller)
+	c.Occupy(cost)
+	return c
+}
+
+func (ctl *Controller) list() []*Caller {
+	ctl.mutex.Lock()
+	defer ctl.mutex.Unlock()
+	list := make([]*Caller, 0, len(ctl.callers))
+	for c := range ctl.callers {
+		list = append(list, c)
+	}
+	return list
+}

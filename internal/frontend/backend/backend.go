@@ -1,0 +1,112 @@
+// Package backend defines the interface through which the client APIs submit requests to a replica
+// and follow its changes. Package batcher implements the interface for a real replica, and package
+// backendtest for tests.
+package backend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+// MaxMessageBytes bounds a client's message. It is above the limit on a write, so that a
+// client near that limit gets the API's own error and not gRPC's.
+const MaxMessageBytes = kv.MaxRequestBytes + 512<<10
+
+// Backend orders, executes and confirms requests. It is safe for concurrent use.
+type Backend interface {
+	// Submit never blocks. It calls done exactly once, within a few seconds, on
+	// a goroutine that done must not block. A reply has been confirmed by a
+	// majority, and is linearizable with every other reply of the group.
+	Submit(request Request, done func(Reply, error))
+
+	// Follow registers a function that is told, in order and from one goroutine
+	// that it must not block, what this replica applied, once a majority has
+	// confirmed it: the bytes are kv.Outcome.Changes. There are gaps after a
+	// repair, and silence during one; a follower fills both by reading history.
+	Follow(func(changes []byte))
+
+	// Ready returns nil while a request would be served, or else the reason.
+	Ready() error
+
+	// Present shows the group a seal that a client was given earlier. If the
+	// seal proves a rollback the group opens a new epoch. Anything else,
+	// made-up bytes included, is ignored.
+	Present(seal []byte)
+
+	// Group describes the group as this replica sees it.
+	Group() Group
+}
+
+// Ask makes a request of the replica's own, and waits. The response may hold an error.
+func Ask(ctx context.Context, b Backend, request *pb.Request) (*pb.Response, error) {
+	wrapped := pb.WrapRequest(request)
+	var reply Reply
+	done := make(chan error, 1)
+	b.Submit(Request{Wrapped: wrapped, ReadOnly: kv.ReadOnly(request)}, func(r Reply, err error) {
+		reply = r
+		done <- err
+	})
+	select {
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	case err := <-done:
+		if err != nil {
+			return nil, err
+		}
+		return pb.UnwrapResponse(reply.Wrapped, wrapped)
+	}
+}
+
+// Request is one wrapped request. Its bytes travel and rest unchanged.
+type Request struct {
+	Wrapped []byte
+	// ReadOnly requests pass a barrier and skip the log.
+	ReadOnly bool
+	// Renewals have room of their own in an overload, which must not cost anybody a lease.
+	Renewal bool
+	// Admitted requests were judged before they were read, when refusing them was cheaper.
+	Admitted bool
+	// Owner is set by package access, for a client with limited rights.
+	Owner kv.Owner
+	// Modest is set by it too, if nearly all other requests are from one other client.
+	// There is a little more room for these, so that a flood shuts out only its sender.
+	Modest bool
+}
+
+// Reply is one wrapped response.
+type Reply struct {
+	Wrapped []byte
+	// Seal is a majority's signed word for a state at or after the reply's.
+	// Many replies share one; nobody may change it.
+	Seal []byte
+	// Repairing is set if this replica is under repair, so that a client may prefer another.
+	Repairing bool
+}
+
+// Group is a replica's view of its group. Seats count from 0.
+type Group struct {
+	ID      uint64
+	Members []Member
+	Self    int
+	// Leader is -1 when there is none.
+	Leader int
+}
+
+// Member is one seat.
+type Member struct {
+	Name, ClientURL, PeerURL string
+}
+
+// The errors of Submit wrap one of these.
+var (
+	// ErrRefused means that the request was not executed and never will be.
+	ErrRefused = errors.New("request refused")
+	// ErrOverloaded is the ErrRefused of a replica that has too much to do.
+	ErrOverloaded = fmt.Errorf("%w: too many requests", ErrRefused)
+	// ErrUnknown means that a write may or may not take effect.
+	ErrUnknown = errors.New("outcome unknown")
+)

@@ -1,0 +1,287 @@
+// Package batcher gathers clients' requests into batches for the consensus node, and hands each
+// reply back to its caller once a majority has confirmed the result. Under overload it refuses
+// requests at once. A replica that cannot serve forwards its batches to a peer.
+//
+// The client APIs use a [Batcher] as their [backend.Backend]. The replica's event loop calls Cut to
+// collect batches, Answer or Fail with the outcome of each batch, OnForward with each frame from a
+// peer's batcher, and Expire a few times a second.
+package batcher
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+const (
+	// A batch takes no further request once it holds batchBytes or batchRequests.
+	batchBytes, batchRequests = 256 << 10, 2048
+	// batchReads is the smaller limit for a batch of reads, because log entries can overtake reads
+	// only between batches.
+	batchReads = 128
+	// maxPendingWrites is how many batches of writes may await their replies at once.
+	maxPendingWrites = 16
+	// Large writes stay queued while maxPendingBytes await their replies. A write that is late in the
+	// queue is refused and can be retried, whereas a submitted write that is late has an unknown outcome.
+	maxPendingBytes = maxPendingWrites * batchBytes
+	// Beyond these totals, requests are refused at once rather than left to time out.
+	maxRequests, maxBytes = 16 << 10, 64 << 20
+	// queueTimeout is how long a request waits for this replica or a peer to accept it.
+	// replyTimeout is how long the request then waits for its reply.
+	queueTimeout, replyTimeout = time.Second, 3500 * time.Millisecond
+	// A write of over largeBytes waits in a separate queue, so that it delays no lease renewal.
+	// That queue has a longer timeout, since on a slow link each earlier large write takes most of
+	// a second.
+	largeBytes, largeQueueTimeout = 16 << 10, 3 * time.Second
+	// LongestWait is roughly the longest time before a small request is answered or fails.
+	LongestWait = queueTimeout + replyTimeout
+)
+
+var (
+	errStopping   = fmt.Errorf("%w: the replica is stopping", backend.ErrRefused)
+	errNotTaken   = fmt.Errorf("%w: no replica within reach can serve", backend.ErrRefused)
+	errLinksFull  = fmt.Errorf("%w: the links between the replicas are full", backend.ErrOverloaded)
+	errUnanswered = fmt.Errorf("%w: no majority confirmed it in time", backend.ErrUnknown)
+)
+
+// Host is the replica that a batcher belongs to. No method may block.
+type Host interface {
+	// View returns the consensus node's latest view of the group.
+	View() *consensus.View
+	// Post delivers mail to the consensus node. Offer does so only if the node is not busy.
+	Post(mail any)
+	Offer(mail protocol.Event)
+	// Wake asks the replica to call Cut soon.
+	Wake()
+	// Backlogged returns the seats whose links are still sending earlier batches.
+	Backlogged() protocol.Seats
+	// SendForward sends a frame to another seat's OnForward, and reports whether it could.
+	SendForward(to protocol.Seat, frame []byte) bool
+}
+
+// Batcher is the [backend.Backend] of a replica.
+type Batcher struct {
+	Metrics Metrics
+
+	host       Host
+	config     *config.Config
+	controller *access.Controller
+	// latency is a moving average of how long batches take.
+	latency atomic.Int64
+	// seal caches the encoding of the last seal that Answer saw, and sealed is the applied state
+	// that the seal covers.
+	seal   []byte
+	sealed protocol.AppliedState
+
+	mu sync.Mutex
+	// queues holds the calls that are not in a batch yet.
+	queues  [kinds]queue
+	pending map[protocol.Nonce]*pendingBatch
+	// forwarded holds the tickets of writes that peers forwarded, to detect duplicates.
+	forwarded protocol.Tickets
+	// load totals the requests that are queued or in a pending batch.
+	load
+	// expected counts the requests that Shed has admitted, and that have not reached Submit yet.
+	expected  int
+	admission admission
+	followers []func([]byte)
+	closed    bool
+}
+
+type load struct{ requests, renewals, bytes int }
+
+// add adds calls to the totals, or subtracts them if sign is -1.
+func (l *load) add(sign int, calls ...call) {
+	for _, c := range calls {
+		l.requests, l.bytes = l.requests+sign, l.bytes+sign*len(c.wrapped)
+		if c.renewal {
+			l.renewals += sign
+		}
+	}
+}
+
+type call struct {
+	wrapped []byte
+	renewal bool
+	owner   kv.Owner
+	done    func(backend.Reply, error)
+	// arrived is set only for a large write.
+	arrived time.Time
+}
+
+// The kinds of call, which each have a queue and batches of their own.
+const (
+	writes = iota
+	reads
+	largeWrites
+	kinds
+)
+
+type queue struct {
+	calls []call
+	// since is when the first call arrived, or when the last batch was cut.
+	since time.Time
+}
+
+// Metrics count requests by outcome, and measure how long batches wait.
+type Metrics struct {
+	Answered, Refused, Failed prometheus.Counter
+	Waits                     prometheus.Histogram
+}
+
+// New returns a batcher. Its host must call Expire a few times a second.
+func New(host Host, c *config.Config, controller *access.Controller, registry prometheus.Registerer) *Batcher {
+	with := promauto.With(registry)
+	requests := with.NewCounterVec(prometheus.CounterOpts{
+		Namespace: "keelhaul", Name: "requests_total", Help: "Clients' requests, by what came of them.",
+	}, []string{"outcome"})
+	return &Batcher{host: host, config: c, controller: controller, pending: map[protocol.Nonce]*pendingBatch{}, Metrics: Metrics{
+		Answered: requests.WithLabelValues("answered"), Refused: requests.WithLabelValues("refused"), Failed: requests.WithLabelValues("failed"),
+		Waits: with.NewHistogram(prometheus.HistogramOpts{
+			Namespace: "keelhaul", Name: "batch_wait_seconds", Help: "How long batches of requests waited to be answered.",
+			Buckets: []float64{.001, .002, .003, .005, .0075, .01, .015, .02, .03, .05, .075, .1, .2, .3, .5, 1, 2, 5, 10},
+		}),
+	}}
+}
+
+// Submit implements [backend.Backend].
+func (b *Batcher) Submit(request backend.Request, done func(backend.Reply, error)) {
+	first, err := b.enqueue(request, done)
+	if err != nil {
+		b.Metrics.Refused.Inc()
+		done(backend.Reply{}, err)
+	} else if first {
+		b.host.Wake()
+	}
+}
+
+func (b *Batcher) enqueue(request backend.Request, done func(backend.Reply, error)) (first bool, err error) {
+	if view := b.host.View(); view.State == consensus.StateIsolated || view.State == consensus.StateDoubt || b.stalled(view) {
+		return false, fmt.Errorf("%w: %w", backend.ErrRefused, b.Ready())
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if request.Admitted {
+		b.expected = max(b.expected-1, 0)
+	}
+	switch {
+	case b.closed:
+		return false, errStopping
+	case request.Modest && b.requests < maxRequests*9/8 && b.bytes < maxBytes*9/8:
+	case b.requests >= maxRequests || b.bytes >= maxBytes || !request.Admitted && b.full(request.Renewal):
+		return false, backend.ErrOverloaded
+	}
+	q, c := &b.queues[writes], call{wrapped: request.Wrapped, renewal: request.Renewal, owner: request.Owner, done: done}
+	if request.ReadOnly {
+		q = &b.queues[reads]
+	} else if len(c.wrapped) > largeBytes {
+		q, c.arrived = &b.queues[largeWrites], time.Now()
+	}
+	if first = len(q.calls) == 0; first {
+		q.since = time.Now()
+	}
+	if request.Modest && q == &b.queues[largeWrites] {
+		q.calls = slices.Insert(q.calls, 0, c) // ahead of the greedy principal's megabytes
+	} else {
+		q.calls = append(q.calls, c)
+	}
+	b.add(1, c)
+	return first, nil
+}
+
+// full reports whether a request would exceed the admission limit. Lease renewals and other
+// requests have separate limits, so that neither kind can starve the other. Renewals are cheap, and
+// are the last to be refused.
+func (b *Batcher) full(renewal bool) bool {
+	if renewal {
+		return b.renewals >= 2*b.admission.limit()
+	}
+	return b.requests-b.renewals+b.expected >= b.admission.limit()
+}
+
+// Shed reports whether a request should be refused before it is read, and if so whether its client
+// should retry.
+func (b *Batcher) Shed(renewal bool) (full, retry bool) {
+	b.mu.Lock()
+	if full = b.full(renewal); full {
+		retry = b.admission.invite()
+	} else if !renewal {
+		b.expected++
+	}
+	b.mu.Unlock()
+	if full {
+		b.Metrics.Refused.Inc()
+	}
+	return full, retry
+}
+
+// Expire fails the requests that have waited too long, or all requests once the batcher is closed.
+func (b *Batcher) Expire(now time.Time) {
+	var late []protocol.Nonce
+	var stale, unsent []call
+	b.mu.Lock()
+	b.admission.review(now, max(b.renewals/2, b.requests-b.renewals))
+	// The totals are recomputed, so that a flipped bit in a total cannot refuse requests for ever.
+	// The expected count decays, because some admitted requests never arrive.
+	b.load, b.expected = load{}, min(max(b.expected, 0), maxRequests)/2
+	for ticket, batch := range b.pending {
+		b.add(1, batch.calls...)
+		if now.Sub(batch.sent).Abs() > replyTimeout || b.closed {
+			late = append(late, ticket)
+		}
+	}
+	for kind := range b.queues {
+		q := &b.queues[kind]
+		b.add(1, q.calls...)
+		if kind == largeWrites && !b.closed {
+			unsent = q.takeOlder(largeQueueTimeout, now)
+		} else if now.Sub(q.since).Abs() > queueTimeout || b.closed {
+			stale, q.calls = append(stale, q.calls...), nil
+		}
+	}
+	b.mu.Unlock()
+	for _, ticket := range late {
+		b.complete(ticket, nil, nil, errUnanswered)
+	}
+	b.finish(stale, nil, nil, errNotTaken)
+	b.finish(unsent, nil, nil, errLinksFull)
+}
+
+// takeOlder removes and returns the calls that have waited longer than age.
+func (q *queue) takeOlder(age time.Duration, now time.Time) (old []call) {
+	q.calls = slices.DeleteFunc(q.calls, func(c call) bool {
+		late := now.Sub(c.arrived).Abs() > age
+		if late {
+			old = append(old, c)
+		}
+		return late
+	})
+	return old
+}
+
+// Closed reports whether Close has been called. Corrupt memory can also set the flag.
+func (b *Batcher) Closed() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.closed
+}
+
+// Close fails every request, now and from now on.
+func (b *Batcher) Close() {
+	b.mu.Lock()
+	b.closed = true
+	b.mu.Unlock()
+	b.Expire(time.Now())
+}

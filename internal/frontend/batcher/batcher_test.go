@@ -1,0 +1,226 @@
+package batcher
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+)
+
+// host is a replica that only notes what it is given.
+type host struct {
+	view       consensus.View
+	backlogged protocol.Seats
+	posted     []any
+	forwarded  [protocol.MaxSeats][][]byte
+}
+
+func (h *host) View() *consensus.View      { return &h.view }
+func (h *host) Post(mail any)              { h.posted = append(h.posted, mail) }
+func (h *host) Offer(mail protocol.Event)  { h.Post(mail) }
+func (h *host) Backlogged() protocol.Seats { return h.backlogged }
+func (h *host) Wake()                      {}
+
+func (h *host) SendForward(to protocol.Seat, frame []byte) bool {
+	h.forwarded[to] = append(h.forwarded[to], frame)
+	return true
+}
+
+// newBatcher is for the first of so many seats.
+func newBatcher(seats int) (*Batcher, *host) {
+	h, c := &host{view: consensus.View{State: consensus.StateServing, Accepting: true}}, new(config.Config)
+	c.Replicas = slices.Grow(c.Replicas, seats)[:seats]
+	return New(h, c, access.New(access.Config{}), nil), h
+}
+
+// No consensus node runs here, so the queues fill however fast the machine is.
+func TestOverloadIsRefusedAtOnceAndPasses(t *testing.T) {
+	for size, room := range map[int]int{1: maxRequests, 1 << 20: maxBytes >> 20} {
+		f, h := newBatcher(3)
+		var refused, unknown int
+		request := backend.Request{Wrapped: make([]byte, size)}
+		submit := func(count int) {
+			for range count {
+				f.Submit(request, func(_ backend.Reply, err error) {
+					if errors.Is(err, backend.ErrRefused) {
+						refused++
+					} else if errors.Is(err, backend.ErrUnknown) {
+						unknown++
+					}
+				})
+			}
+		}
+		if submit(room + 10); refused != 10 || unknown != 0 {
+			t.Fatalf("of %d too many requests of %d bytes, %d are refused", 10, size, refused)
+		}
+
+		// Only those that got as far as the consensus node may yet take effect.
+		f.Cut(nil, &h.view, time.Now())
+		sent := min(batchRequests, max(batchBytes/size, 1))
+		if f.Expire(time.Now().Add(replyTimeout + time.Second)); unknown != sent || refused != 10+room-sent {
+			t.Fatalf("of %d that went stale with %d sent, %d are refused and %d unknown", room, sent, refused-10, unknown)
+		}
+		if submit(room); refused+unknown != 10+room {
+			t.Fatal("the room that was freed is not used")
+		}
+		if f.Close(); refused+unknown != 10+2*room {
+			t.Fatal("some requests outlive the front")
+		}
+	}
+}
+
+func TestLargeWritesWaitForTheLinksAndHoldUpNoOther(t *testing.T) {
+	for backlogged, waits := range map[protocol.Seats]bool{0: false, 0b01100: false, 0b11100: true, 0b00010: true} {
+		f, h := newBatcher(5)
+		h.view.Willing, h.view.Leader, h.backlogged = 0b11111, protocol.Ballot{Round: 1, Seat: 1}, backlogged
+		var fate error
+		f.Submit(backend.Request{Wrapped: make([]byte, 1<<20)}, func(_ backend.Reply, err error) { fate = err })
+		f.Submit(backend.Request{Renewal: true}, func(backend.Reply, error) {})
+		now := time.Now()
+		mail, more := f.Cut(nil, &h.view, now)
+		if more != waits || (len(mail) == 1) != waits || len(mail[0].(protocol.Submit).Data) > largeBytes {
+			t.Fatalf("with %v backlogged, %d batches leave", backlogged, len(mail))
+		}
+		if f.Expire(now.Add(largeQueueTimeout / 2)); fate != nil {
+			t.Errorf("with %v backlogged it ends early: %v", backlogged, fate)
+		}
+		if f.Expire(now.Add(largeQueueTimeout + time.Millisecond)); errors.Is(fate, backend.ErrOverloaded) != waits {
+			t.Errorf("with %v backlogged it ends with %v", backlogged, fate)
+		}
+	}
+}
+
+func TestFewLargeWritesArePendingAndAModestOneGoesFirst(t *testing.T) {
+	f, h := newBatcher(3)
+	for range 32 {
+		f.Submit(backend.Request{Wrapped: make([]byte, 1<<20)}, func(backend.Reply, error) {})
+	}
+	var mail []any
+	for range maxPendingWrites {
+		mail, _ = f.Cut(mail, &h.view, time.Now())
+	}
+	if len(mail) != maxPendingBytes>>20 {
+		t.Fatalf("%d batches leave", len(mail))
+	}
+	f.Submit(backend.Request{Wrapped: make([]byte, batchBytes), Modest: true}, nil)
+	f.Fail(protocol.Failure{Ticket: mail[0].(protocol.Submit).Ticket})
+	if next, _ := f.Cut(nil, &h.view, time.Now()); len(next) != 1 || len(next[0].(protocol.Submit).Data) >= 1<<20 {
+		t.Error("the modest write is not the next to leave")
+	}
+}
+
+func TestReadsLeaveTogetherInSmallBatches(t *testing.T) {
+	f, h := newBatcher(3)
+	for range batchRequests {
+		f.Submit(backend.Request{ReadOnly: true}, nil)
+	}
+	if mail, more := f.Cut(nil, &h.view, time.Now()); more || len(mail) != batchRequests/batchReads {
+		t.Errorf("%d batches leave", len(mail))
+	}
+}
+
+func TestFullDisksAreNamedInTheRefusal(t *testing.T) {
+	for stalled, refused := range map[protocol.Seats]bool{0b010: false, 0b110: true} {
+		f, h := newBatcher(3)
+		h.view = consensus.View{State: consensus.StateElecting, Stalled: stalled}
+		_, err := f.enqueue(backend.Request{}, nil)
+		if errors.Is(err, backend.ErrRefused) != refused || refused && !strings.Contains(err.Error(), "disks of {r2 r3} are full") {
+			t.Errorf("%v: %v", stalled, err)
+		}
+	}
+}
+
+func TestClosedBatcherRefusesAtOnce(t *testing.T) {
+	f, _ := newBatcher(3)
+	f.Close()
+	var got error
+	if f.Submit(backend.Request{Modest: true}, func(_ backend.Reply, err error) { got = err }); !errors.Is(got, errStopping) {
+		t.Error(got)
+	}
+}
+
+func TestForwardedBatchGetsItsRepliesOrItsFate(t *testing.T) {
+	for _, c := range []struct {
+		readOnly bool
+		end      func(*Batcher, protocol.Nonce)
+		want     error
+	}{
+		{false, func(f *Batcher, ticket protocol.Nonce) {
+			f.Answer(&protocol.Answer{Result: protocol.NewResult(ticket, protocol.AppliedState{}, [][]byte{[]byte("reply")})})
+		}, nil},
+		{false, func(f *Batcher, ticket protocol.Nonce) { f.Fail(protocol.Failure{Ticket: ticket, Refused: true}) }, backend.ErrRefused},
+		{false, func(f *Batcher, ticket protocol.Nonce) { f.Fail(protocol.Failure{Ticket: ticket}) }, backend.ErrUnknown},
+		{false, func(f *Batcher, _ protocol.Nonce) { f.Close() }, backend.ErrUnknown},
+		{true, func(f *Batcher, ticket protocol.Nonce) { f.Fail(protocol.Failure{Ticket: ticket}) }, backend.ErrRefused},
+	} {
+		origin, repairing := newBatcher(3)
+		other, whole := newBatcher(3)
+		repairing.view = consensus.View{State: consensus.StateRepairing, Willing: 0b010}
+		reply, got := backend.Reply{}, errors.New("no answer")
+		origin.Submit(backend.Request{Wrapped: []byte("request"), ReadOnly: c.readOnly}, func(r backend.Reply, err error) { reply, got = r, err })
+		origin.Cut(nil, &repairing.view, time.Now())
+		other.OnForward(2, repairing.forwarded[1][0])
+		submit := whole.posted[0].(protocol.Submit)
+		c.end(other, submit.Ticket)
+		origin.OnForward(1, whole.forwarded[2][0])
+		if submit.ReadOnly != c.readOnly || !errors.Is(got, c.want) || got == nil && (string(reply.Wrapped) != "reply" || !reply.Repairing) {
+			t.Errorf("%+v ends with %+v and %v, not %v", submit, reply, got, c.want)
+		}
+	}
+}
+
+func TestCopyOfAForwardedWriteIsDroppedWhetherItWasTakenOrRefused(t *testing.T) {
+	batcher, host := newBatcher(3)
+	send := func(ticket protocol.Nonce) {
+		batcher.OnForward(2, append(forwardFrame(forwardWrites, ticket), "request"...))
+	}
+	for ticket := range protocol.Nonce(maxPending + 1) {
+		send(ticket)
+		send(ticket)
+	}
+	for _, mail := range host.posted {
+		batcher.Fail(protocol.Failure{Ticket: mail.(protocol.Submit).Ticket})
+	}
+	send(maxPending - 1)
+	send(maxPending) // it had found no room
+	if len(host.posted) != maxPending || len(host.forwarded[2]) != maxPending+1 {
+		t.Errorf("%d were submitted, and %d answered", len(host.posted), len(host.forwarded[2]))
+	}
+}
+
+func TestForwardedBatchesAreSpreadOverTheWilling(t *testing.T) {
+	const each = 400
+	f, h := newBatcher(9)
+	h.view = consensus.View{State: consensus.StateRepairing, Willing: 0b111110000}
+	for range 5 * each {
+		f.Submit(backend.Request{}, func(backend.Reply, error) {})
+		f.Cut(nil, &h.view, time.Now())
+	}
+	for seat, frames := range h.forwarded {
+		if willing := h.view.Willing.Has(protocol.Seat(seat)); willing != (len(frames) > each/2) || len(frames) > each*3/2 {
+			t.Errorf("r%d gets %d", seat+1, len(frames))
+		}
+	}
+}
+
+func FuzzOnForward(f *testing.F) {
+	for kind := range byte(forwardUnknown + 1) {
+		f.Add(append(forwardFrame(kind, 7), "\x01s\x01r"...))
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		batcher, _ := newBatcher(3)
+		answers := 0
+		batcher.pending[7] = &pendingBatch{calls: []call{{done: func(backend.Reply, error) { answers++ }}}}
+		batcher.OnForward(1, frame)
+		if batcher.Close(); answers != 1 {
+			t.Errorf("a call gets %d answers", answers)
+		}
+	})
+}

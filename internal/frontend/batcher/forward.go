@@ -1,0 +1,104 @@
+package batcher
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"math/rand/v2"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/replica"
+)
+
+// A replica under repair forwards its batches to a healthy peer, which submits them as its own and
+// sends the wrapped replies back.
+
+// A frame on the forwarding lane holds one of these kinds and a ticket. Then come a batch's data
+// (for writes and reads), a seal and the replies (for replies), or nothing.
+const (
+	forwardWrites = iota
+	forwardReads
+	forwardReplies
+	forwardRefused
+	forwardUnknown
+
+	forwardHeader = 1 + 8
+	// maxPending bounds the batches that peers can have waiting here.
+	maxPending = 1024
+)
+
+// forwarder identifies the peer that forwarded a batch, and that peer's ticket for the batch.
+type forwarder struct {
+	from   protocol.Seat
+	ticket protocol.Nonce
+}
+
+func forwardFrame(kind byte, ticket protocol.Nonce) []byte {
+	return binary.BigEndian.AppendUint64([]byte{kind}, uint64(ticket))
+}
+
+func (b *Batcher) forward(submit protocol.Submit, willing protocol.Seats) {
+	kind := byte(forwardWrites)
+	if submit.ReadOnly {
+		kind = forwardReads
+	}
+	if !b.host.SendForward(anyOf(willing), append(forwardFrame(kind, submit.Ticket), submit.Data...)) {
+		// Cut holds the mutex, which Fail needs, so the failure is posted as mail.
+		b.host.Post(protocol.Failure{Ticket: submit.Ticket, Refused: true})
+	}
+}
+
+// anyOf picks a seat uniformly at random. With a fixed order, the neighbour of several replicas
+// under repair would get all their work.
+func anyOf(seats protocol.Seats) protocol.Seat {
+	for range rand.IntN(seats.Count()) {
+		seats &= seats - 1
+	}
+	return protocol.Seat(bits.TrailingZeros(uint(seats)))
+}
+
+// OnForward handles a frame from another seat's batcher.
+func (b *Batcher) OnForward(from protocol.Seat, frame []byte) {
+	if len(frame) < forwardHeader {
+		return
+	}
+	kind, ticket, rest := frame[0], protocol.Nonce(binary.BigEndian.Uint64(frame[1:])), frame[forwardHeader:]
+	switch kind {
+	case forwardWrites, forwardReads:
+		submit := protocol.Submit{Ticket: newTicket(), ReadOnly: kind == forwardReads, Data: rest}
+		origin := &forwarder{from, ticket}
+		b.mu.Lock()
+		if kind == forwardWrites && b.forwarded.Repeats(ticket) {
+			b.mu.Unlock()
+			return
+		}
+		room := len(b.pending) < maxPending
+		if room {
+			b.pending[submit.Ticket] = &pendingBatch{forwarder: origin, sent: time.Now()}
+		}
+		b.mu.Unlock()
+		if room {
+			b.host.Post(submit)
+		} else {
+			b.answerForwarder(origin, nil, nil, backend.ErrOverloaded)
+		}
+	case forwardReplies:
+		if parts := replica.Split(rest); len(parts) > 0 {
+			b.complete(ticket, parts[1:], parts[0], nil)
+		}
+	default:
+		b.Fail(protocol.Failure{Ticket: ticket, Refused: kind == forwardRefused})
+	}
+}
+
+func (b *Batcher) answerForwarder(to *forwarder, replies [][]byte, seal []byte, err error) {
+	kind := byte(forwardUnknown)
+	if errors.Is(err, backend.ErrRefused) {
+		kind = forwardRefused
+	} else if err == nil && b.host.SendForward(to.from, replica.Join(replica.Join(forwardFrame(forwardReplies, to.ticket), seal), replies...)) {
+		return
+	}
+	b.host.SendForward(to.from, forwardFrame(kind, to.ticket))
+}

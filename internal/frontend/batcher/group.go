@@ -1,0 +1,65 @@
+package batcher
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+)
+
+// This file is the rest of [backend.Backend]: what the APIs may ask of a replica besides Submit.
+
+// Follow implements [backend.Backend].
+func (b *Batcher) Follow(follow func([]byte)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.followers = append(slices.Clip(b.followers), follow)
+}
+
+// Present implements [backend.Backend].
+func (b *Batcher) Present(data []byte) {
+	var presented protocol.Presented
+	if protocol.Decode(data, &presented.Seal) == nil {
+		b.host.Offer(presented)
+	}
+}
+
+// Ready implements [backend.Backend].
+func (b *Batcher) Ready() error {
+	view := b.host.View()
+	switch {
+	case view.State == consensus.StateDoubt:
+		return fmt.Errorf("in doubt: a confirmed write may be only on replicas that are absent; waiting for %v", view.Absent)
+	case view.State == consensus.StateIsolated:
+		return fmt.Errorf("isolated: no majority is within reach; %v cannot be heard", view.Absent)
+	case b.stalled(view):
+		return fmt.Errorf("the disks of %v are full or failing, so no majority can write", view.Stalled)
+	case view.Leader == protocol.Ballot{} || view.State == consensus.StateResetting:
+		return fmt.Errorf("%s: there is no leader", view.State)
+	case view.Willing.Count() <= len(b.config.Replicas)/2:
+		return fmt.Errorf("%s: no majority has caught up yet", view.State)
+	}
+	return b.controller.Ready()
+}
+
+// stalled reports whether full or failing disks are the reason that there is no leader.
+func (b *Batcher) stalled(view *consensus.View) bool {
+	return view.Leader == protocol.Ballot{} && view.Stalled != 0 && (view.Stalled|view.Absent).Count() > len(b.config.Replicas)/2
+}
+
+// Group implements [backend.Backend].
+func (b *Batcher) Group() backend.Group {
+	c := b.config
+	group := backend.Group{ID: binary.BigEndian.Uint64(c.Group[:]), Self: c.Seat, Leader: -1}
+	for seat := range c.Replicas {
+		member := c.Current(seat)
+		group.Members = append(group.Members, backend.Member{Name: member.Name, ClientURL: c.ClientURL(seat), PeerURL: "https://" + member.Peer})
+	}
+	if leader := b.host.View().Leader; leader != (protocol.Ballot{}) {
+		group.Leader = int(leader.Seat)
+	}
+	return group
+}

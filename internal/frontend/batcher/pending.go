@@ -1,0 +1,181 @@
+package batcher
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+)
+
+// maxLatencySample caps each sample, so that one stall cannot distort the average for long.
+const maxLatencySample = 80 * time.Millisecond
+
+// pendingBatch is a batch that awaits its replies. It holds either this replica's calls, or the
+// address of the peer that forwarded the batch.
+type pendingBatch struct {
+	calls     []call
+	readOnly  bool
+	bytes     int
+	forwarder *forwarder
+	// gathered is when the batch's calls began to queue, and sent is when the batch was submitted
+	// or forwarded.
+	gathered, sent time.Time
+}
+
+func newTicket() protocol.Nonce { return protocol.Nonce(rand.Uint64() | 1) }
+
+// Cut turns queued requests into batches, one of each kind of write and several of reads, and
+// appends them to the consensus node's mail. It reports whether requests remain queued. If this
+// replica cannot accept batches, or lags behind its peers, Cut forwards them to a peer instead.
+func (b *Batcher) Cut(mail []any, view *consensus.View, now time.Time) (_ []any, more bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	others := view.Willing &^ (1 << b.config.Seat)
+	here := view.Accepting
+	if ahead := others & view.Ahead; ahead != 0 {
+		here, others = false, ahead
+	}
+	for kind := range b.queues {
+		q, readOnly := &b.queues[kind], kind == reads
+		taken := here && (readOnly || view.Pending < maxPendingWrites) || !here && others != 0
+		maxCalls := batchRequests
+		if readOnly {
+			maxCalls = batchReads
+		}
+		for n := 0; n < batchRequests && len(q.calls) > 0 && taken && (kind != largeWrites || b.linksClear(view) && b.pendingBytes() < maxPendingBytes); n += maxCalls {
+			submit, calls := q.batch(readOnly, maxCalls)
+			b.pending[submit.Ticket] = &pendingBatch{calls: calls, readOnly: readOnly, bytes: len(submit.Data), gathered: q.since, sent: now}
+			q.since = now
+			if here {
+				mail = append(mail, submit)
+			} else {
+				b.forward(submit, others)
+			}
+		}
+		more = more || len(q.calls) > 0
+	}
+	return mail, more
+}
+
+// pendingBytes is the size of this replica's writes that await their replies.
+func (b *Batcher) pendingBytes() (bytes int) {
+	for _, batch := range b.pending {
+		if !batch.readOnly {
+			bytes += batch.bytes
+		}
+	}
+	return bytes
+}
+
+// linksClear reports whether a batch would reach the leader and a majority without queueing on a
+// link. A batch that is queued on a link cannot be withdrawn, and would arrive after its clients
+// had given up and retried. So the batch waits here, where it can still be refused.
+func (b *Batcher) linksClear(view *consensus.View) bool {
+	backlogged := b.host.Backlogged() & view.Willing
+	return backlogged == 0 || !backlogged.Has(view.Leader.Seat) && (view.Willing&^backlogged).Count() > len(b.config.Replicas)/2
+}
+
+// batch takes as many calls from the queue as fit.
+func (q *queue) batch(readOnly bool, maxCalls int) (protocol.Submit, []call) {
+	n, size := 0, 0
+	for ; n < min(len(q.calls), maxCalls) && size < batchBytes; n++ {
+		size += len(q.calls[n].wrapped) + binary.MaxVarintLen32
+	}
+	calls := q.calls[:n:n]
+	if n == len(q.calls) {
+		q.calls = make([]call, 0, n+n/2)
+	} else {
+		// Otherwise the queue's array would keep these requests in memory after their replies.
+		calls = slices.Clone(calls)
+		clear(q.calls[:n])
+		q.calls = q.calls[n:]
+	}
+	submit := protocol.Submit{Ticket: newTicket(), ReadOnly: readOnly, Data: make([]byte, 0, size)}
+	for _, c := range calls {
+		submit.Data = c.owner.AppendRequest(submit.Data, c.wrapped)
+	}
+	return submit, calls
+}
+
+// complete ends a pending batch, with a reply for each request or with an error.
+func (b *Batcher) complete(ticket protocol.Nonce, replies [][]byte, seal []byte, err error) {
+	b.mu.Lock()
+	batch := b.pending[ticket]
+	delete(b.pending, ticket)
+	if batch != nil && batch.forwarder == nil && err == nil {
+		b.admission.observe(len(batch.calls), time.Since(batch.gathered))
+	} else if batch != nil && time.Since(batch.sent) > replyTimeout {
+		b.admission.observe(0, replyTimeout)
+	}
+	b.mu.Unlock()
+	switch {
+	case batch == nil:
+	case batch.forwarder != nil:
+		b.answerForwarder(batch.forwarder, replies, seal, err)
+	case err == nil && len(replies) == len(batch.calls):
+		b.latency.Add(int64(min(time.Since(batch.sent), maxLatencySample))/32 - b.latency.Load()/32)
+		b.Metrics.Waits.Observe(time.Since(batch.gathered).Seconds())
+		b.finish(batch.calls, replies, seal, nil)
+	case batch.readOnly:
+		b.finish(batch.calls, nil, nil, errNotTaken) // a read has no effect, so its outcome is never unknown
+	case err == nil:
+		b.finish(batch.calls, nil, nil, errUnanswered)
+	default:
+		b.finish(batch.calls, nil, nil, err)
+	}
+}
+
+func (b *Batcher) finish(calls []call, replies [][]byte, seal []byte, err error) {
+	repairing := b.host.View().State == consensus.StateRepairing
+	for i, c := range calls {
+		if err != nil {
+			c.done(backend.Reply{}, err)
+		} else {
+			c.done(backend.Reply{Wrapped: replies[i], Seal: seal, Repairing: repairing}, nil)
+		}
+	}
+	b.mu.Lock()
+	b.add(-1, calls...)
+	b.mu.Unlock()
+	if err != nil {
+		b.Metrics.Failed.Add(float64(len(calls)))
+	} else {
+		b.Metrics.Answered.Add(float64(len(calls)))
+	}
+}
+
+// Latency is a moving average of how long batches take.
+func (b *Batcher) Latency() time.Duration { return time.Duration(b.latency.Load()) }
+
+// Answer delivers a result that a majority has sealed: the replies to a batch or, if the ticket is
+// zero, an entry's changes for the watchers. Only one goroutine may call Answer.
+func (b *Batcher) Answer(answer *protocol.Answer) {
+	if answer.Ticket != 0 {
+		if answer.Seal.AppliedState != b.sealed {
+			b.sealed, b.seal = answer.Seal.AppliedState, protocol.Encode(nil, &answer.Seal)
+		}
+		b.complete(answer.Ticket, answer.Replies, b.seal, nil)
+		return
+	}
+	b.mu.Lock()
+	followers := b.followers
+	b.mu.Unlock()
+	for _, changes := range answer.Replies {
+		for _, follow := range followers {
+			follow(changes)
+		}
+	}
+}
+
+// Fail ends a batch that will get no replies.
+func (b *Batcher) Fail(failure protocol.Failure) {
+	err := errUnanswered
+	if failure.Refused {
+		err = errNotTaken
+	}
+	b.complete(failure.Ticket, nil, nil, err)
+}

@@ -1,0 +1,92 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+)
+
+// Shed reports whether the backend is so full that a call should be refused, and
+// whether that is likely to pass soon.
+type Shed func(renewal bool) (full, retry bool)
+
+// Admit refuses a gRPC call in an overload, by its method alone. Calls that show or
+// end something go on being served.
+func (s *Service) Admit(ctx context.Context, method string) error {
+	renewal := method == pb.Lease_LeaseKeepAlive_FullMethodName
+	if renewal || strings.HasPrefix(method, "/etcdserverpb.KV/") || method == pb.Lease_LeaseGrant_FullMethodName {
+		return s.admit(access.From(ctx), renewal)
+	}
+	return nil
+}
+
+// admitJSON is Admit for the gateway. Some calls about leases have a second path under kv.
+func (s *Service) admitJSON(ctx context.Context, path string) error {
+	if strings.HasPrefix(path, "/v3/kv/") && !strings.HasPrefix(path, "/v3/kv/lease/") || path == "/v3/lease/grant" {
+		return s.admit(access.From(ctx), false)
+	}
+	return nil
+}
+
+func (s *Service) admit(caller *access.Caller, renewal bool) error {
+	if s.shed == nil || caller.Modest() {
+		return nil
+	}
+	full, retry := s.shed(renewal)
+	if !full {
+		return nil
+	}
+	if caller.CountRequest(0); retry {
+		return errNotExecuted
+	}
+	return errOverloaded
+}
+
+// No valid transaction has more comparisons and operations than maxParts.
+const maxParts, maxNesting = 1 << 14, 512
+
+var errTooManyParts = errors.New("keelhaul: the message has too many parts")
+
+// Screen has the parts of a transaction counted before it is decoded.
+func (*Service) Screen(message any) func(encoded []byte) error {
+	if _, ok := message.(*pb.TxnRequest); !ok {
+		return nil
+	}
+	return func(encoded []byte) error {
+		if countParts(encoded, 0, maxParts) > maxParts {
+			return errTooManyParts
+		}
+		return nil
+	}
+}
+
+// countParts counts the fields of a transaction and of those in it, until it is past
+// the most. At an even depth the message is a TxnRequest, and at an odd one a RequestOp.
+func countParts(message []byte, depth, limit int) (parts int) {
+	const success, failure, nested = 2, 3, 4
+	if depth == maxNesting {
+		return maxParts + 1
+	}
+	for len(message) > 0 && parts <= limit {
+		field, kind, size := protowire.ConsumeField(message)
+		if size < 0 {
+			break
+		}
+		leadsOn := field == nested
+		if depth%2 == 0 {
+			parts, leadsOn = parts+1, field == success || field == failure
+		}
+		if leadsOn && kind == protowire.BytesType {
+			_, _, tagSize := protowire.ConsumeTag(message)
+			inner, _ := protowire.ConsumeBytes(message[tagSize:])
+			parts += countParts(inner, depth+1, limit-parts)
+		}
+		message = message[size:]
+	}
+	return parts
+}

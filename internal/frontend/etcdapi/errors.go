@@ -1,0 +1,106 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+)
+
+// errNotExecuted borrows its odd text from clientv3, which retries a write after
+// this error and after no other that a server can sensibly give.
+var errNotExecuted = status.Error(codes.Unavailable, "there is no connection available")
+
+// errOverloaded has etcd's text, after which clientv3 retries nothing.
+var errOverloaded = status.Error(codes.Unavailable, rpctypes.ErrTooManyRequests.Error())
+
+var errBusy = fmt.Errorf("%w: too many large requests at once, or a restore is under way", backend.ErrRefused)
+
+var errRevoked = status.Error(codes.Unauthenticated, "keelhaul: the client's certificate has been revoked")
+
+// etcd's clients match errors by their text.
+var etcdErrors = map[v1.Error]error{
+	v1.Error_ERROR_REQUEST_TOO_LARGE:   rpctypes.ErrGRPCRequestTooLarge,
+	v1.Error_ERROR_EMPTY_KEY:           rpctypes.ErrGRPCEmptyKey,
+	v1.Error_ERROR_VALUE_PROVIDED:      rpctypes.ErrGRPCValueProvided,
+	v1.Error_ERROR_LEASE_PROVIDED:      rpctypes.ErrGRPCLeaseProvided,
+	v1.Error_ERROR_INVALID_SORT:        rpctypes.ErrGRPCInvalidSortOption,
+	v1.Error_ERROR_TOO_MANY_OPS:        rpctypes.ErrGRPCTooManyOps,
+	v1.Error_ERROR_DUPLICATE_KEY:       rpctypes.ErrGRPCDuplicateKey,
+	v1.Error_ERROR_KEY_NOT_FOUND:       rpctypes.ErrGRPCKeyNotFound,
+	v1.Error_ERROR_COMPACTED:           rpctypes.ErrGRPCCompacted,
+	v1.Error_ERROR_FUTURE_REVISION:     rpctypes.ErrGRPCFutureRev,
+	v1.Error_ERROR_NO_SPACE:            rpctypes.ErrGRPCNoSpace,
+	v1.Error_ERROR_LEASE_NOT_FOUND:     rpctypes.ErrGRPCLeaseNotFound,
+	v1.Error_ERROR_DENIED:              rpctypes.ErrGRPCPermissionDenied,
+	v1.Error_ERROR_LEASE_EXISTS:        rpctypes.ErrGRPCLeaseExist,
+	v1.Error_ERROR_LEASE_TTL_TOO_LARGE: rpctypes.ErrGRPCLeaseTTLTooLarge,
+
+	// A majority agreed that the request was damaged, and so skipped it.
+	v1.Error_ERROR_CHECKSUM:  errNotExecuted,
+	v1.Error_ERROR_MALFORMED: status.Error(codes.InvalidArgument, v1.Error_ERROR_MALFORMED.Error()),
+	// After Unavailable clientv3 repeats a revocation, and so waits for the last key.
+	v1.Error_ERROR_LEASE_ENDING:  status.Error(codes.Unavailable, v1.Error_ERROR_LEASE_ENDING.Error()),
+	v1.Error_ERROR_TOO_MUCH_WORK: status.Error(codes.ResourceExhausted, v1.Error_ERROR_TOO_MUCH_WORK.Error()),
+}
+
+func etcdError(code v1.Error) error {
+	if code == v1.Error_ERROR_NONE {
+		return nil
+	}
+	if err, ok := etcdErrors[code]; ok {
+		return err
+	}
+	return status.Error(codes.Internal, code.Error())
+}
+
+// unavailable words a request's lack of a response so that clientv3 tries again
+// exactly when that is safe. It retries reads after any Unavailable, so they can
+// be told the reason; but it takes every transaction for a write.
+func unavailable(readOnly, isTxn bool, err error) error {
+	switch {
+	case errors.Is(err, access.ErrRevoked):
+		return errRevoked
+	case readOnly && !isTxn:
+		return status.Error(codes.Unavailable, "keelhaul: "+err.Error())
+	case readOnly || errors.Is(err, backend.ErrRefused):
+		return errNotExecuted
+	default:
+		return rpctypes.ErrGRPCTimeout
+	}
+}
+
+// streamError says why a stream ends. After "no leader" clientv3 gives a watch
+// up instead of resuming it elsewhere, so only those who ask for it get it.
+func streamError(ctx context.Context, err error) error {
+	if _, ok := status.FromError(err); ok {
+		return err
+	}
+	if errors.Is(err, access.ErrRevoked) {
+		return errRevoked
+	}
+	if errors.Is(err, backend.ErrOverloaded) {
+		return errOverloaded
+	}
+	if code, ok := err.(v1.Error); ok {
+		return etcdError(code)
+	}
+	if ctx.Err() != nil {
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	wishes := metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey)
+	if errors.Is(err, watch.ErrNotServing) && slices.Contains(wishes, rpctypes.MetadataHasLeader) {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	return status.Error(codes.Unavailable, "keelhaul: "+err.Error())
+}

@@ -1,0 +1,202 @@
+package etcdapi
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+)
+
+// maxJSONBytes allows for base64.
+const maxJSONBytes = backend.MaxMessageBytes * 3 / 2
+
+var etcdJSON = sizedJSON{&runtime.JSONPb{
+	MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
+	UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
+}}
+
+// sizedJSON encodes a message into one buffer that allows for base64. Growing the buffer and then
+// copying it, as JSONPb does, allocates six times the size of a large reply.
+type sizedJSON struct{ *runtime.JSONPb }
+
+func (j sizedJSON) Marshal(value any) ([]byte, error) {
+	message, ok := value.(proto.Message)
+	if !ok {
+		return j.JSONPb.Marshal(value)
+	}
+	return j.MarshalAppend(make([]byte, 0, proto.Size(message)*11/8+256), message)
+}
+
+// Gateway serves etcd's JSON. It calls the service directly, with the caller
+// in the context as gRPC would put it there.
+func (s *Service) Gateway() http.Handler {
+	calls := runtime.NewServeMux(
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, etcdJSON),
+		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
+			writeError(w, err)
+		}))
+	// These only add routes, and always return nil.
+	ctx := context.Background()
+	_ = gw.RegisterKVHandlerServer(ctx, calls, s)
+	_ = gw.RegisterLeaseHandlerServer(ctx, calls, s)
+	_ = gw.RegisterClusterHandlerServer(ctx, calls, s)
+	_ = gw.RegisterMaintenanceHandlerServer(ctx, calls, s)
+	_ = gw.RegisterAuthHandlerServer(ctx, calls, pb.UnimplementedAuthServer{})
+
+	routes := http.NewServeMux()
+	routes.Handle("/v3/", http.MaxBytesHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := s.admitJSON(r.Context(), r.URL.Path); err != nil {
+			writeError(w, err)
+			return
+		}
+		calls.ServeHTTP(w, r)
+	}), maxJSONBytes))
+	routes.Handle("POST /v3/watch", serveStream(s.watch))
+	routes.Handle("POST /v3/lease/keepalive", serveStream(s.keepAlive))
+	s.routeQueues(routes)
+	routes.HandleFunc("GET /health", s.serveHealth)
+	routes.HandleFunc("GET /version", func(w http.ResponseWriter, _ *http.Request) {
+		writeJSON(w, http.StatusOK, map[string]string{"etcdserver": etcdVersion, "etcdcluster": etcdClusterVersion, "storage": etcdClusterVersion})
+	})
+
+	// Without this, any web page could write to a group on its visitor's loopback.
+	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if mayBeRebound(r) {
+			http.Error(w, "keelhaul: a browser must reach a plain-text port as localhost, or by its IP address", http.StatusForbidden)
+			return
+		}
+		if rest, ok := strings.CutPrefix(r.URL.Path, "/v3beta/"); ok {
+			r.URL.Path = "/v3/" + rest
+		}
+		serveCharged(routes, w, r)
+	}))
+}
+
+// mayBeRebound reports whether a request may come from a web page whose own host name
+// has been pointed at this replica (DNS rebinding), and so passes for same-origin. A browser
+// sends Origin with every POST, and other clients do not, so they may use any host name.
+// Under TLS the browser itself refuses a name that is not in the replica's certificate.
+func mayBeRebound(r *http.Request) bool {
+	if r.TLS != nil || r.Header["Origin"] == nil {
+		return false
+	}
+	host := (&url.URL{Host: r.Host}).Hostname()
+	return host != "localhost" && net.ParseIP(host) == nil
+}
+
+func (s *Service) serveHealth(w http.ResponseWriter, _ *http.Request) {
+	if err := s.backend.Ready(); err != nil {
+		writeJSON(w, http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": err.Error()})
+		return
+	}
+	writeJSON(w, http.StatusOK, map[string]string{"health": "true", "reason": ""})
+}
+
+func writeJSON(w http.ResponseWriter, code int, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(code)
+	_ = json.NewEncoder(w).Encode(value) // The client has gone.
+}
+
+// writeError adds the field "error", which etcd had until 3.5 and clients still read.
+func writeError(w http.ResponseWriter, err error) {
+	s := status.Convert(err)
+	writeJSON(w, runtime.HTTPStatusFromCode(s.Code()), map[string]any{"error": s.Message(), "code": s.Code(), "message": s.Message()})
+}
+
+// A jsonStream reads requests from a body, and writes one response on each line.
+type jsonStream[Request, Response any] struct {
+	ctx             context.Context
+	body            *io.LimitedReader
+	decoder         runtime.Decoder
+	writer          http.ResponseWriter
+	begun, received bool
+}
+
+func serveStream[Request, Response any](serve func(duplex[Request, Response]) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		stream := &jsonStream[Request, Response]{ctx: r.Context(), body: &io.LimitedReader{R: r.Body}, writer: w}
+		if r.ContentLength >= 0 {
+			body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxJSONBytes))
+			if err != nil {
+				writeError(w, status.Error(codes.InvalidArgument, err.Error()))
+				return
+			}
+			stream.body.R = bytes.NewReader(body)
+		} else {
+			// The body may still be being read when we return, so the connection
+			// cannot be used again. Both calls work on any HTTP/1.1 connection.
+			w.Header().Set("Connection", "close")
+			controller := http.NewResponseController(w)
+			_ = controller.EnableFullDuplex()
+			defer func() { _ = controller.SetReadDeadline(time.Now()) }()
+		}
+		stream.decoder = etcdJSON.NewDecoder(stream.body)
+		w.Header().Set("Content-Type", "application/json")
+		if err := serve(stream); err != nil {
+			stream.fail(err)
+		}
+	}
+}
+
+func (s *jsonStream[Request, Response]) Context() context.Context { return s.ctx }
+
+func (s *jsonStream[Request, Response]) Recv() (*Request, error) {
+	s.body.N = maxJSONBytes
+	if s.received {
+		tabOf(s.ctx).settleBody()
+	}
+	s.received = true
+	request := new(Request)
+	err := s.decoder.Decode(request)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return request, err
+}
+
+// Send makes one write, since some clients take each chunk for one message.
+func (s *jsonStream[Request, Response]) Send(response *Response) error {
+	result, err := etcdJSON.Marshal(response)
+	if err != nil {
+		return err
+	}
+	s.begun = true
+	caller := access.From(s.ctx)
+	caller.Hold(2 * len(result))
+	defer caller.Hold(-2 * len(result))
+	if _, err := s.writer.Write(slices.Concat([]byte(`{"result":`), result, []byte("}\n"))); err != nil {
+		return err
+	}
+	return http.NewResponseController(s.writer).Flush()
+}
+
+// fail words the error for clients of both old and new etcd.
+func (s *jsonStream[Request, Response]) fail(err error) {
+	failure := status.Convert(err)
+	code := runtime.HTTPStatusFromCode(failure.Code())
+	if !s.begun {
+		s.writer.WriteHeader(code)
+	}
+	_ = json.NewEncoder(s.writer).Encode(map[string]any{"error": map[string]any{
+		"code": failure.Code(), "grpc_code": failure.Code(), "http_code": code, "message": failure.Message(),
+	}})
+}

@@ -1,0 +1,129 @@
+package etcdapi
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+func post(t *testing.T, url string, body io.Reader) *http.Response {
+	response := must(http.DefaultClient.Do(must(http.NewRequestWithContext(t.Context(), http.MethodPost, url, body))))
+	t.Cleanup(func() { response.Body.Close() })
+	return response
+}
+
+// contains ignores spaces, which protojson adds at random.
+func contains(t *testing.T, text, want string) {
+	t.Helper()
+	if !strings.Contains(strings.ReplaceAll(text, " ", ""), strings.ReplaceAll(want, " ", "")) {
+		t.Errorf("%.300s does not contain %s", text, want)
+	}
+}
+
+func TestGatewayCalls(t *testing.T) {
+	url := "http://" + serve(t, newBackend(t), nil)
+	for _, c := range []struct {
+		path, body string
+		code       int
+		want       string
+	}{
+		{"/v3/lease/grant", `{"ID": 7, "TTL": 60}`, 200, `"ID":"7","TTL":"60"`},
+		{"/v3/kv/put", `{"key": "YQ==", "value": "Yg==", "lease": "7", "novel": 1}`, 200, `"revision":"2","raft_term":"1"`},
+		{"/v3beta/kv/range", `{"key": "YQ=="}`, 200, `"mod_revision":"2","version":"1","value":"Yg==","lease":"7"`},
+		{"/v3/kv/txn", `{"compare": [{"key": "YQ==", "target": "MOD", "mod_revision": 2}]}`, 200, `"succeeded":true`},
+		{"/v3/lease/keepalive", `{"ID": 7}`, 200, `"ID":"7","TTL":"60"}}` + "\n"},
+		{"/v3/lock/lock", `{"name": "YQ==", "lease": 7}`, 200, `"key":"YS83"`},
+		{"/v3/election/leader", `{"name": "YQ=="}`, 200, `"kv":{"key":"YS83","create_revision":"3"`},
+		{"/v3/kv/lease/revoke", `{"ID": 7}`, 200, `"revision":"4"`},
+		{"/v3/kv/lease/revoke", `{"ID": 7}`, 404, `"code":5,"error":"etcdserver: requested lease not found"`},
+		{"/v3/cluster/member/list", ``, 200, `"name":"r1"`},
+		{"/v3/maintenance/status", `{}`, 200, `"version":"3.7.4"`},
+		{"/v3/auth/enable", `{}`, 501, `"code":12`},
+		{"/v3/kv/put", `{"key": `, 400, `"code":3`},
+		{"/v3/watch", `[1]`, 400, `"grpc_code":3`},
+		{"/v3/kv/put", `{"key": "` + strings.Repeat("A", maxJSONBytes), 400, `too large`},
+	} {
+		response := post(t, url+c.path, strings.NewReader(c.body))
+		if response.StatusCode != c.code {
+			t.Errorf("%s: %s", c.path, response.Status)
+		}
+		contains(t, string(must(io.ReadAll(response.Body))), c.want)
+	}
+}
+
+func TestGatewayWatch(t *testing.T) {
+	b := newBackend(t)
+	url := "http://" + serve(t, b, nil)
+	const create = `{"create_request": {"key": "YQ=="}}`
+	requests, asking := io.Pipe()
+	defer asking.Close()
+	go asking.Write([]byte(create))
+	whole := bufio.NewReader(post(t, url+"/v3/watch", strings.NewReader(create)).Body)
+	duplex := bufio.NewReader(post(t, url+"/v3/watch", requests).Body)
+	expect := func(want string, streams ...*bufio.Reader) {
+		t.Helper()
+		for _, stream := range streams {
+			contains(t, must(stream.ReadString('\n')), want)
+		}
+	}
+
+	expect(`"created":true`, whole, duplex)
+	post(t, url+"/v3/kv/put", strings.NewReader(`{"key": "YQ=="}`))
+	expect(`"events":[{"kv":{"key":"YQ=="`, whole, duplex)
+	must(asking.Write([]byte(`{"cancel_request": {}}`)))
+	expect(`"canceled":true`, duplex)
+	b.SetReady(errCutOff)
+	expect(`{"error":{"code":14`, whole, duplex)
+	if _, err := duplex.ReadByte(); err != io.EOF {
+		t.Error(err)
+	}
+}
+
+func TestGatewayRefusesOtherSitesPages(t *testing.T) {
+	url := "http://" + serve(t, newBackend(t), nil)
+	request := must(http.NewRequest(http.MethodPost, url+"/v3/kv/put", strings.NewReader(`{"key": "YQ=="}`)))
+	request.Header.Set("Origin", "https://example.com")
+	response := must(http.DefaultClient.Do(request))
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusForbidden {
+		t.Error(response.Status)
+	}
+}
+
+func TestGatewayRefusesDNSRebinding(t *testing.T) {
+	url := "http://" + serve(t, newBackend(t), nil)
+	for _, c := range []struct {
+		host    string
+		browser bool
+		want    int
+	}{
+		{"evil.example:2379", true, http.StatusForbidden},
+		{"127.0.0.1.evil.example", true, http.StatusForbidden},
+		{"localhost:2379", true, http.StatusOK},
+		{"[::1]:2379", true, http.StatusOK},
+		{"etcd.north.example:2379", false, http.StatusOK},
+	} {
+		request := must(http.NewRequest(http.MethodPost, url+"/v3/kv/put", strings.NewReader(`{"key": "YQ=="}`)))
+		if request.Host = c.host; c.browser {
+			request.Header.Set("Origin", "http://"+c.host)
+		}
+		response := must(http.DefaultClient.Do(request))
+		if response.Body.Close(); response.StatusCode != c.want {
+			t.Errorf("%+v: %s", c, response.Status)
+		}
+	}
+}
+
+func TestOverloadShedsTheGatewaysCallsToo(t *testing.T) {
+	url := "http://" + serve(t, newBackend(t), func(renewal bool) (full, retry bool) { return !renewal, false })
+	for path, want := range map[string]int{
+		"/v3/kv/put": 503, "/v3beta/kv/range": 503, "/v3/lease/grant": 503,
+		"/v3/lease/keepalive": 200, "/v3/kv/lease/timetolive": 200, "/v3/maintenance/status": 200,
+	} {
+		if got := post(t, url+path, strings.NewReader(`{"key": "YQ==", "ID": 7, "TTL": 60}`)).StatusCode; got != want {
+			t.Errorf("%s gives %d, want %d", path, got, want)
+		}
+	}
+}

@@ -1,0 +1,222 @@
+package etcdapi
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+)
+
+// A lock and an election are both a queue: the keys NAME/LEASE, in the order of
+// their creation. These are the keys of clientv3's recipes, so the two can meet.
+
+// defaultTTL is for those who join without a lease.
+const defaultTTL = 60
+
+// The texts and the codes are etcd's.
+var (
+	errLeaseEnded  = status.Error(codes.Unknown, "mutex: session is expired")
+	errNotLeader   = status.Error(codes.Unknown, "election: not leader")
+	errNoLeader    = status.Error(codes.Unknown, "election: no leader")
+	errNoLeaderKey = status.Error(codes.Unknown, `"leader" field must be provided`)
+)
+
+func (s *Service) lock(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.LockResponse, error) {
+	won, err := s.campaign(ctx, r)
+	return &queuepb.LockResponse{Header: won.GetHeader(), Key: won.GetLeader().GetKey()}, err
+}
+
+func (s *Service) unlock(ctx context.Context, r *queuepb.UnlockRequest) (*queuepb.Done, error) {
+	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_DeleteRange{DeleteRange: &v1.DeleteRangeRequest{Key: r.Key}}})
+	return &queuepb.Done{Header: s.queueHeader(response)}, err
+}
+
+func (s *Service) campaign(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.CampaignResponse, error) {
+	access.MayLast(ctx)
+	place, err := s.join(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		ahead := queueFront(r.Name)
+		ahead.SortOrder, ahead.MaxCreateRevision = v1.SortOrder_SORT_ORDER_DESCEND, place.Rev-1
+		response, err := s.when(ctx, createdAt(place.Key, place.Rev), &v1.Op{Op: &v1.Op_Range{Range: ahead}})
+		if err != nil {
+			return nil, err
+		}
+		if !response.GetTxn().GetSucceeded() {
+			return nil, errLeaseEnded
+		}
+		before := response.GetTxn().Results[0].GetRange().GetKvs()
+		if len(before) == 0 {
+			return &queuepb.CampaignResponse{Header: s.queueHeader(response), Leader: place}, nil
+		}
+		if err := s.awaitDeletion(ctx, before[0].Key, int64(response.Header.Index)); err != nil {
+			// Leave only from behind someone: at the front, a retry of this call may
+			// already have been told that it holds the lock. If this fails, the key
+			// goes with its lease.
+			_, _ = s.when(context.WithoutCancel(ctx), createdAt(before[0].Key, before[0].CreateRevision), deletion(place.Key))
+			return nil, streamError(ctx, err)
+		}
+	}
+}
+
+// join keeps the place that the lease already has, if any.
+func (s *Service) join(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.LeaderKey, error) {
+	place := &queuepb.LeaderKey{Name: r.Name, Lease: r.Lease}
+	if place.Lease == 0 {
+		granted, err := s.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultTTL})
+		if err != nil {
+			return nil, err
+		}
+		place.Lease = granted.ID
+	}
+	place.Key = fmt.Appendf(nil, "%s/%x", r.Name, place.Lease)
+	put := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: place.Key, Value: r.Value, Lease: place.Lease}}}
+	unchanged := &v1.Compare{Key: place.Key, Target: v1.CompareTarget_COMPARE_TARGET_VALUE, Value: r.Value}
+	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: &v1.TxnRequest{Success: []*v1.Op{
+		{Op: &v1.Op_Txn{Txn: &v1.TxnRequest{Compare: []*v1.Compare{unchanged}, Failure: []*v1.Op{put}}}},
+		{Op: &v1.Op_Range{Range: &v1.RangeRequest{Key: place.Key}}},
+	}}}})
+	if err != nil {
+		return nil, err
+	}
+	place.Rev = response.GetTxn().Results[1].GetRange().Kvs[0].CreateRevision
+	return place, nil
+}
+
+// awaitDeletion also returns when the watch is compacted; the caller looks again.
+func (s *Service) awaitDeletion(ctx context.Context, key []byte, after int64) error {
+	spec := watch.Spec{Key: key, StartRevision: after + 1, NoPut: true}
+	return s.follow(ctx, spec, func(r *watch.Response) (bool, error) { return r.Kind == watch.Created, nil })
+}
+
+// follow shows a watch's responses for as long as visit asks for more.
+func (s *Service) follow(ctx context.Context, spec watch.Spec, visit func(*watch.Response) (more bool, err error)) error {
+	stream := s.broker.Open(ctx)
+	defer stream.Close()
+	if err := stream.Create(spec); err != nil {
+		return err
+	}
+	for {
+		responses, err := stream.Next()
+		if err != nil {
+			return err
+		}
+		for i := range responses {
+			if responses[i].Kind == watch.Rejected {
+				return responses[i].Reason
+			}
+			if more, err := visit(&responses[i]); !more || err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (s *Service) proclaim(ctx context.Context, r *queuepb.ProclaimRequest) (*queuepb.Done, error) {
+	if r.Leader == nil {
+		return nil, errNoLeaderKey
+	}
+	put := &v1.PutRequest{Key: r.Leader.Key, Value: r.Value, Lease: r.Leader.Lease}
+	response, err := s.when(ctx, createdAt(r.Leader.Key, r.Leader.Rev), &v1.Op{Op: &v1.Op_Put{Put: put}})
+	if err == nil && !response.GetTxn().GetSucceeded() {
+		err = errNotLeader
+	}
+	return &queuepb.Done{Header: s.queueHeader(response)}, err
+}
+
+func (s *Service) resign(ctx context.Context, r *queuepb.ProclaimRequest) (*queuepb.Done, error) {
+	if r.Leader == nil {
+		return nil, errNoLeaderKey
+	}
+	response, err := s.when(ctx, createdAt(r.Leader.Key, r.Leader.Rev), deletion(r.Leader.Key))
+	return &queuepb.Done{Header: s.queueHeader(response)}, err
+}
+
+func (s *Service) leader(ctx context.Context, r *queuepb.LeaderRequest) (*queuepb.LeaderResponse, error) {
+	leader, err := s.leaderAt(ctx, r.Name, 0)
+	if err == nil && leader.Kv == nil {
+		err = errNoLeader
+	}
+	return leader, err
+}
+
+func (s *Service) leaderAt(ctx context.Context, name []byte, revision int64) (*queuepb.LeaderResponse, error) {
+	front := queueFront(name)
+	front.Revision = revision
+	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Range{Range: front}})
+	leader := &queuepb.LeaderResponse{Header: s.queueHeader(response)}
+	if keys := response.GetRange().GetKvs(); len(keys) > 0 {
+		leader.Kv = keys[0]
+	}
+	return leader, err
+}
+
+// observe sends the leader, and then every new leader and every proclamation.
+func (s *Service) observe(stream duplex[queuepb.LeaderRequest, queuepb.LeaderResponse]) error {
+	ctx := stream.Context()
+	request, err := stream.Recv()
+	if err != nil {
+		return streamError(ctx, err)
+	}
+	var sent int64
+	look := func(revision int64) error {
+		leader, err := s.leaderAt(ctx, request.Name, revision)
+		if err != nil || leader.Kv == nil || leader.Kv.ModRevision == sent {
+			return err
+		}
+		sent = leader.Kv.ModRevision
+		return stream.Send(leader)
+	}
+	front := queueFront(request.Name)
+	return streamError(ctx, s.follow(ctx, watch.Spec{Key: front.Key, RangeEnd: front.RangeEnd}, func(r *watch.Response) (bool, error) {
+		switch r.Kind {
+		case watch.Created:
+			return true, look(r.Index)
+		case watch.Compacted:
+			return false, etcdError(v1.Error_ERROR_COMPACTED)
+		}
+		for _, event := range r.Events {
+			if err := look(event.Kv.ModRevision); err != nil {
+				return false, err
+			}
+		}
+		return true, nil
+	}))
+}
+
+func queueFront(name []byte) *v1.RangeRequest {
+	return &v1.RangeRequest{
+		Key:        slices.Concat(name, []byte{'/'}),
+		RangeEnd:   slices.Concat(name, []byte{'/' + 1}),
+		SortTarget: v1.SortTarget_SORT_TARGET_CREATE,
+		SortOrder:  v1.SortOrder_SORT_ORDER_ASCEND,
+		Limit:      1,
+	}
+}
+
+func (s *Service) when(ctx context.Context, condition *v1.Compare, then *v1.Op) (*v1.Response, error) {
+	return s.do(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: &v1.TxnRequest{Compare: []*v1.Compare{condition}, Success: []*v1.Op{then}}}})
+}
+
+func createdAt(key []byte, revision int64) *v1.Compare {
+	return &v1.Compare{Key: key, Target: v1.CompareTarget_COMPARE_TARGET_CREATE, Number: revision}
+}
+
+func deletion(key []byte) *v1.Op {
+	return &v1.Op{Op: &v1.Op_DeleteRange{DeleteRange: &v1.DeleteRangeRequest{Key: key}}}
+}
+
+func (s *Service) queueHeader(response *v1.Response) *queuepb.Header {
+	h := response.GetHeader()
+	return &queuepb.Header{ClusterId: s.clusterID, MemberId: s.memberID, Revision: int64(h.GetIndex()), RaftTerm: h.GetEpoch()}
+}

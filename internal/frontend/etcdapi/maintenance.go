@@ -1,0 +1,153 @@
+package etcdapi
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
+)
+
+// Clients turn features on by etcd's version, so we give the one that we match.
+const (
+	etcdVersion        = "3.7.4"
+	etcdClusterVersion = "3.7.0"
+)
+
+// status is also the barrier for replies that need nothing but a header.
+func (s *Service) status(ctx context.Context) (*pb.ResponseHeader, *v1.StatusResponse, error) {
+	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}})
+	return s.header(response.GetHeader()), response.GetStatus(), err
+}
+
+func (s *Service) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	header, _, err := s.status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	out := &pb.MemberListResponse{Header: header}
+	for seat, member := range s.backend.Group().Members {
+		out.Members = append(out.Members, &pb.Member{
+			ID:         memberID(s.clusterID, seat),
+			Name:       member.Name,
+			PeerURLs:   []string{member.PeerURL},
+			ClientURLs: []string{member.ClientURL},
+		})
+	}
+	return out, nil
+}
+
+func (s *Service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+	header, state, err := s.status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	size := state.GetDataBytes() + state.GetHistoryBytes()
+	out := &pb.StatusResponse{
+		Header:           header,
+		Version:          etcdVersion,
+		StorageVersion:   etcdClusterVersion,
+		DbSize:           size,
+		DbSizeInUse:      size,
+		DbSizeQuota:      state.GetQuotaBytes(),
+		RaftTerm:         header.RaftTerm,
+		RaftIndex:        uint64(header.Revision),
+		RaftAppliedIndex: uint64(header.Revision),
+		DowngradeInfo:    &pb.DowngradeInfo{},
+	}
+	if leader := s.backend.Group().Leader; leader >= 0 {
+		out.Leader = memberID(s.clusterID, leader)
+	}
+	return out, nil
+}
+
+func (s *Service) HashKV(ctx context.Context, r *pb.HashKVRequest) (*pb.HashKVResponse, error) {
+	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Hash{Hash: &v1.HashRequest{Revision: r.Revision}}})
+	if err != nil {
+		return nil, err
+	}
+	hash := response.GetHash()
+	out := &pb.HashKVResponse{
+		Header:          s.header(response.Header),
+		Hash:            hash.GetHash(),
+		HashRevision:    hash.GetRevision(),
+		CompactRevision: hash.GetCompactRevision(),
+	}
+	if out.CompactRevision == 0 {
+		out.CompactRevision = -1 // etcd's word for never
+	}
+	return out, nil
+}
+
+func (s *Service) Hash(ctx context.Context, _ *pb.HashRequest) (*pb.HashResponse, error) {
+	latest, err := s.HashKV(ctx, &pb.HashKVRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.HashResponse{Header: latest.Header, Hash: latest.Hash}, nil
+}
+
+// Alarm never has one to list or clear: corruption is repaired, and a full
+// group takes writes again as soon as there is room.
+func (s *Service) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+	if r.Action == pb.AlarmRequest_ACTIVATE {
+		return nil, status.Error(codes.Unimplemented, "keelhaul: alarms cannot be raised")
+	}
+	header, _, err := s.status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.AlarmResponse{Header: header}, nil
+}
+
+// Snapshot sends a backup for `keelhaul restore`. It ends as etcd's snapshots do,
+// so that etcdctl saves it, but it is no database of etcd's.
+func (s *Service) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
+	// A page is in memory several times over on its way into the file.
+	const pageCopiesBytes = 3 << 20
+	caller := access.From(stream.Context())
+	if !caller.Reserve(pageCopiesBytes) {
+		return status.Error(codes.Unavailable, "keelhaul: too many large replies at once")
+	}
+	defer caller.Hold(-pageCopiesBytes)
+	ask := func(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+		response, err := s.do(ctx, request)
+		for tries := 0; status.Code(err) == codes.Unavailable && tries < 100; tries++ {
+			time.Sleep(50 * time.Millisecond)
+			response, err = s.do(ctx, request)
+		}
+		return response, err
+	}
+	_, err := backup.Write(blobs{stream}, backup.Take(stream.Context(), ask))
+	return err
+}
+
+// blobs keeps each message well within what any client takes.
+type blobs struct{ pb.Maintenance_SnapshotServer }
+
+func (b blobs) Write(data []byte) (int, error) {
+	for blob := range slices.Chunk(data, 256<<10) {
+		if err := b.Send(&pb.SnapshotResponse{Blob: blob, Version: etcdClusterVersion}); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+// Defragment has nothing to do.
+func (s *Service) Defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+	if err := access.From(ctx).MayAll(); err != nil {
+		return nil, streamError(ctx, err)
+	}
+	header, _, err := s.status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.DefragmentResponse{Header: header}, nil
+}

@@ -1,0 +1,101 @@
+// Package etcdapi serves etcd's v3 API from a backend, over gRPC and as JSON.
+//
+// etcd's types stop here. Each request is translated to keelhaul.v1 and wrapped,
+// and the state machine decides everything about it, its errors included. Every
+// reply comes through the backend, even one that needs no data, so its epoch
+// and index never fall for any client. docs/ETCD.md lists what differs from etcd.
+package etcdapi
+
+import (
+	"context"
+	"encoding/binary"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+// Service implements all of etcd's services but Auth.
+type Service struct {
+	pb.UnimplementedKVServer
+	pb.UnimplementedWatchServer
+	pb.UnimplementedLeaseServer
+	pb.UnimplementedClusterServer
+	pb.UnimplementedMaintenanceServer
+
+	backend             backend.Backend
+	broker              *watch.Broker
+	shed                Shed
+	clusterID, memberID uint64
+}
+
+// New returns a service. The broker stays the caller's to close, and shed may be nil.
+func New(b backend.Backend, broker *watch.Broker, shed Shed) *Service {
+	group := b.Group()
+	return &Service{backend: b, broker: broker, shed: shed, clusterID: group.ID, memberID: memberID(group.ID, group.Self)}
+}
+
+// Register adds the services to a gRPC server.
+func (s *Service) Register(server grpc.ServiceRegistrar) {
+	pb.RegisterKVServer(server, s)
+	pb.RegisterWatchServer(server, s)
+	pb.RegisterLeaseServer(server, s)
+	pb.RegisterClusterServer(server, s)
+	pb.RegisterMaintenanceServer(server, s)
+	s.registerQueues(server)
+}
+
+// memberID is never 0, which to etcd's clients means nobody.
+func memberID(group uint64, seat int) uint64 {
+	hash := checksum.Of(binary.BigEndian.AppendUint64([]byte{byte(seat)}, group))
+	return binary.BigEndian.Uint64(hash[:]) | 1
+}
+
+func (s *Service) header(h *v1.Header) *pb.ResponseHeader {
+	return s.headerAt(h.GetEpoch(), int64(h.GetIndex()))
+}
+
+func (s *Service) headerAt(epoch uint64, index int64) *pb.ResponseHeader {
+	return &pb.ResponseHeader{ClusterId: s.clusterID, MemberId: s.memberID, Revision: index, RaftTerm: epoch}
+}
+
+// ask returns a response, which may hold an error of the state machine's. Every
+// call but a watch or a renewal comes through here, whatever its transport; not
+// all pass gRPC's interceptors.
+func (s *Service) ask(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	if code, invalid := kv.Validate(request).(v1.Error); invalid {
+		return nil, etcdError(code)
+	}
+	// The wait ignores ctx. The backend answers within seconds, and a client that could cancel sooner
+	// could queue more work than its connection's limit allows. The decoded request is not kept during
+	// the wait, because it can be eighty times the size of its encoding.
+	readOnly, isTxn := kv.ReadOnly(request), request.GetTxn() != nil
+	c := s.start(access.From(ctx), backend.Request{Wrapped: v1.WrapRequest(request), ReadOnly: readOnly, Admitted: true})
+	if <-c.done; c.held > 0 {
+		access.ReleaseWithCall(ctx, c.held)
+	}
+	response, err := c.open()
+	if err != nil {
+		return nil, unavailable(readOnly, isTxn, err)
+	}
+	return response, nil
+}
+
+// do returns a response that has a result.
+func (s *Service) do(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+	response, err := s.ask(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return response, etcdError(response.Error)
+}

@@ -1,0 +1,298 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+	"go.uber.org/zap"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+)
+
+// That replies are etcd's is for test/differential. These tests are of faults.
+
+// A meddler stands between a port and its backend.
+type meddler struct {
+	backend.Backend
+	down   atomic.Bool
+	answer func(backend.Reply, error, func(backend.Reply, error))
+}
+
+func (m *meddler) Ready() error {
+	if m.down.Load() {
+		return errCutOff
+	}
+	return nil
+}
+
+func (m *meddler) Follow(follower func([]byte)) {
+	m.Backend.Follow(func(changes []byte) {
+		if !m.down.Load() {
+			follower(changes)
+		}
+	})
+}
+
+func (m *meddler) Submit(request backend.Request, done func(backend.Reply, error)) {
+	switch {
+	case m.down.Load():
+		done(backend.Reply{}, backend.ErrRefused)
+	case m.answer != nil:
+		m.Backend.Submit(request, func(reply backend.Reply, err error) { m.answer(reply, err, done) })
+	default:
+		m.Backend.Submit(request, done)
+	}
+}
+
+func TestStockClientRetriesARefusedWriteElsewhere(t *testing.T) {
+	b := newBackend(t)
+	refusing := &meddler{Backend: b}
+	refusing.down.Store(true)
+	ctx, client := stockClient(t, refusing, b)
+	for range 20 {
+		must(client.Put(ctx, "a", ""))
+	}
+	if version := must(client.Get(ctx, "a")).Kvs[0].Version; version != 20 {
+		t.Errorf("20 puts made version %d", version)
+	}
+}
+
+func TestStockClientNeverRepeatsAWriteThatMayHaveHappened(t *testing.T) {
+	for name, answer := range map[string]func(backend.Reply, error, func(backend.Reply, error)){
+		"lost reply": func(_ backend.Reply, _ error, done func(backend.Reply, error)) {
+			done(backend.Reply{}, backend.ErrUnknown)
+		},
+		"damaged reply": func(reply backend.Reply, err error, done func(backend.Reply, error)) {
+			reply.Wrapped[3] ^= 1
+			done(reply, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBackend(t)
+			ctx, client := stockClient(t, &meddler{Backend: b, answer: answer})
+			if _, err := client.Put(ctx, "a", ""); !errors.Is(err, rpctypes.ErrTimeout) {
+				t.Errorf("got %v", err)
+			}
+			_, direct := stockClient(t, b)
+			if version := must(direct.Get(ctx, "a")).Kvs[0].Version; version != 1 {
+				t.Errorf("one put made version %d", version)
+			}
+		})
+	}
+}
+
+func TestEveryReplyPassesTheBackend(t *testing.T) {
+	b := newBackend(t)
+	ctx, client := stockClient(t, b)
+	conn := client.ActiveConnection()
+	b.SetGroup(backend.Group{ID: 1, Members: []backend.Member{{Name: "r1"}}})
+	epoch := b.NewEpoch(false)
+	index := must(client.Put(ctx, "a", "")).Header.Revision
+
+	type reply interface{ GetHeader() *pb.ResponseHeader }
+	maintenance, lease := pb.NewMaintenanceClient(conn), pb.NewLeaseClient(conn)
+	for name, call := range map[string]func(context.Context) (reply, error){
+		"serializable": func(ctx context.Context) (reply, error) {
+			return pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("a"), Serializable: true})
+		},
+		"members": func(ctx context.Context) (reply, error) {
+			return pb.NewClusterClient(conn).MemberList(ctx, &pb.MemberListRequest{})
+		},
+		"no lease": func(ctx context.Context) (reply, error) {
+			return lease.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: 7})
+		},
+		"leases":     func(ctx context.Context) (reply, error) { return lease.LeaseLeases(ctx, &pb.LeaseLeasesRequest{}) },
+		"status":     func(ctx context.Context) (reply, error) { return maintenance.Status(ctx, &pb.StatusRequest{}) },
+		"hash":       func(ctx context.Context) (reply, error) { return maintenance.Hash(ctx, &pb.HashRequest{}) },
+		"alarm":      func(ctx context.Context) (reply, error) { return maintenance.Alarm(ctx, &pb.AlarmRequest{}) },
+		"defragment": func(ctx context.Context) (reply, error) { return maintenance.Defragment(ctx, &pb.DefragmentRequest{}) },
+	} {
+		b.SetReady(nil)
+		if header := must(call(ctx)).GetHeader(); header.RaftTerm != epoch || header.Revision != index || header.MemberId == 0 {
+			t.Errorf("%s: %v", name, header)
+		}
+		b.SetReady(errCutOff)
+		if _, err := call(ctx); status.Code(err) != codes.Unavailable {
+			t.Errorf("%s while cut off: %v", name, err)
+		}
+	}
+}
+
+func TestRenewalsArePipelinedAndAnsweredInOrder(t *testing.T) {
+	const count = 100
+	var held []func()
+	reverse := func(reply backend.Reply, err error, done func(backend.Reply, error)) {
+		if held = append(held, func() { done(reply, err) }); len(held) == count {
+			for i := range held {
+				held[count-1-i]()
+			}
+		}
+	}
+	b := newBackend(t)
+	ctx, direct := stockClient(t, b)
+	must(pb.NewLeaseClient(direct.ActiveConnection()).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: 1, TTL: 600}))
+	_, client := stockClient(t, &meddler{Backend: b, answer: reverse})
+	stream := must(pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(ctx))
+	for id := range int64(count) {
+		must(0, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
+	}
+	must(0, stream.CloseSend())
+	for id := range int64(count) {
+		if r := must(stream.Recv()); r.ID != id || (r.TTL == 600) != (id == 1) {
+			t.Fatalf("answer %d is %v", id, r)
+		}
+	}
+	if _, err := stream.Recv(); !errors.Is(err, io.EOF) {
+		t.Error(err)
+	}
+}
+
+func TestCutOffReplicaEndsItsStreams(t *testing.T) {
+	b := newBackend(t)
+	ctx, client := stockClient(t, b)
+	renewals := must(pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(ctx))
+	watches := must(pb.NewWatchClient(client.ActiveConnection()).Watch(ctx))
+	demanding := client.Watch(clientv3.WithRequireLeader(ctx), "a")
+	b.SetReady(errCutOff)
+	if _, err := renewals.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("renewals: %v", err)
+	}
+	if _, err := watches.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("watches: %v", err)
+	}
+	if r := <-demanding; !errors.Is(r.Err(), rpctypes.ErrNoLeader) {
+		t.Errorf("a watch that requires a leader: %v", r.Err())
+	}
+}
+
+func TestStockWatchMovesToAnotherReplicaAndMissesNothing(t *testing.T) {
+	b := newBackend(t)
+	replicas := []*meddler{{Backend: b}, {Backend: b}}
+	replicas[1].down.Store(true)
+	ctx, client := stockClient(t, replicas[0], replicas[1])
+	_, direct := stockClient(t, b)
+	events := client.Watch(ctx, "a")
+	for i := range 3 {
+		revision := must(direct.Put(ctx, "a", "")).Header.Revision
+		if r := <-events; len(r.Events) != 1 || r.Events[0].Kv.ModRevision != revision {
+			t.Fatalf("event %d: %v, %v", i, r.Events, r.Err())
+		}
+		replicas[0].down.Store(true)
+		replicas[1].down.Store(false)
+	}
+}
+
+func TestNewEpochEndsAWatchAsCompacted(t *testing.T) {
+	b := newBackend(t)
+	ctx, client := stockClient(t, b)
+	before := must(client.Put(ctx, "a", "")).Header.Revision
+	live := client.Watch(ctx, "a")
+	epoch := b.NewEpoch(true)
+	must(client.Put(ctx, "a", ""))
+	for _, events := range []clientv3.WatchChan{live, client.Watch(ctx, "a", clientv3.WithRev(before+1))} {
+		if r := <-events; !errors.Is(r.Err(), rpctypes.ErrCompacted) || len(r.Events) > 0 || r.Header.RaftTerm != epoch {
+			t.Errorf("got %+v", r)
+		}
+	}
+}
+
+func TestLargeRevisionComesInFragments(t *testing.T) {
+	ctx, client := stockClient(t, newBackend(t))
+	const keys = 10
+	for i := range keys {
+		must(client.Put(ctx, fmt.Sprint("a", i), strings.Repeat("v", 700_000)))
+	}
+	revision := must(client.Delete(ctx, "a", clientv3.WithPrefix())).Header.Revision
+	// This bare client refuses a message of more than 4 MiB.
+	stream := must(pb.NewWatchClient(client.ActiveConnection()).Watch(ctx))
+	must(0, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+		Key: []byte("a"), RangeEnd: []byte("b"), StartRevision: revision, PrevKv: true, Fragment: true,
+	}}}))
+	must(stream.Recv())
+	for seen := 0; seen < keys; {
+		r := must(stream.Recv())
+		if seen += len(r.Events); r.Fragment != (seen < keys) {
+			t.Fatalf("fragment is %v after %d events", r.Fragment, seen)
+		}
+	}
+}
+
+func TestStockMutexExcludes(t *testing.T) {
+	ctx, client := stockClient(t, newBackend(t))
+	var holders atomic.Int32
+	var contenders sync.WaitGroup
+	for range 8 {
+		session := must(concurrency.NewSession(client))
+		defer session.Close()
+		contenders.Go(func() {
+			for range 5 {
+				mutex := concurrency.NewMutex(session, "lock")
+				must(0, mutex.Lock(ctx))
+				if holders.Add(1) > 1 {
+					t.Error("two holders")
+				}
+				time.Sleep(time.Millisecond)
+				holders.Add(-1)
+				must(0, mutex.Unlock(ctx))
+			}
+		})
+	}
+	contenders.Wait()
+}
+
+func TestTheRestIsUnimplemented(t *testing.T) {
+	ctx, client := stockClient(t, newBackend(t))
+	_, auth := client.AuthEnable(ctx)
+	_, member := client.MemberRemove(ctx, 1)
+	_, leader := client.MoveLeader(ctx, 1)
+	for _, err := range []error{auth, member, leader} {
+		if status.Code(err) != codes.Unimplemented {
+			t.Error(err)
+		}
+	}
+}
+
+func TestOverloadShedsCallsButNotRenewals(t *testing.T) {
+	var full atomic.Bool
+	conn := dial(t, serve(t, newBackend(t), func(renewal bool) (bool, bool) { return full.Load() && !renewal, true }), insecure.NewCredentials())
+	keys, leases, ctx := pb.NewKVClient(conn), pb.NewLeaseClient(conn), t.Context()
+	must(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: 1, TTL: 60}))
+
+	full.Store(true)
+	if _, err := keys.Put(ctx, &pb.PutRequest{Key: []byte("a"), Value: make([]byte, 1<<20)}); !errors.Is(err, errNotExecuted) {
+		t.Errorf("a put ended with %v", err)
+	}
+	renewals := must(leases.LeaseKeepAlive(ctx))
+	if err := renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}); err != nil || must(renewals.Recv()).TTL != 60 {
+		t.Errorf("the lease was not renewed: %v", err)
+	}
+
+	full.Store(false)
+	if got := must(keys.Range(ctx, &pb.RangeRequest{Key: []byte("a")})); got.Count != 0 {
+		t.Errorf("the put that was refused left %v", got)
+	}
+}
+
+func TestStockClientRetriesAfterABurstButNotAnOverload(t *testing.T) {
+	var tries atomic.Int64
+	address := serve(t, newBackend(t), func(bool) (full, retry bool) { return true, tries.Add(1) < 3 })
+	client := must(clientv3.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop()}))
+	defer client.Close()
+	if _, err := client.Get(t.Context(), "a"); !errors.Is(err, rpctypes.ErrTooManyRequests) || tries.Load() != 3 {
+		t.Errorf("after %d tries: %v", tries.Load(), err)
+	}
+}

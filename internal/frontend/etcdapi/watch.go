@@ -1,0 +1,123 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+)
+
+// fragmentBytes leaves room for framing below the size at which etcd fragments.
+const fragmentBytes = 1536 << 10
+
+type watchStream = duplex[pb.WatchRequest, pb.WatchResponse]
+
+func (s *Service) Watch(stream pb.Watch_WatchServer) error { return s.watch(stream) }
+
+func (s *Service) watch(stream watchStream) error {
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	watches := s.broker.Open(ctx)
+	defer watches.Close()
+	go func() {
+		// A client that has no more to ask still wants its events.
+		if err := receiveWatchRequests(stream, watches); !errors.Is(err, io.EOF) {
+			cancel(err)
+		}
+	}()
+	for {
+		responses, err := watches.Next()
+		for i := 0; i < len(responses) && err == nil; i++ {
+			err = s.sendWatchResponse(stream, &responses[i])
+		}
+		if err != nil {
+			return streamError(stream.Context(), err)
+		}
+	}
+}
+
+func receiveWatchRequests(stream watchStream, watches *watch.Stream) error {
+	for {
+		request, err := stream.Recv()
+		switch r := request.GetRequestUnion().(type) {
+		case *pb.WatchRequest_CreateRequest:
+			err = watches.Create(watchSpec(r.CreateRequest))
+		case *pb.WatchRequest_CancelRequest:
+			err = watches.Cancel(r.CancelRequest.WatchId)
+		case *pb.WatchRequest_ProgressRequest:
+			err = watches.RequestProgress()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func watchSpec(r *pb.WatchCreateRequest) watch.Spec {
+	spec := watch.Spec{
+		ID:            r.WatchId,
+		Key:           r.Key,
+		RangeEnd:      r.RangeEnd,
+		StartRevision: r.StartRevision,
+		PrevKV:        r.PrevKv,
+		NoPut:         slices.Contains(r.Filters, pb.WatchCreateRequest_NOPUT),
+		NoDelete:      slices.Contains(r.Filters, pb.WatchCreateRequest_NODELETE),
+		Progress:      r.ProgressNotify,
+		Fragment:      r.Fragment,
+	}
+	if len(spec.Key) == 0 {
+		spec.Key = []byte{0}
+	}
+	return spec
+}
+
+func (s *Service) sendWatchResponse(stream watchStream, r *watch.Response) error {
+	header := s.headerAt(r.Epoch, r.Index)
+	events := r.Events
+	for r.Fragment {
+		fit := 0
+		for size := 0; fit < len(events); fit++ {
+			if size += events[fit].SizeVT() + 4; size > fragmentBytes && fit > 0 {
+				break
+			}
+		}
+		if fit == len(events) {
+			break
+		}
+		if err := stream.Send(&pb.WatchResponse{Header: header, WatchId: r.ID, Fragment: true, Events: each(events[:fit], event)}); err != nil {
+			return err
+		}
+		events = events[fit:]
+	}
+	return stream.Send(&pb.WatchResponse{
+		Header:          header,
+		WatchId:         r.ID,
+		Created:         r.Kind == watch.Created || r.Kind == watch.Rejected,
+		Canceled:        r.Kind == watch.Cancelled || r.Kind == watch.Rejected || r.Kind == watch.Compacted,
+		CompactRevision: r.CompactRevision,
+		CancelReason:    cancelReason(r.Reason),
+		Events:          each(events, event),
+	})
+}
+
+func cancelReason(err error) string {
+	switch {
+	case err == nil:
+		return ""
+	case errors.Is(err, v1.Error_ERROR_DENIED):
+		return rpctypes.ErrGRPCPermissionDenied.Error()
+	case errors.Is(err, watch.ErrEmptyRange):
+		return "mvcc: watcher range is empty"
+	case errors.Is(err, watch.ErrDuplicateID):
+		return "mvcc: duplicate watch ID provided on the WatchStream"
+	case errors.Is(err, watch.ErrNegativeStart):
+		return rpctypes.ErrCompacted.Error()
+	}
+	return "keelhaul: " + err.Error()
+}

@@ -1,0 +1,220 @@
+// Package listener serves a replica's client port: gRPC and HTTP/1.1 on one socket, in plain text
+// or under TLS. It does not interpret calls: the server passes the APIs to [New] in a [Config], and
+// then calls [Listener.Serve].
+//
+// The listener detects each connection's protocol, and registers the connection with package access
+// under the rights of its certificate. It also shares the processor among TLS handshakes, charges
+// each caller for what gRPC buffers on its behalf, closes connections whose state has been
+// corrupted, and spares etcd's Go client a ping for each call.
+package listener
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/tap"
+
+	"github.com/keelhaul/keelhaul/internal/base/grpccodec"
+	"github.com/keelhaul/keelhaul/internal/base/mtls"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+)
+
+const (
+	// Some clients open a stream for each watch, and block at this limit.
+	maxCallsInConnection = 1 << 14
+	maxHeaderBytes       = 8 << 10
+	// handshakeTimeout is also how long a new connection may stay silent.
+	handshakeTimeout = 20 * time.Second
+	healthInterval   = 100 * time.Millisecond
+)
+
+// An API is a set of gRPC services.
+type API interface {
+	Register(grpc.ServiceRegistrar)
+	// Screen returns a check to run on the bytes of a long message before it is decoded, or nil.
+	// Two encoded bytes can decode to a hundred.
+	Screen(message any) func(encoded []byte) error
+}
+
+// Config is what a Listener needs.
+type Config struct {
+	Backend backend.Backend
+	// Access is the access controller, which the listener runs. If it is nil, every client has all
+	// rights.
+	Access *access.Controller
+	// TLS is nil for plain text.
+	TLS  *tls.Config
+	APIs []API
+	// Admit, if set, may refuse a gRPC call as soon as its headers have come, which costs no
+	// goroutine and no decoding. It must not block.
+	Admit func(ctx context.Context, method string) error
+	// HTTP finds an [access.Address] under [http.LocalAddrContextKey].
+	HTTP http.Handler
+	// Hung, if set, is told of connections that were ended because they had hung.
+	Hung func(connections int)
+
+	// lookInterval and skipLooks are for tests.
+	lookInterval time.Duration
+	skipLooks    *atomic.Bool
+}
+
+// A Listener serves gRPC and HTTP/1.1 on one port. Each connection is handed to one of the two
+// servers for its lifetime, so gRPC runs on its own, faster, transport.
+type Listener struct {
+	config     Config
+	controller *access.Controller
+	tls        *tls.Config
+	turns      *turns
+	// probe is where the watchdog's latest connection comes from.
+	probe atomic.Pointer[net.TCPAddr]
+
+	grpc   *grpc.Server
+	http   *http.Server
+	health *health.Server
+	// methods has the full names of all that gRPC serves.
+	methods map[string]bool
+	// meters has every gRPC connection's meter as a key.
+	meters sync.Map
+
+	life context.Context
+	stop context.CancelFunc
+}
+
+// New prepares a listener, which does nothing until Serve.
+func New(config Config) *Listener {
+	l := &Listener{config: config, controller: cmp.Or(config.Access, access.New(access.Config{})), health: health.NewServer(), methods: map[string]bool{}}
+	l.life, l.stop = context.WithCancel(context.Background())
+	if config.TLS != nil {
+		l.turns = newTurns(max(runtime.GOMAXPROCS(0)/3, 1))
+		// A client that offers both, such as curl, wants JSON; gRPC offers only h2.
+		l.tls = config.TLS.Clone()
+		l.tls.NextProtos = []string{"http/1.1", "h2"}
+		if l.tls.ClientAuth != tls.NoClientCert {
+			mtls.RequireClientCertificate(l.tls)
+		}
+	}
+	l.grpc = grpc.NewServer(l.options()...)
+	for _, api := range config.APIs {
+		api.Register(l.grpc)
+	}
+	grpc_health_v1.RegisterHealthServer(l.grpc, l.health)
+	reflection.Register(l.grpc)
+	for service, info := range l.grpc.GetServiceInfo() {
+		for _, method := range info.Methods {
+			l.methods["/"+service+"/"+method.Name] = true
+		}
+	}
+	l.http = &http.Server{
+		Handler:           config.HTTP,
+		ReadHeaderTimeout: handshakeTimeout,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    maxHeaderBytes,
+	}
+	return l
+}
+
+func (l *Listener) options() []grpc.ServerOption {
+	options := []grpc.ServerOption{
+		grpc.ForceServerCodecV2(meteredCodec{grpccodec.Codec{Share: true}, l.config.APIs}),
+		// Workers keep their grown stacks; when all are busy, calls get new goroutines. A stream
+		// holds its worker for its lifetime, but each idle worker adds to every garbage collection.
+		grpc.NumStreamWorkers(1024),
+		// Static windows spare each connection the pings that estimate its bandwidth.
+		grpc.StaticStreamWindowSize(256 << 10),
+		grpc.StaticConnWindowSize(4 << 20),
+		grpc.MaxRecvMsgSize(backend.MaxMessageBytes),
+		grpc.MaxConcurrentStreams(maxCallsInConnection),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 100 * time.Millisecond, PermitWithoutStream: true}),
+		grpc.StreamInterceptor(meterStream),
+		grpc.InTapHandle(l.onHeaders),
+	}
+	if l.tls != nil {
+		// Over plain TCP gRPC borrows a read buffer only while it reads. Over TLS
+		// each connection keeps one, on top of TLS's own.
+		options = append(options, grpc.Creds(handshaken{}), grpc.ReadBufferSize(2<<10))
+	}
+	return options
+}
+
+// onHeaders runs on the goroutine that reads the connection.
+func (l *Listener) onHeaders(ctx context.Context, call *tap.Info) (context.Context, error) {
+	if !l.garbled(call.FullMethodName) {
+		access.AddressOf(ctx).Transport.(*meter).unparsed--
+	}
+	if l.config.Admit == nil {
+		return ctx, nil
+	}
+	return ctx, l.config.Admit(ctx, call.FullMethodName)
+}
+
+// Serve takes over the listener, and may be called once. It returns nil after
+// Close, when every connection has been closed.
+func (l *Listener) Serve(listener net.Listener) error {
+	toGRPC, toHTTP := newHandoff(listener.Addr()), newHandoff(listener.Addr())
+	var running sync.WaitGroup
+	// Each server fails only when its handoff closes, which is how it is stopped.
+	running.Go(func() { _ = l.grpc.Serve(toGRPC) })
+	running.Go(func() { _ = l.http.Serve(toHTTP) })
+	running.Go(l.reportHealth)
+	running.Go(func() { l.endHungConnections(l.lookAtMeters) })
+	running.Go(func() { l.endHungConnections(lookAtSockets(listener.Addr())) })
+	running.Go(func() { l.controller.Run(l.life, l.config.Backend) })
+	context.AfterFunc(l.life, func() { listener.Close() })
+
+	defer func() {
+		l.stop()
+		l.grpc.Stop()
+		l.http.Close()
+		running.Wait()
+	}()
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case err == nil:
+			entered := l.enter(conn)
+			running.Go(func() { l.route(entered, toGRPC, toHTTP) })
+		case l.life.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("client port: %w", err)
+		default:
+			// A lack of descriptors or of memory is temporary.
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+}
+
+// Close makes Serve drop every connection at once; clients go on elsewhere.
+func (l *Listener) Close() { l.stop() }
+
+func (l *Listener) reportHealth() {
+	for l.life.Err() == nil {
+		state := grpc_health_v1.HealthCheckResponse_SERVING
+		if l.config.Backend.Ready() != nil {
+			state = grpc_health_v1.HealthCheckResponse_NOT_SERVING
+		}
+		l.health.SetServingStatus("", state)
+		select {
+		case <-l.life.Done():
+		case <-time.After(healthInterval):
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package listener
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/peer"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+const timeout = 30 * time.Second
+
+var errCutOff = errors.New("cut off")
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newBackend(t testing.TB) *backendtest.Backend {
+	b := backendtest.New(kv.Limits{})
+	t.Cleanup(b.Close)
+	return b
+}
+
+func withEtcd(t testing.TB, config Config) Config {
+	broker := watch.NewBroker(config.Backend)
+	t.Cleanup(broker.Close)
+	etcd := etcdapi.New(config.Backend, broker, nil)
+	config.APIs, config.Admit, config.HTTP = append(config.APIs, etcd), etcd.Admit, etcd.Gateway()
+	return config
+}
+
+// serve returns the address of a new port.
+func serve(t testing.TB, config Config) string {
+	config = withEtcd(t, config)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	port, served := New(config), make(chan error)
+	go func() { served <- port.Serve(listener) }()
+	t.Cleanup(func() {
+		port.Close()
+		if err := <-served; err != nil {
+			t.Error(err)
+		}
+	})
+	return listener.Addr().String()
+}
+
+func dial(t testing.TB, address string, security credentials.TransportCredentials) *grpc.ClientConn {
+	conn := must(grpc.NewClient(address, grpc.WithTransportCredentials(security)))
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// whoCalls answers with the kind of security that its caller has.
+type whoCalls struct{ v1.UnimplementedKeelhaulServer }
+
+func (w whoCalls) Register(server grpc.ServiceRegistrar) { v1.RegisterKeelhaulServer(server, w) }
+func (whoCalls) Screen(any) func([]byte) error           { return nil }
+
+func (whoCalls) Do(ctx context.Context, call *v1.Call) (*v1.Replies, error) {
+	reply := &v1.Reply{Wrapped: call.Wrapped}
+	if caller, _ := peer.FromContext(ctx); caller.AuthInfo != nil {
+		reply.Reason = caller.AuthInfo.AuthType()
+	}
+	return &v1.Replies{Replies: []*v1.Reply{reply}}, nil
+}
+
+func TestOnePortServesEtcdOurOwnServiceAndHTTP(t *testing.T) {
+	// Borrowed for its certificate, and for a client that offers h2 as curl does.
+	web := httptest.NewUnstartedServer(nil)
+	web.EnableHTTP2 = true
+	web.StartTLS()
+	web.Close()
+	trust := &tls.Config{RootCAs: web.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs}
+
+	for _, c := range []struct {
+		scheme, security string
+		server           *tls.Config
+		client           credentials.TransportCredentials
+	}{
+		{"http", "", nil, insecure.NewCredentials()},
+		{"https", "tls", web.TLS, credentials.NewTLS(trust)},
+	} {
+		t.Run(c.scheme, func(t *testing.T) {
+			address := serve(t, Config{Backend: newBackend(t), TLS: c.server, APIs: []API{whoCalls{}}})
+			silent := must(net.Dial("tcp", address))
+			defer silent.Close()
+
+			conn := dial(t, address, c.client)
+			must(pb.NewKVClient(conn).Put(t.Context(), &pb.PutRequest{Key: []byte("a")}))
+			for _, size := range []int{10, 100_000} {
+				reply := must(v1.NewKeelhaulClient(conn).Do(t.Context(), &v1.Call{Wrapped: make([]byte, size)})).Replies[0]
+				if reply.Reason != c.security || len(reply.Wrapped) != size {
+					t.Errorf("got %d bytes under security %q", len(reply.Wrapped), reply.Reason)
+				}
+			}
+			response := must(web.Client().Get(c.scheme + "://" + address + "/version"))
+			defer response.Body.Close()
+			if response.StatusCode != http.StatusOK {
+				t.Error(response.Status)
+			}
+		})
+	}
+}
+
+func TestRequestThatArrivesByteByByteIsRouted(t *testing.T) {
+	conn := must(net.Dial("tcp", serve(t, Config{Backend: newBackend(t)})))
+	defer conn.Close()
+	for _, b := range []byte("POST /v3/lease/leases HTTP/1.0\r\n\r\n") {
+		must(conn.Write([]byte{b}))
+		time.Sleep(time.Millisecond)
+	}
+	if reply := must(io.ReadAll(conn)); string(reply[:12]) != "HTTP/1.0 200" {
+		t.Errorf("%s", reply)
+	}
+}
+
+func TestClosedConnectionsMakeRoom(t *testing.T) {
+	g := access.New(access.Config{Limits: access.Limits{Connections: 1}})
+	address := serve(t, Config{Backend: newBackend(t), Access: g})
+	await := func(connections int64) {
+		t.Helper()
+		for end := time.Now().Add(handshakeTimeout / 2); g.Held().Connections != connections; time.Sleep(time.Millisecond) {
+			if time.Now().After(end) {
+				t.Fatalf("%+v is held, not %d connections", g.Held(), connections)
+			}
+		}
+	}
+	for _, opening := range []string{"", "GET /version HTTP/1.1\r\nHost: a\r\n\r\n", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"} {
+		conn := must(net.Dial("tcp", address))
+		if must(io.WriteString(conn, opening)); opening != "" {
+			must(conn.Read(make([]byte, 1)))
+		}
+		await(1)
+		conn.Close()
+		await(0)
+	}
+}
+
+func TestHealthFollowsTheBackend(t *testing.T) {
+	b := newBackend(t)
+	address := serve(t, Config{Backend: b})
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	health := must(grpc_health_v1.NewHealthClient(dial(t, address, insecure.NewCredentials())).Watch(ctx, &grpc_health_v1.HealthCheckRequest{}))
+	b.SetReady(errCutOff)
+	for must(health.Recv()).Status != grpc_health_v1.HealthCheckResponse_NOT_SERVING {
+	}
+	response := must(http.Get("http://" + address + "/health"))
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusServiceUnavailable {
+		t.Error(response.Status)
+	}
+}

@@ -1,0 +1,100 @@
+package listener
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// route finds out who a new connection is and what it speaks, and hands it to that server.
+func (l *Listener) route(s *socket, toGRPC, toHTTP *handoff) {
+	conn, isGRPC, err := l.greet(s)
+	switch {
+	case err != nil:
+		conn.Close()
+	case !isGRPC:
+		toHTTP.give(conn)
+	case l.tls != nil:
+		toGRPC.give(l.newMeter(conn, s))
+	default:
+		toGRPC.give(newBareMeter(l.newMeter(conn, s)))
+	}
+}
+
+// greet returns the socket, or TLS on top of it.
+func (l *Listener) greet(s *socket) (conn net.Conn, isGRPC bool, err error) {
+	bare, ok := s.Conn.(syscall.Conn)
+	if !ok {
+		return s, false, errors.New("the client port needs a listener of bare sockets")
+	}
+	if s.raw, err = bare.SyscallConn(); err != nil {
+		return s, false, err
+	}
+	if err := s.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return s, false, err
+	}
+	if conn = s; l.tls != nil {
+		conn, isGRPC, err = l.shakeHands(s)
+	} else {
+		isGRPC, err = startsHTTP2(s.raw)
+	}
+	return conn, isGRPC, errors.Join(err, s.SetDeadline(time.Time{}))
+}
+
+// startsHTTP2 peeks, and so leaves the connection as it was.
+func startsHTTP2(raw syscall.RawConn) (bool, error) {
+	const preface = "PRI"
+	var start [len(preface)]byte
+	var size int
+	var peekErr error
+	err := raw.Read(func(descriptor uintptr) bool {
+		size, _, peekErr = syscall.Recvfrom(int(descriptor), start[:], syscall.MSG_PEEK)
+		if peekErr != nil {
+			return !errors.Is(peekErr, syscall.EAGAIN)
+		}
+		return size == 0 || size == len(start)
+	})
+	if err == nil && size <= 0 {
+		err = errors.Join(io.EOF, peekErr)
+	}
+	return string(start[:]) == preface, err
+}
+
+// A handoff is a listener of connections that were accepted elsewhere.
+type handoff struct {
+	address net.Addr
+	conns   chan net.Conn
+	closed  chan struct{}
+	once    sync.Once
+}
+
+func newHandoff(address net.Addr) *handoff {
+	return &handoff{address: address, conns: make(chan net.Conn), closed: make(chan struct{})}
+}
+
+func (h *handoff) give(conn net.Conn) {
+	select {
+	case h.conns <- conn:
+	case <-h.closed:
+		conn.Close()
+	}
+}
+
+func (h *handoff) Accept() (net.Conn, error) {
+	select {
+	case conn := <-h.conns:
+		return conn, nil
+	case <-h.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (h *handoff) Close() error {
+	h.once.Do(func() { close(h.closed) })
+	return nil
+}
+
+func (h *handoff) Addr() net.Addr { return h.address }

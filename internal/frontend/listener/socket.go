@@ -1,0 +1,77 @@
+package listener
+
+import (
+	"context"
+	"net"
+	"syscall"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+)
+
+// What a connection costs while idle, in heap and stacks, as measured.
+const connectionBytes, tlsBytes = 20 << 10, 16 << 10
+
+// socket is a connection that has a caller, and tells it when it is closed.
+type socket struct {
+	net.Conn
+	raw     syscall.RawConn
+	address access.Address
+	// handshake is nil unless one is under way.
+	handshake *handshake
+	// closed is closed with the connection, whoever closes that.
+	closed <-chan struct{}
+}
+
+// closer lets a handshake that waits for a turn notice that the access controller has evicted it.
+type closer struct {
+	conn   net.Conn
+	notify context.CancelFunc
+}
+
+func (c closer) Close() error {
+	c.notify()
+	return c.conn.Close()
+}
+
+func (l *Listener) enter(conn net.Conn) *socket {
+	cost := connectionBytes
+	if l.tls != nil {
+		cost += tlsBytes
+	}
+	open, notify := context.WithCancel(context.Background())
+	caller := l.controller.Enter(closer{conn, notify}, conn.RemoteAddr(), cost)
+	return &socket{Conn: conn, closed: open.Done(), address: access.Address{Addr: conn.LocalAddr(), Caller: caller}}
+}
+
+func (s *socket) LocalAddr() net.Addr { return &s.address }
+func (s *socket) Close() error        { return s.address.Caller.Close() }
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	if s.handshake != nil {
+		return s.handshake.read(s.Conn, buffer)
+	}
+	defer s.address.Caller.Pace()
+	return s.Conn.Read(buffer)
+}
+
+// Write goes a piece at a time, so that a long reply shows its progress.
+func (s *socket) Write(data []byte) (written int, err error) {
+	if s.handshake != nil {
+		s.handshake.yield()
+	}
+	for written < len(data) && err == nil {
+		var n int
+		n, err = s.Conn.Write(data[written:min(len(data), written+1<<20)])
+		s.address.Caller.Sent(n)
+		written += n
+	}
+	return written, err
+}
+
+// CloseWrite lets HTTP finish an error before the rest of a request resets it.
+func (s *socket) CloseWrite() error {
+	if conn, ok := s.Conn.(*net.TCPConn); ok {
+		return conn.CloseWrite()
+	}
+	return nil
+}

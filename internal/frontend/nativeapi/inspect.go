@@ -1,0 +1,151 @@
+package nativeapi
+
+import (
+	"errors"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+const (
+	// maxRequestBytes is etcd's limit, with room for a session and a checksum.
+	maxRequestBytes = kv.MaxRequestBytes + 128
+	// maxDepth is beyond the nesting that the limit on operations allows.
+	maxDepth = 130
+	// maxTxnParts bounds comparisons and operations before they are decoded, which
+	// makes a hundred bytes of two.
+	maxTxnParts = 1 << 14
+)
+
+// Field numbers in Request, TxnRequest and Op. A fuzz test holds them to the
+// generated decoder.
+const (
+	requestSession     = 1
+	requestRange       = 2
+	requestTxn         = 6
+	requestLeaseRenew  = 7
+	requestTimeToLive  = 10
+	requestLeaseList   = 11
+	requestHistory     = 12
+	requestStatus      = 16
+	requestHash        = 17
+	requestEpochs      = 18
+	requestExpiryVotes = 19
+	requestBackup      = 22
+	requestRestore     = 23
+
+	txnSuccess, txnFailure = 2, 3
+	opRange, opTxn         = 1, 4
+)
+
+// inspect decides whether a client may make a request, and whether it can skip
+// the log. The state machine decodes and judges it anyway, so here it is only
+// skimmed, which allocates nothing.
+func inspect(wrapped []byte) (backend.Request, pb.Error) {
+	size := len(wrapped) - pb.ChecksumSize
+	switch {
+	case len(wrapped) > maxRequestBytes:
+		return backend.Request{}, pb.Error_ERROR_REQUEST_TOO_LARGE
+	case size < 0 || checksum.Of(wrapped[:size]) != checksum.Hash(wrapped[size:]):
+		return backend.Request{}, pb.Error_ERROR_CHECKSUM
+	}
+	var s skim
+	s.request(wrapped[:size])
+	if s.code == pb.Error_ERROR_NONE && s.ops != 1 {
+		s.code = pb.Error_ERROR_MALFORMED
+	}
+	return backend.Request{Wrapped: wrapped, ReadOnly: !s.writes, Renewal: s.renews}, s.code
+}
+
+type skim struct {
+	ops, parts     int
+	writes, renews bool
+	code           pb.Error
+}
+
+func (s *skim) request(message []byte) {
+	s.fields(message, func(number protowire.Number, value []byte) {
+		switch number {
+		case requestSession:
+			return
+		case requestRange, requestTimeToLive, requestLeaseList, requestHistory, requestStatus, requestHash, requestEpochs, requestBackup:
+		case requestLeaseRenew:
+			s.writes, s.renews = true, true
+		case requestRestore:
+			s.writes = true
+		case requestTxn:
+			s.txn(value, 1)
+		default:
+			s.writes = true
+			if number >= requestExpiryVotes {
+				s.code = pb.Error_ERROR_MALFORMED
+			}
+		}
+		s.ops++
+	})
+}
+
+func (s *skim) txn(message []byte, depth int) {
+	if depth > maxDepth {
+		s.code = pb.Error_ERROR_TOO_MANY_OPS
+		return
+	}
+	s.fields(message, func(number protowire.Number, op []byte) {
+		if s.parts++; s.parts > maxTxnParts {
+			s.code = pb.Error_ERROR_TOO_MANY_OPS
+		}
+		if number != txnSuccess && number != txnFailure {
+			return
+		}
+		s.fields(op, func(number protowire.Number, value []byte) {
+			if number == opTxn {
+				s.txn(value, depth+1)
+			} else if number != opRange {
+				s.writes = true
+			}
+		})
+	})
+}
+
+// fields visits a message whose fields are all messages, as these three are.
+// Anything else is rejected, so that no decoder can read it in another way.
+func (s *skim) fields(message []byte, visit func(protowire.Number, []byte)) {
+	for len(message) > 0 && s.code == pb.Error_ERROR_NONE {
+		number, kind, tagSize := protowire.ConsumeTag(message)
+		if tagSize < 0 || kind != protowire.BytesType {
+			s.code = pb.Error_ERROR_MALFORMED
+			return
+		}
+		value, valueSize := protowire.ConsumeBytes(message[tagSize:])
+		if valueSize < 0 {
+			s.code = pb.Error_ERROR_MALFORMED
+			return
+		}
+		visit(number, value)
+		message = message[tagSize+valueSize:]
+	}
+}
+
+var errTooManyCalls = errors.New("keelhaul: the message has too many parts")
+
+// Screen has the calls in a message counted before it is decoded. No valid one is
+// shorter than its checksum.
+func (*Service) Screen(message any) func(encoded []byte) error {
+	if _, ok := message.(*pb.Calls); !ok {
+		return nil
+	}
+	return func(encoded []byte) error {
+		for room := len(encoded) / pb.ChecksumSize; room >= 0; room-- {
+			_, _, size := protowire.ConsumeField(encoded)
+			if size < 0 {
+				return nil // that is the end, or the decoder will fail there
+			}
+			encoded = encoded[size:]
+		}
+		return errTooManyCalls
+	}
+}

@@ -1,0 +1,236 @@
+// Package nativetest runs keelhaul.v1 servers on loopback for tests. They share
+// one state machine, and each can be made to misbehave by itself.
+package nativetest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/keelhaul/keelhaul/internal/base/grpccodec"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+// Group is some replicas in front of one state.
+type Group struct {
+	*backendtest.Backend
+	Replicas []*Replica
+}
+
+// Start starts a group, which must be closed. It panics if loopback is unusable.
+func Start(replicas int, limits kv.Limits, options ...grpc.ServerOption) *Group {
+	return start(replicas, limits, options, func(r *Replica) net.Listener {
+		inner, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			panic(err)
+		}
+		r.Address = inner.Addr().String()
+		return inner
+	})
+}
+
+// StartInMemory starts a group that only [Group.Dial] reaches, for tests in simulated time.
+func StartInMemory(replicas int) *Group {
+	var port int
+	return start(replicas, kv.Limits{}, nil, func(r *Replica) net.Listener {
+		port++
+		r.Address, r.inMemory = fmt.Sprint("memory:", port), bufconn.Listen(1<<20)
+		return r.inMemory
+	})
+}
+
+// Dial connects to a replica.
+func (g *Group) Dial(ctx context.Context, address string) (net.Conn, error) {
+	for _, r := range g.Replicas {
+		if r.Address == address && r.inMemory != nil {
+			return r.inMemory.DialContext(ctx)
+		}
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+func start(replicas int, limits kv.Limits, options []grpc.ServerOption, listen func(*Replica) net.Listener) *Group {
+	g := &Group{Backend: backendtest.New(limits)}
+	g.SetGroup(backend.Group{ID: rand.Uint64()})
+	for range replicas {
+		r := &Replica{Backend: g.Backend}
+		r.options = append(slices.Clip(options), grpc.ForceServerCodecV2(grpccodec.Codec{Share: true}), grpc.WaitForHandlers(true))
+		r.Set(Faults{})
+		r.broker = watch.NewBroker(r)
+		r.serve(listen(r))
+		g.Replicas = append(g.Replicas, r)
+	}
+	return g
+}
+
+// Endpoints returns the replicas' addresses.
+func (g *Group) Endpoints() (addresses []string) {
+	for _, r := range g.Replicas {
+		addresses = append(addresses, r.Address)
+	}
+	return addresses
+}
+
+// Set gives every replica the same faults.
+func (g *Group) Set(faults Faults) {
+	for _, r := range g.Replicas {
+		r.Set(faults)
+	}
+}
+
+// Submitted is the number of requests that the replicas have been given.
+func (g *Group) Submitted() (total int64) {
+	for _, r := range g.Replicas {
+		total += r.Submitted.Load()
+	}
+	return total
+}
+
+// Close stops everything.
+func (g *Group) Close() {
+	g.Set(Faults{})
+	for _, r := range g.Replicas {
+		r.server.Stop()
+		r.broker.Close()
+	}
+	g.Backend.Close()
+}
+
+// Faults are what a replica does wrong. The fractions are of its requests.
+type Faults struct {
+	// Paused stops its sockets, without closing them.
+	Paused bool
+	// Held keeps requests back until it is lifted, as an election does.
+	Held bool
+	// Delay comes before each request is executed.
+	Delay time.Duration
+	// NotReady refuses everything, for this reason.
+	NotReady error
+	// Repairing answers as usual, but says that it is under repair.
+	Repairing bool
+	// Instead, if set, answers in the group's place.
+	Instead backend.Backend
+
+	// Refuse executes nothing, Forget executes and reports an unknown outcome,
+	// and Swallow executes and says nothing until the faults change.
+	Refuse, Forget, Swallow float64
+	// Duplicate executes a request a second time, a little later.
+	Duplicate float64
+	// FlipRequest and FlipReply change one bit.
+	FlipRequest, FlipReply float64
+}
+
+// Replica is one server, and the faulty backend behind it.
+type Replica struct {
+	backend.Backend
+	Address string
+	// Submitted counts requests, and Accepted connections.
+	Submitted, Accepted atomic.Int64
+
+	options  []grpc.ServerOption
+	broker   *watch.Broker
+	server   *grpc.Server
+	inMemory *bufconn.Listener
+
+	mutex  sync.Mutex
+	faults Faults
+	// changed is closed when the faults are replaced.
+	changed chan struct{}
+	sockets []net.Conn
+}
+
+// Set replaces the replica's faults.
+func (r *Replica) Set(faults Faults) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.changed != nil {
+		close(r.changed)
+	}
+	r.faults, r.changed = faults, make(chan struct{})
+}
+
+func (r *Replica) current() (Faults, <-chan struct{}) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.faults, r.changed
+}
+
+func (r *Replica) serve(inner net.Listener) {
+	r.server = grpc.NewServer(r.options...)
+	nativeapi.New(r, r.broker).Register(r.server)
+	go r.server.Serve(listener{inner, r}) //nolint:errcheck // it fails only once it is stopped
+}
+
+// Ready implements backend.Backend.
+func (r *Replica) Ready() error {
+	faults, _ := r.current()
+	return errors.Join(faults.NotReady, r.Backend.Ready())
+}
+
+// Submit implements backend.Backend.
+func (r *Replica) Submit(request backend.Request, done func(backend.Reply, error)) {
+	r.Submitted.Add(1)
+	faults, changed := r.current()
+	switch {
+	case faults == Faults{}:
+		r.Backend.Submit(request, done)
+	case faults.NotReady != nil:
+		done(backend.Reply{}, fmt.Errorf("%w: %w", backend.ErrRefused, faults.NotReady))
+	case faults.Instead != nil:
+		faults.Instead.Submit(request, done)
+	case happens(faults.Refuse):
+		done(backend.Reply{}, backend.ErrRefused)
+	default:
+		go func() { done(r.misbehave(request, faults, changed)) }()
+	}
+}
+
+func (r *Replica) misbehave(request backend.Request, faults Faults, changed <-chan struct{}) (reply backend.Reply, err error) {
+	if faults.Held {
+		<-changed
+	}
+	time.Sleep(faults.Delay)
+	request.Wrapped = flip(request.Wrapped, faults.FlipRequest)
+	answered := make(chan struct{})
+	r.Backend.Submit(request, func(answer backend.Reply, failure error) {
+		reply, err = answer, failure
+		close(answered)
+	})
+	<-answered
+	if happens(faults.Duplicate) {
+		time.AfterFunc(rand.N(20*time.Millisecond), func() { r.Backend.Submit(request, func(backend.Reply, error) {}) })
+	}
+	if happens(faults.Swallow) {
+		<-changed
+		return backend.Reply{}, backend.ErrUnknown
+	}
+	if happens(faults.Forget) {
+		return backend.Reply{}, backend.ErrUnknown
+	}
+	reply.Wrapped, reply.Repairing = flip(reply.Wrapped, faults.FlipReply), faults.Repairing
+	return reply, err
+}
+
+func happens(chance float64) bool { return rand.Float64() < chance }
+
+func flip(data []byte, chance float64) []byte {
+	if len(data) == 0 || !happens(chance) {
+		return data
+	}
+	data = slices.Clone(data)
+	data[rand.N(len(data))] ^= 1 << rand.N(8)
+	return data
+}

@@ -1,0 +1,132 @@
+// Package nativeapi serves keelhaul.v1, Keelhaul's own gRPC API, from a backend.
+//
+// The package passes bytes through unchanged. A request reaches the backend as its client wrapped
+// it with a checksum, and a response returns as a majority confirmed it, so the client notices if
+// either is damaged here.
+package nativeapi
+
+import (
+	"context"
+	"errors"
+	"strconv"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+)
+
+// maxSealBytes is several times what a majority's signatures take.
+const maxSealBytes = 4 << 10
+
+// Service is the keelhaul.v1 service of one replica.
+type Service struct {
+	pb.UnimplementedKeelhaulServer
+	backend backend.Backend
+	broker  *watch.Broker
+	group   string
+}
+
+// New returns a service. The broker stays the caller's to close.
+func New(b backend.Backend, broker *watch.Broker) *Service {
+	return &Service{backend: b, broker: broker, group: strconv.FormatUint(b.Group().ID, 16)}
+}
+
+// Register adds the service to a gRPC server.
+func (s *Service) Register(server grpc.ServiceRegistrar) { pb.RegisterKeelhaulServer(server, s) }
+
+// Do does not watch its context: the backend answers within seconds, and a
+// client that could walk away sooner could pile up work unseen.
+func (s *Service) Do(ctx context.Context, call *pb.Call) (*pb.Replies, error) {
+	reply := &pb.Reply{Id: call.Id}
+	replies := &pb.Replies{Replies: []*pb.Reply{reply}}
+	request, code := inspect(call.Wrapped)
+	if code != pb.Error_ERROR_NONE {
+		reply.Wrapped = rejection(code, call.Wrapped)
+		return replies, nil
+	}
+	done := make(chan struct{})
+	caller := access.From(ctx)
+	caller.Submit(s.backend, request, func(answer backend.Reply, err error) {
+		if size := len(answer.Wrapped); size > ownBytes && caller.Reserve(2*size) {
+			access.ReleaseWithCall(ctx, 2*size)
+		} else if size > ownBytes {
+			err = errUnread
+		}
+		fill(reply, answer.Wrapped, err)
+		replies.Seal = answer.Seal
+		close(done)
+	})
+	<-done
+	return replies, nil
+}
+
+func (s *Service) Present(ctx context.Context, request *pb.PresentRequest) (*pb.PresentResponse, error) {
+	if err := access.From(ctx).Err(); err != nil {
+		return nil, s.unavailable(err)
+	}
+	if plausible(request.Seal) {
+		s.backend.Present(request.Seal)
+	}
+	return &pb.PresentResponse{}, nil
+}
+
+func (s *Service) Revoke(ctx context.Context, request *pb.Revocations) (*pb.Revocations, error) {
+	switch newest, err := access.From(ctx).Revoke(s.backend, request.List); {
+	case errors.Is(err, rights.ErrForged) || errors.Is(err, pb.Error_ERROR_DENIED):
+		return nil, status.Error(codes.PermissionDenied, err.Error())
+	case err != nil:
+		return nil, s.unavailable(err)
+	default:
+		access.From(ctx).Hold(len(newest))
+		access.ReleaseWithCall(ctx, len(newest))
+		return &pb.Revocations{List: newest}, nil
+	}
+}
+
+func (s *Service) Members(ctx context.Context, _ *pb.MembersRequest) (*pb.MembersResponse, error) {
+	if err := access.From(ctx).Err(); err != nil {
+		return nil, s.unavailable(err)
+	}
+	group := s.backend.Group()
+	response := &pb.MembersResponse{GroupId: group.ID, Self: int32(group.Self), Leader: int32(group.Leader)}
+	for _, member := range group.Members {
+		response.Members = append(response.Members, &pb.Member{Name: member.Name, ClientUrl: member.ClientURL})
+	}
+	return response, nil
+}
+
+func plausible(seal []byte) bool { return len(seal) > 0 && len(seal) <= maxSealBytes }
+
+// rejection answers a request that is wrong in itself. It has no header, since
+// it says nothing about the group's state.
+func rejection(code pb.Error, wrappedRequest []byte) []byte {
+	return pb.WrapResponse(&pb.Response{Error: code}, wrappedRequest)
+}
+
+func fill(reply *pb.Reply, wrapped []byte, err error) {
+	switch {
+	case err == nil:
+		reply.Wrapped = wrapped
+	case errors.Is(err, backend.ErrRefused):
+		reply.Failure, reply.Reason = pb.Failure_FAILURE_REFUSED, err.Error()
+	default:
+		reply.Failure, reply.Reason = pb.Failure_FAILURE_UNKNOWN, err.Error()
+	}
+}
+
+// unavailable ends a stream in the way that sends its client elsewhere.
+func (s *Service) unavailable(err error) error {
+	if errors.Is(err, access.ErrRevoked) {
+		return status.Error(codes.Unauthenticated, err.Error())
+	}
+	if reason := s.backend.Ready(); reason != nil {
+		return status.Errorf(codes.Unavailable, "%v: %v", err, reason)
+	}
+	return status.Error(codes.Unavailable, err.Error())
+}

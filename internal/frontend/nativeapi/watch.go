@@ -1,0 +1,107 @@
+package nativeapi
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+)
+
+// heartbeat lets a client tell a quiet range from a paused replica.
+const heartbeat = time.Second
+
+func (s *Service) Watch(call *pb.Call, wire pb.Keelhaul_WatchServer) error {
+	out := &watchWire{call: call, wire: wire}
+	wanted, code := historyRequest(call.Wrapped)
+	if code != pb.Error_ERROR_NONE {
+		return out.send(&pb.Response{Error: code})
+	}
+	out.startHeartbeat()
+	defer out.stopHeartbeat()
+	stream := s.broker.Open(wire.Context())
+	defer stream.Close()
+	err := stream.Create(watch.Spec{
+		Key: wanted.Key, RangeEnd: wanted.RangeEnd, StartRevision: wanted.StartRevision,
+		Epoch: wanted.Epoch, PrevKV: wanted.PrevKv, Progress: true,
+	})
+	for err == nil {
+		var responses []watch.Response
+		responses, err = stream.Next()
+		for _, r := range responses {
+			if errors.Is(r.Reason, watch.ErrTooManyWatches) {
+				return s.unavailable(r.Reason)
+			}
+			response := responseOf(r)
+			if err := out.send(response); err != nil || response.Error != pb.Error_ERROR_NONE {
+				return err
+			}
+		}
+	}
+	return s.unavailable(err)
+}
+
+func historyRequest(wrapped []byte) (*pb.HistoryRequest, pb.Error) {
+	if _, code := inspect(wrapped); code != pb.Error_ERROR_NONE {
+		return nil, code
+	}
+	request, err := pb.UnwrapRequest(wrapped)
+	if err != nil || request.GetHistory() == nil {
+		return nil, pb.Error_ERROR_MALFORMED
+	}
+	return request.GetHistory(), pb.Error_ERROR_NONE
+}
+
+func responseOf(r watch.Response) *pb.Response {
+	header := &pb.Header{Epoch: r.Epoch, Index: uint64(r.Index)}
+	switch r.Kind {
+	case watch.Rejected:
+		if errors.Is(r.Reason, pb.Error_ERROR_DENIED) {
+			return &pb.Response{Error: pb.Error_ERROR_DENIED}
+		}
+		return &pb.Response{Error: pb.Error_ERROR_MALFORMED}
+	case watch.Compacted:
+		return &pb.Response{Header: header, Error: pb.Error_ERROR_COMPACTED, CompactRevision: r.CompactRevision}
+	}
+	history := &pb.HistoryResponse{Events: r.Events, NextRevision: r.NextRevision}
+	return &pb.Response{Header: header, Result: &pb.Response_History{History: history}}
+}
+
+// watchWire lets a watch's goroutine and its heartbeat take turns to send.
+type watchWire struct {
+	call *pb.Call
+	wire pb.Keelhaul_WatchServer
+
+	mutex sync.Mutex
+	timer *time.Timer // Nil unless the heartbeat is running.
+}
+
+func (w *watchWire) send(response *pb.Response) error {
+	wrapped := pb.WrapResponse(response, w.call.Wrapped)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.timer != nil {
+		w.timer.Reset(heartbeat)
+	}
+	return w.wire.Send(&pb.Reply{Id: w.call.Id, Wrapped: wrapped})
+}
+
+func (w *watchWire) startHeartbeat() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.timer = time.AfterFunc(heartbeat, func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if w.timer != nil && w.wire.Send(&pb.Reply{Id: w.call.Id}) == nil {
+			w.timer.Reset(heartbeat)
+		}
+	})
+}
+
+func (w *watchWire) stopHeartbeat() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.timer.Stop()
+	w.timer = nil
+}

@@ -1,0 +1,99 @@
+package watch
+
+import (
+	"context"
+	"time"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// feedGrace is how long a barrier waits for the feed before turning to history.
+const feedGrace = 25 * time.Millisecond
+
+// poll runs a barrier when the feed is silent, since silence may mean either no changes or a
+// replica under repair. It also runs a barrier before progress is reported, so that the report is
+// not stale.
+func (b *Broker) poll() {
+	for sleep(b.life, pollInterval) == nil {
+		b.unseen[polling].Store(0)
+		silent, due := b.survey(time.Now())
+		if !b.listening.Load() || !silent && len(due) == 0 || b.backend.Ready() != nil {
+			continue
+		}
+		// If it fails, the next poll tries again.
+		_ = b.barrier(b.life, func(*v1.StatusResponse) {
+			for _, s := range due {
+				s.reportAt = time.Now().Add(progressInterval)
+				s.reportDue = true
+				s.signal()
+			}
+		})
+	}
+}
+
+// survey reports whether the feed has been silent, and which streams are due a progress report. It
+// also recomputes the broker's totals, so a corrupt total lasts for one poll.
+func (b *Broker) survey(now time.Time) (silent bool, due []*Stream) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	silent, b.fed = !b.fed, false
+	b.listening.Store(!b.watchers.empty())
+	if len(b.feed) == 0 {
+		b.feedBytes.Store(0)
+	}
+	b.queued = 0
+	for s := range b.streams {
+		b.queued += s.queued
+		if wait := s.reportAt.Sub(now); s.reporting > 0 && (wait <= 0 || wait > 2*progressInterval) {
+			due = append(due, s)
+		}
+	}
+	return silent, due
+}
+
+// barrier brings the broker up to every write that was acknowledged before the
+// call, and then runs then under the mutex.
+func (b *Broker) barrier(ctx context.Context, then func(*v1.StatusResponse)) error {
+	b.listening.Store(true)
+	b.mutex.Lock()
+	epochBefore, indexBefore := b.epoch, b.index
+	b.mutex.Unlock()
+
+	response, err := b.read(ctx, &v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}})
+	if err != nil {
+		return err
+	}
+	epoch, index := response.GetHeader().GetEpoch(), int64(response.GetHeader().GetIndex())
+
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.verify(); epoch < epochBefore || epoch == epochBefore && index < indexBefore {
+		// The group never goes back, so our own numbers were wrong.
+		b.startOver()
+	}
+	b.enter(epoch, index)
+	for b.verify() && epoch == b.epoch && b.index < index {
+		if b.watchers.empty() || !b.awaitFeed() {
+			b.skipTo(index)
+		}
+	}
+	then(response.GetStatus())
+	return nil
+}
+
+// awaitFeed releases the mutex for a moment, and reports whether the feed is alive.
+func (b *Broker) awaitFeed() bool {
+	if b.advanced == nil {
+		b.advanced = make(chan struct{})
+	}
+	advanced := b.advanced
+	b.mutex.Unlock()
+	defer b.mutex.Lock()
+	select {
+	case <-advanced:
+		b.unseen[polling].Store(0) // waiting for a feed that is far behind counts as progress
+		return true
+	case <-time.After(feedGrace):
+		return len(b.feed) > 0 && b.life.Err() == nil
+	}
+}

@@ -1,0 +1,172 @@
+// Package watch delivers a replica's changes to watchers, for both APIs. A replica has one
+// [Broker]. An API opens a [Stream] for each client stream, adds watches with Create, and calls
+// Next in a loop for the responses to send.
+//
+// Events have two sources. The feed is the changes that the replica applies: they are decoded once,
+// and queued for the watchers whose keys they touch. History is read through the backend, in pages
+// that watchers share. Each watcher has a revision, live, that divides the two: revisions from live
+// on come from the feed, and earlier revisions from history. A watch that starts in the past, a
+// slow reader, a gap in the feed and a silent feed are therefore all handled alike: drop the
+// watcher's queue, and raise live.
+package watch
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+const (
+	pollInterval = 100 * time.Millisecond
+	// progressInterval is how often a quiet watch that asked for it is told the index.
+	progressInterval = 5 * time.Second
+)
+
+// The reasons for which a broker ends a stream. The client should go on elsewhere.
+var (
+	ErrNotServing = errors.New("this replica is not serving")
+	ErrDamaged    = errors.New("the watch's memory was damaged")
+)
+
+// The broker's goroutines.
+const (
+	dispatching = iota
+	catchingUp
+	polling
+	monitoring
+	goroutines
+)
+
+// A Broker serves all the watches of one replica.
+type Broker struct {
+	backend backend.Backend
+	decode  func([]byte) (kv.Changes, error)
+	life    context.Context
+	stop    context.CancelCauseFunc
+	running sync.WaitGroup
+	history history
+	outage  outage
+	// unseen counts the calls of Check since each goroutine last made progress. excused is set if,
+	// since the last Check, a read has failed or a long publish has made progress.
+	unseen  [goroutines]atomic.Uint32
+	excused atomic.Bool
+
+	// listening is false while there is no watch, and the feed is then ignored.
+	listening atomic.Bool
+	feed      chan []byte
+	feedBytes atomic.Int64
+
+	// mutex guards the rest, and all of every Stream and watcher.
+	mutex sync.Mutex
+	// Every change up to index is either in the watchers' queues, or recorded as to be read from
+	// history.
+	epoch    uint64
+	index    int64
+	checksum uint64        // of those two
+	advanced chan struct{} // if not nil, is closed when index next moves
+	fed      bool          // whether the feed delivered changes since the last poll
+	watchers registry
+	streams  map[*Stream]struct{}
+	shares   map[client]*share
+	// queued counts the events in all streams' queues, and unswept the bytes of feed published
+	// since the last sweep.
+	queued, unswept int
+}
+
+// NewBroker starts a broker, which runs until Close.
+func NewBroker(source backend.Backend) *Broker { return newBroker(source, kv.DecodeChanges) }
+
+func newBroker(source backend.Backend, decode func([]byte) (kv.Changes, error)) *Broker {
+	b := &Broker{backend: source, decode: decode, feed: make(chan []byte, maxFeedEntries), streams: map[*Stream]struct{}{}}
+	b.history.wake, b.shares = make(chan struct{}, 1), map[client]*share{}
+	b.life, b.stop = context.WithCancelCause(context.Background())
+	b.outage.ready, b.outage.life = source.Ready, b.life
+	b.outage.end()
+	source.Follow(b.follow)
+	b.running.Go(b.dispatch)
+	b.running.Go(b.catchUp)
+	b.running.Go(b.poll)
+	b.running.Go(b.monitor)
+	return b
+}
+
+// Close ends every stream with ErrNotServing.
+func (b *Broker) Close() {
+	b.stop(ErrNotServing)
+	b.running.Wait()
+}
+
+// stuckChecks is how many checks a goroutine may miss. At a check every two seconds, that is far
+// longer than a read takes.
+const stuckChecks = 7
+
+// Check returns ErrDamaged if corruption has stopped a goroutine or left the mutex locked, so that
+// watches hang. Only a new broker repairs that. Time during which the backend refuses reads does
+// not count.
+func (b *Broker) Check() error {
+	excused := b.excused.Swap(false)
+	for i := range b.unseen {
+		if excused {
+			b.unseen[i].Store(0)
+		} else if b.unseen[i].Add(1) > stuckChecks {
+			return ErrDamaged
+		}
+	}
+	return nil
+}
+
+// monitor runs the periodic work: it detects outages, ages cached pages and renews the clients'
+// shares. It also wakes the other goroutines, so that Check sees progress even in an idle broker.
+func (b *Broker) monitor() {
+	for sleep(b.life, pollInterval) == nil {
+		b.outage.poll()
+		b.wantHistory()
+		if len(b.feed) == 0 {
+			b.offer(nil)
+		}
+		b.unseen[monitoring].Store(0)
+		b.mutex.Lock()
+		b.history.kept.age()
+		b.renewShares()
+		b.mutex.Unlock()
+	}
+}
+
+// read retries a request until it gets a response, which may be ERROR_COMPACTED.
+func (b *Broker) read(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+	for {
+		switch response, err := backend.Ask(ctx, b.backend, request); {
+		case err != nil || response.Error == v1.Error_ERROR_BUSY:
+			b.excused.Store(true)
+		case response.Error == v1.Error_ERROR_COMPACTED:
+			return response, nil
+		default:
+			return response, response.Err()
+		}
+		if err := sleep(ctx, pollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func ring(bell chan<- struct{}) {
+	select {
+	case bell <- struct{}{}:
+	default:
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
+}

@@ -1,0 +1,230 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+const (
+	// History is read for a watcher only while it has fewer than pagesAhead pages waiting, so a
+	// client that does not read causes no reads.
+	pagesAhead = 2
+	// reach is how many revisions ahead of a read's start a watcher may be, and still have its keys
+	// included in the read.
+	reach = 1 << 17
+	// maxPartsBytes bounds the keys in a request.
+	maxPartsBytes = 256 << 10
+	// A unit of effort takes the state machine about 2 ms, and a read gets one unit for each
+	// effortInterval that the previous read took. So history gets about half of the state machine's
+	// time however long a round trip is, and delays writes by about one round trip.
+	effortInterval = 5 * time.Millisecond
+)
+
+// history is the state of the goroutine that reads past revisions. Only kept is shared, under the
+// broker's mutex. Corruption of the other fields cannot make an event wrong.
+type history struct {
+	wake chan struct{}
+	kept keptPages
+	// turn counts the reads, and swept is where the sweep has got to.
+	turn   uint
+	swept  int64
+	effort uint32
+}
+
+// A reading is one read of history, for all the watchers that it can serve.
+type reading struct {
+	epoch uint64
+	// It is for the revisions from first up to, at most, until.
+	first, until int64
+	// starters are those of the watchers that need the first revision.
+	watchers, starters []*watcher
+}
+
+func (r *reading) prevKV() bool {
+	return slices.ContainsFunc(r.watchers, func(w *watcher) bool { return w.spec.PrevKV })
+}
+
+// blame handles a read whose first revision had too many bytes of events in a range of keys. It
+// returns the watchers that asked for all of those events, which must end, and the rest, sorted so
+// that similar watchers are adjacent. For the rest, the read may have been too large only because
+// of other watchers' keys or previous values.
+func (r *reading) blame(keys *v1.KeyRange) (ended, rest []*watcher) {
+	prevKV := r.prevKV()
+	var withValues []*watcher
+	for _, w := range slices.SortedFunc(slices.Values(r.starters), byStart) {
+		switch {
+		case len(r.watchers) == 1 || w.covers(keys) && w.spec.PrevKV == prevKV:
+			ended = append(ended, w)
+		case w.spec.PrevKV:
+			withValues = append(withValues, w)
+		default:
+			rest = append(rest, w)
+		}
+	}
+	return ended, append(rest, withValues...)
+}
+
+func byStart(a, b *watcher) int { return cmp.Compare(a.start, b.start) }
+
+func (b *Broker) wantHistory() { ring(b.history.wake) }
+
+// catchUp reads history for the watchers that are behind, one page at a time.
+func (b *Broker) catchUp() {
+	for b.life.Err() == nil {
+		b.unseen[catchingUp].Store(0)
+		if r := b.plan(); r != nil {
+			b.serve(r)
+			continue
+		}
+		select {
+		case <-b.life.Done():
+		case <-b.history.wake:
+		}
+	}
+}
+
+// serve reads a page. If the page is too large, serve splits the watchers in two and reads for each
+// half at once. It does not wait for the next plan, because a client could add a new costly watch
+// to every plan.
+func (b *Broker) serve(r *reading) {
+	began := time.Now()
+	p, err := b.fetch(r)
+	b.history.effort = uint32(min(1+time.Since(began).Abs()/effortInterval, kv.MaxHistoryEffort))
+	rest := b.handOut(r, p, err)
+	for half := range slices.Chunk(rest, max((len(rest)+1)/2, 1)) {
+		b.unseen[catchingUp].Store(0)
+		b.mutex.Lock()
+		half = slices.DeleteFunc(half, func(w *watcher) bool { return !w.stream.mayReadHistory() })
+		if b.mutex.Unlock(); len(half) > 0 {
+			b.serve(&reading{r.epoch, r.first, r.until, half, half})
+		}
+	}
+}
+
+// plan chooses the next read of history, or returns nil if no watcher needs a page.
+func (b *Broker) plan() *reading {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var waiting []*watcher
+	for s := range b.streams {
+		if len(s.behind) > 0 && s.mayReadHistory() {
+			for w := range s.behind {
+				if w.verify(); len(w.pages) < pagesAhead && w.unread() < w.live {
+					waiting = append(waiting, w)
+				}
+			}
+		}
+	}
+	if len(waiting) == 0 {
+		return nil
+	}
+	r := &reading{epoch: b.epoch, first: b.history.start(waiting), until: b.index + 1}
+	for _, w := range waiting {
+		if ahead := w.unread() - r.first; ahead >= reach {
+			r.until = min(r.until, w.unread()) // and from there they go on together
+		} else if ahead >= 0 {
+			if r.watchers = append(r.watchers, w); ahead == 0 {
+				r.starters = append(r.starters, w)
+			}
+		}
+	}
+	return r
+}
+
+// start chooses the first revision of the next read, by three rules in rotation. The first sweeps
+// upwards through history and collects watchers as it reaches them, so any number of watchers cost
+// about one scan. The second serves the watcher furthest behind, which has least time before
+// compaction. The third serves the watcher least behind, which needs least work.
+func (h *history) start(waiting []*watcher) int64 {
+	place := func(w *watcher) uint64 { return uint64(w.unread() - h.swept) }
+	switch h.turn++; h.turn % 3 {
+	case 1:
+		place = func(w *watcher) uint64 { return uint64(w.unread()) }
+	case 2:
+		place = func(w *watcher) uint64 { return ^uint64(w.unread()) }
+	}
+	first := slices.MinFunc(waiting, func(a, b *watcher) int { return cmp.Compare(place(a), place(b)) }).unread()
+	if h.turn%3 == 0 {
+		h.swept = first + 1
+	}
+	return first
+}
+
+func (b *Broker) fetch(r *reading) (*page, error) {
+	response, err := b.read(b.life, &v1.Request{Op: &v1.Request_History{History: &v1.HistoryRequest{
+		Key: []byte{0}, RangeEnd: []byte{0}, Parts: parts(r.watchers), StartRevision: r.first,
+		PrevKv: r.prevKV(), MaxBytes: pageBytes, Effort: b.history.effort, Epoch: r.epoch,
+	}}})
+	if err != nil {
+		return nil, err
+	}
+	p := newPage(response, r.first, r.until)
+	if p.epoch == r.epoch && max(p.next, p.compacted) <= r.first {
+		return nil, ErrDamaged // we asked for a revision that the group has not reached
+	}
+	return p, nil
+}
+
+// parts encodes key ranges that cover the watchers' keys. If there are very many ranges, it merges
+// neighbours.
+func parts(watchers []*watcher) []byte {
+	sorted := slices.SortedFunc(slices.Values(watchers), byStart)
+	var bounds []string
+	for _, w := range sorted {
+		if last := len(bounds) - 1; last < 0 || !before([]byte(w.start), bounds[last]) {
+			bounds = append(bounds, w.start, w.end)
+		} else {
+			bounds[last] = further(bounds[last], w.end)
+		}
+	}
+	for step := 2; step < 2*len(bounds); step *= 2 {
+		var encoded []byte
+		for group := range slices.Chunk(bounds, step) {
+			if encoded = kv.AppendBound(encoded, group[0]); group[len(group)-1] != unbounded {
+				encoded = kv.AppendBound(encoded, group[len(group)-1])
+			}
+		}
+		if len(encoded) <= maxPartsBytes && 2*(len(bounds)/step+1) <= kv.MaxHistoryBounds {
+			return encoded
+		}
+	}
+	return nil
+}
+
+// handOut gives a page to the watchers, and wakes only the streams for which it has events. It
+// returns the watchers that need a smaller read.
+func (b *Broker) handOut(r *reading, p *page, err error) (rest []*watcher) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if err == nil {
+		b.enter(p.epoch, p.compacted)
+		b.history.kept.add(p)
+		if b.chargeHistory(r.starters, p.work); p.compactedKeys != nil {
+			r.watchers, rest = r.blame(p.compactedKeys)
+		}
+	}
+	for _, w := range r.watchers {
+		if _, behind := w.stream.behind[w]; !behind {
+			continue
+		}
+		w.stream.charge(readWork)
+		switch from := w.unread(); {
+		case err != nil:
+			w.stream.cancel(err)
+		case p.epoch != b.epoch:
+		case from < p.compacted:
+			w.compact(p.compacted)
+		case from < p.first || from >= p.next:
+		case len(w.pages) == 0 && len(p.within(w)) == 0:
+			w.moveTo(p.next)
+		default:
+			w.pages = append(w.pages, p)
+			w.stream.signal()
+		}
+	}
+	return rest
+}

@@ -1,0 +1,122 @@
+package watch
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+const (
+	pageBytes    = 2 << 20
+	maxKeptBytes = 32 << 20
+	// pagePolls is how many polls a page is kept for a slow reader.
+	pagePolls = 50
+)
+
+// A page is the changes in the revisions from first up to next, to the keys of the
+// watchers for whom it was read. If compacted is set, first could not be read.
+// The broker's mutex guards it once it has been handed out.
+type page struct {
+	epoch       uint64
+	first, next int64
+	checksum    uint64 // of those two
+	compacted   int64
+	// compactedKeys, if set, limits that to a range: its events were too large to send.
+	compactedKeys *v1.KeyRange
+	changes       []*change
+	byKey         []int32 // places in changes, in order of their keys
+	size, polls   int
+	work          int // what the read cost the state machine
+}
+
+func newPage(response *v1.Response, first, until int64) *page {
+	p := &page{epoch: response.GetHeader().GetEpoch(), first: first, work: int(response.HistoryWork)}
+	if response.Error == v1.Error_ERROR_COMPACTED {
+		p.compacted, p.compactedKeys = max(response.CompactRevision, 1), response.CompactedKeys
+		return p
+	}
+	p.next = min(response.GetHistory().GetNextRevision(), until)
+	p.checksum = checksumOf(p.first, p.next)
+	lookBehindRevisions(response.GetHistory().GetEvents())
+	for i, event := range response.GetHistory().GetEvents() {
+		if event.GetKv().GetModRevision() < p.next {
+			c := newChange(event)
+			p.changes, p.byKey, p.size = append(p.changes, c), append(p.byKey, int32(i)), p.size+c.size
+		}
+	}
+	slices.SortFunc(p.byKey, func(a, b int32) int { return bytes.Compare(p.changes[a].key(), p.changes[b].key()) })
+	return p
+}
+
+// covers reports whether a watcher has all the keys of a range.
+func (w *watcher) covers(keys *v1.KeyRange) bool {
+	return w.start <= string(keys.Start) && (w.end == unbounded || string(keys.End) <= w.end)
+}
+
+// within returns the part of byKey that is in the watcher's range.
+func (p *page) within(w *watcher) []int32 {
+	key := func(i int) []byte { return p.changes[p.byKey[i]].key() }
+	start := sort.Search(len(p.byKey), func(i int) bool { return string(key(i)) >= w.start })
+	end := sort.Search(len(p.byKey), func(i int) bool { return !before(key(i), w.end) })
+	return p.byKey[start:max(start, end)]
+}
+
+// missed returns the events in the page that the watcher has not had yet. It stops at the end of
+// the revision that fills room.
+func (p *page) missed(w *watcher, room int) (d delivery, size int) {
+	var places []int32
+	within := p.within(w)
+	w.stream.charge(readWork + len(within))
+	for _, place := range within {
+		if c := p.changes[place]; c.revision() >= w.next && c.revision() < w.live && w.wants(c.full) {
+			places = append(places, place)
+		}
+	}
+	slices.Sort(places)
+	d = delivery{watcher: w, next: min(p.next, w.live)}
+	for i, place := range places {
+		c := p.changes[place]
+		if size >= room && i > 0 && c.revision() != d.changes[i-1].revision() {
+			d.next = c.revision()
+			break
+		}
+		d.changes, size = append(d.changes, c), size+c.size
+	}
+	return d, size
+}
+
+// keptPages holds the pages that watchers have yet to consume, oldest first, and bounds their
+// memory. A dropped page is zeroed, so it covers no revisions and is read again if needed.
+type keptPages []*page
+
+func (k *keptPages) add(p *page) {
+	if len(p.changes) == 0 {
+		return
+	}
+	size := p.size
+	for _, older := range *k {
+		size += older.size
+	}
+	for size > maxKeptBytes && len(*k) > 0 {
+		size -= (*k)[0].size
+		k.dropOldest()
+	}
+	*k = append(*k, p)
+}
+
+// age is called once a poll.
+func (k *keptPages) age() {
+	for _, p := range *k {
+		p.polls++
+	}
+	for len(*k) > 0 && (*k)[0].polls > pagePolls {
+		k.dropOldest()
+	}
+}
+
+func (k *keptPages) dropOldest() {
+	*(*k)[0] = page{}
+	*k = slices.Delete(*k, 0, 1)
+}

@@ -1,0 +1,284 @@
+package watch
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+)
+
+const (
+	// Watches are limited by their size, since keys can be long.
+	watchOverhead         = 600
+	maxWatchBytesInStream = 32 << 20
+	// maxUnanswered is how many requests may wait for Next before the next blocks.
+	maxUnanswered = 64
+)
+
+// A Spec says what to watch.
+type Spec struct {
+	// ID names the watch in its stream. With 0 the stream chooses, from 0 up.
+	ID int64
+	// Key and RangeEnd are as in a range request.
+	Key, RangeEnd []byte
+	// StartRevision is the first revision wanted; 0 means from now.
+	StartRevision int64
+	// Epoch, if set, makes the watch end as compacted in any other epoch.
+	Epoch                   uint64
+	PrevKV, NoPut, NoDelete bool
+	// Progress asks for a report every 5 seconds while there are no events.
+	Progress bool
+	// Fragment is only echoed in the watch's responses.
+	Fragment bool
+}
+
+// size is the memory charged for a watch. A key is charged more than its two copies take, since
+// legitimate keys are short.
+func (spec *Spec) size() int { return watchOverhead + 8*(len(spec.Key)+len(spec.RangeEnd)) }
+
+// Kind says what a Response tells.
+type Kind int
+
+const (
+	// Created is a watch's first response.
+	Created Kind = iota
+	// Rejected comes instead of Created, with a Reason and with NoID.
+	Rejected
+	// Events carries whole revisions, in order.
+	Events
+	// Progress says that the watch, or with NoID every watch, has had all its
+	// events up to Index.
+	Progress
+	// Compacted is the last response of a watch that lost its place: history was
+	// trimmed past it, or a new epoch began.
+	Compacted
+	// Cancelled answers Cancel.
+	Cancelled
+)
+
+// NoID stands for no watch in particular.
+const NoID = -1
+
+// The reasons for Rejected, besides ERROR_DENIED.
+var (
+	ErrEmptyRange     = errors.New("the range is empty")
+	ErrDuplicateID    = errors.New("the ID is taken")
+	ErrNegativeStart  = errors.New("the start revision is negative")
+	ErrTooManyWatches = errors.New("too many watches")
+)
+
+// A Response is one message for the client.
+type Response struct {
+	Kind Kind
+	ID   int64
+	// Epoch and Index never fall on one stream. Events may lag behind them.
+	Epoch uint64
+	Index int64
+	// Events are shared with other watches; nobody may change them.
+	Events []*v1.Event
+	// NextRevision, with Created, Events and Progress, is where to resume.
+	NextRevision    int64
+	CompactRevision int64
+	Reason          error
+	Fragment        bool
+}
+
+// A Stream is a set of watches with one ordered output. One goroutine may call
+// Next while another calls Create, Cancel and RequestProgress. An error from any
+// of them ends the stream: it is the context's, ErrNotServing or ErrDamaged.
+type Stream struct {
+	broker *Broker
+	caller *access.Caller
+	client client
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	wake   chan struct{}
+	// unanswered holds a token for each notice that a request will cause.
+	unanswered chan struct{}
+
+	// The broker's mutex guards the rest.
+	watchers       map[int64]*watcher
+	filled, behind map[*watcher]struct{}
+	parked         map[*watcher]struct{}
+	notices        []Response
+	nextID         int64
+	watchBytes     int
+	queued         int
+	// bulk is the bytes of the events that were queued since the last batch, and
+	// held what the caller is charged for that batch.
+	bulk, held int
+	wanted     int  // the size of a batch for which there was no room
+	stale      bool // whether queued has been above zero since the last sweep
+
+	share *share
+	// debt is this stream's part of its client's debt of work. deferred is set if work has been
+	// postponed because of the debt.
+	debt     int
+	deferred bool
+
+	progressAsked bool
+	reporting     int // watchers that want periodic progress
+	reportAt      time.Time
+	reportDue     bool
+}
+
+// Open starts a stream that lasts until ctx ends. The caller must Close it.
+func (b *Broker) Open(ctx context.Context) *Stream {
+	s := &Stream{
+		broker:     b,
+		caller:     access.From(ctx),
+		wake:       make(chan struct{}, 1),
+		unanswered: make(chan struct{}, maxUnanswered),
+		watchers:   map[int64]*watcher{},
+		filled:     map[*watcher]struct{}{},
+		behind:     map[*watcher]struct{}{},
+		parked:     map[*watcher]struct{}{},
+		reportAt:   time.Now().Add(progressInterval),
+	}
+	s.client.name, s.client.limited = s.caller.Client()
+	s.ctx, s.cancel = b.WhileServing(ctx)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.streams[s] = struct{}{}
+	s.join()
+	return s
+}
+
+// Close ends the stream and frees its watches.
+func (s *Stream) Close() {
+	s.cancel(nil)
+	s.broker.mutex.Lock()
+	defer s.broker.mutex.Unlock()
+	for _, w := range s.watchers {
+		s.remove(w)
+	}
+	delete(s.broker.streams, s)
+	s.release()
+}
+
+// Create waits for the broker to catch up with all acknowledged writes, and adds a watch. Next then
+// returns Created or Rejected.
+func (s *Stream) Create(spec Spec) error {
+	if err := s.reserveNotice(); err != nil {
+		return err
+	}
+	denial := s.caller.MayWatch(spec.Key, spec.RangeEnd)
+	if denial != nil && denial != v1.Error_ERROR_DENIED {
+		return denial
+	}
+	// Copy the keys, so that they do not retain the request, which may be far larger.
+	spec.Key, spec.RangeEnd = bytes.Clone(spec.Key), bytes.Clone(spec.RangeEnd)
+	return s.broker.barrier(s.ctx, func(status *v1.StatusResponse) {
+		if reason := cmp.Or(denial, s.objection(&spec)); reason != nil {
+			s.notify(Response{Kind: Rejected, ID: NoID, Reason: reason})
+			return
+		}
+		if spec.ID == 0 {
+			for s.watchers[s.nextID] != nil {
+				s.nextID++
+			}
+			spec.ID = s.nextID
+			s.nextID++
+		}
+		w := newWatcher(s, spec)
+		w.floor = status.GetCompactRevision()
+		s.add(w)
+		s.notify(Response{Kind: Created, ID: spec.ID, NextRevision: w.next})
+		if w.next < w.floor || spec.Epoch != 0 && spec.Epoch != s.broker.epoch {
+			w.compact(max(w.floor, 1))
+		}
+	})
+}
+
+func (s *Stream) objection(spec *Spec) error {
+	bounded := len(spec.RangeEnd) > 0 && string(spec.RangeEnd) != "\x00"
+	switch {
+	case s.ctx.Err() != nil:
+		// Close may have come first, and would not see this watch.
+		return context.Cause(s.ctx)
+	case spec.StartRevision < 0:
+		return ErrNegativeStart
+	case bounded && bytes.Compare(spec.Key, spec.RangeEnd) >= 0:
+		return ErrEmptyRange
+	case spec.ID == NoID || spec.ID != 0 && s.watchers[spec.ID] != nil:
+		return ErrDuplicateID
+	case s.watchBytes+spec.size() > maxWatchBytesInStream || s.share.watchBytes+spec.size() > s.client.maxWatchBytes():
+		return ErrTooManyWatches
+	}
+	return nil
+}
+
+// Cancel removes a watch, if there is one, and drops its undelivered events.
+func (s *Stream) Cancel(id int64) error {
+	if err := s.reserveNotice(); err != nil {
+		return err
+	}
+	s.broker.mutex.Lock()
+	defer s.broker.mutex.Unlock()
+	if w := s.watchers[id]; w != nil {
+		s.remove(w)
+		s.notify(Response{Kind: Cancelled, ID: id})
+	} else {
+		<-s.unanswered
+	}
+	return nil
+}
+
+// RequestProgress waits for the broker to catch up with all acknowledged writes. Once every watch
+// has caught up too, Next returns Progress with NoID. As in etcd, there is no such response if the
+// stream has no watch, or has a watch that starts in the future.
+func (s *Stream) RequestProgress() error {
+	return s.broker.barrier(s.ctx, func(*v1.StatusResponse) {
+		s.progressAsked = true
+		s.signal()
+	})
+}
+
+func (s *Stream) reserveNotice() error {
+	select {
+	case s.unanswered <- struct{}{}:
+		return nil
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+}
+
+func (s *Stream) add(w *watcher) {
+	s.watchers[w.spec.ID] = w
+	s.watchBytes += w.spec.size()
+	s.share.watchBytes += w.spec.size()
+	s.caller.Occupy(w.spec.size())
+	w.enlist()
+}
+
+func (s *Stream) remove(w *watcher) {
+	delete(s.watchers, w.spec.ID)
+	s.watchBytes -= w.spec.size()
+	s.share.watchBytes -= w.spec.size()
+	s.caller.Occupy(-w.spec.size())
+	if w.compacted == 0 {
+		w.retire()
+	}
+}
+
+// spill empties the stream's queues, and leaves their events to be read from history.
+func (s *Stream) spill(live int64) {
+	for w := range s.filled {
+		w.spill(live)
+	}
+	s.bulk = 0
+}
+
+// notify queues a notice. It sets the epoch and index now, not when Next takes the notice, because
+// clients resume a watch from the index at which it was created.
+func (s *Stream) notify(notice Response) {
+	notice.Epoch, notice.Index = s.broker.epoch, s.broker.index
+	s.notices = append(s.notices, notice)
+	s.signal()
+}
+
+func (s *Stream) signal() { ring(s.wake) }

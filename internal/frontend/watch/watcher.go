@@ -1,0 +1,154 @@
+package watch
+
+import (
+	"cmp"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// A watcher is the server's side of one watch. The broker's mutex guards it.
+type watcher struct {
+	stream *Stream
+	spec   Spec
+	// The watched keys are [start, end).
+	start, end string
+	place      uint64 // belongs to the registry
+
+	// Every revision before next has been delivered. The revisions in [next, live) must be read
+	// from history, and the revisions from live to the broker's index are in queue.
+	next, live int64
+	checksum   uint64 // of those two
+	queue      []*change
+	// pages holds the history that has been read for this watcher. The pages are consecutive from
+	// next, unless one was dropped.
+	pages []*page
+	// floor is the oldest revision retained when the watch began. As in etcd,
+	// its events come without previous values.
+	floor int64
+	// compacted is not zero once the watcher has left the registry.
+	compacted int64
+	// spoke is set if the watcher had events since progress was last due.
+	spoke bool
+}
+
+func newWatcher(s *Stream, spec Spec) *watcher {
+	w := &watcher{stream: s, spec: spec, start: string(spec.Key), end: string(spec.RangeEnd)}
+	switch w.end {
+	case "":
+		w.end = w.start + "\x00"
+	case "\x00":
+		w.end = unbounded
+	}
+	w.owe(cmp.Or(spec.StartRevision, s.broker.index+1), s.broker.index+1)
+	return w
+}
+
+func (w *watcher) wants(event *v1.Event) bool {
+	if event.Type == v1.EventType_EVENT_TYPE_DELETE {
+		return !w.spec.NoDelete
+	}
+	return !w.spec.NoPut
+}
+
+func (w *watcher) behind() bool { return w.next < w.live }
+
+// unread returns the first revision that has not been read from history yet.
+func (w *watcher) unread() int64 {
+	if len(w.pages) == 0 {
+		return w.next
+	}
+	return max(w.next, w.pages[len(w.pages)-1].next)
+}
+
+// moveTo records that nothing before a revision is owed from history.
+func (w *watcher) moveTo(next int64) {
+	if w.owe(min(next, w.live), w.live); !w.behind() {
+		w.pages = nil
+		delete(w.stream.behind, w)
+		w.stream.signal()
+	}
+}
+
+// begun is false while the start revision is in the future. A progress report would then make a
+// client resume from before its start.
+func (w *watcher) begun() bool { return w.spec.StartRevision-1 <= w.stream.broker.index }
+
+func (w *watcher) enqueue(c *change) {
+	if w.queue = append(w.queue, c); len(w.queue) == 1 {
+		w.stream.filled[w] = struct{}{}
+		w.stream.signal()
+	}
+	w.stream.chargeSending(c)
+	w.stream.bulk += c.size
+	w.stream.queued++
+	w.stream.broker.queued++
+}
+
+func (w *watcher) dequeue() []*change {
+	queue := w.queue
+	w.queue = nil
+	delete(w.stream.filled, w)
+	w.stream.queued -= len(queue)
+	w.stream.broker.queued -= len(queue)
+	return queue
+}
+
+// spill drops the watcher's queue, so that its undelivered revisions before live are read from
+// history.
+func (w *watcher) spill(live int64) {
+	if w.compacted != 0 || w.parked() {
+		return
+	}
+	next := w.next
+	switch queue := w.dequeue(); {
+	case w.behind():
+	case len(queue) > 0:
+		next = queue[0].revision()
+	default:
+		next = max(next, w.stream.broker.index+1)
+	}
+	if w.owe(next, live); w.behind() {
+		w.stream.behind[w] = struct{}{}
+		w.stream.broker.wantHistory()
+	}
+}
+
+// compact ends the watch. As in etcd, its ID stays taken until it is cancelled.
+func (w *watcher) compact(revision int64) {
+	if w.compacted == 0 {
+		w.retire()
+		w.compacted = revision
+		w.stream.notify(Response{Kind: Compacted, ID: w.spec.ID, CompactRevision: revision})
+	}
+}
+
+func (w *watcher) enlist() {
+	if w.spec.Progress {
+		w.stream.reporting++
+	}
+	w.register()
+}
+
+func (w *watcher) register() {
+	s := w.stream
+	s.broker.watchers.add(w)
+	s.broker.listening.Store(true)
+	if w.behind() {
+		s.behind[w] = struct{}{}
+		s.broker.wantHistory()
+	}
+}
+
+func (w *watcher) retire() {
+	s := w.stream
+	if !w.parked() {
+		s.broker.watchers.remove(w)
+	}
+	if w.spec.Progress {
+		s.reporting--
+	}
+	delete(s.behind, w)
+	delete(s.parked, w)
+	w.pages = nil
+	w.dequeue()
+}

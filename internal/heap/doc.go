@@ -1,2 +1,0 @@
-// Package heap tunes Go's heap for a process that makes garbage quickly.
-package heap

@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// Ask puts a request to a group. An error in the response is its error.
+type Ask func(context.Context, *pb.Request) (*pb.Response, error)
+
+// Take reads a backup from a group, which goes on serving.
+func Take(ctx context.Context, ask Ask) Pages {
+	return func(yield func(*pb.Page, error) bool) {
+		for next := new(pb.BackupRequest); next != nil; {
+			response, err := ask(ctx, &pb.Request{Op: &pb.Request_Backup{Backup: next}})
+			page := response.GetBackup().GetPage()
+			if summary := page.GetSummary(); summary != nil {
+				summary.Taken = time.Now().Unix()
+			}
+			if !yield(page, err) || err != nil {
+				return
+			}
+			next = response.GetBackup().GetNext()
+		}
+	}
+}
+
+// ErrUnfinished is wrapped by the error of a restore that may have begun.
+var ErrUnfinished = errors.New("the restore was not finished")
+
+// stepBytes holds a whole page of an idle group, and is below the limit on a request.
+const stepBytes = 5 << 18
+
+// Restore replaces all that a group holds with a backup that has been verified,
+// and returns the record of the epoch that says so.
+func Restore(ctx context.Context, ask Ask, summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
+	r := restorer{ctx, ask, 1 + rand.N[uint32](math.MaxUint32)}
+	epoch, err := r.run(summary, pages)
+	if err != nil && !errors.Is(err, pb.Error_ERROR_DENIED) {
+		return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
+	}
+	return epoch, err
+}
+
+type restorer struct {
+	ctx context.Context
+	ask Ask
+	id  uint32
+}
+
+func (r restorer) run(summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
+	for more := true; more; {
+		response, err := r.step(&pb.RestoreRequest{Step: &pb.RestoreRequest_Begin{Begin: summary}})
+		if err != nil {
+			return nil, err
+		}
+		more = response.GetRestore().GetMore()
+	}
+	for page, err := range pages {
+		if err != nil {
+			return nil, err
+		}
+		for part := range parts(page) {
+			if _, err := r.step(&pb.RestoreRequest{Step: &pb.RestoreRequest_Page{Page: part}}); err != nil {
+				return nil, err
+			}
+		}
+	}
+	// The last step ends the epoch, and so is never answered. The record is the answer.
+	_, unanswered := r.step(&pb.RestoreRequest{Step: &pb.RestoreRequest_Page{Page: &pb.Page{Summary: summary}}})
+	response, err := r.ask(r.ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: new(pb.EpochsRequest)}})
+	for _, epoch := range response.GetEpochs().GetEpochs() {
+		if epoch.Restore.GetId() == r.id && epoch.Restore.Complete {
+			return epoch, nil
+		}
+	}
+	return nil, errors.Join(pb.Error_ERROR_RESTORE_ENDED, unanswered, err)
+}
+
+func (r restorer) step(step *pb.RestoreRequest) (*pb.Response, error) {
+	step.Id = r.id
+	return r.ask(r.ctx, &pb.Request{Op: &pb.Request_Restore{Restore: step}})
+}
+
+// parts divides a page's keys and leases into steps of a restore.
+func parts(page *pb.Page) iter.Seq[*pb.Page] {
+	return func(yield func(*pb.Page) bool) {
+		for kvs, leases := page.Kvs, page.Leases; len(kvs)+len(leases) > 0; {
+			part := &pb.Page{Kvs: cut(&kvs)}
+			if len(part.Kvs) == 0 {
+				part.Leases = cut(&leases)
+			}
+			if !yield(part) {
+				return
+			}
+		}
+	}
+}
+
+// cut takes as many items as fit into a step, or one that is larger.
+func cut[T interface{ SizeVT() int }](items *[]T) (taken []T) {
+	const framing = 4
+	count := 0
+	for size := 0; count < len(*items); count++ {
+		if size += framing + (*items)[count].SizeVT(); size > stepBytes && count > 0 {
+			break
+		}
+	}
+	taken, *items = (*items)[:count], (*items)[count:]
+	return taken
+}

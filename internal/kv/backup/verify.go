@@ -1,0 +1,92 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"hash/maphash"
+	"io"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+// Verify reads a whole file, and returns its summary. Besides the checksums it checks all
+// that a group would check of the content, because a restore deletes the old keys before
+// the group sees the first page. It needs a few tens of bytes of memory for each key.
+func Verify(file io.Reader) (summary *pb.Summary, err error) {
+	c := content{seed: maphash.MakeSeed(), sizes: map[uint64]int64{}, attached: map[uint64]int64{}, leases: map[int64]bool{}}
+	for page, err := range Read(file) {
+		if err != nil {
+			return nil, err
+		}
+		c.add(page)
+		summary = page.Summary
+	}
+	if err := cmp.Or(c.err, c.check(summary)); err != nil {
+		return nil, fmt.Errorf("%w: its checksums are right, but %w", ErrDamaged, err)
+	}
+	return summary, nil
+}
+
+// content is an outline of the state that a backup's pages build. A key may come again in
+// a later page, so keys are remembered, by their hashes. Should two collide, a sound
+// backup is refused, and passes the next time, under another seed.
+type content struct {
+	seed maphash.Seed
+	// sizes has what the quota charges for each live key, and attached its lease, if any.
+	sizes, attached map[uint64]int64
+	leases          map[int64]bool
+	lastRevision    int64
+	err             error
+}
+
+func (c *content) add(page *pb.Page) {
+	for part := range parts(page) {
+		c.validate(&pb.RestoreRequest{Step: &pb.RestoreRequest_Page{Page: part}})
+	}
+	for _, pair := range page.Kvs {
+		key := maphash.Bytes(c.seed, pair.Key)
+		c.lastRevision = max(c.lastRevision, pair.ModRevision)
+		delete(c.attached, key)
+		if pair.Version == 0 {
+			delete(c.sizes, key)
+			continue
+		}
+		if c.sizes[key] = int64(quotaOverhead + len(pair.Key) + len(pair.Value)); pair.Lease != 0 {
+			c.attached[key] = pair.Lease
+		}
+	}
+	for _, lease := range page.Leases {
+		c.leases[lease.Id] = true
+	}
+}
+
+// validate applies the group's own rules to one step of the restore.
+func (c *content) validate(step *pb.RestoreRequest) {
+	step.Id = ^uint32(0) // the longest on the wire
+	if err := kv.Validate(&pb.Request{Op: &pb.Request_Restore{Restore: step}}); err != nil && c.err == nil {
+		c.err = fmt.Errorf("a group would refuse part of it: %w", err)
+	}
+}
+
+// check compares the content with the summary, by which a restore judges the quota beforehand.
+func (c *content) check(summary *pb.Summary) error {
+	c.validate(&pb.RestoreRequest{Step: &pb.RestoreRequest_Begin{Begin: summary}})
+	size := int64(quotaOverhead * len(c.leases))
+	for _, keySize := range c.sizes {
+		size += keySize
+	}
+	switch {
+	case uint64(c.lastRevision) > summary.Index:
+		return fmt.Errorf("a key has revision %d, beyond the backup's index %d", c.lastRevision, summary.Index)
+	case int64(len(c.sizes)) != summary.Keys || int64(len(c.leases)) != summary.Leases || size > summary.DataBytes:
+		return fmt.Errorf("it holds %d keys and %d leases in %d bytes, and its summary says %d, %d and %d",
+			len(c.sizes), len(c.leases), size, summary.Keys, summary.Leases, summary.DataBytes)
+	}
+	for _, lease := range c.attached {
+		if !c.leases[lease] {
+			return fmt.Errorf("a key's lease, %x, is missing", lease)
+		}
+	}
+	return c.err
+}

@@ -1,0 +1,232 @@
+// Package cluster runs a group of real processes on this machine for tests. [Start] starts the
+// group, and methods of [Group] kill, pause, partition and starve its replicas. It needs Linux, and
+// root only to cap disks.
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+)
+
+// Options describe a group.
+type Options struct {
+	// Binary is the keelhaul program. If it is empty, Start builds one,
+	// with the race detector if this program has it.
+	Binary   string
+	Replicas int
+	// GiveUpAfter is passed to serve, unless it is zero.
+	GiveUpAfter time.Duration
+	// Settings are lines to add to every configuration, such as "old_disks = 4".
+	Settings string
+	// Relays sends the peers' traffic through this process, so that Cut and Throttle work.
+	Relays bool
+	// Caps take effect at ImposeCaps.
+	Caps Caps
+	// TLS makes clients show certificates.
+	TLS bool
+	// Parent is where the group's directory is made, and Logs where each replica's output goes.
+	Parent, Logs string
+}
+
+// Group is a running group. Each fault returns the function that undoes it, and
+// faults may overlap.
+type Group struct {
+	// ID is what its answers bear.
+	ID uint64
+
+	options  Options
+	noRunDir bool // the server is too old to know --run-dir
+	dir      string
+	claim    net.Listener // on the group's ports
+	seats    []*seat
+	valves   [][]valve // by sender, then receiver
+	stop     context.CancelFunc
+	managers sync.WaitGroup
+}
+
+// Start makes a new group and starts it. It does not wait for it to serve.
+func Start(options Options) (_ *Group, err error) {
+	if len(processes()) == 0 {
+		return nil, errors.New("running a group takes Linux's /proc")
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	g := &Group{options: options, stop: stop}
+	defer func() {
+		if err != nil {
+			g.Close()
+		}
+	}()
+	if g.dir, err = os.MkdirTemp(options.Parent, "keelhaul-group-"); err != nil {
+		return nil, err
+	}
+	if options.Binary == "" {
+		if g.options.Binary, err = Build(g.dir); err != nil {
+			return nil, err
+		}
+	}
+	var base int
+	if base, g.claim, err = ClaimPorts(); err != nil {
+		return nil, err
+	}
+	args := []string{"init", "--dir", g.dir, "--replicas", strconv.Itoa(options.Replicas), "--base-port", strconv.Itoa(base)}
+	if options.TLS {
+		args = append(args, "--secure-clients")
+	}
+	if err := command(g.options.Binary, args...); err != nil {
+		return nil, err
+	}
+	if err := g.makeSeats(ctx, options.Caps.onDisks()); err != nil {
+		return nil, err
+	}
+	g.ID = binary.BigEndian.Uint64(g.seats[0].Group[:])
+	if !g.seats[0].HasKeys() {
+		help, _ := exec.Command(g.options.Binary, "serve", "--help").Output()
+		g.noRunDir = !bytes.Contains(help, []byte("--run-dir"))
+	}
+	for _, s := range g.seats {
+		if s.log, err = os.Create(filepath.Join(options.Logs, s.Name+".log")); err != nil {
+			return nil, err
+		}
+		if err := g.launch(s); err != nil {
+			return nil, err
+		}
+		g.managers.Go(func() { g.keep(ctx, s) })
+	}
+	return g, nil
+}
+
+// makeSeats prepares the replicas that init has made, and the relays between them.
+func (g *Group) makeSeats(ctx context.Context, ownDisks bool) (err error) {
+	for i := range g.options.Replicas {
+		s, path := new(seat), config.Path(g.dir, i)
+		g.seats, g.valves = append(g.seats, s), append(g.valves, make([]valve, g.options.Replicas))
+		if ownDisks {
+			if path, err = g.moveToDisk(s, Name(i)); err != nil {
+				return err
+			}
+		}
+		if s.Replica, err = Find(path); err != nil {
+			// Another version of the server may keep its keys in another form.
+			if s.Config, err = config.LoadPublic(path); err != nil {
+				return err
+			}
+		}
+		s.RunDir = filepath.Join(g.dir, s.Name+".run")
+		if err := s.prependSettings(g.options.Settings); err != nil {
+			return err
+		}
+		if g.options.Caps.onLinks() {
+			s.link, g.options.Relays = newLink(), true
+		}
+	}
+	for from, sender := range g.seats {
+		for to, receiver := range g.seats {
+			g.valves[from][to].sender, g.valves[from][to].receiver = sender.link, receiver.link
+		}
+	}
+	for i := 0; i < len(g.seats) && g.options.Relays && err == nil; i++ {
+		err = g.reroute(ctx, i)
+	}
+	return err
+}
+
+// Build makes the keelhaul program in a directory, with the race detector if this program has it.
+func Build(dir string) (binary string, err error) {
+	binary = filepath.Join(dir, "keelhaul")
+	own, _ := debug.ReadBuildInfo()
+	return binary, command("go", "build", fmt.Sprint("-race=", raced(own)), "-o", binary, "github.com/keelhaul/keelhaul/cmd/keelhaul")
+}
+
+func command(name string, args ...string) error {
+	if output, err := exec.Command(name, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %s: %w\n%s", name, args[0], err, output)
+	}
+	return nil
+}
+
+// ClaimPorts finds a hundred free ports below those that the kernel hands out.
+// The last stays bound until claim is closed: otherwise a second group could
+// take the rest while the replicas are down, and answer their clients.
+func ClaimPorts() (base int, claim net.Listener, err error) {
+	listen := func(port int) (net.Listener, error) { return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)) }
+next:
+	for range 100 {
+		base = 10000 + 100*rand.IntN(220)
+		if claim, err = listen(base + 99); err != nil {
+			continue
+		}
+		for port := base; port < base+99; port++ {
+			listener, err := listen(port)
+			if err != nil {
+				claim.Close()
+				continue next
+			}
+			listener.Close()
+		}
+		return base, claim, nil
+	}
+	return 0, nil, errors.New("found no hundred free ports in a row")
+}
+
+// Close kills the group and deletes its files.
+func (g *Group) Close() {
+	g.stop()
+	g.managers.Wait()
+	for i, s := range g.seats {
+		if s.log != nil {
+			g.Kill(i)
+			s.log.Close()
+		}
+	}
+	g.removeDisks()
+	if g.claim != nil {
+		g.claim.Close()
+	}
+	os.RemoveAll(g.dir)
+}
+
+// Dir returns the group's directory.
+func (g *Group) Dir() string { return g.dir }
+
+// Replica returns the replica in a seat.
+func (g *Group) Replica(seat int) Replica { return g.seats[seat].Replica }
+
+// Endpoints returns each replica's client address.
+func (g *Group) Endpoints() (endpoints []string) {
+	for _, s := range g.seats {
+		endpoints = append(endpoints, s.Listen.Client)
+	}
+	return endpoints
+}
+
+// Exits returns how often a replica ended altogether without being killed.
+func (g *Group) Exits() (total int) {
+	for _, s := range g.seats {
+		s.mutex.Lock()
+		total += s.exits
+		s.mutex.Unlock()
+	}
+	return total
+}
+
+// Usage returns the resident memory of a replica's processes, and the blocks of its files.
+func (g *Group) Usage(seat int) Usage {
+	s := g.seats[seat]
+	usage := Usage{Disk: s.diskUsage()}
+	s.each(func(p process) { usage.Memory += p.resident })
+	return usage
+}

@@ -1,0 +1,59 @@
+package cluster
+
+import (
+	"crypto/tls"
+	"io/fs"
+	"path/filepath"
+	"syscall"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+)
+
+// Replica is a replica on this machine, running or not.
+type Replica struct {
+	*config.Config
+	path string
+}
+
+// Find returns the replica that a configuration file describes.
+func Find(path string) (Replica, error) { return FindAt(path, "", "") }
+
+// FindAt is Find for a replica that was given another data directory or mark.
+func FindAt(path, dataDir, mark string) (Replica, error) {
+	c, err := config.LoadAt(path, dataDir, mark)
+	return Replica{c, path}, err
+}
+
+// HasKeys is false for a replica of another version, whose keys this program cannot read.
+func (r Replica) HasKeys() bool { return r.Authority != nil }
+
+// ConfigPath returns the path of the replica's configuration file.
+func (r Replica) ConfigPath() string { return r.path }
+
+// ClientCredentials are those that init left beside the configuration, if the replica asks for any.
+func (r Replica) ClientCredentials() (credentials.TransportCredentials, error) {
+	if !r.ClientsNeedTLS() {
+		return insecure.NewCredentials(), nil
+	}
+	stem := filepath.Join(config.ClientKeys(filepath.Dir(r.path)), "client")
+	pair, err := tls.LoadX509KeyPair(stem+".crt", stem+".key")
+	return credentials.NewTLS(&tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: r.Authority}), err
+}
+
+// Usage is what a replica takes of its machine, in bytes.
+type Usage struct{ Memory, Disk int64 }
+
+func (r Replica) diskUsage() (total int64) {
+	for _, root := range []string{r.DataDir, r.Mark} {
+		_ = filepath.Walk(root, func(_ string, info fs.FileInfo, err error) error {
+			if err == nil {
+				total += info.Sys().(*syscall.Stat_t).Blocks * 512
+			}
+			return nil // files come and go
+		})
+	}
+	return total
+}

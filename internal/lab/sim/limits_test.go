@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
+)
+
+// Tests of what no quorum rule can do. They pin what happens instead.
+
+// WriteOnFive makes a write that only A to E have. It then does something to E,
+// given its disks from before, and leaves it with F to I.
+func (g *stage) WriteOnFive(harm func(e *node, before disks)) (put *operation, holders, rest []*node) {
+	g.Put("feeder/7")
+	g.ConvergesWithin(time.Second)
+	cast := g.Cast()
+	g.oldRunDir = cast[4].runDir.Clone()
+	put, before := g.WriteOnlyOnFive(cast)
+	g.CutOff(cast[:4]...)
+	harm(cast[4], before[4])
+	return put, cast[:4], cast[4:]
+}
+
+// restoreWithMemory takes a whole machine back in time, as a snapshot of a running virtual machine does.
+func (g *stage) restoreWithMemory(e *node, before disks) {
+	e.kill()
+	e.restore(before)
+	e.runDir.Restore(g.oldRunDir)
+	e.start()
+}
+
+func (g *stage) wipe(e *node, _ disks) { g.Wipe(e) }
+
+func TestDoubtWaitsForAHolderAndTheWriteSurvives(t *testing.T) {
+	variants(t, nine, map[string]func(*stage, *node, disks){
+		"E is wiped": (*stage).wipe,
+		"E keeps only its mark": func(g *stage, e *node, _ disks) {
+			g.Swap(e, disks{disk.NewMemory(0), disk.NewMemory(0), e.marks.Clone()})
+		},
+	}, func(g *stage, harm func(*stage, *node, disks)) {
+		put, holders, rest := g.WriteOnFive(func(e *node, before disks) { harm(g, e, before) })
+		g.AnswersNothing(bound+5*time.Second, rest...)
+		for _, n := range rest {
+			view := n.view()
+			g.Demand(view.State == consensus.StateDoubt && view.Absent == seatsOf(holders...), "%v waits for %v", n, view.Absent)
+		}
+		g.CutOff(holders[:3]...)
+		g.ConvergesWithin(3 * time.Second)
+		g.Reads(put)
+		g.KeptItsEpoch()
+		g.Heal()
+	})
+}
+
+func TestDoubtEndsWhenReplacementsMakeTheCorruptAMajority(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.AllowResets()
+		put, holders, rest := g.WriteOnFive(g.wipe)
+		g.AnswersNothing(3*time.Second, rest...)
+		g.Wipe(holders...)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Lost(g.ResetOnce(), put)
+	})
+}
+
+func TestGivingUpEndsDoubtInAnAnnouncedEpoch(t *testing.T) {
+	tell(t, Options{Replicas: 9, GiveUpAfter: 15 * time.Second}, func(g *stage) {
+		g.AllowResets()
+		put, _, rest := g.WriteOnFive(g.wipe)
+		g.AnswersNothing(14*time.Second, rest...)
+		g.ConvergesWithin(bound - 14*time.Second)
+		g.Lost(g.ResetOnce(), put)
+
+		// The holders come back to a history that has gone on without them.
+		since := g.Put("breaker/7")
+		g.Heal()
+		g.ConvergesWithin(5 * time.Second)
+		g.ResetOnce()
+		g.Reads(since)
+	})
+}
+
+func TestGivingUpWaitsForAsLongAsItWasTold(t *testing.T) {
+	tell(t, Options{Replicas: 9, GiveUpAfter: 130 * time.Second}, func(g *stage) {
+		g.AllowResets()
+		put, _, _ := g.WriteOnFive(g.wipe)
+		g.Run(128 * time.Second)
+		g.Demand(g.resets() == 0, "they gave up a write too soon")
+		g.ConvergesWithin(bound)
+		g.Lost(g.ResetOnce(), put)
+		g.Heal()
+		g.ConvergesWithin(5 * time.Second)
+	})
+}
+
+func TestMachineRestoredWithItsMemoryIsFoundOutOnlyByProof(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.AllowResets()
+		put, _, _ := g.WriteOnFive(g.restoreWithMemory)
+		g.ConvergesWithin(5 * time.Second)
+		g.Demand(!g.Has(put) && g.resets() == 0, "they knew of a write that none of them had")
+		g.Demand(checkHistory(g.clients.history, 0) != nil, "the history hides the loss")
+
+		g.Heal()
+		g.Run(3 * time.Second)
+		g.ConvergesWithin(time.Second)
+		g.checker.judgeFrom = g.now
+		g.Lost(g.ResetOnce(), put)
+	})
+}
+
+func TestRecordOfARollbackCoversWritesBelowTheTip(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.AllowResets()
+		put, _, _ := g.WriteOnFive(g.restoreWithMemory)
+		g.ConvergesWithin(5 * time.Second)
+		for range 5 {
+			g.Put("on the other side of the fork")
+		}
+		g.Heal()
+		g.Run(3 * time.Second)
+		g.ConvergesWithin(time.Second)
+		g.checker.judgeFrom = g.now
+		g.Lost(g.ResetOnce(), put)
+	})
+}
+
+// Every replica has every key, so one that means to can certify a ballot alone,
+// for a log that leaves a write out. The others' seals still give it away.
+func TestLiarCanUndoAWriteButNotQuietly(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.AllowResets()
+		kept, liar := g.Put("feeder/6"), g.Cast()[1]
+		g.ConvergesWithin(time.Second)
+		before := liar.clone()
+		put := g.Put("feeder/7")
+		g.Run(100 * time.Millisecond)
+
+		g.Swap(liar, before)
+		liar.rewriteDisk(func(mark *protocol.Mark, records []protocol.Record) []protocol.Record {
+			lie := &mark.Head
+			lie.Certificate.Ballot.Round++
+			lie.Position, lie.Prev, lie.Batches = lie.Position+1, lie.Hash, nil
+			g.certify(lie)
+			mark.Promise = lie.Certificate
+			g.signer(liar.seat).SignMark(mark)
+			return append(records, protocol.Record{Entry: *lie})
+		})
+		g.Run(3 * time.Second)
+		g.ConvergesWithin(time.Second)
+		g.Lost(g.ResetOnce(), put)
+		g.Reads(kept)
+	})
+}
+
+// Replaying cannot give the others a state that never came from the log, so they
+// have to fetch it.
+func TestMajorityForgedToAgreeIsBelieved(t *testing.T) {
+	variants(t, nine, map[string]bool{"idle": false, "busy": true}, func(g *stage, busy bool) {
+		puts := g.Fill()
+		forged := g.some(5)
+		g.ForgeState(forged, func(_ int, s *merkle.Store) { s.Delete([]byte("k" + puts[0].key)) })
+		if g.await(g.put(forged[0], "breaker/7")); busy {
+			g.KeepWriting()
+			g.Run(3 * time.Second)
+		}
+		g.ConvergesWithin(bound - 3*time.Second)
+		g.Demand(!g.Has(puts[0]), "four outvoted five")
+		g.Reads(puts[1:]...)
+		g.KeptItsEpoch()
+		g.checker.judgeFrom = g.now
+	})
+}
+
+func TestFlipsOutsideTheChecksumsAreForTheClientToCatch(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		flip := func(data []byte) []byte { return bytes.Replace(data, []byte("open"), []byte("opan"), 1) }
+		put := func(value []byte) []byte {
+			return pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("feeder/7"), Value: value}}})
+		}
+		get := pb.WrapRequest(&pb.Request{Op: &pb.Request_Range{Range: &pb.RangeRequest{Key: []byte("feeder/7")}}})
+
+		g.Ask(flip(put([]byte("open"))), false)
+		response, err := pb.UnwrapResponse(g.Ask(get, true), get)
+		g.Demand(err == nil && len(response.GetRange().GetKvs()) == 0, "a request that rotted under its checksum took effect")
+
+		g.Ask(put(flip([]byte("open"))), false)
+		g.Demand(bytes.Contains(g.Ask(get, true), []byte("opan")), "the group knew of a flip from before the checksum")
+
+		g.Ask(put([]byte("open")), false)
+		_, err = pb.UnwrapResponse(flip(g.Ask(get, true)), get)
+		g.Demand(err != nil, "a client that checks did not see a flip in its reply")
+	})
+}
+
+func TestWithEveryCounterGoneEpochsRestOnMostClocks(t *testing.T) {
+	variants(t, nine, map[string]int{"four are a day slow": 4, "five are a day slow": 5}, func(g *stage, slow int) {
+		g.AllowResets()
+		g.Wipe(g.nodes...)
+		g.ConvergesWithin(bound)
+		before := g.Put("feeder/7").stamp
+
+		for _, n := range g.some(slow) {
+			n.clockOffset -= protocol.Time(24 * time.Hour / time.Microsecond)
+		}
+		g.Wipe(g.nodes...)
+		g.ConvergesWithin(bound)
+		after := g.Put("feeder/7").stamp
+		rose := after.epoch > before.epoch && after.index > before.index
+		g.Demand(rose == (slow < g.majority()), "stamps went from %v to %v", before, after)
+		if !rose {
+			g.clients = clients{}
+		}
+	})
+}

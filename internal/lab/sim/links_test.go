@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// Tests of links that lose nothing, but are nearly full.
+
+// thinLinks gives each replica a queue on its way out and one on its way in. As
+// under a real load, it is batches that fill them, and the rest that waits behind.
+type thinLinks struct {
+	perBatch time.Duration
+	out, in  [protocol.MaxSeats]time.Duration
+}
+
+func (g *stage) ThinLinks(perBatch time.Duration) *thinLinks {
+	links := &thinLinks{perBatch: perBatch}
+	// No leader offers to be a hub on such links.
+	g.network.thin = true
+	pass := func(busy *time.Duration, batches int, then func()) {
+		*busy = max(*busy, g.now) + time.Duration(batches)*links.perBatch
+		g.after(*busy-g.now, then)
+	}
+	g.network.tamper = func(from, to *node, message protocol.Message) protocol.Message {
+		batches := 0
+		switch message := message.(type) {
+		case *protocol.Batch:
+			batches = 1
+		case *protocol.Fetched:
+			batches = bodies(message)
+		case *protocol.FetchedPart:
+			batches = bodies(&message.Fetched)
+		}
+		p := packet{from: from.seat, to: to.seat, bytes: protocol.Encode(nil, message)}
+		pass(&links.out[p.from], batches, func() {
+			g.after(5*time.Millisecond+g.network.lag[p.from][p.to], func() { pass(&links.in[p.to], batches, func() { g.enclose(p).happen(g.Group) }) })
+		})
+		return nil
+	}
+	return links
+}
+
+func bodies(reply *protocol.Fetched) (count int) {
+	for _, record := range reply.Records {
+		count += len(record.Bodies)
+	}
+	return count
+}
+
+// Whatever is sent again for being late makes the rest later. That once kept the
+// links full for good. The load takes 62% of each.
+func TestLinksThatWereFullClearAtOnce(t *testing.T) {
+	const interval, perBatch = 2 * time.Millisecond, 1400 * time.Microsecond
+	variants(t, nine, map[string]func(*stage, *thinLinks){
+		"all slow down": func(g *stage, links *thinLinks) {
+			links.perBatch *= 2
+			g.Run(1500 * time.Millisecond)
+			links.perBatch /= 2
+		},
+		"two makers stall": func(g *stage, links *thinLinks) {
+			for _, n := range g.Cast()[1:3] {
+				links.out[n.seat] = g.now + time.Second
+			}
+			g.Run(time.Second)
+		},
+		"four makers miss three": func(g *stage, links *thinLinks) {
+			cast := g.Cast()
+			for _, origin := range cast[1:5] {
+				for _, n := range cast[5:8] {
+					g.network.lag[origin.seat][n.seat] = 300 * time.Millisecond
+				}
+			}
+			g.Run(time.Second)
+			clear(g.network.lag[:])
+		},
+	}, func(g *stage, kick func(*stage, *thinLinks)) {
+		g.Limit(func(l *protocol.Limits) { l.Window, l.Pipeline, l.EntryBytes = 64, 8, 1<<10 })
+		g.elections = g.checker.notices[protocol.NoticeElected]
+		links := g.ThinLinks(perBatch)
+		puts := make([]*operation, 5*time.Second/interval)
+		for i := range puts {
+			g.after(time.Duration(i)*interval, func() { puts[i] = g.put(g.anyNode(), keyName(g.random.IntN(keys))) })
+		}
+		g.Run(500 * time.Millisecond)
+		kick(g, links)
+		g.Run(2 * time.Second)
+
+		since := g.now
+		g.Run(2 * time.Second)
+		for _, o := range puts {
+			g.Demand(o.began < since || o.outcome == answered && o.ended-o.began < 300*time.Millisecond, "still slow: %v", o)
+		}
+		g.ChangedLeader(0)
+		g.Heal()
+	})
+}
+
+// Batches that are given up leave their numbers to the next, and the leader has
+// the old ones already. That must not make the next be given up in turn.
+func TestOneBatchThatIsGivenUpDoesNotFailOthersForEver(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Limit(func(l *protocol.Limits) { l.Window = 64 })
+		g.network.latency = 2 * time.Millisecond
+		through := g.Cast()[1]
+		var writes []*operation
+		var next func()
+		next = func() {
+			if g.writing {
+				if through.view().Pending < 16 { // as the server's batcher does
+					writes = append(writes, g.put(through, keyName(g.random.IntN(keys))))
+				}
+				g.after(2*time.Millisecond, next)
+			}
+		}
+		g.writing = true
+		next()
+		g.Run(time.Second)
+		// An outage of over three seconds can leave one batch so. Here its result is dropped, as mail may be.
+		dropped := false
+		g.onMail = func(n *node, mail any) {
+			if p, ok := mail.(protocol.Progress); ok && n == through && !dropped && len(p.Results) > 1 {
+				dropped, p.Results[1].Ticket = true, 1
+			}
+		}
+		g.Run(8 * time.Second)
+		writes = nil
+		g.Run(7 * time.Second)
+		g.StopWriting()
+		g.Run(4 * time.Second)
+		failed := map[int]int{}
+		for _, o := range writes {
+			if o.outcome != answered {
+				failed[int(o.ended.Seconds())]++
+			}
+		}
+		g.Demand(len(failed) == 0, "of %d writes sent from 8 s after the fault, these failed, by second: %v", len(writes), failed)
+	})
+}

@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
+	"github.com/keelhaul/keelhaul/internal/replica"
+)
+
+// Operator asks as a client does that sends a request again until it is answered.
+func (g *stage) Operator(_ context.Context, request *pb.Request) (response *pb.Response, err error) {
+	encoded, readOnly := pb.WrapRequest(request), kv.ReadOnly(request)
+	defer func() { g.onMail = nil }()
+	for end := g.now + 30*time.Second; response == nil && g.now < end; {
+		ticket := protocol.Nonce(g.random.Uint64() | 1)
+		g.onMail = func(_ *node, mail any) {
+			if answer, ok := mail.(protocol.Answer); ok && answer.Ticket == ticket {
+				response, err = pb.UnwrapResponse(answer.Replies[0], encoded)
+			}
+		}
+		g.anyServing().deliver(replica.Consensus, protocol.Submit{Ticket: ticket, ReadOnly: readOnly, Data: kv.AppendRequest(nil, encoded)})
+		g.RunUntil(3*time.Second, func() bool { return response != nil })
+	}
+	g.Demand(response != nil && err == nil, "no answer: %v", err)
+	return response, response.Err()
+}
+
+// Restore restores a backup a key at a time, and calls meanwhile before each.
+func (g *stage) Restore(saved *pb.Page, meanwhile func(keysLeft int) error) (*pb.Epoch, error) {
+	g.AllowResets()
+	defer func() { g.checker.judgeFrom = g.now }()
+	return backup.Restore(g.t.Context(), g.Operator, saved.Summary, func(yield func(*pb.Page, error) bool) {
+		for i := range saved.Kvs {
+			if !yield(&pb.Page{Kvs: saved.Kvs[i : i+1]}, meanwhile(len(saved.Kvs)-i)) {
+				return
+			}
+		}
+		g.Demand(meanwhile(0) == nil, "")
+	})
+}
+
+func (g *stage) BackUp() (whole *pb.Page) {
+	whole = new(pb.Page)
+	for page, err := range backup.Take(g.t.Context(), g.Operator) {
+		g.Demand(err == nil, "%v", err)
+		whole.Kvs, whole.Summary = append(whole.Kvs, page.Kvs...), page.Summary
+	}
+	return whole
+}
+
+func TestRestoreOutlivesFaults(t *testing.T) {
+	powerCut := func(g *stage) {
+		for _, n := range g.nodes {
+			n.cutPower()
+			n.start()
+		}
+	}
+	type fault struct {
+		keysLeft int
+		strike   func(*stage)
+	}
+	variants(t, nine, map[string]fault{
+		"none":               {0, func(*stage) {}},
+		"four wiped midway":  {20, func(g *stage) { g.Wipe(g.Cast()[:4]...) }},
+		"a power cut midway": {20, powerCut},
+		"a power cut as it ends": {0, func(g *stage) {
+			g.after(g.between(0, 300*time.Millisecond), func() { powerCut(g) })
+		}},
+		"four away throughout": {30, func(g *stage) { g.CutOff(g.Cast()[:4]...) }},
+	}, func(g *stage, f fault) {
+		puts := g.Fill()
+		saved := g.BackUp()
+		later := []*operation{g.Put("feeder/00"), g.Put("later")}
+		record, err := g.Restore(saved, func(keysLeft int) error {
+			if keysLeft == f.keysLeft {
+				f.strike(g)
+			}
+			return nil
+		})
+		g.Demand(err == nil, "%v", err)
+		g.Heal()
+		g.Run(time.Second)
+		g.ConvergesWithin(10 * time.Second)
+		g.Demand(len(g.Epochs()) == 1 && record.Epoch > 1 && record.Index > later[1].stamp.index, "the epochs are %v", g.Epochs())
+		g.Reads(puts...)
+		g.Lost(record, later...)
+	})
+}
+
+func TestBackupFromTheFutureOpensAnEpochAboveItsOwn(t *testing.T) {
+	const year = 365 * 24 * 3600
+	variants(t, nine, map[string]uint64{"ten years": 10 * year, "beyond any clock that is believed": 98 * year}, func(g *stage, ahead uint64) {
+		puts := g.Fill()
+		saved := g.BackUp()
+		saved.Summary.Epoch = uint64(protocol.Built/1e6) + ahead
+		saved.Summary.Index += saved.Summary.Epoch * 1e6
+		record, err := g.Restore(saved, func(keysLeft int) error {
+			if keysLeft == 20 {
+				g.Wipe(g.Cast()[:4]...)
+			}
+			return nil
+		})
+		g.Demand(err == nil && record.Epoch > saved.Summary.Epoch && record.Index > saved.Summary.Index, "%v, %v", record, err)
+		g.ConvergesWithin(10 * time.Second)
+		g.Reads(puts...)
+
+		// The next epoch is higher still, though the clocks are far behind it.
+		saved.Summary.Epoch = 1
+		later, err := g.Restore(saved, func(int) error { return nil })
+		g.Demand(err == nil && later.Epoch > record.Epoch && later.Index > record.Index, "%v, %v", later, err)
+	})
+}
+
+func TestRestoreThatIsLeftEndsInAnEpochThatSaysSo(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.Fill()
+		_, err := g.Restore(g.BackUp(), func(keysLeft int) error {
+			if keysLeft == 20 {
+				return errors.New("the link broke")
+			}
+			return nil
+		})
+		g.Demand(errors.Is(err, backup.ErrUnfinished), "%v", err)
+		g.Run(18 * time.Second)
+		g.Demand(len(g.Epochs()) == 0, "it did not wait")
+		g.Run(5 * time.Second)
+		record := g.ResetOnce()
+		g.Demand(record.Lossy && record.Restore != nil && !record.Restore.Complete, "%v", record)
+	})
+}

@@ -1,0 +1,327 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// Class is the kind of faults in a run, which decides what must hold.
+type Class string
+
+// In every class the group must converge within the bound once faults stop.
+const (
+	// Quiet has no faults, and must need no repair and only one election.
+	Quiet Class = "quiet"
+	// Crashes has crashes, pauses, partitions, full disks and bad clocks on any
+	// number of replicas. Nothing may be lost, and the epoch must stay.
+	Crashes Class = "crashes"
+	// Minority adds corruption of a minority at a time. The same must hold.
+	Minority Class = "minority"
+	// Plots runs scenarios, which inject the faults of Minority in a scripted order. The last
+	// scenario of a run may corrupt a majority.
+	Plots Class = "plots"
+	// Wreck adds corruption of any number. Loss must come with a new epoch.
+	Wreck Class = "wreck"
+	// Rollback takes every disk back in time. A client's seal must expose it.
+	Rollback Class = "rollback"
+	// Arbitrary adds forgeries that bear everybody's signature. All must hold
+	// from the moment that the group has converged.
+	Arbitrary Class = "arbitrary"
+	// Strain has the faults of Crashes, Minority or Wreck under a heavy load, with long
+	// logs, and disks and machines that take their time. Afterwards no request may suffer.
+	Strain Class = "strain"
+)
+
+var classes = []Class{
+	Quiet, Rollback, Crashes, Crashes, Crashes, Minority, Minority, Minority, Minority, Minority, Minority, Minority,
+	Wreck, Wreck, Wreck, Wreck, Arbitrary, Arbitrary, Arbitrary, Arbitrary,
+	Plots, Plots, Plots, Plots, Plots, Strain,
+}
+
+const (
+	// bound is the promise: one state, and service, this long after the last fault.
+	bound = 30 * time.Second
+	// busy and idle are the times between requests during a storm, and after it.
+	busy, idle = 15 * time.Millisecond, 150 * time.Millisecond
+)
+
+// Result is what came of one seed.
+type Result struct {
+	Seed     uint64
+	Replicas int
+	Class    Class
+	// Err is nil if everything held.
+	Err error
+	// Judged is the number of operations whose answer was checked.
+	Operations, Judged int
+	// Faults counts the faults and scenarios, by name.
+	Faults map[string]int
+	// Recovery is the time from the last fault until the last sign of it.
+	Recovery time.Duration
+	// Simulated is how long the run was by its own clock.
+	Simulated time.Duration
+	Notices   map[protocol.NoticeKind]int
+}
+
+// RunSeed runs the one simulation that a seed and a size stand for.
+func RunSeed(seed uint64, replicas int, trace func(string)) (result Result) {
+	g := NewGroup(Options{Seed: seed, Replicas: replicas, Trace: trace})
+	result = Result{Seed: seed, Replicas: replicas, Class: pick(g, classes...)}
+	defer func() {
+		// A panic while a fault is made fails its seed, and not the whole campaign.
+		if cause := recover(); cause != nil {
+			g.fail("the simulator panics: %v\n%s", cause, debug.Stack())
+		}
+		result.Err, result.Faults, result.Notices = g.failure, g.checker.faults, g.checker.notices
+		result.Operations, result.Judged = len(g.clients.history), len(judgeable(g.clients.history, g.checker.judgeFrom))
+		result.Simulated = g.now
+	}()
+	g.run(&result)
+	return result
+}
+
+// ClassOf returns the class of a seed's run, without running it.
+func ClassOf(seed uint64, replicas int) Class {
+	return pick(NewGroup(Options{Seed: seed, Replicas: replicas}), classes...)
+}
+
+func (g *Group) run(result *Result) {
+	class, r := result.Class, &g.checker
+	if class == Strain {
+		class = g.strain()
+	}
+	r.strict = class == Quiet || class == Crashes || class == Minority || class == Plots
+	if !r.strict && class != Rollback && g.chance(0.5) {
+		g.giveUpAfter = 15 * time.Second
+		g.reconfigure(func(n *node) { n.config.GiveUpAfter = g.giveUpAfter })
+	}
+	g.tell("run", "class %s, give_up_after %v", class, g.giveUpAfter)
+	g.load(busy)
+	g.Run(g.between(0, 1500*time.Millisecond))
+
+	if class == Quiet {
+		g.Run(6 * time.Second)
+		if want := g.firstStart(); !maps.Equal(r.notices, want) || r.troubles > 0 {
+			g.fail("a run without faults had %v, and %d troubles", r.notices, r.troubles)
+		}
+	} else {
+		result.Recovery = g.weather(class).aftermath(class)
+	}
+	if class == Crashes {
+		g.forbid(protocol.NoticeBlank, protocol.NoticeEvicted, protocol.NoticeRestarted, protocol.NoticeAnchorDamaged, protocol.NoticeAnchorLost, protocol.NoticeRecordLost,
+			protocol.NoticeStateDamaged, protocol.NoticeOutvoted, protocol.NoticeSplit)
+	}
+	if class == Arbitrary {
+		r.judgeFrom, g.clients.seal, g.clients.newest = g.now, protocol.Seal{}, stamp{}
+		g.load(busy)
+		g.Run(time.Second)
+	}
+	g.finish()
+}
+
+// firstStart returns the notices that a new group is expected to make: its first start is a roll
+// call of every seat.
+func (g *Group) firstStart() map[protocol.NoticeKind]int {
+	return map[protocol.NoticeKind]int{protocol.NoticeReturned: len(g.nodes), protocol.NoticeElected: 1, protocol.NoticeAdmitted: len(g.nodes)}
+}
+
+// weather injects the faults of a class into a group.
+func (g *Group) weather(class Class) (s *storm) {
+	switch class {
+	case Crashes, Rollback:
+		s = newStorm(g)
+	case Minority, Plots:
+		s = newStorm(g, pick(g, losses, slices.Concat(losses, latentCorruptions)), rollbacks)
+	case Wreck:
+		s = newStorm(g, losses, latentCorruptions)
+	case Arbitrary:
+		g.checker.judgeFrom = never
+		s = newStorm(g, pick(g, nil, losses, latentCorruptions), forgeries)
+	}
+	g.checker.enabled = class != Arbitrary && class != Rollback
+	if g.strained() {
+		s.addStrain()
+	}
+	if class == Plots && len(g.nodes) > 1 {
+		s.conspire()
+	} else {
+		s.blow(g.between(4*time.Second, 8*time.Second))
+	}
+	g.checkBounds(g.anyNode())
+	return s
+}
+
+// aftermath ends the faults, perhaps with a minority down, and returns how long the group takes to converge.
+func (s *storm) aftermath(class Class) time.Duration {
+	r := &s.checker
+	var away []*node
+	if class != Rollback && s.chance(0.4) {
+		away = s.some(s.random.IntN(s.majority()))
+	}
+	s.abate(away)
+	abated := s.now
+	if class == Rollback {
+		s.rollBack()
+	}
+	recovery, inDoubt := s.converge()
+	if inDoubt {
+		// With no corrupt replica present, only boots can cause doubt, and only if too many are away for a precaution.
+		booted := s.bootsPreventElection() && !s.precautionPossible()
+		if present := ^r.away; s.giveUpAfter > 0 || len(away) == 0 || r.strict && r.hurt&present == 0 && !booted {
+			s.fail("the group is in doubt, and should not be")
+		}
+		s.tell("run", "the absent return")
+		s.abate(nil)
+		if recovery, inDoubt = s.converge(); inDoubt {
+			s.fail("the group is in doubt with everybody up")
+		}
+	}
+	if s.strained() {
+		s.checkEase(abated)
+	}
+	return recovery
+}
+
+// rollBack takes all disks back by some writes. The clients then present their latest seal before
+// they trust the group again, as the real client does.
+func (s *storm) rollBack() {
+	s.converge()
+	var backups []disks
+	for _, n := range s.nodes {
+		backups = append(backups, n.clone())
+	}
+	s.load(busy)
+	s.Run(s.between(50*time.Millisecond, time.Second))
+	s.load(0)
+	s.tell("fault", "every disk goes back in time")
+	s.record("every disk goes back in time")
+	for i, n := range s.nodes {
+		s.replace(n, backups[i])
+	}
+	for range 30 {
+		s.Run(100 * time.Millisecond)
+		s.present(s.anyNode(), s.clients.seal)
+	}
+}
+
+// converge waits until every replica that is up has served, with no sign of
+// trouble, for long enough that all hidden damage would have come to light. It
+// returns how long it took before that, or that the group is in doubt.
+func (g *Group) converge() (recovery time.Duration, inDoubt bool) {
+	start, r := g.now, &g.checker
+	troubled, doubting, checked := start, start, len(g.clients.history)
+	quiet := healing
+	if r.hurt == 0 && r.strict {
+		quiet = time.Second
+	}
+	g.load(idle)
+	for g.failure == nil && g.now-troubled < quiet {
+		g.Run(100 * time.Millisecond)
+		troubled = max(troubled, r.lastNotice)
+		for _, n := range g.nodes {
+			if state := n.view().State; !r.away.Has(n.seat) {
+				if state != consensus.StateServing {
+					troubled = g.now
+				}
+				if state != consensus.StateDoubt {
+					doubting = g.now
+				}
+			}
+		}
+		for history := g.clients.history; checked < len(history) && g.now-history[checked].began > 500*time.Millisecond; checked++ {
+			if o := history[checked]; o.outcome != answered {
+				troubled = max(troubled, o.began)
+			}
+		}
+		if doubted := g.now - doubting; g.giveUpAfter == 0 && (doubted > 18*time.Second || doubted > 3*time.Second && !g.precautionPossible()) {
+			return 0, true
+		}
+		if troubled-start > bound {
+			g.fail("no convergence within %v: %s", bound, g.describe())
+		}
+	}
+	return troubled - start, false
+}
+
+// precautionPossible reports whether so few replicas are kept down that a wait for them may end by itself.
+func (g *Group) precautionPossible() bool {
+	return g.majority()-g.checker.away.Count() > g.nodes[0].config.OldDisks
+}
+
+func (g *Group) describe() (text string) {
+	for _, n := range g.nodes {
+		if view := n.view(); n.up() {
+			text += fmt.Sprintf("\n\t%v is %s at %v", n, view.State, view.Applied.Point)
+		}
+	}
+	return text
+}
+
+// finish checks that the replicas have one state, that it outlives a power cut,
+// and that all that the clients saw makes sense.
+func (g *Group) finish() {
+	g.load(0)
+	if !g.RunUntil(3*time.Second, g.agrees) {
+		g.fail("the replicas have not come to one state: %s", g.describe())
+	}
+	g.checkBounds(g.anyNode())
+	epoch := g.anyPresent().view().Applied.Epoch
+
+	g.tell("run", "a last power cut, to see what is on disk")
+	for _, n := range g.nodes {
+		// A roll call needs every seat. If some are away, the disks lose power but the machines do not boot.
+		if g.checker.away == 0 {
+			n.cutPower()
+		} else {
+			n.cutDiskPower()
+		}
+		n.restart()
+	}
+	if !g.RunUntil(5*time.Second, g.agrees) {
+		g.fail("the replicas do not come back from a power cut: %s", g.describe())
+	}
+	var reads []*operation
+	for key := range keys {
+		reads = append(reads, g.get(g.anyPresent(), keyName(key)))
+		g.Run(2 * time.Millisecond)
+	}
+	if !g.RunUntil(time.Second, func() bool {
+		return !slices.ContainsFunc(reads, func(o *operation) bool { return o.outcome != answered || o.stamp.epoch != epoch })
+	}) {
+		g.fail("the last reads are not answered in epoch %d: %s", epoch, g.describe())
+	}
+	if err := checkHistory(g.clients.history, g.checker.judgeFrom); err != nil {
+		g.fail("%w", err)
+	}
+}
+
+// anyPresent returns a node that is not being kept down.
+func (g *Group) anyPresent() *node {
+	for {
+		if n := g.anyNode(); !g.checker.away.Has(n.seat) {
+			return n
+		}
+	}
+}
+
+// agrees reports whether all replicas that should be up are serving one state.
+func (g *Group) agrees() bool {
+	var stamp protocol.AppliedState
+	for _, n := range g.nodes {
+		if g.checker.away.Has(n.seat) {
+			continue
+		}
+		view := n.view()
+		if view.State != consensus.StateServing || view.Applied != view.Confirmed || stamp != (protocol.AppliedState{}) && view.Applied != stamp {
+			return false
+		}
+		stamp = view.Applied
+	}
+	return true
+}

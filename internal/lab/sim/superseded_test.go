@@ -1,0 +1,390 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
+	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+)
+
+func (g *stage) Histories(n *node) []replica.History {
+	g.t.Helper()
+	all, err := replica.Histories(n.config.Superseded)
+	g.Demand(err == nil, "%v", err)
+	return all
+}
+
+// Backup returns the keys and values in the backup of a history, and whether the export called it complete.
+func (g *stage) Backup(n *node, h replica.History) (values map[string]string, complete bool) {
+	g.t.Helper()
+	config := *n.config
+	state, err := h.Replay(&config)
+	g.Demand(err == nil, "%v cannot export %s: %v", n, h.Name, err)
+	defer state.Close()
+	values = map[string]string{}
+	for page, err := range backup.Take(g.t.Context(), func(_ context.Context, r *pb.Request) (*pb.Response, error) { return state.Ask(r) }) {
+		g.Demand(err == nil, "%v cannot export %s: %v", n, h.Name, err)
+		for _, kv := range page.Kvs {
+			values[string(kv.Key)] = string(kv.Value)
+		}
+		g.Demand(page.Summary == nil || page.Summary.Keys == int64(len(values)), "%d keys, with the summary %v", len(values), page.Summary)
+	}
+	return values, state.Lost == nil && state.Position >= h.Position
+}
+
+// Exports demands that each replica can make one complete backup that has all the puts.
+func (g *stage) Exports(nodes []*node, puts ...*operation) {
+	g.t.Helper()
+	for _, n := range nodes {
+		g.Demand(slices.ContainsFunc(g.Histories(n), func(h replica.History) bool {
+			values, complete := g.Backup(n, h)
+			return complete && !slices.ContainsFunc(puts, func(put *operation) bool { return values[put.key] != put.value })
+		}), "none of %v's histories %v has all the writes", n, g.Histories(n))
+	}
+}
+
+func (g *stage) SetNothingAside(nodes ...*node) {
+	g.t.Helper()
+	for _, n := range nodes {
+		g.Demand(len(g.Histories(n)) == 0, "%v has set aside %v", n, g.Histories(n))
+	}
+}
+
+// Churn rewrites the keys of Fill often enough that the disks reuse all that nobody keeps.
+func (g *stage) Churn() {
+	for range 4 {
+		g.Fill()
+	}
+}
+
+func supersededDisk(n *node) *disk.Memory { return n.config.Superseded.(*disk.Memory) }
+
+func (g *stage) PowerCycle(nodes ...*node) {
+	for _, n := range nodes {
+		n.cutPower()
+		supersededDisk(n).Crash(g.random)
+		n.start()
+	}
+}
+
+// ResetWithoutSurvivors wipes five, and keeps the other four away until an empty epoch has opened.
+func (g *stage) ResetWithoutSurvivors() (puts []*operation, wiped, survivors []*node) {
+	puts = append(g.Fill(), g.Put("only in the log"))
+	g.ConvergesWithin(time.Second)
+	g.Run(100 * time.Millisecond)
+	g.AllowResets()
+	cast := g.Cast()
+	g.CutOff(cast[5:]...)
+	g.Wipe(cast[:5]...)
+	g.ConvergesWithin(bound)
+	return puts, cast[:5], cast[5:]
+}
+
+func TestLateSurvivorsCanExportAllThatTheyHeld(t *testing.T) {
+	variants(t, nine, map[string]func(*stage, []*node){
+		"they return at once":              func(*stage, []*node) {},
+		"they return to later checkpoints": func(g *stage, _ []*node) { g.Churn() },
+		"they boot as they return":         func(g *stage, survivors []*node) { g.PowerCycle(survivors...) },
+		"they return without their marks": func(g *stage, survivors []*node) {
+			for _, n := range survivors {
+				n.cutPower()
+				n.marks.Restore(disk.NewMemory(0))
+				n.start()
+			}
+		},
+		"they return after another lossy epoch": func(g *stage, survivors []*node) {
+			g.Wipe(slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return slices.Contains(survivors, n) })...)
+			g.ConvergesWithin(bound)
+		},
+	}, func(g *stage, meanwhile func(*stage, []*node)) {
+		puts, wiped, survivors := g.ResetWithoutSurvivors()
+		meanwhile(g, survivors)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Demand(!g.Has(puts[len(puts)-1]), "the reset has lost nothing")
+		g.Exports(survivors, puts...)
+		g.Churn()
+		g.PowerCycle(survivors...)
+		g.ConvergesWithin(bound)
+		g.Churn()
+		g.Exports(survivors, puts...)
+		g.SetNothingAside(wiped...)
+		for _, n := range survivors {
+			g.Demand(len(g.Histories(n)) == 1, "%v has set aside %v", n, g.Histories(n))
+		}
+	})
+}
+
+// Each survivor loses power at another of its next changes to one of its directories.
+func TestSettingAsideOutlivesAPowerCutAtAnyStep(t *testing.T) {
+	steps := map[string]int{}
+	for step := 1; step <= 8; step++ {
+		steps[fmt.Sprint("step ", step)] = step
+	}
+	variants(t, nine, steps, func(g *stage, step int) {
+		puts, _, survivors := g.ResetWithoutSurvivors()
+		g.Fill()
+		survivors[1].log.CutPowerAt(step)
+		survivors[2].marks.CutPowerAt(step)
+		survivors[3].checkpoints.CutPowerAt(step)
+		aside := supersededDisk(survivors[0])
+		aside.CutPowerAt(step)
+		g.Heal()
+		g.RunUntil(3*time.Second, aside.PowerIsOff)
+		g.PowerCycle(survivors[0])
+		g.Churn()
+		g.ConvergesWithin(bound)
+		g.Churn()
+		g.Exports(survivors, puts...)
+	})
+}
+
+func TestSurvivorWithAFullDiskKeepsItsHistoryUntilThereIsRoom(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts, _, survivors := g.ResetWithoutSurvivors()
+		supersededDisk(survivors[0]).SetCapacity(1)
+		g.Heal()
+		g.Run(5 * time.Second)
+		supersededDisk(survivors[0]).SetCapacity(0)
+		g.ConvergesWithin(bound)
+		g.Churn()
+		g.Exports(survivors, puts...)
+	})
+}
+
+func TestDeletedHistoryStaysDeletedAndFreesItsCheckpoint(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts, _, survivors := g.ResetWithoutSurvivors()
+		g.Heal()
+		g.ConvergesWithin(bound)
+		n := survivors[0]
+		history, file := g.Histories(n)[0], supersededDisk(n).Clone()
+		supersededDisk(n).Delete(history.Name)
+		g.PowerCycle(n)
+		g.ConvergesWithin(bound)
+		for range 5 {
+			g.Churn()
+		}
+		g.SetNothingAside(n)
+		supersededDisk(n).Restore(file)
+		values, _ := g.Backup(n, history)
+		g.Demand(values[puts[0].key] == "", "the checkpoint is still on the disk")
+	})
+}
+
+// All nine start before their data volumes are mounted, and open an empty epoch.
+func TestUnmountedVolumesLoseNothingThatCannotBeExported(t *testing.T) {
+	type scenario struct {
+		mounted            int
+		marksApart, writes bool
+	}
+	variants(t, nine, map[string]scenario{
+		"four are mounted later":                      {4, false, true},
+		"eight are mounted later":                     {8, false, true},
+		"all are mounted later":                       {9, false, true},
+		"four, with the marks on another device":      {4, true, true},
+		"all, with the marks on another device":       {9, true, true},
+		"the same, and the empty epoch had no writes": {9, true, false},
+	}, func(g *stage, p scenario) {
+		puts := append(g.Fill(), g.Put("only in the log"))
+		g.ConvergesWithin(time.Second)
+		g.Run(100 * time.Millisecond)
+		g.AllowResets()
+		mount := func(n *node, volume disks) {
+			n.cutPower()
+			if p.marksApart {
+				volume.marks = n.marks.Clone()
+			}
+			supersededDisk(n).Restore(disk.NewMemory(0))
+			g.Swap(n, volume)
+		}
+		var volumes []disks
+		for _, n := range g.nodes {
+			volumes = append(volumes, n.clone())
+			mount(n, emptyDisks())
+		}
+		g.ConvergesWithin(bound)
+		if p.writes {
+			g.Put("in the empty epoch")
+		}
+		g.Run(100 * time.Millisecond)
+		for i, n := range g.nodes[:p.mounted] {
+			mount(n, volumes[i])
+		}
+		g.ConvergesWithin(bound)
+		for _, n := range g.nodes {
+			g.present(n, g.clients.seal) // nine old disks take the epoch back, which only a client's seal shows
+		}
+		g.Run(3 * time.Second)
+		g.ConvergesWithin(bound)
+		if !g.Has(puts[0]) {
+			g.Churn()
+			g.Exports(g.nodes[:p.mounted], puts...)
+		} else {
+			g.Reads(puts...)
+		}
+	})
+}
+
+func TestHoldersSetAsideAWriteThatWasGivenUp(t *testing.T) {
+	variants(t, Options{Replicas: 9, GiveUpAfter: time.Second}, map[string]func(*stage, []*node){
+		"they return at once":           func(*stage, []*node) {},
+		"they return after a power cut": func(g *stage, holders []*node) { g.PowerCycle(holders...) },
+		"they return to later checkpoints": func(g *stage, _ []*node) {
+			for range 200 {
+				g.Put("filler")
+			}
+		},
+	}, func(g *stage, meanwhile func(*stage, []*node)) {
+		g.AllowResets()
+		puts := g.Fill()
+		put, holders, rest := g.WriteOnFive(g.wipe)
+		g.Run(3 * time.Second)
+		g.ConvergesWithin(bound)
+		record := g.ResetOnce()
+		meanwhile(g, holders)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Lost(record, put)
+		g.Exports(holders, append(puts, put)...)
+		g.SetNothingAside(rest...)
+	})
+}
+
+// After a power cut, two machines stay away for longer than the others wait.
+func TestMachinesThatMissAPrecautionSetAsideOnlyWhatItLost(t *testing.T) {
+	variants(t, nine, map[string]int{"no disk is old": 0, "the write's other three holders have old disks": 3}, func(g *stage, old int) {
+		puts := g.Fill()
+		g.AllowResets()
+		cast := g.Cast()
+		late, present := cast[:2], cast[2:]
+		var before []disks
+		for _, n := range present[:old] {
+			before = append(before, n.clone())
+		}
+		g.CutOff(cast[5:]...)
+		put := g.await(g.put(cast[0], "breaker/7"))
+		g.Run(100 * time.Millisecond)
+		g.CutOff(late...)
+		g.PowerCycle(g.nodes...)
+		for i, disks := range before {
+			g.Swap(present[i], disks)
+		}
+		g.ConvergesWithin(bound)
+		record := g.ResetOnce()
+		g.Demand(g.checker.notices[protocol.NoticeResetPrecaution] == 1, "the reset was no precaution")
+		g.Heal()
+		g.ConvergesWithin(bound)
+		if g.SetNothingAside(present...); old == 0 {
+			g.Reads(put)
+			g.SetNothingAside(late...)
+			return
+		}
+		g.Lost(record, put)
+		g.Churn()
+		g.Exports(late, append(puts, put)...)
+	})
+}
+
+func TestReplicaThatOnlyLaggedBehindAResetSetsNothingAside(t *testing.T) {
+	variants(t, nine, map[string]func(g *stage, others []*node){
+		"a lossless reset": func(g *stage, others []*node) {
+			seal := g.clients.seal
+			seal.Index = 1 << 62
+			g.seal(&seal)
+			for _, n := range others {
+				g.present(n, seal)
+			}
+		},
+		"a lossy reset that kept its whole log": func(g *stage, others []*node) { g.Wipe(others[:5]...) },
+	}, func(g *stage, reset func(*stage, []*node)) {
+		g.Fill()
+		g.AllowResets()
+		cast := g.Cast()
+		g.CutOff(cast[8])
+		g.Run(time.Second)
+		g.await(g.put(cast[0], "missed"))
+		g.ConvergesWithin(time.Second)
+		reset(g, cast[:8])
+		g.Demand(g.RunUntil(bound, func() bool { return g.resets() > 0 && g.agrees() }), "no reset")
+		g.Churn()
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.SetNothingAside(g.nodes...)
+	})
+}
+
+func TestSmallHistoriesDoNotPushOutALargeOne(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts, wiped, survivors := g.ResetWithoutSurvivors()
+		var last *operation
+		for range 6 {
+			g.Heal()
+			g.ConvergesWithin(bound)
+			last = g.Put("small")
+			g.ConvergesWithin(time.Second)
+			g.Run(100 * time.Millisecond)
+			g.CutOff(survivors...)
+			g.Wipe(wiped...)
+			g.ConvergesWithin(bound)
+		}
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Demand(!g.Has(last), "the last reset has lost nothing")
+		g.Churn()
+		g.Exports(survivors, puts...)
+		g.Demand(len(g.Histories(survivors[0])) == 4, "%v keeps %v", survivors[0], g.Histories(survivors[0]))
+	})
+}
+
+func TestWritesPastALostPieceAreSetAside(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		saved := g.Fill()
+		applied, stopped, later := g.Put("breaker/1"), g.Put(saved[18].key), g.Put("breaker/2")
+		g.ConvergesWithin(time.Second)
+		g.AllowResets()
+		for _, n := range g.nodes {
+			g.CorruptPuts(n, saved[18])
+		}
+		g.ConvergesWithin(bound)
+		g.Lost(g.ResetOnce(), later)
+		g.Reads(applied)
+		g.Churn()
+		for _, n := range g.nodes {
+			all := g.Histories(n)
+			g.Demand(len(all) == 1, "%v has set aside %v", n, all)
+			values, complete := g.Backup(n, all[0])
+			g.Demand(!complete && values[applied.key] == applied.value && values[saved[0].key] == saved[0].value, "%v exports %v", n, values)
+
+			// What the export says that it could not replay is among the requests, and nothing that it did replay.
+			config := *n.config
+			state, err := all[0].Replay(&config)
+			g.Demand(err == nil && len(state.Lost.GetLostKeys()) > 0, "%v names no lost keys: %v", n, err)
+			records, err := all[0].Records(&config)
+			g.Demand(err == nil, "%v", err)
+			unapplied := putValues(slices.DeleteFunc(records, func(r protocol.Record) bool { return r.Position <= state.Position }))
+			g.Demand(unapplied == stopped.value+later.value, "%v has %q after position %d", n, unapplied, state.Position)
+		}
+	})
+}
+
+func putValues(records []protocol.Record) string {
+	var values strings.Builder
+	for _, record := range records {
+		for _, batch := range record.Bodies {
+			for request := range kv.Writes(batch.Data) {
+				values.Write(request.GetPut().GetValue())
+			}
+		}
+	}
+	return values.String()
+}

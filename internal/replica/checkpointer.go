@@ -1,0 +1,227 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
+)
+
+// checkpointer is the actor that saves, keeps and repairs checkpoints. A Merkle store and its
+// snapshots must be closed, so they cannot travel by mail, which may be dropped. The state machine
+// therefore calls the checkpointer directly, and takes its lock to load a checkpoint.
+type checkpointer struct {
+	// unsaved is where the state machine leaves a snapshot to be saved, without taking mu. Every
+	// replica takes its snapshot at the same position, so waiting for mu there would stall the whole
+	// group.
+	unsaved handover
+
+	mu          sync.Mutex
+	config      *Config
+	checkpoints *checkpoint.Store
+	order       protocol.RetainCheckpoints
+	// salvaged is the root that resulted from salvaging order.Salvage, and since counts ticks, to
+	// time the next attempt.
+	salvaged checksum.Hash
+	since    uint8
+	// superseded are the checkpoints of the histories that were set aside.
+	superseded []checksum.Hash
+	// loaded is set once the state machine has asked for a checkpoint to be loaded.
+	loaded bool
+}
+
+// handover passes a snapshot from the state machine to the checkpointer.
+type handover struct {
+	mu       sync.Mutex
+	snapshot *merkle.Snapshot
+}
+
+func (h *handover) swap(next *merkle.Snapshot) (old *merkle.Snapshot) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	old, h.snapshot = h.snapshot, next
+	return old
+}
+
+func (k *checkpointer) handle(mail any, post func(any)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.checkpoints != nil && k.checkpoints.Err() != nil {
+		post(Trouble{k.checkpoints.Err()})
+		k.close()
+	}
+	if k.checkpoints == nil {
+		options := k.config.CheckpointStore
+		options.Nonce = k.config.Random()
+		if !k.loaded {
+			options.PreloadCache = new(k.config.Store)
+		}
+		var err error
+		if k.checkpoints, err = checkpoint.Open(k.config.Checkpoints, options); err != nil {
+			post(Trouble{fmt.Errorf("checkpoints: %w", err)})
+			return
+		}
+	}
+	k.checkpoints.Save(k.unsaved.swap(nil))
+	switch mail := mail.(type) {
+	case Tick:
+		k.checkpoints.Tick(uint16(k.order.Present))
+		k.salvage()
+		k.report(checksum.Hash{}, post)
+	case protocol.RetainCheckpoints:
+		if mail.Salvage != k.order.Salvage {
+			k.salvaged = checksum.Hash{}
+		}
+		changed := mail.Order != k.order.Order
+		k.order = mail
+		// The node asks to keep a superseded checkpoint only until the history's file exists, so the
+		// files must be listed again for each order.
+		if superseded, err := k.supersededRoots(post); err == nil {
+			k.superseded = superseded
+		}
+		// Wanted checkpoints are kept too. Otherwise the store would forget them between the two
+		// calls.
+		k.checkpoints.Keep(roots(slices.Concat(mail.Keep, mail.Want, k.superseded)))
+		k.checkpoints.Want(roots(mail.Want))
+		if changed {
+			k.report(checksum.Hash{}, post)
+		}
+	case protocol.FindCheckpoint:
+		k.checkpoints.Seek(mail.Root)
+		k.report(mail.Root, post)
+	case BlobsReceived:
+		k.checkpoints.Receive(int(mail.From), mail.Data)
+	}
+	k.send(post)
+}
+
+// roots returns the distinct hashes, without the zero hash, which stands for the empty state.
+func roots(hashes []checksum.Hash) (distinct []checksum.Hash) {
+	for _, hash := range hashes {
+		if hash != (checksum.Hash{}) && !slices.Contains(distinct, hash) {
+			distinct = append(distinct, hash)
+		}
+	}
+	return distinct
+}
+
+func (k *checkpointer) salvage() {
+	if k.order.Salvage == (checksum.Hash{}) {
+		return
+	}
+	// The counter wraps around, so an attempt whose result turned out useless is repeated.
+	if k.since++; k.salvaged == (checksum.Hash{}) || k.since == 0 {
+		k.salvaged, _ = k.checkpoints.Salvage(k.order.Salvage) // on failure there is more to fetch first
+	}
+}
+
+func (k *checkpointer) report(sought checksum.Hash, post func(any)) {
+	report := k.checkpoints.Report()
+	if k.checkpoints.Err() != nil {
+		return // a corrupt store reports nothing as held, which would look like the loss of every checkpoint
+	}
+	reply := protocol.CheckpointReport{Order: k.order.Order, Held: slices.Clone(report.Held), Busy: report.Saving != checksum.Hash{}, LastSave: uint64(report.LastSave), Sought: sought}
+	for _, lack := range report.Lacking {
+		if lack.Stuck {
+			stuck := protocol.Stuck{Root: lack.Root, Refused: protocol.Seats(lack.Refused), Surviving: uint64(max(lack.Surviving, 0))}
+			if lack.Root == k.order.Salvage {
+				stuck.Salvaged = k.salvaged
+			}
+			reply.Stuck = append(reply.Stuck, stuck)
+		}
+	}
+	post(reply)
+	if report.WriteErr != nil {
+		post(Trouble{fmt.Errorf("checkpoints: %w", report.WriteErr)})
+	}
+}
+
+func (k *checkpointer) send(post func(any)) {
+	for _, message := range k.checkpoints.Messages() {
+		post(Blobs{protocol.Seat(message.To), message.Data})
+	}
+}
+
+func (k *checkpointer) work(post func(any)) (w Work) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.checkpoints == nil {
+		return w
+	}
+	w.Written, w.More = k.checkpoints.Step()
+	w.Unsaved, w.Pressed = k.checkpoints.Unsaved()
+	k.send(post)
+	if len(k.order.Want) > 0 || k.order.Salvage != (checksum.Hash{}) {
+		w.Written = 0 // repairs run at full speed
+	}
+	return w
+}
+
+// offer leaves a snapshot to be saved, and closes any snapshot that was still waiting. The snapshot
+// may be nil.
+func (k *checkpointer) offer(snapshot *merkle.Snapshot) {
+	if old := k.unsaved.swap(snapshot); old != nil {
+		old.Close()
+	}
+}
+
+// abandon gives up the save in progress if its snapshot holds too much memory.
+func (k *checkpointer) abandon() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.checkpoints == nil {
+		return
+	}
+	if _, costly := k.checkpoints.Unsaved(); costly {
+		k.checkpoints.AbandonSave()
+	}
+}
+
+// forget drops every snapshot, so that the checkpointer no longer reads the state machine's store.
+func (k *checkpointer) forget() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.offer(nil); k.checkpoints != nil {
+		k.checkpoints.AbandonSave()
+	}
+}
+
+var errNoCheckpointStore = errors.New("the checkpoints cannot be read")
+
+// load builds a store from a checkpoint, reusing and consuming the old store. The store that it
+// returns with an error is usable only as the old store of the next attempt.
+func (k *checkpointer) load(root checksum.Hash, old *merkle.Store) (*merkle.Store, error) {
+	k.mu.Lock()
+	opened := k.checkpoints
+	k.loaded = true
+	k.offer(nil)
+	k.mu.Unlock()
+	if opened == nil {
+		return old, errNoCheckpointStore
+	}
+	return opened.Load(cmp.Or(root, merkle.EmptyRoot(&k.config.HashKey)), old, k.config.Store, &k.mu, k.config.Working)
+}
+
+func (k *checkpointer) compare(root checksum.Hash, older *merkle.Store) (missing, changed int64, err error) {
+	k.mu.Lock()
+	opened := k.checkpoints
+	k.mu.Unlock()
+	if opened == nil {
+		return 0, 0, errNoCheckpointStore
+	}
+	return opened.Compare(root, older, kv.KeysPrefix(), &k.mu, k.config.Working)
+}
+
+func (k *checkpointer) close() {
+	if k.checkpoints != nil {
+		k.checkpoints.Close()
+		k.checkpoints = nil
+	}
+}

@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
+)
+
+// Records returns the log of a history.
+func (h History) Records(config *Config) ([]protocol.Record, error) {
+	_, records, err := h.read(disk.ReadOnly(config.Superseded))
+	return records, err
+}
+
+// Replayed is the state of a history: its checkpoint with its log applied. It must be closed.
+type Replayed struct {
+	// Position is that of the last record that was applied in full. It is below the history's
+	// position if a record is damaged, or if the replay needed a blob that is lost.
+	Position uint64
+	// Lost is set if blobs of the checkpoint are lost, and says what they held.
+	Lost *pb.Epoch
+
+	machine stateMachine
+}
+
+// Replay builds a history's state in memory. It writes nothing, so the replica may be running.
+func (h History) Replay(config *Config) (*Replayed, error) {
+	config.complete()
+	anchor, records, err := h.read(disk.ReadOnly(config.Superseded))
+	if err != nil {
+		return nil, err
+	}
+	state, err := loadReadOnly(config, anchor.Root)
+	if err != nil {
+		return nil, fmt.Errorf("loading its checkpoint: %w", err)
+	}
+	r := &Replayed{Position: anchor.Position, machine: stateMachine{config: config, store: state}}
+	m := &r.machine
+	m.begin(anchor)
+	salvaged := anchor.Root != checksum.Hash{} && state.Root() != anchor.Root
+	for _, record := range longestChain(anchor, records) {
+		if salvaged && record.Resets() {
+			break // a reset would hide the lost parts of the state, as if they had been empty
+		}
+		m.apply(&protocol.Apply{Record: record, Outdated: true}, new(checkpointer))
+		if m.State.Point == record.Point() && m.State.Index != math.MaxUint64 {
+			r.Position = record.Position
+		}
+	}
+	if state.Incomplete() {
+		// A reset is what turns a state with gaps into a consistent one.
+		m.kv.Reset(kv.Reset{Epoch: h.Epoch, Horizon: math.MaxInt64})
+		response, err := r.Ask(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{After: h.Epoch - 1}}})
+		if epochs := response.GetEpochs().GetEpochs(); err == nil && len(epochs) > 0 {
+			r.Lost = epochs[0]
+		}
+	}
+	return r, nil
+}
+
+// Ask answers a read-only request.
+func (r *Replayed) Ask(request *pb.Request) (*pb.Response, error) {
+	m, wrapped := &r.machine, pb.WrapRequest(request)
+	m.kv.Tick(0) // reads are rationed by the tick
+	response, err := pb.UnwrapResponse(m.kv.ReadBatch(kv.AppendRequest(nil, wrapped))[0], wrapped)
+	if err == nil && response.Error != 0 {
+		err = response.Error
+	}
+	return response, errors.Join(m.store.Err(), err)
+}
+
+// Close frees the state.
+func (r *Replayed) Close() { r.machine.store.Close() }
+
+// loadReadOnly loads a checkpoint from a checkpoint store that a running replica may be changing.
+// Blobs can move while they are read, so it tries several times before it treats any blob as lost.
+func loadReadOnly(config *Config, root checksum.Hash) (state *merkle.Store, err error) {
+	if root == (checksum.Hash{}) {
+		return merkle.New(config.Store), nil
+	}
+	const triesForWhole, tries = 4, 8
+	for try := range tries {
+		var opened *checkpoint.Store
+		if opened, err = checkpoint.Open(disk.ReadOnly(config.Checkpoints), config.CheckpointStore); err != nil {
+			break
+		}
+		wanted := root
+		if try >= triesForWhole {
+			_, _ = opened.Salvage(root) // the first call fails if it finds new damage
+			wanted, err = opened.Salvage(root)
+		}
+		if err == nil {
+			state, err = opened.Load(wanted, state, config.Store, new(sync.Mutex), func() {})
+		}
+		if opened.Close(); err == nil {
+			return state, nil
+		}
+	}
+	if state != nil {
+		state.Close()
+	}
+	return nil, err
+}
+
+// longestChain returns the records that lead from a checkpoint to the best entry that can be reached.
+func longestChain(anchor protocol.Checkpoint, records []protocol.Record) (chain []protocol.Record) {
+	reached := map[checksum.Hash]*protocol.Record{anchor.Entry: nil}
+	var best *protocol.Record
+	for i := range records {
+		record := &records[i]
+		if _, ok := reached[record.Prev]; ok {
+			if reached[record.Hash] = record; best == nil || record.Point().Compare(best.Point()) > 0 {
+				best = record
+			}
+		}
+	}
+	for ; best != nil; best = reached[best.Prev] {
+		chain = append(chain, *best)
+	}
+	slices.Reverse(chain)
+	return chain
+}

@@ -1,0 +1,243 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
+)
+
+// scrubTicks is how long the scrubber takes to verify the whole store once.
+const scrubTicks = 400
+
+// scrubSlice is how many bytes are verified at a time, which takes about a tenth of a millisecond.
+const scrubSlice = 384 << 10
+
+// lastRoot is the key under which each state stores the root of the previous state. A seal on one
+// root therefore also confirms all earlier roots, and the reads that were answered from them.
+const lastRoot = "p"
+
+// stateMachine is the actor that applies the log to the store, and answers reads from the store.
+//
+// Invariant: the store's root equals State.Root, and State matches its checksum.
+// Restored: both are checked before any mail is handled. If a check fails, the state machine reports
+// that it is not loaded, and the node has it load a checkpoint.
+type stateMachine struct {
+	config *Config
+	protocol.Progress
+	// checksum covers the numbers in State, which the root does not cover.
+	checksum uint64
+	store    *merkle.Store
+	kv       *kv.Machine
+	// probation counts down the ticks until the scrubber has verified all of the last load.
+	probation uint16
+	// owed is how many bytes the scrubber has yet to verify in this tick.
+	owed int
+	// replaying is set if the replica has been far behind the group since the last tick, and rushed
+	// if it has been far behind since the last snapshot.
+	replaying, rushed bool
+
+	proposer proposer
+}
+
+func (m *stateMachine) handle(mail any, saver *checkpointer, post func(any)) {
+	if load, ok := mail.(protocol.Load); ok && load.LoadID != m.LoadID {
+		m.load(load, saver, post)
+	}
+	var results []protocol.Result
+	if m.sound() {
+		switch mail := mail.(type) {
+		case Tick:
+			m.tick(mail, post)
+		case protocol.Apply:
+			results = m.apply(&mail, saver)
+		case protocol.Read:
+			results = m.read(mail)
+		case protocol.Save:
+			saver.offer(m.store.Snapshot())
+		case protocol.Compare:
+			m.compare(mail, saver)
+		}
+	}
+	progress := m.Progress
+	if progress.Loaded = m.sound(); progress.Loaded {
+		progress.Results, progress.Size, progress.Restoring = results, uint64(m.store.Size()), m.kv.Restoring()
+	}
+	if !progress.Restoring {
+		progress.BackupEpoch = 0
+	}
+	post(progress)
+	m.scrub(scrubSlice)
+}
+
+// scrub verifies up to limit of the bytes that are owed for this tick. Under load it runs one slice
+// at a time, after each result has been posted, so that no request waits long for it.
+func (m *stateMachine) scrub(limit int) {
+	if budget := min(m.owed, limit); budget > 0 && m.Loaded {
+		m.store.Scrub(budget)
+		m.owed -= budget
+	}
+}
+
+// sound checks the invariant, and clears Loaded if it does not hold.
+func (m *stateMachine) sound() bool {
+	m.Loaded = m.Loaded && m.kv != nil && m.store.Err() == nil && m.store.Root() == m.State.Root && m.checksum == m.sum()
+	return m.Loaded
+}
+
+func (m *stateMachine) sum() uint64 {
+	s := &m.State
+	return checksum.OfNumbers(s.Ballot.Era, s.Ballot.Round, uint64(s.Ballot.Seat), uint64(s.Ballot.Nonce), s.Position, s.Epoch, s.Index)
+}
+
+func (m *stateMachine) load(load protocol.Load, saver *checkpointer, post func(any)) {
+	// Reusing the old store avoids reading most chunks from disk again. But if a check failed so
+	// soon after the last load, the old store may be the cause, so discard it.
+	if m.probation > 0 && m.store != nil && !m.sound() {
+		saver.forget()
+		m.store.Close()
+		m.store, m.kv = nil, nil
+	}
+	m.Progress = protocol.Progress{LoadID: load.LoadID, Origin: load.Checkpoint}
+	m.probation = scrubTicks
+	var err error
+	if m.store, err = saver.load(load.Checkpoint.Root, m.store); err != nil {
+		if errors.Is(err, merkle.ErrIncomplete) {
+			m.probation = 0 // the fault is on disk, so keep the chunks that were read for the next attempt
+		}
+		post(Trouble{fmt.Errorf("loading the checkpoint at position %d: %w", load.Checkpoint.Position, err)})
+		return
+	}
+	m.begin(load.Checkpoint)
+}
+
+// begin initializes the state machine after a checkpoint has been loaded into the store.
+func (m *stateMachine) begin(from protocol.Checkpoint) {
+	old := m.kv
+	if m.kv = kv.New(m.store, &m.config.KV); old != nil {
+		m.kv.Timers = old.Timers
+	}
+	m.kv.Progress = m.config.Working
+	m.Loaded = true
+	m.State = protocol.AppliedState{
+		Point: protocol.Point{Position: from.Position, Hash: from.Entry},
+		Epoch: m.kv.Epoch(), Index: m.kv.Index(), Root: m.store.Root(),
+	}
+	m.checksum = m.sum()
+}
+
+func (m *stateMachine) tick(tick Tick, post func(any)) {
+	m.probation = max(min(m.probation, scrubTicks), 1) - 1
+	share := int(min(max(m.store.Size(), 0), 1<<36)/scrubTicks) + m.config.Store.ChunkSize
+	m.scrub(share)
+	m.owed = share
+	if m.replaying { // scrub less, because catching up needs the spare time
+		m.owed, m.replaying = share/8+1, false
+	}
+	if votes := m.kv.Tick(tick.Elapsed); votes != nil && m.sound() {
+		m.submit(votes, post)
+	}
+	if claims := m.kv.Claim(); claims != nil && m.sound() {
+		m.submit(claims, post)
+	}
+	m.propose(post)
+}
+
+// compare answers a [protocol.Compare] by looking at the clients' keys only, because a reset
+// discards the history and the sessions anyway.
+func (m *stateMachine) compare(question protocol.Compare, saver *checkpointer) {
+	if question == m.Compared {
+		return
+	}
+	if missing, changed, err := saver.compare(question.Root, m.store); err == nil {
+		m.Compared, m.Better = question, changed < missing
+	}
+}
+
+// submit proposes a write that this replica generates itself. Nobody waits for the reply.
+func (m *stateMachine) submit(data []byte, post func(any)) {
+	post(protocol.Submit{Ticket: protocol.Nonce(m.config.Random() | 1), Data: data})
+}
+
+// apply applies a record if it is intact and the next in the log, and returns the results that this
+// replica must deliver.
+func (m *stateMachine) apply(record *protocol.Apply, saver *checkpointer) []protocol.Result {
+	if record.Position != m.State.Position+1 || record.Prev != m.State.Hash || !record.Intact() {
+		return nil
+	}
+	m.store.Put([]byte(lastRoot), m.State.Root[:])
+	outcome := m.execute(&record.Record)
+	applied := protocol.AppliedState{Point: record.Point(), Epoch: record.Epoch, Index: outcome.Index, Root: m.store.Root()}
+	if outcome.Epoch != record.Epoch || outcome.NeedsReset {
+		// No reply may come from this state. The impossible index ensures that, and causes a reset
+		// if a majority confirms it.
+		applied.Index = math.MaxUint64
+	}
+	// The index must not decrease. Check that here, because a group of one has no peer to notice.
+	fell := !record.Resets() && applied.Index < m.State.Index && m.State.Index <= math.MaxInt64
+	if fell || m.store.Err() != nil {
+		m.Loaded = false
+		return nil
+	}
+	m.Before, m.State = m.State.Root, applied
+	m.BackupEpoch = outcome.BackupEpoch
+	m.checksum = m.sum()
+	m.checkpoint(record, saver)
+	return m.results(record.Bodies, &outcome)
+}
+
+func (m *stateMachine) execute(record *protocol.Record) kv.Outcome {
+	if reset := record.Reset; record.Resets() {
+		return m.kv.Reset(kv.Reset{
+			Epoch: record.Epoch, Index: reset.Index, Horizon: reset.Horizon,
+			From: record.Position, To: reset.LostThrough, Lossy: reset.Lossy, Kept: reset.Kept,
+		})
+	}
+	batches := make([]kv.Batch, len(record.Bodies))
+	for i, body := range record.Bodies {
+		batches[i] = kv.Batch{Seat: int(body.Seat), Data: body.Data}
+	}
+	return m.kv.Apply(batches, int(m.config.Seat))
+}
+
+// checkpoint starts the save that a record orders, or abandons a save that holds too much memory
+// because of a replay.
+func (m *stateMachine) checkpoint(record *protocol.Apply, saver *checkpointer) {
+	if record.Saves() && !record.Outdated {
+		m.Saved, m.rushed = m.State.Checkpoint(), false
+		saver.offer(m.store.Snapshot())
+	}
+	// A replay changes chunks faster than any disk can save their old versions, and keeping those
+	// versions would exceed the bound on memory. What an abandoned save lacks can be fetched from
+	// peers.
+	m.replaying, m.rushed = record.Replayed, m.rushed || record.Replayed
+	if m.rushed && m.store.HasCostlySnapshot() {
+		saver.abandon()
+	}
+}
+
+// results returns an entry's changes, for watches, and the replies to this seat's batches.
+func (m *stateMachine) results(bodies []protocol.Batch, outcome *kv.Outcome) (results []protocol.Result) {
+	if outcome.Changes != nil {
+		results = append(results, protocol.NewResult(0, m.State, [][]byte{outcome.Changes}))
+	}
+	responses := outcome.Responses
+	for _, body := range bodies {
+		if body.Seat == m.config.Seat && len(responses) > 0 {
+			results = append(results, protocol.NewResult(body.Ticket, m.State, responses[0]))
+			responses = responses[1:]
+		}
+	}
+	return results
+}
+
+func (m *stateMachine) read(read protocol.Read) []protocol.Result {
+	if read.After.Compare(m.State.Point) > 0 {
+		return nil
+	}
+	return []protocol.Result{protocol.NewResult(read.Ticket, m.State, m.kv.ReadBatch(read.Data))}
+}

@@ -1,0 +1,86 @@
+package server
+
+import (
+	"log/slog"
+
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/replica"
+)
+
+// The kinds of event that are neither notices nor states.
+const (
+	kindStarted = "started"
+	kindEpoch   = "epoch"
+	kindLeader  = "leader"
+	kindBehind  = "fell-behind"
+	kindBrief   = "brief-states"
+	kindTrouble = "disk-trouble"
+	kindEvicted = "evicted-connections"
+	kindSkew    = "clock-skew"
+	kindHung    = "hung-connection"
+
+	kindFileDamaged = "file-damaged"
+	kindFilesIntact = "files-intact"
+)
+
+type line struct {
+	level slog.Level
+	text  string
+}
+
+// lines has the level and the text of each kind of event. Events of normal operation are
+// information. Damage, and anything that stops service or may lose data, is a warning.
+var lines = map[any]line{
+	kindStarted: {slog.LevelInfo, "started"},
+	kindLeader:  {slog.LevelInfo, "following a leader"},
+	kindBehind:  {slog.LevelInfo, "has fallen behind, and passes its requests to others meanwhile"},
+	kindBrief:   {slog.LevelInfo, "was briefly in other states"},
+	kindEpoch:   {slog.LevelWarn, "a new epoch has begun"},
+	kindEvicted: {slog.LevelWarn, "clients hold too much, so it closed connections of the one that holds most"},
+	kindHung:    {slog.LevelWarn, "ended connections whose calls went unanswered, so that their clients reconnect"},
+	kindSkew:    {slog.LevelWarn, "a clock is wrong, or was when the epoch began"},
+	kindTrouble: {slog.LevelError, "trouble with the disk"},
+
+	kindFileDamaged: {slog.LevelError, "its configuration or keys are damaged or wrong, so it uses the last good copy"},
+	kindFilesIntact: {slog.LevelInfo, "its configuration and keys are intact again"},
+
+	replica.NoticeSetAside:  {slog.LevelWarn, "a new epoch may lack writes that it held, so it has set its history aside for `keelhaul export`"},
+	replica.NoticePushedOut: {slog.LevelWarn, "deleted a history that was set aside, since there is no room for it beside the others"},
+	replica.NoticeOverruled: {slog.LevelWarn, "its quota or history is not the group's, which hold until a majority is configured alike"},
+
+	consensus.StateStarting:   {slog.LevelInfo, "reading its disk and listening to the others"},
+	consensus.StateIsolated:   {slog.LevelWarn, "hears no majority, so refuses requests"},
+	consensus.StateDoubt:      {slog.LevelWarn, "in doubt: a confirmed write may be only on an absent replica"},
+	consensus.StateResetting:  {slog.LevelInfo, "agreeing on a new epoch"},
+	consensus.StateRepairing:  {slog.LevelInfo, "fetching what it lacks from the others"},
+	consensus.StateElecting:   {slog.LevelInfo, "waiting for an election"},
+	consensus.StateCatchingUp: {slog.LevelInfo, "loading its state and replaying the log"},
+	consensus.StateJoining:    {slog.LevelInfo, "waiting to be admitted as a voter"},
+	consensus.StateServing:    {slog.LevelInfo, "serving"},
+
+	protocol.NoticeElected:     {slog.LevelInfo, "elected leader"},
+	protocol.NoticeSteppedDown: {slog.LevelInfo, "stepped down"},
+	protocol.NoticeAdmitted:    {slog.LevelInfo, "admitted as a voter"},
+	protocol.NoticeReturned:    {slog.LevelInfo, "its machine has booted, so it has no vote until it is admitted again"},
+	protocol.NoticeHolesFilled: {slog.LevelInfo, "its log is whole again"},
+	protocol.NoticeJumped:      {slog.LevelInfo, "went on from a newer checkpoint"},
+
+	protocol.NoticeBlank:           {slog.LevelWarn, "its mark is missing or damaged, so it gives up its vote"},
+	protocol.NoticeEvicted:         {slog.LevelWarn, "the group went on without it, so it joins afresh"},
+	protocol.NoticeRecordLost:      {slog.LevelWarn, "part of its log is damaged"},
+	protocol.NoticeAnchorDamaged:   {slog.LevelWarn, "its checkpoint is damaged, and is being repaired"},
+	protocol.NoticeAnchorLost:      {slog.LevelWarn, "its checkpoint is damaged, and must be repaired before it serves"},
+	protocol.NoticeStateDamaged:    {slog.LevelWarn, "its memory failed a checksum, so it reloads from disk"},
+	protocol.NoticeOutvoted:        {slog.LevelWarn, "its state differs from the majority's, so it reloads from disk"},
+	protocol.NoticeSplit:           {slog.LevelWarn, "no majority agrees on the state, so it reloads from disk"},
+	protocol.NoticeRestarted:       {slog.LevelWarn, "its bookkeeping failed a check, so it starts again from disk"},
+	protocol.NoticeRollback:        {slog.LevelWarn, "was shown proof that a confirmed write is missing"},
+	protocol.NoticeResetCorrupt:    {slog.LevelWarn, "opens a new epoch, because a majority is corrupt"},
+	protocol.NoticeResetHopeless:   {slog.LevelWarn, "opens a new epoch, because the old one cannot be carried on"},
+	protocol.NoticeResetAlarm:      {slog.LevelWarn, "opens a new epoch, because of a restore, a rollback or an impossible counter"},
+	protocol.NoticeResetGaveUp:     {slog.LevelWarn, "opens a new epoch, because doubt lasted too long"},
+	protocol.NoticeResetPrecaution: {slog.LevelWarn, "opens a new epoch as a precaution, because most machines have booted and some stay away"},
+	protocol.NoticeSalvagedState:   {slog.LevelWarn, "goes on from the state in its memory"},
+	protocol.NoticeSalvagedPart:    {slog.LevelWarn, "goes on from what is left of a checkpoint"},
+}

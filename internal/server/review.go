@@ -1,0 +1,58 @@
+package server
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+)
+
+const (
+	reviewInterval = time.Second
+	// Most reviews read from the page cache. One in this many reads from the disk.
+	reviewsPerDiskRead = 60
+)
+
+// reviewFiles keeps the spare copies of the configuration and keys up to date, adopts edits and
+// renewed certificates, and reports damaged files long before a restart would run into them.
+func (s *server) reviewFiles(ctx context.Context) {
+	previous, found := s.config.Damage, s.config.Damage
+	for review := 1; ; review++ {
+		// A file that is being copied into place looks damaged for a moment, so damage must show twice.
+		s.reportDamage(slices.DeleteFunc(slices.Clone(found), func(d config.Damage) bool {
+			return !slices.ContainsFunc(previous, func(p config.Damage) bool { return p.Path == d.Path })
+		}))
+		if err := s.config.SaveSpares(); err != nil {
+			s.metrics.troubles.Inc()
+			s.events.emit(time.Now(), kindTrouble, "", "error", "cannot write a spare copy of the configuration and keys: "+err.Error())
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(reviewInterval):
+		}
+		if review%reviewsPerDiskRead == 0 {
+			s.config.Uncache()
+		}
+		previous, found = found, s.config.Review()
+	}
+}
+
+func (s *server) reportDamage(damage []config.Damage) {
+	if slices.Equal(*s.damaged.Swap(&damage), damage) {
+		return
+	}
+	if len(damage) == 0 {
+		s.events.emit(time.Now(), kindFilesIntact, "")
+		return
+	}
+	var names, reasons []string
+	for _, d := range damage {
+		names, reasons = append(names, filepath.Base(d.Path)), append(reasons, d.Path+": "+strings.TrimPrefix(d.Reason, d.Path+": "))
+	}
+	s.metrics.events.WithLabelValues(kindFileDamaged).Inc()
+	s.events.emit(time.Now(), kindFileDamaged, strings.Join(names, ", "), "why", strings.Join(reasons, "; "))
+}

@@ -1,0 +1,61 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+	"github.com/keelhaul/keelhaul/internal/storage/wal"
+)
+
+// DefaultRunDirectory returns a directory that needs no root, and is in memory if the system has
+// /dev/shm.
+func DefaultRunDirectory() string {
+	parent := "/dev/shm"
+	if _, err := os.Stat(parent); err != nil {
+		parent = os.TempDir()
+	}
+	return filepath.Join(parent, fmt.Sprint("keelhaul-", os.Getuid()))
+}
+
+// RunFile returns the path of the one file that a replica keeps in its run directory.
+func RunFile(c *config.Config) string {
+	return filepath.Join(cmp.Or(c.RunDir, DefaultRunDirectory()), wal.BootCopyName(c.Binding()))
+}
+
+// RunDirectory returns the directory for the copy of the mark that a boot destroys, and a
+// number that names this boot, in case that directory does outlive it. Without both it
+// returns nil, and every start counts as a boot: that costs availability, but never a write.
+func RunDirectory(path string) (disk.Dir, uint64) {
+	boot, err := bootID()
+	if path == "" {
+		path = DefaultRunDirectory()
+		err = errors.Join(err, makePrivate(path))
+	}
+	if err != nil {
+		slog.Warn("has no run directory, so every restart will count as a boot", "event", kindTrouble, "error", err)
+		return nil, 0
+	}
+	return disk.OS(path), xxh3.HashString(boot)
+}
+
+// makePrivate creates a directory, and checks that no other user can write to it. The parent is
+// shared, so another user could have created the directory first.
+func makePrivate(path string) error {
+	if err := disk.MakeDirectory(path); err != nil {
+		return err
+	}
+	info, err := os.Lstat(path)
+	if err == nil && (!info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() || info.Mode().Perm()&0o022 != 0) {
+		return fmt.Errorf("other users can write to %s; choose another directory with --run-dir", path)
+	}
+	return err
+}

@@ -1,0 +1,45 @@
+package server
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/base/version"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+func TestStatusDoesNotSayServingBesideADamagedDigest(t *testing.T) {
+	c := newGroup(t, 1)[0].Config
+	s := newServer(c)
+	defer s.replica.Close()
+	seal := protocol.Seal{AppliedState: protocol.AppliedState{Epoch: 1, Index: 7}}
+	protocol.NewSigner(c.Secret[:], 1, 0).Confirm(&seal)
+	view := &consensus.View{State: consensus.StateServing, Confirmed: seal.AppliedState, ConfirmedBy: seal.Signatures}
+	s.view.Store(view)
+	if status := s.status(false); status.State != "serving" || status.Index != 7 {
+		t.Errorf("with a good seal: %+v", status)
+	}
+	view.Confirmed.Root[0] ^= 1
+	if status := s.status(false); status.State == "serving" {
+		t.Errorf("with a flipped bit: %+v", status)
+	}
+}
+
+func TestStatusHasTheVersionAndTheFreeSpace(t *testing.T) {
+	m := startGroup(t, 1)[0]
+	agree(t, m)
+	_, text := m.page("/status")
+	var fields map[string]any
+	must(t, json.Unmarshal([]byte(text), &fields))
+	if free, _ := fields["disk_free_bytes"].(float64); fields["version"] != version.String() || free <= 0 {
+		t.Errorf("status: %s", text)
+	}
+}
+
+func TestFreeSpaceIsKnownWhileTheDataDirectoryIsMissing(t *testing.T) {
+	if diskFreeBytes(filepath.Join(t.TempDir(), "deleted", "data")) == 0 {
+		t.Error("no free space is reported")
+	}
+}

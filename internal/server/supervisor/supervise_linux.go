@@ -1,0 +1,177 @@
+package supervisor
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+	"golang.org/x/sys/unix"
+)
+
+// workerRecord describes a worker. It is all that a supervisor passes on to its successor.
+type workerRecord struct {
+	pid      int
+	failures int           // consecutive short-lived workers before this one
+	started  time.Duration // since boot
+	first    bool
+}
+
+const (
+	workerRecordFormat = "%d,%d,%d,%t"
+
+	stableAfter     = time.Minute
+	maxFailures     = 5
+	minDelay        = 100 * time.Millisecond // doubles with each short-lived worker after the first
+	ticksPerFailure = silenceTicks / 4       // added for each, so that a slow machine is not taken for hung for ever
+)
+
+func (l workerRecord) String() string {
+	return fmt.Sprintf(workerRecordFormat, l.pid, l.failures, l.started, l.first)
+}
+
+func sinceBoot() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // cannot fail for this clock
+	return time.Duration(now.Nano())
+}
+
+// supervise starts one worker and watches it until it ends. It returns only if the program is to
+// exit.
+func supervise(role string) (code int, err error) {
+	// The worker dies with the thread that started it.
+	runtime.LockOSThread()
+	// Garbage collection reads the whole heap, and would crash on corruption that is otherwise
+	// harmless.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(64 << 20)
+	stop := make(chan os.Signal, 1)
+	signal.Notify(stop, syscall.SIGTERM, syscall.SIGINT)
+
+	current := workerRecord{first: role == ""}
+	var last workerRecord
+	if _, err := fmt.Sscanf(role, workerRecordFormat, &last.pid, &last.failures, &last.started, &last.first); err == nil && last.pid > 0 {
+		status := reap(last.pid)
+		switch {
+		case status.ExitStatus() == exitStopped:
+			return 0, nil
+		case status.ExitStatus() == exitRefused && last.first:
+			return 1, nil
+		case sinceBoot()-last.started < stableAfter:
+			current.failures = min(max(last.failures, 0)+1, maxFailures)
+		}
+		slog.Warn("replacing the worker", "pid", last.pid, "exit", describe(status))
+	}
+
+	delay := minDelay << current.failures / 2
+	if current.failures <= 1 {
+		delay = 0
+	}
+	for ; ; delay = time.Second {
+		select {
+		case <-stop:
+			return 0, nil
+		case <-time.After(delay):
+		}
+		notify(daemon.SdNotifyWatchdog)
+		current.started = sinceBoot()
+		var socket int
+		if current.pid, socket, err = startWorker(); err == nil {
+			return watchWorker(current, socket, stop)
+		}
+		if current.first {
+			return 1, err
+		}
+		slog.Error("cannot start a worker", "error", err)
+	}
+}
+
+// watchWorker watches a worker. When the worker fails, this process re-executes itself before
+// starting the next, because whatever corrupted the worker may have corrupted the supervisor too.
+func watchWorker(worker workerRecord, socket int, stop chan os.Signal) (code int, err error) {
+	successor, err := prepareExec(self, os.Args, environment(worker.String()))
+	if err != nil {
+		return 1, err
+	}
+	exchangeBeats(socket, silenceTicks+worker.failures*ticksPerFailure, newMemoryMonitor(worker.pid), stop)
+	if len(stop) == 0 {
+		return 1, successor.exec()
+	}
+	notify(daemon.SdNotifyStopping)
+	send(socket, stopRequest)
+	for range stopTicks {
+		if hasEnded(socket) {
+			break
+		}
+	}
+	reap(worker.pid)
+	return 0, nil
+}
+
+// exchangeBeats exchanges heartbeats with the worker. It returns when the worker has exited, fallen
+// silent or used too much memory, when this process is told to stop, or when this process panics.
+func exchangeBeats(socket, limit int, memory *memoryMonitor, stop chan os.Signal) {
+	debug.SetPanicOnFault(true)
+	defer func() { _ = recover() }()
+	underSystemd, ready := os.Getenv("NOTIFY_SOCKET") != "", false
+	var buffer [256 * beatSize]byte
+	for credit := startupTicks; credit > 0 && len(stop) == 0 && !hasEnded(socket); credit = min(credit, startupTicks) - 1 {
+		send(socket, beat)
+		beats := receive(socket, buffer[:])
+		if memory.exceeded(beats) {
+			return
+		}
+		if len(beats) > 0 {
+			credit = limit
+			if !ready {
+				ready = true
+				notify(daemon.SdNotifyReady)
+			}
+		}
+		if underSystemd {
+			notify(daemon.SdNotifyWatchdog)
+		}
+	}
+}
+
+// hasEnded waits up to a tick for the worker to close its end of the socket. Signals do not extend
+// the wait, or else a stream of signals would stop this process's heartbeats.
+func hasEnded(socket int) bool {
+	for began := sinceBoot(); ; {
+		left := min(max(began+tick-sinceBoot(), 0), tick)
+		n, err := unix.Poll([]unix.PollFd{{Fd: int32(socket), Events: unix.POLLRDHUP}}, int(left.Milliseconds()))
+		if err != unix.EINTR {
+			return n != 0
+		}
+	}
+}
+
+func notify(state string) { _, _ = daemon.SdNotify(false, state) } // if systemd misses it, it restarts us
+
+// reap kills a worker if it is still running, and returns its exit status. It signals only a child
+// of this process, even if pid is corrupt.
+func reap(pid int) (status unix.WaitStatus) {
+	for flags := unix.WNOHANG; pid > 0; flags = 0 {
+		ended, err := unix.Wait4(pid, &status, flags, nil)
+		if ended == pid {
+			return status
+		}
+		if err != nil && err != unix.EINTR {
+			break
+		}
+		_ = unix.Kill(pid, unix.SIGKILL) // it may have ended meanwhile
+	}
+	return unix.WaitStatus(unix.SIGKILL)
+}
+
+func describe(status unix.WaitStatus) string {
+	if status.Signaled() {
+		return status.Signal().String()
+	}
+	return fmt.Sprint("code ", status.ExitStatus())
+}

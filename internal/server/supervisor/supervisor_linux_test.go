@@ -1,0 +1,220 @@
+package supervisor
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const stageVariable = "SUPERVISOR_TEST_STAGE"
+
+// TestMain lets this binary play the program. Each worker appends its pid and
+// its supervisor's to the file "workers", and refuses if the file "refuse" exists.
+// The first to find the file "leak" takes more memory than it says.
+func TestMain(m *testing.M) {
+	stage := os.Getenv(stageVariable)
+	if stage == "" {
+		os.Exit(m.Run())
+	}
+	Main(func(ctx context.Context, report func(uint64)) error {
+		const needs = 256 << 20
+		progress := func() { report(needs) }
+		_, absent := os.Stat(stage + "/refuse")
+		progress()
+		roll, err := os.OpenFile(stage+"/workers", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(roll, os.Getpid(), os.Getppid())
+		if absent == nil {
+			return Refuse(errors.New("as asked"))
+		}
+		for ; ctx.Err() == nil; time.Sleep(tick) {
+			if os.Remove(stage+"/leak") == nil {
+				defer runtime.KeepAlive(bytes.Repeat([]byte{1}, needs))
+			}
+			progress()
+		}
+		return os.WriteFile(stage+"/stopped", nil, 0o600)
+	})
+}
+
+type program struct {
+	*exec.Cmd
+	t     *testing.T
+	stage string
+}
+
+func newProgram(t *testing.T) *program {
+	t.Parallel()
+	p := &program{Cmd: exec.Command(os.Args[0]), t: t, stage: t.TempDir()}
+	p.Env = append(os.Environ(), stageVariable+"="+p.stage)
+	p.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	return p
+}
+
+func (p *program) must(err error) {
+	p.t.Helper()
+	if err != nil {
+		p.t.Fatal(err)
+	}
+}
+
+func (p *program) start() *program {
+	p.must(p.Start())
+	p.t.Cleanup(func() {
+		syscall.Kill(-p.Process.Pid, syscall.SIGKILL)
+		p.Wait()
+	})
+	return p
+}
+
+func (p *program) workers() []string {
+	text, _ := os.ReadFile(p.stage + "/workers")
+	lines := strings.Split(string(text), "\n")
+	return lines[:len(lines)-1]
+}
+
+// worker waits for the nth worker.
+func (p *program) worker(n int) (pid, supervisor int) {
+	p.t.Helper()
+	eventually(p.t, fmt.Sprint("worker ", n), func() bool { return len(p.workers()) >= n })
+	fmt.Sscan(p.workers()[n-1], &pid, &supervisor)
+	return pid, supervisor
+}
+
+func isGone(pid int) bool {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	return err != nil || strings.Contains(string(stat), ") Z ")
+}
+
+func TestWorkerIsReplaced(t *testing.T) {
+	p := newProgram(t).start()
+	for n, fault := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL, syscall.SIGABRT} {
+		worker, _ := p.worker(n + 1)
+		p.must(syscall.Kill(worker, fault))
+		if _, supervisor := p.worker(n + 2); supervisor != p.Process.Pid || !isGone(worker) {
+			t.Fatalf("%v: the old worker lives, or the supervisor changed", fault)
+		}
+	}
+}
+
+func TestSwollenWorkerIsReplaced(t *testing.T) {
+	p := newProgram(t).start()
+	worker, _ := p.worker(1)
+	if time.Sleep(2 * excessMemoryTicks * tick); isGone(worker) {
+		t.Fatal("a sound worker was replaced")
+	}
+	p.must(os.WriteFile(p.stage+"/leak", nil, 0o600))
+	if p.worker(2); !isGone(worker) {
+		t.Fatal("the old worker lives")
+	}
+}
+
+func TestCrashedSupervisorIsReplaced(t *testing.T) {
+	p := newProgram(t).start()
+	worker, supervisor := p.worker(1)
+	p.must(syscall.Kill(supervisor, syscall.SIGSEGV))
+	next, heir := p.worker(2)
+	eventually(t, "the end of the old pair", func() bool { return isGone(worker) && isGone(supervisor) })
+	if group, _ := syscall.Getpgid(next); group != p.Process.Pid {
+		t.Fatal("the new pair left the process group")
+	}
+	p.must(syscall.Kill(next, syscall.SIGKILL))
+	if _, parent := p.worker(3); parent != heir {
+		t.Fatal("the heir does not supervise")
+	}
+}
+
+func TestPauseReplacesNobody(t *testing.T) {
+	for name, sign := range map[string]int{"both": -1, "supervisor": 1} {
+		t.Run(name, func(t *testing.T) {
+			p := newProgram(t).start()
+			worker, supervisor := p.worker(1)
+			time.Sleep(3 * tick)
+			p.must(syscall.Kill(sign*supervisor, syscall.SIGSTOP))
+			time.Sleep((silenceTicks + 10) * tick)
+			p.must(syscall.Kill(sign*supervisor, syscall.SIGCONT))
+			time.Sleep(10 * tick)
+			if isGone(worker) || isGone(supervisor) || len(p.workers()) != 1 {
+				t.Fatal(p.workers())
+			}
+		})
+	}
+}
+
+// Each stop and each resumption of the worker sends the supervisor a signal.
+func TestAWorkerThatStuttersKeepsItsSupervisor(t *testing.T) {
+	p := newProgram(t).start()
+	worker, supervisor := p.worker(1)
+	for range 2 * (silenceTicks + 15) {
+		p.must(syscall.Kill(worker, syscall.SIGSTOP))
+		time.Sleep(tick / 4)
+		p.must(syscall.Kill(worker, syscall.SIGCONT))
+		time.Sleep(tick / 4)
+	}
+	if isGone(worker) || isGone(supervisor) || len(p.workers()) != 1 {
+		t.Fatal(p.workers())
+	}
+}
+
+func TestKillTakesEvenAStoppedWorker(t *testing.T) {
+	p := newProgram(t).start()
+	worker, supervisor := p.worker(1)
+	p.must(errors.Join(syscall.Kill(worker, syscall.SIGSTOP), syscall.Kill(supervisor, syscall.SIGKILL)))
+	eventually(t, "the worker's end", func() bool { return isGone(worker) })
+}
+
+func TestStopIsClean(t *testing.T) {
+	for sign, signal := range map[int]syscall.Signal{1: syscall.SIGTERM, -1: syscall.SIGINT} {
+		t.Run(signal.String(), func(t *testing.T) {
+			p := newProgram(t).start()
+			worker, supervisor := p.worker(1)
+			p.must(errors.Join(syscall.Kill(sign*supervisor, signal), p.Wait()))
+			if _, err := os.Stat(p.stage + "/stopped"); err != nil || !isGone(worker) {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+func TestOnlyTheFirstWorkerMayRefuse(t *testing.T) {
+	p := newProgram(t)
+	p.must(os.WriteFile(p.stage+"/refuse", nil, 0o600))
+	if output, err := p.CombinedOutput(); err == nil || string(output) != "keelhaul: as asked\n" {
+		t.Fatalf("%v: %q", err, output)
+	}
+
+	p.must(os.Remove(p.stage + "/refuse"))
+	p.Cmd = &exec.Cmd{Path: p.Path, Args: p.Args, Env: p.Env, SysProcAttr: p.SysProcAttr}
+	worker, _ := p.start().worker(2)
+	p.must(errors.Join(os.WriteFile(p.stage+"/refuse", nil, 0o600), syscall.Kill(worker, syscall.SIGKILL)))
+	p.worker(5)
+}
+
+func TestSystemdHearsReadyAndWatchdog(t *testing.T) {
+	p := newProgram(t)
+	address := &net.UnixAddr{Net: "unixgram", Name: filepath.Join(p.stage, "n")}
+	systemd, err := net.ListenUnixgram(address.Net, address)
+	p.must(err)
+	defer systemd.Close()
+	p.must(systemd.SetDeadline(time.Now().Add(40 * time.Second)))
+	p.Env = append(p.Env, "NOTIFY_SOCKET="+address.Name)
+	p.start()
+	buffer := make([]byte, 64)
+	for _, want := range []string{"READY=1", "WATCHDOG=1", "WATCHDOG=1"} {
+		for n := 0; string(buffer[:n]) != want; p.must(err) {
+			n, err = systemd.Read(buffer)
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package blobs
+
+import (
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+)
+
+// Until a segment has its table, only the frame leads Open to a blob.
+func TestFrameThatIsCorruptedWhileStagedIsNotWritten(t *testing.T) {
+	chunk := []byte("\x00\x00\x00\x01\x01kv")
+	for at := range frameSize {
+		dir := disk.NewMemory(0)
+		p, _ := Open(dir, testKey, 4096, 0)
+		p.Add(testKey.Of(chunk), 0, chunk)
+		p.buffer[at] ^= 1
+		for !p.Flushed() {
+			p.Flush(Dry)
+		}
+		if reopened, _ := Open(dir, testKey, 4096, 0); !reopened.Has(testKey.Of(chunk)) {
+			t.Errorf("after a flip in byte %d, a piece that was flushed is gone", at)
+		}
+	}
+}
+
+// Frames behind a table would read well, but be out of step for the scan at the next start.
+func TestNothingIsAppendedToASegmentThatHasEnded(t *testing.T) {
+	dir := disk.NewMemory(0)
+	reopen := func() *Set {
+		p, err := Open(dir, testKey, 4<<10, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return p
+	}
+	write := func(p *Set, chunk string) checksum.Hash {
+		hash := testKey.Of([]byte(chunk))
+		p.Add(hash, 0, []byte(chunk))
+		if p.Flush(Dry); !p.Flushed() {
+			t.Fatal("it is not written")
+		}
+		return hash
+	}
+	first := write(reopen(), "\x00\x00\x00\x01\x01kv")
+	p := reopen()
+	p.active ^= 1
+	second := write(p, "\x00\x00\x00\x01\x01kw")
+	if p = reopen(); !p.Has(first) || !p.Has(second) {
+		t.Errorf("it has the first piece: %t, and the second: %t", p.Has(first), p.Has(second))
+	}
+}

@@ -1,0 +1,140 @@
+package checkpoint
+
+import (
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
+)
+
+// save is the latest Save. It is one round of its checkpoint, which walks the
+// snapshot in place of the disk, and takes from there what is missing.
+type save struct {
+	root        checksum.Hash    // until Keep has named it
+	snapshot    *merkle.Snapshot // while it is in progress
+	lastWritten int64
+	scratch     []byte
+}
+
+func (v *save) end() {
+	if v.snapshot != nil {
+		v.snapshot.Close()
+		v.snapshot = nil
+	}
+}
+
+// blob returns a checked copy that is good until the next call, or nil.
+func (v *save) blob(w want) []byte {
+	blob, err := v.snapshot.AppendBlob(v.scratch[:0], int(w.height), w.number, w.hash)
+	if v.scratch = blob; err != nil {
+		return nil
+	}
+	return blob
+}
+
+func (s *Store) saving(c *checkpoint) bool { return s.save.snapshot != nil && s.save.root == c.root }
+
+// Save begins to write the blobs of a snapshot that are not on disk yet, in place of any Save in
+// progress. The Store closes the snapshot. The checkpoint is kept until Keep has named it or the
+// next Save begins.
+func (s *Store) Save(snapshot *merkle.Snapshot) {
+	if snapshot == nil {
+		return
+	}
+	defer s.catch()
+	s.save.end()
+	s.preloadCache.close() // there is a state in memory, and no room for two
+	s.save.snapshot, s.save.root, s.keep.salvaged = snapshot, snapshot.Root(), checksum.Hash{}
+	if s.err == nil {
+		s.track()
+	}
+	if s.err != nil || s.holds(s.save.root) {
+		s.save.end()
+		return
+	}
+	s.restart(s.checkpoint(s.save.root))
+}
+
+// AbandonSave gives up the Save in progress. What it has written stays.
+func (s *Store) AbandonSave() {
+	defer s.catch()
+	if s.save.snapshot != nil {
+		s.save.end()
+		s.doubt(s.save.root)
+	}
+}
+
+// Unsaved returns about how many bytes the Save in progress has yet to write, and
+// whether its snapshot is so Costly that they should not be paced.
+func (s *Store) Unsaved() (bytes int, costly bool) {
+	if s.save.snapshot == nil {
+		return 0, false
+	}
+	if c := s.checkpoint(s.save.root); c != nil {
+		bytes = len(c.chunks) * merkle.DefaultChunkSize * 3 / 4
+	}
+	return bytes, s.save.snapshot.Costly()
+}
+
+// visitSnapshot visits a node of the Save, and leaves the writing of it to
+// saveSome. If the snapshot is damaged here the round fails, but the rest is still
+// worth writing: a peer can then fill the gap.
+func (s *Store) visitSnapshot(c *checkpoint, w want) {
+	switch node := s.save.blob(w); {
+	case s.visit(c, w, node):
+	case len(node) == merkle.NodeSize:
+		c.unsaved = append(c.unsaved, w)
+		s.visitChildren(c, w, node)
+	default:
+		c.blind, c.lacked = true, true
+		c.change()
+	}
+}
+
+// saveSome stages a slice of the blobs that the Save lacks, once its walk is done.
+// Chunks come in order of slot, so the merkle store can have the memory of those before them back.
+//
+// Each seat writes the nodes at another point among them. A node is worth all
+// that lies under it, so a fault that takes the same file from every disk must
+// not take every copy of one.
+func (s *Store) saveSome() (more bool) {
+	c := s.checkpoint(s.save.root)
+	if s.save.snapshot == nil || len(c.todo) > 0 || len(c.chunks)+len(c.unsaved) == 0 || s.blobs.Backlog(1) {
+		return false
+	}
+	const places = 9
+	c.chunks, c.unsaved = slices.Insert(c.chunks, len(c.chunks)*(s.seat*4%places)/(places-1), c.unsaved...), nil
+	for len(c.chunks) > 0 && !s.blobs.Backlog(1) {
+		w := c.chunks[0]
+		c.chunks = c.chunks[1:]
+		if c.copied += int64(s.copyBlob(w)); !s.settle(c, w) {
+			c.lacked = true
+			c.change()
+		}
+		if !w.isNode() {
+			s.save.snapshot.Release(w.number + 1)
+		}
+	}
+	return true
+}
+
+// copyBlob stages a blob that the snapshot has and the disk lacks.
+func (s *Store) copyBlob(w want) (copied int) {
+	if blob := s.save.blob(w); blob != nil && s.blobs.Add(w.hash, int(w.height), blob) {
+		return len(blob)
+	}
+	return 0
+}
+
+// afterSave lets other checkpoints use what the Save repaired. And with a newer
+// state safe, blobs that might be under a missing node need not be hoarded.
+func (s *Store) afterSave() {
+	s.keep.hoarding = false
+	s.blobs.Recount()
+	for c := range s.tracked {
+		if !c.whole() && !s.requests.waiting(c.root) {
+			c.explored = c.explored || len(c.todo) == 0
+			s.restart(c)
+		}
+	}
+}

@@ -1,0 +1,234 @@
+// Package checkpoint keeps checkpoints of a merkle store on disk, and repairs them from peers.
+//
+// A checkpoint is named by its root hash and made of blobs: the nodes and chunks of the hash tree.
+// A blob is named by its hash, so checkpoints share the blobs that they have in common, and any
+// copy of a blob can be verified by itself. The disk holds only blobs, and no manifest. A
+// checkpoint is held when a walk from its root finds every blob. Missing blobs are copied from a
+// snapshot (Save) or fetched from peers. Load turns a held checkpoint into a merkle store, and
+// Salvage makes a checkpoint of what is left of a damaged one.
+//
+// A [Store] has one owner and no clock. The owner calls Tick every 25 ms, calls Step after any
+// other call and for as long as Step reports more work, and sends what Messages returns. Only Open
+// and Load start goroutines, and only if there are Workers.
+package checkpoint
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/corrupt"
+	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/blobs"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
+)
+
+// ErrConfused means that the Store's own memory is damaged. Close it and open it again.
+var ErrConfused = corrupt.MemoryError("the checkpoint store's bookkeeping is corrupt")
+
+// Options configure a store. Only Key is required.
+type Options struct {
+	// Key is the merkle store's key, under which blobs are hashed.
+	Key checksum.Key
+	// Seat is this replica's own, which is never asked for blobs.
+	Seat int
+	// Nonce is the first nonce. It should differ from one Open to the next.
+	Nonce uint64
+	// SliceSize is the unit of work: about how many bytes are written between syncs, and
+	// scrubbed in a tick. Files and messages are sized in proportion. Default 1 MiB.
+	SliceSize int
+	// Workers is how many more goroutines may search damaged files at Open, and read for Load.
+	Workers uint8
+	// PreloadCache, if set, is the options of a merkle store that is yet to be loaded. What is
+	// fetched then goes into memory as well.
+	PreloadCache *merkle.Options
+}
+
+// Report is what the store holds and lacks.
+type Report struct {
+	// Held are the roots whose every blob is durable and not known to be
+	// corrupt or unloadable: the empty store's, and those of the kept, wanted and just made.
+	// Before the first Keep they include those found by Open, newest first.
+	Held []checksum.Hash
+	// Lacking are the wanted roots that are not held, in order of priority.
+	Lacking []Lack
+	// Saving is the root of the Save in progress, or zero. A root that leaves
+	// Saving without being held met with damage; save it or a newer one again.
+	Saving checksum.Hash
+	// LastSave is the bytes that the last Save had to write.
+	LastSave int64
+	// WriteErr is why the last write failed, if it did. It is tried again each tick.
+	WriteErr error
+	Counters
+}
+
+// Lack describes a wanted root that is not held.
+type Lack struct {
+	Root checksum.Hash
+	// Stuck says that all that can be fetched has been, and that every
+	// reachable seat is in Refused.
+	Stuck bool
+	// Refused are the seats that have just said, twice, that they lack every
+	// blob that is still missing.
+	Refused uint16
+	// Surviving is the bytes in the chunks that are here and can be proved
+	// against the root. It is exact when the root is stuck.
+	Surviving int64
+}
+
+// Counters start at zero with each Open.
+type Counters struct {
+	BytesReceived, BytesServed, BytesWritten uint64
+	// BlobsLost counts blobs in use that were found corrupt or gone.
+	BlobsLost uint64
+}
+
+// Store is the checkpoints in one directory.
+type Store struct {
+	seat     int
+	checksum uint64 // of seat
+	blobs    *blobs.Set
+
+	keep         keep
+	checkpoints  [32]*checkpoint // a blob has a pin for each of them
+	save         save
+	requests     requests
+	outbox       []Message
+	preloadCache preloadCache
+	loading      int // ticks for which a Load, which checks the same blobs, goes before the scrubber
+	serving      int // the same, for a peer's refill
+
+	counters Counters
+	err      error
+}
+
+// Open finds what it can in a directory, whatever its condition. It fails only
+// if the directory cannot be listed.
+func Open(dir disk.Dir, options Options) (*Store, error) {
+	set, err := blobs.Open(dir, options.Key, cmp.Or(max(options.SliceSize, 0), 1<<20), options.Workers)
+	if err != nil {
+		return nil, fmt.Errorf("opening the checkpoint store: %w", err)
+	}
+	s := &Store{seat: options.Seat, checksum: checksum.OfNumbers(uint64(options.Seat)), blobs: set}
+	s.requests.nonce, s.preloadCache.options = options.Nonce, options.PreloadCache
+
+	// The checkpoint that matters is usually among these, and so is known by the time
+	// that the log has been read. Any other is found by Seek.
+	const maxFound = 4
+	var found []checksum.Hash
+	for root := range set.Newest(merkle.Height) {
+		if len(found) < maxFound && !slices.Contains(found, root) {
+			found = append(found, root)
+		}
+	}
+	s.Seek(found...)
+	return s, nil
+}
+
+// Close gives up the Save in progress and closes the files.
+func (s *Store) Close() {
+	defer s.catch()
+	s.err = errors.New("the checkpoint store is closed")
+	s.save.end()
+	s.blobs.Close()
+	s.preloadCache.close()
+}
+
+// Err returns ErrConfused once the store has found its own memory damaged. It
+// then does nothing and holds nothing.
+func (s *Store) Err() error { return s.err }
+
+// Tick marks the passing of 25 ms. Reachable has a bit for each seat that can be
+// reached now.
+func (s *Store) Tick(reachable uint16) {
+	if s.err != nil {
+		return
+	}
+	defer s.catch()
+	s.tickPeerPin()
+	s.track()
+	s.serving = max(min(s.serving, retryTicks), 1) - 1
+	s.loading = max(min(s.loading, loadTicks), 1) - 1
+	s.blobs.Tick(s.keep.told && !s.lacksWanted(), s.diskIsBusy() || s.serving > 0)
+	s.recordLosses()
+	s.tickCheckpoints()
+	s.tickFetch(reachable &^ (1 << s.seat))
+}
+
+func (s *Store) emptyRoot() checksum.Hash { return merkle.EmptyRoot(s.blobs.Key()) }
+
+func (s *Store) diskIsBusy() bool { return s.requests.inflow() == blobs.Flood || s.loading > 0 }
+
+// Step does a few milliseconds of work: it writes about a slice of a Save, or
+// what has been fetched since the last step. It returns the bytes written, by
+// which the owner may pace a Save, and whether there is more to do at once.
+func (s *Store) Step() (written int, more bool) {
+	if s.err != nil {
+		return 0, false
+	}
+	defer s.catch()
+	if s.checksum != checksum.OfNumbers(uint64(s.seat)) || !s.blobs.Sound() {
+		s.err = ErrConfused
+		return 0, false
+	}
+	// The replica waits for a fetch. Its walk is two hundred short steps, and each
+	// would take as long as the rest of this.
+	if c := s.fetching(); c != nil && len(c.todo) > 0 {
+		s.visitSome(c)
+		more = true
+	} else {
+		more = s.blobs.Scrub()
+		more = s.walk() || more
+		more = s.clean() || c == nil && s.saveSome() || more
+	}
+	written = s.blobs.Flush(s.requests.inflow())
+	s.counters.BytesWritten += uint64(written)
+	s.recordLosses()
+	s.fetchSome()
+	more = s.endRounds() || more
+	return written, more || written > 0
+}
+
+// Report is cheap enough for every tick.
+func (s *Store) Report() (r Report) {
+	if s.err != nil {
+		return r
+	}
+	defer s.catch()
+	r.Held = []checksum.Hash{s.emptyRoot()}
+	r.Counters, r.WriteErr, r.LastSave = s.counters, s.blobs.WriteErr(), s.save.lastWritten
+	if s.save.snapshot != nil {
+		r.Saving = s.save.root
+	}
+	for _, root := range s.roots() {
+		if s.holds(root) && !s.checkpoint(root).lost() {
+			r.Held = append(r.Held, root)
+		}
+	}
+	for _, root := range s.keep.wanted {
+		if c := s.checkpoint(root); c.lost() {
+			// Every peer's copy has the same bytes, so there is no need to ask.
+			r.Lacking = append(r.Lacking, Lack{root, true, s.requests.reachable, c.surviving})
+		} else if c != nil && !c.whole() {
+			refused, ok := c.decision.read(root)
+			stuck := ok && s.requests.reachable&^refused == 0
+			r.Lacking = append(r.Lacking, Lack{root, stuck, refused, c.surviving})
+		}
+	}
+	return r
+}
+
+// catch turns a failed bounds check into ErrConfused. Nothing in a file or a
+// message can cause one, only a nonsense number in memory.
+func (s *Store) catch() {
+	switch cause := recover().(type) {
+	case nil:
+	case runtime.Error:
+		s.err = fmt.Errorf("%w: %w", ErrConfused, cause)
+	default:
+		panic(cause)
+	}
+}

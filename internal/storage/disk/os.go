@@ -1,0 +1,266 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+)
+
+// Block is the alignment that lets a write to a Direct file skip the page cache.
+const Block = 4096
+
+// OS returns the directory at path, which need not exist yet.
+func OS(path string) Dir { return osDir{path: filepath.Clean(path)} }
+
+// Direct is like OS, but a write of whole Blocks goes straight to the device
+// and is durable when it returns, which leaves Sync nothing to do. Other
+// writes, and all writes where the file system cannot do this, work as in OS.
+func Direct(path string) Dir { return osDir{path: filepath.Clean(path), direct: true} }
+
+type osDir struct {
+	path   string
+	direct bool
+}
+
+func (d osDir) Create(name string) (File, error) {
+	if err := MakeDirectory(d.path); err != nil {
+		return nil, classify(err)
+	}
+	path := filepath.Join(d.path, name)
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() || errors.Is(err, syscall.ELOOP) {
+		if err := clearAway(path); err != nil {
+			return nil, classify(err)
+		}
+	}
+	file, err := d.open(path, os.O_CREATE)
+	if err != nil {
+		return nil, err
+	}
+	// Even a name that was already there may not be durable yet.
+	if err := syncDirectory(d.path); err != nil {
+		file.Close()
+		return nil, classify(err)
+	}
+	return file, nil
+}
+
+func (d osDir) Open(name string) (File, error) {
+	path := filepath.Join(d.path, name)
+	info, err := os.Stat(path)
+	if isAbsent(err) || err == nil && !info.Mode().IsRegular() {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: fs.ErrNotExist}
+	}
+	return d.open(path, 0)
+}
+
+func (d osDir) open(path string, flags int) (File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, classify(err)
+	}
+	identity, err := file.Stat()
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	opened := &osFile{file: file, identity: identity, tryDirect: d.direct}
+	// An earlier process may have left writes in the page cache.
+	opened.dirty.Store(true)
+	return opened, nil
+}
+
+func (d osDir) List() ([]string, error) {
+	entries, err := os.ReadDir(d.path)
+	if isAbsent(err) {
+		return nil, nil
+	}
+	var names []string
+	for _, entry := range entries {
+		if entry.Type().IsRegular() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func (d osDir) Remove(name string) error {
+	if err := os.Remove(filepath.Join(d.path, name)); !isAbsent(err) {
+		return err
+	}
+	return nil
+}
+
+func (d osDir) Rename(from, to string) error {
+	to = filepath.Join(d.path, to)
+	if _, err := os.Lstat(to); err == nil {
+		return &fs.PathError{Op: "rename", Path: to, Err: fs.ErrExist}
+	}
+	if err := os.Rename(filepath.Join(d.path, from), to); err != nil {
+		return classify(err)
+	}
+	return classify(syncDirectory(d.path))
+}
+
+func isAbsent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP)
+}
+
+// MakeDirectory durably makes path a directory, whatever is there now.
+func MakeDirectory(path string) error {
+	info, err := os.Stat(path)
+	switch {
+	case err == nil && info.IsDir():
+		return nil
+	case err == nil && info.Mode().IsRegular(), errors.Is(err, syscall.ELOOP):
+		err = clearAway(path)
+	case isAbsent(err) && filepath.Dir(path) != path:
+		err = MakeDirectory(filepath.Dir(path))
+	}
+	if err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
+// clearAway frees a name that holds the wrong kind of thing. That may be an
+// operator's slip as well as damage, so it is renamed, not destroyed.
+func clearAway(path string) error {
+	aside := path + ".junk"
+	if err := os.RemoveAll(aside); err != nil {
+		return err
+	}
+	return os.Rename(path, aside)
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
+}
+
+func classify(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
+
+type osFile struct {
+	file     *os.File
+	identity fs.FileInfo
+	dirty    atomic.Bool // the page cache may hold writes
+	syncing  sync.Mutex
+
+	mutex     sync.Mutex // guards the rest
+	tryDirect bool
+	direct    *os.File // opened at the first aligned write
+	bounce    []byte
+}
+
+func (f *osFile) ReadAt(p []byte, offset int64) (int, error) { return f.file.ReadAt(p, offset) }
+
+func (f *osFile) WriteAt(p []byte, offset int64) (int, error) {
+	if len(p) > 0 && len(p)%Block == 0 && offset%Block == 0 {
+		if n, err := f.writeDirect(p, offset); !errors.Is(err, errors.ErrUnsupported) {
+			return n, classify(err)
+		}
+	}
+	defer f.dirty.Store(true)
+	n, err := f.file.WriteAt(p, offset)
+	return n, classify(err)
+}
+
+func (f *osFile) writeDirect(p []byte, offset int64) (written int, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.tryDirect && f.direct == nil {
+		f.direct = reopenDirect(f.file, f.identity)
+		f.tryDirect = f.direct != nil
+	}
+	if !f.tryDirect {
+		return 0, errors.ErrUnsupported
+	}
+	for written < len(p) && err == nil {
+		part := p[written:]
+		if misalignment(part) != 0 {
+			const maxBounced = 1 << 20
+			size := min(len(part), maxBounced)
+			if len(f.bounce) < size {
+				f.bounce = Aligned(size)
+			}
+			part = f.bounce[:copy(f.bounce, part)]
+		}
+		var n int
+		n, err = f.direct.WriteAt(part, offset+int64(written))
+		written += n
+	}
+	if errors.Is(err, syscall.EINVAL) {
+		f.tryDirect = false
+		return 0, errors.ErrUnsupported
+	}
+	return written, err
+}
+
+func (f *osFile) Sync() error {
+	f.syncing.Lock()
+	defer f.syncing.Unlock()
+	if !f.dirty.Swap(false) {
+		return nil
+	}
+	err := syncData(f.file)
+	if err != nil {
+		f.dirty.Store(true)
+	}
+	return classify(err)
+}
+
+func (f *osFile) Size() (int64, error) {
+	info, err := f.file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f *osFile) Truncate(size int64) error {
+	defer f.dirty.Store(true)
+	return classify(f.file.Truncate(size))
+}
+
+func (f *osFile) Detached() bool {
+	info, err := os.Stat(f.file.Name())
+	return isAbsent(err) || err == nil && !os.SameFile(info, f.identity)
+}
+
+func (f *osFile) Version() int64 { return changeTime(f.file) }
+
+func (f *osFile) Close() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.direct != nil {
+		f.direct.Close()
+	}
+	f.tryDirect, f.direct = false, nil
+	return f.file.Close()
+}
+
+// Aligned returns size zero bytes that a Direct file can write without a copy.
+func Aligned(size int) []byte {
+	buffer := make([]byte, size+Block)
+	skip := (Block - misalignment(buffer)) % Block
+	return buffer[skip : skip+size : skip+size]
+}
+
+func misalignment(p []byte) int { return int(uintptr(unsafe.Pointer(unsafe.SliceData(p))) % Block) }

@@ -1,0 +1,225 @@
+package merkle
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+)
+
+const (
+	pageEntries = 64
+	// indexHeight is fixed, so that no damage can make a descent endless. Only
+	// the root may outgrow pageEntries, to 512 if every slot is taken.
+	indexHeight = 3
+)
+
+// index maps the low key of each chunk to its slot. It is a B-tree with a few
+// pointers for each page and none for a key.
+type index struct{ root page }
+
+type page struct {
+	entries []entry
+	// keys holds each key, preceded by its length, in the order of insertion. An insertion
+	// therefore moves no other key, which may be long, and costs about the work that it is charged.
+	keys     []byte
+	shared   int    // the length of a prefix that all the keys have
+	children []page // unless it is a leaf: one for each entry, which has its first key
+}
+
+type entry struct {
+	head uint64 // the key's first bytes after the shared prefix; they settle most comparisons
+	at   uint32 // of the key's length in keys
+	slot uint32
+}
+
+// newIndex has an entry for the empty key, which is never removed.
+func newIndex() index {
+	var p page
+	p.insert(0, nil, 0)
+	for range indexHeight {
+		p = page{children: []page{p}}
+		p.insert(0, nil, 0)
+	}
+	return index{p}
+}
+
+// leaf returns the page with the last entry that is not above key.
+func (x *index) leaf(key []byte) *page {
+	p := &x.root
+	for range indexHeight {
+		p = &p.children[p.search(key)]
+	}
+	prefetch(p.entries)
+	return p
+}
+
+// find returns the slot of the last entry that is not above key.
+func (x *index) find(key []byte) uint32 {
+	p := x.leaf(key)
+	return p.entries[p.search(key)].slot
+}
+
+// before returns the slot of the last entry that is below key.
+func (x *index) before(key []byte) uint32 {
+	for p, height := &x.root, indexHeight; ; height-- {
+		i := p.search(key)
+		if bytes.Equal(p.key(i), key) {
+			i--
+		}
+		if height == 0 {
+			return p.entries[i].slot
+		}
+		p = &p.children[i]
+	}
+}
+
+// has reports whether exactly this entry can be found, and returns the next entry's key if there is one.
+func (x *index) has(key []byte, slot uint32) (next []byte, found bool) {
+	for p, height := &x.root, indexHeight; ; height-- {
+		i := p.search(key)
+		if i+1 < len(p.entries) {
+			next = p.key(i + 1)
+		}
+		if height == 0 {
+			return next, p.entries[i].slot == slot && bytes.Equal(p.key(i), key)
+		}
+		p = &p.children[i]
+	}
+}
+
+func (x *index) insert(key []byte, slot uint32) {
+	if len(key) == 0 {
+		x.leaf(key).entries[0].slot = slot
+		return
+	}
+	x.root.insertUnder(indexHeight, key, slot)
+}
+
+func (x *index) remove(key []byte) { x.root.removeUnder(indexHeight, key) }
+
+func (p *page) insertUnder(height int, key []byte, slot uint32) {
+	i := p.search(key)
+	if height == 0 {
+		p.insert(i+1, key, slot)
+		return
+	}
+	child := &p.children[i]
+	child.insertUnder(height-1, key, slot)
+	if count := len(child.entries); count >= pageEntries {
+		right := child.slice(count/2, count)
+		*child = child.slice(0, count/2)
+		p.children = slices.Insert(p.children, i+1, right)
+		p.insert(i+1, right.key(0), 0)
+	}
+}
+
+func (p *page) removeUnder(height int, key []byte) {
+	i := p.search(key)
+	if height == 0 {
+		p.remove(i)
+		return
+	}
+	child := &p.children[i]
+	child.removeUnder(height-1, key)
+	switch count := len(child.entries); {
+	case count == 0 || i > 0 && len(p.children[i-1].entries)+count <= pageEntries/2:
+		if count > 0 {
+			p.children[i-1].extend(child, 0, count)
+		}
+		p.children = slices.Delete(p.children, i, i+1)
+		p.remove(i)
+	case bytes.Equal(p.key(i), key):
+		p.remove(i)
+		p.insert(i, child.key(0), 0)
+	}
+}
+
+const lengthSize = 4
+
+func (p *page) key(i int) []byte {
+	rest := p.keys[p.entries[i].at:]
+	return rest[lengthSize:][:binary.LittleEndian.Uint32(rest)]
+}
+
+func (p *page) prefix() []byte { return p.keys[lengthSize:][:p.shared] }
+
+// keyBytes returns the room that the keys of some entries take.
+func (p *page) keyBytes(from, to int) (size int) {
+	for i := from; i < to; i++ {
+		size += lengthSize + len(p.key(i))
+	}
+	return size
+}
+
+func head(key []byte) (padded uint64) {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	for _, b := range key {
+		padded = padded<<8 | uint64(b)
+	}
+	return padded << (64 - 8*len(key))
+}
+
+// search returns the place of the last entry that is not above key, or -1.
+func (p *page) search(key []byte) int {
+	switch bytes.Compare(key[:min(len(key), p.shared)], p.prefix()) {
+	case -1:
+		return -1
+	case 1:
+		return len(p.entries) - 1
+	}
+	want := head(key[p.shared:])
+	low, high := 0, len(p.entries)
+	for low < high {
+		i := (low + high) / 2
+		if h := p.entries[i].head; h < want || h == want && bytes.Compare(p.key(i), key) <= 0 {
+			low = i + 1
+		} else {
+			high = i
+		}
+	}
+	return low - 1
+}
+
+func (p *page) insert(i int, key []byte, slot uint32) {
+	shared := len(key)
+	if len(p.entries) > 0 {
+		shared = commonPrefix(key, p.prefix())
+	}
+	p.entries = slices.Insert(p.entries, i, entry{head(key[shared:]), uint32(len(p.keys)), slot})
+	p.keys = append(binary.LittleEndian.AppendUint32(p.keys, uint32(len(key))), key...)
+	if shared != p.shared {
+		p.shared = shared
+		for j := range p.entries {
+			p.entries[j].head = head(p.key(j)[shared:])
+		}
+	}
+}
+
+// remove leaves the key's bytes behind, until a quarter of the page's are unused.
+func (p *page) remove(i int) {
+	p.entries = slices.Delete(p.entries, i, i+1)
+	if count := len(p.entries); p.keyBytes(0, count) < len(p.keys)/4*3 {
+		packed := (&page{entries: p.entries, keys: p.keys}).slice(0, count)
+		p.entries, p.keys, p.shared = packed.entries, packed.keys, packed.shared
+	}
+}
+
+func (p *page) extend(other *page, from, to int) {
+	for i := from; i < to; i++ {
+		p.insert(len(p.entries), other.key(i), other.entries[i].slot)
+	}
+	if other.children != nil {
+		p.children = append(p.children, other.children[from:to]...)
+	}
+}
+
+func (p *page) slice(from, to int) page {
+	part := page{
+		entries: make([]entry, 0, to-from),
+		keys:    make([]byte, 0, p.keyBytes(from, to)),
+	}
+	part.extend(p, from, to)
+	return part
+}

@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package store
-
-import "unsafe"
-
-func prefetchLines(unsafe.Pointer, uintptr) {}

@@ -1,0 +1,80 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+)
+
+// maxHandshakes bounds the connections that strangers can make a replica hold.
+const maxHandshakes = 256
+
+func (n *Network) accept(ctx context.Context, listener net.Listener) {
+	n.running.Go(func() {
+		<-ctx.Done()
+		listener.Close()
+	})
+	config := n.config.acceptTLS()
+	// Each arrival ends the handshake that began maxHandshakes arrivals ago, unless that one
+	// has shown a token. A peer's token is in its first packet, so neither idle connections
+	// nor a flood of them can keep the peer out, however long its round trip.
+	var evictions [maxHandshakes]context.CancelFunc
+	for turn := uint(0); ctx.Err() == nil; turn++ {
+		raw, err := listener.Accept()
+		if err != nil {
+			time.Sleep(shortestBackoff) // out of descriptors, most likely
+			continue
+		}
+		if evict := evictions[turn%maxHandshakes]; evict != nil {
+			evict()
+		}
+		evicted, evict := context.WithCancel(context.Background())
+		evictions[turn%maxHandshakes] = evict
+		conn := &inbound{Conn: raw, protect: context.AfterFunc(evicted, func() { raw.Close() })}
+		n.running.Go(func() {
+			defer raw.Close()
+			defer conn.protect()
+			secure := tls.Server(conn, config)
+			handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
+			err := secure.HandshakeContext(handshake)
+			if cancel(); err == nil {
+				conn.protect()
+				conn.authenticated = true
+				n.receive(ctx, secure)
+			}
+		})
+	}
+}
+
+func (n *Network) receive(ctx context.Context, secure *tls.Conn) {
+	from, lane, ok := n.config.identify(secure.ConnectionState())
+	if !ok {
+		return
+	}
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	context.AfterFunc(ctx, func() { secure.NetConn().Close() })
+	l := n.links[from][lane]
+	l.replaceInbound(end)
+	signal(l.redial)
+	// The sender learns of any failure from the close, and reports it.
+	_ = readFrames(&echoing{Conn: secure}, &l.inflow, func(frame []byte) { n.handler(from, lane, frame) })
+}
+
+// echoing tells the sender that its bytes are being read, even in the middle
+// of a large frame on a slow link.
+type echoing struct {
+	net.Conn
+	last time.Time
+}
+
+func (e *echoing) Read(p []byte) (int, error) {
+	if time.Since(e.last).Abs() >= echoInterval {
+		e.last = time.Now()
+		if _, err := e.Write([]byte{0}); err != nil {
+			return 0, err
+		}
+	}
+	return e.Conn.Read(p)
+}

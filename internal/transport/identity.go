@@ -1,0 +1,90 @@
+package transport
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/format"
+	"github.com/keelhaul/keelhaul/internal/base/mtls"
+)
+
+// CertificateName is the DNS name by which a certificate lets its holder speak
+// for a seat. The group's authority must put it in no other certificate.
+func CertificateName(seat int) string { return fmt.Sprintf("r%d.peer.keelhaul.invalid", seat+1) }
+
+// seatOf returns the seat that a certificate speaks for, or -1.
+func seatOf(certificate *x509.Certificate, seats int) int {
+	for seat := range seats {
+		if slices.Contains(certificate.DNSNames, CertificateName(seat)) {
+			return seat
+		}
+	}
+	return -1
+}
+
+// protocol is negotiated in the handshake, so replicas that would
+// misunderstand each other never exchange a frame.
+func (l Lane) protocol() string { return fmt.Sprintf("keelhaul/%d/%v", format.Wire, l) }
+
+func (c Config) baseTLS() *tls.Config {
+	certificate := func() *tls.Certificate {
+		if c.Renewed != nil {
+			return c.Renewed()
+		}
+		return &c.Certificate
+	}
+	return &tls.Config{
+		MinVersion:           tls.VersionTLS13,
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate(), nil },
+		// A machine that boots with a nonsense clock must still reach its group.
+		Time:                        func() time.Time { return c.Certificate.Leaf.NotBefore },
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+func (c Config) dialTLS(to int, lane Lane) *tls.Config {
+	config := c.baseTLS()
+	config.RootCAs, config.ServerName, config.NextProtos = c.Authority, CertificateName(to), []string{lane.protocol(), newToken(c.TokenKey, to)}
+	return config
+}
+
+func (c Config) acceptTLS() *tls.Config {
+	config := c.baseTLS()
+	config.ClientCAs = c.Authority
+	admission := newAdmission(c.TokenKey, c.Seat)
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if admission.redeem(hello.SupportedProtos) {
+			hello.Conn.(*inbound).protect()
+		} else if !admission.tokenless.Allow() {
+			return nil, errBusy
+		}
+		return nil, nil
+	}
+	// Refused in the handshake, a client that came to the wrong port is told why.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if seatOf(state.PeerCertificates[0], len(c.Addresses)) < 0 {
+			return errors.New("the certificate is not a replica's")
+		}
+		return nil
+	}
+	mtls.RequireClientCertificate(config)
+	for lane := range lanes {
+		config.NextProtos = append(config.NextProtos, lane.protocol())
+	}
+	return config
+}
+
+// identify says which other replica has finished a handshake, and for which lane.
+func (c Config) identify(state tls.ConnectionState) (from int, lane Lane, ok bool) {
+	from = seatOf(state.PeerCertificates[0], len(c.Addresses))
+	for lane < lanes && lane.protocol() != state.NegotiatedProtocol {
+		lane++
+	}
+	return from, lane, from >= 0 && from != c.Seat && lane < lanes
+}
