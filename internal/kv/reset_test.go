@@ -307,10 +307,29 @@ func FuzzStore(f *testing.F) {
 	})
 }
 
+// reopensUnaided checks what must follow the beginning of a restore: the state is closed,
+// the reset is asked for when its lease runs out, and the new epoch says what was lost.
+func (r rig) reopensUnaided() {
+	r.t.Helper()
+	r.expect(get(noEnd, noEnd), "BUSY")
+	r.expect(put("k", "v"), "BUSY")
+	for range restoreTTL + 2 {
+		r.Apply([]Batch{{Data: r.Tick(time.Second)}}, 0)
+	}
+	if !r.spent() {
+		r.t.Fatal("a restore that was left asks for no reset")
+	}
+	if epoch := r.newEpoch(); epoch.Restore == nil || epoch.Restore.Complete || !epoch.Lossy {
+		r.t.Fatal("its loss is not announced: ", epoch)
+	}
+	r.expect(get(noEnd, noEnd), "of 0")
+}
+
 // FuzzApply gives its bytes a right checksum, or nothing would get past that.
 func FuzzApply(f *testing.F) {
 	d := dice{Rand: rand.New(rand.NewPCG(1, 1)), oldest: 1, index: 9}
-	for _, request := range append(samples(), d.txn(0), d.txn(0), &pb.ExpiryVotes{Epoch: 1, Votes: []*pb.ExpiryVote{{Id: 7}}}) {
+	for _, request := range append(samples(), d.txn(0), d.txn(0), &pb.ExpiryVotes{Epoch: 1, Votes: []*pb.ExpiryVote{{Id: 7}}},
+		begin(1, &pb.Summary{Epoch: 1, Index: 900}), load(1, &pb.Page{}), backupOf(&pb.BackupRequest{})) {
 		body, _ := wrap(request).MarshalVT()
 		f.Add(body)
 	}
@@ -327,8 +346,11 @@ func FuzzApply(f *testing.F) {
 			t.Fatal("a read changed the store")
 		}
 		outcome := r.Apply([]Batch{{Data: AppendRequest(nil, wrapped)}}, 0)
-		response, after := r.open(outcome.Responses[0][0], wrapped), r.must(get(noEnd, noEnd))
-		if (response.Err() != nil || outcome.Changes == nil) && !bytes.Equal(pb.WrapResponse(before, nil), pb.WrapResponse(after, nil)) {
+		response := r.open(outcome.Responses[0][0], wrapped)
+		if request, _ := pb.UnwrapRequest(wrapped); request.GetRestore().GetBegin() != nil && response.Err() == nil {
+			r.reopensUnaided()
+		} else if after := r.must(get(noEnd, noEnd)); (response.Err() != nil || outcome.Changes == nil) &&
+			!bytes.Equal(pb.WrapResponse(before, nil), pb.WrapResponse(after, nil)) {
 			t.Fatalf("keys changed, with response %v", response)
 		}
 		r.Apply([]Batch{{Data: byTimers.append(nil, wrapped)}, {Data: body}, claimOf(1), claimOf(1, body...)}, 0)
