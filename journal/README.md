@@ -8,6 +8,8 @@ A page describes its own day, and has a paragraph *Since then* if it has been ov
 busy machine, and [PERFORMANCE.md](../docs/PERFORMANCE.md) has the current ones. A seed names a run only for the commit
 at which it was found.
 
+[bugs/](bugs/README.md) has a page for each bug that was found after the design had settled.
+
 ## Start here
 
 Read [ARCHITECTURE.md](../docs/ARCHITECTURE.md) first, and keep [the glossary](../docs/GLOSSARY.md) and [the terms

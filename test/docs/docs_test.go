@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -42,7 +43,7 @@ func TestDocumentsCiteCodeThatExists(t *testing.T) {
 		}
 		return false
 	}
-	for _, document := range append(documents, results...) {
+	for _, document := range slices.Concat(documents, results, bugs(t), []string{root + "/README.md"}) {
 		text := read(t, document)
 		for _, cited := range citation.FindAllStringSubmatch(text, -1) {
 			if !has("/"+cited[1], "package") {

@@ -52,11 +52,7 @@ func anchors(t *testing.T, document string) (names []string) {
 
 func TestTheJournalsIndexHasEveryPage(t *testing.T) {
 	index := read(t, root+"/journal/README.md")
-	pages, err := filepath.Glob(root + "/journal/*/*.md")
-	if err != nil || len(pages) == 0 {
-		t.Fatalf("%d pages: %v", len(pages), err)
-	}
-	for _, page := range pages {
+	for _, page := range decisions(t) {
 		name := filepath.Base(filepath.Dir(page)) + "/" + filepath.Base(page)
 		if !strings.Contains(index, "("+name+")") {
 			t.Errorf("journal/README.md lacks %s", name)
@@ -80,14 +76,37 @@ func TestTheIndexOfResultsHasEveryPage(t *testing.T) {
 func TestEveryJournalPageOpensWithItsDateAndSummary(t *testing.T) {
 	opening := regexp.MustCompile(`(?s)\A# [^\n]+\n\n\d{4}-\d\d-\d\d\b.*\n\*\*Problem\.\*\*.*\n\*\*How we knew\.\*\*` +
 		`.*\n\*\*Options\.\*\*.*\n\*\*Choice\.\*\*.*\n\*\*Wrong guesses\.\*\*`)
-	pages, err := filepath.Glob(root + "/journal/*/*.md")
-	if err != nil || len(pages) == 0 {
-		t.Fatalf("%d pages: %v", len(pages), err)
-	}
-	for _, page := range pages {
+	for _, page := range decisions(t) {
 		beforeDetails, _, _ := strings.Cut(read(t, page), "\n## ")
 		if !opening.MatchString(beforeDetails) {
 			t.Errorf("%s does not open as journal/README.md says", page)
 		}
 	}
+}
+
+func TestEveryBugsPageOpensWithItsDateAndSummary(t *testing.T) {
+	opening := regexp.MustCompile(`(?s)\A# [^\n]+\n\n\d{4}-\d\d-\d\d\b.*\n\*\*How it showed\.\*\*` +
+		`.*\n\*\*Cause\.\*\*.*\n\*\*Fix\.\*\*.*\n\*\*Test\.\*\*`)
+	for _, page := range bugs(t) {
+		if !opening.MatchString(read(t, page)) {
+			t.Errorf("%s does not open as journal/bugs/README.md says", page)
+		}
+	}
+}
+
+// decisions returns the journal's pages, but for those on bugs.
+func decisions(t *testing.T) []string {
+	pages, err := filepath.Glob(root + "/journal/*/*.md")
+	if err != nil || len(pages) == 0 {
+		t.Fatalf("%d pages: %v", len(pages), err)
+	}
+	return slices.DeleteFunc(pages, func(page string) bool { return filepath.Base(filepath.Dir(page)) == "bugs" })
+}
+
+func bugs(t *testing.T) []string {
+	pages, err := filepath.Glob(root + "/journal/bugs/*.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return slices.DeleteFunc(pages, func(page string) bool { return filepath.Base(page) == "README.md" })
 }

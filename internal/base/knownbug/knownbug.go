@@ -1,0 +1,28 @@
+// Package knownbug marks a test as expected to fail. Each such test has a line among the README's
+// known issues.
+//
+// The test really runs. It checks the right behaviour, and passes what it found wrong, or nil, to
+// [Shows] or [MayShow]. If it cannot set its case up, it fails as any test does.
+package knownbug
+
+import "testing"
+
+// Shows is for a bug that shows in every run. It fails the test once the bug is gone.
+func Shows(t testing.TB, wrong error) {
+	t.Helper()
+	if wrong == nil {
+		t.Error("this known bug is gone: make its test an ordinary one, and take it out of the README")
+		return
+	}
+	t.Log("expected failure:", wrong)
+}
+
+// MayShow is for a bug that shows only by chance. It reports the result, and never fails the test.
+func MayShow(t testing.TB, wrong error) {
+	t.Helper()
+	if wrong == nil {
+		t.Log("this known bug did not show in this run")
+		return
+	}
+	t.Log("expected failure:", wrong)
+}
