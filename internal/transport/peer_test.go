@@ -3,6 +3,7 @@ package transport_test
 import (
 	"bytes"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
@@ -180,7 +182,7 @@ func TestOnlyPeersOfThisGroupAndVersionGetIn(t *testing.T) {
 	g, stranger := newGroup(t), newGroup(t)
 	g.collect(0)
 	stem := filepath.Join(config.ClientKeys(g.dir), "client")
-	const current = "keelhaul/1/control"
+	current := fmt.Sprintf("keelhaul/%d/control", format.Wire)
 	for name, attempt := range map[string]struct {
 		certificate tls.Certificate
 		protocols   []string
@@ -191,7 +193,7 @@ func TestOnlyPeersOfThisGroupAndVersionGetIn(t *testing.T) {
 		"server":        {g.configs[1].ServerCertificate, []string{current}},
 		"other group":   {stranger.configs[1].PeerCertificate, []string{current}},
 		"nobody":        {tls.Certificate{}, []string{current}},
-		"other version": {g.configs[1].PeerCertificate, []string{"keelhaul/2/control"}},
+		"other version": {g.configs[1].PeerCertificate, []string{fmt.Sprintf("keelhaul/%d/control", format.Wire-1)}},
 		"no version":    {g.configs[1].PeerCertificate, nil},
 	} {
 		connection := tls.Client(must(net.Dial("tcp", g.addresses[0])), &tls.Config{

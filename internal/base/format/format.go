@@ -8,8 +8,8 @@ package format
 const (
 	// Disk covers the mark, the log, the checkpoints and the state in them. Every
 	// frame of the mark and the log bears it.
-	Disk = 1
+	Disk = 2
 	// Wire covers the messages between replicas, and also what applying an entry
 	// does, since replicas that differ in that cannot agree. Each link begins with it.
-	Wire = 1
+	Wire = 2
 )
