@@ -25,7 +25,7 @@ type Epoch struct {
 	// LostLeases is whether leases, and their keys with them, may be missing.
 	LostLeases bool
 	// Restored is where the backup stood, if the epoch ended a restore. Unless
-	// Complete is set too, only some of it was restored.
+	// Complete is set too, the restore was cut short, and none of the backup was taken.
 	Restored Stamp
 	Complete bool
 }

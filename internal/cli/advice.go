@@ -31,7 +31,7 @@ func (a advised) Error() string {
 
 func adviceFor(err error) string {
 	if errors.Is(err, backup.ErrUnfinished) {
-		return `Run it again, with --replace. Left alone, the group opens a new epoch in 20 s on what it has; see "keelhaul epochs".`
+		return `Run it again, with --replace. Left alone, the group opens a new epoch in 20 s on its old keys; see "keelhaul epochs".`
 	}
 	if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown {
 		return `Read the key with "keelhaul get" before you try again.`

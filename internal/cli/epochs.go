@@ -61,7 +61,9 @@ func describe(reset epochJSON) string {
 	case reset.Complete:
 		return text + fmt.Sprintf("  restored a backup of %v, in place of %v\n", reset.Restored, reset.Previous)
 	case reset.Restored != client.Stamp{}:
-		return text + fmt.Sprintf("  ended a restore of %v that was not finished\n  may have lost: anything\n", reset.Restored)
+		text += fmt.Sprintf("  ended a restore of %v that was not finished, and took nothing from it\n", reset.Restored)
+	}
+	switch {
 	case reset.Previous == client.Stamp{}:
 		text += "  may have lost: anything\n"
 	case reset.Lossy && reset.LostFrom == 0:

@@ -76,14 +76,11 @@ func (f *importFlags) run(r *run) error {
 	}
 
 	// All is read before anything is replaced, since etcd may compact meanwhile.
-	file, err := os.CreateTemp("", "keelhaul-import")
+	file, err := scratchFile()
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := os.Remove(file.Name()); err != nil {
-		return err
-	}
 	if _, err := backup.Write(file, r.withBar("reading", summary.Keys, etcd.Take(r.ctx, summary))); err != nil {
 		return fromEtcd(err)
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -18,7 +19,8 @@ func restoreCommand() *cobra.Command {
 		Short: "Replace all that a running group holds with a backup",
 		Long: `Check a backup, and replace every key and lease in a running group with it. The
 group refuses other requests meanwhile, and then opens a new epoch, above its own
-and the backup's. Leases get their whole TTL again. It needs full rights.`,
+and the backup's. Leases get their whole TTL again. The old keys stay until the
+whole backup has arrived, so a restore that fails changes none. It needs full rights.`,
 		Example: `  keelhaul restore north.backup --check
   keelhaul restore north.backup --replace`,
 		Args: cobra.ExactArgs(1),
@@ -28,7 +30,16 @@ and the backup's. Leases get their whole TTL again. It needs full rights.`,
 			return err
 		}
 		defer file.Close()
-		summary, err := backup.Verify(file)
+		var content io.Reader = file
+		if _, err := file.Seek(0, io.SeekStart); err != nil && !check {
+			// A pipe can be read only once.
+			if file, err = scratchFile(); err != nil {
+				return err
+			}
+			defer file.Close()
+			content = io.TeeReader(content, file)
+		}
+		summary, err := backup.Verify(content)
 		switch {
 		case err != nil:
 			return fmt.Errorf("%s: %w", r.args[0], err)
@@ -40,6 +51,15 @@ and the backup's. Leases get their whole TTL again. It needs full rights.`,
 	command.Flags().BoolVar(&check, "check", false, "only check the file, and say what it holds")
 	addReplaceFlag(command, &replace)
 	return command
+}
+
+// scratchFile makes a file in $TMPDIR that has no name, and so never outlives the command.
+func scratchFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "keelhaul-backup")
+	if err != nil {
+		return nil, err
+	}
+	return file, os.Remove(file.Name())
 }
 
 func addReplaceFlag(command *cobra.Command, replace *bool) {
@@ -55,7 +75,7 @@ func (r *run) takes(summary *pb.Summary, replace bool) error {
 	case state.Keys+state.Leases > 0 && !replace:
 		return fmt.Errorf("the group has %d keys and %d leases, which would be deleted\n"+
 			`Save them with "keelhaul backup", and then add --replace`, state.Keys, state.Leases)
-	case summary.DataBytes >= state.QuotaBytes:
+	case summary.DataBytes > state.QuotaBytes:
 		return fmt.Errorf(`the group's quota is %s, but this takes %s; raise "quota" first`, size(state.QuotaBytes), size(summary.DataBytes))
 	}
 	return nil

@@ -109,7 +109,7 @@ func TestBackupThatHistoryLeavesBehindFails(t *testing.T) {
 	}
 }
 
-func TestRestoreThatGoesWrongSaysSo(t *testing.T) {
+func TestRestoreThatGoesWrongSaysSoAndCostsNothing(t *testing.T) {
 	summary := &pb.Summary{Epoch: 1, Index: 900, Keys: 1}
 	key := func(lease int64) []*pb.KeyValue {
 		return []*pb.KeyValue{{Key: text("k"), CreateRevision: 5, ModRevision: 900, Version: 2, Lease: lease}}
@@ -127,17 +127,54 @@ func TestRestoreThatGoesWrongSaysSo(t *testing.T) {
 		},
 	} {
 		r := newRig(t, Limits{})
-		r.must(put("old", "1"), begin(1, summary))
+		r.must(grant(7, 5), put("k", "old"), leased("old", 7))
+		before := r.content()
+		r.must(begin(1, summary))
 		if spoil(r); !r.spent() {
 			t.Fatal(name, "and no reset is asked for")
 		}
-		if epoch := r.newEpoch(); epoch.Restore.Complete || !epoch.Lossy || epoch.Index <= 900 || len(epoch.LostKeys) != 1 {
+		if epoch := r.newEpoch(); epoch.Restore.Complete || epoch.Lossy || epoch.Index <= 900 {
 			t.Error(name, epoch)
 		}
-		if totals := r.totals(); totals.Keys+totals.Leases+totals.DataBytes != 0 {
-			t.Error(name, totals)
+		if after := r.content(); !slices.Equal(after, before) || len(r.collect(stagedRecords, func(_, _ []byte) bool { return true })) > 0 {
+			t.Errorf("%s\n got %v\nwant %v", name, after, before)
 		}
 		r.must(put("k", "again"))
+	}
+}
+
+func TestGroupTakesItsOwnBackupWithLittleMemory(t *testing.T) {
+	for seed := range uint64(20) {
+		r, random := newRig(t, Limits{ResponseBytes: 32 << 10}), rand.New(rand.NewPCG(seed, 0))
+		r.churn(random, 2000)
+		for i := range 500 {
+			r.must(put(fmt.Sprint("resting", i), strings.Repeat("v", 1000)))
+		}
+		pages, summary := r.backUp(func() { r.churn(random, 5) })
+		want := r.content()
+		r.churn(random, 100)
+
+		size := r.store.Size()
+		r.must(begin(1, summary))
+		for _, page := range pages {
+			r.must(load(1, page))
+		}
+		if grown := r.store.Size() - size; grown > 1<<16 {
+			t.Fatal("the store grew by", grown)
+		}
+		if r.newEpoch(); !slices.Equal(r.content(), want) {
+			t.Fatal("seed", seed, "differs from its backup")
+		}
+	}
+}
+
+func TestGroupWithAFullQuotaTakesItsOwnBackup(t *testing.T) {
+	r := newRig(t, Limits{QuotaBytes: 2*keyOverhead + 1})
+	r.must(grant(7, 60), &pb.PutRequest{Key: text("k"), Lease: 7})
+	pages, summary := r.backUp(func() {})
+	r.must(begin(1, summary), load(1, &pb.Page{Kvs: pages[0].Kvs, Leases: pages[0].Leases}), load(1, &pb.Page{Summary: summary}))
+	if epoch := r.newEpoch(); !epoch.Restore.Complete {
+		t.Fatal(epoch)
 	}
 }
 

@@ -92,7 +92,7 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 	case *pb.Request_Revocations:
 		response.Result = &pb.Response_Revocations{Revocations: m.swapRevocations(op.Revocations)}
 	}
-	if m.meta.dataBytes > m.request.dataBytesBefore {
+	if m.meta.dataBytes > m.request.dataBytesBefore && !m.Restoring() { // a full group has room for a restore's lease
 		m.requireRoom(0, 0)
 	}
 	if m.guessed() {

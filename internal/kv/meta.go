@@ -17,8 +17,8 @@ type meta struct {
 	// chain is a hash of every change up to index.
 	chain int64
 
-	keys, leases, sessions                int64
-	dataBytes, historyBytes, sessionBytes int64
+	totals
+	sessions, historyBytes, sessionBytes int64
 
 	// hand is the position of the clock algorithm that evicts among all sessions.
 	hand hand
@@ -31,19 +31,24 @@ type meta struct {
 
 	settings Settings
 
-	// restoring is the id of the restore that is under way, or 0.
+	// restoring is the id of the restore that is under way, or 0, and staged is what it has so far.
 	restoring int64
+	staged    totals
 
 	// results is a hash of every response and event.
 	results checksum.Hash
 }
 
-func (t *meta) numbers() [20]*int64 {
+// totals count keys and leases, and what the quota charges for them.
+type totals struct{ keys, leases, dataBytes int64 }
+
+func (t *meta) numbers() [23]*int64 {
 	return [...]*int64{
 		&t.epoch, &t.index, &t.compacted, &t.serial, &t.chain,
 		&t.keys, &t.leases, &t.sessions, &t.dataBytes, &t.historyBytes, &t.sessionBytes,
 		&t.hand.owner, &t.hand.id, &t.hand.idle, &t.clock, &t.allRepaidAt,
 		&t.settings.QuotaBytes, &t.settings.HistoryBytes, &t.longestTTL, &t.restoring,
+		&t.staged.keys, &t.staged.leases, &t.staged.dataBytes,
 	}
 }
 
@@ -81,7 +86,7 @@ func (m *Machine) status() *pb.StatusResponse {
 		Keys:            m.meta.keys,
 		Leases:          m.meta.leases,
 		Sessions:        m.meta.sessions,
-		DataBytes:       m.meta.dataBytes,
+		DataBytes:       m.meta.dataBytes + m.meta.staged.dataBytes,
 		HistoryBytes:    m.meta.historyBytes,
 		QuotaBytes:      m.settings().QuotaBytes,
 		CompactRevision: max(m.meta.compacted, 0),

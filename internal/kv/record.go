@@ -142,7 +142,7 @@ func (m *Machine) replace(key []byte, before, after *record) {
 	m.countRecords(key, before, after)
 }
 
-func (t *meta) count(key []byte, r *record, sign int64) {
+func (t *totals) count(key []byte, r *record, sign int64) {
 	if r.live() {
 		t.keys += sign
 		t.dataBytes += sign * r.size(key)

@@ -73,10 +73,15 @@ func (m *Machine) repairRecords() (dropped []merkle.Range) {
 			m.store.Put(m.key(attachments, key[1:], r.lease), nil)
 		}
 	}
+	m.chargeAccounts(written)
+	return dropped
+}
+
+// chargeAccounts adds the bytes of their keys to the owners' accounts.
+func (m *Machine) chargeAccounts(written map[Owner]int64) {
 	for _, owner := range slices.Sorted(maps.Keys(written)) {
 		m.addToAccount(owner, account{dataBytes: written[owner]})
 	}
-	return dropped
 }
 
 func (m *Machine) discard(key []byte) merkle.Range {

@@ -29,7 +29,7 @@ const (
 )
 
 // Reset opens an epoch. It discards history and sessions, and restarts the lease timers. All three
-// happen lazily, so Reset is quick unless the store has lost data.
+// happen lazily, so Reset is quick unless the store has lost data or it ends a restore.
 func (m *Machine) Reset(r Reset) Outcome {
 	m.begin()
 	m.store.StartMeter(m.Progress, m.expectedWork()+repairWorkPerByte*m.store.Size())
@@ -51,11 +51,10 @@ func (m *Machine) Reset(r Reset) Outcome {
 		}
 	}
 	sane := hasMeta && len(lost) == 0 && index < r.Horizon && epoch < r.Epoch
-	if m.meta.restoring != 0 {
-		m.endRestore(record, r.Horizon)
-		sane = sane && record.Restore.Complete
-		record.Restore.Complete, lost = sane, []merkle.Range{{}}
+	if m.meta.restoring != 0 && m.endRestore(record, r.Horizon, len(lost) == 0) {
+		lost = []merkle.Range{{}}
 	}
+	m.drop(allStaged)
 
 	m.meta.epoch, m.meta.index, m.meta.compacted = int64(r.Epoch), int64(record.Index), int64(record.Index)
 	m.meta.sessions, m.meta.sessionBytes = 0, 0

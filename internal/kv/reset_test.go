@@ -308,8 +308,8 @@ func FuzzStore(f *testing.F) {
 }
 
 // reopensUnaided checks what must follow the beginning of a restore: the state is closed,
-// the reset is asked for when its lease runs out, and the new epoch says what was lost.
-func (r rig) reopensUnaided() {
+// the reset is asked for when its lease runs out, and the new epoch has every old key.
+func (r rig) reopensUnaided(before *pb.Response) {
 	r.t.Helper()
 	r.expect(get(noEnd, noEnd), "BUSY")
 	r.expect(put("k", "v"), "BUSY")
@@ -319,10 +319,12 @@ func (r rig) reopensUnaided() {
 	if !r.spent() {
 		r.t.Fatal("a restore that was left asks for no reset")
 	}
-	if epoch := r.newEpoch(); epoch.Restore == nil || epoch.Restore.Complete || !epoch.Lossy {
-		r.t.Fatal("its loss is not announced: ", epoch)
+	if epoch := r.newEpoch(); epoch.Restore == nil || epoch.Restore.Complete || epoch.Lossy {
+		r.t.Fatal("its epoch does not say what happened: ", epoch)
 	}
-	r.expect(get(noEnd, noEnd), "of 0")
+	if after := r.must(get(noEnd, noEnd)); fmt.Sprint(after.GetRange()) != fmt.Sprint(before.GetRange()) {
+		r.t.Fatal("it has changed the keys to", after)
+	}
 }
 
 // FuzzApply gives its bytes a right checksum, or nothing would get past that.
@@ -348,7 +350,7 @@ func FuzzApply(f *testing.F) {
 		outcome := r.Apply([]Batch{{Data: AppendRequest(nil, wrapped)}}, 0)
 		response := r.open(outcome.Responses[0][0], wrapped)
 		if request, _ := pb.UnwrapRequest(wrapped); request.GetRestore().GetBegin() != nil && response.Err() == nil {
-			r.reopensUnaided()
+			r.reopensUnaided(before)
 		} else if after := r.must(get(noEnd, noEnd)); (response.Err() != nil || outcome.Changes == nil) &&
 			!bytes.Equal(pb.WrapResponse(before, nil), pb.WrapResponse(after, nil)) {
 			t.Fatalf("keys changed, with response %v", response)

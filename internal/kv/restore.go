@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
@@ -10,6 +11,10 @@ import (
 // others first, and only a reset opens it again. So nobody sees a restored key,
 // or misses an old one, without a new epoch having said so.
 //
+// Its steps only stage the backup, in tables of its own. The reset puts that in place of
+// the old keys and leases if it is whole, and otherwise drops it. So a restore that
+// fails, at any point and for any reason, costs no data.
+//
 // Invariant: the state is closed only while the restore has a short lease.
 // Restored: without one, every entry asks for the reset.
 const (
@@ -17,8 +22,10 @@ const (
 	restoreLease = 0
 	restoreTTL   = 20
 
-	// clearBytes is how much of the old state one step deletes.
+	// clearBytes is how much of an earlier restore one step deletes.
 	clearBytes = 8 << 20
+	// moveBytes is how much of the staged state is copied at a time.
+	moveBytes = 256 << 10
 	// restoreOverhead is what a step may add to the put that wrote its one key.
 	restoreOverhead = 124
 	// highestEpoch, in the year 2125, is a year within any clock's horizon. An epoch's first
@@ -63,21 +70,24 @@ func (m *Machine) closedTo(r *pb.Request) bool {
 	return true
 }
 
-// restore is never rolled back: after a failure its state is of no use anyway.
+// restore is never rolled back: after a failure what it has staged is of no use anyway.
 func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 	if m.restoreEnded() || r.GetBegin() == nil && m.meta.restoring != int64(r.Id) {
 		m.fail(pb.Error_ERROR_RESTORE_ENDED)
 		return nil
 	}
+	if _, found := m.lease(restoreLease); !found {
+		m.countLease(0, +1)
+	}
 	m.startLease(restoreLease, restoreTTL, 0)
 	if backup := r.GetBegin(); backup != nil {
-		m.meta.restoring, m.meta.keys, m.meta.leases, m.meta.dataBytes = int64(r.Id), 0, 0, 0
-		m.countLease(0, +1)
+		m.meta.restoring, m.meta.staged = int64(r.Id), totals{}
 		m.saveRestore(&pb.Restore{Id: r.Id, Backup: backup})
-		return &pb.RestoreResponse{More: !m.clear()}
+		return &pb.RestoreResponse{More: !m.clearStaged()}
 	}
 
-	if m.meta.dataBytes > m.settings().QuotaBytes {
+	staged := &m.meta.staged
+	if staged.dataBytes > m.settings().QuotaBytes {
 		m.fail(pb.Error_ERROR_NO_SPACE)
 		return nil
 	}
@@ -87,63 +97,92 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 			m.fail(pb.Error_ERROR_MALFORMED)
 			return nil
 		}
-		m.restoreKey(kv)
+		m.stageKey(kv)
 	}
 	for _, l := range page.GetLeases() {
-		if _, found := m.lease(l.Id); !found && m.meta.leases <= m.limits.Leases {
-			m.countLease(Owner(l.Owner), +1)
-			m.saveLease(l.Id, lease{ttl: max(l.Ttl, minTTL), renewal: m.meta.nextSerial(), owner: Owner(l.Owner)})
+		if _, found := m.store.Get(m.key(stagedLeases, nil, l.Id)); !found && staged.leases < m.limits.Leases {
+			staged.leases, staged.dataBytes = staged.leases+1, staged.dataBytes+keyOverhead
+			m.store.Put(m.key(stagedLeases, nil, l.Id), appendNumbers(nil, max(l.Ttl, minTTL), int64(l.Owner)))
 		}
 	}
 	if summary := page.GetSummary(); summary != nil {
-		m.revoke(restoreLease)
-		restore.Complete = m.meta.keys == summary.Keys && m.meta.leases == summary.Leases && m.everyKeyHasItsLease()
+		m.endRestoreLease()
+		restore.Complete = staged.keys == summary.Keys && staged.leases == summary.Leases && m.everyKeyHasItsLease()
 		m.saveRestore(restore)
 	}
 	return new(pb.RestoreResponse)
 }
 
-// clear deletes some of the old state, and reports whether none is left.
-func (m *Machine) clear() (done bool) {
-	m.page.items, m.meta.historyBytes = m.page.items[:0], 0
-	clients := span{leases.append(nil, restoreLease+1), leases.all().to}
-	for _, part := range [...]span{accounts.all(), pages.all(), tombstones.all(), attachments.all(), clients, records.all()} {
-		end, size := part.to, 0
-		m.scan(part, func(key, value []byte) bool {
-			if size += keyOverhead + len(key) + len(value); size > clearBytes {
-				end = append(bytes.Clone(key), 0)
-			}
-			return size <= clearBytes
-		})
-		if m.drop(span{part.from, end}); size > clearBytes {
-			return false
+func (m *Machine) endRestoreLease() {
+	if m.store.Delete(m.key(leases, nil, restoreLease)) {
+		m.countLease(0, -1)
+	}
+	m.Timers.remove(restoreLease)
+}
+
+// clearStaged deletes some of what an earlier restore has staged, and reports whether none is left.
+func (m *Machine) clearStaged() (done bool) {
+	end, size := allStaged.to, 0
+	m.scan(allStaged, func(key, value []byte) bool {
+		if size += keyOverhead + len(key) + len(value); size > clearBytes {
+			end = append(bytes.Clone(key), 0)
 		}
-	}
-	return true
+		return size <= clearBytes
+	})
+	m.drop(span{allStaged.from, end})
+	return size <= clearBytes
 }
 
-func (m *Machine) restoreKey(kv *pb.KeyValue) {
-	before, after := m.current(kv.Key), record{}
-	if kv.Version != 0 {
-		after = record{written: moment{revision: kv.ModRevision}, created: kv.CreateRevision, version: kv.Version, lease: kv.Lease, owner: Owner(kv.Owner), value: kv.Value}
-		m.rowBuffer = append(after.appendHead(reuse(m.rowBuffer)), kv.Value...)
-		after.encoded = m.rowBuffer
+// stageKey stages a key, or takes back one that an earlier page had. If the old state has the same
+// record, the row is empty. So a recent backup of this group takes little memory beside it.
+func (m *Machine) stageKey(kv *pb.KeyValue) {
+	var before record
+	if row, found := m.store.Get(m.key(stagedRecords, kv.Key)); found {
+		before = m.stagedRecord(kv.Key, row)
+		m.meta.staged.count(kv.Key, &before, -1)
+		m.store.Delete(m.key(stagedRecords, kv.Key))
+		m.store.Delete(m.key(stagedAttachments, kv.Key, before.lease))
 	}
-	m.replace(kv.Key, &before, &after)
+	if kv.Version == 0 {
+		return
+	}
+	r := record{written: moment{revision: kv.ModRevision}, created: kv.CreateRevision, version: kv.Version, lease: kv.Lease, owner: Owner(kv.Owner), value: kv.Value}
+	m.meta.staged.count(kv.Key, &r, +1)
+	m.rowBuffer = reuse(m.rowBuffer)
+	if old := m.current(kv.Key); !r.looksLike(&old) {
+		m.rowBuffer = append(r.appendHead(m.rowBuffer), r.value...)
+	}
+	m.store.Put(m.key(stagedRecords, kv.Key), m.rowBuffer)
+	if r.lease != 0 {
+		m.store.Put(m.key(stagedAttachments, kv.Key, r.lease), nil)
+	}
 }
 
-// everyKeyHasItsLease looks at the first key of each lease.
+func (m *Machine) stagedRecord(key, row []byte) record {
+	if len(row) == 0 {
+		return m.current(key)
+	}
+	return decodeRecord(row)
+}
+
+// looksLike reports whether two records differ only in how they lead into history.
+func (r *record) looksLike(other *record) bool {
+	return r.written.revision == other.written.revision && r.created == other.created && r.version == other.version &&
+		r.lease == other.lease && r.owner == other.owner && bytes.Equal(r.value, other.value)
+}
+
+// everyKeyHasItsLease looks at the first staged key of each lease.
 func (m *Machine) everyKeyHasItsLease() bool {
-	for rest := attachments.all(); ; {
+	for rest := stagedAttachments.all(); ; {
 		var prefix []byte
 		m.scan(rest, func(key, _ []byte) bool {
-			prefix = key[:min(len(key), 1+8)]
+			prefix = bytes.Clone(key[:min(len(key), 1+8)])
 			return false
 		})
 		if prefix == nil {
 			return true
 		}
-		if _, found := m.lease(lastNumber(prefix)); !found {
+		if _, found := m.store.Get(m.key(stagedLeases, nil, lastNumber(prefix))); !found {
 			return false
 		}
 		rest.from = afterPrefix(prefix)
@@ -159,15 +198,70 @@ func (m *Machine) restoreEnded() bool {
 	return !found || l.ttl > restoreTTL
 }
 
-// endRestore is a reset's part. The new index is above the backup's as well.
-func (m *Machine) endRestore(epoch *pb.Epoch, horizon uint64) {
+// endRestore is a reset's part, and reports whether the backup has replaced the state. That needs
+// a store that has lost nothing. The new index is above the backup's as well.
+func (m *Machine) endRestore(epoch *pb.Epoch, horizon uint64, whole bool) (replaced bool) {
 	epoch.Restore = m.loadRestore()
-	if index := epoch.Restore.Backup.GetIndex(); index < horizon {
+	index := epoch.Restore.Backup.GetIndex()
+	if index < horizon {
 		epoch.Index = max(epoch.Index, index+1)
 	}
-	m.meta.restoring = 0
+	m.endRestoreLease()
 	m.drop(restoration.all())
-	m.drop(leases.under(restoreLease))
+	m.meta.restoring, m.meta.staged = 0, totals{}
+	if epoch.Restore.Complete = epoch.Restore.Complete && whole && index < horizon; epoch.Restore.Complete {
+		m.store.Run(m.installStaged)
+	}
+	return epoch.Restore.Complete
+}
+
+// installStaged replaces every key and lease. It frees the staged rows as it goes, so it needs
+// no more memory than the state had before.
+func (m *Machine) installStaged() {
+	for _, t := range [...]table{accounts, attachments, leases, pages, tombstones} {
+		m.drop(t.all())
+	}
+	m.meta.totals, m.meta.historyBytes = totals{}, 0
+	m.drain(stagedLeases, func(id, row []byte) {
+		in := reader{rest: row}
+		l := lease{ttl: in.number(), owner: Owner(in.number()), renewal: m.meta.nextSerial()}
+		m.countLease(l.owner, +1)
+		m.saveLease(lastNumber(id), l)
+	})
+	m.drain(stagedAttachments, func(key, _ []byte) { m.store.Put(m.key(attachments, key), nil) })
+
+	old, written := records.all(), map[Owner]int64{}
+	m.drain(stagedRecords, func(key, row []byte) {
+		m.drop(span{old.from, m.key(records, key)})
+		old.from = append(append(old.from[:1], key...), 0)
+		r := m.stagedRecord(key, row)
+		m.meta.count(key, &r, +1)
+		written[r.owner] += r.size(key)
+		if len(row) > 0 {
+			m.store.Put(m.key(records, key), row)
+		}
+	})
+	m.drop(old)
+	m.chargeAccounts(written)
+}
+
+// drain empties a table, and shows move each of its rows in order. move may write to other tables.
+func (m *Machine) drain(t table, move func(key, row []byte)) {
+	for {
+		var rows [][2][]byte
+		size := 0
+		m.scan(t.all(), func(key, row []byte) bool {
+			rows, size = append(rows, [2][]byte{slices.Clone(key), slices.Clone(row)}), size+keyOverhead+len(key)+len(row)
+			return size < moveBytes
+		})
+		if len(rows) == 0 {
+			return
+		}
+		m.drop(span{t.all().from, slices.Concat(rows[len(rows)-1][0], []byte{0})})
+		for _, row := range rows {
+			move(row[0][1:], row[1])
+		}
+	}
 }
 
 func (m *Machine) loadRestore() *pb.Restore {

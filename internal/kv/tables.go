@@ -25,7 +25,14 @@ const (
 	revocations table = 'v' // nothing: a hash, and the signed list
 	proposals   table = 'w' // seat: the settings that it votes for
 	restoration table = 'x' // nothing: a pb.Restore, while one is under way
+
+	// A restore stages the backup in these.
+	stagedAttachments table = '1' // as in attachments
+	stagedLeases      table = '2' // id: its TTL and its owner
+	stagedRecords     table = '3' // key: a record, or nothing if it is as in records
 )
+
+var allStaged = span{stagedAttachments.all().from, stagedRecords.all().to}
 
 // KeysPrefix returns what the clients' keys start with in the store.
 func KeysPrefix() []byte { return records.all().from }

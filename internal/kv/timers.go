@@ -125,6 +125,9 @@ func (m *Machine) dueVotes() []*pb.ExpiryVote {
 		if due < votesPerTick {
 			votes, t.nextDue = &inTurn, place
 		}
+		if m.meta.restoring != 0 && timer.id != restoreLease {
+			continue // its holder cannot renew it, and the reset will restart it
+		}
 		if timer.left > 0 || due >= votesPerTick && taken[timer.owner] >= fewVotes {
 			continue
 		}

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -183,4 +184,15 @@ func TestGroupIsNotReadyDuringARestore(t *testing.T) {
 	}
 	group[1].says("restored", "restore", path, "--replace")
 	agree(t, group...)
+}
+
+func TestRestoreFromAPipe(t *testing.T) {
+	m, path := startGroup(t, 1)[0], filepath.Join(t.TempDir(), "backup")
+	m.put("precious", "1")
+	m.says("saved", "backup", path)
+	content, err := os.ReadFile(path)
+	must(t, err)
+	must(t, syscall.Mkfifo(path+".pipe", 0o600))
+	go os.WriteFile(path+".pipe", content, 0o600)
+	m.says("restored 1 keys", "restore", path+".pipe", "--replace")
 }

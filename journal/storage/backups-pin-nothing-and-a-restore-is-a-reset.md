@@ -56,3 +56,5 @@ cost of this design: a restore is not atomic, and a restore that is cut short mu
 
 An import is a backup read from etcd at one revision, and then restored. etcd keeps no history of leases, so they are
 read just after the keys.
+
+**Since then.** A restore [stages the backup beside the old keys](../bugs/a-restore-deleted-the-old-keys-first.md), and is atomic.

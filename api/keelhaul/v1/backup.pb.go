@@ -357,7 +357,8 @@ func (x *BackupResponse) GetNext() *BackupRequest {
 // the response has no more, then the pages, one at a time. From the first step
 // on, requests that touch keys or leases get ERROR_BUSY. The page with the
 // summary has no response: the group opens a new epoch, whose record names the
-// restore. It does the same, with what it has, after 20 s without a step.
+// restore. Only then do the old keys go. After 20 s without a step it opens a new
+// epoch on the old keys.
 type RestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen at random, and not 0. A begin with another id takes over.
@@ -498,7 +499,7 @@ type Restore struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Backup *Summary               `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
-	// Unless this is set, the state is some part of the backup, or of the one before.
+	// Unless this is set, the state is the one from before the restore.
 	Complete      bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

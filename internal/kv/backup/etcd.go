@@ -55,7 +55,7 @@ func (e Etcd) Take(ctx context.Context, summary *pb.Summary) Pages {
 				size += quotaOverhead + len(kv.Key) + len(kv.Value)
 			}
 			for len(kvs) > 0 {
-				if !yield(&pb.Page{Kvs: cut(&kvs)}, nil) {
+				if !yield(&pb.Page{Kvs: cut(&kvs, stepBytes)}, nil) {
 					return
 				}
 			}

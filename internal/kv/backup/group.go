@@ -32,18 +32,28 @@ func Take(ctx context.Context, ask Ask) Pages {
 	}
 }
 
-// ErrUnfinished is wrapped by the error of a restore that may have begun.
-var ErrUnfinished = errors.New("the restore was not finished")
+var (
+	// ErrUnfinished is wrapped by the error of a restore that may have begun.
+	ErrUnfinished = errors.New("the restore was not finished")
+	// ErrUnconfirmed is wrapped instead if all was sent, and the group has not said what came of it.
+	ErrUnconfirmed = errors.New(`the whole backup was sent, but the group has not answered since; "keelhaul epochs" will say whether it was restored`)
+)
 
-// stepBytes holds a whole page of an idle group, and is below the limit on a request.
-const stepBytes = 5 << 18
+// A step must cross the link well before its call times out, or the group gives the restore up.
+// So steps begin small, and their size follows the time that they take.
+const (
+	// stepBytes holds a whole page of an idle group, and is below the limit on a request.
+	stepBytes      = 5 << 18
+	firstStepBytes = 16 << 10
+	stepTime       = time.Second
+)
 
 // Restore replaces all that a group holds with a backup that has been verified,
 // and returns the record of the epoch that says so.
 func Restore(ctx context.Context, ask Ask, summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
 	r := restorer{ctx, ask, 1 + rand.N[uint32](math.MaxUint32)}
 	epoch, err := r.run(summary, pages)
-	if err != nil && !errors.Is(err, pb.Error_ERROR_DENIED) {
+	if err != nil && !errors.Is(err, pb.Error_ERROR_DENIED) && !errors.Is(err, ErrUnconfirmed) {
 		return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
 	}
 	return epoch, err
@@ -63,25 +73,35 @@ func (r restorer) run(summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
 		}
 		more = response.GetRestore().GetMore()
 	}
+	size := firstStepBytes
 	for page, err := range pages {
 		if err != nil {
 			return nil, err
 		}
-		for part := range parts(page) {
+		for part := range parts(page, &size) {
+			began := time.Now()
 			if _, err := r.step(&pb.RestoreRequest{Step: &pb.RestoreRequest_Page{Page: part}}); err != nil {
 				return nil, err
+			}
+			if took := time.Since(began); took > 2*stepTime {
+				size = max(size/2, firstStepBytes)
+			} else if took < stepTime && part.SizeVT() > size/2 {
+				size = min(2*size, stepBytes)
 			}
 		}
 	}
 	// The last step ends the epoch, and so is never answered. The record is the answer.
 	_, unanswered := r.step(&pb.RestoreRequest{Step: &pb.RestoreRequest_Page{Page: &pb.Page{Summary: summary}}})
 	response, err := r.ask(r.ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: new(pb.EpochsRequest)}})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+	}
 	for _, epoch := range response.GetEpochs().GetEpochs() {
 		if epoch.Restore.GetId() == r.id && epoch.Restore.Complete {
 			return epoch, nil
 		}
 	}
-	return nil, errors.Join(pb.Error_ERROR_RESTORE_ENDED, unanswered, err)
+	return nil, errors.Join(pb.Error_ERROR_RESTORE_ENDED, unanswered)
 }
 
 func (r restorer) step(step *pb.RestoreRequest) (*pb.Response, error) {
@@ -89,13 +109,13 @@ func (r restorer) step(step *pb.RestoreRequest) (*pb.Response, error) {
 	return r.ask(r.ctx, &pb.Request{Op: &pb.Request_Restore{Restore: step}})
 }
 
-// parts divides a page's keys and leases into steps of a restore.
-func parts(page *pb.Page) iter.Seq[*pb.Page] {
+// parts divides a page's keys and leases into steps of a restore. Their size may change on the way.
+func parts(page *pb.Page, size *int) iter.Seq[*pb.Page] {
 	return func(yield func(*pb.Page) bool) {
 		for kvs, leases := page.Kvs, page.Leases; len(kvs)+len(leases) > 0; {
-			part := &pb.Page{Kvs: cut(&kvs)}
+			part := &pb.Page{Kvs: cut(&kvs, *size)}
 			if len(part.Kvs) == 0 {
-				part.Leases = cut(&leases)
+				part.Leases = cut(&leases, *size)
 			}
 			if !yield(part) {
 				return
@@ -104,12 +124,12 @@ func parts(page *pb.Page) iter.Seq[*pb.Page] {
 	}
 }
 
-// cut takes as many items as fit into a step, or one that is larger.
-func cut[T interface{ SizeVT() int }](items *[]T) (taken []T) {
+// cut takes as many items as fit into so many bytes, or one that is larger.
+func cut[T interface{ SizeVT() int }](items *[]T, room int) (taken []T) {
 	const framing = 4
 	count := 0
 	for size := 0; count < len(*items); count++ {
-		if size += framing + (*items)[count].SizeVT(); size > stepBytes && count > 0 {
+		if size += framing + (*items)[count].SizeVT(); size > room && count > 0 {
 			break
 		}
 	}

@@ -3,7 +3,10 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
@@ -23,4 +26,29 @@ func TestRightsToEveryKeyAreNotEnough(t *testing.T) {
 	if _, err := Restore(t.Context(), ask, new(pb.Summary), nil); !errors.Is(err, pb.Error_ERROR_DENIED) || errors.Is(err, ErrUnfinished) {
 		t.Error(err)
 	}
+}
+
+func TestRestoreCrossesAThinLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytesPerSecond, patience = 64 << 10, 10 * time.Second
+		page, arrived, id := new(pb.Page), 0, uint32(0)
+		for i := range 12_000 {
+			page.Kvs = append(page.Kvs, &pb.KeyValue{Key: fmt.Append(nil, i), Value: make([]byte, 230)})
+		}
+		ask := func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+			if request.GetEpochs() != nil {
+				epochs := []*pb.Epoch{{Restore: &pb.Restore{Id: id, Complete: arrived == len(page.Kvs)}}}
+				return &pb.Response{Result: &pb.Response_Epochs{Epochs: &pb.EpochsResponse{Epochs: epochs}}}, nil
+			}
+			took := time.Duration(request.SizeVT()) * time.Second / bytesPerSecond
+			if time.Sleep(took); took > patience {
+				return nil, context.DeadlineExceeded
+			}
+			id, arrived = request.GetRestore().Id, arrived+len(request.GetRestore().GetPage().GetKvs())
+			return new(pb.Response), nil
+		}
+		if _, err := Restore(t.Context(), ask, new(pb.Summary), func(yield func(*pb.Page, error) bool) { yield(page, nil) }); err != nil {
+			t.Fatal(err)
+		}
+	})
 }

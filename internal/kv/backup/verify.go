@@ -11,8 +11,8 @@ import (
 )
 
 // Verify reads a whole file, and returns its summary. Besides the checksums it checks all
-// that a group would check of the content, because a restore deletes the old keys before
-// the group sees the first page. It needs a few tens of bytes of memory for each key.
+// that a group would check of the content, so that a restore which must fail
+// does not close the group first. It needs a few tens of bytes of memory for each key.
 func Verify(file io.Reader) (summary *pb.Summary, err error) {
 	c := content{seed: maphash.MakeSeed(), sizes: map[uint64]int64{}, attached: map[uint64]int64{}, leases: map[int64]bool{}}
 	for page, err := range Read(file) {
@@ -41,7 +41,7 @@ type content struct {
 }
 
 func (c *content) add(page *pb.Page) {
-	for part := range parts(page) {
+	for part := range parts(page, new(stepBytes)) {
 		c.validate(&pb.RestoreRequest{Step: &pb.RestoreRequest_Page{Page: part}})
 	}
 	for _, pair := range page.Kvs {

@@ -119,8 +119,10 @@ func TestBackupFromTheFutureOpensAnEpochAboveItsOwn(t *testing.T) {
 
 func TestRestoreThatIsLeftEndsInAnEpochThatSaysSo(t *testing.T) {
 	tell(t, nine, func(g *stage) {
-		g.Fill()
-		_, err := g.Restore(g.BackUp(), func(keysLeft int) error {
+		puts := g.Fill()
+		saved := g.BackUp()
+		puts = append(puts, g.Put("later"))
+		_, err := g.Restore(saved, func(keysLeft int) error {
 			if keysLeft == 20 {
 				return errors.New("the link broke")
 			}
@@ -131,6 +133,7 @@ func TestRestoreThatIsLeftEndsInAnEpochThatSaysSo(t *testing.T) {
 		g.Demand(len(g.Epochs()) == 0, "it did not wait")
 		g.Run(5 * time.Second)
 		record := g.ResetOnce()
-		g.Demand(record.Lossy && record.Restore != nil && !record.Restore.Complete, "%v", record)
+		g.Demand(!record.Lossy && record.Restore != nil && !record.Restore.Complete, "%v", record)
+		g.Reads(puts...)
 	})
 }

@@ -120,8 +120,6 @@ func (d *Dashboard) readResets(ctx context.Context) {
 		shown := reset{r.Epoch, r.Index, r.PreviousEpoch, r.PreviousIndex, r.Lossy, r.LostFrom, r.LostTo, len(r.LostKeys), r.LostLeases, 0}
 		if r.Restore.GetComplete() {
 			shown.Restored = r.Restore.Backup.GetIndex()
-		} else if r.Restore != nil {
-			shown.PreviousEpoch, shown.PreviousIndex = 0, 0
 		}
 		d.resets = append(d.resets, shown)
 	}
