@@ -121,7 +121,7 @@ func (p *Set) open(number uint32, sample bool, buffer *[]byte) *segment {
 		return nil
 	}
 	g := &segment{number: number, file: file, version: file.Version()}
-	if g.size, _ = file.Size(); g.readTable() {
+	if g.size, _ = file.Size(); g.readTable(&p.key) {
 		return g
 	}
 	// Cached garbage is quick to search, and is best cut away before the kernel writes it out.

@@ -32,7 +32,7 @@ func (p *Set) condemn(number uint32, suspects []entry) {
 // onlyCorrupt reports whether a few entries are as the file's table has them, and bad on the device too.
 func (p *Set) onlyCorrupt(g *segment, suspects []entry) bool {
 	const maxStruck = 64
-	if len(suspects) > maxStruck || g.number == p.active || !g.unchanged() || !g.matchesTable() {
+	if len(suspects) > maxStruck || g.number == p.active || !g.unchanged() || !g.matchesTable(&p.key) {
 		return false
 	}
 	for _, e := range suspects {
@@ -69,7 +69,7 @@ func (p *Set) strike(g *segment, corrupt []entry) {
 		p.passPins(e)
 	}
 	if g.size -= int64(len(old))*rowSize + endSize; g.file.Truncate(g.size) == nil {
-		g.writeTable()
+		g.writeTable(&p.key)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 //
 //	frames: one after another
 //	table:  for each blob its hash, offset and shape
-//	end:    the number of rows, and the checksum of the table
+//	end:    the number of rows, and the table's signature
 //
 // The table is only a short cut for Open. It is written once the frames are
 // synced, so it never vouches for a torn write; without it the frames are
@@ -57,8 +57,15 @@ func segmentNumber(name string) (uint32, bool) {
 	return uint32(number), err == nil && number != none && name == segmentName(uint32(number))
 }
 
+// signTable returns the signature of the rows at an offset. It is keyed because a segment without a
+// table ends in a client's bytes. Its input differs from every blob, whose hashes clients may learn.
+func signTable(key *checksum.Key, rows []byte, offset int64) checksum.Hash {
+	hash := key.Of(rows)
+	return key.Of(le.AppendUint64(append([]byte("\xfftable"), hash[:]...), uint64(offset)))
+}
+
 // readTable sets the entries from the table, if there is a good one.
-func (g *segment) readTable() bool {
+func (g *segment) readTable(key *checksum.Key) bool {
 	var end [endSize]byte
 	if g.size < endSize || g.size > maxSegment || !g.readAt(end[:], g.size-endSize) {
 		return false
@@ -67,8 +74,8 @@ func (g *segment) readTable() bool {
 	if size > g.size-endSize {
 		return false
 	}
-	table := make([]byte, size)
-	if !g.readAt(table, g.size-endSize-size) || checksum.Of(table) != checksum.Hash(end[4:]) {
+	table, offset := make([]byte, size), g.size-endSize-size
+	if !g.readAt(table, offset) || signTable(key, table, offset) != checksum.Hash(end[4:]) {
 		return false
 	}
 	g.entries = make([]entry, size/rowSize)
@@ -79,9 +86,9 @@ func (g *segment) readTable() bool {
 	return true
 }
 
-func (g *segment) matchesTable() bool {
+func (g *segment) matchesTable(key *checksum.Key) bool {
 	fresh := segment{file: g.file, size: g.size}
-	return fresh.readTable() && slices.EqualFunc(fresh.entries, g.entries, func(a, b entry) bool {
+	return fresh.readTable(key) && slices.EqualFunc(fresh.entries, g.entries, func(a, b entry) bool {
 		b.pins = 0
 		return a == b
 	})
@@ -112,12 +119,12 @@ func (g *segment) endsInAFrame() bool {
 }
 
 // writeTable ends a segment whose frames are synced. It may fail harmlessly.
-func (g *segment) writeTable() {
+func (g *segment) writeTable(key *checksum.Key) {
 	table := make([]byte, 0, len(g.entries)*rowSize+endSize)
 	for _, e := range g.entries {
 		table = le.AppendUint32(le.AppendUint32(append(table, e.hash[:]...), e.offset), e.shape)
 	}
-	hash := checksum.Of(table)
+	hash := signTable(key, table, g.size)
 	table = append(le.AppendUint32(table, uint32(len(g.entries))), hash[:]...)
 	if _, _ = g.file.WriteAt(table, g.size); g.stale > g.size {
 		g.size += int64(len(table))
@@ -161,7 +168,7 @@ func (g *segment) scan(key *checksum.Key, buffer *[]byte) {
 	}
 	g.entries = entries
 	if len(entries) > 0 && g.file.Sync() == nil && cut {
-		g.writeTable()
+		g.writeTable(key)
 	}
 }
 

@@ -97,7 +97,7 @@ func (p *Set) Flush(inflow Inflow) (written int) {
 		if inflow == Flood {
 			disk.Uncache(g.file, 0, g.size) // the store has it, so the page cache need not
 		}
-		g.writeTable()
+		g.writeTable(&p.key)
 		p.active = none
 	}
 	if p.restage(p.staged[n:]); p.Flushed() {

@@ -1,6 +1,8 @@
 package blobs
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
@@ -48,5 +50,21 @@ func TestNothingIsAppendedToASegmentThatHasEnded(t *testing.T) {
 	second := write(p, "\x00\x00\x00\x01\x01kw")
 	if p = reopen(); !p.Has(first) || !p.Has(second) {
 		t.Errorf("it has the first piece: %t, and the second: %t", p.Has(first), p.Has(second))
+	}
+}
+
+// A file that is still being filled has no table, and so ends in a client's bytes.
+func TestNoValuePassesForATable(t *testing.T) {
+	for name, hash := range map[string]checksum.Hash{"unkeyed": checksum.Of(nil), "a blob's name": testKey.Of(nil)} {
+		dir := disk.NewMemory(0)
+		p, _ := Open(dir, testKey, 4096, 0)
+		chunk := slices.Concat([]byte("\x00\x00\x00\x01\x1akvalue="), make([]byte, 4), hash[:])
+		p.Add(testKey.Of(chunk), 0, chunk)
+		if p.Flush(Dry); !bytes.HasSuffix(dir.Bytes(segmentName(1)), hash[:]) {
+			t.Fatal("the file does not end in the value")
+		}
+		if reopened, _ := Open(dir, testKey, 4096, 0); !reopened.Has(testKey.Of(chunk)) {
+			t.Errorf("a value that ends in the hash of nothing (%s) has hidden its file", name)
+		}
 	}
 }
