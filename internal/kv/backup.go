@@ -35,24 +35,21 @@ func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
 	if len(r.Key) > 0 {
 		m.savePage()
 		scanned, taken := 0, map[string]bool{}
-		m.eachItemFrom(moment{revision: r.Revision}, func(changed historyItem) bool {
-			if changed.at.step == 0 && (room <= 0 || scanned >= historyScanBytes || m.requestWork() > m.limits.sliceWork()) {
-				next.Revision = changed.at.revision
+		m.eachItemFrom(moment{r.Revision, r.Step}, func(changed historyItem) bool {
+			// A page may end inside a revision, which can have millions of changes.
+			if scanned > 0 && (room <= 0 || scanned >= historyScanBytes || m.requestWork() > m.limits.sliceWork()) {
+				next.Revision, next.Step = changed.at.revision, changed.at.step
 				return false
 			}
 			scanned += keyOverhead + len(changed.key) + len(changed.before)
 			if bytes.Compare(changed.key, r.Key) < 0 && !taken[string(changed.key)] {
-				// A key that has changed again waits for that item. Its value may be far
-				// larger by now, and a page cannot end inside a revision.
+				// A key that has changed again waits for that item.
 				if found := m.current(changed.key); found.written.revision <= changed.at.revision {
 					taken[string(changed.key)] = true
 					take(changed.key, found)
 				}
 			}
-			if room < -m.limits.ResponseBytes {
-				m.fail(pb.Error_ERROR_COMPACTED) // one revision is too large for a page, so the backup must start again
-			}
-			return !m.failed()
+			return true
 		})
 	}
 	if next.Revision <= m.meta.index {

@@ -302,14 +302,24 @@ func TestLargeEntryIsLeftToHistory(t *testing.T) {
 	}
 }
 
-func TestBackupCannotCatchUpWithARevisionTooLargeToSend(t *testing.T) {
+func TestBackupCatchesUpWithALargeRevisionInSmallPages(t *testing.T) {
 	r := newRig(t, Limits{ResponseBytes: 100_000})
 	var puts []any
 	for i := range 10 {
 		puts = append(puts, sized("k", 20_000)(i))
 	}
 	request := &pb.BackupRequest{Epoch: 1, Revision: int64(r.must(txn(puts...)).Header.Index), Key: text("l")}
-	r.expect(&pb.Request{Op: &pb.Request_Backup{Backup: request}}, "COMPACTED")
+	keys := 0
+	for request != nil {
+		response := r.must(backupOf(request)).GetBackup()
+		if len(response.Page.Kvs) > 1 {
+			t.Fatal("a page has", len(response.Page.Kvs), "keys that each fill one")
+		}
+		keys, request = keys+len(response.Page.Kvs), response.Next
+	}
+	if keys != len(puts) {
+		t.Fatal("it has", keys, "keys")
+	}
 }
 
 // Each key of the first revision is looked up beside a large value.

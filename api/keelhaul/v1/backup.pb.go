@@ -242,9 +242,11 @@ func (x *Summary) GetTaken() int64 {
 type BackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The keys below this one have been read, with their changes before revision.
+	// The keys below this one have been read, with their changes before revision,
+	// and so many of that revision's as step says.
 	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Revision      int64  `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Step          int64  `protobuf:"varint,4,opt,name=step,proto3" json:"step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +298,13 @@ func (x *BackupRequest) GetKey() []byte {
 func (x *BackupRequest) GetRevision() int64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *BackupRequest) GetStep() int64 {
+	if x != nil {
+		return x.Step
 	}
 	return 0
 }
@@ -577,11 +586,12 @@ const file_keelhaul_v1_backup_proto_rawDesc = "" +
 	"\x06leases\x18\x04 \x01(\x03R\x06leases\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x18\x05 \x01(\x03R\tdataBytes\x12\x14\n" +
-	"\x05taken\x18\x06 \x01(\x03R\x05taken\"S\n" +
+	"\x05taken\x18\x06 \x01(\x03R\x05taken\"g\n" +
 	"\rBackupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"g\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\x12\x12\n" +
+	"\x04step\x18\x04 \x01(\x03R\x04step\"g\n" +
 	"\x0eBackupResponse\x12%\n" +
 	"\x04page\x18\x01 \x01(\v2\x11.keelhaul.v1.PageR\x04page\x12.\n" +
 	"\x04next\x18\x02 \x01(\v2\x1a.keelhaul.v1.BackupRequestR\x04next\"\x7f\n" +
