@@ -18,16 +18,23 @@ type Ask func(context.Context, *pb.Request) (*pb.Response, error)
 // Take reads a backup from a group, which goes on serving.
 func Take(ctx context.Context, ask Ask) Pages {
 	return func(yield func(*pb.Page, error) bool) {
-		for next := new(pb.BackupRequest); next != nil; {
-			response, err := ask(ctx, &pb.Request{Op: &pb.Request_Backup{Backup: next}})
-			page := response.GetBackup().GetPage()
+		// The next request waits for as long as a page takes to send, so it has a checksum.
+		wrap := func(next *pb.BackupRequest) []byte {
+			return pb.WrapRequest(&pb.Request{Op: &pb.Request_Backup{Backup: next}})
+		}
+		for wrapped, more := wrap(new(pb.BackupRequest)), true; more; {
+			var response *pb.Response
+			request, err := pb.UnwrapRequest(wrapped)
+			if err == nil {
+				response, err = ask(ctx, request)
+			}
+			page, next := response.GetBackup().GetPage(), response.GetBackup().GetNext()
 			if summary := page.GetSummary(); summary != nil {
 				summary.Taken = time.Now().Unix()
 			}
-			if !yield(page, err) || err != nil {
+			if wrapped, more = wrap(next), next != nil; !yield(page, err) || err != nil {
 				return
 			}
-			next = response.GetBackup().GetNext()
 		}
 	}
 }

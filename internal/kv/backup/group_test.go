@@ -52,3 +52,19 @@ func TestRestoreCrossesAThinLink(t *testing.T) {
 		}
 	})
 }
+
+func TestBackupGoesOnWhereTheGroupSaidThoughTheResponseIsCorruptedMeanwhile(t *testing.T) {
+	next := &pb.BackupRequest{Key: []byte("b")}
+	ask := func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+		backup := &pb.BackupResponse{Page: new(pb.Page), Next: next}
+		if key := string(request.GetBackup().Key); key == "b" {
+			backup.Next = nil
+		} else if key != "" {
+			t.Fatal("it goes on at", key)
+		}
+		return &pb.Response{Result: &pb.Response_Backup{Backup: backup}}, nil
+	}
+	for range Take(t.Context(), ask) {
+		next.Key[0] ^= 1
+	}
+}
