@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strings"
 )
 
 // identity is what the authority signs about a replica, in its peer certificate. The
@@ -27,6 +28,10 @@ func (id identity) uri() *url.URL {
 	return &url.URL{Scheme: "keelhaul", Opaque: fmt.Sprintf(identityFormat, id.group, id.seat+1, id.seats, id.secret)}
 }
 
+// errEarlierKeys refuses the keys of disk format 1, whose peer certificates named no identity.
+var errEarlierKeys = errors.New("they were made by an earlier keelhaul, whose files this one cannot use and leaves alone; " +
+	"install the earlier program again, and see Upgrade in docs/OPERATIONS.md")
+
 func identityIn(certificate *x509.Certificate) (id identity, err error) {
 	for _, uri := range certificate.URIs {
 		var group, secret []byte
@@ -35,6 +40,9 @@ func identityIn(certificate *x509.Certificate) (id identity, err error) {
 			id.group, id.seat, id.secret = [16]byte(group), id.seat-1, [sha256.Size]byte(secret)
 			return id, nil
 		}
+	}
+	if strings.HasSuffix(certificate.Subject.CommonName, " peer") && len(certificate.URIs) == 0 {
+		return id, errEarlierKeys
 	}
 	return id, errors.New("peer.crt is not a replica's certificate")
 }

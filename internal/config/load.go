@@ -106,6 +106,9 @@ func (s source) load() (*Config, error) {
 		goodKeys = original.Keys
 	}
 	keys, err := c.loadCredentials(goodKeys)
+	if errors.Is(err, errEarlierKeys) {
+		return nil, fmt.Errorf("%s: keys in %s: %w", s.path, c.Dir, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: keys in %s: %w; copy keys/%s from where `keelhaul init` made this group", s.path, c.Dir, err, c.Name)
 	}

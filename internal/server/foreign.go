@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
 // foreignPrefix begins the name of a directory, inside the data directory, with another group's data.
@@ -19,14 +20,19 @@ const foreignPrefix = "foreign-"
 // overwrite them as damage. The replica then heals as on an empty disk, also if the move fails.
 func setAsideForeignData(c *config.Config) {
 	group, foreign := c.ForeignGroup()
-	spare, err := os.Stat(filepath.Join(c.DataDir, config.SpareFile))
+	names := []string{CheckpointDirectory, SupersededDirectory, LogDirectory, config.SpareFile}
+	// A group of disk format 1 kept no spare copy, and is known by its log.
+	if _, err := os.Lstat(filepath.Join(c.DataDir, config.SpareFile)); errors.Is(err, fs.ErrNotExist) {
+		foreign, names = wal.LooksEarlier(ReplicaConfig(c).Log), names[:3]
+	}
+	// The evidence decides the name and is moved last, so the next start finishes a move that was interrupted.
+	evidence, err := os.Stat(filepath.Join(c.DataDir, names[len(names)-1]))
 	if !foreign || err != nil {
 		return
 	}
-	// The spare copy decides the name and is moved last, so the next start finishes a move that was interrupted.
-	target := filepath.Join(c.DataDir, fmt.Sprintf("%s%x-%d", foreignPrefix, group, spare.ModTime().UnixNano()))
+	target := filepath.Join(c.DataDir, fmt.Sprintf("%s%x-%d", foreignPrefix, group, evidence.ModTime().UnixNano()))
 	err = os.MkdirAll(target, 0o700)
-	for _, name := range []string{LogDirectory, CheckpointDirectory, SupersededDirectory, config.SpareFile} {
+	for _, name := range names {
 		if failure := os.Rename(filepath.Join(c.DataDir, name), filepath.Join(target, name)); !errors.Is(failure, fs.ErrNotExist) {
 			err = errors.Join(err, failure, syncDirectory(target), syncDirectory(c.DataDir))
 		}

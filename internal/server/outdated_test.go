@@ -7,12 +7,14 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/keelhaul/keelhaul/internal/base/format"
+	"github.com/keelhaul/keelhaul/internal/config"
 )
 
 func TestLaterFormatIsLeftAloneAndCorruptionInItsPlaceIsHealed(t *testing.T) {
@@ -42,4 +44,49 @@ func TestLaterFormatIsLeftAloneAndCorruptionInItsPlaceIsHealed(t *testing.T) {
 	must(t, os.WriteFile(m.Mark, mark, 0o600))
 	agree(t, group...)
 	m.reads("k", "v", written)
+}
+
+// rewriteAsEarlier turns a file's frames into those of the previous format, under a secret.
+func rewriteAsEarlier(t *testing.T, path string, secret []byte) []byte {
+	content, err := os.ReadFile(path)
+	must(t, err)
+	for offset := 0; offset+56 <= len(content); offset++ {
+		if header := content[offset:]; bytes.HasPrefix(header, []byte{0xf7, 'K', format.Disk}) {
+			header[2]--
+			binary.LittleEndian.PutUint64(header[48:], xxh3.HashSeed(header[:48], xxh3.Hash(secret)+uint64(offset)+uint64(header[2])<<56))
+		}
+	}
+	must(t, os.WriteFile(path, content, 0o600))
+	return content
+}
+
+func TestEarlierFormatIsLeftAlone(t *testing.T) {
+	m := newGroup(t, 1)[0]
+	log := filepath.Join(m.DataDir, LogDirectory, "log-0001")
+	want := rewriteAsEarlier(t, log, m.Secret[:])
+	start(m)
+	eventually(t, func(context.Context) error {
+		if _, text := m.page("/readyz"); !strings.Contains(text, "install the earlier") {
+			return errors.New(text)
+		}
+		return nil
+	})
+	if now, _ := os.ReadFile(log); !bytes.Equal(now, want) {
+		t.Fatal("the log was changed")
+	}
+}
+
+func TestAnEarlierGroupsFilesAreSetAside(t *testing.T) {
+	m := newGroup(t, 1)[0]
+	must(t, os.Remove(filepath.Join(m.DataDir, config.SpareFile)))
+	setAsideForeignData(m.Config) // its own log stays
+	want := rewriteAsEarlier(t, filepath.Join(m.DataDir, LogDirectory, "log-0001"), []byte("another secret"))
+	setAsideForeignData(m.Config)
+	kept, _ := filepath.Glob(filepath.Join(m.DataDir, foreignPrefix+"*", LogDirectory, "log-0001"))
+	if len(kept) != 1 {
+		t.Fatalf("%d logs were set aside", len(kept))
+	}
+	if now, _ := os.ReadFile(kept[0]); !bytes.Equal(now, want) {
+		t.Fatal("the log was changed")
+	}
 }
