@@ -32,3 +32,16 @@ func OfNumbers(numbers ...uint64) uint64 {
 	}
 	return checksum
 }
+
+// OfBytes turns bytes into a number for [OfNumbers].
+func OfBytes(data []byte) uint64 { return xxh3.Hash(data) }
+
+// OfFlags turns up to 64 flags into a number for [OfNumbers].
+func OfFlags(flags ...bool) (bits uint64) {
+	for _, flag := range flags {
+		if bits <<= 1; flag {
+			bits |= 1
+		}
+	}
+	return bits
+}

@@ -10,6 +10,7 @@ import (
 
 // A call is a request that has been submitted to the backend, and its reply once that arrives.
 type call struct {
+	pool   *sync.Pool
 	caller *access.Caller
 	// held is what the caller is charged for the reply.
 	held    int
@@ -20,8 +21,11 @@ type call struct {
 	finish  func(backend.Reply, error)
 }
 
-var calls = sync.Pool{New: func() any {
-	c := &call{done: make(chan struct{}, 1)}
+func (s *Service) newCall() *call {
+	if c, ok := s.calls.Get().(*call); ok {
+		return c
+	}
+	c := &call{pool: &s.calls, done: make(chan struct{}, 1)}
 	c.finish = func(reply backend.Reply, err error) {
 		if c.reply, c.err = reply.Wrapped, err; len(c.reply) > smallReply {
 			c.hold()
@@ -29,7 +33,7 @@ var calls = sync.Pool{New: func() any {
 		c.done <- struct{}{}
 	}
 	return c
-}}
+}
 
 // A reply up to smallReply is part of what any call costs. A larger one is in memory
 // twice: wrapped, and encoded again.
@@ -47,7 +51,7 @@ func (c *call) hold() {
 }
 
 func (s *Service) start(caller *access.Caller, request backend.Request) *call {
-	c := calls.Get().(*call)
+	c := s.newCall()
 	c.caller, c.request = caller, request
 	caller.Submit(s.backend, request, c.finish)
 	return c
@@ -70,7 +74,7 @@ func (c *call) failed() bool {
 func (c *call) open() (*v1.Response, error) {
 	request, reply, err := c.request, c.reply, c.err
 	c.caller, c.held, c.request, c.reply, c.err = nil, 0, backend.Request{}, nil, nil
-	calls.Put(c)
+	c.pool.Put(c)
 	if err != nil {
 		return nil, err
 	}

@@ -2,24 +2,19 @@ package etcdapi
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
 // A lock and an election are both a queue: the keys NAME/LEASE, in the order of
 // their creation. These are the keys of clientv3's recipes, so the two can meet.
-
-// defaultTTL is for those who join without a lease.
-const defaultTTL = 60
 
 // The texts and the codes are etcd's.
 var (
@@ -30,7 +25,7 @@ var (
 )
 
 func (s *Service) lock(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.LockResponse, error) {
-	won, err := s.campaign(ctx, r)
+	won, err := s.contend(ctx, &place{name: r.Name, lease: r.Lease, keepValue: true})
 	return &queuepb.LockResponse{Header: won.GetHeader(), Key: won.GetLeader().GetKey()}, err
 }
 
@@ -40,63 +35,7 @@ func (s *Service) unlock(ctx context.Context, r *queuepb.UnlockRequest) (*queuep
 }
 
 func (s *Service) campaign(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.CampaignResponse, error) {
-	access.MayLast(ctx)
-	place, err := s.join(ctx, r)
-	if err != nil {
-		return nil, err
-	}
-	for {
-		ahead := queueFront(r.Name)
-		ahead.SortOrder, ahead.MaxCreateRevision = v1.SortOrder_SORT_ORDER_DESCEND, place.Rev-1
-		response, err := s.when(ctx, createdAt(place.Key, place.Rev), &v1.Op{Op: &v1.Op_Range{Range: ahead}})
-		if err != nil {
-			return nil, err
-		}
-		if !response.GetTxn().GetSucceeded() {
-			return nil, errLeaseEnded
-		}
-		before := response.GetTxn().Results[0].GetRange().GetKvs()
-		if len(before) == 0 {
-			return &queuepb.CampaignResponse{Header: s.queueHeader(response), Leader: place}, nil
-		}
-		if err := s.awaitDeletion(ctx, before[0].Key, int64(response.Header.Index)); err != nil {
-			// Leave only from behind someone: at the front, a retry of this call may
-			// already have been told that it holds the lock. If this fails, the key
-			// goes with its lease.
-			_, _ = s.when(context.WithoutCancel(ctx), createdAt(before[0].Key, before[0].CreateRevision), deletion(place.Key))
-			return nil, streamError(ctx, err)
-		}
-	}
-}
-
-// join keeps the place that the lease already has, if any.
-func (s *Service) join(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.LeaderKey, error) {
-	place := &queuepb.LeaderKey{Name: r.Name, Lease: r.Lease}
-	if place.Lease == 0 {
-		granted, err := s.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultTTL})
-		if err != nil {
-			return nil, err
-		}
-		place.Lease = granted.ID
-	}
-	place.Key = fmt.Appendf(nil, "%s/%x", r.Name, place.Lease)
-	put := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: place.Key, Value: r.Value, Lease: place.Lease}}}
-	unchanged := &v1.Compare{Key: place.Key, Target: v1.CompareTarget_COMPARE_TARGET_VALUE, Value: r.Value}
-	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: &v1.TxnRequest{Success: []*v1.Op{
-		{Op: &v1.Op_Txn{Txn: &v1.TxnRequest{Compare: []*v1.Compare{unchanged}, Failure: []*v1.Op{put}}}},
-		{Op: &v1.Op_Range{Range: &v1.RangeRequest{Key: place.Key}}},
-	}}}})
-	if err != nil {
-		return nil, err
-	}
-	place.Rev = response.GetTxn().Results[1].GetRange().Kvs[0].CreateRevision
-	return place, nil
-}
-
-// awaitDeletion also returns when the watch is compacted; the caller looks again.
-func (s *Service) awaitDeletion(ctx context.Context, key []byte, after int64) error {
-	spec := watch.Spec{Key: key, StartRevision: after + 1, NoPut: true}
-	return s.follow(ctx, spec, func(r *watch.Response) (bool, error) { return r.Kind == watch.Created, nil })
+	return s.contend(ctx, &place{name: r.Name, lease: r.Lease, value: r.Value})
 }
 
 // follow shows a watch's responses for as long as visit asks for more.
@@ -169,8 +108,12 @@ func (s *Service) observe(stream duplex[queuepb.LeaderRequest, queuepb.LeaderRes
 		return streamError(ctx, err)
 	}
 	var sent int64
+	nameSum := checksum.Of(request.Name)
 	look := func(revision int64) error {
 		leader, err := s.leaderAt(ctx, request.Name, revision)
+		if checksum.Of(request.Name) != nameSum {
+			return watch.ErrDamaged
+		}
 		if err != nil || leader.Kv == nil || leader.Kv.ModRevision == sent {
 			return err
 		}

@@ -9,6 +9,7 @@ package etcdapi
 import (
 	"context"
 	"encoding/binary"
+	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -34,6 +35,7 @@ type Service struct {
 	broker              *watch.Broker
 	shed                Shed
 	clusterID, memberID uint64
+	calls               sync.Pool
 }
 
 // New returns a service. The broker stays the caller's to close, and shed may be nil.

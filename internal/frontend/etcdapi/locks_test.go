@@ -1,0 +1,169 @@
+package etcdapi
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+)
+
+// A scene is a service in simulated time, with the leases 1 to 9.
+type scene struct {
+	*testing.T
+	*Service
+	group                     *backendtest.Backend
+	refuseReads, refuseWrites atomic.Bool
+}
+
+type refuser struct {
+	backend.Backend
+	scene *scene
+}
+
+func (r refuser) Submit(request backend.Request, done func(backend.Reply, error)) {
+	if request.ReadOnly && r.scene.refuseReads.Load() || !request.ReadOnly && r.scene.refuseWrites.Load() {
+		done(backend.Reply{}, backend.ErrRefused)
+		return
+	}
+	r.Backend.Submit(request, done)
+}
+
+func play(t *testing.T, plot func(*scene)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &scene{T: t, group: newBackend(t)}
+		broker := watch.NewBroker(s.group)
+		defer broker.Close()
+		s.Service = New(refuser{s.group, s}, broker, nil)
+		for id := range int64(9) {
+			must(s.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: id + 1, TTL: 3600}))
+		}
+		plot(s)
+	})
+}
+
+// A contender is a call of Campaign. Its fields can be read once done is set.
+type contender struct {
+	request *queuepb.JoinRequest
+	giveUp  context.CancelFunc
+	done    atomic.Bool
+	won     *queuepb.CampaignResponse
+	err     error
+}
+
+func (c *contender) holds() bool { return c.done.Load() && c.err == nil }
+
+// enter returns once the call has ended or is waiting.
+func (s *scene) enter(lease int64) *contender {
+	ctx, cancel := context.WithCancel(s.Context())
+	c := &contender{request: &queuepb.JoinRequest{Name: []byte("x"), Lease: lease}, giveUp: cancel}
+	go func() {
+		c.won, c.err = s.campaign(ctx, c.request)
+		c.done.Store(true)
+	}()
+	s.settle()
+	return c
+}
+
+func (s *scene) settle() {
+	time.Sleep(time.Second)
+	synctest.Wait()
+}
+
+func (s *scene) release(lease int64) {
+	must(s.unlock(s.Context(), &queuepb.UnlockRequest{Key: fmt.Appendf(nil, "x/%x", lease)}))
+	s.settle()
+}
+
+func (s *scene) expectQueue(want int64) {
+	s.Helper()
+	if got := must(s.Range(s.Context(), &pb.RangeRequest{Key: []byte("x/"), RangeEnd: []byte("x0")})); got.Count != want {
+		s.Errorf("the queue is %v, want %d keys", got.Kvs, want)
+	}
+}
+
+func TestWaiterWithADamagedNameDoesNotGetTheLock(t *testing.T) {
+	play(t, func(s *scene) {
+		s.enter(1)
+		s.enter(2)
+		last := s.enter(3)
+		last.request.Name[0] ^= 1
+		if s.release(2); !last.done.Load() || last.err != rpctypes.ErrGRPCTimeout {
+			s.Errorf("behind the holder it got %v, %v", last.won, last.err)
+		}
+	})
+}
+
+func TestWaiterLeavesThoughTheOneBeforeItHasJustLeft(t *testing.T) {
+	play(t, func(s *scene) {
+		s.enter(1)
+		s.enter(2)
+		last := s.enter(3)
+		s.group.SkipFollow(true)
+		must(s.unlock(s.Context(), &queuepb.UnlockRequest{Key: []byte("x/2")}))
+		last.giveUp()
+		s.settle()
+		s.expectQueue(1)
+	})
+}
+
+func TestWaiterLeavesThoughItsFirstTryIsRefused(t *testing.T) {
+	play(t, func(s *scene) {
+		s.enter(1)
+		waiter := s.enter(2)
+		s.refuseWrites.Store(true)
+		waiter.giveUp()
+		s.settle()
+		s.refuseWrites.Store(false)
+		s.settle()
+		s.expectQueue(1)
+	})
+}
+
+func TestRetryOutlivesTheCallWhosePlaceItTook(t *testing.T) {
+	play(t, func(s *scene) {
+		s.enter(1)
+		first, retry := s.enter(2), s.enter(2)
+		first.giveUp()
+		s.settle()
+		if s.release(1); !retry.holds() {
+			s.Errorf("with a live lease it got %v", retry.err)
+		}
+	})
+}
+
+func TestLockThatHasJoinedNeverSaysNotExecuted(t *testing.T) {
+	play(t, func(s *scene) {
+		s.refuseReads.Store(true)
+		first := s.enter(1)
+		s.refuseReads.Store(false)
+		if s.settle(); !first.holds() {
+			s.Errorf("after a refused read it got %v", first.err)
+		}
+		second := s.enter(2)
+		s.group.SetReady(errCutOff)
+		s.settle()
+		if s.settle(); !second.done.Load() || second.err != rpctypes.ErrGRPCTimeout {
+			s.Errorf("in an outage it got %v", second.err)
+		}
+	})
+}
+
+func TestLockLeavesALeadersValue(t *testing.T) {
+	play(t, func(s *scene) {
+		must(s.campaign(s.Context(), &queuepb.JoinRequest{Name: []byte("x"), Lease: 1, Value: []byte("here")}))
+		must(s.lock(s.Context(), &queuepb.JoinRequest{Name: []byte("x"), Lease: 1}))
+		if leader := must(s.leader(s.Context(), &queuepb.LeaderRequest{Name: []byte("x")})); string(leader.Kv.Value) != "here" {
+			s.Errorf("the leader is %v", leader.Kv)
+		}
+	})
+}
