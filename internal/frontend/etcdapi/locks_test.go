@@ -48,6 +48,8 @@ func play(t *testing.T, plot func(*scene)) {
 			must(s.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: id + 1, TTL: 3600}))
 		}
 		plot(s)
+		s.group.SetReady(errCutOff) // which ends the calls that still wait
+		time.Sleep(2 * leaveFor)
 	})
 }
 
@@ -166,4 +168,27 @@ func TestLockLeavesALeadersValue(t *testing.T) {
 			s.Errorf("the leader is %v", leader.Kv)
 		}
 	})
+}
+
+// A lossy epoch can bring back a key whose lock has had later holders.
+func TestTokenFromBeforeALossyEpochIsNotGivenAgain(t *testing.T) {
+	for _, lossy := range []bool{false, true} {
+		play(t, func(s *scene) {
+			s.enter(1)
+			waiter := s.enter(2)
+			s.group.NewEpoch(lossy)
+			s.group.NewEpoch(false)
+			latest := must(s.Put(s.Context(), &pb.PutRequest{Key: []byte("other")})).Header.Revision
+			if s.release(1); !waiter.holds() || waiter.won.Leader.Rev > latest != lossy {
+				s.Errorf("lossy is %v, and a waiter got %v, %v", lossy, waiter.won, waiter.err)
+			}
+			s.release(2)
+			holder := s.enter(1)
+			s.group.NewEpoch(lossy)
+			if again := s.enter(1); !again.holds() || again.won.Leader.Rev > holder.won.Leader.Rev != lossy {
+				s.Errorf("lossy is %v, and after %v its holder got %v, %v", lossy, holder.won, again.won, again.err)
+			}
+			s.expectQueue(1)
+		})
+	}
 }

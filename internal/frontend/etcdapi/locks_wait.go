@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -160,9 +161,31 @@ func (s *Service) advance(ctx context.Context, p *place) (*queuepb.CampaignRespo
 	if before := response.GetTxn().Results[0].GetRange().GetKvs(); len(before) > 0 {
 		return nil, s.awaitDeletion(ctx, before[0].Key, int64(response.Header.Index))
 	}
+	if !own {
+		if err := s.dropIfStale(ctx, p); err != nil {
+			return nil, err
+		}
+	}
 	won := &queuepb.CampaignResponse{Header: s.queueHeader(response)}
 	won.Leader = &queuepb.LeaderKey{Name: p.name, Key: p.key(), Rev: p.revision, Lease: p.lease}
 	return won, nil
+}
+
+// dropIfStale deletes a key from before an epoch that lost writes, and then returns errRejoin. The
+// lost writes may have given the lock to others, whose tokens are above the key's revision.
+func (s *Service) dropIfStale(ctx context.Context, p *place) error {
+	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Epochs{Epochs: &v1.EpochsRequest{}}})
+	stale, previous := false, uint64(1)
+	for _, e := range response.GetEpochs().GetEpochs() {
+		// Where records are missing, assume loss.
+		stale = stale || int64(e.Index) >= p.revision && (e.Lossy || e.PreviousEpoch != previous)
+		previous = e.Epoch
+	}
+	if err != nil || !stale || !p.sound() {
+		return err
+	}
+	_, err = s.when(ctx, createdAt(p.key(), p.revision), deletion(p.key()))
+	return cmp.Or(err, errRejoin)
 }
 
 // awaitDeletion also returns when the watch is compacted; the caller looks again.
