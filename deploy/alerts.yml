@@ -16,12 +16,12 @@ groups:
           description: Run `keelhaul status`, and bring back the machines or links that are missing.
 
       - alert: KeelhaulInDoubt
-        expr: sum by (job) (keelhaul_in_doubt) > 0
+        expr: max by (job, replica) (keelhaul_awaited) > 0
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.job }} refuses requests until an absent replica returns."
-          description: Bring back those that /status lists as `absent`, with their disks, or replace them.
+          summary: "{{ $labels.job }} refuses requests while it waits for {{ $labels.replica }}, which may be alone in holding a confirmed write."
+          description: Bring it back with its disks, which loses nothing. Or replace it, or restart the others with `give_up_after = "15s"`, which both open a new epoch.
 
       # Not resets_total: the faults that cause a reset also restart the processes that count it.
       - alert: KeelhaulNewEpoch

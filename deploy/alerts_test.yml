@@ -19,6 +19,16 @@ tests:
         expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
         exp_samples: [{ labels: '{alertname="KeelhaulNoMajority"}', value: 1 }]
 
+  - name: doubt names the replica that the group waits for
+    interval: 1m
+    input_series:
+      - { series: 'keelhaul_awaited{job="keelhaul", instance="r1", replica="r2"}', values: 0x5 }
+      - { series: 'keelhaul_awaited{job="keelhaul", instance="r1", replica="r3"}', values: 0 1x4 }
+    promql_expr_test:
+      - eval_time: 3m
+        expr: count by (alertname, replica) (ALERTS{alertstate="firing", severity="page"})
+        exp_samples: [{ labels: '{alertname="KeelhaulInDoubt", replica="r3"}', value: 1 }]
+
   - name: a restart is not a new epoch, but one after an hour's outage is
     interval: 1m
     input_series:

@@ -52,7 +52,7 @@
  * has QUORUM holders, so to hide it, all its holders among those must have gone back unnoticed.
  * That must be more old disks than the setting OLD_DISKS allows for. */
 #ifndef OLD_DISKS
-#define OLD_DISKS (QUORUM / 2)
+#define OLD_DISKS (QUORUM - 1)
 #endif
 #define MAY_TAKE_PRECAUTION(intact) ((intact) >= QUORUM && QUORUM - (SEATS - (intact)) > OLD_DISKS)
 #define VOUCHES(s, absent, _)       (!HAS(absent, s) && INTACT(replica[s]))

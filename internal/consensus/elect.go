@@ -33,7 +33,7 @@ func (n *Node) campaign(ticked bool) {
 		// This holds for a reset's ballot too: whatever the grounds for the reset were, they are gone.
 		env.notify(NoticeElected, "%v, by %v", ballot, voters)
 		n.becomeLeader(n.log.successor(env, mark, &n.checkpoints))
-	case n.leadership.wonRollCall(env, &n.peers, mark, &n.log) && n.fit() && env.validEntry(tip):
+	case n.leadership.wonRollCall(env, &n.peers, mark, &n.log) && !n.resets.replaced(env, &n.peers) && n.fit() && env.validEntry(tip):
 		// Every seat becomes a founder, as after a reset, but the epoch stays.
 		env.notify(NoticeElected, "%v, by roll call", ballot)
 		e := n.log.successor(env, mark, &n.checkpoints)

@@ -45,7 +45,7 @@ func (t *resetTimer) reports(env *environment, peers *peerTable) (group [MaxSeat
 	for seat := range env.size() {
 		s := &peers.seats[seat].status
 		stalled := s.Stalled || s.Finished() && t.awaited[seat] > progressTimeout
-		group[seat] = Report{working.Has(seat), s.StatusSummary, s.Head, s.Tip.Point(), s.Tip.Roster, stalled}
+		group[seat] = Report{working.Has(seat), s.StatusSummary, s.Head, s.Tip.Point(), s.Tip.Roster, stalled, s.Waits}
 	}
 	return group
 }
@@ -131,6 +131,30 @@ func (t *resetTimer) awaitedSeats(group []Report) (seats Seats) {
 		}
 	}
 	return seats
+}
+
+// nextWaits returns what the mark's count of waits is to be after this tick.
+func (t *resetTimer) nextWaits(env *environment, peers *peerTable, waits Waits) Waits {
+	if t.decision == Elect {
+		return Waits{}
+	}
+	group := t.reports(env, peers)
+	awaited := t.awaitedSeats(group[:env.size()])
+	for seat := range env.size() {
+		switch r := &group[seat]; {
+		case r.Present && !r.Blank():
+			waits[seat] = 0
+		case t.decision.waitsForAbsent() && awaited.Has(seat) && env.beat%uint64(waitUnit) == 0:
+			waits[seat] = min(waits[seat], uint8(bootGrace/waitUnit)) + 1
+		}
+	}
+	return waits
+}
+
+// replaced is [absentWereReplaced] for the latest reports, which may be newer than the decision.
+func (t *resetTimer) replaced(env *environment, peers *peerTable) bool {
+	group := t.reports(env, peers)
+	return absentWereReplaced(group[:env.size()])
 }
 
 // waitedEnough reports whether every seat that could still prevent the reset has had its time to return.

@@ -38,6 +38,24 @@ func wouldWinRollCall(group []Report, best *Report) bool {
 	return best.sound(false) && supporters > len(group)/2
 }
 
+// absentWereReplaced reports whether the seats that are now blank have together kept some replica in
+// doubt for longer than a boot takes. The group waited because they might hold a write that an old
+// disk hides. Empty machines in their place settle nothing, so the wait must end in a new epoch.
+func absentWereReplaced(group []Report) bool {
+	for i := range group {
+		var waited ticks
+		for seat := range group {
+			if group[i].Present && group[seat].Blank() {
+				waited += ticks(group[i].Waits[seat]) * waitUnit
+			}
+		}
+		if waited > bootGrace {
+			return true
+		}
+	}
+	return false
+}
+
 // wonRollCall reports whether this candidate may lead without a majority of voters.
 //
 // Every seat must have promised, through the incarnation that it had before the ballot:

@@ -125,6 +125,7 @@ func (n *Node) onTick(tick Tick) {
 	n.log.tickGaps()
 	n.fetcher.tick(n.fetchView())
 	n.resets.tick(env, &n.peers, &n.mark, &n.leader, &n.checkpoints, &n.log)
+	n.mark.setWaits(env, n.resets.nextWaits(env, &n.peers, n.mark.Waits))
 	n.tickLeadership()
 	n.inbox.tick()
 	n.outbox.tick(env, &n.log, &n.applier)

@@ -22,6 +22,10 @@ const (
 	StateServing    State = "serving"
 )
 
+// WaysOutOfDoubt is what an operator is told wherever [StateDoubt] is reported.
+const WaysOutOfDoubt = `to go on, bring them back with their disks, which loses nothing; or replace them, ` +
+	`or restart the others with give_up_after = "15s", which both open a new epoch`
+
 // View is a replica's own account of itself, for the server around the node and for operators.
 type View struct {
 	State State

@@ -48,9 +48,9 @@ type eventLog struct {
 	// limits has the rate limit of each kind of event.
 	limits map[string]rateLimit
 	// state is the current state, entered is when it began, and logged is the last state that was
-	// logged.
-	state, logged consensus.State
-	entered       time.Time
+	// logged, at loggedAt.
+	state, logged     consensus.State
+	entered, loggedAt time.Time
 	// brief has the time spent, since briefSince, in states that were too short to be logged
 	// separately.
 	brief      map[consensus.State]time.Duration
@@ -142,12 +142,18 @@ func (s *eventLog) observe(now time.Time, view *consensus.View, fetched uint64) 
 	}
 	serving := s.state == consensus.StateServing
 	recovered := serving && s.warned && s.entered.After(s.left)
-	if s.state != s.logged || recovered {
+	// Doubt lasts until somebody acts, so it is logged again now and then, with whom it waits for by then.
+	reminds := s.state == consensus.StateDoubt && now.Sub(s.loggedAt).Abs() >= 2*gap
+	if s.state != s.logged || recovered || reminds {
 		if !s.allow(now, string(s.state)) {
 			return
 		}
-		s.logged = s.state
-		s.record(s.entered, s.state, s.describe(view, fetched))
+		at := s.entered
+		if s.state == s.logged && reminds {
+			at = now
+		}
+		s.logged, s.loggedAt = s.state, now
+		s.record(at, s.state, s.describe(view, fetched))
 	}
 	if serving {
 		s.left, s.fetched, s.warned = now, fetched, false

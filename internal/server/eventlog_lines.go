@@ -51,7 +51,7 @@ var lines = map[any]line{
 
 	consensus.StateStarting:   {slog.LevelInfo, "reading its disk and listening to the others"},
 	consensus.StateIsolated:   {slog.LevelWarn, "hears no majority, so refuses requests"},
-	consensus.StateDoubt:      {slog.LevelWarn, "in doubt: a confirmed write may be only on an absent replica"},
+	consensus.StateDoubt:      {slog.LevelError, "in doubt: a confirmed write may be only on replicas that are absent, so it refuses requests; " + consensus.WaysOutOfDoubt},
 	consensus.StateResetting:  {slog.LevelInfo, "agreeing on a new epoch"},
 	consensus.StateRepairing:  {slog.LevelInfo, "fetching what it lacks from the others"},
 	consensus.StateElecting:   {slog.LevelInfo, "waiting for an election"},

@@ -71,6 +71,16 @@ func newMetrics(s *server) *metrics {
 	}
 	gauge("serving", "1 while this replica is a voter, and its copy is whole and was current within the last second.", state(consensus.StateServing))
 	gauge("in_doubt", "1 while the group waits for an absent replica.", state(consensus.StateDoubt))
+	for seat := range protocol.Seat(protocol.MaxSeats) {
+		awaited := prometheus.GaugeOpts(counter("awaited", "1 while the group is in doubt, and waits for this replica."))
+		awaited.ConstLabels = prometheus.Labels{"replica": seat.String()}
+		with.NewGaugeFunc(awaited, func() float64 {
+			if view := s.View(); view.State == consensus.StateDoubt && view.Absent.Has(seat) {
+				return 1
+			}
+			return 0
+		})
+	}
 	gauge("epoch", "The epoch applied.", func(v *consensus.View) uint64 { return v.Applied.Epoch })
 	gauge("index", "The index applied.", func(v *consensus.View) uint64 { return v.Applied.Index })
 	gauge("position", "The position of the log applied.", func(v *consensus.View) uint64 { return v.Applied.Position })

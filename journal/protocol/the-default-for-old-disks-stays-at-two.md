@@ -25,6 +25,8 @@ or two old disks never cost a write.
 call then passes in silence. A lower setting loses those writes too, but has mostly opened an epoch. Also that dead
 machines cause most epochs. Most come from machines that are only late.
 
+**Since then.** [The default became the largest minority](the-default-for-old-disks-is-the-largest-minority.md).
+
 ## Results
 
     go run ./internal/sim/years

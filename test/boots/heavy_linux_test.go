@@ -19,13 +19,13 @@ import (
 )
 
 func TestPowerCutWithOneDeadOpensAnEpochAndLosesNothing(t *testing.T) {
-	g := startGroup(t, nine)
+	g := startGroup(t, lowered)
 	since := time.Now()
 	g.takesPrecaution(since, seats(2, 9), g.cutPower(seats(1, 1)))
 }
 
 func TestPowerCutWithFourDeadWaitsUntilTwoReturn(t *testing.T) {
-	g := startGroup(t, nine)
+	g := startGroup(t, lowered)
 	revive := g.cutPower(seats(6, 9))
 	g.waitsFor(seats(6, 9), seats(1, 5))
 	reviveLast := each(g.Kill, seats(8, 9))
@@ -33,13 +33,13 @@ func TestPowerCutWithFourDeadWaitsUntilTwoReturn(t *testing.T) {
 	g.takesPrecaution(time.Time{}, seats(1, 7), reviveLast)
 }
 
-func TestReplacingTheDeadEndsAWait(t *testing.T) {
+func TestReplacingTheDeadEndsAWaitInANewEpoch(t *testing.T) {
 	g := startGroup(t, nine)
 	revive := g.cutPower(seats(6, 9))
 	g.waitsFor(seats(6, 9), seats(1, 5))
 	g.inject(wipe, seats(6, 9))
 	revive()
-	g.keptEverything(g.all, 0)
+	g.keptEverything(g.all, 1)
 }
 
 func TestGiveUpAfterEndsAWait(t *testing.T) {
@@ -54,9 +54,9 @@ func TestWithOldDisksZeroAnyFiveServeAfterAPowerCut(t *testing.T) {
 	g.takesPrecaution(since, seats(1, 5), g.cutPower(seats(6, 9)))
 }
 
-// The dead replica is the last holder of some writes, which the default would give up.
-func TestWithOldDisksFourAPowerCutWaitsForEveryReplica(t *testing.T) {
-	g := startGroup(t, cluster.Options{Replicas: 9, Relays: true, Settings: "old_disks = 4"})
+// The dead replica is the last holder of some writes.
+func TestByDefaultAPowerCutWaitsForEveryReplica(t *testing.T) {
+	g := startGroup(t, nineWithCuts)
 	g.saveDisks(seats(2, 5))
 	reconnect := g.writeOnly(seats(1, 5), seats(6, 9))
 	restart, revive := each(g.Reboot, g.all), g.Kill(0)

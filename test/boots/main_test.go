@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/lab/inject"
 )
@@ -234,7 +235,7 @@ func (g *group) waitsFor(absent, present []int) {
 	}
 
 	names := cluster.Names(absent)
-	reason := "waiting for {" + names + "}"
+	reason := "waiting for {" + names + "}; " + consensus.WaysOutOfDoubt
 	for _, seat := range present {
 		g.await(cluster.Name(seat)+" names "+names+" in /status, /readyz and its log", func() bool {
 			response, err := http.Get("http://" + g.Replica(seat).Listen.HTTP + "/readyz")

@@ -10,6 +10,9 @@ import (
 var (
 	nine         = cluster.Options{Replicas: 9}
 	nineWithCuts = cluster.Options{Replicas: 9, Relays: true}
+	// With these, seven replicas take a precaution and go on without the other two.
+	lowered         = cluster.Options{Replicas: 9, Settings: "old_disks = 2"}
+	loweredWithCuts = cluster.Options{Replicas: 9, Settings: "old_disks = 2", Relays: true}
 )
 
 func TestFiveServeAfterAllProcessesAreKilled(t *testing.T) {
@@ -80,7 +83,7 @@ func (g *group) takesPrecaution(since time.Time, present []int, revive func()) {
 
 // Of the five holders of the last writes, two are dead and two have old disks.
 func TestPowerCutWithTwoDeadOpensAnEpochAndLosesNothing(t *testing.T) {
-	g := startGroup(t, nineWithCuts)
+	g := startGroup(t, loweredWithCuts)
 	g.saveDisks(seats(3, 4))
 	reconnect := g.writeOnly(seats(1, 5), seats(6, 9))
 	restart, revive := each(g.Reboot, g.all), each(g.Kill, seats(1, 2))
@@ -92,7 +95,7 @@ func TestPowerCutWithTwoDeadOpensAnEpochAndLosesNothing(t *testing.T) {
 }
 
 func TestPowerCutWithThreeDeadWaits(t *testing.T) {
-	g := startGroup(t, nine)
+	g := startGroup(t, lowered)
 	revive := g.cutPower(seats(7, 9))
 	g.waitsFor(seats(7, 9), seats(1, 6))
 	revive()
@@ -137,7 +140,7 @@ func TestFourDeadAndAFifthBootsWaits(t *testing.T) {
 }
 
 func TestOneDeadAndFourBootOpensAnEpochAndLosesNothing(t *testing.T) {
-	g := startGroup(t, nine)
+	g := startGroup(t, lowered)
 	revive := g.Kill(0)
 	g.serves(seats(2, 9))
 	since := time.Now()

@@ -199,12 +199,13 @@ power_cut() {
 	end
 }
 
-# Two stay dead, so the other seven open an epoch as a precaution, and lose nothing.
+# Two stay dead. With old_disks lowered, the other seven open an epoch as a precaution, and lose nothing.
 power_cut_two_dead() {
 	begin epochs=1 min_epochs=1
-	reboot $ALL; start 1 2 3 4 5 6 7; sleep 25
+	reboot $ALL; sed -i '1i old_disks = 2' "$GROUP"/r?.toml; start 1 2 3 4 5 6 7; sleep 25
 	start 8 9
 	end
+	sed -i '/^old_disks/d' "$GROUP"/r?.toml # from each replica's next start
 }
 
 # Three stay dead, so the other six must wait for them.

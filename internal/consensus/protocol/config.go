@@ -23,8 +23,11 @@ type Config struct {
 	Limits
 }
 
-// DefaultOldDisks is half of the largest minority, rounded up: 2 for nine seats.
-func DefaultOldDisks(seats int) int { return (seats/2 + 1) / 2 }
+// DefaultOldDisks is the largest minority, 4 of nine seats, so that no minority ever costs a write.
+// A lower value lets a group come back by itself from a power cut that leaves machines dead, and is
+// for sites that would rather lose their last writes than wait. See
+// journal/protocol/the-default-for-old-disks-is-the-largest-minority.md.
+func DefaultOldDisks(seats int) int { return seats / 2 }
 
 // Limits bound the memory and the log that a node holds.
 type Limits struct {

@@ -86,6 +86,8 @@ type Status struct {
 	Size uint64
 	// DiskReads is [Tick.DiskReads]. It tells a slow disk from a disk that hangs.
 	DiskReads uint64
+	// Waits is from the sender's mark.
+	Waits Waits
 }
 
 // StatusSummary is the part of a status whose changes are sent at once.

@@ -52,7 +52,7 @@ func (g *stage) WaitsFor(absent ...*node) {
 }
 
 func TestOldDisksWaitForAHolder(t *testing.T) {
-	variants(t, nine, map[string]int{"1": 1, "2": 2}, func(g *stage, old int) {
+	variants(t, nine, map[string]int{"1": 1, "2": 2, "3": 3, "4": 4}, func(g *stage, old int) {
 		g.Put("feeder/7")
 		g.ConvergesWithin(time.Second)
 		cast := g.Cast()
@@ -69,7 +69,7 @@ func TestOldDisksWaitForAHolder(t *testing.T) {
 	})
 }
 
-// With the default setting, three or four old disks can cost a write. With the highest, they wait too.
+// With a setting of 2, three or four old disks can cost a write. With the highest, they wait too.
 func TestMoreOldDisksThanTheSettingAllows(t *testing.T) {
 	type scenario struct{ old, setting int }
 	variants(t, nine, map[string]scenario{"3 of 2": {3, 2}, "4 of 2": {4, 2}, "3 of 4": {3, 4}, "4 of 4": {4, 4}}, func(g *stage, p scenario) {
@@ -201,7 +201,7 @@ func TestBlackoutWithOneOldDiskAndSlowBoots(t *testing.T) {
 
 func TestBlackoutThatLeavesOneOrTwoDeadCostsAnEpochButNoWrite(t *testing.T) {
 	type scenario struct{ dead, old int }
-	variants(t, nine, map[string]scenario{"one": {1, 0}, "two": {2, 0}, "two, and two old disks": {2, 2}}, func(g *stage, p scenario) {
+	variants(t, withPrecautions, map[string]scenario{"one": {1, 0}, "two": {2, 0}, "two, and two old disks": {2, 2}}, func(g *stage, p scenario) {
 		puts, cast := g.Fill(), g.Cast()
 		put, before := g.WriteOnlyOnFive(cast)
 		g.AllowResets()
@@ -219,13 +219,72 @@ func TestBlackoutThatLeavesOneOrTwoDeadCostsAnEpochButNoWrite(t *testing.T) {
 }
 
 func TestBlackoutThatLeavesThreeOrFourDeadWaits(t *testing.T) {
-	variants(t, nine, map[string]int{"three": 3, "four": 4}, func(g *stage, dead int) {
+	variants(t, withPrecautions, map[string]int{"three": 3, "four": 4}, func(g *stage, dead int) {
 		put, cast := g.Put("feeder/7"), g.Cast()
 		g.Blackout(cast[:dead]...)
 		g.Start(cast...)
 		g.WaitsFor(cast[:dead]...)
 		g.Heal()
 		g.Start(cast...)
+		g.ConvergesWithin(3 * time.Second)
+		g.Reads(put)
+		g.KeptItsEpoch()
+	})
+}
+
+func TestByDefaultABlackoutWaitsForEveryMachine(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		put, cast := g.Put("feeder/7"), g.Cast()
+		g.Blackout(cast[0])
+		g.Start(cast...)
+		g.WaitsFor(cast[0])
+		g.Heal()
+		g.Start(cast[0])
+		g.ConvergesWithin(3 * time.Second)
+		g.Reads(put)
+		g.KeptItsEpoch()
+	})
+}
+
+// The holders of a write are absent or have old disks. Empty machines in place of the absent would pass a roll call.
+func TestWaitThatEndsByReplacementEndsInANewEpoch(t *testing.T) {
+	type scenario struct {
+		absent   int
+		wait     time.Duration
+		blackout bool
+	}
+	variants(t, nine, map[string]scenario{
+		"four, after 5s":               {4, 5 * time.Second, false},
+		"one, after 17s":               {1, 17 * time.Second, false},
+		"four, while the power is off": {4, 17 * time.Second, true},
+	}, func(g *stage, p scenario) {
+		g.AllowResets()
+		cast := g.Cast()
+		put, before := g.WriteOnlyOnFive(cast)
+		absent := cast[:p.absent]
+		g.Blackout(absent...)
+		for i := p.absent; i < 5; i++ {
+			cast[i].restore(before[i])
+		}
+		g.Start(cast...)
+		if g.AnswersNothing(p.wait, cast[p.absent:]...); p.blackout {
+			g.Blackout()
+		}
+		g.Heal()
+		g.Wipe(absent...)
+		g.Start(cast...)
+		g.ConvergesWithin(5 * time.Second)
+		g.Lost(g.ResetOnce(), put)
+	})
+}
+
+func TestEmptyDiskThatBootsALittleLateKeepsTheEpoch(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		put, cast := g.Put("feeder/7"), g.Cast()
+		g.Blackout()
+		g.Start(cast[1:]...)
+		g.Run(12 * time.Second)
+		g.Wipe(cast[0])
 		g.ConvergesWithin(3 * time.Second)
 		g.Reads(put)
 		g.KeptItsEpoch()
@@ -258,7 +317,7 @@ func TestFourAreDeadAndAFifthBoots(t *testing.T) {
 }
 
 func TestOneIsDeadAndFourBootTogether(t *testing.T) {
-	tell(t, nine, func(g *stage) {
+	tell(t, withPrecautions, func(g *stage) {
 		put, cast := g.Put("feeder/7"), g.Cast()
 		g.AllowResets()
 		g.CutOff(cast[0])
@@ -273,7 +332,7 @@ func TestOneIsDeadAndFourBootTogether(t *testing.T) {
 
 // A replica that cannot write cannot promise, so for a roll call it is as good as dead.
 func TestBlackoutWithOneFullDisk(t *testing.T) {
-	tell(t, nine, func(g *stage) {
+	tell(t, withPrecautions, func(g *stage) {
 		put, full := g.Put("feeder/7"), g.Cast()[1]
 		g.AllowResets()
 		g.Blackout()
@@ -473,7 +532,7 @@ func TestLeaderWithFoundersStepsDownIfNothingCommits(t *testing.T) {
 // Two founders of a precaution stop at the opening entry. The epoch goes on, and confirms a write on
 // five others. One of those is damaged and four are cut off, which is doubt: the group must wait.
 func TestOvertakenFounderDoesNotEndDoubt(t *testing.T) {
-	variants(t, nine, map[string]bool{"one is wiped": true, "one old disk": false}, func(g *stage, wiped bool) {
+	variants(t, withPrecautions, map[string]bool{"one is wiped": true, "one old disk": false}, func(g *stage, wiped bool) {
 		g.Fill()
 		g.AllowResets()
 		cast := g.Cast()

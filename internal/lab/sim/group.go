@@ -36,6 +36,8 @@ type Options struct {
 	Seed        uint64
 	Replicas    int
 	GiveUpAfter time.Duration
+	// Precautions halves old_disks, to 2 of nine, so that the group does not wait for every seat after a power cut.
+	Precautions bool
 	// Trace, if set, is told what happens, a line at a time.
 	Trace func(string)
 }
@@ -49,6 +51,9 @@ func NewGroup(o Options) *Group {
 		g.nodes = append(g.nodes, newNode(g, protocol.Seat(seat), o.Replicas))
 	}
 	for _, n := range g.nodes {
+		if o.Precautions {
+			n.config.OldDisks = (n.config.OldDisks + 1) / 2
+		}
 		n.start()
 	}
 	return g

@@ -23,6 +23,8 @@ type lossCheck struct {
 	held [protocol.MaxSeats]checksum.Hash
 	// connected is when each replica last became reachable, and seen when it last had been so for a while.
 	connected, seen [protocol.MaxSeats]time.Duration
+	// missed is for how long in all each replica has been down, or out of a majority's reach.
+	missed [protocol.MaxSeats]time.Duration
 	// wentBack is the replicas that got an old disk or an old mark, and have not healed.
 	wentBack protocol.Seats
 }
@@ -50,6 +52,9 @@ func (c *lossCheck) recordReach(n *node) {
 		if other == n || other.running() && !cut && w.lag[n.seat][other.seat]+w.lag[other.seat][n.seat] == 0 {
 			reached++
 		}
+	}
+	if reached < g.majority() || !n.running() {
+		c.missed[n.seat] += n.tickInterval
 	}
 	if !n.running() || reached < g.majority() {
 		c.connected[n.seat] = g.now
@@ -99,8 +104,35 @@ func (r *checker) watchLosses(n *node, mail any) {
 func (r *checker) onReset(n *node, e *protocol.Entry) {
 	g, kept := n.group, r.lastAcknowledged(e.Prev)
 	r.unsealed[e.Epoch] = openedReset{kept, r.bestHeld(g, func(seat protocol.Seat) bool { return g.now-r.seen[seat] < resetWait })}
-	if r.strict {
+	if r.strict && r.blankWereMissed(g) {
+		r.judgeReplacement(n, e, kept)
+	} else if r.strict {
 		r.judgePrecaution(n, e, kept)
+	}
+}
+
+// blankWereMissed reports whether every seat is within reach, and those that have no vote and no
+// memory of one have together been away for as long as a precaution waits.
+func (r *checker) blankWereMissed(g *Group) bool {
+	var missed time.Duration
+	for _, n := range g.nodes {
+		if g.now-r.seen[n.seat] > precautionWait {
+			return false
+		}
+		if mark := &r.marks[n.seat]; !mark.Voter && !mark.Returned {
+			missed += r.missed[n.seat]
+		}
+	}
+	return missed > precautionWait
+}
+
+// judgeReplacement checks a reset that ends a wait for replicas which have come back blank. They are
+// a minority, so it may lose nothing.
+func (r *checker) judgeReplacement(n *node, e *protocol.Entry, kept protocol.Point) {
+	if r.strict = false; !n.group.bootsPreventElection() {
+		n.group.fail("%v opens epoch %d, though the voters could elect", n, e.Epoch)
+	} else if kept.Compare(r.confirmedToClients()) < 0 {
+		n.group.fail("epoch %d loses %v, though only a minority was replaced", e.Epoch, r.confirmedToClients())
 	}
 }
 
@@ -127,7 +159,7 @@ func (r *checker) bestHeld(g *Group, available func(protocol.Seat) bool) (best p
 	return best
 }
 
-// judgePrecaution checks the only reset that may follow the corruption of a minority: a majority
+// judgePrecaution checks the only other reset that may follow the corruption of a minority: a majority
 // has booted, and a few have stayed away for long. It may lose a write only to more old disks
 // than the setting allows for. The rest of the run is judged like any other with a reset.
 func (r *checker) judgePrecaution(n *node, e *protocol.Entry, kept protocol.Point) {

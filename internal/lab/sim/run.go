@@ -71,7 +71,7 @@ type Result struct {
 
 // RunSeed runs the one simulation that a seed and a size stand for.
 func RunSeed(seed uint64, replicas int, trace func(string)) (result Result) {
-	g := NewGroup(Options{Seed: seed, Replicas: replicas, Trace: trace})
+	g := NewGroup(Options{Seed: seed, Replicas: replicas, Precautions: seed%2 == 0, Trace: trace})
 	result = Result{Seed: seed, Replicas: replicas, Class: pick(g, classes...)}
 	defer func() {
 		// A panic while a fault is made fails its seed, and not the whole campaign.

@@ -44,7 +44,7 @@ func TestBlackoutWithOneSlowDisk(t *testing.T) {
 // The disk completes reads, but the replica never gets through them: the disk is very slow, or
 // the log cannot be opened and is read again every second.
 func TestBlackoutWithOneReplicaThatNeverFinishesStarting(t *testing.T) {
-	tell(t, nine, func(g *stage) {
+	tell(t, withPrecautions, func(g *stage) {
 		put, stuck := g.Put("feeder/7"), g.Cast()[1]
 		g.AllowResets()
 		g.Blackout()
@@ -60,7 +60,7 @@ func TestBlackoutWithOneReplicaThatNeverFinishesStarting(t *testing.T) {
 
 // Power comes back to five machines, and a minute later to the other four, which boot a second apart.
 func TestMachinesThatEndALongWaitOneByOneKeepTheEpoch(t *testing.T) {
-	tell(t, nine, func(g *stage) {
+	tell(t, withPrecautions, func(g *stage) {
 		put, cast := g.Put("feeder/7"), g.Cast()
 		g.AllowResets()
 		g.Blackout(cast[:4]...)

@@ -262,7 +262,7 @@ func TestHoldersSetAsideAWriteThatWasGivenUp(t *testing.T) {
 
 // After a power cut, two machines stay away for longer than the others wait.
 func TestMachinesThatMissAPrecautionSetAsideOnlyWhatItLost(t *testing.T) {
-	variants(t, nine, map[string]int{"no disk is old": 0, "the write's other three holders have old disks": 3}, func(g *stage, old int) {
+	variants(t, withPrecautions, map[string]int{"no disk is old": 0, "the write's other three holders have old disks": 3}, func(g *stage, old int) {
 		puts := g.Fill()
 		g.AllowResets()
 		cast := g.Cast()

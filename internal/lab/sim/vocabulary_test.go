@@ -70,7 +70,10 @@ func variants[T any](t *testing.T, o Options, cases map[string]T, scenario func(
 	}
 }
 
-var nine = Options{Replicas: 9}
+var (
+	nine            = Options{Replicas: 9}
+	withPrecautions = Options{Replicas: 9, Precautions: true}
+)
 
 // Demand fails the test unless a condition holds, and the checker is content.
 func (g *stage) Demand(so bool, format string, args ...any) {

@@ -80,6 +80,9 @@ func RunSeveral(ctx context.Context, runs []Options, seen func(Options, *Record)
 		if scenario.givesUp && first.Group.GiveUpAfter == 0 {
 			first.Group.GiveUpAfter = 15 * time.Second
 		}
+		if scenario.precaution {
+			first.Group.Settings = fmt.Sprint("old_disks = ", loweredOldDisks(first.Group.Replicas))
+		}
 		plan, first.Group.Relays = append(plan, scenario), first.Group.Relays || scenario.cuts
 	}
 	var group *cluster.Group

@@ -1,10 +1,6 @@
 package torture
 
-import (
-	"time"
-
-	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-)
+import "time"
 
 func powerCut(r *run) {
 	r.record.Expect.NewEpochs = new(0)
@@ -20,9 +16,12 @@ func (r *run) cutPower(count int) (seats []int, revive func()) {
 	return seats, revive
 }
 
-// powerCutFewDead keeps down as many replicas as the default of old_disks lets the rest do without.
+// loweredOldDisks is the old_disks of the scenarios that test the precaution: 2 of nine.
+func loweredOldDisks(replicas int) int { return (replicas/2 + 1) / 2 }
+
+// powerCutFewDead keeps down as many replicas as loweredOldDisks lets the rest do without.
 func powerCutFewDead(r *run) {
-	dead := r.minority() - protocol.DefaultOldDisks(len(r.Endpoints))
+	dead := r.minority() - loweredOldDisks(len(r.Endpoints))
 	if r.landed(dead > 0); dead == 0 {
 		return
 	}

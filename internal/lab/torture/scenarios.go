@@ -19,6 +19,8 @@ type scenario struct {
 	play        func(*run)
 	// cuts says that it needs partitions, which cost a relay on every link.
 	cuts, givesUp bool
+	// precaution says that it needs old_disks below the default.
+	precaution bool
 }
 
 var scenarios = []scenario{
@@ -31,7 +33,7 @@ var scenarios = []scenario{
 	{name: "pause-leader-and-one", about: "a 3 s pause of two replicas costs one change of leader", play: pauseLeaderAndOne},
 	{name: "restart-all", about: "kill -9 every replica at once, --count times (5)", play: restartAll},
 	{name: "power-cut", about: "reboot every replica at once, --count times (5): same epoch", play: powerCut},
-	{name: "power-cut-few-dead", about: "all reboot, and two of nine stay dead: one epoch within 30 s, and nothing lost", play: powerCutFewDead},
+	{name: "power-cut-few-dead", about: "with old_disks = 2, all reboot and two of nine stay dead: one epoch within 30 s, and nothing lost", play: powerCutFewDead, precaution: true},
 	{name: "power-cut-many-dead", about: "all reboot, and the largest minority stays dead: the rest wait, and say for whom", play: powerCutManyDead},
 	{name: "old-disk", about: "the only holder of some writes restarts on an old disk: the group waits, and loses nothing", play: oldDisk((*run).kill), cuts: true},
 	{name: "old-disk-reboot", about: "the same, but its machine reboots", play: oldDisk((*run).reboot), cuts: true},
