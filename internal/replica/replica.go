@@ -99,8 +99,8 @@ const (
 
 // The types of mail that package protocol does not define.
 type (
-	// Tick goes to every actor once each [protocol.TickInterval]. Elapsed is the time since that
-	// actor's previous tick, by a monotonic clock.
+	// Tick goes to every actor once each [protocol.TickInterval]. Elapsed is for the state machine:
+	// the time since it handled its previous tick, by a monotonic clock.
 	Tick struct {
 		Clock   protocol.Time
 		Elapsed time.Duration

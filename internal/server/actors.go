@@ -20,7 +20,7 @@ func (s *server) runLogWriter(ctx context.Context) {
 func (s *server) runStateMachine(ctx context.Context) {
 	var reading reading
 	in, post := s.inbox(replica.StateMachine), s.watchdog.applying(s.Post)
-	machine := func(mail []any) { s.replica.Handle(replica.StateMachine, mail, post) }
+	machine := newStopwatch().timing(func(mail []any) { s.replica.Handle(replica.StateMachine, mail, post) })
 	for in.wait(ctx) {
 		if reading.handle(in.mail, machine) {
 			in.box.wake()

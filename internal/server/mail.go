@@ -80,9 +80,8 @@ type inbox struct {
 
 	box *mailbox
 	// ticker drops the ticks that the goroutine misses.
-	ticker   *time.Ticker
-	lastTick time.Time
-	onTick   func()
+	ticker *time.Ticker
+	onTick func()
 }
 
 func (s *server) inbox(address replica.Address) *inbox {
@@ -92,7 +91,7 @@ func (s *server) inbox(address replica.Address) *inbox {
 func (s *server) inboxEvery(address replica.Address, tick time.Duration) *inbox {
 	return &inbox{
 		box: s.mailboxes[address], alarm: time.NewTimer(0),
-		ticker: time.NewTicker(tick), lastTick: time.Now(), onTick: func() { s.watchdog.markAlive(address) },
+		ticker: time.NewTicker(tick), onTick: func() { s.watchdog.markAlive(address) },
 	}
 }
 
@@ -108,9 +107,7 @@ func (in *inbox) wait(ctx context.Context) bool {
 	case <-in.alarm.C:
 	}
 	if in.mail = in.box.take(in.mail); in.ticked {
-		now := time.Now()
-		in.mail = append(in.mail, replica.Tick{Clock: protocol.Time(max(now.UnixMicro(), 0)), Elapsed: now.Sub(in.lastTick)})
-		in.lastTick = now
+		in.mail = append(in.mail, replica.Tick{Clock: protocol.Time(max(time.Now().UnixMicro(), 0))})
 		in.onTick()
 	}
 	return true
