@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
@@ -89,5 +90,29 @@ func TestAQueueSoLongThatAllOfItExpiresIsCut(t *testing.T) {
 	}
 	if a.limit() != minRequests {
 		t.Errorf("the limit is %d", a.limit())
+	}
+}
+
+func TestRenewalsPassAFullQueueAndLeaveFirst(t *testing.T) {
+	renewal := backend.Request{Wrapped: []byte("renewal"), Renewal: true}
+	for _, size := range []int{1, largeBytes, 1 << 20} {
+		f, h := newBatcher(3)
+		load := backend.Request{Wrapped: make([]byte, size), Admitted: true}
+		for err := error(nil); err == nil; {
+			_, err = f.enqueue(load, nil)
+		}
+		for range batchRequests {
+			if _, err := f.enqueue(renewal, nil); err != nil {
+				t.Fatalf("beside writes of %d bytes: %v", size, err)
+			}
+		}
+		if _, err := f.enqueue(backend.Request{Wrapped: make([]byte, 1<<20), Renewal: true}, nil); err == nil {
+			t.Error("a padded renewal is let in")
+		}
+		mail, _ := f.Cut(nil, &h.view, time.Now())
+		calls := f.pending[mail[0].(protocol.Submit).Ticket].calls
+		if !calls[0].renewal || size <= largeBytes && calls[len(calls)-1].renewal {
+			t.Errorf("beside writes of %d bytes the first batch is not renewals and then writes", size)
+		}
 	}
 }

@@ -45,6 +45,8 @@ const (
 	// That queue has a longer timeout, since on a slow link each earlier large write takes most of
 	// a second.
 	largeBytes, largeQueueTimeout = 16 << 10, 3 * time.Second
+	// A renewal of over renewalBytes has been padded, and counts as any other write.
+	renewalBytes = 256
 	// LongestWait is roughly the longest time before a small request is answered or fails.
 	LongestWait = queueTimeout + replyTimeout
 )
@@ -131,6 +133,8 @@ const (
 
 type queue struct {
 	calls []call
+	// renewals wait apart in the queue of writes, and overtake its calls: see advanceRenewals.
+	renewals []call
 	// since is when the first call arrived, or when the last batch was cut.
 	since time.Time
 }
@@ -176,9 +180,11 @@ func (b *Batcher) enqueue(request backend.Request, done func(backend.Reply, erro
 	if request.Admitted {
 		b.expected = max(b.expected-1, 0)
 	}
+	request.Renewal = request.Renewal && len(request.Wrapped) <= renewalBytes
 	switch {
 	case b.closed:
 		return false, errStopping
+	case request.Renewal && !b.full(true): // whatever other requests hold
 	case request.Modest && b.requests < maxRequests*9/8 && b.bytes < maxBytes*9/8:
 	case b.requests >= maxRequests || b.bytes >= maxBytes || !request.Admitted && b.full(request.Renewal):
 		return false, backend.ErrOverloaded
@@ -189,12 +195,15 @@ func (b *Batcher) enqueue(request backend.Request, done func(backend.Reply, erro
 	} else if len(c.wrapped) > largeBytes {
 		q, c.arrived = &b.queues[largeWrites], time.Now()
 	}
-	if first = len(q.calls) == 0; first {
+	if first = q.empty(); first {
 		q.since = time.Now()
 	}
-	if request.Modest && q == &b.queues[largeWrites] {
+	switch {
+	case request.Modest && q == &b.queues[largeWrites]:
 		q.calls = slices.Insert(q.calls, 0, c) // ahead of the greedy principal's megabytes
-	} else {
+	case request.Renewal && q == &b.queues[writes]:
+		q.renewals = append(q.renewals, c)
+	default:
 		q.calls = append(q.calls, c)
 	}
 	b.add(1, c)
@@ -245,10 +254,11 @@ func (b *Batcher) Expire(now time.Time) {
 	for kind := range b.queues {
 		q := &b.queues[kind]
 		b.add(1, q.calls...)
+		b.add(1, q.renewals...)
 		if kind == largeWrites && !b.closed {
 			unsent = q.takeOlder(largeQueueTimeout, now)
 		} else if now.Sub(q.since).Abs() > queueTimeout || b.closed {
-			stale, q.calls = append(stale, q.calls...), nil
+			stale, q.calls, q.renewals = slices.Concat(stale, q.calls, q.renewals), nil, nil
 		}
 	}
 	b.mu.Unlock()
@@ -257,6 +267,16 @@ func (b *Batcher) Expire(now time.Time) {
 	}
 	b.finish(stale, nil, nil, errNotTaken)
 	b.finish(unsent, nil, nil, errLinksFull)
+}
+
+func (q *queue) empty() bool { return len(q.calls)+len(q.renewals) == 0 }
+
+// advanceRenewals puts the renewals at the front, since the other writes may take longer to send
+// than a lease lasts. It leaves those writes half of a batch.
+func (q *queue) advanceRenewals() {
+	n := min(len(q.renewals), max(batchRequests/2, batchRequests-len(q.calls)))
+	q.calls = slices.Insert(q.calls, 0, q.renewals[:n]...)
+	q.renewals = slices.Delete(q.renewals, 0, n)
 }
 
 // takeOlder removes and returns the calls that have waited longer than age.

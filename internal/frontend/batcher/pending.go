@@ -46,7 +46,7 @@ func (b *Batcher) Cut(mail []any, view *consensus.View, now time.Time) (_ []any,
 		if readOnly {
 			maxCalls = batchReads
 		}
-		for n := 0; n < batchRequests && len(q.calls) > 0 && taken && (kind != largeWrites || b.linksClear(view) && b.pendingBytes() < maxPendingBytes); n += maxCalls {
+		for n := 0; n < batchRequests && !q.empty() && taken && (kind != largeWrites || b.linksClear(view) && b.pendingBytes() < maxPendingBytes); n += maxCalls {
 			submit, calls := q.batch(readOnly, maxCalls)
 			b.pending[submit.Ticket] = &pendingBatch{calls: calls, readOnly: readOnly, bytes: len(submit.Data), gathered: q.since, sent: now}
 			q.since = now
@@ -56,7 +56,7 @@ func (b *Batcher) Cut(mail []any, view *consensus.View, now time.Time) (_ []any,
 				b.forward(submit, others)
 			}
 		}
-		more = more || len(q.calls) > 0
+		more = more || !q.empty()
 	}
 	return mail, more
 }
@@ -81,6 +81,7 @@ func (b *Batcher) linksClear(view *consensus.View) bool {
 
 // batch takes as many calls from the queue as fit.
 func (q *queue) batch(readOnly bool, maxCalls int) (protocol.Submit, []call) {
+	q.advanceRenewals()
 	n, size := 0, 0
 	for ; n < min(len(q.calls), maxCalls) && size < batchBytes; n++ {
 		size += len(q.calls[n].wrapped) + binary.MaxVarintLen32
