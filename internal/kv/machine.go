@@ -188,13 +188,15 @@ func (m *Machine) applyRequest(buffer, wrapped []byte, author author, seat int) 
 		return m.appendError(buffer, pb.Error_ERROR_BUSY, wrapped)
 	}
 	m.chargeTo(author.payer())
+	// Nobody waits for the responses to these two, unless a client's author has been corrupted into
+	// one of them. That client must not be told of a success.
 	switch author {
 	case byOperator:
 		m.countProposal(wrapped, seat)
-		return m.appendResponse(buffer, new(pb.Response), wrapped)
+		return m.appendError(buffer, pb.Error_ERROR_CHECKSUM, wrapped)
 	case byClock:
 		m.countClaims(wrapped, seat)
-		return m.appendResponse(buffer, new(pb.Response), wrapped)
+		return m.appendError(buffer, pb.Error_ERROR_CHECKSUM, wrapped)
 	}
 	r, err := m.opener.open(wrapped)
 	if err == nil && author == byTimers && r.GetExpiryVotes() != nil {

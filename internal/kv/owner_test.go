@@ -36,3 +36,12 @@ func TestCorruptOwnerIsDamageAndNotAStranger(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteWhoseAuthorIsCorruptIsNotConfirmed(t *testing.T) {
+	for _, by := range []author{byOperator, byClock} {
+		r, request := newRig(t, Limits{}), encoded(add("n", 5))
+		if got := show(r.open(r.Apply([]Batch{{Data: by.append(nil, request)}}, 0).Responses[0][0], request)); got != "CHECKSUM" {
+			t.Errorf("author %d: %s", by, got)
+		}
+	}
+}
