@@ -84,7 +84,7 @@ func (m *Machine) countRecords(key []byte, before, after *record) {
 func (m *Machine) countLease(owner Owner, sign int64) {
 	m.meta.leases += sign
 	m.meta.dataBytes += sign * keyOverhead
-	m.addToAccount(owner, account{dataBytes: sign * keyOverhead, leases: sign})
+	m.addToAccount(owner.limited(), account{dataBytes: sign * keyOverhead, leases: sign})
 }
 
 // requireRoom fails the request unless the client may add so many bytes and leases to

@@ -35,7 +35,7 @@ func (a author) payer() Owner {
 	if a <= byClock || !Owner(a).sane() {
 		return 0
 	}
-	return Owner(a)
+	return Owner(a).limited()
 }
 
 // append adds a request to a batch's data. Whoever made it, it gets a response.

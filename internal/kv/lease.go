@@ -62,11 +62,12 @@ func (m *Machine) mustLease(id int64) (l lease, found bool) {
 
 // requireLease fails a put unless its lease is 0 or the client's own. That holds for a
 // client with all rights too, since a lease's owner can delete every key on the lease.
+// Clients with all rights share the leases that they granted.
 func (m *Machine) requireLease(id int64) {
 	if id == 0 {
 		return
 	}
-	if l, found := m.mustLease(id); found && l.owner != m.client {
+	if l, found := m.mustLease(id); found && l.owner.limited() != m.client && !l.owner.sameName(m.named) {
 		m.fail(pb.Error_ERROR_DENIED)
 	}
 }
@@ -84,7 +85,7 @@ func (m *Machine) grant(r *pb.LeaseGrantRequest) *pb.LeaseGrantResponse {
 	}
 	m.countLease(m.client, +1)
 	ttl := max(r.Ttl, minTTL)
-	m.startLease(id, ttl, m.client)
+	m.startLease(id, ttl, m.named)
 	return &pb.LeaseGrantResponse{Id: id, Ttl: ttl}
 }
 
@@ -122,7 +123,7 @@ func (m *Machine) revoke(id int64) (finished bool) {
 		m.fail(pb.Error_ERROR_LEASE_NOT_FOUND)
 		return false
 	}
-	m.request.maxWork = min(m.request.maxWork, m.limits.maxWorkFor(l.owner))
+	m.request.maxWork = min(m.request.maxWork, m.limits.maxWorkFor(l.owner.limited()))
 	if l.ttl == 0 {
 		m.request.maxWork = min(m.request.maxWork, m.limits.sliceWork())
 	}
@@ -186,7 +187,7 @@ func (m *Machine) countVotes(r *pb.ExpiryVotes, seat int) {
 			l.votes, l.epoch = 0, m.meta.epoch
 		}
 		l.votes |= 1 << seat
-		if bits.OnesCount64(uint64(l.votes)) <= m.limits.Seats/2 || !m.expire(vote.Id, l.owner) {
+		if bits.OnesCount64(uint64(l.votes)) <= m.limits.Seats/2 || !m.expire(vote.Id, l.owner.limited()) {
 			m.saveLease(vote.Id, l)
 		}
 	}

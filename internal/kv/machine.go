@@ -71,7 +71,8 @@ type Machine struct {
 
 	// State of the current request.
 	opener   opener
-	client   Owner
+	client   Owner // zero if it has all rights
+	named    Owner // the same client, with its name in either case
 	request  request
 	response pb.Response
 	header   pb.Header
@@ -219,7 +220,7 @@ func (m *Machine) applyRequest(buffer, wrapped []byte, author author, seat int) 
 // admit makes a request's author the current client, and checks the client's budget and the
 // request's validity.
 func (m *Machine) admit(r *pb.Request, wrapped []byte, author author, read bool) error {
-	if m.client = Owner(author); !m.client.sane() {
+	if m.client, m.named = Owner(author).limited(), Owner(author); !m.named.sane() {
 		return pb.Error_ERROR_CHECKSUM
 	}
 	work := validationWork(r, len(wrapped))

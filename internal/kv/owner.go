@@ -6,20 +6,35 @@ import (
 )
 
 // Owner identifies a client with limited rights. Such a client cannot see the leases and sessions
-// of other clients. The zero Owner has all rights.
+// of other clients. The zero Owner has all rights. So has the result of WithAllRights, whose name is
+// recorded in its leases and counts for nothing else.
 //
 // An Owner travels beside a wrapped request, outside the request's checksum, so it includes check
 // bits of its own. Otherwise corruption could make a live lease "not found".
 type Owner uint64
 
-const ownerCheckBits = 14
+const ownerCheckBits, limitedBit = 14, 1 << 63
 
 // OwnerOf returns the owner that stands for a name. Of 20,000 names, two share
 // one with a chance below one in a million.
 func OwnerOf(name string) Owner {
 	hash := sha256.Sum256([]byte(name))
-	return Owner(binary.BigEndian.Uint64(hash[:]) | 1<<63).checked()
+	return Owner(binary.BigEndian.Uint64(hash[:]) | limitedBit).checked()
 }
+
+// WithAllRights returns the owner that stands for the same name, while that has all rights.
+func (o Owner) WithAllRights() Owner { return (o &^ limitedBit).checked() }
+
+// limited returns o if its rights are limited, and otherwise zero.
+func (o Owner) limited() Owner {
+	if o&limitedBit == 0 {
+		return 0
+	}
+	return o
+}
+
+// sameName ignores rights, which may change when a certificate is renewed.
+func (o Owner) sameName(other Owner) bool { return o.WithAllRights() == other.WithAllRights() }
 
 func (o Owner) checked() Owner {
 	body := o >> ownerCheckBits
@@ -28,5 +43,5 @@ func (o Owner) checked() Owner {
 
 func (o Owner) sane() bool { return o == o.checked() }
 
-// sees reports whether o may see the leases and sessions of owner.
-func (o Owner) sees(owner Owner) bool { return o == 0 || o == owner }
+// sees reports whether o may see the leases of owner.
+func (o Owner) sees(owner Owner) bool { return o == 0 || o.sameName(owner) }

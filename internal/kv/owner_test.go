@@ -45,3 +45,18 @@ func TestWriteWhoseAuthorIsCorruptIsNotConfirmed(t *testing.T) {
 		}
 	}
 }
+
+func TestNameWithAllRightsHasNoAccountAndSharesItsLeases(t *testing.T) {
+	r, alice := newRig(t, Limits{}), OwnerOf("alice").WithAllRights()
+	r.as(alice, grant(7, 60))
+	for _, owner := range []Owner{alice, OwnerOf("bob").WithAllRights(), 0} {
+		if got := r.as(owner, leased("lock", 7)); got != "ok" || r.rows(accounts) != 0 {
+			t.Errorf("%x: %s, with %d accounts", owner, got, r.rows(accounts))
+		}
+	}
+	for bit := range 64 {
+		if (alice ^ 1<<bit).sane() {
+			t.Errorf("a flip of bit %d passes", bit)
+		}
+	}
+}

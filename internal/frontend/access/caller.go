@@ -60,8 +60,8 @@ func (b *badge) sum() checksum.Hash { return checksum.Of(fmt.Append(nil, b.Ident
 // Identify gives the caller the rights of a certificate that has been verified.
 func (c *Caller) Identify(certificate *x509.Certificate) {
 	b := &badge{Identity: rights.Of(certificate)}
-	if !b.All {
-		b.owner = kv.OwnerOf(b.Name)
+	if b.owner = kv.OwnerOf(b.Name); b.All {
+		b.owner = b.owner.WithAllRights()
 	}
 	b.checksum = b.sum()
 	c.controller.mutex.Lock()
@@ -136,6 +136,9 @@ func (c *Caller) Submit(to backend.Backend, request backend.Request, done func(b
 	case err != nil:
 		done(backend.Reply{}, err)
 	case b == nil:
+		if all := c.badge.Load(); all != nil {
+			request.Owner = all.owner
+		}
 		to.Submit(request, done)
 	default:
 		c.submit(b, to, request, done)

@@ -70,7 +70,7 @@ type Request struct {
 	Renewal bool
 	// Admitted requests were judged before they were read, when refusing them was cheaper.
 	Admitted bool
-	// Owner is set by package access, for a client with limited rights.
+	// Owner is set by package access, for a client with a certificate.
 	Owner kv.Owner
 	// Modest is set by it too, if nearly all other requests are from one other client.
 	// There is a little more room for these, so that a flood shuts out only its sender.
