@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 // cohort is the set of leases that were granted or renewed in about the same half second. The
@@ -121,21 +123,25 @@ func makeRoom(list []cohort) []cohort {
 type stopwatch struct {
 	last, epoch int64
 	age         time.Duration
+	sum         uint64
 }
 
+func (s *stopwatch) checksum() uint64 { return checksum.OfNumbers(uint64(s.last), uint64(s.age)) }
+
 // timeCohorts makes the stopwatches anew, one for each cohort. Each goes on from
-// the age in the state, if that is more than it has timed itself.
+// the age in the state, if that is more than it has timed itself, or if it is corrupt.
 func (t *Timers) timeCohorts(list []cohort, epoch int64, elapsed time.Duration) {
 	const ceiling = maxAge * time.Millisecond
 	old, watches := t.stopwatches, make([]stopwatch, len(list))
 	for i, c := range list {
-		watches[i] = stopwatch{c.last, epoch, time.Duration(c.age) * time.Millisecond}
+		watches[i] = stopwatch{last: c.last, epoch: epoch, age: time.Duration(c.age) * time.Millisecond}
 		for len(old) > 0 && old[0].last < c.last {
 			old = old[1:]
 		}
-		if len(old) > 0 && old[0].last == c.last && old[0].epoch == epoch {
+		if len(old) > 0 && old[0].last == c.last && old[0].epoch == epoch && old[0].sum == old[0].checksum() {
 			watches[i].age = max(watches[i].age, min(max(old[0].age, 0), ceiling-min(elapsed, ceiling))+elapsed)
 		}
+		watches[i].sum = watches[i].checksum()
 	}
 	t.stopwatches = watches
 	t.sinceClaim = min(max(t.sinceClaim, 0), claimInterval) + min(elapsed, claimInterval)

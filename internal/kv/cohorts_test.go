@@ -111,3 +111,28 @@ func TestMergedCohortsAreNeverTooOld(t *testing.T) {
 		}
 	}
 }
+
+func TestCorruptTimersOnOneReplicaAtATimeEndNoLease(t *testing.T) {
+	for name, damage := range map[string]func(group){
+		"timer":     func(g group) { g[0].Timers.timers[0].left ^= math.MinInt64 },
+		"stopwatch": func(g group) { g[0].Timers.stopwatches[0].age ^= 1 << 50 },
+		// No checksum shows this, and a restart ends it.
+		"clock": func(g group) { g[0].Tick(time.Hour); g[0].Timers.stopwatches = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 3)
+			g.apply(batchOf(&pb.LeaseRevokeRequest{Id: 7}, grant(8, 60)))
+			for seat := range g {
+				g.run(2 * time.Second)
+				damage(g[seat:])
+				if g.run(2 * time.Second); name == "clock" {
+					g[seat:][:1].restart()
+				}
+				if g.run(6 * time.Second); g[0].totals().Leases == 0 {
+					t.Fatal("the lease ended early")
+				}
+			}
+			g.endsAfter(30*time.Second, 4*claimInterval)
+		})
+	}
+}

@@ -16,14 +16,15 @@ type lease struct {
 	// renewal is the serial number of the grant or the latest renewal.
 	renewal int64
 	// votes has a bit for each seat that has voted, during epoch, that this renewal has expired.
-	votes, epoch int64
+	// The first of them voted at votedAt, by the replicated clock.
+	votes, epoch, votedAt int64
 	// owner is the client that granted the lease. The row omits a zero Owner.
 	owner Owner
 }
 
 func decodeLease(row []byte) (l lease, ok bool) {
 	in := reader{rest: row}
-	if l = (lease{in.number(), in.number(), in.number(), in.number(), 0}); in.more() {
+	if l = (lease{in.number(), in.number(), in.number(), in.number(), in.number(), 0}); in.more() {
 		l.owner = Owner(in.number())
 	}
 	l.ttl = min(max(l.ttl, 0), maxTTL)
@@ -36,7 +37,7 @@ func (m *Machine) lease(id int64) (l lease, found bool) {
 }
 
 func (m *Machine) saveLease(id int64, l lease) {
-	m.rowBuffer = appendNumbers(reuse(m.rowBuffer), l.ttl, l.renewal, l.votes, l.epoch)
+	m.rowBuffer = appendNumbers(reuse(m.rowBuffer), l.ttl, l.renewal, l.votes, l.epoch, l.votedAt)
 	if l.owner != 0 {
 		m.rowBuffer = appendNumbers(m.rowBuffer, int64(l.owner))
 	}
@@ -183,8 +184,8 @@ func (m *Machine) countVotes(r *pb.ExpiryVotes, seat int) {
 		if !found || uint64(l.renewal) != vote.Renewal || m.meta.restoring != 0 && vote.Id != restoreLease {
 			continue
 		}
-		if l.epoch != m.meta.epoch {
-			l.votes, l.epoch = 0, m.meta.epoch
+		if l.epoch != m.meta.epoch || uint64(m.meta.clock-l.votedAt) > uint64(m.voteLife()) {
+			l.votes, l.epoch, l.votedAt = 0, m.meta.epoch, m.meta.clock
 		}
 		l.votes |= 1 << seat
 		if bits.OnesCount64(uint64(l.votes)) <= m.limits.Seats/2 || !m.expire(vote.Id, l.owner.limited()) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 // Timers are one replica's own timing of the leases. They are not replicated or
@@ -13,7 +14,8 @@ import (
 // most its TTL left, less the age of its cohort.
 // Restored: every tick checks some leases against the timers, and some timers against the store. So
 // from any state, a lease is voted on within its TTL plus one full pass of each check. A timer that
-// runs out early casts only one vote, which cannot end a lease.
+// fails its checksum starts again. One that runs out early all the same casts only one vote, which
+// cannot end a lease, and which lapses unless it is repeated.
 type Timers struct {
 	timers []timer
 	places map[int64]int // by lease id; checked at each use
@@ -34,6 +36,25 @@ type timer struct {
 	// running is false until the timer's first tick, whose elapsed time began before the timer did.
 	running bool
 	voted   bool
+	sum     uint64
+}
+
+func (t *timer) checksum() uint64 {
+	var voted uint64
+	if t.voted {
+		voted = 1
+	}
+	return checksum.OfNumbers(uint64(t.renewal), uint64(t.left), voted)
+}
+
+func (t *timer) sound() bool { return t.sum == t.checksum() }
+
+// shorten lowers the time left to a limit. A corrupt timer stays corrupt, until fit restarts it.
+func (t *timer) shorten(limit time.Duration) {
+	if limit < t.left && t.sound() {
+		t.left = limit
+		t.sum = t.checksum()
+	}
 }
 
 const (
@@ -49,6 +70,13 @@ const (
 	revoteAfter = time.Second
 )
 
+// voteLife is how long the votes on a lease count, from the first of them. Otherwise the false votes
+// of replicas that were corrupt at different times would add up. A replica repeats its vote sooner
+// than this even if every lease is due, and it gets only a twentieth of its ticks.
+func (m *Machine) voteLife() time.Duration {
+	return 5*revoteAfter + time.Duration(min(max(m.meta.leases, 0), m.limits.Leases))*time.Millisecond
+}
+
 // Tick lets time pass, by a monotonic clock. If leases have run out here, it returns
 // the data of a batch that votes to end them. The store is only read.
 func (m *Machine) Tick(elapsed time.Duration) (data []byte) {
@@ -59,7 +87,7 @@ func (m *Machine) Tick(elapsed time.Duration) (data []byte) {
 	for i := range t.timers {
 		timer := &t.timers[i]
 		if timer.running {
-			timer.left = max(max(timer.left, 0)-max(elapsed, 0), 0)
+			timer.shorten(max(max(timer.left, 0)-max(elapsed, 0), 0))
 		}
 		timer.running = true
 	}
@@ -89,7 +117,7 @@ func (m *Machine) sweepLeases(list []cohort) {
 			return false
 		}
 		if timer := t.fit(id, l, m.meta.epoch); !timer.voted {
-			timer.left = min(timer.left, l.maxLeft(list))
+			timer.shorten(l.maxLeft(list))
 		}
 		return true
 	})
@@ -136,6 +164,7 @@ func (m *Machine) dueVotes() []*pb.ExpiryVote {
 		if l, found := m.lease(timer.id); found {
 			if timer = t.fit(timer.id, l, m.meta.epoch); timer.left <= 0 {
 				timer.left, timer.voted = revoteAfter, true
+				timer.sum = timer.checksum()
 				*votes = append(*votes, &pb.ExpiryVote{Id: timer.id, Renewal: uint64(l.renewal)})
 			}
 		}
@@ -157,13 +186,13 @@ func (l lease) maxLeft(list []cohort) time.Duration {
 	return time.Duration(l.ttl)*time.Second - timeSince(l.renewal, list)
 }
 
-// fit returns a lease's timer, and restarts the timer if it belongs to another renewal or epoch.
+// fit returns a lease's timer, and restarts the timer if it is corrupt, or belongs to another renewal or epoch.
 func (t *Timers) fit(id int64, l lease, epoch int64) *timer {
 	found := t.find(id)
-	if found == nil || found.renewal != l.renewal || found.epoch != epoch {
+	if found == nil || !found.sound() || found.renewal != l.renewal || found.epoch != epoch {
 		return t.restart(id, l, epoch)
 	}
-	found.left = min(found.left, time.Duration(l.ttl)*time.Second)
+	found.shorten(time.Duration(l.ttl) * time.Second)
 	return found
 }
 
@@ -178,6 +207,7 @@ func (t *Timers) restart(id int64, l lease, epoch int64) *timer {
 		found = &t.timers[len(t.timers)-1]
 	}
 	*found = timer{id: id, renewal: l.renewal, epoch: epoch, owner: l.owner, left: time.Duration(l.ttl) * time.Second}
+	found.sum = found.checksum()
 	return found
 }
 
