@@ -65,10 +65,18 @@ const httpConnections = 128
 // serveHTTP serves the HTTP port until ctx ends. The port has its own access control, so that a host
 // that floods it loses its own connections, and the watchdog's probe can still connect.
 func (s *server) serveHTTP(ctx context.Context, listener net.Listener) error {
-	g := access.New(access.Config{Limits: access.Limits{Connections: httpConnections}})
+	return serveWithin(ctx, access.New(access.Config{Limits: access.Limits{Connections: httpConnections}}), listener, s.pages())
+}
+
+func serveWithin(ctx context.Context, g *access.Controller, listener net.Listener, pages http.Handler) error {
+	var reviewing sync.WaitGroup
+	defer reviewing.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	reviewing.Go(func() { g.Run(ctx, nil) }) // which forgets the hosts that have gone
 	var callers sync.Map
 	web := &http.Server{
-		Handler: s.pages(), MaxHeaderBytes: 8 << 10,
+		Handler: pages, MaxHeaderBytes: 8 << 10,
 		ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: time.Minute,
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateNew {

@@ -148,8 +148,12 @@ func (c *Caller) Submit(to backend.Backend, request backend.Request, done func(b
 // submit decodes a request just as the state machine will, so that no encoding
 // can mean one thing here and another there.
 func (c *Caller) submit(b *badge, to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
-	opened, err := pb.UnwrapRequest(request.Wrapped)
-	if err == nil && !b.Allows(opened) {
+	var opened *pb.Request
+	var err error
+	if !request.Privileged {
+		opened, err = pb.UnwrapRequest(request.Wrapped)
+	}
+	if request.Privileged || err == nil && !b.Allows(opened) {
 		err = c.denial(b)
 	}
 	if code, rejected := err.(pb.Error); rejected {

@@ -68,6 +68,9 @@ type Request struct {
 	ReadOnly bool
 	// Renewals have room of their own in an overload, which must not cost anybody a lease.
 	Renewal bool
+	// A Privileged request needs all rights, and can decode to sixty times its size. So it is
+	// denied to others unread.
+	Privileged bool
 	// Admitted requests were judged before they were read, when refusing them was cheaper.
 	Admitted bool
 	// Owner is set by package access, for a client with a certificate.

@@ -112,7 +112,7 @@ func New(config Config) *Listener {
 	for _, api := range config.APIs {
 		api.Register(l.grpc)
 	}
-	grpc_health_v1.RegisterHealthServer(l.grpc, l.health)
+	grpc_health_v1.RegisterHealthServer(l.grpc, forgetfulHealth{l.health})
 	reflection.Register(l.grpc)
 	for service, info := range l.grpc.GetServiceInfo() {
 		for _, method := range info.Methods {
@@ -217,4 +217,15 @@ func (l *Listener) reportHealth() {
 		case <-time.After(healthInterval):
 		}
 	}
+}
+
+// forgetfulHealth gives all unknown services one name. gRPC's server keeps each name that was
+// ever watched, and a name may have megabytes.
+type forgetfulHealth struct{ *health.Server }
+
+func (h forgetfulHealth) Watch(request *grpc_health_v1.HealthCheckRequest, stream grpc_health_v1.Health_WatchServer) error {
+	if request.Service != "" {
+		request.Service = "unknown"
+	}
+	return h.Server.Watch(request, stream)
 }

@@ -1,17 +1,25 @@
 package listener
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"reflect"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -171,5 +179,47 @@ func TestHealthFollowsTheBackend(t *testing.T) {
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusServiceUnavailable {
 		t.Error(response.Status)
+	}
+}
+
+func TestHealthKeepsNoNameThatAClientChose(t *testing.T) {
+	port := New(withEtcd(t, Config{Backend: newBackend(t)}))
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	var serving sync.WaitGroup
+	serving.Go(func() { port.Serve(listener) })
+	defer serving.Wait()
+	defer port.Close()
+	health := grpc_health_v1.NewHealthClient(dial(t, listener.Addr().String(), insecure.NewCredentials()))
+	for i := range 10 {
+		watch := must(health.Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{Service: fmt.Sprint(i)}))
+		if status := must(watch.Recv()).Status; status != grpc_health_v1.HealthCheckResponse_SERVICE_UNKNOWN {
+			t.Error(status)
+		}
+	}
+	port.health.Resume() // for its mutex, which the handlers last held
+	if names := reflect.ValueOf(port.health).Elem().FieldByName("updates").Len(); names > 1 {
+		t.Error("it keeps", names, "names")
+	}
+}
+
+func TestCallBelowTheLatestEndsTheConnection(t *testing.T) {
+	conn := must(net.Dial("tcp", serve(t, Config{Backend: newBackend(t)})))
+	defer conn.Close()
+	must(io.WriteString(conn, http2.ClientPreface))
+	framer := http2.NewFramer(conn, nil)
+	call := func(stream uint32, fields ...string) {
+		var block bytes.Buffer
+		for field := range slices.Chunk(fields, 2) {
+			hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true})
+		}
+		framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
+	}
+	fields := []string{":method", "POST", ":scheme", "http", ":path", pb.KV_Range_FullMethodName, ":authority", "x", "content-type", "application/grpc"}
+	framer.WriteSettings()
+	call(1<<31-1, append(fields, "Capital", "x")...) // gRPC throws this out, and does not note its number
+	call(1, fields...)
+	conn.SetReadDeadline(time.Now().Add(timeout))
+	if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the call is served, and charged to nobody")
 	}
 }

@@ -134,6 +134,10 @@ func (m *meter) received(data []byte) error {
 		case f.kind == http2.FrameHeaders && f.stream > m.latest:
 			m.latest, t.standing = f.stream, access.CallBytes+headerCost(f.size)
 			m.unparsed++
+		case f.kind == http2.FrameHeaders:
+			// No call may begin below the latest. gRPC lets it, after headers that it threw out.
+			m.unlock(more)
+			return http2.ConnectionError(http2.ErrCodeProtocol)
 		case !open:
 			continue
 		case f.kind == http2.FrameContinuation:

@@ -58,13 +58,13 @@ func inspect(wrapped []byte) (backend.Request, pb.Error) {
 	if s.code == pb.Error_ERROR_NONE && s.ops != 1 {
 		s.code = pb.Error_ERROR_MALFORMED
 	}
-	return backend.Request{Wrapped: wrapped, ReadOnly: !s.writes, Renewal: s.renews}, s.code
+	return backend.Request{Wrapped: wrapped, ReadOnly: !s.writes, Renewal: s.renews, Privileged: s.restores}, s.code
 }
 
 type skim struct {
-	ops, parts     int
-	writes, renews bool
-	code           pb.Error
+	ops, parts               int
+	writes, renews, restores bool
+	code                     pb.Error
 }
 
 func (s *skim) request(message []byte) {
@@ -76,7 +76,7 @@ func (s *skim) request(message []byte) {
 		case requestLeaseRenew:
 			s.writes, s.renews = true, true
 		case requestRestore:
-			s.writes = true
+			s.writes, s.restores = true, true
 		case requestTxn:
 			s.txn(value, 1)
 		default:
@@ -140,9 +140,12 @@ func (*Service) Screen(message any) func(encoded []byte) error {
 	}
 	return func(encoded []byte) error {
 		for room := len(encoded) / pb.ChecksumSize; room >= 0; room-- {
+			if len(encoded) == 0 {
+				return nil
+			}
 			_, _, size := protowire.ConsumeField(encoded)
 			if size < 0 {
-				return nil // that is the end, or the decoder will fail there
+				return protowire.ParseError(size) // the decoder is more lenient, and might go on
 			}
 			encoded = encoded[size:]
 		}

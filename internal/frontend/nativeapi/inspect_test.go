@@ -1,12 +1,19 @@
 package nativeapi
 
 import (
+	"bytes"
+	"crypto/x509"
+	"io"
+	"net"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
@@ -50,6 +57,38 @@ func TestInspectStopsAtEndlessNesting(t *testing.T) {
 	}
 	if _, code := inspect(pb.WrapRequest(&pb.Request{Op: &pb.Request_Txn{Txn: txn}})); code != pb.Error_ERROR_TOO_MANY_OPS {
 		t.Fatal(code)
+	}
+}
+
+func TestScreenRefusesWhatItCannotWalk(t *testing.T) {
+	// Field 9, as a varint of ten bytes that only the decoder accepts, and then empty calls.
+	message := slices.Concat([]byte{9 << 3}, bytes.Repeat([]byte{0xff}, 9), []byte{0x7f}, bytes.Repeat([]byte{0x0a, 0}, 1000))
+	if calls := new(pb.Calls); calls.UnmarshalVT(message) != nil || len(calls.Calls) != 1000 {
+		t.Fatal("the decoder has become stricter")
+	}
+	if new(Service).Screen(new(pb.Calls))(message) == nil {
+		t.Error("the screen passed it")
+	}
+}
+
+func TestRestoreIsDecodedOnlyForAClientWithAllRights(t *testing.T) {
+	page := &pb.Page{Kvs: slices.Repeat([]*pb.KeyValue{{}}, 1000)}
+	wrapped := pb.WrapRequest(&pb.Request{Op: &pb.Request_Restore{Restore: &pb.RestoreRequest{Id: 1, Step: &pb.RestoreRequest_Page{Page: page}}}})
+	caller := access.New(access.Config{}).Enter(io.NopCloser(nil), &net.TCPAddr{}, 0)
+	caller.Identify(new(x509.Certificate))
+	allocations := testing.AllocsPerRun(10, func() {
+		request, _ := inspect(wrapped)
+		caller.Submit(nil, request, func(reply backend.Reply, _ error) {
+			if code := must(pb.UnwrapResponse(reply.Wrapped, wrapped)).Error; code != pb.Error_ERROR_DENIED {
+				t.Error(code)
+			}
+		})
+		if _, code := historyRequest(wrapped); code != pb.Error_ERROR_MALFORMED {
+			t.Error("as a watch:", code)
+		}
+	})
+	if allocations >= 1000 {
+		t.Error(allocations, "allocations")
 	}
 }
 
