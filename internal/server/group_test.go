@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -20,6 +18,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
 func TestMain(m *testing.M) {
@@ -38,30 +37,27 @@ type member struct {
 	progress atomic.Int64
 }
 
-// freeAddress stays below the ports that the system hands to those who dial, so
-// that none is taken while its replica is down.
-func freeAddress(t *testing.T) string {
-	for range 100 {
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10_000+rand.IntN(20_000))); err == nil {
-			t.Cleanup(func() { _ = listener.Close() })
-			reserved[listener.Addr().String()] = listener
-			return listener.Addr().String()
-		}
+// freeAddresses claims ports as other packages' groups do, so that none is taken while its
+// replica is down.
+func freeAddresses(t *testing.T, replicas int) (all []config.Addresses) {
+	base, claim, err := cluster.ClaimPorts()
+	must(t, err)
+	t.Cleanup(func() { _ = claim.Close() })
+	for seat := range replicas {
+		at := func(offset int) string { return fmt.Sprint("127.0.0.1:", base+10*seat+offset) }
+		all = append(all, config.Addresses{Client: at(0), Peer: at(1), HTTP: at(2)})
 	}
-	t.Fatal("no port is free")
-	return ""
+	return all
 }
-
-// reserved holds each port until its replica first starts. The tests run one at a time.
-var reserved = map[string]net.Listener{}
 
 // newGroup founds a group, and starts none of it.
 func newGroup(t *testing.T, size int) (group []*member) {
 	configs, err := config.Init(config.Plan{Dir: t.TempDir(), Replicas: size, BasePort: 2379}, Format)
 	must(t, err)
+	addresses := freeAddresses(t, size)
 	for seat, c := range configs {
 		c.RunDir = t.TempDir()
-		c.Listen = config.Addresses{Client: freeAddress(t), Peer: freeAddress(t), HTTP: freeAddress(t)}
+		c.Listen = addresses[seat]
 		for _, other := range configs {
 			other.Replicas[seat].Addresses = c.Listen
 		}
@@ -79,15 +75,8 @@ func startGroup(t *testing.T, size int) []*member {
 	return group
 }
 
-func (m *member) release() {
-	for _, address := range m.Listen.All() {
-		_ = reserved[address].Close()
-	}
-}
-
 func start(members ...*member) {
 	for _, m := range members {
-		m.release()
 		ctx, cancel := context.WithCancel(context.Background())
 		done := make(chan struct{})
 		go func() {

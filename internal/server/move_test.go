@@ -12,14 +12,13 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/config"
 )
 
 // The steps are those of docs/OPERATIONS.md. Of three replicas, neither of the
 // others could restart meanwhile without a stall.
 func TestSeatMovesToAnEmptyMachineAtANewAddress(t *testing.T) {
 	group := startGroup(t, 3)
-	moved, address := group[2], config.Addresses{Client: freeAddress(t), Peer: freeAddress(t), HTTP: freeAddress(t)}
+	moved, address := group[2], freeAddresses(t, 1)[0]
 	c, err := client.New(client.Config{Endpoints: []string{group[0].Listen.Client, group[1].Listen.Client, moved.Listen.Client, address.Client}, Timeout: patience})
 	must(t, err)
 	defer c.Close()

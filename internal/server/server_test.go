@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -214,7 +215,11 @@ func TestMinorityRefusesAndEndsItsStreams(t *testing.T) {
 }
 
 func TestTakenPortIsAnError(t *testing.T) {
-	if err := Run(t.Context(), newGroup(t, 1)[0].Config, func(uint64) {}); err == nil {
+	m := newGroup(t, 1)[0]
+	taken, err := net.Listen("tcp", m.Listen.Peer)
+	must(t, err)
+	defer taken.Close()
+	if err := Run(t.Context(), m.Config, func(uint64) {}); err == nil {
 		t.Error("it ran on ports that are taken")
 	}
 }
@@ -222,7 +227,6 @@ func TestTakenPortIsAnError(t *testing.T) {
 // The spare copies hold secrets, and are written wherever these paths lead.
 func TestCorruptionInThePathsChangesTheSettings(t *testing.T) {
 	m := newGroup(t, 1)[0]
-	m.release()
 	s := newServer(m.Config)
 	for _, path := range []*string{&m.Config.DataDir, &m.Config.Mark} {
 		before := s.settings()
@@ -235,7 +239,6 @@ func TestCorruptionInThePathsChangesTheSettings(t *testing.T) {
 // Only the server itself may close its batcher. A flag that corruption has set would refuse every request for good.
 func TestBatcherThatClosesByItselfEndsTheWorker(t *testing.T) {
 	m := newGroup(t, 1)[0]
-	m.release()
 	s := newServer(m.Config)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
