@@ -13,11 +13,11 @@ import (
 )
 
 type metrics struct {
-	registry                           *prometheus.Registry
-	troubles, evicted                  prometheus.Counter
-	events                             *prometheus.CounterVec
-	sent                               [transport.Forward + 1]prometheus.Counter
-	leaderChanges, resets, repairBytes atomic.Uint64
+	registry                                      *prometheus.Registry
+	troubles                                      prometheus.Counter
+	events                                        *prometheus.CounterVec
+	sent                                          [transport.Forward + 1]prometheus.Counter
+	leaderChanges, resets, repairBytes, evictions atomic.Uint64
 }
 
 func newMetrics(s *server) *metrics {
@@ -41,7 +41,6 @@ func newMetrics(s *server) *metrics {
 	with.NewGaugeFunc(prometheus.GaugeOpts(counter("clock_skew_seconds", "This replica's clock minus the median of those that it hears.")),
 		func() float64 { return s.View().ClockSkew.Seconds() })
 	m.troubles = with.NewCounter(counter("disk_troubles_total", "Errors of the disk."))
-	m.evicted = with.NewCounter(counter("evicted_connections_total", "Clients' connections that were closed for want of room."))
 	with.NewGaugeFunc(prometheus.GaugeOpts(counter("client_connections", "Clients' connections.")), func() float64 { return float64(s.access.Held().Connections) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(counter("client_bytes", "The memory that clients are charged for.")), func() float64 {
 		held := s.access.Held()
@@ -55,6 +54,7 @@ func newMetrics(s *server) *metrics {
 		with.NewCounterFunc(counter(name, help), func() float64 { return float64(value.Load()) })
 	}
 	total("leader_changes_total", "Changes of leader seen.", &m.leaderChanges)
+	total("evicted_connections_total", "Clients' connections that were closed for want of room.", &m.evictions)
 	total("resets_total", "New epochs seen.", &m.resets)
 	total("repair_bytes_total", "Bytes received from other replicas for repair.", &m.repairBytes)
 

@@ -15,28 +15,42 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
 )
 
 const probeInterval, probeTimeout = 2 * time.Second, batcher.LongestWait + time.Second
 
+const maxFailedProbes = 4
+
 // probe repeatedly connects to the replica's own three ports, as a new client or peer would, to
 // detect a hang. Any reply counts as healthy, even a refusal, and so does a failure to connect: only
 // silence shows a hang. One silent probe is tolerated, because a replica that is merely overloaded
 // must not restart.
+//
+// Some calls need no other replica, so those must really be answered. They too can fail in a flood,
+// but then connections are being evicted.
 func (s *server) probe(ctx context.Context, clients, web net.Addr) error {
-	security := insecure.NewCredentials()
+	port := door{address: clients, announce: s.listener.ExpectProbe}
 	if s.config.ClientsNeedTLS() {
-		security = credentials.NewTLS(&tls.Config{
-			Certificates: []tls.Certificate{s.config.PeerCertificate}, RootCAs: s.config.Authority, ServerName: "localhost",
-		})
+		port.tls = &tls.Config{Certificates: []tls.Certificate{s.config.PeerCertificate}, RootCAs: s.config.Authority, ServerName: "localhost"}
 	}
-	for {
-		if err := errors.Join(s.network.Check(ctx), s.broker.Check()); err != nil {
+	for failures := uint(0); ; {
+		evicted := s.metrics.evictions.Load()
+		shut := port.answers(ctx)
+		if failures++; shut == nil || s.metrics.evictions.Load() != evicted || ctx.Err() != nil {
+			failures = 0
+		}
+		if failures < maxFailedProbes {
+			shut = nil
+		}
+		if err := errors.Join(s.network.Check(ctx), s.broker.Check(), shut); err != nil {
 			return fmt.Errorf("%w: %w", errDamaged, err)
 		}
-		if !silent(ctx, clients, security, s.listener.ExpectProbe) && showsStatus(ctx, web) {
+		// A histogram whose count is corrupt makes this spin for ever, which is a hang like any other.
+		_, _ = s.metrics.registry.Gather()
+		if !port.silent(ctx) && showsStatus(ctx, web) {
 			s.watchdog.idle[clientPort].Store(-maxIdle / 2)
 		}
 		select {
@@ -50,48 +64,99 @@ func (s *server) probe(ctx context.Context, clients, web net.Addr) error {
 // showsStatus probes the HTTP port. It demands a valid status and not just any reply, because that
 // page depends on no other replica.
 func showsStatus(ctx context.Context, address net.Addr) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
 	dial, reached := dialer()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address.String()+"/status", nil)
-	if err != nil {
-		return true
-	}
-	response, err := (&http.Transport{DisableKeepAlives: true, DialContext: dial}).RoundTrip(request)
-	if err != nil {
-		return !reached.Load()
-	}
-	defer response.Body.Close()
 	var status Status
-	return json.NewDecoder(response.Body).Decode(&status) == nil && status.State != ""
+	err := getJSON(ctx, &http.Transport{DisableKeepAlives: true, DialContext: dial}, "http://"+address.String()+"/status", &status)
+	return !reached.Load() || err == nil && status.State != ""
 }
 
-func silent(ctx context.Context, address net.Addr, security credentials.TransportCredentials, announce func(from net.Addr)) bool {
+// door is the client port, as a new client sees it.
+type door struct {
+	address net.Addr
+	// tls is nil for plain text.
+	tls *tls.Config
+	// announce is told where each connection comes from.
+	announce func(from net.Addr)
+}
+
+func (d door) dialer() (dial dialFunc, reached *atomic.Bool) {
+	plain, reached := dialer()
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := plain(ctx, network, address)
+		if err == nil {
+			d.announce(conn.LocalAddr())
+		}
+		return conn, err
+	}, reached
+}
+
+// call makes a gRPC call on a new connection. It returns nil if it could not connect.
+func (d door) call(ctx context.Context, method string, request, response any) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	dial, reached := dialer()
-	connection, err := grpc.NewClient("passthrough:///"+address.String(), grpc.WithTransportCredentials(security),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := dial(ctx, "tcp", address)
-			if err == nil {
-				announce(conn.LocalAddr())
-			}
-			return conn, err
-		}))
+	security := insecure.NewCredentials()
+	if d.tls != nil {
+		security = credentials.NewTLS(d.tls)
+	}
+	dial, reached := d.dialer()
+	connection, err := grpc.NewClient("passthrough:///"+d.address.String(), grpc.WithTransportCredentials(security),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) { return dial(ctx, "tcp", address) }))
 	if err != nil {
-		return false
+		return nil
 	}
 	defer connection.Close()
-	began := time.Now()
-	// Status goes through the read index like any read, and is the only call that a peer's
-	// certificate permits.
-	_, err = etcdserverpb.NewMaintenanceClient(connection).Status(ctx, &etcdserverpb.StatusRequest{})
-	return err != nil && reached.Load() && time.Since(began) > probeTimeout*9/10
+	if err := connection.Invoke(ctx, method, request, response); reached.Load() {
+		return err
+	}
+	return nil
 }
+
+func (d door) silent(ctx context.Context) bool {
+	began := time.Now()
+	// Status goes through the read index like any read, and is the only request that a peer's
+	// certificate permits.
+	err := d.call(ctx, etcdserverpb.Maintenance_Status_FullMethodName, new(etcdserverpb.StatusRequest), new(etcdserverpb.StatusResponse))
+	return err != nil && time.Since(began) > probeTimeout*9/10
+}
+
+// answers returns an error unless both gRPC and JSON answer a call that needs no other replica.
+func (d door) answers(ctx context.Context) error {
+	if err := d.call(ctx, grpc_health_v1.Health_Check_FullMethodName, new(grpc_health_v1.HealthCheckRequest), new(grpc_health_v1.HealthCheckResponse)); err != nil {
+		return fmt.Errorf("the client port fails gRPC: %w", err)
+	}
+	scheme := "http://"
+	if d.tls != nil {
+		scheme = "https://"
+	}
+	dial, reached := d.dialer()
+	var version struct{ Etcdserver string }
+	err := getJSON(ctx, &http.Transport{DisableKeepAlives: true, DialContext: dial, TLSClientConfig: d.tls}, scheme+d.address.String()+"/version", &version)
+	if reached.Load() && version.Etcdserver == "" {
+		return errors.Join(errors.New("the client port fails JSON"), err)
+	}
+	return nil
+}
+
+func getJSON(ctx context.Context, via *http.Transport, url string, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := via.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return json.NewDecoder(response.Body).Decode(into)
+}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // dialer returns a dial function that records whether it connected. A failure to connect is the
 // fault of a firewall or the kernel, which a restart would not cure.
-func dialer() (dial func(ctx context.Context, network, address string) (net.Conn, error), reached *atomic.Bool) {
+func dialer() (dial dialFunc, reached *atomic.Bool) {
 	reached = new(atomic.Bool)
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, network, address)

@@ -149,6 +149,7 @@ func (s *server) run(ctx context.Context, progress func(needs uint64)) (err erro
 	running.Go(func() { s.reserveMemory(ctx) })
 	running.Go(func() { s.reviewFiles(ctx) })
 	running.Go(func() { stop(s.paceCollector(ctx)) })
+	running.Go(func() { stop(watchTables(ctx, sampleMessages())) })
 	running.Go(func() { stop(s.probe(ctx, clients.Addr(), web.Addr())) })
 	running.Go(func() {
 		stop(fmt.Errorf("client port closed: %w", errors.Join(s.listener.Serve(clients), net.ErrClosed)))
@@ -183,7 +184,7 @@ func (s *server) newAccessControl() *access.Controller {
 	config := access.Config{
 		Limits: access.Limits{Standing: c.ConnectionMemory},
 		Evicted: func(principal string, connections int) {
-			s.metrics.evicted.Add(float64(connections))
+			s.metrics.evictions.Add(uint64(connections))
 			s.events.emit(time.Now(), kindEvicted, "", "of", principal, "connections", connections)
 		},
 	}

@@ -86,5 +86,5 @@ var errDamaged = corrupt.MemoryError("the memory is damaged")
 func (s *server) settings() checksum.Hash {
 	c := s.config
 	return checksum.Of(fmt.Append(nil, s.replica.Settings(), c.Seat, c.Group, c.Replicas, c.InsecureClients, c.SecureClients, c.ServerCertificate.Certificate,
-		c.DataDir, c.Mark, s.batcher.Closed()))
+		c.DataDir, c.Mark, s.batcher.Closed(), s.access.Limits()))
 }

@@ -1,10 +1,15 @@
 package server
 
 import (
+	"context"
 	"net"
+	"reflect"
+	"sync"
 	"testing"
+	"time"
+	"unsafe"
 
-	"google.golang.org/grpc/credentials/insecure"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -58,10 +63,66 @@ func TestOnlySilenceOfThePortIsAHang(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	if !silent(t.Context(), listener.Addr(), insecure.NewCredentials(), func(net.Addr) {}) {
+	port := door{address: listener.Addr(), announce: func(net.Addr) {}}
+	if !port.silent(t.Context()) {
 		t.Error("a port that accepts nobody passed")
 	}
-	if listener.Close(); silent(t.Context(), listener.Addr(), insecure.NewCredentials(), func(net.Addr) {}) {
+	if listener.Close(); port.silent(t.Context()) || port.answers(t.Context()) != nil {
 		t.Error("a failure to connect was taken for a hang")
+	}
+}
+
+func TestPortThatDropsEveryClientFailsItsProbe(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			conn.Close()
+		}
+	}()
+	if (door{address: listener.Addr(), announce: func(net.Addr) {}}).answers(t.Context()) == nil {
+		t.Error("it passed")
+	}
+}
+
+func TestCorruptLimitsOfThePortAreNoticed(t *testing.T) {
+	s := newServer(newGroup(t, 1)[0].Config)
+	defer s.replica.Close()
+	before := s.settings()
+	limit := reflect.ValueOf(s.access).Elem().FieldByName("config").FieldByName("Limits").FieldByName("Standing")
+	*(*int64)(unsafe.Pointer(limit.UnsafeAddr())) ^= 1 << 30
+	if s.settings() == before {
+		t.Error("they are not")
+	}
+}
+
+// stuckCollector never finishes while it is stuck, like a histogram whose count is corrupt.
+type stuckCollector struct{ entered, released chan struct{} }
+
+func (stuckCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c stuckCollector) Collect(chan<- prometheus.Metric) {
+	select {
+	case c.entered <- struct{}{}:
+	case <-c.released:
+	}
+	<-c.released
+}
+
+func TestProbeWaitsForTheMetrics(t *testing.T) {
+	m := newGroup(t, 1)[0]
+	s, stuck := newServer(m.Config), stuckCollector{make(chan struct{}), make(chan struct{})}
+	s.metrics.registry.MustRegister(stuck)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	defer close(stuck.released)
+	running.Go(func() { s.run(ctx, func(uint64) {}) })
+	select {
+	case <-stuck.entered:
+	case <-time.After(patience):
+		t.Error("nothing gathers the metrics, so nothing would notice that they hang")
 	}
 }

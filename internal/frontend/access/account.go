@@ -175,6 +175,9 @@ func (c *Caller) Close() error {
 // Closed reports whether Close has been called.
 func (c *Caller) Closed() bool { return c.closed.Load() }
 
+// Limits returns the limits in force.
+func (ctl *Controller) Limits() Limits { return ctl.config.Limits }
+
 // Held returns what all callers are charged.
 func (ctl *Controller) Held() Limits {
 	ctl.mutex.Lock()
@@ -182,12 +185,12 @@ func (ctl *Controller) Held() Limits {
 	return Limits{ctl.totals[connections], ctl.totals[standing], ctl.totals[passing]}
 }
 
-// sane reports whether the caller's account is possible. A balance may be briefly negative, because
+// sane reports whether the caller's account and badge are possible. A balance may be briefly negative, because
 // a release can overtake its charge.
 func (c *Caller) sane() bool {
 	a := &c.account
 	return !a.closed && a.held[connections] == 1 && min(a.held[standing], a.held[passing]) > -1<<30 &&
-		c.stranger == (c.controller.config.Authority != nil)
+		c.stranger == (c.controller.config.Authority != nil) && c.badge.Load().sound()
 }
 
 func (ctl *Controller) review() {

@@ -9,6 +9,8 @@ import (
 	"net/netip"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
@@ -20,6 +22,7 @@ import (
 var (
 	ErrRevoked    = fmt.Errorf("%w: the client's certificate has been revoked", backend.ErrRefused)
 	errStranger   = fmt.Errorf("%w: the client has shown no certificate", backend.ErrRefused)
+	errCorrupt    = fmt.Errorf("%w: its copy of the client's rights is corrupt", backend.ErrRefused)
 	errUninformed = errors.New("starting: it has not yet learnt which certificates are revoked")
 )
 
@@ -47,7 +50,7 @@ type Caller struct {
 type badge struct {
 	rights.Identity
 	owner    kv.Owner
-	checksum checksum.Hash
+	checksum uint64
 	// life ends when the certificate is revoked.
 	life   context.Context
 	revoke context.CancelCauseFunc
@@ -55,7 +58,22 @@ type badge struct {
 	warned bool
 }
 
-func (b *badge) sum() checksum.Hash { return checksum.Of(fmt.Append(nil, b.Identity, b.owner)) }
+// sum is quick, since it is checked at each use.
+func (b *badge) sum() uint64 {
+	sum := checksum.OfNumbers(xxh3.HashString(b.Name), b.Generation, uint64(b.owner), uint64(len(b.Read)))
+	if b.All {
+		sum = ^sum
+	}
+	for _, prefixes := range [...][]string{b.Read, b.Write} {
+		for _, prefix := range prefixes {
+			sum = checksum.OfNumbers(sum, xxh3.HashString(prefix))
+		}
+	}
+	return sum
+}
+
+// sound is true of no badge, too.
+func (b *badge) sound() bool { return b == nil || b.sum() == b.checksum }
 
 // Identify gives the caller the rights of a certificate that has been verified.
 func (c *Caller) Identify(certificate *x509.Certificate) {
@@ -97,6 +115,9 @@ func (c *Caller) Err() error {
 		return errStranger
 	case b == nil:
 		return nil
+	case !b.sound():
+		go c.Close() // so that the client connects again, and gets a new badge
+		return errCorrupt
 	case !c.controller.informed.Load():
 		return fmt.Errorf("%w: %w", backend.ErrRefused, errUninformed)
 	default:
@@ -154,7 +175,7 @@ func (c *Caller) submit(b *badge, to backend.Backend, request backend.Request, d
 		opened, err = pb.UnwrapRequest(request.Wrapped)
 	}
 	if request.Privileged || err == nil && !b.Allows(opened) {
-		err = c.denial(b)
+		err = pb.Error_ERROR_DENIED
 	}
 	if code, rejected := err.(pb.Error); rejected {
 		done(backend.Reply{Wrapped: pb.WrapResponse(&pb.Response{Error: code}, request.Wrapped)}, nil)
@@ -200,22 +221,11 @@ func pauseIfRefused(p *pause, request []byte, done func(backend.Reply, error)) f
 	}
 }
 
-// denial returns the error for a request that the badge does not allow. If the badge is corrupt,
-// denial returns a checksum error instead and closes the connection, so that the client reconnects
-// and gets a new badge.
-func (c *Caller) denial(b *badge) pb.Error {
-	if b.sum() != b.checksum {
-		go c.Close()
-		return pb.Error_ERROR_CHECKSUM
-	}
-	return pb.Error_ERROR_DENIED
-}
-
 // MayWatch returns nil, ERROR_DENIED, or an error of Err's.
 func (c *Caller) MayWatch(key, end []byte) error {
 	b, err := c.enquire()
 	if b != nil && !b.MayRead(key, end) {
-		return c.denial(b)
+		return pb.Error_ERROR_DENIED
 	}
 	return err
 }

@@ -139,6 +139,31 @@ func TestImpossibleAccountEndsItsConnection(t *testing.T) {
 	}
 }
 
+func TestCorruptRightsEndTheirConnection(t *testing.T) {
+	for i, corrupt := range []func(*badge){
+		func(b *badge) { b.All = true },
+		func(b *badge) { b.Generation |= 1 << 20 },
+		func(b *badge) { b.Name = "clerk" },
+		func(b *badge) { b.Read, b.Write = nil, b.Read },
+		func(b *badge) { b.owner = 0 },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctl := New(Config{})
+			busy, idle, other := enter(ctl, 1).as("meter"), enter(ctl, 1).as("meter"), enter(ctl, 1).as("meter")
+			corrupt(busy.badge.Load())
+			corrupt(idle.badge.Load())
+			if err := busy.MayWatch([]byte("k"), nil); !errors.Is(err, backend.ErrRefused) {
+				t.Error(i, err)
+			}
+			synctest.Wait()
+			ctl.review()
+			if synctest.Wait(); !busy.out || !idle.out || other.out {
+				t.Error(i, busy.out, idle.out, other.out)
+			}
+		})
+	}
+}
+
 func TestRevocationsHeal(t *testing.T) {
 	group := backendtest.New(kv.Limits{})
 	defer group.Close()

@@ -1,0 +1,114 @@
+package server
+
+import (
+	"context"
+	"crypto/ecdh"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"math/big"
+	"reflect"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+)
+
+// Libraries keep tables in writable memory: protobuf one for each type of message, base64 its
+// alphabet, and the curve the multiples of its generator. One flipped bit there would spoil every
+// later request of some kind, or make a good signature fail. So the worker puts the same questions
+// to them again and again, and ends if an answer changes.
+const tablesInterval = time.Second
+
+// watchTables returns when ctx ends, or the tables are damaged.
+func watchTables(ctx context.Context, samples []proto.Message) error {
+	first, err := answers(samples)
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(tablesInterval):
+		}
+		var now checksum.Hash
+		if now, err = answers(samples); err == nil && now != first {
+			err = errors.New("an answer has changed")
+		}
+	}
+	return fmt.Errorf("%w: in the tables of the codecs or the curve: %w", errDamaged, err)
+}
+
+func answers(samples []proto.Message) (checksum.Hash, error) {
+	var all []byte
+	var errs []error
+	note := func(answer []byte, err error) []byte {
+		all, errs = append(all, answer...), append(errs, err)
+		return answer
+	}
+	for _, sample := range samples {
+		// The sample shows that encoding is right, and so encoding can show that decoding is.
+		fromWire, fromJSON := sample.ProtoReflect().New().Interface(), sample.ProtoReflect().New().Interface()
+		note(nil, proto.Unmarshal(note(proto.Marshal(sample)), fromWire))
+		note(nil, protojson.Unmarshal(note(protojson.MarshalOptions{UseProtoNames: true}.Marshal(sample)), fromJSON))
+		note(proto.Marshal(fromWire))
+		note(proto.Marshal(fromJSON))
+	}
+	for _, scalar := range curveScalars() {
+		key, err := ecdh.P256().NewPrivateKey(scalar)
+		if note(nil, err); err == nil {
+			note(key.PublicKey().Bytes(), nil)
+		}
+	}
+	return checksum.Of(all), errors.Join(errs...)
+}
+
+// curveScalars together use all of Go's table, which has a row for each six bits of a scalar.
+func curveScalars() (scalars [][]byte) {
+	for digit := range int64(64) {
+		scalar := new(big.Int)
+		for row := 42; row >= 0; row-- {
+			scalar.Lsh(scalar, 6).Or(scalar, big.NewInt(digit^int64(row%2*63)))
+		}
+		scalars = append(scalars, scalar.FillBytes(make([]byte, 33))[1:])
+	}
+	return scalars
+}
+
+// sampleMessages returns a message for each field in etcd's API. It sets that field alone, so that
+// none can be mistaken for its neighbour. Keelhaul's own types have generated codecs, with no tables.
+func sampleMessages() (samples []proto.Message) {
+	protoregistry.GlobalTypes.RangeMessages(func(kind protoreflect.MessageType) bool {
+		name, fields := string(kind.Descriptor().FullName()), kind.Descriptor().Fields()
+		etcds := strings.HasPrefix(name, "etcdserverpb.") || strings.HasPrefix(name, "mvccpb.") || strings.HasPrefix(name, "keelhaul.etcd.")
+		if !etcds || strings.Contains(name, ".Auth") || strings.Contains(name, ".Internal") {
+			return true
+		}
+		for i := range fields.Len() {
+			sample, field := kind.New(), fields.Get(i)
+			samples = append(samples, sample.Interface())
+			if field.IsList() {
+				list := sample.Mutable(field).List()
+				list.Append(sampleValue(list.NewElement()))
+			} else {
+				sample.Set(field, sampleValue(sample.NewField(field)))
+			}
+		}
+		return true
+	})
+	return samples
+}
+
+// sampleValue is not the zero value, which would not be encoded. A message stays empty.
+func sampleValue(empty protoreflect.Value) protoreflect.Value {
+	everyDigit, _ := base64.StdEncoding.DecodeString("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/")
+	for _, value := range []any{true, int32(1), uint32(1), int64(1), uint64(1), protoreflect.EnumNumber(1), "a", everyDigit} {
+		if reflect.TypeOf(value) == reflect.TypeOf(empty.Interface()) {
+			return protoreflect.ValueOf(value)
+		}
+	}
+	return empty
+}
