@@ -37,7 +37,7 @@ func (l Limits) orDefaults() Limits {
 		Seats:         cmp.Or(l.Seats, 1),
 		QuotaBytes:    cmp.Or(l.QuotaBytes, 8<<30),
 		HistoryBytes:  cmp.Or(l.HistoryBytes, 256<<20),
-		Leases:        cmp.Or(l.Leases, 500_000),
+		Leases:        cmp.Or(l.Leases, MaxLeases),
 		Sessions:      cmp.Or(l.Sessions, 1<<16),
 		SessionBytes:  cmp.Or(l.SessionBytes, 128<<20),
 		ResponseBytes: cmp.Or(l.ResponseBytes, 64<<20),
@@ -51,6 +51,9 @@ func (l Limits) orDefaults() Limits {
 // MaxKeyBytes is the length of the longest key that a client may write. The store's index
 // now and then copies 64 keys, which cannot be charged: its shape differs among replicas.
 const MaxKeyBytes = 128 << 10
+
+// MaxLeases is the default of Limits.Leases.
+const MaxLeases = 500_000
 
 // These limits are etcd's.
 const (

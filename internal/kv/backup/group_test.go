@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
+	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
 func TestRightsToEveryKeyAreNotEnough(t *testing.T) {
@@ -66,5 +68,30 @@ func TestBackupGoesOnWhereTheGroupSaidThoughTheResponseIsCorruptedMeanwhile(t *t
 	}
 	for range Take(t.Context(), ask) {
 		next.Key[0] ^= 1
+	}
+}
+
+func TestCheckKnowsWhatAGroupTakes(t *testing.T) {
+	value := func(size int) *pb.Page {
+		const late = 1 << 52
+		pair := &pb.KeyValue{Key: []byte("k"), Value: make([]byte, size), CreateRevision: late, ModRevision: late, Version: late, Lease: -1, Owner: 1 << 63}
+		return &pb.Page{Kvs: []*pb.KeyValue{pair}, Leases: []*pb.SavedLease{{Id: -1}}}
+	}
+	leases := func(count int) *pb.Page {
+		page := new(pb.Page)
+		for id := range int64(count) {
+			page.Leases = append(page.Leases, &pb.SavedLease{Id: id + 1})
+		}
+		return page
+	}
+	for page, takes := range map[*pb.Page]bool{
+		value(kv.MaxRequestBytes - 11): true, value(kv.MaxRequestBytes + 30): false, leases(kv.MaxLeases): true, leases(kv.MaxLeases + 1): false,
+	} {
+		page.Summary = &pb.Summary{Index: 1 << 52, Keys: int64(len(page.Kvs)), Leases: int64(len(page.Leases)), DataBytes: 1 << 30}
+		var file bytes.Buffer
+		Write(&file, func(yield func(*pb.Page, error) bool) { yield(page, nil) })
+		if _, err := Verify(&file); takes != (err == nil) {
+			t.Error(page.SizeVT(), "bytes:", err)
+		}
 	}
 }

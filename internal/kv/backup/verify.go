@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
+	"math"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/kv"
@@ -63,8 +64,10 @@ func (c *content) add(page *pb.Page) {
 
 // validate applies the group's own rules to one step of the restore.
 func (c *content) validate(step *pb.RestoreRequest) {
-	step.Id = ^uint32(0) // the longest on the wire
-	if err := kv.Validate(&pb.Request{Op: &pb.Request_Restore{Restore: step}}); err != nil && c.err == nil {
+	const longest = math.MaxUint64 // on the wire
+	step.Id = math.MaxUint32
+	session := &pb.Session{Id: longest, Epoch: longest, Sequence: longest, AnsweredBelow: longest}
+	if err := kv.Validate(&pb.Request{Session: session, Op: &pb.Request_Restore{Restore: step}}); err != nil && c.err == nil {
 		c.err = fmt.Errorf("a group would refuse part of it: %w", err)
 	}
 }
@@ -79,6 +82,8 @@ func (c *content) check(summary *pb.Summary) error {
 	switch {
 	case uint64(c.lastRevision) > summary.Index:
 		return fmt.Errorf("a key has revision %d, beyond the backup's index %d", c.lastRevision, summary.Index)
+	case len(c.leases) > kv.MaxLeases:
+		return fmt.Errorf("it holds %d leases, and a group takes %d", len(c.leases), kv.MaxLeases)
 	case int64(len(c.sizes)) != summary.Keys || int64(len(c.leases)) != summary.Leases || size > summary.DataBytes:
 		return fmt.Errorf("it holds %d keys and %d leases in %d bytes, and its summary says %d, %d and %d",
 			len(c.sizes), len(c.leases), size, summary.Keys, summary.Leases, summary.DataBytes)
