@@ -22,7 +22,7 @@ import (
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		getCommand(), putCommand(), delCommand(), addCommand(),
-		watchCommand(), leaseCommand(), lockCommand(), epochsCommand(),
+		watchCommand(), leaseCommand(), lockCommand(), guardCommand(), epochsCommand(),
 		backupCommand(), restoreCommand(), importCommand(),
 	}
 }

@@ -17,6 +17,17 @@ import (
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
+// TestMain lets the test's binary stand in for the program, which `keelhaul lock` starts again.
+func TestMain(m *testing.M) {
+	if len(os.Args) < 2 || os.Args[1] != "lock" && os.Args[1] != "guard" {
+		os.Exit(m.Run())
+	}
+	root := &cobra.Command{Use: "keelhaul"}
+	if root.AddCommand(Commands()...); root.Execute() != nil {
+		os.Exit(1)
+	}
+}
+
 func startGroup(t *testing.T) *nativetest.Group {
 	g := nativetest.Start(3, kv.Limits{})
 	t.Cleanup(g.Close)

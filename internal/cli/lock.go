@@ -2,20 +2,14 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/client"
 )
-
-// killAfter is how long a command has to stop once it has been asked to.
-const killAfter = 2 * time.Second
 
 // exit is a variable for the sake of tests.
 var exit = os.Exit
@@ -29,8 +23,11 @@ func lockCommand() *cobra.Command {
 		Long: `Wait for a lock, run a command, release the lock, and exit as the command did.
 Without a command, print the fencing token and hold the lock until Ctrl-C.
 
-If the lock may have been lost, the command gets SIGTERM, and SIGKILL two seconds
-later. A process can always be paused for longer than that, so the command also
+If the lock may have been lost, or this program is stopped or killed, the command
+and all that it has started get SIGTERM, and SIGKILL two seconds later. So does
+what a command that fails leaves running.
+
+A process can always be paused for longer than that, so the command also
 gets $KEELHAUL_LOCK_TOKEN, which is higher for each holder than for the last:
 have what the lock protects refuse a token below one that it has seen.`,
 		Example: `  keelhaul lock switching -- ./open-feeder 7
@@ -45,13 +42,12 @@ have what the lock protects refuse a token below one that it has seen.`,
 		if err != nil {
 			return err
 		}
-		err = r.hold(lock, r.args[1:])
+		status, err := r.hold(lock, r.args[1:])
 		if failure := lock.Unlock(context.WithoutCancel(r.ctx)); failure != nil {
 			r.warn("the lock will be released when its time to live runs out: %v", advised{error: failure})
 		}
-		if failed, ok := errors.AsType[*exec.ExitError](err); ok {
-			exit(statusOf(failed))
-			return nil
+		if err == nil && status != 0 {
+			exit(status)
 		}
 		return err
 	})
@@ -61,7 +57,7 @@ have what the lock protects refuse a token below one that it has seen.`,
 	return command
 }
 
-func (r *run) hold(lock *client.Lock, argv []string) (err error) {
+func (r *run) hold(lock *client.Lock, argv []string) (status int, err error) {
 	ctx, cancel := context.WithCancel(lock.Context())
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
@@ -73,24 +69,11 @@ func (r *run) hold(lock *client.Lock, argv []string) (err error) {
 			<-ctx.Done()
 		}
 	} else {
-		child := exec.CommandContext(ctx, argv[0], argv[1:]...)
-		child.Stdin, child.Stdout, child.Stderr = r.command.InOrStdin(), r.out(), r.command.ErrOrStderr()
-		child.Env = append(os.Environ(), fmt.Sprint("KEELHAUL_LOCK_TOKEN=", lock.Token()))
-		child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
-		child.WaitDelay = killAfter
-		err = child.Run()
+		status, err = r.runGuarded(argv, append(os.Environ(), fmt.Sprint("KEELHAUL_LOCK_TOKEN=", lock.Token())), ctx.Done())
 	}
 	if lost := lock.Err(); lost != nil {
 		// The cause is text only: its advice is about leases, not locks.
-		return fmt.Errorf("lost the lock %q, so check what was done under it: %s", r.args[0], lost.Error())
+		return 0, fmt.Errorf("lost the lock %q, so check what was done under it: %s", r.args[0], lost.Error())
 	}
-	return err
-}
-
-// statusOf reports a signal as a shell does.
-func statusOf(failed *exec.ExitError) int {
-	if status, ok := failed.Sys().(syscall.WaitStatus); ok && status.Signaled() {
-		return 128 + int(status.Signal())
-	}
-	return failed.ExitCode()
+	return status, err
 }

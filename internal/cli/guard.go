@@ -1,0 +1,190 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+)
+
+// The guard is a second process, between `keelhaul lock` and its command. It stops the command and
+// all its descendants when a pipe from `keelhaul lock` closes, and so also when that is killed.
+//
+// A process group would not do. The command must stay in the terminal's group to read from it, and
+// its steps may make groups of their own.
+
+// killAfter is how long a command has to stop once it has been asked to.
+const killAfter = 2 * time.Second
+
+// runGuarded runs a command until it ends or stop is closed, and returns its exit status.
+func (r *run) runGuarded(argv, env []string, stop <-chan struct{}) (int, error) {
+	if _, err := exec.LookPath(argv[0]); err != nil {
+		return 0, err
+	}
+	self, err := executable()
+	if err != nil {
+		return 0, err
+	}
+	theirs, ours, err := os.Pipe()
+	if err != nil {
+		return 0, err
+	}
+	defer theirs.Close()
+	defer ours.Close()
+	// The pipe keeps its number, since ExtraFiles would displace a file that is meant for the command.
+	if _, err := unix.FcntlInt(theirs.Fd(), unix.F_SETFD, 0); err != nil {
+		return 0, err
+	}
+	guard := exec.Command(self, append([]string{"guard", fmt.Sprint(theirs.Fd())}, argv...)...)
+	guard.Args[0], guard.Env, guard.WaitDelay = os.Args[0], env, killAfter
+	guard.Stdin, guard.Stdout, guard.Stderr = r.command.InOrStdin(), r.out(), r.command.ErrOrStderr()
+	adoptOrphans()
+	if err := guard.Start(); err != nil {
+		return 0, err
+	}
+	go func() {
+		<-stop
+		ours.Close()
+	}()
+	if err := guard.Wait(); guard.ProcessState == nil {
+		return 0, err
+	}
+	status := guard.ProcessState.Sys().(syscall.WaitStatus)
+	if status.Signaled() {
+		// The guard was killed, and has left its work to this process.
+		stopDescendants(reap(func(int, syscall.WaitStatus) {}))
+	}
+	return statusOf(status), nil
+}
+
+func guardCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "guard PIPE COMMAND [ARGUMENT...]", Args: cobra.MinimumNArgs(2), Hidden: true, DisableFlagParsing: true,
+		RunE: func(_ *cobra.Command, args []string) error {
+			pipe, err := strconv.Atoi(args[0])
+			if err != nil {
+				return err
+			}
+			syscall.CloseOnExec(pipe)
+			status, err := guard(os.NewFile(uintptr(pipe), "pipe"), args[1:])
+			if err == nil {
+				exit(status)
+			}
+			return err
+		},
+	}
+}
+
+func guard(pipe io.Reader, argv []string) (status int, err error) {
+	stop := make(chan os.Signal, 1)
+	signal.Notify(stop, syscall.SIGTERM)
+	go func() {
+		_, _ = io.Copy(io.Discard, pipe)
+		stop <- syscall.SIGTERM
+	}()
+	adoptOrphans()
+	runtime.LockOSThread() // The signal at a parent's death comes when its thread ends.
+	command := exec.Command(argv[0], argv[1:]...)
+	command.Stdin, command.Stdout, command.Stderr, command.SysProcAttr = os.Stdin, os.Stdout, os.Stderr, diesWithParent()
+	if err := command.Start(); err != nil {
+		return 0, err
+	}
+	// What kills the process group of `keelhaul lock` must spare the guard.
+	_ = syscall.Setpgid(0, 0)
+
+	ended, awaited := make(chan struct{}), command.Process.Pid
+	childless := reap(func(pid int, how syscall.WaitStatus) {
+		if pid == awaited {
+			status, awaited = statusOf(how), 0
+			close(ended)
+		}
+	})
+	select {
+	case <-ended:
+		if status == 0 && len(stop) == 0 {
+			return 0, nil // What it has left running, such as a daemon, it meant to leave.
+		}
+	case <-stop:
+	}
+	stopDescendants(childless)
+	return status, nil
+}
+
+// reap reports the end of each child. It closes its result when there are no more.
+func reap(ended func(pid int, how syscall.WaitStatus)) <-chan struct{} {
+	childless := make(chan struct{})
+	go func() {
+		defer close(childless)
+		for {
+			var how syscall.WaitStatus
+			if pid, err := syscall.Wait4(-1, &how, 0, nil); err == nil {
+				ended(pid, how)
+			} else if err != syscall.EINTR {
+				return
+			}
+		}
+	}()
+	return childless
+}
+
+// stopDescendants asks them to stop, kills those that do not, and returns when all are gone.
+func stopDescendants(childless <-chan struct{}) {
+	family := descendants{}
+	family.signal(syscall.SIGTERM, syscall.SIGCONT)
+	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) < killAfter {
+			family.signal()
+		} else {
+			family.signal(syscall.SIGKILL)
+		}
+		select {
+		case <-childless:
+			if len(family) == 0 {
+				return
+			}
+		default:
+		}
+	}
+}
+
+// descendants remembers this process's, for systems on which an orphan passes to init.
+type descendants map[int]bool
+
+// signal brings the set up to date, and sends signals to all in it.
+func (d descendants) signal(signals ...syscall.Signal) {
+	parentOf, self := parents(), os.Getpid()
+	maps.DeleteFunc(d, func(pid int, _ bool) bool { return parentOf[pid] == 0 })
+	// Parents come first, or a script would go on to its next step.
+	order := slices.Sorted(maps.Keys(d))
+	for known := -1; known != len(d); {
+		known = len(d)
+		for pid, parent := range parentOf {
+			if !d[pid] && (parent == self || d[parent]) {
+				d[pid], order = true, append(order, pid)
+			}
+		}
+	}
+	for _, signal := range signals {
+		for _, pid := range order {
+			_ = syscall.Kill(pid, signal) // It may have ended.
+		}
+	}
+}
+
+// statusOf reports a signal as a shell does.
+func statusOf(status syscall.WaitStatus) int {
+	if status.Signaled() {
+		return 128 + int(status.Signal())
+	}
+	return status.ExitStatus()
+}

@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"bytes"
+	"os"
+	"strconv"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// executable is this program, even if an upgrade has replaced its file.
+func executable() (string, error) { return "/proc/self/exe", nil }
+
+// adoptOrphans keeps a descendant whose parent has ended from passing to init.
+func adoptOrphans() { _ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) }
+
+func diesWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
+
+// parents returns the parent of each process.
+func parents() map[int]int {
+	parentOf := map[int]int{}
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil {
+			continue
+		}
+		// The state and the parent follow the name, which may hold anything.
+		stat, _ := os.ReadFile("/proc/" + entry.Name() + "/stat")
+		if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > 1 {
+			parentOf[pid], _ = strconv.Atoi(string(fields[1]))
+		}
+	}
+	return parentOf
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// startLock runs `keelhaul lock` on a script, in a session of its own, and returns what the script prints.
+func startLock(t *testing.T, script string, terminal *os.File) (*exec.Cmd, *bufio.Reader) {
+	out, in, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer in.Close()
+	t.Cleanup(func() { out.Close() })
+	out.SetReadDeadline(time.Now().Add(30 * time.Second))
+	lock := exec.Command(os.Args[0], "lock", "--ttl=1m", "--timeout=1m", t.Name(), "--", "sh", "-c", script)
+	lock.Stdout, lock.SysProcAttr = in, &syscall.SysProcAttr{Setsid: true, Setctty: terminal != nil}
+	if terminal != nil {
+		lock.Stdin = terminal
+	}
+	if err := lock.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { lock.Process.Kill(); lock.Wait() })
+	return lock, bufio.NewReader(out)
+}
+
+func TestLockLeavesNoStepOfItsCommandAtWork(t *testing.T) {
+	startGroup(t)
+	// The step is an orphan in a session of its own, and ignores SIGTERM. It holds the output open while it lives.
+	const script = `trap 'exit 0' TERM; (setsid sh -c "trap '' TERM; echo $PPID \$\$; exec sleep 60" &); sleep 60 & wait`
+	for name, end := range map[string]func(lock, guard int){
+		"terminated":       func(lock, _ int) { syscall.Kill(lock, syscall.SIGTERM) },
+		"killed":           func(lock, _ int) { syscall.Kill(lock, syscall.SIGKILL) },
+		"its group killed": func(lock, _ int) { syscall.Kill(-lock, syscall.SIGKILL) },
+		"its guard killed": func(_, guard int) { syscall.Kill(guard, syscall.SIGKILL) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			lock, out := startLock(t, script, nil)
+			var guard, step int
+			if _, err := fmt.Fscanln(out, &guard, &step); err != nil {
+				t.Fatal(err)
+			}
+			for group, _ := syscall.Getpgid(guard); group != guard && group > 0; group, _ = syscall.Getpgid(guard) {
+				time.Sleep(time.Millisecond)
+			}
+			end(lock.Process.Pid, guard)
+			if err := lock.Wait(); name == "terminated" && err != nil {
+				t.Errorf("the command exited with 0, and the lock with %v", err)
+			}
+			if lock.ProcessState.Exited() && syscall.Kill(step, 0) == nil {
+				t.Error("the lock was released while the step was at work")
+			}
+			if _, err := io.ReadAll(out); err != nil {
+				syscall.Kill(step, syscall.SIGKILL)
+				t.Error("the step is still at work:", err)
+			}
+		})
+	}
+}
+
+func TestLockLetsItsCommandReadTheTerminal(t *testing.T) {
+	startGroup(t)
+	keyboard, err := os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0)
+	if err != nil {
+		t.Skip("there are no terminals:", err)
+	}
+	defer keyboard.Close()
+	unix.IoctlSetPointerInt(int(keyboard.Fd()), unix.TIOCSPTLCK, 0)
+	number, _ := unix.IoctlGetInt(int(keyboard.Fd()), unix.TIOCGPTN)
+	terminal, err := os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|syscall.O_NOCTTY, 0)
+	if err != nil {
+		t.Skip("there are no terminals:", err)
+	}
+	defer terminal.Close()
+	_, out := startLock(t, `read answer; echo "$answer"`, terminal)
+	fmt.Fprintln(keyboard, "yes")
+	if line, err := out.ReadString('\n'); line != "yes\n" {
+		t.Fatalf("read %q, %v", line, err)
+	}
+}

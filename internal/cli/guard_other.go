@@ -1,0 +1,32 @@
+//go:build !linux
+
+package cli
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+)
+
+func executable() (string, error) { return os.Executable() }
+
+// adoptOrphans takes Linux. Elsewhere a process that was orphaned before the stop is out of reach.
+func adoptOrphans() {}
+
+func diesWithParent() *syscall.SysProcAttr { return nil }
+
+// parents returns the parent of each process.
+func parents() map[int]int {
+	parentOf := map[int]int{}
+	ps := exec.Command("/bin/ps", "-A", "-o", "pid=", "-o", "ppid=")
+	listed, _ := ps.Output() // reap may take its status
+	for line := range strings.Lines(string(listed)) {
+		var pid, parent int
+		if _, err := fmt.Sscan(line, &pid, &parent); err == nil && pid != ps.Process.Pid {
+			parentOf[pid] = parent
+		}
+	}
+	return parentOf
+}
