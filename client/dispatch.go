@@ -103,6 +103,9 @@ func (c *Client) receive(reply *pb.Reply, from *connection, now time.Time) bool 
 		from.answered, call.failures = now, max(call.failures, busyFailures)
 		c.calls.markRefused(call)
 		c.retry(a, true, response.Error, now)
+		if call.write {
+			c.report(now)
+		}
 	case stamp.Before(call.floor) && (response.Header != nil || response.Error == pb.Error_ERROR_NONE):
 		// Only a request that is wrong in itself is answered without a stamp.
 		from.present(c.witness.seals)
@@ -112,6 +115,9 @@ func (c *Client) receive(reply *pb.Reply, from *connection, now time.Time) bool 
 		from.replica.failures, from.replica.trouble, c.replicas.failures, c.replicas.rebuffs = 0, nil, 0, 0
 		c.observe(stamp, now)
 		c.answer(a, response, now)
+		if call.write && len(reply.Wrapped) > reportBytes {
+			c.report(now)
+		}
 		return stamp == c.witness.newest
 	}
 	return false

@@ -424,3 +424,37 @@ func TestLargeCallsAreNotCopiedForTakingAsLongAsTheyDo(t *testing.T) {
 		do(t, c, Put("k", make([]byte, 200<<10)))
 	})
 }
+
+func TestLargeRepliesAreRememberedUntilTheyArrive(t *testing.T) {
+	for name, test := range map[string]struct{ calls, kibibytes int }{"many": {100, 500}, "very large": {3, 20_000}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+				c := connect(t, g, neverHedge, func(config *Config) { config.Timeout = time.Hour })
+				for i := range test.kibibytes / 500 {
+					do(t, c, Put(fmt.Sprint("table/", i), make([]byte, 500<<10)))
+				}
+				g.Set(faults{Forget: 1})
+				errs := start(t.Context(), c, Txn(Add("n", 1), List(Prefix("table/"))), test.calls)
+				time.Sleep(time.Millisecond)
+				g.Set(faults{})
+				succeed(t, errs)
+				wantValue(t, c, "n", strconv.Itoa(test.calls))
+			})
+		})
+	}
+}
+
+// The network may have doubled the one copy that the client sent.
+func TestAForgottenWriteGetsNoNewNumber(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g, neverHedge)
+		do(t, c, Add("n", 1))
+		c.mutex.Lock()
+		c.session.first--
+		c.unlock()
+		if _, err := c.Add(t.Context(), "n", 2); !isUnknown(err) {
+			t.Fatal(err)
+		}
+		wantValue(t, c, "n", "1")
+	})
+}

@@ -17,6 +17,8 @@ type session struct {
 	// Writes below first have ended, and ended[i] is whether first+i has.
 	first uint64
 	ended []bool
+	// unreported is whether a write has ended since the last report, and reporting whether one is in flight.
+	unreported, reporting bool
 }
 
 // ticket is a write's place in a session. The zero ticket is none.
@@ -25,7 +27,7 @@ type ticket struct {
 }
 
 func (s *session) callsInFlight() int {
-	if s.opening != nil {
+	if s.opening != nil || s.reporting {
 		return 1
 	}
 	return 0
@@ -56,7 +58,7 @@ func (s *session) release(t ticket) {
 	if !s.issued(t) {
 		return
 	}
-	s.ended[t.sequence-s.first] = true
+	s.ended[t.sequence-s.first], s.unreported = true, true
 	for len(s.ended) > 0 && s.ended[0] {
 		s.ended = s.ended[1:]
 		s.first++
@@ -107,6 +109,38 @@ func (c *Client) opened(response *pb.Response, err error) {
 	}
 }
 
+// reportBytes is the size of a reply that the group should not keep until the next write.
+const reportBytes = 256 << 10
+
+// report tells the group which writes have ended, so that it lets go of their responses. A new write
+// says much the same, but a retry cannot, and a session that is full takes no more.
+func (c *Client) report(now time.Time) {
+	s := &c.session
+	if !s.unreported || s.reporting || c.closed {
+		return
+	}
+	s.unreported, s.reporting = false, true
+	ended := &pb.SessionCloseRequest{Id: s.id, Epoch: s.epoch, AnsweredBelow: s.first, Answered: make([]byte, (len(s.ended)+7)/8)}
+	for i := range s.ended {
+		if s.ended[i] {
+			ended.Answered[i/8] |= 1 << (i % 8)
+		}
+	}
+	report := &call{
+		ctx: c.life, deadline: now.Add(c.config.Timeout), floor: c.witness.newest,
+		request: pb.WrapRequest(&pb.Request{Op: &pb.Request_SessionClose{SessionClose: ended}}),
+		done: func(_ *pb.Response, err error) {
+			c.mutex.Lock()
+			defer c.unlock()
+			if s.id == ended.Id && s.epoch == ended.Epoch {
+				s.unreported, s.reporting = s.unreported || err != nil, false
+			}
+		},
+	}
+	c.calls.add(report)
+	c.dispatch(report, now)
+}
+
 func endsSession(code pb.Error) bool {
 	return code == pb.Error_ERROR_SESSION_EPOCH || code == pb.Error_ERROR_SESSION_NOT_FOUND ||
 		code == pb.Error_ERROR_SESSION_FORGOTTEN
@@ -120,7 +154,8 @@ func (c *Client) sessionEnded(a *attempt, code pb.Error, now time.Time) {
 	if code != pb.Error_ERROR_SESSION_FORGOTTEN && c.session.issued(call.ticket) {
 		c.session = session{}
 	}
-	c.retry(a, true, code, now)
+	// What is forgotten may have been applied, even if it was sent once: messages can be doubled.
+	c.retry(a, code != pb.Error_ERROR_SESSION_FORGOTTEN, code, now)
 	switch {
 	case call.doubt && len(call.attempts) == 0:
 		c.finish(call, nil, &UnknownOutcomeError{code})

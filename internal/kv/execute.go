@@ -95,6 +95,7 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 	if m.meta.dataBytes > m.request.dataBytesBefore && !m.Restoring() { // a full group has room for a restore's lease
 		m.requireRoom(0, 0)
 	}
+	m.requireMemorable(r, response)
 	if m.guessed() {
 		m.fail(pb.Error_ERROR_BUSY)
 	}

@@ -1,12 +1,19 @@
 package kv
 
 import (
+	"encoding/binary"
+	"slices"
+
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
 // session remembers the responses to a client's writes, in buckets of
 // consecutive sequence numbers. The newest bucket is in the session's own row,
-// so a client with few writes in flight costs one row.
+// so a client with few writes in flight costs one row. A large response has rows
+// of its own, and an empty place in its bucket.
+//
+// A response is kept until the client has stopped waiting for it, or the session ends. So
+// what bounds a session is that a full one refuses writes.
 //
 // Invariant: a sequence number at or above floor was applied if and only if it
 // is in its bucket. Forgetting anything raises floor or ends the session, and
@@ -23,35 +30,36 @@ type session struct {
 	used int64
 	// highest is the greatest sequence number applied. Its bucket is in responses.
 	highest uint64
-	// olderBytes is the size of the buckets before that.
+	// olderBytes is the size of the buckets before that, and of the large responses.
 	olderBytes int64
 	responses  []byte
 
 	// The session's state when it was loaded.
 	saved      bool
-	savedFloor uint64
 	savedBytes int64
 }
 
 const (
 	bucketSize = 32
-	// maxBucketBytes bounds a bucket, because a row is never split: it goes to a peer in one
-	// message, which has a size limit and must cross a slow link in a few seconds. The bound allows
-	// 4 MiB of values, and the rest of their responses.
-	maxBucketBytes = 4<<20 + 64<<10
+	// A row is never split: it goes to a peer in one message, which must cross a slow link in a few
+	// seconds. So a response over smallResponseBytes is not in a bucket, but in pieces.
+	smallResponseBytes, pieceBytes = 16 << 10, 256 << 10
+	// largeResponses is the number that their keys have in place of a bucket's.
+	largeResponses = -1
 )
 
 // Shares of Limits.SessionBytes.
 const (
-	sessionShare  = 8  // a session that holds more forgets its oldest responses
-	responseShare = 64 // for a larger response, only the fact that the write was applied is kept
+	sessionShare      = 8   // of what is free: a session that holds more is full
+	leastSessionShare = 128 // a session that holds less is not
+	responseShare     = 4   // a write with a larger response is refused
 )
 
 func decodeSession(owner Owner, id int64, row []byte) session {
 	in := reader{rest: row}
 	s := session{id: id, owner: owner, used: in.number(), floor: uint64(in.number()), highest: uint64(in.number()), olderBytes: in.number()}
 	s.loaded, s.responses = !in.broken, in.rest
-	s.saved, s.savedFloor, s.savedBytes = true, s.floor, s.bytes()
+	s.saved, s.savedBytes = true, s.bytes()
 	return s
 }
 
@@ -73,18 +81,25 @@ func (m *Machine) applyOnce(buffer []byte, r *pb.Request, wrapped []byte) []byte
 	case sequence < s.floor:
 		return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, wrapped)
 	}
-	s.floor = max(s.floor, min(r.Session.AnsweredBelow, sequence))
+	m.raiseFloor(min(r.Session.AnsweredBelow, sequence))
 	for in := (reader{rest: m.bucket(sequence / bucketSize)}); sequence <= s.highest && in.more(); {
 		if slot, first := in.number(), in.bytes(); uint64(slot) == sequence%bucketSize {
+			if m.rationing && (len(first) == 0 || len(first) > rationBytes) {
+				return m.appendError(buffer, pb.Error_ERROR_BUSY, wrapped)
+			}
+			if len(first) == 0 {
+				first = m.largeResponse(sequence)
+			}
 			if !pb.Answers(first, wrapped) {
 				return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, wrapped)
-			}
-			if len(first) > rationBytes && m.rationing {
-				return m.appendError(buffer, pb.Error_ERROR_BUSY, wrapped)
 			}
 			m.chargeResponse(len(first))
 			return append(buffer, first...)
 		}
+	}
+	// The oldest write always runs, since the floor cannot rise without it.
+	if sequence > s.floor && m.sessionIsFull() {
+		return m.appendError(buffer, pb.Error_ERROR_BUSY, wrapped)
 	}
 	start := len(buffer)
 	response := m.execute(r)
@@ -93,6 +108,18 @@ func (m *Machine) applyOnce(buffer []byte, r *pb.Request, wrapped []byte) []byte
 		m.keepResponse(sequence, buffer[start:])
 	}
 	return buffer
+}
+
+func (m *Machine) sessionIsFull() bool {
+	s, free := &m.session, m.limits.SessionBytes-m.meta.sessionBytes
+	return s.bytes() > max((free+s.savedBytes)/sessionShare, m.limits.SessionBytes/leastSessionShare)
+}
+
+// requireMemorable fails a write whose response its session could not keep.
+func (m *Machine) requireMemorable(r *pb.Request, response *pb.Response) {
+	if !m.failed() && needsSession(r) && int64(response.SizeVT()) > m.limits.SessionBytes/responseShare {
+		m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
+	}
 }
 
 // bucket returns an encoded bucket: a slot and a wrapped response for each write in it.
@@ -117,13 +144,31 @@ func (m *Machine) bucketKey(number uint64) []byte {
 	return m.key(buckets, nil, m.meta.epoch, m.session.id, int64(number))
 }
 
-// keepResponse stores a response or, if there is no room, only the fact that the write was applied.
+// piecesOf is where the pieces of a large response are.
+func (m *Machine) piecesOf(sequence uint64) span {
+	return buckets.under(m.meta.epoch, m.session.id, largeResponses, int64(sequence))
+}
+
+func (m *Machine) largeResponse(sequence uint64) []byte {
+	var pieces [][]byte
+	m.scan(m.piecesOf(sequence), func(_, piece []byte) bool {
+		pieces = append(pieces, slices.Clone(piece))
+		return true
+	})
+	return slices.Concat(pieces...)
+}
+
 func (m *Machine) keepResponse(sequence uint64, wrapped []byte) {
 	s, number := &m.session, sequence/bucketSize
-	bucket := m.bucket(number)
-	if int64(len(wrapped)) > m.limits.SessionBytes/responseShare || len(bucket)+len(wrapped) > maxBucketBytes {
+	if len(wrapped) > smallResponseBytes {
+		for at := 0; at < len(wrapped); at += pieceBytes {
+			key := binary.BigEndian.AppendUint64(m.piecesOf(sequence).from, uint64(at))
+			m.store.Put(key, wrapped[at:min(at+pieceBytes, len(wrapped))])
+		}
+		s.olderBytes += int64(len(wrapped))
 		wrapped = nil
 	}
+	bucket := m.bucket(number)
 	s.saved = false
 	if number > s.newest() {
 		if s.newest() >= s.floor/bucketSize && len(s.responses) > 0 {
@@ -161,11 +206,10 @@ func (m *Machine) saveSession() {
 		return
 	}
 	// A retry changes nothing, and must not cost as much as the write did.
-	if s.saved && s.floor == s.savedFloor {
+	if s.saved {
 		s.loaded = false
 		return
 	}
-	m.forgetOlder()
 	row := appendNumbers(reuse(m.rowBuffer), m.meta.nextSerial(), int64(s.floor), int64(s.highest), s.olderBytes)
 	head := len(row)
 	row = s.appendUnanswered(row)
@@ -192,24 +236,51 @@ func (s *session) appendUnanswered(row []byte) []byte {
 	return row
 }
 
-// forgetOlder drops the buckets below the floor, and more if the session is too large.
-func (m *Machine) forgetOlder() {
+// raiseFloor drops the buckets and the large responses that are below a new floor.
+func (m *Machine) raiseFloor(floor uint64) {
 	s := &m.session
-	tooLarge := func() bool { return s.olderBytes > m.limits.SessionBytes/sessionShare }
-	if s.olderBytes == 0 || s.floor/bucketSize == s.savedFloor/bucketSize && !tooLarge() {
+	old := s.floor
+	if floor <= old {
 		return
 	}
-	older := buckets.under(m.meta.epoch, s.id)
-	m.scan(older, func(key, responses []byte) bool {
-		number := uint64(lastNumber(key))
-		if number >= s.floor/bucketSize && !tooLarge() {
-			return false
-		}
-		s.floor = max(s.floor, (number+1)*bucketSize)
-		s.olderBytes -= int64(len(responses))
+	s.floor, s.saved = floor, false
+	if floor/bucketSize > old/bucketSize {
+		m.forget(span{buckets.append(nil, m.meta.epoch, s.id), buckets.append(nil, m.meta.epoch, s.id, int64(floor/bucketSize))})
+	}
+	if s.olderBytes > smallResponseBytes {
+		m.forget(span{m.piecesOf(0).from, m.piecesOf(floor).from})
+	}
+}
+
+// forget drops some of the rows that olderBytes counts.
+func (m *Machine) forget(rows span) {
+	s := &m.session
+	before := s.olderBytes
+	if before == 0 {
+		return
+	}
+	m.scan(rows, func(_, row []byte) bool {
+		s.olderBytes -= int64(len(row))
 		return true
 	})
-	m.drop(span{older.from, m.bucketKey(s.floor / bucketSize)})
+	if s.olderBytes != before {
+		s.saved = false
+		m.drop(rows)
+	}
+}
+
+// forgetAnswered lets go of the responses that the client says it has stopped waiting for. A late
+// copy of such a write still finds its place in a bucket, and is refused.
+func (m *Machine) forgetAnswered(r *pb.SessionCloseRequest) {
+	m.raiseFloor(r.AnsweredBelow)
+	large := buckets.under(m.meta.epoch, m.session.id, largeResponses)
+	first := func(key, _ []byte) bool { return lastNumber(key) == 0 }
+	for key := range m.keysOf(large, first) {
+		sequence := uint64(lastNumber(key[:len(key)-8]))
+		if i := sequence - r.AnsweredBelow; i/8 < uint64(len(r.Answered)) && r.Answered[i/8]>>(i%8)&1 != 0 {
+			m.forget(m.piecesOf(sequence))
+		}
+	}
 }
 
 func (m *Machine) openSession() *pb.SessionOpenResponse {
@@ -222,8 +293,14 @@ func (m *Machine) openSession() *pb.SessionOpenResponse {
 // closeSession succeeds if the session has already ended.
 func (m *Machine) closeSession(r *pb.SessionCloseRequest) *pb.SessionCloseResponse {
 	m.saveSession()
-	if r.Epoch == uint64(m.meta.epoch) {
+	switch {
+	case r.Epoch != uint64(m.meta.epoch):
+	case r.AnsweredBelow == 0:
 		m.endSession(m.client, int64(r.Id))
+	case m.rationing:
+		m.fail(pb.Error_ERROR_BUSY) // It cannot be stopped part of the way.
+	case m.loadSession(int64(r.Id)):
+		m.forgetAnswered(r)
 	}
 	return new(pb.SessionCloseResponse)
 }

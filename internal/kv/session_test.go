@@ -44,12 +44,15 @@ func TestRetryIsAnsweredOrRefusedButNotApplied(t *testing.T) {
 	}
 }
 
-func TestResponseTooLargeToRememberIsStillAppliedOnce(t *testing.T) {
-	r := newRig(t, Limits{SessionBytes: 64 * 100})
+func TestWriteWhoseResponseIsTooLargeToRememberIsRefused(t *testing.T) {
+	r := newRig(t, Limits{SessionBytes: 400})
 	r.must(put("a", strings.Repeat("v", 100)))
-	request := r.newSession()(&pb.PutRequest{Key: text("a"), PrevKv: true}, 1, 0)
-	r.must(request)
-	r.expect(request, "SESSION_FORGOTTEN")
+	request, index := r.newSession()(&pb.PutRequest{Key: text("a"), PrevKv: true}, 1, 0), r.Index()
+	r.expect(request, "TOO_MUCH_WORK")
+	r.expect(request, "TOO_MUCH_WORK")
+	if r.Index() != index {
+		t.Fatal("it was applied")
+	}
 }
 
 func TestAbandonedSessionsAreEvictedFirst(t *testing.T) {
@@ -134,8 +137,12 @@ func TestLargeResponsesMakeNoRowTooLargeToFetch(t *testing.T) {
 		return in(&pb.PutRequest{Key: text("a"), Value: text(value), PrevKv: true}, sequence, 0)
 	}
 	// The newest bucket fills, and then the one before it.
+	firsts := map[uint64][]byte{}
 	for i := range uint64(2 * bucketSize) {
-		r.do(swap((i + bucketSize) % (2 * bucketSize)))
+		sequence := (i + bucketSize) % (2 * bucketSize)
+		if response := r.do(swap(sequence)); response.Error != pb.Error_ERROR_BUSY {
+			firsts[sequence], _ = response.MarshalVT()
+		}
 	}
 	r.store.Scan(nil, nil, func(key, row []byte) bool {
 		if len(row) > transport.LargestFrame/2 {
@@ -144,11 +151,13 @@ func TestLargeResponsesMakeNoRowTooLargeToFetch(t *testing.T) {
 		return true
 	})
 	index := r.Index()
-	if r.do(swap(bucketSize)).Err() != nil {
-		t.Error("the first response was forgotten")
+	for sequence, first := range firsts {
+		if again, _ := r.do(swap(sequence)).MarshalVT(); !bytes.Equal(first, again) {
+			t.Errorf("response %d was forgotten", sequence)
+		}
 	}
-	if r.do(swap(2*bucketSize-1)).Error != pb.Error_ERROR_SESSION_FORGOTTEN {
-		t.Error("the last response was remembered")
+	if r.checkSessionBytes(); len(firsts) < 8 || len(firsts) == 2*bucketSize || firsts[0] == nil {
+		t.Errorf("%d writes were applied", len(firsts))
 	}
 	if r.Index() != index {
 		t.Fatal("a retry was applied")

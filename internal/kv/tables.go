@@ -20,7 +20,7 @@ const (
 	leases      table = 'l' // id: a lease
 	metadata    table = 'm' // nothing: the meta
 	accounts    table = 'o' // owner: an account
-	buckets     table = 'r' // epoch, session, bucket: responses
+	buckets     table = 'r' // epoch, session, bucket: responses; or epoch, session, -1, sequence, offset: a piece of one
 	sessions    table = 's' // epoch, owner, session: a session
 	revocations table = 'v' // nothing: a hash, and the signed list
 	proposals   table = 'w' // seat: the settings that it votes for

@@ -68,8 +68,8 @@ const (
 	// a different request.
 	Error_ERROR_SESSION_FORGOTTEN Error = 22
 	// Other requests in the same batch took all the time or memory that it may
-	// have, or a restore is under way. This copy was not executed. Send it again
-	// after a pause.
+	// have, its session is full, or a restore is under way. This copy was not
+	// executed. Send it again after a pause.
 	Error_ERROR_BUSY Error = 23
 	// The restore was given up or taken over, or its pages do not add up to their summary.
 	Error_ERROR_RESTORE_ENDED Error = 24
@@ -1040,6 +1040,10 @@ func (x *Header) GetIndex() uint64 {
 // Session numbers a client's writes. A retry gets the first response again,
 // header and all. Writes may be in flight together, through different replicas,
 // and are applied in any order. A retry must be the very same wrapped bytes.
+//
+// A session keeps each response until its client says that it waits no longer, in a
+// later write or a SessionCloseRequest. While it holds too much, all writes but the
+// oldest get ERROR_BUSY. One whose response is over 32 MiB gets ERROR_TOO_MUCH_WORK.
 type Session struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From SessionOpenResponse, and the epoch from its header.
@@ -1194,9 +1198,14 @@ func (x *SessionOpenResponse) GetId() uint64 {
 }
 
 type SessionCloseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// If set, the session stays open, and only lets go of responses: those below
+	// this, as in Session, and perhaps those that are marked in answered. There bit
+	// i%8 of byte i/8 stands for the sequence number answered_below + i.
+	AnsweredBelow uint64 `protobuf:"varint,3,opt,name=answered_below,json=answeredBelow,proto3" json:"answered_below,omitempty"`
+	Answered      []byte `protobuf:"bytes,4,opt,name=answered,proto3" json:"answered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1243,6 +1252,20 @@ func (x *SessionCloseRequest) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *SessionCloseRequest) GetAnsweredBelow() uint64 {
+	if x != nil {
+		return x.AnsweredBelow
+	}
+	return 0
+}
+
+func (x *SessionCloseRequest) GetAnswered() []byte {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
 }
 
 type SessionCloseResponse struct {
@@ -1972,10 +1995,12 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x0eanswered_below\x18\x04 \x01(\x04R\ransweredBelow\"\x14\n" +
 	"\x12SessionOpenRequest\"%\n" +
 	"\x13SessionOpenResponse\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\";\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"~\n" +
 	"\x13SessionCloseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x16\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
+	"\x0eanswered_below\x18\x03 \x01(\x04R\ransweredBelow\x12\x1a\n" +
+	"\banswered\x18\x04 \x01(\fR\banswered\"\x16\n" +
 	"\x14SessionCloseResponse\"\x0f\n" +
 	"\rStatusRequest\"\xe8\x01\n" +
 	"\x0eStatusResponse\x12\x12\n" +
