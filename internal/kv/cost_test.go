@@ -339,4 +339,38 @@ func TestRevisionTooCostlyToReadCountsAsTooLarge(t *testing.T) {
 	if got := read(3); got.CompactRevision != 4 || got.CompactedKeys == nil || got.HistoryWork < 100_000 {
 		t.Error(got)
 	}
+	events := 0
+	for request := (&pb.HistoryRequest{RangeEnd: text(noEnd), StartRevision: 3, MaxBytes: 1000, InPieces: true}); request.StartRevision == 3; {
+		got := r.must(request)
+		if got.HistoryWork > 50_000 {
+			t.Error("a piece cost ", got.HistoryWork)
+		}
+		piece := got.GetHistory()
+		events, request.StartRevision, request.StartStep = events+len(piece.Events), piece.NextRevision, piece.NextStep
+	}
+	if events != 100 {
+		t.Errorf("in pieces it has %d events", events)
+	}
+}
+
+func TestLargeRevisionIsReadInPiecesOfBoundedWork(t *testing.T) {
+	r := newRig(t, Limits{ResponseBytes: 1 << 20})
+	r.fill(4000, sized("k", 200))
+	large := int64(r.must(put("before", ""), txn(put("z", "brief"), del("k", noEnd))).Header.Index)
+	r.must(put("z", "later"))
+	if page := r.must(&pb.HistoryRequest{RangeEnd: text(noEnd), StartRevision: large - 1, InPieces: true}).GetHistory(); len(page.Events) != 1 || page.NextStep != 0 {
+		t.Fatalf("a read from the revision before has %d events, and ends at step %d", len(page.Events), page.NextStep)
+	}
+	for key, want := range map[string]int{"k": 4002, "z": 2} {
+		request := &pb.HistoryRequest{Key: text(key), RangeEnd: text(noEnd), StartRevision: large, PrevKv: true, InPieces: true}
+		var events []*pb.Event
+		pieces := 0
+		for ; request.StartRevision == large; pieces++ {
+			piece := r.must(request).GetHistory()
+			events, request.StartRevision, request.StartStep = append(events, piece.Events...), piece.NextRevision, piece.NextStep
+		}
+		if pieces < 4 || len(events) != want || string(events[0].Kv.Value) != "brief" || request.StartRevision != large+1 {
+			t.Errorf("from %s: %d events in %d pieces, up to %d, of which the first is %v", key, len(events), pieces, request.StartRevision, events[0])
+		}
+	}
 }

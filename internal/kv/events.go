@@ -20,9 +20,21 @@ const (
 	MaxHistoryEffort, MaxHistoryBounds = 16, 1 << 15
 )
 
+// A piece of a revision has at most Limits.ResponseBytes divided by the first of these in events,
+// and passes over at most that divided by the second. Either takes some tens of milliseconds.
+const pieceDivisor, pieceScanDivisor = 16, 4
+
 // eventOverhead is what an event counts for beyond its bytes. Between the machine
 // and a watcher's connection both are in memory about four times.
 const eventOverhead = 128
+
+// MaxRevisionBytes bounds the events of one revision that a watch can be sent, by [EventBytes].
+const MaxRevisionBytes = 64 << 20
+
+// EventBytes is what an event counts for in a response.
+func EventBytes(e *pb.Event) int {
+	return eventOverhead + len(e.GetKv().GetKey()) + len(e.GetKv().GetValue()) + len(e.GetPrevKv().GetKey()) + len(e.GetPrevKv().GetValue())
+}
 
 // parts is the sorted bounds of the key ranges in a history request. A key is in a range if an odd
 // number of bounds are at or below it.
@@ -56,22 +68,24 @@ func (m *Machine) history(r *pb.HistoryRequest) *pb.HistoryResponse {
 	m.savePage()
 	m.request.maxWork = 2 * m.limits.Work // makeEvents stops itself, and a limited client too must get past a large revision
 	items, next, tooLarge := m.selectItems(r, max(start, 0))
-	events, left := m.makeEvents(items, r.PrevKv)
-	if len(left) > 0 {
-		next, tooLarge = left[0].at.revision, rangeOf(left)
+	events := m.makeEvents(items, r)
+	if len(events) < len(items) {
+		if next = items[len(events)].at; !r.InPieces || next.revision != start {
+			first := sort.Search(len(events), func(i int) bool { return items[i].at.revision >= next.revision })
+			events, next.step, tooLarge = events[:first], 0, rangeOf(items[first:len(events)+1])
+		}
 	}
 	m.response.HistoryWork = m.requestWork()
-	if tooLarge != nil && next <= start {
+	if tooLarge != nil && next.revision <= start {
 		// Nobody can be sent this revision, so its watchers must read the keys again.
 		m.response.CompactRevision, m.response.CompactedKeys = start+1, tooLarge
 		m.fail(pb.Error_ERROR_COMPACTED)
 	}
-	return &pb.HistoryResponse{Events: events, NextRevision: next}
+	return &pb.HistoryResponse{Events: events, NextRevision: next.revision, NextStep: next.step}
 }
 
-// makeEvents turns whole revisions of items into events. If it stops early for their
-// cost, it also returns the items that it had reached of the next revision.
-func (m *Machine) makeEvents(items []historyItem, prevKV bool) (events []*pb.Event, left []historyItem) {
+// makeEvents turns items into events. It stops early for their cost.
+func (m *Machine) makeEvents(items []historyItem, r *pb.HistoryRequest) (events []*pb.Event) {
 	// The record that a change made is in the key's next item. Only a key's last item needs a walk
 	// through the store.
 	following := make([]*historyItem, len(items))
@@ -86,44 +100,71 @@ func (m *Machine) makeEvents(items []historyItem, prevKV bool) (events []*pb.Eve
 		limit := m.limits.Work
 		if n.at.revision != items[first].at.revision {
 			first, limit = i, m.limits.maxWorkFor(m.client)/4
+		} else if r.InPieces {
+			limit = m.limits.maxWorkFor(m.client) / 4
 		}
-		if m.requestWork() > limit {
-			return events[:first], items[first : i+1]
+		if m.requestWork() > limit && (i > 0 || !r.InPieces) {
+			break
 		}
 		var after record
 		if following[i] != nil {
 			after = decodeRecord(following[i].before)
 		} else if n.size > 0 {
-			after = m.rewind(m.latest(n.key), n.at.revision)
+			after = m.madeBy(n)
 		}
 		event := newEvent(n.key, n.at.revision, after.keyValue(n.key))
-		if before := decodeRecord(n.before); prevKV {
+		if before := decodeRecord(n.before); r.PrevKv {
 			event.PrevKv = before.keyValue(n.key)
 		}
 		events = append(events, event)
 	}
-	return events, nil
+	return events
 }
 
-// selectItems selects the items of whole revisions. It stops before a revision whose events exceed
-// what a response may hold, and then also returns the range of the keys that filled the response.
-func (m *Machine) selectItems(r *pb.HistoryRequest, start int64) (items []historyItem, next int64, tooLarge *pb.KeyRange) {
+// madeBy returns the record that a put made. A later piece of its revision may change the key again.
+func (m *Machine) madeBy(n historyItem) record {
+	made := m.rewind(m.latest(n.key), n.at.revision)
+	for n.at.before(made.written) && m.spend(itemWork) {
+		earlier := decodeRecord(m.replacedAt(made.written))
+		if !earlier.written.before(made.written) {
+			return record{} // a corrupt chain, which must not loop
+		}
+		made = earlier
+	}
+	return made
+}
+
+// selectItems selects the items of whole revisions, or of a piece of the first. It stops before a
+// revision whose events exceed what a response may hold, and then also returns the range of the keys
+// that filled the response.
+func (m *Machine) selectItems(r *pb.HistoryRequest, start int64) (items []historyItem, next moment, tooLarge *pb.KeyRange) {
 	room := int64(historyBytes)
 	if r.MaxBytes > 0 {
 		room = min(r.MaxBytes, m.limits.ResponseBytes)
 	}
 	parts, scanned := decodeParts(r.Parts), len(r.Parts)
 	ceiling := scanned + int(min(max(r.Effort, 1), MaxHistoryEffort))*historyScanBytes
-	next = max(start, m.meta.index+1)
-	// Of the current revision: where its items begin, and the memory that its events need.
-	var first int
-	var weight int64
-	m.eachItemFrom(moment{revision: start}, func(found historyItem) bool {
+	from := moment{revision: start}
+	if r.InPieces {
+		from.step = max(r.StartStep, 0)
+	}
+	next.revision = max(start, m.meta.index+1)
+	// Of the current revision: where its items begin, what was scanned before it, and the memory that
+	// its events need.
+	first, scannedBefore, weight := 0, scanned, int64(0)
+	m.eachItemFrom(from, func(found historyItem) bool {
 		if found.at.step == 0 {
-			if first, weight = len(items), 0; room <= 0 || scanned+len(items)*eventScanBytes >= ceiling {
-				next = found.at.revision
+			first, scannedBefore, weight = len(items), scanned, 0
+			if from.step > 0 || room <= 0 || scanned+len(items)*eventScanBytes >= ceiling {
+				next = found.at
 				return false
 			}
+		}
+		if r.InPieces && (weight > m.limits.ResponseBytes/pieceDivisor || int64(scanned-scannedBefore) > m.limits.ResponseBytes/pieceScanDivisor) {
+			if next = found.at; next.revision != start {
+				items, next.step = items[:first], 0
+			}
+			return false
 		}
 		scanned += keyOverhead + len(found.key) + len(found.before)
 		if inRange(found.key, r.Key, r.RangeEnd) && parts.hold(found.key) {
@@ -135,7 +176,7 @@ func (m *Machine) selectItems(r *pb.HistoryRequest, start int64) (items []histor
 			room, weight = room-keyOverhead-size, weight+eventOverhead+size
 		}
 		if weight > m.limits.ResponseBytes {
-			items, next, tooLarge = items[:first], found.at.revision, rangeOf(items[first:])
+			items, next, tooLarge = items[:first], moment{revision: found.at.revision}, rangeOf(items[first:])
 		}
 		return tooLarge == nil
 	})

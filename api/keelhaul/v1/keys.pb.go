@@ -1417,7 +1417,11 @@ type HistoryRequest struct {
 	// left out. More than 32,768 bounds narrow nothing.
 	Parts []byte `protobuf:"bytes,7,opt,name=parts,proto3" json:"parts,omitempty"`
 	// A read stops after about 2 ms of work. This asks for up to 16 times that.
-	Effort        uint32 `protobuf:"varint,8,opt,name=effort,proto3" json:"effort,omitempty"`
+	Effort uint32 `protobuf:"varint,8,opt,name=effort,proto3" json:"effort,omitempty"`
+	// Lets a large first revision come in pieces, so that no read takes long and none is too large.
+	InPieces bool `protobuf:"varint,9,opt,name=in_pieces,json=inPieces,proto3" json:"in_pieces,omitempty"`
+	// With in_pieces, the next_step of the piece before. The read ends with that revision.
+	StartStep     int64 `protobuf:"varint,10,opt,name=start_step,json=startStep,proto3" json:"start_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1508,11 +1512,27 @@ func (x *HistoryRequest) GetEffort() uint32 {
 	return 0
 }
 
+func (x *HistoryRequest) GetInPieces() bool {
+	if x != nil {
+		return x.InPieces
+	}
+	return false
+}
+
+func (x *HistoryRequest) GetStartStep() int64 {
+	if x != nil {
+		return x.StartStep
+	}
+	return 0
+}
+
 type HistoryResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// Where to go on from. The reader has caught up once this is above the index.
-	NextRevision  int64 `protobuf:"varint,2,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
+	NextRevision int64 `protobuf:"varint,2,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
+	// If set, the events are a piece of next_revision, which goes on at this step.
+	NextStep      int64 `protobuf:"varint,3,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1557,6 +1577,13 @@ func (x *HistoryResponse) GetEvents() []*Event {
 func (x *HistoryResponse) GetNextRevision() int64 {
 	if x != nil {
 		return x.NextRevision
+	}
+	return 0
+}
+
+func (x *HistoryResponse) GetNextStep() int64 {
+	if x != nil {
+		return x.NextStep
 	}
 	return 0
 }
@@ -1792,7 +1819,7 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\x03txn\x18\x04 \x01(\v2\x18.keelhaul.v1.TxnResponseH\x00R\x03txn\x12,\n" +
 	"\x03add\x18\x05 \x01(\v2\x18.keelhaul.v1.AddResponseH\x00R\x03add\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x03R\brevisionB\b\n" +
-	"\x06result\"\xe0\x01\n" +
+	"\x06result\"\x9c\x02\n" +
 	"\x0eHistoryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\trange_end\x18\x02 \x01(\fR\brangeEnd\x12%\n" +
@@ -1801,10 +1828,15 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x05 \x01(\x03R\bmaxBytes\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05parts\x18\a \x01(\fR\x05parts\x12\x16\n" +
-	"\x06effort\x18\b \x01(\rR\x06effort\"b\n" +
+	"\x06effort\x18\b \x01(\rR\x06effort\x12\x1b\n" +
+	"\tin_pieces\x18\t \x01(\bR\binPieces\x12\x1d\n" +
+	"\n" +
+	"start_step\x18\n" +
+	" \x01(\x03R\tstartStep\"\x7f\n" +
 	"\x0fHistoryResponse\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.keelhaul.v1.EventR\x06events\x12#\n" +
-	"\rnext_revision\x18\x02 \x01(\x03R\fnextRevision\"\x8a\x01\n" +
+	"\rnext_revision\x18\x02 \x01(\x03R\fnextRevision\x12\x1b\n" +
+	"\tnext_step\x18\x03 \x01(\x03R\bnextStep\"\x8a\x01\n" +
 	"\x05Event\x12*\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x16.keelhaul.v1.EventTypeR\x04type\x12%\n" +
 	"\x02kv\x18\x02 \x01(\v2\x15.keelhaul.v1.KeyValueR\x02kv\x12.\n" +

@@ -1124,6 +1124,21 @@ func (m *HistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartStep != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartStep))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.InPieces {
+		i--
+		if m.InPieces {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Effort != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Effort))
 		i--
@@ -1207,6 +1222,11 @@ func (m *HistoryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextStep != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextStep))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.NextRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextRevision))
@@ -1857,6 +1877,12 @@ func (m *HistoryRequest) SizeVT() (n int) {
 	if m.Effort != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Effort))
 	}
+	if m.InPieces {
+		n += 2
+	}
+	if m.StartStep != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartStep))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1875,6 +1901,9 @@ func (m *HistoryResponse) SizeVT() (n int) {
 	}
 	if m.NextRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextRevision))
+	}
+	if m.NextStep != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextStep))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4521,6 +4550,45 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InPieces", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InPieces = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartStep", wireType)
+			}
+			m.StartStep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartStep |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4621,6 +4689,25 @@ func (m *HistoryResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextStep", wireType)
+			}
+			m.NextStep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextStep |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7462,6 +7549,45 @@ func (m *HistoryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InPieces", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InPieces = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartStep", wireType)
+			}
+			m.StartStep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartStep |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7562,6 +7688,25 @@ func (m *HistoryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextStep", wireType)
+			}
+			m.NextStep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextStep |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

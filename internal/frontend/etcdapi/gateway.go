@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -42,8 +41,10 @@ func (j sizedJSON) Marshal(value any) ([]byte, error) {
 	if !ok {
 		return j.JSONPb.Marshal(value)
 	}
-	return j.MarshalAppend(make([]byte, 0, proto.Size(message)*11/8+256), message)
+	return j.MarshalAppend(bufferFor(message), message)
 }
+
+func bufferFor(message proto.Message) []byte { return make([]byte, 0, proto.Size(message)*11/8+256) }
 
 // Gateway serves etcd's JSON. It calls the service directly, with the caller
 // in the context as gRPC would put it there.
@@ -173,17 +174,22 @@ func (s *jsonStream[Request, Response]) Recv() (*Request, error) {
 	return request, err
 }
 
+// maxLineCharge is reached only by a watch, whose stream has reserved the rest. A full charge for the
+// largest revision would close the connection, and the client would resume at the same revision.
+const maxLineCharge = 32 << 20
+
 // Send makes one write, since some clients take each chunk for one message.
 func (s *jsonStream[Request, Response]) Send(response *Response) error {
-	result, err := etcdJSON.Marshal(response)
+	message := any(response).(proto.Message)
+	line, err := etcdJSON.MarshalAppend(append(bufferFor(message), `{"result":`...), message)
 	if err != nil {
 		return err
 	}
 	s.begun = true
-	caller := access.From(s.ctx)
-	caller.Hold(2 * len(result))
-	defer caller.Hold(-2 * len(result))
-	if _, err := s.writer.Write(slices.Concat([]byte(`{"result":`), result, []byte("}\n"))); err != nil {
+	caller, held := access.From(s.ctx), min(2*len(line), maxLineCharge)
+	caller.Hold(held)
+	defer caller.Hold(-held)
+	if _, err := s.writer.Write(append(line, "}\n"...)); err != nil {
 		return err
 	}
 	return http.NewResponseController(s.writer).Flush()

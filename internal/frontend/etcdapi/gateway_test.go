@@ -2,10 +2,14 @@ package etcdapi
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
 func post(t *testing.T, url string, body io.Reader) *http.Response {
@@ -125,5 +129,24 @@ func TestOverloadShedsTheGatewaysCallsToo(t *testing.T) {
 		if got := post(t, url+path, strings.NewReader(`{"key": "YQ==", "ID": 7, "TTL": 60}`)).StatusCode; got != want {
 			t.Errorf("%s gives %d, want %d", path, got, want)
 		}
+	}
+}
+
+func TestGatewayWatchGetsTheLargestRevision(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it sends 80 MB")
+	}
+	b := newBackend(t)
+	url := "http://" + serve(t, b, nil)
+	const keys = 60
+	for i := range keys {
+		must(backend.Ask(t.Context(), b, &v1.Request{Op: &v1.Request_Put{Put: &v1.PutRequest{Key: []byte{'a', byte(i)}, Value: make([]byte, 1e6)}}}))
+	}
+	post(t, url+"/v3/kv/deleterange", strings.NewReader(`{"key": "YQ==", "range_end": "Yg=="}`))
+	create := fmt.Sprintf(`{"create_request": {"key": "YQ==", "range_end": "Yg==", "prev_kv": true, "start_revision": %d}}`, keys+2)
+	stream := bufio.NewReader(post(t, url+"/v3/watch", strings.NewReader(create)).Body)
+	contains(t, must(stream.ReadString('\n')), `"created":true`)
+	if line, err := stream.ReadString('\n'); err != nil || strings.Count(line, "DELETE") != keys {
+		t.Errorf("%d bytes, and then %v", len(line), err)
 	}
 }

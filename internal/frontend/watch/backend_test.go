@@ -29,6 +29,9 @@ type fakeBackend struct {
 	// largeOldValues, only if those are asked for.
 	tooLarge       int64
 	largeOldValues bool
+	// pieceEvents, if set, is how many events of a revision one read can have. A read of more fails,
+	// as one that takes too long does.
+	pieceEvents, failedReads int
 	// roundTrip is how long a reply takes.
 	roundTrip time.Duration
 	// historyReads made so many events, and passed over so many revisions.
@@ -98,6 +101,18 @@ func (b *fakeBackend) Submit(request backend.Request, done func(backend.Reply, e
 	case r.StartRevision == b.tooLarge && strings.HasPrefix(string(r.Parts), "\x01a") && (r.PrevKv || !b.largeOldValues):
 		response.Error, response.CompactRevision = v1.Error_ERROR_COMPACTED, b.tooLarge+1
 		response.CompactedKeys = &v1.KeyRange{Start: []byte("a"), End: []byte("a\x00")}
+	case b.pieceEvents != 0 && len(b.revisions[r.StartRevision]) > b.pieceEvents:
+		if !r.InPieces || b.pieceEvents < 0 {
+			b.failedReads++
+			done(backend.Reply{}, backend.ErrRefused)
+			return
+		}
+		piece := &v1.HistoryResponse{Events: b.revisions[r.StartRevision][r.StartStep:], NextRevision: r.StartRevision + 1}
+		if len(piece.Events) > b.pieceEvents {
+			piece = &v1.HistoryResponse{Events: piece.Events[:b.pieceEvents], NextRevision: r.StartRevision, NextStep: r.StartStep + int64(b.pieceEvents)}
+		}
+		b.historyReads++
+		response.Result = &v1.Response_History{History: piece}
 	default:
 		response.Result = &v1.Response_History{History: b.history(r)}
 	}

@@ -59,7 +59,9 @@ func (b *Broker) barrier(ctx context.Context, then func(*v1.StatusResponse)) err
 	epochBefore, indexBefore := b.epoch, b.index
 	b.mutex.Unlock()
 
-	response, err := b.read(ctx, &v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}})
+	response, err := b.read(ctx, func() (*v1.Request, error) {
+		return &v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}}, nil
+	})
 	if err != nil {
 		return err
 	}

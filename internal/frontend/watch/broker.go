@@ -138,9 +138,14 @@ func (b *Broker) monitor() {
 	}
 }
 
-// read retries a request until it gets a response, which may be ERROR_COMPACTED.
-func (b *Broker) read(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+// read retries a request until it gets a response, which may be ERROR_COMPACTED. Before each try,
+// compose makes the request afresh, or says why it is no longer needed.
+func (b *Broker) read(ctx context.Context, compose func() (*v1.Request, error)) (*v1.Response, error) {
 	for {
+		request, err := compose()
+		if err != nil {
+			return nil, err
+		}
 		switch response, err := backend.Ask(ctx, b.backend, request); {
 		case err != nil || response.Error == v1.Error_ERROR_BUSY:
 			b.excused.Store(true)

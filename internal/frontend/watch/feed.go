@@ -67,10 +67,10 @@ func (c *change) sum() uint64 {
 
 // lookBehindRevisions makes each previous value the one before the event's
 // revision, as in etcd. It differs when a transaction puts a key and deletes it,
-// and the value in between is one that no reader could have seen.
-func lookBehindRevisions(events []*v1.Event) {
+// and the value in between is one that no reader could have seen. It reports whether it changed any.
+func lookBehindRevisions(events []*v1.Event) (changed bool) {
 	twice := func(e *v1.Event) bool { return e.GetPrevKv().GetModRevision() == e.GetKv().GetModRevision() }
-	if slices.ContainsFunc(events, twice) {
+	if changed = slices.ContainsFunc(events, twice); changed {
 		latest := map[string]*v1.Event{}
 		for _, event := range events {
 			key := string(event.GetKv().GetKey())
@@ -80,6 +80,7 @@ func lookBehindRevisions(events []*v1.Event) {
 			latest[key] = event
 		}
 	}
+	return changed
 }
 
 // follow runs on the backend's goroutine, so it only queues the changes for dispatch.

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -154,19 +155,55 @@ func (h *history) start(waiting []*watcher) int64 {
 	return first
 }
 
+var errUnwanted = errors.New("no watcher waits for the read")
+
+// fetch reads a page. A large revision comes in pieces, between which the state machine serves
+// others. It is put together here, since a client can resume only between revisions.
 func (b *Broker) fetch(r *reading) (*page, error) {
-	response, err := b.read(b.life, &v1.Request{Op: &v1.Request_History{History: &v1.HistoryRequest{
-		Key: []byte{0}, RangeEnd: []byte{0}, Parts: parts(r.watchers), StartRevision: r.first,
+	p := &page{first: r.first}
+	for step, size := int64(0), 0; ; {
+		b.unseen[catchingUp].Store(0)
+		response, err := b.read(b.life, func() (*v1.Request, error) { return b.request(r, step) })
+		if err != nil {
+			return nil, err
+		}
+		p.epoch, p.work = response.GetHeader().GetEpoch(), p.work+int(response.HistoryWork)
+		if response.Error == v1.Error_ERROR_COMPACTED {
+			return &page{epoch: p.epoch, work: p.work, compacted: max(response.CompactRevision, 1), compactedKeys: response.CompactedKeys}, nil
+		}
+		piece := response.GetHistory()
+		for _, event := range piece.GetEvents() {
+			if event.GetKv().GetModRevision() < r.until {
+				p.changes, size = append(p.changes, newChange(event)), size+kv.EventBytes(event)
+			}
+		}
+		switch {
+		case size > kv.MaxRevisionBytes:
+			return &page{epoch: p.epoch, work: p.work, compacted: r.first + 1, compactedKeys: p.keys()}, nil
+		case piece.GetNextStep() > step:
+			step = piece.NextStep
+		case min(piece.GetNextRevision(), r.until) <= r.first:
+			return nil, ErrDamaged // we asked for a revision that the group has not reached
+		default:
+			return p, p.finish(min(piece.NextRevision, r.until))
+		}
+	}
+}
+
+// request returns errUnwanted once a reading's watchers have all gone.
+func (b *Broker) request(r *reading, step int64) (*v1.Request, error) {
+	b.mutex.Lock()
+	wanted := slices.ContainsFunc(r.watchers, func(w *watcher) bool {
+		_, behind := w.stream.behind[w]
+		return behind && w.stream.ctx.Err() == nil
+	})
+	if b.mutex.Unlock(); !wanted {
+		return nil, errUnwanted
+	}
+	return &v1.Request{Op: &v1.Request_History{History: &v1.HistoryRequest{
+		Key: []byte{0}, RangeEnd: []byte{0}, Parts: parts(r.watchers), StartRevision: r.first, InPieces: true, StartStep: step,
 		PrevKv: r.prevKV(), MaxBytes: pageBytes, Effort: b.history.effort, Epoch: r.epoch,
-	}}})
-	if err != nil {
-		return nil, err
-	}
-	p := newPage(response, r.first, r.until)
-	if p.epoch == r.epoch && max(p.next, p.compacted) <= r.first {
-		return nil, ErrDamaged // we asked for a revision that the group has not reached
-	}
-	return p, nil
+	}}}, nil
 }
 
 // parts encodes key ranges that cover the watchers' keys. If there are very many ranges, it merges
@@ -200,6 +237,9 @@ func parts(watchers []*watcher) []byte {
 func (b *Broker) handOut(r *reading, p *page, err error) (rest []*watcher) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if err == errUnwanted {
+		return nil
+	}
 	if err == nil {
 		b.enter(p.epoch, p.compacted)
 		b.history.kept.add(p)

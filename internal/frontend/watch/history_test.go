@@ -196,3 +196,39 @@ func TestOthersKeysAndOldValuesEndNoWatch(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeRevisionIsReadInPiecesAndSentWhole(t *testing.T) {
+	tell(t, func(s *fixture) {
+		s.watch(Spec{Key: []byte("k"), RangeEnd: []byte("l")})
+		s.with(func() { s.silent, s.pieceEvents = true, 7 })
+		value := make([]byte, 1<<20)
+		s.put(value, numberedKeys("k", 40)...)
+		next := s.put(nil, "k")
+		time.Sleep(time.Second) // in which the next page is read
+		if r := s.expect(Events); len(r.Events) != 40 || s.historyReads != 7 {
+			s.Errorf("%d events after %d reads", len(r.Events), s.historyReads)
+		}
+		s.expectRevisions(next, next)
+
+		tooLarge := s.put(value, numberedKeys("k", 1000)...)
+		if r := s.expect(Compacted); r.CompactRevision != tooLarge+1 || s.historyReads > 20 {
+			s.Errorf("compacted at %d after %d reads", r.CompactRevision, s.historyReads)
+		}
+	})
+}
+
+func TestReadThatNobodyWaitsForIsDropped(t *testing.T) {
+	tell(t, func(s *fixture) {
+		s.with(func() { s.pieceEvents = -1 })
+		id := s.watch(Spec{Key: keyA, StartRevision: s.put(nil, "a")}).ID
+		time.Sleep(time.Second)
+		s.must(s.stream.Cancel(id))
+		s.with(func() { s.failedReads = 0 })
+		time.Sleep(time.Minute)
+		s.with(func() {
+			if s.failedReads > 1 {
+				s.Errorf("%d more reads", s.failedReads)
+			}
+		})
+	})
+}

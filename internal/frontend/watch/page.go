@@ -31,23 +31,29 @@ type page struct {
 	work          int // what the read cost the state machine
 }
 
-func newPage(response *v1.Response, first, until int64) *page {
-	p := &page{epoch: response.GetHeader().GetEpoch(), first: first, work: int(response.HistoryWork)}
-	if response.Error == v1.Error_ERROR_COMPACTED {
-		p.compacted, p.compactedKeys = max(response.CompactRevision, 1), response.CompactedKeys
-		return p
+// finish makes a page ready for use, once it has all its changes before next.
+func (p *page) finish(next int64) error {
+	p.next, p.checksum = next, checksumOf(p.first, next)
+	events := make([]*v1.Event, len(p.changes))
+	for i, c := range p.changes {
+		if c.sum() != c.checksum {
+			return ErrDamaged
+		}
+		events[i], p.byKey, p.size = c.full, append(p.byKey, int32(i)), p.size+c.size
 	}
-	p.next = min(response.GetHistory().GetNextRevision(), until)
-	p.checksum = checksumOf(p.first, p.next)
-	lookBehindRevisions(response.GetHistory().GetEvents())
-	for i, event := range response.GetHistory().GetEvents() {
-		if event.GetKv().GetModRevision() < p.next {
-			c := newChange(event)
-			p.changes, p.byKey, p.size = append(p.changes, c), append(p.byKey, int32(i)), p.size+c.size
+	if lookBehindRevisions(events) {
+		for _, c := range p.changes {
+			c.checksum = c.sum()
 		}
 	}
 	slices.SortFunc(p.byKey, func(a, b int32) int { return bytes.Compare(p.changes[a].key(), p.changes[b].key()) })
-	return p
+	return nil
+}
+
+// keys returns the narrowest range that holds the keys of the page's changes.
+func (p *page) keys() *v1.KeyRange {
+	byKey := func(a, b *change) int { return bytes.Compare(a.key(), b.key()) }
+	return &v1.KeyRange{Start: slices.MinFunc(p.changes, byKey).key(), End: append(slices.MaxFunc(p.changes, byKey).key(), 0)}
 }
 
 // covers reports whether a watcher has all the keys of a range.
@@ -95,15 +101,18 @@ func (k *keptPages) add(p *page) {
 	if len(p.changes) == 0 {
 		return
 	}
-	size := p.size
-	for _, older := range *k {
-		size += older.size
-	}
-	for size > maxKeptBytes && len(*k) > 0 {
-		size -= (*k)[0].size
+	for *k = append(*k, p); k.size() > maxKeptBytes; {
 		k.dropOldest()
 	}
-	*k = append(*k, p)
+}
+
+// size leaves out the largest page. Otherwise the page after a large revision would displace it.
+func (k keptPages) size() int {
+	total, largest := 0, 0
+	for _, p := range k {
+		total, largest = total+p.size, max(largest, p.size)
+	}
+	return total - largest
 }
 
 // age is called once a poll.
