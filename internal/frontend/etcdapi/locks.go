@@ -128,7 +128,10 @@ func (s *Service) observe(stream duplex[queuepb.LeaderRequest, queuepb.LeaderRes
 		case watch.Compacted:
 			return false, etcdError(v1.Error_ERROR_COMPACTED)
 		}
-		for _, event := range r.Events {
+		for i, event := range r.Events {
+			if err := r.Verify(i, i+1); err != nil {
+				return false, err
+			}
 			if err := look(event.Kv.ModRevision); err != nil {
 				return false, err
 			}

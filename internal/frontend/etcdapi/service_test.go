@@ -296,3 +296,48 @@ func TestStockClientRetriesAfterABurstButNotAnOverload(t *testing.T) {
 		t.Errorf("after %d tries: %v", tries.Load(), err)
 	}
 }
+
+// A fakeStream shows each response to the test.
+type fakeStream[Request, Response any] struct {
+	ctx      context.Context
+	requests chan *Request
+	send     func(*Response)
+}
+
+func (s *fakeStream[Request, Response]) Context() context.Context { return s.ctx }
+
+func (s *fakeStream[Request, Response]) Recv() (*Request, error) {
+	if request, open := <-s.requests; open {
+		return request, nil
+	}
+	return nil, io.EOF
+}
+
+func (s *fakeStream[Request, Response]) Send(response *Response) error {
+	s.send(response)
+	return nil
+}
+
+// Two watches share an event, which is damaged while the client reads the first response.
+func TestEventThatWaitsForASlowReaderIsCheckedAgain(t *testing.T) {
+	play(t, func(s *scene) {
+		ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+		defer cancel()
+		stream := &fakeStream[pb.WatchRequest, pb.WatchResponse]{ctx, make(chan *pb.WatchRequest, 2), func(r *pb.WatchResponse) {
+			for _, event := range r.Events {
+				if string(event.Kv.Value) != "230" {
+					t.Errorf("it sent %v", event)
+				}
+				event.Kv.Value[0] ^= 1
+			}
+		}}
+		for range 2 {
+			stream.requests <- &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("a")}}}
+		}
+		close(stream.requests)
+		time.AfterFunc(time.Second, func() { must(s.Put(ctx, &pb.PutRequest{Key: []byte("a"), Value: []byte("230")})) })
+		if err := s.watch(stream); status.Code(err) != codes.Unavailable {
+			t.Error(err)
+		}
+	})
+}

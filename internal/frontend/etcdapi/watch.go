@@ -78,32 +78,39 @@ func watchSpec(r *pb.WatchCreateRequest) watch.Spec {
 }
 
 func (s *Service) sendWatchResponse(stream watchStream, r *watch.Response) error {
-	header := s.headerAt(r.Epoch, r.Index)
-	events := r.Events
-	for r.Fragment {
-		fit := 0
-		for size := 0; fit < len(events); fit++ {
-			if size += events[fit].SizeVT() + 4; size > fragmentBytes && fit > 0 {
-				break
-			}
+	for first := 0; ; {
+		end := len(r.Events)
+		if r.Fragment {
+			end = first + fitting(r.Events[first:])
 		}
-		if fit == len(events) {
-			break
+		response := &pb.WatchResponse{
+			Header:          s.headerAt(r.Epoch, r.Index),
+			WatchId:         r.ID,
+			Created:         r.Kind == watch.Created || r.Kind == watch.Rejected,
+			Canceled:        r.Kind == watch.Cancelled || r.Kind == watch.Rejected || r.Kind == watch.Compacted,
+			CompactRevision: r.CompactRevision,
+			CancelReason:    cancelReason(r.Reason),
+			Fragment:        end < len(r.Events),
+			Events:          each(r.Events[first:end], event),
 		}
-		if err := stream.Send(&pb.WatchResponse{Header: header, WatchId: r.ID, Fragment: true, Events: each(events[:fit], event)}); err != nil {
+		if err := r.Verify(first, end); err != nil {
 			return err
 		}
-		events = events[fit:]
+		if err := stream.Send(response); err != nil || end == len(r.Events) {
+			return err
+		}
+		first = end
 	}
-	return stream.Send(&pb.WatchResponse{
-		Header:          header,
-		WatchId:         r.ID,
-		Created:         r.Kind == watch.Created || r.Kind == watch.Rejected,
-		Canceled:        r.Kind == watch.Cancelled || r.Kind == watch.Rejected || r.Kind == watch.Compacted,
-		CompactRevision: r.CompactRevision,
-		CancelReason:    cancelReason(r.Reason),
-		Events:          each(events, event),
-	})
+}
+
+// fitting returns how many events go into one fragment.
+func fitting(events []*v1.Event) (fit int) {
+	for size := 0; fit < len(events); fit++ {
+		if size += events[fit].SizeVT() + 4; size > fragmentBytes && fit > 0 {
+			break
+		}
+	}
+	return fit
 }
 
 func cancelReason(err error) string {

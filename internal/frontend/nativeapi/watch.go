@@ -16,7 +16,7 @@ func (s *Service) Watch(call *pb.Call, wire pb.Keelhaul_WatchServer) error {
 	out := &watchWire{call: call, wire: wire}
 	wanted, code := historyRequest(call.Wrapped)
 	if code != pb.Error_ERROR_NONE {
-		return out.send(&pb.Response{Error: code})
+		return out.send(out.wrap(&pb.Response{Error: code}))
 	}
 	out.startHeartbeat()
 	defer out.stopHeartbeat()
@@ -24,7 +24,7 @@ func (s *Service) Watch(call *pb.Call, wire pb.Keelhaul_WatchServer) error {
 	defer stream.Close()
 	err := stream.Create(watch.Spec{
 		Key: wanted.Key, RangeEnd: wanted.RangeEnd, StartRevision: wanted.StartRevision,
-		Epoch: wanted.Epoch, PrevKV: wanted.PrevKv, Progress: true,
+		Epoch: wanted.Epoch, PrevKV: wanted.PrevKv, EveryPrevKV: true, Progress: true,
 	})
 	for err == nil {
 		var responses []watch.Response
@@ -34,7 +34,12 @@ func (s *Service) Watch(call *pb.Call, wire pb.Keelhaul_WatchServer) error {
 				return s.unavailable(r.Reason)
 			}
 			response := responseOf(r)
-			if err := out.send(response); err != nil || response.Error != pb.Error_ERROR_NONE {
+			wrapped := out.wrap(response)
+			// The check comes second, so that no damage gets a fresh checksum.
+			if err := r.Verify(0, len(r.Events)); err != nil {
+				return s.unavailable(err)
+			}
+			if err := out.send(wrapped); err != nil || response.Error != pb.Error_ERROR_NONE {
 				return err
 			}
 		}
@@ -79,8 +84,11 @@ type watchWire struct {
 	timer *time.Timer // Nil unless the heartbeat is running.
 }
 
-func (w *watchWire) send(response *pb.Response) error {
-	wrapped := pb.WrapResponse(response, w.call.Wrapped)
+func (w *watchWire) wrap(response *pb.Response) []byte {
+	return pb.WrapResponse(response, w.call.Wrapped)
+}
+
+func (w *watchWire) send(wrapped []byte) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.timer != nil {

@@ -32,18 +32,26 @@ func (b *Broker) poll() {
 }
 
 // survey reports whether the feed has been silent, and which streams are due a progress report. It
-// also recomputes the broker's totals, so a corrupt total lasts for one poll.
+// also recomputes the totals, so a corrupt total lasts for one poll, and audits the streams in turn.
 func (b *Broker) survey(now time.Time) (silent bool, due []*Stream) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.verify()
 	silent, b.fed = !b.fed, false
 	b.listening.Store(!b.watchers.empty())
 	if len(b.feed) == 0 {
 		b.feedBytes.Store(0)
 	}
-	b.queued = 0
+	b.queued, b.unswept = 0, max(b.unswept, 0)
 	for s := range b.streams {
+		s.queued, s.bulk = 0, max(s.bulk, 0)
+		for w := range s.filled {
+			s.queued += len(w.queue)
+		}
 		b.queued += s.queued
+		if s.unaudited++; s.unaudited >= auditPolls {
+			s.audit()
+		}
 		if wait := s.reportAt.Sub(now); s.reporting > 0 && (wait <= 0 || wait > 2*progressInterval) {
 			due = append(due, s)
 		}

@@ -71,7 +71,7 @@ type Broker struct {
 	checksum uint64        // of those two
 	advanced chan struct{} // if not nil, is closed when index next moves
 	fed      bool          // whether the feed delivered changes since the last poll
-	watchers registry
+	watchers *registry
 	streams  map[*Stream]struct{}
 	shares   map[client]*share
 	// queued counts the events in all streams' queues, and unswept the bytes of feed published
@@ -85,6 +85,7 @@ func NewBroker(source backend.Backend) *Broker { return newBroker(source, kv.Dec
 func newBroker(source backend.Backend, decode func([]byte) (kv.Changes, error)) *Broker {
 	b := &Broker{backend: source, decode: decode, feed: make(chan []byte, maxFeedEntries), streams: map[*Stream]struct{}{}}
 	b.history.wake, b.shares = make(chan struct{}, 1), map[client]*share{}
+	b.watchers = new(registry)
 	b.life, b.stop = context.WithCancelCause(context.Background())
 	b.outage.ready, b.outage.life = source.Ready, b.life
 	b.outage.end()

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"unsafe"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
@@ -485,4 +486,110 @@ func BenchmarkPublish(b *testing.B) {
 		taken, _ := stream.take()
 		taken.responses()
 	}
+}
+
+// flip changes a bit of a string where it lies, and so in all that shares its bytes.
+func flip(text string, bit int) { *unsafe.StringData(text) ^= 1 << bit }
+
+func (s *fixture) damage(change func()) {
+	synctest.Wait()
+	s.broker.mutex.Lock()
+	defer s.broker.mutex.Unlock()
+	change()
+}
+
+// expectDamage demands that the stream says nothing more, and ends in time.
+func (s *fixture) expectDamage() {
+	s.Helper()
+	defer time.AfterFunc(10*time.Second, s.stream.Close).Stop()
+	if responses, err := s.stream.Next(); !errors.Is(err, ErrDamaged) {
+		s.Errorf("got %+v, %v", responses, err)
+	}
+}
+
+func TestDamagedWatchNeitherSkipsNorLeaksNorStaysSilent(t *testing.T) {
+	one, many := Spec{Key: []byte("mm")}, Spec{Key: []byte("mm"), RangeEnd: []byte("mn")}
+	for name, c := range map[string]struct {
+		spec   Spec
+		damage func(*fixture, *watcher)
+	}{
+		"key":    {one, func(_ *fixture, w *watcher) { flip(w.start, 0) }},
+		"start":  {many, func(_ *fixture, w *watcher) { flip(w.start, 1) }},
+		"end":    {many, func(_ *fixture, w *watcher) { flip(w.end, 4) }},
+		"filter": {one, func(_ *fixture, w *watcher) { w.spec.NoPut = true }},
+		"ID":     {one, func(_ *fixture, w *watcher) { w.spec.ID ^= 4 }},
+		"table":  {one, func(s *fixture, _ *watcher) { clear(s.broker.watchers.keys) }},
+		"tree":   {many, func(s *fixture, _ *watcher) { s.broker.watchers.ranges.reach = "a" }},
+	} {
+		for _, then := range []string{"nothing", "progress", "a change of the tree"} {
+			t.Run(name+", then "+then, func(t *testing.T) {
+				tell(t, func(s *fixture) {
+					s.watch(c.spec)
+					s.damage(func() { c.damage(s, s.stream.watchers[0]) })
+					s.put(nil, "mm", "secret")
+					synctest.Wait()
+					switch then {
+					case "progress":
+						_ = s.stream.RequestProgress()
+					case "a change of the tree":
+						other := s.openFrom(1)
+						defer other.Close()
+						_ = other.Create(Spec{Key: keyA, RangeEnd: []byte("z")})
+						s.put(nil, "mm")
+					}
+					s.expectDamage()
+					s.stream.Close()
+					s.stream = s.broker.Open(s.Context())
+					s.watch(c.spec)
+					revision := s.put(nil, "mm")
+					s.expectRevisions(revision, revision)
+				})
+			})
+		}
+	}
+}
+
+func TestDamagedQueueOrPageSkipsNothing(t *testing.T) {
+	for name, damage := range map[string]func(queued, behind *watcher){
+		"queue's length":   func(w, _ *watcher) { w.queue = w.queue[:2] },
+		"queue, unlisted":  func(w, _ *watcher) { delete(w.stream.filled, w) },
+		"queue, spilled":   func(w, _ *watcher) { w.queue[0].full.Kv.ModRevision++; w.spill(w.stream.broker.index + 1) },
+		"page's key":       func(_, w *watcher) { w.pages[0].changes[2].full.Kv.Key[0] ^= 2 },
+		"page's revision":  func(_, w *watcher) { w.pages[0].changes[1].full.Kv.ModRevision = 0 },
+		"page's key order": func(_, w *watcher) { w.pages[0].byKey = w.pages[0].byKey[:2] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *fixture) {
+				first := s.watch(Spec{Key: keyA}).NextRevision
+				for range 3 {
+					s.put(nil, "a")
+				}
+				s.must(s.stream.Create(Spec{Key: keyA, StartRevision: first}))
+				s.must(s.stream.RequestProgress())
+				s.damage(func() { damage(s.stream.watchers[0], s.stream.watchers[1]) })
+				s.expectDamage()
+				s.stream.Close()
+				time.Sleep(2 * pollInterval) // in which the totals are counted again
+			})
+		})
+	}
+}
+
+func TestWrongCountsDoNotLiftTheBoundOnAQueue(t *testing.T) {
+	tell(t, func(s *fixture) {
+		first := s.watch(Spec{Key: keyA}).NextRevision
+		s.damage(func() { s.stream.queued, s.stream.bulk, s.broker.unswept = -1<<62, -1<<62, -1<<62 })
+		time.Sleep(2 * pollInterval)
+		value := make([]byte, 1<<20)
+		for range 4 * sweepBytes >> 20 {
+			s.put(value, "a")
+			synctest.Wait()
+		}
+		s.damage(func() {
+			if queued := len(s.stream.watchers[0].queue); queued<<20 > 3*sweepBytes {
+				s.Errorf("%d MiB are queued", queued)
+			}
+		})
+		s.expectRevisions(first, s.index)
+	})
 }

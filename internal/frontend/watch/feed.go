@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
@@ -26,7 +27,9 @@ type change struct {
 	full, bare *v1.Event // with and without the previous value
 	// Events may wait here for seconds, long after their entry was checked.
 	checksum uint64
-	size     int
+	// label is a cheaper checksum, of only what decides who gets the event.
+	label uint64
+	size  int
 }
 
 // changeOverhead is about what the decoded form of an event adds to its bytes.
@@ -35,7 +38,7 @@ const changeOverhead = 400
 func newChange(event *v1.Event) *change {
 	detach(event)
 	c := &change{full: event, bare: &v1.Event{Type: event.Type, Kv: event.Kv}}
-	c.checksum, c.size = c.sum(), event.SizeVT()+changeOverhead
+	c.checksum, c.label, c.size = c.sum(), c.labelSum(), event.SizeVT()+changeOverhead
 	return c
 }
 
@@ -52,6 +55,15 @@ func detach(event *v1.Event) {
 
 func (c *change) key() []byte     { return c.full.GetKv().GetKey() }
 func (c *change) revision() int64 { return c.full.GetKv().GetModRevision() }
+
+func (c *change) labelSum() uint64 {
+	key := c.key()
+	return checksum.OfNumbers(xxh3.Hash(key[:min(len(key), summedKeyBytes)]), uint64(len(key)), uint64(c.revision()), uint64(c.full.Type))
+}
+
+func (c *change) intact() bool {
+	return c.sum() == c.checksum && c.bare.Kv == c.full.Kv && c.bare.PrevKv == nil
+}
 
 func (c *change) sum() uint64 {
 	sum := uint64(c.full.Type)<<32 | uint64(c.bare.Type)
@@ -173,7 +185,7 @@ func (b *Broker) sweep(live int64) {
 		if s.stale {
 			s.spill(live)
 		}
-		s.stale = s.queued > 0
+		s.stale = len(s.filled) > 0
 	}
 }
 

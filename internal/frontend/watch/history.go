@@ -182,7 +182,7 @@ func (b *Broker) fetch(r *reading) (*page, error) {
 			return &page{epoch: p.epoch, work: p.work, compacted: r.first + 1, compactedKeys: p.keys()}, nil
 		case piece.GetNextStep() > step:
 			step = piece.NextStep
-		case min(piece.GetNextRevision(), r.until) <= r.first:
+		case min(piece.GetNextRevision(), r.until) <= r.first || p.first != r.first:
 			return nil, ErrDamaged // we asked for a revision that the group has not reached
 		default:
 			return p, p.finish(min(piece.NextRevision, r.until))
@@ -259,7 +259,7 @@ func (b *Broker) handOut(r *reading, p *page, err error) (rest []*watcher) {
 		case from < p.compacted:
 			w.compact(p.compacted)
 		case from < p.first || from >= p.next:
-		case len(w.pages) == 0 && len(p.within(w)) == 0:
+		case len(w.pages) == 0 && !p.concerns(w):
 			w.moveTo(p.next)
 		default:
 			w.pages = append(w.pages, p)

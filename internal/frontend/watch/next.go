@@ -66,16 +66,19 @@ func (s *Stream) take() (b batch, room bool) {
 	s.broker.mutex.Lock()
 	defer s.broker.mutex.Unlock()
 	s.broker.verify()
+	_, listed := s.broker.streams[s]
+	s.require(listed)
 	if s.release(); !s.caller.HasRoom(min(s.wanted, batchWeight*replayBytes)) {
 		return b, false
 	}
 	replayed, size := s.missed()
-	if s.wanted = batchWeight * min(size+s.bulk, 2*sweepBytes); !s.caller.Reserve(s.wanted) {
+	if s.wanted = batchWeight * min(size+max(s.bulk, 0), 2*sweepBytes); !s.caller.Reserve(s.wanted) {
 		return b, false
 	}
 	s.bulk, s.held, s.wanted = 0, s.wanted, 0
 	for _, d := range replayed {
 		if d.watcher.moveTo(d.next); len(d.changes) > 0 {
+			d.watcher.audit()
 			d.watcher.spoke = true
 			for _, c := range d.changes {
 				s.chargeSending(c)
@@ -86,11 +89,12 @@ func (s *Stream) take() (b batch, room bool) {
 	}
 	for w := range s.filled {
 		if w.verify(); !w.behind() {
+			w.audit()
 			w.spoke = true
 			b.deliveries = append(b.deliveries, delivery{w, w.dequeue(), s.broker.index + 1})
 		}
 	}
-	s.stale = s.stale && s.queued > 0
+	s.stale = s.stale && len(s.filled) > 0
 	b.notices, s.notices = s.notices, nil
 	for _, notice := range b.notices {
 		if notice.Kind != Compacted {
@@ -134,6 +138,7 @@ func (s *Stream) reports() (reports []Response) {
 	next := s.broker.index + 1
 	if s.reportDue {
 		s.reportDue = false
+		s.audit()
 		for id, w := range s.watchers {
 			if w.spec.Progress && !w.spoke && w.compacted == 0 && w.begun() && !w.behind() && !w.parked() {
 				reports = append(reports, Response{Kind: Progress, ID: id, NextRevision: next})
@@ -143,7 +148,8 @@ func (s *Stream) reports() (reports []Response) {
 	}
 	if s.progressAsked && len(s.behind) == 0 && len(s.parked) == 0 && s.mayWork() {
 		s.progressAsked = false
-		s.charge(len(s.watchers))
+		s.charge(auditWork * len(s.watchers))
+		s.audit()
 		for _, w := range s.watchers {
 			if !w.begun() {
 				return reports
@@ -164,7 +170,7 @@ func (b batch) responses() (responses []Response, whole bool) {
 		spec := &d.watcher.spec
 		response, size := Response{Kind: Events, ID: spec.ID, Fragment: spec.Fragment}, 0
 		for i, c := range d.changes {
-			if c.sum() != c.checksum {
+			if !c.intact() || !d.watcher.holds(c.key()) {
 				return nil, false
 			}
 			if size >= responseBytes && c.revision() != d.changes[i-1].revision() {
@@ -173,10 +179,10 @@ func (b batch) responses() (responses []Response, whole bool) {
 				response.Events, size = nil, 0
 			}
 			event := c.bare
-			if spec.PrevKV && c.revision() > d.watcher.floor {
+			if spec.PrevKV && (spec.EveryPrevKV || c.revision() > d.watcher.floor) {
 				event = c.full
 			}
-			response.Events = append(response.Events, event)
+			response.Events, response.changes = append(response.Events, event), d.changes[i-len(response.Events):i+1]
 			size += event.SizeVT()
 		}
 		response.NextRevision = d.next
@@ -185,6 +191,7 @@ func (b batch) responses() (responses []Response, whole bool) {
 	responses = append(responses, b.reports...)
 	for i := len(b.notices); i < len(responses); i++ {
 		responses[i].Epoch, responses[i].Index = b.epoch, b.index
+		responses[i].checksum = responses[i].sum()
 	}
 	return responses, true
 }

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 const (
@@ -21,32 +22,49 @@ const (
 type page struct {
 	epoch       uint64
 	first, next int64
-	checksum    uint64 // of those two
+	checksum    uint64 // of those two, and the length of byKey
 	compacted   int64
 	// compactedKeys, if set, limits that to a range: its events were too large to send.
 	compactedKeys *v1.KeyRange
 	changes       []*change
-	byKey         []int32 // places in changes, in order of their keys
+	byKey         []slot // the changes, in order of their keys
 	size, polls   int
 	work          int // what the read cost the state machine
 }
 
+// A slot is a place in a page's changes. Its checksum ties that, and the change's label, to the slot's
+// own position. So a search that meets only sound slots has the right result.
+type slot struct {
+	place    int32
+	checksum uint32
+}
+
+func slotSum(position int, place int32, label uint64) uint32 {
+	return uint32(checksum.OfNumbers(uint64(position), uint64(place), label))
+}
+
+func (p *page) sum() uint64 { return checksumOf(p.first, p.next) + uint64(len(p.byKey)) }
+
 // finish makes a page ready for use, once it has all its changes before next.
 func (p *page) finish(next int64) error {
-	p.next, p.checksum = next, checksumOf(p.first, next)
 	events := make([]*v1.Event, len(p.changes))
 	for i, c := range p.changes {
-		if c.sum() != c.checksum {
+		if !c.intact() {
 			return ErrDamaged
 		}
-		events[i], p.byKey, p.size = c.full, append(p.byKey, int32(i)), p.size+c.size
+		events[i], p.byKey, p.size = c.full, append(p.byKey, slot{place: int32(i)}), p.size+c.size
 	}
 	if lookBehindRevisions(events) {
 		for _, c := range p.changes {
 			c.checksum = c.sum()
 		}
 	}
-	slices.SortFunc(p.byKey, func(a, b int32) int { return bytes.Compare(p.changes[a].key(), p.changes[b].key()) })
+	slices.SortFunc(p.byKey, func(a, b slot) int { return bytes.Compare(p.changes[a.place].key(), p.changes[b.place].key()) })
+	for i, s := range p.byKey {
+		p.byKey[i].checksum = slotSum(i, s.place, p.changes[s.place].label)
+	}
+	p.next = next
+	p.checksum = p.sum()
 	return nil
 }
 
@@ -61,22 +79,38 @@ func (w *watcher) covers(keys *v1.KeyRange) bool {
 	return w.start <= string(keys.Start) && (w.end == unbounded || string(keys.End) <= w.end)
 }
 
-// within returns the part of byKey that is in the watcher's range.
-func (p *page) within(w *watcher) []int32 {
-	key := func(i int) []byte { return p.changes[p.byKey[i]].key() }
-	start := sort.Search(len(p.byKey), func(i int) bool { return string(key(i)) >= w.start })
-	end := sort.Search(len(p.byKey), func(i int) bool { return !before(key(i), w.end) })
-	return p.byKey[start:max(start, end)]
+// at returns the change at a position of byKey, and its place. If either is damaged, it ends the stream.
+func (p *page) at(position int, s *Stream) (*change, int32) {
+	slot := p.byKey[position]
+	place := int32(uint32(slot.place) % uint32(len(p.changes)))
+	s.require(slot.checksum == slotSum(position, place, p.changes[place].labelSum()))
+	return p.changes[place], place
+}
+
+// within returns the positions of byKey that are in the watcher's range.
+func (p *page) within(w *watcher) (start, end int) {
+	key := func(i int) []byte {
+		c, _ := p.at(i, w.stream)
+		return c.key()
+	}
+	start = sort.Search(len(p.byKey), func(i int) bool { return string(key(i)) >= w.start })
+	end = sort.Search(len(p.byKey), func(i int) bool { return !before(key(i), w.end) })
+	return start, max(start, end)
+}
+
+func (p *page) concerns(w *watcher) bool {
+	start, end := p.within(w)
+	return start < end
 }
 
 // missed returns the events in the page that the watcher has not had yet. It stops at the end of
 // the revision that fills room.
 func (p *page) missed(w *watcher, room int) (d delivery, size int) {
 	var places []int32
-	within := p.within(w)
-	w.stream.charge(readWork + len(within))
-	for _, place := range within {
-		if c := p.changes[place]; c.revision() >= w.next && c.revision() < w.live && w.wants(c.full) {
+	start, end := p.within(w)
+	w.stream.charge(readWork + end - start)
+	for position := start; position < end; position++ {
+		if c, place := p.at(position, w.stream); c.revision() >= w.next && c.revision() < w.live && w.wants(c.full) {
 			places = append(places, place)
 		}
 	}

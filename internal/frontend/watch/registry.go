@@ -1,19 +1,29 @@
 package watch
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+)
 
 // A registry finds the watchers of a key: by hash for those of one key, and in an
 // interval tree for those of a range.
+//
+// Invariant: visit reaches every watcher that was added, for each of its keys.
+// Restored: finds tests that for one watcher, before it is told anything. A change of the tree could
+// erase the signs of damage that has already hidden an event, so it checks the nodes that it touches.
+// The broker replaces a damaged registry.
 type registry struct {
-	keys   map[string][]*watcher
-	ranges *node
-	added  uint64
+	keys    map[string][]*watcher
+	ranges  *node
+	added   uint64
+	damaged bool
 }
 
 func (r *registry) empty() bool { return len(r.keys) == 0 && r.ranges == nil }
 
 func (r *registry) add(w *watcher) {
-	if len(w.spec.RangeEnd) == 0 {
+	if w.registry = r; len(w.spec.RangeEnd) == 0 {
 		if r.keys == nil {
 			r.keys = map[string][]*watcher{}
 		}
@@ -23,15 +33,19 @@ func (r *registry) add(w *watcher) {
 	}
 	r.added++
 	w.place = r.added
-	lower, upper := split(r.ranges, w.start, w.place)
-	r.ranges = join(join(lower, &node{watcher: w, priority: rand.Uint32(), reach: w.end}), upper)
+	lower, upper := r.split(r.ranges, w.start, w.place)
+	leaf := &node{watcher: w, priority: rand.Uint32()}
+	r.ranges = r.join(r.join(lower, leaf.refresh()), upper)
 }
 
 func (r *registry) remove(w *watcher) {
+	if r.damaged = r.damaged || !r.finds(w); r.damaged {
+		return
+	}
 	if len(w.spec.RangeEnd) != 0 {
-		lower, rest := split(r.ranges, w.start, w.place)
-		_, upper := split(rest, w.start, w.place+1)
-		r.ranges = join(lower, upper)
+		lower, rest := r.split(r.ranges, w.start, w.place)
+		_, upper := r.split(rest, w.start, w.place+1)
+		r.ranges = r.join(lower, upper)
 		return
 	}
 	list := r.keys[w.start]
@@ -41,6 +55,25 @@ func (r *registry) remove(w *watcher) {
 	if r.keys[w.start] = list[:last]; last == 0 {
 		delete(r.keys, w.start)
 	}
+}
+
+// finds reports whether visit reaches a watcher for each of its keys, whatever else is damaged.
+func (r *registry) finds(w *watcher) bool {
+	if len(w.spec.RangeEnd) == 0 {
+		list := r.keys[w.start]
+		return w.place < uint64(len(list)) && list[w.place] == w
+	}
+	for n := r.ranges; n != nil && further(n.reach, w.end) == n.reach; {
+		switch {
+		case n.watcher == w:
+			return true
+		case n.precedes(w.start, w.place):
+			n = n.right
+		default:
+			n = n.left
+		}
+	}
+	return false
 }
 
 func (r *registry) visit(key []byte, visit func(*watcher)) {
@@ -56,7 +89,18 @@ type node struct {
 	left, right *node
 	priority    uint32
 	// reach is the furthest end at or under this node.
-	reach string
+	reach    string
+	checksum uint64
+}
+
+func (n *node) sum() uint64 {
+	return checksum.OfNumbers(sumOfKey(n.watcher.start), sumOfKey(n.watcher.end), sumOfKey(n.reach), n.watcher.place)
+}
+
+func (r *registry) check(n *node) { r.damaged = r.damaged || n.checksum != n.sum() }
+
+func (n *node) precedes(start string, place uint64) bool {
+	return n.watcher.start < start || n.watcher.start == start && n.watcher.place < place
 }
 
 // unbounded is the end of a range that has none. No real end is empty.
@@ -84,29 +128,31 @@ func (n *node) visit(key []byte, visit func(*watcher)) {
 }
 
 // split divides a tree into what comes before (start, place), and the rest.
-func split(n *node, start string, place uint64) (lower, upper *node) {
+func (r *registry) split(n *node, start string, place uint64) (lower, upper *node) {
 	if n == nil {
 		return nil, nil
 	}
-	if w := n.watcher; w.start < start || w.start == start && w.place < place {
-		n.right, upper = split(n.right, start, place)
+	if r.check(n); n.precedes(start, place) {
+		n.right, upper = r.split(n.right, start, place)
 		return n.refresh(), upper
 	}
-	lower, n.left = split(n.left, start, place)
+	lower, n.left = r.split(n.left, start, place)
 	return lower, n.refresh()
 }
 
-func join(lower, upper *node) *node {
+func (r *registry) join(lower, upper *node) *node {
 	switch {
 	case lower == nil:
 		return upper
 	case upper == nil:
 		return lower
 	case lower.priority > upper.priority:
-		lower.right = join(lower.right, upper)
+		r.check(lower)
+		lower.right = r.join(lower.right, upper)
 		return lower.refresh()
 	default:
-		upper.left = join(lower, upper.left)
+		r.check(upper)
+		upper.left = r.join(lower, upper.left)
 		return upper.refresh()
 	}
 }
@@ -118,5 +164,6 @@ func (n *node) refresh() *node {
 			n.reach = further(n.reach, child.reach)
 		}
 	}
+	n.checksum = n.sum()
 	return n
 }

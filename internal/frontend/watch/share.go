@@ -22,6 +22,9 @@ const (
 	// registryWork is for adding a watcher to the registry or removing it, and readWork for
 	// one watcher's part in a read of history.
 	registryWork, readWork = 32, 8
+	// auditWork is for checking one watcher, which costs a further unit for each auditedBytesPerWork
+	// of its keys.
+	auditWork, auditedBytesPerWork = 8, 128
 	// A client with limited rights also pays for encoding and sending each event.
 	sendWork, sentBytesPerWork = 8, 64
 
@@ -148,7 +151,7 @@ func (s *Stream) mayWork() bool {
 func (w *watcher) park(live int64) {
 	s := w.stream
 	w.spill(live)
-	s.broker.watchers.remove(w)
+	w.registry.remove(w)
 	s.parked[w] = struct{}{}
 	s.charge(registryWork)
 }

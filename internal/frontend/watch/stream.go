@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -30,6 +31,8 @@ type Spec struct {
 	// Epoch, if set, makes the watch end as compacted in any other epoch.
 	Epoch                   uint64
 	PrevKV, NoPut, NoDelete bool
+	// EveryPrevKV asks for previous values even at the oldest revision, where etcd has none.
+	EveryPrevKV bool
 	// Progress asks for a report every 5 seconds while there are no events.
 	Progress bool
 	// Fragment is only echoed in the watch's responses.
@@ -71,7 +74,7 @@ var (
 	ErrTooManyWatches = errors.New("too many watches")
 )
 
-// A Response is one message for the client.
+// A Response is one message for the client. It may wait long for its turn: see [Response.Verify].
 type Response struct {
 	Kind Kind
 	ID   int64
@@ -85,6 +88,10 @@ type Response struct {
 	CompactRevision int64
 	Reason          error
 	Fragment        bool
+
+	// These are for Verify. The changes are those of the events.
+	checksum uint64
+	changes  []*change
 }
 
 // A Stream is a set of watches with one ordered output. One goroutine may call
@@ -124,6 +131,8 @@ type Stream struct {
 	reporting     int // watchers that want periodic progress
 	reportAt      time.Time
 	reportDue     bool
+
+	unaudited uint // polls since the last audit
 }
 
 // Open starts a stream that lasts until ctx ends. The caller must Close it.
@@ -137,6 +146,7 @@ func (b *Broker) Open(ctx context.Context) *Stream {
 		filled:     map[*watcher]struct{}{},
 		behind:     map[*watcher]struct{}{},
 		parked:     map[*watcher]struct{}{},
+		unaudited:  rand.UintN(auditPolls),
 		reportAt:   time.Now().Add(progressInterval),
 	}
 	s.client.name, s.client.limited = s.caller.Client()
@@ -158,11 +168,13 @@ func (s *Stream) Close() {
 	}
 	delete(s.broker.streams, s)
 	s.release()
+	s.broker.verify() // before the client comes back to a registry that was found damaged
 }
 
 // Create waits for the broker to catch up with all acknowledged writes, and adds a watch. Next then
 // returns Created or Rejected.
 func (s *Stream) Create(spec Spec) error {
+	sum := spec.sum()
 	if err := s.reserveNotice(); err != nil {
 		return err
 	}
@@ -173,6 +185,7 @@ func (s *Stream) Create(spec Spec) error {
 	// Copy the keys, so that they do not retain the request, which may be far larger.
 	spec.Key, spec.RangeEnd = bytes.Clone(spec.Key), bytes.Clone(spec.RangeEnd)
 	return s.broker.barrier(s.ctx, func(status *v1.StatusResponse) {
+		s.require(spec.sum() == sum)
 		if reason := cmp.Or(denial, s.objection(&spec)); reason != nil {
 			s.notify(Response{Kind: Rejected, ID: NoID, Reason: reason})
 			return
@@ -248,7 +261,7 @@ func (s *Stream) reserveNotice() error {
 }
 
 func (s *Stream) add(w *watcher) {
-	s.watchers[w.spec.ID] = w
+	s.watchers[w.spec.ID], w.identity = w, w.sum()
 	s.watchBytes += w.spec.size()
 	s.share.watchBytes += w.spec.size()
 	s.caller.Occupy(w.spec.size())
@@ -277,6 +290,7 @@ func (s *Stream) spill(live int64) {
 // clients resume a watch from the index at which it was created.
 func (s *Stream) notify(notice Response) {
 	notice.Epoch, notice.Index = s.broker.epoch, s.broker.index
+	notice.checksum = notice.sum()
 	s.notices = append(s.notices, notice)
 	s.signal()
 }

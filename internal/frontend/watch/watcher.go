@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 // A watcher is the server's side of one watch. The broker's mutex guards it.
@@ -12,13 +13,17 @@ type watcher struct {
 	spec   Spec
 	// The watched keys are [start, end).
 	start, end string
-	place      uint64 // belongs to the registry
+	// identity is the checksum of those, floor and compacted.
+	identity uint64
+	registry *registry
+	place    uint64 // belongs to the registry
 
 	// Every revision before next has been delivered. The revisions in [next, live) must be read
 	// from history, and the revisions from live to the broker's index are in queue.
 	next, live int64
 	checksum   uint64 // of those two
 	queue      []*change
+	queueSum   uint64
 	// pages holds the history that has been read for this watcher. The pages are consecutive from
 	// next, unless one was dropped.
 	pages []*page
@@ -50,6 +55,8 @@ func (w *watcher) wants(event *v1.Event) bool {
 	return !w.spec.NoPut
 }
 
+func (w *watcher) holds(key []byte) bool { return string(key) >= w.start && before(key, w.end) }
+
 func (w *watcher) behind() bool { return w.next < w.live }
 
 // unread returns the first revision that has not been read from history yet.
@@ -78,6 +85,7 @@ func (w *watcher) enqueue(c *change) {
 		w.stream.filled[w] = struct{}{}
 		w.stream.signal()
 	}
+	w.queueSum = checksum.OfNumbers(w.queueSum, c.label)
 	w.stream.chargeSending(c)
 	w.stream.bulk += c.size
 	w.stream.queued++
@@ -85,8 +93,13 @@ func (w *watcher) enqueue(c *change) {
 }
 
 func (w *watcher) dequeue() []*change {
-	queue := w.queue
-	w.queue = nil
+	queue, sum := w.queue, uint64(0)
+	for _, c := range queue {
+		sum = checksum.OfNumbers(sum, c.label)
+	}
+	// spill goes by the first revision.
+	w.stream.require(sum == w.queueSum && (len(queue) == 0 || queue[0].label == queue[0].labelSum()))
+	w.queue, w.queueSum = nil, 0
 	delete(w.stream.filled, w)
 	w.stream.queued -= len(queue)
 	w.stream.broker.queued -= len(queue)
@@ -116,8 +129,10 @@ func (w *watcher) spill(live int64) {
 // compact ends the watch. As in etcd, its ID stays taken until it is cancelled.
 func (w *watcher) compact(revision int64) {
 	if w.compacted == 0 {
+		w.stream.require(w.identity == w.sum())
 		w.retire()
 		w.compacted = revision
+		w.identity = w.sum()
 		w.stream.notify(Response{Kind: Compacted, ID: w.spec.ID, CompactRevision: revision})
 	}
 }
@@ -142,7 +157,7 @@ func (w *watcher) register() {
 func (w *watcher) retire() {
 	s := w.stream
 	if !w.parked() {
-		s.broker.watchers.remove(w)
+		w.registry.remove(w)
 	}
 	if w.spec.Progress {
 		s.reporting--
