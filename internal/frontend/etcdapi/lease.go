@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
@@ -65,10 +66,39 @@ type duplex[Request, Response any] interface {
 
 type keepAliveStream = duplex[pb.LeaseKeepAliveRequest, pb.LeaseKeepAliveResponse]
 
+// A renewal waits for its reply, and for those before it.
 type renewal struct {
-	id   int64
-	call *call
+	id       int64
+	checksum uint64 // of id
+	call     *call
 }
+
+// A highWater is the highest header that a stream has sent. Renewals in flight together are applied
+// in any order, and the stream's index must not fall.
+//
+// Invariant: it matches its checksum. A false index would be repeated for as long as the stream lasts.
+// Restored: the stream ends, and the client opens another.
+type highWater struct {
+	header   *v1.Header
+	checksum uint64
+}
+
+func (h *highWater) sum() uint64 { return checksum.OfNumbers(h.header.GetEpoch(), h.header.GetIndex()) }
+
+func (h *highWater) raise(header *v1.Header) error {
+	switch {
+	case h.header != nil && h.checksum != h.sum():
+		return errRenewalDamaged
+	case header.GetEpoch() < h.header.GetEpoch():
+		return errors.New("a new epoch overtook the renewal")
+	case header.GetIndex() >= h.header.GetIndex():
+		h.header = header
+		h.checksum = h.sum()
+	}
+	return nil
+}
+
+var errRenewalDamaged = errors.New("the stream's memory was damaged")
 
 func (s *Service) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	return s.keepAlive(stream)
@@ -100,7 +130,7 @@ func (s *Service) submitRenewals(ctx context.Context, stream keepAliveStream, re
 		call := s.start(caller, backend.Request{Wrapped: wrapped, Renewal: true})
 		refused := call.failed()
 		select {
-		case renewals <- renewal{r.ID, call}:
+		case renewals <- renewal{r.ID, checksum.OfNumbers(uint64(r.ID)), call}:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -111,7 +141,7 @@ func (s *Service) submitRenewals(ctx context.Context, stream keepAliveStream, re
 }
 
 func (s *Service) answerRenewals(ctx context.Context, stream keepAliveStream, renewals <-chan renewal) error {
-	var latest *v1.Header
+	var latest highWater
 	for {
 		id, response, err := nextRenewal(ctx, renewals)
 		switch {
@@ -121,15 +151,12 @@ func (s *Service) answerRenewals(ctx context.Context, stream keepAliveStream, re
 			return err
 		case response.Err() != nil && response.Error != v1.Error_ERROR_LEASE_NOT_FOUND:
 			return etcdError(response.Error)
-		case response.GetHeader().GetEpoch() < latest.GetEpoch():
-			return errors.New("a new epoch overtook the renewal")
-		case response.GetHeader().GetIndex() >= latest.GetIndex():
-			// Renewals in flight together are applied in any order, and the stream's
-			// index must not fall.
-			latest = response.Header
+		}
+		if err := latest.raise(response.Header); err != nil {
+			return err
 		}
 		// A TTL of 0 says that there is no such lease.
-		answer := &pb.LeaseKeepAliveResponse{Header: s.header(latest), ID: id, TTL: response.GetLeaseRenew().GetTtl()}
+		answer := &pb.LeaseKeepAliveResponse{Header: s.header(latest.header), ID: id, TTL: response.GetLeaseRenew().GetTtl()}
 		if err := stream.Send(answer); err != nil {
 			return err
 		}
@@ -144,7 +171,9 @@ func nextRenewal(ctx context.Context, renewals <-chan renewal) (id int64, respon
 		}
 		select {
 		case <-r.call.done:
-			response, err = r.call.open()
+			if response, err = r.call.open(); r.checksum != checksum.OfNumbers(uint64(r.id)) {
+				err = errRenewalDamaged
+			}
 			return r.id, response, err
 		case <-ctx.Done():
 		}

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
@@ -339,5 +340,31 @@ func TestEventThatWaitsForASlowReaderIsCheckedAgain(t *testing.T) {
 		if err := s.watch(stream); status.Code(err) != codes.Unavailable {
 			t.Error(err)
 		}
+	})
+}
+
+func TestRenewalsRepeatNoDamagedIndex(t *testing.T) {
+	var latest highWater
+	must(0, latest.raise(&v1.Header{Epoch: 1, Index: 332}))
+	latest.header.Index ^= 1 << 40
+	if err := latest.raise(&v1.Header{Epoch: 1, Index: 333}); err == nil {
+		t.Errorf("it would send %v", latest.header)
+	}
+}
+
+func TestRenewalIsNotCreditedToAnotherLease(t *testing.T) {
+	play(t, func(s *scene) {
+		stream := &fakeStream[pb.LeaseKeepAliveRequest, pb.LeaseKeepAliveResponse]{s.Context(), make(chan *pb.LeaseKeepAliveRequest, 1), func(r *pb.LeaseKeepAliveResponse) {
+			t.Errorf("it sent %v", r)
+		}}
+		stream.requests <- &pb.LeaseKeepAliveRequest{ID: 2}
+		close(stream.requests)
+		renewals := make(chan renewal, 1)
+		_ = s.submitRenewals(s.Context(), stream, renewals)
+		waiting := <-renewals
+		waiting.id ^= 1
+		renewals <- waiting
+		close(renewals)
+		_ = s.answerRenewals(s.Context(), stream, renewals)
 	})
 }
