@@ -2,6 +2,7 @@ package listener
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"golang.org/x/net/http2"
@@ -21,6 +22,8 @@ type frames struct {
 	filled, skip int
 	// window is how much more data may go this way, and streamWindow what a stream begins with.
 	window, streamWindow int
+	// carrying is the stream whose data is being skipped, or zero.
+	carrying uint32
 }
 
 func newFrames(preface int) frames {
@@ -58,11 +61,11 @@ func (f *frames) next(data *[]byte, back *frames) (_ frame, found bool) {
 		return frame{}, false
 	}
 	body := f.start[frameHeader:wanted]
-	f.filled, f.skip = 0, next.size-len(body)
+	f.filled, f.skip, f.carrying = 0, next.size-len(body), 0
 
 	switch {
 	case next.kind == http2.FrameData:
-		f.window -= next.size
+		f.window, f.carrying = f.window-next.size, next.stream
 	case next.kind == http2.FrameWindowUpdate && len(body) == 4:
 		if next.grant = int(binary.BigEndian.Uint32(body) &^ (1 << 31)); next.stream == 0 {
 			back.window += next.grant
@@ -78,6 +81,18 @@ func (f *frames) next(data *[]byte, back *frames) (_ frame, found bool) {
 		}
 	}
 	return next, true
+}
+
+// payloads takes all of data, and yields the parts that are some stream's. It leaves the windows
+// meaningless.
+func (f *frames) payloads(data []byte) iter.Seq2[uint32, []byte] {
+	return func(yield func(uint32, []byte) bool) {
+		for found := true; found; _, found = f.next(&data, f) {
+			if size := min(f.skip, len(data)); f.carrying != 0 && size > 0 && !yield(f.carrying, data[:size]) {
+				return
+			}
+		}
+	}
 }
 
 // fill reports whether the first size bytes of the frame have arrived.

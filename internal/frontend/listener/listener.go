@@ -110,7 +110,7 @@ func New(config Config) *Listener {
 	}
 	l.grpc = grpc.NewServer(l.options()...)
 	for _, api := range config.APIs {
-		api.Register(l.grpc)
+		api.Register(guarding{l.grpc})
 	}
 	grpc_health_v1.RegisterHealthServer(l.grpc, forgetfulHealth{l.health})
 	reflection.Register(l.grpc)

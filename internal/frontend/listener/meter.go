@@ -36,8 +36,10 @@ type meter struct {
 
 	mutex   sync.Mutex
 	in, out frames
-	latest  uint32
-	tabs    map[uint32]tab
+	// These follow the same bytes, for custody.go.
+	arriving, departing frames
+	latest              uint32
+	tabs                map[uint32]tab
 	// While a write is stuck gRPC frees nothing, so what ends meanwhile is owed
 	// until it returns.
 	writing  bool
@@ -50,6 +52,7 @@ type charge struct{ standing, passing int }
 // A tab is the memory charged for one stream, and the progress of its call.
 type tab struct {
 	charge
+	custody
 	// unread is the bytes that have come and not been dealt with, and unreadCost
 	// the part of the charge that is for them.
 	unread, unreadCost int
@@ -81,6 +84,7 @@ const (
 // newMeter is for a socket, or for TLS on top of it.
 func (l *Listener) newMeter(conn net.Conn, s *socket) *meter {
 	m := &meter{Conn: conn, caller: s.address.Caller, raw: s.raw, in: newFrames(len(http2.ClientPreface)), out: newFrames(0), tabs: map[uint32]tab{}}
+	m.arriving = m.in
 	m.forget, s.address.Transport = func() { l.meters.Delete(m) }, m
 	l.meters.Store(m, nil)
 	m.caller.SetAwaited(m.awaitsClient)
@@ -127,7 +131,8 @@ func (m *meter) received(data []byte) error {
 	if m.unparsed > 1 || m.unparsed < 0 {
 		m.unparsed, m.symptoms.fault = 1, true
 	}
-	for f, found := m.in.next(&data, &m.out); found; f, found = m.in.next(&data, &m.out) {
+	rest := data
+	for f, found := m.in.next(&rest, &m.out); found; f, found = m.in.next(&rest, &m.out) {
 		t, open := m.tabs[f.stream]
 		before := t.charge
 		switch {
@@ -156,6 +161,7 @@ func (m *meter) received(data []byte) error {
 		m.tabs[f.stream] = t
 		more.standing, more.passing = more.standing+t.standing-before.standing, more.passing+t.passing-before.passing
 	}
+	m.sumArrivals(data)
 	if m.unlock(more); m.caller.Closed() {
 		return net.ErrClosed
 	}
@@ -194,6 +200,11 @@ func (m *meter) unlock(more charge) {
 
 func (m *meter) Write(data []byte) (n int, err error) {
 	m.mutex.Lock()
+	if err := m.checkDepartures(data); err != nil {
+		m.mutex.Unlock()
+		m.caller.Close()
+		return 0, err
+	}
 	m.writing = true
 	betweenFrames := m.out.filled == 0 && m.out.skip == 0
 	m.mutex.Unlock()

@@ -57,14 +57,19 @@ type meteredCodec struct {
 }
 
 func (c meteredCodec) Marshal(message any) (mem.BufferSlice, error) {
+	if p, ok := message.(*parcel); ok {
+		data, err := c.CodecV2.Marshal(p.message)
+		p.expectReply(data)
+		return data, err
+	}
 	e, ok := message.(*envelope)
 	if !ok {
 		return c.CodecV2.Marshal(message)
 	}
 	data, err := c.CodecV2.Marshal(e.message)
-	size := messagePrefix + data.Len()
+	reply := digestOf(data)
 	e.meter.amend(e.stream, func(t tab) tab {
-		t.unsent, t.passing = append(t.unsent, size), t.passing+queuedBytes+size
+		t.unsent, t.due, t.passing = append(t.unsent, reply.size), append(t.due, reply), t.passing+queuedBytes+reply.size
 		return t
 	})
 	return data, err
@@ -77,6 +82,11 @@ func (c meteredCodec) Unmarshal(data mem.BufferSlice, message any) error {
 	size := data.Len()
 	if e, ok := message.(*envelope); ok {
 		e.size, message = messagePrefix+size, e.message
+	}
+	if p, ok := message.(*parcel); ok {
+		if message = p.message; size >= guardedBytes {
+			defer func() { p.decoded = digestOf(data) }()
+		}
 	}
 	if size > screenedBytes {
 		if err := c.screen(data, message); err != nil {

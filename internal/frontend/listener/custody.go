@@ -1,0 +1,141 @@
+package listener
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	"github.com/keelhaul/keelhaul/internal/base/corrupt"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+)
+
+// A stock client neither sends a checksum nor checks one, and a message can lie in gRPC's buffers
+// for as long as a slow link takes. So the meter sums a request as it comes from the socket, and
+// a reply as it goes there, and the codec sums both at its own end. A request whose sums differ is
+// refused. A reply whose sums differ ends the connection before its last byte leaves.
+
+// guardedBytes is the size from which the messages of a single call are compared. Smaller ones
+// seldom wait, and are many. A stream's replies are all compared.
+const guardedBytes = 4 << 10
+
+var (
+	errCorruptRequest = status.Error(codes.Unavailable, "keelhaul: the request was corrupted in this replica's memory, and was not executed")
+	errCorruptReply   = corrupt.MemoryError("a reply changed while it waited to be sent")
+
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// A digest stands for a message and its prefix, or for as much of that as has passed.
+type digest struct {
+	size int
+	sum  uint32
+}
+
+func (d *digest) add(data []byte) {
+	d.size, d.sum = d.size+len(data), crc32.Update(d.sum, castagnoli, data)
+}
+
+func digestOf(message mem.BufferSlice) (d digest) {
+	d.add(binary.BigEndian.AppendUint32([]byte{0}, uint32(message.Len())))
+	for _, buffer := range message {
+		d.add(buffer.ReadOnlyData())
+	}
+	return d
+}
+
+// custody is a tab's part in this.
+type custody struct {
+	request, leaving digest
+	// due has the replies that are queued, of which the first is leaving.
+	due []digest
+}
+
+// sumArrivals needs the meter's mutex, and the tabs of the calls that begin in data.
+func (m *meter) sumArrivals(data []byte) {
+	for stream, part := range m.arriving.payloads(data) {
+		if t, open := m.tabs[stream]; open && !t.lasting {
+			t.request.add(part)
+			m.tabs[stream] = t
+		}
+	}
+}
+
+// checkDepartures needs the meter's mutex.
+func (m *meter) checkDepartures(data []byte) error {
+	for stream, part := range m.departing.payloads(data) {
+		for t := m.tabs[stream]; len(t.due) > 0 && len(part) > 0; m.tabs[stream] = t {
+			size := min(len(part), max(t.due[0].size-t.leaving.size, 1))
+			t.leaving.add(part[:size])
+			if part = part[size:]; t.leaving.size < t.due[0].size {
+				continue
+			}
+			if t.leaving != t.due[0] {
+				return errCorruptReply
+			}
+			t.leaving, t.due = digest{}, t.due[1:]
+		}
+	}
+	return nil
+}
+
+// guarding registers services so that the codec knows whose request or reply it has.
+type guarding struct{ grpc.ServiceRegistrar }
+
+func (g guarding) RegisterService(service *grpc.ServiceDesc, implementation any) {
+	guarded := *service
+	guarded.Methods = slices.Clone(service.Methods)
+	for i, method := range service.Methods {
+		guarded.Methods[i].Handler = func(server any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+			p := &parcel{ctx: ctx}
+			reply, err := method.Handler(server, ctx, func(request any) error {
+				p.message = request
+				return cmp.Or(decode(p), p.checkRequest())
+			}, interceptor)
+			p.message = reply
+			return p, err
+		}
+	}
+	g.ServiceRegistrar.RegisterService(&guarded, implementation)
+}
+
+// A parcel is to a single call what an envelope is to a stream.
+type parcel struct {
+	ctx     context.Context
+	message any
+	// decoded is what a large request was, just after the codec had copied from it.
+	decoded digest
+}
+
+func (p *parcel) amend(change func(tab) tab) {
+	access.AddressOf(p.ctx).Transport.(*meter).amend(streamID(p.ctx), change)
+}
+
+func (p *parcel) checkRequest() (err error) {
+	if p.decoded.size > 0 {
+		p.amend(func(t tab) tab {
+			// The sizes differ if the client pads its frames, or sends more than it should.
+			if t.request.size == p.decoded.size && t.request != p.decoded {
+				err = errCorruptRequest
+			}
+			return t
+		})
+	}
+	return err
+}
+
+func (p *parcel) expectReply(data mem.BufferSlice) {
+	if data.Len() >= guardedBytes {
+		reply := digestOf(data)
+		p.amend(func(t tab) tab {
+			t.due = append(t.due, reply)
+			return t
+		})
+	}
+}

@@ -1,0 +1,106 @@
+package listener
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+)
+
+// flip, like a cosmic ray, does not synchronize with anybody.
+//
+//go:norace
+func flip(data []byte) { data[len(data)-1] ^= 1 }
+
+// exposed shows the buffer that it is encoded into.
+type exposed struct {
+	*v1.Call
+	buffers chan<- []byte
+}
+
+func (e exposed) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	defer func() { e.buffers <- buffer }()
+	return e.Call.MarshalToSizedBufferVT(buffer)
+}
+
+// echo answers with its request, as a single call or as a stream, and lets a test at its buffers.
+type echo struct {
+	arrived, decoded func([]byte)
+	buffers          chan []byte
+}
+
+func (e echo) Screen(any) func([]byte) error {
+	return func(encoded []byte) error {
+		e.arrived(encoded)
+		return nil
+	}
+}
+
+func (e echo) Register(server grpc.ServiceRegistrar) {
+	answer := func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		call := new(v1.Call)
+		err := decode(call)
+		e.decoded(call.Wrapped)
+		return exposed{call, e.buffers}, err
+	}
+	server.RegisterService(&grpc.ServiceDesc{
+		ServiceName: "echo", Methods: []grpc.MethodDesc{{MethodName: "call", Handler: answer}},
+		Streams: []grpc.StreamDesc{{StreamName: "stream", ServerStreams: true, Handler: func(_ any, stream grpc.ServerStream) error {
+			reply, _ := answer(nil, nil, stream.RecvMsg, nil)
+			return stream.SendMsg(reply)
+		}}},
+	}, nil)
+}
+
+// ask returns what comes back, which the client begins to read only after queued.
+func (e echo) ask(t *testing.T, method string, size int, queued func([]byte)) (same bool, err error) {
+	e.buffers = make(chan []byte, 1)
+	address := serve(t, Config{Backend: newBackend(t), APIs: []API{e}})
+	conn := must(grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(1<<16)))
+	defer conn.Close()
+	stream := must(conn.NewStream(t.Context(), new(grpc.StreamDesc), method))
+	sent, got := &v1.Call{Wrapped: make([]byte, size)}, new(v1.Call)
+	stream.SendMsg(sent)
+	if header, _ := stream.Header(); header != nil && queued != nil {
+		queued(<-e.buffers)
+	}
+	err = stream.RecvMsg(got)
+	return bytes.Equal(got.Wrapped, sent.Wrapped), err
+}
+
+func leave([]byte) {}
+
+func TestRequestThatChangesInGRPCsBuffersIsRefused(t *testing.T) {
+	if same, err := (echo{arrived: flip, decoded: leave}).ask(t, "/echo/call", guardedBytes, nil); status.Code(err) != codes.Unavailable {
+		t.Error(same, err)
+	}
+}
+
+func TestReplyThatChangesWhileItWaitsIsNotDelivered(t *testing.T) {
+	for _, method := range []string{"/echo/call", "/echo/stream"} {
+		sound := echo{arrived: leave, decoded: leave}
+		if same, err := sound.ask(t, method, 1<<20, leave); !same || err != nil {
+			t.Error(method, "with no damage:", same, err)
+		}
+		if same, err := sound.ask(t, method, 1<<20, flip); status.Code(err) != codes.Unavailable {
+			t.Error(method, same, err)
+		}
+	}
+}
+
+// No rule can mend this: the changed request is one that the client might have sent.
+func TestKnownBugStockClientMissesAFlipBetweenTwoChecksums(t *testing.T) {
+	var wrong error
+	if same, err := (echo{arrived: leave, decoded: flip}).ask(t, "/echo/call", guardedBytes, nil); err == nil && !same {
+		wrong = errors.New("a request that changed just after it was decoded was served")
+	}
+	knownbug.Shows(t, wrong)
+}

@@ -1,0 +1,19 @@
+# A stock client's large value lay unchecked for long
+
+2027-01-06
+
+**How it showed.** A review of corrupt memory flipped 13,200 bits blindly in a replica that served values of 1 MB through etcd's API. Six
+confirmed puts were corrupt, and 13 reads were wrong.
+
+**Cause.** A request got its checksum only once all of it had arrived and been decoded. A reply lost its checksum when it was encoded, and then
+waited in gRPC's buffers for the link and the client.
+
+**Fix.** The listener sums a request as it comes from the socket, and a reply as it goes there, and compares each with a sum that the codec takes. A
+request that differs is refused. A reply that differs ends the connection before it is complete. That covers gRPC's messages from 4 KiB, and every reply on a stream.
+
+This narrows the window, and cannot close it. Between two checksums a value is copied, and a stock client would not notice a flip then. The JSON gateway is not covered.
+
+**Test.** `TestRequestThatChangesInGRPCsBuffersIsRefused` and `TestReplyThatChangesWhileItWaitsIsNotDelivered`.
+`TestKnownBugStockClientMissesAFlipBetweenTwoChecksums` shows what is left.
+
+**Cost.** Two passes of CRC-32C over those messages, one over smaller requests, and two allocations for each call.
