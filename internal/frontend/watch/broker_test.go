@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -591,5 +592,26 @@ func TestWrongCountsDoNotLiftTheBoundOnAQueue(t *testing.T) {
 			}
 		})
 		s.expectRevisions(first, s.index)
+	})
+}
+
+// A replica that forwards its requests has no feed, so each barrier puts every watcher behind.
+func TestProgressComesWithoutAFeed(t *testing.T) {
+	tell(t, func(s *fixture) {
+		s.watch(Spec{Key: keyA, Progress: true})
+		s.with(func() { s.silent, s.roundTrip = true, 10*time.Millisecond })
+		ctx, stop := context.WithCancel(s.Context())
+		defer stop()
+		go func() {
+			for sleep(ctx, 7*time.Millisecond) == nil {
+				s.put(nil, "b")
+			}
+		}()
+		for range 5 {
+			start := time.Now()
+			if s.expect(Progress); time.Since(start) > progressInterval+time.Second/2 {
+				s.Fatalf("progress came after %v", time.Since(start))
+			}
+		}
 	})
 }

@@ -139,11 +139,19 @@ func (s *Stream) reports() (reports []Response) {
 	if s.reportDue {
 		s.reportDue = false
 		s.audit()
-		for id, w := range s.watchers {
-			if w.spec.Progress && !w.spoke && w.compacted == 0 && w.begun() && !w.behind() && !w.parked() {
-				reports = append(reports, Response{Kind: Progress, ID: id, NextRevision: next})
+		for _, w := range s.watchers {
+			if w.reportOwed, w.spoke = w.spec.Progress && !w.spoke, false; w.reportOwed {
+				s.toReport[w] = struct{}{}
 			}
-			w.spoke = false
+		}
+	}
+	for w := range s.toReport {
+		delete(s.toReport, w)
+		// One that is behind is listed again when it has caught up.
+		if w.reportOwed && !w.spoke && w.compacted == 0 && w.begun() && !w.behind() && !w.parked() {
+			w.audit()
+			w.reportOwed = false
+			reports = append(reports, Response{Kind: Progress, ID: w.spec.ID, NextRevision: next})
 		}
 	}
 	if s.progressAsked && len(s.behind) == 0 && len(s.parked) == 0 && s.mayWork() {

@@ -131,6 +131,7 @@ type Stream struct {
 	reporting     int // watchers that want periodic progress
 	reportAt      time.Time
 	reportDue     bool
+	toReport      map[*watcher]struct{} // those to which a report may now be sent
 
 	unaudited uint // polls since the last audit
 }
@@ -147,6 +148,7 @@ func (b *Broker) Open(ctx context.Context) *Stream {
 		behind:     map[*watcher]struct{}{},
 		parked:     map[*watcher]struct{}{},
 		unaudited:  rand.UintN(auditPolls),
+		toReport:   map[*watcher]struct{}{},
 		reportAt:   time.Now().Add(progressInterval),
 	}
 	s.client.name, s.client.limited = s.caller.Client()

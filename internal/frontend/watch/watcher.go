@@ -34,6 +34,8 @@ type watcher struct {
 	compacted int64
 	// spoke is set if the watcher had events since progress was last due.
 	spoke bool
+	// reportOwed is set from when progress is due until it is reported.
+	reportOwed bool
 }
 
 func newWatcher(s *Stream, spec Spec) *watcher {
@@ -71,7 +73,9 @@ func (w *watcher) unread() int64 {
 func (w *watcher) moveTo(next int64) {
 	if w.owe(min(next, w.live), w.live); !w.behind() {
 		w.pages = nil
-		delete(w.stream.behind, w)
+		if delete(w.stream.behind, w); w.reportOwed {
+			w.stream.toReport[w] = struct{}{}
+		}
 		w.stream.signal()
 	}
 }
@@ -164,6 +168,7 @@ func (w *watcher) retire() {
 	}
 	delete(s.behind, w)
 	delete(s.parked, w)
+	delete(s.toReport, w)
 	w.pages = nil
 	w.dequeue()
 }
