@@ -224,3 +224,15 @@ func FuzzOnForward(f *testing.F) {
 		}
 	})
 }
+
+func TestReplicaIsReadyIfItCanForwardToOneThatHearsTheLeader(t *testing.T) {
+	b, h := newBatcher(3)
+	h.view.State, h.view.Willing = consensus.StateElecting, 0b011
+	if b.Ready() == nil {
+		t.Error("it is ready though nobody has a leader")
+	}
+	h.view.Ahead = 0b010
+	if err := b.Ready(); err != nil {
+		t.Error(err)
+	}
+}
