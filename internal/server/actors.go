@@ -79,7 +79,7 @@ func (s *server) runNode(ctx context.Context, progress func(needs uint64)) error
 		now, state, leader := time.Now(), c.latest.State, c.latest.Leader
 		c.turn(now)
 		if c.in.ticked || c.latest.State != state || c.latest.Leader != leader {
-			s.publish(c.latest, time.Now())
+			s.publishLatest(c.latest, time.Now())
 		}
 		if c.in.ticked && s.watchdog.healthy() {
 			progress(s.allowance.bytes(&c.latest, merkle.Mapped()))

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/consensus"
@@ -161,4 +162,32 @@ func TestIncompleteCheckpointIsNoTrouble(t *testing.T) {
 	if events := fmt.Sprint(told.events); len(told.events) != 1 || strings.Contains(events, "secret") || !strings.Contains(told.written.String(), "no space") {
 		t.Fatal(events, told.written.String())
 	}
+}
+
+func TestReplicaThatWakesFromAPauseDoesNotSayServing(t *testing.T) {
+	s := newServer(newGroup(t, 3)[0].Config)
+	s.events = newEventLogDriver().eventLog
+	var seal protocol.Seal
+	for seat := range protocol.Seat(3) {
+		protocol.NewSigner(s.config.Secret[:], 3, seat).Confirm(&seal)
+	}
+	serving := consensus.View{State: consensus.StateServing, ConfirmedBy: seal.Signatures}
+	lagging := consensus.View{State: consensus.StateCatchingUp, ConfirmedBy: seal.Signatures, Lag: 7000}
+	synctest.Test(t, func(t *testing.T) {
+		expect := func(when string, want consensus.State, views ...consensus.View) {
+			for _, view := range views {
+				time.Sleep(wakeTime)
+				s.publishLatest(view, time.Now())
+			}
+			if got := s.status(false).State; got != string(want) {
+				t.Errorf("%s it is %s", when, got)
+			}
+		}
+		expect("at first", consensus.StateServing, serving)
+		time.Sleep(20 * time.Second)
+		expect("before its node has run", consensus.StateCatchingUp)
+		expect("before it has heard anybody", consensus.StateCatchingUp, serving)
+		expect("far behind", consensus.StateCatchingUp, lagging)
+		expect("at last", consensus.StateServing, serving)
+	})
 }

@@ -61,9 +61,11 @@ type server struct {
 	batcher  *batcher.Batcher
 	broker   *watch.Broker
 
-	view      atomic.Pointer[consensus.View]
-	damaged   atomic.Pointer[[]config.Damage]
-	seen      seen
+	view    atomic.Pointer[consensus.View]
+	damaged atomic.Pointer[[]config.Damage]
+	seen    seen
+	// awake is when the view was last published.
+	awake     atomic.Pointer[time.Time]
 	events    *eventLog
 	metrics   *metrics
 	watchdog  watchdog

@@ -68,6 +68,7 @@ func diskFreeBytes(path string) uint64 {
 }
 
 func (s *server) status(detailed bool) Status {
+	overslept := s.overslept(time.Now())
 	view, m := s.View(), s.metrics
 	// A replica that says it is serving must show a root that a majority has signed. The applied
 	// root might still be outvoted, and the confirmed root might have been corrupted since the node
@@ -75,7 +76,7 @@ func (s *server) status(detailed bool) Status {
 	state, shown := view.State, view.Applied
 	if state == consensus.StateServing {
 		seal := protocol.Seal{AppliedState: view.Confirmed, Signatures: view.ConfirmedBy}
-		if shown = seal.AppliedState; !protocol.NewSigner(s.config.Secret[:], len(s.config.Replicas), protocol.Seat(s.config.Seat)).Seals(&seal) {
+		if shown = seal.AppliedState; !protocol.NewSigner(s.config.Secret[:], len(s.config.Replicas), protocol.Seat(s.config.Seat)).Seals(&seal) || overslept {
 			state = consensus.StateCatchingUp
 		}
 	}

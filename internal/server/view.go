@@ -17,6 +17,25 @@ func (s *server) View() *consensus.View { return s.view.Load() }
 // unhealthy.
 const lagGrace = time.Second
 
+// wakeTime is enough for a replica that was paused to hear how far its peers have got, or to miss its
+// leader. Until then its view says that it is current, however long the pause was.
+const wakeTime = 250 * time.Millisecond
+
+// overslept reports whether the view is too old to say that the replica was current a second ago.
+func (s *server) overslept(now time.Time) bool {
+	awake := s.awake.Load()
+	return awake != nil && now.Sub(*awake).Abs() > lagGrace
+}
+
+// publishLatest is publish for the node's loop, which calls it at every tick and so shows any pause.
+func (s *server) publishLatest(view consensus.View, now time.Time) {
+	if s.overslept(now) {
+		s.seen.woke = now
+	}
+	s.publish(view, now)
+	s.awake.Store(&now)
+}
+
 // seen is what earlier views showed. It belongs to the node's goroutine.
 type seen struct {
 	leader protocol.Ballot
@@ -24,6 +43,8 @@ type seen struct {
 	// lagging is the time at which the serving replica fell too far behind to accept requests, or
 	// zero.
 	lagging time.Time
+	// woke is when the last pause ended.
+	woke time.Time
 	// skewedSince is when a clock was first found wrong, or zero, and skewTold whether that was logged.
 	skewedSince time.Time
 	skewLogged  bool
@@ -43,6 +64,9 @@ func (s *server) publish(view consensus.View, now time.Time) {
 	}
 	if !seen.lagging.IsZero() && now.Sub(seen.lagging).Abs() < lagGrace {
 		view.State = consensus.StateServing
+	}
+	if view.State == consensus.StateServing && now.Sub(seen.woke).Abs() < wakeTime {
+		view.State = consensus.StateCatchingUp
 	}
 	s.view.Store(&view)
 	s.watchClock(&view, now)

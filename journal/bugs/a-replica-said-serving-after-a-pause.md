@@ -1,0 +1,17 @@
+# A replica said `serving` after a long pause
+
+2027-01-06
+
+**How it showed.** In the check of the promises, a replica that had been paused for 20 s said `serving` for 1.1 s,
+though it was 7,000 entries behind. Its answers were right.
+
+**Cause.** The node counts ticks, so it does not see a pause. The second of grace for a lag began only when the lag was
+noticed.
+
+**Fix.** A view that is over a second old does not count as serving. Nor do those of the first 250 ms after such a gap,
+and so a lag that is found then gets no grace.
+
+**Test.** `TestReplicaThatWakesFromAPauseDoesNotSayServing`.
+
+**Cost.** After a stall of over a second, a replica says `catching-up` for at least 250 ms. It serves requests as
+before.
