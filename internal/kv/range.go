@@ -41,11 +41,13 @@ func (m *Machine) export(key []byte, r *record) *pb.KeyValue {
 func (m *Machine) rangeKeys(r *pb.RangeRequest) *pb.RangeResponse {
 	s := newSelection(r)
 	visit := func(key []byte, found record) bool {
-		if s.offer(key, &found) && m.spend(itemWork) && s.Limit > 0 && int64(len(s.kvs)/2-32) > s.Limit {
+		if s.offer(key, &found) && m.spend(itemWork) && s.limit > 0 && int64(len(s.kvs)/2-32) > s.limit {
 			m.prune(&s)
 		}
 		overfull := s.bytes > m.request.room && (r.Limit <= 0 || int64(len(s.kvs)) <= r.Limit)
-		if overfull {
+		if overfull && r.MayEndEarly && r.Limit > 0 && s.inKeyOrder() && !m.rationing && len(s.kvs) > 1 {
+			s.shorten(m.request.room / 2)
+		} else if overfull {
 			m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
 		}
 		return !m.failed() && !(r.SkipCount && s.full())
@@ -93,6 +95,7 @@ type selection struct {
 	*pb.RangeRequest
 	// stopsEarly means that keys after the first beyond the limit do not matter.
 	stopsEarly bool
+	limit      int64
 
 	kvs          []*pb.KeyValue // in bytes that are the store's
 	count, bytes int64
@@ -101,7 +104,7 @@ type selection struct {
 }
 
 func newSelection(r *pb.RangeRequest) selection {
-	s := selection{RangeRequest: r}
+	s := selection{RangeRequest: r, limit: r.Limit}
 	// Given a target but no order and no filter, etcd limits before it sorts.
 	unfiltered := r.MinModRevision|r.MaxModRevision|r.MinCreateRevision|r.MaxCreateRevision == 0
 	s.stopsEarly = s.inKeyOrder() || r.SortOrder == pb.SortOrder_SORT_ORDER_NONE && unfiltered
@@ -113,7 +116,16 @@ func (s *selection) inKeyOrder() bool {
 }
 
 func (s *selection) full() bool {
-	return s.CountOnly || s.stopsEarly && s.Limit > 0 && int64(s.taken) > s.Limit
+	return s.CountOnly || s.stopsEarly && s.limit > 0 && int64(s.taken) > s.limit
+}
+
+// shorten lowers the limit to the keys that fit into so many bytes, and at least one.
+func (s *selection) shorten(room int64) {
+	for len(s.kvs) > 1 && s.bytes > room {
+		last := len(s.kvs) - 1
+		s.kvs, s.bytes = s.kvs[:last], s.bytes-s.size(s.kvs[last])
+	}
+	s.limit, s.more = int64(len(s.kvs)), true
 }
 
 func (s *selection) offer(key []byte, r *record) (taken bool) {
@@ -168,11 +180,11 @@ func (m *Machine) prune(s *selection) {
 			return cmp.Or(order, bytes.Compare(a.Key, b.Key))
 		})
 	}
-	if s.Limit > 0 && int64(len(s.kvs)) > s.Limit {
-		for _, kv := range s.kvs[s.Limit:] {
+	if s.limit > 0 && int64(len(s.kvs)) > s.limit {
+		for _, kv := range s.kvs[s.limit:] {
 			s.bytes -= s.size(kv)
 		}
-		s.kvs, s.more = s.kvs[:s.Limit], true
+		s.kvs, s.more = s.kvs[:s.limit], true
 	}
 }
 

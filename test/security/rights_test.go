@@ -301,6 +301,7 @@ func (s *scene) gateway(t *testing.T) {
 		{"/v3/lock/unlock", key, denied},
 		{"/v3/election/observe", `{"name":"Yg=="}`, denied},
 		{"/v3/maintenance/hash", `{}`, denied},
+		{"/v3/maintenance/snapshot", `{}`, denied},
 		{"/v3/lease/revoke", lease, notFound},
 		{"/v3/kv/lease/revoke", lease, notFound},
 		{"/v3/lease/timetolive", lease, `"TTL":"-1"`},

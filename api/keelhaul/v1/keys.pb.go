@@ -395,7 +395,10 @@ type RangeRequest struct {
 	MaxCreateRevision int64 `protobuf:"varint,13,opt,name=max_create_revision,json=maxCreateRevision,proto3" json:"max_create_revision,omitempty"`
 	// Leaves count at 0, so that a limited read in key order can stop at its
 	// limit. Use it to page through a large range.
-	SkipCount     bool `protobuf:"varint,14,opt,name=skip_count,json=skipCount,proto3" json:"skip_count,omitempty"`
+	SkipCount bool `protobuf:"varint,14,opt,name=skip_count,json=skipCount,proto3" json:"skip_count,omitempty"`
+	// Lets a limited read in key order return fewer keys, and set more, if those up to
+	// its limit are too large for a response.
+	MayEndEarly   bool `protobuf:"varint,15,opt,name=may_end_early,json=mayEndEarly,proto3" json:"may_end_early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +520,13 @@ func (x *RangeRequest) GetMaxCreateRevision() int64 {
 func (x *RangeRequest) GetSkipCount() bool {
 	if x != nil {
 		return x.SkipCount
+	}
+	return false
+}
+
+func (x *RangeRequest) GetMayEndEarly() bool {
+	if x != nil {
+		return x.MayEndEarly
 	}
 	return false
 }
@@ -1743,7 +1753,7 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x14\n" +
 	"\x05lease\x18\x06 \x01(\x03R\x05lease\x12\x14\n" +
-	"\x05owner\x18\a \x01(\x04R\x05owner\"\xef\x03\n" +
+	"\x05owner\x18\a \x01(\x04R\x05owner\"\x93\x04\n" +
 	"\fRangeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\trange_end\x18\x02 \x01(\fR\brangeEnd\x12\x14\n" +
@@ -1762,7 +1772,8 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\x13min_create_revision\x18\f \x01(\x03R\x11minCreateRevision\x12.\n" +
 	"\x13max_create_revision\x18\r \x01(\x03R\x11maxCreateRevision\x12\x1d\n" +
 	"\n" +
-	"skip_count\x18\x0e \x01(\bR\tskipCount\"b\n" +
+	"skip_count\x18\x0e \x01(\bR\tskipCount\x12\"\n" +
+	"\rmay_end_early\x18\x0f \x01(\bR\vmayEndEarly\"b\n" +
 	"\rRangeResponse\x12'\n" +
 	"\x03kvs\x18\x02 \x03(\v2\x15.keelhaul.v1.KeyValueR\x03kvs\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +

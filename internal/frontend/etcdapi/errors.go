@@ -98,9 +98,12 @@ func streamError(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
 		return status.FromContextError(ctx.Err()).Err()
 	}
-	wishes := metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey)
-	if errors.Is(err, watch.ErrNotServing) && slices.Contains(wishes, rpctypes.MetadataHasLeader) {
+	if errors.Is(err, watch.ErrNotServing) && requiresLeader(ctx) {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	return status.Error(codes.Unavailable, "keelhaul: "+err.Error())
+}
+
+func requiresLeader(ctx context.Context) bool {
+	return slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
 }

@@ -60,7 +60,7 @@ func (s *Service) Gateway() http.Handler {
 	_ = gw.RegisterLeaseHandlerServer(ctx, calls, s)
 	_ = gw.RegisterClusterHandlerServer(ctx, calls, s)
 	_ = gw.RegisterMaintenanceHandlerServer(ctx, calls, s)
-	_ = gw.RegisterAuthHandlerServer(ctx, calls, pb.UnimplementedAuthServer{})
+	_ = gw.RegisterAuthHandlerServer(ctx, calls, s)
 
 	routes := http.NewServeMux()
 	routes.Handle("/v3/", http.MaxBytesHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -70,9 +70,25 @@ func (s *Service) Gateway() http.Handler {
 		}
 		calls.ServeHTTP(w, r)
 	}), maxJSONBytes))
-	routes.Handle("POST /v3/watch", serveStream(s.watch))
-	routes.Handle("POST /v3/lease/keepalive", serveStream(s.keepAlive))
-	s.routeQueues(routes)
+	// The generated routes obey Grpc-Timeout and Grpc-Metadata-*, and so must ours.
+	route := func(path string, serve http.HandlerFunc) {
+		routes.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+			ctx, cancel := context.WithCancel(r.Context())
+			defer cancel()
+			ctx, err := runtime.AnnotateIncomingContext(ctx, calls, r, path)
+			if err != nil {
+				writeError(w, err)
+				return
+			}
+			serve(w, r.WithContext(ctx))
+		})
+	}
+	route("/v3/watch", serveStream(s.watch))
+	route("/v3/lease/keepalive", serveStream(s.keepAlive))
+	route("/v3/maintenance/snapshot", serveStream(func(stream duplex[pb.SnapshotRequest, pb.SnapshotResponse]) error {
+		return s.snapshot(stream.Context(), stream.Send)
+	}))
+	s.routeQueues(route)
 	routes.HandleFunc("GET /health", s.serveHealth)
 	routes.HandleFunc("GET /version", func(w http.ResponseWriter, _ *http.Request) {
 		writeJSON(w, http.StatusOK, map[string]string{"etcdserver": etcdVersion, "etcdcluster": etcdClusterVersion, "storage": etcdClusterVersion})

@@ -150,3 +150,24 @@ func TestGatewayWatchGetsTheLargestRevision(t *testing.T) {
 		t.Errorf("%d bytes, and then %v", len(line), err)
 	}
 }
+
+func TestGatewaySnapshotHasHeaders(t *testing.T) {
+	response := post(t, "http://"+serve(t, newBackend(t), nil)+"/v3/maintenance/snapshot", strings.NewReader(`{}`))
+	for line := range strings.Lines(string(must(io.ReadAll(response.Body)))) {
+		contains(t, line, `"revision":"1","raft_term":"1"}`)
+	}
+	if response.StatusCode != http.StatusOK {
+		t.Error(response.Status)
+	}
+}
+
+func TestGatewayLockObeysATimeout(t *testing.T) {
+	url := "http://" + serve(t, newBackend(t), nil) + "/v3/lock/lock"
+	post(t, url, strings.NewReader(`{"name": "YQ=="}`))
+	request := must(http.NewRequest(http.MethodPost, url, strings.NewReader(`{"name": "YQ=="}`)))
+	request.Header.Set("Grpc-Timeout", "50m")
+	response := must((&http.Client{Timeout: timeout}).Do(request))
+	if response.Body.Close(); response.StatusCode != http.StatusGatewayTimeout {
+		t.Error(response.Status)
+	}
+}

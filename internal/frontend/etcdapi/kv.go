@@ -9,7 +9,9 @@ import (
 )
 
 func (s *Service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
-	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Range{Range: rangeRequest(r)}})
+	request := rangeRequest(r)
+	request.MayEndEarly = true // etcd has no limit on a response, so its clients do not try a smaller page
+	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Range{Range: request}})
 	if err != nil {
 		return nil, err
 	}

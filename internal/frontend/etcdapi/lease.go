@@ -85,10 +85,12 @@ type highWater struct {
 
 func (h *highWater) sum() uint64 { return checksum.OfNumbers(h.header.GetEpoch(), h.header.GetIndex()) }
 
+func (h *highWater) sound() bool { return h.header == nil || h.checksum == h.sum() }
+
 func (h *highWater) raise(header *v1.Header) error {
 	switch {
-	case h.header != nil && h.checksum != h.sum():
-		return errRenewalDamaged
+	case !h.sound():
+		return errStreamDamaged
 	case header.GetEpoch() < h.header.GetEpoch():
 		return errors.New("a new epoch overtook the renewal")
 	case header.GetIndex() >= h.header.GetIndex():
@@ -98,7 +100,7 @@ func (h *highWater) raise(header *v1.Header) error {
 	return nil
 }
 
-var errRenewalDamaged = errors.New("the stream's memory was damaged")
+var errStreamDamaged = errors.New("the stream's memory was damaged")
 
 func (s *Service) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	return s.keepAlive(stream)
@@ -172,7 +174,7 @@ func nextRenewal(ctx context.Context, renewals <-chan renewal) (id int64, respon
 		select {
 		case <-r.call.done:
 			if response, err = r.call.open(); r.checksum != checksum.OfNumbers(uint64(r.id)) {
-				err = errRenewalDamaged
+				err = errStreamDamaged
 			}
 			return r.id, response, err
 		case <-ctx.Done():

@@ -45,13 +45,13 @@ func (s *Service) registerQueues(server grpc.ServiceRegistrar) {
 	}
 }
 
-func (s *Service) routeQueues(routes *http.ServeMux) {
+func (s *Service) routeQueues(route func(path string, serve http.HandlerFunc)) {
 	for name, methods := range s.queueMethods() {
 		for _, m := range methods {
-			routes.Handle("POST "+strings.ToLower("/v3/"+name+"/"+m.MethodName), m.json)
+			route(strings.ToLower("/v3/"+name+"/"+m.MethodName), m.json)
 		}
 	}
-	routes.Handle("POST /v3/election/observe", serveStream(s.observe))
+	route("/v3/election/observe", serveStream(s.observe))
 }
 
 func newMethod[Request, Response any](name string, serve func(context.Context, *Request) (*Response, error)) method {

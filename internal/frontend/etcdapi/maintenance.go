@@ -109,31 +109,47 @@ func (s *Service) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmRespo
 // Snapshot sends a backup for `keelhaul restore`. It ends as etcd's snapshots do,
 // so that etcdctl saves it, but it is no database of etcd's.
 func (s *Service) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
+	return s.snapshot(stream.Context(), stream.Send)
+}
+
+func (s *Service) snapshot(ctx context.Context, send func(*pb.SnapshotResponse) error) error {
 	// A page is in memory several times over on its way into the file.
 	const pageCopiesBytes = 3 << 20
-	caller := access.From(stream.Context())
+	caller := access.From(ctx)
 	if !caller.Reserve(pageCopiesBytes) {
 		return status.Error(codes.Unavailable, "keelhaul: too many large replies at once")
 	}
 	defer caller.Hold(-pageCopiesBytes)
+	out := &blobs{service: s, send: send}
 	ask := func(ctx context.Context, request *v1.Request) (*v1.Response, error) {
 		response, err := s.do(ctx, request)
 		for tries := 0; status.Code(err) == codes.Unavailable && tries < 100; tries++ {
 			time.Sleep(50 * time.Millisecond)
 			response, err = s.do(ctx, request)
 		}
+		if err == nil {
+			err = out.latest.raise(response.Header)
+		}
 		return response, err
 	}
-	_, err := backup.Write(blobs{stream}, backup.Take(stream.Context(), ask))
+	_, err := backup.Write(out, backup.Take(ctx, ask))
 	return err
 }
 
 // blobs keeps each message well within what any client takes.
-type blobs struct{ pb.Maintenance_SnapshotServer }
+type blobs struct {
+	service *Service
+	send    func(*pb.SnapshotResponse) error
+	// latest has the header of the last page.
+	latest highWater
+}
 
-func (b blobs) Write(data []byte) (int, error) {
+func (b *blobs) Write(data []byte) (int, error) {
 	for blob := range slices.Chunk(data, 256<<10) {
-		if err := b.Send(&pb.SnapshotResponse{Blob: blob, Version: etcdClusterVersion}); err != nil {
+		if !b.latest.sound() {
+			return 0, errStreamDamaged
+		}
+		if err := b.send(&pb.SnapshotResponse{Header: b.service.header(b.latest.header), Blob: blob, Version: etcdClusterVersion}); err != nil {
 			return 0, err
 		}
 	}

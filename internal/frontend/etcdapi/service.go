@@ -9,9 +9,11 @@ package etcdapi
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
@@ -23,13 +25,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
-// Service implements all of etcd's services but Auth.
+// Service implements etcd's services. Of Auth it has only Authenticate.
 type Service struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedWatchServer
 	pb.UnimplementedLeaseServer
 	pb.UnimplementedClusterServer
 	pb.UnimplementedMaintenanceServer
+	pb.UnimplementedAuthServer
 
 	backend             backend.Backend
 	broker              *watch.Broker
@@ -51,7 +54,13 @@ func (s *Service) Register(server grpc.ServiceRegistrar) {
 	pb.RegisterLeaseServer(server, s)
 	pb.RegisterClusterServer(server, s)
 	pb.RegisterMaintenanceServer(server, s)
+	pb.RegisterAuthServer(server, s)
 	s.registerQueues(server)
+}
+
+// Authenticate gives the error after which a client that has a password goes on without it.
+func (s *Service) Authenticate(context.Context, *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
+	return nil, rpctypes.ErrGRPCAuthNotEnabled
 }
 
 // memberID is never 0, which to etcd's clients means nobody.
@@ -88,6 +97,10 @@ func (s *Service) ask(ctx context.Context, request *v1.Request) (*v1.Response, e
 	}
 	response, err := c.open()
 	if err != nil {
+		unexecuted := readOnly || errors.Is(err, backend.ErrRefused)
+		if unexecuted && !errors.Is(err, access.ErrRevoked) && requiresLeader(ctx) && s.backend.Ready() != nil {
+			return nil, rpctypes.ErrGRPCNoLeader
+		}
 		return nil, unavailable(readOnly, isTxn, err)
 	}
 	return response, nil

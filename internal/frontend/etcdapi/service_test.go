@@ -22,6 +22,8 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
 // That replies are etcd's is for test/differential. These tests are of faults.
@@ -367,4 +369,43 @@ func TestRenewalIsNotCreditedToAnotherLease(t *testing.T) {
 		close(renewals)
 		_ = s.answerRenewals(s.Context(), stream, renewals)
 	})
+}
+
+func TestStockClientWithAPasswordWorks(t *testing.T) {
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{serve(t, newBackend(t), nil)}, Username: "u", Password: "p", Logger: zap.NewNop()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	must(client.Get(t.Context(), "a"))
+}
+
+func TestPutThatRequiresALeaderIsToldThatThereIsNone(t *testing.T) {
+	b := newBackend(t)
+	keys := pb.NewKVClient(dial(t, serve(t, b, nil), insecure.NewCredentials()))
+	b.SetReady(errCutOff)
+	if _, err := keys.Put(clientv3.WithRequireLeader(t.Context()), &pb.PutRequest{Key: []byte("a")}); !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+		t.Error(err)
+	}
+}
+
+func TestPageThatIsTooLargeEndsEarly(t *testing.T) {
+	b := backendtest.New(kv.Limits{ResponseBytes: 100_000})
+	t.Cleanup(b.Close)
+	ctx, client := stockClient(t, b)
+	const keys = 50
+	for i := range keys {
+		must(client.Put(ctx, fmt.Sprint("a", 100+i), strings.Repeat("v", 7000)))
+	}
+	seen := 0
+	for from, more := "a", true; more; {
+		page, err := client.Get(ctx, from, clientv3.WithRange("b"), clientv3.WithLimit(1000))
+		if err != nil || page.Count != int64(keys-seen) || string(page.Kvs[0].Key) != fmt.Sprint("a", 100+seen) {
+			t.Fatalf("after %d keys: %.200v, %v", seen, page, err)
+		}
+		seen, more, from = seen+len(page.Kvs), page.More, string(page.Kvs[len(page.Kvs)-1].Key)+"\x00"
+	}
+	if seen != keys {
+		t.Errorf("the pages had %d keys", seen)
+	}
 }
