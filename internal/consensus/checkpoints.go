@@ -48,9 +48,10 @@ func (c *checkpoints) holdOnly(roots []checksum.Hash) {
 // onRecovered forgets the reports from before the disk was read.
 func (c *checkpoints) onRecovered() { *c = checkpoints{target: c.target} }
 
-// onReport takes the checkpointer's report, and reports whether the held checkpoints have changed.
+// onReport takes the checkpointer's report, and reports whether the held or the stuck checkpoints have changed.
 func (c *checkpoints) onReport(report CheckpointReport) (changed bool) {
 	before := c.Held
+	sameStuck := slices.EqualFunc(c.Stuck, report.Stuck, func(a, b Stuck) bool { return a.Root == b.Root })
 	c.CheckpointReport = report
 	if c.order != 0 {
 		c.holdOnly(c.listed)
@@ -58,7 +59,7 @@ func (c *checkpoints) onReport(report CheckpointReport) (changed bool) {
 			c.holdOnly(before)
 		}
 	}
-	return !slices.Equal(c.Held, before)
+	return !slices.Equal(c.Held, before) || !sameStuck
 }
 
 // learnOfAnchor reports whether the last report says if the mark's anchor is on disk. If it does not,

@@ -86,7 +86,7 @@ func (n *Node) nextBallot() (ballot Ballot, turn ticks, ok bool) {
 		// Eras must not gain on the clock, which is all that is left when the last era is forgotten.
 		// The wait is a second at most, also if the clock is wrong.
 		early := n.nextEra() > env.clock.now().Seconds() && n.leader.leaderless <= oneSecond+1
-		able := !mark.stalled() && !n.overtaken(n.log.tip())
+		able := !mark.stalled() && !n.overtaken(n.log.tip()) && !n.resets.yieldsTo(env, &n.peers, n.reach())
 		return Ballot{Era: n.nextEra(), Seat: env.self()}, turnByReach(env, &n.peers, n.reach()), rested && !early && able
 	}
 	last := n.confirmer.highestBallot(env, mark)

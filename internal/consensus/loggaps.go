@@ -47,15 +47,19 @@ func (l *chainLog) fillNewest(env *environment, in *inbox) {
 
 // findMissing ends a review. It lists what is missing for the unlinked items that lead to a better
 // log, and drops the other items. A replica that is not whole drops none, since it may yet need any.
-func (l *chainLog) findMissing(mark *markState, held *checkpoints) {
+// If no election is in sight, no leader will name a base that can be had, and older bases are tried.
+func (l *chainLog) findMissing(mark *markState, held *checkpoints, tryOlder bool) {
 	l.changed, l.arrived = false, false
-	needs, tops := l.findGaps(&held.target)
+	needs, tops, older := l.findGaps(held, tryOlder)
 	slices.SortStableFunc(tops, func(a, b *item) int { return b.Point().Compare(a.Point()) })
 	l.highest, l.wants = Entry{}, nil
 	if len(tops) > 0 {
 		l.highest = tops[0].Entry
 	}
 	for _, it := range tops {
+		l.wantBase(&it.Entry)
+	}
+	for _, it := range older {
 		l.wantBase(&it.Entry)
 	}
 	if !l.whole(mark) {
@@ -84,24 +88,53 @@ type need struct {
 	floor uint64
 	// inRun is set if the fetch for a gap above the item will bring the item too.
 	inRun bool
+	// namer is the entry whose base such a log is to start from, and older is set if that is not the log's last entry.
+	namer *item
+	older bool
 }
 
-// findGaps follows each better log down from its top, and lists the gaps in it.
-func (l *chainLog) findGaps(target *fetchTarget) (needs []need, tops []*item) {
+// passStuckBase lowers the floor past a base that nobody has whole. A replica may store the entry
+// that names a base before it has saved that checkpoint, and then holds the checkpoint before and
+// the log since. The entry at which a checkpoint was taken names the one before as its base.
+func (n *need) passStuckBase(held *checkpoints, it *item) {
+	if n.namer == nil || it.Reset.Salvaged { // no log leads to a salvaged base
+		n.namer = nil
+		return
+	}
+	if base := n.namer.Base; held.stuck(base) && it.Position == base.Position && it.Hash == base.Entry {
+		n.namer, n.older, n.floor = it, true, min(n.floor, it.Base.Position+1)
+	}
+	if base := n.namer.Base; held.stuck(base) && base.Position > 0 {
+		n.floor = min(n.floor, base.Position)
+	}
+}
+
+// findGaps follows each better log down from its top, and lists the gaps in it. It
+// also returns the entries that name an older base to which the log has been followed.
+func (l *chainLog) findGaps(held *checkpoints, tryOlder bool) (needs []need, tops, older []*item) {
 	tip := l.tip().Point()
 	needs, l.gaps = make([]need, len(l.unlinked)), nil
 	for i, it := range slices.Backward(l.unlinked) {
 		need := &needs[i]
 		if need.floor == 0 && it.Point().Above(tip) {
-			tops, need.floor = append(tops, it), target.firstNeeded(&it.Entry)
+			tops, need.floor, need.namer = append(tops, it), held.target.firstNeeded(&it.Entry), it
 		}
 		if need.floor == 0 {
 			continue
+		}
+		if tryOlder {
+			need.passStuckBase(held, it)
+		}
+		if need.older && need.namer != nil && it.Position == need.namer.Base.Position+1 {
+			older = append(older, need.namer)
 		}
 		parent, found := l.searchParent(i)
 		if found {
 			// Where logs fork, each side asks for itself: the other side's run may have been refused higher up.
 			forks := needs[parent].floor != 0
+			if !forks || need.floor < needs[parent].floor {
+				needs[parent].namer, needs[parent].older = need.namer, need.older
+			}
 			needs[parent].floor = min(cmp.Or(needs[parent].floor, need.floor), need.floor)
 			needs[parent].inRun = !forks && !it.complete() && it.Position%MaxFetch != 0
 		}
@@ -111,7 +144,7 @@ func (l *chainLog) findGaps(target *fetchTarget) (needs []need, tops []*item) {
 			l.gaps = append(l.gaps, it)
 		}
 	}
-	return needs, tops
+	return needs, tops, older
 }
 
 // maxWanted bounds the checkpoints that are fetched for competing logs at one time.

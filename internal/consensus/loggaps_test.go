@@ -25,7 +25,7 @@ func TestGapBelowAForkIsAskedForByItself(t *testing.T) {
 		add(1, 3, 102, old, 1).Base.Position = 2
 		add(2, 2, newHash, shared, 0)
 		g.sortUnlinked()
-		if g.findGaps(new(fetchTarget)); !slices.Contains(g.gaps, shared) {
+		if g.findGaps(new(checkpoints), false); !slices.Contains(g.gaps, shared) {
 			t.Errorf("with hash %d, the shared entry is not asked for", newHash)
 		}
 	}

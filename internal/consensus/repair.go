@@ -77,7 +77,7 @@ func (n *Node) reviewLog() {
 	if extended := n.log.extend(env, mark, &n.checkpoints, &n.inbox); extended {
 		mark.setAnchor(env, n.log.anchor)
 	}
-	n.log.findMissing(mark, &n.checkpoints)
+	n.log.findMissing(mark, &n.checkpoints, n.resets.decision != Elect)
 	if !wasWhole && n.log.whole(mark) && mark.listening.done {
 		env.notify(NoticeHolesFilled, "whole through %v", n.log.tip().Point())
 	}

@@ -31,6 +31,8 @@ type resetTimer struct {
 	// machines that end a long wait one after another have as long to boot as any others.
 	precaution ticks
 	due        bool
+	// overdue is how long the reset has been due.
+	overdue ticks
 }
 
 // working returns the seats that are present, except those whose disks hang while they
@@ -76,6 +78,9 @@ func (t *resetTimer) tick(env *environment, peers *peerTable, mark *markState, l
 	decision := Decide(group, env.OldDisks)
 	if decision != t.decision {
 		t.steady = 0
+	}
+	if t.overdue.up(); !t.due {
+		t.overdue = 0
 	}
 	t.decision, t.due = decision, false
 	switch decision {
@@ -131,6 +136,16 @@ func (t *resetTimer) awaitedSeats(group []Report) (seats Seats) {
 		}
 	}
 	return seats
+}
+
+// yieldsTo reports whether this replica still leaves a reset to a peer that can save more. Each replica
+// counts the wait for the absent from when it found a majority, so that peer's reset may be due later.
+func (t *resetTimer) yieldsTo(env *environment, peers *peerTable, reach Point) bool {
+	better := peers.where(env, func(seat Seat, p *peer) bool {
+		return seat != env.self() && p.status.Reach.Above(reach) && !p.status.Stalled && !p.status.Overtaken
+	})
+	waitsForTime := t.decision == Corrupt || t.decision == Doubt
+	return waitsForTime && t.overdue <= resetGrace && better&t.working(env, peers) != 0
 }
 
 // nextWaits returns what the mark's count of waits is to be after this tick.

@@ -124,7 +124,11 @@ func (n *Node) onTick(tick Tick) {
 	n.mark.listen(env, &n.peers, n.checkpoints.reported, n.log.tip().Position != 0, n.leaderHeard())
 	n.log.tickGaps()
 	n.fetcher.tick(n.fetchView())
+	couldElect := n.resets.decision == Elect
 	n.resets.tick(env, &n.peers, &n.mark, &n.leader, &n.checkpoints, &n.log)
+	if couldElect && n.resets.decision != Elect {
+		n.log.requestReview() // older bases are now worth having
+	}
 	n.mark.setWaits(env, n.resets.nextWaits(env, &n.peers, n.mark.Waits))
 	n.tickLeadership()
 	n.inbox.tick()

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // RuinNewerState cuts four off, and has the other five write until only their checkpoints
@@ -64,5 +67,59 @@ func TestSalvagePrefersANewerStateThatLacksLittle(t *testing.T) {
 		g.Lost(g.ResetOnce(), newer[30])
 		g.Reads(slices.Concat(older, newer[:24], newer[37:])...)
 		g.Exports(behind, older...)
+	})
+}
+
+// The survivor has stored the entry that names a checkpoint, but has only the checkpoint before and the log since.
+func TestSurvivorThatHadNotSavedTheBaseIsNotPassedOver(t *testing.T) {
+	variants(t, Options{Replicas: 5}, map[string]string{"it boots 3s late": "late", "its mark cannot be written": "full", "a value has rotted": "rot"}, func(g *stage, harm string) {
+		puts, cast := g.Fill(), g.Cast()
+		g.AllowResets()
+		survivor, dead, wiped := cast[4], cast[3], cast[:3]
+		g.Demand(g.RunUntil(time.Second, func() bool { return g.Mark(survivor).Anchor == g.Mark(survivor).Head.Base }), "the survivor is behind")
+		survivor.toil.apply = time.Hour
+		for anchor := g.Mark(survivor).Anchor; g.Mark(survivor).Head.Base == anchor; {
+			g.await(g.put(cast[0], "filler"))
+		}
+		g.Run(50 * time.Millisecond)
+		g.Blackout(dead)
+		survivor.toil, survivor.scheduled = toil{}, [replica.Actors]bool{}
+		g.Wipe(wiped...)
+		switch harm {
+		case "late":
+			g.Run(3 * time.Second)
+			g.Start(survivor)
+		case "full":
+			g.BootWithoutRoom(survivor)
+			g.checker.away = seatsOf(dead, survivor)
+		case "rot":
+			g.CorruptPuts(survivor, puts[0])
+			puts = puts[12:]
+		}
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.RestartWithRoom(survivor)
+		g.checker.away = seatsOf(dead)
+		g.ConvergesWithin(bound)
+	})
+}
+
+// Only the survivor's memory has the data, so nobody can fetch it, and only the survivor can open the epoch on it.
+func TestResetIsLeftToASurvivorThatJoinsLate(t *testing.T) {
+	tell(t, Options{Replicas: 5}, func(g *stage) {
+		puts, cast := append(g.Fill(), g.PutMany(20)...), g.Cast()
+		g.ConvergesWithin(time.Second)
+		g.AllowResets()
+		survivor, dead := cast[4], cast[3]
+		dead.cutPower()
+		g.CutOff(survivor, dead)
+		survivor.log.Restore(disk.NewMemory(0))
+		survivor.checkpoints.Restore(disk.NewMemory(0))
+		g.Run(10 * time.Second)
+		g.Wipe(cast[:3]...)
+		g.Run(5 * time.Second)
+		g.CutOff(dead)
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
 	})
 }
