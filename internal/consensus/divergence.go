@@ -5,7 +5,8 @@ import . "github.com/keelhaul/keelhaul/internal/consensus/protocol"
 // A replica whose state differs from a majority's is wrong, and loads its state again. When no
 // state has a majority, nobody can tell who is wrong, so all replicas that differ load theirs again.
 // They start from one checkpoint and replay one log, and so come to one state. Only if that fails
-// again and again does it take a reset.
+// again and again does it take a reset, and only for a replica from which a majority of all seats
+// differs. A corrupt minority can never bring a healthy replica to that.
 
 // divergence is the part of the confirmer that tracks a difference between this replica's state and others'.
 //
@@ -18,6 +19,8 @@ type divergence struct {
 	// with it, and position is where the last difference was.
 	reloads  ticks
 	position uint64
+	// outnumbered is set while a majority of all seats differs from this replica. Each tick counts again.
+	outnumbered bool
 }
 
 // maxReloads is how often a state is replayed before a difference counts as incurable.
@@ -32,7 +35,9 @@ func (d *divergence) onAgreed(sealed uint64) {
 }
 
 // incurable reports whether replaying has failed to bring the states together.
-func (d *divergence) incurable() bool { return d.reloads >= maxReloads && d.duration > 0 }
+func (d *divergence) incurable() bool {
+	return d.reloads >= maxReloads && d.duration > 0 && d.outnumbered
+}
 
 // replayFailed reports whether the state was still wrong after a replay from this replica's own checkpoint.
 func (d *divergence) replayFailed() bool { return d.reloads > 1 }
@@ -65,6 +70,7 @@ func (c *confirmer) tickDivergence(env *environment, peers *peerTable, log *chai
 		unsealed := own.Above(c.confirmed.Point) && own.Epoch == log.tip().Epoch
 		return p.latestAge < leaderTimeout && differs && unsealed
 	})
+	d.outnumbered = differing.Count() >= env.majority()
 	d.duration.up()
 	if differing == 0 {
 		d.duration = 0
@@ -72,7 +78,7 @@ func (c *confirmer) tickDivergence(env *environment, peers *peerTable, log *chai
 	if d.duration <= divergenceTimeout || d.awaitsReplays(env, peers, differing) {
 		return false
 	}
-	return d.reloads < maxReloads || othersStillTry(env, peers, differing)
+	return d.reloads < maxReloads || !d.outnumbered || othersStillTry(env, peers, differing)
 }
 
 // othersStillTry reports whether some peers that differ have yet to replay twice. This replica's

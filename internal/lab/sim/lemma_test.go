@@ -247,6 +247,26 @@ func TestWrongStateThatClaimsToHaveReplayedOpensNoEpoch(t *testing.T) {
 	})
 }
 
+// With nobody to spare, the others cannot outvote a replica whose state is wrong after every replay. They must wait.
+func TestStateThatIsWrongAfterEveryReplayNeverBecomesTheGroups(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]int{"the leader's": 0, "a follower's": 1}, func(g *stage, culprit int) {
+		puts, cast := g.Fill(), g.Cast()
+		g.CutOff(cast[2])
+		g.onMail = func(n *node, mail any) {
+			if _, ok := mail.(protocol.Apply); ok && n == cast[culprit] {
+				n.forgeState(func(s *merkle.Store) { s.Delete([]byte("k" + puts[0].key)) })
+			}
+		}
+		g.checker.hurt = seatsOf(cast[culprit])
+		g.put(cast[0], "breaker/7")
+		g.Run(bound)
+		g.onMail = nil
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+	})
+}
+
 // Alone, a replica has nobody to repeat a confirmation, and reads make no new one.
 func TestLoneReplicaMakesItsSealAgain(t *testing.T) {
 	tell(t, Options{Replicas: 1}, func(g *stage) {
