@@ -1,6 +1,10 @@
 package consensus
 
-import . "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+import (
+	"slices"
+
+	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
 
 // Report is what one seat says of itself, as far as a decision needs it.
 type Report struct {
@@ -91,7 +95,7 @@ func Decide(group []Report, oldDisks int) Decision {
 	switch {
 	case c.alarmed >= majority && (c.checking == 0 || electable(group, true)):
 		return Alarmed
-	case electable(group, false):
+	case electable(group, false) && !restsOnStalledVoters(group, &c):
 		return Elect
 	}
 
@@ -131,6 +135,19 @@ func electable(group []Report, despiteAlarms bool) bool {
 		}
 	}
 	return false
+}
+
+// restsOnStalledVoters reports whether every election needs a voter whose disk takes no writes, although
+// a majority can write. That majority is then no better off than if the voter were absent.
+func restsOnStalledVoters(group []Report, c *census) bool {
+	if c.stalled == 0 || c.present.Count()-c.stalled <= len(group)/2 {
+		return false
+	}
+	others := slices.Clone(group)
+	for i := range others {
+		others[i].Voter = others[i].Voter && !others[i].Stalled
+	}
+	return !electable(others, false)
 }
 
 // wouldWin reports whether a log would get the votes of a majority of the voters that its own roster names.
