@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 
 	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
@@ -27,6 +28,7 @@ type resetTimer struct {
 	awaited [MaxSeats]ticks
 	// diskReads is each seat's [Status.DiskReads] at the last tick.
 	diskReads [MaxSeats]uint64
+	lives     [MaxSeats]lives
 	// precaution is how long the decision has been [Precaution]. Time in doubt does not count, so
 	// machines that end a long wait one after another have as long to boot as any others.
 	precaution ticks
@@ -34,6 +36,33 @@ type resetTimer struct {
 	// overdue is how long the reset has been due.
 	overdue ticks
 }
+
+// lives follows the restarts of a replica that has not finished checking its data.
+type lives struct {
+	// beat is the replica's last. Beats start at random, so a jump is a restart.
+	beat uint64
+	// starts counts those, and age is how long the replica has been present since the last.
+	starts, age ticks
+}
+
+// maxStarts is how often a replica may start without finishing before it is taken to be in a crash loop.
+const maxStarts = 3
+
+func (l *lives) tick(p *peer, present bool) {
+	if min(p.beat-l.beat, l.beat-p.beat) > math.MaxUint32 {
+		l.starts.up()
+		l.age = 0
+	}
+	if l.beat = p.beat; present {
+		l.age.up()
+	}
+	if present && p.status.Finished() {
+		l.starts = 0
+	}
+}
+
+// looping reports whether the replica keeps dying. Its returns then do not start the wait for it again, until one lasts.
+func (l *lives) looping() bool { return l.starts > maxStarts && l.age < resetGrace/2 }
 
 // working returns the seats that are present, except those whose disks hang while they
 // check their data. Such a replica neither sends data nor refuses to, so it counts as absent.
@@ -59,7 +88,8 @@ func (t *resetTimer) tickAwaited(env *environment, peers *peerTable) {
 	present := peers.present(env)
 	for seat := range env.size() {
 		s := &peers.seats[seat].status
-		works := s.DiskReads > t.diskReads[seat] && t.checking < maxTicks
+		t.lives[seat].tick(&peers.seats[seat], present.Has(seat))
+		works := s.DiskReads > t.diskReads[seat] && t.checking < maxTicks && !t.lives[seat].looping()
 		if s.Finished() {
 			works = !s.Stalled && !peers.seats[seat].promising()
 		}
@@ -198,6 +228,6 @@ func (t *resetTimer) waitedEnough(env *environment, peers *peerTable, group []Re
 func (t *resetTimer) waitedFor(env *environment, peers *peerTable, seats Seats, wait ticks) bool {
 	present := peers.present(env)
 	return seats&peers.where(env, func(seat Seat, p *peer) bool {
-		return t.awaited[seat] <= wait || !present.Has(seat) && p.silence <= min(wait, bootGrace)
+		return t.awaited[seat] <= wait || !present.Has(seat) && p.silence <= min(wait, bootGrace) && !t.lives[seat].looping()
 	}) == 0
 }

@@ -27,3 +27,49 @@ func TestVoterThatCannotWriteIsNotCountedOn(t *testing.T) {
 		g.ConvergesWithin(bound)
 	})
 }
+
+func TestCrashLoopDoesNotHoldUpAReset(t *testing.T) {
+	variants(t, nine, map[string]time.Duration{"restarted at once": 0, "restarted after 3s": 3 * time.Second}, func(g *stage, down time.Duration) {
+		puts, cast := g.Fill(), g.Cast()
+		g.AllowResets()
+		sick, looping := cast[8], true
+		g.checker.away = seatsOf(sick)
+		g.Wipe(with(cast[:5], sick)...)
+		var live func()
+		live = func() {
+			if sick.diskReads = 0; looping {
+				sick.start()
+				g.after(600*time.Millisecond, sick.kill)
+				g.after(601*time.Millisecond+down, live)
+			}
+		}
+		live()
+		g.ConvergesWithin(25 * time.Second)
+		g.Reads(puts...)
+		looping = false
+		g.Run(4 * time.Second)
+		g.Heal()
+		g.Start(sick)
+		g.ConvergesWithin(bound)
+	})
+}
+
+func TestSurvivorThatGetsOutOfACrashLoopIsWaitedFor(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts, cast := g.Fill(), g.Cast()
+		g.AllowResets()
+		slow := cast[8]
+		slow.toil.stalled = g.now + bound
+		g.Wipe(cast[:8]...)
+		for second := range int(bound / time.Second) {
+			if second < 6 {
+				slow.kill()
+				slow.start()
+			}
+			g.Run(time.Second)
+			slow.diskReads++
+		}
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+	})
+}
