@@ -26,18 +26,29 @@ type clock struct {
 	own, median Time
 	// readings is how many clocks went into the median.
 	readings int
+	// disputed is set if a minority of slow clocks could have made the median low by more than the
+	// wait for absent replicas makes up for. That cannot be while all seats are heard.
+	disputed bool
 }
+
+// clockTolerance is a little less than resetGrace.
+const clockTolerance = 8 * Second
 
 // tick advances the beat, and takes the median of this replica's clock and its peers'.
 func (env *environment) tick(own Time, peers []Time) {
 	readings := append(peers, own)
 	slices.Sort(readings)
-	median := readings[(len(readings)-1)/2]
+	// A reading from before this program was written is known to be wrong.
+	wrong, _ := slices.BinarySearch(readings, Built)
+	plausible := readings[min(wrong, len(readings)-1):]
+	median := plausible[(len(plausible)-1)/2]
+	// Of any majority's readings one is right, so the highest of the lowest majority is not slow.
+	notSlow := readings[min(env.majority(), len(readings))-1]
 	if len(readings) < env.majority() {
 		median = max(median, env.clock.median) // too few clocks to bring the horizon nearer
 	}
 	env.beat++
-	env.clock = clock{own, median, len(readings)}
+	env.clock = clock{own, median, len(readings), notSlow > median && notSlow-median > clockTolerance}
 }
 
 func (c *clock) now() Time { return min(max(c.median, Built), Built+50*Year) }

@@ -106,6 +106,9 @@ func (t *resetTimer) tick(env *environment, peers *peerTable, mark *markState, l
 	reports := t.reports(env, peers)
 	group, own := reports[:env.size()], &reports[env.self()]
 	decision := Decide(group, env.OldDisks)
+	if decision == Corrupt && env.clock.disputed && !remembersEra(group) {
+		decision = Doubt // the new era would rest on clocks that disagree, and might be below the last
+	}
 	if decision != t.decision {
 		t.steady = 0
 	}
@@ -154,6 +157,17 @@ func (t *resetTimer) tick(env *environment, peers *peerTable, mark *markState, l
 	t.cannotWin = decision == RollCall && !wouldWinRollCall(group, own)
 	t.lossless = decision == Alarmed && electable(group, true)
 	t.due = t.steady > max(oldest+1, secondRoundDelay) && t.waitedEnough(env, peers, group)
+}
+
+// remembersEra reports whether a majority is present with its marks, so that one of them has the last era.
+func remembersEra(group []Report) bool {
+	marks := 0
+	for i := range group {
+		if group[i].Present && !group[i].Blank() {
+			marks++
+		}
+	}
+	return marks > len(group)/2
 }
 
 // awaitedSeats returns the seats that could change the decision: those that are absent, and

@@ -220,3 +220,24 @@ func TestWithEveryCounterGoneEpochsRestOnMostClocks(t *testing.T) {
 		}
 	})
 }
+
+// Five are wiped while four are away, so only the clocks of the five can keep the stamps rising.
+func TestMinorityOfSlowClocksDoesNotLowerTheEpoch(t *testing.T) {
+	variants(t, nine, map[string]protocol.Time{"at 1970": dawn, "a day slow": 24 * 3600 * protocol.Second}, func(g *stage, slow protocol.Time) {
+		g.AllowResets()
+		g.Wipe(g.nodes...)
+		g.ConvergesWithin(bound)
+		before, cast := g.Put("feeder/7").stamp, g.Cast()
+		g.CutOff(cast[5:]...)
+		for _, n := range cast[:3] {
+			n.clockOffset -= slow
+		}
+		if g.Wipe(cast[:5]...); slow != dawn { // nobody can tell which clocks are right
+			g.WaitsFor(cast[5:]...)
+			g.Heal()
+		}
+		g.ConvergesWithin(bound)
+		after := g.Put("feeder/7").stamp
+		g.Demand(after.epoch > before.epoch && after.index > before.index, "stamps went from %v to %v", before, after)
+	})
+}
