@@ -186,9 +186,24 @@ func (a *applier) cannotMake(held *checkpoints, log *chainLog, c Checkpoint) boo
 // refuted reports whether anybody has a seal on another state at the same entry. Without
 // a log nothing else compares the two, and a reset would make the wrong values the group's.
 func (a *applier) refuted(env *environment, peers *peerTable, mark *markState) bool {
+	return a.refutation(env, peers, mark) != nil
+}
+
+// refutation returns such a seal, or nil.
+func (a *applier) refutation(env *environment, peers *peerTable, mark *markState) *Seal {
 	refutes := func(s *Seal) bool { return s.Point == a.State.Point && s.Root != a.State.Root && env.validSeal(s) }
-	return refutes(&mark.Seal) ||
-		peers.where(env, func(_ Seat, p *peer) bool { return refutes(&p.status.Seal) || refutes(&p.status.Ahead) }) != 0
+	if refutes(&mark.Seal) {
+		return &mark.Seal
+	}
+	for seat := range env.size() {
+		status := &peers.seats[seat].status
+		for _, seal := range [...]*Seal{&status.Seal, &status.Ahead} {
+			if refutes(seal) {
+				return seal
+			}
+		}
+	}
+	return nil
 }
 
 // betterThanRemains reports whether this replica's own whole state loses fewer bytes than

@@ -60,7 +60,7 @@ func (c *confirmer) forgetOwn(env *environment) {
 	for _, result := range c.results {
 		failResult(env, result)
 	}
-	c.confirmed, c.results, c.divergence.duration = Seal{}, nil, 0
+	c.confirmed, c.results, c.divergence.duration, c.divergence.belied = Seal{}, nil, 0, belied{}
 	c.forgetSent()
 }
 
@@ -172,9 +172,9 @@ func (c *confirmer) highestBallot(env *environment, mark *markState) Ballot {
 }
 
 // alarmed reports whether this replica holds evidence that the epoch must end: a seal
-// that shows a rollback or an overflow, or states that differ however often they are replayed.
+// that shows a rollback or an overflow, or states that differ, from each other or from a seal, however often they are replayed.
 func (c *confirmer) alarmed(env *environment, mark *markState, log *chainLog) bool {
-	return log.endsEpoch(env, &mark.Seal) && env.validSeal(&mark.Seal) || c.divergence.incurable()
+	return log.endsEpoch(env, &mark.Seal) && env.validSeal(&mark.Seal) || c.divergence.incurable() || c.divergence.belied.holds(env, log)
 }
 
 // provisional reports whether an entry is a provisional reset of whose epoch no seal is known.

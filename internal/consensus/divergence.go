@@ -21,6 +21,50 @@ type divergence struct {
 	position uint64
 	// outnumbered is set while a majority of all seats differs from this replica. Each tick counts again.
 	outnumbered bool
+	belied      belied
+}
+
+// belied is evidence that the log does not give a state which a majority once sealed: that seal, and this replica's
+// signature on what it got instead, twice. So a majority had the same corruption, and what it told clients
+// since may not be in the log's own result. That takes a new epoch.
+//
+// Invariant: it counts only while both verify, and name one entry but two roots.
+// Restored: each load drops it, and it has the state loaded again after replayTimeout.
+type belied struct {
+	seal Seal
+	own  Confirmation
+	age  ticks
+}
+
+func (b *belied) holds(env *environment, log *chainLog) bool {
+	differs := b.seal.Root != b.own.Root && b.seal.Point == b.own.Point && b.seal.Epoch == log.tip().Epoch
+	return differs && env.validSeal(&b.seal) && env.Signer.VerifiesConfirmation(env.self(), &b.own)
+}
+
+// onRefuted takes a seal on another state at the entry just applied. It reports whether the
+// state is to be loaded again, as it is the first time, since this replica may be the one that is wrong.
+func (c *confirmer) onRefuted(env *environment, seal *Seal, state AppliedState) (discard bool) {
+	d := &c.divergence
+	if d.reloads == 0 || d.position < state.Position && d.belied.seal.Position == 0 {
+		return true
+	}
+	d.belied = belied{seal: *seal, own: env.Signer.NewConfirmation(state)}
+	return false
+}
+
+// tickBelied drops the evidence if a majority has gone past its entry and sees nothing wrong, since no reset
+// would follow. It reports whether the state is to be loaded again.
+func (c *confirmer) tickBelied(env *environment, peers *peerTable, log *chainLog) (discard bool) {
+	b := &c.divergence.belied
+	content := peers.where(env, func(_ Seat, p *peer) bool {
+		return p.latestAge < leaderTimeout && p.latest.Position >= b.seal.Position && !p.status.Alarm
+	})
+	if !b.holds(env, log) || content.Count() >= env.majority() {
+		*b = belied{}
+		return false
+	}
+	b.age.up()
+	return b.age > replayTimeout
 }
 
 // maxReloads is how often a state is replayed before a difference counts as incurable.

@@ -70,6 +70,7 @@ func (n *Node) summary() StatusSummary {
 		Condition:       Checking,
 		Diverged:        n.peers.where(env, func(_ Seat, p *peer) bool { return n.log.divergesFrom(p.status.Head) }),
 		Alarm:           n.confirmer.alarmed(env, mark, &n.log),
+		Belied:          n.confirmer.divergence.belied.holds(env, &n.log),
 		Overtaken:       n.overtaken(n.log.tip()),
 		Promised:        mark.promised(),
 		Leaderless:      !n.leader.trusted(),

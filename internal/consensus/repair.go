@@ -217,7 +217,7 @@ func (n *Node) tickSeals() {
 	n.onSeal(&own)
 	confirmed := &n.confirmer.confirmed
 	newer := confirmed.Position != 0 && confirmed.AppliedState != mark.Seal.AppliedState && !mark.Seal.Above(confirmed.Point)
-	if newer && !n.log.endsEpoch(env, &mark.Seal) {
+	if newer && !n.log.endsEpoch(env, &mark.Seal) && !n.confirmer.divergence.belied.holds(env, &n.log) {
 		mark.setSeal(env, confirmed)
 	}
 }

@@ -139,7 +139,9 @@ func (n *Node) describeLoss(e *Entry) {
 		}
 	}
 	// If the log went another way than a sealed log, nobody knows from which entry on.
-	forked := log.contradictsSeal(&n.mark.Seal)
+	// The same holds if the log gives another state than was sealed.
+	belied := n.peers.present(env) & n.peers.where(env, func(_ Seat, p *peer) bool { return p.status.Belied })
+	forked := log.contradictsSeal(&n.mark.Seal) || belied != 0
 	if !forked {
 		reset.Kept = keptIndex(env, log, e, append(seals, &n.confirmer.confirmed, &n.mark.Seal))
 	}

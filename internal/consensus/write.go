@@ -221,7 +221,7 @@ func (n *Node) forgetResults() {
 
 // onProgress confirms the state machine's new state, and holds its results until that state is sealed.
 func (n *Node) onProgress(p *Progress) {
-	env := &n.env
+	env, before := &n.env, n.applier.State
 	taken, unloaded := n.applier.onProgress(env, &n.mark, &n.log, p)
 	if !taken {
 		return
@@ -234,6 +234,13 @@ func (n *Node) onProgress(p *Progress) {
 	}
 	if !n.applier.onChain(&n.log) {
 		return
+	}
+	if seal := n.applier.refutation(env, &n.peers, &n.mark); seal != nil && p.State != before && p.State.Epoch == n.log.best().Epoch {
+		if discard := n.confirmer.onRefuted(env, seal, p.State); discard {
+			n.discardState(NoticeOutvoted, p.State.Position)
+			return
+		}
+		env.notify(NoticeBelied, "at %v", seal.Point)
 	}
 	if confirmation, ok := n.confirmer.confirm(env, &n.log, p.State); ok {
 		n.peers.owe(env, n.route().audience)
@@ -271,6 +278,9 @@ func (n *Node) tickConfirmations() {
 	}
 	if discard := n.confirmer.tickDivergence(env, &n.peers, &n.log, &n.applier); discard {
 		n.discardState(NoticeSplit, state.Position)
+	}
+	if discard := n.confirmer.tickBelied(env, &n.peers, &n.log); discard {
+		n.discardState(NoticeOutvoted, n.confirmer.divergence.belied.seal.Position)
 	}
 }
 

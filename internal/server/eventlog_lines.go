@@ -75,6 +75,7 @@ var lines = map[any]line{
 	protocol.NoticeOutvoted:        {slog.LevelWarn, "its state differs from the majority's, so it reloads from disk"},
 	protocol.NoticeSplit:           {slog.LevelWarn, "no majority agrees on the state, so it reloads from disk"},
 	protocol.NoticeRestarted:       {slog.LevelWarn, "its bookkeeping failed a check, so it starts again from disk"},
+	protocol.NoticeBelied:          {slog.LevelWarn, "replaying its log does not give a state that a majority confirmed"},
 	protocol.NoticeRollback:        {slog.LevelWarn, "was shown proof that a confirmed write is missing"},
 	protocol.NoticeResetCorrupt:    {slog.LevelWarn, "opens a new epoch, because a majority is corrupt"},
 	protocol.NoticeResetHopeless:   {slog.LevelWarn, "opens a new epoch, because the old one cannot be carried on"},

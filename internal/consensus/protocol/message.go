@@ -102,6 +102,8 @@ type StatusSummary struct {
 	Diverged Seats
 	// Alarm is set when the sender has evidence of damage that only a reset can repair.
 	Alarm bool
+	// Belied is set if that evidence is a seal on a state which replaying the log does not give.
+	Belied bool
 	// Overtaken is set when the sender's log ends in a provisional reset that must be repeated,
 	// because an absent replica has returned with more of the old history.
 	Overtaken bool

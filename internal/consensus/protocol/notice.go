@@ -21,6 +21,7 @@ const (
 	NoticeSplit         NoticeKind = "split"          // state hashes differ, and none has a majority
 	NoticeRestarted     NoticeKind = "restarted"      // its memory failed a check
 	NoticeDoubt         NoticeKind = "doubt"          // a majority is up, but may lack a write
+	NoticeBelied        NoticeKind = "belied"         // two replays did not give a state that was sealed
 	NoticeRollback      NoticeKind = "rollback"       // a seal proves that the log lost a write
 
 	NoticeResetCorrupt    NoticeKind = "reset-corrupt"    // it opened an epoch: a majority was corrupt
@@ -36,6 +37,6 @@ const (
 var NoticeKinds = []NoticeKind{
 	NoticeElected, NoticeSteppedDown, NoticeBlank, NoticeReturned, NoticeEvicted, NoticeAdmitted, NoticeRecordLost,
 	NoticeAnchorDamaged, NoticeAnchorLost, NoticeHolesFilled, NoticeJumped, NoticeStateDamaged, NoticeOutvoted, NoticeSplit,
-	NoticeRestarted, NoticeDoubt, NoticeRollback, NoticeResetCorrupt, NoticeResetHopeless, NoticeResetAlarm,
+	NoticeRestarted, NoticeDoubt, NoticeBelied, NoticeRollback, NoticeResetCorrupt, NoticeResetHopeless, NoticeResetAlarm,
 	NoticeResetGaveUp, NoticeResetPrecaution, NoticeSalvagedState, NoticeSalvagedPart,
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -177,6 +178,35 @@ func TestMajorityForgedToAgreeIsBelieved(t *testing.T) {
 		g.KeptItsEpoch()
 		g.checker.judgeFrom = g.now
 	})
+}
+
+// A majority has the same flip, and tells clients of a state that the log does not give. A replay takes that back.
+func TestReplayThatUndoesASealedStateOpensAnEpoch(t *testing.T) {
+	for _, size := range []int{3, 9} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			variants(t, Options{Replicas: size}, map[string]bool{"the others return": true, "the others stay away": false}, func(g *stage, back bool) {
+				puts, cast := g.Fill(), g.Cast()
+				g.AllowResets()
+				forged := cast[:g.majority()]
+				g.CutOff(cast[len(forged):]...)
+				g.ForgeState(forged, func(_ int, s *merkle.Store) { s.Delete([]byte("k" + puts[0].key)) })
+				put := g.await(g.put(forged[0], "breaker/7"))
+				g.Demand(!g.Has(puts[0]), "the forgery is not believed")
+				g.Run(100 * time.Millisecond)
+				for _, n := range forged {
+					n.kill()
+					n.start()
+				}
+				if back {
+					g.Heal()
+				}
+				g.ConvergesWithin(bound)
+				g.checker.judgeFrom = g.now
+				g.Reads(puts...)
+				g.Demand(ownsUpTo(g.ResetOnce(), put), "the epoch vouches for what was answered from the wrong state")
+			})
+		})
+	}
 }
 
 func TestFlipsOutsideTheChecksumsAreForTheClientToCatch(t *testing.T) {
