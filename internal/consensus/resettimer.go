@@ -29,6 +29,8 @@ type resetTimer struct {
 	// diskReads is each seat's [Status.DiskReads] at the last tick.
 	diskReads [MaxSeats]uint64
 	lives     [MaxSeats]lives
+	// unasked is how long each seat has been lacking without having asked all the seats that this replica hears.
+	unasked [MaxSeats]ticks
 	// precaution is how long the decision has been [Precaution]. Time in doubt does not count, so
 	// machines that end a long wait one after another have as long to boot as any others.
 	precaution ticks
@@ -77,6 +79,9 @@ func (t *resetTimer) reports(env *environment, peers *peerTable) (group [MaxSeat
 		s := &peers.seats[seat].status
 		stalled := s.Stalled || s.Finished() && t.awaited[seat] > progressTimeout
 		group[seat] = Report{working.Has(seat), s.StatusSummary, s.Head, s.Tip.Point(), s.Tip.Roster, stalled, s.Waits}
+		if t.unasked[seat] > resetGrace { // it has asked all whom it can reach
+			group[seat].Asked = env.all()
+		}
 	}
 	return group
 }
@@ -92,6 +97,9 @@ func (t *resetTimer) tickAwaited(env *environment, peers *peerTable) {
 		works := s.DiskReads > t.diskReads[seat] && t.checking < maxTicks && !t.lives[seat].looping()
 		if s.Finished() {
 			works = !s.Stalled && !peers.seats[seat].promising()
+		}
+		if t.unasked[seat].up(); s.Condition != Lacking || s.Asked.Includes(present) || !present.Has(seat) {
+			t.unasked[seat] = 0
 		}
 		t.diskReads[seat] = s.DiskReads
 		t.awaited[seat] = min(t.awaited[seat], never-1) + 1

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // Tests of one replica that stays sick. It must not be worse for the others than if it were dead.
@@ -71,5 +73,26 @@ func TestSurvivorThatGetsOutOfACrashLoopIsWaitedFor(t *testing.T) {
 		}
 		g.ConvergesWithin(bound)
 		g.Reads(puts...)
+	})
+}
+
+// The two at the ends of a dead link can never ask each other for what they lack.
+func TestDeadLinkDoesNotHoldUpAReset(t *testing.T) {
+	variants(t, nine, map[string][2]int{"the first two seats": {0, 1}, "the last two": {7, 8}}, func(g *stage, ends [2]int) {
+		g.Fill()
+		g.AllowResets()
+		g.Blackout()
+		for _, n := range g.nodes {
+			n.restore(disks{disk.NewMemory(0), disk.NewMemory(0), n.marks.Clone()})
+		}
+		a, b := g.nodes[ends[0]], g.nodes[ends[1]]
+		g.network.cut[a.seat], g.network.cut[b.seat] = seatsOf(b), seatsOf(a)
+		g.checker.away = seatsOf(a, b)
+		for _, n := range g.nodes {
+			n.start()
+		}
+		g.ConvergesWithin(bound)
+		g.Heal()
+		g.ConvergesWithin(bound)
 	})
 }
