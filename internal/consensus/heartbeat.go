@@ -94,6 +94,8 @@ func (n *Node) summary() StatusSummary {
 		}
 	case n.settled():
 		s.Condition, s.Asked = Lacking, n.log.refusedBy(env, &n.checkpoints)
+	case mark.waited > resetGrace: // its disk takes nothing, so it lacks the rest whoever has it
+		s.Condition, s.Asked = Lacking, env.all()
 	}
 	return s
 }

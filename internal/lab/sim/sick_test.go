@@ -96,3 +96,23 @@ func TestDeadLinkDoesNotHoldUpAReset(t *testing.T) {
 		g.ConvergesWithin(bound)
 	})
 }
+
+// The replica fetches what it has lost again and again, and can store none of it.
+func TestEmptyAndFullDiskDoesNotHoldUpAReset(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts, cast := g.Fill(), g.Cast()
+		g.AllowResets()
+		full := cast[8]
+		g.Swap(full, disks{disk.NewMemory(0), disk.NewMemory(0), full.marks.Clone()})
+		full.log.SetCapacity(1)
+		full.checkpoints.SetCapacity(1)
+		g.checker.away = seatsOf(full)
+		g.Wipe(cast[:5]...)
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		full.log.SetCapacity(0)
+		full.checkpoints.SetCapacity(0)
+		g.Heal()
+		g.ConvergesWithin(bound)
+	})
+}
