@@ -29,7 +29,9 @@ func (l *chainLog) setAsideBefore(mark *markState, held *checkpoints, e *Entry) 
 	}
 	last := highestRanked(items)
 	wrote := anchor.Position > 0 || slices.ContainsFunc(items, func(it *item) bool { return len(it.Batches) > 0 })
-	if !wrote || last.Epoch >= e.Epoch || e.Lineage.Keeps(&last.Entry) {
+	// A majority that has lost every counter opens a lower epoch if its clocks are behind, and that log can still win.
+	supersedes := e.Epoch > last.Epoch || e.Epoch < min(last.Epoch, mark.Seal.Epoch) && e.Above(&last.Entry)
+	if !wrote || !supersedes || e.Lineage.Keeps(&last.Entry) {
 		return
 	}
 	if len(l.chain) > 0 && l.whole(mark) {

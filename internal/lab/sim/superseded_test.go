@@ -388,3 +388,43 @@ func putValues(records []protocol.Record) string {
 	}
 	return values.String()
 }
+
+// The wiped majority's clocks are behind the last epoch, so it opens a lower one. The survivor then
+// returns, and either log may win. Whichever loses must be set aside.
+func TestHistoryThatALowerEpochSupersedesIsSetAside(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]time.Duration{"its log comes at once": 0, "its log and its promise are late": 3 * time.Second}, func(g *stage, delay time.Duration) {
+		g.AllowResets()
+		g.Wipe(g.nodes...)
+		g.ConvergesWithin(bound)
+		puts, survivor, wiped := g.Fill(), g.nodes[2], g.nodes[:2]
+		g.CutOff(survivor)
+		for _, n := range wiped {
+			n.clockOffset -= 24 * 3600 * protocol.Second
+		}
+		g.Wipe(wiped...)
+		g.ConvergesWithin(bound)
+		g.clients = clients{}
+		between := g.Put("between")
+		g.Run(time.Second)
+
+		g.Heal()
+		survivor.toil.stalled = g.now + delay
+		g.network.tamper = func(from, _ *node, message protocol.Message) protocol.Message {
+			if _, ok := message.(*protocol.Heartbeat); !ok && from == survivor {
+				return nil
+			}
+			return message
+		}
+		g.Run(delay)
+		g.network.tamper = nil
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.checker.judgeFrom = g.now
+		if g.Has(between) {
+			g.Exports([]*node{survivor}, puts...)
+		} else {
+			g.Reads(puts...)
+			g.Exports(wiped, between)
+		}
+	})
+}
