@@ -142,8 +142,12 @@ func (n *Node) describeLoss(e *Entry) {
 	// The same holds if the log gives another state than was sealed.
 	belied := n.peers.present(env) & n.peers.where(env, func(_ Seat, p *peer) bool { return p.status.Belied })
 	forked := log.contradictsSeal(&n.mark.Seal) || belied != 0
-	if !forked {
-		reset.Kept = keptIndex(env, log, e, append(seals, &n.confirmer.confirmed, &n.mark.Seal))
+	// A state from memory may be wrong in any key, unless a majority has sealed that very state.
+	seals = append(seals, &n.confirmer.confirmed, &n.mark.Seal)
+	unverified := reset.Salvaged && e.Base == n.applier.State.Checkpoint() &&
+		!slices.ContainsFunc(seals, func(s *Seal) bool { return s.Root == e.Base.Root && env.validSeal(s) })
+	if !forked && !unverified {
+		reset.Kept = keptIndex(env, log, e, seals)
 	}
 	reset.Lossy = !n.resets.lossless || forked || reset.Salvaged || log.best() != log.tip()
 	if decision := n.resets.decision; decision == Corrupt || decision == Doubt {

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -344,6 +345,35 @@ func TestSplitThatNoReplayCuresEndsInOneReset(t *testing.T) {
 		g.ConvergesWithin(bound)
 		g.ResetOnce()
 		g.Reads(puts...)
+	})
+}
+
+// The only copy is one replica's memory, which is wrong, and no seal is left to show it.
+func TestEpochDoesNotVouchForMemoryThatNobodySealed(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		puts, cast := append(g.Fill(), g.PutMany(20)...), g.Cast()
+		g.AllowResets()
+		last := cast[2]
+		g.ForgeState(cast[2:], func(_ int, s *merkle.Store) { s.Delete([]byte("k" + puts[0].key)) })
+		forge := g.onMail
+		g.onMail = func(n *node, mail any) {
+			forge(n, mail)
+			if _, ok := mail.(protocol.Apply); ok && n == last {
+				g.onMail = nil
+				g.CutOff(last)
+				g.after(0, func() { cast[0].cutPower(); cast[1].cutPower() })
+			}
+		}
+		g.put(cast[0], "breaker/7")
+		g.Run(100 * time.Millisecond)
+		last.log.Restore(disk.NewMemory(0))
+		last.checkpoints.Restore(disk.NewMemory(0))
+		g.Run(10 * time.Second)
+		g.Wipe(cast[:2]...)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Reads(puts[1:]...)
+		g.Lost(g.ResetOnce(), puts[0])
 	})
 }
 
