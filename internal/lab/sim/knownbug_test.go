@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
+)
+
+// Tests that demand what the promises say, and are expected to fail. See "Known limits" in docs/CONVERGENCE.md.
+
+// Should is Demand for a known bug.
+func (g *stage) Should(so bool, format string, args ...any) {
+	g.t.Helper()
+	g.Demand(true, "")
+	var wrong error
+	if !so {
+		wrong = fmt.Errorf(format, args...)
+	}
+	knownbug.Shows(g.t, wrong)
+}
+
+// ShouldKeepOrAnnounce demands a put, or else a new epoch.
+func (g *stage) ShouldKeepOrAnnounce(put *operation) {
+	g.t.Helper()
+	g.Should(g.Has(put) || len(g.Epochs()) > 0, "lost in silence: %v", put)
+	g.clients = clients{} // their history shows the loss too
+}
+
+// The eight hold the same bytes as if the ninth were alone in holding a write that four old disks hide.
+func TestKnownBugMajorityDoesNotServeWhileAPossibleHolderIsAbsent(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		cast := g.Cast()
+		g.Blackout(cast[0])
+		g.Start(cast...)
+		g.Should(g.RunUntil(bound, g.agrees), "eight are up and connected, and do not serve within %v", bound)
+		g.Heal()
+		g.Start(cast[0])
+		g.ConvergesWithin(bound)
+	})
+}
+
+// The nine hold the same bytes as if the write had never been made, and a minority had been wiped.
+func TestKnownBugWriteIsLostInSilenceIfAllItsHoldersGoBackOrAreWiped(t *testing.T) {
+	variants(t, nine, map[string]int{"five are old": 5, "one is old, and four are wiped": 1}, func(g *stage, old int) {
+		g.AllowResets()
+		cast := g.Cast()
+		put, before := g.WriteOnlyOnFive(cast)
+		g.Blackout()
+		for i, n := range cast[:5] {
+			if n.restore(before[i]); i >= old {
+				n.restore(emptyDisks())
+			}
+		}
+		g.Start(cast...)
+		g.ConvergesWithin(bound)
+		g.ShouldKeepOrAnnounce(put)
+	})
+}
+
+func TestKnownBugMajorityWithTheSameFlipIsBelieved(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowResets()
+		puts, forged := g.Fill(), g.some(2)
+		g.ForgeState(forged, func(_ int, s *merkle.Store) { s.Delete([]byte("k" + puts[0].key)) })
+		g.await(g.put(forged[0], "breaker/7"))
+		g.ConvergesWithin(bound)
+		g.ShouldKeepOrAnnounce(puts[0])
+	})
+}
+
+func TestKnownBugMachineRestoredWithItsMemoryHidesAWrite(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.AllowResets()
+		put, _, _ := g.WriteOnFive(g.restoreWithMemory)
+		g.ConvergesWithin(bound)
+		g.ShouldKeepOrAnnounce(put)
+	})
+}
+
+func TestKnownBugEpochFallsIfEveryCounterIsGoneAndClocksAreBehind(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowResets()
+		g.Wipe(g.nodes...)
+		g.ConvergesWithin(bound)
+		before := g.Put("feeder/7").stamp
+		for _, n := range g.nodes[:2] {
+			n.clockOffset -= 24 * 3600 * protocol.Second
+		}
+		g.Wipe(g.nodes...)
+		g.ConvergesWithin(bound)
+		after := g.Put("feeder/7").stamp
+		g.Should(after.epoch > before.epoch, "stamps went from %v to %v", before, after)
+		g.clients = clients{}
+	})
+}
+
+// From outside, a disk that is slow looks like one that is read again and again in vain. A reset waits 130 s for either.
+func TestKnownBugResetWaitsTooLongOrNotLongEnoughForADiskThatIsBeingRead(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		puts := g.Fill()
+		g.AllowResets()
+		slow := g.nodes[2]
+		slow.kill()
+		slow.toil.stalled = never
+		slow.start()
+		g.Wipe(g.nodes[:2]...)
+		g.checker.away = seatsOf(slow)
+		reading := func() bool { slow.diskReads++; return g.agrees() }
+		g.Should(g.RunUntil(bound, reading), "two of three do not serve within %v", bound)
+		g.RunUntil(2*time.Minute, reading)
+		slow.toil.stalled = 0
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Should(g.Has(puts[0]), "the only copy was on a replica that was present, and is only set aside")
+	})
+}
