@@ -93,6 +93,7 @@ type Batcher struct {
 	pending map[protocol.Nonce]*pendingBatch
 	// forwarded holds the tickets of writes that peers forwarded, to detect duplicates.
 	forwarded protocol.Tickets
+	parted    map[forwarder]partedReplies
 	// load totals the requests that are queued or in a pending batch.
 	load
 	// expected counts the requests that Shed has admitted, and that have not reached Submit yet.
@@ -151,7 +152,7 @@ func New(host Host, c *config.Config, controller *access.Controller, registry pr
 	requests := with.NewCounterVec(prometheus.CounterOpts{
 		Namespace: "keelhaul", Name: "requests_total", Help: "Clients' requests, by what came of them.",
 	}, []string{"outcome"})
-	return &Batcher{host: host, config: c, controller: controller, pending: map[protocol.Nonce]*pendingBatch{}, Metrics: Metrics{
+	return &Batcher{host: host, config: c, controller: controller, pending: map[protocol.Nonce]*pendingBatch{}, parted: map[forwarder]partedReplies{}, Metrics: Metrics{
 		Answered: requests.WithLabelValues("answered"), Refused: requests.WithLabelValues("refused"), Failed: requests.WithLabelValues("failed"),
 		Waits: with.NewHistogram(prometheus.HistogramOpts{
 			Namespace: "keelhaul", Name: "batch_wait_seconds", Help: "How long batches of requests waited to be answered.",
@@ -242,6 +243,7 @@ func (b *Batcher) Expire(now time.Time) {
 	var stale, unsent []call
 	b.mu.Lock()
 	b.admission.review(now, max(b.renewals/2, b.requests-b.renewals))
+	b.expireParts(now)
 	// The totals are recomputed, so that a flipped bit in a total cannot refuse requests for ever.
 	// The expected count decays, because some admitted requests never arrive.
 	b.load, b.expected = load{}, min(max(b.expected, 0), maxRequests)/2

@@ -211,9 +211,10 @@ func TestForwardedBatchesAreSpreadOverTheWilling(t *testing.T) {
 }
 
 func FuzzOnForward(f *testing.F) {
-	for kind := range byte(forwardUnknown + 1) {
+	for kind := range byte(forwardNextPart + 1) {
 		f.Add(append(forwardFrame(kind, 7), "\x01s\x01r"...))
 	}
+	f.Add(append(forwardFrame(forwardPart, 7), "\x00\x00\x00\x00\x00\x00\x00\x04\x01s\x01r"...))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		batcher, _ := newBatcher(3)
 		answers := 0

@@ -16,13 +16,15 @@ import (
 // sends the wrapped replies back.
 
 // A frame on the forwarding lane holds one of these kinds and a ticket. Then come a batch's data
-// (for writes and reads), a seal and the replies (for replies), or nothing.
+// (for writes and reads), a seal and the replies (for replies), what parts.go says, or nothing.
 const (
 	forwardWrites = iota
 	forwardReads
 	forwardReplies
 	forwardRefused
 	forwardUnknown
+	forwardPart
+	forwardNextPart
 
 	forwardHeader = 1 + 8
 	// maxPending bounds the batches that peers can have waiting here.
@@ -85,11 +87,21 @@ func (b *Batcher) OnForward(from protocol.Seat, frame []byte) {
 			b.answerForwarder(origin, nil, nil, backend.ErrOverloaded)
 		}
 	case forwardReplies:
-		if parts := replica.Split(rest); len(parts) > 0 {
-			b.complete(ticket, parts[1:], parts[0], nil)
+		b.onReplies(ticket, rest)
+	case forwardPart:
+		b.onPart(from, ticket, rest)
+	case forwardNextPart:
+		if len(rest) == 4 {
+			b.sendPart(forwarder{from, ticket}, binary.BigEndian.Uint32(rest))
 		}
 	default:
 		b.Fail(protocol.Failure{Ticket: ticket, Refused: kind == forwardRefused})
+	}
+}
+
+func (b *Batcher) onReplies(ticket protocol.Nonce, body []byte) {
+	if parts := replica.Split(body); len(parts) > 0 {
+		b.complete(ticket, parts[1:], parts[0], nil)
 	}
 }
 
@@ -97,7 +109,7 @@ func (b *Batcher) answerForwarder(to *forwarder, replies [][]byte, seal []byte, 
 	kind := byte(forwardUnknown)
 	if errors.Is(err, backend.ErrRefused) {
 		kind = forwardRefused
-	} else if err == nil && b.host.SendForward(to.from, replica.Join(replica.Join(forwardFrame(forwardReplies, to.ticket), seal), replies...)) {
+	} else if err == nil && b.sendReplies(*to, replica.Join(replica.Join(forwardFrame(forwardReplies, to.ticket), seal), replies...)) {
 		return
 	}
 	b.host.SendForward(to.from, forwardFrame(kind, to.ticket))

@@ -21,6 +21,8 @@ type pendingBatch struct {
 	readOnly  bool
 	bytes     int
 	forwarder *forwarder
+	// parts is what has arrived of replies that a peer sends in parts.
+	parts []byte
 	// gathered is when the batch's calls began to queue, and sent is when the batch was submitted
 	// or forwarded.
 	gathered, sent time.Time

@@ -133,7 +133,7 @@ func (s *Service) awaitTurn(ctx context.Context, p *place) (*queuepb.CampaignRes
 			return won, nil
 		case ctx.Err() != nil:
 			return nil, context.Cause(ctx)
-		case status.Code(err) == codes.Unavailable || errors.Is(err, watch.ErrDamaged):
+		case status.Code(err) == codes.Unavailable || errors.Is(err, watch.ErrDamaged) || errors.Is(err, watch.ErrStalled):
 			time.Sleep(retryInterval)
 		case err != nil:
 			return nil, err

@@ -32,6 +32,7 @@ const (
 var (
 	ErrNotServing = errors.New("this replica is not serving")
 	ErrDamaged    = errors.New("the watch's memory was damaged")
+	ErrStalled    = errors.New("this replica cannot read the changes that the watch is owed")
 )
 
 // The broker's goroutines.

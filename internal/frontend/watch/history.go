@@ -23,6 +23,9 @@ const (
 	// effortInterval that the previous read took. So history gets about half of the state machine's
 	// time however long a round trip is, and delays writes by about one round trip.
 	effortInterval = 5 * time.Millisecond
+	// A read that keeps failing holds up all others. After stalledAfter its watchers' streams are
+	// ended, so that their clients can resume on another replica.
+	stalledAfter = 15 * time.Second
 )
 
 // history is the state of the goroutine that reads past revisions. Only kept is shared, under the
@@ -163,7 +166,13 @@ func (b *Broker) fetch(r *reading) (*page, error) {
 	p := &page{first: r.first}
 	for step, size := int64(0), 0; ; {
 		b.unseen[catchingUp].Store(0)
-		response, err := b.read(b.life, func() (*v1.Request, error) { return b.request(r, step) })
+		began := time.Now()
+		response, err := b.read(b.life, func() (*v1.Request, error) {
+			if time.Since(began) > stalledAfter {
+				return nil, ErrStalled
+			}
+			return b.request(r, step)
+		})
 		if err != nil {
 			return nil, err
 		}

@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -230,5 +232,16 @@ func TestReadThatNobodyWaitsForIsDropped(t *testing.T) {
 				s.Errorf("%d more reads", s.failedReads)
 			}
 		})
+	})
+}
+
+func TestReadThatKeepsFailingEndsItsStreams(t *testing.T) {
+	tell(t, func(s *fixture) {
+		s.with(func() { s.pieceEvents = -1 })
+		s.watch(Spec{Key: keyA, StartRevision: s.put(nil, "a")})
+		defer time.AfterFunc(30*time.Second, s.stream.Close).Stop()
+		if _, err := s.stream.Next(); err == nil || errors.Is(err, context.Canceled) {
+			s.Errorf("after half a minute: %v", err)
+		}
 	})
 }

@@ -96,7 +96,7 @@ type Response struct {
 
 // A Stream is a set of watches with one ordered output. One goroutine may call
 // Next while another calls Create, Cancel and RequestProgress. An error from any
-// of them ends the stream: it is the context's, ErrNotServing or ErrDamaged.
+// of them ends the stream: it is the context's, ErrNotServing, ErrStalled or ErrDamaged.
 type Stream struct {
 	broker *Broker
 	caller *access.Caller
