@@ -163,6 +163,6 @@ func deletion(key []byte) *v1.Op {
 }
 
 func (s *Service) queueHeader(response *v1.Response) *queuepb.Header {
-	h := response.GetHeader()
-	return &queuepb.Header{ClusterId: s.clusterID, MemberId: s.memberID, Revision: int64(h.GetIndex()), RaftTerm: h.GetEpoch()}
+	h := s.header(response.GetHeader())
+	return &queuepb.Header{ClusterId: h.ClusterId, MemberId: h.MemberId, Revision: h.Revision, RaftTerm: h.RaftTerm}
 }

@@ -34,7 +34,7 @@ func (s *Service) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.
 	out := &pb.MemberListResponse{Header: header}
 	for seat, member := range s.backend.Group().Members {
 		out.Members = append(out.Members, &pb.Member{
-			ID:         memberID(s.clusterID, seat),
+			ID:         memberID(header.ClusterId, seat),
 			Name:       member.Name,
 			PeerURLs:   []string{member.PeerURL},
 			ClientURLs: []string{member.ClientURL},
@@ -62,7 +62,7 @@ func (s *Service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 		DowngradeInfo:    &pb.DowngradeInfo{},
 	}
 	if leader := s.backend.Group().Leader; leader >= 0 {
-		out.Leader = memberID(s.clusterID, leader)
+		out.Leader = memberID(header.ClusterId, leader)
 	}
 	return out, nil
 }

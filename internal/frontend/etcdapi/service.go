@@ -38,13 +38,25 @@ type Service struct {
 	broker              *watch.Broker
 	shed                Shed
 	clusterID, memberID uint64
+	checksum            uint64 // of those two
 	calls               sync.Pool
 }
 
 // New returns a service. The broker stays the caller's to close, and shed may be nil.
 func New(b backend.Backend, broker *watch.Broker, shed Shed) *Service {
 	group := b.Group()
-	return &Service{backend: b, broker: broker, shed: shed, clusterID: group.ID, memberID: memberID(group.ID, group.Self)}
+	s := &Service{backend: b, broker: broker, shed: shed, clusterID: group.ID, memberID: memberID(group.ID, group.Self)}
+	s.checksum = checksum.OfNumbers(s.clusterID, s.memberID)
+	return s
+}
+
+// ids returns the IDs for a header. If the copies here are damaged, it takes the slower way for good.
+func (s *Service) ids() (cluster, member uint64) {
+	if cluster, member = s.clusterID, s.memberID; s.checksum == checksum.OfNumbers(cluster, member) {
+		return cluster, member
+	}
+	group := s.backend.Group()
+	return group.ID, memberID(group.ID, group.Self)
 }
 
 // Register adds the services to a gRPC server.
@@ -74,7 +86,8 @@ func (s *Service) header(h *v1.Header) *pb.ResponseHeader {
 }
 
 func (s *Service) headerAt(epoch uint64, index int64) *pb.ResponseHeader {
-	return &pb.ResponseHeader{ClusterId: s.clusterID, MemberId: s.memberID, Revision: index, RaftTerm: epoch}
+	cluster, member := s.ids()
+	return &pb.ResponseHeader{ClusterId: cluster, MemberId: member, Revision: index, RaftTerm: epoch}
 }
 
 // ask returns a response, which may hold an error of the state machine's. Every

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
@@ -408,4 +409,14 @@ func TestPageThatIsTooLargeEndsEarly(t *testing.T) {
 	if seen != keys {
 		t.Errorf("the pages had %d keys", seen)
 	}
+}
+
+func TestHeadersRepeatNoDamagedID(t *testing.T) {
+	play(t, func(s *scene) {
+		want := must(s.MemberList(s.Context(), &pb.MemberListRequest{}))
+		s.clusterID ^= 1 << 9
+		if got := must(s.MemberList(s.Context(), &pb.MemberListRequest{})); !proto.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	})
 }
