@@ -82,12 +82,23 @@ func (f serveFlags) load() (*config.Config, error) {
 		}
 	}
 	c.RunDir = f.runDir
-	if entries, _ := os.ReadDir(c.Mark); len(entries) > 0 {
-		return nil, fmt.Errorf("the mark must be a file, but %s is a directory with files in it", c.Mark)
-	}
-	// Anything else that is not a file is moved aside, which must not happen in /dev.
-	if info, err := os.Stat(c.Mark); err == nil && info.Mode()&os.ModeDevice != 0 {
-		return nil, fmt.Errorf("the mark must be a file, but %s is a device", c.Mark)
+	if err := checkMark(c.Mark); err != nil {
+		return nil, err
 	}
 	return c, c.CheckLeftovers(server.LogDirectory)
+}
+
+// checkMark refuses a path that was given by mistake, since whatever is not a file will be moved
+// aside. A spare copy beside the path shows that a mark was there, and so that this is damage.
+func checkMark(path string) error {
+	if _, err := os.Lstat(path + "." + config.SpareFile); err == nil {
+		return nil
+	}
+	if entries, _ := os.ReadDir(path); len(entries) > 0 {
+		return fmt.Errorf("the mark must be a file, but %s is a directory with files in it", path)
+	}
+	if info, err := os.Stat(path); err == nil && info.Mode()&os.ModeDevice != 0 {
+		return fmt.Errorf("the mark must be a file, but %s is a device", path)
+	}
+	return nil
 }

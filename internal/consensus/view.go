@@ -100,6 +100,15 @@ func (n *Node) View() View {
 	return v
 }
 
+// Spared reports whether a majority serves without this replica.
+func (n *Node) Spared() bool {
+	env := &n.env
+	serving := n.peers.live(env) & n.peers.where(env, func(seat Seat, p *peer) bool {
+		return seat != env.self() && p.status.Voter && p.status.Accepting && !p.status.Leaderless
+	})
+	return serving.Count() >= env.majority()
+}
+
 func seatsAhead(env *environment, peers *peerTable, mark *markState, leader *leaderWatch, own *applier) Seats {
 	// After so long, the peers that had lost the leader too would have said so.
 	if leader.leaderless > leaderTimeout {

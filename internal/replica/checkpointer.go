@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -35,6 +36,10 @@ type checkpointer struct {
 	superseded []checksum.Hash
 	// loaded is set once the state machine has asked for a checkpoint to be loaded.
 	loaded bool
+
+	rescuer rescuer
+	// pause is how many ticks must pass before the store is opened again, after an error of the disk.
+	pause uint8
 }
 
 // handover passes a snapshot from the state machine to the checkpointer.
@@ -53,21 +58,23 @@ func (h *handover) swap(next *merkle.Snapshot) (old *merkle.Snapshot) {
 func (k *checkpointer) handle(mail any, post func(any)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if _, ticked := mail.(Tick); ticked {
+		k.pause = max(min(k.pause, recoverPause), 1) - 1
+		if k.rescuer.tick(k.config, post, k.config.Checkpoints, k.config.Superseded) {
+			k.close()
+			k.pause = 0
+		}
+	}
 	if k.checkpoints != nil && k.checkpoints.Err() != nil {
-		post(Trouble{k.checkpoints.Err()})
-		k.close()
+		k.fail(k.checkpoints.Err(), post)
+	}
+	if k.checkpoints == nil && k.pause == 0 {
+		if err := k.open(); err != nil {
+			k.fail(err, post)
+		}
 	}
 	if k.checkpoints == nil {
-		options := k.config.CheckpointStore
-		options.Nonce = k.config.Random()
-		if !k.loaded {
-			options.PreloadCache = new(k.config.Store)
-		}
-		var err error
-		if k.checkpoints, err = checkpoint.Open(k.config.Checkpoints, options); err != nil {
-			post(Trouble{fmt.Errorf("checkpoints: %w", err)})
-			return
-		}
+		return
 	}
 	k.checkpoints.Save(k.unsaved.swap(nil))
 	switch mail := mail.(type) {
@@ -100,6 +107,32 @@ func (k *checkpointer) handle(mail any, post func(any)) {
 		k.checkpoints.Receive(int(mail.From), mail.Data)
 	}
 	k.send(post)
+}
+
+// open opens the store, once it is known which checkpoints the superseded histories need.
+func (k *checkpointer) open() error {
+	histories, err := Histories(k.config.Superseded)
+	if err != nil {
+		return err
+	}
+	k.superseded = rootsOf(histories)
+	options := k.config.CheckpointStore
+	options.Nonce = k.config.Random()
+	if !k.loaded {
+		options.PreloadCache = new(k.config.Store)
+	}
+	k.checkpoints, err = checkpoint.Open(k.config.Checkpoints, options)
+	return err
+}
+
+// fail closes the store after an error.
+func (k *checkpointer) fail(err error, post func(any)) {
+	post(Trouble{fmt.Errorf("checkpoints: %w", err)})
+	if _, unreadable := disk.Unreadable(err); unreadable {
+		k.pause = recoverPause
+	}
+	k.rescuer.note(err)
+	k.close()
 }
 
 // roots returns the distinct hashes, without the zero hash, which stands for the empty state.
@@ -139,6 +172,7 @@ func (k *checkpointer) report(sought checksum.Hash, post func(any)) {
 	}
 	post(reply)
 	if report.WriteErr != nil {
+		k.rescuer.note(report.WriteErr)
 		post(Trouble{fmt.Errorf("checkpoints: %w", report.WriteErr)})
 	}
 }

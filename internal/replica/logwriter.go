@@ -29,6 +29,8 @@ type logWriter struct {
 	config *Config
 	log    *wal.Log
 	pause  uint8
+
+	rescuer rescuer
 	// best is the highest entry on disk, and head is the entry that the mark on disk names. If the
 	// two no longer match checksum, the log writer reads the disk again.
 	best     protocol.Entry
@@ -74,6 +76,9 @@ func (s *logWriter) handleAll(mail []any, post func(any)) {
 }
 
 func (s *logWriter) handle(mail any, post func(any)) {
+	if _, ticked := mail.(Tick); ticked && s.rescuer.tick(s.config, post, s.config.Log, s.config.Superseded) {
+		s.close()
+	}
 	_, recovering := mail.(protocol.Recover)
 	var err error
 	switch {
@@ -93,6 +98,7 @@ func (s *logWriter) handle(mail any, post func(any)) {
 		s.close()
 	}
 	if err != nil {
+		s.rescuer.note(err)
 		post(Trouble{fmt.Errorf("log: %w", err)})
 	}
 }

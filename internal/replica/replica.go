@@ -204,7 +204,7 @@ func (r *Replica) step(mail []any, post func(any)) {
 	for _, item := range mail {
 		switch item := item.(type) {
 		case Tick:
-			events = append(events, protocol.Tick{Clock: item.Clock, DiskReads: r.logWriter.config.DiskReads()})
+			events = append(events, protocol.Tick{Clock: item.Clock, DiskReads: r.watchDisk()})
 		case protocol.Event:
 			events = append(events, item)
 		}
@@ -216,6 +216,19 @@ func (r *Replica) step(mail []any, post func(any)) {
 	}
 	clear(*effects)
 	outboxes.Put(effects)
+}
+
+// watchDisk tells the rescuers whether the group can spare this replica, and returns the count of
+// the disk's reads. To try an unreadable file again is no progress, and peers must not wait for it.
+func (r *Replica) watchDisk() (reads uint64) {
+	reads = r.logWriter.config.DiskReads()
+	spared := r.node.Spared()
+	for _, rescuer := range []*rescuer{&r.logWriter.rescuer, &r.checkpointer.rescuer} {
+		if rescuer.spared.Store(spared); rescuer.waiting.Load() {
+			reads = 0
+		}
+	}
+	return reads
 }
 
 // Work describes one step of the checkpointer's background work, so that the owner can pace the

@@ -136,10 +136,14 @@ func (k *checkpointer) supersededRoots(post func(any)) (roots []checksum.Hash, e
 			}
 		}
 	}
-	for _, h := range all {
+	return rootsOf(all), err
+}
+
+func rootsOf(histories []History) (roots []checksum.Hash) {
+	for _, h := range histories {
 		roots = append(roots, h.root)
 	}
-	return roots, err
+	return roots
 }
 
 // sizes returns the size of each history in bytes. The sizes are not known if there are fewer than

@@ -45,9 +45,10 @@ var lines = map[any]line{
 	kindFileDamaged: {slog.LevelError, "its configuration or keys are damaged or wrong, so it uses the last good copy"},
 	kindFilesIntact: {slog.LevelInfo, "its configuration and keys are intact again"},
 
-	replica.NoticeSetAside:  {slog.LevelWarn, "a new epoch may lack writes that it held, so it has set its history aside for `keelhaul export`"},
-	replica.NoticePushedOut: {slog.LevelWarn, "deleted a history that was set aside, since there is no room for it beside the others"},
-	replica.NoticeOverruled: {slog.LevelWarn, "its quota or history is not the group's, which hold until a majority is configured alike"},
+	replica.NoticeSetAside:   {slog.LevelWarn, "a new epoch may lack writes that it held, so it has set its history aside for `keelhaul export`"},
+	replica.NoticePushedOut:  {slog.LevelWarn, "deleted a history that was set aside, since there is no room for it beside the others"},
+	replica.NoticeUnreadable: {slog.LevelWarn, "moved aside what it could not read, and goes on without it"},
+	replica.NoticeOverruled:  {slog.LevelWarn, "its quota or history is not the group's, which hold until a majority is configured alike"},
 
 	consensus.StateStarting:   {slog.LevelInfo, "reading its disk and listening to the others"},
 	consensus.StateIsolated:   {slog.LevelWarn, "hears no majority, so refuses requests"},

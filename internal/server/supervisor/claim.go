@@ -96,7 +96,10 @@ func (l *directoryLock) take() error {
 	}
 	l.release()
 	directory, err := os.OpenFile(l.path, os.O_RDONLY|syscall.O_DIRECTORY, 0)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+	if errors.Is(err, fs.ErrPermission) && disk.MendModes(l.path) {
+		directory, err = os.OpenFile(l.path, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP) {
 		return nil
 	}
 	if err != nil {

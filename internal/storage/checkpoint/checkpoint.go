@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -147,8 +148,10 @@ func (s *Store) doubt(root checksum.Hash) {
 	}
 }
 
-// recordLosses tells checkpoints of their blobs that have gone.
+// recordLosses tells checkpoints of their blobs that have gone. A file that cannot be read stops
+// the store instead, before its blobs can be reported as lacking or refused to a peer.
 func (s *Store) recordLosses() {
+	s.err = cmp.Or(s.err, s.blobs.Err())
 	loss := s.blobs.TakeLoss()
 	s.counters.BlobsLost += uint64(loss.Count)
 	for c := range s.tracked {
@@ -291,11 +294,11 @@ func (s *Store) conclude(c *checkpoint) (more bool) {
 		// Before reporting that no replica has a blob, the store rebuilds its index from the disk, in
 		// case the index in memory is corrupt.
 		c.refused = newDecision(c.root, c.refusers, 1)
-		if s.blobs.Reopen() == nil {
-			for c := range s.tracked {
-				c.explored = false
-				s.restart(c)
-			}
+		s.blobs.Reopen()
+		s.err = cmp.Or(s.err, s.blobs.Err())
+		for c := range s.tracked {
+			c.explored = false
+			s.restart(c)
 		}
 		return true
 	}

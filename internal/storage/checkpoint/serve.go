@@ -53,6 +53,8 @@ func (s *Store) serve(to int, m message, sum checksum.Hash) {
 	s.blobs.Read(here, func(_ int, blob []byte) { reply = appendBlob(reply, blob) })
 	s.recordLosses()
 	switch {
+	case s.err != nil:
+		return
 	case s.save.snapshot != nil && s.save.root == m.root: // what is on its way here from memory is not refused
 	case len(here) == 0:
 		reply = appendLacking(reply, sum)

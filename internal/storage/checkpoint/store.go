@@ -106,7 +106,7 @@ type Store struct {
 }
 
 // Open finds what it can in a directory, whatever its condition. It fails only
-// if the directory cannot be listed.
+// if the directory or a file cannot be read.
 func Open(dir disk.Dir, options Options) (*Store, error) {
 	set, err := blobs.Open(dir, options.Key, cmp.Or(max(options.SliceSize, 0), 1<<20), options.Workers)
 	if err != nil {
@@ -137,8 +137,8 @@ func (s *Store) Close() {
 	s.preloadCache.close()
 }
 
-// Err returns ErrConfused once the store has found its own memory damaged. It
-// then does nothing and holds nothing.
+// Err returns ErrConfused once the store has found its own memory damaged, or the error
+// of a file that it cannot read. It then does nothing and holds nothing.
 func (s *Store) Err() error { return s.err }
 
 // Tick marks the passing of 25 ms. Reachable has a bit for each seat that can be

@@ -14,7 +14,8 @@ var ErrFull = errors.New("disk is full")
 
 // Dir is one flat directory. Anything may happen to it from outside at any
 // time: files may change, shrink or vanish, and so may the directory itself.
-// It is safe for concurrent use.
+// An error other than fs.ErrNotExist says nothing of what a file holds, and may
+// pass; see [Rescue]. A Dir is safe for concurrent use.
 type Dir interface {
 	// Create opens a file, and makes it (and the directory) if it is missing.
 	// The name is durable when Create returns.

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -34,13 +35,13 @@ func (d osDir) Create(name string) (File, error) {
 	}
 	path := filepath.Join(d.path, name)
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() || errors.Is(err, syscall.ELOOP) {
-		if err := clearAway(path); err != nil {
+		if _, err := clearAway(path); err != nil {
 			return nil, classify(err)
 		}
 	}
 	file, err := d.open(path, os.O_CREATE)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(brokenLink(path), d.blame(err))
 	}
 	// Even a name that was already there may not be durable yet.
 	if err := syncDirectory(d.path); err != nil {
@@ -54,13 +55,16 @@ func (d osDir) Open(name string) (File, error) {
 	path := filepath.Join(d.path, name)
 	info, err := os.Stat(path)
 	if isAbsent(err) || err == nil && !info.Mode().IsRegular() {
-		return nil, &fs.PathError{Op: "open", Path: path, Err: fs.ErrNotExist}
+		return nil, cmp.Or[error](brokenLink(d.path), brokenLinkToFile(path), &fs.PathError{Op: "open", Path: path, Err: fs.ErrNotExist})
 	}
 	return d.open(path, 0)
 }
 
 func (d osDir) open(path string, flags int) (File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
+	if errors.Is(err, fs.ErrPermission) && MendModes(path) {
+		file, err = os.OpenFile(path, os.O_RDWR|flags, 0o600)
+	}
 	if err != nil {
 		return nil, classify(err)
 	}
@@ -77,16 +81,26 @@ func (d osDir) open(path string, flags int) (File, error) {
 
 func (d osDir) List() ([]string, error) {
 	entries, err := os.ReadDir(d.path)
+	if errors.Is(err, fs.ErrPermission) && MendModes(d.path) {
+		entries, err = os.ReadDir(d.path)
+	}
 	if isAbsent(err) {
-		return nil, nil
+		return nil, brokenLink(d.path)
 	}
 	var names []string
 	for _, entry := range entries {
-		if entry.Type().IsRegular() {
+		// Open follows a link, so List must too.
+		link := entry.Type() == fs.ModeSymlink && filepath.Ext(entry.Name()) != junkExtension
+		if entry.Type().IsRegular() || link && isFile(filepath.Join(d.path, entry.Name())) {
 			names = append(names, entry.Name())
 		}
 	}
-	return names, err
+	return names, d.blame(err)
+}
+
+func isFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular()
 }
 
 func (d osDir) Remove(name string) error {
@@ -102,7 +116,7 @@ func (d osDir) Rename(from, to string) error {
 		return &fs.PathError{Op: "rename", Path: to, Err: fs.ErrExist}
 	}
 	if err := os.Rename(filepath.Join(d.path, from), to); err != nil {
-		return classify(err)
+		return d.blame(classify(err))
 	}
 	return classify(syncDirectory(d.path))
 }
@@ -111,38 +125,40 @@ func isAbsent(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP)
 }
 
-// MakeDirectory durably makes path a directory, whatever is there now.
+// MakeDirectory durably makes path a directory, whatever is there now. But it fails on a link that
+// leads nowhere, since the link's volume may be yet to come.
 func MakeDirectory(path string) error {
 	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrPermission) && MendModes(path) {
+		info, err = os.Stat(path)
+	}
 	switch {
 	case err == nil && info.IsDir():
 		return nil
-	case err == nil && info.Mode().IsRegular(), errors.Is(err, syscall.ELOOP):
-		err = clearAway(path)
+	case err == nil, errors.Is(err, syscall.ELOOP) && exists(path):
+		_, err = clearAway(path)
 	case isAbsent(err) && filepath.Dir(path) != path:
-		err = MakeDirectory(filepath.Dir(path))
+		if err = brokenLink(path); err == nil {
+			err = MakeDirectory(filepath.Dir(path))
+		}
 	}
 	if err != nil {
 		return err
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err = os.Mkdir(path, 0o700); errors.Is(err, fs.ErrPermission) && MendModes(filepath.Dir(path)) {
+		err = os.Mkdir(path, 0o700)
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return syncDirectory(filepath.Dir(path))
 }
 
-// clearAway frees a name that holds the wrong kind of thing. That may be an
-// operator's slip as well as damage, so it is renamed, not destroyed.
-func clearAway(path string) error {
-	aside := path + ".junk"
-	if err := os.RemoveAll(aside); err != nil {
-		return err
-	}
-	return os.Rename(path, aside)
-}
-
 func syncDirectory(path string) error {
 	directory, err := os.Open(path)
+	if errors.Is(err, fs.ErrPermission) && MendModes(path) {
+		directory, err = os.Open(path)
+	}
 	if err != nil {
 		return err
 	}

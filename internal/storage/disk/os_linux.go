@@ -7,6 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// errUnclean is how a file system says that its own structures are corrupt.
+const errUnclean = unix.EUCLEAN
+
 // reopenDirect returns a second handle on file whose writes are direct and
 // synchronous, or nil.
 func reopenDirect(file *os.File, identity fs.FileInfo) *os.File {

@@ -5,7 +5,11 @@ package disk
 import (
 	"io/fs"
 	"os"
+	"syscall"
 )
+
+// errUnclean is how a file system says that its own structures are corrupt.
+const errUnclean = syscall.EBADMSG
 
 func reopenDirect(*os.File, fs.FileInfo) *os.File { return nil }
 

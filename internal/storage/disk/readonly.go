@@ -1,8 +1,13 @@
 package disk
 
-import "io/fs"
+import (
+	"errors"
+	"io/fs"
+	"syscall"
+)
 
-// ReadOnly returns a directory that refuses every change.
+// ReadOnly returns a directory that refuses every change. Its bad blocks read as zeros, since
+// whoever takes them for damage can do no harm.
 func ReadOnly(dir Dir) Dir { return readOnlyDir{dir} }
 
 type (
@@ -16,6 +21,15 @@ func (d readOnlyDir) Open(name string) (File, error) {
 		return nil, err
 	}
 	return readOnlyFile{file}, nil
+}
+
+func (f readOnlyFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if errors.Is(err, syscall.EIO) {
+		_, _ = readAround(f.File, p, offset)
+		return len(p), nil
+	}
+	return n, err
 }
 
 func (readOnlyDir) Create(string) (File, error)         { return nil, fs.ErrPermission }

@@ -198,12 +198,10 @@ func (m *markFile) rewrite() error {
 	}
 	actual := make([]byte, len(m.image))
 	disk.Uncache(m.file, 0, int64(len(actual)))
-	if err := readFully(m.file, actual, 0); err != nil {
-		return err
-	}
 	for offset := 0; offset < len(actual); offset += m.slot {
-		slot := m.image[offset:][:m.slot]
-		if size >= int64(offset+m.slot) && bytes.Equal(slot, actual[offset:][:m.slot]) {
+		// A slot that cannot be read is written too, since the image is at least as new.
+		slot, found := m.image[offset:][:m.slot], actual[offset:][:m.slot]
+		if size >= int64(offset+m.slot) && readFully(m.file, found, offset) == nil && bytes.Equal(slot, found) {
 			continue
 		}
 		if _, err := m.file.WriteAt(slot, int64(offset)); err != nil {

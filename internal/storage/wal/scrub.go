@@ -74,23 +74,32 @@ func (l *Log) restoreMarks() error {
 func (l *Log) patrol() error {
 	l.scrubber.calls++
 	for _, s := range slices.Clone(l.segments) {
-		if uint(s.number%patrolCalls) == l.scrubber.calls%patrolCalls && !l.dropIfDetached(s) {
-			if err := l.probe(s); err != nil {
-				return err
-			}
+		if uint(s.number%patrolCalls) != l.scrubber.calls%patrolCalls {
+			continue
+		}
+		dropped, err := l.dropIfDetached(s)
+		if err == nil && !dropped {
+			err = l.probe(s)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (l *Log) dropIfDetached(s *segment) bool {
+// dropIfDetached gives up a segment whose file is gone, unless the whole directory is out of reach.
+func (l *Log) dropIfDetached(s *segment) (dropped bool, err error) {
 	if !s.file.Detached() {
-		return false
+		return false, nil
+	}
+	if _, err := l.directory.List(); err != nil {
+		return false, err
 	}
 	l.lose(s, func(*entry) bool { return true })
 	l.leave(s)
 	l.release(s)
-	return true
+	return true, nil
 }
 
 // probe checks a segment's size, its first record and its last, and the mark's copy.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -110,8 +109,8 @@ func (l *Log) isSpare(s *segment) bool {
 	return len(s.entries) == 0 && s != l.tail.segment && (l.copyAt == nil || l.copyAt.segment != s)
 }
 
-// addSegment creates a segment under the lowest free number. If a file of that name exists, its
-// content is treated as stale, like the content of any spare segment.
+// addSegment creates a segment under the lowest free number. A file of that name came after Open,
+// as when a volume is mounted late. If it has any frame, it must be searched before it is reused.
 func (l *Log) addSegment() (*segment, error) {
 	number := uint64(1)
 	for slices.ContainsFunc(l.segments, func(s *segment) bool { return s.number == number }) {
@@ -122,6 +121,14 @@ func (l *Log) addSegment() (*segment, error) {
 		return nil, err
 	}
 	size, err := file.Size()
+	content := make([]byte, min(size, int64(l.options.Segment)))
+	if err == nil {
+		err = readFully(file, content, 0)
+	}
+	for range l.codec.frames(content) {
+		l.broken, err = true, ErrReopen
+		break
+	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -152,21 +159,13 @@ func (l *Log) writeSegment(s *segment, raw []byte, offset int) error {
 	return nil
 }
 
-// readFully fills raw. What lies past the file's end, or in a block that the
-// device cannot read, is bad content rather than an error, and reads as zeros.
+// readFully fills raw. What lies past the file's end reads as zeros. A failure of the device is an
+// error and not damage, since it may pass.
 func readFully(file io.ReaderAt, raw []byte, offset int) error {
-	for len(raw) > 0 {
-		n, err := file.ReadAt(raw, int64(offset))
-		if err == nil || errors.Is(err, io.EOF) {
-			clear(raw[n:])
-			return nil
-		}
-		if !errors.Is(err, syscall.EIO) {
-			return err
-		}
-		done := min(len(raw), n+disk.Block-(offset+n)%disk.Block)
-		clear(raw[n:done])
-		raw, offset = raw[done:], offset+done
+	n, err := file.ReadAt(raw, int64(offset))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
 	}
+	clear(raw[n:])
 	return nil
 }

@@ -33,8 +33,8 @@ var (
 	ErrDamaged = errors.New("record is damaged")
 	// errTooLarge refuses a record or a mark that is over its bound.
 	errTooLarge = errors.New("record or mark is too large")
-	// ErrReopen means that the Log's own memory is damaged. It writes nothing
-	// more; Close it and Open it again.
+	// ErrReopen means that the Log's own memory is damaged, or does not describe its
+	// directory. It writes nothing more; Close it and Open it again.
 	ErrReopen = corrupt.MemoryError("the log's memory is damaged")
 )
 

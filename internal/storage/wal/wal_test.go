@@ -433,3 +433,15 @@ func BenchmarkAppend(b *testing.B) {
 		})
 	}
 }
+
+func TestFilesThatComeAfterOpenAreNotOverwritten(t *testing.T) {
+	volume, r := newRig(t), newRig(t)
+	volume.add(1, 20)
+	r.data.Restore(volume.data)
+	if err := r.Append([]Record{record(21)}, markAt(21)); !errors.Is(err, ErrReopen) {
+		t.Errorf("the append gave %v", err)
+	}
+	if r.reopen(); len(r.missing(1, 20)) > 0 {
+		t.Errorf("records %v are gone", r.missing(1, 20))
+	}
+}

@@ -55,7 +55,9 @@ func (l *Log) write(records []Record, copied *mark) (err error) {
 		// Probably the whole directory was deleted, including records that writeOnce skipped as
 		// present.
 		for _, s := range slices.Clone(l.segments) {
-			l.dropIfDetached(s)
+			if _, err := l.dropIfDetached(s); err != nil {
+				return err
+			}
 		}
 	}
 	return err

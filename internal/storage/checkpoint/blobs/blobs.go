@@ -11,6 +11,8 @@ package blobs
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"iter"
 	"slices"
 	"sync"
@@ -46,6 +48,7 @@ type Set struct {
 	due      bool // a tick has passed since the last flush
 	writeErr error
 
+	readErr  error
 	lost     Loss
 	scrubber scrubber
 	cleaner  cleaner
@@ -53,7 +56,7 @@ type Set struct {
 }
 
 // Open finds what it can in a directory, whatever its condition; what is left in files
-// that are nearly all garbage is found later. It fails only if the directory cannot be listed.
+// that are nearly all garbage is found later. It fails only if the directory or a file cannot be read.
 //
 // A slice is the unit of work: about how many bytes are written between syncs, and
 // scrubbed in a tick. Workers is how many more goroutines may read.
@@ -70,7 +73,11 @@ func Open(dir disk.Dir, key checksum.Key, slice int, workers uint8) (*Set, error
 }
 
 // Reopen forgets all that is known, pins too, and reads it from the disk. Nothing may be staged.
-func (p *Set) Reopen() error { return p.survey(false) }
+func (p *Set) Reopen() { p.readErr = cmp.Or(p.readErr, p.survey(false)) }
+
+// Err is why a file could not be read, if one could not. Its blobs may be intact, but the Set
+// no longer knows of them, so it must be closed and opened again.
+func (p *Set) Err() error { return p.readErr }
 
 // survey builds the entries and the index. If it may sample, it leaves unscanned
 // the files in which samples show no frame.
@@ -80,7 +87,11 @@ func (p *Set) survey(sample bool) error {
 		return err
 	}
 	p.Close()
-	p.segments = slices.DeleteFunc(p.openAll(names, sample), func(g *segment) bool { return g == nil })
+	opened, err := p.openAll(names, sample)
+	if p.segments = slices.DeleteFunc(opened, func(g *segment) bool { return g == nil }); err != nil {
+		p.Close()
+		return err
+	}
 	count := 0
 	for _, g := range p.segments {
 		count += len(g.entries)
@@ -96,13 +107,14 @@ func (p *Set) survey(sample bool) error {
 }
 
 // openAll returns a segment or nil for each name.
-func (p *Set) openAll(names []string, sample bool) []*segment {
+func (p *Set) openAll(names []string, sample bool) ([]*segment, error) {
 	opened, shares := make([]*segment, len(names)), 1+int(min(p.workers, maxWorkers))
+	failures := make([]error, shares)
 	share := func(first int) {
 		var buffer []byte
-		for i := first; i < len(names); i += shares {
+		for i := first; i < len(names) && failures[first] == nil; i += shares {
 			if number, ok := segmentNumber(names[i]); ok {
-				opened[i] = p.open(number, sample, &buffer)
+				opened[i], failures[first] = p.open(number, sample, &buffer)
 			}
 		}
 	}
@@ -112,24 +124,31 @@ func (p *Set) openAll(names []string, sample bool) []*segment {
 	}
 	share(0)
 	workers.Wait()
-	return opened
+	return opened, cmp.Or(failures...)
 }
 
-func (p *Set) open(number uint32, sample bool, buffer *[]byte) *segment {
+func (p *Set) open(number uint32, sample bool, buffer *[]byte) (*segment, error) {
 	file, err := p.dir.Open(segmentName(number))
 	if err != nil {
-		return nil
+		return nil, unlessMissing(err)
 	}
 	g := &segment{number: number, file: file, version: file.Version()}
 	if g.size, _ = file.Size(); g.readTable(&p.key) {
-		return g
+		return g, nil
 	}
 	// Cached garbage is quick to search, and is best cut away before the kernel writes it out.
 	cached, _ := disk.Cached(file, g.size/3)
 	if g.unscanned = sample && !cached && g.looksLikeGarbage(&p.key, max(p.slice/128, 512)); !g.unscanned {
-		g.scan(&p.key, buffer)
+		err = g.scan(&p.key, buffer)
 	}
-	return g
+	return g, err
+}
+
+func unlessMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // Close closes the files. What is staged is not written.

@@ -35,6 +35,9 @@ func (p *Set) Recount() { p.cleaner.recount = true }
 // Clean does a slice of the cleaner's work, and reports whether there was any. The
 // caller must be sure that a blob without a pin is of no use.
 func (p *Set) Clean(needs Needs) (more bool) {
+	if p.readErr != nil {
+		return false
+	}
 	if p.due && errors.Is(p.writeErr, disk.ErrFull) && p.squeeze(needs.Whole) {
 		return true
 	}

@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -85,14 +86,16 @@ func (p *Set) rescan(number uint32) {
 	old := p.segments[i]
 	p.scrubber.alarmed = p.scrubber.alarmed || !old.unscanned
 	p.forget(old)
-	if file, err := p.dir.Open(segmentName(number)); err == nil {
+	file, err := p.dir.Open(segmentName(number))
+	if err == nil {
 		g := &segment{number: number, file: file, copying: old.copying}
-		g.scan(&p.key, &p.scratch)
+		err = g.scan(&p.key, &p.scratch)
 		p.segments = slices.Insert(p.segments, i, g)
 		for j := range g.entries {
 			p.adopt(g, j)
 		}
 	}
+	p.readErr = cmp.Or(p.readErr, unlessMissing(err))
 	for _, e := range old.entries {
 		p.passPins(e)
 	}

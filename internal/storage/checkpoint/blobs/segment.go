@@ -143,26 +143,25 @@ func (g *segment) cut() {
 // scan sets the entries from the real bytes, and replaces the table so that it
 // cannot vouch for a corrupt blob after a restart. What it finds may have been
 // written just before the process died, so it is synced.
-func (g *segment) scan(key *checksum.Key, buffer *[]byte) {
+func (g *segment) scan(key *checksum.Key, buffer *[]byte) (err error) {
 	g.entries, g.version = nil, g.file.Version()
-	g.size, _ = g.file.Size()
+	if g.size, err = g.file.Size(); err != nil {
+		return err
+	}
 	size := int(max(0, min(g.size, maxSegment)))
-	data, readable := disk.ReadBulk(g.file, buffer, 0, size, false), true
+	data := disk.ReadBulk(g.file, buffer, 0, size, false)
 	if len(data) < size {
+		// Bytes that cannot be read now may be fine later, so they are neither cut away nor taken for lost.
 		data = make([]byte, size)
-		for at := 0; at < len(data); at += 1 << 16 {
-			if part := data[at:min(at+1<<16, len(data))]; !g.readAt(part, int64(at)) {
-				readable = false
-				clear(part)
-			}
+		if _, err := g.file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
+			return err
 		}
 	}
 	entries, end := scanFrames(key, data), int64(0)
 	if len(entries) > 0 {
 		end = entries[len(entries)-1].end()
 	}
-	// Bytes that cannot be read now may be fine later, so they are left alone.
-	cut := readable && g.file.Truncate(end) == nil
+	cut := g.file.Truncate(end) == nil
 	if cut {
 		g.size, g.version = end, g.file.Version()
 	}
@@ -170,6 +169,7 @@ func (g *segment) scan(key *checksum.Key, buffer *[]byte) {
 	if len(entries) > 0 && g.file.Sync() == nil && cut {
 		g.writeTable(key)
 	}
+	return nil
 }
 
 // bytes returns what it can of a part of the file, in the scratch buffer.

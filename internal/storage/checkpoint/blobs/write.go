@@ -165,6 +165,8 @@ func (p *Set) activeSegment() (*segment, error) {
 			p.active = number
 			return g, nil
 		}
-		p.rescan(number) // a file that was not known
+		if p.rescan(number); p.readErr != nil { // a file that was not known
+			return nil, p.readErr
+		}
 	}
 }

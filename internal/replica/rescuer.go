@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+)
+
+// NoticeUnreadable reports that something which could not be read has been moved aside.
+const NoticeUnreadable protocol.NoticeKind = "unreadable"
+
+const (
+	// patience is how long a file that cannot be read is waited for.
+	patience = 10 * time.Second
+	// rescuePause is the time between two looks at such a file, in ticks.
+	rescuePause = uint8(time.Second / protocol.TickInterval)
+)
+
+// rescuer decides when an actor gives up a file that it cannot read. Until then the actor reports
+// nothing of that file and keeps trying it, so the file is neither overwritten nor counted as lost:
+// the error may pass, and may have struck every replica at once.
+//
+//	what cannot be read   while a majority serves without this replica   otherwise
+//	some blocks           is given up at once                            after the patience
+//	a whole file          after the patience                             after Config.GiveUpAfter, if set
+//
+// Even then the file is only renamed. No value here can do harm, since [disk.Rescue] reads the
+// file again, and leaves it alone if it can.
+type rescuer struct {
+	name   []byte // of the file, if there is one
+	waited time.Duration
+	pause  uint8
+	recent uint8 // ticks for which the last error counts as going on
+	// waiting tells the node's goroutine that such errors are going on, and spared is its answer: whether
+	// a majority serves without this replica.
+	waiting, spared atomic.Bool
+}
+
+// note takes an error of the actor's disk.
+func (r *rescuer) note(err error) {
+	if name, ok := disk.Unreadable(err); ok {
+		r.name, r.recent = []byte(name), rescuePause
+	}
+}
+
+// tick reports whether a file was moved aside, after which the actor must read its directory again.
+func (r *rescuer) tick(config *Config, post func(any), directories ...disk.Dir) (moved bool) {
+	r.recent = max(min(r.recent, rescuePause), 1) - 1
+	r.waiting.Store(r.recent > 0)
+	if len(r.name) > 0 {
+		r.waited = max(r.waited, 0) + protocol.TickInterval
+	}
+	if r.pause = min(r.pause, rescuePause); r.pause > 0 {
+		r.pause--
+		return false
+	}
+	if len(r.name) == 0 {
+		r.waited = 0
+		return false
+	}
+	scope, patient := disk.Blocks, r.waited < patience
+	if !patient && (r.spared.Load() || config.GiveUpAfter > 0 && r.waited > config.GiveUpAfter) {
+		scope = disk.Directories
+	}
+	if r.pause = rescuePause; patient && !r.spared.Load() {
+		return false
+	}
+	if string(r.name) == config.MarkName {
+		directories, scope = []disk.Dir{config.Marks}, min(scope, disk.Files) // its directory is not the replica's own
+	}
+	for _, directory := range directories {
+		aside, err := disk.Rescue(directory, string(r.name), scope)
+		if err != nil {
+			return moved
+		}
+		if aside != "" {
+			post(protocol.Notice{Kind: NoticeUnreadable, Detail: aside})
+			moved, r.pause = true, 2 // the next such file need not wait
+		}
+	}
+	r.name = nil
+	return moved
+}

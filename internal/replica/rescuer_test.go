@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"bytes"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+)
+
+const second = int(time.Second / protocol.TickInterval)
+
+// faulty is a directory whose present files fail, for as long as they have their names.
+type faulty struct {
+	*disk.Memory
+	names []string
+	open  error // of Open, if that fails
+	from  int64 // or else reads fail that touch these bytes
+	to    int64
+}
+
+type faultyFile struct {
+	disk.File
+	dir  *faulty
+	name string
+}
+
+func (d *faulty) Open(name string) (disk.File, error) {
+	if d.open != nil && slices.Contains(d.names, name) {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: d.open}
+	}
+	file, err := d.Memory.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return faultyFile{file, d, name}, nil
+}
+
+func (d *faulty) Rename(from, to string) error {
+	d.names = slices.DeleteFunc(d.names, func(name string) bool { return name == from })
+	return d.Memory.Rename(from, to)
+}
+
+func (f faultyFile) ReadAt(p []byte, offset int64) (int, error) {
+	if slices.Contains(f.dir.names, f.name) && offset < f.dir.to && offset+int64(len(p)) > f.dir.from {
+		return 0, &fs.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+// restartedOn returns a group of one that has a checkpoint and a log, and is about to start with a
+// fault in one directory. It also returns the index of its last write.
+func restartedOn(t *testing.T, place string, fault *faulty) (*alone, uint64) {
+	a, random := newAlone(t), rand.NewChaCha8([32]byte{})
+	a.run(100)
+	for i := range 30 {
+		value := make([]byte, 3000)
+		_, _ = random.Read(value)
+		put := pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte{'k', byte(i)}, Value: value}}})
+		a.post(protocol.Submit{Ticket: protocol.Nonce(i + 1), Data: kv.AppendRequest(nil, put)})
+		a.run(10)
+	}
+	index := a.View().Applied.Index
+	if a.Close(); a.stateMachine.Saved.Position == 0 {
+		t.Fatal("there is no checkpoint")
+	}
+	directory := map[string]*disk.Dir{"log": &a.config.Log, "checkpoints": &a.config.Checkpoints, "marks": &a.config.Marks}[place]
+	fault.Memory = (*directory).(*disk.Memory)
+	fault.names, *directory = must(fault.List()), fault
+	a = &alone{Replica: New(a.config), config: a.config}
+	t.Cleanup(a.Close)
+	return a, index
+}
+
+func TestFilesThatCannotBeReadForAWhileAreWaitedFor(t *testing.T) {
+	for _, place := range []string{"log", "checkpoints", "marks"} {
+		for name, fault := range map[string]*faulty{"open": {open: syscall.EMFILE}, "read": {to: 1 << 40}} {
+			t.Run(place+"/"+name, func(t *testing.T) {
+				a, index := restartedOn(t, place, fault)
+				a.run(40 * second)
+				fault.names = nil
+				a.run(5 * second)
+				if view := a.View(); view.State != consensus.StateServing || view.Applied.Epoch != 1 || view.Applied.Index != index {
+					t.Fatalf("it is %s at index %d of epoch %d, and had index %d", view.State, view.Applied.Index, view.Applied.Epoch, index)
+				}
+			})
+		}
+	}
+}
+
+func TestWhatStaysUnreadableIsMovedAsideAndKept(t *testing.T) {
+	for _, place := range []string{"log", "checkpoints", "marks"} {
+		for name, fault := range map[string]*faulty{"a bad block": {from: disk.Block, to: disk.Block + 1}, "given up": {open: syscall.EBADMSG}} {
+			t.Run(place+"/"+name, func(t *testing.T) {
+				a, _ := restartedOn(t, place, fault)
+				if fault.open != nil {
+					a.config.GiveUpAfter = 15 * time.Second
+				}
+				before := fault.Clone()
+				a.run(30 * second)
+				if state := a.View().State; state != consensus.StateServing {
+					t.Fatalf("it is %s", state)
+				}
+				junk := slices.DeleteFunc(must(fault.List()), func(name string) bool { return !strings.HasSuffix(name, ".junk") })
+				if len(junk) == 0 {
+					t.Fatal("nothing was moved aside")
+				}
+				for _, name := range junk {
+					if original := strings.TrimSuffix(name, ".junk"); !strings.HasPrefix(name, "table-") && !bytes.Equal(fault.Bytes(name), before.Bytes(original)) {
+						t.Errorf("%s was changed", original)
+					}
+				}
+			})
+		}
+	}
+}

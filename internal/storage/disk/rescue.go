@@ -1,0 +1,138 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+)
+
+// Scope is the most that [Rescue] may give up.
+type Scope uint8
+
+// The scopes.
+const (
+	// Blocks are the bad parts of a file of which other parts can be read.
+	Blocks Scope = iota
+	// Files are also those of which nothing can be read, and links that lead nowhere.
+	Files
+	// Directories are also those that cannot be listed, or from which a file cannot be moved.
+	Directories
+)
+
+const (
+	// scratchName is the file in which Rescue tries the device, and makes its copy.
+	scratchName = "rescue"
+	// maxRescued is more than any file holds, whatever length it has been given.
+	maxRescued = 1 << 27
+)
+
+// Unreadable returns the name of the file or directory that an error could not open or read, if any.
+func Unreadable(err error) (name string, ok bool) {
+	var failed *fs.PathError
+	if !errors.As(err, &failed) || failed.Op == "write" || failed.Op == "sync" || errors.Is(err, ErrFull) {
+		return "", false
+	}
+	return filepath.Base(failed.Path), true
+}
+
+// Rescue gives up waiting for a file that could not be read. It renames the file, or whatever is in
+// the way, and returns the new name. A copy of what can be read takes the file's place. If the file
+// is missing or can be read now, Rescue does nothing.
+//
+// It fails if the fault is beyond the scope. It also fails unless a new file can be written and read,
+// since the fault is then the device's or the process's, and would soon claim every file.
+func Rescue(dir Dir, name string, scope Scope) (aside string, err error) {
+	if scope >= Directories {
+		_, err = dir.List()
+	}
+	if err == nil {
+		aside, err = rescueFile(dir, name, scope)
+	}
+	if blocked := (obstacle{}); errors.As(err, &blocked) && scope >= blocked.scope {
+		return clearAway(blocked.path)
+	}
+	return aside, err
+}
+
+func rescueFile(dir Dir, name string, scope Scope) (aside string, err error) {
+	content, some, err := readWhatIsLeft(dir, name)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	if errors.Is(err, errNowhere) || !some && scope < Files {
+		return "", err
+	}
+	scratch := name + "." + scratchName
+	defer dir.Remove(scratch) //nolint:errcheck // the next Rescue of this file starts it afresh
+	if err := writeAndReadBack(dir, scratch, content); err != nil {
+		return "", err
+	}
+	for n := 1; n == 1 || errors.Is(err, fs.ErrExist); n++ {
+		aside = junkName(name, n)
+		err = dir.Rename(name, aside)
+	}
+	if err == nil && some {
+		err = dir.Rename(scratch, name)
+	}
+	return aside, err
+}
+
+// readWhatIsLeft returns a file's content, with zeros for bad blocks, and whether any block was good.
+func readWhatIsLeft(dir Dir, name string) (content []byte, some bool, err error) {
+	file, err := dir.Open(name)
+	if err != nil {
+		return nil, false, err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return nil, false, err
+	}
+	content = make([]byte, min(size, maxRescued))
+	good, err := readAround(file, content, 0)
+	if good == 0 {
+		content = nil
+	}
+	return content, good > 0, err
+}
+
+// readAround fills data a block at a time, with zeros for each block that fails three times. It
+// returns how many blocks did not, and the last error of one that did.
+func readAround(file File, data []byte, offset int64) (good int, failure error) {
+	for len(data) > 0 {
+		block := data[:min(len(data), Block-int(offset%Block))]
+		var err error
+		for range 3 {
+			clear(block)
+			if _, err = file.ReadAt(block, offset); err == nil || errors.Is(err, io.EOF) {
+				good, err = good+1, nil
+				break
+			}
+		}
+		if err != nil {
+			failure = err
+		}
+		data, offset = data[len(block):], offset+int64(len(block))
+	}
+	return good, failure
+}
+
+// writeAndReadBack makes a file with some content, or with one block if there is none.
+func writeAndReadBack(dir Dir, name string, content []byte) error {
+	if len(content) == 0 {
+		content = make([]byte, Block)
+	}
+	file, err := dir.Create(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.WriteAt(content, 0)
+	if err = errors.Join(err, file.Truncate(int64(len(content))), file.Sync()); err != nil {
+		return err
+	}
+	Uncache(file, 0, int64(len(content)))
+	_, err = file.ReadAt(content, 0)
+	return err
+}
