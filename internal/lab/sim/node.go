@@ -50,17 +50,30 @@ func (d disks) restore(from disks) {
 	}
 }
 
-// deface corrupts every copy of a put's value, and reports whether it found any.
+// deface corrupts every copy of a put's value beyond repair, and reports whether it found any.
 func (d disks) deface(put *operation) (found bool) {
 	value := []byte(put.value)
 	for _, disk := range d.all() {
 		names, _ := disk.List()
 		for _, name := range names {
 			found = found || bytes.Contains(disk.Bytes(name), value)
+			if disk == d.checkpoints && bytes.Contains(disk.Bytes(name), value) {
+				spoilParity(disk.Bytes(name))
+			}
 			disk.Overwrite(name, bytes.ReplaceAll(disk.Bytes(name), value, bytes.ToUpper(value)))
 		}
 	}
 	return found
+}
+
+// spoilParity spoils the parity blobs in a checkpoint's file, from which a value could be mended. It
+// knows their frames by the shape: a short length, and the highest height.
+func spoilParity(file []byte) {
+	for at := 0; at+24 <= len(file); at += 8 {
+		if string(file[at+1:at+4]) == "\x00\x00\xf0" {
+			file[at+23] = 0xff
+		}
+	}
 }
 
 func (d disks) powerIsOff() bool {

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -122,4 +124,22 @@ func TestResetIsLeftToASurvivorThatJoinsLate(t *testing.T) {
 		g.ConvergesWithin(bound)
 		g.Reads(puts...)
 	})
+}
+
+func TestKnownBugALostChunkCostsLaterWritesToOtherKeys(t *testing.T) {
+	var wrong error
+	tell(t, nine, func(g *stage) {
+		saved := g.Fill()
+		g.Put(saved[18].key)
+		later := g.Put("elsewhere")
+		g.AllowResets()
+		for _, n := range g.nodes {
+			g.CorruptPuts(n, saved[18])
+		}
+		if g.ConvergesWithin(bound); !g.Has(later) {
+			g.Lost(g.ResetOnce(), later)
+			wrong = errors.New("a put that is whole in every log went with a chunk that it never touched")
+		}
+	})
+	knownbug.Shows(t, wrong)
 }

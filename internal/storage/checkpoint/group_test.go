@@ -199,6 +199,16 @@ func (g *group) corrupt(seat int, hash checksum.Hash) {
 	g.dirs[seat].Bytes(file)[offset+g.IntN(size)] ^= 1 << g.IntN(8)
 }
 
+// loseParity leaves some seats no way to mend a blob by themselves.
+func (g *group) loseParity(seats ...int) {
+	const parityHeight = 15
+	for _, seat := range seats {
+		for _, hash := range g.blobs(seat, parityHeight) {
+			g.corrupt(seat, hash)
+		}
+	}
+}
+
 // blobs lists what a seat has at one height, oldest first.
 func (g *group) blobs(seat, height int) []checksum.Hash {
 	hashes := slices.Collect(g.stores[seat].blobs.Newest(height))

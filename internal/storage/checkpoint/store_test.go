@@ -459,6 +459,7 @@ func TestStuckOnlyWhileEveryReachableSeatRefuses(t *testing.T) {
 	hash := g.blobs(0, 0)[7]
 	g.corrupt(0, hash)
 	g.corrupt(1, hash)
+	g.loseParity(0, 1)
 	g.reachable = 0b0111
 	g.stores[0].Want(roots(root))
 	g.until("stuck", 100, func() bool { return g.stuck(0) })
@@ -487,11 +488,24 @@ func TestStuckOnlyWhileEveryReachableSeatRefuses(t *testing.T) {
 	g.untilHeld(root, 20, 0)
 }
 
+func TestALoneSurvivorMendsAFlippedBit(t *testing.T) {
+	for height := range merkle.Height + 1 {
+		g := newGroup(t, 2, 0)
+		root := g.save(0)
+		g.corrupt(0, g.blobs(0, height)[0])
+		g.reopen(0).Want(roots(root))
+		g.stores[1].Want(roots(root))
+		g.untilHeld(root, 400, 0, 1)
+		g.whole(1, root)
+	}
+}
+
 // A reset waits while anybody is unsure, and its candidate is silent while it salvages.
 func TestRefusalOutlastsAPeersSilence(t *testing.T) {
 	g := newGroup(t, 2, 0)
 	root := g.save(0)
 	g.corrupt(0, g.blobs(0, 0)[7])
+	g.loseParity(0)
 	g.stores[0].Want(roots(root))
 	g.until("stuck", 100, func() bool { return g.stuck(0) })
 	g.carry = func(int, Message) ([][]byte, int) { return nil, 0 }
@@ -528,6 +542,7 @@ func TestSalvageKeepsAllThatCanBeProved(t *testing.T) {
 				g.corrupt(1, hash)
 			}
 		}
+		g.loseParity(0, 1)
 		if _, err := g.stores[0].Salvage(root); !errors.Is(err, merkle.ErrIncomplete) {
 			t.Fatalf("Salvage over unknown rot: %v", err)
 		}

@@ -73,7 +73,11 @@ func Open(dir disk.Dir, key checksum.Key, slice int, workers uint8) (*Set, error
 }
 
 // Reopen forgets all that is known, pins too, and reads it from the disk. Nothing may be staged.
-func (p *Set) Reopen() { p.readErr = cmp.Or(p.readErr, p.survey(false)) }
+// Afterwards the damaged blobs that parity can restore are staged.
+func (p *Set) Reopen() {
+	p.readErr = cmp.Or(p.readErr, p.survey(false))
+	p.mend()
+}
 
 // Err is why a file could not be read, if one could not. Its blobs may be intact, but the Set
 // no longer knows of them, so it must be closed and opened again.

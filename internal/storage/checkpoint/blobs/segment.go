@@ -15,7 +15,7 @@ import (
 // A segment is a file of blobs. It is only ever written in order, so no write can
 // tear a blob that is already durable.
 //
-//	frames: one after another
+//	frames: one after another, with parity after each flush
 //	table:  for each blob its hash, offset and shape
 //	end:    the number of rows, and the table's signature
 //

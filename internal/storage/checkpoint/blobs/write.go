@@ -83,16 +83,17 @@ func (p *Set) Flush(inflow Inflow) (written int) {
 	if inflow == Flood {
 		part = 4 * p.slice // nobody waits for the log of a replica that is being refilled
 	}
-	g, err := p.append(p.buffer[:size], part)
+	trailer, parity := p.parityFrame(p.buffer[:size])
+	g, err := p.append(p.buffer[:size], trailer, part)
 	if p.writeErr = err; err != nil {
 		return 0
 	}
-	for _, e := range p.staged[:n] {
+	for _, e := range append(p.staged[:n:n], parity) {
 		e.offset += uint32(g.size)
 		p.index.set(e.hash, place{g.number, uint32(len(g.entries))})
 		g.entries = append(g.entries, e)
 	}
-	if g.size += int64(size); g.size >= int64(segmentSlices*p.slice) {
+	if g.size += int64(size + len(trailer)); g.size >= int64(segmentSlices*p.slice) {
 		g.entries = slices.Clone(g.entries)
 		if inflow == Flood {
 			disk.Uncache(g.file, 0, g.size) // the store has it, so the page cache need not
@@ -108,9 +109,9 @@ func (p *Set) Flush(inflow Inflow) (written int) {
 	return size
 }
 
-// append writes at the end of the active segment. It syncs a part at a time,
+// append writes data and a short trailer at the end of the active segment. It syncs a part at a time,
 // since one big sync would hold up those of the log.
-func (p *Set) append(data []byte, part int) (*segment, error) {
+func (p *Set) append(data, trailer []byte, part int) (*segment, error) {
 	if g := p.segment(p.active); g != nil && !g.unchanged() {
 		p.rescan(g.number)
 	}
@@ -119,7 +120,11 @@ func (p *Set) append(data []byte, part int) (*segment, error) {
 		return nil, err
 	}
 	for at := 0; at < len(data) && err == nil; at += part {
-		if _, err = g.file.WriteAt(data[at:min(at+part, len(data))], g.size+int64(at)); err == nil {
+		_, err = g.file.WriteAt(data[at:min(at+part, len(data))], g.size+int64(at))
+		if err == nil && at+part >= len(data) {
+			_, err = g.file.WriteAt(trailer, g.size+int64(len(data)))
+		}
+		if err == nil {
 			err = g.file.Sync()
 		}
 	}

@@ -60,7 +60,9 @@ func TestNoValuePassesForATable(t *testing.T) {
 		p, _ := Open(dir, testKey, 4096, 0)
 		chunk := slices.Concat([]byte("\x00\x00\x00\x01\x1akvalue="), make([]byte, 4), hash[:])
 		p.Add(testKey.Of(chunk), 0, chunk)
-		if p.Flush(Dry); !bytes.HasSuffix(dir.Bytes(segmentName(1)), hash[:]) {
+		p.Flush(Dry)
+		dir.Overwrite(segmentName(1), dir.Bytes(segmentName(1))[:Span(len(chunk))]) // a crash has cut off the parity
+		if !bytes.HasSuffix(dir.Bytes(segmentName(1)), hash[:]) {
 			t.Fatal("the file does not end in the value")
 		}
 		if reopened, _ := Open(dir, testKey, 4096, 0); !reopened.Has(testKey.Of(chunk)) {

@@ -1,0 +1,144 @@
+package blobs
+
+import (
+	"crypto/subtle"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+)
+
+// Each flush ends with a parity blob, from which one short run of damage among its frames can be
+// undone. That is the last resort for a blob that no peer has. Without it one bad sector of a lone
+// survivor would cost all keys under a node, or every later write that depends on a chunk.
+//
+//	length  8 bytes: how many bytes before its own frame it covers
+//	sum     those bytes, cut into rows of this width and added by exclusive or
+//
+// It is never pinned, and nothing trusts it: a mended frame must prove itself like any other.
+const (
+	parityHeight = 15
+	// parityShare is a slice over the width of a row, which is then 8 KiB.
+	parityShare = 128
+	// maxMended bounds the gap in which damage is sought.
+	maxMended = 4 << 20
+)
+
+// parityFrame returns the frame that is to follow some frames, and its entry.
+func (p *Set) parityFrame(frames []byte) ([]byte, entry) {
+	width := min(max(p.slice/parityShare&^7, 8), len(frames))
+	blob := le.AppendUint64(make([]byte, 0, 8+width), uint64(len(frames)))[:8+width]
+	addRows(blob[8:], frames)
+	e := entry{hash: p.key.Of(blob), offset: uint32(len(frames)), shape: shapeOf(parityHeight, len(blob))}
+	return appendFrame(&p.key, nil, e, blob), e
+}
+
+func addRows(sum, data []byte) {
+	for row := range slices.Chunk(data, len(sum)) {
+		subtle.XORBytes(sum, sum, row)
+	}
+}
+
+// mend stages the blobs that parity can restore. It reads only where entries are missing.
+func (p *Set) mend() {
+	for _, g := range p.segments {
+		for i, e := range g.entries {
+			if e.height() != parityHeight || e.size() <= 8 {
+				continue
+			}
+			// The flush began after the last parity, or later if that parity is lost too.
+			first := i
+			for first > 0 && g.entries[first-1].height() != parityHeight {
+				first--
+			}
+			start := int64(0)
+			if first > 0 {
+				start = g.entries[first-1].end()
+			}
+			if from, to := gapIn(g.entries[first:i+1], start); from < to {
+				p.mendFlush(g, g.entries[first:i+1])
+			}
+		}
+	}
+}
+
+// gapIn returns the shortest range that covers all that entries leave out after an offset.
+func gapIn(entries []entry, start int64) (from, to int64) {
+	end := start
+	for _, e := range entries {
+		if int64(e.offset) > end {
+			if to == 0 {
+				from = end
+			}
+			to = int64(e.offset)
+		}
+		end = max(end, e.end())
+	}
+	return from, to
+}
+
+// mendFlush is given the entries that are left of a flush, of which the last is its parity.
+func (p *Set) mendFlush(g *segment, entries []entry) {
+	last := entries[len(entries)-1]
+	parity := slices.Clone(last.in(&p.key, g.bytes(&p.scratch, last.offset, last.end(), false), last.offset))
+	if parity == nil || le.Uint64(parity) > uint64(last.offset) {
+		return
+	}
+	start := int64(last.offset) - int64(le.Uint64(parity))
+	from, to := gapIn(entries, start)
+	if from == to || to-from > maxMended {
+		return
+	}
+	data, difference := g.bytes(&p.scratch, uint32(start), int64(last.offset), false), parity[8:]
+	if int64(len(data)) < to-start {
+		return
+	}
+	addRows(difference, data)
+	gap := data[from-start : to-start]
+	for _, e := range undo(&p.key, gap, int(from-start), difference) {
+		p.Add(e.hash, e.height(), e.in(&p.key, gap, 0))
+	}
+}
+
+// undo takes a difference out of a gap that lies at an offset of its flush, and returns the frames
+// that then fill the gap. The difference shows the columns that are damaged, but not in which row.
+func undo(key *checksum.Key, gap []byte, offset int, difference []byte) []entry {
+	width, first := len(difference), 0
+	if len(gap) > width {
+		// The damage begins where the longest run of sound columns ends.
+		column, sound := endOfZeros(difference)
+		if sound < width/8 {
+			return nil
+		}
+		first = (column-offset%width+width)%width - width
+	}
+	toggle := func(from int) {
+		for i := max(from, 0); i < min(from+width, len(gap)); i++ {
+			gap[i] ^= difference[(offset+i)%width]
+		}
+	}
+	for from := first; from < len(gap); from += width {
+		toggle(from)
+		entries, filled := scanFrames(key, gap), 0
+		for _, e := range entries {
+			filled += e.span()
+		}
+		if filled == len(gap) {
+			return entries
+		}
+		toggle(from)
+	}
+	return nil
+}
+
+// endOfZeros returns the place after the longest run of zeros in a ring of bytes, and that run's length.
+func endOfZeros(ring []byte) (end, longest int) {
+	run := 0
+	for i := range 2 * len(ring) {
+		if run++; ring[i%len(ring)] != 0 {
+			run = 0
+		} else if run > longest {
+			end, longest = (i+1)%len(ring), run
+		}
+	}
+	return end, longest
+}

@@ -1,0 +1,18 @@
+# One flipped bit on a lone survivor cost every key, or every later write
+
+2027-01-06
+
+**How it showed.** The review of admitted limits wiped two replicas of three, and flipped one bit in the third's checkpoint. In a
+top node that cost all 40,001 keys. In a value it cost 3 keys, and all 500 later puts to other keys.
+
+**Cause.** A blob could only be repaired from a peer. What lies under a lost node cannot be proved, and
+[a replay stops at a lost chunk](../protocol/a-salvage-stops-replay-at-the-first-gap.md).
+
+**Fix.** Each flush of blobs, about a MiB, ends with 8 KiB of parity. When no peer has a blob, that undoes one run of damage of up to
+7 KiB, such as a bad sector. Both cases now lose nothing.
+
+Heavier damage to the last copy of a chunk still stops the replay at its first use. To go on would make up a history that never happened.
+
+**Test.** `TestALoneSurvivorMendsAFlippedBit` and `TestParityUndoesOneRunOfDamageInAFlush`.
+
+**Cost.** 8 KiB of disk for each flush, which is under 1% of a large checkpoint. It is part of disk format 2.
