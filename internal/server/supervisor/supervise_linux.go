@@ -7,6 +7,7 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -100,6 +101,9 @@ func watchWorker(worker workerRecord, socket int, stop chan os.Signal) (code int
 	}
 	exchangeBeats(socket, silenceTicks+worker.failures*ticksPerFailure, newMemoryMonitor(worker.pid), stop)
 	if len(stop) == 0 {
+		stopCatching(stop)
+	}
+	if len(stop) == 0 {
 		return 1, successor.exec()
 	}
 	notify(daemon.SdNotifyStopping)
@@ -111,6 +115,21 @@ func watchWorker(worker workerRecord, socket int, stop chan os.Signal) (code int
 	}
 	reap(worker.pid)
 	return 0, nil
+}
+
+// stopCatching keeps a signal from being lost in an exec. One that was caught is then in the
+// channel, and a later one ends the process, and so the worker. The runtime may be too damaged to
+// do that, so the wait for it is limited, and needs no timer.
+func stopCatching(stop chan os.Signal) {
+	defer func() { _ = recover() }()
+	var done atomic.Bool
+	go func() {
+		signal.Stop(stop)
+		done.Store(true)
+	}()
+	for began := sinceBoot(); !done.Load() && sinceBoot()-began < 10*tick; {
+		_, _ = unix.Poll(nil, 1)
+	}
 }
 
 // exchangeBeats exchanges heartbeats with the worker. It returns when the worker has exited, fallen

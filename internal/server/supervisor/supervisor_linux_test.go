@@ -218,3 +218,19 @@ func TestSystemdHearsReadyAndWatchdog(t *testing.T) {
 		}
 	}
 }
+
+// The pause has the supervisor learn of both at the same moment.
+func TestStopThatComesAsTheWorkerDiesIsNotLost(t *testing.T) {
+	for round := range 8 {
+		t.Run(fmt.Sprint(round), func(t *testing.T) {
+			p := newProgram(t).start()
+			worker, supervisor := p.worker(1)
+			p.must(syscall.Kill(supervisor, syscall.SIGSTOP))
+			eventually(t, "the pause", func() bool { return isHeldUp(supervisor) })
+			p.must(syscall.Kill(worker, syscall.SIGKILL))
+			eventually(t, "the worker's end", func() bool { return isGone(worker) })
+			p.must(errors.Join(syscall.Kill(supervisor, syscall.SIGTERM), syscall.Kill(supervisor, syscall.SIGCONT)))
+			eventually(t, "the supervisor's end", func() bool { return isGone(supervisor) })
+		})
+	}
+}
