@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"cmp"
@@ -62,13 +63,7 @@ func (p *peak) raise(to, sane uint64) uint64 {
 // reserveMemory maps memory for the store ahead of its use. While no state is loaded, it expects the
 // size of the other replicas' states, or else half the size of the checkpoints on disk.
 func (s *server) reserveMemory(ctx context.Context) {
-	var onDisk uint64
-	files, _ := os.ReadDir(filepath.Join(s.config.DataDir, CheckpointDirectory))
-	for _, file := range files {
-		if info, err := file.Info(); err == nil {
-			onDisk += uint64(info.Size())
-		}
-	}
+	onDisk := checkpointBytes(filepath.Join(s.config.DataDir, CheckpointDirectory))
 	ticker := time.NewTicker(protocol.TickInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -80,4 +75,18 @@ func (s *server) reserveMemory(ctx context.Context) {
 			<-ticker.C
 		}
 	}
+}
+
+// checkpointBytes returns about how much the checkpoints' files hold. A length may be corrupt, so no
+// file counts for more than its blocks, or than a full file usually has. Files that were moved aside
+// have an extension, and do not count.
+func checkpointBytes(directory string) (total uint64) {
+	const fullFile = 18 << 20
+	files, _ := os.ReadDir(directory)
+	for _, file := range files {
+		if info, err := file.Info(); err == nil && filepath.Ext(file.Name()) == "" {
+			total += min(uint64(info.Size()), uint64(info.Sys().(*syscall.Stat_t).Blocks)*512, fullFile)
+		}
+	}
+	return total
 }

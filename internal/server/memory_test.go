@@ -3,6 +3,8 @@ package server
 import (
 	"errors"
 	"math"
+	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
 
@@ -43,5 +45,15 @@ func TestCollectorsFiguresMustAddUp(t *testing.T) {
 	}
 	if heap.scanned += 1 << 40; !errors.Is(heap.check(), errDamaged) {
 		t.Fatal("a terabyte of stacks was believed")
+	}
+}
+
+func TestACorruptLengthOfAFileReservesNoMemory(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "pieces-00000001")
+	must(t, os.WriteFile(path, []byte("blobs"), 0o600))
+	must(t, os.Truncate(path, 1<<36))
+	if size := checkpointBytes(directory); size > 18<<20 {
+		t.Fatalf("it expects %d MiB", size>>20)
 	}
 }

@@ -24,7 +24,7 @@ const (
 	// scratchName is the file in which Rescue tries the device, and makes its copy.
 	scratchName = "rescue"
 	// maxRescued is more than any file holds, whatever length it has been given.
-	maxRescued = 1 << 27
+	maxRescued = 1 << 26
 )
 
 // Unreadable returns the name of the file or directory that an error could not open or read, if any.

@@ -26,7 +26,8 @@ const (
 	rowSize = 24
 	endSize = 4 + 16
 
-	maxSegment    = 1 << 27
+	// maxSegment is about twice what a file can come to. No more is read, whatever its length.
+	maxSegment    = 1 << 26
 	segmentSlices = 16
 	namePrefix    = "pieces-"
 
