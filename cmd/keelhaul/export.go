@@ -36,7 +36,9 @@ checkpoint, and its log after that. This writes such a history as a backup, whic
 "keelhaul restore" accepts. Without a BACKUP it lists the histories.
 
 With --requests it prints the writes in the history's log instead, oldest first,
-each after its position. The last writes of a log may never have been confirmed.
+each after its position. A history is named for its own epoch, and a write may be
+lost if "keelhaul epochs" names its position or an earlier one for ANY later epoch.
+The last writes of a log may never have been confirmed.
 
 Run it on the replica's machine, which may go on serving. A backup takes as much
 memory as the state. To delete a history, delete its file in the directory

@@ -124,6 +124,22 @@ func TestLateSurvivorsCanExportAllThatTheyHeld(t *testing.T) {
 	})
 }
 
+// An operator holds a history against the records of all later epochs, so it must not bear the last one's number.
+func TestAHistoryIsNamedForItsOwnEpoch(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		_, wiped, survivors := g.ResetWithoutSurvivors()
+		g.Fill()
+		g.Wipe(wiped...)
+		g.ConvergesWithin(bound)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		for _, n := range survivors {
+			all := g.Histories(n)
+			g.Demand(len(all) == 1 && all[0].Epoch == 1, "%v has set aside %v", n, all)
+		}
+	})
+}
+
 // Each survivor loses power at another of its next changes to one of its directories.
 func TestSettingAsideOutlivesAPowerCutAtAnyStep(t *testing.T) {
 	steps := map[string]int{}
