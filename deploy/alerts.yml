@@ -25,7 +25,10 @@ groups:
 
       # Not resets_total: the faults that cause a reset also restart the processes that count it.
       - alert: KeelhaulNewEpoch
-        expr: max by (job) (keelhaul_epoch) > (max by (job) (max_over_time(keelhaul_epoch[6h] offset 30m)) > 0)
+        # The first half bridges an outage, and the second needs no long history.
+        expr: >-
+          max by (job) (keelhaul_epoch) > (max by (job) (max_over_time(keelhaul_epoch[6h] offset 30m)) > 0)
+          or max by (job) (keelhaul_epoch) > min_over_time((max by (job) (keelhaul_epoch) > 0)[30m:15s])
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.job }} has been reset, and may have lost confirmed writes."
@@ -74,7 +77,7 @@ groups:
           description: "/status lists `damaged_files`, and the log says why. Correct them, or copy them again."
 
       - alert: KeelhaulRestarting
-        expr: changes(process_start_time_seconds{job=~"keelhaul.*"}[1h]) > 3
+        expr: resets(keelhaul_uptime_seconds[1h]) > 3
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} keeps restarting. Its log says why."
@@ -85,6 +88,14 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has a full or failing disk."
+
+      # The next checkpoint and its log need room.
+      - alert: KeelhaulDiskNearlyFull
+        expr: keelhaul_disk_free_bytes < keelhaul_state_bytes / 2 + 256 * 2^20
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has only {{ $value | humanize1024 }}B of disk left."
 
       - alert: KeelhaulClockSkew
         expr: abs(keelhaul_clock_skew_seconds) > 60

@@ -50,3 +50,28 @@ tests:
       - eval_time: 17m
         expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         exp_samples: [{ labels: '{alertname="KeelhaulDamagedFiles", instance="r1"}', value: 1 }]
+
+  - name: a new epoch in a group that has been watched for only five minutes
+    interval: 1m
+    input_series:
+      - { series: 'keelhaul_epoch{job="keelhaul", instance="r1"}', values: 0 1x4 1799000000x60 }
+    promql_expr_test:
+      - { eval_time: 4m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 8m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="KeelhaulNewEpoch"}', value: 1 }]
+
+  - name: steps of the clock are no restarts, and a disk that fills is seen beforehand
+    interval: 1m
+    input_series:
+      - { series: 'process_start_time_seconds{job="keelhaul", instance="r1"}', values: 1+1x20 }
+      - { series: 'keelhaul_uptime_seconds{job="keelhaul", instance="r1"}', values: 0+60x20 }
+      - { series: 'keelhaul_uptime_seconds{job="keelhaul", instance="r2"}', values: 70 10 70 10 70 10 70 10+60x13 }
+      - { series: 'keelhaul_state_bytes{job="keelhaul", instance="r3"}', values: 2000000000x20 }
+      - { series: 'keelhaul_disk_free_bytes{job="keelhaul", instance="r3"}', values: 500000000x20 }
+    promql_expr_test:
+      - eval_time: 15m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="KeelhaulRestarting", instance="r2"}', value: 1 }
+          - { labels: '{alertname="KeelhaulDiskNearlyFull", instance="r3"}', value: 1 }

@@ -77,6 +77,7 @@ type view struct {
 	Resets                              uint64
 	LeaderChanges                       uint64 `json:"leader_changes"`
 	RepairBytes                         uint64 `json:"repair_bytes"`
+	DiskTrouble                         string `json:"disk_trouble"`
 
 	whole json.RawMessage
 	err   error
@@ -149,6 +150,11 @@ func showTable(out io.Writer, views []view) error {
 	}
 	for _, reason := range slices.Sorted(maps.Keys(refusing)) {
 		fmt.Fprintf(table, "%s: %s\n", strings.Join(refusing[reason], " "), reason)
+	}
+	for _, v := range views {
+		if v.DiskTrouble != "" {
+			fmt.Fprintf(table, "%s: its disk is %s\n", v.Name, v.DiskTrouble)
+		}
 	}
 	return table.Flush()
 }

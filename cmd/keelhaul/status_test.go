@@ -20,14 +20,14 @@ func run(arguments ...string) (string, error) {
 
 func TestStatusShowsEveryReplicaAndNeedsAMajority(t *testing.T) {
 	up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		io.WriteString(w, `{"name":"r1","state":"serving","index":18446744073709551615,"repair_bytes":2048,"extra":1}`)
+		io.WriteString(w, `{"name":"r1","state":"serving","index":18446744073709551615,"repair_bytes":2048,"disk_trouble":"full","extra":1}`)
 	}))
 	defer up.Close()
 	down := httptest.NewServer(http.NotFoundHandler())
 	defer down.Close()
 
 	table, err := run("status", "--http", up.URL+","+up.URL+","+down.URL)
-	for _, want := range []string{"serving", "18446744073709551615", "2.0 KiB", "unreachable"} {
+	for _, want := range []string{"serving", "18446744073709551615", "2.0 KiB", "unreachable", "r1: its disk is full"} {
 		if err != nil || !strings.Contains(table, want) {
 			t.Fatalf("no %q (%v) in:\n%s", want, err, table)
 		}

@@ -208,6 +208,7 @@ func (s *server) trouble(err error) {
 		s.notice(protocol.Notice{Kind: protocol.NoticeRestarted, Detail: "the index of its checkpoints"})
 	default:
 		s.metrics.troubles.Inc()
+		s.noteDiskError(err)
 		s.events.emit(time.Now(), kindTrouble, "", "error", err)
 	}
 }

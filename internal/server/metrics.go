@@ -2,6 +2,7 @@ package server
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -89,6 +90,9 @@ func newMetrics(s *server) *metrics {
 	gauge("state_bytes", "The size of the replicated state, with its history.", func(v *consensus.View) uint64 { return v.Size })
 	gauge("damaged_files", "Files of the configuration and the keys that are damaged or wrong, and are not used.", func(*consensus.View) uint64 { return uint64(len(*s.damaged.Load())) })
 	gauge("superseded_histories", "Histories that lossy epochs superseded, which this replica keeps for export.", func(*consensus.View) uint64 { return uint64(len(s.superseded())) })
+	gauge("disk_free_bytes", "The space available where the data directory is.", func(*consensus.View) uint64 { return diskFreeBytes(s.config.DataDir) })
+	started := time.Now()
+	gauge("uptime_seconds", "How long this worker has run, whatever is done to the clock.", func(*consensus.View) uint64 { return uint64(time.Since(started).Seconds()) })
 	gauge("quota_bytes", "The quota that this replica votes for.", func(*consensus.View) uint64 { return uint64(s.config.Quota) })
 	return m
 }

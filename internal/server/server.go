@@ -66,6 +66,7 @@ type server struct {
 	seen    seen
 	// awake is when the view was last published.
 	awake     atomic.Pointer[time.Time]
+	diskError atomic.Pointer[diskError]
 	events    *eventLog
 	metrics   *metrics
 	watchdog  watchdog

@@ -36,6 +36,8 @@ type Status struct {
 	Version string `json:"version"`
 	// DiskFreeBytes is the space available on the file system of the data directory.
 	DiskFreeBytes uint64 `json:"disk_free_bytes"`
+	// DiskTrouble is "full" or "failing" while the disk gives errors, which it may do while the replica serves.
+	DiskTrouble string `json:"disk_trouble,omitempty"`
 	// Absent names the replicas that this replica does not hear from. In the state of doubt, these
 	// are the replicas that it waits for.
 	Absent []string `json:"absent,omitempty"`
@@ -67,6 +69,30 @@ func diskFreeBytes(path string) uint64 {
 	return stat.Bavail * uint64(stat.Bsize)
 }
 
+// diskError is the last error of the disk.
+type diskError struct {
+	at   time.Time
+	full bool
+}
+
+// noteDiskError keeps an error for diskTrouble, if it is the disk's.
+func (s *server) noteDiskError(err error) {
+	if full := errors.Is(err, disk.ErrFull); full || errors.As(err, new(*fs.PathError)) {
+		s.diskError.Store(&diskError{time.Now(), full})
+	}
+}
+
+// diskTrouble goes by the last few seconds, since whatever failed is tried again at least every second.
+func (s *server) diskTrouble() string {
+	switch last := s.diskError.Load(); {
+	case last == nil || time.Since(last.at).Abs() > 5*time.Second:
+		return ""
+	case last.full:
+		return "full"
+	}
+	return "failing"
+}
+
 func (s *server) status(detailed bool) Status {
 	overslept := s.overslept(time.Now())
 	view, m := s.View(), s.metrics
@@ -84,7 +110,7 @@ func (s *server) status(detailed bool) Status {
 		Name: s.config.Name, State: string(state), Absent: view.Absent.Names(), Superseded: s.superseded(),
 		Epoch: shown.Epoch, Index: shown.Index, Position: shown.Position, Digest: shown.Root.String(),
 		LeaderChanges: m.leaderChanges.Load(), Resets: m.resets.Load(), RepairBytes: m.repairBytes.Load(),
-		Version: version.String(), DiskFreeBytes: diskFreeBytes(s.config.DataDir),
+		Version: version.String(), DiskFreeBytes: diskFreeBytes(s.config.DataDir), DiskTrouble: s.diskTrouble(),
 	}
 	if view.Leader != (protocol.Ballot{}) {
 		status.Leader = view.Leader.Seat.String()

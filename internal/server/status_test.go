@@ -2,12 +2,16 @@ package server
 
 import (
 	"encoding/json"
+	"fmt"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/version"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 func TestStatusDoesNotSayServingBesideADamagedDigest(t *testing.T) {
@@ -42,4 +46,20 @@ func TestFreeSpaceIsKnownWhileTheDataDirectoryIsMissing(t *testing.T) {
 	if diskFreeBytes(filepath.Join(t.TempDir(), "deleted", "data")) == 0 {
 		t.Error("no free space is reported")
 	}
+}
+
+func TestStatusSaysThatTheDiskIsFullForAsLongAsItIs(t *testing.T) {
+	c := newGroup(t, 1)[0].Config
+	synctest.Test(t, func(t *testing.T) {
+		s := newServer(c)
+		defer s.replica.Close()
+		s.trouble(fmt.Errorf("checkpoints: %w", disk.ErrFull))
+		if got := s.status(false).DiskTrouble; got != "full" {
+			t.Errorf("after a write that found no room: %q", got)
+		}
+		time.Sleep(time.Minute)
+		if got := s.status(false).DiskTrouble; got != "" {
+			t.Errorf("a minute later: %q", got)
+		}
+	})
 }

@@ -43,9 +43,11 @@ function verdict(all, heard) {
   const cut = heard.filter(s => s.state === "isolated").map(s => s.name);
   const healing = heard.filter(s => s.state !== "serving" && s.state !== "isolated").map(s => s.name);
   const whole = all.length - silent.length - cut.length - healing.length;
-  if (whole === all.length) return ["good", "Serving", `${whole} of ${all.length} replicas are whole and current.`];
+  const troubled = ["full", "failing"].map(how => [how, heard.filter(s => s.disk_trouble === how).map(s => s.name)]).filter(([, names]) => names.length);
+  if (whole === all.length && !troubled.length) return ["good", "Serving", `${whole} of ${all.length} replicas are whole and current.`];
   const say = (names, one, many) => names.length ? `${list(names)} ${names.length > 1 ? many : one}` : [];
-  return ["busy", "Serving, while " + [say(healing, "recovers", "recover"), say(cut, "is cut off", "are cut off"), say(silent, "does not answer", "do not answer")].flat().join("; "),
+  return ["busy", "Serving, while " + [say(healing, "recovers", "recover"), say(cut, "is cut off", "are cut off"), say(silent, "does not answer", "do not answer"),
+    ...troubled.map(([how, names]) => say(names, `has a ${how} disk`, `have ${how} disks`))].flat().join("; "),
     `${whole} of ${all.length} replicas are known to be whole and current. It takes ${(all.length >> 1) + 1} to serve.`];
 }
 
@@ -105,7 +107,8 @@ function card({ name, status: s }, head) {
     doubt: () => [small(`waits for ${list(s.absent ?? [])}`)],
     isolated: () => [small(`cannot hear ${list(s.absent ?? [], "disjunction")}`)],
   }[s.state]?.() ?? [small(`position ${number(s.position)}`), small(s.position > 0 && `digest ${s.digest.slice(0, 8)}`)];
-  const tone = { serving: "good", doubt: "bad", isolated: "bad" }[s.state] ?? "busy";
+  if (s.disk_trouble) details.push(small(`its disk is ${s.disk_trouble}`));
+  const tone = s.disk_trouble ? "bad" : { serving: "good", doubt: "bad", isolated: "bad" }[s.state] ?? "busy";
   return element("li", tone, title, element("p", "", s.state.replace("-", " ")), ...details);
 }
 
