@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -139,6 +140,30 @@ func TestKnownBugALostChunkCostsLaterWritesToOtherKeys(t *testing.T) {
 		if g.ConvergesWithin(bound); !g.Has(later) {
 			g.Lost(g.ResetOnce(), later)
 			wrong = errors.New("a put that is whole in every log went with a chunk that it never touched")
+		}
+	})
+	knownbug.Shows(t, wrong)
+}
+
+// The survivor's state must reach the disks of a majority, and be loaded there, before anything is answered.
+func TestKnownBugAResetStallsWhileDataMoves(t *testing.T) {
+	var wrong error
+	tell(t, nine, func(g *stage) {
+		saved := g.Fill()
+		g.AllowResets()
+		for _, n := range g.nodes {
+			n.diskDelay = 200 * time.Millisecond
+		}
+		cast, began := g.Cast(), g.now
+		g.Wipe(cast[1:]...)
+		g.CorruptPuts(cast[0], saved[18])
+		serves := func(n *node) bool { return n.view().State == consensus.StateServing }
+		g.Demand(g.RunUntil(bound, func() bool { return slices.ContainsFunc(g.nodes, serves) }), "nobody serves")
+		if g.now-began > 2*time.Second {
+			wrong = fmt.Errorf("with eight wiped and the ninth damaged, slow disks served nothing for %v", g.now-began)
+		}
+		for _, n := range g.nodes {
+			n.diskDelay = time.Millisecond
 		}
 	})
 	knownbug.Shows(t, wrong)
