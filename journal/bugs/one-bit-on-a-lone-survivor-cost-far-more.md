@@ -9,10 +9,12 @@ top node that cost all 40,001 keys. In a value it cost 3 keys, and all 500 later
 [a replay stops at a lost chunk](../protocol/a-salvage-stops-replay-at-the-first-gap.md).
 
 **Fix.** Each flush of blobs, about a MiB, ends with 8 KiB of parity. When no peer has a blob, that undoes one run of damage of up to
-7 KiB, such as a bad sector. Both cases now lose nothing.
+7 KiB, such as a bad sector. Both cases now lose nothing. Against heavier damage, such as a lost file, a save writes each node twice, far apart.
+A replica that fetched its checkpoint has one copy of each node until it next changes.
 
-Heavier damage to the last copy of a chunk still stops the replay at its first use. To go on would make up a history that never happened.
+Heavier damage to the last copy of a chunk still stops the replay at its first use. To go on would make up a history that never happened
+(`TestKnownBugALostChunkCostsLaterWritesToOtherKeys`).
 
-**Test.** `TestALoneSurvivorMendsAFlippedBit` and `TestParityUndoesOneRunOfDamageInAFlush`.
+**Test.** `TestALoneSurvivorMendsAFlippedBit`, `TestALoneSurvivorThatLosesAnyOneFileKeepsMostOfItsState` and `TestParityUndoesOneRunOfDamageInAFlush`.
 
-**Cost.** 8 KiB of disk for each flush, which is under 1% of a large checkpoint. It is part of disk format 2.
+**Cost.** 8 KiB of disk for each flush, which is under 1% of a large checkpoint, and 272 bytes more for each node that a save writes. It is part of disk format 2.

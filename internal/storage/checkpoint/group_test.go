@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -196,7 +197,16 @@ func segmentName(number int) string { return fmt.Sprintf("pieces-%08x", number) 
 func (g *group) corrupt(seat int, hash checksum.Hash) {
 	file, offset := g.stores[seat].blobs.Where(hash)
 	size, _ := g.stores[seat].blobs.Size(hash)
-	g.dirs[seat].Bytes(file)[offset+g.IntN(size)] ^= 1 << g.IntN(8)
+	blob, at, bit := slices.Clone(g.dirs[seat].Bytes(file)[offset:][:size]), g.IntN(size), byte(1)<<g.IntN(8)
+	g.dirs[seat].Bytes(file)[offset+at] ^= bit
+	if size == merkle.NodeSize { // a node has a second copy
+		names, _ := g.dirs[seat].List()
+		for _, name := range names {
+			if offset := bytes.Index(g.dirs[seat].Bytes(name), blob); offset >= 0 {
+				g.dirs[seat].Bytes(name)[offset+at] ^= bit
+			}
+		}
+	}
 }
 
 // loseParity leaves some seats no way to mend a blob by themselves.
@@ -213,7 +223,11 @@ func (g *group) loseParity(seats ...int) {
 func (g *group) blobs(seat, height int) []checksum.Hash {
 	hashes := slices.Collect(g.stores[seat].blobs.Newest(height))
 	slices.Reverse(hashes)
-	return hashes
+	seen := map[checksum.Hash]bool{}
+	return slices.DeleteFunc(hashes, func(hash checksum.Hash) (again bool) {
+		again, seen[hash] = seen[hash], true
+		return again
+	})
 }
 
 // peek reads what a store's set of blobs keeps to itself.

@@ -96,14 +96,24 @@ func (s *Store) visitSnapshot(c *checkpoint, w want) {
 //
 // Each seat writes the nodes at another point among them. A node is worth all
 // that lies under it, so a fault that takes the same file from every disk must
-// not take every copy of one.
+// not take every copy of one. For a lone survivor's sake, each node is
+// written once more, half of the chunks away.
 func (s *Store) saveSome() (more bool) {
 	c := s.checkpoint(s.save.root)
 	if s.save.snapshot == nil || len(c.todo) > 0 || len(c.chunks)+len(c.unsaved) == 0 || s.blobs.Backlog(1) {
 		return false
 	}
 	const places = 9
-	c.chunks, c.unsaved = slices.Insert(c.chunks, len(c.chunks)*(s.seat*4%places)/(places-1), c.unsaved...), nil
+	if len(c.unsaved) > 0 {
+		first := len(c.chunks) * (s.seat * 4 % places) / (places - 1)
+		second := (first + len(c.chunks)/2) % (len(c.chunks) + 1)
+		c.chunks = slices.Insert(c.chunks, max(first, second), c.unsaved...)
+		c.chunks = slices.Insert(c.chunks, min(first, second), c.unsaved...)
+		for _, w := range c.unsaved {
+			c.balance += w.weight()
+		}
+		c.unsaved = nil
+	}
 	for len(c.chunks) > 0 && !s.blobs.Backlog(1) {
 		w := c.chunks[0]
 		c.chunks = c.chunks[1:]
@@ -120,10 +130,16 @@ func (s *Store) saveSome() (more bool) {
 
 // copyBlob stages a blob that the snapshot has and the disk lacks.
 func (s *Store) copyBlob(w want) (copied int) {
-	if blob := s.save.blob(w); blob != nil && s.blobs.Add(w.hash, int(w.height), blob) {
-		return len(blob)
+	blob := s.save.blob(w)
+	switch {
+	case blob == nil:
+		return 0
+	case w.isNode():
+		s.blobs.AddCopy(w.hash, int(w.height), blob)
+	case !s.blobs.Add(w.hash, 0, blob):
+		return 0
 	}
-	return 0
+	return len(blob)
 }
 
 // afterSave lets other checkpoints use what the Save repaired. And with a newer

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/blobs"
-
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
@@ -354,7 +352,8 @@ func TestStrangersWriteIsNoticedBeforeTheScrubberComes(t *testing.T) {
 	s, dir := g.stores[0], g.dirs[0]
 	g.until("the scrubber is at ease", 1000, func() bool { return !hurrying(s) && peek(s, "scrubber", "cursor", "segment").Uint() == 2 })
 	data := slices.Clone(dir.Bytes(segmentName(1)))
-	data[blobs.Span(0)] ^= 1
+	_, offset := s.blobs.Where(g.blobs(0, 0)[0]) // the file's first blob that has no second copy
+	data[offset] ^= 1
 	dir.Overwrite(segmentName(1), data)
 	g.until("noticed", 20, func() bool { return !g.holds(0, root) })
 }
@@ -497,6 +496,28 @@ func TestALoneSurvivorMendsAFlippedBit(t *testing.T) {
 		g.stores[1].Want(roots(root))
 		g.untilHeld(root, 400, 0, 1)
 		g.whole(1, root)
+	}
+}
+
+// Parity cannot mend this, and a lost top node would cost the whole state.
+func TestALoneSurvivorThatLosesAnyOneFileKeepsMostOfItsState(t *testing.T) {
+	for file := 0; ; file++ {
+		g := newGroup(t, 1, 0)
+		root := g.save(0)
+		names, _ := g.dirs[0].List()
+		if len(names) < 3 {
+			t.Fatalf("there are only %d files", len(names))
+		} else if file == len(names) {
+			return
+		}
+		g.dirs[0].Delete(names[file])
+		g.reopen(0).Want(roots(root))
+		g.until("whole or stuck", 400, func() bool { return g.holds(0, root) || g.stuck(0) })
+		for _, lack := range g.stores[0].Report().Lacking {
+			if size := g.state.Size(); lack.Surviving < size/2 {
+				t.Errorf("without file %d, %d of %d bytes survive", file, lack.Surviving, size)
+			}
+		}
 	}
 }
 

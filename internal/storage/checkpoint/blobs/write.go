@@ -18,6 +18,15 @@ func (p *Set) Add(hash checksum.Hash, height int, blob []byte) bool {
 	return true
 }
 
+// AddCopy stages a blob even if it is here. If one copy is lost, Reopen finds the other.
+func (p *Set) AddCopy(hash checksum.Hash, height int, blob []byte) {
+	var pins Pins
+	if e := p.find(hash); e != nil {
+		pins = e.pins
+	}
+	p.stage(hash, height, blob, pins)
+}
+
 func (p *Set) stage(hash checksum.Hash, height int, blob []byte, pins Pins) {
 	e := entry{hash: hash, offset: uint32(len(p.buffer)), shape: shapeOf(height, len(blob)), pins: pins}
 	p.index.set(hash, place{none, uint32(len(p.staged))})
