@@ -392,7 +392,8 @@ func TestShortPauseOfTheSurvivorsLateInARefillLosesNothing(t *testing.T) {
 func TestResetThatNeverCommittedYieldsToTheSurvivors(t *testing.T) {
 	type scenario struct{ survivors, candidate time.Duration }
 	variants(t, nine, map[string]scenario{
-		"all are back after 100ms":       {100 * time.Millisecond, 0},
+		// The survivors must be heard first. If the candidate's entry wins that race, the reset commits, as it may.
+		"all are back after 100ms":       {0, 100 * time.Millisecond},
 		"the candidate is back 5s later": {100 * time.Millisecond, 5 * time.Second},
 	}, func(g *stage, p scenario) {
 		puts := g.Fill()
