@@ -461,9 +461,7 @@ func (a *audit) covers(id int64, r Response) {
 func BenchmarkPublish(b *testing.B) {
 	broker := NewBroker(newFakeBackend())
 	broker.Close()
-	stream := &Stream{broker: broker, watchers: map[int64]*watcher{}, filled: map[*watcher]struct{}{}}
-	stream.join()
-	broker.epoch = 1
+	stream := broker.Open(b.Context())
 	for i := range int64(5000) {
 		spec := Spec{ID: i, Key: fmt.Appendf(nil, "controller/%05d/", i*4)}
 		if i%2 == 0 {
@@ -481,7 +479,8 @@ func BenchmarkPublish(b *testing.B) {
 		entries = append(entries, encodeChanges(1, 30, events))
 	}
 	for i := 0; b.Loop(); i++ {
-		broker.index, stream.debt = 0, 0
+		broker.moveTo(1, 0)
+		stream.debt = 0
 		changes, _ := decodeChanges(entries[i%len(entries)])
 		broker.publish(changes, 0)
 		taken, _ := stream.take()
