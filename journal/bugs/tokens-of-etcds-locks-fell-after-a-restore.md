@@ -13,6 +13,7 @@ epochs. If one that lost writes is later than the key, the call deletes the key 
 chooses its key on the client, and cannot be mended here; the revision of its header does rise.
 
 **Test.** `TestTokenFromBeforeALossyEpochIsNotGivenAgain`.
+`TestKnownBugStockMutexTakesUpAKeyFromBeforeALossyEpoch` shows what is left.
 
 **Cost.** One more read for a call that takes up an existing key. After a lossy epoch, a holder that asks again goes to
 the back of the queue.

@@ -10,7 +10,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/v3/concurrency"
 
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
@@ -191,4 +193,25 @@ func TestTokenFromBeforeALossyEpochIsNotGivenAgain(t *testing.T) {
 			s.expectQueue(1)
 		})
 	}
+}
+
+// This recipe runs on the client, with plain transactions. To renumber its key would change restored data.
+func TestKnownBugStockMutexTakesUpAKeyFromBeforeALossyEpoch(t *testing.T) {
+	b := newBackend(t)
+	ctx, client := stockClient(t, b)
+	session := must(concurrency.NewSession(client))
+	defer session.Close()
+	mutex := concurrency.NewMutex(session, "x")
+	must(0, mutex.Lock(ctx))
+	latest := must(client.Put(ctx, "other", "")).Header.Revision
+	b.NewEpoch(true)
+	must(0, mutex.Lock(ctx))
+	if mutex.Header().Revision <= latest {
+		t.Errorf("the header's revision is %d, after %d", mutex.Header().Revision, latest)
+	}
+	var wrong error
+	if token := must(client.Get(ctx, mutex.Key())).Kvs[0].CreateRevision; token <= latest {
+		wrong = fmt.Errorf("the key's create revision is %d, though a lost holder may have had %d", token, latest)
+	}
+	knownbug.Shows(t, wrong)
 }
