@@ -57,6 +57,7 @@ func TestHiddenWorkIsCharged(t *testing.T) {
 		"old values": func(r rig) any {
 			r.fill(4, sized("k", 100_000))
 			revision := int64(r.Index())
+			r.must(del("k", "l")) // a key that has lived since is counted without its old value
 			r.fill(4, sized("k", 0))
 			return &pb.RangeRequest{Key: text("k"), RangeEnd: text("l"), Revision: revision, CountOnly: true}
 		},
@@ -373,4 +374,17 @@ func TestLargeRevisionIsReadInPiecesOfBoundedWork(t *testing.T) {
 			t.Errorf("from %s: %d events in %d pieces, up to %d, of which the first is %v", key, len(events), pieces, request.StartRevision, events[0])
 		}
 	}
+}
+
+func TestPageOfThePastDoesNotRewindTheKeysThatItOnlyCounts(t *testing.T) {
+	r := newRig(t, Limits{Work: 20_000})
+	r.fill(2000, sized("k", 0))
+	r.must(del("k0000007", ""))
+	page := getAt("k", "l", int64(r.Index()))
+	r.fill(2010, sized("k", 1))
+	r.must(del("k0000008", ""), del("k0000009", ""), put("k0000009", ""))
+	page.Limit = 1
+	r.expect(page, "k0000000=@2 more of 1999")
+	page.CountOnly = true
+	r.expect(page, "of 1999")
 }

@@ -28,11 +28,17 @@ func (m *Machine) replacedAt(at moment) (encoded []byte) {
 
 // eachPast is eachCurrent as of a revision. A key that lived then is either live now or
 // has a tombstone. So it visits the records, and the tombstones in each gap between them.
-func (m *Machine) eachPast(key, end []byte, revision int64, visit visitor) {
+//
+// Once onlyCounting holds, a key that has lived since the revision is visited as it is now, which
+// spares a read of history for each.
+func (m *Machine) eachPast(key, end []byte, revision int64, onlyCounting func() bool, visit visitor) {
 	m.savePage()
 	going := m.withinLimit()
 	offer := func(stored, encoded []byte) bool {
-		found := m.rewind(decodeRecord(encoded), revision)
+		found := decodeRecord(encoded)
+		if livedThen := found.live() && found.created <= revision; !livedThen || !onlyCounting() {
+			found = m.rewind(found, revision)
+		}
 		going = m.withinLimit() && (!found.live() || visit(stored[1:], found))
 		return going
 	}

@@ -56,7 +56,7 @@ func (m *Machine) rangeKeys(r *pb.RangeRequest) *pb.RangeResponse {
 	case r.Revision <= 0 || r.Revision == m.revision():
 		m.eachCurrent(r.Key, r.RangeEnd, visit)
 	case m.requireRevision(r.Revision):
-		m.eachPast(r.Key, r.RangeEnd, r.Revision, visit)
+		m.eachPast(r.Key, r.RangeEnd, r.Revision, s.full, visit)
 	}
 	if m.failed() {
 		return nil

@@ -169,8 +169,8 @@ func TestComparisonsOverLongKeys(t *testing.T) {
 func TestCountsOfLargeOldValues(t *testing.T) {
 	g := startTarget(t)
 	revision := g.putLarge(100)
-	for i := range 100 {
-		g.write(clientv3.OpPut(fmt.Sprint("k/", i), ""))
+	for i := range 100 { // a key that has lived since is counted without its old value
+		g.write(clientv3.OpDelete(fmt.Sprint("k/", i)))
 	}
 	g.mustRefuse(times(60, txnOp(times(64, rangeOp(&pb.RangeRequest{Revision: revision, CountOnly: true})))))
 }
