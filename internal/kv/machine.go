@@ -11,6 +11,7 @@
 // entry that opens an epoch, ReadBatch for reads, and Tick to advance the lease timers.
 //
 //	machine.go, batch.go            an entry's batches in, and wrapped responses out
+//	reads.go                        a batch of reads, and the limits on its time
 //	execute.go                      one request, and its roll-back; validate.go comes before it
 //	tables.go, meta.go, record.go   what is in the store
 //	write.go, range.go, txn.go      keys
@@ -27,6 +28,7 @@ package kv
 
 import (
 	"slices"
+	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
@@ -42,6 +44,8 @@ type Machine struct {
 	// Progress, if set, is called every few milliseconds during a costly call, so that
 	// a watchdog can tell it from a hang.
 	Progress func()
+	// Clock, if set, is a monotonic clock, by which reads are limited: see reads.go. No write depends on it.
+	Clock func() time.Duration
 
 	store *merkle.Store
 	given *Limits
@@ -230,41 +234,6 @@ func (m *Machine) admit(r *pb.Request, wrapped []byte, author author, read bool)
 	m.rationing = m.inDebt || m.shareIsSpent()
 	m.store.Charge(work)
 	return validate(r, len(wrapped)-pb.ChecksumSize)
-}
-
-// ReadBatch answers a batch's data, in which each request is ReadOnly.
-func (m *Machine) ReadBatch(data []byte) (responses [][]byte) {
-	for author, wrapped := range requests(data) {
-		responses = append(responses, m.read(wrapped, author))
-	}
-	return responses
-}
-
-func (m *Machine) read(wrapped []byte, author author) []byte {
-	m.begin()
-	m.store.StartMeter(m.Progress, m.expectedWork())
-	m.store.Charge(m.spentReading.work)
-	m.spentBytes, m.share.bytes = m.spentReading.bytes, m.limits.readBytes
-	r, err := pb.UnwrapRequest(wrapped)
-	if err == nil {
-		err = m.admit(r, wrapped, author, true)
-	}
-	if err == nil && !ReadOnly(r) {
-		err = pb.Error_ERROR_CHECKSUM // the request was queued as read-only, so it has been corrupted since
-	}
-	if err != nil {
-		m.chargeRead(m.store.Work() - m.spentReading.work)
-		return m.appendError(nil, err, wrapped)
-	}
-	response := m.execute(r)
-	// Timers differ between replicas, so only a read may show them.
-	if lease := response.GetLeaseTimeToLive(); lease != nil {
-		lease.Ttl = m.timeLeft(lease.Id)
-	}
-	reply := m.appendResponse(nil, response, wrapped)
-	m.chargeRead(m.store.Work() - m.spentReading.work)
-	m.spentReading = expense{m.store.Work(), m.spentBytes + int64(len(reply))}
-	return reply
 }
 
 // appendResponse appends the wrapped response to a buffer, and then clears the response.

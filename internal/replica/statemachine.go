@@ -121,7 +121,7 @@ func (m *stateMachine) begin(from protocol.Checkpoint) {
 	if m.kv = kv.New(m.store, &m.config.KV); old != nil {
 		m.kv.Timers = old.Timers
 	}
-	m.kv.Progress = m.config.Working
+	m.kv.Progress, m.kv.Clock = m.config.Working, m.config.Uptime
 	m.Loaded = true
 	m.State = protocol.AppliedState{
 		Point: protocol.Point{Position: from.Position, Hash: from.Entry},

@@ -18,7 +18,7 @@ func (s *server) runLogWriter(ctx context.Context) {
 }
 
 func (s *server) runStateMachine(ctx context.Context) {
-	var reading reading
+	reading := reading{abandoned: s.batcher.Abandoned}
 	in, post := s.inbox(replica.StateMachine), s.watchdog.applying(s.Post)
 	machine := newStopwatch().timing(func(mail []any) { s.replica.Handle(replica.StateMachine, mail, post) })
 	for in.wait(ctx) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
 func TestEntriesOvertakeReadsOnlyIfThoseAreSlow(t *testing.T) {
@@ -32,4 +33,41 @@ func TestEntriesOvertakeReadsOnlyIfThoseAreSlow(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReadsThatWereGivenUpDoNotRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, runs := time.Now(), 0
+		r := reading{abandoned: func(protocol.Nonce) bool { return time.Since(began) >= 3*time.Second }}
+		machine := func([]any) {
+			runs++
+			time.Sleep(time.Second)
+		}
+		for mail := slices.Repeat([]any{protocol.Read{}}, 100); r.handle(mail, machine); {
+			mail = nil
+		}
+		if runs != 3 {
+			t.Errorf("%d ran", runs)
+		}
+	})
+}
+
+func TestLogGetsSomeTicksBetweenLongReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r reading
+		ticks, ranAt := 0, []int{}
+		machine := func(mail []any) {
+			if _, read := mail[0].(protocol.Read); read {
+				ranAt = append(ranAt, ticks)
+				time.Sleep(2 * time.Second)
+			}
+		}
+		r.handle([]any{protocol.Read{}, protocol.Read{}}, machine)
+		for ticks = 1; ticks < 2*restTicks; ticks++ {
+			r.handle([]any{replica.Tick{}}, machine)
+		}
+		if !slices.Equal(ranAt, []int{0, restTicks}) {
+			t.Errorf("they ran at the ticks %v", ranAt)
+		}
+	})
 }

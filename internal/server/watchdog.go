@@ -51,6 +51,8 @@ func (w *watchdog) observe(c *replica.Config) *replica.Config {
 	c.Checkpoints = disk.Observed(c.Checkpoints, func() { w.read(replica.Checkpointer, replica.LogWriter) })
 	c.DiskReads = w.reads.Load
 	c.Working = func() { w.markAlive(replica.StateMachine) }
+	started := time.Now()
+	c.Uptime = func() time.Duration { return time.Since(started) }
 	return c
 }
 

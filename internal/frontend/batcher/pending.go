@@ -63,6 +63,13 @@ func (b *Batcher) Cut(mail []any, view *consensus.View, now time.Time) (_ []any,
 	return mail, more
 }
 
+// Abandoned reports whether nobody waits any more for the replies to a batch.
+func (b *Batcher) Abandoned(ticket protocol.Nonce) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.pending[ticket] == nil
+}
+
 // pendingBytes is the size of this replica's writes that await their replies.
 func (b *Batcher) pendingBytes() (bytes int) {
 	for _, batch := range b.pending {
