@@ -12,9 +12,11 @@ type applier struct {
 	Progress
 	// requestedLoad names the last [Load]. A report with another LoadID is stale.
 	requestedLoad Nonce
-	// fed is the last position sent to the state machine, and idle the time since it applied one.
-	fed  uint64
-	idle ticks
+	// fed is the last position sent to the state machine, and idle the time for which it has been reporting
+	// without applying one. reported is set if it has reported since the last tick.
+	fed      uint64
+	idle     ticks
+	reported bool
 	// rereadTimer delays the next read of records from disk, and reloadTimer the next load.
 	rereadTimer, reloadTimer ticks
 	// sinceSave is the time since the state machine began its last checkpoint.
@@ -66,7 +68,7 @@ func (a *applier) onProgress(env *environment, mark *markState, log *chainLog, p
 		a.sinceSave = 0
 	}
 	a.Progress = *p
-	a.Results = nil
+	a.Results, a.reported = nil, true
 	return true, unloaded
 }
 
@@ -148,12 +150,16 @@ func (a *applier) beginLoad(env *environment) bool {
 }
 
 // tick sends entries again if the state machine has applied none for a while, since mail
-// may be dropped. It reports whether the request to load is to be sent again.
+// may be dropped. A state machine that is silent is busy, and copies would only pile up in its
+// mailbox. tick reports whether the request to load is to be sent again.
 func (a *applier) tick() (repeatLoad bool) {
 	a.rereadTimer.down(rereadTimeout)
 	a.reloadTimer.down(reloadInterval)
 	a.sinceSave.up()
-	a.idle = (a.idle + 1) % refeedInterval
+	if !a.reported && a.loadAnswered() {
+		return false
+	}
+	a.idle, a.reported = (a.idle+1)%refeedInterval, false
 	if a.idle != 0 {
 		return false
 	}

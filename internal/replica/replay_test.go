@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"testing"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+func (a *alone) submit(ticket protocol.Nonce, ops ...*pb.Op) {
+	request := &pb.Request{Op: &pb.Request_Txn{Txn: &pb.TxnRequest{Success: ops}}}
+	a.post(protocol.Submit{Ticket: ticket, Data: kv.AppendRequest(nil, pb.WrapRequest(request))})
+}
+
+func putOf(key string, size int) *pb.Op {
+	return &pb.Op{Op: &pb.Op_Put{Put: &pb.PutRequest{Key: []byte(key), Value: make([]byte, size)}}}
+}
+
+func TestEntryIsNotSentAgainWhileItIsBeingApplied(t *testing.T) {
+	a, sent := newAlone(t), 0
+	defer a.Close()
+	a.run(100)
+	a.submit(1, putOf("key", 1))
+	for range 200 { // the state machine takes no mail
+		for a.Handle(Consensus, []any{Tick{Clock: protocol.Built}}, a.post); len(a.mail) > 0; a.mail = a.mail[1:] {
+			if _, ok := a.mail[0].(protocol.Apply); ok {
+				sent++
+			} else if actor := AddressOf(a.mail[0]); actor < Actors && actor != StateMachine {
+				a.Handle(actor, a.mail[:1], a.post)
+			}
+		}
+	}
+	// That mail was lost, which shows once the state machine reports again.
+	if a.run(40); sent != 1 || a.View().Applied.Index != 2 {
+		t.Errorf("it was sent %d times, and the index is %d", sent, a.View().Applied.Index)
+	}
+}
