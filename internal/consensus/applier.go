@@ -173,6 +173,15 @@ func (a *applier) checkpointWeight(env *environment) uint64 {
 	return max(env.SaveBytes, min(a.Size, 1<<40)/40)
 }
 
+// weight is the bytes of log from the last order of a checkpoint to an entry. If that log has been
+// costly to apply it weighs more, since a restart must do the work again.
+func (a *applier) weight(env *environment, e *Entry) uint64 {
+	if a.State.Position < e.Saving {
+		return e.Weight
+	}
+	return max(e.Weight, min(a.Work/(SaveWork/16), 1<<16)*(a.checkpointWeight(env)/16))
+}
+
 // majorityApplied reports whether a majority has applied a position. The leader's own
 // seal cannot tell that, since the leader has none while its own state is wrong.
 func (a *applier) majorityApplied(env *environment, peers *peerTable, position uint64) bool {

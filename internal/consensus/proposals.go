@@ -43,7 +43,7 @@ func (l *leadership) tickPacing(env *environment, peers *peerTable, log *chainLo
 // are ordered faster are applied after their clients have given up and sent them again. So they wait outside the log.
 func (l *leadership) roomForBatches(env *environment, state *applier, e *Entry) bool {
 	return l.applyLag < oneSecond/2 && e.Position-e.Base.Position < uint64(env.Log) &&
-		e.Weight < maxBacklog*state.checkpointWeight(env)
+		state.weight(env, e) < maxBacklog*state.checkpointWeight(env)
 }
 
 // admit puts a new incarnation in an entry's roster, once the incarnation has promised the leader's
@@ -74,7 +74,7 @@ func admit(env *environment, peers *peerTable, e *Entry) {
 
 // backlogReaches reports whether so much log has come since the last checkpoint was ordered.
 func backlogReaches(env *environment, state *applier, e *Entry, backlog uint64) bool {
-	return e.Weight >= backlog*state.checkpointWeight(env) || e.Position-e.Saving >= uint64(env.Log/4)
+	return state.weight(env, e) >= backlog*state.checkpointWeight(env) || e.Position-e.Saving >= uint64(env.Log/4)
 }
 
 // orderCheckpoint has every replica save its state after this entry, if a checkpoint is due.

@@ -81,7 +81,7 @@ func (n *Node) View() View {
 		Stalled: present & peers.where(env, func(_ Seat, p *peer) bool { return p.status.Stalled }),
 		Ahead:   seatsAhead(env, peers, &n.mark, &n.leader, &n.applier),
 		Pending: len(n.outbox.pending),
-		Log:     len(log.chain) + len(log.unlinked), Backlog: float64(tip.Weight) / float64(n.applier.checkpointWeight(env)),
+		Log:     len(log.chain) + len(log.unlinked), Backlog: float64(n.applier.weight(env, tip)) / float64(n.applier.checkpointWeight(env)),
 		Size: n.applier.Size, Restoring: n.applier.Restoring,
 		ClockSkew: time.UnixMicro(int64(env.clock.own)).Sub(time.UnixMicro(int64(env.clock.median))),
 	}

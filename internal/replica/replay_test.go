@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -34,5 +35,23 @@ func TestEntryIsNotSentAgainWhileItIsBeingApplied(t *testing.T) {
 	// That mail was lost, which shows once the state machine reports again.
 	if a.run(40); sent != 1 || a.View().Applied.Index != 2 {
 		t.Errorf("it was sent %d times, and the index is %d", sent, a.View().Applied.Index)
+	}
+}
+
+func TestCostlyEntriesBringOnACheckpoint(t *testing.T) {
+	config := founded(t)
+	a := &alone{Replica: New(config), config: config}
+	defer a.Close()
+	a.run(100)
+	a.submit(1, putOf("large", 1<<20))
+	count := &pb.Op{Op: &pb.Op_Range{Range: &pb.RangeRequest{Key: []byte("large"), CountOnly: true}}}
+	counts := &pb.Op{Op: &pb.Op_Txn{Txn: &pb.TxnRequest{Success: slices.Repeat([]*pb.Op{count}, 60)}}}
+	// Each of these visits the large value 3,600 times, which is four million units of work.
+	for ticket := range protocol.Nonce(40) {
+		a.submit(2+ticket, append(slices.Repeat([]*pb.Op{counts}, 60), putOf("small", 0))...)
+		a.run(1)
+	}
+	if a.run(100); a.stateMachine.Saved.Position < 20 || a.View().Log > 20 {
+		t.Errorf("the last checkpoint is at %d, and a restart would replay %d entries", a.stateMachine.Saved.Position, a.View().Log)
 	}
 }

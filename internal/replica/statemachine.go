@@ -185,6 +185,10 @@ func (m *stateMachine) apply(record *protocol.Apply, saver *checkpointer) []prot
 	}
 	m.Before, m.State = m.State.Root, applied
 	m.BackupEpoch = outcome.BackupEpoch
+	// A reset's repair can cost far more than any other entry, and must not hold back the next writes.
+	if m.Work += min(uint64(m.store.Work()), 2*protocol.SaveWork); record.Saves() {
+		m.Work = 0
+	}
 	m.checksum = m.sum()
 	m.checkpoint(record, saver)
 	return m.results(record.Bodies, &outcome)

@@ -51,6 +51,10 @@ type Limits struct {
 	Unwritten int
 }
 
+// SaveWork is how much work, by the store's meter, makes a checkpoint due however short the log is.
+// It takes a few seconds to replay. Ordinary writes reach SaveBytes first.
+const SaveWork = 64 << 20
+
 // DefaultLimits suit a few gigabytes of state at full load.
 var DefaultLimits = Limits{
 	Pipeline:      8,

@@ -185,6 +185,8 @@ type (
 		Saved   Checkpoint
 		Size    uint64
 		Results []Result
+		// Work is what the entries since the log last ordered a checkpoint have cost; see [SaveWork].
+		Work uint64
 		// Compared is the last [Compare], and Better is set if the state in memory loses fewer
 		// bytes.
 		Compared Compare
