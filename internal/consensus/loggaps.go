@@ -50,6 +50,9 @@ func (l *chainLog) fillNewest(env *environment, in *inbox) {
 // If no election is in sight, no leader will name a base that can be had, and older bases are tried.
 func (l *chainLog) findMissing(mark *markState, held *checkpoints, tryOlder bool) {
 	l.changed, l.arrived = false, false
+	if mark.stalled() && !tryOlder {
+		l.forgetTrimmed(mark)
+	}
 	needs, tops, older := l.findGaps(held, tryOlder)
 	slices.SortStableFunc(tops, func(a, b *item) int { return b.Point().Compare(a.Point()) })
 	l.highest, l.wants = Entry{}, nil
@@ -80,6 +83,15 @@ func (l *chainLog) findMissing(mark *markState, held *checkpoints, tryOlder bool
 	}
 	clear(l.unlinked[len(kept):])
 	l.unlinked = kept
+}
+
+// forgetTrimmed drops the unlinked items that never reached the disk, and that the best known log has
+// trimmed. A replica whose disk takes no writes would otherwise keep every entry that it hears of.
+func (l *chainLog) forgetTrimmed(mark *markState) {
+	base := l.best().Base.Position
+	l.unlinked = slices.DeleteFunc(l.unlinked, func(it *item) bool {
+		return !it.stored && it.Position > mark.Head.Position && it.Position <= base
+	})
 }
 
 // need is what the better logs want of one unlinked item.
