@@ -388,3 +388,13 @@ func TestPageOfThePastDoesNotRewindTheKeysThatItOnlyCounts(t *testing.T) {
 	page.CountOnly = true
 	r.expect(page, "of 1999")
 }
+
+func TestSortThatOutgrowsTheCachesIsChargedMore(t *testing.T) {
+	perKey := func(count int) int {
+		s := selection{RangeRequest: get("k", "l"), kvs: slices.Repeat([]*pb.KeyValue{{}}, count)}
+		return s.sortWork() / count
+	}
+	if few, many := perKey(1000), perKey(1_000_000); many < 6*few {
+		t.Errorf("a key is charged %d among a thousand, and %d among a million", few, many)
+	}
+}

@@ -165,7 +165,8 @@ func (s *selection) sortWork() int {
 			compared += len(kv.Value)
 		}
 	}
-	return bits.Len(uint(len(s.kvs))) * (len(s.kvs)/comparisonsPerWork + compared/comparedBytesPerWork)
+	passes := bits.Len(uint(len(s.kvs)))
+	return passes*(len(s.kvs)/comparisonsPerWork+compared/comparedBytesPerWork) + max(passes-cachedPasses, 0)*len(s.kvs)*missWork
 }
 
 // prune sorts a selection, and drops what is beyond its limit.

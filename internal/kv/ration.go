@@ -36,6 +36,8 @@ const (
 	// Sorting, and the check of a transaction for duplicates, compare many pairs of keys.
 	comparisonsPerWork   = 4
 	comparedBytesPerWork = 1024
+	// Only the last cachedPasses of a sort find their keys in the processor's caches.
+	cachedPasses, missWork = 14, 2
 )
 
 // expense is an amount of work and bytes: either a limit, or what has been spent.
