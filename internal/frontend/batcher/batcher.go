@@ -99,6 +99,7 @@ type Batcher struct {
 	// expected counts the requests that Shed has admitted, and that have not reached Submit yet.
 	expected  int
 	admission admission
+	window    window
 	followers []func([]byte)
 	closed    bool
 }

@@ -17,7 +17,9 @@ const maxLatencySample = 80 * time.Millisecond
 // pendingBatch is a batch that awaits its replies. It holds either this replica's calls, or the
 // address of the peer that forwarded the batch.
 type pendingBatch struct {
-	calls     []call
+	calls []call
+	// others counts the calls that are not renewals.
+	others    int
 	readOnly  bool
 	bytes     int
 	forwarder *forwarder
@@ -49,9 +51,18 @@ func (b *Batcher) Cut(mail []any, view *consensus.View, now time.Time) (_ []any,
 			maxCalls = batchReads
 		}
 		for n := 0; n < batchRequests && !q.empty() && taken && (kind != largeWrites || b.linksClear(view) && b.pendingBytes() < maxPendingBytes); n += maxCalls {
-			submit, calls := q.batch(readOnly, maxCalls)
-			b.pending[submit.Ticket] = &pendingBatch{calls: calls, readOnly: readOnly, bytes: len(submit.Data), gathered: q.since, sent: now}
-			q.since = now
+			room := maxCalls
+			if !readOnly {
+				room = b.room()
+			}
+			if room <= 0 && len(q.renewals) == 0 {
+				break
+			}
+			submit, calls, count := q.batch(readOnly, maxCalls, room)
+			b.pending[submit.Ticket] = &pendingBatch{calls: calls, others: count, readOnly: readOnly, bytes: len(submit.Data), gathered: q.since, sent: now}
+			if q.empty() || count < room || room >= maxCalls { // calls that the window holds back must expire
+				q.since = now
+			}
 			if here {
 				mail = append(mail, submit)
 			} else {
@@ -88,11 +99,14 @@ func (b *Batcher) linksClear(view *consensus.View) bool {
 	return backlogged == 0 || !backlogged.Has(view.Leader.Seat) && (view.Willing&^backlogged).Count() > len(b.config.Replicas)/2
 }
 
-// batch takes as many calls from the queue as fit.
-func (q *queue) batch(readOnly bool, maxCalls int) (protocol.Submit, []call) {
+// batch takes as many calls from the queue as fit, of which at most room are others than renewals.
+func (q *queue) batch(readOnly bool, maxCalls, room int) (_ protocol.Submit, _ []call, others int) {
 	q.advanceRenewals()
 	n, size := 0, 0
-	for ; n < min(len(q.calls), maxCalls) && size < batchBytes; n++ {
+	for ; n < min(len(q.calls), maxCalls) && size < batchBytes && (q.calls[n].renewal || others < room); n++ {
+		if !q.calls[n].renewal {
+			others++
+		}
 		size += len(q.calls[n].wrapped) + binary.MaxVarintLen32
 	}
 	calls := q.calls[:n:n]
@@ -108,7 +122,7 @@ func (q *queue) batch(readOnly bool, maxCalls int) (protocol.Submit, []call) {
 	for _, c := range calls {
 		submit.Data = c.owner.AppendRequest(submit.Data, c.wrapped)
 	}
-	return submit, calls
+	return submit, calls, others
 }
 
 // complete ends a pending batch, with a reply for each request or with an error.
@@ -120,6 +134,13 @@ func (b *Batcher) complete(ticket protocol.Nonce, replies [][]byte, seal []byte,
 		b.admission.observe(len(batch.calls), time.Since(batch.gathered))
 	} else if batch != nil && time.Since(batch.sent) > replyTimeout {
 		b.admission.observe(0, replyTimeout)
+	}
+	switch {
+	case batch == nil || batch.readOnly || batch.others == 0:
+	case err == nil:
+		b.window.onAnswer(batch.others, time.Since(batch.sent))
+	default:
+		b.window.onFailure(time.Since(batch.sent), b.host.View())
 	}
 	b.mu.Unlock()
 	switch {
