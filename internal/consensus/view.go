@@ -64,6 +64,8 @@ type View struct {
 	Size, OthersSize uint64
 	// Restoring is set while a restore keeps clients from the keys.
 	Restoring bool
+	// Settling is set while a new group has yet to vote on its quota, so that requests should wait.
+	Settling bool
 	// ClockSkew is the replica's own clock minus the median of the clocks that it hears.
 	ClockSkew time.Duration
 }
@@ -82,7 +84,7 @@ func (n *Node) View() View {
 		Ahead:   seatsAhead(env, peers, &n.mark, &n.leader, &n.applier),
 		Pending: len(n.outbox.pending),
 		Log:     len(log.chain) + len(log.unlinked), Backlog: float64(n.applier.weight(env, tip)) / float64(n.applier.checkpointWeight(env)),
-		Size: n.applier.Size, Restoring: n.applier.Restoring,
+		Size: n.applier.Size, Restoring: n.applier.Restoring, Settling: n.applier.Settling,
 		ClockSkew: time.UnixMicro(int64(env.clock.own)).Sub(time.UnixMicro(int64(env.clock.median))),
 	}
 	for _, last := range tip.LastSequence {

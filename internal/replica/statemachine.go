@@ -66,6 +66,7 @@ func (m *stateMachine) handle(mail any, saver *checkpointer, post func(any)) {
 	progress := m.Progress
 	if progress.Loaded = m.sound(); progress.Loaded {
 		progress.Results, progress.Size, progress.Restoring = results, uint64(m.store.Size()), m.kv.Restoring()
+		progress.Settling = m.settling()
 	}
 	if !progress.Restoring {
 		progress.BackupEpoch = 0

@@ -193,6 +193,8 @@ type (
 		Better   bool
 		// Restoring is set while a backup is being restored. It is only for status reports.
 		Restoring bool
+		// Settling is set while a new group has yet to vote on its quota. It is only for the view.
+		Settling bool
 		// BackupEpoch is that of the backup being restored, or zero.
 		BackupEpoch uint64
 	}

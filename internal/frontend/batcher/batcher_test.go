@@ -237,3 +237,15 @@ func TestReplicaIsReadyIfItCanForwardToOneThatHearsTheLeader(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestRequestsWaitForANewGroupsQuota(t *testing.T) {
+	f, h := newBatcher(3)
+	f.Submit(backend.Request{}, nil)
+	f.Submit(backend.Request{ReadOnly: true}, nil)
+	for _, want := range []int{0, 2} {
+		h.view.Settling = want == 0
+		if mail, _ := f.Cut(nil, &h.view, time.Now()); len(mail) != want {
+			t.Errorf("%d batches leave, and not %d", len(mail), want)
+		}
+	}
+}

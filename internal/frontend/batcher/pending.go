@@ -45,7 +45,7 @@ func (b *Batcher) Cut(mail []any, view *consensus.View, now time.Time) (_ []any,
 	}
 	for kind := range b.queues {
 		q, readOnly := &b.queues[kind], kind == reads
-		taken := here && (readOnly || view.Pending < maxPendingWrites) || !here && others != 0
+		taken := here && !view.Settling && (readOnly || view.Pending < maxPendingWrites) || !here && others != 0
 		maxCalls := batchRequests
 		if readOnly {
 			maxCalls = batchReads
