@@ -16,6 +16,8 @@ type pacing struct {
 	// applyLag is how long a majority has been taking to apply the position awaited.
 	applyLag ticks
 	awaited  uint64
+	// runStart is the last entry with batches that was not queued.
+	runStart uint64
 }
 
 // These count log in units of [applier.checkpointWeight].
@@ -44,6 +46,16 @@ func (l *leadership) tickPacing(env *environment, peers *peerTable, log *chainLo
 func (l *leadership) roomForBatches(env *environment, state *applier, e *Entry) bool {
 	return l.applyLag < oneSecond/2 && e.Position-e.Base.Position < uint64(env.Log) &&
 		state.weight(env, e) < maxBacklog*state.checkpointWeight(env)
+}
+
+// markQueued makes an entry part of the current run, until a majority has applied that run's first entry.
+// A leader cannot tell what a batch will cost, and commits hundreds of entries before applyLag shows that
+// they are slow. A run's entries share one limit on work, and at most two runs wait to be applied.
+func (l *leadership) markQueued(env *environment, peers *peerTable, state *applier, e *Entry) {
+	l.runStart = min(l.runStart, e.Position-1)
+	if e.Queued = !state.majorityApplied(env, peers, l.runStart); !e.Queued && len(e.Batches) > 0 {
+		l.runStart = e.Position
+	}
 }
 
 // admit puts a new incarnation in an entry's roster, once the incarnation has promised the leader's

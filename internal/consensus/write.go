@@ -51,6 +51,7 @@ func (n *Node) propose(ticked bool) {
 	if n.leadership.roomForBatches(env, &n.applier, e) {
 		bodies = n.inbox.order(env, e)
 	}
+	n.leadership.markQueued(env, &n.peers, &n.applier, e)
 	if ticked {
 		admit(env, &n.peers, e)
 		n.leadership.nameBase(env, &n.peers, &n.log, &n.applier, e)

@@ -65,6 +65,7 @@ type Machine struct {
 	// See ration.go.
 	share       expense
 	spentBytes  int64 // on responses and sessions
+	inherited   int64 // work of the entries before this one
 	expiryWork  int64 // on leases that ran out
 	rationing   bool  // the share was spent before the current request
 	workDecided bool  // a limit on work has changed an outcome
@@ -125,16 +126,23 @@ func (m *Machine) Index() uint64 {
 // All responses and events go into a running hash in the store, so two replicas with the same root
 // have given the same answers.
 func (m *Machine) Apply(batches []Batch, keepSeat int) (outcome Outcome) {
-	m.store.Run(func() { outcome = m.apply(batches, keepSeat) })
+	m.store.Run(func() { outcome = m.apply(batches, keepSeat, false) })
 	return outcome
 }
 
-func (m *Machine) apply(batches []Batch, keepSeat int) (outcome Outcome) {
+// ApplyQueued is Apply for an entry that gets only what the entries before it have left: see ration.go.
+func (m *Machine) ApplyQueued(batches []Batch, keepSeat int) (outcome Outcome) {
+	m.store.Run(func() { outcome = m.apply(batches, keepSeat, true) })
+	return outcome
+}
+
+func (m *Machine) apply(batches []Batch, keepSeat int, queued bool) (outcome Outcome) {
 	m.begin()
 	if m.stopped() {
 		return Outcome{Epoch: uint64(m.meta.epoch), Index: uint64(m.meta.index), NeedsReset: true}
 	}
 	m.store.StartMeter(m.Progress, m.expectedWork())
+	m.joinRun(queued)
 	if m.historyIsOverdue() {
 		m.share = expense{-1, -1}
 	}
@@ -153,6 +161,7 @@ func (m *Machine) apply(batches []Batch, keepSeat int) (outcome Outcome) {
 	m.savePage()
 	m.trimHistory()
 	m.sweepSessions()
+	m.chargeRun()
 	if len(m.changes) > 0 {
 		outcome.Changes = m.finishChanges(first)
 	}
@@ -264,7 +273,7 @@ func (m *Machine) begin() {
 	m.changes, m.results = reuse(m.changes), reuse(m.results)
 	m.page = page{items: reuse(m.page.items)}
 	m.share = expense{m.limits.ShareWork, m.limits.ShareBytes}
-	m.spentBytes, m.expiryWork, m.rationing, m.workDecided = 0, 0, false, false
+	m.spentBytes, m.inherited, m.expiryWork, m.rationing, m.workDecided = 0, 0, 0, false, false
 	m.session.loaded, m.client = false, 0
 }
 

@@ -29,6 +29,9 @@ type meta struct {
 	// clock counts nanoseconds, roughly, while there are leases or debts. No debt lasts beyond allRepaidAt.
 	clock, allRepaidAt int64
 
+	// runWork is what the current run of entries has cost: see ration.go.
+	runWork int64
+
 	settings Settings
 
 	// restoring is the id of the restore that is under way, or 0, and staged is what it has so far.
@@ -42,13 +45,13 @@ type meta struct {
 // totals count keys and leases, and what the quota charges for them.
 type totals struct{ keys, leases, dataBytes int64 }
 
-func (t *meta) numbers() [23]*int64 {
+func (t *meta) numbers() [24]*int64 {
 	return [...]*int64{
 		&t.epoch, &t.index, &t.compacted, &t.serial, &t.chain,
 		&t.keys, &t.leases, &t.sessions, &t.dataBytes, &t.historyBytes, &t.sessionBytes,
 		&t.hand.owner, &t.hand.id, &t.hand.idle, &t.clock, &t.allRepaidAt,
 		&t.settings.QuotaBytes, &t.settings.HistoryBytes, &t.longestTTL, &t.restoring,
-		&t.staged.keys, &t.staged.leases, &t.staged.dataBytes,
+		&t.staged.keys, &t.staged.leases, &t.staged.dataBytes, &t.runWork,
 	}
 }
 

@@ -20,6 +20,9 @@ import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 //   - Rations add up, and one access can overshoot a ration by a large chunk. So an
 //     entry that reaches its ceiling refuses the rest of its requests unexecuted.
 //
+// Entries that are ordered before the first of them has been applied form a run. A run has one
+// share more than an entry, and one ceiling, so that the queue of committed entries is bounded too.
+//
 // Reads have one share for each tick, not each batch, since hundreds of batches
 // may wait together. They are not in the log, so that need not be deterministic.
 const (
@@ -100,8 +103,23 @@ func (l *Limits) ceiling() expense {
 // for roll-backs and for the upkeep of history and sessions, which no request can stop.
 func (m *Machine) expectedWork() int64 { return 4*m.limits.ceiling().work + m.store.Size()/64 }
 
+// joinRun makes an entry the first of a run, or has it inherit what the run has spent beyond a share.
+func (m *Machine) joinRun(queued bool) {
+	if m.meta.runWork = min(max(m.meta.runWork, 0), 2*m.limits.ceiling().work); !queued {
+		m.meta.runWork = 0
+	}
+	m.inherited = max(m.meta.runWork-m.limits.ShareWork, 0)
+}
+
+// chargeRun adds an entry's work to its run's. Ordinary entries round down to nothing. One huge
+// entry counts for no more than a request, so that small requests behind it still get their rations.
+func (m *Machine) chargeRun() {
+	grain := m.limits.ShareWork/128 + 1
+	m.meta.runWork += min(m.work(), m.limits.Work) / grain * grain
+}
+
 func (m *Machine) hasSpent(limit expense) bool {
-	if m.work() > limit.work {
+	if m.inherited+m.work() > limit.work {
 		m.workDecided = true
 		return true
 	}

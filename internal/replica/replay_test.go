@@ -55,3 +55,40 @@ func TestCostlyEntriesBringOnACheckpoint(t *testing.T) {
 		t.Errorf("the last checkpoint is at %d, and a restart would replay %d entries", a.stateMachine.Saved.Position, a.View().Log)
 	}
 }
+
+func TestBurstOfCostlyEntriesSharesOneLimit(t *testing.T) {
+	config := founded(t)
+	config.KV = kv.Limits{Work: 400_000, ShareWork: 100_000}
+	a := &alone{Replica: New(config), config: config}
+	defer a.Close()
+	a.run(100)
+	a.submit(1, putOf("large", 1<<20))
+	a.run(1)
+	count := &pb.Op{Op: &pb.Op_Range{Range: &pb.RangeRequest{Key: []byte("large"), CountOnly: true}}}
+	costly := append(slices.Repeat([]*pb.Op{count}, 127), putOf("small", 0))
+	// Each gets an entry of its own, and all are committed before the first is applied.
+	var held []any
+	for ticket := range protocol.Nonce(40) {
+		for a.submit(2+ticket, costly...); len(a.mail) > 0; a.mail = a.mail[1:] {
+			if actor := AddressOf(a.mail[0]); actor == StateMachine {
+				held = append(held, a.mail[0])
+			} else if actor < Actors {
+				a.Handle(actor, a.mail[:1], a.post)
+			}
+		}
+	}
+	before := a.View().Applied.Index
+	a.mail = held
+	a.run(10)
+	burst := a.View().Applied.Index - before
+	if len(held) < 40 || burst == 0 || burst > 3 {
+		t.Errorf("of %d entries, %d ran in full", len(held), burst)
+	}
+	for ticket := range protocol.Nonce(10) {
+		a.submit(100+ticket, costly...)
+		a.run(1)
+	}
+	if got := a.View().Applied.Index - before - burst; got != 10 {
+		t.Errorf("of 10 that were sent one after another, %d ran", got)
+	}
+}

@@ -206,6 +206,9 @@ func (m *stateMachine) execute(record *protocol.Record) kv.Outcome {
 	for i, body := range record.Bodies {
 		batches[i] = kv.Batch{Seat: int(body.Seat), Data: body.Data}
 	}
+	if record.Queued {
+		return m.kv.ApplyQueued(batches, int(m.config.Seat))
+	}
 	return m.kv.Apply(batches, int(m.config.Seat))
 }
 

@@ -138,7 +138,9 @@ type Entry struct {
 	Lineage        Lineage
 
 	Batches []BatchName
-	Reset   Reset
+	// Queued is set if the entry shares the state machine's limits with the entries before it.
+	Queued bool
+	Reset  Reset
 
 	Hash      checksum.Hash
 	Signature Signature
