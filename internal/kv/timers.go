@@ -39,21 +39,21 @@ type timer struct {
 	sum     uint64
 }
 
+// checksum is linear in left, so that shorten, which every tick calls for every timer, is cheap.
 func (t *timer) checksum() uint64 {
 	var voted uint64
 	if t.voted {
 		voted = 1
 	}
-	return checksum.OfNumbers(uint64(t.renewal), uint64(t.left), voted)
+	return checksum.OfNumbers(uint64(t.renewal), voted) ^ uint64(t.left)
 }
 
 func (t *timer) sound() bool { return t.sum == t.checksum() }
 
 // shorten lowers the time left to a limit. A corrupt timer stays corrupt, until fit restarts it.
 func (t *timer) shorten(limit time.Duration) {
-	if limit < t.left && t.sound() {
-		t.left = limit
-		t.sum = t.checksum()
+	if limit < t.left {
+		t.left, t.sum = limit, t.sum^uint64(t.left^limit)
 	}
 }
 
