@@ -38,7 +38,9 @@ func (s *server) probe(ctx context.Context, clients, web net.Addr) error {
 	}
 	for failures := uint(0); ; {
 		evicted := s.metrics.evictions.Load()
-		shut := port.answers(ctx)
+		// A histogram whose count is corrupt makes this spin for ever, which is a hang like any other.
+		_, shut := s.metrics.registry.Gather()
+		shut = errors.Join(shut, port.answers(ctx))
 		if failures++; shut == nil || s.metrics.evictions.Load() != evicted || ctx.Err() != nil {
 			failures = 0
 		}
@@ -48,8 +50,6 @@ func (s *server) probe(ctx context.Context, clients, web net.Addr) error {
 		if err := errors.Join(s.network.Check(ctx), s.broker.Check(), shut); err != nil {
 			return fmt.Errorf("%w: %w", errDamaged, err)
 		}
-		// A histogram whose count is corrupt makes this spin for ever, which is a hang like any other.
-		_, _ = s.metrics.registry.Gather()
 		if !port.silent(ctx) && showsStatus(ctx, web) {
 			s.watchdog.idle[clientPort].Store(-maxIdle / 2)
 		}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net"
 	"reflect"
 	"sync"
@@ -124,5 +125,18 @@ func TestProbeWaitsForTheMetrics(t *testing.T) {
 	case <-stuck.entered:
 	case <-time.After(patience):
 		t.Error("nothing gathers the metrics, so nothing would notice that they hang")
+	}
+}
+
+func TestMetricsThatKeepFailingEndTheWorker(t *testing.T) {
+	t.Parallel()
+	s := newServer(newGroup(t, 1)[0].Config)
+	s.metrics.registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		metrics <- prometheus.NewInvalidMetric(prometheus.NewDesc("spoilt", "", nil, nil), errors.New("its label is not UTF-8"))
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if err := s.run(ctx, func(uint64) {}); !errors.Is(err, errDamaged) {
+		t.Errorf("it ends with %v", err)
 	}
 }

@@ -6,6 +6,7 @@
 
 **Cause.** Reading a histogram waits until two counts agree, and nothing watched that page.
 
-**Fix.** The probe gathers the metrics. If that hangs, the probe stops feeding the watchdog, and the worker is replaced.
+**Fix.** The probe gathers the metrics. If that hangs, the probe stops feeding the watchdog, and the worker is replaced. A later blind injection made the page
+fail instead, so four failures in a row end the worker too.
 
-**Test.** `TestProbeWaitsForTheMetrics`.
+**Test.** `TestProbeWaitsForTheMetrics` and `TestMetricsThatKeepFailingEndTheWorker`.
