@@ -178,6 +178,20 @@ func TestGroupWithAFullQuotaTakesItsOwnBackup(t *testing.T) {
 	}
 }
 
+func TestLeaseThatWasEndingInABackupDoesNotComeBack(t *testing.T) {
+	r := newRig(t, Limits{})
+	r.must(grant(7, 60), leased("left", 7))
+	r.saveLease(7, lease{renewal: 1})
+	pages, summary := r.backUp(func() {})
+	r.must(begin(1, summary), load(1, pages[0]))
+	r.newEpoch()
+	r.expect(&pb.LeaseRenewRequest{Id: 7}, "LEASE_NOT_FOUND")
+	for range 3 {
+		r.Apply([]Batch{{Data: r.Tick(time.Second)}}, 0)
+	}
+	r.expect(get(noEnd, noEnd), "of 0")
+}
+
 // FuzzRestore wants a state that serves after any two steps, and the reset.
 func FuzzRestore(f *testing.F) {
 	encode := func(r *pb.Request) []byte { body, _ := r.MarshalVT(); return body }

@@ -102,7 +102,11 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 	for _, l := range page.GetLeases() {
 		if _, found := m.store.Get(m.key(stagedLeases, nil, l.Id)); !found && staged.leases < m.limits.Leases {
 			staged.leases, staged.dataBytes = staged.leases+1, staged.dataBytes+keyOverhead
-			m.store.Put(m.key(stagedLeases, nil, l.Id), appendNumbers(nil, max(l.Ttl, minTTL), int64(l.Owner)))
+			ttl := max(l.Ttl, minTTL)
+			if l.Ttl == 0 {
+				ttl = 0 // it had ended, and may have lost some of its keys already
+			}
+			m.store.Put(m.key(stagedLeases, nil, l.Id), appendNumbers(nil, ttl, int64(l.Owner)))
 		}
 	}
 	if summary := page.GetSummary(); summary != nil {

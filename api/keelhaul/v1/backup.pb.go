@@ -88,7 +88,7 @@ func (x *Page) GetSummary() *Summary {
 type SavedLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// As granted. A restored lease has all of it before it.
+	// As granted. A restored lease has all of it before it. Zero if the lease has ended.
 	Ttl int64 `protobuf:"varint,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	// Stands for the name of the client that granted it, if that had a certificate.
 	Owner         uint64 `protobuf:"varint,3,opt,name=owner,proto3" json:"owner,omitempty"`

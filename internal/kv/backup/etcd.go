@@ -71,7 +71,7 @@ func (e Etcd) Take(ctx context.Context, summary *pb.Summary) Pages {
 }
 
 // leases returns those that keys name, and those that etcd has now: it keeps no
-// history of leases. One that has ended meanwhile gets the shortest term.
+// history of leases. One that has ended meanwhile has no TTL, and ends again after the restore.
 func (e Etcd) leases(ctx context.Context, ids map[int64]bool) (saved []*pb.SavedLease, err error) {
 	listing, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
