@@ -206,6 +206,23 @@ func (l *chainLog) hasUnfillableGap(env *environment, working Seats) bool {
 	return slices.ContainsFunc(l.gaps, func(it *item) bool { return it.refused.With(env.self()).Includes(working) })
 }
 
+// refusedHead returns the seats that lack some record between the mark's head and its base, if all the
+// working replicas do and no better log is known. No checkpoint can then make this log whole.
+func (l *chainLog) refusedHead(env *environment, mark *markState, working Seats) Seats {
+	head := &mark.Head
+	for _, it := range l.gaps {
+		missing := it.Position
+		if it.complete() {
+			missing--
+		}
+		needed := it.Certificate.Ballot == head.Certificate.Ballot && it.Position <= head.Position && missing > max(head.Base.Position, mark.Anchor.Position)
+		if refused := it.refused.With(env.self()); needed && refused.Includes(working) && !l.best().Above(head) {
+			return refused
+		}
+	}
+	return 0
+}
+
 // forkCount is how many entries are fetched at a time in search of the point where two logs fork.
 const forkCount = 8
 

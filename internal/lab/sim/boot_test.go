@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // Tests of machines that boot, perhaps on disks that have gone back in time.
@@ -580,6 +581,30 @@ func TestOvertakenFounderDoesNotEndDoubt(t *testing.T) {
 		g.Heal()
 		g.ConvergesWithin(bound)
 		g.Reads(put)
+	})
+}
+
+// The leader alone has stored an entry, and comes back with its mark but no data. Its refill takes long.
+func TestRollCallDoesNotWaitForARefillThatCannotReachItsHead(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts, cast := g.Fill(), g.Cast()
+		leader := cast[0]
+		g.CutOff(leader)
+		head := g.Mark(leader).Head.Position
+		g.put(leader, "never confirmed")
+		g.Run(50 * time.Millisecond)
+		g.Demand(g.Mark(leader).Head.Position > head, "the leader has stored nothing")
+		g.Blackout()
+		leader.restore(disks{disk.NewMemory(0), disk.NewMemory(0), leader.marks.Clone()})
+		leader.checkpoints.SetCapacity(1)
+		g.Start(cast...)
+		g.checker.away, g.checker.hurt = seatsOf(leader), seatsOf(leader)
+		g.ConvergesWithin(5 * time.Second)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+		leader.checkpoints.SetCapacity(0)
+		g.Heal()
+		g.ConvergesWithin(bound)
 	})
 }
 
