@@ -154,11 +154,25 @@ func (n *Node) describeLoss(e *Entry) {
 		reset.Provisional, reset.Reach = true, n.reach()
 	}
 	if reset.Lossy {
+		reset.Index += indexSlack(env, reset)
 		e.Lineage = lineageAfter(log, &n.applier, e, reset.Salvaged && n.leadership.salvaging != checksum.Hash{})
 	}
 	if best := log.best(); best.Position >= e.Position {
 		reset.LostThrough = best.Position
 	}
+}
+
+// maxIndexSlack is three weeks of writes at 50,000 a second.
+const maxIndexSlack = 100_000_000_000
+
+// indexSlack returns how many indexes a lossy epoch skips. The clock is what keeps its index above
+// those of lost writes, of which no seal may be left. It cannot while the index is ahead of the clock,
+// as after the restore of a backup from the future.
+func indexSlack(env *environment, reset *Reset) uint64 {
+	const usualLead = 10 * Second
+	ahead := reset.Index - min(reset.Index, uint64(env.clock.now()+usualLead))
+	room := reset.Horizon - min(reset.Horizon, reset.Index)
+	return min(ahead, maxIndexSlack, room/2)
 }
 
 // keptIndex returns the index up to which the log before a reset's entry has every

@@ -137,3 +137,25 @@ func TestRestoreThatIsLeftEndsInAnEpochThatSaysSo(t *testing.T) {
 		g.Reads(puts...)
 	})
 }
+
+// The clock is far behind the index, so it cannot lift the next epoch's index above writes that the survivor has missed.
+func TestIndexRisesThroughALossAfterABackupFromTheFuture(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Fill()
+		saved := g.BackUp()
+		saved.Summary.Epoch = (dawn + protocol.Year).Seconds()
+		saved.Summary.Index += (saved.Summary.Epoch + 5) * 1e6
+		_, err := g.Restore(saved, func(int) error { return nil })
+		g.Demand(err == nil, "%v", err)
+		g.ConvergesWithin(10 * time.Second)
+		cast := g.Cast()
+		g.CutOff(cast[2])
+		before := g.PutMany(20)[19].stamp
+		g.Wipe(cast[:2]...)
+		g.Run(time.Second)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		after := g.Put("after").stamp
+		g.Demand(after.index > before.index, "stamps went from %v to %v", before, after)
+	})
+}
