@@ -61,15 +61,25 @@ func TestKnownBugWriteIsLostInSilenceIfAllItsHoldersGoBackOrAreWiped(t *testing.
 	})
 }
 
+func (g *stage) FlipAlikeOnAMajority() {
+	g.AllowResets()
+	puts, forged := g.Fill(), g.some(g.majority())
+	g.ForgeState(forged, func(_ int, s *merkle.Store) { s.Delete([]byte("k" + puts[0].key)) })
+	g.await(g.put(forged[0], "breaker/7"))
+	g.ConvergesWithin(bound)
+	g.ShouldKeepOrAnnounce(puts[0])
+	g.PowerCycle(g.nodes...) // a replay may yet find it out
+	g.Run(time.Second)
+	g.ConvergesWithin(bound)
+	g.clients = clients{}
+}
+
 func TestKnownBugMajorityWithTheSameFlipIsBelieved(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
-		g.AllowResets()
-		puts, forged := g.Fill(), g.some(2)
-		g.ForgeState(forged, func(_ int, s *merkle.Store) { s.Delete([]byte("k" + puts[0].key)) })
-		g.await(g.put(forged[0], "breaker/7"))
-		g.ConvergesWithin(bound)
-		g.ShouldKeepOrAnnounce(puts[0])
-	})
+	tell(t, Options{Replicas: 3}, (*stage).FlipAlikeOnAMajority)
+}
+
+func TestKnownBugGroupOfOneBelievesAFlipWhileItAppliesAnEntry(t *testing.T) {
+	tell(t, Options{Replicas: 1}, (*stage).FlipAlikeOnAMajority)
 }
 
 func TestKnownBugMachineRestoredWithItsMemoryHidesAWrite(t *testing.T) {
@@ -94,6 +104,34 @@ func TestKnownBugEpochFallsIfEveryCounterIsGoneAndClocksAreBehind(t *testing.T) 
 		g.ConvergesWithin(bound)
 		after := g.Put("feeder/7").stamp
 		g.Should(after.epoch > before.epoch, "stamps went from %v to %v", before, after)
+		g.clients = clients{}
+	})
+}
+
+// Whether the survivor's log or the others' wins depends on timing.
+func TestKnownBugGroupGoesBackToAHigherEpochThatItHadForgotten(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowResets()
+		g.Wipe(g.nodes...)
+		g.ConvergesWithin(bound)
+		forgotten, wiped := g.Put("feeder/7").stamp.epoch, g.nodes[:2]
+		g.ConvergesWithin(time.Second)
+		g.CutOff(g.nodes[2])
+		for _, n := range wiped {
+			n.clockOffset -= 24 * 3600 * protocol.Second
+		}
+		g.Wipe(wiped...)
+		g.ConvergesWithin(bound)
+		g.clients = clients{}
+		put := g.Put("between")
+		g.Heal()
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		var wrong error
+		if !g.Has(put) && g.Put("probe").stamp.epoch == forgotten {
+			wrong = fmt.Errorf("the group is back in epoch %d, whose record knows nothing of %v", forgotten, put)
+		}
+		knownbug.MayShow(g.t, wrong)
 		g.clients = clients{}
 	})
 }
