@@ -7,7 +7,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
 // Tests that demand what the promises say, and are expected to fail. See "Known limits" in docs/CONVERGENCE.md.
@@ -64,8 +63,7 @@ func TestKnownBugWriteIsLostInSilenceIfAllItsHoldersGoBackOrAreWiped(t *testing.
 func (g *stage) FlipAlikeOnAMajority() {
 	g.AllowResets()
 	puts, forged := g.Fill(), g.some(g.majority())
-	g.ForgeState(forged, func(_ int, s *merkle.Store) { s.Delete([]byte("k" + puts[0].key)) })
-	g.await(g.put(forged[0], "breaker/7"))
+	g.ForgeAway(forged, puts[0])
 	g.ConvergesWithin(bound)
 	g.ShouldKeepOrAnnounce(puts[0])
 	g.PowerCycle(g.nodes...) // a replay may yet find it out

@@ -373,7 +373,8 @@ func TestEpochDoesNotVouchForMemoryThatNobodySealed(t *testing.T) {
 		g.Heal()
 		g.ConvergesWithin(bound)
 		g.Reads(puts[1:]...)
-		g.Lost(g.ResetOnce(), puts[0])
+		record := g.ResetOnce()
+		g.Demand(g.Has(puts[0]) || ownsUpTo(record, puts[0]), "%v says nothing of %v", record, puts[0]) // a tick may catch the forgery
 	})
 }
 

@@ -180,6 +180,19 @@ func TestMajorityForgedToAgreeIsBelieved(t *testing.T) {
 	})
 }
 
+// ForgeAway removes a put from the states of a majority, and returns a write that was confirmed on top of that.
+// A forgery that falls between two entries is caught, so it may take several.
+func (g *stage) ForgeAway(forged []*node, victim *operation) (put *operation) {
+	for try := 0; g.Has(victim); try++ {
+		g.Demand(try < 10, "no forgery is believed")
+		g.ForgeState(forged, func(_ int, s *merkle.Store) { s.Delete([]byte("k" + victim.key)) })
+		g.put(forged[0], "breaker/6")
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+	}
+	return g.await(g.put(forged[0], "breaker/7"))
+}
+
 // A majority has the same flip, and tells clients of a state that the log does not give. A replay takes that back.
 func TestReplayThatUndoesASealedStateOpensAnEpoch(t *testing.T) {
 	for _, size := range []int{3, 9} {
@@ -189,9 +202,7 @@ func TestReplayThatUndoesASealedStateOpensAnEpoch(t *testing.T) {
 				g.AllowResets()
 				forged := cast[:g.majority()]
 				g.CutOff(cast[len(forged):]...)
-				g.ForgeState(forged, func(_ int, s *merkle.Store) { s.Delete([]byte("k" + puts[0].key)) })
-				put := g.await(g.put(forged[0], "breaker/7"))
-				g.Demand(!g.Has(puts[0]), "the forgery is not believed")
+				put := g.ForgeAway(forged, puts[0])
 				g.Run(100 * time.Millisecond)
 				for _, n := range forged {
 					n.kill()
