@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -51,6 +53,13 @@ prefixes. Its leases and sessions belong to the name. Run these commands where
 			if r.Authority, err = config.OpenAuthority(dir); err != nil {
 				return err
 			}
+			if command.Name() != "list" {
+				unlock, err := r.Lock()
+				if err != nil {
+					return err
+				}
+				defer unlock()
+			}
 			return action()
 		}
 		root.AddCommand(command)
@@ -87,8 +96,8 @@ good until "keelhaul cert revoke NAME --old".`,
 group, which ends that client's connections and watches. Its leases of up to a minute
 run out, and longer ones are revoked. Its other keys stay. It is safe to run again.
 
-The list is also written to DIR/keys/rN/revoked. A replica that has that file
-remembers the revocation even if the whole group loses all its data.`,
+Each replica keeps the list on its disks. It is also written to DIR/keys/rN/revoked.
+A replica that has that file remembers the revocation even if all disks are lost.`,
 		Example: "  keelhaul cert revoke feeder-7 --dir north",
 	}, r.revoke).Flags().BoolVar(&r.old, "old", false, "keep the latest certificate, and withdraw those before it")
 	add(&cobra.Command{Use: "list", Args: cobra.NoArgs, Short: "List the clients and their rights"}, r.list)
@@ -176,6 +185,10 @@ func (r *certRun) list() error {
 	return table.Flush()
 }
 
+// unseenRenewals is how many later generations a revocation covers, since another copy of the
+// directory may have renewed the certificate.
+const unseenRenewals = 1 << 16
+
 func (r *certRun) revoke() error {
 	if r.Seat(r.wanted.Name) >= 0 {
 		return errors.New("a replica cannot be revoked: it has the group's secret and all its data. If one is stolen, make a new group")
@@ -184,22 +197,33 @@ func (r *certRun) revoke() error {
 	if err != nil {
 		return err
 	}
-	if !r.old {
-		id.Generation++
-	}
-	// Another copy of this directory may have revoked others.
-	more := []map[string]uint64{{id.Name: id.Generation}}
+	// Another copy of this directory may have revoked others. The replicas merge lists, so it does
+	// no harm if none answers; but one list is shorter than several.
+	var more []map[string]uint64
 	lists, _ := r.tellReplicas(nil)
 	for _, signed := range lists {
 		if theirs, err := r.Verify(signed); err == nil {
 			more = append(more, theirs.Below)
 		}
 	}
+	if !r.old {
+		for _, below := range more {
+			id.Generation = max(id.Generation, below[id.Name])
+		}
+		id.Generation += unseenRenewals
+	}
+	more = append(more, map[string]uint64{id.Name: id.Generation})
 	list, err := r.Revoke(more...)
 	if err != nil {
 		return err
 	}
-	if lists, err = r.tellReplicas(list.Signed); len(lists) == 0 {
+	lists, err = r.tellReplicas(list.Signed)
+	lists = slices.DeleteFunc(lists, func(signed []byte) bool {
+		theirs, failure := r.Verify(signed)
+		return failure != nil || !theirs.Covers(list)
+	})
+	if len(lists) == 0 {
+		err = cmp.Or(err, errors.New("the replicas answered with another list"))
 		return fmt.Errorf("the list is signed, but the group has not stored it; run this again, or copy %s/revoked to the replicas' keys:\n%w", r.Keys("r1"), err)
 	}
 	fmt.Fprintf(r.out, "Revoked. The group has stored the list, and %d of %d replicas obey it already.\n", len(lists), len(r.Group.Replicas))

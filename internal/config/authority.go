@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
@@ -45,6 +46,21 @@ func OpenAuthority(dir string) (*Authority, error) {
 	}
 	group, err := LoadPublic(Path(dir, 0))
 	return &Authority{Group: group, dir: dir, self: issued{pair.Leaf, key}}, err
+}
+
+// Lock waits until no other process has the lock. Issue and Revoke each read a file and replace it.
+func (a *Authority) Lock() (unlock func(), err error) {
+	file, err := os.OpenFile(filepath.Join(a.dir, "authority", "lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	for err = syscall.EINTR; err == syscall.EINTR; {
+		err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return func() { file.Close() }, nil
 }
 
 // Keys returns the directory of a client's or a replica's credentials.

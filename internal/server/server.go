@@ -193,6 +193,7 @@ func (s *server) newAccessControl() *access.Controller {
 	}
 	if c.ClientsNeedTLS() {
 		config.Authority, config.Installed = c.AuthorityKey, c.InstalledRevocations
+		config.Keep, config.Kept = c.KeepRevocations, c.KeptRevocations
 	}
 	return access.New(config)
 }

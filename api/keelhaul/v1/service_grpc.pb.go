@@ -61,8 +61,8 @@ type KeelhaulClient interface {
 	// a rollback, the group opens a new epoch. Anything else is ignored.
 	Present(ctx context.Context, in *PresentRequest, opts ...grpc.CallOption) (*PresentResponse, error)
 	// Revoke gives a replica a list of revoked certificates, signed by the group's
-	// authority. If it is the newest, the replica obeys it at once, and answers when
-	// the group has stored it. With no list, it only asks for the newest.
+	// authority. The replica obeys it at once, as well as earlier lists, and answers when
+	// the group has stored it. With no list, it only asks for all that is revoked.
 	Revoke(ctx context.Context, in *Revocations, opts ...grpc.CallOption) (*Revocations, error)
 	// Members lists the group's replicas, as this one sees them.
 	Members(ctx context.Context, in *MembersRequest, opts ...grpc.CallOption) (*MembersResponse, error)
@@ -182,8 +182,8 @@ type KeelhaulServer interface {
 	// a rollback, the group opens a new epoch. Anything else is ignored.
 	Present(context.Context, *PresentRequest) (*PresentResponse, error)
 	// Revoke gives a replica a list of revoked certificates, signed by the group's
-	// authority. If it is the newest, the replica obeys it at once, and answers when
-	// the group has stored it. With no list, it only asks for the newest.
+	// authority. The replica obeys it at once, as well as earlier lists, and answers when
+	// the group has stored it. With no list, it only asks for all that is revoked.
 	Revoke(context.Context, *Revocations) (*Revocations, error)
 	// Members lists the group's replicas, as this one sees them.
 	Members(context.Context, *MembersRequest) (*MembersResponse, error)

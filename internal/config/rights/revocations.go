@@ -1,6 +1,7 @@
 package rights
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/sha256"
@@ -8,20 +9,31 @@ import (
 	"errors"
 	"maps"
 	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 // Revocations is the authority's list of the certificates that it has withdrawn.
 // It has one line for a name however often that was renewed. Being signed, it can
-// be taken from anywhere; and lists only grow, so the greater is the newer.
+// be taken from anywhere.
+//
+// Two copies of the authority can sign lists of which neither has all of the other. So lists are
+// not ranked but merged, and a merged list travels as its signed parts until one list replaces them.
 type Revocations struct {
 	// Below has, for each name, the oldest generation that is still good.
 	Below map[string]uint64
 	// Signed is the list as it travels. It is nil for the list that a group starts with.
 	Signed []byte
+	// verified is the checksum of Signed when its signatures were checked.
+	verified checksum.Hash
 }
 
-// MaxRevocationBytes is within what one write may hold.
-const MaxRevocationBytes = 1 << 20
+const (
+	// MaxRevocationBytes is within what one write may hold.
+	MaxRevocationBytes = 1 << 20
+	// maxParts bounds the signatures in a merged list.
+	maxParts = 64
+)
 
 // ErrForged refuses a list of revocations.
 var ErrForged = errors.New("the list of revoked certificates is damaged, or not signed by this group's authority")
@@ -29,12 +41,67 @@ var ErrForged = errors.New("the list of revoked certificates is damaged, or not 
 // Revokes reports whether the list has withdrawn an identity's certificate.
 func (r *Revocations) Revokes(id *Identity) bool { return id.Generation < r.Below[id.Name] }
 
-// Number rises with every revocation.
-func (r *Revocations) Number() (number uint64) {
-	for _, generation := range r.Below {
-		number += generation
+// Covers reports whether the list withdraws all that another does.
+func (r *Revocations) Covers(other *Revocations) bool {
+	if len(r.Signed) > 0 && bytes.Equal(r.Signed, other.Signed) {
+		return true
 	}
-	return number
+	for name, generation := range other.Below {
+		if r.Below[name] < generation {
+			return false
+		}
+	}
+	return true
+}
+
+// Merge returns a list that covers both. It fails if either is damaged in memory, or they have too many parts.
+func (r *Revocations) Merge(other *Revocations) (*Revocations, error) {
+	switch {
+	case other.Covers(r):
+		return other, nil
+	case r.Covers(other):
+		return r, nil
+	case !r.intact() || !other.intact():
+		return nil, ErrForged
+	}
+	signed := []byte{0}
+	merged := &Revocations{}
+	for _, part := range slices.Concat(partsOf(other.Signed), partsOf(r.Signed)) {
+		if list, err := decode(part, nil); err != nil || !merged.Covers(list) {
+			signed = appendText(signed, part)
+			if merged, err = decode(signed, nil); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return merged, nil
+}
+
+func (r *Revocations) intact() bool { return len(r.Signed) > 0 && checksum.Of(r.Signed) == r.verified }
+
+// Reread decodes the list again, which mends it unless its signed bytes are damaged. It checks no
+// signature, so a list that has once verified does not depend on the code and tables that verify.
+func (r *Revocations) Reread() (*Revocations, error) {
+	if !r.intact() && (len(r.Signed) > 0 || r.verified != checksum.Hash{}) {
+		return nil, ErrForged
+	}
+	return decode(r.Signed, nil)
+}
+
+// partsOf splits a merged list, which is a zero byte and then its parts. It returns nil for one that is malformed.
+func partsOf(signed []byte) (parts [][]byte) {
+	rest, merged := bytes.CutPrefix(signed, []byte{0})
+	if !merged {
+		return [][]byte{signed}
+	}
+	for len(rest) > 0 {
+		part, after, ok := cutText(rest)
+		if !ok || len(parts) == maxParts {
+			return nil
+		}
+		parts, rest = append(parts, part), after
+	}
+	return parts
 }
 
 func digest(body []byte) []byte {
@@ -65,26 +132,40 @@ func SignRevocations(below map[string]uint64, authority *ecdsa.PrivateKey) (*Rev
 	if len(signed) > MaxRevocationBytes {
 		return nil, errors.New("the list of revoked certificates is full")
 	}
-	return &Revocations{below, signed}, err
+	return &Revocations{below, signed, checksum.Of(signed)}, err
 }
 
 // OpenRevocations verifies and decodes a list. No bytes are the empty list.
 func OpenRevocations(signed []byte, authority *ecdsa.PublicKey) (*Revocations, error) {
+	return decode(signed, func(body, signature []byte) bool {
+		return authority != nil && ecdsa.VerifyASN1(authority, digest(body), signature)
+	})
+}
+
+// decode checks no signature if verify is nil.
+func decode(signed []byte, verify func(body, signature []byte) bool) (*Revocations, error) {
 	list := &Revocations{Below: map[string]uint64{}}
 	if len(signed) == 0 {
 		return list, nil
 	}
-	signature, body, ok := cutText(signed)
-	if !ok || authority == nil || len(signed) > MaxRevocationBytes || !ecdsa.VerifyASN1(authority, digest(body), signature) {
+	list.Signed, list.verified = slices.Clone(signed), checksum.Of(signed)
+	parts := partsOf(list.Signed)
+	if len(parts) == 0 {
 		return nil, ErrForged
 	}
-	for list.Signed = slices.Clone(signed); len(body) > 0; {
-		name, rest, _ := cutText(body)
-		generation, n := binary.Uvarint(rest)
-		if n <= 0 {
+	for _, part := range parts {
+		signature, body, ok := cutText(part)
+		if !ok || len(part) > MaxRevocationBytes || verify != nil && !verify(body, signature) {
 			return nil, ErrForged
 		}
-		list.Below[string(name)], body = generation, rest[n:]
+		for len(body) > 0 {
+			name, rest, _ := cutText(body)
+			generation, n := binary.Uvarint(rest)
+			if n <= 0 {
+				return nil, ErrForged
+			}
+			list.Below[string(name)], body = max(list.Below[string(name)], generation), rest[n:]
+		}
 	}
 	return list, nil
 }

@@ -153,6 +153,20 @@ func (c *Caller) enquire() (*badge, error) {
 func (c *Caller) Submit(to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
 	c.CountRequest(len(request.Wrapped))
 	request.Modest = c.Modest()
+	if !c.stranger || c.controller.lookedWithin(lookTrusted) || c.Err() != nil {
+		c.judge(to, request, done)
+		return
+	}
+	c.controller.hold(func(err error) {
+		if err != nil {
+			done(backend.Reply{}, err)
+		} else {
+			c.judge(to, request, done)
+		}
+	})
+}
+
+func (c *Caller) judge(to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
 	switch b, err := c.enquire(); {
 	case err != nil:
 		done(backend.Reply{}, err)

@@ -32,6 +32,9 @@ type Config struct {
 	Authority *ecdsa.PublicKey
 	// Installed reads the list of revocations that is among the replica's credentials.
 	Installed func() []byte
+	// Keep writes the list to the replica's own disks, and Kept reads each copy there.
+	Keep func(signed []byte)
+	Kept func() [][]byte
 	// Evicted is told of connections that were closed for want of room.
 	Evicted func(principal string, connections int)
 }
@@ -58,15 +61,22 @@ type Controller struct {
 	revocations atomic.Pointer[rights.Revocations]
 	// informed is set once the group's list of revoked certificates has been read.
 	informed atomic.Bool
-	// syncing guards stored.
-	syncing sync.Mutex
-	stored  storedList
+	// adopted tells of a change to revocations.
+	adopted chan struct{}
+	// storing guards stored, and spreading lets one goroutine at a time replace the group's list.
+	storing, spreading sync.Mutex
+	stored             storedList
+	// looks counts the looks at the group's list, and looked is when the latest good one began.
+	looks  atomic.Uint32
+	looked atomic.Pointer[time.Time]
+	held   heldRequests
 }
 
 // New returns a controller. The caller must start Run.
 func New(config Config) *Controller {
 	config.Limits = config.Limits.orDefaults()
 	ctl := &Controller{config: config, callers: map[*Caller]struct{}{}, principals: map[string]*principal{}}
+	ctl.adopted = make(chan struct{}, 1)
 	ctl.revocations.Store(new(rights.Revocations))
 	ctl.informed.Store(config.Authority == nil)
 	return ctl

@@ -1,51 +1,95 @@
 package access
 
 import (
+	"bytes"
 	"context"
+	"crypto/elliptic"
 	"errors"
+	"sync"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/corrupt"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
-// A replica enforces the newest revocation list that it has seen, whether in the group's state,
-// among its credentials, or submitted by an operator. The replicated state only distributes the
-// list.
+// A replica enforces every revocation list that it has seen, whether in the group's state, among
+// its credentials, on its own disks, or submitted by an operator. The replicated state only
+// distributes the list.
 //
-// Invariant: the state holds the newest list that any replica knows.
-// Restored: each replica looks every syncInterval, and replaces a list that is older
-// than its own or not signed. So a reset that loses a revocation undoes it only if
-// every replica has lost its memory too, and none has the list installed.
-const syncInterval = 250 * time.Millisecond
+// Invariant: the state's list covers every replica's.
+// Restored: each replica looks every lookInterval, and replaces a list that does not cover
+// its own or is not signed. So a reset that loses a revocation undoes it only if
+// every replica has lost its memory and its disks too, and none has the list installed.
+const (
+	lookInterval = 125 * time.Millisecond
+	// keepInterval is how often the copies on disk are checked.
+	keepInterval = 2 * time.Second
+)
 
 // storedList is what the group's state held at the last look.
 type storedList struct {
 	version []byte
-	number  uint64
-	// looks counts calls of sync. Every sixteenth call verifies everything again.
-	looks uint8
+	list    *rights.Revocations
 }
 
 // Ready returns nil, or why every client would be refused.
 func (ctl *Controller) Ready() error {
-	if ctl != nil && !ctl.informed.Load() {
+	switch {
+	case ctl == nil:
+	case !ctl.informed.Load():
 		return errUninformed
+	case !ctl.lookedWithin(lookTrusted + longestHold):
+		return errOutOfTouch
 	}
 	return nil
 }
 
+// followRevocations begins each look whether or not the last has ended. A look then takes the way
+// that clients' requests take at that moment, as when a replica that is behind forwards them.
 func (ctl *Controller) followRevocations(ctx context.Context, group backend.Backend) {
-	for pause := time.Duration(0); sleep(ctx, pause); {
-		if pause = syncInterval; ctl.sync(group) != nil {
-			pause /= 5
+	var running sync.WaitGroup
+	ctl.readKept()
+	running.Go(func() { ctl.keepRevocations(ctx) })
+	for pause := time.Duration(0); sleep(ctx, pause); pause = lookInterval {
+		running.Go(func() {
+			if ctl.look(group) == nil && ctl.spreading.TryLock() {
+				defer ctl.spreading.Unlock()
+				_ = ctl.spread(group) // The next look tries again.
+			}
+		})
+		ctl.held.refuse(longestHold, errOutOfTouch)
+	}
+	ctl.held.close()
+	running.Wait()
+}
+
+// keepRevocations has a goroutine of its own, so that a slow disk holds up no client.
+func (ctl *Controller) keepRevocations(ctx context.Context) {
+	for ctl.config.Keep != nil && ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-ctl.adopted:
+		case <-time.After(keepInterval):
+		}
+		ctl.readKept()
+		if own, err := ctl.revocations.Load().Reread(); err == nil && len(own.Signed) > 0 {
+			ctl.config.Keep(own.Signed)
 		}
 	}
 }
 
-// Revoke adopts a signed list if it is the newest, has the group store it, and returns the newest
-// list. Submitting a list needs no rights, because its signature is the authority.
+func (ctl *Controller) readKept() {
+	if ctl.config.Kept != nil {
+		for _, signed := range ctl.config.Kept() {
+			ctl.adoptIfSigned(signed)
+		}
+	}
+}
+
+// Revoke adopts a signed list, has the group store it, and returns all that is now revoked.
+// Submitting a list needs no rights, because its signature is the authority.
 func (c *Caller) Revoke(group backend.Backend, signed []byte) (newest []byte, err error) {
 	if c.controller == nil || c.controller.config.Authority == nil {
 		return nil, errors.New("this replica serves plain text, and knows no certificates")
@@ -55,7 +99,9 @@ func (c *Caller) Revoke(group backend.Backend, signed []byte) (newest []byte, er
 		if err := c.MayAll(); err != nil {
 			return nil, err
 		}
-	} else if _, err := c.controller.adopt(signed); err != nil {
+	} else if list, err := rights.OpenRevocations(signed, c.controller.config.Authority); err != nil {
+		return nil, err
+	} else if err := c.controller.adopt(list); err != nil {
 		return nil, err
 	}
 	if err := c.controller.sync(group); err != nil || c.MayAll() != nil {
@@ -64,73 +110,152 @@ func (c *Caller) Revoke(group backend.Backend, signed []byte) (newest []byte, er
 	return c.controller.revocations.Load().Signed, nil
 }
 
-// adopt verifies a signed list, enforces it if it is the newest, and returns its number.
-func (ctl *Controller) adopt(signed []byte) (uint64, error) {
+// open verifies a list that is unlikely to be forged. Go's P-256 reads a large table, in which a
+// flipped bit fails some good signatures. So a failure is tried again with the generic curve.
+func (ctl *Controller) open(signed []byte) (*rights.Revocations, error) {
 	list, err := rights.OpenRevocations(signed, ctl.config.Authority)
-	if err != nil {
-		return 0, err
+	if err == nil {
+		return list, nil
 	}
-	number := list.Number()
-	for own := ctl.revocations.Load(); number > own.Number(); own = ctl.revocations.Load() {
-		if ctl.revocations.CompareAndSwap(own, list) {
-			for _, c := range ctl.list() {
-				if b := c.badge.Load(); b != nil {
-					b.obey(list)
-				}
+	if _, err := ctl.config.Authority.Bytes(); err != nil {
+		panic(corrupt.MemoryError("the authority's key is corrupt")) // Only a new worker reads it again.
+	}
+	generic := *ctl.config.Authority
+	generic.Curve = new(*elliptic.P256().Params())
+	return rights.OpenRevocations(signed, &generic)
+}
+
+// adoptIfSigned is for a file, which may be damaged or half written, and is read again.
+func (ctl *Controller) adoptIfSigned(signed []byte) {
+	if len(signed) == 0 || bytes.Equal(signed, ctl.revocations.Load().Signed) {
+		return
+	}
+	if list, err := ctl.open(signed); err == nil {
+		_ = ctl.adopt(list)
+	}
+}
+
+// adopt enforces a list, as well as all earlier ones.
+func (ctl *Controller) adopt(list *rights.Revocations) error {
+	for own := ctl.revocations.Load(); !own.Covers(list); own = ctl.revocations.Load() {
+		merged, err := own.Merge(list)
+		if err != nil {
+			return err
+		}
+		if !ctl.revocations.CompareAndSwap(own, merged) {
+			continue
+		}
+		for _, c := range ctl.list() {
+			if b := c.badge.Load(); b != nil {
+				b.obey(merged)
 			}
 		}
+		select {
+		case ctl.adopted <- struct{}{}:
+		default:
+		}
+		break
 	}
-	return number, nil
+	return nil
 }
 
 // sync returns nil once this replica and the group's state have the same list.
 func (ctl *Controller) sync(group backend.Backend) error {
-	ctl.syncing.Lock()
-	defer ctl.syncing.Unlock()
-	if ctl.stored.looks%16 == 0 {
-		ctl.refresh()
-		ctl.stored = storedList{}
+	if err := ctl.look(group); err != nil {
+		return err
 	}
-	ctl.stored.looks++
-	request := &pb.RevocationsRequest{Seen: ctl.stored.version}
+	ctl.spreading.Lock()
+	defer ctl.spreading.Unlock()
+	return ctl.spread(group)
+}
+
+// look reads the group's list, and lets go of the requests that were held for that.
+func (ctl *Controller) look(group backend.Backend) error {
+	began, request := time.Now(), new(pb.RevocationsRequest)
+	// Every sixteenth look reads everything again.
+	if ctl.looks.Add(1)%16 == 1 {
+		ctl.refresh()
+	} else {
+		request.Seen = ctl.lastStored().version
+	}
+	err := ctl.exchange(group, request)
+	if err == nil {
+		ctl.noteLook(began)
+	} else if errors.Is(err, backend.ErrRefused) {
+		ctl.held.refuse(0, err)
+	}
+	return err
+}
+
+// spread replaces the group's list unless that covers this replica's.
+func (ctl *Controller) spread(group backend.Backend) error {
+	covered := func(stored storedList) bool { return stored.list != nil && stored.list.Covers(ctl.revocations.Load()) }
 	for range 4 {
-		response, err := ask(group, request)
-		if err != nil {
-			return err
-		}
-		if string(response.GetVersion()) != string(ctl.stored.version) {
-			ctl.stored.version = append([]byte(nil), response.GetVersion()...)
-			ctl.stored.number, _ = ctl.adopt(response.GetList()) // one that is forged counts as empty
-		}
-		if ctl.revocations.Load().Number() > ctl.stored.number {
-			ctl.refresh()
-		}
-		ctl.informed.Store(true)
-		own := ctl.revocations.Load()
-		if own.Number() <= ctl.stored.number {
+		if covered(ctl.lastStored()) {
 			return nil
 		}
-		request = &pb.RevocationsRequest{Seen: ctl.stored.version, Replacement: own.Signed}
+		ctl.refresh()
+		request := &pb.RevocationsRequest{Seen: ctl.lastStored().version, Replacement: ctl.revocations.Load().Signed}
+		if err := ctl.exchange(group, request); err != nil {
+			return err
+		}
 	}
 	return errors.New("the list of revoked certificates keeps changing")
 }
 
-// refresh verifies the list in memory, where it may have been corrupted, and reads the installed one.
-func (ctl *Controller) refresh() {
-	own := ctl.revocations.Load()
-	list, err := rights.OpenRevocations(own.Signed, ctl.config.Authority)
+func (ctl *Controller) lastStored() storedList {
+	ctl.storing.Lock()
+	defer ctl.storing.Unlock()
+	return ctl.stored
+}
+
+// exchange makes a request of the group, and adopts the list in the response if there is one.
+func (ctl *Controller) exchange(group backend.Backend, request *pb.RevocationsRequest) error {
+	response, err := ask(group, request)
+	if err != nil || len(response.GetList()) == 0 && len(response.GetVersion()) > 0 {
+		return err
+	}
+	ctl.storing.Lock()
+	defer ctl.storing.Unlock()
+	list, err := ctl.open(response.GetList())
 	if err != nil {
-		list = new(rights.Revocations)
+		list = new(rights.Revocations) // One that is forged counts as empty.
+	}
+	if err := ctl.adopt(list); err != nil {
+		return err
+	}
+	ctl.stored = storedList{bytes.Clone(response.GetVersion()), list}
+	ctl.informed.Store(true)
+	return nil
+}
+
+// refresh mends the list in memory, where it may have been corrupted, and reads the installed one.
+func (ctl *Controller) refresh() {
+	ctl.storing.Lock()
+	defer ctl.storing.Unlock()
+	own := ctl.revocations.Load()
+	list, err := own.Reread()
+	if err != nil {
+		// Nobody is served until the group's list has been read again.
 		ctl.informed.Store(false)
+		list, ctl.stored = new(rights.Revocations), storedList{}
 	}
 	ctl.revocations.CompareAndSwap(own, list)
 	if ctl.config.Installed != nil {
-		_, _ = ctl.adopt(ctl.config.Installed()) // it may be half written, and is read again
+		ctl.adoptIfSigned(ctl.config.Installed())
 	}
 }
 
+// first puts requests ahead of the clients', so that a flood does not hold up a look.
+type first struct{ backend.Backend }
+
+func (f first) Submit(request backend.Request, done func(backend.Reply, error)) {
+	request.Modest, request.First = true, true
+	f.Backend.Submit(request, done)
+}
+
 func ask(group backend.Backend, request *pb.RevocationsRequest) (*pb.RevocationsResponse, error) {
-	response, err := backend.Ask(context.Background(), group, &pb.Request{Op: &pb.Request_Revocations{Revocations: request}})
+	response, err := backend.Ask(context.Background(), first{group}, &pb.Request{Op: &pb.Request_Revocations{Revocations: request}})
 	if err != nil {
 		return nil, err
 	}

@@ -78,6 +78,8 @@ type Request struct {
 	// Modest is set by it too, if nearly all other requests are from one other client.
 	// There is a little more room for these, so that a flood shuts out only its sender.
 	Modest bool
+	// First puts one of the replica's own requests ahead of those that wait.
+	First bool
 }
 
 // Reply is one wrapped response.

@@ -201,7 +201,7 @@ func (b *Batcher) enqueue(request backend.Request, done func(backend.Reply, erro
 		q.since = time.Now()
 	}
 	switch {
-	case request.Modest && q == &b.queues[largeWrites]:
+	case request.First, request.Modest && q == &b.queues[largeWrites]:
 		q.calls = slices.Insert(q.calls, 0, c) // ahead of the greedy principal's megabytes
 	case request.Renewal && q == &b.queues[writes]:
 		q.renewals = append(q.renewals, c)

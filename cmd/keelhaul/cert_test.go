@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+)
+
+// inGroup runs a command on a group's directory. No replica runs, so revoke signs a list and then fails.
+func inGroup(dir string, args ...string) error {
+	root := rootCommand()
+	root.SetArgs(append(args, "--dir", dir))
+	root.SetOut(io.Discard)
+	return root.Execute()
+}
+
+func TestRevocationsSideBySideAndFromAnOlderCopyAllCount(t *testing.T) {
+	dir, older := filepath.Join(t.TempDir(), "group"), t.TempDir()
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	// Nothing listens on ports this low.
+	must(inGroup(dir, "init", "--replicas=1", "--secure-clients", "--base-port=2"))
+	const clients = 8
+	for i := range clients {
+		must(inGroup(dir, "cert", "issue", fmt.Sprint("feeder-", i), "--all"))
+	}
+	must(os.CopyFS(older, os.DirFS(dir)))
+	must(inGroup(dir, "cert", "renew", "feeder-0"))
+	var commands sync.WaitGroup
+	for i := range clients {
+		commands.Go(func() { inGroup(older, "cert", "revoke", fmt.Sprint("feeder-", i)) })
+	}
+	commands.Wait()
+
+	issuer, err := config.OpenAuthority(dir)
+	must(err)
+	revoker, err := config.OpenAuthority(older)
+	must(err)
+	list, err := revoker.Revocations()
+	must(err)
+	for i := range clients {
+		if id, err := issuer.Client(fmt.Sprint("feeder-", i)); err != nil || !list.Revokes(&id) {
+			t.Errorf("%s is not revoked: %v", id.Name, err)
+		}
+	}
+}
