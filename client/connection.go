@@ -32,6 +32,9 @@ type connection struct {
 	// api may be used once open is closed.
 	open chan struct{}
 	api  pb.KeelhaulClient
+	// Whoever has sent to testifying may use testified.
+	testifying chan struct{}
+	testified  bool
 
 	// The client's mutex guards the rest.
 	queue []*attempt
@@ -53,6 +56,7 @@ func (c *Client) connect(to *replica, now time.Time) *connection {
 		return to.connection
 	}
 	connection := &connection{replica: to, wake: make(chan struct{}, 1), open: make(chan struct{}), used: now}
+	connection.testifying = make(chan struct{}, 1)
 	connection.ctx, connection.close = context.WithCancelCause(c.life)
 	connection.present(c.witness.seals)
 	to.connection = connection

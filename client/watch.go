@@ -108,16 +108,25 @@ func (w *watch) follow(ctx context.Context) error {
 		return errResume
 	}
 
+	silence.Stop()
+	if err := w.client.testify(streamCtx, connection); errors.Is(err, ErrRevoked) {
+		return ErrRevoked
+	} else if err != nil {
+		return errResume
+	}
+	silence.Reset(watchSilence)
+
 	request := pb.WrapRequest(&pb.Request{Op: &pb.Request_History{History: &pb.HistoryRequest{
 		Key: []byte(w.span.start), RangeEnd: []byte(w.span.end), PrevKv: true,
 		StartRevision: int64(w.after.Index + 1), Epoch: w.after.Epoch,
 	}}})
 	stream, err := connection.api.Watch(streamCtx, &pb.Call{Wrapped: request})
+	replies := watchReplies{stream: stream, request: request}
 	for err == nil {
 		var response *pb.Response
-		if response, err = nextResponse(stream, request); err == nil {
+		if response, err = replies.next(); err == nil {
 			silence.Stop()
-			if err := w.deliver(ctx, response); err != nil {
+			if err := w.deliver(ctx, response, replies.seal, connection.replica); err != nil {
 				return err
 			}
 			silence.Reset(watchSilence)
@@ -131,20 +140,62 @@ func (w *watch) follow(ctx context.Context) error {
 	return errResume
 }
 
-// nextResponse returns nil for a sign of life.
-func nextResponse(stream pb.Keelhaul_WatchClient, request []byte) (*pb.Response, error) {
-	reply, err := stream.Recv()
-	if err != nil || len(reply.Wrapped) == 0 {
-		return nil, err
+// testify has a call answered before a watch goes on over a new connection. Seals travel only with
+// calls, and a call is not answered by a group that has gone back and has not announced it.
+func (c *Client) testify(ctx context.Context, connection *connection) error {
+	select {
+	case connection.testifying <- struct{}{}:
+		defer func() { <-connection.testifying }()
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	response, err := pb.UnwrapResponse(reply.Wrapped, request)
-	if response.GetError() == pb.Error_ERROR_CHECKSUM {
-		return nil, response.Error
+	c.mutex.Lock()
+	needless := connection.testified || !connection.answered.IsZero() || c.witness.newest == Stamp{}
+	c.unlock()
+	if needless {
+		return nil
 	}
-	return response, err
+	_, _, err := c.epochsAfter(ctx, math.MaxUint64)
+	connection.testified = err == nil
+	return err
 }
 
-func (w *watch) deliver(ctx context.Context, response *pb.Response) error {
+var errLostReply = errors.New("a reply was lost on its way")
+
+// watchReplies checks one stream's replies.
+type watchReplies struct {
+	stream  pb.Keelhaul_WatchClient
+	request []byte
+	count   uint64
+	// seal came with the last reply.
+	seal []byte
+}
+
+// next returns nil for a sign of life.
+func (r *watchReplies) next() (*pb.Response, error) {
+	reply, err := r.stream.Recv()
+	if err != nil {
+		return nil, err
+	}
+	if r.seal = reply.Seal; len(reply.Wrapped) == 0 {
+		if reply.Responses != r.count {
+			return nil, errLostReply
+		}
+		return nil, nil
+	}
+	response, err := pb.UnwrapResponse(reply.Wrapped, r.request)
+	switch r.count++; {
+	case err != nil:
+		return nil, err
+	case response.Error == pb.Error_ERROR_CHECKSUM:
+		return nil, response.Error
+	case response.Number != r.count:
+		return nil, errLostReply
+	}
+	return response, nil
+}
+
+func (w *watch) deliver(ctx context.Context, response *pb.Response, seal []byte, from *replica) error {
 	if response == nil {
 		return nil
 	}
@@ -166,7 +217,9 @@ func (w *watch) deliver(ctx context.Context, response *pb.Response) error {
 		}
 		w.after = change.Stamp
 		w.client.mutex.Lock()
-		w.client.observe(change.Stamp, time.Now())
+		if w.client.observe(change.Stamp, time.Now()); change.Stamp == w.client.witness.newest {
+			w.client.witness.seals.keep(seal, from)
+		}
 		w.client.unlock()
 		if !w.yield(change, nil) {
 			return errStopped

@@ -1,10 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -152,6 +155,47 @@ func TestWhatAnEpochMayHaveLost(t *testing.T) {
 	} {
 		if test.change.MayHaveLost(test.key, test.written) != test.lost || !test.change.Lossy() {
 			t.Errorf("%s at %v: want lost to be %v", test.key, test.written, test.lost)
+		}
+	}
+}
+
+func TestAClientThatOnlyWatchesPresentsTheSealOfItsLastChange(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		watcher, writer := connect(t, g), connect(t, g)
+		changes, _ := follow(t.Context(), watcher, Key("k"), do(t, writer, Get("k")).Stamp)
+		do(t, writer, Put("k", nil))
+		seen := await(t, changes).Stamp
+		g.Replicas[0].Disconnect()
+		seal := fmt.Sprintf("seal %d %d", seen.Epoch, seen.Index)
+		eventually(t, "the seal is presented", func() bool {
+			return slices.ContainsFunc(g.Presented(), func(s []byte) bool { return string(s) == seal })
+		})
+	})
+}
+
+func TestAWatchNoticesAReplyThatIsLost(t *testing.T) {
+	// What is in a frame of an unknown type is dropped, and so is a field with an unknown tag.
+	for name, at := range map[string]int{"type": 3, "tag": frameHeader + 5} {
+		for _, more := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, more), func(t *testing.T) {
+				simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+					var flipped atomic.Bool
+					watcher, writer := connect(t, g, over(g, link{change: func(frame []byte) {
+						if bytes.Contains(frame, []byte("LOST")) && !flipped.Swap(true) {
+							frame[at] ^= 0x40
+						}
+					}})), connect(t, g)
+					changes, _ := follow(t.Context(), watcher, Key("k"), do(t, writer, Get("k")).Stamp)
+					time.Sleep(100 * time.Millisecond)
+					do(t, writer, Put("k", []byte("LOST")))
+					if time.Sleep(100 * time.Millisecond); more {
+						do(t, writer, Put("k", []byte("next")))
+					}
+					if value := string(await(t, changes).Events[0].Value); value != "LOST" || !flipped.Load() {
+						t.Fatal("the first change is", value)
+					}
+				})
+			})
 		}
 	}
 }

@@ -578,6 +578,8 @@ type Response struct {
 	CompactedKeys *KeyRange `protobuf:"bytes,29,opt,name=compacted_keys,json=compactedKeys,proto3" json:"compacted_keys,omitempty"`
 	// What a read of history cost the replica, in units of about one key visited.
 	HistoryWork int64 `protobuf:"varint,31,opt,name=history_work,json=historyWork,proto3" json:"history_work,omitempty"`
+	// In a watch, the responses count from 1. A gap means that one was lost on its way.
+	Number uint64 `protobuf:"varint,40,opt,name=number,proto3" json:"number,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Response_Range
@@ -666,6 +668,13 @@ func (x *Response) GetCompactedKeys() *KeyRange {
 func (x *Response) GetHistoryWork() int64 {
 	if x != nil {
 		return x.HistoryWork
+	}
+	return 0
+}
+
+func (x *Response) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
 	}
 	return 0
 }
@@ -1953,13 +1962,14 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\arestore\x18\x17 \x01(\v2\x1b.keelhaul.v1.RestoreRequestH\x00R\arestore\x12=\n" +
 	"\fexpiry_votes\x18\x13 \x01(\v2\x18.keelhaul.v1.ExpiryVotesH\x00R\vexpiryVotes\x12C\n" +
 	"\vrevocations\x18\x1e \x01(\v2\x1f.keelhaul.v1.RevocationsRequestH\x00R\vrevocationsB\x04\n" +
-	"\x02op\"\xbc\v\n" +
+	"\x02op\"\xd4\v\n" +
 	"\bResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.keelhaul.v1.HeaderR\x06header\x12(\n" +
 	"\x05error\x18\x14 \x01(\x0e2\x12.keelhaul.v1.ErrorR\x05error\x12)\n" +
 	"\x10compact_revision\x18\x15 \x01(\x03R\x0fcompactRevision\x12<\n" +
 	"\x0ecompacted_keys\x18\x1d \x01(\v2\x15.keelhaul.v1.KeyRangeR\rcompactedKeys\x12!\n" +
-	"\fhistory_work\x18\x1f \x01(\x03R\vhistoryWork\x122\n" +
+	"\fhistory_work\x18\x1f \x01(\x03R\vhistoryWork\x12\x16\n" +
+	"\x06number\x18( \x01(\x04R\x06number\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1a.keelhaul.v1.RangeResponseH\x00R\x05range\x12,\n" +
 	"\x03put\x18\x03 \x01(\v2\x18.keelhaul.v1.PutResponseH\x00R\x03put\x12E\n" +
 	"\fdelete_range\x18\x04 \x01(\v2 .keelhaul.v1.DeleteRangeResponseH\x00R\vdeleteRange\x12,\n" +

@@ -201,7 +201,11 @@ type Reply struct {
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// With FAILURE_REFUSED: the replica is serving, but has too much to do. The
 	// others probably have too, so wait rather than move.
-	Busy          bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
+	Busy bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
+	// With a watch's events: a seal that covers them, as in Replies.
+	Seal []byte `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
+	// In a watch's sign of life: the number of the last response.
+	Responses     uint64 `protobuf:"varint,7,opt,name=responses,proto3" json:"responses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +273,20 @@ func (x *Reply) GetBusy() bool {
 		return x.Busy
 	}
 	return false
+}
+
+func (x *Reply) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *Reply) GetResponses() uint64 {
+	if x != nil {
+		return x.Responses
+	}
+	return 0
 }
 
 type Replies struct {
@@ -629,13 +647,15 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x05Calls\x12'\n" +
 	"\x05calls\x18\x01 \x03(\v2\x11.keelhaul.v1.CallR\x05calls\x12\x14\n" +
 	"\x05seals\x18\x02 \x03(\fR\x05seals\x12&\n" +
-	"\x0fnotify_after_ms\x18\x03 \x01(\rR\rnotifyAfterMs\"\x8d\x01\n" +
+	"\x0fnotify_after_ms\x18\x03 \x01(\rR\rnotifyAfterMs\"\xbf\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12.\n" +
 	"\afailure\x18\x03 \x01(\x0e2\x14.keelhaul.v1.FailureR\afailure\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04busy\x18\x05 \x01(\bR\x04busy\"i\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busy\x12\x12\n" +
+	"\x04seal\x18\x06 \x01(\fR\x04seal\x12\x1c\n" +
+	"\tresponses\x18\a \x01(\x04R\tresponses\"i\n" +
 	"\aReplies\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.keelhaul.v1.ReplyR\areplies\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x12\x1c\n" +

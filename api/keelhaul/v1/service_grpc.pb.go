@@ -54,8 +54,8 @@ type KeelhaulClient interface {
 	// Watch is a history read that does not end. The call holds a Request with a
 	// HistoryRequest, and each reply a Response with a HistoryResponse that
 	// carries on from the one before; one without events reports progress. A
-	// Response with an error, such as ERROR_COMPACTED, is the last. An empty
-	// Reply, about once a second, only shows that a quiet replica is alive.
+	// Response with an error, such as ERROR_COMPACTED, is the last. A Reply
+	// with no Response, about once a second, shows that a quiet replica is alive.
 	Watch(ctx context.Context, in *Call, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Reply], error)
 	// Present shows the group a seal that it gave out earlier. If the seal proves
 	// a rollback, the group opens a new epoch. Anything else is ignored.
@@ -175,8 +175,8 @@ type KeelhaulServer interface {
 	// Watch is a history read that does not end. The call holds a Request with a
 	// HistoryRequest, and each reply a Response with a HistoryResponse that
 	// carries on from the one before; one without events reports progress. A
-	// Response with an error, such as ERROR_COMPACTED, is the last. An empty
-	// Reply, about once a second, only shows that a quiet replica is alive.
+	// Response with an error, such as ERROR_COMPACTED, is the last. A Reply
+	// with no Response, about once a second, shows that a quiet replica is alive.
 	Watch(*Call, grpc.ServerStreamingServer[Reply]) error
 	// Present shows the group a seal that it gave out earlier. If the seal proves
 	// a rollback, the group opens a new epoch. Anything else is ignored.

@@ -37,6 +37,9 @@ type Backend interface {
 	// made-up bytes included, is ignored.
 	Present(seal []byte)
 
+	// Seal returns the latest seal if it is on a state at or after an index
+	// of an epoch, and otherwise nil. Nobody may change it.
+	Seal(epoch, index uint64) []byte
 	// Group describes the group as this replica sees it.
 	Group() Group
 }

@@ -82,10 +82,8 @@ type Batcher struct {
 	controller *access.Controller
 	// latency is a moving average of how long batches take.
 	latency atomic.Int64
-	// seal caches the encoding of the last seal that Answer saw, and sealed is the applied state
-	// that the seal covers.
-	seal   []byte
-	sealed protocol.AppliedState
+	// seal is the last that Answer saw.
+	seal atomic.Pointer[encodedSeal]
 
 	mu sync.Mutex
 	// queues holds the calls that are not in a batch yet.
@@ -102,6 +100,11 @@ type Batcher struct {
 	window    window
 	followers []func([]byte)
 	closed    bool
+}
+
+type encodedSeal struct {
+	state protocol.AppliedState
+	bytes []byte
 }
 
 type load struct{ requests, renewals, bytes int }

@@ -27,6 +27,14 @@ func (b *Batcher) Present(data []byte) {
 	}
 }
 
+// Seal implements [backend.Backend].
+func (b *Batcher) Seal(epoch, index uint64) []byte {
+	if seal := b.seal.Load(); seal != nil && seal.state.Epoch == epoch && seal.state.Index >= index {
+		return seal.bytes
+	}
+	return nil
+}
+
 // Ready implements [backend.Backend].
 func (b *Batcher) Ready() error {
 	view := b.host.View()

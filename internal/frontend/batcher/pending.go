@@ -185,11 +185,13 @@ func (b *Batcher) Latency() time.Duration { return time.Duration(b.latency.Load(
 // Answer delivers a result that a majority has sealed: the replies to a batch or, if the ticket is
 // zero, an entry's changes for the watchers. Only one goroutine may call Answer.
 func (b *Batcher) Answer(answer *protocol.Answer) {
+	seal := b.seal.Load()
+	if seal == nil || seal.state != answer.Seal.AppliedState {
+		seal = &encodedSeal{answer.Seal.AppliedState, protocol.Encode(nil, &answer.Seal)}
+		b.seal.Store(seal)
+	}
 	if answer.Ticket != 0 {
-		if answer.Seal.AppliedState != b.sealed {
-			b.sealed, b.seal = answer.Seal.AppliedState, protocol.Encode(nil, &answer.Seal)
-		}
-		b.complete(answer.Ticket, answer.Replies, b.seal, nil)
+		b.complete(answer.Ticket, answer.Replies, seal.bytes, nil)
 		return
 	}
 	b.mu.Lock()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
@@ -13,7 +14,7 @@ import (
 const heartbeat = time.Second
 
 func (s *Service) Watch(call *pb.Call, wire pb.Keelhaul_WatchServer) error {
-	out := &watchWire{call: call, wire: wire}
+	out := &watchWire{call: call, wire: wire, backend: s.backend}
 	wanted, code := historyRequest(call.Wrapped)
 	if code != pb.Error_ERROR_NONE {
 		return out.send(out.wrap(&pb.Response{Error: code}))
@@ -77,24 +78,34 @@ func responseOf(r watch.Response) *pb.Response {
 
 // watchWire lets a watch's goroutine and its heartbeat take turns to send.
 type watchWire struct {
-	call *pb.Call
-	wire pb.Keelhaul_WatchServer
+	call    *pb.Call
+	wire    pb.Keelhaul_WatchServer
+	backend backend.Backend
 
 	mutex sync.Mutex
 	timer *time.Timer // Nil unless the heartbeat is running.
+	// sent counts the responses.
+	sent uint64
 }
 
-func (w *watchWire) wrap(response *pb.Response) []byte {
-	return pb.WrapResponse(response, w.call.Wrapped)
+// wrap makes the next reply, which is to be sent before another is made.
+func (w *watchWire) wrap(response *pb.Response) *pb.Reply {
+	response.Number = w.sent + 1
+	reply := &pb.Reply{Id: w.call.Id, Wrapped: pb.WrapResponse(response, w.call.Wrapped)}
+	if events := response.GetHistory().GetEvents(); len(events) > 0 {
+		reply.Seal = w.backend.Seal(response.Header.Epoch, uint64(events[len(events)-1].Kv.GetModRevision()))
+	}
+	return reply
 }
 
-func (w *watchWire) send(wrapped []byte) error {
+func (w *watchWire) send(reply *pb.Reply) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.sent++
 	if w.timer != nil {
 		w.timer.Reset(heartbeat)
 	}
-	return w.wire.Send(&pb.Reply{Id: w.call.Id, Wrapped: wrapped})
+	return w.wire.Send(reply)
 }
 
 func (w *watchWire) startHeartbeat() {
@@ -103,7 +114,7 @@ func (w *watchWire) startHeartbeat() {
 	w.timer = time.AfterFunc(heartbeat, func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		if w.timer != nil && w.wire.Send(&pb.Reply{Id: w.call.Id}) == nil {
+		if w.timer != nil && w.wire.Send(&pb.Reply{Id: w.call.Id, Responses: w.sent}) == nil {
 			w.timer.Reset(heartbeat)
 		}
 	})

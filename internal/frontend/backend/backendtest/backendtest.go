@@ -136,6 +136,11 @@ func (b *Backend) Present(seal []byte) {
 	b.locked(func() { b.presented = append(b.presented, bytes.Clone(seal)) })
 }
 
+// Seal implements backend.Backend.
+func (b *Backend) Seal(epoch, index uint64) []byte {
+	return fmt.Appendf(nil, "seal %d %d", epoch, index)
+}
+
 // Group implements backend.Backend.
 func (b *Backend) Group() (group backend.Group) {
 	b.locked(func() { group = b.group })

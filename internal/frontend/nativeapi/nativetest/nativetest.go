@@ -43,9 +43,9 @@ func Start(replicas int, limits kv.Limits, options ...grpc.ServerOption) *Group 
 }
 
 // StartInMemory starts a group that only [Group.Dial] reaches, for tests in simulated time.
-func StartInMemory(replicas int) *Group {
+func StartInMemory(replicas int, options ...grpc.ServerOption) *Group {
 	var port int
-	return start(replicas, kv.Limits{}, nil, func(r *Replica) net.Listener {
+	return start(replicas, kv.Limits{}, options, func(r *Replica) net.Listener {
 		port++
 		r.Address, r.inMemory = fmt.Sprint("memory:", port), bufconn.Listen(1<<20)
 		return r.inMemory

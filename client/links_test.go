@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
+)
+
+const frameHeader = 9
+
+// link is what happens to HTTP/2's frames on their way to a client.
+type link struct {
+	// bytesPerSecond is shared by all connections.
+	bytesPerSecond int
+	delay          time.Duration
+	change         func(frame []byte)
+}
+
+type linked struct {
+	net.Conn
+	from *io.PipeReader
+	end  func()
+}
+
+func (l linked) Read(buffer []byte) (int, error) { return l.from.Read(buffer) }
+func (l linked) Close() error                    { l.end(); l.from.Close(); return l.Conn.Close() }
+
+func over(g *nativetest.Group, l link) func(*Config) {
+	var mutex sync.Mutex
+	var free time.Time
+	// due is when some bytes that leave now arrive.
+	due := func(bytes int) time.Duration {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if free.Before(time.Now()) {
+			free = time.Now()
+		}
+		if l.bytesPerSecond > 0 {
+			free = free.Add(time.Duration(bytes) * time.Second / time.Duration(l.bytesPerSecond))
+		}
+		return time.Until(free) + l.delay
+	}
+	carry := func(life context.Context, conn net.Conn, to *io.PipeWriter) (err error) {
+		for err == nil {
+			frame := make([]byte, frameHeader)
+			if _, err = io.ReadFull(conn, frame); err != nil {
+				break
+			}
+			frame = append(frame, make([]byte, int(frame[0])<<16|int(frame[1])<<8|int(frame[2]))...)
+			if _, err = io.ReadFull(conn, frame[frameHeader:]); l.change != nil {
+				l.change(frame)
+			}
+			for packet := range slices.Chunk(frame, 1500) {
+				if err == nil && sleep(life, due(len(packet))) == nil {
+					_, err = to.Write(packet)
+				}
+			}
+		}
+		return err
+	}
+	return func(config *Config) {
+		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := g.Dial(ctx, address)
+			if err != nil {
+				return nil, err
+			}
+			from, to := io.Pipe()
+			life, end := context.WithCancel(context.Background())
+			go func() { to.CloseWithError(carry(life, conn, to)) }()
+			return linked{conn, from, end}, nil
+		}
+	}
+}
