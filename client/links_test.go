@@ -1,12 +1,18 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"testing"
 	"time"
+
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 )
@@ -75,4 +81,23 @@ func over(g *nativetest.Group, l link) func(*Config) {
 			return linked{conn, from, end}, nil
 		}
 	}
+}
+
+func TestADamagedNameOfTheGroupCostsOneConnection(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		name := fmt.Sprintf("%x", g.Group().ID)
+		var damaged atomic.Bool
+		c := connect(t, g, over(g, link{change: func(frame []byte) {
+			// The same digits in another order take the same room in Huffman's code.
+			good, bad := hpack.AppendHuffmanString(nil, name), hpack.AppendHuffmanString(nil, name[1:]+name[:1])
+			if at := bytes.Index(frame, good); at >= 0 && !damaged.Swap(true) {
+				copy(frame[at:], bad)
+			}
+		}}))
+		do(t, c, Get("k"))
+		g.Replicas[0].Disconnect()
+		if do(t, c, Get("k")); !damaged.Load() || c.Group() != g.Group().ID {
+			t.Fatalf("the client knows the group %s as %x", name, c.Group())
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -40,7 +41,11 @@ func (c *Client) run(connection *connection) error {
 		_, err := stream.Recv()
 		return err
 	}
-	if err := c.checkGroup(strings.Join(headers["keelhaul-group"], "")); err != nil {
+	group := strings.Join(headers["keelhaul-group"], "")
+	if strings.Join(headers["keelhaul-check"], "") != pb.GroupCheck(group) {
+		return errors.New("the group's name was damaged on its way, or the replica is of an earlier version")
+	}
+	if err := c.checkGroup(group); err != nil {
 		return err
 	}
 	close(connection.open)

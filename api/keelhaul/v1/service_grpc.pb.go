@@ -49,7 +49,8 @@ type KeelhaulClient interface {
 	// Stream makes many calls at once. They are answered in any order. A replica
 	// that is serving sends its response headers at once; wait for them, and no
 	// write is left in doubt by one that is not. The header keelhaul-group is
-	// the group's id, in hexadecimal.
+	// the group's id, in hexadecimal, and keelhaul-check is the first 8 bytes of H
+	// of that text, likewise.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Calls, Replies], error)
 	// Watch is a history read that does not end. The call holds a Request with a
 	// HistoryRequest, and each reply a Response with a HistoryResponse that
@@ -170,7 +171,8 @@ type KeelhaulServer interface {
 	// Stream makes many calls at once. They are answered in any order. A replica
 	// that is serving sends its response headers at once; wait for them, and no
 	// write is left in doubt by one that is not. The header keelhaul-group is
-	// the group's id, in hexadecimal.
+	// the group's id, in hexadecimal, and keelhaul-check is the first 8 bytes of H
+	// of that text, likewise.
 	Stream(grpc.BidiStreamingServer[Calls, Replies]) error
 	// Watch is a history read that does not end. The call holds a Request with a
 	// HistoryRequest, and each reply a Response with a HistoryResponse that

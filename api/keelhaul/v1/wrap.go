@@ -7,6 +7,7 @@ package keelhaulv1
 //go:generate ../../../tools/generate.sh
 
 import (
+	"encoding/hex"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
@@ -100,4 +101,10 @@ func appendMessage(buffer []byte, m message) []byte {
 	// Encoding fails only for required fields and foreign types; we have neither.
 	_, _ = m.MarshalToSizedBufferVT(buffer[start:])
 	return buffer
+}
+
+// GroupCheck returns the header keelhaul-check that goes with a header keelhaul-group.
+func GroupCheck(group string) string {
+	sum := checksum.Of([]byte(group))
+	return hex.EncodeToString(sum[:8])
 }

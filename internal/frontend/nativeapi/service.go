@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -29,12 +30,28 @@ type Service struct {
 	pb.UnimplementedKeelhaulServer
 	backend backend.Backend
 	broker  *watch.Broker
-	group   string
+	// group is its id in hexadecimal, and check a checksum that is as old.
+	group, check string
 }
 
 // New returns a service. The broker stays the caller's to close.
 func New(b backend.Backend, broker *watch.Broker) *Service {
-	return &Service{backend: b, broker: broker, group: strconv.FormatUint(b.Group().ID, 16)}
+	group := groupOf(b)
+	return &Service{backend: b, broker: broker, group: group, check: pb.GroupCheck(group)}
+}
+
+func groupOf(b backend.Backend) string { return strconv.FormatUint(b.Group().ID, 16) }
+
+// groupHeaders name the group. A client believes the first name for good, so a corrupt one must not get a good checksum.
+func (s *Service) groupHeaders() metadata.MD {
+	group, again := s.group, groupOf(s.backend)
+	if group == again {
+		return metadata.Pairs("keelhaul-group", group, "keelhaul-check", pb.GroupCheck(again))
+	}
+	if pb.GroupCheck(group) != s.check {
+		group = again
+	}
+	return metadata.Pairs("keelhaul-group", group, "keelhaul-check", s.check)
 }
 
 // Register adds the service to a gRPC server.

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/metadata"
-
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
@@ -74,7 +72,7 @@ func (s *Service) Stream(wire pb.Keelhaul_StreamServer) error {
 	if err := context.Cause(ctx); err != nil {
 		return s.unavailable(err)
 	}
-	if err := wire.SendHeader(metadata.Pairs("keelhaul-group", s.group)); err != nil {
+	if err := wire.SendHeader(s.groupHeaders()); err != nil {
 		return err
 	}
 	st := &stream{service: s, caller: caller, wire: wire, wake: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
