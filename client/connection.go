@@ -26,6 +26,7 @@ var errSilent = errors.New("the replica is silent")
 // a failure, the replica gets a new one.
 type connection struct {
 	replica *replica
+	serial  uint64
 	ctx     context.Context
 	close   context.CancelCauseFunc
 	wake    chan struct{}
@@ -61,6 +62,8 @@ func (c *Client) connect(to *replica, now time.Time) *connection {
 	connection.present(c.witness.seals)
 	to.connection = connection
 	c.replicas.connections++
+	c.replicas.made++
+	connection.serial = c.replicas.made
 	c.goroutines.Go(func() { c.broke(connection, c.run(connection)) })
 	return connection
 }
@@ -93,7 +96,10 @@ func (c *Client) broke(connection *connection, err error) {
 	trouble := errors.New(status.Convert(err).Message())
 	if connection.replica.connection == connection && status.Code(err) == codes.Unauthenticated {
 		// The first may be of a certificate that has since been renewed, or be due to one corrupt replica.
-		if c.replicas.rebuffs++; c.replicas.rebuffs > 1 {
+		// So may be those of all connections that were made before it.
+		if c.replicas.rebuffed == 0 {
+			c.replicas.rebuffed = c.replicas.made
+		} else if connection.serial > c.replicas.rebuffed {
 			trouble = ErrRevoked
 		}
 	}

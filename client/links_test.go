@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 )
@@ -99,5 +101,22 @@ func TestADamagedNameOfTheGroupCostsOneConnection(t *testing.T) {
 		if do(t, c, Get("k")); !damaged.Load() || c.Group() != g.Group().ID {
 			t.Fatalf("the client knows the group %s as %x", name, c.Group())
 		}
+	})
+}
+
+func TestOnlyANewConnectionShowsThatTheCertificateIsRevoked(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g, neverHedge)
+		do(t, c, Add("n", 1))
+		c.mutex.Lock()
+		home, spare := c.replicas.order[0].connection, c.connect(c.replicas.order[1], time.Now())
+		c.unlock()
+		g.Set(faults{Held: true})
+		errs := start(t.Context(), c, Add("n", 1), 1)
+		for _, old := range []*connection{home, spare} {
+			c.broke(old, status.Error(codes.Unauthenticated, "revoked"))
+		}
+		g.Set(faults{})
+		succeed(t, errs)
 	})
 }

@@ -25,9 +25,11 @@ func (r *replica) available(now time.Time) bool { return !now.Before(r.rested) }
 type replicas struct {
 	order       []*replica
 	connections int
-	// failures counts the connections that have failed since the last answer, and rebuffs
-	// those of them that were told that the certificate is revoked.
-	failures, rebuffs int
+	// failures counts the connections that have failed since the last answer.
+	failures int
+	// made counts all connections. rebuffed is what it was when the first since the last answer was
+	// told that the certificate is revoked, or zero.
+	made, rebuffed uint64
 
 	homing homing
 	// relieved is when it last left a home that was under repair.
