@@ -79,6 +79,9 @@ func (c *Client) tick() {
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 {
+		return ctx.Err()
+	}
 	select {
 	case <-time.After(duration):
 	case <-ctx.Done():

@@ -50,6 +50,7 @@ type attempt struct {
 	queued     time.Time
 	sent       time.Time // Zero until it leaves.
 	large      bool
+	size       int // Of a large one.
 }
 
 // callTable holds the calls in flight, oldest first, and their attempts.
@@ -113,7 +114,8 @@ func (t *callTable) newAttempt(call *call, connection *connection, now time.Time
 	}
 	t.attempts[a.id] = a
 	if a.large = len(call.request) > largeBytes; a.large {
-		connection.large++
+		a.size = len(call.request)
+		connection.large += a.size
 	}
 	if call.attempts == nil {
 		call.attempts = call.room[:0]
@@ -127,7 +129,7 @@ func (t *callTable) newAttempt(call *call, connection *connection, now time.Time
 func (t *callTable) drop(a *attempt, unexecuted bool) {
 	delete(t.attempts, a.id)
 	if a.large {
-		a.connection.large--
+		a.connection.large -= a.size
 	}
 	call := a.call
 	call.attempts = slices.DeleteFunc(call.attempts, func(other *attempt) bool { return other == a })

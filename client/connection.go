@@ -8,14 +8,16 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
 const (
 	// A replica answers or refuses within a few seconds, so a connection that
 	// owes a reply and is silent for this long is dead.
 	deadAfter = 10 * time.Second
+	// Requests are taken to leave at slowestBytes a second, for longestSending at most.
+	slowestBytes, longestSending = 64 << 10, 15 * time.Second
+	// What is arriving may be for a watch, so it excuses a connection only for longestReply.
+	longestReply = 10 * time.Minute
 	// spareLife is how long an unused connection, other than home's, is kept.
 	spareLife = 5 * time.Second
 )
@@ -30,22 +32,25 @@ type connection struct {
 	ctx     context.Context
 	close   context.CancelCauseFunc
 	wake    chan struct{}
-	// api may be used once open is closed.
-	open chan struct{}
-	api  pb.KeelhaulClient
+	// open is closed once the replica has shown that it serves this group.
+	open     chan struct{}
+	arrivals arrivals
 	// Whoever has sent to testifying may use testified.
 	testifying chan struct{}
 	testified  bool
 
 	// The client's mutex guards the rest.
-	queue []*attempt
-	// large counts the large attempts that await a reply.
+	channels []*channel
+	queue    []*attempt
+	// large is the bytes of the large attempts that await a reply.
 	large int
 	// seals are to be presented with the next message.
 	seals [][]byte
 	probe probe
 
 	used, answered time.Time
+	// fed is when a large message was last seen to be arriving.
+	fed time.Time
 	// owing is when it was first given a call since it was last heard, or zero.
 	owing time.Time
 	// asked is whether one of those calls has been sent.
@@ -64,7 +69,10 @@ func (c *Client) connect(to *replica, now time.Time) *connection {
 	c.replicas.connections++
 	c.replicas.made++
 	connection.serial = c.replicas.made
-	c.goroutines.Go(func() { c.broke(connection, c.run(connection)) })
+	c.goroutines.Go(func() {
+		c.broke(connection, c.run(connection))
+		c.closeChannels(connection)
+	})
 	return connection
 }
 
@@ -109,6 +117,18 @@ func (c *Client) broke(connection *connection, err error) {
 	}
 }
 
+// dead allows for a large reply that is arriving, and for large requests that may still be leaving.
+func (n *connection) dead(now time.Time) bool {
+	if n.owing.IsZero() {
+		return false
+	}
+	if n.arrivals.underWay(now) {
+		n.fed = now
+	}
+	sending := min(time.Duration(n.large)*time.Second/slowestBytes, longestSending)
+	return now.Sub(n.owing) > deadAfter+sending && (now.Sub(n.fed) > deadAfter || now.Sub(n.owing) > longestReply)
+}
+
 // closeUseless closes the connections that are dead, and those that are spare.
 func (c *Client) closeUseless(now time.Time) {
 	if c.replicas.connections == 0 {
@@ -117,12 +137,24 @@ func (c *Client) closeUseless(now time.Time) {
 	for rank, one := range slices.Clone(c.replicas.order) {
 		switch connection := one.connection; {
 		case connection == nil:
-		case !connection.owing.IsZero() && now.Sub(connection.owing) > deadAfter:
+		case connection.dead(now):
 			c.fail(connection, errSilent, now)
-		case rank > 0 && connection.owing.IsZero() && now.Sub(connection.used) > spareLife:
+		case rank > 0 && connection.owing.IsZero() && now.Sub(connection.used) > spareLife && !c.awaits(connection, now):
 			c.disconnect(connection, errSilent, now)
 		}
 	}
+}
+
+// awaits reports whether a large message is arriving on a connection on which a call waits.
+func (c *Client) awaits(connection *connection, now time.Time) bool {
+	if connection.arrivals.underWay(now) {
+		for _, a := range c.calls.attempts {
+			if a.connection == connection {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // fail closes a connection, and gives its replica a rest.

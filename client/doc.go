@@ -46,5 +46,6 @@ package client
 //	witness, epoch           the newest stamp and seal, and news of a reset
 //	replicas, hedge, homing  which replica is home, when to leave it, and when to go back
 //	connection, stream       one replica's connection, and its two goroutines
+//	arrivals, vigil          telling a slow link from a silent replica
 //	alarm                    the one timer
 //	lease, lock, watch       what is built on calls

@@ -20,7 +20,8 @@ import (
 // Every copy of a write crosses every replica's link. On thin links a large one
 // takes most of a second, and holds up all behind it, and copies of those would
 // leave no room for anything else. So a connection that carries a large call is
-// judged by how long large calls have lately taken.
+// judged by how long large calls have lately taken. Nor is a call copied while a large
+// reply is arriving where it waits: the copy's would only share the link with that.
 type hedge struct {
 	scout *call
 	// next is the earliest time for another copy, and gap the last wait for one.
@@ -156,6 +157,10 @@ func (c *Client) scout(now time.Time) {
 		}
 		h.gap = h.patience(now)
 	}
+	if slices.ContainsFunc(scout.attempts, func(a *attempt) bool { return a.awaitsLink(now) }) {
+		c.closeRivals(scout, now)
+		return
+	}
 	if h.groupWaiting && !h.excused {
 		h.excused, h.next = true, now.Add(excuse+rand.N(excuse/4))
 		return
@@ -175,6 +180,31 @@ func (c *Client) scout(now time.Time) {
 	}
 	h.next = now.Add(max(h.gap, h.allowance(scout.attempts[len(scout.attempts)-1].connection)))
 	c.wakeBy(h.next)
+}
+
+// awaitsLink reports whether its reply may be arriving, or be behind one that is. If the bytes may
+// be a watch's, that is believed for only half of the time that the call has.
+func (a *attempt) awaitsLink(now time.Time) bool {
+	deadline, limited := a.call.ctx.Deadline()
+	if !limited {
+		deadline = a.call.deadline
+	}
+	return a.connection.arrivals.underWay(now) && (!a.connection.watched() || now.Sub(a.queued) < deadline.Sub(a.queued)/2)
+}
+
+// closeRivals is for copies that were sent before the first bytes of a large reply had come. If their
+// replies take long too, they share a thin link, and only one is left to arrive: home's, if it has one.
+func (c *Client) closeRivals(scout *call, now time.Time) {
+	var rivals []*connection
+	for _, one := range c.replicas.order {
+		late := func(a *attempt) bool { return a.connection == one.connection && now.Sub(a.queued) > stepTime }
+		if slices.ContainsFunc(scout.attempts, late) && one.connection.arrivals.underWay(now) {
+			rivals = append(rivals, one.connection)
+		}
+	}
+	for _, rival := range rivals[min(len(rivals), 1):] {
+		c.disconnect(rival, errSilent, now)
+	}
 }
 
 // overdue returns the newest call whose latest attempt is late, if any is. On a

@@ -10,9 +10,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -59,13 +61,16 @@ func over(g *nativetest.Group, l link) func(*Config) {
 			if _, err = io.ReadFull(conn, frame); err != nil {
 				break
 			}
-			frame = append(frame, make([]byte, int(frame[0])<<16|int(frame[1])<<8|int(frame[2]))...)
+			frame = slices.Concat(frame, make([]byte, int(frame[0])<<16|int(frame[1])<<8|int(frame[2])))
 			if _, err = io.ReadFull(conn, frame[frameHeader:]); l.change != nil {
 				l.change(frame)
 			}
 			for packet := range slices.Chunk(frame, 1500) {
-				if err == nil && sleep(life, due(len(packet))) == nil {
-					_, err = to.Write(packet)
+				if err := sleep(life, due(len(packet))); err != nil {
+					return err
+				}
+				if _, err := to.Write(packet); err != nil {
+					return err
 				}
 			}
 		}
@@ -83,6 +88,28 @@ func over(g *nativetest.Group, l link) func(*Config) {
 			return linked{conn, from, end}, nil
 		}
 	}
+}
+
+func TestLargeRepliesCrossAThinLink(t *testing.T) {
+	simulate(t, 5, func(t *testing.T, g *nativetest.Group) {
+		c, writer := connect(t, g, over(g, link{bytesPerSecond: 60_000})), connect(t, g)
+		before := do(t, c, Get("plan")).Stamp
+		do(t, writer, Put("plan", make([]byte, 1_000_000)))
+		do(t, c, Get("plan"))
+		changes, _ := follow(t.Context(), c, Key("plan"), before)
+		time.Sleep(30 * time.Second) // The reply comes twice if the client goes back to its first home meanwhile.
+		await(t, changes)
+	})
+}
+
+func TestAWatchOpensOverAFarLink(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		writer := connect(t, g)
+		before := do(t, writer, Get("k")).Stamp
+		do(t, writer, Put("k", nil))
+		changes, _ := follow(t.Context(), connect(t, g, over(g, link{delay: 900 * time.Millisecond})), Key("k"), before)
+		await(t, changes)
+	})
 }
 
 func TestADamagedNameOfTheGroupCostsOneConnection(t *testing.T) {
@@ -118,5 +145,33 @@ func TestOnlyANewConnectionShowsThatTheCertificateIsRevoked(t *testing.T) {
 		}
 		g.Set(faults{})
 		succeed(t, errs)
+	})
+}
+
+func TestMoreWatchesThanAConnectionHasStreams(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes 100,000 goroutines, which is too many for the race detector")
+	}
+	const streams, watches = 1 << 14, 1<<14 + 50
+	synctest.Test(t, func(t *testing.T) {
+		g := nativetest.StartInMemory(1, grpc.MaxConcurrentStreams(streams))
+		t.Cleanup(g.Close)
+		c := connect(t, g)
+		before := do(t, c, Get("k")).Stamp
+		var heard atomic.Int64
+		for range watches {
+			go func() {
+				for _, err := range c.Watch(t.Context(), Key("k"), before) {
+					if err == nil {
+						heard.Add(1)
+					}
+				}
+			}()
+		}
+		time.Sleep(100 * time.Millisecond)
+		do(t, c, Put("k", nil))
+		if time.Sleep(500 * time.Millisecond); heard.Load() != watches {
+			t.Fatalf("%d of %d watches heard of the change", heard.Load(), watches)
+		}
 	})
 }

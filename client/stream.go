@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -21,17 +22,17 @@ const (
 	maxReplyBytes = 256 << 20
 	// A fixed window spares the pings with which gRPC would size one.
 	windowBytes = 4 << 20
+	// channelStreams is a little below what a replica allows on one socket. Further ones would wait.
+	channelStreams = 16000
 )
 
 // run connects, and then reads replies until the stream ends.
 func (c *Client) run(connection *connection) error {
-	channel, err := grpc.NewClient("passthrough:///"+connection.replica.address, c.dialOptions()...)
+	channel, err := c.joinChannel(connection)
 	if err != nil {
 		return err
 	}
-	defer channel.Close()
-	connection.api = pb.NewKeelhaulClient(channel)
-	stream, err := connection.api.Stream(connection.ctx)
+	stream, err := pb.NewKeelhaulClient(channel).Stream(connection.ctx)
 	if err != nil {
 		return err
 	}
@@ -58,6 +59,7 @@ func (c *Client) run(connection *connection) error {
 		if err != nil {
 			return err
 		}
+		connection.arrivals.whole(message.SizeVT())
 		if len(message.Seal) > 0 {
 			seal = message.Seal
 		}
@@ -142,13 +144,56 @@ func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
 	return message
 }
 
-func (c *Client) dialOptions() []grpc.DialOption {
+// channel is one socket of a connection. Only very many watches need a second.
+type channel struct {
+	*grpc.ClientConn
+	streams int
+}
+
+// joinChannel returns a channel with room for one more stream.
+func (c *Client) joinChannel(connection *connection) (*channel, error) {
+	c.mutex.Lock()
+	defer c.unlock()
+	if err := context.Cause(connection.ctx); err != nil {
+		return nil, err
+	}
+	at := slices.IndexFunc(connection.channels, func(one *channel) bool { return one.streams < channelStreams })
+	if at < 0 {
+		conn, err := grpc.NewClient("passthrough:///"+connection.replica.address, c.dialOptions(&connection.arrivals)...)
+		if err != nil {
+			return nil, err
+		}
+		at, connection.channels = len(connection.channels), append(connection.channels, &channel{ClientConn: conn})
+	}
+	connection.channels[at].streams++
+	return connection.channels[at], nil
+}
+
+func (n *connection) watched() bool { return len(n.channels) > 0 && n.channels[0].streams > 1 }
+
+func (c *Client) leaveChannel(one *channel) {
+	c.mutex.Lock()
+	defer c.unlock()
+	one.streams--
+}
+
+// closeChannels is for a connection that has been closed, which gets no new ones.
+func (c *Client) closeChannels(connection *connection) {
+	c.mutex.Lock()
+	channels := connection.channels
+	c.unlock()
+	for _, one := range channels {
+		one.Close()
+	}
+}
+
+func (c *Client) dialOptions(arrivals *arrivals) []grpc.DialOption {
 	security := insecure.NewCredentials()
 	if c.config.TLS != nil {
 		security = credentials.NewTLS(c.config.TLS)
 	}
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(security),
+		grpc.WithTransportCredentials(observed{security, arrivals}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(maxReplyBytes)),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),

@@ -28,9 +28,6 @@ type Event struct {
 	Previous *Entry
 }
 
-// A replica shows every second that it is alive, even when nothing changes.
-const watchSilence = 3 * time.Second
-
 // Watch yields every change to a span after a stamp, once each and in order,
 // across any failure of replicas. Give it the stamp of a read to miss nothing
 // since that read, or the zero Stamp to begin when the loop does.
@@ -41,7 +38,7 @@ const watchSilence = 3 * time.Second
 // read's stamp.
 func (c *Client) Watch(ctx context.Context, span Span, after Stamp) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
-		w := watch{client: c, span: span, after: after, yield: yield}
+		w := watch{client: c, span: span, after: after, yield: yield, vigil: vigil{client: c}}
 		if err := w.run(ctx); err != errStopped {
 			yield(Change{}, err)
 		}
@@ -60,6 +57,7 @@ type watch struct {
 	after    Stamp
 	yield    func(Change, error) bool
 	failures int
+	vigil    vigil
 }
 
 func (w *watch) run(ctx context.Context) error {
@@ -93,9 +91,8 @@ func (w *watch) follow(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(stay, cancel)()
 	defer context.AfterFunc(connection.ctx, cancel)()
-	// It runs only while waiting for the replica: a slow caller is not its fault.
-	silence := time.AfterFunc(watchSilence, func() { w.client.broke(connection, errSilent) })
-	defer silence.Stop()
+	w.vigil.start(connection)
+	defer w.vigil.stop(false)
 	select {
 	case <-connection.open:
 	case <-streamCtx.Done():
@@ -108,28 +105,33 @@ func (w *watch) follow(ctx context.Context) error {
 		return errResume
 	}
 
-	silence.Stop()
+	w.vigil.stop(false)
 	if err := w.client.testify(streamCtx, connection); errors.Is(err, ErrRevoked) {
 		return ErrRevoked
 	} else if err != nil {
 		return errResume
 	}
-	silence.Reset(watchSilence)
+	channel, err := w.client.joinChannel(connection)
+	if err != nil {
+		return errResume
+	}
+	defer w.client.leaveChannel(channel)
+	w.vigil.start(connection)
 
 	request := pb.WrapRequest(&pb.Request{Op: &pb.Request_History{History: &pb.HistoryRequest{
 		Key: []byte(w.span.start), RangeEnd: []byte(w.span.end), PrevKv: true,
 		StartRevision: int64(w.after.Index + 1), Epoch: w.after.Epoch,
 	}}})
-	stream, err := connection.api.Watch(streamCtx, &pb.Call{Wrapped: request})
-	replies := watchReplies{stream: stream, request: request}
+	stream, err := pb.NewKeelhaulClient(channel).Watch(streamCtx, &pb.Call{Wrapped: request})
+	replies := watchReplies{stream: stream, request: request, arrivals: &connection.arrivals}
 	for err == nil {
 		var response *pb.Response
 		if response, err = replies.next(); err == nil {
-			silence.Stop()
+			w.vigil.stop(response == nil || len(response.GetHistory().GetEvents()) > 0)
 			if err := w.deliver(ctx, response, replies.seal, connection.replica); err != nil {
 				return err
 			}
-			silence.Reset(watchSilence)
+			w.vigil.start(connection)
 		}
 	}
 	if streamCtx.Err() == nil {
@@ -164,9 +166,10 @@ var errLostReply = errors.New("a reply was lost on its way")
 
 // watchReplies checks one stream's replies.
 type watchReplies struct {
-	stream  pb.Keelhaul_WatchClient
-	request []byte
-	count   uint64
+	stream   pb.Keelhaul_WatchClient
+	request  []byte
+	arrivals *arrivals
+	count    uint64
 	// seal came with the last reply.
 	seal []byte
 }
@@ -177,6 +180,7 @@ func (r *watchReplies) next() (*pb.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.arrivals.whole(reply.SizeVT())
 	if r.seal = reply.Seal; len(reply.Wrapped) == 0 {
 		if reply.Responses != r.count {
 			return nil, errLostReply

@@ -2,7 +2,6 @@ package nativeapi
 
 import (
 	"errors"
-	"sync"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -14,7 +13,7 @@ import (
 const heartbeat = time.Second
 
 func (s *Service) Watch(call *pb.Call, wire pb.Keelhaul_WatchServer) error {
-	out := &watchWire{call: call, wire: wire, backend: s.backend}
+	out := &watchWire{call: call, wire: wire, backend: s.backend, turn: make(chan struct{}, 1)}
 	wanted, code := historyRequest(call.Wrapped)
 	if code != pb.Error_ERROR_NONE {
 		return out.send(out.wrap(&pb.Response{Error: code}))
@@ -82,10 +81,16 @@ type watchWire struct {
 	wire    pb.Keelhaul_WatchServer
 	backend backend.Backend
 
-	mutex sync.Mutex
+	// turn guards the rest. A turn lasts as long as a slow link takes, and waiting for a mutex would stop simulated time.
+	turn  chan struct{}
 	timer *time.Timer // Nil unless the heartbeat is running.
 	// sent counts the responses.
 	sent uint64
+}
+
+func (w *watchWire) takeTurn() (end func()) {
+	w.turn <- struct{}{}
+	return func() { <-w.turn }
 }
 
 // wrap makes the next reply, which is to be sent before another is made.
@@ -99,8 +104,7 @@ func (w *watchWire) wrap(response *pb.Response) *pb.Reply {
 }
 
 func (w *watchWire) send(reply *pb.Reply) error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	defer w.takeTurn()()
 	w.sent++
 	if w.timer != nil {
 		w.timer.Reset(heartbeat)
@@ -109,11 +113,9 @@ func (w *watchWire) send(reply *pb.Reply) error {
 }
 
 func (w *watchWire) startHeartbeat() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	defer w.takeTurn()()
 	w.timer = time.AfterFunc(heartbeat, func() {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
+		defer w.takeTurn()()
 		if w.timer != nil && w.wire.Send(&pb.Reply{Id: w.call.Id, Responses: w.sent}) == nil {
 			w.timer.Reset(heartbeat)
 		}
@@ -121,8 +123,7 @@ func (w *watchWire) startHeartbeat() {
 }
 
 func (w *watchWire) stopHeartbeat() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	defer w.takeTurn()()
 	w.timer.Stop()
 	w.timer = nil
 }

@@ -1,0 +1,87 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+)
+
+// arrivals tells a thin or far link from a silent replica. gRPC shows only whole messages, and a
+// large one can take longer than any patience, so this looks at a connection's bytes.
+type arrivals struct {
+	mutex sync.Mutex
+	// last is when any byte came.
+	last time.Time
+	// partial is about how many bytes belong to messages that are not whole yet. It was mark at grew,
+	// unless it has fallen since.
+	partial, mark int
+	grew          time.Time
+}
+
+const (
+	// A message is under way if it has grown by stepBytes within stepTime.
+	stepBytes, stepTime = 4 << 10, 2 * time.Second
+	// framing is more than HTTP/2 and TLS add to a small message.
+	framing = 256
+)
+
+func (a *arrivals) read(bytes int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.last = time.Now()
+	if a.partial += bytes; a.partial >= a.mark+stepBytes {
+		a.mark, a.grew = a.partial, a.last
+	}
+}
+
+// whole is told the size of each message. It errs on the side of nothing being under way.
+func (a *arrivals) whole(size int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.partial = max(a.partial-size-size/16-framing, 0)
+	a.mark = min(a.mark, a.partial)
+}
+
+// underWay reports whether a large message is arriving.
+func (a *arrivals) underWay(now time.Time) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.partial >= stepBytes && now.Sub(a.grew) < stepTime
+}
+
+// within reports whether any byte has come lately.
+func (a *arrivals) within(age time.Duration) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return time.Since(a.last) < age
+}
+
+// observed credentials report a socket's bytes, those of the handshake too.
+type observed struct {
+	credentials.TransportCredentials
+	arrivals *arrivals
+}
+
+func (o observed) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return o.TransportCredentials.ClientHandshake(ctx, authority, observedSocket{socket, o.arrivals})
+}
+
+func (o observed) Clone() credentials.TransportCredentials {
+	return observed{o.TransportCredentials.Clone(), o.arrivals}
+}
+
+type observedSocket struct {
+	net.Conn
+	arrivals *arrivals
+}
+
+func (s observedSocket) Read(buffer []byte) (int, error) {
+	n, err := s.Conn.Read(buffer)
+	if n > 0 {
+		s.arrivals.read(n)
+	}
+	return n, err
+}
