@@ -115,7 +115,8 @@ func (l *Lease) renew() {
 }
 
 func (l *Lease) renewed(asked time.Time, err error) {
-	if errors.Is(err, ErrLeaseNotFound) {
+	// Revoking a certificate may revoke its leases of over a minute.
+	if errors.Is(err, ErrLeaseNotFound) || errors.Is(err, ErrRevoked) && l.ttl > time.Minute {
 		l.end(fmt.Errorf("%w: %w", ErrLeaseLapsed, err))
 	}
 	if l.Err() != nil {

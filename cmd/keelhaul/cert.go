@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"text/tabwriter"
 	"time"
 
@@ -93,8 +94,8 @@ good until "keelhaul cert revoke NAME --old".`,
 		Use: "revoke NAME", Args: cobra.ExactArgs(1),
 		Short: "Withdraw a client's certificates",
 		Long: `Add a client to the signed list of revocations, and give the list to the running
-group, which ends that client's connections and watches. Its leases of up to a minute
-run out, and longer ones are revoked. Its other keys stay. It is safe to run again.
+group, which ends that client's connections and watches. Its leases run out, but those of
+over a minute that hold no key are revoked. Its other keys stay. It is safe to run again.
 
 Each replica keeps the list on its disks. It is also written to DIR/keys/rN/revoked.
 A replica that has that file remembers the revocation even if all disks are lost.`,
@@ -236,7 +237,7 @@ func (r *certRun) revoke() error {
 	return nil
 }
 
-// endLongLeases revokes a client's leases of over a minute. Shorter leases are left to
+// endLongLeases revokes a client's leases of over a minute that hold no key. The rest are left to
 // run out, since a client that is still working relies on its locks until then.
 func (r *certRun) endLongLeases(name string) error {
 	security, err := r.TLS()
@@ -259,16 +260,28 @@ func (r *certRun) endLongLeases(name string) error {
 	ids := listed.GetLeaseList().GetIds()
 	revoking, ctx := errgroup.WithContext(r.ctx)
 	revoking.SetLimit(256)
+	var spared atomic.Int64
 	for _, id := range ids {
 		revoking.Go(func() error {
-			if _, err := group.Do(ctx, client.RevokeLease(client.LeaseID(id))); !errors.Is(err, client.ErrLeaseNotFound) {
-				return err
+			held, err := group.Do(ctx, client.InspectLease(client.LeaseID(id)))
+			if len(held.Entries) > 0 || errors.Is(err, client.ErrTooMuchWork) {
+				spared.Add(1)
+				return nil
 			}
-			return nil
+			if err == nil {
+				_, err = group.Do(ctx, client.RevokeLease(client.LeaseID(id)))
+			}
+			if errors.Is(err, client.ErrLeaseNotFound) {
+				return nil
+			}
+			return err
 		})
 	}
 	if err = revoking.Wait(); err == nil && len(ids) > 0 {
-		_, err = fmt.Fprintf(r.out, "Ended its %d leases of over a minute, with their keys.\n", len(ids))
+		fmt.Fprintf(r.out, "Ended %d of its %d leases of over a minute.\n", len(ids)-int(spared.Load()), len(ids))
+	}
+	if err == nil && spared.Load() > 0 {
+		fmt.Fprintln(r.out, "The others hold keys, which may be locks that it still relies on. Once it has stopped, delete those keys and run this again.")
 	}
 	return err
 }

@@ -193,3 +193,14 @@ func TestRenewalCostsNoRequest(t *testing.T) {
 	g.Kill(4)()
 	g.awaitServing()
 }
+
+// The holder of a lock counts on its whole TTL, and may be cut off from the group.
+func TestRevocationGivesNobodyALockEarly(t *testing.T) {
+	g := startGroup(t, 1, true)
+	old, next := g.issue("old", "--write", "locks/"), g.issue("next", "--write", "locks/")
+	held := must(old.own.Lock(t.Context(), "locks/feeder", client.LockOptions{TTL: time.Hour}))
+	g.cert("revoke", "old")
+	if _, err := next.own.TryLock(t.Context(), "locks/feeder", client.LockOptions{}); held.Err() == nil && !errors.Is(err, client.ErrLocked) {
+		t.Error("while the first holder relies on the lock, the next gets: ", err)
+	}
+}
