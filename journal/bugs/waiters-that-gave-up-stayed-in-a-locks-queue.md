@@ -9,8 +9,8 @@ queue, and one of them later held the lock without knowing.
 not at all after a failed read.
 
 **Fix.** After any failure a waiter leaves if any older key is in the queue, and repeats that for ten seconds if it is
-refused. A retry that took up the place of a call which then left joins again. It used to be told that its lease had
+refused. A retry that took up the place of a call which then left is told to call again. It used to be told that its lease had
 ended.
 
 **Test.** `TestWaiterLeavesThoughTheOneBeforeItHasJustLeft`, `TestWaiterLeavesThoughItsFirstTryIsRefused` and
-`TestRetryOutlivesTheCallWhosePlaceItTook`.
+`TestRetryWhosePlaceHasGoneIsToldToCallAgain`.

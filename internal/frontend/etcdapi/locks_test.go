@@ -133,15 +133,26 @@ func TestWaiterLeavesThoughItsFirstTryIsRefused(t *testing.T) {
 	})
 }
 
-func TestRetryOutlivesTheCallWhosePlaceItTook(t *testing.T) {
+func TestRetryWhosePlaceHasGoneIsToldToCallAgain(t *testing.T) {
 	play(t, func(s *scene) {
 		s.enter(1)
 		first, retry := s.enter(2), s.enter(2)
 		first.giveUp()
 		s.settle()
-		if s.release(1); !retry.holds() {
+		if s.release(1); !retry.done.Load() || retry.err != rpctypes.ErrGRPCTimeout || !s.enter(2).holds() {
 			s.Errorf("with a live lease it got %v", retry.err)
 		}
+	})
+}
+
+func TestAbandonedCallDoesNotUndoAnUnlock(t *testing.T) {
+	play(t, func(s *scene) {
+		s.enter(1)
+		s.enter(2)
+		s.enter(2) // a retry, whose connection dies in silence
+		s.release(2)
+		s.release(1)
+		s.expectQueue(0)
 	})
 }
 

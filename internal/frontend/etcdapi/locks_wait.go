@@ -59,7 +59,10 @@ func (p *place) amend(change func()) {
 	p.checksum = damage ^ p.sum()
 }
 
-var errRejoin = errors.New("the place is gone, but its lease may not be")
+var (
+	errPlaceLost = errors.New("the place is gone, but its lease is not")
+	errRejoin    = errors.New("the place was stale, and has been given up")
+)
 
 // contend joins a queue, and waits until nobody is ahead.
 func (s *Service) contend(ctx context.Context, p *place) (*queuepb.CampaignResponse, error) {
@@ -156,7 +159,12 @@ func (s *Service) advance(ctx context.Context, p *place) (*queuepb.CampaignRespo
 		if own {
 			return nil, errLeaseEnded
 		}
-		return nil, errRejoin
+		// Its client may have unlocked, and stopped listening. One that listens calls again.
+		lease, err := s.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: p.lease})
+		if lease.GetTTL() < 0 {
+			return nil, errLeaseEnded
+		}
+		return nil, cmp.Or(err, errPlaceLost)
 	}
 	if before := response.GetTxn().Results[0].GetRange().GetKvs(); len(before) > 0 {
 		return nil, s.awaitDeletion(ctx, before[0].Key, int64(response.Header.Index))
