@@ -22,34 +22,20 @@ import (
 
 const probeInterval, probeTimeout = 2 * time.Second, batcher.LongestWait + time.Second
 
-const maxFailedProbes = 4
+const maxFailedProbes, promptly = 4, time.Second / 2
 
 // probe repeatedly connects to the replica's own three ports, as a new client or peer would, to
 // detect a hang. Any reply counts as healthy, even a refusal, and so does a failure to connect: only
 // silence shows a hang. One silent probe is tolerated, because a replica that is merely overloaded
 // must not restart.
-//
-// Some calls need no other replica, so those must really be answered. They too can fail in a flood,
-// but then connections are being evicted.
 func (s *server) probe(ctx context.Context, clients, web net.Addr) error {
-	port := door{address: clients, announce: s.listener.ExpectProbe}
-	if s.config.ClientsNeedTLS() {
-		port.tls = &tls.Config{Certificates: []tls.Certificate{s.config.PeerCertificate}, RootCAs: s.config.Authority, ServerName: "localhost"}
-	}
-	for failures := uint(0); ; {
-		evicted := s.metrics.evictions.Load()
-		// A histogram whose count is corrupt makes this spin for ever, which is a hang like any other.
-		_, shut := s.metrics.registry.Gather()
-		shut = errors.Join(shut, port.answers(ctx))
-		if failures++; shut == nil || s.metrics.evictions.Load() != evicted || ctx.Err() != nil {
-			failures = 0
-		}
-		if failures < maxFailedProbes {
-			shut = nil
-		}
-		if err := errors.Join(s.network.Check(ctx), s.broker.Check(), shut); err != nil {
+	port := s.door(clients, s.listener.ExpectProbe)
+	for {
+		if err := errors.Join(s.network.Check(ctx), s.broker.Check()); err != nil {
 			return fmt.Errorf("%w: %w", errDamaged, err)
 		}
+		// A histogram whose count is corrupt makes this spin for ever, which is a hang like any other.
+		_, _ = s.metrics.registry.Gather()
 		if !port.silent(ctx) && showsStatus(ctx, web) {
 			s.watchdog.idle[clientPort].Store(-maxIdle / 2)
 		}
@@ -57,6 +43,28 @@ func (s *server) probe(ctx context.Context, clients, web net.Addr) error {
 		case <-ctx.Done():
 			return nil
 		case <-time.After(probeInterval):
+		}
+	}
+}
+
+// examine demands real answers of what needs no other replica. It runs beside probe, so that a slow
+// port does not starve the watchdog. In a flood its calls may fail, but then connections are being evicted.
+func (s *server) examine(ctx context.Context, clients net.Addr) error {
+	port := s.door(clients, func(net.Addr) {})
+	for failures := uint(0); ; {
+		evicted := s.metrics.evictions.Load()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(probeInterval):
+		}
+		_, err := s.metrics.registry.Gather()
+		err = errors.Join(err, port.answers(ctx))
+		if failures++; err == nil || s.metrics.evictions.Load() != evicted || ctx.Err() != nil {
+			failures = 0
+		}
+		if failures >= maxFailedProbes {
+			return fmt.Errorf("%w: %w", errDamaged, err)
 		}
 	}
 }
@@ -77,6 +85,14 @@ type door struct {
 	tls *tls.Config
 	// announce is told where each connection comes from.
 	announce func(from net.Addr)
+}
+
+func (s *server) door(address net.Addr, announce func(net.Addr)) door {
+	d := door{address: address, announce: announce}
+	if s.config.ClientsNeedTLS() {
+		d.tls = &tls.Config{Certificates: []tls.Certificate{s.config.PeerCertificate}, RootCAs: s.config.Authority, ServerName: "localhost"}
+	}
+	return d
 }
 
 func (d door) dialer() (dial dialFunc, reached *atomic.Bool) {
@@ -119,9 +135,14 @@ func (d door) silent(ctx context.Context) bool {
 	return err != nil && time.Since(began) > probeTimeout*9/10
 }
 
-// answers returns an error unless both gRPC and JSON answer a call that needs no other replica.
+// answers returns an error if gRPC or JSON fails a call that needs no other replica. A port that is
+// slow may only be overloaded, so then it returns nil.
 func (d door) answers(ctx context.Context) error {
-	if err := d.call(ctx, grpc_health_v1.Health_Check_FullMethodName, new(grpc_health_v1.HealthCheckRequest), new(grpc_health_v1.HealthCheckResponse)); err != nil {
+	began := time.Now()
+	err := d.call(ctx, grpc_health_v1.Health_Check_FullMethodName, new(grpc_health_v1.HealthCheckRequest), new(grpc_health_v1.HealthCheckResponse))
+	if time.Since(began) > promptly {
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("the client port fails gRPC: %w", err)
 	}
 	scheme := "http://"
@@ -130,7 +151,7 @@ func (d door) answers(ctx context.Context) error {
 	}
 	dial, reached := d.dialer()
 	var version struct{ Etcdserver string }
-	err := getJSON(ctx, &http.Transport{DisableKeepAlives: true, DialContext: dial, TLSClientConfig: d.tls}, scheme+d.address.String()+"/version", &version)
+	err = getJSON(ctx, &http.Transport{DisableKeepAlives: true, DialContext: dial, TLSClientConfig: d.tls}, scheme+d.address.String()+"/version", &version)
 	if reached.Load() && version.Etcdserver == "" {
 		return errors.Join(errors.New("the client port fails JSON"), err)
 	}

@@ -153,6 +153,7 @@ func (s *server) run(ctx context.Context, progress func(needs uint64)) (err erro
 	running.Go(func() { s.reviewFiles(ctx) })
 	running.Go(func() { stop(s.paceCollector(ctx)) })
 	running.Go(func() { stop(watchTables(ctx, sampleMessages())) })
+	running.Go(func() { stop(s.examine(ctx, clients.Addr())) })
 	running.Go(func() { stop(s.probe(ctx, clients.Addr(), web.Addr())) })
 	running.Go(func() {
 		stop(fmt.Errorf("client port closed: %w", errors.Join(s.listener.Serve(clients), net.ErrClosed)))

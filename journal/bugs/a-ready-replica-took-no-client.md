@@ -8,7 +8,7 @@
 **Cause.** The limits had no checksum, and any error satisfied the replica's probe of its own port.
 
 **Fix.** The limits are part of the settings that are hashed each second. The probe also makes one call of gRPC and one of JSON that need no
-other replica. If they fail four times in a row while no connection is evicted, the worker ends.
+other replica. If they fail promptly, four times in a row while no connection is evicted, the worker ends.
 
 **Test.** `TestCorruptLimitsOfThePortAreNoticed` and `TestPortThatDropsEveryClientFailsItsProbe`.
 
