@@ -124,6 +124,11 @@ func (m *Machine) revoke(id int64) (finished bool) {
 		m.fail(pb.Error_ERROR_LEASE_NOT_FOUND)
 		return false
 	}
+	// A lease that was granted with all rights may hold keys that its owner can no longer write.
+	if m.client != 0 && l.owner.limited() == 0 && m.hasKeys(id) {
+		m.fail(pb.Error_ERROR_DENIED)
+		return false
+	}
 	m.request.maxWork = min(m.request.maxWork, m.limits.maxWorkFor(l.owner.limited()))
 	if l.ttl == 0 {
 		m.request.maxWork = min(m.request.maxWork, m.limits.sliceWork())
@@ -142,6 +147,14 @@ func (m *Machine) revoke(id int64) (finished bool) {
 		m.startLease(id, 0, l.owner)
 	}
 	return finished
+}
+
+func (m *Machine) hasKeys(id int64) (found bool) {
+	m.scan(attachments.under(id), func(_, _ []byte) bool {
+		found = true
+		return false
+	})
+	return found
 }
 
 // removeAttached deletes a lease's keys until the request reaches a limit, and reports whether none is left.

@@ -60,3 +60,16 @@ func TestNameWithAllRightsHasNoAccountAndSharesItsLeases(t *testing.T) {
 		}
 	}
 }
+
+func TestNarrowedClientCannotDeleteKeysByRevokingItsOldLease(t *testing.T) {
+	r, alice, revoke := newRig(t, Limits{}), OwnerOf("alice"), &pb.LeaseRevokeRequest{Id: 7}
+	r.as(alice.WithAllRights(), grant(7, 60))
+	r.as(OwnerOf("bob").WithAllRights(), leased("breaker", 7))
+	if got := r.as(alice, revoke); got != "DENIED" {
+		t.Error(got)
+	}
+	r.expect(del("breaker", ""), "deleted 1")
+	if got := r.as(alice, revoke); got != "ok" {
+		t.Error("without keys: ", got)
+	}
+}

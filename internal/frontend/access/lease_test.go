@@ -41,6 +41,8 @@ func TestLeaseStaysWithItsNameWhenItsRightsChange(t *testing.T) {
 			if other, own := ask("other", false, request), ask("feeder", !hadAll, request); other.Error != pb.Error_ERROR_LEASE_NOT_FOUND || own.Err() != nil {
 				t.Errorf("granted with all rights %t, %v: another name gets %v, and its own %v", hadAll, request, other.Error, own.Error)
 			}
+			// A narrowed client may revoke such a lease only when it has no keys.
+			ask("feeder", !hadAll, &pb.Request{Op: &pb.Request_DeleteRange{DeleteRange: &pb.DeleteRangeRequest{Key: []byte("feeder/7")}}})
 		}
 	}
 }
