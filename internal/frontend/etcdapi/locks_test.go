@@ -145,6 +145,18 @@ func TestRetryWhosePlaceHasGoneIsToldToCallAgain(t *testing.T) {
 	})
 }
 
+func TestLateCallDoesNotEndTheLeaseOfItsRetry(t *testing.T) {
+	play(t, func(s *scene) {
+		s.enter(1)
+		retry, late := s.enter(2), s.enter(2)
+		late.giveUp()
+		s.settle()
+		if s.release(1); !retry.done.Load() || retry.err != rpctypes.ErrGRPCTimeout {
+			s.Errorf("with a live lease it got %v", retry.err)
+		}
+	})
+}
+
 func TestAbandonedCallDoesNotUndoAnUnlock(t *testing.T) {
 	play(t, func(s *scene) {
 		s.enter(1)

@@ -152,14 +152,9 @@ func (s *Service) advance(ctx context.Context, p *place) (*queuepb.CampaignRespo
 	if err != nil {
 		return nil, err
 	}
-	// The place is not certain to be this call's own if an earlier call made it, which may
-	// have left since, or if there has been a reset.
-	own := p.epoch == response.Header.Epoch
 	if !response.GetTxn().GetSucceeded() {
-		if own {
-			return nil, errLeaseEnded
-		}
-		// Its client may have unlocked, and stopped listening. One that listens calls again.
+		// Another call with this lease may have left. Or the client has unlocked, and stopped
+		// listening, so the key must not come back. A client that listens calls again.
 		lease, err := s.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: p.lease})
 		if lease.GetTTL() < 0 {
 			return nil, errLeaseEnded
@@ -169,7 +164,7 @@ func (s *Service) advance(ctx context.Context, p *place) (*queuepb.CampaignRespo
 	if before := response.GetTxn().Results[0].GetRange().GetKvs(); len(before) > 0 {
 		return nil, s.awaitDeletion(ctx, before[0].Key, int64(response.Header.Index))
 	}
-	if !own {
+	if p.epoch != response.Header.Epoch { // an earlier call made the place, or there has been a reset
 		if err := s.dropIfStale(ctx, p); err != nil {
 			return nil, err
 		}
@@ -192,8 +187,10 @@ func (s *Service) dropIfStale(ctx context.Context, p *place) error {
 	if err != nil || !stale || !p.sound() {
 		return err
 	}
-	_, err = s.when(ctx, createdAt(p.key(), p.revision), deletion(p.key()))
-	return cmp.Or(err, errRejoin)
+	if response, err = s.when(ctx, createdAt(p.key(), p.revision), deletion(p.key())); !response.GetTxn().GetSucceeded() {
+		return cmp.Or(err, errPlaceLost)
+	}
+	return errRejoin
 }
 
 // awaitDeletion also returns when the watch is compacted; the caller looks again.
