@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
@@ -189,5 +191,23 @@ func TestReplicaThatWakesFromAPauseDoesNotSayServing(t *testing.T) {
 		expect("before it has heard anybody", consensus.StateCatchingUp, serving)
 		expect("far behind", consensus.StateCatchingUp, lagging)
 		expect("at last", consensus.StateServing, serving)
+		expect("with a lag that it hears of late", consensus.StateCatchingUp, lagging)
 	})
+}
+
+// A replica that wakes first reads the heartbeats that waited in its sockets, which say that it is current.
+func TestKnownBugAReplicaMaySayServingJustAfterAPause(t *testing.T) {
+	s := newServer(newGroup(t, 3)[0].Config)
+	s.events = newEventLogDriver().eventLog
+	before := consensus.View{State: consensus.StateServing}
+	now := time.Now()
+	for _, elapsed := range []time.Duration{0, 20 * time.Second, 2 * wakeTime} {
+		now = now.Add(elapsed)
+		s.publishLatest(before, now)
+	}
+	var wrong error
+	if s.View().State == consensus.StateServing {
+		wrong = errors.New("it says serving, though it has heard nothing new since a pause of 20 s")
+	}
+	knownbug.Shows(t, wrong)
 }

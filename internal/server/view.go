@@ -21,6 +21,9 @@ const lagGrace = time.Second
 // leader. Until then its view says that it is current, however long the pause was.
 const wakeTime = 250 * time.Millisecond
 
+// drowsyTime is how long after a pause a lag may be as old as the pause, and so gets no grace.
+const drowsyTime = 5 * time.Second
+
 // overslept reports whether the view is too old to say that the replica was current a second ago.
 func (s *server) overslept(now time.Time) bool {
 	awake := s.awake.Load()
@@ -62,7 +65,7 @@ func (s *server) publish(view consensus.View, now time.Time) {
 		m.events.WithLabelValues(kindBehind).Inc()
 		s.events.emit(now, kindBehind, fmt.Sprint("by ", view.Lag, " entries"))
 	}
-	if !seen.lagging.IsZero() && now.Sub(seen.lagging).Abs() < lagGrace {
+	if !seen.lagging.IsZero() && now.Sub(seen.lagging).Abs() < lagGrace && now.Sub(seen.woke).Abs() > drowsyTime {
 		view.State = consensus.StateServing
 	}
 	if view.State == consensus.StateServing && now.Sub(seen.woke).Abs() < wakeTime {
