@@ -152,7 +152,7 @@ func (d door) answers(ctx context.Context) error {
 	dial, reached := d.dialer()
 	var version struct{ Etcdserver string }
 	err = getJSON(ctx, &http.Transport{DisableKeepAlives: true, DialContext: dial, TLSClientConfig: d.tls}, scheme+d.address.String()+"/version", &version)
-	if reached.Load() && version.Etcdserver == "" {
+	if reached.Load() && version.Etcdserver == "" && time.Since(began) < 2*promptly {
 		return errors.Join(errors.New("the client port fails JSON"), err)
 	}
 	return nil

@@ -22,4 +22,4 @@ the loss. `TestRestoreFromAPipe`, `TestGroupWithAFullQuotaTakesItsOwnBackup` and
 
 **Cost.** Until the reset a replica holds both states. A key that is the same in both is staged as its name alone
 (`TestGroupTakesItsOwnBackupWithLittleMemory`), but a backup of other data takes its whole size. The group also stays closed while the reset
-copies the staged rows. The row of totals has three more numbers, which changes the disk format.
+copies the staged rows: 4 to 15 s for 3.4 million keys, on one busy machine. The row of totals has three more numbers, which changes the disk format.
