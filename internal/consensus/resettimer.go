@@ -209,7 +209,7 @@ func (t *resetTimer) nextWaits(env *environment, peers *peerTable, waits Waits) 
 	awaited := t.awaitedSeats(group[:env.size()])
 	for seat := range env.size() {
 		switch r := &group[seat]; {
-		case r.Present && !r.Blank():
+		case r.Present && !r.Blank() && r.Condition == Whole:
 			waits[seat] = 0
 		case t.decision.waitsForAbsent() && awaited.Has(seat) && env.beat%uint64(waitUnit) == 0:
 			waits[seat] = min(waits[seat], uint8(bootGrace/waitUnit)) + 1

@@ -1,6 +1,10 @@
 package consensus
 
-import . "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+import (
+	"slices"
+
+	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
 
 // A vote does not outlive a boot. A disk can go back in time without a trace, so a
 // replica whose machine has booted cannot know that its mark has all that it promised and
@@ -38,14 +42,22 @@ func wouldWinRollCall(group []Report, best *Report) bool {
 	return best.sound(false) && supporters > len(group)/2
 }
 
-// absentWereReplaced reports whether the seats that are now blank have together kept some replica in
+// absentWereReplaced reports whether the seats that have lost what they held have together kept some replica in
 // doubt for longer than a boot takes. The group waited because they might hold a write that an old
 // disk hides. Empty machines in their place settle nothing, so the wait must end in a new epoch.
 func absentWereReplaced(group []Report) bool {
+	var emptied Seats
+	for seat := range group {
+		r := &group[seat]
+		covers := func(other Report) bool { return other.Present && !r.Head.Above(other.Tip) }
+		if r.Blank() || r.Condition == Lacking && !slices.ContainsFunc(group, covers) {
+			emptied = emptied.With(Seat(seat))
+		}
+	}
 	for i := range group {
 		var waited ticks
 		for seat := range group {
-			if group[i].Present && group[seat].Blank() {
+			if group[i].Present && emptied.Has(Seat(seat)) {
 				waited += ticks(group[i].Waits[seat]) * waitUnit
 			}
 		}

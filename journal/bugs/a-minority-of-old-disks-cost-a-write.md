@@ -11,9 +11,11 @@ empty machines in the very seats that the group had waited for.
 
 **Fix.** [The default is the largest minority](../protocol/the-default-for-old-disks-is-the-largest-minority.md). A replica in doubt
 counts, in its mark, how long it has waited for each seat. If seats that come back blank were awaited for over 15 s in all, no roll
-call is won, and the group opens a new epoch. Every report of doubt names the absent and the ways to go on, and the log repeats it each minute.
+call is won, and the group opens a new epoch. A second review found the same loss if only their data disks were replaced, so a seat whose mark names an entry that
+nobody has counts too. Every report of doubt names the absent and the ways to go on, and the log repeats it each minute.
 
-**Test.** `TestOldDisksWaitForAHolder` with three and four, and `TestWaitThatEndsByReplacementEndsInANewEpoch`, in `internal/lab/sim`.
+**Test.** `TestOldDisksWaitForAHolder` with three and four, and `TestWaitThatEndsByReplacementEndsInANewEpoch` and
+`TestWaitThatEndsByReplacingDataDisksEndsInANewEpoch`, in `internal/lab/sim`.
 Half of the simulator's seeds keep the lower setting.
 
 **Cost.** After a blackout one dead machine stops the group until somebody acts. An empty disk that boots over 15 s late costs an

@@ -27,7 +27,7 @@ type Mark struct {
 }
 
 // Waits says how long a replica in doubt has waited for each seat, in quarters of a second. A
-// seat's count ends when the seat answers with its mark, or when the group can elect again.
+// seat's count ends when the seat answers with its mark and its data, or when the group can elect again.
 type Waits [MaxSeats]uint8
 
 // FirstMark returns the first mark of a seat in a new group: a voter, at epoch 1.

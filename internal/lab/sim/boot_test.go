@@ -279,6 +279,28 @@ func TestWaitThatEndsByReplacementEndsInANewEpoch(t *testing.T) {
 	})
 }
 
+// The absent come back with their marks, which name the write, but without their data.
+func TestWaitThatEndsByReplacingDataDisksEndsInANewEpoch(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.AllowResets()
+		cast := g.Cast()
+		before := cast[4].clone()
+		g.CutOff(cast[5:]...)
+		put := g.await(g.put(cast[0], "feeder/7"))
+		g.Blackout(cast[:4]...)
+		cast[4].restore(before)
+		g.Start(cast...)
+		g.AnswersNothing(17*time.Second, cast[4:]...)
+		g.Heal()
+		for _, n := range cast[:4] {
+			g.Swap(n, disks{disk.NewMemory(0), disk.NewMemory(0), n.marks.Clone()})
+			g.ForgeMark(n, func(m *protocol.Mark) { m.Seal = protocol.Seal{} }) // the power failed before it got there
+		}
+		g.ConvergesWithin(bound)
+		g.Lost(g.ResetOnce(), put)
+	})
+}
+
 func TestEmptyDiskThatBootsALittleLateKeepsTheEpoch(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		put, cast := g.Put("feeder/7"), g.Cast()

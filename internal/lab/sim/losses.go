@@ -104,26 +104,37 @@ func (r *checker) watchLosses(n *node, mail any) {
 func (r *checker) onReset(n *node, e *protocol.Entry) {
 	g, kept := n.group, r.lastAcknowledged(e.Prev)
 	r.unsealed[e.Epoch] = openedReset{kept, r.bestHeld(g, func(seat protocol.Seat) bool { return g.now-r.seen[seat] < resetWait })}
-	if r.strict && r.blankWereMissed(g) {
+	if r.strict && r.blankWereMissed(g, e) {
 		r.judgeReplacement(n, e, kept)
 	} else if r.strict {
 		r.judgePrecaution(n, e, kept)
 	}
 }
 
-// blankWereMissed reports whether every seat is within reach, and those that have no vote and no
-// memory of one have together been away for as long as a precaution waits.
-func (r *checker) blankWereMissed(g *Group) bool {
+// blankWereMissed reports whether every seat is within reach, and those that have lost their marks, or
+// entries beyond the reset's, have together been away for as long as a precaution waits.
+func (r *checker) blankWereMissed(g *Group, e *protocol.Entry) bool {
 	var missed time.Duration
 	for _, n := range g.nodes {
 		if g.now-r.seen[n.seat] > precautionWait {
 			return false
 		}
-		if mark := &r.marks[n.seat]; !mark.Voter && !mark.Returned {
+		if mark := &r.marks[n.seat]; !mark.Voter && !mark.Returned || r.hurt.Has(n.seat) && !r.leadsTo(mark.Head.Hash, e.Prev) {
 			missed += r.missed[n.seat]
 		}
 	}
 	return missed > precautionWait
+}
+
+// leadsTo reports whether an entry is in the log that ends in another.
+func (c *lossCheck) leadsTo(entry, last checksum.Hash) bool {
+	for range len(c.parents) {
+		if last == entry || last == (checksum.Hash{}) {
+			break
+		}
+		last = c.parents[last]
+	}
+	return last == entry
 }
 
 // judgeReplacement checks a reset that ends a wait for replicas which have come back blank. They are
