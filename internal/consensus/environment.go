@@ -26,13 +26,18 @@ type clock struct {
 	own, median Time
 	// readings is how many clocks went into the median.
 	readings int
-	// disputed is set if a minority of slow clocks could have made the median low by more than the
-	// wait for absent replicas makes up for. That cannot be while all seats are heard.
-	disputed bool
+	// low and high are by how much a minority of wrong clocks could have moved the median down, or up.
+	// Neither can happen while all seats are heard.
+	low, high Time
 }
 
-// clockTolerance is a little less than resetGrace.
-const clockTolerance = 8 * Second
+// disputed reports whether the median is too uncertain to number an era by. A median that is low
+// has passed the last era once the group has waited that long. One that is high would put the era
+// above those that right clocks will give.
+func (c *clock) disputed(waited ticks) bool {
+	const tick, tolerableLead = Second / Time(oneSecond), 60 * Second
+	return c.low > Time(max(waited, resetGrace))*tick*4/5 || c.high > tolerableLead
+}
 
 // tick advances the beat, and takes the median of this replica's clock and its peers'.
 func (env *environment) tick(own Time, peers []Time) {
@@ -44,11 +49,13 @@ func (env *environment) tick(own Time, peers []Time) {
 	median := plausible[(len(plausible)-1)/2]
 	// Of any majority's readings one is right, so the highest of the lowest majority is not slow.
 	notSlow := readings[min(env.majority(), len(readings))-1]
+	// The same holds from above, where fewer will do if some clocks are already known to be wrong.
+	notFast := plausible[len(plausible)-min(max(env.majority()-wrong, 1), len(plausible))]
 	if len(readings) < env.majority() {
 		median = max(median, env.clock.median) // too few clocks to bring the horizon nearer
 	}
 	env.beat++
-	env.clock = clock{own, median, len(readings), notSlow > median && notSlow-median > clockTolerance}
+	env.clock = clock{own, median, len(readings), notSlow - min(notSlow, median), median - min(median, notFast)}
 }
 
 func (c *clock) now() Time { return min(max(c.median, Built), Built+50*Year) }

@@ -114,7 +114,7 @@ func (t *resetTimer) tick(env *environment, peers *peerTable, mark *markState, l
 	reports := t.reports(env, peers)
 	group, own := reports[:env.size()], &reports[env.self()]
 	decision := Decide(group, env.OldDisks)
-	if decision == Corrupt && env.clock.disputed && !remembersEra(group) {
+	if decision == Corrupt && env.clock.disputed(slices.Max(t.awaited[:env.size()])) && !remembersEra(group) {
 		decision = Doubt // the new era would rest on clocks that disagree, and might be below the last
 	}
 	if decision != t.decision {

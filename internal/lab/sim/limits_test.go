@@ -282,3 +282,31 @@ func TestMinorityOfSlowClocksDoesNotLowerTheEpoch(t *testing.T) {
 		g.Demand(after.epoch > before.epoch && after.index > before.index, "stamps went from %v to %v", before, after)
 	})
 }
+
+// An epoch that is dated tomorrow would make the next one fall, if every counter were lost today.
+func TestMinorityOfFastClocksDoesNotDateTheEpochAhead(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.AllowResets()
+		cast := g.Cast()
+		g.CutOff(cast[5:]...)
+		for _, n := range cast[:3] {
+			n.clockOffset += 24 * 3600 * protocol.Second
+		}
+		g.Wipe(cast[:5]...)
+		g.WaitsFor(cast[5:]...)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Demand(g.ResetOnce().Epoch <= cast[8].clock().Seconds()+2, "the epoch is ahead of the right clocks")
+	})
+}
+
+func TestClocksThatDifferALittleOnlyDelayAReset(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.AllowResets()
+		cast := g.Cast()
+		g.CutOff(cast[5:]...)
+		cast[0].clockOffset += 15 * protocol.Second
+		g.Wipe(cast[:5]...)
+		g.ConvergesWithin(bound)
+	})
+}
