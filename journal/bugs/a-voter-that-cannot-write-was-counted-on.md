@@ -11,3 +11,6 @@ served, and `give_up_after` never acted. With that replica dead, they served aft
 replica by name, gives up on it, or takes a precaution. Its data is still fetched.
 
 **Test.** `TestVoterThatCannotWriteIsNotCountedOn` in `internal/lab/sim`.
+
+**Cost.** In a group of three, one full disk and one reboot now open an epoch after 15 s, which loses nothing. Before, the group
+waited for room and kept its epoch.

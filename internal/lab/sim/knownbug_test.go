@@ -154,3 +154,21 @@ func TestKnownBugResetWaitsTooLongOrNotLongEnoughForADiskThatIsBeingRead(t *test
 		g.Should(g.Has(puts[0]), "the only copy was on a replica that was present, and is only set aside")
 	})
 }
+
+// A roll call needs a promise that the full disk cannot store. So the two others can serve or keep the epoch, but not both.
+func TestKnownBugABootBesideAFullDiskCostsAnEpoch(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowResets()
+		put, cast := g.Put("feeder/7"), g.Cast()
+		full := cast[2]
+		full.toil.stalled, g.checker.away = never, seatsOf(full)
+		g.Put("other")
+		reboot(cast[1])
+		g.ConvergesWithin(bound)
+		g.Reads(put)
+		g.Should(g.resets() == 0, "an epoch has opened, though nothing was corrupted")
+		full.toil.stalled = 0
+		g.Heal()
+		g.ConvergesWithin(bound)
+	})
+}
