@@ -23,9 +23,10 @@ type markState struct {
 	waited ticks
 	// urgent is set when the mark has a change that somebody waits for.
 	urgent bool
-	// diskReads is the last [Tick.DiskReads].
-	diskReads uint64
-	listening listening
+	// diskReads and diskErrors are from the last [Tick].
+	diskReads  uint64
+	diskErrors bool
+	listening  listening
 }
 
 // listening is the wait of a replica that has just started, during which the replica is not fit. If
@@ -208,7 +209,7 @@ func (s *markState) checkVote(vote *Vote) {
 	s.urgent = s.urgent || !s.isWriting() && !matches
 }
 
-func (s *markState) setDiskReads(reads uint64) { s.diskReads = reads }
+func (s *markState) noteDisk(tick Tick) { s.diskReads, s.diskErrors = tick.DiskReads, tick.DiskErrors }
 
 // tick repeats, every second, a request that the disk has not answered.
 func (s *markState) tick(env *environment) {

@@ -113,7 +113,7 @@ func (n *Node) Step(out []Effect, events ...Event) []Effect {
 
 func (n *Node) onTick(tick Tick) {
 	env := &n.env
-	n.mark.setDiskReads(tick.DiskReads)
+	n.mark.noteDisk(tick)
 	env.tick(tick.Clock, n.peers.clocks(env))
 	n.peers.tick(env)
 	n.audit()

@@ -102,11 +102,13 @@ func (n *Node) View() View {
 	return v
 }
 
-// Spared reports whether a majority serves without this replica.
+// Spared reports whether a majority serves without this replica, and has everything on disks that work.
+// A replica can serve from memory, so otherwise all could give up their files, each trusting the others.
 func (n *Node) Spared() bool {
 	env := &n.env
 	serving := n.peers.live(env) & n.peers.where(env, func(seat Seat, p *peer) bool {
-		return seat != env.self() && p.status.Voter && p.status.Accepting && !p.status.Leaderless
+		s := &p.status
+		return seat != env.self() && s.Voter && s.Accepting && !s.Leaderless && s.Condition == Whole && !s.Stalled && !s.DiskErrors
 	})
 	return serving.Count() >= env.majority()
 }

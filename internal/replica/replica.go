@@ -206,7 +206,8 @@ func (r *Replica) step(mail []any, post func(any)) {
 	for _, item := range mail {
 		switch item := item.(type) {
 		case Tick:
-			events = append(events, protocol.Tick{Clock: item.Clock, DiskReads: r.watchDisk()})
+			reads, failing := r.watchDisk()
+			events = append(events, protocol.Tick{Clock: item.Clock, DiskReads: reads, DiskErrors: failing})
 		case protocol.Event:
 			events = append(events, item)
 		}
@@ -221,16 +222,18 @@ func (r *Replica) step(mail []any, post func(any)) {
 }
 
 // watchDisk tells the rescuers whether the group can spare this replica, and returns the count of
-// the disk's reads. To try an unreadable file again is no progress, and peers must not wait for it.
-func (r *Replica) watchDisk() (reads uint64) {
+// the disk's reads and whether it has lately failed. To try an unreadable file again is no progress,
+// and peers must not wait for it.
+func (r *Replica) watchDisk() (reads uint64, failing bool) {
 	reads = r.logWriter.config.DiskReads()
 	spared := r.node.Spared()
 	for _, rescuer := range []*rescuer{&r.logWriter.rescuer, &r.checkpointer.rescuer} {
 		if rescuer.spared.Store(spared); rescuer.waiting.Load() {
 			reads = 0
 		}
+		failing = failing || rescuer.failing.Load()
 	}
-	return reads
+	return reads, failing
 }
 
 // Work describes one step of the checkpointer's background work, so that the owner can pace the

@@ -26,6 +26,7 @@ const (
 //	some blocks           is given up at once                            after the patience
 //	a whole file          after the patience                             after Config.GiveUpAfter, if set
 //
+// Only peers with all their data and no such errors count towards that majority.
 // Even then the file is only renamed. No value here can do harm, since [disk.Rescue] reads the
 // file again, and leaves it alone if it can.
 type rescuer struct {
@@ -36,6 +37,10 @@ type rescuer struct {
 	// waiting tells the node's goroutine that such errors are going on, and spared is its answer: whether
 	// a majority serves without this replica.
 	waiting, spared atomic.Bool
+	// failing is set until suspect has run out, a patience after the last error or move. By then the node
+	// knows what it lacks, and tells its peers so itself.
+	failing atomic.Bool
+	suspect time.Duration
 }
 
 // note takes an error of the actor's disk.
@@ -49,9 +54,11 @@ func (r *rescuer) note(err error) {
 func (r *rescuer) tick(config *Config, post func(any), directories ...disk.Dir) (moved bool) {
 	r.recent = max(min(r.recent, rescuePause), 1) - 1
 	r.waiting.Store(r.recent > 0)
+	r.suspect = max(min(r.suspect, patience), protocol.TickInterval) - protocol.TickInterval
 	if len(r.name) > 0 {
-		r.waited = max(r.waited, 0) + protocol.TickInterval
+		r.waited, r.suspect = max(r.waited, 0)+protocol.TickInterval, patience
 	}
+	r.failing.Store(r.suspect > 0)
 	if r.pause = min(r.pause, rescuePause); r.pause > 0 {
 		r.pause--
 		return false

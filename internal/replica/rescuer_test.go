@@ -123,3 +123,21 @@ func TestWhatStaysUnreadableIsMovedAsideAndKept(t *testing.T) {
 		}
 	}
 }
+
+func TestPeersAreToldOfDiskErrorsUntilWellAfterTheMove(t *testing.T) {
+	for _, place := range []string{"log", "checkpoints", "marks"} {
+		a, _ := restartedOn(t, place, &faulty{open: syscall.EBADMSG})
+		for i, step := range []struct {
+			seconds int
+			want    bool
+		}{{1, true}, {15, true}, {5, true}, {20, false}} {
+			a.run(step.seconds * second)
+			if _, failing := a.watchDisk(); failing != step.want {
+				t.Errorf("%s, step %d: it says that its disk fails: %v", place, i, failing)
+			}
+			if i == 1 {
+				a.config.GiveUpAfter = 15 * time.Second
+			}
+		}
+	}
+}

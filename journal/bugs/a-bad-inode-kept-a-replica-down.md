@@ -9,6 +9,7 @@ limits put pipes, devices and bad links in place of the mark and the directories
 and `serve` refused the rest.
 
 **Fix.** A replica mends the modes of its own files, and moves aside whatever has the wrong kind, except in `/dev`. What it
-still cannot read it renames, [once that is safe](files-that-could-not-be-read-were-given-up.md).
+still cannot read it renames, [once that is safe](files-that-could-not-be-read-were-given-up.md). A link that leads
+nowhere is [left alone](all-replicas-gave-up-their-files-at-once.md).
 
 **Test.** `TestModesAreMended`, `TestAnythingInADirectorysPlaceIsMovedAside` and `TestWhatStaysUnreadableIsMovedAsideAndKept`.

@@ -372,7 +372,7 @@ func (h *RelayedVote) code(c *coder) {
 func (s *Status) code(c *coder) {
 	number(c, &s.Incarnation)
 	waits := s.Waits != Waits{}
-	c.flags(&s.Voter, &s.Alarm, &s.Leaderless, &s.CanLead, &s.Busy, &s.NeedsCheckpoint, &s.Accepting, &s.Isolated, &s.Stalled, &s.Returned, &s.Overtaken, &waits, &s.Belied)
+	c.flags(&s.Voter, &s.Alarm, &s.Leaderless, &s.CanLead, &s.Busy, &s.NeedsCheckpoint, &s.Accepting, &s.Isolated, &s.Stalled, &s.Returned, &s.Overtaken, &waits, &s.Belied, &s.DiskErrors)
 	if waits {
 		s.Waits.code(c)
 	}

@@ -25,6 +25,8 @@ type (
 		Clock Time
 		// DiskReads counts the reads that the disk has completed for this process.
 		DiskReads uint64
+		// DiskErrors is set while a file cannot be read, and for a while after that has ended.
+		DiskErrors bool
 	}
 
 	// DeferSend asks a step without a tick to send no heartbeat and no entry, because another step

@@ -86,6 +86,8 @@ type Status struct {
 	Size uint64
 	// DiskReads is [Tick.DiskReads]. It tells a slow disk from a disk that hangs.
 	DiskReads uint64
+	// DiskErrors is [Tick.DiskErrors]. No replica gives up a file on the strength of such a sender.
+	DiskErrors bool
 	// Waits is from the sender's mark.
 	Waits Waits
 }

@@ -10,10 +10,9 @@ import (
 	"syscall"
 )
 
-// obstacle is an error that would end if what is at a path were moved aside.
+// obstacle is an error that would end if the directory at a path were moved aside.
 type obstacle struct {
-	path  string
-	scope Scope
+	path string
 	error
 }
 
@@ -22,13 +21,13 @@ func (o obstacle) Unwrap() error { return o.error }
 // blame takes an error for the directory's own, if it is of a kind that does not pass by itself.
 func (d osDir) blame(err error) error {
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errUnclean) {
-		return obstacle{d.path, Directories, err}
+		return obstacle{d.path, err}
 	}
 	return err
 }
 
-// errNowhere is not fs.ErrNotExist: the link's volume may only be late.
-var errNowhere = errors.New("the link leads nowhere")
+// ErrNowhere is not fs.ErrNotExist: the link's volume may only be late.
+var ErrNowhere = errors.New("the link leads nowhere")
 
 // brokenLink returns an error if a path is missing because of a link that leads nowhere.
 func brokenLink(path string) error {
@@ -36,7 +35,7 @@ func brokenLink(path string) error {
 		path = filepath.Dir(path)
 	}
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
-		return obstacle{path, Files, &fs.PathError{Op: "open", Path: path, Err: errNowhere}}
+		return &fs.PathError{Op: "open", Path: path, Err: ErrNowhere}
 	}
 	return nil
 }
@@ -51,6 +50,13 @@ func brokenLinkToFile(path string) error {
 		return nil
 	}
 	return brokenLink(path)
+}
+
+// isLink reports whether a path is a link. One that may lead to a volume is never renamed: the replica
+// would go on elsewhere, and the volume would become an old disk that can come back at any time.
+func isLink(path string) bool {
+	_, err := os.Readlink(path)
+	return err == nil
 }
 
 func exists(path string) bool {

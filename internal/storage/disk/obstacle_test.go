@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
 func TestAnythingInADirectorysPlaceIsMovedAside(t *testing.T) {
@@ -35,16 +37,41 @@ func TestALinkThatLeadsNowhereIsNoEmptyDirectory(t *testing.T) {
 	_, openErr := dir.Open("f")
 	_, createErr := dir.Create("f")
 	_, markErr := OS(filepath.Dir(link)).Open("data")
-	_, rescueErr := Rescue(dir, "f", Blocks)
+	_, rescueErr := Rescue(dir, "f", Directories)
 	for i, err := range []error{listErr, openErr, createErr, markErr, rescueErr} {
 		if _, unreadable := Unreadable(err); !unreadable || errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("call %d: %v", i, err)
 		}
 	}
-	if aside := must(Rescue(dir, "f", Files)); aside != link+".junk" {
-		t.Fatalf("moved %q aside", aside)
-	}
+	must(0, os.MkdirAll(link+".volume/r1", 0o700))
 	must(dir.Create("f")).Close()
+	must(os.Stat(link + ".volume/r1/log/f"))
+}
+
+// refusing is a directory that blames itself, as one with a foreign owner does.
+type refusing struct{ osDir }
+
+func (d refusing) List() ([]string, error) { return nil, d.blame(fs.ErrPermission) }
+
+func TestALinkToAVolumeIsNeverRenamed(t *testing.T) {
+	volume, home := t.TempDir(), t.TempDir()
+	must(0, os.Symlink(volume, home+"/log"))
+	must(0, os.Symlink(volume+"/away/mark", home+"/mark"))
+	_, dirErr := Rescue(refusing{osDir{path: home + "/log"}}, "f", Directories)
+	_, markErr := Rescue(OS(home), "mark", Directories)
+	if renameErr := OS(home).Rename("mark", "mark.junk"); dirErr == nil || markErr == nil || renameErr == nil {
+		t.Error(dirErr, markErr, renameErr)
+	}
+	must(os.Readlink(home + "/log"))
+	must(os.Readlink(home + "/mark"))
+}
+
+// A link that damage has bent looks the same as one whose volume is late.
+func TestKnownBugALinkThatLeadsNowhereNeedsAnOperator(t *testing.T) {
+	link := filepath.Join(t.TempDir(), "data")
+	must(0, os.Symlink(link+".nowhere/r1", link))
+	_, err := Rescue(OS(link), "f", Directories)
+	knownbug.Shows(t, err)
 }
 
 // Root may ignore modes, so the test also asks for the mending itself.

@@ -115,7 +115,10 @@ func (d osDir) Rename(from, to string) error {
 	if _, err := os.Lstat(to); err == nil {
 		return &fs.PathError{Op: "rename", Path: to, Err: fs.ErrExist}
 	}
-	if err := os.Rename(filepath.Join(d.path, from), to); err != nil {
+	if from = filepath.Join(d.path, from); isLink(from) {
+		return fmt.Errorf("%s is a link, and is not renamed", from)
+	}
+	if err := os.Rename(from, to); err != nil {
 		return d.blame(classify(err))
 	}
 	return classify(syncDirectory(d.path))

@@ -14,7 +14,7 @@ type Scope uint8
 const (
 	// Blocks are the bad parts of a file of which other parts can be read.
 	Blocks Scope = iota
-	// Files are also those of which nothing can be read, and links that lead nowhere.
+	// Files are also those of which nothing can be read.
 	Files
 	// Directories are also those that cannot be listed, or from which a file cannot be moved.
 	Directories
@@ -40,8 +40,8 @@ func Unreadable(err error) (name string, ok bool) {
 // the way, and returns the new name. A copy of what can be read takes the file's place. If the file
 // is missing or can be read now, Rescue does nothing.
 //
-// It fails if the fault is beyond the scope. It also fails unless a new file can be written and read,
-// since the fault is then the device's or the process's, and would soon claim every file.
+// It fails if the fault is beyond the scope, or behind a link. It also fails unless a new file can be written
+// and read, since the fault is then the device's or the process's, and would soon claim every file.
 func Rescue(dir Dir, name string, scope Scope) (aside string, err error) {
 	if scope >= Directories {
 		_, err = dir.List()
@@ -49,7 +49,7 @@ func Rescue(dir Dir, name string, scope Scope) (aside string, err error) {
 	if err == nil {
 		aside, err = rescueFile(dir, name, scope)
 	}
-	if blocked := (obstacle{}); errors.As(err, &blocked) && scope >= blocked.scope {
+	if blocked := (obstacle{}); scope >= Directories && errors.As(err, &blocked) && !isLink(blocked.path) {
 		return clearAway(blocked.path)
 	}
 	return aside, err
@@ -60,7 +60,7 @@ func rescueFile(dir Dir, name string, scope Scope) (aside string, err error) {
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		return "", nil
 	}
-	if errors.Is(err, errNowhere) || !some && scope < Files {
+	if errors.Is(err, ErrNowhere) || !some && scope < Files {
 		return "", err
 	}
 	scratch := name + "." + scratchName
