@@ -3,25 +3,36 @@ package server
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/base/version"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
-// standBy waits while the replica's files are in another format than this program's. Otherwise
-// the replica would take the files for damaged, and overwrite them. Exiting would only cause a
-// restart, so standBy reports the reason on the HTTP port until ctx ends or the files are gone.
-func standBy(ctx context.Context, c *config.Config, progress func(needs uint64)) error {
-	files := ReplicaConfig(c)
-	diskFormat := func() int { return wal.Version(files.Log, files.Marks, files.MarkName, files.Secret) }
-	found := diskFormat()
+// reasonToStandBy returns the status of a replica that must leave its files alone, or nil.
+func reasonToStandBy(c *config.Config) *Status {
+	files, status := ReplicaConfig(c), &Status{Name: c.Name, Version: version.String()}
+	_, logErr := files.Log.List()
+	mark, markErr := files.Marks.Open(files.MarkName)
+	if markErr == nil {
+		mark.Close()
+	}
+	for _, err := range []error{logErr, markErr} {
+		if errors.Is(err, disk.ErrNowhere) {
+			status.State, status.Reason = "starting", fmt.Sprintf("it waits for its volume: %v", err)
+			return status
+		}
+	}
+	found := wal.Version(files.Log, files.Marks, files.MarkName, files.Secret)
 	if found == format.Disk {
 		return nil
 	}
@@ -29,29 +40,50 @@ func standBy(ctx context.Context, c *config.Config, progress func(needs uint64))
 	if found < format.Disk {
 		advice = "install the earlier keelhaul again, and see Upgrade in docs/OPERATIONS.md"
 	}
-	status := Status{Name: c.Name, State: "outdated", Version: version.String(), Reason: fmt.Sprintf(
-		"its files have format %d, and this program knows only %d; they are left alone, so %s", found, format.Disk, advice)}
-	slog.Error(status.Reason, "event", status.State)
+	status.State, status.Reason = "outdated", fmt.Sprintf(
+		"its files have format %d, and this program knows only %d; they are left alone, so %s", found, format.Disk, advice)
+	return status
+}
+
+// standBy waits while the replica's files are in another format than this program's, or on a volume
+// that is yet to come and may hold anything. Otherwise the replica would take the files for damaged,
+// and overwrite them. Exiting would only cause a restart, so standBy reports the reason on the HTTP
+// port until ctx ends or the reason is gone.
+func standBy(ctx context.Context, c *config.Config, progress func(needs uint64)) error {
+	var latest atomic.Pointer[Status]
+	mustWait := func() bool {
+		status := reasonToStandBy(c)
+		if status == nil {
+			return false
+		}
+		if before := latest.Swap(status); before == nil || before.Reason != status.Reason {
+			slog.Error(status.Reason, "event", status.State)
+		}
+		return true
+	}
+	if !mustWait() {
+		return nil
+	}
 
 	listener, err := net.Listen("tcp", c.Listen.HTTP)
 	if err != nil {
 		return err
 	}
 	web := &http.Server{ReadHeaderTimeout: 5 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		status := *latest.Load()
 		if r.URL.Path != "/status" {
 			http.Error(w, status.Reason, http.StatusServiceUnavailable)
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
-		current := status
-		current.DiskFreeBytes = diskFreeBytes(c.DataDir)
-		_ = json.NewEncoder(w).Encode(current) // fails only if the client has gone
+		status.DiskFreeBytes = diskFreeBytes(c.DataDir)
+		_ = json.NewEncoder(w).Encode(status) // fails only if the client has gone
 	})}
 	defer listener.Close()
 	defer web.Close()
 	go func() { _ = web.Serve(listener) }()
 
-	for tick := 1; tick%10 != 0 || diskFormat() != format.Disk; tick++ {
+	for tick := 1; tick%10 != 0 || mustWait(); tick++ {
 		select {
 		case <-ctx.Done():
 			return nil

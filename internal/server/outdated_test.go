@@ -90,3 +90,45 @@ func TestAnEarlierGroupsFilesAreSetAside(t *testing.T) {
 		t.Fatal("the log was changed")
 	}
 }
+
+func TestALateVolumeIsCheckedBeforeItIsUsed(t *testing.T) {
+	for name, foreign := range map[string]bool{"this group": false, "another group": true} {
+		t.Run(name, func(t *testing.T) {
+			m := newGroup(t, 1)[0]
+			secret, log := m.Secret[:], filepath.Join(LogDirectory, "log-0001")
+			if foreign {
+				secret = []byte("another secret")
+				must(t, os.Remove(filepath.Join(m.DataDir, config.SpareFile)))
+			}
+			want := rewriteAsEarlier(t, filepath.Join(m.DataDir, log), secret)
+			must(t, os.Rename(m.DataDir, m.DataDir+".away"))
+			must(t, os.Symlink(m.DataDir+".volume", m.DataDir))
+			says := func(words string) {
+				eventually(t, func(context.Context) error {
+					if _, text := m.page("/readyz"); !strings.Contains(text, words) {
+						return errors.New(text)
+					}
+					return nil
+				})
+			}
+			start(m)
+			says("waits for its volume")
+			must(t, os.Rename(m.DataDir+".away", m.DataDir+".volume"))
+			if foreign {
+				log = filepath.Join(foreignPrefix+"*", log)
+			} else {
+				says("install the earlier")
+			}
+			eventually(t, func(context.Context) error {
+				kept, _ := filepath.Glob(filepath.Join(m.DataDir, log))
+				if len(kept) != 1 {
+					return errors.New("the log is not there")
+				}
+				if now, _ := os.ReadFile(kept[0]); !bytes.Equal(now, want) {
+					return errors.New("the log was changed")
+				}
+				return nil
+			})
+		})
+	}
+}
