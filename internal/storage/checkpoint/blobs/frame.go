@@ -61,7 +61,7 @@ func (e *entry) in(key *checksum.Key, data []byte, offset uint32) []byte {
 // usable is false of a height that no tree has, and of a chunk on which every load would fail in
 // the same place. Such a blob counts as corrupt: it is neither saved nor served, and in the end is lost.
 func (e *entry) usable(blob []byte) bool {
-	return (e.height() <= merkle.Height || e.height() == parityHeight) && (e.height() > 0 || merkle.WellFormed(blob))
+	return (e.height() <= merkle.Height || e.height() >= spacerHeight) && (e.height() > 0 || merkle.WellFormed(blob))
 }
 
 // framed is like in, and also checks the frame, without which a scan would miss the blob.

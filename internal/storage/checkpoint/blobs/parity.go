@@ -15,7 +15,9 @@ import (
 //	sum     those bytes, cut into rows of this width and added by exclusive or
 //
 // It is never pinned, and nothing trusts it: a mended frame must prove itself like any other.
+// Before it comes a spacer, a blob of one row of zeros, so that no such run hits both it and the data.
 const (
+	spacerHeight = 14
 	parityHeight = 15
 	// parityShare is a slice over the width of a row, which is then 8 KiB.
 	parityShare = 128
@@ -23,13 +25,19 @@ const (
 	maxMended = 4 << 20
 )
 
-// parityFrame returns the frame that is to follow some frames, and its entry.
-func (p *Set) parityFrame(frames []byte) ([]byte, entry) {
-	width := min(max(p.slice/parityShare&^7, 8), len(frames))
-	blob := le.AppendUint64(make([]byte, 0, 8+width), uint64(len(frames)))[:8+width]
-	addRows(blob[8:], frames)
-	e := entry{hash: p.key.Of(blob), offset: uint32(len(frames)), shape: shapeOf(parityHeight, len(blob))}
-	return appendFrame(&p.key, nil, e, blob), e
+// trailer returns the spacer and the parity that are to follow some frames, and their entries.
+func (p *Set) trailer(frames []byte) ([]byte, []entry) {
+	width := max(p.slice/parityShare&^7, 8)
+	zeros := make([]byte, width)
+	spacer := entry{hash: p.key.Of(zeros), offset: uint32(len(frames)), shape: shapeOf(spacerHeight, width)}
+	trailer := appendFrame(&p.key, nil, spacer, zeros)
+
+	blob := le.AppendUint64(make([]byte, 0, 8+width), uint64(spacer.end()))[:8+width]
+	lastRow := len(frames) - len(frames)%width
+	addRows(blob[8:], frames[:lastRow])
+	addRows(blob[8:], slices.Concat(frames[lastRow:], trailer))
+	parity := entry{hash: p.key.Of(blob), offset: uint32(spacer.end()), shape: shapeOf(parityHeight, len(blob))}
+	return appendFrame(&p.key, trailer, parity, blob), []entry{spacer, parity}
 }
 
 func addRows(sum, data []byte) {

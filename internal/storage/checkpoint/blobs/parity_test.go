@@ -54,3 +54,41 @@ func TestParityUndoesOneRunOfDamageInAFlush(t *testing.T) {
 		}
 	}
 }
+
+func TestNoOneSectorCostsABlob(t *testing.T) {
+	const slice = 1 << 20
+	random, whole := rand.NewChaCha8([32]byte{}), disk.NewMemory(0)
+	p, _ := Open(whole, testKey, slice, 0)
+	var hashes []checksum.Hash
+	for _, sizes := range [][]int{{40}, {3000, 9000, 500}, {100, 100}, {20000, 8}} {
+		for _, size := range sizes {
+			blob := make([]byte, size)
+			_, _ = random.Read(blob)
+			hashes = append(hashes, testKey.Of(blob))
+			p.Add(testKey.Of(blob), 1, blob)
+		}
+		p.Flush(Dry)
+	}
+	for at := 0; at < len(whole.Bytes(segmentName(1))); at += 512 {
+		for _, garbage := range []bool{false, true} {
+			dir := whole.Clone()
+			file := bytes.Clone(dir.Bytes(segmentName(1)))
+			sector := file[at:min(at+disk.Block, len(file))]
+			if clear(sector); garbage {
+				_, _ = random.Read(sector)
+			}
+			dir.Overwrite(segmentName(1), file)
+			p, _ := Open(dir, testKey, slice, 0)
+			p.Reopen()
+			found := 0
+			p.Read(hashes, func(i int, blob []byte) {
+				if testKey.Of(blob) == hashes[i] {
+					found++
+				}
+			})
+			if found != len(hashes) {
+				t.Fatalf("damage at %d leaves %d blobs of %d", at, found, len(hashes))
+			}
+		}
+	}
+}

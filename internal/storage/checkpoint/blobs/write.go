@@ -92,12 +92,12 @@ func (p *Set) Flush(inflow Inflow) (written int) {
 	if inflow == Flood {
 		part = 4 * p.slice // nobody waits for the log of a replica that is being refilled
 	}
-	trailer, parity := p.parityFrame(p.buffer[:size])
+	trailer, trailing := p.trailer(p.buffer[:size])
 	g, err := p.append(p.buffer[:size], trailer, part)
 	if p.writeErr = err; err != nil {
 		return 0
 	}
-	for _, e := range append(p.staged[:n:n], parity) {
+	for _, e := range append(p.staged[:n:n], trailing...) {
 		e.offset += uint32(g.size)
 		p.index.set(e.hash, place{g.number, uint32(len(g.entries))})
 		g.entries = append(g.entries, e)
