@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -102,4 +103,24 @@ func clearAway(path string) (aside string, err error) {
 		aside = junkName(path, n)
 	}
 	return aside, os.Rename(path, aside)
+}
+
+// replaceDirectory moves a directory aside, and takes back each of its files that opens, since they may
+// be the last copies. What cannot be taken back stays aside.
+func replaceDirectory(dir Dir, path string) (aside string, err error) {
+	names, _ := dir.List()
+	names = slices.DeleteFunc(names, func(name string) bool {
+		file, err := dir.Open(name)
+		return err != nil || file.Close() != nil
+	})
+	if aside, err = clearAway(path); err != nil || len(names) == 0 || MakeDirectory(path) != nil {
+		return aside, err
+	}
+	for _, name := range names {
+		if to := filepath.Join(path, name); !exists(to) {
+			_ = os.Rename(filepath.Join(aside, name), to)
+		}
+	}
+	_, _ = syncDirectory(path), syncDirectory(aside)
+	return aside, nil
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -90,4 +91,45 @@ func TestModesAreMended(t *testing.T) {
 			t.Errorf("%s has mode %v", path, mode)
 		}
 	}
+}
+
+// badInode is a directory in which one name can be neither opened nor renamed, as on ext4.
+type badInode struct {
+	osDir
+	name string
+}
+
+func (d badInode) Open(name string) (File, error) {
+	if name == d.name {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EBADMSG}
+	}
+	return d.osDir.Open(name)
+}
+
+func (d badInode) Rename(from, to string) error {
+	if from == d.name {
+		return d.blame(syscall.EBADMSG)
+	}
+	return d.osDir.Rename(from, to)
+}
+
+func TestOneBadInodeDoesNotCostItsNeighbours(t *testing.T) {
+	dir := badInode{osDir{path: filepath.Join(t.TempDir(), "checkpoints")}, "bad"}
+	for _, name := range []string{"a", "bad", "c"} {
+		must(dir.Create(name)).Close()
+	}
+	aside := must(Rescue(dir, "bad", Directories))
+	if names := must(dir.List()); !slices.Equal(names, []string{"a", "c"}) {
+		t.Errorf("%q are left", names)
+	}
+	must(os.Stat(filepath.Join(aside, "bad")))
+}
+
+// The mark's directory is not the replica's own, so its scope is Files. The same holds one level above
+// the log's and the checkpoints' directories.
+func TestKnownBugANameThatCannotBeRenamedNeedsAnOperator(t *testing.T) {
+	dir := badInode{osDir{path: t.TempDir()}, "mark"}
+	must(dir.Create("mark")).Close()
+	_, err := Rescue(dir, "mark", Files)
+	knownbug.Shows(t, err)
 }

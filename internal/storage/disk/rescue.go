@@ -50,7 +50,7 @@ func Rescue(dir Dir, name string, scope Scope) (aside string, err error) {
 		aside, err = rescueFile(dir, name, scope)
 	}
 	if blocked := (obstacle{}); scope >= Directories && errors.As(err, &blocked) && !isLink(blocked.path) {
-		return clearAway(blocked.path)
+		return replaceDirectory(dir, blocked.path)
 	}
 	return aside, err
 }
