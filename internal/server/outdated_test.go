@@ -13,8 +13,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/format"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
 func TestLaterFormatIsLeftAloneAndCorruptionInItsPlaceIsHealed(t *testing.T) {
@@ -131,4 +134,19 @@ func TestALateVolumeIsCheckedBeforeItIsUsed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only the start checks the format. If the files give an error then, the log is the next to read them.
+func TestKnownBugFilesThatCouldNotBeReadAtTheStartEscapeTheCheckOfTheirFormat(t *testing.T) {
+	m := newGroup(t, 1)[0]
+	rewriteAsEarlier(t, filepath.Join(m.DataDir, LogDirectory, "log-0001"), m.Secret[:])
+	files := ReplicaConfig(m.Config)
+	log, _, err := wal.Open(files.Log, files.Marks, files.MarkName, files.Binding, wal.Options{Secret: files.Secret},
+		func(checksum.Hash, []byte) (uint64, bool) { return 0, true })
+	var wrong error
+	if err == nil {
+		must(t, log.Close())
+		wrong = errors.New("a log of an earlier format was opened for writing")
+	}
+	knownbug.Shows(t, wrong)
 }

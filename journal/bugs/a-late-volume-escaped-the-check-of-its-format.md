@@ -8,7 +8,9 @@ start. Nothing was set aside, and 14 of the old group's 15 files were overwritte
 **Cause.** The checks for another format and another group run at the start, and took a link that led nowhere for an empty directory.
 The log writer then waited for the link, and used what it found.
 
-**Fix.** A replica stands by, before those checks, while the link to its log or its mark leads nowhere.
+**Fix.** A replica stands by, before those checks, while the link to its log or its mark leads nowhere. Other errors cannot be waited
+for there, since a replica with a bad file must join to be repaired, so they still escape the checks
+(`TestKnownBugFilesThatCouldNotBeReadAtTheStartEscapeTheCheckOfTheirFormat`).
 
 **Test.** `TestALateVolumeIsCheckedBeforeItIsUsed`.
 
