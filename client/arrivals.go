@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"net"
 	"sync"
 	"time"
@@ -26,6 +27,8 @@ const (
 	stepBytes, stepTime = 4 << 10, 2 * time.Second
 	// framing is more than HTTP/2 and TLS add to a small message.
 	framing = 256
+	// An HTTP/2 frame has a header of frameHeader bytes. gRPC cuts a message into frames of fullFrame.
+	frameHeader, fullFrame = 9, 16 << 10
 )
 
 func (a *arrivals) read(bytes int) {
@@ -66,7 +69,11 @@ type observed struct {
 }
 
 func (o observed) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return o.TransportCredentials.ClientHandshake(ctx, authority, observedSocket{socket, o.arrivals})
+	plain, info, err := o.TransportCredentials.ClientHandshake(ctx, authority, observedSocket{socket, o.arrivals})
+	if err != nil {
+		return nil, nil, err
+	}
+	return &framedSocket{Conn: plain, arrivals: o.arrivals}, info, nil
 }
 
 func (o observed) Clone() credentials.TransportCredentials {
@@ -84,4 +91,49 @@ func (s observedSocket) Read(buffer []byte) (int, error) {
 		s.arrivals.read(n)
 	}
 	return n, err
+}
+
+// framedSocket finds the ends of messages in what TLS has decrypted. Their readers cannot tell of
+// them: whole messages wait in gRPC for as long as a watch's loop is behind.
+type framedSocket struct {
+	net.Conn
+	arrivals *arrivals
+	// header is the current frame's, of which got bytes have come, counting the header's.
+	header [frameHeader]byte
+	got    int
+	// full is the bytes of the full frames since a large message last ended, and stream the last one's.
+	full   int
+	stream uint32
+}
+
+func (s *framedSocket) Read(buffer []byte) (int, error) {
+	n, err := s.Conn.Read(buffer)
+	for rest := buffer[:n]; len(rest) > 0; {
+		if s.got < frameHeader {
+			copied := copy(s.header[s.got:], rest)
+			if s.got, rest = s.got+copied, rest[copied:]; s.got < frameHeader {
+				break
+			}
+		}
+		size := int(binary.BigEndian.Uint32(s.header[:]) >> 8)
+		taken := min(frameHeader+size-s.got, len(rest))
+		if s.got, rest = s.got+taken, rest[taken:]; s.got == frameHeader+size {
+			s.got = 0
+			s.frame(binary.BigEndian.Uint32(s.header[5:]), size)
+		}
+	}
+	return n, err
+}
+
+// frame takes any but a full one for the end of a message. Of two large messages that arrive
+// together, the second seems to begin again when the first ends.
+func (s *framedSocket) frame(stream uint32, size int) {
+	if size == fullFrame {
+		s.full, s.stream = s.full+size, stream
+		return
+	}
+	if stream == s.stream {
+		size, s.full = size+s.full, 0
+	}
+	s.arrivals.whole(size)
 }

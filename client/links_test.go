@@ -21,8 +21,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 )
 
-const frameHeader = 9
-
 // link is what happens to HTTP/2's frames on their way to a client.
 type link struct {
 	// bytesPerSecond is shared by all connections.
@@ -173,5 +171,28 @@ func TestMoreWatchesThanAConnectionHasStreams(t *testing.T) {
 		if time.Sleep(500 * time.Millisecond); heard.Load() != watches {
 			t.Fatalf("%d of %d watches heard of the change", heard.Load(), watches)
 		}
+	})
+}
+
+func TestASlowWatchLoopDoesNotHoldAClientToAPausedReplica(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+		c, writer := connect(t, g), connect(t, g)
+		before := do(t, c, Get("k")).Stamp
+		go func() {
+			for range c.Watch(t.Context(), Key("k"), before) {
+				<-t.Context().Done()
+			}
+		}()
+		// The last change is large, but has arrived.
+		for _, size := range append(slices.Repeat([]int{300}, 100), 100_000) {
+			do(t, writer, Put("k", make([]byte, size)))
+			time.Sleep(20 * time.Millisecond)
+		}
+		ranked(c, g)[0].Set(faults{Paused: true})
+		began := time.Now()
+		if do(t, c, Get("other")); time.Since(began) > stepTime/4 {
+			t.Errorf("a read took %v", time.Since(began))
+		}
+		g.Set(faults{})
 	})
 }

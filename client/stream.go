@@ -59,7 +59,6 @@ func (c *Client) run(connection *connection) error {
 		if err != nil {
 			return err
 		}
-		connection.arrivals.whole(message.SizeVT())
 		if len(message.Seal) > 0 {
 			seal = message.Seal
 		}

@@ -123,7 +123,7 @@ func (w *watch) follow(ctx context.Context) error {
 		StartRevision: int64(w.after.Index + 1), Epoch: w.after.Epoch,
 	}}})
 	stream, err := pb.NewKeelhaulClient(channel).Watch(streamCtx, &pb.Call{Wrapped: request})
-	replies := watchReplies{stream: stream, request: request, arrivals: &connection.arrivals}
+	replies := watchReplies{stream: stream, request: request}
 	for err == nil {
 		var response *pb.Response
 		if response, err = replies.next(); err == nil {
@@ -166,10 +166,9 @@ var errLostReply = errors.New("a reply was lost on its way")
 
 // watchReplies checks one stream's replies.
 type watchReplies struct {
-	stream   pb.Keelhaul_WatchClient
-	request  []byte
-	arrivals *arrivals
-	count    uint64
+	stream  pb.Keelhaul_WatchClient
+	request []byte
+	count   uint64
 	// seal came with the last reply.
 	seal []byte
 }
@@ -180,7 +179,6 @@ func (r *watchReplies) next() (*pb.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.arrivals.whole(reply.SizeVT())
 	if r.seal = reply.Seal; len(reply.Wrapped) == 0 {
 		if reply.Responses != r.count {
 			return nil, errLostReply
