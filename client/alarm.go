@@ -64,6 +64,7 @@ func (c *Client) tick() {
 		case !call.deadline.IsZero() && now.After(call.deadline):
 			c.giveUp(call, context.DeadlineExceeded)
 		case len(call.attempts) > 0:
+			c.overtake(call, now)
 		case now.Before(call.retryAt):
 			c.wakeBy(call.retryAt)
 		default:

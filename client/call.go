@@ -18,7 +18,7 @@ type call struct {
 	// floor is the newest stamp that the client had seen when the call began.
 	floor Stamp
 
-	write bool
+	write, renewal bool
 	// ticket is a write's place in a session. A write without one is not sent.
 	ticket ticket
 	// doubt is whether an attempt that is over may have been executed.

@@ -28,7 +28,7 @@ var errDamagedReply = errors.New("the reply was damaged on its way")
 
 func (c *Client) begin(ctx context.Context, request *pb.Request, done func(*pb.Response, error)) *call {
 	now := time.Now()
-	call := &call{ctx: ctx, done: done, write: writes(request)}
+	call := &call{ctx: ctx, done: done, write: writes(request), renewal: request.GetLeaseRenew() != nil}
 	if _, limited := ctx.Deadline(); !limited {
 		call.deadline = now.Add(c.config.Timeout)
 	}
@@ -47,7 +47,7 @@ func (c *Client) begin(ctx context.Context, request *pb.Request, done func(*pb.R
 	case tooLarge:
 		c.finish(call, nil, ErrTooLarge)
 	case c.calls.count > c.config.MaxInFlight+c.session.callsInFlight(),
-		c.calls.refused >= maxRefused && request.GetLeaseRenew() == nil:
+		c.calls.refused >= maxRefused && !call.renewal:
 		c.finish(call, nil, ErrBusy)
 	default:
 		call.floor = c.witness.newest
@@ -137,7 +137,8 @@ func (c *Client) answer(a *attempt, response *pb.Response, now time.Time) {
 		}
 		return
 	}
-	outran := c.hedge.settle(a, now)
+	// To have overtaken a large reply says nothing against home, and a move would begin that reply again.
+	outran := c.hedge.settle(a, now) && !call.mayOvertake(now)
 	winner := a.connection.replica
 	c.finish(call, response, response.Err())
 	if outran {

@@ -21,7 +21,8 @@ import (
 // takes most of a second, and holds up all behind it, and copies of those would
 // leave no room for anything else. So a connection that carries a large call is
 // judged by how long large calls have lately taken. Nor is a call copied while a large
-// reply is arriving where it waits: the copy's would only share the link with that.
+// reply is arriving where it waits: the copy's would only share the link with that. Only a
+// lease's renewal is.
 type hedge struct {
 	scout *call
 	// next is the earliest time for another copy, and gap the last wait for one.
@@ -190,6 +191,25 @@ func (a *attempt) awaitsLink(now time.Time) bool {
 		deadline = a.call.deadline
 	}
 	return a.connection.arrivals.underWay(now) && (!a.connection.watched() || now.Sub(a.queued) < deadline.Sub(a.queued)/2)
+}
+
+// mayOvertake reports whether it is a renewal that waits behind a large reply. That may take longer
+// than the lease has, and a copy's reply takes no room from it.
+func (call *call) mayOvertake(now time.Time) bool {
+	return call.renewal && slices.ContainsFunc(call.attempts, func(a *attempt) bool { return a.connection.arrivals.underWay(now) })
+}
+
+// overtake copies such a renewal to one more replica, if that is due. It does not wait for its turn
+// as the scout, which the large call may be.
+func (c *Client) overtake(call *call, now time.Time) {
+	copies := len(call.attempts)
+	gap := time.Duration(copies) * max(minorityGap, c.hedge.patience(now))
+	if copies >= len(c.replicas.order) || now.Sub(call.attempts[copies-1].queued) < gap || !call.mayOvertake(now) {
+		return
+	}
+	if to, _ := c.replicas.nextFor(call, now); to != nil {
+		c.send(call, to, now)
+	}
 }
 
 // closeRivals is for copies that were sent before the first bytes of a large reply had come. If their

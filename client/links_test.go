@@ -196,3 +196,21 @@ func TestASlowWatchLoopDoesNotHoldAClientToAPausedReplica(t *testing.T) {
 		g.Set(faults{})
 	})
 }
+
+func TestALeaseOutlastsALargeReplyOnAThinLink(t *testing.T) {
+	for _, lead := range []time.Duration{0, 600 * time.Millisecond, 660 * time.Millisecond} {
+		simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+			c := connect(t, g, over(g, link{bytesPerSecond: 100_000}))
+			do(t, connect(t, g), Put("plan", make([]byte, 1_000_000)))
+			lease, err := c.KeepLease(t.Context(), 2*time.Second)
+			if err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(lead)
+			began := time.Now()
+			if do(t, c, Get("plan")); lease.Err() != nil || time.Since(began) > 12*time.Second {
+				t.Errorf("the read took %v, and the lease: %v", time.Since(began), lease.Err())
+			}
+		})
+	}
+}
