@@ -62,6 +62,14 @@ func (l *Lease) ID() LeaseID { return l.id }
 // TTL is the time that the group granted.
 func (l *Lease) TTL() time.Duration { return l.ttl }
 
+// Until is when Context ends, unless the lease is renewed or revoked first. It is for
+// a holder that needs time to stop its work.
+func (l *Lease) Until() time.Time {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.until
+}
+
 // Context ends when the lease may have, and its cause is what Err returns. It
 // ends before the group can let the lease run out, even if the group cannot be
 // reached. If another client revokes the lease, it ends at the next renewal.
@@ -73,9 +81,7 @@ func (l *Lease) Done() <-chan struct{} { return l.ctx.Done() }
 // Err returns nil while the lease holds, and from then on [ErrLeaseLapsed] or
 // [ErrReleased]. It reads the clock, so it is right even just after a pause.
 func (l *Lease) Err() error {
-	l.mutex.Lock()
-	until := l.until
-	l.mutex.Unlock()
+	until := l.Until()
 	// Only the wall clock counts the time that a machine was suspended.
 	if now := time.Now(); !now.Before(until) || !now.Round(0).Before(until.Round(0)) {
 		l.end(fmt.Errorf("%w: no renewal was confirmed within its TTL of %v", ErrLeaseLapsed, l.ttl))

@@ -53,6 +53,9 @@ func (l *Lock) Token() uint64 { return l.token }
 // Held is the fence for writes to the group itself: If(lock.Held()).Then(...).
 func (l *Lock) Held() Condition { return Created(Key(l.key), Equal, l.token) }
 
+// Until is how long the lock is sure to last; see [Lease.Until].
+func (l *Lock) Until() time.Time { return l.lease.Until() }
+
 // Context ends when the lock may have been lost; see [Lease.Context].
 func (l *Lock) Context() context.Context { return l.lease.Context() }
 

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"maps"
@@ -18,7 +20,8 @@ import (
 )
 
 // The guard is a second process, between `keelhaul lock` and its command. It stops the command and
-// all its descendants when a pipe from `keelhaul lock` closes, and so also when that is killed.
+// all its descendants when a pipe from `keelhaul lock` closes, and so also when that is killed. It
+// kills them at the last deadline that came down the pipe.
 //
 // A process group would not do. The command must stay in the terminal's group to read from it, and
 // its steps may make groups of their own.
@@ -26,8 +29,8 @@ import (
 // killAfter is how long a command has to stop once it has been asked to.
 const killAfter = 2 * time.Second
 
-// runGuarded runs a command until it ends or stop is closed, and returns its exit status.
-func (r *run) runGuarded(argv, env []string, stop <-chan struct{}) (int, error) {
+// runGuarded runs a command until it or its term ends or stop is closed, and returns its exit status.
+func (r *run) runGuarded(argv, env []string, term *term, stop <-chan struct{}) (int, error) {
 	if _, err := exec.LookPath(argv[0]); err != nil {
 		return 0, err
 	}
@@ -52,17 +55,22 @@ func (r *run) runGuarded(argv, env []string, stop <-chan struct{}) (int, error) 
 	if err := guard.Start(); err != nil {
 		return 0, err
 	}
+	theirs.Close() // Once the guard has ended, writing fails.
+	told, ended := make(chan struct{}), make(chan struct{})
 	go func() {
-		<-stop
+		defer close(told)
+		term.tell(ours, stop, ended)
 		ours.Close()
 	}()
-	if err := guard.Wait(); guard.ProcessState == nil {
+	err = guard.Wait()
+	close(ended)
+	if <-told; guard.ProcessState == nil {
 		return 0, err
 	}
 	status := guard.ProcessState.Sys().(syscall.WaitStatus)
 	if status.Signaled() {
 		// The guard was killed, and has left its work to this process.
-		stopDescendants(reap(func(int, syscall.WaitStatus) {}))
+		stopDescendants(reap(func(int, syscall.WaitStatus) {}), term.deadline())
 	}
 	return statusOf(status), nil
 }
@@ -88,10 +96,17 @@ func guardCommand() *cobra.Command {
 func guard(pipe io.Reader, argv []string) (status int, err error) {
 	stop := make(chan os.Signal, 1)
 	signal.Notify(stop, syscall.SIGTERM)
+	deadlines := make(chan time.Duration)
 	go func() {
-		_, _ = io.Copy(io.Discard, pipe)
-		stop <- syscall.SIGTERM
+		defer close(deadlines)
+		for deadline := time.Duration(0); binary.Read(pipe, binary.BigEndian, &deadline) == nil; {
+			deadlines <- deadline
+		}
 	}()
+	deadline, held := <-deadlines
+	if !held {
+		return 0, io.ErrUnexpectedEOF
+	}
 	adoptOrphans()
 	runtime.LockOSThread() // The signal at a parent's death comes when its thread ends.
 	command := exec.Command(argv[0], argv[1:]...)
@@ -109,14 +124,22 @@ func guard(pipe io.Reader, argv []string) (status int, err error) {
 			close(ended)
 		}
 	})
-	select {
-	case <-ended:
-		if status == 0 && len(stop) == 0 {
-			return 0, nil // What it has left running, such as a daemon, it meant to leave.
+	for held {
+		select {
+		case <-ended:
+			if status == 0 && len(stop) == 0 {
+				return 0, nil // What it has left running, such as a daemon, it meant to leave.
+			}
+			held = false
+		case next, open := <-deadlines:
+			deadline, held = cmp.Or(next, deadline), open
+		case <-time.After(deadline - sharedClock()):
+			held = false
+		case <-stop:
+			held = false
 		}
-	case <-stop:
 	}
-	stopDescendants(childless)
+	stopDescendants(childless, deadline)
 	return status, nil
 }
 
@@ -137,12 +160,14 @@ func reap(ended func(pid int, how syscall.WaitStatus)) <-chan struct{} {
 	return childless
 }
 
-// stopDescendants asks them to stop, kills those that do not, and returns when all are gone.
-func stopDescendants(childless <-chan struct{}) {
+// stopDescendants asks them to stop, kills those that do not, by the deadline at the latest, and returns
+// when all are gone.
+func stopDescendants(childless <-chan struct{}, deadline time.Duration) {
+	const pause = 20 * time.Millisecond
 	family := descendants{}
 	family.signal(syscall.SIGTERM, syscall.SIGCONT)
-	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		if time.Since(began) < killAfter {
+	for deadline = min(deadline-pause, sharedClock()+killAfter); ; time.Sleep(pause) {
+		if sharedClock() < deadline {
 			family.signal()
 		} else {
 			family.signal(syscall.SIGKILL)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -14,7 +15,7 @@ import (
 )
 
 // startLock runs `keelhaul lock` on a script, in a session of its own, and returns what the script prints.
-func startLock(t *testing.T, script string, terminal *os.File) (*exec.Cmd, *bufio.Reader) {
+func startLock(t *testing.T, script string, terminal *os.File, flags ...string) (*exec.Cmd, *bufio.Reader) {
 	out, in, err := os.Pipe()
 	if err != nil {
 		t.Fatal(err)
@@ -22,7 +23,8 @@ func startLock(t *testing.T, script string, terminal *os.File) (*exec.Cmd, *bufi
 	defer in.Close()
 	t.Cleanup(func() { out.Close() })
 	out.SetReadDeadline(time.Now().Add(30 * time.Second))
-	lock := exec.Command(os.Args[0], "lock", "--ttl=1m", "--timeout=1m", t.Name(), "--", "sh", "-c", script)
+	args := slices.Concat([]string{"lock", "--ttl=1m", "--timeout=1m"}, flags, []string{t.Name(), "--", "sh", "-c", script})
+	lock := exec.Command(os.Args[0], args...)
 	lock.Stdout, lock.SysProcAttr = in, &syscall.SysProcAttr{Setsid: true, Setctty: terminal != nil}
 	if terminal != nil {
 		lock.Stdin = terminal
@@ -86,5 +88,23 @@ func TestLockLetsItsCommandReadTheTerminal(t *testing.T) {
 	fmt.Fprintln(keyboard, "yes")
 	if line, err := out.ReadString('\n'); line != "yes\n" {
 		t.Fatalf("read %q, %v", line, err)
+	}
+}
+
+func TestLockKillsItsCommandInTimeThoughItIsPausedItself(t *testing.T) {
+	startGroup(t)
+	lock, out := startLock(t, `trap '' TERM; echo $$; exec sleep 60`, nil, "--ttl=3s")
+	var step int
+	if _, err := fmt.Fscanln(out, &step); err != nil {
+		t.Fatal(err)
+	}
+	lock.Process.Signal(syscall.SIGSTOP)
+	for began := time.Now(); syscall.Kill(step, 0) == nil; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 20*time.Second {
+			t.Fatal("the command is still at work")
+		}
+	}
+	if lock.Process.Signal(syscall.SIGCONT); lock.Wait() == nil {
+		t.Error("the lock was lost, and its status is 0")
 	}
 }

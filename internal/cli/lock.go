@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -14,6 +16,8 @@ import (
 // exit is a variable for the sake of tests.
 var exit = os.Exit
 
+const defaultTTL = 10 * time.Second
+
 func lockCommand() *cobra.Command {
 	var options client.LockOptions
 	var noWait bool
@@ -25,9 +29,11 @@ Without a command, print the fencing token and hold the lock until Ctrl-C.
 
 If the lock may have been lost, or this program is stopped or killed, the command
 and all that it has started get SIGTERM, and SIGKILL two seconds later. So does
-what a command that fails leaves running.
+what a command that fails leaves running. They are never left at work beyond the
+lock's time to live: if renewals fail, SIGTERM comes a tenth of it early, and
+SIGKILL just before the lock can run out.
 
-A process can always be paused for longer than that, so the command also
+A whole machine can always be paused for longer than that, so the command also
 gets $KEELHAUL_LOCK_TOKEN, which is higher for each holder than for the last:
 have what the lock protects refuse a token below one that it has seen.`,
 		Example: `  keelhaul lock switching -- ./open-feeder 7
@@ -42,7 +48,7 @@ have what the lock protects refuse a token below one that it has seen.`,
 		if err != nil {
 			return err
 		}
-		status, err := r.hold(lock, r.args[1:])
+		status, err := r.hold(lock, cmp.Or(options.TTL, defaultTTL), r.args[1:])
 		if failure := lock.Unlock(context.WithoutCancel(r.ctx)); failure != nil {
 			r.warn("the lock will be released when its time to live runs out: %v", advised{error: failure})
 		}
@@ -51,16 +57,17 @@ have what the lock protects refuse a token below one that it has seen.`,
 		}
 		return err
 	})
-	command.Flags().DurationVar(&options.TTL, "ttl", 10*time.Second, "how long the lock outlives a holder that dies")
+	command.Flags().DurationVar(&options.TTL, "ttl", defaultTTL, "how long the lock outlives a holder that dies")
 	command.Flags().DurationVar(&options.Grace, "grace", 0, "how long to wait after a reset that lost data: the longest --ttl that anyone uses (default: --ttl)")
 	command.Flags().BoolVar(&noWait, "no-wait", false, "fail if the lock is held")
 	return command
 }
 
-func (r *run) hold(lock *client.Lock, argv []string) (status int, err error) {
+func (r *run) hold(lock *client.Lock, ttl time.Duration, argv []string) (status int, err error) {
 	ctx, cancel := context.WithCancel(lock.Context())
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
+	var lost error
 	if len(argv) == 0 {
 		token := struct {
 			Token uint64 `json:"token"`
@@ -69,9 +76,13 @@ func (r *run) hold(lock *client.Lock, argv []string) (status int, err error) {
 			<-ctx.Done()
 		}
 	} else {
-		status, err = r.runGuarded(argv, append(os.Environ(), fmt.Sprint("KEELHAUL_LOCK_TOKEN=", lock.Token())), ctx.Done())
+		term := &term{lock: lock, notice: min(ttl/10, killAfter)}
+		status, err = r.runGuarded(argv, append(os.Environ(), fmt.Sprint("KEELHAUL_LOCK_TOKEN=", lock.Token())), term, ctx.Done())
+		if term.cut {
+			lost = errors.New("no renewal was confirmed in time")
+		}
 	}
-	if lost := lock.Err(); lost != nil {
+	if lost = cmp.Or(lock.Err(), lost); lost != nil {
 		// The cause is text only: its advice is about leases, not locks.
 		return 0, fmt.Errorf("lost the lock %q, so check what was done under it: %s", r.args[0], lost.Error())
 	}
