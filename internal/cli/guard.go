@@ -29,6 +29,10 @@ import (
 // killAfter is how long a command has to stop once it has been asked to.
 const killAfter = 2 * time.Second
 
+// leaveAfter is how often the guard must hear from `keelhaul lock` after a command has succeeded, before
+// it spares what that left running. The command may have ended on a signal that both were sent.
+const leaveAfter = 8
+
 // runGuarded runs a command until it or its term ends or stop is closed, and returns its exit status.
 func (r *run) runGuarded(argv, env []string, term *term, stop <-chan struct{}) (int, error) {
 	if _, err := exec.LookPath(argv[0]); err != nil {
@@ -114,8 +118,9 @@ func guard(pipe io.Reader, argv []string) (status int, err error) {
 	if err := command.Start(); err != nil {
 		return 0, err
 	}
-	// What kills the process group of `keelhaul lock` must spare the guard.
-	_ = syscall.Setpgid(0, 0)
+	// What kills the process group of `keelhaul lock` must spare the guard. As a parent in the same session
+	// it would pass for a shell, and Ctrl-Z would stop a group that nobody can continue.
+	_, _ = syscall.Setsid()
 
 	ended, awaited := make(chan struct{}), command.Process.Pid
 	childless := reap(func(pid int, how syscall.WaitStatus) {
@@ -124,15 +129,18 @@ func guard(pipe io.Reader, argv []string) (status int, err error) {
 			close(ended)
 		}
 	})
-	for held {
+	for running, heard := ended, 0; held; {
 		select {
-		case <-ended:
-			if status == 0 && len(stop) == 0 {
-				return 0, nil // What it has left running, such as a daemon, it meant to leave.
-			}
-			held = false
+		case <-childless:
+			return status, nil
+		case <-running:
+			running, held = nil, status == 0
 		case next, open := <-deadlines:
-			deadline, held = cmp.Or(next, deadline), open
+			if deadline, held = cmp.Or(next, deadline), open; held && running == nil {
+				if heard++; heard == leaveAfter {
+					return 0, nil // What it has left running, such as a daemon, it meant to leave.
+				}
+			}
 		case <-time.After(deadline - sharedClock()):
 			held = false
 		case <-stop:

@@ -108,3 +108,28 @@ func TestLockKillsItsCommandInTimeThoughItIsPausedItself(t *testing.T) {
 		t.Error("the lock was lost, and its status is 0")
 	}
 }
+
+func TestLockLeavesWhatItsCommandLeavesOnlyIfItWasNotStopped(t *testing.T) {
+	startGroup(t)
+	const script = `trap 'exit 0' USR1; setsid sh -c "echo $$ \$\$; exec sleep 60" & wait`
+	for _, stopped := range []bool{true, false} {
+		lock, out := startLock(t, script, nil)
+		var shell, step int
+		if _, err := fmt.Fscanln(out, &shell, &step); err != nil {
+			t.Fatal(err)
+		}
+		// A signal to the whole group may end the script before `keelhaul lock` acts on it.
+		lock.Process.Signal(syscall.SIGSTOP)
+		for syscall.Kill(shell, syscall.SIGUSR1); parents()[shell] != 0; {
+			time.Sleep(time.Millisecond)
+		}
+		if time.Sleep(100 * time.Millisecond); stopped {
+			lock.Process.Signal(syscall.SIGTERM)
+		}
+		lock.Process.Signal(syscall.SIGCONT)
+		err := lock.Wait()
+		if left := syscall.Kill(step, syscall.SIGKILL) == nil; err != nil || left == stopped {
+			t.Errorf("stopped: %v, the step was left: %v, the lock ended with: %v", stopped, left, err)
+		}
+	}
+}
