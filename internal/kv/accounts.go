@@ -105,8 +105,12 @@ func (m *Machine) requireRoom(dataBytes, leases int64) {
 // are evicted, so their pools are often full. So a third of the sessions always counts as
 // free, which is enough for 20,000 clients with one name, and an eighth of their memory.
 func (m *Machine) exceedsSessionShare(held sessionAccount) bool {
-	return held.count > max(m.limits.Sessions-m.meta.sessions, m.limits.Sessions/3, 1) ||
+	return held.count > m.sessionCountShare() ||
 		held.bytes > max(m.limits.SessionBytes-m.meta.sessionBytes, m.limits.SessionBytes/sessionShare)
+}
+
+func (m *Machine) sessionCountShare() int64 {
+	return max(m.limits.Sessions-m.meta.sessions, m.limits.Sessions/3, 1)
 }
 
 // countSession updates the totals and an account for a session that opens (+1), ends (-1)

@@ -50,9 +50,10 @@ const (
 
 // Shares of Limits.SessionBytes.
 const (
-	sessionShare      = 8   // of what is free: a session that holds more is full
-	leastSessionShare = 128 // a session that holds less is not
-	responseShare     = 4   // a write with a larger response is refused
+	sessionShare       = 8    // of what is free: a session that holds more is full
+	leastSessionShare  = 128  // a session that holds less is not
+	responseShare      = 4    // a write with a larger response is refused
+	sparedSessionShare = 2048 // a session that holds more is never too small to evict
 )
 
 func decodeSession(owner Owner, id int64, row []byte) session {

@@ -2,11 +2,13 @@ package kv
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
@@ -176,4 +178,38 @@ func TestBucketRemembersFourValuesOfAMebibyte(t *testing.T) {
 			}
 		}
 	}
+}
+
+// sendLargeWrites has each of some new sessions leave a response of a sixth of 1 MiB.
+func (r rig) sendLargeWrites(sessions int) (requests []*pb.Request) {
+	r.must(put("table", strings.Repeat("v", 1<<20/6)))
+	for range sessions {
+		request := r.newSession()(txn(get("table", ""), add("large", 1)), 1, 0)
+		if r.do(request).Err() == nil {
+			requests = append(requests, request)
+		}
+	}
+	return requests
+}
+
+func TestLargeResponsesEvictNoSmallSession(t *testing.T) {
+	r := newRig(t, Limits{SessionBytes: 1 << 20})
+	write := r.newSession()(add("n", 1), 1, 0)
+	r.expect(write, "1")
+	if len(r.sendLargeWrites(20)) == 0 {
+		t.Fatal("no large write was applied")
+	}
+	r.checkSessionBytes()
+	r.expect(write, "1")
+}
+
+func TestKnownBugLargeResponsesOfManyClientsEvictEachOther(t *testing.T) {
+	r := newRig(t, Limits{SessionBytes: 1 << 20})
+	var wrong error
+	for _, request := range r.sendLargeWrites(9) {
+		if r.do(request).Error == pb.Error_ERROR_SESSION_NOT_FOUND {
+			wrong = errors.New("a write was applied, and its retry cannot learn that")
+		}
+	}
+	knownbug.Shows(t, wrong)
 }

@@ -8,7 +8,7 @@ or restart, when replies were large. When a proxy also doubled a message, one ad
 **Cause.** A session forgot a response of over 2 MiB, any beyond 4 MiB in 32 writes, and its oldest beyond 16 MiB, though the client still waited for
 them. The client took "forgotten" for "not executed" if it had sent one copy, and gave the write a new number.
 
-**Fix.** A session never forgets a response that its client waits for. Large ones are stored in pieces. A session that is full refuses all but its
+**Fix.** Until it ends, a session forgets no response that its client waits for. Large ones are stored in pieces. A session that is full refuses all but its
 oldest write as busy, and the client then reports which writes have ended, so that there is room again. A write whose response could never be kept is
 rolled back. After "forgotten" the client gives no new number.
 
