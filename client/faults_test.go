@@ -458,3 +458,18 @@ func TestAForgottenWriteGetsNoNewNumber(t *testing.T) {
 		wantValue(t, c, "n", "1")
 	})
 }
+
+func TestWritesGoOnInASessionThatIsFullOfSmallResponses(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g, neverHedge)
+		do(t, c, Put("table", make([]byte, 15<<10)))
+		// The oldest write is never answered, so the floor stays where it is.
+		c.mutex.Lock()
+		c.session.ended = append(c.session.ended, false)
+		c.unlock()
+		for range 3 {
+			succeed(t, start(t.Context(), c, Txn(Add("n", 1), Get("table")), 500))
+		}
+		wantValue(t, c, "n", "1500")
+	})
+}

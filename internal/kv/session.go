@@ -274,14 +274,42 @@ func (m *Machine) forget(rows span) {
 // copy of such a write still finds its place in a bucket, and is refused.
 func (m *Machine) forgetAnswered(r *pb.SessionCloseRequest) {
 	m.raiseFloor(r.AnsweredBelow)
-	large := buckets.under(m.meta.epoch, m.session.id, largeResponses)
+	answered := func(sequence uint64) bool {
+		i := sequence - r.AnsweredBelow
+		return i/8 < uint64(len(r.Answered)) && r.Answered[i/8]>>(i%8)&1 != 0
+	}
+	s := &m.session
+	older := span{buckets.append(nil, m.meta.epoch, s.id, 0), buckets.under(m.meta.epoch, s.id).to}
+	for key := range m.keysOf(older, nil) {
+		bucket, _ := m.store.Get(key)
+		m.spentBytes += int64(len(bucket))
+		if rest := without(answered, uint64(lastNumber(key)), bucket); len(rest) < len(bucket) {
+			s.olderBytes, s.saved = s.olderBytes-int64(len(bucket)-len(rest)), false
+			m.store.Put(key, rest)
+		}
+	}
+	if rest := without(answered, s.newest(), s.responses); len(rest) < len(s.responses) {
+		s.responses, s.saved = rest, false
+	}
+	large := buckets.under(m.meta.epoch, s.id, largeResponses)
 	first := func(key, _ []byte) bool { return lastNumber(key) == 0 }
 	for key := range m.keysOf(large, first) {
-		sequence := uint64(lastNumber(key[:len(key)-8]))
-		if i := sequence - r.AnsweredBelow; i/8 < uint64(len(r.Answered)) && r.Answered[i/8]>>(i%8)&1 != 0 {
+		if sequence := uint64(lastNumber(key[:len(key)-8])); answered(sequence) {
 			m.forget(m.piecesOf(sequence))
 		}
 	}
+}
+
+// without returns a copy of a bucket in which the places of the answered writes are empty.
+func without(answered func(sequence uint64) bool, number uint64, bucket []byte) (rest []byte) {
+	for in := (reader{rest: bucket}); in.more(); {
+		slot, wrapped := in.number(), in.bytes()
+		if answered(number*bucketSize + uint64(slot)) {
+			wrapped = nil
+		}
+		rest = appendBytes(appendNumbers(rest, slot), wrapped)
+	}
+	return rest
 }
 
 func (m *Machine) openSession() *pb.SessionOpenResponse {
