@@ -37,6 +37,8 @@ var (
 	// ErrRevoked means that replicas refuse the client's certificate. Later calls try
 	// again, and succeed once [LoadTLS] finds a new one.
 	ErrRevoked = errors.New("keelhaul: the client's certificate has been revoked")
+	// ErrTooManyWatches means that the client's name or host has as many watches as a replica allows.
+	ErrTooManyWatches = errors.New("keelhaul: too many watches")
 
 	// ErrLeaseLapsed means that a lease has ended, or may have by now.
 	ErrLeaseLapsed = errors.New("keelhaul: lease may have lapsed")

@@ -1,12 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"math"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
@@ -33,9 +37,9 @@ type Event struct {
 // since that read, or the zero Stamp to begin when the loop does.
 //
 // It yields an error once, and last: the context's, [ErrClosed], [ErrRevoked],
-// [ErrDenied], [ErrCompacted] if it fell behind the group's history, or an
-// [*EpochChange]. After the last two, read the span again and watch from that
-// read's stamp.
+// [ErrDenied], [ErrTooManyWatches], [ErrCompacted] if it fell behind the group's
+// history, or an [*EpochChange]. After the last two, read the span again and watch
+// from that read's stamp.
 func (c *Client) Watch(ctx context.Context, span Span, after Stamp) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
 		w := watch{client: c, span: span, after: after, yield: yield, vigil: vigil{client: c}}
@@ -57,8 +61,13 @@ type watch struct {
 	after    Stamp
 	yield    func(Change, error) bool
 	failures int
+	// refusals counts the times that there was no room for it, since it was last open.
+	refusals int
 	vigil    vigil
 }
+
+// A watch for which there is no room is tried maxRefusals times, refusalPause apart.
+const maxRefusals, refusalPause = 4, 5 * time.Second
 
 func (w *watch) run(ctx context.Context) error {
 	if w.after.Epoch == 0 {
@@ -134,12 +143,33 @@ func (w *watch) follow(ctx context.Context) error {
 			w.vigil.start(connection)
 		}
 	}
+	// gRPC uses this code for messages that are too large, too.
+	if refusal := status.Convert(err); refusal.Code() == codes.ResourceExhausted && refusal.Message() == "too many watches" {
+		w.vigil.stop(false)
+		return w.refused(ctx, connection.replica)
+	}
 	if streamCtx.Err() == nil {
-		w.client.mutex.Lock()
-		w.client.replicas.demote(connection.replica, time.Now())
-		w.client.unlock()
+		w.leave(connection.replica)
 	}
 	return errResume
+}
+
+func (w *watch) leave(home *replica) {
+	w.client.mutex.Lock()
+	defer w.client.unlock()
+	w.client.replicas.demote(home, time.Now())
+}
+
+// refused tries one other replica, since this one may still count the watches of a broken connection.
+// All the client's watches move along, and the pause lets those that had room find it again first.
+func (w *watch) refused(ctx context.Context, by *replica) error {
+	switch w.refusals++; w.refusals {
+	case 1:
+		w.leave(by)
+	case maxRefusals:
+		return ErrTooManyWatches
+	}
+	return cmp.Or(sleep(ctx, refusalPause), errResume)
 }
 
 // testify has a call answered before a watch goes on over a new connection. Seals travel only with
@@ -207,7 +237,7 @@ func (w *watch) deliver(ctx context.Context, response *pb.Response, seal []byte,
 	if err := response.Err(); err != nil {
 		return err
 	}
-	w.failures = 0
+	w.failures, w.refusals = 0, 0
 	events := response.GetHistory().GetEvents()
 	for len(events) > 0 {
 		change := Change{Stamp: Stamp{w.after.Epoch, uint64(events[0].Kv.GetModRevision())}}

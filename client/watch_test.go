@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -198,4 +199,26 @@ func TestAWatchNoticesAReplyThatIsLost(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAWatchForWhichThereIsNoRoomEnds(t *testing.T) {
+	simulate(t, 2, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g)
+		before := do(t, c, Get("k")).Stamp
+		// A watch counts as eight times its keys, so each of these is a little under 1/32 of a client's share.
+		large, ended := Key(strings.Repeat("k", 1<<20-1<<10)), make(chan error, 33)
+		for range cap(ended) {
+			go func() {
+				for _, err := range c.Watch(t.Context(), large, before) {
+					ended <- err
+				}
+			}()
+		}
+		if err := await(t, ended); !errors.Is(err, ErrTooManyWatches) {
+			t.Fatal(err)
+		}
+		if time.Sleep(time.Minute); len(ended) > 0 {
+			t.Fatal("a watch that had room ended:", <-ended)
+		}
+	})
 }

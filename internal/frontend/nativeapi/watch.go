@@ -4,6 +4,9 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
@@ -31,7 +34,7 @@ func (s *Service) Watch(call *pb.Call, wire pb.Keelhaul_WatchServer) error {
 		responses, err = stream.Next()
 		for _, r := range responses {
 			if errors.Is(r.Reason, watch.ErrTooManyWatches) {
-				return s.unavailable(r.Reason)
+				return status.Error(codes.ResourceExhausted, r.Reason.Error())
 			}
 			response := responseOf(r)
 			wrapped := out.wrap(response)
