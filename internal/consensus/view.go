@@ -108,10 +108,23 @@ func (n *Node) Spared() bool {
 	env := &n.env
 	serving := n.peers.live(env) & n.peers.where(env, func(seat Seat, p *peer) bool {
 		s := &p.status
-		return seat != env.self() && s.Voter && s.Accepting && !s.Leaderless && s.Condition == Whole && !s.Stalled && !s.DiskErrors
+		return seat != env.self() && s.Voter && s.Accepting && !s.Leaderless && soundDisk(s)
 	})
 	return serving.Count() >= env.majority()
 }
+
+// Covered reports whether a peer's sound disk can replace this replica's checkpoint: it holds the
+// anchor, or a log that goes as far as this replica's. That needs no leader.
+func (n *Node) Covered() bool {
+	env, mark := &n.env, &n.mark
+	holders := n.peers.live(env) & n.peers.where(env, func(seat Seat, p *peer) bool {
+		s := &p.status
+		return seat != env.self() && s.Voter && soundDisk(s) && (s.Saved == mark.Anchor || s.Head.Compare(mark.Head.Point()) >= 0)
+	})
+	return mark.recovered() && mark.Voter && holders != 0
+}
+
+func soundDisk(s *Status) bool { return s.Condition == Whole && !s.Stalled && !s.DiskErrors }
 
 func seatsAhead(env *environment, peers *peerTable, mark *markState, leader *leaderWatch, own *applier) Seats {
 	// After so long, the peers that had lost the leader too would have said so.

@@ -29,6 +29,9 @@ func TestOnlyPeersWithSoundDisksSpareAReplica(t *testing.T) {
 	for _, failing := range []Seats{0b000, 0b001, 0b011, 0b111, 0b000} {
 		run(failing)
 		for seat, r := range rigs {
+			if want := failing|1<<seat != 0b111; r.Covered() != want {
+				t.Errorf("the disks of %03b fail, and seat %d is covered: %v", failing, seat, !want)
+			}
 			if want := failing&^(1<<seat) == 0; r.Spared() != want {
 				t.Errorf("the disks of %03b fail, and seat %d is spared: %v", failing, seat, !want)
 			}
@@ -37,5 +40,9 @@ func TestOnlyPeersWithSoundDisksSpareAReplica(t *testing.T) {
 	peer := &rigs[0].peers.seats[1].status
 	if peer.Condition = Checking; rigs[0].Spared() {
 		t.Error("it counts on a peer that is still being refilled")
+	}
+	behind := &rigs[0].peers.seats[2].status
+	if behind.Head, behind.Saved = (Point{}), (Checkpoint{Position: 99}); rigs[0].Covered() {
+		t.Error("it counts on a peer that is behind, and has another checkpoint")
 	}
 }

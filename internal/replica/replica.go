@@ -227,8 +227,10 @@ func (r *Replica) step(mail []any, post func(any)) {
 func (r *Replica) watchDisk() (reads uint64, failing bool) {
 	reads = r.logWriter.config.DiskReads()
 	spared := r.node.Spared()
+	r.logWriter.rescuer.spared.Store(spared)
+	r.checkpointer.rescuer.spared.Store(spared || r.node.Covered())
 	for _, rescuer := range []*rescuer{&r.logWriter.rescuer, &r.checkpointer.rescuer} {
-		if rescuer.spared.Store(spared); rescuer.waiting.Load() {
+		if rescuer.waiting.Load() {
 			reads = 0
 		}
 		failing = failing || rescuer.failing.Load()

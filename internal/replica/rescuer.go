@@ -26,7 +26,8 @@ const (
 //	some blocks           is given up at once                            after the patience
 //	a whole file          after the patience                             after Config.GiveUpAfter, if set
 //
-// Only peers with all their data and no such errors count towards that majority.
+// Only peers with all their data and no such errors count towards that majority. For a checkpoint's
+// file one such peer is enough, if it can replace the checkpoint: the log and the mark still say what is owed.
 // Even then the file is only renamed. No value here can do harm, since [disk.Rescue] reads the
 // file again, and leaves it alone if it can.
 type rescuer struct {
