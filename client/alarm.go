@@ -79,6 +79,9 @@ func (c *Client) tick() {
 	}
 }
 
+// timeTo is for setting timers. One that is already due can crash the race detector in simulated time.
+func timeTo(at time.Time) time.Duration { return max(time.Until(at), 1) }
+
 func sleep(ctx context.Context, duration time.Duration) error {
 	if duration <= 0 {
 		return ctx.Err()

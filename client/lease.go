@@ -39,8 +39,8 @@ func (c *Client) KeepLease(ctx context.Context, ttl time.Duration) (*Lease, erro
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.until = l.sureUntil(asked)
-	l.renewal = time.AfterFunc(time.Until(asked.Add(l.ttl/3)), l.renew)
-	l.lapse = time.AfterFunc(time.Until(l.until), func() { _ = l.Err() })
+	l.renewal = time.AfterFunc(timeTo(asked.Add(l.ttl/3)), l.renew)
+	l.lapse = time.AfterFunc(timeTo(l.until), func() { _ = l.Err() })
 	detach := context.AfterFunc(c.life, func() { l.end(fmt.Errorf("%w: %w", ErrLeaseLapsed, ErrClosed)) })
 	context.AfterFunc(l.ctx, func() {
 		detach()
@@ -135,8 +135,8 @@ func (l *Lease) renewed(asked time.Time, err error) {
 		return
 	}
 	l.until = l.sureUntil(asked)
-	l.lapse.Reset(time.Until(l.until))
-	l.renewal.Reset(time.Until(asked.Add(l.ttl / 3)))
+	l.lapse.Reset(timeTo(l.until))
+	l.renewal.Reset(timeTo(asked.Add(l.ttl / 3)))
 }
 
 func (l *Lease) guardWith(guard Condition, heldInEpoch uint64) {

@@ -102,6 +102,9 @@ func (ctl *Controller) Run(ctx context.Context, group backend.Backend) {
 }
 
 func sleep(ctx context.Context, duration time.Duration) bool {
+	if duration <= 0 {
+		return ctx.Err() == nil
+	}
 	select {
 	case <-ctx.Done():
 		return false
