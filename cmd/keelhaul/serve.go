@@ -50,6 +50,7 @@ missing, empty, old or full of random bytes.`,
 	command.Flags().StringVar(&flags.mark, "mark", "", "use this mark file instead of the configured one")
 	command.Flags().StringVar(&flags.runDir, "run-dir", "",
 		"keep here what must outlive a process but not a boot (default "+server.DefaultRunDirectory()+")")
+	// Off by default: protocol.Config says what it gains, and when to use it.
 	command.Flags().StringVar(&flags.giveUpAfter, "give-up-after", "", `in doubt, open a new epoch after this long, such as 15s, or "never"`)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command

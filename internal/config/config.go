@@ -33,10 +33,22 @@ type Config struct {
 	RunDir  string // empty: the default
 	Listen  Addresses
 
-	InsecureClients, SecureClients   bool
-	GiveUpAfter                      time.Duration // zero: wait out any doubt
-	OldDisks                         int           // how many may go back in time unnoticed without costing a write
-	Quota, History, ConnectionMemory int64         // bytes
+	// InsecureClients lets clients use plain text on any address. They then need no certificates, and
+	// connect more cheaply: in a wave of connections the worst second's p99 was 126 ms, against 2.4 s
+	// with TLS. It is off because whoever reaches the port has all rights. Turn it on only for tests, or
+	// on a network that only trusted clients reach. See journal/clients/refuse-early-and-limit-retries.md.
+	InsecureClients bool
+	// SecureClients demands TLS on loopback too, which keeps the machine's other users out. There is no
+	// figure for that gain. It is off so that stock clients work at once after "keelhaul up". Turn it on
+	// if others can log in there, or to try rights. See journal/security/rights-live-in-the-certificate.md.
+	SecureClients bool
+
+	// GiveUpAfter is zero by default, and OldDisks the largest minority. Package protocol's Config and
+	// DefaultOldDisks say what other values gain and risk.
+	GiveUpAfter time.Duration
+	OldDisks    int
+
+	Quota, History, ConnectionMemory int64 // bytes
 
 	Credentials
 

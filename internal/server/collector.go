@@ -56,6 +56,9 @@ func (h heapFigures) check() error {
 func (s *server) paceCollector(ctx context.Context) error {
 	ticker := time.NewTicker(250 * time.Millisecond)
 	defer ticker.Stop()
+	// GOGC or GOMEMLIMIT turns this pacing off. No gain from that was measured: with GOGC=off an operation
+	// cost a fifth more. They are unset because the bound on memory rests on the pacing, and are only for
+	// experiments. See journal/speed/cut-cache-misses-and-packets.md.
 	operatorPaces, percent, limit := os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") != "", uint64(100), int64(0)
 	for {
 		select {

@@ -42,8 +42,10 @@ func (s *server) pages() http.Handler {
 	return mux
 }
 
-// addProfiler serves Go's profiles if KEELHAUL_PROFILE is set. They cost time to
-// take, so the open port does not offer them by default.
+// addProfiler serves Go's profiles if KEELHAUL_PROFILE is set. They show where a replica's time and
+// memory go; neither that gain nor their cost was measured. It is off because they take time, and the
+// port is open to all. Set it while looking into a slow or large replica, as
+// journal/speed/cut-cache-misses-and-packets.md did. The switch has no entry of its own.
 func addProfiler(mux *http.ServeMux) {
 	if os.Getenv("KEELHAUL_PROFILE") != "" {
 		mux.HandleFunc("GET /debug/pprof/", func(w http.ResponseWriter, r *http.Request) {

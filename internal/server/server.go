@@ -203,6 +203,10 @@ func (s *server) newAccessControl() *access.Controller {
 // spin while they look for work, and with nine replicas that is costly. It keeps at least three,
 // because the log writer and the checkpointer each hold a processor for a while as they wait for the
 // disk.
+//
+// Setting GOMAXPROCS turns this off. It is unset because no other share gained anything: nine replicas
+// on 32 cores served 118,000 operations a second with 3 each, and 88,000 with 8. Set it only to divide
+// a machine unevenly. See journal/speed/send-once-an-interval.md.
 func shareCores(c *config.Config) {
 	host := func(address string) string {
 		host, _, _ := net.SplitHostPort(address)

@@ -16,6 +16,11 @@ type Config struct {
 	// GiveUpAfter is how long doubt may last before a reset ends it. Doubt is the state in which a
 	// majority is up, but an acknowledged write may exist only on an absent replica. Zero means to
 	// wait for ever.
+	//
+	// At 15 s it gains service with no operator: in a model with assumed rates of faults, a group
+	// waited 0.3 minutes a year instead of 432. It is off because it can cost a confirmed write: that
+	// model lost 3 in 10,000 years, instead of none. Set it where service matters more than the last
+	// writes before a fault. See journal/protocol/the-default-for-old-disks-stays-at-two.md.
 	GiveUpAfter time.Duration
 	// OldDisks is how many disks may have been rolled back unnoticed without the loss of a write.
 	// The higher it is, the fewer machines may stay dead after a power cut.
@@ -24,9 +29,10 @@ type Config struct {
 }
 
 // DefaultOldDisks is the largest minority, 4 of nine seats, so that no minority ever costs a write.
-// A lower value lets a group come back by itself from a power cut that leaves machines dead, and is
-// for sites that would rather lose their last writes than wait. See
-// journal/protocol/the-default-for-old-disks-is-the-largest-minority.md.
+// A lower value lets a group come back by itself from a power cut that leaves machines dead: at 2,
+// a model with assumed rates of faults waited 24 minutes a year instead of 432. That is off because
+// three old disks can then cost a write, and is for sites that would rather lose their last writes
+// than wait. See journal/protocol/the-default-for-old-disks-is-the-largest-minority.md.
 func DefaultOldDisks(seats int) int { return seats / 2 }
 
 // Limits bound the memory and the log that a node holds.

@@ -34,7 +34,10 @@ type Options struct {
 	// root, so it must be the same on every replica.
 	ChunkSize int
 	// OffHeap keeps chunks in mapped memory, out of the garbage collector's
-	// sight. Such a store must be closed, or reused by Load.
+	// sight. Such a store must be closed, or reused by Load. A real replica always sets it, since
+	// the collector would otherwise let garbage grow with the state; that gain was not measured by
+	// itself. It is off in tests and the simulator, which drop their stores unclosed. It has no
+	// entry in the journal but the store's: journal/storage/keep-state-in-chunks-under-a-fixed-tree.md.
 	OffHeap bool
 }
 
