@@ -11,6 +11,8 @@ import (
 const (
 	// A batch's further reads are rationed after readTurn, and refused unexecuted after another.
 	readTurn = 250 * time.Millisecond
+	// A read that takes over slowRead has spent the tick's share, however little work it counted.
+	slowRead = time.Second
 	// longestRead is when a read is stopped as too much work. The replica is about to give it up, and
 	// after a timeout its client would have every other replica try the same.
 	longestRead = 2500 * time.Millisecond
@@ -25,7 +27,11 @@ func (m *Machine) ReadBatch(data []byte) (responses [][]byte) {
 	lap := m.laps()
 	for author, wrapped := range requests(data) {
 		responses = append(responses, m.read(wrapped, author, spent))
-		spent += min(lap(), readTurn) // so the reads behind one long read still get their rations
+		took := lap()
+		spent += min(took, readTurn) // so the reads behind one long read still get their rations
+		if took > slowRead {
+			m.spentReading.bytes = max(m.spentReading.bytes, m.limits.readBytes+1)
+		}
 	}
 	return responses
 }

@@ -46,3 +46,14 @@ func TestFloodOfReadsHoldsASlowMachineBriefly(t *testing.T) {
 		t.Errorf("after %v: %q", now(), got)
 	}
 }
+
+func TestSlowReadSpendsTheTicksShare(t *testing.T) {
+	r := newRig(t, Limits{})
+	r.fill(5000, sized("k", 0))
+	count := &pb.RangeRequest{Key: text("k"), RangeEnd: text("l"), CountOnly: true}
+	r.slowly(time.Millisecond)
+	r.readAll(count)
+	if got := r.readAll(get("small", ""), count); !slices.Equal(got, []string{"of 0", "BUSY"}) {
+		t.Errorf("the next batch got %q", got)
+	}
+}

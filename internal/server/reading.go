@@ -25,31 +25,55 @@ type reading struct {
 	putOff []any
 	// rest counts down the ticks until reads may run again.
 	rest uint8
+	// longReads counts the reads that were put off and then took over longTurn.
+	longReads uint8
 	// abandoned, if set, reports whether a batch has been given up, so that it need not run.
 	abandoned func(ticket protocol.Nonce) bool
 }
 
 // handle gives the machine its mail, and then the reads that were put off, but no
 // more reads once they have had their turn. It reports whether any are left that may run now.
+//
+// Reads run in the order in which they came. Otherwise a client that repeats a long
+// read would take every turn, since its next one arrives during the rest after its last.
 func (r *reading) handle(mail []any, machine func([]any)) (more bool) {
 	var spent time.Duration
-	earlier := r.putOff
+	turn := readingTurn
+	// settle runs a read or drops it, unless it has to wait.
+	settle := func(item any) bool {
+		if read, _ := item.(protocol.Read); r.abandoned != nil && r.abandoned(read.Ticket) {
+			return true
+		}
+		if spent >= turn || r.rest > 0 {
+			return false
+		}
+		began := time.Now()
+		machine([]any{item})
+		spent += time.Since(began)
+		return true
+	}
+	for item := range slices.Chunk(mail, 1) {
+		if _, read := item[0].(protocol.Read); !read {
+			if _, tick := item[0].(replica.Tick); tick {
+				r.rest = max(min(r.rest, restTicks), 1) - 1
+			}
+			machine(item)
+		} else if len(r.putOff) > 0 || !settle(item[0]) {
+			r.putOff = append(r.putOff, item[0])
+		}
+	}
+	waiting := r.putOff[max(len(r.putOff)-maxPutOff, 0):]
 	r.putOff = nil
-	for _, list := range [][]any{mail, earlier} {
-		for item := range slices.Chunk(list, 1) {
-			switch read, ok := item[0].(protocol.Read); {
-			case !ok:
-				if _, tick := item[0].(replica.Tick); tick {
-					r.rest = max(min(r.rest, restTicks), 1) - 1
-				}
-				machine(item)
-			case r.abandoned != nil && r.abandoned(read.Ticket):
-			case spent < readingTurn && r.rest == 0:
-				began := time.Now()
-				machine(item)
-				spent += time.Since(began)
-			case len(r.putOff) < maxPutOff:
-				r.putOff = append(r.putOff, item[0])
+	for _, item := range waiting {
+		before := spent
+		if !settle(item) {
+			r.putOff = append(r.putOff, item)
+		} else if spent-before > longTurn && turn == readingTurn {
+			// Those behind would time out if each long read had its turn and its rest. Until
+			// the next tick they get only rations, so small ones are answered and others refused.
+			// Now and then they keep their places instead, or a retry would always be behind again.
+			if r.longReads++; r.longReads%4 != 0 {
+				turn += spent
 			}
 		}
 	}

@@ -71,3 +71,48 @@ func TestLogGetsSomeTicksBetweenLongReads(t *testing.T) {
 		}
 	})
 }
+
+func TestClientThatRepeatsALongReadDoesNotShutOutOthers(t *testing.T) {
+	const long, short = 1, 2
+	synctest.Test(t, func(t *testing.T) {
+		var r reading
+		var got []protocol.Nonce
+		machine := func(mail []any) {
+			if read, ok := mail[0].(protocol.Read); ok {
+				if got = append(got, read.Ticket); read.Ticket == long {
+					time.Sleep(2 * time.Second)
+				}
+			}
+		}
+		r.handle([]any{protocol.Read{Ticket: long}}, machine)
+		r.handle([]any{protocol.Read{Ticket: short}}, machine)
+		r.handle([]any{protocol.Read{Ticket: long}}, machine)
+		r.handle(slices.Repeat([]any{replica.Tick{}}, restTicks), machine)
+		if !slices.Equal(got, []protocol.Nonce{long, short, long}) {
+			t.Errorf("the order is %v", got)
+		}
+	})
+}
+
+func TestSmallReadBehindSeveralLongOnesWaitsForOnlyOneMore(t *testing.T) {
+	const long, short = 1, 2
+	synctest.Test(t, func(t *testing.T) {
+		var r reading
+		shareSpent, answered := false, false
+		machine := func(mail []any) {
+			switch read, ok := mail[0].(protocol.Read); {
+			case !ok:
+				shareSpent = false
+			case read.Ticket == short:
+				answered = true
+			case !shareSpent:
+				shareSpent = true
+				time.Sleep(1200 * time.Millisecond)
+			}
+		}
+		r.handle(append(slices.Repeat([]any{protocol.Read{Ticket: long}}, 3), protocol.Read{Ticket: short}), machine)
+		if r.handle(slices.Repeat([]any{replica.Tick{}}, restTicks), machine); !answered {
+			t.Error("it waits for a third")
+		}
+	})
+}
