@@ -143,6 +143,11 @@ func (m *Machine) ration(r *pb.Request) bool {
 		return true
 	}
 	m.request.maxWork, m.request.room = rationWork, rationBytes
+	// An entry that has only inherited its lack may do ordinary work, well below what chargeRun counts.
+	// Otherwise one client's costly requests, one after another, would shut out all larger transactions.
+	if m.inherited > 0 && !m.inDebt {
+		m.request.maxWork = max(rationWork, m.share.work/256-m.work())
+	}
 	// These cannot be stopped part of the way.
 	if r.GetHistory() != nil || r.GetBackup() != nil || r.GetRestore() != nil {
 		m.fail(pb.Error_ERROR_BUSY)

@@ -63,3 +63,29 @@ func TestLoneRequestMayExceedTheShare(t *testing.T) {
 	r := crowdedRig(t, Limits{ShareBytes: 1, ShareWork: 1})
 	r.must(get("wide/", "wide0"), del("wide/", "wide0"))
 }
+
+func TestOrdinaryTransactionPassesBehindACostlyEntry(t *testing.T) {
+	r := newRig(t, Limits{})
+	r.must(put("large", strings.Repeat("x", 1400_000)))
+	counts := txn(slices.Repeat([]any{&pb.RangeRequest{Key: []byte("large"), CountOnly: true}}, 60)...)
+	costly := txn(append(slices.Repeat([]any{counts}, 60), put("k", "v"))...)
+	var puts []any
+	for i := range 100 {
+		puts = append(puts, put(fmt.Sprint("k", i), strings.Repeat("x", 100)))
+	}
+	queued := func(request any) pb.Error {
+		return r.open(r.ApplyQueued([]Batch{batchOf(request)}, 0).Responses[0][0], encoded(request)).Error
+	}
+	for range 10 {
+		queued(costly)
+	}
+	spent := r.meta.runWork
+	for range 20 {
+		if large, small := queued(costly), queued(txn(puts...)); large != pb.Error_ERROR_BUSY || small != pb.Error_ERROR_NONE {
+			t.Fatalf("the costly one got %v, and the ordinary one %v", large, small)
+		}
+	}
+	if r.meta.runWork != spent {
+		t.Errorf("refusals took the run from %d to %d, towards its ceiling", spent, r.meta.runWork)
+	}
+}
