@@ -1,11 +1,13 @@
 package kv
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
 // run is wait, with the claims that a replica makes too.
@@ -135,4 +137,20 @@ func TestCorruptTimersOnOneReplicaAtATimeEndNoLease(t *testing.T) {
 			g.endsAfter(30*time.Second, 4*claimInterval)
 		})
 	}
+}
+
+func TestKnownBugClocksThatJumpOnAMajorityEndALeaseEarly(t *testing.T) {
+	g := newGroup(t, 3)
+	g.apply(batchOf(&pb.LeaseRevokeRequest{Id: 7}, grant(8, 60)))
+	for _, r := range g[:2] {
+		if g.run(2 * time.Second); g[0].totals().Leases != 1 {
+			t.Fatal("the lease ended before a majority had jumped")
+		}
+		r.Tick(time.Hour)
+	}
+	var wrong error
+	if g.run(2 * time.Second); g[0].totals().Leases == 0 {
+		wrong = errors.New("a lease of 60 s ended within 6 s")
+	}
+	knownbug.Shows(t, wrong)
 }

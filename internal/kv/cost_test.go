@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
 // fill puts count keys, a hundred to an entry.
@@ -387,6 +388,23 @@ func TestPageOfThePastDoesNotRewindTheKeysThatItOnlyCounts(t *testing.T) {
 	r.expect(page, "k0000000=@2 more of 1999")
 	page.CountOnly = true
 	r.expect(page, "of 1999")
+}
+
+// With the default limit it takes about 400,000 keys.
+func TestKnownBugPastRangeIsRefusedIfManyOfItsKeysWereCreatedOrDeletedSince(t *testing.T) {
+	r := newRig(t, Limits{Work: 20_000})
+	r.fill(2000, sized("k", 0))
+	count := getAt("k", "l", int64(r.Index()))
+	count.CountOnly = true
+	r.expect(count, "of 2000")
+	for i := range 2000 {
+		r.must(del(string(sized("k", 0)(i).Key), ""))
+	}
+	response := r.do(count)
+	if response.Error != pb.Error_ERROR_TOO_MUCH_WORK {
+		r.expect(count, "of 2000")
+	}
+	knownbug.Shows(t, response.Err())
 }
 
 func TestSortThatOutgrowsTheCachesIsChargedMore(t *testing.T) {
