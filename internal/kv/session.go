@@ -279,7 +279,7 @@ func (m *Machine) forgetAnswered(r *pb.SessionCloseRequest) {
 		return i/8 < uint64(len(r.Answered)) && r.Answered[i/8]>>(i%8)&1 != 0
 	}
 	s := &m.session
-	older := span{buckets.append(nil, m.meta.epoch, s.id, 0), buckets.under(m.meta.epoch, s.id).to}
+	older := span{buckets.append(nil, m.meta.epoch, s.id, 0), buckets.append(nil, m.meta.epoch, s.id, largeResponses)} // which sort last
 	for key := range m.keysOf(older, nil) {
 		bucket, _ := m.store.Get(key)
 		m.spentBytes += int64(len(bucket))

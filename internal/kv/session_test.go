@@ -213,3 +213,16 @@ func TestKnownBugLargeResponsesOfManyClientsEvictEachOther(t *testing.T) {
 	}
 	knownbug.Shows(t, wrong)
 }
+
+func TestReportLeavesTheLargeResponsesThatItDoesNotName(t *testing.T) {
+	r := newRig(t, Limits{})
+	r.must(put("a", strings.Repeat("v", 20<<10)))
+	in := r.newSession()
+	swap := in(&pb.PutRequest{Key: text("a"), PrevKv: true}, 1, 0)
+	first, _ := r.must(swap).MarshalVT()
+	r.must(&pb.SessionCloseRequest{Id: swap.Session.Id, Epoch: swap.Session.Epoch, AnsweredBelow: 1, Answered: []byte{0b10}})
+	if again, _ := r.do(swap).MarshalVT(); !bytes.Equal(first, again) {
+		t.Error("the response was forgotten")
+	}
+	r.checkSessionBytes()
+}
