@@ -9,7 +9,10 @@ group never served again, although the third held every byte.
 and that majority needed the replica.
 
 **Fix.** A checkpoint's file is also given up, after the same 10 s, if one live peer with a sound disk holds the same checkpoint or as
-much of the log. A peer with disk errors of its own does not count, so the last good copy is never given up.
+much of the log. A peer with disk errors of its own does not count, and those with such errors must be a minority. An independent tester showed
+why: two of three gave their files up on the word of the third, which then crashed, and the new epoch lacked keys.
+
+If the one sound peer is a checkpoint behind, the group still stops: `TestKnownBugOneUnreadableCheckpointFileCanStopABareMajority`.
 
 **Test.** `TestOnlyPeersWithSoundDisksSpareAReplica`.
 
