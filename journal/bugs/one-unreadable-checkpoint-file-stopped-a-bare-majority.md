@@ -12,7 +12,7 @@ and that majority needed the replica.
 much of the log. A peer with disk errors of its own does not count, and those with such errors must be a minority. An independent tester showed
 why: two of three gave their files up on the word of the third, which then crashed, and the new epoch lacked keys.
 
-If the one sound peer is a checkpoint behind, the group still stops: `TestKnownBugOneUnreadableCheckpointFileCanStopABareMajority`.
+If the one sound peer is a checkpoint behind, or a majority has such a file, the group still stops: `TestKnownBugOneUnreadableCheckpointFileCanStopABareMajority`.
 
 **Test.** `TestOnlyPeersWithSoundDisksSpareAReplica`.
 
