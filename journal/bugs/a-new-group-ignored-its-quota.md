@@ -12,3 +12,5 @@ more.
 **Test.** `TestNewGroupIsSettlingUntilItHasItsQuota` and `TestRequestsWaitForANewGroupsQuota`.
 
 **Cost.** The first request to a new group can wait a few tenths of a second.
+
+**What is left.** A request that is forwarded is not held, so it can still meet the default: `TestKnownBugANewGroupMayAnswerBeforeItHasItsQuota`.
