@@ -23,10 +23,19 @@ type lossCheck struct {
 	held [protocol.MaxSeats]checksum.Hash
 	// connected is when each replica last became reachable, and seen when it last had been so for a while.
 	connected, seen [protocol.MaxSeats]time.Duration
-	// missed is for how long in all each replica has been down, or out of a majority's reach.
-	missed [protocol.MaxSeats]time.Duration
+	// waits is what each replica may have counted against the others.
+	waits [protocol.MaxSeats]waits
 	// wentBack is the replicas that got an old disk or an old mark, and have not healed.
 	wentBack protocol.Seats
+}
+
+// waits follows one replica's wait for seats without which nobody can be elected.
+type waits struct {
+	// missed is for how long each seat has been away in this wait, and longest in any wait. An old mark brings an old count back.
+	missed, longest [protocol.MaxSeats]time.Duration
+	// stuck is when the replica last had too few sound voters within reach, and away when it last lacked each seat.
+	stuck time.Duration
+	away  [protocol.MaxSeats]time.Duration
 }
 
 // openedReset has the last acknowledged entry that a reset kept, and the last that it should have kept.
@@ -46,20 +55,47 @@ func newLossCheck() lossCheck {
 
 // recordReach records at each of a node's ticks whether it exchanges messages with a majority.
 func (c *lossCheck) recordReach(n *node) {
-	g, w, reached := n.group, &n.group.network, 0
+	g, w := n.group, &n.group.network
+	var reached protocol.Seats
 	for _, other := range g.nodes {
 		cut := w.cut[n.seat].Has(other.seat) || w.cut[other.seat].Has(n.seat)
 		if other == n || other.running() && !cut && w.lag[n.seat][other.seat]+w.lag[other.seat][n.seat] == 0 {
-			reached++
+			reached = reached.With(other.seat)
 		}
 	}
-	if reached < g.majority() || !n.running() {
-		c.missed[n.seat] += n.tickInterval
-	}
-	if !n.running() || reached < g.majority() {
+	c.waits[n.seat].tick(n, reached)
+	if !n.running() || reached.Count() < g.majority() {
 		c.connected[n.seat] = g.now
 	} else if g.now-c.connected[n.seat] > noticeTime {
 		c.seen[n.seat] = g.now
+	}
+}
+
+// tick counts the time in which a majority is together but cannot elect. A seat's count ends
+// once the seat is back and sound, and all counts end once the voters can elect.
+func (w *waits) tick(n *node, reached protocol.Seats) {
+	g, voters := n.group, 0
+	for _, other := range g.nodes {
+		mark := &g.checker.marks[other.seat]
+		sound := n.running() && reached.Has(other.seat) && !g.checker.hurt.Has(other.seat)
+		if sound && mark.Voter {
+			voters++
+		}
+		if !sound || !mark.Voter && !mark.Returned {
+			w.away[other.seat] = g.now
+		}
+	}
+	if voters < g.majority() {
+		w.stuck = g.now
+	}
+	waiting := n.running() && reached.Count() >= g.majority() && voters < g.majority()
+	for seat := range protocol.Seat(len(g.nodes)) {
+		if g.now-min(w.stuck, w.away[seat]) > noticeTime {
+			w.missed[seat] = 0
+		} else if waiting && !reached.Has(seat) {
+			w.missed[seat] += n.tickInterval
+			w.longest[seat] = max(w.longest[seat], w.missed[seat])
+		}
 	}
 }
 
@@ -112,18 +148,24 @@ func (r *checker) onReset(n *node, e *protocol.Entry) {
 }
 
 // blankWereMissed reports whether every seat is within reach, and those that have lost their marks, or
-// entries beyond the reset's, have together been away for as long as a precaution waits.
+// entries beyond the reset's, have together kept one replica waiting for as long as a precaution waits.
 func (r *checker) blankWereMissed(g *Group, e *protocol.Entry) bool {
-	var missed time.Duration
+	var missed [protocol.MaxSeats]time.Duration
 	for _, n := range g.nodes {
 		if g.now-r.seen[n.seat] > precautionWait {
 			return false
 		}
 		if mark := &r.marks[n.seat]; !mark.Voter && !mark.Returned || r.hurt.Has(n.seat) && !r.leadsTo(mark.Head.Hash, e.Prev) {
-			missed += r.missed[n.seat]
+			for _, waiter := range g.nodes {
+				if w := &r.waits[waiter.seat]; r.wentBack.Has(waiter.seat) {
+					missed[waiter.seat] += w.longest[n.seat]
+				} else {
+					missed[waiter.seat] += w.missed[n.seat]
+				}
+			}
 		}
 	}
-	return missed > precautionWait
+	return slices.Max(missed[:]) > precautionWait
 }
 
 // leadsTo reports whether an entry is in the log that ends in another.
