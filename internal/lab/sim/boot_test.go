@@ -279,6 +279,27 @@ func TestWaitThatEndsByReplacementEndsInANewEpoch(t *testing.T) {
 	})
 }
 
+// Only the present wait excuses such an epoch: not an absence that held nobody up, and not a wait that is over.
+func TestCheckerCountsOnlyThePresentWait(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		cast := g.Cast()
+		absent := cast[8]
+		missed := func() time.Duration { return g.checker.waits[cast[0].seat].missed[absent.seat] }
+		g.CutOff(absent)
+		g.Run(17 * time.Second)
+		g.Demand(missed() == 0, "%v are counted while the group serves", missed())
+		g.Blackout(absent)
+		g.Start(cast...)
+		g.Run(17 * time.Second)
+		g.Demand(missed() > precautionWait, "only %v of the wait are counted", missed())
+		g.Heal()
+		g.Start(absent)
+		g.ConvergesWithin(3 * time.Second)
+		g.Run(time.Second)
+		g.Demand(missed() == 0, "%v are counted after the wait", missed())
+	})
+}
+
 // The absent come back with their marks, which name the write, but without their data.
 func TestWaitThatEndsByReplacingDataDisksEndsInANewEpoch(t *testing.T) {
 	tell(t, nine, func(g *stage) {
@@ -355,7 +376,7 @@ func TestOneIsDeadAndFourBootTogether(t *testing.T) {
 
 // A replica that cannot write cannot promise, so for a roll call it is as good as dead.
 func TestBlackoutWithOneFullDisk(t *testing.T) {
-	tell(t, withPrecautions, func(g *stage) {
+	atBothSettings(t, func(g *stage, precautions bool) {
 		put, full := g.Put("feeder/7"), g.Cast()[1]
 		g.AllowResets()
 		g.Blackout()
@@ -363,6 +384,11 @@ func TestBlackoutWithOneFullDisk(t *testing.T) {
 		full.log.SetCapacity(1)
 		g.Start(g.nodes...)
 		g.checker.away = seatsOf(full)
+		if !precautions {
+			g.WaitsFor(full)
+			full.log.SetCapacity(0)
+			g.Heal()
+		}
 		g.ConvergesWithin(bound)
 		g.Reads(put)
 		g.ResetOnce()
@@ -413,12 +439,11 @@ func TestShortPauseOfTheSurvivorsLateInARefillLosesNothing(t *testing.T) {
 
 // Five are wiped, and open an epoch on nothing. The survivors are back before any client has seen it.
 func TestResetThatNeverCommittedYieldsToTheSurvivors(t *testing.T) {
-	type scenario struct{ survivors, candidate time.Duration }
-	variants(t, nine, map[string]scenario{
-		// The survivors must be heard first. If the candidate's entry wins that race, the reset commits, as it may.
-		"all are back after 100ms":       {0, 100 * time.Millisecond},
-		"the candidate is back 5s later": {100 * time.Millisecond, 5 * time.Second},
-	}, func(g *stage, p scenario) {
+	variants(t, nine, map[string]time.Duration{
+		"all are back at once":              0,
+		"the candidate is back 100ms later": 100 * time.Millisecond,
+		"the candidate is back 5s later":    5 * time.Second,
+	}, func(g *stage, later time.Duration) {
 		puts := g.Fill()
 		g.AllowResets()
 		cast := g.Cast()
@@ -433,15 +458,23 @@ func TestResetThatNeverCommittedYieldsToTheSurvivors(t *testing.T) {
 			}
 		}
 		g.Demand(g.RunUntil(bound, func() bool { return candidate != nil }), "no reset")
-		g.Run(p.survivors)
+		g.Run(100 * time.Millisecond)
 		for _, n := range g.nodes {
 			g.Demand(n.view().Applied.Epoch <= 1, "the reset has committed")
 		}
 		g.CutOff(candidate)
-		g.Run(p.candidate)
+		g.Run(later)
 		g.Heal()
 		g.ConvergesWithin(bound)
-		g.Reads(puts...)
+		if later > 0 || g.Has(puts[0]) {
+			g.Reads(puts...)
+			return
+		}
+		// The candidate's entry has reached the founders before any survivor was heard, so the reset has committed.
+		epochs := g.Epochs()
+		g.Demand(len(epochs) == 1, "the loss has the records %v", epochs)
+		g.Lost(epochs[0], puts...)
+		g.Exports(cast[5:], puts...)
 	})
 }
 
@@ -556,7 +589,15 @@ func TestLeaderWithFoundersStepsDownIfNothingCommits(t *testing.T) {
 // Two founders of a precaution stop at the opening entry. The epoch goes on, and confirms a write on
 // five others. One of those is damaged and four are cut off, which is doubt: the group must wait.
 func TestOvertakenFounderDoesNotEndDoubt(t *testing.T) {
-	variants(t, withPrecautions, map[string]bool{"one is wiped": true, "one old disk": false}, func(g *stage, wiped bool) {
+	t.Parallel()
+	// By default the group takes no precaution, so it must be told to give up on the dead.
+	for name, o := range map[string]Options{"old_disks = 2": withPrecautions, "by default": {Replicas: 9, GiveUpAfter: 15 * time.Second}} {
+		t.Run(name, func(t *testing.T) { overtakeFounders(t, o) })
+	}
+}
+
+func overtakeFounders(t *testing.T, o Options) {
+	variants(t, o, map[string]bool{"one is wiped": true, "one old disk": false}, func(g *stage, wiped bool) {
 		g.Fill()
 		g.AllowResets()
 		cast := g.Cast()
@@ -572,7 +613,7 @@ func TestOvertakenFounderDoesNotEndDoubt(t *testing.T) {
 		g.Start(cast[2:]...)
 		var laggards, holders []*node
 		g.onMail = func(n *node, mail any) {
-			if isNotice(mail, protocol.NoticeResetPrecaution) && laggards == nil {
+			if (isNotice(mail, protocol.NoticeResetPrecaution) || isNotice(mail, protocol.NoticeResetGaveUp)) && laggards == nil {
 				laggards = without(cast[2:], n)[:2]
 				holders = without(cast[2:], laggards...)
 			}
@@ -589,6 +630,15 @@ func TestOvertakenFounderDoesNotEndDoubt(t *testing.T) {
 		g.CutOff(with(laggards, dead...)...)
 		put := g.await(g.put(holders[0], "feeder/7"))
 		g.Run(time.Second)
+		if o.GiveUpAfter > 0 {
+			for _, n := range g.nodes {
+				if n.config.GiveUpAfter = 0; n.up() {
+					n.kill()
+					n.start()
+				}
+			}
+			g.Run(time.Second)
+		}
 
 		g.CutOff(holders[:4]...)
 		disk := emptyDisks()

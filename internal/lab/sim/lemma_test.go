@@ -348,24 +348,62 @@ func TestSplitThatNoReplayCuresEndsInOneReset(t *testing.T) {
 	})
 }
 
+// Replays give every sealed state, and differ only beyond the last. So the epoch must go on from one replica's memory.
+func TestSplitBeyondTheLastSealEndsInAResetFromMemory(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts := g.Fill()
+		g.AllowResets()
+		sealed := g.leader().view().Applied.Position
+		g.onMail = func(n *node, mail any) {
+			if apply, ok := mail.(protocol.Apply); ok && apply.Epoch == 1 && apply.Position > sealed && g.resets() == 0 {
+				// The sealed entries are applied first, and go unreported, since their roots would show the forgery.
+				n.run(replica.StateMachine)
+				n.mailboxes[replica.Consensus] = slices.DeleteFunc(n.mailboxes[replica.Consensus], func(mail any) bool {
+					_, is := mail.(protocol.Progress)
+					return is
+				})
+				n.forgeState(func(s *merkle.Store) { s.Put([]byte("forged"), []byte{byte(n.seat % 3)}) })
+			}
+		}
+		g.put(g.leader(), "breaker/7")
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		record := g.ResetOnce()
+		g.Demand(g.checker.notices[protocol.NoticeSalvagedState] > 0, "the epoch does not go on from memory")
+		g.Demand(ownsUpTo(record, puts[0]), "%v vouches for a state that nobody sealed", record)
+		g.Reads(puts...)
+	})
+}
+
 // The only copy is one replica's memory, which is wrong, and no seal is left to show it.
 func TestEpochDoesNotVouchForMemoryThatNobodySealed(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		puts, cast := append(g.Fill(), g.PutMany(20)...), g.Cast()
 		g.AllowResets()
 		last := cast[2]
-		g.ForgeState(cast[2:], func(_ int, s *merkle.Store) { s.Delete([]byte("k" + puts[0].key)) })
-		forge := g.onMail
-		g.onMail = func(n *node, mail any) {
-			forge(n, mail)
-			if _, ok := mail.(protocol.Apply); ok && n == last {
-				g.onMail = nil
-				g.CutOff(last)
-				g.after(0, func() { cast[0].cutPower(); cast[1].cutPower() })
-			}
+		key := []byte("k" + puts[0].key)
+		forged := func() bool {
+			_, found := find[merkle.Store](last.stateMachine()).Get(key)
+			return !found
 		}
-		g.put(cast[0], "breaker/7")
-		g.Run(100 * time.Millisecond)
+		for try := 0; !forged(); try++ { // a tick may catch the forgery
+			g.Demand(try < 10, "no forgery lasts")
+			g.Heal()
+			g.Start(cast...)
+			g.ConvergesWithin(bound)
+			g.ForgeState(cast[2:], func(_ int, s *merkle.Store) { s.Delete(key) })
+			forge := g.onMail
+			g.onMail = func(n *node, mail any) {
+				forge(n, mail)
+				if _, ok := mail.(protocol.Apply); ok && n == last {
+					g.onMail = nil
+					g.CutOff(last)
+					g.after(0, func() { cast[0].cutPower(); cast[1].cutPower() })
+				}
+			}
+			g.put(g.leader(), "breaker/7")
+			g.Run(100 * time.Millisecond)
+		}
 		last.log.Restore(disk.NewMemory(0))
 		last.checkpoints.Restore(disk.NewMemory(0))
 		g.Run(10 * time.Second)
@@ -373,8 +411,7 @@ func TestEpochDoesNotVouchForMemoryThatNobodySealed(t *testing.T) {
 		g.Heal()
 		g.ConvergesWithin(bound)
 		g.Reads(puts[1:]...)
-		record := g.ResetOnce()
-		g.Demand(g.Has(puts[0]) || ownsUpTo(record, puts[0]), "%v says nothing of %v", record, puts[0]) // a tick may catch the forgery
+		g.Lost(g.ResetOnce(), puts[0])
 	})
 }
 

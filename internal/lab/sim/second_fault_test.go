@@ -44,17 +44,24 @@ func TestBlackoutWithOneSlowDisk(t *testing.T) {
 // The disk completes reads, but the replica never gets through them: the disk is very slow, or
 // the log cannot be opened and is read again every second.
 func TestBlackoutWithOneReplicaThatNeverFinishesStarting(t *testing.T) {
-	tell(t, withPrecautions, func(g *stage) {
+	atBothSettings(t, func(g *stage, precautions bool) {
 		put, stuck := g.Put("feeder/7"), g.Cast()[1]
 		g.AllowResets()
 		g.Blackout()
 		stuck.toil.stalled = never
 		g.Start(g.nodes...)
 		g.checker.away = seatsOf(stuck)
-		g.Demand(g.RunUntil(bound, func() bool { stuck.diskReads++; return g.agrees() }), "no service")
-		g.Reads(put)
+		serves := g.RunUntil(bound, func() bool { stuck.diskReads++; return g.agrees() })
+		if g.Demand(serves == precautions, "service: %v", serves); serves {
+			g.Reads(put)
+		} else {
+			g.WaitsFor(stuck)
+		}
 		stuck.toil.stalled, g.checker.away = 0, 0
 		g.ConvergesWithin(bound)
+		if g.Reads(put); !precautions {
+			g.KeptItsEpoch()
+		}
 	})
 }
 

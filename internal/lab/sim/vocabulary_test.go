@@ -75,6 +75,14 @@ var (
 	withPrecautions = Options{Replicas: 9, Precautions: true}
 )
 
+// atBothSettings runs a script on nine replicas with the default for old_disks, and with precautions.
+func atBothSettings(t *testing.T, scenario func(g *stage, precautions bool)) {
+	t.Parallel()
+	for name, o := range map[string]Options{"by default": nine, "old_disks = 2": withPrecautions} {
+		t.Run(name, func(t *testing.T) { tell(t, o, func(g *stage) { scenario(g, o.Precautions) }) })
+	}
+}
+
 // Demand fails the test unless a condition holds, and the checker is content.
 func (g *stage) Demand(so bool, format string, args ...any) {
 	g.t.Helper()
