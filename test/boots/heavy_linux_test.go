@@ -14,8 +14,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/lab/inject"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
 func TestPowerCutWithOneDeadOpensAnEpochAndLosesNothing(t *testing.T) {
@@ -37,9 +40,31 @@ func TestReplacingTheDeadEndsAWaitInANewEpoch(t *testing.T) {
 	g := startGroup(t, nine)
 	revive := g.cutPower(seats(6, 9))
 	g.waitsFor(seats(6, 9), seats(1, 5))
+	// A replica counts its wait in ticks, and a starved one misses some. So the test's clock cannot say when it is enough.
+	g.await("r1 has counted a long wait", func() bool { return g.waited(0) > bootGrace })
 	g.inject(wipe, seats(6, 9))
 	revive()
 	g.keptEverything(g.all, 1)
+}
+
+// waited returns how long a replica has waited for all seats together, by a copy of its mark.
+func (g *group) waited(seat int) (sum time.Duration) {
+	config, marks := g.Replica(seat), disk.NewMemory(0)
+	must(marks.Create("mark")).Close()
+	marks.Overwrite("mark", must(os.ReadFile(config.Mark)))
+	log, found, err := wal.Open(disk.NewMemory(0), marks, "mark", config.Binding(), wal.Options{Secret: config.Secret[:]}, nil)
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	defer log.Close()
+	var mark protocol.Mark
+	if protocol.Decode(found.Mark, &mark) != nil {
+		return 0 // it was being written
+	}
+	for _, quarters := range mark.Waits {
+		sum += time.Duration(quarters) * time.Second / 4
+	}
+	return sum
 }
 
 func TestGiveUpAfterEndsAWait(t *testing.T) {
