@@ -62,6 +62,12 @@ func TestHiddenWorkIsCharged(t *testing.T) {
 			r.fill(4, sized("k", 0))
 			return &pb.RangeRequest{Key: text("k"), RangeEnd: text("l"), Revision: revision, CountOnly: true}
 		},
+		"overwritten values": func(r rig) any {
+			r.fill(4, sized("k", 100_000))
+			revision := int64(r.Index())
+			r.fill(4, sized("k", 0))
+			return &pb.RangeRequest{Key: text("k"), RangeEnd: text("l"), Revision: revision, KeysOnly: true}
+		},
 		"absent keys beside a large value": func(r rig) any {
 			r.fill(1, sized("k", 1_000_000))
 			return get("k0000000+", "")

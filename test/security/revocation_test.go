@@ -200,7 +200,10 @@ func TestRevocationGivesNobodyALockEarly(t *testing.T) {
 	old, next := g.issue("old", "--write", "locks/"), g.issue("next", "--write", "locks/")
 	held := must(old.own.Lock(t.Context(), "locks/feeder", client.LockOptions{TTL: time.Hour}))
 	g.cert("revoke", "old")
-	if _, err := next.own.TryLock(t.Context(), "locks/feeder", client.LockOptions{}); held.Err() == nil && !errors.Is(err, client.ErrLocked) {
+	if _, err := next.own.TryLock(t.Context(), "locks/feeder", client.LockOptions{}); !errors.Is(err, client.ErrLocked) {
 		t.Error("while the first holder relies on the lock, the next gets: ", err)
+	}
+	if err := held.Err(); err != nil {
+		t.Error("the first holder gave the lock up before its first renewal: ", err)
 	}
 }

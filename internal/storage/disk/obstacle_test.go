@@ -38,8 +38,12 @@ func TestALinkThatLeadsNowhereIsNoEmptyDirectory(t *testing.T) {
 	_, openErr := dir.Open("f")
 	_, createErr := dir.Create("f")
 	_, markErr := OS(filepath.Dir(link)).Open("data")
-	_, rescueErr := Rescue(dir, "f", Directories)
-	for i, err := range []error{listErr, openErr, createErr, markErr, rescueErr} {
+	errs := []error{listErr, openErr, createErr, markErr}
+	for _, scope := range []Scope{Blocks, Files, Directories} {
+		_, err := Rescue(dir, "f", scope)
+		errs = append(errs, err)
+	}
+	for i, err := range errs {
 		if _, unreadable := Unreadable(err); !unreadable || errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("call %d: %v", i, err)
 		}
