@@ -70,3 +70,20 @@ func read(t *testing.T, path string) string {
 	}
 	return string(content)
 }
+
+func TestEveryKnownBugIsInTheReadme(t *testing.T) {
+	readme, known := read(t, root+"/README.md"), regexp.MustCompile(`(?m)^func (TestKnownBug\w+)`)
+	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if strings.HasSuffix(path, "_test.go") {
+			for _, found := range known.FindAllStringSubmatch(read(t, path), -1) {
+				if !strings.Contains(readme, "`"+found[1]+"`") {
+					t.Errorf("README.md lacks %s", found[1])
+				}
+			}
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
