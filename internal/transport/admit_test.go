@@ -1,6 +1,7 @@
 package transport_test
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"log/slog"
@@ -10,21 +11,20 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/grpc/test/bufconn"
-
+	"github.com/keelhaul/keelhaul/internal/base/memnet"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
 // A peerPort is seat 1's port, in memory and in simulated time. So its allowance does not
 // refill, and its handshakes do not time out, while a slow machine computes.
 type peerPort struct {
-	*bufconn.Listener
+	*memnet.Listener
 	peer transport.Config
 }
 
 func withPeerPort(t *testing.T, g *group, test func(*testing.T, peerPort)) {
 	synctest.Test(t, func(t *testing.T) {
-		port, c := peerPort{bufconn.Listen(64 << 10), g.configs[0].PeerConfig()}, g.configs[1].PeerConfig()
+		port, c := peerPort{memnet.Listen(64 << 10), g.configs[0].PeerConfig()}, g.configs[1].PeerConfig()
 		c.Addresses, c.Logger = []string{"nowhere", "nowhere", "nowhere"}, slog.New(slog.DiscardHandler)
 		defer must(transport.Start(port, c, func(int, transport.Lane, []byte) {})).Close()
 		test(t, port)
@@ -34,7 +34,7 @@ func withPeerPort(t *testing.T, g *group, test func(*testing.T, peerPort)) {
 // connect shakes hands as seat 0, in one attempt, and waits for the first echo. It calls
 // meanwhile between the server's first answer and the client's seeing it.
 func (p peerPort) connect(meanwhile func()) error {
-	conn := tls.Client(&delayed{must(p.Dial()), meanwhile}, p.peer.DialTLS(1, transport.Control))
+	conn := tls.Client(&delayed{must(p.Dial(context.Background())), meanwhile}, p.peer.DialTLS(1, transport.Control))
 	defer conn.Close()
 	_, err := conn.Read(make([]byte, 16))
 	return err
@@ -56,7 +56,7 @@ func (d *delayed) Read(buffer []byte) (int, error) {
 func (p peerPort) answers(hello []byte) (count int) {
 	const handshakeRecord = 22
 	for range 100 {
-		conn, first := must(p.Dial()), make([]byte, 1)
+		conn, first := must(p.Dial(context.Background())), make([]byte, 1)
 		conn.Write(hello)
 		if conn.Read(first); first[0] == handshakeRecord {
 			count++
@@ -70,7 +70,7 @@ func TestEmptyConnectionsDoNotKeepASlowPeerOut(t *testing.T) {
 	withPeerPort(t, newGroup(t), func(t *testing.T, port peerPort) {
 		err := port.connect(func() {
 			for range 300 {
-				must(port.Dial()).Close()
+				must(port.Dial(t.Context())).Close()
 			}
 			synctest.Wait()
 		})

@@ -17,7 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/grpc/test/bufconn"
+	"github.com/keelhaul/keelhaul/internal/base/memnet"
 )
 
 // simulate runs a test in simulated time, which stands still while anything computes.
@@ -259,7 +259,7 @@ func TestShardsReuseTheDataAndMerge(t *testing.T) {
 func TestServersAreMeasuredFromTheirMetrics(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		var scrapes atomic.Int64
-		listener := bufconn.Listen(4 << 10)
+		listener := memnet.Listen(4 << 10)
 		listeners.Store("metrics:80", listener)
 		metrics := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			fmt.Fprintf(w, "# HELP\nprocess_cpu_seconds_total %d\nprocess_resident_memory_bytes 1.5e+06\n", 3*scrapes.Add(1))

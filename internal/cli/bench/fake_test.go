@@ -16,10 +16,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/proto"
 
 	keelhaulv1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/memnet"
 )
 
 // fake is as much of a group as the benchmark uses, behind etcd's API. It can tell one lie.
@@ -56,7 +56,7 @@ func connectInMemory(ctx context.Context, _, address string) (net.Conn, error) {
 	if !found {
 		return nil, syscall.ECONNREFUSED
 	}
-	return listener.(*bufconn.Listener).DialContext(ctx)
+	return listener.(*memnet.Listener).Dial(ctx)
 }
 
 // travel makes simulated time pass, without which a closed loop would never end.
@@ -65,7 +65,7 @@ func travel() { time.Sleep(rand.N[time.Duration](2) * 4 * time.Millisecond) }
 
 // serve starts one more replica.
 func (f *fake) serve(t testing.TB) (address string, server *grpc.Server) {
-	listener := bufconn.Listen(64 << 10)
+	listener := memnet.Listen(64 << 10)
 	address = "fake:" + strconv.FormatInt(lastPort.Add(1), 10)
 	listeners.Store(address, listener)
 	server = grpc.NewServer(grpc.WaitForHandlers(true), grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {

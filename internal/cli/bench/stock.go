@@ -124,7 +124,7 @@ func overloaded(err error) bool { return errors.Is(rpctypes.Error(err), rpctypes
 // doubled, which bounds the extra load on a group that is merely overloaded.
 func rescue[Reply any](ctx context.Context, p *pool, last int, send func(context.Context, *connection) (Reply, error)) outcome[Reply] {
 	outcomes := make(chan outcome[Reply])
-	next := time.NewTimer(0)
+	next := time.NewTimer(time.Nanosecond) // one that is due already crashes the race detector in simulated time
 	defer next.Stop()
 	var refusal error
 	for pause := max(p.retryAfter, retryPause); ; {

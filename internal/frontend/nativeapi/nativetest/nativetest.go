@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/keelhaul/keelhaul/internal/base/grpccodec"
+	"github.com/keelhaul/keelhaul/internal/base/memnet"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi"
@@ -47,7 +47,7 @@ func StartInMemory(replicas int, options ...grpc.ServerOption) *Group {
 	var port int
 	return start(replicas, kv.Limits{}, options, func(r *Replica) net.Listener {
 		port++
-		r.Address, r.inMemory = fmt.Sprint("memory:", port), bufconn.Listen(1<<20)
+		r.Address, r.inMemory = fmt.Sprint("memory:", port), memnet.Listen(1<<20)
 		return r.inMemory
 	})
 }
@@ -56,7 +56,7 @@ func StartInMemory(replicas int, options ...grpc.ServerOption) *Group {
 func (g *Group) Dial(ctx context.Context, address string) (net.Conn, error) {
 	for _, r := range g.Replicas {
 		if r.Address == address && r.inMemory != nil {
-			return r.inMemory.DialContext(ctx)
+			return r.inMemory.Dial(ctx)
 		}
 	}
 	return new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -143,7 +143,7 @@ type Replica struct {
 	options  []grpc.ServerOption
 	broker   *watch.Broker
 	server   *grpc.Server
-	inMemory *bufconn.Listener
+	inMemory *memnet.Listener
 
 	mutex  sync.Mutex
 	faults Faults
