@@ -10,10 +10,9 @@ key that was still waiting.
 
 **Fix.** A call that is about to win with a key which it did not create in the present epoch reads the records of the
 epochs. If one that lost writes is later than the key, the call deletes the key and queues again. clientv3's own mutex
-chooses its key on the client, and cannot be mended here; the revision of its header does rise.
+chooses its key on the client, and was [mended later](the-stock-mutex-took-up-a-stale-key.md).
 
 **Test.** `TestTokenFromBeforeALossyEpochIsNotGivenAgain`.
-`TestKnownBugStockMutexTakesUpAKeyFromBeforeALossyEpoch` shows what is left.
 
 **Cost.** One more read for a call that takes up an existing key. After a lossy epoch, a holder that asks again goes to
 the back of the queue.

@@ -35,11 +35,18 @@ func (s *Service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 }
 
 func (s *Service) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
-	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: txnRequest(r)}})
+	response, err := s.transact(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: txnRequest(r)}})
 	if err != nil {
 		return nil, err
 	}
 	return txnResponse(s.header(response.Header), response.GetTxn()), nil
+}
+
+func (s *Service) transact(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+	if p := placeOf(request.GetTxn()); p != nil {
+		return s.joinByRecipe(ctx, request, p)
+	}
+	return s.do(ctx, request)
 }
 
 func (s *Service) Compact(ctx context.Context, r *pb.CompactionRequest) (*pb.CompactionResponse, error) {

@@ -10,9 +10,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
@@ -218,23 +218,32 @@ func TestTokenFromBeforeALossyEpochIsNotGivenAgain(t *testing.T) {
 	}
 }
 
-// This recipe runs on the client, with plain transactions. To renumber its key would change restored data.
-func TestKnownBugStockMutexTakesUpAKeyFromBeforeALossyEpoch(t *testing.T) {
-	b := newBackend(t)
-	ctx, client := stockClient(t, b)
-	session := must(concurrency.NewSession(client))
-	defer session.Close()
-	mutex := concurrency.NewMutex(session, "x")
-	must(0, mutex.Lock(ctx))
-	latest := must(client.Put(ctx, "other", "")).Header.Revision
-	b.NewEpoch(true)
-	must(0, mutex.Lock(ctx))
-	if mutex.Header().Revision <= latest {
-		t.Errorf("the header's revision is %d, after %d", mutex.Header().Revision, latest)
+func TestStockRecipesTakeUpNoKeyFromBeforeALossyEpoch(t *testing.T) {
+	for _, lossy := range []bool{false, true} {
+		b := newBackend(t)
+		ctx, client := stockClient(t, b)
+		session := must(concurrency.NewSession(client))
+		defer session.Close()
+		mutex, election := concurrency.NewMutex(session, "x"), concurrency.NewElection(session, "y")
+		must(0, mutex.Lock(ctx))
+		must(0, election.Campaign(ctx, "me"))
+		latest := must(client.Put(ctx, "other", "", clientv3.WithLease(session.Lease()))).Header.Revision
+		b.NewEpoch(lossy)
+		must(0, mutex.Lock(ctx))
+		must(0, election.Campaign(ctx, "me"))
+		if mutex.Header().Revision <= latest {
+			t.Errorf("the header's revision is %d, after %d", mutex.Header().Revision, latest)
+		}
+		token := must(client.Get(ctx, mutex.Key())).Kvs[0].CreateRevision
+		if token > latest != lossy || election.Rev() > latest != lossy {
+			t.Errorf("lossy is %v, and after %d the tokens are %d and %d", lossy, latest, token, election.Rev())
+		}
+		if must(0, mutex.Lock(ctx)); !must(client.Txn(ctx).If(mutex.IsOwner(), clientv3.Compare(clientv3.CreateRevision(mutex.Key()), "=", token)).Commit()).Succeeded {
+			t.Error("a key of the present epoch was not taken up")
+		}
+		absent, put := clientv3.Compare(clientv3.CreateRevision("other"), "=", 0), clientv3.OpPut("other", "", clientv3.WithLease(session.Lease()))
+		if must(client.Txn(ctx).If(absent).Then(put).Else(clientv3.OpGet("other")).Commit()).Succeeded {
+			t.Error("a key that is in no queue was replaced")
+		}
 	}
-	var wrong error
-	if token := must(client.Get(ctx, mutex.Key())).Kvs[0].CreateRevision; token <= latest {
-		wrong = fmt.Errorf("the key's create revision is %d, though a lost holder may have had %d", token, latest)
-	}
-	knownbug.Shows(t, wrong)
 }
