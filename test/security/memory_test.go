@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/config"
 )
 
@@ -118,6 +119,29 @@ func TestMemoryUnderAttack(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The default leaves room for 20,000 controllers on one replica, which the bound does not.
+func TestKnownBugClientsCanPassTheBoundOnMemory(t *testing.T) {
+	g := startGroup(t, 1, false)
+	g.awaitServing()
+	_, worker := g.Replica(0).Processes()
+	bound := g.stateMiB()*3/2 + 512
+	ctx, stop := context.WithTimeout(t.Context(), 15*time.Second)
+	var attackers sync.WaitGroup
+	defer attackers.Wait()
+	defer stop()
+	idleStreams := attack{connections: 4, do: calls(16_000, watchPath, nil, false)}
+	for range idleStreams.connections {
+		attackers.Go(func() { idleStreams.persist(ctx, g.Endpoints()[0]) })
+	}
+	var wrong error
+	for ; wrong == nil && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if peak := memory(worker, "VmHWM"); peak > bound {
+			wrong = fmt.Errorf("it held %d MiB, and may hold %d", peak, bound)
+		}
+	}
+	knownbug.MayShow(t, wrong)
 }
 
 func (a attack) persist(ctx context.Context, endpoint string) {
