@@ -139,18 +139,34 @@ func TestCorruptTimersOnOneReplicaAtATimeEndNoLease(t *testing.T) {
 	}
 }
 
-func TestKnownBugClocksThatJumpOnAMajorityEndALeaseEarly(t *testing.T) {
+// The server counts no time across a pause, or a jump of its clock.
+func TestRollingPausesCostALeaseNothing(t *testing.T) {
+	g := newGroup(t, 5)
+	g.apply(batchOf(&pb.LeaseRevokeRequest{Id: 7}, grant(8, 60)))
+	for turn := range 15 {
+		for step := range 3 * time.Second / tick {
+			var batches []Batch
+			for seat, r := range g {
+				if paused := (seat+2*turn)%5 < 2 && step < 2*time.Second/tick; !paused {
+					batches = append(batches, Batch{seat, r.Tick(tick)}, Batch{seat, r.Claim()})
+				}
+			}
+			g.apply(batches...)
+		}
+	}
+	g.endsAfter(15*time.Second, 3*claimInterval)
+}
+
+// No rule can mend this: the replicas see what they would see if the time had passed.
+func TestKnownBugClocksThatRunFastOnAMajorityEndALeaseEarly(t *testing.T) {
 	g := newGroup(t, 3)
 	g.apply(batchOf(&pb.LeaseRevokeRequest{Id: 7}, grant(8, 60)))
-	for _, r := range g[:2] {
-		if g.run(2 * time.Second); g[0].totals().Leases != 1 {
-			t.Fatal("the lease ended before a majority had jumped")
-		}
-		r.Tick(time.Hour)
+	for range 40 * time.Second / tick {
+		g.apply(Batch{0, g[0].Tick(2 * tick)}, Batch{1, g[1].Tick(2 * tick)}, Batch{2, g[2].Tick(tick)})
 	}
 	var wrong error
-	if g.run(2 * time.Second); g[0].totals().Leases == 0 {
-		wrong = errors.New("a lease of 60 s ended within 6 s")
+	if g[0].totals().Leases == 0 {
+		wrong = errors.New("a lease of 60 s ended within 40 s")
 	}
 	knownbug.Shows(t, wrong)
 }

@@ -102,7 +102,7 @@ const (
 // The types of mail that package protocol does not define.
 type (
 	// Tick goes to every actor once each [protocol.TickInterval]. Elapsed is for the state machine:
-	// the time since it handled its previous tick, by a monotonic clock.
+	// the time that the replica has lived through since it handled its previous tick.
 	Tick struct {
 		Clock   protocol.Time
 		Elapsed time.Duration

@@ -20,7 +20,7 @@ func (s *server) runLogWriter(ctx context.Context) {
 func (s *server) runStateMachine(ctx context.Context) {
 	reading := reading{abandoned: s.batcher.Abandoned}
 	in, post := s.inbox(replica.StateMachine), s.watchdog.applying(s.Post)
-	machine := newStopwatch().timing(func(mail []any) { s.replica.Handle(replica.StateMachine, mail, post) })
+	machine := s.stopwatch.timing(func(mail []any) { s.replica.Handle(replica.StateMachine, mail, post) })
 	for in.wait(ctx) {
 		if reading.handle(in.mail, machine) {
 			in.box.wake()
@@ -77,6 +77,9 @@ func (s *server) runNode(ctx context.Context, progress func(needs uint64)) error
 	settings, compared := s.settings(), time.Time{}
 	for c.in.wait(ctx) {
 		now, state, leader := time.Now(), c.latest.State, c.latest.Leader
+		if c.in.ticked {
+			s.stopwatch.read()
+		}
 		c.turn(now)
 		if c.in.ticked || c.latest.State != state || c.latest.Leader != leader {
 			s.publishLatest(c.latest, time.Now())

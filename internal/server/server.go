@@ -70,6 +70,7 @@ type server struct {
 	events    *eventLog
 	metrics   *metrics
 	watchdog  watchdog
+	stopwatch stopwatch
 	allowance allowance
 }
 

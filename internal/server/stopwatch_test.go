@@ -5,22 +5,59 @@ import (
 	"testing/synctest"
 	"time"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
+
+// liveThrough lets time pass while the node ticks.
+func liveThrough(watch *stopwatch, duration time.Duration) {
+	for range duration / protocol.TickInterval {
+		time.Sleep(protocol.TickInterval)
+		watch.read()
+	}
+}
+
+// To the stopwatch a jump of the clock looks like a sleep.
+func TestClockThatJumpsEndsNoLeaseEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		watch, store := new(stopwatch), merkle.New(merkle.Options{Key: checksum.NewKey([32]byte{1}), ChunkSize: merkle.DefaultChunkSize})
+		defer store.Close()
+		leases := kv.New(store, new(kv.Limits))
+		grant := &pb.Request{Op: &pb.Request_LeaseGrant{LeaseGrant: &pb.LeaseGrantRequest{Id: 8, Ttl: 60}}}
+		leases.Apply([]kv.Batch{{Data: kv.AppendRequest(nil, pb.WrapRequest(grant))}}, -1)
+		ended := false
+		machine := watch.timing(func(mail []any) { ended = leases.Tick(mail[0].(replica.Tick).Elapsed) != nil })
+		machine([]any{replica.Tick{}})
+		var lived time.Duration
+		for ; !ended && lived < time.Hour; lived += 2 * time.Second {
+			for _, jump := range []time.Duration{time.Hour, 2 * longestStep} {
+				time.Sleep(jump)
+				liveThrough(watch, time.Second) // the state machine is busy meanwhile
+			}
+			machine([]any{replica.Tick{}})
+		}
+		if lived < 60*time.Second || lived > 64*time.Second {
+			t.Errorf("a lease of 60 s ended after %v", lived)
+		}
+	})
+}
 
 // A lease's timer starts at the first tick after its renewal, so the second must not include earlier time.
 func TestTimeSpentBeforeARenewalIsNotCountedAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := new(server)
 		s.mailboxes[replica.StateMachine] = newMailbox()
-		in, watch := s.inbox(replica.StateMachine), newStopwatch()
+		in, watch := s.inbox(replica.StateMachine), new(stopwatch)
 		var elapsed []time.Duration
 		machine := watch.timing(func(mail []any) {
 			if tick, ok := mail[0].(replica.Tick); ok {
 				elapsed = append(elapsed, tick.Elapsed)
 			} else {
-				time.Sleep(2 * time.Second)
+				liveThrough(watch, 2*time.Second)
 			}
 		})
 		untilTick := func(before ...any) time.Duration {
@@ -33,8 +70,8 @@ func TestTimeSpentBeforeARenewalIsNotCountedAfterIt(t *testing.T) {
 		if got := untilTick(); got > protocol.TickInterval {
 			t.Errorf("the second tick after a slow entry counts %v", got)
 		}
-		for i := range watch.last {
-			watch.last[i] = time.Time{}
+		for i := range watch.dials {
+			watch.dials[i] = dial{last: time.Now().Add(-longestStep / 2), counted: time.Hour}
 			if got := untilTick(); got > protocol.TickInterval {
 				t.Errorf("a corrupt reading counts %v", got)
 			}
