@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -92,15 +93,25 @@ good until "keelhaul cert revoke NAME --old".`,
 	issue.MarkFlagsOneRequired("all", "read", "write")
 	add(&cobra.Command{
 		Use: "revoke NAME", Args: cobra.ExactArgs(1),
-		Short: "Withdraw a client's certificates",
+		Short: "Withdraw a client's or a replica's certificates",
 		Long: `Add a client to the signed list of revocations, and give the list to the running
 group, which ends that client's connections and watches. Its leases run out, but those of
 over a minute that hold no key are revoked. Its other keys stay. It is safe to run again.
 
 Each replica keeps the list on its disks. It is also written to DIR/keys/rN/revoked.
-A replica that has that file remembers the revocation even if all disks are lost.`,
-		Example: "  keelhaul cert revoke feeder-7 --dir north",
+A replica that has that file remembers the revocation even if all disks are lost.
+
+To shut out a stolen replica, revoke it, copy "revoked" and "spare" from DIR/keys/rN/ to each
+other replica, and run "keelhaul cert confirm". Then "keelhaul cert renew" makes keys for its
+replacement. See "A stolen replica" in docs/OPERATIONS.md.`,
+		Example: "  keelhaul cert revoke feeder-7 --dir north\n  keelhaul cert revoke r3 --dir north",
 	}, r.revoke).Flags().BoolVar(&r.old, "old", false, "keep the latest certificate, and withdraw those before it")
+	add(&cobra.Command{
+		Use: "confirm", Args: cobra.NoArgs,
+		Short: "Check that the revoked replicas are shut out for good",
+		Long: `Give the list of revocations to the replicas, and fail unless each has the revocations of
+replicas among its credentials. It revokes nothing new, so it is safe to run at any time.`,
+	}, r.confirm)
 	add(&cobra.Command{Use: "list", Args: cobra.NoArgs, Short: "List the clients and their rights"}, r.list)
 	return root
 }
@@ -108,6 +119,9 @@ A replica that has that file remembers the revocation even if all disks are lost
 func (r *certRun) issue() error {
 	latest, err := r.Client(r.wanted.Name)
 	if err != nil && !errors.Is(err, config.ErrUnknownClient) {
+		return err
+	}
+	if err := r.learnBeforeIssuing(); err != nil {
 		return err
 	}
 	if revoked, _ := r.Revocations(); err == nil && revoked != nil && !revoked.Revokes(&latest) {
@@ -122,11 +136,14 @@ func (r *certRun) renew() error {
 	if seat >= 0 && changed || seat < 0 && len(r.hosts) > 0 {
 		return errors.New("--host is for a replica, and rights are for a client")
 	}
+	if err := r.learnBeforeIssuing(); err != nil {
+		return err
+	}
 	if seat >= 0 {
 		if err := r.RenewReplica(seat, r.hosts); err != nil {
 			return err
 		}
-		_, err := fmt.Fprintf(r.out, "Copy peer.* and server.* from %s over those on %s's machine. It needs no restart.\n", r.Keys(name), name)
+		_, err := fmt.Fprintf(r.out, "Copy peer.*, server.* and spare from %s over those on %s's machine. It needs no restart.\n", r.Keys(name), name)
 		return err
 	}
 	latest, err := r.Client(name)
@@ -191,8 +208,8 @@ func (r *certRun) list() error {
 const unseenRenewals = 1 << 16
 
 func (r *certRun) revoke() error {
-	if r.Seat(r.wanted.Name) >= 0 {
-		return errors.New("a replica cannot be revoked: it has the group's secret and all its data. If one is stolen, make a new group")
+	if seat := r.Seat(r.wanted.Name); seat >= 0 {
+		return r.revokeReplica(seat)
 	}
 	id, err := r.Client(r.wanted.Name)
 	if err != nil {
@@ -288,31 +305,92 @@ func (r *certRun) endLongLeases(name string) error {
 
 // tellReplicas returns the newest list of each that answers.
 func (r *certRun) tellReplicas(signed []byte) (lists [][]byte, failures error) {
+	ctx, cancel := context.WithTimeout(r.ctx, replicasTimeout)
+	defer cancel()
+	answers, errs := make([]*pb.Revocations, len(r.Group.Replicas)), make([]error, len(r.Group.Replicas))
+	r.eachSeat(func(seat int) { answers[seat], errs[seat] = r.tell(ctx, seat, signed) })
+	for _, answer := range answers {
+		if answer != nil {
+			lists = append(lists, answer.List)
+		}
+	}
+	return lists, errors.Join(errs...)
+}
+
+const replicasTimeout = 10 * time.Second
+
+// eachSeat runs a function for all seats at once.
+func (r *certRun) eachSeat(do func(seat int)) {
+	var running sync.WaitGroup
+	for seat := range r.Group.Replicas {
+		running.Go(func() { do(seat) })
+	}
+	running.Wait()
+}
+
+var errUnreached = errors.New("cannot be reached")
+
+// tell gives one replica a list, or none, and returns its answer.
+func (r *certRun) tell(ctx context.Context, seat int, signed []byte) (*pb.Revocations, error) {
+	replica := r.Group.Replicas[seat]
 	security, err := r.TLS()
-	if err != nil {
+	revoked, failure := r.Revocations()
+	if err = cmp.Or(err, failure); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
-	defer cancel()
-	var mutex sync.Mutex
-	var asking sync.WaitGroup
-	for _, replica := range r.Group.Replicas {
-		asking.Go(func() {
-			var newest *pb.Revocations
-			conn, err := grpc.NewClient("passthrough:///"+replica.Client, grpc.WithTransportCredentials(credentials.NewTLS(security)))
-			if err == nil {
-				defer conn.Close()
-				newest, err = pb.NewKeelhaulClient(conn).Revoke(ctx, &pb.Revocations{List: signed})
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				failures = errors.Join(failures, fmt.Errorf("%s: %s", replica.Name, status.Convert(err).Message()))
-			} else {
-				lists = append(lists, newest.List)
-			}
-		})
+	// A thief must not answer for a replica.
+	var reached atomic.Bool
+	security.VerifyConnection = func(state tls.ConnectionState) error {
+		shown := rights.Of(state.PeerCertificates[0])
+		if shown.Name != replica.Name || shown.Generation < revoked.Below[config.PeerName(seat)] {
+			return errors.New("its certificate is revoked, or another replica's")
+		}
+		reached.Store(true)
+		return nil
 	}
-	asking.Wait()
-	return lists, failures
+	conn, err := grpc.NewClient("passthrough:///"+replica.Client, grpc.WithTransportCredentials(credentials.NewTLS(security)))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", replica.Name, err)
+	}
+	defer conn.Close()
+	answer, err := pb.NewKeelhaulClient(conn).Revoke(ctx, &pb.Revocations{List: signed})
+	if err != nil && !reached.Load() {
+		return nil, fmt.Errorf("%s %w: %s", replica.Name, errUnreached, status.Convert(err).Message())
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %s", replica.Name, status.Convert(err).Message())
+	}
+	return answer, nil
+}
+
+// learn adds the group's list to this directory's, since another copy of the directory may have
+// revoked more. Any replica's answer has all that the group has stored, so the first will do.
+func (r *certRun) learn(timeout time.Duration) (answered bool, err error) {
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
+	defer cancel()
+	var theirs atomic.Pointer[rights.Revocations]
+	r.eachSeat(func(seat int) {
+		if answer, err := r.tell(ctx, seat, nil); err == nil {
+			if list, err := r.Verify(answer.List); err == nil {
+				theirs.Store(list)
+				cancel()
+			}
+		}
+	})
+	own, err := r.Revocations()
+	if list := theirs.Load(); err == nil && list != nil && !own.Covers(list) {
+		_, err = r.Revoke(list.Below)
+	}
+	return theirs.Load() != nil, err
+}
+
+// learnBeforeIssuing keeps a new certificate from being revoked already. The group need not be running.
+func (r *certRun) learnBeforeIssuing() error {
+	if !r.Group.ClientsNeedTLS() {
+		return nil
+	}
+	answered, err := r.learn(2 * time.Second)
+	if err == nil && !answered {
+		fmt.Fprintln(r.out, "No replica answered, so what another copy of this directory may have revoked is unknown.")
+	}
+	return err
 }

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
@@ -143,6 +144,22 @@ func (a *Authority) Issue(id rights.Identity) (rights.Identity, error) {
 	return id, w.sync()
 }
 
+// Replica returns the identity in a seat's latest peer certificate.
+func (a *Authority) Replica(seat int) rights.Identity {
+	keys := a.Keys(nameOf(seat))
+	id := rights.Identity{Name: PeerName(seat), Generation: readKeys(keys).generation()}
+	if original := readSpare(filepath.Join(keys, SpareFile)); original != nil {
+		id.Generation = max(id.Generation, original.Keys.generation())
+	}
+	return id
+}
+
+// NextGeneration is above that of all of a seat's certificates, and is not revoked. It follows the
+// clock, so that it is also above those which another copy of the directory has issued.
+func (a *Authority) NextGeneration(seat int, list *rights.Revocations) uint64 {
+	return max(a.Replica(seat).Generation+1, list.Below[PeerName(seat)], uint64(max(time.Now().UnixMicro(), 0)))
+}
+
 // RenewReplica gives a replica new keys, for the identity that it had. The certificate
 // that it shows clients names the host in its configuration, and any others.
 func (a *Authority) RenewReplica(seat int, hosts []string) error {
@@ -159,6 +176,7 @@ func (a *Authority) RenewReplica(seat int, hosts []string) error {
 	}
 	host, _ := hostOf(c.Replicas[seat].Client)
 	accepted, keys := decodeSpare(c.source.accepted), a.Keys(c.Name)
+	generation := a.NextGeneration(seat, revocations)
 	var w writer
 	// The files that do not change are written too, so that a renewal replaces any that is damaged.
 	if len(revocations.Signed) > 0 {
@@ -167,8 +185,8 @@ func (a *Authority) RenewReplica(seat int, hosts []string) error {
 	w.write(filepath.Join(keys, "ca.crt"), a.self.certificatePEM(), 0o644)
 	w.write(filepath.Join(keys, "secret"), accepted.Keys["secret"], 0o600)
 	w.write(filepath.Join(keys, hashKeyFile), accepted.Keys[hashKeyFile], 0o600)
-	w.issue(filepath.Join(keys, "peer"), a.self, peerTemplate(c.identity))
-	w.issue(filepath.Join(keys, "server"), a.self, serverTemplate(seat, append(hosts, host)...))
+	w.issue(filepath.Join(keys, "peer"), a.self, peerTemplate(c.identity, generation))
+	w.issue(filepath.Join(keys, "server"), a.self, serverTemplate(seat, generation, append(hosts, host)...))
 	w.saveSpare(keys, c.source.path, accepted.Config)
 	return w.sync()
 }
@@ -207,6 +225,12 @@ func (a *Authority) Revoke(more ...map[string]uint64) (*rights.Revocations, erro
 	w.write(filepath.Join(a.dir, "authority", revokedFile), list.Signed, 0o644)
 	for _, r := range a.Group.Replicas {
 		w.write(filepath.Join(a.Keys(r.Name), revokedFile), list.Signed, 0o644)
+		// Or damage to that file would bring an earlier list back.
+		path := filepath.Join(a.Keys(r.Name), SpareFile)
+		if original := readSpare(path); original != nil && original.Keys != nil {
+			original.Keys[revokedFile] = list.Signed
+			w.write(path, original.encode(), 0o600)
+		}
 	}
 	return list, w.sync()
 }

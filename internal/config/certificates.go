@@ -57,18 +57,27 @@ func authorityTemplate(group [16]byte) *x509.Certificate {
 	return &x509.Certificate{Subject: pkix.Name{CommonName: authorityName(group)}, IsCA: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign}
 }
 
-func peerTemplate(id identity) *x509.Certificate {
+// PeerName is the name in a seat's peer certificates, and in the list of revocations. No client can have it.
+func PeerName(seat int) string { return nameOf(seat) + " peer" }
+
+// generationURIs gives a replica's certificate a generation, as a client's has, and no rights.
+func generationURIs(generation uint64) []*url.URL {
+	return []*url.URL{(&rights.Identity{Generation: generation}).URI()}
+}
+
+func peerTemplate(id identity, generation uint64) *x509.Certificate {
 	return &x509.Certificate{
-		Subject:     pkix.Name{CommonName: nameOf(id.seat) + " peer"},
-		URIs:        []*url.URL{id.uri()},
+		Subject:     pkix.Name{CommonName: PeerName(id.seat)},
+		URIs:        append(generationURIs(generation), id.uri()),
 		DNSNames:    []string{transport.CertificateName(id.seat)},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 }
 
-func serverTemplate(seat int, hosts ...string) *x509.Certificate {
+func serverTemplate(seat int, generation uint64, hosts ...string) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: nameOf(seat)},
+		URIs:        generationURIs(generation),
 		DNSNames:    []string{"localhost"},
 		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},

@@ -32,6 +32,8 @@ type Credentials struct {
 
 	identity    identity
 	revocations []byte
+	// listed is that list decoded, and spareListed is the one in the authority's spare copy.
+	listed, spareListed *rights.Revocations
 }
 
 // InstalledRevocations returns the list among the credentials, if there is one.
@@ -41,6 +43,10 @@ func (c *Config) InstalledRevocations() []byte { return c.latest.Load().revocati
 func (c *Config) PeerConfig() transport.Config {
 	config := transport.Config{Seat: c.Seat, Certificate: c.PeerCertificate, Authority: c.Authority, TokenKey: c.Secret[:]}
 	config.Renewed = func() *tls.Certificate { return new(c.latest.Load().PeerCertificate) }
+	config.Revoked = func(peer *rights.Identity) bool {
+		latest := c.latest.Load()
+		return latest.listed.Proves(peer) || latest.spareListed.Proves(peer)
+	}
 	config.Moved = func(seat int) (string, bool) {
 		address := c.Current(seat).Peer
 		return address, address != c.Replicas[seat].Peer
@@ -176,7 +182,7 @@ func (f keyFiles) verify() (loaded Credentials, err error) {
 		return loaded, fmt.Errorf("peer.crt is %s's, but server.crt is not", name)
 	}
 	loaded.revocations = f[revokedFile]
-	if _, err := rights.OpenRevocations(loaded.revocations, loaded.AuthorityKey); err != nil {
+	if loaded.listed, err = rights.OpenRevocations(loaded.revocations, loaded.AuthorityKey); err != nil {
 		return loaded, fmt.Errorf("%s: %w", revokedFile, err)
 	}
 	return loaded, nil
@@ -194,6 +200,15 @@ func (f keyFiles) signedIdentity() (identity, error) {
 		return identity{}, err
 	}
 	return identityIn(certificate)
+}
+
+// generation is that of the peer certificate, or 0 if that is damaged.
+func (f keyFiles) generation() uint64 {
+	certificate, err := f.signedCertificate("peer.crt")
+	if err != nil {
+		return 0
+	}
+	return rights.Of(certificate).Generation
 }
 
 // signedCertificate returns a certificate if the key in ca.crt has signed it.

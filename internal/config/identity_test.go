@@ -17,7 +17,7 @@ func TestEarlierKeysAreRefusedWithAdvice(t *testing.T) {
 		t.Fatal(err)
 	}
 	var w writer
-	keys, template := authority.Keys("r1"), peerTemplate(identity{})
+	keys, template := authority.Keys("r1"), peerTemplate(identity{}, 0)
 	template.URIs = nil
 	w.issue(filepath.Join(keys, "peer"), authority.self, template)
 	for _, path := range []string{"keys/r1/" + hashKeyFile, "keys/r1/spare", "r1/spare", "r1.mark.spare"} {

@@ -124,8 +124,8 @@ func (p Plan) build(replicas []Replica, format func(*Config) error) (configs []*
 		w.write(filepath.Join(keys, "ca.crt"), authority.certificatePEM(), 0o644)
 		w.write(filepath.Join(keys, "secret"), fmt.Appendf(nil, "%x\n", secret), 0o600)
 		w.write(filepath.Join(keys, hashKeyFile), fmt.Appendf(nil, "%x\n", hashKey), 0o600)
-		w.issue(filepath.Join(keys, "peer"), authority, peerTemplate(identity{group, seat, len(replicas), fingerprint(secret)}))
-		w.issue(filepath.Join(keys, "server"), authority, serverTemplate(seat, host))
+		w.issue(filepath.Join(keys, "peer"), authority, peerTemplate(identity{group, seat, len(replicas), fingerprint(secret)}, 0))
+		w.issue(filepath.Join(keys, "server"), authority, serverTemplate(seat, 0, host))
 
 		var text bytes.Buffer
 		w.keepError(layout.Execute(&text, file{

@@ -105,6 +105,10 @@ func (s source) load() (*Config, error) {
 	} else if original != nil {
 		goodKeys = original.Keys
 	}
+	// The copy on an old disk may have keys that have since been replaced and revoked.
+	if original != nil && !bytes.Equal(original.Keys["peer.crt"], goodKeys["peer.crt"]) && original.Keys.generation() > goodKeys.generation() {
+		goodKeys = original.Keys
+	}
 	keys, err := c.loadCredentials(goodKeys)
 	if errors.Is(err, errEarlierKeys) {
 		return nil, fmt.Errorf("%s: keys in %s: %w", s.path, c.Dir, err)
@@ -115,6 +119,7 @@ func (s source) load() (*Config, error) {
 	if err := c.identity.check(c); err != nil {
 		return nil, fmt.Errorf("%s: %w", s.path, err)
 	}
+	c.spareListed = original.revocations(c.AuthorityKey)
 	accepted := spare{Serial: 1, Host: hostname(), Path: s.path, Config: text, Keys: keys}
 	if good != nil {
 		accepted.Serial = max(good.Serial, 1)

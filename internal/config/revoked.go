@@ -2,7 +2,10 @@ package config
 
 import (
 	"bytes"
+	"crypto/ecdsa"
 	"path/filepath"
+
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
 
 // A replica keeps the signed list of revocations beside its mark and in its data directory. The group's
@@ -27,4 +30,53 @@ func (c *Config) KeepRevocations(signed []byte) {
 			_ = overwrite(path, signed) // It is tried again, and the spare copies report a bad disk.
 		}
 	}
+}
+
+// revocations returns the list in a spare copy, or the empty list if it has none that verifies.
+func (s *spare) revocations(authority *ecdsa.PublicKey) *rights.Revocations {
+	if s != nil {
+		if list, err := rights.OpenRevocations(s.Keys[revokedFile], authority); err == nil {
+			return list
+		}
+	}
+	return new(rights.Revocations)
+}
+
+// Uninstalled returns the files among the credentials that lack a list's revocation of some replica.
+//
+// A replica must refuse a revoked peer from its first handshake on. It cannot wait to learn of that from the
+// group, since the peer has the secret and could pass for the whole group. Only the credentials
+// outlive its disks, so the revocation must be there, and twice in case of damage.
+func (c *Config) Uninstalled(list *rights.Revocations) (lacking []Damage) {
+	latest := c.latest.Load()
+	check := func(file string, installed *rights.Revocations) {
+		for seat := range c.Replicas {
+			if name := PeerName(seat); installed.Below[name] < list.Below[name] {
+				reason := "it lacks the revocation of " + nameOf(seat) + "; run `keelhaul cert confirm`, and copy the files that it names"
+				lacking = append(lacking, Damage{filepath.Join(latest.Dir, file), reason})
+				return
+			}
+		}
+	}
+	check(revokedFile, latest.listed)
+	check(SpareFile, latest.spareListed)
+	return lacking
+}
+
+// RevokedKeys returns the files that hold keys which a list has revoked. A replica that fell
+// back on such a spare copy would be shut out.
+func (c *Config) RevokedKeys(list *rights.Revocations) []Damage {
+	latest := c.latest.Load()
+	reason := "its keys have been revoked; run `keelhaul cert renew " + c.Name + "`, and copy the files that it names"
+	if own := rights.Of(latest.PeerCertificate.Leaf); list.Revokes(&own) {
+		return []Damage{{filepath.Join(latest.Dir, "peer.crt"), reason}}
+	}
+	if list.Below[PeerName(c.Seat)] == 0 {
+		return nil
+	}
+	path := filepath.Join(latest.Dir, SpareFile)
+	if original := readSpare(path); original != nil && original.Keys.generation() < list.Below[PeerName(c.Seat)] {
+		return []Damage{{path, reason}}
+	}
+	return nil
 }

@@ -249,7 +249,7 @@ func (m *Machine) listLeases(r *pb.LeaseListRequest) *pb.LeaseListResponse {
 	response := new(pb.LeaseListResponse)
 	holder := OwnerOf(r.GetHolder())
 	m.eachLease(0, func(id int64, l lease) bool {
-		if l.ttl == 0 || !m.client.sees(l.owner) || r.GetHolder() != "" && l.owner != holder || l.ttl < r.GetMinTtl() {
+		if l.ttl == 0 || !m.client.sees(l.owner) || r.GetHolder() != "" && !l.owner.sameName(holder) || l.ttl < r.GetMinTtl() {
 			return m.withinLimit()
 		}
 		response.Ids = append(response.Ids, id)

@@ -90,7 +90,9 @@ type door struct {
 func (s *server) door(address net.Addr, announce func(net.Addr)) door {
 	d := door{address: address, announce: announce}
 	if s.config.ClientsNeedTLS() {
-		d.tls = &tls.Config{Certificates: []tls.Certificate{s.config.PeerCertificate}, RootCAs: s.config.Authority, ServerName: "localhost"}
+		renewed := s.config.PeerConfig().Renewed // The certificate that it started with may be revoked later.
+		d.tls = &tls.Config{RootCAs: s.config.Authority, ServerName: "localhost"}
+		d.tls.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return renewed(), nil }
 	}
 	return d
 }

@@ -37,7 +37,8 @@ func (s *server) reviewFiles(ctx context.Context) {
 		if review%reviewsPerDiskRead == 0 {
 			s.config.Uncache()
 		}
-		previous, found = found, s.config.Review()
+		list := s.access.Revocations()
+		previous, found = found, slices.Concat(s.config.Review(), s.config.Uninstalled(list), s.config.RevokedKeys(list))
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/version"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
@@ -135,7 +136,8 @@ func (s *server) run(ctx context.Context, progress func(needs uint64)) (err erro
 		listeners = append(listeners, listener)
 	}
 	clients, peers, web := listeners[0], listeners[1], listeners[2]
-	if s.network, err = transport.Start(peers, c.PeerConfig(), s.receive); err != nil {
+	s.access.ReadKept() // before any peer is let in
+	if s.network, err = transport.Start(peers, s.peerConfig(), s.receive); err != nil {
 		return err
 	}
 	defer s.network.Close()
@@ -172,6 +174,14 @@ func (s *server) run(ctx context.Context, progress func(needs uint64)) (err erro
 	return nil
 }
 
+// peerConfig refuses the peers that any list has revoked, whether or not that is installed yet.
+func (s *server) peerConfig() transport.Config {
+	config := s.config.PeerConfig()
+	installed := config.Revoked
+	config.Revoked = func(peer *rights.Identity) bool { return installed(peer) || s.access.Revocations().Proves(peer) }
+	return config
+}
+
 func (s *server) newListener() *listener.Listener {
 	etcd := etcdapi.New(s.batcher, s.broker, s.batcher.Shed)
 	return listener.New(listener.Config{
@@ -196,6 +206,7 @@ func (s *server) newAccessControl() *access.Controller {
 	if c.ClientsNeedTLS() {
 		config.Authority, config.Installed = c.AuthorityKey, c.InstalledRevocations
 		config.Keep, config.Kept = c.KeepRevocations, c.KeptRevocations
+		config.Lasts = func(list *rights.Revocations) bool { return len(c.Uninstalled(list)) == 0 }
 	}
 	return access.New(config)
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"time"
 )
@@ -55,11 +56,23 @@ func (n *Network) receive(ctx context.Context, secure *tls.Conn) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	context.AfterFunc(ctx, func() { secure.NetConn().Close() })
+	// This comes first, or a thief could displace the connection of the seat's new replica.
+	revoked := n.watchRevocation(ctx, secure, end)
+	if revoked() {
+		n.refusals.Do(func() {
+			n.config.Logger.Warn("refused a replica whose certificate has been revoked", "peer", fmt.Sprintf("r%d", from+1), "from", secure.RemoteAddr())
+		})
+		return
+	}
 	l := n.links[from][lane]
 	l.replaceInbound(end)
 	signal(l.redial)
 	// The sender learns of any failure from the close, and reports it.
-	_ = readFrames(&echoing{Conn: secure}, &l.inflow, func(frame []byte) { n.handler(from, lane, frame) })
+	_ = readFrames(&echoing{Conn: secure}, &l.inflow, func(frame []byte) {
+		if !revoked() {
+			n.handler(from, lane, frame)
+		}
+	})
 }
 
 // echoing tells the sender that its bytes are being read, even in the middle

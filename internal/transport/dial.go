@@ -93,6 +93,10 @@ func (n *Network) connect(ctx context.Context, l *link) error {
 	if err := awaitEcho(secure, handshakeTimeout); err != nil {
 		return err
 	}
+	revoked := n.watchRevocation(ctx, secure, func() { hangUp(errRevoked) })
+	if revoked() {
+		return errRevoked
+	}
 	n.running.Go(func() {
 		for ctx.Err() == nil {
 			if err := awaitEcho(secure, echoTimeout); err != nil {
@@ -102,7 +106,7 @@ func (n *Network) connect(ctx context.Context, l *link) error {
 		}
 	})
 	l.setConnection(hangUp)
-	hangUp(l.pump(ctx, secure, socket))
+	hangUp(l.pump(ctx, secure, socket, revoked))
 	l.setConnection(nil)
 
 	// The other lanes share the path, but their own timers are slower.
@@ -132,7 +136,7 @@ func abort(connection net.Conn) {
 
 // pump writes all that is queued at once, so that under load many frames share
 // one TLS record and one system call.
-func (l *link) pump(ctx context.Context, secure *tls.Conn, socket *corkable) error {
+func (l *link) pump(ctx context.Context, secure *tls.Conn, socket *corkable, revoked func() bool) error {
 	const largestTLSRecord = 16 << 10
 	plain := bufio.NewWriterSize(secure, largestTLSRecord)
 	ping := time.NewTicker(pingInterval)
@@ -146,6 +150,9 @@ func (l *link) pump(ctx context.Context, secure *tls.Conn, socket *corkable) err
 			batch = l.take(batch)
 		case <-ping.C:
 			batch = append(l.take(batch), withSum(nil))
+		}
+		if revoked() {
+			return errRevoked
 		}
 		socket.cork(l.lane == Data && slices.ContainsFunc(batch, summed.huge))
 		for _, item := range batch {

@@ -14,6 +14,11 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
 
 // LargestFrame bounds a frame.
@@ -53,6 +58,8 @@ type Config struct {
 	// Renewed, if set, gives the certificate for each new connection.
 	Renewed   func() *tls.Certificate
 	Authority *x509.CertPool
+	// Revoked, if set, is asked about each peer's certificate for as long as it is connected. It must be quick.
+	Revoked func(peer *rights.Identity) bool
 	// TokenKey is shared by the replicas. It lets their handshakes go ahead of strangers'; see admit.go.
 	TokenKey []byte
 	Logger   *slog.Logger // nil: the default
@@ -69,6 +76,9 @@ type Network struct {
 	own, addresses   string
 	checks, failures uint8
 
+	// refusals paces the log's lines about revoked peers.
+	refusals rate.Sometimes
+
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -84,6 +94,7 @@ func Start(listener net.Listener, config Config, handler Handler) (*Network, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	n := &Network{config: config, handler: handler, stop: stop, links: make([][lanes]*link, len(config.Addresses))}
+	n.refusals.Interval = time.Minute
 	n.own, n.addresses = listener.Addr().String(), strings.Join(config.Addresses, " ")+" "
 	for seat := range n.links {
 		for lane := range lanes {

@@ -14,8 +14,8 @@ would throw away the queues of a peer that is only paused; or a 2 s `TCP_USER_TI
 acknowledges bytes for a paused process. We did not measure other designs than the chosen one.
 
 **Choice.** A connection for each class, and the kernel's timeout on the control connection. Certificates run from 1970
-to 9999, and peers check them at a fixed time. The price is that a stolen replica key means a new group. Clients'
-certificates can be [revoked](revoke-by-a-signed-list.md).
+to 9999, and peers check them at a fixed time. The price is that a stolen certificate stays good until it
+is [revoked](revoke-by-a-signed-list.md).
 
 **Wrong guesses.** Not recorded.
 

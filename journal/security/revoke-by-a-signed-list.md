@@ -50,4 +50,5 @@ files again. So revoking the old certificate of a client that was renewed fails 
 ## Replicas' own certificates
 
 Replicas read their certificates again at a handshake, at most once a second, and keep the last good ones while files
-are half copied. A replica cannot be revoked, since each has the group's secret and all its data.
+are half copied. At first a replica could not be revoked, since each has the group's secret and all its data.
+[Now it can](../bugs/a-stolen-replica-could-not-be-shut-out.md).

@@ -3,16 +3,27 @@ package security
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
+	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
-func TestKnownBugAStolenReplicaCannotBeShutOut(t *testing.T) {
+func TestAReplicasOldCredentialsWriteNothing(t *testing.T) {
 	g := startGroup(t, 3, true)
 	admin := g.identity("client")
 	must(admin.own.Put(t.Context(), "breaker", []byte("closed")))
@@ -41,9 +52,199 @@ func TestKnownBugAStolenReplicaCannotBeShutOut(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	thief.Put(ctx, "breaker", []byte("open"))
-	var wrong error
 	if string(must(admin.own.Get(t.Context(), "breaker")).Value()) != "closed" {
-		wrong = errors.New("a replica's old credentials still write any key")
+		t.Error("a replica's old credentials still write any key")
 	}
-	knownbug.Shows(t, wrong)
+}
+
+// install copies files from the group's directory to a replica's own keys, as an operator would.
+func (g *group) install(seat int, files ...string) {
+	keys := filepath.Join(g.Dir(), "keys", cluster.Name(seat))
+	for _, file := range files {
+		os.WriteFile(keys+".new", must(os.ReadFile(filepath.Join(keys, file))), 0o600)
+		if err := os.Rename(keys+".new", filepath.Join(keys+".away", file)); err != nil {
+			g.t.Fatal(err)
+		}
+	}
+}
+
+func (g *group) edit(seat int, from, to string) {
+	path := config.Path(g.Dir(), seat)
+	text := must(os.ReadFile(path))
+	if !bytes.Contains(text, []byte(from)) {
+		g.t.Fatalf("the configuration has no %q", from)
+	}
+	os.WriteFile(path, bytes.Replace(text, []byte(from), []byte(to), 1), 0o644)
+}
+
+// knockAs opens a lane to a seat's peer port, and reports whether it is let in.
+func (g *group) knockAs(thief *config.Config, seat int) (conn *tls.Conn, admitted bool) {
+	eventually(g.t, func(context.Context) (err error) {
+		conn, err = tls.Dial("tcp", g.Replica(seat).Listen.Peer, &tls.Config{
+			RootCAs: thief.Authority, ServerName: transport.CertificateName(seat), Certificates: []tls.Certificate{thief.PeerCertificate},
+			NextProtos: []string{fmt.Sprintf("keelhaul/%d/%v", format.Wire, transport.Forward)},
+		})
+		return err
+	})
+	g.t.Cleanup(func() { conn.Close() })
+	_, err := conn.Read(make([]byte, 1))
+	return conn, err == nil
+}
+
+// forgedSeal is proof of a write that the first epoch lacks.
+func forgedSeal(thief *config.Config) *v1.PresentRequest {
+	var forged protocol.Seal
+	forged.Epoch, forged.Position, forged.Index = 1, 1<<30, 1<<30
+	forged.Ballot = protocol.FirstMark(thief.Secret[:], len(thief.Replicas), 0).Promise.Ballot
+	for seat := range thief.Replicas {
+		protocol.NewSigner(thief.Secret[:], len(thief.Replicas), protocol.Seat(seat)).Confirm(&forged)
+	}
+	return &v1.PresentRequest{Seal: protocol.Encode(nil, &forged)}
+}
+
+// refuses tries the thief's keys on both ports of some seats, with forged proof of a lost write.
+func (g *group) refuses(thief *config.Config, seats ...int) {
+	g.t.Helper()
+	for _, seat := range seats {
+		if _, admitted := g.knockAs(thief, seat); admitted {
+			g.t.Fatal(cluster.Name(seat), " let the thief in")
+		}
+		eventually(g.t, func(ctx context.Context) error {
+			conn := g.dial(seat, &tls.Config{RootCAs: thief.Authority, Certificates: []tls.Certificate{thief.PeerCertificate}})
+			defer conn.Close()
+			_, err := v1.NewKeelhaulClient(conn).Present(ctx, forgedSeal(thief))
+			if err == nil {
+				g.t.Fatal(cluster.Name(seat), " took a seal from the thief")
+			}
+			return says(err, revoked)
+		})
+	}
+}
+
+// The procedure of docs/OPERATIONS.md, while the stolen replica runs and a controller counts.
+func TestAStolenReplicaIsShutOut(t *testing.T) {
+	g, others := startGroup(t, 5, true), []int{0, 1, 3, 4}
+	// As on machines of their own, the replicas get only the files that are copied to them.
+	for seat := range 5 {
+		keys := filepath.Join(g.Dir(), "keys", cluster.Name(seat))
+		if err := os.CopyFS(keys+".away", os.DirFS(keys)); err != nil {
+			t.Fatal(err)
+		}
+		g.edit(seat, `"keys/`+cluster.Name(seat), `"keys/`+cluster.Name(seat)+".away")
+		g.Kill(seat)()
+	}
+	g.awaitServing()
+	thief, meter := must(config.Load(config.Path(g.Dir(), 2))), g.issue("meter", "--write", "m/")
+	var count int64
+	adding, stop := context.WithCancel(t.Context())
+	var adder sync.WaitGroup
+	defer adder.Wait()
+	defer stop()
+	adder.Go(func() {
+		for ; adding.Err() == nil; time.Sleep(time.Millisecond) {
+			count++
+			if result, err := meter.own.Add(context.Background(), "m/count", 1); err != nil || result.Counter != count {
+				t.Errorf("add %d: %+v, %v", count, result, err)
+				return
+			}
+		}
+	})
+
+	if output, err := keelhaul("cert", "--dir", g.Dir(), "revoke", "r3"); err == nil || strings.Contains(output, "Revoked") {
+		t.Fatal("it is called revoked while a wipe would undo that: ", output)
+	}
+	for _, seat := range others {
+		eventually(t, func(context.Context) error {
+			return says(errors.New(string(g.page(seat, "/status"))), `"damaged_files":["revoked","spare"]`)
+		})
+		g.install(seat, "revoked", "spare")
+	}
+	eventually(t, func(context.Context) error {
+		output, _ := keelhaul("cert", "--dir", g.Dir(), "confirm")
+		return says(errors.New(output), "Revoked. 4 of 5")
+	})
+	g.refuses(thief, others...)
+	eventually(t, func(context.Context) error {
+		return says(errors.New(cluster.ReadStatus(g.Endpoints()[2]).State), "isolated")
+	})
+
+	t.Log("its replacement joins, and nothing is lost")
+	restart := g.Kill(2)
+	os.RemoveAll(g.Replica(2).DataDir)
+	os.Remove(g.Replica(2).Mark)
+	os.Remove(g.Replica(2).Mark + ".spare")
+	g.cert("renew", "r3")
+	g.install(2, "peer.crt", "peer.key", "server.crt", "server.key", "revoked", "spare")
+	restart()
+	g.awaitServing()
+	g.refuses(thief, others...)
+	stop()
+	adder.Wait()
+	if result := must(meter.own.Add(t.Context(), "m/count", 1)); result.Counter != count+1 || result.Stamp.Epoch != 1 {
+		t.Errorf("after %d adds: %+v", count, result)
+	}
+
+	t.Log("a replica that has lost all that it wrote, and the installed list too, refuses the thief with nobody to ask")
+	var restarts []func()
+	for seat := range 5 {
+		restarts = append(restarts, g.Kill(seat))
+		os.RemoveAll(g.Replica(seat).DataDir)
+		for _, path := range must(filepath.Glob(g.Replica(seat).Mark + "*")) {
+			os.Remove(path)
+		}
+	}
+	os.WriteFile(filepath.Join(g.Dir(), "keys", "r1.away", "revoked"), []byte("rot"), 0o644)
+	restarts[0]()
+	if _, admitted := g.knockAs(thief, 0); admitted {
+		t.Fatal("r1 let the thief in")
+	}
+	for _, restart := range restarts[1:] {
+		restart()
+	}
+	g.awaitServing()
+	g.refuses(thief, others...)
+}
+
+func TestKnownBugAStolenSecretAndAClientsCertificateForceAnEpoch(t *testing.T) {
+	g := startGroup(t, 3, true)
+	thief, meter := must(config.Load(config.Path(g.Dir(), 2))), g.issue("meter", "--read", "m/")
+	keelhaul("cert", "--dir", g.Dir(), "revoke", "r3")
+	g.refuses(thief, 0, 1)
+	var wrong error
+	for began := time.Now(); wrong == nil && time.Since(began) < patience; time.Sleep(200 * time.Millisecond) {
+		for seat := range 2 {
+			v1.NewKeelhaulClient(g.dial(seat, meter.tls)).Present(t.Context(), forgedSeal(thief))
+			if cluster.ReadStatus(g.Endpoints()[seat]).Epoch > 1 {
+				wrong = errors.New("a forged seal has opened an epoch")
+			}
+		}
+	}
+	knownbug.MayShow(t, wrong)
+}
+
+func TestRenewalFollowsARevocationFromAnotherCopy(t *testing.T) {
+	g, spare := startGroup(t, 1, true), t.TempDir()
+	g.issue("meter", "--write", "m/")
+	os.CopyFS(filepath.Join(spare, "authority"), os.DirFS(filepath.Join(g.Dir(), "authority")))
+	os.WriteFile(config.Path(spare, 0), must(os.ReadFile(config.Path(g.Dir(), 0))), 0o644)
+	eventually(t, func(context.Context) error { return errorOf(keelhaul("cert", "--dir", spare, "revoke", "meter")) })
+	eventually(t, func(context.Context) error {
+		output, _ := keelhaul("cert", "--dir", g.Dir(), "renew", "meter")
+		if !strings.Contains(output, "No replica answered") && !strings.Contains(output, "has been revoked") {
+			t.Fatal("it issued a certificate that is revoked already: ", output)
+		}
+		return says(errors.New(output), "has been revoked")
+	})
+	must(g.issue("meter", "--write", "m/").own.Put(t.Context(), "m/x", nil))
+}
+
+func TestRevocationEndsTheLongLeasesOfAClientWithAllRights(t *testing.T) {
+	g := startGroup(t, 1, true)
+	admin := g.identity("client")
+	kept := must(admin.etcd.Grant(t.Context(), 3600)).ID
+	must(g.issue("root", "--all").etcd.Grant(t.Context(), 3600))
+	g.cert("revoke", "root")
+	if left := must(admin.etcd.Leases(t.Context())).Leases; len(left) != 1 || left[0].ID != kept {
+		t.Error("the leases that are left: ", left)
+	}
 }

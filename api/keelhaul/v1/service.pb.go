@@ -434,8 +434,11 @@ func (*PresentResponse) Descriptor() ([]byte, []int) {
 }
 
 type Revocations struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	List          []byte                 `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	List  []byte                 `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
+	// In an answer: the replica's credentials have all that the list says of replicas,
+	// so it will refuse those even after it has lost its disks.
+	Installed     bool `protobuf:"varint,2,opt,name=installed,proto3" json:"installed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +478,13 @@ func (x *Revocations) GetList() []byte {
 		return x.List
 	}
 	return nil
+}
+
+func (x *Revocations) GetInstalled() bool {
+	if x != nil {
+		return x.Installed
+	}
+	return false
 }
 
 type MembersRequest struct {
@@ -662,9 +672,10 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\trepairing\x18\x03 \x01(\bR\trepairing\"$\n" +
 	"\x0ePresentRequest\x12\x12\n" +
 	"\x04seal\x18\x01 \x01(\fR\x04seal\"\x11\n" +
-	"\x0fPresentResponse\"!\n" +
+	"\x0fPresentResponse\"?\n" +
 	"\vRevocations\x12\x12\n" +
-	"\x04list\x18\x01 \x01(\fR\x04list\"\x10\n" +
+	"\x04list\x18\x01 \x01(\fR\x04list\x12\x1c\n" +
+	"\tinstalled\x18\x02 \x01(\bR\tinstalled\"\x10\n" +
 	"\x0eMembersRequest\"\x87\x01\n" +
 	"\x0fMembersResponse\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12-\n" +

@@ -41,6 +41,16 @@ var ErrForged = errors.New("the list of revoked certificates is damaged, or not 
 // Revokes reports whether the list has withdrawn an identity's certificate.
 func (r *Revocations) Revokes(id *Identity) bool { return id.Generation < r.Below[id.Name] }
 
+// Proves is Revokes for a replica's certificate. It says yes only if the signed bytes do, so
+// that no corruption of memory can cut sound replicas off from each other.
+func (r *Revocations) Proves(id *Identity) bool {
+	if !r.Revokes(id) {
+		return false
+	}
+	again, err := r.Reread()
+	return err == nil && again.Revokes(id)
+}
+
 // Covers reports whether the list withdraws all that another does.
 func (r *Revocations) Covers(other *Revocations) bool {
 	if len(r.Signed) > 0 && bytes.Equal(r.Signed, other.Signed) {

@@ -32,6 +32,8 @@ type Config struct {
 	Authority *ecdsa.PublicKey
 	// Installed reads the list of revocations that is among the replica's credentials.
 	Installed func() []byte
+	// Lasts reports whether the credentials have all that a list says of replicas.
+	Lasts func(*rights.Revocations) bool
 	// Keep writes the list to the replica's own disks, and Kept reads each copy there.
 	Keep func(signed []byte)
 	Kept func() [][]byte

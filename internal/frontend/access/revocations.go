@@ -50,7 +50,7 @@ func (ctl *Controller) Ready() error {
 // that clients' requests take at that moment, as when a replica that is behind forwards them.
 func (ctl *Controller) followRevocations(ctx context.Context, group backend.Backend) {
 	var running sync.WaitGroup
-	ctl.readKept()
+	ctl.ReadKept()
 	running.Go(func() { ctl.keepRevocations(ctx) })
 	for pause := time.Duration(0); sleep(ctx, pause); pause = lookInterval {
 		running.Go(func() {
@@ -73,14 +73,24 @@ func (ctl *Controller) keepRevocations(ctx context.Context) {
 		case <-ctl.adopted:
 		case <-time.After(keepInterval):
 		}
-		ctl.readKept()
+		ctl.ReadKept()
 		if own, err := ctl.revocations.Load().Reread(); err == nil && len(own.Signed) > 0 {
 			ctl.config.Keep(own.Signed)
 		}
 	}
 }
 
-func (ctl *Controller) readKept() {
+// Revocations returns the list that this replica enforces.
+func (ctl *Controller) Revocations() *rights.Revocations { return ctl.revocations.Load() }
+
+// Installed reports whether this replica's credentials have all that its list says of replicas.
+func (c *Caller) Installed() bool {
+	ctl := c.controller
+	return ctl != nil && ctl.config.Lasts != nil && ctl.config.Lasts(ctl.Revocations())
+}
+
+// ReadKept adopts the lists on the replica's own disks. Run does that too.
+func (ctl *Controller) ReadKept() {
 	if ctl.config.Kept != nil {
 		for _, signed := range ctl.config.Kept() {
 			ctl.adoptIfSigned(signed)

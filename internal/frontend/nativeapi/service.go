@@ -102,7 +102,7 @@ func (s *Service) Revoke(ctx context.Context, request *pb.Revocations) (*pb.Revo
 	default:
 		access.From(ctx).Hold(len(newest))
 		access.ReleaseWithCall(ctx, len(newest))
-		return &pb.Revocations{List: newest}, nil
+		return &pb.Revocations{List: newest, Installed: len(newest) > 0 && access.From(ctx).Installed()}, nil
 	}
 }
 

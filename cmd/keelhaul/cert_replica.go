@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
+)
+
+func (r *certRun) revokeReplica(seat int) error {
+	if !r.Group.ClientsNeedTLS() {
+		return errors.New("this group serves plain text, so a thief needs no certificate. Set secure_clients = true in its configurations first")
+	}
+	if _, err := r.learn(replicasTimeout); err != nil {
+		return err
+	}
+	list, err := r.Revocations()
+	if err != nil {
+		return err
+	}
+	id := r.Replica(seat)
+	if !r.old {
+		id.Generation = r.NextGeneration(seat, list) + unseenRenewals
+	} else if id.Generation == 0 {
+		return fmt.Errorf("%s has not been renewed in this directory, so it has no old certificate", r.wanted.Name)
+	}
+	if list, err = r.Revoke(map[string]uint64{id.Name: id.Generation}); err != nil {
+		return err
+	}
+	return r.awaitInstalled(list)
+}
+
+func (r *certRun) confirm() error {
+	if _, err := r.learn(replicasTimeout); err != nil {
+		return err
+	}
+	list, err := r.Revocations()
+	if err != nil {
+		return err
+	}
+	if len(r.revokedSeats(list)) == 0 {
+		return errors.New("no replica has been revoked, as far as this directory and the replicas that answer know")
+	}
+	// This mends the files that are to be copied.
+	if list, err = r.Revoke(); err != nil {
+		return err
+	}
+	return r.awaitInstalled(list)
+}
+
+// revokedSeats names the seats of which a list revokes some certificate.
+func (r *certRun) revokedSeats(list *rights.Revocations) (names []string) {
+	for seat, replica := range r.Group.Replicas {
+		if list.Below[config.PeerName(seat)] > 0 {
+			names = append(names, replica.Name)
+		}
+	}
+	return names
+}
+
+// awaitInstalled gives the replicas a list, and says "Revoked" only if no replica is left that could forget it.
+// One that lets a thief in is enough to give the thief the whole group, so a majority will not do.
+func (r *certRun) awaitInstalled(list *rights.Revocations) error {
+	ctx, cancel := context.WithTimeout(r.ctx, replicasTimeout)
+	defer cancel()
+	revoked := r.revokedSeats(list)
+	failures, silent := make([]error, len(r.Group.Replicas)), make([]string, len(r.Group.Replicas))
+	r.eachSeat(func(seat int) {
+		name, latest := r.Group.Replicas[seat].Name, r.Replica(seat)
+		// No replica takes a peer for its own seat, so it need not know of that seat's revocations.
+		excused := list.Revokes(&latest) || slices.Equal(revoked, []string{name})
+		// The group may have to elect a leader, and a replica takes a second to see new files.
+		for answered := false; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+			answer, err := r.tell(ctx, seat, list.Signed)
+			if err == nil {
+				if theirs, err := r.Verify(answer.List); err == nil && theirs.Covers(list) && answer.Installed {
+					failures[seat] = nil
+					return
+				}
+				answered, failures[seat] = true, fmt.Errorf("%s obeys the list, but would forget it with its disks", name)
+			} else if excused = excused && errors.Is(err, errUnreached); excused && !answered {
+				silent[seat] = name
+				return
+			} else if !answered {
+				failures[seat] = err
+			}
+		}
+	})
+	silent = slices.DeleteFunc(silent, func(name string) bool { return name == "" })
+	err := errors.Join(errors.Join(failures...), r.ctx.Err())
+	if len(silent) == len(r.Group.Replicas) {
+		err = errors.New("no replica with good keys answers")
+	}
+	if err != nil {
+		return fmt.Errorf("the list is signed, but a thief is not shut out for good until every other replica has it among its keys.\n"+
+			"Copy `revoked` and `spare` from %s to each replica rN below, also if it is down, and then run `keelhaul cert confirm`:\n%w", r.Keys("rN"), err)
+	}
+	fmt.Fprintf(r.out, "Revoked. %d of %d replicas refuse the withdrawn certificates of %s, and have the list among their keys.\n",
+		len(r.Group.Replicas)-len(silent), len(r.Group.Replicas), strings.Join(revoked, ", "))
+	for _, name := range silent {
+		fmt.Fprintf(r.out, "%s does not answer with good keys. If it has none yet, \"keelhaul cert renew %[1]s\" makes them; install all of %s.\n", name, r.Keys(name))
+	}
+	return nil
+}
