@@ -150,6 +150,7 @@ func (n *Node) mayPreVote(b Ballot) bool {
 
 // becomeLeader appends the first entry of the candidate's ballot.
 func (n *Node) becomeLeader(first *Entry) {
+	first.Opened = first.Position
 	n.leadership.madeProgress()
 	n.appendEntry(first, nil)
 }

@@ -203,14 +203,24 @@ func (l *chainLog) commitThrough(it *item) bool {
 }
 
 // contradictsSeal reports whether the chain has lost a sealed entry. A sealed entry is in the
-// log of every later ballot, so a later ballot's log without it has been rolled back. A position
-// that has been trimmed proves nothing, and nor does a seal of an earlier epoch.
+// log of every later ballot, so a later ballot's log without it has been rolled back. A seal of an
+// earlier epoch proves nothing.
 func (l *chainLog) contradictsSeal(s *Seal) bool {
 	tip := l.tip()
 	if s.Epoch < tip.Epoch || !tip.Certificate.Ballot.Above(s.Ballot) {
 		return false
 	}
-	return s.Epoch > tip.Epoch || s.Position >= l.anchor.Position && !l.has(s.Position, s.Hash)
+	return s.Epoch > tip.Epoch || l.lacks(s.Point)
+}
+
+// lacks reports whether the log is known not to run through an entry. Of the positions that have been
+// trimmed, it knows only that those since the chain's oldest ballot opened belong to that ballot.
+func (l *chainLog) lacks(p Point) bool {
+	if p.Position >= l.anchor.Position {
+		return !l.has(p.Position, p.Hash)
+	}
+	oldest := l.at(l.anchor.Position + 1)
+	return oldest != nil && oldest.Opened <= p.Position && oldest.Certificate.Ballot != p.Ballot
 }
 
 // overflows reports whether a seal shows the index of the chain's epoch beyond the horizon.
@@ -233,7 +243,7 @@ func (l *chainLog) successor(env *environment, mark *markState, held *checkpoint
 	}
 	opensBallot := e.Certificate.Ballot != tip.Certificate.Ballot
 	if !opensBallot {
-		e.Founders = tip.Founders
+		e.Opened, e.Founders = tip.Opened, tip.Founders
 	}
 	// A replica that is behind has to fetch the base, so a new ballot names a base that can be had.
 	mayBeLost := !held.holds(e.Base) && (held.stuck(e.Base) || mark.promised().Round == 0)

@@ -242,6 +242,7 @@ func (e *entryBody) code(c *coder) {
 		number(c, &e.Roster[seat])
 		number(c, &e.LastSequence[seat])
 	}
+	number(c, &e.Opened)
 	number(c, &e.Founders)
 	e.Base.code(c)
 	number(c, &e.Saving)

@@ -125,6 +125,8 @@ type Entry struct {
 	// Epoch is the era of the last reset in this log.
 	Epoch  uint64
 	Roster Roster
+	// Opened is the position of this ballot's first entry.
+	Opened uint64
 	// Founders are the seats that this ballot's reset or roll call filled.
 	Founders Seats
 	// LastSequence has the sequence number of each seat's last batch in this log.

@@ -32,7 +32,7 @@ type Waits [MaxSeats]uint8
 
 // FirstMark returns the first mark of a seat in a new group: a voter, at epoch 1.
 func FirstMark(secret []byte, seats int, seat Seat) Mark {
-	first := Entry{Certificate: Certificate{Ballot: Ballot{Era: 1}}, Position: 1, Epoch: 1}
+	first := Entry{Certificate: Certificate{Ballot: Ballot{Era: 1}}, Position: 1, Epoch: 1, Opened: 1}
 	for seat := range Seat(seats) {
 		NewSigner(secret, seats, seat).AddPreVote(&first.Certificate)
 		first.Roster[seat] = 1

@@ -7,11 +7,16 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
-// A seal proves a rollback only against the entry at its position, and that entry is gone.
-func TestKnownBugProofOfARollbackComesTooLateOnceTheLogIsTrimmed(t *testing.T) {
+// No bounded log can remember the ballot of every position that it has trimmed.
+func TestKnownBugProofOfARollbackComesTooLateAfterAnElectionAndATrim(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		g.AllowResets()
 		put, _, _ := g.WriteOnFive(g.restoreWithMemory)
+		g.ConvergesWithin(bound)
+		g.Fill()
+		leader := g.leader()
+		leader.kill()
+		leader.start()
 		g.ConvergesWithin(bound)
 		g.Churn()
 		g.Heal()

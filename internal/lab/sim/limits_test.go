@@ -117,6 +117,20 @@ func TestMachineRestoredWithItsMemoryIsFoundOutOnlyByProof(t *testing.T) {
 	})
 }
 
+func TestProofOfARollbackCountsAfterItsPositionIsTrimmed(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.AllowResets()
+		put, _, _ := g.WriteOnFive(g.restoreWithMemory)
+		g.ConvergesWithin(5 * time.Second)
+		g.Churn()
+		g.Heal()
+		g.Run(3 * time.Second)
+		g.ConvergesWithin(time.Second)
+		g.checker.judgeFrom = g.now
+		g.Lost(g.ResetOnce(), put)
+	})
+}
+
 func TestRecordOfARollbackCoversWritesBelowTheTip(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		g.AllowResets()
