@@ -7,7 +7,7 @@ import (
 
 // Owner identifies a client with limited rights. Such a client cannot see the leases and sessions
 // of other clients. The zero Owner has all rights. So has the result of WithAllRights, whose name is
-// recorded in its leases and counts for nothing else.
+// recorded in its leases and sessions, and counts for nothing else.
 //
 // An Owner travels beside a wrapped request, outside the request's checksum, so it includes check
 // bits of its own. Otherwise corruption could make a live lease "not found".
@@ -24,6 +24,9 @@ func OwnerOf(name string) Owner {
 
 // WithAllRights returns the owner that stands for the same name, while that has all rights.
 func (o Owner) WithAllRights() Owner { return (o &^ limitedBit).checked() }
+
+// withLimitedRights is the reverse of WithAllRights.
+func (o Owner) withLimitedRights() Owner { return (o | limitedBit).checked() }
 
 // limited returns o if its rights are limited, and otherwise zero.
 func (o Owner) limited() Owner {

@@ -73,3 +73,29 @@ func TestNarrowedClientCannotDeleteKeysByRevokingItsOldLease(t *testing.T) {
 		t.Error("without keys: ", got)
 	}
 }
+
+func TestSessionFollowsItsNameThroughAChangeOfRights(t *testing.T) {
+	alice, bob := OwnerOf("alice"), OwnerOf("bob")
+	for _, opener := range []Owner{alice, alice.WithAllRights()} {
+		r := newRig(t, Limits{})
+		inSession := r.sessionOf(opener)
+		for i, owner := range []Owner{opener, alice, alice.WithAllRights(), alice, alice.WithAllRights()} {
+			// A retry of the first write, and then a new one.
+			for _, sequence := range []uint64{1, uint64(i + 1)} {
+				if got := r.doAs(owner, inSession(add("n", 1), sequence)); got.GetAdd().GetValue() != int64(sequence) {
+					t.Fatalf("opened by %x, write %d as %x: %s", opener, sequence, owner, show(got))
+				}
+			}
+			if got := r.as(bob, inSession(add("n", 1), 1)); got != "SESSION_NOT_FOUND" {
+				t.Error("another name: ", got)
+			}
+			if r.checkAccounts(); r.meta.sessions != 1 || r.rows(sessions) != 1 {
+				t.Errorf("%d sessions are counted, in %d rows", r.meta.sessions, r.rows(sessions))
+			}
+		}
+		r.as(alice, &pb.SessionCloseRequest{Id: inSession(add("n", 1), 1).Session.Id, Epoch: r.Epoch()})
+		if r.checkAccounts(); r.rows(sessions) != 0 {
+			t.Error("the session was not closed")
+		}
+	}
+}

@@ -22,6 +22,8 @@ type session struct {
 	loaded bool
 	id     int64
 	owner  Owner
+	// name is whose it is, if owner is zero. Clients with all rights share that owner.
+	name Owner
 	// opened is 1 until the session is first saved, and so counted.
 	opened int64
 
@@ -58,7 +60,7 @@ const (
 
 func decodeSession(owner Owner, id int64, row []byte) session {
 	in := reader{rest: row}
-	s := session{id: id, owner: owner, used: in.number(), floor: uint64(in.number()), highest: uint64(in.number()), olderBytes: in.number()}
+	s := session{id: id, owner: owner, used: in.number(), floor: uint64(in.number()), highest: uint64(in.number()), olderBytes: in.number(), name: Owner(in.number())}
 	s.loaded, s.responses = !in.broken, in.rest
 	s.saved, s.savedBytes = true, s.bytes()
 	return s
@@ -194,11 +196,40 @@ func (m *Machine) loadSession(id int64) (found bool) {
 		return true
 	}
 	m.saveSession()
+	buffer, s := reuse(m.session.responses), &m.session
+	*s = m.findSession(id)
+	s.responses = append(buffer, s.responses...)
+	if s.loaded && s.owner != m.client {
+		// The name's rights have changed. The session moves, so that it counts against the right share.
+		m.store.Delete(m.sessionKey(s.owner, id))
+		m.countSession(s.owner, -1, s.savedBytes, 0)
+		s.owner, s.name, s.opened, s.saved, s.savedBytes = m.client, m.sessionName(), 1, false, 0
+	}
+	return s.loaded
+}
+
+// findSession returns the client's session, even if that was opened with other rights.
+func (m *Machine) findSession(id int64) session {
 	row, _ := m.store.Get(m.sessionKey(m.client, id))
-	buffer := reuse(m.session.responses)
-	m.session = decodeSession(m.client, id, row)
-	m.session.responses = append(buffer, m.session.responses...)
-	return m.session.loaded
+	if s := decodeSession(m.client, id, row); s.loaded || m.named == 0 {
+		return s
+	}
+	former := Owner(0)
+	if m.client == 0 {
+		former = m.named.withLimitedRights()
+	}
+	row, _ = m.store.Get(m.sessionKey(former, id))
+	if s := decodeSession(former, id, row); former != 0 || s.name.sameName(m.named) {
+		return s
+	}
+	return session{}
+}
+
+func (m *Machine) sessionName() Owner {
+	if m.client != 0 {
+		return 0
+	}
+	return m.named
 }
 
 func (m *Machine) saveSession() {
@@ -211,7 +242,7 @@ func (m *Machine) saveSession() {
 		s.loaded = false
 		return
 	}
-	row := appendNumbers(reuse(m.rowBuffer), m.meta.nextSerial(), int64(s.floor), int64(s.highest), s.olderBytes)
+	row := appendNumbers(reuse(m.rowBuffer), m.meta.nextSerial(), int64(s.floor), int64(s.highest), s.olderBytes, int64(s.name))
 	head := len(row)
 	row = s.appendUnanswered(row)
 	m.store.Put(m.sessionKey(s.owner, s.id), row)
@@ -314,7 +345,7 @@ func without(answered func(sequence uint64) bool, number uint64, bucket []byte) 
 
 func (m *Machine) openSession() *pb.SessionOpenResponse {
 	m.saveSession()
-	m.session = session{loaded: true, id: m.meta.nextSerial(), owner: m.client, opened: 1}
+	m.session = session{loaded: true, id: m.meta.nextSerial(), owner: m.client, name: m.sessionName(), opened: 1}
 	m.saveSession()
 	return &pb.SessionOpenResponse{Id: uint64(m.session.id)}
 }
@@ -325,7 +356,9 @@ func (m *Machine) closeSession(r *pb.SessionCloseRequest) *pb.SessionCloseRespon
 	switch {
 	case r.Epoch != uint64(m.meta.epoch):
 	case r.AnsweredBelow == 0:
-		m.endSession(m.client, int64(r.Id))
+		if s := m.findSession(int64(r.Id)); s.loaded {
+			m.endSession(s.owner, s.id)
+		}
 	case m.rationing:
 		m.fail(pb.Error_ERROR_BUSY) // It cannot be stopped part of the way.
 	case m.loadSession(int64(r.Id)):
