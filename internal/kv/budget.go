@@ -59,7 +59,7 @@ func (m *Machine) timeToRepay(spent expense) time.Duration {
 	part := func(amount, perSecond int64) time.Duration {
 		return time.Duration(min(max(amount, 0), 1<<40)*1e6/max(perSecond, 1<<10)) * time.Microsecond
 	}
-	if spent.work <= allowanceWork && spent.bytes <= allowanceBytes {
+	if spent.bytes = m.withMargin(spent.bytes); spent.work <= allowanceWork && spent.bytes <= allowanceBytes {
 		return 0
 	}
 	return max(part(spent.work-allowanceWork, m.limits.Work/workBudgetDivisor),
@@ -82,7 +82,7 @@ func (m *Machine) spentByPayer() expense {
 }
 
 func (m *Machine) spentByAll() expense {
-	return expense{m.work(), m.meta.historyBytes + int64(len(m.page.items))}
+	return expense{m.work(), m.meta.historyBytes + int64(len(m.page.items)) + m.replay.unknownBytes/2} // timeToRepay doubles it
 }
 
 // chargeTo makes an owner pay for all that the entry spends from now on.

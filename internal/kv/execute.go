@@ -13,6 +13,8 @@ type request struct {
 	failure pb.Error // the first; once set, results are thrown away
 	room    int64    // left in the response
 	copies  []byte   // backs the keys and values in the response
+	// inSession says that a session will keep the response.
+	inSession bool
 
 	// See ration.go.
 	workBefore, maxWork int64
@@ -40,7 +42,7 @@ func (m *Machine) startRequest() {
 // execute runs a valid request. The response lasts until the next one starts.
 func (m *Machine) execute(r *pb.Request) *pb.Response {
 	m.startRequest()
-	m.response = pb.Response{}
+	m.request.inSession, m.response = needsSession(r), pb.Response{}
 	response := &m.response
 	if !m.ration(r) || m.closedTo(r) {
 		response.Error = m.request.failure
@@ -96,6 +98,9 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 		m.requireRoom(0, 0)
 	}
 	m.requireMemorable(r, response)
+	if m.failed() && m.request.failure != pb.Error_ERROR_LEASE_NOT_FOUND {
+		m.requireExact()
+	}
 	if m.guessed() {
 		m.fail(pb.Error_ERROR_BUSY)
 	}

@@ -139,7 +139,7 @@ const tombstoneWork = 32
 // take it. Small deletions are slower to drop than large values are to add, so until
 // trimming catches up, all requests are rationed.
 func (m *Machine) historyIsOverdue() bool {
-	return m.meta.historyBytes-m.limits.ceiling().bytes > m.settings().HistoryBytes
+	return m.meta.historyBytes+m.replay.unknownBytes-m.limits.ceiling().bytes > m.settings().HistoryBytes
 }
 
 func (m *Machine) hash(revision int64) *pb.HashResponse {

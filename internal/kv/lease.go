@@ -76,6 +76,7 @@ func (m *Machine) requireLease(id int64) {
 func (m *Machine) grant(r *pb.LeaseGrantRequest) *pb.LeaseGrantResponse {
 	id := r.Id
 	if id == 0 {
+		m.requireExact()
 		id = m.newLeaseID()
 	}
 	if _, found := m.lease(id); found {

@@ -55,7 +55,7 @@ type Machine struct {
 
 	// State of the current call; see begin.
 	limits  Limits // as given, with the defaults
-	guesses uint64 // see salvage.go
+	replay  replay // see salvage.go
 	meta    meta
 	changes []byte  // what it has changed, see changes.go
 	results []byte  // the checksums of its responses
@@ -99,7 +99,8 @@ type Outcome struct {
 	// Responses holds, for each batch from Apply's keepSeat, the wrapped response to each request,
 	// all in order.
 	Responses [][][]byte
-	// Changes is for DecodeChanges. It is nil unless the index rose.
+	// Changes is for DecodeChanges. It is nil unless the index rose. An approximate replay gives neither
+	// changes nor responses: see salvage.go.
 	Changes      []byte
 	Epoch, Index uint64
 	// NeedsReset means that the state is unusable until a reset: either a restore has ended, or a
@@ -138,7 +139,7 @@ func (m *Machine) ApplyQueued(batches []Batch, keepSeat int) (outcome Outcome) {
 
 func (m *Machine) apply(batches []Batch, keepSeat int, queued bool) (outcome Outcome) {
 	m.begin()
-	if m.stopped() {
+	if !m.resumeReplay() {
 		return Outcome{Epoch: uint64(m.meta.epoch), Index: uint64(m.meta.index), NeedsReset: true}
 	}
 	m.store.StartMeter(m.Progress, m.expectedWork())
@@ -162,7 +163,9 @@ func (m *Machine) apply(batches []Batch, keepSeat int, queued bool) (outcome Out
 	m.trimHistory()
 	m.sweepSessions()
 	m.chargeRun()
-	if len(m.changes) > 0 {
+	if m.approximate() {
+		outcome.Responses = nil
+	} else if len(m.changes) > 0 {
 		outcome.Changes = m.finishChanges(first)
 	}
 	outcome.BackupEpoch = m.backupEpoch()
@@ -268,7 +271,7 @@ func (m *Machine) appendError(buffer []byte, err error, wrappedRequest []byte) [
 // call.
 func (m *Machine) begin() {
 	m.store.StartMeter(nil, 0)
-	m.limits, m.guesses = m.given.orDefaults(), m.store.Guesses()
+	m.limits, m.replay = m.given.orDefaults(), replay{guesses: m.store.Guesses()}
 	m.loadMeta()
 	m.changes, m.results = reuse(m.changes), reuse(m.results)
 	m.page = page{items: reuse(m.page.items)}

@@ -81,7 +81,7 @@ func (m *Machine) rangeKeys(r *pb.RangeRequest) *pb.RangeResponse {
 
 // requireRevision fails the request unless a revision can be read.
 func (m *Machine) requireRevision(revision int64) bool {
-	if revision > m.revision() {
+	if m.requireExact(); revision > m.revision() {
 		m.fail(pb.Error_ERROR_FUTURE_REVISION)
 	} else if revision < m.meta.compacted {
 		m.fail(pb.Error_ERROR_COMPACTED)

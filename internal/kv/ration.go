@@ -123,7 +123,9 @@ func (m *Machine) hasSpent(limit expense) bool {
 		m.workDecided = true
 		return true
 	}
-	return m.spentBytes+int64(len(m.changes)) > limit.bytes
+	spent := m.spentBytes+m.withMargin(int64(len(m.changes))) > limit.bytes
+	m.workDecided = m.workDecided || spent && m.approximate()
+	return spent
 }
 
 func (m *Machine) shareIsSpent() bool { return m.hasSpent(m.share) }

@@ -35,6 +35,7 @@ func (m *Machine) Reset(r Reset) Outcome {
 	m.store.StartMeter(m.Progress, m.expectedWork()+repairWorkPerByte*m.store.Size())
 	if m.store.Incomplete() {
 		m.store.Delete(m.stoppedKey())
+		m.store.Delete(m.unknownKey())
 	}
 	lost := m.store.TakeLost()
 	record := &pb.Epoch{Epoch: r.Epoch, Index: r.Index, LostFrom: r.From, LostTo: r.To}

@@ -12,6 +12,7 @@ func (m *Machine) put(r *pb.PutRequest) *pb.PutResponse {
 }
 
 func (m *Machine) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
+	guesses := m.store.Guesses()
 	before := m.latest(r.Key)
 	value, lease := r.Value, r.Lease
 	if r.IgnoreValue {
@@ -31,6 +32,9 @@ func (m *Machine) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
 		response.PrevKv = m.export(r.Key, &before)
 	}
 	m.set(r.Key, before, value, lease)
+	if m.store.Guesses() != guesses {
+		m.passIfBlind(r, guesses, len(before.encoded) > 0)
+	}
 	return response
 }
 

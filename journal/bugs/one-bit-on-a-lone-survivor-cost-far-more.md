@@ -13,7 +13,7 @@ top node that cost all 40,001 keys. In a value it cost 3 keys, and all 500 later
 A replica that fetched its checkpoint has one copy of each node until it next changes.
 
 Heavier damage to the last copy of a chunk still stops the replay at its first use. To go on would make up a history that never happened
-(`TestKnownBugALostChunkCostsLaterWritesToOtherKeys`).
+(`TestKnownBugAWriteThatReadsALostChunkCostsLaterWritesToOtherKeys`).
 
 **Test.** `TestALoneSurvivorMendsAFlippedBit`, `TestALoneSurvivorThatLosesAnyOneFileKeepsMostOfItsState` and `TestParityUndoesOneRunOfDamageInAFlush`.
 

@@ -21,6 +21,8 @@ can change a later request's outcome. We could not have called that exact. (4) S
 **Choice.** The fourth. Until that access the replay is the true one, with no argument needed. The store counts such
 accesses, the request in progress is rolled back, and the epoch's record names the index that was reached.
 
+The third was [added later](../bugs/a-put-into-a-lost-chunk-cost-all-later-writes.md), with a rule for each of those quantities.
+
 **Wrong guesses.** We had reasoned that only the lost keys could suffer. The simulator could not show otherwise: its
 clients only put and get, and a put is the same at any revision. A test of lost data needs writes that *depend* on data.
 

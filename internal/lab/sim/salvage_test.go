@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -127,22 +126,18 @@ func TestResetIsLeftToASurvivorThatJoinsLate(t *testing.T) {
 	})
 }
 
-func TestKnownBugALostChunkCostsLaterWritesToOtherKeys(t *testing.T) {
-	var wrong error
+func TestLostChunkCostsNoLaterPuts(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		saved := g.Fill()
-		g.Put(saved[18].key)
-		later := g.Put("elsewhere")
+		over, later := g.Put(saved[18].key), g.Put("elsewhere")
 		g.AllowResets()
 		for _, n := range g.nodes {
 			g.CorruptPuts(n, saved[18])
 		}
-		if g.ConvergesWithin(bound); !g.Has(later) {
-			g.Lost(g.ResetOnce(), later)
-			wrong = errors.New("a put that is whole in every log went with a chunk that it never touched")
-		}
+		g.ConvergesWithin(bound)
+		g.ResetOnce()
+		g.Reads(over, later)
 	})
-	knownbug.Shows(t, wrong)
 }
 
 // The survivor's state must reach the disks of a majority, and be loaded there, before anything is answered.

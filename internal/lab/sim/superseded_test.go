@@ -365,7 +365,11 @@ func TestSmallHistoriesDoNotPushOutALargeOne(t *testing.T) {
 func TestWritesPastALostPieceAreSetAside(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		saved := g.Fill()
-		applied, stopped, later := g.Put("breaker/1"), g.Put(saved[18].key), g.Put("breaker/2")
+		// This put depends on what it replaces, so the replay cannot pass it.
+		keepingItsLease := &pb.PutRequest{Key: []byte(saved[18].key), Value: []byte("stopped"), PrevKv: true, IgnoreLease: true}
+		applied := g.Put("breaker/1")
+		stopped := g.await(g.begin(g.anyServing(), &operation{key: saved[18].key, value: "stopped"}, &pb.Request{Op: &pb.Request_Put{Put: keepingItsLease}}))
+		later := g.Put("breaker/2")
 		g.ConvergesWithin(time.Second)
 		g.AllowResets()
 		for _, n := range g.nodes {

@@ -1,0 +1,184 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+)
+
+// mostlyPuts returns a request, which now and then depends on something that a blind put makes inexact.
+func mostlyPuts(random *rand.Rand, name func() string, index int64) any {
+	value := strings.Repeat("v", random.IntN(40)<<(4*random.IntN(2)))
+	switch lease := 1 + random.Int64N(5); random.IntN(150) {
+	case 0:
+		return grant(0, 60)
+	case 1:
+		return &pb.LeaseRevokeRequest{Id: lease}
+	case 2:
+		return grant(lease, 60)
+	case 3:
+		return txn(getAt("other", "", index-random.Int64N(100)), put("other", value))
+	case 4:
+		return &pb.PutRequest{Key: text(name()), PrevKv: true}
+	case 5:
+		return &pb.PutRequest{Key: text(name()), IgnoreLease: true}
+	case 6, 7:
+		return del(name(), "")
+	case 8, 9, 10:
+		swap := txn(put(name(), value))
+		swap.Compare = []*pb.Compare{{Key: text(name()), Target: pb.CompareTarget_COMPARE_TARGET_VERSION, Number: 1}}
+		return swap
+	case 11, 12, 13, 14, 15:
+		return leased(name(), lease)
+	case 16, 17, 18:
+		return txn(put(name(), value), put("other", value))
+	}
+	return put(name(), value)
+}
+
+func (r rig) leaseIDs() (ids []int64) {
+	r.eachLease(0, func(id int64, _ lease) bool {
+		ids = append(ids, id)
+		return true
+	})
+	return ids
+}
+
+func TestReplayThatPassesBlindPutsGivesEveryRequestItsTrueOutcome(t *testing.T) {
+	const keys = 300
+	passed := 0
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		name := func() string { return fmt.Sprint("key", random.IntN(keys)) }
+		limits := []Limits{{}, {QuotaBytes: 70_000}, {HistoryBytes: 20_000}, {ShareBytes: 3000}}[seed%4]
+		whole, truth := newRig(t, limits), map[string]*pb.KeyValue{}
+		whole.must(grant(1, 60), grant(2, 60), grant(3, 60), put("other", ""))
+		for range keys {
+			whole.do(put(name(), strings.Repeat("v", random.IntN(400))))
+			whole.do(leased(name(), random.Int64N(40)))
+		}
+		for i := range keys { // a range may be too large for the share
+			for _, kv := range whole.must(get(fmt.Sprint("key", i), "")).GetRange().Kvs {
+				truth[string(kv.Key)] = kv
+			}
+			whole.Tick(0)
+		}
+		r, stopped := whole.reload(func() bool { return random.IntN(60) == 0 }), false
+		var events []*pb.Event
+		for !stopped && len(events) < 500 {
+			var batch Batch
+			for range 1 + random.IntN(5) {
+				owner := []Owner{0, 0, OwnerOf("alice")}[random.IntN(3)]
+				batch.Data = owner.AppendRequest(batch.Data, encoded(mostlyPuts(random, name, int64(whole.Index()))))
+			}
+			first, again := whole.Apply([]Batch{batch}, 0), r.Apply([]Batch{batch}, 0)
+			if changes, err := DecodeChanges(first.Changes); err == nil {
+				events = append(events, changes.Events...)
+			}
+			if stopped = again.NeedsReset; stopped {
+				break
+			}
+			if again.Responses == nil && again.Changes == nil {
+				passed++
+			} else if !slices.EqualFunc(first.Responses[0], again.Responses[0], bytes.Equal) || !bytes.Equal(first.Changes, again.Changes) {
+				t.Fatalf("seed %d: the entry up to index %d got other answers", seed, first.Index)
+			}
+			if first.Index != again.Index || !slices.Equal(whole.leaseIDs(), r.leaseIDs()) && len(r.leaseIDs()) > 0 {
+				t.Fatalf("seed %d: the entry up to index %d went another way", seed, first.Index)
+			}
+		}
+		r.Reset(Reset{Epoch: 5, Index: 10_000, Horizon: horizon})
+		e := r.lastEpoch()
+		if e.PreviousIndex == 0 || e.LostLeases {
+			continue
+		}
+		for _, event := range events {
+			if uint64(event.Kv.ModRevision) <= e.PreviousIndex {
+				truth[string(event.Kv.Key)] = event.Kv
+			}
+		}
+		for i := range keys {
+			key := fmt.Sprint("key", i)
+			found := r.current(text(key))
+			kept, was := found.keyValue(text(key)), truth[key]
+			if was.GetVersion() == 0 {
+				was = nil
+			}
+			lost := slices.ContainsFunc(e.LostKeys, func(r *pb.KeyRange) bool {
+				return string(r.Start) <= key && (len(r.End) == 0 || key < string(r.End))
+			})
+			if lost && kept != nil && was != nil {
+				kept.CreateRevision, kept.Version = was.CreateRevision, was.Version
+			}
+			if !proto.Equal(kept, was) && (!lost || kept != nil) {
+				t.Fatalf("seed %d: %v is kept of %v, after %v", seed, kept, was, e)
+			}
+		}
+	}
+	if passed < 250 {
+		t.Errorf("only %d entries were replayed from a blind put into a gap on", passed)
+	}
+}
+
+// withALostKey returns a machine in which key150 has a large value, and its salvage without that key's chunk.
+func withALostKey(t *testing.T, limits Limits) (whole, salvaged rig) {
+	whole = newRig(t, limits)
+	for i := range 300 {
+		whole.must(put(fmt.Sprint("key", i), "1"))
+	}
+	whole.must(put("key150", strings.Repeat("0", 10_000)))
+	for lose := 1; ; lose++ {
+		chunks := 0
+		salvaged = whole.reload(func() bool { chunks++; return chunks == lose })
+		if found := salvaged.current(text("key150")); !found.live() {
+			return whole, salvaged
+		}
+	}
+}
+
+func TestApproximateReplayStopsAtWhatDependsOnTheLostValue(t *testing.T) {
+	large := strings.Repeat("1", 10_000)
+	remembered := wrap(&pb.PutRequest{Key: text("key150"), PrevKv: true})
+	remembered.Session = &pb.Session{Id: 1, Epoch: 1, Sequence: 1}
+	for name, c := range map[string]struct {
+		limits Limits
+		next   any
+		stops  bool
+	}{
+		"a put":       {Limits{}, put("other", large), false},
+		"the quota":   {Limits{QuotaBytes: 25_000}, put("other", large), true},
+		"the history": {Limits{HistoryBytes: 9000}, txn(getAt("other", "", 300), put("other", "")), true},
+		"the share":   {Limits{ShareBytes: 5000}, put("other", large), true},
+		"a lease id":  {Limits{}, grant(0, 60), true},
+		"a session":   {Limits{}, remembered, true},
+	} {
+		_, r := withALostKey(t, c.limits)
+		if r.Apply([]Batch{batchOf(&pb.SessionOpenRequest{}, put("key150", ""))}, -1).NeedsReset {
+			t.Fatalf("%s: the replay stopped at a blind put", name)
+		}
+		if r.Apply([]Batch{batchOf(put("key150", large[:2000]), put("key150", ""), c.next)}, -1).NeedsReset != c.stops {
+			t.Errorf("%s: whether the replay stops is not %v", name, c.stops)
+		}
+	}
+}
+
+// The log does not say which way a request went, so the revisions of all that follow are unknown.
+func TestKnownBugAWriteThatReadsALostChunkCostsLaterWritesToOtherKeys(t *testing.T) {
+	_, r := withALostKey(t, Limits{})
+	r.Apply([]Batch{batchOf(del("key150", ""), put("elsewhere", "v"))}, -1)
+	r.Reset(Reset{Epoch: 5, Index: 1000, Horizon: horizon})
+	var wrong error
+	if r.must(get("elsewhere", "")).GetRange().Count == 0 {
+		wrong = errors.New("a put that is whole in the log went with a chunk that it never touched")
+	}
+	knownbug.Shows(t, wrong)
+}
