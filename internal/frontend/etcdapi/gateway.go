@@ -133,9 +133,18 @@ func writeJSON(w http.ResponseWriter, code int, value any) {
 	_ = json.NewEncoder(w).Encode(value) // The client has gone.
 }
 
+// failureOf corrects the generated routes, which blame the client for any error of the decoder.
+func failureOf(err error) *status.Status {
+	s := status.Convert(err)
+	if s.Message() == errCorruptJSON.Error() {
+		return status.New(codes.Unavailable, s.Message())
+	}
+	return s
+}
+
 // writeError adds the field "error", which etcd had until 3.5 and clients still read.
 func writeError(w http.ResponseWriter, err error) {
-	s := status.Convert(err)
+	s := failureOf(err)
 	writeJSON(w, runtime.HTTPStatusFromCode(s.Code()), map[string]any{"error": s.Message(), "code": s.Code(), "message": s.Message()})
 }
 
@@ -213,7 +222,7 @@ func (s *jsonStream[Request, Response]) Send(response *Response) error {
 
 // fail words the error for clients of both old and new etcd.
 func (s *jsonStream[Request, Response]) fail(err error) {
-	failure := status.Convert(err)
+	failure := failureOf(err)
 	code := runtime.HTTPStatusFromCode(failure.Code())
 	if !s.begun {
 		s.writer.WriteHeader(code)

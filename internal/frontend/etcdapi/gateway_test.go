@@ -5,8 +5,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
@@ -54,6 +60,39 @@ func TestGatewayCalls(t *testing.T) {
 			t.Errorf("%s: %s", c.path, response.Status)
 		}
 		contains(t, string(must(io.ReadAll(response.Body))), c.want)
+	}
+}
+
+// rottingBody flips a bit in what it gave last, before it gives the rest.
+type rottingBody struct {
+	parts []string
+	given []byte
+}
+
+func (b *rottingBody) Read(buffer []byte) (int, error) {
+	if len(b.parts) == 0 {
+		return 0, io.EOF
+	}
+	if len(b.given) > 0 {
+		b.given[len(b.given)-1] ^= 1
+	}
+	b.given, b.parts = buffer[:copy(buffer, b.parts[0])], b.parts[1:]
+	return len(b.given), nil
+}
+
+func TestJSONRequestThatChangesWhileItArrivesIsRefused(t *testing.T) {
+	body := &rottingBody{parts: slices.Concat([]string{` {"value": "BBBB`}, slices.Repeat([]string{"BBBB"}, 20), []string{`"}`})}
+	request, reply := new(pb.PutRequest), httptest.NewRecorder()
+	err := etcdJSON.NewDecoder(body).Decode(request)
+	if err == nil {
+		t.Fatalf("the value is %q", request.Value)
+	}
+	if writeError(reply, status.Errorf(codes.InvalidArgument, "%v", err)); reply.Code != http.StatusServiceUnavailable {
+		t.Errorf("%d: %s", reply.Code, reply.Body)
+	}
+	decoder := etcdJSON.NewDecoder(strings.NewReader(strings.Repeat("\r\n {\"key\":\t\"YQ==\", \"a b\": 1} ", 2000)))
+	for range 2000 {
+		must(0, decoder.Decode(request))
 	}
 }
 

@@ -1,8 +1,8 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -67,10 +67,11 @@ func newMethod[Request, Response any](name string, serve func(context.Context, *
 	}
 	overJSON := func(w http.ResponseWriter, r *http.Request) {
 		response, err := call(r.Context(), func(request any) error {
+			body := http.MaxBytesReader(w, r.Body, maxJSONBytes)
+			err := etcdJSON.NewDecoder(body).Decode(request)
 			// Only once the body is read to its end does the server notice a client leave.
-			body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxJSONBytes))
-			if err = errors.Join(err, etcdJSON.Unmarshal(body, request)); err != nil {
-				return status.Error(codes.InvalidArgument, err.Error())
+			if _, unread := io.Copy(io.Discard, body); err != nil || unread != nil {
+				return status.Error(codes.InvalidArgument, cmp.Or(err, unread).Error())
 			}
 			return nil
 		})

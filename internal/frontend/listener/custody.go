@@ -3,8 +3,10 @@ package listener
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"hash/crc32"
+	"net"
 	"slices"
 
 	"google.golang.org/grpc"
@@ -138,4 +140,50 @@ func (p *parcel) expectReply(data mem.BufferSlice) {
 			return t
 		})
 	}
+}
+
+// A guardedConn does the same for replies in JSON. HTTP hands it a large reply at once, which then waits
+// here for the link. So its end leaves only if the rest is still the same.
+type guardedConn struct{ net.Conn }
+
+// guardedEnd is more than any client can do without.
+const guardedEnd = 64
+
+// guardedTLS lets HTTP know of the TLS beneath it.
+type guardedTLS struct{ guardedConn }
+
+func (c guardedTLS) ConnectionState() tls.ConnectionState {
+	return c.Conn.(*tls.Conn).ConnectionState()
+}
+
+func guard(conn net.Conn) net.Conn {
+	if _, secure := conn.(*tls.Conn); secure {
+		return guardedTLS{guardedConn{conn}}
+	}
+	return guardedConn{conn}
+}
+
+func (c guardedConn) Write(data []byte) (int, error) {
+	if len(data) < guardedBytes {
+		return c.Conn.Write(data)
+	}
+	sum := crc32.Checksum(data, castagnoli)
+	written, err := c.Conn.Write(data[:len(data)-guardedEnd])
+	if err != nil {
+		return written, err
+	}
+	if crc32.Checksum(data, castagnoli) != sum {
+		c.Close()
+		return written, errCorruptReply
+	}
+	end, err := c.Conn.Write(data[written:])
+	return written + end, err
+}
+
+// CloseWrite lets HTTP finish an error before the rest of a request resets it.
+func (c guardedConn) CloseWrite() error {
+	if conn, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return conn.CloseWrite()
+	}
+	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
+	"net/http"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -93,6 +95,21 @@ func TestReplyThatChangesWhileItWaitsIsNotDelivered(t *testing.T) {
 		if same, err := sound.ask(t, method, 1<<20, flip); status.Code(err) != codes.Unavailable {
 			t.Error(method, same, err)
 		}
+	}
+}
+
+func TestJSONReplyThatChangesWhileItWaitsIsNotDelivered(t *testing.T) {
+	for _, flipped := range []bool{false, true} {
+		reply := make([]byte, 32<<20) // more than the sockets take
+		address := serve(t, Config{Backend: newBackend(t), HTTP: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(reply) })})
+		response := must(http.DefaultClient.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address, nil))))
+		if must(io.CopyN(io.Discard, response.Body, 64<<10)); flipped {
+			flip(reply[:len(reply)-1000])
+		}
+		if _, err := io.Copy(io.Discard, response.Body); err != nil != flipped {
+			t.Errorf("flipped is %v, and the reply ended with %v", flipped, err)
+		}
+		response.Body.Close()
 	}
 }
 

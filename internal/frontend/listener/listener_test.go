@@ -55,7 +55,10 @@ func withEtcd(t testing.TB, config Config) Config {
 	broker := watch.NewBroker(config.Backend)
 	t.Cleanup(broker.Close)
 	etcd := etcdapi.New(config.Backend, broker, nil)
-	config.APIs, config.Admit, config.HTTP = append(config.APIs, etcd), etcd.Admit, etcd.Gateway()
+	config.APIs, config.Admit = append(config.APIs, etcd), etcd.Admit
+	if config.HTTP == nil {
+		config.HTTP = etcd.Gateway()
+	}
 	return config
 }
 

@@ -16,7 +16,7 @@ func (l *Listener) route(s *socket, toGRPC, toHTTP *handoff) {
 	case err != nil:
 		conn.Close()
 	case !isGRPC:
-		toHTTP.give(conn)
+		toHTTP.give(guard(conn))
 	case l.tls != nil:
 		toGRPC.give(l.newMeter(conn, s))
 	default:
