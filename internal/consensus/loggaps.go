@@ -187,7 +187,7 @@ func (l *chainLog) refusedBy(env *environment, held *checkpoints) Seats {
 	for _, c := range l.wants {
 		switch {
 		case held.holds(c):
-		case held.stuck(c):
+		case held.stuck(c) && !held.remains(c).Unread:
 			seats &= held.remains(c).Refused.With(env.self())
 		default:
 			return 0

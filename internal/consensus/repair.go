@@ -174,6 +174,10 @@ func (n *Node) retainCheckpoints() {
 	if !held.holds(base) && (n.applier.cannotMake(held, log, base) || n.confirmer.divergence.replayFailed()) {
 		want = append(want, base)
 	}
+	// Replicas that wait for their files count as hung, and yet each may have what the other cannot read.
+	if mark.diskErrors {
+		working = n.peers.present(env)
+	}
 	held.retain(env, working, keep, want, n.leadership.salvaging)
 }
 

@@ -113,19 +113,6 @@ func (n *Node) Spared() bool {
 	return serving.Count() >= env.majority()
 }
 
-// Covered reports whether a peer's sound disk can replace this replica's checkpoint: it holds the
-// anchor, or a log that goes as far as this replica's. That needs no leader. But the replicas that
-// may give up files must stay a minority, or a crash of that peer would cost data.
-func (n *Node) Covered() bool {
-	env, mark := &n.env, &n.mark
-	holders := n.peers.live(env) & n.peers.where(env, func(seat Seat, p *peer) bool {
-		s := &p.status
-		return seat != env.self() && s.Voter && soundDisk(s) && (s.Saved == mark.Anchor || s.Head.Compare(mark.Head.Point()) >= 0)
-	})
-	ailing := n.peers.live(env) & n.peers.where(env, func(_ Seat, p *peer) bool { return !soundDisk(&p.status) })
-	return mark.recovered() && mark.Voter && holders != 0 && ailing.With(env.self()).Count() < env.majority()
-}
-
 func soundDisk(s *Status) bool { return s.Condition == Whole && !s.Stalled && !s.DiskErrors }
 
 func seatsAhead(env *environment, peers *peerTable, mark *markState, leader *leaderWatch, own *applier) Seats {

@@ -60,6 +60,7 @@ func (k *checkpointer) handle(mail any, post func(any)) {
 	defer k.mu.Unlock()
 	if _, ticked := mail.(Tick); ticked {
 		k.pause = max(min(k.pause, recoverPause), 1) - 1
+		k.rescuer.replaced = k.checkpoints != nil && k.checkpoints.Complete()
 		if k.rescuer.tick(k.config, post, k.config.Checkpoints, k.config.Superseded) {
 			k.close()
 			k.pause = 0
@@ -69,7 +70,7 @@ func (k *checkpointer) handle(mail any, post func(any)) {
 		k.fail(k.checkpoints.Err(), post)
 	}
 	if k.checkpoints == nil && k.pause == 0 {
-		if err := k.open(); err != nil {
+		if err := k.open(post); err != nil {
 			k.fail(err, post)
 		}
 	}
@@ -110,14 +111,19 @@ func (k *checkpointer) handle(mail any, post func(any)) {
 }
 
 // open opens the store, once it is known which checkpoints the superseded histories need.
-func (k *checkpointer) open() error {
+func (k *checkpointer) open(post func(any)) error {
 	histories, err := Histories(k.config.Superseded)
 	if err != nil {
 		return err
 	}
 	k.superseded = rootsOf(histories)
 	options := k.config.CheckpointStore
-	options.Nonce = k.config.Random()
+	options.Nonce, options.Partly = k.config.Random(), k.rescuer.waited >= patience
+	if options.Partly {
+		if shelf := disk.Shelve(k.config.Checkpoints); shelf != "" {
+			post(protocol.Notice{Kind: NoticeUnreadable, Detail: shelf})
+		}
+	}
 	if !k.loaded {
 		options.PreloadCache = new(k.config.Store)
 	}
@@ -164,16 +170,18 @@ func (k *checkpointer) report(sought checksum.Hash, post func(any)) {
 	for _, lack := range report.Lacking {
 		if lack.Stuck {
 			stuck := protocol.Stuck{Root: lack.Root, Refused: protocol.Seats(lack.Refused), Surviving: uint64(max(lack.Surviving, 0))}
-			if lack.Root == k.order.Salvage {
+			if stuck.Unread = report.Unread != nil; lack.Root == k.order.Salvage {
 				stuck.Salvaged = k.salvaged
 			}
 			reply.Stuck = append(reply.Stuck, stuck)
 		}
 	}
 	post(reply)
-	if report.WriteErr != nil {
-		k.rescuer.note(report.WriteErr)
-		post(Trouble{fmt.Errorf("checkpoints: %w", report.WriteErr)})
+	for _, err := range []error{report.Unread, report.WriteErr} {
+		if err != nil {
+			k.rescuer.note(err)
+			post(Trouble{fmt.Errorf("checkpoints: %w", err)})
+		}
 	}
 }
 

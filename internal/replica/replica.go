@@ -228,7 +228,7 @@ func (r *Replica) watchDisk() (reads uint64, failing bool) {
 	reads = r.logWriter.config.DiskReads()
 	spared := r.node.Spared()
 	r.logWriter.rescuer.spared.Store(spared)
-	r.checkpointer.rescuer.spared.Store(spared || r.node.Covered())
+	r.checkpointer.rescuer.spared.Store(spared)
 	for _, rescuer := range []*rescuer{&r.logWriter.rescuer, &r.checkpointer.rescuer} {
 		if rescuer.waiting.Load() {
 			reads = 0

@@ -26,8 +26,10 @@ const (
 //	some blocks           is given up at once                            after the patience
 //	a whole file          after the patience                             after Config.GiveUpAfter, if set
 //
-// Only peers with all their data and no such errors count towards that majority. For a checkpoint's
-// file one such peer is enough, if it can replace the checkpoint: the log and the mark still say what is owed.
+// Only peers with all their data and no such errors count towards that majority. The
+// checkpointer needs no majority: after the patience it goes on without the file, keeps trying it, and fetches
+// what it lacks. It gives the file up once all its checkpoints are whole without it.
+//
 // Even then the file is only renamed. No value here can do harm, since [disk.Rescue] reads the
 // file again, and leaves it alone if it can.
 type rescuer struct {
@@ -42,6 +44,8 @@ type rescuer struct {
 	// knows what it lacks, and tells its peers so itself.
 	failing atomic.Bool
 	suspect time.Duration
+	// replaced is set by the actor while it has everything that it needs in other files.
+	replaced bool
 }
 
 // note takes an error of the actor's disk.
@@ -69,7 +73,7 @@ func (r *rescuer) tick(config *Config, post func(any), directories ...disk.Dir) 
 		return false
 	}
 	scope, patient := disk.Blocks, r.waited < patience
-	if !patient && (r.spared.Load() || config.GiveUpAfter > 0 && r.waited > config.GiveUpAfter) {
+	if !patient && (r.spared.Load() || r.replaced || config.GiveUpAfter > 0 && r.waited > config.GiveUpAfter) {
 		scope = disk.Directories
 	}
 	if r.pause = rescuePause; patient && !r.spared.Load() {

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
@@ -20,10 +21,10 @@ const foreignPrefix = "foreign-"
 // overwrite them as damage. The replica then heals as on an empty disk, also if the move fails.
 func setAsideForeignData(c *config.Config) {
 	group, foreign := c.ForeignGroup()
-	names := []string{CheckpointDirectory, SupersededDirectory, LogDirectory, config.SpareFile}
+	names := []string{CheckpointDirectory, CheckpointDirectory + disk.ShelfExtension, SupersededDirectory, LogDirectory, config.SpareFile}
 	// A group of disk format 1 kept no spare copy, and is known by its log.
 	if _, err := os.Lstat(filepath.Join(c.DataDir, config.SpareFile)); errors.Is(err, fs.ErrNotExist) {
-		foreign, names = wal.LooksEarlier(ReplicaConfig(c).Log), names[:3]
+		foreign, names = wal.LooksEarlier(ReplicaConfig(c).Log), names[:len(names)-1]
 	}
 	// The evidence decides the name and is moved last, so the next start finishes a move that was interrupted.
 	evidence, err := os.Stat(filepath.Join(c.DataDir, names[len(names)-1]))

@@ -12,7 +12,7 @@ and that majority needed the replica.
 much of the log. A peer with disk errors of its own does not count, and those with such errors must be a minority. An independent tester showed
 why: two of three gave their files up on the word of the third, which then crashed, and the new epoch lacked keys.
 
-If the one sound peer is a checkpoint behind, or a majority has such a file, the group still stops: `TestKnownBugOneUnreadableCheckpointFileCanStopABareMajority`.
+That rule [could still lose keys](two-replicas-gave-up-their-checkpoints-on-one-holders-word.md), and has been replaced.
 
 **Test.** `TestOnlyPeersWithSoundDisksSpareAReplica`.
 

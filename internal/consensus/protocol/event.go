@@ -250,6 +250,9 @@ type (
 		// a checkpoint made of those bytes, once the node has asked for one.
 		Surviving uint64
 		Salvaged  checksum.Hash
+		// Unread is set if the missing blobs may be in a file of this replica's that cannot be read now.
+		// Another checkpoint may then be tried, but this one is not lost.
+		Unread bool
 	}
 )
 

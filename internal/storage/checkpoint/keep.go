@@ -135,15 +135,21 @@ func (s *Store) holds(root checksum.Hash) bool {
 	return c != nil && c.whole() || root == s.emptyRoot()
 }
 
+// Complete reports whether every checkpoint that is to be kept is whole, so that no other blob is of any use.
+func (s *Store) Complete() bool {
+	defer s.catch()
+	return s.err == nil && s.keep.told && !slices.ContainsFunc(s.roots(), func(root checksum.Hash) bool { return !s.holds(root) })
+}
+
 func (s *Store) lacksWanted() bool {
 	return slices.ContainsFunc(s.keep.wanted, func(root checksum.Hash) bool { return !s.holds(root) })
 }
 
 // clean takes back some space, if a blob without a pin is sure to be of no use. It
 // is not while it might be under a node that has yet to be walked or fetched. But
-// on a full disk such hopes give way, if something whole is safe.
+// on a full disk such hopes give way, if something whole is safe and every file has been read.
 func (s *Store) clean() (more bool) {
-	full := s.blobs.WriteErr() != nil && slices.ContainsFunc(s.roots(), s.holds)
+	full := s.blobs.WriteErr() != nil && s.blobs.Unread() == nil && slices.ContainsFunc(s.roots(), s.holds)
 	needs := blobs.Needs{Busy: s.diskIsBusy()}
 	for c := range s.tracked {
 		if !c.explored && !(full && (s.saving(c) || len(c.todo) == 0)) {

@@ -130,6 +130,9 @@ func (s *Store) Salvage(root checksum.Hash) (salvaged checksum.Hash, err error) 
 	if s.err != nil {
 		return root, s.err
 	}
+	if err := s.blobs.Unread(); err != nil {
+		return checksum.Hash{}, err
+	}
 	defer func() { err = errors.Join(err, s.err) }()
 	defer s.catch()
 	if root == s.emptyRoot() {

@@ -45,6 +45,8 @@ type Options struct {
 	// PreloadCache, if set, is the options of a merkle store that is yet to be loaded. What is
 	// fetched then goes into memory as well.
 	PreloadCache *merkle.Options
+	// Partly lets the store go on without the files that cannot be read; see Report.Unread.
+	Partly bool
 }
 
 // Report is what the store holds and lacks.
@@ -62,6 +64,9 @@ type Report struct {
 	LastSave int64
 	// WriteErr is why the last write failed, if it did. It is tried again each tick.
 	WriteErr error
+	// Unread is the error of a file that the store goes on without. Its blobs count as missing, and
+	// are fetched. But the file is tried again, so no blob is known to be lost, and none is salvaged.
+	Unread error
 	Counters
 }
 
@@ -108,7 +113,11 @@ type Store struct {
 // Open finds what it can in a directory, whatever its condition. It fails only
 // if the directory or a file cannot be read.
 func Open(dir disk.Dir, options Options) (*Store, error) {
-	set, err := blobs.Open(dir, options.Key, cmp.Or(max(options.SliceSize, 0), 1<<20), options.Workers)
+	open := blobs.Open
+	if options.Partly {
+		open = blobs.OpenWhatCanBeRead
+	}
+	set, err := open(dir, options.Key, cmp.Or(max(options.SliceSize, 0), 1<<20), options.Workers)
 	if err != nil {
 		return nil, fmt.Errorf("opening the checkpoint store: %w", err)
 	}
@@ -200,7 +209,7 @@ func (s *Store) Report() (r Report) {
 	defer s.catch()
 	r.Held = []checksum.Hash{s.emptyRoot()}
 	r.Counters, r.WriteErr, r.LastSave = s.counters, s.blobs.WriteErr(), s.save.lastWritten
-	if s.save.snapshot != nil {
+	if r.Unread = s.blobs.Unread(); s.save.snapshot != nil {
 		r.Saving = s.save.root
 	}
 	for _, root := range s.roots() {

@@ -109,10 +109,7 @@ func clearAway(path string) (aside string, err error) {
 // be the last copies. What cannot be taken back stays aside.
 func replaceDirectory(dir Dir, path string) (aside string, err error) {
 	names, _ := dir.List()
-	names = slices.DeleteFunc(names, func(name string) bool {
-		file, err := dir.Open(name)
-		return err != nil || file.Close() != nil
-	})
+	names = slices.DeleteFunc(names, func(name string) bool { return !opens(dir, name) })
 	if aside, err = clearAway(path); err != nil || len(names) == 0 || MakeDirectory(path) != nil {
 		return aside, err
 	}

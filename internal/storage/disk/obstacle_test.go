@@ -97,6 +97,29 @@ func TestModesAreMended(t *testing.T) {
 	}
 }
 
+func TestAShelfIsTakenBackUnderNewNamesOrGivenUp(t *testing.T) {
+	dir := osDir{path: filepath.Join(t.TempDir(), "checkpoints")}
+	shelve := func() {
+		must(dir.Create("a")).Close()
+		if Shelve(dir) != "" || Shelve(refusing{dir}) != dir.path+ShelfExtension {
+			t.Fatal("exactly the directory that cannot be read must be shelved")
+		}
+	}
+	shelve()
+	must(dir.Create("a")).Close()
+	name := ""
+	moved := must(TakeBack(Observed(dir, nil), func(string) bool { return true }, func() string { name += "a"; return name }))
+	if names := must(dir.List()); !moved || !slices.Equal(names, []string{"a", "aa"}) || exists(dir.path+ShelfExtension) {
+		t.Errorf("the directory has %q", names)
+	}
+
+	shelve()
+	if must(Rescue(dir, "checkpoints.unread", Files)) != "" {
+		t.Error("the shelf was given up beyond the scope")
+	}
+	must(os.Stat(filepath.Join(must(Rescue(dir, "checkpoints.unread", Directories)), "aa")))
+}
+
 // badInode is a directory in which one name can be neither opened nor renamed, as on ext4.
 type badInode struct {
 	osDir

@@ -44,6 +44,9 @@ func Unreadable(err error) (name string, ok bool) {
 // and read, since the fault is then the device's or the process's, and would soon claim every file.
 func Rescue(dir Dir, name string, scope Scope) (aside string, err error) {
 	if scope >= Directories {
+		if aside, err = rescueShelf(dir, name); aside != "" {
+			return aside, err
+		}
 		_, err = dir.List()
 	}
 	if err == nil {

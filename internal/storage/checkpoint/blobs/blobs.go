@@ -49,6 +49,7 @@ type Set struct {
 	writeErr error
 
 	readErr  error
+	unread   unread
 	lost     Loss
 	scrubber scrubber
 	cleaner  cleaner
@@ -61,7 +62,16 @@ type Set struct {
 // A slice is the unit of work: about how many bytes are written between syncs, and
 // scrubbed in a tick. Workers is how many more goroutines may read.
 func Open(dir disk.Dir, key checksum.Key, slice int, workers uint8) (*Set, error) {
-	p := &Set{dir: dir, key: key, slice: min(slice, maxSegment/4/segmentSlices), workers: workers}
+	return openSet(dir, key, slice, workers, false)
+}
+
+// OpenWhatCanBeRead is like Open, but goes on without the files that cannot be read; see [Set.Unread].
+func OpenWhatCanBeRead(dir disk.Dir, key checksum.Key, slice int, workers uint8) (*Set, error) {
+	return openSet(dir, key, slice, workers, true)
+}
+
+func openSet(dir disk.Dir, key checksum.Key, slice int, workers uint8, partly bool) (*Set, error) {
+	p := &Set{dir: dir, key: key, slice: min(slice, maxSegment/4/segmentSlices), workers: workers, unread: unread{allowed: partly}}
 	p.checksum = checksum.OfNumbers(uint64(p.slice))
 	if err := p.survey(true); err != nil {
 		return nil, err
@@ -86,13 +96,15 @@ func (p *Set) Err() error { return p.readErr }
 // survey builds the entries and the index. If it may sample, it leaves unscanned
 // the files in which samples show no frame.
 func (p *Set) survey(sample bool) error {
+	_, shelfErr := p.takeBack()
 	names, err := p.dir.List()
 	if err != nil {
 		return err
 	}
 	p.Close()
-	opened, err := p.openAll(names, sample)
-	if p.segments = slices.DeleteFunc(opened, func(g *segment) bool { return g == nil }); err != nil {
+	opened, failures := p.openAll(names, sample)
+	p.segments = slices.DeleteFunc(opened, func(g *segment) bool { return g == nil })
+	if err := p.unread.list(names, failures, shelfErr); err != nil {
 		p.Close()
 		return err
 	}
@@ -110,15 +122,18 @@ func (p *Set) survey(sample bool) error {
 	return nil
 }
 
-// openAll returns a segment or nil for each name.
-func (p *Set) openAll(names []string, sample bool) ([]*segment, error) {
+// openAll returns a segment, an error or neither for each name.
+func (p *Set) openAll(names []string, sample bool) ([]*segment, []error) {
 	opened, shares := make([]*segment, len(names)), 1+int(min(p.workers, maxWorkers))
-	failures := make([]error, shares)
+	failures := make([]error, len(names))
 	share := func(first int) {
 		var buffer []byte
-		for i := first; i < len(names) && failures[first] == nil; i += shares {
+		for i := first; i < len(names); i += shares {
 			if number, ok := segmentNumber(names[i]); ok {
-				opened[i], failures[first] = p.open(number, sample, &buffer)
+				opened[i], failures[i] = p.open(number, sample, &buffer)
+			}
+			if failures[i] != nil && !p.unread.allowed {
+				return
 			}
 		}
 	}
@@ -128,7 +143,7 @@ func (p *Set) openAll(names []string, sample bool) ([]*segment, error) {
 	}
 	share(0)
 	workers.Wait()
-	return opened, cmp.Or(failures...)
+	return opened, failures
 }
 
 func (p *Set) open(number uint32, sample bool, buffer *[]byte) (*segment, error) {
@@ -145,7 +160,11 @@ func (p *Set) open(number uint32, sample bool, buffer *[]byte) (*segment, error)
 	if g.unscanned = sample && !cached && g.looksLikeGarbage(&p.key, max(p.slice/128, 512)); !g.unscanned {
 		err = g.scan(&p.key, buffer)
 	}
-	return g, err
+	if err != nil {
+		_ = file.Close()
+		return nil, err
+	}
+	return g, nil
 }
 
 func unlessMissing(err error) error {

@@ -28,6 +28,7 @@ type scrubber struct {
 // and while busy a refill or a load has a better use for the disk.
 func (p *Set) Tick(leisure, busy bool) {
 	p.due = true
+	p.retryUnread()
 	p.patrol(leisure || p.writeErr != nil)
 	u := &p.scrubber
 	// Damage seldom comes alone.

@@ -163,7 +163,7 @@ func (p *Set) activeSegment() (*segment, error) {
 	for {
 		number++
 		i, taken := p.search(number)
-		if taken || number == none {
+		if taken || number == none || slices.Contains(p.unread.numbers, number) {
 			continue
 		}
 		stale := p.reuse(number)

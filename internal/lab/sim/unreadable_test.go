@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"io/fs"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+)
+
+// Tests of files that cannot be read. They may be intact, so they are not to be given up on a peer's word.
+
+// locked is a directory in which some files do not open, as if another user owned them.
+type locked struct {
+	*disk.Memory
+	names []string
+}
+
+func (d *locked) refuse(name string, open func(string) (disk.File, error)) (disk.File, error) {
+	if slices.Contains(d.names, name) {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EACCES}
+	}
+	return open(name)
+}
+
+func (d *locked) Open(name string) (disk.File, error)   { return d.refuse(name, d.Memory.Open) }
+func (d *locked) Create(name string) (disk.File, error) { return d.refuse(name, d.Memory.Create) }
+
+func (d *locked) Rename(from, to string) error {
+	d.names = slices.DeleteFunc(d.names, func(name string) bool { return name == from })
+	return d.Memory.Rename(from, to)
+}
+
+// lock restarts a replica with all the present files of one of its directories locked.
+func lock(n *node, directory *disk.Dir) *locked {
+	n.kill()
+	d := &locked{Memory: (*directory).(*disk.Memory)}
+	d.names, _ = d.List()
+	*directory = d
+	n.start()
+	return d
+}
+
+func TestUnreadableCheckpointsAreNotGivenUpOnOneHoldersWord(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		puts, cast := g.Fill(), g.Cast()
+		g.AllowResets()
+		holder, a, b := cast[0], cast[1], cast[2]
+		g.network.cut[a.seat], g.network.cut[b.seat] = seatsOf(b), seatsOf(a)
+		holder.delayCheckpoints(16 * time.Second) // it is lost before it has sent a blob
+		dirs := []*locked{lock(a, &a.config.Checkpoints), lock(b, &b.config.Checkpoints)}
+		g.Run(15 * time.Second)
+		g.Wipe(holder)
+		g.Heal()
+		g.Run(40 * time.Second)
+		dirs[0].names, dirs[1].names = nil, nil
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+	})
+}
+
+func TestUnreadableCheckpointsDoNotStopABareMajority(t *testing.T) {
+	cases := map[string]func(g *stage, sick, other *node) []*locked{
+		"one has lost every file": func(_ *stage, sick, _ *node) []*locked {
+			return []*locked{lock(sick, &sick.config.Checkpoints)}
+		},
+		"each has files that the other cannot read": func(g *stage, sick, other *node) []*locked {
+			other.checkpoints.Restore(sick.checkpoints)
+			dirs := []*locked{lock(sick, &sick.config.Checkpoints), lock(other, &other.config.Checkpoints)}
+			half := len(dirs[0].names) / 2
+			g.Demand(half > 0, "there is only one file")
+			dirs[0].names, dirs[1].names = dirs[0].names[:half], dirs[1].names[half:]
+			return dirs
+		},
+	}
+	variants(t, Options{Replicas: 3}, cases, func(g *stage, harm func(*stage, *node, *node) []*locked) {
+		g.reconfigure(func(n *node) { n.config.CheckpointStore.SliceSize = 128 }) // for many files
+		g.ConvergesWithin(3 * time.Second)
+		puts, cast := g.Fill(), g.Cast()
+		g.AllowResets()
+		g.CutOff(cast[0])
+		dirs := harm(g, cast[1], cast[2])
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+		gaveUp := func() bool { return !slices.ContainsFunc(dirs, func(d *locked) bool { return len(d.names) > 0 }) }
+		g.Demand(g.RunUntil(bound, gaveUp), "files that have been replaced are still waited for")
+		g.Heal()
+		g.ConvergesWithin(bound)
+	})
+}
+
+func TestAnUnreadableFileThatIsNotNeededDoesNotStopThePeerThatIsBehind(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		cast := g.Cast()
+		dead, sick, behind := cast[0], cast[1], cast[2]
+		g.CutOff(behind)
+		puts := g.Fill()
+		g.AllowResets()
+		sick.checkpoints.Overwrite("pieces-00001000", nil)
+		dir := lock(sick, &sick.config.Checkpoints)
+		dir.names = []string{"pieces-00001000"}
+		g.CutOff(dead)
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+		dir.names = nil
+		g.Heal()
+		g.ConvergesWithin(bound)
+	})
+}
