@@ -67,7 +67,13 @@ func (c *confirmer) forgetOwn(env *environment) {
 // confirm signs a state, and reports whether it did. A state is confirmed only if its entry is
 // committed and is of the same ballot as the commit point. As with Raft's rule for commits, that
 // ensures that the log of every later leader has each sealed entry.
-func (c *confirmer) confirm(env *environment, log *chainLog, state AppliedState) (Confirmation, bool) {
+//
+// A replica whose last seal the log may never have heard of confirms nothing until a leader has named
+// it. So it shows no client that log, and its mark keeps the seal for the reset that may be due.
+func (c *confirmer) confirm(env *environment, mark *markState, log *chainLog, state AppliedState) (Confirmation, bool) {
+	if log.mayPredate(&mark.Seal) && !mark.inRoster(env, log.tip()) {
+		return Confirmation{}, false
+	}
 	committed := log.committed()
 	isCommitted := state.Ballot == committed.Ballot && state.Position <= committed.Position && state.Position != 0
 	if !isCommitted || state.Epoch != log.tip().Epoch || c.signed(env, state) {

@@ -223,6 +223,12 @@ func (l *chainLog) lacks(p Point) bool {
 	return oldest != nil && oldest.Opened <= p.Position && oldest.Certificate.Ballot != p.Ballot
 }
 
+// mayPredate reports whether a seal is of a lower epoch than the chain's, and might be the later of the two
+// all the same. A majority that has forgotten an epoch opens a lower one if its clocks are behind.
+func (l *chainLog) mayPredate(s *Seal) bool {
+	return s.Position != 0 && s.Epoch < l.tip().Epoch && s.Ballot != l.tip().Lineage.Ballot
+}
+
 // overflows reports whether a seal shows the index of the chain's epoch beyond the horizon.
 func (l *chainLog) overflows(env *environment, s *Seal) bool {
 	return s.Epoch == l.tip().Epoch && s.Index > uint64(env.clock.horizon())

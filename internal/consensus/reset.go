@@ -149,6 +149,14 @@ func (n *Node) describeLoss(e *Entry) {
 	if !forked && !unverified {
 		reset.Kept = keptIndex(env, log, e, seals)
 	}
+	// An epoch that the log knows nothing of may have given lower indexes to writes that are now lost.
+	strangers := n.peers.present(env) & n.peers.where(env, func(_ Seat, p *peer) bool {
+		seal := &p.status.Seal
+		return log.mayPredate(seal) && seal.Index < reset.Kept && env.validSeal(seal)
+	})
+	if strangers != 0 {
+		reset.Kept = 0
+	}
 	reset.Lossy = !n.resets.lossless || forked || reset.Salvaged || log.best() != log.tip()
 	if decision := n.resets.decision; decision == Corrupt || decision == Doubt {
 		reset.Provisional, reset.Reach = true, n.reach()

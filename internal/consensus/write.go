@@ -117,6 +117,11 @@ func (n *Node) advanceHead() {
 		return
 	}
 	n.promise(&tip.Certificate)
+	if mark.strangerTo(env, tip) {
+		env.notify(NoticeEvicted, "its history is not that of epoch %d", tip.Epoch)
+		mark.becomeBlank(env)
+		n.peers.clearOwnVote(env)
+	}
 	mark.setHead(env, tip)
 	if founder {
 		mark.becomeVoter(env, tip)
@@ -243,7 +248,7 @@ func (n *Node) onProgress(p *Progress) {
 		}
 		env.notify(NoticeBelied, "at %v", seal.Point)
 	}
-	if confirmation, ok := n.confirmer.confirm(env, &n.log, p.State); ok {
+	if confirmation, ok := n.confirmer.confirm(env, &n.mark, &n.log, p.State); ok {
 		n.peers.owe(env, n.route().audience)
 		n.onConfirmation(env.self(), &confirmation)
 	}

@@ -138,34 +138,6 @@ func TestKnownBugEpochFallsIfEveryCounterIsGoneAndClocksAreBehind(t *testing.T) 
 	})
 }
 
-// Whether the survivor's log or the others' wins depends on timing.
-func TestKnownBugGroupGoesBackToAHigherEpochThatItHadForgotten(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
-		g.AllowResets()
-		g.Wipe(g.nodes...)
-		g.ConvergesWithin(bound)
-		forgotten, wiped := g.Put("feeder/7").stamp.epoch, g.nodes[:2]
-		g.ConvergesWithin(time.Second)
-		g.CutOff(g.nodes[2])
-		for _, n := range wiped {
-			n.clockOffset -= 24 * 3600 * protocol.Second
-		}
-		g.Wipe(wiped...)
-		g.ConvergesWithin(bound)
-		g.clients = clients{}
-		put := g.Put("between")
-		g.Heal()
-		g.Run(time.Second)
-		g.ConvergesWithin(bound)
-		var wrong error
-		if !g.Has(put) && g.Put("probe").stamp.epoch == forgotten {
-			wrong = fmt.Errorf("the group is back in epoch %d, whose record knows nothing of %v", forgotten, put)
-		}
-		knownbug.MayShow(g.t, wrong)
-		g.clients = clients{}
-	})
-}
-
 // From outside, a disk that is slow looks like one that is read again and again in vain. A reset waits 130 s for either.
 func TestKnownBugResetWaitsTooLongOrNotLongEnoughForADiskThatIsBeingRead(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {

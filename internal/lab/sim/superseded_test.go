@@ -448,3 +448,67 @@ func TestHistoryThatALowerEpochSupersedesIsSetAside(t *testing.T) {
 		}
 	})
 }
+
+// The survivors' log outranks the one that the wiped majority has written since. Which of them wins depends on timing.
+func TestGroupDoesNotGoBackToAHigherEpochThatItHadForgotten(t *testing.T) {
+	type story struct {
+		options Options
+		meet    func(g *stage)
+	}
+	heal := (*stage).Heal
+	blackout := func(g *stage) {
+		g.Blackout()
+		g.Heal()
+		g.Start(g.nodes...)
+	}
+	stories := map[string]story{
+		"of three":          {Options{Replicas: 3}, heal},
+		"of nine":           {nine, heal},
+		"after a blackout":  {Options{Replicas: 5}, blackout},
+		"with a power cut":  {Options{Replicas: 3}, func(g *stage) { g.Heal(); g.Run(time.Duration(g.random.IntN(400)) * time.Millisecond); blackout(g) }},
+		"with one held off": {Options{Replicas: 3, GiveUpAfter: 15 * time.Second}, func(g *stage) { g.CutOff(g.nodes[0]) }},
+	}
+	t.Parallel()
+	for name, s := range stories {
+		t.Run(name, func(t *testing.T) {
+			tell(t, s.options, func(g *stage) {
+				g.AllowResets()
+				g.Wipe(g.nodes...)
+				g.ConvergesWithin(bound)
+				old, wiped := g.Put("feeder/7"), g.nodes[:g.majority()]
+				g.ConvergesWithin(time.Second)
+				g.CutOff(g.nodes[g.majority():]...)
+				for _, n := range wiped {
+					n.clockOffset -= 24 * 3600 * protocol.Second
+				}
+				g.Wipe(wiped...)
+				g.ConvergesWithin(bound)
+				g.clients = clients{} // the epoch has fallen
+				between := g.Put("between")
+				g.Run(100 * time.Millisecond)
+
+				s.meet(g)
+				var reads []*operation
+				for range 100 {
+					reads = append(reads, g.get(g.anyNode(), between.key))
+					g.Run(10 * time.Millisecond)
+				}
+				g.ConvergesWithin(bound)
+				for _, read := range reads {
+					shows := read.outcome == answered && read.saw.value != between.value
+					g.Demand(!shows || read.stamp.epoch > old.stamp.epoch, "no new epoch came before %v", read)
+				}
+				epochs := g.Epochs()
+				record := epochs[len(epochs)-1]
+				g.Demand(record.Epoch > old.stamp.epoch, "the group is in epoch %d, and has been in %d", record.Epoch, old.stamp.epoch)
+				for _, put := range []*operation{old, between} {
+					owned := slices.ContainsFunc(epochs, func(r *pb.Epoch) bool { return r.Epoch > old.stamp.epoch && ownsUpTo(r, put) })
+					g.Demand(g.Has(put) || owned, "%v say nothing of %v", epochs, put)
+				}
+				g.Heal()
+				g.ConvergesWithin(bound)
+				g.clients = clients{}
+			})
+		})
+	}
+}
