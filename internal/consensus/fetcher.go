@@ -1,14 +1,38 @@
 package consensus
 
-import . "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+import (
+	"cmp"
+
+	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
 
 // fetcher asks peers for the records that the log lacks.
 //
 // Invariant: none is needed. The log lists its gaps, and the fetcher only paces the requests.
-// Restored: each timer here runs out within a second.
+// Restored: each timer runs out within fetchBackoff, unless a large reply has really been slower.
 type fetcher struct {
 	last request
 	late late
+	// took is how long the last large reply took. A wrong value could hold up a fetch for
+	// long, so it counts only while tookCheck is its complement.
+	took, tookCheck ticks
+}
+
+// patience is how long a reply may take, to judge by the last large one. Replies have a lane of their
+// own, so the heartbeats need not show their queue.
+func (f *fetcher) patience() ticks {
+	if f.tookCheck != ^f.took {
+		return 0
+	}
+	return 2 * min(f.took, slowestReply/2)
+}
+
+func (f *fetcher) longestWait() ticks { return max(fetchBackoff, f.patience()) }
+
+// timeout is how long the next fetch for a gap may take. Each repeat is answered in full, and makes
+// every later reply later still. So the wait grows fourfold while live peers leave the gap unanswered.
+func (f *fetcher) timeout(gap *item, delay ticks) ticks {
+	return max(min(fetchTimeout+delay+3*min(gap.pending, fetchBackoff), fetchBackoff), f.patience())
 }
 
 // request is the last fetch of its kind, and how long the next fetch waits for the answer to it.
@@ -53,14 +77,14 @@ func (f *fetcher) fetch(v fetchView) (requests []gapRequest) {
 	others, room, delay := v.working.Without(env.self()), maxFetches, v.peers.linkDelay(env)
 	ask := func(seats Seats, gap *item, timeout ticks) {
 		fetch := v.log.fetchFor(gap)
-		f.last.Fetch, requests = fetch, append(requests, gapRequest{gap, timeout})
+		f.last.Fetch, requests = fetch, append(requests, gapRequest{gap, seats, timeout})
 		env.send(seats, &fetch)
 		// On a link with a queue, each fetch that is repeated for being late makes the others later,
 		// so fetches go one at a time. A checkpoint that is being fetched leaves room for small
 		// fetches only. A refusal loads no link, so a refused gap must not take the others' turn.
 		small := gap.complete() && fetch.Count <= forkCount
 		if linkBusy := delay > idleLinkDelay || v.needsCheckpoint && !small; linkBusy && gap.refused == 0 {
-			f.last.timer = 2 * (fetchTimeout + delay)
+			f.last.timer = min(2*(fetchTimeout+delay), oneSecond)
 		}
 	}
 	for _, gap := range v.log.gaps {
@@ -80,7 +104,7 @@ func (f *fetcher) fetch(v fetchView) (requests []gapRequest) {
 			if untried&likely != 0 && gap.age < 2*fetchTimeout {
 				untried &= likely
 			}
-			ask(1<<env.anyOf(untried), gap, fetchTimeout+delay)
+			ask(1<<env.anyOf(cmp.Or(untried&^gap.asked, untried)), gap, f.timeout(gap, delay))
 		default:
 			ask(others, gap, oneSecond)
 		}
@@ -88,12 +112,33 @@ func (f *fetcher) fetch(v fetchView) (requests []gapRequest) {
 	return requests
 }
 
-func (f *fetcher) onFetched(reply *Fetched)     { f.last.onAnswer(reply) }
+// onFetched takes a reply, and how long its gap had been waiting, or zero if no gap was.
+func (f *fetcher) onFetched(reply *Fetched, took ticks) {
+	f.last.onAnswer(reply)
+	if took > 0 && isLarge(reply) {
+		f.took = max(took, f.patience()/4)
+		f.tookCheck = ^f.took
+	}
+}
+
+// isLarge reports whether a reply could have been late for its size alone.
+func isLarge(reply *Fetched) bool {
+	size := 0
+	for i := range reply.Records {
+		size += (&item{Record: reply.Records[i]}).size()
+	}
+	return size > fetchTimeout*tickBytes
+}
+
 func (f *fetcher) onFetchedPart(reply *Fetched) { f.late.last.onAnswer(reply) }
 
 func (f *fetcher) tick(v fetchView) {
 	f.last.timer.down(oneSecond)
 	f.late.tick(v)
+	if len(v.log.gaps) == 0 && f.patience() > 0 { // the link may be better by the next time
+		f.took--
+		f.tookCheck = ^f.took
+	}
 }
 
 // holders returns the seats whose votes say that they have stored an entry.

@@ -254,18 +254,25 @@ func (l *chainLog) fetchFor(it *item) Fetch {
 // gapRequest is a fetch that has been sent for a gap, and how long the answer may take.
 type gapRequest struct {
 	gap     *item
+	seats   Seats
 	timeout ticks
 }
 
 func (l *chainLog) onRequested(requests []gapRequest) {
 	for _, request := range requests {
 		request.gap.wait = request.timeout
+		request.gap.asked |= request.seats &^ request.gap.refused
 	}
 }
 
-func (l *chainLog) tickGaps() {
+// tickGaps counts down the waits. A long wait is only for a peer that is there to answer.
+func (l *chainLog) tickGaps(present Seats, longest ticks) {
 	for _, it := range l.gaps {
-		it.wait.down(oneSecond)
+		it.pending.up()
+		if it.asked &= present; it.asked == 0 {
+			it.pending, it.wait = 0, min(it.wait, oneSecond)
+		}
+		it.wait.down(longest)
 		it.age.up()
 	}
 }
@@ -293,24 +300,37 @@ func (l *chainLog) serve(env *environment, to Seat, fetch *Fetch, omit Seats) {
 }
 
 // onAnswered counts a peer's answer as a refusal of the gap that it was asked about. If the
-// answer has the record after all, filling the item clears the refusal.
-func (l *chainLog) onAnswered(from Seat, reply *Fetched) {
+// answer has the record after all, filling the item clears the refusal. It returns how long the gap had waited.
+func (l *chainLog) onAnswered(from Seat, reply *Fetched) (took ticks) {
 	for _, it := range l.gaps {
 		wanted := it.Hash
 		if it.complete() {
 			wanted = it.Prev
 		}
 		if wanted == reply.Hash && !it.refused.Has(from) {
-			it.wait, it.refused = 0, it.refused.With(from)
+			took = max(took, min(it.pending, maxTicks)+1)
+			it.wait, it.refused, it.asked, it.pending = 0, it.refused.With(from), 0, 0
+		}
+	}
+	return took
+}
+
+// onRepeatedAnswer takes a reply that no gap was waiting for. What that peer
+// has been asked since was queued behind the reply, so its time begins only now.
+func (l *chainLog) onRepeatedAnswer(from Seat, patience ticks) {
+	for _, it := range l.gaps {
+		if it.asked.Has(from) {
+			it.wait, it.pending = max(it.wait, patience), 0
 		}
 	}
 }
 
-// onFetchedRecord gives an item the batches that were fetched. If it had them, its predecessor may be fetched at once.
+// onFetchedRecord gives an item the batches that were fetched. If it had them, its predecessor may be fetched at once,
+// unless that fetch is under way.
 func (l *chainLog) onFetchedRecord(env *environment, it *item, bodies []Batch) {
 	if !it.cached() {
 		l.fill(env, it, bodies)
-	} else if it.refused == 0 {
+	} else if it.refused == 0 && it.asked == 0 {
 		it.wait = 0
 	}
 }

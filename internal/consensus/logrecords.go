@@ -87,7 +87,7 @@ func (l *chainLog) fill(env *environment, it *item, bodies []Batch) {
 		}
 		l.unwritten = append(l.unwritten, it)
 		l.changed = true
-		it.wait, it.refused = 0, 0
+		it.wait, it.refused, it.asked, it.pending = 0, 0, 0, 0
 	}
 	it.Bodies = bodies
 }

@@ -91,9 +91,13 @@ func (n *Node) onFetched(from Seat, reply *Fetched) {
 	if fromPeer && n.log.backlogged(env) {
 		return // records that there is no room for must not pass for a refusal
 	}
-	n.fetcher.onFetched(reply)
+	var took ticks
 	if fromPeer {
-		n.log.onAnswered(from, reply)
+		took = n.log.onAnswered(from, reply)
+	}
+	n.fetcher.onFetched(reply, took)
+	if fromPeer && took == 0 && isLarge(reply) {
+		n.log.onRepeatedAnswer(from, n.fetcher.patience())
 	}
 	for i := range reply.Records {
 		record := &reply.Records[i]

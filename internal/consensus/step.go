@@ -122,7 +122,7 @@ func (n *Node) onTick(tick Tick) {
 		return
 	}
 	n.mark.listen(env, &n.peers, n.checkpoints.reported, n.log.tip().Position != 0, n.leaderHeard())
-	n.log.tickGaps()
+	n.log.tickGaps(n.peers.present(env), n.fetcher.longestWait())
 	n.fetcher.tick(n.fetchView())
 	couldElect := n.resets.decision == Elect
 	n.resets.tick(env, &n.peers, &n.mark, &n.leader, &n.checkpoints, &n.log)

@@ -79,6 +79,9 @@ const (
 	batchGrace = 2
 	// fetchTimeout is how long a peer may take to answer a fetch, on top of the link's delay.
 	fetchTimeout = 8
+	// fetchBackoff bounds the wait for a fetch that has been repeated, and slowestReply the wait once replies have been slow.
+	fetchBackoff = 4 * oneSecond
+	slowestReply = 30 * oneSecond
 	// auditTicks is how long the audit takes to verify the whole log in memory.
 	auditTicks = 150
 )

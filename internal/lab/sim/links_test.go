@@ -139,3 +139,35 @@ func TestOneBatchThatIsGivenUpDoesNotFailOthersForEver(t *testing.T) {
 		g.Demand(len(failed) == 0, "of %d writes sent from 8 s after the fault, these failed, by second: %v", len(writes), failed)
 	})
 }
+
+// Replies to fetches have a lane of their own, so the heartbeats do not show their queue. Each
+// repeat of a fetch is answered in full, which makes the next reply later.
+func TestSlowRefillDoesNotFetchTheSameRecordsAgainAndAgain(t *testing.T) {
+	const perBatch = 500 * time.Millisecond // as a batch of 1 MB takes at 16 Mbit/s
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		var puts []*operation
+		for i := range 8 {
+			puts = append(puts, g.Put(keyName(i)))
+		}
+		g.ConvergesWithin(time.Second)
+		wiped, batches := g.Cast()[1], 0
+		var busy time.Duration
+		g.network.tamper = func(from, to *node, message protocol.Message) protocol.Message {
+			reply, ok := message.(*protocol.Fetched)
+			if !ok || to != wiped {
+				return message
+			}
+			batches += bodies(reply)
+			busy = max(busy, g.now) + time.Duration(bodies(reply))*perBatch
+			p := packet{from: from.seat, to: to.seat, bytes: protocol.Encode(nil, message)}
+			g.after(busy-g.now, func() { g.enclose(p).happen(g.Group) })
+			return nil
+		}
+		g.Wipe(wiped)
+		g.RunUntil(bound, g.agrees)
+		g.Demand(batches <= 3*len(puts), "%d batches were sent to refill a log of %d puts", batches, len(puts))
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+	})
+}
