@@ -150,7 +150,7 @@ func TestRecordOfARollbackCoversWritesBelowTheTip(t *testing.T) {
 // Every replica has every key, so one that means to can certify a ballot alone,
 // for a log that leaves a write out. The others' seals still give it away.
 func TestLiarCanUndoAWriteButNotQuietly(t *testing.T) {
-	tell(t, nine, func(g *stage) {
+	variants(t, nine, map[string]bool{"an election may overtake the lie": true, "the lie comes first": false}, func(g *stage, race bool) {
 		g.AllowResets()
 		kept, liar := g.Put("feeder/6"), g.Cast()[1]
 		g.ConvergesWithin(time.Second)
@@ -168,9 +168,24 @@ func TestLiarCanUndoAWriteButNotQuietly(t *testing.T) {
 			g.signer(liar.seat).SignMark(mark)
 			return append(records, protocol.Record{Entry: *lie})
 		})
+		if !race {
+			until := g.now + 300*time.Millisecond
+			g.network.tamper = func(_, _ *node, message protocol.Message) protocol.Message {
+				if heartbeat, ok := message.(*protocol.Heartbeat); ok && g.now < until {
+					without := *heartbeat
+					without.PreVote = protocol.Signature{}
+					return &without
+				}
+				return message
+			}
+		}
 		g.Run(3 * time.Second)
 		g.ConvergesWithin(time.Second)
-		g.Lost(g.ResetOnce(), put)
+		if race && g.Has(put) {
+			g.KeptItsEpoch()
+		} else {
+			g.Lost(g.ResetOnce(), put)
+		}
 		g.Reads(kept)
 	})
 }
