@@ -33,6 +33,9 @@ func adviceFor(err error) string {
 	if errors.Is(err, backup.ErrUnfinished) {
 		return `Run it again, with --replace. Left alone, the group opens a new epoch in 20 s on its old keys; see "keelhaul epochs".`
 	}
+	if errors.Is(err, backup.ErrUnconfirmed) {
+		return "" // What is true of the request that failed is not true of the restore.
+	}
 	if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown {
 		return `Read the key with "keelhaul get" before you try again.`
 	}

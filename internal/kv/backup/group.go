@@ -43,7 +43,7 @@ var (
 	// ErrUnfinished is wrapped by the error of a restore that may have begun.
 	ErrUnfinished = errors.New("the restore was not finished")
 	// ErrUnconfirmed is wrapped instead if all was sent, and the group has not said what came of it.
-	ErrUnconfirmed = errors.New(`the whole backup was sent, but the group has not answered since; "keelhaul epochs" will say whether it was restored`)
+	ErrUnconfirmed = errors.New(`the whole backup was sent, but the group has not said what came of it; "keelhaul epochs" will say whether it was restored`)
 )
 
 // A step must cross the link well before its call times out, or the group gives the restore up.
@@ -99,16 +99,33 @@ func (r restorer) run(summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
 	}
 	// The last step ends the epoch, and so is never answered. The record is the answer.
 	_, unanswered := r.step(&pb.RestoreRequest{Step: &pb.RestoreRequest_Page{Page: &pb.Page{Summary: summary}}})
-	response, err := r.ask(r.ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: new(pb.EpochsRequest)}})
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+	epoch, err := r.awaitRecord()
+	switch {
+	case epoch == nil:
+		return nil, errors.Join(ErrUnconfirmed, err, unanswered)
+	case !epoch.Restore.Complete:
+		return nil, errors.Join(pb.Error_ERROR_RESTORE_ENDED, unanswered)
 	}
-	for _, epoch := range response.GetEpochs().GetEpochs() {
-		if epoch.Restore.GetId() == r.id && epoch.Restore.Complete {
-			return epoch, nil
+	return epoch, nil
+}
+
+// awaitRecord returns the epoch that ended this restore, or nil if none shows. Until there is one
+// nothing is decided, since the last step may still be on its way. The group gives up after 20 s.
+func (r restorer) awaitRecord() (*pb.Epoch, error) {
+	const pause, patience = 250 * time.Millisecond, 30 * time.Second
+	for range patience / pause {
+		response, err := r.ask(r.ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: new(pb.EpochsRequest)}})
+		if err != nil {
+			return nil, err
 		}
+		for _, epoch := range response.GetEpochs().GetEpochs() {
+			if epoch.Restore.GetId() == r.id {
+				return epoch, nil
+			}
+		}
+		time.Sleep(pause)
 	}
-	return nil, errors.Join(pb.Error_ERROR_RESTORE_ENDED, unanswered)
+	return nil, nil
 }
 
 func (r restorer) step(step *pb.RestoreRequest) (*pb.Response, error) {

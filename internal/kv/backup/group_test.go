@@ -95,3 +95,33 @@ func TestCheckKnowsWhatAGroupTakes(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreIsNotCalledFailedWhileItsLastStepMayArrive(t *testing.T) {
+	for name, c := range map[string]struct {
+		after    time.Duration
+		complete bool
+		want     error
+	}{
+		"late":     {5 * time.Second, true, nil},
+		"given up": {20 * time.Second, false, ErrUnfinished},
+		"no word":  {time.Hour, true, ErrUnconfirmed},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began, id := time.Now(), uint32(0)
+			ask := func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+				epochs := new(pb.EpochsResponse)
+				if step := request.GetRestore(); step.GetPage() != nil {
+					return nil, context.DeadlineExceeded
+				} else if step != nil {
+					id = step.Id
+				} else if time.Since(began) >= c.after {
+					epochs.Epochs = []*pb.Epoch{{Restore: &pb.Restore{Id: id, Complete: c.complete}}}
+				}
+				return &pb.Response{Result: &pb.Response_Epochs{Epochs: epochs}}, nil
+			}
+			if _, err := Restore(t.Context(), ask, new(pb.Summary), func(func(*pb.Page, error) bool) {}); !errors.Is(err, c.want) {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
+	}
+}
