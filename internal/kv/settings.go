@@ -11,7 +11,7 @@ import (
 // its own. A zero field stands for the one in Limits.
 //
 // Invariant: the group's settings are those that a majority is configured with,
-// if there are such, and a seat has a vote on record only while it wants others.
+// if there are such, and a seat has a vote on record only while it wants others, or if it voted in a new group.
 // Restored: each replica votes whenever the state misrepresents it.
 type Settings struct {
 	QuotaBytes, HistoryBytes int64
@@ -36,10 +36,28 @@ func (m *Machine) Propose(seat int, own Settings) (data []byte, group Settings, 
 	if !found {
 		recorded = group.encode()
 	}
-	if proposal := own.encode(); !bytes.Equal(recorded, proposal) {
+	// In a new group the others wait to hear whether this seat is content, or only slow.
+	asked := !found && m.isNew() && m.countVoters(nil) > 0
+	if proposal := own.encode(); asked || !bytes.Equal(recorded, proposal) {
 		data = byOperator.append(nil, proposal)
 	}
 	return data, group, own == group
+}
+
+// isNew reports whether the group has neither been written to, nor adopted any settings.
+func (m *Machine) isNew() bool { return m.meta.index == 1 && m.meta.settings == Settings{} }
+
+// Undecided is for after Propose. It reports whether a new group has yet to hear a majority's votes.
+func (m *Machine) Undecided() bool { return m.isNew() && m.countVoters(nil) <= m.limits.Seats/2 }
+
+// countVoters returns how many seats have this vote on record, or with nil any vote.
+func (m *Machine) countVoters(vote []byte) (voters int) {
+	for seat := range m.limits.Seats {
+		if recorded, found := m.store.Get(m.key(proposals, nil, int64(seat))); found && (vote == nil || bytes.Equal(recorded, vote)) {
+			voters++
+		}
+	}
+	return voters
 }
 
 // countProposal records a seat's vote, and adopts what a majority has now voted for.
@@ -49,18 +67,12 @@ func (m *Machine) countProposal(encoded []byte, seat int) {
 	if proposal.QuotaBytes <= 0 || proposal.HistoryBytes <= 0 || seat < 0 || seat >= m.limits.Seats {
 		return
 	}
-	if proposal == m.settings() {
+	if proposal == m.settings() && !m.isNew() {
 		m.store.Delete(m.key(proposals, nil, int64(seat)))
 		return
 	}
 	m.store.Put(m.key(proposals, nil, int64(seat)), encoded)
-	votes := 0
-	for voter := range m.limits.Seats {
-		if recorded, _ := m.store.Get(m.key(proposals, nil, int64(voter))); bytes.Equal(recorded, encoded) {
-			votes++
-		}
-	}
-	if votes > m.limits.Seats/2 {
+	if m.countVoters(encoded) > m.limits.Seats/2 {
 		m.meta.settings = proposal
 		m.drop(proposals.all())
 	}

@@ -43,3 +43,18 @@ func TestSettingsOutliveAReset(t *testing.T) {
 	r.Reset(Reset{Epoch: 2, Index: 100}) // with no horizon, it repairs
 	r.expect(put("key", "more than fits"), "NO_SPACE")
 }
+
+func TestNewGroupIsUndecidedUntilAMajorityHasVoted(t *testing.T) {
+	for want, quotas := range map[int64][]int64{200: {200, 200}, 100: {200, 0}} {
+		r := newRig(t, Limits{Seats: 3, QuotaBytes: 100})
+		if r.vote(0, 0, 0) != 0 {
+			t.Fatal("a group with the defaults votes")
+		}
+		if r.vote(quotas[0]); !r.Undecided() {
+			t.Error("one vote of three decides")
+		}
+		if r.vote(quotas...); r.Undecided() || r.totals().QuotaBytes != want {
+			t.Errorf("after %v the quota is %d", quotas, r.totals().QuotaBytes)
+		}
+	}
+}

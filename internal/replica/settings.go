@@ -16,19 +16,17 @@ const (
 	proposeTicks = 8
 	// overruledAfter is for how many proposals the settings must differ before that is reported.
 	overruledAfter = 25
-	// heardAfter is for how many proposals a new group's replica waits for the others' votes.
-	heardAfter = 3
 )
 
 // proposer submits this replica's configured settings to the group, as its vote.
 type proposer struct {
 	pause, differed uint8
-	// heard counts the proposals, up to heardAfter, that found this replica's vote on record.
-	heard uint8
+	// settled says that the last proposal found no votes to wait for.
+	settled bool
 }
 
 // settling reports whether a new group may be about to vote for other settings than its defaults.
-func (m *stateMachine) settling() bool { return m.State.Index == 1 && m.proposer.heard < heardAfter }
+func (m *stateMachine) settling() bool { return m.State.Index == 1 && !m.proposer.settled }
 
 func (m *stateMachine) propose(post func(any)) {
 	p := &m.proposer
@@ -41,11 +39,9 @@ func (m *stateMachine) propose(post func(any)) {
 	}
 	if vote != nil {
 		m.submit(vote, post)
-	} else {
-		p.heard = min(p.heard, heardAfter) + 1
 	}
-	if agreed {
-		p.differed, p.heard = 0, heardAfter
+	if p.settled = agreed || !m.kv.Undecided(); agreed {
+		p.differed = 0
 	} else if p.differed = min(p.differed, overruledAfter) + 1; p.differed == overruledAfter {
 		detail := fmt.Sprintf("the group has quota %d KiB and history %d KiB", group.QuotaBytes>>10, group.HistoryBytes>>10)
 		post(protocol.Notice{Kind: NoticeOverruled, Detail: detail})

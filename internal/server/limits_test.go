@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
 func (m *member) awaitQuota(want int64) {
@@ -113,21 +112,18 @@ func skipFlood(t *testing.T) {
 	}
 }
 
-// A new group holds requests for a while, but not those that are forwarded, nor until a slow majority has voted.
-func TestKnownBugANewGroupMayAnswerBeforeItHasItsQuota(t *testing.T) {
+func TestNewGroupAnswersNothingBeforeItHasItsQuota(t *testing.T) {
 	group := newGroup(t, 3)
 	for _, m := range group {
 		m.Quota = 1 << 20
 	}
 	start(group...)
 	etcd := group[0].etcd()
-	var wrong error
 	eventually(t, func(ctx context.Context) error {
 		status, err := etcd.Status(ctx, group[0].Listen.Client)
 		if err == nil && status.DbSizeQuota != 1<<20 {
-			wrong = fmt.Errorf("its first answer has the quota %d", status.DbSizeQuota)
+			t.Errorf("its first answer has the quota %d", status.DbSizeQuota)
 		}
 		return err
 	})
-	knownbug.MayShow(t, wrong)
 }

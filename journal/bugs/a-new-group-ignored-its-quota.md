@@ -13,4 +13,4 @@ more.
 
 **Cost.** The first request to a new group can wait a few tenths of a second.
 
-**What is left.** A request that is forwarded is not held, so it can still meet the default: `TestKnownBugANewGroupMayAnswerBeforeItHasItsQuota`.
+**What is left.** A request that was forwarded was not held, which has [its own page](forwarded-requests-met-the-default-quota.md).

@@ -91,7 +91,9 @@ type Batcher struct {
 	pending map[protocol.Nonce]*pendingBatch
 	// forwarded holds the tickets of writes that peers forwarded, to detect duplicates.
 	forwarded protocol.Tickets
-	parted    map[forwarder]partedReplies
+	// held has the batches that peers forwarded while a new group was settling.
+	held   []protocol.Submit
+	parted map[forwarder]partedReplies
 	// load totals the requests that are queued or in a pending batch.
 	load
 	// expected counts the requests that Shed has admitted, and that have not reached Submit yet.

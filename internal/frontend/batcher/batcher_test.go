@@ -249,3 +249,15 @@ func TestRequestsWaitForANewGroupsQuota(t *testing.T) {
 		}
 	}
 }
+
+func TestForwardedBatchesWaitForANewGroupsQuota(t *testing.T) {
+	f, h := newBatcher(3)
+	h.view.Settling = true
+	f.OnForward(1, forwardFrame(forwardReads, 7))
+	for _, want := range []int{0, 1, 0} {
+		if mail, _ := f.Cut(h.posted, &h.view, time.Now()); len(mail) != want {
+			t.Errorf("%d batches leave, and not %d", len(mail), want)
+		}
+		h.view.Settling = false
+	}
+}

@@ -76,15 +76,18 @@ func (b *Batcher) OnForward(from protocol.Seat, frame []byte) {
 			b.mu.Unlock()
 			return
 		}
-		room := len(b.pending) < maxPending
+		room, settling := len(b.pending) < maxPending, b.host.View().Settling
 		if room {
 			b.pending[submit.Ticket] = &pendingBatch{forwarder: origin, sent: time.Now()}
 		}
+		if room && settling {
+			b.held = append(b.held, submit)
+		}
 		b.mu.Unlock()
-		if room {
-			b.host.Post(submit)
-		} else {
+		if !room {
 			b.answerForwarder(origin, nil, nil, backend.ErrOverloaded)
+		} else if !settling {
+			b.host.Post(submit)
 		}
 	case forwardReplies:
 		b.onReplies(ticket, rest)

@@ -38,6 +38,13 @@ func newTicket() protocol.Nonce { return protocol.Nonce(rand.Uint64() | 1) }
 func (b *Batcher) Cut(mail []any, view *consensus.View, now time.Time) (_ []any, more bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.held = slices.DeleteFunc(b.held, func(s protocol.Submit) bool { return b.pending[s.Ticket] == nil })
+	if !view.Settling {
+		for _, submit := range b.held {
+			mail = append(mail, submit)
+		}
+		b.held = nil
+	}
 	others := view.Willing &^ (1 << b.config.Seat)
 	here := view.Accepting
 	if ahead := others & view.Ahead; ahead != 0 {
