@@ -86,6 +86,16 @@ func (t *peerTable) silent(env *environment) Seats {
 	return t.where(env, func(_ Seat, p *peer) bool { return p.silence > batchGrace })
 }
 
+// newsAge is the age of the newest beat that a majority has echoed.
+func (t *peerTable) newsAge(env *environment) uint64 {
+	var ages [MaxSeats]uint64
+	for seat := range env.others(env.all()) {
+		ages[seat] = uint64(t.seats[seat].silence) + uint64(t.seats[seat].delay)
+	}
+	slices.Sort(ages[:env.size()])
+	return ages[env.majority()-1]
+}
+
 // linkDelay is how long the quickest peer takes to echo. A slow peer delays only
 // its own echoes, but a queue on this replica's link delays them all.
 func (t *peerTable) linkDelay(env *environment) ticks {

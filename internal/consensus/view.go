@@ -66,6 +66,8 @@ type View struct {
 	Restoring bool
 	// Settling is set while a new group has yet to vote on its quota, so that requests should wait.
 	Settling bool
+	// Beat counts the replica's ticks. A majority has been heard since it sent the beat of NewsAge ticks ago.
+	Beat, NewsAge uint64
 	// ClockSkew is the replica's own clock minus the median of the clocks that it hears.
 	ClockSkew time.Duration
 }
@@ -85,6 +87,7 @@ func (n *Node) View() View {
 		Pending: len(n.outbox.pending),
 		Log:     len(log.chain) + len(log.unlinked), Backlog: float64(n.applier.weight(env, tip)) / float64(n.applier.checkpointWeight(env)),
 		Size: n.applier.Size, Restoring: n.applier.Restoring, Settling: n.applier.Settling,
+		Beat: env.beat, NewsAge: peers.newsAge(env),
 		ClockSkew: time.UnixMicro(int64(env.clock.own)).Sub(time.UnixMicro(int64(env.clock.median))),
 	}
 	for _, last := range tip.LastSequence {

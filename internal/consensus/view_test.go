@@ -47,3 +47,17 @@ func TestOnlyPeersWithSoundDisksSpareAReplica(t *testing.T) {
 		t.Error("it counts on a peer that it does not hear")
 	}
 }
+
+func TestNewsIsAsOldAsTheBeatThatAMajorityHasEchoed(t *testing.T) {
+	rigs, run := rigsWithDisks(t)
+	run(0)
+	r := rigs[0]
+	before := r.View()
+	for range 4 {
+		r.step(t, Tick{Clock: Built})
+		r.step(t, Received{From: 1, Message: &Heartbeat{Echo: before.Beat}})
+	}
+	if v := r.View(); before.NewsAge > 2 || v.Beat-v.NewsAge != before.Beat {
+		t.Errorf("at beat %d the news was %d old, and at %d it is %d", before.Beat, before.NewsAge, v.Beat, v.NewsAge)
+	}
+}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
@@ -179,6 +177,7 @@ func TestReplicaThatWakesFromAPauseDoesNotSayServing(t *testing.T) {
 		expect := func(when string, want consensus.State, views ...consensus.View) {
 			for _, view := range views {
 				time.Sleep(wakeTime)
+				view.Beat = s.View().Beat + 10
 				s.publishLatest(view, time.Now())
 			}
 			if got := s.status(false).State; got != string(want) {
@@ -189,25 +188,11 @@ func TestReplicaThatWakesFromAPauseDoesNotSayServing(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		expect("before its node has run", consensus.StateCatchingUp)
 		expect("before it has heard anybody", consensus.StateCatchingUp, serving)
+		stale := serving
+		stale.NewsAge = 1000
+		expect("with the heartbeats that had waited", consensus.StateCatchingUp, stale, stale, stale, stale)
 		expect("far behind", consensus.StateCatchingUp, lagging)
 		expect("at last", consensus.StateServing, serving)
 		expect("with a lag that it hears of late", consensus.StateCatchingUp, lagging)
 	})
-}
-
-// A replica that wakes first reads the heartbeats that waited in its sockets, which say that it is current.
-func TestKnownBugAReplicaMaySayServingJustAfterAPause(t *testing.T) {
-	s := newServer(newGroup(t, 3)[0].Config)
-	s.events = newEventLogDriver().eventLog
-	before := consensus.View{State: consensus.StateServing}
-	now := time.Now()
-	for _, elapsed := range []time.Duration{0, 20 * time.Second, 2 * wakeTime} {
-		now = now.Add(elapsed)
-		s.publishLatest(before, now)
-	}
-	var wrong error
-	if s.View().State == consensus.StateServing {
-		wrong = errors.New("it says serving, though it has heard nothing new since a pause of 20 s")
-	}
-	knownbug.Shows(t, wrong)
 }

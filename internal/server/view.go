@@ -17,8 +17,8 @@ func (s *server) View() *consensus.View { return s.view.Load() }
 // unhealthy.
 const lagGrace = time.Second
 
-// wakeTime is enough for a replica that was paused to hear how far its peers have got, or to miss its
-// leader. Until then its view says that it is current, however long the pause was.
+// wakeTime is enough for a replica that was paused, and has news of its peers again, to hear how far they
+// have got, or to miss its leader. Until then its view says that it is current, however long the pause was.
 const wakeTime = 250 * time.Millisecond
 
 // drowsyTime is how long after a pause a lag may be as old as the pause, and so gets no grace.
@@ -33,7 +33,11 @@ func (s *server) overslept(now time.Time) bool {
 // publishLatest is publish for the node's loop, which calls it at every tick and so shows any pause.
 func (s *server) publishLatest(view consensus.View, now time.Time) {
 	if s.overslept(now) {
-		s.seen.woke = now
+		s.seen.asleep, s.seen.wokeAtBeat = true, view.Beat
+	}
+	// The heartbeats that waited in the sockets may be as old as the pause. Only an echo of a later beat is news.
+	if s.seen.asleep {
+		s.seen.woke, s.seen.asleep = now, view.Beat-s.seen.wokeAtBeat <= view.NewsAge
 	}
 	s.publish(view, now)
 	s.awake.Store(&now)
@@ -46,8 +50,10 @@ type seen struct {
 	// lagging is the time at which the serving replica fell too far behind to accept requests, or
 	// zero.
 	lagging time.Time
-	// woke is when the last pause ended.
-	woke time.Time
+	// woke is when the last pause ended. It counts as going on, asleep, until there is news from a majority.
+	woke       time.Time
+	asleep     bool
+	wokeAtBeat uint64
 	// skewedSince is when a clock was first found wrong, or zero, and skewTold whether that was logged.
 	skewedSince time.Time
 	skewLogged  bool
