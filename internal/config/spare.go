@@ -151,13 +151,15 @@ func (c *Config) SparePaths() []string {
 }
 
 // ForeignGroup returns the group whose spare copy lies in the data directory, if that is another group.
-func (c *Config) ForeignGroup() (group [16]byte, foreign bool) {
-	found := readSpare(filepath.Join(c.DataDir, SpareFile))
+// The error is that of reading the copy.
+func (c *Config) ForeignGroup() (group [16]byte, foreign bool, err error) {
+	text, err := readFile(filepath.Join(c.DataDir, SpareFile))
+	found := decodeSpare(text)
 	if found == nil {
-		return group, false
+		return group, false, err
 	}
 	id, err := found.Keys.signedIdentity()
-	return id.group, err == nil && id.group != c.Group
+	return id.group, err == nil && id.group != c.Group, nil
 }
 
 // SaveSpares writes each of the replica's copies that is missing, damaged, out of date

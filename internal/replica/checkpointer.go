@@ -112,6 +112,10 @@ func (k *checkpointer) handle(mail any, post func(any)) {
 
 // open opens the store, once it is known which checkpoints the superseded histories need.
 func (k *checkpointer) open(post func(any)) error {
+	if k.config.Claim() != nil { // the log writer reports the error, and deals with it
+		k.pause = recoverPause
+		return nil
+	}
 	histories, err := Histories(k.config.Superseded)
 	if err != nil {
 		return err

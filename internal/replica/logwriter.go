@@ -165,6 +165,9 @@ func (s *logWriter) open() (found protocol.Recovered, err error) {
 func (s *logWriter) openLog() (entries []protocol.Entry, marks wal.Recovered, err error) {
 	s.close()
 	c, options := s.config, s.config.WAL
+	if err := c.Claim(); err != nil {
+		return nil, marks, err
+	}
 	s.best, options.Summary = protocol.Entry{}, encodedEntry
 	s.log, marks, err = wal.Open(c.Log, c.Marks, c.MarkName, c.Binding, options, func(name checksum.Hash, data []byte) (uint64, bool) {
 		record, ok := decodeRecord(name, data)

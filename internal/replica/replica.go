@@ -45,6 +45,9 @@ type Config struct {
 	// Superseded is the directory for the histories that lossy epochs supersede.
 	Superseded disk.Dir
 
+	// Claim, if set, fails until the files are known to be this replica's own. No actor opens them before.
+	Claim func() error
+
 	Random      func() uint64
 	GiveUpAfter time.Duration
 	OldDisks    int
@@ -75,6 +78,9 @@ func (c *Config) complete() {
 	c.signer = protocol.NewSigner(c.Secret, c.Seats, c.Seat)
 	if c.DiskReads == nil {
 		c.DiskReads = func() uint64 { return 0 }
+	}
+	if c.Claim == nil {
+		c.Claim = func() error { return nil }
 	}
 	if c.Working == nil {
 		c.Working = func() {}

@@ -1,14 +1,19 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
@@ -17,33 +22,116 @@ import (
 // foreignPrefix begins the name of a directory, inside the data directory, with another group's data.
 const foreignPrefix = "foreign-"
 
+// errOutdated ends a server whose files have turned out to be in another format, so that it can stand by.
+var errOutdated = errors.New("the files are in another format")
+
+// claim is the check that the files are this replica's own to repair. Until it has passed, nothing
+// may write to them, since the files of another format or group look like damage.
+type claim struct {
+	mu     sync.Mutex
+	passed bool
+	// failure is why it has not passed yet.
+	failure atomic.Pointer[error]
+}
+
+// check returns nil once the check has passed. While the files give an error it is made again at each call.
+func (k *claim) check(c *config.Config) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	var err error
+	if !k.passed {
+		err = claimFiles(c)
+	}
+	k.passed = err == nil
+	k.failure.Store(&err)
+	return err
+}
+
+// err returns the last check's error, without waiting for the disk.
+func (k *claim) err() error {
+	if failure := k.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+func claimFiles(c *config.Config) error {
+	origin := inspect(c)
+	if origin.Version != format.Disk {
+		return errOutdated
+	}
+	group, foreign, spareErr := c.ForeignGroup()
+	evidence := config.SpareFile
+	if spareErr != nil && !origin.Own {
+		// A group of disk format 1 kept no spare copy, and is known by its log. Of a log that was given up
+		// unread nothing is known, so the checkpoints beside it may be another group's too.
+		evidence = LogDirectory
+		foreign = origin.Earlier || origin.Framed && !errors.Is(spareErr, fs.ErrNotExist) || gaveUpLog(c.DataDir)
+	}
+	if !foreign {
+		return origin.Unknown
+	}
+	if err := setAsideForeignData(c.DataDir, group, evidence); err != nil {
+		return err
+	}
+	return inspect(c).Unknown
+}
+
+func inspect(c *config.Config) wal.Origin {
+	files := ReplicaConfig(c)
+	return wal.Inspect(files.Log, files.Marks, files.MarkName, files.Secret)
+}
+
+func gaveUpLog(dataDir string) bool {
+	directories, _ := fs.Glob(os.DirFS(dataDir), LogDirectory+"*"+disk.JunkExtension)
+	files, _ := fs.Glob(os.DirFS(dataDir), LogDirectory+"/*"+disk.JunkExtension)
+	return len(directories)+len(files) > 0
+}
+
 // setAsideForeignData moves another group's files out of the way, before the replica would
-// overwrite them as damage. The replica then heals as on an empty disk, also if the move fails.
-func setAsideForeignData(c *config.Config) {
-	group, foreign := c.ForeignGroup()
-	names := []string{CheckpointDirectory, CheckpointDirectory + disk.ShelfExtension, SupersededDirectory, LogDirectory, config.SpareFile}
-	// A group of disk format 1 kept no spare copy, and is known by its log.
-	if _, err := os.Lstat(filepath.Join(c.DataDir, config.SpareFile)); errors.Is(err, fs.ErrNotExist) {
-		foreign, names = wal.LooksEarlier(ReplicaConfig(c).Log), names[:len(names)-1]
+// overwrite them as damage. The replica then heals as on an empty disk.
+//
+// The evidence decides the name and is moved last, so the next call finishes a move that was interrupted.
+func setAsideForeignData(dataDir string, group [16]byte, evidence string) error {
+	entries, err := os.ReadDir(dataDir)
+	if err != nil {
+		return err
 	}
-	// The evidence decides the name and is moved last, so the next start finishes a move that was interrupted.
-	evidence, err := os.Stat(filepath.Join(c.DataDir, names[len(names)-1]))
-	if !foreign || err != nil {
-		return
-	}
-	target := filepath.Join(c.DataDir, fmt.Sprintf("%s%x-%d", foreignPrefix, group, evidence.ModTime().UnixNano()))
-	err = os.MkdirAll(target, 0o700)
-	for _, name := range names {
-		if failure := os.Rename(filepath.Join(c.DataDir, name), filepath.Join(target, name)); !errors.Is(failure, fs.ErrNotExist) {
-			err = errors.Join(err, failure, syncDirectory(target), syncDirectory(c.DataDir))
+	var names []string
+	kinds := slices.DeleteFunc([]string{CheckpointDirectory, SupersededDirectory, LogDirectory, config.SpareFile}, func(kind string) bool { return kind == evidence })
+	for _, kind := range append(kinds, evidence) {
+		for _, entry := range slices.Backward(entries) { // what was moved aside from a name goes before that name
+			if name := entry.Name(); name == kind || strings.HasPrefix(name, kind+".") {
+				names = append(names, name)
+			}
 		}
 	}
-	if err != nil {
-		slog.Warn("cannot set all of another group's data aside", "event", kindTrouble, "in", target, "error", err)
-		return
+	if len(names) == 0 {
+		return nil
+	}
+	var written int64
+	if info, err := os.Stat(filepath.Join(dataDir, names[len(names)-1])); err == nil {
+		written = info.ModTime().UnixNano()
+	}
+	target := filepath.Join(dataDir, fmt.Sprintf("%s%x-%d", foreignPrefix, group, written))
+	_ = os.MkdirAll(target, 0o700) // if this fails, so do the moves
+	for _, name := range names {
+		// A full disk, or a directory of another user's, still allows a new name in the same place.
+		path := filepath.Join(dataDir, name)
+		if err = os.Rename(path, filepath.Join(target, name)); err == nil {
+			err = syncDirectory(target)
+		} else if err = nil; filepath.Ext(name) != disk.JunkExtension {
+			_, err = disk.ClearAway(path)
+		}
+		if err = cmp.Or(err, syncDirectory(dataDir)); err != nil {
+			return fmt.Errorf("setting another group's data aside: %w", err)
+		}
 	}
 	slog.Warn("found another group's data, and set it aside", "event", "foreign-data", "in", target)
-	pruneForeignData(c.DataDir, target)
+	if os.Remove(target) != nil { // an empty one must not push out one that has data
+		pruneForeignData(dataDir, target)
+	}
+	return nil
 }
 
 // pruneForeignData keeps two directories of foreign data: the newest, and the largest of the others.

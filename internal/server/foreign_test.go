@@ -30,7 +30,7 @@ func TestOnlyOtherGroupsAreSetAsideAndAtMostTwo(t *testing.T) {
 		check(os.WriteFile(filepath.Join(dir, config.SpareFile), spare, 0o600))
 		check(os.MkdirAll(filepath.Join(dir, LogDirectory), 0o700))
 		check(os.WriteFile(filepath.Join(dir, LogDirectory, "segment"), make([]byte, size), 0o600))
-		setAsideForeignData(own[0])
+		check(claimFiles(own[0]))
 		logs, _ := filepath.Glob(filepath.Join(dir, foreignPrefix+"*", LogDirectory))
 		for _, log := range logs {
 			sizes = append(sizes, treeSize(filepath.Join(log, "segment"))>>20)

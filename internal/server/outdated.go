@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -14,25 +13,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/base/version"
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/storage/disk"
-	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
 // reasonToStandBy returns the status of a replica that must leave its files alone, or nil.
 func reasonToStandBy(c *config.Config) *Status {
-	files, status := ReplicaConfig(c), &Status{Name: c.Name, Version: version.String()}
-	_, logErr := files.Log.List()
-	mark, markErr := files.Marks.Open(files.MarkName)
-	if markErr == nil {
-		mark.Close()
-	}
-	for _, err := range []error{logErr, markErr} {
-		if errors.Is(err, disk.ErrNowhere) {
-			status.State, status.Reason = "starting", fmt.Sprintf("it waits for its volume: %v", err)
-			return status
-		}
-	}
-	found := wal.Version(files.Log, files.Marks, files.MarkName, files.Secret)
+	status, found := &Status{Name: c.Name, Version: version.String()}, inspect(c).Version
 	if found == format.Disk {
 		return nil
 	}
@@ -45,10 +30,8 @@ func reasonToStandBy(c *config.Config) *Status {
 	return status
 }
 
-// standBy waits while the replica's files are in another format than this program's, or on a volume
-// that is yet to come and may hold anything. Otherwise the replica would take the files for damaged,
-// and overwrite them. Exiting would only cause a restart, so standBy reports the reason on the HTTP
-// port until ctx ends or the reason is gone.
+// standBy waits while the replica's files are in another format than this program's. Exiting would
+// only cause a restart, so standBy reports the reason on the HTTP port until ctx ends or the reason is gone.
 func standBy(ctx context.Context, c *config.Config, progress func(needs uint64)) error {
 	var latest atomic.Pointer[Status]
 	mustWait := func() bool {

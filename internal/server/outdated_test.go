@@ -9,13 +9,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/format"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
@@ -82,9 +82,9 @@ func TestEarlierFormatIsLeftAlone(t *testing.T) {
 func TestAnEarlierGroupsFilesAreSetAside(t *testing.T) {
 	m := newGroup(t, 1)[0]
 	must(t, os.Remove(filepath.Join(m.DataDir, config.SpareFile)))
-	setAsideForeignData(m.Config) // its own log stays
+	must(t, claimFiles(m.Config)) // its own log stays
 	want := rewriteAsEarlier(t, filepath.Join(m.DataDir, LogDirectory, "log-0001"), []byte("another secret"))
-	setAsideForeignData(m.Config)
+	must(t, claimFiles(m.Config))
 	kept, _ := filepath.Glob(filepath.Join(m.DataDir, foreignPrefix+"*", LogDirectory, "log-0001"))
 	if len(kept) != 1 {
 		t.Fatalf("%d logs were set aside", len(kept))
@@ -136,17 +136,78 @@ func TestALateVolumeIsCheckedBeforeItIsUsed(t *testing.T) {
 	}
 }
 
-// Only the start checks the format. If the files give an error then, the log is the next to read them.
-func TestKnownBugFilesThatCouldNotBeReadAtTheStartEscapeTheCheckOfTheirFormat(t *testing.T) {
+// The test may run as root, which can read anything. So the error is that of a link whose volume is late.
+func TestFilesThatCouldNotBeReadAtTheStartAreCheckedLater(t *testing.T) {
+	for name, foreign := range map[string]bool{"another format": false, "another group": true} {
+		t.Run(name, func(t *testing.T) {
+			m := newGroup(t, 1)[0]
+			secret, log := m.Secret[:], filepath.Join(m.DataDir, LogDirectory)
+			if foreign {
+				secret = []byte("another secret")
+			}
+			must(t, os.Remove(filepath.Join(m.DataDir, config.SpareFile)))
+			want := rewriteAsEarlier(t, filepath.Join(log, "log-0001"), secret)
+			checkpoint := filepath.Join(CheckpointDirectory, "pieces-00000001")
+			must(t, os.Mkdir(filepath.Join(m.DataDir, CheckpointDirectory), 0o700))
+			must(t, os.WriteFile(filepath.Join(m.DataDir, checkpoint), want, 0o600))
+			must(t, os.Rename(log, m.DataDir+".away"))
+			must(t, os.Symlink(m.DataDir+".volume", log))
+			says := func(words string) {
+				eventually(t, func(context.Context) error {
+					if _, text := m.page("/readyz"); !strings.Contains(text, words) {
+						return errors.New(text)
+					}
+					return nil
+				})
+			}
+			start(m)
+			says("waits for its volume")
+			must(t, os.Rename(m.DataDir+".away", m.DataDir+".volume"))
+			if foreign {
+				checkpoint = filepath.Join(foreignPrefix+"*", checkpoint)
+			} else {
+				says("install the earlier")
+			}
+			eventually(t, func(context.Context) error {
+				kept, _ := filepath.Glob(filepath.Join(m.DataDir, checkpoint))
+				for _, path := range []string{strings.Join(kept, ""), m.DataDir + ".volume/log-0001"} {
+					if now, _ := os.ReadFile(path); !bytes.Equal(now, want) {
+						return errors.New("a file was changed, or is not there: " + path)
+					}
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func TestFilesOfUnknownOriginAreSetAside(t *testing.T) {
+	for name, harm := range map[string]func(m *member, log, spare string){
+		"a log that was given up unread": func(_ *member, log, _ string) { must(t, os.Rename(log, log+".junk")) },
+		"another group's log, and a spare that cannot be read": func(m *member, _, spare string) {
+			m.Secret[0]++
+			must(t, syscall.Mkfifo(spare, 0o600))
+		},
+	} {
+		m := newGroup(t, 1)[0]
+		spare := filepath.Join(m.DataDir, config.SpareFile)
+		must(t, os.Remove(spare))
+		must(t, os.Mkdir(filepath.Join(m.DataDir, CheckpointDirectory), 0o700))
+		harm(m, filepath.Join(m.DataDir, LogDirectory, "log-0001"), spare)
+		must(t, claimFiles(m.Config))
+		if kept, _ := filepath.Glob(filepath.Join(m.DataDir, foreignPrefix+"*", CheckpointDirectory)); len(kept) != 1 {
+			t.Errorf("%s: the checkpoints were not set aside", name)
+		}
+	}
+}
+
+func TestALogOfAnotherFormatIsNeverOpened(t *testing.T) {
 	m := newGroup(t, 1)[0]
 	rewriteAsEarlier(t, filepath.Join(m.DataDir, LogDirectory, "log-0001"), m.Secret[:])
 	files := ReplicaConfig(m.Config)
-	log, _, err := wal.Open(files.Log, files.Marks, files.MarkName, files.Binding, wal.Options{Secret: files.Secret},
+	_, _, err := wal.Open(files.Log, files.Marks, files.MarkName, files.Binding, wal.Options{Secret: files.Secret},
 		func(checksum.Hash, []byte) (uint64, bool) { return 0, true })
-	var wrong error
-	if err == nil {
-		must(t, log.Close())
-		wrong = errors.New("a log of an earlier format was opened for writing")
+	if !errors.Is(err, wal.ErrFormat) {
+		t.Errorf("it opens with %v", err)
 	}
-	knownbug.Shows(t, wrong)
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,20 +19,28 @@ const (
 
 // reviewFiles keeps the spare copies of the configuration and keys up to date, adopts edits and
 // renewed certificates, and reports damaged files long before a restart would run into them.
-func (s *server) reviewFiles(ctx context.Context) {
+func (s *server) reviewFiles(ctx context.Context) error {
 	previous, found := s.config.Damage, s.config.Damage
 	for review := 1; ; review++ {
 		// A file that is being copied into place looks damaged for a moment, so damage must show twice.
 		s.reportDamage(slices.DeleteFunc(slices.Clone(found), func(d config.Damage) bool {
 			return !slices.ContainsFunc(previous, func(p config.Damage) bool { return p.Path == d.Path })
 		}))
-		if err := s.config.SaveSpares(); err != nil {
+		// The spare copy in the data directory is evidence of whose that is, until the files have been claimed.
+		err := s.claim.check(s.config)
+		if errors.Is(err, errOutdated) {
+			return err
+		}
+		if err == nil {
+			err = s.config.SaveSpares()
+		}
+		if err != nil {
 			s.metrics.troubles.Inc()
 			s.events.emit(time.Now(), kindTrouble, "", "error", "cannot write a spare copy of the configuration and keys: "+err.Error())
 		}
 		select {
 		case <-ctx.Done():
-			return
+			return nil
 		case <-time.After(reviewInterval):
 		}
 		if review%reviewsPerDiskRead == 0 {

@@ -70,6 +70,7 @@ type server struct {
 	diskError atomic.Pointer[diskError]
 	events    *eventLog
 	metrics   *metrics
+	claim     claim
 	watchdog  watchdog
 	stopwatch stopwatch
 	allowance allowance
@@ -98,12 +99,15 @@ func Format(c *config.Config) error { return replica.Format(ReplicaConfig(c)) }
 // Run serves until ctx ends. As long as all of its goroutines are working, it keeps calling progress
 // with the number of bytes of memory that it needs.
 func Run(ctx context.Context, c *config.Config, progress func(needs uint64)) error {
-	if err := standBy(ctx, c, progress); err != nil || ctx.Err() != nil {
-		return err
-	}
-	setAsideForeignData(c)
 	shareCores(c)
-	return newServer(c).run(ctx, progress)
+	for {
+		if err := standBy(ctx, c, progress); err != nil || ctx.Err() != nil {
+			return err
+		}
+		if err := newServer(c).run(ctx, progress); !errors.Is(err, errOutdated) {
+			return err
+		}
+	}
 }
 
 // newServer builds a server. It starts no goroutine and does not touch the data directory.
@@ -111,6 +115,7 @@ func newServer(c *config.Config) *server {
 	s := &server{config: c, events: newEventLog(slog.Default(), time.Now())}
 	files := s.watchdog.observe(ReplicaConfig(c))
 	files.WAL.Run, files.WAL.Boot = RunDirectory(c.RunDir)
+	files.Claim = func() error { return s.claim.check(c) }
 	s.replica = replica.New(files)
 	for address := range replica.Actors {
 		s.mailboxes[address] = newMailbox()
@@ -153,7 +158,7 @@ func (s *server) run(ctx context.Context, progress func(needs uint64)) (err erro
 	running.Go(func() { s.runCheckpointer(ctx) })
 	running.Go(func() { s.runFrontend(ctx) })
 	running.Go(func() { s.reserveMemory(ctx) })
-	running.Go(func() { s.reviewFiles(ctx) })
+	running.Go(func() { stop(s.reviewFiles(ctx)) })
 	running.Go(func() { stop(s.paceCollector(ctx)) })
 	running.Go(func() { stop(watchTables(ctx, sampleMessages())) })
 	running.Go(func() { stop(s.examine(ctx, clients.Addr())) })
@@ -168,7 +173,7 @@ func (s *server) run(ctx context.Context, progress func(needs uint64)) (err erro
 	s.listener.Close()
 	s.broker.Close()
 	running.Wait()
-	if err := context.Cause(ctx); errors.Is(err, net.ErrClosed) || errors.Is(err, http.ErrServerClosed) || errors.Is(err, errDamaged) {
+	if err := context.Cause(ctx); errors.Is(err, net.ErrClosed) || errors.Is(err, http.ErrServerClosed) || errors.Is(err, errDamaged) || errors.Is(err, errOutdated) {
 		return err
 	}
 	return nil

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"syscall"
@@ -130,6 +131,9 @@ func (s *server) status(detailed bool) Status {
 // ready returns why the replica is not ready for clients, or nil. It is stricter than the batcher's
 // check, because the batcher must keep accepting the requests of a restore.
 func (s *server) ready() error {
+	if err := s.claim.err(); errors.Is(err, disk.ErrNowhere) {
+		return fmt.Errorf("it waits for its volume: %w", err)
+	}
 	err := s.batcher.Ready()
 	if err == nil && s.View().Restoring {
 		return errors.New("a restore is under way")

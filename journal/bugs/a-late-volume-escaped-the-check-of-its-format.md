@@ -10,7 +10,7 @@ The log writer then waited for the link, and used what it found.
 
 **Fix.** A replica stands by, before those checks, while the link to its log or its mark leads nowhere. Other errors cannot be waited
 for there, since a replica with a bad file must join to be repaired, so they still escape the checks
-(`TestKnownBugFilesThatCouldNotBeReadAtTheStartEscapeTheCheckOfTheirFormat`).
+([since mended](files-that-gave-an-error-escaped-the-check-of-their-format.md)).
 
 **Test.** `TestALateVolumeIsCheckedBeforeItIsUsed`.
 

@@ -83,19 +83,20 @@ func MendModes(path string) (changed bool) {
 	return changed
 }
 
-const junkExtension = ".junk"
+// JunkExtension ends the name of whatever has been given up and moved aside.
+const JunkExtension = ".junk"
 
 // junkName returns the nth name under which something may be moved aside, counting from 1.
 func junkName(name string, n int) string {
 	if n == 1 {
-		return name + junkExtension
+		return name + JunkExtension
 	}
-	return fmt.Sprintf("%s.%d%s", name, n, junkExtension)
+	return fmt.Sprintf("%s.%d%s", name, n, JunkExtension)
 }
 
-// clearAway frees a name that holds the wrong kind of thing, and returns the new name. That may be
+// ClearAway frees a name that holds the wrong kind of thing, and returns the new name. That may be
 // an operator's slip as well as damage, so it is renamed, not destroyed.
-func clearAway(path string) (aside string, err error) {
+func ClearAway(path string) (aside string, err error) {
 	if strings.HasPrefix(path, "/dev/") && !strings.HasPrefix(path, "/dev/shm/") {
 		return "", fmt.Errorf("%s is the system's, and is not moved aside", path)
 	}
@@ -110,7 +111,7 @@ func clearAway(path string) (aside string, err error) {
 func replaceDirectory(dir Dir, path string) (aside string, err error) {
 	names, _ := dir.List()
 	names = slices.DeleteFunc(names, func(name string) bool { return !opens(dir, name) })
-	if aside, err = clearAway(path); err != nil || len(names) == 0 || MakeDirectory(path) != nil {
+	if aside, err = ClearAway(path); err != nil || len(names) == 0 || MakeDirectory(path) != nil {
 		return aside, err
 	}
 	for _, name := range names {

@@ -35,7 +35,7 @@ func (d osDir) Create(name string) (File, error) {
 	}
 	path := filepath.Join(d.path, name)
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() || errors.Is(err, syscall.ELOOP) {
-		if _, err := clearAway(path); err != nil {
+		if _, err := ClearAway(path); err != nil {
 			return nil, classify(err)
 		}
 	}
@@ -90,7 +90,7 @@ func (d osDir) List() ([]string, error) {
 	var names []string
 	for _, entry := range entries {
 		// Open follows a link, so List must too.
-		link := entry.Type() == fs.ModeSymlink && filepath.Ext(entry.Name()) != junkExtension
+		link := entry.Type() == fs.ModeSymlink && filepath.Ext(entry.Name()) != JunkExtension
 		if entry.Type().IsRegular() || link && isFile(filepath.Join(d.path, entry.Name())) {
 			names = append(names, entry.Name())
 		}
@@ -139,7 +139,7 @@ func MakeDirectory(path string) error {
 	case err == nil && info.IsDir():
 		return nil
 	case err == nil, errors.Is(err, syscall.ELOOP) && exists(path):
-		_, err = clearAway(path)
+		_, err = ClearAway(path)
 	case isAbsent(err) && filepath.Dir(path) != path:
 		if err = brokenLink(path); err == nil {
 			err = MakeDirectory(filepath.Dir(path))

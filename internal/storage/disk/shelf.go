@@ -82,7 +82,7 @@ func TakeBack(dir Dir, wanted func(name string) bool, newName func() string) (mo
 		return moved, &fs.PathError{Op: "take back", Path: shelf.path, Err: err}
 	}
 	if os.Remove(shelf.path) != nil {
-		_, _ = clearAway(shelf.path) // if it stays, it has nothing that is wanted
+		_, _ = ClearAway(shelf.path) // if it stays, it has nothing that is wanted
 	}
 	return moved, nil
 }
@@ -91,7 +91,7 @@ func TakeBack(dir Dir, wanted func(name string) bool, newName func() string) (mo
 func rescueShelf(dir Dir, name string) (aside string, err error) {
 	path, ok := pathOf(dir)
 	if shelf := path + ShelfExtension; ok && name == filepath.Base(shelf) && exists(shelf) {
-		return clearAway(shelf)
+		return ClearAway(shelf)
 	}
 	return "", nil
 }

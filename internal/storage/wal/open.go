@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
@@ -39,14 +40,14 @@ type Visit func(name checksum.Hash, data []byte) (position uint64, keep bool)
 
 // Open recovers whatever is intact of a log and its mark. The binding identifies the group and the
 // seat. An error means that the files could not be accessed, never that their content is damaged,
-// and no data has been discarded.
+// and no data has been discarded. Files of another format are refused with [ErrFormat].
 func Open(data, marks disk.Dir, markName string, binding [16]byte, options Options, visit Visit) (*Log, Recovered, error) {
 	options.Block = cmp.Or(options.Block, disk.Block)
 	options.Segment = cmp.Or(options.Segment, 16<<20)
 	options.Spares = cmp.Or(options.Spares, 16)
 	options.Slice = cmp.Or(options.Slice, 512<<10)
 	options.LargestMark = cmp.Or(options.LargestMark, 3<<10)
-	c := newCodec(binding, options)
+	c, secret := newCodec(binding, options), options.Secret
 	options.Secret = nil // only the codec needs it
 	l := &Log{
 		directory: data,
@@ -63,6 +64,12 @@ func Open(data, marks disk.Dir, markName string, binding [16]byte, options Optio
 	var err error
 	if recovered.Mark, err = l.marks.recover(l.copy); err != nil {
 		return nil, Recovered{}, errors.Join(err, l.Close())
+	}
+	// Frames of another format look like damage, so a log or a mark that seems to be lost is looked at again.
+	if recovered.Mark == nil || recovered.Copy == nil {
+		if Inspect(data, marks, markName, secret).Version != format.Disk {
+			return nil, Recovered{}, errors.Join(ErrFormat, l.Close())
+		}
 	}
 	if err = l.recoverFromMemory(&recovered); err != nil {
 		return nil, Recovered{}, errors.Join(err, l.Close())

@@ -34,7 +34,7 @@ func TestOnlyALaterProgramCanRaiseTheVersion(t *testing.T) {
 			order.PutUint64(header[48:], c.sum(header))
 			_, err = opened.WriteAt(header, 0)
 			r.must(err)
-			if got := Version(r.data, r.marks, "mark", tiny.Secret); got != c.want {
+			if got := Inspect(r.data, r.marks, "mark", tiny.Secret).Version; got != c.want {
 				t.Errorf("%s in %s gives version %d", name, file, got)
 			}
 		}
