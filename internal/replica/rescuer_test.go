@@ -50,6 +50,11 @@ func (d *faulty) Rename(from, to string) error {
 	return d.Memory.Rename(from, to)
 }
 
+func (d *faulty) Supplant(name, by, aside string) error {
+	d.names = slices.DeleteFunc(d.names, func(other string) bool { return other == name })
+	return d.Memory.Supplant(name, by, aside)
+}
+
 func (f faultyFile) ReadAt(p []byte, offset int64) (int, error) {
 	if slices.Contains(f.dir.names, f.name) && offset < f.dir.to && offset+int64(len(p)) > f.dir.from {
 		return 0, &fs.PathError{Op: "read", Path: f.name, Err: syscall.EIO}

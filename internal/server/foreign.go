@@ -83,7 +83,7 @@ func inspect(c *config.Config) wal.Origin {
 }
 
 func gaveUpLog(dataDir string) bool {
-	directories, _ := fs.Glob(os.DirFS(dataDir), LogDirectory+"*"+disk.JunkExtension)
+	directories, _ := fs.Glob(os.DirFS(dataDir), LogDirectory+".*") // junk, or a stand-in
 	files, _ := fs.Glob(os.DirFS(dataDir), LogDirectory+"/*"+disk.JunkExtension)
 	return len(directories)+len(files) > 0
 }

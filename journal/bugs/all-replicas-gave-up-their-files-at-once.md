@@ -16,4 +16,4 @@ lacks data or whose disk takes no writes. A link that may lead to a volume is ne
 `TestALinkToAVolumeIsNeverRenamed` and `TestALinkThatLeadsNowhereIsNoEmptyDirectory`.
 
 **Cost.** One flag in a status, as part of wire format 2. A link that leads nowhere keeps its replica out until an operator
-comes (`TestKnownBugALinkThatLeadsNowhereNeedsAnOperator`). Unreadable logs on a majority are waited for, even while it serves.
+comes ([since mended](a-broken-link-or-a-bad-name-needed-an-operator.md)). Unreadable logs on a majority are waited for, even while it serves.

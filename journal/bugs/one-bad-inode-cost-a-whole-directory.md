@@ -8,6 +8,6 @@
 **Cause.** ext4 cannot rename a name whose inode is bad, so the whole directory was moved aside, with its sound files.
 
 **Fix.** The files that open are moved back into the new directory. A bad inode of the mark, or of a directory itself, still needs an
-operator (`TestKnownBugANameThatCannotBeRenamedNeedsAnOperator`).
+operator ([since mended](a-broken-link-or-a-bad-name-needed-an-operator.md)).
 
 **Test.** `TestOneBadInodeDoesNotCostItsNeighbours`.

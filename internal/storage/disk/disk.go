@@ -28,6 +28,9 @@ type Dir interface {
 	Remove(name string) error
 	// Rename gives a closed file a name that is free, which is durable when it returns.
 	Rename(from, to string) error
+	// Supplant gives a closed file's name to another, and gives that file a name that is free. The
+	// first name leads to one of the two throughout, and all is durable when Supplant returns.
+	Supplant(name, by, aside string) error
 }
 
 // File is an open file. Until Sync returns, a crash may keep any part of a

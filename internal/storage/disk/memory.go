@@ -215,9 +215,30 @@ func (m *Memory) Remove(name string) error {
 func (m *Memory) Rename(from, to string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	switch err := m.change(); {
-	case err != nil:
+	if err := m.change(); err != nil {
 		return err
+	}
+	return m.rename(from, to)
+}
+
+// Supplant implements Dir.
+func (m *Memory) Supplant(name, by, aside string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err := m.change(); err != nil {
+		return err
+	}
+	if m.files[by] == nil {
+		return &fs.PathError{Op: "rename", Path: by, Err: fs.ErrNotExist}
+	}
+	if err := m.rename(name, aside); err != nil {
+		return err
+	}
+	return m.rename(by, name)
+}
+
+func (m *Memory) rename(from, to string) error {
+	switch {
 	case m.files[from] == nil:
 		return &fs.PathError{Op: "rename", Path: from, Err: fs.ErrNotExist}
 	case m.files[to] != nil:

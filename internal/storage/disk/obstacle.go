@@ -19,9 +19,14 @@ type obstacle struct {
 
 func (o obstacle) Unwrap() error { return o.error }
 
-// blame takes an error for the directory's own, if it is of a kind that does not pass by itself.
+// lasts reports whether an error is of a kind that does not pass by itself.
+func lasts(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errUnclean)
+}
+
+// blame takes an error for the directory's own, if it lasts.
 func (d osDir) blame(err error) error {
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errUnclean) {
+	if lasts(err) {
 		return obstacle{d.path, err}
 	}
 	return err
@@ -53,8 +58,8 @@ func brokenLinkToFile(path string) error {
 	return brokenLink(path)
 }
 
-// isLink reports whether a path is a link. One that may lead to a volume is never renamed: the replica
-// would go on elsewhere, and the volume would become an old disk that can come back at any time.
+// isLink reports whether a path is a link. Only [RescueLink] renames one that may lead to a volume: the replica
+// goes on elsewhere, and the volume becomes an old disk that can come back at any time.
 func isLink(path string) bool {
 	_, err := os.Readlink(path)
 	return err == nil
@@ -106,19 +111,93 @@ func ClearAway(path string) (aside string, err error) {
 	return aside, os.Rename(path, aside)
 }
 
-// replaceDirectory moves a directory aside, and takes back each of its files that opens, since they may
-// be the last copies. What cannot be taken back stays aside.
+// standInExtension ends the name of a stand-in. While that exists, it is used in place of the name
+// without the extension. So one rename can replace a directory, or a name that cannot be renamed.
+const standInExtension = ".instead"
+
+// inUse returns the path that stands for a path: itself, or its stand-in.
+func inUse(path string) string {
+	for exists(path + standInExtension) {
+		path += standInExtension
+	}
+	return path
+}
+
+// replaceDirectory puts a new directory in the place of one that is in the way. Each file that opens
+// is in the new one before it takes over, since those may be the last copies. The rest stays aside.
 func replaceDirectory(dir Dir, path string) (aside string, err error) {
 	names, _ := dir.List()
 	names = slices.DeleteFunc(names, func(name string) bool { return !opens(dir, name) })
-	if aside, err = ClearAway(path); err != nil || len(names) == 0 || MakeDirectory(path) != nil {
-		return aside, err
+	fresh, standIn := path+"."+scratchName, path+standInExtension
+	_ = os.RemoveAll(fresh) // it has only second names, from an attempt that was cut short
+	if err = MakeDirectory(fresh); err != nil {
+		return "", err
 	}
 	for _, name := range names {
-		if to := filepath.Join(path, name); !exists(to) {
-			_ = os.Rename(filepath.Join(aside, name), to)
+		_ = os.Link(filepath.Join(path, name), filepath.Join(fresh, name)) // or else it is moved below
+	}
+	if err = syncDirectory(fresh); err == nil {
+		err = os.Rename(fresh, standIn)
+	}
+	if err != nil {
+		return "", err
+	}
+	if err = syncDirectory(filepath.Dir(path)); err != nil {
+		return path, err
+	}
+	for _, name := range names {
+		if from, to := filepath.Join(path, name), filepath.Join(standIn, name); exists(to) {
+			_ = os.Remove(from)
+		} else {
+			_ = os.Rename(from, to)
 		}
 	}
-	_, _ = syncDirectory(path), syncDirectory(aside)
+	_, _ = syncDirectory(standIn), syncDirectory(path)
+	// The rest only tidies up. If it fails, as it does with a bad inode, the stand-in stays in use.
+	if aside, err = ClearAway(path); err != nil {
+		return path, nil //nolint:nilerr // the directory has been replaced
+	}
+	if syncDirectory(filepath.Dir(path)) == nil && os.Rename(standIn, path) == nil {
+		_ = syncDirectory(filepath.Dir(path))
+	}
 	return aside, nil
+}
+
+// standInFor gives a file that cannot be renamed a stand-in, which is a copy of what could be read of it.
+func standInFor(dir Dir, name, copied string) (aside string, err error) {
+	path, ok := pathOf(dir)
+	if !ok {
+		return "", fs.ErrInvalid
+	}
+	aside = filepath.Base(inUse(filepath.Join(path, name)))
+	return aside, dir.Rename(copied, aside+standInExtension)
+}
+
+// RescueLink renames a link that leads nowhere, or to something that cannot be read, and returns the new
+// name. That is the link to the named file. If ownDirectory is set, it may also be the link to the directory,
+// or to the one above. The volume becomes an old disk, so the caller must be sure that others have its data.
+func RescueLink(dir Dir, name string, ownDirectory bool) (aside string, err error) {
+	path, ok := pathOf(dir)
+	if !ok {
+		return "", nil
+	}
+	links := []string{filepath.Join(path, name)}
+	if ownDirectory {
+		links = append(links, path, filepath.Dir(path))
+		_, err = dir.List()
+	}
+	if err == nil {
+		var file File
+		if file, err = dir.Open(name); err == nil {
+			return "", file.Close()
+		}
+		links = links[:1]
+	}
+	if i := slices.IndexFunc(links, isLink); i >= 0 && (errors.Is(err, ErrNowhere) || lasts(err)) {
+		if aside, err = ClearAway(links[i]); err != nil {
+			return "", err
+		}
+		return aside, syncDirectory(filepath.Dir(aside))
+	}
+	return "", nil
 }

@@ -1,8 +1,10 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -72,11 +74,29 @@ func TestALinkToAVolumeIsNeverRenamed(t *testing.T) {
 }
 
 // A link that damage has bent looks the same as one whose volume is late.
-func TestKnownBugALinkThatLeadsNowhereNeedsAnOperator(t *testing.T) {
-	link := filepath.Join(t.TempDir(), "data")
-	must(0, os.Symlink(link+".nowhere/r1", link))
-	_, err := Rescue(OS(link), "f", Directories)
-	knownbug.Shows(t, err)
+func TestOnlyTheReplicasOwnBrokenLinksAreRescued(t *testing.T) {
+	for _, c := range []struct {
+		link, dir string
+		own, want bool
+	}{
+		{"data", "data/log", true, true}, {"log", "log", true, true}, {"f", ".", false, true},
+		{"mount", "mount/data/log", true, false}, {"marks", "marks", false, false},
+	} {
+		home := t.TempDir()
+		link, dir := filepath.Join(home, c.link), OS(filepath.Join(home, c.dir))
+		must(0, os.Symlink(home+"/nowhere/r1", link))
+		if aside := must(RescueLink(dir, "f", c.own)); (aside != "") != c.want {
+			t.Errorf("the link %s became %q", c.link, aside)
+		} else if c.want {
+			must(os.Readlink(aside))
+			must(dir.Create("f")).Close()
+		}
+	}
+	volume, home := t.TempDir(), t.TempDir()
+	must(0, os.Symlink(volume, home+"/log"))
+	if must(RescueLink(OS(home+"/log"), "f", true)) != "" {
+		t.Error("a link that works was renamed")
+	}
 }
 
 // Root may ignore modes, so the test also asks for the mending itself.
@@ -152,11 +172,73 @@ func TestOneBadInodeDoesNotCostItsNeighbours(t *testing.T) {
 	must(os.Stat(filepath.Join(aside, "bad")))
 }
 
-// The mark's directory is not the replica's own, so its scope is Files. The same holds one level above
-// the log's and the checkpoints' directories.
-func TestKnownBugANameThatCannotBeRenamedNeedsAnOperator(t *testing.T) {
+// The mark's directory is not the replica's own, so its scope is Files.
+func TestANameThatCannotBeRenamedGetsAStandIn(t *testing.T) {
 	dir := badInode{osDir{path: t.TempDir()}, "mark"}
-	must(dir.Create("mark")).Close()
-	_, err := Rescue(dir, "mark", Files)
+	must(0, os.WriteFile(dir.path+"/mark", []byte("old"), 0o600))
+	must(Rescue(dir, "mark", Files))
+	file := must(dir.osDir.Create("mark"))
+	defer file.Close()
+	must(file.WriteAt([]byte("new"), 0))
+	if old := must(os.ReadFile(dir.path + "/mark")); string(old) != "old" || file.Detached() {
+		t.Errorf("the old mark has become %q", old)
+	}
+}
+
+// This is also what a crash leaves just after a new directory has taken over.
+func TestADirectorysStandInIsUsedInItsPlace(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	dir := OS(path)
+	must(dir.Create("old")).Close()
+	must(OS(path + standInExtension).Create("a")).Close()
+	must(dir.Create("b")).Close()
+	must(0, dir.Rename("b", "c"))
+	must(dir.Open("a")).Close()
+	if names := must(dir.List()); !slices.Equal(names, []string{"a", "c"}) {
+		t.Errorf("it has %q", names)
+	}
+}
+
+// Nothing outside the data directory is the replica's own, so there is no place for a stand-in.
+func TestKnownBugADataDirectoryThatCannotBeUsedNeedsAnOperator(t *testing.T) {
+	dir := refusing{osDir{path: "/proc/self/log"}} // not even root can write there
+	_, err := Rescue(dir, "f", Directories)
 	knownbug.Shows(t, err)
+}
+
+// badBlock is a directory in which the first block of the file "f" cannot be read.
+type badBlock struct{ Dir }
+
+type badBlockFile struct{ File }
+
+func (d badBlock) Open(name string) (File, error) {
+	file, err := d.Dir.Open(name)
+	return badBlockFile{file}, err
+}
+
+func (f badBlockFile) ReadAt(p []byte, offset int64) (int, error) {
+	if offset < Block {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+func TestAPowerCutInARescueLeavesTheFileOrItsCopy(t *testing.T) {
+	content := bytes.Repeat([]byte("x"), 2*Block)
+	for cut := 1; cut < 12; cut++ {
+		dir := NewMemory(0)
+		dir.Overwrite("f", content)
+		dir.CutPowerAt(cut)
+		_, _ = Rescue(badBlock{dir}, "f", Blocks)
+		if dir.Crash(rand.New(rand.NewPCG(1, 1))); !bytes.HasSuffix(dir.Bytes("f"), content[Block:]) {
+			t.Errorf("a power cut at change %d costs the good block", cut)
+		}
+	}
+	path := t.TempDir()
+	must(0, os.WriteFile(path+"/f", content, 0o600))
+	must(0, os.WriteFile(path+"/f.junk", nil, 0o600))
+	aside := must(Rescue(badBlock{OS(path)}, "f", Blocks))
+	if copied := must(os.ReadFile(path + "/f")); copied[0] != 0 || copied[Block] != 'x' || !bytes.Equal(must(os.ReadFile(path+"/"+aside)), content) {
+		t.Error("the copy has not taken the place of the file")
+	}
 }

@@ -29,11 +29,15 @@ type osDir struct {
 	direct bool
 }
 
+// file returns the path that is in use for a file.
+func (d osDir) file(name string) string { return inUse(filepath.Join(d.path, name)) }
+
 func (d osDir) Create(name string) (File, error) {
+	d.path = inUse(d.path)
 	if err := MakeDirectory(d.path); err != nil {
 		return nil, classify(err)
 	}
-	path := filepath.Join(d.path, name)
+	path := d.file(name)
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() || errors.Is(err, syscall.ELOOP) {
 		if _, err := ClearAway(path); err != nil {
 			return nil, classify(err)
@@ -52,7 +56,8 @@ func (d osDir) Create(name string) (File, error) {
 }
 
 func (d osDir) Open(name string) (File, error) {
-	path := filepath.Join(d.path, name)
+	d.path = inUse(d.path)
+	path := d.file(name)
 	info, err := os.Stat(path)
 	if isAbsent(err) || err == nil && !info.Mode().IsRegular() {
 		return nil, cmp.Or[error](brokenLink(d.path), brokenLinkToFile(path), &fs.PathError{Op: "open", Path: path, Err: fs.ErrNotExist})
@@ -80,6 +85,7 @@ func (d osDir) open(path string, flags int) (File, error) {
 }
 
 func (d osDir) List() ([]string, error) {
+	d.path = inUse(d.path)
 	entries, err := os.ReadDir(d.path)
 	if errors.Is(err, fs.ErrPermission) && MendModes(d.path) {
 		entries, err = os.ReadDir(d.path)
@@ -104,24 +110,52 @@ func isFile(path string) bool {
 }
 
 func (d osDir) Remove(name string) error {
-	if err := os.Remove(filepath.Join(d.path, name)); !isAbsent(err) {
+	d.path = inUse(d.path)
+	if err := os.Remove(d.file(name)); !isAbsent(err) {
 		return err
 	}
 	return nil
 }
 
 func (d osDir) Rename(from, to string) error {
+	d.path = inUse(d.path)
 	to = filepath.Join(d.path, to)
 	if _, err := os.Lstat(to); err == nil {
 		return &fs.PathError{Op: "rename", Path: to, Err: fs.ErrExist}
 	}
-	if from = filepath.Join(d.path, from); isLink(from) {
+	if from = d.file(from); isLink(from) {
 		return fmt.Errorf("%s is a link, and is not renamed", from)
 	}
 	if err := os.Rename(from, to); err != nil {
 		return d.blame(classify(err))
 	}
 	return classify(syncDirectory(d.path))
+}
+
+func (d osDir) Supplant(name, by, aside string) error {
+	d.path = inUse(d.path)
+	path := d.file(name)
+	if isLink(path) {
+		return fmt.Errorf("%s is a link, and is not renamed", path)
+	}
+	err := os.Link(path, filepath.Join(d.path, aside))
+	linked := err == nil
+	if !linked { // perhaps the file system has no links, and then there is only the way with a gap
+		err = d.Rename(name, aside)
+	}
+	if err == nil {
+		err = syncDirectory(d.path)
+	}
+	if err == nil {
+		err = os.Rename(filepath.Join(d.path, by), path)
+	}
+	if err == nil {
+		return classify(syncDirectory(d.path))
+	}
+	if linked {
+		_ = os.Remove(filepath.Join(d.path, aside)) // or each attempt would add a name
+	}
+	return classify(err)
 }
 
 func isAbsent(err error) bool {

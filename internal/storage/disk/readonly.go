@@ -35,6 +35,7 @@ func (f readOnlyFile) ReadAt(p []byte, offset int64) (int, error) {
 func (readOnlyDir) Create(string) (File, error)         { return nil, fs.ErrPermission }
 func (readOnlyDir) Remove(string) error                 { return fs.ErrPermission }
 func (readOnlyDir) Rename(_, _ string) error            { return fs.ErrPermission }
+func (readOnlyDir) Supplant(_, _, _ string) error       { return fs.ErrPermission }
 func (readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, fs.ErrPermission }
 func (readOnlyFile) Truncate(int64) error               { return fs.ErrPermission }
 func (readOnlyFile) Sync() error                        { return nil }

@@ -72,11 +72,15 @@ func rescueFile(dir Dir, name string, scope Scope) (aside string, err error) {
 		return "", err
 	}
 	for n := 1; n == 1 || errors.Is(err, fs.ErrExist); n++ {
-		aside = junkName(name, n)
-		err = dir.Rename(name, aside)
+		if aside = junkName(name, n); some {
+			err = dir.Supplant(name, scratch, aside)
+		} else {
+			err = dir.Rename(name, aside)
+		}
 	}
-	if err == nil && some {
-		err = dir.Rename(scratch, name)
+	// Where the directory may be given up, that is the better way, since its files are listed.
+	if scope == Files && errors.As(err, new(obstacle)) {
+		return standInFor(dir, name, scratch)
 	}
 	return aside, err
 }

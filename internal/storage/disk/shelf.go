@@ -26,7 +26,7 @@ func pathOf(dir Dir) (path string, ok bool) {
 	return real.location(), true
 }
 
-func (d osDir) location() string { return d.path }
+func (d osDir) location() string { return inUse(d.path) }
 
 func opens(dir Dir, name string) bool {
 	file, err := dir.Open(name)
