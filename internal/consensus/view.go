@@ -116,6 +116,17 @@ func (n *Node) Spared() bool {
 	return serving.Count() >= env.majority()
 }
 
+// StoredByOthers reports whether a majority without this replica has whole logs that go as far as a point,
+// on disks that work. After a power cut such a majority cannot serve until this replica has started.
+func (n *Node) StoredByOthers(head Point) bool {
+	env := &n.env
+	holders := n.peers.live(env) & n.peers.where(env, func(seat Seat, p *peer) bool {
+		s := &p.status
+		return seat != env.self() && !s.Blank() && !s.Alarm && !s.Overtaken && soundDisk(s) && s.Head.Compare(head) >= 0
+	})
+	return holders.Count() >= env.majority()
+}
+
 func soundDisk(s *Status) bool { return s.Condition == Whole && !s.Stalled && !s.DiskErrors }
 
 func seatsAhead(env *environment, peers *peerTable, mark *markState, leader *leaderWatch, own *applier) Seats {

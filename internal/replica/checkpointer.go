@@ -60,7 +60,7 @@ func (k *checkpointer) handle(mail any, post func(any)) {
 	defer k.mu.Unlock()
 	if _, ticked := mail.(Tick); ticked {
 		k.pause = max(min(k.pause, recoverPause), 1) - 1
-		k.rescuer.replaced = k.checkpoints != nil && k.checkpoints.Complete()
+		k.rescuer.replaced.Store(k.checkpoints != nil && k.checkpoints.Complete())
 		if k.rescuer.tick(k.config, post, k.config.Checkpoints, k.config.Superseded) {
 			k.close()
 			k.pause = 0

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/corrupt"
@@ -31,11 +32,32 @@ type logWriter struct {
 	pause  uint8
 
 	rescuer rescuer
+	// owed is the mark's head while the log cannot be opened, for the node's goroutine: the log has
+	// nothing beyond it that this replica has acknowledged.
+	owed sharedPoint
 	// best is the highest entry on disk, and head is the entry that the mark on disk names. If the
 	// two no longer match checksum, the log writer reads the disk again.
 	best     protocol.Entry
 	head     protocol.Point
 	checksum uint64
+}
+
+// sharedPoint is a point, or zero, that two actors use.
+type sharedPoint struct {
+	mu    sync.Mutex
+	point protocol.Point
+}
+
+func (p *sharedPoint) set(point protocol.Point) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.point = point
+}
+
+func (p *sharedPoint) get() protocol.Point {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.point
 }
 
 func (s *logWriter) sum() uint64 {
@@ -148,7 +170,8 @@ func (s *logWriter) serve(mail any, post func(any)) (err error) {
 // table's word: unless the entries lead from the mark's anchor to its head, every segment is searched.
 func (s *logWriter) open() (found protocol.Recovered, err error) {
 	var marks wal.Recovered
-	if found.Entries, marks, err = s.openLog(); err != nil {
+	found.Entries, marks, err = s.openLog()
+	if s.noteOwed(); err != nil {
 		return found, err
 	}
 	found.Mark, found.Copy = decodeMark(marks.Mark), decodeMark(marks.Copy)
@@ -160,6 +183,16 @@ func (s *logWriter) open() (found protocol.Recovered, err error) {
 	}
 	s.recordHead(&found.Mark)
 	return found, nil
+}
+
+func (s *logWriter) noteOwed() {
+	var owed protocol.Point
+	if c := s.config; s.log == nil {
+		if mark := decodeMark(wal.PeekMark(c.Marks, c.MarkName, c.Binding, c.WAL)); c.signer.Owns(&mark) {
+			owed = mark.Head.Point()
+		}
+	}
+	s.owed.set(owed)
 }
 
 func (s *logWriter) openLog() (entries []protocol.Entry, marks wal.Recovered, err error) {

@@ -31,7 +31,8 @@ const (
 //
 // Only peers with all their data and no such errors count towards that majority. The
 // checkpointer needs no majority: after the patience it goes on without the file, keeps trying it, and fetches
-// what it lacks. It gives the file up once all its checkpoints are whole without it.
+// what it lacks. It gives the file up once all its checkpoints are whole without it. The log writer needs a
+// majority, but not one that serves, if the mark shows that they have stored as much as this replica.
 //
 // Even then the file is only renamed. No value here can do harm, since [disk.Rescue] reads the
 // file again, and leaves it alone if it can.
@@ -47,8 +48,8 @@ type rescuer struct {
 	// knows what it lacks, and tells its peers so itself.
 	failing atomic.Bool
 	suspect time.Duration
-	// replaced is set by the actor while it has everything that it needs in other files.
-	replaced bool
+	// replaced is set while nothing in the file is needed: all of it is in other files, or on a majority of disks.
+	replaced atomic.Bool
 }
 
 // note takes an error of the actor's disk.
@@ -76,7 +77,7 @@ func (r *rescuer) tick(config *Config, post func(any), directories ...disk.Dir) 
 		return false
 	}
 	scope, patient := disk.Blocks, r.waited < patience
-	if !patient && (r.spared.Load() || r.replaced || config.GiveUpAfter > 0 && r.waited > config.GiveUpAfter) {
+	if !patient && (r.spared.Load() || r.replaced.Load() || config.GiveUpAfter > 0 && r.waited > config.GiveUpAfter) {
 		scope = disk.Directories
 	}
 	if r.pause = rescuePause; patient && !r.spared.Load() {

@@ -114,3 +114,37 @@ func TestAnUnreadableFileThatIsNotNeededDoesNotStopThePeerThatIsBehind(t *testin
 		g.ConvergesWithin(bound)
 	})
 }
+
+func TestAnUnreadableLogDoesNotHoldTheGroupInDoubt(t *testing.T) {
+	variants(t, Options{Replicas: 5}, map[string]int{"the leader's": 0, "a follower's": 1}, func(g *stage, which int) {
+		puts, sick := g.Fill(), g.Cast()[which]
+		puts = append(puts, g.Put("last"))
+		g.Run(time.Second)
+		g.AllowResets()
+		reboot(g.nodes...)
+		lock(sick, &sick.config.Log)
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+	})
+}
+
+func TestAnUnreadableLogThatMayHaveTheLastCopyIsWaitedFor(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		cast := g.Cast()
+		sick, old, behind := cast[0], cast[1], cast[2]
+		before := old.clone()
+		g.CutOff(behind)
+		put := g.Put("feeder/7")
+		g.AllowResets()
+		reboot(g.nodes...)
+		g.Swap(old, before)
+		dir := lock(sick, &sick.config.Log)
+		g.Heal()
+		g.AnswersNothing(40*time.Second, g.nodes...)
+		dir.names = nil
+		g.ConvergesWithin(bound)
+		g.Reads(put)
+	})
+}

@@ -54,6 +54,10 @@ type markFile struct {
 
 const slots = 4
 
+func newMarkFile(directory disk.Dir, name string, c codec, options *Options) markFile {
+	return markFile{directory: directory, name: name, codec: c, slot: c.padded(headerSize + options.LargestMark)}
+}
+
 func (m *markFile) sum() uint64 {
 	return checksum.OfNumbers(xxh3.Hash(m.image), m.sequence, uint64(m.slot), xxh3.HashString(m.name))
 }
@@ -73,17 +77,7 @@ func (m *markFile) recover(copied mark) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the mark: %w", err)
 	}
-	var newest, previous mark
-	for _, candidate := range found {
-		if !newest.exists() || precedes(newest.sequence, candidate.sequence) {
-			newest = candidate
-		}
-	}
-	for _, candidate := range found {
-		if candidate.sequence+1 == newest.sequence {
-			previous = candidate
-		}
-	}
+	previous, newest := lastTwo(found)
 	if newest.exists() && !previous.exists() && copied.exists() && copied.sequence == newest.sequence+1 {
 		previous, newest = newest, copied
 	}
@@ -99,6 +93,34 @@ func (m *markFile) recover(copied mark) ([]byte, error) {
 		return nil, err
 	}
 	return newest.body, nil
+}
+
+// lastTwo returns the newest mark, and the one just before it if that is there.
+func lastTwo(found []mark) (previous, newest mark) {
+	for _, candidate := range found {
+		if !newest.exists() || precedes(newest.sequence, candidate.sequence) {
+			newest = candidate
+		}
+	}
+	for _, candidate := range found {
+		if candidate.sequence+1 == newest.sequence {
+			previous = candidate
+		}
+	}
+	return previous, newest
+}
+
+// PeekMark returns the mark without opening the log, or nil if its file alone does not prove which
+// mark was the last. It changes nothing.
+func PeekMark(marks disk.Dir, markName string, binding [16]byte, options Options) []byte {
+	options.complete()
+	m := newMarkFile(marks, markName, newCodec(binding, options), &options)
+	defer m.close()      //nolint:errcheck // nothing was written
+	found, _ := m.load() // Open reports the error
+	if previous, newest := lastTwo(found); previous.exists() {
+		return newest.body
+	}
+	return nil
 }
 
 // load returns the marks that verify in the file.

@@ -42,11 +42,7 @@ type Visit func(name checksum.Hash, data []byte) (position uint64, keep bool)
 // seat. An error means that the files could not be accessed, never that their content is damaged,
 // and no data has been discarded. Files of another format are refused with [ErrFormat].
 func Open(data, marks disk.Dir, markName string, binding [16]byte, options Options, visit Visit) (*Log, Recovered, error) {
-	options.Block = cmp.Or(options.Block, disk.Block)
-	options.Segment = cmp.Or(options.Segment, 16<<20)
-	options.Spares = cmp.Or(options.Spares, 16)
-	options.Slice = cmp.Or(options.Slice, 512<<10)
-	options.LargestMark = cmp.Or(options.LargestMark, 3<<10)
+	options.complete()
 	c, secret := newCodec(binding, options), options.Secret
 	options.Secret = nil // only the codec needs it
 	l := &Log{
@@ -54,7 +50,7 @@ func Open(data, marks disk.Dir, markName string, binding [16]byte, options Optio
 		options:   options,
 		checksum:  options.sum(),
 		codec:     c,
-		marks:     markFile{directory: marks, name: markName, codec: c, slot: c.padded(headerSize + options.LargestMark)},
+		marks:     newMarkFile(marks, markName, c, &options),
 		index:     map[checksum.Hash]*entry{},
 	}
 	if err := l.scan(visit); err != nil {

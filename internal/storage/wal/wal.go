@@ -14,6 +14,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -62,6 +63,15 @@ type Options struct {
 	// machine's present boot. They may differ from one Open to the next.
 	Run  disk.Dir
 	Boot uint64
+}
+
+// complete fills in the defaults.
+func (o *Options) complete() {
+	o.Block = cmp.Or(o.Block, disk.Block)
+	o.Segment = cmp.Or(o.Segment, 16<<20)
+	o.Spares = cmp.Or(o.Spares, 16)
+	o.Slice = cmp.Or(o.Slice, 512<<10)
+	o.LargestMark = cmp.Or(o.LargestMark, 3<<10)
 }
 
 func (o *Options) sum() uint64 {
