@@ -230,6 +230,18 @@ func (k *checkpointer) abandon() {
 	}
 }
 
+// help does a step of the save for a state machine that waits for it, and reports whether it got on.
+func (k *checkpointer) help() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.checkpoints == nil {
+		return false
+	}
+	k.checkpoints.Save(k.unsaved.swap(nil))
+	_, more := k.checkpoints.Step()
+	return more
+}
+
 // forget drops every snapshot, so that the checkpointer no longer reads the state machine's store.
 func (k *checkpointer) forget() {
 	k.mu.Lock()

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"reflect"
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -57,29 +56,6 @@ func TestKnownBugAStartReadsTheWholeStateBeforeItServes(t *testing.T) {
 	var wrong error
 	if read > size*3/5 {
 		wrong = fmt.Errorf("it read %d bytes before it served a state of %d", read, size)
-	}
-	knownbug.Shows(t, wrong)
-}
-
-// Only a replay gives up a save that ties up too much. Otherwise nothing holds writes back for a disk
-// that is busy, as with healing, and the save keeps an old copy of every chunk that they touch. The
-// bound's fixed 512 MiB is left out here, since it covers such copies only while the state is small.
-func TestKnownBugASaveThatFallsBehindKeepsASecondCopyOfTheState(t *testing.T) {
-	records, r := logged(t), New(founded(t))
-	defer r.Close()
-	posted[any](r, protocol.RetainCheckpoints{})
-	posted[any](r, protocol.Load{LoadID: 1})
-	fill(r, 1)
-	posted[any](r, protocol.Save{})
-	posted[any](r, protocol.RetainCheckpoints{})
-	store := r.stateMachine.store
-	room := reflect.ValueOf(store).Elem().FieldByName("snapshots").Index(0).Elem().FieldByName("room").FieldByName("v")
-	before := room.Int()
-	fill(r, 2)
-	posted[any](r, protocol.Apply{Record: records[0]})
-	var wrong error
-	if kept := before - room.Int(); store.HasCostlySnapshot() && kept > store.Size()/2 {
-		wrong = fmt.Errorf("a save keeps %d MiB of old chunks beside a state of %d MiB", kept>>20, store.Size()>>20)
 	}
 	knownbug.Shows(t, wrong)
 }

@@ -256,3 +256,36 @@ func TestCostlyEntryReportsProgress(t *testing.T) {
 		t.Errorf("progress was reported %d times on the way to %v", reports, a.View().Applied)
 	}
 }
+
+// Nothing else holds writes back for a disk that is busy, and a save keeps an old copy of every chunk that they touch.
+func TestASaveThatFallsBehindKeepsNoSecondCopyOfTheState(t *testing.T) {
+	records := logged(t)
+	for name, capacity := range map[string]int64{"a slow disk": 0, "a full disk": 1} {
+		config := founded(t)
+		config.Checkpoints = disk.NewMemory(capacity)
+		r := New(config)
+		posted[any](r, protocol.RetainCheckpoints{})
+		posted[any](r, protocol.Load{LoadID: 1})
+		store := r.stateMachine.store
+		write := func(with byte) {
+			for i := range byte(160) {
+				store.Put([]byte{'z', i}, bytes.Repeat([]byte{with, i}, 1<<19))
+			}
+			r.stateMachine.State.Root = store.Root()
+		}
+		write(1)
+		posted[any](r, protocol.Save{})
+		posted[any](r, protocol.RetainCheckpoints{})
+		room := reflect.ValueOf(store).Elem().FieldByName("snapshots").Index(0).Elem().FieldByName("room").FieldByName("v")
+		before := room.Int()
+		write(2)
+		posted[any](r, protocol.Apply{Record: records[0]})
+		if kept := before - room.Int(); store.HasCostlySnapshot() && kept > store.Size()*3/10+64<<20 {
+			t.Errorf("%s: a save keeps %d MiB of old chunks beside a state of %d MiB", name, kept>>20, store.Size()>>20)
+		}
+		if saving := r.checkpointer.checkpoints.Report().Saving != (checksum.Hash{}); saving != (capacity == 0) {
+			t.Errorf("%s: it goes on saving: %v", name, saving)
+		}
+		r.Close()
+	}
+}

@@ -17,6 +17,9 @@ const scrubTicks = 400
 // scrubSlice is how many bytes are verified at a time, which takes about a tenth of a millisecond.
 const scrubSlice = 384 << 10
 
+// maxSaveSteps bounds the wait for a save after one entry. A step writes about a megabyte.
+const maxSaveSteps = 128
+
 // lastRoot is the key under which each state stores the root of the previous state. A seal on one
 // root therefore also confirms all earlier roots, and the reads that were answered from them.
 const lastRoot = "p"
@@ -212,8 +215,7 @@ func (m *stateMachine) execute(record *protocol.Record) kv.Outcome {
 	return m.kv.Apply(batches, int(m.config.Seat))
 }
 
-// checkpoint starts the save that a record orders, or abandons a save that holds too much memory
-// because of a replay.
+// checkpoint starts the save that a record orders, and keeps a save from holding too much memory.
 func (m *stateMachine) checkpoint(record *protocol.Apply, saver *checkpointer) {
 	if record.Saves() && !record.Outdated {
 		m.Saved, m.rushed = m.State.Checkpoint(), false
@@ -225,6 +227,14 @@ func (m *stateMachine) checkpoint(record *protocol.Apply, saver *checkpointer) {
 	m.replaying, m.rushed = record.Replayed, m.rushed || record.Replayed
 	if m.rushed && m.store.HasCostlySnapshot() {
 		saver.abandon()
+	}
+	// Otherwise the entries wait for the disk. The leader then orders fewer, or else this replica
+	// falls so far behind that it replays.
+	for step := 0; m.store.Overdrawn(); step++ {
+		if m.config.Working(); step == maxSaveSteps || !saver.help() {
+			saver.forget()
+			break
+		}
 	}
 }
 

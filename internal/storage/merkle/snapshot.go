@@ -66,6 +66,24 @@ func (s *Store) HasCostlySnapshot() bool {
 	return slices.ContainsFunc(s.snapshots, func(p *Snapshot) bool { return p.Costly() && int(p.released.Load()) < len(p.blocks) })
 }
 
+// Overdrawn reports whether the old chunks that are kept for a snapshot have come to three tenths of the
+// store and 64 MiB, which is all that the bound on memory has room for. It first frees those that have been read.
+func (s *Store) Overdrawn() bool {
+	if s.err != nil {
+		return false
+	}
+	defer s.catch()
+	overdrawn := func(p *Snapshot) bool { return p.room.Load() < -(s.size/10 + 32<<20) }
+	if !slices.ContainsFunc(s.snapshots, overdrawn) {
+		return false
+	}
+	s.endRun()
+	for range len(s.blocks)/reclaimedAtOnce + 1 {
+		s.reclaim()
+	}
+	return slices.ContainsFunc(s.snapshots, func(p *Snapshot) bool { return overdrawn(p) && int(p.released.Load()) < len(p.blocks) })
+}
+
 // AppendBlob appends a blob to a buffer, and checks the copy against the hash
 // that the caller has from the blob's parent.
 func (p *Snapshot) AppendBlob(to []byte, height int, number uint32, hash checksum.Hash) ([]byte, error) {
@@ -104,11 +122,13 @@ func (s *Store) shared(slot uint32, b block) bool {
 	return false
 }
 
+const reclaimedAtOnce = 1024
+
 // reclaim frees old chunks that readers have released, a few at a time so that
 // no write waits long.
 func (s *Store) reclaim() {
 	for i, p := range s.snapshots {
-		end := min(int(p.released.Load()), int(p.reclaimed)+1024, len(p.blocks))
+		end := min(int(p.released.Load()), int(p.reclaimed)+reclaimedAtOnce, len(p.blocks))
 		for int(p.reclaimed) < end {
 			slot := p.reclaimed
 			p.reclaimed++
