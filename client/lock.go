@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
 
@@ -25,7 +24,7 @@ type LockOptions struct {
 // Lock is a lock that is held. Waiters get it in the order in which they came.
 //
 // Each holder and waiter has a key under name + "/", as with etcd's locks, which
-// these exclude. Once a group has lost data there is also name + ".epoch".
+// these exclude.
 type Lock struct {
 	client *Client
 	lease  *Lease
@@ -119,18 +118,17 @@ func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) erro
 				return err
 			}
 		default:
-			if settled, err := l.settle(ctx, queue.Results[1], grace); err != nil || settled {
+			if settled, err := l.settle(ctx, queue.Stamp.Epoch, grace); err != nil || settled {
 				return cmp.Or(err, l.lease.Err())
 			}
 		}
 	}
 }
 
-// look reads, if the lock's own key is still there, the key just ahead of it in
-// the queue and the marker.
+// look reads, if the lock's own key is still there, the key just ahead of it in the queue.
 func (l *Lock) look(ctx context.Context) (Result, error) {
 	for below := l.token; ; {
-		op := If(l.Held()).Then(List(Prefix(l.name+"/")).KeysOnly().Descending().Limit(1), Get(l.marker()))
+		op := If(l.Held()).Then(List(Prefix(l.name+"/")).KeysOnly().Descending().Limit(1))
 		request := op.request()
 		ahead := request.GetTxn().Success[0].GetRange()
 		ahead.SortTarget, ahead.MaxCreateRevision = pb.SortTarget_SORT_TARGET_CREATE, int64(below-1)
@@ -138,12 +136,11 @@ func (l *Lock) look(ctx context.Context) (Result, error) {
 		switch {
 		case err != nil || !queue.Succeeded:
 			return queue, err
-		case len(queue.Results) != 2:
+		case len(queue.Results) != 1:
 			return queue, pb.Error_ERROR_MALFORMED
 		case !strings.HasSuffix(queue.Results[0].Entry().Key, markerSuffix):
 			return queue, nil
 		}
-		// The marker of the lock "a/b" lies in the queue of "a", and never leaves.
 		below = queue.Results[0].Entry().Created
 	}
 }
@@ -157,38 +154,35 @@ func (l *Lock) awaitChange(ctx context.Context, key string, after Stamp) error {
 	return nil
 }
 
-// marker is the key that names the last epoch whose grace has been waited out,
-// so that not every later holder has to wait again.
-func (l *Lock) marker() string { return l.name + markerSuffix }
-
+// markerSuffix ends the keys that earlier versions left after a loss. That of the lock "a/b" lies in
+// the queue of "a", and never leaves.
 const markerSuffix = ".epoch"
 
-// settle reports whether no forgotten holder can still be at work. If one can,
-// it waits, and the queue has to be looked at again.
-func (l *Lock) settle(ctx context.Context, marker Result, grace time.Duration) (bool, error) {
-	// Without a good marker, every epoch since the group's first is in question.
-	settled, _ := strconv.ParseUint(string(marker.Value()), 10, 64)
-	if settled == 0 || settled > marker.Stamp.Epoch {
-		settled = 1
-	}
-	if settled == marker.Stamp.Epoch {
+// settleInterval is about how often the group brings its time since a loss up to date.
+const settleInterval = 500 * time.Millisecond
+
+// settle reports whether no forgotten holder can still be at work in an epoch. If one can,
+// it waits for a while, and the queue has to be looked at again.
+func (l *Lock) settle(ctx context.Context, epoch uint64, grace time.Duration) (bool, error) {
+	if epoch == 1 {
 		return true, nil
 	}
-	change, err := l.client.Since(ctx, Stamp{Epoch: settled})
-	if err != nil || change == nil || change.To.Epoch != marker.Stamp.Epoch {
+	response, err := l.client.Ask(ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: new(pb.EpochsRequest)}})
+	change := EpochChange{From: Stamp{Epoch: 1}, To: stampOf(response), Epochs: convert(response.GetEpochs().GetEpochs(), epochOf)}
+	if err != nil || change.To.Epoch != epoch {
 		return false, err
-	}
-	if !change.Lossy() {
-		return true, nil
 	}
 	// A forgotten holder's last good renewal was before the epoch opened, and so
 	// before this client first saw it.
 	l.client.mutex.Lock()
 	seen := l.client.witness.epochSeen
 	l.client.unlock()
-	if err := sleep(ctx, time.Until(seen.Add(grace))); err != nil {
+	left := grace - max(time.Since(seen), time.Duration(response.GetEpochs().GetIntactMillis())*time.Millisecond)
+	if !change.Lossy() || left <= 0 {
+		return true, nil
+	}
+	if err := sleep(ctx, min(left, settleInterval)); err != nil {
 		return false, fmt.Errorf("keelhaul: waiting out a reset that lost data: %w", err)
 	}
-	_, err = l.client.Put(ctx, l.marker(), strconv.AppendUint(nil, change.To.Epoch, 10))
-	return false, err
+	return false, nil
 }

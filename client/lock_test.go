@@ -131,13 +131,38 @@ func TestALockThatAResetForgotHasNoSecondHolder(t *testing.T) {
 		if waited := time.Since(reset); waited < options.TTL || forgotten.Err() == nil || next.Token() <= forgotten.Token() {
 			t.Fatalf("waited %v; the old holder has %v; tokens %d, %d", waited, forgotten.Err(), forgotten.Token(), next.Token())
 		}
+		time.Sleep(2 * settleInterval)
 		if err := next.Unlock(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		// Neither that epoch nor a harmless one makes a newcomer wait again.
 		g.NewEpoch(false)
-		if _, err := connect(t, g).Lock(t.Context(), "lock", LockOptions{Grace: time.Hour}); err != nil {
+		took := func() time.Duration {
+			began := time.Now()
+			defer lock(t, connect(t, g), options).Unlock(t.Context())
+			return time.Since(began)
+		}
+		if waited := took(); waited >= settleInterval {
+			t.Errorf("a newcomer waited %v", waited)
+		}
+		g.NewEpoch(true)
+		if g.NewEpoch(false); took() < options.TTL {
+			t.Error("the time before a loss counted towards its grace")
+		}
+	})
+}
+
+// A key that stayed under "jobs/" would hold etcd's lock "jobs" for ever.
+func TestALockLeavesNoKeyBehindAfterALoss(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g)
+		g.NewEpoch(true)
+		l, err := c.Lock(t.Context(), "jobs/nightly", LockOptions{})
+		if err != nil || l.Unlock(t.Context()) != nil {
 			t.Fatal(err)
+		}
+		if left := do(t, c, List(Prefix("jobs"))); left.Found() {
+			t.Error(left.Entries)
 		}
 	})
 }
@@ -146,6 +171,7 @@ func TestTheMarkerOfOneLockDoesNotHoldAnother(t *testing.T) {
 	g := startGroup(t, 1)
 	c := connect(t, g)
 	g.NewEpoch(true)
+	do(t, c, Put("feeder/7"+markerSuffix, nil))
 	for _, name := range []string{"feeder/7", "feeder"} {
 		l, err := c.TryLock(t.Context(), name, LockOptions{Grace: time.Millisecond})
 		if err != nil {

@@ -51,6 +51,7 @@ func (m *Machine) Reset(r Reset) Outcome {
 			record.PreviousEpoch, record.PreviousIndex = epoch, kept
 		}
 	}
+	intact := m.intactMillis()
 	sane := hasMeta && len(lost) == 0 && index < r.Horizon && epoch < r.Epoch
 	if m.meta.restoring != 0 && m.endRestore(record, r.Horizon, len(lost) == 0) {
 		lost = []merkle.Range{{}}
@@ -66,8 +67,26 @@ func (m *Machine) Reset(r Reset) Outcome {
 	m.meta.longestTTL = maxTTL // the first cohort has every lease
 	record.LostKeys, record.LostLeases = lostKeys(lost), len(clip(lost, leases)) > 0
 	record.Lossy = r.Lossy || len(record.LostKeys) > 0 || record.LostLeases
+	if record.Lossy || !sane {
+		intact = 0
+	}
+	m.store.Put(m.intactKey(), appendNumbers(nil, intact))
 	m.saveEpoch(record)
 	return m.finish(Outcome{Changes: m.finishChanges(m.meta.index + 1)})
+}
+
+// intactKey is that of a row with the time that was known, when this epoch opened, to have passed since the last loss.
+func (m *Machine) intactKey() []byte { return m.key(metadata, []byte("intact")) }
+
+// intactMillis adds the age of the first cohort, which a reset makes last for the whole epoch.
+func (m *Machine) intactMillis() int64 {
+	row, _ := m.store.Get(m.intactKey())
+	in := reader{rest: row}
+	before := saneAge(in.number())
+	if list := m.cohorts(); len(list) > 0 {
+		return saneAge(before + list[0].age)
+	}
+	return before
 }
 
 // clip returns the parts of some ranges that lie in a table, as its clients' keys.
@@ -132,7 +151,7 @@ func (m *Machine) saveEpoch(record *pb.Epoch) {
 }
 
 func (m *Machine) listEpochs(after uint64) *pb.EpochsResponse {
-	response := new(pb.EpochsResponse)
+	response := &pb.EpochsResponse{IntactMillis: m.intactMillis()}
 	m.scan(epochs.all(), func(_, row []byte) bool {
 		if record := new(pb.Epoch); record.UnmarshalVT(row) == nil && record.Epoch > after {
 			response.Epochs = append(response.Epochs, record)

@@ -1706,7 +1706,10 @@ type EpochsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first. Only the latest are kept, and a reset can lose earlier
 	// records too: if previous_epoch does not link up, assume loss.
-	Epochs        []*Epoch `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	Epochs []*Epoch `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// At least so many milliseconds have passed since the last epoch that lost writes.
+	// A majority has timed them. They are brought up to date while there are leases.
+	IntactMillis  int64 `protobuf:"varint,2,opt,name=intact_millis,json=intactMillis,proto3" json:"intact_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1746,6 +1749,13 @@ func (x *EpochsResponse) GetEpochs() []*Epoch {
 		return x.Epochs
 	}
 	return nil
+}
+
+func (x *EpochsResponse) GetIntactMillis() int64 {
+	if x != nil {
+		return x.IntactMillis
+	}
+	return 0
 }
 
 // Epoch is the record of one reset.
@@ -2036,9 +2046,10 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\fR\x04list\"%\n" +
 	"\rEpochsRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\"<\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\"a\n" +
 	"\x0eEpochsResponse\x12*\n" +
-	"\x06epochs\x18\x01 \x03(\v2\x12.keelhaul.v1.EpochR\x06epochs\"\xd2\x02\n" +
+	"\x06epochs\x18\x01 \x03(\v2\x12.keelhaul.v1.EpochR\x06epochs\x12#\n" +
+	"\rintact_millis\x18\x02 \x01(\x03R\fintactMillis\"\xd2\x02\n" +
 	"\x05Epoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12%\n" +

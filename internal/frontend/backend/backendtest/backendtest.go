@@ -210,6 +210,9 @@ func (b *Backend) expire(elapsed time.Duration) {
 	if votes := b.machine.Tick(elapsed); votes != nil {
 		b.apply(votes)
 	}
+	if claims := b.machine.Claim(); claims != nil {
+		b.apply(claims)
+	}
 }
 
 // apply takes a batch of one request.
