@@ -144,15 +144,18 @@ func (c *Client) Ask(ctx context.Context, request *pb.Request) (response *pb.Res
 }
 
 // Close ends every call and watch with [ErrClosed], and stops renewing leases,
-// which then run out. It must not be called from one of the client's callbacks.
+// which then run out. It waits briefly for the group to end the client's session.
+// It must not be called from one of the client's callbacks.
 func (c *Client) Close() error {
 	c.mutex.Lock()
 	c.closed = true
 	for c.calls.oldest != nil {
 		c.giveUp(c.calls.oldest, ErrClosed)
 	}
+	closing := c.closeSession(time.Now())
 	c.alarm.stop()
 	c.unlock()
+	closing()
 	c.end()
 	c.goroutines.Wait()
 	return nil

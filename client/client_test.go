@@ -132,6 +132,23 @@ func TestCallsAreBoundedAndEndWithTheirContextOrTheClient(t *testing.T) {
 	}
 }
 
+func TestAClientThatClosesEndsItsSession(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c, unheard := connect(t, g), connect(t, g)
+		do(t, c, Put("k", nil))
+		do(t, unheard, Put("k", nil))
+		c.Close()
+		if status, err := unheard.Ask(t.Context(), &pb.Request{Op: &pb.Request_Status{Status: new(pb.StatusRequest)}}); status.GetStatus().GetSessions() != 1 {
+			t.Error(status, err)
+		}
+		g.Set(faults{Paused: true})
+		began := time.Now()
+		if unheard.Close(); time.Since(began) > farewellTime {
+			t.Errorf("it waited %v for a silent group", time.Since(began))
+		}
+	})
+}
+
 func TestAnUnreachableGroupIsExplained(t *testing.T) {
 	c, _ := New(Config{Endpoints: []string{"http://127.0.0.1:1/"}, Timeout: 500 * time.Millisecond})
 	defer c.Close()

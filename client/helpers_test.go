@@ -31,6 +31,7 @@ func startGroup(t testing.TB, replicas int) *nativetest.Group {
 // computes. It is for tests that a stall of the machine would fail.
 func simulate(t *testing.T, replicas int, test func(*testing.T, *nativetest.Group)) {
 	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // a slow replica may still have a closing client's last request
 		g := nativetest.StartInMemory(replicas)
 		t.Cleanup(g.Close)
 		test(t, g)

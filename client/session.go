@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -139,6 +140,32 @@ func (c *Client) report(now time.Time) {
 	}
 	c.calls.add(report)
 	c.dispatch(report, now)
+}
+
+// farewellTime is how long a client that closes waits for the group.
+const farewellTime = 250 * time.Millisecond
+
+// closeSession asks the group, once, to end the session. Sessions never expire, so those of many
+// short-lived clients would push out those of live ones. The result waits for the reply, without the mutex.
+func (c *Client) closeSession(now time.Time) (wait func()) {
+	s := c.session
+	if c.session = (session{}); s.epoch == 0 {
+		return func() {}
+	}
+	ctx, answered := context.WithTimeout(c.life, farewellTime)
+	farewell := &call{
+		ctx: ctx, floor: c.witness.newest,
+		request: pb.WrapRequest(&pb.Request{Op: &pb.Request_SessionClose{SessionClose: &pb.SessionCloseRequest{Id: s.id, Epoch: s.epoch}}}),
+		done:    func(*pb.Response, error) { answered() },
+	}
+	c.calls.add(farewell)
+	c.dispatch(farewell, now)
+	return func() {
+		<-ctx.Done()
+		c.mutex.Lock()
+		defer c.unlock()
+		c.giveUp(farewell, ErrClosed)
+	}
 }
 
 func endsSession(code pb.Error) bool {
