@@ -219,6 +219,16 @@ func (m *Machine) endRestore(epoch *pb.Epoch, horizon uint64, whole bool) (repla
 	return epoch.Restore.Complete
 }
 
+// DropRestore opens the state again on its old keys, outside the log. It is for the export of a history
+// that was set aside during a restore, and so will never have its reset.
+func (m *Machine) DropRestore() {
+	if m.begin(); m.Restoring() {
+		m.endRestore(new(pb.Epoch), 0, false)
+		m.drop(allStaged)
+		m.saveMeta()
+	}
+}
+
 // installStaged replaces every key and lease. It frees the staged rows as it goes, so it needs
 // no more memory than the state had before.
 func (m *Machine) installStaged() {

@@ -65,6 +65,7 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 			r.Lost = epochs[0]
 		}
 	}
+	m.kv.DropRestore()
 	return r, nil
 }
 

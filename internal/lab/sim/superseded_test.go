@@ -397,6 +397,22 @@ func TestWritesPastALostPieceAreSetAside(t *testing.T) {
 	})
 }
 
+func TestHistoryThatWasSetAsideDuringARestoreCanBeExported(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		saved, cast := g.Fill(), g.Cast()
+		begin := &pb.RestoreRequest{Id: 1, Step: &pb.RestoreRequest_Begin{Begin: &pb.Summary{Epoch: 1, Index: 1}}}
+		cast[0].post(protocol.Submit{Ticket: 1, Data: kv.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Restore{Restore: begin}}))})
+		g.Demand(g.RunUntil(time.Second, func() bool { return cast[2].view().Restoring }), "no restore has begun")
+		g.AllowResets()
+		g.CutOff(cast[2])
+		g.Wipe(cast[:2]...)
+		g.ConvergesWithin(bound)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Exports(cast[2:], saved...)
+	})
+}
+
 func putValues(records []protocol.Record) string {
 	var values strings.Builder
 	for _, record := range records {
