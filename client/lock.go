@@ -128,7 +128,7 @@ func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) erro
 // look reads, if the lock's own key is still there, the key just ahead of it in the queue.
 func (l *Lock) look(ctx context.Context) (Result, error) {
 	for below := l.token; ; {
-		op := If(l.Held()).Then(List(Prefix(l.name+"/")).KeysOnly().Descending().Limit(1))
+		op := If(l.Held()).Then(List(Prefix(l.name + "/")).KeysOnly().Descending().Limit(1))
 		request := op.request()
 		ahead := request.GetTxn().Success[0].GetRange()
 		ahead.SortTarget, ahead.MaxCreateRevision = pb.SortTarget_SORT_TARGET_CREATE, int64(below-1)
