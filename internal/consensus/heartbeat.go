@@ -125,6 +125,7 @@ func (n *Node) onHeartbeat(from Seat, h *Heartbeat) {
 	// this heartbeat is not from long ago.
 	delay := env.beat - h.Echo
 	if delay >= uint64(peerTimeout) {
+		n.peers.onLateEcho(from, h.Echo, delay)
 		return
 	}
 	if route.isHub && (newProbe || n.peers.seats[from].vote != h.Vote || len(h.Confirmations) > 0) {

@@ -22,6 +22,9 @@ type peerTable struct {
 type peer struct {
 	// silence is the time since the peer last echoed a recent beat, and delay is how old that beat was.
 	silence, delay ticks
+	// echo is the last beat that the peer echoed too late to count, and sinceLate how long ago that echo first came.
+	echo      uint64
+	sinceLate ticks
 	// heard is the highest log position that this replica knew of at that moment.
 	heard uint64
 	// beat and probe are the peer's latest, which this replica echoes.
@@ -44,7 +47,7 @@ func (p *peer) promising() bool { return p.vote.Promise != p.status.Promised }
 
 func newPeerTable() (t peerTable) {
 	for seat := range t.seats {
-		t.seats[seat] = peer{silence: maxTicks, age: maxTicks}
+		t.seats[seat] = peer{silence: maxTicks, sinceLate: maxTicks, age: maxTicks}
 	}
 	return t
 }
@@ -64,6 +67,7 @@ func (t *peerTable) where(env *environment, test func(Seat, *peer) bool) (seats 
 func (t *peerTable) tick(env *environment) {
 	for seat := range env.size() {
 		t.seats[seat].silence.up()
+		t.seats[seat].sinceLate.up()
 		t.seats[seat].age.up()
 		t.seats[seat].latestAge.up()
 	}
@@ -186,6 +190,13 @@ func (t *peerTable) onBeat(from Seat, h *Heartbeat) (newProbe bool) {
 func (t *peerTable) onEcho(from Seat, vote *Vote, delay ticks, bestPosition uint64) {
 	p := &t.seats[from]
 	p.silence, p.vote, p.heard, p.delay = 0, *vote, bestPosition, delay
+}
+
+// onLateEcho notes that the link to a peer works in both directions, though behind a long queue.
+func (t *peerTable) onLateEcho(from Seat, echo, delay uint64) {
+	if p := &t.seats[from]; echo != p.echo && delay < uint64(slowestReply) {
+		p.echo, p.sinceLate = echo, 0
+	}
 }
 
 // onStatus keeps a status. A new request for pre-votes is answered at once.

@@ -29,6 +29,8 @@ type query struct {
 	signature Signature
 	data      []byte
 	age       ticks
+	// roster is that by which the votes for the point were counted.
+	roster Roster
 	// running is set once the query has been sent to the state machine.
 	running bool
 }
@@ -84,8 +86,14 @@ func (r *readIndex) drawProbe(env *environment) {
 func (r *readIndex) advance(env *environment, votes voteCounter, log *chainLog, state *applier) {
 	for i := range r.queries {
 		q := &r.queries[i]
+		// The log that leads to the point may show that one of its voters had been replaced. If that
+		// voter's machine is still running, its vote says nothing of what its successor has acknowledged.
+		if q.hasPoint() && !q.running && q.roster != log.tip().Roster && q.verifies(env) {
+			q.After = Point{}
+			q.sign(env)
+		}
 		if after, ok := q.point(env, votes); ok && q.verifies(env) {
-			q.After = after
+			q.After, q.roster = after, log.tip().Roster
 			q.sign(env)
 		}
 		applied := q.hasPoint() && !q.After.Above(state.State.Point) && state.onChain(log)

@@ -246,10 +246,15 @@ func (t *resetTimer) waitedEnough(env *environment, peers *peerTable, group []Re
 }
 
 // waitedFor reports whether each of the seats has been awaited for longer than a time. A seat
-// that has just gone silent gets the grace afresh, even if its disk has long taken no writes.
+// that has just gone silent gets the grace afresh, even if its disk has long taken no writes. A seat whose
+// echoes come late gets two minutes more, since the queue on its link may be the very data that it is sending.
 func (t *resetTimer) waitedFor(env *environment, peers *peerTable, seats Seats, wait ticks) bool {
 	present := peers.present(env)
 	return seats&peers.where(env, func(seat Seat, p *peer) bool {
-		return t.awaited[seat] <= wait || !present.Has(seat) && p.silence <= min(wait, bootGrace) && !t.lives[seat].looping()
+		if t.awaited[seat] <= wait {
+			return true
+		}
+		queued := p.sinceLate < resetGrace/2 && t.awaited[seat]-wait < maxTicks
+		return !present.Has(seat) && (queued || p.silence <= min(wait, bootGrace)) && !t.lives[seat].looping()
 	}) == 0
 }
