@@ -29,7 +29,7 @@
 //	outbox.go       this replica's own batches, until they have been applied
 //	confirmer.go    which results a majority has confirmed (and divergence.go)
 //	readindex.go    when a read may run
-//	fetcher.go      whom to ask for missing records (and late.go)
+//	fetcher.go      whom to ask for missing records (and late.go, shun.go)
 //	resettimer.go   whether a reset is due (decision.go has the rule)
 //	leadership.go   this replica's candidacy or leadership (and proposals.go)
 //

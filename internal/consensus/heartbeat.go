@@ -128,6 +128,9 @@ func (n *Node) onHeartbeat(from Seat, h *Heartbeat) {
 		n.peers.onLateEcho(from, h.Echo, delay)
 		return
 	}
+	if n.shunning.seats().Has(from) {
+		return
+	}
 	if route.isHub && (newProbe || n.peers.seats[from].vote != h.Vote || len(h.Confirmations) > 0) {
 		n.hub.onNews(from)
 		n.peers.owe(env, env.all())

@@ -24,6 +24,7 @@ type Node struct {
 	confirmer   confirmer
 	reads       readIndex
 	fetcher     fetcher
+	shunning    shunning
 	resets      resetTimer
 	leadership  leadership
 }
@@ -122,7 +123,8 @@ func (n *Node) onTick(tick Tick) {
 		return
 	}
 	n.mark.listen(env, &n.peers, n.checkpoints.reported, n.log.tip().Position != 0, n.leaderHeard())
-	n.log.tickGaps(n.peers.present(env), n.fetcher.longestWait())
+	n.log.tickGaps(n.peers.present(env)|n.shunning.seats(), n.fetcher.longestWait())
+	n.shunning.tick(env, &n.peers, &n.log, n.fetcher.patience() > resetGrace)
 	n.fetcher.tick(n.fetchView())
 	couldElect := n.resets.decision == Elect
 	n.resets.tick(env, &n.peers, &n.mark, &n.leader, &n.checkpoints, &n.log)
@@ -168,6 +170,7 @@ func (n *Node) onReceived(from Seat, message Message) {
 	case *FetchedPart:
 		n.onFetchedPart(&message.Fetched)
 	case *Fetched:
+		n.shunning.onAnswer(from)
 		n.onFetched(from, message)
 	}
 }
@@ -219,6 +222,6 @@ func (n *Node) votes() voteCounter {
 func (n *Node) fetchView() fetchView {
 	return fetchView{
 		env: &n.env, peers: &n.peers, inbox: &n.inbox, log: &n.log, ballot: n.mark.promised(), trustsLeader: n.leader.trusted(),
-		working: n.resets.working(&n.env, &n.peers), needsCheckpoint: n.log.needsCheckpoint(&n.checkpoints),
+		working: n.resets.working(&n.env, &n.peers) | n.shunning.seats()&n.env.all(), needsCheckpoint: n.log.needsCheckpoint(&n.checkpoints),
 	}
 }

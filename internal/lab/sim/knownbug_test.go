@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
@@ -39,6 +40,19 @@ func TestKnownBugMajorityDoesNotServeWhileAPossibleHolderIsAbsent(t *testing.T) 
 		g.Heal()
 		g.Start(cast[0])
 		g.ConvergesWithin(bound)
+	})
+}
+
+// The same holds if the replica is heard, but its last entry cannot be had: two old disks would hide that write.
+func TestKnownBugARollCallWaitsForAPossibleHolderWhoseDataNeverArrives(t *testing.T) {
+	tell(t, Options{Replicas: 5}, func(g *stage) {
+		put, cast := g.WithholdLastEntry(false)
+		g.Should(g.CommitsWithin(bound, cast[1]), "four of five are up and connected, and commit nothing within %v", bound)
+		g.Demand(cast[1].view().State == consensus.StateDoubt, "they do not say that they are in doubt")
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Reads(put)
+		g.KeptItsEpoch()
 	})
 }
 

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
@@ -114,5 +116,90 @@ func TestEmptyAndFullDiskDoesNotHoldUpAReset(t *testing.T) {
 		full.checkpoints.SetCapacity(0)
 		g.Heal()
 		g.ConvergesWithin(bound)
+	})
+}
+
+// OnlyHeartbeatsFrom loses everything else that a replica sends.
+func (g *stage) OnlyHeartbeatsFrom(sick *node) {
+	g.network.tamper = func(from, _ *node, message protocol.Message) protocol.Message {
+		if _, ok := message.(*protocol.Heartbeat); !ok && from == sick {
+			return nil
+		}
+		return message
+	}
+}
+
+// CommitsWithin sends a put through a replica every second, and reports whether any was answered.
+func (g *stage) CommitsWithin(limit time.Duration, through *node) bool {
+	var probes []*operation
+	served := func() bool {
+		return slices.ContainsFunc(probes, func(o *operation) bool { return o.outcome == answered })
+	}
+	for end := g.now + limit; g.now < end && !served() && g.failure == nil; g.Run(time.Second) {
+		probes = append(probes, g.put(through, "probe"))
+	}
+	return served()
+}
+
+// WithholdLastEntry leaves the leader alone with an entry, which nobody was told is committed. Its heartbeats arrive, but
+// its data does not. Then a majority is wiped, or all boot.
+func (g *stage) WithholdLastEntry(wipe bool) (put *operation, cast []*node) {
+	g.AllowResets()
+	put = g.Put("feeder/7")
+	g.ConvergesWithin(time.Second)
+	cast = g.Cast()
+	g.OnlyHeartbeatsFrom(cast[0])
+	g.put(cast[0], "orphan")
+	g.Run(100 * time.Millisecond)
+	if wipe {
+		g.Wipe(cast[len(cast)-g.majority():]...)
+	} else {
+		g.Blackout()
+		g.OnlyHeartbeatsFrom(cast[0])
+		g.Start(cast...)
+	}
+	return put, cast
+}
+
+func TestLeaderWhoseDataNeverArrivesCountsAsAbsent(t *testing.T) {
+	story := func(wipe bool) func(*stage) {
+		return func(g *stage) {
+			put, cast := g.WithholdLastEntry(wipe)
+			g.Demand(g.CommitsWithin(bound, cast[1]), "all but one are up and connected, and commit nothing within %v", bound)
+			g.Heal()
+			g.ConvergesWithin(bound)
+			g.Reads(put)
+		}
+	}
+	t.Parallel()
+	t.Run("in a reset", func(t *testing.T) { tell(t, Options{Replicas: 5}, story(true)) })
+	t.Run("in a reset of nine", func(t *testing.T) { tell(t, nine, story(true)) })
+	t.Run("in a roll call that may give up", func(t *testing.T) { tell(t, Options{Replicas: 5, GiveUpAfter: 15 * time.Second}, story(false)) })
+	t.Run("in a roll call with precautions", func(t *testing.T) { tell(t, withPrecautions, story(false)) })
+}
+
+// The write is acknowledged, and only the sick replica has it now. However long that takes, it must not be left behind.
+func TestReplicaWhoseDataNeverArrivesIsWaitedForIfItMayHaveTheLastCopy(t *testing.T) {
+	variants(t, nine, map[string]bool{"its fellows are wiped": true, "its fellows have old disks": false}, func(g *stage, wiped bool) {
+		g.AllowResets()
+		cast := g.Cast()
+		put, before := g.WriteOnlyOnFive(cast)
+		if wiped {
+			g.Run(100 * time.Millisecond)
+		}
+		g.Blackout()
+		for i := 1; i < 5; i++ {
+			cast[i].restore(before[i])
+		}
+		for i := 1; wiped && i < 6; i++ {
+			cast[i].restore(emptyDisks())
+		}
+		g.Heal()
+		g.OnlyHeartbeatsFrom(cast[0])
+		g.Start(cast...)
+		g.AnswersNothing(bound, cast[1:]...)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Reads(put)
 	})
 }
