@@ -266,3 +266,31 @@ func TestRottenClockReadingNamesNoEpoch(t *testing.T) {
 		g.Demand(epoch <= uint64(n.clock())/1e6, "epoch %d is ahead of the clock", epoch)
 	})
 }
+
+// The founders are blank until they have fetched the state, so the grounds for the reset remain when its leader falters.
+func TestLeaderThatFaltersWhileFoundersFetchCostsNoSecondEpoch(t *testing.T) {
+	variants(t, nine, map[string]bool{"it pauses": false, "it restarts": true}, func(g *stage, restarts bool) {
+		g.PutMany(300)
+		puts := g.Fill()
+		g.AllowResets()
+		g.network.perByte = 150 * time.Microsecond
+		g.Wipe(g.Cast()[:5]...)
+		g.Demand(g.RunUntil(bound, func() bool { return g.resets() > 0 }), "no reset")
+		g.Run(50 * time.Millisecond)
+		leader := g.nodes[g.Mark(g.nodes[0]).Promise.Ballot.Seat]
+		if restarts {
+			leader.kill()
+			leader.start()
+		} else {
+			leader.paused = true
+			g.Run(300 * time.Millisecond)
+			leader.resume()
+		}
+		g.Run(time.Second)
+		g.Demand(!g.agrees(), "the refill is over too soon for this story")
+		g.network.perByte = 0
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.ResetOnce()
+	})
+}
