@@ -104,7 +104,12 @@ func (f *fetcher) fetch(v fetchView) (requests []gapRequest) {
 			if untried&likely != 0 && gap.age < 2*fetchTimeout {
 				untried &= likely
 			}
-			ask(1<<env.anyOf(cmp.Or(untried&^gap.asked, untried)), gap, f.timeout(gap, delay))
+			seats := Seats(1) << env.anyOf(cmp.Or(untried&^gap.asked, untried))
+			// The last peers to be asked may never answer, and one that refused may have the record by now.
+			if refusers := others & gap.refused; refusers != 0 && gap.asked.Includes(untried) {
+				seats = seats.With(env.anyOf(refusers)).With(env.anyOf(cmp.Or(refusers&v.holders(gap), refusers)))
+			}
+			ask(seats, gap, f.timeout(gap, delay))
 		default:
 			ask(others, gap, oneSecond)
 		}

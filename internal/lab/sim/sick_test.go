@@ -203,3 +203,38 @@ func TestReplicaWhoseDataNeverArrivesIsWaitedForIfItMayHaveTheLastCopy(t *testin
 		g.Reads(put)
 	})
 }
+
+// The followers all lack a batch, and say so to each other. Then all but one get it from the leader.
+func TestPeerThatOnceLackedARecordIsAskedAgain(t *testing.T) {
+	variants(t, Options{Replicas: 5}, map[string]int{"one is left": 1, "two are left": 2}, func(g *stage, left int) {
+		g.Put("feeder/6")
+		g.ConvergesWithin(time.Second)
+		cast := g.Cast()
+		var held []packet
+		g.network.tamper = func(from, to *node, message protocol.Message) protocol.Message {
+			switch message := message.(type) {
+			case *protocol.Batch, *protocol.Fetched, *protocol.FetchedPart:
+				if from == cast[0] {
+					held = append(held, packet{from: from.seat, to: to.seat, bytes: protocol.Encode(nil, message)})
+					return nil
+				}
+			case *protocol.Heartbeat:
+				without := *message
+				without.Batches = nil
+				return &without
+			}
+			return message
+		}
+		put := g.put(cast[0], "feeder/7")
+		g.Run(1800 * time.Millisecond)
+		for _, p := range held {
+			if seatsOf(cast[1+left:]...).Has(p.to) {
+				g.enclose(p).happen(g.Group)
+			}
+		}
+		g.await(put)
+		g.ConvergesWithin(10 * time.Second)
+		g.Heal()
+		g.Reads(put)
+	})
+}
