@@ -24,7 +24,7 @@ func (f *fetcher) patience() ticks {
 	if f.tookCheck != ^f.took {
 		return 0
 	}
-	return 2 * min(f.took, slowestReply/2)
+	return 3 * min(f.took, slowestReply/3)
 }
 
 func (f *fetcher) longestWait() ticks { return max(fetchBackoff, f.patience()) }

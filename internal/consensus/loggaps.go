@@ -315,12 +315,12 @@ func (l *chainLog) onAnswered(from Seat, reply *Fetched) (took ticks) {
 	return took
 }
 
-// onRepeatedAnswer takes a reply that no gap was waiting for. What that peer
-// has been asked since was queued behind the reply, so its time begins only now.
-func (l *chainLog) onRepeatedAnswer(from Seat, patience ticks) {
+// onRepeatedAnswer takes a reply that no gap was waiting for. The replies that are
+// awaited were queued behind it, or shared the link with it, so their time begins again.
+func (l *chainLog) onRepeatedAnswer(patience ticks) {
 	for _, it := range l.gaps {
-		if it.asked.Has(from) {
-			it.wait, it.pending = max(it.wait, patience), 0
+		if it.asked != 0 {
+			it.wait = max(it.wait, patience)
 		}
 	}
 }

@@ -97,7 +97,7 @@ func (n *Node) onFetched(from Seat, reply *Fetched) {
 	}
 	n.fetcher.onFetched(reply, took)
 	if fromPeer && took == 0 && isLarge(reply) {
-		n.log.onRepeatedAnswer(from, n.fetcher.patience())
+		n.log.onRepeatedAnswer(n.fetcher.patience())
 	}
 	for i := range reply.Records {
 		record := &reply.Records[i]
