@@ -27,6 +27,9 @@ const (
 var errDamagedReply = errors.New("the reply was damaged on its way")
 
 func (c *Client) begin(ctx context.Context, request *pb.Request, done func(*pb.Response, error)) *call {
+	if revocation := request.GetLeaseRevoke(); revocation != nil && !revocation.Again {
+		done = c.untilLastKey(ctx, revocation.Id, done)
+	}
 	now := time.Now()
 	call := &call{ctx: ctx, done: done, write: writes(request), renewal: request.GetLeaseRenew() != nil}
 	if _, limited := ctx.Deadline(); !limited {

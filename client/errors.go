@@ -21,7 +21,8 @@ var (
 	// client's lease is not denied, but not found.
 	ErrDenied      error = pb.Error_ERROR_DENIED
 	ErrTooMuchWork error = pb.Error_ERROR_TOO_MUCH_WORK
-	// ErrLeaseEnding means that a revoked lease had too many keys to delete at once. The group deletes the rest.
+	// ErrLeaseEnding is the cause of an unknown outcome if a revocation could not wait for the last keys of a
+	// very large lease. The group deletes the rest.
 	ErrLeaseEnding error = pb.Error_ERROR_LEASE_ENDING
 )
 

@@ -1,11 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
 // Lease is a lease that renews itself. It costs a timer, and no goroutine.
@@ -143,4 +146,22 @@ func (l *Lease) guardWith(guard Condition, heldInEpoch uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.guard, l.guardEpoch = &guard, heldInEpoch
+}
+
+// untilLastKey wraps the callback of a revocation. A lease with very many keys ends in several steps.
+// After the first the revocation has taken effect, which any error but an unknown outcome would deny.
+func (c *Client) untilLastKey(ctx context.Context, id int64, done func(*pb.Response, error)) (step func(*pb.Response, error)) {
+	begun := false
+	return func(response *pb.Response, err error) {
+		_, unknown := errors.AsType[*UnknownOutcomeError](err)
+		switch {
+		case errors.Is(err, pb.Error_ERROR_LEASE_ENDING):
+			begun = true
+			c.begin(ctx, &pb.Request{Op: &pb.Request_LeaseRevoke{LeaseRevoke: &pb.LeaseRevokeRequest{Id: id, Again: true}}}, step)
+		case begun && err != nil && !unknown:
+			done(nil, &UnknownOutcomeError{cmp.Or(ctx.Err(), ErrLeaseEnding)})
+		default:
+			done(response, err)
+		}
+	}
 }

@@ -2,12 +2,14 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
+	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
 func keepLease(t *testing.T, c *Client, key string) *Lease {
@@ -205,4 +207,17 @@ func TestALockAndItsWaiterOutliveAHarmlessReset(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestTheRevocationOfALargeLeaseSucceeds(t *testing.T) {
+	g := nativetest.Start(1, kv.Limits{Work: 10_000, ShareWork: 8000})
+	t.Cleanup(g.Close)
+	c := connect(t, g)
+	lease := do(t, c, GrantLease(time.Hour)).Lease
+	for i := range 1000 {
+		do(t, c, Put(fmt.Sprint("k/", i), nil).WithLease(lease))
+	}
+	if revoked := do(t, c, RevokeLease(lease)); revoked.Stamp.Index < 1003 || do(t, c, Count(Prefix("k/"))).Count != 0 {
+		t.Error("it took one revision, or keys are left:", revoked.Stamp)
+	}
 }

@@ -222,6 +222,11 @@ func TestRevokedLeaseIsGoneBeforeItsLastKey(t *testing.T) {
 	r.expireAll()
 }
 
+func TestRepeatedRevocationSparesANewLeaseWithItsID(t *testing.T) {
+	r, again := newRig(t, Limits{}), &pb.LeaseRevokeRequest{Id: 1, Again: true}
+	r.must(again, grant(1, 60), again, &pb.LeaseRenewRequest{Id: 1})
+}
+
 func TestOrdinaryRemovalsTakeOneRevision(t *testing.T) {
 	// A sixteenth of the default limits, and of 400,000 small keys or 1,000 values of 128 KiB.
 	limits := Limits{}.orDefaults()

@@ -64,7 +64,7 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 	case *pb.Request_LeaseGrant:
 		response.Result = &pb.Response_LeaseGrant{LeaseGrant: m.grant(op.LeaseGrant)}
 	case *pb.Request_LeaseRevoke:
-		if m.revoke(op.LeaseRevoke.Id) {
+		if op.LeaseRevoke.Again && !m.isEnding(op.LeaseRevoke.Id) || m.revoke(op.LeaseRevoke.Id) {
 			response.Result = &pb.Response_LeaseRevoke{LeaseRevoke: new(pb.LeaseRevokeResponse)}
 		} else {
 			response.Error = pb.Error_ERROR_LEASE_ENDING

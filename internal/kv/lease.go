@@ -150,6 +150,11 @@ func (m *Machine) revoke(id int64) (finished bool) {
 	return finished
 }
 
+func (m *Machine) isEnding(id int64) bool {
+	l, found := m.lease(id)
+	return found && l.ttl == 0 && m.client.sees(l.owner)
+}
+
 func (m *Machine) hasKeys(id int64) (found bool) {
 	m.scan(attachments.under(id), func(_, _ []byte) bool {
 		found = true

@@ -128,8 +128,11 @@ func (x *LeaseGrantResponse) GetTtl() int64 {
 }
 
 type LeaseRevokeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Set after ERROR_LEASE_ENDING, to wait for the last key. If the lease is gone,
+	// or its id has been granted again, the request succeeds and does nothing.
+	Again         bool `protobuf:"varint,2,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +172,13 @@ func (x *LeaseRevokeRequest) GetId() int64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *LeaseRevokeRequest) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
 }
 
 type LeaseRevokeResponse struct {
@@ -641,9 +651,10 @@ const file_keelhaul_v1_leases_proto_rawDesc = "" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\"6\n" +
 	"\x12LeaseGrantResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
-	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\"$\n" +
+	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\":\n" +
 	"\x12LeaseRevokeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x03R\x02id\"\x15\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
+	"\x05again\x18\x02 \x01(\bR\x05again\"\x15\n" +
 	"\x13LeaseRevokeResponse\"#\n" +
 	"\x11LeaseRenewRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\"6\n" +

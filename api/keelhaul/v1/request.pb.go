@@ -57,8 +57,8 @@ const (
 	Error_ERROR_LEASE_EXISTS        Error = 18
 	Error_ERROR_LEASE_TTL_TOO_LARGE Error = 19
 	// The lease has been revoked, but it had too many keys to delete at once. The
-	// group is deleting the rest. Once they are gone, a revocation succeeds or
-	// gets ERROR_LEASE_NOT_FOUND.
+	// group is deleting the rest. This is no refusal: repeat the revocation, with
+	// again set, until it succeeds.
 	Error_ERROR_LEASE_ENDING Error = 29
 	// The session was opened in another epoch.
 	Error_ERROR_SESSION_EPOCH Error = 20

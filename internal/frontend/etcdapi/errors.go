@@ -49,8 +49,8 @@ var etcdErrors = map[v1.Error]error{
 	// A majority agreed that the request was damaged, and so skipped it.
 	v1.Error_ERROR_CHECKSUM:  errNotExecuted,
 	v1.Error_ERROR_MALFORMED: status.Error(codes.InvalidArgument, v1.Error_ERROR_MALFORMED.Error()),
-	// After Unavailable clientv3 repeats a revocation, and so waits for the last key.
-	v1.Error_ERROR_LEASE_ENDING:  status.Error(codes.Unavailable, v1.Error_ERROR_LEASE_ENDING.Error()),
+	// The revocation has taken effect, which any other error would deny. clientv3 repeats it.
+	v1.Error_ERROR_LEASE_ENDING:  rpctypes.ErrGRPCTimeout,
 	v1.Error_ERROR_TOO_MUCH_WORK: status.Error(codes.ResourceExhausted, v1.Error_ERROR_TOO_MUCH_WORK.Error()),
 }
 

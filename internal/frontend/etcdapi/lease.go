@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
@@ -15,6 +17,9 @@ import (
 
 // maxRenewals is how many renewals one stream may have in flight.
 const maxRenewals = 256
+
+// revokeFor is how long a revocation waits for the last keys of a large lease.
+const revokeFor = 2 * time.Second
 
 func (s *Service) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_LeaseGrant{LeaseGrant: &v1.LeaseGrantRequest{Id: r.ID, Ttl: r.TTL}}})
@@ -26,7 +31,16 @@ func (s *Service) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.
 }
 
 func (s *Service) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
-	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_LeaseRevoke{LeaseRevoke: &v1.LeaseRevokeRequest{Id: r.ID}}})
+	revoke := func(again bool) (*v1.Response, error) {
+		return s.do(ctx, &v1.Request{Op: &v1.Request_LeaseRevoke{LeaseRevoke: &v1.LeaseRevokeRequest{Id: r.ID, Again: again}}})
+	}
+	began := time.Now()
+	response, err := revoke(false)
+	for response.GetError() == v1.Error_ERROR_LEASE_ENDING && time.Since(began) < revokeFor {
+		if response, err = revoke(true); err != nil {
+			err = rpctypes.ErrGRPCTimeout
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

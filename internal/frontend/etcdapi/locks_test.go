@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
 // A scene is a service in simulated time, with the leases 1 to 9.
@@ -246,4 +247,21 @@ func TestStockRecipesTakeUpNoKeyFromBeforeALossyEpoch(t *testing.T) {
 			t.Error("a key that is in no queue was replaced")
 		}
 	}
+}
+
+func TestRevocationOfALargeLeaseWaitsForItsLastKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := backendtest.New(kv.Limits{Work: 10_000, ShareWork: 8000})
+		defer group.Close()
+		s := New(group, nil, nil)
+		must(s.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: 1, TTL: 3600}))
+		for i := range 1000 {
+			must(s.Put(t.Context(), &pb.PutRequest{Key: fmt.Append(nil, "k", i), Lease: 1}))
+		}
+		revoked, err := s.LeaseRevoke(t.Context(), &pb.LeaseRevokeRequest{ID: 1})
+		left := must(s.Range(t.Context(), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), CountOnly: true})).Count
+		if revoked.GetHeader().GetRevision() < 1003 || left != 0 {
+			t.Errorf("%v, %v, and %d keys are left", revoked, err, left)
+		}
+	})
 }
