@@ -49,6 +49,8 @@ type View struct {
 	// Absent is the seats that the replica does not hear, and in doubt also those whose disks do not work.
 	// Willing is the seats that answer promptly and take requests.
 	Absent, Willing Seats
+	// Led is the willing seats that have a leader.
+	Led Seats
 	// Stalled is the seats that say that their disks take no writes.
 	Stalled Seats
 	// Ahead is the seats that would each answer a request sooner than this replica: a majority
@@ -90,6 +92,7 @@ func (n *Node) View() View {
 		Beat: env.beat, NewsAge: peers.newsAge(env),
 		ClockSkew: time.UnixMicro(int64(env.clock.own)).Sub(time.UnixMicro(int64(env.clock.median))),
 	}
+	v.Led = v.Willing & peers.where(env, func(_ Seat, p *peer) bool { return !p.status.Leaderless })
 	for _, last := range tip.LastSequence {
 		v.Ordered += last
 	}

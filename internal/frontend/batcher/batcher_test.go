@@ -238,6 +238,16 @@ func TestReplicaIsReadyIfItCanForwardToOneThatHearsTheLeader(t *testing.T) {
 	}
 }
 
+func TestStartingReplicaIsReadyIfItCanForwardToAMajorityWithALeader(t *testing.T) {
+	b, h := newBatcher(3)
+	for led, ready := range map[protocol.Seats]bool{0b000: false, 0b010: false, 0b110: true} {
+		h.view = consensus.View{State: consensus.StateStarting, Willing: 0b110, Led: led}
+		if err := b.Ready(); err == nil != ready {
+			t.Errorf("%v have a leader, and it says %v", led, err)
+		}
+	}
+}
+
 func TestRequestsWaitForANewGroupsQuota(t *testing.T) {
 	f, h := newBatcher(3)
 	f.Submit(backend.Request{}, nil)

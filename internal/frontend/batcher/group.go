@@ -47,6 +47,8 @@ func (b *Batcher) Ready() error {
 		return fmt.Errorf("the disks of %v are full or failing, so no majority can write", view.Stalled)
 	case view.Leader == protocol.Ballot{} && view.Ahead&view.Willing != 0 && (view.State == consensus.StateElecting || view.State == consensus.StateRepairing):
 		// Cut forwards requests to these peers, which hear a leader.
+	case view.State == consensus.StateStarting && view.Led.Count() > len(b.config.Replicas)/2:
+		// Likewise, while this replica reads its disk.
 	case view.Leader == protocol.Ballot{} || view.State == consensus.StateResetting:
 		return fmt.Errorf("%s: there is no leader", view.State)
 	case view.Willing.Count() <= len(b.config.Replicas)/2:
