@@ -52,7 +52,8 @@ func (o Owner) AppendRequest(data, wrapped []byte) []byte { return author(o).app
 // Writes yields the requests in a batch that could change a key, or make a lease.
 func Writes(data []byte) iter.Seq[*pb.Request] {
 	return func(yield func(*pb.Request) bool) {
-		for _, wrapped := range requests(data) {
+		for by, request := range requests(data) {
+			_, wrapped := by.splitWritable(request)
 			r, _ := pb.UnwrapRequest(wrapped)
 			switch r.GetOp().(type) {
 			case *pb.Request_Put, *pb.Request_DeleteRange, *pb.Request_Add, *pb.Request_Txn, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke:

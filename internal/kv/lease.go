@@ -125,8 +125,7 @@ func (m *Machine) revoke(id int64) (finished bool) {
 		m.fail(pb.Error_ERROR_LEASE_NOT_FOUND)
 		return false
 	}
-	// A lease that was granted with all rights may hold keys that its owner can no longer write.
-	if m.client != 0 && l.owner.limited() == 0 && m.hasKeys(id) {
+	if m.client != 0 && l.ttl > 0 && !m.mayWriteAttached(id) {
 		m.fail(pb.Error_ERROR_DENIED)
 		return false
 	}
@@ -153,14 +152,6 @@ func (m *Machine) revoke(id int64) (finished bool) {
 func (m *Machine) isEnding(id int64) bool {
 	l, found := m.lease(id)
 	return found && l.ttl == 0 && m.client.sees(l.owner)
-}
-
-func (m *Machine) hasKeys(id int64) (found bool) {
-	m.scan(attachments.under(id), func(_, _ []byte) bool {
-		found = true
-		return false
-	})
-	return found
 }
 
 // removeAttached deletes a lease's keys until the request reaches a limit, and reports whether none is left.

@@ -22,6 +22,7 @@
 //	reset.go, repair.go             opening an epoch, on a state that may have gaps; salvage.go comes before it
 //	backup.go, restore.go           the whole state, a page at a time
 //	owner.go, accounts.go           clients with limited rights, and their shares of the state
+//	writable.go                     the keys that they may delete with a lease
 //	budget.go                       their shares of time and history
 //	limits.go, settings.go          bounds; ration.go charges requests, and shares an entry among them
 package kv
@@ -76,8 +77,9 @@ type Machine struct {
 
 	// State of the current request.
 	opener   opener
-	client   Owner // zero if it has all rights
-	named    Owner // the same client, with its name in either case
+	client   Owner  // zero if it has all rights
+	named    Owner  // the same client, with its name in either case
+	writable []byte // see writable.go
 	request  request
 	response pb.Response
 	header   pb.Header
@@ -215,6 +217,8 @@ func (m *Machine) applyRequest(buffer, wrapped []byte, author author, seat int) 
 		m.countClaims(wrapped, seat)
 		return m.appendError(buffer, pb.Error_ERROR_CHECKSUM, wrapped)
 	}
+	m.writable, wrapped = author.splitWritable(wrapped)
+	m.store.Charge(int64(len(m.writable) / decodedBytesPerWork))
 	r, err := m.opener.open(wrapped)
 	if err == nil && author == byTimers && r.GetExpiryVotes() != nil {
 		m.client, m.inDebt = 0, false

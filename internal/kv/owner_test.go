@@ -74,6 +74,19 @@ func TestNarrowedClientCannotDeleteKeysByRevokingItsOldLease(t *testing.T) {
 	}
 }
 
+func TestDamagedPrefixesRevokeNothing(t *testing.T) {
+	r, alice, revoke := newRig(t, Limits{}), OwnerOf("alice"), encoded(&pb.LeaseRevokeRequest{Id: 7})
+	r.as(alice, grant(7, 60))
+	r.as(alice, leased("b/1", 7))
+	for bit := range 8 * (len(WithWritable(revoke, []string{"c/"})) - len(revoke)) {
+		request := WithWritable(revoke, []string{"c/"})
+		request[bit/8] ^= 1 << (bit % 8)
+		if got := show(r.open(r.Apply([]Batch{{Data: alice.AppendRequest(nil, request)}}, 0).Responses[0][0], revoke)); got != "CHECKSUM" {
+			t.Errorf("with bit %d flipped: %s", bit, got)
+		}
+	}
+}
+
 func TestSessionFollowsItsNameThroughAChangeOfRights(t *testing.T) {
 	alice, bob := OwnerOf("alice"), OwnerOf("bob")
 	for _, opener := range []Owner{alice, alice.WithAllRights()} {

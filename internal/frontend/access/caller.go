@@ -203,6 +203,9 @@ func (c *Caller) submit(b *badge, to backend.Backend, request backend.Request, d
 		}
 		done = pauseIfRefused(paused, request.Wrapped, done)
 	}
+	if opened.GetLeaseRevoke() != nil {
+		request.Wrapped = kv.WithWritable(request.Wrapped, b.Write)
+	}
 	if !b.Censors(opened) {
 		to.Submit(request, done)
 		return

@@ -1,0 +1,69 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+)
+
+// A client's rights are judged before its request reaches the log, by the keys that it names. A
+// revocation names none, and its lease may hold keys from a time when the client had other rights.
+// So the prefixes that the client may write go with it, in front of the wrapped request. A response
+// is tied only to the checksum at the end, so it still answers the client's own bytes.
+
+// writableTag begins such prefixes. No request does, since no field has the number zero.
+const writableTag = 0
+
+// WithWritable returns a limited client's wrapped request with the prefixes that it may write.
+func WithWritable(wrapped []byte, prefixes []string) []byte {
+	var list []byte
+	for _, prefix := range prefixes {
+		list = appendBytes(list, []byte(prefix))
+	}
+	sum := checksum.Of(list)
+	return append(appendBytes([]byte{writableTag}, append(list, sum[:]...)), wrapped...)
+}
+
+// splitWritable undoes WithWritable. It leaves damaged prefixes on the request, whose checksum then fails.
+func (a author) splitWritable(request []byte) (list, wrapped []byte) {
+	if len(request) == 0 || request[0] != writableTag || a.payer() == 0 {
+		return nil, request
+	}
+	in := reader{rest: request[1:]}
+	list = in.bytes()
+	size := len(list) - pb.ChecksumSize
+	if size < 0 || checksum.Of(list[:size]) != checksum.Hash(list[size:]) {
+		return nil, request
+	}
+	return list[:size], in.rest
+}
+
+// mayWriteAttached reports whether the client may write every key of a lease. It looks at one key for each prefix.
+func (m *Machine) mayWriteAttached(id int64) bool {
+	attached := attachments.under(id)
+	var allowed [][]byte
+	for in := (reader{rest: m.writable}); in.more(); {
+		allowed = append(allowed, slices.Concat(attached.from, in.bytes()))
+	}
+	slices.SortFunc(allowed, bytes.Compare)
+	for _, prefix := range allowed {
+		if bytes.Compare(prefix, attached.from) < 0 {
+			continue // it is within the last
+		}
+		if m.holdsRows(span{attached.from, prefix}) {
+			return false
+		}
+		attached.from = afterPrefix(prefix)
+	}
+	return !m.holdsRows(attached)
+}
+
+func (m *Machine) holdsRows(s span) (found bool) {
+	m.scan(s, func(_, _ []byte) bool {
+		found = true
+		return false
+	})
+	return found
+}

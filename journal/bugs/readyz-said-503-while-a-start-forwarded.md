@@ -1,0 +1,11 @@
+# /readyz said 503 while a starting replica served
+
+2027-01-06
+
+**How it showed.** In the check of the promises, a restarted replica with a slow disk confirmed puts for up to 4.5 s while `/readyz` said that there was no leader.
+
+**Cause.** The batcher forwards requests while its replica reads its disk. [The first fix](readyz-said-503-while-every-request-was-served.md) covered only a replica that had started.
+
+**Fix.** A starting replica is ready if a majority takes requests and has a leader.
+
+**Test.** `TestStartingReplicaIsReadyIfItCanForwardToAMajorityWithALeader`.
