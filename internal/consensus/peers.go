@@ -100,6 +100,19 @@ func (t *peerTable) newsAge(env *environment) uint64 {
 	return ages[env.majority()-1]
 }
 
+// reached is the position that a majority of other replicas have lately confirmed, or else all that have confirmed any.
+func (t *peerTable) reached(env *environment) uint64 {
+	positions := make([]uint64, 0, MaxSeats)
+	for seat := range env.others(t.where(env, func(_ Seat, p *peer) bool { return p.latestAge < leaderTimeout })) {
+		positions = append(positions, t.seats[seat].latest.Position)
+	}
+	if len(positions) == 0 {
+		return 0
+	}
+	slices.Sort(positions)
+	return positions[max(len(positions)-env.majority(), 0)]
+}
+
 // linkDelay is how long the quickest peer takes to echo. A slow peer delays only
 // its own echoes, but a queue on this replica's link delays them all.
 func (t *peerTable) linkDelay(env *environment) ticks {

@@ -40,6 +40,8 @@ type View struct {
 	UsesHub bool
 	// Tip, Stored and Committed are positions, and Ordered counts the batches in the log.
 	Tip, Stored, Committed, Ordered uint64
+	// Reached is the position that the others have applied: a majority, or else all that are heard.
+	Reached uint64
 	// Leader is zero unless a leader has committed an entry of its ballot.
 	Leader Ballot
 	// Applied is the state machine's state, and Confirmed the latest of its states that a majority has sealed.
@@ -80,7 +82,7 @@ func (n *Node) View() View {
 	tip, stored, present := log.tip(), peers.own(env).vote.Head, peers.present(env)
 	v := View{
 		Accepting: n.accepting(), Durable: stored == tip.Point(), UsesHub: n.route().hubLimit > 0,
-		Tip: tip.Position, Stored: stored.Position, Committed: log.committed().Position,
+		Tip: tip.Position, Stored: stored.Position, Committed: log.committed().Position, Reached: peers.reached(env),
 		Applied: n.applier.State, Confirmed: n.confirmer.confirmed.AppliedState, ConfirmedBy: n.confirmer.confirmed.Signatures,
 		Absent:  env.all() &^ present,
 		Willing: peers.live(env) & peers.where(env, func(_ Seat, p *peer) bool { return p.status.Accepting }),

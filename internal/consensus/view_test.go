@@ -61,3 +61,20 @@ func TestNewsIsAsOldAsTheBeatThatAMajorityHasEchoed(t *testing.T) {
 		t.Errorf("at beat %d the news was %d old, and at %d it is %d", before.Beat, before.NewsAge, v.Beat, v.NewsAge)
 	}
 }
+
+func TestViewSaysHowFarTheOthersHaveApplied(t *testing.T) {
+	rigs, run := rigsWithDisks(t)
+	run(0)
+	r := rigs[0]
+	for range leaderTimeout {
+		r.step(t, Tick{Clock: Built})
+	}
+	for seat, position := range []uint64{900, 800} {
+		var confirmation Confirmation
+		confirmation.Position = position
+		r.step(t, Received{From: Seat(seat + 1), Message: &Heartbeat{Echo: r.View().Beat, Confirmations: []Confirmation{confirmation}}})
+		if got := r.View().Reached; got != position {
+			t.Errorf("with %d peers heard, they have reached %d", seat+1, got)
+		}
+	}
+}

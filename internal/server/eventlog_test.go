@@ -196,3 +196,30 @@ func TestReplicaThatWakesFromAPauseDoesNotSayServing(t *testing.T) {
 		expect("with a lag that it hears of late", consensus.StateCatchingUp, lagging)
 	})
 }
+
+func TestReplicaThatWasCutOffSaysServingOnlyOnceItIsCurrent(t *testing.T) {
+	s := newServer(newGroup(t, 3)[0].Config)
+	s.events = newEventLogDriver().eventLog
+	now, beat := time.Now(), uint64(0)
+	expect := func(when string, want, state consensus.State, applied, reached uint64) {
+		now, beat = now.Add(wakeTime*3/4), beat+10
+		view := consensus.View{State: state, Beat: beat, Reached: reached}
+		view.Applied.Position = applied
+		if s.publishLatest(view, now); s.View().State != want {
+			t.Errorf("%s it is %s", when, s.View().State)
+		}
+	}
+	const serving, isolated, catchingUp = consensus.StateServing, consensus.StateIsolated, consensus.StateCatchingUp
+	expect("at first", serving, serving, 10, 10)
+	for range 20 {
+		expect("cut off", isolated, isolated, 10, 0)
+	}
+	expect("with its first news", catchingUp, serving, 10, 0)
+	expect("a moment later", catchingUp, serving, 10, 0)
+	for applied := uint64(10); applied < 500; applied += 100 {
+		expect("while it replays", catchingUp, serving, applied, 900)
+	}
+	expect("nearly there", catchingUp, serving, 890, 900)
+	expect("at last", serving, serving, 905, 905)
+	expect("under load", serving, serving, 910, 920)
+}

@@ -31,8 +31,9 @@ func (s *server) overslept(now time.Time) bool {
 }
 
 // publishLatest is publish for the node's loop, which calls it at every tick and so shows any pause.
+// To be cut off from the majority counts as one.
 func (s *server) publishLatest(view consensus.View, now time.Time) {
-	if s.overslept(now) {
+	if s.overslept(now) || view.State == consensus.StateIsolated {
 		s.seen.asleep, s.seen.wokeAtBeat = true, view.Beat
 	}
 	// The heartbeats that waited in the sockets may be as old as the pause. Only an echo of a later beat is news.
@@ -54,9 +55,21 @@ type seen struct {
 	woke       time.Time
 	asleep     bool
 	wokeAtBeat uint64
+	// goal is what the others had applied at goalSince, while the replica is about to say that it serves.
+	goal      uint64
+	goalSince time.Time
 	// skewedSince is when a clock was first found wrong, or zero, and skewTold whether that was logged.
 	skewedSince time.Time
 	skewLogged  bool
+}
+
+// caughtUp reports whether the replica has applied what the others had a moment ago. The node accepts
+// requests from further behind than that: its limit is in entries, which may be many seconds of them.
+func (s *seen) caughtUp(view *consensus.View, now time.Time) bool {
+	if now.Sub(s.goalSince).Abs() > lagGrace/2 {
+		s.goal, s.goalSince = view.Reached, now
+	}
+	return view.Applied.Position >= s.goal
 }
 
 // publish makes a view available to the other goroutines, and counts and logs what has changed since
@@ -75,6 +88,9 @@ func (s *server) publish(view consensus.View, now time.Time) {
 		view.State = consensus.StateServing
 	}
 	if view.State == consensus.StateServing && now.Sub(seen.woke).Abs() < wakeTime {
+		view.State = consensus.StateCatchingUp
+	}
+	if view.State == consensus.StateServing && s.View().State != consensus.StateServing && !seen.caughtUp(&view, now) {
 		view.State = consensus.StateCatchingUp
 	}
 	s.view.Store(&view)
