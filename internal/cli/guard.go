@@ -24,7 +24,8 @@ import (
 // kills them at the last deadline that came down the pipe.
 //
 // A process group would not do. The command must stay in the terminal's group to read from it, and
-// its steps may make groups of their own.
+// its steps may make groups of their own. So the group is only the last resort, for when both
+// processes are killed: see tripwire.
 
 // killAfter is how long a command has to stop once it has been asked to.
 const killAfter = 2 * time.Second
@@ -52,12 +53,24 @@ func (r *run) runGuarded(argv, env []string, term *term, stop <-chan struct{}) (
 	if _, err := unix.FcntlInt(theirs.Fd(), unix.F_SETFD, 0); err != nil {
 		return 0, err
 	}
-	guard := exec.Command(self, append([]string{"guard", fmt.Sprint(theirs.Fd())}, argv...)...)
+	wire, err := newTripwire()
+	if err != nil {
+		return 0, err
+	}
+	defer wire.release()
+	guard := exec.Command(self, append([]string{"guard", fmt.Sprint(theirs.Fd()), wire.String()}, argv...)...)
+	guard.SysProcAttr = &syscall.SysProcAttr{Setsid: !hasTerminal()}
 	guard.Args[0], guard.Env, guard.WaitDelay = os.Args[0], env, killAfter
 	guard.Stdin, guard.Stdout, guard.Stderr = r.command.InOrStdin(), r.out(), r.command.ErrOrStderr()
 	adoptOrphans()
 	if err := guard.Start(); err != nil {
 		return 0, err
+	}
+	// At a terminal the command shares this process's group, which may be that of a script that called it.
+	if guard.SysProcAttr.Setsid {
+		wire.arm(guard.Process.Pid)
+	} else if syscall.Getpgrp() == os.Getpid() {
+		wire.arm(os.Getpid())
 	}
 	theirs.Close() // Once the guard has ended, writing fails.
 	told, ended := make(chan struct{}), make(chan struct{})
@@ -81,15 +94,19 @@ func (r *run) runGuarded(argv, env []string, term *term, stop <-chan struct{}) (
 
 func guardCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "guard PIPE COMMAND [ARGUMENT...]", Args: cobra.MinimumNArgs(2), Hidden: true, DisableFlagParsing: true,
+		Use: "guard PIPE TRIPWIRE COMMAND [ARGUMENT...]", Args: cobra.MinimumNArgs(3), Hidden: true, DisableFlagParsing: true,
 		RunE: func(_ *cobra.Command, args []string) error {
 			pipe, err := strconv.Atoi(args[0])
 			if err != nil {
 				return err
 			}
 			syscall.CloseOnExec(pipe)
-			status, err := guard(os.NewFile(uintptr(pipe), "pipe"), args[1:])
-			if err == nil {
+			wire, err := inheritTripwire(args[1])
+			if err != nil {
+				return err
+			}
+			status, err := guard(os.NewFile(uintptr(pipe), "pipe"), args[2:])
+			if wire.release(); err == nil {
 				exit(status)
 			}
 			return err
@@ -120,7 +137,7 @@ func guard(pipe io.Reader, argv []string) (status int, err error) {
 	}
 	// What kills the process group of `keelhaul lock` must spare the guard. As a parent in the same session
 	// it would pass for a shell, and Ctrl-Z would stop a group that nobody can continue.
-	_, _ = syscall.Setsid()
+	_, _ = syscall.Setsid() // Without a terminal it has its session already.
 
 	ended, awaited := make(chan struct{}), command.Process.Pid
 	childless := reap(func(pid int, how syscall.WaitStatus) {

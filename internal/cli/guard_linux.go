@@ -17,6 +17,16 @@ func adoptOrphans() { _ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) }
 
 func diesWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
 
+// arm has each end send SIGKILL to a process group when the other closes.
+func (w tripwire) arm(group int) {
+	for _, end := range w {
+		_, _ = unix.FcntlInt(uintptr(end), unix.F_SETOWN, -group)
+		if _, err := unix.FcntlInt(uintptr(end), unix.F_SETSIG, int(syscall.SIGKILL)); err == nil {
+			_, _ = unix.FcntlInt(uintptr(end), unix.F_SETFL, unix.O_ASYNC)
+		}
+	}
+}
+
 // parents returns the parent of each process.
 func parents() map[int]int {
 	parentOf := map[int]int{}

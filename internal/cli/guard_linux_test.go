@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
 // startLock runs `keelhaul lock` on a script, in a session of its own, and returns what the script prints.
@@ -70,20 +73,67 @@ func TestLockLeavesNoStepOfItsCommandAtWork(t *testing.T) {
 	}
 }
 
-func TestLockLetsItsCommandReadTheTerminal(t *testing.T) {
+// killBoth kills `keelhaul lock` and its guard before either can act, and reports a step that outlives them.
+func killBoth(t *testing.T, launcher string, terminal *os.File, patience time.Duration) error {
+	lock, out := startLock(t, launcher+` sh -c "trap '' TERM HUP; echo $PPID \$\$; exec sleep 60" & wait`, terminal)
+	var guard, step int
+	if _, err := fmt.Fscanln(out, &guard, &step); err != nil {
+		t.Fatal(err)
+	}
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		syscall.Kill(guard, signal)
+		syscall.Kill(lock.Process.Pid, signal)
+	}
+	gone := make(chan error, 1)
+	go func() { _, err := io.ReadAll(out); gone <- err }()
+	select {
+	case err := <-gone:
+		return err
+	case <-time.After(patience):
+		syscall.Kill(step, syscall.SIGKILL)
+		return errors.New("the step is still at work")
+	}
+}
+
+func TestLockLeavesNoStepAtWorkThoughItsGuardIsKilledToo(t *testing.T) {
 	startGroup(t)
+	for _, atTerminal := range []bool{false, true} {
+		t.Run(fmt.Sprint("at a terminal: ", atTerminal), func(t *testing.T) {
+			var terminal *os.File
+			if atTerminal {
+				_, terminal = openTerminal(t)
+			}
+			if err := killBoth(t, "", terminal, 20*time.Second); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestKnownBugAStepInAnotherGroupOutlivesALockAndItsGuard(t *testing.T) {
+	startGroup(t)
+	knownbug.Shows(t, killBoth(t, "setsid", nil, time.Second))
+}
+
+func openTerminal(t *testing.T) (keyboard, terminal *os.File) {
 	keyboard, err := os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0)
 	if err != nil {
 		t.Skip("there are no terminals:", err)
 	}
-	defer keyboard.Close()
+	t.Cleanup(func() { keyboard.Close() })
 	unix.IoctlSetPointerInt(int(keyboard.Fd()), unix.TIOCSPTLCK, 0)
 	number, _ := unix.IoctlGetInt(int(keyboard.Fd()), unix.TIOCGPTN)
-	terminal, err := os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|syscall.O_NOCTTY, 0)
+	terminal, err = os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|syscall.O_NOCTTY, 0)
 	if err != nil {
 		t.Skip("there are no terminals:", err)
 	}
-	defer terminal.Close()
+	t.Cleanup(func() { terminal.Close() })
+	return keyboard, terminal
+}
+
+func TestLockLetsItsCommandReadTheTerminal(t *testing.T) {
+	startGroup(t)
+	keyboard, terminal := openTerminal(t)
 	_, out := startLock(t, `read answer; echo "$answer"`, terminal)
 	fmt.Fprintln(keyboard, "yes")
 	if line, err := out.ReadString('\n'); line != "yes\n" {

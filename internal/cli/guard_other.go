@@ -17,6 +17,8 @@ func adoptOrphans() {}
 
 func diesWithParent() *syscall.SysProcAttr { return nil }
 
+func (tripwire) arm(int) {}
+
 // parents returns the parent of each process.
 func parents() map[int]int {
 	parentOf := map[int]int{}

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// A tripwire is the two ends of a pipe, which only `keelhaul lock` and its guard hold. Once it is
+// armed, Linux kills a process group when the pipe closes. So that works even if both are killed.
+type tripwire [2]int
+
+// newTripwire returns one that the next child inherits.
+func newTripwire() (w tripwire, err error) {
+	err = unix.Pipe(w[:])
+	return w, os.NewSyscallError("pipe", err)
+}
+
+func (w tripwire) String() string { return fmt.Sprint(w[0], ",", w[1]) }
+
+// inheritTripwire takes what String gave, and keeps the tripwire from this process's children.
+func inheritTripwire(text string) (w tripwire, err error) {
+	first, second, _ := strings.Cut(text, ",")
+	for i, end := range [...]string{first, second} {
+		if w[i], err = strconv.Atoi(end); err != nil {
+			return w, err
+		}
+		syscall.CloseOnExec(w[i])
+	}
+	return w, nil
+}
+
+// release disarms the tripwire for both processes, and closes it.
+func (w tripwire) release() {
+	for _, end := range w {
+		_, _ = unix.FcntlInt(uintptr(end), unix.F_SETFL, 0)
+	}
+	unix.Close(w[0])
+	unix.Close(w[1])
+}
+
+func hasTerminal() bool {
+	terminal, err := os.OpenFile("/dev/tty", os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err == nil {
+		terminal.Close()
+	}
+	return err == nil
+}
