@@ -36,6 +36,8 @@ type certRun struct {
 	wanted rights.Identity
 	hosts  []string
 	old    bool
+	// gone names the revoked replicas that have no machine at present.
+	gone []string
 }
 
 func certCommand() *cobra.Command {
@@ -111,7 +113,7 @@ replacement. See "A stolen replica" in docs/OPERATIONS.md.`,
 		Short: "Check that the revoked replicas are shut out for good",
 		Long: `Give the list of revocations to the replicas, and fail unless each has the revocations of
 replicas among its credentials. It revokes nothing new, so it is safe to run at any time.`,
-	}, r.confirm)
+	}, r.confirm).Flags().StringSliceVar(&r.gone, "gone", nil, "a revoked replica that has not been replaced, and so need not answer")
 	add(&cobra.Command{Use: "list", Args: cobra.NoArgs, Short: "List the clients and their rights"}, r.list)
 	return root
 }
@@ -194,18 +196,18 @@ func (r *certRun) list() error {
 	table := tabwriter.NewWriter(r.out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tGOOD CERTIFICATES\tTHE LATEST MAY")
 	for _, id := range clients {
+		issued, err := r.Issued(id.Name)
+		if err != nil {
+			return err
+		}
 		good := "revoked"
-		if !revoked.Revokes(&id) {
-			good = fmt.Sprint(id.Generation + 1 - max(revoked.Below[id.Name], 1))
+		if issued = slices.DeleteFunc(issued, func(id rights.Identity) bool { return revoked.Revokes(&id) }); len(issued) > 0 {
+			good = fmt.Sprint(len(issued))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\n", id.Name, good, describeRights(id))
 	}
 	return table.Flush()
 }
-
-// unseenRenewals is how many later generations a revocation covers, since another copy of the
-// directory may have renewed the certificate.
-const unseenRenewals = 1 << 16
 
 func (r *certRun) revoke() error {
 	if seat := r.Seat(r.wanted.Name); seat >= 0 {
@@ -228,7 +230,7 @@ func (r *certRun) revoke() error {
 		for _, below := range more {
 			id.Generation = max(id.Generation, below[id.Name])
 		}
-		id.Generation += unseenRenewals
+		id.Generation = config.NextEra(id.Generation)
 	}
 	more = append(more, map[string]uint64{id.Name: id.Generation})
 	list, err := r.Revoke(more...)

@@ -12,6 +12,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
 
+// unseenRenewals is how many later generations a revocation covers, since another copy of the
+// directory may have renewed the certificate.
+const unseenRenewals = 1 << 16
+
 func (r *certRun) revokeReplica(seat int) error {
 	if !r.Group.ClientsNeedTLS() {
 		return errors.New("this group serves plain text, so a thief needs no certificate. Set secure_clients = true in its configurations first")
@@ -25,7 +29,7 @@ func (r *certRun) revokeReplica(seat int) error {
 	}
 	id := r.Replica(seat)
 	if !r.old {
-		id.Generation = r.NextGeneration(seat, list) + unseenRenewals
+		id.Generation, r.gone = r.NextGeneration(seat, list)+unseenRenewals, []string{r.wanted.Name}
 	} else if id.Generation == 0 {
 		return fmt.Errorf("%s has not been renewed in this directory, so it has no old certificate", r.wanted.Name)
 	}
@@ -73,7 +77,9 @@ func (r *certRun) awaitInstalled(list *rights.Revocations) error {
 	r.eachSeat(func(seat int) {
 		name, latest := r.Group.Replicas[seat].Name, r.Replica(seat)
 		// No replica takes a peer for its own seat, so it need not know of that seat's revocations.
-		excused := list.Revokes(&latest) || slices.Equal(revoked, []string{name})
+		// Only the operator knows that a revoked seat is empty: another copy of the directory may have given it new keys.
+		mayBeGone := list.Revokes(&latest)
+		excused := mayBeGone && slices.Contains(r.gone, name) || slices.Equal(revoked, []string{name})
 		// The group may have to elect a leader, and a replica takes a second to see new files.
 		for answered := false; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 			answer, err := r.tell(ctx, seat, list.Signed)
@@ -86,6 +92,8 @@ func (r *certRun) awaitInstalled(list *rights.Revocations) error {
 			} else if excused = excused && errors.Is(err, errUnreached); excused && !answered {
 				silent[seat] = name
 				return
+			} else if !answered && mayBeGone && errors.Is(err, errUnreached) {
+				failures[seat] = fmt.Errorf("%w\n  If no machine has had new keys for it since it was revoked, add --gone %s", err, name)
 			} else if !answered {
 				failures[seat] = err
 			}

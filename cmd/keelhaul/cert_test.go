@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
 )
@@ -51,5 +53,28 @@ func TestRevocationsSideBySideAndFromAnOlderCopyAllCount(t *testing.T) {
 		if id, err := issuer.Client(fmt.Sprint("feeder-", i)); err != nil || !list.Revokes(&id) {
 			t.Errorf("%s is not revoked: %v", id.Name, err)
 		}
+	}
+}
+
+func TestRevokingOldCertificatesCoversThoseOfAnotherCopy(t *testing.T) {
+	dir, older := filepath.Join(t.TempDir(), "group"), t.TempDir()
+	if err := errors.Join(
+		inGroup(dir, "init", "--replicas=1", "--secure-clients", "--base-port=2"),
+		inGroup(dir, "cert", "issue", "feeder", "--all"),
+		os.CopyFS(older, os.DirFS(dir)),
+		inGroup(dir, "cert", "renew", "feeder"),
+	); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(2 * time.Millisecond)
+	inGroup(older, "cert", "renew", "feeder")
+	inGroup(older, "cert", "revoke", "feeder", "--old")
+
+	issuer, _ := config.OpenAuthority(dir)
+	revoker, _ := config.OpenAuthority(older)
+	leaked, _ := issuer.Client("feeder")
+	latest, _ := revoker.Client("feeder")
+	if list, err := revoker.Revocations(); err != nil || !list.Revokes(&leaked) || list.Revokes(&latest) {
+		t.Errorf("generation %d is to be revoked, and %d is not: %+v, %v", leaked.Generation, latest.Generation, list.Below, err)
 	}
 }

@@ -25,7 +25,7 @@ import (
 // that Init made, on the operator's machine, and no replica ever has its key.
 //
 //	authority/ca.key, ca.crt
-//	authority/issued/NAME.crt   each client's latest certificate
+//	authority/issued/NAME.crt   each client's certificates, the latest first
 //	authority/revoked           the signed list, of which keys/rN/revoked are copies
 //	keys/NAME/                  what is handed to a client or a replica
 type Authority struct {
@@ -84,22 +84,33 @@ var ErrUnknownClient = errors.New("no certificate has been issued for that name"
 
 // Client returns the identity in a client's latest certificate.
 func (a *Authority) Client(name string) (rights.Identity, error) {
+	all, err := a.Issued(name)
+	if err != nil {
+		return rights.Identity{}, err
+	}
+	return all[0], nil
+}
+
+// Issued returns the identity in each certificate that this directory has on record for a client, the latest first.
+func (a *Authority) Issued(name string) (all []rights.Identity, err error) {
 	if !clientName.MatchString(name) || replicaName.MatchString(name) {
-		return rights.Identity{}, fmt.Errorf("%q cannot be a client's name: use up to 64 letters, digits, dots, dashes and underscores, and no replica's name", name)
+		return nil, fmt.Errorf("%q cannot be a client's name: use up to 64 letters, digits, dots, dashes and underscores, and no replica's name", name)
 	}
 	text, err := os.ReadFile(a.record(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return rights.Identity{}, fmt.Errorf("%s: %w", name, ErrUnknownClient)
+		return nil, fmt.Errorf("%s: %w", name, ErrUnknownClient)
 	}
-	block, _ := pem.Decode(text)
-	if err != nil || block == nil {
-		return rights.Identity{}, cmp.Or(err, fmt.Errorf("%s holds no certificate", a.record(name)))
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", a.record(name), err)
+		}
+		all = append(all, rights.Of(certificate))
 	}
-	certificate, err := x509.ParseCertificate(block.Bytes)
-	if err != nil {
-		return rights.Identity{}, fmt.Errorf("%s: %w", a.record(name), err)
+	if err != nil || len(all) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("%s holds no certificate", a.record(name)))
 	}
-	return rights.Of(certificate), nil
+	return all, nil
 }
 
 // Clients returns every client's latest identity, by name.
@@ -117,7 +128,15 @@ func (a *Authority) Clients() (all []rights.Identity, err error) {
 	return all, err
 }
 
-// Issue gives a client a new key, and a certificate of the next generation. Its
+// era is the unit of a client's generations. Within an era they follow the clock, in milliseconds, so that a
+// certificate outranks those which another copy of the directory issued before it. To revoke a client is to
+// end its era, which needs no clock.
+const era = 1 << 44
+
+// NextEra returns a generation above all that any copy of the directory can issue in the era of another.
+func NextEra(generation uint64) uint64 { return (generation/era + 1) * era }
+
+// Issue gives a client a new key, and a certificate of a later generation. Its
 // earlier ones stay good until they are revoked.
 func (a *Authority) Issue(id rights.Identity) (rights.Identity, error) {
 	latest, err := a.Client(id.Name)
@@ -128,7 +147,9 @@ func (a *Authority) Issue(id rights.Identity) (rights.Identity, error) {
 	if err != nil {
 		return id, err
 	}
-	if id.Generation = max(latest.Generation+1, revoked.Below[id.Name]); len(id.URI().String()) > maxRightsBytes {
+	least := max(latest.Generation+1, revoked.Below[id.Name])
+	id.Generation = max(least, least/era*era+uint64(max(time.Now().UnixMilli(), 0))%era)
+	if len(id.URI().String()) > maxRightsBytes {
 		return id, errors.New("that is too many prefixes for one certificate")
 	}
 	made, err := issue(a.self, clientTemplate(&id))
@@ -137,7 +158,8 @@ func (a *Authority) Issue(id rights.Identity) (rights.Identity, error) {
 	}
 	// The record comes first, so that no certificate gets out that cannot be revoked.
 	var w writer
-	if w.write(a.record(id.Name), made.certificatePEM(), 0o644); w.sync() == nil {
+	earlier, _ := os.ReadFile(a.record(id.Name)) // It has just been read, or is not there.
+	if w.write(a.record(id.Name), append(made.certificatePEM(), earlier...), 0o644); w.sync() == nil {
 		w.write(filepath.Join(a.Keys(id.Name), "ca.crt"), a.self.certificatePEM(), 0o644)
 		w.save(filepath.Join(a.Keys(id.Name), "client"), made)
 	}

@@ -205,6 +205,23 @@ func TestAStolenReplicaIsShutOut(t *testing.T) {
 	g.refuses(thief, others...)
 }
 
+// As far as this directory can tell, another copy of it has given r2 new keys, and r2 is only down.
+func TestConfirmExcusesOnlyTheReplicasThatAreNamedAsGone(t *testing.T) {
+	g := startGroup(t, 5, true)
+	for _, seat := range []int{1, 3} {
+		g.Kill(seat)
+	}
+	keelhaul("cert", "--dir", g.Dir(), "revoke", "r2")
+	keelhaul("cert", "--dir", g.Dir(), "revoke", "r4")
+	eventually(t, func(context.Context) error {
+		output, _ := keelhaul("cert", "--dir", g.Dir(), "confirm", "--gone", "r2,r4")
+		return says(errors.New(output), "Revoked. 3 of 5")
+	})
+	if output, err := keelhaul("cert", "--dir", g.Dir(), "confirm", "--gone", "r4"); err == nil || !strings.Contains(output, "r2 cannot be reached") {
+		t.Error("r2 may be running without the list: ", output)
+	}
+}
+
 func TestKnownBugAStolenSecretAndAClientsCertificateForceAnEpoch(t *testing.T) {
 	g := startGroup(t, 3, true)
 	thief, meter := must(config.Load(config.Path(g.Dir(), 2))), g.issue("meter", "--read", "m/")

@@ -18,7 +18,7 @@ import (
 type Identity struct {
 	// Name owns leases and sessions, so they outlive a renewal.
 	Name string
-	// Generation counts the certificates that have been issued for Name.
+	// Generation orders the certificates that have been issued for Name.
 	Generation uint64
 	// All is every right: to all keys, to everybody's leases, and to maintenance.
 	All bool
