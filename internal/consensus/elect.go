@@ -144,17 +144,16 @@ func (n *Node) mayPreVote(b Ballot) bool {
 	if b.Round > 0 {
 		return b.Era == last.Era && b.Round == last.Round+1 && b.Era > 0
 	}
-	const clockSkew = 2 // seconds
-	return n.resets.due && !n.foundingLastReset() && b.Era > last.Era && b.Era+clockSkew-n.nextEra() <= 2*clockSkew
-}
-
-// foundingLastReset reports whether this replica is still fetching the log of a reset that makes it a voter. The grounds
-// for that reset remain until its founders have the log, so a leader that falters meanwhile is no reason for another.
-func (n *Node) foundingLastReset() bool {
+	// A replica that is still fetching the log of a reset that makes it a voter grants no other. The grounds for that
+	// reset remain until its founders have the log, so a leader that falters meanwhile is no reason for a second.
 	env, mark, best := &n.env, &n.mark, n.log.best()
 	named := best.Resets() && best.Founders.Has(env.self()) && mark.inRoster(env, best) && best.Certificate.Ballot == mark.promised()
 	fetching := best != n.log.tip() && !n.settled() && !mark.stalled() && n.leader.leaderless < maxTicks
-	return named && !mark.Voter && fetching && !n.overtaken(best)
+	if named && !mark.Voter && fetching && !n.overtaken(best) {
+		return false
+	}
+	const clockSkew = 2 // seconds
+	return n.resets.due && b.Era > last.Era && b.Era+clockSkew-n.nextEra() <= 2*clockSkew
 }
 
 // becomeLeader appends the first entry of the candidate's ballot.

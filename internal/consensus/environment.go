@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"iter"
+	"math/bits"
 	"slices"
 
 	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
@@ -105,11 +106,10 @@ func (env *environment) others(seats Seats) iter.Seq[Seat] {
 
 // anyOf returns a random seat of a set that is not empty.
 func (env *environment) anyOf(seats Seats) Seat {
-	seat := Seat(env.Random() % MaxSeats)
-	for !seats.Has(seat) {
-		seat = (seat + 1) % MaxSeats
+	for range env.Random() % uint64(seats.Count()) {
+		seats &= seats - 1
 	}
-	return seat
+	return Seat(bits.TrailingZeros16(uint16(seats)))
 }
 
 // beginStep takes the slice to which this step's effects are appended, and endStep gives it back.

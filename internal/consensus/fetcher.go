@@ -16,6 +16,8 @@ type fetcher struct {
 	// took is how long the last large reply took. A wrong value could hold up a fetch for
 	// long, so it counts only while tookCheck is its complement.
 	took, tookCheck ticks
+	// laggards is the seats that have been slow or silent since the log last had no gap. They are asked last.
+	laggards Seats
 }
 
 // patience is how long a reply may take, to judge by the last large one. Replies have a lane of their
@@ -104,7 +106,8 @@ func (f *fetcher) fetch(v fetchView) (requests []gapRequest) {
 			if untried&likely != 0 && gap.age < 2*fetchTimeout {
 				untried &= likely
 			}
-			seats := Seats(1) << env.anyOf(cmp.Or(untried&^gap.asked, untried))
+			unasked := untried &^ gap.asked
+			seats := Seats(1) << env.anyOf(cmp.Or(unasked&^f.laggards, unasked, untried))
 			// The last peers to be asked may never answer, and one that refused may have the record by now.
 			if refusers := others & gap.refused; refusers != 0 && gap.asked.Includes(untried) {
 				seats = seats.With(env.anyOf(refusers)).With(env.anyOf(cmp.Or(refusers&v.holders(gap), refusers)))
@@ -117,9 +120,12 @@ func (f *fetcher) fetch(v fetchView) (requests []gapRequest) {
 	return requests
 }
 
-// onFetched takes a reply, and how long its gap had been waiting, or zero if no gap was.
-func (f *fetcher) onFetched(reply *Fetched, took ticks) {
+// onFetched takes a reply, how long it took or zero if no gap was waiting, and the seats that were asked earlier in vain.
+func (f *fetcher) onFetched(from Seat, reply *Fetched, took ticks, overtaken Seats) {
 	f.last.onAnswer(reply)
+	if f.laggards |= overtaken; took > fetchTimeout {
+		f.laggards = f.laggards.With(from)
+	}
 	if took > 0 && isLarge(reply) {
 		f.took = max(took, f.patience()/4)
 		f.tookCheck = ^f.took
@@ -140,6 +146,9 @@ func (f *fetcher) onFetchedPart(reply *Fetched) { f.late.last.onAnswer(reply) }
 func (f *fetcher) tick(v fetchView) {
 	f.last.timer.down(oneSecond)
 	f.late.tick(v)
+	if len(v.log.gaps) == 0 {
+		f.laggards = 0
+	}
 	if len(v.log.gaps) == 0 && f.patience() > 0 { // the link may be better by the next time
 		f.took--
 		f.tookCheck = ^f.took

@@ -64,9 +64,9 @@ type item struct {
 	// missing, how long until it is asked for again, and which seats have said that they lack it.
 	age, wait ticks
 	refused   Seats
-	// asked is the seats that have yet to answer, and pending is how long the first of them has had.
-	asked   Seats
-	pending ticks
+	// asked is the seats that have yet to answer, and pending is how long the first of them have had.
+	asked, first Seats
+	pending      ticks
 }
 
 func (it *item) cached() bool   { return len(it.Bodies) == len(it.Batches) }

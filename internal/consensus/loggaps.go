@@ -260,6 +260,9 @@ type gapRequest struct {
 
 func (l *chainLog) onRequested(requests []gapRequest) {
 	for _, request := range requests {
+		if request.gap.asked == 0 {
+			request.gap.first = request.seats
+		}
 		request.gap.wait = request.timeout
 		request.gap.asked |= request.seats &^ request.gap.refused
 	}
@@ -300,19 +303,24 @@ func (l *chainLog) serve(env *environment, to Seat, fetch *Fetch, omit Seats) {
 }
 
 // onAnswered counts a peer's answer as a refusal of the gap that it was asked about. If the
-// answer has the record after all, filling the item clears the refusal. It returns how long the gap had waited.
-func (l *chainLog) onAnswered(from Seat, reply *Fetched) (took ticks) {
+// answer has the record after all, filling the item clears the refusal. It returns how long
+// the peer is known to have taken, which is at least a tick if a gap waited, and the seats that were asked before it.
+func (l *chainLog) onAnswered(from Seat, reply *Fetched) (took ticks, overtaken Seats) {
 	for _, it := range l.gaps {
 		wanted := it.Hash
 		if it.complete() {
 			wanted = it.Prev
 		}
 		if wanted == reply.Hash && !it.refused.Has(from) {
-			took = max(took, min(it.pending, maxTicks)+1)
+			if took = max(took, 1); it.first.Has(from) {
+				took = max(took, min(it.pending, maxTicks)+1)
+			} else {
+				overtaken |= it.first & it.asked
+			}
 			it.wait, it.refused, it.asked, it.pending = 0, it.refused.With(from), 0, 0
 		}
 	}
-	return took
+	return took, overtaken
 }
 
 // onRepeatedAnswer takes a reply that no gap was waiting for. The replies that are

@@ -92,10 +92,11 @@ func (n *Node) onFetched(from Seat, reply *Fetched) {
 		return // records that there is no room for must not pass for a refusal
 	}
 	var took ticks
+	var overtaken Seats
 	if fromPeer {
-		took = n.log.onAnswered(from, reply)
+		took, overtaken = n.log.onAnswered(from, reply)
 	}
-	n.fetcher.onFetched(reply, took)
+	n.fetcher.onFetched(from, reply, took, overtaken)
 	if fromPeer && took == 0 && isLarge(reply) {
 		n.log.onRepeatedAnswer(n.fetcher.patience())
 	}
