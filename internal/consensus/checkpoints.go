@@ -110,7 +110,7 @@ func roots(list []Checkpoint) (roots []checksum.Hash) {
 //
 // Invariant: none is needed. The newest checkpoint is wanted as well, and is
 // fetched whenever the chosen checkpoint needs nothing that can be had.
-// Restored: the choice is given up when peers refuse its blobs or its log, or it is too old.
+// Restored: the choice is given up when peers refuse its blobs or its log, none sends its blobs, or it is too old.
 type fetchTarget struct {
 	chosen, newest Checkpoint
 	// passed is how many checkpoints have been the newest.
@@ -135,7 +135,7 @@ func (c *checkpoints) chooseTargets(wants []Checkpoint, logRefused bool) []Check
 	if t.newest != wants[0] {
 		t.newest, t.passed = wants[0], t.passed%passedToGiveUp+1
 	}
-	unusable := logRefused || c.stuck(t.chosen) || t.chosen == Checkpoint{}
+	unusable := logRefused || c.stuck(t.chosen) || slices.Contains(c.Ignored, t.chosen.Root) || t.chosen == Checkpoint{}
 	if t.passed < passedToSettle || unusable {
 		t.chosen = t.newest
 	}

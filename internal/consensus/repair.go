@@ -174,7 +174,9 @@ func (n *Node) retainCheckpoints() {
 	if damaged := held.tickRepair(env, log.anchor); damaged {
 		want = append(want, log.anchor)
 	}
-	want = append(want, held.chooseTargets(log.wants, log.hasUnfillableGap(env, working))...)
+	// A replica whose disk is dead never refuses, and to give a choice up takes no proof.
+	started := n.peers.where(env, func(_ Seat, p *peer) bool { return p.status.Condition != Starting })
+	want = append(want, held.chooseTargets(log.wants, log.hasUnfillableGap(env, working&started))...)
 	// A replica makes its own checkpoints. It fetches the base only if it cannot, or if its own would be wrong.
 	if !held.holds(base) && (n.applier.cannotMake(held, log, base) || n.confirmer.divergence.replayFailed()) {
 		want = append(want, base)

@@ -178,6 +178,8 @@ func (k *checkpointer) report(sought checksum.Hash, post func(any)) {
 				stuck.Salvaged = k.salvaged
 			}
 			reply.Stuck = append(reply.Stuck, stuck)
+		} else if lack.Ignored {
+			reply.Ignored = append(reply.Ignored, lack.Root)
 		}
 	}
 	post(reply)

@@ -233,6 +233,8 @@ type (
 		Order Nonce
 		Held  []checksum.Hash
 		Stuck []Stuck
+		// Ignored are the wanted checkpoints whose requests have long brought nothing, though not all have refused.
+		Ignored []checksum.Hash
 		// Busy is set while a checkpoint is being saved.
 		Busy bool
 		// LastSave is how many bytes the last checkpoint had to write.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -236,5 +237,32 @@ func TestPeerThatOnceLackedARecordIsAskedAgain(t *testing.T) {
 		g.ConvergesWithin(10 * time.Second)
 		g.Heal()
 		g.Reads(put)
+	})
+}
+
+// The others delete the checkpoint that the refill has settled on. The replica with the dead disk never says that it lacks it too.
+func TestDeadDiskDoesNotKeepARefillOnADeletedCheckpoint(t *testing.T) {
+	tell(t, Options{Replicas: 5}, func(g *stage) {
+		puts, cast := g.Fill(), g.Cast()
+		refilling, dead := cast[1], cast[2]
+		dead.toil.stalled = never
+		g.PowerCycle(dead)
+		g.checker.away = seatsOf(dead, refilling)
+		g.KeepWriting()
+		g.Run(time.Second)
+		const perByte = time.Second / (4 << 10)
+		g.network.perByte = 2 * perByte
+		g.Wipe(refilling)
+		g.Run(3 * time.Second)
+		g.partition(seatsOf(refilling))
+		g.Run(4 * time.Second)
+		g.heal()
+		g.network.perByte = perByte
+		g.Demand(g.RunUntil(20*time.Second, func() bool { return refilling.view().State == consensus.StateServing }), "the refill does not end")
+		dead.toil.stalled = 0
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
 	})
 }

@@ -70,6 +70,7 @@ type round struct {
 	lacked   bool   // some blob was not here
 	changed  bool   // some blob came or went
 	refusers uint16 // the seats that have refused every blob that was given up
+	ignored  int    // ticks for which requests have been open since the last blob came
 }
 
 // want is a blob that a checkpoint needs. Its number and height are as in a merkle.Snapshot.
@@ -313,6 +314,9 @@ func (s *Store) tickCheckpoints() {
 		}
 		c.quiet = min(max(c.quiet, 0), restTicks) + 1
 		c.rest = max(min(c.rest, restTicks), 1) - 1
+		if s.requests.waiting(c.root) {
+			c.ignored = min(max(c.ignored, 0), maxAge) + 1
+		}
 		wanted := slices.Contains(s.keep.wanted, c.root)
 		if wanted && !c.running && !c.whole() {
 			c.rest = min(c.rest, retryTicks)

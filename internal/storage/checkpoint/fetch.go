@@ -36,12 +36,28 @@ func (s *Store) fetching() *checkpoint {
 	return nil
 }
 
+// silences returns for how long a checkpoint's requests have brought nothing, in units of the time that a reply may take.
+func (s *Store) silences(c *checkpoint) int {
+	if c == nil {
+		return 0
+	}
+	return max(c.ignored, 0) / (decisionTicks + 2*s.requests.huge.read())
+}
+
+// inTurn returns the wanted roots in order of priority, but those whose requests bring nothing go last. A peer
+// that never answers never refuses either, so the requests that are left for it would fill the window for ever.
+func (s *Store) inTurn() []checksum.Hash {
+	return slices.SortedStableFunc(slices.Values(s.keep.wanted), func(a, b checksum.Hash) int {
+		return cmp.Compare(s.silences(s.checkpoint(a)), s.silences(s.checkpoint(b)))
+	})
+}
+
 // fetchSome requests missing blobs from peers, until the window of requests in flight is full. A
 // wanted root is fetched only when the more urgent roots have nothing to request, and have received no
 // blob lately.
 func (s *Store) fetchSome() {
 	r := &s.requests
-	for _, root := range s.keep.wanted {
+	for _, root := range s.inTurn() {
 		c := s.needsPeers(root)
 		if !r.ticked || c == nil {
 			continue
@@ -179,7 +195,7 @@ func (s *Store) arrived(c *checkpoint, w want) bool {
 		return false
 	}
 	c.change()
-	c.quiet = 0
+	c.quiet, c.ignored = 0, 0
 	return true
 }
 

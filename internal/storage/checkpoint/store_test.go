@@ -788,3 +788,29 @@ func TestStoreThatIsAskedForWhatItOnlyThinksItHoldsLooksAgain(t *testing.T) {
 	requester.Want(roots(root))
 	g.until("it knows better", 4*retryTicks, func() bool { return !g.holds(0, root) })
 }
+
+func TestASilentPeerDoesNotKeepTheNextRootFromBeingFetched(t *testing.T) {
+	g := newGroup(t, 3, 1)
+	// Seat 0 has the tree of a checkpoint that seat 1 has deleted, but not its chunks. Seat 2 never answers.
+	gone, s := g.save(2), g.stores[0]
+	for height := 1; height <= merkle.Height; height++ {
+		g.stores[2].blobs.Read(slices.Collect(g.stores[2].blobs.Newest(height)), func(_ int, node []byte) {
+			s.blobs.Add(testKey.Of(node), height, node)
+		})
+	}
+	g.write(2 * testKeys)
+	newest := g.save(1)
+	s.Want([]checksum.Hash{gone})
+	g.carry = func(from int, m Message) ([][]byte, int) {
+		if from == 2 {
+			return nil, 0
+		}
+		return [][]byte{m.Data}, 0
+	}
+	g.run(100)
+	s.Want([]checksum.Hash{gone, newest})
+	g.until("the newest is fetched", 600, func() bool { return g.stores[0].holds(newest) })
+	if lack := g.stores[0].Report().Lacking[0]; lack.Stuck {
+		t.Error("silence counts as a refusal")
+	}
+}
