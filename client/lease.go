@@ -150,15 +150,18 @@ func (l *Lease) guardWith(guard Condition, heldInEpoch uint64) {
 
 // untilLastKey wraps the callback of a revocation. A lease with very many keys ends in several steps.
 // After the first the revocation has taken effect, which any error but an unknown outcome would deny.
+// A new epoch may have undone it, and the repeats take a lease that is back for a later one.
 func (c *Client) untilLastKey(ctx context.Context, id int64, done func(*pb.Response, error)) (step func(*pb.Response, error)) {
-	begun := false
+	var begunIn uint64 // an epoch
 	return func(response *pb.Response, err error) {
 		_, unknown := errors.AsType[*UnknownOutcomeError](err)
 		switch {
+		case begunIn != 0 && response.GetHeader() != nil && response.Header.Epoch != begunIn:
+			done(nil, &UnknownOutcomeError{pb.Error_ERROR_SESSION_EPOCH})
 		case errors.Is(err, pb.Error_ERROR_LEASE_ENDING):
-			begun = true
+			begunIn = response.GetHeader().GetEpoch()
 			c.begin(ctx, &pb.Request{Op: &pb.Request_LeaseRevoke{LeaseRevoke: &pb.LeaseRevokeRequest{Id: id, Again: true}}}, step)
-		case begun && err != nil && !unknown:
+		case begunIn != 0 && err != nil && !unknown:
 			done(nil, &UnknownOutcomeError{cmp.Or(ctx.Err(), ErrLeaseEnding)})
 		default:
 			done(response, err)

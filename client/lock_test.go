@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
@@ -219,5 +220,18 @@ func TestTheRevocationOfALargeLeaseSucceeds(t *testing.T) {
 	}
 	if revoked := do(t, c, RevokeLease(lease)); revoked.Stamp.Index < 1003 || do(t, c, Count(Prefix("k/"))).Count != 0 {
 		t.Error("it took one revision, or keys are left:", revoked.Stamp)
+	}
+}
+
+func TestARevocationThatANewEpochOvertakesHasAnUnknownOutcome(t *testing.T) {
+	g := nativetest.Start(1, kv.Limits{})
+	t.Cleanup(g.Close)
+	c := connect(t, g)
+	granted, outcome := do(t, c, GrantLease(time.Hour)), make(chan error, 1)
+	g.NewEpoch(true) // which has lost the first step
+	step := c.untilLastKey(t.Context(), int64(granted.Lease), func(_ *pb.Response, err error) { outcome <- err })
+	step(&pb.Response{Header: &pb.Header{Epoch: granted.Stamp.Epoch}}, ErrLeaseEnding)
+	if err := <-outcome; !errors.As(err, new(*UnknownOutcomeError)) {
+		t.Error("the lease lives, and its revocation gives", err)
 	}
 }

@@ -36,8 +36,13 @@ func (s *Service) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*p
 	}
 	began := time.Now()
 	response, err := revoke(false)
+	epoch := response.GetHeader().GetEpoch()
 	for response.GetError() == v1.Error_ERROR_LEASE_ENDING && time.Since(began) < revokeFor {
-		if response, err = revoke(true); err != nil {
+		// A new epoch may have brought the lease back, and a repeat would take that for a later one.
+		if response, err = revoke(true); response.GetHeader().GetEpoch() != epoch {
+			return nil, rpctypes.ErrGRPCTimeout
+		}
+		if err != nil {
 			err = rpctypes.ErrGRPCTimeout
 		}
 	}

@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -262,6 +263,36 @@ func TestRevocationOfALargeLeaseWaitsForItsLastKey(t *testing.T) {
 		left := must(s.Range(t.Context(), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), CountOnly: true})).Count
 		if revoked.GetHeader().GetRevision() < 1003 || left != 0 {
 			t.Errorf("%v, %v, and %d keys are left", revoked, err, left)
+		}
+	})
+}
+
+// overtaken is a group that opens a lossy epoch before each request but the first.
+type overtaken struct {
+	*backendtest.Backend
+	begun bool
+}
+
+func (o *overtaken) Submit(request backend.Request, done func(backend.Reply, error)) {
+	if o.begun {
+		o.NewEpoch(true)
+	}
+	o.begun = true
+	o.Backend.Submit(request, done)
+}
+
+func TestRevocationThatANewEpochOvertakesTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := backendtest.New(kv.Limits{Work: 10_000, ShareWork: 8000})
+		defer group.Close()
+		s := New(group, nil, nil)
+		must(s.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: 1, TTL: 3600}))
+		for i := range 1000 {
+			must(s.Put(t.Context(), &pb.PutRequest{Key: fmt.Append(nil, "k", i), Lease: 1}))
+		}
+		_, err := New(&overtaken{Backend: group}, nil, nil).LeaseRevoke(t.Context(), &pb.LeaseRevokeRequest{ID: 1})
+		if !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+			t.Error(err)
 		}
 	})
 }
