@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -12,7 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
@@ -160,4 +163,19 @@ func TestLockStopsItsCommandWhenTheLockIsLost(t *testing.T) {
 	if got := <-out; !strings.Contains(got, `lost the lock "l"`) {
 		t.Fatal(got)
 	}
+}
+
+// A client waits only briefly for its session to end, so on a busy machine one run may leave it.
+func TestLockWhoseCommandFailsLeavesNoSession(t *testing.T) {
+	g := startGroup(t)
+	for runs := int64(1); runs <= 30; runs++ {
+		if err := exec.Command(os.Args[0], "lock", "--timeout=1m", "l", "--", "false").Run(); err == nil {
+			t.Fatal("the command succeeded")
+		}
+		status, err := backend.Ask(t.Context(), g.Backend, &pb.Request{Op: &pb.Request_Status{Status: new(pb.StatusRequest)}})
+		if err == nil && status.GetStatus().Sessions < runs {
+			return
+		}
+	}
+	t.Error("each run has left a session")
 }

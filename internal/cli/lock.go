@@ -53,6 +53,7 @@ have what the lock protects refuse a token below one that it has seen.`,
 			r.warn("the lock will be released when its time to live runs out: %v", advised{error: failure})
 		}
 		if err == nil && status != 0 {
+			r.Close() // or its session would stay
 			exit(status)
 		}
 		return err
