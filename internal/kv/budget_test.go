@@ -205,3 +205,22 @@ func TestOneNamesLeasesDoNotDelayTheEndOfAnothers(t *testing.T) {
 		t.Error("there was no backlog")
 	}
 }
+
+func TestOneNamesLargeLeasesDoNotDelayTheEndOfASmallOne(t *testing.T) {
+	for _, greedy := range []Owner{OwnerOf("greedy"), 0} {
+		r, alice := newRig(t, Limits{ShareWork: 80_000}), OwnerOf("alice")
+		for id := range int64(10) {
+			r.as(greedy, grant(id+1, 2))
+			for i := range 1000 {
+				r.as(greedy, leased(fmt.Sprint(id, "/", i), id+1))
+			}
+		}
+		r.as(alice, grant(77, 2))
+		r.as(alice, leased("lock", 77))
+		r.Timers.nextDue = 10 // so that the small one is voted on last
+		r.pass(2*time.Second + 50*time.Millisecond)
+		if r.expect(get("lock", ""), "of 0"); r.totals().Leases < 5 {
+			t.Error("there was no backlog")
+		}
+	}
+}

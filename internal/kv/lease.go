@@ -198,7 +198,7 @@ func (m *Machine) countVotes(r *pb.ExpiryVotes, seat int) {
 			l.votes, l.epoch, l.votedAt = 0, m.meta.epoch, m.meta.clock
 		}
 		l.votes |= 1 << seat
-		if bits.OnesCount64(uint64(l.votes)) <= m.limits.Seats/2 || !m.expire(vote.Id, l.owner.limited()) {
+		if bits.OnesCount64(uint64(l.votes)) <= m.limits.Seats/2 || !m.expire(vote.Id, l) {
 			m.saveLease(vote.Id, l)
 		}
 	}
@@ -206,14 +206,18 @@ func (m *Machine) countVotes(r *pb.ExpiryVotes, seat int) {
 
 // expire ends a lease that has run out. If the entry has no work budget left for that, expire
 // reports false and the next vote tries again: replicas repeat their votes every second.
-func (m *Machine) expire(id int64, owner Owner) bool {
-	if m.expiryWork > m.limits.sliceWork() || m.hasSpent(m.limits.ceiling()) {
+//
+// A small lease still ends then, on a ration, so that large ones delay nobody's locks.
+func (m *Machine) expire(id int64, l lease) bool {
+	late, owner := m.expiryWork > m.limits.sliceWork(), l.owner.limited()
+	if late && (l.ttl == 0 || !m.hasRationLeft(owner)) || m.hasSpent(m.limits.ceiling()) {
 		m.workDecided = true
 		return false
 	}
 	m.chargeTo(owner)
 	defer m.chargeTo(0)
-	m.rationing = m.shareIsSpent()
+	m.rationing = m.shareIsSpent() || late
+	m.workDecided = m.workDecided || late
 	m.startRequest()
 	m.ration(nil)
 	m.revoke(id)
@@ -222,8 +226,18 @@ func (m *Machine) expire(id int64, owner Owner) bool {
 	} else {
 		m.commit()
 	}
-	m.expiryWork += m.requestWork()
+	if m.expiryWork += m.requestWork(); late && owner == 0 {
+		m.lateWork += m.requestWork()
+	}
 	return !m.failed()
+}
+
+// hasRationLeft bounds the work on rationed leases: by its allowance for a limited name, and by a slice for all others.
+func (m *Machine) hasRationLeft(owner Owner) bool {
+	if owner == 0 {
+		return m.lateWork <= m.limits.sliceWork()
+	}
+	return m.spending.byOwner[owner].work <= allowanceWork
 }
 
 // timeToLive reports the granted TTL as the time left. Timers differ between replicas, so only

@@ -68,6 +68,7 @@ type Machine struct {
 	spentBytes  int64 // on responses and sessions
 	inherited   int64 // work of the entries before this one
 	expiryWork  int64 // on leases that ran out
+	lateWork    int64 // of that, on rations for those with all rights
 	rationing   bool  // the share was spent before the current request
 	workDecided bool  // a limit on work has changed an outcome
 
@@ -280,7 +281,7 @@ func (m *Machine) begin() {
 	m.changes, m.results = reuse(m.changes), reuse(m.results)
 	m.page = page{items: reuse(m.page.items)}
 	m.share = expense{m.limits.ShareWork, m.limits.ShareBytes}
-	m.spentBytes, m.inherited, m.expiryWork, m.rationing, m.workDecided = 0, 0, 0, false, false
+	m.spentBytes, m.inherited, m.expiryWork, m.lateWork, m.rationing, m.workDecided = 0, 0, 0, 0, false, false
 	m.session.loaded, m.client = false, 0
 }
 
