@@ -3,8 +3,6 @@ package kv
 import (
 	"slices"
 	"time"
-
-	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
 // Processor time and history are consumed, not held: a client that adds to the history pushes out
@@ -119,7 +117,7 @@ func (m *Machine) saveDebts() {
 
 // withinBudget sets inDebt for the current client, and reports whether its request may run.
 // The work to validate the request counts, since that cannot be stopped part of the way.
-func (m *Machine) withinBudget(r *pb.Request, validation int64, read bool) bool {
+func (m *Machine) withinBudget(exempt bool, validation int64, read bool) bool {
 	if m.inDebt = false; m.client == 0 {
 		return true
 	}
@@ -136,7 +134,7 @@ func (m *Machine) withinBudget(r *pb.Request, validation int64, read bool) bool 
 	m.workDecided = true
 	// One access to a large row overshoots the allowance. That adds to the debt, so the
 	// allowance ends when the debt can rise no further.
-	return isPlainRenewal(r) || spent.work+validation <= allowanceWork && spent.bytes <= allowanceBytes && debt < maxDebt-maxBurst
+	return exempt || spent.work+validation <= allowanceWork && spent.bytes <= allowanceBytes && debt < maxDebt-maxBurst
 }
 
 // chargeRead adds to the work of the current client.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
@@ -222,5 +224,16 @@ func TestOneNamesLargeLeasesDoNotDelayTheEndOfASmallOne(t *testing.T) {
 		if r.expect(get("lock", ""), "of 0"); r.totals().Leases < 5 {
 			t.Error("there was no backlog")
 		}
+	}
+}
+
+func TestPaddedRenewalIsNotExemptFromTheBudget(t *testing.T) {
+	r, greedy := newRig(t, Limits{Work: 320_000}), OwnerOf("greedy")
+	r.as(greedy, grant(7, 600))
+	padded := wrap(&pb.LeaseRenewRequest{Id: 7})
+	padded.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), make([]byte, 1<<20)))
+	r.as(greedy, padded) // takes more than a second's budget
+	if large, plain := r.as(greedy, padded), r.as(greedy, &pb.LeaseRenewRequest{Id: 7}); large != "BUSY" || plain != "ok" {
+		t.Errorf("in debt, a padded renewal gets %s, and a plain one %s", large, plain)
 	}
 }

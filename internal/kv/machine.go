@@ -244,8 +244,8 @@ func (m *Machine) admit(r *pb.Request, wrapped []byte, author author, read bool)
 	if m.client, m.named = Owner(author).limited(), Owner(author); !m.named.sane() {
 		return pb.Error_ERROR_CHECKSUM
 	}
-	work := validationWork(r, len(wrapped))
-	if m.overCeiling(r) || !m.withinBudget(r, work, read) {
+	work, exempt := validationWork(r, len(wrapped)), isPlainRenewal(r, len(wrapped))
+	if !exempt && m.hasSpent(m.limits.ceiling()) || !m.withinBudget(exempt, work, read) {
 		return pb.Error_ERROR_BUSY
 	}
 	m.rationing = m.inDebt || m.shareIsSpent()

@@ -130,13 +130,14 @@ func (m *Machine) hasSpent(limit expense) bool {
 
 func (m *Machine) shareIsSpent() bool { return m.hasSpent(m.share) }
 
-// overCeiling reports whether a request is to be refused unexecuted. A renewal outside a
-// session is not: it touches only the small rows of leases, and a lock may depend on it.
-func (m *Machine) overCeiling(r *pb.Request) bool {
-	return !isPlainRenewal(r) && m.hasSpent(m.limits.ceiling())
-}
+// MaxRenewalBytes bounds a wrapped renewal. A larger one has been padded, and counts as any other write.
+const MaxRenewalBytes = 256
 
-func isPlainRenewal(r *pb.Request) bool { return r.GetLeaseRenew() != nil && r.Session == nil }
+// isPlainRenewal reports whether a request is exempt from the ceiling and from its name's budget. A renewal
+// outside a session is: it touches only the small rows of leases, and a lock may depend on it.
+func isPlainRenewal(r *pb.Request, size int) bool {
+	return r.GetLeaseRenew() != nil && r.Session == nil && size <= MaxRenewalBytes
+}
 
 // ration lowers the current request's limits if the entry's share is spent, and reports whether the
 // request may run.

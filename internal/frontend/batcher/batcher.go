@@ -45,8 +45,6 @@ const (
 	// That queue has a longer timeout, since on a slow link each earlier large write takes most of
 	// a second.
 	largeBytes, largeQueueTimeout = 16 << 10, 3 * time.Second
-	// A renewal of over renewalBytes has been padded, and counts as any other write.
-	renewalBytes = 256
 	// LongestWait is roughly the longest time before a small request is answered or fails.
 	LongestWait = queueTimeout + replyTimeout
 )
@@ -187,7 +185,7 @@ func (b *Batcher) enqueue(request backend.Request, done func(backend.Reply, erro
 	if request.Admitted {
 		b.expected = max(b.expected-1, 0)
 	}
-	request.Renewal = request.Renewal && len(request.Wrapped) <= renewalBytes
+	request.Renewal = request.Renewal && len(request.Wrapped) <= kv.MaxRenewalBytes
 	switch {
 	case b.closed:
 		return false, errStopping
