@@ -186,6 +186,10 @@ func serveStream[Request, Response any](serve func(duplex[Request, Response]) er
 func (s *jsonStream[Request, Response]) Context() context.Context { return s.ctx }
 
 func (s *jsonStream[Request, Response]) Recv() (*Request, error) {
+	// The body may be in memory, and so outlast the call.
+	if err := s.ctx.Err(); err != nil {
+		return nil, err
+	}
 	s.body.N = maxJSONBytes
 	if s.received {
 		tabOf(s.ctx).settleBody()

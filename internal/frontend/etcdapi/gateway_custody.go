@@ -16,28 +16,20 @@ import (
 
 var errCorruptJSON = errors.New("keelhaul: the request was corrupted in this replica's memory, and was not executed")
 
-// maxReadAhead bounds what the decoder has beyond a request, since that is summed again with each.
+// maxReadAhead bounds what the decoder has beyond a request, since that is kept twice.
 const maxReadAhead = 16 << 10
 
-// A textSum leaves out white space, which the decoder drops between requests.
-type textSum uint32
-
-func (s *textSum) Write(text []byte) (int, error) {
-	for rest := text; len(rest) > 0; {
-		end := bytes.IndexAny(rest, " \t\r\n")
-		if end < 0 {
-			end = len(rest)
-		}
-		*s = textSum(crc32.Update(uint32(*s), crc32.IEEETable, rest[:end]))
-		rest = bytes.TrimLeft(rest[end:], " \t\r\n")
-	}
-	return len(text), nil
-}
-
+// A guardedDecoder sums each byte twice, however many requests a read brings.
 type guardedDecoder struct {
-	body             io.Reader
-	decoder          *json.Decoder
-	arrived, decoded textSum
+	body    io.Reader
+	decoder *json.Decoder
+	// block is a copy of the last read, in which a request may end. ahead is the part of it
+	// that has not been summed, and read counts the bytes up to its end.
+	block, ahead []byte
+	read         int64
+	// arrived is the sum of the current request so far, and begun says whether there is any of it.
+	arrived uint32
+	begun   bool
 }
 
 func (sizedJSON) NewDecoder(body io.Reader) runtime.Decoder {
@@ -47,9 +39,21 @@ func (sizedJSON) NewDecoder(body io.Reader) runtime.Decoder {
 }
 
 func (d *guardedDecoder) Read(buffer []byte) (int, error) {
+	d.sumAhead(len(d.ahead))
 	n, err := d.body.Read(buffer[:min(len(buffer), maxReadAhead)])
-	_, _ = d.arrived.Write(buffer[:n])
+	d.block = append(d.block[:0], buffer[:n]...)
+	d.ahead, d.read = d.block, d.read+int64(n)
 	return n, err
+}
+
+// sumAhead leaves out the white space before a request, which the decoder drops.
+func (d *guardedDecoder) sumAhead(size int) {
+	text := d.ahead[:size]
+	if d.ahead = d.ahead[size:]; !d.begun {
+		text = bytes.TrimLeft(text, " \t\r\n")
+		d.begun = len(text) > 0
+	}
+	d.arrived = crc32.Update(d.arrived, crc32.IEEETable, text)
 }
 
 func (d *guardedDecoder) Decode(request any) error {
@@ -58,10 +62,13 @@ func (d *guardedDecoder) Decode(request any) error {
 		return err
 	}
 	err := etcdJSON.UnmarshalOptions.Unmarshal(text, request.(proto.Message))
-	_, _ = d.decoded.Write(text)
-	all := d.decoded
-	if _, _ = io.Copy(&all, d.decoder.Buffered()); all != d.arrived {
+	beyond := d.read - d.decoder.InputOffset()
+	if uint64(beyond) > uint64(len(d.ahead)) {
 		return errCorruptJSON
 	}
+	if d.sumAhead(len(d.ahead) - int(beyond)); d.arrived != crc32.ChecksumIEEE(text) {
+		return errCorruptJSON
+	}
+	d.arrived, d.begun = 0, false
 	return err
 }

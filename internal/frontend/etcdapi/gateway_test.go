@@ -2,6 +2,8 @@ package etcdapi
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -209,4 +211,43 @@ func TestGatewayLockObeysATimeout(t *testing.T) {
 	if response.Body.Close(); response.StatusCode != http.StatusGatewayTimeout {
 		t.Error(response.Status)
 	}
+}
+
+// A decoder that looked beyond each request would do so again for each, and would notice this flip too early.
+func TestJSONRequestIsCheckedWithoutWhatLiesBehindIt(t *testing.T) {
+	decoder := etcdJSON.NewDecoder(&rottingBody{parts: []string{` { } { } {"value": "BBBB`, `"}`}})
+	body := decoder.(*guardedDecoder).body.(*rottingBody)
+	must(0, decoder.Decode(new(pb.PutRequest)))
+	body.given[len(body.given)-2] ^= 1
+	if second, third := decoder.Decode(new(pb.PutRequest)), decoder.Decode(new(pb.PutRequest)); second != nil || !errors.Is(third, errCorruptJSON) {
+		t.Errorf("the sound request gives %v, and the changed one %v", second, third)
+	}
+}
+
+func TestJSONSumsAgreeWhereverAReadEnds(t *testing.T) {
+	const text = "\n {\"key\": \"YQ==\"}{}  12 null\t[ ] \"a b\" {} 3"
+	for size := 1; size <= len(text); size++ {
+		var parts []io.Reader
+		for part := range slices.Chunk([]byte(text), size) {
+			parts = append(parts, strings.NewReader(string(part)))
+		}
+		decoder := etcdJSON.NewDecoder(io.MultiReader(parts...))
+		for i := range 8 {
+			if err := decoder.Decode(new(pb.PutRequest)); errors.Is(err, errCorruptJSON) || errors.Is(err, io.EOF) {
+				t.Fatalf("in reads of %d bytes, value %d gives %v", size, i, err)
+			}
+		}
+	}
+}
+
+func TestJSONStreamReadsNothingAfterItsCall(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v3/watch", strings.NewReader("{} {}"))
+	serveStream(func(stream watchStream) error {
+		cancel()
+		if _, err := stream.Recv(); err == nil {
+			t.Error("it still decodes its body")
+		}
+		return nil
+	})(httptest.NewRecorder(), request)
 }
