@@ -115,7 +115,7 @@ func lastTwo(found []mark) (previous, newest mark) {
 func PeekMark(marks disk.Dir, markName string, binding [16]byte, options Options) []byte {
 	options.complete()
 	m := newMarkFile(marks, markName, newCodec(binding, options), &options)
-	defer m.close()      //nolint:errcheck // nothing was written
+	defer m.close()
 	found, _ := m.load() // Open reports the error
 	if previous, newest := lastTwo(found); previous.exists() {
 		return newest.body
