@@ -17,4 +17,6 @@ it shows no watcher that log, and its mark keeps its seal. A reset that sees a s
 **Test.** `TestGroupDoesNotGoBackToAHigherEpochThatItHadForgotten` in `internal/lab/sim`.
 
 **Cost.** A survivor that returns after a lossy epoch counts as damaged until it is admitted, and answers only from then on. If another reset falls
-in that time, it may open sooner than it had to, and its record vouches for nothing.
+in that time, it may open sooner than it had to, and its record vouches for nothing. An independent tester of this fix showed that it can also cause a reset: after a
+power cut, one such survivor and one wiped disk are a majority of three. Only a clock could tell that survivor from one with the later history, and the silent loss was
+worse. `TestKnownBugAReplicaThatMissedALossyEpochCountsAsDamaged` shows it.

@@ -190,3 +190,24 @@ func TestKnownBugABootBesideAFullDiskCostsAnEpoch(t *testing.T) {
 		g.ConvergesWithin(bound)
 	})
 }
+
+// The late replica cannot tell whether its history is older than the group's, or a later one with a lower epoch.
+func TestKnownBugAReplicaThatMissedALossyEpochCountsAsDamaged(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowResets()
+		g.Put("feeder/7")
+		g.ConvergesWithin(time.Second)
+		cast := g.Cast()
+		g.CutOff(cast[2])
+		g.Wipe(cast[:2]...)
+		g.ConvergesWithin(bound)
+		put := g.Put("breaker/7")
+		g.ConvergesWithin(time.Second)
+		g.Wipe(cast[1])
+		reboot(cast[0], cast[2])
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Reads(put)
+		g.Should(g.resets() == 1, "a second epoch has opened, though only one replica was wiped")
+	})
+}
