@@ -201,10 +201,10 @@ func TestReplicaThatWasCutOffSaysServingOnlyOnceItIsCurrent(t *testing.T) {
 	s := newServer(newGroup(t, 3)[0].Config)
 	s.events = newEventLogDriver().eventLog
 	now, beat := time.Now(), uint64(0)
-	expect := func(when string, want, state consensus.State, applied, reached uint64) {
+	expect := func(when string, want, state consensus.State, sealed, reached uint64) {
 		now, beat = now.Add(wakeTime*3/4), beat+10
 		view := consensus.View{State: state, Beat: beat, Reached: reached}
-		view.Applied.Position = applied
+		view.Applied.Position, view.Confirmed.Position = reached, sealed
 		if s.publishLatest(view, now); s.View().State != want {
 			t.Errorf("%s it is %s", when, s.View().State)
 		}
@@ -216,8 +216,8 @@ func TestReplicaThatWasCutOffSaysServingOnlyOnceItIsCurrent(t *testing.T) {
 	}
 	expect("with its first news", catchingUp, serving, 10, 0)
 	expect("a moment later", catchingUp, serving, 10, 0)
-	for applied := uint64(10); applied < 500; applied += 100 {
-		expect("while it replays", catchingUp, serving, applied, 900)
+	for sealed := uint64(10); sealed < 500; sealed += 100 {
+		expect("while it replays", catchingUp, serving, sealed, 900)
 	}
 	expect("nearly there", catchingUp, serving, 890, 900)
 	expect("at last", serving, serving, 905, 905)

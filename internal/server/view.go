@@ -63,13 +63,13 @@ type seen struct {
 	skewLogged  bool
 }
 
-// caughtUp reports whether the replica has applied what the others had a moment ago. The node accepts
+// caughtUp reports whether the seal that /status shows covers what the others had a moment ago. The node accepts
 // requests from further behind than that: its limit is in entries, which may be many seconds of them.
 func (s *seen) caughtUp(view *consensus.View, now time.Time) bool {
 	if now.Sub(s.goalSince).Abs() > lagGrace/2 {
 		s.goal, s.goalSince = view.Reached, now
 	}
-	return view.Applied.Position >= s.goal
+	return view.Confirmed.Position >= s.goal
 }
 
 // publish makes a view available to the other goroutines, and counts and logs what has changed since

@@ -8,8 +8,8 @@ were right.
 **Cause.** The node serves from up to 1,024 entries behind, which at a low rate is many seconds. The
 [fix for pauses](a-replica-said-serving-after-a-pause.md) did not notice a partition.
 
-**Fix.** To be isolated counts as a pause. And whatever the reason why a replica did not serve, it says so again only when it has applied what the others
-had half a second ago. On one machine it was stale and `serving` after 6 partitions of 6 before, and after none since.
+**Fix.** To be isolated counts as a pause. And whatever the reason why a replica did not serve, it says so again only when it has a seal on what the others
+had half a second ago. To have applied that is not enough, since `/status` shows the last seal, which during a replay is from before the partition. On one machine it was stale and `serving` after 6 partitions of 6 before, and after none since.
 
 **Test.** `TestReplicaThatWasCutOffSaysServingOnlyOnceItIsCurrent` and `TestViewSaysHowFarTheOthersHaveApplied`.
 
