@@ -19,6 +19,8 @@ const (
 	batchWeight = 4
 	// roomInterval is how often a stream looks for room for a large batch.
 	roomInterval = 20 * time.Millisecond
+	// roomLooks is how often it looks before it leaves a long queue to history, which comes in smaller batches.
+	roomLooks = 32
 )
 
 // A delivery is what one watcher is owed before next.
@@ -39,10 +41,13 @@ type batch struct {
 
 // Next waits for one or more responses.
 func (s *Stream) Next() ([]Response, error) {
-	for s.ctx.Err() == nil {
+	for looks := 0; s.ctx.Err() == nil; {
 		taken, room := s.take()
 		if !room {
 			// Events keep queueing meanwhile, and are spilled to history if the wait is long.
+			if looks++; looks%roomLooks == 0 {
+				s.spillIfLong()
+			}
 			_ = sleep(s.ctx, roomInterval+rand.N(roomInterval))
 			continue
 		}
@@ -103,6 +108,15 @@ func (s *Stream) take() (b batch, room bool) {
 	}
 	b.epoch, b.index, b.reports = s.broker.epoch, s.broker.index, s.reports()
 	return b, true
+}
+
+// spillIfLong is for a queue that may never fit, since slow readers can hold the room for as long as they like.
+func (s *Stream) spillIfLong() {
+	s.broker.mutex.Lock()
+	defer s.broker.mutex.Unlock()
+	if s.broker.verify(); s.bulk > replayBytes {
+		s.spill(s.broker.index + 1)
+	}
 }
 
 // release releases the memory charged for the last batch, which has been sent or abandoned.

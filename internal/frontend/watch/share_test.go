@@ -111,3 +111,21 @@ func TestDamagedShareHeals(t *testing.T) {
 		})
 	}
 }
+
+func TestBurstReachesAWatcherThoughSlowReadersHoldTheRoomForIt(t *testing.T) {
+	tell(t, func(s *fixture) {
+		controller := access.New(access.Config{})
+		enter := func(host byte) *access.Caller {
+			return controller.Enter(io.NopCloser(nil), &net.TCPAddr{IP: net.IPv4(192, 0, 2, host)}, 0)
+		}
+		enter(1).Hold(100 << 20)
+		s.stream.Close()
+		s.stream = s.broker.Open((&access.Address{Caller: enter(2)}).Context(s.Context()))
+		first := s.watch(Spec{Key: keyA}).Index + 1
+		for range 12 {
+			s.put(make([]byte, 1<<20), "a")
+			synctest.Wait()
+		}
+		s.expectRevisions(first, first+11)
+	})
+}
