@@ -24,6 +24,8 @@ type summed struct {
 
 func withSum(frame []byte) summed { return summed{frame, xxh3.Hash(frame)} }
 
+func (s summed) same(other summed) bool { return s.sum == other.sum }
+
 // writeTo leaves any error in w, for Flush to report.
 func (s summed) writeTo(w *bufio.Writer) {
 	header := binary.LittleEndian.AppendUint32(w.AvailableBuffer(), uint32(len(s.frame)))

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -21,7 +22,8 @@ type link struct {
 	mutex   sync.Mutex
 	queue   []summed
 	bytes   int
-	writing int                     // the bytes that were last taken, until the kernel has them
+	taken   []summed                // the frames that were last taken, until the kernel has them
+	writing int                     // their bytes
 	hangUp  context.CancelCauseFunc // ends our connection; nil while there is none
 	inbound context.CancelFunc      // ends the peer's connection to us
 }
@@ -41,6 +43,11 @@ func (l *link) enqueue(frame []byte) bool {
 	const overhead = 64
 	item := withSum(frame)
 	l.mutex.Lock()
+	// A fetch that is repeated over a slow link must not put a second copy of its reply behind the first.
+	if l.lane == Repair && len(frame) > pieceBytes && (slices.ContainsFunc(l.queue, item.same) || slices.ContainsFunc(l.taken, item.same)) {
+		l.mutex.Unlock()
+		return true
+	}
 	first := len(l.queue) == 0
 	accepted := l.hangUp != nil && (first || l.bytes+len(frame) <= queueLimits[l.lane])
 	if accepted {
@@ -58,22 +65,21 @@ func (l *link) take(spent []summed) []summed {
 	clear(spent)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	taken := l.queue
-	l.queue, l.bytes, l.writing = spent[:0], 0, l.bytes
-	return taken
+	l.taken, l.queue, l.bytes, l.writing = l.queue, spent[:0], 0, l.bytes
+	return l.taken
 }
 
 func (l *link) written() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.writing = 0
+	l.taken, l.writing = nil, 0
 }
 
 // setConnection also drops the queue: what waited for a dead connection is stale.
 func (l *link) setConnection(hangUp context.CancelCauseFunc) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.hangUp, l.queue, l.bytes, l.writing = hangUp, nil, 0, 0
+	l.hangUp, l.queue, l.taken, l.bytes, l.writing = hangUp, nil, nil, 0, 0
 }
 
 func (l *link) isUp() bool {

@@ -111,7 +111,7 @@ func TestStuckLaneDropsAndHoldsUpNoOther(t *testing.T) {
 	})
 	sender, _ := g.collect(0)
 	await(t, func() bool { return sender.Connected(1, transport.Repair) })
-	for bulk, sent := make([]byte, 1<<20), 0; sender.Send(1, transport.Repair, bulk); sent++ {
+	for sent := 0; sender.Send(1, transport.Repair, bytes.Repeat([]byte{byte(sent)}, 1<<20)); sent++ {
 		if sent > 200 {
 			t.Fatal("the queue has no bound")
 		}
@@ -133,6 +133,34 @@ func TestLaneIsBackloggedUntilItsPeerReads(t *testing.T) {
 	}
 	resume()
 	await(t, func() bool { return !sender.Backlogged(1, transport.Data) })
+}
+
+func TestACopyOfAReplyThatIsStillQueuedIsNotSent(t *testing.T) {
+	g := newGroup(t)
+	release, sizes := make(chan struct{}), make(chan int, 100)
+	resume := sync.OnceFunc(func() { close(release) })
+	defer resume()
+	g.start(1, func(_ int, _ transport.Lane, frame []byte) { <-release; sizes <- len(frame) })
+	sender, _ := g.collect(0)
+	await(t, func() bool { return sender.Send(1, transport.Repair, []byte{1}) })
+	// The first frame is more than the kernel holds, so the others wait.
+	const reply, last = 100 << 10, 2
+	sender.Send(1, transport.Repair, make([]byte, transport.LargestFrame))
+	await(t, func() bool { return sender.Send(1, transport.Repair, make([]byte, reply)) })
+	for range 5 {
+		sender.Send(1, transport.Repair, make([]byte, reply))
+	}
+	sender.Send(1, transport.Repair, make([]byte, last))
+	resume()
+	copies := 0
+	for size := <-sizes; size != last; size = <-sizes {
+		if size == reply {
+			copies++
+		}
+	}
+	if copies != 1 {
+		t.Errorf("the reply came %d times", copies)
+	}
 }
 
 func TestReconnectsAfterRestart(t *testing.T) {
