@@ -64,10 +64,15 @@ func (c *checkpoints) onReport(report CheckpointReport) (changed bool) {
 
 // learnOfAnchor reports whether the last report says if the mark's anchor is on disk. If it does not,
 // the checkpointer is asked to search, since by itself it looks only at the newest checkpoints.
-func (c *checkpoints) learnOfAnchor(env *environment, anchor Checkpoint) bool {
-	c.reported = c.holds(anchor) || c.Sought == anchor.Root
+// If the mark names nothing and yet a checkpoint is there, the checkpointer first takes that into its care.
+func (c *checkpoints) learnOfAnchor(env *environment, mark *Mark) bool {
+	find := FindCheckpoint{Root: mark.Anchor.Root}
+	if mark.Anchor.Position == 0 && mark.Head.Position == 0 && len(c.Held) > 1 {
+		find = FindCheckpoint{Root: c.Held[1], Stray: true}
+	}
+	c.reported = c.holds(mark.Anchor) && !find.Stray || c.Sought == find.Root
 	if !c.reported {
-		env.emit(FindCheckpoint{Root: anchor.Root})
+		env.emit(find)
 	}
 	return c.reported
 }
@@ -86,8 +91,12 @@ func (c *checkpoints) tickRepair(env *environment, anchor Checkpoint) (damaged b
 }
 
 // retain tells the checkpointer which checkpoints to keep, which to fetch, and which to salvage.
-func (c *checkpoints) retain(env *environment, working Seats, keep, want []Checkpoint, salvage checksum.Hash) {
+// current is the log's tip if this replica has caught up, or else nil.
+func (c *checkpoints) retain(env *environment, working Seats, keep, want []Checkpoint, salvage checksum.Hash, current *Entry) {
 	order := RetainCheckpoints{Keep: roots(keep), Want: roots(want), Present: working.Without(env.self()), Salvage: salvage}
+	if current != nil {
+		order.Epoch, order.LastLossy = current.Epoch, current.Lineage.Epoch
+	}
 	if listed := slices.Concat(order.Keep, order.Want); !slices.Equal(listed, c.listed) || c.order == 0 {
 		c.order, c.listed = env.nonce(), listed
 		c.holdOnly(listed)

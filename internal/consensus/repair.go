@@ -138,7 +138,7 @@ func (n *Node) onCheckpointReport(report CheckpointReport) {
 		n.log.requestReview()
 	}
 	// The first report on the anchor ends the reading of the disk: the log can now be put on its checkpoint.
-	if mark.recovered() && !held.reported && held.learnOfAnchor(env, mark.Anchor) {
+	if mark.recovered() && !held.reported && held.learnOfAnchor(env, &mark.Mark) {
 		n.reviewLog()
 		// A new group's first mark may be installed without a log, and names only its own entry.
 		if !n.log.whole(mark) && mark.Head.Position != 1 {
@@ -185,7 +185,11 @@ func (n *Node) retainCheckpoints() {
 	if mark.diskErrors {
 		working = n.peers.present(env)
 	}
-	held.retain(env, working, keep, want, n.leadership.salvaging)
+	var current *Entry
+	if tip := log.tip(); mark.Voter && n.leaderHeard() && tip.Certificate.Ballot == mark.promised() && log.committed().Ballot == mark.promised() {
+		current = tip
+	}
+	held.retain(env, working, keep, want, n.leadership.salvaging, current)
 }
 
 // A seal that the log contradicts reveals a rollback that no other check catches, as when every disk

@@ -75,6 +75,17 @@ func (m *Machine) loadMeta() (found bool) {
 	return true
 }
 
+// EpochKey returns the store's key of the row that [EpochIn] reads.
+func EpochKey() []byte { return metadata.append(nil) }
+
+// EpochIn returns the epoch that a row names. A store without the row is in the first.
+func EpochIn(row []byte) uint64 {
+	if len(row) < 8 {
+		return 1
+	}
+	return binary.BigEndian.Uint64(row)
+}
+
 func (m *Machine) saveMeta() {
 	row := reuse(m.rowBuffer)
 	for _, n := range m.meta.numbers() {

@@ -34,6 +34,7 @@ type checkpointer struct {
 	since    uint8
 	// superseded are the checkpoints of the histories that were set aside.
 	superseded []checksum.Hash
+	stray      stray
 	// loaded is set once the state machine has asked for a checkpoint to be loaded.
 	loaded bool
 
@@ -82,6 +83,7 @@ func (k *checkpointer) handle(mail any, post func(any)) {
 	case Tick:
 		k.checkpoints.Tick(uint16(k.order.Present))
 		k.salvage()
+		k.judgeStray(post)
 		k.report(checksum.Hash{}, post)
 	case protocol.RetainCheckpoints:
 		if mail.Salvage != k.order.Salvage {
@@ -96,13 +98,15 @@ func (k *checkpointer) handle(mail any, post func(any)) {
 		}
 		// Wanted checkpoints are kept too. Otherwise the store would forget them between the two
 		// calls.
-		k.checkpoints.Keep(roots(slices.Concat(mail.Keep, mail.Want, k.superseded)))
+		k.checkpoints.Keep(roots(slices.Concat([]checksum.Hash{k.stray.root}, mail.Keep, mail.Want, k.superseded)))
 		k.checkpoints.Want(roots(mail.Want))
 		if changed {
 			k.report(checksum.Hash{}, post)
 		}
 	case protocol.FindCheckpoint:
-		k.checkpoints.Seek(mail.Root)
+		if k.checkpoints.Seek(mail.Root); mail.Stray {
+			k.adoptStray(mail.Root, post)
+		}
 		k.report(mail.Root, post)
 	case BlobsReceived:
 		k.checkpoints.Receive(int(mail.From), mail.Data)
@@ -116,11 +120,12 @@ func (k *checkpointer) open(post func(any)) error {
 		k.pause = recoverPause
 		return nil
 	}
-	histories, err := Histories(k.config.Superseded)
+	names, err := k.config.Superseded.List()
 	if err != nil {
 		return err
 	}
-	k.superseded = rootsOf(histories)
+	k.superseded = rootsOf(historiesAmong(names))
+	k.stray.look(names)
 	options := k.config.CheckpointStore
 	options.Nonce, options.Partly = k.config.Random(), k.rescuer.waited >= patience
 	if options.Partly {
@@ -282,6 +287,6 @@ func (k *checkpointer) compare(root checksum.Hash, older *merkle.Store) (missing
 func (k *checkpointer) close() {
 	if k.checkpoints != nil {
 		k.checkpoints.Close()
-		k.checkpoints = nil
+		k.checkpoints, k.stray.search = nil, nil
 	}
 }

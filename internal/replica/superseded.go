@@ -41,7 +41,7 @@ const (
 type History struct {
 	// Name is the name of the history's file.
 	Name string
-	// Epoch and Position are those of its last record.
+	// Epoch and Position are those of its last record. Position is zero if only the checkpoint was left; see stray.go.
 	Epoch, Position uint64
 
 	root checksum.Hash
@@ -50,8 +50,12 @@ type History struct {
 func (h History) fileName() string { return fmt.Sprintf(historyName, h.Epoch, h.Position, h.root[:]) }
 
 // Histories lists the histories in a directory, oldest first.
-func Histories(directory disk.Dir) (all []History, err error) {
+func Histories(directory disk.Dir) ([]History, error) {
 	names, err := directory.List()
+	return historiesAmong(names), err
+}
+
+func historiesAmong(names []string) (all []History) {
 	for _, name := range names {
 		h, root := History{Name: name}, []byte(nil)
 		_, _ = fmt.Sscanf(name, historyName, &h.Epoch, &h.Position, &root) // a name that does not parse fails the comparison below
@@ -62,7 +66,7 @@ func Histories(directory disk.Dir) (all []History, err error) {
 	slices.SortStableFunc(all, func(a, b History) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Position, b.Position))
 	})
-	return all, err
+	return all
 }
 
 // setAside copies a history's records to its file, which gets its name only when it is
@@ -128,7 +132,11 @@ func (h History) read(directory disk.Dir) (anchor protocol.Checkpoint, records [
 
 // supersededRoots returns the checkpoints of the histories, after it has deleted any that do not fit.
 func (k *checkpointer) supersededRoots(post func(any)) (roots []checksum.Hash, err error) {
-	all, err := Histories(k.config.Superseded)
+	names, err := k.config.Superseded.List()
+	if err == nil {
+		k.stray.look(names)
+	}
+	all := historiesAmong(names)
 	if sizes, known := k.sizes(all); known {
 		for _, i := range surplus(sizes) {
 			if k.config.Superseded.Remove(all[i].Name) == nil { // on failure, the next call tries again

@@ -221,16 +221,23 @@ type (
 		Keep, Want []checksum.Hash
 		Present    Seats
 		Salvage    checksum.Hash
+		// Epoch and LastLossy are the group's epoch and [Lineage.Epoch], if this replica has caught up with it. Else they are zero.
+		Epoch, LastLossy uint64
 	}
 
 	// FindCheckpoint asks the checkpointer to search the disk for a checkpoint, and reply with a
-	// [CheckpointReport].
-	FindCheckpoint struct{ Root checksum.Hash }
+	// [CheckpointReport]. If Stray is set, neither the mark nor the log names a checkpoint. The
+	// checkpointer then keeps this one until it knows that the group has its writes.
+	FindCheckpoint struct {
+		Root  checksum.Hash
+		Stray bool
+	}
 
 	// CheckpointReport says what the checkpointer holds. It is sent each tick, and echoes the Order
 	// of the last [RetainCheckpoints].
 	CheckpointReport struct {
 		Order Nonce
+		// Held begins with the empty state. Until the first order, the rest are the newest on the disk, newest first.
 		Held  []checksum.Hash
 		Stuck []Stuck
 		// Ignored are the wanted checkpoints whose requests have long brought nothing, though not all have refused.

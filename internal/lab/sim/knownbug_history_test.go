@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // No bounded log can remember the ballot of every position that it has trimmed.
@@ -23,18 +21,6 @@ func TestKnownBugProofOfARollbackComesTooLateAfterAnElectionAndATrim(t *testing.
 		g.Run(3 * time.Second)
 		g.ConvergesWithin(bound)
 		g.ShouldKeepOrAnnounce(put)
-	})
-}
-
-// Only the log or the mark says which history a checkpoint belongs to.
-func TestKnownBugALateCheckpointWithoutLogAndMarkIsNotSetAside(t *testing.T) {
-	tell(t, nine, func(g *stage) {
-		_, _, survivors := g.ResetWithoutSurvivors()
-		n := survivors[0]
-		g.Swap(n, disks{disk.NewMemory(0), n.checkpoints.Clone(), disk.NewMemory(0)})
-		g.Heal()
-		g.ConvergesWithin(bound)
-		g.Should(len(g.Histories(n)) > 0, "%v had a whole checkpoint of the lost writes, and has set nothing aside", n)
 	})
 }
 

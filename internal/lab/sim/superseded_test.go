@@ -528,3 +528,79 @@ func TestGroupDoesNotGoBackToAHigherEpochThatItHadForgotten(t *testing.T) {
 		})
 	}
 }
+
+// KeepOnlyCheckpoints restarts replicas without their logs and their marks.
+func (g *stage) KeepOnlyCheckpoints(nodes ...*node) {
+	for _, n := range nodes {
+		g.Swap(n, disks{disk.NewMemory(0), n.checkpoints.Clone(), disk.NewMemory(0)})
+	}
+}
+
+func TestALateCheckpointWithoutLogAndMarkIsSetAside(t *testing.T) {
+	variants(t, Options{Replicas: 5}, map[string]func(g *stage, late *node){
+		"it returns at once":              func(*stage, *node) {},
+		"it returns to later checkpoints": func(g *stage, _ *node) { g.Churn() },
+		"it is alone for long, and boots": func(g *stage, late *node) { g.Run(5 * time.Second); g.PowerCycle(late) },
+		"it boots as it catches up": func(g *stage, late *node) {
+			g.Churn()
+			g.Heal()
+			for range 5 {
+				g.Run(g.between(0, 300*time.Millisecond))
+				g.PowerCycle(late)
+			}
+		},
+	}, func(g *stage, meanwhile func(*stage, *node)) {
+		puts, cast := g.Fill(), g.Cast()
+		g.AllowResets()
+		g.CutOff(cast[3:]...)
+		g.Wipe(cast[:3]...)
+		g.ConvergesWithin(bound)
+		late := cast[4]
+		g.KeepOnlyCheckpoints(late)
+		meanwhile(g, late)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Churn()
+		g.Run(time.Second)
+		all := g.Histories(late)
+		g.Demand(len(all) == 1 && all[0].Epoch == 1, "%v has set aside %v", late, all)
+		// It may have fetched a part of the old log from the other survivor. The history then has that too, and lacks the rest.
+		values, complete := g.Backup(late, all[0])
+		g.Demand(complete || all[0].Position > 0, "%v calls its checkpoint damaged", late)
+		for _, put := range puts {
+			g.Demand(values[put.key] == put.value, "%v has not kept %v", late, put)
+		}
+	})
+}
+
+func TestCheckpointsAreSetAsideIfEveryLogAndMarkIsLost(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		puts := g.Fill()
+		g.Run(time.Second)
+		g.AllowResets()
+		g.KeepOnlyCheckpoints(g.nodes...)
+		g.ConvergesWithin(bound)
+		g.Churn()
+		g.Run(time.Second)
+		g.Exports(g.nodes, puts...)
+	})
+}
+
+func TestACheckpointOfTheGroupsOwnHistoryIsNotSetAside(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]bool{"in the first epoch": false, "after a lossy one": true}, func(g *stage, lossy bool) {
+		if g.AllowResets(); lossy {
+			g.Wipe(g.nodes...)
+			g.ConvergesWithin(bound)
+		}
+		g.Fill()
+		n := g.Cast()[1]
+		g.CutOff(n)
+		g.Churn()
+		g.KeepOnlyCheckpoints(n)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Run(2 * time.Second)
+		names, _ := supersededDisk(n).List()
+		g.Demand(len(names) == 0, "%v keeps %v", n, names)
+	})
+}

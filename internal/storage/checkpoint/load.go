@@ -65,6 +65,13 @@ func (s *Store) Compare(root checksum.Hash, older *merkle.Store, prefix []byte, 
 	return missing, changed, l.err
 }
 
+// Search does a tick's share of a search; see [merkle.Search.Step].
+func (s *Store) Search(search *merkle.Search) (value []byte, done bool) {
+	defer s.catch()
+	value, done = search.Step(s.source, s.blobs.Slice()/2)
+	return value, done && s.err == nil
+}
+
 type loader struct {
 	owner    *Store
 	lock     sync.Locker
