@@ -22,6 +22,7 @@ const (
 	// The bytes that the supervisor sends to the worker.
 	beat        = '.'
 	stopRequest = 'q'
+	killWarning = 'k'
 	// beatSize is the size of the worker's heartbeat, which is the memory that it needs. So short a
 	// message is never split.
 	beatSize = 8

@@ -104,17 +104,24 @@ func watchWorker(worker workerRecord, socket int, stop chan os.Signal) (code int
 		stopCatching(stop)
 	}
 	if len(stop) == 0 {
+		ask(socket, killWarning, hangUpTicks)
 		return 1, successor.exec()
 	}
 	notify(daemon.SdNotifyStopping)
-	send(socket, stopRequest)
-	for range stopTicks {
-		if hasEnded(socket) {
-			break
-		}
-	}
+	ask(socket, stopRequest, stopTicks)
 	reap(worker.pid)
 	return 0, nil
+}
+
+// ask sends the worker a request, and gives it some ticks to close its end of the socket.
+func ask(socket int, request byte, ticks int) {
+	defer func() { _ = recover() }()
+	send(socket, request)
+	for range ticks {
+		if hasEnded(socket) {
+			return
+		}
+	}
 }
 
 // stopCatching keeps a signal from being lost in an exec. One that was caught is then in the
@@ -175,6 +182,9 @@ func notify(state string) { _, _ = daemon.SdNotify(false, state) } // if systemd
 // reap kills a worker if it is still running, and returns its exit status. It signals only a child
 // of this process, even if pid is corrupt.
 func reap(pid int) (status unix.WaitStatus) {
+	reaped := make(chan struct{})
+	defer close(reaped)
+	go reportUndead(pid, reaped)
 	for flags := unix.WNOHANG; pid > 0; flags = 0 {
 		ended, err := unix.Wait4(pid, &status, flags, nil)
 		if ended == pid {
@@ -186,6 +196,23 @@ func reap(pid int) (status unix.WaitStatus) {
 		_ = unix.Kill(pid, unix.SIGKILL) // it may have ended meanwhile
 	}
 	return unix.WaitStatus(unix.SIGKILL)
+}
+
+// reportUndead says, once a minute, that a worker has outlived its kill. No other worker can start meanwhile,
+// since this one holds the data directory. So systemd is kept from replacing the supervisor too.
+func reportUndead(pid int, reaped <-chan struct{}) {
+	const first, every = 3, 60
+	for seconds := 1; ; seconds++ {
+		select {
+		case <-reaped:
+			return
+		case <-time.After(time.Second):
+		}
+		notify(daemon.SdNotifyWatchdog)
+		if seconds%every == first {
+			slog.Error("the worker was killed but does not end, as when a disk hangs; this replica is out until it does", "pid", pid, "seconds", seconds)
+		}
+	}
 }
 
 func describe(status unix.WaitStatus) string {

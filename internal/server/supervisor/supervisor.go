@@ -7,6 +7,7 @@
 //
 //	the worker crashes or falls silent      the supervisor re-executes itself, then starts a new worker
 //	the worker uses too much memory         the same; each heartbeat says how much memory it needs
+//	the worker outlives the kill            the supervisor says so and waits; the worker has hung up on its clients first
 //	the supervisor crashes or falls silent  the worker starts a new supervisor, kills the old one, and exits
 //	the supervisor is killed                the kernel kills the worker
 //	both are paused                         nothing, because silence is counted in ticks and not by a clock
@@ -48,6 +49,8 @@ const (
 	silenceTicks = 40
 	startupTicks = 150
 	stopTicks    = 50
+	// hangUpTicks is how long a worker has to end its connections before it is killed.
+	hangUpTicks = 5
 	// excessMemoryTicks is how long a worker may hold more memory than it needs.
 	excessMemoryTicks = 10
 )

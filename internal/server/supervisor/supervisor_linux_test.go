@@ -14,13 +14,15 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const stageVariable = "SUPERVISOR_TEST_STAGE"
 
 // TestMain lets this binary play the program. Each worker appends its pid and
 // its supervisor's to the file "workers", and refuses if the file "refuse" exists.
-// The first to find the file "leak" takes more memory than it says.
+// The first to find the file "leak" takes more memory than it says, and the first to find "hang" hangs.
 func TestMain(m *testing.M) {
 	stage := os.Getenv(stageVariable)
 	if stage == "" {
@@ -43,10 +45,38 @@ func TestMain(m *testing.M) {
 			if os.Remove(stage+"/leak") == nil {
 				defer runtime.KeepAlive(bytes.Repeat([]byte{1}, needs))
 			}
+			if os.Remove(stage+"/hang") == nil {
+				return hang(stage, progress)
+			}
 			progress()
 		}
 		return os.WriteFile(stage+"/stopped", nil, 0o600)
 	})
+}
+
+// hang writes a port's address to the file "address", accepts a client, and falls silent. A child process keeps
+// both sockets open after the worker is killed, as a thread that waits for a disk would.
+func hang(stage string, progress func()) error {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(stage+"/address", fmt.Appendln(nil, listener.Addr()), 0o600); err != nil {
+		return err
+	}
+	var client *net.TCPConn
+	for client == nil {
+		progress()
+		listener.SetDeadline(time.Now().Add(tick))
+		client, _ = listener.AcceptTCP()
+	}
+	holder := exec.Command("sleep", "600")
+	for _, socket := range []interface{ File() (*os.File, error) }{listener, client} {
+		file, _ := socket.File()
+		holder.ExtraFiles = append(holder.ExtraFiles, file)
+	}
+	defer runtime.KeepAlive(holder)
+	return holder.Run()
 }
 
 type program struct {
@@ -119,6 +149,53 @@ func TestSwollenWorkerIsReplaced(t *testing.T) {
 	if p.worker(2); !isGone(worker) {
 		t.Fatal("the old worker lives")
 	}
+}
+
+func TestWorkerHangsUpBeforeItIsKilled(t *testing.T) {
+	// The worker has only half a second for it, so a starved machine gets more than one try.
+	p := newProgram(t).start()
+	for n := 1; n <= 5; n++ {
+		p.worker(n)
+		os.Remove(p.stage + "/address")
+		p.must(os.WriteFile(p.stage+"/hang", nil, 0o600))
+		var text []byte
+		eventually(t, "the port", func() bool { text, _ = os.ReadFile(p.stage + "/address"); return bytes.HasSuffix(text, []byte("\n")) })
+		address := strings.TrimSpace(string(text))
+		client, err := net.Dial("tcp", address)
+		p.must(err)
+		p.worker(n + 1)
+		client.SetDeadline(time.Now().Add(time.Second))
+		_, err = client.Read(make([]byte, 1))
+		client.Close()
+		if next, refused := net.Dial("tcp", address); refused == nil {
+			next.Close()
+		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+	}
+	t.Fatal("clients are left waiting for a worker that was killed")
+}
+
+// A parent cannot reap a child until the child's tracer has.
+func TestWorkerThatOutlivesItsKillIsReported(t *testing.T) {
+	p := newProgram(t)
+	log, err := os.Create(p.stage + "/log")
+	p.must(err)
+	defer log.Close()
+	p.Stderr = log
+	worker, _ := p.start().worker(1)
+	runtime.LockOSThread() // the thread is the tracer, and ends with the test
+	if err := unix.PtraceSeize(worker); err != nil {
+		t.Skip("cannot trace: ", err)
+	}
+	p.must(syscall.Kill(worker, syscall.SIGKILL))
+	eventually(t, "the report", func() bool {
+		text, _ := os.ReadFile(log.Name())
+		return bytes.Contains(text, []byte("does not end"))
+	})
+	_, err = unix.Wait4(worker, nil, unix.WALL, nil)
+	p.must(err)
+	p.worker(2)
 }
 
 func TestCrashedSupervisorIsReplaced(t *testing.T) {
