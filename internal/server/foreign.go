@@ -15,6 +15,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
@@ -64,9 +65,10 @@ func claimFiles(c *config.Config) error {
 	evidence := config.SpareFile
 	if spareErr != nil && !origin.Own {
 		// A group of disk format 1 kept no spare copy, and is known by its log. Of a log that was given up
-		// unread nothing is known, so the checkpoints beside it may be another group's too.
+		// unread nothing is known, so the checkpoints beside it may be another group's too, unless they show whose they are.
 		evidence = LogDirectory
-		foreign = origin.Earlier || origin.Framed && !errors.Is(spareErr, fs.ErrNotExist) || gaveUpLog(c.DataDir)
+		unknown := gaveUpLog(c.DataDir) && !checkpoint.WrittenUnder(&c.HashKey, ReplicaConfig(c).Checkpoints)
+		foreign = origin.Earlier || origin.Framed && !errors.Is(spareErr, fs.ErrNotExist) || unknown
 	}
 	if !foreign {
 		return origin.Unknown
@@ -127,7 +129,11 @@ func setAsideForeignData(dataDir string, group [16]byte, evidence string) error 
 			return fmt.Errorf("setting another group's data aside: %w", err)
 		}
 	}
-	slog.Warn("found another group's data, and set it aside", "event", "foreign-data", "in", target)
+	message := "found another group's data, and set it aside"
+	if evidence != config.SpareFile {
+		message = "found data that may be another group's, and set it aside"
+	}
+	slog.Warn(message, "event", "foreign-data", "in", target)
 	if os.Remove(target) != nil { // an empty one must not push out one that has data
 		pruneForeignData(dataDir, target)
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,6 +18,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
@@ -197,6 +200,31 @@ func TestFilesOfUnknownOriginAreSetAside(t *testing.T) {
 		must(t, claimFiles(m.Config))
 		if kept, _ := filepath.Glob(filepath.Join(m.DataDir, foreignPrefix+"*", CheckpointDirectory)); len(kept) != 1 {
 			t.Errorf("%s: the checkpoints were not set aside", name)
+		}
+	}
+}
+
+func TestCheckpointsBesideALogThatWasGivenUpShowWhoseTheyAre(t *testing.T) {
+	for name, own := range map[string]bool{"this group's": true, "another group's": false} {
+		m := newGroup(t, 1)[0]
+		key := m.HashKey
+		if !own {
+			key = checksum.NewKey([32]byte{1})
+		}
+		store, err := checkpoint.Open(ReplicaConfig(m.Config).Checkpoints, checkpoint.Options{Key: key})
+		must(t, err)
+		state := merkle.New(merkle.Options{Key: key})
+		state.Put([]byte("k"), []byte("v"))
+		for store.Save(state.Snapshot()); !slices.Contains(store.Report().Held, state.Root()); store.Step() {
+			must(t, errors.Join(store.Err(), store.Report().WriteErr))
+			store.Tick(0)
+		}
+		store.Close()
+		log := filepath.Join(m.DataDir, LogDirectory)
+		must(t, errors.Join(os.Remove(filepath.Join(m.DataDir, config.SpareFile)), os.Rename(log, log+".junk")))
+		must(t, claimFiles(m.Config))
+		if _, err := os.Stat(filepath.Join(m.DataDir, CheckpointDirectory)); (err == nil) != own {
+			t.Errorf("%s checkpoints: %v", name, err)
 		}
 	}
 }

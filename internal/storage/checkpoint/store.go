@@ -139,6 +139,11 @@ func Open(dir disk.Dir, options Options) (*Store, error) {
 	return s, nil
 }
 
+// WrittenUnder reports whether a directory is seen to have blobs under this key, and so of this group. It changes nothing.
+func WrittenUnder(key *checksum.Key, dir disk.Dir) bool {
+	return blobs.WrittenUnder(key, disk.ReadOnly(dir))
+}
+
 // Close gives up the Save in progress and closes the files.
 func (s *Store) Close() {
 	defer s.catch()

@@ -58,6 +58,24 @@ func segmentNumber(name string) (uint32, bool) {
 	return uint32(number), err == nil && number != none && name == segmentName(uint32(number))
 }
 
+// WrittenUnder reports whether some segment that can be read begins with a frame under this key. It changes nothing.
+func WrittenUnder(key *checksum.Key, dir disk.Dir) bool {
+	names, _ := dir.List() // what cannot be read shows nothing
+	return slices.ContainsFunc(names, func(name string) bool {
+		if _, ok := segmentNumber(name); !ok {
+			return false
+		}
+		file, err := dir.Open(name)
+		if err != nil {
+			return false
+		}
+		defer file.Close()
+		var start [8]byte
+		_, err = file.ReadAt(start[:], 0)
+		return err == nil && unguarded(guardSalt(key), start[:]) == 0
+	})
+}
+
 // signTable returns the signature of the rows at an offset. It is keyed because a segment without a
 // table ends in a client's bytes. Its input differs from every blob, whose hashes clients may learn.
 func signTable(key *checksum.Key, rows []byte, offset int64) checksum.Hash {
