@@ -100,7 +100,7 @@ func exportBackup(command *cobra.Command, files *replica.Config, history replica
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(command.OutOrStdout(), "saved %d keys and %d leases as of epoch %d, index %d\n", summary.Keys, summary.Leases, summary.Epoch, summary.Index)
+	fmt.Fprintf(command.OutOrStdout(), "saved %d keys and %d leases as of epoch %d, index %d\n", summary.Keys, summary.Leases, summary.Epoch, state.Index)
 	if state.Position >= history.Position && state.Lost == nil {
 		return nil
 	}

@@ -27,6 +27,8 @@ type Replayed struct {
 	// Position is that of the last record that was applied in full. It is below the history's
 	// position if a record is damaged, or if the replay needed a blob that is lost.
 	Position uint64
+	// Index is that of the last write that the state has.
+	Index uint64
 	// Lost is set if blobs of the checkpoint are lost, and says what they held.
 	Lost *pb.Epoch
 
@@ -57,12 +59,12 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 			r.Position = record.Position
 		}
 	}
-	if state.Incomplete() {
-		// A reset is what turns a state with gaps into a consistent one.
+	if r.Index = m.State.Index; state.Incomplete() {
+		// A reset is what turns a state with gaps into a consistent one. It takes an index of its own.
 		m.kv.Reset(kv.Reset{Epoch: h.Epoch, Horizon: math.MaxInt64})
 		response, err := r.Ask(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{After: h.Epoch - 1}}})
 		if epochs := response.GetEpochs().GetEpochs(); err == nil && len(epochs) > 0 {
-			r.Lost = epochs[0]
+			r.Lost, r.Index = epochs[0], epochs[0].PreviousIndex
 		}
 	}
 	m.kv.DropRestore()

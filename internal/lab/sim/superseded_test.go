@@ -389,6 +389,7 @@ func TestWritesPastALostPieceAreSetAside(t *testing.T) {
 			config := *n.config
 			state, err := all[0].Replay(&config)
 			g.Demand(err == nil && len(state.Lost.GetLostKeys()) > 0, "%v names no lost keys: %v", n, err)
+			g.Demand(state.Index == applied.stamp.index, "%v exports up to index %d, and its last write is %v", n, state.Index, applied)
 			records, err := all[0].Records(&config)
 			g.Demand(err == nil, "%v", err)
 			unapplied := putValues(slices.DeleteFunc(records, func(r protocol.Record) bool { return r.Position <= state.Position }))
