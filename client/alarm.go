@@ -55,6 +55,11 @@ func (c *Client) tick() {
 	if c.closed {
 		return
 	}
+	for _, one := range c.replicas.order {
+		if n := one.connection; n != nil {
+			n.departures.look(n.queue, now)
+		}
+	}
 	c.closeUseless(now)
 	for call := c.calls.oldest; call != nil; call = call.newer {
 		switch {

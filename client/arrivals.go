@@ -65,11 +65,13 @@ func (a *arrivals) within(age time.Duration) bool {
 // observed credentials report a socket's bytes, those of the handshake too.
 type observed struct {
 	credentials.TransportCredentials
-	arrivals *arrivals
+	arrivals   *arrivals
+	departures *departures
 }
 
 func (o observed) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	plain, info, err := o.TransportCredentials.ClientHandshake(ctx, authority, observedSocket{socket, o.arrivals})
+	o.departures.attach(socket)
+	plain, info, err := o.TransportCredentials.ClientHandshake(ctx, authority, observedSocket{socket, o.arrivals, o.departures})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -77,12 +79,19 @@ func (o observed) ClientHandshake(ctx context.Context, authority string, socket 
 }
 
 func (o observed) Clone() credentials.TransportCredentials {
-	return observed{o.TransportCredentials.Clone(), o.arrivals}
+	return observed{o.TransportCredentials.Clone(), o.arrivals, o.departures}
 }
 
 type observedSocket struct {
 	net.Conn
-	arrivals *arrivals
+	arrivals   *arrivals
+	departures *departures
+}
+
+func (s observedSocket) Write(data []byte) (int, error) {
+	n, err := s.Conn.Write(data)
+	s.departures.wrote(n)
+	return n, err
 }
 
 func (s observedSocket) Read(buffer []byte) (int, error) {

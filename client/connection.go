@@ -33,8 +33,9 @@ type connection struct {
 	close   context.CancelCauseFunc
 	wake    chan struct{}
 	// open is closed once the replica has shown that it serves this group.
-	open     chan struct{}
-	arrivals arrivals
+	open       chan struct{}
+	arrivals   arrivals
+	departures departures
 	// Whoever has sent to testifying may use testified.
 	testifying chan struct{}
 	testified  bool
@@ -49,7 +50,7 @@ type connection struct {
 	probe probe
 
 	used, answered time.Time
-	// fed is when a large message was last seen to be arriving.
+	// fed is when it was last seen to be busy.
 	fed time.Time
 	// owing is when it was first given a call since it was last heard, or zero.
 	owing time.Time
@@ -117,12 +118,17 @@ func (c *Client) broke(connection *connection, err error) {
 	}
 }
 
+// busy reports whether a large message is arriving, or requests are slowly leaving.
+func (n *connection) busy(now time.Time) bool {
+	return n.arrivals.underWay(now) || n.departures.underWay(now)
+}
+
 // dead allows for a large reply that is arriving, and for large requests that may still be leaving.
 func (n *connection) dead(now time.Time) bool {
 	if n.owing.IsZero() {
 		return false
 	}
-	if n.arrivals.underWay(now) {
+	if n.busy(now) {
 		n.fed = now
 	}
 	sending := min(time.Duration(n.large)*time.Second/slowestBytes, longestSending)
@@ -139,15 +145,31 @@ func (c *Client) closeUseless(now time.Time) {
 		case connection == nil:
 		case connection.dead(now):
 			c.fail(connection, errSilent, now)
-		case rank > 0 && connection.owing.IsZero() && now.Sub(connection.used) > spareLife && !c.awaits(connection, now):
+		case rank > 0 && connection.owing.IsZero() && now.Sub(connection.used) > spareLife && !c.awaits(connection, now),
+			rank > 0 && c.repeatsHome(connection, now):
 			c.disconnect(connection, errSilent, now)
 		}
 	}
 }
 
-// awaits reports whether a large message is arriving on a connection on which a call waits.
+// repeatsHome reports whether a connection is slowly sending only calls that home's is slowly sending too.
+func (c *Client) repeatsHome(other *connection, now time.Time) bool {
+	home := c.replicas.order[0].connection
+	if home == nil || home == other || !home.departures.underWay(now) || !other.departures.underWay(now) {
+		return false
+	}
+	atHome := func(a *attempt) bool { return a.connection == home }
+	for _, a := range c.calls.attempts {
+		if a.connection == other && !slices.ContainsFunc(a.call.attempts, atHome) {
+			return false
+		}
+	}
+	return true
+}
+
+// awaits reports whether a connection is busy, and a call waits on it.
 func (c *Client) awaits(connection *connection, now time.Time) bool {
-	if connection.arrivals.underWay(now) {
+	if connection.busy(now) {
 		for _, a := range c.calls.attempts {
 			if a.connection == connection {
 				return true

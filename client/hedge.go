@@ -21,8 +21,8 @@ import (
 // takes most of a second, and holds up all behind it, and copies of those would
 // leave no room for anything else. So a connection that carries a large call is
 // judged by how long large calls have lately taken. Nor is a call copied while a large
-// reply is arriving where it waits: the copy's would only share the link with that. Only a
-// lease's renewal is.
+// reply is arriving where it waits, or requests are slowly leaving: the copy would only share
+// the link with those. Only a lease's renewal is.
 type hedge struct {
 	scout *call
 	// next is the earliest time for another copy, and gap the last wait for one.
@@ -162,6 +162,9 @@ func (c *Client) scout(now time.Time) {
 		c.closeRivals(scout, now)
 		return
 	}
+	if c.awaitsUplink(scout, now) {
+		return
+	}
 	if h.groupWaiting && !h.excused {
 		h.excused, h.next = true, now.Add(excuse+rand.N(excuse/4))
 		return
@@ -186,17 +189,30 @@ func (c *Client) scout(now time.Time) {
 // awaitsLink reports whether its reply may be arriving, or be behind one that is. If the bytes may
 // be a watch's, that is believed for only half of the time that the call has.
 func (a *attempt) awaitsLink(now time.Time) bool {
+	return a.connection.arrivals.underWay(now) && (!a.connection.watched() || now.Sub(a.queued) < a.lifetime()/2)
+}
+
+// lifetime is how long its call had left when it was queued.
+func (a *attempt) lifetime() time.Duration {
 	deadline, limited := a.call.ctx.Deadline()
 	if !limited {
 		deadline = a.call.deadline
 	}
-	return a.connection.arrivals.underWay(now) && (!a.connection.watched() || now.Sub(a.queued) < deadline.Sub(a.queued)/2)
+	return deadline.Sub(a.queued)
 }
 
-// mayOvertake reports whether it is a renewal that waits behind a large reply. That may take longer
-// than the lease has, and a copy's reply takes no room from it.
+// awaitsUplink reports whether a call may still be leaving. The thin link may be only that replica's,
+// so a small call is copied all the same once the oldest is about to fail.
+func (c *Client) awaitsUplink(scout *call, now time.Time) bool {
+	failing := func(a *attempt) bool { return now.Sub(a.queued) > a.lifetime()/4*3 }
+	leaving := func(a *attempt) bool { return a.connection.departures.underWay(now) }
+	return slices.ContainsFunc(scout.attempts, leaving) && (scout.attempts[0].large || !slices.ContainsFunc(c.calls.oldest.attempts, failing))
+}
+
+// mayOvertake reports whether it is a renewal that waits on a busy connection. That may take longer
+// than the lease has, and a copy takes no room from it.
 func (call *call) mayOvertake(now time.Time) bool {
-	return call.renewal && slices.ContainsFunc(call.attempts, func(a *attempt) bool { return a.connection.arrivals.underWay(now) })
+	return call.renewal && slices.ContainsFunc(call.attempts, func(a *attempt) bool { return a.connection.busy(now) })
 }
 
 // overtake copies such a renewal to one more replica, if that is due. It does not wait for its turn

@@ -214,3 +214,46 @@ func TestALeaseOutlastsALargeReplyOnAThinLink(t *testing.T) {
 		})
 	}
 }
+
+// thinUplink passes a packet at a time, on a link that all connections share.
+type thinUplink struct {
+	net.Conn
+	turn chan struct{}
+	sent *atomic.Int64
+}
+
+func (u thinUplink) Write(data []byte) (n int, err error) {
+	for packet := range slices.Chunk(data, 1500) {
+		u.turn <- struct{}{}
+		time.Sleep(time.Duration(len(packet)) * time.Second / 125_000)
+		<-u.turn
+		if _, err := u.Conn.Write(packet); err != nil {
+			return n, err
+		}
+		n += len(packet)
+		u.sent.Add(int64(len(packet)))
+	}
+	return n, nil
+}
+
+func TestWritesAndRenewalsCrossAThinUplink(t *testing.T) {
+	for puts, size := range map[int]int{1: 1_400_000, 15: 100_000, 1500: 1000} {
+		simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+			turn, sent := make(chan struct{}, 1), new(atomic.Int64)
+			c := connect(t, g, func(config *Config) {
+				config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+					conn, err := g.Dial(ctx, address)
+					return thinUplink{conn, turn, sent}, err
+				}
+			})
+			lease, err := c.KeepLease(t.Context(), 5*time.Second)
+			if err != nil {
+				t.Fatal(err)
+			}
+			succeed(t, start(t.Context(), c, Put("plan", make([]byte, size)), puts))
+			if lease.Err() != nil || sent.Load() > 2_200_000 {
+				t.Errorf("%d puts of %d bytes took %d, and the lease: %v", puts, size, sent.Load(), lease.Err())
+			}
+		})
+	}
+}

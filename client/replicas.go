@@ -98,9 +98,14 @@ func (c *Client) moveTo(home *replica, now time.Time) {
 		c.replicas.promote(home, now)
 	}
 	for call := c.calls.oldest; call != nil; call = call.newer {
-		if len(call.attempts) > 0 && !call.tried(home, now) {
-			c.send(call, home, now)
+		if len(call.attempts) == 0 || call.tried(home, now) {
+			continue
 		}
+		// A copy that has not left yet would only take room on the link.
+		if last := call.attempts[len(call.attempts)-1]; last.sent.IsZero() {
+			c.calls.drop(last, true)
+		}
+		c.send(call, home, now)
 	}
 }
 

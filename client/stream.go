@@ -113,13 +113,13 @@ func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
 	defer c.unlock()
 	now := time.Now()
 	clear(*room)
-	calls, size, taken := (*room)[:0], 0, 0
+	calls, size, handed, taken := (*room)[:0], 0, 0, 0
 	for _, a := range connection.queue {
 		if a.call != nil {
 			if size += len(a.call.request); size > messageBytes && len(calls) > 0 {
 				break
 			}
-			a.sent = now
+			a.sent, handed = now, handed+len(a.call.request)
 			calls = append(calls, pb.Call{Id: a.id, Wrapped: a.call.request})
 		}
 		taken++
@@ -135,6 +135,7 @@ func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
 		return nil
 	}
 	connection.asked = true
+	connection.departures.handed(handed)
 	message := &pb.Calls{
 		Calls: convert(calls, func(call *pb.Call) *pb.Call { return call }), Seals: connection.seals,
 		NotifyAfterMs: uint32(c.hedge.notifyAfter(now).Milliseconds()),
@@ -158,7 +159,7 @@ func (c *Client) joinChannel(connection *connection) (*channel, error) {
 	}
 	at := slices.IndexFunc(connection.channels, func(one *channel) bool { return one.streams < channelStreams })
 	if at < 0 {
-		conn, err := grpc.NewClient("passthrough:///"+connection.replica.address, c.dialOptions(&connection.arrivals)...)
+		conn, err := grpc.NewClient("passthrough:///"+connection.replica.address, c.dialOptions(connection)...)
 		if err != nil {
 			return nil, err
 		}
@@ -186,13 +187,13 @@ func (c *Client) closeChannels(connection *connection) {
 	}
 }
 
-func (c *Client) dialOptions(arrivals *arrivals) []grpc.DialOption {
+func (c *Client) dialOptions(connection *connection) []grpc.DialOption {
 	security := insecure.NewCredentials()
 	if c.config.TLS != nil {
 		security = credentials.NewTLS(c.config.TLS)
 	}
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(observed{security, arrivals}),
+		grpc.WithTransportCredentials(observed{security, &connection.arrivals, &connection.departures}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(maxReplyBytes)),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
