@@ -35,6 +35,8 @@ type checkpointer struct {
 	// superseded are the checkpoints of the histories that were set aside.
 	superseded []checksum.Hash
 	stray      stray
+	// unlisted is the error of Config.Superseded, if the store was opened without knowing them.
+	unlisted error
 	// loaded is set once the state machine has asked for a checkpoint to be loaded.
 	loaded bool
 
@@ -61,8 +63,8 @@ func (k *checkpointer) handle(mail any, post func(any)) {
 	defer k.mu.Unlock()
 	if _, ticked := mail.(Tick); ticked {
 		k.pause = max(min(k.pause, recoverPause), 1) - 1
-		k.rescuer.replaced.Store(k.checkpoints != nil && k.checkpoints.Complete())
-		if k.rescuer.tick(k.config, post, k.config.Checkpoints, k.config.Superseded) {
+		k.rescuer.replaced.Store(k.checkpoints != nil && k.unlisted == nil && k.checkpoints.Complete())
+		if k.rescuer.tick(k.config, post, k.config.Checkpoints, k.config.Superseded) || k.canListAgain() {
 			k.close()
 			k.pause = 0
 		}
@@ -114,20 +116,24 @@ func (k *checkpointer) handle(mail any, post func(any)) {
 	k.send(post)
 }
 
-// open opens the store, once it is known which checkpoints the superseded histories need.
+// open opens the store, once it is known which checkpoints the superseded histories need. If that is
+// still not known after the patience, any blob on the disk may be theirs, and all of those stay.
 func (k *checkpointer) open(post func(any)) error {
 	if k.config.Claim() != nil { // the log writer reports the error, and deals with it
 		k.pause = recoverPause
 		return nil
 	}
 	names, err := k.config.Superseded.List()
-	if err != nil {
+	options := k.config.CheckpointStore
+	options.Partly, options.Preserve = k.rescuer.waited >= patience, err != nil
+	switch {
+	case err == nil:
+		k.superseded = rootsOf(historiesAmong(names))
+		k.stray.look(names)
+	case !options.Partly:
 		return err
 	}
-	k.superseded = rootsOf(historiesAmong(names))
-	k.stray.look(names)
-	options := k.config.CheckpointStore
-	options.Nonce, options.Partly = k.config.Random(), k.rescuer.waited >= patience
+	k.unlisted, options.Nonce = err, k.config.Random()
 	if options.Partly {
 		if shelf := disk.Shelve(k.config.Checkpoints); shelf != "" {
 			post(protocol.Notice{Kind: NoticeUnreadable, Detail: shelf})
@@ -138,6 +144,15 @@ func (k *checkpointer) open(post func(any)) error {
 	}
 	k.checkpoints, err = checkpoint.Open(k.config.Checkpoints, options)
 	return err
+}
+
+// canListAgain reports whether the store has to be opened again, now that the histories can be known.
+func (k *checkpointer) canListAgain() bool {
+	if k.unlisted == nil {
+		return false
+	}
+	_, k.unlisted = k.config.Superseded.List()
+	return k.unlisted == nil
 }
 
 // fail closes the store after an error.
@@ -188,7 +203,7 @@ func (k *checkpointer) report(sought checksum.Hash, post func(any)) {
 		}
 	}
 	post(reply)
-	for _, err := range []error{report.Unread, report.WriteErr} {
+	for _, err := range []error{k.unlisted, report.Unread, report.WriteErr} {
 		if err != nil {
 			k.rescuer.note(err)
 			post(Trouble{fmt.Errorf("checkpoints: %w", err)})

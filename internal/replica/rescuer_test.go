@@ -62,18 +62,24 @@ func (f faultyFile) ReadAt(p []byte, offset int64) (int, error) {
 	return f.File.ReadAt(p, offset)
 }
 
-// restartedOn returns a group of one that has a checkpoint and a log, and is about to start with a
-// fault in one directory. It also returns the index of its last write.
-func restartedOn(t *testing.T, place string, fault *faulty) (*alone, uint64) {
-	a, random := newAlone(t), rand.NewChaCha8([32]byte{})
-	a.run(100)
+// overwrite gives thirty keys new values, which is enough for a checkpoint.
+func (a *alone) overwrite(round byte) {
+	random := rand.NewChaCha8([32]byte{round})
 	for i := range 30 {
 		value := make([]byte, 3000)
 		_, _ = random.Read(value)
 		put := pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte{'k', byte(i)}, Value: value}}})
-		a.post(protocol.Submit{Ticket: protocol.Nonce(i + 1), Data: kv.AppendRequest(nil, put)})
+		a.post(protocol.Submit{Ticket: protocol.Nonce(30*int(round) + i + 1), Data: kv.AppendRequest(nil, put)})
 		a.run(10)
 	}
+}
+
+// restartedOn returns a group of one that has a checkpoint and a log, and is about to start with a
+// fault in one directory. It also returns the index of its last write.
+func restartedOn(t *testing.T, place string, fault *faulty) (*alone, uint64) {
+	a := newAlone(t)
+	a.run(100)
+	a.overwrite(0)
 	index := a.View().Applied.Index
 	if a.Close(); a.stateMachine.Saved.Position == 0 {
 		t.Fatal("there is no checkpoint")
@@ -144,5 +150,45 @@ func TestPeersAreToldOfDiskErrorsUntilWellAfterTheMove(t *testing.T) {
 				a.config.GiveUpAfter = 15 * time.Second
 			}
 		}
+	}
+}
+
+// unlistable is a directory that cannot be listed, for as long as it has an error.
+type unlistable struct {
+	disk.Dir
+	err error
+}
+
+func (d *unlistable) List() ([]string, error) {
+	if d.err != nil {
+		return nil, &fs.PathError{Op: "open", Path: "superseded", Err: d.err}
+	}
+	return d.Dir.List()
+}
+
+func TestHistoriesThatCannotBeListedKeepTheirCheckpoints(t *testing.T) {
+	a := newAlone(t)
+	a.config.CheckpointStore.SliceSize = 1024 // for many files
+	a.run(100)
+	a.overwrite(0)
+	root, histories := a.stateMachine.Saved.Root, &unlistable{a.config.Superseded, syscall.EACCES}
+	a.Close()
+	_ = must(histories.Create(History{Epoch: 1, root: root}.fileName())).Close()
+	a.config.Superseded = histories
+	a = &alone{Replica: New(a.config), config: a.config}
+	defer a.Close()
+	if a.run(20 * second); a.View().State != consensus.StateServing {
+		t.Fatalf("it is %s", a.View().State)
+	}
+	for round := range byte(5) {
+		a.overwrite(1 + round)
+	}
+	if a.checkpointer.rescuer.replaced.Load() {
+		t.Error("it would give the directory up")
+	}
+	histories.err = nil
+	a.run(20 * second)
+	if _, failing := a.watchDisk(); failing || !slices.Contains(a.checkpointer.checkpoints.Report().Held, root) {
+		t.Errorf("the history's checkpoint is lost, or the disk still counts as failing: %v", failing)
 	}
 }

@@ -20,4 +20,4 @@ blobs, although each counts the other as hung.
 `TestAnUnreadableFileThatIsNotNeededDoesNotStopThePeerThatIsBehind` and `TestAShelfIsTakenBackUnderNewNamesOrGivenUp`.
 
 **Cost.** A running replica that cannot read its checkpoint, and can get it from nobody, now stops voting after about 15 s. It used to
-go on from memory until its log was full. An unreadable `superseded` directory now waits for a majority that serves.
+go on from memory until its log was full.

@@ -148,3 +148,29 @@ func TestAnUnreadableLogThatMayHaveTheLastCopyIsWaitedFor(t *testing.T) {
 		g.Reads(put)
 	})
 }
+
+// unlistable is a directory that cannot be listed, as if another user owned it.
+type unlistable struct{ disk.Dir }
+
+func (unlistable) List() ([]string, error) {
+	return nil, &fs.PathError{Op: "open", Path: "superseded", Err: syscall.EACCES}
+}
+
+func TestUnreadableHistoriesDoNotStopABareMajority(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		puts, cast := g.Fill(), g.Cast()
+		g.AllowResets()
+		g.CutOff(cast[0])
+		sick, histories := cast[1], cast[1].config.Superseded
+		sick.kill()
+		sick.config.Superseded = unlistable{histories}
+		sick.start()
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+		sick.config.Superseded = histories
+		g.Heal()
+		g.ConvergesWithin(bound)
+	})
+}

@@ -47,6 +47,8 @@ type Options struct {
 	PreloadCache *merkle.Options
 	// Partly lets the store go on without the files that cannot be read; see Report.Unread.
 	Partly bool
+	// Preserve keeps the files that Open finds, whatever Keep says, for an owner that cannot name every root.
+	Preserve bool
 }
 
 // Report is what the store holds and lacks.
@@ -122,6 +124,9 @@ func Open(dir disk.Dir, options Options) (*Store, error) {
 	set, err := open(dir, options.Key, cmp.Or(max(options.SliceSize, 0), 1<<20), options.Workers)
 	if err != nil {
 		return nil, fmt.Errorf("opening the checkpoint store: %w", err)
+	}
+	if options.Preserve {
+		set.Preserve()
 	}
 	s := &Store{seat: options.Seat, checksum: checksum.OfNumbers(uint64(options.Seat)), blobs: set}
 	s.requests.nonce, s.preloadCache.options = options.Nonce, options.PreloadCache

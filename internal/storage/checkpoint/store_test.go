@@ -99,6 +99,24 @@ func TestNothingIsDroppedBeforeKeep(t *testing.T) {
 	}
 }
 
+func TestPreservedFilesStayAndLaterOnesAreCleaned(t *testing.T) {
+	g := newGroup(t, 1, 0)
+	unnamed, before := g.save(0), g.dirs[0].Used()
+	g.stores[0].Close()
+	var err error
+	if g.stores[0], err = Open(g.dirs[0], Options{Key: testKey, SliceSize: g.slice, Preserve: true}); err != nil {
+		t.Fatal(err)
+	}
+	for range 20 {
+		g.write(testKeys)
+		g.save(0)
+		g.run(3)
+	}
+	if g.whole(0, unnamed); g.dirs[0].Used() > 5*before {
+		t.Errorf("the files have grown from %d bytes to %d", before, g.dirs[0].Used())
+	}
+}
+
 func TestFullDiskIsWaitedOut(t *testing.T) {
 	g := newGroup(t, 1, 0)
 	first := g.save(0)

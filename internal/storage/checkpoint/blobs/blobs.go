@@ -54,6 +54,8 @@ type Set struct {
 	scrubber scrubber
 	cleaner  cleaner
 	scratch  []byte
+
+	preserved []uint32 // the segments that the cleaner leaves alone, in order
 }
 
 // Open finds what it can in a directory, whatever its condition; what is left in files

@@ -32,6 +32,19 @@ type Needs struct {
 // Recount has the cleaner choose its victim afresh, after many blobs were pinned.
 func (p *Set) Recount() { p.cleaner.recount = true }
 
+// Preserve hides the present segments from the cleaner, for as long as the Set is open. They do not
+// count against the budget, which later segments keep to as usual.
+func (p *Set) Preserve() {
+	for _, g := range p.segments {
+		p.preserved = append(p.preserved, g.number)
+	}
+}
+
+func (p *Set) isPreserved(g *segment) bool {
+	_, found := slices.BinarySearch(p.preserved, g.number)
+	return found
+}
+
 // Clean does a slice of the cleaner's work, and reports whether there was any. The
 // caller must be sure that a blob without a pin is of no use.
 func (p *Set) Clean(needs Needs) (more bool) {
@@ -69,6 +82,9 @@ func (p *Set) chooseVictim(largest int64, recount bool) (victim uint32) {
 	var total, live int64
 	emptiest := 0.9
 	for _, g := range p.segments {
+		if p.isPreserved(g) {
+			continue
+		}
 		if recount || g.counted != len(g.entries) {
 			g.count()
 		}
@@ -84,7 +100,9 @@ func (p *Set) chooseVictim(largest int64, recount bool) (victim uint32) {
 	return victim
 }
 
-func (p *Set) mayEmpty(g *segment) bool { return g.number != p.active && !g.copying && !g.unscanned }
+func (p *Set) mayEmpty(g *segment) bool {
+	return g.number != p.active && !g.copying && !g.unscanned && !p.isPreserved(g)
+}
 
 // squeeze makes room on a full disk, where a file's blobs cannot be copied before
 // it is deleted. They wait in memory instead, so it takes only a file that no whole
