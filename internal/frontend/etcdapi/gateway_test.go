@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -18,6 +20,9 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
 func post(t *testing.T, url string, body io.Reader) *http.Response {
@@ -250,4 +255,36 @@ func TestJSONStreamReadsNothingAfterItsCall(t *testing.T) {
 		}
 		return nil
 	})(httptest.NewRecorder(), request)
+}
+
+// idleRequests is a watch's stream that repeats one request ten times.
+type idleRequests struct {
+	watchStream
+	request *pb.WatchRequest
+	taken   int
+}
+
+func (s *idleRequests) Recv() (*pb.WatchRequest, error) {
+	if s.taken++; s.taken > 10 {
+		return nil, io.EOF
+	}
+	return s.request, nil
+}
+
+func TestWatchRequestsThatAskForNothingWaitForTheGroup(t *testing.T) {
+	unknown := &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: 7}}
+	for _, request := range []*pb.WatchRequest{{}, {RequestUnion: unknown}} {
+		synctest.Test(t, func(t *testing.T) {
+			group := backendtest.New(kv.Limits{})
+			defer group.Close()
+			broker := watch.NewBroker(group)
+			defer broker.Close()
+			watches, stream := broker.Open(t.Context()), &idleRequests{request: request}
+			group.DropReplies(true)
+			time.AfterFunc(time.Second, watches.Close)
+			if err := receiveWatchRequests(stream, watches); stream.taken != 1 {
+				t.Errorf("while the group was silent it took %d of %v: %v", stream.taken, request, err)
+			}
+		})
+	}
 }

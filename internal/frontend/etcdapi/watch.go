@@ -52,6 +52,10 @@ func receiveWatchRequests(stream watchStream, watches *watch.Stream) error {
 			err = watches.Cancel(r.CancelRequest.WatchId)
 		case *pb.WatchRequest_ProgressRequest:
 			err = watches.RequestProgress()
+		default:
+			if err == nil {
+				err = watches.Pass()
+			}
 		}
 		if err != nil {
 			return err

@@ -232,16 +232,28 @@ func (s *Stream) Cancel(id int64) error {
 	if err := s.reserveNotice(); err != nil {
 		return err
 	}
+	if !s.withdraw(id) {
+		return s.Pass()
+	}
+	return nil
+}
+
+func (s *Stream) withdraw(id int64) (found bool) {
 	s.broker.mutex.Lock()
 	defer s.broker.mutex.Unlock()
-	if w := s.watchers[id]; w != nil {
+	w, found := s.watchers[id]
+	if found {
 		s.remove(w)
 		s.notify(Response{Kind: Cancelled, ID: id})
 	} else {
 		<-s.unanswered
 	}
-	return nil
+	return found
 }
+
+// Pass is for a request that asks for nothing. It waits for the group as other requests do.
+// Otherwise streams of them would keep every processor busy, and the consensus node waiting.
+func (s *Stream) Pass() error { return s.broker.barrier(s.ctx, func(*v1.StatusResponse) {}) }
 
 // RequestProgress waits for the broker to catch up with all acknowledged writes. Once every watch
 // has caught up too, Next returns Progress with NoID. As in etcd, there is no such response if the
