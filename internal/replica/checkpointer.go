@@ -203,7 +203,8 @@ func (k *checkpointer) report(sought checksum.Hash, post func(any)) {
 		}
 	}
 	post(reply)
-	for _, err := range []error{k.unlisted, report.Unread, report.WriteErr} {
+	// The rescuer keeps the last. A write may fail for a file that was never made, of which nothing can be rescued.
+	for _, err := range []error{k.unlisted, report.WriteErr, report.Unread} {
 		if err != nil {
 			k.rescuer.note(err)
 			post(Trouble{fmt.Errorf("checkpoints: %w", err)})

@@ -34,6 +34,8 @@ const (
 // what it lacks. It gives the file up once all its checkpoints are whole without it. The log writer needs a
 // majority, but not one that serves, if the mark shows that they have stored as much as this replica.
 //
+// A directory that only takes no new file needs no majority either, since nothing in it is given up.
+//
 // Even then the file is only renamed. No value here can do harm, since [disk.Rescue] reads the
 // file again, and leaves it alone if it can.
 type rescuer struct {
@@ -89,6 +91,11 @@ func (r *rescuer) tick(config *Config, post func(any), directories ...disk.Dir) 
 	}
 	for _, directory := range directories {
 		aside, err := disk.Rescue(directory, string(r.name), scope)
+		if aside == "" && !patient && !isMark {
+			if old := disk.Relocate(directory, scope); old != "" {
+				aside, err = old, nil
+			}
+		}
 		if err != nil && r.waited >= linkPatience && r.spared.Load() {
 			if link, _ := disk.RescueLink(directory, string(r.name), !isMark); link != "" {
 				aside, err = link, nil

@@ -2,8 +2,12 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"io/fs"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -190,5 +194,67 @@ func TestHistoriesThatCannotBeListedKeepTheirCheckpoints(t *testing.T) {
 	a.run(20 * second)
 	if _, failing := a.watchDisk(); failing || !slices.Contains(a.checkpointer.checkpoints.Report().Held, root) {
 		t.Errorf("the history's checkpoint is lost, or the disk still counts as failing: %v", failing)
+	}
+}
+
+// frozen is a faulty directory that takes no new file either.
+type frozen struct{ *faulty }
+
+func (frozen) Create(name string) (disk.File, error) {
+	return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EPERM}
+}
+
+func TestAFileThatCannotBeMadeDoesNotHideOneThatCannotBeRead(t *testing.T) {
+	fault := &faulty{open: syscall.EPERM}
+	a, _ := restartedOn(t, "checkpoints", fault)
+	fault.Overwrite("pieces-00001000", nil)
+	fault.names, a.config.Checkpoints = []string{"pieces-00001000"}, frozen{fault}
+	a.run(15 * second)
+	a.overwrite(1)
+	if a.checkpointer.checkpoints.Report().WriteErr == nil {
+		t.Fatal("no write has failed")
+	}
+	if name := string(a.checkpointer.rescuer.name); name != fault.names[0] {
+		t.Errorf("it would rescue %q", name)
+	}
+}
+
+// A group of one has no majority without the replica.
+func TestAnImmutableDirectoryGetsAStandInAndCostsNothing(t *testing.T) {
+	for name, flags := range map[string][]string{"log": {"+i"}, "checkpoints": {"+i"}, "checkpoints and its files": {"-R", "+i"}} {
+		t.Run(name, func(t *testing.T) {
+			home, a := t.TempDir(), newAlone(t)
+			place, _, _ := strings.Cut(name, " ")
+			a.run(100)
+			a.overwrite(0)
+			index := a.View().Applied.Index
+			a.Close()
+			directory := map[string]*disk.Dir{"log": &a.config.Log, "checkpoints": &a.config.Checkpoints}[place]
+			path, files := filepath.Join(home, place), (*directory).(*disk.Memory)
+			must(0, os.Mkdir(path, 0o700))
+			for _, name := range must(files.List()) {
+				must(0, os.WriteFile(filepath.Join(path, name), files.Bytes(name), 0o600))
+			}
+			thaw := func() { _ = exec.CommandContext(context.Background(), "chattr", "-Rf", "-i", home).Run() }
+			t.Cleanup(thaw)
+			if err := exec.CommandContext(t.Context(), "chattr", append(flags, path)...).Run(); err != nil {
+				t.Skip("this user or file system cannot make a directory immutable:", err)
+			}
+			*directory = disk.OS(path)
+			a = &alone{Replica: New(a.config), config: a.config}
+			defer a.Close()
+			a.run(100)
+			a.overwrite(1)
+			a.run(20 * second)
+			must(os.Stat(path + ".instead"))
+			if len(flags) > 1 { // nobody else has the files
+				thaw()
+			}
+			a.run(20 * second)
+			_, failing := a.watchDisk()
+			if view := a.View(); failing || view.State != consensus.StateServing || view.Applied.Epoch != 1 || view.Applied.Index < index {
+				t.Fatalf("it is %s at index %d of epoch %d, and had index %d; failing: %v", view.State, view.Applied.Index, view.Applied.Epoch, index, failing)
+			}
+		})
 	}
 }

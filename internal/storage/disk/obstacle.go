@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 )
 
@@ -123,18 +125,31 @@ func inUse(path string) string {
 	return path
 }
 
+// replacing keeps apart two actors that share a directory, each of which would clear the other's new one.
+var replacing sync.Mutex
+
 // replaceDirectory puts a new directory in the place of one that is in the way. Each file that opens
-// is in the new one before it takes over, since those may be the last copies. The rest stays aside.
-func replaceDirectory(dir Dir, path string) (aside string, err error) {
-	names, _ := dir.List()
+// is in the new one before it takes over, since those may be the last copies. The rest stays aside,
+// or, if whole is set, makes it fail.
+func replaceDirectory(dir Dir, path string, whole bool) (aside string, err error) {
+	replacing.Lock()
+	defer replacing.Unlock()
+	names, err := dir.List()
+	listed := len(names)
 	names = slices.DeleteFunc(names, func(name string) bool { return !opens(dir, name) })
+	if whole && (err != nil || len(names) < listed) {
+		return "", cmp.Or(err, fs.ErrPermission)
+	}
 	fresh, standIn := path+"."+scratchName, path+standInExtension
 	_ = os.RemoveAll(fresh) // it has only second names, from an attempt that was cut short
 	if err = MakeDirectory(fresh); err != nil {
 		return "", err
 	}
 	for _, name := range names {
-		_ = os.Link(filepath.Join(path, name), filepath.Join(fresh, name)) // or else it is moved below
+		// A file that gets no second name is moved below.
+		if err = os.Link(filepath.Join(path, name), filepath.Join(fresh, name)); err != nil && whole {
+			return "", errors.Join(err, os.RemoveAll(fresh))
+		}
 	}
 	if err = syncDirectory(fresh); err == nil {
 		err = os.Rename(fresh, standIn)

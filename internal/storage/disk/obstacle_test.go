@@ -185,6 +185,41 @@ func TestANameThatCannotBeRenamedGetsAStandIn(t *testing.T) {
 	}
 }
 
+// sealed is a directory that takes no new file until it has been replaced.
+type sealed struct{ Dir }
+
+func (d sealed) location() string { path, _ := pathOf(d.Dir); return path }
+
+func (d sealed) Create(string) (File, error) { return nil, obstacle{d.location(), syscall.EPERM} }
+
+func TestADirectoryThatTakesNoFileIsRelocatedOnlyWithAllItsFiles(t *testing.T) {
+	dir := osDir{path: filepath.Join(t.TempDir(), "log")}
+	must(0, MakeDirectory(dir.path))
+	if Relocate(sealed{dir}, Files) != "" {
+		t.Error("what may be a mount point was replaced")
+	}
+	must(dir.Create("a")).Close()
+	must(dir.Create("b")).Close()
+	if Relocate(dir, Directories) != "" || Relocate(sealed{badInode{dir, "b"}}, Directories) != "" {
+		t.Error("it was replaced though it works, or without one of its files")
+	}
+	if aside := Relocate(sealed{dir}, Blocks); aside == "" || !slices.Equal(must(dir.List()), []string{"a", "b"}) {
+		t.Errorf("it is now %q, and has %q", aside, must(dir.List()))
+	}
+}
+
+func TestAShelfThatStaysInItsPlaceIsTakenBack(t *testing.T) {
+	dir := osDir{path: filepath.Join(t.TempDir(), "checkpoints")}
+	must(dir.Create("a")).Close()
+	if shelveInPlace(dir.path) == "" || len(must(dir.List())) > 0 {
+		t.Fatal("there is no stand-in")
+	}
+	must(TakeBack(dir, func(string) bool { return true }, func() string { return "b" }))
+	if names := must(dir.List()); !slices.Equal(names, []string{"b"}) {
+		t.Errorf("it has %q", names)
+	}
+}
+
 // This is also what a crash leaves just after a new directory has taken over.
 func TestADirectorysStandInIsUsedInItsPlace(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "log")

@@ -53,9 +53,32 @@ func Rescue(dir Dir, name string, scope Scope) (aside string, err error) {
 		aside, err = rescueFile(dir, name, scope)
 	}
 	if blocked := (obstacle{}); scope >= Directories && errors.As(err, &blocked) && !isLink(blocked.path) {
-		return replaceDirectory(dir, blocked.path)
+		return replaceDirectory(dir, blocked.path, false)
 	}
 	return aside, err
+}
+
+// Relocate replaces a directory that takes no new file, if the new one can have every file of the
+// old. It returns where the old one is if it did. That gives up nothing, and so is within any scope.
+// But an empty directory may be a mount point that was sealed on purpose, whose volume is late.
+func Relocate(dir Dir, scope Scope) (aside string) {
+	path, ok := pathOf(dir)
+	if !ok || !exists(path) || isLink(path) || exists(path+ShelfExtension) { // a stand-in would have no shelf
+		return ""
+	}
+	names, err := dir.List()
+	if err != nil || len(names) == 0 && scope < Directories || !errors.As(tryNewFile(dir), new(obstacle)) {
+		return ""
+	}
+	aside, _ = replaceDirectory(dir, path, true) // the next call tries again
+	return aside
+}
+
+// tryNewFile returns the error of making a file in a directory.
+func tryNewFile(dir Dir) error {
+	_ = dir.Remove(scratchName)   // or its own error would pass for the directory's
+	defer dir.Remove(scratchName) //nolint:errcheck // see above
+	return writeAndReadBack(dir, scratchName, nil)
 }
 
 func rescueFile(dir Dir, name string, scope Scope) (aside string, err error) {

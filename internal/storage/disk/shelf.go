@@ -37,19 +37,35 @@ func opens(dir Dir, name string) bool {
 // returns the shelf's path if it did.
 func Shelve(dir Dir) (shelf string) {
 	names, err := dir.List()
+	empty := err == nil && len(names) == 0
 	if err == nil && !slices.ContainsFunc(names, func(name string) bool { return opens(dir, name) }) {
-		_ = dir.Remove(scratchName) // or its own error would pass for the directory's
-		err = writeAndReadBack(dir, scratchName, nil)
-		_ = dir.Remove(scratchName)
+		err = tryNewFile(dir)
 	}
 	blocked := obstacle{}
 	if !errors.As(err, &blocked) || isLink(blocked.path) {
 		return ""
 	}
-	if shelf = blocked.path + ShelfExtension; exists(shelf) || os.Rename(blocked.path, shelf) != nil {
+	if shelf = blocked.path + ShelfExtension; exists(shelf) {
 		return ""
 	}
-	return shelf // making the new directory syncs their parent
+	switch err = os.Rename(blocked.path, shelf); {
+	case err == nil:
+		return shelf // making the new directory syncs their parent
+	case lasts(err) && !empty: // for an empty one, see Relocate
+		return shelveInPlace(blocked.path)
+	}
+	return ""
+}
+
+// shelveInPlace gives a directory that cannot be renamed a stand-in, whose shelf is a link to it.
+func shelveInPlace(path string) (shelf string) {
+	standIn := path + standInExtension
+	shelf = standIn + ShelfExtension
+	_ = os.Symlink(filepath.Base(path), shelf) // it may be there from an attempt that was cut short
+	if !isLink(shelf) || syncDirectory(filepath.Dir(path)) != nil || MakeDirectory(standIn) != nil {
+		return ""
+	}
+	return shelf
 }
 
 // TakeBack moves the wanted files that open from a directory's shelf into the directory, each under the
