@@ -258,3 +258,30 @@ func TestAnImmutableDirectoryGetsAStandInAndCostsNothing(t *testing.T) {
 		})
 	}
 }
+
+// The volume may only be late, and on every machine at once.
+func TestABrokenLinkIsGivenUpOnlyLateAndWhileAMajorityServes(t *testing.T) {
+	for _, spared := range []bool{false, true} {
+		link := filepath.Join(t.TempDir(), "log")
+		must(0, os.Symlink(link+".volume/log", link))
+		var r rescuer
+		r.spared.Store(spared)
+		r.replaced.Store(true)
+		log, config := disk.OS(link), &Config{MarkName: "mark", GiveUpAfter: time.Second}
+		staysFor := func(duration time.Duration) bool {
+			for range duration / protocol.TickInterval {
+				_, err := log.List()
+				r.note(err)
+				r.tick(config, func(any) {}, log)
+			}
+			_, err := os.Readlink(link)
+			return err == nil
+		}
+		if !staysFor(linkPatience - time.Second) {
+			t.Error("it was not waited for")
+		}
+		if stays := staysFor(time.Minute); stays == spared {
+			t.Errorf("a majority serves: %v, and the link stays: %v", spared, stays)
+		}
+	}
+}

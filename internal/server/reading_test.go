@@ -94,6 +94,27 @@ func TestClientThatRepeatsALongReadDoesNotShutOutOthers(t *testing.T) {
 	})
 }
 
+func TestLongReadThatComesAsTheRestEndsGoesBehindThoseThatWait(t *testing.T) {
+	const long, short = 1, 2
+	synctest.Test(t, func(t *testing.T) {
+		var r reading
+		var got []protocol.Nonce
+		machine := func(mail []any) {
+			if read, ok := mail[0].(protocol.Read); ok {
+				if got = append(got, read.Ticket); read.Ticket == long {
+					time.Sleep(2 * time.Second)
+				}
+			}
+		}
+		r.handle([]any{protocol.Read{Ticket: long}, protocol.Read{Ticket: short}}, machine)
+		r.handle(slices.Repeat([]any{replica.Tick{}}, restTicks-1), machine)
+		r.handle([]any{replica.Tick{}, protocol.Read{Ticket: long}}, machine)
+		if !slices.Equal(got, []protocol.Nonce{long, short, long}) {
+			t.Errorf("the order is %v", got)
+		}
+	})
+}
+
 func TestSmallReadBehindSeveralLongOnesWaitsForOnlyOneMore(t *testing.T) {
 	const long, short = 1, 2
 	synctest.Test(t, func(t *testing.T) {

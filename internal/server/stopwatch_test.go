@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -75,6 +76,23 @@ func TestTimeSpentBeforeARenewalIsNotCountedAfterIt(t *testing.T) {
 			if got := untilTick(); got > protocol.TickInterval {
 				t.Errorf("a corrupt reading counts %v", got)
 			}
+		}
+	})
+}
+
+// Otherwise the time of a long entry would be one step, which does not count.
+func TestNodeKeepsTheLeasesTimeWhileTheStateMachineIsBusy(t *testing.T) {
+	m := newGroup(t, 1)[0]
+	synctest.Test(t, func(t *testing.T) {
+		const busy = 8 * longestStep
+		s := newServer(m.Config)
+		defer s.replica.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), busy)
+		defer cancel()
+		s.stopwatch.lap()
+		must(t, s.runNode(ctx, func(uint64) {}))
+		if counted := s.stopwatch.lap(); counted != busy {
+			t.Errorf("%v were counted of %v", counted, busy)
 		}
 	})
 }

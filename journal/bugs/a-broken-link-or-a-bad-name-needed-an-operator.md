@@ -14,6 +14,7 @@ The replica never served again. A tester of disks found the same for a bad inode
 The data directory itself, and the directory of the mark, still need an operator (`TestKnownBugADataDirectoryThatCannotBeUsedNeedsAnOperator`).
 The replica has been given no other place to write, so we know of no fix.
 
-**Test.** `TestOnlyTheReplicasOwnBrokenLinksAreRescued`, `TestANameThatCannotBeRenamedGetsAStandIn` and `TestADirectorysStandInIsUsedInItsPlace`.
+**Test.** `TestOnlyTheReplicasOwnBrokenLinksAreRescued`, `TestABrokenLinkIsGivenUpOnlyLateAndWhileAMajorityServes`,
+`TestANameThatCannotBeRenamedGetsAStandIn` and `TestADirectorysStandInIsUsedInItsPlace`.
 
 **Cost.** If one replica's volume is over 20 s late, the replica refills on the file system that held the link.

@@ -15,6 +15,7 @@ with one entry for seconds.
 A clock that runs fast, or gains in smaller steps, drives the ticks too. A majority with such clocks sees just what it would see if the time had passed, and must then end
 the lease. No rule can mend that.
 
-**Test.** `TestClockThatJumpsEndsNoLeaseEarly` and `TestRollingPausesCostALeaseNothing`. `TestKnownBugClocksThatRunFastOnAMajorityEndALeaseEarly` shows what is left.
+**Test.** `TestClockThatJumpsEndsNoLeaseEarly`, `TestNodeKeepsTheLeasesTimeWhileTheStateMachineIsBusy` and `TestRollingPausesCostALeaseNothing`.
+`TestKnownBugClocksThatRunFastOnAMajorityEndALeaseEarly` shows what is left.
 
 **Cost.** A lease lasts longer by any time in which a majority stalls for over 250 ms.

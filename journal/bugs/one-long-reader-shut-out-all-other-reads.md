@@ -11,7 +11,7 @@
 now run at once, on rations: small ones are answered, and large ones refused as busy. After every fourth long read they keep their places instead, so that
 a large read that is retried gets to the front.
 
-**Test.** `TestClientThatRepeatsALongReadDoesNotShutOutOthers`, `TestSmallReadBehindSeveralLongOnesWaitsForOnlyOneMore` and
-`TestSlowReadSpendsTheTicksShare`.
+**Test.** `TestClientThatRepeatsALongReadDoesNotShutOutOthers`, `TestSmallReadBehindSeveralLongOnesWaitsForOnlyOneMore`,
+`TestLongReadThatComesAsTheRestEndsGoesBehindThoseThatWait` and `TestSlowReadSpendsTheTicksShare`.
 
 **Cost.** Beside several long readers, some small reads still wait for two long ones, and can time out.
