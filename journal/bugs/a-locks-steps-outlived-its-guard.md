@@ -14,6 +14,6 @@ now have a session of their own, so that nothing else is in that group. At a ter
 
 **Cost.** Without a terminal, a signal to the group of `keelhaul lock` no longer reaches the command directly. It gets SIGTERM from the guard, as before.
 
-**Still open.** A step that makes a group of its own is out of reach, and so is any step when the group belongs to a calling script at a terminal:
+**Still open.** A step that makes a group of its own is out of reach, and so is any step at a terminal if a script, a pipe or `timeout` comes before `keelhaul lock`:
 `TestKnownBugAStepInAnotherGroupOutlivesALockAndItsGuard`. A third process could be killed as well. Only a PID namespace or `ptrace` makes the kernel end
 every descendant, and without privileges both break `sudo` in the command.
