@@ -145,7 +145,7 @@ func TestACopyOfAReplyThatIsStillQueuedIsNotSent(t *testing.T) {
 	await(t, func() bool { return sender.Send(1, transport.Repair, []byte{1}) })
 	// The first frame is more than the kernel holds, so the others wait.
 	const reply, last = 100 << 10, 2
-	sender.Send(1, transport.Repair, make([]byte, transport.LargestFrame))
+	await(t, func() bool { return sender.Send(1, transport.Repair, make([]byte, transport.LargestFrame)) })
 	await(t, func() bool { return sender.Send(1, transport.Repair, make([]byte, reply)) })
 	for range 5 {
 		sender.Send(1, transport.Repair, make([]byte, reply))

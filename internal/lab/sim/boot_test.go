@@ -581,7 +581,8 @@ func TestLeaderWithFoundersStepsDownIfNothingCommits(t *testing.T) {
 		for g.Run(500 * time.Millisecond); put.outcome != answered && g.now-began < bound; g.Run(500 * time.Millisecond) {
 			put = g.put(cast[1], "probe")
 		}
-		g.Demand(put.outcome == answered, "no write for %v", g.now-began)
+		// The followers would shun such a leader after 10 s. It must not come to that.
+		g.Demand(put.outcome == answered && g.now-began < 5*time.Second, "no write for %v", g.now-began)
 		g.Heal()
 	})
 }

@@ -266,3 +266,19 @@ func TestDeadDiskDoesNotKeepARefillOnADeletedCheckpoint(t *testing.T) {
 		g.KeptItsEpoch()
 	})
 }
+
+// The followers would shun such a leader after 10 s. It must not come to that.
+func TestLeaderWhoseBatchesReachNobodyMakesWay(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.CutOff(g.Cast()[0]) // so that the next leader has no founders
+		g.Demand(g.CommitsWithin(bound, g.Cast()[1]), "no leader was elected")
+		g.Heal()
+		g.ConvergesWithin(bound)
+		cast := g.Cast()
+		g.OnlyHeartbeatsFrom(cast[0])
+		g.put(cast[0], "stuck")
+		g.Run(500 * time.Millisecond)
+		g.Demand(g.CommitsWithin(5*time.Second, cast[1]), "nothing commits")
+		g.Heal()
+	})
+}
