@@ -260,6 +260,20 @@ func TestRequestsWaitForANewGroupsQuota(t *testing.T) {
 	}
 }
 
+// The published view is up to a tick old, and says nothing of settling until the state has been loaded.
+func TestABatchThatIsForwardedAsTheStateLoadsWaitsForTheQuota(t *testing.T) {
+	f, h := newBatcher(3)
+	h.view.Accepting = false
+	f.OnForward(1, forwardFrame(forwardReads, 7))
+	h.view.Accepting, h.view.Settling = true, true
+	for _, want := range []int{0, 1} {
+		if mail, _ := f.Cut(h.posted, &h.view, time.Now()); len(mail) != want {
+			t.Errorf("%d batches leave, and not %d", len(mail), want)
+		}
+		h.view.Settling = false
+	}
+}
+
 func TestForwardedBatchesWaitForANewGroupsQuota(t *testing.T) {
 	f, h := newBatcher(3)
 	h.view.Settling = true

@@ -76,7 +76,9 @@ func (b *Batcher) OnForward(from protocol.Seat, frame []byte) {
 			b.mu.Unlock()
 			return
 		}
-		room, settling := len(b.pending) < maxPending, b.host.View().Settling
+		// The peer may know of a state that this view does not show yet. Cut, which has the latest view, then decides.
+		view := b.host.View()
+		room, settling := len(b.pending) < maxPending, view.Settling || !view.Accepting
 		if room {
 			b.pending[submit.Ticket] = &pendingBatch{forwarder: origin, sent: time.Now()}
 		}
