@@ -251,3 +251,9 @@ func (t *peerTable) liveVotes(env *environment) (votes []RelayedVote) {
 	}
 	return votes
 }
+
+// blankMajority reports whether a majority is present that has read its disks and found no marks. A reset must then come.
+func (t *peerTable) blankMajority(env *environment) bool {
+	blank := t.where(env, func(_ Seat, p *peer) bool { return p.status.Finished() && p.status.Blank() })
+	return (blank & t.present(env)).Count() >= env.majority()
+}

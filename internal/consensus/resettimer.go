@@ -68,8 +68,12 @@ func (l *lives) looping() bool { return l.starts > maxStarts && l.age < resetGra
 
 // working returns the seats that are present, except those whose disks hang while they
 // check their data. Such a replica neither sends data nor refuses to, so it counts as absent.
+// Beside a blank majority, one whose files give errors is about to go on without them, and has a little longer.
 func (t *resetTimer) working(env *environment, peers *peerTable) Seats {
 	hung := peers.where(env, func(seat Seat, p *peer) bool { return t.awaited[seat] > resetGrace && !p.status.Finished() })
+	if hung != 0 && peers.blankMajority(env) {
+		hung &^= peers.where(env, func(seat Seat, p *peer) bool { return p.status.DiskErrors && t.awaited[seat] <= resetGrace+rescueGrace })
+	}
 	return peers.present(env) &^ hung
 }
 

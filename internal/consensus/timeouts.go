@@ -82,6 +82,8 @@ const (
 	// fetchBackoff bounds the wait for a fetch that has been repeated, and slowestReply the wait once replies have been slow.
 	fetchBackoff = 4 * oneSecond
 	slowestReply = 30 * oneSecond
+	// rescueGrace is for a replica to start without a file, which it gives up at about the end of the resetGrace.
+	rescueGrace = 4 * oneSecond
 	// shunLinger is how long a peer stays shunned once nothing is wanted of it, so that it does not overtake the reset that left it out.
 	shunLinger = 2 * oneSecond
 	// auditTicks is how long the audit takes to verify the whole log in memory.

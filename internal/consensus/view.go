@@ -70,6 +70,8 @@ type View struct {
 	Restoring bool
 	// Settling is set while a new group has yet to vote on its quota, so that requests should wait.
 	Settling bool
+	// BlankMajority is set if a majority has lost its marks, so that a reset will go on without a replica that has not started.
+	BlankMajority bool
 	// Beat counts the replica's ticks. A majority has been heard since it sent the beat of NewsAge ticks ago.
 	Beat, NewsAge uint64
 	// ClockSkew is the replica's own clock minus the median of the clocks that it hears.
@@ -91,7 +93,7 @@ func (n *Node) View() View {
 		Pending: len(n.outbox.pending),
 		Log:     len(log.chain) + len(log.unlinked), Backlog: float64(n.applier.weight(env, tip)) / float64(n.applier.checkpointWeight(env)),
 		Size: n.applier.Size, Restoring: n.applier.Restoring, Settling: n.applier.Settling,
-		Beat: env.beat, NewsAge: peers.newsAge(env),
+		Beat: env.beat, NewsAge: peers.newsAge(env), BlankMajority: peers.blankMajority(env),
 		ClockSkew: time.UnixMicro(int64(env.clock.own)).Sub(time.UnixMicro(int64(env.clock.median))),
 	}
 	v.Led = v.Willing & peers.where(env, func(_ Seat, p *peer) bool { return !p.status.Leaderless })

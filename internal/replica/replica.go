@@ -236,7 +236,7 @@ func (r *Replica) watchDisk() (reads uint64, failing bool) {
 	r.logWriter.rescuer.spared.Store(spared)
 	r.checkpointer.rescuer.spared.Store(spared)
 	owed := r.logWriter.owed.get()
-	r.logWriter.rescuer.replaced.Store(owed.Position > 0 && r.node.StoredByOthers(owed))
+	r.logWriter.rescuer.replaced.Store(owed.Position > 0 && (r.node.StoredByOthers(owed) || r.node.View().BlankMajority))
 	for _, rescuer := range []*rescuer{&r.logWriter.rescuer, &r.checkpointer.rescuer} {
 		if rescuer.waiting.Load() {
 			reads = 0

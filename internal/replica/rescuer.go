@@ -32,7 +32,8 @@ const (
 // Only peers with all their data and no such errors count towards that majority. The
 // checkpointer needs no majority: after the patience it goes on without the file, keeps trying it, and fetches
 // what it lacks. It gives the file up once all its checkpoints are whole without it. The log writer needs a
-// majority, but not one that serves, if the mark shows that they have stored as much as this replica.
+// majority, but not one that serves, if the mark shows that they have stored as much as this replica. It also gives
+// up its log if a majority is blank: the reset will not wait for the log, and can then at least keep the checkpoint.
 //
 // A directory that only takes no new file needs no majority either, since nothing in it is given up.
 //
@@ -50,7 +51,7 @@ type rescuer struct {
 	// knows what it lacks, and tells its peers so itself.
 	failing atomic.Bool
 	suspect time.Duration
-	// replaced is set while nothing in the file is needed: all of it is in other files, or on a majority of disks.
+	// replaced is set while nothing in the file is needed: all of it is in other files, or on a majority of disks, or a reset goes on without it.
 	replaced atomic.Bool
 }
 

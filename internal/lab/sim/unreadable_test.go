@@ -174,3 +174,20 @@ func TestUnreadableHistoriesDoNotStopABareMajority(t *testing.T) {
 		g.ConvergesWithin(bound)
 	})
 }
+
+func TestAResetKeepsTheCheckpointOfASurvivorWhoseLogCannotBeRead(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]bool{"the error lasts": true, "it passes after 9s": false}, func(g *stage, lasts bool) {
+		puts, survivor := g.Fill(), g.nodes[0]
+		last := g.Put("only in the log")
+		g.Run(time.Second)
+		g.AllowResets()
+		reboot(survivor)
+		dir := lock(survivor, &survivor.config.Log)
+		g.Wipe(g.nodes[1:]...)
+		if g.Run(9 * time.Second); !lasts {
+			dir.names, puts = nil, append(puts, last)
+		}
+		g.ConvergesWithin(bound - 9*time.Second)
+		g.Reads(puts...)
+	})
+}
