@@ -12,4 +12,5 @@ blobs nor refusals. So the requests for that checkpoint went to it again and aga
 It also chooses again if all but the replicas that are still starting have refused the log after that checkpoint. Silence still counts as no refusal where a
 reset rests on one, and the wait for a replica before a reset is as long as it was.
 
-**Test.** `TestASilentPeerDoesNotKeepTheNextRootFromBeingFetched`, and `TestDeadDiskDoesNotKeepARefillOnADeletedCheckpoint` in `internal/lab/sim`.
+**Test.** `TestASilentPeerDoesNotKeepTheNextRootFromBeingFetched` and `TestARefillGivesUpACheckpointThatNobodySends` for the 7 s, and
+`TestDeadDiskDoesNotKeepARefillOnADeletedCheckpoint` in `internal/lab/sim` for the log.

@@ -825,10 +825,13 @@ func TestASilentPeerDoesNotKeepTheNextRootFromBeingFetched(t *testing.T) {
 		}
 		return [][]byte{m.Data}, 0
 	}
-	g.run(100)
+	// Until then seat 1's quick refusals keep the window wide.
+	g.until("refused by seat 1", restTicks, func() bool {
+		return s.checkpoint(gone).partitions.count() == 0 && s.requests.window == minWindow && g.now > 100
+	})
 	s.Want([]checksum.Hash{gone, newest})
-	g.until("the newest is fetched", 600, func() bool { return g.stores[0].holds(newest) })
-	if lack := g.stores[0].Report().Lacking[0]; lack.Stuck {
-		t.Error("silence counts as a refusal")
+	g.until("the newest is fetched", 400, func() bool { return g.stores[0].holds(newest) })
+	if lack := g.stores[0].Report().Lacking[0]; lack.Stuck || !lack.Ignored {
+		t.Errorf("silence is reported as %+v", lack)
 	}
 }
