@@ -133,7 +133,7 @@ func (k *checkpointer) open(post func(any)) error {
 	case !options.Partly:
 		return err
 	}
-	k.unlisted, options.Nonce = err, k.config.Random()
+	k.unlisted, options.Nonce, options.Clock = err, k.config.Random(), k.config.Uptime
 	if options.Partly {
 		if shelf := disk.Shelve(k.config.Checkpoints); shelf != "" {
 			post(protocol.Notice{Kind: NoticeUnreadable, Detail: shelf})

@@ -34,7 +34,8 @@ func (f countedFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 // A disk of 40 MiB/s reads three fifths of a state of 2 GB in 30 s. So to serve in that time after a
-// blackout, a replica must not need more of its state than that.
+// blackout, a replica must not need more of its state than that. It can borrow the rest only from
+// peers on fast links.
 func TestKnownBugAStartReadsTheWholeStateBeforeItServes(t *testing.T) {
 	a := newAlone(t)
 	a.run(100)

@@ -56,7 +56,8 @@ type Config struct {
 	// Working, if set, is called repeatedly while the state machine makes progress with a long task:
 	// loading a checkpoint, applying a costly entry, or answering reads.
 	Working func()
-	// Uptime, if set, is a monotonic clock by which the state machine cuts slow reads short.
+	// Uptime, if set, is a monotonic clock by which the state machine cuts slow reads short, and
+	// times the load of a checkpoint.
 	Uptime func() time.Duration
 	// Settings are the settings that this replica votes for. Those in force are part of the
 	// replicated state.

@@ -39,12 +39,13 @@ func (s *Store) Receive(from int, data []byte) {
 		s.counters.BytesReceived += uint64(len(data))
 		s.take(from, m)
 		s.fetchSome()
+		s.takeLoan(from, m)
 	}
 }
 
 // There are two messages:
 //
-//	request:  1, nonce, the root that is being fetched, hashes
+//	request:  1, nonce, the root that is being fetched or zero for a loan, hashes
 //	response: 2, the request's nonce, items
 //	item: a length and that much of a blob; or zero and a hash that the responder lacks
 //

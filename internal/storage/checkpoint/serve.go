@@ -50,7 +50,8 @@ func (s *Store) serve(to int, m message, sum checksum.Hash) {
 	}
 	reply := slices.Grow(begin(responseKind, m.nonce), size)
 	empty := len(reply)
-	s.blobs.Read(here, func(_ int, blob []byte) { reply = appendBlob(reply, blob) })
+	// A request that names no root is a borrower's, and the other borrowers will ask for the same.
+	s.blobs.ReadShared(here, m.root == checksum.Hash{}, func(_ int, blob []byte) { reply = appendBlob(reply, blob) })
 	s.recordLosses()
 	switch {
 	case s.err != nil:

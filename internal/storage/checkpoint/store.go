@@ -7,9 +7,9 @@
 // snapshot (Save) or fetched from peers. Load turns a held checkpoint into a merkle store, and
 // Salvage makes a checkpoint of what is left of a damaged one.
 //
-// A [Store] has one owner and no clock. The owner calls Tick every 25 ms, calls Step after any
-// other call and for as long as Step reports more work, and sends what Messages returns. Only Open
-// and Load start goroutines, and only if there are Workers.
+// A [Store] has one owner, and no clock but to time a Load. The owner calls Tick every 25 ms, calls
+// Step after any other call and for as long as Step reports more work, and sends what Messages
+// returns. Only Open and Load start goroutines, and only if there are Workers.
 package checkpoint
 
 import (
@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/corrupt"
@@ -49,6 +50,8 @@ type Options struct {
 	Partly bool
 	// Preserve keeps the files that Open finds, whatever Keep says, for an owner that cannot name every root.
 	Preserve bool
+	// Clock, if set, is a monotonic clock by which a Load tells that the disk is slow.
+	Clock func() time.Duration
 }
 
 // Report is what the store holds and lacks.
@@ -100,6 +103,7 @@ type Store struct {
 	seat     int
 	checksum uint64 // of seat
 	blobs    *blobs.Set
+	clock    func() time.Duration
 
 	keep         keep
 	checkpoints  [32]*checkpoint // a blob has a pin for each of them
@@ -107,8 +111,9 @@ type Store struct {
 	requests     requests
 	outbox       []Message
 	preloadCache preloadCache
-	loading      int // ticks for which a Load, which checks the same blobs, goes before the scrubber
-	serving      int // the same, for a peer's refill
+	loan         *loan // of the Load in progress, if the disk is slow
+	loading      int   // ticks for which a Load, which checks the same blobs, goes before the scrubber
+	serving      int   // the same, for a peer's refill
 
 	counters Counters
 	err      error
@@ -130,6 +135,9 @@ func Open(dir disk.Dir, options Options) (*Store, error) {
 	}
 	s := &Store{seat: options.Seat, checksum: checksum.OfNumbers(uint64(options.Seat)), blobs: set}
 	s.requests.nonce, s.preloadCache.options = options.Nonce, options.PreloadCache
+	if s.clock = options.Clock; s.clock == nil {
+		s.clock = func() time.Duration { return 0 }
+	}
 
 	// The checkpoint that matters is usually among these, and so is known by the time
 	// that the log has been read. Any other is found by Seek.
@@ -177,6 +185,7 @@ func (s *Store) Tick(reachable uint16) {
 	s.recordLosses()
 	s.tickCheckpoints()
 	s.tickFetch(reachable &^ (1 << s.seat))
+	s.tickLoan()
 }
 
 func (s *Store) emptyRoot() checksum.Hash { return merkle.EmptyRoot(s.blobs.Key()) }
@@ -201,7 +210,8 @@ func (s *Store) Step() (written int, more bool) {
 		s.visitSome(c)
 		more = true
 	} else {
-		more = s.blobs.Scrub()
+		// A scrub would wait behind all of a load's reads, and meanwhile no lender would be heard.
+		more = (s.loan == nil || s.loading == 0) && s.blobs.Scrub()
 		more = s.walk() || more
 		more = s.clean() || c == nil && s.saveSome() || more
 	}

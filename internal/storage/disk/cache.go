@@ -15,6 +15,20 @@ func Expect(file File, offset int64, size int) {
 	}
 }
 
+// Cache brings a range into the page cache if [ReadBulk] would read it past the cache. It is for
+// bytes that will be asked for again.
+func Cache(file File, offset int64, size int) {
+	real, ok := underlying(file)
+	if !ok || size < bulk || resident(real.file, offset, int64(size)) {
+		return
+	}
+	// The kernel may cut longer advice short, and a plain read would bring in the neighbors too.
+	for at := 0; at < size; at += bulk {
+		readAhead(real.file, offset+int64(at), int64(min(bulk, size-at)))
+	}
+	_, _ = file.ReadAt(make([]byte, 1), offset) // the read that follows reports any error
+}
+
 // ReadBulk returns as much of a range as there is, in the scratch buffer. What is
 // not in the page cache is read past it: to fill a cache with gigabytes that are
 // read once costs more than reading them, and takes the memory from somebody.

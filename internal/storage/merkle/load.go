@@ -14,6 +14,9 @@ var ErrIncomplete = errors.New("checkpoint is incomplete")
 // order. The data need be valid only during the call.
 type Source func(hashes []checksum.Hash, found func(i int, data []byte))
 
+// ChunkSource is a Source for chunks, which is also told their slots. Those are in order.
+type ChunkSource func(hashes []checksum.Hash, slots []uint32, found func(i int, data []byte))
+
 // EmptyRoot returns the root of a new store.
 func EmptyRoot(key *checksum.Key) checksum.Hash {
 	var node [NodeSize]byte
@@ -34,6 +37,11 @@ func EmptyRoot(key *checksum.Key) checksum.Hash {
 // On failure the returned store is unusable, but holds the chunks loaded so far: pass it as old to
 // the next attempt.
 func Load(options Options, root checksum.Hash, old *Store, source Source) (*Store, error) {
+	return LoadFrom(options, root, old, source, func(hashes []checksum.Hash, _ []uint32, found func(int, []byte)) { source(hashes, found) })
+}
+
+// LoadFrom is Load with a second source, for the chunks.
+func LoadFrom(options Options, root checksum.Hash, old *Store, source Source, chunks ChunkSource) (*Store, error) {
 	if old == nil {
 		old = &Store{}
 	}
@@ -52,7 +60,7 @@ func Load(options Options, root checksum.Hash, old *Store, source Source) (*Stor
 	s.arena.classes = old.arena.classes
 	blocks := old.blocks
 	*old = Store{err: errClosed}
-	s.fill(blocks, source)
+	s.fill(blocks, chunks)
 	return s, s.err
 }
 
@@ -88,7 +96,7 @@ func (l *level) children() (hashes []checksum.Hash, numbers []uint32) {
 }
 
 // fill gives every leaf its chunk, from the old blocks or else from the source.
-func (s *Store) fill(old []block, source Source) {
+func (s *Store) fill(old []block, source ChunkSource) {
 	defer s.catch()
 	s.arena.forget()
 	hashes, slots := s.tree.levels[0].children()
@@ -114,7 +122,7 @@ func (s *Store) fill(old []block, source Source) {
 		}
 	}
 	s.arena.releaseEmpty()
-	source(hashes[:lacking], func(i int, data []byte) {
+	source(hashes[:lacking], slots[:lacking], func(i int, data []byte) {
 		b := s.arena.put(data)
 		check(s.tree.key.Of(s.arena.bytes(b)) == hashes[i], "a chunk changed on its way in")
 		adopt(slots[i], b)

@@ -32,17 +32,22 @@ func (r run) end() int64      { return r[len(r)-1].end() }
 // Read calls found for each blob that is here and intact. It is a merkle.Source.
 // Those that prove to be corrupt are lost.
 func (p *Set) Read(hashes []checksum.Hash, found func(i int, blob []byte)) {
+	p.ReadShared(hashes, false, found)
+}
+
+// ReadShared is Read, but if the blobs are shared it leaves them in the page cache for their next reader.
+func (p *Set) ReadShared(hashes []checksum.Hash, shared bool, found func(i int, blob []byte)) {
 	// The second try finds a blob whose entry was wrong and whose bytes are right.
-	if failed := p.readOnce(p.items(hashes, all(hashes)), found); len(failed) > 0 {
-		p.readOnce(p.items(hashes, failed), found)
+	if failed := p.readOnce(p.items(hashes, all(hashes)), shared, found); len(failed) > 0 {
+		p.readOnce(p.items(hashes, failed), shared, found)
 	}
 }
 
-func (p *Set) readOnce(items []item, found func(int, []byte)) (failed []int) {
+func (p *Set) readOnce(items []item, shared bool, found func(int, []byte)) (failed []int) {
 	runs := inRuns(items, maxGap)
 	for _, r := range runs {
 		if g := p.segment(r.segment()); g != nil {
-			disk.Expect(g.file, int64(r.start()), int(r.end())-int(r.start()))
+			g.expect(r, shared)
 		}
 	}
 	var suspects []item
@@ -65,6 +70,14 @@ func (p *Set) readOnce(items []item, found func(int, []byte)) (failed []int) {
 		p.condemn(number, corrupt)
 	}
 	return failed
+}
+
+// expect says that a run is about to be read, and whether it will be read again.
+func (g *segment) expect(r run, shared bool) {
+	offset, size := int64(r.start()), int(min(r.end(), g.size))-int(r.start())
+	if disk.Expect(g.file, offset, size); shared {
+		disk.Cache(g.file, offset, size)
+	}
 }
 
 // bytes returns what it can of a run, good until the next call.
@@ -135,8 +148,9 @@ func (p *Set) Plan(hashes []checksum.Hash) Plan {
 
 // Read calls visit for each blob that was here, in the order of the disk: a checkpoint
 // lies scattered over the files of forty earlier ones. The blob is nil if it is corrupt,
-// was only staged, or has moved; Set.Read can tell which.
-func (p Plan) Read(visit func(i, height int, blob []byte)) {
+// was only staged, or has moved; Set.Read can tell which. It stops early if visit returns
+// false. Shared is as for [Set.ReadShared].
+func (p Plan) Read(shared bool, visit func(i, height int, blob []byte) (more bool)) {
 	type reader struct {
 		sync.WaitGroup
 		scratch []byte
@@ -145,6 +159,7 @@ func (p Plan) Read(visit func(i, height int, blob []byte)) {
 	read := func(to *reader, r run) {
 		var data []byte
 		if g := p.files[r.segment()]; g.file != nil {
+			g.expect(r, shared)
 			data = g.bytes(&to.scratch, r.start(), r.end(), false)
 		}
 		for _, it := range r {
@@ -162,8 +177,9 @@ func (p Plan) Read(visit func(i, height int, blob []byte)) {
 		r := &readers[i%len(readers)]
 		r.Wait()
 		for j, blob := range r.blobs {
-			it := &runs[i-len(readers)][j]
-			visit(it.i, it.height(), blob)
+			if it := &runs[i-len(readers)][j]; !visit(it.i, it.height(), blob) {
+				return
+			}
 		}
 		switch r.blobs = r.blobs[:0]; {
 		case i >= len(runs):

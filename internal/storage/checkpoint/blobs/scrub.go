@@ -12,6 +12,8 @@ const (
 	maxRescans   = 2  // of changed files in a tick, so that peers are still served
 	devicePasses = 8  // in which each segment is read once from the device, not the cache
 	coldTicks    = 4  // for each slice of a file that is not in the cache, unless in a hurry
+
+	postponeTicks = 1200
 )
 
 // scrubber is safe to forget: any value of it is a place to go on from.
@@ -21,6 +23,7 @@ type scrubber struct {
 	credit    int    // slices that may be scrubbed before the next tick, or else ticks to wait
 	alarmed   bool   // something was wrong since the last tick
 	hurry     int    // segments to scrub before slowing down
+	postponed int    // counts down to 1, at which it hurries
 	patrolled uint32 // the last segment whose file was looked at
 }
 
@@ -31,9 +34,10 @@ func (p *Set) Tick(leisure, busy bool) {
 	p.retryUnread()
 	p.patrol(leisure || p.writeErr != nil)
 	u := &p.scrubber
+	u.postponed = max(min(u.postponed, postponeTicks), 1) - 1
 	// Damage seldom comes alone.
-	if u.alarmed {
-		u.alarmed, u.hurry = false, len(p.segments)+1
+	if u.alarmed || u.postponed == 1 {
+		u.alarmed, u.postponed, u.hurry = false, 0, len(p.segments)+1
 		for _, g := range p.segments {
 			g.justRead = false
 		}
@@ -129,6 +133,9 @@ func (p *Set) verify(g *segment, from int, fromDevice bool) (end int, suspects [
 	}
 	return end, suspects
 }
+
+// Postpone puts off the scrubber's hurry for postponeTicks, unless it sees damage. Then it hurries through every file.
+func (p *Set) Postpone() { p.scrubber.hurry, p.scrubber.postponed = 0, postponeTicks }
 
 // JustRead says that every blob with this pin has just been read. A scrubber that
 // is in a hurry then passes over the files in which nothing else is pinned. When
