@@ -175,6 +175,26 @@ func TestUnreadableHistoriesDoNotStopABareMajority(t *testing.T) {
 	})
 }
 
+func TestASurvivorThatStartsEarlyKeepsItsUnreadableLogForAsLongAsTheResetWaits(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		puts, survivor := g.Fill(), g.nodes[0]
+		puts = append(puts, g.Put("only in the log"))
+		g.Run(time.Second)
+		g.AllowResets()
+		for _, n := range g.nodes[1:] {
+			n.cutPower()
+		}
+		reboot(survivor)
+		dir := lock(survivor, &survivor.config.Log)
+		g.Run(11 * time.Second)
+		g.Wipe(g.nodes[1:]...)
+		g.Run(4 * time.Second)
+		dir.names = nil
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+	})
+}
+
 func TestAResetKeepsTheCheckpointOfASurvivorWhoseLogCannotBeRead(t *testing.T) {
 	variants(t, Options{Replicas: 3}, map[string]bool{"the error lasts": true, "it passes after 9s": false}, func(g *stage, lasts bool) {
 		puts, survivor := g.Fill(), g.nodes[0]
