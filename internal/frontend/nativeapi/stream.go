@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -42,6 +44,8 @@ type stream struct {
 	wire    pb.Keelhaul_StreamServer
 	// wake tells the sender of work, and drained tells the reader of room.
 	wake, drained chan struct{}
+	// turnedAway is whether a call has been answered without the group since the reader last gave way.
+	turnedAway atomic.Bool
 
 	mutex sync.Mutex
 	// waiting fires after notifyAfter with calls in flight and no reply.
@@ -101,6 +105,9 @@ func (s *Service) Stream(wire pb.Keelhaul_StreamServer) error {
 	}
 }
 
+// read gives way to other goroutines after an empty message, and after a call that was turned away.
+// Neither waits for the group, so a stream of them would use whole time slices, and the consensus
+// node would wait seconds behind thousands of such streams.
 func (s *stream) read(ctx context.Context) error {
 	for {
 		message, err := s.wire.Recv()
@@ -114,12 +121,18 @@ func (s *stream) read(ctx context.Context) error {
 			return err
 		}
 		s.handleControl(message)
+		if len(message.Calls) == 0 {
+			runtime.Gosched()
+		}
 		for _, call := range message.Calls {
 			for ctx.Err() == nil && !s.start(call) {
 				select {
 				case <-s.drained:
 				case <-ctx.Done():
 				}
+			}
+			if s.turnedAway.Swap(false) {
+				runtime.Gosched()
 			}
 		}
 	}
@@ -169,6 +182,7 @@ func (s *stream) start(call *pb.Call) bool {
 		s.caller.Submit(s.service.backend, request, p.done)
 		return true
 	}
+	s.turnedAway.Store(true)
 	s.mutex.Unlock()
 	return true
 }
@@ -207,6 +221,8 @@ func (p *pending) finish(reply backend.Reply, err error) {
 	}
 	if err == nil && reply.Seal != nil {
 		s.seal, s.answered, s.repairing = reply.Seal, true, reply.Repairing
+	} else {
+		s.turnedAway.Store(true)
 	}
 	s.post(id, reply.Wrapped, err)
 }
