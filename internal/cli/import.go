@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -85,6 +86,9 @@ func (f *importFlags) run(r *run) error {
 		return fromEtcd(err)
 	}
 	if _, err := backup.Verify(fromStart(file)); err != nil {
+		if large, ok := errors.AsType[*backup.TooLargeError](err); ok {
+			err = fmt.Errorf("%w; split it or delete it in etcd", large) // Nothing is damaged.
+		}
 		return fromEtcd(err)
 	}
 	if err := r.restore(file, summary, f.replace); err != nil {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"io"
@@ -27,6 +28,13 @@ func Verify(file io.Reader) (summary *pb.Summary, err error) {
 		return nil, fmt.Errorf("%w: its checksums are right, but %w", ErrDamaged, err)
 	}
 	return summary, nil
+}
+
+// TooLargeError names a key that no request can hold. An etcd with a higher limit may have one.
+type TooLargeError struct{ pair *pb.KeyValue }
+
+func (e *TooLargeError) Error() string {
+	return fmt.Sprintf("the key %.200q, with a value of %d bytes, is too large for a request", e.pair.Key, len(e.pair.Value))
 }
 
 // content is an outline of the state that a backup's pages build. A key may come again in
@@ -68,6 +76,9 @@ func (c *content) validate(step *pb.RestoreRequest) {
 	step.Id = math.MaxUint32
 	session := &pb.Session{Id: longest, Epoch: longest, Sequence: longest, AnsweredBelow: longest}
 	if err := kv.Validate(&pb.Request{Session: session, Op: &pb.Request_Restore{Restore: step}}); err != nil && c.err == nil {
+		if pairs := step.GetPage().GetKvs(); len(pairs) == 1 && errors.Is(err, pb.Error_ERROR_REQUEST_TOO_LARGE) {
+			err = &TooLargeError{pairs[0]}
+		}
 		c.err = fmt.Errorf("a group would refuse part of it: %w", err)
 	}
 }

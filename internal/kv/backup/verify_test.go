@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -39,5 +40,23 @@ func TestWrongContentUnderRightChecksumsIsRefused(t *testing.T) {
 		if _, err := Verify(&file); errors.Is(err, ErrDamaged) == (name == "nothing") {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestKeyThatIsTooLargeIsNamed(t *testing.T) {
+	page := &pb.Page{
+		Kvs: []*pb.KeyValue{
+			{Key: []byte("a"), CreateRevision: 2, ModRevision: 2, Version: 1},
+			{Key: []byte("big"), Value: make([]byte, 2<<20), CreateRevision: 3, ModRevision: 3, Version: 1},
+		},
+		Summary: &pb.Summary{Epoch: 1, Index: 5, Keys: 2, DataBytes: 3 << 20},
+	}
+	var file bytes.Buffer
+	if _, err := Write(&file, func(yield func(*pb.Page, error) bool) { yield(page, nil) }); err != nil {
+		t.Fatal(err)
+	}
+	_, err := Verify(&file)
+	if large, ok := errors.AsType[*TooLargeError](err); !ok || !strings.Contains(large.Error(), `"big"`) {
+		t.Error(err)
 	}
 }
