@@ -192,6 +192,12 @@ func (c *Client) giveUp(call *call, why error) {
 	if call.ended {
 		return
 	}
+	for _, a := range call.attempts {
+		// It was not copied, in case the thin link is the client's own. The next call finds out.
+		if now := time.Now(); a.large && a.connection.departures.underWay(now) {
+			c.replicas.forsake(a.connection.replica, now)
+		}
+	}
 	c.calls.dropAll(call)
 	final := why == ErrClosed || why == ErrRevoked
 	if trouble := c.troubleOf(call); trouble != nil && !final {

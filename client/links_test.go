@@ -257,3 +257,31 @@ func TestWritesAndRenewalsCrossAThinUplink(t *testing.T) {
 		})
 	}
 }
+
+func TestLargeWritesLeaveAHomeWithAThinLink(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+		var home string
+		c := connect(t, g, func(config *Config) {
+			config.Timeout = 5 * time.Second
+			config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+				conn, err := g.Dial(ctx, address)
+				if err == nil && address == home {
+					conn = thinUplink{conn, make(chan struct{}, 1), new(atomic.Int64)}
+				}
+				return conn, err
+			}
+		})
+		home = c.replicas.order[0].address
+		// The others are slow enough that, back at home, no copy would leave before the link is seen to be thin.
+		for _, one := range g.Replicas {
+			one.Set(faults{Delay: 300 * time.Millisecond})
+		}
+		ranked(c, g)[0].Set(faults{})
+		for i := range 30 {
+			if _, err := c.Do(t.Context(), Put("plan", make([]byte, 1_000_000))); err != nil && i > 0 {
+				t.Fatalf("put %d: %v", i, err)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}

@@ -72,6 +72,15 @@ func (r *replicas) place(one *replica, rank int, now time.Time) {
 	}
 }
 
+// forsake demotes a replica whose link may be thin. It is the favourite no longer, since a probe is
+// small and would lead back to it.
+func (r *replicas) forsake(one *replica, now time.Time) {
+	r.demote(one, now)
+	if r.homing.favourite == one {
+		r.homing = homing{favourite: r.order[0]}
+	}
+}
+
 func (r *replicas) firstRested() time.Time {
 	return slices.MinFunc(r.order, func(a, b *replica) int { return a.rested.Compare(b.rested) }).rested
 }

@@ -15,5 +15,6 @@ connection that only repeats home's slow traffic is closed. On one machine the t
 **Test.** `TestWritesAndRenewalsCrossAThinUplink`, in `client`.
 
 **Cost.** If only one replica's link is thin, a client that notices that before its first copy stays there until a call has used three quarters of its time,
-and a large call stays to its end. A replica that fails during a slow upload is left up to 2 s later. Outside Linux, or over a `Dial` that hides the
+and a large call stays to its end; if it fails, [the next goes elsewhere](a-client-never-left-a-home-with-a-thin-link.md).
+A replica that fails during a slow upload is left up to 2 s later. Outside Linux, or over a `Dial` that hides the
 socket, bytes in the kernel count as having left.
