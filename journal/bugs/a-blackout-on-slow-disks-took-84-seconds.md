@@ -22,8 +22,11 @@ to go, reads its own ninth of the chunks first, and asks each peer for that peer
 
 Nothing that is borrowed is written, and nothing changes in what a replica holds, promises or votes for.
 
-These are single runs of nine processes on four cores of one busy machine. The state and the disks' rates were divided by 3, after the mix `grid`, or by 6, after the
-mix `writes`. Times are seconds until the first write. **The full size has not been measured.**
+At full size, with 7.9 million keys, cold caches and disks capped at 40 MiB/s and 3,000 reads a second, all nine answered after **21.6 s**. That is one run on one machine, over
+loopback, after 40 s at 50,000 operations a second, with no load during the start.
+
+The following are single runs of nine processes on four cores of one busy machine. The state and the disks' rates were divided by 3, after the mix `grid`, or by 6, after the
+mix `writes`. Times are seconds until the first write.
 
 | | 667 MB, 13 MiB/s | 333 MB, 6.7 MiB/s |
 | --- | --- | --- |

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
@@ -231,6 +232,30 @@ func TestWatchedDeletionOfManyKeys(t *testing.T) {
 		t.Errorf("the watch got %d events: %v", len(response.Events), response.Err())
 	}
 	g.mustSurvive()
+}
+
+func TestKnownBugALargeDeletionDelaysAQuietWatchsProgress(t *testing.T) {
+	g := startTarget(t)
+	g.putTiny(450_000, clientv3.NoLease)
+	ctx, cancel := context.WithTimeout(t.Context(), 16*time.Second)
+	defer cancel()
+	var others sync.WaitGroup
+	defer others.Wait()
+	others.Go(func() {
+		deleted := g.etcd.Watch(ctx, "k/", clientv3.WithPrefix())
+		time.Sleep(4 * time.Second)
+		g.etcd.Delete(ctx, "k/", clientv3.WithPrefix())
+		for range deleted {
+		}
+	})
+	var wrong error
+	quiet := g.etcd.Watch(ctx, "quiet", clientv3.WithProgressNotify())
+	for last, open := time.Now(), true; open; last = time.Now() {
+		if _, open = <-quiet; time.Since(last) > 6500*time.Millisecond {
+			wrong = fmt.Errorf("no notice of progress for %v", time.Since(last))
+		}
+	}
+	knownbug.MayShow(t, wrong)
 }
 
 func TestEndOfALeaseWithMillionsOfKeys(t *testing.T) {

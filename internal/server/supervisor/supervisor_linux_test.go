@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
 const stageVariable = "SUPERVISOR_TEST_STAGE"
@@ -250,6 +252,20 @@ func TestKillTakesEvenAStoppedWorker(t *testing.T) {
 	worker, supervisor := p.worker(1)
 	p.must(errors.Join(syscall.Kill(worker, syscall.SIGSTOP), syscall.Kill(supervisor, syscall.SIGKILL)))
 	eventually(t, "the worker's end", func() bool { return isGone(worker) })
+}
+
+// Corruption can end a supervisor before any of its code runs, which looks the same as a kill.
+func TestKnownBugASupervisorThatDiesOutrightNeedsAServiceManager(t *testing.T) {
+	p := newProgram(t).start()
+	worker, supervisor := p.worker(1)
+	p.must(syscall.Kill(supervisor, syscall.SIGKILL))
+	eventually(t, "the end of the old pair", func() bool { return isGone(worker) && isGone(supervisor) })
+	time.Sleep(time.Second)
+	var wrong error
+	if len(p.workers()) == 1 {
+		wrong = errors.New("the replica is down")
+	}
+	knownbug.Shows(t, wrong)
 }
 
 func TestStopIsClean(t *testing.T) {
