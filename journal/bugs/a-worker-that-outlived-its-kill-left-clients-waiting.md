@@ -14,3 +14,5 @@ If a killed worker has not ended after 3 s, the supervisor logs an error every m
 **Test.** `TestWorkerHangsUpBeforeItIsKilled` and `TestWorkerThatOutlivesItsKillIsReported`. On one machine, with `fsfreeze`, a watch ended after 12 s, where it had stayed open.
 
 **Cost.** A worker that is too damaged to take the warning is replaced half a second later.
+
+**Still open.** A worker that crashes or is killed from outside gets no warning: `TestKnownBugAHungWorkerThatIsKilledFromOutsideLeavesSilentSockets`.

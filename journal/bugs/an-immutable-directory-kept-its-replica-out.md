@@ -21,3 +21,5 @@ So does one in which only some files open: those cannot be moved out, and the ot
 `TestAShelfThatStaysInItsPlaceIsTakenBack`.
 
 **Cost.** The old directory keeps its files' space until an operator clears the flag and empties it.
+
+**Still open.** The two cases that wait for a majority: `TestKnownBugASealedDirectoryThatIsEmptyOrPartlyUnreadableNeedsAMajority`.

@@ -19,3 +19,5 @@ Every renewal on etcd's keep-alive stream goes to the group, 256 at a time at mo
 but with gaps of 1.3 to 1.9 s and a change of leader. Yielding after each renewal made no difference, and was left out.
 
 **Cost.** None was measured. The flood still takes its share of the processor.
+
+**Still open.** The flood of renewals: `TestKnownBugAFloodOfRenewalsSlowsHonestWrites`.

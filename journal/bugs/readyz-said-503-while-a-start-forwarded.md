@@ -9,3 +9,6 @@
 **Fix.** A starting replica is ready if a majority takes requests and has a leader.
 
 **Test.** `TestStartingReplicaIsReadyIfItCanForwardToAMajorityWithALeader`.
+
+**Still open.** An independent tester still saw up to three puts confirmed between two answers of 503, within 0.05 s. The likely cause is that a replica
+forwards to the first peer that it hears, before it has heard a majority: `TestKnownBugAStartingReplicaConfirmsAWriteBeforeItIsReady`.

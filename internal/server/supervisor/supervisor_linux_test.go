@@ -327,3 +327,27 @@ func TestStopThatComesAsTheWorkerDiesIsNotLost(t *testing.T) {
 		})
 	}
 }
+
+// Only the worker can hang up, and nothing warns it of this kill.
+func TestKnownBugAHungWorkerThatIsKilledFromOutsideLeavesSilentSockets(t *testing.T) {
+	p := newProgram(t).start()
+	p.must(os.WriteFile(p.stage+"/hang", nil, 0o600))
+	var text []byte
+	eventually(t, "the port", func() bool { text, _ = os.ReadFile(p.stage + "/address"); return bytes.HasSuffix(text, []byte("\n")) })
+	n := len(p.workers())
+	worker, _ := p.worker(n)
+	client, err := net.Dial("tcp", strings.TrimSpace(string(text)))
+	if err != nil {
+		t.Skip("the worker was starved, and has been replaced: ", err)
+	}
+	defer client.Close()
+	time.Sleep(time.Second) // for the child to take the sockets
+	syscall.Kill(worker, syscall.SIGKILL)
+	p.worker(n + 1)
+	client.SetDeadline(time.Now().Add(2 * time.Second))
+	var wrong error
+	if _, err = client.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		wrong = errors.New("the connection to the killed worker is open and silent")
+	}
+	knownbug.MayShow(t, wrong)
+}

@@ -277,3 +277,22 @@ func TestAPowerCutInARescueLeavesTheFileOrItsCopy(t *testing.T) {
 		t.Error("the copy has not taken the place of the file")
 	}
 }
+
+// Files is the widest scope that a replica has while no majority serves without it.
+func TestKnownBugASealedDirectoryThatIsEmptyOrPartlyUnreadableNeedsAMajority(t *testing.T) {
+	for name, files := range map[string][]string{"empty": nil, "one file does not open": {"a", "b"}} {
+		t.Run(name, func(t *testing.T) {
+			plain := osDir{path: filepath.Join(t.TempDir(), "log")}
+			must(0, MakeDirectory(plain.path))
+			for _, file := range files {
+				must(plain.Create(file)).Close()
+			}
+			dir := sealed{badInode{plain, "b"}}
+			var wrong error
+			if aside, _ := Rescue(dir, "b", Files); aside == "" && Relocate(dir, Files) == "" {
+				wrong = errors.New("the directory takes no new file, and stays in use")
+			}
+			knownbug.Shows(t, wrong)
+		})
+	}
+}
