@@ -157,8 +157,7 @@ type Replica struct {
 	logWriter    logWriter
 	stateMachine stateMachine
 	checkpointer checkpointer
-	// besideBlank is for how long a blank majority has been present while the log could not be read.
-	besideBlank time.Duration
+	resetWait    resetWait
 }
 
 // New returns a replica that has not touched its disk yet.
@@ -239,12 +238,8 @@ func (r *Replica) watchDisk() (reads uint64, failing bool) {
 	r.logWriter.rescuer.spared.Store(spared)
 	r.checkpointer.rescuer.spared.Store(spared)
 	owed := r.logWriter.owed.get()
-	// The reset's wait begins with that majority, however long the errors have gone on. The rescuer looks once a second.
-	const lastChance = patience - time.Second
-	if r.besideBlank = min(max(r.besideBlank, 0)+protocol.TickInterval, lastChance); owed.Position == 0 || !r.node.View().BlankMajority {
-		r.besideBlank = 0
-	}
-	r.logWriter.rescuer.replaced.Store(owed.Position > 0 && (r.node.StoredByOthers(owed) || r.besideBlank == lastChance))
+	abandoned := r.resetWait.tick(owed.Position > 0 && r.node.View().BlankMajority)
+	r.logWriter.rescuer.replaced.Store(abandoned || owed.Position > 0 && r.node.StoredByOthers(owed))
 	for _, rescuer := range []*rescuer{&r.logWriter.rescuer, &r.checkpointer.rescuer} {
 		if rescuer.waiting.Load() {
 			reads = 0

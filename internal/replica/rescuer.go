@@ -113,3 +113,22 @@ func (r *rescuer) tick(config *Config, post func(any), directories ...disk.Dir) 
 	r.name = nil
 	return moved
 }
+
+// resetWait follows the wait of a blank majority for a replica that cannot read its log. That wait begins when
+// they appear, however long the errors have gone on, and goes on if the replica is cut off from them for a moment.
+type resetWait struct {
+	// lasted is the time since they appeared, and left is for how long they are remembered.
+	lasted, left time.Duration
+}
+
+// tick reports whether they are present, and about to go on without the log.
+func (w *resetWait) tick(present bool) bool {
+	const lastChance = patience - time.Second // the rescuer looks once a second
+	if w.left = max(min(w.left, patience), protocol.TickInterval) - protocol.TickInterval; present {
+		w.left = patience
+	}
+	if w.lasted = max(min(w.lasted, lastChance-protocol.TickInterval), 0) + protocol.TickInterval; w.left == 0 {
+		w.lasted = 0
+	}
+	return present && w.lasted == lastChance
+}

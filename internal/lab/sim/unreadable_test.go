@@ -195,6 +195,24 @@ func TestASurvivorThatStartsEarlyKeepsItsUnreadableLogForAsLongAsTheResetWaits(t
 	})
 }
 
+func TestAShortCutDoesNotCostTheCheckpointOfASurvivorWhoseLogCannotBeRead(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		puts, survivor := g.Fill(), g.nodes[0]
+		g.Run(time.Second)
+		g.AllowResets()
+		reboot(survivor)
+		lock(survivor, &survivor.config.Log)
+		g.Wipe(g.nodes[1:]...)
+		g.Run(5 * time.Second)
+		g.CutOff(survivor)
+		g.Run(1500 * time.Millisecond)
+		clear(g.network.cut[:])
+		g.checker.away = 0
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+	})
+}
+
 func TestAResetKeepsTheCheckpointOfASurvivorWhoseLogCannotBeRead(t *testing.T) {
 	variants(t, Options{Replicas: 3}, map[string]bool{"the error lasts": true, "it passes after 9s": false}, func(g *stage, lasts bool) {
 		puts, survivor := g.Fill(), g.nodes[0]
