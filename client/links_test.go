@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 )
 
@@ -283,5 +284,48 @@ func TestLargeWritesLeaveAHomeWithAThinLink(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
+	})
+}
+
+// queuedUplink is a thinUplink on which each connection keeps a window of bytes in one queue, as TCP does.
+type queuedUplink struct{ thinUplink }
+
+func (u queuedUplink) Write(data []byte) (n int, err error) {
+	for window := range slices.Chunk(data, 32<<10) {
+		u.turn <- struct{}{}
+		time.Sleep(time.Duration(len(window)) * time.Second / 25_000)
+		<-u.turn
+		if _, err := u.Conn.Write(window); err != nil {
+			return n, err
+		}
+		n += len(window)
+	}
+	return n, nil
+}
+
+func TestKnownBugLargeWritesThatAThinUplinkCannotCarryCostALease(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+		turn := make(chan struct{}, 1)
+		c := connect(t, g, func(config *Config) {
+			config.Timeout = 5 * time.Second
+			config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+				conn, err := g.Dial(ctx, address)
+				return queuedUplink{thinUplink{Conn: conn, turn: turn}}, err
+			}
+		})
+		lease, err := c.KeepLease(t.Context(), 10*time.Second)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var writers sync.WaitGroup
+		for range 3 {
+			writers.Go(func() {
+				for range 8 {
+					c.Do(t.Context(), Put("plan", make([]byte, 60_000)))
+				}
+			})
+		}
+		writers.Wait()
+		knownbug.MayShow(t, lease.Err())
 	})
 }

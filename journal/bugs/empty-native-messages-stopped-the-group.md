@@ -10,7 +10,7 @@ Calls with a wrong checksum, on 6,000 streams, made gaps of 1.3 s.
 
 **Fix.** The reader yields the processor after an empty message, and after each call that was answered without the group: rejected, denied or refused.
 It does not sleep or wait for the group, since honest clients are refused too, and need to hear of it at once. On four cores of one busy machine, shared with the flood,
-the first case now has 126 writes in 15 s and keeps its leader. Its longest gap is 1.4 s while the streams open, and 0.3 s afterwards. The second has gaps of 0.6 s; in one run of two the leader changed.
+the first case now has 126 writes in 15 s. It kept its leader in one run, and had two elections in an independent tester's. Its longest gap is 1.4 s while the streams open, and 0.3 s afterwards. The second has gaps of 0.6 s; in one run of two the leader changed.
 
 **Test.** `TestFloodThatAsksNothingOfTheGroupGivesWay`.
 
