@@ -10,7 +10,7 @@ whole bubble. Two at once corrupt that context. Sixteen goroutines that loop on 
 code. With `time.AfterFunc(0, ...)`, or a timer's channel that is first read after its time, they get a segmentation fault. With timers that are still to come
 they pass. The client's watches began with a sleep of zero, and gRPC's `bufconn` sets four such timers at every dial.
 
-**Fix.** The sleeps of the client and of `access` set no timer for zero, and a lease's timers are set at least a nanosecond ahead.
+**Fix.** The sleeps of the client, of `access` and of the benchmark set no timer for zero (the last was missed at first, and crashed one starved run of 11), and a lease's timers are set at least a nanosecond ahead.
 Tests connect through `internal/base/memnet`, which sets no timer that is due.
 
 **Test.** `TestManyDialsAtOnceSetNoTimerThatIsDue`, under the race detector. The fault is in Go's runtime, and is not in a program that is built for use.

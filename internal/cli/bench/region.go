@@ -54,6 +54,9 @@ func (r *region) schedule(start, granted time.Time) {
 
 // sleep reports whether it slept for the whole length.
 func sleep(ctx context.Context, length time.Duration) bool {
+	if length <= 0 { // a timer that is due already crashes the race detector in simulated time
+		return ctx.Err() == nil
+	}
 	select {
 	case <-time.After(length):
 		return ctx.Err() == nil
