@@ -66,7 +66,27 @@ type doubtKey struct{}
 // noteDoubt sees each attempt of a call. clientv3 repeats a revocation whose outcome is unknown, and
 // returns only the last reply: "lease not found", if an earlier attempt took effect.
 func noteDoubt(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	err := invoke(ctx, method, request, reply, conn, options...)
+	return noted(ctx, invoke(ctx, method, request, reply, conn, options...))
+}
+
+// noteDoubtInStream does the same for a renewal. KeepAliveOnce repeats it on a new stream, and by then
+// the lease that the first attempt renewed may have run out again.
+func noteDoubtInStream(ctx context.Context, kind *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	stream, err := open(ctx, kind, conn, method, options...)
+	if err != nil {
+		return nil, err
+	}
+	return notedStream{stream}, nil
+}
+
+type notedStream struct{ grpc.ClientStream }
+
+func (s notedStream) RecvMsg(reply any) error {
+	err := s.ClientStream.RecvMsg(reply)
+	return noted(s.Context(), err)
+}
+
+func noted(ctx context.Context, err error) error {
 	if doubted, ok := ctx.Value(doubtKey{}).(*bool); ok && err != nil && etcdOutcome(err) == unknown {
 		*doubted = true
 	}
@@ -81,6 +101,7 @@ func etcdDoor(name string, replica int, secure *tls.Config, endpoints ...string)
 		DialOptions: []grpc.DialOption{
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 2 * time.Second}),
 			grpc.WithChainUnaryInterceptor(noteDoubt),
+			grpc.WithChainStreamInterceptor(noteDoubtInStream),
 		},
 	}))
 	invoke := func(ctx context.Context, method string, request, reply proto.Message) (err error) {

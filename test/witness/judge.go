@@ -465,7 +465,7 @@ func (v *verdict) leases() {
 			end = &Change{Seen: v.Stopped, Stamp: v.answered[len(v.answered)-1].Stamp}
 		}
 		// A renewal of unknown outcome may land at any later time.
-		if end == nil || renewed == nil || slices.ContainsFunc(calls, func(c *Call) bool { return c.Outcome == unknown }) {
+		if end == nil || renewed == nil || slices.ContainsFunc(calls, (*Call).uncertain) {
 			continue
 		}
 		_, outages := v.stalls(renewed.Start, end.Seen)

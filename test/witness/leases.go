@@ -19,7 +19,7 @@ func (v *verdict) leaseTimes() {
 			check.that(c.Number == leaseTTL, "%v", c)
 			renewed[c.Arg] = c
 		}
-		uncertain[c.Arg] = uncertain[c.Arg] || c.Outcome == unknown // such a renewal may land at any later time
+		uncertain[c.Arg] = uncertain[c.Arg] || c.uncertain() // such a renewal may land at any later time
 	}
 	ends := map[int64]*Change{}
 	for _, index := range v.indexes {
@@ -65,6 +65,11 @@ func (v *verdict) leaseTimes() {
 		}
 		check.that(served <= (leaseTTL+3)*second, "it lasted for %.1f s of service after %v", served.seconds(), c)
 	}
+}
+
+// uncertain is whether a call on a lease may have taken effect without saying so.
+func (c *Call) uncertain() bool {
+	return c.Outcome == unknown || c.Kind == "renew" && c.Outcome == refused && c.Doubted
 }
 
 // majorityDown returns the moments at which most replicas had not answered the latest request for their status.

@@ -49,7 +49,7 @@ func TestLateLeaseAcrossOutages(t *testing.T) {
 	}
 }
 
-// revoker fails its first revocation with an error, and then finds no lease.
+// revoker fails its first revocation or renewal with an error, and then finds no lease.
 type revoker struct {
 	pb.UnimplementedLeaseServer
 	first  error
@@ -61,6 +61,31 @@ func (r *revoker) LeaseRevoke(context.Context, *pb.LeaseRevokeRequest) (*pb.Leas
 		return nil, r.first
 	}
 	return nil, rpctypes.ErrGRPCLeaseNotFound
+}
+
+func (r *revoker) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	if _, err := stream.Recv(); err != nil {
+		return err
+	}
+	if r.first != nil && !r.called.Swap(true) {
+		return r.first
+	}
+	return stream.Send(&pb.LeaseKeepAliveResponse{ID: 1})
+}
+
+func TestHiddenRenewalsAreNoted(t *testing.T) {
+	for first, want := range map[error]bool{status.Error(codes.Unavailable, "the connection broke"): true, nil: false} {
+		listener, server := must(net.Listen("tcp", "127.0.0.1:0")), grpc.NewServer()
+		pb.RegisterLeaseServer(server, &revoker{first: first})
+		go server.Serve(listener)
+		d, c := etcdDoor("etcd", 1, nil, listener.Addr().String()), &Call{Kind: "renew"}
+		_, err := d.etcd.KeepAliveOnce(context.WithValue(t.Context(), doubtKey{}, &c.Doubted), 1)
+		if c.Outcome = d.outcome(err); c.Outcome != refused || c.uncertain() != want {
+			t.Errorf("after %v: got %v, and doubted is %t", first, err, c.Doubted)
+		}
+		d.etcd.Close()
+		server.Stop()
+	}
 }
 
 func TestHiddenAttemptsAreNoted(t *testing.T) {

@@ -118,7 +118,7 @@ type Call struct {
 
 	Outcome string
 	Err     string `json:",omitzero"`
-	// Doubted is set on a revocation if one of clientv3's attempts had an unknown outcome. Outcome is the last attempt's.
+	// Doubted is set on a revocation or a renewal if one of clientv3's attempts had an unknown outcome. Outcome is the last attempt's.
 	Doubted bool `json:",omitzero"`
 	Stamp
 	Failed  bool     `json:",omitzero"` // the guard did not hold

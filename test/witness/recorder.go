@@ -381,7 +381,7 @@ func (r *recorder) lease(ctx context.Context, d *door) {
 	// Some renewals come just as the lease runs out, to race with its end.
 	for n := rand.N(4); n > 0 && sleep(ctx, rand.N(leaseTTL*1200*time.Millisecond)); n-- {
 		r.call(d, patience, &Call{Kind: "renew", Arg: grant.Arg}, func(ctx context.Context, c *Call) error {
-			reply, err := d.etcd.KeepAliveOnce(ctx, id)
+			reply, err := d.etcd.KeepAliveOnce(context.WithValue(ctx, doubtKey{}, &c.Doubted), id)
 			if err == nil {
 				c.Stamp, c.Number = stampOf(reply.ResponseHeader), reply.TTL
 			}

@@ -1,6 +1,7 @@
 // Mutants shows that the simulator can fail. Each file in patches puts one
 // plausible but wrong rule into the code, through a build overlay, and the
-// simulator's ordinary seeds must catch it, for the reason that makes it wrong.
+// simulator's ordinary seeds, or a test that the file names, must catch it for
+// the reason that makes it wrong.
 //
 //	go run ./internal/lab/sim/mutants                  all of them
 //	go run ./internal/lab/sim/mutants -all 04 11       how often these are caught
