@@ -107,7 +107,7 @@ To shut out a stolen replica, revoke it, copy "revoked" and "spare" from DIR/key
 other replica, and run "keelhaul cert confirm". Then "keelhaul cert renew" makes keys for its
 replacement. See "A stolen replica" in docs/OPERATIONS.md.`,
 		Example: "  keelhaul cert revoke feeder-7 --dir north\n  keelhaul cert revoke r3 --dir north",
-	}, r.revoke).Flags().BoolVar(&r.old, "old", false, "keep the latest certificate, and withdraw those before it")
+	}, r.revoke).Flags().BoolVar(&r.old, "old", false, "keep this directory's latest certificate, and withdraw all others")
 	add(&cobra.Command{
 		Use: "confirm", Args: cobra.NoArgs,
 		Short: "Check that the revoked replicas are shut out for good",
@@ -153,7 +153,7 @@ func (r *certRun) renew() error {
 		return err
 	}
 	if revoked, _ := r.Revocations(); revoked != nil && revoked.Revokes(&latest) {
-		return fmt.Errorf(`%s has been revoked; "keelhaul cert issue" lets it back in`, name)
+		return fmt.Errorf(`%s has been revoked, or another copy of this directory has replaced its certificate; "keelhaul cert issue" makes a good one`, name)
 	}
 	if changed {
 		latest = r.wanted
@@ -213,31 +213,16 @@ func (r *certRun) revoke() error {
 	if seat := r.Seat(r.wanted.Name); seat >= 0 {
 		return r.revokeReplica(seat)
 	}
-	id, err := r.Client(r.wanted.Name)
+	issued, err := r.Issued(r.wanted.Name)
 	if err != nil {
 		return err
 	}
-	// Another copy of this directory may have revoked others. The replicas merge lists, so it does
-	// no harm if none answers; but one list is shorter than several.
-	var more []map[string]uint64
-	lists, _ := r.tellReplicas(nil)
-	for _, signed := range lists {
-		if theirs, err := r.Verify(signed); err == nil {
-			more = append(more, theirs.Below)
-		}
-	}
-	if !r.old {
-		for _, below := range more {
-			id.Generation = max(id.Generation, below[id.Name])
-		}
-		id.Generation = config.NextEra(id.Generation)
-	}
-	more = append(more, map[string]uint64{id.Name: id.Generation})
-	list, err := r.Revoke(more...)
+	id := issued[0]
+	list, err := r.withdraw(&id, len(issued) > 1)
 	if err != nil {
 		return err
 	}
-	lists, err = r.tellReplicas(list.Signed)
+	lists, err := r.tellReplicas(list.Signed)
 	lists = slices.DeleteFunc(lists, func(signed []byte) bool {
 		theirs, failure := r.Verify(signed)
 		return failure != nil || !theirs.Covers(list)
@@ -248,12 +233,33 @@ func (r *certRun) revoke() error {
 	}
 	fmt.Fprintf(r.out, "Revoked. The group has stored the list, and %d of %d replicas obey it already.\n", len(lists), len(r.Group.Replicas))
 	if r.old {
+		fmt.Fprintf(r.out, "The certificate in %s stays good.\n", r.Keys(id.Name))
 		return nil
 	}
 	if err := r.endLongLeases(id.Name); err != nil {
 		return fmt.Errorf("some of its leases are left; run this again: %w", err)
 	}
 	return nil
+}
+
+// withdraw signs a list that revokes a name's certificates, or with --old all but its latest in this directory.
+func (r *certRun) withdraw(latest *rights.Identity, renewed bool) (*rights.Revocations, error) {
+	if r.old && !renewed {
+		return nil, fmt.Errorf("%s has not been renewed in this directory, so it has no old certificate", r.wanted.Name)
+	}
+	if _, err := r.learn(replicasTimeout); err != nil {
+		return nil, err
+	}
+	list, err := r.Revocations()
+	switch {
+	case err != nil:
+		return nil, err
+	case !r.old:
+		return r.Revoke(list.All(latest))
+	case list.Revokes(latest):
+		return nil, fmt.Errorf("the latest certificate of %s in this directory has been revoked, so there is none to keep; make a new one first", r.wanted.Name)
+	}
+	return r.Revoke(rights.AllBut(latest))
 }
 
 // endLongLeases revokes a client's leases of over a minute that hold no key. The rest are left to
@@ -344,7 +350,7 @@ func (r *certRun) tell(ctx context.Context, seat int, signed []byte) (*pb.Revoca
 	var reached atomic.Bool
 	security.VerifyConnection = func(state tls.ConnectionState) error {
 		shown := rights.Of(state.PeerCertificates[0])
-		if shown.Name != replica.Name || shown.Generation < revoked.Below[config.PeerName(seat)] {
+		if shown.Name != replica.Name || revoked.Revokes(&rights.Identity{Name: config.PeerName(seat), Generation: shown.Generation}) {
 			return errors.New("its certificate is revoked, or another replica's")
 		}
 		reached.Store(true)

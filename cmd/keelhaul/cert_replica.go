@@ -12,29 +12,17 @@ import (
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
 
-// unseenRenewals is how many later generations a revocation covers, since another copy of the
-// directory may have renewed the certificate.
-const unseenRenewals = 1 << 16
-
 func (r *certRun) revokeReplica(seat int) error {
 	if !r.Group.ClientsNeedTLS() {
 		return errors.New("this group serves plain text, so a thief needs no certificate. Set secure_clients = true in its configurations first")
 	}
-	if _, err := r.learn(replicasTimeout); err != nil {
-		return err
-	}
-	list, err := r.Revocations()
+	id := r.Replica(seat)
+	list, err := r.withdraw(&id, id.Generation > 0)
 	if err != nil {
 		return err
 	}
-	id := r.Replica(seat)
 	if !r.old {
-		id.Generation, r.gone = r.NextGeneration(seat, list)+unseenRenewals, []string{r.wanted.Name}
-	} else if id.Generation == 0 {
-		return fmt.Errorf("%s has not been renewed in this directory, so it has no old certificate", r.wanted.Name)
-	}
-	if list, err = r.Revoke(map[string]uint64{id.Name: id.Generation}); err != nil {
-		return err
+		r.gone = []string{r.wanted.Name}
 	}
 	return r.awaitInstalled(list)
 }

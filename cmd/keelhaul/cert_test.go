@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
 
 // inGroup runs a command on a group's directory. No replica runs, so revoke signs a list and then fails.
@@ -76,5 +77,43 @@ func TestRevokingOldCertificatesCoversThoseOfAnotherCopy(t *testing.T) {
 	latest, _ := revoker.Client("feeder")
 	if list, err := revoker.Revocations(); err != nil || !list.Revokes(&leaked) || list.Revokes(&latest) {
 		t.Errorf("generation %d is to be revoked, and %d is not: %+v, %v", leaked.Generation, latest.Generation, list.Below, err)
+	}
+}
+
+// The other copy's clock was a year ahead when it issued the certificate that has leaked.
+func TestRevocationDependsOnNoClock(t *testing.T) {
+	for _, args := range [][]string{{"feeder", "--old"}, {"feeder"}, {"r1", "--old"}, {"r1"}} {
+		t.Run(fmt.Sprint(args), func(t *testing.T) {
+			t.Parallel()
+			dir, name, old := filepath.Join(t.TempDir(), "group"), args[0], len(args) > 1
+			if err := errors.Join(
+				inGroup(dir, "init", "--replicas=1", "--secure-clients", "--base-port=2"),
+				inGroup(dir, "cert", "issue", "feeder", "--all"),
+				inGroup(dir, "cert", "renew", name),
+			); err != nil {
+				t.Fatal(err)
+			}
+			authority, _ := config.OpenAuthority(dir)
+			latest := func() *rights.Identity {
+				if id, err := authority.Client(name); err == nil {
+					return &id
+				}
+				return new(authority.Replica(0))
+			}
+			kept := latest()
+			leaked := &rights.Identity{Name: kept.Name, Generation: new(rights.Revocations).Next(kept, time.Now().AddDate(1, 0, 0))}
+			inGroup(dir, append([]string{"cert", "revoke"}, args...)...)
+			list, err := authority.Revocations()
+			if err != nil || !list.Revokes(leaked) || list.Revokes(kept) == old {
+				t.Fatalf("the leaked one is revoked: %t; the latest: %t; %v", list.Revokes(leaked), list.Revokes(kept), err)
+			}
+			again := []string{"cert", "renew", name}
+			if name == "feeder" && !old {
+				again = []string{"cert", "issue", name, "--all"}
+			}
+			if err := inGroup(dir, again...); err != nil || list.Revokes(latest()) {
+				t.Errorf("the next is revoked already: %v", err)
+			}
+		})
 	}
 }

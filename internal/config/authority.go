@@ -128,14 +128,6 @@ func (a *Authority) Clients() (all []rights.Identity, err error) {
 	return all, err
 }
 
-// era is the unit of a client's generations. Within an era they follow the clock, in milliseconds, so that a
-// certificate outranks those which another copy of the directory issued before it. To revoke a client is to
-// end its era, which needs no clock.
-const era = 1 << 44
-
-// NextEra returns a generation above all that any copy of the directory can issue in the era of another.
-func NextEra(generation uint64) uint64 { return (generation/era + 1) * era }
-
 // Issue gives a client a new key, and a certificate of a later generation. Its
 // earlier ones stay good until they are revoked.
 func (a *Authority) Issue(id rights.Identity) (rights.Identity, error) {
@@ -147,8 +139,7 @@ func (a *Authority) Issue(id rights.Identity) (rights.Identity, error) {
 	if err != nil {
 		return id, err
 	}
-	least := max(latest.Generation+1, revoked.Below[id.Name])
-	id.Generation = max(least, least/era*era+uint64(max(time.Now().UnixMilli(), 0))%era)
+	id.Generation = revoked.Next(&rights.Identity{Name: id.Name, Generation: latest.Generation}, time.Now())
 	if len(id.URI().String()) > maxRightsBytes {
 		return id, errors.New("that is too many prefixes for one certificate")
 	}
@@ -176,12 +167,6 @@ func (a *Authority) Replica(seat int) rights.Identity {
 	return id
 }
 
-// NextGeneration is above that of all of a seat's certificates, and is not revoked. It follows the
-// clock, so that it is also above those which another copy of the directory has issued.
-func (a *Authority) NextGeneration(seat int, list *rights.Revocations) uint64 {
-	return max(a.Replica(seat).Generation+1, list.Below[PeerName(seat)], uint64(max(time.Now().UnixMicro(), 0)))
-}
-
 // RenewReplica gives a replica new keys, for the identity that it had. The certificate
 // that it shows clients names the host in its configuration, and any others.
 func (a *Authority) RenewReplica(seat int, hosts []string) error {
@@ -198,7 +183,7 @@ func (a *Authority) RenewReplica(seat int, hosts []string) error {
 	}
 	host, _ := hostOf(c.Replicas[seat].Client)
 	accepted, keys := decodeSpare(c.source.accepted), a.Keys(c.Name)
-	generation := a.NextGeneration(seat, revocations)
+	generation := revocations.Next(new(a.Replica(seat)), time.Now())
 	var w writer
 	// The files that do not change are written too, so that a renewal replaces any that is damaged.
 	if len(revocations.Signed) > 0 {

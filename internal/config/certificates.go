@@ -58,7 +58,7 @@ func authorityTemplate(group [16]byte) *x509.Certificate {
 }
 
 // PeerName is the name in a seat's peer certificates, and in the list of revocations. No client can have it.
-func PeerName(seat int) string { return nameOf(seat) + " peer" }
+func PeerName(seat int) string { return nameOf(seat) + rights.PeerSuffix }
 
 // generationURIs gives a replica's certificate a generation, as a client's has, and no rights.
 func generationURIs(generation uint64) []*url.URL {

@@ -51,7 +51,7 @@ func (c *Config) Uninstalled(list *rights.Revocations) (lacking []Damage) {
 	latest := c.latest.Load()
 	check := func(file string, installed *rights.Revocations) {
 		for seat := range c.Replicas {
-			if name := PeerName(seat); installed.Below[name] < list.Below[name] {
+			if !installed.CoversName(list, PeerName(seat)) {
 				reason := "it lacks the revocation of " + nameOf(seat) + "; run `keelhaul cert confirm`, and copy the files that it names"
 				lacking = append(lacking, Damage{filepath.Join(latest.Dir, file), reason})
 				return
@@ -75,7 +75,7 @@ func (c *Config) RevokedKeys(list *rights.Revocations) []Damage {
 		return nil
 	}
 	path := filepath.Join(latest.Dir, SpareFile)
-	if original := readSpare(path); original != nil && original.Keys.generation() < list.Below[PeerName(c.Seat)] {
+	if original := readSpare(path); original != nil && list.Revokes(&rights.Identity{Name: PeerName(c.Seat), Generation: original.Keys.generation()}) {
 		return []Damage{{path, reason}}
 	}
 	return nil

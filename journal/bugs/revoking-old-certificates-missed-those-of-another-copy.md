@@ -11,4 +11,4 @@
 
 **Test.** `TestRevokingOldCertificatesCoversThoseOfAnotherCopy`.
 
-**Cost.** A name on the list of revocations takes about 5 bytes more. `--old` still misses a certificate from another copy whose clock was ahead.
+**Cost.** A name on the list of revocations takes about 5 bytes more. `--old` still missed a certificate from another copy [whose clock was ahead](a-revocation-missed-a-certificate-from-a-clock-that-was-ahead.md).

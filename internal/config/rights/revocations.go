@@ -14,13 +14,13 @@ import (
 )
 
 // Revocations is the authority's list of the certificates that it has withdrawn.
-// It has one line for a name however often that was renewed. Being signed, it can
+// It has at most two lines for a name however often that was renewed. Being signed, it can
 // be taken from anywhere.
 //
 // Two copies of the authority can sign lists of which neither has all of the other. So lists are
 // not ranked but merged, and a merged list travels as its signed parts until one list replaces them.
 type Revocations struct {
-	// Below has, for each name, the oldest generation that is still good.
+	// Below has, for each name, the oldest generation that is still good. See also sparedLine.
 	Below map[string]uint64
 	// Signed is the list as it travels. It is nil for the list that a group starts with.
 	Signed []byte
@@ -37,9 +37,6 @@ const (
 
 // ErrForged refuses a list of revocations.
 var ErrForged = errors.New("the list of revoked certificates is damaged, or not signed by this group's authority")
-
-// Revokes reports whether the list has withdrawn an identity's certificate.
-func (r *Revocations) Revokes(id *Identity) bool { return id.Generation < r.Below[id.Name] }
 
 // Proves is Revokes for a replica's certificate. It says yes only if the signed bytes do, so
 // that no corruption of memory can cut sound replicas off from each other.
