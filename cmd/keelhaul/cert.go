@@ -316,7 +316,7 @@ func (r *certRun) tellReplicas(signed []byte) (lists [][]byte, failures error) {
 	ctx, cancel := context.WithTimeout(r.ctx, replicasTimeout)
 	defer cancel()
 	answers, errs := make([]*pb.Revocations, len(r.Group.Replicas)), make([]error, len(r.Group.Replicas))
-	r.eachSeat(func(seat int) { answers[seat], errs[seat] = r.tell(ctx, seat, signed) })
+	r.eachSeat(func(seat int) { answers[seat], errs[seat] = r.tell(ctx, seat, &pb.Revocations{List: signed}) })
 	for _, answer := range answers {
 		if answer != nil {
 			lists = append(lists, answer.List)
@@ -339,7 +339,7 @@ func (r *certRun) eachSeat(do func(seat int)) {
 var errUnreached = errors.New("cannot be reached")
 
 // tell gives one replica a list, or none, and returns its answer.
-func (r *certRun) tell(ctx context.Context, seat int, signed []byte) (*pb.Revocations, error) {
+func (r *certRun) tell(ctx context.Context, seat int, request *pb.Revocations) (*pb.Revocations, error) {
 	replica := r.Group.Replicas[seat]
 	security, err := r.TLS()
 	revoked, failure := r.Revocations()
@@ -361,7 +361,7 @@ func (r *certRun) tell(ctx context.Context, seat int, signed []byte) (*pb.Revoca
 		return nil, fmt.Errorf("%s: %w", replica.Name, err)
 	}
 	defer conn.Close()
-	answer, err := pb.NewKeelhaulClient(conn).Revoke(ctx, &pb.Revocations{List: signed})
+	answer, err := pb.NewKeelhaulClient(conn).Revoke(ctx, request)
 	if err != nil && !reached.Load() {
 		return nil, fmt.Errorf("%s %w: %s", replica.Name, errUnreached, status.Convert(err).Message())
 	} else if err != nil {
@@ -377,7 +377,7 @@ func (r *certRun) learn(timeout time.Duration) (answered bool, err error) {
 	defer cancel()
 	var theirs atomic.Pointer[rights.Revocations]
 	r.eachSeat(func(seat int) {
-		if answer, err := r.tell(ctx, seat, nil); err == nil {
+		if answer, err := r.tell(ctx, seat, new(pb.Revocations)); err == nil {
 			if list, err := r.Verify(answer.List); err == nil {
 				theirs.Store(list)
 				cancel()

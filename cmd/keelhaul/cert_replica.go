@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
@@ -28,8 +29,10 @@ func (r *certRun) revokeReplica(seat int) error {
 }
 
 func (r *certRun) confirm() error {
-	if _, err := r.learn(replicasTimeout); err != nil {
+	if answered, err := r.learn(replicasTimeout); err != nil {
 		return err
+	} else if !answered {
+		fmt.Fprintln(r.out, "The group's list could not be read, so this directory may lack what another copy of it has revoked.")
 	}
 	list, err := r.Revocations()
 	if err != nil {
@@ -70,9 +73,9 @@ func (r *certRun) awaitInstalled(list *rights.Revocations) error {
 		excused := mayBeGone && slices.Contains(r.gone, name) || slices.Equal(revoked, []string{name})
 		// The group may have to elect a leader, and a replica takes a second to see new files.
 		for answered := false; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-			answer, err := r.tell(ctx, seat, list.Signed)
+			answer, err := r.tell(ctx, seat, &pb.Revocations{List: list.Signed, Installed: true})
 			if err == nil {
-				if theirs, err := r.Verify(answer.List); err == nil && theirs.Covers(list) && answer.Installed {
+				if theirs, err := r.Verify(answer.List); err == nil && answer.Installed && (len(answer.List) == 0 || theirs.Covers(list)) {
 					failures[seat] = nil
 					return
 				}

@@ -265,3 +265,45 @@ func TestRevocationEndsTheLongLeasesOfAClientWithAllRights(t *testing.T) {
 		t.Error("the leases that are left: ", left)
 	}
 }
+
+// The stolen replica may be the very one that the group waits for.
+func TestAStolenReplicaIsShutOutWhileTheGroupIsInDoubt(t *testing.T) {
+	g := startGroup(t, 3, true)
+	thief, admin := must(config.Load(config.Path(g.Dir(), 2))), g.identity("client")
+	must(admin.own.Put(t.Context(), "breaker", []byte("closed")))
+	eventually(t, func(context.Context) error {
+		if first, second := cluster.ReadStatus(g.Endpoints()[0]), cluster.ReadStatus(g.Endpoints()[1]); first.Digest != second.Digest {
+			return errors.New("r1 and r2 differ")
+		}
+		return nil
+	})
+	replace, first, second := g.Kill(2), g.Reboot(0), g.Reboot(1)
+	first()
+	second()
+	inDoubt := func(context.Context) error {
+		return errors.Join(says(errors.New(cluster.ReadReason(g.Endpoints()[0])), "in doubt"), says(errors.New(cluster.ReadReason(g.Endpoints()[1])), "in doubt"))
+	}
+	eventually(t, inDoubt)
+	keelhaul("cert", "--dir", g.Dir(), "revoke", "r3")
+	eventually(t, func(context.Context) error {
+		output, _ := keelhaul("cert", "--dir", g.Dir(), "confirm")
+		return says(errors.New(output), "Revoked. 2 of 3")
+	})
+	for seat := range 2 {
+		if _, admitted := g.knockAs(thief, seat); admitted {
+			t.Fatal(cluster.Name(seat), " let the thief in")
+		}
+	}
+	eventually(t, inDoubt)
+
+	os.RemoveAll(g.Replica(2).DataDir)
+	for _, path := range must(filepath.Glob(g.Replica(2).Mark + "*")) {
+		os.Remove(path)
+	}
+	g.cert("renew", "r3")
+	replace()
+	g.awaitServing()
+	if got := must(admin.own.Get(t.Context(), "breaker")); string(got.Value()) != "closed" {
+		t.Errorf("after its replacement: %+v", got)
+	}
+}

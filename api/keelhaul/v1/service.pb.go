@@ -437,7 +437,8 @@ type Revocations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	List  []byte                 `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
 	// In an answer: the replica's credentials have all that the list says of replicas,
-	// so it will refuse those even after it has lost its disks.
+	// so it will refuse those even after it has lost its disks. In a request: that is
+	// enough for an answer if the group cannot store the list. That answer has no list.
 	Installed     bool `protobuf:"varint,2,opt,name=installed,proto3" json:"installed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

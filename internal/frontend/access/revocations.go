@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/elliptic"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -98,6 +99,9 @@ func (ctl *Controller) ReadKept() {
 	}
 }
 
+// ErrUnstored means that this replica obeys a list, which the group may not have stored.
+var ErrUnstored = errors.New("the group has not stored the list")
+
 // Revoke adopts a signed list, has the group store it, and returns all that is now revoked.
 // Submitting a list needs no rights, because its signature is the authority.
 func (c *Caller) Revoke(group backend.Backend, signed []byte) (newest []byte, err error) {
@@ -114,7 +118,9 @@ func (c *Caller) Revoke(group backend.Backend, signed []byte) (newest []byte, er
 	} else if err := c.controller.adopt(list); err != nil {
 		return nil, err
 	}
-	if err := c.controller.sync(group); err != nil || c.MayAll() != nil {
+	if err := c.controller.sync(group); err != nil && len(signed) > 0 {
+		return nil, fmt.Errorf("%w: %w", ErrUnstored, err)
+	} else if err != nil || c.MayAll() != nil {
 		return nil, err
 	}
 	return c.controller.revocations.Load().Signed, nil

@@ -97,6 +97,8 @@ func (s *Service) Revoke(ctx context.Context, request *pb.Revocations) (*pb.Revo
 	switch newest, err := access.From(ctx).Revoke(s.backend, request.List); {
 	case errors.Is(err, rights.ErrForged) || errors.Is(err, pb.Error_ERROR_DENIED):
 		return nil, status.Error(codes.PermissionDenied, err.Error())
+	case errors.Is(err, access.ErrUnstored) && request.Installed && access.From(ctx).Installed():
+		return &pb.Revocations{Installed: true}, nil
 	case err != nil:
 		return nil, s.unavailable(err)
 	default:
