@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
@@ -104,7 +105,9 @@ type Batcher struct {
 
 type encodedSeal struct {
 	state protocol.AppliedState
-	bytes []byte
+	// revoked is the list under which it was endorsed.
+	revoked *rights.Revocations
+	bytes   []byte
 }
 
 type load struct{ requests, renewals, bytes int }
