@@ -30,6 +30,11 @@ func (c *checkpoints) holds(checkpoint Checkpoint) bool {
 	return checkpoint.Root == checksum.Hash{} || slices.Contains(c.Held, checkpoint.Root)
 }
 
+// holdsPartOf reports whether anything of a checkpoint can be found on disk.
+func (c *checkpoints) holdsPartOf(checkpoint Checkpoint) bool {
+	return c.holds(checkpoint) || slices.Contains(c.Remains, checkpoint.Root)
+}
+
 // stuck reports whether a checkpoint lacks blobs that some peers have said they lack too.
 func (c *checkpoints) stuck(checkpoint Checkpoint) bool { return c.remains(checkpoint) != Stuck{} }
 
@@ -64,13 +69,13 @@ func (c *checkpoints) onReport(report CheckpointReport) (changed bool) {
 
 // learnOfAnchor reports whether the last report says if the mark's anchor is on disk. If it does not,
 // the checkpointer is asked to search, since by itself it looks only at the newest checkpoints.
-// If the mark names nothing and yet a checkpoint is there, the checkpointer first takes that into its care.
-func (c *checkpoints) learnOfAnchor(env *environment, mark *Mark) bool {
-	find := FindCheckpoint{Root: mark.Anchor.Root}
-	if mark.Anchor.Position == 0 && mark.Head.Position == 0 && len(c.Held) > 1 {
-		find = FindCheckpoint{Root: c.Held[1], Stray: true}
+// If there are strays, the checkpointer first takes them into its care.
+func (c *checkpoints) learnOfAnchor(env *environment, mark *Mark, strays []checksum.Hash) bool {
+	find := FindCheckpoint{Root: mark.Anchor.Root, Strays: strays}
+	if find.Root == (checksum.Hash{}) && len(strays) > 0 {
+		find.Root = strays[0]
 	}
-	c.reported = c.holds(mark.Anchor) && !find.Stray || c.Sought == find.Root
+	c.reported = c.holds(mark.Anchor) && len(strays) == 0 || c.Sought == find.Root
 	if !c.reported {
 		env.emit(find)
 	}

@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
@@ -21,7 +22,7 @@ func (l *chainLog) setAsideBefore(mark *markState, held *checkpoints, e *Entry) 
 	}
 	items, anchor := l.ownHistory(mark)
 	if len(items) == 0 {
-		if mark.Anchor.Position == 0 || mark.Anchor == e.Base || !held.holds(mark.Anchor) {
+		if mark.Anchor.Position == 0 || mark.Anchor == e.Base || !held.holdsPartOf(mark.Anchor) {
 			return
 		}
 		// The log is gone, but its checkpoint is not. The mark's head names the history.
@@ -64,6 +65,27 @@ func (l *chainLog) ownHistory(mark *markState) (items []*item, anchor Checkpoint
 		anchor = highestRanked(stored).Base
 	}
 	return slices.DeleteFunc(stored, func(it *item) bool { return it.Position <= anchor.Position }), anchor
+}
+
+// strays returns the checkpoints beyond the anchor that may have last copies, if the mark or the log is lost. That is the
+// newest. If it is not whole it may never have been finished, so the newest that is whole comes too, or else the second.
+func (l *chainLog) strays(mark *markState, held *checkpoints) []checksum.Hash {
+	items, named := l.ownHistory(mark)
+	if len(items) > 0 && (mark.Anchor.Position > 0 || mark.Head.Position > 0) {
+		return nil
+	}
+	newer := held.Remains
+	if i := slices.Index(newer, mark.Anchor.Root); i >= 0 {
+		newer = newer[:i]
+	}
+	damaged, whole := newer[:min(len(newer), 2)], []checksum.Hash(nil)
+	if i := slices.IndexFunc(newer, func(root checksum.Hash) bool { return slices.Contains(held.Held, root) }); i >= 0 {
+		damaged, whole = newer[:min(i, 1)], newer[i:i+1]
+	}
+	if len(damaged) > 0 && damaged[0] == named.Root {
+		return whole // the log keeps the newest, which may be only a refill that was interrupted
+	}
+	return slices.Concat(damaged, whole)
 }
 
 // onSetAside takes the report that a write has set a history aside.

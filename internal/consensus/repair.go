@@ -138,7 +138,7 @@ func (n *Node) onCheckpointReport(report CheckpointReport) {
 		n.log.requestReview()
 	}
 	// The first report on the anchor ends the reading of the disk: the log can now be put on its checkpoint.
-	if mark.recovered() && !held.reported && held.learnOfAnchor(env, &mark.Mark) {
+	if mark.recovered() && !held.reported && held.learnOfAnchor(env, &mark.Mark, n.log.strays(mark, held)) {
 		n.reviewLog()
 		// A new group's first mark may be installed without a log, and names only its own entry.
 		if !n.log.whole(mark) && mark.Head.Position != 1 {

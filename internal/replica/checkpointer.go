@@ -100,15 +100,14 @@ func (k *checkpointer) handle(mail any, post func(any)) {
 		}
 		// Wanted checkpoints are kept too. Otherwise the store would forget them between the two
 		// calls.
-		k.checkpoints.Keep(roots(slices.Concat([]checksum.Hash{k.stray.root}, mail.Keep, mail.Want, k.superseded)))
+		k.checkpoints.Keep(roots(slices.Concat(k.stray.roots, mail.Keep, mail.Want, k.superseded)))
 		k.checkpoints.Want(roots(mail.Want))
 		if changed {
 			k.report(checksum.Hash{}, post)
 		}
 	case protocol.FindCheckpoint:
-		if k.checkpoints.Seek(mail.Root); mail.Stray {
-			k.adoptStray(mail.Root, post)
-		}
+		k.checkpoints.Seek(mail.Root)
+		k.adoptStray(mail.Strays, post)
 		k.report(mail.Root, post)
 	case BlobsReceived:
 		k.checkpoints.Receive(int(mail.From), mail.Data)
@@ -191,6 +190,7 @@ func (k *checkpointer) report(sought checksum.Hash, post func(any)) {
 		return // a corrupt store reports nothing as held, which would look like the loss of every checkpoint
 	}
 	reply := protocol.CheckpointReport{Order: k.order.Order, Held: slices.Clone(report.Held), Busy: report.Saving != checksum.Hash{}, LastSave: uint64(report.LastSave), Sought: sought}
+	reply.Remains = slices.DeleteFunc(report.Remains, k.isSetAside)
 	for _, lack := range report.Lacking {
 		if lack.Stuck {
 			stuck := protocol.Stuck{Root: lack.Root, Refused: protocol.Seats(lack.Refused), Surviving: uint64(max(lack.Surviving, 0))}

@@ -12,23 +12,31 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
-// strayPrefix and a root are the name of an empty file in Config.Superseded.
-const strayPrefix = "stray-"
+// strayPrefix and up to maxStrays roots are the name of an empty file in Config.Superseded.
+const strayPrefix, maxStrays = "stray-", 2
 
-// stray is a whole checkpoint that the replica found after it had lost its log and its mark. Only the
+// stray is the checkpoints, whole or not, that the replica found after it had lost its log or its mark. Only the
 // state itself says which epoch it is of, and to find that row can take as long as a load. So a file keeps
-// the checkpoint while the replica catches up and serves. Then the file becomes a history, or is deleted.
+// them while the replica catches up and serves. Then each becomes a history, or the file is deleted.
 //
-// Invariant: root is the one that the file names, unless the file could not be made.
+// Invariant: roots are those that the file names, unless the file could not be made.
 // Restored: it is read from the directory with each order.
 type stray struct {
-	root checksum.Hash
+	roots []checksum.Hash // newest first
 	// unfiled is set until the file has been made. A disk that takes no file must not keep the replica out.
 	unfiled bool
-	search  *merkle.Search
+	// search is of the oldest root but for so many that are searched, and have lost the row.
+	search   *merkle.Search
+	searched uint8
 }
 
-func (s *stray) fileName() string { return strayPrefix + hex.EncodeToString(s.root[:]) }
+func (s *stray) fileName() string {
+	name := strayPrefix
+	for _, root := range s.roots {
+		name += hex.EncodeToString(root[:])
+	}
+	return name
+}
 
 // look finds the file among the names in the directory.
 func (s *stray) look(names []string) {
@@ -36,53 +44,57 @@ func (s *stray) look(names []string) {
 	for _, name := range names {
 		if text, ok := strings.CutPrefix(name, strayPrefix); ok {
 			var found stray
-			root, _ := hex.DecodeString(text) // a name that does not parse fails the comparison below
-			if copy(found.root[:], root); found.fileName() == name {
+			rest, _ := hex.DecodeString(text) // a name that does not parse fails the comparison below
+			for size := len(checksum.Hash{}); len(rest) >= size && len(found.roots) < maxStrays; rest = rest[size:] {
+				found.roots = append(found.roots, checksum.Hash(rest))
+			}
+			if len(found.roots) > 0 && found.fileName() == name {
 				filed = found
 			}
 		}
 	}
-	if filed.root != s.root && (!s.unfiled || filed.root != checksum.Hash{}) {
+	if !slices.Equal(filed.roots, s.roots) && (!s.unfiled || len(filed.roots) > 0) {
 		*s = filed
 	}
 }
 
-// adoptStray keeps a checkpoint that nothing names. One from an earlier start goes first, since the replica has not caught up since.
-func (k *checkpointer) adoptStray(root checksum.Hash, post func(any)) {
-	if k.stray.root == (checksum.Hash{}) && !slices.Contains(k.superseded, root) {
-		k.stray = stray{root: root, unfiled: true}
-		k.fileStray(post)
+func (k *checkpointer) isSetAside(root checksum.Hash) bool {
+	return slices.Contains(k.superseded, root)
+}
+
+// adoptStray keeps checkpoints that nothing names. Those from an earlier start go first, since the replica has not caught up since.
+func (k *checkpointer) adoptStray(roots []checksum.Hash, post func(any)) {
+	if len(k.stray.roots) == 0 && len(roots) > 0 {
+		k.stray = stray{roots: slices.Clone(roots[:min(len(roots), maxStrays)]), unfiled: true}
+		k.stray.unfiled = !k.makeEmptyFile(k.stray.fileName(), post)
 	}
 }
 
-func (k *checkpointer) fileStray(post func(any)) {
-	file, err := k.config.Superseded.Create(k.stray.fileName())
+func (k *checkpointer) makeEmptyFile(name string, post func(any)) (made bool) {
+	file, err := k.config.Superseded.Create(name)
 	if err == nil {
 		err = file.Close()
 	}
-	if k.stray.unfiled = err != nil; err != nil {
+	if err != nil {
 		post(Trouble{fmt.Errorf("keeping a checkpoint that has no log: %w", err)})
 	}
+	return err == nil
 }
 
-// judgeStray sets the stray checkpoint aside if a lossy epoch has superseded it, and else lets it go. What fails is tried again.
+// judgeStray sets the stray checkpoints aside if a lossy epoch has superseded them, and else lets them go. What fails is tried again.
 func (k *checkpointer) judgeStray(post func(any)) {
 	s, order := &k.stray, &k.order
-	if s.root == (checksum.Hash{}) || order.Epoch == 0 {
+	if len(s.roots) == 0 || order.Epoch == 0 {
 		return
 	}
-	if order.LastLossy != 0 && !slices.Contains(order.Keep, s.root) && !slices.Contains(k.superseded, s.root) {
-		if s.search == nil {
-			s.search = merkle.NewSearch(s.root, kv.EpochKey())
-		}
-		row, done := k.checkpoints.Search(s.search)
-		if !done {
+	keptAnyway := func(root checksum.Hash) bool { return slices.Contains(order.Keep, root) || k.isSetAside(root) }
+	if atRisk := slices.DeleteFunc(slices.Clone(s.roots), keptAnyway); order.LastLossy != 0 && len(atRisk) > 0 {
+		epoch, known := k.strayEpoch()
+		if !known {
 			return
 		}
-		s.search = nil
 		// A majority that has lost every counter opens a lower epoch if its clocks are behind.
-		if epoch := kv.EpochIn(row); epoch < order.LastLossy || epoch > order.Epoch {
-			k.setStrayAside(History{Epoch: epoch, root: s.root}.fileName(), post)
+		if superseded := epoch < order.LastLossy || epoch > order.Epoch; superseded && !k.setStrayAside(atRisk, epoch, post) {
 			return
 		}
 	}
@@ -91,12 +103,34 @@ func (k *checkpointer) judgeStray(post func(any)) {
 	}
 }
 
-func (k *checkpointer) setStrayAside(name string, post func(any)) {
-	if k.stray.unfiled {
-		k.fileStray(post)
+// strayEpoch does a tick's share of the search for the epoch of the oldest stray that still names one.
+// If none does, they count as of the first epoch, which any loss supersedes.
+func (k *checkpointer) strayEpoch() (epoch uint64, known bool) {
+	s := &k.stray
+	next := max(len(s.roots)-1-int(s.searched), 0)
+	if s.search == nil {
+		s.search = merkle.NewSearch(s.roots[next], kv.EpochKey())
 	}
-	if k.config.Superseded.Rename(k.stray.fileName(), name) == nil {
-		k.superseded, k.stray = append(k.superseded, k.stray.root), stray{}
+	row, done := k.checkpoints.Search(s.search)
+	if !done {
+		return 0, false
+	}
+	if s.search = nil; row == nil && next > 0 {
+		s.searched++
+		return 0, false
+	}
+	s.searched = 0
+	return kv.EpochIn(row), true
+}
+
+func (k *checkpointer) setStrayAside(roots []checksum.Hash, epoch uint64, post func(any)) (done bool) {
+	for _, root := range roots {
+		name := History{Epoch: epoch, root: root}.fileName()
+		if !k.makeEmptyFile(name, post) {
+			return false
+		}
+		k.superseded = append(k.superseded, root)
 		post(protocol.Notice{Kind: NoticeSetAside, Detail: name})
 	}
+	return true
 }

@@ -169,7 +169,18 @@ func (k *checkpointer) sizes(all []History) (sizes []int64, known bool) {
 		}
 		sizes = append(sizes, checkpoint+records)
 	}
-	return sizes, len(sizes) > 0
+	return countSharedOnce(all, sizes), len(sizes) > 0
+}
+
+// countSharedOnce charges a checkpoint without a log to the next history of its epoch. The two share
+// most blobs, and each may have what the other has lost, so neither may push the other out.
+func countSharedOnce(all []History, sizes []int64) []int64 {
+	for i := 1; i < len(sizes); i++ {
+		if all[i-1].Position == 0 && all[i-1].Epoch == all[i].Epoch {
+			sizes[i-1], sizes[i] = 0, max(sizes[i-1], sizes[i])
+		}
+	}
+	return sizes
 }
 
 // surplus returns the indexes of the histories to delete, given their sizes, oldest first.

@@ -23,3 +23,10 @@ func TestWhichHistoriesAreDeleted(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoLargeCheckpointsOfOneEpochDoNotPushEachOtherOut(t *testing.T) {
+	all := []History{{Epoch: 1}, {Epoch: 2}, {Epoch: 2}}
+	if deleted := surplus(countSharedOnce(all, []int64{2 << 30, 2 << 30, 1 << 30})); !slices.Equal(deleted, []int{0}) {
+		t.Errorf("it deletes %v", deleted)
+	}
+}

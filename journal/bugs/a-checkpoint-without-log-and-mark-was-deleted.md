@@ -19,4 +19,4 @@ To read the epoch before joining would have been simpler, but its row can be in 
 **Cost.** Such a replica has its old checkpoint on the disk while it fetches the new one. A state does not say its position in the log, so a checkpoint is
 set aside even if the lossy reset kept all of it, unless the group still starts from it.
 
-**Still open.** A checkpoint that is damaged too is not kept: `TestKnownBugALateDamagedCheckpointWithoutItsLogIsNotSetAside`.
+A checkpoint that is damaged too [was kept only later](a-damaged-checkpoint-without-its-log-was-deleted.md).

@@ -226,11 +226,11 @@ type (
 	}
 
 	// FindCheckpoint asks the checkpointer to search the disk for a checkpoint, and reply with a
-	// [CheckpointReport]. If Stray is set, neither the mark nor the log names a checkpoint. The
-	// checkpointer then keeps this one until it knows that the group has its writes.
+	// [CheckpointReport]. Strays are checkpoints that a lost log or mark would have named, newest first. The
+	// checkpointer keeps them until it knows that the group has their writes.
 	FindCheckpoint struct {
-		Root  checksum.Hash
-		Stray bool
+		Root   checksum.Hash
+		Strays []checksum.Hash
 	}
 
 	// CheckpointReport says what the checkpointer holds. It is sent each tick, and echoes the Order
@@ -238,8 +238,10 @@ type (
 	CheckpointReport struct {
 		Order Nonce
 		// Held begins with the empty state. Until the first order, the rest are the newest on the disk, newest first.
-		Held  []checksum.Hash
-		Stuck []Stuck
+		Held []checksum.Hash
+		// Remains are those of which anything can be found, in the same order, apart from those that are set aside.
+		Remains []checksum.Hash
+		Stuck   []Stuck
 		// Ignored are the wanted checkpoints whose requests have long brought nothing, though not all have refused.
 		Ignored []checksum.Hash
 		// Busy is set while a checkpoint is being saved.

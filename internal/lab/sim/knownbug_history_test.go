@@ -46,22 +46,3 @@ func TestKnownBugHistoriesThatAreSetAsidePassTheBoundOnTheDisk(t *testing.T) {
 		g.Should(copies <= 3, "%v keeps %d whole states", late, copies)
 	})
 }
-
-// Without a log, only a whole checkpoint is kept.
-func TestKnownBugALateDamagedCheckpointWithoutItsLogIsNotSetAside(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
-		puts, late := g.Fill(), g.nodes[2]
-		g.Run(time.Second)
-		g.AllowResets()
-		g.CutOff(late)
-		g.Wipe(g.nodes[:2]...)
-		g.ConvergesWithin(bound)
-		g.CorruptPuts(late, puts[0])
-		g.KeepOnlyCheckpoints(late)
-		g.Heal()
-		g.ConvergesWithin(bound)
-		g.Churn()
-		g.Run(time.Second)
-		g.Should(len(g.Histories(late)) > 0, "%v had the last copy of most of %d writes, and has set nothing aside", late, len(puts))
-	})
-}

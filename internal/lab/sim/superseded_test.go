@@ -552,12 +552,13 @@ func TestALateCheckpointWithoutLogAndMarkIsSetAside(t *testing.T) {
 		},
 	}, func(g *stage, meanwhile func(*stage, *node)) {
 		puts, cast := g.Fill(), g.Cast()
+		g.Run(time.Second)
 		g.AllowResets()
 		g.CutOff(cast[3:]...)
 		g.Wipe(cast[:3]...)
 		g.ConvergesWithin(bound)
 		late := cast[4]
-		g.KeepOnlyCheckpoints(late)
+		g.KeepOnlyCheckpoints(cast[3:]...) // or one would fetch the old log from the other
 		meanwhile(g, late)
 		g.Heal()
 		g.ConvergesWithin(bound)
@@ -565,12 +566,98 @@ func TestALateCheckpointWithoutLogAndMarkIsSetAside(t *testing.T) {
 		g.Run(time.Second)
 		all := g.Histories(late)
 		g.Demand(len(all) == 1 && all[0].Epoch == 1, "%v has set aside %v", late, all)
-		// It may have fetched a part of the old log from the other survivor. The history then has that too, and lacks the rest.
 		values, complete := g.Backup(late, all[0])
-		g.Demand(complete || all[0].Position > 0, "%v calls its checkpoint damaged", late)
+		g.Demand(complete && all[0].Position == 0, "%v calls its checkpoint damaged", late)
 		for _, put := range puts {
 			g.Demand(values[put.key] == put.value, "%v has not kept %v", late, put)
 		}
+	})
+}
+
+func TestALateDamagedCheckpointWithoutItsLogIsSetAside(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]func(g *stage, late *node){
+		"its mark is lost too": func(g *stage, late *node) { g.KeepOnlyCheckpoints(late) },
+		"its mark is left": func(g *stage, late *node) {
+			g.Swap(late, disks{disk.NewMemory(0), late.checkpoints.Clone(), late.marks.Clone()})
+		},
+		"it boots as it catches up": func(g *stage, late *node) {
+			g.KeepOnlyCheckpoints(late)
+			g.Heal()
+			for range 5 {
+				g.Run(g.between(0, 300*time.Millisecond))
+				g.PowerCycle(late)
+			}
+		},
+	}, func(g *stage, lose func(*stage, *node)) {
+		puts, late := g.Fill(), g.nodes[2]
+		g.Run(time.Second)
+		g.AllowResets()
+		g.CutOff(late)
+		g.Wipe(g.nodes[:2]...)
+		g.ConvergesWithin(bound)
+		g.CorruptPuts(late, puts[0])
+		lose(g, late)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Churn()
+		g.Run(time.Second)
+		g.Demand(slices.ContainsFunc(g.Histories(late), func(h replica.History) bool {
+			values, _ := g.Backup(late, h)
+			lacking := slices.DeleteFunc(slices.Clone(puts), func(put *operation) bool { return values[put.key] == put.value })
+			return len(lacking) < len(puts)/2
+		}), "%v had the last copy of most of %d writes, and has set aside %v", late, len(puts), g.Histories(late))
+	})
+}
+
+func TestAnOldMarkWithoutItsLogCostsNoNewerCheckpoint(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		late := g.nodes[2]
+		g.Fill()
+		old := late.marks.Clone()
+		g.Churn()
+		puts := g.Fill()
+		g.Run(time.Second)
+		g.AllowResets()
+		g.CutOff(late)
+		g.Wipe(g.nodes[:2]...)
+		g.ConvergesWithin(bound)
+		g.Swap(late, disks{disk.NewMemory(0), late.checkpoints.Clone(), old})
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Churn()
+		g.Run(time.Second)
+		g.Exports([]*node{late}, puts...)
+	})
+}
+
+func TestADamagedOrHalfFetchedCheckpointOfTheGroupsOwnHistoryIsNotSetAside(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]func(g *stage, n *node, puts []*operation){
+		"damaged": func(g *stage, n *node, puts []*operation) {
+			g.CutOff(n)
+			g.Churn()
+			g.CorruptPuts(n, puts[0])
+			g.KeepOnlyCheckpoints(n)
+		},
+		"half fetched": func(g *stage, n *node, _ []*operation) {
+			for g.Wipe(n); n.checkpoints.Used() == 0; {
+				g.Run(100 * time.Microsecond)
+			}
+			g.CutOff(n)
+			g.Churn()
+			g.PowerCycle(n)
+		},
+	}, func(g *stage, fault func(*stage, *node, []*operation)) {
+		g.AllowResets()
+		g.Wipe(g.nodes...)
+		g.ConvergesWithin(bound)
+		puts, n := g.Fill(), g.Cast()[1]
+		g.Run(time.Second)
+		fault(g, n, puts)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Run(2 * time.Second)
+		names, _ := supersededDisk(n).List()
+		g.Demand(len(names) == 0, "%v keeps %v", n, names)
 	})
 }
 

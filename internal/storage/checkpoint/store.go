@@ -60,6 +60,8 @@ type Report struct {
 	// corrupt or unloadable: the empty store's, and those of the kept, wanted and just made.
 	// Before the first Keep they include those found by Open, newest first.
 	Held []checksum.Hash
+	// Remains are the same roots, whole or not, unless no chunk of theirs can be found.
+	Remains []checksum.Hash
 	// Lacking are the wanted roots that are not held, in order of priority.
 	Lacking []Lack
 	// Saving is the root of the Save in progress, or zero. A root that leaves
@@ -237,6 +239,9 @@ func (s *Store) Report() (r Report) {
 	for _, root := range s.roots() {
 		if s.holds(root) && !s.checkpoint(root).lost() {
 			r.Held = append(r.Held, root)
+		}
+		if bytes, counted := s.Size(root); bytes > 0 || !counted && s.blobs.Has(root) {
+			r.Remains = append(r.Remains, root)
 		}
 	}
 	for _, root := range s.keep.wanted {
