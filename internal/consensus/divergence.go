@@ -34,6 +34,8 @@ type belied struct {
 	seal Seal
 	own  Confirmation
 	age  ticks
+	// content is how long each seat has seemed to be past that entry with no alarm.
+	content [MaxSeats]ticks
 }
 
 func (b *belied) holds(env *environment, log *chainLog) bool {
@@ -54,10 +56,17 @@ func (c *confirmer) onRefuted(env *environment, seal *Seal, state AppliedState) 
 
 // tickBelied drops the evidence if a majority has gone past its entry and sees nothing wrong, since no reset
 // would follow. It reports whether the state is to be loaded again.
+//
+// A peer's confirmation can arrive before the status with its alarm, and outlasts the state that it was made
+// of. So a peer counts only once it has sent both again.
 func (c *confirmer) tickBelied(env *environment, peers *peerTable, log *chainLog) (discard bool) {
 	b := &c.divergence.belied
-	content := peers.where(env, func(_ Seat, p *peer) bool {
-		return p.latestAge < leaderTimeout && p.latest.Position >= b.seal.Position && !p.status.Alarm
+	content := peers.where(env, func(seat Seat, p *peer) bool {
+		b.content[seat].up()
+		if p.latestAge >= leaderTimeout || p.latest.Position < b.seal.Position || p.status.Alarm {
+			b.content[seat] = 0
+		}
+		return b.content[seat] > max(leaderTimeout, p.age)
 	})
 	if !b.holds(env, log) || content.Count() >= env.majority() {
 		*b = belied{}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -247,6 +248,35 @@ func TestReplayThatUndoesASealedStateOpensAnEpoch(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The same, but each replica's confirmations arrive well before the status that has its alarm.
+func TestAlarmOverAReplayOutlastsALateStatus(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]time.Duration{"by 100 ms": 100 * time.Millisecond, "by 500 ms": 500 * time.Millisecond}, func(g *stage, late time.Duration) {
+		puts, cast := g.Fill(), g.Cast()
+		g.AllowResets()
+		g.CutOff(cast[2])
+		put := g.ForgeAway(cast[:2], puts[0])
+		g.Run(100 * time.Millisecond)
+		for _, n := range cast[:2] {
+			n.kill()
+			n.start()
+		}
+		g.Heal()
+		alarmed := map[*node]time.Duration{}
+		g.network.tamper = func(from, _ *node, message protocol.Message) protocol.Message {
+			if h, ok := message.(*protocol.Heartbeat); ok && h.Status != nil && h.Status.Alarm {
+				if alarmed[from] = cmp.Or(alarmed[from], g.now); g.now < alarmed[from]+late {
+					h.Status = nil
+				}
+			}
+			return message
+		}
+		g.ConvergesWithin(bound)
+		g.checker.judgeFrom = g.now
+		g.Reads(puts...)
+		g.Demand(ownsUpTo(g.ResetOnce(), put), "the epoch vouches for what was answered from the wrong state")
+	})
 }
 
 func TestFlipsOutsideTheChecksumsAreForTheClientToCatch(t *testing.T) {
