@@ -260,16 +260,25 @@ func TestCostlyEntryReportsProgress(t *testing.T) {
 // Nothing else holds writes back for a disk that is busy, and a save keeps an old copy of every chunk that they touch.
 func TestASaveThatFallsBehindKeepsNoSecondCopyOfTheState(t *testing.T) {
 	records := logged(t)
-	for name, capacity := range map[string]int64{"a slow disk": 0, "a full disk": 1} {
+	for name, c := range map[string]struct {
+		capacity int64
+		size     int // of the state, in MiB
+		bound    int64
+		saving   bool
+	}{
+		"a slow disk":                      {0, 160, 112 << 20, true},
+		"a full disk":                      {1, 160, 112 << 20, false},
+		"more than one entry may wait for": {0, 320, 160 << 20, false},
+	} {
 		config := founded(t)
-		config.Checkpoints = disk.NewMemory(capacity)
+		config.Checkpoints = disk.NewMemory(c.capacity)
 		r := New(config)
 		posted[any](r, protocol.RetainCheckpoints{})
 		posted[any](r, protocol.Load{LoadID: 1})
 		store := r.stateMachine.store
 		write := func(with byte) {
-			for i := range byte(160) {
-				store.Put([]byte{'z', i}, bytes.Repeat([]byte{with, i}, 1<<19))
+			for i := range c.size {
+				store.Put([]byte{'z', byte(i >> 8), byte(i)}, bytes.Repeat([]byte{with, byte(i)}, 1<<19))
 			}
 			r.stateMachine.State.Root = store.Root()
 		}
@@ -280,12 +289,33 @@ func TestASaveThatFallsBehindKeepsNoSecondCopyOfTheState(t *testing.T) {
 		before := room.Int()
 		write(2)
 		posted[any](r, protocol.Apply{Record: records[0]})
-		if kept := before - room.Int(); store.HasCostlySnapshot() && kept > store.Size()*3/10+64<<20 {
+		if kept := before - room.Int(); store.HasCostlySnapshot() && kept > c.bound {
 			t.Errorf("%s: a save keeps %d MiB of old chunks beside a state of %d MiB", name, kept>>20, store.Size()>>20)
 		}
-		if saving := r.checkpointer.checkpoints.Report().Saving != (checksum.Hash{}); saving != (capacity == 0) {
+		if saving := r.checkpointer.checkpoints.Report().Saving != (checksum.Hash{}); saving != c.saving {
 			t.Errorf("%s: it goes on saving: %v", name, saving)
 		}
 		r.Close()
 	}
+}
+
+func TestTheNodeIsToldOfACheckpointThatNobodySends(t *testing.T) {
+	config := founded(t)
+	config.Seats = 3
+	r := New(config)
+	defer r.Close()
+	root := checksum.Hash{1}
+	for range 1000 {
+		var ignored []checksum.Hash
+		order := protocol.RetainCheckpoints{Want: []checksum.Hash{root}, Present: 0b111}
+		r.Handle(Checkpointer, []any{order, Tick{Clock: protocol.Built}}, func(reply any) {
+			if report, ok := reply.(protocol.CheckpointReport); ok {
+				ignored = report.Ignored
+			}
+		})
+		if r.Work(func(any) {}); slices.Contains(ignored, root) {
+			return
+		}
+	}
+	t.Error("no report says that the requests bring nothing")
 }
