@@ -11,4 +11,4 @@
 **Test.** `TestStartingReplicaIsReadyIfItCanForwardToAMajorityWithALeader`.
 
 **Still open.** An independent tester still saw up to three puts confirmed between two answers of 503, within 0.05 s. The likely cause is that a replica
-forwards to the first peer that it hears, before it has heard a majority: `TestKnownBugAStartingReplicaConfirmsAWriteBeforeItIsReady`.
+forwards to the first peer that it hears, before it has heard a majority. That [has since been mended](a-starting-replica-confirmed-writes-before-it-was-ready.md).

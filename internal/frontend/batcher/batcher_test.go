@@ -162,7 +162,7 @@ func TestForwardedBatchGetsItsRepliesOrItsFate(t *testing.T) {
 	} {
 		origin, repairing := newBatcher(3)
 		other, whole := newBatcher(3)
-		repairing.view = consensus.View{State: consensus.StateRepairing, Willing: 0b010}
+		repairing.view = consensus.View{State: consensus.StateRepairing, Willing: 0b010, Ahead: 0b010}
 		reply, got := backend.Reply{}, errors.New("no answer")
 		origin.Submit(backend.Request{Wrapped: []byte("request"), ReadOnly: c.readOnly}, func(r backend.Reply, err error) { reply, got = r, err })
 		origin.Cut(nil, &repairing.view, time.Now())
@@ -198,7 +198,7 @@ func TestCopyOfAForwardedWriteIsDroppedWhetherItWasTakenOrRefused(t *testing.T) 
 func TestForwardedBatchesAreSpreadOverTheWilling(t *testing.T) {
 	const each = 400
 	f, h := newBatcher(9)
-	h.view = consensus.View{State: consensus.StateRepairing, Willing: 0b111110000}
+	h.view = consensus.View{State: consensus.StateRepairing, Willing: 0b111110000, Leader: protocol.Ballot{Round: 1, Seat: 4}}
 	for range 5 * each {
 		f.Submit(backend.Request{}, func(backend.Reply, error) {})
 		f.Cut(nil, &h.view, time.Now())
@@ -206,6 +206,27 @@ func TestForwardedBatchesAreSpreadOverTheWilling(t *testing.T) {
 	for seat, frames := range h.forwarded {
 		if willing := h.view.Willing.Has(protocol.Seat(seat)); willing != (len(frames) > each/2) || len(frames) > each*3/2 {
 			t.Errorf("r%d gets %d", seat+1, len(frames))
+		}
+	}
+}
+
+func TestStartingReplicaForwardsOnlyOnceItSaysThatItIsReady(t *testing.T) {
+	leader := protocol.Ballot{Round: 1, Seat: 1}
+	for _, early := range []consensus.View{
+		{State: consensus.StateStarting, Willing: 0b010, Led: 0b010},
+		{State: consensus.StateCatchingUp, Willing: 0b010, Led: 0b010, Leader: leader},
+	} {
+		f, h := newBatcher(3)
+		f.Submit(backend.Request{Wrapped: []byte("put")}, func(backend.Reply, error) {})
+		later := early
+		later.Willing, later.Led = 0b110, 0b110
+		// The node's own view is ahead of the one that it has published.
+		for _, views := range [][2]consensus.View{{early, early}, {early, later}, {later, later}} {
+			h.view = views[0]
+			f.Cut(nil, &views[1], time.Now())
+			if forwarded := len(h.forwarded[1])+len(h.forwarded[2]) > 0; forwarded != (f.Ready() == nil) {
+				t.Errorf("forwarded is %t, and it says: %v", forwarded, f.Ready())
+			}
 		}
 	}
 }

@@ -37,7 +37,13 @@ func (b *Batcher) Seal(epoch, index uint64) []byte {
 
 // Ready implements [backend.Backend].
 func (b *Batcher) Ready() error {
-	view := b.host.View()
+	if err := b.groupReady(b.host.View()); err != nil {
+		return err
+	}
+	return b.controller.Ready()
+}
+
+func (b *Batcher) groupReady(view *consensus.View) error {
 	switch {
 	case view.State == consensus.StateDoubt:
 		return fmt.Errorf("in doubt: a confirmed write may be only on replicas that are absent; waiting for %v; %s", view.Absent, consensus.WaysOutOfDoubt)
@@ -54,7 +60,7 @@ func (b *Batcher) Ready() error {
 	case view.Willing.Count() <= len(b.config.Replicas)/2:
 		return fmt.Errorf("%s: no majority has caught up yet", view.State)
 	}
-	return b.controller.Ready()
+	return nil
 }
 
 // stalled reports whether full or failing disks are the reason that there is no leader.

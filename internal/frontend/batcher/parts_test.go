@@ -15,7 +15,7 @@ import (
 func TestReplyOfSeveralFramesIsForwarded(t *testing.T) {
 	origin, repairing := newBatcher(3)
 	other, whole := newBatcher(3)
-	repairing.view = consensus.View{State: consensus.StateRepairing, Willing: 0b010}
+	repairing.view = consensus.View{State: consensus.StateRepairing, Willing: 0b010, Ahead: 0b010}
 	want := bytes.Repeat([]byte("setpoint:"), transport.LargestFrame/8)
 	reply, got := backend.Reply{}, errors.New("no answer")
 	origin.Submit(backend.Request{Wrapped: []byte("request"), ReadOnly: true}, func(r backend.Reply, err error) { reply, got = r, err })

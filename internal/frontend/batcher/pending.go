@@ -50,6 +50,10 @@ func (b *Batcher) Cut(mail []any, view *consensus.View, now time.Time) (_ []any,
 	if ahead := others & view.Ahead; ahead != 0 {
 		here, others = false, ahead
 	}
+	// A peer could serve before this replica has heard enough to say that it is ready.
+	if !here && b.groupReady(b.host.View()) != nil {
+		others = 0
+	}
 	for kind := range b.queues {
 		q, readOnly := &b.queues[kind], kind == reads
 		taken := here && !view.Settling && (readOnly || view.Pending < maxPendingWrites) || !here && others != 0
