@@ -129,7 +129,7 @@ func (s *server) status(detailed bool) Status {
 }
 
 // ready returns why the replica is not ready for clients, or nil. It is stricter than the batcher's
-// check, because the batcher must keep accepting the requests of a restore.
+// check, because the batcher must keep accepting the requests of a restore, and a long entry must end no stream.
 func (s *server) ready() error {
 	if err := s.claim.err(); errors.Is(err, disk.ErrNowhere) {
 		return fmt.Errorf("it waits for its volume: %w", err)
@@ -137,6 +137,9 @@ func (s *server) ready() error {
 	err := s.batcher.Ready()
 	if err == nil && s.View().Restoring {
 		return errors.New("a restore is under way")
+	}
+	if err == nil && s.heldUp.Load() {
+		return errors.New("busy: requests are waiting behind a long entry or read")
 	}
 	return err
 }

@@ -63,3 +63,27 @@ func TestStatusSaysThatTheDiskIsFullForAsLongAsItIs(t *testing.T) {
 		}
 	})
 }
+
+func TestReplicaIsNotReadyWhileALongEntryHoldsUpEveryRequest(t *testing.T) {
+	s := newServer(newGroup(t, 3)[0].Config)
+	defer s.replica.Close()
+	s.events = newEventLogDriver().eventLog
+	now := time.Now()
+	view := consensus.View{State: consensus.StateServing, Accepting: true, Willing: 0b111, Leader: protocol.Ballot{Round: 1}}
+	expect := func(when string, after time.Duration, ready bool) {
+		now = now.Add(after)
+		if s.publish(view, now); (s.ready() == nil) != ready || s.batcher.Ready() != nil {
+			t.Errorf("%s it says %v, and tells its streams %v", when, s.ready(), s.batcher.Ready())
+		}
+	}
+	expect("at first", 0, true)
+	expect("when idle", time.Minute, true)
+	view.Committed++
+	expect("early in an entry", time.Second, true)
+	expect("late in it", time.Second, false)
+	view.Committed++
+	view.Confirmed.Position++
+	expect("after it", time.Second, true)
+	view.Ahead = 0b110
+	expect("while it forwards", time.Minute, true)
+}

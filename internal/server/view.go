@@ -44,6 +44,20 @@ func (s *server) publishLatest(view consensus.View, now time.Time) {
 	s.awake.Store(&now)
 }
 
+// longestHold is how long requests may wait behind one entry before the replica says that it is not ready.
+// They time out after twice as long.
+const longestHold = 1500 * time.Millisecond
+
+// heldUp reports whether entries have long been committed and none confirmed, as when one deletes very
+// many keys. That holds up every request, unless the replica forwards them.
+func (s *seen) heldUp(view *consensus.View, now time.Time) bool {
+	forwards := !view.Accepting || view.Ahead&view.Willing != 0
+	if confirmed := view.Confirmed.Position; confirmed != s.confirmed || view.Committed <= confirmed || forwards {
+		s.confirmed, s.confirmedSince = confirmed, now
+	}
+	return now.Sub(s.confirmedSince).Abs() > longestHold
+}
+
 // seen is what earlier views showed. It belongs to the node's goroutine.
 type seen struct {
 	leader protocol.Ballot
@@ -58,6 +72,9 @@ type seen struct {
 	// goal is what the others had applied at goalSince, while the replica is about to say that it serves.
 	goal      uint64
 	goalSince time.Time
+	// confirmed is the latest confirmed position. Committed entries have waited behind it since confirmedSince.
+	confirmed      uint64
+	confirmedSince time.Time
 	// skewedSince is when a clock was first found wrong, or zero, and skewTold whether that was logged.
 	skewedSince time.Time
 	skewLogged  bool
@@ -94,6 +111,7 @@ func (s *server) publish(view consensus.View, now time.Time) {
 		view.State = consensus.StateCatchingUp
 	}
 	s.view.Store(&view)
+	s.heldUp.Store(seen.heldUp(&view, now))
 	s.watchClock(&view, now)
 	s.events.observe(now, &view, m.repairBytes.Load())
 	if view.Leader != (protocol.Ballot{}) && view.Leader != seen.leader {

@@ -234,25 +234,19 @@ func TestWatchedDeletionOfManyKeys(t *testing.T) {
 	g.mustSurvive()
 }
 
-func TestKnownBugALargeDeletionDelaysAQuietWatchsProgress(t *testing.T) {
+func TestKnownBugALargeDeletionHoldsUpOtherRequests(t *testing.T) {
 	g := startTarget(t)
 	g.putTiny(450_000, clientv3.NoLease)
-	ctx, cancel := context.WithTimeout(t.Context(), 16*time.Second)
-	defer cancel()
-	var others sync.WaitGroup
-	defer others.Wait()
-	others.Go(func() {
-		deleted := g.etcd.Watch(ctx, "k/", clientv3.WithPrefix())
-		time.Sleep(4 * time.Second)
-		g.etcd.Delete(ctx, "k/", clientv3.WithPrefix())
-		for range deleted {
-		}
-	})
+	deleting, deleted := context.WithCancel(t.Context())
+	go func() {
+		defer deleted()
+		g.etcd.Delete(deleting, "k/", clientv3.WithPrefix())
+	}()
 	var wrong error
-	quiet := g.etcd.Watch(ctx, "quiet", clientv3.WithProgressNotify())
-	for last, open := time.Now(), true; open; last = time.Now() {
-		if _, open = <-quiet; time.Since(last) > 6500*time.Millisecond {
-			wrong = fmt.Errorf("no notice of progress for %v", time.Since(last))
+	for deleting.Err() == nil {
+		began := time.Now()
+		if g.write(clientv3.OpPut("honest", "")); time.Since(began) > 500*time.Millisecond {
+			wrong = fmt.Errorf("a write of another key took %v", time.Since(began))
 		}
 	}
 	knownbug.MayShow(t, wrong)
