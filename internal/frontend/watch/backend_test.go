@@ -107,12 +107,7 @@ func (b *fakeBackend) Submit(request backend.Request, done func(backend.Reply, e
 			done(backend.Reply{}, backend.ErrRefused)
 			return
 		}
-		piece := &v1.HistoryResponse{Events: b.revisions[r.StartRevision][r.StartStep:], NextRevision: r.StartRevision + 1}
-		if len(piece.Events) > b.pieceEvents {
-			piece = &v1.HistoryResponse{Events: piece.Events[:b.pieceEvents], NextRevision: r.StartRevision, NextStep: r.StartStep + int64(b.pieceEvents)}
-		}
-		b.historyReads++
-		response.Result = &v1.Response_History{History: piece}
+		response.Result = &v1.Response_History{History: b.piece(r)}
 	default:
 		response.Result = &v1.Response_History{History: b.history(r)}
 	}
@@ -120,18 +115,39 @@ func (b *fakeBackend) Submit(request backend.Request, done func(backend.Reply, e
 	time.AfterFunc(b.roundTrip, func() { done(reply, nil) })
 }
 
-// history stops where the state machine would, with rows of 256 bytes.
-func (b *fakeBackend) history(r *v1.HistoryRequest) *v1.HistoryResponse {
+func (b *fakeBackend) piece(r *v1.HistoryRequest) *v1.HistoryResponse {
+	b.historyReads++
+	piece, wanted := &v1.HistoryResponse{NextRevision: r.StartRevision + 1}, wantedBy(r)
+	for i, event := range b.revisions[r.StartRevision][r.StartStep:] {
+		if len(piece.Events) == b.pieceEvents {
+			piece.NextRevision, piece.NextStep = r.StartRevision, r.StartStep+int64(i)
+			break
+		}
+		if wanted(event) {
+			piece.Events = append(piece.Events, event)
+		}
+	}
+	return piece
+}
+
+func wantedBy(r *v1.HistoryRequest) func(*v1.Event) bool {
 	var bounds []string
 	for rest := r.Parts; len(rest) > 0; {
 		bound, size := protowire.ConsumeString(rest)
 		bounds, rest = append(bounds, bound), rest[size:]
 	}
-	page := &v1.HistoryResponse{NextRevision: r.StartRevision}
+	return func(event *v1.Event) bool {
+		below := sort.Search(len(bounds), func(i int) bool { return bounds[i] > string(event.Kv.Key) })
+		return len(bounds) == 0 || below%2 == 1
+	}
+}
+
+// history stops where the state machine would, with rows of 256 bytes.
+func (b *fakeBackend) history(r *v1.HistoryRequest) *v1.HistoryResponse {
+	page, wanted := &v1.HistoryResponse{NextRevision: r.StartRevision}, wantedBy(r)
 	for size, work := 0, 0; page.NextRevision <= b.index && size < int(r.MaxBytes) && work < int(max(r.Effort, 1))<<14; page.NextRevision++ {
 		for _, event := range b.revisions[page.NextRevision] {
-			below := sort.Search(len(bounds), func(i int) bool { return bounds[i] > string(event.Kv.Key) })
-			if work++; len(bounds) == 0 || below%2 == 1 {
+			if work++; wanted(event) {
 				page.Events, size, work = append(page.Events, event), size+event.SizeVT(), work+64
 			}
 		}

@@ -39,6 +39,7 @@ var (
 const (
 	dispatching = iota
 	catchingUp
+	readingLarge
 	polling
 	monitoring
 	goroutines
@@ -51,8 +52,10 @@ type Broker struct {
 	life    context.Context
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
-	history history
 	outage  outage
+
+	reader, largeReader reader
+
 	// unseen counts the calls of Check since each goroutine last made progress. excused is set if,
 	// since the last Check, a read has failed or a long publish has made progress.
 	unseen  [goroutines]atomic.Uint32
@@ -75,6 +78,7 @@ type Broker struct {
 	watchers *registry
 	streams  map[*Stream]struct{}
 	shares   map[client]*share
+	kept     keptPages
 	// queued counts the events in all streams' queues, and unswept the bytes of feed published
 	// since the last sweep.
 	queued, unswept int
@@ -85,14 +89,16 @@ func NewBroker(source backend.Backend) *Broker { return newBroker(source, kv.Dec
 
 func newBroker(source backend.Backend, decode func([]byte) (kv.Changes, error)) *Broker {
 	b := &Broker{backend: source, decode: decode, feed: make(chan []byte, maxFeedEntries), streams: map[*Stream]struct{}{}}
-	b.history.wake, b.shares = make(chan struct{}, 1), map[client]*share{}
-	b.watchers = new(registry)
+	b.reader = reader{goroutine: catchingUp, wake: make(chan struct{}, 1)}
+	b.largeReader = reader{goroutine: readingLarge, wake: make(chan struct{}, 1)}
+	b.watchers, b.shares = new(registry), map[client]*share{}
 	b.life, b.stop = context.WithCancelCause(context.Background())
 	b.outage.ready, b.outage.life = source.Ready, b.life
 	b.outage.end()
 	source.Follow(b.follow)
 	b.running.Go(b.dispatch)
-	b.running.Go(b.catchUp)
+	b.running.Go(func() { b.catchUp(&b.reader) })
+	b.running.Go(func() { b.catchUp(&b.largeReader) })
 	b.running.Go(b.poll)
 	b.running.Go(b.monitor)
 	return b
@@ -129,12 +135,13 @@ func (b *Broker) monitor() {
 	for sleep(b.life, pollInterval) == nil {
 		b.outage.poll()
 		b.wantHistory()
+		ring(b.largeReader.wake)
 		if len(b.feed) == 0 {
 			b.offer(nil)
 		}
 		b.unseen[monitoring].Store(0)
 		b.mutex.Lock()
-		b.history.kept.age()
+		b.kept.age()
 		b.renewShares()
 		b.mutex.Unlock()
 	}

@@ -28,11 +28,14 @@ const (
 	stalledAfter = 15 * time.Second
 )
 
-// history is the state of the goroutine that reads past revisions. Only kept is shared, under the
-// broker's mutex. Corruption of the other fields cannot make an event wrong.
-type history struct {
-	wake chan struct{}
-	kept keptPages
+// A reader is the state of a goroutine that reads past revisions. There are two. A large revision takes
+// seconds, so the first leaves it to the second, and goes on for the watchers of other keys.
+//
+// Corruption of these fields cannot make an event wrong.
+type reader struct {
+	// goroutine is catchingUp or readingLarge.
+	goroutine int
+	wake      chan struct{}
 	// turn counts the reads, and swept is where the sweep has got to.
 	turn   uint
 	swept  int64
@@ -74,19 +77,19 @@ func (r *reading) blame(keys *v1.KeyRange) (ended, rest []*watcher) {
 
 func byStart(a, b *watcher) int { return cmp.Compare(a.start, b.start) }
 
-func (b *Broker) wantHistory() { ring(b.history.wake) }
+func (b *Broker) wantHistory() { ring(b.reader.wake) }
 
 // catchUp reads history for the watchers that are behind, one page at a time.
-func (b *Broker) catchUp() {
+func (b *Broker) catchUp(h *reader) {
 	for b.life.Err() == nil {
-		b.unseen[catchingUp].Store(0)
-		if r := b.plan(); r != nil {
-			b.serve(r)
+		b.unseen[h.goroutine].Store(0)
+		if r := b.plan(h); r != nil {
+			b.serve(h, r)
 			continue
 		}
 		select {
 		case <-b.life.Done():
-		case <-b.history.wake:
+		case <-h.wake:
 		}
 	}
 }
@@ -94,30 +97,30 @@ func (b *Broker) catchUp() {
 // serve reads a page. If the page is too large, serve splits the watchers in two and reads for each
 // half at once. It does not wait for the next plan, because a client could add a new costly watch
 // to every plan.
-func (b *Broker) serve(r *reading) {
+func (b *Broker) serve(h *reader, r *reading) {
 	began := time.Now()
-	p, err := b.fetch(r)
-	b.history.effort = uint32(min(1+time.Since(began).Abs()/effortInterval, kv.MaxHistoryEffort))
+	p, err := b.fetch(h, r)
+	h.effort = uint32(min(1+time.Since(began).Abs()/effortInterval, kv.MaxHistoryEffort))
 	rest := b.handOut(r, p, err)
 	for half := range slices.Chunk(rest, max((len(rest)+1)/2, 1)) {
-		b.unseen[catchingUp].Store(0)
+		b.unseen[h.goroutine].Store(0)
 		b.mutex.Lock()
 		half = slices.DeleteFunc(half, func(w *watcher) bool { return !w.stream.mayReadHistory() })
 		if b.mutex.Unlock(); len(half) > 0 {
-			b.serve(&reading{r.epoch, r.first, r.until, half, half})
+			b.serve(h, &reading{r.epoch, r.first, r.until, half, half})
 		}
 	}
 }
 
 // plan chooses the next read of history, or returns nil if no watcher needs a page.
-func (b *Broker) plan() *reading {
+func (b *Broker) plan(h *reader) *reading {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	var waiting []*watcher
 	for s := range b.streams {
 		if len(s.behind) > 0 && s.mayReadHistory() {
 			for w := range s.behind {
-				if w.verify(); len(w.pages) < pagesAhead && w.unread() < w.live {
+				if w.verify(); len(w.pages) < pagesAhead && w.unread() < w.live && w.awaitsLarge() == (h.goroutine == readingLarge) {
 					waiting = append(waiting, w)
 				}
 			}
@@ -126,7 +129,7 @@ func (b *Broker) plan() *reading {
 	if len(waiting) == 0 {
 		return nil
 	}
-	r := &reading{epoch: b.epoch, first: b.history.start(waiting), until: b.index + 1}
+	r := &reading{epoch: b.epoch, first: h.start(waiting), until: b.index + 1}
 	for _, w := range waiting {
 		if ahead := w.unread() - r.first; ahead >= reach {
 			r.until = min(r.until, w.unread()) // and from there they go on together
@@ -143,7 +146,7 @@ func (b *Broker) plan() *reading {
 // upwards through history and collects watchers as it reaches them, so any number of watchers cost
 // about one scan. The second serves the watcher furthest behind, which has least time before
 // compaction. The third serves the watcher least behind, which needs least work.
-func (h *history) start(waiting []*watcher) int64 {
+func (h *reader) start(waiting []*watcher) int64 {
 	place := func(w *watcher) uint64 { return uint64(w.unread() - h.swept) }
 	switch h.turn++; h.turn % 3 {
 	case 1:
@@ -162,16 +165,16 @@ var errUnwanted = errors.New("no watcher waits for the read")
 
 // fetch reads a page. A large revision comes in pieces, between which the state machine serves
 // others. It is put together here, since a client can resume only between revisions.
-func (b *Broker) fetch(r *reading) (*page, error) {
+func (b *Broker) fetch(h *reader, r *reading) (*page, error) {
 	p := &page{first: r.first}
 	for step, size := int64(0), 0; ; {
-		b.unseen[catchingUp].Store(0)
+		b.unseen[h.goroutine].Store(0)
 		began := time.Now()
 		response, err := b.read(b.life, func() (*v1.Request, error) {
 			if time.Since(began) > stalledAfter {
 				return nil, ErrStalled
 			}
-			return b.request(r, step)
+			return b.request(r, step, h.effort)
 		})
 		if err != nil {
 			return nil, err
@@ -187,6 +190,11 @@ func (b *Broker) fetch(r *reading) (*page, error) {
 			}
 		}
 		switch {
+		case size > pageBytes && piece.GetNextStep() > step && h.goroutine != readingLarge:
+			if err := b.leaveLarge(r, p); err != nil {
+				return nil, err
+			}
+			p, step, size = &page{first: p.first}, piece.NextStep, 0
 		case size > kv.MaxRevisionBytes:
 			return &page{epoch: p.epoch, work: p.work, compacted: r.first + 1, compactedKeys: p.keys()}, nil
 		case piece.GetNextStep() > step:
@@ -199,8 +207,33 @@ func (b *Broker) fetch(r *reading) (*page, error) {
 	}
 }
 
+// leaveLarge is given the beginning of a large revision. It takes the watchers that this concerns
+// out of the reading, and leaves them to the other reader. The rest have no use for the beginning,
+// so their reading can go on without it.
+func (b *Broker) leaveLarge(r *reading, beginning *page) error {
+	if err := beginning.finish(r.first + 1); err != nil {
+		return err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.chargeHistory(r.starters, beginning.work)
+	watchers := r.watchers
+	r.watchers, r.starters = nil, nil
+	for _, w := range watchers {
+		if w.stream.charge(readWork); beginning.concerns(w) {
+			w.large = r.first
+		} else if r.watchers = append(r.watchers, w); w.unread() == r.first {
+			r.starters = append(r.starters, w)
+		}
+	}
+	if ring(b.largeReader.wake); len(r.starters) == 0 {
+		return errUnwanted
+	}
+	return nil
+}
+
 // request returns errUnwanted once a reading's watchers have all gone.
-func (b *Broker) request(r *reading, step int64) (*v1.Request, error) {
+func (b *Broker) request(r *reading, step int64, effort uint32) (*v1.Request, error) {
 	b.mutex.Lock()
 	wanted := slices.ContainsFunc(r.watchers, func(w *watcher) bool {
 		_, behind := w.stream.behind[w]
@@ -211,7 +244,7 @@ func (b *Broker) request(r *reading, step int64) (*v1.Request, error) {
 	}
 	return &v1.Request{Op: &v1.Request_History{History: &v1.HistoryRequest{
 		Key: []byte{0}, RangeEnd: []byte{0}, Parts: parts(r.watchers), StartRevision: r.first, InPieces: true, StartStep: step,
-		PrevKv: r.prevKV(), MaxBytes: pageBytes, Effort: b.history.effort, Epoch: r.epoch,
+		PrevKv: r.prevKV(), MaxBytes: pageBytes, Effort: effort, Epoch: r.epoch,
 	}}}, nil
 }
 
@@ -251,7 +284,7 @@ func (b *Broker) handOut(r *reading, p *page, err error) (rest []*watcher) {
 	}
 	if err == nil {
 		b.enter(p.epoch, p.compacted)
-		b.history.kept.add(p)
+		b.kept.add(p)
 		if b.chargeHistory(r.starters, p.work); p.compactedKeys != nil {
 			r.watchers, rest = r.blame(p.compactedKeys)
 		}

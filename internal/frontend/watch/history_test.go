@@ -206,8 +206,8 @@ func TestLargeRevisionIsReadInPiecesAndSentWhole(t *testing.T) {
 		value := make([]byte, 1<<20)
 		s.put(value, numberedKeys("k", 40)...)
 		next := s.put(nil, "k")
-		time.Sleep(time.Second) // in which the next page is read
-		if r := s.expect(Events); len(r.Events) != 40 || s.historyReads != 7 {
+		time.Sleep(time.Second)                                                // in which the next page is read
+		if r := s.expect(Events); len(r.Events) != 40 || s.historyReads != 8 { // the first piece is read twice
 			s.Errorf("%d events after %d reads", len(r.Events), s.historyReads)
 		}
 		s.expectRevisions(next, next)
@@ -215,6 +215,33 @@ func TestLargeRevisionIsReadInPiecesAndSentWhole(t *testing.T) {
 		tooLarge := s.put(value, numberedKeys("k", 1000)...)
 		if r := s.expect(Compacted); r.CompactRevision != tooLarge+1 || s.historyReads > 20 {
 			s.Errorf("compacted at %d after %d reads", r.CompactRevision, s.historyReads)
+		}
+	})
+}
+
+func TestLargeRevisionHoldsUpNoWatchOfOtherKeys(t *testing.T) {
+	tell(t, func(s *fixture) {
+		const each = 30
+		var large [2]*Stream
+		for i, prefix := range []string{"k", "m"} {
+			large[i] = s.openFrom(1)
+			defer large[i].Close()
+			s.create(large[i], Spec{Key: []byte(prefix), RangeEnd: []byte(prefix + "z")})
+		}
+		s.watch(Spec{Key: []byte("quiet")})
+		s.watch(Spec{Key: []byte("z")})
+		s.with(func() { s.silent, s.pieceEvents, s.roundTrip = true, 3, 300*time.Millisecond })
+		began := time.Now()
+		revision := s.put(make([]byte, 1<<20), slices.Concat(numberedKeys("k", each), numberedKeys("m", each), []string{"z"})...)
+		s.must(s.stream.RequestProgress())
+		s.expectRevisions(revision, revision)
+		if s.expect(Progress); time.Since(began) > 2*time.Second {
+			s.Errorf("progress came after %v", time.Since(began))
+		}
+		for _, stream := range large {
+			if responses, err := stream.Next(); err != nil || len(responses[0].Events) != each {
+				s.Errorf("a large watch got %d responses: %v", len(responses), err)
+			}
 		}
 	})
 }

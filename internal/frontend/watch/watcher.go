@@ -27,6 +27,8 @@ type watcher struct {
 	// pages holds the history that has been read for this watcher. The pages are consecutive from
 	// next, unless one was dropped.
 	pages []*page
+	// large is a revision that was found too large for the first reader. It decides only who reads.
+	large int64
 	// floor is the oldest revision retained when the watch began. As in etcd,
 	// its events come without previous values.
 	floor int64
@@ -68,6 +70,8 @@ func (w *watcher) unread() int64 {
 	}
 	return max(w.next, w.pages[len(w.pages)-1].next)
 }
+
+func (w *watcher) awaitsLarge() bool { return w.unread() == w.large }
 
 // moveTo records that nothing before a revision is owed from history.
 func (w *watcher) moveTo(next int64) {
