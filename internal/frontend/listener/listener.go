@@ -120,12 +120,29 @@ func New(config Config) *Listener {
 		}
 	}
 	l.http = &http.Server{
-		Handler:           config.HTTP,
+		Handler:           boundHeaders(config.HTTP),
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    maxHeaderBytes,
 	}
 	return l
+}
+
+// boundHeaders makes MaxHeaderBytes exact. Package http allows a few kilobytes more.
+func boundHeaders(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		size := len(r.RequestURI) + len(r.Host)
+		for name, values := range r.Header {
+			for _, value := range values {
+				size += len(name) + len(": \r\n") + len(value)
+			}
+		}
+		if size > maxHeaderBytes {
+			http.Error(w, "the headers are too large", http.StatusRequestHeaderFieldsTooLarge)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func (l *Listener) options() []grpc.ServerOption {

@@ -226,3 +226,15 @@ func TestCallBelowTheLatestEndsTheConnection(t *testing.T) {
 		t.Error("the call is served, and charged to nobody")
 	}
 }
+
+func TestLongHTTPHeadersAreRefused(t *testing.T) {
+	address := serve(t, Config{Backend: newBackend(t)})
+	for size, want := range map[int]int{7 << 10: http.StatusOK, 9 << 10: http.StatusRequestHeaderFieldsTooLarge} {
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+"/version", nil))
+		request.Header.Set("Padding", string(bytes.Repeat([]byte("x"), size)))
+		response := must(new(http.Transport).RoundTrip(request))
+		if response.Body.Close(); response.StatusCode != want {
+			t.Errorf("%d bytes of headers: %s", size, response.Status)
+		}
+	}
+}
