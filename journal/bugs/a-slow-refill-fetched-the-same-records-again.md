@@ -13,5 +13,6 @@ at least three times what that reply took, up to 30 s. A second copy now starts 
 
 **Test.** `TestSlowRefillDoesNotFetchTheSameRecordsAgainAndAgain` in `internal/lab/sim`. On one busy machine, a group of three in that case then served after 14 s, and
 25 MB were sent to the two. Without the fix, 112 MB were sent in 60 s, and nothing served. Five that shared one such link took about 40 s, and sent nearly twice what was needed.
+That test's replies are small, so it needs only the growing wait. `TestRefillLearnsHowLongALargeReplyTakes` beside it, and the tests in `consensus/fetcher_test.go`, need the other rules.
 
 **Cost.** A fetch that is lost twice in a row is repeated after 0.8 s, and then after 3 to 4 s. After slow replies a lost fetch can take 30 s.

@@ -171,3 +171,31 @@ func TestSlowRefillDoesNotFetchTheSameRecordsAgainAndAgain(t *testing.T) {
 		g.Reads(puts...)
 	})
 }
+
+// A reply of a megabyte can take longer than any fixed timeout. Only the first few may then be asked for twice.
+func TestRefillLearnsHowLongALargeReplyTakes(t *testing.T) {
+	// A record that is not intact is ignored, but for its size.
+	padding := protocol.Record{Bodies: []protocol.Batch{{Data: make([]byte, 300<<10)}}}
+	variants(t, Options{Replicas: 3}, map[string]time.Duration{"0.4 s": 400 * time.Millisecond, "2 s": 2 * time.Second}, func(g *stage, perReply time.Duration) {
+		puts := g.PutMany(16)
+		g.ConvergesWithin(time.Second)
+		wiped, replies := g.Cast()[1], 0
+		var busy time.Duration
+		g.network.tamper = func(from, to *node, message protocol.Message) protocol.Message {
+			reply, ok := message.(*protocol.Fetched)
+			if !ok || to != wiped || len(reply.Records) == 0 {
+				return message
+			}
+			large := &protocol.Fetched{Fetch: reply.Fetch, Records: []protocol.Record{reply.Records[0], padding}}
+			p := packet{from: from.seat, to: to.seat, bytes: protocol.Encode(nil, large)}
+			replies, busy = replies+1, max(busy, g.now)+perReply
+			g.after(busy-g.now, func() { g.enclose(p).happen(g.Group) })
+			return nil
+		}
+		g.Wipe(wiped)
+		most := len(puts) * 3 / 2
+		g.Demand(g.RunUntil(time.Duration(most)*perReply, g.agrees) && replies <= most, "%d replies were sent to refill a log of %d puts", replies, len(puts))
+		g.Heal()
+		g.Reads(puts...)
+	})
+}
