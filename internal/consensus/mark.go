@@ -231,7 +231,9 @@ func (s *markState) tick(env *environment) {
 		s.waited = 0
 		return
 	}
-	s.waited %= maxTicks // wrapping, not saturating, so that the requests go on
+	if s.waited >= maxTicks { // it goes round its last second, so that the requests go on and the disk stays stalled
+		s.waited = maxTicks - oneSecond
+	}
 	if s.waited%oneSecond == 0 && !s.recovered() {
 		env.emit(Recover{})
 	}

@@ -199,11 +199,12 @@ func (n *Node) fit() bool {
 	return started && n.log.whole(&n.mark) && !n.confirmer.alarmed(&n.env, &n.mark, &n.log) && !n.overtaken(n.log.tip())
 }
 
-// accepting reports whether this replica takes requests: it is fit, and its state is loaded and not
-// far behind the best known entry. The replica need not be a voter, or know of a leader.
+// accepting reports whether this replica takes requests: it is fit, its state is loaded and not far behind
+// the best known entry, and its log can take the next. The replica need not be a voter, or know of a leader.
 func (n *Node) accepting() bool {
 	lag := n.log.best().Position - n.applier.State.Position
-	return n.fit() && n.applier.onChain(&n.log) && lag <= uint64(n.env.Confirmations)
+	clogged := n.mark.stalled() && n.log.backlogged(&n.env)
+	return n.fit() && n.applier.onChain(&n.log) && lag <= uint64(n.env.Confirmations) && !clogged
 }
 
 // These shorthands call a method of one part, and pass the other parts that the method reads.

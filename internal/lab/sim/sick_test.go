@@ -282,3 +282,28 @@ func TestLeaderWhoseBatchesReachNobodyMakesWay(t *testing.T) {
 		g.Heal()
 	})
 }
+
+// A replica whose disk takes nothing serves from memory until too much waits for that disk. From then on it
+// applies nothing, however little it is behind, so its requests and its peers' must go elsewhere.
+func TestReplicaWhoseLogTakesNothingMoreTakesNoRequests(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		cast := g.Cast()
+		leader, full := cast[0], cast[1]
+		for _, d := range full.all() {
+			d.SetCapacity(1)
+		}
+		for puts := 0; full.view().Applied.Position+2 > leader.view().Applied.Position; puts++ {
+			g.Demand(puts < 5000, "its log does not fill")
+			g.await(g.put(leader, keyName(puts%keys)))
+			g.Run(25 * time.Millisecond)
+		}
+		g.Run(3 * time.Second)
+		willing := func() bool { return full.view().Accepting || leader.view().Willing.Has(full.seat) }
+		g.Demand(!g.RunUntil(130*time.Second, willing), "it takes requests that it cannot apply")
+		for _, d := range full.all() {
+			d.SetCapacity(0)
+		}
+		g.ConvergesWithin(bound)
+		g.Demand(g.RunUntil(time.Second, willing), "with room again it takes no requests")
+	})
+}
