@@ -14,6 +14,9 @@ const (
 	// in each period. If every refused client retried, twice the peak load would grow to a hundred
 	// times.
 	maxRetries, retriesInPeriod = 4096, 64
+	// While the group recovers, every call fails and is sent again and again, which takes the processor
+	// from the recovery. So after outagePeriods without an answer, only outageCalls are read in each.
+	outagePeriods, outageCalls = 10, 512
 )
 
 // admission adapts the number of requests that may wait. Under overload a long queue adds no
@@ -23,6 +26,9 @@ type admission struct {
 	cut int
 	// retries counts the recent refusals that told the client to retry.
 	retries int
+	// futile counts the calls of this period that came while the group was recovering, and
+	// outage the periods in a row that had such calls and no answer.
+	futile, outage int
 	// since is the start of the current period. answered counts the requests answered in the
 	// period, and quickest is the shortest wait among them.
 	since    time.Time
@@ -31,6 +37,12 @@ type admission struct {
 }
 
 func (a *admission) limit() int { return min(max(maxRequests-a.cut, minRequests), maxRequests) }
+
+// ration counts a call that comes while the group is recovering, and reports whether it is one too many.
+func (a *admission) ration() bool {
+	a.futile++
+	return a.outage >= outagePeriods && a.answered == 0 && a.futile > outageCalls
+}
 
 // invite reports whether a request that is refused should be tried again.
 func (a *admission) invite() bool {
@@ -64,5 +76,9 @@ func (a *admission) review(now time.Time, waiting int) {
 	default:
 		limit = max(int(int64(a.answered)*int64(maxQueueDelay/2)/int64(period)), min(limit/2, waiting*5/4))
 	}
-	*a = admission{cut: maxRequests - limit, retries: max(a.retries, retriesInPeriod) - retriesInPeriod, since: now}
+	outage := 0
+	if a.futile > 0 && a.answered == 0 {
+		outage = min(max(a.outage, 0), outagePeriods) + 1
+	}
+	*a = admission{cut: maxRequests - limit, retries: max(a.retries, retriesInPeriod) - retriesInPeriod, outage: outage, since: now}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
@@ -113,6 +114,52 @@ func TestRenewalsPassAFullQueueAndLeaveFirst(t *testing.T) {
 		calls := f.pending[mail[0].(protocol.Submit).Ticket].calls
 		if !calls[0].renewal || size <= largeBytes && calls[len(calls)-1].renewal {
 			t.Errorf("beside writes of %d bytes the first batch is not renewals and then writes", size)
+		}
+	}
+}
+
+// Reading every retry of every call took most of the processor from a reset that had to move data.
+func TestCallsAreRationedOnlyWhileTheWholeGroupRecovers(t *testing.T) {
+	const offered = 4 * outageCalls
+	resetting := consensus.View{State: consensus.StateResetting, Willing: 0b11000}
+	for name, c := range map[string]struct {
+		view consensus.View
+		want int
+	}{
+		"a reset":             {resetting, outageCalls},
+		"all replay":          {consensus.View{State: consensus.StateCatchingUp}, outageCalls},
+		"an election":         {consensus.View{State: consensus.StateElecting, Willing: 0b11111}, offered},
+		"the others serve":    {consensus.View{State: consensus.StateRepairing, Willing: 0b11100}, offered},
+		"this one is cut off": {consensus.View{State: consensus.StateIsolated, Absent: 0b11100}, offered},
+		"doubt":               {consensus.View{State: consensus.StateDoubt, Absent: 0b10000}, offered},
+	} {
+		f, h := newBatcher(5)
+		now := time.Now()
+		period := func() (read int) {
+			for range offered {
+				if full, _ := f.Shed(false); !full {
+					read++
+				}
+				if full, _ := f.Shed(true); full {
+					t.Fatalf("%s: a renewal is shed", name)
+				}
+			}
+			now = now.Add(maxQueueDelay)
+			f.Expire(now)
+			return read
+		}
+		h.view = c.view
+		for range 2 * time.Second / maxQueueDelay {
+			if read := period(); read != offered {
+				t.Errorf("%s: %d calls are read in a period of the first two seconds", name, read)
+			}
+		}
+		if read := period(); read != c.want {
+			t.Errorf("%s: %d calls are read in a later period, want %d", name, read, c.want)
+		}
+		f.admission.observe(1, time.Millisecond)
+		if read := period() + period(); read != 2*offered {
+			t.Errorf("%s: %d calls are read in two periods after an answer", name, read)
 		}
 	}
 }

@@ -231,8 +231,9 @@ func (b *Batcher) full(renewal bool) bool {
 // Shed reports whether a request should be refused before it is read, and if so whether its client
 // should retry.
 func (b *Batcher) Shed(renewal bool) (full, retry bool) {
+	futile := !renewal && b.recovering(b.host.View())
 	b.mu.Lock()
-	if full = b.full(renewal); full {
+	if full = futile && b.admission.ration() || b.full(renewal); full {
 		retry = b.admission.invite()
 	} else if !renewal {
 		b.expected++

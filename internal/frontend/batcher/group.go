@@ -68,6 +68,13 @@ func (b *Batcher) stalled(view *consensus.View) bool {
 	return view.Leader == protocol.Ballot{} && view.Stalled != 0 && (view.Stalled|view.Absent).Count() > len(b.config.Replicas)/2
 }
 
+// recovering reports whether a majority is heard, and no majority takes requests yet. A client would then
+// do no better at another replica, as it may if this one is cut off.
+func (b *Batcher) recovering(view *consensus.View) bool {
+	seats := len(b.config.Replicas)
+	return view.State != consensus.StateDoubt && seats-view.Absent.Count() > seats/2 && view.Willing.Count() <= seats/2
+}
+
 // Group implements [backend.Backend].
 func (b *Batcher) Group() backend.Group {
 	c := b.config
