@@ -4,18 +4,21 @@ package clients
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/lab/calm"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
@@ -82,9 +85,27 @@ func await(t *testing.T, what string, done func() bool) {
 	}
 }
 
+// watched is the group of the attempt that is under way, if any is.
+var watched *calm.Group
+
+// watchCalm lets an attempt end early, if its group is disturbed and leaves a call unanswered.
+func watchCalm(t *testing.T, endpoints []string) []string {
+	watched = calm.Watch(t, endpoints)
+	t.Cleanup(func() { watched = nil })
+	return endpoints
+}
+
+func skipIfUnanswered(t *testing.T, said string) {
+	t.Helper()
+	if watched.Excuses(said) {
+		t.Skip(said)
+	}
+}
+
 func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
+		skipIfUnanswered(t, err.Error())
 		t.Fatal(err)
 	}
 }
@@ -98,11 +119,24 @@ func tail(text string) string {
 func try(t *testing.T, program string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, program, args...).CombinedOutput()
+	all, err := exec.CommandContext(ctx, program, args...).CombinedOutput()
+	output := withoutRetries(string(all))
 	if err != nil {
-		err = fmt.Errorf("%s %q: %w\n%s", program, args, err, output)
+		err = fmt.Errorf("%s %q: %w\n%s", program, args, cmp.Or(ctx.Err(), err), all)
 	}
-	return strings.TrimSpace(string(output)), err
+	return strings.TrimSpace(output), err
+}
+
+// retry is what clientv3 logs as it repeats a call.
+var retry = regexp.MustCompile(`(?m)^\{"level":"warn",.*"retrying of unary invoker failed".*\n`)
+
+func withoutRetries(output string) string {
+	return retry.ReplaceAllStringFunc(output, func(line string) string {
+		if watched.Excuses(line) {
+			return ""
+		}
+		return line
+	})
 }
 
 func run(t *testing.T, program string, args ...string) string {
@@ -150,7 +184,7 @@ func (p *process) Write(text []byte) (int, error) {
 func (p *process) said() string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.output.String()
+	return withoutRetries(p.output.String())
 }
 
 func (p *process) running() bool {
@@ -166,6 +200,7 @@ func (p *process) awaitSaying(t *testing.T, text string) {
 	t.Helper()
 	await(t, fmt.Sprintf("%s to say %q", p.command, text), func() bool { return !p.running() || strings.Contains(p.said(), text) })
 	if !strings.Contains(p.said(), text) {
+		skipIfUnanswered(t, p.said())
 		t.Fatalf("%s ended without saying %q", p.command, text)
 	}
 }

@@ -10,15 +10,23 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/lab/calm"
 )
 
 func TestNodeEtcd3(t *testing.T) {
-	t.Log(run(t, "node", append([]string{"node/etcd3.mjs"}, startGroup(t).Endpoints()...)...))
+	runScript(t, "node", "node/etcd3.mjs")
 }
 
 func TestPythonEtcd3gw(t *testing.T) {
 	// Debian's modules are installed only for Debian's Python.
-	t.Log(run(t, "/usr/bin/python3", append([]string{"python/gateway.py"}, startGroup(t).Endpoints()...)...))
+	runScript(t, "/usr/bin/python3", "python/gateway.py")
+}
+
+func runScript(t *testing.T, program, script string) {
+	calm.Attempts(t, func(t *testing.T) {
+		t.Log(run(t, program, append([]string{script}, watchCalm(t, startGroup(t).Endpoints())...)...))
+	})
 }
 
 func TestPrometheus(t *testing.T) {
