@@ -218,7 +218,7 @@ func (r *certRun) revoke() error {
 		return err
 	}
 	id := issued[0]
-	list, err := r.withdraw(&id, len(issued) > 1)
+	list, current, err := r.withdraw(&id, len(issued) > 1)
 	if err != nil {
 		return err
 	}
@@ -229,7 +229,11 @@ func (r *certRun) revoke() error {
 	})
 	if len(lists) == 0 {
 		err = cmp.Or(err, errors.New("the replicas answered with another list"))
-		return fmt.Errorf("the list is signed, but the group has not stored it; run this again, or copy %s/revoked to the replicas' keys:\n%w", r.Keys("r1"), err)
+		return fmt.Errorf("the list is signed, but the group has not stored it; run this again once the group serves, even if you copy %s/revoked to the replicas' keys:\n%w", r.Keys("r1"), err)
+	}
+	if !current {
+		// Only the group's list tells in which era another copy of this directory issues.
+		return r.revoke()
 	}
 	fmt.Fprintf(r.out, "Revoked. The group has stored the list, and %d of %d replicas obey it already.\n", len(lists), len(r.Group.Replicas))
 	if r.old {
@@ -242,24 +246,25 @@ func (r *certRun) revoke() error {
 	return nil
 }
 
-// withdraw signs a list that revokes a name's certificates, or with --old all but its latest in this directory.
-func (r *certRun) withdraw(latest *rights.Identity, renewed bool) (*rights.Revocations, error) {
+// withdraw signs a list that revokes a name's certificates, or with --old all but its latest in this
+// directory. It reports whether it could read the group's list first.
+func (r *certRun) withdraw(latest *rights.Identity, renewed bool) (list *rights.Revocations, current bool, err error) {
 	if r.old && !renewed {
-		return nil, fmt.Errorf("%s has not been renewed in this directory, so it has no old certificate", r.wanted.Name)
+		return nil, false, fmt.Errorf("%s has not been renewed in this directory, so it has no old certificate", r.wanted.Name)
 	}
-	if _, err := r.learn(replicasTimeout); err != nil {
-		return nil, err
+	if current, err = r.learn(replicasTimeout); err != nil {
+		return nil, false, err
 	}
-	list, err := r.Revocations()
-	switch {
+	switch list, err = r.Revocations(); {
 	case err != nil:
-		return nil, err
 	case !r.old:
-		return r.Revoke(list.All(latest))
+		list, err = r.Revoke(list.All(latest, current))
 	case list.Revokes(latest):
-		return nil, fmt.Errorf("the latest certificate of %s in this directory has been revoked, so there is none to keep; make a new one first", r.wanted.Name)
+		err = fmt.Errorf("the latest certificate of %s in this directory has been revoked, so there is none to keep; make a new one first", r.wanted.Name)
+	default:
+		list, err = r.Revoke(rights.AllBut(latest))
 	}
-	return r.Revoke(rights.AllBut(latest))
+	return list, current, err
 }
 
 // endLongLeases revokes a client's leases of over a minute that hold no key. The rest are left to

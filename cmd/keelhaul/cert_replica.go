@@ -18,9 +18,12 @@ func (r *certRun) revokeReplica(seat int) error {
 		return errors.New("this group serves plain text, so a thief needs no certificate. Set secure_clients = true in its configurations first")
 	}
 	id := r.Replica(seat)
-	list, err := r.withdraw(&id, id.Generation > 0)
+	list, current, err := r.withdraw(&id, id.Generation > 0)
 	if err != nil {
 		return err
+	}
+	if !current {
+		fmt.Fprintln(r.out, "The group's list could not be read. If another copy of this directory has revoked this replica before, run this again once the group serves.")
 	}
 	if !r.old {
 		r.gone = []string{r.wanted.Name}

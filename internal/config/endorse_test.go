@@ -12,7 +12,7 @@ func FuzzCredit(f *testing.F) {
 	dir, _ := mustInit(f, Plan{Replicas: 3})
 	sound, judge, thief := mustLoad(f, Path(dir, 0)), mustLoad(f, Path(dir, 1)), mustLoad(f, Path(dir, 2))
 	seal, forged, none := []byte("a seal"), []byte("forged"), new(rights.Revocations)
-	list := &rights.Revocations{Below: none.All(&rights.Identity{Name: PeerName(2)})}
+	list := &rights.Revocations{Below: none.All(&rights.Identity{Name: PeerName(2)}, true)}
 	endorsed := sound.Endorse(seal, list)
 	if !bytes.Equal(sound.Endorse(seal, none), seal) || !bytes.Equal(judge.Credit(seal, none), seal) ||
 		!bytes.Equal(judge.Credit(endorsed, none), seal) || !bytes.Equal(judge.Credit(endorsed, list), seal) {

@@ -16,6 +16,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
@@ -206,4 +207,31 @@ func TestRevocationGivesNobodyALockEarly(t *testing.T) {
 	if err := held.Err(); err != nil {
 		t.Error("the first holder gave the lock up before its first renewal: ", err)
 	}
+}
+
+// The older copy knows nothing of the name's earlier revocation, and at first cannot ask.
+func TestRevocationFromAnOlderCopyInAnOutageCoversACertificateThatWasIssuedAgain(t *testing.T) {
+	g, older := startGroup(t, 1, true), t.TempDir()
+	g.issue("meter", "--write", "m/")
+	os.CopyFS(filepath.Join(older, "authority"), os.DirFS(filepath.Join(g.Dir(), "authority")))
+	os.WriteFile(config.Path(older, 0), must(os.ReadFile(config.Path(g.Dir(), 0))), 0o644)
+	eventually(t, func(context.Context) error { return errorOf(keelhaul("cert", "--dir", g.Dir(), "revoke", "meter")) })
+	g.issue("meter", "--write", "m/")
+
+	restart := g.Kill(0)
+	keelhaul("cert", "--dir", older, "revoke", "meter")
+	list := must(must(config.OpenAuthority(older)).Revocations())
+	if !list.Revokes(new(must(must(config.OpenAuthority(g.Dir())).Client("meter")))) {
+		t.Error("the list that an operator may copy spares it")
+	}
+
+	t.Log("both copies revoke in an outage, and the group answers only the second half of the older one's command")
+	keelhaul("cert", "--dir", g.Dir(), "revoke", "meter")
+	meter := g.issue("meter", "--write", "m/")
+	restart()
+	g.awaitServing()
+	eventually(t, func(context.Context) error { return errorOf(meter.own.Put(t.Context(), "m/x", nil)) })
+	defer time.AfterFunc(12*time.Second, g.Pause(0)).Stop()
+	eventually(t, func(context.Context) error { return errorOf(keelhaul("cert", "--dir", older, "revoke", "meter")) })
+	g.shutOut(meter, 0)
 }

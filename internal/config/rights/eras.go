@@ -20,9 +20,9 @@ const (
 	eraLength = 1 << 44
 	// A replica's first era is longer, since its generations count microseconds.
 	firstPeerEra = 1 << 52
-	// unseenEras is how many later eras an outright revocation covers. Another copy of the directory
-	// may have begun some, of which this one cannot learn while the group is down.
-	unseenEras = 16
+	// unseenEras is how many later eras a revocation covers if the group's list cannot be read. Another
+	// copy of the directory may have begun some.
+	unseenEras = 256
 )
 
 // eraOf returns the first and the last generation of the era that has a name's generation.
@@ -85,10 +85,15 @@ func (r *Revocations) Next(latest *Identity, now time.Time) uint64 {
 	return least + rand.Uint64N(1<<20)
 }
 
-// All returns the lines that withdraw every certificate of a name, given the latest that is known.
-func (r *Revocations) All(latest *Identity) map[string]uint64 {
-	_, last := eraOf(latest.Name, max(latest.Generation, r.open(latest.Name)))
-	return map[string]uint64{latest.Name: last + 1 + unseenEras*eraLength}
+// All returns the line that withdraws every certificate of a name, given the latest that is known, and
+// whether the list has all that the group's has.
+func (r *Revocations) All(latest *Identity, current bool) map[string]uint64 {
+	_, last := eraOf(latest.Name, latest.Generation)
+	if !current {
+		last += unseenEras * eraLength
+	}
+	_, last = eraOf(latest.Name, max(last, r.open(latest.Name)))
+	return map[string]uint64{latest.Name: last + 1}
 }
 
 // AllBut returns the lines that withdraw every certificate of a name but one.

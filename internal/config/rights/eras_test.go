@@ -39,7 +39,7 @@ func TestRevocationsCoverEveryCopyAndAreNeverUndone(t *testing.T) {
 					t.Fatalf("seed %d, step %d: it is issued revoked", seed, step)
 				}
 			case act == 4:
-				add(group, c.list.All(&c.latest))
+				add(group, c.list.All(&c.latest, true))
 				revoked = slices.Clone(issued)
 			case group.Covers(&Revocations{Below: AllBut(&c.latest)}): // To run it again changes nothing.
 			case c.latest.Generation > 0 && !c.list.Revokes(&c.latest):
