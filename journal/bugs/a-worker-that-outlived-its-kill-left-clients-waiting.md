@@ -15,4 +15,4 @@ If a killed worker has not ended after 3 s, the supervisor logs an error every m
 
 **Cost.** A worker that is too damaged to take the warning is replaced half a second later.
 
-**Still open.** A worker that crashes or is killed from outside gets no warning: `TestKnownBugAHungWorkerThatIsKilledFromOutsideLeavesSilentSockets`.
+A worker that crashes or is killed from outside gets no warning. [The supervisor hangs up for it](a-hung-worker-that-was-killed-from-outside-left-silent-sockets.md).

@@ -198,8 +198,8 @@ func reap(pid int) (status unix.WaitStatus) {
 	return unix.WaitStatus(unix.SIGKILL)
 }
 
-// reportUndead says, once a minute, that a worker has outlived its kill. No other worker can start meanwhile,
-// since this one holds the data directory. So systemd is kept from replacing the supervisor too.
+// reportUndead hangs up for a worker that has outlived its kill, and says so once a minute. No other worker
+// can start meanwhile, since this one holds the data directory. So systemd is kept from replacing the supervisor too.
 func reportUndead(pid int, reaped <-chan struct{}) {
 	const first, every = 3, 60
 	for seconds := 1; ; seconds++ {
@@ -209,6 +209,9 @@ func reportUndead(pid int, reaped <-chan struct{}) {
 		case <-time.After(time.Second):
 		}
 		notify(daemon.SdNotifyWatchdog)
+		if seconds <= first {
+			hangUpFor(pid)
+		}
 		if seconds%every == first {
 			slog.Error("the worker was killed but does not end, as when a disk hangs; this replica is out until it does", "pid", pid, "seconds", seconds)
 		}

@@ -7,7 +7,7 @@
 //
 //	the worker crashes or falls silent      the supervisor re-executes itself, then starts a new worker
 //	the worker uses too much memory         the same; each heartbeat says how much memory it needs
-//	the worker outlives the kill            the supervisor says so and waits; the worker has hung up on its clients first
+//	the worker outlives the kill            the supervisor says so and waits; one of them has hung up on the worker's clients
 //	the supervisor crashes or falls silent  the worker starts a new supervisor, kills the old one, and exits
 //	the supervisor is killed                the kernel kills the worker
 //	both are paused                         nothing, because silence is counted in ticks and not by a clock

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -328,7 +329,48 @@ func TestStopThatComesAsTheWorkerDiesIsNotLost(t *testing.T) {
 	}
 }
 
-// Only the worker can hang up, and nothing warns it of this kill.
+// A tracer holds one thread just before it exits, and so before it lets go of the worker's files.
+func TestSupervisorHangsUpForAWorkerThatOutlivesAKillFromOutside(t *testing.T) {
+	p := newProgram(t).start()
+	p.must(os.WriteFile(p.stage+"/hang", nil, 0o600))
+	var text []byte
+	eventually(t, "the port", func() bool { text, _ = os.ReadFile(p.stage + "/address"); return bytes.HasSuffix(text, []byte("\n")) })
+	address := strings.TrimSpace(string(text))
+	worker, _ := p.worker(1)
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", worker))
+	thread := worker
+	for _, path := range threads {
+		if id, _ := strconv.Atoi(filepath.Base(path)); id != worker {
+			thread = id
+		}
+	}
+	handle, err := unix.PidfdOpen(thread, unix.PIDFD_THREAD)
+	if err != nil {
+		t.Skip("Linux is too old, or the worker was starved and has been replaced: ", err)
+	}
+	defer unix.Close(handle)
+	runtime.LockOSThread() // the thread is the tracer, and ends with the test
+	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(thread), 0, unix.PTRACE_O_TRACEEXIT, 0, 0); errno != 0 {
+		t.Skip("cannot trace: ", errno)
+	}
+	lent, err := unix.PidfdGetfd(handle, 0, 0)
+	if err != nil {
+		t.Skip("cannot borrow files: ", err)
+	}
+	unix.Close(lent)
+	client, err := net.Dial("tcp", address)
+	syscall.Kill(worker, syscall.SIGKILL)
+	if err != nil || len(p.workers()) > 1 {
+		t.Skip("the worker was starved, and has been replaced: ", err)
+	}
+	defer client.Close()
+	client.SetDeadline(time.Now().Add(time.Minute))
+	if _, err = client.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("the connection to the killed worker is open and silent")
+	}
+}
+
+// The child that keeps the sockets stands in for a thread that a Linux before 6.9 lets nobody borrow them from.
 func TestKnownBugAHungWorkerThatIsKilledFromOutsideLeavesSilentSockets(t *testing.T) {
 	p := newProgram(t).start()
 	p.must(os.WriteFile(p.stage+"/hang", nil, 0o600))

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"strconv"
 	"syscall"
 	"time"
 )
@@ -46,22 +45,6 @@ func watchSupervisor(stop chan<- os.Signal) {
 			replaceSupervisor()
 		}
 	}
-}
-
-// hangUp shuts every network socket, and then the one to the supervisor. A thread that waits for a disk
-// may outlive a kill, and until it ends the kernel keeps the sockets open, and even accepts connections.
-func hangUp() {
-	for range 2 { // the second time for what was accepted during the first
-		open, _ := os.ReadDir("/proc/self/fd")
-		for _, entry := range open {
-			socket, _ := strconv.Atoi(entry.Name())
-			domain, _ := syscall.GetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_DOMAIN)
-			if socket > workerCrashPipe && (domain == syscall.AF_INET || domain == syscall.AF_INET6) {
-				_ = syscall.Shutdown(socket, syscall.SHUT_RDWR) // it may have been closed meanwhile
-			}
-		}
-	}
-	_ = syscall.Shutdown(workerSocket, syscall.SHUT_RDWR) // the supervisor does not wait long for this
 }
 
 // isHeldUp reports that a process is stopped, traced or waiting for a disk,
