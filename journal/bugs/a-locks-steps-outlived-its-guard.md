@@ -15,5 +15,18 @@ now have a session of their own, so that nothing else is in that group. At a ter
 **Cost.** Without a terminal, a signal to the group of `keelhaul lock` no longer reaches the command directly. It gets SIGTERM from the guard, as before.
 
 **Still open.** A step that makes a group of its own is out of reach, and so is any step at a terminal if a script, a pipe or `timeout` comes before `keelhaul lock`:
-`TestKnownBugAStepInAnotherGroupOutlivesALockAndItsGuard`. A third process could be killed as well. Only a PID namespace or `ptrace` makes the kernel end
-every descendant, and without privileges both break `sudo` in the command.
+`TestKnownBugAStepInAnotherGroupOutlivesALockAndItsGuard`.
+
+**Why no fix is possible.** Every process of ours can be killed at once, a third guard too. So only the kernel can end the steps, and it has few ways to act on a death:
+
+| way | why not |
+| --- | --- |
+| a signal at the parent's death | A fork clears it, so it reaches only the command. |
+| a signal when a pipe closes | It reaches one process or one group. This is the fix above. |
+| a filter that forbids `setsid` and `setpgid` | It breaks shells and `timeout`. Without privileges it also needs `no_new_privs`, under which a set-user-ID program ran as its caller when we tried. |
+| a PID namespace | Without privileges it was refused. Inside a user namespace it worked, and a set-user-ID program again ran as its caller. With privileges, the command would see other process IDs than the rest of the machine. |
+| `ptrace` with `PTRACE_O_EXITKILL` | Linux ignores set-user-ID under a tracer without privileges, and the command could not be debugged. |
+| a control group | Somebody must be alive to kill it. A service manager is, so run the lock as a service. |
+
+Each way that reaches every step breaks commands that work today, such as any with `sudo`. Nor could it reach a step that is run by `ssh` or `at`, or help if the
+machine is paused. The fencing token covers all of these.
