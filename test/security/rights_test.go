@@ -430,7 +430,9 @@ func (s *scene) stamps(t *testing.T) {
 	time.Sleep(time.Second) // for a reset to begin, if there were to be one
 	s.awaitServing()
 	for _, endpoint := range s.Endpoints() {
-		if status := cluster.ReadStatus(endpoint); status.Epoch != 1 || status.Resets > 0 {
+		if status := cluster.ReadStatus(endpoint); status.State == cluster.Silent && s.calm.Disturbed() {
+			t.Skip(endpoint, " has stalled")
+		} else if status.Epoch != 1 || status.Resets > 0 {
 			t.Errorf("%s: %+v", endpoint, status)
 		}
 	}
