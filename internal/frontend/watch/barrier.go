@@ -21,7 +21,7 @@ func (b *Broker) poll() {
 			continue
 		}
 		// If it fails, the next poll tries again.
-		_ = b.barrier(b.life, func(*v1.StatusResponse) {
+		_ = b.barrier(b.life, b.mutex.Lock, func(*v1.StatusResponse) {
 			for _, s := range due {
 				s.reportAt = time.Now().Add(progressInterval)
 				s.reportDue = true
@@ -60,10 +60,10 @@ func (b *Broker) survey(now time.Time) (silent bool, due []*Stream) {
 }
 
 // barrier brings the broker up to every write that was acknowledged before the
-// call, and then runs then under the mutex.
-func (b *Broker) barrier(ctx context.Context, then func(*v1.StatusResponse)) error {
+// call, and then runs then under the mutex, which lock takes.
+func (b *Broker) barrier(ctx context.Context, lock func(), then func(*v1.StatusResponse)) error {
 	b.listening.Store(true)
-	b.mutex.Lock()
+	lock()
 	epochBefore, indexBefore := b.epoch, b.index
 	b.mutex.Unlock()
 
@@ -75,7 +75,7 @@ func (b *Broker) barrier(ctx context.Context, then func(*v1.StatusResponse)) err
 	}
 	epoch, index := response.GetHeader().GetEpoch(), int64(response.GetHeader().GetIndex())
 
-	b.mutex.Lock()
+	lock()
 	defer b.mutex.Unlock()
 	if b.verify(); epoch < epochBefore || epoch == epochBefore && index < indexBefore {
 		// The group never goes back, so our own numbers were wrong.
@@ -83,7 +83,7 @@ func (b *Broker) barrier(ctx context.Context, then func(*v1.StatusResponse)) err
 	}
 	b.enter(epoch, index)
 	for b.verify() && epoch == b.epoch && b.index < index {
-		if b.watchers.empty() || !b.awaitFeed() {
+		if b.watchers.empty() || !b.awaitFeed(lock) {
 			b.skipTo(index)
 		}
 	}
@@ -92,13 +92,13 @@ func (b *Broker) barrier(ctx context.Context, then func(*v1.StatusResponse)) err
 }
 
 // awaitFeed releases the mutex for a moment, and reports whether the feed is alive.
-func (b *Broker) awaitFeed() bool {
+func (b *Broker) awaitFeed(lock func()) bool {
 	if b.advanced == nil {
 		b.advanced = make(chan struct{})
 	}
 	advanced := b.advanced
 	b.mutex.Unlock()
-	defer b.mutex.Lock()
+	defer lock()
 	select {
 	case <-advanced:
 		b.unseen[polling].Store(0) // waiting for a feed that is far behind counts as progress

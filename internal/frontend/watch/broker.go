@@ -66,6 +66,7 @@ type Broker struct {
 	feed      chan []byte
 	feedBytes atomic.Int64
 
+	lobbies [lobbies]lobby
 	// mutex guards the rest, and all of every Stream and watcher.
 	mutex sync.Mutex
 	// Every change up to index is either in the watchers' queues, or recorded as to be read from
@@ -92,6 +93,9 @@ func newBroker(source backend.Backend, decode func([]byte) (kv.Changes, error)) 
 	b.reader = reader{goroutine: catchingUp, wake: make(chan struct{}, 1)}
 	b.largeReader = reader{goroutine: readingLarge, wake: make(chan struct{}, 1)}
 	b.watchers, b.shares = new(registry), map[client]*share{}
+	for i := range b.lobbies {
+		b.lobbies[i] = make(lobby, placesAtMutex)
+	}
 	b.life, b.stop = context.WithCancelCause(context.Background())
 	b.outage.ready, b.outage.life = source.Ready, b.life
 	b.outage.end()

@@ -68,7 +68,7 @@ func (s *Stream) Next() ([]Response, error) {
 }
 
 func (s *Stream) take() (b batch, room bool) {
-	s.broker.mutex.Lock()
+	s.lock()
 	defer s.broker.mutex.Unlock()
 	s.broker.verify()
 	_, listed := s.broker.streams[s]
@@ -112,7 +112,7 @@ func (s *Stream) take() (b batch, room bool) {
 
 // spillIfLong is for a queue that may never fit, since slow readers can hold the room for as long as they like.
 func (s *Stream) spillIfLong() {
-	s.broker.mutex.Lock()
+	s.lock()
 	defer s.broker.mutex.Unlock()
 	if s.broker.verify(); s.bulk > replayBytes {
 		s.spill(s.broker.index + 1)

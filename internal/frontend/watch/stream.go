@@ -101,6 +101,7 @@ type Stream struct {
 	broker *Broker
 	caller *access.Caller
 	client client
+	lobby  lobby
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	wake   chan struct{}
@@ -152,8 +153,9 @@ func (b *Broker) Open(ctx context.Context) *Stream {
 		reportAt:   time.Now().Add(progressInterval),
 	}
 	s.client.name, s.client.limited = s.caller.Client()
+	s.lobby = b.lobbyOf(s.client)
 	s.ctx, s.cancel = b.WhileServing(ctx)
-	b.mutex.Lock()
+	s.lock()
 	defer b.mutex.Unlock()
 	b.streams[s] = struct{}{}
 	s.join()
@@ -163,7 +165,7 @@ func (b *Broker) Open(ctx context.Context) *Stream {
 // Close ends the stream and frees its watches.
 func (s *Stream) Close() {
 	s.cancel(nil)
-	s.broker.mutex.Lock()
+	s.lock()
 	defer s.broker.mutex.Unlock()
 	for _, w := range s.watchers {
 		s.remove(w)
@@ -186,7 +188,7 @@ func (s *Stream) Create(spec Spec) error {
 	}
 	// Copy the keys, so that they do not retain the request, which may be far larger.
 	spec.Key, spec.RangeEnd = bytes.Clone(spec.Key), bytes.Clone(spec.RangeEnd)
-	return s.broker.barrier(s.ctx, func(status *v1.StatusResponse) {
+	return s.barrier(func(status *v1.StatusResponse) {
 		s.require(spec.sum() == sum)
 		if reason := cmp.Or(denial, s.objection(&spec)); reason != nil {
 			s.notify(Response{Kind: Rejected, ID: NoID, Reason: reason})
@@ -239,7 +241,7 @@ func (s *Stream) Cancel(id int64) error {
 }
 
 func (s *Stream) withdraw(id int64) (found bool) {
-	s.broker.mutex.Lock()
+	s.lock()
 	defer s.broker.mutex.Unlock()
 	w, found := s.watchers[id]
 	if found {
@@ -253,16 +255,22 @@ func (s *Stream) withdraw(id int64) (found bool) {
 
 // Pass is for a request that asks for nothing. It waits for the group as other requests do.
 // Otherwise streams of them would keep every processor busy, and the consensus node waiting.
-func (s *Stream) Pass() error { return s.broker.barrier(s.ctx, func(*v1.StatusResponse) {}) }
+func (s *Stream) Pass() error { return s.barrier(func(*v1.StatusResponse) {}) }
 
 // RequestProgress waits for the broker to catch up with all acknowledged writes. Once every watch
 // has caught up too, Next returns Progress with NoID. As in etcd, there is no such response if the
 // stream has no watch, or has a watch that starts in the future.
 func (s *Stream) RequestProgress() error {
-	return s.broker.barrier(s.ctx, func(*v1.StatusResponse) {
+	return s.barrier(func(*v1.StatusResponse) {
 		s.progressAsked = true
 		s.signal()
 	})
+}
+
+// barrier counts as a request of the client's, so that a flood of them shuts out only its sender.
+func (s *Stream) barrier(then func(*v1.StatusResponse)) error {
+	s.caller.CountRequest(0)
+	return s.broker.barrier(s.ctx, s.lock, then)
 }
 
 func (s *Stream) reserveNotice() error {
