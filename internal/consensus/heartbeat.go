@@ -31,7 +31,8 @@ func (n *Node) sendHeartbeats(ticked bool) {
 		if seat == n.mark.promised().Seat {
 			heartbeat.Batches = n.outbox.takeForHub()
 		}
-		if p.status.Isolated && n.peers.live(env).Has(seat) {
+		// A peer whose echoes are late is cut off by a queue, and votes for it would keep that queue full.
+		if p.status.Isolated && n.peers.live(env).Has(seat) && p.delay <= relayDelay {
 			heartbeat.Relayed = n.peers.liveVotes(env)
 		}
 		env.send(1<<seat, &heartbeat)

@@ -37,6 +37,8 @@ const (
 	statusInterval = 4
 	// idleLinkDelay is the longest round trip on a link that has no queue.
 	idleLinkDelay = 2
+	// relayDelay is the longest round trip to an isolated peer that is still sent the votes of those it cannot hear.
+	relayDelay = oneSecond / 4
 )
 
 // Elections and resets.

@@ -49,6 +49,6 @@ Serving before the state is loaded would need no links. We did not build it: eve
 
 **Cost.** A replica with a slow disk receives up to its whole state at a start, and its peers read their shares for it. On links of 3.3 Mbit/s the attempt cut the replicas
 off from each other for about 7 s while they loaded. An independent tester of this fix found that one replica on a link of 2 Mbit/s stayed cut off for the rest of a run of 89 s,
-where it had served after 52. Heartbeats alone take 1.65 of those 2, so the queue that the loan leaves hardly drains. Not asking an overdue lender again did not cure that; at 2.3 Mbit/s it
-does not happen. The other eight serve 15 s sooner, so the fix stays. Rot under a borrowed chunk is found up to 30 s and one pass of the disk after the load, and no longer during it.
+where it had served after 52. That had [another cause](relayed-votes-kept-a-thin-link-full.md), which is mended.
+Rot under a borrowed chunk is found up to 30 s and one pass of the disk after the load, and no longer during it.
 No format changes: a request that names no root is a borrower's.

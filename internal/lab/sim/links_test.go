@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
@@ -197,5 +199,41 @@ func TestRefillLearnsHowLongALargeReplyTakes(t *testing.T) {
 		g.Demand(g.RunUntil(time.Duration(most)*perReply, g.agrees) && replies <= most, "%d replies were sent to refill a log of %d puts", replies, len(puts))
 		g.Heal()
 		g.Reads(puts...)
+	})
+}
+
+// A replica that hears no majority is sent the others' votes, which are several times the usual traffic. If it was
+// queues that cut the replica off, each peer whose queue had shrunk once filled it again with those votes, for good.
+func TestReplicaOnALinkThatHeartbeatsNearlyFillRecoversFromABurst(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		thin := g.Cast()[1]
+		// Each peer's connection has a queue, and an even share of the link.
+		var perByte time.Duration
+		var busy [protocol.MaxSeats]time.Duration
+		var carried [protocol.MaxSeats]int
+		g.network.thin = true
+		g.network.tamper = func(from, to *node, message protocol.Message) protocol.Message {
+			if to != thin {
+				return message
+			}
+			p := packet{from: from.seat, to: to.seat, bytes: protocol.Encode(nil, message)}
+			carried[p.from] += len(p.bytes)
+			busy[p.from] = max(busy[p.from], g.now) + time.Duration(len(p.bytes))*perByte
+			g.after(busy[p.from]-g.now, func() { g.enclose(p).happen(g.Group) })
+			return nil
+		}
+		g.Run(time.Second)
+		clear(carried[:])
+		g.Run(time.Second)
+		perByte = time.Second * 5 / 6 / time.Duration(slices.Max(carried[:]))
+		for _, n := range g.Cast() {
+			busy[n.seat] = g.now + g.between(time.Second, 2*time.Second)
+		}
+		g.Demand(g.RunUntil(3*time.Second, func() bool { return thin.view().State == consensus.StateIsolated }), "the burst does not cut it off")
+		g.Run(20 * time.Second)
+		queue := func() time.Duration { return slices.Max(busy[:]) - g.now }
+		troubled := func() bool { return thin.view().State != consensus.StateServing || queue() > time.Second/4 }
+		g.Demand(!g.RunUntil(2*time.Second, troubled), "it is %s, behind a queue of %v", thin.view().State, queue())
+		g.Heal()
 	})
 }
