@@ -112,7 +112,11 @@ func (l *leadership) orderCheckpoint(env *environment, peers *peerTable, held *c
 	case busy.Count() >= env.majority() || !state.majorityApplied(env, peers, e.Saving): // the checkpoint is on its way
 		l.sinceOrder = 0
 	default:
-		due = l.sinceOrder > progressTimeout && (busy == 0 || l.sinceOrder > saveTimeout)
+		// If no majority can save without a slow replica, a new order would only make that replica begin
+		// again. It would also restart the backlog, which is what holds the writes back for it.
+		saved := peers.where(env, func(_ Seat, p *peer) bool { return p.status.Saved.Position == e.Saving })
+		needed := (present&^busy).Count() < env.majority() && (busy|saved).Count() >= env.majority()
+		due = l.sinceOrder > progressTimeout && (busy == 0 || !needed && l.sinceOrder > saveTimeout || l.sinceOrder >= maxTicks)
 	}
 	if due {
 		e.Saving, e.Weight, l.sinceOrder = e.Position, 0, 0

@@ -102,7 +102,8 @@ const (
 	refeedInterval = 16
 	// saveStartTimeout is how long the checkpointer may take to report a save that has been ordered.
 	saveStartTimeout = 8
-	// saveTimeout is how long a leader waits for a checkpoint that only a minority is still writing.
+	// saveTimeout is how long a leader waits for a checkpoint that only a minority is still writing,
+	// unless no majority can have it without them. Then it waits for maxTicks.
 	saveTimeout = 10 * oneSecond
 	// stragglerGrace is how long the log is kept for replicas that lack the newest checkpoint.
 	stragglerGrace = 5 * oneSecond

@@ -112,7 +112,9 @@ type node struct {
 	clockOffset  protocol.Time
 	tickInterval time.Duration
 	diskDelay    time.Duration
-	toil         toil
+	// saveDelay is added to it for the checkpointer.
+	saveDelay time.Duration
+	toil      toil
 	// state and trouble are the last state and the last error that the trace reported.
 	state   consensus.State
 	trouble string
@@ -260,6 +262,9 @@ func (n *node) wake(actor replica.Address) {
 	delay := 300 * time.Microsecond
 	if actor == replica.LogWriter || actor == replica.Checkpointer {
 		delay = n.diskDelay
+	}
+	if actor == replica.Checkpointer {
+		delay += n.saveDelay
 	}
 	n.scheduled[actor] = true
 	n.group.schedule(n.group.between(0, delay), n.turns[actor])

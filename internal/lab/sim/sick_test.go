@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -305,5 +306,47 @@ func TestReplicaWhoseLogTakesNothingMoreTakesNoRequests(t *testing.T) {
 		}
 		g.ConvergesWithin(bound)
 		g.Demand(g.RunUntil(time.Second, willing), "with room again it takes no requests")
+	})
+}
+
+// WriteBesideSlowSaves scatters puts over a state that one replica takes over 10 s to save. It returns the longest log
+// that this replica has had, in units of the log between two checkpoints.
+func (g *stage) WriteBesideSlowSaves(leader, slow *node) (longest int) {
+	const count, between = 600, 40
+	g.PutMany(count)
+	slow.saveDelay = time.Second
+	for end := g.now + time.Minute; g.now < end; g.Run(protocol.TickInterval) {
+		g.put(leader, fmt.Sprintf("many/%04d", g.random.IntN(count)))
+		longest = max(longest, slow.view().Log/between)
+	}
+	slow.saveDelay = 0
+	return longest
+}
+
+// longestLog is what the leader allows before a checkpoint's order and after it, with some to spare.
+const longestLog = 2*12 + 4
+
+// Each repeated order made the slow replica begin again, and lifted the leader's limit on the log.
+func TestLogStaysShortIfAMajorityNeedsAReplicaThatSavesSlowly(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
+		g.ConvergesWithin(bound)
+		cast := g.Cast()
+		g.CutOff(cast[2])
+		longest := g.WriteBesideSlowSaves(cast[0], cast[1])
+		base := g.Mark(cast[0]).Head.Base.Position
+		g.Demand(longest <= longestLog && base > 1000, "the log grew to %d times the usual, and the last checkpoint is at %d", longest, base)
+		g.Heal()
+	})
+}
+
+// The others name their checkpoints without it, and each new order replaces the save that it has not finished.
+func TestKnownBugAReplicaThatSavesTooSlowlyNeverTrimsItsLog(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
+		g.ConvergesWithin(bound)
+		cast := g.Cast()
+		longest := g.WriteBesideSlowSaves(cast[0], cast[1])
+		g.Should(longest <= longestLog, "its log grew to %d times the usual", longest)
 	})
 }
