@@ -4,6 +4,10 @@ import sys
 import unittest
 
 from etcd3gw.client import Etcd3Client
+from etcd3gw.exceptions import Etcd3Exception
+
+# Its errors would not show what the server said, which tells a call without an answer from a wrong one.
+Etcd3Exception.__str__ = lambda error: f"{error.args} {error.detail_text}"
 
 # Its default path, /v3alpha/, has been gone from etcd since 3.4.
 clients = [Etcd3Client(*endpoint.split(":"), api_path="/v3/") for endpoint in sys.argv[1:]]
