@@ -431,6 +431,9 @@ func TestAstrayLeaderOrdersAgainACheckpointThatCameToNothing(t *testing.T) {
 			}
 		}
 		g.Run(3 * time.Second)
+		if !lost && g.leader() != cast[0] { // it made way first, and its successor's wait began anew
+			g.Run(3 * time.Second)
+		}
 		g.Demand(lost, "no checkpoint was ordered")
 		g.ConvergesWithin(bound)
 		g.KeptItsEpoch()

@@ -63,7 +63,12 @@ func TestCheckpointThatNobodyCanLoadCountsAsLost(t *testing.T) {
 						value, _ := s.Get(key)
 						s.Put(key, value)
 						held := field(s, "run", "chunks").Index(int(field(s, "run", "newest").Uint()))
-						field(held.Addr().Interface(), f.bound).Bytes()[len("kfeeder/")] = f.digit
+						digit := &field(held.Addr().Interface(), f.bound).Bytes()[len("kfeeder/")]
+						if *digit == f.digit { // the chunk begins there already
+							*digit--
+						} else {
+							*digit = f.digit
+						}
 					})
 				})
 				// The scrubber is held at the first chunk until the flip is in every checkpoint.

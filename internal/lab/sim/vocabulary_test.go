@@ -218,6 +218,12 @@ func (g *stage) CorruptPuts(n *node, puts ...*operation) {
 // Edit is told the replica's place among the nodes.
 func (g *stage) ForgeState(nodes []*node, edit func(i int, s *merkle.Store)) {
 	g.ConvergesWithin(time.Second)
+	// An entry that is on its way would be the next for only some.
+	g.Demand(g.RunUntil(time.Second, func() bool {
+		return !slices.ContainsFunc(nodes, func(n *node) bool {
+			return n.view().Applied.Position != n.view().Tip || n.view().Tip != nodes[0].view().Tip
+		})
+	}), "the replicas never rest")
 	spared := ^seatsOf(nodes...)
 	g.onMail = func(n *node, mail any) {
 		if _, ok := mail.(protocol.Apply); !ok || spared.Has(n.seat) {
