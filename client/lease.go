@@ -23,8 +23,8 @@ type Lease struct {
 	// until is how long the lease is sure to last.
 	until          time.Time
 	renewal, lapse *time.Timer
-	// guard, if set, is what a lock's holder must check in each new epoch: a
-	// reset can lose the lock's key and spare its lease.
+	// guard, if set, is what a lock's holder checks after each renewal: a reset or
+	// a deletion can take the lock's key and spare its lease.
 	guard      *Condition
 	guardEpoch uint64
 }
@@ -108,17 +108,23 @@ func (l *Lease) renew() {
 		l.mutex.Lock()
 		guard, guardEpoch := l.guard, l.guardEpoch
 		l.mutex.Unlock()
-		if err != nil || guard == nil || renewed.Stamp.Epoch <= guardEpoch {
+		// Only in a new epoch does the renewal wait for the check, which a busy group may refuse.
+		waits := err == nil && guard != nil && renewed.Stamp.Epoch > guardEpoch
+		if !waits {
 			l.renewed(asked, err)
+		}
+		if err != nil || guard == nil {
 			return
 		}
 		l.client.Go(l.ctx, If(*guard), func(checked Result, err error) {
-			if err == nil && checked.Succeeded {
+			if err == nil && !checked.Succeeded {
+				l.end(fmt.Errorf("%w: the lock's key is gone in epoch %d", ErrLeaseLapsed, checked.Stamp.Epoch))
+			} else if err == nil && waits {
 				l.guardWith(*guard, checked.Stamp.Epoch)
-			} else if err == nil {
-				l.end(fmt.Errorf("%w: the lock was lost in epoch %d", ErrLeaseLapsed, checked.Stamp.Epoch))
 			}
-			l.renewed(asked, err)
+			if waits {
+				l.renewed(asked, err)
+			}
 		})
 	})
 }

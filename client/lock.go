@@ -55,7 +55,8 @@ func (l *Lock) Held() Condition { return Created(Key(l.key), Equal, l.token) }
 // Until is how long the lock is sure to last; see [Lease.Until].
 func (l *Lock) Until() time.Time { return l.lease.Until() }
 
-// Context ends when the lock may have been lost; see [Lease.Context].
+// Context ends when the lock may have been lost; see [Lease.Context]. If another client deletes
+// the lock's key, it ends just after the next renewal.
 func (l *Lock) Context() context.Context { return l.lease.Context() }
 
 // Done is short for Context().Done().

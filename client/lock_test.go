@@ -235,3 +235,14 @@ func TestARevocationThatANewEpochOvertakesHasAnUnknownOutcome(t *testing.T) {
 		t.Error("the lease lives, and its revocation gives", err)
 	}
 }
+
+func TestALockEndsIfItsKeyIsDeleted(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g)
+		held := lock(t, c, LockOptions{TTL: 3 * time.Second})
+		do(t, c, Delete(held.key))
+		if time.Sleep(1500 * time.Millisecond); !errors.Is(held.Err(), ErrLeaseLapsed) {
+			t.Error("after a renewal the lock says", held.Err())
+		}
+	})
+}
