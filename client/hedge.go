@@ -153,10 +153,13 @@ func (c *Client) scout(now time.Time) {
 	}
 	scout := h.scout
 	if scout == nil {
-		if scout = c.overdue(now); scout == nil {
+		if scout = c.overdue(now, true); scout == nil {
 			return
 		}
 		h.gap = h.patience(now)
+	} else if scout.refused {
+		// Its copies may all be refused too, and then it would never show that home is at fault.
+		scout = cmp.Or(c.overdue(now, false), scout)
 	}
 	if slices.ContainsFunc(scout.attempts, func(a *attempt) bool { return a.awaitsLink(now) }) {
 		c.closeRivals(scout, now)
@@ -245,10 +248,10 @@ func (c *Client) closeRivals(scout *call, now time.Time) {
 
 // overdue returns the newest call whose latest attempt is late, if any is. On a
 // slow replica an older one is about to be answered, and no copy could outrun it.
-func (c *Client) overdue(now time.Time) *call {
+func (c *Client) overdue(now time.Time, evenRefused bool) *call {
 	patience := c.hedge.patience(now)
 	for call := c.calls.newest; call != nil; call = call.older {
-		if len(call.attempts) == 0 {
+		if len(call.attempts) == 0 || call.refused && !evenRefused {
 			continue
 		}
 		latest := call.attempts[len(call.attempts)-1]

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
@@ -244,5 +245,30 @@ func TestALockEndsIfItsKeyIsDeleted(t *testing.T) {
 		if time.Sleep(1500 * time.Millisecond); !errors.Is(held.Err(), ErrLeaseLapsed) {
 			t.Error("after a renewal the lock says", held.Err())
 		}
+	})
+}
+
+// overBudget refuses large requests, as a group does those of a name that is in debt.
+type overBudget struct{ backend.Backend }
+
+func (b overBudget) Submit(request backend.Request, done func(backend.Reply, error)) {
+	if len(request.Wrapped) > 1<<10 {
+		done(backend.Reply{Wrapped: pb.WrapResponse(&pb.Response{Error: pb.Error_ERROR_BUSY}, request.Wrapped)}, nil)
+	} else {
+		b.Backend.Submit(request, done)
+	}
+}
+
+func TestALockOutlivesASilentHomeWhileAnotherCallIsRefused(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g)
+		held := lock(t, c, LockOptions{TTL: 6 * time.Second})
+		g.Set(faults{Instead: overBudget{g.Backend}})
+		ranked(c, g)[0].Set(faults{Paused: true})
+		start(t.Context(), c, Put("k", make([]byte, 8<<10)), 1)
+		if time.Sleep(9 * time.Second); held.Err() != nil {
+			t.Error(held.Err())
+		}
+		g.Set(faults{})
 	})
 }
