@@ -16,6 +16,11 @@ type request struct {
 	// inSession says that a session will keep the response.
 	inSession bool
 
+	// In a replay, unsureChanges counts the deletions of keys that may not have been there, and
+	// padding is how much longer the response may have been: see salvage.go.
+	unsureChanges int
+	padding       int64
+
 	// See ration.go.
 	workBefore, maxWork int64
 
@@ -98,7 +103,8 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 		m.requireRoom(0, 0)
 	}
 	m.requireMemorable(r, response)
-	if m.failed() && m.request.failure != pb.Error_ERROR_LEASE_NOT_FOUND {
+	mayHaveChangedNothing := m.request.unsureChanges > 0 && m.request.unsureChanges == len(m.request.pending)
+	if m.failed() && m.request.failure != pb.Error_ERROR_LEASE_NOT_FOUND || mayHaveChangedNothing {
 		m.requireExact()
 	}
 	if m.guessed() {

@@ -51,7 +51,9 @@ func (m *Machine) savePage() {
 	if len(m.page.items) == 0 {
 		return
 	}
+	guesses := m.store.Guesses()
 	m.store.Put(m.key(pages, nil, m.page.last.revision, m.page.last.step), m.page.items)
+	m.excuse(guesses, 1)
 	m.meta.historyBytes += pageCost(m.page.items)
 	m.page.items = m.page.items[:0]
 }
@@ -103,6 +105,7 @@ func (m *Machine) trimHistory() {
 	}
 	var last []byte
 	var deletions []historyItem
+	guesses := m.store.Guesses()
 	m.scan(pages.all(), func(key, items []byte) bool {
 		revision := lastNumber(key[:max(len(key)-8, 0)])
 		excess := m.meta.historyBytes > m.settings().HistoryBytes && revision < m.meta.index
@@ -123,6 +126,10 @@ func (m *Machine) trimHistory() {
 	})
 	if last != nil {
 		m.drop(span{pages.all().from, append(bytes.Clone(last), 0)})
+	}
+	if m.excuse(guesses, int64(m.store.Guesses()-guesses)); m.approximate() { // it needs the tombstones: see traces.go
+		m.store.Charge(int64(len(deletions)) * 4 * tombstoneWork)
+		return
 	}
 	for _, n := range deletions {
 		key := m.key(tombstones, n.key)

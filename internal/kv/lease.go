@@ -160,24 +160,38 @@ func (m *Machine) removeAttached(id int64) (finished bool) {
 	var size int64
 	m.scan(attached, func(stored, _ []byte) bool {
 		key := bytes.TrimPrefix(stored, attached.from)
+		guesses := m.store.Guesses()
 		size += changeSize(key, m.current(key).encoded, nil)
+		m.excuse(guesses, 1)
 		return size < m.roomForChanges() && m.requestWork() < m.request.maxWork/4
 	})
 	m.expectChanges(min(size, m.roomForChanges()))
 	for stored := range m.keysOf(attached, nil) {
 		key := bytes.TrimPrefix(stored, attached.from)
+		guesses := m.store.Guesses()
 		found := m.current(key)
+		lost := m.touchedLoss(guesses)
+		if lost {
+			found = m.latest(key)
+		}
 		full := changeSize(key, found.encoded, nil) > m.roomForChanges()
 		if m.requestWork() > m.request.maxWork || full {
-			m.workDecided = m.workDecided || !full
+			m.workDecided = m.workDecided || !full || m.approximate()
 			if len(m.request.pending) > 0 || full {
 				return false
 			}
 		}
-		if found.live() && found.lease == id {
+		switch {
+		case found.live() && found.lease == id:
 			m.remove(key, found)
-		} else {
+		case lost && found.hasNoValue(): // nothing has changed it since it was attached
+			m.remove(key, found)
+			m.store.Delete(stored)
+		default:
 			m.store.Delete(stored) // a stale attachment, which would otherwise come first in every slice
+		}
+		if m.touchedLoss(guesses) {
+			m.passOver(guesses, key, &found, use{replaces: true})
 		}
 	}
 	return true

@@ -19,7 +19,8 @@
 //	changes.go                      what an entry did, for watchers
 //	lease.go, timers.go, cohorts.go leases, and how a majority times them out
 //	session.go, evict.go            applying a retried write once
-//	reset.go, repair.go             opening an epoch, on a state that may have gaps; salvage.go comes before it
+//	reset.go, repair.go             opening an epoch, on a state that may have gaps
+//	salvage.go, traces.go           replaying the log on such a state first
 //	backup.go, restore.go           the whole state, a page at a time
 //	owner.go, accounts.go           clients with limited rights, and their shares of the state
 //	writable.go                     the keys that they may delete with a lease
@@ -173,9 +174,7 @@ func (m *Machine) apply(batches []Batch, keepSeat int, queued bool) (outcome Out
 	}
 	outcome.BackupEpoch = m.backupEpoch()
 	outcome.NeedsReset = m.restoreEnded() || m.guessed()
-	if m.guessed() {
-		m.stop()
-	}
+	m.saveReplay()
 	return m.finish(outcome)
 }
 

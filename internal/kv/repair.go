@@ -47,7 +47,7 @@ func (m *Machine) repairRecords() (dropped []merkle.Range) {
 	}
 	doubtful := m.keysOf(records.all(), func(key, encoded []byte) bool {
 		r := decodeRecord(encoded)
-		if r.version > 0 && len(key) > 1 && r.lease == 0 && inOrder(&r) {
+		if r.version > 0 && len(key) > 1 && r.lease == 0 && inOrder(&r) && !r.isTrace() {
 			count(key[1:], &r)
 			return false
 		}
@@ -59,8 +59,8 @@ func (m *Machine) repairRecords() (dropped []merkle.Range) {
 			dropped = append(dropped, m.discard(key))
 			continue
 		}
-		if _, found := m.lease(r.lease); r.lease != 0 && !found {
-			// The key's lease is gone. If the key stayed, it could be a lock that never expires.
+		if _, found := m.lease(r.lease); r.lease != 0 && !found || r.isTrace() {
+			// The key's lease is gone, or its value. If the key stayed, it could be a lock that never expires.
 			m.store.Delete(key)
 			continue
 		}

@@ -95,14 +95,20 @@ func TestResetRepairsWhatLossBroke(t *testing.T) {
 
 // reload takes the store through a checkpoint, of which some chunks may be lost.
 func (r rig) reload(lose func() bool) rig {
+	return r.reloadWithout(func([]byte) bool { return lose() })
+}
+
+func (r rig) reloadWithout(lose func(chunk []byte) bool) rig {
 	pieces, snapshot := map[checksum.Hash][]byte{}, r.store.Snapshot()
 	defer snapshot.Close()
 	var save func(height int, number uint32, hash checksum.Hash)
 	save = func(height int, number uint32, hash checksum.Hash) {
-		if hash == (checksum.Hash{}) || height == 0 && lose() {
+		if hash == (checksum.Hash{}) {
 			return
 		}
-		pieces[hash], _ = snapshot.AppendBlob(nil, height, number, hash)
+		if pieces[hash], _ = snapshot.AppendBlob(nil, height, number, hash); height == 0 && lose(pieces[hash]) {
+			delete(pieces, hash)
+		}
 		for i := 0; height > 0 && i < merkle.Fanout; i++ {
 			save(height-1, number*merkle.Fanout+uint32(i), merkle.Child(pieces[hash], i))
 		}

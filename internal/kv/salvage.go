@@ -2,39 +2,44 @@ package kv
 
 import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 
-// After a salvage, the old log is replayed on a state that has lost some ranges of keys. The replay
-// is exact until a request touches a lost range. From there a transaction's comparison may go the
-// other way, which renumbers every later revision, and so changes comparisons on keys that were
-// never lost. So the replay stops at that request, which is rolled back, and the reset announces
-// the true state that the replay had reached.
+// After a salvage, the old log is replayed on a state that has lost some ranges of keys. A request that
+// turns on a lost key may go the other way, which renumbers every later revision, and so changes comparisons
+// on keys that were never lost. So the replay stops at the first request of which it cannot tell what it wrote,
+// and whether it took a revision. That is rolled back, and the reset announces the true state that the replay had reached.
 //
-// A blind put is the exception, since it takes one revision whatever it replaces. The replay passes it, as
-// if it created the key. But the size of what it replaced is unknown, so from then on the replay is
+// It can tell if the request does the same whatever it finds, as a blind put does, or if enough is
+// known of the key; see traces.go. But the size of the lost record is unknown, so from then on the replay is
 // approximate: it still gives each request its true outcome, and stops at one that may depend on the difference.
 // Its responses and events may be wrong, so nobody gets them.
 //
 //	what is inexact            how it errs                   the replay stops at
 //	the quota, the accounts    too full                      a request that fails
-//	a lease's keys             too many                      the same; or at the key, which is in a lost range
+//	a lease's keys             too many                      the same
 //	work, bytes of an entry    charged for the worst case    a limit that decides anything
+//	the bytes of sessions      padded for the worst case     a session that may be near a limit
 //	what history has trimmed   either way                    a request that names a revision
 //	the hash of the results    wrong                         a grant that draws an id from it
 
 // largestRecord is more than a key and its record can take. recordSlack is more than two records
-// of the same value can differ by.
-const largestRecord, recordSlack = MaxRequestBytes + 4<<10, 64
+// of the same value can differ by, and headBytes is more than a record has beside its value.
+const largestRecord, recordSlack, headBytes = MaxRequestBytes + 4<<10, 64, 256
 
 // replay is what the current call knows of that.
 type replay struct {
+	// on is set while an entry is applied to a store that has lost ranges.
+	on bool
 	// guesses is the store's count, apart from those that do not matter.
 	guesses uint64
-	// unknownBytes bounds what blind puts have replaced in lost ranges. It is zero while the replay is exact.
-	unknownBytes int64
 	// doubted is set by a request whose outcome an approximate replay cannot tell.
 	doubted bool
+
+	// unknownBytes bounds what writes have replaced in lost ranges. It is zero while the replay is exact.
+	unknownBytes int64
+	// largest bounds a lost record, and untraced is how many lost keys have left no trace.
+	largest, untraced int64
 }
 
-// These rows exist until the reset: from when the replay stops, and from when it is approximate.
+// These rows exist until the reset: from when the replay stops, and from when it begins.
 func (m *Machine) stoppedKey() []byte { return m.key(metadata, []byte("stopped")) }
 func (m *Machine) unknownKey() []byte { return m.key(metadata, []byte("unknown")) }
 
@@ -51,13 +56,26 @@ func (m *Machine) resumeReplay() bool {
 		return true
 	}
 	row, _ := m.store.Get(m.unknownKey())
-	in := reader{rest: row}
-	m.replay.unknownBytes = min(max(in.number(), 0), 1<<50)
-	_, stopped := m.store.Get(m.stoppedKey())
-	return !stopped && !m.guessed()
+	in, r := reader{rest: row}, &m.replay
+	r.on, r.unknownBytes, r.largest, r.untraced = true, min(max(in.number(), 0), 1<<50), min(max(in.number(), 0), largestRecord), in.number()
+	if _, stopped := m.store.Get(m.stoppedKey()); stopped || m.guessed() {
+		return false
+	}
+	if r.largest == 0 {
+		m.traceLostKeys()
+	}
+	return true
 }
 
-func (m *Machine) stop() { m.store.Put(m.stoppedKey(), nil) }
+// saveReplay leaves what the next entry must know.
+func (m *Machine) saveReplay() {
+	if r := &m.replay; r.on {
+		m.store.Put(m.unknownKey(), appendNumbers(nil, r.unknownBytes, r.largest, r.untraced))
+	}
+	if m.guessed() {
+		m.store.Put(m.stoppedKey(), nil)
+	}
+}
 
 func (m *Machine) approximate() bool { return m.replay.unknownBytes > 0 }
 
@@ -69,36 +87,62 @@ func (m *Machine) requireExact() {
 	}
 }
 
-// passIfBlind is for a put that has touched lost ranges since the store's count was at guesses.
-// known says that an earlier put had left the record that this one replaced. A put that
-// keeps its key's value or lease has failed otherwise.
-func (m *Machine) passIfBlind(r *pb.PutRequest, guesses uint64, known bool) {
-	// The size of a response that a session keeps decides whether the session takes later writes.
-	if r.PrevKv && m.request.inSession {
-		return
+// touchedLoss reports whether a replay has touched lost ranges since the store's count was at guesses.
+func (m *Machine) touchedLoss(guesses uint64) bool {
+	return m.replay.on && m.store.Guesses() != guesses
+}
+
+// excuse takes those accesses for harmless. It charges for so many chunks, each of which may have had a large record.
+func (m *Machine) excuse(guesses uint64, chunks int64) {
+	if m.touchedLoss(guesses) {
+		m.replay.guesses += m.store.Guesses() - guesses
+		m.replay.unknownBytes = max(m.replay.unknownBytes, 1)
+		m.store.Charge(chunks * largestRecord / 128)
 	}
-	unknown := int64(largestRecord)
-	if known {
-		unknown = recordSlack
+}
+
+// use is what an operation does with the record that it finds.
+type use struct{ replaces, returns bool }
+
+// passOver excuses an operation on one key that has had its true outcome. It charges for the
+// worst that the key's record may have been, and stops the replay if a limit may then have decided.
+func (m *Machine) passOver(guesses uint64, key []byte, found *record, u use) {
+	m.excuse(guesses, 1)
+	unknown := int64(recordSlack)
+	if found.hasNoValue() {
+		unknown = m.replay.largest + int64(len(key))
 	}
-	m.store.Charge((largestRecord + 4*unknown) / 128) // the chunk may have had a large neighbour too
-	m.spentBytes += unknown
-	m.request.changeBytes += unknown
-	if m.request.room -= unknown / responseWeight; m.roomForChanges() < 0 {
-		m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
-	}
-	if r.PrevKv {
+	if u.replaces {
+		m.store.Charge(4 * unknown / 128)
 		m.spentBytes += unknown
+		m.replay.unknownBytes += unknown
+		m.request.changeBytes += unknown
+		m.request.room -= unknown / responseWeight
+	}
+	if u.returns {
+		m.spentBytes += unknown
+		m.request.padding += unknown
 		m.reserve(int(unknown))
+		m.store.Charge(unknown / copiedBytesPerWork)
 		m.chargeResponse(int(unknown))
 	}
-	m.replay.unknownBytes += unknown
-	m.replay.guesses += m.store.Guesses() - guesses
-	m.store.Put(m.unknownKey(), appendNumbers(nil, m.replay.unknownBytes))
+	// A session counts its large responses in another way.
+	if !m.withinLimit() || m.rationing || m.roomForChanges() < 0 || m.request.inSession && m.request.padding > smallResponseBytes {
+		m.requireExact()
+	}
+}
+
+// requireRoomySessions stops an approximate replay if a limit on the bytes of sessions may decide anything.
+// While half of those bytes are free, no session is evicted for them, and only a large one is full.
+func (m *Machine) requireRoomySessions() {
+	own, half := m.withMargin(m.session.bytes()), m.limits.SessionBytes/2
+	if m.approximate() && (own > half/sessionShare || own+m.withMargin(m.meta.sessionBytes) > half) {
+		m.replay.doubted = true
+	}
 }
 
 // withMargin doubles a count of bytes in an approximate replay, in which a put may find a tombstone
-// more or less than it first did.
+// more or less than it first did, and a response may count a key less.
 func (m *Machine) withMargin(bytes int64) int64 {
 	if m.approximate() {
 		return 2 * bytes

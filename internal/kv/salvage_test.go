@@ -159,7 +159,7 @@ func TestApproximateReplayStopsAtWhatDependsOnTheLostValue(t *testing.T) {
 		"the history": {Limits{HistoryBytes: 9000}, txn(getAt("other", "", 300), put("other", "")), true},
 		"the share":   {Limits{ShareBytes: 5000}, put("other", large), true},
 		"a lease id":  {Limits{}, grant(0, 60), true},
-		"a session":   {Limits{}, remembered, true},
+		"a session":   {Limits{SessionBytes: 1000}, remembered, true},
 	} {
 		_, r := withALostKey(t, c.limits)
 		if r.Apply([]Batch{batchOf(&pb.SessionOpenRequest{}, put("key150", ""))}, -1).NeedsReset {
@@ -171,10 +171,10 @@ func TestApproximateReplayStopsAtWhatDependsOnTheLostValue(t *testing.T) {
 	}
 }
 
-// The log does not say which way a request went, so the revisions of all that follow are unknown.
-func TestKnownBugAWriteThatReadsALostChunkCostsLaterWritesToOtherKeys(t *testing.T) {
+// Whether the add was refused depends on the lost value alone, and so do the revisions of all that follow.
+func TestKnownBugAWriteThatTurnsOnALostValueCostsLaterWritesToOtherKeys(t *testing.T) {
 	_, r := withALostKey(t, Limits{})
-	r.Apply([]Batch{batchOf(del("key150", ""), put("elsewhere", "v"))}, -1)
+	r.Apply([]Batch{batchOf(add("key150", 1), put("elsewhere", "v"))}, -1)
 	r.Reset(Reset{Epoch: 5, Index: 1000, Horizon: horizon})
 	var wrong error
 	if r.must(get("elsewhere", "")).GetRange().Count == 0 {

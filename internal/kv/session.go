@@ -94,6 +94,10 @@ func (m *Machine) applyOnce(buffer []byte, r *pb.Request, wrapped []byte) []byte
 				first = m.largeResponse(sequence)
 			}
 			if !pb.Answers(first, wrapped) {
+				if m.approximate() { // it may be padded
+					m.spentBytes += int64(len(first))
+					m.chargeResponse(len(first))
+				}
 				return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, wrapped)
 			}
 			m.chargeResponse(len(first))
@@ -101,14 +105,14 @@ func (m *Machine) applyOnce(buffer []byte, r *pb.Request, wrapped []byte) []byte
 		}
 	}
 	// The oldest write always runs, since the floor cannot rise without it.
-	if sequence > s.floor && m.sessionIsFull() {
+	if m.requireRoomySessions(); m.replay.doubted || sequence > s.floor && m.sessionIsFull() {
 		return m.appendError(buffer, pb.Error_ERROR_BUSY, wrapped)
 	}
 	start := len(buffer)
 	response := m.execute(r)
 	refused := response.Error == pb.Error_ERROR_BUSY
 	if buffer = m.appendResponse(buffer, response, wrapped); !refused {
-		m.keepResponse(sequence, buffer[start:])
+		m.keepResponse(sequence, append(buffer[start:], make([]byte, m.request.padding)...))
 	}
 	return buffer
 }
@@ -120,7 +124,7 @@ func (m *Machine) sessionIsFull() bool {
 
 // requireMemorable fails a write whose response its session could not keep.
 func (m *Machine) requireMemorable(r *pb.Request, response *pb.Response) {
-	if !m.failed() && needsSession(r) && int64(response.SizeVT()) > m.limits.SessionBytes/responseShare {
+	if !m.failed() && needsSession(r) && m.withMargin(int64(response.SizeVT()))+m.request.padding > m.limits.SessionBytes/responseShare {
 		m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
 	}
 }
@@ -247,7 +251,8 @@ func (m *Machine) saveSession() {
 	row = s.appendUnanswered(row)
 	m.store.Put(m.sessionKey(s.owner, s.id), row)
 	m.rowBuffer, s.loaded = row, false
-	m.spentBytes += int64(len(row))
+	m.spentBytes += m.withMargin(int64(len(row)))
+	m.requireRoomySessions()
 	if m.countSession(s.owner, s.opened, s.savedBytes, s.olderBytes+int64(len(row)-head)) {
 		m.evictOwnSessions(s.owner)
 	}

@@ -16,7 +16,9 @@ func (m *Machine) txn(r *pb.TxnRequest) *pb.TxnResponse {
 	if _, writes := countParts(r); writes > 2 {
 		// Deletions that overlap are counted twice, but no transaction changes more than rewriting every key would.
 		everything := 2*(m.meta.dataBytes+MaxRequestBytes) + changeOverhead*m.meta.keys
+		guesses := m.store.Guesses()
 		size := max(min(m.sizeOfChanges(r, response), everything, m.roomForChanges()), 0)
+		m.excuse(guesses, writes) // running makes the same accesses again
 		if m.spend(int(size / copiedBytesPerWork / 2)) {
 			m.expectChanges(size)
 		}
@@ -86,8 +88,11 @@ func (m *Machine) check(r *pb.TxnRequest, chosen *pb.TxnResponse) {
 		case *pb.Op_Put:
 			m.requireLease(op.Put.Lease)
 			if op.Put.IgnoreValue || op.Put.IgnoreLease {
+				guesses := m.store.Guesses()
 				if found := m.current(op.Put.Key); !found.live() {
 					m.fail(pb.Error_ERROR_KEY_NOT_FOUND)
+				} else {
+					m.excuse(guesses, 1) // as above
 				}
 			}
 		case *pb.Op_Txn:
@@ -104,7 +109,7 @@ func (m *Machine) run(r *pb.TxnRequest, response *pb.TxnResponse) {
 		result := response.Results[i]
 		switch op := op.Op.(type) {
 		case *pb.Op_Range:
-			result.Result = &pb.Result_Range{Range: m.rangeKeys(op.Range)}
+			result.Result = &pb.Result_Range{Range: m.rangeInTxn(op.Range)}
 		case *pb.Op_Put:
 			result.Result = &pb.Result_Put{Put: m.putWithKnownLease(op.Put)}
 		case *pb.Op_DeleteRange:
@@ -118,12 +123,28 @@ func (m *Machine) run(r *pb.TxnRequest, response *pb.TxnResponse) {
 	}
 }
 
+// rangeInTxn lets a replay pass a read of one lost key, on which only the response depends.
+func (m *Machine) rangeInTxn(r *pb.RangeRequest) *pb.RangeResponse {
+	guesses := m.store.Guesses()
+	response := m.rangeKeys(r)
+	if m.touchedLoss(guesses) && len(r.RangeEnd) == 0 && r.Revision <= 0 && r.MinCreateRevision|r.MaxCreateRevision == 0 {
+		found := m.latest(r.Key)
+		m.passOver(guesses, r.Key, &found, use{returns: true})
+	}
+	return response
+}
+
 func (m *Machine) holds(c *pb.Compare) bool {
-	holds, empty := true, true
+	holds, empty, guesses := true, true, m.store.Guesses()
 	m.eachCurrent(c.Key, c.RangeEnd, func(_ []byte, found record) bool {
 		holds, empty = holdsFor(c, &found), false
 		return holds
 	})
+	if m.touchedLoss(guesses) && len(c.RangeEnd) == 0 {
+		if found := m.latest(c.Key); m.decides(c, &found) {
+			m.passOver(guesses, c.Key, &found, use{})
+		}
+	}
 	if empty {
 		return c.Target != pb.CompareTarget_COMPARE_TARGET_VALUE && holdsFor(c, &record{})
 	}

@@ -32,13 +32,14 @@ func (m *Machine) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
 		response.PrevKv = m.export(r.Key, &before)
 	}
 	m.set(r.Key, before, value, lease)
-	if m.store.Guesses() != guesses {
-		m.passIfBlind(r, guesses, len(before.encoded) > 0)
+	if blind := !r.IgnoreValue && !r.IgnoreLease; m.touchedLoss(guesses) && (blind || m.knowsValue(&before)) {
+		m.passOver(guesses, r.Key, &before, use{replaces: true, returns: r.PrevKv})
 	}
 	return response
 }
 
 func (m *Machine) add(r *pb.AddRequest) *pb.AddResponse {
+	guesses := m.store.Guesses()
 	before := m.latest(r.Key)
 	var count int64
 	if before.live() {
@@ -56,6 +57,9 @@ func (m *Machine) add(r *pb.AddRequest) *pb.AddResponse {
 	}
 	var text [longestCounter]byte
 	m.set(r.Key, before, m.keep(strconv.AppendInt(text[:0], total, 10)), before.lease)
+	if m.touchedLoss(guesses) && m.knowsValue(&before) {
+		m.passOver(guesses, r.Key, &before, use{replaces: true})
+	}
 	return &pb.AddResponse{Value: total}
 }
 
@@ -70,6 +74,27 @@ func parseCounter(text []byte) (count int64, ok bool) {
 }
 
 func (m *Machine) deleteRange(r *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
+	if !m.replay.on || len(r.RangeEnd) > 0 {
+		return m.deleteKeys(r)
+	}
+	guesses := m.store.Guesses()
+	before := m.current(r.Key)
+	lost := m.touchedLoss(guesses)
+	if lost {
+		before = m.latest(r.Key)
+	}
+	response := m.deleteKeys(r)
+	if lost && !before.live() && !m.knowsValue(&before) {
+		m.remove(r.Key, before)
+		m.request.unsureChanges++
+	}
+	if m.touchedLoss(guesses) {
+		m.passOver(guesses, r.Key, &before, use{replaces: true, returns: r.PrevKv})
+	}
+	return response
+}
+
+func (m *Machine) deleteKeys(r *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
 	response := new(pb.DeleteRangeResponse)
 	// A first pass refuses what is too large while there is nothing to roll back.
 	var size int64

@@ -12,15 +12,8 @@ outcome does not depend on what it replaces.
 leases get their ids. `kv/salvage.go` lists these. Each either errs only towards a refusal, or stops the replay at the first request that uses it, and so does a refusal.
 The responses and events of those entries go to nobody.
 
-**What is left.** The replay still stops at a comparison, an add or a deletion in a lost range, and at a request that meets a limit on work. After a put into a
-lost range it also stops at a grant that draws an id, and at a request that fails or names a revision. A group whose clients compare and set will usually meet one soon.
-
-Nothing in the log says which way such a request went. Two checkpoints that differ only in the lost chunk give different revisions to all later writes, so those revisions cannot be
-recovered. We weighed two ways round that. To go on with a guess was tried before, and made 509 refused transactions take effect. To keep only the later puts, under
-new revisions, would make a state that never was: a setpoint without the transaction that it followed, or a put that had in fact been refused. So they are set aside for
-`keelhaul export`. Only a log that also records outcomes would mend this, and that has not been tried.
+The replay still stopped at every comparison, add or deletion in a lost range. That has [its own page](a-swap-of-a-lost-key-cost-all-later-writes.md).
 
 **Test.** `TestLostChunkCostsNoLaterPuts`, `TestApproximateReplayStopsAtWhatDependsOnTheLostValue`, and `TestReplayThatPassesBlindPutsGivesEveryRequestItsTrueOutcome`, which compares random replays with their originals.
-`TestKnownBugAWriteThatReadsALostChunkCostsLaterWritesToOtherKeys` shows what is left.
 
 **Cost.** A key in a range that the epoch names as lost can have a later create revision and a lower version than it had.

@@ -12,8 +12,8 @@ top node that cost all 40,001 keys. In a value it cost 3 keys, and all 500 later
 7 KiB, such as a bad sector. Both cases now lose nothing. Against heavier damage, such as a lost file, a save writes each node twice, far apart.
 A replica that fetched its checkpoint has one copy of each node until it next changes.
 
-Heavier damage to the last copy of a chunk still stops the replay at its first use. To go on would make up a history that never happened
-(`TestKnownBugAWriteThatReadsALostChunkCostsLaterWritesToOtherKeys`).
+Heavier damage to the last copy of a chunk can [still stop the replay](a-swap-of-a-lost-key-cost-all-later-writes.md). To go on would make up a history that never happened
+(`TestKnownBugAWriteThatTurnsOnALostValueCostsLaterWritesToOtherKeys`).
 
 **Test.** `TestALoneSurvivorMendsAFlippedBit`, `TestALoneSurvivorThatLosesAnyOneFileKeepsMostOfItsState` and `TestParityUndoesOneRunOfDamageInAFlush`.
 
