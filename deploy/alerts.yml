@@ -39,7 +39,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} holds writes that a new epoch may lack."
-          description: Save them with `keelhaul export`, and then delete the files in `superseded` of its data directory.
+          description: Save them with `keelhaul export` on every such replica, and then delete the files in `superseded` of its data directory.
 
       - alert: KeelhaulReplicaNotServing
         expr: up{job=~"keelhaul.*"} unless on (job, instance) keelhaul_serving == 1

@@ -38,7 +38,8 @@ checkpoint, and its log after that. This writes such a history as a backup, whic
 With --requests it prints the writes in the history's log instead, oldest first,
 each after its position. A history is named for its own epoch, and a write may be
 lost if "keelhaul epochs" names its position or an earlier one for ANY later epoch.
-The last writes of a log may never have been confirmed.
+The last writes of a log may never have been confirmed. So of several replicas'
+histories of one epoch, take the one whose backup names the highest ballot.
 
 Run it on the replica's machine, which may go on serving. A backup takes as much
 memory as the state. To delete a history, delete its file in the directory
@@ -101,6 +102,7 @@ func exportBackup(command *cobra.Command, files *replica.Config, history replica
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "saved %d keys and %d leases as of epoch %d, index %d\n", summary.Keys, summary.Leases, summary.Epoch, state.Index)
+	printRank(command.OutOrStdout(), state.Ballot)
 	if state.Position >= history.Position && state.Lost == nil {
 		return nil
 	}
@@ -114,6 +116,15 @@ func exportBackup(command *cobra.Command, files *replica.Config, history replica
 		command.PrintErrf("lacks: the writes after position %d, the first perhaps only in part; --requests prints those that are left\n", state.Position)
 	}
 	return errors.New("this copy of the history is damaged, so the backup is incomplete; another replica may have a better one")
+}
+
+// printRank says what tells the true history from a deposed leader's, which can have the higher index.
+func printRank(to io.Writer, ballot protocol.Ballot) {
+	if ballot == (protocol.Ballot{}) {
+		fmt.Fprintln(to, "it has no log, and so only writes that took effect; another replica may have more")
+		return
+	}
+	fmt.Fprintf(to, "its log ends in ballot %v; of one epoch's histories, take the highest ballot, and then the highest index\n", ballot)
 }
 
 func printRequests(to io.Writer, records []protocol.Record, asJSON bool) error {

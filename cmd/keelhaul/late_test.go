@@ -133,7 +133,9 @@ func TestLateSurvivorsExportABackupWithEveryKey(t *testing.T) {
 	if strings.HasSuffix(name, strings.Repeat("0", 32)) {
 		t.Fatalf("%s has no checkpoint, so this tests too little", name)
 	}
-	run("export", "--config", config.Path(g.Dir(), 8), file)
+	if out := run("export", "--config", config.Path(g.Dir(), 8), file); !strings.Contains(out, "ends in ballot 1.") {
+		t.Errorf("the export does not say how it ranks: %s", out)
+	}
 	run("restore", file, "--replace", "--endpoints", g.Endpoints()[0])
 	for i := range keys {
 		if got, err := c.Do(ctx, client.Get(fmt.Sprint("old/", i))); err != nil || !bytes.Equal(got.Value(), value(i)) {

@@ -27,6 +27,9 @@ type Replayed struct {
 	// Position is that of the last record that was applied in full. It is below the history's
 	// position if a record is damaged, or if the replay needed a blob that is lost.
 	Position uint64
+	// Ballot is that of the last record of the log, as far as that has no hole. Histories of one epoch rank by it
+	// first, since a deposed leader's can be the longer. It is zero if no record follows the checkpoint.
+	Ballot protocol.Ballot
 	// Index is that of the last write that the state has.
 	Index uint64
 	// Lost is set if blobs of the checkpoint are lost, and says what they held.
@@ -50,7 +53,11 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 	m := &r.machine
 	m.begin(anchor)
 	salvaged := anchor.Root != checksum.Hash{} && state.Root() != anchor.Root
-	for _, record := range longestChain(anchor, records) {
+	chain := longestChain(anchor, records)
+	if len(chain) > 0 {
+		r.Ballot = chain[len(chain)-1].Certificate.Ballot
+	}
+	for _, record := range chain {
 		if salvaged && record.Resets() {
 			break // a reset would hide the lost parts of the state, as if they had been empty
 		}

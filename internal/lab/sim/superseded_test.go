@@ -574,6 +574,40 @@ func TestALateCheckpointWithoutLogAndMarkIsSetAside(t *testing.T) {
 	})
 }
 
+func TestExportRanksADeposedLeadersLongerHistoryBelowTheTrueOne(t *testing.T) {
+	tell(t, Options{Replicas: 5}, func(g *stage) {
+		g.Fill()
+		g.AllowResets()
+		deposed := g.leader()
+		g.CutOff(deposed)
+		for i := range 20 {
+			g.put(deposed, keyName(i))
+			g.Run(5 * time.Millisecond)
+		}
+		g.Run(2 * time.Second)
+		confirmed, holder := g.Put("confirmed"), g.leader()
+		g.Run(100 * time.Millisecond)
+		deposed.cutPower()
+		g.CutOff(deposed, holder)
+		g.Wipe(slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return n == deposed || n == holder })...)
+		g.ConvergesWithin(bound)
+		g.Heal()
+		g.Run(3 * time.Second)
+		deposed.start()
+		g.ConvergesWithin(bound)
+		g.Exports([]*node{holder}, confirmed)
+		export := func(n *node) *replica.Replayed {
+			config := *n.config
+			state, err := g.Histories(n)[0].Replay(&config)
+			g.Demand(err == nil, "%v", err)
+			state.Close()
+			return state
+		}
+		fork, truth := export(deposed), export(holder)
+		g.Demand(fork.Index > truth.Index && truth.Ballot.Above(fork.Ballot), "the fork is at %v, %d, and the truth at %v, %d", fork.Ballot, fork.Index, truth.Ballot, truth.Index)
+	})
+}
+
 func TestALateDamagedCheckpointWithoutItsLogIsSetAside(t *testing.T) {
 	variants(t, Options{Replicas: 3}, map[string]func(g *stage, late *node){
 		"its mark is lost too": func(g *stage, late *node) { g.KeepOnlyCheckpoints(late) },
