@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -101,7 +102,11 @@ func exportBackup(command *cobra.Command, files *replica.Config, history replica
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(command.OutOrStdout(), "saved %d keys and %d leases as of epoch %d, index %d\n", summary.Keys, summary.Leases, summary.Epoch, state.Index)
+	index := strconv.FormatUint(state.Index, 10)
+	if state.AtLeast {
+		index += " or later"
+	}
+	fmt.Fprintf(command.OutOrStdout(), "saved %d keys and %d leases as of epoch %d, index %s\n", summary.Keys, summary.Leases, summary.Epoch, index)
 	printRank(command.OutOrStdout(), state.Ballot)
 	if state.Position >= history.Position && state.Lost == nil {
 		return nil

@@ -75,6 +75,17 @@ func (m *Machine) loadMeta() (found bool) {
 	return true
 }
 
+// HighestRevision is for a salvaged state. If that has lost its index, it returns the latest revision of any key, and else zero.
+func (m *Machine) HighestRevision() (revision uint64) {
+	if m.begin(); !m.loadMeta() {
+		m.scan(records.all(), func(_, encoded []byte) bool {
+			revision = max(revision, uint64(max(decodeRecord(encoded).written.revision, 0)))
+			return true
+		})
+	}
+	return revision
+}
+
 // EpochKey returns the store's key of the row that [EpochIn] reads.
 func EpochKey() []byte { return metadata.append(nil) }
 

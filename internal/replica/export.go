@@ -30,8 +30,9 @@ type Replayed struct {
 	// Ballot is that of the last record of the log, as far as that has no hole. Histories of one epoch rank by it
 	// first, since a deposed leader's can be the longer. It is zero if no record follows the checkpoint.
 	Ballot protocol.Ballot
-	// Index is that of the last write that the state has.
-	Index uint64
+	// Index is that of the last write that the state has. If AtLeast is set, the checkpoint has lost it, and this is the latest of any key.
+	Index   uint64
+	AtLeast bool
 	// Lost is set if blobs of the checkpoint are lost, and says what they held.
 	Lost *pb.Epoch
 
@@ -67,11 +68,13 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 		}
 	}
 	if r.Index = m.State.Index; state.Incomplete() {
-		// A reset is what turns a state with gaps into a consistent one. It takes an index of its own.
-		m.kv.Reset(kv.Reset{Epoch: h.Epoch, Horizon: math.MaxInt64})
+		// A reset is what turns a state with gaps into a consistent one. It takes an index of its own,
+		// and gives that to every key whose revision is higher.
+		highest := m.kv.HighestRevision()
+		m.kv.Reset(kv.Reset{Epoch: h.Epoch, Index: highest + 1, Horizon: math.MaxInt64})
 		response, err := r.Ask(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{After: h.Epoch - 1}}})
 		if epochs := response.GetEpochs().GetEpochs(); err == nil && len(epochs) > 0 {
-			r.Lost, r.Index = epochs[0], epochs[0].PreviousIndex
+			r.Lost, r.Index, r.AtLeast = epochs[0], max(epochs[0].PreviousIndex, highest), epochs[0].PreviousIndex == 0
 		}
 	}
 	m.kv.DropRestore()
