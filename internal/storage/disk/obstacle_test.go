@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 
@@ -217,6 +218,24 @@ func TestAShelfThatStaysInItsPlaceIsTakenBack(t *testing.T) {
 	must(TakeBack(dir, func(string) bool { return true }, func() string { return "b" }))
 	if names := must(dir.List()); !slices.Equal(names, []string{"b"}) {
 		t.Errorf("it has %q", names)
+	}
+}
+
+func TestAReadOnlyDirectoryLendsTheFilesOnItsShelf(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "checkpoints")
+	must(0, MakeDirectory(path))
+	must(0, os.WriteFile(path+"/1", []byte("old"), 0o400))
+	shelveInPlace(path)
+	must(OS(path).Create("1")).Close()
+	dir, number := ReadOnly(OS(path)), 0
+	must(TakeBack(dir, func(string) bool { return true }, func() string { number++; return strconv.Itoa(number) }))
+	if names := must(dir.List()); !slices.Equal(names, []string{"1", "2"}) {
+		t.Fatalf("it has %q", names)
+	}
+	file := must(dir.Open("2"))
+	defer file.Close()
+	if _, err := file.(readOnlyFile).File.WriteAt([]byte("new"), 0); err == nil || must(file.Size()) != 3 || !exists(path+"/1") {
+		t.Error("the file was opened for writing, or is another, or was moved")
 	}
 }
 

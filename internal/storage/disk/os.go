@@ -25,8 +25,9 @@ func OS(path string) Dir { return osDir{path: filepath.Clean(path)} }
 func Direct(path string) Dir { return osDir{path: filepath.Clean(path), direct: true} }
 
 type osDir struct {
-	path   string
-	direct bool
+	path     string
+	direct   bool
+	readOnly bool
 }
 
 // file returns the path that is in use for a file.
@@ -66,9 +67,12 @@ func (d osDir) Open(name string) (File, error) {
 }
 
 func (d osDir) open(path string, flags int) (File, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
+	if !d.readOnly {
+		flags |= os.O_RDWR
+	}
+	file, err := os.OpenFile(path, flags, 0o600)
 	if errors.Is(err, fs.ErrPermission) && MendModes(path) {
-		file, err = os.OpenFile(path, os.O_RDWR|flags, 0o600)
+		file, err = os.OpenFile(path, flags, 0o600)
 	}
 	if err != nil {
 		return nil, classify(err)

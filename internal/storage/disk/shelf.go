@@ -71,6 +71,10 @@ func shelveInPlace(path string) (shelf string) {
 // TakeBack moves the wanted files that open from a directory's shelf into the directory, each under the
 // first new name that is free. It fails as long as a wanted file may be left on the shelf.
 func TakeBack(dir Dir, wanted func(name string) bool, newName func() string) (moved bool, err error) {
+	if readOnly, ok := dir.(readOnlyDir); ok {
+		readOnly.borrow(wanted, newName)
+		return false, nil
+	}
 	path, ok := pathOf(dir)
 	shelf := osDir{path: path + ShelfExtension}
 	if !ok || !exists(shelf.path) {
