@@ -22,6 +22,13 @@ func (h History) Records(config *Config) ([]protocol.Record, error) {
 	return records, err
 }
 
+// IsOf reports whether a history has a record that was signed in a replica's group.
+func (h History) IsOf(config *Config) bool {
+	records, _ := h.Records(config)
+	signer := protocol.NewSigner(config.Secret, config.Seats, config.Seat)
+	return slices.ContainsFunc(records, func(r protocol.Record) bool { return signer.Authenticates(&r.Entry) })
+}
+
 // Replayed is the state of a history: its checkpoint with its log applied. It must be closed.
 type Replayed struct {
 	// Position is that of the last record that was applied in full. It is below the history's

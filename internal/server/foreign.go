@@ -15,6 +15,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
@@ -65,9 +66,9 @@ func claimFiles(c *config.Config) error {
 	evidence := config.SpareFile
 	if spareErr != nil && !origin.Own {
 		// A group of disk format 1 kept no spare copy, and is known by its log. Of a log that was given up
-		// unread nothing is known, so the checkpoints beside it may be another group's too, unless they show whose they are.
+		// unread nothing is known, so the checkpoints beside it may be another group's too, unless they or a history show whose they are.
 		evidence = LogDirectory
-		unknown := gaveUpLog(c.DataDir) && !checkpoint.WrittenUnder(&c.HashKey, ReplicaConfig(c).Checkpoints)
+		unknown := gaveUpLog(c.DataDir) && mayHoldForeignData(c)
 		foreign = origin.Earlier || origin.Framed && !errors.Is(spareErr, fs.ErrNotExist) || unknown
 	}
 	if !foreign {
@@ -82,6 +83,17 @@ func claimFiles(c *config.Config) error {
 func inspect(c *config.Config) wal.Origin {
 	files := ReplicaConfig(c)
 	return wal.Inspect(files.Log, files.Marks, files.MarkName, files.Secret)
+}
+
+// mayHoldForeignData reports whether there are checkpoints or histories, and none is seen to be this group's.
+func mayHoldForeignData(c *config.Config) bool {
+	files := ReplicaConfig(c)
+	directories, _ := fs.Glob(os.DirFS(c.DataDir), CheckpointDirectory+"*") // with its shelf, and its stand-in
+	histories, err := replica.Histories(files.Superseded)
+	if len(directories)+len(histories) == 0 && err == nil {
+		return false
+	}
+	return !checkpoint.WrittenUnder(&c.HashKey, files.Checkpoints) && !slices.ContainsFunc(histories, func(h replica.History) bool { return h.IsOf(files) })
 }
 
 func gaveUpLog(dataDir string) bool {

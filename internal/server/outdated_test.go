@@ -229,6 +229,16 @@ func TestCheckpointsBesideALogThatWasGivenUpShowWhoseTheyAre(t *testing.T) {
 	}
 }
 
+func TestALogThatWasGivenUpBeforeTheFirstCheckpointMakesNoForeignData(t *testing.T) {
+	m := newGroup(t, 1)[0]
+	log := filepath.Join(m.DataDir, LogDirectory)
+	must(t, errors.Join(os.Remove(filepath.Join(m.DataDir, config.SpareFile)), os.Rename(log, log+".junk")))
+	must(t, claimFiles(m.Config))
+	if aside, _ := filepath.Glob(filepath.Join(m.DataDir, foreignPrefix+"*")); len(aside) > 0 {
+		t.Errorf("it made %q", aside)
+	}
+}
+
 func TestALogOfAnotherFormatIsNeverOpened(t *testing.T) {
 	m := newGroup(t, 1)[0]
 	rewriteAsEarlier(t, filepath.Join(m.DataDir, LogDirectory, "log-0001"), m.Secret[:])

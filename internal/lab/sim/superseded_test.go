@@ -608,6 +608,18 @@ func TestExportRanksADeposedLeadersLongerHistoryBelowTheTrueOne(t *testing.T) {
 	})
 }
 
+func TestAHistoryShowsWhichGroupItIsOf(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		_, _, survivors := g.ResetWithoutSurvivors()
+		g.Heal()
+		g.ConvergesWithin(bound)
+		h, own := g.Histories(survivors[0])[0], *survivors[0].config
+		other := own
+		other.Secret = []byte("that of another group")
+		g.Demand(h.IsOf(&own) && !h.IsOf(&other), "%s does not", h.Name)
+	})
+}
+
 func TestALateDamagedCheckpointWithoutItsLogIsSetAside(t *testing.T) {
 	variants(t, Options{Replicas: 3}, map[string]func(g *stage, late *node){
 		"its mark is lost too": func(g *stage, late *node) { g.KeepOnlyCheckpoints(late) },
