@@ -115,9 +115,12 @@ func loadReadOnly(config *Config, root checksum.Hash) (state *merkle.Store, err 
 			break
 		}
 		wanted := root
-		if try >= triesForWhole {
-			_, _ = opened.Salvage(root) // the first call fails if it finds new damage
-			wanted, err = opened.Salvage(root)
+		// A salvage fails if it finds new damage, and each node that is mended may lead to more.
+		for level := 0; try >= triesForWhole && level <= merkle.Height+1; level++ {
+			opened.Mend()
+			if wanted, err = opened.Salvage(root); err == nil {
+				break
+			}
 		}
 		if err == nil {
 			state, err = opened.Load(wanted, state, config.Store, new(sync.Mutex), func() {})

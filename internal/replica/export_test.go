@@ -14,7 +14,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
-func TestExportOfACheckpointThatHasLostItsIndexKeepsTheRevisions(t *testing.T) {
+// exportSpoiled exports a checkpoint of 100 keys, in whose files one row is overwritten with zeros.
+func exportSpoiled(t *testing.T, withParity bool) *Replayed {
 	files, superseded := disk.NewMemory(0), disk.NewMemory(0)
 	config := &Config{Seats: 1, Secret: []byte("secret"), HashKey: checksum.NewKey([32]byte{1}), Checkpoints: files, Superseded: superseded}
 	config.complete()
@@ -35,7 +36,11 @@ func TestExportOfACheckpointThatHasLostItsIndexKeepsTheRevisions(t *testing.T) {
 	row, _ := state.Get(kv.EpochKey())
 	names, _ := files.List()
 	for _, name := range names {
-		files.Overwrite(name, bytes.ReplaceAll(files.Bytes(name), row, make([]byte, len(row))))
+		content := bytes.ReplaceAll(files.Bytes(name), row, make([]byte, len(row)))
+		if at := bytes.Index(content, make([]byte, 4000)); !withParity && at >= 0 { // the spacer: a second run of damage
+			content[at+3000]++
+		}
+		files.Overwrite(name, content)
 	}
 	h := History{Epoch: 1, root: state.Root()}
 	h.Name = h.fileName()
@@ -45,7 +50,18 @@ func TestExportOfACheckpointThatHasLostItsIndexKeepsTheRevisions(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer exported.Close()
+	t.Cleanup(exported.Close)
+	return exported
+}
+
+func TestExportMendsFromParity(t *testing.T) {
+	if lost := exportSpoiled(t, true).Lost; lost != nil {
+		t.Errorf("it has lost %v", lost)
+	}
+}
+
+func TestExportOfACheckpointThatHasLostItsIndexKeepsTheRevisions(t *testing.T) {
+	exported := exportSpoiled(t, false)
 	response, err := exported.Ask(&pb.Request{Op: &pb.Request_Range{Range: &pb.RangeRequest{Key: []byte("key50")}}})
 	if kvs := response.GetRange().GetKvs(); err != nil || len(kvs) != 1 || kvs[0].ModRevision != 51 || exported.Index != 101 || !exported.AtLeast {
 		t.Errorf("it is at index %d, and key50 is %.60v: %v", exported.Index, kvs, err)

@@ -157,6 +157,8 @@ func (s *Store) clean() (more bool) {
 		}
 		if needs.Largest = max(needs.Largest, c.surviving); c.whole() {
 			needs.Whole |= c.pin
+		} else if !s.saving(c) && !slices.Contains(s.keep.wanted, c.root) {
+			needs.Damaged |= c.pin
 		}
 	}
 	return s.keep.told && (full || !s.keep.hoarding) && s.blobs.Clean(needs)

@@ -139,6 +139,12 @@ func (s *Store) source(hashes []checksum.Hash, found func(int, []byte)) {
 	s.recordLosses()
 }
 
+// Mend restores from parity what it can of the blobs that are known to be lost.
+func (s *Store) Mend() {
+	defer s.catch()
+	s.blobs.Mend()
+}
+
 // Salvage makes a whole checkpoint out of what is here of another, with the
 // rest recorded as lost; see merkle.Salvage. The new root is held after a few
 // steps, and is kept until Keep has named it or the next Save or Salvage begins.

@@ -517,6 +517,29 @@ func TestALoneSurvivorMendsAFlippedBit(t *testing.T) {
 	}
 }
 
+// A history that is set aside is only kept, so no fetch ends in a try of the parity.
+func TestTheCleanerTriesTheParityOfACheckpointThatIsOnlyKept(t *testing.T) {
+	g := newGroup(t, 2, 0)
+	g.save(0)
+	g.write(testKeys / 2)
+	kept, store := g.save(0, 1), g.stores[0]
+	chunks := g.blobs(0, 0)
+	oldest := chunks[slices.IndexFunc(chunks, g.stores[1].blobs.Has)]
+	file, _ := store.blobs.Where(oldest)
+	g.corrupt(0, oldest)
+	for saves := 0; slices.Contains(g.files(0), file); saves++ {
+		if saves == 200 {
+			t.Fatal("the cleaner has not come to the file")
+		}
+		g.write(testKeys / 20)
+		store.Save(g.state.Snapshot())
+		store.Keep(roots(kept, g.state.Root()))
+		g.untilHeld(g.state.Root(), 20, 0)
+	}
+	g.untilHeld(kept, 100, 0)
+	g.whole(0, kept)
+}
+
 // Parity cannot mend this, and a lost top node would cost the whole state.
 func TestALoneSurvivorThatLosesAnyOneFileKeepsMostOfItsState(t *testing.T) {
 	for file := 0; ; file++ {

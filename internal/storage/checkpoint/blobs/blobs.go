@@ -88,7 +88,7 @@ func openSet(dir disk.Dir, key checksum.Key, slice int, workers uint8, partly bo
 // Afterwards the damaged blobs that parity can restore are staged.
 func (p *Set) Reopen() {
 	p.readErr = cmp.Or(p.readErr, p.survey(false))
-	p.mend()
+	p.Mend()
 }
 
 // Err is why a file could not be read, if one could not. Its blobs may be intact, but the Set

@@ -23,6 +23,8 @@ type cleaner struct {
 type Needs struct {
 	// Whole is the pins of those that lack nothing.
 	Whole Pins
+	// Damaged is the pins of those that lack something which nobody fetches.
+	Damaged Pins
 	// Largest is the size in bytes of the largest.
 	Largest int64
 	// Busy says that a refill or a load has a better use for the disk.
@@ -61,6 +63,10 @@ func (p *Set) Clean(needs Needs) (more bool) {
 	switch g := p.segment(c.victim); {
 	case g == nil:
 		return false
+	case needs.Damaged != 0 && !g.mended: // its parity is their last hope, and goes with it
+		if g.mended = true; p.mendSegment(g) {
+			g.copying, p.lost.Pins = true, p.lost.Pins|needs.Damaged // so that they are walked again, and pin what is theirs
+		}
 	case anyPinned(g.entries, ^Pins(0)):
 		if needs.Busy || p.Backlog(1) {
 			return false

@@ -46,27 +46,34 @@ func addRows(sum, data []byte) {
 	}
 }
 
-// mend stages the blobs that parity can restore. It reads only where entries are missing.
-func (p *Set) mend() {
+// Mend stages the blobs that parity can restore. It reads only where entries are missing.
+func (p *Set) Mend() {
 	for _, g := range p.segments {
-		for i, e := range g.entries {
-			if e.height() != parityHeight || e.size() <= 8 {
-				continue
-			}
-			// The flush began after the last parity, or later if that parity is lost too.
-			first := i
-			for first > 0 && g.entries[first-1].height() != parityHeight {
-				first--
-			}
-			start := int64(0)
-			if first > 0 {
-				start = g.entries[first-1].end()
-			}
-			if from, to := gapIn(g.entries[first:i+1], start); from < to {
-				p.mendFlush(g, g.entries[first:i+1])
-			}
+		p.mendSegment(g)
+	}
+}
+
+// mendSegment is Mend for one segment, and reports whether it staged anything.
+func (p *Set) mendSegment(g *segment) bool {
+	staged := len(p.staged)
+	for i, e := range g.entries {
+		if e.height() != parityHeight || e.size() <= 8 {
+			continue
+		}
+		// The flush began after the last parity, or later if that parity is lost too.
+		first := i
+		for first > 0 && g.entries[first-1].height() != parityHeight {
+			first--
+		}
+		start := int64(0)
+		if first > 0 {
+			start = g.entries[first-1].end()
+		}
+		if from, to := gapIn(g.entries[first:i+1], start); from < to {
+			p.mendFlush(g, g.entries[first:i+1])
 		}
 	}
+	return len(p.staged) > staged
 }
 
 // gapIn returns the shortest range that covers all that entries leave out after an offset.

@@ -47,6 +47,7 @@ type segment struct {
 	counted int   // how many entries there were then
 
 	copying   bool // some of its blobs have moved, and are not yet durable there
+	mended    bool // the cleaner has tried its parity since it last lost an entry
 	unscanned bool // it is taken for garbage on the evidence of samples
 	justRead  bool // see Set.JustRead
 }
