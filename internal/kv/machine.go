@@ -51,9 +51,9 @@ type Machine struct {
 
 	store *merkle.Store
 	given *Limits
-	// spentReading is what reads have cost since the last tick.
-	spentReading expense
-	readDebts    map[Owner]readDebt // see budget.go
+	// spentReading is what reads have cost since the last tick. It counts only if its copy agrees, so that no flip refuses a read.
+	spentReading, spentReadingCopy expense
+	readDebts                      map[Owner]readDebt // see budget.go
 
 	// State of the current call; see begin.
 	limits  Limits // as given, with the defaults

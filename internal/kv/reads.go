@@ -31,6 +31,7 @@ func (m *Machine) ReadBatch(data []byte) (responses [][]byte) {
 		spent += min(took, readTurn) // so the reads behind one long read still get their rations
 		if took > slowRead {
 			m.spentReading.bytes = max(m.spentReading.bytes, m.limits.readBytes+1)
+			m.spentReadingCopy = m.spentReading
 		}
 	}
 	return responses
@@ -69,7 +70,9 @@ func (m *Machine) timeRead(r *pb.Request) func() {
 
 // read answers one request of a batch that has already taken some time.
 func (m *Machine) read(wrapped []byte, author author, spent time.Duration) []byte {
-	m.begin()
+	if m.begin(); m.spentReading != m.spentReadingCopy {
+		m.spentReading, m.spentReadingCopy = expense{}, expense{}
+	}
 	r, err := pb.UnwrapRequest(wrapped)
 	m.store.StartMeter(m.timeRead(r), m.expectedWork())
 	m.store.Charge(m.spentReading.work)
@@ -98,5 +101,6 @@ func (m *Machine) read(wrapped []byte, author author, spent time.Duration) []byt
 	reply := m.appendResponse(nil, response, wrapped)
 	m.chargeRead(m.store.Work() - m.spentReading.work)
 	m.spentReading = expense{m.store.Work(), m.spentBytes + int64(len(reply))}
+	m.spentReadingCopy = m.spentReading
 	return reply
 }

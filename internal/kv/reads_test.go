@@ -57,3 +57,10 @@ func TestSlowReadSpendsTheTicksShare(t *testing.T) {
 		t.Errorf("the next batch got %q", got)
 	}
 }
+
+func TestAFlipInTheCostOfReadsRefusesNone(t *testing.T) {
+	r := newRig(t, Limits{})
+	r.must(put("k", "v"), get("k", ""))
+	r.spentReading.work ^= 1 << 40
+	r.must(get("k", ""))
+}

@@ -81,7 +81,7 @@ func (m *Machine) voteLife() time.Duration {
 // the data of a batch that votes to end them. The store is only read.
 func (m *Machine) Tick(elapsed time.Duration) (data []byte) {
 	m.begin()
-	m.spentReading = expense{}
+	m.spentReading, m.spentReadingCopy = expense{}, expense{}
 	m.repayReads(elapsed)
 	t := m.Timers
 	for i := range t.timers {
