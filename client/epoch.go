@@ -16,8 +16,9 @@ type Epoch struct {
 	// every confirmed write, outside LostKeys; zero if even that is unknown.
 	// What was written after Previous and before Opened may be lost.
 	Previous Stamp
-	// Lossy is whether confirmed writes may have been lost, and LostFrom the
-	// first position of the old log that the epoch does not have.
+	// Lossy is whether confirmed writes may have been lost, and LostFrom the position
+	// at which the epoch's own log begins. Only Previous bounds the loss: if the epoch
+	// went on from a deposed leader's log, writes at earlier positions are lost too.
 	Lossy    bool
 	LostFrom uint64
 	// LostKeys are spans in which keys may be missing, however old.

@@ -25,6 +25,7 @@ import (
 type exportFlags struct {
 	config, dataDir, history string
 	requests, asJSON         bool
+	after                    uint64
 }
 
 func exportCommand() *cobra.Command {
@@ -37,17 +38,18 @@ checkpoint, and its log after that. This writes such a history as a backup, whic
 "keelhaul restore" accepts. Without a BACKUP it lists the histories.
 
 With --requests it prints the writes in the history's log instead, oldest first,
-each after its position. A history is named for its own epoch, and a write may be
-lost if "keelhaul epochs" names its position or an earlier one for ANY later epoch.
+each after its position. With --after it prints only those that may be lost. Give
+that the lowest index after which "keelhaul epochs" says that writes may be lost, for
+ANY epoch after the one in the history's name.
 The last writes of a log may never have been confirmed. So of several replicas'
 histories of one epoch, take the one whose backup names the highest ballot.
 
-Run it on the replica's machine, which may go on serving. A backup takes as much
-memory as the state. To delete a history, delete its file in the directory
-"superseded" of the data directory.`,
+Run it on the replica's machine, which may go on serving. A backup, and --after,
+take as much memory as the state. To delete a history, delete its file in the
+directory "superseded" of the data directory.`,
 		Example: `  keelhaul export --config north/r3.toml
   keelhaul export --config north/r3.toml before.backup
-  keelhaul export --config north/r3.toml --requests`,
+  keelhaul export --config north/r3.toml --requests --after 2445`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: flags.run,
 	}
@@ -55,6 +57,7 @@ memory as the state. To delete a history, delete its file in the directory
 	command.Flags().StringVar(&flags.dataDir, "data-dir", "", "use this data directory instead of the configured one")
 	command.Flags().StringVar(&flags.history, "history", "", "the history to export, if there are several")
 	command.Flags().BoolVar(&flags.requests, "requests", false, "print the writes in the history's log")
+	command.Flags().Uint64Var(&flags.after, "after", 0, "print only those that may be above this index")
 	command.Flags().BoolVar(&flags.asJSON, "json", false, "print them as JSON, an object to a line, with keys and values in base64")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
@@ -75,6 +78,8 @@ func (f *exportFlags) run(command *cobra.Command, args []string) error {
 		return fmt.Errorf("%s has no history %s", c.DataDir, f.history)
 	case len(all) == 0:
 		return fmt.Errorf("nothing is set aside in %s; try the replicas that were absent when the epoch opened", c.DataDir)
+	case f.after > 0 && !f.requests:
+		return errors.New("--after goes with --requests")
 	case len(args) == 0 && !f.requests:
 		for _, h := range all {
 			fmt.Fprintln(command.OutOrStdout(), h.Name)
@@ -83,12 +88,28 @@ func (f *exportFlags) run(command *cobra.Command, args []string) error {
 	case len(all) > 1:
 		return errors.New("there are several histories; list them, and choose one with --history")
 	case len(args) == 0:
-		records, err := all[0].Records(files)
-		return errors.Join(err, printRequests(command.OutOrStdout(), records, f.asJSON))
+		return f.exportRequests(command, files, all[0])
 	case f.requests:
 		return errors.New("give either --requests or a file for the backup")
 	}
 	return exportBackup(command, files, all[0], args[0])
+}
+
+func (f *exportFlags) exportRequests(command *cobra.Command, files *replica.Config, history replica.History) error {
+	records, err := history.Records(files)
+	if f.after > 0 && err == nil {
+		state, err := history.Replay(files)
+		if err != nil {
+			return fmt.Errorf("%s: %w", history.Name, err)
+		}
+		kept, inLog := state.KeptThrough(f.after)
+		state.Close()
+		records = slices.DeleteFunc(records, func(r protocol.Record) bool { return r.Position <= kept })
+		if !inLog {
+			command.PrintErrf("writes after index %d may also be in the checkpoint, and so only in a backup\n", f.after)
+		}
+	}
+	return errors.Join(err, printRequests(command.OutOrStdout(), records, f.asJSON))
 }
 
 func exportBackup(command *cobra.Command, files *replica.Config, history replica.History, path string) error {

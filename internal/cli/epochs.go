@@ -66,10 +66,8 @@ func describe(reset epochJSON) string {
 	switch {
 	case reset.Previous == client.Stamp{}:
 		text += "  may have lost: anything\n"
-	case reset.Lossy && reset.LostFrom == 0:
-		text += fmt.Sprintf("  may have lost: writes after %v\n", reset.Previous)
 	case reset.Lossy:
-		text += fmt.Sprintf("  may have lost: writes after %v (from position %d of the log)\n", reset.Previous, reset.LostFrom)
+		text += fmt.Sprintf("  may have lost: writes after %v\n", reset.Previous)
 	default:
 		text += fmt.Sprintf("  went on from %v, and lost nothing\n", reset.Previous)
 	}

@@ -44,6 +44,22 @@ type Replayed struct {
 	Lost *pb.Epoch
 
 	machine stateMachine
+	// first is the checkpoint's index, and steps are the records that raised it.
+	first uint64
+	steps []indexStep
+}
+
+type indexStep struct{ position, index uint64 }
+
+// KeptThrough returns the last position of which an epoch that kept an index is sure to have every write. The epoch's own
+// positions do not tell, since its log may be a deposed leader's. inLog is false if the checkpoint has later writes too.
+func (r *Replayed) KeptThrough(index uint64) (position uint64, inLog bool) {
+	for _, step := range r.steps {
+		if step.index <= index {
+			position = step.position
+		}
+	}
+	return position, r.first <= index && !r.AtLeast
 }
 
 // Replay builds a history's state in memory. It writes nothing, so the replica may be running.
@@ -60,6 +76,7 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 	r := &Replayed{Position: anchor.Position, machine: stateMachine{config: config, store: state}}
 	m := &r.machine
 	m.begin(anchor)
+	r.first = m.State.Index
 	salvaged := anchor.Root != checksum.Hash{} && state.Root() != anchor.Root
 	chain := longestChain(anchor, records)
 	if len(chain) > 0 {
@@ -69,9 +86,12 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 		if salvaged && record.Resets() {
 			break // a reset would hide the lost parts of the state, as if they had been empty
 		}
+		before := m.State.Index
 		m.apply(&protocol.Apply{Record: record, Outdated: true}, new(checkpointer))
 		if m.State.Point == record.Point() && m.State.Index != math.MaxUint64 {
-			r.Position = record.Position
+			if r.Position = record.Position; m.State.Index > before {
+				r.steps = append(r.steps, indexStep{record.Position, m.State.Index})
+			}
 		}
 	}
 	if r.Index = m.State.Index; state.Incomplete() {

@@ -1771,8 +1771,8 @@ type Epoch struct {
 	PreviousIndex uint64 `protobuf:"varint,4,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
 	// Whether confirmed writes may have been lost.
 	Lossy bool `protobuf:"varint,5,opt,name=lossy,proto3" json:"lossy,omitempty"`
-	// The span of log positions that may be lost. If keys were lost too, earlier
-	// ones may not have been applied: previous_index tells.
+	// The span of log positions that may be lost. Earlier ones may not have been
+	// applied, or may hold a deposed leader's entries: previous_index tells.
 	LostFrom uint64 `protobuf:"varint,6,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
 	LostTo   uint64 `protobuf:"varint,7,opt,name=lost_to,json=lostTo,proto3" json:"lost_to,omitempty"`
 	// Ranges in which keys may be missing, however old.

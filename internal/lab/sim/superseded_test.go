@@ -608,6 +608,37 @@ func TestExportRanksADeposedLeadersLongerHistoryBelowTheTrueOne(t *testing.T) {
 	})
 }
 
+func TestExportFindsTheWritesThatAnEpochOnADeposedLeadersLogLacks(t *testing.T) {
+	tell(t, Options{Replicas: 3, GiveUpAfter: 15 * time.Second}, func(g *stage) {
+		kept := g.Put("kept")
+		g.AllowResets()
+		deposed := g.leader()
+		g.Run(time.Second)
+		g.CutOff(deposed)
+		for i := range 20 {
+			g.put(deposed, keyName(i))
+			g.Run(5 * time.Millisecond)
+		}
+		g.Run(2 * time.Second)
+		lost, holder := g.Put("lost"), g.leader()
+		g.Run(100 * time.Millisecond)
+		g.CutOff(holder)
+		g.Wipe(slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return n == deposed || n == holder })...)
+		g.ConvergesWithin(bound)
+		record := g.ResetOnce()
+		g.Heal()
+		g.ConvergesWithin(bound)
+		h, config := g.Histories(holder)[0], *holder.config
+		state, err := h.Replay(&config)
+		g.Demand(err == nil, "%v", err)
+		defer state.Close()
+		through, inLog := state.KeptThrough(record.PreviousIndex)
+		records, _ := h.Records(&config)
+		after := putValues(slices.DeleteFunc(records, func(r protocol.Record) bool { return r.Position <= through }))
+		g.Demand(inLog && after == lost.value && record.LostFrom > state.Position, "%q follow %v, in %v", after, kept, record)
+	})
+}
+
 func TestAHistoryShowsWhichGroupItIsOf(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		_, _, survivors := g.ResetWithoutSurvivors()
