@@ -738,6 +738,23 @@ func TestADamagedOrHalfFetchedCheckpointOfTheGroupsOwnHistoryIsNotSetAside(t *te
 	})
 }
 
+// The guide has an operator do this with files that their replica could not read.
+func TestFilesThatArePutBackWithoutTheirMarkAreSetAside(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		puts, n := append(g.Fill(), g.Put("breaker/7")), g.nodes[2]
+		g.Run(time.Second)
+		old := disks{n.log.Clone(), n.checkpoints.Clone(), disk.NewMemory(0)}
+		g.AllowResets()
+		g.Wipe(g.nodes...)
+		g.ConvergesWithin(bound)
+		g.Churn()
+		g.Swap(n, old)
+		g.ConvergesWithin(bound)
+		g.Run(time.Second)
+		g.Exports([]*node{n}, puts...)
+	})
+}
+
 func TestCheckpointsAreSetAsideIfEveryLogAndMarkIsLost(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		puts := g.Fill()
