@@ -22,4 +22,7 @@ So does one in which only some files open: those cannot be moved out, and the ot
 
 **Cost.** The old directory keeps its files' space until an operator clears the flag and empties it.
 
-**Still open.** The two cases that wait for a majority: `TestKnownBugASealedDirectoryThatIsEmptyOrPartlyUnreadableNeedsAMajority`.
+**Still open.** The two cases that wait for a majority: `TestKnownBugASealedDirectoryThatIsEmptyOrPartlyUnreadableNeedsAMajority`. We went through them again on paper.
+A stand-in for an empty directory would hide the volume that is later mounted there, and on a majority would open an epoch without the data. A `log` with a file that does not open
+must wait as for any such file. A `checkpoints` could link the files that open and shelve the rest, but the shelf would then hold second names of files that the cleaner writes over.
+That would save an outage after three faults at once, and put last copies at risk, so we did not build it.
