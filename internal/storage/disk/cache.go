@@ -43,8 +43,8 @@ func ReadBulk(file File, scratch *[]byte, offset int64, size int, fromDevice boo
 	if real, ok := underlying(file); ok && (fromDevice || size >= bulk && !resident(real.file, offset, int64(size))) {
 		if direct := reopenDirect(real.file, real.identity); direct != nil {
 			defer direct.Close()
-			if n, _ := direct.ReadAt(data, offset-int64(skip)); n >= skip+size {
-				_, _ = file.ReadAt(nil, offset) // for whoever observes the file
+			progress := func() { _, _ = file.ReadAt(nil, offset) } // for whoever observes the file
+			if n, _ := readInPieces(direct, data, offset-int64(skip), progress); n >= skip+size {
 				return data[skip : skip+size]
 			}
 		}

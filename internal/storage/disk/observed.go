@@ -1,6 +1,12 @@
 package disk
 
-// Observed returns a directory that calls read after each read of its files.
+import "io"
+
+// A read of over longRead, as of a whole file at a start, goes a piece at a time. On a slow
+// disk it would otherwise look like a hang, and a reset would go on without this replica.
+const longRead, piece = 2 << 20, 256 << 10
+
+// Observed returns a directory that calls read after each read of its files, and during a long one.
 func Observed(dir Dir, read func()) Dir { return observedDir{dir, read} }
 
 type observedDir struct {
@@ -24,6 +30,22 @@ func (d observedDir) observe(file File, err error) (File, error) {
 }
 
 func (f observedFile) ReadAt(p []byte, offset int64) (int, error) {
-	defer f.read()
-	return f.File.ReadAt(p, offset)
+	return readInPieces(f.File, p, offset, f.read)
+}
+
+// readInPieces is ReadAt, with a call of progress after each piece.
+func readInPieces(file io.ReaderAt, p []byte, offset int64, progress func()) (n int, err error) {
+	size := len(p)
+	if size > longRead {
+		size = piece
+	}
+	for more := true; more; {
+		part := p[n:min(n+size, len(p))]
+		var got int
+		got, err = file.ReadAt(part, offset+int64(n))
+		progress()
+		n += got
+		more = err == nil && got == len(part) && n < len(p)
+	}
+	return n, err
 }
