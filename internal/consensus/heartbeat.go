@@ -31,8 +31,9 @@ func (n *Node) sendHeartbeats(ticked bool) {
 		if seat == n.mark.promised().Seat {
 			heartbeat.Batches = n.outbox.takeForHub()
 		}
-		// A peer whose echoes are late is cut off by a queue, and votes for it would keep that queue full.
-		if p.status.Isolated && n.peers.live(env).Has(seat) && p.delay <= relayDelay {
+		// A peer whose echoes are late may be cut off by a queue, which votes for it would keep full.
+		// Or it may only be far away, so it gets them all the same if the group needs it.
+		if p.status.Isolated && n.peers.live(env).Has(seat) && (p.delay <= relayDelay || n.peers.needIsolated(env)) {
 			heartbeat.Relayed = n.peers.liveVotes(env)
 		}
 		env.send(1<<seat, &heartbeat)

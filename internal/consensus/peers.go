@@ -252,6 +252,14 @@ func (t *peerTable) liveVotes(env *environment) (votes []RelayedVote) {
 	return votes
 }
 
+// needIsolated reports whether no majority can serve without the seats that hear no majority.
+func (t *peerTable) needIsolated(env *environment) bool {
+	able := t.where(env, func(_ Seat, p *peer) bool {
+		return p.status.Voter && p.status.Accepting && !p.status.Isolated && !p.status.Stalled
+	})
+	return (able & t.live(env)).Count() < env.majority()
+}
+
 // blankMajority reports whether a majority is present that has read its disks and found no marks. A reset must then come.
 func (t *peerTable) blankMajority(env *environment) bool {
 	blank := t.where(env, func(_ Seat, p *peer) bool { return p.status.Finished() && p.status.Blank() })

@@ -37,7 +37,7 @@ const (
 	statusInterval = 4
 	// idleLinkDelay is the longest round trip on a link that has no queue.
 	idleLinkDelay = 2
-	// relayDelay is the longest round trip to an isolated peer that is still sent the votes of those it cannot hear.
+	// relayDelay is the longest round trip to an isolated peer that is sent the others' votes although the group does not need it.
 	relayDelay = oneSecond / 4
 )
 

@@ -9,9 +9,10 @@ the others served, and that replica was still `isolated` at the end of a run of 
 every heartbeat, which is several times the usual traffic. Each peer began that as soon as its own queue was under a second, and so filled it again. A majority was never heard for long.
 Any burst could start this.
 
-**Fix.** Votes are relayed only to a peer whose echoes take at most a quarter of a second.
+**Fix.** Votes are relayed only to a peer whose echoes take at most a quarter of a second, unless no majority can serve without such peers. The first version lacked that exception,
+and an independent tester of the fix found that it stopped a group whose replicas reached only one of them, over round trips of 300 ms.
 
-**Test.** `TestReplicaOnALinkThatHeartbeatsNearlyFillRecoversFromABurst` in `internal/lab/sim`. In the tester's two cases, on one machine, that replica now serves after 54 and about 60 s.
+**Test.** `TestReplicaOnALinkThatHeartbeatsNearlyFillRecoversFromABurst` and `TestStarWithLongRoundTripsServes` in `internal/lab/sim`. In the first tester's two cases, on one machine, that replica now serves after 54 and about 60 s.
 Its disk of 4 MiB/s takes most of that time.
 
-**Cost.** A replica that reaches only a minority, and that over round trips of more than 250 ms, no longer follows the commits.
+**Cost.** A replica that reaches only a minority, and that over round trips of more than 250 ms, does not follow the commits while a majority serves without it.

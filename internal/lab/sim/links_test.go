@@ -237,3 +237,25 @@ func TestReplicaOnALinkThatHeartbeatsNearlyFillRecoversFromABurst(t *testing.T) 
 		g.Heal()
 	})
 }
+
+// The four hear only the leader, and their votes and confirmations are needed, however far away they are.
+func TestStarWithLongRoundTripsServes(t *testing.T) {
+	tell(t, Options{Replicas: 5}, func(g *stage) {
+		centre := g.Cast()[0]
+		g.network.thin = true
+		var lag time.Duration
+		g.network.tamper = func(from, to *node, message protocol.Message) protocol.Message {
+			if from == centre || to == centre {
+				p := packet{from: from.seat, to: to.seat, bytes: protocol.Encode(nil, message)}
+				g.after(lag, func() { g.enclose(p).happen(g.Group) })
+			}
+			return nil
+		}
+		for ; lag < 200*time.Millisecond; lag += 20 * time.Millisecond { // a sudden delay would look like a dead leader
+			g.Run(100 * time.Millisecond)
+		}
+		g.Run(time.Second)
+		g.Demand(g.CommitsWithin(5*time.Second, centre), "nothing is confirmed")
+		g.Heal()
+	})
+}
