@@ -350,3 +350,21 @@ func TestKnownBugAReplicaThatSavesTooSlowlyNeverTrimsItsLog(t *testing.T) {
 		g.Should(longest <= longestLog, "its log grew to %d times the usual", longest)
 	})
 }
+
+// The leader cannot tell a save that fails from one that is slow, and holds the writes back for either.
+func TestKnownBugWritesOfABareMajorityWaitForASaveThatFails(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
+		g.ConvergesWithin(bound)
+		cast := g.Cast()
+		g.CutOff(cast[2])
+		cast[1].checkpoints.SetCapacity(1)
+		for i := range 1200 {
+			g.put(cast[0], keyName(i%keys))
+			g.Run(protocol.TickInterval)
+		}
+		g.Should(g.CommitsWithin(bound, cast[0]), "nothing is confirmed for %v", bound)
+		cast[1].checkpoints.SetCapacity(0)
+		g.Heal()
+	})
+}
