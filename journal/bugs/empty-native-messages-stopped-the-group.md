@@ -20,4 +20,4 @@ but with gaps of 1.3 to 1.9 s and a change of leader. Yielding after each renewa
 
 **Cost.** None was measured. The flood still takes its share of the processor.
 
-**Since.** All of these streams [are now throttled](a-flood-of-renewals-slowed-other-clients.md).
+**Still open.** The flood of renewals: `TestKnownBugAFloodOfRenewalsSlowsHonestWrites`.

@@ -22,8 +22,6 @@ type principal struct {
 	// listening pauses reading from the principal's connections after an eviction. largeWrites
 	// pauses its large writes after a refusal.
 	listening, largeWrites pause
-	// allowance is for the streams that have used up their own: see Throttle.
-	allowance Allowance
 }
 
 const (

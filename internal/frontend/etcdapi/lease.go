@@ -18,9 +18,6 @@ import (
 // maxRenewals is how many renewals one stream may have in flight.
 const maxRenewals = 256
 
-// A renewal that follows one of the same lease within quickestAnswer has not waited for its answer.
-const quickestAnswer = 100 * time.Microsecond
-
 // revokeFor is how long a revocation waits for the last keys of a large lease.
 const revokeFor = 2 * time.Second
 
@@ -145,19 +142,11 @@ func (s *Service) keepAlive(stream keepAliveStream) error {
 
 func (s *Service) submitRenewals(ctx context.Context, stream keepAliveStream, renewals chan<- renewal) error {
 	caller := access.From(ctx)
-	var allowance access.Allowance
-	var last int64
 	for {
-		submitted := time.Now()
 		r, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		futile := r.ID == last && time.Since(submitted) < quickestAnswer
-		if caller.Throttle(ctx, &allowance, futile); ctx.Err() != nil {
-			return ctx.Err()
-		}
-		last = r.ID
 		wrapped := v1.WrapRequest(&v1.Request{Op: &v1.Request_LeaseRenew{LeaseRenew: &v1.LeaseRenewRequest{Id: r.ID}}})
 		call := s.start(caller, backend.Request{Wrapped: wrapped, Renewal: true})
 		refused := call.failed()

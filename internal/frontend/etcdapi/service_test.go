@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,7 +22,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
 	"github.com/keelhaul/keelhaul/internal/kv"
@@ -421,31 +419,4 @@ func TestHeadersRepeatNoDamagedID(t *testing.T) {
 			t.Errorf("got %v, want %v", got, want)
 		}
 	})
-}
-
-func TestFloodOfRenewalsIsThrottled(t *testing.T) {
-	// What a name may have answered at once, if it renews one lease or several in turn.
-	for leases, most := range map[int]int64{1: 2000, 3: 20_000} {
-		play(t, func(s *scene) {
-			const streams = 20
-			address := &access.Address{Caller: access.New(access.Config{}).Enter(io.NopCloser(nil), &net.TCPAddr{}, 0)}
-			ctx, cancel := context.WithCancel(address.Context(s.Context()))
-			defer cancel()
-			var renewed atomic.Int64
-			for range streams {
-				requests := make(chan *pb.LeaseKeepAliveRequest, 2000)
-				for i := range cap(requests) {
-					requests <- &pb.LeaseKeepAliveRequest{ID: int64(1 + i%leases)}
-				}
-				close(requests)
-				go func() {
-					_ = s.keepAlive(&fakeStream[pb.LeaseKeepAliveRequest, pb.LeaseKeepAliveResponse]{ctx, requests, func(*pb.LeaseKeepAliveResponse) { renewed.Add(1) }})
-				}()
-			}
-			time.Sleep(50 * time.Millisecond)
-			if got := renewed.Load(); got < most || got > most+10*streams {
-				t.Errorf("%d renewals of %d leases were answered, want about %d", got, leases, most)
-			}
-		})
-	}
 }

@@ -29,8 +29,6 @@ const (
 	// A message of replies is cut at about this size.
 	messageBytes = 256 << 10
 	maxSeals     = 2
-	// callsLikeAMessage is how many calls that come together cost about as much as one alone.
-	callsLikeAMessage = 4
 )
 
 var (
@@ -48,9 +46,6 @@ type stream struct {
 	wake, drained chan struct{}
 	// turnedAway is whether a call has been answered without the group since the reader last gave way.
 	turnedAway atomic.Bool
-	// rejected is whether the reader's last call was not even well formed.
-	rejected  bool
-	allowance access.Allowance
 
 	mutex sync.Mutex
 	// waiting fires after notifyAfter with calls in flight and no reply.
@@ -110,12 +105,11 @@ func (s *Service) Stream(wire pb.Keelhaul_StreamServer) error {
 	}
 }
 
-// read submits the calls that come. Neither a full queue nor the group makes it wait, so thousands of
-// streams could keep the consensus node from the processor. Hence it gives way after whatever was
-// answered without the group. It throttles empty and malformed calls, and all of a client with limited rights.
+// read gives way to other goroutines after an empty message, and after a call that was turned away.
+// Neither waits for the group, so a stream of them would use whole time slices, and the consensus
+// node would wait seconds behind thousands of such streams.
 func (s *stream) read(ctx context.Context) error {
-	_, limited := s.caller.Client()
-	for ctx.Err() == nil { // gRPC would go on handing over what it has buffered
+	for {
 		message, err := s.wire.Recv()
 		if err == io.EOF {
 			s.mutex.Lock()
@@ -129,27 +123,19 @@ func (s *stream) read(ctx context.Context) error {
 		s.handleControl(message)
 		if len(message.Calls) == 0 {
 			runtime.Gosched()
-			s.caller.Throttle(ctx, &s.allowance, true)
 		}
-		for i, call := range message.Calls {
-			if limited && i%callsLikeAMessage == 0 {
-				s.caller.Throttle(ctx, &s.allowance, false)
-			}
+		for _, call := range message.Calls {
 			for ctx.Err() == nil && !s.start(call) {
 				select {
 				case <-s.drained:
 				case <-ctx.Done():
 				}
 			}
-			// A client with all rights may be refused very often in an overload, and must hear of it at once.
 			if s.turnedAway.Swap(false) {
-				if runtime.Gosched(); limited || s.rejected {
-					s.caller.Throttle(ctx, &s.allowance, s.rejected)
-				}
+				runtime.Gosched()
 			}
 		}
 	}
-	return nil
 }
 
 // handleControl takes from a message what is not a call.
@@ -176,7 +162,6 @@ func (s *stream) restartWaiting() {
 func (s *stream) start(call *pb.Call) bool {
 	request, code := inspect(call.Wrapped)
 	size := len(call.Wrapped)
-	s.rejected = code != pb.Error_ERROR_NONE
 	s.mutex.Lock()
 	switch {
 	case len(s.outbox) >= maxInFlight || len(s.outbox) > 0 && !s.fits(0):

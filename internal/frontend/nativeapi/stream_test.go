@@ -1,19 +1,14 @@
 package nativeapi
 
 import (
-	"context"
-	"crypto/x509"
 	"io"
 	"net"
-	"net/url"
 	"runtime"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
@@ -68,38 +63,5 @@ func TestFloodThatAsksNothingOfTheGroupGivesWay(t *testing.T) {
 			t.Errorf("%s kept the processor: %v", name, err)
 		}
 		s.close()
-	}
-}
-
-func TestFloodOfCallsIsThrottled(t *testing.T) {
-	const length = 50_000
-	damaged := &pb.Call{Wrapped: []byte{1}}
-	sound := &pb.Call{Wrapped: pb.WrapRequest(&pb.Request{Op: &pb.Request_Status{Status: &pb.StatusRequest{}}})}
-	for name, c := range map[string]struct {
-		calls   []*pb.Call
-		limited bool
-		most    int
-	}{
-		"empty messages":           {nil, false, 2010},
-		"rejected calls":           {[]*pb.Call{damaged}, false, 2010},
-		"a limited client's calls": {[]*pb.Call{sound}, true, 10_010},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			wire := &flood{message: &pb.Calls{Calls: c.calls}, left: length}
-			s := &stream{
-				service: &Service{backend: refusing{}}, wire: wire, waiting: time.NewTimer(time.Hour),
-				caller: access.New(access.Config{}).Enter(io.NopCloser(nil), &net.TCPAddr{}, 0),
-			}
-			defer s.close()
-			if c.limited {
-				s.caller.Identify(&x509.Certificate{URIs: []*url.URL{(&rights.Identity{Generation: 1, Read: []string{""}}).URI()}})
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-			defer cancel()
-			// Once the stream has ended, what gRPC has buffered is not read either.
-			if err := s.read(ctx); err != nil || length-wire.left > c.most {
-				t.Errorf("%d of %s were read: %v", length-wire.left, name, err)
-			}
-		})
 	}
 }
