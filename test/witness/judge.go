@@ -458,6 +458,8 @@ func (v *verdict) leases() {
 		for _, c := range calls {
 			if c.Outcome == answered && c.Kind != "revoke" {
 				renewed = c
+			} else if renewed != nil && c.renewedUnseen() {
+				renewed = c.latestRenewal(renewed)
 			}
 		}
 		end := ends[id]
@@ -465,7 +467,7 @@ func (v *verdict) leases() {
 			end = &Change{Seen: v.Stopped, Stamp: v.answered[len(v.answered)-1].Stamp}
 		}
 		// A renewal of unknown outcome may land at any later time.
-		if end == nil || renewed == nil || slices.ContainsFunc(calls, (*Call).uncertain) {
+		if end == nil || renewed == nil || slices.ContainsFunc(calls, func(c *Call) bool { return c.Outcome == unknown }) {
 			continue
 		}
 		_, outages := v.stalls(renewed.Start, end.Seen)

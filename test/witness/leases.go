@@ -18,8 +18,10 @@ func (v *verdict) leaseTimes() {
 		if c.Outcome == answered {
 			check.that(c.Number == leaseTTL, "%v", c)
 			renewed[c.Arg] = c
+		} else if last := renewed[c.Arg]; last != nil && c.renewedUnseen() {
+			renewed[c.Arg] = c.latestRenewal(last)
 		}
-		uncertain[c.Arg] = uncertain[c.Arg] || c.uncertain() // such a renewal may land at any later time
+		uncertain[c.Arg] = uncertain[c.Arg] || c.Outcome == unknown // such a renewal may land at any later time
 	}
 	ends := map[int64]*Change{}
 	for _, index := range v.indexes {
@@ -67,9 +69,18 @@ func (v *verdict) leaseTimes() {
 	}
 }
 
-// uncertain is whether a call on a lease may have taken effect without saying so.
-func (c *Call) uncertain() bool {
-	return c.Outcome == unknown || c.Kind == "renew" && c.Outcome == refused && c.Doubted
+// renewedUnseen is whether a renewal that was refused had an earlier attempt which may have taken effect.
+// The lease is then timed from the end of that call, by when it must be gone.
+func (c *Call) renewedUnseen() bool { return c.Kind == "renew" && c.Outcome == refused && c.Doubted }
+
+// latestRenewal returns the last renewal that fits such a call: a TTL before its end, or else the last that was answered.
+func (c *Call) latestRenewal(last *Call) *Call {
+	renewal := *last
+	renewal.Start, renewal.End = c.End-leaseTTL*second, c.End-leaseTTL*second
+	if renewal.Start < last.End {
+		return last
+	}
+	return &renewal
 }
 
 // majorityDown returns the moments at which most replicas had not answered the latest request for their status.

@@ -80,7 +80,7 @@ func TestHiddenRenewalsAreNoted(t *testing.T) {
 		go server.Serve(listener)
 		d, c := etcdDoor("etcd", 1, nil, listener.Addr().String()), &Call{Kind: "renew"}
 		_, err := d.etcd.KeepAliveOnce(context.WithValue(t.Context(), doubtKey{}, &c.Doubted), 1)
-		if c.Outcome = d.outcome(err); c.Outcome != refused || c.uncertain() != want {
+		if c.Outcome = d.outcome(err); c.Outcome != refused || c.renewedUnseen() != want {
 			t.Errorf("after %v: got %v, and doubted is %t", first, err, c.Doubted)
 		}
 		d.etcd.Close()
