@@ -272,8 +272,11 @@ func (l *chainLog) onRequested(requests []gapRequest) {
 func (l *chainLog) tickGaps(present Seats, longest ticks) {
 	for _, it := range l.gaps {
 		it.pending.up()
+		if it.asked == 0 || !present.Includes(it.asked) { // the peer that has gone may be the last that was asked
+			it.wait = min(it.wait, oneSecond)
+		}
 		if it.asked &= present; it.asked == 0 {
-			it.pending, it.wait = 0, min(it.wait, oneSecond)
+			it.pending = 0
 		}
 		it.wait.down(longest)
 		it.age.up()

@@ -30,3 +30,13 @@ func TestGapBelowAForkIsAskedForByItself(t *testing.T) {
 		}
 	}
 }
+
+func TestALongWaitForAFetchEndsWhenAPeerThatWasAskedGoes(t *testing.T) {
+	for present, want := range map[Seats]ticks{0b111: fetchBackoff - 1, 0b101: oneSecond - 1} {
+		gap := &item{asked: 0b110, wait: fetchBackoff}
+		log := chainLog{gaps: []*item{gap}}
+		if log.tickGaps(present, fetchBackoff); gap.wait != want {
+			t.Errorf("with %v present it waits for %d ticks", present, gap.wait)
+		}
+	}
+}
