@@ -7,7 +7,7 @@
 **Cause.** Opening a stream, creating its watch, answering and closing each take the broker's mutex. Up to 30,000 goroutines waited for it, and the feed waited behind them all, each time.
 
 **Fix.** Only eight of one client's goroutines wait for that mutex, and the rest wait for a place among those (`watch/lobby.go` `lock`). A stream's barriers also count as requests of
-its client's, so that the queue keeps room for others. In the same case on four cores of one busy machine, the slowest event went from 4 to 8 s to under 1 s.
+its client's, so that the queue keeps room for others. In the same case on four cores of one busy machine, the slowest event went from 4 to 8 s to under 1 s. An independent tester, on a busier machine, measured 1.2 and 2.6 s.
 
 **Test.** `TestFewOfOneClientsStreamsWaitForTheMutex`.
 
