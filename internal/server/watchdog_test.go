@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http/httptest"
 	"reflect"
 	"sync"
 	"testing"
@@ -144,5 +145,15 @@ func TestMetricsThatKeepFailingEndTheWorker(t *testing.T) {
 	defer cancel()
 	if err := s.run(ctx, func(uint64) {}); !errors.Is(err, errDamaged) {
 		t.Errorf("it ends with %v", err)
+	}
+}
+
+func TestMetricsDoNotDependOnTheTablesOfGzip(t *testing.T) {
+	t.Parallel()
+	request, reply := httptest.NewRequestWithContext(t.Context(), "GET", "/metrics", nil), httptest.NewRecorder()
+	request.Header.Set("Accept-Encoding", "gzip, zstd")
+	newServer(newGroup(t, 1)[0].Config).pages().ServeHTTP(reply, request)
+	if encoding := reply.Header().Get("Content-Encoding"); reply.Code != 200 || encoding != "" {
+		t.Errorf("the page has status %d, and the encoding %q", reply.Code, encoding)
 	}
 }
