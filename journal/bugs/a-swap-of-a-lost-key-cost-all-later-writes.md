@@ -33,4 +33,4 @@ And it stopped anyway at the second swap of any one key. To log each outcome wou
 random replays with their originals. `TestKnownBugAWriteThatTurnsOnALostValueCostsLaterWritesToOtherKeys` shows what is left.
 
 **Cost.** A replay on a salvaged state begins with one scan of the keys and the history, which took 0.7 s for 545 MiB in four million keys on one busy machine. No format changes, but the earlier program replays such a state to another root. If a salvage falls
-into a rolling upgrade, the replicas of the smaller party must fetch the next checkpoint: three replicas on one machine then healed in 3 to 9 s, and not in 2. By reading, an even split costs a further epoch.
+into a rolling upgrade, the replicas of the smaller party must fetch the next checkpoint: three replicas on one machine then healed in 3 to 9 s, and not in 2. If neither party is a majority of the seats, [the group waits until one is](a-salvage-during-an-upgrade-can-wait-for-the-upgrade.md).
