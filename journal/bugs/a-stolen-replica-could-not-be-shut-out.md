@@ -21,7 +21,7 @@ damaged keys falls back on the copy with the later generation, and so not on rev
 
 **Not mended.** The secret and the hash key stay, since they sign and name all that is on the disks. To replace them is to rewrite every file and
 every seal that clients hold, which is what a restore into a new group does. [OPERATIONS](../../docs/OPERATIONS.md#a-stolen-replica) says what a thief can still do.
-To force epochs with the secret [is no longer among that](a-revoked-replicas-secret-forced-epochs.md).
+A try to keep the thief from forcing epochs [was undone](a-change-of-keys-let-a-rollback-pass-in-silence.md).
 
 **Test.** `TestAStolenReplicaIsShutOut` and `TestAReplicasOldCredentialsWriteNothing` in `test/security`, `TestARevokedPeersOpenConnectionsEndBothWays` in
 `internal/transport`, and those in `internal/config/revoked_test.go`.

@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
@@ -105,9 +104,7 @@ type Batcher struct {
 
 type encodedSeal struct {
 	state protocol.AppliedState
-	// revoked is the list under which it was endorsed.
-	revoked *rights.Revocations
-	bytes   []byte
+	bytes []byte
 }
 
 type load struct{ requests, renewals, bytes int }

@@ -22,7 +22,7 @@ func (b *Batcher) Follow(follow func([]byte)) {
 // Present implements [backend.Backend].
 func (b *Batcher) Present(data []byte) {
 	var presented protocol.Presented
-	if protocol.Decode(b.config.Credit(data, b.controller.Revocations()), &presented.Seal) == nil {
+	if protocol.Decode(data, &presented.Seal) == nil {
 		b.host.Offer(presented)
 	}
 }

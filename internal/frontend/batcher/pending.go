@@ -196,9 +196,9 @@ func (b *Batcher) Latency() time.Duration { return time.Duration(b.latency.Load(
 // Answer delivers a result that a majority has sealed: the replies to a batch or, if the ticket is
 // zero, an entry's changes for the watchers. Only one goroutine may call Answer.
 func (b *Batcher) Answer(answer *protocol.Answer) {
-	seal, revoked := b.seal.Load(), b.controller.Revocations()
-	if seal == nil || seal.state != answer.Seal.AppliedState || seal.revoked != revoked {
-		seal = &encodedSeal{answer.Seal.AppliedState, revoked, b.config.Endorse(protocol.Encode(nil, &answer.Seal), revoked)}
+	seal := b.seal.Load()
+	if seal == nil || seal.state != answer.Seal.AppliedState {
+		seal = &encodedSeal{answer.Seal.AppliedState, protocol.Encode(nil, &answer.Seal)}
 		b.seal.Store(seal)
 	}
 	if answer.Ticket != 0 {
