@@ -106,7 +106,7 @@ func (s source) load() (*Config, error) {
 		goodKeys = original.Keys
 	}
 	// The copy on an old disk may have keys that have since been replaced and revoked.
-	if original != nil && !bytes.Equal(original.Keys["peer.crt"], goodKeys["peer.crt"]) && original.Keys.generation() > goodKeys.generation() {
+	if original != nil && !bytes.Equal(original.Keys["peer.crt"], goodKeys["peer.crt"]) && original.supersedes(&spare{Keys: goodKeys}, c.Seat) {
 		goodKeys = original.Keys
 	}
 	keys, err := c.loadCredentials(goodKeys)

@@ -42,6 +42,24 @@ func (s *spare) revocations(authority *ecdsa.PublicKey) *rights.Revocations {
 	return new(rights.Revocations)
 }
 
+// supersedes reports whether a spare copy's keys are to be preferred to another's. Generations
+// follow the clocks that issued them, so they decide only if the two copies' lists do not.
+func (s *spare) supersedes(other *spare, seat int) bool {
+	ours, theirs := s.Keys.generation(), other.Keys.generation()
+	if authority, err := s.Keys.certificate("ca.crt"); err == nil {
+		if key, ok := authority.PublicKey.(*ecdsa.PublicKey); ok {
+			revoked := func(generation uint64) bool {
+				id := &rights.Identity{Name: PeerName(seat), Generation: generation}
+				return s.revocations(key).Revokes(id) || other.revocations(key).Revokes(id)
+			}
+			if revoked(ours) != revoked(theirs) {
+				return revoked(theirs)
+			}
+		}
+	}
+	return ours > theirs
+}
+
 // Uninstalled returns the files among the credentials that lack a list's revocation of some replica.
 //
 // A replica must refuse a revoked peer from its first handshake on. It cannot wait to learn of that from the

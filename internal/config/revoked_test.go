@@ -42,6 +42,32 @@ func TestDamageDoesNotBringRevokedKeysBackFromAnOldDisk(t *testing.T) {
 	}
 }
 
+// The keys that are revoked have the higher generation, as if their copy's clock had been ahead.
+func TestDamageDoesNotBringBackRevokedKeysOfAHigherGeneration(t *testing.T) {
+	dir, _ := thirdReplica(t)
+	other := t.TempDir()
+	check(t, os.CopyFS(other, os.DirFS(dir)))
+	renew := func(dir string) *Authority {
+		authority, err := OpenAuthority(dir)
+		check(t, err)
+		check(t, authority.RenewReplica(2, nil))
+		return authority
+	}
+	authority := renew(other)
+	renew(dir)
+	path := ownMachine(t, dir)
+	c := started(t, path)
+	list, err := authority.Revoke(rights.AllBut(new(authority.Replica(2))))
+	check(t, err)
+	for _, name := range append([]string{SpareFile}, keyNames...) {
+		check(t, os.WriteFile(filepath.Join(c.Dir, name), contentOf(t, filepath.Join(authority.Keys("r3"), name)), 0o600))
+	}
+	check(t, os.WriteFile(filepath.Join(c.Dir, "peer.key"), []byte("rot"), 0o600))
+	if revoked := mustLoad(t, path).RevokedKeys(list); len(revoked) > 0 {
+		t.Error(revoked)
+	}
+}
+
 func TestAnOlderCopyOfTheDirectoryRevokesAReplicasLaterKeys(t *testing.T) {
 	dir, _ := mustInit(t, Plan{Replicas: 3})
 	older := t.TempDir()

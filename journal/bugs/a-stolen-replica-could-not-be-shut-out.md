@@ -17,7 +17,7 @@ must be in the credentials, which alone outlive the disks, and the command says 
 the spare copy. A replica whose credentials lack it raises the alarm.
 
 No corruption can shut a sound replica out. A peer is refused only if the list's signed bytes say so, and no refusal is remembered. A replica with
-damaged keys falls back on the copy with the later generation, and so not on revoked keys from an old disk.
+damaged keys falls back on the copy whose keys are [not revoked](a-damaged-key-brought-back-revoked-keys.md), or else have the later generation.
 
 **Not mended.** The secret and the hash key stay, since they sign and name all that is on the disks. To replace them is to rewrite every file and
 every seal that clients hold, which is what a restore into a new group does. [OPERATIONS](../../docs/OPERATIONS.md#a-stolen-replica) says what a thief can still do.
