@@ -17,7 +17,7 @@ now have a session of their own, so that nothing else is in that group. At a ter
 **Still open.** A step that makes a group of its own is out of reach, and so is any step at a terminal if a script, a pipe or `timeout` comes before `keelhaul lock`:
 `TestKnownBugAStepInAnotherGroupOutlivesALockAndItsGuard`.
 
-**Why no fix is possible.** Every process of ours can be killed at once, a third guard too. So only the kernel can end the steps, and it has few ways to act on a death:
+**Why we know of no fix that suits every command without privileges.** This is about a step with a group of its own. Every process of ours can be killed at once, a third guard too. So only the kernel can end the steps, and it has few ways to act on a death:
 
 | way | why not |
 | --- | --- |
@@ -28,5 +28,6 @@ now have a session of their own, so that nothing else is in that group. At a ter
 | `ptrace` with `PTRACE_O_EXITKILL` | Linux ignores set-user-ID under a tracer without privileges, and the command could not be debugged. |
 | a control group | Somebody must be alive to kill it. A service manager is, so run the lock as a service. |
 
-Each way that reaches every step breaks commands that work today, such as any with `sudo`. Nor could it reach a step that is run by `ssh` or `at`, or help if the
-machine is paused. The fencing token covers all of these.
+Without privileges, each way that reaches every step breaks commands that work today, such as any with `sudo`. So none can be the default for everybody. For root, or
+behind a flag, one could work, and we have not built it. Nor have we tried to mend the case at a terminal, where the command could get a group of its own and the
+terminal, or a pseudo-terminal. No way reaches a step that is run by `ssh` or `at`, or helps if the machine is paused. The fencing token covers all of these.
