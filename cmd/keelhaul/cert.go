@@ -222,22 +222,17 @@ func (r *certRun) revoke() error {
 	if err != nil {
 		return err
 	}
-	lists, err := r.tellReplicas(list.Signed)
-	lists = slices.DeleteFunc(lists, func(signed []byte) bool {
-		theirs, failure := r.Verify(signed)
-		return failure != nil || !theirs.Covers(list)
-	})
-	if len(lists) == 0 {
-		err = cmp.Or(err, errors.New("the replicas answered with another list"))
+	obeying, err := r.store(list)
+	if err != nil {
 		return fmt.Errorf("the list is signed, but the group has not stored it; run this again once the group serves, even if you copy %s/revoked to the replicas' keys:\n%w", r.Keys("r1"), err)
 	}
 	if !current {
 		// Only the group's list tells in which era another copy of this directory issues.
 		return r.revoke()
 	}
-	fmt.Fprintf(r.out, "Revoked. The group has stored the list, and %d of %d replicas obey it already.\n", len(lists), len(r.Group.Replicas))
+	fmt.Fprintf(r.out, "Revoked. The group has stored the list, and %d of %d replicas obey it already.\n", obeying, len(r.Group.Replicas))
 	if r.old {
-		fmt.Fprintf(r.out, "The certificate in %s stays good.\n", r.Keys(id.Name))
+		fmt.Fprintf(r.out, "The certificate in %s stays good. If you have run --old for it before, so does any that another copy has issued since.\n", r.Keys(id.Name))
 		return nil
 	}
 	if err := r.endLongLeases(id.Name); err != nil {
@@ -246,15 +241,30 @@ func (r *certRun) revoke() error {
 	return nil
 }
 
+// store gives the group a list, and returns how many replicas obey it.
+func (r *certRun) store(list *rights.Revocations) (int, error) {
+	lists, err := r.tellReplicas(list.Signed)
+	lists = slices.DeleteFunc(lists, func(signed []byte) bool {
+		theirs, failure := r.Verify(signed)
+		return failure != nil || !theirs.Covers(list)
+	})
+	if len(lists) == 0 {
+		return 0, cmp.Or(err, errors.New("the replicas answered with another list"))
+	}
+	return len(lists), nil
+}
+
 // withdraw signs a list that revokes a name's certificates, or with --old all but its latest in this
 // directory. It reports whether it could read the group's list first.
 func (r *certRun) withdraw(latest *rights.Identity, renewed bool) (list *rights.Revocations, current bool, err error) {
 	if r.old && !renewed {
 		return nil, false, fmt.Errorf("%s has not been renewed in this directory, so it has no old certificate", r.wanted.Name)
 	}
-	if current, err = r.learn(replicasTimeout); err != nil {
+	theirs, err := r.learn(replicasTimeout)
+	if err != nil {
 		return nil, false, err
 	}
+	current = theirs != nil
 	switch list, err = r.Revocations(); {
 	case err != nil:
 	case !r.old:
@@ -377,7 +387,8 @@ func (r *certRun) tell(ctx context.Context, seat int, request *pb.Revocations) (
 
 // learn adds the group's list to this directory's, since another copy of the directory may have
 // revoked more. Any replica's answer has all that the group has stored, so the first will do.
-func (r *certRun) learn(timeout time.Duration) (answered bool, err error) {
+// It returns the group's list, or nil if no replica answers.
+func (r *certRun) learn(timeout time.Duration) (*rights.Revocations, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	var theirs atomic.Pointer[rights.Revocations]
@@ -393,7 +404,7 @@ func (r *certRun) learn(timeout time.Duration) (answered bool, err error) {
 	if list := theirs.Load(); err == nil && list != nil && !own.Covers(list) {
 		_, err = r.Revoke(list.Below)
 	}
-	return theirs.Load() != nil, err
+	return theirs.Load(), err
 }
 
 // learnBeforeIssuing keeps a new certificate from being revoked already. The group need not be running.
@@ -401,9 +412,23 @@ func (r *certRun) learnBeforeIssuing() error {
 	if !r.Group.ClientsNeedTLS() {
 		return nil
 	}
-	answered, err := r.learn(2 * time.Second)
-	if err == nil && !answered {
-		fmt.Fprintln(r.out, "No replica answered, so what another copy of this directory may have revoked is unknown.")
+	theirs, err := r.learn(2 * time.Second)
+	own, failure := r.Revocations()
+	if err = cmp.Or(err, failure); err != nil {
+		return err
 	}
-	return err
+	name := r.wanted.Name
+	if seat := r.Seat(name); seat >= 0 {
+		name = config.PeerName(seat)
+	}
+	if theirs == nil {
+		fmt.Fprintln(r.out, "No replica answered, so what another copy of this directory may have revoked is unknown.")
+	} else if !theirs.CoversName(own, name) {
+		// The certificate will be of the era that this list begins. Other copies must know of that to revoke it.
+		fmt.Fprintf(r.out, "Giving the group this directory's list, since it lacks an earlier revocation of %s.\n", r.wanted.Name)
+		if _, err := r.store(own); err != nil {
+			fmt.Fprintln(r.out, "The group has not stored it, so only this copy of the directory can revoke the new certificate.")
+		}
+	}
+	return nil
 }

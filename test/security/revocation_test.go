@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/transport"
@@ -234,4 +236,59 @@ func TestRevocationFromAnOlderCopyInAnOutageCoversACertificateThatWasIssuedAgain
 	defer time.AfterFunc(12*time.Second, g.Pause(0)).Stop()
 	eventually(t, func(context.Context) error { return errorOf(keelhaul("cert", "--dir", older, "revoke", "meter")) })
 	g.shutOut(meter, 0)
+}
+
+// outlivesRevocation has a copy of the directory revoke a client in an outage, and then give it a new
+// certificate. It reports if that is good after the first directory has said "Revoked".
+func outlivesRevocation(t *testing.T, old, issuedInOutage bool) error {
+	g, other := startGroup(t, 1, true), t.TempDir()
+	g.issue("meter", "--write", "m/")
+	g.cert("renew", "meter")
+	os.CopyFS(filepath.Join(other, "authority"), os.DirFS(filepath.Join(g.Dir(), "authority")))
+	os.WriteFile(config.Path(other, 0), must(os.ReadFile(config.Path(g.Dir(), 0))), 0o644)
+	restart := g.Kill(0)
+	keelhaul("cert", "--dir", other, "revoke", "meter", fmt.Sprint("--old=", old))
+	command := "issue"
+	if old {
+		command = "renew"
+	}
+	if issuedInOutage {
+		must(keelhaul("cert", "--dir", other, command, "meter", "--write", "m/"))
+	}
+	restart()
+	g.awaitServing()
+	if !issuedInOutage {
+		output := must(keelhaul("cert", "--dir", other, command, "meter", "--write", "m/"))
+		// A starved replica may take more than the command's 2 s.
+		eventually(t, func(context.Context) error {
+			if !strings.Contains(output, "No replica answered") && !strings.Contains(output, "has not stored") {
+				return nil
+			}
+			output = must(keelhaul("cert", "--dir", other, "renew", "meter"))
+			return errors.New(output)
+		})
+	}
+	eventually(t, func(context.Context) error { return errorOf(keelhaul("cert", "--dir", g.Dir(), "revoke", "meter")) })
+	list, latest := must(must(config.OpenAuthority(g.Dir())).Revocations()), must(must(config.OpenAuthority(other)).Client("meter"))
+	if !list.Revokes(&latest) {
+		return errors.New("the other copy's certificate is still good")
+	}
+	return nil
+}
+
+func TestRevocationCoversACertificateThatFollowedAFailedOne(t *testing.T) {
+	for name, c := range map[string]struct{ old, issuedInOutage bool }{
+		"--old, and renewed in the outage": {true, true},
+		"outright, and issued after it":    {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := outlivesRevocation(t, c.old, c.issuedInOutage); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestKnownBugRevocationMissesACertificateThatAnotherCopyIssuedAgainInAnOutage(t *testing.T) {
+	knownbug.MayShow(t, outlivesRevocation(t, false, true))
 }

@@ -23,6 +23,9 @@ const (
 	// unseenEras is how many later eras a revocation covers if the group's list cannot be read. Another
 	// copy of the directory may have begun some.
 	unseenEras = 256
+	// unsentEras is how many more it covers in any case, which another copy may have begun with lists
+	// that never reached the group.
+	unsentEras = 16
 )
 
 // eraOf returns the first and the last generation of the era that has a name's generation.
@@ -93,7 +96,7 @@ func (r *Revocations) All(latest *Identity, current bool) map[string]uint64 {
 		last += unseenEras * eraLength
 	}
 	_, last = eraOf(latest.Name, max(last, r.open(latest.Name)))
-	return map[string]uint64{latest.Name: last + 1}
+	return map[string]uint64{latest.Name: last + 1 + unsentEras*eraLength}
 }
 
 // AllBut returns the lines that withdraw every certificate of a name but one.
