@@ -237,19 +237,30 @@ func TestWatchedDeletionOfManyKeys(t *testing.T) {
 func TestKnownBugALargeDeletionHoldsUpOtherRequests(t *testing.T) {
 	g := startTarget(t)
 	g.putTiny(450_000, clientv3.NoLease)
-	deleting, deleted := context.WithCancel(t.Context())
-	go func() {
-		defer deleted()
-		g.etcd.Delete(deleting, "k/", clientv3.WithPrefix())
-	}()
-	var wrong error
-	for deleting.Err() == nil {
-		began := time.Now()
-		if g.write(clientv3.OpPut("honest", "")); time.Since(began) > 500*time.Millisecond {
-			wrong = fmt.Errorf("a write of another key took %v", time.Since(began))
-		}
+	compares := slices.Repeat([]clientv3.Cmp{clientv3.Compare(clientv3.Version("k/"), ">", 0).WithPrefix()}, 128)
+	for _, c := range []struct {
+		name string
+		op   clientv3.Op
+	}{
+		{"comparisons", clientv3.OpTxn(compares, []clientv3.Op{clientv3.OpPut("x", "")}, nil)},
+		{"a deletion", clientv3.OpDelete("k/", clientv3.WithPrefix())},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			running, done := context.WithCancel(t.Context())
+			go func() {
+				defer done()
+				g.etcd.Do(running, c.op)
+			}()
+			var wrong error
+			for running.Err() == nil {
+				began := time.Now()
+				if g.write(clientv3.OpPut("honest", "")); time.Since(began) > 500*time.Millisecond {
+					wrong = fmt.Errorf("a write of another key took %v", time.Since(began))
+				}
+			}
+			knownbug.MayShow(t, wrong)
+		})
 	}
-	knownbug.MayShow(t, wrong)
 }
 
 func TestEndOfALeaseWithMillionsOfKeys(t *testing.T) {
