@@ -45,8 +45,8 @@ func tryEtcdctl(t *testing.T, version, program string) {
 	e.says(`^127.0.0.1:2379, \w+, 3\.7\.\d+, `, "endpoint", "status")
 	status := e.says(`^(http.*\n?){9}$`, "endpoint", "status", "--cluster")
 	if strings.Count(status, "true") != 1 {
-		if watched.Disturbed() {
-			t.Skip("the replicas may have been asked before and after an election")
+		if watched.Excuse("the replicas may have been asked before and after an election") {
+			t.Skip(status)
 		}
 		t.Errorf("not exactly one leader:\n%s", status)
 	}

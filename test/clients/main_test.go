@@ -4,7 +4,6 @@ package clients
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"log"
@@ -95,17 +94,19 @@ func watchCalm(t *testing.T, endpoints []string) []string {
 	return endpoints
 }
 
+// skipIfUnanswered is for what a program said that has ended by itself.
 func skipIfUnanswered(t *testing.T, said string) {
 	t.Helper()
-	if watched.Excuses(said) {
+	if !strings.Contains(said, "AssertionError") && watched.ExcusesProgram(said) {
 		t.Skip(said)
 	}
 }
 
 func check(t *testing.T, err error) {
 	t.Helper()
-	if err != nil {
-		skipIfUnanswered(t, err.Error())
+	if err != nil && watched.Excuses(err.Error()) {
+		t.Skip(err)
+	} else if err != nil {
 		t.Fatal(err)
 	}
 }
@@ -120,9 +121,12 @@ func try(t *testing.T, program string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	all, err := exec.CommandContext(ctx, program, args...).CombinedOutput()
+	if ctx.Err() != nil {
+		t.Fatalf("%s %q did not end:\n%s", program, args, all)
+	}
 	output := withoutRetries(string(all))
 	if err != nil {
-		err = fmt.Errorf("%s %q: %w\n%s", program, args, cmp.Or(ctx.Err(), err), all)
+		err = fmt.Errorf("%s %q: %w\n%s", program, args, err, all)
 	}
 	return strings.TrimSpace(output), err
 }
@@ -130,9 +134,13 @@ func try(t *testing.T, program string, args ...string) (string, error) {
 // retry is what clientv3 logs as it repeats a call.
 var retry = regexp.MustCompile(`(?m)^\{"level":"warn",.*"retrying of unary invoker failed".*\n`)
 
+// excusedRetries keeps a line excused when it is read again. Each has its time in it.
+var excusedRetries sync.Map
+
 func withoutRetries(output string) string {
 	return retry.ReplaceAllStringFunc(output, func(line string) string {
-		if watched.Excuses(line) {
+		if _, known := excusedRetries.Load(line); known || watched.ExcusesProgram(line) {
+			excusedRetries.Store(line, true)
 			return ""
 		}
 		return line
@@ -142,7 +150,10 @@ func withoutRetries(output string) string {
 func run(t *testing.T, program string, args ...string) string {
 	t.Helper()
 	output, err := try(t, program, args...)
-	check(t, err)
+	if err != nil {
+		skipIfUnanswered(t, err.Error())
+		t.Fatal(err)
+	}
 	return output
 }
 

@@ -81,13 +81,11 @@ func (r *run) resume() (ended bool) {
 	return ended && r.difference == nil
 }
 
-// The client port alone has no status page, so it counts as disturbed.
 func TestComparisonBearsElectionsOnlyInADisturbedGroup(t *testing.T) {
 	play := func(t *testing.T, disturbed bool, lies ...grpc.DialOption) (*run, error) {
-		addresses := startInProcess(t)
-		ours := dial(t, addresses, append(elections(), lies...)...)
+		ours := dial(t, startInProcess(t), append(elections(), lies...)...)
 		if disturbed {
-			ours.group = calm.Watch(t, addresses)
+			ours.group = calm.Staged()
 		}
 		r := newRun(1, dial(t, startEtcd(t)), ours)
 		return r, r.play(5000)

@@ -101,8 +101,10 @@ var (
 func (s *side) call(request proto.Message) (proto.Message, error) {
 	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
 		reply, err := s.try(request)
-		if status.Code(err) != codes.Unavailable || time.Since(began) > patience || !s.group.Excuses(err.Error()) {
+		if status.Code(err) != codes.Unavailable || !s.group.Excuses(err.Error()) {
 			return reply, err
+		} else if time.Since(began) > patience {
+			return nil, errSilent
 		}
 		if _, renewal := request.(*pb.LeaseKeepAliveRequest); !renewal && errors.Is(err, rpctypes.ErrGRPCTimeout) {
 			return nil, errUnknown

@@ -96,7 +96,7 @@ func (s *scene) refused(t *testing.T, words string, attempts map[string]error) {
 	t.Helper()
 	all := len(attempts)
 	maps.DeleteFunc(attempts, func(_ string, err error) bool {
-		return says(err, words) != nil && err != nil && s.calm.Excuses(err.Error())
+		return says(err, words) != nil && err != nil && s.ctx.Err() == nil && s.calm.ExcusesProgram(err.Error())
 	})
 	if refused(t, words, attempts); len(attempts) < all {
 		t.SkipNow()
@@ -430,9 +430,12 @@ func (s *scene) stamps(t *testing.T) {
 	time.Sleep(time.Second) // for a reset to begin, if there were to be one
 	s.awaitServing()
 	for _, endpoint := range s.Endpoints() {
-		if status := cluster.ReadStatus(endpoint); status.State == cluster.Silent && s.calm.Disturbed() {
-			t.Skip(endpoint, " has stalled")
-		} else if status.Epoch != 1 || status.Resets > 0 {
+		status := cluster.ReadStatus(endpoint)
+		for status.State == cluster.Silent && s.calm.Excuse("a status page that stalled") {
+			time.Sleep(20 * time.Millisecond)
+			status = cluster.ReadStatus(endpoint)
+		}
+		if status.Epoch != 1 || status.Resets > 0 {
 			t.Errorf("%s: %+v", endpoint, status)
 		}
 	}
@@ -478,7 +481,7 @@ func (s *scene) replicaFiles(t *testing.T) {
 	s.cert("renew", "r1")
 	eventually(t, func(context.Context) error {
 		output, err := keelhaul("cert", "--dir", s.Dir(), "revoke", "reader")
-		if err != nil && !s.calm.Disturbed() {
+		if err != nil && !s.calm.Excuse(output) {
 			t.Fatal(output)
 		}
 		return err
