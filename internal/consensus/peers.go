@@ -252,12 +252,14 @@ func (t *peerTable) liveVotes(env *environment) (votes []RelayedVote) {
 	return votes
 }
 
-// needIsolated reports whether no majority can serve without the seats that hear no majority.
+// needIsolated reports whether a majority can serve with the seats that hear no majority, and none can without
+// them. After a blackout there are no voters, and the roll call needs each seat's link to be free.
 func (t *peerTable) needIsolated(env *environment) bool {
 	able := t.where(env, func(_ Seat, p *peer) bool {
 		return p.status.Voter && p.status.Accepting && !p.status.Isolated && !p.status.Stalled
 	})
-	return (able & t.live(env)).Count() < env.majority()
+	voters := t.where(env, func(_ Seat, p *peer) bool { return p.status.Voter })
+	return (able&t.live(env)).Count() < env.majority() && (voters&t.live(env)).Count() >= env.majority()
 }
 
 // blankMajority reports whether a majority is present that has read its disks and found no marks. A reset must then come.

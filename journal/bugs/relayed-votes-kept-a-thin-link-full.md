@@ -10,7 +10,8 @@ every heartbeat, which is several times the usual traffic. Each peer began that 
 Any burst could start this.
 
 **Fix.** Votes are relayed only to a peer whose echoes take at most a quarter of a second, unless no majority can serve without such peers. The first version lacked that exception,
-and an independent tester of the fix found that it stopped a group whose replicas reached only one of them, over round trips of 300 ms.
+and an independent tester of the fix found that it stopped a group whose replicas reached only one of them, over round trips of 300 ms. The second made the exception after a blackout too, when nobody has a vote yet.
+Another tester found that the thin link then stayed full, and the roll call waited for it. So the exception also needs a majority of voters.
 
 **Test.** `TestReplicaOnALinkThatHeartbeatsNearlyFillRecoversFromABurst` and `TestStarWithLongRoundTripsServes` in `internal/lab/sim`. In the first tester's two cases, on one machine, that replica now serves after 54 and about 60 s.
 Its disk of 4 MiB/s takes most of that time.

@@ -205,7 +205,7 @@ func TestRefillLearnsHowLongALargeReplyTakes(t *testing.T) {
 // A replica that hears no majority is sent the others' votes, which are several times the usual traffic. If it was
 // queues that cut the replica off, each peer whose queue had shrunk once filled it again with those votes, for good.
 func TestReplicaOnALinkThatHeartbeatsNearlyFillRecoversFromABurst(t *testing.T) {
-	tell(t, nine, func(g *stage) {
+	variants(t, nine, map[string]bool{"as it is": false, "after a blackout": true}, func(g *stage, blackout bool) {
 		thin := g.Cast()[1]
 		// Each peer's connection has a queue, and an even share of the link.
 		var perByte time.Duration
@@ -230,6 +230,9 @@ func TestReplicaOnALinkThatHeartbeatsNearlyFillRecoversFromABurst(t *testing.T) 
 			busy[n.seat] = g.now + g.between(time.Second, 2*time.Second)
 		}
 		g.Demand(g.RunUntil(3*time.Second, func() bool { return thin.view().State == consensus.StateIsolated }), "the burst does not cut it off")
+		if blackout { // the queues outlast it, and stand for the burst of a start
+			g.PowerCycle(g.nodes...)
+		}
 		g.Run(20 * time.Second)
 		queue := func() time.Duration { return slices.Max(busy[:]) - g.now }
 		troubled := func() bool { return thin.view().State != consensus.StateServing || queue() > time.Second/4 }
@@ -240,7 +243,7 @@ func TestReplicaOnALinkThatHeartbeatsNearlyFillRecoversFromABurst(t *testing.T) 
 
 // The four hear only the leader, and their votes and confirmations are needed, however far away they are.
 func TestStarWithLongRoundTripsServes(t *testing.T) {
-	tell(t, Options{Replicas: 5}, func(g *stage) {
+	variants(t, Options{Replicas: 5}, map[string]bool{"as it is": false, "after a blackout": true}, func(g *stage, blackout bool) {
 		centre := g.Cast()[0]
 		g.network.thin = true
 		var lag time.Duration
@@ -256,6 +259,10 @@ func TestStarWithLongRoundTripsServes(t *testing.T) {
 		}
 		g.Run(time.Second)
 		g.Demand(g.CommitsWithin(5*time.Second, centre), "nothing is confirmed")
+		if blackout {
+			g.PowerCycle(g.nodes...)
+			g.Demand(g.CommitsWithin(bound, centre), "nothing is confirmed after the blackout")
+		}
 		g.Heal()
 	})
 }
