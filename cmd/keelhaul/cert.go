@@ -424,11 +424,8 @@ func (r *certRun) learnBeforeIssuing() error {
 	if theirs == nil {
 		fmt.Fprintln(r.out, "No replica answered, so what another copy of this directory may have revoked is unknown.")
 	} else if !theirs.CoversName(own, name) {
-		// The certificate will be of the era that this list begins. Other copies must know of that to revoke it.
-		fmt.Fprintf(r.out, "Giving the group this directory's list, since it lacks an earlier revocation of %s.\n", r.wanted.Name)
-		if _, err := r.store(own); err != nil {
-			fmt.Fprintln(r.out, "The group has not stored it, so only this copy of the directory can revoke the new certificate.")
-		}
+		// The certificate will be of the era that this list begins. But to store the list could revoke what other copies have issued since.
+		fmt.Fprintf(r.out, "The group lacks this directory's earlier revocation of %s, so other copies of the directory may be unable to revoke a certificate from this one.\n", r.wanted.Name)
 	}
 	return nil
 }

@@ -8,13 +8,14 @@ then revoked the client, with the group up. It said "Revoked", and the client we
 **Cause.** A signed list begins an era in its own directory, even if the group never gets it. [An earlier fix](a-revocation-in-an-outage-missed-a-certificate-that-was-issued-again.md)
 had taken away the margin of later eras when the group answers.
 
-**Fix.** An outright revocation always covers 16 more eras again. And `issue` and `renew` first give the group this directory's list, if the group answers and lacks its
+**Fix.** An outright revocation always covers 16 more eras again. And `issue` and `renew` say so if the group lacks this directory's
 revocation of that name. `--old` now says that to repeat it withdraws nothing new.
 
-**Test.** `TestRevocationCoversACertificateThatFollowedAFailedOne`.
+**Test.** `TestRevocationCoversACertificateThatFollowedAFailedOne` and `TestRenewalRevokesNothing`.
 
-**Cost.** A revocation that failed takes effect at the next `issue` or `renew` of the name, which says so. A list that is signed without the group covers 16 earlier
+**Cost.** A list that is signed without the group covers 16 earlier
 revocations that its copy has not heard of, and not 256.
 
-**Still open.** If an outright revocation fails and the name is issued again in the same outage, no other copy can learn of the new era:
+**Still open.** If an outright revocation fails and the name is issued again, no other copy knows of the new era:
 `TestKnownBugRevocationMissesACertificateThatAnotherCopyIssuedAgainInAnOutage`. A wider margin does not help, since the revocation that failed would have it too.
+At first `issue` and `renew` gave the group the list. A tester of that fix showed that a renewal then revoked good certificates, of other names too, so it was undone.

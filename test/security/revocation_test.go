@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -258,15 +257,7 @@ func outlivesRevocation(t *testing.T, old, issuedInOutage bool) error {
 	restart()
 	g.awaitServing()
 	if !issuedInOutage {
-		output := must(keelhaul("cert", "--dir", other, command, "meter", "--write", "m/"))
-		// A starved replica may take more than the command's 2 s.
-		eventually(t, func(context.Context) error {
-			if !strings.Contains(output, "No replica answered") && !strings.Contains(output, "has not stored") {
-				return nil
-			}
-			output = must(keelhaul("cert", "--dir", other, "renew", "meter"))
-			return errors.New(output)
-		})
+		must(keelhaul("cert", "--dir", other, command, "meter", "--write", "m/"))
 	}
 	eventually(t, func(context.Context) error { return errorOf(keelhaul("cert", "--dir", g.Dir(), "revoke", "meter")) })
 	list, latest := must(must(config.OpenAuthority(g.Dir())).Revocations()), must(must(config.OpenAuthority(other)).Client("meter"))
@@ -279,7 +270,7 @@ func outlivesRevocation(t *testing.T, old, issuedInOutage bool) error {
 func TestRevocationCoversACertificateThatFollowedAFailedOne(t *testing.T) {
 	for name, c := range map[string]struct{ old, issuedInOutage bool }{
 		"--old, and renewed in the outage": {true, true},
-		"outright, and issued after it":    {false, false},
+		"--old, and renewed after it":      {true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if err := outlivesRevocation(t, c.old, c.issuedInOutage); err != nil {
@@ -290,5 +281,23 @@ func TestRevocationCoversACertificateThatFollowedAFailedOne(t *testing.T) {
 }
 
 func TestKnownBugRevocationMissesACertificateThatAnotherCopyIssuedAgainInAnOutage(t *testing.T) {
-	knownbug.MayShow(t, outlivesRevocation(t, false, true))
+	for name, inOutage := range map[string]bool{"in the outage": true, "after it": false} {
+		t.Run(name, func(t *testing.T) { knownbug.MayShow(t, outlivesRevocation(t, false, inOutage)) })
+	}
+}
+
+// A revocation failed in one copy of the directory, and the job was then done from another.
+func TestRenewalRevokesNothing(t *testing.T) {
+	g, other := startGroup(t, 1, true), t.TempDir()
+	g.issue("meter", "--write", "m/")
+	os.CopyFS(filepath.Join(other, "authority"), os.DirFS(filepath.Join(g.Dir(), "authority")))
+	os.WriteFile(config.Path(other, 0), must(os.ReadFile(config.Path(g.Dir(), 0))), 0o644)
+	restart := g.Kill(0)
+	keelhaul("cert", "--dir", other, "revoke", "meter")
+	restart()
+	g.awaitServing()
+	eventually(t, func(context.Context) error { return errorOf(keelhaul("cert", "--dir", g.Dir(), "revoke", "meter")) })
+	meter := g.issue("meter", "--write", "m/")
+	keelhaul("cert", "--dir", other, "renew", "meter")
+	eventually(t, func(ctx context.Context) error { return errorOf(meter.own.Put(ctx, "m/x", nil)) })
 }
