@@ -7,8 +7,9 @@
 **Cause.** Two fetches for one record were lost, so the third was given 3.5 s, and went to a peer that had just died. A long wait ended only once *every* peer that had been asked was gone.
 Besides, the simulator took the group for converged after a second in which it had happened to send no request, and so judged the stall as one that came after convergence.
 
-**Fix.** The wait ends within a second of the going of any peer that was asked. That seed's stall is now 2 s. And a seed has converged only once a request has been answered, so such a stall counts towards the 30 s.
+**Fix.** The wait ends within a second of the going of any peer that was asked. That seed's stall is now 2 s. A change to how the simulator judges convergence was undone, since an independent reader found it less strict.
+If only fetches to live peers are lost, the wait can still be 4 s, and a seed could fail in the same way.
 
-**Test.** `TestALongWaitForAFetchEndsWhenAPeerThatWasAskedGoes`. The seed passes with the first change alone.
+**Test.** `TestALongWaitForAFetchEndsWhenAPeerThatWasAskedGoes`. The seed passes too.
 
 **Cost.** One more fetch when such a peer goes, which may bring a second copy of a reply.

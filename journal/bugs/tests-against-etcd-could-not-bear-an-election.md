@@ -34,3 +34,5 @@ machine, and the second also on a starved one.
 
 **What is left.** If the machine is starved within 8 s of a call that the product leaves unanswered by its own fault, the two cannot be told apart, and only the
 caps hold. So too if the replicas themselves use up all processors. etcdctl's own limit of 5 s on a call counts as "no answer".
+With both kinds of evidence, a failure of `cert revoke` is also excused, though it must succeed in the end, and so is a status of etcdctl that shows no single leader.
+So on a starved machine these tests are less strict than they were.

@@ -96,7 +96,8 @@ func (s *scene) refused(t *testing.T, words string, attempts map[string]error) {
 	t.Helper()
 	all := len(attempts)
 	maps.DeleteFunc(attempts, func(_ string, err error) bool {
-		return says(err, words) != nil && err != nil && s.ctx.Err() == nil && s.calm.ExcusesProgram(err.Error())
+		hung := s.ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded)
+		return says(err, words) != nil && err != nil && !hung && s.calm.ExcusesProgram(err.Error())
 	})
 	if refused(t, words, attempts); len(attempts) < all {
 		t.SkipNow()

@@ -221,11 +221,7 @@ func (g *Group) converge() (recovery time.Duration, inDoubt bool) {
 		quiet = time.Second
 	}
 	g.load(idle)
-	// A second may pass without a request, which says nothing of whether one would be served.
-	served := func() bool {
-		return slices.ContainsFunc(g.clients.history, func(o *operation) bool { return o.began >= troubled && o.outcome == answered })
-	}
-	for g.failure == nil && (g.now-troubled < quiet || !served()) {
+	for g.failure == nil && g.now-troubled < quiet {
 		g.Run(100 * time.Millisecond)
 		troubled = max(troubled, r.lastNotice)
 		for _, n := range g.nodes {
