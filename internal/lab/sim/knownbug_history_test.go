@@ -71,3 +71,21 @@ func TestKnownBugAReplicaThatIsBehindDoesNotKnowOfARestore(t *testing.T) {
 		g.Run(25 * time.Second)
 	})
 }
+
+// A survivor cannot tell the entries that were confirmed from those that a later leader replaced.
+func TestKnownBugALossyEpochCanOpenOnAStateThatNeverWas(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Put("kept")
+		g.AllowResets()
+		cast := g.Cast()
+		g.CutOff(cast[0])
+		replaced := g.put(cast[0], "replaced")
+		g.Run(2 * time.Second)
+		g.Put("lost")
+		g.Demand(g.await(g.get(cast[1], replaced.key)).saw.value == "", "the deposed leader's write took effect")
+		g.Wipe(cast[1:]...)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Should(g.await(g.get(cast[1], replaced.key)).saw.value == "", "the epoch has %v, which the group's history never had", replaced)
+	})
+}
