@@ -3,7 +3,6 @@
 package clients
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -12,19 +11,15 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/keelhaul/keelhaul/internal/lab/calm"
 )
 
 // TestConcurrencyRecipes has a client on each replica contend with the others.
-func TestConcurrencyRecipes(t *testing.T) { calm.Attempts(t, concurrencyRecipes) }
-
-func concurrencyRecipes(t *testing.T) {
+func TestConcurrencyRecipes(t *testing.T) {
 	const rounds = 10
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	var sessions []*concurrency.Session
-	for _, endpoint := range watchCalm(t, startGroup(t).Endpoints()) {
+	for _, endpoint := range startGroup(t).Endpoints() {
 		client, err := clientv3.New(clientv3.Config{Endpoints: []string{endpoint}})
 		check(t, err)
 		defer client.Close()
@@ -54,17 +49,19 @@ func concurrencyRecipes(t *testing.T) {
 			if err := mutex.Lock(ctx); err != nil {
 				return err
 			}
-			return cmp.Or(increment(s.Client(), key), mutex.Unlock(ctx))
+			defer mutex.Unlock(ctx)
+			return increment(s.Client(), key)
 		},
 		"election": func(s *concurrency.Session, key string) error {
 			election, name := concurrency.NewElection(s, "/election"), fmt.Sprint(s.Lease())
 			if err := election.Campaign(ctx, name); err != nil {
 				return err
 			}
+			defer election.Resign(ctx)
 			if leader, err := election.Leader(ctx); err != nil || string(leader.Kvs[0].Value) != name {
 				return fmt.Errorf("%s won, but the leader is %v: %w", name, leader, err)
 			}
-			return cmp.Or(increment(s.Client(), key), election.Resign(ctx))
+			return increment(s.Client(), key)
 		},
 		"STM": func(s *concurrency.Session, key string) error {
 			_, err := concurrency.NewSTM(s.Client(), func(stm concurrency.STM) error {
@@ -76,25 +73,20 @@ func concurrencyRecipes(t *testing.T) {
 		},
 	}
 	for name, recipe := range recipes {
-		t.Log(name)
-		clients, ended := errgroup.WithContext(ctx)
-		for _, session := range sessions {
-			clients.Go(func() (err error) {
-				for i := 0; i < rounds && err == nil; i++ {
-					err = recipe(session, name)
-				}
-				return err
-			})
-		}
-		// A client that has failed may hold what the others wait for.
-		go clients.Wait()
-		if <-ended.Done(); context.Cause(ended) != context.Canceled {
-			check(t, context.Cause(ended))
-		}
-		check(t, clients.Wait())
-		n, err := count(sessions[0].Client(), name)
-		if check(t, err); n != rounds*replicas {
-			t.Errorf("%s counted to %d, not %d", name, n, rounds*replicas)
-		}
+		t.Run(name, func(t *testing.T) {
+			var clients errgroup.Group
+			for _, session := range sessions {
+				clients.Go(func() (err error) {
+					for i := 0; i < rounds && err == nil; i++ {
+						err = recipe(session, name)
+					}
+					return err
+				})
+			}
+			check(t, clients.Wait())
+			if n, err := count(sessions[0].Client(), name); err != nil || n != rounds*replicas {
+				t.Errorf("counted to %d, not %d: %v", n, rounds*replicas, err)
+			}
+		})
 	}
 }

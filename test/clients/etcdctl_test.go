@@ -3,54 +3,39 @@
 package clients
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/keelhaul/keelhaul/internal/lab/calm"
 )
 
 // TestEtcdctl gives neither `keelhaul up` nor etcdctl any address.
 func TestEtcdctl(t *testing.T) {
 	for version, program := range map[string]string{"3.7": "../../bin/etcdctl", "3.4": "/usr/bin/etcdctl"} {
 		t.Run(version, func(t *testing.T) {
-			calm.Attempts(t, func(t *testing.T) { tryEtcdctl(t, version, program) })
+			up := exec.Command(keelhaul, "up")
+			up.Dir = t.TempDir()
+			start(t, up).awaitSaying(t, "The group is serving")
+
+			e := etcdctl{t, program}
+			e.says("etcdctl version: "+version+`\.`, "version")
+			e.keys()
+			e.leases()
+			e.queue("lock")
+			e.queue("elect", "candidate")
+			e.says(`^(\w+, started, r\d, .*\n?){9}$`, "member", "list")
+			e.says(`^127.0.0.1:2379 is healthy`, "endpoint", "health")
+			e.says(`^(.* is healthy.*\n?){9}$`, "endpoint", "health", "--cluster")
+			e.says(`^127.0.0.1:2379, \w+, 3\.7\.\d+, `, "endpoint", "status")
+			status := e.says(`^(http.*\n?){9}$`, "endpoint", "status", "--cluster")
+			if strings.Count(status, "true") != 1 {
+				t.Errorf("not exactly one leader:\n%s", status)
+			}
+			e.snapshot()
 		})
 	}
-}
-
-func tryEtcdctl(t *testing.T, version, program string) {
-	up := exec.Command(keelhaul, "up")
-	up.Dir = t.TempDir()
-	start(t, up).awaitSaying(t, "The group is serving")
-	var endpoints []string
-	for seat := range replicas {
-		endpoints = append(endpoints, fmt.Sprint("127.0.0.1:", 2379+10*seat))
-	}
-	watchCalm(t, endpoints)
-
-	e := etcdctl{t, program}
-	e.says("etcdctl version: "+version+`\.`, "version")
-	e.keys()
-	e.leases()
-	e.queue("lock")
-	e.queue("elect", "candidate")
-	e.says(`^(\w+, started, r\d, .*\n?){9}$`, "member", "list")
-	e.says(`^127.0.0.1:2379 is healthy`, "endpoint", "health")
-	e.says(`^(.* is healthy.*\n?){9}$`, "endpoint", "health", "--cluster")
-	e.says(`^127.0.0.1:2379, \w+, 3\.7\.\d+, `, "endpoint", "status")
-	status := e.says(`^(http.*\n?){9}$`, "endpoint", "status", "--cluster")
-	if strings.Count(status, "true") != 1 {
-		if watched.Excuse("the replicas may have been asked before and after an election") {
-			t.Skip(status)
-		}
-		t.Errorf("not exactly one leader:\n%s", status)
-	}
-	e.snapshot()
 }
 
 type etcdctl struct {
@@ -110,13 +95,9 @@ func (e etcdctl) queue(command string, args ...string) {
 	first.awaitSaying(e.t, name+"/")
 	second := e.start(args...)
 	await(e.t, "a second in the queue", func() bool {
-		if !second.running() {
-			return true
-		}
 		return len(strings.Fields(e.says("", "get", name+"/", "--prefix", "--keys-only"))) == 2
 	})
-	if second.said() != "" || !second.running() {
-		skipIfUnanswered(e.t, second.said())
+	if second.said() != "" {
 		e.t.Fatalf("%s: the second did not wait for the first: %s", command, second.said())
 	}
 	first.stop(os.Interrupt)

@@ -10,14 +10,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/lab/calm"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
@@ -84,29 +82,9 @@ func await(t *testing.T, what string, done func() bool) {
 	}
 }
 
-// watched is the group of the attempt that is under way, if any is.
-var watched *calm.Group
-
-// watchCalm lets an attempt end early, if its group is disturbed and leaves a call unanswered.
-func watchCalm(t *testing.T, endpoints []string) []string {
-	watched = calm.Watch(t, endpoints)
-	t.Cleanup(func() { watched = nil })
-	return endpoints
-}
-
-// skipIfUnanswered is for what a program said that has ended by itself.
-func skipIfUnanswered(t *testing.T, said string) {
-	t.Helper()
-	if !strings.Contains(said, "AssertionError") && watched.ExcusesProgram(said) {
-		t.Skip(said)
-	}
-}
-
 func check(t *testing.T, err error) {
 	t.Helper()
-	if err != nil && watched.Excuses(err.Error()) {
-		t.Skip(err)
-	} else if err != nil {
+	if err != nil {
 		t.Fatal(err)
 	}
 }
@@ -120,40 +98,17 @@ func tail(text string) string {
 func try(t *testing.T, program string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	all, err := exec.CommandContext(ctx, program, args...).CombinedOutput()
-	if ctx.Err() != nil {
-		t.Fatalf("%s %q did not end:\n%s", program, args, all)
-	}
-	output := withoutRetries(string(all))
+	output, err := exec.CommandContext(ctx, program, args...).CombinedOutput()
 	if err != nil {
-		err = fmt.Errorf("%s %q: %w\n%s", program, args, err, all)
+		err = fmt.Errorf("%s %q: %w\n%s", program, args, err, output)
 	}
-	return strings.TrimSpace(output), err
-}
-
-// retry is what clientv3 logs as it repeats a call.
-var retry = regexp.MustCompile(`(?m)^\{"level":"warn",.*"retrying of unary invoker failed".*\n`)
-
-// excusedRetries keeps a line excused when it is read again. Each has its time in it.
-var excusedRetries sync.Map
-
-func withoutRetries(output string) string {
-	return retry.ReplaceAllStringFunc(output, func(line string) string {
-		if _, known := excusedRetries.Load(line); known || watched.ExcusesProgram(line) {
-			excusedRetries.Store(line, true)
-			return ""
-		}
-		return line
-	})
+	return strings.TrimSpace(string(output)), err
 }
 
 func run(t *testing.T, program string, args ...string) string {
 	t.Helper()
 	output, err := try(t, program, args...)
-	if err != nil {
-		skipIfUnanswered(t, err.Error())
-		t.Fatal(err)
-	}
+	check(t, err)
 	return output
 }
 
@@ -195,7 +150,7 @@ func (p *process) Write(text []byte) (int, error) {
 func (p *process) said() string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return withoutRetries(p.output.String())
+	return p.output.String()
 }
 
 func (p *process) running() bool {
@@ -211,7 +166,6 @@ func (p *process) awaitSaying(t *testing.T, text string) {
 	t.Helper()
 	await(t, fmt.Sprintf("%s to say %q", p.command, text), func() bool { return !p.running() || strings.Contains(p.said(), text) })
 	if !strings.Contains(p.said(), text) {
-		skipIfUnanswered(t, p.said())
 		t.Fatalf("%s ended without saying %q", p.command, text)
 	}
 }

@@ -10,23 +10,15 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/keelhaul/keelhaul/internal/lab/calm"
 )
 
 func TestNodeEtcd3(t *testing.T) {
-	runScript(t, "node", "node/etcd3.mjs")
+	t.Log(run(t, "node", append([]string{"node/etcd3.mjs"}, startGroup(t).Endpoints()...)...))
 }
 
 func TestPythonEtcd3gw(t *testing.T) {
 	// Debian's modules are installed only for Debian's Python.
-	runScript(t, "/usr/bin/python3", "python/gateway.py")
-}
-
-func runScript(t *testing.T, program, script string) {
-	calm.Attempts(t, func(t *testing.T) {
-		t.Log(run(t, program, append([]string{script}, watchCalm(t, startGroup(t).Endpoints())...)...))
-	})
+	t.Log(run(t, "/usr/bin/python3", append([]string{"python/gateway.py"}, startGroup(t).Endpoints()...)...))
 }
 
 func TestPrometheus(t *testing.T) {

@@ -19,7 +19,7 @@ var (
 )
 
 func TestSameAsEtcd(t *testing.T) {
-	r := newRun(*seed, dial(t, startEtcd(t)), dialKeelhaul(t))
+	r := newRun(*seed, dial(t, startEtcd(t)), dial(t, startKeelhaul(t)))
 	if err := r.play(*requests); err != nil {
 		t.Fatalf("seed %d, %v", *seed, err)
 	}
@@ -34,8 +34,8 @@ func TestSameAsEtcd(t *testing.T) {
 }
 
 // Each lie is told by an interceptor, on top of a Keelhaul that passes without it.
-func lies() map[string]grpc.DialOption {
-	return map[string]grpc.DialOption{
+func TestComparisonCanFail(t *testing.T) {
+	lies := map[string]grpc.DialOption{
 		"wrong count": afterCall(func(reply any, err error) error {
 			if r, ok := reply.(*pb.RangeResponse); ok && r.More {
 				r.Count--
@@ -57,10 +57,7 @@ func lies() map[string]grpc.DialOption {
 		"lost event":   afterEvents(func(r *pb.WatchResponse) { r.Events = r.Events[1:] }),
 		"lost prev_kv": afterEvents(func(r *pb.WatchResponse) { r.Events[0].PrevKv = nil }),
 	}
-}
-
-func TestComparisonCanFail(t *testing.T) {
-	for name, lie := range lies() {
+	for name, lie := range lies {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			err := newRun(1, dial(t, startEtcd(t)), dial(t, startInProcess(t), lie)).play(5000)

@@ -16,7 +16,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/listener"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 	"github.com/keelhaul/keelhaul/internal/kv"
-	"github.com/keelhaul/keelhaul/internal/lab/calm"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
@@ -52,21 +51,11 @@ func startKeelhaul(t *testing.T) (addresses []string) {
 	return addresses
 }
 
-// dialKeelhaul is a client of a new Keelhaul, which bears an election if it has replicas.
-func dialKeelhaul(t *testing.T) *side {
-	addresses := startKeelhaul(t)
-	s := dial(t, addresses)
-	if !*inProcess {
-		s.group = calm.Watch(t, addresses)
-	}
-	return s
-}
-
 func awaitHealth(t *testing.T, address string) {
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		if response, err := http.Get("http://" + address + "/health"); err == nil {
 			response.Body.Close()
-			if response.StatusCode == http.StatusOK && cluster.ReadStatus(address).State == cluster.Serving {
+			if response.StatusCode == http.StatusOK {
 				return
 			}
 		}

@@ -8,32 +8,27 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	electionpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	lockpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/keelhaul/keelhaul/internal/lab/calm"
 )
 
 // Locks and elections block, so they are compared by a script.
 func TestLocksAndElectionsAsInEtcd(t *testing.T) {
-	want := contend(t, dial(t, startEtcd(t)), nil)
-	calm.Attempts(t, func(t *testing.T) { contend(t, dialKeelhaul(t), want) })
+	want, got := contend(t, dial(t, startEtcd(t))), contend(t, dial(t, startKeelhaul(t)))
+	for i := range want {
+		if !want[i].equal(got[i]) {
+			t.Errorf("step %d\n    etcd: %v\nkeelhaul: %v", i, want[i], got[i])
+		}
+	}
 }
 
-// contend returns the answers, and compares each with what is wanted, if anything is.
-func contend(t *testing.T, s *side, want []answer) (answers []answer) {
+func contend(t *testing.T, s *side) (answers []answer) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	note := func(reply proto.Message, err error) {
-		if s.skipIfUnanswered(t, err); err == nil {
+		if err == nil {
 			normalize(nil, reply)
 		}
-		got := answer{reply, err}
-		if step := len(answers); want != nil && !want[step].equal(got) {
-			t.Errorf("step %d\n    etcd: %v\nkeelhaul: %v", step, want[step], got)
-		}
-		answers = append(answers, got)
+		answers = append(answers, answer{reply, err})
 	}
 	// inLine starts a call that must block, and returns the wait for its end.
 	inLine := func(call func() (proto.Message, error)) func() {
@@ -42,10 +37,9 @@ func contend(t *testing.T, s *side, want []answer) (answers []answer) {
 			reply, err := call()
 			done <- answer{reply, err}
 		}()
-		s.awaitKeyCount(t, before+1, done)
+		s.awaitKeyCount(t, before+1)
 		select {
 		case a := <-done:
-			s.skipIfUnanswered(t, a.err)
 			t.Fatalf("did not wait its turn: %v", a)
 		case <-time.After(100 * time.Millisecond):
 		}
@@ -68,7 +62,7 @@ func contend(t *testing.T, s *side, want []answer) (answers []answer) {
 	left := inLine(lock(impatient, 11))
 	giveUp()
 	left()
-	s.awaitKeyCount(t, 1, nil)
+	s.awaitKeyCount(t, 1)
 	second := inLine(lock(ctx, 11))
 	expired := inLine(lock(ctx, 12))
 	note(s.call(&pb.LeaseRevokeRequest{ID: 12}))
@@ -98,21 +92,14 @@ func contend(t *testing.T, s *side, want []answer) (answers []answer) {
 	return answers
 }
 
-func (s *side) skipIfUnanswered(t *testing.T, err error) {
-	if err == errUnknown || status.Code(err) == codes.Unavailable && s.group.Excuses(err.Error()) {
-		t.Skip(err)
-	}
-}
-
 func (s *side) keyCount(t *testing.T) int64 {
 	reply, err := s.call(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})
 	must(t, err)
 	return reply.(*pb.RangeResponse).Count
 }
 
-// awaitKeyCount also returns if the call that was to add a key has ended.
-func (s *side) awaitKeyCount(t *testing.T, count int64, ended chan answer) {
-	for deadline := time.Now().Add(patience); len(ended) == 0 && s.keyCount(t) != count; time.Sleep(time.Millisecond) {
+func (s *side) awaitKeyCount(t *testing.T, count int64) {
+	for deadline := time.Now().Add(patience); s.keyCount(t) != count; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("there never were %d keys", count)
 		}

@@ -1,16 +1,12 @@
 package differential
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
@@ -23,21 +19,18 @@ type run struct {
 	etcd, keelhaul *side
 	// watches maps each open watch to its start revision.
 	watches map[int64]int64
-	// unsettled has the request for those of each watch's events that have not been compared.
-	unsettled map[int64]*pb.WatchCreateRequest
 	// spoiled holds the revisions at which a compaction could crash etcd.
 	spoiled map[int64]bool
 	sent    int
 	// seen counts what was compared, to show that a run was not vacuous.
-	seen map[string]int
-	// difference stops the run, or if it is errWatchEnded only the present step.
+	seen       map[string]int
 	difference error
 }
 
 func newRun(seed uint64, etcd, keelhaul *side) *run {
 	return &run{
 		generator: newGenerator(seed), etcd: etcd, keelhaul: keelhaul,
-		watches: map[int64]int64{}, unsettled: map[int64]*pb.WatchCreateRequest{}, spoiled: map[int64]bool{}, seen: map[string]int{},
+		watches: map[int64]int64{}, spoiled: map[int64]bool{}, seen: map[string]int{},
 	}
 }
 
@@ -55,11 +48,8 @@ func (r *run) play(requests int) error {
 		default:
 			r.both(r.call())
 		}
-		r.resume()
 	}
-	for r.settle(); r.resume(); {
-		r.settle()
-	}
+	r.settle()
 	r.both(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})
 	return r.difference
 }
@@ -77,15 +67,7 @@ func (r *run) both(request proto.Message) proto.Message {
 	}
 	ours := make(chan answer)
 	go func() { ours <- r.keelhaul.answer(request) }()
-	want, got := r.etcd.answer(request), <-ours
-	switch got.err {
-	case errWatchEnded:
-		r.difference = got.err
-		return nil
-	case errUnknown:
-		got = r.resolve(request, want)
-	}
-	return r.agree(request, want, got)
+	return r.agree(request, r.etcd.answer(request), <-ours)
 }
 
 func (r *run) agree(request proto.Message, want, got answer) proto.Message {
@@ -124,18 +106,10 @@ func (r *run) compact() {
 func (r *run) leaseOfServersChoice() {
 	request := &pb.LeaseGrantRequest{TTL: pick[int64](r.generator, -5, 0, 1, 2, 3, 60)}
 	grant := func(s *side) answer {
-		began := time.Now()
-		a, repeated := s.insist(request)
+		a := s.answer(request)
 		if granted, ok := a.reply.(*pb.LeaseGrantResponse); ok {
-			revoked, again := s.insist(&pb.LeaseRevokeRequest{ID: granted.ID})
-			mayBeGone := again || time.Since(began) >= time.Duration(granted.TTL)*time.Second
-			if !mayBeGone || !errors.Is(revoked.err, rpctypes.ErrGRPCLeaseNotFound) {
-				a.err = revoked.err
-			}
+			_, a.err = s.call(&pb.LeaseRevokeRequest{ID: granted.ID})
 			granted.ID = 0
-		}
-		if repeated {
-			r.revokeStrays()
 		}
 		return a
 	}
@@ -154,8 +128,7 @@ func (r *run) createWatch() {
 		r.both(cancelRequest(created.WatchId))
 		r.seen["compacted watch"]++
 	default:
-		r.watches[created.WatchId], r.unsettled[created.WatchId] = request.StartRevision, request
-		request.WatchId, request.StartRevision = created.WatchId, cmp.Or(request.StartRevision, r.revision+1)
+		r.watches[created.WatchId] = request.StartRevision
 	}
 }
 
@@ -163,13 +136,10 @@ func (r *run) cancelWatch() {
 	if len(r.watches) == 0 {
 		return
 	}
-	if r.settle(); r.difference != nil {
-		return
-	}
+	r.settle()
 	id := pick(r.generator, slices.Sorted(maps.Keys(r.watches))...)
 	r.both(cancelRequest(id))
 	delete(r.watches, id)
-	delete(r.unsettled, id)
 }
 
 func cancelRequest(id int64) *pb.WatchRequest {
@@ -190,14 +160,8 @@ func (r *run) settle() {
 	if err := r.etcd.settle(r.revision); err != nil {
 		r.differ("etcd: %v", err)
 	}
-	if err := r.keelhaul.settle(r.revision); err == errWatchEnded && r.difference == nil {
-		r.difference = err
-		return
-	} else if err != nil {
+	if err := r.keelhaul.settle(r.revision); err != nil {
 		r.differ("keelhaul: %v", err)
-	}
-	for _, request := range r.unsettled {
-		request.StartRevision = r.revision + 1
 	}
 	for id := range r.keelhaul.events {
 		r.etcd.events[id] = slices.Clip(r.etcd.events[id]) // so that the loop below visits it

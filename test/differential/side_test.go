@@ -1,7 +1,6 @@
 package differential
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,14 +10,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/keelhaul/keelhaul/internal/lab/calm"
 )
 
 const patience = 30 * time.Second
@@ -26,23 +20,18 @@ const patience = 30 * time.Second
 // A side is a client of one of the two systems. Calls take turns over its
 // replicas; the streams stay on the last.
 type side struct {
-	ctx   context.Context
-	conns []*grpc.ClientConn
-	turn  int
-	// group is nil where no call may go unanswered.
-	group     *calm.Group
-	endWatch  context.CancelFunc
+	ctx       context.Context
+	conns     []*grpc.ClientConn
+	turn      int
 	keepAlive pb.Lease_LeaseKeepAliveClient
 	watch     pb.Watch_WatchClient
 	watched   chan *pb.WatchResponse
-	// watchEnd is why watched was closed.
-	watchEnd *error
 	// events holds, for each watch, what has arrived and not been compared yet.
 	events map[int64][]*mvccpb.Event
 }
 
 func dial(t *testing.T, addresses []string, options ...grpc.DialOption) *side {
-	s := &side{ctx: t.Context(), endWatch: func() {}}
+	s := &side{ctx: t.Context(), watched: make(chan *pb.WatchResponse, 1<<16), events: map[int64][]*mvccpb.Event{}}
 	options = append(options,
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.WaitForReady(true)))
@@ -52,36 +41,23 @@ func dial(t *testing.T, addresses []string, options ...grpc.DialOption) *side {
 		t.Cleanup(func() { conn.Close() })
 		s.conns = append(s.conns, conn)
 	}
-	must(t, errors.Join(s.openKeepAlive(), s.openWatch()))
-	return s
-}
-
-func (s *side) openKeepAlive() (err error) {
-	s.keepAlive, err = pb.NewLeaseClient(s.conns[len(s.conns)-1]).LeaseKeepAlive(s.ctx)
-	return err
-}
-
-// openWatch replaces the watch stream by one that has no watches.
-func (s *side) openWatch() error {
-	s.endWatch()
-	ctx, cancel := context.WithCancel(s.ctx)
-	stream, err := pb.NewWatchClient(s.conns[len(s.conns)-1]).Watch(ctx)
-	watched := make(chan *pb.WatchResponse, 1<<16)
-	s.watch, s.endWatch, s.watched, s.watchEnd, s.events = stream, cancel, watched, new(error), map[int64][]*mvccpb.Event{}
-	if err != nil {
-		return err
-	}
-	go func(end *error) {
-		defer close(watched)
+	last := s.conns[len(s.conns)-1]
+	var err error
+	s.keepAlive, err = pb.NewLeaseClient(last).LeaseKeepAlive(s.ctx)
+	must(t, err)
+	s.watch, err = pb.NewWatchClient(last).Watch(s.ctx)
+	must(t, err)
+	go func() {
+		defer close(s.watched)
 		for {
-			response, err := stream.Recv()
-			if *end = err; err != nil {
+			response, err := s.watch.Recv()
+			if err != nil {
 				return
 			}
-			watched <- response
+			s.watched <- response
 		}
-	}(s.watchEnd)
-	return nil
+	}()
+	return s
 }
 
 func must(t *testing.T, err error) {
@@ -91,48 +67,7 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// What a disturbed group may leave a call with, besides an answer.
-var (
-	errUnknown    = errors.New("the write may or may not take effect")
-	errWatchEnded = errors.New("the replica stopped serving, and ended the watch stream")
-)
-
-// call repeats a request that a disturbed group has not answered, unless it may have written.
 func (s *side) call(request proto.Message) (proto.Message, error) {
-	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		reply, err := s.try(request)
-		if status.Code(err) != codes.Unavailable || !s.group.Excuses(err.Error()) {
-			return reply, err
-		} else if time.Since(began) > patience {
-			return nil, errSilent
-		}
-		if _, renewal := request.(*pb.LeaseKeepAliveRequest); !renewal && errors.Is(err, rpctypes.ErrGRPCTimeout) {
-			return nil, errUnknown
-		}
-	}
-}
-
-// insist also repeats a write that may have taken effect, and reports whether it did that.
-func (s *side) insist(request proto.Message) (a answer, repeated bool) {
-	a = s.answer(request)
-	for began := time.Now(); a.err == errUnknown && time.Since(began) < patience; repeated = true {
-		a = s.answer(request)
-	}
-	return a, repeated
-}
-
-// flush sends a write that changes nothing through each replica, behind any that is still on its way.
-func (s *side) flush() error {
-	for _, conn := range s.conns {
-		one := side{ctx: s.ctx, conns: []*grpc.ClientConn{conn}, group: s.group}
-		if a, _ := one.insist(&pb.DeleteRangeRequest{Key: []byte("no request puts this key")}); a.err != nil {
-			return a.err
-		}
-	}
-	return nil
-}
-
-func (s *side) try(request proto.Message) (proto.Message, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
 	s.turn++
@@ -158,16 +93,16 @@ func (s *side) try(request proto.Message) (proto.Message, error) {
 	case *pb.LeaseLeasesRequest:
 		return lease.LeaseLeases(ctx, r)
 	case *pb.LeaseKeepAliveRequest:
-		s.keepAlive.Send(r) // Recv says why a stream has ended.
-		reply, err := s.keepAlive.Recv()
-		if err != nil {
-			err = cmp.Or(s.openKeepAlive(), err)
+		if err := s.keepAlive.Send(r); err != nil {
+			return nil, err
 		}
-		return reply, err
+		return s.keepAlive.Recv()
 	case *pb.AlarmRequest:
 		return pb.NewMaintenanceClient(conn).Alarm(ctx, r)
 	case *pb.WatchRequest:
-		s.watch.Send(r) // Recv says why a stream has ended.
+		if err := s.watch.Send(r); err != nil {
+			return nil, err
+		}
 		return s.notice()
 	case nil:
 		return s.notice()
@@ -188,7 +123,9 @@ func (s *side) settle(revision int64) error {
 	ask := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
 	const pause = 10 * time.Millisecond
 	for range patience / pause {
-		s.watch.Send(ask) // Recv says why a stream has ended.
+		if err := s.watch.Send(ask); err != nil {
+			return err
+		}
 		_, err := s.await(pause, func(r *pb.WatchResponse) bool {
 			return r.WatchId == -1 && !r.Created && r.Header.Revision == revision
 		})
@@ -208,10 +145,8 @@ func (s *side) await(limit time.Duration, wanted func(*pb.WatchResponse) bool) (
 			return nil, errSilent
 		case r, open := <-s.watched:
 			switch {
-			case !open && s.group.Excuses((*s.watchEnd).Error()):
-				return nil, errWatchEnded
 			case !open:
-				return nil, fmt.Errorf("the watch stream ended: %w", *s.watchEnd)
+				return nil, errors.New("the watch stream ended")
 			case wanted(r):
 				return r, nil
 			case r.Created || r.Canceled:

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
@@ -58,7 +57,7 @@ func (g *group) identity(name string) *identity {
 	// Only our own client reads the files again, so the others keep this certificate.
 	renewing := must(client.LoadTLS(id.files[0], id.files[1], id.files[2]))
 	id.tls = &tls.Config{RootCAs: renewing.RootCAs, Certificates: []tls.Certificate{*must(renewing.GetClientCertificate(nil))}}
-	id.etcd = must(clientv3.New(clientv3.Config{Endpoints: g.Endpoints(), TLS: id.tls, Logger: zap.NewNop(), DialOptions: g.insisting()}))
+	id.etcd = must(clientv3.New(clientv3.Config{Endpoints: g.Endpoints(), TLS: id.tls, Logger: zap.NewNop()}))
 	id.own = must(client.New(client.Config{Endpoints: g.Endpoints(), TLS: renewing, Timeout: patience}))
 	g.t.Cleanup(func() {
 		id.etcd.Close()
@@ -68,24 +67,9 @@ func (g *group) identity(name string) *identity {
 }
 
 func (g *group) dial(seat int, security *tls.Config) *grpc.ClientConn {
-	conn := must(grpc.NewClient(g.Endpoints()[seat], append(g.insisting(), grpc.WithTransportCredentials(credentials.NewTLS(security)))...))
+	conn := must(grpc.NewClient(g.Endpoints()[seat], grpc.WithTransportCredentials(credentials.NewTLS(security))))
 	g.t.Cleanup(func() { conn.Close() })
 	return conn
-}
-
-// insisting repeats the calls that a disturbed group has not answered, if the test watches for that.
-func (g *group) insisting() []grpc.DialOption {
-	if g.calm == nil {
-		return nil
-	}
-	insist := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		for ; ; time.Sleep(20 * time.Millisecond) {
-			if err := invoke(ctx, method, request, reply, conn, options...); err == nil || ctx.Err() != nil || !g.calm.Excuses(err.Error()) {
-				return err
-			}
-		}
-	}
-	return []grpc.DialOption{grpc.WithChainUnaryInterceptor(insist)}
 }
 
 // post gives the first line of the gateway's answer as an error, whatever it says.

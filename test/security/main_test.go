@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/lab/calm"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
@@ -48,8 +47,6 @@ type group struct {
 	*cluster.Group
 	t    *testing.T
 	logs string
-	// calm is set by a test whose gRPC calls are all safe to repeat.
-	calm *calm.Group
 }
 
 func startGroup(t *testing.T, replicas int, tls bool) *group {

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,7 +28,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
-	"github.com/keelhaul/keelhaul/internal/lab/calm"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
@@ -46,7 +44,6 @@ type scene struct {
 	*group
 	ctx               context.Context
 	alice, bob, admin *identity
-	reader            *identity
 	// lease is Bob's, and holds his secret key.
 	lease clientv3.LeaseID
 }
@@ -54,53 +51,34 @@ type scene struct {
 func TestEachWayIn(t *testing.T) {
 	t.Setenv("KEELHAUL_PROFILE", "1")
 	g := startGroup(t, 9, true)
-	g.calm = calm.Watch(t, g.Endpoints())
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	defer cancel()
 	s := &scene{group: g, ctx: ctx, admin: g.identity("client")}
 	s.alice, s.bob = g.issue("alice", "--write", "a/", "--read", "public/"), g.issue("bob", "--write", "b/")
-	s.reader = g.issue("reader", "--read", "")
 	s.lease = must(s.bob.etcd.Grant(ctx, 600)).ID
 	written := must(s.bob.etcd.Put(ctx, secretKey, secretValue, clientv3.WithLease(s.lease)))
 	must(s.admin.etcd.Put(ctx, "public/tariff", "7"))
 
-	s.run("her own", s.ownKeys)
-	s.run("keys", s.keys)
-	s.run("transactions", s.transactions)
-	s.run("watches", s.watches)
-	s.run("leases", s.leases)
-	s.run("sessions", s.sessions)
-	s.run("locks and elections", s.queues)
-	s.run("maintenance", s.maintenance)
-	s.run("odd encodings", s.encodings)
-	s.run("the gateway", s.gateway)
-	s.run("the command line", s.commandLine)
-	s.run("without a client's certificate", s.strangers)
-	s.run("as a peer", s.asPeer)
-	s.run("made-up stamps", s.stamps)
-	s.run("the HTTP port and the logs", s.site)
-	s.run("a replica's files", s.replicaFiles)
+	t.Run("her own", s.ownKeys)
+	t.Run("keys", s.keys)
+	t.Run("transactions", s.transactions)
+	t.Run("watches", s.watches)
+	t.Run("leases", s.leases)
+	t.Run("sessions", s.sessions)
+	t.Run("locks and elections", s.queues)
+	t.Run("maintenance", s.maintenance)
+	t.Run("odd encodings", s.encodings)
+	t.Run("the gateway", s.gateway)
+	t.Run("the command line", s.commandLine)
+	t.Run("without a client's certificate", s.strangers)
+	t.Run("as a peer", s.asPeer)
+	t.Run("made-up stamps", s.stamps)
+	t.Run("the HTTP port and the logs", s.site)
+	t.Run("a replica's files", s.replicaFiles)
 
 	got := must(s.bob.etcd.Get(ctx, "b/", clientv3.WithPrefix()))
 	if len(got.Kvs) != 1 || got.Kvs[0].ModRevision != written.Header.Revision || got.Header.RaftTerm != 1 {
 		t.Errorf("Bob is left with %v", got)
-	}
-}
-
-// run tries some of the ways in, and all of them again if an election has kept one from an answer.
-func (s *scene) run(name string, ways func(*testing.T)) {
-	s.t.Run(name, func(t *testing.T) { calm.Attempts(t, ways) })
-}
-
-func (s *scene) refused(t *testing.T, words string, attempts map[string]error) {
-	t.Helper()
-	all := len(attempts)
-	maps.DeleteFunc(attempts, func(_ string, err error) bool {
-		hung := s.ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded)
-		return says(err, words) != nil && err != nil && !hung && s.calm.ExcusesProgram(err.Error())
-	})
-	if refused(t, words, attempts); len(attempts) < all {
-		t.SkipNow()
 	}
 }
 
@@ -129,7 +107,7 @@ func (s *scene) ownKeys(t *testing.T) {
 
 func (s *scene) keys(t *testing.T) {
 	ctx, etcd, own := s.ctx, s.alice.etcd, s.alice.own
-	s.refused(t, denied, map[string]error{
+	refused(t, denied, map[string]error{
 		"get":                 errorOf(etcd.Get(ctx, secretKey)),
 		"get a missing key":   errorOf(etcd.Get(ctx, "b/missing")),
 		"get the past":        errorOf(etcd.Get(ctx, secretKey, clientv3.WithRev(2))),
@@ -155,7 +133,7 @@ func (s *scene) transactions(t *testing.T) {
 	ops := func(op clientv3.Op) []clientv3.Op { return []clientv3.Op{clientv3.OpGet("a/x"), op} }
 	guess := []clientv3.Cmp{clientv3.Compare(clientv3.Value(secretKey), ">", "m")}
 	wide := []clientv3.Cmp{clientv3.Compare(clientv3.Version("a/"), ">", 0).WithRange("c")}
-	s.refused(t, denied, map[string]error{
+	refused(t, denied, map[string]error{
 		"compare":             txn(clientv3.OpTxn(guess, nil, nil)),
 		"compare a range":     txn(clientv3.OpTxn(wide, nil, nil)),
 		"nested compare":      txn(clientv3.OpTxn(nil, ops(clientv3.OpTxn(guess, nil, nil)), nil)),
@@ -178,7 +156,7 @@ func (s *scene) watches(t *testing.T) {
 		response := <-s.alice.etcd.Watch(s.ctx, key, append(options, clientv3.WithRev(1))...)
 		return response.Err()
 	}
-	s.refused(t, denied, map[string]error{
+	refused(t, denied, map[string]error{
 		"key":         watch(secretKey),
 		"with no end": watch("a/", clientv3.WithFromKey()),
 		"everything":  watch("", clientv3.WithPrefix()),
@@ -188,7 +166,7 @@ func (s *scene) watches(t *testing.T) {
 
 func (s *scene) leases(t *testing.T) {
 	ctx, etcd, own := s.ctx, s.alice.etcd, s.alice.own
-	s.refused(t, notFound, map[string]error{
+	refused(t, notFound, map[string]error{
 		"revoke":          errorOf(etcd.Revoke(ctx, s.lease)),
 		"renew":           errorOf(etcd.KeepAliveOnce(ctx, s.lease)),
 		"attach":          errorOf(etcd.Put(ctx, "a/x", "", clientv3.WithLease(s.lease))),
@@ -197,9 +175,9 @@ func (s *scene) leases(t *testing.T) {
 		"our renew":       errorOf(own.Do(ctx, client.RenewLease(client.LeaseID(s.lease)))),
 		"our inspection":  errorOf(own.Do(ctx, client.InspectLease(client.LeaseID(s.lease)))),
 	})
-	s.refused(t, denied, map[string]error{
+	refused(t, denied, map[string]error{
 		"grant of his id":   errorOf(pb.NewLeaseClient(s.dial(1, s.alice.tls)).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: int64(s.lease), TTL: 5})),
-		"grant by a reader": errorOf(s.reader.etcd.Grant(ctx, 5)),
+		"grant by a reader": errorOf(s.issue("reader", "--read", "").etcd.Grant(ctx, 5)),
 	})
 	if left := must(etcd.TimeToLive(ctx, s.lease, clientv3.WithAttachedKeys())); left.TTL != -1 || len(left.Keys) > 0 {
 		t.Error("time to live: ", left)
@@ -246,7 +224,7 @@ func (s *scene) sessions(t *testing.T) {
 		}
 	}
 	// Either would make Bob's next write fail.
-	s.refused(t, "session has ended", map[string]error{"write in his session": s.do(s.alice, write("a/x", 1000)).Err()})
+	refused(t, "session has ended", map[string]error{"write in his session": s.do(s.alice, write("a/x", 1000)).Err()})
 	s.do(s.alice, &v1.Request{Op: &v1.Request_SessionClose{SessionClose: &v1.SessionCloseRequest{Id: id, Epoch: 1}}})
 	if err := s.do(s.bob, write("b/missing", 1)).Err(); err != nil {
 		t.Error("Bob: ", err)
@@ -259,7 +237,7 @@ func (s *scene) queues(t *testing.T) {
 	leader := &queuepb.ProclaimRequest{Leader: &queuepb.LeaderKey{Key: his, Rev: 2}}
 	observer := must(conn.NewStream(s.ctx, &grpc.StreamDesc{ServerStreams: true}, "/v3electionpb.Election/Observe"))
 	observer.SendMsg(&queuepb.LeaderRequest{Name: []byte("b")})
-	s.refused(t, denied, map[string]error{
+	refused(t, denied, map[string]error{
 		"lock":     conn.Invoke(s.ctx, "/v3lockpb.Lock/Lock", &queuepb.JoinRequest{Name: []byte("b"), Lease: hers}, &queuepb.LockResponse{}),
 		"unlock":   conn.Invoke(s.ctx, "/v3lockpb.Lock/Unlock", &queuepb.UnlockRequest{Key: his}, &queuepb.Done{}),
 		"campaign": conn.Invoke(s.ctx, "/v3electionpb.Election/Campaign", &queuepb.JoinRequest{Name: []byte("b"), Lease: hers}, &queuepb.CampaignResponse{}),
@@ -269,7 +247,7 @@ func (s *scene) queues(t *testing.T) {
 		"observe":  observer.RecvMsg(&queuepb.LeaderResponse{}),
 		"our lock": errorOf(s.alice.own.TryLock(s.ctx, "b/lock", client.LockOptions{})),
 	})
-	s.refused(t, notFound, map[string]error{
+	refused(t, notFound, map[string]error{
 		"lock with his lease": conn.Invoke(s.ctx, "/v3lockpb.Lock/Lock", &queuepb.JoinRequest{Name: []byte("a"), Lease: int64(s.lease)}, &queuepb.LockResponse{}),
 	})
 }
@@ -277,7 +255,7 @@ func (s *scene) queues(t *testing.T) {
 func (s *scene) maintenance(t *testing.T) {
 	ctx, conn := s.ctx, s.dial(5, s.alice.tls)
 	api := pb.NewMaintenanceClient(conn)
-	s.refused(t, denied, map[string]error{
+	refused(t, denied, map[string]error{
 		"compact":     errorOf(s.alice.etcd.Compact(ctx, 2)),
 		"hash":        errorOf(api.Hash(ctx, &pb.HashRequest{})),
 		"hash of kv":  errorOf(api.HashKV(ctx, &pb.HashKVRequest{})),
@@ -287,10 +265,10 @@ func (s *scene) maintenance(t *testing.T) {
 		"restore":     s.do(s.alice, &v1.Request{Op: &v1.Request_Restore{Restore: &v1.RestoreRequest{Id: 1, Step: &v1.RestoreRequest_Begin{Begin: &v1.Summary{}}}}}).Err(),
 		"revocations": errorOf(v1.NewKeelhaulClient(conn).Revoke(ctx, &v1.Revocations{})),
 	})
-	s.refused(t, "not signed by this group's authority", map[string]error{
+	refused(t, "not signed by this group's authority", map[string]error{
 		"a forged list": errorOf(v1.NewKeelhaulClient(s.dial(5, s.admin.tls)).Revoke(ctx, &v1.Revocations{List: []byte("\x01x\x03bob\x09")})),
 	})
-	s.refused(t, "malformed", map[string]error{
+	refused(t, "malformed", map[string]error{
 		"a replica's votes": s.do(s.admin, &v1.Request{Op: &v1.Request_ExpiryVotes{ExpiryVotes: &v1.ExpiryVotes{Epoch: 1}}}).Err(),
 		"a replica's list":  s.do(s.admin, &v1.Request{Op: &v1.Request_Revocations{Revocations: &v1.RevocationsRequest{Replacement: []byte("x")}}}).Err(),
 	})
@@ -304,7 +282,7 @@ func (s *scene) encodings(t *testing.T) {
 		return s.doWrapped(s.alice, append(body, checksum[:]...)).Err()
 	}
 	encoded := func(r *v1.RangeRequest) []byte { return must(r.MarshalVT()) }
-	s.refused(t, denied, map[string]error{
+	refused(t, denied, map[string]error{
 		"two keys": twice(encoded(&v1.RangeRequest{Key: []byte("a/x")}), encoded(&v1.RangeRequest{Key: []byte(secretKey)})),
 		"two ends": twice(encoded(&v1.RangeRequest{Key: []byte("a/"), RangeEnd: []byte("a0")}), encoded(&v1.RangeRequest{RangeEnd: []byte("c")})),
 	})
@@ -330,17 +308,17 @@ func (s *scene) gateway(t *testing.T) {
 		{"/v3/lease/keepalive", lease, lease[1:] + "}"}, // and no TTL
 		{"/v3/kv/range", `{"key":"cHVibGljL3RhcmlmZg=="}`, `"value":"Nw=="`},
 	} {
-		s.refused(t, try[2], map[string]error{try[0]: s.alice.post(s.ctx, try[0], try[1])})
+		refused(t, try[2], map[string]error{try[0]: s.alice.post(s.ctx, try[0], try[1])})
 	}
 }
 
 func (s *scene) commandLine(t *testing.T) {
-	s.refused(t, "keelhaul cert list", map[string]error{
+	refused(t, "keelhaul cert list", map[string]error{
 		"get":   s.alice.command("get", secretKey),
 		"add":   s.alice.command("add", secretKey, "1"),
 		"watch": s.alice.command("watch", secretKey),
 	})
-	s.refused(t, denied, map[string]error{"backup": s.alice.command("backup", filepath.Join(t.TempDir(), "stolen"))})
+	refused(t, denied, map[string]error{"backup": s.alice.command("backup", filepath.Join(t.TempDir(), "stolen"))})
 	for words, args := range map[string][]string{
 		"has a certificate already": {"issue", "bob", "--write", "a/"},
 		"cannot be a client's name": {"issue", "r3", "--all"},
@@ -375,12 +353,12 @@ func (s *scene) strangers(t *testing.T) {
 	foreign := must(tls.LoadX509KeyPair(other+"/keys/client/client.crt", other+"/keys/client/client.key"))
 	plain := must(grpc.NewClient(s.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials())))
 
-	s.refused(t, "certificate required", map[string]error{"none": handshake(&tls.Certificate{})})
-	s.refused(t, "bad certificate", map[string]error{"another group's": handshake(&foreign)})
-	s.refused(t, "bad certificate", map[string]error{"a server's": handshake(&s.Replica(1).ServerCertificate)})
-	s.refused(t, denied, map[string]error{"a peer's": get(s.dial(0, showing(&s.Replica(1).PeerCertificate)))})
-	s.refused(t, "Unavailable", map[string]error{"plain text": get(plain)})
-	s.refused(t, "needs TLS", map[string]error{"plain JSON": errors.New(string(fetch("http://" + s.Endpoints()[0] + "/version")))})
+	refused(t, "certificate required", map[string]error{"none": handshake(&tls.Certificate{})})
+	refused(t, "bad certificate", map[string]error{"another group's": handshake(&foreign)})
+	refused(t, "bad certificate", map[string]error{"a server's": handshake(&s.Replica(1).ServerCertificate)})
+	refused(t, denied, map[string]error{"a peer's": get(s.dial(0, showing(&s.Replica(1).PeerCertificate)))})
+	refused(t, "Unavailable", map[string]error{"plain text": get(plain)})
+	refused(t, "needs TLS", map[string]error{"plain JSON": errors.New(string(fetch("http://" + s.Endpoints()[0] + "/version")))})
 }
 
 func (s *scene) asPeer(t *testing.T) {
@@ -397,7 +375,7 @@ func (s *scene) asPeer(t *testing.T) {
 	if err := knock(s.Replica(8).PeerCertificate); err != nil {
 		t.Fatal("a real peer: ", err)
 	}
-	s.refused(t, "bad certificate", map[string]error{
+	refused(t, "bad certificate", map[string]error{
 		"with all rights":      knock(s.admin.tls.Certificates[0]),
 		"with a seat for name": knock(s.issue(transport.CertificateName(1), "--all").tls.Certificates[0]),
 	})
@@ -431,12 +409,7 @@ func (s *scene) stamps(t *testing.T) {
 	time.Sleep(time.Second) // for a reset to begin, if there were to be one
 	s.awaitServing()
 	for _, endpoint := range s.Endpoints() {
-		status := cluster.ReadStatus(endpoint)
-		for status.State == cluster.Silent && s.calm.Excuse("a status page that stalled") {
-			time.Sleep(20 * time.Millisecond)
-			status = cluster.ReadStatus(endpoint)
-		}
-		if status.Epoch != 1 || status.Resets > 0 {
+		if status := cluster.ReadStatus(endpoint); status.Epoch != 1 || status.Resets > 0 {
 			t.Errorf("%s: %+v", endpoint, status)
 		}
 	}
@@ -480,13 +453,7 @@ func (s *scene) site(t *testing.T) {
 
 func (s *scene) replicaFiles(t *testing.T) {
 	s.cert("renew", "r1")
-	eventually(t, func(context.Context) error {
-		output, err := keelhaul("cert", "--dir", s.Dir(), "revoke", "reader")
-		if err != nil && !s.calm.Excuse(output) {
-			t.Fatal(output)
-		}
-		return err
-	})
+	s.cert("revoke", "reader")
 	dir, authorityKey := filepath.Join(s.Dir(), "keys", "r1"), must(os.ReadFile(filepath.Join(s.Dir(), "authority", "ca.key")))
 	var names []string
 	for _, entry := range must(os.ReadDir(dir)) {

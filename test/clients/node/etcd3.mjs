@@ -1,20 +1,12 @@
 // Usage: node etcd3.mjs ENDPOINT...
 import assert from 'node:assert/strict';
 import { once } from 'node:events';
-import { after, test as nodeTest } from 'node:test';
+import { after, test } from 'node:test';
 import { Etcd3, EtcdLockFailedError } from 'etcd3';
 
 const clients = process.argv.slice(2).map((hosts) => new Etcd3({ hosts }));
 const [a, b] = clients;
 after(() => clients.forEach((client) => client.close()));
-
-// The first failure ends the script, so that it is judged alone and at once.
-function fail(error) {
-  console.error(error);
-  process.exit(1);
-}
-process.on('uncaughtException', fail).on('unhandledRejection', fail);
-const test = (name, body) => nodeTest(name, () => body().catch(fail));
 
 test('keys', async () => {
   await a.put('feeder/7').value('open');
@@ -45,8 +37,7 @@ test('a lease lasts until it is no longer renewed', async () => {
 });
 
 test('lock', async () => {
-  const taken = (error) => error instanceof EtcdLockFailedError || fail(error);
-  await a.lock('breaker').do(() => assert.rejects(b.lock('breaker').acquire(), taken));
+  await a.lock('breaker').do(() => assert.rejects(b.lock('breaker').acquire(), EtcdLockFailedError));
   await b.lock('breaker').do(() => {});
 });
 

@@ -1,33 +1,9 @@
 """Usage: python3 gateway.py ENDPOINT..."""
 
-import json
-import os
 import sys
 import unittest
 
-from etcd3gw import watch
 from etcd3gw.client import Etcd3Client
-from etcd3gw.exceptions import Etcd3Exception
-
-# Its errors would not show what the server said, which tells a call without an answer from a wrong one.
-Etcd3Exception.__str__ = lambda error: f"{error.args} {error.detail_text}"
-
-
-def watch_aloud(response, callback, read=watch._watch):
-    """Its watch would keep quiet about an error that ends the stream, which would look like a hang."""
-
-    def checked(chunks=response.iter_content, **options):
-        for chunk in chunks(**options):
-            if "result" not in json.loads(chunk):
-                print(chunk, flush=True)
-                os._exit(1)
-            yield chunk
-
-    response.iter_content = checked
-    read(response, callback)
-
-
-watch._watch = watch_aloud
 
 # Its default path, /v3alpha/, has been gone from etcd since 3.4.
 clients = [Etcd3Client(*endpoint.split(":"), api_path="/v3/") for endpoint in sys.argv[1:]]
@@ -76,5 +52,4 @@ class Gateway(unittest.TestCase):
         self.assertIn(a.status()["leader"], [member["ID"] for member in members])
 
 
-# The first failure ends the script, so that it is judged alone and at once.
-unittest.main(argv=sys.argv[:1], verbosity=2, failfast=True)
+unittest.main(argv=sys.argv[:1], verbosity=2)
