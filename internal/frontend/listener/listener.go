@@ -16,18 +16,23 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"path"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/keelhaul/keelhaul/internal/base/corrupt"
 	"github.com/keelhaul/keelhaul/internal/base/grpccodec"
 	"github.com/keelhaul/keelhaul/internal/base/mtls"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
@@ -92,13 +97,13 @@ type Listener struct {
 	meters sync.Map
 
 	life context.Context
-	stop context.CancelFunc
+	stop context.CancelCauseFunc
 }
 
 // New prepares a listener, which does nothing until Serve.
 func New(config Config) *Listener {
 	l := &Listener{config: config, controller: cmp.Or(config.Access, access.New(access.Config{})), health: health.NewServer(), methods: map[string]bool{}}
-	l.life, l.stop = context.WithCancel(context.Background())
+	l.life, l.stop = context.WithCancelCause(context.Background())
 	if config.TLS != nil {
 		l.turns = newTurns(max(runtime.GOMAXPROCS(0)/3, 1))
 		// A client that offers both, such as curl, wants JSON; gRPC offers only h2.
@@ -162,6 +167,7 @@ func (l *Listener) options() []grpc.ServerOption {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 100 * time.Millisecond, PermitWithoutStream: true}),
 		grpc.StreamInterceptor(meterStream),
 		grpc.InTapHandle(l.onHeaders),
+		grpc.UnknownServiceHandler(l.onUnknown),
 	}
 	if l.tls != nil {
 		// Over plain TCP gRPC borrows a read buffer only while it reads. Over TLS
@@ -182,8 +188,30 @@ func (l *Listener) onHeaders(ctx context.Context, call *tap.Info) (context.Conte
 	return ctx, l.config.Admit(ctx, call.FullMethodName)
 }
 
+var errForgotten = corrupt.MemoryError("gRPC has forgotten a method")
+
+// onUnknown gets the calls for which gRPC has found no method. Its table and ours were made from the
+// same names, and neither changes. So no call can be in only one of them unless memory is corrupt,
+// and then the port closes.
+func (l *Listener) onUnknown(_ any, stream grpc.ServerStream) error {
+	name, _ := grpc.MethodFromServerStream(stream)
+	if l.methods[name] {
+		l.stop(errForgotten)
+		return status.Error(codes.Unavailable, "keelhaul: this replica's memory is damaged, and the request was not executed")
+	}
+	// These are gRPC's own words.
+	prefix, method := path.Split(name)
+	service := strings.Trim(prefix, "/")
+	for known := range l.methods {
+		if strings.HasPrefix(known, prefix) {
+			return status.Errorf(codes.Unimplemented, "unknown method %s for service %s", method, service)
+		}
+	}
+	return status.Errorf(codes.Unimplemented, "unknown service %s", service)
+}
+
 // Serve takes over the listener, and may be called once. It returns nil after
-// Close, when every connection has been closed.
+// Close, when every connection has been closed. It fails if the port is found damaged.
 func (l *Listener) Serve(listener net.Listener) error {
 	toGRPC, toHTTP := newHandoff(listener.Addr()), newHandoff(listener.Addr())
 	var running sync.WaitGroup
@@ -197,7 +225,7 @@ func (l *Listener) Serve(listener net.Listener) error {
 	context.AfterFunc(l.life, func() { listener.Close() })
 
 	defer func() {
-		l.stop()
+		l.Close()
 		l.grpc.Stop()
 		l.http.Close()
 		running.Wait()
@@ -208,6 +236,8 @@ func (l *Listener) Serve(listener net.Listener) error {
 		case err == nil:
 			entered := l.enter(conn)
 			running.Go(func() { l.route(entered, toGRPC, toHTTP) })
+		case context.Cause(l.life) == errForgotten:
+			return errForgotten
 		case l.life.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -220,7 +250,7 @@ func (l *Listener) Serve(listener net.Listener) error {
 }
 
 // Close makes Serve drop every connection at once; clients go on elsewhere.
-func (l *Listener) Close() { l.stop() }
+func (l *Listener) Close() { l.stop(nil) }
 
 func (l *Listener) reportHealth() {
 	for l.life.Err() == nil {
