@@ -10,7 +10,7 @@ certificate can force epochs. That fix had replicas sign seals with their own ke
 signed. So the first revocation voided the proof that all clients held.
 
 **Fix.** That fix is undone. A forced epoch is announced and a silent rollback is not, so the old bug is the lesser.
-As before that fix, the client's first read can overtake its seal and get the old value. The new epoch then tells it so.
+The client's first read could still [overtake its seal](a-first-call-overtook-the-proof-of-a-rollback.md), which was mended later.
 
 **Test.** `TestASealFromBeforeAChangeOfKeysStillExposesARollback`.
 

@@ -270,11 +270,10 @@ func TestASealFromBeforeAChangeOfKeysStillExposesARollback(t *testing.T) {
 	for range lost.Index + 1 {
 		eventually(t, func(ctx context.Context) error { return errorOf(other.own.Put(ctx, "other", nil)) })
 	}
-	// A read can overtake the seal, and is then announced afterwards.
 	eventually(t, func(ctx context.Context) error {
 		got, err := meter.own.Get(ctx, "m/breaker")
 		if err == nil && got.Stamp.Epoch <= lost.Epoch {
-			return fmt.Errorf("after %v: %+v", lost, got)
+			t.Fatalf("after %v: %+v", lost, got)
 		}
 		return err
 	})

@@ -37,12 +37,30 @@ type Backend interface {
 	// made-up bytes included, is ignored.
 	Present(seal []byte)
 
+	// Compare says what a seal that a client has shown implies about one that came
+	// with a later reply. Either may be made-up bytes.
+	Compare(shown, later []byte) Kinship
+
 	// Seal returns the latest seal if it is on a state at or after an index
 	// of an epoch, and otherwise nil. Nobody may change it.
 	Seal(epoch, index uint64) []byte
 	// Group describes the group as this replica sees it.
 	Group() Group
 }
+
+// Kinship is what two seals say of each other's history.
+type Kinship int
+
+const (
+	// Unrelated seals are of different epochs, or are not both sound.
+	Unrelated Kinship = iota
+	// Follows means that the later seal's history has the earlier seal's.
+	Follows
+	// WentBack means that it has not.
+	WentBack
+	// LogDecides means that there was an election in between, so that only the log can tell.
+	LogDecides
+)
 
 // Ask makes a request of the replica's own, and waits. The response may hold an error.
 func Ask(ctx context.Context, b Backend, request *pb.Request) (*pb.Response, error) {
@@ -83,6 +101,9 @@ type Request struct {
 	Modest bool
 	// First puts one of the replica's own requests ahead of those that wait.
 	First bool
+	// Proof is a seal to Present to whichever replica runs the request, and before it does.
+	// If the seal proves a rollback, the request is not answered in that epoch.
+	Proof []byte
 }
 
 // Reply is one wrapped response.

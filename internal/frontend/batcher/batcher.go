@@ -126,6 +126,8 @@ type call struct {
 	done    func(backend.Reply, error)
 	// arrived is set only for a large write.
 	arrived time.Time
+	// proof is the request's Proof, or nil.
+	proof *protocol.Seal
 }
 
 // The kinds of call, which each have a queue and batches of their own.
@@ -195,6 +197,11 @@ func (b *Batcher) enqueue(request backend.Request, done func(backend.Reply, erro
 		return false, backend.ErrOverloaded
 	}
 	q, c := &b.queues[writes], call{wrapped: request.Wrapped, renewal: request.Renewal, owner: request.Owner, done: done}
+	if request.Proof != nil {
+		if seal := new(protocol.Seal); protocol.Decode(request.Proof, seal) == nil {
+			c.proof = seal
+		}
+	}
 	if request.ReadOnly {
 		q = &b.queues[reads]
 	} else if len(c.wrapped) > largeBytes {

@@ -176,6 +176,55 @@ func TestForwardedBatchGetsItsRepliesOrItsFate(t *testing.T) {
 	}
 }
 
+func TestAProofReachesTheNodeThatRunsItsReadFirst(t *testing.T) {
+	proof := protocol.Seal{AppliedState: protocol.AppliedState{Index: 7}}
+	for _, forwards := range []bool{false, true} {
+		origin, h := newBatcher(3)
+		if forwards {
+			h.view = consensus.View{State: consensus.StateRepairing, Willing: 0b010, Ahead: 0b010}
+		}
+		origin.Submit(backend.Request{ReadOnly: true, Proof: protocol.Encode(nil, &proof)}, nil)
+		mail, _ := origin.Cut(nil, &h.view, time.Now())
+		other, peer := newBatcher(3)
+		for _, frame := range h.forwarded[1] {
+			other.OnForward(0, frame)
+		}
+		if mail = append(mail, peer.posted...); len(mail) != 2 || mail[0] != (protocol.Presented{Seal: proof}) {
+			t.Errorf("forwards: %v, and the node gets %+v", forwards, mail)
+		}
+	}
+}
+
+func TestOnlySoundSealsOfOneEpochAreCompared(t *testing.T) {
+	b, _ := newBatcher(3)
+	seal := func(epoch, round, position uint64, signers protocol.Seat) []byte {
+		var s protocol.Seal
+		s.Epoch, s.Ballot, s.Position = epoch, protocol.Ballot{Era: epoch, Round: round}, position
+		for seat := range signers {
+			protocol.NewSigner(b.config.Secret[:], 3, seat).Confirm(&s)
+		}
+		return protocol.Encode(nil, &s)
+	}
+	later := seal(2, 5, 50, 2)
+	for i, c := range []struct {
+		shown []byte
+		want  backend.Kinship
+	}{
+		{later, backend.Follows},
+		{seal(2, 5, 49, 2), backend.Follows},
+		{seal(2, 5, 51, 2), backend.WentBack},
+		{seal(2, 6, 10, 2), backend.WentBack},
+		{seal(2, 4, 10, 2), backend.LogDecides},
+		{seal(2, 6, 10, 1), backend.Unrelated},
+		{seal(1, 6, 10, 2), backend.Unrelated},
+		{later[:9], backend.Unrelated},
+	} {
+		if got := b.Compare(c.shown, later); got != c.want {
+			t.Errorf("case %d gives %v", i, got)
+		}
+	}
+}
+
 func TestCopyOfAForwardedWriteIsDroppedWhetherItWasTakenOrRefused(t *testing.T) {
 	batcher, host := newBatcher(3)
 	send := func(ticket protocol.Nonce) {

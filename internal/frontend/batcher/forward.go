@@ -16,7 +16,8 @@ import (
 // sends the wrapped replies back.
 
 // A frame on the forwarding lane holds one of these kinds and a ticket. Then come a batch's data
-// (for writes and reads), a seal and the replies (for replies), what parts.go says, or nothing.
+// (for writes and reads), a seal and the replies (for replies), what parts.go says, a client's seal
+// (for a proof), or nothing. A replica that does not know a kind takes it for a failure, so a proof's ticket is zero.
 const (
 	forwardWrites = iota
 	forwardReads
@@ -25,6 +26,7 @@ const (
 	forwardUnknown
 	forwardPart
 	forwardNextPart
+	forwardProof
 
 	forwardHeader = 1 + 8
 	// maxPending bounds the batches that peers can have waiting here.
@@ -41,12 +43,18 @@ func forwardFrame(kind byte, ticket protocol.Nonce) []byte {
 	return binary.BigEndian.AppendUint64([]byte{kind}, uint64(ticket))
 }
 
-func (b *Batcher) forward(submit protocol.Submit, willing protocol.Seats) {
+func (b *Batcher) forward(submit protocol.Submit, calls []call, willing protocol.Seats) {
 	kind := byte(forwardWrites)
 	if submit.ReadOnly {
 		kind = forwardReads
 	}
-	if !b.host.SendForward(anyOf(willing), append(forwardFrame(kind, submit.Ticket), submit.Data...)) {
+	to, sent := anyOf(willing), true
+	for i := range calls {
+		if proof := calls[i].proof; proof != nil {
+			sent = sent && b.host.SendForward(to, protocol.Encode(forwardFrame(forwardProof, 0), proof))
+		}
+	}
+	if !sent || !b.host.SendForward(to, append(forwardFrame(kind, submit.Ticket), submit.Data...)) {
 		// Cut holds the mutex, which Fail needs, so the failure is posted as mail.
 		b.host.Post(protocol.Failure{Ticket: submit.Ticket, Refused: true})
 	}
@@ -91,6 +99,8 @@ func (b *Batcher) OnForward(from protocol.Seat, frame []byte) {
 		} else if !settling {
 			b.host.Post(submit)
 		}
+	case forwardProof:
+		b.Present(rest)
 	case forwardReplies:
 		b.onReplies(ticket, rest)
 	case forwardPart:

@@ -27,6 +27,32 @@ func (b *Batcher) Present(data []byte) {
 	}
 }
 
+// Compare implements [backend.Backend].
+func (b *Batcher) Compare(shown, later []byte) backend.Kinship {
+	signer := protocol.NewSigner(b.config.Secret[:], len(b.config.Replicas), protocol.Seat(b.config.Seat))
+	var before, after protocol.Seal
+	switch {
+	case protocol.Decode(shown, &before) != nil || protocol.Decode(later, &after) != nil,
+		before.Epoch != after.Epoch || !signer.Seals(&before) || !signer.Seals(&after):
+		return backend.Unrelated
+	case before.Above(after.Point):
+		return backend.WentBack
+	case before.Ballot == after.Ballot: // which has one chain of entries
+		return backend.Follows
+	}
+	return backend.LogDecides
+}
+
+// appendProofs appends the seals that calls carry to the consensus node's mail.
+func appendProofs(mail []any, calls []call) []any {
+	for i := range calls {
+		if proof := calls[i].proof; proof != nil {
+			mail = append(mail, protocol.Presented{Seal: *proof})
+		}
+	}
+	return mail
+}
+
 // Seal implements [backend.Backend].
 func (b *Batcher) Seal(epoch, index uint64) []byte {
 	if seal := b.seal.Load(); seal != nil && seal.state.Epoch == epoch && seal.state.Index >= index {

@@ -75,9 +75,9 @@ func (b *Batcher) Cut(mail []any, view *consensus.View, now time.Time) (_ []any,
 				q.since = now
 			}
 			if here {
-				mail = append(mail, submit)
+				mail = append(appendProofs(mail, calls), submit)
 			} else {
-				b.forward(submit, others)
+				b.forward(submit, calls, others)
 			}
 		}
 		more = more || !q.empty()

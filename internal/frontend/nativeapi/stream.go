@@ -99,7 +99,7 @@ func (s *Service) Stream(wire pb.Keelhaul_StreamServer) error {
 			}
 		case <-st.wake:
 		}
-		if finished, err := st.flush(&out); finished || err != nil {
+		if finished, err := st.flush(ctx, &out); finished || err != nil {
 			return err
 		}
 	}
@@ -263,7 +263,7 @@ type sender struct {
 }
 
 // flush sends the outbox, and reports whether that was the stream's last work.
-func (s *stream) flush(out *sender) (finished bool, err error) {
+func (s *stream) flush(ctx context.Context, out *sender) (finished bool, err error) {
 	s.mutex.Lock()
 	out.batch, s.outbox = s.outbox, out.batch[:0]
 	finished = s.halfClosed && s.inFlight == 0
@@ -279,8 +279,8 @@ func (s *stream) flush(out *sender) (finished bool, err error) {
 		presented, s.presented, s.answered = s.presented, nil, false
 	}
 	s.mutex.Unlock()
-	for _, seal := range presented {
-		s.service.backend.Present(seal)
+	if err := s.judge(ctx, presented, seal); err != nil {
+		return true, s.service.unavailable(err)
 	}
 	if !bytes.Equal(seal, out.seal) {
 		out.message.Seal, out.seal = seal, seal

@@ -136,6 +136,9 @@ func (b *Backend) Present(seal []byte) {
 	b.locked(func() { b.presented = append(b.presented, bytes.Clone(seal)) })
 }
 
+// Compare implements backend.Backend. These seals name no history.
+func (b *Backend) Compare(_, _ []byte) backend.Kinship { return backend.Unrelated }
+
 // Seal implements backend.Backend.
 func (b *Backend) Seal(epoch, index uint64) []byte {
 	return fmt.Appendf(nil, "seal %d %d", epoch, index)

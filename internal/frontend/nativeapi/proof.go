@@ -1,0 +1,67 @@
+package nativeapi
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+)
+
+const (
+	// judgeTimeout bounds how long replies wait for the verdict on a seal.
+	judgeTimeout = 3 * time.Second
+	judgePause   = 20 * time.Millisecond
+)
+
+var (
+	errWentBack = errors.New("the group may have gone back from a state that this client has seen")
+	errUnjudged = errors.New("the client's seal could not be checked in time")
+
+	// emptyRead is allowed to every client.
+	emptyRead = pb.WrapRequest(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{After: math.MaxUint64}}})
+)
+
+// judge presents a client's seals, the newest first, and fails if replies that came with a later seal must not be sent.
+// A group that went back unawares soon passes the client's index again, so the client cannot tell by itself.
+func (s *stream) judge(ctx context.Context, presented [][]byte, later []byte) error {
+	for _, shown := range presented {
+		s.service.backend.Present(shown)
+	}
+	for _, shown := range presented {
+		switch s.service.backend.Compare(shown, later) {
+		case backend.Unrelated:
+		case backend.Follows:
+			return nil
+		case backend.WentBack:
+			return errWentBack
+		case backend.LogDecides:
+			return s.askLog(ctx, shown)
+		}
+	}
+	return nil
+}
+
+// askLog has a read answered after a seal, in the seal's epoch. A replica whose log lacks the sealed entry does not do that.
+// It tries again if refused, since a client that had to connect again would only add to an overload.
+func (s *stream) askLog(ctx context.Context, shown []byte) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, judgeTimeout, errUnjudged)
+	defer cancel()
+	sealed, request := make(chan []byte, 1), backend.Request{Wrapped: emptyRead, ReadOnly: true, Proof: shown}
+	for ; ctx.Err() == nil; time.Sleep(judgePause) {
+		s.caller.Submit(s.service.backend, request, func(reply backend.Reply, _ error) { sealed <- reply.Seal })
+		select {
+		case <-ctx.Done():
+		case seal := <-sealed:
+			if seal == nil {
+				continue
+			} else if s.service.backend.Compare(shown, seal) != backend.LogDecides {
+				return errWentBack
+			}
+			return nil
+		}
+	}
+	return context.Cause(ctx)
+}
