@@ -18,6 +18,8 @@ type fetcher struct {
 	took, tookCheck ticks
 	// laggards is the seats that have been slow or silent since the log last had no gap. They are asked last.
 	laggards Seats
+	// lossy runs for a while after a peer has missed a few beats. A reply that is late may then have been lost.
+	lossy ticks
 }
 
 // patience is how long a reply may take, to judge by the last large one. Replies have a lane of their
@@ -146,6 +148,9 @@ func (f *fetcher) onFetchedPart(reply *Fetched) { f.late.last.onAnswer(reply) }
 func (f *fetcher) tick(v fetchView) {
 	f.last.timer.down(oneSecond)
 	f.late.tick(v)
+	if f.lossy.down(fetchBackoff); v.peers.present(v.env)&v.peers.silent(v.env) != 0 {
+		f.lossy = fetchBackoff
+	}
 	if len(v.log.gaps) == 0 {
 		f.laggards = 0
 	}

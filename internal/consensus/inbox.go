@@ -123,3 +123,19 @@ func (in *inbox) tick() {
 		})
 	}
 }
+
+// dropOrphans has a leader drop the small batches that have waited in vain for a predecessor. An origin
+// whose link has no queue would have sent such a batch again by now, so the batch is from a process that
+// has ended, or has failed. If it stayed, it would take the number of a later batch, which would then fail.
+func (in *inbox) dropOrphans(env *environment, peers *peerTable, tip *Entry) {
+	for seat := range env.size() {
+		last := tip.LastSequence[seat]
+		follows := func(p pendingBatch) bool { return p.Sequence == last+1 && p.Epoch == tip.Epoch }
+		if peers.seats[seat].delay > idleLinkDelay || slices.ContainsFunc(in[seat], follows) {
+			continue
+		}
+		in[seat] = slices.DeleteFunc(in[seat], func(p pendingBatch) bool {
+			return p.age > orphanTimeout && !reached(last, p.Sequence) && len(p.Data) <= tickBytes
+		})
+	}
+}

@@ -283,6 +283,16 @@ func (l *chainLog) tickGaps(present Seats, longest ticks) {
 	}
 }
 
+// shortenWaits cuts each wait down to a least time, or to what a slow link needs for all the batches between
+// the tip and the gap. So a small reply that was lost is soon asked for again, and a large one is not sent twice.
+func (l *chainLog) shortenWaits(least ticks) {
+	tip := l.tip().Weight
+	for _, it := range l.gaps {
+		missing := max(it.Weight, tip) - min(it.Weight, tip)
+		it.wait = ticks(min(uint64(it.wait), max(uint64(least), missing/(tickBytes/4))))
+	}
+}
+
 // serve answers a peer's fetch. The disk reads the batches that are not in memory, and sends the answer on.
 func (l *chainLog) serve(env *environment, to Seat, fetch *Fetch, omit Seats) {
 	reply, hash := Fetched{Fetch: *fetch}, fetch.Hash

@@ -126,6 +126,9 @@ func (n *Node) onTick(tick Tick) {
 	n.log.tickGaps(n.peers.present(env)|n.shunning.seats(), n.fetcher.longestWait())
 	n.shunning.tick(env, &n.peers, &n.log, n.fetcher.patience() > resetGrace)
 	n.fetcher.tick(n.fetchView())
+	if n.fetcher.lossy > 0 {
+		n.log.shortenWaits(max(oneSecond+n.peers.linkDelay(env), n.fetcher.patience()))
+	}
 	couldElect := n.resets.decision == Elect
 	n.resets.tick(env, &n.peers, &n.mark, &n.leader, &n.checkpoints, &n.log)
 	if couldElect && n.resets.decision != Elect {
@@ -134,6 +137,9 @@ func (n *Node) onTick(tick Tick) {
 	n.mark.setWaits(env, n.resets.nextWaits(env, &n.peers, n.mark.Waits))
 	n.tickLeadership()
 	n.inbox.tick()
+	if n.leadership.hasToken() {
+		n.inbox.dropOrphans(env, &n.peers, n.log.tip())
+	}
 	n.outbox.tick(env, &n.log, &n.applier)
 	for _, batch := range n.outbox.resend(env, &n.peers, &n.mark, &n.log) {
 		n.onBatch(batch, false)

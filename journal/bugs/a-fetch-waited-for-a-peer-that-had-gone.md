@@ -8,7 +8,7 @@
 Besides, the simulator took the group for converged after a second in which it had happened to send no request, and so judged the stall as one that came after convergence.
 
 **Fix.** The wait ends within a second of the going of any peer that was asked. That seed's stall is now 2 s. A change to how the simulator judges convergence was undone, since an independent reader found it less strict.
-If only fetches to live peers are lost, the wait can still be 4 s, and a seed could fail in the same way.
+If only fetches to live peers were lost, the wait was still 4 s, [which has since been mended](a-lost-fetch-was-repeated-only-after-4-seconds.md).
 
 **Test.** `TestALongWaitForAFetchEndsWhenAPeerThatWasAskedGoes`. The seed passes too.
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -245,5 +246,58 @@ func TestEveryReplicaLearnsWhoseDisksAreFull(t *testing.T) {
 		stalled = cast[8].replica.View().Stalled
 		g.Demand(stalled == 0, "the disks of %v are still said to be full", stalled)
 		g.KeptItsEpoch()
+	})
+}
+
+// The wait for a fetch grows, for the sake of slow links. After three were lost it was nearly 4 s, however little was missing.
+func TestAReplicaWhoseFetchesWereLostSoonAsksAgain(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		behind, lost := g.Cast()[1], 0
+		g.CutOff(behind)
+		g.Put("missed")
+		g.Put("missed")
+		g.Heal()
+		g.network.loss = 0.2
+		g.network.tamper = func(_, _ *node, message protocol.Message) protocol.Message {
+			switch message.(type) {
+			case *protocol.Fetch:
+				lost++
+				return nil
+			case *protocol.FetchPart:
+				return nil
+			}
+			return message
+		}
+		g.Demand(g.RunUntil(10*time.Second, func() bool { return lost >= 4 }), "%v does not ask", behind)
+		g.Heal()
+		g.ConvergesWithin(1500 * time.Millisecond)
+	})
+}
+
+// The leader kept the second batch for 2 s, and ordered it in place of the next process's second.
+func TestABatchOfAProcessThatHasEndedFailsNoLaterWrite(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.network.thin = true
+		g.Run(500 * time.Millisecond)
+		origin, sent := g.Cast()[1], []uint64{}
+		g.network.tamper = func(_, _ *node, message protocol.Message) protocol.Message {
+			if batch, ok := message.(*protocol.Batch); ok {
+				if sent = append(sent, batch.Sequence); batch.Sequence == sent[0] {
+					return nil
+				}
+			}
+			return message
+		}
+		g.put(origin, "lost")
+		g.put(origin, "orphan")
+		g.Run(50 * time.Millisecond)
+		g.Demand(len(sent) > 0 && slices.Max(sent) > sent[0], "%v has not sent two batches", origin)
+		origin.kill()
+		g.network.tamper = nil
+		origin.start()
+		g.Run(time.Second)
+		first, second := g.put(origin, "first"), g.put(origin, "second")
+		g.await(first)
+		g.await(second)
 	})
 }
