@@ -204,6 +204,9 @@ func (r *certRun) list() error {
 		if issued = slices.DeleteFunc(issued, func(id rights.Identity) bool { return revoked.Revokes(&id) }); len(issued) > 0 {
 			good = fmt.Sprint(len(issued))
 		}
+		if r.Unsent(id.Name) {
+			good = "unknown: revoke again"
+		}
 		fmt.Fprintf(table, "%s\t%s\t%s\n", id.Name, good, describeRights(id))
 	}
 	return table.Flush()
@@ -225,6 +228,9 @@ func (r *certRun) revoke() error {
 	obeying, err := r.store(list)
 	if err != nil {
 		return fmt.Errorf("the list is signed, but the group has not stored it; run this again once the group serves, even if you copy %s/revoked to the replicas' keys:\n%w", r.Keys("r1"), err)
+	}
+	if _, err := r.Settle(list); err != nil {
+		return err
 	}
 	if !current {
 		// Only the group's list tells in which era another copy of this directory issues.
@@ -265,14 +271,19 @@ func (r *certRun) withdraw(latest *rights.Identity, renewed bool) (list *rights.
 		return nil, false, err
 	}
 	current = theirs != nil
+	lines := rights.AllBut(latest)
 	switch list, err = r.Revocations(); {
 	case err != nil:
 	case !r.old:
-		list, err = r.Revoke(list.All(latest, current))
+		lines = list.All(latest, current)
 	case list.Revokes(latest):
 		err = fmt.Errorf("the latest certificate of %s in this directory has been revoked, so there is none to keep; make a new one first", r.wanted.Name)
-	default:
-		list, err = r.Revoke(rights.AllBut(latest))
+	}
+	if err == nil && r.Seat(r.wanted.Name) < 0 {
+		err = r.MarkUnsent(latest.Name)
+	}
+	if err == nil {
+		list, err = r.Revoke(lines)
 	}
 	return list, current, err
 }
@@ -400,14 +411,23 @@ func (r *certRun) learn(timeout time.Duration) (*rights.Revocations, error) {
 			}
 		}
 	})
-	own, err := r.Revocations()
-	if list := theirs.Load(); err == nil && list != nil && !own.Covers(list) {
+	list := theirs.Load()
+	if list == nil {
+		return nil, nil
+	}
+	dropped, err := r.Settle(list)
+	for _, name := range dropped {
+		fmt.Fprintf(r.out, "The group has another revocation of %s, so the one that failed here is dropped. If it was meant for a later certificate, run it again.\n", name)
+	}
+	own, failure := r.Revocations()
+	if err = cmp.Or(err, failure); err == nil && !own.Covers(list) {
 		_, err = r.Revoke(list.Below)
 	}
-	return theirs.Load(), err
+	return list, err
 }
 
-// learnBeforeIssuing keeps a new certificate from being revoked already. The group need not be running.
+// learnBeforeIssuing keeps a new certificate from being revoked already, and a client's from being of an era
+// that the group has not heard of, which no other copy of the directory could revoke. The group need not be running.
 func (r *certRun) learnBeforeIssuing() error {
 	if !r.Group.ClientsNeedTLS() {
 		return nil
@@ -417,15 +437,19 @@ func (r *certRun) learnBeforeIssuing() error {
 	if err = cmp.Or(err, failure); err != nil {
 		return err
 	}
-	name := r.wanted.Name
-	if seat := r.Seat(name); seat >= 0 {
+	name, seat := r.wanted.Name, r.Seat(r.wanted.Name)
+	if seat >= 0 {
 		name = config.PeerName(seat)
 	}
-	if theirs == nil {
+	// To store the list here could revoke what other copies have issued since.
+	switch lacking := r.Unsent(name) || theirs != nil && !theirs.CoversName(own, name); {
+	case lacking && seat < 0:
+		return fmt.Errorf(`the group may lack this directory's last revocation of %s; run that "keelhaul cert revoke" again first, once the group serves`, name)
+	case lacking:
+		// The group may need this replica in order to serve. Its keys bring the list with them.
+		fmt.Fprintf(r.out, "The group lacks this directory's earlier revocation of %s. Until it has that, other copies of the directory cannot revoke the new keys.\n", r.wanted.Name)
+	case theirs == nil:
 		fmt.Fprintln(r.out, "No replica answered, so what another copy of this directory may have revoked is unknown.")
-	} else if !theirs.CoversName(own, name) {
-		// The certificate will be of the era that this list begins. But to store the list could revoke what other copies have issued since.
-		fmt.Fprintf(r.out, "The group lacks this directory's earlier revocation of %s, so other copies of the directory may be unable to revoke a certificate from this one.\n", r.wanted.Name)
 	}
 	return nil
 }

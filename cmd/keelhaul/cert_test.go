@@ -107,11 +107,12 @@ func TestRevocationDependsOnNoClock(t *testing.T) {
 			if err != nil || !list.Revokes(leaked) || list.Revokes(kept) == old {
 				t.Fatalf("the leaked one is revoked: %t; the latest: %t; %v", list.Revokes(leaked), list.Revokes(kept), err)
 			}
-			again := []string{"cert", "renew", name}
-			if name == "feeder" && !old {
-				again = []string{"cert", "issue", name, "--all"}
+			if name == "feeder" {
+				_, err = authority.Issue(*kept) // The command would wait for the group to have the list.
+			} else {
+				err = inGroup(dir, "cert", "renew", name)
 			}
-			if err := inGroup(dir, again...); err != nil || list.Revokes(latest()) {
+			if err != nil || list.Revokes(latest()) {
 				t.Errorf("the next is revoked already: %v", err)
 			}
 		})

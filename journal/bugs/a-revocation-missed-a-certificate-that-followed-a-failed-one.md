@@ -16,6 +16,6 @@ revocation of that name. `--old` now says that to repeat it withdraws nothing ne
 **Cost.** A list that is signed without the group covers 16 earlier
 revocations that its copy has not heard of, and not 256.
 
-**Still open.** If an outright revocation fails and the name is issued again, no other copy knows of the new era:
-`TestKnownBugRevocationMissesACertificateThatAnotherCopyIssuedAgainInAnOutage`. A wider margin does not help, since the revocation that failed would have it too.
+**Left, and [mended later](revoked-was-false-after-a-failed-revocation.md).** If an outright revocation fails and the name is issued again, no other copy knows of the new era.
+A wider margin does not help, since the revocation that failed would have it too.
 At first `issue` and `renew` gave the group the list. A tester of that fix showed that a renewal then revoked good certificates, of other names too, so it was undone.

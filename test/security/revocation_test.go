@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
@@ -228,7 +230,8 @@ func TestRevocationFromAnOlderCopyInAnOutageCoversACertificateThatWasIssuedAgain
 
 	t.Log("both copies revoke in an outage, and the group answers only the second half of the older one's command")
 	keelhaul("cert", "--dir", g.Dir(), "revoke", "meter")
-	meter := g.issue("meter", "--write", "m/")
+	issueRegardless(g.Dir())
+	meter := g.identity("meter")
 	restart()
 	g.awaitServing()
 	eventually(t, func(context.Context) error { return errorOf(meter.own.Put(t.Context(), "m/x", nil)) })
@@ -237,53 +240,126 @@ func TestRevocationFromAnOlderCopyInAnOutageCoversACertificateThatWasIssuedAgain
 	g.shutOut(meter, 0)
 }
 
-// outlivesRevocation has a copy of the directory revoke a client in an outage, and then give it a new
-// certificate. It reports if that is good after the first directory has said "Revoked".
-func outlivesRevocation(t *testing.T, old, issuedInOutage bool) error {
-	g, other := startGroup(t, 1, true), t.TempDir()
-	g.issue("meter", "--write", "m/")
-	g.cert("renew", "meter")
+// issueRegardless gives the meter a certificate as earlier programs did, whatever has come of its revocation.
+func issueRegardless(dir string) {
+	must(must(config.OpenAuthority(dir)).Issue(rights.Identity{Name: "meter", Write: []string{"m/"}}))
+}
+
+// failInACopy copies the directory of a group of one, and has revocations fail there in an outage.
+// The replica does not read that copy's files.
+func (g *group) failInACopy(revocations ...[]string) (other string, endOutage func()) {
+	other = g.t.TempDir()
 	os.CopyFS(filepath.Join(other, "authority"), os.DirFS(filepath.Join(g.Dir(), "authority")))
 	os.WriteFile(config.Path(other, 0), must(os.ReadFile(config.Path(g.Dir(), 0))), 0o644)
 	restart := g.Kill(0)
-	keelhaul("cert", "--dir", other, "revoke", "meter", fmt.Sprint("--old=", old))
-	command := "issue"
-	if old {
-		command = "renew"
+	for _, args := range revocations {
+		keelhaul(append([]string{"cert", "--dir", other, "revoke"}, args...)...)
 	}
-	if issuedInOutage {
-		must(keelhaul("cert", "--dir", other, command, "meter", "--write", "m/"))
+	return other, func() {
+		restart()
+		g.awaitServing()
 	}
-	restart()
-	g.awaitServing()
-	if !issuedInOutage {
-		must(keelhaul("cert", "--dir", other, command, "meter", "--write", "m/"))
-	}
-	eventually(t, func(context.Context) error { return errorOf(keelhaul("cert", "--dir", g.Dir(), "revoke", "meter")) })
-	list, latest := must(must(config.OpenAuthority(g.Dir())).Revocations()), must(must(config.OpenAuthority(other)).Client("meter"))
-	if !list.Revokes(&latest) {
-		return errors.New("the other copy's certificate is still good")
-	}
-	return nil
 }
 
+func (g *group) revokeIn(dir string, args ...string) {
+	g.t.Helper()
+	eventually(g.t, func(context.Context) error {
+		return errorOf(keelhaul(append([]string{"cert", "--dir", dir, "revoke"}, args...)...))
+	})
+}
+
+// A copy of the directory revokes a client in an outage, and then tries to give it a new certificate.
+// None may be good after the first directory has said "Revoked".
 func TestRevocationCoversACertificateThatFollowedAFailedOne(t *testing.T) {
-	for name, c := range map[string]struct{ old, issuedInOutage bool }{
-		"--old, and renewed in the outage": {true, true},
-		"--old, and renewed after it":      {true, false},
+	for name, c := range map[string]struct {
+		command      string
+		failed, last bool // whether each revocation has --old
+	}{
+		"--old, and then outright": {"renew", true, false},
+		"--old twice":              {"renew", true, true},
+		"outright twice":           {"issue", false, false},
+		"by an earlier program":    {"", true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if err := outlivesRevocation(t, c.old, c.issuedInOutage); err != nil {
-				t.Error(err)
+			g := startGroup(t, 1, true)
+			g.issue("meter", "--write", "m/")
+			g.cert("renew", "meter")
+			other, endOutage := g.failInACopy([]string{"meter", fmt.Sprint("--old=", c.failed)})
+			for _, then := range []func(){endOutage, func() {}} {
+				if c.command == "" {
+					issueRegardless(other)
+				} else {
+					keelhaul("cert", "--dir", other, c.command, "meter", "--write", "m/")
+				}
+				then()
+			}
+			g.cert("renew", "meter")
+			g.revokeIn(g.Dir(), "meter", fmt.Sprint("--old=", c.last))
+			list := must(must(config.OpenAuthority(g.Dir())).Revocations())
+			for _, id := range must(must(config.OpenAuthority(other)).Issued("meter")) {
+				if !list.Revokes(&id) {
+					t.Error("a certificate of the other copy is still good")
+				}
 			}
 		})
 	}
 }
 
-func TestKnownBugRevocationMissesACertificateThatAnotherCopyIssuedAgainInAnOutage(t *testing.T) {
-	for name, inOutage := range map[string]bool{"in the outage": true, "after it": false} {
-		t.Run(name, func(t *testing.T) { knownbug.MayShow(t, outlivesRevocation(t, false, inOutage)) })
+func TestAFailedRevocationThatIsRunAgainLetsTheNameBeIssued(t *testing.T) {
+	g := startGroup(t, 1, true)
+	pump := g.issue("pump", "--write", "m/")
+	g.issue("meter", "--write", "m/")
+	other, endOutage := g.failInACopy([]string{"meter"}, []string{"pump"})
+	endOutage()
+	g.revokeIn(other, "meter")
+	g.shutOut(pump, 0)
+	g.Kill(0)
+	for _, name := range []string{"meter", "pump"} {
+		must(keelhaul("cert", "--dir", other, "issue", name, "--write", "m/"))
 	}
+}
+
+// Revocations failed in one copy of the directory, and the job was then done from another.
+func TestAFailedRevocationSparesWhatWasIssuedAfterAnotherCopyDidTheJob(t *testing.T) {
+	g := startGroup(t, 1, true)
+	for _, name := range []string{"meter", "pump", "third"} {
+		g.issue(name, "--write", "m/")
+	}
+	g.cert("renew", "pump")
+	other, endOutage := g.failInACopy([]string{"meter"}, []string{"pump", "--old"})
+	endOutage()
+	g.revokeIn(g.Dir(), "meter")
+	g.cert("renew", "pump")
+	g.revokeIn(g.Dir(), "pump", "--old")
+	meter, pump := g.issue("meter", "--write", "m/"), g.identity("pump")
+	// Without the group's list, the copy cannot know that the job has been done.
+	eventually(t, func(context.Context) error {
+		output, _ := keelhaul("cert", "--dir", other, "renew", "third")
+		if strings.Contains(output, "No replica answered") {
+			return errors.New(output)
+		}
+		return nil
+	})
+	g.revokeIn(other, "third")
+	for _, id := range []*identity{meter, pump} {
+		eventually(t, func(ctx context.Context) error { return errorOf(id.own.Put(ctx, "m/x", nil)) })
+	}
+}
+
+func TestKnownBugAFailedRevocationTakesEffectLaterOnNewerCertificates(t *testing.T) {
+	g := startGroup(t, 1, true)
+	g.issue("meter", "--write", "m/")
+	g.issue("third", "--write", "m/")
+	g.cert("renew", "meter")
+	other, endOutage := g.failInACopy([]string{"meter", "--old"})
+	endOutage()
+	g.cert("renew", "meter")
+	g.revokeIn(other, "third")
+	var err error
+	if must(must(config.OpenAuthority(other)).Revocations()).Revokes(new(must(must(config.OpenAuthority(g.Dir())).Client("meter")))) {
+		err = errors.New("revoking another client withdrew the meter's latest certificate")
+	}
+	knownbug.MayShow(t, err)
 }
 
 // A revocation failed in one copy of the directory, and the job was then done from another.
