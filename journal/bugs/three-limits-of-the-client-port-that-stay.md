@@ -13,7 +13,7 @@ The second: the default `connection_memory` has room for 20,000 controllers on o
 
 **Fix.** None yet. These were thought through, and not built:
 
-1. Without that read, a new watch's header could be below an index that its client has seen, and the watch would not know what has been compacted. Shorter reads of history would make a busy replica's watchers catch up more slowly than the group writes.
+1. Without that read, a new watch's header could be below an index that its client has seen. The wait behind reads of history [has since been mended](watches-that-resumed-in-turn-each-read-the-history.md).
 2. A default that fits the bound has room for a few thousand controllers. Four replicas' clients moving to the other five would then be cut off, just when the group is weakest. A controller would have to cost several times less than gRPC's 40 to 56 KiB.
 3. Sessions that expire, or a refusal in place of an eviction, change what an entry does. Replicas of two versions would disagree during an upgrade. A replica cannot refuse such a write beforehand, since the size of its response is not known.
 

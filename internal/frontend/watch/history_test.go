@@ -127,6 +127,71 @@ func TestWatchesThatResumeTogetherShareOneRead(t *testing.T) {
 	})
 }
 
+// clientv3 asks for each watch only once the last has been created. A read for each would hold up the next.
+func TestWatchesThatResumeInTurnShareTheirReads(t *testing.T) {
+	tell(t, func(s *fixture) {
+		const watches, roundTrip = 1500, 2 * time.Millisecond
+		s.writeBacklog()
+		s.with(func() { s.roundTrip = roundTrip })
+		began := time.Now()
+		var creating sync.WaitGroup
+		defer creating.Wait()
+		creating.Go(func() {
+			for i := int64(1); i <= watches; i++ {
+				if err := s.stream.Create(Spec{ID: i, Key: []byte(keyAt(1 + i)), StartRevision: 1 + i}); err != nil {
+					s.Error(err)
+					return
+				}
+			}
+		})
+		created, next := map[int64]time.Time{}, map[int64]int64{}
+		for owed := watches * backlog / 10_000; owed > 0; {
+			r := s.next()
+			if r.Kind == Created {
+				created[r.ID], next[r.ID] = time.Now(), r.NextRevision
+			}
+			for _, event := range r.Events {
+				if event.Kv.ModRevision != next[r.ID] {
+					s.Fatalf("watch %d got revision %d, want %d", r.ID, event.Kv.ModRevision, next[r.ID])
+				}
+				next[r.ID] += 10_000
+				owed--
+			}
+			if waited := time.Since(created[r.ID]); waited > gatherInterval*3/2 || r.ID == 1 && waited > pollInterval {
+				s.Fatalf("watch %d waited %v for its events", r.ID, waited)
+			}
+		}
+		s.with(func() {
+			if s.revisionsRead > 30*backlog {
+				s.Errorf("the backlog was read %d times in %v", s.revisionsRead/backlog, time.Since(began))
+			}
+		})
+	})
+}
+
+func TestOnlyManyWatchesFromBeforeTheirStreamAreGathered(t *testing.T) {
+	tell(t, func(s *fixture) {
+		s.with(func() { s.roundTrip = time.Millisecond })
+		watch := func(key string, start int64, most time.Duration) {
+			began := time.Now()
+			s.watch(Spec{Key: []byte(key), StartRevision: start})
+			if s.expectRevisions(start, start); time.Since(began) > most {
+				s.Errorf("the watch of %s from %d waited %v", key, start, time.Since(began))
+			}
+		}
+		const atOnce = pollInterval / 10
+		before := s.put(nil, "a")
+		for range ungathered {
+			watch("a", before, atOnce)
+		}
+		since := s.put(nil, "b")
+		for range 2 * ungathered {
+			watch("b", since, atOnce)
+		}
+		watch("a", before, gatherPause+pollInterval+atOnce)
+	})
+}
+
 func TestClientThatDoesNotReadCausesFewReads(t *testing.T) {
 	tell(t, func(s *fixture) {
 		s.writeBacklog()

@@ -122,6 +122,8 @@ type Stream struct {
 	wanted     int  // the size of a batch for which there was no room
 	stale      bool // whether queued has been above zero since the last sweep
 
+	gatherer gatherer
+
 	share *share
 	// debt is this stream's part of its client's debt of work. deferred is set if work has been
 	// postponed because of the debt.
@@ -203,6 +205,7 @@ func (s *Stream) Create(spec Spec) error {
 		}
 		w := newWatcher(s, spec)
 		w.floor = status.GetCompactRevision()
+		s.gatherer.gather(w, time.Now())
 		s.add(w)
 		s.notify(Response{Kind: Created, ID: spec.ID, NextRevision: w.next})
 		if w.next < w.floor || spec.Epoch != 0 && spec.Epoch != s.broker.epoch {
