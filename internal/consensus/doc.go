@@ -27,6 +27,7 @@
 //	log*.go         the best log known, its gaps, and the commit point
 //	applier.go      what the state machine gets next
 //	outbox.go       this replica's own batches, until they have been applied
+//	neglect.go      whether the leader leaves batches unordered that this replica has
 //	confirmer.go    which results a majority has confirmed (and divergence.go)
 //	readindex.go    when a read may run
 //	fetcher.go      whom to ask for missing records (and late.go, shun.go)

@@ -3,7 +3,7 @@ package consensus
 import . "github.com/keelhaul/keelhaul/internal/consensus/protocol"
 
 // An election has three steps. A replica requests pre-votes for a ballot, which no replica grants
-// while it trusts a leader. A majority's pre-votes are the ballot's certificate: the replica is then
+// while it is content with a leader. A majority's pre-votes are the ballot's certificate: the replica is then
 // a candidate, and every replica that sees the certificate promises the ballot. The candidate wins
 // when its log covers the heads of a majority of voters, and then appends the ballot's first entry.
 
@@ -11,6 +11,7 @@ import . "github.com/keelhaul/keelhaul/internal/consensus/protocol"
 func (n *Node) promise(c *Certificate) {
 	if adopted := n.mark.promise(&n.env, c); adopted {
 		n.leader.onNewBallot()
+		n.neglect.forget()
 		n.leadership.onNewBallot()
 	}
 }
@@ -71,7 +72,7 @@ func (n *Node) preVote(ticked bool) {
 // nextBallot returns the ballot that this replica would request pre-votes for, and how long it leaves to better candidates first.
 func (n *Node) nextBallot() (ballot Ballot, turn ticks, ok bool) {
 	env, mark := &n.env, &n.mark
-	if n.leader.trusted() {
+	if n.neglect.content(&n.leader) {
 		return Ballot{}, 0, false
 	}
 	live := n.peers.live(env)
@@ -137,7 +138,7 @@ func (n *Node) nextEra() uint64 {
 // the highest ballot directly, so that a corrupted number moves nobody. A new era needs this
 // replica's own judgement that a reset is due.
 func (n *Node) mayPreVote(b Ballot) bool {
-	if n.leader.trusted() || !n.mark.recovered() {
+	if n.neglect.content(&n.leader) || !n.mark.recovered() {
 		return false
 	}
 	last := n.confirmer.highestBallot(&n.env, &n.mark)

@@ -75,7 +75,7 @@ func (n *Node) summary() StatusSummary {
 		Belied:          n.confirmer.divergence.belied.holds(env, &n.log),
 		Overtaken:       n.overtaken(n.log.tip()),
 		Promised:        mark.promised(),
-		Leaderless:      !n.leader.trusted(),
+		Leaderless:      !n.neglect.content(&n.leader),
 		CanLead:         n.canLead(),
 		PreVoteRequest:  n.leadership.request.Ballot,
 		Busy:            n.checkpoints.Busy,

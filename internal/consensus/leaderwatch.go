@@ -3,7 +3,7 @@ package consensus
 import . "github.com/keelhaul/keelhaul/internal/consensus/protocol"
 
 // leaderWatch says whether the leader of the promised ballot is alive. A leader that cannot
-// commit steps down by itself, so the others need only watch for its heartbeats.
+// commit steps down by itself, so the others need only watch for its heartbeats, and for [neglect].
 //
 // Invariant: the timer runs out unless the leader keeps sending heartbeats.
 // Restored: each tick clamps the timer before it counts down.

@@ -44,8 +44,11 @@ func (l *leadership) tickPacing(env *environment, peers *peerTable, log *chainLo
 // roomForBatches reports whether the group keeps up with applying its log, and with trimming it. Batches that
 // are ordered faster are applied after their clients have given up and sent them again. So they wait outside the log.
 func (l *leadership) roomForBatches(env *environment, state *applier, e *Entry) bool {
-	return l.applyLag < oneSecond/2 && e.Position-e.Base.Position < uint64(env.Log) &&
-		state.weight(env, e) < maxBacklog*state.checkpointWeight(env)
+	return l.applyLag < oneSecond/2 && state.roomInLog(env, e)
+}
+
+func (a *applier) roomInLog(env *environment, e *Entry) bool {
+	return e.Position-e.Base.Position < uint64(env.Log) && a.weight(env, e) < maxBacklog*a.checkpointWeight(env)
 }
 
 // markQueued makes an entry part of the current run, until a majority has applied that run's first entry.

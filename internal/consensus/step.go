@@ -21,6 +21,7 @@ type Node struct {
 	log         chainLog
 	applier     applier
 	outbox      outbox
+	neglect     neglect
 	confirmer   confirmer
 	reads       readIndex
 	fetcher     fetcher
@@ -139,6 +140,9 @@ func (n *Node) onTick(tick Tick) {
 	n.inbox.tick()
 	if n.leadership.hasToken() {
 		n.inbox.dropOrphans(env, &n.peers, n.log.tip())
+		n.neglect.forget()
+	} else {
+		n.neglect.tick(env, &n.inbox, &n.log, &n.applier, &n.outbox)
 	}
 	n.outbox.tick(env, &n.log, &n.applier)
 	for _, batch := range n.outbox.resend(env, &n.peers, &n.mark, &n.log) {

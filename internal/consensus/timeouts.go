@@ -47,6 +47,8 @@ const (
 	candidateStagger = 2
 	// progressTimeout is how long a candidate may take to win, a leader to commit, or a disk to write.
 	progressTimeout = 2 * oneSecond
+	// neglectTimeout is how long a leader may leave a majority's batches unordered. One burst of them counts for 4 s at most.
+	neglectTimeout = 5 * oneSecond
 	// secondRoundDelay is the least time for which the same replicas must repeat the grounds for a reset.
 	secondRoundDelay = 8
 	// resetGrace is how long a reset waits for an absent replica, which may have the last copy of the data.

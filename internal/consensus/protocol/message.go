@@ -110,7 +110,7 @@ type StatusSummary struct {
 	// because an absent replica has returned with more of the old history.
 	Overtaken bool
 	Promised  Ballot
-	// Leaderless is set when the sender knows of no live leader, and CanLead when the sender is fit
+	// Leaderless is set when the sender knows of no leader at work, and CanLead when the sender is fit
 	// to lead.
 	Leaderless, CanLead bool
 	// PreVoteRequest is the ballot for which the sender requests pre-votes.

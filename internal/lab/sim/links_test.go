@@ -266,3 +266,47 @@ func TestStarWithLongRoundTripsServes(t *testing.T) {
 		g.Heal()
 	})
 }
+
+// Batches queue on a lane of their own, so on a link with a short queue the heartbeats still pass.
+func TestOnlyALeaderThatAloneMissesTheBatchesIsReplaced(t *testing.T) {
+	type fault struct {
+		// link names the queue that a batch waits in, if any.
+		link      func(cast []*node, from, to *node) *node
+		elections int
+	}
+	oneOf := func(nodes []*node, n *node) *node {
+		if slices.Contains(nodes, n) {
+			return n
+		}
+		return nil
+	}
+	variants(t, Options{Replicas: 5}, map[string]fault{
+		"into the leader":    {func(cast []*node, _, to *node) *node { return oneOf(cast[:1], to) }, 1},
+		"into two followers": {func(cast []*node, _, to *node) *node { return oneOf(cast[1:3], to) }, 0},
+		"from two followers to the leader": {func(cast []*node, from, to *node) *node {
+			if to != cast[0] {
+				return nil
+			}
+			return oneOf(cast[1:3], from)
+		}, 0},
+	}, func(g *stage, f fault) {
+		g.Limit(func(l *protocol.Limits) { l.Window, l.Pipeline = 64, 8 })
+		g.elections, g.network.thin = g.checker.notices[protocol.NoticeElected], true
+		cast, busy := g.Cast(), map[*node]time.Duration{}
+		g.network.tamper = func(from, to *node, message protocol.Message) protocol.Message {
+			link := f.link(cast, from, to)
+			if _, ok := message.(*protocol.Batch); !ok || link == nil {
+				return message
+			}
+			busy[link] = max(busy[link], g.now) + 100*time.Millisecond
+			p := packet{from: from.seat, to: to.seat, bytes: protocol.Encode(nil, message)}
+			g.after(busy[link]-g.now, func() { g.enclose(p).happen(g.Group) })
+			return nil
+		}
+		g.KeepWriting()
+		g.Run(12 * time.Second)
+		g.await(g.put(cast[4], "served"))
+		g.ChangedLeader(f.elections)
+		g.Heal()
+	})
+}
