@@ -26,6 +26,9 @@ type vigil struct {
 	// stalls counts the breaks since the watch last got anywhere. Each doubles the patience, so that
 	// no link is too slow for good.
 	stalls int
+	// passed counts instead the first of those on which nothing arrived, as many as a minority has
+	// replicas. Those may be down, which says nothing about the link.
+	passed int
 }
 
 func (v *vigil) start(connection *connection) {
@@ -44,7 +47,7 @@ func (v *vigil) stop(gotAnywhere bool) {
 	defer v.mutex.Unlock()
 	v.timer.Stop()
 	if v.connection = nil; gotAnywhere {
-		v.stalls = 0
+		v.stalls, v.passed = 0, 0
 	}
 }
 
@@ -72,6 +75,10 @@ func (v *vigil) overdue(now time.Time) *connection {
 		v.timer.Reset(watchSilence / 6)
 		return nil
 	}
-	v.stalls = min(v.stalls+1, maxStalls)
+	if patience == v.silence() && v.passed < len(v.client.config.Endpoints)/2 {
+		v.passed++
+	} else {
+		v.stalls = min(v.stalls+1, maxStalls)
+	}
 	return v.connection
 }

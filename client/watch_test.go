@@ -72,6 +72,23 @@ func TestAWatchAloneLeavesAPausedReplica(t *testing.T) {
 	}
 }
 
+func TestAWatchAlonePassesASilentMinorityWithoutGrowingPatient(t *testing.T) {
+	simulate(t, 9, func(t *testing.T, g *nativetest.Group) {
+		c, writer := connect(t, g), connect(t, g)
+		changes, _ := follow(t.Context(), c, Key("k"), do(t, c, Get("k")).Stamp)
+		time.Sleep(time.Second)
+		for _, silent := range ranked(c, g)[:4] {
+			silent.Set(faults{Paused: true})
+		}
+		defer g.Set(faults{})
+		began := time.Now()
+		do(t, writer, Put("k", nil))
+		if await(t, changes); time.Since(began) > 5*watchSilence {
+			t.Errorf("the change came after %v", time.Since(began))
+		}
+	})
+}
+
 func TestAQuietWatchKeepsItsConnection(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
 		ctx, cancel := context.WithTimeout(t.Context(), watchSilence+time.Second)
