@@ -22,6 +22,8 @@ type checkpoints struct {
 	listed []checksum.Hash
 	// repairing is how long the log's anchor has been damaged.
 	repairing ticks
+	// fruitless is how long a save has written nothing.
+	fruitless ticks
 	target    fetchTarget
 }
 
@@ -57,6 +59,9 @@ func (c *checkpoints) onRecovered() { *c = checkpoints{target: c.target} }
 func (c *checkpoints) onReport(report CheckpointReport) (changed bool) {
 	before := c.Held
 	sameStuck := slices.EqualFunc(c.Stuck, report.Stuck, func(a, b Stuck) bool { return a.Root == b.Root })
+	if !c.Busy || report.Written != c.Written {
+		c.fruitless = 0
+	}
 	c.CheckpointReport = report
 	if c.order != 0 {
 		c.holdOnly(c.listed)
@@ -66,6 +71,11 @@ func (c *checkpoints) onReport(report CheckpointReport) (changed bool) {
 	}
 	return !slices.Equal(c.Held, before) || !sameStuck
 }
+
+func (c *checkpoints) tick() { c.fruitless.up() }
+
+// saveStalled reports whether a save is not merely slow: the disk is full, fails or hangs.
+func (c *checkpoints) saveStalled() bool { return c.Busy && c.fruitless > saveTimeout }
 
 // learnOfAnchor reports whether the last report says if the mark's anchor is on disk. If it does not,
 // the checkpointer is asked to search, since by itself it looks only at the newest checkpoints.

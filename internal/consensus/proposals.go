@@ -117,8 +117,10 @@ func (l *leadership) orderCheckpoint(env *environment, peers *peerTable, held *c
 	default:
 		// If no majority can save without a slow replica, a new order would only make that replica begin
 		// again. It would also restart the backlog, which is what holds the writes back for it.
+		// A save that has stalled is not worth that wait.
 		saved := peers.where(env, func(_ Seat, p *peer) bool { return p.status.Saved.Position == e.Saving })
-		needed := (present&^busy).Count() < env.majority() && (busy|saved).Count() >= env.majority()
+		stalled := peers.where(env, func(_ Seat, p *peer) bool { return p.status.SaveStalled })
+		needed := (present&^busy).Count() < env.majority() && (busy&^stalled|saved).Count() >= env.majority()
 		due = l.sinceOrder > progressTimeout && (busy == 0 || !needed && l.sinceOrder > saveTimeout || l.sinceOrder >= maxTicks)
 	}
 	if due {

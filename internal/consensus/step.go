@@ -137,6 +137,7 @@ func (n *Node) onTick(tick Tick) {
 	}
 	n.mark.setWaits(env, n.resets.nextWaits(env, &n.peers, n.mark.Waits))
 	n.tickLeadership()
+	n.checkpoints.tick()
 	n.inbox.tick()
 	if n.leadership.hasToken() {
 		n.inbox.dropOrphans(env, &n.peers, n.log.tip())

@@ -64,6 +64,8 @@ type View struct {
 	// was ordered, as a multiple of the usual log between two checkpoints.
 	Log     int
 	Backlog float64
+	// LogFull is set while the leader orders no writes until a majority has saved a checkpoint.
+	LogFull bool
 	// Size is the bytes in the state, and OthersSize the smallest state that a peer has loaded.
 	Size, OthersSize uint64
 	// Restoring is set while a restore keeps clients from the keys.
@@ -96,6 +98,7 @@ func (n *Node) View() View {
 		Beat: env.beat, NewsAge: peers.newsAge(env), BlankMajority: peers.blankMajority(env),
 		ClockSkew: time.UnixMicro(int64(env.clock.own)).Sub(time.UnixMicro(int64(env.clock.median))),
 	}
+	v.LogFull = v.Accepting && !n.applier.roomInLog(env, log.successor(env, &n.mark, &n.checkpoints))
 	v.Led = v.Willing & peers.where(env, func(_ Seat, p *peer) bool { return !p.status.Leaderless })
 	for _, last := range tip.LastSequence {
 		v.Ordered += last

@@ -65,8 +65,8 @@ type server struct {
 	view    atomic.Pointer[consensus.View]
 	damaged atomic.Pointer[[]config.Damage]
 	seen    seen
-	// heldUp is published with the view: see [seen.heldUp].
-	heldUp atomic.Bool
+	// These are published with the view: see [seen.heldUp] and [seen.awaitsSave].
+	heldUp, awaitsSave atomic.Bool
 	// awake is when the view was last published.
 	awake     atomic.Pointer[time.Time]
 	diskError atomic.Pointer[diskError]

@@ -141,6 +141,9 @@ func (s *server) ready() error {
 	if err == nil && s.heldUp.Load() {
 		return errors.New("busy: requests are waiting behind a long entry or read")
 	}
+	if err == nil && s.awaitsSave.Load() {
+		return errors.New("busy: writes are waiting for a majority to save a checkpoint")
+	}
 	return err
 }
 

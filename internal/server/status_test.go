@@ -87,3 +87,26 @@ func TestReplicaIsNotReadyWhileALongEntryHoldsUpEveryRequest(t *testing.T) {
 	view.Ahead = 0b110
 	expect("while it forwards", time.Minute, true)
 }
+
+func TestReplicaIsNotReadyWhileWritesWaitForACheckpoint(t *testing.T) {
+	s := newServer(newGroup(t, 3)[0].Config)
+	defer s.replica.Close()
+	s.events = newEventLogDriver().eventLog
+	now := time.Now()
+	view := consensus.View{State: consensus.StateServing, Accepting: true, Willing: 0b111, Leader: protocol.Ballot{Round: 1}}
+	expect := func(when string, ready bool) {
+		now = now.Add(time.Second)
+		if s.publish(view, now); (s.ready() == nil) != ready || s.batcher.Ready() != nil {
+			t.Errorf("%s it says %v, and tells its streams %v", when, s.ready(), s.batcher.Ready())
+		}
+	}
+	expect("at first", true)
+	view.LogFull = true
+	expect("early in the wait", true)
+	expect("late in it", false)
+	view.Ordered++
+	expect("if the leader orders writes all the same", true)
+	view.LogFull = false
+	expect("after it", true)
+	expect("when idle", true)
+}

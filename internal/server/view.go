@@ -58,6 +58,14 @@ func (s *seen) heldUp(view *consensus.View, now time.Time) bool {
 	return now.Sub(s.confirmedSince).Abs() > longestHold
 }
 
+// awaitsSave reports whether the log has long taken no write, for want of a checkpoint.
+func (s *seen) awaitsSave(view *consensus.View, now time.Time) bool {
+	if !view.LogFull || view.Ordered != s.ordered {
+		s.ordered, s.orderedSince = view.Ordered, now
+	}
+	return now.Sub(s.orderedSince).Abs() > longestHold
+}
+
 // seen is what earlier views showed. It belongs to the node's goroutine.
 type seen struct {
 	leader protocol.Ballot
@@ -75,6 +83,9 @@ type seen struct {
 	// confirmed is the latest confirmed position. Committed entries have waited behind it since confirmedSince.
 	confirmed      uint64
 	confirmedSince time.Time
+	// ordered counts the batches in the log, which has had no room for more since orderedSince.
+	ordered      uint64
+	orderedSince time.Time
 	// skewedSince is when a clock was first found wrong, or zero, and skewTold whether that was logged.
 	skewedSince time.Time
 	skewLogged  bool
@@ -112,6 +123,7 @@ func (s *server) publish(view consensus.View, now time.Time) {
 	}
 	s.view.Store(&view)
 	s.heldUp.Store(seen.heldUp(&view, now))
+	s.awaitsSave.Store(seen.awaitsSave(&view, now))
 	s.watchClock(&view, now)
 	s.events.observe(now, &view, m.repairBytes.Load())
 	if view.Leader != (protocol.Ballot{}) && view.Leader != seen.leader {

@@ -14,9 +14,8 @@ it. The log then stays under about 24 times the usual log between two checkpoint
 **Test.** `TestLogStaysShortIfAMajorityNeedsAReplicaThatSavesSlowly` in `internal/lab/sim`. In the tester's case, on one machine, the log was trimmed now and then, and had come to 272 MiB.
 The restart took 36 s, in which that disk read without pause.
 
-**Cost.** Writes now wait for such a disk, and for up to two minutes at a time if its save never ends. The log then grows by as much again after each wait. Reads go on, and `/readyz` stays 200.
-An independent tester of this fix found that they also wait for a disk whose saves fail (`TestKnownBugWritesOfABareMajorityWaitForASaveThatFails`). Leaving out the replicas that
-report `DiskErrors` did not help, since that flag is not set by a failed write.
+**Cost.** Writes now wait for such a disk, and for up to two minutes at a time if its save never ends. The log then grows by as much again after each wait. Reads go on.
+At first they also [waited for a disk whose saves fail](writes-waited-for-a-save-that-failed.md).
 
 **What is left** is `TestKnownBugAReplicaThatSavesTooSlowlyNeverTrimsItsLog`. If the majority does not need the slow replica, it waits for that replica only for four times the usual log.
 To wait longer would let one slow disk hold up the group. The replica could instead finish its old save and skip the next, but it would then have to trim to a base that is no longer the

@@ -373,7 +373,10 @@ func (h *RelayedVote) code(c *coder) {
 func (s *Status) code(c *coder) {
 	number(c, &s.Incarnation)
 	waits := s.Waits != Waits{}
-	c.flags(&s.Voter, &s.Alarm, &s.Leaderless, &s.CanLead, &s.Busy, &s.NeedsCheckpoint, &s.Accepting, &s.Isolated, &s.Stalled, &s.Returned, &s.Overtaken, &waits, &s.Belied, &s.DiskErrors)
+	c.flags(
+		&s.Voter, &s.Alarm, &s.Leaderless, &s.CanLead, &s.Busy, &s.NeedsCheckpoint, &s.Accepting, &s.Isolated, &s.Stalled, &s.Returned, &s.Overtaken,
+		&waits, &s.Belied, &s.DiskErrors, &s.SaveStalled,
+	)
 	if waits {
 		s.Waits.code(c)
 	}

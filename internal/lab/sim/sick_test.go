@@ -351,20 +351,46 @@ func TestKnownBugAReplicaThatSavesTooSlowlyNeverTrimsItsLog(t *testing.T) {
 	})
 }
 
-// The leader cannot tell a save that fails from one that is slow, and holds the writes back for either.
-func TestKnownBugWritesOfABareMajorityWaitForASaveThatFails(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
+// The leader could not tell a save that fails from one that is slow, and held the writes back for either.
+func TestWritesOfABareMajorityDoNotWaitForASaveThatFails(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]int{"the leader's": 0, "the follower's": 1}, func(g *stage, sick int) {
 		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
 		g.ConvergesWithin(bound)
 		cast := g.Cast()
 		g.CutOff(cast[2])
-		cast[1].checkpoints.SetCapacity(1)
+		cast[sick].checkpoints.SetCapacity(1)
 		for i := range 1200 {
 			g.put(cast[0], keyName(i%keys))
 			g.Run(protocol.TickInterval)
 		}
-		g.Should(g.CommitsWithin(bound, cast[0]), "nothing is confirmed for %v", bound)
-		cast[1].checkpoints.SetCapacity(0)
+		g.Demand(g.CommitsWithin(bound, cast[0]), "nothing is confirmed for %v", bound)
+		cast[sick].checkpoints.SetCapacity(0)
+		g.Demand(g.RunUntil(bound, func() bool { return cast[sick].view().Log < 100 }), "with room again the log is not trimmed")
 		g.Heal()
+	})
+}
+
+// No new order can help here. So the writes wait, and every replica has to know why.
+func TestReplicasKnowThatWritesWaitForACheckpoint(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
+		g.ConvergesWithin(bound)
+		cast := g.Cast()
+		knows := func(n *node) bool { return n.view().LogFull }
+		g.Demand(!slices.ContainsFunc(cast, knows), "the log is full at first")
+		for _, n := range cast {
+			n.checkpoints.SetCapacity(1)
+		}
+		for i := range 800 {
+			g.put(cast[0], keyName(i%keys))
+			g.Run(protocol.TickInterval)
+		}
+		g.Demand(!g.CommitsWithin(3*time.Second, cast[0]), "the log goes on growing")
+		for _, n := range cast {
+			g.Demand(knows(n), "%v does not know that writes wait", n)
+			n.checkpoints.SetCapacity(0)
+		}
+		g.Demand(g.CommitsWithin(bound, cast[0]), "with room again nothing is confirmed")
+		g.Demand(g.RunUntil(bound, func() bool { return !slices.ContainsFunc(cast, knows) }), "the log stays full")
 	})
 }
