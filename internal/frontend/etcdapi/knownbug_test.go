@@ -1,0 +1,39 @@
+package etcdapi
+
+import (
+	"bufio"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+)
+
+// Python's etcd3gw never resumes a watch, and tells its program of nothing but events.
+func TestKnownBugAWatchThatIgnoresErrorsIsSilentAfterAnOutage(t *testing.T) {
+	b := newBackend(t)
+	url := "http://" + serve(t, b, nil)
+	lines := bufio.NewScanner(post(t, url+"/v3/watch", strings.NewReader(`{"create_request": {"key": "YQ=="}}`)).Body)
+	lines.Scan()
+	contains(t, lines.Text(), `"created":true`)
+	next := make(chan string, 1)
+	go func() {
+		lines.Scan()
+		next <- lines.Text()
+	}()
+	b.SetReady(errCutOff)
+	var line string
+	select {
+	case line = <-next:
+	case <-time.After(timeout):
+		b.SetReady(nil)
+		post(t, url+"/v3/kv/put", strings.NewReader(`{"key": "YQ=="}`))
+		line = <-next
+	}
+	var wrong error
+	if !strings.Contains(line, `"events"`) {
+		wrong = errors.New("the stream did not outlast the outage: " + line)
+	}
+	knownbug.Shows(t, wrong)
+}
