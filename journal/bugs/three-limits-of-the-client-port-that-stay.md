@@ -11,10 +11,25 @@
 **Cause.** The first: each creation takes a read by a majority, which waits behind the last watch's read of history, and clientv3 sends one at a time.
 The second: the default `connection_memory` has room for 20,000 controllers on one replica, and the bound has not. The third: a session has no clock, so age and size are all that eviction can go by.
 
-**Fix.** None yet. These were thought through, and not built:
+**Fix.** The first [is mended](watches-that-resumed-in-turn-each-read-the-history.md), but for the round trip. The other two were tried, and not kept.
 
-1. Without that read, a new watch's header could be below an index that its client has seen. The wait behind reads of history [has since been mended](watches-that-resumed-in-turn-each-read-the-history.md).
-2. A default that fits the bound has room for a few thousand controllers. Four replicas' clients moving to the other five would then be cut off, just when the group is weakest. A controller would have to cost several times less than gRPC's 40 to 56 KiB.
-3. Sessions that expire, or a refusal in place of an eviction, change what an entry does. Replicas of two versions would disagree during an upgrade. A replica cannot refuse such a write beforehand, since the size of its response is not known.
+*A default that fits the bound.* These are single runs of one replica, on three cores of one busy machine. The attack is 64,000 idle streams. Each controller is a clientv3 in
+plain text, with a lease of 10 s and a watch.
+
+| `connection_memory` | peak under the attack, of 512 MiB | controllers | had no lease after 2 s | lost their lease | connections closed |
+| --- | --- | --- | --- | --- | --- |
+| 1 GiB | 1,243 | 4,000 | 0 | 0 | 0 |
+| 256 MiB | 367 | 4,000 | 0 | 0 | 0 |
+| 256 MiB | | 6,000 | 1,659 | 17 | 14,007 |
+| 192 MiB | 288 | 4,000 | 753 | 4 | 5,869 |
+
+With 256 MiB each attack of `TestMemoryUnderAttack` alone also stayed within the bound, by 92 MiB at least. But 4,000 is only just a fifth of 20,000 controllers, if they are spread
+evenly and use no TLS. And clientv3 connects to every replica that it is given: 20,000 idle connections take 350 MiB, or 700 with TLS. So that default would cost honest clients their
+leases, which is worse. A limit on the streams of one connection or name would not hold the bound either, since an attacker can look exactly like a crowd that shares a certificate.
+
+*A refusal in place of an eviction.* A write whose large response did not fit among the sessions was rolled back, and refused as busy. The known bug's test then passed. But five clients that
+never came back shut a new client's large writes out for good, since sessions do not expire. And it changes what an entry does: the same nine writes ended at index 12 with the present rule, and
+at 8 with the new. Two programs would disagree during an upgrade, and a replay of an older log would undo confirmed writes. An unknown outcome is the lesser harm. A cure needs
+a new format, with sessions that expire. A replica cannot refuse such a write beforehand, since the size of its response is not known.
 
 **Test.** `TestKnownBugWatchesThatResumeInTurnEachWaitForTheGroup`, `TestKnownBugClientsCanPassTheBoundOnMemory` and `TestKnownBugLargeResponsesOfManyClientsEvictEachOther`.
