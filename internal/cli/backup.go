@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -38,7 +40,13 @@ a backup that fails leaves an earlier one alone. It needs full rights.`,
 		if err != nil {
 			return err
 		}
-		summary, err := backup.Save(r.args[0], r.withBar("reading", state.GetStatus().GetKeys(), backup.Take(r.ctx, r.Ask)))
+		// A hang-up must not leave a partial copy of all keys behind. Under nohup it stays ignored.
+		ctx, stop := r.ctx, func() {}
+		if !signal.Ignored(syscall.SIGHUP) {
+			ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		}
+		defer stop()
+		summary, err := backup.Save(r.args[0], r.withBar("reading", state.GetStatus().GetKeys(), backup.Take(ctx, r.Ask)))
 		if errors.Is(err, client.ErrCompacted) {
 			return errors.New(`the backup fell behind the group's history, or a new epoch began; try again, over a faster link or with a larger "history"`)
 		}

@@ -22,7 +22,7 @@ import (
 
 // TestMain lets the test's binary stand in for the program, which `keelhaul lock` starts again.
 func TestMain(m *testing.M) {
-	if len(os.Args) < 2 || os.Args[1] != "lock" && os.Args[1] != "guard" {
+	if len(os.Args) < 2 || os.Args[1] != "lock" && os.Args[1] != "guard" && os.Args[1] != "backup" {
 		os.Exit(m.Run())
 	}
 	root := &cobra.Command{Use: "keelhaul"}
