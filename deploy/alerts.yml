@@ -7,6 +7,10 @@ groups:
       - record: job:keelhaul_serving:sum
         expr: sum by (job) (keelhaul_serving) or 0 * count by (job) (up{job=~"keelhaul.*"})
 
+      # A replica that is not serving may be replaying an earlier epoch.
+      - record: job:keelhaul_epoch:served
+        expr: max by (job) (keelhaul_epoch and keelhaul_serving == 1)
+
       - alert: KeelhaulNoMajority
         expr: job:keelhaul_serving:sum < count by (job) (up{job=~"keelhaul.*"}) / 2
         for: 1m
@@ -25,10 +29,13 @@ groups:
 
       # Not resets_total: the faults that cause a reset also restart the processes that count it.
       - alert: KeelhaulNewEpoch
-        # The first half bridges an outage, and the second needs no long history.
+        # Of each two lines, the first bridges an outage, and the second needs no long history.
+        # The last two are for an epoch that came from clocks which are behind.
         expr: >-
           max by (job) (keelhaul_epoch) > (max by (job) (max_over_time(keelhaul_epoch[6h] offset 30m)) > 0)
           or max by (job) (keelhaul_epoch) > min_over_time((max by (job) (keelhaul_epoch) > 0)[30m:15s])
+          or job:keelhaul_epoch:served < last_over_time(job:keelhaul_epoch:served[6h] offset 30m)
+          or job:keelhaul_epoch:served < max_over_time(job:keelhaul_epoch:served[30m])
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.job }} has been reset, and may have lost confirmed writes."

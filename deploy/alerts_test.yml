@@ -41,6 +41,23 @@ tests:
         exp_samples: [{ labels: '{alertname="KeelhaulNewEpoch"}', value: 1 }]
       - { eval_time: 170m, expr: ALERTS, exp_samples: [] }
 
+  - name: a replay of an earlier epoch is not a new one, but an epoch that falls is, at once or after an outage
+    interval: 1m
+    input_series:
+      - { series: 'keelhaul_epoch{job="keelhaul-a", instance="r1"}', values: 1799000000x9 1 1 1799000000x7 1700000000x150 }
+      - { series: 'keelhaul_serving{job="keelhaul-a", instance="r1"}', values: 1x9 0 0 1x158 }
+      - { series: 'keelhaul_epoch{job="keelhaul-b", instance="r1"}', values: 1799000000x59 stale _x59 1700000000x50 }
+      - { series: 'keelhaul_serving{job="keelhaul-b", instance="r1"}', values: 1x59 stale _x59 1x50 }
+    promql_expr_test:
+      - { eval_time: 11m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 45m
+        expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="KeelhaulNewEpoch", job="keelhaul-a"}', value: 1 }]
+      - eval_time: 125m
+        expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="KeelhaulNewEpoch", job="keelhaul-b"}', value: 1 }]
+      - { eval_time: 165m, expr: ALERTS, exp_samples: [] }
+
   - name: a renewal that is half copied raises no alert, but a file that stays damaged does
     interval: 1m
     input_series:
