@@ -122,7 +122,8 @@ groups:
           summary: "{{ $labels.job }} refuses or fails {{ $value | humanizePercentage }} of requests."
 
       - alert: KeelhaulNearQuota
-        expr: max by (job) (keelhaul_state_bytes) > 0.8 * min by (job) (keelhaul_quota_bytes)
+        # Earlier programs report only the size of the state, which can be well below what the quota counts.
+        expr: (max by (job) (keelhaul_data_bytes) or max by (job) (keelhaul_state_bytes)) > 0.8 * min by (job) (keelhaul_quota_bytes)
         for: 15m
         labels: { severity: ticket }
         annotations:

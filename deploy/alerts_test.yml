@@ -92,3 +92,17 @@ tests:
         exp_samples:
           - { labels: '{alertname="KeelhaulRestarting", instance="r2"}', value: 1 }
           - { labels: '{alertname="KeelhaulDiskNearlyFull", instance="r3"}', value: 1 }
+
+  - name: tiny keys fill the quota though the state is small, and history does not fill it
+    interval: 1m
+    input_series:
+      - { series: 'keelhaul_quota_bytes{job="tiny"}', values: 1000x20 }
+      - { series: 'keelhaul_state_bytes{job="tiny"}', values: 600x20 }
+      - { series: 'keelhaul_data_bytes{job="tiny"}', values: 900x20 }
+      - { series: 'keelhaul_quota_bytes{job="history"}', values: 1000x20 }
+      - { series: 'keelhaul_state_bytes{job="history"}', values: 900x20 }
+      - { series: 'keelhaul_data_bytes{job="history"}', values: 100x20 }
+    promql_expr_test:
+      - eval_time: 18m
+        expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="KeelhaulNearQuota", job="tiny"}', value: 1 }]

@@ -106,12 +106,15 @@ func (m *Machine) saveMeta() {
 	m.store.Put(m.key(metadata, nil), m.rowBuffer)
 }
 
+// DataBytes is what counts against the quota.
+func (m *Machine) DataBytes() int64 { return m.meta.dataBytes + m.meta.staged.dataBytes }
+
 func (m *Machine) status() *pb.StatusResponse {
 	return &pb.StatusResponse{
 		Keys:            m.meta.keys,
 		Leases:          m.meta.leases,
 		Sessions:        m.meta.sessions,
-		DataBytes:       m.meta.dataBytes + m.meta.staged.dataBytes,
+		DataBytes:       m.DataBytes(),
 		HistoryBytes:    m.meta.historyBytes,
 		QuotaBytes:      m.settings().QuotaBytes,
 		CompactRevision: max(m.meta.compacted, 0),

@@ -267,6 +267,15 @@ func (r *Replica) Work(post func(any)) Work { return r.checkpointer.work(post) }
 // View returns the node's view. It may be called only on the goroutine that handles the node's mail.
 func (r *Replica) View() consensus.View { return r.node.View() }
 
+// DataBytes returns what counts against the quota, or zero while no state is loaded. Only the state
+// machine's goroutine may call it.
+func (r *Replica) DataBytes() int64 {
+	if m := &r.stateMachine; m.Loaded && m.kv != nil {
+		return m.kv.DataBytes()
+	}
+	return 0
+}
+
 // Settings returns the whole configuration as text, so that the owner can detect its corruption by
 // comparing two results. Like View, it may be called only on the node's goroutine.
 func (r *Replica) Settings() string {

@@ -25,6 +25,7 @@ func (s *server) runStateMachine(ctx context.Context) {
 		if reading.handle(in.mail, machine) {
 			in.box.wake()
 		}
+		s.dataBytes.Store(s.replica.DataBytes())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"reflect"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -47,5 +48,16 @@ func TestHTTPPortForgetsAHostThatHasGone(t *testing.T) {
 		if kept := reflect.ValueOf(hosts).Elem().FieldByName("principals").Len(); kept > 0 {
 			t.Error("it keeps", kept)
 		}
+	})
+}
+
+func TestMetricsShowWhatCountsAgainstTheQuota(t *testing.T) {
+	m := startGroup(t, 1)[0]
+	m.put("key", "value")
+	eventually(t, func(context.Context) error {
+		if _, text := m.page("/metrics"); !strings.Contains(text, "\nkeelhaul_data_bytes 40\n") {
+			return errors.New(text)
+		}
+		return nil
 	})
 }

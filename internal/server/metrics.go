@@ -93,6 +93,7 @@ func newMetrics(s *server) *metrics {
 	gauge("disk_free_bytes", "The space available where the data directory is.", func(*consensus.View) uint64 { return diskFreeBytes(s.config.DataDir) })
 	started := time.Now()
 	gauge("uptime_seconds", "How long this worker has run, whatever is done to the clock.", func(*consensus.View) uint64 { return uint64(time.Since(started).Seconds()) })
+	gauge("data_bytes", "What counts against the quota.", func(*consensus.View) uint64 { return uint64(max(s.dataBytes.Load(), 0)) })
 	gauge("quota_bytes", "The quota that this replica votes for.", func(*consensus.View) uint64 { return uint64(s.config.Quota) })
 	return m
 }

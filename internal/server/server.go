@@ -67,6 +67,8 @@ type server struct {
 	seen    seen
 	// These are published with the view: see [seen.heldUp] and [seen.awaitsSave].
 	heldUp, awaitsSave atomic.Bool
+	// dataBytes is what counts against the quota. It is only for the metrics.
+	dataBytes atomic.Int64
 	// awake is when the view was last published.
 	awake     atomic.Pointer[time.Time]
 	diskError atomic.Pointer[diskError]
