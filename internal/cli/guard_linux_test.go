@@ -115,6 +115,39 @@ func TestKnownBugAStepInAnotherGroupOutlivesALockAndItsGuard(t *testing.T) {
 	knownbug.Shows(t, killBoth(t, "setsid", nil, time.Second))
 }
 
+// Root without the right to signal others stands in for a user whose command calls sudo.
+func TestKnownBugAStepOfAnotherUserOutlivesALock(t *testing.T) {
+	if exec.Command("setpriv", "--bounding-set=-kill", "setpriv", "--reuid=65534", "true").Run() != nil {
+		t.Skip("it takes root, and setpriv")
+	}
+	startGroup(t)
+	input, hold, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer input.Close()
+	defer hold.Close() // which ends the step
+	lock := exec.Command("setpriv", "--bounding-set=-kill", os.Args[0], "lock", "--ttl=1m", "--timeout=1m", t.Name(), "--",
+		"setpriv", "--reuid=65534", "sh", "-c", "echo $$; read line")
+	lock.Stdin, lock.SysProcAttr = input, &syscall.SysProcAttr{Setsid: true}
+	out, err := lock.StdoutPipe()
+	if err = errors.Join(err, lock.Start()); err != nil {
+		t.Fatal(err)
+	}
+	defer lock.Wait()
+	defer lock.Process.Kill()
+	var step int
+	if _, err := fmt.Fscanln(out, &step); err != nil {
+		t.Fatal(err)
+	}
+	lock.Process.Kill()
+	var wrong error
+	if time.Sleep(killAfter + time.Second); syscall.Kill(step, 0) == nil {
+		wrong = errors.New("the step is still at work")
+	}
+	knownbug.MayShow(t, wrong)
+}
+
 func openTerminal(t *testing.T) (keyboard, terminal *os.File) {
 	keyboard, err := os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0)
 	if err != nil {

@@ -32,6 +32,8 @@ and all that it has started get SIGTERM, and SIGKILL two seconds later. So does
 what a command that fails leaves running. They are never left at work beyond the
 lock's time to live: if renewals fail, SIGTERM comes a tenth of it early, and
 SIGKILL just before the lock can run out. A --ttl under 3s can shorten the two seconds.
+A step that runs as another user, as through sudo, cannot be stopped unless this
+program runs as root: put sudo before "keelhaul lock", and not in the command.
 
 A whole machine can always be paused for longer than that, so the command also
 gets $KEELHAUL_LOCK_TOKEN, which is higher for each holder than for the last:

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -59,4 +61,19 @@ func TestKnownBugAStartReadsTheWholeStateBeforeItServes(t *testing.T) {
 		wrong = fmt.Errorf("it read %d bytes before it served a state of %d", read, size)
 	}
 	knownbug.Shows(t, wrong)
+}
+
+// It cannot be told from a volume that is late, and that has the last copy of a write.
+func TestKnownBugALinkThatLeadsNowhereNeedsAMajorityOrAnOperator(t *testing.T) {
+	link := filepath.Join(t.TempDir(), "log")
+	must(0, os.Symlink(link+".volume/log", link))
+	var r rescuer
+	log := disk.OS(link)
+	for range 30 * second {
+		_, err := log.List()
+		r.note(err)
+		r.tick(&Config{MarkName: "mark"}, func(any) {}, log)
+	}
+	_, err := log.List()
+	knownbug.Shows(t, err)
 }

@@ -240,6 +240,45 @@ func TestKnownBugAStolenSecretAndAClientsCertificateForceAnEpoch(t *testing.T) {
 	knownbug.MayShow(t, wrong)
 }
 
+// replaceStolen revokes r3 and gives it new keys. It returns the thief's configuration, and the new one.
+func (g *group) replaceStolen() (thief, replacement *config.Config) {
+	thief = must(config.Load(config.Path(g.Dir(), 2)))
+	keelhaul("cert", "--dir", g.Dir(), "revoke", "r3")
+	g.refuses(thief, 0, 1)
+	g.cert("renew", "r3")
+	return thief, must(config.Load(config.Path(g.Dir(), 2)))
+}
+
+// Only a key that clients lack keeps them from the attacks in collision_test.go. This test builds no collision.
+func TestKnownBugAThiefKeepsTheHashKey(t *testing.T) {
+	thief, replacement := startGroup(t, 3, true).replaceStolen()
+	var wrong error
+	if value := []byte("setpoint"); thief.HashKey.Of(value) == replacement.HashKey.Of(value) {
+		wrong = errors.New("the thief can still compute the hashes that name the group's data")
+	}
+	knownbug.Shows(t, wrong)
+}
+
+func TestKnownBugAClientTrustsARevokedReplica(t *testing.T) {
+	g := startGroup(t, 3, true)
+	thief, _ := g.replaceStolen()
+	files := g.issue("meter", "--read", "m/").files
+	impostor := must(tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{thief.ServerCertificate}}))
+	defer impostor.Close()
+	go func() {
+		if conn, err := impostor.Accept(); err == nil {
+			conn.(*tls.Conn).Handshake()
+			conn.Close()
+		}
+	}()
+	var wrong error
+	if conn, err := tls.Dial("tcp", impostor.Addr().String(), must(client.LoadTLS(files[0], files[1], files[2]))); err == nil {
+		conn.Close()
+		wrong = errors.New("the client took the thief for the replica")
+	}
+	knownbug.Shows(t, wrong)
+}
+
 func TestASealFromBeforeAChangeOfKeysStillExposesARollback(t *testing.T) {
 	g := startGroup(t, 3, true)
 	meter := g.issue("meter", "--write", "m/")

@@ -1,0 +1,41 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+)
+
+// The file is then the same as after an operator's edit.
+func TestKnownBugDamageToAConfigurationCanPassForAnEdit(t *testing.T) {
+	dir, configs := mustInit(t, Plan{Replicas: 3})
+	edit(t, Path(dir, 0), `"8GiB"`, `"1GiB"`)
+	var wrong error
+	if c := mustLoad(t, Path(dir, 0)); c.Quota != configs[0].Quota && len(c.Damage) == 0 {
+		wrong = fmt.Errorf("one wrong byte has set the quota to %d", c.Quota)
+	}
+	knownbug.Shows(t, wrong)
+}
+
+func TestKnownBugSomeDamageToAConfigurationOrKeysNeedsAnOperator(t *testing.T) {
+	for name, damage := range map[string]func(dir string, c *Config) error{
+		"cut before a replica": func(dir string, _ *Config) error {
+			return os.Truncate(Path(dir, 0), int64(bytes.LastIndex(contentOf(t, Path(dir, 0)), []byte("[[replicas]]"))))
+		},
+		"every copy of the keys is lost": func(dir string, c *Config) error {
+			return errors.Join(os.RemoveAll(filepath.Join(dir, "keys", c.Name)), os.RemoveAll(c.DataDir), os.RemoveAll(c.Mark+".spare"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, configs := mustInit(t, Plan{Replicas: 3})
+			check(t, damage(dir, configs[0]))
+			_, err := Load(Path(dir, 0))
+			knownbug.Shows(t, err)
+		})
+	}
+}

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+)
+
+// The files may be intact, and the last copy. Without give_up_after the group prefers them to its 30 s.
+func TestKnownBugAMajorityWaitsForFilesThatCannotBeRead(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]func(*stage, []*node) []*locked{
+		"every checkpoint": func(_ *stage, cast []*node) (dirs []*locked) {
+			for _, n := range cast {
+				dirs = append(dirs, lock(n, &n.config.Checkpoints))
+			}
+			return dirs
+		},
+		"the only log with a write, after a power cut": func(g *stage, cast []*node) []*locked {
+			before := cast[1].clone()
+			g.CutOff(cast[2])
+			g.Put("feeder/7")
+			reboot(cast...)
+			g.Swap(cast[1], before)
+			defer g.Heal()
+			return []*locked{lock(cast[0], &cast[0].config.Log)}
+		},
+	}, func(g *stage, harm func(*stage, []*node) []*locked) {
+		g.Churn() // so that the log is trimmed
+		puts, cast := g.Fill(), g.Cast()
+		g.AllowResets()
+		dirs := harm(g, cast)
+		g.Should(g.CommitsWithin(bound, cast[1]), "all are up and connected, and commit nothing within %v", bound)
+		for _, dir := range dirs {
+			dir.names = nil
+		}
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+	})
+}
+
+// The next epoch could be below the last, or far ahead.
+func TestKnownBugAWipedMajorityWaitsIfItsClocksDiffer(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowResets()
+		cast := g.Cast()
+		g.CutOff(cast[2])
+		cast[0].clockOffset += 24 * 3600 * protocol.Second
+		g.Wipe(cast[:2]...)
+		g.Should(g.CommitsWithin(bound, cast[1]), "two of three are up and connected, and commit nothing within %v", bound)
+		cast[0].clockOffset -= 24 * 3600 * protocol.Second
+		g.Heal()
+		g.ConvergesWithin(bound)
+	})
+}
+
+func TestKnownBugAWriteThatALateReplicaHasOnlyInMemoryIsNotSetAside(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		put, late := g.Fill()[0], g.nodes[2]
+		g.Run(time.Second)
+		g.AllowResets()
+		g.CutOff(late)
+		g.Wipe(g.nodes[:2]...)
+		g.ConvergesWithin(bound)
+		late.log.Restore(disk.NewMemory(0))
+		late.checkpoints.Restore(disk.NewMemory(0))
+		g.Heal()
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.Should(slices.ContainsFunc(g.Histories(late), func(h replica.History) bool {
+			values, _ := g.Backup(late, h)
+			return values[put.key] == put.value
+		}), "%v had the last copy of %v, and has not set it aside", late, put)
+	})
+}
