@@ -37,3 +37,14 @@ func TestKnownBugAWatchThatIgnoresErrorsIsSilentAfterAnOutage(t *testing.T) {
 	}
 	knownbug.Shows(t, wrong)
 }
+
+// Node's etcd3 resumes a watch after the revision of its last header. etcd's header is the same.
+func TestKnownBugAClientThatResumesFromAHeaderSkipsTheHistoryThatItIsOwed(t *testing.T) {
+	overSlowLink(t, func(t *testing.T, link slowLink, put func(int) int64) {
+		var wrong error
+		if owed := put(0); link.watch(owed).Header.Revision >= owed {
+			wrong = errors.New("if the stream ended now, the client would resume past an event")
+		}
+		knownbug.Shows(t, wrong)
+	})
+}

@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -31,14 +32,44 @@ func (s *Service) watch(stream watchStream) error {
 			cancel(err)
 		}
 	}()
+	var last watchHeader
 	for {
 		responses, err := watches.Next()
+		sortEvents(responses)
 		for i := 0; i < len(responses) && err == nil; i++ {
-			err = s.sendWatchResponse(stream, &responses[i])
+			last = last.next(&responses[i])
+			err = s.sendWatchResponse(stream, &responses[i], last)
 		}
 		if err != nil {
 			return streamError(stream.Context(), err)
 		}
+	}
+}
+
+// A watchHeader is the epoch and revision of a response. Some clients resume a watch after the revision
+// of its last header, and not after its last event. So with events that revision is no higher than what
+// the watch has been sent, unless it would then fall on the stream.
+type watchHeader struct {
+	epoch    uint64
+	revision int64
+}
+
+func (h watchHeader) next(r *watch.Response) watchHeader {
+	if r.Kind != watch.Events || r.Epoch != h.epoch {
+		return watchHeader{r.Epoch, r.Index}
+	}
+	return watchHeader{r.Epoch, min(max(h.revision, r.NextRevision-1), r.Index)}
+}
+
+// sortEvents keeps one watch's responses from taking the header past another's. Each watch's stay in order.
+func sortEvents(responses []watch.Response) {
+	for len(responses) > 0 {
+		run := slices.IndexFunc(responses, func(r watch.Response) bool { return r.Kind != watch.Events })
+		if run < 0 {
+			run = len(responses)
+		}
+		slices.SortStableFunc(responses[:run], func(a, b watch.Response) int { return cmp.Compare(a.NextRevision, b.NextRevision) })
+		responses = responses[min(run+1, len(responses)):]
 	}
 }
 
@@ -81,14 +112,14 @@ func watchSpec(r *pb.WatchCreateRequest) watch.Spec {
 	return spec
 }
 
-func (s *Service) sendWatchResponse(stream watchStream, r *watch.Response) error {
+func (s *Service) sendWatchResponse(stream watchStream, r *watch.Response, header watchHeader) error {
 	for first := 0; ; {
 		end := len(r.Events)
 		if r.Fragment {
 			end = first + fitting(r.Events[first:])
 		}
 		response := &pb.WatchResponse{
-			Header:          s.headerAt(r.Epoch, r.Index),
+			Header:          s.headerAt(header.epoch, header.revision),
 			WatchId:         r.ID,
 			Created:         r.Kind == watch.Created || r.Kind == watch.Rejected,
 			Canceled:        r.Kind == watch.Cancelled || r.Kind == watch.Rejected || r.Kind == watch.Compacted,
