@@ -47,6 +47,34 @@ func TestLeaseKeepsItsTimeThroughRestarts(t *testing.T) {
 	g.endsAfter(time.Second, 3*claimInterval)
 }
 
+// The replicas run, but are cut off from each other or wait for an absent one, so nothing is ordered.
+func TestAnOutageDoesNotCountAgainstALease(t *testing.T) {
+	g := newGroup(t, 5)
+	g.run(time.Second)
+	for range time.Minute / tick {
+		for _, r := range g {
+			r.Tick(tick)
+			r.Claim()
+		}
+	}
+	for _, r := range g {
+		if left := r.timeLeft(7); left != 2 {
+			t.Fatalf("%d s are left", left)
+		}
+	}
+	g.endsAfter(2400*time.Millisecond, claimInterval+3*tick)
+}
+
+func TestAReplicaThatWasCutOffCatchesUpWithALease(t *testing.T) {
+	g := newGroup(t, 3)
+	g.run(4 * time.Second)
+	g[0].Timers = &Timers{unanswered: math.MaxUint8}
+	g.run(claimInterval)
+	if left := g[0].timeLeft(7); left > 1 {
+		t.Fatalf("%d s are left", left)
+	}
+}
+
 func TestRollingRestartsCostALeaseNothing(t *testing.T) {
 	g := newGroup(t, 5)
 	g.apply(batchOf(&pb.LeaseRevokeRequest{Id: 7}, grant(8, 60)))

@@ -143,6 +143,7 @@ func (m *Machine) ApplyQueued(batches []Batch, keepSeat int) (outcome Outcome) {
 
 func (m *Machine) apply(batches []Batch, keepSeat int, queued bool) (outcome Outcome) {
 	m.begin()
+	m.Timers.unanswered = 0
 	if !m.resumeReplay() {
 		return Outcome{Epoch: uint64(m.meta.epoch), Index: uint64(m.meta.index), NeedsReset: true}
 	}

@@ -26,6 +26,8 @@ type Timers struct {
 
 	stopwatches []stopwatch
 	sinceClaim  time.Duration
+	// unanswered counts the claims that this replica has made since it last applied an entry.
+	unanswered uint8
 }
 
 type timer struct {
@@ -84,15 +86,16 @@ func (m *Machine) Tick(elapsed time.Duration) (data []byte) {
 	m.spentReading, m.spentReadingCopy = expense{}, expense{}
 	m.repayReads(elapsed)
 	t := m.Timers
+	elapsed = t.timeToCount(max(elapsed, 0))
 	for i := range t.timers {
 		timer := &t.timers[i]
 		if timer.running {
-			timer.shorten(max(max(timer.left, 0)-max(elapsed, 0), 0))
+			timer.shorten(max(max(timer.left, 0)-elapsed, 0))
 		}
 		timer.running = true
 	}
 	list := m.cohorts()
-	t.timeCohorts(list, m.meta.epoch, max(elapsed, 0))
+	t.timeCohorts(list, m.meta.epoch, elapsed)
 	m.sweepLeases(list)
 	m.auditTimers()
 	votes := m.dueVotes()

@@ -1,0 +1,15 @@
+# An outage counted against every lease
+
+2027-01-06
+
+**How it showed.** An independent tester of the clients kept a group from serving for 22 s, once by a machine that booted late after a blackout, and once by a partition. A key on a lease of 15 s was gone at the first read, though nobody could have renewed it.
+After a majority had been down, the replicas that stayed up also said that a lease had 0 s left, and the others 11.
+
+**Cause.** A replica's lease timers ran for as long as its process did, whether or not the group could take a renewal.
+
+**Fix.** While there are leases, each replica reports their ages twice a second, so a group that serves applies entries at least that often. A replica that has made three reports and applied nothing stops its timers until the next entry.
+One that alone was cut off takes the missed time from the ages that the majority has reported. What an entry does is unchanged.
+
+**Test.** `TestAnOutageDoesNotCountAgainstALease`.
+
+**Cost.** After an outage of over 1.5 s, a dead client's lease and locks end later by the rest of that outage.
