@@ -444,7 +444,11 @@ func (r *certRun) learnBeforeIssuing() error {
 	// To store the list here could revoke what other copies have issued since.
 	switch lacking := r.Unsent(name) || theirs != nil && !theirs.CoversName(own, name); {
 	case lacking && seat < 0:
-		return fmt.Errorf(`the group may lack this directory's last revocation of %s; run that "keelhaul cert revoke" again first, once the group serves`, name)
+		again := name
+		if latest, err := r.Client(name); err == nil && !own.Revokes(&latest) {
+			again += " --old"
+		}
+		return fmt.Errorf(`the group may lack this directory's last revocation of %s; first run "keelhaul cert revoke %s", once the group serves`, name, again)
 	case lacking:
 		// The group may need this replica in order to serve. Its keys bring the list with them.
 		fmt.Fprintf(r.out, "The group lacks this directory's earlier revocation of %s. Until it has that, other copies of the directory cannot revoke the new keys.\n", r.wanted.Name)

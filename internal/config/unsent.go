@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/config/rights"
@@ -57,13 +58,10 @@ func (a *Authority) Settle(theirs *rights.Revocations) (dropped []string, err er
 		if !found {
 			continue
 		}
-		var earlier rights.Lines
-		text, _ := os.ReadFile(a.unsentFile(name)) // If it is damaged, nothing is dropped.
-		switch now := theirs.Lines(name); {
-		case theirs.CoversName(own, name):
+		if theirs.CoversName(own, name) {
 			settled = append(settled, name)
-		case json.Unmarshal(text, &earlier) == nil && now != earlier && now.Below >= earlier.Below && now.Spared >= earlier.Spared:
-			now.Put(below, name)
+		} else if a.doneInstead(name, own, theirs) {
+			theirs.Lines(name).Put(below, name)
 			settled, dropped = append(settled, name), append(dropped, name)
 		}
 	}
@@ -76,4 +74,19 @@ func (a *Authority) Settle(theirs *rights.Revocations) (dropped []string, err er
 		err = errors.Join(err, os.Remove(a.unsentFile(name)))
 	}
 	return dropped, err
+}
+
+// doneInstead reports whether the group has a new revocation of a client that does the job of the unsent one.
+// If a file cannot be read, it has not.
+func (a *Authority) doneInstead(name string, own, theirs *rights.Revocations) bool {
+	var earlier rights.Lines
+	text, _ := os.ReadFile(a.unsentFile(name))
+	issued, err := a.Issued(name)
+	if err != nil || json.Unmarshal(text, &earlier) != nil {
+		return false
+	}
+	now := theirs.Lines(name)
+	missed := func(id rights.Identity) bool { return own.Revokes(&id) && !theirs.Revokes(&id) }
+	return now.Below > earlier.Below && now.Spared >= earlier.Spared &&
+		(now.Outright() || !own.Lines(name).Outright()) && !slices.ContainsFunc(issued, missed)
 }

@@ -71,6 +71,9 @@ func (r *Revocations) Lines(name string) Lines {
 	return Lines{r.Below[name], r.Below[sparedLine(name)]}
 }
 
+// Outright reports whether the last revocation spared no certificate.
+func (l Lines) Outright() bool { return l.Below != 0 && l.Below%eraLength == 0 }
+
 // Put replaces a name's lines among those of a list that is to be signed.
 func (l Lines) Put(below map[string]uint64, name string) {
 	for line, generation := range map[string]uint64{name: l.Below, sparedLine(name): l.Spared} {
