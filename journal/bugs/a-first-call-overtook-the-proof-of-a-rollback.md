@@ -12,7 +12,8 @@ If it is lower, the group has gone back. If there was an election in between, th
 lacks the sealed entry answers nothing. Unless that read is answered in the same epoch within 3 s, the stream ends and the client tries again with its seals.
 A write then has an unknown outcome, as across any reset.
 
-A replica under repair sends the seal to the peer that runs the read. That peer can miss it, if it runs an earlier program, if its mailbox is crowded, or if it
+A log that has been trimmed past a further election [cannot tell](proof-of-a-rollback-came-too-late.md), and the read is answered.
+A replica that is behind or under repair sends the seal to the peer that runs the read. That peer can miss it, if it runs an earlier program, if its mailbox is crowded, or if it
 has no entry of the new ballot yet. The call can then overtake the proof as before. We have not seen that happen.
 
 **Test.** `TestASealFromBeforeAChangeOfKeysStillExposesARollback`, which no longer excuses the first read, `TestRepliesWaitForTheVerdictOnTheClientsSeal`
