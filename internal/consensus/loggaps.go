@@ -283,12 +283,15 @@ func (l *chainLog) tickGaps(present Seats, longest ticks) {
 	}
 }
 
-// shortenWaits cuts each wait down to a least time, or to what a slow link needs for all the batches between
-// the tip and the gap. So a small reply that was lost is soon asked for again, and a large one is not sent twice.
+// shortenWaits cuts each wait down to a least time, or to what a slow link needs for the batches that are
+// known to lie between the tip and the gap. So a small reply that was lost is soon asked for again, and a large one is not sent twice.
 func (l *chainLog) shortenWaits(least ticks) {
-	tip := l.tip().Weight
+	tip := l.tip()
 	for _, it := range l.gaps {
-		missing := max(it.Weight, tip) - min(it.Weight, tip)
+		missing := it.Weight // which counts from the last order of a checkpoint
+		if it.Saving == tip.Saving {
+			missing = max(it.Weight, tip.Weight) - min(it.Weight, tip.Weight)
+		}
 		it.wait = ticks(min(uint64(it.wait), max(uint64(least), missing/(tickBytes/4))))
 	}
 }

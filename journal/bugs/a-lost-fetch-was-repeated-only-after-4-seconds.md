@@ -12,4 +12,4 @@ On links that lose nothing, a late reply is still taken to be slow. A first try 
 
 **Test.** `TestAReplicaWhoseFetchesWereLostSoonAsksAgain`. The seed passes too.
 
-**Cost.** On an unsteady link that is slower than that, a fetch is repeated up to four times as often until the first large reply has shown how slow the link is. Only a gap within 1.3 MB of the tip is affected.
+**Cost.** On an unsteady link that is slower than that, a fetch is repeated up to four times as often until the first large reply has shown how slow the link is. Only a gap within 1.3 MB of the tip, or of the last order of a checkpoint, is affected.
