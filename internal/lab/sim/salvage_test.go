@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -137,6 +138,47 @@ func TestLostChunkCostsNoLaterPuts(t *testing.T) {
 		g.ConvergesWithin(bound)
 		g.ResetOnce()
 		g.Reads(over, later)
+	})
+}
+
+// Replay after a lost chunk stops before an earlier reset.
+func TestLostChunkCostsNoPutsThatFollowedAnEarlierEpoch(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		saved := g.Fill()
+		g.AllowResets()
+		g.Wipe(g.Cast()[:5]...)
+		g.ConvergesWithin(bound)
+		g.Run(time.Second)
+		later := g.Put("elsewhere")
+		for _, n := range g.nodes {
+			g.CorruptPuts(n, saved[18])
+		}
+		g.ConvergesWithin(bound)
+		g.Reads(later)
+	})
+}
+
+// A reset orders a checkpoint at once, but until that is the base, a lost chunk of the old base stops replay at the reset.
+func TestKnownBugALostChunkJustAfterAnEpochCostsTheWritesOfThatEpoch(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		saved := g.Fill()
+		g.AllowResets()
+		g.onMail = func(n *node, mail any) {
+			if apply, ok := mail.(protocol.Apply); ok && apply.Resets() {
+				n.checkpoints.SetCapacity(1)
+			}
+		}
+		g.Wipe(g.Cast()[:5]...)
+		g.ConvergesWithin(bound)
+		later := g.Put("elsewhere")
+		g.onMail = nil
+		for _, n := range g.nodes {
+			n.kill()
+			n.checkpoints.SetCapacity(0)
+			g.CorruptPuts(n, saved[18])
+		}
+		g.ConvergesWithin(bound)
+		g.Should(g.Has(later), "a put that is whole in the log went with a chunk that it never touched")
 	})
 }
 
