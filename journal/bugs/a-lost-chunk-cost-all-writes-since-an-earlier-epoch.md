@@ -6,7 +6,17 @@
 
 **Cause.** The replay that follows a salvage stops before an earlier reset. Only a salvage ordered a checkpoint, so after any other reset that entry stayed above the base until enough had been written, which in a quiet group is for ever.
 
-**Fix.** Every reset makes a checkpoint due, unless the base is the empty state. The loss is still possible until that checkpoint has become the base, which the README's known issues say.
+**Fix.** Every reset makes a checkpoint due, unless the base is the empty state. The loss is still possible until that checkpoint has become the base, which the README's known issues say. No checkpoint follows a reset that the shipped program made, even after an upgrade.
+
+**Tried for the rest.** We built a replay that crosses the earlier reset and leaves the lost ranges to the salvage's own. It stopped at a restore, at another salvage and
+at lost metadata, and then kept no index above the one that the earlier reset had kept. With that program on all three real replicas, on one machine, all 500 writes stayed.
+With it on the survivor and the shipped program on the two that were wiped, the group gave wrong answers. The shipped program lets the earlier reset take the lost ranges,
+and so replays the rest as if they had been empty. A transaction that had been told that its guard failed took effect. The lost keys went into the earlier epoch's record,
+which clients had read already, and the new record did not name them. That is worse than this loss, and than [a wait](a-salvage-during-an-upgrade-can-wait-for-the-upgrade.md), so we took it out.
+
+Two ways are left, and neither is built. The candidate could cross only if every founder says that it can. But replicas that went back to the shipped program before the next
+checkpoint would still replay wrongly. Or the candidate could replay alone, and name the result as the base, so that no other program meets the earlier reset.
+That looks safe, but it needs a state machine that applies entries outside the chain, before they are committed.
 
 **Test.** `TestLostChunkCostsNoPutsThatFollowedAnEarlierEpoch`. `TestKnownBugALostChunkJustAfterAnEpochCostsTheWritesOfThatEpoch` shows the rest.
 
