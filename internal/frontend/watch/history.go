@@ -121,7 +121,7 @@ func (b *Broker) plan(h *reader) *reading {
 	for s := range b.streams {
 		if len(s.behind) > 0 && s.mayReadHistory() {
 			for w := range s.behind {
-				if w.verify(); len(w.pages) < pagesAhead && w.unread() < w.live && w.awaitsLarge() == (h.goroutine == readingLarge) && !w.gathering.open(now) {
+				if w.verify(); len(w.pages) < pagesAhead && w.unread() < w.live && w.awaitsLarge() == (h.goroutine == readingLarge) && !w.gathered(now) {
 					waiting = append(waiting, w)
 				}
 			}

@@ -189,6 +189,31 @@ func TestOnlyManyWatchesFromBeforeTheirStreamAreGathered(t *testing.T) {
 			watch("b", since, atOnce)
 		}
 		watch("a", before, gatherPause+pollInterval+atOnce)
+		// Nobody joined that one, so a new row begins. So it does after a quiet second, and a cancellation.
+		for _, endRow := range []func(){func() {}, func() { time.Sleep(gatherInterval) }, func() {
+			s.must(s.stream.Cancel(0))
+			s.expect(Cancelled)
+		}} {
+			endRow()
+			for range ungathered {
+				watch("a", before, atOnce)
+			}
+		}
+	})
+}
+
+func TestProgressComesOnRequestWhileWatchesAreGathered(t *testing.T) {
+	tell(t, func(s *fixture) {
+		s.with(func() { s.roundTrip = time.Millisecond })
+		spec := Spec{Key: keyA, StartRevision: s.put(nil, "other")}
+		for range 2 * ungathered {
+			s.watch(spec)
+		}
+		began := time.Now()
+		s.must(s.stream.RequestProgress())
+		if s.expect(Progress); time.Since(began) > pollInterval/10 {
+			s.Errorf("it took %v", time.Since(began))
+		}
 	})
 }
 

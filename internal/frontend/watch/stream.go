@@ -249,6 +249,7 @@ func (s *Stream) withdraw(id int64) (found bool) {
 	w, found := s.watchers[id]
 	if found {
 		s.remove(w)
+		s.gatherer.resumed = 0
 		s.notify(Response{Kind: Cancelled, ID: id})
 	} else {
 		<-s.unanswered
@@ -266,6 +267,7 @@ func (s *Stream) Pass() error { return s.barrier(func(*v1.StatusResponse) {}) }
 func (s *Stream) RequestProgress() error {
 	return s.barrier(func(*v1.StatusResponse) {
 		s.progressAsked = true
+		s.broker.wantHistory() // for watchers that were gathered
 		s.signal()
 	})
 }
