@@ -21,5 +21,5 @@ real processes and stock programs cannot run on a fake clock.
 **Test.** Those named. They need a machine that does not freeze them, as [CONTRIBUTING](../../CONTRIBUTING.md#tests) says.
 
 They were then run in turn on two cores of one machine, beside four busy loops, and frozen for up to 2 s about every 3 s. `TestSameAsEtcd` passed 12 runs of 14. In both failures
-a replica had ended the stream of renewals, as it does after a second without serving. The other six passed every run: 13 for the scripts of Node and Python, and 14 for
+the group had just elected a leader, and the stream of renewals had ended. The other six passed every run: 13 for the scripts of Node and Python, and 14 for
 `TestLocksAndElectionsAsInEtcd`, `TestEachWayIn`, `TestConcurrencyRecipes` and `TestEtcdctl`.
