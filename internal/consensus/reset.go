@@ -47,8 +47,8 @@ func (n *Node) reset() {
 		}
 	}
 	// A salvage of the base could not replay this entry, or any after it. So a checkpoint is due at once,
-	// unless the base is the empty state, which cannot be damaged.
-	if e.Base.Root != (checksum.Hash{}) {
+	// unless none has been ordered yet, since the empty state cannot be damaged.
+	if e.Base.Root != (checksum.Hash{}) || e.Saving > 0 {
 		e.Weight = max(e.Weight, n.applier.checkpointWeight(env))
 	}
 	n.describeLoss(e)

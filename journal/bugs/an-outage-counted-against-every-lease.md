@@ -12,4 +12,4 @@ One that alone was cut off takes the missed time from the ages that the majority
 
 **Test.** `TestAnOutageDoesNotCountAgainstALease`.
 
-**Cost.** After an outage of over 1.5 s, a dead client's lease and locks end later by the rest of that outage.
+**Cost.** After an outage of over 1.5 s, a dead client's lease and locks end later by the rest of that outage. Time still counts while entries without writes are ordered, as when the log is full or elections repeat.

@@ -143,15 +143,30 @@ func TestLostChunkCostsNoLaterPuts(t *testing.T) {
 
 // Replay after a lost chunk stops before an earlier reset.
 func TestLostChunkCostsNoPutsThatFollowedAnEarlierEpoch(t *testing.T) {
-	tell(t, nine, func(g *stage) {
-		saved := g.Fill()
+	variants(t, nine, map[string]func(*stage, []*node) *operation{
+		"there is a base": func(g *stage, _ []*node) *operation { return g.Fill()[18] },
+		"the first checkpoint is not yet the base": func(g *stage, cast []*node) *operation {
+			g.CutOff(cast[4]) // and the base waits for it
+			g.ConvergesWithin(bound)
+			saved := g.Put("feeder/00")
+			for g.Mark(cast[8]).Saved.Position == 0 {
+				g.Put("filler")
+			}
+			g.ConvergesWithin(time.Second)
+			g.Demand(g.Mark(cast[8]).Head.Base.Position == 0, "there is a base")
+			g.Heal()
+			return saved
+		},
+	}, func(g *stage, fill func(*stage, []*node) *operation) {
+		cast := g.Cast()
+		saved := fill(g, cast)
 		g.AllowResets()
-		g.Wipe(g.Cast()[:5]...)
+		g.Wipe(cast[:5]...)
 		g.ConvergesWithin(bound)
 		g.Run(time.Second)
 		later := g.Put("elsewhere")
 		for _, n := range g.nodes {
-			g.CorruptPuts(n, saved[18])
+			g.CorruptPuts(n, saved)
 		}
 		g.ConvergesWithin(bound)
 		g.Reads(later)
