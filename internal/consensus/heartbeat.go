@@ -82,6 +82,7 @@ func (n *Node) summary() StatusSummary {
 		NeedsCheckpoint: n.confirmer.needsNewCheckpoint(&n.checkpoints, &n.log),
 		Accepting:       n.accepting(),
 		Isolated:        n.peers.live(env).Count() < env.majority(),
+		Restoring:       n.applier.Restoring,
 		BackupEpoch:     n.applier.BackupEpoch,
 	}
 	if n.checkpoints.holds(mark.syncedSaved) {

@@ -68,7 +68,7 @@ type View struct {
 	LogFull bool
 	// Size is the bytes in the state, and OthersSize the smallest state that a peer has loaded.
 	Size, OthersSize uint64
-	// Restoring is set while a restore keeps clients from the keys.
+	// Restoring is set while a restore keeps clients from the keys, even if this replica has not got that far.
 	Restoring bool
 	// Settling is set while a new group has yet to vote on its quota, so that requests should wait.
 	Settling bool
@@ -94,11 +94,12 @@ func (n *Node) View() View {
 		Ahead:   seatsAhead(env, peers, &n.mark, &n.leader, &n.applier),
 		Pending: len(n.outbox.pending),
 		Log:     len(log.chain) + len(log.unlinked), Backlog: float64(n.applier.weight(env, tip)) / float64(n.applier.checkpointWeight(env)),
-		Size: n.applier.Size, Restoring: n.applier.Restoring, Settling: n.applier.Settling,
+		Size: n.applier.Size, Settling: n.applier.Settling,
 		Beat: env.beat, NewsAge: peers.newsAge(env), BlankMajority: peers.blankMajority(env),
 		ClockSkew: time.UnixMicro(int64(env.clock.own)).Sub(time.UnixMicro(int64(env.clock.median))),
 	}
 	v.LogFull = v.Accepting && !n.applier.roomInLog(env, log.successor(env, &n.mark, &n.checkpoints))
+	v.Restoring = restoring(env, peers, &n.applier, v.Willing)
 	v.Led = v.Willing & peers.where(env, func(_ Seat, p *peer) bool { return !p.status.Leaderless })
 	for _, last := range tip.LastSequence {
 		v.Ordered += last
@@ -151,6 +152,18 @@ func seatsAhead(env *environment, peers *peerTable, mark *markState, leader *lea
 		return 0
 	}
 	return ahead
+}
+
+// restoring goes by the latest state among this replica's and the willing peers'. A replica that is behind
+// passes its requests on, or catches up before it answers, so its own state says nothing of their fate.
+func restoring(env *environment, peers *peerTable, own *applier, willing Seats) bool {
+	latest, closed := own.State.Point, own.Restoring
+	for seat := range env.others(willing) {
+		if p := &peers.seats[seat]; p.latest.Above(latest) || latest.Position == 0 {
+			latest, closed = p.latest.Point, p.status.Restoring || p.status.BackupEpoch != 0
+		}
+	}
+	return closed
 }
 
 // explainState sets a view's state to the first reason why the replica does not serve.

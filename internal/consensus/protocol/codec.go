@@ -375,7 +375,7 @@ func (s *Status) code(c *coder) {
 	waits := s.Waits != Waits{}
 	c.flags(
 		&s.Voter, &s.Alarm, &s.Leaderless, &s.CanLead, &s.Busy, &s.NeedsCheckpoint, &s.Accepting, &s.Isolated, &s.Stalled, &s.Returned, &s.Overtaken,
-		&waits, &s.Belied, &s.DiskErrors, &s.SaveStalled,
+		&waits, &s.Belied, &s.DiskErrors, &s.SaveStalled, &s.Restoring,
 	)
 	if waits {
 		s.Waits.code(c)

@@ -126,7 +126,9 @@ type StatusSummary struct {
 	Accepting bool
 	// Isolated is set while the sender hears from no majority.
 	Isolated bool
-	// BackupEpoch is the epoch of the backup that the sender is restoring, or zero.
+	// Restoring is set while the sender's state is closed for a restore, and BackupEpoch is the epoch of
+	// that backup, or zero. Earlier programs send only the epoch.
+	Restoring   bool
 	BackupEpoch uint64
 }
 

@@ -1,12 +1,8 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
 // No bounded log can remember the ballot of every position that it has trimmed.
@@ -48,27 +44,6 @@ func TestKnownBugHistoriesThatAreSetAsidePassTheBoundOnTheDisk(t *testing.T) {
 			}
 		}
 		g.Should(copies <= 3, "%v keeps %d whole states", late, copies)
-	})
-}
-
-// /readyz goes by the replica's own state, though a replica that is behind passes its requests on.
-func TestKnownBugAReplicaThatIsBehindDoesNotKnowOfARestore(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
-		g.Fill()
-		g.AllowResets()
-		saved, late := g.BackUp(), g.Cast()[2]
-		late.kill()
-		_, err := g.Restore(saved, func(int) error { return errors.New("the link broke") })
-		g.Demand(errors.Is(err, backup.ErrUnfinished), "%v", err)
-		late.restore(emptyDisks())
-		g.checker.hurt = g.checker.hurt.With(late.seat)
-		late.start()
-		unaware := func() bool {
-			view := late.view()
-			return view.Leader != protocol.Ballot{} && view.Willing.Count() >= g.majority() && !view.Restoring
-		}
-		g.Should(!g.RunUntil(2*time.Second, unaware), "%v would say that it is ready, while the others refuse all that it passes on", late)
-		g.Run(25 * time.Second)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
@@ -157,5 +158,43 @@ func TestIndexRisesThroughALossAfterABackupFromTheFuture(t *testing.T) {
 		g.ConvergesWithin(bound)
 		after := g.Put("after").stamp
 		g.Demand(after.index > before.index, "stamps went from %v to %v", before, after)
+	})
+}
+
+// /readyz went by the replica's own state, though a replica that is behind passes its requests on.
+func TestReplicaThatIsBehindKnowsWhetherARestoreIsUnderWay(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Fill()
+		g.AllowResets()
+		saved, cast := g.BackUp(), g.Cast()
+		late := cast[2]
+		late.kill()
+		_, err := g.Restore(saved, func(int) error { return errors.New("the link broke") })
+		g.Demand(errors.Is(err, backup.ErrUnfinished), "%v", err)
+		late.restore(emptyDisks())
+		g.checker.hurt = g.checker.hurt.With(late.seat)
+		late.start()
+		says := func(restoring bool) func() bool {
+			return func() bool {
+				view := late.view()
+				return view.Leader != protocol.Ballot{} && view.Willing.Count() >= g.majority() && view.Restoring == restoring
+			}
+		}
+		g.Demand(!g.RunUntil(2*time.Second, says(false)), "%v would say that it is ready, while the others refuse all that it passes on", late)
+		g.Demand(g.RunUntil(5*time.Second, func() bool { return late.view().State == consensus.StateServing }), "%v does not catch up", late)
+
+		g.CutOff(late)
+		g.Run(25 * time.Second)
+		g.Demand(late.view().Restoring && !cast[0].view().Restoring, "the restore has not ended without %v", late)
+		g.Heal()
+		g.network.tamper = func(_, to *node, message protocol.Message) protocol.Message {
+			if _, ok := message.(*protocol.Fetched); ok && to == late {
+				return nil
+			}
+			return message
+		}
+		g.Demand(g.RunUntil(time.Second, says(false)), "%v would say that it is not ready, while the others serve all that it passes on", late)
+		g.Demand(late.view().Applied.Epoch < cast[0].view().Applied.Epoch, "%v is not behind", late)
+		g.Heal()
 	})
 }

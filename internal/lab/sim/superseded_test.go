@@ -403,7 +403,8 @@ func TestHistoryThatWasSetAsideDuringARestoreCanBeExported(t *testing.T) {
 		saved, cast := g.Fill(), g.Cast()
 		begin := &pb.RestoreRequest{Id: 1, Step: &pb.RestoreRequest_Begin{Begin: &pb.Summary{Epoch: 1, Index: 1}}}
 		cast[0].post(protocol.Submit{Ticket: 1, Data: kv.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Restore{Restore: begin}}))})
-		g.Demand(g.RunUntil(time.Second, func() bool { return cast[2].view().Restoring }), "no restore has begun")
+		behind := func(n *node) bool { return cast[2].view().Applied.Position < n.view().Applied.Position }
+		g.Demand(g.RunUntil(time.Second, func() bool { return cast[2].view().Restoring && !slices.ContainsFunc(cast, behind) }), "no restore has begun")
 		g.AllowResets()
 		g.CutOff(cast[2])
 		g.Wipe(cast[:2]...)
