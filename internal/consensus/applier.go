@@ -97,7 +97,7 @@ func (a *applier) savedLatest(log *chainLog) bool {
 
 // feed sends the state machine the committed records, at most a window ahead of what it has
 // applied. It has sent the positions after from, through to.
-func (a *applier) feed(env *environment, log *chainLog) (from, to uint64) {
+func (a *applier) feed(env *environment, log *chainLog, save persistence) (from, to uint64) {
 	committed, applied, window := log.committed(), a.State.Position, uint64(env.Window)
 	if a.fed-applied > window {
 		a.fed = applied
@@ -114,7 +114,10 @@ func (a *applier) feed(env *environment, log *chainLog) (from, to uint64) {
 			a.reread(env, log, a.fed+1)
 			return from, a.fed
 		}
-		env.emit(Apply{Record: it.Record, Outdated: it.Position < log.tip().Base.Position, Replayed: committed.Position-it.Position > 4*window})
+		env.emit(Apply{
+			Record: it.Record, Outdated: it.Position < log.tip().Base.Position || save.finishes,
+			Replayed: committed.Position-it.Position > 4*window, Persists: save.lags,
+		})
 	}
 	return from, a.fed
 }
@@ -193,7 +196,9 @@ func (a *applier) majorityApplied(env *environment, peers *peerTable, position u
 // cannotMake reports whether this replica will not make a checkpoint itself in good time: it has
 // passed that position without saving, or it has not even reached the checkpoint before.
 func (a *applier) cannotMake(held *checkpoints, log *chainLog, c Checkpoint) bool {
-	failed := a.State.Position > c.Position && !held.Busy && a.sinceSave > saveStartTimeout
+	// A replica that skipped the checkpoint, to finish the save that is now its anchor, will make the next.
+	skipped := a.Saved == log.anchor && 0 < a.Saved.Position && a.Saved.Position < c.Position
+	failed := a.State.Position > c.Position && !held.Busy && a.sinceSave > saveStartTimeout && !skipped
 	ordered := log.at(c.Position)
 	return failed || ordered != nil && max(log.anchor.Position, a.State.Position) < ordered.Base.Position
 }

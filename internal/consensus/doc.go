@@ -41,6 +41,7 @@
 //	write.go      a request, from its batch to its reply (votes.go counts the votes)
 //	elect.go      pre-votes, elections and stepping down (and rollcall.go)
 //	repair.go     starting from disk, catching up, and replacing what was lost
+//	overgrown.go  trimming the log of a replica that saves more slowly than the others
 //	reset.go      opening a new epoch on all that can be saved
 //
 // timeouts.go lists every timeout. docs/CONVERGENCE.md has the fault model and the proof.

@@ -62,6 +62,9 @@ func (n *Node) catchUp(ticked bool) {
 	if trimmed := n.log.trimToBase(env, &n.checkpoints); trimmed {
 		n.mark.setAnchor(env, n.log.anchor)
 	}
+	if trimmed := n.log.trimToSaved(env, &n.checkpoints, n.mark.Saved, n.applier.checkpointWeight(env)); trimmed {
+		n.mark.setAnchor(env, n.log.anchor)
+	}
 	if len(n.log.gaps) > 0 && !n.log.backlogged(env) {
 		n.log.onRequested(n.fetcher.fetch(n.fetchView()))
 	}
@@ -166,8 +169,16 @@ func (n *Node) mayAwaitRepair() bool {
 func (n *Node) retainCheckpoints() {
 	env, mark, held, log := &n.env, &n.mark, &n.checkpoints, &n.log
 	base, working := log.tip().Base, n.resets.working(env, &n.peers)
+	finishes := persistenceOf(env, &n.peers, mark, held, log, &n.applier).finishes
+	// Nothing is cleaned away while it might belong to a checkpoint that is kept.
+	unlessSkipped := func(c Checkpoint) Checkpoint {
+		if finishes && !held.holds(c) {
+			return mark.Saved
+		}
+		return c
+	}
 	keep := []Checkpoint{
-		log.anchor, log.superseded.Anchor, base, mark.Head.Base, mark.Anchor, mark.Saved,
+		log.anchor, log.superseded.Anchor, unlessSkipped(base), unlessSkipped(mark.Head.Base), mark.Anchor, mark.Saved,
 		mark.syncedAnchor, mark.writingAnchor, mark.syncedSaved, n.leadership.salvaged,
 	}
 	var want []Checkpoint
@@ -178,7 +189,7 @@ func (n *Node) retainCheckpoints() {
 	started := n.peers.where(env, func(_ Seat, p *peer) bool { return p.status.Condition != Starting })
 	want = append(want, held.chooseTargets(log.wants, log.hasUnfillableGap(env, working&started))...)
 	// A replica makes its own checkpoints. It fetches the base only if it cannot, or if its own would be wrong.
-	if !held.holds(base) && (n.applier.cannotMake(held, log, base) || n.confirmer.divergence.replayFailed()) {
+	if !held.holds(base) && (n.applier.cannotMake(held, log, base) && !finishes || n.confirmer.divergence.replayFailed()) {
 		want = append(want, base)
 	}
 	// Replicas that wait for their files count as hung, and yet each may have what the other cannot read.

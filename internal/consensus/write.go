@@ -203,7 +203,8 @@ func (n *Node) feedStateMachine() {
 		// Until the group has moved on, this state may be the best that a reset could save.
 		load = n.log.committed().Ballot == n.mark.promised() && n.log.whole(&n.mark)
 	default:
-		n.log.onFed(state.feed(&n.env, &n.log))
+		save := persistenceOf(&n.env, &n.peers, &n.mark, &n.checkpoints, &n.log, state)
+		n.log.onFed(state.feed(&n.env, &n.log, save))
 	}
 	if load && n.applier.beginLoad(&n.env) {
 		n.forgetResults()

@@ -198,6 +198,23 @@ func TestReplayGivesUpASaveThatTiesUpTooMuchMemory(t *testing.T) {
 	}
 }
 
+func TestReplayKeepsASaveThatAnOvergrownLogNeeds(t *testing.T) {
+	records, r := logged(t), New(founded(t))
+	defer r.Close()
+	posted[any](r, protocol.RetainCheckpoints{})
+	posted[any](r, protocol.Load{LoadID: 1})
+	fill(r, 1)
+	posted[any](r, protocol.Save{})
+	posted[any](r, protocol.RetainCheckpoints{})
+	fill(r, 2)
+	for i, persists := range []bool{true, false} {
+		posted[any](r, protocol.Apply{Record: records[i], Replayed: true, Persists: persists})
+		if saving := r.checkpointer.checkpoints.Report().Saving != (checksum.Hash{}); saving != persists {
+			t.Errorf("persists %t, and saving %t", persists, saving)
+		}
+	}
+}
+
 // A replay may end before the save that it has burdened is seen to be so.
 func TestSaveIsGivenUpEvenAfterTheReplayHasEnded(t *testing.T) {
 	records, r := logged(t), New(founded(t))

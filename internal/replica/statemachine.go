@@ -218,18 +218,18 @@ func (m *stateMachine) execute(record *protocol.Record) kv.Outcome {
 // checkpoint starts the save that a record orders, and keeps a save from holding too much memory.
 func (m *stateMachine) checkpoint(record *protocol.Apply, saver *checkpointer) {
 	if record.Saves() && !record.Outdated {
-		m.Saved, m.rushed = m.State.Checkpoint(), false
+		m.Saved, m.rushed = m.State.Checkpoint(), record.Replayed
 		saver.offer(m.store.Snapshot())
 	}
 	// A replay changes chunks faster than any disk can save their old versions, and keeping those
 	// versions would exceed the bound on memory. What an abandoned save lacks can be fetched from
 	// peers.
-	m.replaying, m.rushed = record.Replayed, m.rushed || record.Replayed
+	m.replaying, m.rushed = record.Replayed, m.rushed || record.Replayed && !record.Persists
 	if m.rushed && m.store.HasCostlySnapshot() {
 		saver.abandon()
 	}
 	// Otherwise the entries wait for the disk. The leader then orders fewer, or else this replica
-	// falls so far behind that it replays.
+	// falls so far behind that it replays, unless it needs this checkpoint to trim an overgrown log.
 	for step := 0; m.store.Overdrawn(); step++ {
 		if m.config.Working(); step == maxSaveSteps || !saver.help() {
 			saver.forget()

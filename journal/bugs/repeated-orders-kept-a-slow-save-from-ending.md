@@ -17,6 +17,4 @@ The restart took 36 s, in which that disk read without pause.
 **Cost.** Writes now wait for such a disk, and for up to two minutes at a time if its save never ends. The log then grows by as much again after each wait. Reads go on.
 At first they also [waited for a disk whose saves fail](writes-waited-for-a-save-that-failed.md).
 
-**What is left** is `TestKnownBugAReplicaThatSavesTooSlowlyNeverTrimsItsLog`. If the majority does not need the slow replica, it waits for that replica only for four times the usual log.
-To wait longer would let one slow disk hold up the group. The replica could instead finish its old save and skip the next, but it would then have to trim to a base that is no longer the
-newest, and stop fetching the newest meanwhile. We have not built that.
+If the majority does not need the slow replica, that replica [has to look after its own log](a-slow-replica-never-trimmed-its-log.md).

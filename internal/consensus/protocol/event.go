@@ -149,9 +149,10 @@ type (
 	// in the log.
 	Apply struct {
 		Record
-		// Outdated is set if the log already has a later base, so a checkpoint at this record would
-		// be useless. Replayed is set if the group is far ahead of this record.
-		Outdated, Replayed bool
+		// Outdated is set if a checkpoint at this record would be useless: the log already has a later
+		// base, or an earlier save is to be finished first. Replayed is set if the group is far ahead of
+		// this record, and Persists if that is no reason to give up a save which began in good time.
+		Outdated, Replayed, Persists bool
 	}
 
 	// Read asks for read-only requests to be executed at or after a point.

@@ -311,11 +311,11 @@ func TestReplicaWhoseLogTakesNothingMoreTakesNoRequests(t *testing.T) {
 
 // WriteBesideSlowSaves scatters puts over a state that one replica takes over 10 s to save. It returns the longest log
 // that this replica has had, in units of the log between two checkpoints.
-func (g *stage) WriteBesideSlowSaves(leader, slow *node) (longest int) {
+func (g *stage) WriteBesideSlowSaves(leader, slow *node, duration time.Duration) (longest int) {
 	const count, between = 600, 40
 	g.PutMany(count)
 	slow.saveDelay = time.Second
-	for end := g.now + time.Minute; g.now < end; g.Run(protocol.TickInterval) {
+	for end := g.now + duration; g.now < end; g.Run(protocol.TickInterval) {
 		g.put(leader, fmt.Sprintf("many/%04d", g.random.IntN(count)))
 		longest = max(longest, slow.view().Log/between)
 	}
@@ -333,21 +333,47 @@ func TestLogStaysShortIfAMajorityNeedsAReplicaThatSavesSlowly(t *testing.T) {
 		g.ConvergesWithin(bound)
 		cast := g.Cast()
 		g.CutOff(cast[2])
-		longest := g.WriteBesideSlowSaves(cast[0], cast[1])
+		longest := g.WriteBesideSlowSaves(cast[0], cast[1], time.Minute)
 		base := g.Mark(cast[0]).Head.Base.Position
 		g.Demand(longest <= longestLog && base > 1000, "the log grew to %d times the usual, and the last checkpoint is at %d", longest, base)
 		g.Heal()
 	})
 }
 
-// The others name their checkpoints without it, and each new order replaces the save that it has not finished.
-func TestKnownBugAReplicaThatSavesTooSlowlyNeverTrimsItsLog(t *testing.T) {
+// The others name their checkpoints without it, and each new order replaced the save that it had not finished.
+func TestReplicaThatSavesSlowlyTrimsItsLog(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
 		g.ConvergesWithin(bound)
 		cast := g.Cast()
-		longest := g.WriteBesideSlowSaves(cast[0], cast[1])
-		g.Should(longest <= longestLog, "its log grew to %d times the usual", longest)
+		// The usual log takes a second here, and a save up to 15 s. The log has to last from the start of one save to the end of the next.
+		longest := g.WriteBesideSlowSaves(cast[0], cast[1], 2*time.Minute)
+		g.Demand(longest <= 40, "its log grew to %d times the usual", longest)
+		slow, fast := cast[1].checkpoints.Used(), cast[0].checkpoints.Used()
+		g.Demand(slow < 2*fast, "its checkpoints take %d bytes, and the leader's %d", slow, fast)
+	})
+}
+
+// A slow replica's log then starts at a checkpoint that the others have deleted, and it is busy with another such.
+func TestSlowReplicaThatSkipsCheckpointsOutlivesFaults(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]func(g *stage, cast []*node){
+		"it reboots":            func(_ *stage, cast []*node) { reboot(cast[1]) },
+		"the others are wiped":  func(g *stage, cast []*node) { g.AllowResets(); g.Wipe(cast[0], cast[2]) },
+		"the majority needs it": func(g *stage, cast []*node) { g.CutOff(cast[2]) },
+	}, func(g *stage, fault func(*stage, []*node)) {
+		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
+		g.ConvergesWithin(bound)
+		cast := g.Cast()
+		g.WriteBesideSlowSaves(cast[0], cast[1], time.Minute)
+		put := g.Put("feeder/7")
+		g.Run(100 * time.Millisecond)
+		fault(g, cast)
+		g.ConvergesWithin(bound)
+		g.Reads(put)
+		g.KeepWriting()
+		g.Demand(g.RunUntil(bound, func() bool { return cast[1].view().Log < 500 }), "with a fast disk again its log stays long")
+		g.Heal()
+		g.ConvergesWithin(bound)
 	})
 }
 
