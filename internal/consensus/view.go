@@ -166,6 +166,14 @@ func restoring(env *environment, peers *peerTable, own *applier, willing Seats) 
 	return closed
 }
 
+// ledThrough reports whether one of some peers follows a leader that has won the promised ballot. A replica
+// that does not hear that leader may count too few voters, but the group is not in doubt.
+func ledThrough(env *environment, peers *peerTable, mark *markState, seats Seats) bool {
+	return seats&peers.where(env, func(_ Seat, p *peer) bool {
+		return !p.status.Leaderless && p.status.Tip.Certificate.Ballot == mark.promised()
+	}) != 0
+}
+
 // explainState sets a view's state to the first reason why the replica does not serve.
 func (n *Node) explainState(v *View) {
 	env, mark, log := &n.env, &n.mark, &n.log
@@ -175,7 +183,7 @@ func (n *Node) explainState(v *View) {
 		v.State = StateStarting
 	case n.peers.present(env).Count() < env.majority():
 		v.State = StateIsolated
-	case decision.waitsForAbsent() && !n.leaderHeard():
+	case decision.waitsForAbsent() && !n.leaderHeard() && !ledThrough(env, &n.peers, mark, v.Ahead&v.Willing):
 		group := n.resets.reports(env, &n.peers)
 		v.State, v.Absent = StateDoubt, n.resets.awaitedSeats(group[:env.size()])
 	case decision > Doubt && !led || n.confirmer.alarmed(env, mark, log):
