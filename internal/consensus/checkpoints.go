@@ -22,7 +22,7 @@ type checkpoints struct {
 	listed []checksum.Hash
 	// repairing is how long the log's anchor has been damaged.
 	repairing ticks
-	// fruitless is how long a save has written nothing.
+	// fruitless is how long a save has made no progress.
 	fruitless ticks
 	target    fetchTarget
 }
@@ -59,7 +59,7 @@ func (c *checkpoints) onRecovered() { *c = checkpoints{target: c.target} }
 func (c *checkpoints) onReport(report CheckpointReport) (changed bool) {
 	before := c.Held
 	sameStuck := slices.EqualFunc(c.Stuck, report.Stuck, func(a, b Stuck) bool { return a.Root == b.Root })
-	if !c.Busy || report.Written != c.Written {
+	if !c.Busy || report.Progress != c.Progress {
 		c.fruitless = 0
 	}
 	c.CheckpointReport = report

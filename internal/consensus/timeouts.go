@@ -106,7 +106,7 @@ const (
 	saveStartTimeout = 8
 	// saveTimeout is how long a leader waits for a checkpoint that only a minority is still writing,
 	// unless no majority can have it without them. Then it waits for maxTicks. It is also how long a
-	// save may write nothing before it counts as stalled.
+	// save may make no progress before it counts as stalled.
 	saveTimeout = 10 * oneSecond
 	// stragglerGrace is how long the log is kept for replicas that lack the newest checkpoint.
 	stragglerGrace = 5 * oneSecond

@@ -247,8 +247,8 @@ type (
 		Ignored []checksum.Hash
 		// Busy is set while a checkpoint is being saved.
 		Busy bool
-		// Written counts the bytes that have reached the disk. Only its changes matter.
-		Written uint64
+		// Progress changes whenever a save gets on.
+		Progress uint64
 		// LastSave is how many bytes the last checkpoint had to write.
 		LastSave uint64
 		// Sought is set in the answer to a [FindCheckpoint].

@@ -81,7 +81,7 @@ type Status struct {
 	Holding Signature
 	// Stalled is set while the sender's disk completes no writes.
 	Stalled bool
-	// SaveStalled is set while the sender is Busy with a checkpoint, and has long written nothing of it.
+	// SaveStalled is set while the sender is Busy with a checkpoint, and has long made no progress with it.
 	SaveStalled bool
 	// Size is the size of the sender's state, if that is loaded. Other replicas use it only to
 	// reserve memory.

@@ -396,6 +396,33 @@ func TestWritesOfABareMajorityDoNotWaitForASaveThatFails(t *testing.T) {
 	})
 }
 
+// A save first walks its snapshot, and writes nothing meanwhile.
+func TestSaveThatIsSlowToBeginWritingIsWaitedFor(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
+		g.ConvergesWithin(bound)
+		cast := g.Cast()
+		g.PutMany(600)
+		g.CutOff(cast[2])
+		g.ConvergesWithin(bound)
+		g.Run(time.Second)
+		cast[1].saveDelay = time.Second
+		head := func() protocol.Entry { return g.Mark(cast[0]).Head }
+		for head().Saving <= head().Base.Position && g.failure == nil {
+			g.put(cast[0], fmt.Sprintf("many/%04d", g.random.IntN(600)))
+			g.Run(protocol.TickInterval)
+		}
+		order := head().Saving
+		g.Run(1500 * time.Millisecond)
+		cast[1].saveDelay = 8 * time.Second
+		g.Demand(!g.RunUntil(20*time.Second, func() bool { return head().Saving != order }), "the order is repeated")
+		cast[1].saveDelay = 0
+		g.Run(8 * time.Second) // its next step is still that far off
+		g.Heal()
+		g.ConvergesWithin(bound)
+	})
+}
+
 // No new order can help here. So the writes wait, and every replica has to know why.
 func TestReplicasKnowThatWritesWaitForACheckpoint(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {

@@ -13,6 +13,7 @@ type save struct {
 	root        checksum.Hash    // until Keep has named it
 	snapshot    *merkle.Snapshot // while it is in progress
 	lastWritten int64
+	visited     uint64 // nodes of all snapshots
 	scratch     []byte
 }
 
@@ -80,6 +81,7 @@ func (s *Store) Unsaved() (bytes int, costly bool) {
 // saveSome. If the snapshot is damaged here the round fails, but the rest is still
 // worth writing: a peer can then fill the gap.
 func (s *Store) visitSnapshot(c *checkpoint, w want) {
+	s.save.visited++
 	switch node := s.save.blob(w); {
 	case s.visit(c, w, node):
 	case len(node) == merkle.NodeSize:

@@ -67,6 +67,8 @@ type Report struct {
 	// Saving is the root of the Save in progress, or zero. A root that leaves
 	// Saving without being held met with damage; save it or a newer one again.
 	Saving checksum.Hash
+	// Progress changes whenever a Save gets on with its walk, or anything is written.
+	Progress uint64
 	// LastSave is the bytes that the last Save had to write.
 	LastSave int64
 	// WriteErr is why the last write failed, if it did. It is tried again each tick.
@@ -233,6 +235,7 @@ func (s *Store) Report() (r Report) {
 	defer s.catch()
 	r.Held = []checksum.Hash{s.emptyRoot()}
 	r.Counters, r.WriteErr, r.LastSave = s.counters, s.blobs.WriteErr(), s.save.lastWritten
+	r.Progress = s.save.visited + s.counters.BytesWritten
 	if r.Unread = s.blobs.Unread(); s.save.snapshot != nil {
 		r.Saving = s.save.root
 	}
