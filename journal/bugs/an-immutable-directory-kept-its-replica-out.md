@@ -26,3 +26,7 @@ So does one in which only some files open: those cannot be moved out, and the ot
 A stand-in for an empty directory would hide the volume that is later mounted there, and on a majority would open an epoch without the data. A `log` with a file that does not open
 must wait as for any such file. A `checkpoints` could link the files that open and shelve the rest, but the shelf would then hold second names of files that the cleaner writes over.
 That would save an outage after three faults at once, and put last copies at risk, so we did not build it.
+
+Later we built another way, and dropped it. The new directory got a symbolic link for each file that did not open, so that nothing was given up. A group of one then took the
+new directory, and served once the flag was cleared. But it went on using that file in the old directory. When we emptied that, as an operator is told to, it lost all its keys.
+`List` also leaves out a link whose file has a bad inode, which would turn a file that is waited for into one that is lost.
