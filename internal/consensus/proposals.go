@@ -117,10 +117,9 @@ func (l *leadership) orderCheckpoint(env *environment, peers *peerTable, held *c
 	default:
 		// If no majority can save without a slow replica, a new order would only make that replica begin
 		// again. It would also restart the backlog, which is what holds the writes back for it.
-		// A save that has stalled is not worth that wait.
+		// That holds for a save that has stalled too, or the log would fill the disks that work.
 		saved := peers.where(env, func(_ Seat, p *peer) bool { return p.status.Saved.Position == e.Saving })
-		stalled := peers.where(env, func(_ Seat, p *peer) bool { return p.status.SaveStalled })
-		needed := (present&^busy).Count() < env.majority() && (busy&^stalled|saved).Count() >= env.majority()
+		needed := (present&^busy).Count() < env.majority() && (busy|saved).Count() >= env.majority()
 		due = l.sinceOrder > progressTimeout && (busy == 0 || !needed && l.sinceOrder > saveTimeout || l.sinceOrder >= maxTicks)
 	}
 	if due {

@@ -15,6 +15,6 @@ it. The log then stays under about 24 times the usual log between two checkpoint
 The restart took 36 s, in which that disk read without pause.
 
 **Cost.** Writes now wait for such a disk, and for up to two minutes at a time if its save never ends. The log then grows by as much again after each wait. Reads go on.
-At first they also [waited for a disk whose saves fail](writes-waited-for-a-save-that-failed.md).
+They also [wait for a disk whose saves fail](writes-waited-for-a-save-that-failed.md).
 
 If the majority does not need the slow replica, that replica [has to look after its own log](a-slow-replica-never-trimmed-its-log.md).
