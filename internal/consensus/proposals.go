@@ -92,9 +92,16 @@ func backlogReaches(env *environment, state *applier, e *Entry, backlog uint64) 
 	return state.weight(env, e) >= backlog*state.checkpointWeight(env) || e.Position-e.Saving >= uint64(env.Log/4)
 }
 
+// resetsAboveBase reports whether an epoch has opened between an entry's base and the entry. A salvage
+// of that base could not replay the epoch's writes. The empty state needs none, since it cannot be damaged.
+func (l *chainLog) resetsAboveBase(e *Entry) bool {
+	first := l.at(e.Base.Position + 1)
+	return e.Base.Position > 0 && first != nil && (first.Resets() || first.Epoch != e.Epoch)
+}
+
 // orderCheckpoint has every replica save its state after this entry, if a checkpoint is due.
 // There is one checkpoint at a time, but an order that came to nothing is repeated.
-func (l *leadership) orderCheckpoint(env *environment, peers *peerTable, held *checkpoints, state *applier, e *Entry) {
+func (l *leadership) orderCheckpoint(env *environment, peers *peerTable, held *checkpoints, log *chainLog, state *applier, e *Entry) {
 	present := peers.present(env)
 	needy := present & peers.where(env, func(_ Seat, p *peer) bool { return p.status.NeedsCheckpoint })
 	busy := present & peers.where(env, func(_ Seat, p *peer) bool { return p.status.Busy })
@@ -111,7 +118,7 @@ func (l *leadership) orderCheckpoint(env *environment, peers *peerTable, held *c
 		if busy != 0 || fetching != 0 && held.LastSave > costlySave*state.checkpointWeight(env) {
 			backlog = patientBacklog
 		}
-		due = backlogReaches(env, state, e, backlog) || needy != 0 && l.sinceOrder > progressTimeout
+		due = backlogReaches(env, state, e, backlog) || backlog == 1 && log.resetsAboveBase(e) || needy != 0 && l.sinceOrder > progressTimeout
 	case busy.Count() >= env.majority() || !state.majorityApplied(env, peers, e.Saving): // the checkpoint is on its way
 		l.sinceOrder = 0
 	default:

@@ -46,11 +46,6 @@ func (n *Node) reset() {
 			e.Roster[seat] = n.peers.seats[seat].status.Incarnation
 		}
 	}
-	// A salvage of the base could not replay this entry, or any after it. So a checkpoint is due at once,
-	// unless none has been ordered yet, since the empty state cannot be damaged.
-	if e.Base.Root != (checksum.Hash{}) || e.Saving > 0 {
-		e.Weight = max(e.Weight, n.applier.checkpointWeight(env))
-	}
 	n.describeLoss(e)
 	env.notify(resetNotices[decision], "epoch %d from position %d, founded by %v", e.Epoch, e.Position-1, founders)
 	n.confirmer.onReset()
@@ -105,6 +100,7 @@ func (n *Node) salvage() *Entry {
 	return &Entry{
 		Certificate: mark.Promise, Position: last.Position + 1, Prev: last.Hash,
 		Base: base, Saving: base.Position, Reset: Reset{Salvaged: true},
+		Weight: n.applier.checkpointWeight(env), // so that a checkpoint is due, and the old log is not replayed again
 	}
 }
 

@@ -55,7 +55,7 @@ func (n *Node) propose(ticked bool) {
 	if ticked {
 		admit(env, &n.peers, e)
 		n.leadership.nameBase(env, &n.peers, &n.log, &n.applier, e)
-		n.leadership.orderCheckpoint(env, &n.peers, &n.checkpoints, &n.applier, e)
+		n.leadership.orderCheckpoint(env, &n.peers, &n.checkpoints, &n.log, &n.applier, e)
 	}
 	changes := len(bodies) > 0 || e.Roster != tip.Roster || e.Base != tip.Base || e.Saves()
 	if changes && n.fit() && env.validEntry(tip) {

@@ -6,7 +6,8 @@
 
 **Cause.** The replay that follows a salvage stops before an earlier reset. Only a salvage ordered a checkpoint, so after any other reset that entry stayed above the base until enough had been written, which in a quiet group is for ever.
 
-**Fix.** Every reset makes a checkpoint due, unless the group has never ordered one. (A first version looked only at the base, and an independent tester of the fix showed that it missed a first checkpoint on its way, as in a restore into a new group.) The loss is still possible until that checkpoint has become the base, which the README's known issues say. No checkpoint follows a reset that the shipped program made, even after an upgrade.
+**Fix.** A checkpoint is due while a reset lies above the base, unless that is the empty state. The loss is still possible until that checkpoint has become the base, which the README's known issues say. The leader reads this from its log, so it holds after an upgrade for the resets of the shipped program too.
+A first version had the reset itself ask for the checkpoint. An independent tester of that showed that it missed a first checkpoint that was on its way, as in a restore into a new group.
 
 **Tried for the rest.** We built a replay that crosses the earlier reset and leaves the lost ranges to the salvage's own. It stopped at a restore, at another salvage and
 at lost metadata, and then kept no index above the one that the earlier reset had kept. With that program on all three real replicas, on one machine, all 500 writes stayed.
