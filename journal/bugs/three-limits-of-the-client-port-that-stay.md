@@ -11,7 +11,7 @@
 **Cause.** The first: each creation takes a read by a majority, which waits behind the last watch's read of history, and clientv3 sends one at a time.
 The second: the default `connection_memory` has room for 20,000 controllers on one replica, and the bound has not. The third: a session has no clock, so age and size are all that eviction can go by.
 
-**Fix.** The first [is mended](watches-that-resumed-in-turn-each-read-the-history.md), but for the round trip. The other two were tried, and not kept.
+**Fix.** All three were tried, and not kept. The first has [a page of its own](watches-that-resume-in-turn-each-read-the-history.md).
 
 *A default that fits the bound.* These are single runs of one replica, on three cores of one busy machine. The attack is 64,000 idle streams. Each controller is a clientv3 in
 plain text, with a lease of 10 s and a watch.

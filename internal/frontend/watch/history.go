@@ -117,11 +117,10 @@ func (b *Broker) plan(h *reader) *reading {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	var waiting []*watcher
-	now := time.Now()
 	for s := range b.streams {
 		if len(s.behind) > 0 && s.mayReadHistory() {
 			for w := range s.behind {
-				if w.verify(); len(w.pages) < pagesAhead && w.unread() < w.live && w.awaitsLarge() == (h.goroutine == readingLarge) && !w.gathered(now) {
+				if w.verify(); len(w.pages) < pagesAhead && w.unread() < w.live && w.awaitsLarge() == (h.goroutine == readingLarge) {
 					waiting = append(waiting, w)
 				}
 			}

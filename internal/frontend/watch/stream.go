@@ -122,8 +122,6 @@ type Stream struct {
 	wanted     int  // the size of a batch for which there was no room
 	stale      bool // whether queued has been above zero since the last sweep
 
-	gatherer gatherer
-
 	share *share
 	// debt is this stream's part of its client's debt of work. deferred is set if work has been
 	// postponed because of the debt.
@@ -205,7 +203,6 @@ func (s *Stream) Create(spec Spec) error {
 		}
 		w := newWatcher(s, spec)
 		w.floor = status.GetCompactRevision()
-		s.gatherer.gather(w, time.Now())
 		s.add(w)
 		s.notify(Response{Kind: Created, ID: spec.ID, NextRevision: w.next})
 		if w.next < w.floor || spec.Epoch != 0 && spec.Epoch != s.broker.epoch {
@@ -249,7 +246,6 @@ func (s *Stream) withdraw(id int64) (found bool) {
 	w, found := s.watchers[id]
 	if found {
 		s.remove(w)
-		s.gatherer.resumed = 0
 		s.notify(Response{Kind: Cancelled, ID: id})
 	} else {
 		<-s.unanswered
@@ -267,7 +263,6 @@ func (s *Stream) Pass() error { return s.barrier(func(*v1.StatusResponse) {}) }
 func (s *Stream) RequestProgress() error {
 	return s.barrier(func(*v1.StatusResponse) {
 		s.progressAsked = true
-		s.broker.wantHistory() // for watchers that were gathered
 		s.signal()
 	})
 }

@@ -29,8 +29,6 @@ type watcher struct {
 	pages []*page
 	// large is a revision that was found too large for the first reader. It decides only who reads.
 	large int64
-	// gathering, if set, decides only when its history is first read.
-	gathering *gathering
 	// floor is the oldest revision retained when the watch began. As in etcd,
 	// its events come without previous values.
 	floor int64
