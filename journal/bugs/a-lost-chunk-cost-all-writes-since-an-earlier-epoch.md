@@ -21,4 +21,4 @@ That looks safe, but it needs a state machine that applies entries outside the c
 
 **Test.** `TestLostChunkCostsNoPutsThatFollowedAnEarlierEpoch`. `TestKnownBugALostChunkJustAfterAnEpochCostsTheWritesOfThatEpoch` shows the rest.
 
-**Cost.** One checkpoint after each reset.
+**Cost.** One checkpoint after each reset. A replica that is away just then has to fetch what that checkpoint changed, in place of a few entries: 29 MB, and 67 s at 8 Mbit/s, in one run on one machine.

@@ -97,6 +97,8 @@ func (s *Stream) take() (b batch, room bool) {
 			w.audit()
 			w.spoke = true
 			b.deliveries = append(b.deliveries, delivery{w, w.dequeue(), s.broker.index + 1})
+		} else {
+			s.bulk += w.queueBytes
 		}
 	}
 	s.stale = s.stale && len(s.filled) > 0

@@ -129,3 +129,20 @@ func TestBurstReachesAWatcherThoughSlowReadersHoldTheRoomForIt(t *testing.T) {
 		s.expectRevisions(first, first+11)
 	})
 }
+
+// A stream that blocks while it sends a batch keeps that batch for as long as its client likes.
+func TestQueueThatWaitedForHistoryIsChargedWhenItIsTaken(t *testing.T) {
+	tell(t, func(s *fixture) {
+		first := s.put(nil, "a")
+		s.watch(Spec{Key: []byte("other")})
+		s.with(func() { s.roundTrip = 100 * time.Millisecond })
+		s.watch(Spec{Key: keyA, StartRevision: first})
+		s.put(make([]byte, 1<<20), "a")
+		synctest.Wait()
+		s.expectRevisions(first, first)
+		if s.stream.held < 1<<20 {
+			s.Errorf("a batch with a value of 1 MiB is charged %d bytes", s.stream.held)
+		}
+		s.expectRevisions(first+1, first+1)
+	})
+}

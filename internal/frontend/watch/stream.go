@@ -116,7 +116,7 @@ type Stream struct {
 	nextID         int64
 	watchBytes     int
 	queued         int
-	// bulk is the bytes of the events that were queued since the last batch, and
+	// bulk is the bytes of the events that are in the queues, and
 	// held what the caller is charged for that batch.
 	bulk, held int
 	wanted     int  // the size of a batch for which there was no room

@@ -24,6 +24,7 @@ type watcher struct {
 	checksum   uint64 // of those two
 	queue      []*change
 	queueSum   uint64
+	queueBytes int
 	// pages holds the history that has been read for this watcher. The pages are consecutive from
 	// next, unless one was dropped.
 	pages []*page
@@ -95,6 +96,7 @@ func (w *watcher) enqueue(c *change) {
 	}
 	w.queueSum = checksum.OfNumbers(w.queueSum, c.label)
 	w.stream.chargeSending(c)
+	w.queueBytes += c.size
 	w.stream.bulk += c.size
 	w.stream.queued++
 	w.stream.broker.queued++
@@ -107,7 +109,7 @@ func (w *watcher) dequeue() []*change {
 	}
 	// spill goes by the first revision.
 	w.stream.require(sum == w.queueSum && (len(queue) == 0 || queue[0].label == queue[0].labelSum()))
-	w.queue, w.queueSum = nil, 0
+	w.queue, w.queueSum, w.queueBytes = nil, 0, 0
 	delete(w.stream.filled, w)
 	w.stream.queued -= len(queue)
 	w.stream.broker.queued -= len(queue)
