@@ -229,7 +229,7 @@ func (r *certRun) revoke() error {
 	if err != nil {
 		return fmt.Errorf("the list is signed, but the group has not stored it; run this again once the group serves, even if you copy %s/revoked to the replicas' keys:\n%w", r.Keys("r1"), err)
 	}
-	if _, err := r.Settle(list); err != nil {
+	if err := r.Settle(list); err != nil {
 		return err
 	}
 	if !current {
@@ -415,10 +415,7 @@ func (r *certRun) learn(timeout time.Duration) (*rights.Revocations, error) {
 	if list == nil {
 		return nil, nil
 	}
-	dropped, err := r.Settle(list)
-	for _, name := range dropped {
-		fmt.Fprintf(r.out, "The group has another revocation of %s, so the one that failed here is dropped. If it was meant for a later certificate, run it again.\n", name)
-	}
+	err := r.Settle(list)
 	own, failure := r.Revocations()
 	if err = cmp.Or(err, failure); err == nil && !own.Covers(list) {
 		_, err = r.Revoke(list.Below)
@@ -444,11 +441,8 @@ func (r *certRun) learnBeforeIssuing() error {
 	// To store the list here could revoke what other copies have issued since.
 	switch lacking := r.Unsent(name) || theirs != nil && !theirs.CoversName(own, name); {
 	case lacking && seat < 0:
-		again := name
-		if latest, err := r.Client(name); err == nil && !own.Revokes(&latest) {
-			again += " --old"
-		}
-		return fmt.Errorf(`the group may lack this directory's last revocation of %s; first run "keelhaul cert revoke %s", once the group serves`, name, again)
+		return fmt.Errorf("the group may lack this directory's last revocation of %s; if that failed, run it again once the group serves. "+
+			"Otherwise issue a spare name and revoke it, which gives the group the whole list", name)
 	case lacking:
 		// The group may need this replica in order to serve. Its keys bring the list with them.
 		fmt.Fprintf(r.out, "The group lacks this directory's earlier revocation of %s. Until it has that, other copies of the directory cannot revoke the new keys.\n", r.wanted.Name)

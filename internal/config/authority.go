@@ -27,7 +27,7 @@ import (
 //	authority/ca.key, ca.crt
 //	authority/issued/NAME.crt   each client's certificates, the latest first
 //	authority/revoked           the signed list, of which keys/rN/revoked are copies
-//	authority/unsent/NAME.json  marks a client's revocation that the group may lack: see unsent.go
+//	authority/unsent/NAME.mark  marks a client's revocation that the group may lack: see unsent.go
 //	keys/NAME/                  what is handed to a client or a replica
 type Authority struct {
 	// Group is the first replica's configuration, without credentials.
@@ -226,12 +226,7 @@ func (a *Authority) Revoke(more ...map[string]uint64) (*rights.Revocations, erro
 			below[name] = max(below[name], generation)
 		}
 	}
-	return a.replaceList(below)
-}
-
-func (a *Authority) replaceList(below map[string]uint64) (*rights.Revocations, error) {
-	list, err := rights.SignRevocations(below, a.self.key)
-	if err != nil {
+	if list, err = rights.SignRevocations(below, a.self.key); err != nil {
 		return nil, err
 	}
 	var w writer

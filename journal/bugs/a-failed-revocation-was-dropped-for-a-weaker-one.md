@@ -2,13 +2,13 @@
 
 2027-01-06
 
-**How it showed.** An independent tester of [an earlier fix](revoked-was-false-after-a-failed-revocation.md) had `cert revoke` fail in an outage, while the group got a `revoke --old` of that client.
-The failed revocation was dropped, and the stolen certificate, which `--old` spares, stayed good.
+**How it showed.** At first [an earlier fix](revoked-was-false-after-a-failed-revocation.md) dropped a failed revocation once the group had another of that client. One independent tester had it dropped for a `revoke --old`,
+which spared the stolen certificate. When that was mended, a second had it dropped for a revocation from before the theft. Both times the thief went on writing.
 
-**Cause.** That fix took any new revocation of the name for the same job.
+**Cause.** Lists have no order in time, so nothing says that another copy's revocation did the same job.
 
-**Fix.** One is dropped only if the group's withdraws every certificate of this directory that it would have withdrawn. An outright one is dropped only for another outright one.
+**Fix.** A failed revocation is never dropped. So it can again take effect late, on newer certificates, which is among the known issues.
 
-The tester also followed that fix's advice to revoke again after the group had lost its list, and so withdrew a live certificate. The advice now has `--old` if the name has a good one.
+The testers also followed the advice to revoke a name again after the group had lost its list, and so withdrew a live certificate. The advice is now to revoke a spare name.
 
-**Test.** `TestAFailedRevocationIsDroppedOnlyForOneThatDoesItsJob`.
+**Test.** `TestAFailedRevocationIsNotDroppedForAnEarlierOne`.

@@ -10,15 +10,15 @@ any later `revoke` in the first copy withdrew the new certificate.
 recorded that it had not. So certificates were issued in an era that no other copy knew, and the list went to the group with the next revocation of any name.
 
 **Fix.** A client's revocation is marked in `authority/unsent/` until the group is seen to have it. `issue` and `renew` refuse a name that is marked, or whose revocation the
-group's list lacks. If the group has meanwhile got another revocation of that client, the marked one is dropped, and the command says so.
+group's list lacks.
 
 A replica still gets new keys at any time, since the group may need it in order to serve. Its `spare` holds the list, and on three real processes the group had the list
 once those keys were in use.
 
-**Test.** `TestRevocationCoversACertificateThatFollowedAFailedOne` and `TestAFailedRevocationSparesWhatWasIssuedAfterAnotherCopyDidTheJob`.
+**Test.** `TestRevocationCoversACertificateThatFollowedAFailedOne`.
 Two earlier tests issued a certificate after a failed revocation, and now do that without the command.
 
 **Cost.** After a failed revocation, that client gets no new certificate from that copy until the group has served.
 
-**Still open.** A failed revocation that is not dropped takes effect later: `TestKnownBugAFailedRevocationTakesEffectLaterOnNewerCertificates`. Lists have no order in
-time, so nothing tells keys that were made after it from those that it was meant for. To drop it could let a thief back in, which is worse.
+**Still open.** A failed revocation takes effect later: `TestKnownBugAFailedRevocationTakesEffectLaterOnNewerCertificates`. Lists have no order in
+time, so nothing tells keys that were made after it from those that it was meant for. To drop it [let a thief back in](a-failed-revocation-was-dropped-for-a-weaker-one.md), which is worse.

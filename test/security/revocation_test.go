@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -319,31 +318,23 @@ func TestAFailedRevocationThatIsRunAgainLetsTheNameBeIssued(t *testing.T) {
 	}
 }
 
-// Revocations failed in one copy of the directory, and the job was then done from another.
-func TestAFailedRevocationSparesWhatWasIssuedAfterAnotherCopyDidTheJob(t *testing.T) {
+// The copy is older than the group's last revocation of the name, which was made before the theft.
+func TestAFailedRevocationIsNotDroppedForAnEarlierOne(t *testing.T) {
 	g := startGroup(t, 1, true)
-	for _, name := range []string{"meter", "pump", "third"} {
-		g.issue(name, "--write", "m/")
-	}
-	g.cert("renew", "pump")
-	other, endOutage := g.failInACopy([]string{"meter"}, []string{"pump", "--old"})
+	g.issue("meter", "--write", "m/")
+	g.issue("spare", "--write", "m/")
+	stale, endOutage := g.failInACopy()
 	endOutage()
 	g.revokeIn(g.Dir(), "meter")
-	g.cert("renew", "pump")
-	g.revokeIn(g.Dir(), "pump", "--old")
-	meter, pump := g.issue("meter", "--write", "m/"), g.identity("pump")
-	// Without the group's list, the copy cannot know that the job has been done.
-	eventually(t, func(context.Context) error {
-		output, _ := keelhaul("cert", "--dir", other, "renew", "third")
-		if strings.Contains(output, "No replica answered") {
-			return errors.New(output)
-		}
-		return nil
-	})
-	g.revokeIn(other, "third")
-	for _, id := range []*identity{meter, pump} {
-		eventually(t, func(ctx context.Context) error { return errorOf(id.own.Put(ctx, "m/x", nil)) })
+	stolen := g.issue("meter", "--write", "m/")
+	restart := g.Kill(0)
+	if output, err := keelhaul("cert", "--dir", stale, "revoke", "meter"); err == nil {
+		t.Fatalf("it succeeded in an outage: %s", output)
 	}
+	restart()
+	g.awaitServing()
+	g.revokeIn(stale, "spare")
+	g.shutOut(stolen, 0)
 }
 
 func TestKnownBugAFailedRevocationTakesEffectLaterOnNewerCertificates(t *testing.T) {

@@ -63,26 +63,6 @@ func (r *Revocations) CoversName(other *Revocations, name string) bool {
 	return r.Below[name] >= other.Below[name] && r.Below[spared] >= other.Below[spared]
 }
 
-// Lines is all that a list says of one name.
-type Lines struct{ Below, Spared uint64 }
-
-// Lines returns a name's.
-func (r *Revocations) Lines(name string) Lines {
-	return Lines{r.Below[name], r.Below[sparedLine(name)]}
-}
-
-// Outright reports whether the last revocation spared no certificate.
-func (l Lines) Outright() bool { return l.Below != 0 && l.Below%eraLength == 0 }
-
-// Put replaces a name's lines among those of a list that is to be signed.
-func (l Lines) Put(below map[string]uint64, name string) {
-	for line, generation := range map[string]uint64{name: l.Below, sparedLine(name): l.Spared} {
-		if below[line] = generation; generation == 0 {
-			delete(below, line)
-		}
-	}
-}
-
 // open returns the generation from which the list withdraws none of a name's.
 func (r *Revocations) open(name string) uint64 {
 	spared := r.Below[sparedLine(name)]
