@@ -394,6 +394,8 @@ func TestKnownBugWritesOfABareMajorityWaitForASaveThatFails(t *testing.T) {
 		g.Demand(view.LogFull && view.Log/40 <= longestLog, "the log has %d entries, and is full: %t", view.Log, view.LogFull)
 		cast[sick].checkpoints.SetCapacity(0)
 		g.Demand(g.RunUntil(bound, func() bool { return !cast[0].view().LogFull }), "with room again the log stays full")
+		g.Demand(g.CommitsWithin(bound, cast[0]), "with room again nothing is confirmed")
+		g.Demand(g.RunUntil(bound, func() bool { return cast[sick].view().Log < 100 }), "with room again the log is not trimmed")
 		g.Heal()
 	})
 }
