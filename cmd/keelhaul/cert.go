@@ -442,7 +442,8 @@ func (r *certRun) learnBeforeIssuing() error {
 	switch lacking := r.Unsent(name) || theirs != nil && !theirs.CoversName(own, name); {
 	case lacking && seat < 0:
 		return fmt.Errorf("the group may lack this directory's last revocation of %s; if that failed, run it again once the group serves. "+
-			"Otherwise issue a spare name and revoke it, which gives the group the whole list", name)
+			"Otherwise issue a spare name and revoke it, which gives the group the whole list. "+
+			"Either also withdraws what another copy of the directory has issued to that name since; to avoid that, replace this copy with that one", name)
 	case lacking:
 		// The group may need this replica in order to serve. Its keys bring the list with them.
 		fmt.Fprintf(r.out, "The group lacks this directory's earlier revocation of %s. Until it has that, other copies of the directory cannot revoke the new keys.\n", r.wanted.Name)

@@ -52,7 +52,12 @@ func highestRanked(items []*item) *item {
 // There is no chain while the checkpoint is damaged, or has not been looked for yet.
 func (l *chainLog) ownHistory(mark *markState) (items []*item, anchor Checkpoint) {
 	stored := slices.DeleteFunc(slices.Clone(l.unlinked), func(it *item) bool { return !it.stored })
-	if tip := l.tip(); len(l.chain) > 0 {
+	switch tip := l.tip(); {
+	case len(l.chain) == 0:
+	case mark.Head.Lineage != tip.Lineage && mark.Head.Above(tip):
+		// The chain is only what the disk still has from before an earlier lossy epoch.
+		stored = slices.Concat(l.chain, stored)
+	default:
 		beyond := slices.DeleteFunc(stored, func(it *item) bool { return it.Position <= tip.Position || it.Lineage != tip.Lineage })
 		return slices.Concat(l.chain, beyond), l.anchor
 	}

@@ -115,10 +115,14 @@ func (l *leadership) orderCheckpoint(env *environment, peers *peerTable, held *c
 			return p.status.Condition != Starting && p.status.Tip.Position < e.Base.Position
 		})
 		backlog := uint64(1)
-		if busy != 0 || fetching != 0 && held.LastSave > costlySave*state.checkpointWeight(env) {
+		costly := fetching != 0 && held.LastSave > costlySave*state.checkpointWeight(env)
+		if busy != 0 || costly {
 			backlog = patientBacklog
 		}
-		due = backlogReaches(env, state, e, backlog) || backlog == 1 && log.resetsAboveBase(e) || needy != 0 && l.sinceOrder > progressTimeout
+		// In a quiet group no backlog gathers, so the checkpoint after a reset waits only for what will end.
+		saving := busy & peers.where(env, func(_ Seat, p *peer) bool { return !p.status.SaveStalled })
+		afterReset := saving == 0 && !costly && log.resetsAboveBase(e)
+		due = backlogReaches(env, state, e, backlog) || afterReset || needy != 0 && l.sinceOrder > progressTimeout
 	case busy.Count() >= env.majority() || !state.majorityApplied(env, peers, e.Saving): // the checkpoint is on its way
 		l.sinceOrder = 0
 	default:

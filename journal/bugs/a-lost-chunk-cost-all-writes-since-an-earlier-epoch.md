@@ -8,6 +8,7 @@
 
 **Fix.** A checkpoint is due while a reset lies above the base, unless that is the empty state. The loss is still possible until that checkpoint has become the base, which the README's known issues say. The leader reads this from its log, so it holds after an upgrade for the resets of the shipped program too.
 A first version had the reset itself ask for the checkpoint. An independent tester of that showed that it missed a first checkpoint that was on its way, as in a restore into a new group.
+A second waited for any replica that was saving, and another tester showed that one full disk then put it off for ever. It now waits only for a save that makes progress, or a costly refill.
 
 **Tried for the rest.** We built a replay that crosses the earlier reset and leaves the lost ranges to the salvage's own. It stopped at a restore, at another salvage and
 at lost metadata, and then kept no index above the one that the earlier reset had kept. With that program on all three real replicas, on one machine, all 500 writes stayed.
@@ -19,6 +20,6 @@ Two ways are left, and neither is built. The candidate could cross only if every
 checkpoint would still replay wrongly. Or the candidate could replay alone, and name the result as the base, so that no other program meets the earlier reset.
 That looks safe, but it needs a state machine that applies entries outside the chain, before they are committed.
 
-**Test.** `TestLostChunkCostsNoPutsThatFollowedAnEarlierEpoch`. `TestKnownBugALostChunkJustAfterAnEpochCostsTheWritesOfThatEpoch` shows the rest.
+**Test.** `TestLostChunkCostsNoPutsThatFollowedAnEarlierEpoch` and `TestACheckpointFollowsAResetBesideAFullDisk`. `TestKnownBugALostChunkJustAfterAnEpochCostsTheWritesOfThatEpoch` shows the rest.
 
 **Cost.** One checkpoint after each reset. A replica that is away just then has to fetch what that checkpoint changed, in place of a few entries: 29 MB, and 67 s at 8 Mbit/s, in one run on one machine.

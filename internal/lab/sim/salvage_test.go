@@ -173,6 +173,22 @@ func TestLostChunkCostsNoPutsThatFollowedAnEarlierEpoch(t *testing.T) {
 	})
 }
 
+// A replica whose save has stalled is busy for as long as its disk is full.
+func TestACheckpointFollowsAResetBesideAFullDisk(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.Fill()
+		cast := g.Cast()
+		cast[8].checkpoints.SetCapacity(1)
+		g.Fill()
+		g.AllowResets()
+		g.Wipe(cast[:5]...)
+		g.ConvergesWithin(bound)
+		opened := g.Mark(cast[7]).Head.Opened
+		g.Demand(g.RunUntil(bound, func() bool { return g.Mark(cast[7]).Head.Base.Position >= opened }), "the reset stays above the base")
+		cast[8].checkpoints.SetCapacity(0)
+	})
+}
+
 // A reset orders a checkpoint at once, but until that is the base, a lost chunk of the old base stops replay at the reset.
 func TestKnownBugALostChunkJustAfterAnEpochCostsTheWritesOfThatEpoch(t *testing.T) {
 	tell(t, nine, func(g *stage) {

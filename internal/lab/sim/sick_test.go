@@ -314,7 +314,7 @@ func TestReplicaWhoseLogTakesNothingMoreTakesNoRequests(t *testing.T) {
 func (g *stage) WriteBesideSlowSaves(leader, slow *node, duration time.Duration) (longest int) {
 	const count, between = 600, 40
 	g.PutMany(count)
-	slow.saveDelay = time.Second
+	slow.saveDelay = max(slow.saveDelay, time.Second)
 	for end := g.now + duration; g.now < end; g.Run(protocol.TickInterval) {
 		g.put(leader, fmt.Sprintf("many/%04d", g.random.IntN(count)))
 		longest = max(longest, slow.view().Log/between)
@@ -341,6 +341,28 @@ func TestLogStaysShortIfAMajorityNeedsAReplicaThatSavesSlowly(t *testing.T) {
 }
 
 // The others name their checkpoints without it, and each new order replaced the save that it had not finished.
+func TestReplicaThatSavesSlowlyKeepsItsLogShortForAMinute(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
+		g.ConvergesWithin(bound)
+		cast := g.Cast()
+		longest := g.WriteBesideSlowSaves(cast[0], cast[1], time.Minute)
+		g.Demand(longest <= longestLog, "its log grew to %d times the usual", longest)
+	})
+}
+
+// The log has to last from the start of one save to the end of the next, however long they take.
+func TestKnownBugTheLogOfAReplicaThatSavesVerySlowlyPassesItsBound(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
+		g.ConvergesWithin(bound)
+		cast := g.Cast()
+		cast[1].saveDelay = 2 * time.Second
+		longest := g.WriteBesideSlowSaves(cast[0], cast[1], 45*time.Second)
+		g.Should(longest <= longestLog, "its log grew to %d times the usual", longest)
+	})
+}
+
 func TestReplicaThatSavesSlowlyTrimsItsLog(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
