@@ -11,4 +11,4 @@ which spared the stolen certificate. When that was mended, a second had it dropp
 
 The testers also followed the advice to revoke a name again after the group had lost its list, and so withdrew a live certificate. The advice is now to revoke a spare name.
 
-**Test.** `TestAFailedRevocationIsNotDroppedForAnEarlierOne`.
+**Test.** `TestAFailedRevocationIsNotDroppedForAnEarlierOne` and `TestAFailedRevocationStaysMarkedUntilTheGroupHasIt`.

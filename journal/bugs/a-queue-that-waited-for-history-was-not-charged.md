@@ -11,4 +11,4 @@ That needed [a change that has since been undone](watches-that-resume-in-turn-ea
 
 **Test.** `TestQueueThatWaitedForHistoryIsChargedWhenItIsTaken`.
 
-**Cost.** While a watcher is behind, its stream reserves room for its queue with each batch.
+**Cost.** While a watcher is behind, its stream reserves room for its queue with each batch. So 34 readers that resumed behind a busy writer caught up in 25 s, against 12, in one run on one machine.
