@@ -35,7 +35,7 @@ func (l *chainLog) setAsideBefore(mark *markState, held *checkpoints, e *Entry) 
 	if !wrote || !supersedes || e.Lineage.Keeps(&last.Entry) {
 		return
 	}
-	if len(l.chain) > 0 && l.whole(mark) {
+	if len(l.chain) > 0 && l.whole(mark) && last.Lineage == l.tip().Lineage {
 		last = l.chain[len(l.chain)-1] // the records beyond the chain were only fetched ahead
 	}
 	l.superseded = History{Anchor: anchor, Epoch: last.Epoch, Position: last.Position}
@@ -54,7 +54,7 @@ func (l *chainLog) ownHistory(mark *markState) (items []*item, anchor Checkpoint
 	stored := slices.DeleteFunc(slices.Clone(l.unlinked), func(it *item) bool { return !it.stored })
 	switch tip := l.tip(); {
 	case len(l.chain) == 0:
-	case mark.Head.Lineage != tip.Lineage && mark.Head.Above(tip):
+	case slices.ContainsFunc(stored, func(it *item) bool { return it.Lineage != tip.Lineage && it.Above(tip) }):
 		// The chain is only what the disk still has from before an earlier lossy epoch.
 		stored = slices.Concat(l.chain, stored)
 	default:

@@ -1,25 +1,71 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
+func checkpointAt(position uint64) Checkpoint {
+	if position == 0 {
+		return Checkpoint{}
+	}
+	return Checkpoint{Position: position, Entry: checksum.Hash{byte(position)}, Root: checksum.Hash{1}}
+}
+
+// storedRecords returns a run of an epoch's records, which name the checkpoint at base.
+func storedRecords(epoch, base, first, last uint64) (items []*item) {
+	for position := first; position <= last; position++ {
+		it := &item{stored: true}
+		it.Epoch, it.Certificate.Ballot.Era, it.Lineage.Epoch, it.Base = epoch, epoch, epoch, checkpointAt(base)
+		it.Position, it.Hash, it.Prev = position, checksum.Hash{byte(position)}, checksum.Hash{byte(position - 1)}
+		items = append(items, it)
+	}
+	return items
+}
+
+func hasOwnHistory(log *chainLog, mark *markState, want []*item, from uint64) error {
+	if items, anchor := log.ownHistory(mark); !slices.Equal(items, want) || anchor != checkpointAt(from) {
+		return fmt.Errorf("the history has %d entries of %d, and follows position %d, not %d", len(items), len(want), anchor.Position, from)
+	}
+	return nil
+}
+
 // The disk still has the first entries, which follow the empty state. With the checkpoint damaged, they are the chain.
 func TestOwnHistoryIsNotTheLeftoversOfAnEarlierEpoch(t *testing.T) {
-	record := func(epoch, position uint64) *item {
-		it := &item{stored: true}
-		it.Epoch, it.Certificate.Ballot.Era, it.Lineage.Epoch = epoch, epoch, epoch
-		it.Position, it.Hash, it.Prev = position, checksum.Hash{byte(position)}, checksum.Hash{byte(position - 1)}
-		return it
+	log := &chainLog{chain: storedRecords(1, 0, 1, 2), unlinked: storedRecords(7, 20, 21, 22)}
+	var lost, mark markState
+	mark.Head, mark.Anchor = log.unlinked[1].Entry, checkpointAt(20)
+	for _, mark := range []*markState{&mark, &lost} {
+		if err := hasOwnHistory(log, mark, log.unlinked, 20); err != nil {
+			t.Error(err)
+		}
 	}
-	log := chainLog{chain: []*item{record(1, 1), record(1, 2)}, unlinked: []*item{record(7, 21), record(7, 22)}}
+}
+
+// The volume was not mounted when an epoch opened. Its log is whole, and names a base that it had no room for.
+func TestOwnHistoryIsTheChainBesideTheMarkOfAnotherEpoch(t *testing.T) {
+	log := &chainLog{chain: storedRecords(1, 3, 1, 5)}
 	var mark markState
-	mark.Head, mark.Anchor = log.unlinked[1].Entry, Checkpoint{Position: 20, Entry: checksum.Hash{20}, Root: checksum.Hash{1}}
-	if items, anchor := log.ownHistory(&mark); !slices.Equal(items, log.unlinked) || anchor != mark.Anchor {
-		t.Errorf("the history has %d entries from position %d, and follows %v", len(items), items[0].Position, anchor)
+	mark.Head = storedRecords(7, 0, 1, 1)[0].Entry
+	if err := hasOwnHistory(log, &mark, log.chain, 0); err != nil {
+		t.Error(err)
 	}
+}
+
+func TestKnownBugAYoungGroupsHistoryCanBeSetAsideOnTheWrongCheckpoint(t *testing.T) {
+	t.Run("a whole log, on a base that was never saved", func(t *testing.T) {
+		log := &chainLog{unlinked: storedRecords(1, 3, 1, 5)}
+		knownbug.Shows(t, hasOwnHistory(log, new(markState), log.unlinked, 0))
+	})
+	t.Run("leftovers of the same epoch, on the empty state", func(t *testing.T) {
+		log := &chainLog{chain: storedRecords(1, 0, 1, 2), unlinked: storedRecords(1, 20, 21, 22)}
+		var mark markState
+		mark.Head, mark.Anchor = log.unlinked[1].Entry, checkpointAt(20)
+		knownbug.Shows(t, hasOwnHistory(log, &mark, log.unlinked, 20))
+	})
 }
