@@ -34,8 +34,8 @@ type chainLog struct {
 	// discarded has the records that the disk may delete. trimmed is the anchor below which it has deleted all.
 	discarded []Point
 	trimmed   Checkpoint
-	// superseded is a history that the disk has yet to set aside; see logsuperseded.go.
-	superseded History
+	// superseded has the histories that the disk has yet to set aside; see logsuperseded.go.
+	superseded []History
 	// audited is the audit's cursor. It counts down through the unlinked items, then the chain.
 	audited uint64
 

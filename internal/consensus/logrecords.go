@@ -149,7 +149,7 @@ func (l *chainLog) nextWrite(mark *markState) (write Write) {
 
 // onWritten takes the report of a write. fed is the last position that the state machine has been sent.
 func (l *chainLog) onWritten(env *environment, w *Write, fed uint64) {
-	l.onSetAside(&w.SetAside)
+	l.onSetAside(w.SetAside)
 	written := make(map[*item]bool, len(w.Records))
 	for i := range w.Records {
 		if it := l.find(w.Records[i].Position, w.Records[i].Hash); it != nil {

@@ -17,10 +17,10 @@ import (
 // one has succeeded. So a disk that has an entry of the new lineage has set the old history aside.
 func (l *chainLog) setAsideBefore(mark *markState, held *checkpoints, e *Entry) {
 	known := func(it *item) bool { return it.Lineage == e.Lineage }
-	if e.Lineage == l.tip().Lineage || len(l.superseded.Records) > 0 || slices.ContainsFunc(l.unlinked, known) {
+	if e.Lineage == l.tip().Lineage || len(l.superseded) > 0 || slices.ContainsFunc(l.unlinked, known) {
 		return
 	}
-	items, anchor := l.ownHistory(mark)
+	items, anchor := l.ownHistory(mark, held)
 	if len(items) == 0 {
 		if mark.Anchor.Position == 0 || mark.Anchor == e.Base || !held.holdsPartOf(mark.Anchor) {
 			return
@@ -29,19 +29,31 @@ func (l *chainLog) setAsideBefore(mark *markState, held *checkpoints, e *Entry) 
 		items, anchor = []*item{{Record: Record{Entry: mark.Head}}}, mark.Anchor
 	}
 	last := highestRanked(items)
-	wrote := anchor.Position > 0 || slices.ContainsFunc(items, func(it *item) bool { return len(it.Batches) > 0 })
 	// A majority that has lost every counter opens a lower epoch if its clocks are behind, and that log can still win.
 	supersedes := e.Epoch > last.Epoch || e.Epoch < min(last.Epoch, mark.Seal.Epoch) && e.Above(&last.Entry)
-	if !wrote || !supersedes || e.Lineage.Keeps(&last.Entry) {
+	if !supersedes || e.Lineage.Keeps(&last.Entry) {
 		return
 	}
-	if len(l.chain) > 0 && l.whole(mark) && last.Lineage == l.tip().Lineage {
-		last = l.chain[len(l.chain)-1] // the records beyond the chain were only fetched ahead
+	if len(l.chain) > 0 && l.whole(mark) {
+		if tip := l.chain[len(l.chain)-1]; last.Lineage == tip.Lineage {
+			last = tip // the records beyond the chain were only fetched ahead
+		} else {
+			l.setAside(l.chain, l.anchor, tip) // they may have been, or else the mark is old or was lost
+		}
 	}
-	l.superseded = History{Anchor: anchor, Epoch: last.Epoch, Position: last.Position}
+	l.setAside(items, anchor, last)
+}
+
+// setAside has the next write set a history aside, unless that has no writes.
+func (l *chainLog) setAside(items []*item, anchor Checkpoint, last *item) {
+	if anchor.Position == 0 && !slices.ContainsFunc(items, func(it *item) bool { return len(it.Batches) > 0 }) {
+		return
+	}
+	history := History{Anchor: anchor, Epoch: last.Epoch, Position: last.Position}
 	for _, it := range items {
-		l.superseded.Records = append(l.superseded.Records, it.Point())
+		history.Records = append(history.Records, it.Point())
 	}
+	l.superseded = append(l.superseded, history)
 }
 
 func highestRanked(items []*item) *item {
@@ -50,32 +62,55 @@ func highestRanked(items []*item) *item {
 
 // ownHistory returns the chain with the stored records beyond a hole in it, and their checkpoint.
 // There is no chain while the checkpoint is damaged, or has not been looked for yet.
-func (l *chainLog) ownHistory(mark *markState) (items []*item, anchor Checkpoint) {
+func (l *chainLog) ownHistory(mark *markState, held *checkpoints) (items []*item, anchor Checkpoint) {
 	stored := slices.DeleteFunc(slices.Clone(l.unlinked), func(it *item) bool { return !it.stored })
-	switch tip := l.tip(); {
-	case len(l.chain) == 0:
-	case slices.ContainsFunc(stored, func(it *item) bool { return it.Lineage != tip.Lineage && it.Above(tip) }):
-		// The chain is only what the disk still has from before an earlier lossy epoch.
-		stored = slices.Concat(l.chain, stored)
-	default:
+	if tip := l.tip(); len(l.chain) > 0 && !l.mayBeLeftovers(mark, held, stored) {
 		beyond := slices.DeleteFunc(stored, func(it *item) bool { return it.Position <= tip.Position || it.Lineage != tip.Lineage })
 		return slices.Concat(l.chain, beyond), l.anchor
 	}
-	if len(stored) == 0 {
+	if stored = slices.Concat(l.chain, stored); len(stored) == 0 {
 		return nil, Checkpoint{}
 	}
 	// The mark may be lost, or belong with other data than is on this disk.
 	anchor = mark.Anchor
 	if !l.follows(anchor) || anchor.Position == 0 {
 		anchor = highestRanked(stored).Base
+		// This replica may never have saved that base. A salvage cannot do without its own.
+		if l.leadsFromNothingTo(anchor) && !slices.ContainsFunc(stored, func(it *item) bool { return it.Reset.Salvaged }) {
+			anchor = Checkpoint{}
+		}
 	}
 	return slices.DeleteFunc(stored, func(it *item) bool { return it.Position <= anchor.Position }), anchor
+}
+
+// mayBeLeftovers reports whether the chain may be only what the disk still has from below a damaged
+// checkpoint. A disk keeps the group's first records for a while, and the empty state is always whole.
+func (l *chainLog) mayBeLeftovers(mark *markState, held *checkpoints, stored []*item) bool {
+	tip := l.tip()
+	if mark.Anchor.Position > 0 && l.whole(mark) {
+		return false
+	}
+	later := func(it *item) bool { return it.Lineage != tip.Lineage && it.Above(tip) }
+	anchorRemains := l.follows(mark.Anchor) && (!held.reported || held.holdsPartOf(mark.Anchor))
+	return slices.ContainsFunc(stored, later) || mark.Anchor.Position > tip.Position && anchorRemains
+}
+
+// leadsFromNothingTo reports whether complete records lead from the empty state to a checkpoint.
+func (l *chainLog) leadsFromNothingTo(c Checkpoint) bool {
+	for position, hash := c.Position, c.Entry; position > 0; position-- {
+		it := l.find(position, hash)
+		if it == nil || !it.complete() {
+			return false
+		}
+		hash = it.Prev
+	}
+	return true
 }
 
 // strays returns the checkpoints beyond the anchor that may have last copies, if the mark or the log is lost. That is the
 // newest. If it is not whole it may never have been finished, so the newest that is whole comes too, or else the second.
 func (l *chainLog) strays(mark *markState, held *checkpoints) []checksum.Hash {
-	items, named := l.ownHistory(mark)
+	items, named := l.ownHistory(mark, held)
 	if len(items) > 0 && (mark.Anchor.Position > 0 || mark.Head.Position > 0) {
 		return nil
 	}
@@ -93,10 +128,10 @@ func (l *chainLog) strays(mark *markState, held *checkpoints) []checksum.Hash {
 	return slices.Concat(damaged, whole)
 }
 
-// onSetAside takes the report that a write has set a history aside.
-func (l *chainLog) onSetAside(done *History) {
-	if len(done.Records) > 0 && slices.Equal(done.Records, l.superseded.Records) {
-		l.superseded = History{}
+// onSetAside takes the report that a write has set histories aside.
+func (l *chainLog) onSetAside(done []History) {
+	if slices.EqualFunc(done, l.superseded, func(a, b History) bool { return slices.Equal(a.Records, b.Records) }) {
+		l.superseded = nil
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
@@ -29,7 +28,7 @@ func storedRecords(epoch, base, first, last uint64) (items []*item) {
 }
 
 func hasOwnHistory(log *chainLog, mark *markState, want []*item, from uint64) error {
-	if items, anchor := log.ownHistory(mark); !slices.Equal(items, want) || anchor != checkpointAt(from) {
+	if items, anchor := log.ownHistory(mark, new(checkpoints)); !slices.Equal(items, want) || anchor != checkpointAt(from) {
 		return fmt.Errorf("the history has %d entries of %d, and follows position %d, not %d", len(items), len(want), anchor.Position, from)
 	}
 	return nil
@@ -57,15 +56,30 @@ func TestOwnHistoryIsTheChainBesideTheMarkOfAnotherEpoch(t *testing.T) {
 	}
 }
 
-func TestKnownBugAYoungGroupsHistoryCanBeSetAsideOnTheWrongCheckpoint(t *testing.T) {
-	t.Run("a whole log, on a base that was never saved", func(t *testing.T) {
-		log := &chainLog{unlinked: storedRecords(1, 3, 1, 5)}
-		knownbug.Shows(t, hasOwnHistory(log, new(markState), log.unlinked, 0))
-	})
-	t.Run("leftovers of the same epoch, on the empty state", func(t *testing.T) {
-		log := &chainLog{chain: storedRecords(1, 0, 1, 2), unlinked: storedRecords(1, 20, 21, 22)}
-		var mark markState
-		mark.Head, mark.Anchor = log.unlinked[1].Entry, checkpointAt(20)
-		knownbug.Shows(t, hasOwnHistory(log, &mark, log.unlinked, 20))
-	})
+// A peer is heard before the chain is built. The log is whole, and names a base that this replica had no room for.
+func TestOwnHistoryOfAWholeLogNeedsNoBase(t *testing.T) {
+	log := &chainLog{unlinked: storedRecords(1, 3, 1, 5)}
+	if err := hasOwnHistory(log, new(markState), log.unlinked, 0); err != nil {
+		t.Error(err)
+	}
+	log.unlinked[3].Reset.Salvaged = true
+	if err := hasOwnHistory(log, new(markState), log.unlinked[3:], 3); err != nil {
+		t.Error("after a salvage,", err)
+	}
+	log.unlinked = slices.Concat(storedRecords(1, 3, 1, 1), storedRecords(1, 3, 3, 5))
+	if err := hasOwnHistory(log, new(markState), log.unlinked[2:], 3); err != nil {
+		t.Error("with a hole,", err)
+	}
+}
+
+func TestOwnHistoryIsNotTheLeftoversOfTheSameEpoch(t *testing.T) {
+	log := &chainLog{chain: storedRecords(1, 0, 1, 2), unlinked: storedRecords(1, 20, 21, 22)}
+	var mark markState
+	mark.Head, mark.Anchor = log.unlinked[1].Entry, checkpointAt(20)
+	if err := hasOwnHistory(log, &mark, log.unlinked, 20); err != nil {
+		t.Error(err)
+	}
+	if items, anchor := log.ownHistory(&mark, &checkpoints{reported: true}); len(items) != 4 || anchor != (Checkpoint{}) {
+		t.Errorf("nothing is left of the checkpoint, and yet the history has %d entries after position %d", len(items), anchor.Position)
+	}
 }

@@ -178,8 +178,11 @@ func (n *Node) retainCheckpoints() {
 		return c
 	}
 	keep := []Checkpoint{
-		log.anchor, log.superseded.Anchor, unlessSkipped(base), unlessSkipped(mark.Head.Base), mark.Anchor, mark.Saved,
+		log.anchor, unlessSkipped(base), unlessSkipped(mark.Head.Base), mark.Anchor, mark.Saved,
 		mark.syncedAnchor, mark.writingAnchor, mark.syncedSaved, n.leadership.salvaged,
+	}
+	for _, history := range log.superseded {
+		keep = append(keep, history.Anchor)
 	}
 	var want []Checkpoint
 	if damaged := held.tickRepair(env, log.anchor); damaged {

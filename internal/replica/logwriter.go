@@ -133,8 +133,10 @@ func (s *logWriter) serve(mail any, post func(any)) (err error) {
 		lost, err = s.log.Scrub(logScrubBytes)
 		err = errors.Join(err, s.log.Maintain(), s.reportBestEntry(post))
 	case protocol.Write:
-		if err := s.setAside(&mail.SetAside, post); err != nil {
-			return fmt.Errorf("setting a superseded history aside: %w", err) // the write would delete that history
+		for i := range mail.SetAside {
+			if err := s.setAside(&mail.SetAside[i], post); err != nil {
+				return fmt.Errorf("setting a superseded history aside: %w", err) // the write would delete that history
+			}
 		}
 		if err = s.write(&mail); err == nil {
 			post(protocol.Written{Write: mail})

@@ -13,6 +13,5 @@ A replica that is refilling at that moment may still set aside the few old entri
 
 **Test.** `TestOwnHistoryIsNotTheLeftoversOfAnEarlierEpoch` and `TestOwnHistoryIsTheChainBesideTheMarkOfAnotherEpoch`.
 
-**Still open.** That tester found two older cases, which `TestKnownBugAYoungGroupsHistoryCanBeSetAsideOnTheWrongCheckpoint` shows. A whole log whose replica had no room for the first checkpoint is cut at that checkpoint, if a peer is heard
-before the chain is built: 7,300 of 40,050 keys were exported. And leftovers of the same epoch still put the history on the empty state: its requests were all there, but its backup had 501 of 32,986 keys.
-One rule may mend both, and has not been tried: take the empty state only if the stored records lead from it to the base without a hole, and otherwise the base.
+**Later.** The second version [caused a loss of its own](an-interrupted-refill-was-set-aside-in-place-of-the-log.md), and that tester found
+[two older cases](a-young-groups-history-was-set-aside-on-the-wrong-checkpoint.md). All three are mended.

@@ -110,9 +110,9 @@ type (
 		Mark    Mark
 		Drop    []checksum.Hash
 		Trim    uint64
-		// SetAside is a superseded history. If it has records, they are first copied to a file from
+		// SetAside has superseded histories. The records of each are first copied to a file from
 		// which an operator can export them.
-		SetAside History
+		SetAside []History
 	}
 
 	// Written reports that a [Write] is complete and durable.

@@ -787,3 +787,37 @@ func TestACheckpointOfTheGroupsOwnHistoryIsNotSetAside(t *testing.T) {
 		g.Demand(len(names) == 0, "%v keeps %v", n, names)
 	})
 }
+
+// The first lossy epoch keeps all that the late replica has. That stores records of it, and has no room for their checkpoint.
+func TestAnInterruptedRefillCostsNoHistory(t *testing.T) {
+	variants(t, Options{Replicas: 5}, map[string]func(*stage) []*operation{
+		"its log follows the empty state": func(g *stage) []*operation { return []*operation{g.Put("breaker/1"), g.Put("breaker/2")} },
+		"its log follows a checkpoint":    func(g *stage) []*operation { return append(g.Fill(), g.Put("breaker/1")) },
+	}, func(g *stage, write func(*stage) []*operation) {
+		cast := g.Cast()
+		puts, late := write(g), cast[4]
+		g.ConvergesWithin(time.Second)
+		g.Run(time.Second)
+		g.AllowResets()
+		g.CutOff(late)
+		g.Wipe(cast[:3]...)
+		g.ConvergesWithin(bound)
+		g.Churn()
+		g.Put("fetched ahead")
+
+		late.checkpoints.SetCapacity(1)
+		g.Heal()
+		g.Run(time.Second)
+		g.CutOff(late)
+		g.Wipe(cast[:4]...)
+		g.ConvergesWithin(bound)
+		late.cutPower()
+		late.checkpoints.SetCapacity(0)
+		late.start()
+		g.Run(time.Second)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Churn()
+		g.Exports([]*node{late}, puts...)
+	})
+}
