@@ -11,6 +11,10 @@ groups:
       - record: job:keelhaul_epoch:served
         expr: max by (job) (keelhaul_epoch and keelhaul_serving == 1)
 
+      # The epoch that was last served. The end of a replay does not raise it, unless none has been seen to serve.
+      - record: job:keelhaul_epoch:known
+        expr: last_over_time(job:keelhaul_epoch:served[6h]) > 0 or max by (job) (keelhaul_epoch) > 0
+
       - alert: KeelhaulNoMajority
         expr: job:keelhaul_serving:sum < count by (job) (up{job=~"keelhaul.*"}) / 2
         for: 1m
@@ -33,7 +37,7 @@ groups:
         # The last two are for an epoch that came from clocks which are behind.
         expr: >-
           max by (job) (keelhaul_epoch) > (max by (job) (max_over_time(keelhaul_epoch[6h] offset 30m)) > 0)
-          or max by (job) (keelhaul_epoch) > min_over_time((max by (job) (keelhaul_epoch) > 0)[30m:15s])
+          or max by (job) (keelhaul_epoch) > min_over_time(job:keelhaul_epoch:known[30m])
           or job:keelhaul_epoch:served < last_over_time(job:keelhaul_epoch:served[6h] offset 30m)
           or job:keelhaul_epoch:served < max_over_time(job:keelhaul_epoch:served[30m])
         labels: { severity: page }

@@ -58,6 +58,26 @@ tests:
         exp_samples: [{ labels: '{alertname="KeelhaulNewEpoch", job="keelhaul-b"}', value: 1 }]
       - { eval_time: 165m, expr: ALERTS, exp_samples: [] }
 
+  - name: nor is the end of such a replay, unless the group then has an epoch that it had not served
+    interval: 1m
+    input_series:
+      - { series: 'keelhaul_epoch{job="keelhaul-same", instance="r1"}', values: 1799000000x39 stale _x4 1 1 1799000000x60 }
+      - { series: 'keelhaul_serving{job="keelhaul-same", instance="r1"}', values: 1x39 stale _x4 0 0 1x60 }
+      - { series: 'keelhaul_epoch{job="keelhaul-new", instance="r1"}', values: 1799000000x39 stale _x4 1 1 1799003000x60 }
+      - { series: 'keelhaul_serving{job="keelhaul-new", instance="r1"}', values: 1x39 stale _x4 0 0 1x60 }
+      - { series: 'keelhaul_epoch{job="keelhaul-never-serves", instance="r1"}', values: 1799000000x39 stale _x4 1 1 1799003000x60 }
+      - { series: 'keelhaul_serving{job="keelhaul-never-serves", instance="r1"}', values: 1x39 stale _x4 0x62 }
+      - { series: 'keelhaul_epoch{job="keelhaul-had-fallen", instance="r1"}', values: 1799000000x4 1700000000x41 1700003000x60 }
+      - { series: 'keelhaul_serving{job="keelhaul-had-fallen", instance="r1"}', values: 1x107 }
+    promql_expr_test:
+      - { eval_time: 46m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 49m
+        expr: count by (job) (ALERTS{alertstate="firing", alertname="KeelhaulNewEpoch"})
+        exp_samples:
+          - { labels: '{job="keelhaul-new"}', value: 1 }
+          - { labels: '{job="keelhaul-never-serves"}', value: 1 }
+          - { labels: '{job="keelhaul-had-fallen"}', value: 1 }
+
   - name: a renewal that is half copied raises no alert, but a file that stays damaged does
     interval: 1m
     input_series:
