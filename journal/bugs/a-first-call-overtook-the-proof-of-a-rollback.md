@@ -14,7 +14,7 @@ A write then has an unknown outcome, as across any reset.
 
 A log that has been trimmed past a further election [cannot tell](proof-of-a-rollback-came-too-late.md), and the read is answered.
 A replica that is behind or under repair sends the seal to the peer that runs the read. That peer can miss it, if it runs an earlier program, if its mailbox is crowded, or if it
-has no entry of the new ballot yet. The call can then overtake the proof as before. We have not seen that happen.
+has no entry of the new ballot yet. The call can then overtake the proof as before. Most of that [has since been mended](a-replica-that-was-behind-forgot-a-clients-proof.md).
 
 **Test.** `TestASealFromBeforeAChangeOfKeysStillExposesARollback`, which no longer excuses the first read, `TestRepliesWaitForTheVerdictOnTheClientsSeal`
 and `TestAProofReachesTheNodeThatRunsItsReadFirst`.

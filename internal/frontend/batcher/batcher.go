@@ -89,8 +89,10 @@ type Batcher struct {
 	pending map[protocol.Nonce]*pendingBatch
 	// forwarded holds the tickets of writes that peers forwarded, to detect duplicates.
 	forwarded protocol.Tickets
-	// held has the batches that peers forwarded while a new group was settling.
-	held   []protocol.Submit
+	// held has the batches that peers forwarded while a new group was settling, and reads with proofs.
+	held []heldBatch
+	// proofs has what each peer has sent ahead of its next batch of reads.
+	proofs [protocol.MaxSeats][]protocol.Seal
 	parted map[forwarder]partedReplies
 	// load totals the requests that are queued or in a pending batch.
 	load

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
@@ -176,23 +177,59 @@ func TestForwardedBatchGetsItsRepliesOrItsFate(t *testing.T) {
 	}
 }
 
+var earlierSeal = protocol.Seal{AppliedState: protocol.AppliedState{Point: protocol.Point{Ballot: protocol.Ballot{Round: 1}}, Index: 7}}
+
+// readWithProof returns the batcher that is to run a read behind earlierSeal. Its replica is still in that seal's ballot.
+// If the read is forwarded, the first so many frames are lost.
+func readWithProof(forwards bool, lost int) (*Batcher, *host) {
+	origin, h := newBatcher(3)
+	h.view.Confirmed = earlierSeal.AppliedState
+	origin.Submit(backend.Request{ReadOnly: true, Proof: protocol.Encode(nil, &earlierSeal)}, nil)
+	if !forwards {
+		return origin, h
+	}
+	other, peer := newBatcher(3)
+	peer.view, h.view = h.view, consensus.View{State: consensus.StateRepairing, Willing: 0b010, Ahead: 0b010}
+	origin.Cut(nil, &h.view, time.Now())
+	for _, frame := range h.forwarded[1][lost:] {
+		other.OnForward(0, frame)
+	}
+	return other, peer
+}
+
+// What is posted can be crowded out, and a node that is behind can forget a seal.
 func TestAProofReachesTheNodeThatRunsItsReadFirst(t *testing.T) {
-	proof := protocol.Seal{AppliedState: protocol.AppliedState{Index: 7}}
 	for _, forwards := range []bool{false, true} {
-		origin, h := newBatcher(3)
-		if forwards {
-			h.view = consensus.View{State: consensus.StateRepairing, Willing: 0b010, Ahead: 0b010}
+		b, h := readWithProof(forwards, 0)
+		if mail, _ := b.Cut(nil, &h.view, time.Now()); len(mail)+len(h.posted) > 0 {
+			t.Errorf("forwards: %v, and a node that cannot judge the seal yet gets %+v and %+v", forwards, mail, h.posted)
 		}
-		origin.Submit(backend.Request{ReadOnly: true, Proof: protocol.Encode(nil, &proof)}, nil)
-		mail, _ := origin.Cut(nil, &h.view, time.Now())
-		other, peer := newBatcher(3)
-		for _, frame := range h.forwarded[1] {
-			other.OnForward(0, frame)
-		}
-		if mail = append(mail, peer.posted...); len(mail) != 2 || mail[0] != (protocol.Presented{Seal: proof}) {
+		h.view.Confirmed.Ballot.Round++
+		if mail, _ := b.Cut(nil, &h.view, time.Now()); len(mail) != 2 || mail[0] != (protocol.Presented{Seal: earlierSeal}) {
 			t.Errorf("forwards: %v, and the node gets %+v", forwards, mail)
 		}
 	}
+}
+
+func TestAReadWithAProofIsRefusedByAPeerThatHasStoppedAccepting(t *testing.T) {
+	b, h := readWithProof(true, 0)
+	mail, _ := b.Cut(nil, &consensus.View{State: consensus.StateRepairing}, time.Now())
+	if len(mail) > 0 || len(h.posted) != 1 || !h.posted[0].(protocol.Failure).Refused {
+		t.Errorf("the node gets %+v, and %+v is posted", mail, h.posted)
+	}
+}
+
+// The seal and its read are two frames, and a connection can break between them.
+func TestKnownBugAForwardedReadRunsThoughItsProofWasLost(t *testing.T) {
+	b, h := readWithProof(true, 1)
+	h.view.Confirmed.Ballot.Round++
+	var wrong error
+	if mail, _ := b.Cut(h.posted, &h.view, time.Now()); len(mail) == 1 {
+		if _, runs := mail[0].(protocol.Submit); runs {
+			wrong = errors.New("the read runs without its seal")
+		}
+	}
+	knownbug.Shows(t, wrong)
 }
 
 func TestOnlySoundSealsOfOneEpochAreCompared(t *testing.T) {

@@ -86,21 +86,28 @@ func (b *Batcher) OnForward(from protocol.Seat, frame []byte) {
 		}
 		// The peer may know of a state that this view does not show yet. Cut, which has the latest view, then decides.
 		view := b.host.View()
-		room, settling := len(b.pending) < maxPending, view.Settling || !view.Accepting
+		var proofs []protocol.Seal
+		if kept := &b.proofs[from%protocol.MaxSeats]; submit.ReadOnly {
+			proofs, *kept = *kept, nil
+		}
+		room, hold := len(b.pending) < maxPending, view.Settling || !view.Accepting || proofs != nil
 		if room {
 			b.pending[submit.Ticket] = &pendingBatch{forwarder: origin, sent: time.Now()}
 		}
-		if room && settling {
-			b.held = append(b.held, submit)
+		if room && hold {
+			b.held = append(b.held, heldBatch{submit, proofs})
 		}
 		b.mu.Unlock()
-		if !room {
+		switch {
+		case !room:
 			b.answerForwarder(origin, nil, nil, backend.ErrOverloaded)
-		} else if !settling {
+		case hold:
+			b.host.Wake()
+		default:
 			b.host.Post(submit)
 		}
 	case forwardProof:
-		b.Present(rest)
+		b.onProof(from, rest)
 	case forwardReplies:
 		b.onReplies(ticket, rest)
 	case forwardPart:
@@ -111,6 +118,17 @@ func (b *Batcher) OnForward(from protocol.Seat, frame []byte) {
 		}
 	default:
 		b.Fail(protocol.Failure{Ticket: ticket, Refused: kind == forwardRefused})
+	}
+}
+
+// onProof keeps a seal for the reads that follow it. A batch has no more seals than reads, so any before those are left over.
+func (b *Batcher) onProof(from protocol.Seat, data []byte) {
+	var proof protocol.Seal
+	if protocol.Decode(data, &proof) == nil {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		kept := &b.proofs[from%protocol.MaxSeats]
+		*kept = append((*kept)[max(len(*kept)-batchReads+1, 0):], proof)
 	}
 }
 

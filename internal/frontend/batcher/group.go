@@ -43,14 +43,37 @@ func (b *Batcher) Compare(shown, later []byte) backend.Kinship {
 	return backend.LogDecides
 }
 
-// appendProofs appends the seals that calls carry to the consensus node's mail.
-func appendProofs(mail []any, calls []call) []any {
-	for i := range calls {
-		if proof := calls[i].proof; proof != nil {
-			mail = append(mail, protocol.Presented{Seal: *proof})
+// heldBatch is a batch that Cut gives to the consensus node, behind the seals that its calls carry.
+type heldBatch struct {
+	protocol.Submit
+	proofs []protocol.Seal
+}
+
+// release appends a batch to the consensus node's mail, or holds it until the next Cut. A seal can be judged only by a
+// log of a later ballot. A node that is behind may forget the seal while it catches up, and would then answer the read.
+func (b *Batcher) release(mail []any, view *consensus.View, batch heldBatch) []any {
+	early := slices.ContainsFunc(batch.proofs, func(s protocol.Seal) bool { return !view.Confirmed.Ballot.Above(s.Ballot) })
+	switch {
+	case view.Settling || early && view.Accepting:
+		b.held = append(b.held, batch)
+	case early:
+		b.host.Post(protocol.Failure{Ticket: batch.Ticket, Refused: true})
+	default:
+		for _, proof := range batch.proofs {
+			mail = append(mail, protocol.Presented{Seal: proof})
 		}
+		mail = append(mail, batch.Submit)
 	}
 	return mail
+}
+
+func proofsOf(calls []call) (proofs []protocol.Seal) {
+	for i := range calls {
+		if proof := calls[i].proof; proof != nil {
+			proofs = append(proofs, *proof)
+		}
+	}
+	return proofs
 }
 
 // Seal implements [backend.Backend].

@@ -38,12 +38,12 @@ func newTicket() protocol.Nonce { return protocol.Nonce(rand.Uint64() | 1) }
 func (b *Batcher) Cut(mail []any, view *consensus.View, now time.Time) (_ []any, more bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.held = slices.DeleteFunc(b.held, func(s protocol.Submit) bool { return b.pending[s.Ticket] == nil })
-	if !view.Settling {
-		for _, submit := range b.held {
-			mail = append(mail, submit)
+	held := b.held
+	b.held = nil
+	for _, batch := range held {
+		if b.pending[batch.Ticket] != nil {
+			mail = b.release(mail, view, batch)
 		}
-		b.held = nil
 	}
 	others := view.Willing &^ (1 << b.config.Seat)
 	here := view.Accepting
@@ -75,7 +75,7 @@ func (b *Batcher) Cut(mail []any, view *consensus.View, now time.Time) (_ []any,
 				q.since = now
 			}
 			if here {
-				mail = append(appendProofs(mail, calls), submit)
+				mail = b.release(mail, view, heldBatch{submit, proofsOf(calls)})
 			} else {
 				b.forward(submit, calls, others)
 			}
