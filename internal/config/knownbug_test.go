@@ -22,6 +22,17 @@ func TestKnownBugDamageToAConfigurationCanPassForAnEdit(t *testing.T) {
 	knownbug.Shows(t, wrong)
 }
 
+// The file is then the same as after a flipped bit.
+func TestKnownBugAnEditOfOneBitPassesForDamage(t *testing.T) {
+	dir, _ := mustInit(t, Plan{Replicas: 3})
+	edit(t, Path(dir, 0), `"8GiB"`, `"9GiB"`)
+	var wrong error
+	if c := mustLoad(t, Path(dir, 0)); c.Quota != 9<<30 {
+		wrong = fmt.Errorf("the quota is still %d: %v", c.Quota, c.Damage)
+	}
+	knownbug.Shows(t, wrong)
+}
+
 func TestKnownBugSomeDamageToAConfigurationOrKeysNeedsAnOperator(t *testing.T) {
 	for name, damage := range map[string]func(dir string, c *Config) error{
 		"cut before a replica": func(dir string, _ *Config) error {

@@ -65,6 +65,28 @@ func TestAnOutageDoesNotCountAgainstALease(t *testing.T) {
 	g.endsAfter(2400*time.Millisecond, claimInterval+3*tick)
 }
 
+// Until it has lasted 1.5 s an outage looks like an election, which must add nothing to a lease.
+func TestKnownBugTheStartOfAnOutageCountsAgainstALease(t *testing.T) {
+	const ttl = minTTL * time.Second
+	g := newGroup(t, 3)
+	g.run(claimInterval - 4*tick) // so that the last claim is answered just before the outage
+	g.apply(batchOf(&pb.LeaseRevokeRequest{Id: 7}, grant(8, minTTL)))
+	g.run(ttl / 3) // its holder is about to renew it
+	var waiting []Batch
+	for range 1500 * time.Millisecond / tick {
+		waiting = append(waiting, g.tick()...)
+		for _, r := range g {
+			r.Claim()
+		}
+	}
+	g.apply(append(waiting, batchOf(&pb.LeaseRenewRequest{Id: 8}))...)
+	var wrong error
+	if g[0].totals().Leases == 0 {
+		wrong = errors.New("a lease ended, though the group had served for only a third of its TTL")
+	}
+	knownbug.Shows(t, wrong)
+}
+
 func TestAReplicaThatWasCutOffCatchesUpWithALease(t *testing.T) {
 	g := newGroup(t, 3)
 	g.run(4 * time.Second)

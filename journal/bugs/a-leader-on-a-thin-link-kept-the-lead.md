@@ -13,3 +13,5 @@ Bad links of a minority cannot depose a leader, and neither can slow disks or st
 **Test.** `TestOnlyALeaderThatAloneMissesTheBatchesIsReplaced`.
 
 **Cost.** No format changes. If only a minority of the replicas have clients that write, such a leader still stays: their own links could as well be the thin ones.
+
+**Still open.** That case: `TestKnownBugALeaderOnAThinLinkStaysIfOnlyAMinorityWrites`.
