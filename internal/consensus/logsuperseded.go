@@ -34,20 +34,23 @@ func (l *chainLog) setAsideBefore(mark *markState, held *checkpoints, e *Entry) 
 	if !supersedes || e.Lineage.Keeps(&last.Entry) {
 		return
 	}
-	if len(l.chain) > 0 && l.whole(mark) {
-		if tip := l.chain[len(l.chain)-1]; last.Lineage == tip.Lineage {
-			last = tip // the records beyond the chain were only fetched ahead
-		} else {
-			l.setAside(l.chain, l.anchor, tip) // they may have been, or else the mark is old or was lost
-		}
+	l.setAside(mark, items, anchor)
+	// A chain that was passed over may yet be the better history, unless the mark shows that the replica had left its lineage.
+	later := last.Lineage != l.tip().Lineage
+	passedOver, left := later || anchor != l.anchor, later && mark.Head.Lineage == last.Lineage
+	if len(l.chain) > 0 && passedOver && !left {
+		l.setAside(mark, l.chainAndBeyond(), l.anchor)
 	}
-	l.setAside(items, anchor, last)
 }
 
 // setAside has the next write set a history aside, unless that has no writes.
-func (l *chainLog) setAside(items []*item, anchor Checkpoint, last *item) {
+func (l *chainLog) setAside(mark *markState, items []*item, anchor Checkpoint) {
 	if anchor.Position == 0 && !slices.ContainsFunc(items, func(it *item) bool { return len(it.Batches) > 0 }) {
 		return
+	}
+	last := highestRanked(items)
+	if len(l.chain) > 0 && l.whole(mark) && anchor == l.anchor && last.Lineage == l.tip().Lineage {
+		last = l.chain[len(l.chain)-1] // the records beyond the chain were only fetched ahead
 	}
 	history := History{Anchor: anchor, Epoch: last.Epoch, Position: last.Position}
 	for _, it := range items {
@@ -60,20 +63,26 @@ func highestRanked(items []*item) *item {
 	return slices.MaxFunc(items, func(a, b *item) int { return a.Point().Compare(b.Point()) })
 }
 
-// ownHistory returns the chain with the stored records beyond a hole in it, and their checkpoint.
+// chainAndBeyond returns the chain, and the stored records of its lineage beyond a hole in it.
+func (l *chainLog) chainAndBeyond() []*item {
+	tip := l.tip()
+	other := func(it *item) bool { return !it.stored || it.Position <= tip.Position || it.Lineage != tip.Lineage }
+	return slices.Concat(l.chain, slices.DeleteFunc(slices.Clone(l.unlinked), other))
+}
+
+// ownHistory returns the records of this replica's latest history, and their checkpoint.
 // There is no chain while the checkpoint is damaged, or has not been looked for yet.
 func (l *chainLog) ownHistory(mark *markState, held *checkpoints) (items []*item, anchor Checkpoint) {
-	stored := slices.DeleteFunc(slices.Clone(l.unlinked), func(it *item) bool { return !it.stored })
-	if tip := l.tip(); len(l.chain) > 0 && !l.mayBeLeftovers(mark, held, stored) {
-		beyond := slices.DeleteFunc(stored, func(it *item) bool { return it.Position <= tip.Position || it.Lineage != tip.Lineage })
-		return slices.Concat(l.chain, beyond), l.anchor
-	}
-	if stored = slices.Concat(l.chain, stored); len(stored) == 0 {
+	stored := slices.Concat(l.chain, slices.DeleteFunc(slices.Clone(l.unlinked), func(it *item) bool { return !it.stored }))
+	if len(stored) == 0 {
 		return nil, Checkpoint{}
 	}
-	// The mark may be lost, or belong with other data than is on this disk.
+	if len(l.chain) > 0 && !l.mayBeLeftovers(mark, held, highestRanked(stored)) {
+		return l.chainAndBeyond(), l.anchor
+	}
+	// The mark's anchor moves to any chain that can be built. The mark may also be lost, or belong with other data than is on this disk.
 	anchor = mark.Anchor
-	if !l.follows(anchor) || anchor.Position == 0 {
+	if len(l.chain) > 0 || !l.follows(anchor) || anchor.Position == 0 {
 		anchor = highestRanked(stored).Base
 		// This replica may never have saved that base. A salvage cannot do without its own.
 		if l.leadsFromNothingTo(anchor) && !slices.ContainsFunc(stored, func(it *item) bool { return it.Reset.Salvaged }) {
@@ -85,14 +94,12 @@ func (l *chainLog) ownHistory(mark *markState, held *checkpoints) (items []*item
 
 // mayBeLeftovers reports whether the chain may be only what the disk still has from below a damaged
 // checkpoint. A disk keeps the group's first records for a while, and the empty state is always whole.
-func (l *chainLog) mayBeLeftovers(mark *markState, held *checkpoints, stored []*item) bool {
-	tip := l.tip()
+func (l *chainLog) mayBeLeftovers(mark *markState, held *checkpoints, last *item) bool {
 	if mark.Anchor.Position > 0 && l.whole(mark) {
 		return false
 	}
-	later := func(it *item) bool { return it.Lineage != tip.Lineage && it.Above(tip) }
-	anchorRemains := l.follows(mark.Anchor) && (!held.reported || held.holdsPartOf(mark.Anchor))
-	return slices.ContainsFunc(stored, later) || mark.Anchor.Position > tip.Position && anchorRemains
+	tip := l.tip()
+	return last.Lineage != tip.Lineage || last.Base.Position > tip.Position && (!held.reported || held.holdsPartOf(last.Base))
 }
 
 // leadsFromNothingTo reports whether complete records lead from the empty state to a checkpoint.

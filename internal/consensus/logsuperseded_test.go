@@ -72,14 +72,26 @@ func TestOwnHistoryOfAWholeLogNeedsNoBase(t *testing.T) {
 	}
 }
 
-func TestOwnHistoryIsNotTheLeftoversOfTheSameEpoch(t *testing.T) {
-	log := &chainLog{chain: storedRecords(1, 0, 1, 2), unlinked: storedRecords(1, 20, 21, 22)}
-	var mark markState
-	mark.Head, mark.Anchor = log.unlinked[1].Entry, checkpointAt(20)
-	if err := hasOwnHistory(log, &mark, log.unlinked, 20); err != nil {
-		t.Error(err)
+// The mark's anchor has moved to the leftovers. If the mark was lost, so has its head.
+func TestBothHistoriesAreSetAsideBesideLeftoversOfTheSameEpoch(t *testing.T) {
+	chain, beyond, next := storedRecords(1, 0, 1, 2), storedRecords(1, 20, 21, 22), &storedRecords(7, 0, 1, 1)[0].Entry
+	chain[1].Batches = make([]BatchName, 1)
+	setAside := func(head *item, remains ...checksum.Hash) (histories []string) {
+		log, mark := &chainLog{chain: chain, unlinked: beyond}, new(markState)
+		mark.Head = head.Entry
+		log.setAsideBefore(mark, &checkpoints{reported: true, CheckpointReport: CheckpointReport{Remains: remains}}, next)
+		for _, h := range log.superseded {
+			histories = append(histories, fmt.Sprintf("%d records after %d, to %d", len(h.Records), h.Anchor.Position, h.Position))
+		}
+		return histories
 	}
-	if items, anchor := log.ownHistory(&mark, &checkpoints{reported: true}); len(items) != 4 || anchor != (Checkpoint{}) {
-		t.Errorf("nothing is left of the checkpoint, and yet the history has %d entries after position %d", len(items), anchor.Position)
+	for _, c := range []struct{ got, want []string }{
+		{setAside(beyond[1], checkpointAt(20).Root), []string{"2 records after 20, to 22", "4 records after 0, to 22"}},
+		{setAside(chain[1], checkpointAt(20).Root), []string{"2 records after 20, to 22", "4 records after 0, to 2"}},
+		{setAside(beyond[1]), []string{"4 records after 0, to 22"}},
+	} {
+		if !slices.Equal(c.got, c.want) {
+			t.Errorf("set aside %q, and not %q", c.got, c.want)
+		}
 	}
 }

@@ -9,6 +9,9 @@
 In the second, the first few entries and the empty state were the only chain that could be built, so the history was put on the empty state, with a hole.
 
 **Fix.** If the mark names no checkpoint, the history follows the empty state as long as the records lead from there to the base, and none is a salvage.
-A chain that ends below the mark's checkpoint is leftovers, unless nothing is left of that checkpoint.
+If the chain ends below the base of the last record, and something is left of that checkpoint, both histories are set aside.
+A first version asked the mark for that checkpoint. An independent tester of it showed that the mark has moved to the leftovers by then.
 
-**Test.** `TestOwnHistoryOfAWholeLogNeedsNoBase` and `TestOwnHistoryIsNotTheLeftoversOfTheSameEpoch`.
+**Test.** `TestOwnHistoryOfAWholeLogNeedsNoBase` and `TestBothHistoriesAreSetAsideBesideLeftoversOfTheSameEpoch`.
+
+**Cost.** Such a replica lists two histories, and the operator has to export both to find the better.
