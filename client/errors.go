@@ -40,6 +40,9 @@ var (
 	ErrRevoked = errors.New("keelhaul: the client's certificate has been revoked")
 	// ErrTooManyWatches means that the client's name or host has as many watches as a replica allows.
 	ErrTooManyWatches = errors.New("keelhaul: too many watches")
+	// ErrOtherGroup ends a watch if most endpoints answer for another group than the one that the client
+	// met first. Stamps mean nothing there, so go on with a new Client.
+	ErrOtherGroup = errors.New("keelhaul: most endpoints now belong to another group")
 
 	// ErrLeaseLapsed means that a lease has ended, or may have by now.
 	ErrLeaseLapsed = errors.New("keelhaul: lease may have lapsed")

@@ -111,6 +111,20 @@ func TestAWatchOpensOverAFarLink(t *testing.T) {
 	})
 }
 
+func TestAWatchOpensOverALinkThatIsSilentForLongerThanItsFirstPatience(t *testing.T) {
+	for _, replicas := range []int{1, 3, 9} {
+		simulate(t, replicas, func(t *testing.T, g *nativetest.Group) {
+			writer := connect(t, g)
+			before := do(t, writer, Get("k")).Stamp
+			do(t, writer, Put("k", nil))
+			changes, _ := follow(t.Context(), connect(t, g, over(g, link{delay: watchSilence + time.Second/2})), Key("k"), before)
+			if time.Sleep(3 * time.Minute); len(changes) == 0 {
+				t.Errorf("nothing came from %d replicas", replicas)
+			}
+		})
+	}
+}
+
 func TestADamagedNameOfTheGroupCostsOneConnection(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
 		name := fmt.Sprintf("%x", g.Group().ID)

@@ -16,6 +16,8 @@ type replica struct {
 	failures int
 	rested   time.Time
 	trouble  error
+	// foreign is when it last named another group, unless any endpoint has named the client's since.
+	foreign time.Time
 }
 
 func (r *replica) available(now time.Time) bool { return !now.Before(r.rested) }
@@ -83,6 +85,18 @@ func (r *replicas) forsake(one *replica, now time.Time) {
 
 func (r *replicas) firstRested() time.Time {
 	return slices.MinFunc(r.order, func(a, b *replica) int { return a.rested.Compare(b.rested) }).rested
+}
+
+// replacedSince reports whether most endpoints have named another group since a time. Fewer may be
+// mistakes in the list.
+func (r *replicas) replacedSince(since time.Time) bool {
+	foreign := 0
+	for _, one := range r.order {
+		if one.foreign.After(since) {
+			foreign++
+		}
+	}
+	return foreign > len(r.order)/2
 }
 
 // home returns the replica for the next call, or nil if all are resting.

@@ -46,7 +46,7 @@ func (c *Client) run(connection *connection) error {
 	if strings.Join(headers["keelhaul-check"], "") != pb.GroupCheck(group) {
 		return errors.New("the group's name was damaged on its way, or the replica is of an earlier version")
 	}
-	if err := c.checkGroup(group); err != nil {
+	if err := c.checkGroup(connection.replica, group); err != nil {
 		return err
 	}
 	close(connection.open)

@@ -23,11 +23,10 @@ type vigil struct {
 	timer      *time.Timer
 	connection *connection // Nil unless it runs.
 	since      time.Time
-	// stalls counts the breaks since the watch last got anywhere. Each doubles the patience, so that
-	// no link is too slow for good.
+	// stalls counts the breaks, since the watch last got anywhere, on which bytes were arriving. Each
+	// doubles the patience, so that no link is too slow for good.
 	stalls int
-	// passed counts instead the first of those on which nothing arrived, as many as a minority has
-	// replicas. Those may be down, which says nothing about the link.
+	// passed counts the other breaks. Those replicas may be down, which says nothing about the link.
 	passed int
 }
 
@@ -51,7 +50,15 @@ func (v *vigil) stop(gotAnywhere bool) {
 	}
 }
 
-func (v *vigil) silence() time.Duration { return watchSilence << min(v.stalls, 2) }
+// silence is how long to wait without a byte. After a majority of silent replicas the link may be to
+// blame, so the next gets the longest wait. Only that one does: the group may have been down instead,
+// and a minority that stays silent must not cost that wait for each of its replicas.
+func (v *vigil) silence() time.Duration {
+	if majority := len(v.client.config.Endpoints)/2 + 1; v.passed > 0 && v.passed%majority == 0 {
+		return watchSilence << 2
+	}
+	return watchSilence << min(v.stalls, 2)
+}
 
 func (v *vigil) check() {
 	if connection := v.overdue(time.Now()); connection != nil {
@@ -75,7 +82,7 @@ func (v *vigil) overdue(now time.Time) *connection {
 		v.timer.Reset(watchSilence / 6)
 		return nil
 	}
-	if patience == v.silence() && v.passed < len(v.client.config.Endpoints)/2 {
+	if patience == v.silence() {
 		v.passed++
 	} else {
 		v.stalls = min(v.stalls+1, maxStalls)

@@ -37,12 +37,12 @@ type Event struct {
 // since that read, or the zero Stamp to begin when the loop does.
 //
 // It yields an error once, and last: the context's, [ErrClosed], [ErrRevoked],
-// [ErrDenied], [ErrTooManyWatches], [ErrCompacted] if it fell behind the group's
-// history, or an [*EpochChange]. After the last two, read the span again and watch
-// from that read's stamp.
+// [ErrDenied], [ErrTooManyWatches], [ErrOtherGroup], [ErrCompacted] if it fell behind
+// the group's history, or an [*EpochChange]. After the last two, read the span again
+// and watch from that read's stamp.
 func (c *Client) Watch(ctx context.Context, span Span, after Stamp) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
-		w := watch{client: c, span: span, after: after, yield: yield, vigil: vigil{client: c}}
+		w := watch{client: c, span: span, after: after, yield: yield, began: time.Now(), vigil: vigil{client: c}}
 		if err := w.run(ctx); err != errStopped {
 			yield(Change{}, err)
 		}
@@ -60,6 +60,7 @@ type watch struct {
 	// after is how far the caller has been told.
 	after    Stamp
 	yield    func(Change, error) bool
+	began    time.Time
 	failures int
 	// refusals counts the times that there was no room for it, since it was last open.
 	refusals int
@@ -92,7 +93,7 @@ func (w *watch) run(ctx context.Context) error {
 
 // follow reads one stream from the home replica, for as long as it is home.
 func (w *watch) follow(ctx context.Context) error {
-	connection, stay, err := w.client.homeConnection()
+	connection, stay, err := w.client.homeConnection(w.began)
 	if err != nil {
 		return err
 	}
@@ -286,12 +287,15 @@ func eventOf(event *pb.Event) Event {
 }
 
 // homeConnection returns home's connection, and a context that ends when
-// another replica becomes home.
-func (c *Client) homeConnection() (*connection, context.Context, error) {
+// another replica becomes home. It is for a watch that began at the given time.
+func (c *Client) homeConnection(began time.Time) (*connection, context.Context, error) {
 	c.mutex.Lock()
 	defer c.unlock()
 	if c.closed {
 		return nil, nil, ErrClosed
+	}
+	if c.replicas.replacedSince(began) {
+		return nil, nil, ErrOtherGroup
 	}
 	now := time.Now()
 	home := c.home(now)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -86,6 +87,67 @@ func TestAWatchAlonePassesASilentMinorityWithoutGrowingPatient(t *testing.T) {
 		if await(t, changes); time.Since(began) > 5*watchSilence {
 			t.Errorf("the change came after %v", time.Since(began))
 		}
+	})
+}
+
+func TestAWatchAlonePassesASilentMinorityAfterAnOutage(t *testing.T) {
+	for outage := 10 * time.Second; outage < 2*time.Minute; outage += 7 * time.Second {
+		simulate(t, 9, func(t *testing.T, g *nativetest.Group) {
+			c, writer := connect(t, g), connect(t, g)
+			changes, _ := follow(t.Context(), c, Key("k"), do(t, c, Get("k")).Stamp)
+			time.Sleep(time.Second)
+			g.Set(faults{Paused: true})
+			defer g.Set(faults{})
+			time.Sleep(outage)
+			for _, back := range ranked(c, g)[4:] {
+				back.Set(faults{})
+			}
+			began := time.Now()
+			do(t, writer, Put("k", nil))
+			if await(t, changes); time.Since(began) > 27*time.Second {
+				t.Errorf("after an outage of %v the change took %v", outage, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestAWatchEndsOnceMostEndpointsAreOfAnotherGroup(t *testing.T) {
+	simulate(t, 5, func(t *testing.T, ours *nativetest.Group) {
+		theirs := nativetest.StartInMemory(5) // at the same addresses
+		t.Cleanup(theirs.Close)
+		var taken atomic.Int64
+		c := connect(t, ours, func(config *Config) {
+			config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+				if slices.Contains(theirs.Endpoints()[:taken.Load()], address) {
+					return theirs.Dial(ctx, address)
+				}
+				return ours.Dial(ctx, address)
+			}
+		})
+		takeOver := func(endpoints int64, rest faults) {
+			taken.Store(endpoints)
+			ours.Set(rest)
+			for _, replica := range ours.Replicas {
+				replica.Disconnect()
+			}
+		}
+		before := do(t, c, Get("k")).Stamp
+		_, ended := follow(t.Context(), c, Key("k"), before)
+		time.Sleep(time.Second)
+		takeOver(2, faults{NotReady: errCutOff})
+		if time.Sleep(time.Minute); len(ended) > 0 {
+			t.Fatal("a minority ended the watch:", <-ended)
+		}
+		takeOver(3, faults{NotReady: errCutOff})
+		if err := await(t, ended); err != ErrOtherGroup || theirs.Submitted() > 0 {
+			t.Fatal(err, theirs.Submitted())
+		}
+
+		// A later watch looks for itself.
+		takeOver(0, faults{})
+		changes, _ := follow(t.Context(), c, Key("k"), before)
+		do(t, connect(t, ours), Put("k", nil))
+		await(t, changes)
 	})
 }
 

@@ -87,11 +87,15 @@ func (c *Client) Group() uint64 {
 }
 
 // checkGroup keeps a wrong endpoint from mixing two groups' answers.
-func (c *Client) checkGroup(group string) error {
+func (c *Client) checkGroup(from *replica, group string) error {
 	c.mutex.Lock()
 	defer c.unlock()
 	if c.witness.group = cmp.Or(c.witness.group, group); group != c.witness.group {
+		from.foreign = time.Now()
 		return fmt.Errorf("it belongs to group %s, and another endpoint to group %s", group, c.witness.group)
+	}
+	for _, one := range c.replicas.order {
+		one.foreign = time.Time{}
 	}
 	return nil
 }

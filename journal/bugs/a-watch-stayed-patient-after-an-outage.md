@@ -1,0 +1,16 @@
+# A watch stayed patient after an outage
+
+2027-01-07
+
+**How it showed.** An independent tester of watches saw a client that only watched go on 33 s after an outage of a majority had ended. We paused five of nine replicas
+for 45 s and resumed one: the last of 24 watchers heard of a write after 33 s. With all nine paused and five resumed it was 37 s. If all came back, it took under a second.
+
+**Cause.** A watch that had met [more silent replicas than a minority has](a-watch-grew-patient-with-dead-replicas.md) blamed the link, and from then on waited 12 s for each. An outage
+looks the same, and a minority that stayed silent afterwards could cost 48 s.
+
+**Fix.** Only the one replica after each majority of silent ones gets 12 s, and the others 3 s. So four in a row cost at most 21 s, and the pauses between connections at most
+6 more. In the same two cases the last of 40 watchers took 13 and 14 s.
+
+**Test.** `TestAWatchAlonePassesASilentMinorityAfterAnOutage`, in `client`. `TestAWatchOpensOverALinkThatIsSilentForLongerThanItsFirstPatience` holds the other side.
+
+**Cost.** On a link so slow that no byte arrives for 3 s, each replica that is really down can cost a watch of nine 12 s more than before.
