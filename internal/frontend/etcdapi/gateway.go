@@ -83,7 +83,7 @@ func (s *Service) Gateway() http.Handler {
 			serve(w, r.WithContext(ctx))
 		})
 	}
-	route("/v3/watch", serveStream(s.watch))
+	route("/v3/watch", serveStream(s.watchUntilSpent))
 	route("/v3/lease/keepalive", serveStream(s.keepAlive))
 	route("/v3/maintenance/snapshot", serveStream(func(stream duplex[pb.SnapshotRequest, pb.SnapshotResponse]) error {
 		return s.snapshot(stream.Context(), stream.Send)
@@ -103,8 +103,24 @@ func (s *Service) Gateway() http.Handler {
 		if rest, ok := strings.CutPrefix(r.URL.Path, "/v3beta/"); ok {
 			r.URL.Path = "/v3/" + rest
 		}
+		if strings.HasPrefix(r.UserAgent(), "Patroni/") {
+			w = hangsUp{w}
+		}
 		serveCharged(routes, w, r)
 	}))
+}
+
+// hangsUp closes the connection in place of a 503. Patroni asks the same replica again after any answer,
+// until its lease has run out, and goes to another only if it gets none, as from a member of etcd that is cut off.
+type hangsUp struct{ http.ResponseWriter }
+
+func (h hangsUp) Unwrap() http.ResponseWriter { return h.ResponseWriter }
+
+func (h hangsUp) WriteHeader(code int) {
+	if code == http.StatusServiceUnavailable {
+		panic(http.ErrAbortHandler)
+	}
+	h.ResponseWriter.WriteHeader(code)
 }
 
 // mayBeRebound reports whether a request may come from a web page whose own host name

@@ -131,6 +131,59 @@ func TestGatewayWatch(t *testing.T) {
 	}
 }
 
+func TestJSONWatchStreamEndsWithItsLastWatch(t *testing.T) {
+	b := newBackend(t)
+	url := "http://" + serve(t, b, nil) + "/v3/watch"
+	const create, refused = `{"create_request": {"key": "YQ=="}}`, `{"create_request": {"key": "Yg==", "range_end": "YQ=="}}`
+	requests, asking := io.Pipe()
+	defer asking.Close()
+	go asking.Write([]byte(create))
+	whole := bufio.NewReader(post(t, url, strings.NewReader(refused+create)).Body)
+	duplex := bufio.NewReader(post(t, url, requests).Body)
+	contains(t, must(whole.ReadString('\n')), `"canceled":true`)
+	contains(t, must(whole.ReadString('\n')), `"created":true`)
+	contains(t, must(duplex.ReadString('\n')), `"created":true`)
+
+	b.NewEpoch(false)
+	contains(t, must(whole.ReadString('\n')), `"compact_revision"`)
+	contains(t, must(duplex.ReadString('\n')), `"compact_revision"`)
+	must(asking.Write([]byte(refused))) // this client can still ask
+	contains(t, must(duplex.ReadString('\n')), `"canceled":true`)
+	asking.Close()
+	for _, stream := range []io.Reader{whole, duplex} {
+		if rest, err := io.ReadAll(stream); err != nil || len(rest) > 0 {
+			t.Errorf("the stream ends with %q, %v", rest, err)
+		}
+	}
+}
+
+func TestPatroniGetsNoAnswerFromAReplicaThatIsCutOff(t *testing.T) {
+	b := newBackend(t)
+	url := "http://" + serve(t, b, nil)
+	ask := func(agent, path, body string) (status int) {
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, url+path, strings.NewReader(body)))
+		request.Header.Set("User-Agent", agent)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return 0
+		}
+		response.Body.Close()
+		return response.StatusCode
+	}
+	calls := map[string]string{"/v3/kv/range": `{"key": "YQ=="}`, "/v3/lease/keepalive": `{"ID": 1}`, "/v3/watch": `{"create_request": {"key": "YQ=="}}`}
+	for _, c := range []struct {
+		ready           error
+		patroni, others int
+	}{{nil, http.StatusOK, http.StatusOK}, {errCutOff, 0, http.StatusServiceUnavailable}} {
+		b.SetReady(c.ready)
+		for path, body := range calls {
+			if patroni, others := ask("Patroni/3.0.2 Python/3.11.2 Linux", path, body), ask("curl/8", path, body); patroni != c.patroni || others != c.others {
+				t.Errorf("%s gives Patroni %d, and others %d, while the replica says %v", path, patroni, others, c.ready)
+			}
+		}
+	}
+}
+
 func TestGatewayRefusesOtherSitesPages(t *testing.T) {
 	url := "http://" + serve(t, newBackend(t), nil)
 	request := must(http.NewRequest(http.MethodPost, url+"/v3/kv/put", strings.NewReader(`{"key": "YQ=="}`)))
