@@ -64,6 +64,12 @@ const (
 
 // Ask makes a request of the replica's own, and waits. The response may hold an error.
 func Ask(ctx context.Context, b Backend, request *pb.Request) (*pb.Response, error) {
+	response, _, err := AskChecked(ctx, b, request)
+	return response, err
+}
+
+// AskChecked also returns a check of the response's keys and values, for a caller that gives them checksums of its own.
+func AskChecked(ctx context.Context, b Backend, request *pb.Request) (_ *pb.Response, intact func() bool, _ error) {
 	wrapped := pb.WrapRequest(request)
 	var reply Reply
 	done := make(chan error, 1)
@@ -73,12 +79,13 @@ func Ask(ctx context.Context, b Backend, request *pb.Request) (*pb.Response, err
 	})
 	select {
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return nil, nil, context.Cause(ctx)
 	case err := <-done:
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		return pb.UnwrapResponse(reply.Wrapped, wrapped)
+		response, err := pb.UnwrapResponse(reply.Wrapped, wrapped)
+		return response, func() bool { return pb.Answers(reply.Wrapped, wrapped) }, err
 	}
 }
 

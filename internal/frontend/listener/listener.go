@@ -125,12 +125,28 @@ func New(config Config) *Listener {
 		}
 	}
 	l.http = &http.Server{
-		Handler:           boundHeaders(config.HTTP),
+		Handler:           l.closeOnPanic(boundHeaders(config.HTTP)),
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    maxHeaderBytes,
 	}
 	return l
+}
+
+// closeOnPanic takes a handler's panic for damage, as gRPC's is by ending the process. Package http
+// would carry on, so a table of routes that had rotted would fail every later call.
+func (l *Listener) closeOnPanic(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				if cause != http.ErrAbortHandler {
+					l.stop(corrupt.MemoryError(fmt.Sprint("a call in JSON has panicked: ", cause)))
+				}
+				panic(cause) // package http logs it, and closes the connection
+			}
+		}()
+		next.ServeHTTP(w, r)
+	})
 }
 
 // boundHeaders makes MaxHeaderBytes exact. Package http allows a few kilobytes more.
@@ -236,8 +252,8 @@ func (l *Listener) Serve(listener net.Listener) error {
 		case err == nil:
 			entered := l.enter(conn)
 			running.Go(func() { l.route(entered, toGRPC, toHTTP) })
-		case context.Cause(l.life) == errForgotten:
-			return errForgotten
+		case errors.Is(context.Cause(l.life), corrupt.ErrMemory):
+			return context.Cause(l.life)
 		case l.life.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):

@@ -3,6 +3,7 @@ package listener
 import (
 	"errors"
 	"net"
+	"net/http"
 	"reflect"
 	"strings"
 	"testing"
@@ -79,5 +80,34 @@ func TestNoNameOfAMethodClosesASoundPort(t *testing.T) {
 		if got := call(name); got.Code() != codes.Unimplemented {
 			t.Errorf("%s: %v", name, got)
 		}
+	}
+}
+
+func TestPortClosesIfAJSONCallPanics(t *testing.T) {
+	listener, config := must(net.Listen("tcp", "127.0.0.1:0")), withEtcd(t, Config{Backend: newBackend(t)})
+	causes := map[string]any{"/abort": http.ErrAbortHandler, "/rotten": "index out of range"}
+	config.HTTP = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if cause := causes[r.URL.Path]; cause != nil {
+			panic(cause)
+		}
+	})
+	port, served := New(config), make(chan error, 1)
+	defer port.Close()
+	go func() { served <- port.Serve(listener) }()
+	for _, path := range []string{"/abort", "/sound", "/rotten"} {
+		response, err := new(http.Transport).RoundTrip(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+listener.Addr().String()+path, nil)))
+		if (err == nil) != (path == "/sound") {
+			t.Fatalf("%s gives %v", path, err)
+		} else if err == nil {
+			response.Body.Close()
+		}
+	}
+	select {
+	case err := <-served:
+		if !errors.Is(err, corrupt.ErrMemory) {
+			t.Error(err)
+		}
+	case <-time.After(timeout):
+		t.Error("the port stays open")
 	}
 }

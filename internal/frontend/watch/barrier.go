@@ -67,7 +67,7 @@ func (b *Broker) barrier(ctx context.Context, lock func(), then func(*v1.StatusR
 	epochBefore, indexBefore := b.epoch, b.index
 	b.mutex.Unlock()
 
-	response, err := b.read(ctx, func() (*v1.Request, error) {
+	response, _, err := b.read(ctx, func() (*v1.Request, error) {
 		return &v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}}, nil
 	})
 	if err != nil {

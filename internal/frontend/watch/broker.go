@@ -153,22 +153,22 @@ func (b *Broker) monitor() {
 
 // read retries a request until it gets a response, which may be ERROR_COMPACTED. Before each try,
 // compose makes the request afresh, or says why it is no longer needed.
-func (b *Broker) read(ctx context.Context, compose func() (*v1.Request, error)) (*v1.Response, error) {
+func (b *Broker) read(ctx context.Context, compose func() (*v1.Request, error)) (_ *v1.Response, intact func() bool, _ error) {
 	for {
 		request, err := compose()
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		switch response, err := backend.Ask(ctx, b.backend, request); {
+		switch response, intact, err := backend.AskChecked(ctx, b.backend, request); {
 		case err != nil || response.Error == v1.Error_ERROR_BUSY:
 			b.excused.Store(true)
 		case response.Error == v1.Error_ERROR_COMPACTED:
-			return response, nil
+			return response, intact, nil
 		default:
-			return response, response.Err()
+			return response, intact, response.Err()
 		}
 		if err := sleep(ctx, pollInterval); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 }

@@ -13,8 +13,11 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
+
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
 // A fixture has a broker, its backend and one stream, in simulated time.
@@ -146,6 +149,47 @@ func TestDamagedFeedIsAGap(t *testing.T) {
 		s.expectRevisions(revision, revision)
 		if s.historyReads == 0 {
 			s.Error("the damaged changes were used")
+		}
+	})
+}
+
+// The broker has checked the changes, and waits for its mutex.
+func TestChangesThatAreDamagedAfterTheirCheckEndTheStream(t *testing.T) {
+	for name, part := range map[string]func(*v1.KeyValue) []byte{"value": (*v1.KeyValue).GetValue, "key": (*v1.KeyValue).GetKey} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *fixture) {
+				s.watch(Spec{Key: keyA})
+				s.broker.decode = func(encoded []byte) (kv.Changes, error) {
+					changes, err := decodeChanges(encoded)
+					for _, event := range changes.Events {
+						part(event.Kv)[0] ^= 2
+					}
+					return changes, err
+				}
+				revision := s.put([]byte("open"), "a")
+				defer time.AfterFunc(time.Minute, s.stream.Close).Stop()
+				if responses, err := s.stream.Next(); !errors.Is(err, ErrDamaged) {
+					s.Fatal(responses, err)
+				}
+				s.stream.Close()
+				s.stream = s.broker.Open(s.Context())
+				s.watch(Spec{Key: keyA, StartRevision: revision})
+				s.expectRevisions(revision, revision)
+			})
+		})
+	}
+}
+
+func TestResponseCanBeCheckedAgain(t *testing.T) {
+	tell(t, func(s *fixture) {
+		history := &v1.HistoryRequest{StartRevision: s.put([]byte("open"), "a"), Epoch: s.epoch, MaxBytes: pageBytes}
+		response, intact, err := s.broker.read(s.Context(), func() (*v1.Request, error) {
+			return &v1.Request{Op: &v1.Request_History{History: history}}, nil
+		})
+		s.must(err)
+		before := intact()
+		if response.GetHistory().Events[0].Kv.Value[0] ^= 1; !before || intact() {
+			s.Error("the check does not see a damaged value")
 		}
 	})
 }
@@ -481,8 +525,9 @@ func BenchmarkPublish(b *testing.B) {
 	for i := 0; b.Loop(); i++ {
 		broker.moveTo(1, 0)
 		stream.debt = 0
-		changes, _ := decodeChanges(entries[i%len(entries)])
-		broker.publish(changes, 0)
+		encoded := entries[i%len(entries)]
+		changes, _ := decodeChanges(encoded)
+		broker.publish(changes, encoded, xxh3.Hash(encoded))
 		taken, _ := stream.take()
 		taken.responses()
 	}

@@ -35,10 +35,11 @@ type change struct {
 // changeOverhead is about what the decoded form of an event adds to its bytes.
 const changeOverhead = 400
 
+// newChange takes its checksums before it copies the event. The caller must then check what the event was decoded from.
 func newChange(event *v1.Event) *change {
-	detach(event)
 	c := &change{full: event, bare: &v1.Event{Type: event.Type, Kv: event.Kv}}
 	c.checksum, c.label, c.size = c.sum(), c.labelSum(), event.SizeVT()+changeOverhead
+	detach(event)
 	return c
 }
 
@@ -119,15 +120,16 @@ func (b *Broker) dispatch() {
 			b.unseen[dispatching].Store(0)
 			b.feedBytes.Add(-int64(len(encoded)))
 			// Changes that cannot be decoded are skipped, and read from history like any gap.
+			sum := xxh3.Hash(encoded)
 			if changes, err := b.decode(encoded); err == nil {
-				b.publish(changes, len(encoded))
+				b.publish(changes, encoded, sum)
 			}
 		}
 	}
 }
 
-// publish queues the events of whole, consecutive revisions.
-func (b *Broker) publish(changes kv.Changes, size int) {
+// publish queues the events of whole, consecutive revisions. They share the bytes of encoded, which had this sum before it was checked.
+func (b *Broker) publish(changes kv.Changes, encoded []byte, sum uint64) {
 	first, last := int64(changes.First), int64(changes.Last)
 	lookBehindRevisions(changes.Events)
 	b.mutex.Lock()
@@ -170,10 +172,13 @@ func (b *Broker) publish(changes kv.Changes, size int) {
 			b.sweep(last + 1)
 		}
 	}
-	if b.unswept += size; b.unswept > sweepBytes {
+	if b.unswept += len(encoded); b.unswept > sweepBytes {
 		b.sweep(last + 1)
 	}
-	if b.fed = true; b.verify() {
+	// Damage since the check may have got a fresh checksum, or have kept an event from its watchers.
+	if b.fed = true; xxh3.Hash(encoded) != sum {
+		b.startOver()
+	} else if b.verify() {
 		b.moveTo(b.epoch, last)
 	}
 }

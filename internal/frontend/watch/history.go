@@ -170,7 +170,7 @@ func (b *Broker) fetch(h *reader, r *reading) (*page, error) {
 	for step, size := int64(0), 0; ; {
 		b.unseen[h.goroutine].Store(0)
 		began := time.Now()
-		response, err := b.read(b.life, func() (*v1.Request, error) {
+		response, intact, err := b.read(b.life, func() (*v1.Request, error) {
 			if time.Since(began) > stalledAfter {
 				return nil, ErrStalled
 			}
@@ -190,6 +190,8 @@ func (b *Broker) fetch(h *reader, r *reading) (*page, error) {
 			}
 		}
 		switch {
+		case !intact(): // the check comes second, so that no damage gets a fresh checksum
+			return nil, ErrDamaged
 		case size > pageBytes && piece.GetNextStep() > step && h.goroutine != readingLarge:
 			if err := b.leaveLarge(r, p); err != nil {
 				return nil, err
