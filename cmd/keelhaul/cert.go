@@ -278,6 +278,8 @@ func (r *certRun) withdraw(latest *rights.Identity, renewed bool) (list *rights.
 		lines = list.All(latest, current)
 	case list.Revokes(latest):
 		err = fmt.Errorf("the latest certificate of %s in this directory has been revoked, so there is none to keep; make a new one first", r.wanted.Name)
+	case r.Seat(r.wanted.Name) < 0 && !list.HasRoomToSpare(latest.Name):
+		err = fmt.Errorf("the old certificate of %s stays good, since the list of revoked certificates keeps its last room for thefts; if it is stolen, revoke without --old and issue anew", r.wanted.Name)
 	}
 	if err == nil && r.Seat(r.wanted.Name) < 0 {
 		err = r.MarkUnsent(latest.Name)

@@ -35,12 +35,15 @@ func (l *chainLog) setAsideBefore(mark *markState, held *checkpoints, e *Entry) 
 		return
 	}
 	l.setAside(mark, items, anchor)
-	// A chain that was passed over may yet be the better history, unless the mark shows that the replica had left its lineage.
-	later := last.Lineage != l.tip().Lineage
-	passedOver, left := later || anchor != l.anchor, later && mark.Head.Lineage == last.Lineage
-	if len(l.chain) > 0 && passedOver && !left {
+	// The chain may yet be the better history: the other records may only have been fetched ahead.
+	if passedOver := last.Lineage != l.tip().Lineage || anchor != l.anchor; passedOver && len(l.chain) > 0 {
 		l.setAside(mark, l.chainAndBeyond(), l.anchor)
 	}
+}
+
+// hasOnlyOthers reports whether there are unlinked entries, and none is of a lineage.
+func (l *chainLog) hasOnlyOthers(lineage Lineage) bool {
+	return len(l.unlinked) > 0 && !slices.ContainsFunc(l.unlinked, func(it *item) bool { return it.Lineage == lineage })
 }
 
 // setAside has the next write set a history aside, unless that has no writes.
@@ -80,9 +83,9 @@ func (l *chainLog) ownHistory(mark *markState, held *checkpoints) (items []*item
 	if len(l.chain) > 0 && !l.mayBeLeftovers(mark, held, highestRanked(stored)) {
 		return l.chainAndBeyond(), l.anchor
 	}
-	// The mark's anchor moves to any chain that can be built. The mark may also be lost, or belong with other data than is on this disk.
+	// A chain on a checkpoint keeps it, since the mark's anchor is the chain's. Without a chain, the mark may be lost, or belong with other data.
 	anchor = mark.Anchor
-	if len(l.chain) > 0 || !l.follows(anchor) || anchor.Position == 0 {
+	if !l.follows(anchor) || anchor.Position == 0 {
 		anchor = highestRanked(stored).Base
 		// This replica may never have saved that base. A salvage cannot do without its own.
 		if l.leadsFromNothingTo(anchor) && !slices.ContainsFunc(stored, func(it *item) bool { return it.Reset.Salvaged }) {
@@ -95,11 +98,11 @@ func (l *chainLog) ownHistory(mark *markState, held *checkpoints) (items []*item
 // mayBeLeftovers reports whether the chain may be only what the disk still has from below a damaged
 // checkpoint. A disk keeps the group's first records for a while, and the empty state is always whole.
 func (l *chainLog) mayBeLeftovers(mark *markState, held *checkpoints, last *item) bool {
-	if mark.Anchor.Position > 0 && l.whole(mark) {
-		return false
+	later := last.Lineage != l.tip().Lineage
+	if l.anchor.Position > 0 {
+		return later && !l.whole(mark)
 	}
-	tip := l.tip()
-	return last.Lineage != tip.Lineage || last.Base.Position > tip.Position && (!held.reported || held.holdsPartOf(last.Base))
+	return later || last.Base.Position > l.tip().Position && (!held.reported || held.holdsPartOf(last.Base))
 }
 
 // leadsFromNothingTo reports whether complete records lead from the empty state to a checkpoint.

@@ -95,3 +95,15 @@ func TestBothHistoriesAreSetAsideBesideLeftoversOfTheSameEpoch(t *testing.T) {
 		}
 	}
 }
+
+// A second checkpoint could push the first out.
+func TestAChainOnACheckpointKeepsIt(t *testing.T) {
+	for _, epoch := range []uint64{1, 7} {
+		log := &chainLog{anchor: checkpointAt(3), chain: storedRecords(1, 3, 4, 5), unlinked: storedRecords(epoch, 20, 21, 22)}
+		var mark markState
+		mark.Head, mark.Anchor = storedRecords(1, 3, 9, 9)[0].Entry, log.anchor
+		if err := hasOwnHistory(log, &mark, slices.Concat(log.chain, log.unlinked), 3); err != nil {
+			t.Error(err)
+		}
+	}
+}

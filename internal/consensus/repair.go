@@ -27,9 +27,9 @@ func (n *Node) onRecovered(found *Recovered) {
 // learn adds an entry, from any replica, if the entry ranks above the tip. An entry that follows a
 // reset which may have lost writes is ignored until this replica knows what its own disk holds. The
 // disk may have history that the reset lacked, which must then force another reset or be saved for
-// export.
+// export. The mark alone does not tell, since it may belong with other data.
 func (n *Node) learn(e *Entry) {
-	informed := n.checkpoints.reported || e.Lineage == n.mark.Head.Lineage
+	informed := n.checkpoints.reported || e.Lineage == n.mark.Head.Lineage && !n.log.hasOnlyOthers(e.Lineage)
 	if informed && e.Point().Above(n.log.tip().Point()) && !n.overtaken(e) {
 		n.addEntry(e)
 	}

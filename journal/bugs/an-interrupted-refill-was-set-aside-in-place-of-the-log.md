@@ -7,9 +7,11 @@ lossy epoch then lost those writes. `keelhaul export` had 297 of the 300 keys, a
 
 **Cause.** That fix took the chain for leftovers whenever the disk had records of a later lineage. But these had only been fetched ahead, and their checkpoint only in part. The chain was the replica's true history.
 
-**Fix.** A whole log whose mark names a checkpoint is never leftovers. One that follows the empty state may be, since the mark may be old, or may have been lost and made again. The disk cannot tell which,
-so the replica sets both aside.
+**Fix.** A chain that follows a checkpoint is always set aside on that checkpoint. One that follows the empty state may be leftovers, and the disk cannot tell, so the replica sets both histories aside.
+A first version believed the mark. An independent tester of it still lost the log if that had a damaged record, or lay beside the new epoch's mark because its volume was mounted late.
+Such a mark also let an entry in before the chain was built. Now the log must have that entry's lineage too, or be empty.
+A second version set both aside in an old group too. That tester showed that the half-fetched checkpoint then pushed the true one out, if the state was over 256 MiB.
 
-**Test.** `TestAnInterruptedRefillCostsNoHistory` in `internal/lab/sim`.
+**Test.** `TestAnInterruptedRefillCostsNoHistory` in `internal/lab/sim`, and `TestAChainOnACheckpointKeepsIt`. Only the tester's script, on real processes, shows the entry that came before the chain.
 
 **Cost.** A replica of a young group may list a second, small history, so `export` needs `--history`.

@@ -14,4 +14,4 @@ A replica that is refilling at that moment may still set aside the few old entri
 **Test.** `TestOwnHistoryIsNotTheLeftoversOfAnEarlierEpoch` and `TestOwnHistoryIsTheChainBesideTheMarkOfAnotherEpoch`.
 
 **Later.** The second version [caused a loss of its own](an-interrupted-refill-was-set-aside-in-place-of-the-log.md), and that tester found
-[two older cases](a-young-groups-history-was-set-aside-on-the-wrong-checkpoint.md). All three are mended.
+[two older cases](a-young-groups-history-was-set-aside-on-the-wrong-checkpoint.md). All three are mended, and the leftovers are now set aside as well.

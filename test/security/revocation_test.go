@@ -6,8 +6,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -367,4 +369,38 @@ func TestRenewalRevokesNothing(t *testing.T) {
 	meter := g.issue("meter", "--write", "m/")
 	keelhaul("cert", "--dir", other, "renew", "meter")
 	eventually(t, func(ctx context.Context) error { return errorOf(meter.own.Put(ctx, "m/x", nil)) })
+}
+
+// renewMany fills the list as that many clients with UUIDs for names would, had each been through "revoke --old".
+func (g *group) renewMany(count int) error {
+	lines := map[string]uint64{}
+	for i := range count {
+		maps.Copy(lines, rights.AllBut(&rights.Identity{Name: fmt.Sprintf("%036d", i), Generation: 1 << 40}))
+	}
+	return errorOf(must(config.OpenAuthority(g.Dir())).Revoke(lines))
+}
+
+func TestRenewalsLeaveRoomToRevokeAThief(t *testing.T) {
+	g := startGroup(t, 1, true)
+	thief := g.issue("thief", "--write", "m/")
+	for _, name := range []string{"early", "late"} {
+		g.cert("issue", name, "--write", "m/")
+		g.cert("renew", name)
+	}
+	g.revokeIn(g.Dir(), "early", "--old")
+	if err := g.renewMany(17_500); err != nil {
+		t.Fatal(err)
+	}
+	if output, err := keelhaul("cert", "--dir", g.Dir(), "revoke", "late", "--old"); err == nil || !strings.Contains(output, "room for thefts") {
+		t.Error("a renewal takes the last room: ", output)
+	}
+	g.cert("renew", "late") // the refusal has left no mark
+	g.cert("renew", "early")
+	g.revokeIn(g.Dir(), "early", "--old")
+	g.revokeIn(g.Dir(), "thief")
+	g.shutOut(thief, 0)
+}
+
+func TestKnownBugTheListOfRevocationsCannotHoldAFleetWithLongNames(t *testing.T) {
+	knownbug.Shows(t, startGroup(t, 1, true).renewMany(20_000))
 }

@@ -44,7 +44,7 @@ func mirror(name string, generation uint64) uint64 {
 
 // sparedLine names the line that says which generation was spared when a name's era ended. It holds
 // that generation's mirror, so that a higher number withdraws more, as on every line, and lists merge alike.
-// It is a hash so that 20,000 long names still fit in a list.
+// It is a hash so that it does not grow with the name.
 func sparedLine(name string) string {
 	return string(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), xxh3.HashString(name)))
 }
@@ -102,4 +102,9 @@ func (r *Revocations) All(latest *Identity, current bool) map[string]uint64 {
 // AllBut returns the lines that withdraw every certificate of a name but one.
 func AllBut(spared *Identity) map[string]uint64 {
 	return map[string]uint64{spared.Name: spared.Generation, sparedLine(spared.Name): mirror(spared.Name, spared.Generation)}
+}
+
+// HasRoomToSpare reports whether a name's lines from [AllBut] would leave room to revoke what is stolen. No line is ever removed.
+func (r *Revocations) HasRoomToSpare(name string) bool {
+	return r.Below[sparedLine(name)] != 0 || len(r.Signed) < MaxRevocationBytes-theftBytes
 }

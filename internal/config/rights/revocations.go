@@ -31,6 +31,8 @@ type Revocations struct {
 const (
 	// MaxRevocationBytes is within what one write may hold.
 	MaxRevocationBytes = 1 << 20
+	// theftBytes of that are kept from renewals, which any number of clients may go through.
+	theftBytes = 32 << 10
 	// maxParts bounds the signatures in a merged list.
 	maxParts = 64
 )

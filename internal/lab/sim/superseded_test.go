@@ -788,19 +788,27 @@ func TestACheckpointOfTheGroupsOwnHistoryIsNotSetAside(t *testing.T) {
 	})
 }
 
-// The first lossy epoch keeps all that the late replica has. That stores records of it, and has no room for their checkpoint.
+// A replica stores records that it has fetched ahead, and has no room for their checkpoint. Then a lossy epoch opens without it.
 func TestAnInterruptedRefillCostsNoHistory(t *testing.T) {
-	variants(t, Options{Replicas: 5}, map[string]func(*stage) []*operation{
-		"its log follows the empty state": func(g *stage) []*operation { return []*operation{g.Put("breaker/1"), g.Put("breaker/2")} },
-		"its log follows a checkpoint":    func(g *stage) []*operation { return append(g.Fill(), g.Put("breaker/1")) },
-	}, func(g *stage, write func(*stage) []*operation) {
+	type story struct{ hasCheckpoint, intoAnEpoch, mountedLate bool }
+	variants(t, Options{Replicas: 5}, map[string]story{
+		"its log follows the empty state": {false, true, false},
+		"its log follows a checkpoint":    {true, true, false},
+		"its volume is mounted late":      {false, true, true},
+		"the same, with a checkpoint":     {true, true, true},
+		"the same, within one epoch":      {true, false, true},
+	}, func(g *stage, s story) {
 		cast := g.Cast()
-		puts, late := write(g), cast[4]
+		puts, late := []*operation{g.Put("breaker/1")}, cast[4]
+		if s.hasCheckpoint {
+			puts = append(g.Fill(), g.Put("breaker/1"))
+		}
 		g.ConvergesWithin(time.Second)
 		g.Run(time.Second)
 		g.AllowResets()
-		g.CutOff(late)
-		g.Wipe(cast[:3]...)
+		if g.CutOff(late); s.intoAnEpoch {
+			g.Wipe(cast[:3]...) // that epoch keeps all that the late replica has
+		}
 		g.ConvergesWithin(bound)
 		g.Churn()
 		g.Put("fetched ahead")
@@ -813,11 +821,26 @@ func TestAnInterruptedRefillCostsNoHistory(t *testing.T) {
 		g.ConvergesWithin(bound)
 		late.cutPower()
 		late.checkpoints.SetCapacity(0)
-		late.start()
+		volume := late.clone()
+		if s.mountedLate {
+			g.Swap(late, emptyDisks())
+			g.Heal()
+			g.ConvergesWithin(bound)
+			volume.marks = late.marks.Clone()
+		}
+		g.Swap(late, volume)
 		g.Run(time.Second)
 		g.Heal()
 		g.ConvergesWithin(bound)
 		g.Churn()
-		g.Exports([]*node{late}, puts...)
+		if !s.mountedLate {
+			g.Exports([]*node{late}, puts...)
+		}
+		// Beside another mark the replica cannot tell that the last records were only fetched ahead, and calls its history damaged.
+		all := g.Histories(late)
+		g.Demand(slices.ContainsFunc(all, func(h replica.History) bool {
+			values, _ := g.Backup(late, h)
+			return !slices.ContainsFunc(puts, func(put *operation) bool { return values[put.key] != put.value })
+		}), "none of %v's histories %v has all the writes", late, all)
 	})
 }
