@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/big"
 	"reflect"
 	"strings"
@@ -20,9 +21,9 @@ import (
 )
 
 // Libraries keep tables in writable memory: protobuf one for each type of message, base64 its
-// alphabet, and the curve the multiples of its generator. One flipped bit there would spoil every
-// later request of some kind, or make a good signature fail. So the worker puts the same questions
-// to them again and again, and ends if an answer changes.
+// alphabet, crc32 its remainders, and the curve the multiples of its generator. One flipped bit there
+// would spoil every later request of some kind, or make a good signature fail. So the worker puts the
+// same questions to them again and again, and ends if an answer changes.
 const tablesInterval = time.Second
 
 // watchTables returns when ctx ends, or the tables are damaged.
@@ -63,7 +64,23 @@ func answers(samples []proto.Message) (checksum.Hash, error) {
 			note(key.PublicKey().Bytes(), nil)
 		}
 	}
+	note(crcSums(), nil)
 	return checksum.Of(all), errors.Join(errs...)
+}
+
+// crcSums uses all the tables of package crc32. The length of a piece says which: on amd64 it joins
+// three runs of 168 or of 1,344 bytes by a table each, and sums a short piece by a third.
+func crcSums() []byte {
+	castagnoli, noise := crc32.MakeTable(crc32.Castagnoli), make([]byte, 4096)
+	for i := range noise {
+		noise[i] = byte(i)
+	}
+	var long, short uint32
+	for i := range 2048 {
+		long = crc32.Update(crc32.Update(long, castagnoli, noise[:3*1344]), castagnoli, noise[:3*168])
+		short = crc32.Update(short, crc32.IEEETable, noise[i:i+63])
+	}
+	return fmt.Append(nil, long, short)
 }
 
 // curveScalars together use all of Go's table, which has a row for each six bits of a scalar.
