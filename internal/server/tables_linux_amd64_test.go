@@ -18,15 +18,16 @@ func TestFlippedBitInATableOfCRCsChangesAnAnswer(t *testing.T) {
 	sound, err := answers(nil)
 	must(t, err)
 	for _, run := range []int{168, 1344} {
-		var beginning []byte
-		for i := range uint32(16) {
-			beginning = binary.LittleEndian.AppendUint32(beginning, ^crc32.Update(^i, castagnoli, make([]byte, run)))
-		}
-		// An object of this size has a page to itself.
+		// The table fills a page. The test's own copies begin at odd addresses, so that they are not taken for it.
 		const pageSize, reach = 4096, 32 << 20
-		table, page, near := int64(0), make([]byte, pageSize), int64(uintptr(unsafe.Pointer(castagnoli)))&^(pageSize-1)
+		buffer, zeros := make([]byte, 1+2*pageSize), make([]byte, run)
+		page, wanted := buffer[1:1+pageSize], buffer[1+pageSize:]
+		for i := range uint32(pageSize / 4) {
+			binary.LittleEndian.PutUint32(wanted[4*i:], ^crc32.Update(^(i%256<<(i/256*8)), castagnoli, zeros))
+		}
+		table, near := int64(0), int64(uintptr(unsafe.Pointer(castagnoli)))&^(pageSize-1)
 		for at := near - reach; at < near+reach && table == 0; at += pageSize {
-			if _, err := memory.ReadAt(page, at); err == nil && bytes.HasPrefix(page, beginning) && !bytes.Equal(page[1024:2048], make([]byte, 1024)) {
+			if _, err := memory.ReadAt(page, at); err == nil && bytes.Equal(page, wanted) {
 				table = at
 			}
 		}
