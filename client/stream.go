@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/grpccodec"
@@ -42,11 +43,7 @@ func (c *Client) run(connection *connection) error {
 		_, err := stream.Recv()
 		return err
 	}
-	group := strings.Join(headers["keelhaul-group"], "")
-	if strings.Join(headers["keelhaul-check"], "") != pb.GroupCheck(group) {
-		return errors.New("the group's name was damaged on its way, or the replica is of an earlier version")
-	}
-	if err := c.checkGroup(connection.replica, group); err != nil {
+	if err := c.checkHeaders(connection.replica, headers); err != nil {
 		return err
 	}
 	close(connection.open)
@@ -204,4 +201,13 @@ func (c *Client) dialOptions(connection *connection) []grpc.DialOption {
 		options = append(options, grpc.WithContextDialer(c.config.Dial))
 	}
 	return options
+}
+
+// checkHeaders checks the group that a stream's headers name.
+func (c *Client) checkHeaders(from *replica, headers metadata.MD) error {
+	group := strings.Join(headers["keelhaul-group"], "")
+	if strings.Join(headers["keelhaul-check"], "") != pb.GroupCheck(group) {
+		return errors.New("the group's name was damaged on its way, or the replica is of an earlier version")
+	}
+	return c.checkGroup(from, group)
 }

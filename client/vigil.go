@@ -54,7 +54,12 @@ func (v *vigil) stop(gotAnywhere bool) {
 // blame, so the next gets the longest wait. Only that one does: the group may have been down instead,
 // and a minority that stays silent must not cost that wait for each of its replicas.
 func (v *vigil) silence() time.Duration {
-	if majority := len(v.client.config.Endpoints)/2 + 1; v.passed > 0 && v.passed%majority == 0 {
+	endpoints := len(v.client.config.Endpoints)
+	every := endpoints/2 + 1
+	if v.passed > endpoints*every {
+		every = 11 // a prime above any group's size, or the turn could always fall on the same replicas
+	}
+	if v.passed > 0 && v.passed%every == 0 {
 		return watchSilence << 2
 	}
 	return watchSilence << min(v.stalls, 2)

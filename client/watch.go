@@ -133,6 +133,15 @@ func (w *watch) follow(ctx context.Context) error {
 		StartRevision: int64(w.after.Index + 1), Epoch: w.after.Epoch,
 	}}})
 	stream, err := pb.NewKeelhaulClient(channel).Watch(streamCtx, &pb.Call{Wrapped: request})
+	if err == nil {
+		// This may be another socket than the one that was checked. An earlier replica names no group here.
+		if headers, _ := stream.Header(); headers["keelhaul-check"] != nil {
+			if err := w.client.checkHeaders(connection.replica, headers); err != nil {
+				w.client.broke(connection, err)
+				return errResume
+			}
+		}
+	}
 	replies := watchReplies{stream: stream, request: request}
 	for err == nil {
 		var response *pb.Response

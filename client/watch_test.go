@@ -151,6 +151,53 @@ func TestAWatchEndsOnceMostEndpointsAreOfAnotherGroup(t *testing.T) {
 	})
 }
 
+// The client's first socket is full, and its address now leads to another group.
+func TestAWatchOnASecondSocketTakesNothingFromAnotherGroup(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, ours *nativetest.Group) {
+		theirs := nativetest.StartInMemory(1)
+		t.Cleanup(theirs.Close)
+		var moved atomic.Bool
+		c := connect(t, ours, func(config *Config) {
+			config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+				if moved.Load() {
+					return theirs.Dial(ctx, address)
+				}
+				return ours.Dial(ctx, address)
+			}
+		})
+		before := do(t, c, Get("k")).Stamp
+		do(t, connect(t, theirs), Put("k", []byte("theirs")))
+		c.mutex.Lock()
+		c.replicas.order[0].connection.channels[0].streams += channelStreams
+		c.unlock()
+		moved.Store(true)
+		changes, ended := follow(t.Context(), c, Key("k"), before)
+		if time.Sleep(time.Minute); len(changes) > 0 {
+			t.Fatal("the watch delivered ", <-changes)
+		}
+		if err := await(t, ended); err != ErrOtherGroup {
+			t.Fatal(err)
+		}
+	})
+}
+
+// The client goes round those of its endpoints that do not refuse at once. Any one of them may be the only one that works, slowly.
+func TestEveryEndpointGetsAWatchsLongestWaitInTheEnd(t *testing.T) {
+	for endpoints := 1; endpoints <= 9; endpoints++ {
+		for round := 1; round <= endpoints; round++ {
+			v, favoured := vigil{client: &Client{config: Config{Endpoints: make([]string, endpoints)}}}, map[int]bool{}
+			for v.passed = range 200 {
+				if v.silence() > watchSilence {
+					favoured[v.passed%round] = true
+				}
+			}
+			if len(favoured) < round {
+				t.Errorf("of %d endpoints %d are tried, and only %d ever get it", endpoints, round, len(favoured))
+			}
+		}
+	}
+}
+
 func TestAQuietWatchKeepsItsConnection(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
 		ctx, cancel := context.WithTimeout(t.Context(), watchSilence+time.Second)

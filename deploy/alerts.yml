@@ -38,6 +38,7 @@ groups:
         expr: >-
           max by (job) (keelhaul_epoch) > (max by (job) (max_over_time(keelhaul_epoch[6h] offset 30m)) > 0)
           or max by (job) (keelhaul_epoch) > min_over_time(job:keelhaul_epoch:known[30m])
+            and max by (job) (keelhaul_epoch) > min_over_time((max by (job) (keelhaul_epoch) > 0)[30m:15s])
           or job:keelhaul_epoch:served < last_over_time(job:keelhaul_epoch:served[6h] offset 30m)
           or job:keelhaul_epoch:served < max_over_time(job:keelhaul_epoch:served[30m])
         labels: { severity: page }

@@ -78,6 +78,17 @@ tests:
           - { labels: '{job="keelhaul-never-serves"}', value: 1 }
           - { labels: '{job="keelhaul-had-fallen"}', value: 1 }
 
+  - name: a replica that is cut off with a higher epoch does not keep the page up
+    interval: 1m
+    input_series:
+      - { series: 'keelhaul_epoch{job="keelhaul", instance="r1"}', values: 1899000000x39 1799000000x80 }
+      - { series: 'keelhaul_serving{job="keelhaul", instance="r1"}', values: 1x120 }
+      - { series: 'keelhaul_epoch{job="keelhaul", instance="r3"}', values: 1899000000x120 }
+      - { series: 'keelhaul_serving{job="keelhaul", instance="r3"}', values: 1x39 0x80 }
+    promql_expr_test:
+      - { eval_time: 45m, expr: 'count(ALERTS{alertname="KeelhaulNewEpoch"})', exp_samples: [{ labels: '{}', value: 1 }] }
+      - { eval_time: 100m, expr: 'count(ALERTS{alertname="KeelhaulNewEpoch"})', exp_samples: [] }
+
   - name: a renewal that is half copied raises no alert, but a file that stays damaged does
     interval: 1m
     input_series:

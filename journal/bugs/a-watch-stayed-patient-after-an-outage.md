@@ -10,7 +10,8 @@ looks the same, and a minority that stayed silent afterwards could cost 48 s.
 
 **Fix.** Only the one replica after each majority of silent ones gets 12 s, and the others 3 s. So four in a row cost at most 21 s, and the pauses between connections at most
 6 more. In the same two cases the last of 40 watchers took 13 and 14 s.
+An independent tester of that had a slow replica and a silent one, and the 12 s always fell on the silent one, so the watch never opened. After many rounds it now falls on every eleventh.
 
-**Test.** `TestAWatchAlonePassesASilentMinorityAfterAnOutage`, in `client`. `TestAWatchOpensOverALinkThatIsSilentForLongerThanItsFirstPatience` holds the other side.
+**Test.** `TestAWatchAlonePassesASilentMinorityAfterAnOutage`, in `client`. `TestAWatchOpensOverALinkThatIsSilentForLongerThanItsFirstPatience` and `TestEveryEndpointGetsAWatchsLongestWaitInTheEnd` hold the other side.
 
 **Cost.** On a link so slow that no byte arrives for 3 s, each replica that is really down can cost a watch of nine 12 s more than before.

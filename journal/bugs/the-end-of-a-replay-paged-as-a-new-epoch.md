@@ -8,6 +8,6 @@ one that had missed the last epoch started first, and reported epoch 1 until the
 **Cause.** The rule compared the epoch with the lowest of the last half hour, and counted replicas that were not serving.
 
 **Fix.** It compares with the epoch that was last served. If none has been seen to serve for six hours it goes by all replicas, as before, since a false page is better than a missed one.
-For the same reason an epoch that opens and never serves pages for up to six hours.
+The highest epoch must also have risen within the half hour. Without that, as an independent tester of the fix showed, a replica that was cut off after the epoch had fallen paged without end.
 
-**Test.** The case of the end of a replay, in `deploy/alerts_test.yml`.
+**Test.** The cases of the end of a replay and of a replica that is cut off, in `deploy/alerts_test.yml`.

@@ -16,6 +16,9 @@ import (
 const heartbeat = time.Second
 
 func (s *Service) Watch(call *pb.Call, wire pb.Keelhaul_WatchServer) error {
+	if err := wire.SetHeader(s.groupHeaders()); err != nil {
+		return err
+	}
 	out := &watchWire{call: call, wire: wire, backend: s.backend, turn: make(chan struct{}, 1)}
 	wanted, code := historyRequest(call.Wrapped)
 	if code != pb.Error_ERROR_NONE {

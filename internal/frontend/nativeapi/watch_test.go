@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
@@ -22,6 +24,8 @@ type viewer struct {
 }
 
 func (v *viewer) Context() context.Context { return v.ctx }
+
+func (v *viewer) SetHeader(metadata.MD) error { return nil }
 
 func (v *viewer) Send(reply *pb.Reply) error {
 	if response, err := pb.UnwrapResponse(reply.Wrapped, v.call.Wrapped); err == nil {
