@@ -87,6 +87,25 @@ func TestKnownBugTheStartOfAnOutageCountsAgainstALease(t *testing.T) {
 	knownbug.Shows(t, wrong)
 }
 
+// Any entry that is applied starts the timers again, even one that is replayed, or has no requests.
+func TestKnownBugAnOutageInWhichEntriesAreAppliedCountsAgainstALease(t *testing.T) {
+	g := newGroup(t, 3)
+	var waiting []Batch
+	for range 10 * time.Second / tick {
+		waiting = append(waiting, g.tick()...)
+		for _, r := range g {
+			r.Claim()
+		}
+		g.apply()
+	}
+	g.apply(append(waiting, batchOf(&pb.LeaseRenewRequest{Id: 7}))...)
+	var wrong error
+	if g[0].totals().Leases == 0 {
+		wrong = errors.New("a lease ended while no renewal could be ordered")
+	}
+	knownbug.Shows(t, wrong)
+}
+
 func TestAReplicaThatWasCutOffCatchesUpWithALease(t *testing.T) {
 	g := newGroup(t, 3)
 	g.run(4 * time.Second)

@@ -182,3 +182,20 @@ func TestKnownBugAWriteThatTurnsOnALostValueCostsLaterWritesToOtherKeys(t *testi
 	}
 	knownbug.Shows(t, wrong)
 }
+
+func TestKnownBugTheEntryThatSalvagesAStateIsUnbounded(t *testing.T) {
+	work := func(keys int) int64 {
+		whole, chunks := newRig(t, Limits{}), 0
+		for i := range keys {
+			whole.must(put(fmt.Sprint("key", i), "1"))
+		}
+		r := whole.reload(func() bool { chunks++; return chunks == 2 })
+		r.Reset(Reset{Epoch: 5, Index: 100_000, Horizon: horizon})
+		return r.store.Work()
+	}
+	var wrong error
+	if small, large := work(300), work(3000); large > 5*small {
+		wrong = fmt.Errorf("one entry does %d units of work for 300 keys, and %d for 3,000", small, large)
+	}
+	knownbug.Shows(t, wrong)
+}

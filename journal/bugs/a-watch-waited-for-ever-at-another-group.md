@@ -11,4 +11,4 @@ With nine endpoints that took up to 11 s.
 
 With TLS this holds only if the two sides accept each other's certificates. A replica that fails the handshake has proved nothing, so a watch waits for it as for one that is down.
 
-**Test.** `TestAWatchEndsOnceMostEndpointsAreOfAnotherGroup`, in `client`.
+**Test.** `TestAWatchEndsOnceMostEndpointsAreOfAnotherGroup`, in `client`. `TestKnownBugAWatchWaitsForEverAtAGroupOfAnotherAuthority` shows what is left.

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
+)
+
+// A bare mount point holds the same bytes as a disk that was wiped.
+func TestKnownBugAMajorityThatStartsBeforeItsVolumesAreMountedOpensAnEpoch(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Put("feeder/7")
+		g.AllowResets()
+		late, volumes := g.nodes[:2], []disks{g.nodes[0].clone(), g.nodes[1].clone()}
+		g.Wipe(late...)
+		g.ConvergesWithin(bound)
+		for i, n := range late {
+			n.cutPower()
+			g.Swap(n, volumes[i])
+		}
+		g.ConvergesWithin(bound)
+		g.Should(g.resets() == 0, "an epoch has opened, though nothing was corrupted")
+	})
+}
+
+// Limit 6: the epoch goes on from one replica's memory.
+func TestKnownBugMemoryThatIsWrongAfterEachReplayOnAMajorityCostsAWrite(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		puts := g.Fill()
+		g.AllowResets()
+		sealed := g.leader().view().Applied.Position
+		g.onMail = func(n *node, mail any) {
+			if apply, ok := mail.(protocol.Apply); ok && apply.Epoch == 1 && apply.Position > sealed && g.resets() == 0 {
+				// As in TestSplitBeyondTheLastSealEndsInAResetFromMemory.
+				n.run(replica.StateMachine)
+				n.mailboxes[replica.Consensus] = slices.DeleteFunc(n.mailboxes[replica.Consensus], func(mail any) bool {
+					_, is := mail.(protocol.Progress)
+					return is
+				})
+				n.forgeState(func(s *merkle.Store) { s.Delete([]byte("k" + puts[n.seat].key)) })
+			}
+		}
+		g.put(g.leader(), "breaker/7")
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.ResetOnce()
+		lost := slices.ContainsFunc(puts[:3], func(put *operation) bool { return !g.Has(put) })
+		g.Should(!lost, "a write is lost, though no disk was damaged")
+	})
+}
+
+// The two cannot tell whose state is the wrong one.
+func TestKnownBugABareMajorityWaitsForMemoryThatIsWrongAfterEachReplay(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		puts, cast := g.Fill(), g.Cast()
+		g.CutOff(cast[2])
+		g.onMail = func(n *node, mail any) {
+			if _, ok := mail.(protocol.Apply); ok && n == cast[1] {
+				n.forgeState(func(s *merkle.Store) { s.Delete([]byte("k" + puts[0].key)) })
+			}
+		}
+		g.checker.hurt = seatsOf(cast[1])
+		g.Should(g.CommitsWithin(bound, cast[0]), "two of three are up and connected, and commit nothing within %v", bound)
+		g.onMail = nil
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+	})
+}
+
+// Every replica loads its checkpoint and replays. Slow entries stand in for a large state.
+func TestKnownBugSplitDigestsStallWrites(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		puts, cast := append(g.Fill(), g.PutMany(20)...), g.Cast()
+		g.ForgeState(cast, func(i int, s *merkle.Store) { s.Delete([]byte("k" + puts[i].key)) })
+		for _, n := range cast {
+			n.toil.apply = 600 * time.Millisecond
+		}
+		var wrong error
+		if !g.CommitsWithin(2*time.Second, cast[0]) {
+			wrong = errors.New("nothing is confirmed for 2 s")
+		}
+		g.Demand(g.checker.notices[protocol.NoticeSplit] > 0, "nobody saw a split")
+		knownbug.MayShow(g.t, wrong)
+		for _, n := range cast {
+			n.toil.apply = 0
+		}
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+	})
+}
+
+// The links are rougher than real ones: heartbeats wait in the same queue as the puts.
+func TestKnownBugLargePutsOnThinLinksCostElections(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.ThinLinks(120 * time.Millisecond) // 1.5 MB at 100 Mbit/s
+		through, puts := g.Cast()[1], make([]*operation, 32)
+		for end := g.now + 10*time.Second; g.now < end && g.failure == nil; g.Run(protocol.TickInterval) {
+			if i := slices.IndexFunc(puts, func(o *operation) bool { return o == nil || o.ended > 0 }); i >= 0 {
+				puts[i] = g.put(through, keyName(i%keys))
+			}
+		}
+		var wrong error
+		if changes := g.checker.notices[protocol.NoticeElected] - g.elections; changes > 0 {
+			wrong = fmt.Errorf("nothing has failed, and the leader has changed %d times", changes)
+		}
+		knownbug.MayShow(g.t, wrong)
+		g.Heal()
+	})
+}
