@@ -10,4 +10,5 @@
 
 **Test.** `TestPatroniGetsNoAnswerFromAReplicaThatIsCutOff`.
 
-**Cost.** Patroni's log shows a broken connection, and not the reason.
+**Cost.** Patroni's log shows a broken connection, and not the reason. If the whole group is out, Patroni gives up 1 to 2 s before its `retry_timeout` of 10 s.
+An independent tester of the fix saw outages of 9 to 10 s demote 6 of 34 primaries, against none before. Outages of up to 7.8 s demoted none.
