@@ -14,4 +14,5 @@ A second version set both aside in an old group too. That tester showed that the
 
 **Test.** `TestAnInterruptedRefillCostsNoHistory` in `internal/lab/sim`, and `TestAChainOnACheckpointKeepsIt`. Only the tester's script, on real processes, shows the entry that came before the chain.
 
-**Cost.** A replica of a young group may list a second, small history, so `export` needs `--history`.
+**Cost.** A replica may list two histories for one loss, so `export` needs `--history`. Both count against the limit of four and of 256 MiB, so an earlier one may be pushed out sooner.
+The tester compared 95 combinations of faults on copies of the same disks, and none exported less than before.

@@ -12,7 +12,7 @@ One that alone was cut off takes the missed time from the ages that the majority
 
 **Test.** `TestAnOutageDoesNotCountAgainstALease`.
 
-**Cost.** After an outage of over 1.5 s, a dead client's lease and locks end later by the rest of that outage. Time still counts while entries without writes are ordered, as when the log is full or elections repeat.
+**Cost.** After an outage of over 1.5 s, a dead client's lease and locks end later by the rest of that outage. Time can still count while entries without writes are ordered, as when elections repeat. A full log counted for only a few seconds when we simulated one.
 
 **Still open.** The first 1.5 s count: `TestKnownBugTheStartOfAnOutageCountsAgainstALease`. A holder that renews after a third of the TTL has less than that left only of a lease of 2 s, but may also need time to connect again.
 We went through giving the time back, on paper. The votes to end such a lease are cast before the outage is recognized, and can still be ordered. And a group that applied an entry only every 1.5 s would end no lease at all.
