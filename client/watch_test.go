@@ -14,6 +14,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 )
 
@@ -196,6 +197,15 @@ func TestEveryEndpointGetsAWatchsLongestWaitInTheEnd(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownBugAfterALongOutageAWatchSeldomWaitsForItsOneSlowEndpoint(t *testing.T) {
+	v := vigil{client: &Client{config: Config{Endpoints: make([]string, 1)}}, passed: 12}
+	var wrong error
+	if wait := v.silence(); wait == watchSilence {
+		wrong = fmt.Errorf("after %d silent tries it still waits only %v", v.passed, wait)
+	}
+	knownbug.Shows(t, wrong)
 }
 
 func TestAQuietWatchKeepsItsConnection(t *testing.T) {

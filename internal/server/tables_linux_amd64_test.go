@@ -7,10 +7,15 @@ import (
 	"os"
 	"testing"
 	"unsafe"
+
+	"golang.org/x/sys/cpu"
 )
 
 // The table is not exported, so the test looks for it on the heap, near one that was made with it.
 func TestFlippedBitInATableOfCRCsChangesAnAnswer(t *testing.T) {
+	if !cpu.X86.HasSSE42 {
+		t.Skip("package crc32 makes these tables only with SSE 4.2")
+	}
 	memory, err := os.OpenFile("/proc/self/mem", os.O_RDWR, 0)
 	must(t, err)
 	defer memory.Close()
