@@ -256,9 +256,14 @@ func (g *Group) bootsPreventElection() bool {
 }
 
 // anyReturned reports whether some replica's machine has booted, and it has not been admitted since.
+// The candidate of a reset admits itself before it sends its entry, so for that replica it goes by the mark on disk.
 func (g *Group) anyReturned() bool {
 	for _, n := range g.nodes {
-		if n.up() && find[protocol.Mark](n.replica).Returned {
+		if !n.up() {
+			continue
+		}
+		mark := find[protocol.Mark](n.replica)
+		if _, resets := g.checker.unsealed[mark.Head.Epoch]; mark.Returned || resets && g.checker.marks[n.seat].Returned {
 			return true
 		}
 	}

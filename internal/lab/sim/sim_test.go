@@ -86,6 +86,15 @@ func TestSeedWhoseReplicaStallsAndThenDies(t *testing.T) {
 	}
 }
 
+// In this seed two voters of five wait for a wiped replica. The only replica that has returned from a
+// boot is the one that opens the epoch, and the checker must count that boot all the same.
+func TestSeedWhoseOnlyReturnedReplicaOpensTheEpoch(t *testing.T) {
+	t.Parallel()
+	if result := RunSeed(3529611046006, 5, nil); result.Err != nil {
+		t.Error(result.Reason())
+	}
+}
+
 func TestDoctoredHistoriesFail(t *testing.T) {
 	const putA, putB, getB, putC, getLater = 0, 1, 2, 3, 4
 	honest := func() (history []*operation) {
