@@ -17,5 +17,5 @@ An independent tester of that had a slow replica and a silent one, and the 12 s 
 **Cost.** On a link so slow that no byte arrives for 3 s, each replica that is really down can cost a watch of nine 12 s more than before.
 
 **Still open.** The fix made such links worse after a long outage, since only every eleventh try then waits long enough. An independent tester of it saw a watch with one slow endpoint go on after 49 to 63 s, against 12 to 23 before,
-and one with a slow and a silent endpoint after up to 237 s. We kept the fix, since the old delay hit ordinary links. A smaller prime for a shorter list should help, and has not been tried.
-`TestKnownBugAfterALongOutageAWatchSeldomWaitsForItsOneSlowEndpoint` shows the rule.
+and one with a slow and a silent endpoint after up to 237 s. We kept the fix, since the old delay hit ordinary links. [Short lists](a-watch-with-one-slow-endpoint-was-late-after-an-outage.md) have since been helped.
+`TestKnownBugAfterALongOutageAWatchSeldomWaitsForASlowEndpoint` shows the rule for a list of nine.
