@@ -14,5 +14,4 @@ Nothing changes between replicas.
 
 **Cost.** The other reads of that batch wait too, and begin their round only once the replica has reached the later ballot.
 
-**Still open.** A forwarded seal and its read are two frames. If the connection is replaced between them, only the read arrives: `TestKnownBugAForwardedReadRunsThoughItsProofWasLost`.
-One frame for both would be of a kind that earlier programs do not answer. A peer that runs one of those can also still forget the seal.
+**Still open.** A peer that runs an earlier program can still forget the seal. A seal could also be [lost on its way to the peer](a-forwarded-read-ran-though-its-proof-was-lost.md).

@@ -92,7 +92,7 @@ type Batcher struct {
 	// held has the batches that peers forwarded while a new group was settling, and reads with proofs.
 	held []heldBatch
 	// proofs has what each peer has sent ahead of its next batch of reads.
-	proofs [protocol.MaxSeats][]protocol.Seal
+	proofs [protocol.MaxSeats]sentProofs
 	parted map[forwarder]partedReplies
 	// load totals the requests that are queued or in a pending batch.
 	load

@@ -180,8 +180,7 @@ func TestForwardedBatchGetsItsRepliesOrItsFate(t *testing.T) {
 var earlierSeal = protocol.Seal{AppliedState: protocol.AppliedState{Point: protocol.Point{Ballot: protocol.Ballot{Round: 1}}, Index: 7}}
 
 // readWithProof returns the batcher that is to run a read behind earlierSeal. Its replica is still in that seal's ballot.
-// If the read is forwarded, the first so many frames are lost.
-func readWithProof(forwards bool, lost int) (*Batcher, *host) {
+func readWithProof(forwards bool) (*Batcher, *host) {
 	origin, h := newBatcher(3)
 	h.view.Confirmed = earlierSeal.AppliedState
 	origin.Submit(backend.Request{ReadOnly: true, Proof: protocol.Encode(nil, &earlierSeal)}, nil)
@@ -191,7 +190,7 @@ func readWithProof(forwards bool, lost int) (*Batcher, *host) {
 	other, peer := newBatcher(3)
 	peer.view, h.view = h.view, consensus.View{State: consensus.StateRepairing, Willing: 0b010, Ahead: 0b010}
 	origin.Cut(nil, &h.view, time.Now())
-	for _, frame := range h.forwarded[1][lost:] {
+	for _, frame := range h.forwarded[1] {
 		other.OnForward(0, frame)
 	}
 	return other, peer
@@ -200,7 +199,7 @@ func readWithProof(forwards bool, lost int) (*Batcher, *host) {
 // What is posted can be crowded out, and a node that is behind can forget a seal.
 func TestAProofReachesTheNodeThatRunsItsReadFirst(t *testing.T) {
 	for _, forwards := range []bool{false, true} {
-		b, h := readWithProof(forwards, 0)
+		b, h := readWithProof(forwards)
 		if mail, _ := b.Cut(nil, &h.view, time.Now()); len(mail)+len(h.posted) > 0 {
 			t.Errorf("forwards: %v, and a node that cannot judge the seal yet gets %+v and %+v", forwards, mail, h.posted)
 		}
@@ -212,22 +211,70 @@ func TestAProofReachesTheNodeThatRunsItsReadFirst(t *testing.T) {
 }
 
 func TestAReadWithAProofIsRefusedByAPeerThatHasStoppedAccepting(t *testing.T) {
-	b, h := readWithProof(true, 0)
+	b, h := readWithProof(true)
 	mail, _ := b.Cut(nil, &consensus.View{State: consensus.StateRepairing}, time.Now())
 	if len(mail) > 0 || len(h.posted) != 1 || !h.posted[0].(protocol.Failure).Refused {
 		t.Errorf("the node gets %+v, and %+v is posted", mail, h.posted)
 	}
 }
 
-// The seal and its read are two frames, and a connection can break between them.
-func TestKnownBugAForwardedReadRunsThoughItsProofWasLost(t *testing.T) {
-	b, h := readWithProof(true, 1)
-	h.view.Confirmed.Ballot.Round++
-	var wrong error
-	if mail, _ := b.Cut(h.posted, &h.view, time.Now()); len(mail) == 1 {
-		if _, runs := mail[0].(protocol.Submit); runs {
-			wrong = errors.New("the read runs without its seal")
+// Each seal and the reads are frames of their own, and a connection can break between any two.
+func TestAForwardedReadIsRefusedIfAProofWasLost(t *testing.T) {
+	const proofs = 2
+	for lost := range 1 << (2 * (proofs + 1)) { // a bit for each frame of two batches
+		origin, h := newBatcher(3)
+		h.view = consensus.View{State: consensus.StateRepairing, Willing: 0b010, Ahead: 0b010}
+		var fates [2]error
+		for i := range fates {
+			for range proofs {
+				origin.Submit(backend.Request{ReadOnly: true, Proof: protocol.Encode(nil, &earlierSeal)}, func(_ backend.Reply, err error) { fates[i] = err })
+			}
+			origin.Cut(nil, &h.view, time.Now())
 		}
+		b, peer := newBatcher(3)
+		peer.view.Confirmed.Ballot.Round = earlierSeal.Ballot.Round + 1
+		for i := range fates {
+			missing := lost >> (i * (proofs + 1)) % (1 << (proofs + 1))
+			for j, frame := range h.forwarded[1][i*(proofs+1):][:proofs+1] {
+				if missing>>j%2 == 0 {
+					b.OnForward(0, frame)
+				}
+			}
+			for _, frame := range peer.forwarded[0] {
+				origin.OnForward(1, frame)
+			}
+			mail, _ := b.Cut(peer.posted, &peer.view, time.Now())
+			runs, refused := missing == 0, missing != 0 && missing < 1<<proofs
+			if runs && len(mail) != proofs+1 || !runs && len(mail) > 0 || errors.Is(fates[i], backend.ErrRefused) != refused {
+				t.Fatalf("without the frames %06b, batch %d ends with %v, and the node gets %+v", lost, i, fates[i], mail)
+			}
+		}
+	}
+}
+
+// readOfAnEarlierProgram returns the node's mail after a read with an odd ticket, behind so many seals with none.
+func readOfAnEarlierProgram(arrived int) []any {
+	b, h := newBatcher(3)
+	h.view.Confirmed.Ballot.Round = earlierSeal.Ballot.Round + 1
+	for range arrived {
+		b.OnForward(1, protocol.Encode(forwardFrame(forwardProof, 0), &earlierSeal))
+	}
+	b.OnForward(1, forwardFrame(forwardReads, 7))
+	mail, _ := b.Cut(h.posted, &h.view, time.Now())
+	return mail
+}
+
+func TestProofsOfAnEarlierProgramStillComeFirst(t *testing.T) {
+	if mail := readOfAnEarlierProgram(2); len(mail) != 3 || mail[1] != (protocol.Presented{Seal: earlierSeal}) {
+		t.Errorf("the node gets %+v", mail)
+	}
+}
+
+// Its ticket does not say that a seal was sent.
+func TestKnownBugAnEarlierProgramsReadRunsThoughItsProofWasLost(t *testing.T) {
+	var wrong error
+	if len(readOfAnEarlierProgram(0)) > 0 {
+		wrong = errors.New("the read runs without its seal")
 	}
 	knownbug.Shows(t, wrong)
 }

@@ -17,7 +17,7 @@ import (
 
 // A frame on the forwarding lane holds one of these kinds and a ticket. Then come a batch's data
 // (for writes and reads), a seal and the replies (for replies), what parts.go says, a client's seal
-// (for a proof), or nothing. A replica that does not know a kind takes it for a failure, so a proof's ticket is zero.
+// (for a proof), or nothing. A proof bears the ticket of the reads that follow it, or zero from an earlier program.
 const (
 	forwardWrites = iota
 	forwardReads
@@ -39,6 +39,26 @@ type forwarder struct {
 	ticket protocol.Nonce
 }
 
+// sentProofs are the seals that have arrived ahead of the batch with a ticket.
+type sentProofs struct {
+	ticket protocol.Nonce
+	seals  []protocol.Seal
+}
+
+// Any frame can be lost, so the ticket of a batch says how many proofs were sent ahead of it. Such a ticket
+// is even, and all others are odd. An earlier program only hands a ticket back, and so takes either.
+func ticketBehind(proofs int) protocol.Nonce {
+	if proofs == 0 {
+		return newTicket()
+	}
+	return newTicket()<<16 | protocol.Nonce(proofs)<<1
+}
+
+// lacks reports whether a proof of the batch with this ticket has not arrived.
+func (p sentProofs) lacks(ticket protocol.Nonce) bool {
+	return ticket%2 == 0 && (p.ticket != ticket || len(p.seals) < int(uint16(ticket)>>1))
+}
+
 func forwardFrame(kind byte, ticket protocol.Nonce) []byte {
 	return binary.BigEndian.AppendUint64([]byte{kind}, uint64(ticket))
 }
@@ -51,7 +71,7 @@ func (b *Batcher) forward(submit protocol.Submit, calls []call, willing protocol
 	to, sent := anyOf(willing), true
 	for i := range calls {
 		if proof := calls[i].proof; proof != nil {
-			sent = sent && b.host.SendForward(to, protocol.Encode(forwardFrame(forwardProof, 0), proof))
+			sent = sent && b.host.SendForward(to, protocol.Encode(forwardFrame(forwardProof, submit.Ticket), proof))
 		}
 	}
 	if !sent || !b.host.SendForward(to, append(forwardFrame(kind, submit.Ticket), submit.Data...)) {
@@ -86,16 +106,21 @@ func (b *Batcher) OnForward(from protocol.Seat, frame []byte) {
 		}
 		// The peer may know of a state that this view does not show yet. Cut, which has the latest view, then decides.
 		view := b.host.View()
-		var proofs []protocol.Seal
+		var proofs sentProofs
 		if kept := &b.proofs[from%protocol.MaxSeats]; submit.ReadOnly {
-			proofs, *kept = *kept, nil
+			proofs, *kept = *kept, sentProofs{}
 		}
-		room, hold := len(b.pending) < maxPending, view.Settling || !view.Accepting || proofs != nil
+		if submit.ReadOnly && proofs.lacks(ticket) {
+			b.mu.Unlock()
+			b.answerForwarder(origin, nil, nil, backend.ErrRefused)
+			return
+		}
+		room, hold := len(b.pending) < maxPending, view.Settling || !view.Accepting || proofs.seals != nil
 		if room {
 			b.pending[submit.Ticket] = &pendingBatch{forwarder: origin, sent: time.Now()}
 		}
 		if room && hold {
-			b.held = append(b.held, heldBatch{submit, proofs})
+			b.held = append(b.held, heldBatch{submit, proofs.seals})
 		}
 		b.mu.Unlock()
 		switch {
@@ -107,7 +132,7 @@ func (b *Batcher) OnForward(from protocol.Seat, frame []byte) {
 			b.host.Post(submit)
 		}
 	case forwardProof:
-		b.onProof(from, rest)
+		b.onProof(from, ticket, rest)
 	case forwardReplies:
 		b.onReplies(ticket, rest)
 	case forwardPart:
@@ -122,13 +147,16 @@ func (b *Batcher) OnForward(from protocol.Seat, frame []byte) {
 }
 
 // onProof keeps a seal for the reads that follow it. A batch has no more seals than reads, so any before those are left over.
-func (b *Batcher) onProof(from protocol.Seat, data []byte) {
+func (b *Batcher) onProof(from protocol.Seat, ticket protocol.Nonce, data []byte) {
 	var proof protocol.Seal
 	if protocol.Decode(data, &proof) == nil {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		kept := &b.proofs[from%protocol.MaxSeats]
-		*kept = append((*kept)[max(len(*kept)-batchReads+1, 0):], proof)
+		if kept.ticket != ticket {
+			*kept = sentProofs{ticket: ticket}
+		}
+		kept.seals = append(kept.seals[max(len(kept.seals)-batchReads+1, 0):], proof)
 	}
 }
 

@@ -129,7 +129,7 @@ func (q *queue) batch(readOnly bool, maxCalls, room int) (_ protocol.Submit, _ [
 		clear(q.calls[:n])
 		q.calls = q.calls[n:]
 	}
-	submit := protocol.Submit{Ticket: newTicket(), ReadOnly: readOnly, Data: make([]byte, 0, size)}
+	submit := protocol.Submit{Ticket: ticketBehind(len(proofsOf(calls))), ReadOnly: readOnly, Data: make([]byte, 0, size)}
 	for _, c := range calls {
 		submit.Data = c.owner.AppendRequest(submit.Data, c.wrapped)
 	}
