@@ -14,7 +14,7 @@ type fetcher struct {
 	last request
 	late late
 	// took is how long the last large reply took. A wrong value could hold up a fetch for
-	// long, so it counts only while tookCheck is its complement.
+	// long, so it counts only while it is in range and tookCheck is its complement.
 	took, tookCheck ticks
 	// laggards is the seats that have been slow or silent since the log last had no gap. They are asked last.
 	laggards Seats
@@ -25,7 +25,7 @@ type fetcher struct {
 // patience is how long a reply may take, to judge by the last large one. Replies have a lane of their
 // own, so the heartbeats need not show their queue.
 func (f *fetcher) patience() ticks {
-	if f.tookCheck != ^f.took {
+	if f.tookCheck != ^f.took || f.took > maxTicks+1 { // a count near its limit is the complement of one near zero
 		return 0
 	}
 	return 3 * min(f.took, slowestReply/3)

@@ -26,6 +26,17 @@ func TestTheWaitForAMutePeerIsNotChargedToTheOneThatAnswers(t *testing.T) {
 	}
 }
 
+func TestCountsNearTheirLimitsDoNotMakeAFetchPatient(t *testing.T) {
+	for check := range ticks(1000) {
+		if f := (fetcher{took: never - check, tookCheck: check}); f.patience() > 0 {
+			t.Fatalf("with %d and %d a fetch may take %d ticks", f.took, check, f.patience())
+		}
+	}
+	if f := (fetcher{took: maxTicks + 1, tookCheck: ^(maxTicks + 1)}); f.patience() != slowestReply {
+		t.Errorf("after the slowest reply that is measured, a fetch may take only %d ticks", f.patience())
+	}
+}
+
 func largeReply() *Fetched {
 	return &Fetched{Records: []Record{{Bodies: []Batch{{Data: make([]byte, 1<<20)}}}}}
 }

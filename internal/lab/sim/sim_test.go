@@ -95,6 +95,17 @@ func TestSeedWhoseOnlyReturnedReplicaOpensTheEpoch(t *testing.T) {
 	}
 }
 
+// In this seed scrambled memory says that a reply took years, and the reply to the next fetch is lost.
+// A roll call needs that replica, so it must soon ask again.
+func TestSeedWhoseFetcherIsScrambledIntoPatience(t *testing.T) {
+	t.Parallel()
+	if result := RunSeed(7000000017854, 9, nil); result.Err != nil {
+		t.Error(result.Reason())
+	} else if result.Recovery > 20*time.Second {
+		t.Error("it recovers after", result.Recovery)
+	}
+}
+
 func TestDoctoredHistoriesFail(t *testing.T) {
 	const putA, putB, getB, putC, getLater = 0, 1, 2, 3, 4
 	honest := func() (history []*operation) {
