@@ -213,6 +213,22 @@ func TestKnownBugABootBesideAFullDiskCostsAnEpoch(t *testing.T) {
 	})
 }
 
+// The group waited because the absent replica might hold a write that the booted one's disk hides. An empty disk settles nothing.
+func TestKnownBugABootAndAWipedMinorityThatReturnsLateCostAnEpoch(t *testing.T) {
+	tell(t, Options{Replicas: 5}, func(g *stage) {
+		g.AllowResets()
+		put, cast := g.Put("feeder/7"), g.Cast()
+		g.Wipe(cast[3:]...)
+		cast[4].kill()
+		reboot(cast[2])
+		g.Run(20 * time.Second)
+		cast[4].start()
+		g.ConvergesWithin(bound)
+		g.Reads(put)
+		g.Should(g.resets() == 0, "an epoch has opened, though only a minority was wiped")
+	})
+}
+
 // The late replica cannot tell whether its history is older than the group's, or a later one with a lower epoch.
 func TestKnownBugAReplicaThatMissedALossyEpochCountsAsDamaged(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
