@@ -129,6 +129,9 @@ func exportBackup(command *cobra.Command, files *replica.Config, history replica
 	}
 	fmt.Fprintf(command.OutOrStdout(), "saved %d keys and %d leases as of epoch %d, index %s\n", summary.Keys, summary.Leases, summary.Epoch, index)
 	printRank(command.OutOrStdout(), state.Ballot)
+	if state.Position >= history.Position && state.Beyond {
+		command.PrintErrf("may lack: the writes after position %d, where its log has a hole; --requests prints those that are left\n", state.Position)
+	}
 	if state.Position >= history.Position && state.Lost == nil {
 		return nil
 	}

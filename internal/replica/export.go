@@ -34,6 +34,9 @@ type Replayed struct {
 	// Position is that of the last record that was applied in full. It is below the history's
 	// position if a record is damaged, or if the replay needed a blob that is lost.
 	Position uint64
+	// Beyond is set if there are records of later positions. They were only fetched ahead, or the replica had lost
+	// its mark, and so named the history for the last record before a hole.
+	Beyond bool
 	// Ballot is that of the last record of the log, as far as that has no hole. Histories of one epoch rank by it
 	// first, since a deposed leader's can be the longer. It is zero if no record follows the checkpoint.
 	Ballot protocol.Ballot
@@ -94,6 +97,7 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 			}
 		}
 	}
+	r.Beyond = slices.ContainsFunc(records, func(record protocol.Record) bool { return record.Position > r.Position })
 	if r.Index = m.State.Index; state.Incomplete() {
 		// A reset is what turns a state with gaps into a consistent one. It takes an index of its own,
 		// and gives that to every key whose revision is higher.
