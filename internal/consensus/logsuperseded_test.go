@@ -107,3 +107,20 @@ func TestAChainOnACheckpointKeepsIt(t *testing.T) {
 		}
 	}
 }
+
+// The replica has joined an epoch without its data volume, and now boots with it. What
+// it must set aside is known only once the checkpoints have been looked for.
+func TestAMarkBesideAnotherLineagesLogDoesNotLetAnEntryInEarly(t *testing.T) {
+	for _, c := range []struct{ otherLog, reported, learns bool }{{false, false, true}, {true, false, false}, {true, true, true}} {
+		r := newRig(testSecret, 0)
+		head := &r.mark.Head
+		r.Node.mark.Head, r.checkpoints.reported = *head, c.reported
+		if c.otherLog {
+			r.log.unlinked = storedRecords(head.Lineage.Epoch+1, 3, 4, 5)
+		}
+		r.learn(head)
+		if learned := r.log.find(head.Position, head.Hash) != nil; learned != c.learns {
+			t.Errorf("%+v: learned is %t", c, learned)
+		}
+	}
+}

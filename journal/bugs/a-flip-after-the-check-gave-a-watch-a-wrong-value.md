@@ -10,6 +10,6 @@ A flip in a key could also keep the event from its watchers. Pages of history ha
 **Fix.** The checks overlap. An event is summed before it is copied, and the bytes that it was decoded from are checked again afterwards. If they have changed, the streams end, and their clients resume.
 An event's revisions and lease are decoded into numbers of their own, which are not checked a second time.
 
-**Test.** `TestChangesThatAreDamagedAfterTheirCheckEndTheStream` and `TestResponseCanBeCheckedAgain`. On real processes the tester's aimed flips gave 4 wrong events in 123 tries before, and none in 338 after.
+**Test.** `TestChangesThatAreDamagedAfterTheirCheckEndTheStream`, `TestHistoryThatIsDamagedAfterItsCheckIsNotSent` and `TestResponseCanBeCheckedAgain`. On real processes the tester's aimed flips gave 4 wrong events in 123 tries before, and none in 338 after.
 
 **Cost.** A replica with watches hashes each entry's changes twice more, and each page of history once more.

@@ -12,7 +12,7 @@ A first version believed the mark. An independent tester of it still lost the lo
 Such a mark also let an entry in before the chain was built. Now the log must have that entry's lineage too, or be empty.
 A second version set both aside in an old group too. That tester showed that the half-fetched checkpoint then pushed the true one out, if the state was over 256 MiB.
 
-**Test.** `TestAnInterruptedRefillCostsNoHistory` in `internal/lab/sim`, and `TestAChainOnACheckpointKeepsIt`. Only the tester's script, on real processes, shows the entry that came before the chain.
+**Test.** `TestAnInterruptedRefillCostsNoHistory` in `internal/lab/sim`, and `TestAChainOnACheckpointKeepsIt`. `TestAMarkBesideAnotherLineagesLogDoesNotLetAnEntryInEarly` has the entry that came before the chain.
 
 **Cost.** A replica may list two histories for one loss, so `export` needs `--history`. Both count against the limit of four and of 256 MiB, so an earlier one may be pushed out sooner.
 The tester compared 95 combinations of faults on copies of the same disks, and none exported less than before.

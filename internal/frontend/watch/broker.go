@@ -49,6 +49,7 @@ const (
 type Broker struct {
 	backend backend.Backend
 	decode  func([]byte) (kv.Changes, error)
+	ask     func(context.Context, backend.Backend, *v1.Request) (_ *v1.Response, intact func() bool, _ error)
 	life    context.Context
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
@@ -89,7 +90,7 @@ type Broker struct {
 func NewBroker(source backend.Backend) *Broker { return newBroker(source, kv.DecodeChanges) }
 
 func newBroker(source backend.Backend, decode func([]byte) (kv.Changes, error)) *Broker {
-	b := &Broker{backend: source, decode: decode, feed: make(chan []byte, maxFeedEntries), streams: map[*Stream]struct{}{}}
+	b := &Broker{backend: source, decode: decode, ask: backend.AskChecked, feed: make(chan []byte, maxFeedEntries), streams: map[*Stream]struct{}{}}
 	b.reader = reader{goroutine: catchingUp, wake: make(chan struct{}, 1)}
 	b.largeReader = reader{goroutine: readingLarge, wake: make(chan struct{}, 1)}
 	b.watchers, b.shares = new(registry), map[client]*share{}
@@ -159,7 +160,7 @@ func (b *Broker) read(ctx context.Context, compose func() (*v1.Request, error)) 
 		if err != nil {
 			return nil, nil, err
 		}
-		switch response, intact, err := backend.AskChecked(ctx, b.backend, request); {
+		switch response, intact, err := b.ask(ctx, b.backend, request); {
 		case err != nil || response.Error == v1.Error_ERROR_BUSY:
 			b.excused.Store(true)
 		case response.Error == v1.Error_ERROR_COMPACTED:

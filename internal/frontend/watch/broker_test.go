@@ -17,6 +17,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
@@ -178,6 +179,25 @@ func TestChangesThatAreDamagedAfterTheirCheckEndTheStream(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The reply has been checked, and its events have no checksums of their own yet.
+func TestHistoryThatIsDamagedAfterItsCheckIsNotSent(t *testing.T) {
+	tell(t, func(s *fixture) {
+		revision := s.put([]byte("open"), "a")
+		s.broker.ask = func(ctx context.Context, b backend.Backend, request *v1.Request) (*v1.Response, func() bool, error) {
+			response, intact, err := backend.AskChecked(ctx, b, request)
+			for _, event := range response.GetHistory().GetEvents() {
+				event.Kv.Value[0] ^= 2
+			}
+			return response, intact, err
+		}
+		s.watch(Spec{Key: keyA, StartRevision: revision})
+		defer time.AfterFunc(time.Minute, s.stream.Close).Stop()
+		if responses, err := s.stream.Next(); !errors.Is(err, ErrDamaged) {
+			s.Fatal(responses, err)
+		}
+	})
 }
 
 func TestResponseCanBeCheckedAgain(t *testing.T) {
