@@ -12,7 +12,7 @@ waited in gRPC's buffers for the link and the client.
 request that differs is refused. A reply that differs ends the connection before it is complete. That covers gRPC's messages from 4 KiB, and every reply on a stream.
 
 An independent tester flipped about 19,000 bits blindly, before and after, on one machine. Corrupt puts fell from 17 of 8,202 to 2 of 6,009, and wrong
-reads from 19 of 8,172 to none of 5,974. So this narrows the window, and cannot close it. Between two checksums a value is copied, and a stock client would not notice a flip then. The JSON gateway was [covered later](json-lay-unchecked-for-its-whole-transfer.md).
+reads from 19 of 8,172 to none of 5,974. So this narrows the window, and cannot close it. Between two checksums a value is copied, and a stock client would not notice a flip then. The JSON gateway was [covered later](json-lay-unchecked-for-its-whole-transfer.md), and so were [the codec's copies](a-flip-in-the-codecs-copy-got-a-valid-checksum.md).
 
 **Test.** `TestRequestThatChangesInGRPCsBuffersIsRefused` and `TestReplyThatChangesWhileItWaitsIsNotDelivered`.
 `TestKnownBugStockClientMissesAFlipBetweenTwoChecksums` shows what is left.

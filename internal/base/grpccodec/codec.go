@@ -50,6 +50,11 @@ func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 	return mem.BufferSlice{mem.NewBuffer(data, pool)}, nil
 }
 
+// MarshalAgain overwrites what Marshal has returned for the same message.
+func (Codec) MarshalAgain(data mem.BufferSlice, v any) error {
+	return marshal(data[0].ReadOnlyData(), v)
+}
+
 // largestPooled is because the pool's next size is 1 MiB, which a client that does
 // not read would get thirty times more of than it is charged for.
 const largestPooled = 32 << 10

@@ -11,7 +11,7 @@ import (
 func (s *Service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
 	request := rangeRequest(r)
 	request.MayEndEarly = true // etcd has no limit on a response, so its clients do not try a smaller page
-	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Range{Range: request}})
+	response, err := s.relay(ctx, &v1.Request{Op: &v1.Request_Range{Range: request}})
 	if err != nil {
 		return nil, err
 	}
@@ -19,7 +19,7 @@ func (s *Service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeRespo
 }
 
 func (s *Service) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {
-	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Put{Put: putRequest(r)}})
+	response, err := s.relay(ctx, wholePut(r))
 	if err != nil {
 		return nil, err
 	}
@@ -27,7 +27,7 @@ func (s *Service) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, e
 }
 
 func (s *Service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
-	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_DeleteRange{DeleteRange: deleteRequest(r)}})
+	response, err := s.relay(ctx, &v1.Request{Op: &v1.Request_DeleteRange{DeleteRange: deleteRequest(r)}})
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +35,7 @@ func (s *Service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 }
 
 func (s *Service) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
-	response, err := s.transact(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: txnRequest(r)}})
+	response, err := s.transact(ctx, wholeTxn(r))
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func (s *Service) transact(ctx context.Context, request *v1.Request) (*v1.Respon
 	if p := placeOf(request.GetTxn()); p != nil {
 		return s.joinByRecipe(ctx, request, p)
 	}
-	return s.do(ctx, request)
+	return s.relay(ctx, request)
 }
 
 func (s *Service) Compact(ctx context.Context, r *pb.CompactionRequest) (*pb.CompactionResponse, error) {

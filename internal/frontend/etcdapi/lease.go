@@ -54,7 +54,7 @@ func (s *Service) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*p
 
 func (s *Service) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
 	request := &v1.LeaseTimeToLiveRequest{Id: r.ID, Keys: r.Keys}
-	response, err := s.ask(ctx, &v1.Request{Op: &v1.Request_LeaseTimeToLive{LeaseTimeToLive: request}})
+	response, err := s.ask(ctx, &v1.Request{Op: &v1.Request_LeaseTimeToLive{LeaseTimeToLive: request}}, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -38,10 +38,15 @@ func newBackend(t testing.TB) *backendtest.Backend {
 
 // serve returns the address of a new port.
 func serve(t testing.TB, b backend.Backend, shed Shed) string {
+	return serveAs(t, b, shed, func(s *Service) listener.API { return s })
+}
+
+// serveAs lets a test stand between gRPC and the service.
+func serveAs(t testing.TB, b backend.Backend, shed Shed, api func(*Service) listener.API) string {
 	broker := watch.NewBroker(b)
 	s := New(b, broker, shed)
 	socket := must(net.Listen("tcp", "127.0.0.1:0"))
-	port, served := listener.New(listener.Config{Backend: b, APIs: []listener.API{s}, Admit: s.Admit, HTTP: s.Gateway()}), make(chan error)
+	port, served := listener.New(listener.Config{Backend: b, APIs: []listener.API{api(s)}, Admit: s.Admit, HTTP: s.Gateway()}), make(chan error)
 	go func() { served <- port.Serve(socket) }()
 	t.Cleanup(func() {
 		port.Close()

@@ -92,8 +92,8 @@ func (s *Service) headerAt(epoch uint64, index int64) *pb.ResponseHeader {
 
 // ask returns a response, which may hold an error of the state machine's. Every
 // call but a watch or a renewal comes through here, whatever its transport; not
-// all pass gRPC's interceptors.
-func (s *Service) ask(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+// all pass gRPC's interceptors. The custodian may be nil; see relay.
+func (s *Service) ask(ctx context.Context, request *v1.Request, custodian access.Custodian) (*v1.Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
@@ -104,9 +104,16 @@ func (s *Service) ask(ctx context.Context, request *v1.Request) (*v1.Response, e
 	// could queue more work than its connection's limit allows. The decoded request is not kept during
 	// the wait, because it can be eighty times the size of its encoding.
 	readOnly, isTxn := kv.ReadOnly(request), request.GetTxn() != nil
-	c := s.start(access.From(ctx), backend.Request{Wrapped: v1.WrapRequest(request), ReadOnly: readOnly, Admitted: true})
+	wrapped := v1.WrapRequest(request)
+	if custodian != nil && len(wrapped) >= access.GuardedBytes && !custodian.Foresaw(ctx, checksumIn(wrapped)) {
+		return nil, errNotExecuted
+	}
+	c := s.start(access.From(ctx), backend.Request{Wrapped: wrapped, ReadOnly: readOnly, Admitted: true})
 	if <-c.done; c.held > 0 {
 		access.ReleaseWithCall(ctx, c.held)
+	}
+	if reply := c.reply; custodian != nil && len(reply) >= access.GuardedBytes {
+		custodian.CheckSource(ctx, func() bool { return v1.Answers(reply, wrapped) })
 	}
 	response, err := c.open()
 	if err != nil {
@@ -121,7 +128,7 @@ func (s *Service) ask(ctx context.Context, request *v1.Request) (*v1.Response, e
 
 // do returns a response that has a result.
 func (s *Service) do(ctx context.Context, request *v1.Request) (*v1.Response, error) {
-	response, err := s.ask(ctx, request)
+	response, err := s.ask(ctx, request, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -131,6 +131,7 @@ func (s *Service) sendWatchResponse(stream watchStream, r *watch.Response, heade
 		if err := r.Verify(first, end); err != nil {
 			return err
 		}
+		guardEvents(stream.Context(), r, first, end)
 		if err := stream.Send(response); err != nil || end == len(r.Events) {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/corrupt"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
@@ -22,10 +23,14 @@ import (
 // for as long as a slow link takes. So the meter sums a request as it comes from the socket, and
 // a reply as it goes there, and the codec sums both at its own end. A request whose sums differ is
 // refused. A reply whose sums differ ends the connection before its last byte leaves.
+//
+// The codec copies, and a sum of a copy that is already wrong proves nothing. So where a handler has
+// a checksum of its own, the copy is made twice. The sum is of the first, the second is used, and the
+// source of both is checked last. One flip cannot be in both copies unless it is in their source.
 
-// guardedBytes is the size from which the messages of a single call are compared. Smaller ones
-// seldom wait, and are many. A stream's replies are all compared.
-const guardedBytes = 4 << 10
+// guardedBytes is the size from which the messages of a single call are compared. A stream's replies
+// are all compared.
+const guardedBytes = access.GuardedBytes
 
 var (
 	errCorruptRequest = status.Error(codes.Unavailable, "keelhaul: the request was corrupted in this replica's memory, and was not executed")
@@ -57,6 +62,61 @@ type custody struct {
 	request, leaving digest
 	// due has the replies that are queued, of which the first is leaving.
 	due []digest
+	// foreseen is the checksum that the handler should give the request, or zero if that is unknown.
+	foreseen checksum.Hash
+	// intact, if set, checks what the next reply is made from.
+	intact func() bool
+}
+
+// A Wrapper is an API whose handlers translate a request, and then give it a checksum.
+type Wrapper interface {
+	// Foresee returns the checksum that the handler would give a decoded message, or zero if it
+	// does not say. Decoding into that message a second time must replace what it holds.
+	Foresee(message any) checksum.Hash
+}
+
+// foresee decodes a request again, if an API has taken a checksum of the first copy.
+func (c meteredCodec) foresee(data mem.BufferSlice, p *parcel) error {
+	for _, api := range c.apis {
+		if wrapper, ok := api.(Wrapper); ok {
+			if p.foreseen = wrapper.Foresee(p.message); p.foreseen != (checksum.Hash{}) {
+				return c.Codec.Unmarshal(data, p.message)
+			}
+		}
+	}
+	return nil
+}
+
+// Foresaw implements [access.Custodian].
+func (m *meter) Foresaw(ctx context.Context, sum checksum.Hash) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	foreseen := m.tabs[streamID(ctx)].foreseen
+	return foreseen == sum || foreseen == checksum.Hash{}
+}
+
+// CheckSource implements [access.Custodian].
+func (m *meter) CheckSource(ctx context.Context, intact func() bool) {
+	m.amend(streamID(ctx), func(t tab) tab {
+		t.intact = intact
+		return t
+	})
+}
+
+// digestOfReply returns what an encoded reply must be when it leaves. If its source is damaged, that
+// is something which it will not be: an error in its place might deny a write that has taken effect.
+func (c meteredCodec) digestOfReply(m *meter, stream uint32, data mem.BufferSlice, message any) digest {
+	reply := digestOf(data)
+	if data.Len() < guardedBytes {
+		return reply
+	}
+	m.mutex.Lock()
+	intact := m.tabs[stream].intact
+	m.mutex.Unlock()
+	if intact != nil && (c.MarshalAgain(data, message) != nil || !intact()) {
+		reply.sum = ^reply.sum
+	}
+	return reply
 }
 
 // sumArrivals needs the meter's mutex, and the tabs of the calls that begin in data.
@@ -112,12 +172,13 @@ type parcel struct {
 	ctx     context.Context
 	message any
 	// decoded is what a large request was, just after the codec had copied from it.
-	decoded digest
+	decoded  digest
+	foreseen checksum.Hash
 }
 
-func (p *parcel) amend(change func(tab) tab) {
-	access.AddressOf(p.ctx).Transport.(*meter).amend(streamID(p.ctx), change)
-}
+func (p *parcel) meter() *meter { return access.AddressOf(p.ctx).Transport.(*meter) }
+
+func (p *parcel) amend(change func(tab) tab) { p.meter().amend(streamID(p.ctx), change) }
 
 func (p *parcel) checkRequest() (err error) {
 	if p.decoded.size > 0 {
@@ -126,17 +187,18 @@ func (p *parcel) checkRequest() (err error) {
 			if t.request.size == p.decoded.size && t.request != p.decoded {
 				err = errCorruptRequest
 			}
+			t.foreseen = p.foreseen
 			return t
 		})
 	}
 	return err
 }
 
-func (p *parcel) expectReply(data mem.BufferSlice) {
+func (c meteredCodec) expectReply(data mem.BufferSlice, p *parcel) {
 	if data.Len() >= guardedBytes {
-		reply := digestOf(data)
+		reply := c.digestOfReply(p.meter(), streamID(p.ctx), data, p.message)
 		p.amend(func(t tab) tab {
-			t.due = append(t.due, reply)
+			t.due, t.intact = append(t.due, reply), nil
 			return t
 		})
 	}

@@ -3,9 +3,9 @@ package listener
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
 // flip, like a cosmic ray, does not synchronize with anybody.
@@ -25,11 +25,11 @@ func flip(data []byte) { data[len(data)-1] ^= 1 }
 // exposed shows the buffer that it is encoded into.
 type exposed struct {
 	*v1.Call
-	buffers chan<- []byte
+	encoded func([]byte)
 }
 
 func (e exposed) MarshalToSizedBufferVT(buffer []byte) (int, error) {
-	defer func() { e.buffers <- buffer }()
+	defer e.encoded(buffer)
 	return e.Call.MarshalToSizedBufferVT(buffer)
 }
 
@@ -37,6 +37,8 @@ func (e exposed) MarshalToSizedBufferVT(buffer []byte) (int, error) {
 type echo struct {
 	arrived, decoded func([]byte)
 	buffers          chan []byte
+	// encoded, if set, gets each copy of a reply whose source is to be checked.
+	encoded func([]byte)
 }
 
 func (e echo) Screen(any) func([]byte) error {
@@ -47,16 +49,20 @@ func (e echo) Screen(any) func([]byte) error {
 }
 
 func (e echo) Register(server grpc.ServiceRegistrar) {
-	answer := func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	answer := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		call := new(v1.Call)
 		err := decode(call)
 		e.decoded(call.Wrapped)
-		return exposed{call, e.buffers}, err
+		if e.encoded != nil {
+			access.CustodianOf(ctx).CheckSource(ctx, func() bool { return true })
+			return exposed{call, e.encoded}, err
+		}
+		return exposed{call, func(buffer []byte) { e.buffers <- buffer }}, err
 	}
 	server.RegisterService(&grpc.ServiceDesc{
 		ServiceName: "echo", Methods: []grpc.MethodDesc{{MethodName: "call", Handler: answer}},
 		Streams: []grpc.StreamDesc{{StreamName: "stream", ServerStreams: true, Handler: func(_ any, stream grpc.ServerStream) error {
-			reply, _ := answer(nil, nil, stream.RecvMsg, nil)
+			reply, _ := answer(nil, stream.Context(), stream.RecvMsg, nil)
 			return stream.SendMsg(reply)
 		}}},
 	}, nil)
@@ -98,6 +104,23 @@ func TestReplyThatChangesWhileItWaitsIsNotDelivered(t *testing.T) {
 	}
 }
 
+func TestReplyThatChangesAsItIsEncodedIsNotDelivered(t *testing.T) {
+	for _, method := range []string{"/echo/call", "/echo/stream"} {
+		for damaged := range int32(3) { // neither copy, the first, or the second
+			var copies atomic.Int32
+			e := echo{arrived: leave, decoded: leave, encoded: func(buffer []byte) {
+				if copies.Add(1) == damaged {
+					flip(buffer)
+				}
+			}}
+			same, err := e.ask(t, method, guardedBytes, nil)
+			if damaged == 0 && !same || damaged > 0 && status.Code(err) != codes.Unavailable {
+				t.Error(method, damaged, same, err)
+			}
+		}
+	}
+}
+
 func TestJSONReplyThatChangesWhileItWaitsIsNotDelivered(t *testing.T) {
 	for _, flipped := range []bool{false, true} {
 		reply := make([]byte, 32<<20) // more than the sockets take
@@ -111,13 +134,4 @@ func TestJSONReplyThatChangesWhileItWaitsIsNotDelivered(t *testing.T) {
 		}
 		response.Body.Close()
 	}
-}
-
-// No rule can mend this: the changed request is one that the client might have sent.
-func TestKnownBugStockClientMissesAFlipBetweenTwoChecksums(t *testing.T) {
-	var wrong error
-	if same, err := (echo{arrived: leave, decoded: flip}).ask(t, "/echo/call", guardedBytes, nil); err == nil && !same {
-		wrong = errors.New("a request that changed just after it was decoded was served")
-	}
-	knownbug.Shows(t, wrong)
 }

@@ -2,9 +2,9 @@ package listener
 
 import (
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 
+	"github.com/keelhaul/keelhaul/internal/base/grpccodec"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
@@ -52,23 +52,24 @@ func (s *meteredStream) SendMsg(message any) error {
 }
 
 type meteredCodec struct {
-	encoding.CodecV2
+	grpccodec.Codec
 	apis []API
 }
 
 func (c meteredCodec) Marshal(message any) (mem.BufferSlice, error) {
 	if p, ok := message.(*parcel); ok {
-		data, err := c.CodecV2.Marshal(p.message)
-		p.expectReply(data)
+		data, err := c.Codec.Marshal(p.message)
+		c.expectReply(data, p)
 		return data, err
 	}
 	e, ok := message.(*envelope)
 	if !ok {
-		return c.CodecV2.Marshal(message)
+		return c.Codec.Marshal(message)
 	}
-	data, err := c.CodecV2.Marshal(e.message)
-	reply := digestOf(data)
+	data, err := c.Codec.Marshal(e.message)
+	reply := c.digestOfReply(e.meter, e.stream, data, e.message)
 	e.meter.amend(e.stream, func(t tab) tab {
+		t.intact = nil
 		t.unsent, t.due, t.passing = append(t.unsent, reply.size), append(t.due, reply), t.passing+queuedBytes+reply.size
 		return t
 	})
@@ -83,7 +84,8 @@ func (c meteredCodec) Unmarshal(data mem.BufferSlice, message any) error {
 	if e, ok := message.(*envelope); ok {
 		e.size, message = messagePrefix+size, e.message
 	}
-	if p, ok := message.(*parcel); ok {
+	p, single := message.(*parcel)
+	if single {
 		if message = p.message; size >= guardedBytes {
 			defer func() { p.decoded = digestOf(data) }()
 		}
@@ -93,7 +95,10 @@ func (c meteredCodec) Unmarshal(data mem.BufferSlice, message any) error {
 			return err
 		}
 	}
-	return c.CodecV2.Unmarshal(data, message)
+	if err := c.Codec.Unmarshal(data, message); err != nil || !single || size < guardedBytes {
+		return err
+	}
+	return c.foresee(data, p)
 }
 
 func (c meteredCodec) screen(data mem.BufferSlice, message any) error {
