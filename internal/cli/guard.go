@@ -84,12 +84,11 @@ func (r *run) runGuarded(argv, env []string, term *term, stop <-chan struct{}) (
 	if <-told; guard.ProcessState == nil {
 		return 0, err
 	}
-	status := guard.ProcessState.Sys().(syscall.WaitStatus)
-	if status.Signaled() {
-		// The guard was killed, and has left its work to this process.
-		stopDescendants(reap(func(int, syscall.WaitStatus) {}), term.deadline())
+	if !wire.released() {
+		// The guard was killed or has crashed, and has left its work to this process.
+		stopDescendants(parents, reap(func(int, syscall.WaitStatus) {}), term.deadline())
 	}
-	return statusOf(status), nil
+	return statusOf(guard.ProcessState.Sys().(syscall.WaitStatus)), nil
 }
 
 func guardCommand() *cobra.Command {
@@ -164,8 +163,21 @@ func guard(pipe io.Reader, argv []string) (status int, err error) {
 			held = false
 		}
 	}
-	stopDescendants(childless, deadline)
+	stopDescendants(parentsWith(command.Process.Pid, ended), childless, deadline)
 	return status, nil
+}
+
+// parentsWith adds a child to [parents] until it has ended, since the system may not list it.
+func parentsWith(child int, ended <-chan struct{}) func() map[int]int {
+	return func() map[int]int {
+		parentOf := parents()
+		select {
+		case <-ended:
+		default:
+			parentOf[child] = os.Getpid()
+		}
+		return parentOf
+	}
 }
 
 // reap reports the end of each child. It closes its result when there are no more.
@@ -187,15 +199,15 @@ func reap(ended func(pid int, how syscall.WaitStatus)) <-chan struct{} {
 
 // stopDescendants asks them to stop, kills those that do not, by the deadline at the latest, and returns
 // when all are gone.
-func stopDescendants(childless <-chan struct{}, deadline time.Duration) {
+func stopDescendants(parents func() map[int]int, childless <-chan struct{}, deadline time.Duration) {
 	const pause = 20 * time.Millisecond
 	family := descendants{}
-	family.signal(syscall.SIGTERM, syscall.SIGCONT)
+	family.signal(parents(), syscall.SIGTERM, syscall.SIGCONT)
 	for deadline = min(deadline-pause, sharedClock()+killAfter); ; time.Sleep(pause) {
 		if sharedClock() < deadline {
-			family.signal()
+			family.signal(parents())
 		} else {
-			family.signal(syscall.SIGKILL)
+			family.signal(parents(), syscall.SIGKILL)
 		}
 		select {
 		case <-childless:
@@ -211,8 +223,8 @@ func stopDescendants(childless <-chan struct{}, deadline time.Duration) {
 type descendants map[int]bool
 
 // signal brings the set up to date, and sends signals to all in it.
-func (d descendants) signal(signals ...syscall.Signal) {
-	parentOf, self := parents(), os.Getpid()
+func (d descendants) signal(parentOf map[int]int, signals ...syscall.Signal) {
+	self := os.Getpid()
 	maps.DeleteFunc(d, func(pid int, _ bool) bool { return parentOf[pid] == 0 })
 	// Parents come first, or a script would go on to its next step.
 	order := slices.Sorted(maps.Keys(d))

@@ -27,17 +27,23 @@ func (w tripwire) arm(group int) {
 	}
 }
 
-// parents returns the parent of each process.
+// processes is where Linux lists them. Tests point it elsewhere.
+var processes = "/proc/"
+
+// parents returns the parent of each process that this one may see.
 func parents() map[int]int {
 	parentOf := map[int]int{}
-	entries, _ := os.ReadDir("/proc")
+	if self, _ := os.Readlink(processes + "self"); self != strconv.Itoa(os.Getpid()) {
+		return parentOf // Its numbers are those of another namespace.
+	}
+	entries, _ := os.ReadDir(processes)
 	for _, entry := range entries {
 		pid, err := strconv.Atoi(entry.Name())
 		if err != nil {
 			continue
 		}
 		// The state and the parent follow the name, which may hold anything.
-		stat, _ := os.ReadFile("/proc/" + entry.Name() + "/stat")
+		stat, _ := os.ReadFile(processes + entry.Name() + "/stat")
 		if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > 1 {
 			parentOf[pid], _ = strconv.Atoi(string(fields[1]))
 		}

@@ -48,6 +48,7 @@ func TestLockLeavesNoStepOfItsCommandAtWork(t *testing.T) {
 		"killed":           func(lock, _ int) { syscall.Kill(lock, syscall.SIGKILL) },
 		"its group killed": func(lock, _ int) { syscall.Kill(-lock, syscall.SIGKILL) },
 		"its guard killed": func(_, guard int) { syscall.Kill(guard, syscall.SIGKILL) },
+		"its guard quits":  func(_, guard int) { syscall.Kill(guard, syscall.SIGQUIT) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			lock, out := startLock(t, script, nil)
@@ -146,6 +147,44 @@ func TestKnownBugAStepOfAnotherUserOutlivesALock(t *testing.T) {
 		wrong = errors.New("the step is still at work")
 	}
 	knownbug.MayShow(t, wrong)
+}
+
+// hideProcesses stands in for a /proc that does not show the command, in the processes that a test starts.
+const hideProcesses = "KEELHAUL_TEST_HIDE_PROCESSES"
+
+func init() {
+	if os.Getenv(hideProcesses) != "" {
+		processes = os.DevNull
+	}
+}
+
+// outlivesBlindLock kills a `keelhaul lock` that sees no processes, and reports the one that its script names if that lives on.
+func outlivesBlindLock(t *testing.T, script string, patience time.Duration) error {
+	startGroup(t)
+	t.Setenv(hideProcesses, "1")
+	lock, out := startLock(t, script, nil)
+	var step int
+	if _, err := fmt.Fscanln(out, &step); err != nil {
+		t.Fatal(err)
+	}
+	lock.Process.Kill()
+	for began := time.Now(); syscall.Kill(step, 0) == nil; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > patience {
+			syscall.Kill(step, syscall.SIGKILL)
+			return errors.New("it is still at work")
+		}
+	}
+	return nil
+}
+
+func TestLockStopsACommandThatIsNotListed(t *testing.T) {
+	if err := outlivesBlindLock(t, `trap '' TERM; echo $$; exec sleep 60`, 20*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownBugAStepThatIsNotListedOutlivesALock(t *testing.T) {
+	knownbug.Shows(t, outlivesBlindLock(t, `sleep 600 & echo $!; wait`, killAfter+time.Second))
 }
 
 func openTerminal(t *testing.T) (keyboard, terminal *os.File) {

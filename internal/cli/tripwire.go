@@ -34,10 +34,17 @@ func inheritTripwire(text string) (w tripwire, err error) {
 	return w, nil
 }
 
-// release disarms the tripwire for both processes, and closes it.
+// released reports whether the other process has called release. An exit status would not
+// say so, since a Go program that crashes exits with 2, as its command might.
+func (w tripwire) released() bool {
+	flags, err := unix.FcntlInt(uintptr(w[0]), unix.F_GETFL, 0)
+	return err == nil && flags&unix.O_NONBLOCK != 0
+}
+
+// release disarms the tripwire for both processes, marks it as released, and closes it.
 func (w tripwire) release() {
 	for _, end := range w {
-		_, _ = unix.FcntlInt(uintptr(end), unix.F_SETFL, 0)
+		_, _ = unix.FcntlInt(uintptr(end), unix.F_SETFL, unix.O_NONBLOCK)
 	}
 	unix.Close(w[0])
 	unix.Close(w[1])
