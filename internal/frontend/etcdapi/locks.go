@@ -65,7 +65,7 @@ func (s *Service) proclaim(ctx context.Context, r *queuepb.ProclaimRequest) (*qu
 	if r.Leader == nil {
 		return nil, errNoLeaderKey
 	}
-	put := &v1.PutRequest{Key: r.Leader.Key, Value: r.Value, Lease: r.Leader.Lease}
+	put := &v1.PutRequest{Key: r.Leader.Key, Value: r.Value, Lease: r.Leader.Lease, IgnoreLease: r.Leader.Lease == 0}
 	response, err := s.when(ctx, createdAt(r.Leader.Key, r.Leader.Rev), &v1.Op{Op: &v1.Op_Put{Put: put}})
 	if err == nil && !response.GetTxn().GetSucceeded() {
 		err = errNotLeader

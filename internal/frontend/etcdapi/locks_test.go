@@ -197,6 +197,21 @@ func TestLockLeavesALeadersValue(t *testing.T) {
 	})
 }
 
+func TestProclamationThatNamesNoLeaseKeepsTheLeaders(t *testing.T) {
+	play(t, func(s *scene) {
+		first, second := s.enter(1), s.enter(2)
+		request := &queuepb.ProclaimRequest{Leader: &queuepb.LeaderKey{Key: first.won.Leader.Key, Rev: first.won.Leader.Rev}}
+		must(s.proclaim(s.Context(), request))
+		must(s.LeaseRevoke(s.Context(), &pb.LeaseRevokeRequest{ID: 1}))
+		if s.settle(); !second.holds() {
+			s.Error("the leader has outlived its lease")
+		}
+		if _, err := s.proclaim(s.Context(), request); !errors.Is(err, errNotLeader) {
+			s.Error("a proclamation after that ends with", err)
+		}
+	})
+}
+
 // A lossy epoch can bring back a key whose lock has had later holders.
 func TestTokenFromBeforeALossyEpochIsNotGivenAgain(t *testing.T) {
 	for _, lossy := range []bool{false, true} {
