@@ -86,6 +86,7 @@ func (s *Service) Gateway() http.Handler {
 	route("/v3/watch", serveStream(s.watchUntilSpent))
 	route("/v3/lease/keepalive", serveStream(s.keepAlive))
 	route("/v3/maintenance/snapshot", serveStream(func(stream duplex[pb.SnapshotRequest, pb.SnapshotResponse]) error {
+		ignoreRest(stream)
 		return s.snapshot(stream.Context(), stream.Send)
 	}))
 	s.routeQueues(route)
@@ -217,6 +218,15 @@ func (s *jsonStream[Request, Response]) Recv() (*Request, error) {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	return request, err
+}
+
+// ignoreRest takes the place of any further Recv. The end of a chunked body may come late, and the listener
+// takes bytes that nobody reads for a hung connection. A client may also never end its body, so this does not wait.
+func ignoreRest[Request, Response any](stream duplex[Request, Response]) {
+	if s, isJSON := stream.(*jsonStream[Request, Response]); isJSON {
+		s.body.N = maxJSONBytes
+		go func() { _, _ = io.Copy(io.Discard, s.body) }() // It fails once the call has ended.
+	}
 }
 
 // maxLineCharge is reached only by a watch, whose stream has reserved the rest. A full charge for the

@@ -107,6 +107,7 @@ func (s *Service) observe(stream duplex[queuepb.LeaderRequest, queuepb.LeaderRes
 	if err != nil {
 		return streamError(ctx, err)
 	}
+	ignoreRest(stream)
 	var sent int64
 	nameSum := checksum.Of(request.Name)
 	look := func(revision int64) error {
