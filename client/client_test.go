@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"net/http/httptest"
@@ -222,6 +223,29 @@ func TestTLS(t *testing.T) {
 	})
 	if _, err := LoadTLS(authority, authority, "missing"); err == nil {
 		t.Error("accepted a missing key")
+	}
+}
+
+// An http.Transport adds its protocols to the configuration that it is given.
+func TestTLSConfigurationCanBeSharedWithHTTP(t *testing.T) {
+	donor := httptest.NewTLSServer(nil)
+	donor.Close()
+	g := nativetest.Start(1, kv.Limits{}, grpc.Creds(credentials.NewTLS(&tls.Config{
+		Certificates: donor.TLS.Certificates,
+		NextProtos:   []string{"http/1.1", "h2"}, // as at a replica
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if state.NegotiatedProtocol != "h2" {
+				t.Errorf("the connection is for %s", state.NegotiatedProtocol)
+			}
+			return nil
+		},
+	})))
+	defer g.Close()
+	shared := &tls.Config{RootCAs: x509.NewCertPool(), NextProtos: []string{"h2", "http/1.1"}}
+	shared.RootCAs.AddCert(donor.Certificate())
+	do(t, connect(t, g, func(config *Config) { config.TLS = shared }), Put("k", nil))
+	if !slices.Equal(shared.NextProtos, []string{"h2", "http/1.1"}) {
+		t.Errorf("HTTP is left with %q", shared.NextProtos)
 	}
 }
 

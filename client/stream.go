@@ -187,7 +187,7 @@ func (c *Client) closeChannels(connection *connection) {
 func (c *Client) dialOptions(connection *connection) []grpc.DialOption {
 	security := insecure.NewCredentials()
 	if c.config.TLS != nil {
-		security = credentials.NewTLS(c.config.TLS)
+		security = credentials.NewTLS(withoutHTTP1(c.config.TLS))
 	}
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(observed{security, &connection.arrivals, &connection.departures}),

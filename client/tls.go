@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
+	"slices"
 )
 
 // LoadTLS makes a [Config.TLS] from PEM files: the certificate of the group's
@@ -38,4 +39,12 @@ func LoadTLS(authorityFile, certificateFile, keyFile string) (*tls.Config, error
 		return nil, err
 	}
 	return config, nil
+}
+
+// withoutHTTP1 takes out the offer that an http.Transport adds to a configuration
+// that it shares. A replica serves only JSON to a client that makes it.
+func withoutHTTP1(shared *tls.Config) *tls.Config {
+	config := shared.Clone()
+	config.NextProtos = slices.DeleteFunc(slices.Clone(config.NextProtos), func(name string) bool { return name == "http/1.1" })
+	return config
 }
