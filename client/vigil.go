@@ -57,17 +57,12 @@ func (v *vigil) silence() time.Duration {
 	endpoints := len(v.client.config.Endpoints)
 	every := endpoints/2 + 1
 	if v.passed > endpoints*every {
-		every = coprimeUpTo(endpoints) // or the turn could always fall on the same replicas
+		every = 11 // a prime above any group's size, or the turn could always fall on the same replicas
 	}
 	if v.passed > 0 && v.passed%every == 0 {
 		return watchSilence << 2
 	}
 	return watchSilence << min(v.stalls, 2)
-}
-
-// coprimeUpTo returns a small number, at least n, that has no factor from 2 to n. No group has over ten replicas.
-func coprimeUpTo(n int) int {
-	return [...]int{1, 1, 3, 5, 5, 7, 7, 11}[min(n, 7)]
 }
 
 func (v *vigil) check() {

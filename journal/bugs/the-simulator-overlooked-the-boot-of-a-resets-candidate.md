@@ -12,3 +12,8 @@ of a reset admits itself in memory before it sends its entry, and here the candi
 No seed, limit or fault has changed.
 
 **Test.** `TestSeedWhoseOnlyReturnedReplicaOpensTheEpoch`, in `internal/lab/sim`.
+
+An independent reader agreed that the checker was wrong, and found the new one as strict: in a scripted story the old one failed 13 right runs of 60 and the new one none, and both caught a mutant that resets too early.
+The reader also saw that such an epoch breaks P24 as it is worded, so it is now a known issue: `TestKnownBugABootAndAWipedMinorityThatReturnsLateCostAnEpoch`.
+
+**Still open.** The checker can still fail a right run, if the only returned replica is killed in the milliseconds between its promise and the reset's entry. Only an aimed story has shown that.
