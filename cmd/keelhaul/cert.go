@@ -266,7 +266,7 @@ func (r *certRun) withdraw(latest *rights.Identity, renewed bool) (list *rights.
 	if r.old && !renewed {
 		return nil, false, fmt.Errorf("%s has not been renewed in this directory, so it has no old certificate", r.wanted.Name)
 	}
-	theirs, err := r.learn(replicasTimeout)
+	theirs, err := r.learn(replicasTimeout, true)
 	if err != nil {
 		return nil, false, err
 	}
@@ -389,7 +389,7 @@ func (r *certRun) tell(ctx context.Context, seat int, request *pb.Revocations) (
 		return nil, fmt.Errorf("%s: %w", replica.Name, err)
 	}
 	defer conn.Close()
-	answer, err := pb.NewKeelhaulClient(conn).Revoke(ctx, request)
+	answer, err := pb.NewKeelhaulClient(conn).Revoke(ctx, request, grpc.MaxCallRecvMsgSize(rights.MaxListBytes))
 	if err != nil && !reached.Load() {
 		return nil, fmt.Errorf("%s %w: %s", replica.Name, errUnreached, status.Convert(err).Message())
 	} else if err != nil {
@@ -401,13 +401,16 @@ func (r *certRun) tell(ctx context.Context, seat int, request *pb.Revocations) (
 // learn adds the group's list to this directory's, since another copy of the directory may have
 // revoked more. Any replica's answer has all that the group has stored, so the first will do.
 // It returns the group's list, or nil if no replica answers.
-func (r *certRun) learn(timeout time.Duration) (*rights.Revocations, error) {
+//
+// An answer that is too large has more than the group has stored. So it settles nothing, and is
+// taken only when revoking, which goes on to sign its parts as one list and to store that.
+func (r *certRun) learn(timeout time.Duration, revoking bool) (*rights.Revocations, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	var theirs atomic.Pointer[rights.Revocations]
 	r.eachSeat(func(seat int) {
 		if answer, err := r.tell(ctx, seat, new(pb.Revocations)); err == nil {
-			if list, err := r.Verify(answer.List); err == nil {
+			if list, err := r.Verify(answer.List); err == nil && (revoking || !list.TooLarge()) {
 				theirs.Store(list)
 				cancel()
 			}
@@ -417,9 +420,11 @@ func (r *certRun) learn(timeout time.Duration) (*rights.Revocations, error) {
 	if list == nil {
 		return nil, nil
 	}
-	err := r.Settle(list)
-	own, failure := r.Revocations()
-	if err = cmp.Or(err, failure); err == nil && !own.Covers(list) {
+	own, err := r.Revocations()
+	if err == nil && !list.TooLarge() {
+		err = r.Settle(list)
+	}
+	if err == nil && !own.Covers(list) {
 		_, err = r.Revoke(list.Below)
 	}
 	return list, err
@@ -431,7 +436,7 @@ func (r *certRun) learnBeforeIssuing() error {
 	if !r.Group.ClientsNeedTLS() {
 		return nil
 	}
-	theirs, err := r.learn(2 * time.Second)
+	theirs, err := r.learn(2*time.Second, false)
 	own, failure := r.Revocations()
 	if err = cmp.Or(err, failure); err != nil {
 		return err

@@ -32,7 +32,7 @@ func (r *certRun) revokeReplica(seat int) error {
 }
 
 func (r *certRun) confirm() error {
-	if theirs, err := r.learn(replicasTimeout); err != nil {
+	if theirs, err := r.learn(replicasTimeout, false); err != nil {
 		return err
 	} else if theirs == nil {
 		fmt.Fprintln(r.out, "The group's list could not be read, so this directory may lack what another copy of it has revoked.")

@@ -380,6 +380,37 @@ func (g *group) renewMany(count int) error {
 	return errorOf(must(config.OpenAuthority(g.Dir())).Revoke(lines))
 }
 
+func TestRevocationWorksAfterTwoLargeListsHaveMet(t *testing.T) {
+	g := startGroup(t, 1, true)
+	thief, pump := g.issue("thief", "--write", "m/"), g.issue("pump", "--write", "m/")
+	g.cert("issue", "meter", "--write", "m/")
+	g.cert("renew", "meter")
+	if err := g.renewMany(15_000); err != nil {
+		t.Fatal(err)
+	}
+	other, endOutage := g.failInACopy([]string{"pump"})
+	endOutage()
+	g.revokeIn(g.Dir(), "meter")
+	// The other copy's list arrives only now, as if the two commands had run at once.
+	late := &v1.Revocations{List: must(must(config.OpenAuthority(other)).Revocations()).Signed}
+	replica := v1.NewKeelhaulClient(g.dial(0, g.identity("client").tls))
+	eventually(t, func(ctx context.Context) error { return says(errorOf(replica.Revoke(ctx, late)), "too large") })
+	g.shutOut(pump, 0)
+
+	// This reads the merged list, and stores nothing.
+	eventually(t, func(context.Context) error {
+		output, _ := keelhaul("cert", "--dir", other, "revoke", "meter", "--old")
+		return says(errors.New(output), "none to keep")
+	})
+	if output := must(keelhaul("cert", "--dir", other, "list")); !strings.Contains(output, "revoke again") {
+		t.Error("a revocation that the group has not stored counts as done: ", output)
+	}
+
+	g.revokeIn(g.Dir(), "thief")
+	g.shutOut(thief, 0)
+	g.shutOut(pump, 0)
+}
+
 func TestRenewalsLeaveRoomToRevokeAThief(t *testing.T) {
 	g := startGroup(t, 1, true)
 	thief := g.issue("thief", "--write", "m/")

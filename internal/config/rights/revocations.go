@@ -35,6 +35,10 @@ const (
 	theftBytes = 32 << 10
 	// maxParts bounds the signatures in a merged list.
 	maxParts = 64
+	// MaxListBytes bounds a merged list, and a message that holds one.
+	MaxListBytes = (maxParts + 1) * MaxRevocationBytes
+	// MaxStoredBytes is what one write may hold, less room for the rest of the request.
+	MaxStoredBytes = 3<<19 - 1<<10
 )
 
 // ErrForged refuses a list of revocations.
@@ -85,6 +89,9 @@ func (r *Revocations) Merge(other *Revocations) (*Revocations, error) {
 	}
 	return merged, nil
 }
+
+// TooLarge reports whether a merged list is more than the group can store. It is obeyed all the same.
+func (r *Revocations) TooLarge() bool { return len(r.Signed) > MaxStoredBytes }
 
 func (r *Revocations) intact() bool { return len(r.Signed) > 0 && checksum.Of(r.Signed) == r.verified }
 

@@ -23,6 +23,7 @@ import (
 // Restored: each replica looks every lookInterval, and replaces a list that does not cover
 // its own or is not signed. So a reset that loses a revocation undoes it only if
 // every replica has lost its memory and its disks too, and none has the list installed.
+// A merged list that is too large to store waits for the authority, which reads it and signs all of it as one.
 const (
 	lookInterval = 125 * time.Millisecond
 	// keepInterval is how often the copies on disk are checked.
@@ -102,7 +103,10 @@ func (ctl *Controller) ReadKept() {
 // ErrUnstored means that this replica obeys a list, which the group may not have stored.
 var ErrUnstored = errors.New("the group has not stored the list")
 
+var errTooLarge = errors.New("merged with another copy's, the list is too large to store")
+
 // Revoke adopts a signed list, has the group store it, and returns all that is now revoked.
+// Given none, it may return a list that is [rights.Revocations.TooLarge], which covers the group's but is not stored.
 // Submitting a list needs no rights, because its signature is the authority.
 func (c *Caller) Revoke(group backend.Backend, signed []byte) (newest []byte, err error) {
 	if c.controller == nil || c.controller.config.Authority == nil {
@@ -118,12 +122,17 @@ func (c *Caller) Revoke(group backend.Backend, signed []byte) (newest []byte, er
 	} else if err := c.controller.adopt(list); err != nil {
 		return nil, err
 	}
-	if err := c.controller.sync(group); err != nil && len(signed) > 0 {
+	err = c.controller.sync(group)
+	own := c.controller.revocations.Load()
+	if err != nil && len(signed) > 0 {
 		return nil, fmt.Errorf("%w: %w", ErrUnstored, err)
-	} else if err != nil || c.MayAll() != nil {
+	}
+	// That error comes only after a look has succeeded.
+	readable := err == nil || errors.Is(err, errTooLarge) && own.TooLarge()
+	if !readable || c.MayAll() != nil {
 		return nil, err
 	}
-	return c.controller.revocations.Load().Signed, nil
+	return own.Signed, nil
 }
 
 // open verifies a list that is unlikely to be forged. Go's P-256 reads a large table, in which a
@@ -153,7 +162,9 @@ func (ctl *Controller) adoptIfSigned(signed []byte) {
 
 // adopt enforces a list, as well as all earlier ones.
 func (ctl *Controller) adopt(list *rights.Revocations) error {
-	for own := ctl.revocations.Load(); !own.Covers(list); own = ctl.revocations.Load() {
+	// One that is too large gives way even to a list that revokes no more.
+	shortens := func(own *rights.Revocations) bool { return own.TooLarge() && !list.TooLarge() && list.Covers(own) }
+	for own := ctl.revocations.Load(); !own.Covers(list) || shortens(own); own = ctl.revocations.Load() {
 		merged, err := own.Merge(list)
 		if err != nil {
 			return err
@@ -209,6 +220,9 @@ func (ctl *Controller) spread(group backend.Backend) error {
 	for range 4 {
 		if covered(ctl.lastStored()) {
 			return nil
+		}
+		if ctl.revocations.Load().TooLarge() {
+			return errTooLarge
 		}
 		ctl.refresh()
 		request := &pb.RevocationsRequest{Seen: ctl.lastStored().version, Replacement: ctl.revocations.Load().Signed}

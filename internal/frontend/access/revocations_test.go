@@ -5,7 +5,11 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
+	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -74,6 +78,45 @@ func TestListsFromSeveralCopiesOfTheAuthorityAreAllObeyed(t *testing.T) {
 			r.wantRevoked(ctl, "eve", "mallory", "retired")
 		}
 	})
+}
+
+func TestAMergedListThatIsTooLargeToStoreIsReadAndReplaced(t *testing.T) {
+	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	r := revoker{t, key, backendtest.New(kv.Limits{})}
+	defer r.group.Close()
+	ctl, fleet := New(Config{Authority: &key.PublicKey}), strings.Repeat("n", 900<<10)
+	r.revoke(ctl, map[string]uint64{fleet: 1, "eve": 2})
+	operator := enter(ctl, 1)
+	operator.Identify(&x509.Certificate{Subject: pkix.Name{CommonName: "operator"}, URIs: []*url.URL{(&rights.Identity{All: true}).URI()}})
+	second, _ := rights.SignRevocations(map[string]uint64{fleet: 1, "mallory": 2}, key)
+	if _, err := operator.Revoke(r.group, second.Signed); !errors.Is(err, ErrUnstored) {
+		t.Fatal("the second list gets ", err)
+	}
+	r.wantRevoked(ctl, "eve", "mallory")
+
+	gone := backendtest.New(kv.Limits{})
+	gone.Close()
+	if _, err := operator.Revoke(gone, nil); err == nil {
+		t.Error("it answers without having read the group's list")
+	}
+	r.revoke(New(Config{Authority: &key.PublicKey}), map[string]uint64{"trudy": 2})
+	signed, err := operator.Revoke(r.group, nil)
+	if err != nil {
+		t.Fatal("the merged list cannot be read: ", err)
+	}
+	// This revokes nothing more, as when "revoke --old" is run again.
+	merged, _ := rights.OpenRevocations(signed, &key.PublicKey)
+	r.revoke(ctl, merged.Below)
+	fresh := New(Config{Authority: &key.PublicKey})
+	fresh.look(r.group)
+	r.wantRevoked(fresh, "eve", "mallory", "trudy")
+}
+
+func TestAListThatIsNotTooLargeFitsARequest(t *testing.T) {
+	request := &pb.RevocationsRequest{Seen: make([]byte, 64), Replacement: make([]byte, rights.MaxStoredBytes)}
+	if err := kv.Validate(&pb.Request{Op: &pb.Request_Revocations{Revocations: request}}); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAListOnDiskOutlivesTheStateAndAllMemory(t *testing.T) {
