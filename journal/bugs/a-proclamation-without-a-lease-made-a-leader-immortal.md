@@ -6,6 +6,6 @@
 
 **Cause.** The put named lease 0, which detaches a key from its lease.
 
-**Fix.** Such a put keeps the lease that the key has. [ETCD.md](../../docs/ETCD.md) lists that as a difference.
+**Fix.** Such a put keeps the lease that the key has. [ETCD.md](../../docs/ETCD.md) lists that as a difference. One that names neither a lease nor a revision, for a key that does not exist, now fails.
 
 **Test.** `TestProclamationThatNamesNoLeaseKeepsTheLeaders`, in `internal/frontend/etcdapi`.
