@@ -196,7 +196,9 @@ func (c *Client) fail(connection *connection, trouble error, now time.Time) {
 	c.replicas.failures++
 	rested := now.Add(backoff(max(c.replicas.failures-len(c.replicas.order)/2, 0), 10*time.Millisecond, time.Second))
 	for _, other := range c.replicas.order {
-		if other.connection == nil && other.rested.Before(rested) {
+		// A probe that has had no answer is no reason to be tried out of turn.
+		unheard := other.connection == nil || other.connection.probe.id != 0
+		if unheard && other.rested.Before(rested) {
 			other.rested = rested
 		}
 	}

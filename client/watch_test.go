@@ -112,6 +112,24 @@ func TestAWatchAlonePassesASilentMinorityAfterAnOutage(t *testing.T) {
 	}
 }
 
+func TestASilentFavouriteIsNotTriedOutOfTurnInAnOutage(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+		g.Set(faults{Paused: true})
+		defer g.Set(faults{})
+		c, now := connect(t, g), time.Now()
+		c.mutex.Lock()
+		defer c.unlock()
+		favourite := c.replicas.homing.favourite
+		c.replicas.demote(favourite, now)
+		c.replicas.failures, c.replicas.homing.due = 10, now
+		home := c.home(now) // which sends the probe
+		c.fail(c.connect(home, now), errSilent, now)
+		if favourite.connection == nil || c.home(now) == favourite {
+			t.Error("the favourite was not probed, or has passed a replica that is ahead of it")
+		}
+	})
+}
+
 func TestAWatchEndsOnceMostEndpointsAreOfAnotherGroup(t *testing.T) {
 	simulate(t, 5, func(t *testing.T, ours *nativetest.Group) {
 		theirs := nativetest.StartInMemory(5) // at the same addresses
