@@ -38,6 +38,8 @@ type certRun struct {
 	old    bool
 	// gone names the revoked replicas that have no machine at present.
 	gone []string
+	// heardTooLarge is set once a replica has answered with a list that is too large to store.
+	heardTooLarge atomic.Bool
 }
 
 func certCommand() *cobra.Command {
@@ -410,7 +412,11 @@ func (r *certRun) learn(timeout time.Duration, revoking bool) (*rights.Revocatio
 	var theirs atomic.Pointer[rights.Revocations]
 	r.eachSeat(func(seat int) {
 		if answer, err := r.tell(ctx, seat, new(pb.Revocations)); err == nil {
-			if list, err := r.Verify(answer.List); err == nil && (revoking || !list.TooLarge()) {
+			switch list, err := r.Verify(answer.List); {
+			case err != nil:
+			case list.TooLarge() && !revoking:
+				r.heardTooLarge.Store(true)
+			default:
 				theirs.Store(list)
 				cancel()
 			}
@@ -421,7 +427,9 @@ func (r *certRun) learn(timeout time.Duration, revoking bool) (*rights.Revocatio
 		return nil, nil
 	}
 	own, err := r.Revocations()
-	if err == nil && !list.TooLarge() {
+	if err == nil && list.TooLarge() {
+		err = r.MarkLearned(own, list)
+	} else if err == nil {
 		err = r.Settle(list)
 	}
 	if err == nil && !own.Covers(list) {
@@ -454,6 +462,9 @@ func (r *certRun) learnBeforeIssuing() error {
 	case lacking:
 		// The group may need this replica in order to serve. Its keys bring the list with them.
 		fmt.Fprintf(r.out, "The group lacks this directory's earlier revocation of %s. Until it has that, other copies of the directory cannot revoke the new keys.\n", r.wanted.Name)
+	case theirs == nil && seat < 0 && r.heardTooLarge.Load():
+		return errors.New("the replicas hold lists of revocations from several copies of the directory, which are too large to store together; " +
+			`any "keelhaul cert revoke" makes one list of them, so first run again the one that failed`)
 	case theirs == nil:
 		fmt.Fprintln(r.out, "No replica answered, so what another copy of this directory may have revoked is unknown.")
 	}

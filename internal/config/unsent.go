@@ -31,6 +31,18 @@ func (a *Authority) MarkUnsent(name string) error {
 	return w.sync()
 }
 
+// MarkLearned comes before a list that the group may lack is added to this directory's own.
+func (a *Authority) MarkLearned(own, list *rights.Revocations) error {
+	for name := range list.Below {
+		if isClient := clientName.MatchString(name); isClient && !own.CoversName(list, name) {
+			if err := a.MarkUnsent(name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // Settle takes the group's list, and unmarks the revocations that it has. None is ever dropped for another
 // copy's revocation of the same name: lists have no order in time, so that one may be from before the theft.
 func (a *Authority) Settle(theirs *rights.Revocations) error {

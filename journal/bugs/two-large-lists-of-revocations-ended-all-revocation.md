@@ -11,7 +11,10 @@ replica answered that read only once the group had stored its list. Meanwhile it
 **Fix.** A replica does not try to store a list that is too large. Asked for its list, it answers with that one after it has read the group's. `cert revoke` then signs all of it as one list, in any copy of the
 directory, and that replaces the merged one even if it revokes no more. The command that lost the race still fails, and says to run it again.
 
-Such an answer has more than the group has stored. So it clears no mark of a failed revocation, and `issue`, `renew` and `confirm` count it as no answer, as before.
-An earlier program cannot tell, and its `cert list` may then show as revoked a client whose revocation the replicas obey but have not stored. So [upgrade that program first](../../docs/OPERATIONS.md#upgrade).
+Such an answer has more than the group has stored. So it clears no mark of a failed revocation, and a copy that learns a revocation from it marks that one too. A client's `issue` or `renew` that gets no other answer fails.
+Those last two rules came from an independent tester of the fix. Without them a copy could issue a certificate that a third copy's `revoke` missed, or one that was revoked already.
 
 **Test.** `TestAMergedListThatIsTooLargeToStoreIsReadAndReplaced` and `TestRevocationWorksAfterTwoLargeListsHaveMet`.
+
+**Still open.** An earlier `cert` program takes such an answer for the group's list. It can then issue a certificate that another copy's `revoke` misses, although that says "Revoked"; a second `revoke` withdraws it. The same tester
+showed that with real programs, and no test does, since it takes the earlier program. [Upgrade that program first](../../docs/OPERATIONS.md#upgrade), as the procedure says. We keep the fix, since the old bug stopped all revocation.

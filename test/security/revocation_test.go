@@ -406,6 +406,19 @@ func TestRevocationWorksAfterTwoLargeListsHaveMet(t *testing.T) {
 		t.Error("a revocation that the group has not stored counts as done: ", output)
 	}
 
+	// Nor does it count in a copy that has only read it, whose new certificate a third copy could not revoke.
+	eventually(t, func(context.Context) error {
+		output, _ := keelhaul("cert", "--dir", g.Dir(), "revoke", "meter", "--old")
+		return says(errors.New(output), "none to keep")
+	})
+	if output := must(keelhaul("cert", "--dir", g.Dir(), "list")); !strings.Contains(output, "revoke again") {
+		t.Error("a revocation that was read from a merged list counts as done: ", output)
+	}
+	eventually(t, func(context.Context) error {
+		output, _ := keelhaul("cert", "--dir", other, "renew", "thief")
+		return says(errors.New(output), "too large to store together")
+	})
+
 	g.revokeIn(g.Dir(), "thief")
 	g.shutOut(thief, 0)
 	g.shutOut(pump, 0)
