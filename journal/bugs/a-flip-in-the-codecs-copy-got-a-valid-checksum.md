@@ -23,11 +23,13 @@ That covers gRPC's messages from 4 KiB. A port with no replica behind it served 
 | after | 15,228 | 1 of 7,598 | 1 of 10,569 |
 
 We suppose that the last two came at the socket, and have not shown it. The blind injections into whole replicas were not repeated.
+An independent tester of the fix paused a real follower and flipped a bit in every copy of a value. Before, 340 pauses gave 16 corrupt puts, 13 wrong gets and 3 wrong events. After, 597 gave 3 wrong gets and nothing else.
 
 **What is left.** The moment at the socket, and in TLS, cannot be covered. These could be, and are not:
 
 - JSON, and messages under 4 KiB.
 - Other calls, such as those of locks and elections, and the transaction by which clientv3's recipes join a queue.
+- The key in a request for a get, a delete or a watch.
 - A reply's revisions and other numbers, between their decoding and the first encoding.
 - A request whose client pads its frames, while it lies in gRPC's buffers, or cancels it before it is wrapped.
 
@@ -46,3 +48,4 @@ These are microseconds for a call in `BenchmarkPort`, with client and port on on
 | 1 MiB | 1517, 1914 | 2236, 3376 | 1726, 2343 | 1759, 2397 |
 
 Watches were not timed. Each watch that is sent a large event pays as a get does.
+With 400 puts of 1.5 MB in flight on one core, that tester saw a third fewer complete, and the same peak of memory.
