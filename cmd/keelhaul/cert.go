@@ -38,8 +38,8 @@ type certRun struct {
 	old    bool
 	// gone names the revoked replicas that have no machine at present.
 	gone []string
-	// heardTooLarge is set once a replica has answered with a list that is too large to store.
-	heardTooLarge atomic.Bool
+	// tooLarge is a replica's answer that was passed over, since it is too large to store.
+	tooLarge atomic.Pointer[rights.Revocations]
 }
 
 func certCommand() *cobra.Command {
@@ -415,7 +415,7 @@ func (r *certRun) learn(timeout time.Duration, revoking bool) (*rights.Revocatio
 			switch list, err := r.Verify(answer.List); {
 			case err != nil:
 			case list.TooLarge() && !revoking:
-				r.heardTooLarge.Store(true)
+				r.tooLarge.Store(list)
 			default:
 				theirs.Store(list)
 				cancel()
@@ -449,7 +449,7 @@ func (r *certRun) learnBeforeIssuing() error {
 	if err = cmp.Or(err, failure); err != nil {
 		return err
 	}
-	name, seat := r.wanted.Name, r.Seat(r.wanted.Name)
+	name, seat, merged := r.wanted.Name, r.Seat(r.wanted.Name), r.tooLarge.Load()
 	if seat >= 0 {
 		name = config.PeerName(seat)
 	}
@@ -462,9 +462,9 @@ func (r *certRun) learnBeforeIssuing() error {
 	case lacking:
 		// The group may need this replica in order to serve. Its keys bring the list with them.
 		fmt.Fprintf(r.out, "The group lacks this directory's earlier revocation of %s. Until it has that, other copies of the directory cannot revoke the new keys.\n", r.wanted.Name)
-	case theirs == nil && seat < 0 && r.heardTooLarge.Load():
-		return errors.New("the replicas hold lists of revocations from several copies of the directory, which are too large to store together; " +
-			`any "keelhaul cert revoke" makes one list of them, so first run again the one that failed`)
+	case theirs == nil && seat < 0 && merged != nil && !own.CoversName(merged, name):
+		return fmt.Errorf("another copy of the directory has revoked %s, but its list and the group's are too large to store together; "+
+			`any "keelhaul cert revoke" makes one list of them, so first run again the one that failed`, name)
 	case theirs == nil:
 		fmt.Fprintln(r.out, "No replica answered, so what another copy of this directory may have revoked is unknown.")
 	}

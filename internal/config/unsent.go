@@ -33,14 +33,17 @@ func (a *Authority) MarkUnsent(name string) error {
 
 // MarkLearned comes before a list that the group may lack is added to this directory's own.
 func (a *Authority) MarkLearned(own, list *rights.Revocations) error {
+	var last string
+	err := os.MkdirAll(a.unsentDir(), 0o700)
 	for name := range list.Below {
-		if isClient := clientName.MatchString(name); isClient && !own.CoversName(list, name) {
-			if err := a.MarkUnsent(name); err != nil {
-				return err
-			}
+		if isClient := clientName.MatchString(name); err == nil && isClient && !own.CoversName(list, name) {
+			last, err = name, os.WriteFile(a.unsentFile(name), nil, 0o644)
 		}
 	}
-	return nil
+	if err != nil || last == "" {
+		return err
+	}
+	return a.MarkUnsent(last) // which syncs the directory, once for what may be thousands
 }
 
 // Settle takes the group's list, and unmarks the revocations that it has. None is ever dropped for another

@@ -11,8 +11,9 @@ replica answered that read only once the group had stored its list. Meanwhile it
 **Fix.** A replica does not try to store a list that is too large. Asked for its list, it answers with that one after it has read the group's. `cert revoke` then signs all of it as one list, in any copy of the
 directory, and that replaces the merged one even if it revokes no more. The command that lost the race still fails, and says to run it again.
 
-Such an answer has more than the group has stored. So it clears no mark of a failed revocation, and a copy that learns a revocation from it marks that one too. A client's `issue` or `renew` that gets no other answer fails.
+Such an answer has more than the group has stored. So it clears no mark of a failed revocation, and a copy that learns a revocation from it marks that one too. An `issue` or `renew` that gets no other answer fails, if that one revokes more of its name than the copy knew.
 Those last two rules came from an independent tester of the fix. Without them a copy could issue a certificate that a third copy's `revoke` missed, or one that was revoked already.
+A further tester found two faults in their first form. It synced each mark, so a copy that lacked 20,000 lines took 138 s to revoke. And it refused every name, for good if the list was also full.
 
 **Test.** `TestAMergedListThatIsTooLargeToStoreIsReadAndReplaced` and `TestRevocationWorksAfterTwoLargeListsHaveMet`.
 

@@ -397,6 +397,15 @@ func TestRevocationWorksAfterTwoLargeListsHaveMet(t *testing.T) {
 	eventually(t, func(ctx context.Context) error { return says(errorOf(replica.Revoke(ctx, late)), "too large") })
 	g.shutOut(pump, 0)
 
+	// The other copy does not know that meter is revoked. Names that no copy has touched are not held up.
+	eventually(t, func(context.Context) error {
+		scratch := t.TempDir() // since a try that gets no answer in time does renew
+		os.CopyFS(scratch, os.DirFS(other))
+		output, _ := keelhaul("cert", "--dir", scratch, "renew", "meter")
+		return says(errors.New(output), "too large to store together")
+	})
+	must(keelhaul("cert", "--dir", other, "issue", "valve", "--write", "m/"))
+
 	// This reads the merged list, and stores nothing.
 	eventually(t, func(context.Context) error {
 		output, _ := keelhaul("cert", "--dir", other, "revoke", "meter", "--old")
@@ -414,10 +423,6 @@ func TestRevocationWorksAfterTwoLargeListsHaveMet(t *testing.T) {
 	if output := must(keelhaul("cert", "--dir", g.Dir(), "list")); !strings.Contains(output, "revoke again") {
 		t.Error("a revocation that was read from a merged list counts as done: ", output)
 	}
-	eventually(t, func(context.Context) error {
-		output, _ := keelhaul("cert", "--dir", other, "renew", "thief")
-		return says(errors.New(output), "too large to store together")
-	})
 
 	g.revokeIn(g.Dir(), "thief")
 	g.shutOut(thief, 0)
