@@ -417,12 +417,9 @@ func TestRevocationWorksAfterTwoLargeListsHaveMet(t *testing.T) {
 
 	// Nor does it count in a copy that has only read it, whose new certificate a third copy could not revoke.
 	eventually(t, func(context.Context) error {
-		output, _ := keelhaul("cert", "--dir", g.Dir(), "revoke", "meter", "--old")
-		return says(errors.New(output), "none to keep")
+		output, _ := keelhaul("cert", "--dir", g.Dir(), "revoke", "meter", "--old") // refused even if no replica answers
+		return errors.Join(says(errors.New(output), "none to keep"), says(errors.New(g.cert("list")), "revoke again"))
 	})
-	if output := must(keelhaul("cert", "--dir", g.Dir(), "list")); !strings.Contains(output, "revoke again") {
-		t.Error("a revocation that was read from a merged list counts as done: ", output)
-	}
 
 	g.revokeIn(g.Dir(), "thief")
 	g.shutOut(thief, 0)
