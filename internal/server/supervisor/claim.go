@@ -13,9 +13,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
-// claimTimeout gives a replica that was just killed time to exit. The kernel frees its lock and
-// ports only after its memory.
-const claimTimeout = 3 * time.Second
+const (
+	// claimTimeout gives a replica that was just killed time to exit. The kernel frees its lock and ports
+	// only after its memory and its deleted files. It must be well within what startupTicks allow.
+	claimTimeout = 10 * time.Second
+	// rivalTimeout is how long a replica that runs may go on while another process has its lock.
+	rivalTimeout = 3 * time.Second
+)
 
 // Exclusively runs work as the only user of a data directory, after checking that the given ports
 // are free. If the directory or a port is in use, it changes nothing and returns an error marked by
@@ -23,7 +27,7 @@ const claimTimeout = 3 * time.Second
 func Exclusively(ctx context.Context, dataDir string, addresses []string, work func(context.Context) error) error {
 	lock := directoryLock{path: dataDir}
 	defer lock.release()
-	err := retryWhileBusy(ctx, func() error {
+	err := retryWhileBusy(ctx, claimTimeout, func() error {
 		if err := lock.take(); err != nil {
 			return err
 		}
@@ -52,10 +56,10 @@ func Exclusively(ctx context.Context, dataDir string, addresses []string, work f
 	return errors.Join(<-lost, err)
 }
 
-// retryWhileBusy repeats an attempt, for up to claimTimeout, while it fails because the lock or a
+// retryWhileBusy repeats an attempt, for up to a timeout, while it fails because the lock or a
 // port is in use.
-func retryWhileBusy(ctx context.Context, attempt func() error) error {
-	for deadline := time.Now().Add(claimTimeout); ; time.Sleep(10 * time.Millisecond) {
+func retryWhileBusy(ctx context.Context, timeout time.Duration, attempt func() error) error {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(10 * time.Millisecond) {
 		err := attempt()
 		busy := errors.Is(err, errLocked) || errors.Is(err, syscall.EADDRINUSE)
 		if !busy || ctx.Err() != nil || time.Now().After(deadline) {
@@ -125,7 +129,7 @@ func (l *directoryLock) keep(ctx context.Context) error {
 			return nil
 		case <-time.After(tick):
 		}
-		if err := retryWhileBusy(ctx, l.take); errors.Is(err, errLocked) {
+		if err := retryWhileBusy(ctx, rivalTimeout, l.take); errors.Is(err, errLocked) {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -39,6 +40,20 @@ func TestLockFollowsADirectoryThatIsMadeAgain(t *testing.T) {
 	if !errors.Is(err, errLocked) || !errors.As(err, new(refusal)) {
 		t.Fatal(err)
 	}
+}
+
+func TestStartWaitsForAPredecessorThatIsSlowToExit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		predecessor := directoryLock{path: t.TempDir()}
+		if err := predecessor.take(); err != nil {
+			t.Fatal(err)
+		}
+		held := predecessor.held
+		defer time.AfterFunc(8*time.Second, func() { held.Close() }).Stop()
+		if err := Exclusively(t.Context(), predecessor.path, nil, func(context.Context) error { return nil }); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestTakenPortChangesNothing(t *testing.T) {
