@@ -9,6 +9,6 @@ one of five did, and the group waited for it in doubt. No service manager was th
 
 **Fix.** A start waits 10 s. A replica that runs, and finds that another process has its lock, still stops after 3.
 
-**Test.** `TestStartWaitsForAPredecessorThatIsSlowToExit`, in `internal/server/supervisor`.
+**Test.** `TestStartWaitsForAPredecessorThatIsSlowToExit`, in `internal/server/supervisor`. The check at full size then passed, in one run.
 
 **Cost.** A second start by mistake, or one on a port that is taken, is refused after 10 s and not 3. A predecessor that takes longer still, as on a disk that hangs, needs a service manager such as the unit in `deploy/`.
