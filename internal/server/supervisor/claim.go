@@ -31,7 +31,11 @@ func Exclusively(ctx context.Context, dataDir string, addresses []string, work f
 		if err := lock.take(); err != nil {
 			return err
 		}
-		return checkFree(addresses)
+		err := checkFree(addresses)
+		if err != nil {
+			lock.release() // The replica that has the ports may need it for a directory that was made again.
+		}
+		return err
 	})
 	if err != nil {
 		return Refuse(err)

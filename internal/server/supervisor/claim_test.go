@@ -56,6 +56,27 @@ func TestStartWaitsForAPredecessorThatIsSlowToExit(t *testing.T) {
 	})
 }
 
+// The ports may be those of a replica that runs, and whose directory has just been made again.
+func TestStartHoldsNoLockWhileItWaitsForAPort(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	synctest.Test(t, func(t *testing.T) {
+		running, ended := directoryLock{path: t.TempDir()}, make(chan error)
+		go func() {
+			ended <- Exclusively(t.Context(), running.path, []string{listener.Addr().String()}, mustNotRun)
+		}()
+		synctest.Wait()
+		if err := running.take(); err != nil {
+			t.Error(err)
+		}
+		running.release()
+		<-ended
+	})
+}
+
 func TestTakenPortChangesNothing(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
