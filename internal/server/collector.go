@@ -29,16 +29,18 @@ type heapFigures struct {
 	// stacks. From them the runtime set goal, the heap size at which the next collection is due.
 	marked, scanned, goal uint64
 	stacks, total         uint64
+	// pointers is the part of the heap that a collection has to scan.
+	pointers uint64
 }
 
 func readHeap() heapFigures {
 	samples := []gometrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/goal:bytes"},
-		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/gc/scan/heap:bytes"},
 	}
 	gometrics.Read(samples)
 	at := func(i int) uint64 { return samples[i].Value.Uint64() }
-	return heapFigures{at(0), at(1), at(2), at(3), at(4)}
+	return heapFigures{at(0), at(1), at(2), at(3), at(4), at(5)}
 }
 
 // check detects corruption that would turn the garbage collector off. The collector adds up sizes
@@ -48,6 +50,14 @@ func (h heapFigures) check() error {
 		return fmt.Errorf("%w: the collector found %d bytes in the heap and %d on stacks, of %d", errDamaged, h.marked, h.scanned, h.total)
 	}
 	return nil
+}
+
+// leastLimit leaves just enough room for garbage that collections do not follow each other without pause.
+// They cost by what they scan. So the bytes of requests and replies, which are most of the heap when clients
+// take it near the bound, earn no such room.
+func (h heapFigures) leastLimit() int64 {
+	live := h.marked + h.scanned
+	return int64(live+h.stacks+min(live, h.pointers+h.scanned)/4) + headroom/4
 }
 
 // paceCollector keeps adjusting the garbage collector's percentage and limit, and tells the
@@ -86,7 +96,7 @@ func (s *server) paceCollector(ctx context.Context) error {
 		if state := min(s.View().Size, maxState); state > 0 {
 			room = int64(state*3/2) + heapBeyondState - int64(merkle.Mapped())
 		}
-		if want := min(usual, max(room, int64(live+heap.stacks+live/4)+headroom/4)); want > limit || want < limit-headroom/4 {
+		if want := min(usual, max(room, heap.leastLimit())); want > limit || want < limit-headroom/4 {
 			limit = want + headroom/8
 			debug.SetMemoryLimit(limit)
 		}

@@ -48,6 +48,21 @@ func TestCollectorsFiguresMustAddUp(t *testing.T) {
 	}
 }
 
+func TestRepliesEarnNoRoomForGarbage(t *testing.T) {
+	const size = 256 << 20
+	replies := make([]byte, size)
+	runtime.GC()
+	heap := readHeap()
+	runtime.KeepAlive(replies)
+	others := heap.marked + heap.scanned - size
+	if room := heap.leastLimit() - int64(size+others+heap.stacks); room < headroom/4 || room > int64(others/4)+headroom/4+size/16 {
+		t.Errorf("%+v leaves %d MiB for garbage", heap, room>>20)
+	}
+	if heap.pointers += size; heap.leastLimit() < size*5/4+headroom/4 {
+		t.Errorf("%+v is collected too often", heap)
+	}
+}
+
 func TestACorruptLengthOfAFileReservesNoMemory(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "pieces-00000001")
