@@ -1,0 +1,11 @@
+# A watch is silent during a restore
+
+2027-01-07
+
+**How it showed.** An independent tester of the promises opened a watch from a past revision during a restore. It was created, and then had no event and no notice of progress (P45), until the restore's epoch cancelled it or its stream failed after 15 s.
+
+**Cause.** A restore refuses reads of history, and the broker tries them again until `stalledAfter`. A watch that is owed history gets no notice of progress meanwhile.
+
+**Fix.** None. The stream could be ended sooner, but every replica would refuse the same read, and Python's etcd3gw never resumes a watch that has ended. That has not been tried.
+
+**Test.** `TestKnownBugAWatchThatIsOwedHistoryIsSilentDuringARestore`.
