@@ -62,6 +62,7 @@ func (r *run) runGuarded(argv, env []string, term *term, stop <-chan struct{}) (
 	guard.SysProcAttr = &syscall.SysProcAttr{Setsid: !hasTerminal()}
 	guard.Args[0], guard.Env, guard.WaitDelay = os.Args[0], env, killAfter
 	guard.Stdin, guard.Stdout, guard.Stderr = r.command.InOrStdin(), r.out(), r.command.ErrOrStderr()
+	inherited, _ := children()
 	adoptOrphans()
 	if err := guard.Start(); err != nil {
 		return 0, err
@@ -85,10 +86,29 @@ func (r *run) runGuarded(argv, env []string, term *term, stop <-chan struct{}) (
 		return 0, err
 	}
 	if !wire.released() {
-		// The guard was killed or has crashed, and has left its work to this process.
-		stopDescendants(parents, reap(func(int, syscall.WaitStatus) {}), term.deadline())
+		takeOver(inherited, term.deadline())
 	}
 	return statusOf(guard.ProcessState.Sys().(syscall.WaitStatus)), nil
+}
+
+// takeOver does the work of a guard that was killed or has crashed. It neither stops nor awaits the children
+// that this process had before the guard, such as a `tee` that takes its output, and so waits for it in turn.
+func takeOver(inherited []int, deadline time.Duration) {
+	stopDescendants(func() map[int]int { return parents(inherited...) }, func() bool {
+		for {
+			if pid, err := syscall.Wait4(-1, nil, syscall.WNOHANG, nil); err == syscall.ECHILD {
+				return true
+			} else if pid <= 0 {
+				break
+			}
+		}
+		// Each step is a child or descends from one, and that stays a child until it is reaped here.
+		left, all := children()
+		if all {
+			inherited = slices.DeleteFunc(inherited, func(pid int) bool { return !slices.Contains(left, pid) })
+		}
+		return all && !slices.ContainsFunc(left, func(pid int) bool { return !slices.Contains(inherited, pid) })
+	}, deadline)
 }
 
 func guardCommand() *cobra.Command {
@@ -163,7 +183,7 @@ func guard(pipe io.Reader, argv []string) (status int, err error) {
 			held = false
 		}
 	}
-	stopDescendants(parentsWith(command.Process.Pid, ended), childless, deadline)
+	stopDescendants(parentsWith(command.Process.Pid, ended), func() bool { return closed(childless) }, deadline)
 	return status, nil
 }
 
@@ -171,12 +191,19 @@ func guard(pipe io.Reader, argv []string) (status int, err error) {
 func parentsWith(child int, ended <-chan struct{}) func() map[int]int {
 	return func() map[int]int {
 		parentOf := parents()
-		select {
-		case <-ended:
-		default:
+		if !closed(ended) {
 			parentOf[child] = os.Getpid()
 		}
 		return parentOf
+	}
+}
+
+func closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -199,7 +226,7 @@ func reap(ended func(pid int, how syscall.WaitStatus)) <-chan struct{} {
 
 // stopDescendants asks them to stop, kills those that do not, by the deadline at the latest, and returns
 // when all are gone.
-func stopDescendants(parents func() map[int]int, childless <-chan struct{}, deadline time.Duration) {
+func stopDescendants(parents func() map[int]int, childless func() bool, deadline time.Duration) {
 	const pause = 20 * time.Millisecond
 	family := descendants{}
 	family.signal(parents(), syscall.SIGTERM, syscall.SIGCONT)
@@ -209,12 +236,8 @@ func stopDescendants(parents func() map[int]int, childless <-chan struct{}, dead
 		} else {
 			family.signal(parents(), syscall.SIGKILL)
 		}
-		select {
-		case <-childless:
-			if len(family) == 0 {
-				return
-			}
-		default:
+		if childless() && len(family) == 0 {
+			return
 		}
 	}
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"os"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -30,12 +31,75 @@ func (w tripwire) arm(group int) {
 // processes is where Linux lists them. Tests point it elsewhere.
 var processes = "/proc/"
 
-// parents returns the parent of each process that this one may see.
-func parents() map[int]int {
+// parents returns the parent of each descendant that can be found, but for the spared among
+// [children] and theirs.
+//
+// /proc may be that of an outer PID namespace. Its numbers then mean other processes here, and a
+// neighbouring namespace has ours again. So descent is traced in its numbers, and only then translated.
+func parents(spared ...int) map[int]int {
 	parentOf := map[int]int{}
-	if self, _ := os.Readlink(processes + "self"); self != strconv.Itoa(os.Getpid()) {
-		return parentOf // Its numbers are those of another namespace.
+	link, _ := os.Readlink(processes + "self")
+	self, _ := strconv.Atoi(link)
+	depth := len(numbers(self)) - 1
+	if depth < 1 && self != os.Getpid() {
+		return parentOf
 	}
+	listed, here := listChildren(), map[int]int{self: os.Getpid()}
+	for queue := []int{self}; len(queue) > 0; queue = queue[1:] {
+		parent := queue[0]
+		named, _ := childrenOf(strconv.Itoa(parent))
+		for _, child := range append(named, listed[parent]...) {
+			if here[child] != 0 || slices.Contains(spared, child) {
+				continue
+			}
+			here[child], queue = here[parent], append(queue, child) // One with no number here is passed over.
+			if pid := translate(child, depth); pid > 0 {
+				here[child], parentOf[pid] = pid, here[parent]
+			}
+		}
+	}
+	return parentOf
+}
+
+// translate returns a process's number in a namespace that lies some levels below that of /proc, or 0.
+func translate(pid, depth int) int {
+	if depth < 1 {
+		return pid
+	}
+	if all := numbers(pid); depth < len(all) {
+		return all[depth]
+	}
+	return 0
+}
+
+// numbers returns a process's number in each namespace, from that of /proc down to its own.
+func numbers(pid int) []int {
+	status, _ := os.ReadFile(processes + strconv.Itoa(pid) + "/status")
+	_, line, _ := bytes.Cut(status, []byte("\nNSpid:"))
+	line, _, _ = bytes.Cut(line, []byte("\n"))
+	return integers(line)
+}
+
+// children returns this process's, as /proc numbers them, and whether those are all. They are not
+// sure to be if one is reaped meanwhile.
+func children() (pids []int, all bool) { return childrenOf("self") }
+
+// childrenOf asks a process's threads, which name even the children that /proc hides.
+func childrenOf(process string) (pids []int, all bool) {
+	tasks := processes + process + "/task/"
+	threads, err := os.ReadDir(tasks)
+	all = err == nil
+	for _, thread := range threads {
+		named, err := os.ReadFile(tasks + thread.Name() + "/children")
+		pids, all = append(pids, integers(named)...), all && err == nil
+	}
+	return pids, all
+}
+
+// listChildren returns the processes that /proc shows, by their parents. Those may be hidden, and
+// some kernels do not name a thread's children.
+func listChildren() map[int][]int {
+	listed := map[int][]int{}
 	entries, _ := os.ReadDir(processes)
 	for _, entry := range entries {
 		pid, err := strconv.Atoi(entry.Name())
@@ -45,8 +109,17 @@ func parents() map[int]int {
 		// The state and the parent follow the name, which may hold anything.
 		stat, _ := os.ReadFile(processes + entry.Name() + "/stat")
 		if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > 1 {
-			parentOf[pid], _ = strconv.Atoi(string(fields[1]))
+			parent, _ := strconv.Atoi(string(fields[1]))
+			listed[parent] = append(listed[parent], pid)
 		}
 	}
-	return parentOf
+	return listed
+}
+
+func integers(text []byte) (all []int) {
+	for field := range bytes.FieldsSeq(text) {
+		n, _ := strconv.Atoi(string(field))
+		all = append(all, n)
+	}
+	return all
 }

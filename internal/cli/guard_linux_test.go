@@ -183,8 +183,82 @@ func TestLockStopsACommandThatIsNotListed(t *testing.T) {
 	}
 }
 
+// These prefixes give a command a /proc of its own, one that hides what is not dumpable, and that of an outer PID namespace.
+const (
+	ownProc    = `unshare --map-root-user --pid --kill-child --mount-proc `
+	hidingProc = ownProc + `sh -c 'mount -o remount,hidepid=ptraceable /proc && exec "$@"' - `
+	outerProc  = `unshare --pid --kill-child `
+)
+
+// callLock runs a bash script behind such prefixes and without privileges. It gets `keelhaul lock` as $lock, and
+// in $dir a shell that is not dumpable. Its input stays open. callLock wants two lines of it, the second in time.
+func callLock(t *testing.T, prefix, script, want string, patience time.Duration) error {
+	prefix += `setpriv --bounding-set=-all `
+	if _, all := children(); !all || exec.Command("sh", "-c", prefix+"grep -q NSpid /proc/self/status").Run() != nil {
+		t.Skip("it takes user namespaces, setpriv, and a /proc that names children")
+	}
+	startGroup(t)
+	dir := t.TempDir()
+	caller := exec.Command("sh", "-c", "exec "+prefix+`bash -c "$0"`, `cp /bin/sh "$dir"; chmod 111 "$dir/sh"; `+script)
+	caller.Env = append(os.Environ(), "dir="+dir, "lock="+os.Args[0]+" lock --ttl=1m --timeout=1m name --")
+	caller.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	_, err := caller.StdinPipe()
+	out, failure := caller.StdoutPipe()
+	if err = errors.Join(err, failure, caller.Start()); err != nil {
+		t.Fatal(err)
+	}
+	defer caller.Wait()
+	defer caller.Process.Kill()
+	lines := bufio.NewReader(out)
+	out.(*os.File).SetReadDeadline(time.Now().Add(time.Minute))
+	if line, err := lines.ReadString('\n'); line != "started\n" {
+		t.Fatalf("read %q, %v", line, err)
+	}
+	out.(*os.File).SetReadDeadline(time.Now().Add(patience))
+	if line, err := lines.ReadString('\n'); line != want+"\n" {
+		return errors.Join(fmt.Errorf("read %q, want %q", line, want), err)
+	}
+	return nil
+}
+
+// stopsOnlyItsSteps has a step, two levels below the command, signal the guard. The output goes to a child
+// that `keelhaul lock` inherits, which ends only after it.
+func stopsOnlyItsSteps(t *testing.T, prefix, signal string, patience time.Duration) error {
+	return callLock(t, prefix, `exec 7<&0 8>&1
+		job='trap "" TERM; (read line <&7 & echo $! >"$dir/step"; echo started >&8; kill -`+signal+` $PPID; wait) & wait'
+		echo $($lock "$dir/sh" -c "$job" > >(cat && echo spared); kill -0 $(<"$dir/step") && echo released too early)`,
+		"spared", patience)
+}
+
+func TestLockStopsAllItsStepsAndNothingElseWhateverProcShows(t *testing.T) {
+	for name, prefix := range map[string]string{"its own": ownProc, "hiding": hidingProc, "an outer one": ownProc + outerProc} {
+		t.Run(name+", guard stopped", func(t *testing.T) {
+			if err := stopsOnlyItsSteps(t, prefix, "TERM", 20*time.Second); err != nil {
+				t.Error(err)
+			}
+		})
+		t.Run(name+", guard killed", func(t *testing.T) {
+			if err := stopsOnlyItsSteps(t, prefix, "KILL", 20*time.Second); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 func TestKnownBugAStepThatIsNotListedOutlivesALock(t *testing.T) {
-	knownbug.Shows(t, outlivesBlindLock(t, `sleep 600 & echo $!; wait`, killAfter+time.Second))
+	t.Run("a stand-in that names no children", func(t *testing.T) {
+		knownbug.Shows(t, outlivesBlindLock(t, `sleep 600 & echo $!; wait`, killAfter+time.Second))
+	})
+	t.Run("an outer one that is also hiding", func(t *testing.T) {
+		knownbug.Shows(t, stopsOnlyItsSteps(t, hidingProc+outerProc, "TERM", killAfter+time.Second))
+	})
+}
+
+func TestKnownBugALockWhoseGuardDiesStopsAnOrphanOfAnInheritedChild(t *testing.T) {
+	knownbug.Shows(t, callLock(t, ownProc, `echo started
+		job='echo; until [ -s "$dir/orphan" ]; do sleep 0.01; done; kill -KILL $PPID'
+		$lock sh -c "$job" > >(read; echo $(sleep 600 >/dev/null & echo $!) >"$dir/orphan")
+		kill -0 $(<"$dir/orphan") && echo spared || echo stopped`, "spared", 20*time.Second))
 }
 
 func openTerminal(t *testing.T) (keyboard, terminal *os.File) {

@@ -19,8 +19,11 @@ func diesWithParent() *syscall.SysProcAttr { return nil }
 
 func (tripwire) arm(int) {}
 
+// children takes Linux. Elsewhere none is known to be inherited, so none is spared.
+func children() (pids []int, all bool) { return nil, false }
+
 // parents returns the parent of each process.
-func parents() map[int]int {
+func parents(...int) map[int]int {
 	parentOf := map[int]int{}
 	ps := exec.Command("/bin/ps", "-A", "-o", "pid=", "-o", "ppid=")
 	listed, _ := ps.Output() // reap may take its status

@@ -13,5 +13,5 @@ children that it had inherited, such as a `tee` that takes its output.
 **Test.** The case "its guard quits" of `TestLockLeavesNoStepOfItsCommandAtWork`, in `internal/cli`.
 An independent tester of the fix ran the first cases again, and saw no late write in 13 runs.
 
-**Cost.** After a crash of the guard, inherited children are stopped too, as they already were if it was killed. If [`/proc` does not show them](a-lock-did-not-stop-a-command-that-proc-hid.md), `keelhaul lock` waits for them
-and keeps the lock. With a `> >(cat)`, which in turn waits for it, that lasts until it is killed. We keep the fix, since two holders are worse.
+**Cost.** After a crash of the guard, inherited children were stopped too, as they already were if it was killed. If `/proc` did not show them, `keelhaul lock` waited for them
+and kept the lock. [Both have been mended since](a-lock-waited-for-ever-after-its-guard-died.md).

@@ -11,5 +11,4 @@ or both ran in a PID namespace with the outer `/proc`.
 
 **Test.** `TestLockStopsACommandThatIsNotListed`, in `internal/cli`, where a path that lists nothing stands in for such a `/proc`.
 
-**Still open.** A step that the command has started is still found only through `/proc`: `TestKnownBugAStepThatIsNotListedOutlivesALock`. A signal to the guard's process group would reach many such steps, but at a terminal
-that group is also the caller's. It has not been tried.
+**Later.** That left the steps that the command has started, which have [a page of their own](a-lock-did-not-stop-a-step-that-proc-hid.md).
