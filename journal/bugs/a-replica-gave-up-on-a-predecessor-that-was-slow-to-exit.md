@@ -12,4 +12,5 @@ An independent tester of that saw a second start, made by mistake, oust a runnin
 
 **Test.** `TestStartWaitsForAPredecessorThatIsSlowToExit` and `TestStartHoldsNoLockWhileItWaitsForAPort`, in `internal/server/supervisor`. The check at full size then passed, in one run.
 
-**Cost.** A second start by mistake, or one on a port that is taken, is refused after 10 s and not 3. A predecessor that takes longer still, as on a disk that hangs, needs a service manager such as the unit in `deploy/`.
+**Cost.** A second start by mistake, or one on a port that is taken, is refused after 10 s and not 3. A predecessor that takes longer still, as on a disk that hangs, needs a service manager such as the unit in `deploy/`:
+`TestKnownBugAStartGivesUpOnAPredecessorThatTakesOverTenSecondsToExit`.

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -424,6 +425,49 @@ func TestRevocationWorksAfterTwoLargeListsHaveMet(t *testing.T) {
 	g.revokeIn(g.Dir(), "thief")
 	g.shutOut(thief, 0)
 	g.shutOut(pump, 0)
+}
+
+// The test plays the earlier program, which takes any answer of a replica for the group's list.
+func TestKnownBugAnEarlierProgramIssuesACertificateThatARevocationMisses(t *testing.T) {
+	g := startGroup(t, 3, true)
+	g.issue("pump", "--write", "m/")
+	g.issue("meter", "--write", "m/")
+	if err := g.renewMany(15_000); err != nil {
+		t.Fatal(err)
+	}
+	restartSecond, restartThird := g.Kill(1), g.Kill(2)
+	// One failure is enough, unless the last revocation needs several tries too, of which each covers further eras.
+	other, endOutage := g.failInACopy(slices.Repeat([][]string{{"meter"}}, 6)...)
+	restartSecond()
+	restartThird()
+	endOutage()
+	g.revokeIn(g.Dir(), "pump")
+	earlier := must(config.OpenAuthority(other))
+	late := &v1.Revocations{List: must(earlier.Revocations()).Signed}
+	replica := v1.NewKeelhaulClient(g.dial(0, g.identity("client").tls))
+	var answer *v1.Revocations
+	eventually(t, func(ctx context.Context) (err error) {
+		if err = says(errorOf(replica.Revoke(ctx, late)), "too large"); err == nil {
+			answer, err = replica.Revoke(ctx, new(v1.Revocations))
+		}
+		return err
+	})
+	if err := earlier.Settle(must(earlier.Verify(answer.List))); err != nil {
+		t.Fatal(err)
+	}
+	if !earlier.Unsent("meter") {
+		issueRegardless(other)
+	}
+
+	g.Kill(0) // No other replica has the merged list.
+	second := v1.NewKeelhaulClient(g.dial(1, g.identity("client").tls))
+	eventually(t, func(ctx context.Context) error { return errorOf(second.Revoke(ctx, new(v1.Revocations))) })
+	g.revokeIn(g.Dir(), "meter")
+	var wrong error
+	if !must(must(config.OpenAuthority(g.Dir())).Revocations()).Revokes(new(must(earlier.Client("meter")))) {
+		wrong = errors.New("the meter is said to be revoked, and its latest certificate is good")
+	}
+	knownbug.Shows(t, wrong)
 }
 
 func TestRenewalsLeaveRoomToRevokeAThief(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
 func eventually(t *testing.T, what string, condition func() bool) {
@@ -42,18 +44,29 @@ func TestLockFollowsADirectoryThatIsMadeAgain(t *testing.T) {
 	}
 }
 
-func TestStartWaitsForAPredecessorThatIsSlowToExit(t *testing.T) {
+// startAfter starts while a predecessor has the lock, which that keeps for a while of simulated time.
+func startAfter(t *testing.T, exit time.Duration) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		predecessor := directoryLock{path: t.TempDir()}
 		if err := predecessor.take(); err != nil {
 			t.Fatal(err)
 		}
 		held := predecessor.held
-		defer time.AfterFunc(8*time.Second, func() { held.Close() }).Stop()
-		if err := Exclusively(t.Context(), predecessor.path, nil, func(context.Context) error { return nil }); err != nil {
-			t.Error(err)
-		}
+		defer held.Close()
+		defer time.AfterFunc(exit, func() { held.Close() }).Stop()
+		err = Exclusively(t.Context(), predecessor.path, nil, func(context.Context) error { return nil })
 	})
+	return err
+}
+
+func TestStartWaitsForAPredecessorThatIsSlowToExit(t *testing.T) {
+	if err := startAfter(t, 8*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownBugAStartGivesUpOnAPredecessorThatTakesOverTenSecondsToExit(t *testing.T) {
+	knownbug.Shows(t, startAfter(t, time.Minute))
 }
 
 // The ports may be those of a replica that runs, and whose directory has just been made again.
