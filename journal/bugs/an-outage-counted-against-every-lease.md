@@ -15,4 +15,30 @@ One that alone was cut off takes the missed time from the ages that the majority
 **Cost.** After an outage of over 1.5 s, a dead client's lease and locks end later by the rest of that outage. Time can still count while entries without writes are ordered, as when elections repeat. A full log counted for only a few seconds when we simulated one.
 
 **Still open.** The first 1.5 s count: `TestKnownBugTheStartOfAnOutageCountsAgainstALease`. A holder that renews after a third of the TTL has less than that left only of a lease of 2 s, but may also need time to connect again.
-We went through giving the time back, on paper. The votes to end such a lease are cast before the outage is recognized, and can still be ordered. And a group that applied an entry only every 1.5 s would end no lease at all.
+An entry that is applied starts those 1.5 s again: `TestKnownBugAnOutageInWhichEntriesAreAppliedCountsAgainstALease`.
+
+**Further attempts,** on 2027-01-07. We built three rules, none of which changes what an entry does, and kept none.
+
+- *Hold back.* Time is held back while a claim is unanswered. It counts when an entry comes, and is dropped if the third claim comes first.
+- *Grace.* A replica casts no vote while a claim is unanswered, nor for a second after an outage.
+- *Batches.* Only an entry with batches starts the timers again.
+
+The first three rows are from three state machines with a lease of 8 s that nobody renews, at ten phases of the claims.
+The last two are from five simulated replicas under writes, on three seeds, and are good to half a second.
+
+| | as it is | hold back | grace | batches | hold back and batches |
+| --- | --- | --- | --- | --- | --- |
+| the lease is served, besides three outages of 5 s, for | 3.6 to 5 s | 6.6 to 8 s | 4 to 5 s | 3.6 to 5 s | 6.6 to 8 s |
+| with an entry only every 1.6 s, it ends after | 11 s | 45 to 59 s | 11 to 14 s | 11 s | 45 to 59 s |
+| with an entry only every 2 s, it ends after | 12 to 16 s | 34 s, or not in 10 minutes | 14 to 18 s | 12 to 16 s | 34 s, or not in 10 minutes |
+| of 30 to 32 s of repeated partitions and elections, there count | 16 to 18 s | 4 to 5 s | 16 to 18 s | 14 s | 3 s |
+| of 58 s with a full log, there count | 2.4 s | 0.4 s | 2.4 s | 1.4 s | 0.4 s |
+
+Holding back gives most of the time back, and passes the first of the two tests. But it takes a slow group for one that is down, and a dead client's lock can then stay for good.
+It also fails `TestAnOutageDoesNotCountAgainstALease`, as any rule must that gives all the time back: there a lease with 4 s left has to end within 3 s of the outage's end.
+
+The grace passes that first test too, and breaks no other. But the time counts as before, and only a lease that would end at once gets a second more.
+That would hide the bug from its test and not mend it, and it made a dead client's lease up to 3 s later in a slow group.
+
+The rule on batches passes the second test, but gains little in a whole group, where the batches that waited follow soon after an election. It does nothing for a replay.
+It too fails `TestAnOutageDoesNotCountAgainstALease`, whose outage ends with empty entries.
