@@ -85,13 +85,14 @@ func (f *importFlags) run(r *run) error {
 	if _, err := backup.Write(file, r.withBar("reading", summary.Keys, etcd.Take(r.ctx, summary))); err != nil {
 		return fromEtcd(err)
 	}
-	if _, err := backup.Verify(fromStart(file)); err != nil {
+	verified, err := backup.Verify(fromStart(file))
+	if err != nil {
 		if large, ok := errors.AsType[*backup.TooLargeError](err); ok {
 			err = fmt.Errorf("%w; split it or delete it in etcd", large) // Nothing is damaged.
 		}
 		return fromEtcd(err)
 	}
-	if err := r.restore(file, summary, f.replace); err != nil {
+	if err := r.restore(file, verified, f.replace); err != nil {
 		return err
 	}
 	if now, err := etcd.Count(r.ctx); err == nil && now.Index > summary.Index {

@@ -39,14 +39,14 @@ whole backup has arrived, so a restore that fails changes none. It needs full ri
 			defer file.Close()
 			content = io.TeeReader(content, file)
 		}
-		summary, err := backup.Verify(content)
+		verified, err := backup.Verify(content)
 		switch {
 		case err != nil:
 			return fmt.Errorf("%s: %w", r.args[0], err)
 		case check:
-			return r.print(summaryOf(summary), "intact: %v", summaryOf(summary))
+			return r.print(summaryOf(verified.Summary), "intact: %v", summaryOf(verified.Summary))
 		}
-		return r.restore(file, summary, replace)
+		return r.restore(file, verified, replace)
 	}))
 	command.Flags().BoolVar(&check, "check", false, "only check the file, and say what it holds")
 	addReplaceFlag(command, &replace)
@@ -81,11 +81,13 @@ func (r *run) takes(summary *pb.Summary, replace bool) error {
 	return nil
 }
 
-func (r *run) restore(file *os.File, summary *pb.Summary, replace bool) error {
+func (r *run) restore(file *os.File, verified *backup.Verified, replace bool) error {
+	summary := verified.Summary
 	if err := r.takes(summary, replace); err != nil {
 		return err
 	}
-	epoch, err := backup.Restore(r.ctx, r.Ask, summary, r.withBar("restoring", summary.Keys, backup.Read(fromStart(file))))
+	pages := r.withBar("restoring", summary.Keys, backup.Read(fromStart(file)))
+	epoch, err := backup.Restore(r.ctx, r.Ask, summary, verified.Final(pages))
 	if err != nil {
 		return err
 	}

@@ -144,6 +144,21 @@ func TestInvalidBackupLeavesTheGroupAlone(t *testing.T) {
 	m.reads("precious", "1", written)
 }
 
+func TestBackupThatPassesThroughALargerStateFitsTheQuota(t *testing.T) {
+	m, path := newGroup(t, 1)[0], filepath.Join(t.TempDir(), "backup")
+	m.Quota = 1 << 10
+	start(m)
+	m.awaitQuota(1 << 10)
+	m.put("shrunk", "small")
+	m.says("saved", "backup", path)
+	path = rewrittenBackup(t, path, func(page *pb.Page) {
+		earlier := &pb.KeyValue{Key: []byte("shrunk"), Value: make([]byte, 32<<10), CreateRevision: 1, ModRevision: 1, Version: 1}
+		page.Kvs = append([]*pb.KeyValue{earlier}, page.Kvs...)
+	})
+	m.says("restored 1 keys", "restore", path, "--replace")
+	m.says("small", "get", "shrunk")
+}
+
 func TestBackupFromTheFutureGoesIntoANewGroup(t *testing.T) {
 	old, path := startGroup(t, 1)[0], filepath.Join(t.TempDir(), "backup")
 	old.put("precious", "1")

@@ -134,9 +134,10 @@ func (r restorer) step(step *pb.RestoreRequest) (*pb.Response, error) {
 }
 
 // parts divides a page's keys and leases into steps of a restore. Their size may change on the way.
+// A page with neither is a step too, or a long run of them would let the group give the restore up.
 func parts(page *pb.Page, size *int) iter.Seq[*pb.Page] {
 	return func(yield func(*pb.Page) bool) {
-		for kvs, leases := page.Kvs, page.Leases; len(kvs)+len(leases) > 0; {
+		for kvs, leases, more := page.Kvs, page.Leases, true; more; more = len(kvs)+len(leases) > 0 {
 			part := &pb.Page{Kvs: cut(&kvs, *size)}
 			if len(part.Kvs) == 0 {
 				part.Leases = cut(&leases, *size)

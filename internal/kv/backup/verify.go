@@ -8,15 +8,52 @@ import (
 	"io"
 	"math"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
-// Verify reads a whole file, and returns its summary. Besides the checksums it checks all
+// Verified is what Verify has learned of a sound file.
+type Verified struct {
+	*pb.Summary
+	// final says of each pair in the file, in order, whether it is in the state that the backup ends with.
+	final []bool
+}
+
+// Final leaves out of the same file's pages every deletion, and every pair that a later one replaces.
+// The pages of a backup taken under writes may pass through a state that is larger than the group ever
+// was, and than its quota. What is left only grows, up to the size in the summary.
+func (v *Verified) Final(pages Pages) Pages {
+	return func(yield func(*pb.Page, error) bool) {
+		final := v.final
+		for page, err := range pages {
+			if err == nil && (len(page.Kvs) > len(final) || page.Summary != nil && !proto.Equal(page.Summary, v.Summary)) {
+				err = errors.New("the file has changed since it was checked")
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			kept := &pb.Page{Leases: page.Leases, Summary: page.Summary}
+			for i, pair := range page.Kvs {
+				if final[i] {
+					kept.Kvs = append(kept.Kvs, pair)
+				}
+			}
+			if final = final[len(page.Kvs):]; !yield(kept, nil) {
+				return
+			}
+		}
+	}
+}
+
+// Verify reads a whole file. Besides the checksums it checks all
 // that a group would check of the content, so that a restore which must fail
 // does not close the group first. It needs a few tens of bytes of memory for each key.
-func Verify(file io.Reader) (summary *pb.Summary, err error) {
-	c := content{seed: maphash.MakeSeed(), sizes: map[uint64]int64{}, attached: map[uint64]int64{}, leases: map[int64]bool{}}
+func Verify(file io.Reader) (*Verified, error) {
+	var summary *pb.Summary
+	c := content{seed: maphash.MakeSeed(), live: map[uint64]livePair{}, attached: map[uint64]int64{}, leases: map[int64]bool{}}
 	for page, err := range Read(file) {
 		if err != nil {
 			return nil, err
@@ -27,7 +64,11 @@ func Verify(file io.Reader) (summary *pb.Summary, err error) {
 	if err := cmp.Or(c.err, c.check(summary)); err != nil {
 		return nil, fmt.Errorf("%w: its checksums are right, but %w", ErrDamaged, err)
 	}
-	return summary, nil
+	final := make([]bool, c.pairs)
+	for _, pair := range c.live {
+		final[pair.position] = true
+	}
+	return &Verified{summary, final}, nil
 }
 
 // TooLargeError names a key that no request can hold. An etcd with a higher limit may have one.
@@ -42,26 +83,33 @@ func (e *TooLargeError) Error() string {
 // backup is refused, and passes the next time, under another seed.
 type content struct {
 	seed maphash.Seed
-	// sizes has what the quota charges for each live key, and attached its lease, if any.
-	sizes, attached map[uint64]int64
-	leases          map[int64]bool
-	lastRevision    int64
-	err             error
+	// live has the latest pair of each live key, and attached its lease, if any.
+	live         map[uint64]livePair
+	attached     map[uint64]int64
+	leases       map[int64]bool
+	lastRevision int64
+	pairs        int64
+	err          error
 }
+
+// livePair is where a pair comes among all those of the file, and what the quota charges for it.
+type livePair struct{ position, size int64 }
 
 func (c *content) add(page *pb.Page) {
 	for part := range parts(page, new(stepBytes)) {
 		c.validate(&pb.RestoreRequest{Step: &pb.RestoreRequest_Page{Page: part}})
 	}
 	for _, pair := range page.Kvs {
-		key := maphash.Bytes(c.seed, pair.Key)
+		key, position := maphash.Bytes(c.seed, pair.Key), c.pairs
+		c.pairs++
 		c.lastRevision = max(c.lastRevision, pair.ModRevision)
 		delete(c.attached, key)
 		if pair.Version == 0 {
-			delete(c.sizes, key)
+			delete(c.live, key)
 			continue
 		}
-		if c.sizes[key] = int64(quotaOverhead + len(pair.Key) + len(pair.Value)); pair.Lease != 0 {
+		c.live[key] = livePair{position, int64(quotaOverhead + len(pair.Key) + len(pair.Value))}
+		if pair.Lease != 0 {
 			c.attached[key] = pair.Lease
 		}
 	}
@@ -87,17 +135,17 @@ func (c *content) validate(step *pb.RestoreRequest) {
 func (c *content) check(summary *pb.Summary) error {
 	c.validate(&pb.RestoreRequest{Step: &pb.RestoreRequest_Begin{Begin: summary}})
 	size := int64(quotaOverhead * len(c.leases))
-	for _, keySize := range c.sizes {
-		size += keySize
+	for _, pair := range c.live {
+		size += pair.size
 	}
 	switch {
 	case uint64(c.lastRevision) > summary.Index:
 		return fmt.Errorf("a key has revision %d, beyond the backup's index %d", c.lastRevision, summary.Index)
 	case len(c.leases) > kv.MaxLeases:
 		return fmt.Errorf("it holds %d leases, and a group takes %d", len(c.leases), kv.MaxLeases)
-	case int64(len(c.sizes)) != summary.Keys || int64(len(c.leases)) != summary.Leases || size > summary.DataBytes:
+	case int64(len(c.live)) != summary.Keys || int64(len(c.leases)) != summary.Leases || size > summary.DataBytes:
 		return fmt.Errorf("it holds %d keys and %d leases in %d bytes, and its summary says %d, %d and %d",
-			len(c.sizes), len(c.leases), size, summary.Keys, summary.Leases, summary.DataBytes)
+			len(c.live), len(c.leases), size, summary.Keys, summary.Leases, summary.DataBytes)
 	}
 	for _, lease := range c.attached {
 		if !c.leases[lease] {

@@ -1,0 +1,164 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
+)
+
+// machine is a group without its consensus.
+type machine struct{ *kv.Machine }
+
+func newMachine(limits kv.Limits) machine {
+	limits.ResponseBytes = 64 << 10 // for pages of 1 KiB
+	return machine{kv.New(merkle.New(merkle.Options{Key: checksum.NewKey([32]byte{1}), ChunkSize: 512}), &limits)}
+}
+
+func (m machine) ask(_ context.Context, request *pb.Request) (*pb.Response, error) {
+	return m.askAs(0, request)
+}
+
+func (m machine) askAs(owner kv.Owner, request *pb.Request) (*pb.Response, error) {
+	wrapped := pb.WrapRequest(request)
+	var answer []byte
+	if m.Tick(0); kv.ReadOnly(request) {
+		answer = m.ReadBatch(kv.AppendRequest(nil, wrapped))[0]
+	} else {
+		data := kv.AppendRequest(nil, wrapped)
+		if owner != 0 {
+			data = owner.AppendRequest(nil, wrapped)
+		}
+		outcome := m.Apply([]kv.Batch{{Data: data}}, 0)
+		if answer = outcome.Responses[0][0]; outcome.NeedsReset {
+			m.Reset(kv.Reset{Epoch: m.Epoch() + 1, Index: 2, Horizon: 1 << 53})
+		}
+	}
+	response, err := pb.UnwrapResponse(answer, wrapped)
+	if err != nil {
+		return nil, err
+	}
+	return response, response.Err()
+}
+
+// churn ignores refusals.
+func (m machine) churn(random *rand.Rand, requests int) {
+	for range requests {
+		key, lease := fmt.Appendf(nil, "k%02d", random.IntN(100)), 1+random.Int64N(8)
+		value := bytes.Repeat([]byte{byte(random.Int())}, random.IntN(400))
+		m.askAs([]kv.Owner{0, 0, kv.OwnerOf("a"), kv.OwnerOf("b")}[random.IntN(4)], []*pb.Request{
+			{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: key, Value: value}}},
+			{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: key, Value: value, Lease: lease}}},
+			{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: key, Value: []byte("1")}}},
+			{Op: &pb.Request_Add{Add: &pb.AddRequest{Key: key, Delta: 7}}},
+			{Op: &pb.Request_DeleteRange{DeleteRange: &pb.DeleteRangeRequest{Key: key}}},
+			{Op: &pb.Request_LeaseGrant{LeaseGrant: &pb.LeaseGrantRequest{Id: lease, Ttl: 60 + lease}}},
+			{Op: &pb.Request_LeaseRevoke{LeaseRevoke: &pb.LeaseRevokeRequest{Id: lease * random.Int64N(4)}}},
+			{Op: &pb.Request_SessionOpen{SessionOpen: new(pb.SessionOpenRequest)}},
+		}[random.IntN(8)])
+	}
+}
+
+// state has every key and lease with its owner, and then the totals and the index.
+func (m machine) state(t *testing.T) (lines []string) {
+	for page, err := range Take(t.Context(), m.ask) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		lines = append(lines, fmt.Sprint(page.Kvs, page.Leases))
+	}
+	status, err := m.ask(t.Context(), &pb.Request{Op: &pb.Request_Status{Status: new(pb.StatusRequest)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	status.GetStatus().QuotaBytes = 0
+	return append(lines, fmt.Sprint(status.GetStatus(), m.Epoch(), m.Index()))
+}
+
+func TestFinalPairsRestoreWhatAllDoAndNeedNoMoreQuota(t *testing.T) {
+	refused := 0
+	for seed := range uint64(20) {
+		// The same seed gives the same group, so that a backup can also go into its own.
+		group := func(seed uint64) (machine, []byte) {
+			m, random, file := newMachine(kv.Limits{}), rand.New(rand.NewPCG(seed, 0)), new(bytes.Buffer)
+			m.churn(random, 500)
+			if _, err := Write(file, Take(t.Context(), func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+				if m.churn(random, random.IntN(2+int(seed%20))); random.IntN(12) == 0 {
+					shrink := &pb.DeleteRangeRequest{Key: []byte("k"), RangeEnd: fmt.Append([]byte("k"), random.IntN(10))}
+					m.ask(ctx, &pb.Request{Op: &pb.Request_DeleteRange{DeleteRange: shrink}})
+				}
+				return m.ask(ctx, request)
+			})); err != nil {
+				t.Fatal(err)
+			}
+			return m, file.Bytes()
+		}
+		source, file := group(seed)
+		verified, err := Verify(bytes.NewReader(file))
+		if err != nil {
+			t.Fatal(err)
+		}
+		all := func() Pages { return Read(bytes.NewReader(file)) }
+		restore := func(m machine, pages Pages) []string {
+			if _, err := Restore(t.Context(), m.ask, verified.Summary, pages); err != nil {
+				t.Fatal("seed ", seed, ": ", err)
+			}
+			return m.state(t)
+		}
+		for _, into := range []uint64{seed, seed + 100} {
+			one, _ := group(into)
+			other, _ := group(into)
+			if got, want := restore(one, verified.Final(all())), restore(other, all()); !slices.Equal(got, want) {
+				t.Fatalf("seed %d\n got %v\nwant %v", seed, got, want)
+			}
+		}
+
+		exact := kv.Limits{QuotaBytes: verified.DataBytes}
+		got, want := restore(newMachine(exact), verified.Final(all())), source.state(t)
+		if !slices.Equal(got[:len(got)-1], want[:len(want)-1]) {
+			t.Fatalf("seed %d\n got %v\nwant %v", seed, got, want)
+		}
+		if _, err := Restore(t.Context(), newMachine(exact).ask, verified.Summary, all()); errors.Is(err, pb.Error_ERROR_NO_SPACE) {
+			refused++
+		}
+	}
+	if t.Log(refused, "did not fit with all their pairs"); refused == 0 {
+		t.Error("no backup passed through a state that is larger than its last")
+	}
+}
+
+func TestFinalPairsAreTakenOnlyFromTheFileThatWasChecked(t *testing.T) {
+	file := func(index uint64, keys ...string) *bytes.Buffer {
+		page, file := &pb.Page{Summary: &pb.Summary{Index: index}}, new(bytes.Buffer)
+		for _, key := range keys {
+			page.Kvs = append(page.Kvs, &pb.KeyValue{Key: []byte(key)})
+		}
+		Write(file, func(yield func(*pb.Page, error) bool) { yield(page, nil) })
+		return file
+	}
+	verified, err := Verify(file(5, "a"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	damaged := file(5, "a")
+	damaged.Bytes()[damaged.Len()-1]++
+	for name, other := range map[string]*bytes.Buffer{"later": file(6, "a"), "longer": file(5, "a", "b"), "damaged": damaged} {
+		if _, err := Write(new(bytes.Buffer), verified.Final(Read(other))); err == nil {
+			t.Error("it takes a file that is ", name)
+		}
+	}
+}
+
+func TestPageWithNothingLeftKeepsTheRestoreAlive(t *testing.T) {
+	if steps := slices.Collect(parts(new(pb.Page), new(stepBytes))); len(steps) != 1 {
+		t.Error(steps)
+	}
+}
