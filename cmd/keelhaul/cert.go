@@ -147,7 +147,12 @@ func (r *certRun) renew() error {
 		if err := r.RenewReplica(seat, r.hosts); err != nil {
 			return err
 		}
-		_, err := fmt.Fprintf(r.out, "Copy peer.*, server.* and spare from %s over those on %s's machine. It needs no restart.\n", r.Keys(name), name)
+		// A replica misses any file that its spare copy holds. But a list that it has may be later than this directory's.
+		also := ""
+		if list, _ := r.Revocations(); list != nil && len(list.Signed) > 0 {
+			also = ", and revoked too if it has none"
+		}
+		_, err := fmt.Fprintf(r.out, "Copy peer.*, server.* and spare from %s over those on %s's machine%s. It needs no restart.\n", r.Keys(name), name, also)
 		return err
 	}
 	latest, err := r.Client(name)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -77,6 +78,49 @@ func TestRevokingOldCertificatesCoversThoseOfAnotherCopy(t *testing.T) {
 	latest, _ := revoker.Client("feeder")
 	if list, err := revoker.Revocations(); err != nil || !list.Revokes(&leaked) || list.Revokes(&latest) {
 		t.Errorf("generation %d is to be revoked, and %d is not: %+v, %v", leaked.Generation, latest.Generation, list.Below, err)
+	}
+}
+
+func TestRenewalOfAReplicaNamesEveryFileThatItsMachineNeeds(t *testing.T) {
+	for _, revoke := range []bool{false, true} {
+		dir, machine := filepath.Join(t.TempDir(), "group"), t.TempDir()
+		must := func(err error) {
+			t.Helper()
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		must(inGroup(dir, "init", "--replicas=1", "--secure-clients", "--base-port=2"))
+		must(inGroup(dir, "cert", "issue", "feeder", "--all"))
+		must(os.CopyFS(machine, os.DirFS(dir)))
+		if revoke {
+			inGroup(dir, "cert", "revoke", "feeder")
+		}
+		root, out := rootCommand(), new(strings.Builder)
+		root.SetArgs([]string{"cert", "renew", "r1", "--dir", dir})
+		root.SetOut(out)
+		must(root.Execute())
+
+		_, advice, _ := strings.Cut(strings.ReplaceAll(out.String(), dir, ""), "Copy ")
+		for _, name := range []string{"peer.crt", "peer.key", "server.crt", "server.key", "spare", "revoked"} {
+			if strings.Contains(advice, strings.TrimSuffix(name, filepath.Ext(name))) {
+				content, err := os.ReadFile(filepath.Join(dir, "keys", "r1", name))
+				must(errors.Join(err, os.WriteFile(filepath.Join(machine, "keys", "r1", name), content, 0o600)))
+			}
+		}
+		damage := func() []config.Damage {
+			c, err := config.Load(config.Path(machine, 0))
+			must(err)
+			return c.Damage
+		}
+		if found := damage(); len(found) > 0 {
+			t.Fatal(advice, found)
+		}
+		if revoke {
+			if must(os.Remove(filepath.Join(machine, "keys", "r1", "revoked"))); len(damage()) != 1 {
+				t.Error("a list that is lost gives", damage())
+			}
+		}
 	}
 }
 
