@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/grpclog"
 
 	"github.com/keelhaul/keelhaul/internal/base/heap"
 	"github.com/keelhaul/keelhaul/internal/config"
@@ -41,7 +43,10 @@ missing, empty, old or full of random bytes.`,
 		Run: func(*cobra.Command, []string) {
 			// The supervisor reads no file, so it knows the replica only by this name.
 			name := strings.TrimSuffix(filepath.Base(flags.config), ".toml")
-			slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)).With("replica", name))
+			slog.SetDefault(slog.New(slog.NewTextHandler(supervisor.Stderr(), nil)).With("replica", name))
+			if os.Getenv("GRPC_GO_LOG_SEVERITY_LEVEL") == "" { // gRPC logs its errors by itself
+				grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, supervisor.Stderr()))
+			}
 			supervisor.Main(flags.work)
 		},
 	}
@@ -61,7 +66,7 @@ func (f serveFlags) work(ctx context.Context, progress func(uint64)) error {
 	if err != nil {
 		return supervisor.Refuse(err)
 	}
-	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)).With("replica", c.Name))
+	slog.SetDefault(slog.New(slog.NewTextHandler(supervisor.Stderr(), nil)).With("replica", c.Name))
 	return supervisor.Exclusively(ctx, c.DataDir, c.Listen.All(), func(ctx context.Context) error {
 		heap.UseHugePages(server.UsualHeap)
 		err := server.Run(ctx, c, func(needs uint64) { progress(memoryFactor * needs) })

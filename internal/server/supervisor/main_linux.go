@@ -39,13 +39,13 @@ func Main(work Work) {
 		_ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0) // or ps shows "exe"
 	}
 	if role == workerRole {
-		os.Exit(runWorker(work))
+		exit(runWorker(work))
 	}
 	code, err := supervise(role)
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "keelhaul: supervisor:", err)
+		fmt.Fprintln(stderr, "keelhaul: supervisor:", err)
 	}
-	os.Exit(code)
+	exit(code)
 }
 
 // EndsWithParent makes a child process stop when the thread that started it ends.

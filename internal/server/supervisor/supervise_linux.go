@@ -51,6 +51,8 @@ func supervise(role string) (code int, err error) {
 	// harmless.
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(64 << 20)
+	// The runtime's timers may be damaged by the time that there is something to log.
+	stderr.pause = func() { _, _ = unix.Poll(nil, 1) }
 	stop := make(chan os.Signal, 1)
 	signal.Notify(stop, syscall.SIGTERM, syscall.SIGINT)
 

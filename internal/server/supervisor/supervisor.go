@@ -11,6 +11,7 @@
 //	the supervisor crashes or falls silent  the worker starts a new supervisor, kills the old one, and exits
 //	the supervisor is killed                the kernel kills the worker
 //	both are paused                         nothing, because silence is counted in ticks and not by a clock
+//	the reader of the log stalls            nothing, because both write through [Stderr], which then drops lines
 //
 // If both processes fail at once, or the supervisor is too damaged to report its own crash, only a
 // service manager can help, so run the program under one.
@@ -79,7 +80,7 @@ func perform(work Work, stop chan os.Signal, progress func(uint64)) int {
 		return exitStopped
 	}
 	if errors.As(err, new(refusal)) {
-		fmt.Fprintln(os.Stderr, "keelhaul:", err)
+		fmt.Fprintln(stderr, "keelhaul:", err)
 		return exitRefused
 	}
 	slog.Error("the worker gave up", "error", err)

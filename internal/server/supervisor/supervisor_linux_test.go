@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"os/exec"
@@ -26,16 +27,23 @@ const stageVariable = "SUPERVISOR_TEST_STAGE"
 // TestMain lets this binary play the program. Each worker appends its pid and
 // its supervisor's to the file "workers", and refuses if the file "refuse" exists.
 // The first to find the file "leak" takes more memory than it says, and the first to find "hang" hangs.
+// If the file "chatter" exists, each begins by logging more lines than can be queued.
 func TestMain(m *testing.M) {
 	stage := os.Getenv(stageVariable)
 	if stage == "" {
 		os.Exit(m.Run())
 	}
+	slog.SetDefault(slog.New(slog.NewTextHandler(Stderr(), nil)))
 	Main(func(ctx context.Context, report func(uint64)) error {
 		const needs = 256 << 20
 		progress := func() { report(needs) }
 		_, absent := os.Stat(stage + "/refuse")
 		progress()
+		if _, err := os.Stat(stage + "/chatter"); err == nil {
+			for range 2 * queuedLines {
+				slog.Info("chatter")
+			}
+		}
 		roll, err := os.OpenFile(stage+"/workers", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 		if err != nil {
 			return err

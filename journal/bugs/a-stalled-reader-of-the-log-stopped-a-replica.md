@@ -1,0 +1,22 @@
+# A stalled reader of the log stopped a replica
+
+2027-01-07
+
+**How it showed.** An independent tester of the core gave three replicas a pipe each for standard error, let two of the pipes fill, and restarted the leader.
+No put succeeded in 40 s, and two replicas did not answer `/status`. All served a second after the reader was back.
+
+**Cause.** The goroutine that logged a line also wrote it, and the node's goroutine logs each new leader. The supervisor killed the silent worker, and
+then blocked on its own line about that, before it had started the next.
+
+**Fix.** Both processes hand their lines, gRPC's errors included, to a goroutine that does nothing else, through a queue of 256. Whoever logs still waits until the line is written,
+so that a crash, a kill or an exec loses nothing while the reader is sound. But it waits for 100 ms at most, and not at all while an earlier line is overdue.
+Lines that do not fit are dropped, and a later line says how many. The supervisor's wait needs no timer of the runtime's.
+
+The file is not made non-blocking, since other processes share that setting. Nor would it do to poll for room first, since they can take the room too.
+`keelhaul up` passes its own standard error on, and so needs no change. The first case now takes its first put within 0.1 s.
+
+**Test.** `TestAStalledReaderOfTheLogStopsNobody` and `TestTheLogKeepsItsOrderAndCountsWhatItDrops` in `internal/server/supervisor`.
+
+**Cost.** A line takes about a millisecond. While the reader stalls, a process takes 2 s longer to exit, and then loses its queued lines and the count of those dropped.
+The runtime writes the report of a crash itself, so with a stalled reader a crash becomes a hang, which the other process ends after 4 s. A supervisor that crashes
+just when it has no worker is left to the service manager's watchdog.
