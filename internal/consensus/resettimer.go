@@ -211,11 +211,13 @@ func (t *resetTimer) nextWaits(env *environment, peers *peerTable, waits Waits) 
 	}
 	group := t.reports(env, peers)
 	awaited := t.awaitedSeats(group[:env.size()])
+	// A majority that is still checking its data is waiting too, or the absent could be replaced unnoticed for as long.
+	waiting := t.decision.waitsForAbsent() || t.decision == Wait && peers.present(env).Count() >= env.majority()
 	for seat := range env.size() {
 		switch r := &group[seat]; {
 		case r.Present && !r.Blank() && r.Condition == Whole:
 			waits[seat] = 0
-		case t.decision.waitsForAbsent() && awaited.Has(seat) && env.beat%uint64(waitUnit) == 0:
+		case waiting && awaited.Has(seat) && env.beat%uint64(waitUnit) == 0:
 			waits[seat] = min(waits[seat], uint8(bootGrace/waitUnit)) + 1
 		}
 	}

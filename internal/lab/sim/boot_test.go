@@ -256,6 +256,7 @@ func TestWaitThatEndsByReplacementEndsInANewEpoch(t *testing.T) {
 		blackout bool
 	}
 	variants(t, nine, map[string]scenario{
+		"four, after 4s":               {4, 4 * time.Second, false},
 		"four, after 5s":               {4, 5 * time.Second, false},
 		"one, after 17s":               {1, 17 * time.Second, false},
 		"four, while the power is off": {4, 17 * time.Second, true},
