@@ -20,4 +20,4 @@ the earlier program. That program's `restore` still has the bug.
 backups under writes, and restores each in both ways, into its own group and another: keys, revisions, owners, leases, totals and
 index are the same. Each also goes into a quota of exactly its size.
 
-**Cost.** The command's table of keys has 8 more bytes in each entry, and it keeps one byte for each pair in the file.
+**Cost.** The command's table of keys has 8 more bytes in each entry, and it keeps one byte for each pair in the file. For 5 million pairs its peak rose from 225 MB to 307.
