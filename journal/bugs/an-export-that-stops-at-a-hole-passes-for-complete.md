@@ -16,7 +16,7 @@ Making `export` fail whenever the file has records beyond a hole was tried first
 One case of `TestBothHistoriesAreSetAsideBesideLeftoversOfTheSameEpoch` expected the wrong name of a replica without a vote. It now expects that name of a voter only.
 
 **Cost.** `export` also fails for a replica without a vote that had only fetched the later records ahead. Its backup is saved all the same.
-A replica with such records that sets its history aside both before and after a boot has it under two names, which both count towards the four that it keeps.
+A replica with such records that sets its history aside both before and after a boot [has it once](a-history-that-was-set-aside-twice-lost-records.md), unless it has fetched more in between. Then both files count towards the four that it keeps.
 
 **Still open.** A replica keeps its vote if its mark and its run directory both go back in time without a boot. If its log is newer and has a hole, `export` only warns:
 `TestKnownBugAnExportThatStopsAtAHolePassesForCompleteBesideAnOldMarkAndMemory`. Its files are those of a voter that has fetched ahead, so only the rule that was tried first would cover it.
