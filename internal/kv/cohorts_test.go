@@ -2,6 +2,7 @@ package kv
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -124,6 +125,27 @@ func TestRollingRestartsCostALeaseNothing(t *testing.T) {
 		g[seat%5:][:1].restart()
 	}
 	g.endsAfter(10*time.Second, 4*claimInterval)
+}
+
+// Each replica goes on from an age that is a little old, and the next takes that loss over.
+func TestKnownBugRoundsOfRestartsMakeALeaseLate(t *testing.T) {
+	const pause, rounds = 1200 * time.Millisecond, 20
+	g := newGroup(t, 5)
+	ttl := pause * rounds * time.Duration(len(g))
+	g.apply(batchOf(&pb.LeaseRevokeRequest{Id: 7}, grant(8, int64(ttl/time.Second))))
+	for restart := range rounds * len(g) {
+		g.run(pause)
+		g[restart%len(g):][:1].restart()
+	}
+	var late time.Duration
+	for ; g[0].totals().Leases > 0 && late < ttl; late += tick {
+		g.run(tick)
+	}
+	var wrong error
+	if late > 4*claimInterval {
+		wrong = fmt.Errorf("a lease of %v ended %v late, with no outage", ttl, late)
+	}
+	knownbug.Shows(t, wrong)
 }
 
 func TestMinorityCannotAgeACohort(t *testing.T) {

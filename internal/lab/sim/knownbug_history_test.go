@@ -76,3 +76,20 @@ func TestKnownBugALossyEpochCanOpenOnAStateThatNeverWas(t *testing.T) {
 		g.Should(g.await(g.get(cast[1], replaced.key)).saw.value == "", "the epoch has %v, which the group's history never had", replaced)
 	})
 }
+
+// The survivor holds the same bytes as if the first epoch had never opened, and may have the last copy of a write.
+func TestKnownBugAWriteThatWasGivenUpComesBackIfItsEpochIsWipedToo(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		put, cast := g.Put("feeder/7"), g.Cast()
+		g.ConvergesWithin(time.Second)
+		g.AllowResets()
+		g.CutOff(cast[2])
+		g.Wipe(cast[:2]...)
+		g.ConvergesWithin(bound)
+		g.Lost(g.ResetOnce(), put)
+		g.Wipe(cast[:2]...)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Should(!g.Has(put), "it was given up, and is back: %v", put)
+	})
+}

@@ -213,6 +213,26 @@ func TestKnownBugABootBesideAFullDiskCostsAnEpoch(t *testing.T) {
 	})
 }
 
+// The disk completes every write, but too late for the ballot that asked for it.
+func TestKnownBugABootBesideAVerySlowDiskCostsAnEpoch(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowResets()
+		put, cast := g.Put("feeder/7"), g.Cast()
+		slow := cast[2]
+		const write = 8 * time.Second // each takes 4 to 8 s
+		slow.toil.write, g.checker.away = write, seatsOf(slow)
+		g.Put("other")
+		reboot(cast[1])
+		g.Run(bound)
+		slow.toil.write = 0
+		g.Run(write)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Reads(put)
+		g.Should(g.resets() == 0, "an epoch has opened, though a disk was only slow")
+	})
+}
+
 // The group waited because the absent replica might hold a write that the booted one's disk hides. An empty disk settles nothing.
 func TestKnownBugABootAndAWipedMinorityThatReturnsLateCostAnEpoch(t *testing.T) {
 	tell(t, Options{Replicas: 5}, func(g *stage) {
