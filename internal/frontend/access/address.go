@@ -16,6 +16,9 @@ type Address struct {
 	Caller *Caller
 	// Transport may be nil.
 	Transport Transport
+	// Settle may be nil. Just after a pause of the process, it gives the transport time to learn
+	// that a call's client has left, and then returns the context's error. Otherwise it returns nil.
+	Settle func(context.Context) error
 }
 
 // Transport is what carries a connection's calls. Its methods take a call's context.

@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -109,12 +110,17 @@ func (s *Service) observe(stream duplex[queuepb.LeaderRequest, queuepb.LeaderRes
 	}
 	ignoreRest(stream)
 	var sent int64
+	// While there is a leader, only an event on its key can change the front. If this copy of that
+	// key is damaged, the next event has it read again.
+	var leaderKey []byte
+	var leaderSum checksum.Hash
 	nameSum := checksum.Of(request.Name)
 	look := func(revision int64) error {
 		leader, err := s.leaderAt(ctx, request.Name, revision)
 		if checksum.Of(request.Name) != nameSum {
 			return watch.ErrDamaged
 		}
+		leaderKey, leaderSum = bytes.Clone(leader.Kv.GetKey()), checksum.Of(leader.Kv.GetKey())
 		if err != nil || leader.Kv == nil || leader.Kv.ModRevision == sent {
 			return err
 		}
@@ -130,8 +136,12 @@ func (s *Service) observe(stream duplex[queuepb.LeaderRequest, queuepb.LeaderRes
 			return false, etcdError(v1.Error_ERROR_COMPACTED)
 		}
 		for i, event := range r.Events {
+			behind := len(leaderKey) > 0 && !bytes.Equal(event.Kv.Key, leaderKey) && checksum.Of(leaderKey) == leaderSum
 			if err := r.Verify(i, i+1); err != nil {
 				return false, err
+			}
+			if behind {
+				continue
 			}
 			if err := look(event.Kv.ModRevision); err != nil {
 				return false, err

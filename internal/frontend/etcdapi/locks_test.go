@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -308,6 +309,76 @@ func TestRevocationThatANewEpochOvertakesTimesOut(t *testing.T) {
 		_, err := New(&overtaken{Backend: group}, nil, nil).LeaseRevoke(t.Context(), &pb.LeaseRevokeRequest{ID: 1})
 		if !errors.Is(err, rpctypes.ErrGRPCTimeout) {
 			t.Error(err)
+		}
+	})
+}
+
+// An observer is a call of Observe, whose client reads only when it is told to.
+type observer struct {
+	ctx   context.Context
+	told  chan *queuepb.LeaderResponse
+	ended chan error
+}
+
+func (o observer) Context() context.Context { return o.ctx }
+
+func (observer) Recv() (*queuepb.LeaderRequest, error) {
+	return &queuepb.LeaderRequest{Name: []byte("x")}, nil
+}
+
+func (o observer) Send(leader *queuepb.LeaderResponse) error {
+	o.told <- leader
+	return nil
+}
+
+func (s *scene) watchElection() observer {
+	o := observer{s.Context(), make(chan *queuepb.LeaderResponse), make(chan error, 1)}
+	go func() { o.ended <- s.observe(o) }()
+	s.settle()
+	return o
+}
+
+// hears reads all that the observer is told, and compares it with a list of KEY=VALUE.
+func (o observer) hears(want ...string) error {
+	for got := []string(nil); ; {
+		select {
+		case leader := <-o.told:
+			got = append(got, fmt.Sprintf("%s=%s", leader.Kv.Key, leader.Kv.Value))
+		case err := <-o.ended:
+			return fmt.Errorf("after %q the stream ended with %w", got, err)
+		case <-time.After(time.Second):
+			if !slices.Equal(got, want) {
+				return fmt.Errorf("the observer heard %q, want %q", got, want)
+			}
+			return nil
+		}
+	}
+}
+
+func (s *scene) put(key, value string) int64 {
+	return must(s.Put(s.Context(), &pb.PutRequest{Key: []byte(key), Value: []byte(value)})).Header.Revision
+}
+
+func (s *scene) compact() {
+	must(s.Compact(s.Context(), &pb.CompactionRequest{Revision: s.put("other", "")}))
+}
+
+func TestObserverOutlivesACompactionAfterCandidatesHaveJoined(t *testing.T) {
+	play(t, func(s *scene) {
+		s.put("x/1", "a")
+		o := s.watchElection()
+		s.put("x/2", "b")
+		s.put("x/3", "c")
+		s.put("x/3", "d")
+		s.release(2)
+		s.compact()
+		s.put("x/1", "e")
+		s.release(1)
+		s.put("x/3", "f")
+		s.release(3)
+		s.put("x/4", "g")
+		if err := o.hears("x/1=a", "x/1=e", "x/3=d", "x/3=f", "x/4=g"); err != nil {
+			s.Error(err)
 		}
 	})
 }

@@ -108,7 +108,13 @@ func (s *Service) ask(ctx context.Context, request *v1.Request, custodian access
 	if custodian != nil && len(wrapped) >= access.GuardedBytes && !custodian.Foresaw(ctx, checksumIn(wrapped)) {
 		return nil, errNotExecuted
 	}
-	c := s.start(access.From(ctx), backend.Request{Wrapped: wrapped, ReadOnly: readOnly, Admitted: true})
+	address := access.AddressOf(ctx)
+	if !readOnly && address.Settle != nil {
+		if err := address.Settle(ctx); err != nil {
+			return nil, status.FromContextError(err).Err()
+		}
+	}
+	c := s.start(address.Caller, backend.Request{Wrapped: wrapped, ReadOnly: readOnly, Admitted: true})
 	if <-c.done; c.held > 0 {
 		access.ReleaseWithCall(ctx, c.held)
 	}

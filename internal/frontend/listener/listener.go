@@ -5,7 +5,7 @@
 // The listener detects each connection's protocol, and registers the connection with package access
 // under the rights of its certificate. It also shares the processor among TLS handshakes, charges
 // each caller for what gRPC buffers on its behalf, closes connections whose state has been
-// corrupted, and spares etcd's Go client a ping for each call.
+// corrupted, notices pauses of the process, and spares etcd's Go client a ping for each call.
 package listener
 
 import (
@@ -85,6 +85,7 @@ type Listener struct {
 	controller *access.Controller
 	tls        *tls.Config
 	turns      *turns
+	pauses     *pauses
 	// probe is where the watchdog's latest connection comes from.
 	probe atomic.Pointer[net.TCPAddr]
 
@@ -103,6 +104,7 @@ type Listener struct {
 // New prepares a listener, which does nothing until Serve.
 func New(config Config) *Listener {
 	l := &Listener{config: config, controller: cmp.Or(config.Access, access.New(access.Config{})), health: health.NewServer(), methods: map[string]bool{}}
+	l.pauses = newPauses()
 	l.life, l.stop = context.WithCancelCause(context.Background())
 	if config.TLS != nil {
 		l.turns = newTurns(max(runtime.GOMAXPROCS(0)/3, 1))
@@ -235,6 +237,7 @@ func (l *Listener) Serve(listener net.Listener) error {
 	running.Go(func() { _ = l.grpc.Serve(toGRPC) })
 	running.Go(func() { _ = l.http.Serve(toHTTP) })
 	running.Go(l.reportHealth)
+	running.Go(func() { l.pauses.run(l.life) })
 	running.Go(func() { l.endHungConnections(l.lookAtMeters) })
 	running.Go(func() { l.endHungConnections(lookAtSockets(listener.Addr())) })
 	running.Go(func() { l.controller.Run(l.life, l.config.Backend) })

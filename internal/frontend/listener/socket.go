@@ -40,7 +40,7 @@ func (l *Listener) enter(conn net.Conn) *socket {
 	}
 	open, notify := context.WithCancel(context.Background())
 	caller := l.controller.Enter(closer{conn, notify}, conn.RemoteAddr(), cost)
-	return &socket{Conn: conn, closed: open.Done(), address: access.Address{Addr: conn.LocalAddr(), Caller: caller}}
+	return &socket{Conn: conn, closed: open.Done(), address: access.Address{Addr: conn.LocalAddr(), Caller: caller, Settle: l.pauses.settle}}
 }
 
 func (s *socket) LocalAddr() net.Addr { return &s.address }

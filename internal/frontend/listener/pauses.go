@@ -1,0 +1,73 @@
+package listener
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// While the process is paused its sockets go on filling: with requests, and behind those with the
+// news that their clients have given up. A stock client's write has no number by which the group
+// could drop it, so if it ran now it could undo what that client has since done elsewhere. gRPC
+// and HTTP both end a call's context on such news, but only once they have read that far. So
+// after a pause, writes wait for them.
+const (
+	// A gap of over shortestPause between two beats is a pause.
+	beatInterval, shortestPause = 100 * time.Millisecond, 500 * time.Millisecond
+	// settleTime is how long writes wait, from the end of a pause.
+	settleTime = 250 * time.Millisecond
+)
+
+// pauses notices that the process has not run.
+//
+// Invariant: woke <= beaten <= now.
+// Restored: each beat sets beaten, and a woke that is in the future does not count.
+type pauses struct {
+	// These are times since origin.
+	beaten, woke atomic.Int64
+}
+
+func newPauses() *pauses {
+	p, now := new(pauses), time.Since(origin)
+	p.beaten.Store(int64(now))
+	p.woke.Store(int64(now - settleTime))
+	return p
+}
+
+func (p *pauses) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		p.beat()
+		select {
+		case <-ctx.Done():
+		case <-time.After(beatInterval):
+		}
+	}
+}
+
+// beat stores woke first, so whoever finds no gap finds the pause that has just ended.
+func (p *pauses) beat() {
+	now := int64(time.Since(origin))
+	if now-p.beaten.Load() > int64(shortestPause) {
+		p.woke.Store(now)
+	}
+	p.beaten.Store(now)
+}
+
+// settle is [access.Address.Settle]. It beats too, since it may be the first to run after a pause.
+func (p *pauses) settle(ctx context.Context) error {
+	for {
+		p.beat()
+		woke := time.Duration(p.woke.Load())
+		awake := time.Since(origin) - woke
+		if awake < 0 || awake >= settleTime {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(settleTime - awake):
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+}
