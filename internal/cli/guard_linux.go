@@ -45,10 +45,12 @@ func parents(spared ...int) map[int]int {
 		return parentOf
 	}
 	listed, here := listChildren(), map[int]int{self: os.Getpid()}
+	// Only this process's threads are asked. A step may have thousands, and the kill would come late.
+	named, _ := children()
+	listed[self] = append(listed[self], named...)
 	for queue := []int{self}; len(queue) > 0; queue = queue[1:] {
 		parent := queue[0]
-		named, _ := childrenOf(strconv.Itoa(parent))
-		for _, child := range append(named, listed[parent]...) {
+		for _, child := range listed[parent] {
 			if here[child] != 0 || slices.Contains(spared, child) {
 				continue
 			}
@@ -81,12 +83,9 @@ func numbers(pid int) []int {
 }
 
 // children returns this process's, as /proc numbers them, and whether those are all. They are not
-// sure to be if one is reaped meanwhile.
-func children() (pids []int, all bool) { return childrenOf("self") }
-
-// childrenOf asks a process's threads, which name even the children that /proc hides.
-func childrenOf(process string) (pids []int, all bool) {
-	tasks := processes + process + "/task/"
+// sure to be if one is reaped meanwhile. Its threads name even the children that /proc hides.
+func children() (pids []int, all bool) {
+	tasks := processes + "self/task/"
 	threads, err := os.ReadDir(tasks)
 	all = err == nil
 	for _, thread := range threads {
