@@ -29,18 +29,20 @@ type heapFigures struct {
 	// stacks. From them the runtime set goal, the heap size at which the next collection is due.
 	marked, scanned, goal uint64
 	stacks, total         uint64
-	// pointers is the part of the heap that a collection has to scan.
-	pointers uint64
+	// pointers is the part of the heap that a collection has to scan, and gaps is the room between
+	// objects. Gaps count against the runtime's limit, and no collection gives them back.
+	pointers, gaps uint64
 }
 
 func readHeap() heapFigures {
 	samples := []gometrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/goal:bytes"},
-		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/gc/scan/heap:bytes"},
+		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/gc/scan/heap:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
 	}
 	gometrics.Read(samples)
 	at := func(i int) uint64 { return samples[i].Value.Uint64() }
-	return heapFigures{at(0), at(1), at(2), at(3), at(4), at(5)}
+	return heapFigures{at(0), at(1), at(2), at(3), at(4), at(5), at(6)}
 }
 
 // check detects corruption that would turn the garbage collector off. The collector adds up sizes
@@ -57,7 +59,7 @@ func (h heapFigures) check() error {
 // take it near the bound, earn no such room.
 func (h heapFigures) leastLimit() int64 {
 	live := h.marked + h.scanned
-	return int64(live+h.stacks+min(live, h.pointers+h.scanned)/4) + headroom/4
+	return int64(live+h.stacks+min(h.gaps, h.total)+min(live, h.pointers+h.scanned)/4) + headroom/4
 }
 
 // paceCollector keeps adjusting the garbage collector's percentage and limit, and tells the

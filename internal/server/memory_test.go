@@ -55,11 +55,31 @@ func TestRepliesEarnNoRoomForGarbage(t *testing.T) {
 	heap := readHeap()
 	runtime.KeepAlive(replies)
 	others := heap.marked + heap.scanned - size
-	if room := heap.leastLimit() - int64(size+others+heap.stacks); room < headroom/4 || room > int64(others/4)+headroom/4+size/16 {
+	if room := heap.leastLimit() - int64(size+others+heap.stacks+heap.gaps); room < headroom/4 || room > int64(others/4)+headroom/4+size/16 {
 		t.Errorf("%+v leaves %d MiB for garbage", heap, room>>20)
 	}
 	if heap.pointers += size; heap.leastLimit() < size*5/4+headroom/4 {
 		t.Errorf("%+v is collected too often", heap)
+	}
+}
+
+// Connections that close leave gaps between the objects of those that stay.
+func TestGapsInTheHeapLeaveRoomForGarbage(t *testing.T) {
+	const size, each = 256 << 20, 1 << 10
+	objects := make([][]byte, size/each)
+	for i := range objects {
+		objects[i] = make([]byte, each)
+	}
+	for i := range objects {
+		if i%4 != 0 {
+			objects[i] = nil
+		}
+	}
+	runtime.GC()
+	heap := readHeap()
+	runtime.KeepAlive(objects)
+	if heap.leastLimit() < size {
+		t.Errorf("%+v is collected without pause", heap)
 	}
 }
 
