@@ -16,7 +16,18 @@ The file is not made non-blocking, since other processes share that setting. Nor
 `keelhaul up` passes its own standard error on, and so needs no change. The first case now takes its first put within 0.1 s.
 
 **Test.** `TestAStalledReaderOfTheLogStopsNobody` and `TestTheLogKeepsItsOrderAndCountsWhatItDrops` in `internal/server/supervisor`.
+`TestAReplicaServesThoughNobodyReadsItsLog` in `cmd/keelhaul` runs the real `serve` on a full pipe, and fails if either process logs past the queue. No test covers gRPC's lines.
 
 **Cost.** A line takes about a millisecond. While the reader stalls, a process takes 2 s longer to exit, and then loses its queued lines and the count of those dropped.
 The runtime writes the report of a crash itself, so with a stalled reader a crash becomes a hang, which the other process ends after 4 s. A supervisor that crashes
 just when it has no worker is left to the service manager's watchdog.
+
+**Still open.** An independent tester of the fix found two things.
+
+If standard error is a file whose disk hangs, the thread that writes to it outlives a kill, and its process can neither end nor exec. The replica serves on, but a worker with such a thread
+is not replaced, and a supervisor with one replaces no worker. The supervisor gets one by logging the first replacement. So with `fsfreeze` the replica was down after one kill of its worker, or two,
+and served within half a second of the thaw. Before the fix one kill was enough. A cure would be to leave the writing to a third process, which has not been tried.
+`TestKnownBugAHungDiskUnderTheLogKeepsAWorkerFromBeingReplaced` shows the worker's case. A tracer holds the thread, so it needs no root and freezes nothing.
+
+The line "replacing the supervisor" is lost, and not counted, if the reader stalls for some seconds around it: the worker that logs it exits without waiting for its queue.
+The supervisor is replaced all the same. No test shows that.
