@@ -52,8 +52,7 @@ func (l *chainLog) setAside(mark *markState, items []*item, anchor Checkpoint) {
 		return
 	}
 	last := highestRanked(items)
-	// Only a voter's mark is sure to show all that the replica has acknowledged. Any other may be new, or an old copy.
-	if len(l.chain) > 0 && mark.Voter && l.whole(mark) && anchor == l.anchor && last.Lineage == l.tip().Lineage {
+	if len(l.chain) > 0 && l.whole(mark) && anchor == l.anchor && last.Lineage == l.tip().Lineage {
 		last = l.chain[len(l.chain)-1] // the records beyond the chain were only fetched ahead
 	}
 	history := History{Anchor: anchor, Epoch: last.Epoch, Position: last.Position}

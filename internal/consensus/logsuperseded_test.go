@@ -76,9 +76,9 @@ func TestOwnHistoryOfAWholeLogNeedsNoBase(t *testing.T) {
 func TestBothHistoriesAreSetAsideBesideLeftoversOfTheSameEpoch(t *testing.T) {
 	chain, beyond, next := storedRecords(1, 0, 1, 2), storedRecords(1, 20, 21, 22), &storedRecords(7, 0, 1, 1)[0].Entry
 	chain[1].Batches = make([]BatchName, 1)
-	setAside := func(head *item, voter bool, remains ...checksum.Hash) (histories []string) {
+	setAside := func(head *item, remains ...checksum.Hash) (histories []string) {
 		log, mark := &chainLog{chain: chain, unlinked: beyond}, new(markState)
-		mark.Head, mark.Voter = head.Entry, voter
+		mark.Head = head.Entry
 		log.setAsideBefore(mark, &checkpoints{reported: true, CheckpointReport: CheckpointReport{Remains: remains}}, next)
 		for _, h := range log.superseded {
 			histories = append(histories, fmt.Sprintf("%d records after %d, to %d", len(h.Records), h.Anchor.Position, h.Position))
@@ -86,10 +86,9 @@ func TestBothHistoriesAreSetAsideBesideLeftoversOfTheSameEpoch(t *testing.T) {
 		return histories
 	}
 	for _, c := range []struct{ got, want []string }{
-		{setAside(beyond[1], false, checkpointAt(20).Root), []string{"2 records after 20, to 22", "4 records after 0, to 22"}},
-		{setAside(chain[1], false, checkpointAt(20).Root), []string{"2 records after 20, to 22", "4 records after 0, to 22"}},
-		{setAside(chain[1], true, checkpointAt(20).Root), []string{"2 records after 20, to 22", "4 records after 0, to 2"}},
-		{setAside(beyond[1], false), []string{"4 records after 0, to 22"}},
+		{setAside(beyond[1], checkpointAt(20).Root), []string{"2 records after 20, to 22", "4 records after 0, to 22"}},
+		{setAside(chain[1], checkpointAt(20).Root), []string{"2 records after 20, to 22", "4 records after 0, to 2"}},
+		{setAside(beyond[1]), []string{"4 records after 0, to 22"}},
 	} {
 		if !slices.Equal(c.got, c.want) {
 			t.Errorf("set aside %q, and not %q", c.got, c.want)

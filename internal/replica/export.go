@@ -34,8 +34,8 @@ type Replayed struct {
 	// Position is that of the last record that was applied in full. It is below the history's
 	// position if a record is damaged, or if the replay needed a blob that is lost.
 	Position uint64
-	// Beyond is set if there are records of later positions. If the history is not named for one of them, the
-	// replica's mark said that they were only fetched ahead.
+	// Beyond is set if there are records of later positions. They were only fetched ahead, or the replica had lost
+	// its mark, and so named the history for the last record before a hole.
 	Beyond bool
 	// Ballot is that of the last record of the log, as far as that has no hole. Histories of one epoch rank by it
 	// first, since a deposed leader's can be the longer. It is zero if no record follows the checkpoint.

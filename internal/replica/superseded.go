@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
@@ -36,8 +35,6 @@ const (
 	historyName = "epoch-%d-position-%d-%x"
 	// unfinishedName is the name of a history's file while it is being written.
 	unfinishedName = "unfinished"
-	// replacedName is the name of a history's file while one with more records takes its place.
-	replacedName = "replaced"
 )
 
 // History identifies a superseded history that was set aside.
@@ -74,48 +71,20 @@ func historiesAmong(names []string) (all []History) {
 
 // setAside copies a history's records to its file, which gets its name only when it is
 // durable. The file is the checkpoint and then the records, joined as by [Join].
-//
-// After a crash a history is set aside again. It may then have another name, since the replica has lost its
-// vote, and a second copy could push out another history. Or it may have more records, since a hole was filled.
 func (s *logWriter) setAside(history *protocol.History, post func(any)) error {
 	directory := s.config.Superseded
 	if len(history.Records) == 0 {
 		return nil
 	}
 	name := History{Epoch: history.Epoch, Position: history.Position, root: history.Anchor.Root}.fileName()
-	all, err := Histories(directory)
-	if err != nil {
+	if names, err := directory.List(); err != nil || slices.Contains(names, name) {
 		return err
-	}
-	var earlier []protocol.Record
-	replaces := false
-	for _, h := range all {
-		if h.Epoch != history.Epoch || h.root != history.Anchor.Root {
-			continue
-		}
-		anchor, records, err := h.read(directory)
-		lacks := absentFrom(records, history.Records)
-		if err == nil && anchor == history.Anchor && len(lacks) == 0 {
-			return nil
-		}
-		if h.Name == name {
-			if err != nil || !slices.ContainsFunc(lacks, s.canRead) {
-				return nil
-			}
-			earlier, replaces = records, true
-		}
 	}
 	file, err := directory.Create(unfinishedName)
 	if err != nil {
 		return err
 	}
-	switch err = errors.Join(s.copyRecords(history, earlier, file), file.Close()); {
-	case err == nil && replaces:
-		_ = directory.Remove(replacedName) // a crash may have left it
-		if err = directory.Supplant(name, unfinishedName, replacedName); err == nil {
-			_ = directory.Remove(replacedName)
-		}
-	case err == nil:
+	if err = errors.Join(s.copyRecords(history, file), file.Close()); err == nil {
 		err = directory.Rename(unfinishedName, name)
 	}
 	if err != nil {
@@ -125,22 +94,7 @@ func (s *logWriter) setAside(history *protocol.History, post func(any)) error {
 	return nil
 }
 
-// absentFrom returns the points of which there is no record.
-func absentFrom(records []protocol.Record, points []protocol.Point) []protocol.Point {
-	has := make(map[checksum.Hash]bool, len(records))
-	for i := range records {
-		has[records[i].Hash] = true
-	}
-	return slices.DeleteFunc(slices.Clone(points), func(p protocol.Point) bool { return has[p.Hash] })
-}
-
-func (s *logWriter) canRead(point protocol.Point) bool {
-	_, err := s.log.Read(point.Hash)
-	return err == nil
-}
-
-// copyRecords writes the records of an earlier copy, and those of the log that it lacks, in order of position.
-func (s *logWriter) copyRecords(history *protocol.History, earlier []protocol.Record, file disk.File) error {
+func (s *logWriter) copyRecords(history *protocol.History, file disk.File) error {
 	if err := file.Truncate(0); err != nil {
 		return err
 	}
@@ -148,18 +102,11 @@ func (s *logWriter) copyRecords(history *protocol.History, earlier []protocol.Re
 	out := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), 64<<10)
 	anchor, _ := binary.Append(nil, binary.BigEndian, history.Anchor)
 	_, _ = out.Write(Join(nil, anchor))
-	copyEarlier := func(through uint64) {
-		for ; len(earlier) > 0 && earlier[0].Position <= through; earlier = earlier[1:] {
-			_, _ = out.Write(Join(nil, protocol.Encode(nil, &earlier[0])))
-		}
-	}
-	for _, point := range absentFrom(earlier, history.Records) {
-		copyEarlier(point.Position)
+	for _, point := range history.Records {
 		if data, err := s.log.Read(point.Hash); err == nil { // skip damaged records
 			_, _ = out.Write(Join(nil, data))
 		}
 	}
-	copyEarlier(math.MaxUint64)
 	return errors.Join(s.log.Err(), out.Flush(), file.Sync())
 }
 

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -34,40 +36,30 @@ func TestTwoLargeCheckpointsOfOneEpochDoNotPushEachOtherOut(t *testing.T) {
 	}
 }
 
-// A crash came between the history's file and the first record of the new epoch.
-func TestAHistoryThatIsSetAsideAgainIsKeptOnceWithAllItsRecords(t *testing.T) {
+// A crash came between the history's file and the first record of the new epoch, and then a hole was filled.
+func TestKnownBugAHistoryThatIsSetAsideAgainKeepsItsHole(t *testing.T) {
 	config := founded(t)
 	config.Superseded = disk.NewMemory(0)
 	r, mark := New(config), protocol.FirstMark(config.Secret, 1, 0)
 	var records []protocol.Record
-	var points []protocol.Point
-	for head := mark.Head; len(records) < 4; {
+	for head := mark.Head; len(records) < 3; {
 		head.Position, head.Prev = head.Position+1, head.Hash
 		config.signer.SignEntry(&head)
-		records, points = append(records, protocol.Record{Entry: head}), append(points, head.Point())
+		records = append(records, protocol.Record{Entry: head})
 	}
-	setAside := func(name protocol.Point, points ...protocol.Point) {
-		history := protocol.History{Records: points, Epoch: 1, Position: name.Position}
+	storeAndSetAside := func(records ...protocol.Record) {
+		history := protocol.History{Epoch: 1, Position: records[len(records)-1].Position}
+		for i := range records {
+			history.Records = append(history.Records, records[i].Point())
+		}
+		posted[protocol.Written](r, protocol.Write{Records: records, Mark: mark})
 		posted[protocol.Written](r, protocol.Write{SetAside: []protocol.History{history}, Mark: mark})
 	}
-	has := func(when string, want ...protocol.Point) {
-		t.Helper()
-		if names := must(config.Superseded.List()); len(names) != 1 {
-			t.Errorf("%s, the files are %v", when, names)
-		}
-		got := must(must(Histories(config.Superseded))[0].Records(config))
-		if !slices.EqualFunc(got, want, func(r protocol.Record, p protocol.Point) bool { return r.Point() == p }) {
-			t.Errorf("%s, the history has %d records, and not %v", when, len(got), want)
-		}
+	storeAndSetAside(records[0], records[2])
+	storeAndSetAside(records...)
+	var wrong error
+	if kept := must(must(Histories(config.Superseded))[0].Records(config)); len(kept) < len(records) {
+		wrong = fmt.Errorf("the history has %d of %d records", len(kept), len(records))
 	}
-	posted[protocol.Written](r, protocol.Write{Records: []protocol.Record{records[0], records[2], records[3]}, Mark: mark})
-	setAside(points[3], points[0], points[2], points[3])
-
-	posted[protocol.Written](r, protocol.Write{Records: records[1:2], Mark: mark})
-	r.logWriter.log.Drop(points[2].Hash)
-	setAside(points[3], points[0], points[1], points[3])
-	has("after one hole was filled and another opened", points...)
-
-	setAside(points[1], points[0], points[1], points[3])
-	has("after it got another name", points...)
+	knownbug.Shows(t, wrong)
 }

@@ -7,16 +7,13 @@
 **Cause.** `export` fails if its replay ends before the position in the history's name. A replica takes that from the end of its chain if the chain reaches the mark's head, since any later records were only fetched ahead.
 Without a mark every chain does, so the history is named for the last record before the hole.
 
-**Fix.** Only a voter names its history for the end of its chain. A replica that has lost its mark, or has booted and so may have an old one, has no vote, and names it for its last record.
-`export` then saves what it can, names the position after which the backup lacks writes, and fails.
+**Fix.** None. `export` now says that the backup may lack the writes after that position, and that `--requests` prints those that are left.
+Making it fail whenever the file has records beyond a hole was tried. That also rejects backups which have all that the replica ever acknowledged, and `TestSalvagePrefersANewerStateThatLacksLittle` failed on three seeds.
+The file does not tell the two cases apart.
 
-Making `export` fail whenever the file has records beyond a hole was tried first. That also rejects backups which have all that a voter ever acknowledged, and `TestSalvagePrefersANewerStateThatLacksLittle` failed on three seeds.
+Then we had a replica without a vote name its history for its last record. `export` then failed as it should, with a lost mark and with an old one. But an independent tester cut the power just after a history was set aside.
+The second try then either [found its name taken](a-history-that-is-set-aside-twice-can-lack-records.md), and the export had 1 of 22 keys, or made a second file that pushed out the only copy of an earlier history.
+Letting the records decide mended those two cases. A further tester then showed that a damaged or unreadable file kept the replica down or cost the records again, and that a replica which had fetched more still pushed out a history.
+With a third patch, a slow disk or a link in place of the file was still worse than before. We undid it all: these lose data or keep a replica out, where the old bug gives a warning and leaves the writes in `--requests`.
 
-**Test.** `TestAnExportThatStopsAtAHoleIsNotCalledComplete`, with a lost mark and an old one. On three real processes, a backup with 1 of 22 keys exited 0 before the fix and 1 after it, with either mark.
-One case of `TestBothHistoriesAreSetAsideBesideLeftoversOfTheSameEpoch` expected the wrong name of a replica without a vote. It now expects that name of a voter only.
-
-**Cost.** `export` also fails for a replica without a vote that had only fetched the later records ahead. Its backup is saved all the same.
-A replica with such records that sets its history aside both before and after a boot [has it once](a-history-that-was-set-aside-twice-lost-records.md), unless it has fetched more in between. Then both files count towards the four that it keeps.
-
-**Still open.** A replica keeps its vote if its mark and its run directory both go back in time without a boot. If its log is newer and has a hole, `export` only warns:
-`TestKnownBugAnExportThatStopsAtAHolePassesForCompleteBesideAnOldMarkAndMemory`. Its files are those of a voter that has fetched ahead, so only the rule that was tried first would cover it.
+**Test.** `TestKnownBugAnExportThatStopsAtAHolePassesForCompleteWithoutTheMark`.

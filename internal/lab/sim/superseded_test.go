@@ -788,49 +788,6 @@ func TestACheckpointOfTheGroupsOwnHistoryIsNotSetAside(t *testing.T) {
 	})
 }
 
-// ExportPassesOverAHole has a replica lose a record that it had acknowledged, and suffer some harm while it is
-// down, before it returns to a lossy epoch. It reports whether its backup lacks a later write and is called complete.
-func (g *stage) ExportPassesOverAHole(harm func(n *node, oldMarks, oldRunDir *disk.Memory)) bool {
-	g.t.Helper()
-	late := g.nodes[2]
-	g.Put("before")
-	g.ConvergesWithin(time.Second)
-	g.Run(time.Second)
-	oldMarks, oldRunDir := late.marks.Clone(), late.runDir.Clone()
-	hole, beyond := g.Put("hole"), g.Put("beyond")
-	g.ConvergesWithin(time.Second)
-	g.Run(time.Second)
-	g.AllowResets()
-	g.CutOff(late)
-	g.Wipe(g.nodes[:2]...)
-	g.ConvergesWithin(bound)
-	late.kill()
-	harm(late, oldMarks, oldRunDir)
-	g.Demand(late.deface(hole), "%v does not have %v on disk", late, hole)
-	late.start()
-	g.Run(time.Second)
-	g.Heal()
-	g.ConvergesWithin(bound)
-	all, config := g.Histories(late), *late.config
-	g.Demand(len(all) == 1, "%v has set aside %v", late, all)
-	state, err := all[0].Replay(&config)
-	g.Demand(err == nil && state.Beyond, "the export does not see the hole: %v", err)
-	state.Close()
-	values, complete := g.Backup(late, all[0])
-	return complete && values[beyond.key] != beyond.value
-}
-
-func TestAnExportThatStopsAtAHoleIsNotCalledComplete(t *testing.T) {
-	variants(t, Options{Replicas: 3}, map[string]bool{"its mark is lost": true, "its mark is old": false}, func(g *stage, lost bool) {
-		g.Demand(!g.ExportPassesOverAHole(func(n *node, marks, _ *disk.Memory) {
-			if n.cutPower(); lost {
-				marks = disk.NewMemory(0)
-			}
-			n.marks.Restore(marks)
-		}), "a backup that stops at a hole passes for complete")
-	})
-}
-
 // A replica stores records that it has fetched ahead, and has no room for their checkpoint. Then a lossy epoch opens without it.
 func TestAnInterruptedRefillCostsNoHistory(t *testing.T) {
 	type story struct{ hasCheckpoint, intoAnEpoch, mountedLate bool }
