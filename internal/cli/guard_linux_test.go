@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -259,6 +262,65 @@ func TestKnownBugALockWhoseGuardDiesStopsAnOrphanOfAnInheritedChild(t *testing.T
 		job='echo; until [ -s "$dir/orphan" ]; do sleep 0.01; done; kill -KILL $PPID'
 		$lock sh -c "$job" > >(read; echo $(sleep 600 >/dev/null & echo $!) >"$dir/orphan")
 		kill -0 $(<"$dir/orphan") && echo spared || echo stopped`, "spared", 20*time.Second))
+}
+
+// A step may have thousands of threads. Here one of them names a child that nothing else does, to tell if it was asked.
+func TestGuardAsksOnlyItsOwnThreadsForChildren(t *testing.T) {
+	self, dir := os.Getpid(), t.TempDir()
+	command, step, hidden, telltale := self+1, self+2, self+3, self+4
+	proc := fstest.MapFS{}
+	for pid, parent := range map[int]int{command: self, step: command} {
+		proc[fmt.Sprint(pid, "/stat")] = &fstest.MapFile{Data: fmt.Appendf(nil, "%d (sh) S %d", pid, parent)}
+	}
+	for pid, child := range map[int]int{self: hidden, command: telltale, step: telltale, hidden: telltale} {
+		proc[fmt.Sprintf("%d/task/%[1]d/children", pid)] = &fstest.MapFile{Data: fmt.Append(nil, child)}
+	}
+	if err := errors.Join(os.CopyFS(dir, proc), os.Symlink(fmt.Sprint(self), filepath.Join(dir, "self"))); err != nil {
+		t.Fatal(err)
+	}
+	defer func(was string) { processes = was }(processes)
+	processes = dir + "/"
+	if got, want := parents(), map[int]int{command: self, step: command, hidden: self}; !maps.Equal(got, want) {
+		t.Errorf("found %v, want %v", got, want)
+	}
+}
+
+// killsLate stops steps that ignore SIGTERM, and reports if the last outlives the margin of a lock with a TTL of 3 s.
+// Each look for them takes some time, and finds only the first that is left.
+func killsLate(t *testing.T, steps int, look time.Duration) error {
+	var pids []int
+	for range steps {
+		step := exec.Command("sh", "-c", `trap '' TERM; echo; exec sleep 600`)
+		out, err := step.StdoutPipe()
+		if err = errors.Join(err, step.Start()); err != nil {
+			t.Fatal(err)
+		}
+		defer step.Process.Release()
+		defer out.Close()
+		out.Read(make([]byte, 1))
+		pids = append(pids, step.Process.Pid)
+	}
+	const margin = 3 * time.Second / 20
+	deadline, lastSeen := sharedClock()+time.Second, time.Duration(0)
+	stopDescendants(func() map[int]int {
+		for time.Sleep(look); len(pids) > 0; pids = pids[1:] {
+			if ended, _ := syscall.Wait4(pids[0], nil, syscall.WNOHANG, nil); ended == 0 {
+				lastSeen = sharedClock()
+				return map[int]int{pids[0]: os.Getpid()}
+			}
+		}
+		return nil
+	}, func() bool { return len(pids) == 0 }, deadline)
+	if late := lastSeen - deadline; late > margin {
+		return fmt.Errorf("a step was at work %v after the deadline", late)
+	}
+	return nil
+}
+
+// A busy machine only makes the kill later.
+func TestKnownBugAGuardKillsLate(t *testing.T) {
+	t.Run("a slow look", func(t *testing.T) { knownbug.Shows(t, killsLate(t, 1, 300*time.Millisecond)) })
+	t.Run("a chain of hidden steps", func(t *testing.T) { knownbug.Shows(t, killsLate(t, 12, 0)) })
 }
 
 func openTerminal(t *testing.T) (keyboard, terminal *os.File) {

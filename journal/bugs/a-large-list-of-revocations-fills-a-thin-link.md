@@ -10,4 +10,7 @@ fetches the whole list. After that every sixteenth does.
 
 **Fix.** None yet. One look at a time for the whole list should mend it, and has not been tried. The looks overlap so that one which hangs does not keep clients waiting, and a fix must keep that.
 
+**On a starved machine.** With a list of 15,000 clients and an eighth of a core, tests that sent a replica a further list again and again got no answer for a minute, in some runs. Dumps of its goroutines showed up to nine such calls
+decoding and merging lists at once, since a call goes on after its caller has given up, and up to 30 looks waiting for a mutex. No fix has been tried, and no test shows it.
+
 **Test.** `TestKnownBugAReplicaThatIsBehindFetchesTheListOfRevocationsManyTimes`, in `internal/frontend/access`, counts the copies on a link that is only slow.

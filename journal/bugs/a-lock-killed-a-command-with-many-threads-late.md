@@ -7,6 +7,8 @@ worked beside the next holder, for up to 0.8 s. Before that fix it did in none.
 
 **Cause.** In each round the guard read the `children` of every thread of every step, so SIGKILL came late.
 
-**Fix.** It asks only its own threads. The tester's runs with threads then had no overlap.
+**Fix.** It asks only its own threads. The tester's runs with threads then had no overlap. With 3,000 processes, a second tester had 3 overlaps in 32 runs, against 5 in 32 before either fix.
+
+**Test.** `TestGuardAsksOnlyItsOwnThreadsForChildren`, in `internal/cli`, with a stand-in for `/proc`. [Other causes of a late kill](a-locks-guard-kills-late.md) remain.
 
 **Cost.** A hidden child of a visible step is found only once its parent has ended.

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -266,7 +265,10 @@ func (g *group) failInACopy(revocations ...[]string) (other string, endOutage fu
 func (g *group) revokeIn(dir string, args ...string) {
 	g.t.Helper()
 	eventually(g.t, func(context.Context) error {
-		return errorOf(keelhaul(append([]string{"cert", "--dir", dir, "revoke"}, args...)...))
+		if output, err := keelhaul(append([]string{"cert", "--dir", dir, "revoke"}, args...)...); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
 	})
 }
 
@@ -429,21 +431,21 @@ func TestRevocationWorksAfterTwoLargeListsHaveMet(t *testing.T) {
 
 // The test plays the earlier program, which takes any answer of a replica for the group's list.
 func TestKnownBugAnEarlierProgramIssuesACertificateThatARevocationMisses(t *testing.T) {
-	g := startGroup(t, 3, true)
+	g := startGroup(t, 1, true)
 	g.issue("pump", "--write", "m/")
 	g.issue("meter", "--write", "m/")
-	if err := g.renewMany(15_000); err != nil {
-		t.Fatal(err)
-	}
-	restartSecond, restartThird := g.Kill(1), g.Kill(2)
-	// One failure is enough, unless the last revocation needs several tries too, of which each covers further eras.
-	other, endOutage := g.failInACopy(slices.Repeat([][]string{{"meter"}}, 6)...)
-	restartSecond()
-	restartThird()
+	// One long name makes the list as large as a fleet would, and a starved replica can still decode it in time.
+	must(must(config.OpenAuthority(g.Dir())).Revoke(map[string]uint64{strings.Repeat("n", 850<<10): 1}))
+	other, endOutage := g.failInACopy([]string{"meter"})
 	endOutage()
 	g.revokeIn(g.Dir(), "pump")
 	earlier := must(config.OpenAuthority(other))
-	late := &v1.Revocations{List: must(earlier.Revocations()).Signed}
+	// One failure is enough, unless the last revocation needs several tries too, of which each covers further eras.
+	list, meter := must(earlier.Revocations()), must(earlier.Client("meter"))
+	for range 100 {
+		maps.Copy(list.Below, list.All(&meter, false))
+	}
+	late := &v1.Revocations{List: must(earlier.Revoke(list.Below)).Signed}
 	replica := v1.NewKeelhaulClient(g.dial(0, g.identity("client").tls))
 	var answer *v1.Revocations
 	eventually(t, func(ctx context.Context) (err error) {
@@ -459,9 +461,12 @@ func TestKnownBugAnEarlierProgramIssuesACertificateThatARevocationMisses(t *test
 		issueRegardless(other)
 	}
 
-	g.Kill(0) // No other replica has the merged list.
-	second := v1.NewKeelhaulClient(g.dial(1, g.identity("client").tls))
-	eventually(t, func(ctx context.Context) error { return errorOf(second.Revoke(ctx, new(v1.Revocations))) })
+	// Without its own copies of the merged list, the replica stands in for any other of a larger group.
+	restart := g.Kill(0)
+	os.Remove(g.Replica(0).Mark + ".revoked")
+	os.Remove(filepath.Join(g.Replica(0).DataDir, "revoked"))
+	restart()
+	g.awaitServing()
 	g.revokeIn(g.Dir(), "meter")
 	var wrong error
 	if !must(must(config.OpenAuthority(g.Dir())).Revocations()).Revokes(new(must(earlier.Client("meter")))) {
