@@ -24,7 +24,7 @@ On three real replicas, with pauses of 2 s, these many of 60 puts were run. The 
 | closed its sending half and waited, in JSON | 60 | 0 |
 
 **What is left.** A write still runs late if the network or a proxy delays it, if the news of the hang-up does not come within those 0.25 s, if the pause
-is shorter than 0.5 s, or if it begins after that second look. A replica cannot tell a late request from a new one, since it has no number.
+is shorter than 0.5 s, or if it, or a [further pause](the-wait-after-a-pause-held-writes-too-long.md), begins after that second look or during the wait. A replica cannot tell a late request from a new one, since it has no number.
 And HTTP notices a hang-up only once a body has been read to its end. Lock and Election do that. etcd's generated routes stop at the end of the JSON,
 which may leave the end of a chunked body unread. To wait for that would hang a client that never sends it.
 

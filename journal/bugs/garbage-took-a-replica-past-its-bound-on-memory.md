@@ -13,7 +13,8 @@ Two other rules were tried, and changed nothing for the better: no read while ea
 
 **Test.** `TestRepliesEarnNoRoomForGarbage`. `TestMemoryUnderAttack` is unchanged. We ran six of its attacks 20 times each against both programs, side by side on five overloaded cores of one machine.
 The least that was left of the bound rose from 3 MiB to 116, and the median from 204 to 240.
+An independent tester ran the whole test six times on each, half of them on a host that froze it, and the least margin rose only from 19 MiB to 37. Those figures are from before [a further change](a-replica-collected-without-pause-after-connections-closed.md).
 
-**Cost.** More collections while clients hold over about 160 MiB in a replica with a small state.
+**Cost.** More collections while clients hold over about 160 MiB in a replica with a small state: up to three times as many under large puts. Beside watches with keys of 100 KB, a quarter fewer small puts were served.
 
 **Still open.** This is slack, and no guarantee: a collection that is late enough can still let garbage pass the bound.

@@ -120,8 +120,9 @@ func (s *Service) observe(stream duplex[queuepb.LeaderRequest, queuepb.LeaderRes
 		if checksum.Of(request.Name) != nameSum {
 			return watch.ErrDamaged
 		}
+		before := leaderSum // one transaction can give two keys the same revision
 		leaderKey, leaderSum = bytes.Clone(leader.Kv.GetKey()), checksum.Of(leader.Kv.GetKey())
-		if err != nil || leader.Kv == nil || leader.Kv.ModRevision == sent {
+		if err != nil || leader.Kv == nil || leader.Kv.ModRevision == sent && leaderSum == before {
 			return err
 		}
 		sent = leader.Kv.ModRevision

@@ -382,3 +382,19 @@ func TestObserverOutlivesACompactionAfterCandidatesHaveJoined(t *testing.T) {
 		}
 	})
 }
+
+func TestObserverHearsLeadersThatOneTransactionWrote(t *testing.T) {
+	play(t, func(s *scene) {
+		s.put("x/1", "a")
+		o := s.watchElection()
+		put := func(key, value string) *pb.RequestOp {
+			return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: []byte(value)}}}
+		}
+		must(s.Txn(s.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{put("x/2", "b"), put("x/3", "c")}}))
+		s.release(1)
+		s.release(2)
+		if err := o.hears("x/1=a", "x/2=b", "x/3=c"); err != nil {
+			s.Error(err)
+		}
+	})
+}

@@ -54,20 +54,18 @@ func (p *pauses) beat() {
 }
 
 // settle is [access.Address.Settle]. It beats too, since it may be the first to run after a pause.
+// It waits only once, or pauses that repeat would hold every write for ever. A context that cannot
+// end, as when a call leaves a queue, has no news to wait for.
 func (p *pauses) settle(ctx context.Context) error {
-	for {
-		p.beat()
-		woke := time.Duration(p.woke.Load())
-		awake := time.Since(origin) - woke
-		if awake < 0 || awake >= settleTime {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(settleTime - awake):
-		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
+	p.beat()
+	woke := time.Duration(p.woke.Load())
+	awake := time.Since(origin) - woke
+	if awake < 0 || awake >= settleTime || ctx.Done() == nil {
+		return nil
 	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(settleTime - awake):
+	}
+	return ctx.Err()
 }

@@ -42,6 +42,36 @@ func TestWritesWaitOnlyJustAfterAPause(t *testing.T) {
 	})
 }
 
+func TestPausesThatRepeatHoldAWriteOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPauses()
+		time.Sleep(time.Second)
+		go func() {
+			for range 10 {
+				time.Sleep(settleTime / 2)
+				p.woke.Store(int64(time.Since(origin)))
+			}
+		}()
+		began := time.Now()
+		if err := p.settle(t.Context()); err != nil || time.Since(began) != settleTime {
+			t.Errorf("a write waited %v, and got %v", time.Since(began), err)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+// Such is the write by which a call leaves a lock's queue. If it waited, its key could reach the front, and stay.
+func TestWriteThatCannotBeGivenUpDoesNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPauses()
+		time.Sleep(time.Second)
+		began := time.Now()
+		if err := p.settle(context.WithoutCancel(t.Context())); err != nil || time.Since(began) != 0 {
+			t.Errorf("it waited %v, and got %v", time.Since(began), err)
+		}
+	})
+}
+
 // The test cannot stop its own process. So each write finds a pause that has only just ended, for as
 // long as the news that its client has left takes to come.
 func TestWriteThatWasGivenUpDuringAPauseIsNotRun(t *testing.T) {
