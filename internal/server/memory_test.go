@@ -81,6 +81,9 @@ func TestGapsInTheHeapLeaveRoomForGarbage(t *testing.T) {
 	if heap.leastLimit() < size {
 		t.Errorf("%+v is collected without pause", heap)
 	}
+	if heap.marked+heap.gaps > heap.total || heap.leastLimit() > int64(heap.marked+heap.scanned+heap.stacks+heap.gaps)+size/4+headroom/4 {
+		t.Errorf("%+v leaves too much room for garbage", heap)
+	}
 }
 
 func TestACorruptLengthOfAFileReservesNoMemory(t *testing.T) {

@@ -14,5 +14,5 @@ The write was gone, and the epoch was still 1. Four that are 4 s late should cos
 **Cost.** An empty disk that is late after a blackout costs an epoch sooner, by the time that the others take to check their data. That epoch loses nothing. On real processes, four wiped replicas that were 4.5 s late now cost one, and did not before.
 
 **Still open.** Four that are replaced within 4 s still pass for a blackout in which they were wiped. That is the first of the known issues.
-Nobody counts until it has read its log, since the count is in the mark, which comes with the log. An independent tester slowed that reading on all five, and holders that were replaced after 8 s still lost the write in silence.
+Nobody counts until it has read its log, since the count is in the mark, which comes with the log. An independent tester slowed that reading on all five, and holders that were replaced after 8 s still lost the write in silence: `TestKnownBugAWaitDoesNotCountWhileEveryLogIsBeingRead`.
 To count that time too has not been tried.

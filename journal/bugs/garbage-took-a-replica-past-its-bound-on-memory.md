@@ -17,4 +17,4 @@ An independent tester ran the whole test six times on each, half of them on a ho
 
 **Cost.** More collections while clients hold over about 160 MiB in a replica with a small state: up to three times as many under large puts. Beside watches with keys of 100 KB, a quarter fewer small puts were served.
 
-**Still open.** This is slack, and no guarantee: a collection that is late enough can still let garbage pass the bound.
+**Still open.** This is slack, and no guarantee: a collection that is late enough can still let garbage pass the bound. In 12 further runs of the test none failed, but in one, half-sent JSON came within 15 MiB, by a cause that we do not know.

@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -90,6 +91,33 @@ func TestKnownBugWriteIsLostInSilenceIfAllItsHoldersGoBackOrAreWiped(t *testing.
 				n.restore(emptyDisks())
 			}
 		}
+		g.Start(cast...)
+		g.ConvergesWithin(bound)
+		g.ShouldKeepOrAnnounce(put)
+	})
+}
+
+func TestKnownBugAWaitDoesNotCountWhileEveryLogIsBeingRead(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.AllowResets()
+		cast := g.Cast()
+		put, before := g.WriteOnlyOnFive(cast)
+		g.Blackout(cast[:4]...)
+		cast[4].restore(before[4])
+		for _, n := range cast[4:] {
+			n.diskDelay = 1000 * time.Hour
+		}
+		g.Start(cast...)
+		g.Run(5 * time.Second)
+		for _, n := range cast[4:] {
+			n.diskDelay = time.Millisecond
+			for _, actor := range []replica.Address{replica.LogWriter, replica.Checkpointer} {
+				n.scheduled[actor] = false
+				n.wake(actor)
+			}
+		}
+		g.Heal()
+		g.Wipe(cast[:4]...)
 		g.Start(cast...)
 		g.ConvergesWithin(bound)
 		g.ShouldKeepOrAnnounce(put)
