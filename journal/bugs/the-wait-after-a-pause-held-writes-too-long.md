@@ -7,8 +7,10 @@ A quota on processor time did the same. And after one pause, a lock went to a cl
 
 **Cause.** Each new pause began the wait again. And the write that takes such a client out of the queue waited too, although nothing can cancel it.
 
-**Fix.** A write waits once, and only if its context can end.
+**Fix.** A write waits once, and only if its context can end. A further tester then let a second pause begin during that wait, which used it up: an old Unlock ran in 7 of 12 tries.
+So after such a pause the write waits 25 ms more, once. It then ran in none of 6. Of 600 puts that were given up under repeated pauses, 1 ran late, where 205 had before any of this.
 
-**Test.** `TestPausesThatRepeatHoldAWriteOnlyOnce` and `TestWriteThatCannotBeGivenUpDoesNotWait`.
+**Test.** `TestPausesThatRepeatHoldAWriteOnlyOnce`, `TestWriteThatWasGivenUpDuringAFurtherPauseIsNotRun` and `TestWriteThatCannotBeGivenUpDoesNotWait`.
 
-**Cost.** A write that is given up during a second pause, which begins while it waits, may still run.
+**Cost.** A replica that runs for only 200 ms between stops of 1.5 s serves no write of a stock client with a timeout of 0.5 s, where it served a quarter.
+Under a quota of 60 ms a second the slowest put took 3 s, and had taken 2. The news of a further pause has only those 25 ms.

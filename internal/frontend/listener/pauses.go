@@ -54,7 +54,7 @@ func (p *pauses) beat() {
 }
 
 // settle is [access.Address.Settle]. It beats too, since it may be the first to run after a pause.
-// It waits only once, or pauses that repeat would hold every write for ever. A context that cannot
+// It does not start over, or pauses that repeat would hold every write for ever. A context that cannot
 // end, as when a call leaves a queue, has no news to wait for.
 func (p *pauses) settle(ctx context.Context) error {
 	p.beat()
@@ -66,6 +66,13 @@ func (p *pauses) settle(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 	case <-time.After(settleTime - awake):
+	}
+	// A further pause has used up the wait, so its news has had no time at all.
+	if p.beat(); time.Duration(p.woke.Load())-woke > shortestPause {
+		select {
+		case <-ctx.Done():
+		case <-time.After(settleTime / 10):
+		}
 	}
 	return ctx.Err()
 }

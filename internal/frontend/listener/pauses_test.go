@@ -60,6 +60,21 @@ func TestPausesThatRepeatHoldAWriteOnlyOnce(t *testing.T) {
 	})
 }
 
+func TestWriteThatWasGivenUpDuringAFurtherPauseIsNotRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPauses()
+		time.Sleep(time.Second)
+		ctx, giveUp := context.WithCancel(t.Context())
+		defer giveUp()
+		// The clock cannot jump, so the further pause is one that seems to have ended a second later.
+		time.AfterFunc(settleTime/2, func() { p.woke.Add(int64(time.Second)) })
+		time.AfterFunc(settleTime+time.Millisecond, giveUp)
+		if p.settle(ctx) == nil {
+			t.Error("the write did not wait for the news")
+		}
+	})
+}
+
 // Such is the write by which a call leaves a lock's queue. If it waited, its key could reach the front, and stay.
 func TestWriteThatCannotBeGivenUpDoesNotWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
