@@ -13,4 +13,7 @@ So after such a pause the write waits 25 ms more, once. It then ran in none of 6
 **Test.** `TestPausesThatRepeatHoldAWriteOnlyOnce`, `TestWriteThatWasGivenUpDuringAFurtherPauseIsNotRun` and `TestWriteThatCannotBeGivenUpDoesNotWait`.
 
 **Cost.** A replica that runs for only 200 ms between stops of 1.5 s serves no write of a stock client with a timeout of 0.5 s, where it served a quarter.
-Under a quota of 60 ms a second the slowest put took 3 s, and had taken 2. The news of a further pause has only those 25 ms.
+Under a quota of 60 ms a second the slowest put took 3 s, and had taken 2.
+
+**Still open.** A third pause that begins within those 25 ms uses them up too, and a write that is given up during it runs: 357 of 560 aimed tries, against 60 without that last wait.
+We keep it, since the case that it mends takes only two pauses. `TestKnownBugAWriteThatWasGivenUpDuringAThirdPauseIsRun` is expected to fail.

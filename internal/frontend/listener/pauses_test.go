@@ -3,6 +3,7 @@ package listener
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"math"
 	"net"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
@@ -72,6 +74,24 @@ func TestWriteThatWasGivenUpDuringAFurtherPauseIsNotRun(t *testing.T) {
 		if p.settle(ctx) == nil {
 			t.Error("the write did not wait for the news")
 		}
+	})
+}
+
+func TestKnownBugAWriteThatWasGivenUpDuringAThirdPauseIsRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPauses()
+		time.Sleep(time.Second)
+		ctx, giveUp := context.WithCancel(t.Context())
+		defer giveUp()
+		pause := func() { p.woke.Add(int64(time.Second)) }
+		time.AfterFunc(settleTime/2, pause)
+		time.AfterFunc(settleTime+settleTime/20, pause)
+		time.AfterFunc(settleTime+settleTime/10+time.Millisecond, giveUp)
+		var wrong error
+		if p.settle(ctx) == nil {
+			wrong = errors.New("the write did not wait for the news")
+		}
+		knownbug.Shows(t, wrong)
 	})
 }
 
