@@ -29,6 +29,11 @@ type Epoch struct {
 	// Complete is set too, the restore was cut short, and none of the backup was taken.
 	Restored Stamp
 	Complete bool
+	// RollCall is whether a roll call opened it, as after a blackout. It kept keys, leases
+	// and history. It is Lossy all the same, since a majority of old disks would look no different.
+	// LastIndex is then that of the last write that it kept.
+	RollCall  bool
+	LastIndex uint64
 }
 
 // EpochChange says that a group was reset, and what that may have cost. It is
@@ -104,7 +109,7 @@ func epochOf(record **pb.Epoch) Epoch {
 	r := *record
 	return Epoch{
 		Opened: Stamp{r.Epoch, r.Index}, Previous: Stamp{r.PreviousEpoch, r.PreviousIndex},
-		Lossy: r.Lossy, LostFrom: r.LostFrom, LostLeases: r.LostLeases,
+		Lossy: r.Lossy, LostFrom: r.LostFrom, LostLeases: r.LostLeases, RollCall: r.RollCall, LastIndex: r.LastIndex,
 		Restored: Stamp{r.Restore.GetBackup().GetEpoch(), r.Restore.GetBackup().GetIndex()}, Complete: r.Restore.GetComplete(),
 		LostKeys: convert(r.LostKeys, func(keys **pb.KeyRange) Span {
 			return Range(string((*keys).Start), string((*keys).End))

@@ -1780,7 +1780,15 @@ type Epoch struct {
 	// Whether leases may be missing. The keys of a missing lease are deleted.
 	LostLeases bool `protobuf:"varint,9,opt,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
 	// Set if the epoch ends a restore. Any key or lease may then be lost.
-	Restore       *Restore `protobuf:"bytes,10,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *Restore `protobuf:"bytes,10,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Set if a roll call opened the epoch, as after a blackout, and found the state whole. It keeps
+	// keys, leases and history. It is lossy all the same, because a majority of disks that went back
+	// in time would look no different. The revisions between previous_index and index are its gap:
+	// they cannot be read, and a watch that has seen one does not go on.
+	RollCall bool `protobuf:"varint,11,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	// With roll_call, the index of the last write that it kept. Only a lost write can have had a
+	// revision between this and index.
+	LastIndex     uint64 `protobuf:"varint,12,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1883,6 +1891,20 @@ func (x *Epoch) GetRestore() *Restore {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *Epoch) GetRollCall() bool {
+	if x != nil {
+		return x.RollCall
+	}
+	return false
+}
+
+func (x *Epoch) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
 }
 
 // KeyRange is the keys from start up to, and without, end.
@@ -2049,7 +2071,7 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"a\n" +
 	"\x0eEpochsResponse\x12*\n" +
 	"\x06epochs\x18\x01 \x03(\v2\x12.keelhaul.v1.EpochR\x06epochs\x12#\n" +
-	"\rintact_millis\x18\x02 \x01(\x03R\fintactMillis\"\xd2\x02\n" +
+	"\rintact_millis\x18\x02 \x01(\x03R\fintactMillis\"\x8e\x03\n" +
 	"\x05Epoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12%\n" +
@@ -2062,7 +2084,10 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\vlost_leases\x18\t \x01(\bR\n" +
 	"lostLeases\x12.\n" +
 	"\arestore\x18\n" +
-	" \x01(\v2\x14.keelhaul.v1.RestoreR\arestore\"2\n" +
+	" \x01(\v2\x14.keelhaul.v1.RestoreR\arestore\x12\x1b\n" +
+	"\troll_call\x18\v \x01(\bR\brollCall\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\f \x01(\x04R\tlastIndex\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end*\x89\x05\n" +
