@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -9,7 +10,11 @@ import (
 
 // Background counts the requests that only make load. They are too many to
 // record, but each read is checked against the preloaded value.
-type Background struct{ Offered, Failed, Wrong int }
+type Background struct {
+	Offered, Failed, Wrong int
+	// MissingFrom is the lowest epoch in which a read found no value, or zero.
+	MissingFrom uint64
+}
 
 // startBackground offers reads and writes all over the preloaded data, in an
 // open loop. Writes put back the value that is there. They keep to the odd
@@ -50,7 +55,11 @@ func (r *run) startBackground(load *crew, p preload) error {
 		}
 		if err := send(ctx, &op); err != nil && load.ctx.Err() == nil {
 			tally(&totals.Failed)
-		} else if err == nil && !write && op.Got != op.Value && (op.Got != "" || op.Epoch == r.record.FirstEpoch) {
+		} else if err == nil && !write && op.Got == "" {
+			mutex.Lock()
+			defer mutex.Unlock()
+			totals.MissingFrom = min(cmp.Or(totals.MissingFrom, op.Epoch), op.Epoch)
+		} else if err == nil && !write && op.Got != op.Value {
 			tally(&totals.Wrong)
 		}
 	}

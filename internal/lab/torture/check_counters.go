@@ -8,10 +8,11 @@ import (
 // checkAdds needs no search, because every add is of one: a counter is at least
 // what was seen before, at most the adds begun so far, and no add repeats a total.
 func checkAdds(r *Record, v *Verdict) {
+	histories := r.histories()
 	for _, ops := range grouped(r.where(func(o *Op) bool { return o.Kind == Add || o.Kind == Count }), byKey) {
 		begun := slices.DeleteFunc(slices.Clone(ops), func(o *Op) bool { return o.Kind != Add || o.Outcome == Refused })
 		answered := slices.DeleteFunc(ops, func(o *Op) bool { return !o.answered() })
-		for _, ops := range grouped(answered, byKeyInEpoch) {
+		for _, ops := range grouped(answered, histories.byKey) {
 			var minCount int64
 			taken := map[int64]*Op{}
 			sweep(ops, func(op *Op) { minCount = max(minCount, op.Number) }, func(op *Op) {

@@ -3,7 +3,7 @@ package torture
 // checkLeases counts a TTL from when its renewal was sent, as a careful holder must.
 func checkLeases(r *Record, v *Verdict) {
 	ops := r.where(func(o *Op) bool { return o.answered() && (o.Kind == Grant || o.Kind == Renew || o.Kind == Probe) })
-	for _, ops := range grouped(ops, byKeyInEpoch) {
+	for _, ops := range grouped(ops, r.histories().byKey) {
 		var renewed, ended *Op
 		for _, op := range ops {
 			v.Checked++
@@ -33,11 +33,12 @@ func checkLeases(r *Record, v *Verdict) {
 // from the reply until it let go, or until its lease could first have run out.
 func checkLocks(r *Record, v *Verdict) {
 	sure := func(o *Op) bool { return o.Kind == Lock && o.answered() && o.Return < o.Call+o.TTL }
+	histories := r.histories()
 	for _, holds := range grouped(byReturn(r.where(sure)), byKey) {
 		for i, hold := range holds[1:] {
 			v.Checked++
 			before := holds[i]
-			if hold.Epoch == before.Epoch && hold.Return < min(before.Until, before.Call+before.TTL) {
+			if histories.of(hold.Epoch) == histories.of(before.Epoch) && hold.Return < min(before.Until, before.Call+before.TTL) {
 				v.fail("%v and %v held the lock at once", before, hold)
 			} else if hold.Epoch >= before.Epoch && hold.Number <= before.Number {
 				v.fail("the token of %v is not above that of %v", hold, before)

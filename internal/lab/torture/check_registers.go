@@ -10,7 +10,7 @@ import (
 // searchLimit is how long one key's search may take before it is undecided.
 const searchLimit = time.Minute
 
-// anything is a register's state at the start of a new epoch, which may have
+// anything is a register's state at the start of a new history, which may have
 // lost writes. That the value is one somebody wrote is checkGenuine's business.
 const anything = "?"
 
@@ -35,23 +35,23 @@ func registerModel(initial string) porcupine.Model {
 }
 
 func checkLinearizable(r *Record, v *Verdict) {
-	ops := r.where(func(o *Op) bool { return o.wrote() || o.read() })
-	for _, ops := range grouped(append(ops, revealedWrites(r)...), byKeyInEpoch) {
+	ops, histories := r.where(func(o *Op) bool { return o.wrote() || o.read() }), r.histories()
+	for _, ops := range grouped(append(ops, revealedWrites(r)...), histories.byKey) {
 		history := make([]porcupine.Operation, len(ops))
 		for i, op := range ops {
 			history[i] = porcupine.Operation{Input: op, Call: int64(op.Call), Return: int64(op.Return)}
 		}
 		initial := anything
-		if ops[0].Epoch == r.FirstEpoch {
+		if histories.of(ops[0].Epoch) == 0 {
 			initial = ""
 		}
 		v.Checked += len(ops)
 		switch porcupine.CheckOperationsTimeout(registerModel(initial), history, searchLimit) {
 		case porcupine.Illegal:
-			v.fail("no order explains the %d requests for %s in epoch %d", len(ops), ops[0].Key, ops[0].Epoch)
+			v.fail("no order explains the %d requests for %s from epoch %d on", len(ops), ops[0].Key, ops[0].Epoch)
 		case porcupine.Unknown:
 			v.Result = Undecided
-			v.Evidence = append(v.Evidence, fmt.Sprintf("gave up on %s in epoch %d", ops[0].Key, ops[0].Epoch))
+			v.Evidence = append(v.Evidence, fmt.Sprintf("gave up on %s from epoch %d on", ops[0].Key, ops[0].Epoch))
 		}
 	}
 }
@@ -82,7 +82,7 @@ const spreadTime = 2 * time.Second
 
 // checkDurable relies on the final reads, which cover every key ever written.
 func checkDurable(r *Record, v *Verdict) {
-	settled := r.episodes()[0].start - spreadTime
+	settled, histories := r.episodes()[0].start-spreadTime, r.histories()
 	for _, ops := range grouped(r.where(func(o *Op) bool { return o.wrote() || o.read() }), byKey) {
 		var newest, newestSettled *Op
 		sweep(ops, func(op *Op) {
@@ -94,7 +94,7 @@ func checkDurable(r *Record, v *Verdict) {
 			}
 		}, func(op *Op) {
 			owed := newest
-			if owed != nil && op.Epoch > owed.Epoch {
+			if owed != nil && histories.of(op.Epoch) > histories.of(owed.Epoch) {
 				owed = newestSettled
 			}
 			if op.read() && owed != nil {
@@ -109,8 +109,11 @@ func checkDurable(r *Record, v *Verdict) {
 		}
 	}
 	v.Checked += r.Audit.Records - r.Audit.Unread
-	if r.Audit.Missing > 0 && (r.Expect.Lossless || r.Expect.Salvage || len(r.newEpochs()) == 0) {
+	if r.Audit.Missing > 0 && (r.Expect.Lossless || r.Expect.Salvage || len(histories) == 0) {
 		v.fail("%d of %d preloaded records are gone", r.Audit.Missing, r.Audit.Records)
+	}
+	if epoch := r.Background.MissingFrom; epoch != 0 && histories.of(epoch) == 0 {
+		v.fail("a background read found a preloaded record gone in epoch %d", epoch)
 	}
 	if r.Audit.Unread > 0 {
 		v.Result, v.Evidence = Undecided, append(v.Evidence, fmt.Sprintf("%d preloaded records could not be read", r.Audit.Unread))

@@ -16,7 +16,7 @@ func (r *Record) watches() [][]*Op {
 // checkWatches takes each watch to be a client of its own. A watch that was
 // not ended by the group must have seen every write of the run after its start.
 func checkWatches(r *Record, v *Verdict) {
-	writes := r.where((*Op).wrote)
+	writes, histories := r.where((*Op).wrote), r.histories()
 	epochOf := map[string]uint64{}
 	for _, write := range writes {
 		epochOf[write.Value] = write.Epoch
@@ -28,7 +28,7 @@ func checkWatches(r *Record, v *Verdict) {
 			if event.Version <= last || seen[event.Got] {
 				v.fail("%v is repeated or out of order, after index %d", event, last)
 			}
-			if epoch, known := epochOf[event.Got]; known && epoch != watch.Epoch {
+			if epoch, known := epochOf[event.Got]; known && histories.of(epoch) != histories.of(watch.Epoch) {
 				v.fail("%v ran on into epoch %d without ending", watch, epoch)
 			}
 			last, seen[event.Got] = max(last, event.Version), true

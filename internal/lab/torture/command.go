@@ -74,7 +74,7 @@ Scenarios:
 	flags.Uint64Var(&o.Seed, "seed", 0, "fixes the faults and the data, though not the timing (default random)")
 	flags.StringVar(&o.Report, "report", "", "the directory for the report (default: a new temporary one)")
 	flags.StringSliceVar(&o.Endpoints, "endpoints", nil, "host:port of each replica of a group that is already running")
-	flags.IntVar(&o.NewEpochs, "new-epochs", 0, "with --endpoints: how many new epochs there must be, or -1 for any")
+	flags.IntVar(&o.NewEpochs, "new-epochs", 0, "with --endpoints: how many new epochs there must be besides those of roll calls, or -1 for any")
 	flags.BoolVar(&o.Etcd, "etcd", false, "with --endpoints: the group is etcd, which has no epochs and only its own API")
 	for _, name := range []string{"disk-mib", "disk-iops", "link-mbit", "round-trip"} {
 		command.MarkFlagsMutuallyExclusive("endpoints", name)

@@ -16,17 +16,20 @@ import (
 )
 
 // begin puts a fault on the record, and returns the function that ends it.
-func (r *run) begin(what string, seats []int, corrupts bool) (end func()) {
-	start := r.now()
-	r.say("%s: %s", what, cluster.Names(seats))
-	return func() { r.keepFault(Fault{what, start, r.now(), slices.Clone(seats), corrupts}) }
+func (r *run) begin(f Fault, seats []int) (end func()) {
+	f.Start, f.Seats = r.now(), slices.Clone(seats)
+	r.say("%s: %s", f.What, cluster.Names(seats))
+	return func() {
+		f.End = r.now()
+		r.keepFault(f)
+	}
 }
 
 func (r *run) keepFault(f Fault) { r.locked(func() { r.record.Faults = append(r.record.Faults, f) }) }
 
 // outage applies a fault that corrupts nothing to some seats at once.
-func (r *run) outage(what string, seats []int, apply func(seat int) (undo func())) (undo func()) {
-	end := r.begin(what, seats, false)
+func (r *run) outage(f Fault, seats []int, apply func(seat int) (undo func())) (undo func()) {
+	end := r.begin(f, seats)
 	undos := make([]func(), len(r.Endpoints))
 	atOnce(seats, func(seat int) { undos[seat] = apply(seat) })
 	return func() {
@@ -43,9 +46,12 @@ func atOnce(seats []int, do func(seat int)) {
 	all.Wait()
 }
 
-func (r *run) kill(seats ...int) func()   { return r.outage("kill -9", seats, r.group.Kill) }
-func (r *run) reboot(seats ...int) func() { return r.outage("reboot", seats, r.group.Reboot) }
-func (r *run) pause(seats ...int) func()  { return r.outage("pause", seats, r.group.Pause) }
+func (r *run) kill(seats ...int) func()  { return r.outage(Fault{What: "kill -9"}, seats, r.group.Kill) }
+func (r *run) pause(seats ...int) func() { return r.outage(Fault{What: "pause"}, seats, r.group.Pause) }
+
+func (r *run) reboot(seats ...int) func() {
+	return r.outage(Fault{What: "reboot", Boots: true}, seats, r.group.Reboot)
+}
 
 // cut stops the traffic from some seats to others, from those back, or both.
 func (r *run) cut(seats, others []int, out, in bool) func() {
@@ -55,7 +61,7 @@ func (r *run) cut(seats, others []int, out, in bool) func() {
 	} else if !out {
 		what = "deaf to "
 	}
-	return r.outage(what+cluster.Names(others), seats, func(seat int) func() { return r.group.Cut(seat, others, out, in) })
+	return r.outage(Fault{What: what + cluster.Names(others)}, seats, func(seat int) func() { return r.group.Cut(seat, others, out, in) })
 }
 
 func (r *run) hold(d time.Duration, undo func()) {
@@ -102,7 +108,7 @@ func (r *run) corrupt(order inject.Order, seats ...int) bool {
 		r.locked(func() { hit = append(hit, seat) })
 	})
 	if len(hit) > 0 {
-		r.keepFault(Fault{what, start, r.now(), hit, true})
+		r.keepFault(Fault{What: what, Start: start, End: r.now(), Seats: hit, Corrupts: true})
 	}
 	r.locked(func() { r.misses += len(seats) - len(hit) })
 	return len(hit) == len(seats)

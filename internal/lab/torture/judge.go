@@ -60,10 +60,11 @@ var checks = []struct {
 	check         func(*Record, *Verdict)
 }{
 	{"one-group", "every answer comes from the group under test", checkOneGroup},
-	{"linearizable", "each key is linearizable within each epoch", checkLinearizable},
-	{"durable", "no acknowledged write is lost without a new epoch", checkDurable},
+	{"linearizable", "each key is linearizable between resets, and across a roll call", checkLinearizable},
+	{"durable", "no acknowledged write is lost without a new epoch, or to a minority", checkDurable},
 	{"genuine", "no reply holds a value that nobody wrote", checkGenuine},
-	{"epochs", "crashes and a corrupt minority open no epoch", checkEpochs},
+	{"epochs", "crashes and a corrupt minority open no epoch but a roll call's", checkEpochs},
+	{"roll-calls", "a roll call opens an epoch, and takes a majority that has booted or is corrupt", checkRollCalls},
 	{"client-stamps", "no client sees its epoch or index fall", checkClientStamps},
 	{"real-time-stamps", "no reply is stamped below one that ended before it began", checkRealTimeStamps},
 	{"adds", "an add applies exactly once", checkAdds},

@@ -91,6 +91,18 @@ func (s *sampleRecord) rollBack(value string, version int64) {
 
 func (s *sampleRecord) corruptMajority() { s.Faults[1].Corrupts = true }
 
+// blackout boots every replica just before an op, and puts that op and all later ones in a roll call's epoch.
+func (s *sampleRecord) blackout(before string) {
+	s.Faults[1].Seats, s.Faults[1].Boots = []int{0, 1, 2}, true
+	s.ByRollCall = map[uint64]bool{2: true}
+	from := s.op(before).Call
+	for i := range s.Ops {
+		if op := &s.Ops[i]; op.Call >= from && op.answered() {
+			op.Epoch = 2
+		}
+	}
+}
+
 func TestDoctoredRecords(t *testing.T) {
 	for _, c := range []struct {
 		name   string
@@ -105,6 +117,32 @@ func TestDoctoredRecords(t *testing.T) {
 		}, nil},
 		{"a corrupt majority loses writes, and says so", func(s *sampleRecord) { s.corruptMajority(); s.rollBack("a", 2) }, nil},
 		{"a corrupt minority is excused if the group gives up", func(s *sampleRecord) { s.Expect.GivesUp = true; s.rollBack("e", 6) }, nil},
+		{"a roll call keeps everything, and the watch goes on", func(s *sampleRecord) { s.blackout("c"); s.Expect.NewEpochs, s.Expect.RollCalls = new(0), new(1) }, nil},
+		{"a roll call on a corrupt majority loses writes", func(s *sampleRecord) { s.blackout("last"); s.corruptMajority(); s.rollBack("a", 2) }, nil},
+
+		{"a roll call loses a write", func(s *sampleRecord) { s.blackout("last"); s.rollBack("a", 2) }, []string{"linearizable", "durable"}},
+		{"a roll call loses a preloaded record", func(s *sampleRecord) { s.blackout("last"); s.Audit.Missing = 1 }, []string{"durable"}},
+		{"a background read misses a record after a roll call", func(s *sampleRecord) { s.blackout("last"); s.Background.MissingFrom = 2 }, []string{"durable"}},
+		{"a roll call loses an add", func(s *sampleRecord) { s.blackout("count"); s.op("count").Number = 1 }, []string{"adds"}},
+		{"a roll call ends a lease early", func(s *sampleRecord) {
+			s.blackout("expired")
+			s.op("expired").Call, s.op("expired").Return = 34*second, 34*second
+		}, []string{"leases"}},
+		{"a roll call gives a lock to a second holder", func(s *sampleRecord) { s.blackout("lock 2"); s.op("lock 1").Until = 42 * second }, []string{"locks"}},
+		{"a watch skips at a roll call", func(s *sampleRecord) { s.blackout("c"); s.drop("event b") }, []string{"watches"}},
+		{"a kill ends in a roll call", func(s *sampleRecord) { s.blackout("c"); s.Faults[1].Boots = false }, []string{"roll-calls"}},
+		{"a minority's boot ends in a roll call", func(s *sampleRecord) { s.blackout("c"); s.Faults[1].Seats = []int{0} }, []string{"roll-calls"}},
+		{"a blackout ends in a reset", func(s *sampleRecord) { s.blackout("last"); s.ByRollCall[2] = false }, []string{"epochs"}},
+		{"a reset hides behind a roll call", func(s *sampleRecord) {
+			s.blackout("last")
+			s.rollBack("a", 2)
+			s.op("last").Epoch, s.ByRollCall = 3, map[uint64]bool{2: false, 3: true}
+		}, []string{"epochs"}},
+		{"a blackout keeps the epoch", func(s *sampleRecord) { s.Expect.RollCalls = new(1) }, []string{"roll-calls"}},
+		{"a blackout opens two epochs that serve", func(s *sampleRecord) {
+			s.blackout("c")
+			s.op("last").Epoch, s.ByRollCall[3], s.Expect.RollCalls = 3, true, new(1)
+		}, []string{"roll-calls"}},
 
 		{"a stranger gives every answer", func(s *sampleRecord) { s.Group = 8 }, []string{"one-group"}},
 		{"two outside groups answer", func(s *sampleRecord) { s.Group, s.Answerers[8] = 0, 1 }, []string{"one-group"}},

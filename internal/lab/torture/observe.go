@@ -36,6 +36,30 @@ func (r *run) startSamplers(samplers *crew) {
 	}, func() {})
 }
 
+// followEpochs reads the records of epochs now and then, since a reset can lose earlier ones, and once more at the end.
+func (r *run) followEpochs(samplers *crew) error {
+	if r.Etcd {
+		return nil
+	}
+	own, err := r.dialOwn(r.Endpoints)
+	if err != nil {
+		return err
+	}
+	read := func(ctx context.Context) {
+		records, _, _ := own.Epochs(ctx) // an epoch without a record counts as a reset
+		for _, e := range records {
+			if e.Opened.Epoch > r.record.FirstEpoch {
+				r.locked(func() { r.record.ByRollCall[e.Opened.Epoch] = e.RollCall })
+			}
+		}
+	}
+	samplers.repeat(10*pace, read, func() {
+		read(r.ctx)
+		own.close()
+	})
+	return nil
+}
+
 func (r *run) sample(seat int, usage cluster.Usage) Sample {
 	s := Sample{Seat: seat, Status: cluster.ReadStatus(r.Endpoints[seat]), Usage: usage}
 	r.locked(func() {

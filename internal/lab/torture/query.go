@@ -10,7 +10,8 @@ import (
 // group owes a full recovery after each, so damage does not carry over.
 type episode struct {
 	start, end, next time.Duration
-	corrupt          map[int]bool
+	// voteless has the corrupt seats, and those that may have booted.
+	corrupt, voteless map[int]bool
 }
 
 func (r *Record) episodes() []episode {
@@ -22,13 +23,16 @@ func (r *Record) episodes() []episode {
 			if len(all) > 0 {
 				all[len(all)-1].next = f.Start
 			}
-			all = append(all, episode{start: f.Start, next: forever, corrupt: map[int]bool{}})
+			all = append(all, episode{start: f.Start, next: forever, corrupt: map[int]bool{}, voteless: map[int]bool{}})
 		}
 		last := &all[len(all)-1]
 		last.end = max(last.end, f.End)
 		for _, seat := range f.Seats {
 			if f.Corrupts {
 				last.corrupt[seat] = true
+			}
+			if f.Corrupts || f.Boots {
+				last.voteless[seat] = true
 			}
 		}
 	}
@@ -71,13 +75,6 @@ func grouped[K comparable](ops []*Op, name func(*Op) K) [][]*Op {
 func byKey(o *Op) string { return o.Key }
 
 func byClient(o *Op) string { return o.Client }
-
-type keyInEpoch struct {
-	key   string
-	epoch uint64
-}
-
-func byKeyInEpoch(o *Op) keyInEpoch { return keyInEpoch{o.Key, o.Epoch} }
 
 // sweep walks through real time. Before it calls begun for an op, it has called
 // finished for exactly the ops that returned before that op's call.

@@ -28,6 +28,8 @@ type Record struct {
 	Answerers map[uint64]int
 	// FirstEpoch is the epoch in which the run's keys were known to be absent.
 	FirstEpoch uint64
+	// ByRollCall says of each later epoch whose record was seen whether a roll call opened it.
+	ByRollCall map[uint64]bool
 	// StateBytes is the largest size that the group reported for its state.
 	StateBytes int64
 	// Raced is set if the replicas ran under the race detector.
@@ -47,9 +49,9 @@ type Record struct {
 
 // Expect is what a scenario demands beyond the promises. Zero demands nothing.
 type Expect struct {
-	// NewEpochs, if set, is the exact number of new epochs. Otherwise they are
-	// allowed only after faults that excuse them.
-	NewEpochs *int
+	// NewEpochs, if set, is the exact number of new epochs that no roll call opened, and RollCalls
+	// that of the others. Otherwise they are allowed only after faults that excuse them.
+	NewEpochs, RollCalls *int
 	// GivesUp says that the group resets when in doubt, instead of waiting.
 	GivesUp bool
 	// Salvage demands that what was written well before the first fault
@@ -141,6 +143,8 @@ type Fault struct {
 	// Seats count from 0.
 	Seats    []int
 	Corrupts bool
+	// Boots is set if the replicas may take their next start for a boot.
+	Boots bool
 }
 
 // Sample is one look at one replica.

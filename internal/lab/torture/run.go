@@ -31,7 +31,7 @@ type Options struct {
 	// Group is the group to start, unless there are Endpoints.
 	Group     cluster.Options
 	Endpoints []string
-	// NewEpochs is how many an outside group should open; negative allows any.
+	// NewEpochs is how many an outside group should open other than by roll call; negative allows any.
 	NewEpochs int
 	// Etcd says that the Endpoints are etcd's, to test the recorder and the judge.
 	Etcd bool
@@ -120,7 +120,7 @@ func (r *run) perform(scenario scenario, preload *preload) error {
 	}
 	defer injections.Close()
 	r.injections, r.recorder = injections, &recorder{began: time.Now(), prefix: freshPrefix(), answerers: map[uint64]int{}}
-	r.record = Record{Scenario: scenario.name, Seed: r.Seed, Replicas: len(r.Endpoints), Expect: Expect{GivesUp: r.Group.GiveUpAfter > 0}}
+	r.record = Record{Scenario: scenario.name, Seed: r.Seed, Replicas: len(r.Endpoints), ByRollCall: map[uint64]bool{}, Expect: Expect{GivesUp: r.Group.GiveUpAfter > 0}}
 	if r.auditor, err = r.dialEtcd(r.Etcd, r.Endpoints...); err != nil {
 		return err
 	}
@@ -177,6 +177,9 @@ func (r *run) play(scenario scenario, preload preload) error {
 		return err
 	}
 	r.startSamplers(samplers)
+	if err := r.followEpochs(samplers); err != nil {
+		return err
+	}
 
 	sleep(r.ctx, spreadTime+time.Second)
 	scenario.play(r)

@@ -3,7 +3,7 @@ package torture
 import "time"
 
 func powerCut(r *run) {
-	r.record.Expect.NewEpochs = new(0)
+	r.record.Expect.NewEpochs, r.record.Expect.RollCalls = new(0), new(r.stops())
 	stopAll(r, r.reboot)
 }
 
@@ -34,6 +34,7 @@ func powerCutFewDead(r *run) {
 func powerCutManyDead(r *run) {
 	seats, revive := r.cutPower(r.minority())
 	defer revive()
+	r.record.Expect.RollCalls = new(1)
 	r.expectDoubt(seats[r.minority()], seats[:r.minority()])
 }
 

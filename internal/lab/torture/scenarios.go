@@ -31,8 +31,8 @@ var scenarios = []scenario{
 	{name: "kill-leader", about: "one change of leader, and writes stall for at most 0.3 s", play: killLeader},
 	{name: "kill-followers", about: "a minority dies: no change of leader, and writes stall for at most 0.05 s", play: killFollowers},
 	{name: "pause-leader-and-one", about: "a 3 s pause of two replicas costs one change of leader", play: pauseLeaderAndOne},
-	{name: "restart-all", about: "kill -9 every replica at once, --count times (5)", play: restartAll},
-	{name: "power-cut", about: "reboot every replica at once, --count times (5): same epoch", play: powerCut},
+	{name: "restart-all", about: "kill -9 every replica at once, --count times (5): same epoch", play: restartAll},
+	{name: "power-cut", about: "reboot every replica at once, --count times (5): a roll call's epoch each time, and nothing lost", play: powerCut},
 	{name: "power-cut-few-dead", about: "with old_disks = 2, all reboot and two of nine stay dead: one epoch within 30 s, and nothing lost", play: powerCutFewDead, precaution: true},
 	{name: "power-cut-many-dead", about: "all reboot, and the largest minority stays dead: the rest wait, and say for whom", play: powerCutManyDead},
 	{name: "old-disk", about: "the only holder of some writes restarts on an old disk: the group waits, and loses nothing", play: oldDisk((*run).kill), cuts: true},
@@ -73,7 +73,7 @@ func watchOutside(r *run) {
 	if r.NewEpochs >= 0 {
 		r.record.Expect.NewEpochs = &r.NewEpochs
 	}
-	r.hold(r.Duration, r.begin("faults from outside may hit", r.random.Perm(len(r.Endpoints)), r.NewEpochs != 0))
+	r.hold(r.Duration, r.begin(Fault{What: "faults from outside may hit", Corrupts: r.NewEpochs != 0, Boots: true}, r.random.Perm(len(r.Endpoints))))
 }
 
 func (r *run) find(name, promise string, holds bool, format string, args ...any) {
@@ -109,8 +109,10 @@ func pauseLeaderAndOne(r *run) {
 
 func restartAll(r *run) { stopAll(r, r.kill) }
 
+func (r *run) stops() int { return cmp.Or(r.Count, 5) }
+
 func stopAll(r *run, stop func(...int) func()) {
-	for range cmp.Or(r.Count, 5) {
+	for range r.stops() {
 		stop(r.seats(r.random)...)()
 		r.find("restart", "all serve again within 30 s", await(r.ctx, Patience, r.allServing), "they did not")
 		sleep(r.ctx, between(r.random, 0, 2*time.Second))

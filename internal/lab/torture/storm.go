@@ -36,9 +36,10 @@ func (r *run) randomOutage(random *rand.Rand) {
 	case 6:
 		undo = r.cut(some, others[:(len(others)+1)/2], true, true)
 	case 7:
-		undo = r.outage("full disk", some, r.group.FillDisk)
+		// The limit covers the run directory too, so a restart may find no copy of the vote there.
+		undo = r.outage(Fault{What: "full disk", Boots: true}, some, r.group.FillDisk)
 	case 8:
-		undo = r.outage("kill -9 the worker", some, r.group.KillWorker)
+		undo = r.outage(Fault{What: "kill -9 the worker"}, some, r.group.KillWorker)
 	case 9:
 		undo = r.reboot(some...)
 	case 10:
