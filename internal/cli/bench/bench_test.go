@@ -162,6 +162,21 @@ func TestAnnouncedLossIsNoLie(t *testing.T) {
 	})
 }
 
+func TestRollCallExcusesNothing(t *testing.T) {
+	t.Run("forgets everything", func(t *testing.T) {
+		mustCatch(t, "forgets everything in a roll call", "--concurrency 1 --duration 10s", "is missing|after it had reached")
+	})
+	t.Run("loses two leases", func(t *testing.T) {
+		mustCatch(t, "loses two leases in a roll call", "--concurrency 1 --duration 60s", "early")
+	})
+	simulate(t, func(t *testing.T) {
+		f := newFake("has roll calls")
+		if r := mustMeasure(t, "--mix writes --peak --concurrency 1 --duration 10s"+at(t, f)); r.NewEpoch || f.epoch < 3 {
+			t.Errorf("in epoch %d, the counters were added up: %v", f.epoch, !r.NewEpoch)
+		}
+	})
+}
+
 func TestEachLostLeaseIsCountedOnce(t *testing.T) {
 	t.Parallel()
 	if r := mustMeasure(t, "--peak --concurrency 64"+at(t, newFake("loses two leases, and says so"))); r.LeasesLost != 2 {

@@ -8,6 +8,8 @@ package bench
 import (
 	"context"
 	"errors"
+
+	keelhaulv1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
 // driver is one API to one group. Calls block, and return soon after their
@@ -33,6 +35,8 @@ type driver interface {
 	// IsKeelhaul reports whether the group makes Keelhaul's promises about
 	// stamps, which are stronger than etcd's.
 	IsKeelhaul(ctx context.Context) (bool, error)
+	// Ask makes a read in Keelhaul's own API, which only such a group answers.
+	Ask(ctx context.Context, request *keelhaulv1.Request) (*keelhaulv1.Response, error)
 }
 
 // stamp is what every reply carries.

@@ -83,7 +83,7 @@ func (f *fake) serve(t testing.TB) (address string, server *grpc.Server) {
 	pb.RegisterLeaseServer(server, f)
 	pb.RegisterWatchServer(server, f)
 	if f.keelhaul {
-		keelhaulv1.RegisterKeelhaulServer(server, members{})
+		keelhaulv1.RegisterKeelhaulServer(server, members{fake: f})
 	}
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
@@ -113,6 +113,17 @@ func (f *fake) write(put *pb.PutRequest) {
 
 type members struct {
 	keelhaulv1.UnimplementedKeelhaulServer
+	fake *fake
+}
+
+// Do answers only the request for the records of epochs.
+func (m members) Do(_ context.Context, call *keelhaulv1.Call) (*keelhaulv1.Replies, error) {
+	records := &keelhaulv1.EpochsResponse{}
+	for epoch := uint64(2); epoch <= m.fake.epoch; epoch++ {
+		records.Epochs = append(records.Epochs, &keelhaulv1.Epoch{Epoch: epoch, PreviousEpoch: epoch - 1, Lossy: true, RollCall: strings.Contains(m.fake.lie, "roll call")})
+	}
+	response := &keelhaulv1.Response{Header: &keelhaulv1.Header{Epoch: m.fake.epoch}, Result: &keelhaulv1.Response_Epochs{Epochs: records}}
+	return &keelhaulv1.Replies{Replies: []*keelhaulv1.Reply{{Wrapped: keelhaulv1.WrapResponse(response, call.Wrapped)}}}, nil
 }
 
 func (members) Members(context.Context, *keelhaulv1.MembersRequest) (*keelhaulv1.MembersResponse, error) {
@@ -229,11 +240,14 @@ func (f *fake) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 		f.renewals++
 		if f.renewals == 20 && strings.HasPrefix(f.lie, "forgets everything") {
 			clear(f.history)
-			if f.index += 1 << 20; f.lie == "forgets everything, and says so" {
+			if f.index += 1 << 20; f.lie != "forgets everything" {
 				f.epoch++
 			}
 		}
-		losesTwo := f.lies("loses two leases, and says so")
+		if f.renewals%20 == 0 && f.lie == "has roll calls" {
+			f.epoch, f.index = f.epoch+1, f.index+1<<20
+		}
+		losesTwo := f.lies("loses two leases, and says so") || f.lies("loses two leases in a roll call")
 		if losesTwo {
 			f.epoch = 2
 		}

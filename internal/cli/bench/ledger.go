@@ -13,10 +13,11 @@ import (
 // whenever an abandoned request lands.
 type ledger struct {
 	// keelhaul means that lease replies' stamps are ordered like any other, and
-	// that a new epoch announces possible loss. etcd stamps a renewal with the
+	// that a reset announces possible loss. etcd stamps a renewal with the
 	// member's own progress, and its term rises with every election.
 	keelhaul bool
 	first    stamp
+	eras     eras
 
 	epoch, index atomic.Int64
 
@@ -44,6 +45,7 @@ type counter struct {
 
 func newLedger(keelhaul bool, first stamp, setpoints, counters int) *ledger {
 	l := &ledger{keelhaul: keelhaul, first: first, setpoints: make([]setpoint, setpoints), counters: make([]counter, counters)}
+	l.eras.first = first.epoch
 	l.epoch.Store(int64(first.epoch))
 	l.index.Store(first.index)
 	return l
@@ -53,13 +55,12 @@ func wrong(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", errWrong, fmt.Sprintf(format, arguments...))
 }
 
-// era is 0 in the run's first epoch, and differs for each later one. What was
-// known in one era says nothing about the next.
+// era changes at each reset. What was known in one era says nothing about the next.
 func (l *ledger) era(s stamp) uint32 {
 	if !l.keelhaul {
 		return 0
 	}
-	return uint32(s.epoch - l.first.epoch)
+	return l.eras.of(s.epoch)
 }
 
 // floor is the stamp below which no request that begins now may be answered.
@@ -161,10 +162,11 @@ func (l *ledger) doubt(number int) {
 
 // added judges the answer to an add that began when the total was at least expected.
 func (l *ledger) added(number int, key []byte, expected int64, got answer) error {
+	era := l.era(got.stamp)
 	defer l.lock(number).Unlock()
 	known := &l.counters[number]
 	switch {
-	case l.era(got.stamp) != 0:
+	case era != 0:
 		known.highest = got.total
 		return nil
 	case got.total <= expected:

@@ -35,7 +35,7 @@ type Report struct {
 	Repeated int64 `json:"repeated"`
 	// LeasesLost counts the leases that expired although their controllers kept trying to renew them.
 	LeasesLost int64 `json:"leases_lost"`
-	// NewEpoch means that the group announced possible loss. The counters were then not added up.
+	// NewEpoch means that the group announced possible loss, other than by a roll call. The counters were then not added up.
 	NewEpoch bool `json:"new_epoch"`
 
 	WatchEvents      int64 `json:"watch_events"`

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	keelhaulv1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
 const (
@@ -79,6 +81,7 @@ func (r *region) prepare(ctx context.Context) error {
 		return err
 	}
 	r.ledger = newLedger(keelhaul, manifest.stamp, r.records(), r.share(r.Counters))
+	r.ledger.eras.records = func() []*keelhaulv1.Epoch { return r.epochRecords(ctx) }
 	totals, err := r.readCounters(ctx)
 	if err != nil {
 		return err
