@@ -8,7 +8,8 @@ A page describes its own day, and has a paragraph *Since then* if it has been ov
 busy machine, and [PERFORMANCE.md](../docs/PERFORMANCE.md) has the current ones. A seed names a run only for the commit
 at which it was found.
 
-[bugs/](bugs/README.md) has a page for each bug that was found after the design had settled.
+[bugs/](bugs/README.md) has a page for each bug that was found after the design had settled, and
+[results/](results/README.md) one for each recorded run.
 
 ## Start here
 
@@ -190,6 +191,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [One command runs every check, with fresh seeds and real clients](testing/one-command-runs-every-check.md) | Fresh seeds found a bug at once, and real clients needed no change. |
 | [The benchmark checks every answer as it comes, without a history](testing/the-benchmark-checks-every-answer.md) | 24 bytes a key are enough to catch a stale read. |
 | [The benchmark's sockets discard unsent data when they close](testing/benchmark-sockets-discard-unsent-data.md) | A write that timed out can land long after its process has gone. |
+| [State each known issue once, by its cause, and not in the README](testing/state-each-known-issue-once.md) | Of 89 issues, 10 could be ended and 19 lie outside the fault model. The page says where each went. |
 
 ## Terms
 

@@ -11,6 +11,6 @@ the admitted limits then showed in a small test that nothing limited the excess,
 below that again. If the disk takes nothing, or 128 steps are not enough, it gives the save up. To give it up at once would be simpler, but
 all replicas would do so together, and none would finish a checkpoint until the log was full.
 
-**Test.** `TestASaveThatFallsBehindKeepsNoSecondCopyOfTheState`. [Later runs](../../docs/results/2027-01-06-resets-and-refills.md#memory-while-a-minority-refills) kept the bound, but those of nine replicas at 2 GB have not been repeated.
+**Test.** `TestASaveThatFallsBehindKeepsNoSecondCopyOfTheState`. [Later runs](../results/2027-01-06-resets-and-refills.md#memory-while-a-minority-refills) kept the bound, but those of nine replicas at 2 GB have not been repeated.
 
 **Cost.** At that limit, writes go only as fast as the disk takes the checkpoint.

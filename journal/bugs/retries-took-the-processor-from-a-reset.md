@@ -3,7 +3,7 @@
 2027-01-06
 
 **How it showed.** An independent tester ran nine replicas with 2 GB and 50,000 operations a second on one machine. After five were destroyed, service
-[took 36 s](../../docs/results/2027-01-06-the-second-check.md#at-full-size), against the promised 30. The reset did not wait for anybody. For 9 s the five searched their files of
+[took 36 s](../results/2027-01-06-the-second-check.md#at-full-size), against the promised 30. The reset did not wait for anybody. For 9 s the five searched their files of
 random bytes, for 19 s they fetched, and for 7.5 s they replayed the log, all on processors that were full.
 
 **Cause.** While no majority can serve, every call of a stock client fails, and is sent again and again. The replicas read each copy in full, since the limit on waiting
@@ -16,7 +16,7 @@ doubt, since its clients must be free to try another, or be told why.
 
 We also let the fetch keep a longer queue, of 100 ms. That gained 4 s of 32 in one run, which is within the spread, and would delay heartbeats on thin links. It was not kept.
 
-**Test.** `TestCallsAreRationedOnlyWhileTheWholeGroupRecovers`. [The runs](../../docs/results/2027-01-06-resets-and-refills.md) have the times.
+**Test.** `TestCallsAreRationedOnlyWhileTheWholeGroupRecovers`. [The runs](../results/2027-01-06-resets-and-refills.md) have the times.
 
 **Cost.** During such a recovery a busy replica answers many calls with `too many requests`, which clientv3 does not retry. Those of the last seconds might otherwise have
 succeeded on a retry.

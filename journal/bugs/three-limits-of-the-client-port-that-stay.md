@@ -2,7 +2,7 @@
 
 2027-01-06
 
-**How it showed.** Independent testers found each of these. All are among [the known issues](../../README.md#known-issues).
+**How it showed.** Independent testers found each of these. All are among [the known issues](../../docs/LIMITS.md).
 
 1. A stock client's 2,000 quiet watches took 30 s to come back after a broken connection.
 2. Clients' connections can take a replica about 1.5 GB past its bound on memory.

@@ -7,7 +7,7 @@ at 256 events](../storage/history-is-an-undo-log.md) to spare the writes behind 
 never changed, moved 256 revisions for each read. `grid` writes that many in 15 ms. On loopback a watch barely gained,
 and with slower reads it lost ground. Watches at different revisions also took turns, each with its own scan.
 
-**How we knew.** In [an hour of faults](../../docs/results/2027-01-04-an-hour-of-faults.md), a stock watch of a few keys lagged by 1.5 million
+**How we knew.** In [an hour of faults](../results/2027-01-04-an-hour-of-faults.md), a stock watch of a few keys lagged by 1.5 million
 revisions and ended with the compaction error, four times.
 
 **Options.** In `BenchmarkMachine`, with 8 million records, passing over a row of history takes 0.11 µs. Making an event

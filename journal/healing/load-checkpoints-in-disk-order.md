@@ -82,7 +82,7 @@ candidate gives way at once, and a replica whose disk is being repaired lets the
 ## What still missed
 
 None of this made `minority-everything` pass on one disk, and a later `minority-destroyed` took 35 s against the old
-code's 38 ([the runs](../../docs/results/2027-01-04-healing-on-one-machine.md)).
+code's 38 ([the runs](../results/2027-01-04-healing-on-one-machine.md)).
 
 **Split state hashes gained nothing:** 9 and 10.6 s without writes. All nine replicas load at once from one disk, each a
 quarter of its chunks, scattered over every file. Fetching only the chunk that differs, from a peer's memory, would

@@ -15,7 +15,7 @@ There were four causes, each hidden by the one before. The first was that fetche
 checkpoint after 13 s, and was ready throughout.
 
 **Choice.** The second. A replica that is being refilled also gives live batches 200 ms to arrive. The other three
-causes have their own fixes, below. [A page of results](../../docs/results/2027-01-04-refill-on-slow-links.md) has the
+causes have their own fixes, below. [A page of results](../results/2027-01-04-refill-on-slow-links.md) has the
 result.
 
 **Wrong guesses.** We first blamed the checkpoint store's window of requests. But that window follows delay, and had

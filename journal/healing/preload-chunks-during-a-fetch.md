@@ -22,7 +22,7 @@ was left, which [the next round](reserve-memory-and-read-in-bulk.md) showed to b
 ## Where the time went
 
 Seconds for one destroyed replica. All nine shared one busy machine and one virtual disk, so the figures show where the
-time went better than how much there is. [HEALING.md](../../docs/HEALING.md) has the latest results.
+time went better than how much there is. [HEALING.md](../results/2027-01-07-healing-in-summary.md) has the latest results.
 
 | destroyed | version | load average | open | fetch | load | replay | in all |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -28,7 +28,7 @@ choice can do is waste a round of requests.
 A replay that passes old checkpoints no longer writes them. A review of the collected entries costs 3 ms for each
 25,000, so with many entries it is made less often than every tick.
 
-[A page of results](../../docs/results/2027-01-04-refill-on-slow-links.md) has the refill of 2 GB over 100 Mbit/s.
+[A page of results](../results/2027-01-04-refill-on-slow-links.md) has the refill of 2 GB over 100 Mbit/s.
 
 ## What is left
 

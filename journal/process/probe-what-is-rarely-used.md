@@ -37,7 +37,7 @@ read of the disk counts as progress, and there is no fixed allowance.
 ## A thousand injections
 
 On the next run, with the probes, no answer was wrong and nothing stayed stuck. The counts are in
-[the results](../../docs/results/2027-01-04-flipped-bits-and-injections.md#a-thousand-injections-into-live-memory). No probe ended a worker in that run. So the run shows that the probes raise no
+[the results](../results/2027-01-04-flipped-bits-and-injections.md#a-thousand-injections-into-live-memory). No probe ended a worker in that run. So the run shows that the probes raise no
 false alarm, and only the unit tests show that they fire.
 
 One worker's memory grew by 25 MB a second, to 1,306 MiB, until it crashed. That looks like a garbage collector whose

@@ -34,7 +34,7 @@ as it was allocated. In 1,400 more injections, with a check that prints the coll
     the collector found 34116228475931 bytes in the heap and 1428920 on stacks, of 351201624
 
 We cannot prove that the worker in the independent test had this fault, but it fits the rate and the silent guard. And
-in [an hour of faults](../../docs/results/2027-01-04-an-hour-of-faults.md) at 2 GB, the same injection set off the new check once, within half a
+in [an hour of faults](../results/2027-01-04-an-hour-of-faults.md) at 2 GB, the same injection set off the new check once, within half a
 second.
 
 ## Seeing the supervisor's check work

@@ -53,7 +53,7 @@ on recovery, on which epoch may announce a loss, and in several smaller ways. An
 
 ## The scenarios
 
-These are the faults of `test/audit`'s runs, as [the first audit](../../docs/results/2027-01-04-first-audit.md) tells them. New scenarios are in bold.
+These are the faults of `test/audit`'s runs, as [the first audit](../results/2027-01-04-first-audit.md) tells them. New scenarios are in bold.
 
 | in the audit's runs | in `test/witness` |
 | --- | --- |

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -20,7 +19,8 @@ var (
 	word     = regexp.MustCompile(`\w+`)
 )
 
-// The proof is worth little if it cites code that has since moved or gone.
+// The proof is worth little if it cites code that has since moved or gone. The journal is exempt,
+// since each of its pages describes its own day.
 func TestDocumentsCiteCodeThatExists(t *testing.T) {
 	sources := map[string]string{}
 	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
@@ -30,9 +30,8 @@ func TestDocumentsCiteCodeThatExists(t *testing.T) {
 		return err
 	})
 	documents, _ := filepath.Glob(root + "/docs/*.md")
-	results, _ := filepath.Glob(root + "/docs/results/*.md")
-	if err != nil || len(documents) == 0 || len(results) == 0 {
-		t.Fatalf("%d documents and %d pages of results: %v", len(documents), len(results), err)
+	if err != nil || len(documents) == 0 {
+		t.Fatalf("%d documents: %v", len(documents), err)
 	}
 	has := func(file, pattern string) bool {
 		wanted := regexp.MustCompile(pattern)
@@ -43,7 +42,7 @@ func TestDocumentsCiteCodeThatExists(t *testing.T) {
 		}
 		return false
 	}
-	for _, document := range slices.Concat(documents, results, bugs(t), []string{root + "/README.md"}) {
+	for _, document := range append(documents, root+"/README.md") {
 		text := read(t, document)
 		for _, cited := range citation.FindAllStringSubmatch(text, -1) {
 			if !has("/"+cited[1], "package") {
@@ -71,13 +70,13 @@ func read(t *testing.T, path string) string {
 	return string(content)
 }
 
-func TestEveryKnownBugIsInTheReadme(t *testing.T) {
-	readme, known := read(t, root+"/README.md"), regexp.MustCompile(`(?m)^func (TestKnownBug\w+)`)
+func TestEveryKnownBugIsAmongTheLimits(t *testing.T) {
+	limits, known := read(t, root+"/docs/LIMITS.md"), regexp.MustCompile(`(?m)^func (TestKnownBug\w+)`)
 	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(path, "_test.go") {
 			for _, found := range known.FindAllStringSubmatch(read(t, path), -1) {
-				if !strings.Contains(readme, "`"+found[1]+"`") {
-					t.Errorf("README.md lacks %s", found[1])
+				if !strings.Contains(limits, "`"+found[1]+"`") {
+					t.Errorf("docs/LIMITS.md lacks %s", found[1])
 				}
 			}
 		}

@@ -61,14 +61,14 @@ func TestTheJournalsIndexHasEveryPage(t *testing.T) {
 }
 
 func TestTheIndexOfResultsHasEveryPage(t *testing.T) {
-	index := read(t, root+"/docs/results/README.md")
-	pages, err := filepath.Glob(root + "/docs/results/*.md")
+	index := read(t, root+"/journal/results/README.md")
+	pages, err := filepath.Glob(root + "/journal/results/*.md")
 	if err != nil || len(pages) == 0 {
 		t.Fatalf("%d pages: %v", len(pages), err)
 	}
 	for _, page := range pages {
 		if name := filepath.Base(page); name != "README.md" && !strings.Contains(index, "("+name+")") {
-			t.Errorf("docs/results/README.md lacks %s", name)
+			t.Errorf("journal/results/README.md lacks %s", name)
 		}
 	}
 }
@@ -94,13 +94,16 @@ func TestEveryBugsPageOpensWithItsDateAndSummary(t *testing.T) {
 	}
 }
 
-// decisions returns the journal's pages, but for those on bugs.
+// decisions returns the journal's pages, but for those on bugs and results.
 func decisions(t *testing.T) []string {
 	pages, err := filepath.Glob(root + "/journal/*/*.md")
 	if err != nil || len(pages) == 0 {
 		t.Fatalf("%d pages: %v", len(pages), err)
 	}
-	return slices.DeleteFunc(pages, func(page string) bool { return filepath.Base(filepath.Dir(page)) == "bugs" })
+	return slices.DeleteFunc(pages, func(page string) bool {
+		folder := filepath.Base(filepath.Dir(page))
+		return folder == "bugs" || folder == "results"
+	})
 }
 
 func bugs(t *testing.T) []string {

@@ -1,5 +1,4 @@
-// Package knownbug marks a test as expected to fail. Each such test has a line among the README's
-// known issues.
+// Package knownbug marks a test as expected to fail. Each such test is named in docs/LIMITS.md.
 //
 // The test really runs. It checks the right behaviour, and passes what it found wrong, or nil, to
 // [Shows] or [MayShow]. If it cannot set its case up, it fails as any test does.
@@ -11,7 +10,7 @@ import "testing"
 func Shows(t testing.TB, wrong error) {
 	t.Helper()
 	if wrong == nil {
-		t.Error("this known bug is gone: make its test an ordinary one, and take it out of the README")
+		t.Error("this known bug is gone: make its test an ordinary one, and take it out of docs/LIMITS.md")
 		return
 	}
 	t.Log("expected failure:", wrong)

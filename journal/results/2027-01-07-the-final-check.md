@@ -1,12 +1,12 @@
 # The final check
 
-2027-01-07, at `dcfe802` and `d2311e2`, by an independent tester. The shipped code of the two differs only by [a short wait after a pause](../../journal/bugs/the-wait-after-a-pause-held-writes-too-long.md).
+2027-01-07, at `dcfe802` and `d2311e2`, by an independent tester. The shipped code of the two differs only by [a short wait after a pause](../bugs/the-wait-after-a-pause-held-writes-too-long.md).
 All runs were on one machine, with each replica its own process. It was overloaded for all but the run at full size, so the other times are only a guide.
 
 ## The promises
 
-[PROMISES.md](../PROMISES.md) has the verdict on each: **36 held, and 41 were broken,** the same ones as in [the check before](2027-01-07-the-check-after-the-last-fixes.md). 20 of those were seen to break. The rest count as broken because of
-[the known issues](../../README.md#known-issues). Those that are new since then fall on promises that were broken already: P6, P7, P16, P17, P24, P28, P29, P38, P39, P45, P49, P52, P53, P59 and P73.
+[PROMISES.md](2027-01-07-the-77-promises.md) has the verdict on each: **36 held, and 41 were broken,** the same ones as in [the check before](2027-01-07-the-check-after-the-last-fixes.md). 20 of those were seen to break. The rest count as broken because of
+[the known issues](../../docs/LIMITS.md). Those that are new since then fall on promises that were broken already: P6, P7, P16, P17, P24, P28, P29, P38, P39, P45, P49, P52, P53, P59 and P73.
 
 Of 210,413 acknowledged writes that were checked in the recorded suites at `dcfe802`, none was lost unannounced. One script did lose a write so, by a known issue. No new lost write or wrong answer was found.
 

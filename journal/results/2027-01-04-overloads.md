@@ -1,11 +1,11 @@
 # Overloads and waves
 
 2027-01-04. This page records the runs as they were written up then. The code has changed since, and
-[PERFORMANCE.md](../PERFORMANCE.md) has the latest measurements.
+[PERFORMANCE.md](2027-01-07-speed-in-summary.md) has the latest measurements.
 
-[The method](../PERFORMANCE.md#method) applies unless a run says otherwise. Waits are in milliseconds.
+[The method](2027-01-07-speed-in-summary.md#method) applies unless a run says otherwise. Waits are in milliseconds.
 
-The same kind of machine as [against etcd](2027-01-05-against-etcd.md), at `410e5f9` with **100 MB**; one run each. [The journal](../../journal/clients/refuse-early-and-limit-retries.md) has the earlier ones.
+The same kind of machine as [against etcd](2027-01-05-against-etcd.md), at `410e5f9` with **100 MB**; one run each. [The journal](../clients/refuse-early-and-limit-retries.md) has the earlier ones.
 
     bench/surge -s 100MB -c 6 overload
     bench/surge -s 100MB bursts crowd waves

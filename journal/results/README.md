@@ -1,8 +1,10 @@
 # Results
 
-These pages have every recorded run in full, failed runs included. [PROMISES.md](../PROMISES.md), [HEALING.md](../HEALING.md) and
-[PERFORMANCE.md](../PERFORMANCE.md) take the latest measurement for each of their rows from here. A page is dated by the commit that it
+These pages have every recorded run in full, failed runs included. [PROMISES.md](../../docs/PROMISES.md) and
+[PERFORMANCE.md](../../docs/PERFORMANCE.md) take their rows from here. A page is dated by the commit that it
 measured, and the newest come first. A new run gets a new page, and replaces its rows in those tables.
+
+Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77-promises.md), [speed](2027-01-07-speed-in-summary.md) and [healing](2027-01-07-healing-in-summary.md).
 
 | date | page | commit | outcome |
 | --- | --- | --- | --- |

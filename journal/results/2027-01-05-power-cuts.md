@@ -1,7 +1,7 @@
 # Power cuts and an old disk, on nine machines
 
 2027-01-05. This page records the runs as they were written up then. The code has changed since, and
-[PROMISES.md](../PROMISES.md) has the latest measurements.
+[PROMISES.md](2027-01-07-the-77-promises.md) has the latest measurements.
 
 Measured at `a9df791` on nine 4-core virtual machines, with 2 GB and 50,000 operations a second on offer, by somebody who wrote none of the code. Later commits were not measured.
 **No answer was wrong and no acknowledged write was lost. Promise 2's 30 s were missed in 6 of 13 runs.**

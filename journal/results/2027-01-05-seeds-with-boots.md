@@ -13,5 +13,5 @@ Each campaign before it found something, so a clean run makes further failures r
 | `aa57d3e` | 200,000 | 1 | A write took 255 ms on a healthy network, after a heartbeat came 3.8 s late |
 | `b1c65f5` | 200,000 | 1 | A precaution came 12 s after a replica died, and not 15 |
 
-[The journal](../../journal/protocol/a-vote-does-not-outlive-a-boot.md) has the fixes. One seed that held is not explained: in seed 4099790, at `b1c65f5`,
+[The journal](../protocol/a-vote-does-not-outlive-a-boot.md) has the fixes. One seed that held is not explained: in seed 4099790, at `b1c65f5`,
 a replica needed 27 s to repair a checkpoint that was damaged on five replicas, while three were down. The run recovered in 28.9 s.

@@ -4,8 +4,8 @@
 
 ## The promises
 
-[PROMISES.md](../PROMISES.md) has the verdict on each: **36 held, and 41 were broken,** the same ones as in [the check before](2027-01-07-the-last-check.md). 19 of those were seen to break. The rest count as broken because of
-[the known issues](../../README.md#known-issues). Those that are new since then fall on promises that were broken already: P7, P24, P29, P38, P39, P53 and P73.
+[PROMISES.md](2027-01-07-the-77-promises.md) has the verdict on each: **36 held, and 41 were broken,** the same ones as in [the check before](2027-01-07-the-last-check.md). 19 of those were seen to break. The rest count as broken because of
+[the known issues](../../docs/LIMITS.md). Those that are new since then fall on promises that were broken already: P7, P24, P29, P38, P39, P53 and P73.
 
 Of 245,192 acknowledged writes that were checked in the recorded suites, none was lost unannounced. One script did lose a write so, by a known issue. No new lost write or wrong answer was found.
 
@@ -61,7 +61,7 @@ One run of `test/witness`, set up [as before](2027-01-07-the-last-check.md#at-fu
   That points to the machine, but is too noisy to rule out a cost of the fixes.
 
 We then ran the tester's unchanged script twice on the idle machine. At `f1ab0d1` the load was served, but one of the five wiped failed to start in the same way, and the group waited for it in doubt.
-That was [a bug, and is mended](../../journal/bugs/a-replica-gave-up-on-a-predecessor-that-was-slow-to-exit.md). **At `d148a1f`, which adds only that fix, all 33 checks that were tried held.**
+That was [a bug, and is mended](../bugs/a-replica-gave-up-on-a-predecessor-that-was-slow-to-exit.md). **At `d148a1f`, which adds only that fix, all 33 checks that were tried held.**
 The first spell served 49,871 operations a second, and the second, with the last faults, 25,952. No answer was wrong, and the 78 writes that were lost with the destroyed majority were announced.
 
 | fault, at `d148a1f` | service, s | agreement, s | longest stall of writes, s |
@@ -75,8 +75,8 @@ The first spell served 49,871 operations a second, and the second, with the last
 
 ## The simulator, and speed
 
-These are our own runs. 106,634 fresh seeds held at `10670f7`, though two took 28 and 29.5 s to recover, by [one cause](../../journal/bugs/two-corrupt-counts-held-up-a-fetch.md).
+These are our own runs. 106,634 fresh seeds held at `10670f7`, though two took 28 and 29.5 s to recover, by [one cause](../bugs/two-corrupt-counts-held-up-a-fetch.md).
 With that mended, 51,295 others held, and the slowest took 17.5 s.
 
 Peak throughput with nine replicas and 500 MB, three runs each on one machine: a median of 128,015 operations a second at `0b7430e` (127,024 to 128,329), and of 129,369 at `10670f7` (119,736 to 131,319).
-[Large puts cost more](../../journal/bugs/a-flip-in-the-codecs-copy-got-a-valid-checksum.md).
+[Large puts cost more](../bugs/a-flip-in-the-codecs-copy-got-a-valid-checksum.md).

@@ -1,7 +1,7 @@
 # The promises at full size, before the last fixes
 
 2027-01-05. This page gathers the runs at full size up to `a9df791`, as they were written up then. The code has changed since, and
-[PROMISES.md](../PROMISES.md) has the latest check. In the last of these tests recovery took over the promised 30 s in 6 of 13 runs.
+[PROMISES.md](2027-01-07-the-77-promises.md) has the latest check. In the last of these tests recovery took over the promised 30 s in 6 of 13 runs.
 
 ## Method
 
@@ -51,7 +51,7 @@ A promise appears under the latest run that recorded a figure for it. Recovery a
 | Clocks decide nothing about safety | Jumps of an hour, and of +10 and −1 years | Held |
 
 With small states, [both judges have been run again](2027-01-05-after-the-reshape.md) on later code. They found no wrong answer, and one replica that stayed down.
-Doubt, backups and rights have been [checked again by the witness](../../journal/testing/keep-two-judges.md#the-runs), but only with 10 MB or less, on one machine.
+Doubt, backups and rights have been [checked again by the witness](../testing/keep-two-judges.md#the-runs), but only with 10 MB or less, on one machine.
 
 ## Known misses
 
@@ -62,10 +62,10 @@ Doubt, backups and rights have been [checked again by the witness](../../journal
 - **Eight wiped replicas and a corrupt survivor had no service for [54 s](2027-01-05-second-audit.md#the-miss)** on nine machines. After several fixes the same
   fault took 17.4 s on one machine. It has not been run again on nine.
 - **One old disk gave wrong answers** at `2cc31eb`, while the other holders of the latest writes were paused: indexes fell, 3 keys were not linearizable, and 111 were lost.
-  This is [fixed](../OPERATIONS.md#boots-and-power-cuts):
+  This is [fixed](../../docs/OPERATIONS.md#boots-and-power-cuts):
   the scenario passes unchanged, and at `a9df791` the group waited for the holders instead of answering.
 - **A reset stalls writes for longer than 2 s** whenever data must move.
-- **Nine replicas on one disk** [often miss the 30 s](../HEALING.md#known-misses) when writes are spread evenly over the keys.
+- **Nine replicas on one disk** [often miss the 30 s](2027-01-07-healing-in-summary.md#known-misses) when writes are spread evenly over the keys.
 - Requests fail while a group has no service. In the three latest tests 31%, 19.5% and 21% of the background load failed.
 
 [results/](README.md) has the misses of earlier runs, which include wrong answers from bugs that have been fixed since.
@@ -77,19 +77,19 @@ The slowest recovery took 17.5 s. The two campaigns just before had one failure 
 
 ## Open doubts
 
-- A [second reading of the proof](../../journal/protocol/verify-memory-before-irreversible-steps.md) found nine holes, which are all fixed. Readings of the later fixes found five more, of which one is
-  [left](../CONVERGENCE.md#known-limits), in limit 1. The fixes of the last two have had no second reader. Each way of looking has found new bugs, so there are likely more.
+- A [second reading of the proof](../protocol/verify-memory-before-irreversible-steps.md) found nine holes, which are all fixed. Readings of the later fixes found five more, of which one is
+  [left](../../docs/CONVERGENCE.md#known-limits), in limit 1. The fixes of the last two have had no second reader. Each way of looking has found new bugs, so there are likely more.
 - After every log is lost, a reset believes a state in memory for which no seal is left. Its record then vouches for nothing.
 - Corruption in a worker's heap once hung the worker 16 s later, and the replica was whole after 29.9 s with 3 MB. At 2 GB that would be a miss.
-- `serving` [allows a second of lag](../../journal/healing/a-lagging-replica-gets-a-second-of-grace.md), so a judge can no longer see the brief lapse that failed the first audit. The replicas log such lag, and in
+- `serving` [allows a second of lag](../healing/a-lagging-replica-gets-a-second-of-grace.md), so a judge can no longer see the brief lapse that failed the first audit. The replicas log such lag, and in
   the second audit they logged none outside a fault.
 - A group of one rolls back silently if an old mark reappears in its memory just after a wipe. That happened in 3 of 32,000 seeds that wreck such a group.
 - In one simulated run the repair of a small checkpoint [took 27 s](2027-01-05-seeds-with-boots.md), and we do not know why.
-- The proof has [known limits](../CONVERGENCE.md#known-limits).
+- The proof has [known limits](../../docs/CONVERGENCE.md#known-limits).
 
 ## Not audited
 
 - Hostile clients and renewed certificates. `test/security` tests those.
-- The rarer parts of [etcd's API](../ETCD.md). `test/differential` tests those.
+- The rarer parts of [etcd's API](../../docs/ETCD.md). `test/differential` tests those.
 - Import, upgrades, moving a seat, and several regions.
 - Flipped bits between client and replica, narrow links at full size, and 20,000 separate connections.

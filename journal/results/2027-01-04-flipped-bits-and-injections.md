@@ -1,7 +1,7 @@
 # Flipped bits on disk, and injections into memory
 
 2027-01-04. This page records the runs as they were written up then. The code has changed since, and
-[HEALING.md](../HEALING.md) has the latest measurements.
+[HEALING.md](2027-01-07-healing-in-summary.md) has the latest measurements.
 
 The group was nine replicas with 2 GB of records (2.5 GiB with their history) and 50,000 requests a second on offer, unless a run
 says otherwise. Times run from the end of the fault until all nine serve from their own state. The promise is 30 s. No run gave a
@@ -9,7 +9,7 @@ wrong answer, or lost a write without a new epoch.
 
 ## Repair is in proportion to the damage
 
-![Bytes fetched and seconds until whole, against the number of flipped bits](../images/repair.svg)
+![Bytes fetched and seconds until whole, against the number of flipped bits](../../docs/images/repair.svg)
 
 `flipped-bit:COUNT` stops one follower, flips bits in its checkpoint and starts it again. There was no background
 load; the commit was `93c621c`. The bytes include the log that it missed, and most of the seconds are the restart.
@@ -32,4 +32,4 @@ worker: half of them anywhere, and half anywhere but the stored records. Four fo
 
 Of 1,435,941 answers to stock etcd clients and Keelhaul's own, none was wrong. The epoch stayed, and so did the bound on memory.
 The journal tells [what two earlier runs
-found](../../journal/process/probe-what-is-rarely-used.md), and [where the seconds go](../../journal/healing/preload-chunks-during-a-fetch.md).
+found](../process/probe-what-is-rarely-used.md), and [where the seconds go](../healing/preload-chunks-during-a-fetch.md).

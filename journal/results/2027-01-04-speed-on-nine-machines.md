@@ -1,9 +1,9 @@
 # Speed on nine machines, with and without faults
 
 2027-01-04. This page records the runs as they were written up then. The code has changed since, and
-[PERFORMANCE.md](../PERFORMANCE.md) has the latest measurements.
+[PERFORMANCE.md](2027-01-07-speed-in-summary.md) has the latest measurements.
 
-[The method](../PERFORMANCE.md#method) applies unless a run says otherwise. Waits are in milliseconds.
+[The method](2027-01-07-speed-in-summary.md#method) applies unless a run says otherwise. Waits are in milliseconds.
 
 Nine 4-core virtual machines and one 8-core client, at commits from `2ac3258` to `d70855a`. Their traffic goes through
 tunnels that take a core on each and add about 0.7 ms a hop, their processors differ by up to two times, and the tail
@@ -27,7 +27,7 @@ swings widely between equal runs. etcd ran first, on one group, and not in turns
 Nothing failed. That was before the hub. At `75c0c86`, 60 s through etcd's API without loss had a p50 of 52 and a p99 of 81, and
 none failed. Longer runs with loss are below.
 
-**With [the hub](../../journal/speed/relay-votes-through-the-leader.md)**, `grid` at 50,000 ops/s had a p99 of 23 in two runs, just after one of 44 without
+**With [the hub](../speed/relay-votes-through-the-leader.md)**, `grid` at 50,000 ops/s had a p99 of 23 in two runs, just after one of 44 without
 it. Where the two took turns within a run, a second's p99 was 27 to 33 against 53. At `aa08c8e` it was 24 through our own
 client, and 50 and 66 through etcd's API. By then the hosts took up to 29% of a server's time, and in those two runs the
 load itself ran 3 to 4 ms late, so they do not show whose fault that was. The target of 18 is **missed**.
@@ -38,7 +38,7 @@ noise. Six processors for each replica in place of four gave 33 to 36 once, and 
 
 **Faults at the peak** of our own client, which on those hosts was about 110,000 ops/s. Each figure is a run of 8 s, at
 `aa08c8e` or, if starred, shortly before it. Nothing failed. The stall is the longest time with no write acknowledged, which
-[understates](../../journal/protocol/ask-the-leader-for-a-missing-batch.md) a change of leader.
+[understates](../protocol/ask-the-leader-for-a-missing-batch.md) a change of leader.
 
 | | stall | target | p99.9 | changes of leader |
 | --- | --- | --- | --- | --- |
@@ -73,8 +73,8 @@ The stalls were 21 and 124, and nothing failed.
 | etcd's API, at `ebd391a` | none | 57 | 108 | 74 | 0 |
 | our own client, at `75c0c86` | **0.02%** | 61 | 385 | 131 | 0 |
 
-The collapse came of [sending again what was only late](../../journal/protocol/resend-only-when-a-stream-has-stopped.md). Our own client gathered its connections
+The collapse came of [sending again what was only late](../protocol/resend-only-when-a-stream-has-stopped.md). Our own client gathered its connections
 on a few replicas, whose links then filled. That made three slow spells of 5 to 11 s, in the worst of which it refused 7,336 calls itself.
-It now [stays spread](../../journal/clients/time-large-calls-apart-and-return-home-early.md), but this run has not been repeated.
+It now [stays spread](../clients/time-large-calls-apart-and-return-home-early.md), but this run has not been repeated.
 
-[PROMISES.md](../PROMISES.md) has the times to recover from power cuts and worse.
+[PROMISES.md](2027-01-07-the-77-promises.md) has the times to recover from power cuts and worse.

@@ -1,11 +1,11 @@
 # How cost grows
 
 2027-01-04. This page records the runs as they were written up then. The code has changed since, and
-[PERFORMANCE.md](../PERFORMANCE.md) has the latest measurements.
+[PERFORMANCE.md](2027-01-07-speed-in-summary.md) has the latest measurements.
 
-[The method](../PERFORMANCE.md#method) applies unless a run says otherwise. Waits are in milliseconds.
+[The method](2027-01-07-speed-in-summary.md#method) applies unless a run says otherwise. Waits are in milliseconds.
 
-![Peak, CPU and p99 against replicas, state, connections and cores](../images/growth.svg)
+![Peak, CPU and p99 against replicas, state, connections and cores](../../docs/images/growth.svg)
 
 `76e8d5e`, a replica to a 4-core virtual machine, with three such clients (two for the row on three replicas).
 Each row varies one thing from nine replicas, **0.5 GB**, 1,000 connections and four cores. Each point is one run of `grid`
@@ -26,7 +26,7 @@ a sixth of a server's time and a third of one client's. **Trust the shapes only*
 - **Connections**: 200 times as many cost a third more CPU, and twice the p99. None failed.
 - **Cores**: one for each replica just carries 50,000 ops/s, and two are enough. The machines' tunnels ran outside that limit.
 
-![Memory and disk against the size of the state](../images/growth-bounds.svg)
+![Memory and disk against the size of the state](../../docs/images/growth-bounds.svg)
 
 | GB of keys and values | 0.1 | 0.5 | 2 | 4 | 8 |
 | --- | --- | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # The first audit, on nine machines
 
 2027-01-04. This page records the runs as they were written up then. The code has changed since, and
-[PROMISES.md](../PROMISES.md) has the latest measurements.
+[PROMISES.md](2027-01-07-the-77-promises.md) has the latest measurements.
 
 The group was nine replicas holding 2 GB, at 50,000 operations a second, unless a run says otherwise. They ran on nine 4-core
 virtual machines, whose speed varies widely and whose traffic is tunnelled, so the times are only a guide. `test/audit` was a
@@ -52,7 +52,7 @@ Times run from the end of the fault.
 1. **Agreement after giving up counted as 40.6 s.** All nine served and agreed after 7.9 s. But at 40.4 s one replica said
    `catching-up` for 0.2 s, and the judge counts to the last such moment. Its log shows nothing. The test had run
    `keelhaul export` on that machine until 2 s before, which may be the cause.
-   Since then a replica that only lags [says `serving` for a second more](../../journal/healing/a-lagging-replica-gets-a-second-of-grace.md). That makes none faster,
+   Since then a replica that only lags [says `serving` for a second more](../healing/a-lagging-replica-gets-a-second-of-grace.md). That makes none faster,
    and the judge can no longer see such a moment, so a later pass does not show that this was fixed.
 2. **Two epochs for one overflowed index,** 0.1 s apart, both lossless. The first injection caused a reset at once. Six others then
    forged a seal of the *new* epoch, which is a second fault, and two failed to inject. The test is wrong here, as it was last
@@ -85,12 +85,12 @@ disks, on all; and restores that were killed, paused, raced or hit by faults.
 | --- | --- |
 | **Watches repeated thousands of revisions** after counters in one replica's memory were corrupted: 4 times in about 210 injections | Fixed. None in 150 more |
 | **A group of one acknowledged writes with a falling index** after the same fault, once in about 40 | Fixed. None in 30 more, which is too few to prove it |
-| Replicas whose data and marks went back together, while the other holders were down, **gave stale answers and falling stamps** until a client brought proof | [Fixed for a minority of old disks](../OPERATIONS.md#boots-and-power-cuts) |
+| Replicas whose data and marks went back together, while the other holders were down, **gave stale answers and falling stamps** until a client brought proof | [Fixed for a minority of old disks](../../docs/OPERATIONS.md#boots-and-power-cuts) |
 | The epoch that followed named the wrong writes as lost | Fixed and checked: it says "anything" |
 | Data files replaced by devices never healed | Fixed and checked |
 | Symbolic links that loop never healed | Fixed, but not checked here |
 | A mark that is a device or a full directory, or a data directory that is a dangling link, needs an operator | Still so |
-| With a minority down, one more replica that loses its mark stops the group, even if the rest are current | [Doubt](../OPERATIONS.md#doubt), by design |
+| With a minority down, one more replica that loses its mark stops the group, even if the rest are current | [Doubt](../../docs/OPERATIONS.md#doubt), by design |
 | A restore that was killed left 4% of the keys, in a new epoch that said so | By design: run it again |
 
 The judge also reported 48 keys that a restore lacked, all lost and announced before the backup was taken; three epochs that the

@@ -1,15 +1,15 @@
 # Times to heal on nine machines
 
 2027-01-04. This page records the runs as they were written up then. The code has changed since, and
-[HEALING.md](../HEALING.md) has the latest measurements.
+[HEALING.md](2027-01-07-healing-in-summary.md) has the latest measurements.
 
 The group was nine replicas with 2 GB of records (2.5 GiB with their history) and 50,000 requests a second on offer, unless a run
 says otherwise. Times run from the end of the fault until all nine serve from their own state. The promise is 30 s. No run gave a
 wrong answer, or lost a write without a new epoch. Only the quicker machines met the aim of 15 s.
 
 Nine 4-core virtual machines under `grid`, in [the first audit](2027-01-04-first-audit.md), of `abd84cb`: one run, with each kind of fault
-one or more times. The machines differ by up to two times in speed. [The journal](../../journal/healing/reserve-memory-and-read-in-bulk.md) has the earlier,
-worse runs, and [what changed since](../../journal/healing/load-checkpoints-in-disk-order.md).
+one or more times. The machines differ by up to two times in speed. [The journal](../healing/reserve-memory-and-read-in-bulk.md) has the earlier,
+worse runs, and [what changed since](../healing/load-checkpoints-in-disk-order.md).
 
 | fault | replicas | seconds |
 | --- | --- | --- |

@@ -6,7 +6,7 @@ the run of nine that took 36 s was [repeated only later](2027-01-06-the-third-ch
 ## A majority is destroyed
 
 Three replicas held 2 GB. Two were killed, had their files filled with random bytes, and were started again. The load was `grid` through etcd's API. Times are seconds until
-the first write, and every run is listed. *Rationed* is with [the limit on calls during a recovery](../../journal/bugs/retries-took-the-processor-from-a-reset.md).
+the first write, and every run is listed. *Rationed* is with [the limit on calls during a recovery](../bugs/retries-took-the-processor-from-a-reset.md).
 
 | operations offered in a second | `bcd4f00` | rationed |
 | --- | --- | --- |

@@ -1,11 +1,11 @@
 # Against etcd and the baseline, on one machine
 
 2027-01-05. This page records the runs as they were written up then. The code has changed since, and
-[PERFORMANCE.md](../PERFORMANCE.md) has the latest measurements.
+[PERFORMANCE.md](2027-01-07-speed-in-summary.md) has the latest measurements.
 
-[The method](../PERFORMANCE.md#method) applies unless a run says otherwise. Waits are in milliseconds.
+[The method](2027-01-07-speed-in-summary.md#method) applies unless a run says otherwise. Waits are in milliseconds.
 
-A 32-core virtual machine (AMD EPYC) ran all nine replicas and the load, and nothing else. etcd 3.7.4, [the baseline](../../journal/speed/measure-a-baseline-before-tuning.md)
+A 32-core virtual machine (AMD EPYC) ran all nine replicas and the load, and nothing else. etcd 3.7.4, [the baseline](../speed/measure-a-baseline-before-tuning.md)
 and Keelhaul `1dc636c` took turns, each on a fresh group that then did all its rows. The cells are the three runs. The host kept the
 processors waiting for 84, 10 and 39 s in all during the runs of etcd and the baseline, and for 5, 38 and 17 s during ours.
 

@@ -15,8 +15,8 @@ The machine was starved of processors, and the state had 5 to 110 MB. So the tim
 | `405de1d` | 47 | 30 | |
 
 At `405de1d` there were 30 records, with 475,000 writes and 4.2 million replies, and 29 scenarios of `test/witness`.
-They showed no new bug. Of the 30 broken promises, 15 are broken by the tests of [the known issues](../../README.md#known-issues), and 6 by
-[admitted limits](../LIMITS.md). The other 9 broke in these runs:
+They showed no new bug. Of the 30 broken promises, 15 are broken by the tests of [the known issues](../../docs/LIMITS.md), and 6 by
+[admitted limits](../../docs/LIMITS.md). The other 9 broke in these runs:
 
 - Eight replicas waited for a ninth that stayed dead after a power cut. That breaks the 30 s for service, and for agreement.
 - A link that leads nowhere needed an operator.
@@ -42,4 +42,4 @@ The host often withheld processor time, so only large differences mean anything.
 | | memory, MB | 3,088; 3,035; 3,076 | 3,079; 3,099; 3,099 |
 
 Each side failed in the run in which its host withheld most, and the load generator itself ran over 5 s late.
-The pages in [journal/bugs](../../journal/bugs) say what each fix cost in availability and formats.
+The pages in [journal/bugs](../bugs) say what each fix cost in availability and formats.

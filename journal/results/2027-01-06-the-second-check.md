@@ -4,7 +4,7 @@
 
 ## The promises
 
-[PROMISES.md](../PROMISES.md) has the verdict on each.
+[PROMISES.md](2027-01-07-the-77-promises.md) has the verdict on each.
 
 | commit | held | broken | not checked |
 | --- | --- | --- | --- |
@@ -42,10 +42,10 @@ Other work took up to four of the 32 cores. **It failed: 28 checks held, 5 were 
 
 - **The reset missed the 30 s,** which broke three checks. It waited 9 s for the absent, moved data for 19 s, and loaded for 7.5 s.
 - **One lease of 3 s ended 3 s after its last acknowledged renewal allowed,** which broke two. A further renewal had been sent to a replica 50 ms before that was paused, and the lease ended 3.2 s after that. The call then
-  returned "not found". It had taken effect, and etcd's client repeated it: [the record was wrong](../../journal/bugs/a-repeated-renewal-looked-like-a-late-lease.md).
+  returned "not found". It had taken effect, and etcd's client repeated it: [the record was wrong](../bugs/a-repeated-renewal-looked-like-a-late-lease.md).
 - Memory reached 3,077 MiB of 4,123, and a disk 4,517 MiB of 8,246. Of the background load 34% failed; every minute had an outage of a majority.
 
-A blackout at full size, with cold caches and disks of 40 MiB/s, had service [after 21.6 s](../../journal/bugs/a-blackout-on-slow-disks-took-84-seconds.md) at `6fbcaf8`.
+A blackout at full size, with cold caches and disks of 40 MiB/s, had service [after 21.6 s](../bugs/a-blackout-on-slow-disks-took-84-seconds.md) at `6fbcaf8`.
 
 ## The cases of the mended bugs
 
@@ -69,4 +69,4 @@ At `6fbcaf8`, 7,300 fresh seeds held. At `8d6e029`, 8,000 more held. The slowest
 | p99, ms | 74; 74; 64 | 73; 75; 68 |
 | memory, MB | 1,137; 1,150; 1,161 | 1,177; 1,190; 1,183 |
 
-So the peak is about 3% lower, which is within the spread, and an operation takes about a tenth more CPU. The pages in [journal/bugs](../../journal/bugs) say what each fix cost in availability and formats.
+So the peak is about 3% lower, which is within the spread, and an operation takes about a tenth more CPU. The pages in [journal/bugs](../bugs) say what each fix cost in availability and formats.

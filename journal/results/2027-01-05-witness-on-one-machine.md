@@ -1,7 +1,7 @@
 # Corruption, partitions and an old disk, on one machine
 
 2027-01-05. This page records the runs as they were written up then. The code has changed since, and
-[PROMISES.md](../PROMISES.md) has the latest measurements.
+[PROMISES.md](2027-01-07-the-77-promises.md) has the latest measurements.
 
 The group was nine replicas holding 2 GB, at 50,000 operations a second, unless a run says otherwise.
 
@@ -14,7 +14,7 @@ The group was nine replicas holding 2 GB, at 50,000 operations a second, unless 
 | eight wiped, and 300 flips in the ninth | passed | 49,793 | 17.4; 18.9 | 2,904; 4,116 |
 | the same blobs lost on all nine, at 100 MB | passed | 48,860 | 3.2; 3.7 | 398; 704 |
 | quick resets and a wipe, at 20 MB | passed, but 65 of 81 injections missed | 19,878 | 1.5; 2.6 | 254; 552 |
-| one old disk and mark, with the other holders paused, at 20 MB | **failed**; [fixed since](../OPERATIONS.md#boots-and-power-cuts) | 30,501 | 0.4; 1.2 | 270; 554 |
+| one old disk and mark, with the other holders paused, at 20 MB | **failed**; [fixed since](../../docs/OPERATIONS.md#boots-and-power-cuts) | 30,501 | 0.4; 1.2 | 270; 554 |
 
 - The 15 scenarios had 6 partitions, 4 pauses, 4 rounds of stuttering, 22 rounds of kills and 75 injections: 21 into memory, 10 overflowed seals, 14 into files,
   21 destroyed disks and 9 wipes. None of the benchmark's 14.5 million answers was wrong either, but 19.5% of its requests failed. Writes stalled for 16.3 s at most, while all nine kept crashing.

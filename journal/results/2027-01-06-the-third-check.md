@@ -4,27 +4,27 @@
 
 ## The promises
 
-[PROMISES.md](../PROMISES.md) has the verdict on each. Two independent testers ran the same suites, with fresh seeds.
+[PROMISES.md](2027-01-07-the-77-promises.md) has the verdict on each. Two independent testers ran the same suites, with fresh seeds.
 
 | commit | held | broken | acknowledged writes checked | replies checked | scripts of mended bugs that passed |
 | --- | --- | --- | --- | --- | --- |
 | `bcd4f00` | 41 | 36 | 295,082 | 2.3 million | 82 of 82 |
 | `8933052` | 39 | 38 | 320,192 | 2.5 million | 82 of 82; one failed to set its case up the first time |
 
-The second tester also counted as broken what only [LIMITS.md](../LIMITS.md) admits, so the counts cannot be compared. No run had more than 50 MiB of state under its recorded load.
+The second tester also counted as broken what only [LIMITS.md](../../docs/LIMITS.md) admits, so the counts cannot be compared. No run had more than 50 MiB of state under its recorded load.
 
 - No write was lost unannounced, except in the known issue where all holders of a write boot on old disks.
 - At `8933052` all served within 5.6 s of the end of a fault, and agreed within 26.4 s. But the group waited for a machine that stayed dead after a blackout, and twice a replica stayed down after its supervisor was corrupted.
 - Three kinds of alarm were set aside. In one try five full disks did not stop the writes, as the judge had assumed. A connection that had stopped reading was closed, as it may be. And writes that an epoch called "maybe lost" had been kept.
 - Not tried: full size, the systemd unit, colliding values, and links that delay or reorder packets.
 
-The code has changed in two places since. Both mend a fault that an earlier fix had brought in, and a tester ran each case again: [votes for a thin link after a blackout](../../journal/bugs/relayed-votes-kept-a-thin-link-full.md),
-and [a renewal that revoked certificates](../../journal/bugs/a-revocation-missed-a-certificate-that-followed-a-failed-one.md).
+The code has changed in two places since. Both mend a fault that an earlier fix had brought in, and a tester ran each case again: [votes for a thin link after a blackout](../bugs/relayed-votes-kept-a-thin-link-full.md),
+and [a renewal that revoked certificates](../bugs/a-revocation-missed-a-certificate-that-followed-a-failed-one.md).
 
 ## At full size
 
 One run of `test/witness` at `6cde0e5`, with an independent tester's scripts: nine replicas, 2 GB, 20,000 controllers, and 50,000 operations a second offered, on an otherwise idle machine. Seven replicas shared one disk, and two had their files in memory.
-**It failed: 32 checks held, 1 was broken, and 4 were untried.** The lossy epoch [opened on a state that never was](../../journal/bugs/a-lossy-epoch-opened-on-a-state-that-never-was.md).
+**It failed: 32 checks held, 1 was broken, and 4 were untried.** The lossy epoch [opened on a state that never was](../bugs/a-lossy-epoch-opened-on-a-state-that-never-was.md).
 Of 6,798 acknowledged writes that were read back, 189 were lost with the destroyed majority, and its epoch said so. Memory reached 2,992 MiB of 4,120, and a disk 4,473 MiB of 8,241.
 
 | scenario | service, s | agreement, s | longest stall of writes, s |
@@ -51,7 +51,7 @@ Meanwhile eight writers went through that follower, with values of up to 500 KB,
 
 None of 209,112 additions was lost or doubled, and no epoch opened. Both wrong values were of 500 KB, as the known issue of stock clients allows.
 
-**Three injections left damage 32 s later,** while the replica said `serving`. [The metrics failed](../../journal/bugs/a-flip-in-gzips-table-broke-the-metrics.md), which is mended. [gRPC forgot a method](../../journal/bugs/grpc-forgot-a-method.md), which is mended too.
+**Three injections left damage 32 s later,** while the replica said `serving`. [The metrics failed](../bugs/a-flip-in-gzips-table-broke-the-metrics.md), which is mended. [gRPC forgot a method](../bugs/grpc-forgot-a-method.md), which is mended too.
 And one of 40 watches of Keelhaul's client stayed silent, by a cause that we do not know. In 564 cases the worker ended, and the replica came back.
 
 ## The largest requests
@@ -73,8 +73,8 @@ That client gave each write 2 s. Where it waited for 10 s, on a million keys, 16
 
 ## The simulator
 
-At `bcd4f00`, 22,597 fresh seeds held, and the slowest recovery took 17.2 s. One further fresh seed [found a stall](../../journal/bugs/a-fetch-waited-for-a-peer-that-had-gone.md).
-103 of the stories, which is only a part, were told on 300 seeds. That found [a silent rollback](../../journal/bugs/a-late-status-ended-the-alarm-over-a-replay.md), and [two stories that missed their aim](../../journal/bugs/stories-missed-their-aim-on-some-seeds.md).
+At `bcd4f00`, 22,597 fresh seeds held, and the slowest recovery took 17.2 s. One further fresh seed [found a stall](../bugs/a-fetch-waited-for-a-peer-that-had-gone.md).
+103 of the stories, which is only a part, were told on 300 seeds. That found [a silent rollback](../bugs/a-late-status-ended-the-alarm-over-a-replay.md), and [two stories that missed their aim](../bugs/stories-missed-their-aim-on-some-seeds.md).
 
 ## What the fixes cost
 

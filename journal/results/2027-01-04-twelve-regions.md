@@ -1,14 +1,14 @@
 # Twelve regions
 
 2027-01-04. This page records the runs as they were written up then. The code has changed since, and
-[PERFORMANCE.md](../PERFORMANCE.md) has the latest measurements.
+[PERFORMANCE.md](2027-01-07-speed-in-summary.md) has the latest measurements.
 
-[The method](../PERFORMANCE.md#method) applies unless a run says otherwise. Waits are in milliseconds.
+[The method](2027-01-07-speed-in-summary.md#method) applies unless a run says otherwise. Waits are in milliseconds.
 
 **On one machine.** `bench/regions` starts 12 groups, 108 replicas, and routes one load to them by key prefix. On a
 32-core machine that was busy with other work, at `2a63619`, with 5 MB and 100 ops/s in each, all were serving in 10 s.
 Nothing failed, and the p99 was 85 ms. They took 18 cores, at most 232 MB each, and 33 MB of disk each. An idle replica
-takes about an eighth of a core; [the journal](../../journal/speed/accept-the-cost-of-an-idle-replica.md) says on what.
+takes about an eighth of a core; [the journal](../speed/accept-the-cost-of-an-idle-replica.md) says on what.
 
 **On 120 machines.** 108 4-core virtual machines and twelve 8-core clients, at `aa08c8e`. Each group held 2 GB and 20,000
 leases, and was offered `grid` at 50,000 ops/s through our own client, for 140 s. In one region, four replicas with the
@@ -28,9 +28,9 @@ Neither run gave a wrong answer, and no other region changed its leader or its e
 
 **The first run failed**, before any fault as well as after. Two clients lost 28% and 42% of their time to their hosts, and
 most of the twelve load generators fell seconds behind every 20 s or so. The second run kept off those two, and is the
-easier test: no process there talks to two regions. [The journal](../../journal/testing/benchmark-sockets-discard-unsent-data.md#twelve-regions) has more.
+easier test: no process there talks to two regions. [The journal](../testing/benchmark-sockets-discard-unsent-data.md#twelve-regions) has more.
 
-![What one region and the other eleven served in the second run, and their p99](../images/regions.svg)
+![What one region and the other eleven served in the second run, and their p99](../../docs/images/regions.svg)
 
 The region that was hit failed nothing while four were down, with a p99 of 91 ms. When all nine went it failed 120,000
 requests: those of 2.7 s, and the next renewal of every lease. It paused again for most of a second at 109 s; we do not know why.

@@ -1,7 +1,7 @@
 # The second audit, on nine machines
 
 2027-01-05. This page records the runs as they were written up then. The code has changed since, and
-[PROMISES.md](../PROMISES.md) has the latest measurements.
+[PROMISES.md](2027-01-07-the-77-promises.md) has the latest measurements.
 
 The group was nine replicas holding 2 GB, at 50,000 operations a second, unless a run says otherwise. They ran on nine 4-core
 virtual machines, whose speed varies widely and whose traffic is tunnelled, so the times are only a guide.
@@ -34,13 +34,13 @@ cuts during a repair, or five that write alone and of which one returns.
 ## The miss
 
 All nine lose power, eight are wiped, and 300 bits are flipped in the ninth's checkpoint. A first run, at `c298fc3`, gave no service for 48.5 s, and this one for
-54.2. By itself, on other such machines and with no load, the fault took 39 s. We then found [four faults in how the eight share the work](../../journal/healing/fetchers-divide-the-chunks-among-themselves.md#the-cause).
+54.2. By itself, on other such machines and with no load, the fault took 39 s. We then found [four faults in how the eight share the work](../healing/fetchers-divide-the-chunks-among-themselves.md#the-cause).
 On one machine, with two cores for each replica and a cold disk, fixing them took it from 38 s to between 20 and 23. **That has not been confirmed on nine machines.**
 
 ## What the same audit found on one machine
 
 | what happened | since then |
 | --- | --- |
-| After a blob of the checkpoint was lost everywhere, **404 writes vanished unannounced and 509 failed transactions took effect** | [Fixed](../../journal/protocol/a-salvage-stops-replay-at-the-first-gap.md), and checked above |
-| After quick resets and a wipe, **epochs fell and were used twice**, with every clock sane | [Fixed](../../journal/protocol/an-era-waits-for-the-clock.md), and checked once |
-| One replica on an old disk and mark, with the four other holders paused, **gave stale answers and falling indexes** | [Fixed](../OPERATIONS.md#boots-and-power-cuts). The scenario passes unchanged, and with a reboot |
+| After a blob of the checkpoint was lost everywhere, **404 writes vanished unannounced and 509 failed transactions took effect** | [Fixed](../protocol/a-salvage-stops-replay-at-the-first-gap.md), and checked above |
+| After quick resets and a wipe, **epochs fell and were used twice**, with every clock sane | [Fixed](../protocol/an-era-waits-for-the-clock.md), and checked once |
+| One replica on an old disk and mark, with the four other holders paused, **gave stale answers and falling indexes** | [Fixed](../../docs/OPERATIONS.md#boots-and-power-cuts). The scenario passes unchanged, and with a reboot |

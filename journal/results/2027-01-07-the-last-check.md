@@ -4,7 +4,7 @@
 
 ## The promises
 
-[PROMISES.md](../PROMISES.md) has the verdict on each: **36 held, and 41 were broken.** 18 of those were seen to break. The rest count as broken because of [the known issues](../../README.md#known-issues).
+[PROMISES.md](2027-01-07-the-77-promises.md) has the verdict on each: **36 held, and 41 were broken.** 18 of those were seen to break. The rest count as broken because of [the known issues](../../docs/LIMITS.md).
 
 - P50, P54, P73 and P75 had held in [the check before](2027-01-06-the-fourth-check.md), and now count as broken by known issues. Only P50 was seen to break.
 - Of 284,829 acknowledged writes that were checked in the recorded runs, none was lost unannounced. Two scripts did lose a write so, both by the known issue where all its holders come back on old or empty disks.
@@ -24,7 +24,7 @@ No job was skipped or timed out. Twelve more expected failures were added after 
 These two passed only when repeated:
 
 - **Odd faults.** A quiet watch had no notice of progress for 6.7 s, while its replica was flooded with writes (P45). On freer cores it did not happen.
-- **One old disk, with the other four holders replaced.** A write was lost with no new epoch. Empty disks count as replacements only once the group has waited [15 s for them in all](../OPERATIONS.md#boots-and-power-cuts), which for four is 3.75 s, and the script's wait is about that long.
+- **One old disk, with the other four holders replaced.** A write was lost with no new epoch. Empty disks count as replacements only once the group has waited [15 s for them in all](../../docs/OPERATIONS.md#boots-and-power-cuts), which for four is 3.75 s, and the script's wait is about that long.
   In further tries, waits of 1 to 3 s lost the write unannounced (5 of 5), and waits of 4 to 16 s opened an epoch (6 of 6).
 
 These eleven failed by known issues:
@@ -71,9 +71,9 @@ The load ran in two spells of 60 s, with 6 s between them. Neither had a wrong a
 Before the last fixes, another independent tester made 5,929 blind injections into the memory and files of one replica of three, under a light load on overloaded cores: 5,176 at `54bdfbf` and 753 at `35c0605`. They were not repeated at `72c5e5f`.
 
 - None of 383,521 confirmed writes was lost or doubled, no epoch opened, and no lease ended early.
-- Keelhaul's own client got no wrong answer to a call, and one corrupt event, which is [mended](../../journal/bugs/a-flip-after-the-check-gave-a-watch-a-wrong-value.md).
+- Keelhaul's own client got no wrong answer to a call, and one corrupt event, which is [mended](../bugs/a-flip-after-the-check-gave-a-watch-a-wrong-value.md).
 - Stock clients got three wrong answers and two corrupt events, and made two corrupt writes, all with large values. That is a known issue.
-- Five times a replica was not sound after 30 s. Two were [a table of CRCs](../../journal/bugs/a-rotten-table-of-crcs-never-healed.md) and two [the table of JSON routes](../../journal/bugs/a-rotten-table-of-json-routes-never-healed.md), both mended for what was seen. One garbled [a header of `/readyz`](../../journal/bugs/a-rotten-table-garbled-a-header-of-readyz.md), which has since been mended.
+- Five times a replica was not sound after 30 s. Two were [a table of CRCs](../bugs/a-rotten-table-of-crcs-never-healed.md) and two [the table of JSON routes](../bugs/a-rotten-table-of-json-routes-never-healed.md), both mended for what was seen. One garbled [a header of `/readyz`](../bugs/a-rotten-table-garbled-a-header-of-readyz.md), which has since been mended.
 
 ## Seeds and cost
 

@@ -8,12 +8,12 @@ A reboot there is a kill that also deletes the run directory. **No run had a wro
 | `b1c65f5` | `torture minority-everything`, twice | Held. The slowest recoveries took 3.0 and 2.2 s |
 | `b1c65f5` | `torture random --duration 3m` | Held, through 155 faults |
 | `b1c65f5` | the witness: `one_old_disk` alone, and its seven scenarios with TLS | Held, on 21,705 and 158,356 answers |
-| `b1c65f5` | the witness's usual 20 scenarios | **Two checks of leases failed**, on 323,154 answers. [Both checks were wrong](../../journal/testing/keep-two-judges.md#two-checks-of-leases-that-were-wrong), and were replaced |
+| `b1c65f5` | the witness's usual 20 scenarios | **Two checks of leases failed**, on 323,154 answers. [Both checks were wrong](../testing/keep-two-judges.md#two-checks-of-leases-that-were-wrong), and were replaced |
 | `103b8ff` | the usual 20 scenarios | Held, on 311,796 answers. Service returned within 11.2 s, and agreement within 11.7 s |
 | `103b8ff` | the seven scenarios with TLS | **Failed on time**, on 163,742 answers: see below |
 
 In `corrupt_supervisors`, 200 places in the memory of four supervisors are overwritten. One supervisor died without a word, and its worker with it. That replica stayed down for
-at least 49 s, while the other eight served. Only [a service manager](../LIMITS.md#recovery-that-takes-over-30-seconds) restarts such a replica, and the witness runs none.
+at least 49 s, while the other eight served. Only [a service manager](../../docs/LIMITS.md#recovery-that-is-late) restarts such a replica, and the witness runs none.
 
 ## Speed
 

@@ -1,7 +1,7 @@
 # Times to heal on one machine and one disk
 
 2027-01-04. This page records the runs as they were written up then. The code has changed since, and
-[HEALING.md](../HEALING.md) has the latest measurements.
+[HEALING.md](2027-01-07-healing-in-summary.md) has the latest measurements.
 
 The group was nine replicas with 2 GB of records (2.5 GiB with their history) and 50,000 requests a second on offer, unless a run
 says otherwise. Times run from the end of the fault until all nine serve from their own state. The promise is 30 s. No run gave a
