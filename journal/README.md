@@ -13,7 +13,7 @@ at which it was found.
 
 ## Start here
 
-Read [ARCHITECTURE.md](../docs/ARCHITECTURE.md) first, and keep [the glossary](../docs/GLOSSARY.md) and [the terms
+Read [ARCHITECTURE.md](../docs/ARCHITECTURE.md) first, and keep [the glossary](../docs/ARCHITECTURE.md#glossary) and [the terms
 below](#terms) at hand. Then, for the main ideas in half an hour:
 
 1. [Check signatures at every use](protocol/check-signatures-at-every-use.md), which everything else rests on.
