@@ -4,8 +4,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"os"
 	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/base/userfile"
 )
 
 // LoadTLS makes a [Config.TLS] from PEM files: the certificate of the group's
@@ -16,7 +17,7 @@ import (
 func LoadTLS(authorityFile, certificateFile, keyFile string) (*tls.Config, error) {
 	config := &tls.Config{MinVersion: tls.VersionTLS13}
 	if authorityFile != "" {
-		pem, err := os.ReadFile(authorityFile)
+		pem, err := userfile.ReadText(authorityFile)
 		if err != nil {
 			return nil, fmt.Errorf("keelhaul: authority's certificate: %w", err)
 		}
@@ -29,7 +30,7 @@ func LoadTLS(authorityFile, certificateFile, keyFile string) (*tls.Config, error
 		return config, nil
 	}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		identity, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+		identity, err := userfile.LoadKeyPair(certificateFile, keyFile)
 		if err != nil {
 			return nil, fmt.Errorf("keelhaul: client's certificate and key: %w", err)
 		}

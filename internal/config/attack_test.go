@@ -52,6 +52,9 @@ func TestShortEditsTakeEffect(t *testing.T) {
 	} {
 		dir, _ := mustInit(t, Plan{Replicas: 3})
 		edit(t, Path(dir, 2), replacements...)
+		if len(replacements[0]) == len(replacements[1]) {
+			confirm(t, Path(dir, 2))
+		}
 		if c := mustLoad(t, Path(dir, 2)); len(c.Damage) > 0 {
 			t.Errorf("%q: %v", replacements, c.Damage)
 		}

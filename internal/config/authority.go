@@ -18,6 +18,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/userfile"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
 
@@ -97,7 +98,7 @@ func (a *Authority) Issued(name string) (all []rights.Identity, err error) {
 	if !clientName.MatchString(name) || replicaName.MatchString(name) {
 		return nil, fmt.Errorf("%q cannot be a client's name: use up to 64 letters, digits, dots, dashes and underscores, and no replica's name", name)
 	}
-	text, err := os.ReadFile(a.record(name))
+	text, err := userfile.ReadText(a.record(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s: %w", name, ErrUnknownClient)
 	}
@@ -150,7 +151,7 @@ func (a *Authority) Issue(id rights.Identity) (rights.Identity, error) {
 	}
 	// The record comes first, so that no certificate gets out that cannot be revoked.
 	var w writer
-	earlier, _ := os.ReadFile(a.record(id.Name)) // It has just been read, or is not there.
+	earlier, _ := userfile.ReadText(a.record(id.Name)) // It has just been read, or is not there.
 	if w.write(a.record(id.Name), append(made.certificatePEM(), earlier...), 0o644); w.sync() == nil {
 		w.write(filepath.Join(a.Keys(id.Name), "ca.crt"), a.self.certificatePEM(), 0o644)
 		w.save(filepath.Join(a.Keys(id.Name), "client"), made)
@@ -174,6 +175,10 @@ func (a *Authority) RenewReplica(seat int, hosts []string) error {
 	c, err := Load(Path(a.dir, seat))
 	if err != nil {
 		return err
+	}
+	// The new certificate and spare copy would have the settings from before an edit.
+	if len(c.Damage) > 0 && c.Damage[0].Path == c.source.path {
+		return fmt.Errorf("%s: %s", c.source.path, c.Damage[0].Reason)
 	}
 	if c.identity.seat != seat || !c.AuthorityKey.Equal(&a.self.key.PublicKey) {
 		return fmt.Errorf("%s is not the configuration of %s in this authority's group", Path(a.dir, seat), nameOf(seat))

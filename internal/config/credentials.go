@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/userfile"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
@@ -85,10 +86,20 @@ func readKeys(dir string) keyFiles {
 	files := keyFiles{}
 	for _, name := range keyNames {
 		if content, err := readFile(filepath.Join(dir, name)); err == nil && len(content) > 0 {
+			if name != revokedFile { // which is not text
+				content = asWritten(content)
+			}
 			files[name] = content
 		}
 	}
 	return files
+}
+
+// asWritten undoes what an editor does to a file that is pasted into it: another encoding,
+// other line ends, and more or fewer of them at the end. No flipped bit does any of that.
+func asWritten(content []byte) []byte {
+	text := bytes.ReplaceAll(userfile.Text(content), []byte("\r\n"), []byte("\n"))
+	return append(bytes.Trim(text, "\n"), '\n')
 }
 
 // loadCredentials sets c.Credentials from the files in c.Dir, and returns the files
@@ -246,7 +257,7 @@ func (f keyFiles) pair(name string) (tls.Certificate, error) {
 
 func loadPair(keys, name string) (tls.Certificate, error) {
 	stem := filepath.Join(keys, name)
-	pair, err := tls.LoadX509KeyPair(stem+".crt", stem+".key")
+	pair, err := userfile.LoadKeyPair(stem+".crt", stem+".key")
 	if err != nil {
 		return pair, fmt.Errorf("%s.crt and .key: %w", stem, err)
 	}

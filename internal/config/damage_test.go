@@ -46,6 +46,12 @@ func edit(t testing.TB, path string, replacements ...string) {
 	check(t, os.WriteFile(path, []byte(after), 0o600))
 }
 
+// confirm adds the empty line that an edit needs if it keeps the length.
+func confirm(t testing.TB, path string) {
+	t.Helper()
+	check(t, os.WriteFile(path, append(contentOf(t, path), '\n'), 0o600))
+}
+
 // describe covers all that a replica takes from its files.
 func describe(c *Config) string {
 	public := *c
@@ -233,12 +239,11 @@ func TestConfigurationCutAtAnyLength(t *testing.T) {
 	}
 }
 
-// Several flips can imitate an edit. This bounds how often they do.
-func TestScatteredFlipsRarelyPassForAnEdit(t *testing.T) {
-	scatteredFlipsRarelyPass(t, 100_000/quickStride)
+func TestScatteredFlipsDoNotPassForAnEdit(t *testing.T) {
+	scatteredFlipsDoNotPass(t, 100_000/quickStride)
 }
 
-func scatteredFlipsRarelyPass(t *testing.T, trials int) {
+func scatteredFlipsDoNotPass(t *testing.T, trials int) {
 	t.Parallel()
 	dir, _ := mustInit(t, Plan{Replicas: 9})
 	good, random := contentOf(t, Path(dir, 2)), rand.New(rand.NewPCG(1, 2))
@@ -253,7 +258,7 @@ func scatteredFlipsRarelyPass(t *testing.T, trials int) {
 				passed++
 			}
 		}
-		if t.Logf("%d flips: %d of %d", flips, passed, trials); passed > trials/200 {
+		if t.Logf("%d flips: %d of %d", flips, passed, trials); passed > 0 {
 			t.Fail()
 		}
 	}
@@ -263,18 +268,22 @@ func TestEditsTakeEffect(t *testing.T) {
 	for _, replacements := range [][]string{
 		{`"never"`, `"15s"`},
 		{`"8GiB"`, `"4GiB"`},
+		{`"256MiB"`, `"64MiB"`}, // with the empty line, the length is as before
 		{`"8GiB"`, `"16GiB"`},
 		{`"1GiB"`, `"1MiB"`},
 		{":2380", ":2580"},
 		{":23", ":33"},             // one bit, in several lines
 		{"127.0.0.1", "127.0.0.3"}, // likewise
-		{`"8GiB"`, "\"9GiB\"\n"},   // one bit, and the line that confirms it
+		{`"8GiB"`, `"9GiB"`},       // one bit
 		{`# http = `, `http = `},
 		{"history = \"256MiB\"\n", ""},
 	} {
 		dir, _ := mustInit(t, Plan{Replicas: 3})
 		path := Path(dir, 2)
 		edit(t, path, replacements...)
+		if len(replacements[0]) == len(replacements[1]) || replacements[0] == `"256MiB"` {
+			confirm(t, path)
+		}
 		c := started(t, path)
 		if len(c.Damage) > 0 || !bytes.Equal(decodeSpare(c.source.accepted).Config, contentOf(t, path)) {
 			t.Errorf("%q: %v", replacements, c.Damage)
@@ -301,11 +310,15 @@ func editAndFlip(t *testing.T, first, step int) {
 	})
 }
 
-func TestEditOfOneBitSaysHowToConfirmIt(t *testing.T) {
-	dir, _ := mustInit(t, Plan{Replicas: 1})
-	edit(t, Path(dir, 0), `"8GiB"`, `"9GiB"`)
-	if c := mustLoad(t, Path(dir, 0)); c.Quota != 8<<30 || !strings.Contains(c.Damage[0].Reason, "add an empty line") {
-		t.Fatal(c.Quota, c.Damage)
+func TestAChangeThatKeepsTheLengthIsDamageAndSaysHowToConfirmIt(t *testing.T) {
+	for _, replacements := range [][]string{{`"8GiB"`, `"9GiB"`}, {`"8GiB"`, `"1GiB"`}, {`"8GiB"`, `"8KiB"`}, {"# old_disks = 4", "  old_disks = 0"}, {":23", ":33"}} {
+		dir, configs := mustInit(t, Plan{Replicas: 3})
+		path := Path(dir, 0)
+		edit(t, path, replacements...)
+		survives(t, configs[0], fmt.Sprint(replacements), path)
+		if damage := mustLoad(t, path).Damage; !strings.Contains(damage[0].Reason, "add an empty line") {
+			t.Error(damage)
+		}
 	}
 }
 
@@ -328,7 +341,7 @@ func TestDisagreementWithTheKeysIsRefused(t *testing.T) {
 		{func(dir, path string) { edit(t, path, from(dir, "r4"), "") }, "lists 3 replicas"},
 		{func(dir, path string) { edit(t, path, from(dir, "r5"), "") }, "not 4"},
 		{func(dir, path string) { edit(t, path, from(dir, "r5"), from(larger, "r5")) }, "lists 7 replicas"},
-		{func(_, path string) { edit(t, path, "name = \"r1\"\ngroup", "name = \"r2\"\ngroup") }, "is not r2's"},
+		{func(_, path string) { edit(t, path, "name = \"r1\"\ngroup", "name = \"r2\"\ngroup"); confirm(t, path) }, "is not r2's"},
 		{func(_, path string) { edit(t, path, `"keys/r1"`, `"keys/r1-"`) }, "copy keys/r1"},
 		{func(_, path string) { edit(t, path, "quota =", "qouta_ =") }, "no setting"},
 		{func(_, path string) { check(t, os.WriteFile(path, contentOf(t, Path(other, 0)), 0)) }, "another group"},

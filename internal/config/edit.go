@@ -7,6 +7,8 @@ import (
 	"slices"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/keelhaul/keelhaul/internal/base/userfile"
 )
 
 var replicaBlock = []byte("[[replicas]]")
@@ -14,57 +16,51 @@ var replicaBlock = []byte("[[replicas]]")
 // minRetypedBytes is the length from which a run of random bytes is rarely all text: 1 in 130 is.
 const minRetypedBytes = 5
 
-// isEdit reports whether an operator changed a configuration from accepted to text.
-// Any other change is damage. valid says whether text passes every check of parse.
+// isEdit reports whether an operator changed a configuration from accepted to content, both as
+// they are on disk. Any other change is damage. valid says whether content passes every check of parse.
 //
-// A person adds and removes characters, retypes a word, or changes a number. Damage leaves
-// bytes that are not text, cuts the end off, or alters a few bytes and moves nothing.
-// The two overlap where an edit is tiny, as from "8GiB" to "9GiB", which is one bit. That
-// counts as damage, because the alarm tells the operator how to insist, whereas
-// nobody would learn of damage that was taken for an edit.
-func isEdit(accepted, text []byte, valid bool) bool {
-	common := min(len(accepted), len(text))
+// Damage leaves bytes that are not text, cuts the end off, or alters bytes and moves nothing.
+// The last may be all that an edit does, as from "8GiB" to "1GiB". So a change that keeps the
+// length is damage: the alarm tells the operator to add an empty line, whereas nobody would
+// learn of damage that was taken for an edit.
+func isEdit(accepted, content []byte, valid bool) bool {
+	old, text := userfile.Text(accepted), userfile.Text(content)
 	switch {
 	case !isText(text) || !bytes.Contains(text, []byte("replicas")):
 		return false
-	case len(text) == len(accepted):
-		return valid && settingsRetyped(accepted, text)
-	case valid && !bytes.HasPrefix(accepted, text), len(text) >= len(accepted)+minRetypedBytes:
-		return true
-	case bytes.Contains(text, replicaBlock) && bytes.HasPrefix(bytes.TrimSpace(accepted[common:]), replicaBlock):
-		return true // the last replicas were removed, which only looks like a cut
+	case len(content) == len(accepted):
+		// The empty line may have made up for an edit that took a character away. And a file that lies
+		// beside another group's keys must be refused, not replaced by the copy among those keys.
+		otherGroup := retyped([]byte(salvageSetting(old, "group")), []byte(salvageSetting(text, "group")))
+		return valid && (endingLines(text) > endingLines(old) || otherGroup)
+	case bytes.HasPrefix(accepted, content):
+		// To remove the last replicas only looks like a cut.
+		rest, _ := bytes.CutPrefix(old, text)
+		return bytes.Contains(text, replicaBlock) && bytes.HasPrefix(bytes.TrimSpace(rest), replicaBlock)
 	}
-	return settingsRetyped(accepted[:common], text[:common])
+	return valid || retyped(old, text)
 }
 
-// smallEdit matches what people change by a character or two: a number with its
-// unit, and the sign that makes a line a comment.
-var smallEdit = regexp.MustCompile(`[0-9]+([KMG]iB|[smh])?\b|^[# ]`)
+// endingLines counts the line breaks after the last word.
+func endingLines(text []byte) int {
+	return bytes.Count(text[len(bytes.TrimRight(text, "\r\n")):], []byte("\n"))
+}
 
-// settingsRetyped compares two texts of one length. It reports whether a line that is not a
-// comment differs in minRetypedBytes, or by a smallEdit of more than one bit, or whether two
-// such lines differ in the same way, as after a search and replace. Damage rarely does any of that.
-func settingsRetyped(before, after []byte) bool {
-	replacedIn := map[[2]byte]int{} // a line, by the length of what follows it
-	for old := range bytes.Lines(before) {
-		line := after[:len(old)]
-		if after = after[len(old):]; old[0] == '#' && line[0] == '#' && bytes.IndexByte(line, '\n') == len(line)-1 {
-			continue
+// retyped tells a mistake, which is refused, from damage that has changed the length too. It reports
+// whether minRetypedBytes were added, or differ within one line, as they do once the text has moved.
+func retyped(before, after []byte) bool {
+	changed := 0
+	for i := range min(len(before), len(after)) {
+		if before[i] != after[i] {
+			changed++
 		}
-		changed := 0
-		for i := range old {
-			if pair := [2]byte{old[i], line[i]}; old[i] != line[i] {
-				if changed++; changed >= minRetypedBytes || replacedIn[pair] > len(after) {
-					return true
-				}
-				replacedIn[pair] = len(after)
-			}
-		}
-		if bitsApart(old, line) > 1 && bytes.Equal(smallEdit.ReplaceAll(old, []byte{0}), smallEdit.ReplaceAll(line, []byte{0})) {
+		if changed >= minRetypedBytes {
 			return true
+		} else if before[i] == '\n' {
+			changed = 0
 		}
 	}
-	return false
+	return len(after) >= len(before)+minRetypedBytes
 }
 
 // undoFlip is for a file that was both edited and damaged since it was last accepted.
@@ -119,11 +115,11 @@ func firstDifference(a, b []byte) int {
 	return 1 + bytes.Count(a[:same], []byte("\n"))
 }
 
-var pathSetting = regexp.MustCompile(`(?m)^[ \t]*(data_dir|mark|keys)[ \t]*=[ \t]*["']([^"'\n]*)["']`)
+var salvageable = regexp.MustCompile(`(?m)^[ \t]*(data_dir|mark|keys|group)[ \t]*=[ \t]*["']([^"'\n]*)["']`)
 
-// salvageSetting reads one of the paths from a configuration that may not parse.
+// salvageSetting reads one of the paths, or the group, from a configuration that may not parse.
 func salvageSetting(text []byte, name string) string {
-	for _, match := range pathSetting.FindAllSubmatch(text, -1) {
+	for _, match := range salvageable.FindAllSubmatch(userfile.Text(text), -1) {
 		if string(match[1]) == name {
 			return string(match[2])
 		}

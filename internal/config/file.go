@@ -15,6 +15,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/keelhaul/keelhaul/internal/base/userfile"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
@@ -49,7 +50,11 @@ func resolve(base, path string) string {
 	return filepath.Join(base, path)
 }
 
-func parse(text []byte, base string) (*Config, error) {
+func parse(content []byte, base string) (*Config, error) {
+	text := userfile.Text(content)
+	if !isText(text) {
+		return nil, errors.New("it is not text in UTF-8, or in UTF-16 with a byte order mark; if you changed it, save it as UTF-8")
+	}
 	var f file
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f); err != nil {
 		return nil, explain(err)

@@ -13,4 +13,4 @@ func init() { debug.SetGCPercent(2000) }
 func TestAllFlippedBits(t *testing.T)          { flippedBitsAreSurvived(t, 1) }
 func TestAllFlipsAfterAnEdit(t *testing.T)     { inShards(t, 1, editAndFlip) }
 func TestManyFlipsOfAForeignDisk(t *testing.T) { inShards(t, 7, foreignDisk) }
-func TestManyScatteredFlips(t *testing.T)      { scatteredFlipsRarelyPass(t, 100_000) }
+func TestManyScatteredFlips(t *testing.T)      { scatteredFlipsDoNotPass(t, 100_000) }

@@ -11,17 +11,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
-// The file is then the same as after an operator's edit.
-func TestKnownBugDamageToAConfigurationCanPassForAnEdit(t *testing.T) {
-	dir, configs := mustInit(t, Plan{Replicas: 3})
-	edit(t, Path(dir, 0), `"8GiB"`, `"1GiB"`)
-	var wrong error
-	if c := mustLoad(t, Path(dir, 0)); c.Quota != configs[0].Quota && len(c.Damage) == 0 {
-		wrong = fmt.Errorf("one wrong byte has set the quota to %d", c.Quota)
-	}
-	knownbug.Shows(t, wrong)
-}
-
 // The file is then the same as after a flipped bit.
 func TestKnownBugAnEditOfOneBitPassesForDamage(t *testing.T) {
 	dir, _ := mustInit(t, Plan{Replicas: 3})

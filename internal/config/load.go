@@ -78,8 +78,8 @@ func (s source) loadSettings() (c *Config, text []byte, good *spare, err error) 
 	if good == nil || bytes.Equal(text, good.Config) || isEdit(good.Config, text, err == nil) || err == nil && s.movedWith(good, text) {
 		return c, text, good, err
 	}
-	why := cmp.Or(err, fmt.Errorf("line %d differs from the spare copy as if by damage; if you changed it, add an empty line to confirm that",
-		firstDifference(text, good.Config)))
+	why := cmp.Or(err, fmt.Errorf("line %d differs from the spare copy in a file that has kept its length or lost its end, so this counts as damage and the old settings apply; "+
+		"if you changed it, add an empty line at its end to confirm that", firstDifference(text, good.Config)))
 	if c, err = parse(good.Config, filepath.Dir(s.path)); err != nil {
 		return nil, nil, nil, errors.Join(why, err)
 	}
@@ -95,7 +95,7 @@ func (s source) load() (*Config, error) {
 	originalPath := filepath.Join(c.Dir, SpareFile)
 	encoded, _ := readFile(originalPath)
 	original := decodeSpare(encoded)
-	if original == nil || !bytes.Equal(encoded, original.encode()) {
+	if original == nil || !bytes.Equal(asWritten(encoded), original.encode()) {
 		c.Damage = append(c.Damage, Damage{originalPath, "it is missing, or fails its checksum"})
 	}
 	// A copy of other keys than those now named must not hide a wrong path.

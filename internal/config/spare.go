@@ -39,7 +39,7 @@ func (s *spare) encode() []byte {
 
 // decodeSpare returns nil if no line is intact.
 func decodeSpare(text []byte) *spare {
-	for line := range bytes.SplitSeq(text, []byte("\n")) {
+	for line := range bytes.SplitSeq(asWritten(text), []byte("\n")) {
 		checksum, body, _ := bytes.Cut(line, []byte(" "))
 		if s := new(spare); string(checksum) == fmt.Sprintf("%x", sha256.Sum256(body)) && json.Unmarshal(body, s) == nil {
 			return s

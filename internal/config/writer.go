@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/base/userfile"
 )
 
 // writer writes files, and keeps the first error.
@@ -24,6 +26,10 @@ func (w *writer) keepError(err error) {
 
 func (w *writer) write(path string, content []byte, mode fs.FileMode) {
 	w.keepError(os.MkdirAll(filepath.Dir(path), 0o700))
+	path, err := userfile.Target(path)
+	if w.keepError(err); err != nil {
+		return
+	}
 	// Whoever is reading the file meanwhile gets all of the old one or all of the new.
 	w.keepError(os.WriteFile(path+".new", content, mode))
 	if w.keepError(syncPath(path + ".new")); w.err == nil {

@@ -47,7 +47,7 @@ func TestSeatMovesToAnEmptyMachineAtANewAddress(t *testing.T) {
 	for _, m := range group[:2] {
 		text, err := os.ReadFile(m.DataDir + ".toml")
 		must(t, err)
-		must(t, os.WriteFile(m.DataDir+".toml", []byte(edit.Replace(string(text))), 0o644))
+		must(t, os.WriteFile(m.DataDir+".toml", []byte(edit.Replace(string(text))+"\n"), 0o644))
 	}
 	moved.Listen = address
 	must(t, moved.SetPaths(filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "mark")))

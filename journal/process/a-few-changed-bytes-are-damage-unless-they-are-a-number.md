@@ -30,6 +30,8 @@ there, and the change is an edit.
 **Wrong guesses.** That to ignore a doubtful edit is always the safe side. Damage hits replicas one by one, but an
 operator makes the same edit on all of them, so an ignored path costs the whole group its data.
 
+*Since then:* [every change that keeps the length is damage](../bugs/one-wrong-digit-in-a-configuration-passed-for-an-edit.md).
+
 ## Also fixed
 
 - `--mark r1.toml`, `--mark keys/r1/secret` and `--data-dir keys/r1` overwrote the configuration or the credentials.

@@ -28,7 +28,7 @@ func startSmallGroup(t *testing.T, quota, history int64) *group {
 	smaller := strings.NewReplacer(`"8GiB"`, fmt.Sprintf(`"%dMiB"`, quota), `"256MiB"`, fmt.Sprintf(`"%dMiB"`, history))
 	for seat := range 3 {
 		restart, path := g.Kill(seat), filepath.Join(g.Dir(), cluster.Name(seat)+".toml")
-		os.WriteFile(path, []byte(smaller.Replace(string(must(os.ReadFile(path))))), 0o600)
+		os.WriteFile(path, []byte(smaller.Replace(string(must(os.ReadFile(path))))+"\n"), 0o600)
 		restart()
 	}
 	g.awaitServing()

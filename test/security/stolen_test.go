@@ -75,7 +75,7 @@ func (g *group) edit(seat int, from, to string) {
 	if !bytes.Contains(text, []byte(from)) {
 		g.t.Fatalf("the configuration has no %q", from)
 	}
-	os.WriteFile(path, bytes.Replace(text, []byte(from), []byte(to), 1), 0o644)
+	os.WriteFile(path, append(bytes.Replace(text, []byte(from), []byte(to), 1), '\n'), 0o644)
 }
 
 // knockAs opens a lane to a seat's peer port, and reports whether it is let in.

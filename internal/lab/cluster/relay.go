@@ -125,5 +125,6 @@ func (g *Group) reroute(ctx context.Context, from int) error {
 		}
 		text = bytes.ReplaceAll(text, address, []byte(strconv.Quote(listener.Addr().String())))
 	}
-	return os.WriteFile(s.path, text, 0o644)
+	// The empty line confirms an edit that keeps the length.
+	return os.WriteFile(s.path, append(text, '\n'), 0o644)
 }

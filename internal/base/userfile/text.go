@@ -1,0 +1,35 @@
+// Package userfile reads and replaces the files that people keep: they save them with any
+// editor, and put links in their place.
+package userfile
+
+import (
+	"cmp"
+	"crypto/tls"
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Text returns a file's content as UTF-8. A byte order mark selects the encoding, and is
+// dropped. Without one the content is unchanged, even if it is not valid.
+func Text(content []byte) []byte {
+	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), content) // it replaces what it cannot decode
+	return text
+}
+
+// ReadText is [os.ReadFile] followed by [Text].
+func ReadText(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	return Text(content), err
+}
+
+// LoadKeyPair is [tls.LoadX509KeyPair] by way of [ReadText].
+func LoadKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
+	certificate, certificateErr := ReadText(certificateFile)
+	key, keyErr := ReadText(keyFile)
+	if err := cmp.Or(certificateErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
+}
