@@ -37,7 +37,7 @@ type Epoch struct {
 }
 
 // EpochChange says that a group was reset, and what that may have cost. It is
-// given to [Config.OnEpoch], and is the error that ends a watch.
+// given to [Config.OnEpoch], and is the error that ends a watch which cannot go on.
 type EpochChange struct {
 	// From is the last stamp seen before the change, and To is one after it.
 	From, To Stamp
@@ -47,13 +47,33 @@ type EpochChange struct {
 
 func (e *EpochChange) Error() string {
 	cost := "nothing was lost"
-	if e.Lossy() {
+	switch {
+	case e.FromLost():
+		cost = fmt.Sprintf("the write at index %d, which this client had seen, is lost", e.From.Index)
+	case e.RollCall() && e.MayHaveLost("", e.From):
+		cost = fmt.Sprintf("after a blackout, it cannot vouch for index %d, which this client had seen", e.From.Index)
+	case e.RollCall():
+		cost = "after a blackout, it has kept all that this client had seen"
+	case e.Lossy():
 		cost = "confirmed writes may have been lost"
 	}
 	return fmt.Sprintf("keelhaul: the group went from epoch %d to epoch %d; %s", e.From.Epoch, e.To.Epoch, cost)
 }
 
-// Lossy reports whether any confirmed write may have been lost.
+// RollCall reports whether the change is what blackouts cause: see [Epoch.RollCall].
+func (e *EpochChange) RollCall() bool {
+	return e.accounted() && !slices.ContainsFunc(e.Epochs, func(epoch Epoch) bool { return !epoch.RollCall })
+}
+
+// FromLost reports whether the write at From is surely lost, although a roll call found no sign of it. A majority
+// of the group's disks has then gone back in time. If it is false, MayHaveLost says whether From is surely kept.
+func (e *EpochChange) FromLost() bool {
+	return slices.ContainsFunc(e.Epochs, func(epoch Epoch) bool {
+		return epoch.RollCall && epoch.LastIndex < e.From.Index && e.From.Index < epoch.Opened.Index
+	})
+}
+
+// Lossy reports whether any confirmed write may have been lost. After a roll call that cannot be ruled out.
 func (e *EpochChange) Lossy() bool {
 	return !e.accounted() || e.MayHaveLost("", e.From) ||
 		slices.ContainsFunc(e.Epochs, func(epoch Epoch) bool { return epoch.Lossy })

@@ -137,6 +137,9 @@ func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
 		Calls: convert(calls, func(call *pb.Call) *pb.Call { return call }), Seals: connection.seals,
 		NotifyAfterMs: uint32(c.hedge.notifyAfter(now).Milliseconds()),
 	}
+	if len(connection.seals) > 0 {
+		message.SeenIndex = c.witness.newest.Index
+	}
 	connection.seals = nil
 	return message
 }

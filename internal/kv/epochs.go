@@ -1,33 +1,154 @@
 package kv
 
-import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+import (
+	"slices"
 
-// keptEpochs bounds the records of epochs.
-const keptEpochs = 64
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
 
+// keptEpochs bounds the records of epochs, and keptResets those of them that no roll call opened.
+// Every blackout makes one of the first kind, in some 50 bytes. One of the second can have 130 KiB.
+const keptEpochs, keptResets = 1024, 64
+
+// A Gap is what the epoch of a roll call cannot vouch for: the revisions above Kept and below Opened. Those up to
+// Last are in its history, but a lost write may have had the same revision. The rest only a lost write can have had.
+type Gap struct {
+	PreviousEpoch, Epoch uint64
+	Kept, Last, Opened   int64
+}
+
+// Gaps are those of the epochs since the last that discarded history, oldest first.
+type Gaps []Gap
+
+// GapsOf returns the gaps in a list of records that ends with the current epoch's.
+func GapsOf(records []*pb.Epoch) (gaps Gaps) {
+	for _, r := range slices.Backward(records) {
+		if !r.RollCall {
+			break
+		}
+		gaps = append(gaps, Gap{r.PreviousEpoch, r.Epoch, int64(r.PreviousIndex), int64(r.LastIndex), int64(r.Index)})
+	}
+	slices.Reverse(gaps)
+	return gaps
+}
+
+// readable returns the first revision that is in no gap, from the given one on.
+func (gaps Gaps) readable(revision int64) int64 {
+	for _, g := range gaps {
+		if g.Kept < revision && revision < g.Opened {
+			revision = g.Opened
+		}
+	}
+	return revision
+}
+
+// Lost reports whether only a lost write can have had a revision.
+func (gaps Gaps) Lost(revision int64) bool {
+	return slices.ContainsFunc(gaps, func(g Gap) bool { return g.Last < revision && revision < g.Opened })
+}
+
+// Resume judges a reader of history that has had all before start, and saw that in epoch seenIn, or does not say in which.
+// If some of it may be lost, Resume returns false, and the revision from which a new reader could begin, or zero.
+func (gaps Gaps) Resume(start int64, seenIn, current uint64) (again int64, ok bool) {
+	if seenIn == 0 {
+		// A start at the very end of a gap is that of a reader that was refused before.
+		if again = gaps.readable(max(start, 1) - 1); again > max(start, 0) {
+			return again, false
+		}
+		return 0, true
+	}
+	for _, g := range gaps {
+		if g.Epoch <= seenIn {
+			continue
+		}
+		if g.PreviousEpoch != seenIn || start-1 > g.Kept {
+			return gaps.readable(g.Opened), false
+		}
+		seenIn = g.Epoch
+	}
+	return 0, seenIn == current
+}
+
+// rollCalls is the part of the meta that spares nearly all reads a look at the records. If there are gaps,
+// first is the epoch of the first, and end is where the last ends.
+type rollCalls struct{ first, end int64 }
+
+// gapsAbove returns the gaps, or nil if they all end at or below a revision.
+func (m *Machine) gapsAbove(revision int64) Gaps {
+	if revision >= m.meta.rollCalls.end {
+		return nil
+	}
+	var records []*pb.Epoch
+	m.eachEpoch(m.meta.rollCalls.first, func(_ []byte, record *pb.Epoch) bool {
+		records = append(records, record)
+		return m.spend(1)
+	})
+	return GapsOf(records)
+}
+
+// failAsCompacted refuses a read, and says from which revision on it can begin, if that is above the compacted one.
+func (m *Machine) failAsCompacted(readable int64) {
+	if m.fail(pb.Error_ERROR_COMPACTED); m.request.failure == pb.Error_ERROR_COMPACTED {
+		m.response.CompactRevision = readable
+	}
+}
+
+// saveEpoch adds a record, and drops the oldest beyond the bounds.
+//
+// Invariant: every gap above the compacted revision has its record.
+// Restored: a reset that finds any row missing discards all history.
 func (m *Machine) saveEpoch(record *pb.Epoch) {
 	// Any later epoch was beyond the horizon.
 	m.drop(span{epochs.append(nil, m.meta.epoch), epochs.all().to})
 	row, _ := record.MarshalVT()
 	m.store.Put(m.key(epochs, nil, m.meta.epoch), row)
+	if !record.RollCall {
+		m.meta.rollCalls = rollCalls{}
+	} else if m.meta.rollCalls.end = m.meta.index; m.meta.rollCalls.first == 0 {
+		m.meta.rollCalls.first = m.meta.epoch
+	}
 
 	var keys [][]byte
-	m.scan(epochs.all(), func(key, _ []byte) bool {
-		keys = append(keys, key)
+	var records []*pb.Epoch
+	m.eachEpoch(0, func(key []byte, record *pb.Epoch) bool {
+		keys, records = append(keys, key), append(records, record)
 		return true
 	})
-	if len(keys) > keptEpochs {
-		m.drop(span{epochs.all().from, keys[len(keys)-keptEpochs]})
+	resets := 0
+	for i, r := range slices.Backward(records) {
+		if !r.RollCall {
+			resets++
+		}
+		if resets > keptResets || len(records)-i > keptEpochs {
+			m.drop(span{epochs.all().from, keys[i+1]})
+			if r.RollCall {
+				m.meta.compacted = max(m.meta.compacted, int64(r.Index))
+			}
+			return
+		}
 	}
+}
+
+// eachEpoch visits the records from an epoch on. One that cannot be decoded is empty.
+func (m *Machine) eachEpoch(from int64, visit func(key []byte, record *pb.Epoch) bool) {
+	m.scan(span{epochs.append(nil, from), epochs.all().to}, func(key, row []byte) bool {
+		record := new(pb.Epoch)
+		if record.UnmarshalVT(row) != nil {
+			record.Reset()
+		}
+		return visit(key, record)
+	})
 }
 
 func (m *Machine) listEpochs(after uint64) *pb.EpochsResponse {
 	response := &pb.EpochsResponse{IntactMillis: m.intactMillis()}
-	m.scan(epochs.all(), func(_, row []byte) bool {
-		if record := new(pb.Epoch); record.UnmarshalVT(row) == nil && record.Epoch > after {
-			response.Epochs = append(response.Epochs, record)
-		}
-		return m.reserve(len(row))
-	})
+	if after < uint64(m.meta.epoch) {
+		m.eachEpoch(int64(after+1), func(_ []byte, record *pb.Epoch) bool {
+			if record.Epoch > after {
+				response.Epochs = append(response.Epochs, record)
+			}
+			return m.reserve(record.SizeVT())
+		})
+	}
 	return response
 }

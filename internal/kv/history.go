@@ -86,7 +86,7 @@ func (m *Machine) eachItemFrom(start moment, visit func(historyItem) bool) {
 func (m *Machine) compact(revision int64) *pb.CompactResponse {
 	if revision <= m.meta.compacted {
 		m.fail(pb.Error_ERROR_COMPACTED)
-	} else if m.requireRevision(revision) {
+	} else if m.requireRetained(revision) { // it may be in a gap, as for a client that keeps the last so many
 		m.meta.compacted = revision
 	}
 	return new(pb.CompactResponse)

@@ -40,6 +40,9 @@ type meta struct {
 
 	// results is a hash of every response and event.
 	results checksum.Hash
+
+	// rollCalls follows the rest in the row, and only if there are any.
+	rollCalls rollCalls
 }
 
 // totals count keys and leases, and what the quota charges for them.
@@ -65,7 +68,10 @@ func (m *Machine) loadMeta() (found bool) {
 	m.meta = meta{epoch: 1, index: 1, compacted: -1}
 	row, _ := m.store.Get(m.key(metadata, nil))
 	numbers := m.meta.numbers()
-	if len(row) != 8*len(numbers)+len(checksum.Hash{}) {
+	size := 8*len(numbers) + len(checksum.Hash{})
+	if len(row) == size+16 {
+		m.meta.rollCalls = rollCalls{int64(binary.BigEndian.Uint64(row[size:])), int64(binary.BigEndian.Uint64(row[size+8:]))}
+	} else if len(row) != size {
 		return false
 	}
 	for i, n := range numbers {
@@ -103,6 +109,9 @@ func (m *Machine) saveMeta() {
 		row = binary.BigEndian.AppendUint64(row, uint64(*n))
 	}
 	m.rowBuffer = append(row, m.meta.results[:]...)
+	if r := m.meta.rollCalls; r != (rollCalls{}) {
+		m.rowBuffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(m.rowBuffer, uint64(r.first)), uint64(r.end))
+	}
 	m.store.Put(m.key(metadata, nil), m.rowBuffer)
 }
 

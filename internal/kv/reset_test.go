@@ -46,7 +46,7 @@ func TestResetKeepsKeysAndDropsHistory(t *testing.T) {
 	for epoch := range uint64(100) {
 		r.Reset(Reset{Epoch: 10 + epoch, Index: 5, Horizon: horizon})
 	}
-	if r.Index() != 1102 || r.rows(epochs) != keptEpochs {
+	if r.Index() != 1102 || r.rows(epochs) != keptResets {
 		t.Fatalf("index %d, %d epochs", r.Index(), r.rows(epochs))
 	}
 }

@@ -1420,7 +1420,9 @@ type HistoryRequest struct {
 	PrevKv bool `protobuf:"varint,4,opt,name=prev_kv,json=prevKv,proto3" json:"prev_kv,omitempty"`
 	// Stop after the revision that reaches this size; 0 means about 1 MiB.
 	MaxBytes int64 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	// If set, the answer is ERROR_COMPACTED in any other epoch.
+	// The epoch in which the reader saw the revision before the first. In a later one the answer is
+	// ERROR_COMPACTED, unless roll calls opened all since, and each vouches for that revision.
+	// Without it, that is the answer if the revision is in the gap of any roll call: see Epoch.
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Narrows the range to many parts. These are their bounds, rising, each after its
 	// length as a varint: a start, an end, a start and so on. The last end may be

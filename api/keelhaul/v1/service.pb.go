@@ -136,6 +136,9 @@ type Calls struct {
 	// If set, a replica that has had calls in flight for this long without a reply
 	// to send sends an empty Replies: it is alive, and waiting for its group.
 	NotifyAfterMs uint32 `protobuf:"varint,3,opt,name=notify_after_ms,json=notifyAfterMs,proto3" json:"notify_after_ms,omitempty"`
+	// With seals: the latest index that the client has seen. If only a write that a roll
+	// call lost can have had it, the replica logs and counts that, for its operator.
+	SeenIndex     uint64 `protobuf:"varint,4,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +190,13 @@ func (x *Calls) GetSeals() [][]byte {
 func (x *Calls) GetNotifyAfterMs() uint32 {
 	if x != nil {
 		return x.NotifyAfterMs
+	}
+	return 0
+}
+
+func (x *Calls) GetSeenIndex() uint64 {
+	if x != nil {
+		return x.SeenIndex
 	}
 	return 0
 }
@@ -654,11 +664,13 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x19keelhaul/v1/service.proto\x12\vkeelhaul.v1\"0\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\awrapped\x18\x02 \x01(\fR\awrapped\"n\n" +
+	"\awrapped\x18\x02 \x01(\fR\awrapped\"\x8d\x01\n" +
 	"\x05Calls\x12'\n" +
 	"\x05calls\x18\x01 \x03(\v2\x11.keelhaul.v1.CallR\x05calls\x12\x14\n" +
 	"\x05seals\x18\x02 \x03(\fR\x05seals\x12&\n" +
-	"\x0fnotify_after_ms\x18\x03 \x01(\rR\rnotifyAfterMs\"\xbf\x01\n" +
+	"\x0fnotify_after_ms\x18\x03 \x01(\rR\rnotifyAfterMs\x12\x1d\n" +
+	"\n" +
+	"seen_index\x18\x04 \x01(\x04R\tseenIndex\"\xbf\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12.\n" +

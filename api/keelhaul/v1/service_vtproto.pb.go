@@ -94,6 +94,11 @@ func (m *Calls) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SeenIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenIndex))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.NotifyAfterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotifyAfterMs))
 		i--
@@ -565,6 +570,9 @@ func (m *Calls) SizeVT() (n int) {
 	if m.NotifyAfterMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NotifyAfterMs))
 	}
+	if m.SeenIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeenIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -934,6 +942,25 @@ func (m *Calls) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NotifyAfterMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenIndex", wireType)
+			}
+			m.SeenIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeenIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2086,6 +2113,25 @@ func (m *Calls) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NotifyAfterMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenIndex", wireType)
+			}
+			m.SeenIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeenIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -13,6 +13,9 @@ func (s *Service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeRespo
 	request.MayEndEarly = true // etcd has no limit on a response, so its clients do not try a smaller page
 	response, err := s.relay(ctx, &v1.Request{Op: &v1.Request_Range{Range: request}})
 	if err != nil {
+		if response.GetError() == v1.Error_ERROR_COMPACTED {
+			s.broker.Named(ctx, response.Header.GetEpoch(), r.Revision)
+		}
 		return nil, err
 	}
 	return rangeResponse(s.header(response.Header), response.GetRange()), nil
@@ -35,11 +38,25 @@ func (s *Service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 }
 
 func (s *Service) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
+	guarded := guardedRevision(r)
 	response, err := s.transact(ctx, wholeTxn(r))
 	if err != nil {
 		return nil, err
 	}
+	if !response.GetTxn().GetSucceeded() {
+		s.broker.Named(ctx, response.Header.GetEpoch(), guarded)
+	}
 	return txnResponse(s.header(response.Header), response.GetTxn()), nil
+}
+
+// guardedRevision returns the latest revision that a transaction expects a key to have, or zero.
+func guardedRevision(r *pb.TxnRequest) (revision int64) {
+	for _, c := range r.Compare {
+		if c.GetResult() == pb.Compare_EQUAL {
+			revision = max(revision, c.GetModRevision(), c.GetCreateRevision())
+		}
+	}
+	return revision
 }
 
 func (s *Service) transact(ctx context.Context, request *v1.Request) (*v1.Response, error) {

@@ -55,7 +55,7 @@ type watchHeader struct {
 }
 
 func (h watchHeader) next(r *watch.Response) watchHeader {
-	if r.Kind != watch.Events || r.Epoch != h.epoch {
+	if r.Kind != watch.Events {
 		return watchHeader{r.Epoch, r.Index}
 	}
 	return watchHeader{r.Epoch, min(max(h.revision, r.NextRevision-1), r.Index)}

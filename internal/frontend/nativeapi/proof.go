@@ -41,6 +41,9 @@ func (s *stream) judge(ctx context.Context, presented [][]byte, later []byte) er
 			return s.askLog(ctx, shown)
 		}
 	}
+	if len(presented) > 0 { // they are of an earlier epoch
+		s.service.broker.Named(ctx, 0, s.seenIndex.Swap(0))
+	}
 	return nil
 }
 

@@ -58,6 +58,8 @@ type stream struct {
 	// seal came with the latest reply, and presented are the client's.
 	seal      []byte
 	presented [][]byte
+	// seenIndex came with them.
+	seenIndex atomic.Int64
 	// answered is whether the outbox holds a reply that the group confirmed.
 	answered bool
 	// repairing is what the last such reply said of the replica.
@@ -146,6 +148,7 @@ func (s *stream) handleControl(message *pb.Calls) {
 	for _, seal := range message.Seals {
 		if plausible(seal) && len(s.presented) < maxSeals {
 			s.presented = append(s.presented, bytes.Clone(seal))
+			s.seenIndex.Store(int64(message.SeenIndex))
 		}
 	}
 }

@@ -23,6 +23,7 @@ type fakeBackend struct {
 	index        int64
 	compacted    int64
 	revisions    map[int64][]*v1.Event
+	records      []*v1.Epoch // of the roll calls
 	follower     func([]byte)
 	silent, down bool
 	// restoring refuses reads of history, as the state machine does during a restore.
@@ -96,6 +97,8 @@ func (b *fakeBackend) Submit(request backend.Request, done func(backend.Reply, e
 	}
 	response := &v1.Response{Header: &v1.Header{Epoch: b.epoch, Index: uint64(b.index)}}
 	switch r := opened.GetHistory(); {
+	case opened.GetEpochs() != nil:
+		response.Result = &v1.Response_Epochs{Epochs: &v1.EpochsResponse{Epochs: b.records}}
 	case r == nil:
 		response.Result = &v1.Response_Status{Status: &v1.StatusResponse{CompactRevision: b.compacted}}
 	case b.restoring:

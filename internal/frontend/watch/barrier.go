@@ -5,6 +5,7 @@ import (
 	"time"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
 // feedGrace is how long a barrier waits for the feed before turning to history.
@@ -12,16 +13,24 @@ const feedGrace = 25 * time.Millisecond
 
 // poll runs a barrier when the feed is silent, since silence may mean either no changes or a
 // replica under repair. It also runs a barrier before progress is reported, so that the report is
-// not stale.
+// not stale, and when the feed shows a new epoch.
 func (b *Broker) poll() {
-	for sleep(b.life, pollInterval) == nil {
+	for {
+		var newEpoch bool
+		select {
+		case <-b.life.Done():
+			return
+		case <-b.newEpoch:
+			newEpoch = true
+		case <-time.After(pollInterval):
+		}
 		b.unseen[polling].Store(0)
 		silent, due := b.survey(time.Now())
-		if !b.listening.Load() || !silent && len(due) == 0 || b.backend.Ready() != nil {
+		if !b.listening.Load() || !silent && !newEpoch && len(due) == 0 || b.backend.Ready() != nil {
 			continue
 		}
 		// If it fails, the next poll tries again.
-		_ = b.barrier(b.life, b.mutex.Lock, func(*v1.StatusResponse) {
+		_ = b.barrier(b.life, b.mutex.Lock, func(*standing) {
 			for _, s := range due {
 				s.reportAt = time.Now().Add(progressInterval)
 				s.reportDue = true
@@ -59,21 +68,38 @@ func (b *Broker) survey(now time.Time) (silent bool, due []*Stream) {
 	return silent, due
 }
 
+// standing is what a barrier has learned of the history in the broker's epoch.
+type standing struct {
+	compacted int64
+	gaps      kv.Gaps
+}
+
 // barrier brings the broker up to every write that was acknowledged before the
 // call, and then runs then under the mutex, which lock takes.
-func (b *Broker) barrier(ctx context.Context, lock func(), then func(*v1.StatusResponse)) error {
+func (b *Broker) barrier(ctx context.Context, lock func(), then func(*standing)) error {
+	for {
+		if passed, err := b.tryBarrier(ctx, lock, then); passed || err != nil {
+			return err
+		}
+	}
+}
+
+// tryBarrier does not pass if a new epoch overtakes it.
+func (b *Broker) tryBarrier(ctx context.Context, lock func(), then func(*standing)) (passed bool, _ error) {
 	b.listening.Store(true)
 	lock()
 	epochBefore, indexBefore := b.epoch, b.index
 	b.mutex.Unlock()
 
-	response, _, err := b.read(ctx, func() (*v1.Request, error) {
-		return &v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}}, nil
-	})
+	response, _, err := b.read(ctx, askStatus)
 	if err != nil {
-		return err
+		return false, err
 	}
 	epoch, index := response.GetHeader().GetEpoch(), int64(response.GetHeader().GetIndex())
+	known, err := b.gapsIn(ctx, epoch)
+	if err != nil || known.epoch != epoch {
+		return false, err
+	}
 
 	lock()
 	defer b.mutex.Unlock()
@@ -81,14 +107,22 @@ func (b *Broker) barrier(ctx context.Context, lock func(), then func(*v1.StatusR
 		// The group never goes back, so our own numbers were wrong.
 		b.startOver()
 	}
-	b.enter(epoch, index)
+	compacted := response.GetStatus().GetCompactRevision()
+	b.enter(known, index, compacted)
 	for b.verify() && epoch == b.epoch && b.index < index {
-		if b.watchers.empty() || !b.awaitFeed(lock) {
+		if b.watchers.empty() || !b.awaitFeed(lock) && epoch == b.epoch {
 			b.skipTo(index)
 		}
 	}
-	then(response.GetStatus())
-	return nil
+	if b.epoch > epoch {
+		return false, nil
+	}
+	then(&standing{compacted, known.gaps})
+	return true, nil
+}
+
+func askStatus() (*v1.Request, error) {
+	return &v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}}, nil
 }
 
 // awaitFeed releases the mutex for a moment, and reports whether the feed is alive.

@@ -47,6 +47,9 @@ const (
 
 // A Broker serves all the watches of one replica.
 type Broker struct {
+	// OnLostRevision may be set before the first call, and must not block: see [Broker.Named].
+	OnLostRevision func(revision int64)
+
 	backend backend.Backend
 	decode  func([]byte) (kv.Changes, error)
 	ask     func(context.Context, backend.Backend, *v1.Request) (_ *v1.Response, intact func() bool, _ error)
@@ -56,6 +59,10 @@ type Broker struct {
 	outage  outage
 
 	reader, largeReader reader
+
+	// See epochs.go. readingGaps is held during their read, and newEpoch asks for a barrier.
+	gaps                  atomic.Pointer[epochGaps]
+	readingGaps, newEpoch chan struct{}
 
 	// unseen counts the calls of Check since each goroutine last made progress. excused is set if,
 	// since the last Check, a read has failed or a long publish has made progress.
@@ -93,6 +100,7 @@ func newBroker(source backend.Backend, decode func([]byte) (kv.Changes, error)) 
 	b := &Broker{backend: source, decode: decode, ask: backend.AskChecked, feed: make(chan []byte, maxFeedEntries), streams: map[*Stream]struct{}{}}
 	b.reader = reader{goroutine: catchingUp, wake: make(chan struct{}, 1)}
 	b.largeReader = reader{goroutine: readingLarge, wake: make(chan struct{}, 1)}
+	b.readingGaps, b.newEpoch = make(chan struct{}, 1), make(chan struct{}, 1)
 	b.watchers, b.shares = new(registry), map[client]*share{}
 	for i := range b.lobbies {
 		b.lobbies[i] = make(lobby, placesAtMutex)

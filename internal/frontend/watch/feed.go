@@ -134,7 +134,9 @@ func (b *Broker) publish(changes kv.Changes, encoded []byte, sum uint64) {
 	lookBehindRevisions(changes.Events)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.enter(changes.Epoch, first-1)
+	if b.verify(); changes.Epoch > b.epoch {
+		ring(b.newEpoch)
+	}
 	if changes.Epoch != b.epoch || last <= b.index {
 		return
 	}
@@ -199,26 +201,15 @@ func (b *Broker) skipTo(index int64) {
 	if index <= b.index {
 		return
 	}
-	for s := range b.streams {
-		for _, w := range s.watchers {
-			w.spill(index + 1)
-		}
-	}
-	if b.verify() {
+	if b.spillAll(index + 1); b.verify() {
 		b.moveTo(b.epoch, index)
 	}
 }
 
-// enter ends every watch if the epoch is new, since events that the watches delivered may have been
-// lost.
-func (b *Broker) enter(epoch uint64, index int64) {
-	if b.verify(); epoch <= b.epoch {
-		return
-	}
-	b.moveTo(epoch, index)
+func (b *Broker) spillAll(live int64) {
 	for s := range b.streams {
 		for _, w := range s.watchers {
-			w.compact(max(index, 1))
+			w.spill(live)
 		}
 	}
 }

@@ -101,6 +101,11 @@ func (b *Broker) serve(h *reader, r *reading) {
 	began := time.Now()
 	p, err := b.fetch(h, r)
 	h.effort = uint32(min(1+time.Since(began).Abs()/effortInterval, kv.MaxHistoryEffort))
+	if err == nil && p.epoch != r.epoch {
+		// The watchers that go on in the new epoch get another reading.
+		_ = b.barrier(b.life, b.mutex.Lock, func(*standing) {})
+		return
+	}
 	rest := b.handOut(r, p, err)
 	for half := range slices.Chunk(rest, max((len(rest)+1)/2, 1)) {
 		b.unseen[h.goroutine].Store(0)
@@ -285,7 +290,6 @@ func (b *Broker) handOut(r *reading, p *page, err error) (rest []*watcher) {
 		return nil
 	}
 	if err == nil {
-		b.enter(p.epoch, p.compacted)
 		b.kept.add(p)
 		if b.chargeHistory(r.starters, p.work); p.compactedKeys != nil {
 			r.watchers, rest = r.blame(p.compactedKeys)

@@ -130,6 +130,11 @@ func (w *watcher) spill(live int64) {
 	default:
 		next = max(next, w.stream.broker.index+1)
 	}
+	w.oweHistory(next, live)
+}
+
+// oweHistory has the revisions from next up to live read for the watcher.
+func (w *watcher) oweHistory(next, live int64) {
 	if w.owe(next, live); w.behind() {
 		w.stream.behind[w] = struct{}{}
 		w.stream.broker.wantHistory()

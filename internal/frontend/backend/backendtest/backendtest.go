@@ -84,16 +84,18 @@ func (b *Backend) SetGroup(group backend.Group) { b.locked(func() { b.group = gr
 
 // NewEpoch resets the group, and lifts the index by a thousand. It loses
 // nothing, but says that it may have if lossy is set.
-func (b *Backend) NewEpoch(lossy bool) (epoch uint64) {
+func (b *Backend) NewEpoch(lossy bool) (epoch uint64) { return b.open(kv.Reset{Lossy: lossy}, 0) }
+
+// RollCall opens an epoch as a blackout does. It loses nothing, but does not vouch for so many of the last revisions.
+func (b *Backend) RollCall(unsealed uint64) (epoch uint64) {
+	return b.open(kv.Reset{Lossy: true, RollCall: true}, unsealed)
+}
+
+func (b *Backend) open(r kv.Reset, unsealed uint64) (epoch uint64) {
 	b.applying.Lock()
 	defer b.applying.Unlock()
-	outcome := b.machine.Reset(kv.Reset{
-		Epoch:   b.machine.Epoch() + 1,
-		Index:   b.machine.Index() + 1000,
-		Horizon: horizon,
-		Lossy:   lossy,
-		Kept:    b.machine.Index(),
-	})
+	r.Epoch, r.Index, r.Horizon, r.Kept = b.machine.Epoch()+1, b.machine.Index()+1000, horizon, b.machine.Index()-unsealed
+	outcome := b.machine.Reset(r)
 	b.tell(outcome.Changes)
 	return outcome.Epoch
 }

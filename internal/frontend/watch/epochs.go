@@ -1,0 +1,114 @@
+package watch
+
+import (
+	"context"
+	"time"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+// A watch outlives an epoch only if a roll call opened it, and the watch had nothing from its gap: see [kv.Gap].
+// The gaps are read once in each epoch. Only a barrier takes the broker into an epoch, since it can wait for that read.
+
+// epochGaps are the gaps that history has during one epoch. Nobody may change them.
+type epochGaps struct {
+	epoch    uint64
+	gaps     kv.Gaps
+	checksum uint64
+}
+
+func (e *epochGaps) sum() uint64 {
+	sum := e.epoch
+	for _, g := range e.gaps {
+		sum = checksum.OfNumbers(sum, g.PreviousEpoch, g.Epoch, uint64(g.Kept), uint64(g.Last), uint64(g.Opened))
+	}
+	return sum
+}
+
+func (e *epochGaps) describes(epoch uint64) bool {
+	return e != nil && e.epoch == epoch && e.checksum == e.sum()
+}
+
+// gapsIn returns the gaps of an epoch in which the group has answered, or those of a later one if it has moved on.
+func (b *Broker) gapsIn(ctx context.Context, epoch uint64) (*epochGaps, error) {
+	if epoch == 1 {
+		return &epochGaps{epoch: 1}, nil
+	}
+	if known := b.gaps.Load(); known.describes(epoch) {
+		return known, nil
+	}
+	select {
+	case b.readingGaps <- struct{}{}:
+		defer func() { <-b.readingGaps }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	if known := b.gaps.Load(); known.describes(epoch) {
+		return known, nil
+	}
+	response, _, err := b.read(ctx, func() (*v1.Request, error) {
+		return &v1.Request{Op: &v1.Request_Epochs{Epochs: &v1.EpochsRequest{}}}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	found := &epochGaps{epoch: response.GetHeader().GetEpoch(), gaps: kv.GapsOf(response.GetEpochs().GetEpochs())}
+	found.checksum = found.sum()
+	b.gaps.Store(found)
+	return found, nil
+}
+
+// enter takes the broker to an index of an epoch, if that is new. It ends the watches that may have
+// delivered lost events. The others read what they have not delivered from the new epoch's history.
+func (b *Broker) enter(e *epochGaps, index, compacted int64) {
+	if b.verify(); e.epoch <= b.epoch {
+		return
+	}
+	before, reached := b.epoch, b.index
+	b.spillAll(reached + 1)
+	b.moveTo(e.epoch, index)
+	for s := range b.streams {
+		for _, w := range s.watchers {
+			if w.compacted != 0 {
+				continue
+			}
+			// An epoch of zero is a broker's that has started over, and has ended its streams.
+			if again, ok := e.gaps.Resume(min(w.next, reached+1), before, e.epoch); !ok || before == 0 {
+				w.compact(max(again, compacted, 1))
+				continue
+			}
+			w.pages = nil
+			w.oweHistory(w.next, index+1)
+		}
+	}
+}
+
+// Named takes note of a revision that a client has seen, in a request that the group answered in an epoch, or in an unknown
+// one if that is zero. If only a lost write can have had the revision, the client is a witness of that loss.
+func (b *Broker) Named(ctx context.Context, epoch uint64, revision int64) {
+	if revision <= 0 || epoch == 1 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, namedTimeout)
+	defer cancel()
+	if epoch == 0 {
+		response, _, err := b.read(ctx, askStatus)
+		if epoch = response.GetHeader().GetEpoch(); err != nil {
+			return
+		}
+	}
+	if e, err := b.gapsIn(ctx, epoch); err == nil {
+		b.noteIfLost(e.gaps, revision)
+	}
+}
+
+// namedTimeout bounds how long a client's answer waits for Named.
+const namedTimeout = time.Second
+
+func (b *Broker) noteIfLost(gaps kv.Gaps, revision int64) {
+	if gaps.Lost(revision) && b.OnLostRevision != nil {
+		b.OnLostRevision(revision)
+	}
+}
