@@ -65,7 +65,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A counter beyond the horizon is invalid wherever it is seen](protocol/counters-beyond-a-horizon-are-invalid.md) | A counter beyond what a century could reach is invalid, and any replica may decide that alone. |
 | [An era that would be ahead of the clock waits for its second](protocol/an-era-waits-for-the-clock.md) | Quick resets ran ahead of the clock, and an epoch was used twice. |
 | [A vote does not outlive a boot](protocol/a-vote-does-not-outlive-a-boot.md) | One old disk and four slow boots could lose a confirmed write. |
-| [The default for `old_disks` stays at 2 of nine](protocol/the-default-for-old-disks-stays-at-two.md) | Each step up in the setting multiplies the waiting after blackouts by three or more. |
+| [The default for `old_disks` stays at 2 of nine](protocol/the-default-for-old-disks-stays-at-two.md) | Each step up in the setting multiplies the waiting after blackouts by three or more. [Overturned](protocol/the-default-for-old-disks-is-the-largest-minority.md). |
 | [The default for `old_disks` is the largest minority](protocol/the-default-for-old-disks-is-the-largest-minority.md) | No minority may cost a write, so after a blackout the group waits for every machine. |
 | [A reset waits for each absent replica, and yields to survivors until it has a seal](protocol/a-reset-waits-for-each-absent-replica.md) | A pause of 3 s in the only survivor had cost over half of the keys. |
 | [A reset compares a complete older state with a damaged newer one, and vouches only for what is sealed](protocol/a-reset-compares-before-it-salvages.md) | Sizes do not say which state loses less. Comparing the keys does. |

@@ -26,6 +26,9 @@ The third was [added later](../bugs/a-put-into-a-lost-chunk-cost-all-later-write
 **Wrong guesses.** We had reasoned that only the lost keys could suffer. The simulator could not show otherwise: its
 clients only put and get, and a put is the same at any revision. A test of lost data needs writes that *depend* on data.
 
+**Since then.** Overturned in part: the replay goes on through [blind puts](../bugs/a-put-into-a-lost-chunk-cost-all-later-writes.md), and through
+[writes that the surviving chunks decide](../bugs/a-swap-of-a-lost-key-cost-all-later-writes.md). It stops at the first write that may turn on the lost bytes.
+
 ## Price
 
 Under load the replay meets a gap in the hot keys at once, so the group goes back about as far as its checkpoint, and

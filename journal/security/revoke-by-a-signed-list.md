@@ -24,6 +24,9 @@ installed file after anything.
 **Wrong guesses.** Not recorded as a guess. A replica serves no certificate until it has looked for the list once. We
 first forgot to tell `/readyz` that, and a test met a "ready" replica that refused it.
 
+**Since then.** Copies of the authority sign independently, so replicas merge their lists. [One page](../bugs/two-large-lists-of-revocations-ended-all-revocation.md) has what happens
+when two are large, and [another](../bugs/a-revocation-missed-a-certificate-from-a-clock-that-was-ahead.md) how a revocation outranks a certificate from a clock that was ahead.
+
 ## How the list spreads
 
 Each replica looks at the state four times a second, and overwrites a list that is older than its own or not signed. The
