@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -32,9 +33,13 @@ func backupCommand() *cobra.Command {
 		Short: "Save every key and lease, while the group serves",
 		Long: `Save every key and lease as they were at one moment, the end of the backup. Each
 page is confirmed by a majority. The file is read back before it gets its name, so
-a backup that fails leaves an earlier one alone. It needs full rights.`,
-		Example: "  keelhaul backup north.backup",
-		Args:    cobra.ExactArgs(1),
+a backup that fails leaves an earlier one alone. It needs full rights.
+
+FILE may be a link, a pipe, or - for standard output. What goes to the last two
+cannot be read back, so heed the exit status.`,
+		Example: `  keelhaul backup north.backup
+  keelhaul backup - | gzip > north.backup.gz`,
+		Args: cobra.ExactArgs(1),
 	}, func(r *run) error {
 		state, err := r.state()
 		if err != nil {
@@ -46,7 +51,7 @@ a backup that fails leaves an earlier one alone. It needs full rights.`,
 			ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
 		}
 		defer stop()
-		summary, err := backup.Save(r.args[0], r.withBar("reading", state.GetStatus().GetKeys(), backup.Take(ctx, r.Ask)))
+		summary, err := r.save(ctx, r.args[0], r.withBar("reading", state.GetStatus().GetKeys(), backup.Of(r.Group(), backup.Take(ctx, r.Ask))))
 		if errors.Is(err, client.ErrCompacted) {
 			return errors.New(`the backup fell behind the group's history, or a new epoch began; try again, over a faster link or with a larger "history"`)
 		}
@@ -55,6 +60,43 @@ a backup that fails leaves an earlier one alone. It needs full rights.`,
 		}
 		return r.print(summaryOf(summary), "saved %v", summaryOf(summary))
 	}))
+}
+
+// save writes a backup to a file, a pipe or standard output.
+func (r *run) save(ctx context.Context, path string, pages backup.Pages) (*pb.Summary, error) {
+	var write func() (*pb.Summary, error)
+	if backup.IsStandardOutput(path) {
+		r.command.SetOut(r.command.ErrOrStderr()) // The report must not become part of the backup.
+		write = func() (*pb.Summary, error) { return stream(os.Stdout, pages) }
+	} else if info, err := os.Stat(path); err == nil && info.Mode()&os.ModeNamedPipe != 0 {
+		write = func() (*pb.Summary, error) {
+			pipe, err := os.OpenFile(path, os.O_WRONLY, 0)
+			if err != nil {
+				return nil, err
+			}
+			defer pipe.Close()
+			return stream(pipe, pages)
+		}
+	} else {
+		return backup.Save(path, pages)
+	}
+	return interruptibly(ctx, write)
+}
+
+// stream refuses a terminal, and any other device, since no restore could read the backup from there.
+func stream(to *os.File, pages backup.Pages) (*pb.Summary, error) {
+	info, err := to.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Mode()&os.ModeDevice != 0 {
+		return nil, errors.New("standard output is a terminal or a device; send it to a file or a pipe")
+	}
+	summary, err := backup.Write(to, pages)
+	if err == nil && info.Mode().IsRegular() {
+		err = to.Sync()
+	}
+	return summary, err
 }
 
 func (r *run) state() (*pb.Response, error) {
@@ -69,14 +111,27 @@ type summaryJSON struct {
 	Leases int64     `json:"leases"`
 	Bytes  int64     `json:"bytes"`
 	Taken  time.Time `json:"taken"`
+	Group  string    `json:"group,omitempty"`
 }
 
 func summaryOf(s *pb.Summary) summaryJSON {
-	return summaryJSON{client.Stamp{Epoch: s.Epoch, Index: s.Index}, s.Keys, s.Leases, s.DataBytes, time.Unix(s.Taken, 0).UTC()}
+	return summaryJSON{client.Stamp{Epoch: s.Epoch, Index: s.Index}, s.Keys, s.Leases, s.DataBytes, time.Unix(s.Taken, 0).UTC(), groupName(s.Group)}
 }
 
 func (s summaryJSON) String() string {
-	return fmt.Sprintf("%d keys and %d leases (%s) as of %v, %s", s.Keys, s.Leases, size(s.Bytes), s.Stamp, s.Taken.Format(time.RFC3339))
+	from := "an unnamed group"
+	if s.Group != "" {
+		from = "group " + s.Group
+	}
+	return fmt.Sprintf("%d keys and %d leases (%s) as of %v, %s, from %s", s.Keys, s.Leases, size(s.Bytes), s.Stamp, s.Taken.Format(time.RFC3339), from)
+}
+
+// groupName is the first half of "group" in a configuration, or empty if the group is unknown.
+func groupName(id uint64) string {
+	if id == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%016x", id)
 }
 
 func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -57,5 +59,56 @@ func TestABackupThatIsHungUpOnLeavesNoFile(t *testing.T) {
 	}
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		t.Error("it left ", left)
+	}
+}
+
+func TestABackupGoesWhereItsPathLeads(t *testing.T) {
+	startGroup(t)
+	t.Chdir(t.TempDir())
+	expect(t, "put feeder/7 open", "OK.*")
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	whole := func(path string) { t.Helper(); expect(t, "restore --check "+path, "intact: 1 keys.*") }
+
+	must(os.Mkdir("volume", 0o700))
+	must(os.Symlink("volume/north", "link"))
+	expect(t, "backup link", "error: link is a link to a file that does not exist.*")
+	must(os.WriteFile("volume/north", []byte("last night's"), 0o600))
+	expect(t, "backup link", "saved 1 keys.*")
+	whole("volume/north")
+	expect(t, "backup volume", "error: volume is not a plain file")
+
+	must(syscall.Mkfifo("pipe", 0o600))
+	saved := make(chan string)
+	go func() { saved <- keelhaul(t.Context(), "backup", "pipe") }()
+	whole("pipe")
+	if out := <-saved; !strings.HasPrefix(out, "saved 1 keys") {
+		t.Error(out)
+	}
+
+	// The link stands for /dev/stdout, which a bug would replace.
+	must(os.Symlink("/dev/fd/1", "stdout"))
+	program, err := os.Executable()
+	must(err)
+	for _, name := range []string{"-", "stdout"} {
+		backup := exec.CommandContext(t.Context(), program, "backup", name)
+		piped, err := backup.Output()
+		must(err)
+		must(os.WriteFile("piped", piped, 0o600))
+		whole("piped")
+
+		file, err := os.Create("redirected")
+		must(err)
+		backup = exec.CommandContext(t.Context(), program, "backup", name)
+		backup.Stdout = file
+		must(errors.Join(backup.Run(), file.Close()))
+		whole("redirected")
+	}
+	if _, err := os.Lstat("-"); err == nil {
+		t.Error(`there is a file named "-"`)
 	}
 }

@@ -118,3 +118,20 @@ func (r *run) warn(format string, args ...any) {
 
 // interrupted reports whether Ctrl-C came, which is how endless commands end.
 func (r *run) interrupted() bool { return r.ctx.Err() != nil }
+
+// interruptibly lets Ctrl-C end a command even while it waits for a terminal or a pipe. The wait is then left behind.
+func interruptibly[T any](ctx context.Context, wait func() (T, error)) (none T, _ error) {
+	var result T
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = wait()
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		return result, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}

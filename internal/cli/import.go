@@ -72,7 +72,7 @@ func (f *importFlags) run(r *run) error {
 	if err != nil {
 		return fromEtcd(err)
 	}
-	if err := r.takes(summary, f.replace); err != nil {
+	if err := r.takes(summary, consent{replace: f.replace}); err != nil {
 		return err
 	}
 
@@ -92,7 +92,7 @@ func (f *importFlags) run(r *run) error {
 		}
 		return fromEtcd(err)
 	}
-	if err := r.restore(file, verified, f.replace); err != nil {
+	if err := r.restore(file, verified, consent{replace: f.replace}); err != nil {
 		return err
 	}
 	if now, err := etcd.Count(r.ctx); err == nil && now.Index > summary.Index {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,19 +14,23 @@ import (
 )
 
 func restoreCommand() *cobra.Command {
-	var replace, check bool
+	var allowed consent
+	var check bool
 	command := patient(connected(&cobra.Command{
 		Use:   "restore FILE",
 		Short: "Replace all that a running group holds with a backup",
 		Long: `Check a backup, and replace every key and lease in a running group with it. The
 group refuses other requests meanwhile, and then opens a new epoch, above its own
 and the backup's. Leases get their whole TTL again. The old keys stay until the
-whole backup has arrived, so a restore that fails changes none. It needs full rights.`,
+whole backup has arrived, so a restore that fails changes none. It needs full rights.
+
+A group that has keys or leases takes another group's backup only with --from-group.
+FILE may be - for standard input.`,
 		Example: `  keelhaul restore north.backup --check
   keelhaul restore north.backup --replace`,
 		Args: cobra.ExactArgs(1),
 	}, func(r *run) error {
-		file, err := os.Open(r.args[0])
+		file, err := openOrStandardInput(r.args[0])
 		if err != nil {
 			return err
 		}
@@ -46,11 +51,19 @@ whole backup has arrived, so a restore that fails changes none. It needs full ri
 		case check:
 			return r.print(summaryOf(verified.Summary), "intact: %v", summaryOf(verified.Summary))
 		}
-		return r.restore(file, verified, replace)
+		return r.restore(file, verified, allowed)
 	}))
 	command.Flags().BoolVar(&check, "check", false, "only check the file, and say what it holds")
-	addReplaceFlag(command, &replace)
+	command.Flags().StringVar(&allowed.group, "from-group", "", "expect a backup of the group with this `id`, which --check prints, though it is another group")
+	addReplaceFlag(command, &allowed.replace)
 	return command
+}
+
+func openOrStandardInput(path string) (*os.File, error) {
+	if path == "-" {
+		return os.Stdin, nil
+	}
+	return os.Open(path)
 }
 
 // scratchFile makes a file in $TMPDIR that has no name, and so never outlives the command.
@@ -66,13 +79,26 @@ func addReplaceFlag(command *cobra.Command, replace *bool) {
 	command.Flags().BoolVar(replace, "replace", false, "go ahead even if the group has keys or leases, which are deleted")
 }
 
+// consent is what the user has allowed a restore to do.
+type consent struct {
+	replace bool
+	// group is the one whose backup is expected, if it was named.
+	group string
+}
+
 // takes returns an error if the group is not to be given a backup.
-func (r *run) takes(summary *pb.Summary, replace bool) error {
+func (r *run) takes(summary *pb.Summary, allowed consent) error {
 	response, err := r.state()
+	from, own := groupName(summary.Group), groupName(r.Group())
 	switch state := response.GetStatus(); {
 	case err != nil:
 		return err
-	case state.Keys+state.Leases > 0 && !replace:
+	case from != "" && allowed.group != "" && !strings.HasPrefix(allowed.group, from): // A configuration has more digits.
+		return fmt.Errorf("the backup is of group %s, and not of %s", from, allowed.group)
+	case state.Keys+state.Leases > 0 && from != "" && from != own && allowed.group == "":
+		return fmt.Errorf("the backup is of group %s, but this is group %s, whose %d keys and %d leases would be deleted\n"+
+			"Check the file and --endpoints. If you mean it, give --replace and --from-group %[1]s", from, own, state.Keys, state.Leases)
+	case state.Keys+state.Leases > 0 && !allowed.replace:
 		return fmt.Errorf("the group has %d keys and %d leases, which would be deleted\n"+
 			`Save them with "keelhaul backup", and then add --replace`, state.Keys, state.Leases)
 	case summary.DataBytes > state.QuotaBytes:
@@ -81,9 +107,9 @@ func (r *run) takes(summary *pb.Summary, replace bool) error {
 	return nil
 }
 
-func (r *run) restore(file *os.File, verified *backup.Verified, replace bool) error {
+func (r *run) restore(file *os.File, verified *backup.Verified, allowed consent) error {
 	summary := verified.Summary
-	if err := r.takes(summary, replace); err != nil {
+	if err := r.takes(summary, allowed); err != nil {
 		return err
 	}
 	pages := r.withBar("restoring", summary.Keys, backup.Read(fromStart(file)))

@@ -70,20 +70,7 @@ func (r *run) value() ([]byte, error) {
 	if len(r.args) == 2 {
 		return []byte(r.args[1]), nil
 	}
-	// Ctrl-C has to end the command even while it waits for a terminal.
-	var value []byte
-	read := make(chan error, 1)
-	go func() {
-		var err error
-		value, err = io.ReadAll(io.LimitReader(r.command.InOrStdin(), maxInput))
-		read <- err
-	}()
-	select {
-	case err := <-read:
-		return value, err
-	case <-r.ctx.Done():
-		return nil, r.ctx.Err()
-	}
+	return interruptibly(r.ctx, func() ([]byte, error) { return io.ReadAll(io.LimitReader(r.command.InOrStdin(), maxInput)) })
 }
 
 func (o *putOptions) leaseID(r *run) (client.LeaseID, error) {

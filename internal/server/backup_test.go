@@ -211,3 +211,31 @@ func TestRestoreFromAPipe(t *testing.T) {
 	go os.WriteFile(path+".pipe", content, 0o600)
 	m.says("restored 1 keys", "restore", path+".pipe", "--replace")
 }
+
+func TestAnotherGroupsBackupReplacesDataOnlyIfThatGroupIsNamed(t *testing.T) {
+	north, south, path := startGroup(t, 1)[0], startGroup(t, 1)[0], filepath.Join(t.TempDir(), "backup")
+	south.put("setpoint", "south's")
+	south.says("saved", "backup", path)
+	snapshot, err := south.etcd().SnapshotWithVersion(t.Context())
+	must(t, err)
+	streamed, err := io.ReadAll(snapshot.Snapshot)
+	must(t, errors.Join(err, snapshot.Snapshot.Close(), os.WriteFile(path+".streamed", streamed, 0o600)))
+	if _, text := south.page("/status"); !strings.Contains(text, south.GroupName()) {
+		t.Error(text)
+	}
+
+	written := north.put("setpoint", "north's")
+	for _, file := range []string{path, path + ".streamed"} {
+		north.says("from group "+south.GroupName(), "restore", file, "--check")
+		north.says("--from-group "+south.GroupName(), "restore", file, "--replace")
+		north.says("and not of "+north.GroupName(), "restore", file, "--replace", "--from-group", north.GroupName())
+		north.says("add --replace", "restore", file, "--from-group", south.GroupName())
+	}
+	north.reads("setpoint", "north's", written)
+	north.says("restored 1 keys", "restore", path, "--replace", "--from-group", south.GroupName())
+	north.says("south's", "get", "setpoint")
+
+	// Earlier programs named no group.
+	earlier := rewrittenBackup(t, path, func(page *pb.Page) { page.Summary.Group = 0 })
+	north.says("from an unnamed group\nnow at", "restore", earlier, "--replace")
+}

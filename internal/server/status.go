@@ -33,6 +33,10 @@ type Status struct {
 	LeaderChanges uint64 `json:"leader_changes"`
 	Resets        uint64 `json:"resets"`
 	RepairBytes   uint64 `json:"repair_bytes"`
+	// Group is the group's id as backups have it: the first half of that in the configuration.
+	Group string `json:"group"`
+	// Voters names the seats that the group counts.
+	Voters []string `json:"voters"`
 	// Version is that of the program, as "keelhaul version" prints it.
 	Version string `json:"version"`
 	// DiskFreeBytes is the space available on the file system of the data directory.
@@ -111,7 +115,10 @@ func (s *server) status(detailed bool) Status {
 		Name: s.config.Name, State: string(state), Absent: view.Absent.Names(), Superseded: s.superseded(),
 		Epoch: shown.Epoch, Index: shown.Index, Position: shown.Position, Digest: shown.Root.String(),
 		LeaderChanges: m.leaderChanges.Load(), Resets: m.resets.Load(), RepairBytes: m.repairBytes.Load(),
-		Version: version.String(), DiskFreeBytes: diskFreeBytes(s.config.DataDir), DiskTrouble: s.diskTrouble(),
+		Group: s.config.GroupName(), Version: version.String(), DiskFreeBytes: diskFreeBytes(s.config.DataDir), DiskTrouble: s.diskTrouble(),
+	}
+	for _, replica := range s.config.Replicas {
+		status.Voters = append(status.Voters, replica.Name)
 	}
 	if view.Leader != (protocol.Ballot{}) {
 		status.Leader = view.Leader.Seat.String()

@@ -157,7 +157,10 @@ type Summary struct {
 	// What the quota will charge.
 	DataBytes int64 `protobuf:"varint,5,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
 	// In seconds since 1970, by the clock of whoever took the backup.
-	Taken         int64 `protobuf:"varint,6,opt,name=taken,proto3" json:"taken,omitempty"`
+	Taken int64 `protobuf:"varint,6,opt,name=taken,proto3" json:"taken,omitempty"`
+	// The id of the group that it was taken from, as its taker knew it. Zero for an import, and
+	// in a backup by a program of disk format 1 or 2.
+	Group         uint64 `protobuf:"fixed64,7,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +233,13 @@ func (x *Summary) GetDataBytes() int64 {
 func (x *Summary) GetTaken() int64 {
 	if x != nil {
 		return x.Taken
+	}
+	return 0
+}
+
+func (x *Summary) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
 	}
 	return 0
 }
@@ -578,7 +588,7 @@ const file_keelhaul_v1_backup_proto_rawDesc = "" +
 	"SavedLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\x04R\x05owner\"\x96\x01\n" +
+	"\x05owner\x18\x03 \x01(\x04R\x05owner\"\xac\x01\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -586,7 +596,8 @@ const file_keelhaul_v1_backup_proto_rawDesc = "" +
 	"\x06leases\x18\x04 \x01(\x03R\x06leases\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x18\x05 \x01(\x03R\tdataBytes\x12\x14\n" +
-	"\x05taken\x18\x06 \x01(\x03R\x05taken\"g\n" +
+	"\x05taken\x18\x06 \x01(\x03R\x05taken\x12\x14\n" +
+	"\x05group\x18\a \x01(\x06R\x05group\"g\n" +
 	"\rBackupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +

@@ -1,7 +1,6 @@
 package batcher
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -127,7 +126,7 @@ func (b *Batcher) recovering(view *consensus.View) bool {
 // Group implements [backend.Backend].
 func (b *Batcher) Group() backend.Group {
 	c := b.config
-	group := backend.Group{ID: binary.BigEndian.Uint64(c.Group[:]), Self: c.Seat, Leader: -1}
+	group := backend.Group{ID: c.GroupID(), Self: c.Seat, Leader: -1}
 	for seat := range c.Replicas {
 		member := c.Current(seat)
 		group.Members = append(group.Members, backend.Member{Name: member.Name, ClientURL: c.ClientURL(seat), PeerURL: "https://" + member.Peer})

@@ -15,6 +15,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/userfile"
 )
 
 // Pages is a backup. It ends with the page that has the summary, or with an error.
@@ -36,7 +37,16 @@ const (
 var ErrDamaged = errors.New("the backup is damaged")
 
 // Write writes a file, and returns its summary.
-func Write(to io.Writer, pages Pages) (summary *pb.Summary, err error) {
+func Write(to io.Writer, pages Pages) (*pb.Summary, error) {
+	summary, ending, err := WriteBody(to, pages)
+	if err == nil {
+		_, err = to.Write(ending)
+	}
+	return summary, err
+}
+
+// WriteBody writes all of a file but its ending, the SHA-256, which it returns.
+func WriteBody(to io.Writer, pages Pages) (summary *pb.Summary, ending []byte, err error) {
 	hash, written := sha256.New(), 0
 	write := func(data []byte) error {
 		hash.Write(data)
@@ -48,24 +58,27 @@ func Write(to io.Writer, pages Pages) (summary *pb.Summary, err error) {
 	pending := frame(nil, []byte(title+version))
 	for page, err := range pages {
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		body, _ := page.MarshalVT()
 		if err := write(frame(pending, body)); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		pending, summary = nil, page.Summary
 	}
-	if err := write(make([]byte, -written&(block-1))); err != nil {
-		return nil, err
-	}
-	return summary, write(hash.Sum(nil))
+	err = write(make([]byte, -written&(block-1)))
+	return summary, hash.Sum(nil), err
 }
 
-// Save gives a file its name only when it is whole and durable.
+// Save gives a file its name only when it is whole and durable. It follows links, and refuses
+// all that is not a plain file, since a rename would put nothing there.
 func Save(path string, pages Pages) (*pb.Summary, error) {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return nil, fmt.Errorf("%s is not a plain file", path)
+	if IsStandardOutput(path) {
+		return nil, fmt.Errorf("%s is standard output; give the name of a file", path)
+	}
+	path, err := userfile.Target(path)
+	if err != nil {
+		return nil, err
 	}
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
@@ -93,6 +106,13 @@ func Save(path string, pages Pages) (*pb.Summary, error) {
 		summary = page.Summary
 	}
 	return summary, errors.Join(os.Rename(file.Name(), path), directory.Sync())
+}
+
+// IsStandardOutput reports whether a path is "-", or another name for what this process prints to.
+func IsStandardOutput(path string) bool {
+	named, err := os.Stat(path)
+	output, failure := os.Stdout.Stat()
+	return path == "-" || err == nil && failure == nil && os.SameFile(named, output)
 }
 
 func frame(to, body []byte) []byte {

@@ -39,6 +39,20 @@ func Take(ctx context.Context, ask Ask) Pages {
 	}
 }
 
+// Of names the group in a backup's summary, so that a restore can tell whose it is.
+func Of(group uint64, pages Pages) Pages {
+	return func(yield func(*pb.Page, error) bool) {
+		for page, err := range pages {
+			if summary := page.GetSummary(); summary != nil {
+				summary.Group = group
+			}
+			if !yield(page, err) {
+				return
+			}
+		}
+	}
+}
+
 var (
 	// ErrUnfinished is wrapped by the error of a restore that may have begun.
 	ErrUnfinished = errors.New("the restore was not finished")
