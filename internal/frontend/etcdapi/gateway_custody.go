@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"hash/crc32"
@@ -61,7 +62,7 @@ func (d *guardedDecoder) Decode(request any) error {
 	if err := d.decoder.Decode(&text); err != nil {
 		return err
 	}
-	err := etcdJSON.UnmarshalOptions.Unmarshal(text, request.(proto.Message))
+	err := cmp.Or(etcdJSON.UnmarshalOptions.Unmarshal(text, request.(proto.Message)), refuseRounded(text))
 	beyond := d.read - d.decoder.InputOffset()
 	if uint64(beyond) > uint64(len(d.ahead)) {
 		return errCorruptJSON

@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -48,7 +49,8 @@ func (s *Service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 	if err != nil {
 		return nil, err
 	}
-	size := state.GetDataBytes() + state.GetHistoryBytes()
+	// No database of etcd's is empty, and etcdctl divides by its size.
+	size := max(state.GetDataBytes()+state.GetHistoryBytes(), 1)
 	out := &pb.StatusResponse{
 		Header:           header,
 		Version:          etcdVersion,
@@ -108,6 +110,9 @@ func (s *Service) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmRespo
 
 // Snapshot sends a backup for `keelhaul restore`. It ends as etcd's snapshots do,
 // so that etcdctl saves it, but it is no database of etcd's.
+//
+// A backup is of the moment at which it ends, and its size is not known before. So the first header
+// comes with the last page, and the bytes that remain are an estimate, which is zero only at the end.
 func (s *Service) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
 	return s.snapshot(stream.Context(), stream.Send)
 }
@@ -120,40 +125,62 @@ func (s *Service) snapshot(ctx context.Context, send func(*pb.SnapshotResponse) 
 		return status.Error(codes.Unavailable, "keelhaul: too many large replies at once")
 	}
 	defer caller.Hold(-pageCopiesBytes)
-	out := &blobs{service: s, send: send}
 	ask := func(ctx context.Context, request *v1.Request) (*v1.Response, error) {
 		response, err := s.do(ctx, request)
 		for tries := 0; status.Code(err) == codes.Unavailable && tries < 100; tries++ {
 			time.Sleep(50 * time.Millisecond)
 			response, err = s.do(ctx, request)
 		}
-		if err == nil {
-			err = out.latest.raise(response.Header)
-		}
 		return response, err
 	}
-	_, err := backup.Write(out, backup.Take(ctx, ask))
-	return err
+	state, err := ask(ctx, &v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}})
+	if err != nil {
+		return err
+	}
+	out := &blobs{service: s, send: send, expected: state.GetStatus().GetDataBytes()}
+	group, _ := s.ids()
+	_, ending, err := backup.WriteBody(out, backup.Of(group, backup.Take(ctx, func(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+		response, err := ask(ctx, request)
+		if err == nil && response.GetBackup().GetPage().GetSummary() != nil {
+			err = out.moment.raise(response.Header)
+		}
+		return response, err
+	})))
+	if err != nil {
+		return err
+	}
+	return out.sendBlob(ending, 0)
 }
 
 // blobs keeps each message well within what any client takes.
 type blobs struct {
 	service *Service
 	send    func(*pb.SnapshotResponse) error
-	// latest has the header of the last page.
-	latest highWater
+	// expected is about how many bytes are still to be written.
+	expected int64
+	// moment has the header of the last page, once that has been read.
+	moment highWater
 }
 
 func (b *blobs) Write(data []byte) (int, error) {
 	for blob := range slices.Chunk(data, 256<<10) {
-		if !b.latest.sound() {
-			return 0, errStreamDamaged
-		}
-		if err := b.send(&pb.SnapshotResponse{Header: b.service.header(b.latest.header), Blob: blob, Version: etcdClusterVersion}); err != nil {
+		b.expected = max(b.expected-int64(len(blob)), 0)
+		if err := b.sendBlob(blob, uint64(b.expected)+sha256.Size); err != nil {
 			return 0, err
 		}
 	}
 	return len(data), nil
+}
+
+func (b *blobs) sendBlob(blob []byte, remaining uint64) error {
+	if !b.moment.sound() {
+		return errStreamDamaged
+	}
+	response := &pb.SnapshotResponse{Blob: blob, RemainingBytes: remaining, Version: etcdClusterVersion}
+	if b.moment.header != nil {
+		response.Header = b.service.header(b.moment.header)
+	}
+	return b.send(response)
 }
 
 // Defragment has nothing to do.
