@@ -87,7 +87,7 @@ func InspectLease(lease LeaseID) Op { return Op{kind: opTimeToLive, lease: lease
 func (op Op) Limit(n int) Op { op.limit = int64(n); return op }
 
 // At makes a read see the keys as they were at an index.
-func (op Op) At(index uint64) Op { op.revision = int64(index); return op }
+func (op Op) At(index uint64) Op { op.revision = revisionOf(index); return op }
 
 // KeysOnly makes a read leave out the values.
 func (op Op) KeysOnly() Op { op.keysOnly = true; return op }
@@ -176,12 +176,12 @@ func Value(span Span, is Relation, value []byte) Condition {
 
 // Created tests [Entry.Created].
 func Created(span Span, is Relation, index uint64) Condition {
-	return Condition{span, pb.CompareTarget_COMPARE_TARGET_CREATE, is, int64(index), nil}
+	return Condition{span, pb.CompareTarget_COMPARE_TARGET_CREATE, is, revisionOf(index), nil}
 }
 
 // Modified tests [Entry.Modified].
 func Modified(span Span, is Relation, index uint64) Condition {
-	return Condition{span, pb.CompareTarget_COMPARE_TARGET_MOD, is, int64(index), nil}
+	return Condition{span, pb.CompareTarget_COMPARE_TARGET_MOD, is, revisionOf(index), nil}
 }
 
 // Version tests [Entry.Version].

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -135,7 +136,7 @@ func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
 	connection.departures.handed(handed)
 	message := &pb.Calls{
 		Calls: convert(calls, func(call *pb.Call) *pb.Call { return call }), Seals: connection.seals,
-		NotifyAfterMs: uint32(c.hedge.notifyAfter(now).Milliseconds()),
+		NotifyAfterMs: uint32(min(c.hedge.notifyAfter(now).Milliseconds(), math.MaxUint32)),
 	}
 	if len(connection.seals) > 0 {
 		message.SeenIndex = c.witness.newest.Index

@@ -117,6 +117,10 @@ func convert[From, To any](from []From, one func(*From) To) []To {
 	return to
 }
 
+// revisionOf keeps an index that is too large for the wire in the future, where it belongs.
+// A negative revision would mean the present.
+func revisionOf(index uint64) int64 { return int64(min(index, math.MaxInt64)) }
+
 func stampOf(response *pb.Response) Stamp {
 	return Stamp{response.GetHeader().GetEpoch(), response.GetHeader().GetIndex()}
 }

@@ -72,6 +72,8 @@ func TestKeys(t *testing.T) {
 	expect(t, "get a/ --prefix", `a/1\topen\na/2\t"from\\ninput\\xff"`)
 	expect(t, "get a/ --prefix --keys-only --limit 1", "a/1")
 	expect(t, "get a/ --prefix --count --at 2", "1")
+	expect(t, "get a/1 --at 18446744073709551615", "error: .*shows the latest index.")
+	expect(t, "lock  -- true", "error: the lock's name is empty")
 	expect(t, "get a", "error: there is no key .*--prefix.*")
 	expect(t, "get", "error: .*usage: keelhaul get KEY.*")
 	expect(t, "put a/1 shut --if-modified 0", "error: not written: .* index 2.*")
@@ -119,6 +121,7 @@ func TestLeases(t *testing.T) {
 	expect(t, "lease renew "+lease, "renewed for 1m0s")
 	expect(t, "lease revoke "+lease, "OK.*")
 	expect(t, "lease keep "+lease, "error: lease not found.*lease grant.*")
+	expect(t, "lease grant 200000000m", "error: .*too long.*") // and not so many milliseconds
 	expect(t, "lease show xyz", "error: .*hexadecimal.*")
 	expect(t, "get k", "error: there is no key.*")
 

@@ -62,12 +62,13 @@ func onLease(name, short string, action func(*run, client.LeaseID) error) *cobra
 }
 
 func grantLease(r *run) error {
-	ttl, err := time.ParseDuration(r.args[0])
-	if err != nil {
-		ttl, err = time.ParseDuration(r.args[0] + "s") // As etcdctl takes it.
+	text := r.args[0]
+	if strings.Trim(text, "0123456789.") == "" {
+		text += "s" // As etcdctl takes it.
 	}
+	ttl, err := time.ParseDuration(text)
 	if err != nil || ttl <= 0 {
-		return fmt.Errorf("%q is not a time to live; try 10s or 5m", r.args[0])
+		return fmt.Errorf("%q is not a time to live, or is too long for one; try 10s or 5m", r.args[0])
 	}
 	result, err := r.Do(r.ctx, client.GrantLease(ttl))
 	if err != nil {

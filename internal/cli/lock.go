@@ -42,6 +42,9 @@ have what the lock protects refuse a token below one that it has seen.`,
   keelhaul lock --no-wait nightly -- sh -c 'backup --fence $KEELHAUL_LOCK_TOKEN'`,
 		Args: cobra.MinimumNArgs(1),
 	}, func(r *run) error {
+		if r.args[0] == "" {
+			return errors.New("the lock's name is empty")
+		}
 		acquire := r.Lock
 		if noWait {
 			acquire = r.TryLock
