@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -20,54 +21,53 @@ import (
 	"github.com/keelhaul/keelhaul/internal/config"
 )
 
+type statusFlags struct {
+	dirs, configurations, addresses []string
+	asJSON                          bool
+}
+
 func statusCommand() *cobra.Command {
-	var dir, configuration string
-	var addresses []string
-	var asJSON bool
+	var flags statusFlags
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show each replica's own view of the group",
-		Long:  "Show each replica's own view of the group. It fails unless a majority is serving.",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			replicas, err := replicasAt(cmp.Or(configuration, config.Path(dir, 0)), addresses)
-			if err != nil {
-				return err
-			}
-			views, show := survey(command.Context(), replicas), showTable
-			if asJSON {
-				show = showJSON
-			}
-			if err := show(command.OutOrStdout(), views); err != nil {
-				return err
-			}
-			if serving := countServing(views); serving <= len(views)/2 {
-				return fmt.Errorf("only %d of %d replicas are serving", serving, len(views))
-			}
-			return nil
-		},
+		Long: `Show each replica's own view of its group. It fails unless a majority of each group is serving.
+
+An address that does not answer says nothing of its group. So with --http it counts
+as a failure, unless the addresses are those of one whole group.`,
+		Example: "  keelhaul status --dir north --dir south",
+		Args:    cobra.NoArgs,
+		RunE:    flags.run,
 	}
-	command.Flags().StringVar(&dir, "dir", defaultDir, "the group's directory")
-	command.Flags().StringVar(&configuration, "config", "", "any replica's configuration")
-	command.Flags().StringSliceVar(&addresses, "http", nil, "the replicas' HTTP addresses, as host:port")
-	command.Flags().BoolVar(&asJSON, "json", false, "print each replica's whole answer, as a JSON array")
+	command.Flags().StringArrayVar(&flags.dirs, "dir", []string{defaultDir}, "a group's directory; may be repeated")
+	command.Flags().StringArrayVar(&flags.configurations, "config", nil, "any replica's configuration; may be repeated, for several groups")
+	command.Flags().StringSliceVar(&flags.addresses, "http", nil, "the replicas' HTTP addresses, as host:port")
+	command.Flags().BoolVar(&flags.asJSON, "json", false, "print each replica's whole answer, as a JSON array")
 	command.MarkFlagsMutuallyExclusive("dir", "config", "http")
 	return command
 }
 
-func replicasAt(configuration string, addresses []string) (replicas []config.Replica, err error) {
-	for _, address := range addresses {
-		address = strings.TrimPrefix(address, "http://")
-		replicas = append(replicas, config.Replica{Name: address, Addresses: config.Addresses{HTTP: address}})
-	}
-	if len(replicas) > 0 {
-		return replicas, nil
-	}
-	c, err := config.LoadPublic(configuration)
+func (f *statusFlags) run(command *cobra.Command, _ []string) error {
+	groups, err := f.survey(command)
 	if err != nil {
-		return nil, fmt.Errorf("%w; name the group with --dir, --config or --http", err)
+		return err
 	}
-	return c.Replicas, nil
+	var all []view
+	var failures []error
+	for _, group := range groups {
+		all = append(all, group.views...)
+		if serving := countServing(group.views); serving <= len(group.views)/2 {
+			failure := fmt.Errorf("only %d of %d replicas are serving", serving, len(group.views))
+			if len(groups) > 1 {
+				failure = fmt.Errorf("%s: %w", group.title, failure)
+			}
+			failures = append(failures, failure)
+		}
+	}
+	if f.asJSON {
+		return errors.Join(append(failures, showJSON(command.OutOrStdout(), all))...)
+	}
+	return errors.Join(append(failures, showTables(command.OutOrStdout(), groups))...)
 }
 
 // view is what one replica says of itself.
@@ -75,9 +75,12 @@ type view struct {
 	Name, State, Leader, Digest, Reason string
 	Epoch, Index, Position              uint64
 	Resets                              uint64
-	LeaderChanges                       uint64 `json:"leader_changes"`
-	RepairBytes                         uint64 `json:"repair_bytes"`
-	DiskTrouble                         string `json:"disk_trouble"`
+	LeaderChanges                       uint64   `json:"leader_changes"`
+	RepairBytes                         uint64   `json:"repair_bytes"`
+	DiskTrouble                         string   `json:"disk_trouble"`
+	DamagedFiles                        []string `json:"damaged_files"`
+	Group                               string
+	Voters                              []string
 
 	whole json.RawMessage
 	err   error
@@ -130,6 +133,19 @@ func countServing(views []view) (serving int) {
 	return serving
 }
 
+func showTables(out io.Writer, groups []groupView) (err error) {
+	for i, group := range groups {
+		if i > 0 {
+			fmt.Fprintln(out)
+		}
+		if len(groups) > 1 {
+			fmt.Fprintln(out, group.title)
+		}
+		err = errors.Join(err, showTable(out, group.views))
+	}
+	return err
+}
+
 func showTable(out io.Writer, views []view) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "REPLICA\tSTATE\tLEADER\tEPOCH\tINDEX\tPOSITION\tDIGEST\tLEADER CHANGES\tRESETS\tREPAIRED")
@@ -155,6 +171,9 @@ func showTable(out io.Writer, views []view) error {
 		if v.DiskTrouble != "" {
 			fmt.Fprintf(table, "%s: its disk is %s\n", v.Name, v.DiskTrouble)
 		}
+		if len(v.DamagedFiles) > 0 {
+			fmt.Fprintf(table, "%s: it does not use %s as it is on disk; its log says why, and what to do\n", v.Name, strings.Join(v.DamagedFiles, ", "))
+		}
 	}
 	return table.Flush()
 }
@@ -163,7 +182,7 @@ func showJSON(out io.Writer, views []view) error {
 	answers := make([]any, len(views))
 	for i, v := range views {
 		if answers[i] = v.whole; v.err != nil {
-			answers[i] = map[string]string{"name": v.Name, "state": v.State, "error": v.err.Error()}
+			answers[i] = map[string]string{"name": v.Name, "group": v.Group, "state": v.State, "error": v.err.Error()}
 		}
 	}
 	encoder := json.NewEncoder(out)

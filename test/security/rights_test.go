@@ -177,7 +177,7 @@ func (s *scene) leases(t *testing.T) {
 	})
 	refused(t, denied, map[string]error{
 		"grant of his id":   errorOf(pb.NewLeaseClient(s.dial(1, s.alice.tls)).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: int64(s.lease), TTL: 5})),
-		"grant by a reader": errorOf(s.issue("reader", "--read", "").etcd.Grant(ctx, 5)),
+		"grant by a reader": errorOf(s.issue("reader", "--read-all-keys").etcd.Grant(ctx, 5)),
 	})
 	if left := must(etcd.TimeToLive(ctx, s.lease, clientv3.WithAttachedKeys())); left.TTL != -1 || len(left.Keys) > 0 {
 		t.Error("time to live: ", left)
@@ -358,6 +358,9 @@ func (s *scene) strangers(t *testing.T) {
 	refused(t, "bad certificate", map[string]error{"a server's": handshake(&s.Replica(1).ServerCertificate)})
 	refused(t, denied, map[string]error{"a peer's": get(s.dial(0, showing(&s.Replica(1).PeerCertificate)))})
 	refused(t, "Unavailable", map[string]error{"plain text": get(plain)})
+	withoutTLS := must(client.New(client.Config{Endpoints: s.Endpoints()[:1], Timeout: 3 * time.Second}))
+	defer withoutTLS.Close()
+	refused(t, "needs TLS", map[string]error{"our own client in plain text": errorOf(withoutTLS.Get(s.t.Context(), "k"))})
 	refused(t, "needs TLS", map[string]error{"plain JSON": errors.New(string(fetch("http://" + s.Endpoints()[0] + "/version")))})
 }
 

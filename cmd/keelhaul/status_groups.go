@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+)
+
+// groupView has the replicas of which a majority must serve.
+type groupView struct {
+	title string
+	views []view
+}
+
+func (f *statusFlags) survey(command *cobra.Command) ([]groupView, error) {
+	if len(f.addresses) > 0 {
+		return surveyAddresses(command.Context(), f.addresses), nil
+	}
+	paths, titles := f.configurations, f.configurations
+	if len(paths) == 0 {
+		titles = f.dirs
+		for _, dir := range f.dirs {
+			paths = append(paths, config.Path(dir, 0))
+		}
+	}
+	groups := make([]groupView, len(paths))
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for i, path := range paths {
+		c, err := config.LoadPublic(path)
+		if err != nil {
+			return nil, fmt.Errorf("%w; name the group with --dir, --config or --http", err)
+		}
+		warnOfDamage(command, c)
+		asking.Go(func() {
+			groups[i] = groupView{titles[i] + ", group " + c.GroupName(), surveyGroup(command.Context(), c)}
+		})
+	}
+	return groups, nil
+}
+
+// warnOfDamage tells why a command does not follow the configuration that it was given.
+func warnOfDamage(command *cobra.Command, c *config.Config) {
+	for _, damage := range c.Damage {
+		command.PrintErrf("%s: %s\n", damage.Path, damage.Reason)
+	}
+}
+
+// surveyGroup does not let another group's replica answer for one of these.
+func surveyGroup(ctx context.Context, c *config.Config) []view {
+	views := survey(ctx, c.Replicas)
+	for seat, v := range views {
+		if r := c.Replicas[seat]; v.Group != "" && v.Group != c.GroupName() {
+			views[seat] = view{Name: r.Name, State: "other-group", err: fmt.Errorf("a replica of group %s answers at %s", v.Group, r.HTTP)}
+		}
+		views[seat].Group = c.GroupName()
+	}
+	return views
+}
+
+// surveyAddresses sorts replicas by the group that they name. Those that do not answer may be all there
+// is of another group, and so stand apart, unless they are just as many as the only group lacks.
+func surveyAddresses(ctx context.Context, addresses []string) (groups []groupView) {
+	var replicas []config.Replica
+	for _, address := range addresses {
+		address = strings.TrimPrefix(address, "http://")
+		replicas = append(replicas, config.Replica{Name: address, Addresses: config.Addresses{HTTP: address}})
+	}
+	views := survey(ctx, replicas)
+	var silent []view
+	for _, v := range views {
+		if v.err != nil {
+			silent = append(silent, v)
+			continue
+		}
+		title := "group " + v.Group
+		i := slices.IndexFunc(groups, func(g groupView) bool { return g.title == title })
+		if i < 0 {
+			i, groups = len(groups), append(groups, groupView{title: title})
+		}
+		groups[i].views = append(groups[i].views, v)
+	}
+	switch {
+	case len(groups) == 1 && len(groups[0].views[0].Voters) == len(views):
+		groups[0].views = views
+	case len(silent) > 0:
+		groups = append(groups, groupView{"of no known group", silent})
+	}
+	return groups
+}
