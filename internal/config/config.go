@@ -47,6 +47,8 @@ type Config struct {
 	// DefaultOldDisks say what other values gain and risk.
 	GiveUpAfter time.Duration
 	OldDisks    int
+	// ShortRevisions says that the group has never had revisions of 16 digits. "keelhaul init" sets it.
+	ShortRevisions bool
 
 	Quota, History, ConnectionMemory int64 // bytes
 

@@ -31,6 +31,7 @@ type file struct {
 	ConnectionMemory string    `toml:"connection_memory"`
 	GiveUpAfter      string    `toml:"give_up_after"`
 	OldDisks         *int      `toml:"old_disks"`
+	ShortRevisions   bool      `toml:"short_revisions"`
 	Quota            string    `toml:"quota"`
 	History          string    `toml:"history"`
 	Listen           Addresses `toml:"listen"`
@@ -62,7 +63,7 @@ func parse(content []byte, base string) (*Config, error) {
 	if f.DataDir == "" || f.Mark == "" || f.Keys == "" {
 		return nil, errors.New("data_dir, mark and keys must all be set")
 	}
-	c := &Config{Name: f.Name, Replicas: f.Replicas, InsecureClients: f.InsecureClients, SecureClients: f.SecureClients}
+	c := &Config{Name: f.Name, Replicas: f.Replicas, InsecureClients: f.InsecureClients, SecureClients: f.SecureClients, ShortRevisions: f.ShortRevisions}
 	if c.InsecureClients && c.SecureClients {
 		return nil, errors.New("insecure_clients and secure_clients cannot both be true")
 	}

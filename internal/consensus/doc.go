@@ -43,6 +43,7 @@
 //	repair.go     starting from disk, catching up, and replacing what was lost
 //	overgrown.go  trimming the log of a replica that saves more slowly than the others
 //	reset.go      opening a new epoch on all that can be saved
+//	index.go      where the index of an epoch starts
 //
 // timeouts.go lists every timeout. docs/CONVERGENCE.md has the fault model and the proof.
 package consensus

@@ -93,7 +93,7 @@ func backlogReaches(env *environment, state *applier, e *Entry, backlog uint64) 
 }
 
 // resetsAboveBase reports whether an epoch has opened between an entry's base and the entry. A salvage
-// of that base could not replay the epoch's writes. The empty state needs none, since it cannot be damaged.
+// of that base could not always replay the epoch's writes: see kv/salvage.go. The empty state needs none, since it cannot be damaged.
 func (l *chainLog) resetsAboveBase(e *Entry) bool {
 	first := l.at(e.Base.Position + 1)
 	return e.Base.Position > 0 && first != nil && (first.Resets() || first.Epoch != e.Epoch)

@@ -28,8 +28,8 @@ const (
 	moveBytes = 256 << 10
 	// restoreOverhead is what a step may add to the put that wrote its one key.
 	restoreOverhead = 124
-	// highestEpoch, in the year 2125, is a year within any clock's horizon. An epoch's first
-	// index is its number in microseconds.
+	// highestEpoch, in the year 2125, is a year within any clock's horizon. On the long line
+	// of package timeline, an epoch's first index is its number in microseconds.
 	highestEpoch = 156 * 365 * 24 * 3600
 	highestIndex = highestEpoch * 1_000_000
 )

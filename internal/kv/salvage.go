@@ -1,6 +1,11 @@
 package kv
 
-import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+import (
+	"math"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
+)
 
 // After a salvage, the old log is replayed on a state that has lost some ranges of keys. A request that
 // turns on a lost key may go the other way, which renumbers every later revision, and so changes comparisons
@@ -19,6 +24,9 @@ import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 //	the bytes of sessions      padded for the worst case     a session that may be near a limit
 //	what history has trimmed   either way                    a request that names a revision
 //	the hash of the results    wrong                         a grant that draws an id from it
+//
+// An earlier epoch's first entry is replayed too, and writes the record that it wrote before. The replay
+// stops at one that went through every key: to end a restore, or to repair the state.
 
 // largestRecord is more than a key and its record can take. recordSlack is more than two records
 // of the same value can differ by, and headBytes is more than a record has beside its value.
@@ -39,7 +47,8 @@ type replay struct {
 	largest, untraced int64
 }
 
-// These rows exist until the reset: from when the replay stops, and from when it begins.
+// These rows exist until the reset: from when the replay stops, and from when it begins. Once the replay
+// has missed a lossy epoch, the first has the index up to which that epoch vouched for its log.
 func (m *Machine) stoppedKey() []byte { return m.key(metadata, []byte("stopped")) }
 func (m *Machine) unknownKey() []byte { return m.key(metadata, []byte("unknown")) }
 
@@ -65,6 +74,39 @@ func (m *Machine) resumeReplay() bool {
 		m.traceLostKeys()
 	}
 	return true
+}
+
+// replaysReset reports whether the replay goes on through an earlier epoch's first entry.
+func (m *Machine) replaysReset(r Reset) bool {
+	if m.resumeReplay() && m.meta.restoring == 0 && uint64(m.meta.index) < r.Horizon && uint64(m.meta.epoch) < r.Epoch {
+		return true
+	}
+	vouched := m.vouchedByMissedEpochs()
+	if r.Lossy {
+		vouched = min(vouched, r.Kept)
+	}
+	m.store.Put(m.stoppedKey(), appendNumbers(nil, int64(vouched)))
+	return false
+}
+
+// vouchedByMissedEpochs bounds what the salvage may vouch for. The state where the replay has stopped may have
+// writes that were never confirmed, and only the record of the epoch that followed them would have said so.
+func (m *Machine) vouchedByMissedEpochs() uint64 {
+	if row, _ := m.store.Get(m.stoppedKey()); len(row) > 0 {
+		in := reader{rest: row}
+		return uint64(in.number())
+	}
+	return math.MaxUint64
+}
+
+// endReplay makes the store whole, and returns the ranges that it has lost, and [Machine.vouchedByMissedEpochs].
+func (m *Machine) endReplay() (lost []merkle.Range, vouched uint64) {
+	if vouched = math.MaxUint64; m.store.Incomplete() {
+		vouched = m.vouchedByMissedEpochs()
+		m.store.Delete(m.stoppedKey())
+		m.store.Delete(m.unknownKey())
+	}
+	return m.store.TakeLost(), vouched
 }
 
 // saveReplay leaves what the next entry must know.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -132,8 +133,8 @@ func mismatch(kept, truth map[string]*pb.KeyValue, e *pb.Epoch) string {
 }
 
 func TestReplayThatGoesByTracesGivesEveryRequestItsTrueOutcome(t *testing.T) {
-	passed := 0
-	for seed := range uint64(400) {
+	passed, passedEpochs := 0, 0
+	for seed := range uint64(800) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		keys := 30 << random.IntN(4)
 		name := func() string { return fmt.Sprint("key", random.IntN(keys)) }
@@ -158,8 +159,30 @@ func TestReplayThatGoesByTracesGivesEveryRequestItsTrueOutcome(t *testing.T) {
 			return hasKeys && random.IntN(keyOdds) == 0 || random.IntN(otherOdds) == 0
 		})
 		truth, events, sent := whole.keys(), []*pb.Event(nil), make([][][]byte, len(owners))
+		vouched := uint64(math.MaxUint64)
 		for range 150 {
 			var batch Batch
+			if seed >= 400 && random.IntN(6) == 0 { // an epoch opens, and its clients open new sessions
+				reset := whole.anyEpoch(random)
+				if whole.Reset(reset); r.Reset(reset).NeedsReset {
+					if r.Epoch() != reset.Epoch && reset.Lossy {
+						vouched = reset.Kept
+					}
+					break
+				}
+				if passedEpochs++; !bytes.Equal(r.epochRow(), whole.epochRow()) {
+					t.Fatalf("seed %d: the replay has rewritten the record of epoch %d", seed, reset.Epoch)
+				}
+				stopped := false
+				for i, owner := range owners {
+					sessions[i], sent[i] = whole.sessionOf(owner), nil
+					open := Batch{Data: owner.AppendRequest(nil, encoded(&pb.SessionOpenRequest{}))}
+					stopped = r.Apply([]Batch{open}, 0).NeedsReset
+				}
+				if stopped {
+					break
+				}
+			}
 			for range 1 + random.IntN(4) {
 				i := random.IntN(len(owners))
 				request, count := encoded(whole.dependent(random, name)), len(sent[i])
@@ -187,9 +210,14 @@ func TestReplayThatGoesByTracesGivesEveryRequestItsTrueOutcome(t *testing.T) {
 				t.Fatalf("seed %d: the replay has %+v, for %+v", seed, now, was)
 			}
 		}
-		r.Reset(Reset{Epoch: 5, Index: 10_000, Horizon: horizon})
+		r.Reset(Reset{Epoch: 500, Index: 100_000, Horizon: horizon})
 		r.given = new(Limits) // or the record may be too much to read
 		e := r.lastEpoch()
+		if e.PreviousIndex > vouched {
+			t.Fatalf("seed %d: %v vouches for more than the %d of an epoch that it missed", seed, e, vouched)
+		} else if e.PreviousIndex == vouched {
+			continue // the state may go further than that
+		}
 		for _, event := range events {
 			if kv := event.Kv; uint64(kv.ModRevision) > e.PreviousIndex {
 				break
@@ -203,7 +231,37 @@ func TestReplayThatGoesByTracesGivesEveryRequestItsTrueOutcome(t *testing.T) {
 			t.Fatalf("seed %d: %s, at %v", seed, wrong, e)
 		}
 	}
-	if passed < 2000 {
-		t.Errorf("only %d entries were replayed approximately", passed)
+	if passed < 4000 || passedEpochs < 400 {
+		t.Errorf("only %d entries were replayed approximately, and %d that open an epoch", passed, passedEpochs)
+	}
+}
+
+// anyEpoch returns the entry of a roll call, or of a reset that may be lossy, on a state that is whole.
+func (r rig) anyEpoch(random *rand.Rand) Reset {
+	kind := random.IntN(3)
+	return Reset{
+		Epoch: r.Epoch() + 1, Index: r.Index() + random.Uint64N(100), Horizon: horizon,
+		Lossy: kind > 0, Kept: r.Index() - random.Uint64N(3), RollCall: kind == 2, Ordinary: true,
+	}
+}
+
+func (r rig) epochRow() []byte {
+	row, _ := r.store.Get(r.key(epochs, nil, r.meta.epoch))
+	return row
+}
+
+// Only the record of the epoch that the replay missed would have said that the log's last write may never have been confirmed.
+func TestSalvageVouchesForNoMoreThanAnEpochThatItsReplayMissed(t *testing.T) {
+	whole, r := withALostKey(t, Limits{})
+	kept := whole.Index()
+	r.Apply([]Batch{batchOf(put("elsewhere", "never confirmed"))}, -1)
+	if !r.Apply([]Batch{batchOf(add("key150", 1))}, -1).NeedsReset {
+		t.Fatal("the replay went on")
+	}
+	r.Reset(Reset{Epoch: 3, Index: 500, Horizon: horizon, Lossy: true, Kept: kept, RollCall: true, Ordinary: true})
+	r.Apply([]Batch{batchOf(put("elsewhere", "confirmed"))}, -1)
+	r.Reset(Reset{Epoch: 5, Index: 1000, Horizon: horizon, Lossy: true, Kept: 501})
+	if e := r.lastEpoch(); e.PreviousEpoch != 1 || e.PreviousIndex != kept {
+		t.Errorf("%v should vouch for index %d", e, kept)
 	}
 }

@@ -86,8 +86,8 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 		r.Ballot = chain[len(chain)-1].Certificate.Ballot
 	}
 	for _, record := range chain {
-		if salvaged && record.Resets() {
-			break // a reset would hide the lost parts of the state, as if they had been empty
+		if salvaged && record.Reset.Salvaged {
+			break // it would hide the lost parts of the state, as if they had been empty
 		}
 		before := m.State.Index
 		m.apply(&protocol.Apply{Record: record, Outdated: true}, new(checkpointer))

@@ -58,6 +58,16 @@ func (a *alone) directories() map[string]disk.Dir {
 	return map[string]disk.Dir{"log": a.config.Log, "checkpoints": a.config.Checkpoints, "marks": a.config.Marks}
 }
 
+// calledTheRoll returns the index at which the state was whole when a roll call opened its only epoch, or zero.
+func (a *alone) calledTheRoll() uint64 {
+	request := pb.WrapRequest(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{}}})
+	response := must(pb.UnwrapResponse(a.stateMachine.kv.ReadBatch(kv.AppendRequest(nil, request))[0], request))
+	if epochs := response.GetEpochs().GetEpochs(); len(epochs) == 1 && epochs[0].RollCall {
+		return epochs[0].LastIndex
+	}
+	return 0
+}
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
@@ -127,7 +137,7 @@ func TestGoldenDisk(t *testing.T) {
 		t.Fatalf("The mark cannot be read, or leaves nothing to replay: %+v%s", mark, golden.Advice)
 	}
 	a.run(200)
-	if view := a.View(); !slices.Contains(a.stamps, mark.Seal.AppliedState) || view.State != consensus.StateServing || view.Applied.Epoch != 1 {
+	if view := a.View(); !slices.Contains(a.stamps, mark.Seal.AppliedState) || view.State != consensus.StateServing || a.calledTheRoll() < mark.Seal.Index {
 		t.Fatalf("It is %s in epoch %d, and has not passed through %v.%s", view.State, view.Applied.Epoch, mark.Seal.AppliedState, golden.Advice)
 	}
 }

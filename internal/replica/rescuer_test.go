@@ -104,7 +104,7 @@ func TestFilesThatCannotBeReadForAWhileAreWaitedFor(t *testing.T) {
 				a.run(40 * second)
 				fault.names = nil
 				a.run(5 * second)
-				if view := a.View(); view.State != consensus.StateServing || view.Applied.Epoch != 1 || view.Applied.Index != index {
+				if view := a.View(); view.State != consensus.StateServing || a.calledTheRoll() != index {
 					t.Fatalf("it is %s at index %d of epoch %d, and had index %d", view.State, view.Applied.Index, view.Applied.Epoch, index)
 				}
 			})
@@ -252,7 +252,7 @@ func TestAnImmutableDirectoryGetsAStandInAndCostsNothing(t *testing.T) {
 			}
 			a.run(20 * second)
 			_, failing := a.watchDisk()
-			if view := a.View(); failing || view.State != consensus.StateServing || view.Applied.Epoch != 1 || view.Applied.Index < index {
+			if view := a.View(); failing || view.State != consensus.StateServing || a.calledTheRoll() != index {
 				t.Fatalf("it is %s at index %d of epoch %d, and had index %d; failing: %v", view.State, view.Applied.Index, view.Applied.Epoch, index, failing)
 			}
 		})

@@ -155,7 +155,7 @@ func TestFourMachinesBootOnOldDisksWhileTheRestServe(t *testing.T) {
 	})
 }
 
-func TestBlackoutAfterWhichAllReturnKeepsTheEpoch(t *testing.T) {
+func TestBlackoutAfterWhichAllReturnLosesNothing(t *testing.T) {
 	type scenario struct {
 		old, wiped int
 		late       time.Duration
@@ -181,7 +181,7 @@ func TestBlackoutAfterWhichAllReturnKeepsTheEpoch(t *testing.T) {
 		g.Start(cast[0])
 		g.ConvergesWithin(3 * time.Second)
 		g.Reads(put)
-		g.KeptItsEpoch()
+		g.CalledTheRoll(1)
 	})
 }
 
@@ -197,7 +197,7 @@ func TestBlackoutWithOneOldDiskAndSlowBoots(t *testing.T) {
 		g.Start(cast[:4]...)
 		g.ConvergesWithin(3 * time.Second)
 		g.Reads(put)
-		g.KeptItsEpoch()
+		g.CalledTheRoll(1)
 	})
 }
 
@@ -230,7 +230,7 @@ func TestBlackoutThatLeavesThreeOrFourDeadWaits(t *testing.T) {
 		g.Start(cast...)
 		g.ConvergesWithin(3 * time.Second)
 		g.Reads(put)
-		g.KeptItsEpoch()
+		g.CalledTheRoll(1)
 	})
 }
 
@@ -244,11 +244,11 @@ func TestByDefaultABlackoutWaitsForEveryMachine(t *testing.T) {
 		g.Start(cast[0])
 		g.ConvergesWithin(3 * time.Second)
 		g.Reads(put)
-		g.KeptItsEpoch()
+		g.CalledTheRoll(1)
 	})
 }
 
-// The holders of a write are absent or have old disks. Empty machines in place of the absent would pass a roll call.
+// The holders of a write are absent or have old disks. Empty machines in place of the absent pass a roll call.
 func TestWaitThatEndsByReplacementEndsInANewEpoch(t *testing.T) {
 	type scenario struct {
 		absent   int
@@ -256,12 +256,13 @@ func TestWaitThatEndsByReplacementEndsInANewEpoch(t *testing.T) {
 		blackout bool
 	}
 	variants(t, nine, map[string]scenario{
+		"four, at once":                {4, 0, false},
 		"four, after 4s":               {4, 4 * time.Second, false},
 		"four, after 5s":               {4, 5 * time.Second, false},
 		"one, after 17s":               {1, 17 * time.Second, false},
 		"four, while the power is off": {4, 17 * time.Second, true},
 	}, func(g *stage, p scenario) {
-		g.AllowResets()
+		g.AllowUntracedLoss()
 		cast := g.Cast()
 		put, before := g.WriteOnlyOnFive(cast)
 		absent := cast[:p.absent]
@@ -277,35 +278,14 @@ func TestWaitThatEndsByReplacementEndsInANewEpoch(t *testing.T) {
 		g.Wipe(absent...)
 		g.Start(cast...)
 		g.ConvergesWithin(5 * time.Second)
-		g.Lost(g.ResetOnce(), put)
-	})
-}
-
-// Only the present wait excuses such an epoch: not an absence that held nobody up, and not a wait that is over.
-func TestCheckerCountsOnlyThePresentWait(t *testing.T) {
-	tell(t, nine, func(g *stage) {
-		cast := g.Cast()
-		absent := cast[8]
-		missed := func() time.Duration { return g.checker.waits[cast[0].seat].missed[absent.seat] }
-		g.CutOff(absent)
-		g.Run(17 * time.Second)
-		g.Demand(missed() == 0, "%v are counted while the group serves", missed())
-		g.Blackout(absent)
-		g.Start(cast...)
-		g.Run(17 * time.Second)
-		g.Demand(missed() > precautionWait, "only %v of the wait are counted", missed())
-		g.Heal()
-		g.Start(absent)
-		g.ConvergesWithin(3 * time.Second)
-		g.Run(time.Second)
-		g.Demand(missed() == 0, "%v are counted after the wait", missed())
+		g.Lost(g.CalledTheRoll(1), put)
 	})
 }
 
 // The absent come back with their marks, which name the write, but without their data.
 func TestWaitThatEndsByReplacingDataDisksEndsInANewEpoch(t *testing.T) {
 	tell(t, nine, func(g *stage) {
-		g.AllowResets()
+		g.AllowUntracedLoss()
 		cast := g.Cast()
 		before := cast[4].clone()
 		g.CutOff(cast[5:]...)
@@ -320,11 +300,11 @@ func TestWaitThatEndsByReplacingDataDisksEndsInANewEpoch(t *testing.T) {
 			g.ForgeMark(n, func(m *protocol.Mark) { m.Seal = protocol.Seal{} }) // the power failed before it got there
 		}
 		g.ConvergesWithin(bound)
-		g.Lost(g.ResetOnce(), put)
+		g.Lost(g.CalledTheRoll(1), put)
 	})
 }
 
-func TestEmptyDiskThatBootsALittleLateKeepsTheEpoch(t *testing.T) {
+func TestEmptyDiskThatBootsALittleLateNeedsNoReset(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		put, cast := g.Put("feeder/7"), g.Cast()
 		g.Blackout()
@@ -333,7 +313,7 @@ func TestEmptyDiskThatBootsALittleLateKeepsTheEpoch(t *testing.T) {
 		g.Wipe(cast[0])
 		g.ConvergesWithin(3 * time.Second)
 		g.Reads(put)
-		g.KeptItsEpoch()
+		g.CalledTheRoll(1)
 	})
 }
 
@@ -392,8 +372,11 @@ func TestBlackoutWithOneFullDisk(t *testing.T) {
 			g.Heal()
 		}
 		g.ConvergesWithin(bound)
-		g.Reads(put)
-		g.ResetOnce()
+		if g.Reads(put); precautions {
+			g.ResetOnce()
+		} else {
+			g.CalledTheRoll(1)
+		}
 		full.log.SetCapacity(0)
 	})
 }
@@ -676,7 +659,7 @@ func TestRollCallDoesNotWaitForARefillThatCannotReachItsHead(t *testing.T) {
 		g.checker.away, g.checker.hurt = seatsOf(leader), seatsOf(leader)
 		g.ConvergesWithin(5 * time.Second)
 		g.Reads(puts...)
-		g.KeptItsEpoch()
+		g.CalledTheRoll(1)
 		leader.checkpoints.SetCapacity(0)
 		g.Heal()
 		g.ConvergesWithin(bound)
@@ -685,7 +668,7 @@ func TestRollCallDoesNotWaitForARefillThatCannotReachItsHead(t *testing.T) {
 
 // Four replicas are behind and fetch slowly, and one of the five holders comes back empty.
 // The empty one soon has nothing left to fetch, but does not count in a roll call.
-func TestBlackoutWithAnEmptyDiskAndSlowFetchesKeepsTheEpoch(t *testing.T) {
+func TestBlackoutWithAnEmptyDiskAndSlowFetchesNeedsNoReset(t *testing.T) {
 	variants(t, nine, map[string]int{"none is wiped": 0, "one is wiped": 1, "four are wiped": 4}, func(g *stage, wiped int) {
 		cast := g.Cast()
 		g.CutOff(cast[5:]...)
@@ -707,7 +690,7 @@ func TestBlackoutWithAnEmptyDiskAndSlowFetchesKeepsTheEpoch(t *testing.T) {
 		g.Heal()
 		g.ConvergesWithin(bound)
 		g.Reads(puts...)
-		g.KeptItsEpoch()
+		g.CalledTheRoll(1)
 	})
 }
 

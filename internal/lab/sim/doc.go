@@ -14,6 +14,7 @@
 //	clients.go, history.go      requests, and the check that their answers are linearizable
 //	checker.go, invariants.go   what is checked at every step
 //	losses.go                   the check that a reset loses no write needlessly
+//	rollcalls.go                the check that a roll call's epoch excuses no loss
 //	storm.go, faults.go         random faults
 //	conspire.go, scenarios.go   scripted sequences of faults on a minority
 //	majority_scenarios.go       scripted sequences that corrupt a majority

@@ -64,7 +64,7 @@ func TestOneFlipInABareMajorityCostsOnlyTime(t *testing.T) {
 				if !c.mayReset || g.checker.notices[protocol.NoticeAnchorDamaged]+g.checker.notices[protocol.NoticeRecordLost] == 0 {
 					g.KeptItsEpoch()
 				}
-				records := g.Epochs()
+				records := g.Resets()
 				for _, put := range puts {
 					announced := slices.ContainsFunc(records, func(record *pb.Epoch) bool { return ownsUpTo(record, put) })
 					g.Demand(announced || g.Has(put), "%v is gone, and %v say nothing of it", put, records)

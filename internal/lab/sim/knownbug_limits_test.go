@@ -9,7 +9,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -27,32 +26,6 @@ func TestKnownBugAMajorityThatStartsBeforeItsVolumesAreMountedOpensAnEpoch(t *te
 		}
 		g.ConvergesWithin(bound)
 		g.Should(g.resets() == 0, "an epoch has opened, though nothing was corrupted")
-	})
-}
-
-// Limit 6: the epoch goes on from one replica's memory.
-func TestKnownBugMemoryThatIsWrongAfterEachReplayOnAMajorityCostsAWrite(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
-		puts := g.Fill()
-		g.AllowResets()
-		sealed := g.leader().view().Applied.Position
-		g.onMail = func(n *node, mail any) {
-			if apply, ok := mail.(protocol.Apply); ok && apply.Epoch == 1 && apply.Position > sealed && g.resets() == 0 {
-				// As in TestSplitBeyondTheLastSealEndsInAResetFromMemory.
-				n.run(replica.StateMachine)
-				n.mailboxes[replica.Consensus] = slices.DeleteFunc(n.mailboxes[replica.Consensus], func(mail any) bool {
-					_, is := mail.(protocol.Progress)
-					return is
-				})
-				n.forgeState(func(s *merkle.Store) { s.Delete([]byte("k" + puts[n.seat].key)) })
-			}
-		}
-		g.put(g.leader(), "breaker/7")
-		g.Run(time.Second)
-		g.ConvergesWithin(bound)
-		g.ResetOnce()
-		lost := slices.ContainsFunc(puts[:3], func(put *operation) bool { return !g.Has(put) })
-		g.Should(!lost, "a write is lost, though no disk was damaged")
 	})
 }
 

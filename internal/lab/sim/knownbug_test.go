@@ -8,7 +8,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -25,10 +24,10 @@ func (g *stage) Should(so bool, format string, args ...any) {
 	knownbug.Shows(g.t, wrong)
 }
 
-// ShouldKeepOrAnnounce demands a put, or else a new epoch.
+// ShouldKeepOrAnnounce demands a put, or else a reset.
 func (g *stage) ShouldKeepOrAnnounce(put *operation) {
 	g.t.Helper()
-	g.Should(g.Has(put) || len(g.Epochs()) > 0, "lost in silence: %v", put)
+	g.Should(g.Has(put) || len(g.Resets()) > 0, "lost in silence: %v", put)
 	g.clients = clients{} // their history shows the loss too
 }
 
@@ -54,7 +53,7 @@ func TestKnownBugARollCallWaitsForAPossibleHolderWhoseDataNeverArrives(t *testin
 		g.Heal()
 		g.ConvergesWithin(bound)
 		g.Reads(put)
-		g.KeptItsEpoch()
+		g.CalledTheRoll(1)
 	})
 }
 
@@ -76,51 +75,6 @@ func TestKnownBugProgramsThatReplayDifferentlyWaitUntilOneHasAMajority(t *testin
 		g.ConvergesWithin(bound)
 		g.Reads(puts...)
 		g.KeptItsEpoch()
-	})
-}
-
-// The nine hold the same bytes as if the write had never been made, and a minority had been wiped.
-func TestKnownBugWriteIsLostInSilenceIfAllItsHoldersGoBackOrAreWiped(t *testing.T) {
-	variants(t, nine, map[string]int{"five are old": 5, "one is old, and four are wiped": 1}, func(g *stage, old int) {
-		g.AllowResets()
-		cast := g.Cast()
-		put, before := g.WriteOnlyOnFive(cast)
-		g.Blackout()
-		for i, n := range cast[:5] {
-			if n.restore(before[i]); i >= old {
-				n.restore(emptyDisks())
-			}
-		}
-		g.Start(cast...)
-		g.ConvergesWithin(bound)
-		g.ShouldKeepOrAnnounce(put)
-	})
-}
-
-func TestKnownBugAWaitDoesNotCountWhileEveryLogIsBeingRead(t *testing.T) {
-	tell(t, nine, func(g *stage) {
-		g.AllowResets()
-		cast := g.Cast()
-		put, before := g.WriteOnlyOnFive(cast)
-		g.Blackout(cast[:4]...)
-		cast[4].restore(before[4])
-		for _, n := range cast[4:] {
-			n.diskDelay = 1000 * time.Hour
-		}
-		g.Start(cast...)
-		g.Run(5 * time.Second)
-		for _, n := range cast[4:] {
-			n.diskDelay = time.Millisecond
-			for _, actor := range []replica.Address{replica.LogWriter, replica.Checkpointer} {
-				n.scheduled[actor] = false
-				n.wake(actor)
-			}
-		}
-		g.Heal()
-		g.Wipe(cast[:4]...)
-		g.Start(cast...)
-		g.ConvergesWithin(bound)
-		g.ShouldKeepOrAnnounce(put)
 	})
 }
 
@@ -220,60 +174,6 @@ func TestKnownBugResetWaitsTooLongOrNotLongEnoughForADiskThatIsBeingRead(t *test
 		g.Heal()
 		g.ConvergesWithin(bound)
 		g.Should(g.Has(puts[0]), "the only copy was on a replica that was present, and is only set aside")
-	})
-}
-
-// A roll call needs a promise that the full disk cannot store. So the two others can serve or keep the epoch, but not both.
-func TestKnownBugABootBesideAFullDiskCostsAnEpoch(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
-		g.AllowResets()
-		put, cast := g.Put("feeder/7"), g.Cast()
-		full := cast[2]
-		full.toil.stalled, g.checker.away = never, seatsOf(full)
-		g.Put("other")
-		reboot(cast[1])
-		g.ConvergesWithin(bound)
-		g.Reads(put)
-		g.Should(g.resets() == 0, "an epoch has opened, though nothing was corrupted")
-		full.toil.stalled = 0
-		g.Heal()
-		g.ConvergesWithin(bound)
-	})
-}
-
-// The disk completes every write, but too late for the ballot that asked for it.
-func TestKnownBugABootBesideAVerySlowDiskCostsAnEpoch(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
-		g.AllowResets()
-		put, cast := g.Put("feeder/7"), g.Cast()
-		slow := cast[2]
-		const write = 8 * time.Second // each takes 4 to 8 s
-		slow.toil.write, g.checker.away = write, seatsOf(slow)
-		g.Put("other")
-		reboot(cast[1])
-		g.Run(bound)
-		slow.toil.write = 0
-		g.Run(write)
-		g.Heal()
-		g.ConvergesWithin(bound)
-		g.Reads(put)
-		g.Should(g.resets() == 0, "an epoch has opened, though a disk was only slow")
-	})
-}
-
-// The group waited because the absent replica might hold a write that the booted one's disk hides. An empty disk settles nothing.
-func TestKnownBugABootAndAWipedMinorityThatReturnsLateCostAnEpoch(t *testing.T) {
-	tell(t, Options{Replicas: 5}, func(g *stage) {
-		g.AllowResets()
-		put, cast := g.Put("feeder/7"), g.Cast()
-		g.Wipe(cast[3:]...)
-		cast[4].kill()
-		reboot(cast[2])
-		g.Run(20 * time.Second)
-		cast[4].start()
-		g.ConvergesWithin(bound)
-		g.Reads(put)
-		g.Should(g.resets() == 0, "an epoch has opened, though only a minority was wiped")
 	})
 }
 

@@ -348,9 +348,21 @@ func TestSplitThatNoReplayCuresEndsInOneReset(t *testing.T) {
 	})
 }
 
-// Replays give every sealed state, and differ only beyond the last. So the epoch must go on from one replica's memory.
-func TestSplitBeyondTheLastSealEndsInAResetFromMemory(t *testing.T) {
-	tell(t, nine, func(g *stage) {
+// Replays give every sealed state, and differ only beyond the last. No replica's memory is known to be right, and the log is.
+func TestSplitBeyondTheLastSealEndsInAResetFromTheLog(t *testing.T) {
+	t.Parallel()
+	t.Run("three lack a key each", func(t *testing.T) {
+		splitBeyondTheLastSeal(t, Options{Replicas: 3}, func(s *merkle.Store, put *operation, _ protocol.Seat) { s.Delete([]byte("k" + put.key)) })
+	})
+	t.Run("nine differ in three ways", func(t *testing.T) {
+		splitBeyondTheLastSeal(t, nine, func(s *merkle.Store, _ *operation, seat protocol.Seat) {
+			s.Put([]byte("forged"), []byte{byte(seat % 3)})
+		})
+	})
+}
+
+func splitBeyondTheLastSeal(t *testing.T, o Options, forge func(*merkle.Store, *operation, protocol.Seat)) {
+	tell(t, o, func(g *stage) {
 		puts := g.Fill()
 		g.AllowResets()
 		sealed := g.leader().view().Applied.Position
@@ -362,15 +374,15 @@ func TestSplitBeyondTheLastSealEndsInAResetFromMemory(t *testing.T) {
 					_, is := mail.(protocol.Progress)
 					return is
 				})
-				n.forgeState(func(s *merkle.Store) { s.Put([]byte("forged"), []byte{byte(n.seat % 3)}) })
+				n.forgeState(func(s *merkle.Store) { forge(s, puts[n.seat], n.seat) })
 			}
 		}
 		g.put(g.leader(), "breaker/7")
 		g.Run(time.Second)
 		g.ConvergesWithin(bound)
 		record := g.ResetOnce()
-		g.Demand(g.checker.notices[protocol.NoticeSalvagedState] > 0, "the epoch does not go on from memory")
-		g.Demand(ownsUpTo(record, puts[0]), "%v vouches for a state that nobody sealed", record)
+		g.Demand(g.checker.notices[protocol.NoticeSalvagedState] == 0, "the epoch goes on from memory")
+		g.Demand(!ownsUpTo(record, puts[len(puts)-1]), "%v does not vouch for the log", record)
 		g.Reads(puts...)
 	})
 }
@@ -692,7 +704,7 @@ func flipStored(t *testing.T, writeAgain bool) {
 		n.start()
 		g.ConvergesWithin(bound)
 		g.Reads(judgeable(puts, 0)...)
-		g.KeptItsEpoch()
+		g.CalledTheRoll(1)
 	})
 }
 

@@ -206,6 +206,10 @@ func TestRefillLearnsHowLongALargeReplyTakes(t *testing.T) {
 // queues that cut the replica off, each peer whose queue had shrunk once filled it again with those votes, for good.
 func TestReplicaOnALinkThatHeartbeatsNearlyFillRecoversFromABurst(t *testing.T) {
 	variants(t, nine, map[string]bool{"as it is": false, "after a blackout": true}, func(g *stage, blackout bool) {
+		if blackout { // the link is cut to the size of the heartbeats, and their numbers are longer after the first epoch
+			g.PowerCycle(g.nodes...)
+			g.ConvergesWithin(3 * time.Second)
+		}
 		thin := g.Cast()[1]
 		// Each peer's connection has a queue, and an even share of the link.
 		var perByte time.Duration

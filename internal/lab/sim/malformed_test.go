@@ -92,7 +92,7 @@ func TestCheckpointThatNobodyCanLoadCountsAsLost(t *testing.T) {
 				for _, put := range puts {
 					if !g.Has(put) {
 						lost++
-						g.Demand(slices.ContainsFunc(g.Epochs(), func(e *pb.Epoch) bool { return ownsUpTo(e, put) }), "lost in silence: %v", put)
+						g.Demand(slices.ContainsFunc(g.Resets(), func(e *pb.Epoch) bool { return ownsUpTo(e, put) }), "lost in silence: %v", put)
 					}
 				}
 				g.Demand(lost < len(puts)/2 && g.resets() == 1, "%d of %d keys are lost, in %d resets", lost, len(puts), g.resets())

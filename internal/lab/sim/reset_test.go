@@ -59,14 +59,17 @@ func TestNineWhoSeeOneInconsistencyMakeOneQuickReset(t *testing.T) {
 }
 
 // RollBack takes every disk back to before something was done.
+// RollBack takes every machine back in time with its memory, so that there is no roll call.
 func (g *stage) RollBack(undone func()) {
 	var backups []disks
+	var runDirs []*disk.Memory
 	for _, n := range g.nodes {
-		backups = append(backups, n.clone())
+		backups, runDirs = append(backups, n.clone()), append(runDirs, n.runDir.Clone())
 	}
 	undone()
 	for i, n := range g.nodes {
-		g.Swap(n, backups[i])
+		g.oldRunDir = runDirs[i]
+		g.restoreWithMemory(n, backups[i])
 	}
 }
 

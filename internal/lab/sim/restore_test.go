@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,23 +56,40 @@ func (g *stage) BackUp() (whole *pb.Page) {
 	return whole
 }
 
+// The roll call's epoch gives the restore up.
+func TestRestoreMustBeRunAgainAfterAPowerCut(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		puts := g.Fill()
+		saved := g.BackUp()
+		later := []*operation{g.Put("feeder/00"), g.Put("later")}
+		_, err := g.Restore(saved, func(keysLeft int) error {
+			if keysLeft == 20 {
+				g.PowerCycle(g.nodes...)
+			}
+			return nil
+		})
+		g.Demand(err != nil, "the restore reports success")
+		g.ConvergesWithin(10 * time.Second)
+		g.Reads(slices.Concat(puts[1:], later)...)
+		record, err := g.Restore(saved, func(int) error { return nil })
+		g.Demand(err == nil, "%v", err)
+		g.ConvergesWithin(10 * time.Second)
+		g.Reads(puts...)
+		g.Lost(record, later...)
+	})
+}
+
 func TestRestoreOutlivesFaults(t *testing.T) {
-	powerCut := func(g *stage) {
-		for _, n := range g.nodes {
-			n.cutPower()
-			n.start()
-		}
-	}
 	type fault struct {
 		keysLeft int
 		strike   func(*stage)
 	}
 	variants(t, nine, map[string]fault{
-		"none":               {0, func(*stage) {}},
-		"four wiped midway":  {20, func(g *stage) { g.Wipe(g.Cast()[:4]...) }},
-		"a power cut midway": {20, powerCut},
+		"none":                  {0, func(*stage) {}},
+		"four wiped midway":     {20, func(g *stage) { g.Wipe(g.Cast()[:4]...) }},
+		"all are killed midway": {20, func(g *stage) { g.reconfigure(func(*node) {}) }},
 		"a power cut as it ends": {0, func(g *stage) {
-			g.after(g.between(0, 300*time.Millisecond), func() { powerCut(g) })
+			g.after(g.between(0, 300*time.Millisecond), func() { g.PowerCycle(g.nodes...) })
 		}},
 		"four away throughout": {30, func(g *stage) { g.CutOff(g.Cast()[:4]...) }},
 	}, func(g *stage, f fault) {
@@ -88,7 +106,7 @@ func TestRestoreOutlivesFaults(t *testing.T) {
 		g.Heal()
 		g.Run(time.Second)
 		g.ConvergesWithin(10 * time.Second)
-		g.Demand(len(g.Epochs()) == 1 && record.Epoch > 1 && record.Index > later[1].stamp.index, "the epochs are %v", g.Epochs())
+		g.Demand(len(g.Resets()) == 1 && record.Epoch > 1 && record.Index > later[1].stamp.index, "the epochs are %v", g.Epochs())
 		g.Reads(puts...)
 		g.Lost(record, later...)
 	})

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
@@ -189,9 +191,12 @@ func TestACheckpointFollowsAResetBesideAFullDisk(t *testing.T) {
 	})
 }
 
-// A reset orders a checkpoint at once, but until that is the base, a lost chunk of the old base stops replay at the reset.
-func TestKnownBugALostChunkJustAfterAnEpochCostsTheWritesOfThatEpoch(t *testing.T) {
-	tell(t, nine, func(g *stage) {
+// A reset orders a checkpoint at once, but until that is the base, a salvage of the old base must replay the epoch's first entry.
+func TestALostChunkJustAfterAnEpochCostsNoWriteOfThatEpoch(t *testing.T) {
+	variants(t, nine, map[string]func(*stage){
+		"a reset's":     func(g *stage) { g.Wipe(g.Cast()[:5]...) },
+		"a roll call's": func(g *stage) { reboot(g.nodes...) },
+	}, func(g *stage, open func(*stage)) {
 		saved := g.Fill()
 		g.AllowResets()
 		g.onMail = func(n *node, mail any) {
@@ -199,9 +204,9 @@ func TestKnownBugALostChunkJustAfterAnEpochCostsTheWritesOfThatEpoch(t *testing.
 				n.checkpoints.SetCapacity(1)
 			}
 		}
-		g.Wipe(g.Cast()[:5]...)
+		open(g)
 		g.ConvergesWithin(bound)
-		later := g.Put("elsewhere")
+		later, before := g.Put("elsewhere"), g.Epochs()
 		g.onMail = nil
 		for _, n := range g.nodes {
 			n.kill()
@@ -209,7 +214,10 @@ func TestKnownBugALostChunkJustAfterAnEpochCostsTheWritesOfThatEpoch(t *testing.
 			g.CorruptPuts(n, saved[18])
 		}
 		g.ConvergesWithin(bound)
-		g.Should(g.Has(later), "a put that is whole in the log went with a chunk that it never touched")
+		g.Reads(later)
+		after := g.Epochs()
+		g.Demand(len(before) == 1 && len(after) == 2 && proto.Equal(before[0], after[0]), "the records went from %v to %v", before, after)
+		g.Lost(after[1], saved[18])
 	})
 }
 

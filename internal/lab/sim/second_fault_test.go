@@ -13,9 +13,9 @@ import (
 // A roll call needs a promise from every disk, also from one that is slower than an election lasts.
 func TestBlackoutWithOneSlowDisk(t *testing.T) {
 	type scenario struct {
-		write      time.Duration
-		seat       int
-		keepsEpoch bool
+		write   time.Duration
+		seat    int
+		noReset bool
 	}
 	variants(t, nine, map[string]scenario{
 		"a write takes up to 1.9s":        {1900 * time.Millisecond, 4, true},
@@ -33,8 +33,8 @@ func TestBlackoutWithOneSlowDisk(t *testing.T) {
 		g.Start(g.nodes...)
 		g.checker.away = seatsOf(slow)
 		g.ConvergesWithin(bound)
-		if g.Reads(put); p.keepsEpoch {
-			g.KeptItsEpoch()
+		if g.Reads(put); p.noReset {
+			g.CalledTheRoll(1)
 		}
 		slow.toil.write, g.checker.away = 0, 0
 		g.ConvergesWithin(bound)
@@ -60,13 +60,13 @@ func TestBlackoutWithOneReplicaThatNeverFinishesStarting(t *testing.T) {
 		stuck.toil.stalled, g.checker.away = 0, 0
 		g.ConvergesWithin(bound)
 		if g.Reads(put); !precautions {
-			g.KeptItsEpoch()
+			g.CalledTheRoll(1)
 		}
 	})
 }
 
 // Power comes back to five machines, and a minute later to the other four, which boot a second apart.
-func TestMachinesThatEndALongWaitOneByOneKeepTheEpoch(t *testing.T) {
+func TestMachinesThatEndALongWaitOneByOneNeedNoReset(t *testing.T) {
 	tell(t, withPrecautions, func(g *stage) {
 		put, cast := g.Put("feeder/7"), g.Cast()
 		g.AllowResets()
@@ -80,7 +80,7 @@ func TestMachinesThatEndALongWaitOneByOneKeepTheEpoch(t *testing.T) {
 		}
 		g.ConvergesWithin(3 * time.Second)
 		g.Reads(put)
-		g.KeptItsEpoch()
+		g.CalledTheRoll(1)
 	})
 }
 

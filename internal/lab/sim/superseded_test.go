@@ -214,7 +214,7 @@ func TestUnmountedVolumesLoseNothingThatCannotBeExported(t *testing.T) {
 		puts := append(g.Fill(), g.Put("only in the log"))
 		g.ConvergesWithin(time.Second)
 		g.Run(100 * time.Millisecond)
-		g.AllowResets()
+		g.AllowUntracedLoss()
 		mount := func(n *node, volume disks) {
 			n.cutPower()
 			if p.marksApart {
@@ -238,7 +238,7 @@ func TestUnmountedVolumesLoseNothingThatCannotBeExported(t *testing.T) {
 		}
 		g.ConvergesWithin(bound)
 		for _, n := range g.nodes {
-			g.present(n, g.clients.seal) // nine old disks take the epoch back, which only a client's seal shows
+			g.present(n, g.clients.seal) // of the empty epoch, which nine old disks know nothing of
 		}
 		g.Run(3 * time.Second)
 		g.ConvergesWithin(bound)

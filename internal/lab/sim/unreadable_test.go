@@ -126,7 +126,7 @@ func TestAnUnreadableLogDoesNotHoldTheGroupInDoubt(t *testing.T) {
 		g.Run(time.Second)
 		g.ConvergesWithin(bound)
 		g.Reads(puts...)
-		g.KeptItsEpoch()
+		g.CalledTheRoll(1)
 	})
 }
 

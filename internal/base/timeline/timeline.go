@@ -1,0 +1,40 @@
+// Package timeline turns an epoch, which is a time in seconds, into the index at which it opens.
+//
+// A line rises faster than a group writes. So an epoch that opens on it lies above every earlier
+// write, even if all record of that write is lost. Lines are the same for all groups, so the same holds
+// for a group that takes another's place by a restore. See journal/protocol/revisions-keep-to-14-digits.md.
+package timeline
+
+// Short is the bound of the numbers that have 14 digits. Lua, and other programs that print a
+// float with "%.14g", round any others.
+const Short = 100_000_000_000_000
+
+// Line is an index that rises at a fixed rate from a fixed time.
+type Line struct{ origin, perSecond uint64 }
+
+var (
+	// short begins in December 2025, and stays below Short until 2057.
+	short = Line{origin: 56 * 365 * 24 * 3600, perSecond: 100_000}
+	// long is the time in microseconds, on which epochs opened in formats 1 and 2.
+	long = Line{perSecond: 1_000_000}
+)
+
+// Of returns the line of a group that has used an index.
+func Of(index uint64) Line {
+	if index >= Short {
+		return long
+	}
+	return short
+}
+
+// At returns the line's index at an epoch.
+func (l Line) At(epoch uint64) uint64 { return (max(epoch, l.origin) - l.origin) * l.perSecond }
+
+// Lift returns the index at which an epoch opens if it must open at a given index or above.
+// It leaves a short index as it is, and takes any other to the long line.
+func Lift(index, epoch uint64) uint64 {
+	if index < Short {
+		return index
+	}
+	return max(index, long.At(epoch))
+}

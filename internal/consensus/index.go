@@ -1,0 +1,49 @@
+package consensus
+
+import (
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
+	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// An epoch's index must lie above that of every earlier write, even one of which nothing is left.
+// So it is read from the era, which is a majority's reading of the clock: see package timeline.
+// Seals matter only where the index has got ahead of that.
+
+// blindSlack is two days of writes at 50,000 a second.
+const blindSlack = 10_000_000_000
+
+// placeIndex sets the index and the horizon in an epoch's first entry.
+func placeIndex(env *environment, e *Entry, seals []*Seal) {
+	reset := &e.Reset
+	reset.Horizon = uint64(env.clock.horizon())
+	highest := new(Seal)
+	for _, seal := range seals {
+		if seal.Index >= highest.Index && seal.Index < reset.Horizon && env.validSeal(seal) {
+			highest = seal
+		}
+	}
+	used := highest.Index
+	if highest.Position == 0 && env.LongIndexes {
+		used = timeline.Short
+	}
+	reset.Index = timeline.Lift(max(timeline.Of(used).At(e.Epoch), highest.Index+1), e.Epoch)
+	if reset.Lossy {
+		reset.Index += indexSlack(env, e, highest.Epoch)
+	}
+}
+
+// indexSlack returns how many indexes a lossy epoch skips for the writes that may have followed the
+// last seal. It needs none unless the index is ahead of the clock, as after a restore or a long burst.
+// It skips no more than the timeline has risen since that seal's epoch, so that epochs in quick succession
+// add up to no more than one. If eras are ahead of the clock too, they do not show how long that has been.
+func indexSlack(env *environment, e *Entry, sealedEpoch uint64) uint64 {
+	const usualLead = 10 // seconds
+	reset, line, now := &e.Reset, timeline.Of(e.Reset.Index), env.clock.now().Seconds()+usualLead
+	ahead := reset.Index - min(reset.Index, line.At(now))
+	written := uint64(blindSlack)
+	if e.Epoch <= now {
+		written = line.At(e.Epoch) - line.At(min(sealedEpoch, e.Epoch))
+	}
+	room := reset.Horizon - min(reset.Horizon, reset.Index)
+	return min(ahead, written, room/2)
+}

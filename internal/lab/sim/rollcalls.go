@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// rollCallCheck keeps a roll call's epoch from excusing anything. The clients' history is judged as if
+// the epoch before had gone on, unless a majority has gone back in time.
+type rollCallCheck struct {
+	// majorityWentBack is set once the holders of a write may all have lost it without a trace.
+	majorityWentBack bool
+	// epochOf has each entry's epoch, and continues the epoch that a roll call's is judged as.
+	epochOf   map[checksum.Hash]uint64
+	continues map[uint64]uint64
+	// opens has the same for each entry that opens an epoch, as it was when the entry was made.
+	opens map[checksum.Hash]uint64
+}
+
+func newRollCallCheck() rollCallCheck {
+	return rollCallCheck{epochOf: map[checksum.Hash]uint64{}, continues: map[uint64]uint64{}, opens: map[checksum.Hash]uint64{}}
+}
+
+// judged returns the epoch that an epoch is judged as.
+func (c *rollCallCheck) judged(epoch uint64) uint64 {
+	if earlier, ok := c.continues[epoch]; ok {
+		return earlier
+	}
+	return epoch
+}
+
+func (r *checker) watchRollCalls(n *node, mail any) {
+	if apply, ok := mail.(protocol.Apply); ok && apply.Intact() {
+		r.noteEpoch(&apply.Entry) // of two entries that open one epoch, this is the one that counts
+	} else if e, ok := sent[*protocol.Entry](mail); ok {
+		if r.noteEpoch(e); r.strict && e.Reset.RollCall && !r.anyBooted() {
+			n.group.fail("%v calls the roll for epoch %d, though no machine has booted", n, e.Epoch)
+		}
+	}
+}
+
+func (r *checker) noteEpoch(e *protocol.Entry) {
+	if r.epochOf[e.Hash] = e.Epoch; !e.Resets() {
+		return
+	}
+	before, known := r.epochOf[e.Prev]
+	switch _, seen := r.opens[e.Hash]; {
+	case seen:
+	case e.Reset.RollCall && r.strict:
+		r.opens[e.Hash] = 1
+	case e.Reset.RollCall && known && !r.majorityWentBack:
+		r.opens[e.Hash] = r.judged(before)
+	default:
+		r.opens[e.Hash] = e.Epoch
+	}
+	r.continues[e.Epoch] = r.opens[e.Hash]
+}
+
+// anyBooted goes by the marks on disk, which the promises of a roll call have brought up to date.
+func (r *checker) anyBooted() bool {
+	for seat := range r.marks {
+		if r.marks[seat].Returned {
+			return true
+		}
+	}
+	return false
+}
+
+// checkAcrossRollCalls is [checkHistory] for the history as it was, and again with no roll call's epoch in it.
+func (r *checker) checkAcrossRollCalls(history []*operation) error {
+	var joined []*operation
+	for _, o := range history {
+		o := *o
+		o.stamp.epoch, o.floor.epoch = r.judged(o.stamp.epoch), r.judged(o.floor.epoch)
+		joined = append(joined, &o)
+	}
+	if err := checkHistory(history, r.judgeFrom); err != nil {
+		return err
+	}
+	return checkHistory(joined, r.judgeFrom)
+}
