@@ -70,6 +70,9 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A reset waits for each absent replica, and yields to survivors until it has a seal](protocol/a-reset-waits-for-each-absent-replica.md) | A pause of 3 s in the only survivor had cost over half of the keys. |
 | [A reset compares a complete older state with a damaged newer one, and vouches only for what is sealed](protocol/a-reset-compares-before-it-salvages.md) | Sizes do not say which state loses less. Comparing the keys does. |
 | [A salvage stops its replay at the first access to lost data](protocol/a-salvage-stops-replay-at-the-first-gap.md) | Replaying a log on a state with a gap produces a history that never happened. |
+| [Every roll call opens an epoch](protocol/every-roll-call-opens-an-epoch.md) | Old disks force a loss, but not silence. Whatever announces every loss must speak at every blackout. |
+| [Revisions keep to 14 digits, on one line for all groups](protocol/revisions-keep-to-14-digits.md) | A line from each group's founding would have let a restore give fencing tokens out again. |
+| [A reset goes on from all that the disk has](protocol/a-reset-goes-on-from-all-that-the-disk-has.md) | Two resets lost writes that were whole on every disk. |
 | [A second fault must not block a roll call, or hurry a reset](protocol/a-second-fault-must-not-block-a-roll-call-or-hurry-a-reset.md) | A roll call needs every replica, so one slow disk after a power cut stopped the group. |
 | [Verify the replica's own memory before any step that cannot be undone](protocol/verify-memory-before-irreversible-steps.md) | Seeds that let a minority be damaged cannot see it damage itself. A stricter test found a dozen bugs. |
 | [A follower asks the leader first for a missing batch](protocol/ask-the-leader-for-a-missing-batch.md) | With a bare majority left, asking a dead peer for one batch stalls the group. |

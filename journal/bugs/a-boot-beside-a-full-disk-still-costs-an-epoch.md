@@ -20,3 +20,5 @@ we found no argument, so we took it out again. A third way is to write the mark 
 mark is recovered from the copy that goes into the log before it, for which there is no room.
 
 **Test.** `TestKnownBugABootBesideAFullDiskCostsAnEpoch` in `internal/lab/sim`, which is expected to fail.
+
+**Since then.** [Every roll call opens an epoch](../protocol/every-roll-call-opens-an-epoch.md), so this is no longer a fault.

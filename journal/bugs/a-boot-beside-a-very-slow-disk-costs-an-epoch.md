@@ -13,3 +13,5 @@ as it does [beside a full disk](a-boot-beside-a-full-disk-still-costs-an-epoch.m
 **Fix.** None was tried. A longer wait would save the epoch on some disks, and miss the 30 s in which a majority must serve.
 
 **Test.** `TestKnownBugABootBesideAVerySlowDiskCostsAnEpoch` in `internal/lab/sim`, which is expected to fail.
+
+**Since then.** [Every roll call opens an epoch](../protocol/every-roll-call-opens-an-epoch.md), so this is no longer a fault.

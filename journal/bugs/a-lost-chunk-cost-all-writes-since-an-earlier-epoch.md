@@ -23,3 +23,5 @@ That looks safe, but it needs a state machine that applies entries outside the c
 **Test.** `TestLostChunkCostsNoPutsThatFollowedAnEarlierEpoch` and `TestACheckpointFollowsAResetBesideAFullDisk`. `TestKnownBugALostChunkJustAfterAnEpochCostsTheWritesOfThatEpoch` shows the rest.
 
 **Cost.** One checkpoint after each reset. A replica that is away just then has to fetch what that checkpoint changed, in place of a few entries: 29 MB, and 67 s at 8 Mbit/s, in one run on one machine.
+
+**Since then.** [A reset goes on from all that the disk has](../protocol/a-reset-goes-on-from-all-that-the-disk-has.md), through earlier epochs too.

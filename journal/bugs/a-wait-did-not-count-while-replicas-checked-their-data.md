@@ -16,3 +16,5 @@ The write was gone, and the epoch was still 1. Four that are 4 s late should cos
 **Still open.** Four that are replaced within 4 s still pass for a blackout in which they were wiped. That is the first of the known issues.
 Nobody counts until it has read its log, since the count is in the mark, which comes with the log. An independent tester slowed that reading on all five, and holders that were replaced after 8 s still lost the write in silence: `TestKnownBugAWaitDoesNotCountWhileEveryLogIsBeingRead`.
 To count that time too has not been tried.
+
+**Since then.** [Every roll call opens an epoch](../protocol/every-roll-call-opens-an-epoch.md), and no wait is counted.

@@ -38,6 +38,8 @@ reset when 15 s have passed with nothing left to fetch. Our first version of tha
 reader showed that it opened a needless epoch in 12 of 12 runs in which four replicas fetched slowly and a fifth was empty.
 That 10 s of silence were enough for a replica whose disk had stalled before: in 1 seed of 200,000 the precaution then came 12 s after a death.
 
+**Since then.** [Every roll call opens an epoch](every-roll-call-opens-an-epoch.md).
+
 ## Details that we decided
 
 - **Which mark counts.** Always taking the copy in memory is simplest, and is safe after a kill between the two writes,

@@ -20,6 +20,8 @@ majority does, the ordinary reset follows. Nothing about invalidation needs to b
 **Wrong guesses.** We chose the fourth option too lightly. A moving horizon lets an invalid value become valid later,
 which the third option would have prevented (see below).
 
+**Since then.** An epoch opens on [a slower line](revisions-keep-to-14-digits.md) than the time in microseconds.
+
 ## One number gives the era, the epoch and the first index
 
 Replicas use the median of the clocks that they hear, so connected replicas agree on the horizon. An era is at least the

@@ -19,6 +19,8 @@ replays.
 
 **Wrong guesses.** Not recorded as guesses. Three parts of the first version failed, and are listed below.
 
+**Since then.** [A reset goes on from all that the disk has](a-reset-goes-on-from-all-that-the-disk-has.md), also when replays keep differing.
+
 ## When there is still a reset
 
 A reset remains as the last resort, after three replays have not helped. That takes a state machine that is not
