@@ -118,7 +118,8 @@ func (v *verdict) faults(n *notes) {
 	serves := v.check("service", "within 30 s of a fault's end, every replica acknowledges a write")
 	heals := v.check("healing", "within 30 s, every replica says serving and gives its hash, and stays so")
 	silent := v.check("silence", "a replica without a majority, or in doubt, answers nothing")
-	resets := v.check("resets", "no new epoch without a corrupt majority, and then only one; and an epoch where one is due")
+	resets := v.check("resets", "no reset without a corrupt majority, and then only one; and an epoch where one is due")
+	calls := v.check("roll-calls", "a blackout opens a roll call's epoch, and no kill, pause or partition does")
 	agrees := v.check("converges", "within 30 s, all say serving and hash one revision, and none leaves serving even for a moment")
 	reports := v.check("states", "a replica reports the state that the fault must cause, such as doubt")
 	smooth := v.check("stalls", "a minority's failure, or a reset with nothing to load, stalls writes for under 2 s")
@@ -147,15 +148,9 @@ func (v *verdict) faults(n *notes) {
 			}
 			return fmt.Sprintf("%.1f", (at - f.end).seconds())
 		}
-		var epochs int
-		var epoch int64
-		for _, c := range v.answered {
-			if c.Epoch > epoch && epoch > 0 && f.begin <= c.End && c.End < next {
-				epochs++
-			}
-			epoch = max(epoch, c.Epoch)
-		}
+		epochs, rollCalls := v.opened(f.begin, next)
 		resets.that(int(f.limits["min_epochs"]) <= epochs && epochs <= int(f.limits["epochs"]), "%s: %d new epochs", f.name, epochs)
+		calls.that(int(f.limits["min_roll_calls"]) <= rollCalls && rollCalls <= int(f.limits["roll_calls"]), "%s: %d roll calls", f.name, rollCalls)
 		if f != calm {
 			// A later fault restarts the 30 s, but the last fault must be seen to heal.
 			at, agreed := v.convergence(f.end, next)
@@ -181,7 +176,7 @@ func (v *verdict) faults(n *notes) {
 			steady.that(leaders <= int(limit), "%s: %d changes", f.name, leaders)
 		}
 		v.remark("%-26s %7.1f %7.1f %7s %7s %7.1f %7.2f %7d %6d", f.name, (f.end - f.begin).seconds(), (next - f.end).seconds(),
-			timed(serves, service), timed(heals, healed), (blinked - f.end).seconds(), stall.seconds(), leaders, epochs)
+			timed(serves, service), timed(heals, healed), (blinked - f.end).seconds(), stall.seconds(), leaders, epochs+rollCalls)
 	}
 	bounded := v.check("bounds", "memory is within 1.5 times the state plus 512 MiB, and disk within 3 times plus 1 GiB")
 	if state := float64(v.StateSize); n.memory > 0 {

@@ -32,6 +32,7 @@ type verdict struct {
 	answered []*Call   // by End
 	written  []Time    // when writes were acknowledged
 	known    []*Change // at each moment, the highest stamp that any client had
+	openings []opening
 	checks   []*check
 	remarks  []string
 }
@@ -47,6 +48,7 @@ func judge(r *Record, n *notes) *verdict {
 		}
 	}
 	v.remark("calls: %v; %d revisions; largest state %d MiB", outcomes, len(v.indexes), r.StateSize>>20)
+	v.openings = v.findOpenings(n)
 	v.stamps()
 	v.replies()
 	v.causes()
@@ -55,6 +57,7 @@ func judge(r *Record, n *notes) *verdict {
 	v.receipts(n)
 	v.epochs()
 	v.compactions()
+	v.keptHistory()
 	v.leases()
 	v.locks()
 	v.agreement()
@@ -187,13 +190,13 @@ func (v *verdict) causes() {
 	v.remark("%d writes of unknown outcome took effect, and %d were never seen to", found, len(open))
 }
 
-// registers checks linearizability again without believing any index, one key and epoch at a time.
+// registers checks linearizability again without believing any index, one key and history at a time.
 func (v *verdict) registers() {
 	check := v.check("porcupine", "reads and writes of one key are linearizable, judged by values and times alone")
 	type step struct{ saw, wrote string }
 	type part struct {
-		key   string
-		epoch int64
+		key     string
+		history int
 	}
 	const anything, missing = "", "missing"
 	parts, firstSeen := map[part][]porcupine.Operation{}, map[string]*Call{}
@@ -214,19 +217,19 @@ func (v *verdict) registers() {
 				saw = kvs[0].Value
 			}
 			firstSeen[saw] = cmp.Or(firstSeen[saw], c)
-			add(part{key, c.Epoch}, step{saw, op.Value}, c.Start, c.End)
+			add(part{key, v.history(c.Epoch)}, step{saw, op.Value}, c.Start, c.End)
 		}
 	}
 	// A write of unknown outcome matters only if somebody saw it, and then it came before that.
 	for _, c := range v.Calls {
 		for _, op := range c.Then {
 			if by := firstSeen[op.Value]; c.Outcome == unknown && op.Do == "put" && by != nil {
-				add(part{op.Key, by.Epoch}, step{anything, op.Value}, c.Start, max(c.Start, by.End))
+				add(part{op.Key, v.history(by.Epoch)}, step{anything, op.Value}, c.Start, max(c.Start, by.End))
 			}
 		}
 	}
 	model := porcupine.Model{
-		Init: func() any { return anything }, // how an epoch opens is for epochs to judge
+		Init: func() any { return anything }, // how a history opens is for epochs to judge
 		Step: func(state, input, _ any) (bool, any) {
 			s := input.(step)
 			return state == anything || s.saw == anything || state == s.saw, cmp.Or(s.wrote, s.saw)
@@ -234,7 +237,7 @@ func (v *verdict) registers() {
 	}
 	for p, ops := range parts {
 		model := model
-		if p.epoch == v.answered[0].Epoch {
+		if p.history == 0 {
 			model.Init = func() any { return missing } // the group is new
 		}
 		result := porcupine.CheckOperationsTimeout(model, ops, 2*time.Minute)
@@ -244,7 +247,7 @@ func (v *verdict) registers() {
 }
 
 func (v *verdict) watches() {
-	check := v.check("watches", "a watch skips, repeats and alters nothing, across resumes, and ends with its epoch")
+	check := v.check("watches", "a watch skips, repeats and alters nothing, across resumes and roll calls, and ends at a reset")
 	byID, at, reached := map[int64]*Watch{}, map[int64]int64{}, map[string]int64{}
 	for _, w := range v.Watches {
 		byID[w.ID], at[w.ID], reached[w.Client] = w, w.Index, max(reached[w.Client], w.Index)
@@ -255,7 +258,7 @@ func (v *verdict) watches() {
 		if len(c.Events) > 0 {
 			right = len(due) == 1 && slices.Equal(c.Events, v.events(c.Index))
 		}
-		check.that(right && c.Epoch == w.Epoch && c.Index >= at[c.Watch], "%s, at %d of epoch %d, was owed %d revisions and got %v; the first to see that got %v",
+		check.that(right && v.follows(w, c) && c.Index >= at[c.Watch], "%s, at %d of epoch %d, was owed %d revisions and got %v; the first to see that got %v",
 			w.Client, at[c.Watch], w.Epoch, len(due), *c, v.events(c.Index))
 		at[c.Watch], reached[w.Client] = max(at[c.Watch], c.Index), max(reached[w.Client], c.Index)
 	}
@@ -265,10 +268,16 @@ func (v *verdict) watches() {
 	}
 }
 
+// follows reports whether a watch may have delivered a change: only roll calls opened the epochs between them.
+func (v *verdict) follows(w *Watch, c *Change) bool {
+	from, to := min(w.Epoch, c.Epoch), max(w.Epoch, c.Epoch) // it may have begun at a revision from before its epoch
+	return !slices.ContainsFunc(v.openings, func(o opening) bool { return from < o.epoch && o.epoch <= to && !o.rollCall })
+}
+
 // announced reports whether a later epoch says that it may have lost a write.
 func (v *verdict) announced(key string, s Stamp) bool {
 	return slices.ContainsFunc(v.Epochs, func(e Epoch) bool {
-		return e.Opened.Epoch > s.Epoch && e.Lossy && (s.Index > e.Previous.Index || e.LostKeys[key])
+		return e.Opened.Epoch > s.Epoch && v.mayLose(e) && (s.Index > e.Previous.Index || e.LostKeys[key])
 	})
 }
 
@@ -332,8 +341,11 @@ func (v *verdict) epochs() {
 			continue // its record names the backup's state, and restores compares every key with that
 		}
 		// A lossy epoch may have kept more than its record vouches for, but must still open on a state that once was.
-		differences, compared := v.differences(e, from)
 		last := min(from+maxUnsealed, v.lastSeenBefore(e))
+		if e.Lossy && !v.mayLose(e) {
+			from = max(from, v.lastSeenBefore(e))
+		}
+		differences, compared := v.differences(e, from)
 		for later := from + 1; e.Lossy && len(differences) > 0 && later <= last; later++ {
 			if others, ok := v.differences(e, later); ok && len(others) == 0 {
 				differences, from = nil, later
@@ -369,7 +381,7 @@ func (v *verdict) differences(e Epoch, from int64) (found []string, compared boo
 	// A reset ends the watches, perhaps a few revisions short of where it goes on from.
 	var watchedTo int64
 	for _, s := range v.stretches {
-		if s.Index <= from && s.Epoch == e.Previous.Epoch {
+		if s.Index <= from && v.history(s.Epoch) == v.history(e.Previous.Epoch) {
 			watchedTo = min(s.to, from)
 		}
 	}
@@ -443,7 +455,7 @@ func (v *verdict) leases() {
 		})
 		for _, c := range calls[id] {
 			// A lossy epoch can bring back a lease that had ended.
-			if c.Outcome == answered && !revoked && c.Epoch <= change.Epoch {
+			if c.Outcome == answered && !revoked && v.history(c.Epoch) <= v.history(change.Epoch) {
 				early.that(gone >= c.Start+Time(c.Number)*second, "its keys were gone at %d, after %v", gone, c)
 			}
 		}

@@ -10,8 +10,9 @@ import (
 
 // samples are real records of short runs that held, each with the forgeries that are made of it.
 var samples = map[string][]forgery{
-	"testdata":     forgeries,    // a pause, a partition and a lossy reset
-	"testdata/tls": tlsForgeries, // TLS and rights, giving up, and a restore
+	"testdata":           forgeries,         // a pause, a partition and a lossy reset
+	"testdata/tls":       tlsForgeries,      // TLS and rights, giving up, and a restore
+	"testdata/blackouts": blackoutForgeries, // one on sound disks, and one on old disks
 }
 
 func sample(dir string) (*Record, *notes) {

@@ -199,10 +199,11 @@ type Attempt struct {
 	Err     string `json:",omitzero"`
 }
 
-// Epoch is the group's record of a reset.
+// Epoch is the group's record of a reset or a roll call.
 type Epoch struct {
 	Opened, Previous  Stamp
 	Lossy, LostLeases bool
+	RollCall          bool `json:",omitzero"`
 	LostSpans         int
 	LostKeys          map[string]bool // those of the recorder's keys that are in the spans
 	Restored          Stamp           `json:",omitzero"` // where the backup stood, if the epoch ended a complete restore

@@ -174,7 +174,7 @@ func (r *recorder) epochs(epochs []client.Epoch) (out []Epoch) {
 		if e.Complete {
 			restored = ownStamp(e.Restored)
 		}
-		out = append(out, Epoch{ownStamp(e.Opened), ownStamp(e.Previous), e.Lossy, e.LostLeases, len(e.LostKeys), lost, restored})
+		out = append(out, Epoch{ownStamp(e.Opened), ownStamp(e.Previous), e.Lossy, e.LostLeases, e.RollCall, len(e.LostKeys), lost, restored})
 	}
 	return out
 }

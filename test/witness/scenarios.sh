@@ -4,6 +4,7 @@ scenarios=(
 	pause_two stuttering_leader bridge sole_holder torn_sole_holder sleeper_wakes_among_strangers
 	theseus rot_while_asleep outvoted_witness spliced_disks crash_loop rot_on_all reset_behind_sleepers
 	reset_then_crash lossy_reset one_old_disk one_old_disk_and_reboot power_cut power_cut_two_dead power_cut_three_dead
+	power_cut_on_old_disks
 )
 
 pause_two() {
@@ -192,10 +193,19 @@ one_old_disk_and_reboot() {
 	end
 }
 
-# All nine lose power and return, so a roll call keeps the epoch.
+# All nine lose power and return, so a roll call opens an epoch, which must keep everything.
 power_cut() {
-	begin
+	begin roll_calls=1 min_roll_calls=1
 	reboot $ALL; start $ALL
+	end
+}
+
+# The same, but every disk has gone back a few seconds. No replica can tell, and the epoch must announce the loss all the same.
+power_cut_on_old_disks() {
+	begin roll_calls=1 min_roll_calls=1 loses=1
+	crash $ALL; inject 'save --copy $RUN/old$n' $ALL; start $ALL; settle 1
+	reboot $ALL; inject 'restore --copy $RUN/old$n' $ALL; rm -r "$RUN"/old?
+	start $ALL
 	end
 }
 
@@ -210,7 +220,7 @@ power_cut_two_dead() {
 
 # Three stay dead, so the other six must wait for them.
 power_cut_three_dead() {
-	begin
+	begin roll_calls=1 min_roll_calls=1
 	reboot $ALL; mute $ALL; start 1 2 3 4 5 6; sleep 25
 	unmute; start 7 8 9
 	end

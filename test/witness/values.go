@@ -105,7 +105,7 @@ func (p puts) between(key string, from, to int64) []*Call {
 // It goes by each record as it was first seen, since clients act on that.
 func (v *verdict) announcedBy(last int64, key string, s Stamp) bool {
 	says := func(e Epoch) bool {
-		return s.Epoch < e.Opened.Epoch && e.Opened.Epoch <= last && e.Lossy && (s.Index > e.Previous.Index || e.LostKeys[key])
+		return s.Epoch < e.Opened.Epoch && e.Opened.Epoch <= last && v.mayLose(e) && (s.Index > e.Previous.Index || e.LostKeys[key])
 	}
 	return slices.ContainsFunc(v.Announced, says) || slices.ContainsFunc(v.Epochs, func(e Epoch) bool {
 		return says(e) && !slices.ContainsFunc(v.Announced, func(first Epoch) bool { return first.Opened == e.Opened })
@@ -145,10 +145,10 @@ func (v *verdict) values(n *notes) {
 
 // steady holds each sighting against the one before. An epoch may keep or lose a write that it announced as lost, but not both.
 func (v *verdict) steady(sightings []sighting) {
-	check := v.check("steady", "within an epoch, a key reads the same until it is written again")
+	check := v.check("steady", "a key reads the same until it is written again, or an epoch may have lost it")
 	previous := map[string]sighting{}
 	for _, s := range sightings {
-		if before, seen := previous[s.key]; seen && before.by.Epoch == s.by.Epoch {
+		if before, seen := previous[s.key]; seen && v.history(before.by.Epoch) == v.history(s.by.Epoch) {
 			check.that(s.follows(before), "%s was %v in %v, and then %v in %v", s.key, before.KV, before.by, s.KV, s.by)
 		}
 		previous[s.key] = s
@@ -268,8 +268,8 @@ func (v *verdict) counters() {
 		for _, c := range calls {
 			begun := int64(sort.Search(len(open[key]), func(i int) bool { return open[key][i].Start > c.End }))
 			extra, spare := c.Results[0].Count-sum-1, max(0, begun-used)
-			// A new epoch may have lost additions.
-			check.that(extra <= spare && (extra >= 0 || c.Epoch != epoch), "after %d, with %d of unknown outcome: %v", sum, spare, c)
+			// A new history may have lost additions.
+			check.that(extra <= spare && (extra >= 0 || v.history(c.Epoch) != v.history(epoch)), "after %d, with %d of unknown outcome: %v", sum, spare, c)
 			sum, epoch, used = c.Results[0].Count, c.Epoch, used+max(0, min(extra, spare))
 		}
 	}

@@ -1,0 +1,47 @@
+package main
+
+import "slices"
+
+// unexcused denies that the disks of the second blackout were old, so that its real losses must be caught.
+func unexcused(_ *Record, n *notes) { delete(n.faults[1].limits, "loses") }
+
+var blackoutForgeries = []forgery{
+	{"roll-calls", "a roll call without a boot", func(_ *Record, n *notes) { clear(n.faults[0].limits) }},
+	{"roll-calls", "a blackout has no roll call", func(r *Record, _ *notes) { r.Epochs[0].RollCall, r.Announced = false, nil }},
+	{"resets", "a blackout ends in a reset", func(r *Record, _ *notes) { r.Epochs[0].RollCall, r.Announced = false, nil }},
+	{"durable", "a roll call loses a receipt", unexcused},
+	{"announced", "a roll call loses a value", unexcused},
+	{"porcupine", "a roll call takes a register back", unexcused},
+	{"counters", "a roll call loses an addition", func(r *Record, _ *notes) {
+		for _, c := range r.Calls {
+			if c.Outcome == answered && c.Epoch > 1 && c.Kind == "kv" && c.Then[0].Do == "add" {
+				c.Results[0].Count--
+			}
+		}
+	}},
+	{"steady", "a roll call changes a key", unexcused},
+	{"epochs", "a roll call opens on an earlier state", unexcused},
+	{"durable", "old disks lose a write in silence", func(r *Record, _ *notes) { r.Epochs[1].Lossy = false }},
+	{"history", "a roll call discards history", func(r *Record, _ *notes) {
+		for _, c := range r.Calls {
+			if c.Kind == "kv" && c.Then[0].At != 0 && c.Then[0].At < r.Epochs[0].Opened.Index && c.Epoch > 1 {
+				c.Outcome, c.Err = refused, "compacted"
+			}
+		}
+	}},
+	{"watches", "one skips its first event after a roll call", func(r *Record, _ *notes) {
+		i := slices.IndexFunc(r.Changes, func(c *Change) bool {
+			return c.Watch == r.Changes[0].Watch && c.Index > r.Epochs[0].Opened.Index && len(c.Events) > 0
+		})
+		r.Changes = slices.Delete(r.Changes, i, i+1)
+	}},
+	{"lease-keeps", "a lease ends at a roll call, before its time", func(r *Record, _ *notes) {
+		l := newLedger(r)
+		for _, c := range r.Calls {
+			if c.Epoch == 1 && c.Number == leaseTTL && slices.ContainsFunc(l.between(r.Epochs[0].Opened.Index, r.Epochs[1].Previous.Index),
+				func(index int64) bool { return endedLease(l.changes[index]) == c.Arg }) {
+				c.Number = 60
+			}
+		}
+	}},
+}
