@@ -14,11 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/lab/inject"
-	"github.com/keelhaul/keelhaul/internal/storage/disk"
-	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
 func TestPowerCutWithOneDeadOpensAnEpochAndLosesNothing(t *testing.T) {
@@ -40,37 +37,15 @@ func TestReplacingTheDeadEndsAWaitInANewEpoch(t *testing.T) {
 	g := startGroup(t, nine)
 	revive := g.cutPower(seats(6, 9))
 	g.waitsFor(seats(6, 9), seats(1, 5))
-	// A replica counts its wait in ticks, and a starved one misses some. So the test's clock cannot say when it is enough.
-	g.await("r1 has counted a long wait", func() bool { return g.waited(0) > bootGrace })
 	g.inject(wipe, seats(6, 9))
 	revive()
-	g.keptEverything(g.all, 1)
-}
-
-// waited returns how long a replica has waited for all seats together, by a copy of its mark.
-func (g *group) waited(seat int) (sum time.Duration) {
-	config, marks := g.Replica(seat), disk.NewMemory(0)
-	must(marks.Create("mark")).Close()
-	marks.Overwrite("mark", must(os.ReadFile(config.Mark)))
-	log, found, err := wal.Open(disk.NewMemory(0), marks, "mark", config.Binding(), wal.Options{Secret: config.Secret[:]}, nil)
-	if err != nil {
-		g.t.Fatal(err)
-	}
-	defer log.Close()
-	var mark protocol.Mark
-	if protocol.Decode(found.Mark, &mark) != nil {
-		return 0 // it was being written
-	}
-	for _, quarters := range mark.Waits {
-		sum += time.Duration(quarters) * time.Second / 4
-	}
-	return sum
+	g.keptEverything(g.all, oneRollCall)
 }
 
 func TestGiveUpAfterEndsAWait(t *testing.T) {
 	g := startGroup(t, cluster.Options{Replicas: 9, GiveUpAfter: 5 * time.Second})
 	g.cutPower(seats(6, 9))
-	g.keptEverything(seats(1, 5), 1)
+	g.keptEverything(seats(1, 5), oneReset)
 }
 
 func TestWithOldDisksZeroAnyFiveServeAfterAPowerCut(t *testing.T) {
@@ -90,7 +65,7 @@ func TestByDefaultAPowerCutWaitsForEveryReplica(t *testing.T) {
 	restart()
 	g.waitsFor(seats(1, 1), seats(2, 9))
 	revive()
-	g.keptEverything(g.all, 0)
+	g.keptEverything(g.all, oneRollCall)
 }
 
 // A roll call needs a promise from every replica, and a full disk can give none. But that
@@ -199,5 +174,5 @@ func TestHungDiskDoesNotHoldUpAReset(t *testing.T) {
 	release()
 	g.keptUpTo(g.all, index)
 	g.keptTheLoad()
-	g.opened(1)
+	g.opened(oneReset)
 }

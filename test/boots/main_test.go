@@ -266,22 +266,46 @@ func (g *group) lostWrites() []write {
 	return slices.DeleteFunc(writes, func(w write) bool { return found[w.key] == w.key })
 }
 
-func (g *group) opened(newEpochs int) {
+// epochs counts those that a group has opened, by their cause.
+type epochs struct{ resets, rollCalls int }
+
+var (
+	sameEpoch   = epochs{}
+	oneReset    = epochs{resets: 1}
+	oneRollCall = epochs{rollCalls: 1}
+)
+
+func (g *group) opened(want epochs) {
 	g.t.Helper()
-	epochs, now, err := g.client.Epochs(g.t.Context())
-	if err != nil || len(epochs) != newEpochs || (now.Epoch == 1) != (newEpochs == 0) {
-		g.t.Fatalf("want %d new epochs; the group is at %v after %+v (%v)", newEpochs, now, epochs, err)
+	records, now, err := g.client.Epochs(g.t.Context())
+	var got epochs
+	for _, record := range records {
+		if record.RollCall {
+			got.rollCalls++
+		} else {
+			got.resets++
+		}
+	}
+	if err != nil || got != want || (now.Epoch == 1) != (want == sameEpoch) {
+		g.t.Fatalf("want %+v; the group is at %v after %+v (%v)", want, now, records, err)
 	}
 }
 
 // keptEverything waits until some replicas serve, and checks that no acknowledged write is missing.
-func (g *group) keptEverything(some []int, newEpochs int) {
+// Unless there was a reset, the first of them must still be in the history.
+func (g *group) keptEverything(some []int, want epochs) {
 	g.t.Helper()
 	g.serves(some)
 	if lost := g.lostWrites(); len(lost) > 0 {
 		g.t.Errorf("%d acknowledged writes are lost, from %s at %v on", len(lost), lost[0].key, lost[0].stamp)
 	}
-	g.opened(newEpochs)
+	g.opened(want)
+	if want.resets == 0 {
+		first := g.writesSince(time.Time{})[0]
+		if result, err := g.client.Do(g.t.Context(), client.Get(first.key).At(first.stamp.Index)); err != nil || string(result.Value()) != first.key {
+			g.t.Errorf("at %v, %s was %q (%v)", first.stamp, first.key, result.Value(), err)
+		}
+	}
 }
 
 // spread waits until some replicas' disks have every write so far, and returns the index of the last.
@@ -312,8 +336,8 @@ func (g *group) keptUpTo(some []int, index uint64) {
 			g.t.Fatalf("%s, acknowledged at %v, is lost, and no epoch says so", w.key, w.stamp)
 		}
 	}
-	sameEpoch := func(a, b write) bool { return a.stamp.Epoch == b.stamp.Epoch }
-	if firsts := slices.CompactFunc(g.writesSince(time.Time{}), sameEpoch); len(firsts) != 2 {
+	inOneEpoch := func(a, b write) bool { return a.stamp.Epoch == b.stamp.Epoch }
+	if firsts := slices.CompactFunc(g.writesSince(time.Time{}), inOneEpoch); len(firsts) != 2 {
 		g.t.Errorf("want one new epoch; the first writes of each are %v", firsts)
 	}
 }

@@ -26,7 +26,7 @@ func (g *group) bootsAfter(restart func()) bool {
 	starts, boots := g.logged("started", seats(1, 1)), g.logged("returned", seats(1, 1))
 	restart()
 	g.await("r1 has started", func() bool { return g.logged("started", seats(1, 1)) > starts })
-	g.keptEverything(g.all, 0)
+	g.keptEverything(g.all, sameEpoch)
 	return g.logged("returned", seats(1, 1)) > boots
 }
 
@@ -51,7 +51,7 @@ func TestUnusableRunDirectory(t *testing.T) {
 	g.bootsAfter(restart)
 	g.await("r1 says that it has no copy", func() bool { return strings.Contains(g.log(0), noCopy) })
 	revive := g.Kill(2) // so that each write needs r1
-	g.keptEverything(seats(1, 2), 0)
+	g.keptEverything(seats(1, 2), sameEpoch)
 	revive()
 	g.serves(g.all)
 	if !g.bootsAfter(g.Kill(0)) {
@@ -113,11 +113,12 @@ func TestInitAndUpLeaveNothingInTheDefaultRunDirectory(t *testing.T) {
 		return count
 	}
 	hasFile := func(c *config.Config) bool { _, err := os.Stat(server.RunFile(c)); return err == nil }
-	servesFirstEpoch := func(c *config.Config) bool {
-		status := cluster.ReadStatus(c.Listen.Client)
-		return status.State == cluster.Serving && status.Epoch == 1
-	}
 	for _, last := range []string{"init", "up"} {
+		// Without the files, a second start counts as a blackout.
+		serves := func(c *config.Config) bool {
+			status := cluster.ReadStatus(c.Listen.Client)
+			return status.State == cluster.Serving && (status.Epoch == 1) == (last == "init")
+		}
 		if count(hasFile) > 0 {
 			t.Fatal(last, "left a file")
 		}
@@ -125,7 +126,7 @@ func TestInitAndUpLeaveNothingInTheDefaultRunDirectory(t *testing.T) {
 		if err := up.Start(); err != nil {
 			t.Fatal(err)
 		}
-		for began := time.Now(); count(servesFirstEpoch) < 3 || count(hasFile) < 3; time.Sleep(100 * time.Millisecond) {
+		for began := time.Now(); count(serves) < 3 || count(hasFile) < 3; time.Sleep(100 * time.Millisecond) {
 			if time.Since(began) > patience {
 				t.Fatal("the group does not serve from the default run directory after", last)
 			}

@@ -21,9 +21,9 @@ func TestFiveServeAfterAllProcessesAreKilled(t *testing.T) {
 	restart := each(g.Kill, seats(1, 5))
 	revive := each(g.Kill, seats(6, 9))
 	restart()
-	g.keptEverything(seats(1, 5), 0)
+	g.keptEverything(seats(1, 5), sameEpoch)
 	revive()
-	g.keptEverything(g.all, 0)
+	g.keptEverything(g.all, sameEpoch)
 	if g.logged("returned", g.all) != boots {
 		t.Error("a kill counted as a boot")
 	}
@@ -37,14 +37,14 @@ func TestFourBootOnAnyDisks(t *testing.T) {
 	g.inject(wipe, seats(3, 3))
 	g.serves(seats(5, 9))
 	restart()
-	g.keptEverything(g.all, 0)
+	g.keptEverything(g.all, sameEpoch)
 	// The four have their votes back, so the group can do without four others.
 	each(g.Kill, seats(6, 9))
-	g.keptEverything(seats(1, 5), 0)
+	g.keptEverything(seats(1, 5), sameEpoch)
 }
 
 // Only r5 still has the last writes, and it is the last to boot.
-func TestPowerCutWithFourBadDisksKeepsTheEpoch(t *testing.T) {
+func TestPowerCutWithFourBadDisksLosesNothing(t *testing.T) {
 	for name, bad := range map[string]struct{ old, empty []int }{
 		"old":           {old: seats(1, 4)},
 		"old and empty": {old: seats(1, 2), empty: seats(3, 4)},
@@ -60,15 +60,30 @@ func TestPowerCutWithFourBadDisksKeepsTheEpoch(t *testing.T) {
 			restart()
 			time.Sleep(3 * time.Second)
 			restartLast()
-			g.keptEverything(g.all, 0)
+			g.keptEverything(g.all, oneRollCall)
 		})
+	}
+}
+
+// No replica can tell this from a power cut that lost nothing.
+func TestPowerCutOnNineOldDisksAnnouncesWhatItLost(t *testing.T) {
+	g := startGroup(t, nine)
+	index := g.spread(g.all)
+	g.saveDisks(g.all)
+	restart := each(g.Reboot, g.all)
+	g.inject(restore, g.all)
+	restart()
+	g.keptUpTo(g.all, index)
+	g.opened(oneRollCall)
+	if len(g.lostWrites()) == 0 {
+		t.Error("nothing was lost, so this tests nothing")
 	}
 }
 
 // takesPrecaution checks that one precautionary epoch opens, not before its time, and that it loses nothing.
 func (g *group) takesPrecaution(since time.Time, present []int, revive func()) {
 	g.t.Helper()
-	g.keptEverything(present, 1)
+	g.keptEverything(present, oneReset)
 	for _, w := range g.writesSince(since) {
 		if w.stamp.Epoch > 1 && w.sent.Before(since.Add(bootGrace-writeTimeout)) {
 			g.t.Fatalf("the epoch had opened after %v", w.sent.Sub(since)+writeTimeout)
@@ -78,7 +93,7 @@ func (g *group) takesPrecaution(since time.Time, present []int, revive func()) {
 		g.t.Error("no log calls the epoch a precaution")
 	}
 	revive()
-	g.keptEverything(g.all, 1)
+	g.keptEverything(g.all, oneReset)
 }
 
 // Of the five holders of the last writes, two are dead and two have old disks.
@@ -99,7 +114,7 @@ func TestPowerCutWithThreeDeadWaits(t *testing.T) {
 	revive := g.cutPower(seats(7, 9))
 	g.waitsFor(seats(7, 9), seats(1, 6))
 	revive()
-	g.keptEverything(g.all, 0)
+	g.keptEverything(g.all, oneRollCall)
 }
 
 // Some writes are on r1 to r5 alone. r5 returns on a disk from before them, and joins r6 to r9.
@@ -120,10 +135,10 @@ func TestOneOldDiskWaitsForAnotherHolder(t *testing.T) {
 			g.waitsFor(seats(1, 4), seats(5, 9))
 			reconnectOne()
 			resumeOne()
-			g.keptEverything(append(seats(5, 9), 0), 0)
+			g.keptEverything(append(seats(5, 9), 0), sameEpoch)
 			reconnectLast()
 			resumeRest()
-			g.keptEverything(g.all, 0)
+			g.keptEverything(g.all, sameEpoch)
 		})
 	}
 }
@@ -136,7 +151,7 @@ func TestFourDeadAndAFifthBootsWaits(t *testing.T) {
 	g.Reboot(4)()
 	g.waitsFor(seats(1, 4), seats(5, 9))
 	revive()
-	g.keptEverything(append(seats(5, 9), 0), 0)
+	g.keptEverything(append(seats(5, 9), 0), sameEpoch)
 }
 
 func TestOneDeadAndFourBootOpensAnEpochAndLosesNothing(t *testing.T) {
@@ -155,5 +170,5 @@ func TestFiveWipedOpenAnEpochWithWhatTheOthersHold(t *testing.T) {
 	g.inject(wipe, seats(1, 5))
 	restart()
 	g.keptUpTo(g.all, index)
-	g.opened(1)
+	g.opened(oneReset)
 }
