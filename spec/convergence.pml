@@ -29,6 +29,7 @@ bool written;			/* a client has written since */
 #define on_eviction() skip
 /* A candidate of the starting state may reset without grounds. */
 #define GROUNDS(absent) true
+#define CALLS_ROLL(b)   ROLL_CALL(replica)
 
 /* Converged: one leader, and every running replica is a whole voter that follows it.
  * Settled: and no write is in flight, so there is one log. */
@@ -59,6 +60,7 @@ inline collect_garbage() {
 		od;
 		ballot[i].base = EMPTY;
 		ballot[i].last_reset = 0;
+		ballot[i].last_call = 0;
 		ballot[i].founders = (ballot[i].length > 0 -> ballot[i].founders & (NEEDY(0) | NEEDY(1) | NEEDY(2)) : 0);
 		ballot[i].resets = ballot[i].resets && CONTESTED(i)
 	}
@@ -79,16 +81,16 @@ inline check(_s) {
 #define GIVE_UP false
 #endif
 /* The precaution and giving up both wait for longer than an election or a roll call takes. */
-#define KEEPS_EPOCH (ELECT(replica) || ROLL_CALL(replica))
-#define WILL_RESET  (RESET(replica) || !KEEPS_EPOCH && (GIVE_UP || MAY_TAKE_PRECAUTION(COUNT(USABLE, replica, _))))
+#define CAN_GO_ON  (ELECT(replica) || ROLL_CALL(replica))
+#define WILL_RESET (RESET(replica) || !CAN_GO_ON && (GIVE_UP || MAY_TAKE_PRECAUTION(COUNT(USABLE, replica, _))))
 
 inline campaign(me) {
 	REQUIRE(within_bounds, newest < BALLOTS);
 #if defined(POWER_CUT) && !defined(ONE_DOWN)
-	REQUIRE(no_reset, KEEPS_EPOCH);
+	REQUIRE(no_reset, CAN_GO_ON);
 #endif
 	newest++;
-	ballot[newest].resets = !KEEPS_EPOCH;
+	ballot[newest].resets = !CAN_GO_ON;
 	stand(me, newest);
 	finish_step(me)
 }

@@ -41,7 +41,7 @@
 #define AFTER_KILL(s)   AFTER_BOOT(s)
 #endif
 
-/* A replica that boots comes back blank, so a power cut opens an epoch. */
+/* A replica that boots comes back blank, so a power cut needs a reset. */
 #ifdef BOOT_IS_BLANK
 #undef AFTER_BOOT
 #define AFTER_BOOT(s) AFTER_WIPE(s)
@@ -83,7 +83,8 @@
 #define VOTE_HEAD(w) (w.whole -> w.head : EMPTY)
 #endif
 
-/* A reset takes as founders whichever incarnations it hears, however young. */
+/* A reset takes as founders whichever incarnations it hears, however young. For a roll call this
+ * is no rule, but clocks that are behind. */
 #ifdef YOUNG_FOUNDERS
 #undef MAY_FOUND
 #define MAY_FOUND(s, b) true
@@ -151,6 +152,18 @@
 #ifdef ALL_BUT_ONE
 #undef ALL_COVERED
 #define ALL_COVERED(b, tip) (COUNT(COVERED, b, tip) >= SEATS - 1)
+#endif
+
+/* A roll call keeps the epoch. */
+#ifdef QUIET_ROLL_CALL
+#undef EPOCH_OF_ROLL_CALL
+#define EPOCH_OF_ROLL_CALL(b) ballot[b].epoch
+#endif
+
+/* A roll call opens an epoch only if some witness shows damage: it is blank, lacking or behind. */
+#ifdef EPOCH_IF_DAMAGED
+#undef EPOCH_OF_ROLL_CALL
+#define EPOCH_OF_ROLL_CALL(b) (COUNT(LEVEL, b, ME.head) < SEATS -> ballot[b].era : ballot[b].epoch)
 #endif
 
 /* After the wait, the precaution goes on in the same epoch. */

@@ -1,6 +1,7 @@
 /* What a replica does. Each d_step is one durable change. The including file supplies
  * ROOM (may the leader append?), WRITES (is there a client?), MAY_EVICT (is an incarnation left?),
- * GROUNDS(absent) (may a reset open without these seats?), on_eviction() and check(s). */
+ * GROUNDS(absent) (may a reset open without these seats?), CALLS_ROLL(b) (is this new ballot a
+ * roll call's?), on_eviction() and check(s). */
 
 #define ME   replica[me]
 #define MINE ballot[ME.promise]
@@ -27,11 +28,12 @@ inline appended() {
 inline promise_to(s, b) { step_down(s); replica[s].promise = b; SHOW(s) }
 
 /* Only the candidate has a new ballot's certificate, so the candidate promises it first. A witness
- * that has already been replaced never promises, so the present incarnations are the best case. */
+ * that has already been replaced never promises, so the present incarnations are the best case.
+ * Voters can win any ballot. One that is not a roll call's has no witnesses. */
 inline stand(s, b) {
 	printf("seat %d stands for ballot %d: resets %d\n", s, b, ballot[b].resets);
 	ballot[b].owner = s;
-	for (i : 0 .. SEATS - 1) { NAME(ballot[b].witnesses, i, replica[i].incarnation) }
+	for (i : 0 .. SEATS - 1) { NAME(ballot[b].witnesses, i, (CALLS_ROLL(b) -> replica[i].incarnation : NOBODY)) }
 	promise_to(s, b)
 }
 
@@ -69,6 +71,7 @@ inline open(previous) {
 	MINE.base = previous;
 	MINE.epoch = EPOCH(previous);
 	MINE.last_reset = ballot[BALLOT(previous)].last_reset;
+	MINE.last_call = ballot[BALLOT(previous)].last_call;
 	MINE.length = 1;
 	roster[OPENING(ME.promise)] = (previous == EMPTY -> VACANT : roster[previous])
 }
@@ -77,13 +80,15 @@ inline open(previous) {
 
 inline win() { j = ME.head; open(j); end_election(ME.promise); appended() }
 
-/* A roll call keeps the epoch, and makes every witness a founder. Being a founder means nothing
+/* A roll call opens an epoch, and makes every witness a founder. Being a founder means nothing
  * to a witness that is a voter already, so its bit is left out, which halves the search. */
 #define STILL_VOTES(s) (replica[s].voter && replica[s].incarnation == WITNESS(ME.promise, s))
 inline win_roll_call() {
 	printf("seat %d wins a roll call\n", me);
 	j = ME.head;
 	open(j);
+	MINE.epoch = EPOCH_OF_ROLL_CALL(ME.promise);
+	MINE.last_call = ME.promise;
 	roster[OPENING(ME.promise)] = MINE.witnesses;
 	for (i : 0 .. SEATS - 1) { MINE.founders = MINE.founders | (!STILL_VOTES(i)) << i }
 	end_election(ME.promise);

@@ -18,7 +18,7 @@
 #define INTACT(w)           (w.whole && (w.voter || w.returned))
 #define ALL_COVERED(b, tip) (COUNT(COVERED, b, tip) == SEATS)
 #define MOST_LEVEL(b, tip)  MAJORITY(LEVEL, b, tip)
-#define ROLL_CALLED(b, tip) (ALL_COVERED(b, tip) && MOST_LEVEL(b, tip))
+#define ROLL_CALLED(b, tip) (ALL_COVERED(b, tip) && MOST_LEVEL(b, tip) && MAY_OPEN(b, tip))
 #define note_witness(s)     skip	/* the witnesses of a ballot never change */
 
 /* Commit: counted by any replica, by the roster of its own tip, which is of e's ballot. */
@@ -57,15 +57,17 @@
 #define MAY_TAKE_PRECAUTION(intact) ((intact) >= QUORUM && QUORUM - (SEATS - (intact)) > OLD_DISKS)
 #define VOUCHES(s, absent, _)       (!HAS(absent, s) && INTACT(replica[s]))
 
-/* Every reset opens a new epoch. */
-#define EPOCH_OF_RESET(b) ballot[b].era
+/* Every reset opens a new epoch, and so does every roll call. */
+#define EPOCH_OF_RESET(b)     ballot[b].era
+#define EPOCH_OF_ROLL_CALL(b) ballot[b].era
 
 /* A reset's founders are older than its ballot, and the clock puts its era above every era
  * that was promised by then. So none of them has forgotten a promise of that era or later. */
 #define MAY_FOUND(s, b) (forgotten[s] < ballot[b].era || forgotten[s] == 0)
 
-/* Rival resets can share an era, but only one may open its epoch. */
-#define OPENED(s, e) ((e) > 0 && EPOCH(replica[s].head) == (e))
+/* Rival resets and roll calls can share an era, but only one may open its epoch. */
+#define OPENED(s, e)     ((e) > 0 && EPOCH(replica[s].head) == (e))
+#define MAY_OPEN(b, tip) (ballot[b].era == 0 || EPOCH(tip) < ballot[b].era)
 
 /* A founder's successor is no founder: it must see its admission commit. */
 #define FOUNDERS_AFTER(s, founders) ((founders) & ~(1 << (s)))

@@ -7,7 +7,8 @@
  *   PRECAUTION    a ballot may be a reset's, which opens if the precaution allows it
  *   LOSSY         a reset may lose writes, if its epoch announces that
  *   RESETS        LOSSY, and a reset needs no grounds, and wipes and holes may damage a majority
- *   ANY_DAMAGE    old disks too may damage a majority
+ *   ANY_DAMAGE    old disks too may damage a majority. A roll call may then lose writes, if its epoch
+ *                 announces that
  *   ANY_WINNER    every ballot exists from the start, and its winner may be the last to promise it.
  *                 That is more than can happen, and lets three seats reach elections that really take
  *                 five. There are then no roll calls, which rely on the candidate promising first.
@@ -70,7 +71,13 @@ byte chosen[BALLOTS + 1];		/* the highest committed entry of each ballot */
 #define on_eviction() REQUIRE(no_eviction, RESETS || refounded)
 #define MAY_EVICT     (ME.incarnation < 2 || !refounded)
 
-#define ANNOUNCED(a, b) (LOSSY && ballot[b].last_reset > (a) && ballot[b].epoch > ballot[a].epoch)
+/* Once a majority is damaged, only the clock puts a roll call's era above those that old disks
+ * have forgotten, as it does a reset's. While a majority is healthy nothing is assumed of it. */
+#define CALLS_ROLL(b) (!ballot[b].resets && (!ANY_DAMAGE || ALL(MAY_FOUND, b)))
+
+/* Without ANY_DAMAGE a roll call's epoch excuses nothing. */
+#define ANNOUNCED(a, b) ((LOSSY && ballot[b].last_reset > (a) || ANY_DAMAGE && ballot[b].last_call > (a)) && \
+                         ballot[b].epoch > ballot[a].epoch)
 
 /* A reset waits for the promises of a majority only. The other seats can still complete a commit
  * in an earlier ballot, with the help of a vote that an old disk has forgotten. No client is told
@@ -95,7 +102,7 @@ inline check(s) {
 			                   COMMITTED(entry, counter) -> entry : chosen[earlier])
 		}
 	}
-	/* Every later leader holds it, unless a later reset announces that it may not. Commits
+	/* Every later leader holds it, unless a later epoch announces that it may not. Commits
 	 * are made of leaders' logs, so this also says that they never fork. */
 	for (earlier : 1 .. BALLOTS) {
 		for (later : earlier + 1 .. BALLOTS) {
@@ -113,9 +120,9 @@ inline check(s) {
 	for (counter : 1 .. ENTRIES - 1) {
 		REQUIRE(no_stale_read, NO_READS || !EXISTS(counter) || !MAJORITY(ANSWERS_BELOW, counter, entry))
 	}
-	/* If all replicas can hear each other, they can go on in the same epoch. Without a boot they
-	 * do not even need a roll call. */
-	REQUIRE(no_reset, RESETS || ELECT(replica) || ROLL_CALL(replica));
+	/* If all replicas can hear each other, they can go on without a reset. Without a boot they
+	 * need no roll call either, and so keep the epoch. */
+	REQUIRE(no_reset, RESETS || ANY_DAMAGE || ELECT(replica) || ROLL_CALL(replica));
 	REQUIRE(electable, RESETS || ANY_DAMAGE || refounded || boots > 0 || ELECT(replica))
 }
 
@@ -169,7 +176,14 @@ init {
 			ballot[s].owner = UNUSED;
 #endif
 			if
+#ifdef ANY_WINNER
 			:: ballot[s].era = ballot[s - 1].era
+#else
+			/* Voters can win a roll call's ballot, so it covers an election's too. Rivals that
+			 * share an era add nothing, unless something depends on eras. */
+			:: ballot[s].era = ballot[s - 1].era + (s > 1)
+			:: s > 2 && (RESETS || PRECAUTION || ANY_DAMAGE) -> ballot[s].era = ballot[s - 1].era
+#endif
 #if RESETS || PRECAUTION
 			:: s > 1 -> ballot[s].era = ballot[s - 1].era + 1; ballot[s].resets = true
 			:: ballot[s - 1].resets -> ballot[s].era = ballot[s - 1].era; ballot[s].resets = true

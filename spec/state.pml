@@ -35,11 +35,12 @@
 /* A certified ballot is its rank among ballots, 1..BALLOTS. */
 typedef Ballot {
 	byte owner = LAPSED;	/* its candidate, then its leader; kept in memory only */
-	Roster witnesses;	/* the incarnations that the candidate knew when it stood */
+	Roster witnesses;	/* for a roll call, the incarnations that the candidate knew when it stood */
 	bool resets;		/* round 0 of its era */
 	byte era;
 	byte epoch;		/* of its entries */
 	byte last_reset;	/* the ballot of the last reset entry in its log */
+	byte last_call;		/* the ballot of the last roll call in its log */
 	byte founders;		/* a bit for each seat that its reset or roll call filled */
 	byte base;		/* the entry before its opening entry */
 	byte length		/* entries made in it, at most SPAN */
