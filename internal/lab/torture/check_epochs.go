@@ -76,15 +76,18 @@ func (h histories) byKey(o *Op) keyInHistory { return keyInHistory{o.Key, h.of(o
 func checkEpochs(r *Record, v *Verdict) {
 	v.Checked = len(r.where((*Op).answered))
 	seen := map[*Op]bool{} // resets with no reply between them count as one
+	rollCalls := 0
 	for _, o := range r.openings() {
-		if !r.ByRollCall[o.epoch] {
+		if r.ByRollCall[o.epoch] {
+			rollCalls++
+		} else {
 			seen[o.first] = true
 		}
 	}
 	if want := r.Expect.NewEpochs; want != nil {
-		// A reset that came and went between two replies counts too.
-		if resets := r.growth(func(s Sample) uint64 { return s.Resets }); len(seen) != *want || slices.Max(resets) > uint64(*want) {
-			v.fail("want %d new epochs; clients saw %d, and the replicas counted %v resets", *want, len(seen), resets)
+		// A reset that came and went between two replies counts too. The replicas count every epoch.
+		if resets := r.growth(func(s Sample) uint64 { return s.Resets }); len(seen) != *want || slices.Max(resets) > uint64(*want+rollCalls) {
+			v.fail("want %d new epochs; clients saw %d, and the replicas counted %v with %d roll calls", *want, len(seen), resets, rollCalls)
 		}
 		return
 	}

@@ -117,7 +117,11 @@ func TestDoctoredRecords(t *testing.T) {
 		}, nil},
 		{"a corrupt majority loses writes, and says so", func(s *sampleRecord) { s.corruptMajority(); s.rollBack("a", 2) }, nil},
 		{"a corrupt minority is excused if the group gives up", func(s *sampleRecord) { s.Expect.GivesUp = true; s.rollBack("e", 6) }, nil},
-		{"a roll call keeps everything, and the watch goes on", func(s *sampleRecord) { s.blackout("c"); s.Expect.NewEpochs, s.Expect.RollCalls = new(0), new(1) }, nil},
+		{"a roll call keeps everything, and the watch goes on", func(s *sampleRecord) {
+			s.blackout("c")
+			s.sample(1, 20*second).Resets = 1
+			s.Expect.NewEpochs, s.Expect.RollCalls = new(0), new(1)
+		}, nil},
 		{"a roll call on a corrupt majority loses writes", func(s *sampleRecord) { s.blackout("last"); s.corruptMajority(); s.rollBack("a", 2) }, nil},
 
 		{"a roll call loses a write", func(s *sampleRecord) { s.blackout("last"); s.rollBack("a", 2) }, []string{"linearizable", "durable"}},
