@@ -12,13 +12,16 @@
 // # What a call promises
 //
 // The client retries, moves to other replicas and hedges past slow ones by
-// itself, and however often it sends a write, the group applies it once. So
-// there are three ways for a call to end:
+// itself, and however often it sends one call's write, the group applies that at most
+// once. There are three ways for a call to end:
 //
 //   - No error: it took effect exactly once, linearizably.
 //   - An [*UnknownOutcomeError]: a write that may or may not take effect. This
-//     happens when the caller gives up first, or across a reset of the group.
+//     happens when the caller or [Config.Timeout] gives up first, or across a new epoch.
 //   - Any other error: it changed nothing, and never will.
+//
+// Another call is another write. So a program that repeats an Add after an unknown
+// outcome may add twice. The example of [UnknownOutcomeError] shows how to repeat safely.
 //
 // A request is checksummed here, and its reply is verified here against the
 // request, so damage anywhere in between costs a retry and nothing else.
@@ -28,7 +31,9 @@
 // Every [Result] carries a [Stamp], which is never below one that the client
 // had seen before the call began. A group loses confirmed data only if a
 // majority of it is corrupted, and then it opens a new epoch; [Config.OnEpoch]
-// is told what may have been lost. The client also keeps a seal, which
+// is told what may have been lost. A blackout opens an epoch too, by a roll call. That
+// keeps keys, leases and watches, unless a majority of disks had gone back in time:
+// see [EpochChange.RollCall] and [EpochChange.FromLost]. The client also keeps a seal, which
 // is a majority's signatures on the newest state that it has seen, and shows it
 // to every replica that it connects to, so that a group that went back unawares
 // finds out.

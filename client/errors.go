@@ -56,7 +56,8 @@ var (
 )
 
 // UnknownOutcomeError means that a write may have taken effect, or may yet, at
-// most once. To find out, read what it would have changed.
+// most once. A read that does not find it proves nothing, since it may still be on its
+// way. To repeat it, guard the write so that only one of the copies can take effect.
 type UnknownOutcomeError struct {
 	// Cause is why the client stopped trying.
 	Cause error

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"sync"
@@ -67,6 +68,33 @@ func ExampleIf() {
 		Else(client.Get("trips"))
 	fmt.Println(must(c.Do(ctx, trip)).Succeeded, must(c.Do(ctx, trip)).Succeeded)
 	// Output: true false
+}
+
+// A write that must not be applied twice is guarded by a key that it changes. Here that is the
+// number of the meter's last reading, which only this meter writes.
+func ExampleUnknownOutcomeError() {
+	group := nativetest.Start(3, kv.Limits{})
+	defer group.Close()
+	c := must(client.New(client.Config{Endpoints: group.Endpoints()}))
+	defer c.Close()
+
+	last := must(c.Put(ctx, "meter/12/reading", []byte("40"))).Stamp
+	count := client.If(client.Modified(client.Key("meter/12/reading"), client.Equal, last.Index)).
+		Then(client.Put("meter/12/reading", []byte("41")), client.Add("pulses", 250))
+
+	group.DropReplies(true) // The write takes effect, and its reply is lost.
+	for {
+		attempt, cancel := context.WithTimeout(ctx, time.Second)
+		_, err := c.Do(attempt, count)
+		cancel()
+		if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); !unknown && !errors.Is(err, context.DeadlineExceeded) {
+			must(0, err) // If the guard failed, an earlier attempt has counted.
+			break
+		}
+		group.DropReplies(false)
+	}
+	fmt.Printf("%s\n", must(c.Get(ctx, "pulses")).Value())
+	// Output: 250
 }
 
 func ExampleClient_Go() {

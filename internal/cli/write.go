@@ -117,9 +117,10 @@ func delCommand() *cobra.Command {
 func addCommand() *cobra.Command {
 	return connected(&cobra.Command{
 		Use:   "add KEY [DELTA]",
-		Short: "Add to a counter, exactly once",
+		Short: "Add to a counter",
 		Long: `Add DELTA, or 1, to a counter, and print the sum. A counter is a key that holds
-a decimal number; a missing key counts as 0. Put -- before a negative DELTA.`,
+a decimal number; a missing key counts as 0. Put -- before a negative DELTA.
+One command adds at most once. If its outcome is unknown, a second may add again.`,
 		Example: `  keelhaul add trips
   keelhaul add meter/12 250
   keelhaul add spares -- -1`,
