@@ -1,5 +1,5 @@
 # Prometheus alert rules. They expect one scrape job for each group, with a name that
-# starts with "keelhaul", and every replica's HTTP port as a target.
+# starts with "keelhaul", and every replica's HTTP port as a target, at least once a minute.
 # Keelhaul mends most damage itself, so only `page` needs anybody now.
 groups:
   - name: keelhaul
@@ -7,13 +7,22 @@ groups:
       - record: job:keelhaul_serving:sum
         expr: sum by (job) (keelhaul_serving) or 0 * count by (job) (up{job=~"keelhaul.*"})
 
-      # A replica that is not serving may be replaying an earlier epoch.
+      # A replica that is not serving may be cut off in another epoch, or replaying an earlier one.
       - record: job:keelhaul_epoch:served
         expr: max by (job) (keelhaul_epoch and keelhaul_serving == 1)
+      - record: job:keelhaul_last_reset_epoch:served
+        expr: max by (job) (keelhaul_last_reset_epoch and keelhaul_serving == 1)
 
-      # The epoch that was last served. The end of a replay does not raise it, unless none has been seen to serve.
-      - record: job:keelhaul_epoch:known
-        expr: last_over_time(job:keelhaul_epoch:served[6h]) > 0 or max by (job) (keelhaul_epoch) > 0
+      # increase() sees a restart only if the counter falls, so it misses what each process counts before its first scrape.
+      # These counters are multiplied by 0 for a process's first two minutes, so that every restart is a fall.
+      - record: instance:keelhaul_settled:bool
+        expr: keelhaul_uptime_seconds > bool 120
+      - record: instance:keelhaul_leader_changes:settled
+        expr: keelhaul_leader_changes_total * instance:keelhaul_settled:bool
+      - record: instance:keelhaul_damage:settled
+        expr: >-
+          sum without (kind) (keelhaul_events_total{kind=~"blank|record-lost|anchor-damaged|anchor-lost|state-damaged|outvoted|restarted"})
+          * instance:keelhaul_settled:bool
 
       - alert: KeelhaulNoMajority
         expr: job:keelhaul_serving:sum < count by (job) (up{job=~"keelhaul.*"}) / 2
@@ -32,19 +41,31 @@ groups:
           description: Bring it back with its disks, which loses nothing. Or replace it, or restart the others with `give_up_after = "15s"`, which both open a new epoch.
 
       # Not resets_total: the faults that cause a reset also restart the processes that count it.
+      # A roll call's epoch follows every blackout, and pages only if it is below the one before.
       - alert: KeelhaulNewEpoch
         # Of each two lines, the first bridges an outage, and the second needs no long history.
         # The last two are for an epoch that came from clocks which are behind.
         expr: >-
-          max by (job) (keelhaul_epoch) > (max by (job) (max_over_time(keelhaul_epoch[6h] offset 30m)) > 0)
-          or max by (job) (keelhaul_epoch) > min_over_time(job:keelhaul_epoch:known[30m])
-            and max by (job) (keelhaul_epoch) > min_over_time((max by (job) (keelhaul_epoch) > 0)[30m:15s])
-          or job:keelhaul_epoch:served < last_over_time(job:keelhaul_epoch:served[6h] offset 30m)
+          job:keelhaul_last_reset_epoch:served != last_over_time(job:keelhaul_last_reset_epoch:served[7d] offset 30m)
+          or changes(job:keelhaul_last_reset_epoch:served[30m]) > 0
+          or job:keelhaul_epoch:served < last_over_time(job:keelhaul_epoch:served[7d] offset 30m)
           or job:keelhaul_epoch:served < max_over_time(job:keelhaul_epoch:served[30m])
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.job }} has been reset, and may have lost confirmed writes."
           description: "`keelhaul epochs` says what may be lost. After a power cut, a log with `reset-precaution` means that probably nothing was."
+
+      # Clients come back within seconds of a blackout, often before a replica's first scrape.
+      - alert: KeelhaulLostWrite
+        expr: >-
+          sum by (job) (keelhaul_lost_revisions_total > 0 and keelhaul_uptime_seconds < 30 * 60
+            or increase(keelhaul_lost_revisions_total[30m]) > 0)
+        labels: { severity: page }
+        annotations:
+          summary: "A client of {{ $labels.job }} has seen a write that the group lost in a blackout."
+          description: >-
+            A majority of disks went back in time, or lie about syncing. Write again what was written after the index that `keelhaul epochs` names.
+            The log's `lost-revision` has the client's revision. A client that makes up revisions can cause this too.
 
       - alert: KeelhaulHistorySetAside
         expr: keelhaul_superseded_histories > 0
@@ -68,14 +89,13 @@ groups:
           summary: "{{ $labels.instance }} does not hear replicas that others do."
 
       - alert: KeelhaulLeaderChurn
-        expr: max by (job) (increase(keelhaul_leader_changes_total[15m])) > 10
+        expr: max by (job) (increase(instance:keelhaul_leader_changes:settled[15m])) > 10
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.job }} keeps changing its leader. Look for a slow link or disk."
 
       - alert: KeelhaulRepeatedDamage
-        expr: >-
-          sum by (job, instance) (increase(keelhaul_events_total{kind=~"record-lost|anchor-damaged|anchor-lost|state-damaged|outvoted|restarted"}[1d])) > 5
+        expr: increase(instance:keelhaul_damage:settled[1d]) > 5
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} keeps finding damage. Its memory or disk may be failing."
@@ -89,7 +109,10 @@ groups:
           description: "/status lists `damaged_files`, and the log says why. Correct them, or copy them again."
 
       - alert: KeelhaulRestarting
-        expr: resets(keelhaul_uptime_seconds[1h]) > 3
+        # The second line is for a process that is the same age at every scrape.
+        expr: >-
+          resets(keelhaul_uptime_seconds[1h]) > 3
+          or max_over_time(instance:keelhaul_settled:bool[15m]) == 0 and instance:keelhaul_settled:bool offset 15m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} keeps restarting. Its log says why."
@@ -127,8 +150,7 @@ groups:
           summary: "{{ $labels.job }} refuses or fails {{ $value | humanizePercentage }} of requests."
 
       - alert: KeelhaulNearQuota
-        # Earlier programs report only the size of the state, which can be well below what the quota counts.
-        expr: (max by (job) (keelhaul_data_bytes) or max by (job) (keelhaul_state_bytes)) > 0.8 * min by (job) (keelhaul_quota_bytes)
+        expr: max by (job) (keelhaul_data_bytes) > 0.8 * min by (job) (keelhaul_quota_bytes)
         for: 15m
         labels: { severity: ticket }
         annotations:

@@ -29,45 +29,59 @@ tests:
         expr: count by (alertname, replica) (ALERTS{alertstate="firing", severity="page"})
         exp_samples: [{ labels: '{alertname="KeelhaulInDoubt", replica="r3"}', value: 1 }]
 
-  - name: a restart is not a new epoch, but one after an hour's outage is
+  - name: a restart is not a new epoch, but a reset after an hour's outage is, and a roll call is not
     interval: 1m
     input_series:
-      - { series: 'keelhaul_epoch{job="keelhaul", instance="r1"}', values: 0 1x39 0 1x18 stale _x59 1799000000x60 }
+      - { series: 'keelhaul_epoch{job="keelhaul-reset", instance="r1"}', values: 0 1x39 0 1x18 stale _x59 1799000000x60 }
+      - { series: 'keelhaul_last_reset_epoch{job="keelhaul-reset", instance="r1"}', values: _ 1x39 stale 1x18 stale _x59 1799000000x60 }
+      - { series: 'keelhaul_serving{job="keelhaul-reset", instance="r1"}', values: 0 1x39 0 1x18 stale _x59 1x60 }
+      - { series: 'keelhaul_epoch{job="keelhaul-roll-call", instance="r1"}', values: 0 1x39 0 1x18 stale _x59 1799000000x60 }
+      - { series: 'keelhaul_last_reset_epoch{job="keelhaul-roll-call", instance="r1"}', values: _ 1x39 stale 1x18 stale _x59 1x60 }
+      - { series: 'keelhaul_serving{job="keelhaul-roll-call", instance="r1"}', values: 0 1x39 0 1x18 stale _x59 1x60 }
     promql_expr_test:
       - { eval_time: 30m, expr: ALERTS, exp_samples: [] }
       - { eval_time: 43m, expr: ALERTS, exp_samples: [] }
       - eval_time: 125m
-        expr: count by (alertname) (ALERTS{alertstate="firing"})
-        exp_samples: [{ labels: '{alertname="KeelhaulNewEpoch"}', value: 1 }]
+        expr: count by (job) (ALERTS{alertstate="firing", alertname="KeelhaulNewEpoch"})
+        exp_samples:
+          - { labels: '{job="keelhaul-reset"}', value: 1 }
       - { eval_time: 170m, expr: ALERTS, exp_samples: [] }
 
-  - name: a replay of an earlier epoch is not a new one, but an epoch that falls is, at once or after an outage
+  - name: a replay of an earlier epoch is not a new one, but an epoch that falls is, even a roll call's, at once or after an outage
     interval: 1m
     input_series:
       - { series: 'keelhaul_epoch{job="keelhaul-a", instance="r1"}', values: 1799000000x9 1 1 1799000000x7 1700000000x150 }
+      - { series: 'keelhaul_last_reset_epoch{job="keelhaul-a", instance="r1"}', values: 1x9 stale _ 1x158 }
       - { series: 'keelhaul_serving{job="keelhaul-a", instance="r1"}', values: 1x9 0 0 1x158 }
       - { series: 'keelhaul_epoch{job="keelhaul-b", instance="r1"}', values: 1799000000x59 stale _x59 1700000000x50 }
+      - { series: 'keelhaul_last_reset_epoch{job="keelhaul-b", instance="r1"}', values: 1x59 stale _x59 1x50 }
       - { series: 'keelhaul_serving{job="keelhaul-b", instance="r1"}', values: 1x59 stale _x59 1x50 }
     promql_expr_test:
       - { eval_time: 11m, expr: ALERTS, exp_samples: [] }
       - eval_time: 45m
-        expr: count by (alertname, job) (ALERTS{alertstate="firing"})
-        exp_samples: [{ labels: '{alertname="KeelhaulNewEpoch", job="keelhaul-a"}', value: 1 }]
+        expr: count by (job) (ALERTS{alertstate="firing", alertname="KeelhaulNewEpoch"})
+        exp_samples:
+          - { labels: '{job="keelhaul-a"}', value: 1 }
       - eval_time: 125m
-        expr: count by (alertname, job) (ALERTS{alertstate="firing"})
-        exp_samples: [{ labels: '{alertname="KeelhaulNewEpoch", job="keelhaul-b"}', value: 1 }]
+        expr: count by (job) (ALERTS{alertstate="firing", alertname="KeelhaulNewEpoch"})
+        exp_samples:
+          - { labels: '{job="keelhaul-b"}', value: 1 }
       - { eval_time: 165m, expr: ALERTS, exp_samples: [] }
 
-  - name: nor is the end of such a replay, unless the group then has an epoch that it had not served
+  - name: nor is the end of such a replay, unless there was a reset, even one that a roll call followed or undid
     interval: 1m
     input_series:
       - { series: 'keelhaul_epoch{job="keelhaul-same", instance="r1"}', values: 1799000000x39 stale _x4 1 1 1799000000x60 }
+      - { series: 'keelhaul_last_reset_epoch{job="keelhaul-same", instance="r1"}', values: 1799000000x39 stale _x4 1 1 1799000000x60 }
       - { series: 'keelhaul_serving{job="keelhaul-same", instance="r1"}', values: 1x39 stale _x4 0 0 1x60 }
       - { series: 'keelhaul_epoch{job="keelhaul-new", instance="r1"}', values: 1799000000x39 stale _x4 1 1 1799003000x60 }
+      - { series: 'keelhaul_last_reset_epoch{job="keelhaul-new", instance="r1"}', values: 1799000000x39 stale _x4 1 1 1799002900x60 }
       - { series: 'keelhaul_serving{job="keelhaul-new", instance="r1"}', values: 1x39 stale _x4 0 0 1x60 }
-      - { series: 'keelhaul_epoch{job="keelhaul-never-serves", instance="r1"}', values: 1799000000x39 stale _x4 1 1 1799003000x60 }
-      - { series: 'keelhaul_serving{job="keelhaul-never-serves", instance="r1"}', values: 1x39 stale _x4 0x62 }
+      - { series: 'keelhaul_epoch{job="keelhaul-undone", instance="r1"}', values: 1799000000x39 stale _x4 1 1 1799003000x60 }
+      - { series: 'keelhaul_last_reset_epoch{job="keelhaul-undone", instance="r1"}', values: 1799000000x39 stale _x4 1x62 }
+      - { series: 'keelhaul_serving{job="keelhaul-undone", instance="r1"}', values: 1x39 stale _x4 0 0 1x60 }
       - { series: 'keelhaul_epoch{job="keelhaul-had-fallen", instance="r1"}', values: 1799000000x4 1700000000x41 1700003000x60 }
+      - { series: 'keelhaul_last_reset_epoch{job="keelhaul-had-fallen", instance="r1"}', values: 1799000000x4 1700000000x41 1700003000x60 }
       - { series: 'keelhaul_serving{job="keelhaul-had-fallen", instance="r1"}', values: 1x107 }
     promql_expr_test:
       - { eval_time: 46m, expr: ALERTS, exp_samples: [] }
@@ -75,19 +89,57 @@ tests:
         expr: count by (job) (ALERTS{alertstate="firing", alertname="KeelhaulNewEpoch"})
         exp_samples:
           - { labels: '{job="keelhaul-new"}', value: 1 }
-          - { labels: '{job="keelhaul-never-serves"}', value: 1 }
+          - { labels: '{job="keelhaul-undone"}', value: 1 }
           - { labels: '{job="keelhaul-had-fallen"}', value: 1 }
 
   - name: a replica that is cut off with a higher epoch does not keep the page up
     interval: 1m
     input_series:
       - { series: 'keelhaul_epoch{job="keelhaul", instance="r1"}', values: 1899000000x39 1799000000x80 }
+      - { series: 'keelhaul_last_reset_epoch{job="keelhaul", instance="r1"}', values: 1899000000x39 1799000000x80 }
       - { series: 'keelhaul_serving{job="keelhaul", instance="r1"}', values: 1x120 }
       - { series: 'keelhaul_epoch{job="keelhaul", instance="r3"}', values: 1899000000x120 }
+      - { series: 'keelhaul_last_reset_epoch{job="keelhaul", instance="r3"}', values: 1899000000x120 }
       - { series: 'keelhaul_serving{job="keelhaul", instance="r3"}', values: 1x39 0x80 }
     promql_expr_test:
-      - { eval_time: 45m, expr: 'count(ALERTS{alertname="KeelhaulNewEpoch"})', exp_samples: [{ labels: '{}', value: 1 }] }
+      - eval_time: 45m
+        expr: count by (job) (ALERTS{alertstate="firing", alertname="KeelhaulNewEpoch"})
+        exp_samples:
+          - { labels: '{job="keelhaul"}', value: 1 }
       - { eval_time: 100m, expr: 'count(ALERTS{alertname="KeelhaulNewEpoch"})', exp_samples: [] }
+
+  - name: a witness of a lost write pages, whether it comes before the first scrape or long after
+    interval: 1m
+    input_series:
+      - { series: 'keelhaul_lost_revisions_total{job="keelhaul-early", instance="r1"}', values: 1x49 1x60 }
+      - { series: 'keelhaul_uptime_seconds{job="keelhaul-early", instance="r1"}', values: 9000+60x49 10+60x60 }
+      - { series: 'keelhaul_lost_revisions_total{job="keelhaul-late", instance="r1"}', values: 0x49 1x60 }
+      - { series: 'keelhaul_uptime_seconds{job="keelhaul-late", instance="r1"}', values: 9000+60x110 }
+    promql_expr_test:
+      - { eval_time: 49m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 51m
+        expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
+        exp_samples:
+          - { labels: '{alertname="KeelhaulLostWrite", job="keelhaul-early"}', value: 1 }
+          - { labels: '{alertname="KeelhaulLostWrite", job="keelhaul-late"}', value: 1 }
+      - { eval_time: 85m, expr: ALERTS, exp_samples: [] }
+
+  - name: what each process counts before its first scrape adds up, and a process that never grows older is restarting
+    interval: 1m
+    input_series:
+      - { series: 'keelhaul_events_total{job="keelhaul", instance="r1", kind="record-lost"}', values: 2x89 }
+      - { series: 'keelhaul_uptime_seconds{job="keelhaul", instance="r1"}', values: 5+60x29 5+60x29 5+60x29 }
+      - { series: 'keelhaul_leader_changes_total{job="keelhaul", instance="r2"}', values: 6x89 }
+      - { series: 'keelhaul_uptime_seconds{job="keelhaul", instance="r2"}', values: 9000+60x59 5+60x4 5+60x24 }
+      - { series: 'keelhaul_uptime_seconds{job="keelhaul", instance="r3"}', values: 9000+60x49 5x39 }
+    promql_expr_test:
+      - { eval_time: 59m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 70m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="KeelhaulRepeatedDamage", instance="r1"}', value: 1 }
+          - { labels: '{alertname="KeelhaulLeaderChurn"}', value: 1 }
+          - { labels: '{alertname="KeelhaulRestarting", instance="r3"}', value: 1 }
 
   - name: a renewal that is half copied raises no alert, but a file that stays damaged does
     interval: 1m
@@ -103,6 +155,8 @@ tests:
     interval: 1m
     input_series:
       - { series: 'keelhaul_epoch{job="keelhaul", instance="r1"}', values: 0 1x4 1799000000x60 }
+      - { series: 'keelhaul_last_reset_epoch{job="keelhaul", instance="r1"}', values: _ 1x4 1799000000x60 }
+      - { series: 'keelhaul_serving{job="keelhaul", instance="r1"}', values: 0 1x65 }
     promql_expr_test:
       - { eval_time: 4m, expr: ALERTS, exp_samples: [] }
       - eval_time: 8m

@@ -134,6 +134,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | --- | --- |
 | [gRPC and JSON share one client port, sorted by a peek at the socket](clients/grpc-and-json-share-one-port.md) | Sharing costs gRPC nothing. Comparing with etcd found bugs in both systems. |
 | [One number covers every way in which a watcher can fall behind](clients/one-number-tracks-a-lagging-watcher.md) | There are four ways to fall behind, and one way to catch up. |
+| [A watch outlives a roll call's epoch, unless it has seen a revision in the gap](clients/a-watch-outlives-a-roll-call-unless-it-saw-the-gap.md) | Also: what pages, once every blackout opens an epoch. |
 | [One goroutine reads filtered history for all watchers that are behind](clients/read-history-once-for-all-lagging-watchers.md) | Scanning history is cheap and making events is not. We had saved on the wrong one. |
 | [The client calls a write's outcome unknown only if a copy may have run](clients/an-outcome-is-unknown-only-if-a-copy-may-have-run.md) | Also: a renewed lease does not prove a lock. |
 | [The client hedges one late call, not every late call](clients/hedge-one-late-call.md) | A thousand clients made eight thousand connections in one election. |

@@ -91,6 +91,10 @@ func TestKeys(t *testing.T) {
 	expect(t, "epochs", "epoch 2 opened at index 1007\n  may have lost: writes after epoch 1, index 7\nnow at .*")
 	expect(t, "epochs --json", `{"epoch":2,"index":1007,"resets":\[{"epoch":2,.*"lossy":true.*`)
 	expect(t, "watch n --after 2", "error: .*History is trimmed.*")
+	g.RollCall(0)
+	expect(t, "epochs", ".*epoch 3 opened at index 2007\n  a roll call went on from index 1007, and lost nothing unless .*")
+	expect(t, "epochs --json", `.*"roll_call":false.*{"epoch":3,.*"roll_call":true,"last_index":1007.*`)
+	expect(t, "watch n --after 1008", "error: .*the write at index 1008, which this client had seen, is lost.*")
 	expect(t, "get n --endpoints 127.0.0.1:1 --timeout 500ms", "error: no answer from the group.*keelhaul status.*")
 	expect(t, "get n --cacert missing", "error: .*DIR/keys/client")
 }

@@ -13,6 +13,8 @@ type epochJSON struct {
 	client.Stamp
 	Previous   client.Stamp `json:"previous"`
 	Lossy      bool         `json:"lossy"`
+	RollCall   bool         `json:"roll_call"`
+	LastIndex  uint64       `json:"last_index,omitempty"`
 	LostFrom   uint64       `json:"lost_from,omitempty"`
 	LostKeys   []string     `json:"lost_keys,omitempty"`
 	LostLeases bool         `json:"lost_leases"`
@@ -23,9 +25,11 @@ type epochJSON struct {
 func epochsCommand() *cobra.Command {
 	return connected(&cobra.Command{
 		Use:   "epochs",
-		Short: "List the group's resets, and what each may have lost",
+		Short: "List the group's epochs, and what each may have lost",
 		Long: `A group loses confirmed data only when a majority of it is corrupted or a backup
-is restored, and then it opens a new epoch. This lists the latest, oldest first.`,
+is restored, and then it opens a new epoch. So does the roll call after a blackout,
+which loses nothing unless a majority of disks has gone back in time. This lists
+the latest epochs, oldest first.`,
 		Example: `  keelhaul epochs
   keelhaul epochs --json`,
 		Args: cobra.NoArgs,
@@ -39,6 +43,7 @@ is restored, and then it opens a new epoch. This lists the latest, oldest first.
 		for _, epoch := range epochs {
 			reset := epochJSON{Stamp: epoch.Opened, Previous: epoch.Previous, Lossy: epoch.Lossy, LostLeases: epoch.LostLeases}
 			reset.LostFrom, reset.Restored, reset.Complete = epoch.LostFrom, epoch.Restored, epoch.Complete
+			reset.RollCall, reset.LastIndex = epoch.RollCall, epoch.LastIndex
 			for _, span := range epoch.LostKeys {
 				reset.LostKeys = append(reset.LostKeys, span.String())
 			}
@@ -58,6 +63,8 @@ is restored, and then it opens a new epoch. This lists the latest, oldest first.
 func describe(reset epochJSON) string {
 	text := fmt.Sprintf("epoch %d opened at index %d\n", reset.Epoch, reset.Index)
 	switch {
+	case reset.RollCall:
+		return text + fmt.Sprintf("  a roll call went on from index %d, and lost nothing unless a majority of disks were old\n", reset.LastIndex)
 	case reset.Complete:
 		return text + fmt.Sprintf("  restored a backup of %v, in place of %v\n", reset.Restored, reset.Previous)
 	case reset.Restored != client.Stamp{}:

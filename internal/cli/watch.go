@@ -15,7 +15,7 @@ func watchCommand() *cobra.Command {
 		Short: "Print the changes to a key, or under a prefix, as they happen",
 		Long: `Print a line for each change until Ctrl-C: its index, put or del, the key, and
 the value. None is missed or repeated when replicas fail. A new epoch ends the
-watch with an error.`,
+watch with an error, unless a roll call opened it and kept all that was printed.`,
 		Example: `  keelhaul watch --prefix feeder/
   keelhaul watch --after 1200 feeder/7
   keelhaul watch --limit 1 feeder/7     # wait for the next change`,

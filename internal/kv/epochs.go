@@ -81,7 +81,7 @@ func (m *Machine) gapsAbove(revision int64) Gaps {
 	var records []*pb.Epoch
 	m.eachEpoch(m.meta.rollCalls.first, func(_ []byte, record *pb.Epoch) bool {
 		records = append(records, record)
-		return m.spend(1)
+		return m.spend(itemWork)
 	})
 	return GapsOf(records)
 }

@@ -20,6 +20,10 @@ const (
 	kindSkew    = "clock-skew"
 	kindHung    = "hung-connection"
 
+	kindRollCall     = "roll-call"
+	kindReset        = "reset"
+	kindLostRevision = "lost-revision"
+
 	kindFileDamaged = "file-damaged"
 	kindFilesIntact = "files-intact"
 )
@@ -41,6 +45,10 @@ var lines = map[any]line{
 	kindHung:    {slog.LevelWarn, "ended connections whose calls went unanswered, so that their clients reconnect"},
 	kindSkew:    {slog.LevelWarn, "a clock is wrong, or was when the epoch began"},
 	kindTrouble: {slog.LevelError, "trouble with the disk"},
+
+	kindRollCall:     {slog.LevelInfo, "a roll call opened the epoch, which keeps the data, the leases and the watches"},
+	kindReset:        {slog.LevelWarn, "a reset opened the epoch, and `keelhaul epochs` says what it may have lost"},
+	kindLostRevision: {slog.LevelError, "a client names a revision that only a lost write can have had, so a majority of disks may have gone back in time"},
 
 	kindFileDamaged: {slog.LevelError, "its configuration or keys are damaged or wrong, so it uses the last good copy"},
 	kindFilesIntact: {slog.LevelInfo, "its configuration and keys are intact again"},

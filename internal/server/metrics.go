@@ -19,6 +19,7 @@ type metrics struct {
 	events                                        *prometheus.CounterVec
 	sent                                          [transport.Forward + 1]prometheus.Counter
 	leaderChanges, resets, repairBytes, evictions atomic.Uint64
+	lostRevisions                                 atomic.Uint64
 }
 
 func newMetrics(s *server) *metrics {
@@ -57,6 +58,8 @@ func newMetrics(s *server) *metrics {
 	total("leader_changes_total", "Changes of leader seen.", &m.leaderChanges)
 	total("evicted_connections_total", "Clients' connections that were closed for want of room.", &m.evictions)
 	total("resets_total", "New epochs seen.", &m.resets)
+	total("lost_revisions_total", "Requests that named a revision which only a write that a roll call lost can have had.", &m.lostRevisions)
+	m.registry.MustRegister(lastResetGauge{s})
 	total("repair_bytes_total", "Bytes received from other replicas for repair.", &m.repairBytes)
 
 	gauge := func(name, help string, value func(*consensus.View) uint64) {

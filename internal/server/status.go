@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,11 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
-	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/version"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -37,6 +34,12 @@ type Status struct {
 	Group string `json:"group"`
 	// Voters names the seats that the group counts.
 	Voters []string `json:"voters"`
+	// RollCall says that a roll call opened the epoch. LastResetEpoch is the latest that none opened, or 1.
+	// Both are absent until the replica has read the group's records.
+	RollCall       bool   `json:"roll_call,omitempty"`
+	LastResetEpoch uint64 `json:"last_reset_epoch,omitempty"`
+	// LostRevisions counts the requests that named a revision which only a lost write can have had.
+	LostRevisions uint64 `json:"lost_revisions,omitempty"`
 	// Version is that of the program, as "keelhaul version" prints it.
 	Version string `json:"version"`
 	// DiskFreeBytes is the space available on the file system of the data directory.
@@ -114,11 +117,14 @@ func (s *server) status(detailed bool) Status {
 	status := Status{
 		Name: s.config.Name, State: string(state), Absent: view.Absent.Names(), Superseded: s.superseded(),
 		Epoch: shown.Epoch, Index: shown.Index, Position: shown.Position, Digest: shown.Root.String(),
-		LeaderChanges: m.leaderChanges.Load(), Resets: m.resets.Load(), RepairBytes: m.repairBytes.Load(),
+		LeaderChanges: m.leaderChanges.Load(), Resets: m.resets.Load(), RepairBytes: m.repairBytes.Load(), LostRevisions: m.lostRevisions.Load(),
 		Group: s.config.GroupName(), Version: version.String(), DiskFreeBytes: diskFreeBytes(s.config.DataDir), DiskTrouble: s.diskTrouble(),
 	}
 	for _, replica := range s.config.Replicas {
 		status.Voters = append(status.Voters, replica.Name)
+	}
+	if known := s.kinds(shown.Epoch); known != nil {
+		status.RollCall, status.LastResetEpoch = known.lastReset != known.epoch, known.lastReset
 	}
 	if view.Leader != (protocol.Ballot{}) {
 		status.Leader = view.Leader.Seat.String()
@@ -186,10 +192,4 @@ func (s *server) detail() *Detail {
 		detail.Waits = append(detail.Waits, [2]float64{bucket.GetUpperBound(), float64(bucket.GetCumulativeCount())})
 	}
 	return detail
-}
-
-// epochs reads the group's records of its resets, as any client would.
-func (s *server) epochs(ctx context.Context) ([]*pb.Epoch, error) {
-	response, err := backend.Ask(ctx, s.batcher, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{}}})
-	return response.GetEpochs().GetEpochs(), err
 }

@@ -64,6 +64,7 @@ type reset struct {
 	LostLeases    bool   `json:"lost_leases"`
 	// Restored is the index of the backup, if a restore was completed.
 	Restored uint64 `json:"restored,omitempty"`
+	RollCall bool   `json:"roll_call,omitempty"`
 }
 
 // Register adds the page, and GET /group for its data.
@@ -117,7 +118,7 @@ func (d *Dashboard) readResets(ctx context.Context) {
 	}
 	d.known, d.resets = epoch, nil
 	for _, r := range records {
-		shown := reset{r.Epoch, r.Index, r.PreviousEpoch, r.PreviousIndex, r.Lossy, r.LostFrom, r.LostTo, len(r.LostKeys), r.LostLeases, 0}
+		shown := reset{r.Epoch, r.Index, r.PreviousEpoch, r.PreviousIndex, r.Lossy, r.LostFrom, r.LostTo, len(r.LostKeys), r.LostLeases, 0, r.RollCall}
 		if r.Restore.GetComplete() {
 			shown.Restored = r.Restore.Backup.GetIndex()
 		}

@@ -91,7 +91,7 @@ function showFigures(head) {
   const now = samples.at(-1) ?? {};
   show("figures",
     figure("Leader", head.leader || "none", figure("State, with its history", bytes(head.state_bytes))),
-    figure("Epoch", `${head.epoch}`, figure("Index", `${head.index}`)),
+    figure(head.roll_call ? "Epoch, from a roll call" : "Epoch", `${head.epoch}`, figure("Index", `${head.index}`)),
     figure("Requests a second", now.rate === undefined ? "–" : number(now.rate), small(`${number(now.unanswered ?? 0)} refused or failed`), chart("rate")),
     figure("99% of batches wait under", now.tail ? wait(now.tail) : "–", small(now.median ? `half under ${wait(now.median)}` : "none to time"), chart("tail")));
 }
@@ -114,6 +114,7 @@ function card({ name, status: s }, head) {
 
 function loss(r) {
   if (r.restored) return `A backup of index ${r.restored} was restored. Whatever it lacks is gone.`;
+  if (r.roll_call) return "It keeps the data, the leases and the watches. Nothing is lost, unless a majority of disks had gone back in time.";
   const from = r.previous_index > 1 ? `It went on from index ${r.previous_index} of epoch ${r.previous_epoch}.` : "";
   if (!r.lossy) return `Nothing was lost. ${from}`;
   return [from ? `${from} Writes confirmed after that may be lost.` : "Anything written before it may be lost.",
@@ -134,16 +135,18 @@ function showTimeline(heard, resets) {
   for (const [key] of newest.splice(keptEvents)) events.delete(key);
 
   // What several replicas say at about the same time makes one line.
-  const lines = [];
+  let lines = [];
   for (const [, e] of newest.reverse()) {
     const same = lines.findLast(l => l.kind === e.kind && e.at - l.at < 2000 && !l.names.includes(e.names[0]));
-    if (!same) lines.push({ ...e, tone: e.warning ? "busy" : { serving: "good", elected: "note" }[e.kind] ?? "quiet" });
+    if (!same) lines.push({ ...e, tone: e.kind === "lost-revision" ? "bad" : e.warning ? "busy" : { serving: "good", elected: "note" }[e.kind] ?? "quiet" });
     else Object.assign(same, { names: [...same.names, ...e.names].sort(), detail: same.detail === e.detail && e.detail });
   }
   for (const r of resets ?? []) {
     // An epoch's number is the group's clock, in seconds, when it opened.
-    const line = lines.find(l => l.kind === "epoch" && l.detail === `epoch ${r.epoch}`) ?? lines[lines.push({ at: r.epoch * 1000 }) - 1];
-    Object.assign(line, { names: [`Epoch ${r.epoch}`], text: r.lossy ? "may have lost confirmed writes" : "began", detail: loss(r), tone: r.lossy ? "bad" : "note" });
+    const about = l => ["epoch", "roll-call", "reset"].includes(l.kind) && l.detail === `epoch ${r.epoch}`;
+    const at = lines.find(about)?.at ?? r.epoch * 1000;
+    const [text, tone] = r.roll_call ? ["began with a roll call", "note"] : r.lossy ? ["may have lost confirmed writes", "bad"] : ["began", "note"];
+    lines = [...lines.filter(l => !about(l)), { at, names: [`Epoch ${r.epoch}`], text, detail: loss(r), tone }];
   }
   const when = at => Date.now() - at < 864e5 ? new Date(at).toLocaleTimeString("en-GB") : new Date(at).toLocaleDateString("en-GB", { dateStyle: "medium" });
   show("timeline", ...lines.sort((a, b) => b.at - a.at).filter((l, i) => i < shownLines || l.tone === "bad").map(l =>

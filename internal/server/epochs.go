@@ -1,0 +1,103 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+)
+
+// epochKinds is what the group's records say of one epoch. It is only for display.
+type epochKinds struct {
+	epoch uint64
+	// lastReset is the latest epoch that no roll call opened. It is 1 if none is on record.
+	lastReset uint64
+}
+
+// kinds returns nil unless the records of an epoch have been read.
+func (s *server) kinds(epoch uint64) *epochKinds {
+	if epoch == 1 {
+		return &epochKinds{1, 1}
+	}
+	if known := s.epochKinds.Load(); known != nil && known.epoch == epoch {
+		return known
+	}
+	return nil
+}
+
+// followEpochs reads the records in each new epoch, and logs those of epochs that began while this process ran.
+// It also reads them now and then, so that a corrupt copy does not last.
+func (s *server) followEpochs(ctx context.Context) {
+	const interval, lookAgain = 100 * time.Millisecond, 10 * time.Minute
+	// An epoch's number is the time at which it was proposed, which can be a little before the last replica starts.
+	const slack = 10 * time.Second
+	logged, read := uint64(time.Now().Add(-slack).Unix()), time.Now()
+	for ticks := time.Tick(interval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		epoch := s.View().Confirmed.Epoch
+		if epoch == 1 {
+			logged = 1
+		}
+		if epoch <= 1 || s.kinds(epoch) != nil && time.Since(read) < lookAgain {
+			continue
+		}
+		records, err := s.epochs(ctx)
+		if err != nil || len(records) == 0 {
+			continue
+		}
+		found := &epochKinds{epoch: records[len(records)-1].Epoch, lastReset: 1}
+		for _, record := range records {
+			if !record.RollCall {
+				found.lastReset = record.Epoch
+			}
+		}
+		s.epochKinds.Store(found)
+		for _, record := range slices.DeleteFunc(records, func(r *pb.Epoch) bool { return r.Epoch <= logged }) {
+			s.logEpoch(record)
+		}
+		logged, read = found.epoch, time.Now()
+	}
+}
+
+func (s *server) logEpoch(record *pb.Epoch) {
+	kind := kindReset
+	if record.RollCall {
+		kind = kindRollCall
+	}
+	s.events.emit(time.Now(), kind, fmt.Sprint("epoch ", record.Epoch),
+		"index", record.Index, "lossy", record.Lossy, "previous_epoch", record.PreviousEpoch, "previous_index", record.PreviousIndex)
+}
+
+// epochs reads the group's records of its epochs, as any client would.
+func (s *server) epochs(ctx context.Context) ([]*pb.Epoch, error) {
+	response, err := backend.Ask(ctx, s.batcher, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{}}})
+	return response.GetEpochs().GetEpochs(), err
+}
+
+// onLostRevision is told of the only sign that a roll call went on from a majority of old disks.
+func (s *server) onLostRevision(revision int64) {
+	s.metrics.lostRevisions.Add(1)
+	s.events.emit(time.Now(), kindLostRevision, fmt.Sprint("revision ", revision))
+}
+
+// lastResetGauge is absent while its value is unknown, so that a start does not look like a change.
+type lastResetGauge struct{ *server }
+
+var lastResetDescription = prometheus.NewDesc("keelhaul_last_reset_epoch", "The latest epoch that no roll call opened, or 1.", nil, nil)
+
+func (lastResetGauge) Describe(out chan<- *prometheus.Desc) { out <- lastResetDescription }
+
+func (g lastResetGauge) Collect(out chan<- prometheus.Metric) {
+	if known := g.kinds(g.View().Confirmed.Epoch); known != nil {
+		out <- prometheus.MustNewConstMetric(lastResetDescription, prometheus.GaugeValue, float64(known.lastReset))
+	}
+}
