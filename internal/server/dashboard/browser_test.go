@@ -120,6 +120,11 @@ func TestPageFollowsAGroupThroughDoubtAndAReset(t *testing.T) {
 	second()
 	third()
 	b.sees("reset", "3 of 3 replicas are whole", "It went on from index 2 of epoch 1. Writes confirmed after that may be lost.")
+
+	for _, restart := range []func(){group.Reboot(0), group.Reboot(1), group.Reboot(2)} {
+		restart()
+	}
+	b.sees("blackout", "3 of 3 replicas are whole", "Epoch, from a roll call", "began with a roll call", "may have lost confirmed writes")
 	group.Kill(0)
 	b.sees("gone", "No answer from this replica")
 }
