@@ -193,6 +193,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A second reader checks every changed test, by breaking what the test guards](testing/a-second-reader-checks-every-changed-test.md) | Seven tests had become weaker than they needed to be. |
 | [A test whose result depends on time runs in simulated time, or goes by counts](testing/timed-tests-run-in-simulated-time.md) | Under the race detector a starved host spends its time in page faults, and exact counts found a miscount. |
 | [One command runs every check, with fresh seeds and real clients](testing/one-command-runs-every-check.md) | Fresh seeds found a bug at once, and real clients needed no change. |
+| [The gate draws no random seeds and no new inputs](testing/the-gate-draws-nothing-at-random.md) | Seeds follow from a hash of the simulated code, and the fuzzers replay an archive. |
 | [The benchmark checks every answer as it comes, without a history](testing/the-benchmark-checks-every-answer.md) | 24 bytes a key are enough to catch a stale read. |
 | [The benchmark's sockets discard unsent data when they close](testing/benchmark-sockets-discard-unsent-data.md) | A write that timed out can land long after its process has gone. |
 | [State each known issue once, by its cause, and not in the README](testing/state-each-known-issue-once.md) | Of 89 issues, 10 could be ended and 19 lie outside the fault model. The page says where each went. |

@@ -45,6 +45,9 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 
 // `keelhaul-lab sim` runs as many more as there is time for.
 func TestFixedSeedsHold(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes a minute of one core")
+	}
 	t.Parallel()
 	for _, campaign := range []Campaign{{From: 1, Seeds: 75}, {From: 1, Seeds: 20, Replicas: 1}, {From: 1, Seeds: 10, Replicas: 7}} {
 		if summary := campaign.Run(t.Context()); summary.Err() != nil {
