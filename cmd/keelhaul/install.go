@@ -1,0 +1,134 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/keelhaul/keelhaul/internal/install"
+	"github.com/keelhaul/keelhaul/internal/server"
+)
+
+func bundleCommand() *cobra.Command {
+	var dir string
+	command := &cobra.Command{
+		Use:   "bundle SEAT --dir DIR",
+		Short: "Write what a seat's machine needs, for \"keelhaul join\"",
+		Long: `Write a seat's configuration and credentials to standard output, as a tar file.
+It holds the group's secret, so delete it once it has been used.
+
+A seat's first bundle also takes its mark out of DIR, and makes it a founder of the
+group if it is used within a week. Any other bundle gives a replica that starts
+empty and refills from the others, as a replacement machine must.`,
+		Example: "  keelhaul bundle r3 --dir north > r3.tar\n  keelhaul bundle r3 --dir north | ssh root@n3 keelhaul join -",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			out := command.OutOrStdout()
+			if file, ok := out.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
+				return errors.New("a bundle is not text: send it to a file, or through a pipe")
+			}
+			bundle, err := install.Collect(dir, args[0], server.Format, time.Now())
+			if err != nil {
+				return err
+			}
+			if err := keepPrivate(out); err != nil {
+				return err
+			}
+			if err := bundle.Write(out); err != nil {
+				return err
+			}
+			return bundle.TakeMark(dir)
+		},
+	}
+	command.Flags().StringVar(&dir, "dir", "", "the group's directory")
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	return command
+}
+
+// keepPrivate takes from others the right to read a file, which a shell gives them when it makes one.
+func keepPrivate(out io.Writer) error {
+	if file, ok := out.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && info.Mode()&0o077 != 0 {
+			return file.Chmod(0o600)
+		}
+	}
+	return nil
+}
+
+func joinCommand() *cobra.Command {
+	var noStart bool
+	command := &cobra.Command{
+		Use:   "join BUNDLE",
+		Short: "Install a seat on this machine, and start its replica",
+		Long: `Install the seat that "keelhaul bundle" wrote to BUNDLE, or to standard input for "-".
+This needs root. It makes the account "keelhaul", and puts the configuration and
+credentials in /etc/keelhaul, the data in /var/lib/keelhaul and the mark in
+/var/lib/keelhaul-mark, so mount any volumes for those first. Then it has systemd
+start the replica, now and at every boot.
+
+It replaces no file, and can be run again.`,
+		Example: "  keelhaul join r3.tar && rm r3.tar",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			bundle, err := readBundle(args[0], command.InOrStdin())
+			if err != nil {
+				return err
+			}
+			if os.Geteuid() != 0 {
+				return errors.New("join needs root")
+			}
+			return join(command.OutOrStdout(), bundle, !noStart)
+		},
+	}
+	command.Flags().BoolVar(&noStart, "no-start", false, "install the files, but do not enable or start the replica")
+	return command
+}
+
+func readBundle(path string, from io.Reader) (*install.Bundle, error) {
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		from = file
+	}
+	bundle, err := install.Read(from)
+	if err != nil {
+		return nil, err
+	}
+	return bundle, bundle.Check()
+}
+
+func join(out io.Writer, bundle *install.Bundle, start bool) error {
+	machine, err := install.ThisMachine()
+	if err != nil {
+		return err
+	}
+	founds, err := machine.Place(bundle, time.Now())
+	if err != nil {
+		return err
+	}
+	if founds {
+		fmt.Fprintf(out, "Installed %s, as a founder of its group.\n", bundle.Name)
+	} else {
+		fmt.Fprintf(out, "Installed %s. It will fetch what it lacks from the others before it votes.\n", bundle.Name)
+	}
+	if !machine.HasSystemd() {
+		fmt.Fprintf(out, "systemd is not running here. Have a service manager keep this running, as the user keelhaul:\n\n    %s\n", install.ServeCommand(bundle.Name))
+		return nil
+	}
+	if err := machine.PlaceUnit(); err != nil || !start {
+		return err
+	}
+	if err := install.Start(bundle.Name); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "Started keelhaul@%s. It serves once a majority of the group is up.\n", bundle.Name)
+	return nil
+}

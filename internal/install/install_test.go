@@ -1,0 +1,194 @@
+package install
+
+import (
+	"archive/tar"
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/deploy"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/server"
+)
+
+var today = time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newGroup(t testing.TB) string {
+	dir := t.TempDir()
+	must(config.Init(config.Plan{Dir: dir, Replicas: 3, Hosts: []string{"n1", "n2", "n3"}, BasePort: 2379}, server.Format))
+	return dir
+}
+
+func newMachine(t *testing.T) Machine { return Machine{t.TempDir(), os.Getuid(), os.Getgid()} }
+
+// pack does what `keelhaul bundle` does.
+func pack(dir, name string) []byte {
+	var out bytes.Buffer
+	b := must(Collect(dir, name, server.Format, today))
+	must(0, errors.Join(b.Write(&out), b.TakeMark(dir)))
+	return out.Bytes()
+}
+
+func unpack(packed []byte) (*Bundle, error) {
+	b, err := Read(bytes.NewReader(packed))
+	if err != nil {
+		return nil, err
+	}
+	return b, b.Check()
+}
+
+func TestASeatArrivesWhereTheUnitLooksForIt(t *testing.T) {
+	dir, m := newGroup(t), newMachine(t)
+	mark := must(os.ReadFile(dir + "/r2.mark"))
+	if !must(m.Place(must(unpack(pack(dir, "r2"))), today)) {
+		t.Error("the first bundle makes no founder")
+	}
+	unit := strings.Join(strings.Fields(strings.NewReplacer("%i", "r2", "\\\n", "").Replace(string(deploy.Unit))), " ")
+	if !strings.Contains(unit, "ExecStart="+ServeCommand("r2")) {
+		t.Errorf("the unit does not run %s", ServeCommand("r2"))
+	}
+	words := strings.Fields(ServeCommand("r2"))
+	c := must(config.LoadAt(m.Root+words[3], m.Root+words[5], m.Root+words[7]))
+	if c.Name != "r2" || len(c.Damage) > 0 || !bytes.Equal(must(os.ReadFile(c.Mark)), mark) {
+		t.Errorf("%s, with the damage %v, or another mark", c.Name, c.Damage)
+	}
+	filepath.WalkDir(m.Root, func(path string, entry fs.DirEntry, _ error) error {
+		if mode := must(entry.Info()).Mode(); mode.IsRegular() && mode&0o027 != 0 && !strings.HasSuffix(path, ".toml") {
+			t.Errorf("%s has the mode %v", path, mode)
+		}
+		return nil
+	})
+}
+
+func TestAMarkIsUsedOnce(t *testing.T) {
+	dir := newGroup(t)
+	first, second := must(unpack(pack(dir, "r1"))), must(unpack(pack(dir, "r1")))
+	hasRun, hasMark := newMachine(t), newMachine(t)
+	os.MkdirAll(hasRun.Root+dataDir+"/r1/log", 0o700)
+	os.MkdirAll(hasMark.Root+markDir, 0o700)
+	os.WriteFile(hasMark.Root+markDir+"/r1.mark", []byte("its promises"), 0o600)
+	for name, c := range map[string]struct {
+		bundle  *Bundle
+		machine Machine
+		when    time.Time
+		mark    string
+	}{
+		"a second bundle":             {second, newMachine(t), today, ""},
+		"a bundle that has been kept": {first, newMachine(t), today.Add(markKeeps), ""},
+		"a clock that is far behind":  {first, newMachine(t), time.Unix(0, 0), ""},
+		"a machine that lost a mark":  {first, hasRun, today, ""},
+		"a machine that has a mark":   {first, hasMark, today, "its promises"},
+	} {
+		founds := must(c.machine.Place(c.bundle, c.when))
+		if mark, _ := os.ReadFile(c.machine.Root + markDir + "/r1.mark"); founds || string(mark) != c.mark {
+			t.Errorf("%s: founds is %v, with a mark of %d bytes", name, founds, len(mark))
+		}
+	}
+}
+
+func TestTheMarkOfAReplicaThatHasRunStaysWhereItIs(t *testing.T) {
+	dir := newGroup(t)
+	mark := must(os.ReadFile(dir + "/r3.mark"))
+	mark[100]++
+	os.WriteFile(dir+"/r3.mark", mark, 0o600)
+	if must(unpack(pack(dir, "r3"))).Founds(today) {
+		t.Error("the bundle has it")
+	}
+	if !bytes.Equal(must(os.ReadFile(dir+"/r3.mark")), mark) || len(must(os.ReadDir(dir+"/r3/log"))) == 0 {
+		t.Error("its mark or its log is gone")
+	}
+}
+
+func TestJoinCanBeRepeatedButReplacesNothing(t *testing.T) {
+	m, ours, theirs := newMachine(t), must(unpack(pack(newGroup(t), "r1"))), must(unpack(pack(newGroup(t), "r1")))
+	must(m.Place(ours, today))
+	secret := m.Root + configDir + "/keys/r1/secret"
+	os.Remove(secret)
+	must(m.Place(ours, today))
+	if _, err := m.Place(theirs, today); err == nil || !strings.Contains(err.Error(), "is there already") {
+		t.Errorf("another group's seat: %v", err)
+	}
+	if !bytes.Equal(must(os.ReadFile(secret)), ours.files["keys/r1/secret"]) {
+		t.Error("the secret is not the first group's")
+	}
+}
+
+func TestBundlesThatAreNotWholeAreRefused(t *testing.T) {
+	packed := pack(newGroup(t), "r1")
+	const trailer = 1024 // two empty blocks
+	with := func(header tar.Header) []byte {
+		var out bytes.Buffer
+		archive := tar.NewWriter(&out)
+		archive.WriteHeader(&header)
+		archive.Flush()
+		return append(out.Bytes(), packed...)
+	}
+	secret := must(unpack(packed)).files["keys/r1/secret"]
+	cases := map[string][]byte{
+		"text":           []byte("name = \"r1\"\n"),
+		"a flipped bit":  bytes.Replace(packed, secret, append([]byte{secret[0] ^ 1}, secret[1:]...), 1),
+		"a way out":      with(tar.Header{Name: "keys/r1/../../../passwd"}),
+		"a full path":    with(tar.Header{Name: "/keys/r1/secret"}),
+		"a link":         with(tar.Header{Name: "keys/r1/link", Typeflag: tar.TypeSymlink, Linkname: "/"}),
+		"another seat":   with(tar.Header{Name: "r2.toml"}),
+		"a monster file": with(tar.Header{Name: "keys/r1/revoked", Size: 1 << 40}),
+	}
+	for name, damaged := range cases {
+		if _, err := unpack(damaged); err == nil {
+			t.Errorf("%s is accepted", name)
+		}
+	}
+	for length := 0; length < len(packed)-trailer-512; length += 256 {
+		if _, err := unpack(packed[:length]); err == nil {
+			t.Errorf("%d of %d bytes are accepted", length, len(packed))
+		}
+	}
+}
+
+func TestTheUnitIsPlacedOnlyWhereThereIsNone(t *testing.T) {
+	m := newMachine(t)
+	for _, dir := range []string{"/etc/systemd/system", "/usr/local/bin"} {
+		os.MkdirAll(m.Root+dir, 0o755)
+	}
+	if err := m.PlaceUnit(); err == nil || !strings.Contains(err.Error(), "/usr/local/bin/keelhaul") {
+		t.Errorf("without the program: %v", err)
+	}
+	os.WriteFile(m.Root+"/usr/local/bin/keelhaul", nil, 0o755)
+	unit := m.Root + "/etc/systemd/system/" + unitFile
+	if err := m.PlaceUnit(); err != nil || !bytes.Equal(must(os.ReadFile(unit)), deploy.Unit) {
+		t.Errorf("not placed: %v", err)
+	}
+	os.WriteFile(unit, []byte("edited"), 0o644)
+	if err := m.PlaceUnit(); err != nil || string(must(os.ReadFile(unit))) != "edited" {
+		t.Errorf("replaced: %v", err)
+	}
+}
+
+func FuzzReadBundle(f *testing.F) {
+	var small bytes.Buffer
+	(&Bundle{Name: "r1", files: map[string][]byte{"r1.toml": {1}, "keys/r1/secret": {2}}, mark: []byte{3}}).Write(&small)
+	f.Add(small.Bytes())
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		b, err := Read(bytes.NewReader(packed))
+		if err != nil {
+			return
+		}
+		for name := range b.files {
+			if !filepath.IsLocal(name) || !seatName.MatchString(b.Name) {
+				t.Errorf("the seat %q has %q", b.Name, name)
+			}
+		}
+	})
+}

@@ -1,0 +1,74 @@
+package install
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/deploy"
+)
+
+const (
+	account  = "keelhaul"
+	unitFile = "keelhaul@.service"
+)
+
+// ThisMachine returns the machine that the program runs on, and makes the replica's account if there is none.
+func ThisMachine() (Machine, error) {
+	found, err := user.Lookup(account)
+	if _, unknown := errors.AsType[user.UnknownUserError](err); unknown {
+		if err = run("useradd", "--system", "--user-group", "--home-dir", dataDir, "--shell", "/usr/sbin/nologin", account); err == nil {
+			found, err = user.Lookup(account)
+		}
+	}
+	if err != nil {
+		return Machine{}, err
+	}
+	uid, uidErr := strconv.Atoi(found.Uid)
+	gid, gidErr := strconv.Atoi(found.Gid)
+	return Machine{Root: "/", User: uid, Group: gid}, errors.Join(uidErr, gidErr)
+}
+
+// HasSystemd reports whether systemd runs the machine.
+func (m Machine) HasSystemd() bool { return !m.lacks("/run/systemd/system") }
+
+// PlaceUnit installs the unit, unless a package or an operator has.
+func (m Machine) PlaceUnit() error {
+	has := func(name string, dirs ...string) bool {
+		return slices.ContainsFunc(dirs, func(dir string) bool { return !m.lacks(filepath.Join(dir, name)) })
+	}
+	if has(unitFile, "/etc/systemd/system", "/usr/lib/systemd/system", "/lib/systemd/system") {
+		return nil
+	}
+	if !has("keelhaul", "/usr/local/bin", "/usr/bin") {
+		return errors.New("systemd would not find this program: copy it to /usr/local/bin/keelhaul, and run this command again")
+	}
+	const unchanged = -1
+	return Machine{Root: m.Root, Group: unchanged}.write(filepath.Join("/etc/systemd/system", unitFile), deploy.Unit, 0o644, unchanged)
+}
+
+// Start has systemd start a seat's replica, now and at every boot.
+func Start(name string) error {
+	if err := run("systemctl", "daemon-reload"); err != nil {
+		return err
+	}
+	return run("systemctl", "enable", "--now", "keelhaul@"+name)
+}
+
+// ServeCommand is what a service manager other than systemd must keep running.
+func ServeCommand(name string) string {
+	return fmt.Sprintf("keelhaul serve --config %s/%s.toml --data-dir %s/%[2]s --mark %[4]s/%[2]s.mark", configDir, name, dataDir, markDir)
+}
+
+func run(words ...string) error {
+	if output, err := exec.Command(words[0], words[1:]...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", strings.Join(words, " "), err, bytes.TrimSpace(output))
+	}
+	return nil
+}
