@@ -121,6 +121,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | decision | what we found |
 | --- | --- |
 | [The supervisor and the worker replace each other](process/supervisor-and-worker-replace-each-other.md) | A crash of the supervisor is turned into a hang, which the worker can repair. |
+| [A seat's first bundle takes the mark with it](process/a-bundle-takes-the-mark-with-it.md) | A mark that is used twice is an old disk, so it is in one place at a time. |
 | [Each worker probes, every two seconds, what it would otherwise use only rarely](process/probe-what-is-rarely-used.md) | Hidden corruption in the leader kept a healthy replica out of the group. |
 | [The supervisor judges the worker's memory, because the garbage collector can be corrupted](process/the-supervisor-judges-the-workers-memory.md) | One bad size turns Go's garbage collector off. |
 | [A connection is judged by what its client sees, with checks that share none of its state](process/judge-a-connection-from-outside.md) | Corrupt gRPC connections hang, or answer only with errors. |
