@@ -122,7 +122,7 @@ func TestRestoreThatGoesWrongSaysSoAndCostsNothing(t *testing.T) {
 			r.must(load(1, &pb.Page{Kvs: key(0)}), begin(2, summary))
 			r.expect(load(1, &pb.Page{Summary: summary}), "RESTORE_ENDED")
 			for range restoreTTL + 2 {
-				r.Apply([]Batch{{Data: r.Tick(time.Second)}}, 0)
+				r.Apply([]Batch{{Data: r.elapse(time.Second)}}, 0)
 			}
 		},
 	} {
@@ -187,7 +187,7 @@ func TestLeaseThatWasEndingInABackupDoesNotComeBack(t *testing.T) {
 	r.newEpoch()
 	r.expect(&pb.LeaseRenewRequest{Id: 7}, "LEASE_NOT_FOUND")
 	for range 3 {
-		r.Apply([]Batch{{Data: r.Tick(time.Second)}}, 0)
+		r.Apply([]Batch{{Data: r.elapse(time.Second)}}, 0)
 	}
 	r.expect(get(noEnd, noEnd), "of 0")
 }

@@ -18,7 +18,7 @@ func (r rig) pass(duration time.Duration) {
 	const tick = 25 * time.Millisecond
 	for range duration / tick {
 		if data := slices.Concat(r.Tick(tick), r.Claim()); len(data) > 0 {
-			r.Apply([]Batch{{Data: data}}, -1)
+			r.Apply([]Batch{{Data: data}}, 0)
 		}
 	}
 }

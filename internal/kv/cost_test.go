@@ -164,7 +164,7 @@ func (r rig) expireAll() (largest int64) {
 			r.t.Fatal("leases did not end:", r.totals())
 		}
 		before := r.totals().Keys
-		r.Apply([]Batch{{Data: r.Tick(time.Second)}}, -1)
+		r.Apply([]Batch{{Data: r.elapse(time.Second)}}, -1)
 		largest = max(largest, before-r.totals().Keys)
 	}
 	if r.totals().Keys != 0 || r.rows(attachments) != 0 {

@@ -20,7 +20,7 @@ func TestLeases(t *testing.T) {
 	}
 	r.expect(grant(9, 10), "NO_SPACE")
 	r.Tick(0)
-	r.Tick(3500 * time.Millisecond)
+	r.elapse(3500 * time.Millisecond)
 	left := r.must(&pb.LeaseTimeToLiveRequest{Id: 7, Keys: true}).GetLeaseTimeToLive()
 	if left.Ttl != 6 || left.GrantedTtl != 10 || fmt.Sprintf("%s", left.Keys) != "[a c]" {
 		t.Fatal(left)
@@ -49,8 +49,8 @@ func newGroup(t *testing.T, seats int) (g group) {
 }
 
 func (g group) apply(batches ...Batch) {
-	for _, r := range g {
-		if r.Apply(batches, -1); r.store.Root() != g[0].store.Root() {
+	for seat, r := range g {
+		if r.Apply(batches, seat); r.store.Root() != g[0].store.Root() {
 			r.t.Fatal("replicas differ")
 		}
 	}
@@ -66,20 +66,40 @@ func (g group) tick() (batches []Batch) {
 	return batches
 }
 
-func (g group) wait(duration time.Duration) {
-	for range duration / tick {
-		g.apply(g.tick()...)
+// claim returns the claims that are due.
+func (g group) claim() (batches []Batch) {
+	for seat, r := range g {
+		if claim := r.Claim(); claim != nil {
+			batches = append(batches, Batch{seat, claim})
+		}
 	}
+	return batches
+}
+
+// run lets time pass in a group that serves.
+func (g group) run(duration time.Duration) {
+	for range duration / tick {
+		if batches := append(g.tick(), g.claim()...); len(batches) > 0 {
+			g.apply(batches...)
+		}
+	}
+}
+
+// elapse is one Tick of any length that counts in full, as if claims had come back throughout.
+func (m *Machine) elapse(duration time.Duration) (votes []byte) {
+	m.Timers.timeToCount(duration)
+	m.Timers.counted = 0
+	return m.tick(duration, duration)
 }
 
 // endsAfter checks that every lease lasts this long, and not much longer.
 func (g group) endsAfter(duration, slack time.Duration) {
 	g[0].t.Helper()
 	leases := g[0].totals().Leases
-	if g.wait(duration); leases == 0 || g[0].totals().Leases != leases {
+	if g.run(duration); leases == 0 || g[0].totals().Leases != leases {
 		g[0].t.Fatal("a lease ended early")
 	}
-	if g.wait(slack); g[0].totals().Leases+g[0].totals().Keys != 0 {
+	if g.run(slack); g[0].totals().Leases+g[0].totals().Keys != 0 {
 		g[0].t.Fatalf("leases did not end: %v", g[0].totals())
 	}
 }
@@ -88,7 +108,7 @@ func TestLeaseEndsOnTime(t *testing.T) {
 	for name, damage := range map[string]func(group){
 		"sound":            func(group) {},
 		"a minority early": func(g group) { g[0].Timers.timers[0].left, g[1].Timers.timers[0].left = 0, math.MinInt64 },
-		"a minority jumps": func(g group) { g[0].Tick(0); g[0].Tick(math.MaxInt64); g[1].Tick(0); g[1].Tick(time.Hour) },
+		"a minority jumps": func(g group) { g[0].Tick(0); g[0].elapse(math.MaxInt64); g[1].Tick(0); g[1].elapse(time.Hour) },
 		"all late": func(g group) {
 			for _, r := range g {
 				r.Timers.timers[0].left = math.MaxInt64
@@ -120,14 +140,14 @@ func TestLeaseEndsOnTime(t *testing.T) {
 func TestTimeBeforeRenewalDoesNotCount(t *testing.T) {
 	r := newRig(t, Limits{})
 	r.must(grant(7, 2))
-	if r.Tick(3*time.Second) != nil {
+	if r.elapse(3*time.Second) != nil {
 		t.Fatal("a pause before the grant ran the lease out")
 	}
 }
 
 func TestRenewalVoidsVotesOnTheirWay(t *testing.T) {
 	g := newGroup(t, 3)
-	g.wait(5 * time.Second)
+	g.run(5 * time.Second)
 	votes := g.tick()
 	if len(votes) != 3 {
 		t.Fatalf("%d votes", len(votes))
@@ -138,21 +158,21 @@ func TestRenewalVoidsVotesOnTheirWay(t *testing.T) {
 
 func TestLostVotesAreRepeated(t *testing.T) {
 	g := newGroup(t, 3)
-	g.wait(5 * time.Second)
+	g.run(5 * time.Second)
 	g.tick()
 	g.endsAfter(0, revoteAfter+tick)
 }
 
 func TestResetRestartsTimersAndVoidsVotes(t *testing.T) {
 	g := newGroup(t, 3)
-	g.wait(5 * time.Second)
+	g.run(5 * time.Second)
 	votes := g.tick()
 	g.apply(votes[0])
 	for _, r := range g {
 		r.Reset(Reset{Epoch: 2, Horizon: horizon})
 	}
 	g.apply(votes[1:]...)
-	g.wait(tick)
+	g.run(tick)
 	g[1].Timers.timers[0].left = 0
 	g.endsAfter(5*time.Second-tick, 2*tick)
 }

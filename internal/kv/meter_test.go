@@ -191,7 +191,7 @@ func (a *adversary) step() {
 		a.send("revocation", wrap(&pb.LeaseRevokeRequest{Id: lease}), wrap(grant(lease, 5)))
 	case 2:
 		a.Tick(0)
-		a.apply("expiry", a.Tick(time.Minute))
+		a.apply("expiry", a.elapse(time.Minute))
 		a.send("grants", wrap(grant(1, 5)), wrap(grant(2, 5)))
 	case 3:
 		a.send("compaction", wrap(&pb.CompactRequest{Revision: a.revision()}))

@@ -256,7 +256,7 @@ func limitedSamples() (batch Batch) {
 // reset that repairs it leaves one that works.
 func (r rig) survive() {
 	for range 2 {
-		r.Apply([]Batch{batchOf(samples()...), {Data: r.Tick(time.Hour)}, {Data: r.Claim()}, limitedSamples()}, 0)
+		r.Apply([]Batch{batchOf(samples()...), {Data: r.elapse(time.Hour)}, {Data: r.Claim()}, limitedSamples()}, 0)
 		for _, request := range samples() {
 			r.Read(encoded(request))
 		}
@@ -320,7 +320,7 @@ func (r rig) reopensUnaided(before *pb.Response) {
 	r.expect(get(noEnd, noEnd), "BUSY")
 	r.expect(put("k", "v"), "BUSY")
 	for range restoreTTL + 2 {
-		r.Apply([]Batch{{Data: r.Tick(time.Second)}}, 0)
+		r.Apply([]Batch{{Data: r.elapse(time.Second)}}, 0)
 	}
 	if !r.spent() {
 		r.t.Fatal("a restore that was left asks for no reset")

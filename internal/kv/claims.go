@@ -1,0 +1,73 @@
+package kv
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+)
+
+const (
+	// claimInterval is how often a replica reports the cohorts' ages. A restart of the majority loses up to
+	// twice this much of a lease's elapsed time: once before the lease has a cohort, and once after
+	// the last claim.
+	claimInterval = 500 * time.Millisecond
+	// claimCredit is how much time a claim buys: until the next one, which may be half an interval slower.
+	claimCredit = claimInterval * 3 / 2
+	// recentClaims is how many of its latest claims a replica waits for.
+	recentClaims = 8
+)
+
+// claimant paces a replica's claims, and with them its timers. No holder can renew in an outage, so
+// time counts against leases only for claimCredit after a recent claim of this replica's has been
+// applied: a renewal could have gone the same way. Other entries prove nothing, since they may be
+// replayed, or only end an election. A replica that alone is cut off learns from the cohorts' ages
+// what it has missed.
+//
+// Invariant: sent has only claims that this replica made and has not applied.
+// Restored: each tick clamps the durations, and each claim displaces the oldest in sent. Until then
+// a wrong value costs or buys one claimCredit, and no timer ever runs faster than the clock.
+type claimant struct {
+	sinceClaim time.Duration
+	// counted is how much of the credit is spent.
+	counted time.Duration
+	// sent has checksums, newest first.
+	sent [recentClaims]uint64
+}
+
+// timeToCount brings the next claim nearer, and returns how much of a tick's time counts against the leases.
+func (c *claimant) timeToCount(elapsed time.Duration) time.Duration {
+	elapsed = max(elapsed, 0)
+	c.sinceClaim = min(max(c.sinceClaim, 0), claimInterval) + min(elapsed, claimInterval)
+	c.counted = min(max(c.counted, 0), claimCredit)
+	elapsed = min(elapsed, claimCredit-c.counted)
+	c.counted += elapsed
+	return elapsed
+}
+
+// onApplied takes a claim of this replica's seat. Credit does not add up, so claims that waited together buy no more than one.
+func (c *claimant) onApplied(claim []byte) {
+	if i := slices.Index(c.sent[:], checksum.OfBytes(claim)); i >= 0 {
+		c.sent[i], c.counted = 0, 0
+	}
+}
+
+// Claim is for after a Tick. Now and then, while there are leases or debts, it returns
+// the data of a batch that says how long this replica has timed them.
+func (m *Machine) Claim() (data []byte) {
+	t := m.Timers
+	if t.sinceClaim < claimInterval {
+		return nil
+	}
+	if m.meta.leases <= 0 && m.debtUntil(m.meta.allRepaidAt) == 0 {
+		t.counted = 0
+		return nil
+	}
+	claim := appendNumbers(nil, m.meta.epoch)
+	for _, watch := range t.stopwatches {
+		claim = appendNumbers(claim, watch.last, watch.age.Milliseconds())
+	}
+	copy(t.sent[1:], t.sent[:])
+	t.sinceClaim, t.sent[0] = 0, checksum.OfBytes(claim)
+	return byClock.append(nil, claim)
+}
