@@ -169,8 +169,7 @@ func (l *Lock) settle(ctx context.Context, epoch uint64, grace time.Duration) (b
 		return true, nil
 	}
 	response, err := l.client.Ask(ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: new(pb.EpochsRequest)}})
-	change := EpochChange{From: Stamp{Epoch: 1}, To: stampOf(response), Epochs: convert(response.GetEpochs().GetEpochs(), epochOf)}
-	if err != nil || change.To.Epoch != epoch {
+	if err != nil || stampOf(response).Epoch != epoch {
 		return false, err
 	}
 	// A forgotten holder's last good renewal was before the epoch opened, and so
@@ -178,8 +177,8 @@ func (l *Lock) settle(ctx context.Context, epoch uint64, grace time.Duration) (b
 	l.client.mutex.Lock()
 	seen := l.client.witness.epochSeen
 	l.client.unlock()
-	left := grace - max(time.Since(seen), time.Duration(response.GetEpochs().GetIntactMillis())*time.Millisecond)
-	if !change.Lossy() || left <= 0 {
+	left := min(response.GetEpochs().GraceLeft(grace), grace-time.Since(seen))
+	if left <= 0 {
 		return true, nil
 	}
 	if err := sleep(ctx, min(left, settleInterval)); err != nil {

@@ -2,6 +2,7 @@ package differential
 
 import (
 	"context"
+	"regexp"
 	"testing"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 	lockpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/protobuf/proto"
 )
+
+// nonce ends the key of each hold of Keelhaul's Lock. Unlock takes the key with it or without.
+var nonce = regexp.MustCompile(`-[0-9a-f]{16}$`)
 
 // Locks and elections block, so they are compared by a script.
 func TestLocksAndElectionsAsInEtcd(t *testing.T) {
@@ -53,8 +57,16 @@ func contend(t *testing.T, s *side) (answers []answer) {
 	}
 
 	locks, name := lockpb.NewLockClient(s.conns[0]), []byte("x")
+	var held []byte
 	lock := func(ctx context.Context, lease int64) func() (proto.Message, error) {
-		return func() (proto.Message, error) { return locks.Lock(ctx, &lockpb.LockRequest{Name: name, Lease: lease}) }
+		return func() (proto.Message, error) {
+			locked, err := locks.Lock(ctx, &lockpb.LockRequest{Name: name, Lease: lease})
+			if err == nil {
+				held = locked.Key
+				locked.Key = nonce.ReplaceAll(held, nil)
+			}
+			return locked, err
+		}
 	}
 	note(lock(ctx, 10)())
 	note(lock(ctx, 10)())
@@ -68,7 +80,7 @@ func contend(t *testing.T, s *side) (answers []answer) {
 	note(s.call(&pb.LeaseRevokeRequest{ID: 12}))
 	note(locks.Unlock(ctx, &lockpb.UnlockRequest{Key: []byte("x/a")}))
 	second()
-	note(locks.Unlock(ctx, &lockpb.UnlockRequest{Key: []byte("x/b")}))
+	note(locks.Unlock(ctx, &lockpb.UnlockRequest{Key: held}))
 	expired()
 
 	elections := electionpb.NewElectionClient(s.conns[len(s.conns)-1])

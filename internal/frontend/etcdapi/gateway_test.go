@@ -51,8 +51,9 @@ func TestGatewayCalls(t *testing.T) {
 		{"/v3beta/kv/range", `{"key": "YQ=="}`, 200, `"mod_revision":"2","version":"1","value":"Yg==","lease":"7"`},
 		{"/v3/kv/txn", `{"compare": [{"key": "YQ==", "target": "MOD", "mod_revision": 2}]}`, 200, `"succeeded":true`},
 		{"/v3/lease/keepalive", `{"ID": 7}`, 200, `"ID":"7","TTL":"60"}}` + "\n"},
-		{"/v3/lock/lock", `{"name": "YQ==", "lease": 7}`, 200, `"key":"YS83"`},
-		{"/v3/election/leader", `{"name": "YQ=="}`, 200, `"kv":{"key":"YS83","create_revision":"3"`},
+		{"/v3/lock/lock", `{"name": "YQ==", "lease": 7}`, 200, `"key":"YS83L`}, // a/7-, and a nonce
+		{"/v3/election/leader", `{"name": "YQ=="}`, 200, `"kv":{"key":"YS83L`},
+		{"/v3/election/leader", `{"name": "YQ=="}`, 200, `","create_revision":"3"`},
 		{"/v3/kv/lease/revoke", `{"ID": 7}`, 200, `"revision":"4"`},
 		{"/v3/kv/lease/revoke", `{"ID": 7}`, 404, `"code":5,"error":"etcdserver: requested lease not found"`},
 		{"/v3/cluster/member/list", ``, 200, `"name":"r1"`},

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
-	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
 )
 
 // Python's etcd3gw never resumes a watch, and tells its program of nothing but events.
@@ -47,24 +46,6 @@ func TestKnownBugAClientThatResumesFromAHeaderSkipsTheHistoryThatItIsOwed(t *tes
 			wrong = errors.New("if the stream ended now, the client would resume past an event")
 		}
 		knownbug.Shows(t, wrong)
-	})
-}
-
-// A replica cannot tell such a request from a new one. Nor can etcd.
-func TestKnownBugAnUnlockThatTheNetworkDelaysEndsALaterHold(t *testing.T) {
-	play(t, func(s *scene) {
-		s.enter(1)
-		delayed := &queuepb.UnlockRequest{Key: []byte("x/1")}
-		s.release(1) // its retry
-		if !s.enter(1).holds() {
-			s.Fatal("the lock was not free")
-		}
-		must(s.unlock(s.Context(), delayed))
-		var wrong error
-		if s.enter(2).holds() {
-			wrong = errors.New("the lock has two holders")
-		}
-		knownbug.Shows(s, wrong)
 	})
 }
 

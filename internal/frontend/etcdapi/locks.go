@@ -14,8 +14,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
-// A lock and an election are both a queue: the keys NAME/LEASE, in the order of
-// their creation. These are the keys of clientv3's recipes, so the two can meet.
+// A lock and an election are both a queue: the keys under NAME/, in the order of
+// their creation. clientv3's recipes have the same queue, so the two can meet.
 
 // The texts and the codes are etcd's.
 var (
@@ -26,12 +26,12 @@ var (
 )
 
 func (s *Service) lock(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.LockResponse, error) {
-	won, err := s.contend(ctx, &place{name: r.Name, lease: r.Lease, keepValue: true})
+	won, err := s.contend(ctx, &place{name: r.Name, lease: r.Lease, isLock: true})
 	return &queuepb.LockResponse{Header: won.GetHeader(), Key: won.GetLeader().GetKey()}, err
 }
 
 func (s *Service) unlock(ctx context.Context, r *queuepb.UnlockRequest) (*queuepb.Done, error) {
-	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_DeleteRange{DeleteRange: &v1.DeleteRangeRequest{Key: r.Key}}})
+	response, err := s.release(ctx, r.Key)
 	return &queuepb.Done{Header: s.queueHeader(response)}, err
 }
 
@@ -163,7 +163,11 @@ func queueFront(name []byte) *v1.RangeRequest {
 }
 
 func (s *Service) when(ctx context.Context, condition *v1.Compare, then *v1.Op) (*v1.Response, error) {
-	return s.do(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: &v1.TxnRequest{Compare: []*v1.Compare{condition}, Success: []*v1.Op{then}}}})
+	return s.txn(ctx, &v1.TxnRequest{Compare: []*v1.Compare{condition}, Success: []*v1.Op{then}})
+}
+
+func (s *Service) txn(ctx context.Context, txn *v1.TxnRequest) (*v1.Response, error) {
+	return s.do(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: txn}})
 }
 
 func createdAt(key []byte, revision int64) *v1.Compare {

@@ -3,7 +3,6 @@ package etcdapi
 import (
 	"bytes"
 	"context"
-	"fmt"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -28,7 +27,7 @@ func placeOf(r *v1.TxnRequest) *place {
 	if !ifAbsent || !oneKey || put.GetLease() == 0 || get.GetRevision() != 0 {
 		return nil
 	}
-	name, ok := bytes.CutSuffix(c.Key, fmt.Appendf(nil, "/%x", put.Lease))
+	name, ok := bytes.CutSuffix(c.Key, stemOf(nil, put.Lease))
 	if !ok {
 		return nil
 	}

@@ -70,11 +70,21 @@ type contender struct {
 func (c *contender) holds() bool { return c.done.Load() && c.err == nil }
 
 // enter returns once the call has ended or is waiting.
-func (s *scene) enter(lease int64) *contender {
+func (s *scene) enter(lease int64) *contender { return s.call(lease, s.campaign) }
+
+// enterLock is enter for Lock. Its answer has only the key.
+func (s *scene) enterLock(lease int64) *contender {
+	return s.call(lease, func(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.CampaignResponse, error) {
+		locked, err := s.lock(ctx, r)
+		return &queuepb.CampaignResponse{Leader: &queuepb.LeaderKey{Key: locked.Key}}, err
+	})
+}
+
+func (s *scene) call(lease int64, join func(context.Context, *queuepb.JoinRequest) (*queuepb.CampaignResponse, error)) *contender {
 	ctx, cancel := context.WithCancel(s.Context())
 	c := &contender{request: &queuepb.JoinRequest{Name: []byte("x"), Lease: lease}, giveUp: cancel}
 	go func() {
-		c.won, c.err = s.campaign(ctx, c.request)
+		c.won, c.err = join(ctx, c.request)
 		c.done.Store(true)
 	}()
 	s.settle()
@@ -217,18 +227,28 @@ func TestProclamationThatNamesNoLeaseKeepsTheLeaders(t *testing.T) {
 func TestTokenFromBeforeALossyEpochIsNotGivenAgain(t *testing.T) {
 	for _, lossy := range []bool{false, true} {
 		play(t, func(s *scene) {
-			s.enter(1)
-			waiter := s.enter(2)
+			first, second := s.briefLease(), s.briefLease()
+			s.enter(first)
+			waiter := s.enter(second)
 			s.group.NewEpoch(lossy)
 			s.group.NewEpoch(false)
+			outlastGrace := func() {
+				if lossy {
+					time.Sleep(briefTTL)
+					s.settle()
+				}
+			}
 			latest := must(s.Put(s.Context(), &pb.PutRequest{Key: []byte("other")})).Header.Revision
-			if s.release(1); !waiter.holds() || waiter.won.Leader.Rev > latest != lossy {
+			s.release(first)
+			if outlastGrace(); !waiter.holds() || waiter.won.Leader.Rev > latest != lossy {
 				s.Errorf("lossy is %v, and a waiter got %v, %v", lossy, waiter.won, waiter.err)
 			}
-			s.release(2)
-			holder := s.enter(1)
+			s.release(second)
+			first = s.briefLease()
+			holder := s.enter(first)
 			s.group.NewEpoch(lossy)
-			if again := s.enter(1); !again.holds() || again.won.Leader.Rev > holder.won.Leader.Rev != lossy {
+			again := s.enter(first)
+			if outlastGrace(); !again.holds() || again.won.Leader.Rev > holder.won.Leader.Rev != lossy {
 				s.Errorf("lossy is %v, and after %v its holder got %v, %v", lossy, holder.won, again.won, again.err)
 			}
 			s.expectQueue(1)

@@ -1,0 +1,87 @@
+package etcdapi
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// An epoch that lost writes may have forgotten a lock's holder, and may have brought back the key of an earlier one.
+
+// The pauses in a wait for the grace double, from about how often the group brings its time since a
+// loss up to date. They are never so long that a caller stays with a replica that has stopped serving.
+const firstGracePause, longestGracePause = 500 * time.Millisecond, 3 * time.Second
+
+func (s *Service) epochs(ctx context.Context) (*v1.Response, error) {
+	return s.do(ctx, &v1.Request{Op: &v1.Request_Epochs{Epochs: &v1.EpochsRequest{}}})
+}
+
+// awaitGrace waits until no forgotten holder can be at work whose TTL was at most the caller's, and
+// notes in which epoch that is so. Meanwhile it renews the caller's lease, which the wait could otherwise use up.
+//
+// A call waits before it joins. A key at the head of a queue cannot be taken back, so
+// each call that was given up in the wait would leave the lock with a client that does not know.
+func (s *Service) awaitGrace(ctx context.Context, p *place) error {
+	for pause := firstGracePause; ; {
+		left, ttl, err := s.graceLeft(ctx, p)
+		switch {
+		case !p.sound():
+			return errNotExecuted
+		case status.Code(err) == codes.Unavailable && s.backend.Ready() == nil:
+			// The step is repeated.
+		case status.Code(err) == codes.Unavailable && err != rpctypes.ErrGRPCNoLeader:
+			return errNotExecuted
+		case err != nil || left == 0:
+			return err
+		default:
+			left, pause = min(left, pause), min(2*pause, longestGracePause, ttl/3)
+		}
+		select {
+		case <-time.After(max(left, retryInterval)):
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
+}
+
+// graceLeft is one step of awaitGrace.
+func (s *Service) graceLeft(ctx context.Context, p *place) (left, ttl time.Duration, err error) {
+	epochs, err := s.epochs(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	if epochs.GetEpochs().LastLoss() != 0 {
+		lease, err := s.do(ctx, &v1.Request{Op: &v1.Request_LeaseTimeToLive{LeaseTimeToLive: &v1.LeaseTimeToLiveRequest{Id: p.lease}}})
+		if err != nil {
+			return 0, 0, err
+		}
+		ttl = time.Duration(lease.GetLeaseTimeToLive().GetGrantedTtl()) * time.Second
+	}
+	if left = epochs.GetEpochs().GraceLeft(ttl); left == 0 {
+		p.amend(func() { p.settled = epochs.Header.Epoch })
+		return 0, ttl, nil
+	}
+	if _, err = s.do(ctx, &v1.Request{Op: &v1.Request_LeaseRenew{LeaseRenew: &v1.LeaseRenewRequest{Id: p.lease}}}); err != nil {
+		return 0, 0, err
+	}
+	return left, ttl, nil
+}
+
+// dropIfStale deletes a key from before an epoch that lost writes, and then returns errRejoin. The
+// lost writes may have given the lock to others, whose tokens are above the key's revision.
+func (s *Service) dropIfStale(ctx context.Context, p *place) error {
+	response, err := s.epochs(ctx)
+	if err != nil || int64(response.GetEpochs().LastLoss()) < p.revision || !p.sound() {
+		return err
+	}
+	if response, err = s.when(ctx, createdAt(p.key(), p.revision), deletion(p.key())); !response.GetTxn().GetSucceeded() {
+		return cmp.Or(err, errPlaceLost)
+	}
+	return errRejoin
+}
