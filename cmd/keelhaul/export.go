@@ -43,6 +43,8 @@ that the lowest index after which "keelhaul epochs" says that writes may be lost
 ANY epoch after the one in the history's name.
 The last writes of a log may never have been confirmed. So of several replicas'
 histories of one epoch, take the one whose backup names the highest ballot.
+Names that differ only in their number of records are copies of one history: try the
+highest number first. If a backup may lack anything, it is written, and export fails.
 
 Run it on the replica's machine, which may go on serving. A backup, and --after,
 take as much memory as the state. To delete a history, delete its file in the
@@ -129,10 +131,7 @@ func exportBackup(command *cobra.Command, files *replica.Config, history replica
 	}
 	fmt.Fprintf(command.OutOrStdout(), "saved %d keys and %d leases as of epoch %d, index %s\n", summary.Keys, summary.Leases, summary.Epoch, index)
 	printRank(command.OutOrStdout(), state.Ballot)
-	if state.Position >= history.Position && state.Beyond {
-		command.PrintErrf("may lack: the writes after position %d, where its log has a hole; --requests prints those that are left\n", state.Position)
-	}
-	if state.Position >= history.Position && state.Lost == nil {
+	if state.Complete(history) {
 		return nil
 	}
 	for _, keys := range state.Lost.GetLostKeys() {
@@ -143,8 +142,10 @@ func exportBackup(command *cobra.Command, files *replica.Config, history replica
 	}
 	if state.Position < history.Position {
 		command.PrintErrf("lacks: the writes after position %d, the first perhaps only in part; --requests prints those that are left\n", state.Position)
+	} else if state.Beyond {
+		command.PrintErrf("may lack: the writes after position %d, where its log has a hole; --requests prints those that are left\n", state.Position)
 	}
-	return errors.New("this copy of the history is damaged, so the backup is incomplete; another replica may have a better one")
+	return errors.New("this copy of the history has gaps, so the backup may be incomplete; another replica may have a better one")
 }
 
 // printRank says what tells the true history from a deposed leader's, which can have the higher index.

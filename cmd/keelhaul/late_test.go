@@ -130,7 +130,7 @@ func TestLateSurvivorsExportABackupWithEveryKey(t *testing.T) {
 	if !strings.Contains(page("/status"), name) || !strings.Contains(page("/metrics"), "keelhaul_superseded_histories 1") || !bytes.Contains(log, []byte(name)) {
 		t.Errorf("the status, the metrics and the log do not all tell of %s", name)
 	}
-	if strings.HasSuffix(name, strings.Repeat("0", 32)) {
+	if strings.Contains(name, strings.Repeat("0", 32)) {
 		t.Fatalf("%s has no checkpoint, so this tests too little", name)
 	}
 	if out := run("export", "--config", config.Path(g.Dir(), 8), file); !strings.Contains(out, "ends in ballot 1.") {

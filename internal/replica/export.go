@@ -35,7 +35,7 @@ type Replayed struct {
 	// position if a record is damaged, or if the replay needed a blob that is lost.
 	Position uint64
 	// Beyond is set if there are records of later positions. They were only fetched ahead, or the replica had lost
-	// its mark, and so named the history for the last record before a hole.
+	// its mark, and so named the history for the last record before a hole. The file does not tell which.
 	Beyond bool
 	// Ballot is that of the last record of the log, as far as that has no hole. Histories of one epoch rank by it
 	// first, since a deposed leader's can be the longer. It is zero if no record follows the checkpoint.
@@ -53,6 +53,11 @@ type Replayed struct {
 }
 
 type indexStep struct{ position, index uint64 }
+
+// Complete reports whether the state is sure to have all of the history that it was replayed from.
+func (r *Replayed) Complete(h History) bool {
+	return r.Lost == nil && r.Position >= h.Position && !r.Beyond
+}
 
 // KeptThrough returns the last position of which an epoch that kept an index is sure to have every write. The epoch's own
 // positions do not tell, since its log may be a deposed leader's. inLog is false if the checkpoint has later writes too.

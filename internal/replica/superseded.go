@@ -19,6 +19,9 @@ import (
 // copied: as long as the file exists, the checkpointer keeps it in the checkpoint store, where it
 // shares blobs with the live checkpoints. So the directory is the only state, and an operator
 // deletes a history by deleting its file.
+//
+// After a crash a history may be set aside again, with a hole filled or a record lost. So the name
+// also has the number of records, and no file is ever read or replaced for the sake of another.
 
 // The notices about superseded histories.
 const (
@@ -32,7 +35,7 @@ const (
 	maxHistories   = 4
 	maxLesserBytes = 256 << 20
 
-	historyName = "epoch-%d-position-%d-%x"
+	historyName, countSuffix = "epoch-%d-position-%d-%x", "-records-%d"
 	// unfinishedName is the name of a history's file while it is being written.
 	unfinishedName = "unfinished"
 )
@@ -45,9 +48,17 @@ type History struct {
 	Epoch, Position uint64
 
 	root checksum.Hash
+	// count is that of the records in the file. The name omits it if it is zero, as all names of format 2 do.
+	count uint64
 }
 
-func (h History) fileName() string { return fmt.Sprintf(historyName, h.Epoch, h.Position, h.root[:]) }
+func (h History) fileName() string {
+	name := fmt.Sprintf(historyName, h.Epoch, h.Position, h.root[:])
+	if h.count > 0 {
+		name += fmt.Sprintf(countSuffix, h.count)
+	}
+	return name
+}
 
 // Histories lists the histories in a directory, oldest first.
 func Histories(directory disk.Dir) ([]History, error) {
@@ -58,13 +69,13 @@ func Histories(directory disk.Dir) ([]History, error) {
 func historiesAmong(names []string) (all []History) {
 	for _, name := range names {
 		h, root := History{Name: name}, []byte(nil)
-		_, _ = fmt.Sscanf(name, historyName, &h.Epoch, &h.Position, &root) // a name that does not parse fails the comparison below
+		_, _ = fmt.Sscanf(name, historyName+countSuffix, &h.Epoch, &h.Position, &root, &h.count) // a name that does not parse fails the comparison below
 		if copy(h.root[:], root); h.fileName() == name {
 			all = append(all, h)
 		}
 	}
 	slices.SortStableFunc(all, func(a, b History) int {
-		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Position, b.Position))
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Position, b.Position), slices.Compare(a.root[:], b.root[:]), cmp.Compare(a.count, b.count))
 	})
 	return all
 }
@@ -76,27 +87,31 @@ func (s *logWriter) setAside(history *protocol.History, post func(any)) error {
 	if len(history.Records) == 0 {
 		return nil
 	}
-	name := History{Epoch: history.Epoch, Position: history.Position, root: history.Anchor.Root}.fileName()
-	if names, err := directory.List(); err != nil || slices.Contains(names, name) {
+	h := History{Epoch: history.Epoch, Position: history.Position, root: history.Anchor.Root, count: uint64(len(history.Records))}
+	names, err := directory.List()
+	if err != nil || slices.Contains(names, h.fileName()) {
 		return err
 	}
 	file, err := directory.Create(unfinishedName)
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(s.copyRecords(history, file), file.Close()); err == nil {
+	h.count, err = s.copyRecords(history, file)
+	name := h.fileName()
+	taken := slices.Contains(names, name)
+	if err = errors.Join(err, file.Close()); err == nil && !taken {
 		err = directory.Rename(unfinishedName, name)
 	}
-	if err != nil {
+	if err != nil || taken {
 		return errors.Join(err, directory.Remove(unfinishedName))
 	}
 	post(protocol.Notice{Kind: NoticeSetAside, Detail: name})
 	return nil
 }
 
-func (s *logWriter) copyRecords(history *protocol.History, file disk.File) error {
+func (s *logWriter) copyRecords(history *protocol.History, file disk.File) (count uint64, err error) {
 	if err := file.Truncate(0); err != nil {
-		return err
+		return 0, err
 	}
 	// The writer keeps its first error for Flush.
 	out := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), 64<<10)
@@ -105,9 +120,10 @@ func (s *logWriter) copyRecords(history *protocol.History, file disk.File) error
 	for _, point := range history.Records {
 		if data, err := s.log.Read(point.Hash); err == nil { // skip damaged records
 			_, _ = out.Write(Join(nil, data))
+			count++
 		}
 	}
-	return errors.Join(s.log.Err(), out.Flush(), file.Sync())
+	return count, errors.Join(s.log.Err(), out.Flush(), file.Sync())
 }
 
 // read returns a history's checkpoint, and those of its records that are intact.
@@ -137,14 +153,29 @@ func (k *checkpointer) supersededRoots(post func(any)) (roots []checksum.Hash, e
 		k.stray.look(names)
 	}
 	all := historiesAmong(names)
-	if sizes, known := k.sizes(all); known {
+	copies := copiesAmong(all)
+	if sizes, known := k.sizes(copies); known {
 		for _, i := range surplus(sizes) {
-			if k.config.Superseded.Remove(all[i].Name) == nil { // on failure, the next call tries again
-				post(protocol.Notice{Kind: NoticePushedOut, Detail: all[i].Name})
+			for _, h := range copies[i] {
+				if k.config.Superseded.Remove(h.Name) == nil { // on failure, the next call tries again
+					post(protocol.Notice{Kind: NoticePushedOut, Detail: h.Name})
+				}
 			}
 		}
 	}
 	return rootsOf(all), err
+}
+
+// copiesAmong groups the files that differ only in their number of records. Each may have what
+// another lacks, so they take one place, and stay or go together.
+func copiesAmong(all []History) (copies [][]History) {
+	for i, h := range all {
+		if i == 0 || h.Epoch != all[i-1].Epoch || h.Position != all[i-1].Position || h.root != all[i-1].root {
+			copies = append(copies, nil)
+		}
+		copies[len(copies)-1] = append(copies[len(copies)-1], h)
+	}
+	return copies
 }
 
 func rootsOf(histories []History) (roots []checksum.Hash) {
@@ -156,20 +187,31 @@ func rootsOf(histories []History) (roots []checksum.Hash) {
 
 // sizes returns the size of each history in bytes. The sizes are not known if there are fewer than
 // two histories, or until the checkpoint store has measured them all.
-func (k *checkpointer) sizes(all []History) (sizes []int64, known bool) {
-	for i := 0; i < len(all) && len(all) > 1; i++ {
-		checkpoint, known := k.checkpoints.Size(all[i].root)
-		file, err := k.config.Superseded.Open(all[i].Name)
-		if err != nil {
-			return nil, false
-		}
-		records, err := file.Size()
-		if err = errors.Join(err, file.Close()); err != nil || !known && len(all) <= maxHistories+1 {
-			return nil, false
-		}
-		sizes = append(sizes, checkpoint+records)
+func (k *checkpointer) sizes(copies [][]History) (sizes []int64, known bool) {
+	if len(copies) < 2 {
+		return nil, false
 	}
-	return countSharedOnce(all, sizes), len(sizes) > 0
+	var all []History
+	for _, files := range copies {
+		checkpoint, known := k.checkpoints.Size(files[0].root)
+		if !known && len(copies) <= maxHistories+1 {
+			return nil, false
+		}
+		var records int64
+		for _, h := range files {
+			file, err := k.config.Superseded.Open(h.Name)
+			if err != nil {
+				return nil, false
+			}
+			size, err := file.Size()
+			if errors.Join(err, file.Close()) != nil {
+				return nil, false
+			}
+			records = max(records, size) // a sum would let a second copy push out another history
+		}
+		all, sizes = append(all, files[0]), append(sizes, checkpoint+records)
+	}
+	return countSharedOnce(all, sizes), true
 }
 
 // countSharedOnce charges a checkpoint without a log to the next history of its epoch. The two share

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
@@ -36,30 +36,78 @@ func TestTwoLargeCheckpointsOfOneEpochDoNotPushEachOtherOut(t *testing.T) {
 	}
 }
 
-// A crash came between the history's file and the first record of the new epoch, and then a hole was filled.
-func TestKnownBugAHistoryThatIsSetAsideAgainKeepsItsHole(t *testing.T) {
-	config := founded(t)
+// setterAside returns three records, and a function that stores those that it is given and sets a history of some aside.
+func setterAside(t *testing.T) (config *Config, records []protocol.Record, setAside func(stored, named []protocol.Record)) {
+	config = founded(t)
 	config.Superseded = disk.NewMemory(0)
 	r, mark := New(config), protocol.FirstMark(config.Secret, 1, 0)
-	var records []protocol.Record
 	for head := mark.Head; len(records) < 3; {
 		head.Position, head.Prev = head.Position+1, head.Hash
 		config.signer.SignEntry(&head)
 		records = append(records, protocol.Record{Entry: head})
 	}
-	storeAndSetAside := func(records ...protocol.Record) {
-		history := protocol.History{Epoch: 1, Position: records[len(records)-1].Position}
-		for i := range records {
-			history.Records = append(history.Records, records[i].Point())
+	return config, records, func(stored, named []protocol.Record) {
+		history := protocol.History{Epoch: 1, Position: named[len(named)-1].Position}
+		for i := range named {
+			history.Records = append(history.Records, named[i].Point())
 		}
-		posted[protocol.Written](r, protocol.Write{Records: records, Mark: mark})
+		posted[protocol.Written](r, protocol.Write{Records: stored, Mark: mark})
 		posted[protocol.Written](r, protocol.Write{SetAside: []protocol.History{history}, Mark: mark})
 	}
-	storeAndSetAside(records[0], records[2])
-	storeAndSetAside(records...)
-	var wrong error
-	if kept := must(must(Histories(config.Superseded))[0].Records(config)); len(kept) < len(records) {
-		wrong = fmt.Errorf("the history has %d of %d records", len(kept), len(records))
+}
+
+// A crash came between the history's file and the first record of the new epoch, and then a hole was filled.
+func TestAHistoryThatIsSetAsideAgainGainsTheRecordsOfItsHole(t *testing.T) {
+	for name, unreadable := range map[string]bool{"the hole is known": false, "the record cannot be read": true} {
+		config, records, setAside := setterAside(t)
+		holed := []protocol.Record{records[0], records[2]}
+		named := holed
+		if unreadable {
+			named = records
+		}
+		setAside(holed, named)
+		setAside(holed, named)
+		setAside(records, records)
+		var counts []int
+		for _, h := range must(Histories(config.Superseded)) {
+			counts = append(counts, len(must(h.Records(config))))
+		}
+		if names := must(config.Superseded.List()); !slices.Equal(counts, []int{2, 3}) || len(names) != 2 {
+			t.Errorf("%s: the files %q have %v records", name, names, counts)
+		}
 	}
-	knownbug.Shows(t, wrong)
+}
+
+func TestAHistoryOfFormat2IsFoundAndRead(t *testing.T) {
+	config, records, setAside := setterAside(t)
+	setAside(records, records)
+	old := fmt.Sprintf("epoch-1-position-%d-%032x", records[2].Position, 0)
+	if err := config.Superseded.Rename(old+"-records-3", old); err != nil {
+		t.Fatal(err)
+	}
+	h := must(Histories(config.Superseded))[0]
+	if kept := must(h.Records(config)); h.Name != old || len(kept) != len(records) {
+		t.Errorf("%s has %d records", h.Name, len(kept))
+	}
+}
+
+func TestCopiesOfAHistoryTakeOnePlace(t *testing.T) {
+	directory, config := disk.NewMemory(0), founded(t)
+	config.Superseded = directory
+	k := checkpointer{config: config, checkpoints: must(checkpoint.Open(disk.NewMemory(0), config.CheckpointStore))}
+	defer k.checkpoints.Close()
+	keeps := func(h History, size, want int) {
+		t.Helper()
+		directory.Overwrite(h.fileName(), make([]byte, size))
+		if must(k.supersededRoots(func(any) {})); len(must(directory.List())) != want {
+			t.Fatalf("after %s there are %q", h.fileName(), must(directory.List()))
+		}
+	}
+	for count := range maxHistories + 1 {
+		keeps(History{Epoch: 1, Position: 9, count: uint64(count)}, 1, count+1)
+	}
+	for later := 1; later < maxHistories; later++ {
+		keeps(History{Epoch: uint64(1 + later), Position: 9, count: 1}, 10, maxHistories+1+later)
+	}
+	keeps(History{Epoch: 9, Position: 9, count: 1}, 10, maxHistories)
 }

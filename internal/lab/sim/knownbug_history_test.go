@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // No bounded log can remember the ballot of every position that it has trimmed.
@@ -46,35 +44,6 @@ func TestKnownBugHistoriesThatAreSetAsidePassTheBoundOnTheDisk(t *testing.T) {
 			}
 		}
 		g.Should(copies <= 3, "%v keeps %d whole states", late, copies)
-	})
-}
-
-// Only the mark tells records that were acknowledged from those that were fetched ahead.
-func TestKnownBugAnExportThatStopsAtAHolePassesForCompleteWithoutTheMark(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
-		late := g.nodes[2]
-		g.Put("before")
-		hole, beyond := g.Put("hole"), g.Put("beyond")
-		g.ConvergesWithin(time.Second)
-		g.Run(time.Second)
-		g.AllowResets()
-		g.CutOff(late)
-		g.Wipe(g.nodes[:2]...)
-		g.ConvergesWithin(bound)
-		late.cutPower()
-		g.Demand(late.deface(hole), "%v does not have %v on disk", late, hole)
-		late.marks.Restore(disk.NewMemory(0))
-		late.start()
-		g.Run(time.Second)
-		g.Heal()
-		g.ConvergesWithin(bound)
-		all, config := g.Histories(late), *late.config
-		g.Demand(len(all) == 1, "%v has set aside %v", late, all)
-		state, err := all[0].Replay(&config)
-		g.Demand(err == nil && state.Beyond, "the export does not warn of the hole: %v", err)
-		state.Close()
-		values, complete := g.Backup(late, all[0])
-		g.Should(!complete || values[beyond.key] == beyond.value, "%s passes for complete without %v", all[0].Name, beyond)
 	})
 }
 

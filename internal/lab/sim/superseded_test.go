@@ -844,3 +844,32 @@ func TestAnInterruptedRefillCostsNoHistory(t *testing.T) {
 		}), "none of %v's histories %v has all the writes", late, all)
 	})
 }
+
+// Only the mark tells records that were acknowledged from those that were fetched ahead.
+func TestAnExportThatStopsAtAHoleIsIncompleteWithoutTheMark(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		late := g.nodes[2]
+		g.Put("before")
+		hole, beyond := g.Put("hole"), g.Put("beyond")
+		g.ConvergesWithin(time.Second)
+		g.Run(time.Second)
+		g.AllowResets()
+		g.CutOff(late)
+		g.Wipe(g.nodes[:2]...)
+		g.ConvergesWithin(bound)
+		late.cutPower()
+		g.Demand(late.deface(hole), "%v does not have %v on disk", late, hole)
+		late.marks.Restore(disk.NewMemory(0))
+		late.start()
+		g.Run(time.Second)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		all, config := g.Histories(late), *late.config
+		g.Demand(len(all) == 1, "%v has set aside %v", late, all)
+		state, err := all[0].Replay(&config)
+		g.Demand(err == nil && state.Beyond, "the export does not warn of the hole: %v", err)
+		defer state.Close()
+		values, _ := g.Backup(late, all[0])
+		g.Demand(!state.Complete(all[0]) || values[beyond.key] == beyond.value, "%s passes for complete without %v", all[0].Name, beyond)
+	})
+}
