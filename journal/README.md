@@ -91,6 +91,8 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [History is an undo log: it keeps the values that writes replaced](storage/history-is-an-undo-log.md) | It stores no value twice, and gives transactions their rollback. |
 | [A lease ends by a majority's vote, and a session refuses what it has forgotten](storage/leases-end-by-majority-vote.md) | No single clock can end a lease, and no late retry is applied twice. |
 | [The ages of leases are replicated, in cohorts, so that they survive a restart](storage/replicate-the-ages-of-leases.md) | "At least this long has passed" stays true for ever, so ages can be replicated without a clock. |
+| [A lease's time is bought by the replica's own claims](storage/a-replicas-own-claims-buy-a-leases-time.md) | A claim goes the way of a renewal, so it tells service from an outage. |
+| [Where a history's bytes cannot tell, take the safe reading](storage/a-history-with-a-hole-gets-the-safe-reading.md) | A needless warning is cheaper than three clever names. |
 | [Limits that decide a request's outcome live in the replicated state](storage/limits-live-in-the-replicated-state.md) | A quota read from a file made a replay differ. |
 | [A backup pins nothing, and a restore is a reset](storage/backups-pin-nothing-and-a-restore-is-a-reset.md) | A backup that shows its last moment needs no snapshot. |
 | [A restore opens its epoch above the backup's, and checks the content first](storage/a-restore-opens-its-epoch-above-the-backups.md) | A backup from a group with fast clocks could not be restored anywhere. |
@@ -138,6 +140,8 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A watch outlives a roll call's epoch, unless it has seen a revision in the gap](clients/a-watch-outlives-a-roll-call-unless-it-saw-the-gap.md) | Also: what pages, once every blackout opens an epoch. |
 | [One goroutine reads filtered history for all watchers that are behind](clients/read-history-once-for-all-lagging-watchers.md) | Scanning history is cheap and making events is not. We had saved on the wrong one. |
 | [The client calls a write's outcome unknown only if a copy may have run](clients/an-outcome-is-unknown-only-if-a-copy-may-have-run.md) | Also: a renewed lease does not prove a lock. |
+| [Each hold of a Lock has its own key](clients/each-hold-of-a-lock-has-its-own-key.md) | The server chooses what an Unlock names, so a late one can be made harmless. |
+| [Lock and Campaign wait out a loss before they queue](clients/lock-and-campaign-wait-out-a-loss-before-they-queue.md) | A restore gave a lock two holders. A wait at the head would leave keys behind. |
 | [The client hedges one late call, not every late call](clients/hedge-one-late-call.md) | A thousand clients made eight thousand connections in one election. |
 | [The client times large calls separately, and returns to its first replica as soon as a probe succeeds](clients/time-large-calls-apart-and-return-home-early.md) | Copies of large calls kept a bulk load from finishing, and clients gathered on a few replicas. |
 | [A large write waits until the links have room for it](clients/large-writes-wait-for-the-links.md) | Keep the links' queues short, and do not fetch what is half received. |

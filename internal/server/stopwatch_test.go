@@ -31,17 +31,21 @@ func TestClockThatJumpsEndsNoLeaseEarly(t *testing.T) {
 		grant := &pb.Request{Op: &pb.Request_LeaseGrant{LeaseGrant: &pb.LeaseGrantRequest{Id: 8, Ttl: 60}}}
 		leases.Apply([]kv.Batch{{Data: kv.AppendRequest(nil, pb.WrapRequest(grant))}}, -1)
 		ended := false
-		machine := watch.timing(func(mail []any) { ended = leases.Tick(mail[0].(replica.Tick).Elapsed) != nil })
+		machine := watch.timing(func(mail []any) {
+			ended = leases.Tick(mail[0].(replica.Tick).Elapsed) != nil
+			leases.Apply([]kv.Batch{{Data: leases.Claim()}}, 0)
+		})
 		machine([]any{replica.Tick{}})
 		var lived time.Duration
-		for ; !ended && lived < time.Hour; lived += 2 * time.Second {
+		for ; !ended && lived < time.Hour; lived += time.Second / 2 {
 			for _, jump := range []time.Duration{time.Hour, 2 * longestStep} {
 				time.Sleep(jump)
-				liveThrough(watch, time.Second) // the state machine is busy meanwhile
+				watch.read()
+				liveThrough(watch, time.Second/4) // the state machine is busy meanwhile
 			}
 			machine([]any{replica.Tick{}})
 		}
-		if lived < 60*time.Second || lived > 64*time.Second {
+		if lived < 60*time.Second || lived > 61*time.Second {
 			t.Errorf("a lease of 60 s ended after %v", lived)
 		}
 	})

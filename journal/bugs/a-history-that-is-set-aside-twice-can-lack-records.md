@@ -2,6 +2,8 @@
 
 2027-01-07
 
+*Since then.* A history's name [has its number of records](../storage/a-history-with-a-hole-gets-the-safe-reading.md), which mends this.
+
 **How it showed.** An independent tester of exports cut a replica's power after it had set aside a history with a hole, and before it had stored the new epoch's first record.
 The replica then filled the hole from a peer, whose disk died. Its export had 1 of 22 keys, and failed.
 

@@ -2,6 +2,8 @@
 
 2027-01-07
 
+*Since then.* [Each hold of a Lock has its own key](../clients/each-hold-of-a-lock-has-its-own-key.md), so a late Unlock ends no later hold.
+
 **How it showed.** An independent tester of the clients paused a replica, and sent it an Unlock in JSON. The client timed out, hung up, unlocked
 elsewhere, and locked again with the same lease. The replica woke and ran the old Unlock, so a second client got the lock: 4 times of 4. An old Lock
 likewise took a lock for a client that had since unlocked. etcd 3.7.4 did the first 2 times of 6.

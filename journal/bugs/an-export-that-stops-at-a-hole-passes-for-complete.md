@@ -2,6 +2,8 @@
 
 2027-01-07
 
+*Since then.* `export` [fails whenever records lie beyond a hole](../storage/a-history-with-a-hole-gets-the-safe-reading.md).
+
 **How it showed.** An independent tester of set-aside histories damaged a replica's disk, and removed its mark. After a lossy epoch its backup ended at position 502 of 2,977, and `export` exited 0 without a warning.
 
 **Cause.** `export` fails if its replay ends before the position in the history's name. A replica takes that from the end of its chain if the chain reaches the mark's head, since any later records were only fetched ahead.

@@ -2,6 +2,8 @@
 
 2027-01-06
 
+*Since then.* [A replica's own claims buy a lease's time](../storage/a-replicas-own-claims-buy-a-leases-time.md), which replaces this fix and ends what was still open.
+
 **How it showed.** An independent tester of the clients kept a group from serving for 22 s, once by a machine that booted late after a blackout, and once by a partition. A key on a lease of 15 s was gone at the first read, though nobody could have renewed it.
 After a majority had been down, the replicas that stayed up also said that a lease had 0 s left, and the others 11.
 
