@@ -94,7 +94,7 @@ func (f *exportFlags) run(command *cobra.Command, args []string) error {
 	case f.requests:
 		return errors.New("give either --requests or a file for the backup")
 	}
-	return exportBackup(command, files, all[0], args[0])
+	return exportBackup(command, c.GroupID(), files, all[0], args[0])
 }
 
 func (f *exportFlags) exportRequests(command *cobra.Command, files *replica.Config, history replica.History) error {
@@ -114,14 +114,14 @@ func (f *exportFlags) exportRequests(command *cobra.Command, files *replica.Conf
 	return errors.Join(err, printRequests(command.OutOrStdout(), records, f.asJSON))
 }
 
-func exportBackup(command *cobra.Command, files *replica.Config, history replica.History, path string) error {
+func exportBackup(command *cobra.Command, group uint64, files *replica.Config, history replica.History, path string) error {
 	state, err := history.Replay(files)
 	if err != nil {
 		return fmt.Errorf("%s: %w", history.Name, err)
 	}
 	defer state.Close()
 	ask := func(_ context.Context, request *pb.Request) (*pb.Response, error) { return state.Ask(request) }
-	summary, err := backup.Save(path, backup.Take(command.Context(), ask))
+	summary, err := backup.Save(path, backup.Of(group, backup.Take(command.Context(), ask)))
 	if err != nil {
 		return err
 	}

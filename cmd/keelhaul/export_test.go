@@ -55,7 +55,7 @@ func TestExportFailsIfRecordsLieBeyondAHole(t *testing.T) {
 		command.SetContext(t.Context())
 		command.SetOut(&said)
 		command.SetErr(&said)
-		err := exportBackup(command, files, all[0], path)
+		err := exportBackup(command, 1, files, all[0], path)
 		if _, missing := os.Stat(path); missing != nil || (err != nil) != hole || strings.Contains(said.String(), "has a hole") != hole {
 			t.Errorf("hole is %v, and it ends with %v, %v:\n%s", hole, err, missing, &said)
 		}

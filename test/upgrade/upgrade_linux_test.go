@@ -195,7 +195,8 @@ func (g *group) checkNoRepair(rebooted bool) {
 // checkWorkGoesOn uses the old lock, lease, counter and authority.
 func (g *group) checkWorkGoesOn(before *record) {
 	g.t.Helper()
-	waiter := g.ask("client", "lease_grant{ttl:600}").GetLeaseGrant().GetId()
+	// After a reboot the lock is free only once the waiter's TTL has passed.
+	waiter := g.ask("client", "lease_grant{ttl:8}").GetLeaseGrant().GetId()
 	brief, cancel := context.WithTimeout(g.t.Context(), 300*time.Millisecond)
 	defer cancel()
 	if hold, err := g.lock(brief, waiter); err == nil {
