@@ -95,11 +95,15 @@ func readKeys(dir string) keyFiles {
 	return files
 }
 
-// asWritten undoes what an editor does to a file that is pasted into it: another encoding,
-// other line ends, and more or fewer of them at the end. No flipped bit does any of that.
-func asWritten(content []byte) []byte {
-	text := bytes.ReplaceAll(userfile.Text(content), []byte("\r\n"), []byte("\n"))
-	return append(bytes.Trim(text, "\n"), '\n')
+// asWritten undoes what an editor does to a file that is pasted into it: another encoding, other
+// line ends, and blank space around the lines. No flipped bit does any of that.
+func asWritten(content []byte) (text []byte) {
+	for line := range bytes.FieldsFuncSeq(userfile.Text(content), func(r rune) bool { return r == '\n' || r == '\r' }) {
+		if line = bytes.Trim(line, " \t"); len(line) > 0 {
+			text = append(append(text, line...), '\n')
+		}
+	}
+	return text
 }
 
 // loadCredentials sets c.Credentials from the files in c.Dir, and returns the files

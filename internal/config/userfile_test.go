@@ -63,7 +63,9 @@ func TestKeysThatAreSavedOnWindowsAreTheSameKeys(t *testing.T) {
 		c := started(t, path)
 		for _, file := range keyNames {
 			if file != revokedFile {
-				resave(t, filepath.Join(c.Dir, file), func(text []byte) []byte { return editor(bytes.TrimSpace(text)) })
+				resave(t, filepath.Join(c.Dir, file), func(text []byte) []byte {
+					return editor(bytes.ReplaceAll(bytes.TrimSpace(text), []byte("\n"), []byte(" \n\n")))
+				})
 			}
 		}
 		resave(t, filepath.Join(c.Dir, SpareFile), editor)
