@@ -18,7 +18,12 @@ a third of its TTL lost its key in 3 or 4 of 8 outages.
 **Choice.** Credit. A claim takes the way that a renewal would take, so one that comes back shows that a renewal could have. That one test covers elections, replays and
 a full log. Time is counted ahead and never taken back, so a slow group only slows the clock.
 
-FIGURES
+On three real replicas, in single runs on a busy machine:
+
+| | before | with credit |
+| --- | --- | --- |
+| outages in which a lease of 2 s lost its key | 3 or 4 of 8 | none |
+| in a group that answers only every 2 s, a dead holder's lease of 5 s ends after | 8 s | 14 s, and 12 s in the trial |
 
 The half interval of slack is what a claim may be slower than the one before without any time being lost. The credit is written in terms of the interval, so it follows if
 a quiet group claims less often. It does not add up: eight claims that waited out an outage together buy what one does.
