@@ -25,6 +25,8 @@ code does, and a roll call needs it. But the mutant `votes-by-old-roster` then p
 the winner promise last had let three seats act like a larger group. So the old runs keep that freedom. We also expected
 that the precaution loses no *commit* with one old disk. It can; see below.
 
+*Since then.* A power cut opens an epoch, and [the model checks that it announces every loss](a-roll-calls-epoch-excuses-nothing.md#the-spin-model).
+
 ## What it found
 
 - **The rule holds within the bounds.** With a minority damaged and no precaution, no write is lost and no read is
