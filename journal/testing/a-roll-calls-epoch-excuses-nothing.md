@@ -25,7 +25,9 @@ option. It asks for the group's records once for each new epoch.
 
 **Wrong guesses.** We expected the replicas' count of resets to leave roll calls out. It counts every epoch, so torture allows one more
 for each roll call on record. We also doctored the witness's record by denying that the disks were old, and expected every check to
-object. Five did. The check of counters did not, so it has a forgery of its own.
+object. Five did. The check of counters did not, so it has a forgery of its own. And the check that no compaction is undone had never needed
+an excuse, since every epoch discarded all history. Old disks lose a compaction like any other write, and the first run under load
+showed it.
 
 ## The Spin model
 

@@ -29,6 +29,12 @@ var blackoutForgeries = []forgery{
 			}
 		}
 	}},
+	{"compaction", "a roll call undoes one", func(r *Record, _ *notes) {
+		read := pick(r.Calls, func(c *Call) bool {
+			return c.Outcome == answered && c.Kind == "kv" && c.Then[0].At != 0 && c.Then[0].At < r.Epochs[0].Previous.Index && c.Epoch == r.Epochs[0].Opened.Epoch
+		})
+		r.Calls = append(r.Calls, &Call{Kind: "compact", Outcome: answered, Start: r.Calls[0].Start, End: read.Start - 1, Arg: read.Then[0].At + 1, Stamp: r.Epochs[0].Previous})
+	}},
 	{"watches", "one skips its first event after a roll call", func(r *Record, _ *notes) {
 		i := slices.IndexFunc(r.Changes, func(c *Change) bool {
 			return c.Watch == r.Changes[0].Watch && c.Index > r.Epochs[0].Opened.Index && len(c.Events) > 0

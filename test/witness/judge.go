@@ -412,7 +412,11 @@ func (v *verdict) compactions() {
 	}
 	for _, c := range v.Calls {
 		if c.Kind == "kv" && c.Then[0].At != 0 {
-			undone := c.Outcome == answered && slices.ContainsFunc(done, func(d *Call) bool { return d.End < c.Start && d.Arg > c.Then[0].At })
+			undone := c.Outcome == answered && slices.ContainsFunc(done, func(d *Call) bool {
+				// Old disks can lose a compaction like any other write, and their roll call keeps the history.
+				lost := v.history(d.Epoch) < v.history(c.Epoch) && v.announcedBy(c.Epoch, "", Stamp{d.Epoch, d.Index + 1})
+				return d.End < c.Start && d.Arg > c.Then[0].At && !lost
+			})
 			check.that(!undone && !strings.Contains(c.Err, "future"), "%v", c)
 		}
 	}

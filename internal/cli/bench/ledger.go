@@ -10,7 +10,8 @@ import (
 // ledger is what the controllers of one process have been told, and judges each
 // new answer by it. It never blames a correct group: every rule rests only on
 // answers already received, so it holds whatever other processes write and
-// whenever an abandoned request lands.
+// whenever an abandoned request lands. The one exception is a roll call on a
+// majority of damaged disks: see [eras].
 type ledger struct {
 	// keelhaul means that lease replies' stamps are ordered like any other, and
 	// that a reset announces possible loss. etcd stamps a renewal with the
