@@ -83,10 +83,11 @@ func TestABackupGoesWhereItsPathLeads(t *testing.T) {
 	expect(t, "backup volume", "error: volume is not a plain file")
 
 	must(syscall.Mkfifo("pipe", 0o600))
-	saved := make(chan string)
-	go func() { saved <- keelhaul(t.Context(), "backup", "pipe") }()
-	whole("pipe")
-	if out := <-saved; !strings.HasPrefix(out, "saved 1 keys") {
+	checked := make(chan string, 1)
+	go func() { checked <- keelhaul(t.Context(), "restore", "--check", "pipe") }()
+	if out := keelhaul(t.Context(), "backup", "pipe"); !strings.HasPrefix(out, "saved 1 keys") {
+		t.Error(out)
+	} else if out := <-checked; !strings.HasPrefix(out, "intact: 1 keys") {
 		t.Error(out)
 	}
 
