@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -28,6 +29,10 @@ type alone struct {
 	config *Config
 	mail   []any
 	stamps []protocol.AppliedState
+	// replies are those of the last answer.
+	replies [][]byte
+	// halted, if set, says when to stop.
+	halted func() bool
 }
 
 func newAlone(t *testing.T) *alone {
@@ -41,18 +46,27 @@ func (a *alone) post(mail any) { a.mail = append(a.mail, mail) }
 func (a *alone) run(ticks int) {
 	for range ticks {
 		for actor := range Actors {
-			a.Handle(actor, []any{Tick{Clock: protocol.Built, Elapsed: protocol.TickInterval}}, a.post)
+			a.handle(actor, Tick{Clock: protocol.Built, Elapsed: protocol.TickInterval})
 		}
 		for a.Work(a.post); len(a.mail) > 0; a.mail = a.mail[1:] {
 			if progress, ok := a.mail[0].(protocol.Progress); ok {
 				a.stamps = append(a.stamps, progress.State)
 			}
-			if actor := AddressOf(a.mail[0]); actor < Actors {
-				a.Handle(actor, a.mail[:1], a.post)
+			if answer, ok := a.mail[0].(protocol.Answer); ok {
+				a.replies = Split(answer.Replies[0])
 			}
+			a.handle(AddressOf(a.mail[0]), a.mail[0])
 		}
 	}
 }
+
+func (a *alone) handle(actor Address, mail any) {
+	if actor < Actors && (a.halted == nil || !a.halted()) {
+		a.Handle(actor, []any{mail}, a.post)
+	}
+}
+
+var places = []string{"log", "checkpoints", "marks"}
 
 func (a *alone) directories() map[string]disk.Dir {
 	return map[string]disk.Dir{"log": a.config.Log, "checkpoints": a.config.Checkpoints, "marks": a.config.Marks}
@@ -111,7 +125,7 @@ func goldenDisk(t *testing.T) []byte {
 	}
 	var archive bytes.Buffer
 	out := zip.NewWriter(&archive)
-	for _, place := range []string{"log", "checkpoints", "marks"} {
+	for _, place := range places {
 		directory := a.directories()[place]
 		for _, name := range must(directory.List()) {
 			file := must(directory.Open(name))
@@ -122,17 +136,37 @@ func goldenDisk(t *testing.T) []byte {
 	return archive.Bytes()
 }
 
-// This program must read an earlier one's files, and replay its log to the very state that it sealed.
-func TestGoldenDisk(t *testing.T) {
-	archive := golden.File(t, fmt.Sprintf("disk-%d.zip", format.Disk), func() []byte { return goldenDisk(t) })
+// unpackGolden returns a replica, not yet started, on the golden disk of a format, and the mark there.
+func unpackGolden(t *testing.T, version int) (*alone, protocol.Mark) {
+	archive := must(os.ReadFile(fmt.Sprintf("testdata/disk-%d.zip", version)))
 	a := newAlone(t)
-	defer a.Close()
 	a.config.Log, a.config.Marks = disk.NewMemory(0), disk.NewMemory(0)
 	for _, entry := range must(zip.NewReader(bytes.NewReader(archive), int64(len(archive)))).File {
-		file := must(a.directories()[path.Dir(entry.Name)].Create(path.Base(entry.Name)))
-		must(file.WriteAt(must(io.ReadAll(must(entry.Open()))), 0))
+		a.directories()[path.Dir(entry.Name)].(*disk.Memory).Replace(path.Base(entry.Name), must(io.ReadAll(must(entry.Open()))))
 	}
-	mark := posted[protocol.Recovered](New(a.config), protocol.Recover{})[0].Mark
+	return a, markOnDisk(a.config)
+}
+
+// markOnDisk returns the mark that a start would find. It changes nothing.
+func markOnDisk(config *Config) protocol.Mark {
+	copied := *config
+	copied.Log, copied.Marks = config.Log.(*disk.Memory).Clone(), config.Marks.(*disk.Memory).Clone()
+	r := New(&copied)
+	defer r.Close()
+	return posted[protocol.Recovered](r, protocol.Recover{})[0].Mark
+}
+
+// This program must read an earlier one's files, and replay its log to the very state that it sealed.
+func TestGoldenDisk(t *testing.T) {
+	golden.File(t, fmt.Sprintf("disk-%d.zip", format.Disk), func() []byte { return goldenDisk(t) })
+	for version := format.OldestDisk; version <= format.Disk; version++ {
+		t.Run(fmt.Sprint("format ", version), func(t *testing.T) { replayGolden(t, version) })
+	}
+}
+
+func replayGolden(t *testing.T, version int) {
+	a, mark := unpackGolden(t, version)
+	defer a.Close()
 	if mark.Anchor.Position == 0 || mark.Seal.Position < mark.Anchor.Position+3 {
 		t.Fatalf("The mark cannot be read, or leaves nothing to replay: %+v%s", mark, golden.Advice)
 	}

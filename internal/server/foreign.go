@@ -59,7 +59,7 @@ func (k *claim) err() error {
 
 func claimFiles(c *config.Config) error {
 	origin := inspect(c)
-	if origin.Version != format.Disk {
+	if !format.Opens(origin.Version) {
 		return errOutdated
 	}
 	group, foreign, spareErr := c.ForeignGroup()

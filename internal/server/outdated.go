@@ -18,7 +18,7 @@ import (
 // reasonToStandBy returns the status of a replica that must leave its files alone, or nil.
 func reasonToStandBy(c *config.Config) *Status {
 	status, found := &Status{Name: c.Name, Version: version.String()}, inspect(c).Version
-	if found == format.Disk {
+	if format.Opens(found) {
 		return nil
 	}
 	advice := "install the later keelhaul"
@@ -26,11 +26,11 @@ func reasonToStandBy(c *config.Config) *Status {
 		advice = "install the earlier keelhaul again, and see Upgrade in docs/OPERATIONS.md"
 	}
 	status.State, status.Reason = "outdated", fmt.Sprintf(
-		"its files have format %d, and this program knows only %d; they are left alone, so %s", found, format.Disk, advice)
+		"its files have format %d, and this program opens only %d to %d; they are left alone, so %s", found, format.OldestDisk, format.Disk, advice)
 	return status
 }
 
-// standBy waits while the replica's files are in another format than this program's. Exiting would
+// standBy waits while the replica's files are in a format that this program does not open. Exiting would
 // only cause a restart, so standBy reports the reason on the HTTP port until ctx ends or the reason is gone.
 func standBy(ctx context.Context, c *config.Config, progress func(needs uint64)) error {
 	var latest atomic.Pointer[Status]

@@ -52,13 +52,13 @@ func TestLaterFormatIsLeftAloneAndCorruptionInItsPlaceIsHealed(t *testing.T) {
 	m.reads("k", "v", written)
 }
 
-// rewriteAsEarlier turns a file's frames into those of the previous format, under a secret.
+// rewriteAsEarlier turns a file's frames into those of a format that is too old to open, under a secret.
 func rewriteAsEarlier(t *testing.T, path string, secret []byte) []byte {
 	content, err := os.ReadFile(path)
 	must(t, err)
 	for offset := 0; offset+56 <= len(content); offset++ {
 		if header := content[offset:]; bytes.HasPrefix(header, []byte{0xf7, 'K', format.Disk}) {
-			header[2]--
+			header[2] = format.OldestDisk - 1
 			binary.LittleEndian.PutUint64(header[48:], xxh3.HashSeed(header[:48], xxh3.Hash(secret)+uint64(offset)+uint64(header[2])<<56))
 		}
 	}

@@ -429,52 +429,6 @@ func TestRevocationWorksAfterTwoLargeListsHaveMet(t *testing.T) {
 	g.shutOut(pump, 0)
 }
 
-// The test plays the earlier program, which takes any answer of a replica for the group's list.
-func TestKnownBugAnEarlierProgramIssuesACertificateThatARevocationMisses(t *testing.T) {
-	g := startGroup(t, 1, true)
-	g.issue("pump", "--write", "m/")
-	g.issue("meter", "--write", "m/")
-	// One long name makes the list as large as a fleet would, and a starved replica can still decode it in time.
-	must(must(config.OpenAuthority(g.Dir())).Revoke(map[string]uint64{strings.Repeat("n", 850<<10): 1}))
-	other, endOutage := g.failInACopy([]string{"meter"})
-	endOutage()
-	g.revokeIn(g.Dir(), "pump")
-	earlier := must(config.OpenAuthority(other))
-	// One failure is enough, unless the last revocation needs several tries too, of which each covers further eras.
-	list, meter := must(earlier.Revocations()), must(earlier.Client("meter"))
-	for range 100 {
-		maps.Copy(list.Below, list.All(&meter, false))
-	}
-	late := &v1.Revocations{List: must(earlier.Revoke(list.Below)).Signed}
-	replica := v1.NewKeelhaulClient(g.dial(0, g.identity("client").tls))
-	var answer *v1.Revocations
-	eventually(t, func(ctx context.Context) (err error) {
-		if err = says(errorOf(replica.Revoke(ctx, late)), "too large"); err == nil {
-			answer, err = replica.Revoke(ctx, new(v1.Revocations))
-		}
-		return err
-	})
-	if err := earlier.Settle(must(earlier.Verify(answer.List))); err != nil {
-		t.Fatal(err)
-	}
-	if !earlier.Unsent("meter") {
-		issueRegardless(other)
-	}
-
-	// Without its own copies of the merged list, the replica stands in for any other of a larger group.
-	restart := g.Kill(0)
-	os.Remove(g.Replica(0).Mark + ".revoked")
-	os.Remove(filepath.Join(g.Replica(0).DataDir, "revoked"))
-	restart()
-	g.awaitServing()
-	g.revokeIn(g.Dir(), "meter")
-	var wrong error
-	if !must(must(config.OpenAuthority(g.Dir())).Revocations()).Revokes(new(must(earlier.Client("meter")))) {
-		wrong = errors.New("the meter is said to be revoked, and its latest certificate is good")
-	}
-	knownbug.Shows(t, wrong)
-}
-
 func TestRenewalsLeaveRoomToRevokeAThief(t *testing.T) {
 	g := startGroup(t, 1, true)
 	thief := g.issue("thief", "--write", "m/")

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -219,4 +221,43 @@ func (g *group) checkWorkGoesOn(before *record) {
 	if left := g.ask("newcomer", `range{key:"held/2"}`); left.GetRange().GetCount() != 0 || left.Header.Index <= before.Index {
 		g.t.Errorf("after its lease was revoked, a key gives %v", left)
 	}
+}
+
+// Package wal has a test of the same rule, which needs no earlier program.
+func TestTheEarlierProgramLeavesUpgradedFilesAlone(t *testing.T) {
+	if *earlier == "" {
+		t.Skip("needs -earlier, which testdata/make.sh shows how to build")
+	}
+	g, _ := unpack(t, 3)
+	g.start()
+	g.agree()
+	g.kill()
+	must(0, errors.Join(os.Remove(g.path("r2.mark")), os.RemoveAll(g.path("r3", "log"))))
+	before := g.files()
+	g.program = *earlier
+	g.start()
+	for seat := range g.size {
+		eventually(t, func(context.Context) error {
+			if s := cluster.ReadStatus(g.endpoint(seat)); s.State != "outdated" {
+				return fmt.Errorf("%s is %s", cluster.Name(seat), s.State)
+			}
+			return nil
+		})
+	}
+	time.Sleep(3 * time.Second) // in which it looks again
+	if g.kill(); !maps.Equal(g.files(), before) {
+		t.Error("it has changed the files")
+	}
+}
+
+// files returns the checksum of each file in the group's directory.
+func (g *group) files() map[string]uint64 {
+	sums := map[string]uint64{}
+	must(0, filepath.WalkDir(g.dir, func(path string, entry fs.DirEntry, err error) error {
+		if sums[path] = 0; err == nil && !entry.IsDir() {
+			sums[path] = xxh3.Hash(must(os.ReadFile(path)))
+		}
+		return err
+	}))
+	return sums
 }

@@ -1,14 +1,12 @@
 package rights
 
 import (
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
 // Three copies of the authority, with any clocks, issue and revoke, and now and then learn the group's list.
@@ -59,16 +57,4 @@ func TestRevocationsCoverEveryCopyAndAreNeverUndone(t *testing.T) {
 			}
 		}
 	}
-}
-
-// The earlier program does not know the line that ends an era, and issues the next generation of it.
-// That cannot be told from a certificate that another copy had issued before the revocation.
-func TestKnownBugAnEarlierProgramIssuesCertificatesThatAreRevokedAlready(t *testing.T) {
-	kept := &Identity{Name: "feeder", Generation: 1000}
-	list := &Revocations{Below: AllBut(kept)}
-	var wrong error
-	if list.Revokes(&Identity{Name: kept.Name, Generation: max(kept.Generation+1, list.Below[kept.Name])}) {
-		wrong = errors.New("the next certificate is revoked")
-	}
-	knownbug.Shows(t, wrong)
 }

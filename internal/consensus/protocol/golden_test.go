@@ -26,9 +26,9 @@ func TestGoldenMessages(t *testing.T) {
 }
 
 // The golden file changes with every new field, even one that costs no bytes. This one
-// never does: what the earliest program of this format wrote must still be read.
-func TestEarliestMessagesOfTheFormatSurviveTheCodec(t *testing.T) {
-	text, err := os.ReadFile(fmt.Sprintf("testdata/wire-%d-earliest.txt", format.Wire))
+// never does: what the oldest format stores, and the seals that clients keep, must still be read.
+func TestWhatTheOldestFormatStoresSurvivesTheCodec(t *testing.T) {
+	text, err := os.ReadFile(fmt.Sprintf("testdata/stored-%d.txt", format.OldestDisk))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -127,7 +127,7 @@ type StatusSummary struct {
 	// Isolated is set while the sender hears from no majority.
 	Isolated bool
 	// Restoring is set while the sender's state is closed for a restore, and BackupEpoch is the epoch of
-	// that backup, or zero. Earlier programs send only the epoch.
+	// that backup, or zero.
 	Restoring   bool
 	BackupEpoch uint64
 }

@@ -252,33 +252,6 @@ func TestAForwardedReadIsRefusedIfAProofWasLost(t *testing.T) {
 	}
 }
 
-// readOfAnEarlierProgram returns the node's mail after a read with an odd ticket, behind so many seals with none.
-func readOfAnEarlierProgram(arrived int) []any {
-	b, h := newBatcher(3)
-	h.view.Confirmed.Ballot.Round = earlierSeal.Ballot.Round + 1
-	for range arrived {
-		b.OnForward(1, protocol.Encode(forwardFrame(forwardProof, 0), &earlierSeal))
-	}
-	b.OnForward(1, forwardFrame(forwardReads, 7))
-	mail, _ := b.Cut(h.posted, &h.view, time.Now())
-	return mail
-}
-
-func TestProofsOfAnEarlierProgramStillComeFirst(t *testing.T) {
-	if mail := readOfAnEarlierProgram(2); len(mail) != 3 || mail[1] != (protocol.Presented{Seal: earlierSeal}) {
-		t.Errorf("the node gets %+v", mail)
-	}
-}
-
-// Its ticket does not say that a seal was sent.
-func TestKnownBugAnEarlierProgramsReadRunsThoughItsProofWasLost(t *testing.T) {
-	var wrong error
-	if len(readOfAnEarlierProgram(0)) > 0 {
-		wrong = errors.New("the read runs without its seal")
-	}
-	knownbug.Shows(t, wrong)
-}
-
 // The time for a reply begins only when the request leaves the queue.
 func TestKnownBugARequestWaitsInTheQueueAndThenForItsReply(t *testing.T) {
 	const promised, slack = 3500 * time.Millisecond, 250 * time.Millisecond

@@ -17,7 +17,7 @@ import (
 
 // A frame on the forwarding lane holds one of these kinds and a ticket. Then come a batch's data
 // (for writes and reads), a seal and the replies (for replies), what parts.go says, a client's seal
-// (for a proof), or nothing. A proof bears the ticket of the reads that follow it, or zero from an earlier program.
+// (for a proof), or nothing. A proof bears the ticket of the reads that follow it.
 const (
 	forwardWrites = iota
 	forwardReads
@@ -46,7 +46,7 @@ type sentProofs struct {
 }
 
 // Any frame can be lost, so the ticket of a batch says how many proofs were sent ahead of it. Such a ticket
-// is even, and all others are odd. An earlier program only hands a ticket back, and so takes either.
+// is even, and all others are odd.
 func ticketBehind(proofs int) protocol.Nonce {
 	if proofs == 0 {
 		return newTicket()

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"iter"
 
@@ -16,7 +17,7 @@ import (
 // A frame is self-contained, so that it can be found even if its neighbours are damaged:
 //
 //	 0  magic       2 bytes
-//	 2  version     1   format.Disk. No later one may move this, or the header sum.
+//	 2  version     1   format.Disk, when the frame was written. No later one may move this, or the header sum.
 //	 3  kind        1   the high bit is set if the body is compressed
 //	 4  body size   4
 //	 8  generation  8   orders the frames of one seat
@@ -26,7 +27,7 @@ import (
 //	48  header sum  8   keyed by the secret, the version and the frame's offset in its file
 //	56  body
 const (
-	magic      = "\xf7K" + string(rune(format.Disk))
+	magic      = "\xf7K"
 	headerSize = 56
 )
 
@@ -48,6 +49,7 @@ const (
 const minCompressed = 2 << 10
 
 type frame struct {
+	version    byte // zero stands for format.Disk
 	kind       kind
 	compressed bool
 	generation uint64
@@ -94,7 +96,7 @@ func newCodec(binding [16]byte, options Options) codec {
 // encode fills the start of to with a frame that will lie at offset in its file.
 func (c codec) encode(to []byte, offset int, f frame) {
 	copy(to, magic)
-	to[3] = byte(f.kind)
+	to[2], to[3] = cmp.Or(f.version, format.Disk), byte(f.kind)
 	if f.compressed {
 		to[3] |= compressedBit
 	}
@@ -103,7 +105,7 @@ func (c codec) encode(to []byte, offset int, f frame) {
 	order.PutUint64(to[16:], c.owner)
 	copy(to[24:], f.name[:])
 	order.PutUint64(to[40:], xxh3.Hash(f.body))
-	order.PutUint64(to[48:], c.headerSum(to, offset, format.Disk))
+	order.PutUint64(to[48:], c.headerSum(to, offset, cmp.Or(f.version, format.Disk)))
 	copy(to[headerSize:], f.body)
 }
 
@@ -113,7 +115,7 @@ func (c codec) headerSum(header []byte, offset int, version byte) uint64 {
 
 // decode verifies the frame at the start of raw, which was read at offset.
 func (c codec) decode(raw []byte, offset int) (frame, bool) {
-	if len(raw) < headerSize || order.Uint64(raw[48:]) != c.headerSum(raw, offset, format.Disk) {
+	if len(raw) < headerSize || !format.Opens(int(raw[2])) || order.Uint64(raw[48:]) != c.headerSum(raw, offset, raw[2]) {
 		return frame{}, false
 	}
 	size := uint64(order.Uint32(raw[4:]))
@@ -121,6 +123,7 @@ func (c codec) decode(raw []byte, offset int) (frame, bool) {
 		return frame{}, false
 	}
 	f := frame{
+		version:    raw[2],
 		kind:       kind(raw[3] &^ compressedBit),
 		compressed: raw[3]&compressedBit != 0,
 		generation: order.Uint64(raw[8:]),

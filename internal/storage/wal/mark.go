@@ -17,11 +17,14 @@ type mark struct {
 	sequence uint64
 	body     []byte
 	checksum uint64
+	// version is the format of the slot from which the mark was read, or zero. The slot must keep its
+	// bytes, or [markFile.repair] would write all four at once, and a power cut could tear them all.
+	version byte
 }
 
 func newMarkAt(sequence uint64, body []byte) mark {
 	body = append([]byte{}, body...)
-	return mark{sequence, body, xxh3.HashSeed(body, sequence)}
+	return mark{sequence: sequence, body: body, checksum: xxh3.HashSeed(body, sequence)}
 }
 
 func markOf(f frame) mark { return newMarkAt(order.Uint64(f.name[:]), f.body) }
@@ -31,7 +34,7 @@ func (m mark) exists() bool { return m.body != nil }
 func (m mark) intact() bool { return m.checksum == xxh3.HashSeed(m.body, m.sequence) }
 
 func (m mark) frame(k kind) frame {
-	f := frame{kind: k, body: m.body}
+	f := frame{version: m.version, kind: k, body: m.body}
 	order.PutUint64(f.name[:], m.sequence)
 	return f
 }
@@ -140,7 +143,9 @@ func (m *markFile) load() ([]mark, error) {
 	var found []mark
 	for offset := 0; offset < len(raw); offset += m.slot {
 		if f, ok := m.codec.decode(raw[offset:][:m.slot], offset); ok && f.kind == kindMark && !f.foreign {
-			found = append(found, markOf(f))
+			stored := markOf(f)
+			stored.version = f.version
+			found = append(found, stored)
 		}
 	}
 	return found, nil

@@ -40,7 +40,7 @@ type Visit func(name checksum.Hash, data []byte) (position uint64, keep bool)
 
 // Open recovers whatever is intact of a log and its mark. The binding identifies the group and the
 // seat. An error means that the files could not be accessed, never that their content is damaged,
-// and no data has been discarded. Files of another format are refused with [ErrFormat].
+// and no data has been discarded. Files of a format that this program does not open are refused with [ErrFormat].
 func Open(data, marks disk.Dir, markName string, binding [16]byte, options Options, visit Visit) (*Log, Recovered, error) {
 	options.complete()
 	c, secret := newCodec(binding, options), options.Secret
@@ -63,7 +63,7 @@ func Open(data, marks disk.Dir, markName string, binding [16]byte, options Optio
 	}
 	// Frames of another format look like damage, so a log or a mark that seems to be lost is looked at again.
 	if recovered.Mark == nil || recovered.Copy == nil {
-		if Inspect(data, marks, markName, secret).Version != format.Disk {
+		if !format.Opens(Inspect(data, marks, markName, secret).Version) {
 			return nil, Recovered{}, errors.Join(ErrFormat, l.Close())
 		}
 	}
@@ -79,6 +79,7 @@ func Open(data, marks disk.Dir, markName string, binding [16]byte, options Optio
 // run is a stretch of this seat's frames of one generation in one segment.
 type run struct {
 	generation uint64
+	version    byte // of the format
 	resume     tail // where appending to its segment may resume, if anywhere
 	copy       mark // the last copy of the mark in the run
 	copyAt     *entry
@@ -137,16 +138,17 @@ func (l *Log) scan(visit Visit) error {
 			l.copy, l.copyAt = r.copy, r.copyAt
 		}
 	}
-	if l.tail.segment != nil && !precedes(firstGeneration(runs, l.tail.segment), l.tail.generation) {
-		l.leave(l.tail.segment)
+	if s := l.tail.segment; s != nil && !l.mayFollow(runs[slices.IndexFunc(runs, func(r run) bool { return r.resume.segment == s })]) {
+		l.leave(s)
 	}
 	return nil
 }
 
-// firstGeneration returns the generation of the first frame in s. The next Open ignores frames in s
-// that are older.
-func firstGeneration(runs []run, s *segment) uint64 {
-	return runs[slices.IndexFunc(runs, func(r run) bool { return r.resume.segment == s })].generation
+// mayFollow reports whether new frames may go into the segment that begins with a run. The next Open ignores
+// frames that are older than the first. And an earlier program looks for a later format only at the start
+// of a file, and would take the new frames for damage.
+func (l *Log) mayFollow(first run) bool {
+	return precedes(first.generation, l.tail.generation) && first.version == format.Disk
 }
 
 func (l *Log) scanSegment(s *segment, content []byte, visit Visit) (runs []run) {
@@ -159,7 +161,7 @@ func (l *Log) scanSegment(s *segment, content []byte, visit Visit) (runs []run) 
 				continue
 			}
 			if len(runs) == 0 || runs[len(runs)-1].generation != f.generation {
-				runs = append(runs, run{generation: f.generation})
+				runs = append(runs, run{generation: f.generation, version: f.version})
 			}
 		}
 		switch {

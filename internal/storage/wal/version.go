@@ -13,14 +13,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
-// ErrFormat means that the files are in another format than this program's.
+// ErrFormat means that the files are in a format that this program does not open.
 var ErrFormat = errors.New("the files have another format, and are left alone")
 
 // Origin is what the first bytes of a log's files and of its mark show of the program that wrote them.
 type Origin struct {
 	// Version is the format in which a program of this group wrote the files, or format.Disk if
 	// they do not show one. A later format counts wherever it is found. An earlier one counts only
-	// until the log has a frame of this format.
+	// until the log has a frame of a later one.
 	//
 	// A frame's version is trusted only if its keyed checksum verifies. The checksum is seeded with the
 	// version, so not even a bit that flips just before the checksum is computed can change the version.
@@ -28,7 +28,7 @@ type Origin struct {
 	// Own is set if the log has a frame of this group's.
 	Own bool
 	// Framed is set if some file of the log begins with an intact frame, under any group's secret. No
-	// client can place that frame. Earlier is set if those frames are of an earlier format. Their versions
+	// client can place that frame. Earlier is set if those frames are of a format too old to open. Their versions
 	// are under no checksum that can be verified here, so all must agree.
 	Framed, Earlier bool
 	// Unknown is the error of a file that could not be read, unless the log is Own.
@@ -50,10 +50,10 @@ func Inspect(data, marks disk.Dir, markName string, secret []byte) (o Origin) {
 			err = cmp.Or(err, failure)
 		}
 		ofLog = max(ofLog, c.latestVersion(start))
-		if len(start) >= headerSize && string(start[:2]) == magic[:2] {
+		if len(start) >= headerSize && string(start[:2]) == magic {
 			body := start[headerSize:][:min(int(order.Uint32(start[4:])), len(start)-headerSize)]
 			o.Framed = o.Framed || order.Uint64(start[40:]) == xxh3.Hash(body)
-			agree = agree && start[2] != 0 && start[2] < format.Disk
+			agree = agree && start[2] != 0 && start[2] < format.OldestDisk
 		}
 	}
 	start, failure := startOf(marks, markName, &buffer)
@@ -70,7 +70,7 @@ func Inspect(data, marks disk.Dir, markName string, secret []byte) (o Origin) {
 // latestVersion returns the highest version of the frames that verify in a file's first bytes, or zero.
 func (c codec) latestVersion(start []byte) (version int) {
 	for offset := 0; ; offset++ {
-		skip := bytes.Index(start[offset:], []byte(magic[:2]))
+		skip := bytes.Index(start[offset:], []byte(magic))
 		if offset += skip; skip < 0 || offset+headerSize > len(start) {
 			return version
 		}

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+)
+
+// keysAt returns every key as it was at an index, encoded.
+func (a *alone) keysAt(t *testing.T, index uint64) []byte {
+	request := pb.WrapRequest(&pb.Request{Op: &pb.Request_Range{Range: &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Revision: int64(index)}}})
+	a.post(protocol.Submit{Ticket: 1, ReadOnly: true, Data: kv.AppendRequest(nil, request)})
+	if a.run(10); len(a.replies) != 1 {
+		t.Fatalf("It is %s, and answers no read.", a.View().State)
+	}
+	keys := must(pb.UnwrapResponse(a.replies[0], request)).GetRange()
+	return must(keys.MarshalVT())
+}
+
+// A group of one has no peer to make up for a loss.
+func TestAPowerCutAtAnyStepOfTheFirstStartOnAnEarlierFormatLosesNothing(t *testing.T) {
+	const ticks = 100
+	spared, mark := unpackGolden(t, format.OldestDisk)
+	spared.run(ticks)
+	want := spared.keysAt(t, mark.Seal.Index)
+	if spared.Close(); len(want) < 3000 {
+		t.Fatalf("The keys are %q.", want)
+	}
+	random, cuts := rand.New(rand.NewPCG(1, 1)), 0
+	for _, place := range places {
+		for step, cut := 1, true; cut; step++ {
+			for range 8 { // each cut tears what was not synced in another way
+				a, _ := unpackGolden(t, format.OldestDisk)
+				victim := a.directories()[place].(*disk.Memory)
+				victim.CutPowerAt(step)
+				a.halted = victim.PowerIsOff
+				a.run(ticks)
+				cut = victim.PowerIsOff()
+				for _, other := range places {
+					a.directories()[other].(*disk.Memory).Crash(random)
+				}
+				a.Close()
+
+				if kept := markOnDisk(a.config); mark.Head.Above(&kept.Head) || !kept.Voter && !kept.Returned {
+					t.Fatalf("After a cut at step %d in %s, the mark is %+v.", step, place, kept)
+				}
+				a = &alone{Replica: New(a.config), config: a.config}
+				if a.run(ticks); !bytes.Equal(a.keysAt(t, mark.Seal.Index), want) {
+					t.Fatalf("After a cut at step %d in %s, the keys differ.", step, place)
+				}
+				a.Close()
+				cuts++
+			}
+		}
+	}
+	t.Log(cuts, "cuts")
+}
