@@ -160,7 +160,7 @@ func restoring(env *environment, peers *peerTable, own *applier, willing Seats) 
 	latest, closed := own.State.Point, own.Restoring
 	for seat := range env.others(willing) {
 		if p := &peers.seats[seat]; p.latest.Above(latest) || latest.Position == 0 {
-			latest, closed = p.latest.Point, p.status.Restoring || p.status.BackupEpoch != 0
+			latest, closed = p.latest.Point, p.status.Restoring
 		}
 	}
 	return closed

@@ -29,7 +29,7 @@ type alone struct {
 	config *Config
 	mail   []any
 	stamps []protocol.AppliedState
-	// replies are those of the last answer.
+	// replies are those of the last answer to readTicket.
 	replies [][]byte
 	// halted, if set, says when to stop.
 	halted func() bool
@@ -52,8 +52,8 @@ func (a *alone) run(ticks int) {
 			if progress, ok := a.mail[0].(protocol.Progress); ok {
 				a.stamps = append(a.stamps, progress.State)
 			}
-			if answer, ok := a.mail[0].(protocol.Answer); ok {
-				a.replies = Split(answer.Replies[0])
+			if answer, ok := a.mail[0].(protocol.Answer); ok && answer.Ticket == readTicket {
+				a.replies = answer.Replies
 			}
 			a.handle(AddressOf(a.mail[0]), a.mail[0])
 		}
@@ -65,6 +65,8 @@ func (a *alone) handle(actor Address, mail any) {
 		a.Handle(actor, []any{mail}, a.post)
 	}
 }
+
+const readTicket = 1 << 40
 
 var places = []string{"log", "checkpoints", "marks"}
 

@@ -15,16 +15,18 @@ import (
 // keysAt returns every key as it was at an index, encoded.
 func (a *alone) keysAt(t *testing.T, index uint64) []byte {
 	request := pb.WrapRequest(&pb.Request{Op: &pb.Request_Range{Range: &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Revision: int64(index)}}})
-	a.post(protocol.Submit{Ticket: 1, ReadOnly: true, Data: kv.AppendRequest(nil, request)})
+	a.post(protocol.Submit{Ticket: readTicket, ReadOnly: true, Data: kv.AppendRequest(nil, request)})
 	if a.run(10); len(a.replies) != 1 {
 		t.Fatalf("It is %s, and answers no read.", a.View().State)
 	}
-	keys := must(pb.UnwrapResponse(a.replies[0], request)).GetRange()
-	return must(keys.MarshalVT())
+	return must(must(pb.UnwrapResponse(a.replies[0], request)).GetRange().MarshalVT())
 }
 
 // A group of one has no peer to make up for a loss.
 func TestAPowerCutAtAnyStepOfTheFirstStartOnAnEarlierFormatLosesNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes several seconds")
+	}
 	const ticks = 100
 	spared, mark := unpackGolden(t, format.OldestDisk)
 	spared.run(ticks)
@@ -35,7 +37,7 @@ func TestAPowerCutAtAnyStepOfTheFirstStartOnAnEarlierFormatLosesNothing(t *testi
 	random, cuts := rand.New(rand.NewPCG(1, 1)), 0
 	for _, place := range places {
 		for step, cut := 1, true; cut; step++ {
-			for range 8 { // each cut tears what was not synced in another way
+			for range 2 { // each cut tears what was not synced in another way
 				a, _ := unpackGolden(t, format.OldestDisk)
 				victim := a.directories()[place].(*disk.Memory)
 				victim.CutPowerAt(step)

@@ -21,14 +21,10 @@ type Mark struct {
 	// Seal is the latest seal that agrees with this replica's log, or else a seal that the log
 	// contradicts.
 	Seal Seal
-	// Waits is here because an operator may well restart the replicas that wait.
-	Waits     Waits
+	// unused has the counters that a mark of format 2 may bear under its signature. Signing clears it.
+	unused    [9]uint8
 	Signature Signature
 }
-
-// Waits says how long a replica in doubt has waited for each seat, in quarters of a second. A
-// seat's count ends when the seat answers with its mark and its data, or when the group can elect again.
-type Waits [MaxSeats]uint8
 
 // FirstMark returns the first mark of a seat in a new group: a voter, at epoch 1.
 func FirstMark(secret []byte, seats int, seat Seat) Mark {

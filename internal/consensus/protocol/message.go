@@ -90,8 +90,6 @@ type Status struct {
 	DiskReads uint64
 	// DiskErrors is [Tick.DiskErrors]. No replica gives up a file on the strength of such a sender.
 	DiskErrors bool
-	// Waits is from the sender's mark.
-	Waits Waits
 }
 
 // StatusSummary is the part of a status whose changes are sent at once.

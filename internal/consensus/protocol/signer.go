@@ -123,7 +123,10 @@ func (n *Signer) SignEntry(e *Entry) {
 }
 
 // SignMark gives a mark this seat's signature, which binds it to group and seat.
-func (n *Signer) SignMark(m *Mark) { m.Signature = n.sign(forMark, (*markBody)(m)) }
+func (n *Signer) SignMark(m *Mark) {
+	clear(m.unused[:])
+	m.Signature = n.sign(forMark, (*markBody)(m))
+}
 
 // Certifies reports whether a majority granted pre-votes for the ballot.
 func (n *Signer) Certifies(c *Certificate) bool {

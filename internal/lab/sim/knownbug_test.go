@@ -8,7 +8,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
 // Tests that demand what the promises say, and are expected to fail. See "Known limits" in docs/CONVERGENCE.md.
@@ -54,27 +53,6 @@ func TestKnownBugARollCallWaitsForAPossibleHolderWhoseDataNeverArrives(t *testin
 		g.ConvergesWithin(bound)
 		g.Reads(put)
 		g.CalledTheRoll(1)
-	})
-}
-
-// The forgery stands in for the earlier program, which replays a salvaged checkpoint to another root every time.
-func TestKnownBugProgramsThatReplayDifferentlyWaitUntilOneHasAMajority(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
-		puts, cast := g.Fill(), g.Cast()
-		earlier, upgraded := cast[1], false
-		g.CutOff(cast[2])
-		g.onMail = func(n *node, mail any) {
-			if _, applies := mail.(protocol.Apply); applies && n == earlier && !upgraded {
-				n.forgeState(func(s *merkle.Store) { s.Put([]byte("replayed"), []byte("otherwise")) })
-			}
-		}
-		g.Should(g.CommitsWithin(bound, cast[0]), "two of three are up and connected, and commit nothing within %v", bound)
-		upgraded = true
-		g.Demand(g.CommitsWithin(bound, cast[0]), "they commit nothing though they now replay alike")
-		g.Heal()
-		g.ConvergesWithin(bound)
-		g.Reads(puts...)
-		g.KeptItsEpoch()
 	})
 }
 
