@@ -97,6 +97,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A backup pins nothing, and a restore is a reset](storage/backups-pin-nothing-and-a-restore-is-a-reset.md) | A backup that shows its last moment needs no snapshot. |
 | [A restore opens its epoch above the backup's, and checks the content first](storage/a-restore-opens-its-epoch-above-the-backups.md) | A backup from a group with fast clocks could not be restored anywhere. |
 | [A later format is never repaired: its version is under a keyed checksum](storage/never-repair-a-later-format.md) | A plain version field would let one flipped bit stop a replica for ever. |
+| [Format 2 opens in place, and nothing is converted](storage/format-2-opens-in-place.md) | Accepting both versions was not enough: a start would have rewritten all four slots of the mark at once. |
 | [A superseded checkpoint stays in the checkpoint store, and a file with its log keeps it there](storage/keep-a-superseded-checkpoint-in-place.md) | Four complete copies of the data had been deleted in favour of an empty state. |
 
 ## Healing

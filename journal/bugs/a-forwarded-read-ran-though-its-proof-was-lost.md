@@ -15,3 +15,5 @@ Earlier programs only hand a ticket back, so the version of the wire stays. One 
 **Cost.** The other reads of that batch are refused too.
 
 **Still open.** The proof can be lost as before if either replica runs an earlier program: `TestKnownBugAnEarlierProgramsReadRunsThoughItsProofWasLost`.
+
+**Since then.** No earlier program runs beside [format 3](../storage/format-2-opens-in-place.md), so the expected failure is gone.

@@ -28,3 +28,5 @@ It opened a second epoch that "may have lost: anything", with the keys of the lo
 
 **Test.** `TestKnownBugProgramsThatReplayDifferentlyWaitUntilOneHasAMajority`. The simulator has only one program, so a state that is forged after each replay stands in for the earlier one.
 It also checks that the group serves, with all its writes, once both replay alike.
+
+**Since then.** No earlier program runs beside [format 3](../storage/format-2-opens-in-place.md), so the expected failure is gone.

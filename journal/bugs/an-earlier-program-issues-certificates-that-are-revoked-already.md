@@ -11,3 +11,5 @@ At the next upgrade each replica and controller was refused. No data was lost, a
 directory would keep an operator who has gone back from revoking anything. [The guide](../../docs/OPERATIONS.md#upgrade) now says to keep the newer program for `cert`.
 
 **Test.** `TestKnownBugAnEarlierProgramIssuesCertificatesThatAreRevokedAlready`.
+
+**Since then.** No earlier program runs beside [format 3](../storage/format-2-opens-in-place.md), so the expected failure is gone.

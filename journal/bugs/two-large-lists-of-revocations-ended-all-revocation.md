@@ -19,3 +19,5 @@ A further tester found two faults in their first form. It synced each mark, so a
 
 **Still open.** An earlier `cert` program takes such an answer for the group's list. It can then issue a certificate that another copy's `revoke` misses, although that says "Revoked"; a second `revoke` withdraws it. The same tester
 showed that with real programs, and `TestKnownBugAnEarlierProgramIssuesACertificateThatARevocationMisses` plays the earlier program's part. [Upgrade that program first](../../docs/OPERATIONS.md#upgrade), as the procedure says. We keep the fix, since the old bug stopped all revocation.
+
+**Since then.** No earlier program runs beside [format 3](../storage/format-2-opens-in-place.md), so the expected failure is gone.
