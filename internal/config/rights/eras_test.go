@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
 )
 
 // Three copies of the authority, with any clocks, issue and revoke, and now and then learn the group's list.

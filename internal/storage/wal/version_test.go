@@ -78,7 +78,7 @@ func TestPowerCutsDuringAnUpgradeLoseNothing(t *testing.T) {
 	const last = 20
 	for seed := range uint64(2000) {
 		random, r := rand.New(rand.NewPCG(seed, 0)), newEarlierRig(t, last)
-		[]*disk.Memory{r.data, r.marks}[seed%2].CutPowerAt(1 + int(seed / 2 % 16))
+		[]*disk.Memory{r.data, r.marks}[seed%2].CutPowerAt(1 + int(seed/2%16))
 		head, err := uint64(last), r.openWithTables(r.data)
 		for err == nil {
 			if err = r.Append([]Record{record(head + 1)}, markAt(head+1)); err == nil {
