@@ -173,8 +173,8 @@ func blankBoots(s *storm, leader *node, rest []*node) {
 		return
 	}
 	get := s.get(s.anyNode(), key)
-	if s.acknowledged(get) && get.saw.value != put.value && get.stamp.epoch == put.stamp.epoch {
-		s.fail("a wiped majority has lost a write, and kept the epoch: %v", get)
+	if s.acknowledged(get) && get.saw.value != put.value && s.checker.judged(get.stamp.epoch) == s.checker.judged(put.stamp.epoch) {
+		s.fail("a wiped majority has lost a write without a reset: %v", get)
 	}
 }
 

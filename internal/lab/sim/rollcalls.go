@@ -15,10 +15,14 @@ type rollCallCheck struct {
 	continues map[uint64]uint64
 	// opens has the same for each entry that opens an epoch, as it was when the entry was made.
 	opens map[checksum.Hash]uint64
+	// calledFor has the ballots that were promised after a boot, or while a replica was corrupt. Only those may need a roll call.
+	calledFor map[protocol.Ballot]bool
 }
 
 func newRollCallCheck() rollCallCheck {
-	return rollCallCheck{epochOf: map[checksum.Hash]uint64{}, continues: map[uint64]uint64{}, opens: map[checksum.Hash]uint64{}}
+	return rollCallCheck{
+		epochOf: map[checksum.Hash]uint64{}, continues: map[uint64]uint64{}, opens: map[checksum.Hash]uint64{}, calledFor: map[protocol.Ballot]bool{},
+	}
 }
 
 // judged returns the epoch that an epoch is judged as.
@@ -29,12 +33,19 @@ func (c *rollCallCheck) judged(epoch uint64) uint64 {
 	return epoch
 }
 
-func (r *checker) watchRollCalls(n *node, mail any) {
-	if apply, ok := mail.(protocol.Apply); ok && apply.Intact() {
-		r.noteEpoch(&apply.Entry) // of two entries that open one epoch, this is the one that counts
-	} else if e, ok := sent[*protocol.Entry](mail); ok {
-		if r.noteEpoch(e); r.strict && e.Reset.RollCall && !r.anyBooted() {
-			n.group.fail("%v calls the roll for epoch %d, though no machine has booted", n, e.Epoch)
+func (r *checker) watchRollCalls(mail any) {
+	switch mail := mail.(type) {
+	case protocol.Written:
+		if mail.Mark.Returned || r.hurt != 0 {
+			r.calledFor[mail.Mark.Promise.Ballot] = true
+		}
+	case protocol.Apply:
+		if mail.Intact() {
+			r.noteEpoch(&mail.Entry) // of two entries that open one epoch, this is the one that counts
+		}
+	case protocol.Send:
+		if e, ok := mail.Message.(*protocol.Entry); ok {
+			r.noteEpoch(e)
 		}
 	}
 }
@@ -54,16 +65,6 @@ func (r *checker) noteEpoch(e *protocol.Entry) {
 		r.opens[e.Hash] = e.Epoch
 	}
 	r.continues[e.Epoch] = r.opens[e.Hash]
-}
-
-// anyBooted goes by the marks on disk, which the promises of a roll call have brought up to date.
-func (r *checker) anyBooted() bool {
-	for seat := range r.marks {
-		if r.marks[seat].Returned {
-			return true
-		}
-	}
-	return false
 }
 
 // checkAcrossRollCalls is [checkHistory] for the history as it was, and again with no roll call's epoch in it.
