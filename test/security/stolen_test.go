@@ -285,9 +285,10 @@ func TestASealFromBeforeAChangeOfKeysStillExposesARollback(t *testing.T) {
 	must(meter.own.Put(t.Context(), "m/breaker", []byte("closed")))
 	eachDisk := func(do func(dir string)) {
 		for seat := range 3 {
-			defer g.Reboot(seat)()
+			defer g.Kill(seat)()
 		}
 		for seat := range 3 {
+			do(g.Replica(seat).RunDir) // as in a snapshot with memory, or a roll call would announce the loss
 			do(g.Replica(seat).DataDir)
 			do(g.Replica(seat).Mark)
 			do(g.Replica(seat).Mark + ".spare")
@@ -302,7 +303,7 @@ func TestASealFromBeforeAChangeOfKeysStillExposesARollback(t *testing.T) {
 		return errorOf(keelhaul("cert", "--dir", g.Dir(), "revoke", "r3", "--old"))
 	})
 
-	t.Log("every disk goes back, and only the client remembers")
+	t.Log("every machine goes back, and only the client remembers")
 	eachDisk(func(path string) { must(0, errors.Join(os.RemoveAll(path), os.Rename(path+".old", path))) })
 	g.awaitServing()
 	other := g.identity("client")
