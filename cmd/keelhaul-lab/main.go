@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/lab/demo"
 	"github.com/keelhaul/keelhaul/internal/lab/inject"
+	"github.com/keelhaul/keelhaul/internal/lab/rig"
 	"github.com/keelhaul/keelhaul/internal/lab/sim"
 	"github.com/keelhaul/keelhaul/internal/lab/torture"
 )
@@ -20,10 +20,10 @@ import (
 func main() {
 	root := &cobra.Command{
 		Use:          "keelhaul-lab",
-		Short:        "Simulate, corrupt and torture Keelhaul groups",
+		Short:        "Simulate, corrupt, torture and measure Keelhaul groups",
 		SilenceUsage: true,
 	}
-	root.AddCommand(demo.Command(), sim.Command(), inject.Command(), torture.Command(), torture.JudgeCommand(), cluster.CapCommand())
+	root.AddCommand(demo.Command(), sim.Command(), inject.Command(), torture.Command(), torture.JudgeCommand(), rig.Command())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

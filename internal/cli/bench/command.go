@@ -76,8 +76,12 @@ type options struct {
 var ballast []byte
 
 // Command is `keelhaul bench`. Running it tunes the whole process's heap.
-func Command() *cobra.Command {
-	command := newCommand(config{})
+func Command() *cobra.Command { return CuedCommand(nil) }
+
+// CuedCommand is [Command] for a program that starts several shards together. When the
+// leases and watches are in place it calls cue, which returns when the warm-up begins.
+func CuedCommand(cue func() (time.Time, error)) *cobra.Command {
+	command := newCommand(config{cue: cue})
 	command.PreRun = func(*cobra.Command, []string) {
 		ballast = make([]byte, 512<<20)
 		heap.UseHugePages(2 * len(ballast))
@@ -143,6 +147,7 @@ func (o *options) bind(c *config, f *pflag.FlagSet) {
 	f.DurationVar(&c.Duration, "duration", time.Minute, "how long to measure")
 	f.DurationVar(&c.RetryAfter, "retry-after", 300*time.Millisecond, "with --api etcd, try another replica as well after this long, and each time the wait doubles; 0 sends each request once, and is the default with --peak")
 	f.DurationVar(&c.GiveUpAfter, "give-up-after", 5*time.Second, "when a request fails")
+	f.DurationVar(&c.ReconnectAt, "reconnect-at", 0, "with --api etcd, break every connection this far into the measurement, and make it again at once")
 
 	f.StringVar(&o.shard, "shard", "1/1", "be load process `I/N`, with that share of the rate, controllers, connections and watches")
 	f.Int64Var(&c.StartAt, "start-at", 0, "begin the warm-up at this Unix time")
@@ -251,7 +256,7 @@ func (o *options) merge(out io.Writer, paths []string) error {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	report, err := merge(parts)
+	report, err := Merge(parts)
 	if err != nil {
 		return err
 	}

@@ -32,10 +32,13 @@ type config struct {
 	Concurrency, Outstanding int
 	WarmUp, Duration         time.Duration
 	RetryAfter, GiveUpAfter  time.Duration
+	ReconnectAt              time.Duration
 
 	// Shard counts from 1.
 	Shard, Shards int
 	StartAt       int64
+	// cue, if set, is called when all is prepared, and returns when the warm-up begins.
+	cue func() (time.Time, error)
 }
 
 func (c config) validate() error {
@@ -47,7 +50,7 @@ func (c config) validate() error {
 		return fmt.Errorf("--mix is grid, writes or reads, not %q", c.Mix)
 	case c.Shard < 1 || c.Shard > c.Shards:
 		return errors.New("--shard is I/N, with I from 1 to N")
-	case c.Shards > 1 && c.StartAt == 0:
+	case c.Shards > 1 && c.StartAt == 0 && c.cue == nil:
 		return errors.New("--shard needs --start-at, so that the shards run together")
 	case c.ValueSize < smallestValue || c.ValueSize > largestValue:
 		return fmt.Errorf("--value-size is from %d to %d", smallestValue, largestValue)
@@ -65,6 +68,8 @@ func (c config) validate() error {
 		return errors.New("--duration is more than 0 and at most 24h")
 	case c.WarmUp < 0 || c.RetryAfter < 0 || c.GiveUpAfter <= 0:
 		return errors.New("--warm-up and --retry-after are not negative, and --give-up-after is positive")
+	case c.ReconnectAt != 0 && c.API != "etcd":
+		return errors.New("--reconnect-at needs --api etcd")
 	case c.LeaseTTL < 0 || c.LeaseTTL%time.Second != 0:
 		return errors.New("--lease-ttl is a whole number of seconds")
 	}

@@ -40,7 +40,7 @@ func TestStallIsSilenceInEveryShard(t *testing.T) {
 		}
 		return tally.report()
 	}
-	r, err := merge([]Report{shard(100, 900), shard(400)})
+	r, err := Merge([]Report{shard(100, 900), shard(400)})
 	if err != nil || r.LongestStall != 499 || r.Throughput != 5 || r.All.Answered != 6 {
 		t.Errorf("%v: stall %v, throughput %v, answered %d", err, r.LongestStall, r.Throughput, r.All.Answered)
 	}
@@ -92,14 +92,14 @@ func FuzzMerge(f *testing.F) {
 	tally := newTally(time.Second)
 	tally.answered(opPut, 0, time.Millisecond, true)
 	tally.failed(opRead, 0, "timed out")
-	report, _ := merge([]Report{tally.report()})
+	report, _ := Merge([]Report{tally.report()})
 	seed, _ := json.Marshal(report)
 	f.Add(seed)
 	f.Add([]byte(`{"seconds":1e300,"regions":{"a":{}},"servers":{}}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		var r Report
 		if json.Unmarshal(text, &r) == nil {
-			if sum, err := merge([]Report{r, r}); err == nil {
+			if sum, err := Merge([]Report{r, r}); err == nil {
 				sum.print(io.Discard)
 			}
 		}

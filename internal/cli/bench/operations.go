@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -90,6 +91,7 @@ func (r *region) put(ctx context.Context, controller, number int) (answer, error
 	if err != nil {
 		return got, err
 	}
+	r.tally.changed(len(key) + len(value))
 	return got, errors.Join(r.ledger.stamped(floor, got.stamp), r.ledger.wrote(number, key, value, floor, got.stamp, got.index))
 }
 
@@ -101,6 +103,7 @@ func (r *region) swap(ctx context.Context, controller, number int) (answer, erro
 	case err != nil:
 		return got, err
 	case got.applied:
+		r.tally.changed(len(key) + len(value))
 		err = r.ledger.wrote(number, key, value, floor, got.stamp, since)
 	case got.modified <= since:
 		err = wrong("a compare-and-set of %s against %d lost, though it last changed at %d", key, since, got.modified)
@@ -121,6 +124,7 @@ func (r *region) add(ctx context.Context, controller, number int, due time.Durat
 		}
 		repeated = repeated || got.repeated
 		if err = errors.Join(r.ledger.stamped(floor, got.stamp), r.ledger.added(number, key, expected, got)); err != nil || got.applied {
+			r.tally.changed(len(key) + len(strconv.FormatInt(got.total, 10)))
 			got.repeated = repeated
 			return got, err
 		}

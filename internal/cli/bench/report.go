@@ -28,6 +28,8 @@ type Report struct {
 	LongestStall Millis `json:"longest_write_stall_ms"`
 	// Written has a bit for each millisecond, set if a write was acknowledged in it.
 	Written []byte `json:"written"`
+	// ChangedBytes adds up the keys and values that acknowledged writes changed.
+	ChangedBytes int64 `json:"changed_bytes"`
 
 	SwapsLost   int64 `json:"compare_and_sets_lost"`
 	AddsRetried int64 `json:"adds_retried"`
@@ -79,8 +81,8 @@ type Usage struct {
 	PerOperation float64 `json:"cpu_us_per_operation"`
 }
 
-// merge joins the reports of shards or regions that ran side by side.
-func merge(parts []Report) (Report, error) {
+// Merge joins the reports of shards or regions that ran side by side.
+func Merge(parts []Report) (Report, error) {
 	first := parts[0]
 	sum := Report{
 		API: first.API, Mix: first.Mix, Seed: first.Seed, Records: first.Records, Start: first.Start, Seconds: first.Seconds,
@@ -100,7 +102,7 @@ func merge(parts []Report) (Report, error) {
 	}
 	for name, shards := range regions {
 		var err error
-		if sum.Regions[name], err = merge(shards); err != nil {
+		if sum.Regions[name], err = Merge(shards); err != nil {
 			return Report{}, err
 		}
 	}
@@ -127,6 +129,7 @@ func (r *Report) add(part Report) {
 		r.Written[i] |= bits
 	}
 	r.Failing.merge(part.Failing)
+	r.ChangedBytes += part.ChangedBytes
 	r.SwapsLost += part.SwapsLost
 	r.AddsRetried += part.AddsRetried
 	r.Repeated += part.Repeated

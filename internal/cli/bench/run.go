@@ -42,17 +42,19 @@ func run(ctx context.Context, c config, drivers map[string]driver, p *progress) 
 	if err := inEach(func(r *region) error { return r.prepare(ctx) }); err != nil {
 		return Report{}, err
 	}
-	begin := time.Now()
-	if c.StartAt != 0 {
-		wait := time.Unix(c.StartAt, 0).Sub(begin)
-		if wait < 0 {
-			return Report{}, fmt.Errorf("ready %v after --start-at: allow more time", -wait.Round(time.Millisecond))
-		}
-		begin = begin.Add(wait)
+	begin, err := c.begin()
+	if err != nil {
+		return Report{}, err
 	}
 	start := begin.Add(c.WarmUp)
 	for _, r := range regions {
 		r.schedule(start, granted)
+		if d, ok := r.driver.(etcdDriver); ok {
+			d.goHome()
+			if c.ReconnectAt != 0 {
+				defer time.AfterFunc(time.Until(start)+c.ReconnectAt, d.reconnect).Stop()
+			}
+		}
 	}
 	sleep(ctx, time.Until(begin))
 
@@ -82,7 +84,23 @@ func run(ctx context.Context, c config, drivers map[string]driver, p *progress) 
 		return Report{}, err
 	}
 	parts[0].Generator.CPUSeconds, parts[0].Servers = cpuSeconds, servers
-	return merge(parts)
+	return Merge(parts)
+}
+
+// begin returns when the warm-up begins, by the monotonic clock.
+func (c config) begin() (_ time.Time, err error) {
+	at := time.Unix(c.StartAt, 0)
+	if c.cue != nil {
+		at, err = c.cue()
+	} else if c.StartAt == 0 {
+		return time.Now(), nil
+	}
+	now := time.Now()
+	wait := at.Sub(now)
+	if err == nil && wait < 0 && c.cue == nil {
+		err = fmt.Errorf("ready %v after --start-at: allow more time", -wait.Round(time.Millisecond))
+	}
+	return now.Add(wait), err
 }
 
 // observe lets the warm-up and the window pass, and returns what was used in the window.

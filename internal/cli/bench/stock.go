@@ -44,10 +44,21 @@ func newPool(c config, endpoints []string, secure *tls.Config) *pool {
 	for _, c := range p.connections {
 		c.Dial()
 	}
+	p.goHome()
+	return p
+}
+
+// goHome gives each controller its own connection, which it may have left while all were connecting.
+func (p *pool) goHome() {
 	for controller := range p.homes {
 		p.homes[controller].Store(int32(controller % len(p.connections)))
 	}
-	return p
+}
+
+func (p *pool) reconnect() {
+	for _, c := range p.connections {
+		c.Redial()
+	}
 }
 
 func (p *pool) close() {

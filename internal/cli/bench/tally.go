@@ -19,6 +19,7 @@ type tally struct {
 	// written has a bit for each millisecond in which a write was acknowledged.
 	written []atomic.Uint32
 
+	changedBytes                         atomic.Int64
 	swapsLost, addsRetried, repeated     atomic.Int64
 	events, watchesRestarted, leasesLost atomic.Int64
 
@@ -46,6 +47,13 @@ func (t *tally) covers(at time.Duration) bool { return 0 <= at && at < t.length 
 func (t *tally) count(due time.Duration, counter *atomic.Int64) {
 	if t.covers(due) {
 		counter.Add(1)
+	}
+}
+
+// changed counts a write that has just been acknowledged.
+func (t *tally) changed(bytes int) {
+	if t.covers(t.now()) {
+		t.changedBytes.Add(int64(bytes))
 	}
 }
 
@@ -82,7 +90,7 @@ func (t *tally) report() Report {
 		Operations: map[string]Waits{}, Failures: t.failures, Failing: t.failing.waits(),
 		SwapsLost: t.swapsLost.Load(), AddsRetried: t.addsRetried.Load(), Repeated: t.repeated.Load(),
 		WatchEvents: t.events.Load(), WatchesRestarted: t.watchesRestarted.Load(), LeasesLost: t.leasesLost.Load(),
-		Generator: Generator{Lateness: t.lateness.waits()},
+		ChangedBytes: t.changedBytes.Load(), Generator: Generator{Lateness: t.lateness.waits()},
 	}
 	for op, name := range operationNames {
 		if waits := t.operations[op].waits(); waits.Failed != 0 || len(waits.Buckets) != 0 {

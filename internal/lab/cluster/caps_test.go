@@ -39,7 +39,7 @@ func TestConnectionsShareTheirSendersLink(t *testing.T) {
 }
 
 func TestCappedDiskIsSlowToReadOnceItsCacheIsDropped(t *testing.T) {
-	d, err := newDisk(filepath.Join(t.TempDir(), "disk"))
+	d, err := newDisk(filepath.Join(t.TempDir(), "disk"), 32)
 	if err != nil {
 		t.Skip(err)
 	}

@@ -14,6 +14,8 @@ import (
 // journal for all the others.
 type disk struct {
 	dir, cgroup string
+	// device is its major and minor number.
+	device string
 	// legacy is set for version 1 of control groups.
 	legacy bool
 }
@@ -21,7 +23,7 @@ type disk struct {
 const cgroups = "/sys/fs/cgroup"
 
 // newDisk mounts an empty file system at dir. Its image is a sparse file beside dir.
-func newDisk(dir string) (_ *disk, err error) {
+func newDisk(dir string, gib int) (_ *disk, err error) {
 	if os.Geteuid() != 0 {
 		return nil, errors.New("capped disks need root, for loop devices and control groups; capped links do not")
 	}
@@ -36,22 +38,27 @@ func newDisk(dir string) (_ *disk, err error) {
 	if d.cgroup, err = os.MkdirTemp(parent, "keelhaul-"); err != nil {
 		return nil, err
 	}
-	err = errors.Join(os.Mkdir(dir, 0o755), command("mkfs.ext4", "-q", "-N", "65536", "-E", "lazy_journal_init=1", dir+".img", "32G"))
+	err = errors.Join(os.Mkdir(dir, 0o755), command("mkfs.ext4", "-q", "-N", "65536", "-E", "lazy_journal_init=1", dir+".img", fmt.Sprint(gib, "G")))
 	if err == nil {
 		err = command("mount", "-o", "loop,discard,noinit_itable", dir+".img", dir)
 	}
 	if err != nil {
 		return nil, errors.Join(err, os.Remove(d.cgroup))
 	}
-	return d, os.Symlink(d.cgroup, filepath.Join(dir, "cgroup"))
+	device, err := exec.Command("mountpoint", "-d", dir).Output()
+	d.device = strings.TrimSpace(string(device))
+	return d, err
 }
 
-func (d *disk) throttle(caps Caps) error {
-	output, err := exec.Command("mountpoint", "-d", d.dir).Output()
-	if err != nil {
-		return fmt.Errorf("the device of %s: %w", d.dir, err)
-	}
-	device := strings.TrimSpace(string(output))
+// written returns what the device has been given to write, including the file system's journal.
+func (d *disk) written() (bytes, writes int64) {
+	var other, sectors int64
+	stat, _ := os.ReadFile(filepath.Join("/sys/dev/block", d.device, "stat"))
+	_, _ = fmt.Sscan(string(stat), &other, &other, &other, &other, &writes, &other, &sectors) // or else zero
+	return sectors * 512, writes
+}
+
+func (d *disk) throttle(caps Caps) (err error) {
 	for _, limit := range []struct {
 		key, legacyKey string
 		value          int
@@ -59,9 +66,9 @@ func (d *disk) throttle(caps Caps) error {
 		{"rbps", "read_bps", caps.DiskMiB << 20}, {"wbps", "write_bps", caps.DiskMiB << 20},
 		{"riops", "read_iops", caps.DiskIOPS}, {"wiops", "write_iops", caps.DiskIOPS},
 	} {
-		file, line := "io.max", fmt.Sprintf("%s %s=%d", device, limit.key, limit.value)
+		file, line := "io.max", fmt.Sprintf("%s %s=%d", d.device, limit.key, limit.value)
 		if d.legacy {
-			file, line = "blkio.throttle."+limit.legacyKey+"_device", fmt.Sprint(device, " ", limit.value)
+			file, line = "blkio.throttle."+limit.legacyKey+"_device", fmt.Sprint(d.device, " ", limit.value)
 		}
 		if limit.value > 0 {
 			err = errors.Join(err, os.WriteFile(filepath.Join(d.cgroup, file), []byte(line), 0))

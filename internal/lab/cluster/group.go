@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,7 +31,7 @@ type Options struct {
 	Replicas int
 	// GiveUpAfter is passed to serve, unless it is zero.
 	GiveUpAfter time.Duration
-	// Settings are lines to add to every configuration, such as "old_disks = 4".
+	// Settings are lines to add to every configuration, such as "old_disks = 4". They replace those that init wrote.
 	Settings string
 	// Relays sends the peers' traffic through this process, so that Cut and Throttle work.
 	Relays bool
@@ -40,6 +41,12 @@ type Options struct {
 	TLS bool
 	// Parent is where the group's directory is made, and Logs where each replica's output goes.
 	Parent, Logs string
+	// Hosts are the replicas' addresses, if they are not to be on loopback.
+	Hosts []string
+	// DiskGiB, if set, gives each replica a disk of its own of that size, as caps on disks do. It needs root.
+	DiskGiB int
+	// Command, if set, turns the command line that would start a replica into the one that does.
+	Command func(seat int, replica Replica, serve []string) []string
 }
 
 // Group is a running group. Each fault returns the function that undoes it, and
@@ -85,11 +92,16 @@ func Start(options Options) (_ *Group, err error) {
 	args := []string{"init", "--dir", g.dir, "--replicas", strconv.Itoa(options.Replicas), "--base-port", strconv.Itoa(base)}
 	if options.TLS {
 		args = append(args, "--secure-clients")
+	} else if options.Hosts != nil {
+		args = append(args, "--insecure-clients")
+	}
+	if options.Hosts != nil {
+		args = append(args, "--hosts", strings.Join(options.Hosts, ","))
 	}
 	if err := command(g.options.Binary, args...); err != nil {
 		return nil, err
 	}
-	if err := g.makeSeats(ctx, options.Caps.onDisks()); err != nil {
+	if err := g.makeSeats(ctx); err != nil {
 		return nil, err
 	}
 	g.ID = binary.BigEndian.Uint64(g.seats[0].Group[:])
@@ -110,11 +122,11 @@ func Start(options Options) (_ *Group, err error) {
 }
 
 // makeSeats prepares the replicas that init has made, and the relays between them.
-func (g *Group) makeSeats(ctx context.Context, ownDisks bool) (err error) {
+func (g *Group) makeSeats(ctx context.Context) (err error) {
 	for i := range g.options.Replicas {
-		s, path := new(seat), config.Path(g.dir, i)
+		s, path := &seat{number: i}, config.Path(g.dir, i)
 		g.seats, g.valves = append(g.seats, s), append(g.valves, make([]valve, g.options.Replicas))
-		if ownDisks {
+		if g.options.Caps.onDisks() || g.options.DiskGiB > 0 {
 			if path, err = g.moveToDisk(s, Name(i)); err != nil {
 				return err
 			}
@@ -223,10 +235,13 @@ func (g *Group) Exits() (total int) {
 	return total
 }
 
-// Usage returns the resident memory of a replica's processes, and the blocks of its files.
+// Usage returns what a replica takes of its machine.
 func (g *Group) Usage(seat int) Usage {
 	s := g.seats[seat]
 	usage := Usage{Disk: s.diskUsage()}
-	s.each(func(p process) { usage.Memory += p.resident })
+	s.each(func(p process) { usage.Memory, usage.CPU = usage.Memory+p.resident, usage.CPU+p.cpu })
+	if s.disk != nil {
+		usage.Written, usage.Writes = s.disk.written()
+	}
 	return usage
 }

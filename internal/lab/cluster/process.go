@@ -8,13 +8,19 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // process is what /proc/PID/stat says.
 type process struct {
 	pid, parent, group int
 	resident           int64
+	// cpu includes that of the children that it has waited for.
+	cpu time.Duration
 }
+
+// ClockTick is the unit of the times in /proc.
+const ClockTick = 10 * time.Millisecond
 
 // processes lists those that still hold files and ports. A zombie may, for as
 // long as it has threads.
@@ -31,7 +37,8 @@ func processes() (all []process) {
 			continue
 		}
 		number := func(field int) int { n, _ := strconv.Atoi(fields[field]); return n }
-		all = append(all, process{pid, number(1), number(2), int64(number(21)) * int64(os.Getpagesize())})
+		cpu := time.Duration(number(11)+number(12)+number(13)+number(14)) * ClockTick
+		all = append(all, process{pid, number(1), number(2), int64(number(21)) * int64(os.Getpagesize()), cpu})
 	}
 	return all
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -43,8 +44,15 @@ func (r Replica) ClientCredentials() (credentials.TransportCredentials, error) {
 	return credentials.NewTLS(&tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: r.Authority}), err
 }
 
-// Usage is what a replica takes of its machine, in bytes.
-type Usage struct{ Memory, Disk int64 }
+// Usage is what a replica takes of its machine.
+type Usage struct {
+	// Memory is the resident bytes of its processes, and Disk those of its files' blocks.
+	Memory, Disk int64
+	// CPU is the time of its processes since it last started.
+	CPU time.Duration `json:"-"`
+	// Written is the bytes that its disk was given, in so many Writes, if it has a disk of its own.
+	Written, Writes int64 `json:"-"`
+}
 
 func (r Replica) diskUsage() (total int64) {
 	for _, root := range []string{r.DataDir, r.Mark} {

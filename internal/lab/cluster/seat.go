@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -14,9 +16,10 @@ import (
 
 type seat struct {
 	Replica
-	log  *os.File
-	disk *disk // nil unless capped
-	link *link // likewise
+	number int
+	log    *os.File
+	disk   *disk // nil unless capped
+	link   *link // likewise
 
 	mutex sync.Mutex
 	group int // of its processes; 0 while it is down
@@ -35,6 +38,10 @@ func (s *seat) prependSettings(lines string) error {
 	text, err := os.ReadFile(s.path)
 	if err != nil || lines == "" {
 		return err
+	}
+	for line := range strings.Lines(lines) {
+		key, _, _ := strings.Cut(line, "=")
+		text = regexp.MustCompile(`(?m)^`+regexp.QuoteMeta(strings.TrimSpace(key))+` = .*\n`).ReplaceAll(text, nil)
 	}
 	return os.WriteFile(s.path, append([]byte(lines+"\n"), text...), 0o644)
 }
@@ -56,6 +63,9 @@ func (g *Group) launch(s *seat) error {
 	}
 	if g.options.GiveUpAfter > 0 {
 		args = append(args, "--give-up-after", g.options.GiveUpAfter.String())
+	}
+	if g.options.Command != nil {
+		args = g.options.Command(s.number, s.Replica, args)
 	}
 	if s.disk != nil {
 		args = s.disk.confine(args)

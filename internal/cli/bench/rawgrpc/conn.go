@@ -56,6 +56,16 @@ func (c *Conn) current() *link {
 // Dial starts to connect, unless that has been done.
 func (c *Conn) Dial() { c.current() }
 
+// Redial breaks the connection, which fails its calls, and starts to make another at once.
+func (c *Conn) Redial() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.link != nil && !c.closed {
+		c.link.fail(errors.New("reconnecting"))
+		c.link = newLink(c.address, c.secure, c.Connect)
+	}
+}
+
 // Down reports whether a call would fail at once.
 func (c *Conn) Down() bool { return c.current().brokenFor() > 0 }
 

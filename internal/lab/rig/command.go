@@ -1,0 +1,179 @@
+// Package rig is `keelhaul-lab measure`, which [Command] returns. It measures builds of the server, or
+// etcd, on one machine that is divided up to look like a group of cheap ones.
+//
+// The command builds each side, and starts this program again for every run, in namespaces of its own.
+// There a [run] starts the wire, the group and the load generators, plays a scenario, and reads its meters.
+package rig
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+const help = `Measure a fresh group of pinned replicas with slow links and disks, under the load of
+"keelhaul bench", with every answer checked. It needs Linux and root, and leaves only its
+logs and reports behind. bench/README.md explains the figures.
+
+Flags after -- go to "keelhaul bench". It uses the cores that taskset gives it.
+
+Scenarios:
+`
+
+const examples = `  keelhaul-lab measure --side main --side . --runs 3
+  keelhaul-lab measure --mix writes --rate 100000 --api keelhaul
+  keelhaul-lab measure peak --side etcd --side . -- --concurrency 1024
+  taskset -c 4-7 keelhaul-lab measure --small --profile follower calm kill power-cut`
+
+// small holds the defaults that --small changes.
+var small = map[string]string{
+	"replicas": "3", "size": "50MB", "controllers": "2000", "rate": "5000", "warm-up": "2s", "duration": "10s",
+}
+
+type options struct {
+	plan
+	sides      []string
+	runs       int
+	small      bool
+	json, logs string
+}
+
+// Command returns `keelhaul-lab measure`.
+func Command() *cobra.Command {
+	var o options
+	command := &cobra.Command{
+		Use: "measure [SCENARIO...] [-- BENCH_FLAGS]", Short: "Measure builds, or etcd, on cheap hardware, healthy and through faults",
+		Long: help + describeScenarios(), Example: examples,
+		RunE: func(command *cobra.Command, names []string) error {
+			if dash := command.ArgsLenAtDash(); dash >= 0 {
+				names, o.BenchFlags = names[:dash], names[dash:]
+			}
+			if len(names) == 0 {
+				names = []string{"calm"}
+			}
+			if err := o.complete(command.Flags(), names); err != nil {
+				return err
+			}
+			return o.measure(command, names)
+		},
+	}
+	o.bind(command.Flags())
+	command.AddCommand(insideCommand(), generatorCommand())
+	return command
+}
+
+func (o *options) bind(f *pflag.FlagSet) {
+	f.SortFlags = false
+	f.StringArrayVar(&o.sides, "side", []string{"."}, "what to measure: . for this checkout, a commit, the path of a keelhaul program, or etcd; several take turns")
+	f.IntVar(&o.runs, "runs", 1, "runs of each side in each scenario")
+	f.BoolVar(&o.small, "small", false, "default to what fits four cores: 3 replicas, 50MB, 2,000 controllers, 5,000 ops/s, 10 s")
+
+	f.StringVar(&o.Mix, "mix", "grid", "grid, writes or reads")
+	f.StringVar(&o.API, "api", "etcd", "etcd, or keelhaul for Keelhaul's own client")
+	f.Float64Var(&o.Rate, "rate", 50_000, "operations offered each second")
+	f.StringVar(&o.Size, "size", "2GB", "keys and values to load")
+	f.IntVar(&o.Controllers, "controllers", 20_000, "controllers, each with a lease")
+	f.IntVar(&o.Connections, "connections", 0, "clients' connections (default one for each controller)")
+	f.BoolVar(&o.Plain, "plain", false, "let clients use plain text, not TLS")
+	f.DurationVar(&o.WarmUp, "warm-up", 10*time.Second, "load under the caps that is checked but not measured")
+	f.DurationVar(&o.Duration, "duration", time.Minute, "how long to measure")
+
+	f.IntVar(&o.Replicas, "replicas", 9, "the size of the group")
+	f.IntVar(&o.ReplicaCores, "replica-cores", 0, "cores that each replica has to itself (default 2, or if there are too few, all share them all)")
+	f.IntVar(&o.Caps.LinkMbit, "link-mbit", 100, "Mbit that each replica may send, and receive, in a second; 0 is no cap")
+	f.DurationVar(&o.Caps.RoundTrip, "round-trip", 10*time.Millisecond, "between replicas, and between a client and a replica")
+	f.IntVar(&o.Caps.DiskMiB, "disk-mib", 40, "MiB that each replica may read, and write, in a second; 0 is no cap")
+	f.IntVar(&o.Caps.DiskIOPS, "disk-iops", 3000, "reads, and writes, that each replica may make in a second; 0 is no cap")
+	f.StringArrayVar(&o.Settings, "set", nil, "a `LINE` for every replica's configuration, such as 'quota = \"32GiB\"'")
+	f.IntVar(&o.Victims, "victims", 0, "replicas that a fault hits (default the largest minority; for wipe-majority, the smallest majority)")
+	f.BoolVar(&o.SpareLeader, "spare-leader", false, "hit only followers; otherwise the leader is among the victims")
+
+	f.StringVar(&o.Profile, "profile", "", "take a CPU profile of the leader, a follower, or a replica such as r2")
+	f.StringVar(&o.Disks, "disks", os.TempDir(), "where the disks' images go; in /dev/shm a sync takes no time")
+	f.StringVar(&o.logs, "logs", "", "where logs, profiles and full reports go (default a new directory in bin/measure)")
+	f.StringVar(&o.json, "json", "", "also write every run's figures to this `FILE`")
+}
+
+func (o *options) complete(f *pflag.FlagSet, names []string) (err error) {
+	for name, value := range small {
+		if o.small && !f.Changed(name) {
+			err = errors.Join(err, f.Set(name, value))
+		}
+	}
+	if o.small { // so that the history is soon full, as it is in a long run
+		o.Settings = append([]string{`history = "32MiB"`}, o.Settings...)
+	}
+	if o.Connections == 0 {
+		o.Connections = o.Controllers
+	}
+	if o.logs == "" {
+		o.logs = filepath.Join("bin", "measure", fmt.Sprint(time.Now().Format("0102-150405-"), os.Getpid()))
+	}
+	for _, name := range names {
+		if _, known := findScenario(name); !known {
+			return fmt.Errorf("there is no scenario called %q", name)
+		}
+	}
+	if err := errors.Join(err, o.validate()); err != nil {
+		return err
+	}
+	if os.Geteuid() != 0 {
+		return errors.New("measuring needs root, for namespaces, loop devices and control groups")
+	}
+	cores, err := allowedCores()
+	if err != nil {
+		return err
+	}
+	o.Cores, err = divide(cores, o.Replicas, o.ReplicaCores)
+	return err
+}
+
+// measure goes on after a run that fails, and ends with the summary.
+func (o *options) measure(command *cobra.Command, names []string) (failures error) {
+	ctx, out := command.Context(), command.OutOrStdout()
+	programs, err := os.MkdirTemp("", "keelhaul-sides-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(programs)
+	sides, err := buildSides(ctx, o.sides, programs)
+	if err != nil {
+		return err
+	}
+	var results []result
+	for _, name := range names {
+		for turn := 0; turn < o.runs*len(sides) && ctx.Err() == nil; turn++ {
+			p := o.plan
+			p.Scenario, p.Side = name, sides[turn%len(sides)]
+			p.Logs = filepath.Join(o.logs, fmt.Sprintf("%d-%s", len(results)+1, name))
+			fmt.Fprintf(command.ErrOrStderr(), "== %s, %s, run %d of %d; logs in %s\n", p.Side.Name, name, turn/len(sides)+1, o.runs, p.Logs)
+			r, err := isolate(ctx, p, command.ErrOrStderr())
+			if r.Side, r.Scenario = p.Side.Name, name; err != nil {
+				r.Error, failures = err.Error(), errors.New("a run failed")
+			}
+			results = append(results, r)
+			r.print(out)
+		}
+	}
+	if len(results) > 1 {
+		printTable(out, results)
+	}
+	if o.json != "" {
+		failures = errors.Join(failures, writeJSON(o.json, results))
+	}
+	return errors.Join(failures, ctx.Err())
+}
+
+func writeJSON(path string, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}

@@ -1,0 +1,70 @@
+package rig
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// cores is how the machine is divided.
+type cores struct {
+	Replicas [][]int
+	// Wire is for the process that runs the wire and the meters, and Load for the generators.
+	Wire, Load []int
+	// Shared means that the replicas have no cores to themselves.
+	Shared bool
+}
+
+// divide gives each replica its cores, and the wire two sevenths of the rest.
+func divide(all []int, replicas, each int) (c cores, _ error) {
+	if each == 0 && len(all) < 2*replicas+2 {
+		return cores{Replicas: slices.Repeat([][]int{all}, replicas), Wire: all, Load: all, Shared: true}, nil
+	} else if each == 0 {
+		each = 2
+	}
+	if len(all) <= each*replicas {
+		return c, fmt.Errorf("%d cores leave none for the load, if each of %d replicas has %d", len(all), replicas, each)
+	}
+	c.Replicas = slices.Collect(slices.Chunk(all[:each*replicas], each))
+	rest := all[each*replicas:]
+	if c.Wire, c.Load = rest, rest; len(rest) >= 4 {
+		c.Wire, c.Load = rest[:len(rest)*2/7], rest[len(rest)*2/7:]
+	}
+	return c, nil
+}
+
+// pumps is how many threads the wire gets.
+func (c cores) pumps() int {
+	if slices.Equal(c.Wire, c.Load) {
+		return 1
+	}
+	return min(len(c.Wire), len(c.Replicas))
+}
+
+func allowedCores() (all []int, _ error) {
+	status, err := os.ReadFile("/proc/self/status")
+	_, list, found := strings.Cut(string(status), "Cpus_allowed_list:")
+	if !found {
+		return nil, errors.Join(errors.New("measuring needs Linux's /proc"), err)
+	}
+	for span := range strings.SplitSeq(strings.Fields(list)[0], ",") {
+		var first, last int
+		_, _ = fmt.Sscanf(span, "%d-%d", &first, &last) // a single core has no last
+		for core := first; core <= max(first, last); core++ {
+			all = append(all, core)
+		}
+	}
+	return all, nil
+}
+
+// pinned returns the start of a command line that runs a program on some cores, at a changed priority.
+func pinned(cores []int, nicer int) []string {
+	var list []string
+	for _, core := range cores {
+		list = append(list, strconv.Itoa(core))
+	}
+	return []string{"nice", "-n", strconv.Itoa(nicer), "taskset", "-c", strings.Join(list, ",")}
+}

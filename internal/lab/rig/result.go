@@ -1,0 +1,111 @@
+package rig
+
+import (
+	"github.com/keelhaul/keelhaul/internal/cli/bench"
+)
+
+// result is the figures of one run.
+type result struct {
+	Side     string `json:"side"`
+	Scenario string `json:"scenario"`
+	Setup    string `json:"setup"`
+	Error    string `json:"error,omitempty"`
+
+	// Seconds is the length of the window, or zero if the run did not get that far.
+	Seconds  float64  `json:"seconds"`
+	Replicas []use    `json:"replicas"`
+	Rig      overhead `json:"rig"`
+	// Load is nil for an idle group.
+	Load  *bench.Report `json:"load,omitempty"`
+	Fault *recovery     `json:"fault,omitempty"`
+	// Peak is what an overload doubled.
+	Peak    float64 `json:"peak,omitempty"`
+	Profile string  `json:"profile,omitempty"`
+}
+
+// never is the time of something that had not happened when the window ended.
+const never = -1
+
+// recovery is in seconds. Began and Ended count from the start of the window, and the others from Ended.
+type recovery struct {
+	Hit        string  `json:"hit"`
+	Began      float64 `json:"began"`
+	Ended      float64 `json:"ended"`
+	FirstWrite float64 `json:"first_write"`
+	FourFifths float64 `json:"four_fifths"`
+	AllServe   float64 `json:"all_serve"`
+}
+
+func (r *result) addLoad(report bench.Report) {
+	if r.Load = &report; r.Fault != nil {
+		r.Fault.FirstWrite, r.Fault.FourFifths = firstWrite(report, r.Fault.Ended), fourFifths(report, r.Fault.Ended)
+	}
+}
+
+func firstWrite(report bench.Report, after float64) float64 {
+	for milli := int(after * 1000); milli < 8*len(report.Written); milli++ {
+		if report.Written[milli/8]&(1<<(milli%8)) != 0 {
+			return max(float64(milli)/1000-after, 0)
+		}
+	}
+	return never
+}
+
+// fourFifths finds the end of the first of five seconds in a row that each served that share of the
+// load. Fewer will do if they are the last of the window.
+func fourFifths(report bench.Report, after float64) float64 {
+	first := never
+	for second := int(after); second < int(report.Seconds) && (first == never || second < first+5); second++ {
+		if float64(report.Series[second].Completed) < 0.8*report.Offered {
+			first = never
+		} else if first == never {
+			first = second
+		}
+	}
+	if first == never {
+		return never
+	}
+	return float64(first+1) - after
+}
+
+// within counts the answers that took at most so many milliseconds.
+func within(waits bench.Waits, millis int64) (count float64) {
+	for micros, n := range waits.Buckets {
+		if micros <= 1000*millis {
+			count += float64(n)
+		}
+	}
+	return count
+}
+
+func (r result) operations() float64 { return max(r.Load.Throughput*r.Seconds, 1) }
+
+// total and most are over the replicas.
+func (r result) total(of func(use) float64) (sum float64) {
+	for _, u := range r.Replicas {
+		sum += of(u)
+	}
+	return sum
+}
+
+func (r result) most(of func(use) float64) (most float64) {
+	for _, u := range r.Replicas {
+		most = max(most, of(u))
+	}
+	return most
+}
+
+func cpu(u use) float64       { return u.CPUSeconds }
+func busy(u use) float64      { return u.BusySeconds }
+func bytesIn(u use) float64   { return float64(u.Traffic.In()) }
+func bytesOut(u use) float64  { return float64(u.Traffic.Out()) }
+func diskBytes(u use) float64 { return float64(u.DiskBytes) }
+
+func (r result) microsEach(of func(use) float64) float64 { return 1e6 * r.total(of) / r.operations() }
+
+func (r result) mbit(bytes float64) float64 { return bytes * 8e-6 / r.Seconds }
+
+// amplification is the bytes that the mean replica's disk was given for each byte that clients changed.
+func (r result) amplification() float64 {
+	return r.total(diskBytes) / float64(len(r.Replicas)) / float64(max(r.Load.ChangedBytes, 1))
+}

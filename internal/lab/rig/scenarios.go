@@ -1,0 +1,113 @@
+package rig
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
+)
+
+// scenario is the plan's load, at its rate, unless its fields say otherwise.
+type scenario struct {
+	name, about string
+	// wired is set if it cannot be played on loopback.
+	wired  bool
+	adjust func(*plan)
+	// flags are added to the generators'.
+	flags func(plan) []string
+	// play takes over when the data is loaded.
+	play  func(*run, context.Context) error
+	fault fault
+}
+
+var scenarios = []scenario{
+	{name: "calm", about: "no fault (the default)"},
+	{name: "idle", about: "no load but one lease of 10 s, which is kept alive", play: (*run).idle},
+	{name: "peak", about: "a closed loop, with no caps, on loopback", adjust: func(p *plan) { p.Caps = cluster.Caps{} }, play: (*run).peak},
+	{name: "capped-peak", about: "a closed loop, under the caps", play: (*run).peak},
+	{name: "overload", about: "finds the peak under the caps, and then offers twice that", play: (*run).overload},
+	{name: "power-cut", about: "all are off for 3 s, and start with cold caches and no run directory", fault: powerCut},
+	{name: "kill", about: "the victims are killed, and start again after a third of the run", fault: held((*run).kill)},
+	{name: "pause", about: "the victims are frozen for a third of the run", fault: held((*run).pause)},
+	{name: "cut", about: "the victims' links lose every packet for a third of the run", wired: true, fault: held((*run).cut)},
+	{name: "starve", about: "the victims run for 10 ms in every 100, for a third of the run", fault: held((*run).starve)},
+	{name: "thin-link", about: "the victims' links carry 2 Mbit/s for a third of the run", wired: true, fault: held((*run).thin)},
+	{name: "reconnect", about: "every controller's connection breaks, and is made again at once", fault: byGenerator,
+		flags: func(p plan) []string { return []string{"--reconnect-at", p.faultAt().String()} }},
+	{name: "wave", about: "as many controllers again connect and take leases of 10 s, and vanish", fault: wave},
+	{name: "worker", about: "the victims' worker processes are killed", fault: killWorkers},
+	{name: "split", about: "all are frozen, and each gets a different wrong record in its memory", fault: split},
+	{name: "wipe-minority", about: "the victims are off for 3 s, and start on empty disks", fault: wipe},
+	{name: "wipe-majority", about: "the same for a majority", fault: wipe,
+		adjust: func(p *plan) { p.Victims = max(p.Victims, p.Replicas/2+1) }},
+}
+
+func findScenario(name string) (scenario, bool) {
+	if i := slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == name }); i >= 0 {
+		return scenarios[i], true
+	}
+	return scenario{}, false
+}
+
+func describeScenarios() (text string) {
+	for _, s := range scenarios {
+		text += fmt.Sprintf("  %-14s %s\n", s.name, s.about)
+	}
+	return text
+}
+
+func (r *run) peak(ctx context.Context) error { return r.offer(ctx, "--peak") }
+
+func (r *run) overload(ctx context.Context) error {
+	duration := r.Duration
+	r.Duration = min(duration, 15*time.Second)
+	if err := r.peak(ctx); err != nil {
+		return err
+	}
+	peak := r.result.Load.Throughput
+	r.Duration, r.result.Peak = duration, peak
+	return r.offer(ctx, "--rate", fmt.Sprint(2*peak), "--outstanding", "100000")
+}
+
+func (r *run) idle(ctx context.Context) (err error) {
+	var secure *tls.Config
+	if !r.Plain {
+		if secure, err = client.LoadTLS(r.clientKeys()); err != nil {
+			return err
+		}
+	}
+	stock, err := clientv3.New(clientv3.Config{Endpoints: r.group.Endpoints()[:1], TLS: secure, Context: ctx})
+	if err != nil {
+		return err
+	}
+	defer stock.Close()
+	lease, err := stock.Grant(ctx, 10)
+	if err != nil {
+		return err
+	}
+	renewals, err := stock.KeepAlive(ctx, lease.ID)
+	if err != nil {
+		return err
+	}
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	go func() {
+		for range renewals {
+		}
+		end()
+	}()
+	if err := r.imposeCaps(); err != nil {
+		return err
+	}
+	r.say("settling for %v, and measuring for %v", r.WarmUp, r.Duration)
+	if err := r.observe(ctx, time.Now().Add(r.WarmUp)); err != nil {
+		return fmt.Errorf("while the lease was kept alive: %w", err)
+	}
+	return nil
+}

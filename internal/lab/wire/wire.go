@@ -1,0 +1,202 @@
+// Package wire is a slow network between a group's replicas and their clients. It carries IP packets
+// between TUN devices, so it needs no netem in the kernel, and TCP behaves as it does on a real link.
+//
+// Each replica has a link with a rate in each direction, which its clients and its peers share. The
+// clients have no cap of their own. Every packet is delayed by half a round trip, and counted.
+package wire
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// tick is how long a pump sleeps. A packet waits half of it to be read and half to be written,
+	// on average, so one tick is taken off the delay.
+	tick = 200 * time.Microsecond
+	// burst bounds the packets that a pump takes from one device before it turns to the others.
+	burst = 128
+
+	subnet = "192.0.2."
+	// clientHost is the last byte of the clients' address. That of a replica is its seat plus one.
+	clientHost = 100
+)
+
+// Wire is the network. It starts with no caps.
+type Wire struct {
+	ports   []*port
+	start   time.Time
+	closed  atomic.Bool
+	pumping sync.WaitGroup
+}
+
+// port is a replica's place in the network.
+type port struct {
+	// The replica's device, and the one through which the clients reach it.
+	replica, clients device
+
+	mutex sync.Mutex
+	// A packet passes out or approach, which hold the delay, and then in if it is for a replica.
+	out, approach, in link
+	cut               bool
+	traffic           Traffic
+	lateness          Lateness
+}
+
+// device is one end of a cable. Neither call blocks.
+type device interface {
+	// read returns 0 if no packet waits.
+	read(into []byte) int
+	write(packet []byte)
+	close()
+}
+
+// Host returns the address of the replica in a seat.
+func Host(seat int) string { return fmt.Sprint(subnet, seat+1) }
+
+// Shape gives a replica's link a rate, where zero is no cap, and a round trip.
+func (w *Wire) Shape(seat, mbit int, roundTrip time.Duration) {
+	p := w.ports[seat]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.out.mbit, p.in.mbit = mbit, mbit
+	p.out.delay = max(roundTrip/2-tick, 0)
+	p.approach.delay = p.out.delay
+}
+
+// Cut loses all that a replica sends and is sent, by peers and clients alike.
+func (w *Wire) Cut(seat int) (reconnect func()) {
+	p := w.ports[seat]
+	set := func(cut bool) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.cut = cut
+	}
+	set(true)
+	return func() { set(false) }
+}
+
+// Traffic returns what has crossed a replica's link so far.
+func (w *Wire) Traffic(seat int) Traffic {
+	p := w.ports[seat]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.traffic
+}
+
+// TakeLateness returns how late the wire itself has run since the last call.
+func (w *Wire) TakeLateness() (sum Lateness) {
+	for _, p := range w.ports {
+		p.mutex.Lock()
+		for step, count := range p.lateness {
+			sum[step] += count
+		}
+		p.lateness = Lateness{}
+		p.mutex.Unlock()
+	}
+	return sum
+}
+
+// Close stops the wire and removes its devices.
+func (w *Wire) Close() {
+	w.closed.Store(true)
+	w.pumping.Wait()
+	for _, p := range w.ports {
+		p.replica.close()
+		p.clients.close()
+	}
+}
+
+// pump serves every stride-th port. It polls, since to be woken for each packet would cost more than the packet.
+func (w *Wire) pump(first, stride int) {
+	var scratch []*packet
+	for !w.closed.Load() {
+		began, more := time.Now(), false
+		for seat := first; seat < len(w.ports); seat += stride {
+			more = w.serve(w.ports[seat], time.Since(w.start), &scratch) || more
+		}
+		if !more {
+			nap(tick - time.Since(began))
+		}
+	}
+}
+
+// serve moves a port's packets as far as they have come by now, and reports whether more wait to be read.
+func (w *Wire) serve(p *port, now time.Duration, scratch *[]*packet) (more bool) {
+	more = w.collect(p, p.replica, &p.out, now)
+	more = w.collect(p, p.clients, &p.approach, now) || more
+
+	for _, each := range p.release(&p.out, now, scratch) {
+		if to := each.destination(); to == clientHost {
+			p.deliver(p.clients, each, now)
+		} else {
+			peer := w.ports[to-1]
+			peer.admit(&peer.in, each, &peer.traffic.FromPeers)
+		}
+	}
+	for _, each := range p.release(&p.approach, now, scratch) {
+		p.admit(&p.in, each, &p.traffic.FromClients)
+	}
+	for _, each := range p.release(&p.in, now, scratch) {
+		p.deliver(p.replica, each, now)
+	}
+	return more
+}
+
+func (w *Wire) collect(p *port, from device, into *link, now time.Duration) (more bool) {
+	for range burst {
+		next := packets.Get().(*packet)
+		next.due, next.size = now, from.read(next.data[:])
+		switch to := next.destination(); {
+		case next.size == 0:
+			packets.Put(next)
+			return false
+		case into == &p.approach && to != 0:
+			p.admit(into, next, new(Flow)) // counted when it reaches the replica's link
+		case to == clientHost:
+			p.admit(into, next, &p.traffic.ToClients)
+		case 0 < to && to <= len(w.ports):
+			p.admit(into, next, &p.traffic.ToPeers)
+		}
+	}
+	return true
+}
+
+// destination is the last byte of the address, or 0 if the packet is not IPv4.
+func (p *packet) destination() int {
+	if p.size < 20 || p.data[0]>>4 != 4 {
+		return 0
+	}
+	return int(p.data[19])
+}
+
+func (p *port) admit(l *link, each *packet, flow *Flow) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case p.cut:
+	case l.admit(each):
+		flow.count(each)
+		return
+	default:
+		p.traffic.Dropped++
+	}
+	packets.Put(each)
+}
+
+func (p *port) release(l *link, now time.Duration, scratch *[]*packet) []*packet {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	*scratch = l.release(now, (*scratch)[:0])
+	return *scratch
+}
+
+func (p *port) deliver(to device, each *packet, now time.Duration) {
+	to.write(each.data[:each.size])
+	p.mutex.Lock()
+	p.lateness.count(now - each.due)
+	p.mutex.Unlock()
+	packets.Put(each)
+}
