@@ -1,0 +1,65 @@
+package rig
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/cli/bench"
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
+)
+
+func TestDividingTheCores(t *testing.T) {
+	four := []int{4, 5, 6, 7}
+	if got, _ := divide(four, 3, 0); !got.Shared || !slices.Equal(got.Replicas[2], four) {
+		t.Errorf("three replicas on four cores: %+v", got)
+	}
+	if got, _ := divide(four, 3, 1); !reflect.DeepEqual(got, cores{Replicas: [][]int{{4}, {5}, {6}}, Wire: []int{7}, Load: []int{7}}) {
+		t.Errorf("a core each: %+v", got)
+	}
+	if _, err := divide(four, 3, 2); err == nil {
+		t.Error("six cores were found among four")
+	}
+	all := plan{Replicas: 32}.seats()
+	got, _ := divide(all, 9, 0)
+	if len(got.Replicas[8]) != 2 || len(got.Wire) != 4 || !slices.Equal(slices.Concat(append(got.Replicas, got.Wire, got.Load)...), all) {
+		t.Errorf("nine replicas on 32 cores: %+v", got)
+	}
+}
+
+func TestRecoveryCountsFromTheEndOfTheFault(t *testing.T) {
+	for _, c := range []struct {
+		served []int64
+		want   float64
+	}{
+		{[]int64{100, 0, 0, 80, 80, 80, 80, 80, 0}, 2.5},
+		{[]int64{100, 0, 300, 79, 80, 80, 80, 80, 80}, 3.5}, // a backlog that is worked off is no recovery
+		{[]int64{100, 0, 0, 0, 0, 0, 0, 90, 90}, 6.5},
+		{[]int64{100, 0, 0, 90, 90, 90, 90, 0, 0}, never},
+	} {
+		report := bench.Report{Offered: 100, Seconds: float64(len(c.served))}
+		for _, count := range c.served {
+			report.Series = append(report.Series, bench.Second{Completed: count})
+		}
+		if got := fourFifths(report, 1.5); got != c.want {
+			t.Errorf("%v: four fifths after %v s, want %v", c.served, got, c.want)
+		}
+	}
+	report := bench.Report{Written: make([]byte, 500)}
+	report.Written[1000/8], report.Written[2000/8] = 1, 1
+	if first, none := firstWrite(report, 1.5), firstWrite(report, 2.5); first != 0.5 || none != never {
+		t.Errorf("the first write came after %v and %v s", first, none)
+	}
+}
+
+func TestCPUAddsUpOverARestart(t *testing.T) {
+	var u use
+	readings := []time.Duration{50, 52, 0, 1, 3}
+	for i, reading := range readings[1:] {
+		u.add(cluster.Usage{CPU: readings[i] * time.Second}, cluster.Usage{CPU: reading * time.Second})
+	}
+	if u.CPUSeconds != 5 {
+		t.Errorf("%v s, want 5", u.CPUSeconds)
+	}
+}
