@@ -14,7 +14,7 @@ import (
 type eras struct {
 	first   uint64
 	records func() []*keelhaulv1.Epoch
-	// known has a func() uint32 for each epoch, so that the group is asked about it once.
+	// known has an *era for each epoch, so that the group is asked about it once.
 	known sync.Map
 }
 
@@ -23,19 +23,26 @@ func (e *eras) of(epoch uint64) uint32 {
 	if epoch <= e.first {
 		return 0
 	}
-	era, found := e.known.Load(epoch)
+	stored, found := e.known.LoadOrStore(epoch, &era{told: make(chan struct{})})
+	known := stored.(*era)
 	if !found {
-		era, _ = e.known.LoadOrStore(epoch, sync.OnceValue(func() uint32 {
-			began := epoch
-			for _, record := range slices.Backward(e.records()) {
-				if record.Epoch == began && record.RollCall {
-					began = record.PreviousEpoch
-				}
+		began := epoch
+		for _, record := range slices.Backward(e.records()) {
+			if record.Epoch == began && record.RollCall {
+				began = record.PreviousEpoch
 			}
-			return uint32(max(began, e.first) - e.first)
-		}))
+		}
+		known.number = uint32(max(began, e.first) - e.first)
+		close(known.told)
 	}
-	return era.(func() uint32)()
+	<-known.told
+	return known.number
+}
+
+// era is waited for by a channel, since simulated time stands still while anyone waits for a mutex.
+type era struct {
+	told   chan struct{}
+	number uint32
 }
 
 // epochRecords returns the group's records of its latest epochs, or none if it does not answer.
