@@ -149,7 +149,7 @@ func wipe(ctx context.Context, r *run, victims []int) ([]int, error) {
 		}
 		return switchOn
 	})
-	return hit, errors.Join(append(failures, err)...)
+	return hit, cmp.Or(err, errors.Join(failures...))
 }
 
 func killWorkers(_ context.Context, r *run, victims []int) ([]int, error) {

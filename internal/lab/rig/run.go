@@ -154,7 +154,7 @@ func (r *run) offer(ctx context.Context, flags ...string) error {
 	if err != nil {
 		return err
 	}
-	defer l.stop()
+	defer func() { _ = l.stop() }() // finish tells what went wrong
 	if err := r.imposeCaps(); err != nil {
 		return err
 	}
