@@ -75,13 +75,34 @@ func (s *Service) graceLeft(ctx context.Context, p *place) (left, ttl time.Durat
 
 // dropIfStale deletes a key from before an epoch that lost writes, and then returns errRejoin. The
 // lost writes may have given the lock to others, whose tokens are above the key's revision.
-func (s *Service) dropIfStale(ctx context.Context, p *place) error {
+//
+// A roll call has most likely lost nothing. So after one the key stays if its lease may hold the lock,
+// which would otherwise pass to the next while its holder is at work.
+func (s *Service) dropIfStale(ctx context.Context, p *place, mayHold func(rollCall int64) (bool, error)) error {
 	response, err := s.epochs(ctx)
-	if err != nil || int64(response.GetEpochs().LastLoss()) < p.revision || !p.sound() {
+	loss := int64(response.GetEpochs().LastLoss())
+	if err != nil || loss < p.revision {
 		return err
+	}
+	if int64(response.GetEpochs().LastLossButRollCalls()) < p.revision {
+		if holds, err := mayHold(loss); holds || err != nil {
+			return err
+		}
+	}
+	if !p.sound() {
+		return nil
 	}
 	if response, err = s.when(ctx, createdAt(p.key(), p.revision), deletion(p.key())); !response.GetTxn().GetSucceeded() {
 		return cmp.Or(err, errPlaceLost)
 	}
 	return errRejoin
+}
+
+// mayHaveLed reports whether a place may have been at the head of its queue at a revision.
+func (s *Service) mayHaveLed(ctx context.Context, p *place, revision int64) (bool, error) {
+	leader, err := s.leaderAt(ctx, p.name, revision)
+	if err == rpctypes.ErrGRPCCompacted {
+		return true, nil
+	}
+	return leader.Kv.GetCreateRevision() == p.revision, err
 }

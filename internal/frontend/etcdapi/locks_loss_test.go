@@ -6,6 +6,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/v3/concurrency"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
@@ -128,4 +130,51 @@ func TestLockThatEndsInTheGraceLeavesNoKey(t *testing.T) {
 		}
 		s.expectQueue(0)
 	})
+}
+
+func TestHolderThatCallsAgainAfterABlackoutKeepsItsPlace(t *testing.T) {
+	for name, enter := range map[string]func(*scene, int64) *contender{"Lock": (*scene).enterLock, "Campaign": (*scene).enter} {
+		for _, compacted := range []bool{false, true} {
+			play(t, func(s *scene) {
+				lease := s.briefLease()
+				before := enter(s, lease).won.Leader
+				s.group.RollCall(0)
+				if compacted {
+					s.compact()
+				}
+				again := enter(s, lease)
+				must(s.LeaseGrant(s.Context(), &pb.LeaseGrantRequest{ID: 20, TTL: 6}))
+				rival := enter(s, 20)
+				if time.Sleep(briefTTL); rival.done.Load() || !again.holds() || !proto.Equal(again.won.Leader, before) {
+					s.Errorf("%s: after %v the holder got %v, and its rival %v", name, before, again.won, rival.won)
+				}
+			})
+		}
+	}
+}
+
+func TestWaiterFromBeforeABlackoutGetsANewToken(t *testing.T) {
+	play(t, func(s *scene) {
+		key, waiter := s.hold(1), s.enter(s.briefLease())
+		s.group.RollCall(0)
+		due, latest := time.Now().Add(briefTTL), s.put("other", "")
+		s.unlockKey(key)
+		if s.holdsAfter(waiter, due); waiter.won.Leader.Rev <= latest {
+			s.Errorf("after revision %d it got %v", latest, waiter.won)
+		}
+	})
+}
+
+func TestStockMutexThatLocksAgainAfterABlackoutKeepsItsKey(t *testing.T) {
+	b := newBackend(t)
+	ctx, client := stockClient(t, b)
+	session := must(concurrency.NewSession(client))
+	defer session.Close()
+	mutex := concurrency.NewMutex(session, "x")
+	must(0, mutex.Lock(ctx))
+	held := mutex.IsOwner()
+	b.RollCall(0)
+	if must(0, mutex.Lock(ctx)); !must(client.Txn(ctx).If(held).Commit()).Succeeded {
+		t.Error("the holder's key was deleted")
+	}
 }

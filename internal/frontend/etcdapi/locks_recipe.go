@@ -44,7 +44,8 @@ func (s *Service) joinByRecipe(ctx context.Context, request *v1.Request, p *plac
 		if err == nil && !txn.GetSucceeded() && response.Header.Epoch > 1 {
 			for _, found := range txn.Results[0].GetRange().GetKvs() {
 				p.amend(func() { p.revision = found.CreateRevision })
-				err = s.dropIfStale(ctx, p)
+				// A recipe decides on the client that it has won, so any of its keys may hold the lock.
+				err = s.dropIfStale(ctx, p, func(int64) (bool, error) { return true, nil })
 			}
 		}
 		switch {
