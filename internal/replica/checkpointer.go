@@ -1,23 +1,18 @@
 package replica
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
-	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
-// checkpointer is the actor that saves, keeps and repairs checkpoints. A Merkle store and its
-// snapshots must be closed, so they cannot travel by mail, which may be dropped. The state machine
-// therefore calls the checkpointer directly, and takes its lock to load a checkpoint.
+// checkpointer is the actor that saves, keeps and repairs checkpoints. The node tells it by mail
+// which to retain and which to fetch. The state machine calls it directly, as its [storage].
 type checkpointer struct {
 	// unsaved is where the state machine leaves a snapshot to be saved, without taking mu. Every
 	// replica takes its snapshot at the same position, so waiting for mu there would stall the whole
@@ -43,19 +38,6 @@ type checkpointer struct {
 	rescuer rescuer
 	// pause is how many ticks must pass before the store is opened again, after an error of the disk.
 	pause uint8
-}
-
-// handover passes a snapshot from the state machine to the checkpointer.
-type handover struct {
-	mu       sync.Mutex
-	snapshot *merkle.Snapshot
-}
-
-func (h *handover) swap(next *merkle.Snapshot) (old *merkle.Snapshot) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	old, h.snapshot = h.snapshot, next
-	return old
 }
 
 func (k *checkpointer) handle(mail any, post func(any)) {
@@ -232,73 +214,6 @@ func (k *checkpointer) work(post func(any)) (w Work) {
 		w.Written = 0 // repairs run at full speed
 	}
 	return w
-}
-
-// offer leaves a snapshot to be saved, and closes any snapshot that was still waiting. The snapshot
-// may be nil.
-func (k *checkpointer) offer(snapshot *merkle.Snapshot) {
-	if old := k.unsaved.swap(snapshot); old != nil {
-		old.Close()
-	}
-}
-
-// abandon gives up the save in progress if its snapshot holds too much memory.
-func (k *checkpointer) abandon() {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.checkpoints == nil {
-		return
-	}
-	if _, costly := k.checkpoints.Unsaved(); costly {
-		k.checkpoints.AbandonSave()
-	}
-}
-
-// help does a step of the save for a state machine that waits for it, and reports whether it got on.
-func (k *checkpointer) help() bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.checkpoints == nil {
-		return false
-	}
-	k.checkpoints.Save(k.unsaved.swap(nil))
-	_, more := k.checkpoints.Step()
-	return more
-}
-
-// forget drops every snapshot, so that the checkpointer no longer reads the state machine's store.
-func (k *checkpointer) forget() {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.offer(nil); k.checkpoints != nil {
-		k.checkpoints.AbandonSave()
-	}
-}
-
-var errNoCheckpointStore = errors.New("the checkpoints cannot be read")
-
-// load builds a store from a checkpoint, reusing and consuming the old store. The store that it
-// returns with an error is usable only as the old store of the next attempt.
-func (k *checkpointer) load(root checksum.Hash, old *merkle.Store) (*merkle.Store, error) {
-	k.mu.Lock()
-	opened := k.checkpoints
-	k.loaded = true
-	k.offer(nil)
-	k.mu.Unlock()
-	if opened == nil {
-		return old, errNoCheckpointStore
-	}
-	return opened.Load(cmp.Or(root, merkle.EmptyRoot(&k.config.HashKey)), old, k.config.Store, &k.mu, k.config.Working)
-}
-
-func (k *checkpointer) compare(root checksum.Hash, older *merkle.Store) (missing, changed int64, err error) {
-	k.mu.Lock()
-	opened := k.checkpoints
-	k.mu.Unlock()
-	if opened == nil {
-		return 0, 0, errNoCheckpointStore
-	}
-	return opened.Compare(root, older, kv.KeysPrefix(), &k.mu, k.config.Working)
 }
 
 func (k *checkpointer) close() {
