@@ -9,8 +9,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
-// Address is a connection's local address with its caller attached. It is how
-// the caller reaches a handler: gRPC puts it in every call's context, at no cost.
+// Address is a connection's local address with its caller attached. It is how the caller reaches a
+// handler: a transport puts it in the call's context, and grpc-go and net/http do so by themselves.
 type Address struct {
 	net.Addr
 	Caller *Caller
@@ -51,10 +51,11 @@ func CustodianOf(ctx context.Context) Custodian {
 	return custodian
 }
 
-// Context is for transports other than gRPC. It returns a context in which [From]
-// finds the caller.
+type addressKey struct{}
+
+// Context returns a context in which [From] finds the caller.
 func (a *Address) Context(ctx context.Context) context.Context {
-	return peer.NewContext(ctx, &peer.Peer{LocalAddr: a})
+	return context.WithValue(ctx, addressKey{}, a)
 }
 
 // From returns the caller of a call. A call that did not come through a controller is the replica's
@@ -63,6 +64,9 @@ func From(ctx context.Context) *Caller { return AddressOf(ctx).Caller }
 
 // AddressOf is From with the rest of the address.
 func AddressOf(ctx context.Context) *Address {
+	if address, ok := ctx.Value(addressKey{}).(*Address); ok {
+		return address
+	}
 	p, ok := peer.FromContext(ctx)
 	if !ok {
 		return &Address{Caller: new(Caller)}

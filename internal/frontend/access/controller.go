@@ -2,8 +2,8 @@
 // hold on a replica.
 //
 // The listener calls [Controller.Enter] for each connection, whatever its protocol, and gets a
-// [Caller]. The APIs pass every request through [Caller.Submit] and every watch through
-// [Caller.MayWatch], which check the caller's rights. Memory that the replica holds for a
+// [Caller]. The APIs pass every request through [Caller.Submit] or an [Exchange], and every watch
+// through [Caller.MayWatch], which check the caller's rights. Memory that the replica holds for a
 // connection is charged to its caller, so that the controller knows which connections to close when
 // a limit is exceeded.
 package access

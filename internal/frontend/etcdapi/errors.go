@@ -3,7 +3,6 @@ package etcdapi
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -23,8 +22,6 @@ var errNotExecuted = status.Error(codes.Unavailable, "there is no connection ava
 
 // errOverloaded has etcd's text, after which clientv3 retries nothing.
 var errOverloaded = status.Error(codes.Unavailable, rpctypes.ErrTooManyRequests.Error())
-
-var errBusy = fmt.Errorf("%w: too many large requests at once, or a restore is under way", backend.ErrRefused)
 
 var errRevoked = status.Error(codes.Unauthenticated, "keelhaul: the client's certificate has been revoked")
 

@@ -3,7 +3,6 @@ package etcdapi
 import (
 	"context"
 	"errors"
-	"io"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -11,12 +10,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
-	"github.com/keelhaul/keelhaul/internal/frontend/access"
-	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
-
-// maxRenewals is how many renewals one stream may have in flight.
-const maxRenewals = 256
 
 // revokeFor is how long a revocation waits for the last keys of a large lease.
 const revokeFor = 2 * time.Second
@@ -83,15 +77,6 @@ type duplex[Request, Response any] interface {
 	Send(*Response) error
 }
 
-type keepAliveStream = duplex[pb.LeaseKeepAliveRequest, pb.LeaseKeepAliveResponse]
-
-// A renewal waits for its reply, and for those before it.
-type renewal struct {
-	id       int64
-	checksum uint64 // of id
-	call     *call
-}
-
 // A highWater is the highest header that a stream has sent. Renewals in flight together are applied
 // in any order, and the stream's index must not fall.
 //
@@ -120,85 +105,3 @@ func (h *highWater) raise(header *v1.Header) error {
 }
 
 var errStreamDamaged = errors.New("the stream's memory was damaged")
-
-func (s *Service) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
-	return s.keepAlive(stream)
-}
-
-// keepAlive submits renewals as they come, and answers them in that order.
-func (s *Service) keepAlive(stream keepAliveStream) error {
-	ctx, cancel := s.broker.WhileServing(stream.Context())
-	defer cancel(nil)
-	renewals := make(chan renewal, maxRenewals)
-	go func() {
-		if err := s.submitRenewals(ctx, stream, renewals); errors.Is(err, io.EOF) {
-			close(renewals)
-		} else {
-			cancel(err)
-		}
-	}()
-	return streamError(stream.Context(), s.answerRenewals(ctx, stream, renewals))
-}
-
-func (s *Service) submitRenewals(ctx context.Context, stream keepAliveStream, renewals chan<- renewal) error {
-	caller := access.From(ctx)
-	for {
-		r, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		wrapped := v1.WrapRequest(&v1.Request{Op: &v1.Request_LeaseRenew{LeaseRenew: &v1.LeaseRenewRequest{Id: r.ID}}})
-		call := s.start(caller, backend.Request{Wrapped: wrapped, Renewal: true})
-		refused := call.failed()
-		select {
-		case renewals <- renewal{r.ID, checksum.OfNumbers(uint64(r.ID)), call}:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		if refused {
-			return io.EOF // The stream will end there, so later ones would be work for nothing.
-		}
-	}
-}
-
-func (s *Service) answerRenewals(ctx context.Context, stream keepAliveStream, renewals <-chan renewal) error {
-	var latest highWater
-	for {
-		id, response, err := nextRenewal(ctx, renewals)
-		switch {
-		case err == io.EOF: // and not a backend's error that wraps it
-			return nil
-		case err != nil:
-			return err
-		case response.Err() != nil && response.Error != v1.Error_ERROR_LEASE_NOT_FOUND:
-			return etcdError(response.Error)
-		}
-		if err := latest.raise(response.Header); err != nil {
-			return err
-		}
-		// A TTL of 0 says that there is no such lease.
-		answer := &pb.LeaseKeepAliveResponse{Header: s.header(latest.header), ID: id, TTL: response.GetLeaseRenew().GetTtl()}
-		if err := stream.Send(answer); err != nil {
-			return err
-		}
-	}
-}
-
-func nextRenewal(ctx context.Context, renewals <-chan renewal) (id int64, response *v1.Response, err error) {
-	select {
-	case r, open := <-renewals:
-		if !open {
-			return 0, nil, io.EOF
-		}
-		select {
-		case <-r.call.done:
-			if response, err = r.call.open(); r.checksum != checksum.OfNumbers(uint64(r.id)) {
-				err = errStreamDamaged
-			}
-			return r.id, response, err
-		case <-ctx.Done():
-		}
-	case <-ctx.Done():
-	}
-	return 0, nil, context.Cause(ctx)
-}

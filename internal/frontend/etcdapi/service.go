@@ -10,7 +10,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -39,7 +38,6 @@ type Service struct {
 	shed                Shed
 	clusterID, memberID uint64
 	checksum            uint64 // of those two
-	calls               sync.Pool
 }
 
 // New returns a service. The broker stays the caller's to close, and shed may be nil.
@@ -97,37 +95,59 @@ func (s *Service) ask(ctx context.Context, request *v1.Request, custodian access
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	if code, invalid := kv.Validate(request).(v1.Error); invalid {
-		return nil, etcdError(code)
+	q := new(question)
+	if err := q.prepare(request); err != nil {
+		return nil, err
 	}
-	// The wait ignores ctx. The backend answers within seconds, and a client that could cancel sooner
-	// could queue more work than its connection's limit allows. The decoded request is not kept during
-	// the wait, because it can be eighty times the size of its encoding.
-	readOnly, isTxn := kv.ReadOnly(request), request.GetTxn() != nil
-	wrapped := v1.WrapRequest(request)
-	if custodian != nil && len(wrapped) >= access.GuardedBytes && !custodian.Foresaw(ctx, checksumIn(wrapped)) {
+	if wrapped := q.Request.Wrapped; custodian != nil && len(wrapped) >= access.GuardedBytes && !custodian.Foresaw(ctx, checksumIn(wrapped)) {
 		return nil, errNotExecuted
 	}
 	address := access.AddressOf(ctx)
-	if !readOnly && address.Settle != nil {
+	if !q.Request.ReadOnly && address.Settle != nil {
 		if err := address.Settle(ctx); err != nil {
 			return nil, status.FromContextError(err).Err()
 		}
 	}
-	c := s.start(address.Caller, backend.Request{Wrapped: wrapped, ReadOnly: readOnly, Admitted: true})
-	if <-c.done; c.held > 0 {
-		access.ReleaseWithCall(ctx, c.held)
+	// The wait ignores ctx. The backend answers within seconds, and a client that could cancel sooner
+	// could queue more work than its connection's limit allows.
+	bell := access.NewBell()
+	q.Start(address.Caller, s.backend, bell)
+	<-bell
+	return s.conclude(ctx, q, custodian)
+}
+
+// A question is one request on its way through the backend. It does not keep the decoded request,
+// which can be eighty times the size of its encoding.
+type question struct {
+	access.Exchange
+	isTxn bool
+}
+
+// prepare wraps a request, or returns the error that it would get in any state.
+func (q *question) prepare(request *v1.Request) error {
+	if code, invalid := kv.Validate(request).(v1.Error); invalid {
+		return etcdError(code)
 	}
-	if reply := c.reply; custodian != nil && len(reply) >= access.GuardedBytes {
-		custodian.CheckSource(ctx, func() bool { return v1.Answers(reply, wrapped) })
+	q.Request = backend.Request{Wrapped: v1.WrapRequest(request), ReadOnly: kv.ReadOnly(request), Admitted: true}
+	q.isTxn = request.GetTxn() != nil
+	return nil
+}
+
+// conclude returns the response to a question that is done, or etcd's words for the lack of one.
+func (s *Service) conclude(ctx context.Context, q *question, custodian access.Custodian) (*v1.Response, error) {
+	if q.Held() > 0 {
+		access.ReleaseWithCall(ctx, q.Held())
 	}
-	response, err := c.open()
+	if custodian != nil && q.Size() >= access.GuardedBytes {
+		custodian.CheckSource(ctx, q.Intact)
+	}
+	response, err := q.Open()
 	if err != nil {
-		unexecuted := readOnly || errors.Is(err, backend.ErrRefused)
+		unexecuted := q.Request.ReadOnly || errors.Is(err, backend.ErrRefused)
 		if unexecuted && !errors.Is(err, access.ErrRevoked) && requiresLeader(ctx) && s.backend.Ready() != nil {
 			return nil, rpctypes.ErrGRPCNoLeader
 		}
-		return nil, unavailable(readOnly, isTxn, err)
+		return nil, unavailable(q.Request.ReadOnly, q.isTxn, err)
 	}
 	return response, nil
 }

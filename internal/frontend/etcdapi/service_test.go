@@ -22,6 +22,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
 	"github.com/keelhaul/keelhaul/internal/kv"
@@ -357,18 +358,14 @@ func TestRenewalsRepeatNoDamagedIndex(t *testing.T) {
 
 func TestRenewalIsNotCreditedToAnotherLease(t *testing.T) {
 	play(t, func(s *scene) {
-		stream := &fakeStream[pb.LeaseKeepAliveRequest, pb.LeaseKeepAliveResponse]{s.Context(), make(chan *pb.LeaseKeepAliveRequest, 1), func(r *pb.LeaseKeepAliveResponse) {
-			t.Errorf("it sent %v", r)
-		}}
-		stream.requests <- &pb.LeaseKeepAliveRequest{ID: 2}
-		close(stream.requests)
-		renewals := make(chan renewal, 1)
-		_ = s.submitRenewals(s.Context(), stream, renewals)
-		waiting := <-renewals
-		waiting.id ^= 1
-		renewals <- waiting
-		close(renewals)
-		_ = s.answerRenewals(s.Context(), stream, renewals)
+		bell := access.NewBell()
+		k := &keeper{service: s.Service, caller: new(access.Caller), waker: bell}
+		k.renew(2)
+		k.first.id ^= 1
+		<-bell
+		if answer, err := k.answer(); err == nil {
+			t.Errorf("it would send %v", answer)
+		}
 	})
 }
 
