@@ -116,6 +116,7 @@ func (s *scene) keys(t *testing.T) {
 		"range one too far":   errorOf(etcd.Get(ctx, "a/", clientv3.WithRange("a0\x00"))),
 		"range with no end":   errorOf(etcd.Get(ctx, "a/", clientv3.WithFromKey())),
 		"range of everything": errorOf(etcd.Get(ctx, "", clientv3.WithPrefix())),
+		"range as a stream":   errorOf(clientv3.GetStreamToGetResponse(must(etcd.GetStream(ctx, "b/", clientv3.WithPrefix())))),
 		"put":                 errorOf(etcd.Put(ctx, secretKey, "0")),
 		"put for prev_kv":     errorOf(etcd.Put(ctx, secretKey, "", clientv3.WithPrevKV(), clientv3.WithIgnoreValue())),
 		"put where she reads": errorOf(etcd.Put(ctx, "public/tariff", "0")),

@@ -90,10 +90,7 @@ func (s *Service) Gateway() http.Handler {
 		return s.snapshot(stream.Context(), stream.Send)
 	}))
 	s.routeQueues(route)
-	routes.HandleFunc("GET /health", s.serveHealth)
-	routes.HandleFunc("GET /version", func(w http.ResponseWriter, _ *http.Request) {
-		writeJSON(w, http.StatusOK, map[string]string{"etcdserver": etcdVersion, "etcdcluster": etcdClusterVersion, "storage": etcdClusterVersion})
-	})
+	s.routeProbes(routes)
 
 	// Without this, any web page could write to a group on its visitor's loopback.
 	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -134,14 +131,6 @@ func mayBeRebound(r *http.Request) bool {
 	}
 	host := (&url.URL{Host: r.Host}).Hostname()
 	return host != "localhost" && net.ParseIP(host) == nil
-}
-
-func (s *Service) serveHealth(w http.ResponseWriter, _ *http.Request) {
-	if err := s.backend.Ready(); err != nil {
-		writeJSON(w, http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": err.Error()})
-		return
-	}
-	writeJSON(w, http.StatusOK, map[string]string{"health": "true", "reason": ""})
 }
 
 func writeJSON(w http.ResponseWriter, code int, value any) {

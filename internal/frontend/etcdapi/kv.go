@@ -11,10 +11,14 @@ import (
 func (s *Service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
 	request := rangeRequest(r)
 	request.MayEndEarly = true // etcd has no limit on a response, so its clients do not try a smaller page
+	return s.readRange(ctx, request)
+}
+
+func (s *Service) readRange(ctx context.Context, request *v1.RangeRequest) (*pb.RangeResponse, error) {
 	response, err := s.relay(ctx, &v1.Request{Op: &v1.Request_Range{Range: request}})
 	if err != nil {
 		if response.GetError() == v1.Error_ERROR_COMPACTED {
-			s.broker.Named(ctx, response.Header.GetEpoch(), r.Revision)
+			s.broker.Named(ctx, response.Header.GetEpoch(), request.Revision)
 		}
 		return nil, err
 	}

@@ -1,0 +1,20 @@
+package etcdapi
+
+import (
+	"net/http"
+	"testing"
+)
+
+func TestReplicaThatIsCutOffIsAliveButNotReady(t *testing.T) {
+	b := newBackend(t)
+	url := "http://" + serve(t, b, nil)
+	for path, cutOff := range map[string]int{"/livez": 200, "/health?serializable=true": 200, "/readyz": 503, "/health": 503} {
+		for reason, want := range map[error]int{nil: 200, errCutOff: cutOff} {
+			b.SetReady(reason)
+			response := must(http.Get(url + path))
+			if response.Body.Close(); response.StatusCode != want {
+				t.Errorf("%s gives %s when the backend says %v", path, response.Status, reason)
+			}
+		}
+	}
+}
