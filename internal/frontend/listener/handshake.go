@@ -20,7 +20,7 @@ const maxHandshakeBytes = 32 << 10
 // shakeHands makes the TLS handshake, and gives the socket's caller the rights in its certificate.
 func (l *Listener) shakeHands(s *socket) (_ net.Conn, isGRPC bool, err error) {
 	secure := tls.Server(s, l.tls)
-	s.handshake = &handshake{listener: l, closed: s.closed, expired: time.After(handshakeTimeout), allowance: maxHandshakeBytes}
+	s.handshake = &handshake{listener: l, closed: s.open.Done(), expired: time.After(handshakeTimeout), allowance: maxHandshakeBytes}
 	err = secure.Handshake()
 	s.handshake.yield()
 	s.handshake = nil

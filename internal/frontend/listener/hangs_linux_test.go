@@ -39,12 +39,12 @@ type patient struct {
 func admit(t *testing.T) *patient {
 	t.Parallel()
 	p := &patient{T: t, Backend: newBackend(t), Listener: must(net.Listen("tcp", "127.0.0.1:0")), released: make(chan struct{})}
-	p.lookAtSockets = lookAtSockets(p.Addr())
 	p.skipLooks.Store(true)
 	p.port = New(withEtcd(t, Config{Backend: p, lookInterval: quickLook, skipLooks: &p.skipLooks, Hung: func(n int) {
 		p.skipLooks.Store(true)
 		p.ended.Add(int32(n))
 	}}))
+	p.lookAtSockets = lookAtSockets(p.Addr(), p.port.answeringJSON)
 	served := make(chan error)
 	go func() { served <- p.port.Serve(p) }()
 	t.Cleanup(func() {

@@ -43,7 +43,8 @@ const (
 	// Some clients open a stream for each watch, and block at this limit.
 	maxCallsInConnection = 1 << 14
 	maxHeaderBytes       = 8 << 10
-	// handshakeTimeout is also how long a new connection may stay silent.
+	// handshakeTimeout is for TLS. A connection that is merely silent stays, as in etcd, until its room
+	// is needed or TCP finds its host dead.
 	handshakeTimeout = 20 * time.Second
 	healthInterval   = 100 * time.Millisecond
 )
@@ -96,6 +97,8 @@ type Listener struct {
 	methods map[string]bool
 	// meters has every gRPC connection's meter as a key.
 	meters sync.Map
+	// json has the socket of every HTTP/1.1 connection, by its descriptor.
+	json sync.Map
 
 	life context.Context
 	stop context.CancelCauseFunc
@@ -127,10 +130,9 @@ func New(config Config) *Listener {
 		}
 	}
 	l.http = &http.Server{
-		Handler:           l.closeOnPanic(boundHeaders(config.HTTP)),
-		ReadHeaderTimeout: handshakeTimeout,
-		IdleTimeout:       5 * time.Minute,
-		MaxHeaderBytes:    maxHeaderBytes,
+		Handler:        l.closeOnPanic(boundHeaders(config.HTTP)),
+		IdleTimeout:    5 * time.Minute,
+		MaxHeaderBytes: maxHeaderBytes,
 	}
 	return l
 }
@@ -181,7 +183,6 @@ func (l *Listener) options() []grpc.ServerOption {
 		grpc.MaxConcurrentStreams(maxCallsInConnection),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 100 * time.Millisecond, PermitWithoutStream: true}),
 		grpc.StreamInterceptor(meterStream),
 		grpc.InTapHandle(l.onHeaders),
@@ -239,7 +240,7 @@ func (l *Listener) Serve(listener net.Listener) error {
 	running.Go(l.reportHealth)
 	running.Go(func() { l.pauses.run(l.life) })
 	running.Go(func() { l.endHungConnections(l.lookAtMeters) })
-	running.Go(func() { l.endHungConnections(lookAtSockets(listener.Addr())) })
+	running.Go(func() { l.endHungConnections(lookAtSockets(listener.Addr(), l.answeringJSON)) })
 	running.Go(func() { l.controller.Run(l.life, l.config.Backend) })
 	context.AfterFunc(l.life, func() { listener.Close() })
 

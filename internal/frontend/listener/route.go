@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -16,12 +17,23 @@ func (l *Listener) route(s *socket, toGRPC, toHTTP *handoff) {
 	case err != nil:
 		conn.Close()
 	case !isGRPC:
+		var descriptor int
+		_ = s.raw.Control(func(fd uintptr) { descriptor = int(fd) }) // it fails only if the socket is closed
+		l.json.Store(descriptor, s)
+		context.AfterFunc(s.open, func() { l.json.CompareAndDelete(descriptor, s) })
 		toHTTP.give(guard(conn))
 	case l.tls != nil:
 		toGRPC.give(l.newMeter(conn, s))
 	default:
 		toGRPC.give(newBareMeter(l.newMeter(conn, s)))
 	}
+}
+
+// answeringJSON reports whether a socket speaks HTTP/1.1 and is not being read. That protocol reads
+// what follows a request only once it has answered, and a watch or a lock may take for ever.
+func (l *Listener) answeringJSON(descriptor int) bool {
+	s, found := l.json.Load(descriptor)
+	return found && !s.(*socket).reading.Load()
 }
 
 // greet returns the socket, or TLS on top of it.
@@ -33,14 +45,14 @@ func (l *Listener) greet(s *socket) (conn net.Conn, isGRPC bool, err error) {
 	if s.raw, err = bare.SyscallConn(); err != nil {
 		return s, false, err
 	}
+	if l.tls == nil {
+		isGRPC, err = startsHTTP2(s.raw)
+		return s, isGRPC, err
+	}
 	if err := s.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return s, false, err
 	}
-	if conn = s; l.tls != nil {
-		conn, isGRPC, err = l.shakeHands(s)
-	} else {
-		isGRPC, err = startsHTTP2(s.raw)
-	}
+	conn, isGRPC, err = l.shakeHands(s)
 	return conn, isGRPC, errors.Join(err, s.SetDeadline(time.Time{}))
 }
 

@@ -3,6 +3,7 @@ package listener
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
@@ -18,8 +19,10 @@ type socket struct {
 	address access.Address
 	// handshake is nil unless one is under way.
 	handshake *handshake
-	// closed is closed with the connection, whoever closes that.
-	closed <-chan struct{}
+	// open ends with the connection, whoever closes that.
+	open context.Context
+	// reading is set while Read runs.
+	reading atomic.Bool
 }
 
 // closer lets a handshake that waits for a turn notice that the access controller has evicted it.
@@ -40,7 +43,7 @@ func (l *Listener) enter(conn net.Conn) *socket {
 	}
 	open, notify := context.WithCancel(context.Background())
 	caller := l.controller.Enter(closer{conn, notify}, conn.RemoteAddr(), cost)
-	return &socket{Conn: conn, closed: open.Done(), address: access.Address{Addr: conn.LocalAddr(), Caller: caller, Settle: l.pauses.settle}}
+	return &socket{Conn: conn, open: open, address: access.Address{Addr: conn.LocalAddr(), Caller: caller, Settle: l.pauses.settle}}
 }
 
 func (s *socket) LocalAddr() net.Addr { return &s.address }
@@ -50,6 +53,8 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.handshake != nil {
 		return s.handshake.read(s.Conn, buffer)
 	}
+	s.reading.Store(true)
+	defer s.reading.Store(false)
 	defer s.address.Caller.Pace()
 	return s.Conn.Read(buffer)
 }

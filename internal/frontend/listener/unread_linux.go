@@ -14,14 +14,14 @@ type unread struct{ inode, read uint64 }
 
 // lookAtSockets makes the witness of bytes that nobody reads. It asks the kernel for the
 // sockets too, since corruption may have made the process forget one.
-func lookAtSockets(listener net.Addr) func() int {
+func lookAtSockets(listener net.Addr, excused func(descriptor int) bool) func() int {
 	var waited map[unread]int
 	address, _ := listener.(*net.TCPAddr)
 	return func() (ended int) {
 		before := waited
 		waited = map[unread]int{}
 		for _, descriptor := range readable() {
-			if socket, found := unreadAt(descriptor, address); found {
+			if socket, found := unreadAt(descriptor, address); found && !excused(descriptor) {
 				if waited[socket] = before[socket] + 1; waited[socket] >= hungLooks && ended < maxHung {
 					shutDown(descriptor)
 					ended++

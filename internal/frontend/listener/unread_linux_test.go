@@ -14,7 +14,7 @@ func BenchmarkLookAtSockets(b *testing.B) {
 			b.Cleanup(func() { conn.Close() })
 		}
 	}
-	look := lookAtSockets(listener.Addr())
+	look := lookAtSockets(listener.Addr(), func(int) bool { return false })
 	for b.Loop() {
 		look()
 	}

@@ -1,0 +1,32 @@
+package listener
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+// HTTP/1.1 reads what follows a request only once that has been answered, which a watch never is.
+func TestBytesBehindAJSONWatchAreNoHang(t *testing.T) {
+	address := serve(t, Config{Backend: newBackend(t), lookInterval: 20 * time.Millisecond})
+	conn := must(net.Dial("tcp", address))
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(timeout))
+	const watch = `{"create_request": {"key": "YQ=="}}`
+	fmt.Fprintf(conn, "POST /v3/watch HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", len(watch), watch)
+	response := must(http.ReadResponse(bufio.NewReader(conn), nil))
+	defer response.Body.Close()
+	defer conn.Close()
+	lines := bufio.NewScanner(response.Body)
+	lines.Scan()
+	fmt.Fprint(conn, "\r\n\r\n")
+	time.Sleep(5 * hungLooks * 20 * time.Millisecond)
+	must(http.Post("http://"+address+"/v3/kv/put", "", strings.NewReader(`{"key": "YQ=="}`))).Body.Close()
+	if lines.Scan(); !strings.Contains(lines.Text(), "events") {
+		t.Errorf("the watch ended with %q, %v", lines.Text(), lines.Err())
+	}
+}
