@@ -192,9 +192,13 @@ func TestHistoryThatIsDamagedAfterItsCheckIsNotSent(t *testing.T) {
 			}
 			return response, intact, err
 		}
-		s.watch(Spec{Key: keyA, StartRevision: revision})
+		s.must(s.stream.Create(Spec{Key: keyA, StartRevision: revision}))
 		defer time.AfterFunc(time.Minute, s.stream.Close).Stop()
-		if responses, err := s.stream.Next(); !errors.Is(err, ErrDamaged) {
+		responses, err := s.stream.Next()
+		if len(responses) == 1 && responses[0].Kind == Created { // the damage may be found first
+			responses, err = s.stream.Next()
+		}
+		if !errors.Is(err, ErrDamaged) {
 			s.Fatal(responses, err)
 		}
 	})
