@@ -66,7 +66,10 @@ cannot be read back, so heed the exit status.`,
 func (r *run) save(ctx context.Context, path string, pages backup.Pages) (*pb.Summary, error) {
 	var write func() (*pb.Summary, error)
 	if backup.IsStandardOutput(path) {
-		r.command.SetOut(r.command.ErrOrStderr()) // The report must not become part of the backup.
+		// The report must not become part of the backup, not even after 2>&1.
+		if r.command.SetOut(r.command.ErrOrStderr()); backup.IsStandardOutput("/dev/stderr") {
+			r.command.SetOut(io.Discard)
+		}
 		write = func() (*pb.Summary, error) { return stream(os.Stdout, pages) }
 	} else if info, err := os.Stat(path); err == nil && info.Mode()&os.ModeNamedPipe != 0 {
 		write = func() (*pb.Summary, error) {
@@ -83,7 +86,7 @@ func (r *run) save(ctx context.Context, path string, pages backup.Pages) (*pb.Su
 	return interruptibly(ctx, write)
 }
 
-// stream refuses a terminal, and any other device, since no restore could read the backup from there.
+// stream refuses a terminal, any other device and the end of a file, since no restore could read the backup from there.
 func stream(to *os.File, pages backup.Pages) (*pb.Summary, error) {
 	info, err := to.Stat()
 	if err != nil {
@@ -91,6 +94,9 @@ func stream(to *os.File, pages backup.Pages) (*pb.Summary, error) {
 	}
 	if info.Mode()&os.ModeDevice != 0 {
 		return nil, errors.New("standard output is a terminal or a device; send it to a file or a pipe")
+	}
+	if info.Mode().IsRegular() && info.Size() > 0 {
+		return nil, errors.New("standard output is a file that is not empty; redirect it with >, not >>")
 	}
 	summary, err := backup.Write(to, pages)
 	if err == nil && info.Mode().IsRegular() {

@@ -108,6 +108,19 @@ func TestABackupGoesWhereItsPathLeads(t *testing.T) {
 		backup.Stdout = file
 		must(errors.Join(backup.Run(), file.Close()))
 		whole("redirected")
+
+		piped, err = exec.CommandContext(t.Context(), program, "backup", name).CombinedOutput()
+		must(errors.Join(err, os.WriteFile("with-errors", piped, 0o600)))
+		whole("with-errors")
+
+		file, err = os.OpenFile("redirected", os.O_WRONLY|os.O_APPEND, 0)
+		must(err)
+		backup = exec.CommandContext(t.Context(), program, "backup", name)
+		if backup.Stdout = file; backup.Run() == nil {
+			t.Error("a backup was appended to another")
+		}
+		must(file.Close())
+		whole("redirected")
 	}
 	if _, err := os.Lstat("-"); err == nil {
 		t.Error(`there is a file named "-"`)
