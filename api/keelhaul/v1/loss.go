@@ -12,7 +12,7 @@ func (r *EpochsResponse) LastLossButRollCalls() (index uint64) { return r.lastLo
 func (r *EpochsResponse) lastLoss(rollCalls bool) (index uint64) {
 	previous := uint64(1)
 	for _, e := range r.GetEpochs() {
-		if e.Lossy && (rollCalls || !e.RollCall) || e.PreviousEpoch != previous {
+		if (e.Lossy || e.PreviousEpoch != previous) && (rollCalls || !e.RollCall) {
 			index = e.Index
 		}
 		previous = e.Epoch
