@@ -144,6 +144,7 @@ func (o *options) bind(c *config, f *pflag.FlagSet) {
 	f.BoolVar(&c.Peak, "peak", false, "find the peak throughput in a closed loop")
 	f.IntVar(&c.Concurrency, "concurrency", 4096, "requests kept outstanding with --peak")
 	f.DurationVar(&c.WarmUp, "warm-up", 5*time.Second, "load that is checked but not measured")
+	f.DurationVar(&c.Ramp, "ramp", 0, "raise the rate from nothing over this much of the warm-up")
 	f.DurationVar(&c.Duration, "duration", time.Minute, "how long to measure")
 	f.DurationVar(&c.RetryAfter, "retry-after", 300*time.Millisecond, "with --api etcd, try another replica as well after this long, and each time the wait doubles; 0 sends each request once, and is the default with --peak")
 	f.DurationVar(&c.GiveUpAfter, "give-up-after", 5*time.Second, "when a request fails")

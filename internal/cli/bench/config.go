@@ -30,7 +30,7 @@ type config struct {
 	Rate, Burst              float64
 	Peak                     bool
 	Concurrency, Outstanding int
-	WarmUp, Duration         time.Duration
+	WarmUp, Ramp, Duration   time.Duration
 	RetryAfter, GiveUpAfter  time.Duration
 	ReconnectAt              time.Duration
 
@@ -68,6 +68,8 @@ func (c config) validate() error {
 		return errors.New("--duration is more than 0 and at most 24h")
 	case c.WarmUp < 0 || c.RetryAfter < 0 || c.GiveUpAfter <= 0:
 		return errors.New("--warm-up and --retry-after are not negative, and --give-up-after is positive")
+	case c.Ramp < 0 || c.Ramp > c.WarmUp:
+		return errors.New("--ramp is from 0 to --warm-up")
 	case c.ReconnectAt != 0 && c.API != "etcd":
 		return errors.New("--reconnect-at needs --api etcd")
 	case c.LeaseTTL < 0 || c.LeaseTTL%time.Second != 0:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
@@ -22,11 +23,13 @@ func dialKeelhaul(c config, groups map[string][]string, secure *tls.Config) (_ m
 	routers := make([]*client.Router, c.connections())
 	clients := map[string][]*client.Client{}
 	hangUp = func() {
+		var closing sync.WaitGroup
 		for _, region := range clients {
 			for _, each := range region {
-				each.Close()
+				closing.Go(func() { each.Close() })
 			}
 		}
+		closing.Wait()
 	}
 	for i := range routers {
 		routes := map[string]*client.Client{}

@@ -51,6 +51,9 @@ func (r *region) openLoop(ctx context.Context, rate float64, limit int) {
 	defer close(l.due)
 	arrivals := arrivals{rate: rate, burst: r.Burst, seconds: -r.WarmUp.Seconds()}
 	for due := arrivals.next(); due < r.Duration && ctx.Err() == nil; due = arrivals.next() {
+		if r.Ramp > 0 && due+r.WarmUp < rand.N(r.Ramp) {
+			continue
+		}
 		time.Sleep(due - r.tally.now())
 		if l.outstanding.Load() >= int64(limit) {
 			r.tally.failed(r.mix.draw(), due, "not sent: too many outstanding")

@@ -43,7 +43,8 @@ func (s *seat) prependSettings(lines string) error {
 		key, _, _ := strings.Cut(line, "=")
 		text = regexp.MustCompile(`(?m)^`+regexp.QuoteMeta(strings.TrimSpace(key))+` = .*\n`).ReplaceAll(text, nil)
 	}
-	return os.WriteFile(s.path, append([]byte(lines+"\n"), text...), 0o644)
+	// The empty line changes the file's length, without which an edit counts as damage.
+	return os.WriteFile(s.path, append([]byte(lines+"\n\n"), text...), 0o644)
 }
 
 func (s *seat) each(do func(process)) {

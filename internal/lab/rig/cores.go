@@ -36,6 +36,14 @@ func divide(all []int, replicas, each int) (c cores, _ error) {
 	return c, nil
 }
 
+// shard returns a generator's part of the load's cores. Two on the same cores would keep waking and displacing each other's threads.
+func (c cores) shard(i, of int) []int {
+	if c.Shared || len(c.Load) < 2*of {
+		return c.Load
+	}
+	return c.Load[i*len(c.Load)/of : (i+1)*len(c.Load)/of]
+}
+
 // pumps is how many threads the wire gets.
 func (c cores) pumps() int {
 	if slices.Equal(c.Wire, c.Load) {

@@ -177,7 +177,7 @@ func byGenerator(context.Context, *run, []int) ([]int, error) { return nil, nil 
 func wave(ctx context.Context, r *run, _ []int) ([]int, error) {
 	newcomers, ctx := errgroup.WithContext(ctx)
 	for shard := range r.shards() {
-		crowd := r.generator(ctx, 19, "--api", r.API, "--prefix", fmt.Sprint("wave", shard, "/"), "--size", "1kB", "--counters", "1",
+		crowd := r.generator(ctx, r.Cores.Load, 19, "--api", r.API, "--prefix", fmt.Sprint("wave", shard, "/"), "--size", "1kB", "--counters", "1",
 			"--controllers", fmt.Sprint(r.Controllers/r.shards()), "--connections", fmt.Sprint(r.Connections/r.shards()), "--lease-ttl", "10s")
 		newcomers.Go(func() error {
 			// With no cue to read, it ends as soon as it has said that it is ready.

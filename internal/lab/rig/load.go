@@ -45,8 +45,8 @@ func (r *run) clientKeys() (authority, certificate, key string) {
 }
 
 // generator is a command that has not been started. Of two equal flags, the later wins.
-func (r *run) generator(ctx context.Context, nicer int, flags ...string) *exec.Cmd {
-	args := append(pinned(r.Cores.Load, urgency+nicer), fmt.Sprintf("/proc/%d/exe", os.Getpid()), "measure", "bench", "--json",
+func (r *run) generator(ctx context.Context, cores []int, nicer int, flags ...string) *exec.Cmd {
+	args := append(pinned(cores, urgency+nicer), fmt.Sprintf("/proc/%d/exe", os.Getpid()), "measure", "bench", "--json",
 		"--endpoints", strings.Join(r.group.Endpoints(), ","), "--seed", fmt.Sprint(r.seed), "--size", r.Size)
 	if !r.Plain {
 		authority, certificate, key := r.clientKeys()
@@ -69,7 +69,7 @@ func explain(generator *exec.Cmd, err error) error {
 }
 
 func (r *run) preload(ctx context.Context) error {
-	loader := r.generator(ctx, 0, slices.Concat(r.BenchFlags, []string{"--load-only", "--connections", fmt.Sprint(4 * r.Replicas)})...)
+	loader := r.generator(ctx, r.Cores.Load, 0, slices.Concat(r.BenchFlags, []string{"--load-only", "--connections", fmt.Sprint(4 * r.Replicas)})...)
 	return explain(loader, loader.Run())
 }
 
@@ -98,10 +98,10 @@ func (r *run) startLoad(ctx context.Context, flags []string) (*load, error) {
 	l.shards, l.ctx = errgroup.WithContext(ctx)
 	ready := make(chan struct{}, len(l.reports))
 	for i := range l.reports {
-		shard := r.generator(l.ctx, 0, slices.Concat([]string{
+		shard := r.generator(l.ctx, r.Cores.shard(i, len(l.reports)), 0, slices.Concat([]string{
 			"--shard", fmt.Sprint(i+1, "/", len(l.reports)), "--api", r.API, "--mix", r.Mix,
 			"--controllers", fmt.Sprint(r.Controllers), "--connections", fmt.Sprint(r.Connections),
-			"--warm-up", r.WarmUp.String(), "--duration", r.Duration.String(),
+			"--warm-up", r.WarmUp.String(), "--ramp", (r.WarmUp / 2).String(), "--duration", r.Duration.String(),
 		}, flags, r.BenchFlags)...)
 		cue, errIn := shard.StdinPipe()
 		out, errOut := shard.StdoutPipe()

@@ -53,7 +53,7 @@ func (r *run) perform(ctx context.Context) (err error) {
 	}
 	if r.wired() {
 		runtime.GOMAXPROCS(r.Cores.pumps() + 2)
-		if r.wire, err = wire.New(r.Cores.Replicas, r.Cores.Load, r.Cores.pumps()); err != nil {
+		if r.wire, err = wire.New(r.Cores.Replicas, r.Cores.pumps()); err != nil {
 			return err
 		}
 		defer r.wire.Close()

@@ -8,18 +8,16 @@ import (
 	"time"
 )
 
-// ownSysfs shows the devices of this process's namespace, which /sys does not.
-const ownSysfs = "/run/netns/sysfs"
-
 // New makes a network namespace for each replica, and joins them to this process's, where the
 // clients are. The caller must be root, in network and mount namespaces of its own.
 //
-// A host's packets are received on its own cores, as a network card's interrupts would be.
-// Pumps is how many threads carry the packets.
-func New(replicaCores [][]int, clientCores []int, pumps int) (*Wire, error) {
+// A replica's packets are received on its own cores, as a network card's interrupts would be. Those
+// of the clients are received by the pumps, the threads that carry them, since in a virtual machine
+// it costs more to interrupt another core than to do the work.
+func New(replicaCores [][]int, pumps int) (*Wire, error) {
 	w := &Wire{start: time.Now()}
 	// The names of the namespaces stay private, so they clash with nothing and end with the caller.
-	script := []string{"mkdir -p /run/netns", "mount -t tmpfs netns /run/netns", "mkdir " + ownSysfs, "mount -t sysfs sysfs " + ownSysfs}
+	script := []string{"mkdir -p /run/netns", "mount -t tmpfs netns /run/netns"}
 	for seat, cores := range replicaCores {
 		name, near := namespace(seat), fmt.Sprint("to-", namespace(seat))
 		replica, err := openTUN(name)
@@ -33,8 +31,9 @@ func New(replicaCores [][]int, clientCores []int, pumps int) (*Wire, error) {
 		w.ports = append(w.ports, &port{replica: replica, clients: clients})
 		script = append(script,
 			"ip netns add "+name, "ip link set "+name+" netns "+name,
-			fmt.Sprintf("ip netns exec %s sh -ec 'ip link set lo up; %s'", name, configure("/sys", name, Host(seat), subnet+"0/24", cores)),
-			configure(ownSysfs, near, fmt.Sprint(subnet, clientHost), Host(seat), clientCores))
+			fmt.Sprintf("ip netns exec %s sh -ec 'ip link set lo up; %s; echo %s >/sys/class/net/%[1]s/queues/rx-0/rps_cpus'",
+				name, configure(name, Host(seat), subnet+"0/24"), mask(cores)),
+			configure(near, fmt.Sprint(subnet, clientHost), Host(seat)))
 	}
 	if output, err := exec.Command("sh", "-ec", strings.Join(script, "\n")).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("making the network, with iproute2: %w\n%s", err, output)
@@ -51,10 +50,9 @@ func namespace(seat int) string { return fmt.Sprint("r", seat+1) }
 func Enter(seat int) []string { return []string{"nsenter", "--net=/run/netns/" + namespace(seat)} }
 
 // configure names the congestion control, since machines differ in their default.
-func configure(sysfs, device, address, route string, cores []int) string {
-	return fmt.Sprintf("ip addr add %[3]s dev %[2]s; ip link set %[2]s mtu %[6]d txqueuelen 20000 up; "+
-		"ip route add %[4]s dev %[2]s congctl cubic; echo %[5]s >%[1]s/class/net/%[2]s/queues/rx-0/rps_cpus",
-		sysfs, device, address, route, mask(cores), mtu)
+func configure(device, address, route string) string {
+	return fmt.Sprintf("ip addr add %[2]s dev %[1]s; ip link set %[1]s mtu %[4]d txqueuelen 20000 up; ip route add %[3]s dev %[1]s congctl cubic",
+		device, address, route, mtu)
 }
 
 // mask writes a set of cores as the kernel reads it: in hexadecimal, with a comma every 32 bits.

@@ -15,7 +15,7 @@ import (
 const (
 	// tick is how long a pump sleeps. A packet waits half of it to be read and half to be written,
 	// on average, so one tick is taken off the delay.
-	tick = 200 * time.Microsecond
+	tick = 500 * time.Microsecond
 	// burst bounds the packets that a pump takes from one device before it turns to the others.
 	burst = 128
 
