@@ -2,6 +2,7 @@ package rig
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -31,12 +33,25 @@ const shardConnections = 10_000
 func generatorCommand() *cobra.Command {
 	command := bench.CuedCommand(func() (time.Time, error) {
 		var nanos int64
+		warmHeap()
 		fmt.Println("ready")
 		_, err := fmt.Scanln(&nanos)
 		return time.Unix(0, nanos), err
 	})
 	command.Hidden = true
 	return command
+}
+
+// warmHeap touches the memory that the load's garbage will fill. A virtual machine may have to get
+// each new page from its host, which would stall the generator in the window.
+func warmHeap() {
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	for range (stats.NextGC - stats.HeapAlloc) >> 20 {
+		runtime.KeepAlive(bytes.Repeat([]byte{1}, 1<<20))
+	}
+	runtime.GC()
 }
 
 func (r *run) clientKeys() (authority, certificate, key string) {

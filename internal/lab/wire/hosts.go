@@ -38,8 +38,8 @@ func New(replicaCores [][]int, pumps int) (*Wire, error) {
 	if output, err := exec.Command("sh", "-ec", strings.Join(script, "\n")).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("making the network, with iproute2: %w\n%s", err, output)
 	}
-	for first := range pumps {
-		w.pumping.Go(func() { w.pump(first, pumps) })
+	for range pumps {
+		w.pumping.Go(w.pump)
 	}
 	return w, nil
 }

@@ -7,13 +7,14 @@ package wire
 
 import (
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// tick is how long a pump sleeps. A packet waits half of it to be read and half to be written,
+	// tick is how often a port is served. A packet waits half of it to be read and half to be written,
 	// on average, so one tick is taken off the delay.
 	tick = 500 * time.Microsecond
 	// burst bounds the packets that a pump takes from one device before it turns to the others.
@@ -36,6 +37,8 @@ type Wire struct {
 type port struct {
 	// The replica's device, and the one through which the clients reach it.
 	replica, clients device
+	// turn is when it is to be served next, which is never while a pump has it.
+	turn atomic.Int64
 
 	mutex sync.Mutex
 	// A packet passes out or approach, which hold the delay, and then in if it is for a replica.
@@ -109,17 +112,23 @@ func (w *Wire) Close() {
 	}
 }
 
-// pump serves every stride-th port. It polls, since to be woken for each packet would cost more than the packet.
-func (w *Wire) pump(first, stride int) {
+// pump serves any port whose turn has come, so that pumps share the work evenly. It polls, since
+// to be woken for each packet would cost more than the packet.
+func (w *Wire) pump() {
 	var scratch []*packet
 	for !w.closed.Load() {
-		began, more := time.Now(), false
-		for seat := first; seat < len(w.ports); seat += stride {
-			more = w.serve(w.ports[seat], time.Since(w.start), &scratch) || more
+		wake := time.Since(w.start) + tick
+		for _, p := range w.ports {
+			now, turn := time.Since(w.start), p.turn.Load()
+			if turn <= int64(now) && p.turn.CompareAndSwap(turn, math.MaxInt64) {
+				if turn = int64(now); !w.serve(p, now, &scratch) {
+					turn += int64(tick - now%tick)
+				}
+				p.turn.Store(turn)
+			}
+			wake = min(wake, time.Duration(turn))
 		}
-		if !more {
-			nap(tick - time.Since(began))
-		}
+		nap(wake - time.Since(w.start))
 	}
 }
 
