@@ -72,7 +72,7 @@ func insideCommand() *cobra.Command {
 			}()
 			r := &run{plan: p, progress: command.ErrOrStderr()}
 			if err := r.perform(ctx); err != nil {
-				r.result.Error = err.Error()
+				r.result.Error = cmp.Or(context.Cause(ctx), err).Error()
 			}
 			return json.NewEncoder(command.OutOrStdout()).Encode(r.result)
 		},

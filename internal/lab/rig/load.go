@@ -2,7 +2,6 @@ package rig
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -12,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -31,27 +29,17 @@ const shardConnections = 10_000
 // generatorCommand is this program's own `keelhaul bench`, so that every side gets the same load.
 // It prints a line when it is ready, and reads when to begin.
 func generatorCommand() *cobra.Command {
+	var garbage uint64
 	command := bench.CuedCommand(func() (time.Time, error) {
 		var nanos int64
-		warmHeap()
+		reserveHeap(garbage)
 		fmt.Println("ready")
 		_, err := fmt.Scanln(&nanos)
 		return time.Unix(0, nanos), err
 	})
+	command.Flags().Uint64Var(&garbage, "garbage", 0, "bytes to allocate before the first collection")
 	command.Hidden = true
 	return command
-}
-
-// warmHeap touches the memory that the load's garbage will fill. A virtual machine may have to get
-// each new page from its host, which would stall the generator in the window.
-func warmHeap() {
-	runtime.GC()
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	for range (stats.NextGC - stats.HeapAlloc) >> 20 {
-		runtime.KeepAlive(bytes.Repeat([]byte{1}, 1<<20))
-	}
-	runtime.GC()
 }
 
 func (r *run) clientKeys() (authority, certificate, key string) {
@@ -115,7 +103,7 @@ func (r *run) startLoad(ctx context.Context, flags []string) (*load, error) {
 	for i := range l.reports {
 		shard := r.generator(l.ctx, r.Cores.shard(i, len(l.reports)), 0, slices.Concat([]string{
 			"--shard", fmt.Sprint(i+1, "/", len(l.reports)), "--api", r.API, "--mix", r.Mix,
-			"--controllers", fmt.Sprint(r.Controllers), "--connections", fmt.Sprint(r.Connections),
+			"--garbage", fmt.Sprint(r.garbage()), "--controllers", fmt.Sprint(r.Controllers), "--connections", fmt.Sprint(r.Connections),
 			"--warm-up", r.WarmUp.String(), "--ramp", (r.WarmUp / 2).String(), "--duration", r.Duration.String(),
 		}, flags, r.BenchFlags)...)
 		cue, errIn := shard.StdinPipe()
