@@ -189,6 +189,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [The Spin model has no channels, so that it can try every run](testing/model-the-protocol-without-channels.md) | It found two flaws in the protocol. |
 | [The Spin model checks boots and old disks, on five seats where three are too few](testing/the-model-checks-boots-and-old-disks.md) | The model had passed a protocol in which one old disk loses a write. |
 | [To the judges, a roll call's epoch excuses nothing unless most disks were damaged](testing/a-roll-calls-epoch-excuses-nothing.md) | An epoch at every blackout would have blinded every check. |
+| [The rig carries every packet itself, the clients' too, and reports its own lateness](testing/carry-every-packet-through-the-rig.md) | With clients capped too, a build that had nearly met its target failed a tenth of its calls. |
 | [The simulator is tested with mutants: protocols that are wrong on purpose](testing/test-the-simulator-with-mutants.md) | The first 45 were all caught, and they exposed tests that had quietly stopped testing. |
 | [A campaign of seeds runs one simulator process on each core](testing/run-a-simulator-process-on-each-core.md) | A seed of nine went from 793 ms to 504, far from the 60 that we wanted. One heap kept 32 cores from helping. |
 | [One seed in 26 runs under heavy load, with slow disks and real limits](testing/run-some-seeds-under-heavy-load.md) | What makes a seed cheap hid three bugs from eighty thousand seeds. |
