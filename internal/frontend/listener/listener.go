@@ -47,6 +47,8 @@ const (
 	// is needed or TCP finds its host dead.
 	handshakeTimeout = 20 * time.Second
 	healthInterval   = 100 * time.Millisecond
+	// farewell is how long a port that closes waits for its last words to leave.
+	farewell = 100 * time.Millisecond
 )
 
 // An API is a set of gRPC services.
@@ -74,9 +76,9 @@ type Config struct {
 	// Hung, if set, is told of connections that were ended because they had hung.
 	Hung func(connections int)
 
-	// lookInterval and skipLooks are for tests.
-	lookInterval time.Duration
-	skipLooks    *atomic.Bool
+	// These are for tests.
+	lookInterval, farewell time.Duration
+	skipLooks              *atomic.Bool
 }
 
 // A Listener serves gRPC and HTTP/1.1 on one port. Each connection is handed to one of the two
@@ -235,19 +237,23 @@ func (l *Listener) Serve(listener net.Listener) error {
 	toGRPC, toHTTP := newHandoff(listener.Addr()), newHandoff(listener.Addr())
 	var running sync.WaitGroup
 	// Each server fails only when its handoff closes, which is how it is stopped.
-	running.Go(func() { _ = l.grpc.Serve(toGRPC) })
+	// Nobody waits for gRPC's, since that waits for its handlers.
+	go func() { _ = l.grpc.Serve(toGRPC) }()
 	running.Go(func() { _ = l.http.Serve(toHTTP) })
 	running.Go(l.reportHealth)
 	running.Go(func() { l.pauses.run(l.life) })
 	running.Go(func() { l.endHungConnections(l.lookAtMeters) })
 	running.Go(func() { l.endHungConnections(lookAtSockets(listener.Addr(), l.answeringJSON)) })
-	running.Go(func() { l.controller.Run(l.life, l.config.Backend) })
+	connected, disconnect := context.WithCancel(context.Background())
+	running.Go(func() { l.controller.Run(connected, l.config.Backend) })
 	context.AfterFunc(l.life, func() { listener.Close() })
 
 	defer func() {
 		l.Close()
-		l.grpc.Stop()
 		l.http.Close()
+		toGRPC.Close()
+		l.sayGoAway()
+		disconnect()
 		running.Wait()
 	}()
 	for {
@@ -269,7 +275,17 @@ func (l *Listener) Serve(listener net.Listener) error {
 	}
 }
 
-// Close makes Serve drop every connection at once; clients go on elsewhere.
+// sayGoAway tells gRPC's clients to begin no more calls here, which would have unknown outcomes.
+func (l *Listener) sayGoAway() {
+	gone, done := context.WithTimeout(context.Background(), cmp.Or(l.config.farewell, farewell))
+	go func() {
+		defer done()
+		l.grpc.GracefulStop()
+	}()
+	<-gone.Done()
+}
+
+// Close makes Serve send its clients elsewhere, and drop every connection a moment later.
 func (l *Listener) Close() { l.stop(nil) }
 
 func (l *Listener) reportHealth() {

@@ -215,3 +215,23 @@ func TestOddClientsFareAsWithGRPCsOwnServer(t *testing.T) {
 		}
 	}
 }
+
+func TestPortThatClosesSaysGoAway(t *testing.T) {
+	listener, port := must(net.Listen("tcp", "127.0.0.1:0")), New(Config{Backend: newBackend(t), APIs: []API{parrot{}}, farewell: timeout})
+	served := make(chan error)
+	go func() { served <- port.Serve(listener) }()
+	c := wiretest.Greet(must(net.Dial("tcp", listener.Addr().String())))
+	defer c.Conn.Close()
+	c.Open(1, never)
+	c.Open(3, once)
+	c.Send(3, hello, true)
+	c.Outcome(3)
+	port.Close()
+	if last := wiretest.Await[*http2.GoAwayFrame](c, nil); last == nil || last.ErrCode != http2.ErrCodeNo || last.LastStreamID < 3 {
+		t.Error("it said", last)
+	}
+	c.Conn.Close()
+	if err := <-served; err != nil {
+		t.Error(err)
+	}
+}
