@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/lab/demo"
 	"github.com/keelhaul/keelhaul/internal/lab/inject"
 	"github.com/keelhaul/keelhaul/internal/lab/rig"
@@ -23,7 +24,7 @@ func main() {
 		Short:        "Simulate, corrupt, torture and measure Keelhaul groups",
 		SilenceUsage: true,
 	}
-	root.AddCommand(demo.Command(), sim.Command(), inject.Command(), torture.Command(), torture.JudgeCommand(), rig.Command())
+	root.AddCommand(demo.Command(), sim.Command(), inject.Command(), torture.Command(), torture.JudgeCommand(), cluster.CapCommand(), rig.Command())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

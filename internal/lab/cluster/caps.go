@@ -45,10 +45,12 @@ func (g *Group) ImposeCaps() (err error) {
 	return err
 }
 
+const defaultDiskGiB = 32
+
 // moveToDisk gives a replica a disk of its own, and returns the new path of its configuration.
 func (g *Group) moveToDisk(s *seat, name string) (path string, err error) {
 	files, _ := filepath.Glob(filepath.Join(g.dir, name+"*"))
-	if s.disk, err = newDisk(filepath.Join(g.dir, name+".disk"), cmp.Or(g.options.DiskGiB, 32)); err != nil {
+	if s.disk, err = newDisk(filepath.Join(g.dir, name+".disk"), cmp.Or(g.options.DiskGiB, defaultDiskGiB)); err != nil {
 		return "", err
 	}
 	err = command("cp", append([]string{"-a", "-t", s.disk.dir, filepath.Join(g.dir, "keys")}, files...)...)

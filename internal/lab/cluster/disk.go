@@ -47,7 +47,7 @@ func newDisk(dir string, gib int) (_ *disk, err error) {
 	}
 	device, err := exec.Command("mountpoint", "-d", dir).Output()
 	d.device = strings.TrimSpace(string(device))
-	return d, err
+	return d, errors.Join(err, os.Symlink(d.cgroup, filepath.Join(dir, "cgroup")))
 }
 
 // written returns what the device has been given to write, including the file system's journal.
