@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
 // Config is all that one replica is told. Its paths are absolute.
@@ -80,6 +81,9 @@ type Replica struct {
 
 // Binding names the group and the seat, for the files that belong to them.
 func (c *Config) Binding() [16]byte { return checksum.Of(append(c.Group[:], byte(c.Seat))) }
+
+// Members returns the seats whose majorities count.
+func (c *Config) Members() protocol.Membership { return protocol.Founding(len(c.Replicas)) }
 
 // ClientsNeedTLS reports whether the client port refuses plain text.
 func (c *Config) ClientsNeedTLS() bool {

@@ -92,7 +92,7 @@ func parse(content []byte, base string) (*Config, error) {
 
 func (c *Config) setOldDisks(given *int) error {
 	c.OldDisks = *cmp.Or(given, new(protocol.DefaultOldDisks(len(c.Replicas))))
-	if minority := len(c.Replicas) / 2; c.OldDisks < 0 || c.OldDisks > minority {
+	if minority := c.Members().Minority(); c.OldDisks < 0 || c.OldDisks > minority {
 		return fmt.Errorf("old_disks is %d, but must be from 0 to %d", c.OldDisks, minority)
 	}
 	return nil

@@ -188,9 +188,9 @@ func (a *applier) weight(env *environment, e *Entry) uint64 {
 // majorityApplied reports whether a majority has applied a position. The leader's own
 // seal cannot tell that, since the leader has none while its own state is wrong.
 func (a *applier) majorityApplied(env *environment, peers *peerTable, position uint64) bool {
-	return peers.where(env, func(seat Seat, p *peer) bool {
+	return env.isMajority(peers.where(env, func(seat Seat, p *peer) bool {
 		return p.latest.Position >= position || seat == env.self() && a.State.Position >= position
-	}).Count() >= env.majority()
+	}))
 }
 
 // cannotMake reports whether this replica will not make a checkpoint itself in good time: it has
@@ -215,7 +215,7 @@ func (a *applier) refutation(env *environment, peers *peerTable, mark *markState
 	if refutes(&mark.Seal) {
 		return &mark.Seal
 	}
-	for seat := range env.size() {
+	for seat := range env.seats() {
 		status := &peers.seats[seat].status
 		for _, seal := range [...]*Seal{&status.Seal, &status.Ahead} {
 			if refutes(seal) {

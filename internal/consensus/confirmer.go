@@ -122,7 +122,7 @@ func (c *confirmer) tally(env *environment, from Seat, confirmation *Confirmatio
 func (c *confirmer) collect(env *environment, state AppliedState) (seal Seal, count int) {
 	heard := c.at(env, state.Position)
 	seal.AppliedState = state
-	for seat := range env.size() {
+	for seat := range env.seats() {
 		if heard[seat].AppliedState == state {
 			seal.Signatures[seat] = heard[seat].Signature
 			count++
@@ -134,7 +134,7 @@ func (c *confirmer) collect(env *environment, state AppliedState) (seal Seal, co
 // latestSeal returns the seal that a hub forwards, or nil. The hub need not have signed it,
 // so a hub whose own state is behind or wrong delays nobody.
 func (c *confirmer) latestSeal(env *environment, peers *peerTable, own *applier) (latest *Seal) {
-	for seat := range env.size() {
+	for seat := range env.seats() {
 		state := peers.seats[seat].latest
 		if seat == env.self() {
 			state = own.State

@@ -87,21 +87,19 @@ func (env *environment) validSeal(s *Seal) bool {
 	return wellFormed && env.clock.sanePoint(s.Point) && env.Signer.Seals(s)
 }
 
-func (env *environment) self() Seat    { return env.Signer.Seat() }
-func (env *environment) size() Seat    { return Seat(env.Signer.GroupSize()) }
-func (env *environment) majority() int { return env.Signer.Majority() }
-func (env *environment) all() Seats    { return 1<<env.size() - 1 }
-func (env *environment) nonce() Nonce  { return Nonce(env.Random() | 1) }
+func (env *environment) self() Seat   { return env.Signer.Seat() }
+func (env *environment) nonce() Nonce { return Nonce(env.Random() | 1) }
+
+// These are short for questions to the [Membership].
+func (env *environment) members() Membership         { return env.Signer.Members() }
+func (env *environment) all() Seats                  { return env.members().Seats() }
+func (env *environment) seats() iter.Seq[Seat]       { return env.all().Each() }
+func (env *environment) majority() int               { return env.members().Majority() }
+func (env *environment) isMajority(seats Seats) bool { return env.members().IsMajority(seats) }
 
 // others yields the seats of a set, except this replica's.
 func (env *environment) others(seats Seats) iter.Seq[Seat] {
-	return func(yield func(Seat) bool) {
-		for seat := range env.size() {
-			if seat != env.self() && seats.Has(seat) && !yield(seat) {
-				return
-			}
-		}
-	}
+	return (seats & env.all()).Without(env.self()).Each()
 }
 
 // anyOf returns a random seat of a set that is not empty.

@@ -49,7 +49,7 @@ func (h *hub) onNews(from Seat)                 { h.news = h.news.With(from) }
 
 // takeNews returns the votes that have not been forwarded yet.
 func (h *hub) takeNews(env *environment, peers *peerTable) (votes []RelayedVote) {
-	for seat := range env.size() {
+	for seat := range env.seats() {
 		if h.news.Has(seat) {
 			votes = append(votes, RelayedVote{Seat: seat, Vote: peers.seats[seat].vote})
 		}

@@ -35,7 +35,7 @@ func reached(last, sequence uint64) bool { return last-sequence < 1<<63 }
 
 // add keeps a batch, and reports whether it is new.
 func (in *inbox) add(env *environment, batch *Batch, viaHub bool) bool {
-	if batch.Seat >= env.size() {
+	if !env.all().Has(batch.Seat) {
 		return false
 	}
 	if known := in.find(batch.BatchName); known != nil {
@@ -77,11 +77,14 @@ func (in *inbox) bodies(e *Entry) ([]Batch, bool) {
 // order puts waiting batches into a leader's new entry, and returns them. It takes one
 // batch from each seat in turn, so that no seat starves.
 func (in *inbox) order(env *environment, e *Entry) (bodies []Batch) {
-	size := 0
+	size, seats := 0, make([]Seat, 0, MaxSeats)
+	for seat := range env.seats() {
+		seats = append(seats, seat)
+	}
 	for more := true; more; {
 		more = false
-		for i := range uint64(env.size()) {
-			seat := Seat((e.Position + i) % uint64(env.size()))
+		for i := range uint64(len(seats)) {
+			seat := seats[(e.Position+i)%uint64(len(seats))]
 			waiting := in[seat]
 			next := slices.IndexFunc(waiting, func(p pendingBatch) bool {
 				follows := p.Sequence == e.LastSequence[seat]+1 && p.Epoch == e.Epoch
@@ -128,7 +131,7 @@ func (in *inbox) tick() {
 // whose link has no queue would have sent such a batch again by now, so the batch is from a process that
 // has ended, or has failed. If it stayed, it would take the number of a later batch, which would then fail.
 func (in *inbox) dropOrphans(env *environment, peers *peerTable, tip *Entry) {
-	for seat := range env.size() {
+	for seat := range env.seats() {
 		last := tip.LastSequence[seat]
 		follows := func(p pendingBatch) bool { return p.Sequence == last+1 && p.Epoch == tip.Epoch }
 		if peers.seats[seat].delay > idleLinkDelay || slices.ContainsFunc(in[seat], follows) {

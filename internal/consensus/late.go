@@ -99,7 +99,7 @@ func (w *late) holdupOf(v fetchView, next *item) holdup {
 	// If an origin died while sending, the whole group waits. A few later entries show that sooner than ticks do.
 	const laterEntries = 4
 	unheardSince := v.peers.where(v.env, func(_ Seat, p *peer) bool { return p.heard <= next.Position })
-	groupWaits := behind >= laterEntries && holders.Count() < v.env.majority() && origins&unheardSince != 0
+	groupWaits := behind >= laterEntries && !v.env.isMajority(holders) && origins&unheardSince != 0
 	silent := origins&v.peers.silent(v.env) != 0 || origins&hesitant != 0 && w.waited >= batchGrace
 	return holdup{
 		origins: origins, holders: holders,

@@ -95,7 +95,7 @@ func (l *leadership) onPreVote(from Seat, preVote Signature) { l.request.Signatu
 // request is acceptable. It returns that seat if the choice is new, so that the seat can be told.
 func (l *leadership) choose(env *environment, peers *peerTable, acceptable func(Ballot) bool) (tell Seats) {
 	live := peers.live(env)
-	for seat := range env.size() {
+	for seat := range env.seats() {
 		ballot := peers.seats[seat].status.PreVoteRequest
 		if seat == env.self() {
 			ballot = l.request.Ballot
@@ -156,7 +156,7 @@ func (l *leadership) tickLeader(env *environment, peers *peerTable, mark *markSt
 		// Founders may have the whole state to fetch before their votes can count.
 		followers, timeout = followers|followingFounders(env, peers, mark, tip), maxTicks-1
 	}
-	if (followers & peers.live(env)).Count() >= env.majority() {
+	if env.isMajority(followers & peers.live(env)) {
 		l.lonely = 0
 	}
 	diverged := peers.where(env, func(seat Seat, p *peer) bool { return log.divergesFrom(p.vote.Head) && peers.vote(env, seat) != nil })
@@ -193,7 +193,7 @@ func (l *leadership) founders(env *environment, peers *peerTable, mark *markStat
 	promised := founders & peers.where(env, func(seat Seat, p *peer) bool {
 		return p.vote.Promise == mark.promised() && peers.vote(env, seat) != nil && p.status.Head == p.vote.Head
 	})
-	return founders, promised.Count() >= env.majority()
+	return founders, env.isMajority(promised)
 }
 
 // salvageCheckpoint starts the new epoch from a checkpoint. If that is damaged, the checkpointer puts together what is left.

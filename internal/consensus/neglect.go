@@ -31,7 +31,7 @@ func (g *neglect) forget() { *g = neglect{} }
 
 func (g *neglect) tick(env *environment, in *inbox, log *chainLog, state *applier, own *outbox) {
 	best, count := log.best(), 0
-	for seat := range env.size() {
+	for seat := range env.seats() {
 		waits := func(p pendingBatch) bool { return p.age > oneSecond && !reached(best.LastSequence[seat], p.Sequence) }
 		g.passedOver[seat].down(requestTimeout)
 		if slices.ContainsFunc(in[seat], waits) || seat == env.self() && slices.ContainsFunc(own.pending, waits) {

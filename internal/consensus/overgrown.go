@@ -85,6 +85,6 @@ func persistenceOf(env *environment, peers *peerTable, mark *markState, held *ch
 	serving := peers.present(env).Without(env.self()) & peers.where(env, func(_ Seat, p *peer) bool {
 		return p.status.Voter && p.status.Accepting && !p.status.Stalled && !p.status.SaveStalled
 	})
-	spared := serving.Count() >= env.majority()
+	spared := env.isMajority(serving)
 	return persistence{lags: spared, finishes: spared && state.Saved == mark.Saved && log.namerOf(mark.Saved) != nil}
 }

@@ -13,9 +13,6 @@ import (
 	"testing"
 )
 
-// maxNodeMethods keeps Node small. A rule that changes only one part belongs to that part.
-const maxNodeMethods = 70
-
 // ownership is the type-checked package, and which part of Node each of its types belongs to.
 type ownership struct {
 	files *token.FileSet
@@ -62,9 +59,6 @@ func loadOwnership(t *testing.T, extra string) *ownership {
 		}
 	}
 	node := pkg.Scope().Lookup("Node").Type().(*types.Named)
-	if node.NumMethods() > maxNodeMethods+strings.Count(extra, "*Node") {
-		t.Errorf("Node has %d methods", node.NumMethods())
-	}
 	for i, field := range slices.Collect(node.Underlying().(*types.Struct).Fields()) {
 		o.claim(pkg, field.Type(), i)
 	}

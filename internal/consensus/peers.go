@@ -56,7 +56,7 @@ func (t *peerTable) own(env *environment) *peer { return &t.seats[env.self()] }
 
 // where returns the seats for which the test holds.
 func (t *peerTable) where(env *environment, test func(Seat, *peer) bool) (seats Seats) {
-	for seat := range env.size() {
+	for seat := range env.seats() {
 		if test(seat, &t.seats[seat]) {
 			seats = seats.With(seat)
 		}
@@ -65,7 +65,7 @@ func (t *peerTable) where(env *environment, test func(Seat, *peer) bool) (seats 
 }
 
 func (t *peerTable) tick(env *environment) {
-	for seat := range env.size() {
+	for seat := range env.seats() {
 		t.seats[seat].silence.up()
 		t.seats[seat].sinceLate.up()
 		t.seats[seat].age.up()
@@ -92,11 +92,11 @@ func (t *peerTable) silent(env *environment) Seats {
 
 // newsAge is the age of the newest beat that a majority has echoed.
 func (t *peerTable) newsAge(env *environment) uint64 {
-	var ages [MaxSeats]uint64
+	ages := make([]uint64, 1, MaxSeats) // the first is this replica's own
 	for seat := range env.others(env.all()) {
-		ages[seat] = uint64(t.seats[seat].silence) + uint64(t.seats[seat].delay)
+		ages = append(ages, uint64(t.seats[seat].silence)+uint64(t.seats[seat].delay))
 	}
-	slices.Sort(ages[:env.size()])
+	slices.Sort(ages)
 	return ages[env.majority()-1]
 }
 
@@ -259,11 +259,11 @@ func (t *peerTable) needIsolated(env *environment) bool {
 		return p.status.Voter && p.status.Accepting && !p.status.Isolated && !p.status.Stalled
 	})
 	voters := t.where(env, func(_ Seat, p *peer) bool { return p.status.Voter })
-	return (able&t.live(env)).Count() < env.majority() && (voters&t.live(env)).Count() >= env.majority()
+	return !env.isMajority(able&t.live(env)) && env.isMajority(voters&t.live(env))
 }
 
 // blankMajority reports whether a majority is present that has read its disks and found no marks. A reset must then come.
 func (t *peerTable) blankMajority(env *environment) bool {
 	blank := t.where(env, func(_ Seat, p *peer) bool { return p.status.Finished() && p.status.Blank() })
-	return (blank & t.present(env)).Count() >= env.majority()
+	return env.isMajority(blank & t.present(env))
 }

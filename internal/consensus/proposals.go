@@ -71,7 +71,7 @@ func (l *leadership) markQueued(env *environment, peers *peerTable, state *appli
 // so that no corruption of the leader's memory can unseat a majority at once.
 func admit(env *environment, peers *peerTable, e *Entry) {
 	here, ballot := peers.live(env)&peers.present(env), e.Certificate.Ballot
-	for seat := range env.size() {
+	for seat := range env.seats() {
 		s, vote := &peers.seats[seat].status, peers.vote(env, seat)
 		if !here.Has(seat) || vote == nil {
 			continue
@@ -123,14 +123,14 @@ func (l *leadership) orderCheckpoint(env *environment, peers *peerTable, held *c
 		saving := busy & peers.where(env, func(_ Seat, p *peer) bool { return !p.status.SaveStalled })
 		afterReset := saving == 0 && !costly && log.resetsAboveBase(e)
 		due = backlogReaches(env, state, e, backlog) || afterReset || needy != 0 && l.sinceOrder > progressTimeout
-	case busy.Count() >= env.majority() || !state.majorityApplied(env, peers, e.Saving): // the checkpoint is on its way
+	case env.isMajority(busy) || !state.majorityApplied(env, peers, e.Saving): // the checkpoint is on its way
 		l.sinceOrder = 0
 	default:
 		// If no majority can save without a slow replica, a new order would only make that replica begin
 		// again. It would also restart the backlog, which is what holds the writes back for it.
 		// That holds for a save that has stalled too, or the log would fill the disks that work.
 		saved := peers.where(env, func(_ Seat, p *peer) bool { return p.status.Saved.Position == e.Saving })
-		needed := (present&^busy).Count() < env.majority() && (busy|saved).Count() >= env.majority()
+		needed := !env.isMajority(present&^busy) && env.isMajority(busy|saved)
 		due = l.sinceOrder > progressTimeout && (busy == 0 || !needed && l.sinceOrder > saveTimeout || l.sinceOrder >= maxTicks)
 	}
 	if due {
@@ -167,13 +167,13 @@ func newestSaved(env *environment, peers *peerTable, log *chainLog) (Checkpoint,
 	if ordered == nil {
 		return Checkpoint{}, 0
 	}
-	for seat := range env.size() {
+	for seat := range env.seats() {
 		c := peers.seats[seat].status.Saved
 		if c.Position != ordered.Position || c.Entry != ordered.Hash {
 			continue
 		}
 		holders := peers.where(env, func(seat Seat, p *peer) bool { return env.Signer.VerifiesHolding(seat, c, p.status.Holding) })
-		if holders.Count() >= env.majority() {
+		if env.isMajority(holders) {
 			return c, holders
 		}
 	}

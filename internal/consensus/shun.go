@@ -37,7 +37,7 @@ func (s *shunning) tick(env *environment, peers *peerTable, log *chainLog, slow 
 		asked = 0
 	}
 	shunned := s.seats()
-	for seat := range env.size() {
+	for seat := range env.seats() {
 		waited, status := &s.unanswered[seat], &peers.seats[seat].status
 		tip := log.tip().Point()
 		switch {

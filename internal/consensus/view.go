@@ -124,7 +124,7 @@ func (n *Node) Spared() bool {
 		s := &p.status
 		return seat != env.self() && s.Voter && s.Accepting && !s.Leaderless && soundDisk(s)
 	})
-	return serving.Count() >= env.majority()
+	return env.isMajority(serving)
 }
 
 // StoredByOthers reports whether a majority without this replica has whole logs that go as far as a point,
@@ -135,7 +135,7 @@ func (n *Node) StoredByOthers(head Point) bool {
 		s := &p.status
 		return seat != env.self() && !s.Blank() && !s.Alarm && !s.Overtaken && soundDisk(s) && s.Head.Compare(head) >= 0
 	})
-	return holders.Count() >= env.majority()
+	return env.isMajority(holders)
 }
 
 func soundDisk(s *Status) bool { return s.Condition == Whole && !s.Stalled && !s.DiskErrors }
@@ -148,7 +148,7 @@ func seatsAhead(env *environment, peers *peerTable, mark *markState, leader *lea
 	ahead := peers.where(env, func(_ Seat, p *peer) bool {
 		return p.latestAge < leaderTimeout && p.latest.Position > own.State.Position+uint64(env.Window/2)
 	})
-	if ahead.Count() < env.majority() {
+	if !env.isMajority(ahead) {
 		return 0
 	}
 	return ahead
@@ -181,11 +181,11 @@ func (n *Node) explainState(v *View) {
 	switch decision := n.resets.decision; {
 	case !mark.recovered() || !mark.listening.done && !led:
 		v.State = StateStarting
-	case n.peers.present(env).Count() < env.majority():
+	case !env.isMajority(n.peers.present(env)):
 		v.State = StateIsolated
 	case decision.waitsForAbsent() && !n.leaderHeard() && !ledThrough(env, &n.peers, mark, v.Ahead&v.Willing):
 		group := n.resets.reports(env, &n.peers)
-		v.State, v.Absent = StateDoubt, n.resets.awaitedSeats(group[:env.size()])
+		v.State, v.Absent = StateDoubt, n.resets.awaitedSeats(env, group[:])
 	case decision > Doubt && !led || n.confirmer.alarmed(env, mark, log):
 		v.State = StateResetting
 	case !log.whole(mark) || len(log.wants) > 0 && led:

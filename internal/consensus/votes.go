@@ -38,17 +38,17 @@ func (v voteCounter) acknowledged(test func(*Vote) bool) []uint64 {
 		return nil
 	}
 	// Most steps bring no majority, and that shows without verifying any signature.
-	if v.peers.where(v.env, func(_ Seat, p *peer) bool { return test(&p.vote) }).Count() < v.env.majority() {
+	if !v.env.isMajority(v.peers.where(v.env, func(_ Seat, p *peer) bool { return test(&p.vote) })) {
 		return nil
 	}
 	voters := v.voters(func(vote *Vote) bool {
 		return vote.Head.Ballot == v.ballot && !v.log.divergesFrom(vote.Head) && test(vote)
 	})
-	if voters.Count() < v.env.majority() {
+	if !v.env.isMajority(voters) {
 		return nil
 	}
 	heads := make([]uint64, 0, MaxSeats)
-	for seat := range v.env.size() {
+	for seat := range v.env.seats() {
 		if voters.Has(seat) {
 			heads = append(heads, v.peers.seats[seat].vote.Head.Position)
 		}

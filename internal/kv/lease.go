@@ -2,11 +2,11 @@ package kv
 
 import (
 	"bytes"
-	"math/bits"
 
 	"github.com/zeebo/xxh3"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
 // lease is the replicated part of a lease. It holds no time: see Timers.
@@ -200,7 +200,7 @@ func (m *Machine) removeAttached(id int64) (finished bool) {
 // countVotes ends each lease whose latest renewal a majority has now timed out,
 // in a revision of its own.
 func (m *Machine) countVotes(r *pb.ExpiryVotes, seat int) {
-	if r.Epoch != uint64(m.meta.epoch) || seat < 0 || seat >= m.limits.Seats {
+	if r.Epoch != uint64(m.meta.epoch) || !m.limits.isMember(seat) {
 		return
 	}
 	for _, vote := range r.Votes {
@@ -212,7 +212,7 @@ func (m *Machine) countVotes(r *pb.ExpiryVotes, seat int) {
 			l.votes, l.epoch, l.votedAt = 0, m.meta.epoch, m.meta.clock
 		}
 		l.votes |= 1 << seat
-		if bits.OnesCount64(uint64(l.votes)) <= m.limits.Seats/2 || !m.expire(vote.Id, l) {
+		if !m.limits.Members.IsMajority(protocol.Seats(l.votes)) || !m.expire(vote.Id, l) {
 			m.saveLease(vote.Id, l)
 		}
 	}

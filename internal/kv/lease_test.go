@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -42,7 +43,7 @@ const tick = 25 * time.Millisecond
 
 func newGroup(t *testing.T, seats int) (g group) {
 	for range seats {
-		g = append(g, rig{New(merkle.New(merkle.Options{Key: testKey}), &Limits{Seats: seats}), t})
+		g = append(g, rig{New(merkle.New(merkle.Options{Key: testKey}), &Limits{Members: protocol.Founding(seats)}), t})
 	}
 	g.apply(batchOf(grant(7, 5), leased("lock", 7)))
 	return g

@@ -1,13 +1,17 @@
 package kv
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
 
 // Limits bound the state and the work of one request. They decide outcomes, so
 // they are part of the program, and never configured: see Settings. A zero field
 // has its default.
 type Limits struct {
-	// Seats is the size of the group, of which a majority ends a lease. Default 1.
-	Seats int
+	// Members is the group, of which a majority ends a lease. Default one seat.
+	Members protocol.Membership
 	// QuotaBytes bounds keys, values and leases, until the group votes. Default 8 GiB.
 	QuotaBytes int64
 	// HistoryBytes bounds past revisions, likewise. Default 256 MiB.
@@ -34,7 +38,7 @@ type Limits struct {
 
 func (l Limits) orDefaults() Limits {
 	return Limits{
-		Seats:         cmp.Or(l.Seats, 1),
+		Members:       cmp.Or(l.Members, protocol.Founding(1)),
 		QuotaBytes:    cmp.Or(l.QuotaBytes, 8<<30),
 		HistoryBytes:  cmp.Or(l.HistoryBytes, 256<<20),
 		Leases:        cmp.Or(l.Leases, MaxLeases),
@@ -64,3 +68,8 @@ const (
 	// minTTL and maxTTL are the shortest and the longest lease, in seconds.
 	minTTL, maxTTL = 2, 9_000_000_000
 )
+
+// isMember reports whether a batch's origin has a say in the group's votes.
+func (l *Limits) isMember(seat int) bool {
+	return seat >= 0 && seat < protocol.MaxSeats && l.Members.Seats().Has(protocol.Seat(seat))
+}

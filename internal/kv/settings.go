@@ -3,6 +3,8 @@ package kv
 import (
 	"bytes"
 	"cmp"
+
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
 // Settings are the limits that an operator chooses. They decide outcomes, so a
@@ -37,7 +39,7 @@ func (m *Machine) Propose(seat int, own Settings) (data []byte, group Settings, 
 		recorded = group.encode()
 	}
 	// In a new group the others wait to hear whether this seat is content, or only slow.
-	asked := !found && m.isNew() && m.countVoters(nil) > 0
+	asked := !found && m.isNew() && m.voters(nil) != 0
 	if proposal := own.encode(); asked || !bytes.Equal(recorded, proposal) {
 		data = byOperator.append(nil, proposal)
 	}
@@ -48,13 +50,13 @@ func (m *Machine) Propose(seat int, own Settings) (data []byte, group Settings, 
 func (m *Machine) isNew() bool { return m.meta.index == 1 && m.meta.settings == Settings{} }
 
 // Undecided is for after Propose. It reports whether a new group has yet to hear a majority's votes.
-func (m *Machine) Undecided() bool { return m.isNew() && m.countVoters(nil) <= m.limits.Seats/2 }
+func (m *Machine) Undecided() bool { return m.isNew() && !m.limits.Members.IsMajority(m.voters(nil)) }
 
-// countVoters returns how many seats have this vote on record, or with nil any vote.
-func (m *Machine) countVoters(vote []byte) (voters int) {
-	for seat := range m.limits.Seats {
+// voters returns the seats that have this vote on record, or with nil any vote.
+func (m *Machine) voters(vote []byte) (voters protocol.Seats) {
+	for seat := range m.limits.Members.Seats().Each() {
 		if recorded, found := m.store.Get(m.key(proposals, nil, int64(seat))); found && (vote == nil || bytes.Equal(recorded, vote)) {
-			voters++
+			voters = voters.With(seat)
 		}
 	}
 	return voters
@@ -64,7 +66,7 @@ func (m *Machine) countVoters(vote []byte) (voters int) {
 func (m *Machine) countProposal(encoded []byte, seat int) {
 	in := reader{rest: encoded}
 	proposal := Settings{in.number(), in.number()}
-	if proposal.QuotaBytes <= 0 || proposal.HistoryBytes <= 0 || seat < 0 || seat >= m.limits.Seats {
+	if proposal.QuotaBytes <= 0 || proposal.HistoryBytes <= 0 || !m.limits.isMember(seat) {
 		return
 	}
 	if proposal == m.settings() && !m.isNew() {
@@ -72,7 +74,7 @@ func (m *Machine) countProposal(encoded []byte, seat int) {
 		return
 	}
 	m.store.Put(m.key(proposals, nil, int64(seat)), encoded)
-	if m.countVoters(encoded) > m.limits.Seats/2 {
+	if m.limits.Members.IsMajority(m.voters(encoded)) {
 		m.meta.settings = proposal
 		m.drop(proposals.all())
 	}

@@ -1,6 +1,10 @@
 package kv
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
 
 // vote has each seat propose its quota, and returns how many had to.
 func (r rig) vote(quotas ...int64) (votes int) {
@@ -14,7 +18,7 @@ func (r rig) vote(quotas ...int64) (votes int) {
 }
 
 func TestSettingsFollowTheMajorityAndThenRest(t *testing.T) {
-	r := newRig(t, Limits{Seats: 3, QuotaBytes: 100})
+	r := newRig(t, Limits{Members: protocol.Founding(3), QuotaBytes: 100})
 	for _, step := range []struct {
 		story  string
 		quotas []int64
@@ -46,7 +50,7 @@ func TestSettingsOutliveAReset(t *testing.T) {
 
 func TestNewGroupIsUndecidedUntilAMajorityHasVoted(t *testing.T) {
 	for want, quotas := range map[int64][]int64{200: {200, 200}, 100: {200, 0}} {
-		r := newRig(t, Limits{Seats: 3, QuotaBytes: 100})
+		r := newRig(t, Limits{Members: protocol.Founding(3), QuotaBytes: 100})
 		if r.vote(0, 0, 0) != 0 {
 			t.Fatal("a group with the defaults votes")
 		}

@@ -132,7 +132,7 @@ func TestDecodeRefusesListsBeyondTheirBounds(t *testing.T) {
 func TestEveryFieldIsUnderItsHashOrSignature(t *testing.T) {
 	// A bare majority signs, so that each of its signatures is needed.
 	signer := func(seat Seat) *Signer { return NewSigner(testSecret, MaxSeats, seat) }
-	majority, unneeded := []Seat{0, 1, 2, 3, 4}, []string{"Signatures[5]", "Signatures[6]", "Signatures[7]", "Signatures[8]"}
+	majority, unneeded := []Seat{0, 1, 2, 3, 8, 9, 11}, []string{"Signatures[4]", "Signatures[5]", "Signatures[6]", "Signatures[7]", "Signatures[10]"}
 	me := signer(0)
 
 	record, seal := filled(new(Record), 1), filled(new(Seal), 2)

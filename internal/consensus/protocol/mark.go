@@ -22,7 +22,7 @@ type Mark struct {
 	// contradicts.
 	Seal Seal
 	// unused has the counters that a mark of format 2 may bear under its signature. Signing clears it.
-	unused    [9]uint8
+	unused    [firstSeats]uint8
 	Signature Signature
 }
 

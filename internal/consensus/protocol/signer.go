@@ -52,14 +52,16 @@ type statement interface{ code(*coder) }
 // and not against a replica that lies on purpose, which majority quorums could not tolerate anyway.
 // In return they are cheap enough to verify at every use.
 type Signer struct {
-	self Seat
-	keys [][2]uint64
+	self    Seat
+	members Membership
+	keys    [MaxSeats][2]uint64
 }
 
-// NewSigner returns the signer of one seat in the group that shares the secret.
+// NewSigner returns the signer of one seat in the group that shares the secret, and was founded with so many seats.
+// The keys depend on that number, so no quorum of one size passes for that of another.
 func NewSigner(secret []byte, seats int, self Seat) *Signer {
-	n := &Signer{self: self, keys: make([][2]uint64, seats)}
-	for seat := range n.keys {
+	n := &Signer{self: self, members: Founding(seats)}
+	for seat := range n.members.seats.Each() {
 		key := sha256.Sum256(append([]byte{byte(seats), byte(seat)}, secret...))
 		n.keys[seat] = [2]uint64{binary.LittleEndian.Uint64(key[:]), binary.LittleEndian.Uint64(key[8:])}
 	}
@@ -69,11 +71,8 @@ func NewSigner(secret []byte, seats int, self Seat) *Signer {
 // Seat returns the seat that the signer signs for.
 func (n *Signer) Seat() Seat { return n.self }
 
-// GroupSize returns the number of seats.
-func (n *Signer) GroupSize() int { return len(n.keys) }
-
-// Majority returns the smallest number of seats that is more than half of all.
-func (n *Signer) Majority() int { return len(n.keys)/2 + 1 }
+// Members returns the membership whose signatures count.
+func (n *Signer) Members() Membership { return n.members }
 
 func (n *Signer) signature(seat Seat, text []byte) Signature {
 	low, high := siphash.Hash128(n.keys[seat][0], n.keys[seat][1], text)
@@ -87,7 +86,7 @@ func (n *Signer) sign(p purpose, s statement) Signature {
 }
 
 func (n *Signer) signedBy(seat Seat, p purpose, s statement, signature Signature) bool {
-	if int(seat) >= len(n.keys) || signature == (Signature{}) {
+	if !n.members.seats.Has(seat) || signature == (Signature{}) {
 		return false
 	}
 	c := signedBytes(p, s)
@@ -98,8 +97,8 @@ func (n *Signer) signedBy(seat Seat, p purpose, s statement, signature Signature
 func (n *Signer) signedByMajority(p purpose, s statement, signatures *Signatures) bool {
 	c := signedBytes(p, s)
 	defer c.release()
-	missing := n.Majority()
-	for seat := range Seat(len(n.keys)) {
+	missing := n.members.Majority()
+	for seat := range n.members.seats.Each() {
 		if signatures[seat] != (Signature{}) && signatures[seat] == n.signature(seat, c.bytes) {
 			if missing--; missing == 0 {
 				return true
@@ -130,7 +129,7 @@ func (n *Signer) SignMark(m *Mark) {
 
 // Certifies reports whether a majority granted pre-votes for the ballot.
 func (n *Signer) Certifies(c *Certificate) bool {
-	return int(c.Ballot.Seat) < len(n.keys) && n.signedByMajority(forBallot, &c.Ballot, &c.Signatures)
+	return n.members.seats.Has(c.Ballot.Seat) && n.signedByMajority(forBallot, &c.Ballot, &c.Signatures)
 }
 
 // Seals reports whether a majority confirmed the seal's applied state.

@@ -101,11 +101,11 @@ func (b *Batcher) groupReady(view *consensus.View) error {
 		return fmt.Errorf("the disks of %v are full or failing, so no majority can write", view.Stalled)
 	case view.Leader == protocol.Ballot{} && view.Ahead&view.Willing != 0 && (view.State == consensus.StateElecting || view.State == consensus.StateRepairing):
 		// Cut forwards requests to these peers, which hear a leader.
-	case view.State == consensus.StateStarting && view.Led.Count() > len(b.config.Replicas)/2:
+	case view.State == consensus.StateStarting && b.config.Members().IsMajority(view.Led):
 		// Likewise, while this replica reads its disk.
 	case view.Leader == protocol.Ballot{} || view.State == consensus.StateResetting:
 		return fmt.Errorf("%s: there is no leader", view.State)
-	case view.Willing.Count() <= len(b.config.Replicas)/2:
+	case !b.config.Members().IsMajority(view.Willing):
 		return fmt.Errorf("%s: no majority has caught up yet", view.State)
 	}
 	return nil
@@ -113,14 +113,14 @@ func (b *Batcher) groupReady(view *consensus.View) error {
 
 // stalled reports whether full or failing disks are the reason that there is no leader.
 func (b *Batcher) stalled(view *consensus.View) bool {
-	return view.Leader == protocol.Ballot{} && view.Stalled != 0 && (view.Stalled|view.Absent).Count() > len(b.config.Replicas)/2
+	return view.Leader == protocol.Ballot{} && view.Stalled != 0 && !b.config.Members().SparesMajority(view.Stalled|view.Absent)
 }
 
 // recovering reports whether a majority is heard, and no majority takes requests yet. A client would then
 // do no better at another replica, as it may if this one is cut off.
 func (b *Batcher) recovering(view *consensus.View) bool {
-	seats := len(b.config.Replicas)
-	return view.State != consensus.StateDoubt && seats-view.Absent.Count() > seats/2 && view.Willing.Count() <= seats/2
+	members := b.config.Members()
+	return view.State != consensus.StateDoubt && members.SparesMajority(view.Absent) && !members.IsMajority(view.Willing)
 }
 
 // Group implements [backend.Backend].

@@ -107,7 +107,7 @@ func (b *Batcher) pendingBytes() (bytes int) {
 // had given up and retried. So the batch waits here, where it can still be refused.
 func (b *Batcher) linksClear(view *consensus.View) bool {
 	backlogged := b.host.Backlogged() & view.Willing
-	return backlogged == 0 || !backlogged.Has(view.Leader.Seat) && (view.Willing&^backlogged).Count() > len(b.config.Replicas)/2
+	return backlogged == 0 || !backlogged.Has(view.Leader.Seat) && b.config.Members().IsMajority(view.Willing&^backlogged)
 }
 
 // batch takes as many calls from the queue as fit, of which at most room are others than renewals.

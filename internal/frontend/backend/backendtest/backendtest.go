@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
@@ -48,7 +49,7 @@ type call struct {
 
 // New starts a backend, which must be closed. The zero Limits will do.
 func New(limits kv.Limits) *Backend {
-	limits.Seats = 1
+	limits.Members = protocol.Founding(1)
 	b := &Backend{
 		queue:   make(chan call, queueSize),
 		stop:    make(chan struct{}),

@@ -133,7 +133,7 @@ func (g *group) decide() (due seconds) {
 	if g.serving {
 		g.serving, g.waitingSince = false, g.now
 	}
-	switch decision := consensus.Decide(g.reports(), g.oldDisks); decision {
+	switch decision := consensus.Decide(protocol.Founding(seats), g.reports(), g.oldDisks); decision {
 	case consensus.Wait:
 		return never
 	case consensus.Elect, consensus.RollCall:
