@@ -11,7 +11,7 @@ import (
 // Only a batch that is small enough for a hub goes by way of the leader.
 //
 // Each seat numbers its batches, each entry says which number of each seat came last, and the
-// leader takes only the next number. So a batch can be sent again for as long as its origin
+// leader takes only a higher number. So a batch can be sent again for as long as its origin
 // likes, and is applied once, without a table of duplicates that could expire too soon.
 
 // pendingBatch is a batch on its way into the log.
@@ -87,7 +87,7 @@ func (in *inbox) order(env *environment, e *Entry) (bodies []Batch) {
 			seat := seats[(e.Position+i)%uint64(len(seats))]
 			waiting := in[seat]
 			next := slices.IndexFunc(waiting, func(p pendingBatch) bool {
-				follows := p.Sequence == e.LastSequence[seat]+1 && p.Epoch == e.Epoch
+				follows := p.Follows(e.LastSequence[seat]) && p.Epoch == e.Epoch
 				return follows && p.Seat == seat && p.Intact()
 			})
 			if next < 0 || size >= env.EntryBytes || len(bodies) >= MaxBatches {
@@ -98,7 +98,7 @@ func (in *inbox) order(env *environment, e *Entry) (bodies []Batch) {
 				env.send(env.all().Without(seat), &batch)
 			}
 			bodies, e.Batches = append(bodies, batch), append(e.Batches, batch.BatchName)
-			e.LastSequence[seat]++
+			e.LastSequence[seat] = batch.Sequence
 			size += len(batch.Data)
 			more = true
 		}
@@ -123,22 +123,6 @@ func (in *inbox) tick() {
 		}
 		in[seat] = slices.DeleteFunc(in[seat], func(p pendingBatch) bool {
 			return p.age > progressTimeout || p.age%batchCheckInterval == 0 && !p.Intact()
-		})
-	}
-}
-
-// dropOrphans has a leader drop the small batches that have waited in vain for a predecessor. An origin
-// whose link has no queue would have sent such a batch again by now, so the batch is from a process that
-// has ended, or has failed. If it stayed, it would take the number of a later batch, which would then fail.
-func (in *inbox) dropOrphans(env *environment, peers *peerTable, tip *Entry) {
-	for seat := range env.seats() {
-		last := tip.LastSequence[seat]
-		follows := func(p pendingBatch) bool { return p.Sequence == last+1 && p.Epoch == tip.Epoch }
-		if peers.seats[seat].delay > idleLinkDelay || slices.ContainsFunc(in[seat], follows) {
-			continue
-		}
-		in[seat] = slices.DeleteFunc(in[seat], func(p pendingBatch) bool {
-			return p.age > orphanTimeout && !reached(last, p.Sequence) && len(p.Data) <= tickBytes
 		})
 	}
 }

@@ -8,11 +8,13 @@ import (
 
 // outbox has this replica's own batches, until their results arrive.
 //
-// Invariant: the batches that are not in the log yet have consecutive sequence numbers, which follow
-// that of this seat's last batch in the log.
+// Invariant: the batches that are not in the log yet have consecutive sequence numbers, and the first
+// of them follows this seat's last batch in the log.
 // Restored: otherwise none of the batches can be ordered, and all fail within requestTimeout.
 type outbox struct {
 	pending []pendingBatch
+	// numbered is the last number that this process has given out, or zero.
+	numbered uint64
 	// sentTo is the ballot whose leader has been sent the batches.
 	sentTo Ballot
 	// ordered is the last sequence number of this seat that the leader has ordered, waited ticks ago.
@@ -31,15 +33,28 @@ func (b *outbox) add(env *environment, log *chainLog, r route, s Submit) (batch 
 		return nil, false
 	}
 	tip := log.tip()
-	last := tip.LastSequence[env.self()]
-	if n := len(b.pending); n > 0 && !reached(last, b.pending[n-1].Sequence) {
-		last = b.pending[n-1].Sequence
-	}
-	batch = &Batch{BatchName: BatchName{Seat: env.self()}, Epoch: tip.Epoch, Sequence: last + 1, Ticket: s.Ticket, Data: s.Data}
+	b.numbered = b.lastUsed(env, tip.LastSequence[env.self()]) + 1
+	batch = &Batch{BatchName: BatchName{Seat: env.self()}, Epoch: tip.Epoch, Sequence: b.numbered, First: len(b.pending) == 0, Ticket: s.Ticket, Data: s.Data}
 	batch.SetHash()
 	viaHub = uint64(len(batch.Data)) < r.hubLimit && !r.isHub
 	b.pending = append(b.pending, pendingBatch{Batch: *batch, viaHub: viaHub})
 	return batch, viaHub
+}
+
+// lastUsed returns the number that the next batch must exceed, given this seat's last in the log. A batch that was
+// given up, or whose process has ended, may still reach the leader. If it shared its number with a later batch, it could
+// take that one's place. A wrong answer costs a write an unknown outcome, and never applies a batch twice.
+func (b *outbox) lastUsed(env *environment, logged uint64) uint64 {
+	switch n := len(b.pending); {
+	case n > 0 && !reached(logged, b.pending[n-1].Sequence):
+		return b.pending[n-1].Sequence
+	case n == 0 && b.numbered == 0:
+		// Far above the earlier process's numbers, and apart from those of one that began at the same log.
+		return logged + MaxSkip/64 + env.Random()%(MaxSkip/2)
+	case n == 0 && b.numbered-logged < MaxSkip:
+		return b.numbered
+	}
+	return logged
 }
 
 // takeForHub returns the batches that have yet to be sent to the hub.
@@ -63,8 +78,7 @@ func (b *outbox) remove(ticket Nonce) bool {
 func (b *outbox) tick(env *environment, log *chainLog, state *applier) {
 	tip, self := log.tip(), env.self()
 	last := tip.LastSequence[self]
-	// A batch that has failed may still be ordered, in place of the next batch to get
-	// its number. That next batch then has no result to wait for.
+	// Once a batch's number has been applied or skipped, there is no result to wait for.
 	if applied := log.at(state.State.Position); applied != nil && state.onChain(log) {
 		b.fail(env, func(p pendingBatch) bool {
 			return p.Epoch == applied.Epoch && reached(applied.LastSequence[self], p.Sequence)
@@ -91,7 +105,7 @@ func (b *outbox) firstAfter(last uint64) int {
 // when they were numbered after an entry that another leader's entry has since replaced.
 func (b *outbox) orphaned(last uint64) bool {
 	first := b.firstAfter(last)
-	return first >= 0 && b.pending[first].Sequence != last+1 && b.pending[first].age > orphanTimeout
+	return first >= 0 && !b.pending[first].Follows(last) && b.pending[first].age > orphanTimeout
 }
 
 func (b *outbox) fail(env *environment, hopeless func(pendingBatch) bool) {

@@ -8,23 +8,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
-// The leader still has a batch that its origin has given up, and orders it in place of the next with that number.
-func TestKnownBugABatchThatWasGivenUpFailsAWriteAfterAnOutage(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
-		cast := g.Cast()
-		g.network.cut[cast[0].seat] = ^seatsOf(cast[0])
-		g.network.cut[cast[2].seat] = ^seatsOf(cast[2])
-		g.Run(time.Second)
-		givenUp := g.put(cast[1], "given up")
-		g.Run(3100 * time.Millisecond)
-		g.Heal()
-		put := g.put(cast[1], "later")
-		g.Run(4 * time.Second)
-		ordered := g.await(g.get(cast[1], givenUp.key)).saw.value == givenUp.value
-		g.Should(put.outcome != unknown || !ordered, "the network is whole again, and %v has lost its number", put)
-	})
-}
-
 // The others cannot tell this from a thin link at the one that writes, which must not depose a leader.
 func TestKnownBugALeaderOnAThinLinkStaysIfOnlyAMinorityWrites(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {

@@ -100,8 +100,7 @@ func TestLinksThatWereFullClearAtOnce(t *testing.T) {
 	})
 }
 
-// Batches that are given up leave their numbers to the next, and the leader has
-// the old ones already. That must not make the next be given up in turn.
+// The leader already has the batches that are given up. That must not make the next be given up in turn.
 func TestOneBatchThatIsGivenUpDoesNotFailOthersForEver(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		g.Limit(func(l *protocol.Limits) { l.Window = 64 })

@@ -274,7 +274,24 @@ func TestAReplicaWhoseFetchesWereLostSoonAsksAgain(t *testing.T) {
 	})
 }
 
-// The leader kept the second batch for 2 s, and ordered it in place of the next process's second.
+// The leader still has a batch that its origin has given up, which must not take the place of the next.
+func TestABatchThatWasGivenUpFailsNoWriteAfterAnOutage(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		cast := g.Cast()
+		g.network.cut[cast[0].seat] = ^seatsOf(cast[0])
+		g.network.cut[cast[2].seat] = ^seatsOf(cast[2])
+		g.Run(time.Second)
+		givenUp := g.put(cast[1], "given up")
+		g.Run(3100 * time.Millisecond)
+		g.Heal()
+		put := g.put(cast[1], "later")
+		g.Run(4 * time.Second)
+		ordered := g.await(g.get(cast[1], givenUp.key)).saw.value == givenUp.value
+		g.Demand(put.outcome != unknown || !ordered, "the network is whole again, and %v has lost its number", put)
+	})
+}
+
+// The leader keeps the second batch for 2 s, and must not order it in place of the next process's second.
 func TestABatchOfAProcessThatHasEndedFailsNoLaterWrite(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		g.network.thin = true
