@@ -49,7 +49,7 @@ No replica needs DIR/authority/. Keep it safe: "keelhaul cert" signs with its ke
 
 func addPlanFlags(command *cobra.Command, plan *config.Plan, dir string) {
 	command.Flags().StringVar(&plan.Dir, "dir", dir, "the group's directory")
-	command.Flags().IntVar(&plan.Replicas, "replicas", 9, "the size of the group: 1, 3, 5, 7 or 9")
+	command.Flags().IntVar(&plan.Replicas, "replicas", 9, "the size of the group, from 1 to 12; an even size outlives no more failures than one fewer")
 	command.Flags().IntVar(&plan.BasePort, "base-port", 2379, "the first replica's client port")
 }
 

@@ -74,7 +74,8 @@ func (a *Authority) record(name string) string {
 }
 
 var (
-	clientName  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
+	clientName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
+	// A smaller group may have clients by the names of the later seats.
 	replicaName = regexp.MustCompile(`^[rR][1-9]$`)
 )
 
@@ -95,7 +96,7 @@ func (a *Authority) Client(name string) (rights.Identity, error) {
 
 // Issued returns the identity in each certificate that this directory has on record for a client, the latest first.
 func (a *Authority) Issued(name string) (all []rights.Identity, err error) {
-	if !clientName.MatchString(name) || replicaName.MatchString(name) {
+	if !clientName.MatchString(name) || replicaName.MatchString(name) || a.Seat(strings.ToLower(name)) >= 0 {
 		return nil, fmt.Errorf("%q cannot be a client's name: use up to 64 letters, digits, dots, dashes and underscores, and no replica's name", name)
 	}
 	text, err := userfile.ReadText(a.record(name))

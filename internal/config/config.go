@@ -129,8 +129,8 @@ func (c *Config) SetGiveUpAfter(text string) (err error) {
 }
 
 func checkSize(replicas int) error {
-	if replicas < 1 || replicas > 9 || replicas%2 == 0 {
-		return fmt.Errorf("a group has 1, 3, 5, 7 or 9 replicas, not %d", replicas)
+	if replicas < 1 || replicas > protocol.MaxSeats {
+		return fmt.Errorf("a group has from 1 to %d replicas, not %d", protocol.MaxSeats, replicas)
 	}
 	return nil
 }

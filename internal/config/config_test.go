@@ -63,7 +63,7 @@ func TestInitRefusesAndCleansUp(t *testing.T) {
 		t.Fatal(err)
 	}
 	for i, plan := range []Plan{
-		{Replicas: 4, BasePort: 1}, {Replicas: -1, BasePort: 1}, {Replicas: 9, BasePort: 65500},
+		{Replicas: 13, BasePort: 1}, {Replicas: -1, BasePort: 1}, {Replicas: 9, BasePort: 65500},
 		{Replicas: 3, BasePort: 1, Hosts: []string{"a", "b"}}, {Replicas: 1, BasePort: 1, Hosts: []string{"a:80"}},
 		{Replicas: 3, BasePort: 1},
 	} {

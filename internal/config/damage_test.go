@@ -339,7 +339,7 @@ func TestDisagreementWithTheKeysIsRefused(t *testing.T) {
 		want string
 	}{
 		{func(dir, path string) { edit(t, path, from(dir, "r4"), "") }, "lists 3 replicas"},
-		{func(dir, path string) { edit(t, path, from(dir, "r5"), "") }, "not 4"},
+		{func(dir, path string) { edit(t, path, from(dir, "r5"), "") }, "lists 4 replicas"},
 		{func(dir, path string) { edit(t, path, from(dir, "r5"), from(larger, "r5")) }, "lists 7 replicas"},
 		{func(_, path string) { edit(t, path, "name = \"r1\"\ngroup", "name = \"r2\"\ngroup"); confirm(t, path) }, "is not r2's"},
 		{func(_, path string) { edit(t, path, `"keys/r1"`, `"keys/r1-"`) }, "copy keys/r1"},

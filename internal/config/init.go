@@ -64,7 +64,7 @@ func Init(plan Plan, format func(*Config) error) (configs []*Config, err error) 
 }
 
 var (
-	groupPart = regexp.MustCompile(`^(authority|keys|r[1-9](\.toml|\.mark|\.mark\.spare)?)$`)
+	groupPart = regexp.MustCompile(`^(authority|keys|r([1-9]|1[0-2])(\.toml|\.mark|\.mark\.spare)?)$`)
 	hostName  = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9_.-]*[A-Za-z0-9_])?$`)
 )
 
@@ -148,7 +148,7 @@ func (p Plan) build(replicas []Replica, format func(*Config) error) (configs []*
 		configs = append(configs, c)
 	}
 	if slices.ContainsFunc(configs, (*Config).ClientsNeedTLS) {
-		_, err := (&Authority{dir: p.Dir, self: authority}).Issue(rights.Identity{Name: "client", All: true})
+		_, err := (&Authority{Group: configs[0], dir: p.Dir, self: authority}).Issue(rights.Identity{Name: "client", All: true})
 		w.keepError(err)
 	}
 	w.paths = append(w.paths, p.Dir, filepath.Join(p.Dir, ".."))

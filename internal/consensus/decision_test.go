@@ -235,8 +235,8 @@ func TestVerdictsForEveryMixOfClasses(t *testing.T) {
 // returned on an old disk. The epoch must be kept exactly when a minority of damaged disks cannot
 // hide one, and a precaution taken exactly when oldDisks old disks cannot.
 func TestVerdictsForEveryCountOfVotersReturnedBlankAndAbsent(t *testing.T) {
-	for size := 1; size <= MaxSeats; size += 2 {
-		majority, minority := size/2+1, size/2
+	for size := 1; size <= MaxSeats; size++ {
+		majority, minority := size/2+1, (size-1)/2
 		for code := range (size + 1) * (size + 1) * (size + 1) * (minority + 1) {
 			digit := func(base int) (d int) { code, d = code/base, code%base; return d }
 			voters, returned, blank, oldDisks := digit(size+1), digit(size+1), digit(size+1), digit(minority+1)
@@ -252,13 +252,17 @@ func TestVerdictsForEveryCountOfVotersReturnedBlankAndAbsent(t *testing.T) {
 			hides := func(old int) bool { return absent+blank+min(returned, old) >= majority }
 			want := Doubt
 			switch {
-			case absent >= majority:
+			case absent > minority:
 				want = Wait
 			case blank >= majority:
 				want = Corrupt
 			case voters >= majority:
 				want = Elect
-			case !hides(minority - blank):
+			case size%2 == 0 && absent == 0 && 2*blank == size:
+				want = Hopeless
+			case size%2 == 0 && voters+returned < majority: // too few are left to take the best log
+			case 2*voters == size && absent > 0 && absent+blank+oldDisks >= majority: // it waits, though every write is on a voter
+			case !hides(minority-blank) && (size%2 == 1 || absent == 0):
 				want = RollCall
 			case !hides(oldDisks):
 				want = Precaution

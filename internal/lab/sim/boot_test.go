@@ -15,10 +15,14 @@ import (
 
 // WriteOnlyOnFive returns a put that only the first five of the cast have, and everybody's disks from before it.
 func (g *stage) WriteOnlyOnFive(cast []*node) (put *operation, before []disks) {
+	return g.WriteOnlyOn(5, cast)
+}
+
+func (g *stage) WriteOnlyOn(holders int, cast []*node) (put *operation, before []disks) {
 	for _, n := range cast {
 		before = append(before, n.clone())
 	}
-	g.CutOff(cast[5:]...)
+	g.CutOff(cast[holders:]...)
 	put = g.await(g.put(cast[0], "feeder/7"))
 	// Long enough for the holders to put the write's seal in their marks.
 	g.Run(100 * time.Millisecond)

@@ -11,7 +11,7 @@ import (
 // So when many replicas are refilled from a few, they soon fetch from each other.
 type partitions struct {
 	// again goes before the rest of its partition.
-	wants, again [9][]want
+	wants, again [maxSeats][]want
 	fetchers     uint16 // the seats that have at some time lacked more than they had given
 	supplied     [maxSeats]int
 	divided      bool
