@@ -78,6 +78,8 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A follower asks the leader first for a missing batch](protocol/ask-the-leader-for-a-missing-batch.md) | With a bare majority left, asking a dead peer for one batch stalls the group. |
 | [Send again, or fetch, only when a stream has stopped](protocol/resend-only-when-a-stream-has-stopped.md) | Three loops of sending again made slow links collapse. |
 | [The consensus package has one file for each concept](protocol/one-file-for-each-concept.md) | Equal traces made the move safe. The code did not get shorter. |
+| [A batch's number is never used again](protocol/a-batchs-number-is-never-used-again.md) | Naming the predecessor by hash would not have ended the known issue. |
+| [One value answers every question of quorum, for up to twelve seats](protocol/one-membership-and-twelve-seats.md) | It also says how each later change fits format 3. |
 | [Each part of the consensus node writes only itself](protocol/each-part-writes-only-itself.md) | From 211 methods on one type to 68, with a test as the guard and equal traces as the evidence. |
 
 ## Storage and state

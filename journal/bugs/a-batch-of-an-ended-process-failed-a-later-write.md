@@ -15,3 +15,5 @@ The case is still possible within those 0.4 s. To rule it out, a batch would hav
 **Cost.** If a batch is lost and over a megabyte waits behind it, the small batches beyond that megabyte can be sent once more.
 
 **Still open.** A batch that a running process gave up in an outage can take a later one's number in the same way: `TestKnownBugABatchThatWasGivenUpFailsAWriteAfterAnOutage`.
+
+**Since then.** [A batch's number is never used again](../protocol/a-batchs-number-is-never-used-again.md), which replaces this fix and ends that case.

@@ -21,6 +21,7 @@ revocations or earlier epoch.
 **Choice.** Both formats are 3. Programs of different wire formats do not connect, so users stop all, swap the program and start all. Each frame already bore its
 version under a keyed checksum, and a frame of version 2 or 3 is now valid. Old frames go as the log is trimmed. Checkpoints, keys and marks' signatures are untouched.
 Every new field of an entry, a batch, a mark or a seal must cost no byte while it is zero, so that old hashes and signatures still verify.
+[Another page](../protocol/one-membership-and-twelve-seats.md#how-later-changes-fit-format-3) says where each planned change goes.
 
 **Wrong guesses.** That accepting both versions would be all. Two more rules were needed, and each has a test that fails without it.
 

@@ -70,6 +70,9 @@ func Start(options Options) (_ *Group, err error) {
 	if len(processes()) == 0 {
 		return nil, errors.New("running a group takes Linux's /proc")
 	}
+	if options.Replicas > 10 {
+		return nil, errors.New("a group's hundred ports are enough for ten replicas")
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	g := &Group{options: options, stop: stop}
 	defer func() {
