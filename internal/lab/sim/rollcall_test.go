@@ -101,10 +101,12 @@ func TestRollCallDoesNotVouchForADeposedLeadersEntry(t *testing.T) {
 // A replica that is behind by several roll calls has no other history than the group's.
 func TestReplicaThatMissesTheEntriesOfRollCallsIsNotDamaged(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
-		put, late := g.Put("feeder/7"), g.nodes[2]
+		put := g.Put("feeder/7")
 		g.ConvergesWithin(time.Second)
-		g.onMail = func(n *node, mail any) {
-			if e, ok := sent[*protocol.Entry](mail); ok && e.Reset.RollCall && n != late {
+		var late *node
+		g.onMail = func(winner *node, mail any) {
+			if e, ok := sent[*protocol.Entry](mail); ok && e.Reset.RollCall && late == nil {
+				late = without(g.nodes, winner)[1]
 				g.CutOff(late)
 			}
 		}
@@ -112,6 +114,7 @@ func TestReplicaThatMissesTheEntriesOfRollCallsIsNotDamaged(t *testing.T) {
 		g.Start(g.nodes...)
 		g.Run(2 * time.Second)
 		g.onMail = nil
+		g.Demand(late != nil, "there was no roll call")
 		last := g.Put("breaker/7")
 		g.Run(200 * time.Millisecond)
 		g.Demand(last.stamp.epoch > 1 && g.Mark(late).Head.Epoch == 1, "%v has not missed the epoch", late)
