@@ -18,6 +18,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/keelhaul/keelhaul/internal/base/lookup"
 	"github.com/keelhaul/keelhaul/internal/config"
 )
 
@@ -87,8 +88,6 @@ type view struct {
 }
 
 func survey(ctx context.Context, replicas []config.Replica) []view {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
 	views := make([]view, len(replicas))
 	var asking sync.WaitGroup
 	for i, r := range replicas {
@@ -106,6 +105,8 @@ func survey(ctx context.Context, replicas []config.Replica) []view {
 var direct = http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 func (v *view) fetch(ctx context.Context, address string) error {
+	ctx, cancel := lookup.ThenTimeout(ctx, 2*time.Second)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/status", nil)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/format"
+	"github.com/keelhaul/keelhaul/internal/base/lookup"
 )
 
 const (
@@ -69,7 +71,7 @@ func (n *Network) keepUp(ctx context.Context, l *link) {
 
 // connect dials, and writes the link's frames until the connection fails.
 func (n *Network) connect(ctx context.Context, l *link) error {
-	dialer := net.Dialer{Timeout: dialTimeout}
+	var dialer net.Dialer
 	if l.lane == Control {
 		dialer.Control = limitUnacknowledged
 	}
@@ -79,10 +81,13 @@ func (n *Network) connect(ctx context.Context, l *link) error {
 			address = now
 		}
 	}
-	raw, err := dialer.DialContext(ctx, "tcp", address)
+	dialling, cancel := lookup.ThenTimeout(ctx, dialTimeout)
+	defer cancel()
+	raw, err := dialer.DialContext(dialling, "tcp", address)
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(dialling), err)
 	}
+	l.idle.Store(0)
 	ctx, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
 	context.AfterFunc(ctx, func() { abort(raw) })
