@@ -251,8 +251,11 @@ func (a *Authority) Revoke(more ...map[string]uint64) (*rights.Revocations, erro
 
 // TLS lets the authority reach its group with all rights, by a key that is never
 // written down and a name that no client can have.
-func (a *Authority) TLS() (*tls.Config, error) {
-	made, err := issue(a.self, clientTemplate(&rights.Identity{Name: "the authority", All: true}))
+func (a *Authority) TLS() (*tls.Config, error) { return a.TLSAs("authority") }
+
+// TLSAs is TLS for one of many roles, which the group tells apart.
+func (a *Authority) TLSAs(role string) (*tls.Config, error) {
+	made, err := issue(a.self, clientTemplate(&rights.Identity{Name: "the " + role, All: true}))
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -76,12 +77,11 @@ type options struct {
 var ballast []byte
 
 // Command is `keelhaul bench`. Running it tunes the whole process's heap.
-func Command() *cobra.Command { return CuedCommand(nil) }
+func Command() *cobra.Command { return HookedCommand(Hooks{}) }
 
-// CuedCommand is [Command] for a program that starts several shards together. When the
-// leases and watches are in place it calls cue, which returns when the warm-up begins.
-func CuedCommand(cue func() (time.Time, error)) *cobra.Command {
-	command := newCommand(config{cue: cue})
+// HookedCommand is [Command] with hooks.
+func HookedCommand(hooks Hooks) *cobra.Command {
+	command := newCommand(config{Hooks: hooks})
 	command.PreRun = func(*cobra.Command, []string) {
 		ballast = make([]byte, 512<<20)
 		heap.UseHugePages(2 * len(ballast))
@@ -187,7 +187,7 @@ func (o *options) run(command *cobra.Command, c config) error {
 	if err != nil {
 		return err
 	}
-	secure, err := o.tls()
+	secure, err := o.tls(c)
 	if err != nil {
 		return err
 	}
@@ -238,12 +238,17 @@ func (o *options) groups() (map[string][]string, error) {
 	return groups, nil
 }
 
-// tls returns nil for plain text.
-func (o *options) tls() (*tls.Config, error) {
-	if o.caCert == "" && o.cert == "" {
-		return nil, nil
+// tls returns each connection's configuration, which is nil for plain text.
+func (o *options) tls(c config) (_ []*tls.Config, err error) {
+	var shared *tls.Config
+	if o.caCert != "" || o.cert != "" {
+		shared, err = client.LoadTLS(o.caCert, o.cert, o.key)
 	}
-	return client.LoadTLS(o.caCert, o.cert, o.key)
+	each := slices.Repeat([]*tls.Config{shared}, c.connections())
+	for i := 0; i < len(each) && c.Secure != nil && err == nil; i++ {
+		each[i], err = c.Secure(i)
+	}
+	return each, err
 }
 
 func (o *options) merge(out io.Writer, paths []string) error {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"time"
@@ -37,8 +38,15 @@ type config struct {
 	// Shard counts from 1.
 	Shard, Shards int
 	StartAt       int64
-	// cue, if set, is called when all is prepared, and returns when the warm-up begins.
-	cue func() (time.Time, error)
+	Hooks
+}
+
+// Hooks are for a program that starts several shards together. Each may be nil.
+type Hooks struct {
+	// Cue is called when the leases and watches are in place, and returns when the warm-up begins.
+	Cue func() (time.Time, error)
+	// Secure returns the TLS configuration of one connection, or nil for plain text. It replaces the flags'.
+	Secure func(connection int) (*tls.Config, error)
 }
 
 func (c config) validate() error {
@@ -50,7 +58,7 @@ func (c config) validate() error {
 		return fmt.Errorf("--mix is grid, writes or reads, not %q", c.Mix)
 	case c.Shard < 1 || c.Shard > c.Shards:
 		return errors.New("--shard is I/N, with I from 1 to N")
-	case c.Shards > 1 && c.StartAt == 0 && c.cue == nil:
+	case c.Shards > 1 && c.StartAt == 0 && c.Cue == nil:
 		return errors.New("--shard needs --start-at, so that the shards run together")
 	case c.ValueSize < smallestValue || c.ValueSize > largestValue:
 		return fmt.Errorf("--value-size is from %d to %d", smallestValue, largestValue)

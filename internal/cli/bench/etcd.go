@@ -18,7 +18,7 @@ import (
 // etcdDriver speaks the etcd v3 API with the requests that etcd's own client would send.
 type etcdDriver struct{ *pool }
 
-func dialEtcd(c config, groups map[string][]string, secure *tls.Config) (_ map[string]driver, hangUp func(), _ error) {
+func dialEtcd(c config, groups map[string][]string, secure []*tls.Config) (_ map[string]driver, hangUp func(), _ error) {
 	drivers := map[string]driver{}
 	for prefix, endpoints := range groups {
 		drivers[prefix] = etcdDriver{newPool(c, endpoints, secure)}

@@ -19,7 +19,7 @@ type keelhaulDriver struct {
 	clients []*client.Client
 }
 
-func dialKeelhaul(c config, groups map[string][]string, secure *tls.Config) (_ map[string]driver, hangUp func(), _ error) {
+func dialKeelhaul(c config, groups map[string][]string, secure []*tls.Config) (_ map[string]driver, hangUp func(), _ error) {
 	routers := make([]*client.Router, c.connections())
 	clients := map[string][]*client.Client{}
 	hangUp = func() {
@@ -34,7 +34,7 @@ func dialKeelhaul(c config, groups map[string][]string, secure *tls.Config) (_ m
 	for i := range routers {
 		routes := map[string]*client.Client{}
 		for prefix, endpoints := range groups {
-			one, err := client.New(client.Config{Endpoints: endpoints, TLS: secure, Timeout: c.GiveUpAfter + time.Minute, MaxInFlight: max(c.Outstanding, c.Concurrency, 1024)})
+			one, err := client.New(client.Config{Endpoints: endpoints, TLS: secure[i], Timeout: c.GiveUpAfter + time.Minute, MaxInFlight: max(c.Outstanding, c.Concurrency, 1024)})
 			if err != nil {
 				hangUp()
 				return nil, nil, err

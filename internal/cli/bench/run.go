@@ -90,14 +90,14 @@ func run(ctx context.Context, c config, drivers map[string]driver, p *progress) 
 // begin returns when the warm-up begins, by the monotonic clock.
 func (c config) begin() (_ time.Time, err error) {
 	at := time.Unix(c.StartAt, 0)
-	if c.cue != nil {
-		at, err = c.cue()
+	if c.Cue != nil {
+		at, err = c.Cue()
 	} else if c.StartAt == 0 {
 		return time.Now(), nil
 	}
 	now := time.Now()
 	wait := at.Sub(now)
-	if err == nil && wait < 0 && c.cue == nil {
+	if err == nil && wait < 0 && c.Cue == nil {
 		err = fmt.Errorf("ready %v after --start-at: allow more time", -wait.Round(time.Millisecond))
 	}
 	return now.Add(wait), err

@@ -33,10 +33,10 @@ type connection struct {
 	renewals *renewals
 }
 
-func newPool(c config, endpoints []string, secure *tls.Config) *pool {
+func newPool(c config, endpoints []string, secure []*tls.Config) *pool {
 	p := &pool{replicas: len(endpoints), homes: make([]atomic.Int32, c.share(c.Controllers)), retryAfter: c.RetryAfter}
 	for i := range c.connections() {
-		conn := rawgrpc.New(endpoints[(i+c.Shard-1)%len(endpoints)], secure)
+		conn := rawgrpc.New(endpoints[(i+c.Shard-1)%len(endpoints)], secure[i])
 		conn.Connect = c.connect
 		p.connections = append(p.connections, &connection{Conn: conn})
 	}

@@ -4,15 +4,16 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,22 +30,34 @@ const shardConnections = 10_000
 // generatorCommand is this program's own `keelhaul bench`, so that every side gets the same load.
 // It prints a line when it is ready, and reads when to begin.
 func generatorCommand() *cobra.Command {
-	var garbage uint64
-	command := bench.CuedCommand(func() (time.Time, error) {
-		var nanos int64
-		reserveHeap(garbage)
-		fmt.Println("ready")
-		_, err := fmt.Scanln(&nanos)
-		return time.Unix(0, nanos), err
+	var (
+		garbage uint64
+		group   string
+	)
+	authority := sync.OnceValues(func() (*config.Authority, error) { return config.OpenAuthority(group) })
+	command := bench.HookedCommand(bench.Hooks{
+		Cue: func() (time.Time, error) {
+			var nanos int64
+			reserveHeap(garbage)
+			fmt.Println("ready")
+			_, err := fmt.Scanln(&nanos)
+			return time.Unix(0, nanos), err
+		},
+		Secure: func(connection int) (*tls.Config, error) {
+			if group == "" {
+				return nil, nil
+			}
+			issuer, err := authority()
+			if err != nil {
+				return nil, err
+			}
+			return issuer.TLSAs(fmt.Sprint("controller ", os.Getpid(), "-", connection))
+		},
 	})
+	command.Flags().StringVar(&group, "authority", "", "use TLS, with a certificate for each connection from the authority in this `DIR`")
 	command.Flags().Uint64Var(&garbage, "garbage", 0, "bytes to allocate before the first collection")
 	command.Hidden = true
 	return command
-}
-
-func (r *run) clientKeys() (authority, certificate, key string) {
-	dir := config.ClientKeys(r.group.Dir())
-	return filepath.Join(dir, "ca.crt"), filepath.Join(dir, "client.crt"), filepath.Join(dir, "client.key")
 }
 
 // generator is a command that has not been started. Of two equal flags, the later wins.
@@ -52,8 +65,7 @@ func (r *run) generator(ctx context.Context, cores []int, nicer int, flags ...st
 	args := append(pinned(cores, urgency+nicer), fmt.Sprintf("/proc/%d/exe", os.Getpid()), "measure", "bench", "--json",
 		"--endpoints", strings.Join(r.group.Endpoints(), ","), "--seed", fmt.Sprint(r.seed), "--size", r.Size)
 	if !r.Plain {
-		authority, certificate, key := r.clientKeys()
-		args = append(args, "--cacert", authority, "--cert", certificate, "--key", key)
+		args = append(args, "--authority", r.group.Dir())
 	}
 	command := exec.CommandContext(ctx, args[0], append(args[1:], flags...)...)
 	command.Stderr = new(strings.Builder)

@@ -100,6 +100,8 @@ func busy(u use) float64      { return u.BusySeconds }
 func bytesIn(u use) float64   { return float64(u.Traffic.In()) }
 func bytesOut(u use) float64  { return float64(u.Traffic.Out()) }
 func diskBytes(u use) float64 { return float64(u.DiskBytes) }
+func fileBytes(u use) float64 { return float64(u.Files) }
+func writes(u use) float64    { return float64(u.DiskWrites) }
 
 func (r result) microsEach(of func(use) float64) float64 { return 1e6 * r.total(of) / r.operations() }
 

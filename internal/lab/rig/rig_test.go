@@ -63,3 +63,12 @@ func TestCPUAddsUpOverARestart(t *testing.T) {
 		t.Errorf("%v s, want 5", u.CPUSeconds)
 	}
 }
+
+func TestWearWaitsForTheFilesToBeRewrittenAtFullSize(t *testing.T) {
+	var files turnover
+	sizes := []float64{100, 130, 160, 161, 159, 163, 163, 162, 160, 164, 163}
+	// Slow growth adds up, and starts the count again.
+	if got := slices.IndexFunc(sizes, func(size float64) bool { return files.settled(size, 40) }); got != 10 {
+		t.Errorf("settled in window %d, want 10", got)
+	}
+}

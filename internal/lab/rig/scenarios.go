@@ -9,7 +9,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
@@ -29,6 +29,7 @@ type scenario struct {
 var scenarios = []scenario{
 	{name: "calm", about: "no fault (the default)"},
 	{name: "idle", about: "no load but one lease of 10 s, which is kept alive", play: (*run).idle},
+	{name: "wear", about: "repeats the window until the files have their full size, and have been rewritten at that", play: (*run).wear},
 	{name: "peak", about: "a closed loop, with no caps, on loopback", adjust: func(p *plan) { p.Caps = cluster.Caps{} }, play: (*run).peak},
 	{name: "capped-peak", about: "a closed loop, under the caps", play: (*run).peak},
 	{name: "overload", about: "finds the peak under the caps, and then offers twice that", play: (*run).overload},
@@ -78,7 +79,11 @@ func (r *run) overload(ctx context.Context) error {
 func (r *run) idle(ctx context.Context) (err error) {
 	var secure *tls.Config
 	if !r.Plain {
-		if secure, err = client.LoadTLS(r.clientKeys()); err != nil {
+		authority, err := config.OpenAuthority(r.group.Dir())
+		if err != nil {
+			return err
+		}
+		if secure, err = authority.TLS(); err != nil {
 			return err
 		}
 	}
@@ -105,8 +110,9 @@ func (r *run) idle(ctx context.Context) (err error) {
 	if err := r.imposeCaps(); err != nil {
 		return err
 	}
-	r.say("settling for %v, and measuring for %v", r.WarmUp, r.Duration)
-	if err := r.observe(ctx, time.Now().Add(r.WarmUp)); err != nil {
+	// The last checkpoint of the loading, and what the kernel writes back later, would dwarf an idle disk's bytes.
+	r.say("settling for %v, and measuring for %v", r.WarmUp+r.Duration, r.Duration)
+	if err := r.observe(ctx, time.Now().Add(r.WarmUp+r.Duration)); err != nil {
 		return fmt.Errorf("while the lease was kept alive: %w", err)
 	}
 	return nil

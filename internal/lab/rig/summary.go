@@ -43,8 +43,8 @@ func (r result) print(out io.Writer) {
 		r.printRecovery(line)
 		r.printCosts(line)
 	} else if r.Error == "" {
-		line("idle", "the busiest replica: %.1f%% of a core; link %.0f kB/s in, %.0f out; disk %.2f GB a day", 100*r.most(cpu)/r.Seconds,
-			r.most(bytesIn)/r.Seconds/1e3, r.most(bytesOut)/r.Seconds/1e3, r.most(diskBytes)/r.Seconds*86400/1e9)
+		line("idle", "the busiest replica: %.1f%% of a core; link %.0f kB/s in, %.0f out; device %.2f GB a day, in %.1f writes/s", 100*r.most(cpu)/r.Seconds,
+			r.most(bytesIn)/r.Seconds/1e3, r.most(bytesOut)/r.Seconds/1e3, r.most(diskBytes)/r.Seconds*86400/1e9, r.most(writes)/r.Seconds)
 		line("", "the mean: %.1f%% of a core; link %.0f kB/s each way", 100*r.total(cpu)/r.Seconds/float64(len(r.Replicas)),
 			r.total(bytesOut)/r.Seconds/1e3/float64(len(r.Replicas)))
 	}
@@ -136,8 +136,8 @@ func (r result) printCosts(line printer) {
 		line("links", "Mbit/s in/out: %s; %.0f packets dropped", strings.Join(links, " "), r.total(func(u use) float64 { return float64(u.Traffic.Dropped) }))
 	}
 	line("disk", "%.1f B for a changed byte; at most %.1f MiB/s, %.0f writes/s, %.2f GB of files and %.2f GB of memory", r.amplification(),
-		r.most(diskBytes)/r.Seconds/(1<<20), r.most(func(u use) float64 { return float64(u.DiskWrites) })/r.Seconds,
-		r.most(func(u use) float64 { return float64(u.Files) })/1e9, r.most(func(u use) float64 { return float64(u.Memory) })/1e9)
+		r.most(diskBytes)/r.Seconds/(1<<20), r.most(writes)/r.Seconds,
+		r.most(fileBytes)/1e9, r.most(func(u use) float64 { return float64(u.Memory) })/1e9)
 	g := r.Load.Generator
 	line("rig", "generator late p99 %v max %v ms, %.0f us/op, its cores %.0f%% busy; wire late p99 %.1f max %.1f ms, %.2f cores; %.1f%% stolen",
 		g.Lateness.P99, g.Lateness.Max, g.PerOperation, 100*r.Rig.LoadBusy, r.Rig.WireLateP99, r.Rig.WireLateMax, r.Rig.WireCores, 100*r.Rig.Stolen)
