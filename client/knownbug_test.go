@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -74,5 +75,27 @@ func TestKnownBugASlowReplyCostsALeaseToAClientWithOneEndpoint(t *testing.T) {
 		}
 		do(t, c, Get("plan"))
 		knownbug.Shows(t, lease.Err())
+	})
+}
+
+// Patience starts below the wait of a group under load, and shrinks back below it every 10 s. Each
+// scout then makes a connection, so a fleet's handshakes lengthen the very wait that causes them.
+func TestKnownBugAClientOfAGroupThatIsSlowerThanItsHedgeKeepsConnecting(t *testing.T) {
+	simulate(t, 9, func(t *testing.T, g *nativetest.Group) {
+		g.Set(faults{Delay: 45 * time.Millisecond})
+		c := connect(t, g)
+		for range 300 {
+			do(t, c, Get("k"))
+			time.Sleep(355 * time.Millisecond)
+		}
+		var connections int64
+		for _, replica := range g.Replicas {
+			connections += replica.Accepted.Load()
+		}
+		var wrong error
+		if connections > 3 {
+			wrong = fmt.Errorf("a healthy group took %d connections from one client in two minutes", connections)
+		}
+		knownbug.Shows(t, wrong)
 	})
 }

@@ -53,5 +53,21 @@ Idle with one lease, a replica took 18% of a core, 420 kB/s each way, and up to 
 ## What is still wrong
 
 - Once a group collapses, each call is sent up to five times and cancelled as often. The generator cannot keep up with that, so the share that failed is not exact.
-- 20,000 of Keelhaul's own clients took 50 s to get ready, and neither of two such runs ended in the time allowed. We do not know why. 2,000 work.
-- All controllers show one certificate, which flatters the size of a batch.
+- Each controller has a name of its own, but all rights, since a second copy of a renewal goes over another controller's connection. So the check of prefixes is not measured.
+  The baseline above had one name for all, and files that were still growing. `wear` waits for their full size.
+
+## Why 20,000 of Keelhaul's own clients never finished
+
+They took 50 s to get ready, and neither of two runs ended in the time allowed. The fault is the client's, and not the rig's. It copies a call to another replica after
+25 ms, which is less than a loaded group takes. Each fruitless copy makes it more patient, but it forgives one every 10 s, and closes a spare connection after 5.
+These are the connections that one client made, at 2.5 calls a second, to nine replicas in simulated time:
+
+| each call takes | in the first 10 s | in each later minute |
+| --- | --- | --- |
+| 15 ms | 1 | 0 |
+| 45 ms | 3.0 | 5.5 |
+| 120 ms | 5.9 | 5.5 |
+| 400 ms | 9.0 | 5.5 |
+
+So 20,000 clients make 1,800 handshakes a second for ever, and six to twelve thousand a second at first, which lengthens the wait. In the rig, 2,000 clients offered 4,000 ops/s
+to five replicas on five busy cores. Of those calls 77% failed, with 35 packets from clients for each one served. With `HedgeAfter` at 300 ms none failed, with 2 packets. Each is a single run.

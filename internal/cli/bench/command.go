@@ -147,6 +147,7 @@ func (o *options) bind(c *config, f *pflag.FlagSet) {
 	f.DurationVar(&c.Ramp, "ramp", 0, "raise the rate from nothing over this much of the warm-up")
 	f.DurationVar(&c.Duration, "duration", time.Minute, "how long to measure")
 	f.DurationVar(&c.RetryAfter, "retry-after", 300*time.Millisecond, "with --api etcd, try another replica as well after this long, and each time the wait doubles; 0 sends each request once, and is the default with --peak")
+	f.DurationVar(&c.HedgeAfter, "hedge-after", 0, "with --api keelhaul, the clients' HedgeAfter (default the client's own)")
 	f.DurationVar(&c.GiveUpAfter, "give-up-after", 5*time.Second, "when a request fails")
 	f.DurationVar(&c.ReconnectAt, "reconnect-at", 0, "with --api etcd, break every connection this far into the measurement, and make it again at once")
 

@@ -33,7 +33,7 @@ type config struct {
 	Concurrency, Outstanding int
 	WarmUp, Ramp, Duration   time.Duration
 	RetryAfter, GiveUpAfter  time.Duration
-	ReconnectAt              time.Duration
+	HedgeAfter, ReconnectAt  time.Duration
 
 	// Shard counts from 1.
 	Shard, Shards int

@@ -34,7 +34,10 @@ func dialKeelhaul(c config, groups map[string][]string, secure []*tls.Config) (_
 	for i := range routers {
 		routes := map[string]*client.Client{}
 		for prefix, endpoints := range groups {
-			one, err := client.New(client.Config{Endpoints: endpoints, TLS: secure[i], Timeout: c.GiveUpAfter + time.Minute, MaxInFlight: max(c.Outstanding, c.Concurrency, 1024)})
+			one, err := client.New(client.Config{
+				Endpoints: endpoints, TLS: secure[i], HedgeAfter: c.HedgeAfter,
+				Timeout: c.GiveUpAfter + time.Minute, MaxInFlight: max(c.Outstanding, c.Concurrency, 1024),
+			})
 			if err != nil {
 				hangUp()
 				return nil, nil, err

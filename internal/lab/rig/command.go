@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -106,7 +108,8 @@ func (o *options) complete(f *pflag.FlagSet, names []string) (err error) {
 			err = errors.Join(err, f.Set(name, value))
 		}
 	}
-	if o.small { // so that the history is soon full, as it is in a long run
+	setsHistory := slices.ContainsFunc(o.Settings, func(line string) bool { return strings.HasPrefix(line, "history") })
+	if o.small && !setsHistory { // so that the history is soon full, as it is in a long run
 		o.Settings = append([]string{`history = "32MiB"`}, o.Settings...)
 	}
 	if o.Connections == 0 {
