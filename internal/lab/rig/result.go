@@ -1,6 +1,8 @@
 package rig
 
 import (
+	"cmp"
+
 	"github.com/keelhaul/keelhaul/internal/cli/bench"
 )
 
@@ -19,7 +21,9 @@ type result struct {
 	Load  *bench.Report `json:"load,omitempty"`
 	Fault *recovery     `json:"fault,omitempty"`
 	// Peak is what an overload doubled.
-	Peak    float64 `json:"peak,omitempty"`
+	Peak float64 `json:"peak,omitempty"`
+	// Wear is the amplification while the files were rewritten at their full size.
+	Wear    float64 `json:"wear,omitempty"`
 	Profile string  `json:"profile,omitempty"`
 }
 
@@ -109,5 +113,7 @@ func (r result) mbit(bytes float64) float64 { return bytes * 8e-6 / r.Seconds }
 
 // amplification is the bytes that the mean replica's disk was given for each byte that clients changed.
 func (r result) amplification() float64 {
-	return r.total(diskBytes) / float64(len(r.Replicas)) / float64(max(r.Load.ChangedBytes, 1))
+	return cmp.Or(r.Wear, r.meanDiskBytes()/float64(max(r.Load.ChangedBytes, 1)))
 }
+
+func (r result) meanDiskBytes() float64 { return r.total(diskBytes) / float64(len(r.Replicas)) }

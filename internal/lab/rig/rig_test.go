@@ -68,7 +68,7 @@ func TestWearWaitsForTheFilesToBeRewrittenAtFullSize(t *testing.T) {
 	var files turnover
 	sizes := []float64{100, 130, 160, 161, 159, 163, 163, 162, 160, 164, 163}
 	// Slow growth adds up, and starts the count again.
-	if got := slices.IndexFunc(sizes, func(size float64) bool { return files.settled(size, 40) }); got != 10 {
-		t.Errorf("settled in window %d, want 10", got)
+	if got := slices.IndexFunc(sizes, func(size float64) bool { return files.settled(size, 40, 8) }); got != 10 || files.changed != 40 {
+		t.Errorf("settled in window %d with %v bytes changed, want 10 and 40", got, files.changed)
 	}
 }
