@@ -38,7 +38,10 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.job }} refuses requests while it waits for {{ $labels.replica }}, which may be alone in holding a confirmed write."
-          description: Bring it back with its disks, which loses nothing. Or replace it, or restart the others with `give_up_after = "15s"`, which both open a new epoch.
+          description: >-
+            Bring it back with its disks, which loses nothing. If all that are awaited are dead, run `keelhaul go-on --dead
+            {{ range $i, $seat := printf "max by (replica) (keelhaul_awaited{job=%q}) > 0" $labels.job | query | sortByLabel "replica" }}{{ if $i }},{{ end }}{{ $seat | label "replica" }}{{ end }}
+            --dir DIR`.
 
       # Not resets_total: the faults that cause a reset also restart the processes that count it.
       # A roll call's epoch follows every blackout, and pages only if it is below the one before.

@@ -29,6 +29,21 @@ tests:
         expr: count by (alertname, replica) (ALERTS{alertstate="firing", severity="page"})
         exp_samples: [{ labels: '{alertname="KeelhaulInDoubt", replica="r3"}', value: 1 }]
 
+  - name: doubt names the way out, with all that are awaited
+    interval: 1m
+    input_series:
+      - { series: 'keelhaul_awaited{job="keelhaul", instance="r1", replica="r2"}', values: 0x5 }
+      - { series: 'keelhaul_awaited{job="keelhaul", instance="r1", replica="r7"}', values: 0 0 0 1x2 }
+      - { series: 'keelhaul_awaited{job="keelhaul", instance="r1", replica="r3"}', values: 0 1x4 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: KeelhaulInDoubt
+        exp_alerts:
+          - exp_labels: { severity: page, job: keelhaul, replica: r3 }
+            exp_annotations:
+              summary: keelhaul refuses requests while it waits for r3, which may be alone in holding a confirmed write.
+              description: Bring it back with its disks, which loses nothing. If all that are awaited are dead, run `keelhaul go-on --dead r3,r7 --dir DIR`.
+
   - name: a restart is not a new epoch, but a reset after an hour's outage is, and a roll call is not
     interval: 1m
     input_series:

@@ -71,6 +71,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A reset compares a complete older state with a damaged newer one, and vouches only for what is sealed](protocol/a-reset-compares-before-it-salvages.md) | Sizes do not say which state loses less. Comparing the keys does. |
 | [A salvage stops its replay at the first access to lost data](protocol/a-salvage-stops-replay-at-the-first-gap.md) | Replaying a log on a state with a gap produces a history that never happened. |
 | [Every roll call opens an epoch](protocol/every-roll-call-opens-an-epoch.md) | Old disks force a loss, but not silence. Whatever announces every loss must speak at every blackout. |
+| [`go-on` is a signed order for one wait](protocol/go-on-is-a-signed-order-for-one-wait.md) | The operator supplies the one fact that the group cannot learn. With the dead counted as damaged, no new rule is needed. |
 | [Revisions keep to 14 digits, on one line for all groups](protocol/revisions-keep-to-14-digits.md) | A line from each group's founding would have let a restore give fencing tokens out again. |
 | [A reset goes on from all that the disk has](protocol/a-reset-goes-on-from-all-that-the-disk-has.md) | Two resets lost writes that were whole on every disk. |
 | [A second fault must not block a roll call, or hurry a reset](protocol/a-second-fault-must-not-block-a-roll-call-or-hurry-a-reset.md) | A roll call needs every replica, so one slow disk after a power cut stopped the group. |

@@ -64,7 +64,7 @@ func describe(reset epochJSON) string {
 	text := fmt.Sprintf("epoch %d opened at index %d\n", reset.Epoch, reset.Index)
 	switch {
 	case reset.RollCall:
-		return text + fmt.Sprintf("  a roll call went on from index %d, and lost nothing unless a majority of disks were old\n", reset.LastIndex)
+		return text + fmt.Sprintf("  a roll call went on from index %d, and lost nothing unless a majority of disks were old or dead\n", reset.LastIndex)
 	case reset.Complete:
 		return text + fmt.Sprintf("  restored a backup of %v, in place of %v\n", reset.Restored, reset.Previous)
 	case reset.Restored != client.Stamp{}:

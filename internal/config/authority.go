@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
@@ -264,6 +265,27 @@ func (a *Authority) TLSAs(role string) (*tls.Config, error) {
 	certificate := tls.Certificate{Certificate: [][]byte{made.certificate.Raw}, PrivateKey: made.key}
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, Certificates: []tls.Certificate{certificate}}, nil
 }
+
+// TLSTo is TLS for one replica, for which no thief of its earlier keys can answer. It calls reached when that replica has.
+func (a *Authority) TLSTo(seat int, reached func()) (*tls.Config, error) {
+	security, err := a.TLS()
+	revoked, failure := a.Revocations()
+	if err = cmp.Or(err, failure); err != nil {
+		return nil, err
+	}
+	security.VerifyConnection = func(state tls.ConnectionState) error {
+		shown := rights.Of(state.PeerCertificates[0])
+		if shown.Name != nameOf(seat) || revoked.Revokes(&rights.Identity{Name: PeerName(seat), Generation: shown.Generation}) {
+			return errors.New("its certificate is revoked, or another replica's")
+		}
+		reached()
+		return nil
+	}
+	return security, nil
+}
+
+// Signer returns the authority's key, for its orders.
+func (a *Authority) Signer() crypto.Signer { return a.self.key }
 
 // Seat returns the seat of the replica with a name, or -1.
 func (a *Authority) Seat(name string) int {

@@ -22,10 +22,6 @@ const (
 	StateServing    State = "serving"
 )
 
-// WaysOutOfDoubt is what an operator is told wherever [StateDoubt] is reported.
-const WaysOutOfDoubt = `to go on, bring them back with their disks, which loses nothing; or replace them, ` +
-	`or restart the others with give_up_after = "15s", which both open a new epoch`
-
 // View is a replica's own account of itself, for the server around the node and for operators.
 type View struct {
 	State State
@@ -51,6 +47,8 @@ type View struct {
 	// Absent is the seats that the replica does not hear, and in doubt also those whose disks do not work.
 	// Willing is the seats that answer promptly and take requests.
 	Absent, Willing Seats
+	// Impasse is set in doubt.
+	Impasse Impasse
 	// Led is the willing seats that have a leader.
 	Led Seats
 	// Stalled is the seats that say that their disks take no writes.
@@ -186,6 +184,7 @@ func (n *Node) explainState(v *View) {
 	case decision.waitsForAbsent() && !n.leaderHeard() && !ledThrough(env, &n.peers, mark, v.Ahead&v.Willing):
 		group := n.resets.reports(env, &n.peers)
 		v.State, v.Absent = StateDoubt, n.resets.awaitedSeats(env, group[:])
+		v.Impasse = n.resets.impasse(env, &n.peers, mark, group[:])
 	case decision > Doubt && !led || n.confirmer.alarmed(env, mark, log):
 		v.State = StateResetting
 	case !log.whole(mark) || len(log.wants) > 0 && led:

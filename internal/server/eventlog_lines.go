@@ -22,6 +22,7 @@ const (
 
 	kindRollCall     = "roll-call"
 	kindReset        = "reset"
+	kindGoOn         = "go-on"
 	kindLostRevision = "lost-revision"
 
 	kindFileDamaged = "file-damaged"
@@ -48,6 +49,7 @@ var lines = map[any]line{
 
 	kindRollCall:     {slog.LevelInfo, "a roll call opened the epoch, which keeps the data, the leases and the watches"},
 	kindReset:        {slog.LevelWarn, "a reset opened the epoch, and `keelhaul epochs` says what it may have lost"},
+	kindGoOn:         {slog.LevelWarn, "the group's authority has ordered it to go on without the dead"},
 	kindLostRevision: {slog.LevelError, "a client names a revision that only a lost write can have had, so a majority of disks may have gone back in time"},
 
 	kindFileDamaged: {slog.LevelError, "its configuration or keys are damaged or wrong, so it uses the last good copy"},
@@ -60,7 +62,7 @@ var lines = map[any]line{
 
 	consensus.StateStarting:   {slog.LevelInfo, "reading its disk and listening to the others"},
 	consensus.StateIsolated:   {slog.LevelWarn, "hears no majority, so refuses requests"},
-	consensus.StateDoubt:      {slog.LevelError, "in doubt: a confirmed write may be only on replicas that are absent, so it refuses requests; " + consensus.WaysOutOfDoubt},
+	consensus.StateDoubt:      {slog.LevelError, "in doubt: a confirmed write may be only on replicas that are absent, so it refuses requests"},
 	consensus.StateResetting:  {slog.LevelInfo, "agreeing on a new epoch"},
 	consensus.StateRepairing:  {slog.LevelInfo, "fetching what it lacks from the others"},
 	consensus.StateElecting:   {slog.LevelInfo, "waiting for an election"},
@@ -91,6 +93,7 @@ var lines = map[any]line{
 	protocol.NoticeResetAlarm:      {slog.LevelWarn, "opens a new epoch, because of a restore, a rollback or an impossible counter"},
 	protocol.NoticeResetGaveUp:     {slog.LevelWarn, "opens a new epoch, because doubt lasted too long"},
 	protocol.NoticeResetPrecaution: {slog.LevelWarn, "opens a new epoch as a precaution, because most machines have booted and some stay away"},
+	protocol.NoticeResetOrdered:    {slog.LevelWarn, "opens a new epoch, because the group's authority has declared the absent dead"},
 	protocol.NoticeSalvagedState:   {slog.LevelWarn, "goes on from the state in its memory"},
 	protocol.NoticeSalvagedPart:    {slog.LevelWarn, "goes on from what is left of a checkpoint"},
 }

@@ -110,7 +110,7 @@ func (s *server) status(detailed bool) Status {
 	state, shown := view.State, view.Applied
 	if state == consensus.StateServing {
 		seal := protocol.Seal{AppliedState: view.Confirmed, Signatures: view.ConfirmedBy}
-		if shown = seal.AppliedState; !protocol.NewSigner(s.config.Secret[:], len(s.config.Replicas), protocol.Seat(s.config.Seat)).Seals(&seal) || overslept {
+		if shown = seal.AppliedState; !s.signer().Seals(&seal) || overslept {
 			state = consensus.StateCatchingUp
 		}
 	}

@@ -78,7 +78,7 @@ func TestPowerCutWithAFullDiskNamesThatReplicaAndLosesNothing(t *testing.T) {
 	since := time.Now()
 	restart()
 	g.takesPrecaution(since, seats(1, 2), empty)
-	if !strings.Contains(g.log(0), `"waiting for r3"`) {
+	if !strings.Contains(g.log(0), `"waiting for r3;`) {
 		t.Errorf("r1 did not say that it waited for r3:\n%s", g.log(0))
 	}
 }

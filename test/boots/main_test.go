@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/lab/inject"
 )
@@ -235,7 +234,8 @@ func (g *group) waitsFor(absent, present []int) {
 	}
 
 	names := cluster.Names(absent)
-	reason := "waiting for {" + names + "}; " + consensus.WaysOutOfDoubt
+	advice := "bring them back with their disks, which loses nothing; if they are dead, run `keelhaul go-on --dead " + strings.ReplaceAll(names, " ", ",") + " --dir DIR`"
+	reason := "waiting for {" + names + "}; " + advice
 	for _, seat := range present {
 		g.await(cluster.Name(seat)+" names "+names+" in /status, /readyz and its log", func() bool {
 			response, err := http.Get("http://" + g.Replica(seat).Listen.HTTP + "/readyz")
@@ -245,7 +245,7 @@ func (g *group) waitsFor(absent, present []int) {
 			defer response.Body.Close()
 			ready, _ := io.ReadAll(response.Body)
 			return silent() && response.StatusCode == http.StatusServiceUnavailable && strings.Contains(string(ready), reason) &&
-				strings.Join(g.status(seat).Absent, " ") == names && strings.Contains(g.log(seat), `"waiting for `+names+`"`)
+				strings.Join(g.status(seat).Absent, " ") == names && strings.Contains(g.log(seat), `"waiting for `+names+"; "+advice+`"`)
 		})
 	}
 	g.await("`keelhaul status` names "+names, func() bool { return strings.Contains(g.statusCommand(), reason) })

@@ -29,6 +29,7 @@ const (
 	NoticeResetAlarm      NoticeKind = "reset-alarm"      // a rollback, or an index beyond the horizon
 	NoticeResetGaveUp     NoticeKind = "reset-gave-up"    // doubt lasted too long
 	NoticeResetPrecaution NoticeKind = "reset-precaution" // a majority had booted, and some seats stayed away
+	NoticeResetOrdered    NoticeKind = "reset-ordered"    // the group's authority declared the absent dead
 	NoticeSalvagedState   NoticeKind = "salvaged-state"   // a reset continued from the state in memory
 	NoticeSalvagedPart    NoticeKind = "salvaged-part"    // a reset continued from part of a checkpoint
 )
@@ -38,5 +39,5 @@ var NoticeKinds = []NoticeKind{
 	NoticeElected, NoticeSteppedDown, NoticeBlank, NoticeReturned, NoticeEvicted, NoticeAdmitted, NoticeRecordLost,
 	NoticeAnchorDamaged, NoticeAnchorLost, NoticeHolesFilled, NoticeJumped, NoticeStateDamaged, NoticeOutvoted, NoticeSplit,
 	NoticeRestarted, NoticeDoubt, NoticeBelied, NoticeRollback, NoticeResetCorrupt, NoticeResetHopeless, NoticeResetAlarm,
-	NoticeResetGaveUp, NoticeResetPrecaution, NoticeSalvagedState, NoticeSalvagedPart,
+	NoticeResetGaveUp, NoticeResetPrecaution, NoticeResetOrdered, NoticeSalvagedState, NoticeSalvagedPart,
 }

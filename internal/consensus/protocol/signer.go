@@ -40,6 +40,7 @@ const (
 	forMark
 	forLeaderToken
 	forRead
+	forGoOn
 )
 
 // statement is anything that can be signed.

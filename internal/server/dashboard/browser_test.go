@@ -112,7 +112,7 @@ func TestPageFollowsAGroupThroughDoubtAndAReset(t *testing.T) {
 	restart := group.Kill(2)
 	b.sees("absent", "Serving, while r3 does not answer")
 	ruin(1)()
-	b.sees("doubt", "In doubt: waiting for r3", "r2 · its mark is missing or damaged")
+	b.sees("doubt", "In doubt: waiting for r3", "keelhaul go-on --dead r3 --dir DIR", "r2 · its mark is missing or damaged")
 	restart()
 	b.sees("healed", "3 of 3 replicas are whole", "admitted as a voter")
 

@@ -33,7 +33,8 @@ function verdict(all, heard) {
   const doubter = heard.find(s => s.state === "doubt"), ready = heard.some(s => !s.reason);
   if (doubter && !ready) {
     return ["bad", `In doubt: waiting for ${list(doubter.absent ?? [])}`,
-      "A confirmed write may survive only on a replica that is absent. The group refuses requests rather than lose it, and goes on by itself when enough of them are back. To go on in a new epoch instead, replace them, or restart the others with give_up_after set."];
+      "A confirmed write may survive only on a replica that is absent. The group refuses requests rather than lose it, and goes on by itself when enough of them are back. " +
+      `If they are dead, run: keelhaul go-on --dead ${(doubter.absent ?? []).join(",")} --dir DIR`];
   }
   if (!ready && heard.some(s => s.state === "resetting")) {
     return ["bad", "Opening a new epoch", "The old one cannot be carried on. The group keeps all it can, and announces what it may have lost."];

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/replica"
+)
+
+// order returns what `keelhaul go-on` would have a replica's server give its node now.
+func (n *node) order(dead protocol.Seats) protocol.GoOn {
+	return n.group.signer(n.seat).NewGoOn(dead, n.view().Impasse.Moment)
+}
+
+// keepOrdering is `keelhaul go-on` without its refusals, so that the nodes' own are tested. It runs until it is stopped.
+func (g *Group) keepOrdering(dead protocol.Seats, to ...*node) (stop func()) {
+	g.tell("run", "the operator declares %v dead", dead)
+	stopped := false
+	var next func()
+	next = func() {
+		if stopped {
+			return
+		}
+		for _, n := range to {
+			if n.running() && n.view().State == consensus.StateDoubt {
+				n.deliver(replica.Consensus, n.order(dead))
+			}
+		}
+		g.after(200*time.Millisecond, next)
+	}
+	next()
+	return func() { stopped = true }
+}
+
+// goOn ends a doubt by an order, which further mishaps may disturb. The dead count as corrupt,
+// and while that makes no majority, the epoch must keep everything as a roll call's does.
+func (s *storm) goOn(dead []*node) {
+	r := &s.checker
+	if (r.hurt | seatsOf(dead...)).Count() > s.minority() {
+		if 2*s.insaneClocks.Count() >= s.majority() {
+			return // no storm corrupts a majority beside so many wrong clocks
+		}
+		r.strict, r.majorityWentBack = false, true
+	}
+	s.record("the operator goes on without the absent")
+	r.declaredDead = seatsOf(dead...)
+	r.hurt |= r.declaredDead
+	defer s.keepOrdering(r.declaredDead, s.nodes...)()
+	if s.chance(0.5) {
+		s.calm, s.corruptions = false, nil
+		s.blow(s.between(0, 2*time.Second))
+		s.abate(dead)
+	}
+	// Packets of the dead may still have been on their way, and each is a sign of life for 5 s.
+	s.RunUntil(5*time.Second, func() bool { return s.leader() != nil })
+	_, inDoubt := s.converge()
+	if inDoubt && slices.ContainsFunc(s.nodes, func(n *node) bool { return n.view().Impasse.ClocksDisputed }) {
+		s.tell("run", "the operator sets the clocks, as the command says")
+		for _, n := range s.nodes {
+			n.clockOffset = 0
+		}
+		_, inDoubt = s.converge()
+	}
+	if inDoubt {
+		s.fail("the group is in doubt despite an order: %s", s.describe())
+	}
+}
