@@ -177,6 +177,7 @@ func (k *checkpointer) report(sought checksum.Hash, post func(any)) {
 	for _, lack := range report.Lacking {
 		if lack.Stuck {
 			stuck := protocol.Stuck{Root: lack.Root, Refused: protocol.Seats(lack.Refused), Surviving: uint64(max(lack.Surviving, 0))}
+			stuck.Gaps = uint64(max(lack.Gaps, 0))
 			if stuck.Unread = report.Unread != nil; lack.Root == k.order.Salvage {
 				stuck.Salvaged = k.salvaged
 			}

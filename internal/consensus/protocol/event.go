@@ -264,6 +264,8 @@ type (
 		// a checkpoint made of those bytes, once the node has asked for one.
 		Surviving uint64
 		Salvaged  checksum.Hash
+		// Gaps is how many of its chunks may be missing.
+		Gaps uint64
 		// Unread is set if the missing blobs may be in a file of this replica's that cannot be read now.
 		// Another checkpoint may then be tried, but this one is not lost.
 		Unread bool

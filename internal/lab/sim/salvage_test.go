@@ -109,6 +109,33 @@ func TestSurvivorThatHadNotSavedTheBaseIsNotPassedOver(t *testing.T) {
 	})
 }
 
+// The survivor has a whole log, a checkpoint that lacks one chunk, and a part of the next.
+func TestSalvagePrefersAnOlderCheckpointAndItsLogToOneThatIsUnfinished(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		const room = 7000 // for about two thirds of a checkpoint
+		puts := g.Fill()
+		g.AllowResets()
+		survivor, others := g.nodes[0], g.nodes[1:] // the first seat saves the tree's nodes before its chunks
+		g.Run(time.Second)
+		base := g.Mark(survivor).Head.Base
+		g.Demand(base.Position > 0 && g.Mark(survivor).Saved == base, "the survivor is behind")
+		survivor.checkpoints.SetCapacity(survivor.checkpoints.Used() + room)
+		var later []*operation
+		for g.Mark(survivor).Head.Base == base {
+			later = append(later, g.Put(fmt.Sprintf("breaker/%02d", len(later))))
+		}
+		g.Run(50 * time.Millisecond)
+		g.Demand(g.Mark(survivor).Anchor == base, "the survivor has finished its checkpoint")
+		g.Blackout()
+		survivor.checkpoints.SetCapacity(0)
+		g.Wipe(others...)
+		g.CorruptPuts(survivor, puts[18])
+		g.ConvergesWithin(bound)
+		g.Lost(g.ResetOnce(), puts[18])
+		g.Reads(slices.Concat(puts[:12], puts[25:], later)...)
+	})
+}
+
 // Only the survivor's memory has the data, so nobody can fetch it, and only the survivor can open the epoch on it.
 func TestResetIsLeftToASurvivorThatJoinsLate(t *testing.T) {
 	tell(t, Options{Replicas: 5}, func(g *stage) {

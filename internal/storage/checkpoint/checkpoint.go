@@ -43,6 +43,7 @@ type checkpoint struct {
 	held       checksum.Hash // the root again, which no flipped bit can make it
 	explored   bool          // every blob of it that is here has the pin
 	surviving  int64         // bytes in its chunks that are here
+	gaps       int64         // what the last round gave up
 	refused    decision      // of the last round, if it got nothing
 	decision   decision      // of the last two
 	unloadable decision      // the store's own, that the blobs are here but do not fit together
@@ -66,6 +67,7 @@ type round struct {
 
 	bytes    int64  // in the chunks that are here
 	copied   int64  // from the snapshot
+	givenUp  int64  // chunks, where a node counts for all that could lie under it
 	blind    bool   // a node could not be had
 	lacked   bool   // some blob was not here
 	changed  bool   // some blob came or went
@@ -272,7 +274,7 @@ func (s *Store) finished(c *checkpoint) bool {
 }
 
 func (s *Store) conclude(c *checkpoint) (more bool) {
-	c.running, c.rest, c.surviving = false, 0, c.bytes
+	c.running, c.rest, c.surviving, c.gaps = false, 0, c.bytes, c.givenUp
 	saved := s.saving(c)
 	if saved {
 		s.save.end()

@@ -140,6 +140,7 @@ func (c *checkpoint) giveUp(w want, self int) {
 	c.refusers &= w.refused &^ (1 << self)
 	c.balance -= w.weight()
 	c.blind = c.blind || w.isNode()
+	c.givenUp += int64(math.Pow(merkle.Fanout, float64(min(w.height, merkle.Height))))
 }
 
 // take handles a peer's response: it buffers the blobs that match a requested hash for writing, and

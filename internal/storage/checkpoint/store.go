@@ -91,6 +91,8 @@ type Lack struct {
 	// Surviving is the bytes in the chunks that are here and can be proved
 	// against the root. It is exact when the root is stuck.
 	Surviving int64
+	// Gaps is how many chunks may be missing, when the root is stuck. It is zero if they are here, but do not fit together.
+	Gaps int64
 	// Ignored says that its requests have long brought nothing. Unlike Stuck, that proves nothing.
 	Ignored bool
 }
@@ -250,11 +252,11 @@ func (s *Store) Report() (r Report) {
 	for _, root := range s.keep.wanted {
 		if c := s.checkpoint(root); c.lost() {
 			// Every peer's copy has the same bytes, so there is no need to ask.
-			r.Lacking = append(r.Lacking, Lack{root, true, s.requests.reachable, c.surviving, false})
+			r.Lacking = append(r.Lacking, Lack{root, true, s.requests.reachable, c.surviving, 0, false})
 		} else if c != nil && !c.whole() {
 			refused, ok := c.decision.read(root)
 			stuck := ok && s.requests.reachable&^refused == 0
-			r.Lacking = append(r.Lacking, Lack{root, stuck, refused, c.surviving, s.silences(c) > 0})
+			r.Lacking = append(r.Lacking, Lack{root, stuck, refused, c.surviving, c.gaps, s.silences(c) > 0})
 		}
 	}
 	return r
