@@ -45,6 +45,7 @@ func TestRequests(t *testing.T) {
 		{"an unknown order is refused", all(func(r *pb.RangeRequest) { r.SortOrder = -1 }), "INVALID_SORT", false},
 
 		{"a put can return what it replaced", &pb.PutRequest{Key: text("a"), PrevKv: true}, "a=3@5", true},
+		{"a put anew returns what it deleted", &pb.PutRequest{Key: text("a"), PrevKv: true, Anew: true}, "a=3@5", true},
 		{"a key is not empty", put("", "v"), "EMPTY_KEY", false},
 		{"a put needs its lease", leased("a", 7), "LEASE_NOT_FOUND", false},
 		{"ignore_value needs the key", &pb.PutRequest{Key: text("z"), IgnoreValue: true}, "KEY_NOT_FOUND", false},

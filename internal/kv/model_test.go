@@ -79,6 +79,9 @@ func (d *draft) run(op *pb.Op) *pb.Result {
 			d.failed = d.failed || before == nil || d.states[d.index][string(op.Put.Key)] == nil
 			after.Value = before.GetValue()
 		}
+		if op.Put.Anew && before != nil {
+			d.write(op.Put.Key, nil)
+		}
 		d.write(op.Put.Key, after)
 		result.Result = &pb.Result_Put{Put: &pb.PutResponse{PrevKv: before}}
 	case *pb.Op_Add:
@@ -154,9 +157,9 @@ func (d dice) op(depth int) any {
 		}
 		return r
 	case n < 6:
-		return &pb.PutRequest{Key: d.key(), IgnoreValue: true, PrevKv: true}
+		return &pb.PutRequest{Key: d.key(), IgnoreValue: true, PrevKv: true, Anew: d.index%2 == 0}
 	case n < 14:
-		return &pb.PutRequest{Key: d.key(), Value: bytes.Repeat(text("7"), d.IntN(1<<d.IntN(9))), Lease: d.Int64N(4) * d.Int64N(2), PrevKv: true}
+		return &pb.PutRequest{Key: d.key(), Value: bytes.Repeat(text("7"), d.IntN(1<<d.IntN(9))), Lease: d.Int64N(4) * d.Int64N(2), PrevKv: true, Anew: n == 6 && d.index%2 == 0}
 	case n < 16:
 		return &pb.DeleteRangeRequest{Key: d.key(), RangeEnd: d.end(), PrevKv: true}
 	case n < 18 && depth < 2:

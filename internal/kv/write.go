@@ -31,8 +31,13 @@ func (m *Machine) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
 	if r.PrevKv {
 		response.PrevKv = m.export(r.Key, &before)
 	}
+	if r.Anew && before.live() {
+		value = m.keep(value) // which may be the store's
+		m.remove(r.Key, before)
+		before = m.latest(r.Key)
+	}
 	m.set(r.Key, before, value, lease)
-	if blind := !r.IgnoreValue && !r.IgnoreLease; m.touchedLoss(guesses) && (blind || m.knowsValue(&before)) {
+	if blind := !r.IgnoreValue && !r.IgnoreLease; m.touchedLoss(guesses) && !r.Anew && (blind || m.knowsValue(&before)) {
 		m.passOver(guesses, r.Key, &before, use{replaces: true, returns: r.PrevKv})
 	}
 	return response

@@ -12,3 +12,5 @@ For clientv3's recipes it is any key, since they decide on the client that they 
 **Test.** `TestHolderThatCallsAgainAfterABlackoutKeepsItsPlace`, `TestStockMutexThatLocksAgainAfterABlackoutKeepsItsKey`, `TestWaiterFromBeforeABlackoutGetsANewToken`.
 
 **Cost.** If a majority did go back to old disks, such a key can win with a token below a forgotten holder's. The epoch announces that. After a restore or a reset a holder that calls again still gives its lock up.
+
+**Since then.** Overturned: after any such epoch the key is [created anew](../clients/a-stale-key-is-created-anew.md), and a holder keeps its lock.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a seal counts only if its holder is blank or its log has another lineage, as a replica from a forgotten epoch is or has. For locks, a roll call's record is a roll call's whatever it kept.
 
-**Test.** `TestDiskFromBeforeTheLastBlackoutLeavesARollCallItsHistory`, `TestARollCallThatVouchesForNothingIsStillARollCall`.
+**Test.** `TestDiskFromBeforeTheLastBlackoutLeavesARollCallItsHistory`. A second test went with the distinction that it tested, when [locks came to treat all epochs alike](../clients/a-stale-key-is-created-anew.md).
 
 **Cost.** An epoch that a roll call opened on old disks with slow clocks, and that was then forgotten, has the same lineage, and no longer shows by its seal. A disk from before a lossy reset still ends every watch at a blackout.

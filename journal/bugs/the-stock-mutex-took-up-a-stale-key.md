@@ -17,3 +17,5 @@ its old key. A later token can have been given out meanwhile only if that key ha
 **Test.** `TestStockRecipesTakeUpNoKeyFromBeforeALossyEpoch`.
 
 **Cost.** After the first epoch, one more read when such a transaction finds its key. After a lossy epoch, a holder that locks again goes to the back of the queue.
+
+**Since then.** Overturned: after any such epoch the key is [created anew](../clients/a-stale-key-is-created-anew.md), and a holder keeps its lock.

@@ -16,3 +16,5 @@ chooses its key on the client, and was [mended later](the-stock-mutex-took-up-a-
 
 **Cost.** One more read for a call that takes up an existing key. After a lossy epoch, a holder that asks again goes to
 the back of the queue.
+
+**Since then.** Overturned: after any such epoch the key is [created anew](../clients/a-stale-key-is-created-anew.md), and a holder keeps its lock.

@@ -601,8 +601,10 @@ type PutRequest struct {
 	// Asks for the key as it was before.
 	PrevKv bool `protobuf:"varint,4,opt,name=prev_kv,json=prevKv,proto3" json:"prev_kv,omitempty"`
 	// Keep the value, or the lease, of a key that must exist.
-	IgnoreValue   bool `protobuf:"varint,5,opt,name=ignore_value,json=ignoreValue,proto3" json:"ignore_value,omitempty"`
-	IgnoreLease   bool `protobuf:"varint,6,opt,name=ignore_lease,json=ignoreLease,proto3" json:"ignore_lease,omitempty"`
+	IgnoreValue bool `protobuf:"varint,5,opt,name=ignore_value,json=ignoreValue,proto3" json:"ignore_value,omitempty"`
+	IgnoreLease bool `protobuf:"varint,6,opt,name=ignore_lease,json=ignoreLease,proto3" json:"ignore_lease,omitempty"`
+	// Deletes the key first, so that it is created in this revision and yet is never absent.
+	Anew          bool `protobuf:"varint,7,opt,name=anew,proto3" json:"anew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,6 +677,13 @@ func (x *PutRequest) GetIgnoreValue() bool {
 func (x *PutRequest) GetIgnoreLease() bool {
 	if x != nil {
 		return x.IgnoreLease
+	}
+	return false
+}
+
+func (x *PutRequest) GetAnew() bool {
+	if x != nil {
+		return x.Anew
 	}
 	return false
 }
@@ -1779,7 +1788,7 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\rRangeResponse\x12'\n" +
 	"\x03kvs\x18\x02 \x03(\v2\x15.keelhaul.v1.KeyValueR\x03kvs\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\x03R\x05count\"\xa9\x01\n" +
+	"\x05count\x18\x04 \x01(\x03R\x05count\"\xbd\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -1787,7 +1796,8 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\x05lease\x18\x03 \x01(\x03R\x05lease\x12\x17\n" +
 	"\aprev_kv\x18\x04 \x01(\bR\x06prevKv\x12!\n" +
 	"\fignore_value\x18\x05 \x01(\bR\vignoreValue\x12!\n" +
-	"\fignore_lease\x18\x06 \x01(\bR\vignoreLease\"=\n" +
+	"\fignore_lease\x18\x06 \x01(\bR\vignoreLease\x12\x12\n" +
+	"\x04anew\x18\a \x01(\bR\x04anew\"=\n" +
 	"\vPutResponse\x12.\n" +
 	"\aprev_kv\x18\x02 \x01(\v2\x15.keelhaul.v1.KeyValueR\x06prevKv\"\\\n" +
 	"\x12DeleteRangeRequest\x12\x10\n" +

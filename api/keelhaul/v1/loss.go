@@ -4,15 +4,10 @@ import "time"
 
 // LastLoss returns the index at which the latest epoch opened that may have lost writes, or zero if
 // none did. Where records are missing it assumes loss, so the request must have asked for all.
-func (r *EpochsResponse) LastLoss() (index uint64) { return r.lastLoss(true) }
-
-// LastLossButRollCalls is LastLoss without the epochs of roll calls, which follow any blackout.
-func (r *EpochsResponse) LastLossButRollCalls() (index uint64) { return r.lastLoss(false) }
-
-func (r *EpochsResponse) lastLoss(rollCalls bool) (index uint64) {
+func (r *EpochsResponse) LastLoss() (index uint64) {
 	previous := uint64(1)
 	for _, e := range r.GetEpochs() {
-		if (e.Lossy || e.PreviousEpoch != previous) && (rollCalls || !e.RollCall) {
+		if e.Lossy || e.PreviousEpoch != previous {
 			index = e.Index
 		}
 		previous = e.Epoch

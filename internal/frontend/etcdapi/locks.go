@@ -170,6 +170,18 @@ func (s *Service) txn(ctx context.Context, txn *v1.TxnRequest) (*v1.Response, er
 	return s.do(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: txn}})
 }
 
+// choice is a nested transaction. A branch that is nil does nothing.
+func choice(condition *v1.Compare, then, otherwise *v1.Op) *v1.Op {
+	txn := &v1.TxnRequest{Compare: []*v1.Compare{condition}}
+	if then != nil {
+		txn.Success = []*v1.Op{then}
+	}
+	if otherwise != nil {
+		txn.Failure = []*v1.Op{otherwise}
+	}
+	return &v1.Op{Op: &v1.Op_Txn{Txn: txn}}
+}
+
 func createdAt(key []byte, revision int64) *v1.Compare {
 	return &v1.Compare{Key: key, Target: v1.CompareTarget_COMPARE_TARGET_CREATE, Number: revision}
 }

@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -73,29 +74,40 @@ func (s *Service) graceLeft(ctx context.Context, p *place) (left, ttl time.Durat
 	return left, ttl, nil
 }
 
-// dropIfStale deletes a key from before an epoch that lost writes, and then returns errRejoin. The
-// lost writes may have given the lock to others, whose tokens are above the key's revision.
+// renewIfStale creates a key anew if it is from before an epoch that may have lost writes, and then returns errRejoin.
+// The lost writes may have given the lock to others, whose tokens are above the key's revision.
 //
-// A roll call has most likely lost nothing. So after one the key stays if its lease may hold the lock,
-// which would otherwise pass to the next while its holder is at work.
-func (s *Service) dropIfStale(ctx context.Context, p *place, mayHold func(rollCall int64) (bool, error)) error {
+// That puts the key at the back of its queue. So if its lease may hold the lock, a key at the head
+// stays as it is while others wait, or the lock would pass to them while its holder is at work.
+func (s *Service) renewIfStale(ctx context.Context, p *place, mayHold func(loss int64) (bool, error)) error {
 	response, err := s.epochs(ctx)
 	loss := int64(response.GetEpochs().LastLoss())
 	if err != nil || loss < p.revision {
 		return err
 	}
-	if int64(response.GetEpochs().LastLossButRollCalls()) < p.revision {
-		if holds, err := mayHold(loss); holds || err != nil {
-			return err
-		}
+	holds, err := mayHold(loss)
+	if err != nil {
+		return err
+	}
+	renew := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Lease: p.lease, IgnoreValue: true, Anew: true}}}
+	if holds {
+		renew = choice(p.isLast(), renew, choice(p.isFirst(), nil, renew))
 	}
 	if !p.sound() {
 		return nil
 	}
-	if response, err = s.when(ctx, createdAt(p.key(), p.revision), deletion(p.key())); !response.GetTxn().GetSucceeded() {
+	if response, err = s.when(ctx, createdAt(p.key(), p.revision), renew); !response.GetTxn().GetSucceeded() {
 		return cmp.Or(err, errPlaceLost)
 	}
+	if !putsKey(response.GetTxn()) {
+		return nil
+	}
 	return errRejoin
+}
+
+// putsKey reports whether the branches that a transaction took have a put.
+func putsKey(txn *v1.TxnResponse) bool {
+	return slices.ContainsFunc(txn.GetResults(), func(r *v1.Result) bool { return r.GetPut() != nil || putsKey(r.GetTxn()) })
 }
 
 // mayHaveLed reports whether a place may have been at the head of its queue at a revision.

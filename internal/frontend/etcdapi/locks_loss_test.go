@@ -1,15 +1,20 @@
 package etcdapi
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/protobuf/proto"
 
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
 )
 
@@ -132,49 +137,107 @@ func TestLockThatEndsInTheGraceLeavesNoKey(t *testing.T) {
 	})
 }
 
-func TestHolderThatCallsAgainAfterABlackoutKeepsItsPlace(t *testing.T) {
-	for name, enter := range map[string]func(*scene, int64) *contender{"Lock": (*scene).enterLock, "Campaign": (*scene).enter} {
-		for _, compacted := range []bool{false, true} {
-			play(t, func(s *scene) {
-				lease := s.briefLease()
-				before := enter(s, lease).won.Leader
-				s.group.RollCall(0)
-				if compacted {
-					s.compact()
-				}
-				again := enter(s, lease)
-				must(s.LeaseGrant(s.Context(), &pb.LeaseGrantRequest{ID: 20, TTL: 6}))
-				rival := enter(s, 20)
-				if time.Sleep(briefTTL); rival.done.Load() || !again.holds() || !proto.Equal(again.won.Leader, before) {
-					s.Errorf("%s: after %v the holder got %v, and its rival %v", name, before, again.won, rival.won)
-				}
+// losses open the two kinds of epoch that may have lost writes.
+var losses = map[string]func(*backendtest.Backend){
+	"a blackout": func(g *backendtest.Backend) { g.RollCall(0) },
+	"a reset":    func(g *backendtest.Backend) { g.NewEpoch(true) },
+}
+
+// holder returns the key at the head of the queue at a revision, or at present.
+func (s *scene) holder(revision int64) *v1.KeyValue {
+	return must(s.leaderAt(s.Context(), []byte("x"), revision)).Kv
+}
+
+// playLosses plays a scene for Lock and Campaign, with each kind of loss.
+func playLosses(t *testing.T, story func(s *scene, enter func(int64) *contender, lose func())) {
+	for call, enter := range map[string]func(*scene, int64) *contender{"Lock": (*scene).enterLock, "Campaign": (*scene).enter} {
+		for loss, lose := range losses {
+			t.Run(call+" after "+loss, func(t *testing.T) {
+				play(t, func(s *scene) {
+					story(s, func(lease int64) *contender { return enter(s, lease) }, func() { lose(s.group) })
+				})
 			})
 		}
 	}
 }
 
-func TestWaiterFromBeforeABlackoutGetsANewToken(t *testing.T) {
-	play(t, func(s *scene) {
-		key, waiter := s.hold(1), s.enter(s.briefLease())
-		s.group.RollCall(0)
+func TestHolderThatCallsAgainAfterALossKeepsItsPlace(t *testing.T) {
+	for _, compacted := range []bool{false, true} {
+		playLosses(t, func(s *scene, enter func(int64) *contender, lose func()) {
+			lease := s.briefLease()
+			enter(lease)
+			before := s.holder(0)
+			if lose(); compacted {
+				s.compact()
+			}
+			again := enter(lease)
+			must(s.LeaseGrant(s.Context(), &pb.LeaseGrantRequest{ID: 20, TTL: 6}))
+			rival := enter(20)
+			if time.Sleep(briefTTL); rival.done.Load() || !again.holds() || !proto.Equal(s.holder(0), before) {
+				s.Errorf("after %v the holder got %v, and its rival %v", before, again.won, rival.won)
+			}
+		})
+	}
+}
+
+func TestHolderThatCallsAgainAfterALossGetsANewTokenIfNobodyWaits(t *testing.T) {
+	playLosses(t, func(s *scene, enter func(int64) *contender, lose func()) {
+		lease := s.briefLease()
+		before := enter(lease).won.Leader
+		lose()
 		due, latest := time.Now().Add(briefTTL), s.put("other", "")
-		s.unlockKey(key)
-		if s.holdsAfter(waiter, due); waiter.won.Leader.Rev <= latest {
-			s.Errorf("after revision %d it got %v", latest, waiter.won)
+		again := enter(lease)
+		s.holdsAfter(again, due)
+		if after := s.holder(0); after.CreateRevision <= latest || !bytes.Equal(after.Key, before.Key) || !bytes.Equal(again.won.Leader.Key, before.Key) {
+			s.Errorf("after %v and revision %d it got %v", before, latest, after)
+		}
+		for revision, end := latest, s.put("other", ""); revision <= end; revision++ {
+			if s.holder(revision) == nil {
+				s.Errorf("the lock was free at revision %d", revision)
+			}
 		}
 	})
 }
 
-func TestStockMutexThatLocksAgainAfterABlackoutKeepsItsKey(t *testing.T) {
-	b := newBackend(t)
-	ctx, client := stockClient(t, b)
-	session := must(concurrency.NewSession(client))
-	defer session.Close()
-	mutex := concurrency.NewMutex(session, "x")
-	must(0, mutex.Lock(ctx))
-	held := mutex.IsOwner()
-	b.RollCall(0)
-	if must(0, mutex.Lock(ctx)); !must(client.Txn(ctx).If(held).Commit()).Succeeded {
-		t.Error("the holder's key was deleted")
+func TestWaiterFromBeforeALossGetsANewTokenThoughOthersWait(t *testing.T) {
+	playLosses(t, func(s *scene, enter func(int64) *contender, lose func()) {
+		key, first, second := s.hold(1), enter(s.briefLease()), enter(s.briefLease())
+		lose()
+		due, latest := time.Now().Add(briefTTL), s.put("other", "")
+		s.unlockKey(key)
+		if s.holdsAfter(first, due); s.holder(0).CreateRevision <= latest || second.done.Load() {
+			s.Errorf("after revision %d they got %v and %v", latest, first.won, second.won)
+		}
+	})
+}
+
+func TestStockMutexThatLocksAgainAfterALossKeepsItsKeyWhileOthersWait(t *testing.T) {
+	for loss, lose := range losses {
+		b := newBackend(t)
+		ctx, client := stockClient(t, b)
+		mutex := func() *concurrency.Mutex {
+			session := must(concurrency.NewSession(client))
+			t.Cleanup(session.Orphan)
+			return concurrency.NewMutex(session, "x")
+		}
+		holder := mutex()
+		must(0, holder.Lock(ctx))
+		held := holder.IsOwner()
+		// The transaction by which a mutex joins.
+		lease := must(client.Grant(ctx, 60)).ID
+		key := fmt.Sprintf("x/%x", lease)
+		join := func() *clientv3.TxnResponse {
+			absent := clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
+			return must(client.Txn(ctx).If(absent).Then(clientv3.OpPut(key, "", clientv3.WithLease(lease))).Else(clientv3.OpGet(key)).Commit())
+		}
+		joined := join().Header.Revision
+		must(client.Put(ctx, "x/last", ""))
+		lose(b)
+		if err := holder.TryLock(ctx); err != nil || !must(client.Txn(ctx).If(held).Commit()).Succeeded {
+			t.Errorf("after %s the holder's key was deleted: %v", loss, err)
+		}
+		if waiter := join().Responses[0].GetResponseRange().Kvs[0]; waiter.CreateRevision <= joined {
+			t.Errorf("after %s a waiter kept its token: %v", loss, waiter)
+		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // clientv3's mutex and election run on the client. They join a queue by one transaction, which takes
-// up the lease's key if it exists. Like Lock, they must not take up a stale key: see dropIfStale.
+// up the lease's key if it exists. Like Lock, they need a new token for a stale key: see renewIfStale.
 
 // placeOf returns the place that a transaction asks for if it is that of those recipes, or else nil:
 // "if NAME/LEASE does not exist, put it on LEASE, or else get it". The mutex also reads the queue's front.
@@ -45,7 +45,7 @@ func (s *Service) joinByRecipe(ctx context.Context, request *v1.Request, p *plac
 			for _, found := range txn.Results[0].GetRange().GetKvs() {
 				p.amend(func() { p.revision = found.CreateRevision })
 				// A recipe decides on the client that it has won, so any of its keys may hold the lock.
-				err = s.dropIfStale(ctx, p, func(int64) (bool, error) { return true, nil })
+				err = s.renewIfStale(ctx, p, func(int64) (bool, error) { return true, nil })
 			}
 		}
 		switch {
@@ -55,7 +55,7 @@ func (s *Service) joinByRecipe(ctx context.Context, request *v1.Request, p *plac
 			return response, nil
 		case err == rpctypes.ErrGRPCLeaseNotFound: // the key would have gone with it
 			return nil, err
-		case wrote || err == nil || err == rpctypes.ErrGRPCTimeout: // any other error would deny the deletion
+		case wrote || err == nil || err == rpctypes.ErrGRPCTimeout: // any other error would deny the write
 			return nil, rpctypes.ErrGRPCTimeout
 		case txn != nil && status.Code(err) == codes.Unavailable: // in a read's words, clientv3 would not retry
 			return nil, errNotExecuted
