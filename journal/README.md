@@ -74,6 +74,8 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [`go-on` is a signed order for one wait](protocol/go-on-is-a-signed-order-for-one-wait.md) | The operator supplies the one fact that the group cannot learn. With the dead counted as damaged, no new rule is needed. |
 | [Revisions keep to 14 digits, on one line for all groups](protocol/revisions-keep-to-14-digits.md) | A line from each group's founding would have let a restore give fencing tokens out again. |
 | [A reset goes on from all that the disk has](protocol/a-reset-goes-on-from-all-that-the-disk-has.md) | Two resets lost writes that were whole on every disk. |
+| [An era that is ahead of the clock still moves with it](protocol/an-era-that-is-ahead-moves-with-the-clock.md) | One more than the last is a number that old disks repeat. No rule always rises, but one nearly always differs. |
+| [A roll call vouches only for seals](protocol/a-roll-call-vouches-only-for-seals.md) | Catching up needs no leader, so a head is not an acknowledgement. |
 | [A second fault must not block a roll call, or hurry a reset](protocol/a-second-fault-must-not-block-a-roll-call-or-hurry-a-reset.md) | A roll call needs every replica, so one slow disk after a power cut stopped the group. |
 | [Verify the replica's own memory before any step that cannot be undone](protocol/verify-memory-before-irreversible-steps.md) | Seeds that let a minority be damaged cannot see it damage itself. A stricter test found a dozen bugs. |
 | [A follower asks the leader first for a missing batch](protocol/ask-the-leader-for-a-missing-batch.md) | With a bare majority left, asking a dead peer for one batch stalls the group. |
@@ -145,6 +147,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [One goroutine reads filtered history for all watchers that are behind](clients/read-history-once-for-all-lagging-watchers.md) | Scanning history is cheap and making events is not. We had saved on the wrong one. |
 | [The client calls a write's outcome unknown only if a copy may have run](clients/an-outcome-is-unknown-only-if-a-copy-may-have-run.md) | Also: a renewed lease does not prove a lock. |
 | [Each hold of a Lock has its own key](clients/each-hold-of-a-lock-has-its-own-key.md) | The server chooses what an Unlock names, so a late one can be made harmless. |
+| [A stale key in a lock's queue is created anew, and never just deleted](clients/a-stale-key-is-created-anew.md) | Our own deletion gave a lock two holders. Exclusion comes before a rising token. |
 | [Lock and Campaign wait out a loss before they queue](clients/lock-and-campaign-wait-out-a-loss-before-they-queue.md) | A restore gave a lock two holders. A wait at the head would leave keys behind. |
 | [The client hedges one late call, not every late call](clients/hedge-one-late-call.md) | A thousand clients made eight thousand connections in one election. |
 | [The client times large calls separately, and returns to its first replica as soon as a probe succeeds](clients/time-large-calls-apart-and-return-home-early.md) | Copies of large calls kept a bulk load from finishing, and clients gathered on a few replicas. |

@@ -11,8 +11,8 @@ replicas, or of a majority, that also deletes their run directories. So no unsyn
 | --- | --- | --- |
 | **Two holders after an honest blackout.** | The holder called Lock or Campaign again, and its rival won. | `7ef0301`; [mended](../bugs/a-holder-that-called-again-after-a-blackout-lost-its-lock.md) in `5a52b92` |
 | **The same, with one old disk of three.** An idle watch ended too. | The disk was from before the previous blackout, and the log had been trimmed since. The roll call took its seal for an unknown epoch's, and vouched for nothing. | `5a52b92` |
-| **A write lost in silence, after wrong clocks.** | The clocks were a day fast at one blackout, and right ever after. Eras then rise by one. All disks went back to before the last epoch, which opened again, at a lower index. | `5a52b92` |
-| **A salvage lost undamaged keys,** and announced it. | The only disk left had a whole log, a checkpoint with one chunk destroyed, and a newer one that was unfinished. The reset took the newer. `export` gave the keys back. | `5a52b92`, and once just before, in 2 of about 50 runs |
+| **A write lost in silence, after wrong clocks.** | The clocks were a day fast at one blackout, and right ever after. Eras then rise by one. All disks went back to before the last epoch, which opened again, at a lower index. | `5a52b92`; [narrowed](../protocol/an-era-that-is-ahead-moves-with-the-clock.md) |
+| **A salvage lost undamaged keys,** and announced it. | The only disk left had a whole log, a checkpoint with one chunk destroyed, and a newer one that was unfinished. The reset took the newer. `export` gave the keys back. | `5a52b92`, and once just before, in 2 of about 50 runs; [mended](../bugs/a-salvage-took-an-unfinished-checkpoint.md) |
 | **A backup that cannot be restored, with exit 0.** | `backup - > file 2>&1` appends the report to it. `>>` onto an earlier backup spoils both. | just before `5a52b92` |
 
 ## Held
