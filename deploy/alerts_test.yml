@@ -57,9 +57,8 @@ tests:
       - { eval_time: 30m, expr: ALERTS, exp_samples: [] }
       - { eval_time: 43m, expr: ALERTS, exp_samples: [] }
       - eval_time: 125m
-        expr: count by (job) (ALERTS{alertstate="firing", alertname="KeelhaulNewEpoch"})
-        exp_samples:
-          - { labels: '{job="keelhaul-reset"}', value: 1 }
+        expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="KeelhaulNewEpoch", job="keelhaul-reset"}', value: 1 }]
       - { eval_time: 170m, expr: ALERTS, exp_samples: [] }
 
   - name: a replay of an earlier epoch is not a new one, but an epoch that falls is, even a roll call's, at once or after an outage
@@ -74,13 +73,11 @@ tests:
     promql_expr_test:
       - { eval_time: 11m, expr: ALERTS, exp_samples: [] }
       - eval_time: 45m
-        expr: count by (job) (ALERTS{alertstate="firing", alertname="KeelhaulNewEpoch"})
-        exp_samples:
-          - { labels: '{job="keelhaul-a"}', value: 1 }
+        expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="KeelhaulNewEpoch", job="keelhaul-a"}', value: 1 }]
       - eval_time: 125m
-        expr: count by (job) (ALERTS{alertstate="firing", alertname="KeelhaulNewEpoch"})
-        exp_samples:
-          - { labels: '{job="keelhaul-b"}', value: 1 }
+        expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="KeelhaulNewEpoch", job="keelhaul-b"}', value: 1 }]
       - { eval_time: 165m, expr: ALERTS, exp_samples: [] }
 
   - name: nor is the end of such a replay, unless there was a reset, even one that a roll call followed or undid
@@ -106,6 +103,21 @@ tests:
           - { labels: '{job="keelhaul-new"}', value: 1 }
           - { labels: '{job="keelhaul-undone"}', value: 1 }
           - { labels: '{job="keelhaul-had-fallen"}', value: 1 }
+
+  - name: a group that does not serve after a reset pages meanwhile, and names the reset once it serves
+    interval: 1m
+    input_series:
+      - { series: 'up{job="keelhaul", instance="r1"}', values: 1x107 }
+      - { series: 'keelhaul_epoch{job="keelhaul", instance="r1"}', values: 1799000000x39 stale _x4 1 1 1799003000x60 }
+      - { series: 'keelhaul_last_reset_epoch{job="keelhaul", instance="r1"}', values: 1799000000x39 stale _x59 1799003000x7 }
+      - { series: 'keelhaul_serving{job="keelhaul", instance="r1"}', values: 1x39 stale _x4 0x54 1x7 }
+    promql_expr_test:
+      - eval_time: 50m
+        expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        exp_samples: [{ labels: '{alertname="KeelhaulNoMajority"}', value: 1 }]
+      - eval_time: 105m
+        expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        exp_samples: [{ labels: '{alertname="KeelhaulNewEpoch"}', value: 1 }]
 
   - name: a replica that is cut off with a higher epoch does not keep the page up
     interval: 1m

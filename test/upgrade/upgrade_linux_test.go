@@ -197,7 +197,13 @@ func (g *group) checkNoRepair(rebooted bool) {
 // checkWorkGoesOn uses the old lock, lease, counter and authority.
 func (g *group) checkWorkGoesOn(before *record) {
 	g.t.Helper()
-	// After a reboot the lock is free only once the waiter's TTL has passed.
+	// After a reboot no lock is free until the waiter's TTL has passed. It must be the old hold that keeps the waiter out.
+	eventually(g.t, func(context.Context) error {
+		if left := g.ask("client", "epochs{}").GetEpochs().GraceLeft(8 * time.Second); left > 0 {
+			return fmt.Errorf("%v of the grace are left", left)
+		}
+		return nil
+	})
 	waiter := g.ask("client", "lease_grant{ttl:8}").GetLeaseGrant().GetId()
 	brief, cancel := context.WithTimeout(g.t.Context(), 300*time.Millisecond)
 	defer cancel()
