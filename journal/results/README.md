@@ -10,6 +10,7 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | --- | --- | --- | --- |
 | | **The promises** | | |
 | 2027-01-08 | [Attempts to break the five rules](2027-01-08-attempts-to-break-the-five-rules.md) | `7ef0301`, `5a52b92` | 363 random blackouts held. **Five faults were found by aim,** two of them giving a lock two holders |
+| 2027-01-08 | [The changed tests, read by somebody else](2027-01-08-the-changed-tests.md) | after `ad3443f` | **Four had become less strict,** and are restored. One hides a cost on thin links |
 | 2027-01-07 | [The final check](2027-01-07-the-final-check.md) | `dcfe802`, `d2311e2` | **41 of 77 promises are broken,** counting every admitted limit. At full size no answer was wrong, and a reset stalled writes for 19 s |
 | 2027-01-07 | [The check after the last fixes](2027-01-07-the-check-after-the-last-fixes.md) | `f1ab0d1` | **41 of 77 promises were broken,** counting every admitted limit. The run at full size failed twice, and passed after a fix |
 | 2027-01-07 | [The last check of the promises, with a run at full size](2027-01-07-the-last-check.md) | `72c5e5f` | **41 of 77 promises were broken,** counting every admitted limit |
