@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -21,6 +22,7 @@ var majorityScenarios = []scenario{
 	{"the survivors return before a reset has committed", overtakenReset},
 	{"a majority is wiped, and another disk hangs", hungDisk},
 	{"a majority is wiped, and the other disks are slow to read", slowSurvivors},
+	{"the last copy is in one replica's memory", lastCopyInMemory},
 }
 
 // lateSurvivors brings the uncorrupted replicas back within the grace period (the time for which a
@@ -249,5 +251,31 @@ func slowSurvivors(s *storm, leader *node, _ []*node) {
 		// The others must hear of the progress, since the grace period runs from the last progress
 		// that they know of.
 		s.Run(200 * time.Millisecond)
+	}
+}
+
+var loseDataWhileRunning = fault{"loses its data while it runs", func(_ *storm, n *node) {
+	n.log.Restore(disk.NewMemory(0))
+	n.checkpoints.Restore(disk.NewMemory(0))
+}}
+
+// lastCopyInMemory empties every disk, and leaves one process running. The reset must go on from its state.
+func lastCopyInMemory(s *storm, leader *node, _ []*node) {
+	const key = "witness"
+	put := s.put(leader, key)
+	s.Run(time.Second)
+	s.load(0)
+	if !s.RunUntil(time.Second, func() bool { return put.outcome == answered && s.agreesOnDisk() }) {
+		return
+	}
+	cast := s.some(len(s.nodes))
+	s.spoil(loseDataWhileRunning, cast[0])
+	s.spoil(wipe, cast[1:]...)
+	if leader = s.settle(); leader == nil {
+		return
+	}
+	get := s.get(leader, key)
+	if s.RunUntil(time.Second, func() bool { return get.outcome == answered }) && get.saw.value != put.value {
+		s.fail("the reset lost a write that a running replica had: %v", get)
 	}
 }
