@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [clients]
+  build-tags: [clients, controllers]
 
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck and unused
@@ -40,7 +40,7 @@ linters:
     depguard:
       rules:
         simulated:
-          files: ["**/internal/{consensus,consensus/protocol,kv,replica}/*.go", "**/internal/storage/{checkpoint,checkpoint/blobs,merkle,wal}/*.go", "!$test"]
+          files: ["**/internal/{consensus,consensus/protocol,kv,replica,replica/pace}/*.go", "**/internal/storage/{checkpoint,checkpoint/blobs,checkpoint/slotmap,merkle,wal}/*.go", "!$test"]
           deny:
             - { pkg: os$, desc: the simulator runs this code; use internal/storage/disk }
             - { pkg: net, desc: the simulator runs this code; return a message to be sent }

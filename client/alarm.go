@@ -3,11 +3,30 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
 // longestSleep bounds how late the end of a call's context is noticed.
 const longestSleep = 50 * time.Millisecond
+
+// quietSleep takes its place while a tick would have nothing to notice: every caller watches its own context, no call
+// is about to end, and too few bytes are under way to time a link by. Thousands of clients may be waiting in one process.
+const quietSleep = 500 * time.Millisecond
+
+func (c *Client) sleepTime(now time.Time) time.Duration {
+	size := 0
+	for call := c.calls.oldest; call != nil; call = call.newer {
+		size += len(call.request) + framing
+		if !call.awaited || size >= stepBytes || call.end().Sub(now) < max(quietSleep, 2*c.hedge.patience()) {
+			return longestSleep
+		}
+	}
+	if slices.ContainsFunc(c.replicas.order, func(one *replica) bool { return one.connection != nil && one.connection.busy(now) }) {
+		return longestSleep
+	}
+	return quietSleep
+}
 
 // alarm is the client's one timer. It is set only while there are calls in
 // flight or spare connections to close.
@@ -78,7 +97,7 @@ func (c *Client) tick() {
 	}
 	c.scout(now)
 	if c.calls.count > 0 {
-		c.wakeBy(now.Add(longestSleep))
+		c.wakeBy(now.Add(c.sleepTime(now)))
 	} else if c.replicas.connections > 1 {
 		c.wakeBy(now.Add(spareLife))
 	}

@@ -14,8 +14,8 @@ import (
 // large one can take longer than any patience, so this looks at a connection's bytes.
 type arrivals struct {
 	mutex sync.Mutex
-	// last is when any byte came.
-	last time.Time
+	// first and last are when any byte came.
+	first, last time.Time
 	// partial is about how many bytes belong to messages that are not whole yet. It was mark at grew,
 	// unless it has fallen since.
 	partial, mark int
@@ -34,7 +34,9 @@ const (
 func (a *arrivals) read(bytes int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.last = time.Now()
+	if a.last = time.Now(); a.first.IsZero() {
+		a.first = a.last
+	}
 	if a.partial += bytes; a.partial >= a.mark+stepBytes {
 		a.mark, a.grew = a.partial, a.last
 	}
@@ -60,6 +62,12 @@ func (a *arrivals) within(age time.Duration) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return time.Since(a.last) < age
+}
+
+func (a *arrivals) beganWithin(age time.Duration) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return time.Since(a.first) < age
 }
 
 // observed credentials report a socket's bytes, those of the handshake too.

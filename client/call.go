@@ -12,6 +12,7 @@ import (
 type call struct {
 	ctx      context.Context
 	deadline time.Time // Zero if ctx has one.
+	awaited  bool      // Whether its caller gives it up when ctx ends.
 	done     func(*pb.Response, error)
 	// request is encoded, and ends with its checksum.
 	request []byte

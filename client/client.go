@@ -18,8 +18,15 @@ import (
 // Config says how to reach one group. Only Endpoints is required.
 type Config struct {
 	// Endpoints are the replicas' client addresses, as host:port or as URLs.
-	// List them all: the client fails over among these and no others.
+	// List them all: the client fails over among these. Once the group's members
+	// have changed, it also learns their addresses from the replica that answers.
 	Endpoints []string
+
+	// OnlyEndpoints keeps the client from learning addresses, which spares it
+	// attempts at those that it cannot reach. It is off so that a client outlives
+	// all the replicas that it was given. Set it behind a proxy, or to test one
+	// replica. See journal/protocol/members-change-by-signed-manifests.md.
+	OnlyEndpoints bool
 
 	// TLS secures the connections; see [LoadTLS]. If it is nil they are plain
 	// text, unless an endpoint begins with https://.
@@ -29,8 +36,8 @@ type Config struct {
 	Timeout time.Duration
 
 	// HedgeAfter is the least time that a call waits for one replica before it
-	// tries another as well. The client waits longer by itself when hedging
-	// does not help. The default is 25 ms.
+	// tries another as well. It waits three times as long as the group usually
+	// takes if that is more, and 300 ms until it knows. The default is 25 ms.
 	HedgeAfter time.Duration
 
 	// MaxInFlight bounds the calls that have begun and not ended. Further ones
@@ -51,6 +58,7 @@ type Config struct {
 type Client struct {
 	shortcuts
 	config Config
+	dials  *dials
 
 	// life ends at Close, which waits for the goroutines.
 	life       context.Context
@@ -84,9 +92,12 @@ func New(config Config) (*Client, error) {
 		config.TLS = &tls.Config{MinVersion: tls.VersionTLS13}
 	}
 
-	c := &Client{config: config, replicas: newReplicas(addresses)}
+	c := &Client{config: config, replicas: newReplicas(addresses), dials: processDials}
+	if config.Dial != nil {
+		c.dials = newDials() // An address may mean anything to it.
+	}
 	c.shortcuts = shortcuts{c}
-	c.hedge.minDelay = config.HedgeAfter
+	c.hedge.minDelay, c.hedge.waits.doubt = config.HedgeAfter, firstPatience
 	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
 }
@@ -119,7 +130,7 @@ func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 // replies wait for done, so it must not block, though it may call Go. The end
 // of ctx is noticed within 50 ms.
 func (c *Client) Go(ctx context.Context, op Op, done func(Result, error)) {
-	c.begin(ctx, op.request(), func(response *pb.Response, err error) {
+	c.begin(ctx, op.request(), false, func(response *pb.Response, err error) {
 		done(resultOf(response, err))
 	})
 }
@@ -128,7 +139,7 @@ func (c *Client) Go(ctx context.Context, op Op, done func(Result, error)) {
 // It returns a response whenever there is one, even if it holds an error.
 func (c *Client) Ask(ctx context.Context, request *pb.Request) (response *pb.Response, err error) {
 	ended := make(chan struct{})
-	call := c.begin(ctx, request, func(r *pb.Response, e error) {
+	call := c.begin(ctx, request, true, func(r *pb.Response, e error) {
 		response, err = r, e
 		close(ended)
 	})

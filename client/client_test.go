@@ -15,9 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 	"github.com/keelhaul/keelhaul/internal/kv"
@@ -204,7 +201,7 @@ func TestIdleClientsCostNothing(t *testing.T) {
 func TestTLS(t *testing.T) {
 	donor := httptest.NewTLSServer(nil) // Its certificate names 127.0.0.1.
 	donor.Close()
-	g := nativetest.Start(1, kv.Limits{}, grpc.Creds(credentials.NewTLS(&tls.Config{Certificates: donor.TLS.Certificates})))
+	g := nativetest.Start(1, kv.Limits{}, &tls.Config{Certificates: donor.TLS.Certificates})
 	defer g.Close()
 	authority := filepath.Join(t.TempDir(), "ca.pem")
 	if err := os.WriteFile(authority, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}), 0o600); err != nil {
@@ -230,7 +227,7 @@ func TestTLS(t *testing.T) {
 func TestTLSConfigurationCanBeSharedWithHTTP(t *testing.T) {
 	donor := httptest.NewTLSServer(nil)
 	donor.Close()
-	g := nativetest.Start(1, kv.Limits{}, grpc.Creds(credentials.NewTLS(&tls.Config{
+	g := nativetest.Start(1, kv.Limits{}, &tls.Config{
 		Certificates: donor.TLS.Certificates,
 		NextProtos:   []string{"http/1.1", "h2"}, // as at a replica
 		VerifyConnection: func(state tls.ConnectionState) error {
@@ -239,7 +236,7 @@ func TestTLSConfigurationCanBeSharedWithHTTP(t *testing.T) {
 			}
 			return nil
 		},
-	})))
+	})
 	defer g.Close()
 	shared := &tls.Config{RootCAs: x509.NewCertPool(), NextProtos: []string{"h2", "http/1.1"}}
 	shared.RootCAs.AddCert(donor.Certificate())

@@ -32,6 +32,12 @@ func (d *departures) attach(socket net.Conn) {
 	}
 }
 
+func (d *departures) attached() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.socket != nil
+}
+
 func (d *departures) handed(bytes int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -26,12 +26,12 @@ const (
 
 var errDamagedReply = errors.New("the reply was damaged on its way")
 
-func (c *Client) begin(ctx context.Context, request *pb.Request, done func(*pb.Response, error)) *call {
+func (c *Client) begin(ctx context.Context, request *pb.Request, awaited bool, done func(*pb.Response, error)) *call {
 	if revocation := request.GetLeaseRevoke(); revocation != nil && !revocation.Again {
 		done = c.untilLastKey(ctx, revocation.Id, done)
 	}
 	now := time.Now()
-	call := &call{ctx: ctx, done: done, write: writes(request), renewal: request.GetLeaseRenew() != nil}
+	call := &call{ctx: ctx, awaited: awaited, done: done, write: writes(request), renewal: request.GetLeaseRenew() != nil}
 	if _, limited := ctx.Deadline(); !limited {
 		call.deadline = now.Add(c.config.Timeout)
 	}
@@ -62,7 +62,7 @@ func (c *Client) begin(ctx context.Context, request *pb.Request, done func(*pb.R
 
 // dispatch sends a call that has no attempt to the home replica, if it can.
 func (c *Client) dispatch(call *call, now time.Time) {
-	c.wakeBy(now.Add(min(c.hedge.patience(now), longestSleep)))
+	c.wakeBy(now.Add(min(c.hedge.patience(), c.sleepTime(now))))
 	if call.write && call.ticket.sequence == 0 && !c.enrol(call, now) {
 		return
 	}
@@ -160,8 +160,12 @@ func (c *Client) failed(a *attempt, reply *pb.Reply, now time.Time) {
 	// only add to their work. So wait, and move only if that does not help.
 	c.calls.markRefused(a.call)
 	a.call.failures = max(a.call.failures, busyFailures)
-	if a.call.failures >= busyFailures+3 && now.Sub(a.connection.answered) > c.hedge.patience(now) {
-		c.replicas.demote(a.connection.replica, now)
+	from := a.connection
+	if !from.refusing.After(from.answered) {
+		from.refusing = now
+	}
+	if from.replica == c.replicas.order[0] && c.hedge.leaves(now.Sub(from.refusing), now) {
+		c.replicas.demote(from.replica, now)
 	}
 	c.retry(a, refused, trouble, now)
 }

@@ -21,7 +21,7 @@
 //   - Any other error: it changed nothing, and never will.
 //
 // Another call is another write. So a program that repeats an Add after an unknown
-// outcome may add twice. The example of [UnknownOutcomeError] shows how to repeat safely.
+// outcome may add twice. [Op.Once] makes a write safe to repeat, even after a reboot.
 //
 // A request is checksummed here, and its reply is verified here against the
 // request, so damage anywhere in between costs a retry and nothing else.
@@ -50,7 +50,10 @@ package client
 //	session                  the numbers that make a write apply once
 //	witness, epoch           the newest stamp and seal, and news of a reset
 //	replicas, hedge, homing  which replica is home, when to leave it, and when to go back
+//	waits                    how long the group usually takes
 //	connection, stream       one replica's connection, and its two goroutines
+//	dials                    the turns that a process's clients take to connect
 //	arrivals, vigil          telling a slow link from a silent replica
 //	alarm                    the one timer
 //	lease, lock, watch       what is built on calls
+//	follow                   the last known value of a key

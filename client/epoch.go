@@ -25,6 +25,9 @@ type Epoch struct {
 	LostKeys []Span
 	// LostLeases is whether leases, and their keys with them, may be missing.
 	LostLeases bool
+	// LostProducers is whether producers are missing, so that a repeated [Op.Once] may apply again.
+	// If Previous is zero, that is unknown too.
+	LostProducers bool
 	// Restored is where the backup stood, if the epoch ended a restore. Unless
 	// Complete is set too, the restore was cut short, and none of the backup was taken.
 	Restored Stamp
@@ -129,7 +132,8 @@ func epochOf(record **pb.Epoch) Epoch {
 	r := *record
 	return Epoch{
 		Opened: Stamp{r.Epoch, r.Index}, Previous: Stamp{r.PreviousEpoch, r.PreviousIndex},
-		Lossy: r.Lossy, LostFrom: r.LostFrom, LostLeases: r.LostLeases, RollCall: r.RollCall, LastIndex: r.LastIndex,
+		Lossy: r.Lossy, LostFrom: r.LostFrom, LostLeases: r.LostLeases, LostProducers: r.LostProducers,
+		RollCall: r.RollCall, LastIndex: r.LastIndex,
 		Restored: Stamp{r.Restore.GetBackup().GetEpoch(), r.Restore.GetBackup().GetIndex()}, Complete: r.Restore.GetComplete(),
 		LostKeys: convert(r.LostKeys, func(keys **pb.KeyRange) Span {
 			return Range(string((*keys).Start), string((*keys).End))

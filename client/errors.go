@@ -24,6 +24,12 @@ var (
 	// ErrLeaseEnding is the cause of an unknown outcome if a revocation could not wait for the last keys of a
 	// very large lease. The group deletes the rest.
 	ErrLeaseEnding error = pb.Error_ERROR_LEASE_ENDING
+
+	// ErrSequencePassed means that the producer of an [Op.Once] has gone on to a higher sequence, ErrSequenceReused
+	// that it has used this one for a different write, and ErrProducerTaken that its name is another client's.
+	ErrSequencePassed error = pb.Error_ERROR_SEQUENCE_PASSED
+	ErrSequenceReused error = pb.Error_ERROR_SEQUENCE_REUSED
+	ErrProducerTaken  error = pb.Error_ERROR_PRODUCER_TAKEN
 )
 
 // Errors that the client makes. Match them with [errors.Is].
@@ -57,7 +63,7 @@ var (
 
 // UnknownOutcomeError means that a write may have taken effect, or may yet, at
 // most once. A read that does not find it proves nothing, since it may still be on its
-// way. To repeat it, guard the write so that only one of the copies can take effect.
+// way. A write with [Op.Once] is safe to repeat. Guard any other so that only one of the copies can take effect.
 type UnknownOutcomeError struct {
 	// Cause is why the client stopped trying.
 	Cause error

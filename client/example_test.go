@@ -97,6 +97,17 @@ func ExampleUnknownOutcomeError() {
 	// Output: 250
 }
 
+// A meter saves each reading with its number before it sends it. After a reboot it sends the last one again.
+func ExampleOp_Once() {
+	c, stop := connect()
+	defer stop()
+
+	reading := client.Add("pulses", 250).Once("meter-12", 41)
+	first, again := must(c.Do(ctx, reading)), must(c.Do(ctx, reading))
+	fmt.Println(first.Counter, again.Counter, again.Duplicate)
+	// Output: 250 250 true
+}
+
 func ExampleClient_Go() {
 	c, stop := connect()
 	defer stop()

@@ -294,23 +294,28 @@ func TestOnlyACopyThatOutrunsTheOriginalMovesHome(t *testing.T) {
 	began := time.Now()
 	at := func(milliseconds time.Duration) time.Time { return began.Add(milliseconds * time.Millisecond) }
 	for _, test := range []struct {
-		name        string
-		winner      int
-		sent, heard time.Duration
-		moves       bool
+		name           string
+		winner         int
+		sent, heard    time.Duration
+		waiting, moves bool
 	}{
-		{"home is paused", 1, 27, 32, true},
-		{"home was only a little late", 0, 27, 30, false},
-		{"an election ends, and the copy is first by chance", 1, 100, 300, false},
+		{"home is paused", 1, 27, 32, false, true},
+		{"home is a paused leader, so the copy waits for an election", 1, 27, 300, false, true},
+		{"home is stuck", 1, 400, 405, true, true},
+		{"home was only a little late", 0, 27, 30, false, false},
+		{"an election ends, and the copy is first by chance", 1, 100, 300, true, false},
 	} {
-		scout := &call{attempts: []*attempt{{queued: began, sent: began}, {sent: at(test.sent)}}}
+		scout := &call{attempts: []*attempt{
+			{queued: began, sent: began, connection: &connection{waiting: test.waiting}}, {sent: at(test.sent), connection: new(connection)},
+		}}
 		scout.attempts[test.winner].call = scout
-		h := hedge{scout: scout, minDelay: 25 * time.Millisecond}
+		h := hedge{scout: scout, minDelay: 25 * time.Millisecond, waits: waits{usual: 5 * time.Millisecond}}
 		moves := h.settle(scout.attempts[test.winner], at(test.heard))
-		if patient := h.patience(at(test.heard)) > h.minDelay; moves != test.moves || patient == moves {
+		if patient := h.patience() > h.minDelay; moves != test.moves || patient == moves {
 			t.Errorf("%s: moves %v, more patient %v", test.name, moves, patient)
 		}
-		if h.patience(began.Add(time.Minute)) != h.minDelay {
+		h.scout = nil
+		if h.settle(&attempt{call: scout, sent: at(1000), connection: new(connection)}, at(1005)); h.patience() != h.minDelay {
 			t.Errorf("%s: never forgiven", test.name)
 		}
 	}

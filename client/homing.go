@@ -69,7 +69,7 @@ func (c *Client) probeFavourite(now time.Time) {
 
 // probed judges the reply to a probe.
 func (c *Client) probed(reply *pb.Reply, from *connection, repairing bool, now time.Time) {
-	prompt := now.Sub(from.probe.sent) < c.hedge.patience(now)
+	prompt := now.Sub(from.probe.sent) < c.hedge.patience()
 	from.probe = probe{}
 	response, err := pb.UnwrapResponse(reply.Wrapped, probeRequest)
 	if prompt && !repairing && err == nil && response.Err() == nil && from.replica.connection == from {

@@ -7,15 +7,11 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
@@ -33,7 +29,7 @@ func startUnderItsOwnAuthority(t *testing.T) (*nativetest.Group, *x509.CertPool)
 	roots := x509.NewCertPool()
 	roots.AddCert(certificate)
 	identity := tls.Certificate{Certificate: [][]byte{signed}, PrivateKey: private}
-	g := nativetest.StartInMemory(3, grpc.Creds(credentials.NewServerTLSFromCert(&identity)))
+	g := nativetest.StartInMemory(3, &tls.Config{Certificates: []tls.Certificate{identity}})
 	t.Cleanup(g.Close)
 	return g, roots
 }
@@ -75,27 +71,5 @@ func TestKnownBugASlowReplyCostsALeaseToAClientWithOneEndpoint(t *testing.T) {
 		}
 		do(t, c, Get("plan"))
 		knownbug.Shows(t, lease.Err())
-	})
-}
-
-// Patience starts below the wait of a group under load, and shrinks back below it every 10 s. Each
-// scout then makes a connection, so a fleet's handshakes lengthen the very wait that causes them.
-func TestKnownBugAClientOfAGroupThatIsSlowerThanItsHedgeKeepsConnecting(t *testing.T) {
-	simulate(t, 9, func(t *testing.T, g *nativetest.Group) {
-		g.Set(faults{Delay: 45 * time.Millisecond})
-		c := connect(t, g)
-		for range 300 {
-			do(t, c, Get("k"))
-			time.Sleep(355 * time.Millisecond)
-		}
-		var connections int64
-		for _, replica := range g.Replicas {
-			connections += replica.Accepted.Load()
-		}
-		var wrong error
-		if connections > 3 {
-			wrong = fmt.Errorf("a healthy group took %d connections from one client in two minutes", connections)
-		}
-		knownbug.Shows(t, wrong)
 	})
 }

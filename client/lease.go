@@ -104,7 +104,10 @@ func (l *Lease) Revoke(ctx context.Context) error {
 
 func (l *Lease) renew() {
 	asked := time.Now()
-	l.client.Go(l.ctx, RenewLease(l.id), func(renewed Result, err error) {
+	// The deadline tells the client how much it must hurry.
+	ctx, cancel := context.WithDeadline(l.ctx, l.Until())
+	l.client.Go(ctx, RenewLease(l.id), func(renewed Result, err error) {
+		cancel()
 		l.mutex.Lock()
 		guard, guardEpoch := l.guard, l.guardEpoch
 		l.mutex.Unlock()
@@ -166,7 +169,7 @@ func (c *Client) untilLastKey(ctx context.Context, id int64, done func(*pb.Respo
 			done(nil, &UnknownOutcomeError{pb.Error_ERROR_SESSION_EPOCH})
 		case errors.Is(err, pb.Error_ERROR_LEASE_ENDING):
 			begunIn = response.GetHeader().GetEpoch()
-			c.begin(ctx, &pb.Request{Op: &pb.Request_LeaseRevoke{LeaseRevoke: &pb.LeaseRevokeRequest{Id: id, Again: true}}}, step)
+			c.begin(ctx, &pb.Request{Op: &pb.Request_LeaseRevoke{LeaseRevoke: &pb.LeaseRevokeRequest{Id: id, Again: true}}}, false, step)
 		case begunIn != 0 && err != nil && !unknown:
 			done(nil, &UnknownOutcomeError{cmp.Or(ctx.Err(), ErrLeaseEnding)})
 		default:

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2/hpack"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -165,9 +164,9 @@ func TestMoreWatchesThanAConnectionHasStreams(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes 100,000 goroutines, which is too many for the race detector")
 	}
-	const streams, watches = 1 << 14, 1<<14 + 50
+	const watches = 1<<14 + 50 // more than a connection takes
 	synctest.Test(t, func(t *testing.T) {
-		g := nativetest.StartInMemory(1, grpc.MaxConcurrentStreams(streams))
+		g := nativetest.StartInMemory(1)
 		t.Cleanup(g.Close)
 		c := connect(t, g)
 		before := do(t, c, Get("k")).Stamp

@@ -19,6 +19,7 @@ type Op struct {
 	number          int64
 	limit, revision int64
 	txn             *txn
+	once            *Producer
 
 	keysOnly, countOnly, descending, previous bool
 }
@@ -35,6 +36,8 @@ const (
 	opRenew
 	opRevoke
 	opTimeToLive
+	opListProducers
+	opRetireProducer
 )
 
 // Get reads one key. See [Result.Found] and [Result.Value].
@@ -82,6 +85,32 @@ func RevokeLease(lease LeaseID) Op { return Op{kind: opRevoke, lease: lease} }
 // InspectLease reads what is left of a lease into [Result.TTL], and its keys,
 // without their values, into [Result.Entries].
 func InspectLease(lease LeaseID) Op { return Op{kind: opTimeToLive, lease: lease} }
+
+// Once makes a Put, Delete, Add or writing transaction apply once, however often the caller repeats it, even
+// from a later run of the program. After an unknown outcome, do the same Op again. If it had been applied, that
+// gives its first result, with [Result.Duplicate].
+//
+// A producer has one write under way at a time, each with a higher sequence than the last, from 1. An error
+// does not use the sequence up. The name belongs to the client that first writes with it, by its certificate's name.
+// The result may take 4 KiB. On any other operation, or on a step of a transaction, Once is an error.
+func (op Op) Once(producer string, sequence uint64) Op {
+	op.once = &Producer{producer, sequence}
+	return op
+}
+
+// ListProducers reads the client's producers into [Result.Producers], or with all rights everybody's.
+func ListProducers() Op { return Op{kind: opListProducers} }
+
+// InspectProducer reads one producer into [Result.Producers], if it exists.
+func InspectProducer(name string) Op {
+	if name == "" {
+		return Op{}
+	}
+	return Op{kind: opListProducers, value: []byte(name)}
+}
+
+// RetireProducer forgets a producer, so that a write which it repeats applies again. [Result.Count] is 1 if it existed.
+func RetireProducer(name string) Op { return Op{kind: opRetireProducer, value: []byte(name)} }
 
 // Limit makes a List return at most n entries; see [Result.More].
 func (op Op) Limit(n int) Op { op.limit = int64(n); return op }

@@ -12,6 +12,8 @@ import (
 type replica struct {
 	address    string
 	connection *connection
+	// learned is set if the group named it, and the Config did not.
+	learned bool
 	// After connections fail, it is left alone until rested.
 	failures int
 	rested   time.Time
@@ -51,10 +53,13 @@ func newReplicas(addresses []string) replicas {
 	order := convert(addresses, func(address *string) *replica { return &replica{address: *address} })
 	first := int(turn.Add(1) % uint32(len(order)))
 	order[0], order[first] = order[first], order[0]
-	// The clients of a replica that fails should scatter, not move as one.
-	rest := order[1:]
-	rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	scatter(order[1:])
 	return replicas{order: order, homing: homing{favourite: order[0]}}
+}
+
+// scatter keeps the clients of a replica that fails from moving as one.
+func scatter(rest []*replica) {
+	rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
 }
 
 func (r *replicas) promote(one *replica, now time.Time) { r.place(one, 0, now) }
@@ -63,6 +68,9 @@ func (r *replicas) demote(one *replica, now time.Time)  { r.place(one, len(r.ord
 func (r *replicas) place(one *replica, rank int, now time.Time) {
 	home := r.order[0]
 	at := slices.Index(r.order, one)
+	if at < 0 { // it has left the group
+		return
+	}
 	r.order = slices.Insert(slices.Delete(r.order, at, at+1), rank, one)
 	if r.order[0] == home {
 		return

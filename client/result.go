@@ -39,6 +39,12 @@ type Entry struct {
 	Lease   LeaseID
 }
 
+// Producer is a name under which writes apply once, and the sequence of its latest: see [Op.Once].
+type Producer struct {
+	Name     string `json:"name"`
+	Sequence uint64 `json:"sequence"`
+}
+
 // Result is the answer to an [Op], whose documentation says which fields it fills.
 type Result struct {
 	// Stamp is where the group stood once the operation was done. It is also
@@ -59,6 +65,11 @@ type Result struct {
 
 	Lease LeaseID
 	TTL   time.Duration
+
+	// Duplicate is whether a write with [Op.Once] had been applied before, and First is then the stamp that it had.
+	Duplicate bool
+	First     Stamp
+	Producers []Producer
 }
 
 // Found reports whether there is an entry.

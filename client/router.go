@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
 // Router spreads keys over independent groups, such as one for each region: a
@@ -121,7 +123,7 @@ func (r *route) addSpan(span Span) {
 		return
 	}
 	for _, prefix := range r.router.prefixes {
-		for _, border := range [...]string{prefix, prefixEnd(prefix)} {
+		for _, border := range [...]string{prefix, pb.PrefixEnd(prefix)} {
 			if span.Contains(border) {
 				r.addKey(border)
 			}

@@ -1,6 +1,10 @@
 package client
 
-import "fmt"
+import (
+	"fmt"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
 
 // Span is a set of adjacent keys, in byte order. The zero Span is not valid.
 type Span struct {
@@ -15,7 +19,7 @@ const lowest, endless = "\x00", "\x00"
 func Key(key string) Span { return Span{start: key} }
 
 // Prefix is the span of the keys that begin with prefix. Prefix("") is all keys.
-func Prefix(prefix string) Span { return Range(prefix, prefixEnd(prefix)) }
+func Prefix(prefix string) Span { return Range(prefix, pb.PrefixEnd(prefix)) }
 
 // Range is the span from start up to, and without, end. An empty end is no end.
 func Range(start, end string) Span {
@@ -23,16 +27,6 @@ func Range(start, end string) Span {
 		return Span{"\x01", "\x01"} // Nothing is below it, but the wire would read "no end".
 	}
 	return Span{max(start, lowest), max(end, endless)}
-}
-
-// prefixEnd returns the least key above all that begin with prefix, or "".
-func prefixEnd(prefix string) string {
-	for i := len(prefix) - 1; i >= 0; i-- {
-		if prefix[i] < 0xff {
-			return prefix[:i] + string([]byte{prefix[i] + 1})
-		}
-	}
-	return ""
 }
 
 // Contains reports whether key is in the span.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -24,27 +25,39 @@ const (
 	maxReplyBytes = 256 << 20
 	// A fixed window spares the pings with which gRPC would size one.
 	windowBytes = 4 << 20
+	// Frames that are larger than the buffer are read past it.
+	readBufferBytes = 4 << 10
 	// channelStreams is a little below what a replica allows on one socket. Further ones would wait.
 	channelStreams = 16000
 )
 
-// run connects, and then reads replies until the stream ends.
-func (c *Client) run(connection *connection) error {
+// open returns once the replica has shown that it serves this group.
+func (c *Client) open(connection *connection) (pb.Keelhaul_StreamClient, error) {
 	channel, err := c.joinChannel(connection)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	stream, err := pb.NewKeelhaulClient(channel).Stream(connection.ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// A replica that is not serving ends the stream instead of sending headers.
 	headers, _ := stream.Header()
 	if headers == nil {
 		_, err := stream.Recv()
-		return err
+		return nil, cmp.Or(err, errSilent)
 	}
-	if err := c.checkHeaders(connection.replica, headers); err != nil {
+	return stream, c.checkHeaders(connection.replica, headers)
+}
+
+// run connects, and then reads replies until the stream ends.
+func (c *Client) run(connection *connection) error {
+	var stream pb.Keelhaul_StreamClient
+	err := c.inTurn(connection, func() (err error) {
+		stream, err = c.open(connection)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	close(connection.open)
@@ -68,10 +81,14 @@ func (c *Client) receiveAll(message *pb.Replies, seal []byte, from *connection) 
 	now, replies := time.Now(), message.Replies
 	c.mutex.Lock()
 	defer c.unlock()
-	if c.hedge.groupWaiting = len(replies) == 0; c.hedge.groupWaiting {
+	from.waiting = len(replies) == 0
+	if c.hedge.groupWaiting = from.waiting; from.waiting {
 		return
 	}
 	from.owing, from.asked = time.Time{}, false
+	if len(message.Voters) > 0 && !c.config.OnlyEndpoints {
+		c.replicas.follow(message.Voters)
+	}
 	c.calls.ended = make([]*call, 0, len(replies))
 	newest := false
 	for _, reply := range replies {
@@ -136,7 +153,7 @@ func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
 	connection.departures.handed(handed)
 	message := &pb.Calls{
 		Calls: convert(calls, func(call *pb.Call) *pb.Call { return call }), Seals: connection.seals,
-		NotifyAfterMs: uint32(min(c.hedge.notifyAfter(now).Milliseconds(), math.MaxUint32)),
+		NotifyAfterMs: uint32(min(c.hedge.notifyAfter().Milliseconds(), math.MaxUint32)),
 	}
 	if len(connection.seals) > 0 {
 		message.SeenIndex = c.witness.newest.Index
@@ -198,6 +215,7 @@ func (c *Client) dialOptions(connection *connection) []grpc.DialOption {
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(maxReplyBytes)),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithReadBufferSize(readBufferBytes),
 		grpc.WithDisableRetry(),
 		grpc.WithIdleTimeout(0),
 	}
@@ -211,7 +229,7 @@ func (c *Client) dialOptions(connection *connection) []grpc.DialOption {
 func (c *Client) checkHeaders(from *replica, headers metadata.MD) error {
 	group := strings.Join(headers["keelhaul-group"], "")
 	if strings.Join(headers["keelhaul-check"], "") != pb.GroupCheck(group) {
-		return errors.New("the group's name was damaged on its way, or the replica is of an earlier version")
+		return errors.New("the group's name was damaged on its way")
 	}
 	return c.checkGroup(from, group)
 }

@@ -33,12 +33,22 @@ func (op *Op) request() *pb.Request {
 		request.Op = &pb.Request_LeaseRevoke{LeaseRevoke: &pb.LeaseRevokeRequest{Id: lease}}
 	case opTimeToLive:
 		request.Op = &pb.Request_LeaseTimeToLive{LeaseTimeToLive: &pb.LeaseTimeToLiveRequest{Id: lease, Keys: true}}
+	case opListProducers:
+		request.Op = &pb.Request_ProducerList{ProducerList: &pb.ProducerListRequest{Name: op.value}}
+	case opRetireProducer:
+		request.Op = &pb.Request_ProducerRetire{ProducerRetire: &pb.ProducerRetireRequest{Name: op.value}}
+	}
+	if op.once != nil {
+		request.Producer = &pb.Producer{Name: []byte(op.once.Name), Sequence: op.once.Sequence}
 	}
 	return request
 }
 
 // step returns nil for an operation that cannot be part of a transaction.
 func (op *Op) step() *pb.Op {
+	if op.once != nil {
+		return nil
+	}
 	switch op.kind {
 	case opRead:
 		return &pb.Op{Op: &pb.Op_Range{Range: op.rangeRequest()}}
@@ -139,8 +149,16 @@ func resultOf(response *pb.Response, err error) (Result, error) {
 		lease := r.LeaseTimeToLive
 		keys := convert(lease.Keys, func(key *[]byte) Entry { return Entry{Key: string(*key), Lease: LeaseID(lease.Id)} })
 		return Result{Stamp: stamp, Lease: LeaseID(lease.Id), TTL: seconds(lease.Ttl), Entries: keys}, nil
+	case *pb.Response_ProducerList:
+		producerOf := func(p **pb.Producer) Producer { return Producer{string((*p).Name), (*p).Sequence} }
+		return Result{Stamp: stamp, Producers: convert(r.ProducerList.Producers, producerOf)}, nil
 	}
-	return keysResult(response, stamp), nil
+	result := keysResult(response, stamp)
+	if response.GetProducerRetire().GetFound() {
+		result.Count = 1
+	}
+	result.Duplicate, result.First = response.Duplicate, Stamp{response.FirstHeader.GetEpoch(), response.FirstHeader.GetIndex()}
+	return result, nil
 }
 
 // keysAnswer is a whole response, or the result of one step of a transaction.
@@ -189,7 +207,8 @@ func seconds(n int64) time.Duration {
 // writes reports whether a request needs a session to be safe to repeat.
 func writes(request *pb.Request) bool {
 	switch op := request.Op.(type) {
-	case *pb.Request_Put, *pb.Request_DeleteRange, *pb.Request_Add, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke, *pb.Request_Restore:
+	case *pb.Request_Put, *pb.Request_DeleteRange, *pb.Request_Add, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke, *pb.Request_Restore,
+		*pb.Request_ProducerRetire, *pb.Request_AuditSet:
 		return true
 	case *pb.Request_Txn:
 		return txnWrites(op.Txn)

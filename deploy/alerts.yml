@@ -21,7 +21,7 @@ groups:
         expr: keelhaul_leader_changes_total * instance:keelhaul_settled:bool
       - record: instance:keelhaul_damage:settled
         expr: >-
-          sum without (kind) (keelhaul_events_total{kind=~"blank|record-lost|anchor-damaged|anchor-lost|state-damaged|outvoted|restarted"})
+          sum without (kind) (keelhaul_events_total{kind=~"blank|record-lost|anchor-damaged|anchor-lost|mended|state-damaged|outvoted|restarted"})
           * instance:keelhaul_settled:bool
 
       - alert: KeelhaulNoMajority
@@ -143,6 +143,22 @@ groups:
           summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from its group's median."
           description: Set it or the others, whichever is wrong. A new epoch takes its number from that median.
 
+      - alert: KeelhaulCertificatesExpiring
+        expr: sum by (job) (keelhaul_expiring_certificates) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} connections to {{ $labels.job }} use certificates that are near their end."
+          description: Renew those that "keelhaul cert list --connected --expiring 720h" names, and have them connect again.
+
+      - alert: KeelhaulExpiredCertificateRefused
+        expr: sum by (job) (increase(keelhaul_refused_certificates_total{reason="expired"}[10m])) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.job }} keeps refusing a certificate for its dates."
+          description: The replicas' logs name it under refused-certificate. Renew it, or set the clocks.
+
       - alert: KeelhaulRequestsFailing
         expr: >-
           sum by (job) (rate(keelhaul_requests_total{outcome!="answered"}[5m]))
@@ -158,3 +174,18 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.job }} holds {{ $value | humanize1024 }}B. Delete keys, or raise `quota`."
+
+      # Only the replica that was told of a backup knows of it, and only until it restarts. So Prometheus keeps the time.
+      - record: job:keelhaul_backup:timestamp
+        expr: time() - min by (job) (keelhaul_backup_age_seconds < +Inf)
+      - record: job:keelhaul_backup_age:seconds
+        expr: time() - max_over_time(job:keelhaul_backup:timestamp[90d])
+
+      # The second line is for a group that has had no backup since it was first scraped.
+      - alert: KeelhaulBackupOld
+        expr: >-
+          job:keelhaul_backup_age:seconds > 2 * 86400
+          or (job:keelhaul_serving:sum and job:keelhaul_serving:sum offset 2d unless job:keelhaul_backup_age:seconds)
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.job }} has had no backup for two days."

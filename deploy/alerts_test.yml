@@ -218,3 +218,34 @@ tests:
       - eval_time: 18m
         expr: count by (alertname, job) (ALERTS{alertstate="firing"})
         exp_samples: [{ labels: '{alertname="KeelhaulNearQuota", job="tiny"}', value: 1 }]
+
+  - name: a backup's age outlives the replica that knew it, and a group with no backup is noticed
+    interval: 5m
+    input_series:
+      - { series: 'keelhaul_serving{job="never"}', values: 1x700 }
+      - { series: 'keelhaul_serving{job="once"}', values: 1x700 }
+      - { series: 'keelhaul_serving{job="yesterday"}', values: 1x700 }
+      - { series: 'keelhaul_backup_age_seconds{job="never"}', values: _x580 +Inf +Inf +Inf }
+      - { series: 'keelhaul_backup_age_seconds{job="once"}', values: 0+300x3 stale }
+      - { series: 'keelhaul_backup_age_seconds{job="yesterday", instance="r1"}', values: 0+300x700 }
+      - { series: 'keelhaul_backup_age_seconds{job="yesterday", instance="r2"}', values: _x300 0+300x3 stale }
+    promql_expr_test:
+      - eval_time: 47h
+        expr: ALERTS{alertname="KeelhaulBackupOld"}
+      - eval_time: 49h
+        expr: count by (job) (ALERTS{alertname="KeelhaulBackupOld"})
+        exp_samples: [{ labels: '{job="never"}', value: 1 }, { labels: '{job="once"}', value: 1 }]
+
+  - name: certificates near their end and past it raise tickets, and a stranger's does not
+    interval: 1m
+    input_series:
+      - { series: 'keelhaul_expiring_certificates{job="near"}', values: 3x20 }
+      - { series: 'keelhaul_expiring_certificates{job="past"}', values: 0x20 }
+      - { series: 'keelhaul_refused_certificates_total{job="past", reason="expired"}', values: 0+5x20 }
+      - { series: 'keelhaul_refused_certificates_total{job="near", reason="untrusted"}', values: 0+5x20 }
+    promql_expr_test:
+      - eval_time: 18m
+        expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="KeelhaulCertificatesExpiring", job="near"}', value: 1 }
+          - { labels: '{alertname="KeelhaulExpiredCertificateRefused", job="past"}', value: 1 }

@@ -1,9 +1,9 @@
 // Package deploy has the files that run and monitor a replica on its machine.
 package deploy
 
-import _ "embed"
+import "embed"
 
-// Unit is the systemd unit, which `keelhaul join` installs where no package has.
+// Units has a replica's systemd units, which `keelhaul join` installs where no package has.
 //
-//go:embed keelhaul@.service
-var Unit []byte
+//go:embed keelhaul@.service keelhaul-last-words@.service
+var Units embed.FS

@@ -72,9 +72,11 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A salvage stops its replay at the first access to lost data](protocol/a-salvage-stops-replay-at-the-first-gap.md) | Replaying a log on a state with a gap produces a history that never happened. |
 | [Every roll call opens an epoch](protocol/every-roll-call-opens-an-epoch.md) | Old disks force a loss, but not silence. Whatever announces every loss must speak at every blackout. |
 | [`go-on` is a signed order for one wait](protocol/go-on-is-a-signed-order-for-one-wait.md) | The operator supplies the one fact that the group cannot learn. With the dead counted as damaged, no new rule is needed. |
+| [Last words shorten a roll call](protocol/last-words-shorten-a-roll-call.md) | What a warned machine writes stays true on any old disk. Five seats were too few to show two of the ways to get it wrong. |
 | [Revisions keep to 14 digits, on one line for all groups](protocol/revisions-keep-to-14-digits.md) | A line from each group's founding would have let a restore give fencing tokens out again. |
 | [A reset goes on from all that the disk has](protocol/a-reset-goes-on-from-all-that-the-disk-has.md) | Two resets lost writes that were whole on every disk. |
 | [An era that is ahead of the clock still moves with it](protocol/an-era-that-is-ahead-moves-with-the-clock.md) | One more than the last is a number that old disks repeat. No rule always rises, but one nearly always differs. |
+| [An epoch ends in four random digits](protocol/an-epoch-ends-in-random-digits.md) | The same disks and the same clocks gave the same epoch, and hid a loss. |
 | [A roll call vouches only for seals](protocol/a-roll-call-vouches-only-for-seals.md) | Catching up needs no leader, so a head is not an acknowledgement. |
 | [A second fault must not block a roll call, or hurry a reset](protocol/a-second-fault-must-not-block-a-roll-call-or-hurry-a-reset.md) | A roll call needs every replica, so one slow disk after a power cut stopped the group. |
 | [Verify the replica's own memory before any step that cannot be undone](protocol/verify-memory-before-irreversible-steps.md) | Seeds that let a minority be damaged cannot see it damage itself. A stricter test found a dozen bugs. |
@@ -83,6 +85,11 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [The consensus package has one file for each concept](protocol/one-file-for-each-concept.md) | Equal traces made the move safe. The code did not get shorter. |
 | [A batch's number is never used again](protocol/a-batchs-number-is-never-used-again.md) | Naming the predecessor by hash would not have ended the known issue. |
 | [One value answers every question of quorum, for up to twelve seats](protocol/one-membership-and-twelve-seats.md) | It also says how each later change fits format 3. |
+| [Members change by manifests that the authority signs](protocol/members-change-by-signed-manifests.md) | A change is one election. The assumption that we began with was too weak. |
+| [The proof keeps only the argument](protocol/the-proof-keeps-only-the-argument.md) | What it leaves out, and the work that the design builds on. |
+| [The authority keeps only a manifest that a member has taken](protocol/the-authority-keeps-only-what-a-member-took.md) | Two interrupted commands could lose writes. What is left needs two partitions too. |
+| [A replica keeps its manifest beside its keys](protocol/a-replica-keeps-its-manifest-beside-its-keys.md) | With the data, two wipes of five revive the first three. |
+| [A name is a seat, and a tenure tells its holders apart](protocol/a-name-is-a-seat.md) | Twelve names last for ever, and `[[replicas]]` stays. |
 | [Each part of the consensus node writes only itself](protocol/each-part-writes-only-itself.md) | From 211 methods on one type to 68, with a test as the guard and equal traces as the evidence. |
 
 ## Storage and state
@@ -93,6 +100,14 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [Checkpoints have no manifest: a checkpoint is held when a walk from its root finds every blob](storage/checkpoints-have-no-manifest.md) | Swapped, old or foreign files are then just more blobs. |
 | [The log is a set of records, and the mark is kept apart from it in two pairs of slots](storage/keep-the-mark-apart-from-the-log.md) | One flipped bit costs one record, and the mark never goes back unnoticed. |
 | [A start reads a table for each full segment of the log, and searches only the last segment](storage/a-start-reads-tables-in-place-of-the-log.md) | A start reads 25 MB of the log in place of 453, and no record counts as missing on a table's word. |
+| [A replica starts cold, from a map, and reads each chunk when it is needed](storage/start-cold-from-a-map.md) | The store can block on a miss, so the state machine need not know of it. |
+| [A changed chunk is saved as a patch, which names the chunk below it by hash](storage/save-patches-and-not-whole-chunks.md) | The files take 5.5 bytes for a changed byte, from 8.9. A patch that proves itself costs 80 bytes, and not 12. |
+| [Checkpoints stay at a fortieth of the state, and reach the device in small writes](storage/what-a-changed-byte-costs-the-disk.md) | Savepoints set the wear, and checkpoints hardly do. Overturned by the next two. |
+| [Saves get only what the log leaves of a slow disk](storage/saves-get-what-the-log-leaves.md) | A throttled disk takes a burst at once, and then stops the log. Small writes do not help there. |
+| [The cursor takes its chunks from memory, and busy chunks have files of their own](storage/the-cursor-reads-from-memory.md) | The cleaner reads nothing, and the checkpointer takes little over half the time. |
+| [A replica saves a sealed state for itself after every few thousand changed chunks](storage/save-a-sealed-state-every-few-thousand-chunks.md) | The replay was 16 s of a cold start's 20. |
+| [A state that goes wrong is resumed from its savepoint, in the memory that it had](storage/resume-a-wrong-state-from-its-savepoint.md) | Nearly all the right bytes are in the wrong state. |
+| [Cold chunks are read abreast, and warming is paced by means](storage/read-cold-chunks-abreast.md) | The state machine waited for the disk thousands of times a second. |
 | [History is an undo log: it keeps the values that writes replaced](storage/history-is-an-undo-log.md) | It stores no value twice, and gives transactions their rollback. |
 | [A lease ends by a majority's vote, and a session refuses what it has forgotten](storage/leases-end-by-majority-vote.md) | No single clock can end a lease, and no late retry is applied twice. |
 | [The ages of leases are replicated, in cohorts, so that they survive a restart](storage/replicate-the-ages-of-leases.md) | "At least this long has passed" stays true for ever, so ages can be replicated without a clock. |
@@ -104,6 +119,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A later format is never repaired: its version is under a keyed checksum](storage/never-repair-a-later-format.md) | A plain version field would let one flipped bit stop a replica for ever. |
 | [Format 2 opens in place, and nothing is converted](storage/format-2-opens-in-place.md) | Accepting both versions was not enough: a start would have rewritten all four slots of the mark at once. |
 | [A superseded checkpoint stays in the checkpoint store, and a file with its log keeps it there](storage/keep-a-superseded-checkpoint-in-place.md) | Four complete copies of the data had been deleted in favour of an empty state. |
+| [A quiet group makes no claims for leases that are renewed on time](storage/a-quiet-group-makes-no-claims.md) | Slower claims could not reach the aim. Three other things went by claims, and would have stood still. |
 
 ## Healing
 
@@ -119,10 +135,15 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [Replicas that refill from one source divide the chunks among themselves, in one order](healing/fetchers-divide-the-chunks-among-themselves.md) | Three wrong guesses at why eight replicas refilled slowly from one. Printing the queues found the cause. |
 | [A replica that is being refilled has one fetch of the log outstanding at a time](healing/one-log-fetch-at-a-time-in-a-refill.md) | On a slow link a refill never ended, for four causes, each hidden by the one before. |
 | [A slow fetcher settles on one checkpoint, and its peers keep that checkpoint](healing/settle-on-one-checkpoint-to-fetch.md) | A replica that always fetches the newest checkpoint never completes any. |
+| [A refill is served from memory, compressed, and with two requests waiting at each source](healing/refill-from-memory-in-the-links-spare-time.md) | The fetcher cannot keep a queue short, but the transport can. |
+| [Repairs rest together, to tell a busy machine's delays from their own queue](healing/repairs-rest-together.md) | On a busy machine a refill took ten times its floor. A connection that measures alone takes the others' queue for the machine's. |
 | [A malformed chunk counts as corrupt, and no copy of the configuration goes unchecked](healing/a-malformed-chunk-counts-as-corrupt.md) | A bit that flips during a write is hashed as good. |
 | [A checkpoint that nobody can load counts as lost](healing/a-checkpoint-that-nobody-can-load-is-lost.md) | Every hash can be right while the chunks' ranges overlap. |
 | [The log, the dashboard and the demo show the same events](healing/one-event-log-for-every-display.md) | None of the three can say what no replica said. |
+| [On the dashboard, red is for what needs a person](healing/red-is-for-what-needs-a-person.md) | A loss stays until each browser acknowledges it. |
+| [A prefix is restored by ordinary writes](healing/restore-a-prefix-by-ordinary-writes.md) | It needs no epoch and no new request. A backup counts only once its client has saved it. |
 | [A replica that only lags says `serving` for one more second](healing/a-lagging-replica-gets-a-second-of-grace.md) | A state that flickered was reported rightly. Now every state is logged. |
+| [One flipped bit is mended where it lies, and the scrub goes in order of key](healing/mend-a-bit-where-it-lies.md) | The scrub's cost was not hashing, but cache misses in the index. |
 
 ## Corruption outside the protocol
 
@@ -146,13 +167,22 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A watch outlives a roll call's epoch, unless it has seen a revision in the gap](clients/a-watch-outlives-a-roll-call-unless-it-saw-the-gap.md) | Also: what pages, once every blackout opens an epoch. |
 | [One goroutine reads filtered history for all watchers that are behind](clients/read-history-once-for-all-lagging-watchers.md) | Scanning history is cheap and making events is not. We had saved on the wrong one. |
 | [The client calls a write's outcome unknown only if a copy may have run](clients/an-outcome-is-unknown-only-if-a-copy-may-have-run.md) | Also: a renewed lease does not prove a lock. |
+| [The group keeps each producer's latest write, in a pool that fits a backup's last page](clients/keep-each-producers-latest-write.md) | A bound on the pool made a backup under load trivial. Stock clients name a producer by a comparison. |
+| [An audited write is turned down, and sent again with a name and a time](clients/label-a-write-only-when-the-state-asks.md) | No replica needs a copy of the audited prefixes, and other writes pay nothing. `top` counts only while somebody asks. |
+| [The clients for Python and C are thin, pass Go's cases, and date a value only by a read](clients/three-clients-pass-one-set-of-cases.md) | A heartbeat can wait in a buffer, so it dates nothing. libcurl repeats a POST by itself. |
+| [Keelhaul's own API is also served as plain HTTP and JSON, on net/http](clients/an-api-for-curl.md) | A heartbeat is of use only if every silence is a failure, and three were not. A write costs 1.5 times gRPC's, and a read a little over twice. |
 | [Each hold of a Lock has its own key](clients/each-hold-of-a-lock-has-its-own-key.md) | The server chooses what an Unlock names, so a late one can be made harmless. |
 | [A stale key in a lock's queue is created anew, and never just deleted](clients/a-stale-key-is-created-anew.md) | Our own deletion gave a lock two holders. Exclusion comes before a rising token. |
 | [Lock and Campaign wait out a loss before they queue](clients/lock-and-campaign-wait-out-a-loss-before-they-queue.md) | A restore gave a lock two holders. A wait at the head would leave keys behind. |
 | [The client hedges one late call, not every late call](clients/hedge-one-late-call.md) | A thousand clients made eight thousand connections in one election. |
 | [The client times large calls separately, and returns to its first replica as soon as a probe succeeds](clients/time-large-calls-apart-and-return-home-early.md) | Copies of large calls kept a bulk load from finishing, and clients gathered on a few replicas. |
+| [The client's patience follows the wait that it has measured, and its copies back off](clients/patience-follows-the-measured-wait.md) | A fixed 25 ms made a fleet collapse a healthy group. A fixed 300 ms kept clients on slow replicas. |
 | [A large write waits until the links have room for it](clients/large-writes-wait-for-the-links.md) | Keep the links' queues short, and do not fetch what is half received. |
 | [In an overload, refuse a call at its headers, and limit the retries that refusals invite](clients/refuse-early-and-limit-retries.md) | Refusing cost nearly as much as serving, and clients' retries made the rest of the collapse. |
+| [The clients of one process take turns to connect](clients/clients-of-a-process-take-turns-to-connect.md) | Each late call began a handshake, which made the next call late. |
+| [Bear a long queue while it may pass, and keep it short in an overload](clients/bear-a-queue-until-it-lasts.md) | Retries and copies kept a group behind for good, and one fixed aim throttled a slow group. |
+| [In an overload, admit what the group can serve in 120 ms](clients/admit-what-can-be-served-in-120-ms.md) | The quickest batch said little about the rest, whose clients sent copies. |
+| [A replica measures its lag by the clock, and then sends its clients away](clients/measure-lag-by-the-clock.md) | A starved process loses the ticks and polls that it would count. |
 
 ## Security
 
@@ -161,6 +191,8 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [Each class of traffic has its own connection, and certificates never expire](security/a-connection-for-each-class-of-traffic.md) | A heartbeat must not queue behind a repair, and nobody is on site to renew a certificate. |
 | [Rights live in the certificate, and owners in the state](security/rights-live-in-the-certificate.md) | There they can be neither corrupted with the state nor lost in a reset. |
 | [Certificates are revoked by a signed list, which a reset cannot undo](security/revoke-by-a-signed-list.md) | A signed list is evidence wherever it turns up, so one replica can bring it back. |
+| [A directory records a client's revocation only once the group has stored it](security/a-directory-records-only-what-the-group-has-stored.md) | One order of steps replaced the marks of unsent revocations. |
+| [Trust and roles are lines of the signed list](security/trust-and-roles-are-lines-of-the-signed-list.md) | They then travel, heal and outlive a wipe as revocations do. |
 | [Charge each connection for its memory, and close the connection that holds most](security/close-the-connection-that-holds-most.md) | Limits that stand alone multiply to terabytes. |
 | [Unauthenticated connections are rationed before any cryptography](security/strangers-are-rationed-before-any-cryptography.md) | Somebody with no credentials could stop a group from either port. |
 | [Data is named by HighwayHash under a key that no client sees](security/data-is-named-by-a-keyed-hash.md) | A client could make two chunks collide, and so lose a confirmed write. |
@@ -169,6 +201,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A limited name repays its work and history by a replicated clock](security/a-limited-name-repays-its-work-by-a-replicated-clock.md) | A request of thirty bytes can cost seconds. |
 | [A client over its budget watches from history](security/a-client-over-its-budget-watches-from-history.md) | 150,000 watches of one prefix had every worker replaced. |
 | [Shared work is split before anybody is blamed, and whoever starts it pays](security/shared-work-is-split-before-anybody-is-blamed.md) | An attack on the new limits found the work that a replica does for many clients at once. |
+| [Eviction derives the secret, and passes it only to members](security/eviction-derives-the-secret.md) | Encrypting it to each seat's key would not outlive a renewal. |
 
 ## Speed
 
@@ -186,7 +219,28 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A chunk is verified once for each entry, and the store's index has four levels](speed/verify-a-chunk-once-for-each-entry.md) | That took a third off a write. Prefetching did not pay. |
 | [Make a call cheaper by fewer cache misses and packets, not fewer instructions](speed/cut-cache-misses-and-packets.md) | Huge pages paid. Profile-guided optimisation gave under 3%. |
 | [Overwrite old checkpoint segments, because deleting them stalls the log](speed/overwrite-old-segments.md) | We had blamed the writing of checkpoints. |
+| [A group has one clock, the leader's entries, and no hub](speed/one-clock-for-the-group.md) | It halves the syncs, and shortens no write by itself. |
+| [An entry is applied while it is stored, and undone if it does not commit](speed/apply-on-accept.md) | A hop and a frame less. The early signature opened three holes in the proof. |
+| [A read runs early, on the state that will probably be its point](speed/run-a-read-early.md) | Two hops, with no copy of the sealed state. |
 | [An idle replica takes an eighth of a core, and we leave it so](speed/accept-the-cost-of-an-idle-replica.md) | Nearly all of it is waking up for heartbeats. |
+| [One loop serves the clients, in place of grpc-go's server](speed/one-loop-for-clients.md) | Owning the connection made a call cheaper, and turned three guesses into checks. |
+| [A heartbeat says each thing once, and a peer that would ignore it gets no status](speed/a-heartbeat-says-each-thing-once.md) | Half the bytes did not mend a thin link. Leaving out what would be ignored did. |
+| [A batch of writes is packed, and unpacks to the very same bytes](speed/pack-batches-and-unpack-the-same-bytes.md) | 57 bytes an operation in place of 75, and one checksum stands for all. |
+| [The node reads and writes the control lanes itself, on one connection for each pair](speed/the-node-reads-and-writes-its-peers-itself.md) | The gain was in waking less often, and not in fewer goroutines. |
+| [A link between two idle replicas beats every 200 ms](speed/idle-links-nap.md) | A quarter of the traffic, but both aims are missed: an idle group reads, and its guards cost more than its heartbeats. |
+| [Applying stays one request at a time, with less garbage and fewer passes](speed/applying-waits-for-memory.md) | Half of a write's cost is cold caches, and prefetching failed a fourth time. |
+| [Rounds grow slowly beyond 10 ms, and frames leave in the order of the seats](speed/rounds-at-full-load.md) | The wait is in applying and on full links. Staggering the frames gained nothing. |
+| [The checkpointer gives way to requests, while the process is busy](speed/background-work-gives-way.md) | A quarter of the p99 on one core, and nine tenths on two. |
+| [A large state gets three times the room for garbage](speed/a-large-state-collects-less-often.md) | A p99 of 62 ms at 50,000 ops/s and 135 at 100,000, in single runs. |
+| [Wake up less while the cores are short](speed/thrift-when-cores-are-short.md) | Fourteen switches, drawn at random on separate machines. Five are kept. |
+| [A profile guides the compiler](speed/a-profile-guides-the-compiler.md) | About a twentieth of the CPU, for no code. |
+| [A straggler does not lead, gets nothing queued, and catches up on what the clients leave](speed/a-straggler-neither-leads-nor-fills-a-link.md) | The harm came after the fault had ended. |
+| [Votes and entries go to all peers before any batch does](speed/votes-go-before-batches.md) | 3.6 ms off the median. It also counts a link's bytes by kind. |
+| [Large values take vector instructions to base64, and long scans keep their second run](speed/large-reads-over-http-and-long-scans.md) | A fifth off a large get over HTTP. Three other changes gained nothing. |
+| [The log is kept for a replica that is away, which fetches it from several peers](speed/keep-the-log-for-a-replica-that-is-away.md) | Four causes of a catching up that never ended. |
+| [A straggler's batch is fetched at once, and the leader does not hold it back](speed/fetch-a-stragglers-batch-at-once.md) | Lost packets do more harm than a cut. Two of three remedies were removed again. |
+| [Stragglers get no batches while requests take twice as long as usual](speed/stragglers-get-no-batches-in-trouble.md) | A fixed limit would starve a distant replica. |
+| [A straggler's successor is chosen by a longer record, and may give way at once](speed/choose-a-successor-by-its-record.md) | A lossy link is prompt most of the time. Three other remedies were not kept. |
 
 ## Testing and measuring
 
@@ -197,6 +251,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [To the judges, a roll call's epoch excuses nothing unless most disks were damaged](testing/a-roll-calls-epoch-excuses-nothing.md) | An epoch at every blackout would have blinded every check. |
 | [The rig carries every packet itself, the clients' too, and reports its own lateness](testing/carry-every-packet-through-the-rig.md) | With clients capped too, a build that had nearly met its target failed a tenth of its calls. |
 | [The simulator is tested with mutants: protocols that are wrong on purpose](testing/test-the-simulator-with-mutants.md) | The first 45 were all caught, and they exposed tests that had quietly stopped testing. |
+| [The simulator runs the pacing that ships, and pins no seeds](testing/the-simulator-runs-the-pacing-that-ships.md) | Five pinned seeds became stories that fail without their rules. |
 | [A campaign of seeds runs one simulator process on each core](testing/run-a-simulator-process-on-each-core.md) | A seed of nine went from 793 ms to 504, far from the 60 that we wanted. One heap kept 32 cores from helping. |
 | [One seed in 26 runs under heavy load, with slow disks and real limits](testing/run-some-seeds-under-heavy-load.md) | What makes a seed cheap hid three bugs from eighty thousand seeds. |
 | [Simulate groups of one and three, because they find more bugs](testing/simulate-small-groups.md) | Half a minute of groups of one found what 25,000 seeds of larger groups had not. |
@@ -208,6 +263,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [A test whose result depends on time runs in simulated time, or goes by counts](testing/timed-tests-run-in-simulated-time.md) | Under the race detector a starved host spends its time in page faults, and exact counts found a miscount. |
 | [One command runs every check, with fresh seeds and real clients](testing/one-command-runs-every-check.md) | Fresh seeds found a bug at once, and real clients needed no change. |
 | [The gate draws no random seeds and no new inputs](testing/the-gate-draws-nothing-at-random.md) | Seeds follow from a hash of the simulated code, and the fuzzers replay an archive. |
+| [The short tests fit two cores](testing/the-short-tests-fit-two-cores.md) | The longest tests are left to the gate. Over half of what remains is the build. |
 | [The benchmark checks every answer as it comes, without a history](testing/the-benchmark-checks-every-answer.md) | 24 bytes a key are enough to catch a stale read. |
 | [The benchmark's sockets discard unsent data when they close](testing/benchmark-sockets-discard-unsent-data.md) | A write that timed out can land long after its process has gone. |
 | [State each known issue once, by its cause, and not in the README](testing/state-each-known-issue-once.md) | Of 89 issues, 10 could be ended and 19 lie outside the fault model. The page says where each went. |

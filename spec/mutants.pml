@@ -178,6 +178,18 @@
 #define MAY_TAKE_PRECAUTION(intact) ((intact) >= QUORUM)
 #endif
 
+/* The precaution waits for the promises of a majority only, so an entry can commit after it has opened. */
+#ifdef HASTY_PRECAUTION
+#undef ALL_MOVED_ON
+#define ALL_MOVED_ON(absent) false
+#endif
+
+/* The precaution trusts a promise in memory although a seat is absent. */
+#ifdef FORGETFUL_PRECAUTION
+#undef LEFT_BEHIND
+#define LEFT_BEHIND(s, absent) false
+#endif
+
 /* The precaution counts blank replicas as if they still had their disks. */
 #ifdef BLANK_PRECAUTION
 #undef VOUCHES
@@ -207,4 +219,22 @@
 #undef MOST_LEVEL
 #define NOT_BLANK(s, b, _)  (votes[b].last[s] > 0)
 #define MOST_LEVEL(b, tip)  MAJORITY(NOT_BLANK, b, _)
+#endif
+
+/* An election goes by the heads alone, and ignores notes. */
+#ifdef VOTE_IGNORES_NOTES
+#undef VOTE_HEAD
+#define VOTE_HEAD(w) w.head
+#endif
+
+/* An epoch follows from its era alone. */
+#ifdef NO_DIGITS
+#undef DIGITS
+#define DIGITS(b) 0
+#endif
+
+/* A short roll call is not in the lineage, so a seat that it left out takes itself to be merely behind. */
+#ifdef NO_LINEAGE
+#undef SET_ASIDE
+#define SET_ASIDE(a, b) (!call[ballot[b].last_call].was_short)
 #endif

@@ -24,6 +24,7 @@
 #define LAST_COMMITTED(e) (!COMMITTED(e + 1, ME.head))
 #define publish(s)           skip
 #define forget_votes(b)      skip
+#define forget_ended(absent) skip
 
 #else
 
@@ -94,6 +95,15 @@ inline forget_votes(b) {
 	for (i : 0 .. 3 * SEATS - 1) { votes[b].lowest[i] = 0 }
 	for (i : 0 .. SEATS - 1) { votes[b].first[i] = 0; votes[b].last[i] = 0 }
 	votes[b].lacking = 0
+}
+
+/* A process believes only what was sent after its start, and counts and relays only the votes of its own ballot. */
+inline forget_ended(absent) {
+	for (i : 0 .. SEATS - 1) {
+		for (j : 1 .. ENTRIES - 1) {
+			acks[j] = (ALL_MOVED_ON(absent) -> acks[j] & ~((1 << SELF(i)) - (1 << WHO(i, 0))) : acks[j])
+		}
+	}
 }
 
 #endif

@@ -6,7 +6,19 @@
 #define ME   replica[me]
 #define MINE ballot[ME.promise]
 
-inline end_election(b) { ballot[b].witnesses = 0; forget_votes(b) }
+#ifdef WORDS
+#include "words.pml"
+#else
+#define ESTABLISHED(b)        true
+#define STEPS_OF_WORDS
+#define on_standing(s, b)     skip
+#define forget_answers(b)     skip
+#define ask_for_notes(absent) skip
+#define publish_words(s)      skip
+#define forget_words(s)       skip
+#endif
+
+inline end_election(b) { ballot[b].witnesses = 0; forget_answers(b); forget_votes(b) }
 
 inline step_down(s) {
 	if
@@ -18,7 +30,7 @@ inline step_down(s) {
 }
 
 /* Follows every step, within the same atomic sequence. */
-inline finish_step(s) { publish(s); check(s) }
+inline finish_step(s) { publish(s); publish_words(s); check(s) }
 
 inline appended() {
 	j = LATEST(ME.promise);
@@ -33,6 +45,7 @@ inline promise_to(s, b) { step_down(s); replica[s].promise = b; SHOW(s) }
 inline stand(s, b) {
 	printf("seat %d stands for ballot %d: resets %d\n", s, b, ballot[b].resets);
 	ballot[b].owner = s;
+	on_standing(s, b);
 	for (i : 0 .. SEATS - 1) { NAME(ballot[b].witnesses, i, (CALLS_ROLL(b) -> replica[i].incarnation : NOBODY)) }
 	promise_to(s, b)
 }
@@ -48,7 +61,7 @@ inline take(s, tip) {
 	replica[s].head = tip;
 	replica[s].whole = true;
 	if
-	:: FOUNDER(s, tip) && LISTED(s, tip) && BALLOT(tip) == replica[s].promise -> become_voter(s)
+	:: MAY_BEGIN(s, tip) -> become_voter(s)
 	:: else
 	fi;
 	SHOW(s)
@@ -80,17 +93,24 @@ inline open(previous) {
 
 inline win() { j = ME.head; open(j); end_election(ME.promise); appended() }
 
-/* A roll call opens an epoch, and makes every witness a founder. Being a founder means nothing
+/* A roll call opens an epoch, and makes a founder of every witness that is not absent. Being a founder means nothing
  * to a witness that is a voter already, so its bit is left out, which halves the search. */
 #define STILL_VOTES(s) (replica[s].voter && replica[s].incarnation == WITNESS(ME.promise, s))
-inline win_roll_call() {
-	printf("seat %d wins a roll call\n", me);
+inline win_roll_call(absent) {
+	printf("seat %d wins a roll call: absent %d\n", me, absent);
 	j = ME.head;
 	open(j);
 	MINE.epoch = EPOCH_OF_ROLL_CALL(ME.promise);
 	MINE.last_call = ME.promise;
-	roster[OPENING(ME.promise)] = MINE.witnesses;
-	for (i : 0 .. SEATS - 1) { MINE.founders = MINE.founders | (!STILL_VOTES(i)) << i }
+	for (i : 0 .. SEATS - 1) {
+		if
+		:: !HAS(absent, i) ->
+			SEAT(OPENING(ME.promise), i, WITNESS(ME.promise, i));
+			MINE.founders = MINE.founders | (!STILL_VOTES(i)) << i
+		:: else
+		fi
+	}
+	ask_for_notes(absent);
 	end_election(ME.promise);
 	appended()
 }
@@ -121,6 +141,7 @@ inline reset(absent) {
 		:: else
 		fi
 	}
+	forget_ended(absent);
 	end_election(ME.promise);
 	appended()
 }
@@ -159,7 +180,8 @@ end:	do
 	:: atomic {
 		if
 		:: d_step { CANDIDATE && ME.whole && ELECTED(ME.promise, ME.head) -> win() }
-		:: d_step { CANDIDATE && ME.whole && ROLL_CALLED(ME.promise, ME.head) -> win_roll_call() }
+		:: d_step { CANDIDATE && ME.whole && ROLL_CALLED(ME.promise, ME.head) -> win_roll_call(0) }
+		STEPS_OF_WORDS
 		:: d_step { MAY_APPEND && WRITES -> append(); appended() }
 		OFFERS(FOR_OFFER)
 		MINORITIES(FOR_ABSENT)
@@ -183,6 +205,7 @@ inline get_old_disk(s) {
 	printf("seat %d boots on an old disk\n", s);
 	step_down(s);
 	note_forgotten(s);
+	forget_words(s);
 	replica[s].promise = 1;
 	replica[s].head = OPENING(1);
 	replica[s].whole = true;
@@ -199,6 +222,7 @@ inline lose_mark(s) {
 	printf("seat %d loses its mark\n", s);
 	step_down(s);
 	note_forgotten(s);
+	forget_words(s);
 	replica[s].promise = 0;
 	replica[s].head = EMPTY;
 	replica[s].whole = true;

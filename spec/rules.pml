@@ -6,7 +6,14 @@
 /* Whose message counts as a vote, and whose as an acknowledgement. */
 #define MAY_VOTE(w)  (w.voter && w.whole)
 #define MAY_ACK(w)   (w.voter && w.whole && BALLOT(w.head) == w.promise)
-#define VOTE_HEAD(w) w.head
+#define VOTE_HEAD(w) REACH(w)
+
+/* A note counts against a log as the entry itself would. */
+#ifdef WORDS
+#define REACH(w) (w.noted > BALLOT(w.head) -> OPENING(w.noted) : w.head)
+#else
+#define REACH(w) w.head
+#endif
 
 /* Election: a majority of the tip's own roster promised b, with heads that the tip covers. */
 #define VOTES(s, b, tip) VOTED(s, HOLDER(tip, s), b, tip)
@@ -16,7 +23,7 @@
  * The tip covers every head, except where the log is lacking. A majority is whole, is not
  * blank, and has exactly the tip as its head. */
 #define INTACT(w)           (w.whole && (w.voter || w.returned))
-#define ALL_COVERED(b, tip) (COUNT(COVERED, b, tip) == SEATS)
+#define ALL_COVERED(b, tip) (COUNT(COVERED, b, tip) == SIZE)
 #define MOST_LEVEL(b, tip)  MAJORITY(LEVEL, b, tip)
 #define ROLL_CALLED(b, tip) (ALL_COVERED(b, tip) && MOST_LEVEL(b, tip) && MAY_OPEN(b, tip))
 #define note_witness(s)     skip	/* the witnesses of a ballot never change */
@@ -45,7 +52,7 @@
                            w[s].incarnation == HOLDER(tip, s) && !ABOVE(w[s].head, tip))
 #define ELECTABLE(s, w)   (w[s].here && w[s].whole && MAJORITY(BACKS, w, w[s].head))
 #define ELECT(w)          SOME(ELECTABLE, w)
-#define ROLL_CALL(w)      (!ELECT(w) && COUNT(ANSWERED, w, _) == SEATS && MAJORITY(USABLE, w, _))
+#define ROLL_CALL(w)      (!ELECT(w) && COUNT(ANSWERED, w, _) == SIZE && MAJORITY(USABLE, w, _))
 #define RESET(w)          (!ELECT(w) && MAJORITY(CORRUPT, w, _))
 
 /* Precaution: a reset in doubt, when `intact` replicas are present, whole and not blank. A write
@@ -55,11 +62,31 @@
 #define OLD_DISKS (QUORUM - 1)
 #endif
 #define MAY_TAKE_PRECAUTION(intact) ((intact) >= QUORUM && QUORUM - (SEATS - (intact)) > OLD_DISKS)
-#define VOUCHES(s, absent, _)       (!HAS(absent, s) && INTACT(replica[s]))
+#define VOUCHES(s, absent, _)       (!HAS(absent, s) && INTACT(replica[s]) && !LEFT_BEHIND(s, absent))
+
+/* A voter confirms an entry as soon as it has stored it, so any commit may reach a client. Every present seat has
+ * promised the precaution's ballot in memory. The model has only the promises on disk, as if each seat restarted at once.
+ * A seat without one may yet store an entry of an earlier ballot, and an absent seat may count that beside a vote that
+ * an old disk has forgotten. If none is absent, nobody is left to count the votes of incarnations that have ended. */
+#define LEFT_BEHIND(s, absent) ((absent) != 0 && replica[s].promise != ME.promise)
+#define ALL_MOVED_ON(absent)   (PRECAUTION && (absent) == 0)
 
 /* Every reset opens a new epoch, and so does every roll call. */
 #define EPOCH_OF_RESET(b)     ballot[b].era
 #define EPOCH_OF_ROLL_CALL(b) ballot[b].era
+
+/* An epoch ends in digits of a nonce, for which the ballot that opened it stands here. */
+#define DIGITS(b)        (ballot[b].last_reset > ballot[b].last_call -> ballot[b].last_reset : ballot[b].last_call)
+#define SAME_EPOCH(a, b) (ballot[a].epoch == ballot[b].epoch && DIGITS(a) == DIGITS(b))
+
+/* The lineage of ballot b names the epoch that a short roll call resumed. A seat that was left out, with a log
+ * of ballot a, sets that aside if it is of any other epoch. So nothing of the resumed epoch may be lost. */
+#ifdef WORDS
+#define RESUMED(b)      BALLOT(ballot[ballot[b].last_call].base)
+#define SET_ASIDE(a, b) (!call[ballot[b].last_call].was_short || !SAME_EPOCH(a, RESUMED(b)))
+#else
+#define SET_ASIDE(a, b) true
+#endif
 
 /* A reset's founders are older than its ballot, and the clock puts its era above every era
  * that was promised by then. So none of them has forgotten a promise of that era or later. */
@@ -68,6 +95,9 @@
 /* Rival resets and roll calls can share an era, but only one may open its epoch. */
 #define OPENED(s, e)     ((e) > 0 && EPOCH(replica[s].head) == (e))
 #define MAY_OPEN(b, tip) (ballot[b].era == 0 || EPOCH(tip) < ballot[b].era)
+
+/* A founder votes once it has stored a log of the ballot that it has promised, and enough have noted that: see words.pml. */
+#define MAY_BEGIN(s, tip) (FOUNDER(s, tip) && LISTED(s, tip) && BALLOT(tip) == replica[s].promise && ESTABLISHED(BALLOT(tip)))
 
 /* A founder's successor is no founder: it must see its admission commit. */
 #define FOUNDERS_AFTER(s, founders) ((founders) & ~(1 << (s)))

@@ -9,12 +9,19 @@
  *   RESETS        LOSSY, and a reset needs no grounds, and wipes and holes may damage a majority
  *   ANY_DAMAGE    old disks too may damage a majority. A roll call may then lose writes, if its epoch
  *                 announces that
+ *   ANY_CLOCKS    an era need not be above those that are forgotten. Any other epoch then announces a loss
  *   ANY_WINNER    every ballot exists from the start, and its winner may be the last to promise it.
  *                 That is more than can happen, and lets three seats reach elections that really take
  *                 five. There are then no roll calls, which rely on the candidate promising first.
- *   LATE_COMMITS  demands that the precaution keep even what commits after it has opened
  *   NO_READS      reads are not checked, so that the search of a mutant goes on to a lost write
+ *   WORDS         adds words.pml, and bounds the last words
+ *   HALTED        starts after the last words of these seats, a bit for each
+ *   ANSWERING     and after these have promised ballot 2, for which seat 0 stands
+ *   STORING       and after it has won that roll call, and these have stored its entry
+ *   RIVAL         or after seat 2 has voted for seat 1 in ballot 3, and gone back
+ *   STANDING      lets only these seats stand, FAULTY only these be damaged, and NOTING only these note an entry without storing it
  *   SURVEY        adds survey.pml
+ *   HALF_STORED   starts from a write that the leader holds and one old disk has forgotten, and one more boot
  *   READMITTED    starts from the end of story.pml */
 
 #ifndef BOOTS
@@ -41,8 +48,11 @@
 #ifndef ANY_DAMAGE
 #define ANY_DAMAGE 0
 #endif
-#ifndef LATE_COMMITS
-#define LATE_COMMITS 0
+#ifndef ANY_CLOCKS
+#define ANY_CLOCKS 0
+#endif
+#ifndef FAULTY
+#define FAULTY 31
 #endif
 #ifndef NO_READS
 #define NO_READS 0
@@ -55,6 +65,12 @@
 
 /* No replica can read these. */
 byte boots, rollbacks, wipes, holes;	/* the faults so far */
+#ifdef WORDS
+byte words;
+#define BOOTED true
+#else
+#define BOOTED (boots > 0)
+#endif
 byte old;				/* a bit for each seat that got an old disk and is not yet a voter again */
 bool refounded;				/* a reset or a roll call has replaced a whole roster */
 byte chosen[BALLOTS + 1];		/* the highest committed entry of each ballot */
@@ -73,17 +89,11 @@ byte chosen[BALLOTS + 1];		/* the highest committed entry of each ballot */
 
 /* Once a majority is damaged, only the clock puts a roll call's era above those that old disks
  * have forgotten, as it does a reset's. While a majority is healthy nothing is assumed of it. */
-#define CALLS_ROLL(b) (!ballot[b].resets && (!ANY_DAMAGE || ALL(MAY_FOUND, b)))
+#define CALLS_ROLL(b) (!ballot[b].resets && (!ANY_DAMAGE || ANY_CLOCKS || ALL(MAY_FOUND, b)))
 
 /* Without ANY_DAMAGE a roll call's epoch excuses nothing. */
 #define ANNOUNCED(a, b) ((LOSSY && ballot[b].last_reset > (a) || ANY_DAMAGE && ballot[b].last_call > (a)) && \
-                         ballot[b].epoch > ballot[a].epoch)
-
-/* A reset waits for the promises of a majority only. The other seats can still complete a commit
- * in an earlier ballot, with the help of a vote that an old disk has forgotten. No client is told
- * of such a commit: a reply needs a seal, from a majority that has promised no later ballot. */
-#define RESET_OPENED(b, a) ((b) > (a) && (b) <= BALLOTS && ballot[(b) % (BALLOTS + 1)].last_reset == (b))
-#define TOO_LATE(a)        (!LOSSY && !LATE_COMMITS && (RESET_OPENED(2, a) || RESET_OPENED(3, a) || RESET_OPENED(4, a)))
+                         ballot[b].epoch > ballot[a].epoch && SET_ASIDE(a, b) || ANY_CLOCKS && !SAME_EPOCH(a, b))
 
 /* Seat s would answer the read of a replica with this tip, though its head is below entry e. */
 #define ANSWERS_BELOW(s, tip, e) (MAY_ACK(replica[s]) && replica[s].promise == BALLOT(tip) && \
@@ -98,8 +108,7 @@ inline check(s) {
 	earlier = replica[s].promise;
 	for (counter : OPENING(earlier) .. LATEST(earlier)) {
 		for (entry : OPENING(earlier) .. counter) {
-			chosen[earlier] = (entry > chosen[earlier] && !TOO_LATE(earlier) &&
-			                   COMMITTED(entry, counter) -> entry : chosen[earlier])
+			chosen[earlier] = (entry > chosen[earlier] && COMMITTED(entry, counter) -> entry : chosen[earlier])
 		}
 	}
 	/* Every later leader holds it, unless a later epoch announces that it may not. Commits
@@ -123,23 +132,27 @@ inline check(s) {
 	/* If all replicas can hear each other, they can go on without a reset. Without a boot they
 	 * need no roll call either, and so keep the epoch. */
 	REQUIRE(no_reset, RESETS || ANY_DAMAGE || ELECT(replica) || ROLL_CALL(replica));
-	REQUIRE(electable, RESETS || ANY_DAMAGE || refounded || boots > 0 || ELECT(replica))
+	REQUIRE(electable, RESETS || ANY_DAMAGE || refounded || BOOTED || ELECT(replica))
 }
 
 #include "replica.pml"
 
 /* A replica that has only booted is not damaged. */
 #define DAMAGED(s, also, _) ((s) == (also) || HAS(old, s) || !INTACT(replica[s]))
-#define STAYS_MINORITY      (ANY_DAMAGE || !MAJORITY(DAMAGED, me, _))
+#define STAYS_MINORITY      (HAS(FAULTY, me) && (ANY_DAMAGE || !MAJORITY(DAMAGED, me, _)))
 #define MAY_DAMAGE          (STAYS_MINORITY || RESETS && old == 0)
 /* Incarnations are numbered 0 to 2. With RESETS, damage leaves the last number for a boot or an eviction. */
 #define MAY_REPLACE_DISK    (ME.incarnation < 2 - RESETS)
 
 inline roll_back(s) { rollbacks++; old = old | 1 << s; get_old_disk(s) }
 
+#ifdef STANDING
+#define ELIGIBLE(b) HAS(STANDING, me)
+#else
 /* All followers start alike, so it is enough to let one of them stand for ballot 2. */
-#define MAY_STAND(b) ((b) <= BALLOTS && ballot[(b) % (BALLOTS + 1)].owner == UNUSED && (b) > ME.promise && \
-                      ((b) != 2 || me < 2))
+#define ELIGIBLE(b) ((b) != 2 || me < 2)
+#endif
+#define MAY_STAND(b) ((b) <= BALLOTS && ballot[(b) % (BALLOTS + 1)].owner == UNUSED && (b) > ME.promise && ELIGIBLE(b))
 
 proctype Adversary(byte me) {
 end:	do
@@ -153,6 +166,10 @@ end:	do
 		:: d_step { rollbacks < ROLLBACKS && STAYS_MINORITY && MAY_REPLACE_DISK -> roll_back(me) }
 		:: d_step { wipes < WIPES && MAY_DAMAGE && MAY_REPLACE_DISK -> wipes++; old = old & ~(1 << me); lose_mark(me) }
 		:: d_step { holes < HOLES && MAY_DAMAGE && ME.whole && ME.head != EMPTY -> holes++; lose_data(me) }
+#ifdef WORDS
+		:: d_step { words < WORDS && MAY_END(me) && ME.incarnation < 2 -> words++; say_last_words(me) }
+		:: d_step { rollbacks < ROLLBACKS && STAYS_MINORITY && MAY_REPLACE_DISK && halted[me].ended != 0 -> roll_back(me); go_back_to_halt(me) }
+#endif
 		fi;
 		d_step { finish_step(me) }
 	}
@@ -203,6 +220,50 @@ init {
 		chosen[1] = 1;
 #ifdef READMITTED
 		story();
+#endif
+#ifdef HALTED
+		for (s : 0 .. SEATS - 1) {
+			d_step {
+				if
+				:: HAS(HALTED, s) -> say_last_words(s); finish_step(s)
+				:: else
+				fi
+			}
+		}
+#endif
+#ifdef RIVAL
+		skip;
+		d_step { j = 3; stand(1, j); finish_step(1); promise_to(2, 3); finish_step(2) }
+		d_step { roll_back(2); finish_step(2) }
+#endif
+#ifdef ANSWERING
+		skip;
+		d_step { j = 2; stand(0, j); finish_step(0) }
+		for (s : 1 .. SEATS - 1) {
+			d_step {
+				if
+				:: HAS(ANSWERING, s) -> promise_to(s, 2); finish_step(s)
+				:: else
+				fi
+			}
+		}
+#endif
+#ifdef STORING
+		byte me = 0;
+		d_step { win_roll_call(0); finish_step(0) }
+		for (s : 0 .. SEATS - 1) {
+			d_step {
+				if
+				:: HAS(STORING, s) -> take(s, OPENING(2)); finish_step(s)
+				:: else
+				fi
+			}
+		}
+#endif
+#ifdef HALF_STORED
+		byte me = 0;
+		d_step { append(); take(0, LATEST(1)); finish_step(0); take(2, LATEST(1)); finish_step(2) }
+		d_step { roll_back(2); finish_step(2); boot(3); finish_step(3) }
 #endif
 		for (s : 0 .. SEATS - 1) { run Replica(s); run Adversary(s) }
 #ifdef SURVEY

@@ -3,7 +3,17 @@
 #ifndef SEATS
 #define SEATS 3
 #endif
-#define QUORUM (SEATS / 2 + 1)
+
+/* With NINE, each of five seats stands for as many machines as its digit says, which always act together.
+ * That is only some of what nine can do, but has failures that five are too few for. */
+#ifdef NINE
+#define SIZE          9
+#define WEIGHT(place) (NINE / place % 10)
+#else
+#define SIZE          SEATS
+#define WEIGHT(place) 1
+#endif
+#define QUORUM (SIZE / 2 + 1)
 
 /* Promela has no quantifiers, so these macros spell out every seat. MINORITIES lists every set
  * of seats that is smaller than a quorum, with one bit for each seat. */
@@ -18,7 +28,8 @@
 #else
 #define ALL(P, x)      (P(0, x) && P(1, x) && P(2, x) && P(3, x) && P(4, x))
 #define SOME(P, x)     (P(0, x) || P(1, x) || P(2, x) || P(3, x) || P(4, x))
-#define COUNT(P, x, y) (P(0, x, y) + P(1, x, y) + P(2, x, y) + P(3, x, y) + P(4, x, y))
+#define COUNT(P, x, y) (WEIGHT(10000) * P(0, x, y) + WEIGHT(1000) * P(1, x, y) + WEIGHT(100) * P(2, x, y) + \
+                        WEIGHT(10) * P(3, x, y) + WEIGHT(1) * P(4, x, y))
 #define EACH_SEAT(F)   F(0) F(1) F(2) F(3) F(4)
 #define MINORITIES(F)  F(0) F(1) F(2) F(4) F(8) F(16) F(3) F(5) F(6) F(9) F(10) F(12) F(17) F(18) F(20) F(24)
 #define Roster         short
@@ -75,6 +86,10 @@ typedef Word {
 	bool returned;		/* was a voter until a boot or an eviction; with neither flag a replica is blank */
 	byte promise;
 	byte head;
+#ifdef WORDS
+	byte ended;		/* 1 + the incarnation that its last words name */
+	byte noted;		/* a ballot above its head's, whose opening entry it has heard of */
+#endif
 	bool whole		/* holds the log that head names */
 }
 Word replica[SEATS];

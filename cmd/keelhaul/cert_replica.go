@@ -11,6 +11,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
 func (r *certRun) revokeReplica(seat int) error {
@@ -18,28 +19,33 @@ func (r *certRun) revokeReplica(seat int) error {
 		return errors.New("this group serves plain text, so a thief needs no certificate. Set secure_clients = true in its configurations first")
 	}
 	id := r.Replica(seat)
-	list, current, err := r.withdraw(&id, id.Generation > 0)
+	list, theirs, err := r.learn(replicasTimeout)
 	if err != nil {
 		return err
 	}
-	if !current {
+	lines, err := r.withdraw(list, &id, id.Generation > 0, theirs != nil)
+	if err != nil {
+		return err
+	}
+	// A thief can keep the group from serving, so the list is written first, to be copied by hand.
+	if list, err = r.Revoke(lines); err != nil {
+		return err
+	}
+	if theirs == nil {
 		fmt.Fprintln(r.out, "The group's list could not be read. If another copy of this directory has revoked this replica before, run this again once the group serves.")
 	}
 	if !r.old {
-		r.gone = []string{r.wanted.Name}
+		r.gone = r.args
 	}
 	return r.awaitInstalled(list)
 }
 
 func (r *certRun) confirm() error {
-	if theirs, err := r.learn(replicasTimeout, false); err != nil {
+	list, theirs, err := r.learn(replicasTimeout)
+	if err != nil {
 		return err
 	} else if theirs == nil {
 		fmt.Fprintln(r.out, "The group's list could not be read, so this directory may lack what another copy of it has revoked.")
-	}
-	list, err := r.Revocations()
-	if err != nil {
-		return err
 	}
 	if len(r.revokedSeats(list)) == 0 {
 		return errors.New("no replica has been revoked, as far as this directory and the replicas that answer know")
@@ -53,9 +59,9 @@ func (r *certRun) confirm() error {
 
 // revokedSeats names the seats of which a list revokes some certificate.
 func (r *certRun) revokedSeats(list *rights.Revocations) (names []string) {
-	for seat, replica := range r.Group.Replicas {
-		if list.Below[config.PeerName(seat)] > 0 {
-			names = append(names, replica.Name)
+	for seat := range protocol.Seat(protocol.MaxSeats) {
+		if list.Below[config.PeerName(int(seat))] > 0 {
+			names = append(names, seat.String())
 		}
 	}
 	return names
@@ -67,9 +73,9 @@ func (r *certRun) awaitInstalled(list *rights.Revocations) error {
 	ctx, cancel := context.WithTimeout(r.ctx, replicasTimeout)
 	defer cancel()
 	revoked := r.revokedSeats(list)
-	failures, silent := make([]error, len(r.Group.Replicas)), make([]string, len(r.Group.Replicas))
+	failures, silent := make([]error, protocol.MaxSeats), make([]string, protocol.MaxSeats)
 	r.eachSeat(func(seat int) {
-		name, latest := r.Group.Replicas[seat].Name, r.Replica(seat)
+		name, latest := protocol.Seat(seat).String(), r.Replica(seat)
 		// No replica takes a peer for its own seat, so it need not know of that seat's revocations.
 		// Only the operator knows that a revoked seat is empty: another copy of the directory may have given it new keys.
 		mayBeGone := list.Revokes(&latest)
@@ -95,7 +101,7 @@ func (r *certRun) awaitInstalled(list *rights.Revocations) error {
 	})
 	silent = slices.DeleteFunc(silent, func(name string) bool { return name == "" })
 	err := errors.Join(errors.Join(failures...), r.ctx.Err())
-	if len(silent) == len(r.Group.Replicas) {
+	if len(silent) == len(r.Group.Members()) {
 		err = errors.New("no replica with good keys answers")
 	}
 	if err != nil {
@@ -103,7 +109,7 @@ func (r *certRun) awaitInstalled(list *rights.Revocations) error {
 			"Copy `revoked` and `spare` from %s to each replica rN below, also if it is down, and then run `keelhaul cert confirm`:\n%w", r.Keys("rN"), err)
 	}
 	fmt.Fprintf(r.out, "Revoked. %d of %d replicas refuse the withdrawn certificates of %s, and have the list among their keys.\n",
-		len(r.Group.Replicas)-len(silent), len(r.Group.Replicas), strings.Join(revoked, ", "))
+		len(r.Group.Members())-len(silent), len(r.Group.Members()), strings.Join(revoked, ", "))
 	for _, name := range silent {
 		fmt.Fprintf(r.out, "%s does not answer with good keys. If it has none yet, \"keelhaul cert renew %[1]s\" makes them; install all of %s.\n", name, r.Keys(name))
 	}

@@ -140,6 +140,9 @@ func exportBackup(command *cobra.Command, group uint64, files *replica.Config, h
 	if state.Lost.GetLostLeases() {
 		command.PrintErrln("may lack: leases, and their keys")
 	}
+	if state.Lost.GetLostProducers() {
+		command.PrintErrln("lacks: some producers, whose repeated writes would apply again")
+	}
 	if state.Position < history.Position {
 		command.PrintErrf("lacks: the writes after position %d, the first perhaps only in part; --requests prints those that are left\n", state.Position)
 	} else if state.Beyond {
@@ -171,7 +174,7 @@ func printRequests(to io.Writer, records []protocol.Record, asJSON bool) error {
 					}
 					seen[ticket] = true
 				}
-				write := &pb.Request{Op: request.Op}
+				write := &pb.Request{Producer: request.Producer, Op: request.Op}
 				if asJSON {
 					text, _ := protojson.Marshal(write)
 					fmt.Fprintf(out, `{"position":%d,"request":%s}`+"\n", record.Position, text)

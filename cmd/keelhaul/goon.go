@@ -59,14 +59,19 @@ func (f *goOnFlags) run(command *cobra.Command, _ []string) error {
 		}
 		order.Dead = order.Dead.With(protocol.Seat(seat))
 	}
-	for seat := range authority.Group.Replicas {
-		security, err := authority.TLSTo(seat, func() {})
+	order.Replicas = make([]goon.Replica, protocol.MaxSeats)
+	for _, member := range authority.Group.Members() {
+		if member.Standby {
+			order.Dead = order.Dead.Without(member.Seat) // nobody waits for it
+			continue
+		}
+		security, err := authority.TLSTo(member, func() {})
 		if err != nil {
 			return err
 		}
 		client := &http.Client{Transport: &http.Transport{TLSClientConfig: security}}
 		defer client.CloseIdleConnections()
-		order.Replicas = append(order.Replicas, goon.Replica{URL: authority.Group.ClientURL(seat), Client: client})
+		order.Replicas[member.Seat] = goon.Replica{URL: authority.Group.URL(member.Client), Client: client}
 	}
 	ctx, cancel := context.WithTimeoutCause(command.Context(), f.timeout, fmt.Errorf("%v have passed", f.timeout))
 	defer cancel()

@@ -39,6 +39,8 @@ No replica needs DIR/authority/. Keep it safe: "keelhaul cert" signs with its ke
 	}
 	addPlanFlags(command, &plan, "")
 	command.Flags().StringSliceVar(&plan.Hosts, "hosts", nil, "each replica's host, in order (default: all on 127.0.0.1)")
+	command.Flags().StringVar(&plan.Region, "name", "", "the name that the group is shown by (default: that of DIR)")
+	command.Flags().StringVar(&plan.Authority, "authority", "", "keep the authority of the group in this directory, so that its clients' certificates stay good")
 	// Both are off by default: config.Config says what they gain, and when to use them.
 	command.Flags().BoolVar(&plan.InsecureClients, "insecure-clients", false, "let clients use plain text, with all rights, on any address")
 	command.Flags().BoolVar(&plan.SecureClients, "secure-clients", false, "make clients use TLS and a certificate on loopback too")

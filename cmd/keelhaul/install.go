@@ -123,7 +123,7 @@ func join(out io.Writer, bundle *install.Bundle, start bool) error {
 		fmt.Fprintf(out, "systemd is not running here. Have a service manager keep this running, as the user keelhaul:\n\n    %s\n", install.ServeCommand(bundle.Name))
 		return nil
 	}
-	if err := machine.PlaceUnit(); err != nil || !start {
+	if err := machine.PlaceUnits(); err != nil || !start {
 		return err
 	}
 	if err := install.Start(bundle.Name); err != nil {

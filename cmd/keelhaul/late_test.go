@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
@@ -26,6 +27,7 @@ import (
 
 // Five replicas are wiped, and the other four return only after an empty epoch has opened.
 func TestLateSurvivorsExportABackupWithEveryKey(t *testing.T) {
+	slow.Test(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("running a group takes Linux")
 	}

@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"google.golang.org/grpc/grpclog"
 
 	"github.com/keelhaul/keelhaul/internal/base/heap"
@@ -37,29 +38,35 @@ the supervisor.
 
 It writes only its data directory, its mark, a spare copy of its configuration and
 keys beside the mark, and its run directory. It starts on them in any condition:
-missing, empty, old or full of random bytes.`,
+missing, empty, old or full of random bytes. Once the group's members have changed, it
+also keeps their list in a directory beside its keys, such as keys/r3.kept.`,
 		Example: "  keelhaul serve --config north/r3.toml",
 		Args:    cobra.NoArgs,
 		Run: func(*cobra.Command, []string) {
-			// The supervisor reads no file, so it knows the replica only by this name.
-			name := strings.TrimSuffix(filepath.Base(flags.config), ".toml")
-			slog.SetDefault(slog.New(slog.NewTextHandler(supervisor.Stderr(), nil)).With("replica", name))
+			// The supervisor reads no file.
+			slog.SetDefault(slog.New(slog.NewTextHandler(supervisor.Stderr(), nil)).With("replica", flags.name()))
 			if os.Getenv("GRPC_GO_LOG_SEVERITY_LEVEL") == "" { // gRPC logs its errors by itself
 				grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, supervisor.Stderr()))
 			}
 			supervisor.Main(flags.work)
 		},
 	}
-	command.Flags().StringVar(&flags.config, "config", "", "the replica's configuration, made by init")
-	command.Flags().StringVar(&flags.dataDir, "data-dir", "", "use this data directory instead of the configured one")
-	command.Flags().StringVar(&flags.mark, "mark", "", "use this mark file instead of the configured one")
-	command.Flags().StringVar(&flags.runDir, "run-dir", "",
-		"keep here what must outlive a process but not a boot (default "+server.DefaultRunDirectory()+")")
+	flags.addPaths(command.Flags())
 	// Off by default: protocol.Config says what it gains, and when to use it.
 	command.Flags().StringVar(&flags.giveUpAfter, "give-up-after", "", `in doubt, open a new epoch after this long, such as 15s, or "never"`)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
 }
+
+func (f *serveFlags) addPaths(set *pflag.FlagSet) {
+	set.StringVar(&f.config, "config", "", "the replica's configuration, made by init")
+	set.StringVar(&f.dataDir, "data-dir", "", "use this data directory instead of the configured one")
+	set.StringVar(&f.mark, "mark", "", "use this mark file instead of the configured one")
+	set.StringVar(&f.runDir, "run-dir", "", "the directory for what must outlive a process but not a boot (default "+server.DefaultRunDirectory()+")")
+}
+
+// name is the replica's, as far as it can be told without reading a file.
+func (f serveFlags) name() string { return strings.TrimSuffix(filepath.Base(f.config), ".toml") }
 
 func (f serveFlags) work(ctx context.Context, progress func(uint64)) error {
 	c, err := f.load()

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/server/supervisor"
@@ -19,6 +20,7 @@ import (
 
 // A worker logs before it serves, and the supervisor before it starts another.
 func TestAReplicaServesThoughNobodyReadsItsLog(t *testing.T) {
+	slow.Test(t)
 	must := func(err error) {
 		t.Helper()
 		if err != nil {

@@ -57,8 +57,9 @@ func (f *statusFlags) run(command *cobra.Command, _ []string) error {
 	var failures []error
 	for _, group := range groups {
 		all = append(all, group.views...)
-		if serving := countServing(group.views); serving <= len(group.views)/2 {
-			failure := fmt.Errorf("only %d of %d replicas are serving", serving, len(group.views))
+		voters := slices.DeleteFunc(slices.Clone(group.views), func(v view) bool { return v.standby })
+		if serving := countServing(voters); serving <= len(voters)/2 {
+			failure := fmt.Errorf("only %d of %d replicas are serving", serving, len(voters))
 			if len(groups) > 1 {
 				failure = fmt.Errorf("%s: %w", group.title, failure)
 			}
@@ -80,11 +81,12 @@ type view struct {
 	RepairBytes                         uint64   `json:"repair_bytes"`
 	DiskTrouble                         string   `json:"disk_trouble"`
 	DamagedFiles                        []string `json:"damaged_files"`
-	Group                               string
+	Group, Region                       string
 	Voters                              []string
 
-	whole json.RawMessage
-	err   error
+	standby bool
+	whole   json.RawMessage
+	err     error
 }
 
 func survey(ctx context.Context, replicas []config.Replica) []view {
@@ -183,7 +185,7 @@ func showJSON(out io.Writer, views []view) error {
 	answers := make([]any, len(views))
 	for i, v := range views {
 		if answers[i] = v.whole; v.err != nil {
-			answers[i] = map[string]string{"name": v.Name, "group": v.Group, "state": v.State, "error": v.err.Error()}
+			answers[i] = map[string]string{"name": v.Name, "group": v.Group, "region": v.Region, "state": v.State, "error": v.err.Error()}
 		}
 	}
 	encoder := json.NewEncoder(out)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -18,28 +19,30 @@ type groupView struct {
 	views []view
 }
 
+func titleOf(region, id string) string { return strings.TrimPrefix(region+", group "+id, ", ") }
+
 func (f *statusFlags) survey(command *cobra.Command) ([]groupView, error) {
 	if len(f.addresses) > 0 {
 		return surveyAddresses(command.Context(), f.addresses), nil
 	}
-	paths, titles := f.configurations, f.configurations
+	paths, load := f.configurations, config.LoadPublic
 	if len(paths) == 0 {
-		titles = f.dirs
-		for _, dir := range f.dirs {
-			paths = append(paths, config.Path(dir, 0))
-		}
+		paths, load = f.dirs, config.LoadGroup
 	}
 	groups := make([]groupView, len(paths))
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	for i, path := range paths {
-		c, err := config.LoadPublic(path)
+		c, err := load(path)
 		if err != nil {
 			return nil, fmt.Errorf("%w; name the group with --dir, --config or --http", err)
 		}
 		warnOfDamage(command, c)
+		if c.Region != "" && c.Region != filepath.Base(path) {
+			path = c.Region + " in " + path
+		}
 		asking.Go(func() {
-			groups[i] = groupView{titles[i] + ", group " + c.GroupName(), surveyGroup(command.Context(), c)}
+			groups[i] = groupView{titleOf(path, c.GroupName()), surveyGroup(command.Context(), c)}
 		})
 	}
 	return groups, nil
@@ -54,12 +57,17 @@ func warnOfDamage(command *cobra.Command, c *config.Config) {
 
 // surveyGroup does not let another group's replica answer for one of these.
 func surveyGroup(ctx context.Context, c *config.Config) []view {
-	views := survey(ctx, c.Replicas)
-	for seat, v := range views {
-		if r := c.Replicas[seat]; v.Group != "" && v.Group != c.GroupName() {
-			views[seat] = view{Name: r.Name, State: "other-group", err: fmt.Errorf("a replica of group %s answers at %s", v.Group, r.HTTP)}
+	var replicas []config.Replica
+	members := c.Members()
+	for _, member := range members {
+		replicas = append(replicas, config.Replica{Name: member.Seat.String(), Addresses: member.Addresses})
+	}
+	views := survey(ctx, replicas)
+	for i, v := range views {
+		if r := replicas[i]; v.Group != "" && v.Group != c.GroupName() {
+			views[i] = view{Name: r.Name, State: "other-group", err: fmt.Errorf("a replica of group %s answers at %s", v.Group, r.HTTP)}
 		}
-		views[seat].Group = c.GroupName()
+		views[i].Group, views[i].Region, views[i].standby = c.GroupName(), c.Region, members[i].Standby
 	}
 	return views
 }
@@ -79,10 +87,9 @@ func surveyAddresses(ctx context.Context, addresses []string) (groups []groupVie
 			silent = append(silent, v)
 			continue
 		}
-		title := "group " + v.Group
-		i := slices.IndexFunc(groups, func(g groupView) bool { return g.title == title })
+		i := slices.IndexFunc(groups, func(g groupView) bool { return g.views[0].Group == v.Group })
 		if i < 0 {
-			i, groups = len(groups), append(groups, groupView{title: title})
+			i, groups = len(groups), append(groups, groupView{title: titleOf(v.Region, v.Group)})
 		}
 		groups[i].views = append(groups[i].views, v)
 	}

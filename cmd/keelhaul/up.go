@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -18,6 +19,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/config/manifest"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/server"
 	"github.com/keelhaul/keelhaul/internal/server/supervisor"
 )
@@ -28,7 +31,8 @@ func upCommand() *cobra.Command {
 		Use:   "up",
 		Short: "Run a whole group on this machine",
 		Long: `Make a group if the directory holds none, and run each replica as its own process
-until Ctrl-C. A replica that you kill stays down, so that you can watch the rest.`,
+until Ctrl-C. A replica that you kill stays down, so that you can watch the rest.
+Members that "keelhaul member" adds or removes meanwhile are started or stopped.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			group, err := findOrMakeGroup(plan, command.Flags().Changed)
@@ -44,9 +48,9 @@ until Ctrl-C. A replica that you kill stays down, so that you can watch the rest
 	return command
 }
 
-// findOrMakeGroup returns the first replica's configuration.
+// findOrMakeGroup returns one replica's configuration.
 func findOrMakeGroup(plan config.Plan, given func(flag string) bool) (*config.Config, error) {
-	group, err := config.LoadPublic(config.Path(plan.Dir, 0))
+	group, err := config.LoadGroup(plan.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		configs, err := config.Init(plan, server.Format)
 		if err != nil {
@@ -57,16 +61,17 @@ func findOrMakeGroup(plan config.Plan, given func(flag string) bool) (*config.Co
 	if err != nil {
 		return nil, err
 	}
-	first := group.Replicas[0].Client
-	if given("replicas") && plan.Replicas != len(group.Replicas) || given("base-port") && !strings.HasSuffix(first, fmt.Sprint(":", plan.BasePort)) {
-		return nil, fmt.Errorf("%s holds a group of %d that starts at %s; drop the flag, or choose another --dir", plan.Dir, len(group.Replicas), first)
+	first, size := group.Members()[0], len(group.Members())
+	otherSize := plan.Replicas != size && plan.Replicas != group.Manifest().Founders
+	if given("replicas") && otherSize || given("base-port") && !strings.HasSuffix(first.Client, fmt.Sprint(":", plan.BasePort+10*int(first.Seat))) {
+		return nil, fmt.Errorf("%s holds a group of %d that starts at %s; drop the flag, or choose another --dir", plan.Dir, size, first.Client)
 	}
 	return group, nil
 }
 
 type replicaExit struct {
-	seat int
-	err  error
+	member manifest.Member
+	err    error
 }
 
 func runGroup(ctx context.Context, out io.Writer, dir string, group *config.Config) error {
@@ -74,45 +79,74 @@ func runGroup(ctx context.Context, out io.Writer, dir string, group *config.Conf
 	if err != nil {
 		return err
 	}
-	defer emptyRunDirectory(dir, len(group.Replicas))
+	defer emptyRunDirectory(dir)
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	exits := make(chan replicaExit, len(group.Replicas))
-	for seat := range group.Replicas {
-		running.Go(func() { exits <- replicaExit{seat, runReplica(ctx, program, config.Path(dir, seat))} })
+	exits, left := make(chan replicaExit), 0
+	// stops has each member that has been started, by its seat and tenure.
+	stops := map[manifest.Member]context.CancelFunc{}
+	var occupied [protocol.MaxSeats]sync.Mutex
+	follow := func() {
+		for member, stop := range stops {
+			if !group.Manifest().Lists(member.Seat, member.Tenure) {
+				stop()
+			}
+		}
+		for _, listed := range group.Members() {
+			if member := (manifest.Member{Seat: listed.Seat, Tenure: listed.Tenure}); stops[member] == nil {
+				life, stop := context.WithCancel(ctx)
+				stops[member], left = stop, left+1
+				running.Go(func() {
+					occupied[member.Seat].Lock()
+					err := runReplica(life, program, config.Path(dir, int(member.Seat)))
+					occupied[member.Seat].Unlock()
+					select {
+					case exits <- replicaExit{member, err}:
+					case <-ctx.Done():
+					}
+				})
+			}
+		}
 	}
-
-	poll := time.NewTicker(100 * time.Millisecond)
-	defer poll.Stop()
-	for left, ready := len(group.Replicas), false; left > 0; {
+	follow()
+	for ready, poll := false, time.After(0); left > 0; {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-poll.C:
-			if ready = countServing(survey(ctx, group.Replicas)) >= left; ready {
-				poll.Stop()
+		case <-poll:
+			if now, err := config.LoadGroup(dir); err == nil && now.Manifest().Number() > group.Manifest().Number() {
+				group = now
+				follow()
+			}
+			if poll = time.After(time.Second); ready {
+				continue
+			}
+			up := slices.DeleteFunc(surveyGroup(ctx, group), func(v view) bool { return v.State != "serving" && v.State != "standby" })
+			if poll, ready = time.After(100*time.Millisecond), len(up) >= left; ready {
 				announce(out, dir, group)
 			}
 		case exit := <-exits:
-			name := group.Replicas[exit.seat].Name
-			if ctx.Err() != nil {
+			seat := exit.member.Seat
+			switch left--; {
+			case ctx.Err() != nil:
 				return nil
+			case !group.Manifest().Lists(seat, exit.member.Tenure):
+				fmt.Fprintf(out, "%v has been removed.\n", seat)
+			case !ready && exit.err != nil:
+				return fmt.Errorf("%v did not start: %w", seat, exit.err)
+			default:
+				fmt.Fprintf(out, "%v has ended. To start it again: keelhaul serve --config %s\n", seat, config.Path(dir, int(seat)))
 			}
-			if !ready && exit.err != nil {
-				return fmt.Errorf("%s did not start: %w", name, exit.err)
-			}
-			left--
-			fmt.Fprintf(out, "%s has ended. To start it again: keelhaul serve --config %s\n", name, config.Path(dir, exit.seat))
 		}
 	}
 	return errors.New("every replica has ended")
 }
 
 // emptyRunDirectory leaves nothing of the group in memory, so its next start is like a boot of all its machines.
-func emptyRunDirectory(dir string, replicas int) {
-	for seat := range replicas {
+func emptyRunDirectory(dir string) {
+	for seat := range protocol.MaxSeats {
 		if c, err := config.LoadPublic(config.Path(dir, seat)); err == nil {
 			_ = os.Remove(server.RunFile(c)) // a file that stays is of no use to another group
 		}
@@ -131,7 +165,7 @@ func runReplica(ctx context.Context, program, configuration string) error {
 
 func announce(out io.Writer, dir string, group *config.Config) {
 	var endpoints []string
-	for _, r := range group.Replicas {
+	for _, r := range group.Members() {
 		endpoints = append(endpoints, r.Client)
 	}
 	fmt.Fprintf(out, `
@@ -141,5 +175,5 @@ The group is serving. Ctrl-C stops it.
   try        etcdctl --endpoints %s put feeder/7 open
   look       keelhaul status --dir %s
 
-`, strings.Join(endpoints, ","), group.ClientURL(0), dir)
+`, strings.Join(endpoints, ","), group.URL(endpoints[0]), dir)
 }

@@ -19,6 +19,9 @@ scripts:
 contents:
   - { src: keelhaul, dst: /usr/bin/keelhaul }
   - { src: keelhaul@.service, dst: /lib/systemd/system/keelhaul@.service }
+  - { src: keelhaul-last-words@.service, dst: /lib/systemd/system/keelhaul-last-words@.service }
+  - { src: keelhaul-backup@.service, dst: /lib/systemd/system/keelhaul-backup@.service }
+  - { src: keelhaul-backup@.timer, dst: /lib/systemd/system/keelhaul-backup@.timer }
   - { src: alerts.yml, dst: /usr/share/keelhaul/alerts.yml }
   - { src: completion.bash, dst: /usr/share/bash-completion/completions/keelhaul }
   - { src: completion.zsh, dst: /usr/share/zsh/vendor-completions/_keelhaul }

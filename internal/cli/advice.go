@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
@@ -37,10 +38,17 @@ func adviceFor(err error) string {
 		return "" // What is true of the request that failed is not true of the restore.
 	}
 	if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown {
+		if _, safe := errors.AsType[repeatable](err); safe {
+			return "Run the same command again: it applies once."
+		}
 		return `Read the key with "keelhaul get" before you try again.`
 	}
 	if _, reset := errors.AsType[*client.EpochChange](err); reset {
 		return `See "keelhaul epochs", read the keys again, and start a new watch.`
+	}
+	// gRPC passes on a replica's TLS alert only as text.
+	if errors.Is(err, client.ErrUnavailable) && strings.Contains(err.Error(), "remote error: tls:") {
+		return `Nothing was changed. Give --cert and --key that the group trusts; the replica's log says under "refused-certificate" what is wrong.`
 	}
 	for _, known := range []struct {
 		err    error
@@ -50,7 +58,7 @@ func adviceFor(err error) string {
 		{backup.ErrDamaged, "Nothing was changed. Use another copy, or an earlier backup."},
 		{client.ErrUnavailable, `Nothing was changed. Check --endpoints and the TLS flags, and look at the group with "keelhaul status"; "keelhaul up" starts a local one.`},
 		{client.ErrRevoked, `Get a new one with "keelhaul cert issue", where the group was made.`},
-		{client.ErrDenied, `"keelhaul cert list", where the group was made, shows each client's rights.`},
+		{client.ErrDenied, `"keelhaul cert list" and "keelhaul role list", where the group was made, show each client's rights.`},
 		{client.ErrLeaseNotFound, `It has run out, been revoked, or is another client's. Make another with "keelhaul lease grant".`},
 		{client.ErrCompacted, "History is trimmed as it grows. Read the keys as they are now, and go on from there."},
 		{client.ErrFutureRevision, `"keelhaul epochs" shows the latest index.`},
@@ -59,6 +67,11 @@ func adviceFor(err error) string {
 		{client.ErrNoSpace, `Free some with "keelhaul del"; writes resume by themselves.`},
 		{client.ErrTooLarge, "A request may be 1.5 MiB. Split the value over several keys."},
 		{client.ErrTooMuchWork, "Use a longer prefix."},
+		{client.ErrSequencePassed, `Nothing was changed. "keelhaul producer list" shows the latest.`},
+		{client.ErrSequenceReused, "Nothing was changed. Give each new write a higher --sequence."},
+		{client.ErrProducerTaken, `Choose another name, or have its owner run "keelhaul producer retire".`},
+		{pb.Error_ERROR_NOT_AUDITED, `"keelhaul audit list" shows the audited prefixes, and "keelhaul audit enable" adds one.`},
+		{pb.Error_ERROR_INVALID_AUDIT, `"keelhaul audit list" shows the others. A disabled one counts until it is empty; see "keelhaul audit disable --erase".`},
 		{client.ErrLocked, "Leave out --no-wait to wait for it."},
 	} {
 		if errors.Is(err, known.err) {

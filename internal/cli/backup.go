@@ -33,7 +33,7 @@ func backupCommand() *cobra.Command {
 		Short: "Save every key and lease, while the group serves",
 		Long: `Save every key and lease as they were at one moment, the end of the backup. Each
 page is confirmed by a majority. The file is read back before it gets its name, so
-a backup that fails leaves an earlier one alone. It needs full rights.
+a backup that fails leaves an earlier one alone. It needs the right to read every key.
 
 FILE may be a link, a pipe, or - for standard output. What goes to the last two
 cannot be read back, so heed the exit status.`,
@@ -57,6 +57,9 @@ cannot be read back, so heed the exit status.`,
 		}
 		if err != nil {
 			return err
+		}
+		if err := backup.Report(ctx, r.Ask); err != nil && !backup.IsStandardOutput("/dev/stderr") {
+			r.warn("the group's metrics do not know of this backup: %v", err)
 		}
 		return r.print(summaryOf(summary), "saved %v", summaryOf(summary))
 	}))

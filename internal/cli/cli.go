@@ -21,8 +21,8 @@ import (
 // Commands returns them all.
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
-		getCommand(), putCommand(), delCommand(), addCommand(),
-		watchCommand(), leaseCommand(), lockCommand(), guardCommand(), epochsCommand(),
+		getCommand(), putCommand(), delCommand(), addCommand(), producerCommand(),
+		watchCommand(), leaseCommand(), lockCommand(), guardCommand(), epochsCommand(), auditCommand(), topCommand(),
 		backupCommand(), restoreCommand(), importCommand(),
 	}
 }
@@ -30,6 +30,7 @@ func Commands() []*cobra.Command {
 // run is one run of a command.
 type run struct {
 	*client.Client
+	config client.Config
 	// ctx ends at Ctrl-C.
 	ctx     context.Context
 	command *cobra.Command
@@ -84,6 +85,7 @@ func (r *run) connect() (err error) {
 			return fmt.Errorf("%w\nkeelhaul init puts ca.crt, client.crt and client.key in DIR/keys/client", err)
 		}
 	}
+	r.config = config
 	r.Client, err = client.New(config)
 	return err
 }

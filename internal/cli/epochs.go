@@ -11,15 +11,16 @@ import (
 
 type epochJSON struct {
 	client.Stamp
-	Previous   client.Stamp `json:"previous"`
-	Lossy      bool         `json:"lossy"`
-	RollCall   bool         `json:"roll_call"`
-	LastIndex  uint64       `json:"last_index,omitempty"`
-	LostFrom   uint64       `json:"lost_from,omitempty"`
-	LostKeys   []string     `json:"lost_keys,omitempty"`
-	LostLeases bool         `json:"lost_leases"`
-	Restored   client.Stamp `json:"restored,omitzero"`
-	Complete   bool         `json:"complete,omitempty"`
+	Previous      client.Stamp `json:"previous"`
+	Lossy         bool         `json:"lossy"`
+	RollCall      bool         `json:"roll_call"`
+	LastIndex     uint64       `json:"last_index,omitempty"`
+	LostFrom      uint64       `json:"lost_from,omitempty"`
+	LostKeys      []string     `json:"lost_keys,omitempty"`
+	LostLeases    bool         `json:"lost_leases"`
+	LostProducers bool         `json:"lost_producers,omitempty"`
+	Restored      client.Stamp `json:"restored,omitzero"`
+	Complete      bool         `json:"complete,omitempty"`
 }
 
 func epochsCommand() *cobra.Command {
@@ -43,7 +44,7 @@ the latest epochs, oldest first.`,
 		for _, epoch := range epochs {
 			reset := epochJSON{Stamp: epoch.Opened, Previous: epoch.Previous, Lossy: epoch.Lossy, LostLeases: epoch.LostLeases}
 			reset.LostFrom, reset.Restored, reset.Complete = epoch.LostFrom, epoch.Restored, epoch.Complete
-			reset.RollCall, reset.LastIndex = epoch.RollCall, epoch.LastIndex
+			reset.RollCall, reset.LastIndex, reset.LostProducers = epoch.RollCall, epoch.LastIndex, epoch.LostProducers
 			for _, span := range epoch.LostKeys {
 				reset.LostKeys = append(reset.LostKeys, span.String())
 			}
@@ -83,6 +84,9 @@ func describe(reset epochJSON) string {
 	}
 	if reset.LostLeases {
 		text += "  may have lost: leases, and their keys\n"
+	}
+	if reset.LostProducers {
+		text += "  lost: some producers, whose repeated writes apply again\n"
 	}
 	return text
 }

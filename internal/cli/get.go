@@ -51,11 +51,24 @@ func (o *getOptions) get(r *run) error {
 		}{result.Stamp, result.Count}, "%d", result.Count)
 	}
 
-	at, size, printed := o.at, pageSize, 0
-	for more := true; more && (o.limit <= 0 || printed < o.limit); {
+	printed := 0
+	err := o.each(r, span, func(entry client.Entry, at client.Stamp) error {
+		printed++
+		return o.print(r, entry, at)
+	})
+	if err == nil && printed == 0 && !o.prefix {
+		return fmt.Errorf("there is no key %v; add --prefix to list those that begin with it", spanOf(r.args[0], false))
+	}
+	return err
+}
+
+// each reads a span in pages, all as of one index.
+func (o *getOptions) each(r *run, span client.Span, visit func(client.Entry, client.Stamp) error) error {
+	at, size, visited := o.at, pageSize, 0
+	for more := true; more && (o.limit <= 0 || visited < o.limit); {
 		op := client.List(span).At(at).Limit(size)
 		if o.limit > 0 {
-			op = op.Limit(min(size, o.limit-printed))
+			op = op.Limit(min(size, o.limit-visited))
 		}
 		if o.keysOnly {
 			op = op.KeysOnly()
@@ -71,15 +84,12 @@ func (o *getOptions) get(r *run) error {
 			at = page.Stamp.Index
 		}
 		for _, entry := range page.Entries {
-			if err := o.print(r, entry, client.Stamp{Epoch: page.Stamp.Epoch, Index: at}); err != nil {
+			if err := visit(entry, client.Stamp{Epoch: page.Stamp.Epoch, Index: at}); err != nil {
 				return err
 			}
 			span = span.After(entry.Key)
 		}
-		printed, more = printed+len(page.Entries), page.More
-	}
-	if printed == 0 && !o.prefix {
-		return fmt.Errorf("there is no key %v; add --prefix to list those that begin with it", spanOf(r.args[0], false))
+		visited, more = visited+len(page.Entries), page.More
 	}
 	return nil
 }

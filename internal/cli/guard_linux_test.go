@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 )
 
 // startLock runs `keelhaul lock` on a script, in a session of its own, and returns what the script prints.
@@ -43,6 +44,7 @@ func startLock(t *testing.T, script string, terminal *os.File, flags ...string) 
 }
 
 func TestLockLeavesNoStepOfItsCommandAtWork(t *testing.T) {
+	slow.Test(t)
 	startGroup(t)
 	// The step is an orphan in a session of its own, and ignores SIGTERM. It holds the output open while it lives.
 	const script = `trap 'exit 0' TERM; (setsid sh -c "trap '' TERM; echo $PPID \$\$; exec sleep 60" &); sleep 60 & wait`
@@ -121,6 +123,7 @@ func TestKnownBugAStepInAnotherGroupOutlivesALockAndItsGuard(t *testing.T) {
 
 // Root without the right to signal others stands in for a user whose command calls sudo.
 func TestKnownBugAStepOfAnotherUserOutlivesALock(t *testing.T) {
+	slow.Test(t)
 	if exec.Command("setpriv", "--bounding-set=-kill", "setpriv", "--reuid=65534", "true").Run() != nil {
 		t.Skip("it takes root, and setpriv")
 	}
@@ -234,6 +237,7 @@ func stopsOnlyItsSteps(t *testing.T, prefix, signal string, patience time.Durati
 }
 
 func TestLockStopsAllItsStepsAndNothingElseWhateverProcShows(t *testing.T) {
+	slow.Test(t)
 	for name, prefix := range map[string]string{"its own": ownProc, "hiding": hidingProc, "an outer one": ownProc + outerProc} {
 		t.Run(name+", guard stopped", func(t *testing.T) {
 			if err := stopsOnlyItsSteps(t, prefix, "TERM", 20*time.Second); err != nil {
@@ -249,6 +253,7 @@ func TestLockStopsAllItsStepsAndNothingElseWhateverProcShows(t *testing.T) {
 }
 
 func TestKnownBugAStepThatIsNotListedOutlivesALock(t *testing.T) {
+	slow.Test(t)
 	t.Run("a stand-in that names no children", func(t *testing.T) {
 		knownbug.Shows(t, outlivesBlindLock(t, `sleep 600 & echo $!; wait`, killAfter+time.Second))
 	})
@@ -319,6 +324,7 @@ func killsLate(t *testing.T, steps int, look time.Duration) error {
 
 // A busy machine only makes the kill later.
 func TestKnownBugAGuardKillsLate(t *testing.T) {
+	slow.Test(t)
 	t.Run("a slow look", func(t *testing.T) { knownbug.Shows(t, killsLate(t, 1, 300*time.Millisecond)) })
 	t.Run("a chain of hidden steps", func(t *testing.T) { knownbug.Shows(t, killsLate(t, 12, 0)) })
 }

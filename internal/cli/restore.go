@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -16,20 +17,30 @@ import (
 func restoreCommand() *cobra.Command {
 	var allowed consent
 	var check bool
+	var part prefixRestore
 	command := patient(connected(&cobra.Command{
 		Use:   "restore FILE",
-		Short: "Replace all that a running group holds with a backup",
+		Short: "Replace all that a running group holds, or one prefix, with a backup",
 		Long: `Check a backup, and replace every key and lease in a running group with it. The
 group refuses other requests meanwhile, and then opens a new epoch, above its own
 and the backup's. Leases get their whole TTL again. The old keys stay until the
 whole backup has arrived, so a restore that fails changes none. It needs full rights.
 
+With --prefix, only the keys that begin with it are put back or deleted. These are
+ordinary writes, 100 at a time, so the group serves on, watches see them, and no
+epoch opens. Keys with a lease, in the backup or now, are left alone. It needs only
+the right to write there. If it is cut short, run it again.
+
 A group that has keys or leases takes another group's backup only with --from-group.
 FILE may be - for standard input.`,
 		Example: `  keelhaul restore north.backup --check
-  keelhaul restore north.backup --replace`,
+  keelhaul restore north.backup --replace
+  keelhaul restore north.backup --prefix setpoints/ --dry-run`,
 		Args: cobra.ExactArgs(1),
 	}, func(r *run) error {
+		if part.dryRun && part.prefix == "" {
+			return errors.New("--dry-run needs --prefix; for a whole backup, --check says what it holds")
+		}
 		file, err := openOrStandardInput(r.args[0])
 		if err != nil {
 			return err
@@ -50,12 +61,17 @@ FILE may be - for standard input.`,
 			return fmt.Errorf("%s: %w", r.args[0], err)
 		case check:
 			return r.print(summaryOf(verified.Summary), "intact: %v", summaryOf(verified.Summary))
+		case part.prefix != "":
+			return part.run(r, file, verified, allowed)
 		}
 		return r.restore(file, verified, allowed)
 	}))
 	command.Flags().BoolVar(&check, "check", false, "only check the file, and say what it holds")
 	command.Flags().StringVar(&allowed.group, "from-group", "", "expect a backup of the group with this `id`, which --check prints, though it is another group")
+	command.Flags().StringVar(&part.prefix, "prefix", "", "restore only the keys that begin with this")
+	command.Flags().BoolVar(&part.dryRun, "dry-run", false, "with --prefix, list what would change, and change nothing")
 	addReplaceFlag(command, &allowed.replace)
+	command.MarkFlagsMutuallyExclusive("check", "prefix")
 	return command
 }
 
@@ -76,7 +92,7 @@ func scratchFile() (*os.File, error) {
 }
 
 func addReplaceFlag(command *cobra.Command, replace *bool) {
-	command.Flags().BoolVar(replace, "replace", false, "go ahead even if the group has keys or leases, which are deleted")
+	command.Flags().BoolVar(replace, "replace", false, "go ahead even if the group has keys, leases or producers, which are deleted")
 }
 
 // consent is what the user has allowed a restore to do.
@@ -86,6 +102,14 @@ type consent struct {
 	group string
 }
 
+// mismatch returns an error if a group was named, and the backup is of another.
+func (c consent) mismatch(from string) error {
+	if c.group != "" && !strings.HasPrefix(c.group, from) { // A configuration has more digits.
+		return fmt.Errorf("the backup is of group %s, and not of %s", from, c.group)
+	}
+	return nil
+}
+
 // takes returns an error if the group is not to be given a backup.
 func (r *run) takes(summary *pb.Summary, allowed consent) error {
 	response, err := r.state()
@@ -93,14 +117,16 @@ func (r *run) takes(summary *pb.Summary, allowed consent) error {
 	switch state := response.GetStatus(); {
 	case err != nil:
 		return err
-	case from != "" && allowed.group != "" && !strings.HasPrefix(allowed.group, from): // A configuration has more digits.
-		return fmt.Errorf("the backup is of group %s, and not of %s", from, allowed.group)
+	case allowed.mismatch(from) != nil:
+		return allowed.mismatch(from)
 	case state.Keys+state.Leases > 0 && from != "" && from != own && allowed.group == "":
 		return fmt.Errorf("the backup is of group %s, but this is group %s, whose %d keys and %d leases would be deleted\n"+
 			"Check the file and --endpoints. If you mean it, give --replace and --from-group %[1]s", from, own, state.Keys, state.Leases)
 	case state.Keys+state.Leases > 0 && !allowed.replace:
 		return fmt.Errorf("the group has %d keys and %d leases, which would be deleted\n"+
 			`Save them with "keelhaul backup", and then add --replace`, state.Keys, state.Leases)
+	case state.ProducerBytes > 0 && !allowed.replace:
+		return errors.New("the group has producers, which would be forgotten; add --replace if you mean that")
 	case summary.DataBytes > state.QuotaBytes:
 		return fmt.Errorf(`the group's quota is %s, but this takes %s; raise "quota" first`, size(state.QuotaBytes), size(summary.DataBytes))
 	}
@@ -120,6 +146,9 @@ func (r *run) restore(file *os.File, verified *backup.Verified, allowed consent)
 	opened := client.Stamp{Epoch: epoch.Epoch, Index: epoch.Index}
 	if opened.Epoch <= summary.Epoch {
 		return fmt.Errorf("restored at %v, which is not above the backup's epoch; restore again before clients connect", opened)
+	}
+	if err := r.resumeAudits(verified.Audited); err != nil {
+		return fmt.Errorf("restored at %v, but not every prefix is audited as in the backup: %w", opened, err)
 	}
 	return r.print(struct {
 		client.Stamp

@@ -19,6 +19,7 @@ type putOptions struct {
 	lease    string
 	ttl      time.Duration
 	modified uint64
+	once     onceOptions
 }
 
 func putCommand() *cobra.Command {
@@ -37,6 +38,8 @@ func putCommand() *cobra.Command {
 	command.Flags().DurationVar(&o.ttl, "ttl", 0, "end the key after this long, with a lease of its own")
 	command.Flags().Uint64Var(&o.modified, "if-modified", 0, "write only if the key was last written at this `index`; 0 means that it must not exist")
 	command.MarkFlagsMutuallyExclusive("lease", "ttl")
+	o.once.addTo(command)
+	command.MarkFlagsMutuallyExclusive("producer", "ttl") // each run would have another lease, and so be another write
 	return command
 }
 
@@ -54,7 +57,7 @@ func (o *putOptions) put(r *run) error {
 	if r.command.Flags().Changed("if-modified") {
 		conditions = append(conditions, client.Modified(client.Key(key), client.Equal, o.modified))
 	}
-	result, err := r.Do(r.ctx, client.If(conditions...).Then(client.Put(key, value).WithLease(lease)).Else(client.Get(key).KeysOnly()))
+	result, err := o.once.do(r, client.If(conditions...).Then(client.Put(key, value).WithLease(lease)).Else(client.Get(key).KeysOnly()))
 	switch {
 	case err != nil:
 		return err
@@ -63,7 +66,7 @@ func (o *putOptions) put(r *run) error {
 	case !result.Succeeded:
 		return fmt.Errorf("not written: %q was last written at index %d; read it again", key, result.Results[0].Entry().Modified)
 	}
-	return r.print(result.Stamp, "OK (%v)", result.Stamp)
+	return r.print(writtenBy(result), "OK (%v)", result.Stamp)
 }
 
 func (r *run) value() ([]byte, error) {
@@ -88,6 +91,7 @@ func (o *putOptions) leaseID(r *run) (client.LeaseID, error) {
 
 func delCommand() *cobra.Command {
 	var prefix, all bool
+	var once onceOptions
 	command := connected(&cobra.Command{
 		Use:   "del KEY",
 		Short: "Delete a key, or the keys under a prefix",
@@ -100,29 +104,31 @@ func delCommand() *cobra.Command {
 		if prefix && r.args[0] == "" && !all {
 			return errors.New("an empty prefix would delete every key; add --all if you mean that")
 		}
-		result, err := r.Do(r.ctx, client.DeleteAll(spanOf(r.args[0], prefix)))
+		result, err := once.do(r, client.DeleteAll(spanOf(r.args[0], prefix)))
 		if err != nil {
 			return err
 		}
 		return r.print(struct {
-			client.Stamp
+			writtenJSON
 			Deleted int64 `json:"deleted"`
-		}{result.Stamp, result.Count}, "%d", result.Count)
+		}{writtenBy(result), result.Count}, "%d", result.Count)
 	})
 	command.Flags().BoolVar(&prefix, "prefix", false, "delete every key that begins with KEY")
 	command.Flags().BoolVar(&all, "all", false, "allow an empty prefix")
-	return command
+	return once.addTo(command)
 }
 
 func addCommand() *cobra.Command {
-	return connected(&cobra.Command{
+	var once onceOptions
+	command := connected(&cobra.Command{
 		Use:   "add KEY [DELTA]",
 		Short: "Add to a counter",
 		Long: `Add DELTA, or 1, to a counter, and print the sum. A counter is a key that holds
 a decimal number; a missing key counts as 0. Put -- before a negative DELTA.
-One command adds at most once. If its outcome is unknown, a second may add again.`,
+One command adds at most once. If its outcome is unknown, a second may add again,
+unless both have the same --producer and --sequence.`,
 		Example: `  keelhaul add trips
-  keelhaul add meter/12 250
+  keelhaul add meter/12 250 --producer rtu-12 --sequence 8812
   keelhaul add spares -- -1`,
 		Args: cobra.RangeArgs(1, 2),
 	}, func(r *run) (err error) {
@@ -132,13 +138,14 @@ One command adds at most once. If its outcome is unknown, a second may add again
 				return fmt.Errorf("%q is not a whole number of 64 bits", r.args[1])
 			}
 		}
-		result, err := r.Add(r.ctx, r.args[0], delta)
+		result, err := once.do(r, client.Add(r.args[0], delta))
 		if err != nil {
 			return err
 		}
 		return r.print(struct {
-			client.Stamp
+			writtenJSON
 			Value int64 `json:"value"`
-		}{result.Stamp, result.Counter}, "%d", result.Counter)
+		}{writtenBy(result), result.Counter}, "%d", result.Counter)
 	})
+	return once.addTo(command)
 }

@@ -7,10 +7,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 )
 
 // Random bytes are sometimes printable, and a host or a path may hold almost any character.
 func TestShortRunOfPrintableBytesIsDamage(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	dir, _ := mustInit(t, Plan{Replicas: 3})
 	path := Path(dir, 2)

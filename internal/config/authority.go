@@ -1,25 +1,23 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
-	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
-	"strings"
 	"syscall"
-	"time"
 
-	"github.com/keelhaul/keelhaul/internal/base/userfile"
+	"github.com/keelhaul/keelhaul/internal/config/manifest"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
 
@@ -29,10 +27,10 @@ import (
 //	authority/ca.key, ca.crt
 //	authority/issued/NAME.crt   each client's certificates, the latest first
 //	authority/revoked           the signed list, of which keys/rN/revoked are copies
-//	authority/unsent/NAME.mark  marks a client's revocation that the group may lack: see unsent.go
+//	authority/manifest          the latest manifest, of which keys/rN/manifest are copies: see seats.go
 //	keys/NAME/                  what is handed to a client or a replica
 type Authority struct {
-	// Group is the first replica's configuration, without credentials.
+	// Group is one replica's configuration, without credentials.
 	Group *Config
 	dir   string
 	self  issued
@@ -48,7 +46,7 @@ func OpenAuthority(dir string) (*Authority, error) {
 	if err != nil || !isOurs {
 		return nil, fmt.Errorf("%w; give --dir the directory that `keelhaul init` made", cmp.Or(err, errors.New("the authority's key is of an unknown kind")))
 	}
-	group, err := LoadPublic(Path(dir, 0))
+	group, err := LoadGroup(dir)
 	return &Authority{Group: group, dir: dir, self: issued{pair.Leaf, key}}, err
 }
 
@@ -69,97 +67,6 @@ func (a *Authority) Lock() (unlock func(), err error) {
 
 // Keys returns the directory of a client's or a replica's credentials.
 func (a *Authority) Keys(name string) string { return filepath.Join(a.dir, "keys", name) }
-
-func (a *Authority) record(name string) string {
-	return filepath.Join(a.dir, "authority", "issued", name+".crt")
-}
-
-var (
-	clientName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
-	// A smaller group may have clients by the names of the later seats.
-	replicaName = regexp.MustCompile(`^[rR][1-9]$`)
-)
-
-// maxRightsBytes keeps a certificate well within what a replica reads of a handshake.
-const maxRightsBytes = 16 << 10
-
-// ErrUnknownClient means that no certificate was ever issued for a name.
-var ErrUnknownClient = errors.New("no certificate has been issued for that name")
-
-// Client returns the identity in a client's latest certificate.
-func (a *Authority) Client(name string) (rights.Identity, error) {
-	all, err := a.Issued(name)
-	if err != nil {
-		return rights.Identity{}, err
-	}
-	return all[0], nil
-}
-
-// Issued returns the identity in each certificate that this directory has on record for a client, the latest first.
-func (a *Authority) Issued(name string) (all []rights.Identity, err error) {
-	if !clientName.MatchString(name) || replicaName.MatchString(name) || a.Seat(strings.ToLower(name)) >= 0 {
-		return nil, fmt.Errorf("%q cannot be a client's name: use up to 64 letters, digits, dots, dashes and underscores, and no replica's name", name)
-	}
-	text, err := userfile.ReadText(a.record(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w", name, ErrUnknownClient)
-	}
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		certificate, err := x509.ParseCertificate(block.Bytes)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", a.record(name), err)
-		}
-		all = append(all, rights.Of(certificate))
-	}
-	if err != nil || len(all) == 0 {
-		return nil, cmp.Or(err, fmt.Errorf("%s holds no certificate", a.record(name)))
-	}
-	return all, nil
-}
-
-// Clients returns every client's latest identity, by name.
-func (a *Authority) Clients() (all []rights.Identity, err error) {
-	entries, err := os.ReadDir(filepath.Dir(a.record("")))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	for _, entry := range entries {
-		if name, found := strings.CutSuffix(entry.Name(), ".crt"); found {
-			id, failure := a.Client(name)
-			all, err = append(all, id), errors.Join(err, failure)
-		}
-	}
-	return all, err
-}
-
-// Issue gives a client a new key, and a certificate of a later generation. Its
-// earlier ones stay good until they are revoked.
-func (a *Authority) Issue(id rights.Identity) (rights.Identity, error) {
-	latest, err := a.Client(id.Name)
-	if err != nil && !errors.Is(err, ErrUnknownClient) {
-		return id, err
-	}
-	revoked, err := a.Revocations()
-	if err != nil {
-		return id, err
-	}
-	id.Generation = revoked.Next(&rights.Identity{Name: id.Name, Generation: latest.Generation}, time.Now())
-	if len(id.URI().String()) > maxRightsBytes {
-		return id, errors.New("that is too many prefixes for one certificate")
-	}
-	made, err := issue(a.self, clientTemplate(&id))
-	if err != nil {
-		return id, err
-	}
-	// The record comes first, so that no certificate gets out that cannot be revoked.
-	var w writer
-	earlier, _ := userfile.ReadText(a.record(id.Name)) // It has just been read, or is not there.
-	if w.write(a.record(id.Name), append(made.certificatePEM(), earlier...), 0o644); w.sync() == nil {
-		w.write(filepath.Join(a.Keys(id.Name), "ca.crt"), a.self.certificatePEM(), 0o644)
-		w.save(filepath.Join(a.Keys(id.Name), "client"), made)
-	}
-	return id, w.sync()
-}
 
 // Replica returns the identity in a seat's latest peer certificate.
 func (a *Authority) Replica(seat int) rights.Identity {
@@ -185,24 +92,11 @@ func (a *Authority) RenewReplica(seat int, hosts []string) error {
 	if c.identity.seat != seat || !c.AuthorityKey.Equal(&a.self.key.PublicKey) {
 		return fmt.Errorf("%s is not the configuration of %s in this authority's group", Path(a.dir, seat), nameOf(seat))
 	}
-	revocations, err := a.Revocations()
-	if err != nil {
-		return err
-	}
-	host, _ := hostOf(c.Replicas[seat].Client)
-	accepted, keys := decodeSpare(c.source.accepted), a.Keys(c.Name)
-	generation := revocations.Next(new(a.Replica(seat)), time.Now())
+	host, _ := hostOf(c.own().Client)
+	accepted := decodeSpare(c.source.accepted)
 	var w writer
-	// The files that do not change are written too, so that a renewal replaces any that is damaged.
-	if len(revocations.Signed) > 0 {
-		w.write(filepath.Join(keys, revokedFile), revocations.Signed, 0o644)
-	}
-	w.write(filepath.Join(keys, "ca.crt"), a.self.certificatePEM(), 0o644)
-	w.write(filepath.Join(keys, "secret"), accepted.Keys["secret"], 0o600)
-	w.write(filepath.Join(keys, hashKeyFile), accepted.Keys[hashKeyFile], 0o600)
-	w.issue(filepath.Join(keys, "peer"), a.self, peerTemplate(c.identity, generation))
-	w.issue(filepath.Join(keys, "server"), a.self, serverTemplate(seat, generation, append(hosts, host)...))
-	w.saveSpare(keys, c.source.path, accepted.Config)
+	w.keepError(os.MkdirAll(a.Keys(c.Name), 0o700))
+	a.writeKeys(&w, c.identity, accepted.Keys, accepted.Config, append(hosts, host)...)
 	return w.sync()
 }
 
@@ -220,6 +114,11 @@ func (a *Authority) Verify(signed []byte) (*rights.Revocations, error) {
 	return rights.OpenRevocations(signed, &a.self.key.PublicKey)
 }
 
+// SignList signs the union of some lines, and writes nothing.
+func (a *Authority) SignList(lines ...map[string]uint64) (*rights.Revocations, error) {
+	return rights.SignRevocations(rights.Union(lines...), a.self.key)
+}
+
 // Revoke adds to the list all that some others have, and writes it to the authority's
 // directory and to each replica's. It is for the caller to tell the running group.
 func (a *Authority) Revoke(more ...map[string]uint64) (*rights.Revocations, error) {
@@ -227,21 +126,15 @@ func (a *Authority) Revoke(more ...map[string]uint64) (*rights.Revocations, erro
 	if err != nil {
 		return nil, err
 	}
-	below := maps.Clone(list.Below)
-	for _, other := range more {
-		for name, generation := range other {
-			below[name] = max(below[name], generation)
-		}
-	}
-	if list, err = rights.SignRevocations(below, a.self.key); err != nil {
+	if list, err = a.SignList(append(more, list.Below)...); err != nil {
 		return nil, err
 	}
 	var w writer
 	w.write(filepath.Join(a.dir, "authority", revokedFile), list.Signed, 0o644)
-	for _, r := range a.Group.Replicas {
-		w.write(filepath.Join(a.Keys(r.Name), revokedFile), list.Signed, 0o644)
+	for _, member := range a.Group.Members() {
+		w.write(filepath.Join(a.Keys(member.Seat.String()), revokedFile), list.Signed, 0o644)
 		// Or damage to that file would bring an earlier list back.
-		path := filepath.Join(a.Keys(r.Name), SpareFile)
+		path := filepath.Join(a.Keys(member.Seat.String()), SpareFile)
 		if original := readSpare(path); original != nil && original.Keys != nil {
 			original.Keys[revokedFile] = list.Signed
 			w.write(path, original.encode(), 0o600)
@@ -267,7 +160,8 @@ func (a *Authority) TLSAs(role string) (*tls.Config, error) {
 }
 
 // TLSTo is TLS for one replica, for which no thief of its earlier keys can answer. It calls reached when that replica has.
-func (a *Authority) TLSTo(seat int, reached func()) (*tls.Config, error) {
+func (a *Authority) TLSTo(member manifest.Member, reached func()) (*tls.Config, error) {
+	seat := int(member.Seat)
 	security, err := a.TLS()
 	revoked, failure := a.Revocations()
 	if err = cmp.Or(err, failure); err != nil {
@@ -275,7 +169,8 @@ func (a *Authority) TLSTo(seat int, reached func()) (*tls.Config, error) {
 	}
 	security.VerifyConnection = func(state tls.ConnectionState) error {
 		shown := rights.Of(state.PeerCertificates[0])
-		if shown.Name != nameOf(seat) || revoked.Revokes(&rights.Identity{Name: PeerName(seat), Generation: shown.Generation}) {
+		other := shown.Name != nameOf(seat) || tenureIn(state.PeerCertificates[0]) != member.Tenure
+		if other || revoked.Revokes(&rights.Identity{Name: PeerName(seat), Generation: shown.Generation}) {
 			return errors.New("its certificate is revoked, or another replica's")
 		}
 		reached()
@@ -284,10 +179,37 @@ func (a *Authority) TLSTo(seat int, reached func()) (*tls.Config, error) {
 	return security, nil
 }
 
+// Post makes a call in HTTP on a member's client port, and has the reply read if the call succeeds.
+func (a *Authority) Post(ctx context.Context, to manifest.Member, path string, body []byte, read func(io.Reader) error) error {
+	security, err := a.TLSTo(to, func() {})
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, a.Group.URL(a.Group.AddressesOf(to).Client)+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	response, err := (&http.Transport{TLSClientConfig: security, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("it answers %s", response.Status)
+	}
+	return read(response.Body)
+}
+
+// Certificate returns the authority's own.
+func (a *Authority) Certificate() *x509.Certificate { return a.self.certificate }
+
 // Signer returns the authority's key, for its orders.
 func (a *Authority) Signer() crypto.Signer { return a.self.key }
 
-// Seat returns the seat of the replica with a name, or -1.
+// Seat returns the seat of the member with a name, or -1.
 func (a *Authority) Seat(name string) int {
-	return slices.IndexFunc(a.Group.Replicas, func(r Replica) bool { return r.Name == name })
+	if seat := SeatNamed(name); a.Group.Current(seat) != (Addresses{}) {
+		return seat
+	}
+	return -1
 }

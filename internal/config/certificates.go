@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -31,17 +32,21 @@ func issue(authority issued, template *x509.Certificate) (issued, error) {
 	}
 	template.NotBefore = time.Unix(0, 0)
 	template.NotAfter = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
-	template.BasicConstraintsValid = true
-	template.KeyUsage |= x509.KeyUsageDigitalSignature
 	if authority.key == nil {
 		authority = issued{template, key}
 	}
-	raw, err := x509.CreateCertificate(rand.Reader, template, authority.certificate, key.Public(), authority.key)
-	if err != nil {
-		return issued{}, err
-	}
-	certificate, err := x509.ParseCertificate(raw)
+	certificate, err := authority.sign(template, key.Public())
 	return issued{certificate, key}, err
+}
+
+func (i issued) sign(template *x509.Certificate, key crypto.PublicKey) (*x509.Certificate, error) {
+	template.BasicConstraintsValid = true
+	template.KeyUsage |= x509.KeyUsageDigitalSignature
+	raw, err := x509.CreateCertificate(rand.Reader, template, i.certificate, key, i.key)
+	if err != nil {
+		return nil, err
+	}
+	return x509.ParseCertificate(raw)
 }
 
 func (i issued) certificatePEM() []byte {
@@ -68,16 +73,16 @@ func generationURIs(generation uint64) []*url.URL {
 func peerTemplate(id identity, generation uint64) *x509.Certificate {
 	return &x509.Certificate{
 		Subject:     pkix.Name{CommonName: PeerName(id.seat)},
-		URIs:        append(generationURIs(generation), id.uri()),
+		URIs:        append(append(generationURIs(generation), id.uri()), id.tenureURIs()...),
 		DNSNames:    []string{transport.CertificateName(id.seat)},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 }
 
-func serverTemplate(seat int, generation uint64, hosts ...string) *x509.Certificate {
+func serverTemplate(id identity, generation uint64, hosts ...string) *x509.Certificate {
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: nameOf(seat)},
-		URIs:        generationURIs(generation),
+		Subject:     pkix.Name{CommonName: nameOf(id.seat)},
+		URIs:        append(generationURIs(generation), id.tenureURIs()...),
 		DNSNames:    []string{"localhost"},
 		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},

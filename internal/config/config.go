@@ -7,6 +7,8 @@
 // operator's change takes effect, or is refused if it disagrees with what the authority signed. For
 // a damaged file the copy is used. In the credentials, signatures tell the two cases apart; in the
 // configuration, the shape of the change does.
+//
+// Who is in the group is a signed manifest's to say: see members.go, keeper.go and seats.go.
 package config
 
 import (
@@ -19,14 +21,19 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/config/manifest"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
 // Config is all that one replica is told. Its paths are absolute.
 type Config struct {
-	Name     string
-	Seat     int // its place in Replicas, from 0
-	Group    [16]byte
+	Name   string
+	Seat   int // from 0
+	Tenure manifest.Tenure
+	Group  [16]byte
+	// Region is the name that people know the group by. It is only shown, and may be empty.
+	Region string
+	// Replicas are the addresses in the configuration. [Config.Members] says who is in the group.
 	Replicas []Replica
 
 	DataDir string
@@ -61,29 +68,31 @@ type Config struct {
 	source source
 	loaded []Replica               // Replicas as the file had them
 	latest *atomic.Pointer[Config] // the result of the last Review that succeeded
+	keeper *keeper
+	// oldDisksSet is clear if OldDisks is the default, which follows the size of the group.
+	oldDisksSet bool
 }
 
 // Addresses are a replica's three ports, each as host:port.
-type Addresses struct {
-	Client string `toml:"client"`
-	Peer   string `toml:"peer"`
-	HTTP   string `toml:"http"`
-}
-
-// All returns the addresses in the order of their ports.
-func (a Addresses) All() []string { return []string{a.Client, a.Peer, a.HTTP} }
+type Addresses = manifest.Addresses
 
 // Replica is where this replica, and clients, find a member of the group.
 type Replica struct {
 	Name string `toml:"name"`
 	Addresses
+	Tenure manifest.Tenure `toml:"tenure"`
 }
 
 // Binding names the group and the seat, for the files that belong to them.
 func (c *Config) Binding() [16]byte { return checksum.Of(append(c.Group[:], byte(c.Seat))) }
 
-// Members returns the seats whose majorities count.
-func (c *Config) Members() protocol.Membership { return protocol.Founding(len(c.Replicas)) }
+// MostOldDisks is OldDisks for the largest group. The protocol takes no more than the largest minority.
+func (c *Config) MostOldDisks() int {
+	if c.oldDisksSet {
+		return c.OldDisks
+	}
+	return protocol.DefaultOldDisks(protocol.MaxSeats)
+}
 
 // ClientsNeedTLS reports whether the client port refuses plain text.
 func (c *Config) ClientsNeedTLS() bool {
@@ -91,8 +100,10 @@ func (c *Config) ClientsNeedTLS() bool {
 }
 
 // ClientURL is what a seat advertises to clients.
-func (c *Config) ClientURL(seat int) string {
-	address := c.Current(seat).Client
+func (c *Config) ClientURL(seat int) string { return c.URL(c.Current(seat).Client) }
+
+// URL adds the scheme to the address of a client port.
+func (c *Config) URL(address string) string {
 	if c.InsecureClients || isLoopback(address) && !c.ClientsNeedTLS() {
 		return "http://" + address
 	}

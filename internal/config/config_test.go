@@ -31,7 +31,7 @@ func TestReplicaMovesWithItsConfigurationAndKeys(t *testing.T) {
 		t.Fatal(err)
 	}
 	if c.Seat != 2 || c.DataDir != moved+"/r3" || c.Mark != moved+"/r3.mark" || c.Quota != 8<<30 || c.GiveUpAfter != 0 ||
-		c.Listen != (Addresses{"127.0.0.1:2399", "127.0.0.1:2400", "127.0.0.1:2401"}) || c.ServerTLS() != nil {
+		c.Listen != (Addresses{Client: "127.0.0.1:2399", Peer: "127.0.0.1:2400", HTTP: "127.0.0.1:2401"}) || c.ServerTLS() != nil {
 		t.Fatalf("%+v", c)
 	}
 	if c.Secret != configs[0].Secret || c.Secret == [32]byte{} || c.Binding() == configs[0].Binding() {

@@ -23,7 +23,7 @@ import (
 
 // Credentials are the contents of a replica's keys directory.
 type Credentials struct {
-	Secret            [32]byte     // shared by the group's replicas, and by no client
+	Secret            [32]byte     // the group's first, shared by its replicas and by no client; a manifest has any later ones
 	HashKey           checksum.Key // names the group's data; shared likewise, and never replaced
 	Authority         *x509.CertPool
 	AuthorityKey      *ecdsa.PublicKey
@@ -42,19 +42,14 @@ func (c *Config) InstalledRevocations() []byte { return c.latest.Load().revocati
 
 // PeerConfig is what peer.Start needs.
 func (c *Config) PeerConfig() transport.Config {
-	config := transport.Config{Seat: c.Seat, Certificate: c.PeerCertificate, Authority: c.Authority, TokenKey: c.Secret[:]}
+	config := transport.Config{Seat: c.Seat, Certificate: c.PeerCertificate, Authority: c.Authority, Roll: peerRoll{c}}
+	config.TokenKey = func() []byte { return c.Manifest().Secret(c.Secret[:]) }
 	config.Renewed = func() *tls.Certificate { return new(c.latest.Load().PeerCertificate) }
 	config.Revoked = func(peer *rights.Identity) bool {
 		latest := c.latest.Load()
 		return latest.listed.Proves(peer) || latest.spareListed.Proves(peer)
 	}
-	config.Moved = func(seat int) (string, bool) {
-		address := c.Current(seat).Peer
-		return address, address != c.Replicas[seat].Peer
-	}
-	for _, r := range c.Replicas {
-		config.Addresses = append(config.Addresses, r.Peer)
-	}
+	config.Address = func(seat int) string { return c.Current(seat).Peer }
 	return config
 }
 

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
 
@@ -56,7 +57,8 @@ func confirm(t testing.TB, path string) {
 func describe(c *Config) string {
 	public := *c
 	public.Credentials, public.Damage, public.source, public.loaded, public.latest = Credentials{}, nil, source{}, nil, nil
-	return fmt.Sprintf("%+v %x", public, c.source.accepted[:64])
+	public.keeper = nil
+	return fmt.Sprintf("%+v %v %x", public, c.Members(), c.source.accepted[:64])
 }
 
 func damagedPaths(damage []Damage) (paths []string) {
@@ -139,7 +141,10 @@ func started(t *testing.T, path string) *Config {
 	return c
 }
 
-func TestEveryFlippedBitIsReportedAndSurvived(t *testing.T) { flippedBitsAreSurvived(t, quickStride) }
+func TestEveryFlippedBitIsReportedAndSurvived(t *testing.T) {
+	slow.Test(t)
+	flippedBitsAreSurvived(t, quickStride)
+}
 
 func flippedBitsAreSurvived(t *testing.T, stride int) {
 	t.Parallel()
@@ -177,6 +182,7 @@ func flippedBitsAreSurvived(t *testing.T, stride int) {
 }
 
 func TestRuinedFilesAreSurvived(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	random := rand.NewChaCha8([32]byte{})
 	for name, damage := range map[string]func(path string, content []byte) error{
@@ -222,6 +228,7 @@ func TestRuinedFilesAreSurvived(t *testing.T) {
 }
 
 func TestConfigurationCutAtAnyLength(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	dir, configs := mustInit(t, Plan{Replicas: 3})
 	path := Path(dir, 0)
@@ -240,6 +247,7 @@ func TestConfigurationCutAtAnyLength(t *testing.T) {
 }
 
 func TestScatteredFlipsDoNotPassForAnEdit(t *testing.T) {
+	slow.Test(t)
 	scatteredFlipsDoNotPass(t, 100_000/quickStride)
 }
 
@@ -407,6 +415,7 @@ func TestRenewalReplacesDamagedKeys(t *testing.T) {
 }
 
 func TestForeignDiskLendsNoIdentity(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	foreignDisk(t, 0, 7*quickStride)
 }

@@ -3,15 +3,18 @@ package config
 import (
 	"bytes"
 	"cmp"
+	_ "embed"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"text/template"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -23,6 +26,7 @@ import (
 type file struct {
 	Name             string    `toml:"name"`
 	Group            string    `toml:"group"`
+	Region           string    `toml:"region"`
 	DataDir          string    `toml:"data_dir"`
 	Mark             string    `toml:"mark"`
 	Keys             string    `toml:"keys"`
@@ -51,19 +55,43 @@ func resolve(base, path string) string {
 	return filepath.Join(base, path)
 }
 
-func parse(content []byte, base string) (*Config, error) {
+func decodeFile(content []byte) (f file, err error) {
 	text := userfile.Text(content)
 	if !isText(text) {
-		return nil, errors.New("it is not text in UTF-8, or in UTF-16 with a byte order mark; if you changed it, save it as UTF-8")
+		return f, errors.New("it is not text in UTF-8, or in UTF-16 with a byte order mark; if you changed it, save it as UTF-8")
 	}
-	var f file
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f); err != nil {
-		return nil, explain(err)
+		return f, explain(err)
 	}
+	return f, nil
+}
+
+//go:embed replica.toml.tmpl
+var replicaTemplate string
+
+// encode writes the settings with their comments, and with the usual paths.
+func (f file) encode() ([]byte, error) {
+	var text bytes.Buffer
+	err := template.Must(template.New("").Parse(replicaTemplate)).Execute(&text, f.orDefaults())
+	return text.Bytes(), err
+}
+
+func (f file) orDefaults() file {
+	f.GiveUpAfter, f.Quota, f.History = cmp.Or(f.GiveUpAfter, "never"), cmp.Or(f.Quota, defaultQuota), cmp.Or(f.History, defaultHistory)
+	f.ConnectionMemory = cmp.Or(f.ConnectionMemory, defaultConnectionMemory)
+	return f
+}
+
+func parse(content []byte, base string) (*Config, error) {
+	f, err := decodeFile(content)
+	if err != nil {
+		return nil, err
+	}
+	f = f.orDefaults()
 	if f.DataDir == "" || f.Mark == "" || f.Keys == "" {
 		return nil, errors.New("data_dir, mark and keys must all be set")
 	}
-	c := &Config{Name: f.Name, Replicas: f.Replicas, InsecureClients: f.InsecureClients, SecureClients: f.SecureClients, ShortRevisions: f.ShortRevisions}
+	c := &Config{Name: f.Name, Region: f.Region, Replicas: f.Replicas, InsecureClients: f.InsecureClients, SecureClients: f.SecureClients, ShortRevisions: f.ShortRevisions}
 	if c.InsecureClients && c.SecureClients {
 		return nil, errors.New("insecure_clients and secure_clients cannot both be true")
 	}
@@ -72,27 +100,46 @@ func parse(content []byte, base string) (*Config, error) {
 		return nil, errors.New("group must be the 32 hexadecimal digits that `keelhaul init` wrote")
 	}
 	c.Group = [16]byte(group)
-	if err := checkReplicas(f.Replicas); err != nil {
+	own := slices.IndexFunc(f.Replicas, func(r Replica) bool { return r.Name == f.Name })
+	if err := checkReplicas(f.Replicas, own < 0 || f.Replicas[own].Tenure == ""); err != nil {
 		return nil, err
 	}
-	if c.Seat = slices.IndexFunc(f.Replicas, func(r Replica) bool { return r.Name == f.Name }); c.Seat < 0 {
-		return nil, fmt.Errorf("name is %q, but must be one of r1 to r%d", f.Name, len(f.Replicas))
+	if own < 0 {
+		return nil, fmt.Errorf("name is %q, but must be one of %s to %s", f.Name, f.Replicas[0].Name, f.Replicas[len(f.Replicas)-1].Name)
 	}
+	c.Seat, c.Tenure = SeatNamed(f.Name), f.Replicas[own].Tenure
 	c.Dir = resolve(base, f.Keys)
 	return c, errors.Join(
+		checkRegion(f.Region),
 		c.setListen(f.Listen),
 		c.SetPaths(resolve(base, f.DataDir), resolve(base, f.Mark)),
-		c.SetGiveUpAfter(cmp.Or(f.GiveUpAfter, "never")),
+		c.SetGiveUpAfter(f.GiveUpAfter),
 		c.setOldDisks(f.OldDisks),
-		parseSize(&c.Quota, "quota", cmp.Or(f.Quota, defaultQuota)),
-		parseSize(&c.History, "history", cmp.Or(f.History, defaultHistory)),
-		parseSize(&c.ConnectionMemory, "connection_memory", cmp.Or(f.ConnectionMemory, defaultConnectionMemory)),
+		parseSize(&c.Quota, "quota", f.Quota),
+		parseSize(&c.History, "history", f.History),
+		parseSize(&c.ConnectionMemory, "connection_memory", f.ConnectionMemory),
 	)
 }
 
+var regionName = regexp.MustCompile(`^[\pL\pM\pN ._-]{0,64}$`)
+
+func checkRegion(name string) error {
+	if !regionName.MatchString(name) {
+		return fmt.Errorf("the region is named %q, but may have only 64 letters, digits, spaces, dots, hyphens and underscores", name)
+	}
+	return nil
+}
+
 func (c *Config) setOldDisks(given *int) error {
-	c.OldDisks = *cmp.Or(given, new(protocol.DefaultOldDisks(len(c.Replicas))))
-	if minority := c.Members().Minority(); c.OldDisks < 0 || c.OldDisks > minority {
+	c.OldDisks, c.oldDisksSet = *cmp.Or(given, new(protocol.DefaultOldDisks(len(c.Replicas)))), given != nil
+	if c.checkOldDisks(protocol.MaxSeats) == nil {
+		return nil // for now, since the group may have grown
+	}
+	return c.checkOldDisks(len(c.Replicas))
+}
+
+func (c *Config) checkOldDisks(seats int) error {
+	if minority := protocol.DefaultOldDisks(seats); c.OldDisks < 0 || c.OldDisks > minority {
 		return fmt.Errorf("old_disks is %d, but must be from 0 to %d", c.OldDisks, minority)
 	}
 	return nil
@@ -121,23 +168,24 @@ func parseSize(to *int64, setting, text string) error {
 	return fmt.Errorf(`%s is %q, but must be a size such as "64KiB", "512MiB" or "8GiB"`, setting, text)
 }
 
-func checkReplicas(replicas []Replica) error {
+// checkReplicas checks the list of addresses. A founder's begins with all the founders.
+func checkReplicas(replicas []Replica, ofFounder bool) error {
 	if err := checkSize(len(replicas)); err != nil {
 		return err
 	}
-	seen := map[string]bool{}
+	seen := map[string]Replica{}
 	for seat, r := range replicas {
-		if r.Name != nameOf(seat) {
+		if SeatNamed(r.Name) < 0 || ofFounder && r.Tenure == "" && r.Name != nameOf(seat) {
 			return fmt.Errorf("replica %d is named %q, but must be %s: keep [[replicas]] in order", seat+1, r.Name, nameOf(seat))
 		}
 		for _, address := range r.All() {
 			if host, ok := hostOf(address); !ok || !isHost(host) {
 				return fmt.Errorf("%s has the address %q; its client, peer and http must each be host:port", r.Name, address)
 			}
-			if seen[address] {
+			if other, taken := seen[address]; taken && (other.Name != r.Name || other.Tenure == r.Tenure) {
 				return fmt.Errorf("%s has the address %s, which is already taken", r.Name, address)
 			}
-			seen[address] = true
+			seen[address] = r
 		}
 	}
 	return nil
@@ -149,7 +197,7 @@ func isHost(host string) bool {
 }
 
 func (c *Config) setListen(override Addresses) error {
-	own := c.Replicas[c.Seat]
+	own := c.own()
 	c.Listen = Addresses{
 		Client: cmp.Or(override.Client, listenFor(own.Client)),
 		Peer:   cmp.Or(override.Peer, listenFor(own.Peer)),

@@ -1,19 +1,17 @@
 package config
 
 import (
-	"bytes"
 	"crypto/rand"
-	_ "embed"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
-	"text/template"
 
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
@@ -25,6 +23,10 @@ type Plan struct {
 	Hosts                          []string // one for each replica, or one for all; none means loopback
 	BasePort                       int
 	InsecureClients, SecureClients bool
+	// Authority is the directory of a group whose authority this one keeps, and so its clients' certificates. Empty means a new one.
+	Authority string
+	// Region names the group. Empty means the name of Dir, if that is a valid one.
+	Region string
 }
 
 // ErrExists refuses to make a group where there is one, or part of one.
@@ -40,8 +42,11 @@ func ClientKeys(dir string) string { return filepath.Join(dir, "keys", "client")
 // Init makes a group, and returns each replica's configuration. It calls format
 // to fill each data directory and mark. If it fails it removes what it made.
 func Init(plan Plan, format func(*Config) error) (configs []*Config, err error) {
+	if named := filepath.Base(plan.Dir); plan.Region == "" && checkRegion(named) == nil && named[0] != '.' {
+		plan.Region = named
+	}
 	replicas, err := plan.layOut()
-	if err != nil {
+	if err := errors.Join(err, checkRegion(plan.Region)); err != nil {
 		return nil, err
 	}
 	if parts := groupParts(plan.Dir); len(parts) > 0 {
@@ -89,51 +94,45 @@ func (p Plan) layOut() (replicas []Replica, err error) {
 	if len(hosts) != 1 && len(hosts) != p.Replicas {
 		return nil, fmt.Errorf("%d hosts for %d replicas: give one for each, or one for all", len(hosts), p.Replicas)
 	}
-	if highest := 65535 - 10*(p.Replicas-1) - 2; p.BasePort < 1 || p.BasePort > highest {
-		return nil, fmt.Errorf("the base port must be from 1 to %d", highest)
+	replicas = make([]Replica, p.Replicas)
+	for seat := p.Replicas - 1; seat >= 0 && err == nil; seat-- { // the last has the highest ports
+		replicas[seat], err = place(seat, hosts[seat%len(hosts)], p.BasePort)
 	}
-	for seat := range p.Replicas {
-		host := hosts[seat%len(hosts)]
-		if ip := net.ParseIP(host); ip.IsUnspecified() || ip == nil && !hostName.MatchString(host) {
-			return nil, fmt.Errorf("the host %q must be a name or IP address that the others can dial, with no port", host)
-		}
-		address := func(offset int) string { return net.JoinHostPort(host, strconv.Itoa(p.BasePort+10*seat+offset)) }
-		replicas = append(replicas, Replica{nameOf(seat), Addresses{address(0), address(1), address(2)}})
-	}
-	return replicas, nil
+	return replicas, err
 }
 
-//go:embed replica.toml.tmpl
-var replicaTemplate string
+// place returns a seat's addresses on a host.
+func place(seat int, host string, basePort int) (Replica, error) {
+	if highest := 65535 - 10*seat - 2; basePort < 1 || basePort > highest {
+		return Replica{}, fmt.Errorf("the base port must be from 1 to %d", highest)
+	}
+	if ip := net.ParseIP(host); ip.IsUnspecified() || ip == nil && !hostName.MatchString(host) {
+		return Replica{}, fmt.Errorf("the host %q must be a name or IP address that the others can dial, with no port", host)
+	}
+	address := func(offset int) string { return net.JoinHostPort(host, strconv.Itoa(basePort+10*seat+offset)) }
+	return Replica{Name: nameOf(seat), Addresses: Addresses{Client: address(0), Peer: address(1), HTTP: address(2)}}, nil
+}
 
 func (p Plan) build(replicas []Replica, format func(*Config) error) (configs []*Config, err error) {
 	var secret, hashKey [32]byte
 	rand.Read(secret[:])
 	rand.Read(hashKey[:])
 	group := groupOf(hashKey[:])
-	layout := template.Must(template.New("").Parse(replicaTemplate))
+	shared := keyFiles{"secret": fmt.Appendf(nil, "%x\n", secret), hashKeyFile: fmt.Appendf(nil, "%x\n", hashKey)}
+	settings := file{Group: hex.EncodeToString(group[:]), Region: p.Region, InsecureClients: p.InsecureClients, SecureClients: p.SecureClients, ShortRevisions: true, Replicas: replicas}
 
 	var w writer
-	authority := w.issue(filepath.Join(p.Dir, "authority", "ca"), issued{}, authorityTemplate(group))
+	authority := &Authority{dir: p.Dir}
+	if p.Authority == "" {
+		authority.self = w.issue(filepath.Join(p.Dir, "authority", "ca"), issued{}, authorityTemplate(group))
+	} else {
+		authority.self, settings.ShortRevisions = w.copyAuthority(p.Authority, p.Dir)
+	}
 	if w.err != nil {
 		return nil, w.err
 	}
 	for seat, r := range replicas {
-		keys := filepath.Join(p.Dir, "keys", r.Name)
-		host, _ := hostOf(r.Client)
-		w.write(filepath.Join(keys, "ca.crt"), authority.certificatePEM(), 0o644)
-		w.write(filepath.Join(keys, "secret"), fmt.Appendf(nil, "%x\n", secret), 0o600)
-		w.write(filepath.Join(keys, hashKeyFile), fmt.Appendf(nil, "%x\n", hashKey), 0o600)
-		w.issue(filepath.Join(keys, "peer"), authority, peerTemplate(identity{group, seat, len(replicas), fingerprint(secret)}, 0))
-		w.issue(filepath.Join(keys, "server"), authority, serverTemplate(seat, 0, host))
-
-		var text bytes.Buffer
-		w.keepError(layout.Execute(&text, file{
-			Name: r.Name, Group: hex.EncodeToString(group[:]), InsecureClients: p.InsecureClients, SecureClients: p.SecureClients, ConnectionMemory: defaultConnectionMemory,
-			Quota: defaultQuota, History: defaultHistory, Listen: r.Addresses, Replicas: replicas,
-		}))
-		w.write(Path(p.Dir, seat), text.Bytes(), 0o644)
-		w.saveSpare(keys, Path(p.Dir, seat), text.Bytes())
+		authority.writeSeat(&w, identity{group: group, seat: seat, founders: len(replicas), secret: fingerprint(secret)}, r, settings, shared)
 		w.keepError(os.Mkdir(filepath.Join(p.Dir, r.Name), 0o700))
 		if w.err != nil {
 			return nil, w.err
@@ -148,9 +147,29 @@ func (p Plan) build(replicas []Replica, format func(*Config) error) (configs []*
 		configs = append(configs, c)
 	}
 	if slices.ContainsFunc(configs, (*Config).ClientsNeedTLS) {
-		_, err := (&Authority{Group: configs[0], dir: p.Dir, self: authority}).Issue(rights.Identity{Name: "client", All: true})
+		authority.Group = configs[0]
+		_, err := authority.Issue(rights.Identity{Name: "client", All: true})
 		w.keepError(err)
 	}
 	w.paths = append(w.paths, p.Dir, filepath.Join(p.Dir, ".."))
 	return configs, w.sync()
+}
+
+// copyAuthority copies another group's key, its record of clients and its revocations. It also returns
+// that group's short_revisions, since its backup is likely to be restored here.
+func (w *writer) copyAuthority(from, to string) (self issued, shortRevisions bool) {
+	old, err := OpenAuthority(from)
+	if w.keepError(err); err != nil {
+		return issued{}, false
+	}
+	files := os.DirFS(filepath.Join(from, "authority"))
+	w.keepError(fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || name == ManifestFile {
+			return err
+		}
+		content, err := fs.ReadFile(files, name)
+		w.write(filepath.Join(to, "authority", name), content, 0o600)
+		return err
+	}))
+	return old.self, old.Group.ShortRevisions
 }

@@ -3,10 +3,13 @@ package config
 import (
 	"bytes"
 	"cmp"
+	"crypto/ecdsa"
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -49,13 +52,25 @@ func LoadAt(path, dataDir, mark string) (*Config, error) {
 }
 
 // LoadPublic is Load without the credentials, for tools that only need addresses.
-func LoadPublic(path string) (*Config, error) {
+func LoadPublic(path string) (*Config, error) { return loadPublic(path) }
+
+func loadPublic(path string, manifests ...string) (*Config, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {
 		return nil, err
 	}
 	c, _, _, err := source{path: path}.loadSettings()
-	return c, err
+	if err != nil {
+		return nil, err
+	}
+	c.source.path = path
+	for _, dir := range []string{c.source.resolve("authority"), c.Dir} {
+		if authority, err := readKeys(dir).signedCertificate("ca.crt"); err == nil {
+			c.AuthorityKey, _ = authority.PublicKey.(*ecdsa.PublicKey)
+		}
+	}
+	c.loadManifest(manifests...)
+	return c, nil
 }
 
 // loadSettings returns the settings, the text that they came from, and the spare copy if there is one.
@@ -136,6 +151,11 @@ func (s source) load() (*Config, error) {
 			return nil, fmt.Errorf("%s holds this replica's configuration or keys, so it cannot be its data directory or its mark", path)
 		}
 	}
+	if c.loadManifest(); c.Manifest().Number() == 0 && c.IsMember() {
+		if err := c.checkOldDisks(len(c.Replicas)); err != nil {
+			return nil, fmt.Errorf("%s: %w", s.path, err)
+		}
+	}
 	return c, nil
 }
 
@@ -164,20 +184,20 @@ func (c *Config) Review() []Damage {
 	return now.Damage
 }
 
-// Uncache makes the next Review read from the disk, where the page cache would hide damage.
-func (c *Config) Uncache() {
-	for _, path := range append(c.SparePaths(), c.latest.Load().readOnlyFiles()...) {
-		disk.UncachePath(path)
-	}
-}
-
-// Current returns where a seat is now. Its addresses may be edited while the
-// replica runs, so that a seat can move with no restart of the others.
-func (c *Config) Current(seat int) Replica {
-	if c.latest != nil && seat != c.Seat {
-		if now := c.latest.Load().Replicas[seat]; now != c.loaded[seat] {
-			return now
+// Stamp returns a text that changes when the configuration or a credential is written.
+func (c *Config) Stamp() string {
+	var stamp []byte
+	for _, path := range c.latest.Load().readOnlyFiles() {
+		if info, err := os.Stat(path); err == nil {
+			stamp = fmt.Appendln(stamp, path, info.Size(), info.ModTime().UnixNano())
 		}
 	}
-	return c.Replicas[seat]
+	return string(stamp)
+}
+
+// Uncache makes the next Review read from the disk, where the page cache would hide damage.
+func (c *Config) Uncache() {
+	for _, path := range slices.Concat(c.SparePaths(), c.latest.Load().readOnlyFiles(), c.spareManifests(), []string{c.installedManifest(), c.keptManifest()}) {
+		disk.UncachePath(path)
+	}
 }

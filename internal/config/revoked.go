@@ -3,15 +3,17 @@ package config
 import (
 	"bytes"
 	"crypto/ecdsa"
+	"os"
 	"path/filepath"
 
 	"github.com/keelhaul/keelhaul/internal/config/rights"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
-// A replica keeps the signed list of revocations beside its mark and in its data directory. The group's
+// A replica keeps the signed list of revocations beside its keys, beside its mark and in its data directory. The group's
 // state is not enough: a new epoch may lose the list there, and this replica's state is then superseded.
 func (c *Config) revokedPaths() []string {
-	return []string{c.Mark + "." + revokedFile, filepath.Join(c.DataDir, revokedFile)}
+	return []string{c.kept(revokedFile), c.Mark + "." + revokedFile, filepath.Join(c.DataDir, revokedFile)}
 }
 
 // KeptRevocations returns what is in each copy, unverified.
@@ -23,9 +25,15 @@ func (c *Config) KeptRevocations() (copies [][]byte) {
 	return copies
 }
 
-// KeepRevocations writes each copy that differs. One is synced before the next is touched.
+// KeepRevocations writes the copies.
 func (c *Config) KeepRevocations(signed []byte) {
-	for _, path := range c.revokedPaths() {
+	_ = os.Mkdir(c.Dir+KeptSuffix, 0o700) // If it cannot be made, the other copies are left.
+	keepCopies(c.revokedPaths(), signed)
+}
+
+// keepCopies writes each copy that differs. One is synced before the next is touched.
+func keepCopies(paths []string, signed []byte) {
+	for _, path := range paths {
 		if found, _ := readFile(path); !bytes.Equal(found, signed) {
 			_ = overwrite(path, signed) // It is tried again, and the spare copies report a bad disk.
 		}
@@ -68,7 +76,7 @@ func (s *spare) supersedes(other *spare, seat int) bool {
 func (c *Config) Uninstalled(list *rights.Revocations) (lacking []Damage) {
 	latest := c.latest.Load()
 	check := func(file string, installed *rights.Revocations) {
-		for seat := range c.Replicas {
+		for seat := range protocol.MaxSeats {
 			if !installed.CoversName(list, PeerName(seat)) {
 				reason := "it lacks the revocation of " + nameOf(seat) + "; run `keelhaul cert confirm`, and copy the files that it names"
 				lacking = append(lacking, Damage{filepath.Join(latest.Dir, file), reason})

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"math/big"
 	"os"
 	"path/filepath"
 	"testing"
@@ -81,5 +82,22 @@ func TestAnOlderCopyOfTheDirectoryRevokesAReplicasLaterKeys(t *testing.T) {
 	renew(dir)
 	if stolen, replacement := renew(dir), renew(older); stolen.Generation >= replacement.Generation {
 		t.Errorf("to revoke all before generation %d would leave %d", replacement.Generation, stolen.Generation)
+	}
+}
+
+// A replica reviews its files each second.
+func BenchmarkReviewWithAFleetRevoked(b *testing.B) {
+	dir, configs := mustInit(b, Plan{Replicas: 1})
+	authority, err := OpenAuthority(dir)
+	check(b, err)
+	lines := map[string]uint64{}
+	for serial := range int64(100_000) {
+		lines[rights.SerialLine(nil, big.NewInt(serial))] = 1
+	}
+	_, err = authority.Revoke(lines)
+	check(b, err)
+	for b.Loop() {
+		configs[0].Review()
+		check(b, configs[0].SaveSpares())
 	}
 }

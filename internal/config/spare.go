@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -85,16 +86,21 @@ func (s source) findSpare(text []byte) (newest *spare) {
 		}
 		return []string{s.resolve(salvageSetting(text, setting)), s.resolve(usual)}
 	}
-	found := []*spare{decodeSpare(s.accepted)}
+	found := [][]byte{s.accepted}
+	look := func(path string) { // the copies are usually alike, and decoding costs more than reading
+		if text, _ := readFile(path); !slices.ContainsFunc(found, func(other []byte) bool { return bytes.Equal(other, text) }) {
+			found = append(found, text)
+		}
+	}
 	for _, mark := range places(s.mark, "mark", name+".mark") {
-		found = append(found, readSpare(mark+"."+SpareFile))
+		look(mark + "." + SpareFile)
 	}
 	keys := places("", "keys", filepath.Join("keys", name))
 	for _, dir := range append(places(s.dataDir, "data_dir", name), keys...) {
-		found = append(found, readSpare(filepath.Join(dir, SpareFile)))
+		look(filepath.Join(dir, SpareFile))
 	}
-	for _, candidate := range found {
-		if candidate != nil && (newest == nil || candidate.Serial > newest.Serial) && s.owns(candidate, text, keys) {
+	for _, encoded := range found {
+		if candidate := decodeSpare(encoded); candidate != nil && (newest == nil || candidate.Serial > newest.Serial) && s.owns(candidate, text, keys) {
 			newest = candidate
 		}
 	}
@@ -121,7 +127,7 @@ func (s source) owns(candidate *spare, text []byte, keys []string) bool {
 		return sameFile
 	}
 	copied, err := candidate.Keys.signedIdentity()
-	return err == nil && copied.group == installed.group && copied.seat == installed.seat
+	return err == nil && copied.group == installed.group && copied.seat == installed.seat && copied.tenure == installed.tenure
 }
 
 // movedWith reports whether text gives the data directory or the mark a new path, at which a copy

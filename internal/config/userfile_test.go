@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/base/userfile/userfiletest"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 )
@@ -16,6 +17,7 @@ func resave(t *testing.T, path string, editor func([]byte) []byte) {
 }
 
 func TestAnEditThatIsSavedOnWindowsTakesEffect(t *testing.T) {
+	slow.Test(t)
 	for name, editor := range userfiletest.Editors {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -140,6 +140,9 @@ func (a *applier) reread(env *environment, log *chainLog, from uint64) {
 
 func (a *applier) onReread() { a.rereadTimer = 0 }
 
+// refeed has the entries after the state sent again.
+func (a *applier) refeed() { a.fed = a.State.Position }
+
 // discardState has the state loaded again.
 func (a *applier) discardState() { a.wrong = true }
 
@@ -166,14 +169,14 @@ func (a *applier) tick() (repeatLoad bool) {
 	if a.idle != 0 {
 		return false
 	}
-	a.fed = a.State.Position
+	a.refeed()
 	return !a.loadAnswered()
 }
 
 // checkpointWeight is how many bytes of log come between two checkpoints. Less log is replayed
 // sooner after a restart. More log lets a checkpoint write each hot chunk once for many changes.
 func (a *applier) checkpointWeight(env *environment) uint64 {
-	return max(env.SaveBytes, min(a.Size, 1<<40)/40)
+	return max(env.SaveBytes, min(a.Size, 1<<40)/20)
 }
 
 // weight is the bytes of log from the last order of a checkpoint to an entry. If that log has been
@@ -182,7 +185,7 @@ func (a *applier) weight(env *environment, e *Entry) uint64 {
 	if a.State.Position < e.Saving {
 		return e.Weight
 	}
-	return max(e.Weight, min(a.Work/(SaveWork/16), 1<<16)*(a.checkpointWeight(env)/16))
+	return max(e.Weight, min(a.Work/(SaveWork/16), 1<<16)*(min(a.checkpointWeight(env), 2*env.SaveBytes)/16))
 }
 
 // majorityApplied reports whether a majority has applied a position. The leader's own

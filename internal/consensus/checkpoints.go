@@ -107,10 +107,11 @@ func (c *checkpoints) tickRepair(env *environment, anchor Checkpoint) (damaged b
 
 // retain tells the checkpointer which checkpoints to keep, which to fetch, and which to salvage.
 // current is the log's tip if this replica has caught up, or else nil.
-func (c *checkpoints) retain(env *environment, working Seats, keep, want []Checkpoint, salvage checksum.Hash, current *Entry) {
+func (c *checkpoints) retain(env *environment, working Seats, keep, want []Checkpoint, salvage checksum.Hash, current *Entry, sealed sealedLoad) {
 	order := RetainCheckpoints{Keep: roots(keep), Want: roots(want), Present: working.Without(env.self()), Salvage: salvage}
+	order.LoadID, order.Sealed = sealed.load, sealed.through
 	if current != nil {
-		order.Epoch, order.LastLossy = current.Epoch, current.Lineage.Epoch
+		order.Epoch, order.LastLossy = current.Epoch, max(current.Lineage.Epoch, current.Lineage.Short)
 	}
 	if listed := slices.Concat(order.Keep, order.Want); !slices.Equal(listed, c.listed) || c.order == 0 {
 		c.order, c.listed = env.nonce(), listed
@@ -145,8 +146,8 @@ const (
 	// A replica on a fast link is done before it has seen passedToSettle checkpoints. Until
 	// then it follows the newest, which leaves less to replay.
 	passedToSettle = 3
-	// Each passed checkpoint stands for a fortieth of the state in log, which the disk must hold.
-	passedToGiveUp = 64
+	// Each passed checkpoint stands for a twentieth of the state in log, which the disk must hold.
+	passedToGiveUp = 32
 )
 
 // chooseTargets returns the checkpoints to fetch, in order, given those that the log wants.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
@@ -25,6 +26,8 @@ type confirmer struct {
 	// and sent says how many of them each seat has been sent.
 	fresh []Confirmation
 	sent  [MaxSeats]uint64
+	// latest is the position of the last of those. It is only for the view.
+	latest uint64
 	// confirmed is the latest seal on this replica's own state.
 	confirmed Seal
 	// ahead is the highest seal seen that lies beyond the tip.
@@ -64,24 +67,38 @@ func (c *confirmer) forgetOwn(env *environment) {
 	c.forgetSent()
 }
 
-// confirm signs a state, and reports whether it did. A state is confirmed only if its entry is
-// committed and is of the same ballot as the commit point. As with Raft's rule for commits, that
-// ensures that the log of every later leader has each sealed entry.
+// mayConfirm reports whether a state is to be signed because its entry is committed, and is of the same
+// ballot as the commit point. As with Raft's rule for commits, that ensures that the log of every later
+// leader has each sealed entry. The only other reason to sign a state is [voteCounter.ownCovers].
 //
 // A replica whose last seal the log may never have heard of confirms nothing until a leader has named
 // it. So it shows no client that log, and its mark keeps the seal for the reset that may be due.
-func (c *confirmer) confirm(env *environment, mark *markState, log *chainLog, state AppliedState) (Confirmation, bool) {
+func (c *confirmer) mayConfirm(env *environment, mark *markState, log *chainLog, state AppliedState) bool {
 	if log.mayPredate(&mark.Seal) && !mark.inRoster(env, log.tip()) {
-		return Confirmation{}, false
+		return false
 	}
 	committed := log.committed()
 	isCommitted := state.Ballot == committed.Ballot && state.Position <= committed.Position && state.Position != 0
-	if !isCommitted || state.Epoch != log.tip().Epoch || c.signed(env, state) {
-		return Confirmation{}, false
-	}
+	return isCommitted && state.Epoch == log.tip().Epoch && !c.signed(env, state) && log.commitVerifies(env)
+}
+
+func (c *confirmer) sign(env *environment, state AppliedState) Confirmation {
 	confirmation := env.Signer.NewConfirmation(state)
-	c.fresh = append(c.fresh, confirmation)
-	return confirmation, true
+	c.fresh, c.latest = append(c.fresh, confirmation), state.Position
+	return confirmation
+}
+
+// withdraw forgets this replica's confirmations beyond a position, whose entries have been undone. Applied again,
+// they may give other results, and a seal on the states that they first gave must not release those.
+func (c *confirmer) withdraw(env *environment, after uint64) {
+	for i := range c.confirmations {
+		if own := &c.confirmations[i][env.self()]; own.Position > after {
+			*own = Confirmation{}
+		}
+	}
+	if c.latest = min(c.latest, after); c.confirmed.Position > after {
+		c.confirmed = Seal{}
+	}
 }
 
 // takeFor returns the confirmations for a peer's next heartbeat: those that the peer
@@ -129,24 +146,6 @@ func (c *confirmer) collect(env *environment, state AppliedState) (seal Seal, co
 		}
 	}
 	return seal, count
-}
-
-// latestSeal returns the seal that a hub forwards, or nil. The hub need not have signed it,
-// so a hub whose own state is behind or wrong delays nobody.
-func (c *confirmer) latestSeal(env *environment, peers *peerTable, own *applier) (latest *Seal) {
-	for seat := range env.seats() {
-		state := peers.seats[seat].latest
-		if seat == env.self() {
-			state = own.State
-		}
-		if latest != nil && !state.Above(latest.Point) {
-			continue
-		}
-		if seal, count := c.collect(env, state); count >= env.majority() {
-			latest = &seal
-		}
-	}
-	return latest
 }
 
 // verifySeal drops the latest seal if it has been corrupted. The peers repeat their confirmations, which makes it again.
@@ -199,7 +198,7 @@ func (c *confirmer) overtaken(env *environment, peers *peerTable, mark *markStat
 	}
 	present := peers.present(env)
 	further := peers.where(env, func(_ Seat, p *peer) bool {
-		return p.status.Reach.Above(e.Reset.Reach) && p.status.Reach.Ballot.Era < e.Epoch
+		return p.status.Reach.Above(e.Reset.Reach) && p.status.Reach.Ballot.Era < timeline.Era(e.Epoch)
 	})
 	candidates := peers.where(env, func(_ Seat, p *peer) bool { return !p.status.Stalled && p.status.Tip.Hash != e.Hash })
 	return present&further&^e.Founders != 0 && present&candidates != 0

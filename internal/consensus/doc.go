@@ -21,11 +21,14 @@
 //	peers.go        who is alive, and what each replica last said
 //	mark.go         what this replica has promised, and how much of that is on disk
 //	leaderwatch.go  whether the leader is alive
-//	hub.go          whether the leader forwards messages for the others
+//	stragglers.go   who is alive, but too late to lead
+//	members.go      taking up a new manifest, which changes the members
+//	nap.go          fewer heartbeats between replicas that have nothing to do
 //	checkpoints.go  which checkpoints are held, and which to fetch
 //	inbox.go        batches that have arrived, but are not in the log yet
 //	log*.go         the best log known, its gaps, and the commit point
 //	applier.go      what the state machine gets next
+//	tentative.go    what it has applied ahead of the commit point
 //	outbox.go       this replica's own batches, until they have been applied
 //	neglect.go      whether the leader leaves batches unordered that this replica has
 //	confirmer.go    which results a majority has confirmed (and divergence.go)
@@ -39,7 +42,7 @@
 //	step.go       the parts, and the order in which a step applies the rules
 //	heartbeat.go  what replicas tell each other
 //	write.go      a request, from its batch to its reply (votes.go counts the votes)
-//	elect.go      pre-votes, elections and stepping down (and rollcall.go)
+//	elect.go      pre-votes, elections and stepping down (and rollcall.go, lastwords.go, notes.go)
 //	repair.go     starting from disk, catching up, and replacing what was lost
 //	overgrown.go  trimming the log of a replica that saves more slowly than the others
 //	reset.go      opening a new epoch on all that can be saved

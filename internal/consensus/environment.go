@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
@@ -83,14 +84,14 @@ func (env *environment) validEntry(e *Entry) bool {
 }
 
 func (env *environment) validSeal(s *Seal) bool {
-	wellFormed := s.Position > 0 && s.Epoch <= s.Ballot.Era
+	wellFormed := s.Position > 0 && timeline.Era(s.Epoch) <= s.Ballot.Era
 	return wellFormed && env.clock.sanePoint(s.Point) && env.Signer.Seals(s)
 }
 
 func (env *environment) self() Seat   { return env.Signer.Seat() }
 func (env *environment) nonce() Nonce { return Nonce(env.Random() | 1) }
 
-// These are short for questions to the [Membership].
+// These are short for questions to the [Membership]. They leave out the standbys.
 func (env *environment) members() Membership         { return env.Signer.Members() }
 func (env *environment) all() Seats                  { return env.members().Seats() }
 func (env *environment) seats() iter.Seq[Seat]       { return env.all().Each() }
@@ -99,7 +100,7 @@ func (env *environment) isMajority(seats Seats) bool { return env.members().IsMa
 
 // others yields the seats of a set, except this replica's.
 func (env *environment) others(seats Seats) iter.Seq[Seat] {
-	return (seats & env.all()).Without(env.self()).Each()
+	return (seats & env.everyone()).Without(env.self()).Each()
 }
 
 // anyOf returns a random seat of a set that is not empty.
@@ -121,7 +122,7 @@ func (env *environment) endStep() (out []Effect) {
 func (env *environment) emit(effect Effect) { env.out = append(env.out, effect) }
 
 func (env *environment) send(to Seats, message Message) {
-	if to &= env.all().Without(env.self()); to != 0 {
+	if to &= env.everyone().Without(env.self()); to != 0 {
 		env.emit(Send{To: to, Message: message})
 	}
 }

@@ -43,5 +43,5 @@ func erasFrom(lowest, now uint64) eraChoice {
 
 func (n *Node) eras() eraChoice {
 	env := &n.env
-	return erasFrom(lowestEra(env, &n.peers, &n.applier, n.confirmer.highestBallot(env, &n.mark)), env.clock.now().Seconds())
+	return erasFrom(lowestEra(env, &n.peers, &n.applier, n.lastBallot()), env.clock.now().Seconds())
 }

@@ -39,6 +39,14 @@ func (f *fetcher) timeout(gap *item, delay ticks) ticks {
 	return max(min(fetchTimeout+delay+3*min(gap.pending, fetchBackoff), fetchBackoff), f.patience())
 }
 
+// spareTime is how long the reply for a gap may take while the group works. It gets only what the clients leave of a link.
+func (v fetchView) spareTime(gap *item) ticks {
+	if !v.trustsLeader || !v.env.isMajority(v.peers.live(v.env)&v.holders(gap)) {
+		return 0
+	}
+	return ticks(min(v.log.weightBelow(gap)/(tickBytes/2), uint64(fetchBackoff)))
+}
+
 // request is the last fetch of its kind, and how long the next fetch waits for the answer to it.
 // So on a slow link each fetch takes the place of another, and none adds to the queue.
 type request struct {
@@ -62,7 +70,7 @@ type fetchView struct {
 	ballot       Ballot
 	trustsLeader bool
 	// working is the seats that can be asked.
-	working Seats
+	working, stragglers Seats
 	// needsCheckpoint is set while the log is of no use until a checkpoint has been fetched.
 	needsCheckpoint bool
 }
@@ -114,12 +122,34 @@ func (f *fetcher) fetch(v fetchView) (requests []gapRequest) {
 			if refusers := others & gap.refused; refusers != 0 && gap.asked.Includes(untried) {
 				seats = seats.With(env.anyOf(refusers)).With(env.anyOf(cmp.Or(refusers&v.holders(gap), refusers)))
 			}
-			ask(seats, gap, f.timeout(gap, delay))
+			ask(seats, gap, max(f.timeout(gap, delay), v.spareTime(gap)))
 		default:
 			ask(others, gap, oneSecond)
 		}
 	}
 	return requests
+}
+
+// parallelGaps is how many gaps a long one is split into at a time.
+const parallelGaps = 4
+
+// splitGap asks for one entry, by its position alone, a little above the bottom of the first long gap. A gap is filled from
+// its top, by one peer at a time. Split, it is filled by several, and the log can be applied while the rest arrives.
+func (v fetchView) splitGap() {
+	log, stride := v.log, 2*uint64(v.env.Window)
+	if len(log.gaps) == 0 || len(log.gaps) >= parallelGaps || len(log.wants) > 0 || !v.trustsLeader || v.peers.linkDelay(v.env) > idleLinkDelay {
+		return
+	}
+	known := log.tip().Position
+	for _, it := range log.unlinked {
+		if it.Position > known+2*stride {
+			if holders := v.peers.live(v.env) & v.holders(it); holders != 0 {
+				v.env.send(1<<v.env.anyOf(holders), &FetchPart{Fetch: Fetch{Position: known + stride, Count: 1}, Omit: ^Seats(0)})
+			}
+			return
+		}
+		known = max(known, it.Position)
+	}
 }
 
 // onFetched takes a reply, how long it took or zero if no gap was waiting, and the seats that were asked earlier in vain.

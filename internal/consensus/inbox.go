@@ -8,7 +8,6 @@ import (
 
 // The replica that makes a batch, its origin, sends the batch to all. The leader puts only the
 // batch's hash in an entry, so that the leader's link does not carry every write eight times.
-// Only a batch that is small enough for a hub goes by way of the leader.
 //
 // Each seat numbers its batches, each entry says which number of each seat came last, and the
 // leader takes only a higher number. So a batch can be sent again for as long as its origin
@@ -18,8 +17,6 @@ import (
 type pendingBatch struct {
 	Batch
 	age ticks
-	// viaHub is set if the origin sends the batch to the hub alone, and sent once the origin has done so.
-	viaHub, sent bool
 }
 
 // inbox has the batches that each seat has sent.
@@ -34,8 +31,8 @@ type inbox [MaxSeats][]pendingBatch
 func reached(last, sequence uint64) bool { return last-sequence < 1<<63 }
 
 // add keeps a batch, and reports whether it is new.
-func (in *inbox) add(env *environment, batch *Batch, viaHub bool) bool {
-	if !env.all().Has(batch.Seat) {
+func (in *inbox) add(env *environment, batch *Batch) bool {
+	if !env.everyone().Has(batch.Seat) {
 		return false
 	}
 	if known := in.find(batch.BatchName); known != nil {
@@ -46,7 +43,7 @@ func (in *inbox) add(env *environment, batch *Batch, viaHub bool) bool {
 	if len(*waiting) >= 2*env.Window {
 		*waiting = slices.Delete(*waiting, 0, 1)
 	}
-	*waiting = append(*waiting, pendingBatch{Batch: *batch, viaHub: viaHub})
+	*waiting = append(*waiting, pendingBatch{Batch: *batch})
 	return true
 }
 
@@ -78,7 +75,7 @@ func (in *inbox) bodies(e *Entry) ([]Batch, bool) {
 // batch from each seat in turn, so that no seat starves.
 func (in *inbox) order(env *environment, e *Entry) (bodies []Batch) {
 	size, seats := 0, make([]Seat, 0, MaxSeats)
-	for seat := range env.seats() {
+	for seat := range env.everyone().Each() {
 		seats = append(seats, seat)
 	}
 	for more := true; more; {
@@ -94,17 +91,24 @@ func (in *inbox) order(env *environment, e *Entry) (bodies []Batch) {
 				continue
 			}
 			batch := waiting[next].Batch
-			if waiting[next].viaHub {
-				env.send(env.all().Without(seat), &batch)
-			}
 			bodies, e.Batches = append(bodies, batch), append(e.Batches, batch.BatchName)
 			e.LastSequence[seat] = batch.Sequence
-			size += len(batch.Data)
+			size += batch.Weight()
 			more = true
 		}
 	}
 	e.Weight += uint64(size)
 	return bodies
+}
+
+// unordered reports whether a batch is here that could go into the entry after a tip.
+func (in *inbox) unordered(tip *Entry) bool {
+	for seat := range in {
+		if slices.ContainsFunc(in[seat], func(p pendingBatch) bool { return p.Follows(tip.LastSequence[seat]) && p.Epoch == tip.Epoch }) {
+			return true
+		}
+	}
+	return false
 }
 
 // onCommitted forgets the batches that can no longer be ordered.
@@ -125,4 +129,14 @@ func (in *inbox) tick() {
 			return p.age > progressTimeout || p.age%batchCheckInterval == 0 && !p.Intact()
 		})
 	}
+}
+
+// hasUnordered reports whether any batch is not in the log that ends in an entry.
+func (in *inbox) hasUnordered(e *Entry) bool {
+	for seat := range in {
+		if slices.ContainsFunc(in[seat], func(p pendingBatch) bool { return !reached(e.LastSequence[seat], p.Sequence) }) {
+			return true
+		}
+	}
+	return false
 }

@@ -41,8 +41,8 @@ func indexSlack(env *environment, e *Entry, sealedEpoch uint64) uint64 {
 	reset, line, now := &e.Reset, timeline.Of(e.Reset.Index), env.clock.now().Seconds()+usualLead
 	ahead := reset.Index - min(reset.Index, line.At(now))
 	written := uint64(blindSlack)
-	if e.Epoch <= now {
-		written = line.At(e.Epoch) - line.At(min(sealedEpoch, e.Epoch))
+	if timeline.Era(e.Epoch) <= now {
+		written = line.At(e.Epoch) - min(line.At(sealedEpoch), line.At(e.Epoch))
 	}
 	room := reset.Horizon - min(reset.Horizon, reset.Index)
 	return min(ahead, written, room/2)

@@ -87,7 +87,7 @@ type holdup struct {
 	origins, holders Seats
 	// farBehind is set if the inbox has begun to drop batches that did arrive.
 	farBehind bool
-	// originGone is set if an origin seems to have stopped.
+	// originGone is set if an origin seems to have stopped, or straggles.
 	originGone bool
 	// sendingTime is how long batches of this size take over a slow link.
 	sendingTime ticks
@@ -104,7 +104,7 @@ func (w *late) holdupOf(v fetchView, next *item) holdup {
 	return holdup{
 		origins: origins, holders: holders,
 		farBehind:   behind >= 2*uint64(v.env.Window),
-		originGone:  silent || groupWaits,
+		originGone:  silent || groupWaits || origins&v.stragglers != 0,
 		sendingTime: ticks(min(next.Weight-v.log.tip().Weight, partBytes) / tickBytes),
 	}
 }

@@ -38,6 +38,8 @@ type preVoting struct {
 type founding struct {
 	// witnesses are the incarnations whose reports the ballot rests on.
 	witnesses Roster
+	// stoodWith is the candidate's tip when the ballot was certified.
+	stoodWith Point
 	// salvaging is the root of a damaged checkpoint that is being put together, and salvaged the
 	// checkpoint that the new epoch is to start from. preparing is how long that has taken.
 	salvaging checksum.Hash
@@ -119,8 +121,8 @@ func (l *leadership) preVoteFor(env *environment, seat Seat, acceptable func(Bal
 }
 
 // becomeCandidate takes the token of a ballot of this replica's own, which it has just promised.
-func (l *leadership) becomeCandidate(env *environment, ballot Ballot, witnesses Roster) {
-	l.token, l.witnesses = env.Signer.LeaderToken(Point{Ballot: ballot}), witnesses
+func (l *leadership) becomeCandidate(env *environment, ballot Ballot, witnesses Roster, tip Point) {
+	l.token, l.witnesses, l.stoodWith = env.Signer.LeaderToken(Point{Ballot: ballot}), witnesses, tip
 }
 
 func (l *leadership) tick(env *environment, mark *markState) {
@@ -154,7 +156,10 @@ func (l *leadership) tickLeader(env *environment, peers *peerTable, mark *markSt
 	// Not log.committed(), which is zero whenever the log has been trimmed up to the commit point.
 	if log.commit.Ballot != mark.promised() && tip.Founders != 0 {
 		// Founders may have the whole state to fetch before their votes can count.
-		followers, timeout = followers|followingFounders(env, peers, mark, tip), maxTicks-1
+		if founders := followingFounders(env, peers, mark, tip); peers.mayGetNotes(env, founders, tip) {
+			followers |= founders
+		}
+		timeout = maxTicks - 1
 	}
 	if env.isMajority(followers & peers.live(env)) {
 		l.lonely = 0

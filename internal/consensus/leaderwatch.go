@@ -21,7 +21,7 @@ func (w *leaderWatch) trusted() bool { return w.timer > 0 }
 // heard reports whether the promised ballot has a leader that has won and is at work.
 func (w *leaderWatch) heard(env *environment, peers *peerTable, mark *markState) bool {
 	ballot := mark.promised()
-	if !w.trusted() || !peers.live(env).Has(ballot.Seat) {
+	if !w.trusted() || !env.current(ballot) || !peers.live(env).Has(ballot.Seat) {
 		return false
 	}
 	status := &peers.seats[ballot.Seat].status
@@ -48,7 +48,11 @@ func (w *leaderWatch) onHeartbeat(peers *peerTable, mark *markState, from Seat, 
 }
 
 func (w *leaderWatch) tick(peers *peerTable, mark *markState) {
-	w.timer.down(timeoutFor(&peers.seats[mark.leaderSeat()]))
+	if leader := &peers.seats[mark.leaderSeat()]; leader.napping {
+		w.timer = min(w.timer, timeoutFor(leader))
+	} else {
+		w.timer.down(timeoutFor(leader))
+	}
 	w.leaderless.up()
 	if w.trusted() {
 		w.leaderless = 0

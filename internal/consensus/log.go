@@ -49,10 +49,11 @@ type chainLog struct {
 	gaps    []*item
 	wants   []Checkpoint
 
-	// commit is the last entry known to be committed. It is ignored unless the chain has it, and is
-	// counted again from signed votes. If corruption moves it to an entry on the chain that never
-	// commits, this one replica applies too much, gets no seal for the result, and loads its state again.
-	commit Point
+	// commit is the last entry known to be committed. It is ignored unless the chain has it, and is counted
+	// again from signed votes. If corruption moves it to an entry that never commits, this one replica applies
+	// too much, and loads its state again. It confirms none of that, since commitSignature no longer verifies.
+	commit          Point
+	commitSignature Signature
 }
 
 // item is an entry, and what this replica has of its record.
@@ -197,12 +198,16 @@ func (l *chainLog) committed() Point {
 }
 
 // commitThrough moves the commit point up to an item of the chain, and reports whether it moved.
-func (l *chainLog) commitThrough(it *item) bool {
+func (l *chainLog) commitThrough(env *environment, it *item) bool {
 	if it.Position <= l.committed().Position {
 		return false
 	}
-	l.commit = it.Point()
+	l.commit, l.commitSignature = it.Point(), env.Signer.SignCommit(it.Point())
 	return true
+}
+
+func (l *chainLog) commitVerifies(env *environment) bool {
+	return env.Signer.VerifiesCommit(l.commit, l.commitSignature)
 }
 
 // contradictsSeal reports whether the chain has lost a sealed entry. A sealed entry is in the

@@ -286,14 +286,17 @@ func (l *chainLog) tickGaps(present Seats, longest ticks) {
 // shortenWaits cuts each wait down to a least time, or to what a slow link needs for the batches that are
 // known to lie between the tip and the gap. So a small reply that was lost is soon asked for again, and a large one is not sent twice.
 func (l *chainLog) shortenWaits(least ticks) {
-	tip := l.tip()
 	for _, it := range l.gaps {
-		missing := it.Weight // which counts from the last order of a checkpoint
-		if it.Saving == tip.Saving {
-			missing = max(it.Weight, tip.Weight) - min(it.Weight, tip.Weight)
-		}
-		it.wait = ticks(min(uint64(it.wait), max(uint64(least), missing/(tickBytes/4))))
+		it.wait = ticks(min(uint64(it.wait), max(uint64(least), l.weightBelow(it)/(tickBytes/4))))
 	}
+}
+
+// weightBelow returns the bytes that are known to lie between the tip and an item.
+func (l *chainLog) weightBelow(it *item) uint64 {
+	if tip := l.tip(); it.Saving == tip.Saving {
+		return max(it.Weight, tip.Weight) - min(it.Weight, tip.Weight)
+	}
+	return it.Weight // which counts from the last order of a checkpoint
 }
 
 // serve answers a peer's fetch. The disk reads the batches that are not in memory, and sends the answer on.

@@ -11,7 +11,7 @@ import (
 
 // recover replaces the log by the valid entries among those found on disk, and returns them.
 func (l *chainLog) recover(env *environment, mark *markState, found []Entry) (valid []*Entry) {
-	*l = chainLog{commit: l.commit}
+	*l = chainLog{commit: l.commit, commitSignature: l.commitSignature}
 	for i := range found {
 		e := &found[i]
 		// A record that was dropped for being beyond the horizon may still be on disk when the
@@ -172,9 +172,14 @@ func (it *item) evict(env *environment, fed uint64) {
 // onFed drops the stored batches of the positions after from, through to, which the state machine has been sent.
 func (l *chainLog) onFed(from, to uint64) {
 	for position := from; position != to; position++ {
-		if it := l.at(position + 1); it.stored {
-			it.Bodies = nil
-		}
+		l.onApplied(position + 1)
+	}
+}
+
+// onApplied does the same for one position, which is committed.
+func (l *chainLog) onApplied(position uint64) {
+	if it := l.at(position); it != nil && it.stored {
+		it.Bodies = nil
 	}
 }
 
@@ -213,6 +218,9 @@ func (l *chainLog) onLost(env *environment, hashes []checksum.Hash) (corruption 
 // an idle group would otherwise not meet corruption until the day that it needs the data.
 func (l *chainLog) audit(env *environment, mark *markState, fed uint64) (sound bool) {
 	l.unwritten = slices.DeleteFunc(l.unwritten, func(it *item) bool { return !it.cached() || l.find(it.Position, it.Hash) != it })
+	if !l.commitVerifies(env) {
+		l.commit = Point{}
+	}
 	sound = l.anchored(env, mark) && l.length == len(l.chain)
 	if len(l.chain) > 0 {
 		sound = sound && l.soundItem(env, len(l.chain)-1)

@@ -20,14 +20,28 @@ type neglect struct {
 	passedOver [MaxSeats]ticks
 	// duration rises while a majority is passed over and this replica has nothing to do, and otherwise falls.
 	duration ticks
+	// tenure is how long leaders have been at work, less neglectTimeout for each new ballot.
+	// straggles is set if the leader should give way to a prompter replica.
+	tenure    ticks
+	straggles bool
 }
 
 // content reports whether there is a leader that is alive and does its work.
 func (g *neglect) content(leader *leaderWatch) bool {
-	return leader.trusted() && g.duration <= neglectTimeout
+	return leader.trusted() && g.duration <= neglectTimeout && !g.straggles
 }
 
-func (g *neglect) forget() { *g = neglect{} }
+// tickTenure lets few leaders give way in a row. If it is the leading that makes a replica late, each leader in turn straggles.
+func (g *neglect) tickTenure(atWork, straggler bool) {
+	if atWork {
+		g.tenure.up()
+	}
+	g.straggles = straggler && g.tenure > neglectTimeout
+}
+
+func (g *neglect) forget() {
+	*g = neglect{tenure: min(max(g.tenure, neglectTimeout)-neglectTimeout, 2*neglectTimeout)}
+}
 
 func (g *neglect) tick(env *environment, in *inbox, log *chainLog, state *applier, own *outbox) {
 	best, count := log.best(), 0

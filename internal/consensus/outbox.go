@@ -27,18 +27,17 @@ type outbox struct {
 func (b *outbox) isRepeat(ticket Nonce) bool { return b.tickets.Repeats(ticket) }
 
 // add makes the next batch from a write. It returns nil, and refuses the write, if too many are pending.
-func (b *outbox) add(env *environment, log *chainLog, r route, s Submit) (batch *Batch, viaHub bool) {
+func (b *outbox) add(env *environment, log *chainLog, s Submit) *Batch {
 	if len(b.pending) >= env.Window {
 		env.emit(Failure{Ticket: s.Ticket, Refused: true})
-		return nil, false
+		return nil
 	}
 	tip := log.tip()
 	b.numbered = b.lastUsed(env, tip.LastSequence[env.self()]) + 1
-	batch = &Batch{BatchName: BatchName{Seat: env.self()}, Epoch: tip.Epoch, Sequence: b.numbered, First: len(b.pending) == 0, Ticket: s.Ticket, Data: s.Data}
+	batch := &Batch{BatchName: BatchName{Seat: env.self()}, Epoch: tip.Epoch, Sequence: b.numbered, First: len(b.pending) == 0, Ticket: s.Ticket, Data: s.Data}
 	batch.SetHash()
-	viaHub = uint64(len(batch.Data)) < r.hubLimit && !r.isHub
-	b.pending = append(b.pending, pendingBatch{Batch: *batch, viaHub: viaHub})
-	return batch, viaHub
+	b.pending = append(b.pending, pendingBatch{Batch: *batch})
+	return batch
 }
 
 // lastUsed returns the number that the next batch must exceed, given this seat's last in the log. A batch that was
@@ -55,16 +54,6 @@ func (b *outbox) lastUsed(env *environment, logged uint64) uint64 {
 		return b.numbered
 	}
 	return logged
-}
-
-// takeForHub returns the batches that have yet to be sent to the hub.
-func (b *outbox) takeForHub() (list []Batch) {
-	for i := range b.pending {
-		if p := &b.pending[i]; p.viaHub && !p.sent && len(list) < MaxBatches {
-			list, p.sent = append(list, p.Batch), true
-		}
-	}
-	return list
 }
 
 // remove takes a batch out of the outbox, and reports whether it was there.
@@ -143,14 +132,11 @@ func (b *outbox) resend(env *environment, peers *peerTable, mark *markState, log
 		room = env.EntryBytes
 	}
 	for i := range b.pending[first:] {
-		p := &b.pending[first+i]
-		batch := new(p.Batch)
-		if p.viaHub {
-			env.send(env.all(), batch) // the other replicas may never have had it
-		} else if room > 0 && (len(batch.Data) <= tickBytes || b.waited == oneSecond) {
+		batch := new(b.pending[first+i].Batch)
+		if room > 0 && (len(batch.Data) <= tickBytes || b.waited == oneSecond) {
 			env.send(1<<b.sentTo.Seat, batch)
 		}
-		unordered, p.viaHub, room = append(unordered, batch), false, room-len(batch.Data)
+		unordered, room = append(unordered, batch), room-len(batch.Data)
 	}
 	return unordered
 }

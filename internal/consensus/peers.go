@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
@@ -22,6 +23,9 @@ type peerTable struct {
 type peer struct {
 	// silence is the time since the peer last echoed a recent beat, and delay is how old that beat was.
 	silence, delay ticks
+	// echoAge is how old that beat is now. While the peer is napping its silence stands still, and this does not.
+	echoAge ticks
+	napping bool
 	// echo is the last beat that the peer echoed too late to count, and sinceLate how long ago that echo first came.
 	echo      uint64
 	sinceLate ticks
@@ -45,18 +49,26 @@ type peer struct {
 // promising reports whether the peer has yet to get its latest promise onto its disk.
 func (p *peer) promising() bool { return p.vote.Promise != p.status.Promised }
 
+// late reports whether the peer's last echo came too late to count. The round trip is the same from either
+// end, so the peer ignores this replica's heartbeats too.
+func (p *peer) late() bool { return p.sinceLate < p.silence }
+
 func newPeerTable() (t peerTable) {
 	for seat := range t.seats {
-		t.seats[seat] = peer{silence: maxTicks, sinceLate: maxTicks, age: maxTicks}
+		t.seats[seat] = peer{silence: maxTicks, echoAge: maxTicks, sinceLate: maxTicks, age: maxTicks}
 	}
 	return t
 }
 
 func (t *peerTable) own(env *environment) *peer { return &t.seats[env.self()] }
 
-// where returns the seats for which the test holds.
-func (t *peerTable) where(env *environment, test func(Seat, *peer) bool) (seats Seats) {
-	for seat := range env.seats() {
+// where returns the voting seats for which the test holds.
+func (t *peerTable) where(env *environment, test func(Seat, *peer) bool) Seats {
+	return t.among(env.all(), test)
+}
+
+func (t *peerTable) among(some Seats, test func(Seat, *peer) bool) (seats Seats) {
+	for seat := range some.Each() {
 		if test(seat, &t.seats[seat]) {
 			seats = seats.With(seat)
 		}
@@ -64,15 +76,19 @@ func (t *peerTable) where(env *environment, test func(Seat, *peer) bool) (seats 
 	return seats
 }
 
-func (t *peerTable) tick(env *environment) {
-	for seat := range env.seats() {
-		t.seats[seat].silence.up()
-		t.seats[seat].sinceLate.up()
-		t.seats[seat].age.up()
-		t.seats[seat].latestAge.up()
+func (t *peerTable) tick(env *environment, napping Seats) {
+	for seat := range env.everyone().Each() {
+		p := &t.seats[seat]
+		if p.napping = napping.Has(seat); !p.napping {
+			p.silence.up()
+			p.latestAge.up()
+		}
+		p.sinceLate.up()
+		p.age.up()
+		p.echoAge.up()
 	}
 	own := t.own(env)
-	own.silence, own.age = 0, 0
+	own.silence, own.age, own.echoAge = 0, 0, 0
 }
 
 // live returns the seats that answer promptly enough to take part in an election.
@@ -92,12 +108,20 @@ func (t *peerTable) silent(env *environment) Seats {
 
 // newsAge is the age of the newest beat that a majority has echoed.
 func (t *peerTable) newsAge(env *environment) uint64 {
-	ages := make([]uint64, 1, MaxSeats) // the first is this replica's own
-	for seat := range env.others(env.all()) {
-		ages = append(ages, uint64(t.seats[seat].silence)+uint64(t.seats[seat].delay))
+	return uint64(t.ofMajority(env, func(p *peer) ticks { return p.echoAge }))
+}
+
+// ofMajority returns the least time that a majority's times are within. This replica's own counts as zero.
+func (t *peerTable) ofMajority(env *environment, timeOf func(*peer) ticks) ticks {
+	times := make([]ticks, 1, MaxSeats)
+	if !env.all().Has(env.self()) { // a standby is part of no majority
+		times = times[:0]
 	}
-	slices.Sort(ages)
-	return ages[env.majority()-1]
+	for seat := range env.others(env.all()) {
+		times = append(times, timeOf(&t.seats[seat]))
+	}
+	slices.Sort(times)
+	return times[env.majority()-1]
 }
 
 // reached is the position that a majority of other replicas have lately confirmed, or else all that have confirmed any.
@@ -132,16 +156,16 @@ func (t *peerTable) clocks(env *environment) []Time {
 	return clocks
 }
 
-// backupEpoch returns the epoch of the backup that the group is restoring, or zero. Like the
+// backupEra returns the era of the backup that the group is restoring, or zero. Like the
 // clock it is the median of what the present replicas say, so they agree on the next era, and a
 // corrupt minority cannot move it. A value that could be beyond anybody's horizon is ignored.
-func (t *peerTable) backupEpoch(env *environment, own uint64) uint64 {
-	epochs := append(make([]uint64, 0, MaxSeats), own)
+func (t *peerTable) backupEra(env *environment, own uint64) uint64 {
+	eras := append(make([]uint64, 0, MaxSeats), timeline.Era(own))
 	for seat := range env.others(t.present(env)) {
-		epochs = append(epochs, t.seats[seat].status.BackupEpoch)
+		eras = append(eras, timeline.Era(t.seats[seat].status.BackupEpoch))
 	}
-	slices.Sort(epochs)
-	if median := epochs[(len(epochs)-1)/2]; median < (Built + 99*Year).Seconds() {
+	slices.Sort(eras)
+	if median := eras[(len(eras)-1)/2]; median < (Built + 99*Year).Seconds() {
 		return median
 	}
 	return 0
@@ -158,7 +182,7 @@ func (t *peerTable) vote(env *environment, seat Seat) *Vote {
 
 // setOwnVote turns a mark that is now on disk into this replica's vote.
 func (t *peerTable) setOwnVote(env *environment, m *Mark) {
-	vote := Vote{Incarnation: m.Incarnation, Counts: m.Voter, Promise: m.Promise.Ballot, Head: m.Head.Point()}
+	vote := m.Vote()
 	env.Signer.SignVote(&vote)
 	t.own(env).vote, t.ownVote = vote, vote.Signature
 }
@@ -175,7 +199,7 @@ func (t *peerTable) voteToSend(env *environment, fit bool) (vote Vote) {
 	}
 	vote = *own
 	vote.Counts = own.Counts && fit
-	for seat := range env.others(env.all()) {
+	for seat := range env.others(env.everyone()) {
 		vote.Probes[seat] = t.seats[seat].probe
 	}
 	env.Signer.SignVote(&vote)
@@ -200,9 +224,9 @@ func (t *peerTable) onBeat(from Seat, h *Heartbeat) (newProbe bool) {
 }
 
 // onEcho takes the vote from a heartbeat that echoes a recent beat.
-func (t *peerTable) onEcho(from Seat, vote *Vote, delay ticks, bestPosition uint64) {
+func (t *peerTable) onEcho(from Seat, vote *Vote, age, delay ticks, bestPosition uint64) {
 	p := &t.seats[from]
-	p.silence, p.vote, p.heard, p.delay = 0, *vote, bestPosition, delay
+	p.silence, p.vote, p.heard, p.echoAge, p.delay = 0, *vote, bestPosition, age, delay
 }
 
 // onLateEcho notes that the link to a peer works in both directions, though behind a long queue.
@@ -225,18 +249,12 @@ func (t *peerTable) onConfirmed(from Seat, state AppliedState) {
 	t.seats[from].latest, t.seats[from].latestAge = state, 0
 }
 
-// onRelayedProbes takes the probes that a hub has echoed for the seats that use it, and answers the hub.
-func (t *peerTable) onRelayedProbes(env *environment, hub Seat, probes *[MaxSeats]Nonce, usesHub *[MaxSeats]bool) {
-	for seat := range env.others(env.all().Without(hub)) {
-		if p := &t.seats[seat]; probes[seat] != 0 && probes[seat] != p.probe && usesHub[seat] {
-			p.probe = probes[seat]
-			t.owe(env, 1<<hub)
-		}
+// onRelayedVotes takes the votes of the seats that are not live. Their signatures are checked when they are counted.
+func (t *peerTable) onRelayedVotes(env *environment, votes []RelayedVote) {
+	if len(votes) == 0 {
+		return
 	}
-}
-
-// onRelayedVotes takes the votes of the wanted seats. Their signatures are checked when they are counted.
-func (t *peerTable) onRelayedVotes(votes []RelayedVote, wanted Seats) {
+	wanted := (env.all() &^ t.live(env)).Without(env.self())
 	for i := range votes {
 		if relayed := &votes[i]; wanted.Has(relayed.Seat) {
 			t.seats[relayed.Seat].vote = relayed.Vote
@@ -244,9 +262,10 @@ func (t *peerTable) onRelayedVotes(votes []RelayedVote, wanted Seats) {
 	}
 }
 
-// liveVotes returns the votes of the other live seats, for a peer that cannot hear those seats itself.
-func (t *peerTable) liveVotes(env *environment) (votes []RelayedVote) {
-	for seat := range env.others(t.live(env)) {
+// liveVotes returns the votes of the other live seats in a ballot, for a peer that cannot hear those seats itself.
+func (t *peerTable) liveVotes(env *environment, ballot Ballot) (votes []RelayedVote) {
+	inBallot := t.where(env, func(_ Seat, p *peer) bool { return p.vote.Promise == ballot })
+	for seat := range env.others(t.live(env) & inBallot) {
 		votes = append(votes, RelayedVote{Seat: seat, Vote: t.seats[seat].vote})
 	}
 	return votes

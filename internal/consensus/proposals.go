@@ -31,6 +31,9 @@ const (
 	costlySave = 6
 )
 
+// busyTickBytes is about how much a group logs in a tick at 50,000 operations a second.
+const busyTickBytes = 128 << 10
+
 func (l *leadership) tickPacing(env *environment, peers *peerTable, log *chainLog, state *applier) {
 	committed := log.committed().Position
 	l.sinceOrder.up()
@@ -70,8 +73,8 @@ func (l *leadership) markQueued(env *environment, peers *peerTable, state *appli
 // message from a dead incarnation cannot evict its successor. An entry admits one replica at most,
 // so that no corruption of the leader's memory can unseat a majority at once.
 func admit(env *environment, peers *peerTable, e *Entry) {
-	here, ballot := peers.live(env)&peers.present(env), e.Certificate.Ballot
-	for seat := range env.seats() {
+	here, ballot := peers.standbys(env)|peers.live(env)&peers.present(env), e.Certificate.Ballot
+	for seat := range env.everyone().Each() {
 		s, vote := &peers.seats[seat].status, peers.vote(env, seat)
 		if !here.Has(seat) || vote == nil {
 			continue
@@ -103,7 +106,6 @@ func (l *chainLog) resetsAboveBase(e *Entry) bool {
 // There is one checkpoint at a time, but an order that came to nothing is repeated.
 func (l *leadership) orderCheckpoint(env *environment, peers *peerTable, held *checkpoints, log *chainLog, state *applier, e *Entry) {
 	present := peers.present(env)
-	needy := present & peers.where(env, func(_ Seat, p *peer) bool { return p.status.NeedsCheckpoint })
 	busy := present & peers.where(env, func(_ Seat, p *peer) bool { return p.status.Busy })
 	var due bool
 	switch {
@@ -111,7 +113,7 @@ func (l *leadership) orderCheckpoint(env *environment, peers *peerTable, held *c
 		// A new save replaces an unfinished one, and has more to write. So a replica that was late
 		// once would never finish another, unless it is waited for. And a checkpoint that is costly
 		// to write costs a replica that is fetching the state more than the replay that it spares.
-		fetching := present & peers.where(env, func(_ Seat, p *peer) bool {
+		fetching := peers.among(present|peers.standbys(env), func(_ Seat, p *peer) bool {
 			return p.status.Condition != Starting && p.status.Tip.Position < e.Base.Position
 		})
 		backlog := uint64(1)
@@ -122,7 +124,7 @@ func (l *leadership) orderCheckpoint(env *environment, peers *peerTable, held *c
 		// In a quiet group no backlog gathers, so the checkpoint after a reset waits only for what will end.
 		saving := busy & peers.where(env, func(_ Seat, p *peer) bool { return !p.status.SaveStalled })
 		afterReset := saving == 0 && !costly && log.resetsAboveBase(e)
-		due = backlogReaches(env, state, e, backlog) || afterReset || needy != 0 && l.sinceOrder > progressTimeout
+		due = backlogReaches(env, state, e, backlog) || afterReset || peers.needCheckpoint(env) && l.sinceOrder > progressTimeout
 	case env.isMajority(busy) || !state.majorityApplied(env, peers, e.Saving): // the checkpoint is on its way
 		l.sinceOrder = 0
 	default:
@@ -153,12 +155,32 @@ func (l *leadership) nameBase(env *environment, peers *peerTable, log *chainLog,
 	l.sinceOrder = 0
 	l.sinceSaved.up()
 	// A replica loses nothing if it has the log up to the checkpoint, or is behind the old base already.
-	unharmed := holders | peers.present(env)&peers.where(env, func(_ Seat, p *peer) bool {
+	unharmed := holders | peers.among(peers.present(env)|peers.standbys(env), func(_ Seat, p *peer) bool {
 		return p.status.Condition != Starting && (p.status.Tip.Position > saved.Position || p.status.Head.Position < e.Base.Position)
 	})
-	if unharmed == env.all() || l.sinceSaved > stragglerGrace || backlogReaches(env, state, e, 1) {
+	harmed := (env.all() | peers.standbys(env)) &^ unharmed
+	spare := spareLog(env, peers, log, state, e, harmed)
+	grace := max(stragglerGrace, ticks(spare/busyTickBytes))
+	if harmed == 0 || l.sinceSaved > grace || backlogReaches(env, state, e, max(spare/state.checkpointWeight(env), 1)) {
 		e.Base = saved
 	}
+}
+
+// spareLog returns how many bytes of log may gather for the sake of some replicas. A few seconds of writes change
+// chunks that are ten times their size, so under load a replica that has to fetch a checkpoint takes minutes to catch up.
+func spareLog(env *environment, peers *peerTable, log *chainLog, state *applier, e *Entry, behind Seats) uint64 {
+	couldUse := peers.among(behind, func(_ Seat, p *peer) bool {
+		has := max(p.latest.Position, p.status.Head.Position)
+		return e.Base.Position <= has && has < e.Saving
+	})
+	if couldUse == 0 || peers.needCheckpoint(env) || log.resetsAboveBase(e) {
+		return 0
+	}
+	return min(env.SpareLog, state.Size, overgrownBacklog*state.checkpointWeight(env))
+}
+
+func (t *peerTable) needCheckpoint(env *environment) bool {
+	return t.among(t.present(env), func(_ Seat, p *peer) bool { return p.status.NeedsCheckpoint }) != 0
 }
 
 // newestSaved returns the checkpoint that was last ordered and the seats that hold it, if a majority has signed for one root.

@@ -67,6 +67,9 @@ func (n *Node) catchUp(ticked bool) {
 	}
 	if len(n.log.gaps) > 0 && !n.log.backlogged(env) {
 		n.log.onRequested(n.fetcher.fetch(n.fetchView()))
+		if ticked && env.beat%statusInterval == 0 {
+			n.fetchView().splitGap()
+		}
 	}
 	if ticked {
 		n.retainCheckpoints()
@@ -129,7 +132,7 @@ func (n *Node) onFetchedPart(reply *Fetched) {
 		record := &reply.Records[i]
 		n.learn(&record.Entry)
 		for j := range record.Bodies {
-			n.onBatch(&record.Bodies[j], false)
+			n.onBatch(&record.Bodies[j])
 		}
 	}
 	n.log.hurryReview(reply)
@@ -137,6 +140,9 @@ func (n *Node) onFetchedPart(reply *Fetched) {
 
 func (n *Node) onCheckpointReport(report CheckpointReport) {
 	env, mark, held := &n.env, &n.mark, &n.checkpoints
+	if report.Presumed && !presume(env, mark, held, &n.log, n.resets.decision, &report) {
+		return
+	}
 	if changed := held.onReport(report); changed {
 		n.log.requestReview()
 	}
@@ -151,6 +157,7 @@ func (n *Node) onCheckpointReport(report CheckpointReport) {
 	if !held.holds(n.log.anchor) && !n.mayAwaitRepair() {
 		env.notify(NoticeAnchorLost, "the checkpoint at position %d", n.log.anchor.Position)
 		n.log.unlinkFrom(0)
+		n.undo()
 		env.emit(Save{}) // most of what the disk has lost is still in memory
 	}
 }
@@ -195,6 +202,10 @@ func (n *Node) retainCheckpoints() {
 	if !held.holds(base) && (n.applier.cannotMake(held, log, base) && !finishes || n.confirmer.divergence.replayFailed()) {
 		want = append(want, base)
 	}
+	// Requests to a dead disk would fill the window of a refill, which a working majority can serve.
+	if len(log.wants) > 0 && n.leaderHeard() {
+		working &= started
+	}
 	// Replicas that wait for their files count as hung, and yet each may have what the other cannot read.
 	if mark.diskErrors {
 		working = n.peers.present(env)
@@ -203,7 +214,7 @@ func (n *Node) retainCheckpoints() {
 	if tip := log.tip(); mark.Voter && n.leaderHeard() && tip.Certificate.Ballot == mark.promised() && log.committed().Ballot == mark.promised() {
 		current = tip
 	}
-	held.retain(env, working, keep, want, n.leadership.salvaging, current)
+	held.retain(env, working, keep, want, n.leadership.salvaging, current, vouched(env, &n.peers, &n.applier, &n.confirmer))
 }
 
 // A seal that the log contradicts reveals a rollback that no other check catches, as when every disk
@@ -247,6 +258,6 @@ func (n *Node) tickSeals() {
 	confirmed := &n.confirmer.confirmed
 	newer := confirmed.Position != 0 && confirmed.AppliedState != mark.Seal.AppliedState && !mark.Seal.Above(confirmed.Point)
 	if newer && !n.log.endsEpoch(env, &mark.Seal) && !n.confirmer.divergence.belied.holds(env, &n.log) {
-		mark.setSeal(env, confirmed)
+		mark.advanceSeal(env, confirmed)
 	}
 }

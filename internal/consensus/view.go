@@ -19,12 +19,15 @@ const (
 	StateElecting   State = "electing"    // there is no leader
 	StateCatchingUp State = "catching-up" // it is replaying the log
 	StateJoining    State = "joining"     // it is not a voter yet
+	StateStandby    State = "standby"     // it is ready to vote, once a manifest lets it
 	StateServing    State = "serving"
 )
 
 // View is a replica's own account of itself, for the server around the node and for operators.
 type View struct {
 	State State
+	// Members are those of the manifest that the replica obeys.
+	Members Membership
 	// Accepting is set while the replica takes requests, if only to delay them.
 	Accepting bool
 	// Lag is how many entries the replica is behind, if that is its only reason for
@@ -32,14 +35,20 @@ type View struct {
 	Lag uint64
 	// Durable is set when the disk has the whole log.
 	Durable bool
-	// UsesHub is set while the replica is a hub or has one.
-	UsesHub bool
+	// Unordered is set while the replica has a batch for the leader's next entry.
+	Unordered bool
 	// Tip, Stored and Committed are positions, and Ordered counts the batches in the log.
 	Tip, Stored, Committed, Ordered uint64
+	// Signed is the position of the last state that the replica has confirmed. Applying is set if it is
+	// about to confirm the last entry that it has stored, as soon as the state machine has applied that.
+	Signed   uint64
+	Applying bool
 	// Reached is the position that the others have applied: a majority, or else all that are heard.
 	Reached uint64
 	// Leader is zero unless a leader has committed an entry of its ballot.
 	Leader Ballot
+	// Leads is set if that leader is this replica.
+	Leads bool
 	// Applied is the state machine's state, and Confirmed the latest of its states that a majority has sealed.
 	Applied, Confirmed AppliedState
 	// ConfirmedBy has the signatures of that seal, so that a reader can tell whether Confirmed has been corrupted since.
@@ -53,29 +62,34 @@ type View struct {
 	Led Seats
 	// Stalled is the seats that say that their disks take no writes.
 	Stalled Seats
+	// Straggling is the seats that keep answering later than a majority does.
+	Straggling Seats
 	// Ahead is the seats that would each answer a request sooner than this replica: a majority
-	// that has applied much more, or those that hear a leader which this replica does not.
+	// that has applied much more or is warm while it is cold, or those that hear a leader which this replica does not.
 	Ahead Seats
 	// Pending is how many of the replica's own batches have not been applied.
 	Pending int
-	// Log is how many entries the replica keeps. Backlog is the log since the last checkpoint
-	// was ordered, as a multiple of the usual log between two checkpoints.
-	Log     int
-	Backlog float64
+	// Log is how many entries the replica keeps.
+	Log int
 	// LogFull is set while the leader orders no writes until a majority has saved a checkpoint.
 	LogFull bool
 	// Size is the bytes in the state, and OthersSize the smallest state that a peer has loaded.
 	Size, OthersSize uint64
 	// Restoring is set while a restore keeps clients from the keys, even if this replica has not got that far.
 	Restoring bool
+	// Cold is set while the replica has yet to read some of its state from disk, so that requests may be slow.
+	Cold bool
 	// Settling is set while a new group has yet to vote on its quota, so that requests should wait.
 	Settling bool
 	// BlankMajority is set if a majority has lost its marks, so that a reset will go on without a replica that has not started.
 	BlankMajority bool
 	// Beat counts the replica's ticks. A majority has been heard since it sent the beat of NewsAge ticks ago.
 	Beat, NewsAge uint64
-	// ClockSkew is the replica's own clock minus the median of the clocks that it hears.
+	// Clock is the median of the clocks that the replica hears, and ClockSkew is its own minus that.
+	Clock     Time
 	ClockSkew time.Duration
+	// Earliest and Latest bound the true time, if only a minority of the clocks is wrong. They are zero unless a majority is heard.
+	Earliest, Latest Time
 }
 
 // View returns how things stand.
@@ -83,7 +97,7 @@ func (n *Node) View() View {
 	env, peers, log := &n.env, &n.peers, &n.log
 	tip, stored, present := log.tip(), peers.own(env).vote.Head, peers.present(env)
 	v := View{
-		Accepting: n.accepting(), Durable: stored == tip.Point(), UsesHub: n.route().hubLimit > 0,
+		Members: env.members(), Accepting: n.accepting(), Durable: stored == tip.Point(), Unordered: n.inbox.unordered(tip),
 		Tip: tip.Position, Stored: stored.Position, Committed: log.committed().Position, Reached: peers.reached(env),
 		Applied: n.applier.State, Confirmed: n.confirmer.confirmed.AppliedState, ConfirmedBy: n.confirmer.confirmed.Signatures,
 		Absent:  env.all() &^ present,
@@ -91,12 +105,17 @@ func (n *Node) View() View {
 		Stalled: present & peers.where(env, func(_ Seat, p *peer) bool { return p.status.Stalled }),
 		Ahead:   seatsAhead(env, peers, &n.mark, &n.leader, &n.applier),
 		Pending: len(n.outbox.pending),
-		Log:     len(log.chain) + len(log.unlinked), Backlog: float64(n.applier.weight(env, tip)) / float64(n.applier.checkpointWeight(env)),
-		Size: n.applier.Size, Settling: n.applier.Settling,
+		Log:     len(log.chain) + len(log.unlinked),
+		Size:    n.applier.Size, Settling: n.applier.Settling, Cold: n.applier.Cold,
 		Beat: env.beat, NewsAge: peers.newsAge(env), BlankMajority: peers.blankMajority(env),
-		ClockSkew: time.UnixMicro(int64(env.clock.own)).Sub(time.UnixMicro(int64(env.clock.median))),
+		Clock: env.clock.median, ClockSkew: time.UnixMicro(int64(env.clock.own)).Sub(time.UnixMicro(int64(env.clock.median))),
+	}
+	v.Signed, v.Applying = n.confirmer.latest, n.tentative.applied(&n.applier) < stored.Position && stored.Position <= n.tentative.sent
+	if c := &env.clock; c.readings >= env.majority() {
+		v.Earliest, v.Latest = c.median-c.high, c.median+c.low
 	}
 	v.LogFull = v.Accepting && !n.applier.roomInLog(env, log.successor(env, &n.mark, &n.checkpoints))
+	v.Straggling = n.stragglers.seats(env)
 	v.Restoring = restoring(env, peers, &n.applier, v.Willing)
 	v.Led = v.Willing & peers.where(env, func(_ Seat, p *peer) bool { return !p.status.Leaderless })
 	for _, last := range tip.LastSequence {
@@ -108,7 +127,7 @@ func (n *Node) View() View {
 		}
 	}
 	if ballot := n.mark.promised(); n.leaderHeard() && (log.committed().Ballot == ballot || n.confirmer.ahead.Ballot == ballot) {
-		v.Leader = ballot
+		v.Leader, v.Leads = ballot, ballot.Seat == env.self()
 	}
 	n.explainState(&v)
 	return v
@@ -142,6 +161,9 @@ func seatsAhead(env *environment, peers *peerTable, mark *markState, leader *lea
 	// After so long, the peers that had lost the leader too would have said so.
 	if leader.leaderless > leaderTimeout {
 		return peers.live(env) & peers.where(env, func(_ Seat, p *peer) bool { return !p.status.Leaderless && p.status.Promised == mark.promised() })
+	}
+	if warm := warmPeers(env, peers, own); warm != 0 {
+		return warm
 	}
 	ahead := peers.where(env, func(_ Seat, p *peer) bool {
 		return p.latestAge < leaderTimeout && p.latest.Position > own.State.Position+uint64(env.Window/2)
@@ -181,7 +203,7 @@ func (n *Node) explainState(v *View) {
 		v.State = StateStarting
 	case !env.isMajority(n.peers.present(env)):
 		v.State = StateIsolated
-	case decision.waitsForAbsent() && !n.leaderHeard() && !ledThrough(env, &n.peers, mark, v.Ahead&v.Willing):
+	case n.resets.inDoubt() && !n.leaderHeard() && !ledThrough(env, &n.peers, mark, v.Ahead&v.Willing):
 		group := n.resets.reports(env, &n.peers)
 		v.State, v.Absent = StateDoubt, n.resets.awaitedSeats(env, group[:])
 		v.Impasse = n.resets.impasse(env, &n.peers, mark, group[:])
@@ -198,6 +220,8 @@ func (n *Node) explainState(v *View) {
 		}
 	case !voter:
 		v.State = StateJoining
+	case !env.all().Has(env.self()):
+		v.State = StateStandby
 	default:
 		v.State = StateServing
 	}

@@ -57,7 +57,7 @@ func TestNewsIsAsOldAsTheBeatThatAMajorityHasEchoed(t *testing.T) {
 		r.step(t, Tick{Clock: Built})
 		r.step(t, Received{From: 1, Message: &Heartbeat{Echo: before.Beat}})
 	}
-	if v := r.View(); before.NewsAge > 2 || v.Beat-v.NewsAge != before.Beat {
+	if v := r.View(); before.NewsAge > napTicks+2 || v.Beat-v.NewsAge != before.Beat {
 		t.Errorf("at beat %d the news was %d old, and at %d it is %d", before.Beat, before.NewsAge, v.Beat, v.NewsAge)
 	}
 }
@@ -66,7 +66,7 @@ func TestViewSaysHowFarTheOthersHaveApplied(t *testing.T) {
 	rigs, run := rigsWithDisks(t)
 	run(0)
 	r := rigs[0]
-	for range leaderTimeout {
+	for range napTicks + leaderTimeout {
 		r.step(t, Tick{Clock: Built})
 	}
 	for seat, position := range []uint64{900, 800} {

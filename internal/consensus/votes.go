@@ -23,12 +23,25 @@ type voteCounter struct {
 // names its incarnation, whether or not the tip is committed. Otherwise two incarnations of one seat
 // could each help to form a majority, and the two majorities might share no replica.
 func (v voteCounter) voters(test func(*Vote) bool) Seats {
+	if !v.env.current(v.ballot) { // its majorities are of other seats
+		return 0
+	}
 	roster := &v.log.tip().Roster
 	return v.peers.where(v.env, func(seat Seat, p *peer) bool {
 		vote := &p.vote
 		counts := vote.Counts && vote.Promise == v.ballot && vote.Incarnation == roster[seat]
 		return counts && test(vote) && (seat != v.env.self() || v.selfFit) && v.peers.vote(v.env, seat) != nil
 	})
+}
+
+// ownCovers reports whether this replica's vote acknowledges an entry, and counts by that entry's own roster. A majority
+// of such votes commits the entry. So a confirmation that is made on these grounds still makes a seal imply a commit.
+func (v voteCounter) ownCovers(e *Entry) bool {
+	vote, self := &v.peers.own(v.env).vote, v.env.self()
+	counts := v.selfFit && vote.Counts && vote.Incarnation == e.Roster[self]
+	inBallot := e.Certificate.Ballot == v.ballot && vote.Promise == v.ballot && vote.Head.Ballot == v.ballot
+	covers := vote.Head.Position >= e.Position && v.log.has(vote.Head.Position, vote.Head.Hash)
+	return counts && inBallot && covers && v.peers.vote(v.env, self) != nil && v.env.validEntry(e)
 }
 
 // acknowledged returns, in ascending order, the heads of the voters that have this ballot's entries

@@ -6,6 +6,7 @@ import . "github.com/keelhaul/keelhaul/internal/consensus/protocol"
 // entry (propose). Each replica stores the entry (writeToDisk) and votes (onWritten). Each counts
 // the votes (commit), applies the entry (feedStateMachine) and confirms the new state (onProgress).
 // When a majority has confirmed the same state (onConfirmation), the confirmer releases the reply.
+// A replica that keeps up applies and confirms sooner, while it stores the entry: see tentative.go.
 // A read skips the log (advanceReads), and then waits for a seal like a write.
 
 func (n *Node) onSubmit(s Submit) {
@@ -17,21 +18,15 @@ func (n *Node) onSubmit(s Submit) {
 	case s.ReadOnly:
 		n.reads.add(env, s)
 	default:
-		batch, viaHub := n.outbox.add(env, &n.log, n.route(), s)
-		if batch == nil {
-			return
-		}
-		n.onBatch(batch, viaHub)
-		if viaHub {
-			n.peers.owe(env, 1<<n.mark.promised().Seat)
-		} else {
-			env.send(env.all(), batch)
+		if batch := n.outbox.add(env, &n.log, s); batch != nil {
+			n.onBatch(batch)
+			env.send(env.everyone(), batch)
 		}
 	}
 }
 
-func (n *Node) onBatch(batch *Batch, viaHub bool) {
-	if isNew := n.inbox.add(&n.env, batch, viaHub); isNew {
+func (n *Node) onBatch(batch *Batch) {
+	if isNew := n.inbox.add(&n.env, batch); isNew {
 		n.log.onBatchArrived()
 	}
 }
@@ -75,7 +70,7 @@ func (n *Node) appendEntry(e *Entry, bodies []Batch) {
 	}
 	// A leader sends only an entry whose batches it holds. Otherwise nobody might have them.
 	if n.log.tip().Point() == e.Point() {
-		env.send(env.all(), e)
+		env.send(env.everyone(), e)
 	}
 }
 
@@ -86,6 +81,7 @@ func (n *Node) writeToDisk(ticked bool) {
 		return
 	}
 	n.advanceHead()
+	mark.note(env, n.log.best())
 	if due := mark.writeDue(ticked) || len(n.log.unwritten) > 0; !due || !env.Signer.Owns(&mark.Mark) {
 		return
 	}
@@ -110,9 +106,9 @@ func (n *Node) writeToDisk(ticked bool) {
 func (n *Node) advanceHead() {
 	env, mark, tip := &n.env, &n.mark, n.log.tip()
 	// A founder is a replica that a reset or a roll call put in the roster. A founder becomes a voter
-	// by storing the entry, since there may be no voters left to commit the entry.
+	// by storing the entry, since there may be no voters left to commit the entry. But see notes.go.
 	named := tip.Founders.Has(env.self()) && mark.inRoster(env, tip) && tip.Certificate.Ballot == mark.promised()
-	founder := named && !mark.Voter
+	founder := named && !mark.Voter && n.peers.hasNotes(env, tip)
 	if advances := founder || tip.Above(&mark.Head); !advances || !n.log.whole(mark) || !env.validEntry(tip) {
 		return
 	}
@@ -137,7 +133,7 @@ func (n *Node) onWritten(w *Write) {
 	}
 	n.log.onWritten(env, w, n.applier.fed)
 	n.peers.setOwnVote(env, &w.Mark)
-	n.peers.owe(env, n.route().audience)
+	n.peers.owe(env, env.everyone())
 }
 
 // commit commits the last entry of the promised ballot that a majority of voters has on disk.
@@ -153,8 +149,9 @@ func (n *Node) commit() {
 	if heads == nil {
 		return
 	}
-	it := n.log.at(min(heads[len(heads)-env.majority()], tip.Position))
-	if it == nil || it.Certificate.Ballot != n.mark.promised() {
+	position := min(heads[len(heads)-env.majority()], tip.Position)
+	it := n.log.at(position)
+	if it == nil || it.Certificate.Ballot != n.mark.promised() || it.Position != position || !env.validEntry(tip) {
 		return
 	}
 	n.commitThrough(it)
@@ -162,7 +159,7 @@ func (n *Node) commit() {
 }
 
 func (n *Node) commitThrough(it *item) {
-	if moved := n.log.commitThrough(it); moved {
+	if moved := n.log.commitThrough(&n.env, it); moved {
 		n.leadership.madeProgress()
 		n.inbox.onCommitted(&it.Entry)
 	}
@@ -204,7 +201,9 @@ func (n *Node) feedStateMachine() {
 		load = n.log.committed().Ballot == n.mark.promised() && n.log.whole(&n.mark)
 	default:
 		save := persistenceOf(&n.env, &n.peers, &n.mark, &n.checkpoints, &n.log, state)
-		n.log.onFed(state.feed(&n.env, &n.log, save))
+		from, to := state.feed(&n.env, &n.log, save)
+		n.log.onFed(from, to)
+		n.tentative.feed(&n.env, &n.mark, &n.log, state, from != to)
 	}
 	if load && n.applier.beginLoad(&n.env) {
 		n.forgetResults()
@@ -216,12 +215,13 @@ func (n *Node) requestLoad() {
 	if !n.log.anchored(&n.env, &n.mark) {
 		n.restart("the anchor is not the mark's")
 	} else if len(n.log.chain) > 0 {
-		n.env.emit(Load{LoadID: n.applier.requestedLoad, Checkpoint: n.log.anchor})
+		n.env.emit(Load{LoadID: n.applier.requestedLoad, Checkpoint: n.log.anchor, Savepoint: n.savepoint()})
 	}
 }
 
 // forgetResults withdraws all that the state machine has produced since it was last loaded.
 func (n *Node) forgetResults() {
+	n.tentative.giveUp()
 	n.confirmer.forgetOwn(&n.env)
 	n.reads.rerun()
 }
@@ -249,17 +249,25 @@ func (n *Node) onProgress(p *Progress) {
 		}
 		env.notify(NoticeBelied, "at %v", seal.Point)
 	}
-	if confirmation, ok := n.confirmer.confirm(env, &n.mark, &n.log, p.State); ok {
-		n.peers.owe(env, n.route().audience)
-		n.onConfirmation(env.self(), &confirmation)
+	if n.confirmer.mayConfirm(env, &n.mark, &n.log, p.State) {
+		n.onOwnConfirmation(n.confirmer.sign(env, p.State))
 	}
 	for _, result := range p.Results {
 		// A result without a ticket has the entry's changes, for watchers. Any other must be for a request of this replica's.
-		if result.State == p.State && (result.Ticket == 0 || n.outbox.remove(result.Ticket) || n.reads.remove(result.Ticket)) {
+		switch {
+		case result.State != p.State:
+		case result.Ticket == 0 || n.outbox.remove(result.Ticket):
 			n.confirmer.hold(result)
+		default:
+			n.reads.onResult(result)
 		}
 	}
 	n.confirmer.boundResults(env)
+}
+
+func (n *Node) onOwnConfirmation(confirmation Confirmation) {
+	n.peers.owe(&n.env, n.env.everyone())
+	n.onConfirmation(n.env.self(), &confirmation)
 }
 
 func (n *Node) onConfirmation(from Seat, confirmation *Confirmation) {
@@ -273,7 +281,7 @@ func (n *Node) discardState(kind NoticeKind, position uint64) {
 	n.env.notify(kind, "at position %d", position)
 	n.forgetResults()
 	n.applier.discardState()
-	n.confirmer.onDiscarded(position)
+	n.confirmer.onDiscarded(position, n.savepoint())
 }
 
 func (n *Node) tickConfirmations() {
@@ -296,8 +304,11 @@ func (n *Node) advanceReads() {
 		return
 	}
 	if n.reads.needsProbe() {
-		n.reads.drawProbe(&n.env)
-		n.peers.owe(&n.env, n.route().audience)
+		n.reads.drawProbe(&n.env, &n.tentative)
+		n.peers.owe(&n.env, n.env.everyone())
 	}
-	n.reads.advance(&n.env, n.votes(), &n.log, &n.applier)
+	for _, result := range n.reads.advance(&n.env, n.votes(), &n.log, &n.applier, &n.tentative) {
+		n.confirmer.hold(result)
+		n.confirmer.boundResults(&n.env)
+	}
 }

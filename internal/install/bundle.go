@@ -73,7 +73,7 @@ func Collect(dir, name string, format func(*config.Config) error, now time.Time)
 	}
 	names := []string{b.configName()}
 	for _, key := range keys {
-		if !key.IsDir() && fileName.MatchString(key.Name()) {
+		if !key.IsDir() && fileName.MatchString(key.Name()) && path.Ext(key.Name()) != ".new" { // which is being written
 			names = append(names, path.Join(b.keysName(), key.Name()))
 		}
 	}

@@ -55,9 +55,15 @@ func TestASeatArrivesWhereTheUnitLooksForIt(t *testing.T) {
 	if !must(m.Place(must(unpack(pack(dir, "r2"))), today)) {
 		t.Error("the first bundle makes no founder")
 	}
-	unit := strings.Join(strings.Fields(strings.NewReplacer("%i", "r2", "\\\n", "").Replace(string(deploy.Unit))), " ")
-	if !strings.Contains(unit, "ExecStart="+ServeCommand("r2")) {
-		t.Errorf("the unit does not run %s", ServeCommand("r2"))
+	serve := ServeCommand("r2") + " --run-dir " + PlacesOf("r2").RunDir
+	for file, line := range map[string]string{
+		"keelhaul@.service":            "ExecStart=" + serve,
+		"keelhaul-last-words@.service": "ExecStop=" + strings.Replace(serve, "serve", "last-words", 1),
+	} {
+		unit := strings.NewReplacer("%i", "r2", "\\\n", "").Replace(string(must(deploy.Units.ReadFile(file))))
+		if !strings.Contains(strings.Join(strings.Fields(unit), " "), line) {
+			t.Errorf("%s lacks %s", file, line)
+		}
 	}
 	words := strings.Fields(ServeCommand("r2"))
 	c := must(config.LoadAt(m.Root+words[3], m.Root+words[5], m.Root+words[7]))
@@ -162,17 +168,19 @@ func TestTheUnitIsPlacedOnlyWhereThereIsNone(t *testing.T) {
 	for _, dir := range []string{"/etc/systemd/system", "/usr/local/bin"} {
 		os.MkdirAll(m.Root+dir, 0o755)
 	}
-	if err := m.PlaceUnit(); err == nil || !strings.Contains(err.Error(), "/usr/local/bin/keelhaul") {
+	if err := m.PlaceUnits(); err == nil || !strings.Contains(err.Error(), "/usr/local/bin/keelhaul") {
 		t.Errorf("without the program: %v", err)
 	}
 	os.WriteFile(m.Root+"/usr/local/bin/keelhaul", nil, 0o755)
-	unit := m.Root + "/etc/systemd/system/" + unitFile
-	if err := m.PlaceUnit(); err != nil || !bytes.Equal(must(os.ReadFile(unit)), deploy.Unit) {
-		t.Errorf("not placed: %v", err)
-	}
-	os.WriteFile(unit, []byte("edited"), 0o644)
-	if err := m.PlaceUnit(); err != nil || string(must(os.ReadFile(unit))) != "edited" {
-		t.Errorf("replaced: %v", err)
+	for _, file := range []string{"keelhaul@.service", "keelhaul-last-words@.service"} {
+		unit := m.Root + "/etc/systemd/system/" + file
+		if err := m.PlaceUnits(); err != nil || !bytes.Equal(must(os.ReadFile(unit)), must(deploy.Units.ReadFile(file))) {
+			t.Errorf("%s is not placed: %v", file, err)
+		}
+		os.WriteFile(unit, []byte("edited"), 0o644)
+		if err := m.PlaceUnits(); err != nil || string(must(os.ReadFile(unit))) != "edited" {
+			t.Errorf("%s is replaced: %v", file, err)
+		}
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/keelhaul/keelhaul/internal/config"
 )
 
 // The places of deploy/keelhaul@.service.
@@ -19,6 +21,7 @@ const (
 	configDir = "/etc/keelhaul"
 	dataDir   = "/var/lib/keelhaul"
 	markDir   = "/var/lib/keelhaul-mark"
+	runDir    = "/run/keelhaul"
 )
 
 // Machine is where a seat is put.
@@ -50,7 +53,9 @@ func (b *Bundle) Check() error {
 func (m Machine) Place(b *Bundle, now time.Time) (founds bool, err error) {
 	for name, content := range b.files {
 		path := filepath.Join(m.Root, configDir, name)
-		if found, err := os.ReadFile(path); err == nil && !bytes.Equal(found, content) {
+		if found, err := os.ReadFile(path); err == nil && filepath.Base(path) == config.ManifestFile {
+			b.files[name] = found // either may be the later, and the replica gets the latest from its peers
+		} else if err == nil && !bytes.Equal(found, content) {
 			return false, fmt.Errorf("%s is there already, and differs from the bundle's; to replace it, stop the replica and remove %s and %s from %s",
 				path, b.configName(), b.keysName(), configDir)
 		}
@@ -67,7 +72,10 @@ func (m Machine) Place(b *Bundle, now time.Time) (founds bool, err error) {
 			return false, err
 		}
 	}
-	return founds, m.placeFiles(b)
+	if err := m.placeFiles(b); err != nil {
+		return false, err
+	}
+	return founds, m.makeDir(filepath.Join(configDir, b.keysName()+config.KeptSuffix), 0o700, m.User)
 }
 
 // placeFiles leaves the files to their present owner, so that the replica can read them but not change them.

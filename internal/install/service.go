@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os/exec"
 	"os/user"
 	"path/filepath"
@@ -14,10 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/deploy"
 )
 
-const (
-	account  = "keelhaul"
-	unitFile = "keelhaul@.service"
-)
+const account = "keelhaul"
 
 // ThisMachine returns the machine that the program runs on, and makes the replica's account if there is none.
 func ThisMachine() (Machine, error) {
@@ -38,8 +36,18 @@ func ThisMachine() (Machine, error) {
 // HasSystemd reports whether systemd runs the machine.
 func (m Machine) HasSystemd() bool { return !m.lacks("/run/systemd/system") }
 
-// PlaceUnit installs the unit, unless a package or an operator has.
-func (m Machine) PlaceUnit() error {
+// PlaceUnits installs each unit, unless a package or an operator has.
+func (m Machine) PlaceUnits() error {
+	units, err := fs.Glob(deploy.Units, "*")
+	for _, unit := range units {
+		if err := m.placeUnit(unit); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (m Machine) placeUnit(unitFile string) error {
 	has := func(name string, dirs ...string) bool {
 		return slices.ContainsFunc(dirs, func(dir string) bool { return !m.lacks(filepath.Join(dir, name)) })
 	}
@@ -49,8 +57,12 @@ func (m Machine) PlaceUnit() error {
 	if !has("keelhaul", "/usr/local/bin", "/usr/bin") {
 		return errors.New("systemd would not find this program: copy it to /usr/local/bin/keelhaul, and run this command again")
 	}
+	unit, err := deploy.Units.ReadFile(unitFile)
+	if err != nil {
+		return err
+	}
 	const unchanged = -1
-	return Machine{Root: m.Root, Group: unchanged}.write(filepath.Join("/etc/systemd/system", unitFile), deploy.Unit, 0o644, unchanged)
+	return Machine{Root: m.Root, Group: unchanged}.write(filepath.Join("/etc/systemd/system", unitFile), unit, 0o644, unchanged)
 }
 
 // Start has systemd start a seat's replica, now and at every boot.
@@ -63,7 +75,16 @@ func Start(name string) error {
 
 // ServeCommand is what a service manager other than systemd must keep running.
 func ServeCommand(name string) string {
-	return fmt.Sprintf("keelhaul serve --config %s/%s.toml --data-dir %s/%[2]s --mark %[4]s/%[2]s.mark", configDir, name, dataDir, markDir)
+	at := PlacesOf(name)
+	return fmt.Sprintf("keelhaul serve --config %s --data-dir %s --mark %s", at.Config, at.DataDir, at.Mark)
+}
+
+// Places says where the units keep a seat's files.
+type Places struct{ Config, DataDir, Mark, RunDir string }
+
+// PlacesOf returns the places of the seat with a name.
+func PlacesOf(name string) Places {
+	return Places{configDir + "/" + name + ".toml", dataDir + "/" + name, markDir + "/" + name + ".mark", runDir + "/" + name}
 }
 
 func run(words ...string) error {

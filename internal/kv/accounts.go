@@ -96,10 +96,13 @@ func (m *Machine) requireRoom(dataBytes, leases int64) {
 		held.dataBytes, held.leases = held.dataBytes+dataBytes, held.leases+leases
 	}
 	freeBytes, freeLeases := m.settings().QuotaBytes-m.meta.dataBytes-dataBytes, m.limits.Leases-m.meta.leases-leases
-	if held.dataBytes > freeBytes || leases > 0 && held.leases > freeLeases {
+	if held.dataBytes > freeBytes || leases > 0 && held.leases > freeLeases || m.crowded() {
 		m.fail(pb.Error_ERROR_NO_SPACE)
 	}
 }
+
+// crowded reports that the store is nearly out of slots, whatever the settings allow. It is then as full as by its quota, and sheds history.
+func (m *Machine) crowded() bool { return m.store.Chunks() > m.limits.chunks }
 
 // exceedsSessionShare applies the rule to sessions. Abandoned sessions stay until they
 // are evicted, so their pools are often full. So a third of the sessions always counts as

@@ -15,6 +15,10 @@ import (
 const backupShare = 64
 
 func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
+	if r.Saved {
+		m.backedUp = true
+		return new(pb.BackupResponse)
+	}
 	if len(r.Key) > 0 && (r.Epoch != uint64(m.meta.epoch) || r.Revision < m.meta.compacted) {
 		m.fail(pb.Error_ERROR_COMPACTED)
 		return nil
@@ -74,9 +78,10 @@ func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
 		page.Leases = append(page.Leases, &pb.SavedLease{Id: id, Ttl: l.ttl, Owner: uint64(l.owner)})
 		return m.reserve(0)
 	})
+	page.Producers, page.Audited = m.backUpProducers(), m.audit.settings()
 	page.Summary = &pb.Summary{
 		Epoch: uint64(m.meta.epoch), Index: uint64(m.meta.index),
-		Keys: m.meta.keys, Leases: m.meta.leases, DataBytes: m.meta.dataBytes,
+		Keys: m.meta.keys, Leases: m.meta.leases, Producers: int64(len(page.Producers)), DataBytes: m.meta.dataBytes,
 	}
 	return &pb.BackupResponse{Page: page}
 }

@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 )
 
 func backupOf(r *pb.BackupRequest) *pb.Request { return &pb.Request{Op: &pb.Request_Backup{Backup: r}} }
@@ -65,6 +66,7 @@ func (r rig) churn(random *rand.Rand, requests int) {
 }
 
 func TestBackupUnderWritesIsTheStateAtItsEnd(t *testing.T) {
+	slow.Test(t)
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		from, to := newRig(t, Limits{ResponseBytes: 32 << 10}), newRig(t, Limits{})
@@ -144,6 +146,7 @@ func TestRestoreThatGoesWrongSaysSoAndCostsNothing(t *testing.T) {
 }
 
 func TestGroupTakesItsOwnBackupWithLittleMemory(t *testing.T) {
+	slow.Test(t)
 	for seed := range uint64(20) {
 		r, random := newRig(t, Limits{ResponseBytes: 32 << 10}), rand.New(rand.NewPCG(seed, 0))
 		r.churn(random, 2000)

@@ -5,13 +5,14 @@ import (
 	"iter"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 // Batch is the requests that one replica gathered.
 type Batch struct {
 	Seat int
 	// Data is made by AppendRequest, Tick, Claim or Propose. The concatenation of two such values
-	// is also valid.
+	// is also valid, and so is what Pack makes of one.
 	Data []byte
 }
 
@@ -49,10 +50,32 @@ func AppendRequest(data, wrapped []byte) []byte { return byClient.append(data, w
 // AppendRequest adds a wrapped request of this owner's to a batch's data.
 func (o Owner) AppendRequest(data, wrapped []byte) []byte { return author(o).append(data, wrapped) }
 
+// withPreface puts what a replica adds to a request in front of it, with a tag and a checksum.
+func withPreface(tag byte, preface, request []byte) []byte {
+	sum := checksum.Of(preface)
+	return append(appendBytes([]byte{tag}, append(preface, sum[:]...)), request...)
+}
+
+// cutPreface undoes withPreface. It leaves a damaged preface on the request, whose checksum then fails.
+func cutPreface(tag byte, request []byte) (preface, rest []byte) {
+	if len(request) == 0 || request[0] != tag {
+		return nil, request
+	}
+	in := reader{rest: request[1:]}
+	preface = in.bytes()
+	size := len(preface) - pb.ChecksumSize
+	if size < 0 || checksum.Of(preface[:size]) != checksum.Hash(preface[size:]) {
+		return nil, request
+	}
+	return preface[:size], in.rest
+}
+
 // Writes yields the requests in a batch that could change a key, or make a lease.
 func Writes(data []byte) iter.Seq[*pb.Request] {
 	return func(yield func(*pb.Request) bool) {
-		for by, request := range requests(data) {
+		plain, _ := unpack(nil, data)
+		for by, request := range requests(plain) {
+			_, request = splitLabel(request)
 			_, wrapped := by.splitWritable(request)
 			r, _ := pb.UnwrapRequest(wrapped)
 			switch r.GetOp().(type) {

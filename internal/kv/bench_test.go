@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/heap"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -221,6 +222,58 @@ func BenchmarkMachine(b *testing.B) {
 		for b.Loop() {
 			r.drop(metadata.all())
 			r.Reset(Reset{Epoch: 1 << 40, Index: 1 << 40, Horizon: math.MaxInt64})
+		}
+	})
+}
+
+// BenchmarkTraffic times a write as a replica applies it: unpacked, with a record for the undo, and with its share of the root.
+// A scan is timed for each key.
+func BenchmarkTraffic(b *testing.B) {
+	heap.UseHugePages(512 << 20)
+	r := newTraffic(b, *benchRecords, benchLeases, Limits{})
+	for range 300 {
+		r.Apply(r.entry(mix{add: 1}, 1000), -1)
+	}
+	for _, x := range []mix{
+		{name: "renew", renew: 1},
+		{name: "put", put: 1},
+		{name: "grid", renew: 25, cas: 20, add: 15},
+	} {
+		b.Run(x.name, func(b *testing.B) {
+			b.ReportAllocs()
+			for done := 0; done < b.N; done += *benchEntry / 9 * 9 {
+				b.StopTimer()
+				batches := r.entry(x, *benchEntry)
+				for i := range batches {
+					batches[i].Data = Pack(batches[i].Data)
+				}
+				b.StartTimer()
+				r.store.KeepSteps(1)
+				r.store.BeginStep()
+				r.Apply(batches, 0)
+				r.store.Root()
+			}
+		})
+	}
+	for _, keys := range []int64{10, 100, 10_000} {
+		b.Run(fmt.Sprint("scan-", keys), func(b *testing.B) {
+			for range int64(b.N) / keys {
+				r.spentReading = expense{}
+				r.Read(encoded(&pb.RangeRequest{Key: r.setpoint(), RangeEnd: text(noEnd), Limit: keys, SkipCount: true}))
+			}
+		})
+	}
+	b.Run("read", func(b *testing.B) {
+		b.ReportAllocs()
+		const reads = 20
+		batches := make([][]byte, min(b.N/reads+1, 1<<14))
+		for i := range reads * len(batches) {
+			batches[i/reads] = AppendRequest(batches[i/reads], encoded(&pb.RangeRequest{Key: r.setpoint()}))
+		}
+		b.ResetTimer()
+		for i := range b.N / reads {
+			r.spentReading = expense{}
+			r.ReadBatch(batches[i%len(batches)])
 		}
 	})
 }

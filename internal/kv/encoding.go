@@ -23,6 +23,11 @@ type reader struct {
 func (r *reader) more() bool { return len(r.rest) > 0 }
 
 func (r *reader) number() int64 {
+	if len(r.rest) > 0 && r.rest[0] < 0x80 {
+		n := r.rest[0]
+		r.rest = r.rest[1:]
+		return int64(n)
+	}
 	n, size := binary.Uvarint(r.rest)
 	if size <= 0 {
 		*r = reader{broken: true}
@@ -32,8 +37,9 @@ func (r *reader) number() int64 {
 	return int64(n)
 }
 
-func (r *reader) bytes() []byte {
-	size := uint64(r.number())
+func (r *reader) bytes() []byte { return r.take(uint64(r.number())) }
+
+func (r *reader) take(size uint64) []byte {
 	if size > uint64(len(r.rest)) {
 		*r = reader{broken: true}
 		return nil

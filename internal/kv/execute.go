@@ -15,6 +15,10 @@ type request struct {
 	copies  []byte   // backs the keys and values in the response
 	// inSession says that a session will keep the response.
 	inSession bool
+	// production is nil unless the request names a producer.
+	production *production
+	// deletion is how an audit trail names the request's deletions.
+	deletion pb.AuditKind
 
 	// In a replay, unsureChanges counts the deletions of keys that may not have been there, and
 	// padding is how much longer the response may have been: see salvage.go.
@@ -34,6 +38,7 @@ type request struct {
 
 func (m *Machine) startRequest() {
 	m.request = request{
+		deletion:        pb.AuditKind_AUDIT_KIND_DELETE,
 		workBefore:      m.work(),
 		maxWork:         m.limits.maxWorkFor(m.client),
 		room:            m.limits.ResponseBytes,
@@ -53,22 +58,26 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 		response.Error = m.request.failure
 		return response
 	}
+	if r.Producer != nil && !m.beginProduction(r, response) {
+		return response
+	}
 	switch op := r.Op.(type) {
 	case *pb.Request_Range:
-		response.Result = &pb.Response_Range{Range: m.rangeKeys(op.Range)}
+		response.Result = m.spares.asGet.of(pb.Response_Range{Range: m.rangeKeys(op.Range)})
 	case *pb.Request_Put:
-		response.Result = &pb.Response_Put{Put: m.put(op.Put)}
+		response.Result = m.spares.asPut.of(pb.Response_Put{Put: m.put(op.Put)})
 	case *pb.Request_DeleteRange:
 		response.Result = &pb.Response_DeleteRange{DeleteRange: m.deleteRange(op.DeleteRange)}
 	case *pb.Request_Add:
-		response.Result = &pb.Response_Add{Add: m.add(op.Add)}
+		response.Result = m.spares.asAdd.of(pb.Response_Add{Add: m.add(op.Add)})
 	case *pb.Request_Txn:
-		response.Result = &pb.Response_Txn{Txn: m.txn(op.Txn)}
+		response.Result = m.spares.asTxn.of(pb.Response_Txn{Txn: m.txn(op.Txn)})
 	case *pb.Request_LeaseRenew:
-		response.Result = &pb.Response_LeaseRenew{LeaseRenew: m.renew(op.LeaseRenew.Id)}
+		response.Result = m.spares.asRenew.of(pb.Response_LeaseRenew{LeaseRenew: m.renew(op.LeaseRenew.Id)})
 	case *pb.Request_LeaseGrant:
 		response.Result = &pb.Response_LeaseGrant{LeaseGrant: m.grant(op.LeaseGrant)}
 	case *pb.Request_LeaseRevoke:
+		m.request.deletion = pb.AuditKind_AUDIT_KIND_REVOKE
 		if op.LeaseRevoke.Again && !m.isEnding(op.LeaseRevoke.Id) || m.revoke(op.LeaseRevoke.Id) {
 			response.Result = &pb.Response_LeaseRevoke{LeaseRevoke: new(pb.LeaseRevokeResponse)}
 		} else {
@@ -86,6 +95,16 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 		response.Result = &pb.Response_SessionOpen{SessionOpen: m.openSession()}
 	case *pb.Request_SessionClose:
 		response.Result = &pb.Response_SessionClose{SessionClose: m.closeSession(op.SessionClose)}
+	case *pb.Request_ProducerList:
+		response.Result = &pb.Response_ProducerList{ProducerList: m.listProducers(op.ProducerList.Name)}
+	case *pb.Request_ProducerRetire:
+		response.Result = &pb.Response_ProducerRetire{ProducerRetire: m.retireProducer(op.ProducerRetire.Name)}
+	case *pb.Request_Audit:
+		response.Result = &pb.Response_Audit{Audit: m.audit.read(op.Audit)}
+	case *pb.Request_AuditSet:
+		response.Result = &pb.Response_AuditSet{AuditSet: m.audit.set(op.AuditSet)}
+	case *pb.Request_AuditList:
+		response.Result = &pb.Response_AuditList{AuditList: m.audit.trails()}
 	case *pb.Request_Status:
 		response.Result = &pb.Response_Status{Status: m.status()}
 	case *pb.Request_Hash:
@@ -96,15 +115,27 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 		response.Result = &pb.Response_Backup{Backup: m.backUp(op.Backup)}
 	case *pb.Request_Restore:
 		response.Result = &pb.Response_Restore{Restore: m.restore(op.Restore)}
+	case *pb.Request_NextManifest:
+		response.Result = &pb.Response_NextManifest{NextManifest: m.swapProposal(op.NextManifest)}
 	case *pb.Request_Revocations:
 		response.Result = &pb.Response_Revocations{Revocations: m.swapRevocations(op.Revocations)}
 	}
+	return m.conclude(r, response)
+}
+
+// conclude commits a request that has run, or rolls it back.
+func (m *Machine) conclude(r *pb.Request, response *pb.Response) *pb.Response {
 	if m.meta.dataBytes > m.request.dataBytesBefore && !m.Restoring() { // a full group has room for a restore's lease
 		m.requireRoom(0, 0)
 	}
 	m.requireMemorable(r, response)
+	produced := m.request.production
+	if produced != nil {
+		m.prepareProduction(produced, response)
+	}
 	mayHaveChangedNothing := m.request.unsureChanges > 0 && m.request.unsureChanges == len(m.request.pending)
-	if m.failed() && m.request.failure != pb.Error_ERROR_LEASE_NOT_FOUND || mayHaveChangedNothing {
+	surelyFailed := m.request.failure == pb.Error_ERROR_LEASE_NOT_FOUND || m.lacksLabel() && m.request.unsureChanges == 0
+	if m.failed() && !surelyFailed || mayHaveChangedNothing {
 		m.requireExact()
 	}
 	if m.guessed() {
@@ -112,6 +143,9 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 	}
 	if !m.failed() {
 		m.commit()
+		if produced != nil {
+			m.commitProduction(produced)
+		}
 		return response
 	}
 	m.rollBack()
@@ -133,9 +167,12 @@ func (m *Machine) fail(code pb.Error) {
 
 func (m *Machine) failed() bool { return m.request.failure != pb.Error_ERROR_NONE }
 
-// keep copies bytes out of the store, to last as long as the request.
+// keep makes bytes of the store last as long as the request. Only a write needs a copy for that.
 func (m *Machine) keep(data []byte) []byte {
 	m.store.Charge(int64(len(data) / copiedBytesPerWork))
+	if m.reading {
+		return data
+	}
 	copies := m.request.copies
 	if len(data) > cap(copies)-len(copies) {
 		// Earlier copies stay where they are, so there is nothing to move.
@@ -163,6 +200,7 @@ func (m *Machine) commit() {
 		if uint64(m.meta.index) != math.MaxUint64 {
 			m.meta.index++
 		}
+		m.audit.record(m.request.pending)
 	}
 	m.forgetPending()
 }

@@ -108,7 +108,7 @@ func (m *Machine) trimHistory() {
 	guesses := m.store.Guesses()
 	m.scan(pages.all(), func(key, items []byte) bool {
 		revision := lastNumber(key[:max(len(key)-8, 0)])
-		excess := m.meta.historyBytes > m.settings().HistoryBytes && revision < m.meta.index
+		excess := (m.meta.historyBytes > m.settings().HistoryBytes || m.crowded()) && revision < m.meta.index
 		if budget < 0 || int64(len(deletions))*tombstoneWork > m.limits.ShareWork || revision >= m.meta.compacted && !excess {
 			return false
 		}

@@ -104,7 +104,9 @@ func (m *Machine) renew(id int64) *pb.LeaseRenewResponse {
 		return nil
 	}
 	m.startLease(id, l.ttl, l.owner)
-	return &pb.LeaseRenewResponse{Id: id, Ttl: l.ttl}
+	response := m.spares.renew.take()
+	response.Id, response.Ttl = id, l.ttl
+	return response
 }
 
 func (m *Machine) startLease(id, ttl int64, owner Owner) {
@@ -193,6 +195,9 @@ func (m *Machine) removeAttached(id int64) (finished bool) {
 		if m.touchedLoss(guesses) {
 			m.passOver(guesses, key, &found, use{replaces: true})
 		}
+		if m.lacksLabel() {
+			return false
+		}
 	}
 	return true
 }
@@ -208,7 +213,7 @@ func (m *Machine) countVotes(r *pb.ExpiryVotes, seat int) {
 		if !found || uint64(l.renewal) != vote.Renewal || m.meta.restoring != 0 && vote.Id != restoreLease {
 			continue
 		}
-		if l.epoch != m.meta.epoch || uint64(m.meta.clock-l.votedAt) > uint64(m.voteLife()) {
+		if m.votesHaveLapsed(l) {
 			l.votes, l.epoch, l.votedAt = 0, m.meta.epoch, m.meta.clock
 		}
 		l.votes |= 1 << seat
@@ -234,6 +239,7 @@ func (m *Machine) expire(id int64, l lease) bool {
 	m.workDecided = m.workDecided || late
 	m.startRequest()
 	m.ration(nil)
+	m.request.deletion = pb.AuditKind_AUDIT_KIND_EXPIRE
 	m.revoke(id)
 	if m.failed() {
 		m.rollBack()

@@ -4,13 +4,14 @@ import (
 	"cmp"
 
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
 // Limits bound the state and the work of one request. They decide outcomes, so
 // they are part of the program, and never configured: see Settings. A zero field
 // has its default.
 type Limits struct {
-	// Members is the group, of which a majority ends a lease. Default one seat.
+	// Members is the group as it was founded, of which a majority ends a lease: see members.go. Default one seat.
 	Members protocol.Membership
 	// QuotaBytes bounds keys, values and leases, until the group votes. Default 8 GiB.
 	QuotaBytes int64
@@ -34,6 +35,8 @@ type Limits struct {
 	// One tick's reads may together spend ShareWork and readBytes, which is 24 MiB
 	// unless ShareBytes is set, and then the same.
 	readBytes int64
+	// chunks is how many the store may have before it is crowded. The default leaves room for more than any entry adds.
+	chunks int64
 }
 
 func (l Limits) orDefaults() Limits {
@@ -44,17 +47,20 @@ func (l Limits) orDefaults() Limits {
 		Leases:        cmp.Or(l.Leases, MaxLeases),
 		Sessions:      cmp.Or(l.Sessions, 1<<16),
 		SessionBytes:  cmp.Or(l.SessionBytes, 128<<20),
-		ResponseBytes: cmp.Or(l.ResponseBytes, 64<<20),
+		ResponseBytes: cmp.Or(l.ResponseBytes, defaultResponseBytes),
 		Work:          cmp.Or(l.Work, 32_000_000),
 		ShareWork:     cmp.Or(l.ShareWork, 8_000_000),
 		ShareBytes:    cmp.Or(l.ShareBytes, 16<<20),
 		readBytes:     cmp.Or(l.ShareBytes, 24<<20),
+		chunks:        cmp.Or(l.chunks, merkle.MaxChunks/16*15),
 	}
 }
 
 // MaxKeyBytes is the length of the longest key that a client may write. The store's index
 // now and then copies 64 keys, which cannot be charged: its shape differs among replicas.
 const MaxKeyBytes = 128 << 10
+
+const defaultResponseBytes = 64 << 20
 
 // MaxLeases is the default of Limits.Leases.
 const MaxLeases = 500_000

@@ -1,10 +1,12 @@
 package kv
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
 // meta is the one row of totals, read once and written once for each entry.
@@ -43,6 +45,12 @@ type meta struct {
 
 	// rollCalls follows the rest in the row, and only if there are any.
 	rollCalls rollCalls
+	// members comes next, and only once they have changed.
+	members protocol.Membership
+	// producerBytes is the producers' part of dataBytes. It follows, and only if there are any.
+	producerBytes int64
+	// audited says that there are audit trails. It adds a last byte, which makes the row's length odd.
+	audited bool
 }
 
 // totals count keys and leases, and what the quota charges for them.
@@ -69,6 +77,16 @@ func (m *Machine) loadMeta() (found bool) {
 	row, _ := m.store.Get(m.key(metadata, nil))
 	numbers := m.meta.numbers()
 	size := 8*len(numbers) + len(checksum.Hash{})
+	if len(row) > size && len(row)%2 == 1 {
+		row, m.meta.audited = row[:len(row)-1], true
+	}
+	if extra := len(row) - size; extra&^(16+4) == 8 {
+		row, m.meta.producerBytes = row[:len(row)-8], lastNumber(row)
+	}
+	if extra := len(row) - size; extra == 4 || extra == 16+4 {
+		row, m.meta.members = row[:len(row)-4], decodeMembers(row[len(row)-4:])
+		m.limits.Members = cmp.Or(m.meta.members, m.limits.Members)
+	}
 	if len(row) == size+16 {
 		m.meta.rollCalls = rollCalls{int64(binary.BigEndian.Uint64(row[size:])), int64(binary.BigEndian.Uint64(row[size+8:]))}
 	} else if len(row) != size {
@@ -112,18 +130,40 @@ func (m *Machine) saveMeta() {
 	if r := m.meta.rollCalls; r != (rollCalls{}) {
 		m.rowBuffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(m.rowBuffer, uint64(r.first)), uint64(r.end))
 	}
+	m.rowBuffer = appendMembers(m.rowBuffer, m.meta.members)
+	if m.meta.producerBytes != 0 {
+		m.rowBuffer = binary.BigEndian.AppendUint64(m.rowBuffer, uint64(m.meta.producerBytes))
+	}
+	if m.meta.audited {
+		m.rowBuffer = append(m.rowBuffer, 1)
+	}
 	m.store.Put(m.key(metadata, nil), m.rowBuffer)
 }
 
-// DataBytes is what counts against the quota.
-func (m *Machine) DataBytes() int64 { return m.meta.dataBytes + m.meta.staged.dataBytes }
+// Figures are what the metrics show of a machine. Nothing else depends on them.
+type Figures struct {
+	// DataBytes is what counts against the quota.
+	Keys, Leases, DataBytes int64
+	// BackedUp says that a client has saved a backup since the last call of [Machine.Figures].
+	BackedUp bool
+}
+
+// Figures returns those of the last call.
+func (m *Machine) Figures() Figures {
+	figures := Figures{m.meta.keys, m.meta.leases, m.meta.charged(), m.backedUp}
+	m.backedUp = false
+	return figures
+}
+
+func (t *meta) charged() int64 { return t.dataBytes + t.staged.dataBytes }
 
 func (m *Machine) status() *pb.StatusResponse {
 	return &pb.StatusResponse{
 		Keys:            m.meta.keys,
 		Leases:          m.meta.leases,
 		Sessions:        m.meta.sessions,
-		DataBytes:       m.DataBytes(),
+		DataBytes:       m.meta.charged(),
+		ProducerBytes:   m.meta.producerBytes,
 		HistoryBytes:    m.meta.historyBytes,
 		QuotaBytes:      m.settings().QuotaBytes,
 		CompactRevision: max(m.meta.compacted, 0),

@@ -210,7 +210,7 @@ func TestMachineAgreesWithModelAndTwin(t *testing.T) {
 				list = append(list, d.request())
 			}
 			entry, eventsBefore := []Batch{batchOf(list...)}, len(m.events)
-			outcome := r.Apply(entry, 0)
+			outcome := r.Apply([]Batch{{Data: Pack(entry[0].Data)}}, 0) // its twin gets the plain batch
 			for i, request := range list {
 				got := r.open(outcome.Responses[0][i], encoded(request))
 				want, ok := m.do(wrap(request))

@@ -15,11 +15,13 @@ type opener struct {
 	request pb.Request
 	session pb.Session
 
+	get   pb.RangeRequest
 	put   pb.PutRequest
 	add   pb.AddRequest
 	renew pb.LeaseRenewRequest
 	txn   pb.TxnRequest
 
+	asGet   pb.Request_Range
 	asPut   pb.Request_Put
 	asAdd   pb.Request_Add
 	asRenew pb.Request_LeaseRenew
@@ -42,9 +44,9 @@ type branchOpener struct {
 
 // The numbers of the fields, as in the .proto files.
 const (
-	requestSession, requestPut, requestAdd, requestTxn, requestRenew = 1, 3, 5, 6, 7
-	txnCompare, txnSuccess, txnFailure                               = 1, 2, 3
-	opRange, opPut                                                   = 1, 2
+	requestSession, requestRange, requestPut, requestAdd, requestTxn, requestRenew = 1, 2, 3, 5, 6, 7
+	txnCompare, txnSuccess, txnFailure                                             = 1, 2, 3
+	opRange, opPut                                                                 = 1, 2
 )
 
 // open returns a request that lasts until the next call.
@@ -65,6 +67,9 @@ func (o *opener) openRequest(encoded []byte) bool {
 			o.session, r.Session = pb.Session{}, &o.session
 			return o.session.UnmarshalVTUnsafe(inner) == nil
 		case r.Op != nil:
+		case field == requestRange:
+			o.get, o.asGet.Range, r.Op = pb.RangeRequest{}, &o.get, &o.asGet
+			return o.get.UnmarshalVTUnsafe(inner) == nil
 		case field == requestPut:
 			o.put, o.asPut.Put, r.Op = pb.PutRequest{}, &o.put, &o.asPut
 			return o.put.UnmarshalVTUnsafe(inner) == nil

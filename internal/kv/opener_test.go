@@ -17,7 +17,7 @@ func commonRequests() (bodies [][]byte) {
 		Success: ops(leased("k", 3)),
 		Failure: ops(getAt("k", "l", 2)),
 	}
-	for _, op := range []any{put("k", "v"), leased("l", 3), add("n", -1), &pb.LeaseRenewRequest{Id: 3}, swap, txn(get("k", ""))} {
+	for _, op := range []any{getAt("k", "l", 2), put("k", "v"), leased("l", 3), add("n", -1), &pb.LeaseRenewRequest{Id: 3}, swap, txn(get("k", ""))} {
 		for _, session := range []*pb.Session{nil, {Id: 1, Epoch: 2, Sequence: 4, AnsweredBelow: 3}, {Id: 5}} {
 			r := wrap(op)
 			r.Session = session

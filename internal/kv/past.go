@@ -1,5 +1,7 @@
 package kv
 
+import "bytes"
+
 // rewind returns the record that a key had at a revision, given a later one.
 func (m *Machine) rewind(r record, revision int64) record {
 	for r.written.revision > revision && m.spend(itemWork) {
@@ -52,7 +54,7 @@ func (m *Machine) eachPast(key, end []byte, revision int64, onlyCounting func() 
 		dead.from = nil
 		m.scan(rest, func(stored, encoded []byte) bool {
 			if liveKey != nil && string(stored[1:]) > string(liveKey) {
-				dead.from = stored
+				dead.from = bytes.Clone(stored) // nothing watches the chunk after this visit
 				return false
 			}
 			return offer(stored, encoded)

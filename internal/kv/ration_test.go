@@ -74,7 +74,8 @@ func TestOrdinaryTransactionPassesBehindACostlyEntry(t *testing.T) {
 		puts = append(puts, put(fmt.Sprint("k", i), strings.Repeat("x", 100)))
 	}
 	queued := func(request any) pb.Error {
-		return r.open(r.ApplyQueued([]Batch{batchOf(request)}, 0).Responses[0][0], encoded(request)).Error
+		outcome, _ := r.ApplyTentatively([]Batch{batchOf(request)}, 0, true)
+		return r.open(outcome.Responses[0][0], encoded(request)).Error
 	}
 	for range 10 {
 		queued(costly)

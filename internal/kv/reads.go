@@ -24,14 +24,30 @@ const (
 // ReadBatch answers a batch's data, in which each request is ReadOnly.
 func (m *Machine) ReadBatch(data []byte) (responses [][]byte) {
 	var spent time.Duration
+	var proved meta
 	lap := m.laps()
 	for author, wrapped := range requests(data) {
-		responses = append(responses, m.read(wrapped, author, spent))
+		responses = append(responses, m.read(wrapped, author, spent, &proved))
 		took := lap()
 		spent += min(took, readTurn) // so the reads behind one long read still get their rations
 		if took > slowRead {
 			m.spentReading.bytes = max(m.spentReading.bytes, m.limits.readBytes+1)
 			m.spentReadingCopy = m.spentReading
+		}
+	}
+	return responses
+}
+
+// ReadIfCheap is ReadBatch for reads that may have to run again. It returns nil as soon as one needs more than a ration.
+func (m *Machine) ReadIfCheap(data []byte) (responses [][]byte) {
+	var spent time.Duration
+	var proved meta
+	lap := m.laps()
+	for author, wrapped := range requests(data) {
+		m.request.failure = pb.Error_ERROR_NONE
+		responses = append(responses, m.read(wrapped, author, readTurn, &proved))
+		if spent += lap(); m.request.failure == pb.Error_ERROR_BUSY || spent > readTurn {
+			return nil
 		}
 	}
 	return responses
@@ -50,30 +66,37 @@ func (m *Machine) laps() func() time.Duration {
 	}
 }
 
-// timeRead returns the meter's callback for one read, which stops the read after longestRead.
+// timeRead returns the meter's callback for one read, which stops the read after longestRead,
+// or after readTurn if it waits for the chunks of a cold store.
 // Reads of history and pages of a backup end early by themselves, and must not fail for being slow.
 func (m *Machine) timeRead(r *pb.Request) func() {
+	if get := r.GetRange(); get != nil && len(get.RangeEnd) == 0 && get.Revision <= 0 {
+		return m.Progress // one access cannot be stopped
+	}
 	if m.Clock == nil || r.GetHistory() != nil || r.GetBackup() != nil {
 		return m.Progress
 	}
 	var last, spent time.Duration
+	misses := m.store.Misses()
 	return func() {
 		if m.Progress != nil {
 			m.Progress()
 		}
 		now := m.Clock()
-		if spent, last = spent+min(now-last, longestStep), now; spent > longestRead {
+		if spent, last = spent+min(now-last, longestStep), now; spent > longestRead || spent > readTurn && m.store.Misses() != misses {
 			m.request.maxWork = 0
 		}
 	}
 }
 
 // read answers one request of a batch that has already taken some time.
-func (m *Machine) read(wrapped []byte, author author, spent time.Duration) []byte {
-	if m.begin(); m.spentReading != m.spentReadingCopy {
+func (m *Machine) read(wrapped []byte, author author, spent time.Duration, proved *meta) []byte {
+	m.clearCall()
+	m.proveMeta(proved)
+	if m.spentReading != m.spentReadingCopy {
 		m.spentReading, m.spentReadingCopy = expense{}, expense{}
 	}
-	r, err := pb.UnwrapRequest(wrapped)
+	r, err := m.opener.open(wrapped)
 	m.store.StartMeter(m.timeRead(r), m.expectedWork())
 	m.store.Charge(m.spentReading.work)
 	m.spentBytes, m.share.bytes = m.spentReading.bytes, m.limits.readBytes
@@ -93,14 +116,23 @@ func (m *Machine) read(wrapped []byte, author author, spent time.Duration) []byt
 		m.chargeRead(m.store.Work() - m.spentReading.work)
 		return m.appendError(nil, err, wrapped)
 	}
+	reply := m.appendResponse(nil, m.executeRead(r), wrapped)
+	m.chargeRead(m.store.Work() - m.spentReading.work)
+	m.spentReading = expense{m.store.Work(), m.spentBytes + int64(len(reply))}
+	m.spentReadingCopy = m.spentReading
+	return m.confirm(reply, wrapped, proved)
+}
+
+func (m *Machine) executeRead(r *pb.Request) *pb.Response {
+	misses := m.store.Misses()
+	m.reading = true
 	response := m.execute(r)
+	if response.Error == pb.Error_ERROR_TOO_MUCH_WORK && m.store.Misses() != misses {
+		response.Error = pb.Error_ERROR_BUSY // it may do better when the store is warm
+	}
 	// Timers differ between replicas, so only a read may show them.
 	if lease := response.GetLeaseTimeToLive(); lease != nil {
 		lease.Ttl = m.timeLeft(lease.Id)
 	}
-	reply := m.appendResponse(nil, response, wrapped)
-	m.chargeRead(m.store.Work() - m.spentReading.work)
-	m.spentReading = expense{m.store.Work(), m.spentBytes + int64(len(reply))}
-	m.spentReadingCopy = m.spentReading
-	return reply
+	return response
 }

@@ -64,3 +64,14 @@ func TestAFlipInTheCostOfReadsRefusesNone(t *testing.T) {
 	r.spentReading.work ^= 1 << 40
 	r.must(get("k", ""))
 }
+
+func TestAFlipInTheMetaBetweenTwoReadsOfABatchChangesNoAnswer(t *testing.T) {
+	r := newRig(t, Limits{})
+	r.must(put("k", "v"))
+	data := batchOf(get("k", ""), get("k", ""), get("k", "")).Data
+	want := r.ReadBatch(data)
+	r.Clock = func() time.Duration { r.meta.index ^= 1 << 20; return 0 }
+	if got := r.ReadBatch(data); !slices.EqualFunc(got, want, slices.Equal) {
+		t.Errorf("got %x, want %x", got, want)
+	}
+}

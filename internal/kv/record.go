@@ -92,14 +92,13 @@ func (r *record) keyValue(key []byte) *pb.KeyValue {
 	if !r.live() {
 		return nil
 	}
-	return &pb.KeyValue{
-		Key:            key,
-		CreateRevision: r.created,
-		ModRevision:    r.written.revision,
-		Version:        r.version,
-		Value:          r.value,
-		Lease:          r.lease,
-	}
+	return r.fill(new(pb.KeyValue), key)
+}
+
+func (r *record) fill(kv *pb.KeyValue, key []byte) *pb.KeyValue {
+	kv.Key, kv.Value, kv.Lease = key, r.value, r.lease
+	kv.CreateRevision, kv.ModRevision, kv.Version = r.created, r.written.revision, r.version
+	return kv
 }
 
 // current returns a key's record if it is live. Like all that comes from the

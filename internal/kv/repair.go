@@ -11,13 +11,14 @@ import (
 const repairWorkPerByte = 8
 
 // repair makes a consistent state from whatever the store holds, once the meta has its new epoch
-// and index. It trusts only leases and records, and recomputes everything else in one pass over
+// and index. It trusts only producers, leases and records, and recomputes everything else in one pass over
 // each. It returns the ranges from which it dropped malformed rows.
 func (m *Machine) repair() (dropped []merkle.Range) {
 	for _, t := range [...]table{accounts, attachments, tombstones, pages, buckets, sessions, proposals} {
 		m.drop(t.all())
 	}
 	m.meta = meta{epoch: m.meta.epoch, index: m.meta.index, compacted: m.meta.compacted, settings: m.meta.settings, results: m.meta.results}
+	m.recountProducers()
 	return append(m.repairLeases(), m.repairRecords()...)
 }
 

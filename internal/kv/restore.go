@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
 // A restore goes through the log like any writes, but closes the state to all
@@ -28,20 +29,23 @@ const (
 	moveBytes = 256 << 10
 	// restoreOverhead is what a step may add to the put that wrote its one key.
 	restoreOverhead = 124
-	// highestEpoch, in the year 2125, is a year within any clock's horizon. On the long line
-	// of package timeline, an epoch's first index is its number in microseconds.
-	highestEpoch = 156 * 365 * 24 * 3600
-	highestIndex = highestEpoch * 1_000_000
+	// highestEra, in the year 2125, is a year within any clock's horizon. On the long line
+	// of package timeline, an epoch's first index is its era in microseconds.
+	highestEra   = 156 * 365 * 24 * 3600
+	highestIndex = highestEra * 1_000_000
 )
 
 func validateRestore(r *pb.RestoreRequest) pb.Error {
-	ok := r.GetId() != 0 && r.GetStep() != nil && r.GetBegin().GetIndex() < highestIndex && r.GetBegin().GetEpoch() < highestEpoch
+	ok := r.GetId() != 0 && r.GetStep() != nil && r.GetBegin().GetIndex() < highestIndex && timeline.Era(r.GetBegin().GetEpoch()) < highestEra
 	for _, kv := range r.GetPage().GetKvs() {
 		ordered := kv.GetVersion() > 0 && 0 < kv.CreateRevision && kv.CreateRevision <= kv.ModRevision
 		ok = ok && len(kv.GetKey()) > 0 && (kv.Version == 0 || ordered)
 	}
 	for _, l := range r.GetPage().GetLeases() {
 		ok = ok && l.GetId() != restoreLease && l.Ttl <= maxTTL
+	}
+	for _, p := range r.GetPage().GetProducers() {
+		ok = ok && isSoundProducer(p)
 	}
 	return unless(ok, pb.Error_ERROR_MALFORMED)
 }
@@ -87,7 +91,7 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 	}
 
 	staged := &m.meta.staged
-	if staged.dataBytes > m.settings().QuotaBytes {
+	if staged.dataBytes > m.settings().QuotaBytes || m.crowded() {
 		m.fail(pb.Error_ERROR_NO_SPACE)
 		return nil
 	}
@@ -109,9 +113,10 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 			m.store.Put(m.key(stagedLeases, nil, l.Id), appendNumbers(nil, ttl, int64(l.Owner)))
 		}
 	}
+	m.stageProducers(restore, page.GetProducers())
 	if summary := page.GetSummary(); summary != nil {
 		m.endRestoreLease()
-		restore.Complete = staged.keys == summary.Keys && staged.leases == summary.Leases && m.everyKeyHasItsLease()
+		restore.Complete = staged.keys == summary.Keys && staged.leases == summary.Leases && restore.Producers == summary.Producers && m.everyKeyHasItsLease()
 		m.saveRestore(restore)
 	}
 	return new(pb.RestoreResponse)
@@ -229,13 +234,14 @@ func (m *Machine) DropRestore() {
 	}
 }
 
-// installStaged replaces every key and lease. It frees the staged rows as it goes, so it needs
+// installStaged replaces every key, lease and producer. It frees the staged rows as it goes, so it needs
 // no more memory than the state had before.
 func (m *Machine) installStaged() {
 	for _, t := range [...]table{accounts, attachments, leases, pages, tombstones} {
 		m.drop(t.all())
 	}
 	m.meta.totals, m.meta.historyBytes = totals{}, 0
+	m.installProducers()
 	m.drain(stagedLeases, func(id, row []byte) {
 		in := reader{rest: row}
 		l := lease{ttl: in.number(), owner: Owner(in.number()), renewal: m.meta.nextSerial()}

@@ -168,6 +168,9 @@ func (m *Machine) passOver(guesses uint64, key []byte, found *record, u use) {
 		m.store.Charge(unknown / copiedBytesPerWork)
 		m.chargeResponse(int(unknown))
 	}
+	if m.lacksLabel() {
+		return // it changed nothing, whatever it found
+	}
 	// A session counts its large responses in another way.
 	if !m.withinLimit() || m.rationing || m.roomForChanges() < 0 || m.request.inSession && m.request.padding > smallResponseBytes {
 		m.requireExact()

@@ -13,6 +13,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 )
 
 // mostlyPuts returns a request, which now and then depends on something that a blind put makes inexact.
@@ -54,6 +55,7 @@ func (r rig) leaseIDs() (ids []int64) {
 }
 
 func TestReplayThatPassesBlindPutsGivesEveryRequestItsTrueOutcome(t *testing.T) {
+	slow.Test(t)
 	const keys = 300
 	passed := 0
 	for seed := range uint64(200) {

@@ -110,7 +110,7 @@ func (m *Machine) applyOnce(buffer []byte, r *pb.Request, wrapped []byte) []byte
 	}
 	start := len(buffer)
 	response := m.execute(r)
-	refused := response.Error == pb.Error_ERROR_BUSY
+	refused := response.Error == pb.Error_ERROR_BUSY || m.lacksLabel()
 	if buffer = m.appendResponse(buffer, response, wrapped); !refused {
 		m.keepResponse(sequence, append(buffer[start:], make([]byte, m.request.padding)...))
 	}

@@ -30,7 +30,7 @@ func (s Settings) encode() []byte { return appendNumbers(nil, s.QuotaBytes, s.Hi
 
 // Propose returns the data of a batch by which a seat votes for its own settings,
 // or nil if the state says so already. It also returns the group's settings, and
-// whether they are the seat's. The store is only read.
+// whether they are the seat's. The store is only read. A vote to drop old audit records goes along.
 func (m *Machine) Propose(seat int, own Settings) (data []byte, group Settings, agreed bool) {
 	m.begin()
 	own, group = m.orDefaults(own), m.settings()
@@ -40,10 +40,12 @@ func (m *Machine) Propose(seat int, own Settings) (data []byte, group Settings, 
 	}
 	// In a new group the others wait to hear whether this seat is content, or only slow.
 	asked := !found && m.isNew() && m.voters(nil) != 0
-	if proposal := own.encode(); asked || !bytes.Equal(recorded, proposal) {
+	// The votes on record become a majority if enough others leave the group.
+	asked = asked || found && m.limits.Members.IsMajority(m.voters(recorded))
+	if proposal := own.encode(); (asked || !bytes.Equal(recorded, proposal)) && m.limits.isMember(seat) {
 		data = byOperator.append(nil, proposal)
 	}
-	return data, group, own == group
+	return m.audit.appendVote(data, seat), group, own == group
 }
 
 // isNew reports whether the group has neither been written to, nor adopted any settings.

@@ -11,28 +11,33 @@ import (
 type table byte
 
 const (
-	attachments table = 'a' // lease, key: nothing
-	cohorts     table = 'c' // nothing: the ages of the leases
-	tombstones  table = 'd' // key: the record of its deletion, while history has that
-	epochs      table = 'e' // epoch: a pb.Epoch
-	pages       table = 'h' // moment of the last item: a page of history
-	records     table = 'k' // key: a record
-	leases      table = 'l' // id: a lease
-	metadata    table = 'm' // nothing: the meta
-	accounts    table = 'o' // owner: an account
-	buckets     table = 'r' // epoch, session, bucket: responses; or epoch, session, -1, sequence, offset: a piece of one
-	sessions    table = 's' // epoch, owner, session: a session
-	revocations table = 'v' // nothing: a hash, and the signed list
-	proposals   table = 'w' // seat: the settings that it votes for
-	restoration table = 'x' // nothing: a pb.Restore, while one is under way
+	attachments    table = 'a' // lease, key: nothing
+	cohorts        table = 'c' // nothing: the ages of the leases
+	tombstones     table = 'd' // key: the record of its deletion, while history has that
+	epochs         table = 'e' // epoch: a pb.Epoch
+	pages          table = 'h' // moment of the last item: a page of history
+	records        table = 'k' // key: a record
+	leases         table = 'l' // id: a lease
+	metadata       table = 'm' // nothing: the meta
+	nextManifest   table = 'n' // nothing: the authority's record of the latest change of members
+	accounts       table = 'o' // owner: an account
+	producers      table = 'q' // name: a producer's latest write
+	buckets        table = 'r' // epoch, session, bucket: responses; or epoch, session, -1, sequence, offset: a piece of one
+	sessions       table = 's' // epoch, owner, session: a session
+	producerShares table = 't' // owner: the bytes of its producers
+	revocations    table = 'v' // nothing: a hash, and the signed list
+	proposals      table = 'w' // seat: the settings that it votes for
+	restoration    table = 'x' // nothing: a pb.Restore, while one is under way
+	auditRecords   table = 'y' // length of the prefix, prefix, number: see auditRow
 
 	// A restore stages the backup in these.
 	stagedAttachments table = '1' // as in attachments
 	stagedLeases      table = '2' // id: its TTL and its owner
 	stagedRecords     table = '3' // key: a record, or nothing if it is as in records
+	stagedProducers   table = '4' // as in producers
 )
 
-var allStaged = span{stagedAttachments.all().from, stagedRecords.all().to}
+var allStaged = span{stagedAttachments.all().from, stagedProducers.all().to}
 
 // KeysPrefix returns what the clients' keys start with in the store.
 func KeysPrefix() []byte { return records.all().from }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 )
 
 func swap(key string, target pb.CompareTarget, number int64, then, otherwise any) *pb.TxnRequest {
@@ -133,6 +134,7 @@ func mismatch(kept, truth map[string]*pb.KeyValue, e *pb.Epoch) string {
 }
 
 func TestReplayThatGoesByTracesGivesEveryRequestItsTrueOutcome(t *testing.T) {
+	slow.Test(t)
 	passed, passedEpochs := 0, 0
 	for seed := range uint64(800) {
 		random := rand.New(rand.NewPCG(seed, 1))

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
@@ -53,14 +54,15 @@ func (m *Machine) sizeOfChanges(r *pb.TxnRequest, chosen *pb.TxnResponse) (size 
 
 // choose returns a response with the outcome of every comparison filled in.
 func (m *Machine) choose(r *pb.TxnRequest) *pb.TxnResponse {
-	response := &pb.TxnResponse{Succeeded: true}
+	response := m.spares.txn.take()
+	response.Succeeded = true
 	for _, c := range r.Compare {
 		response.Succeeded = response.Succeeded && m.holds(c)
 	}
 	ops := branch(r, response)
-	response.Results = make([]*pb.Result, len(ops))
+	response.Results = slices.Grow(m.spares.results.take()[:0], len(ops))[:len(ops)]
 	for i, op := range ops {
-		response.Results[i] = new(pb.Result)
+		response.Results[i] = m.spares.result.take()
 		if nested := op.GetTxn(); nested != nil {
 			response.Results[i].Result = &pb.Result_Txn{Txn: m.choose(nested)}
 		}
@@ -109,9 +111,9 @@ func (m *Machine) run(r *pb.TxnRequest, response *pb.TxnResponse) {
 		result := response.Results[i]
 		switch op := op.Op.(type) {
 		case *pb.Op_Range:
-			result.Result = &pb.Result_Range{Range: m.rangeInTxn(op.Range)}
+			result.Result = m.spares.getInTxn.of(pb.Result_Range{Range: m.rangeInTxn(op.Range)})
 		case *pb.Op_Put:
-			result.Result = &pb.Result_Put{Put: m.putWithKnownLease(op.Put)}
+			result.Result = m.spares.putInTxn.of(pb.Result_Put{Put: m.putWithKnownLease(op.Put)})
 		case *pb.Op_DeleteRange:
 			result.Result = &pb.Result_DeleteRange{DeleteRange: m.deleteRange(op.DeleteRange)}
 		case *pb.Op_Add:

@@ -12,10 +12,13 @@ import (
 func ReadOnly(r *pb.Request) bool {
 	switch op := r.Op.(type) {
 	case *pb.Request_Range, *pb.Request_History, *pb.Request_Status, *pb.Request_Hash,
-		*pb.Request_Epochs, *pb.Request_LeaseTimeToLive, *pb.Request_LeaseList, *pb.Request_Backup:
+		*pb.Request_Epochs, *pb.Request_LeaseTimeToLive, *pb.Request_LeaseList, *pb.Request_Backup, *pb.Request_ProducerList,
+		*pb.Request_Audit, *pb.Request_AuditList:
 		return true
 	case *pb.Request_Txn:
 		return !writes(op.Txn)
+	case *pb.Request_NextManifest:
+		return len(op.NextManifest.GetReplacement()) == 0
 	case *pb.Request_Revocations:
 		return len(op.Revocations.GetReplacement()) == 0
 	}
@@ -55,6 +58,13 @@ func validate(r *pb.Request, size int) error {
 	case *pb.Request_Restore:
 		code = validateRestore(op.Restore)
 		size -= restoreOverhead
+	case *pb.Request_Audit:
+		code = validateKey(op.Audit.GetKey())
+	case *pb.Request_ProducerRetire:
+		code = unless(isProducerName(op.ProducerRetire.GetName()), pb.Error_ERROR_INVALID_PRODUCER)
+	}
+	if code == valid && r.Producer != nil {
+		code = validateProducer(r)
 	}
 	if code == valid && size > MaxRequestBytes && !ReadOnly(r) {
 		code = pb.Error_ERROR_REQUEST_TOO_LARGE

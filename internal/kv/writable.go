@@ -3,9 +3,6 @@ package kv
 import (
 	"bytes"
 	"slices"
-
-	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 // A client's rights are judged before its request reaches the log, by the keys that it names. A
@@ -22,22 +19,15 @@ func WithWritable(wrapped []byte, prefixes []string) []byte {
 	for _, prefix := range prefixes {
 		list = appendBytes(list, []byte(prefix))
 	}
-	sum := checksum.Of(list)
-	return append(appendBytes([]byte{writableTag}, append(list, sum[:]...)), wrapped...)
+	return withPreface(writableTag, list, wrapped)
 }
 
-// splitWritable undoes WithWritable. It leaves damaged prefixes on the request, whose checksum then fails.
+// splitWritable undoes WithWritable.
 func (a author) splitWritable(request []byte) (list, wrapped []byte) {
-	if len(request) == 0 || request[0] != writableTag || a.payer() == 0 {
+	if list, wrapped = cutPreface(writableTag, request); list == nil || a.payer() == 0 {
 		return nil, request
 	}
-	in := reader{rest: request[1:]}
-	list = in.bytes()
-	size := len(list) - pb.ChecksumSize
-	if size < 0 || checksum.Of(list[:size]) != checksum.Hash(list[size:]) {
-		return nil, request
-	}
-	return list[:size], in.rest
+	return list, wrapped
 }
 
 // mayWriteAttached reports whether the client may write every key of a lease. It looks at one key for each prefix.

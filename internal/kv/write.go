@@ -27,7 +27,7 @@ func (m *Machine) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
 	if !m.withinLimit() {
 		return nil
 	}
-	response := new(pb.PutResponse)
+	response := m.spares.put.take()
 	if r.PrevKv {
 		response.PrevKv = m.export(r.Key, &before)
 	}
@@ -65,7 +65,9 @@ func (m *Machine) add(r *pb.AddRequest) *pb.AddResponse {
 	if m.touchedLoss(guesses) && m.knowsValue(&before) {
 		m.passOver(guesses, r.Key, &before, use{replaces: true})
 	}
-	return &pb.AddResponse{Value: total}
+	response := m.spares.add.take()
+	response.Value = total
+	return response
 }
 
 const longestCounter = len("-9223372036854775808")
@@ -121,7 +123,7 @@ func (m *Machine) deleteKeys(r *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
 			m.remove(stored[1:], found)
 		}
 		// To stop and roll back doubles the cost so far, so a deletion may go on to twice the limit.
-		if m.requestWork() > 2*m.request.maxWork && !m.withinLimit() {
+		if m.requestWork() > 2*m.request.maxWork && !m.withinLimit() || m.lacksLabel() {
 			break
 		}
 	}
@@ -142,9 +144,16 @@ func (m *Machine) remove(key []byte, before record) {
 
 // write makes one change of the current request, or fails the request if it has made too many.
 func (m *Machine) write(key []byte, before, after record) {
+	if m.meta.audited && !m.audit.admits(key) {
+		return
+	}
 	size := changeSize(key, before.encoded, after.value)
 	if size > m.roomForChanges() {
 		m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
+		return
+	}
+	if after.size(key) > before.size(key) && m.crowded() { // a roll-back would leave the chunk split
+		m.fail(pb.Error_ERROR_NO_SPACE)
 		return
 	}
 	if m.request.changeBytes += size; !m.rationing {

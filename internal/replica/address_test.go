@@ -15,8 +15,8 @@ func TestEveryEffectHasAnAddress(t *testing.T) {
 	var routed []string
 	for address, effects := range map[Address][]protocol.Effect{
 		LogWriter:    {protocol.Recover{}, protocol.Write{}, protocol.ReadRecords{}, protocol.Check{}},
-		StateMachine: {protocol.Load{}, protocol.Apply{}, protocol.Read{}, protocol.Save{}, protocol.Compare{}},
-		Checkpointer: {protocol.RetainCheckpoints{}, protocol.FindCheckpoint{}},
+		StateMachine: {protocol.Load{}, protocol.Apply{}, protocol.Settle{}, protocol.Read{}, protocol.Save{}, protocol.Compare{}},
+		Checkpointer: {protocol.RetainCheckpoints{}, protocol.FindCheckpoint{}, protocol.OpenCheckpoints{}},
 		Network:      {protocol.Send{}},
 		Frontend:     {protocol.Answer{}, protocol.Failure{}, protocol.Notice{}},
 	} {

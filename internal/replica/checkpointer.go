@@ -4,12 +4,16 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
+
+// NoticeWrongPatch reports a patch that did not make its chunk. The chunk was saved whole, or is fetched.
+const NoticeWrongPatch protocol.NoticeKind = "wrong-patch"
 
 // checkpointer is the actor that saves, keeps and repairs checkpoints. The node tells it by mail
 // which to retain and which to fetch. The state machine calls it directly, as its [storage].
@@ -18,10 +22,16 @@ type checkpointer struct {
 	// replica takes its snapshot at the same position, so waiting for mu there would stall the whole
 	// group.
 	unsaved handover
+	// cuts is the same for savepoints.
+	cuts cuts
+	// lent is the same for the chunks from which a refill is served, and wouldBorrow asks for them.
+	lent        handover
+	wouldBorrow atomic.Bool
 
 	mu          sync.Mutex
 	config      *Config
 	checkpoints *checkpoint.Store
+	cold        coldStart
 	order       protocol.RetainCheckpoints
 	// salvaged is the root that resulted from salvaging order.Salvage, and since counts ticks, to
 	// time the next attempt.
@@ -34,6 +44,9 @@ type checkpointer struct {
 	unlisted error
 	// loaded is set once the state machine has asked for a checkpoint to be loaded.
 	loaded bool
+
+	// wrongPatches is the store's count at the last report.
+	wrongPatches uint64
 
 	rescuer rescuer
 	// pause is how many ticks must pass before the store is opened again, after an error of the disk.
@@ -54,18 +67,20 @@ func (k *checkpointer) handle(mail any, post func(any)) {
 	if k.checkpoints != nil && k.checkpoints.Err() != nil {
 		k.fail(k.checkpoints.Err(), post)
 	}
-	if k.checkpoints == nil && k.pause == 0 {
+	k.tendStart(mail)
+	if k.checkpoints == nil && k.cold.opening == nil && k.pause == 0 {
 		if err := k.open(post); err != nil {
 			k.fail(err, post)
 		}
 	}
-	if k.checkpoints == nil {
+	if k.cold.opening != nil && k.presume(mail, post) || k.checkpoints == nil {
 		return
 	}
 	k.checkpoints.Save(k.unsaved.swap(nil))
 	switch mail := mail.(type) {
 	case Tick:
 		k.checkpoints.Tick(uint16(k.order.Present))
+		k.borrow()
 		k.salvage()
 		k.judgeStray(post)
 		k.report(checksum.Hash{}, post)
@@ -84,6 +99,7 @@ func (k *checkpointer) handle(mail any, post func(any)) {
 		// calls.
 		k.checkpoints.Keep(roots(slices.Concat(k.stray.roots, mail.Keep, mail.Want, k.superseded)))
 		k.checkpoints.Want(roots(mail.Want))
+		k.checkpoints.SaveChanges(k.cuts.take(&mail))
 		if changed {
 			k.report(checksum.Hash{}, post)
 		}
@@ -123,6 +139,9 @@ func (k *checkpointer) open(post func(any)) error {
 	if !k.loaded {
 		options.PreloadCache = new(k.config.Store)
 	}
+	if k.findStart(options) {
+		return nil
+	}
 	k.checkpoints, err = checkpoint.Open(k.config.Checkpoints, options)
 	return err
 }
@@ -156,6 +175,13 @@ func roots(hashes []checksum.Hash) (distinct []checksum.Hash) {
 	return distinct
 }
 
+func (k *checkpointer) borrow() {
+	if chunks := k.lent.swap(nil); chunks != nil {
+		k.checkpoints.Borrow(chunks)
+	}
+	k.wouldBorrow.Store(k.checkpoints.WouldBorrow())
+}
+
 func (k *checkpointer) salvage() {
 	if k.order.Salvage == (checksum.Hash{}) {
 		return
@@ -172,7 +198,7 @@ func (k *checkpointer) report(sought checksum.Hash, post func(any)) {
 		return // a corrupt store reports nothing as held, which would look like the loss of every checkpoint
 	}
 	reply := protocol.CheckpointReport{Order: k.order.Order, Held: slices.Clone(report.Held), Busy: report.Saving != checksum.Hash{}, LastSave: uint64(report.LastSave), Sought: sought}
-	reply.Progress = report.Progress
+	reply.Progress, reply.Savepoint = report.Progress, k.savepoint()
 	reply.Remains = slices.DeleteFunc(report.Remains, k.isSetAside)
 	for _, lack := range report.Lacking {
 		if lack.Stuck {
@@ -187,6 +213,10 @@ func (k *checkpointer) report(sought checksum.Hash, post func(any)) {
 		}
 	}
 	post(reply)
+	if report.WrongPatches > k.wrongPatches {
+		post(protocol.Notice{Kind: NoticeWrongPatch})
+	}
+	k.wrongPatches = report.WrongPatches
 	// The rescuer keeps the last. A write may fail for a file that was never made, of which nothing can be rescued.
 	for _, err := range []error{k.unlisted, report.WriteErr, report.Unread} {
 		if err != nil {
@@ -202,22 +232,21 @@ func (k *checkpointer) send(post func(any)) {
 	}
 }
 
-func (k *checkpointer) work(post func(any)) (w Work) {
+func (k *checkpointer) work(post func(any)) (more bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.checkpoints == nil {
-		return w
+	if more = k.warm(); k.checkpoints == nil {
+		return more
 	}
-	w.Written, w.More = k.checkpoints.Step()
-	w.Unsaved, w.Pressed = k.checkpoints.Unsaved()
+	disk.Hurry(k.config.Checkpoints, k.checkpoints.Pressed() || k.cuts.overdue.Load())
+	_, stepped := k.checkpoints.Step()
+	k.cuts.note(k.checkpoints, k.config.Savepoints)
 	k.send(post)
-	if len(k.order.Want) > 0 || k.order.Salvage != (checksum.Hash{}) {
-		w.Written = 0 // repairs run at full speed
-	}
-	return w
+	return more || stepped
 }
 
 func (k *checkpointer) close() {
+	k.abandonOpening()
 	if k.checkpoints != nil {
 		k.checkpoints.Close()
 		k.checkpoints, k.stray.search = nil, nil

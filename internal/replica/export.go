@@ -25,7 +25,7 @@ func (h History) Records(config *Config) ([]protocol.Record, error) {
 // IsOf reports whether a history has a record that was signed in a replica's group.
 func (h History) IsOf(config *Config) bool {
 	records, _ := h.Records(config)
-	signer := protocol.NewSigner(config.Secret, config.Seats, config.Seat)
+	signer := config.Signer()
 	return slices.ContainsFunc(records, func(r protocol.Record) bool { return signer.Authenticates(&r.Entry) })
 }
 
@@ -95,7 +95,7 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 			break // it would hide the lost parts of the state, as if they had been empty
 		}
 		before := m.State.Index
-		m.apply(&protocol.Apply{Record: record, Outdated: true}, new(checkpointer))
+		m.apply(&protocol.Apply{Record: record, Outdated: true}, new(checkpointer), nil)
 		if m.State.Point == record.Point() && m.State.Index != math.MaxUint64 {
 			if r.Position = record.Position; m.State.Index > before {
 				r.steps = append(r.steps, indexStep{record.Position, m.State.Index})

@@ -33,6 +33,8 @@ type alone struct {
 	replies [][]byte
 	// halted, if set, says when to stop.
 	halted func() bool
+	// idle keeps the checkpointer from its work in the background.
+	idle bool
 }
 
 func newAlone(t *testing.T) *alone {
@@ -48,7 +50,10 @@ func (a *alone) run(ticks int) {
 		for actor := range Actors {
 			a.handle(actor, Tick{Clock: protocol.Built, Elapsed: protocol.TickInterval})
 		}
-		for a.Work(a.post); len(a.mail) > 0; a.mail = a.mail[1:] {
+		if !a.idle {
+			a.Work(a.post)
+		}
+		for ; len(a.mail) > 0; a.mail = a.mail[1:] {
 			if progress, ok := a.mail[0].(protocol.Progress); ok {
 				a.stamps = append(a.stamps, progress.State)
 			}

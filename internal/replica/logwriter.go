@@ -190,7 +190,7 @@ func (s *logWriter) open() (found protocol.Recovered, err error) {
 func (s *logWriter) noteOwed() {
 	var owed protocol.Point
 	if c := s.config; s.log == nil {
-		if mark := decodeMark(wal.PeekMark(c.Marks, c.MarkName, c.Binding, c.WAL)); c.signer.Owns(&mark) {
+		if mark := decodeMark(wal.PeekMark(c.Marks, c.MarkName, c.Binding, c.WAL)); c.Signer().Owns(&mark) {
 			owed = mark.Head.Point()
 		}
 	}
@@ -208,7 +208,7 @@ func (s *logWriter) openLog() (entries []protocol.Entry, marks wal.Recovered, er
 		record, ok := decodeRecord(name, data)
 		if !ok { // perhaps a summary
 			record = protocol.Record{}
-			ok = protocol.Decode(data, &record.Entry) == nil && record.Hash == name && c.signer.Authenticates(&record.Entry)
+			ok = protocol.Decode(data, &record.Entry) == nil && record.Hash == name && c.Signer().Authenticates(&record.Entry)
 		}
 		if ok {
 			entries = append(entries, record.Entry)
@@ -256,7 +256,7 @@ func (s *logWriter) recordHead(mark *protocol.Mark) {
 func (s *logWriter) reportBestEntry(post func(any)) error {
 	switch {
 	case s.best.Point().Compare(s.head) <= 0:
-	case !s.best.Sound(s.config.signer):
+	case !s.best.Sound(s.config.Signer()):
 		return wal.ErrReopen
 	default:
 		post(protocol.Received{From: s.config.Seat, Message: new(s.best)})
@@ -267,7 +267,7 @@ func (s *logWriter) reportBestEntry(post func(any)) error {
 // updateBest makes e the best entry if it is valid and outranks the current best. It skips entries
 // that may be beyond the horizon, which the node deals with when it starts.
 func (s *logWriter) updateBest(e *protocol.Entry) {
-	if point := e.Point(); point.Compare(s.best.Point()) > 0 && !point.Disputable() && e.Sound(s.config.signer) {
+	if point := e.Point(); point.Compare(s.best.Point()) > 0 && !point.Disputable() && e.Sound(s.config.Signer()) {
 		s.best = *e
 	}
 }
@@ -302,14 +302,14 @@ func (s *logWriter) write(w *protocol.Write) error {
 		records[i] = wal.Record{Name: record.Hash, Position: record.Position, Data: protocol.Encode(make([]byte, 0, size), record)}
 		// The log is about to checksum these bytes, which would make any earlier corruption look
 		// valid.
-		if !record.Intact() || !s.config.signer.Authenticates(&record.Entry) {
+		if !record.Intact() || !s.config.Signer().Authenticates(&record.Entry) {
 			return errCorruptWrite
 		}
 	}
 	// An intact mark must not be overwritten by a corrupt one, which would cost the replica its
 	// vote.
 	mark := protocol.Encode(make([]byte, 0, 1024), &w.Mark)
-	if !s.config.signer.Owns(&w.Mark) {
+	if !s.config.Signer().Owns(&w.Mark) {
 		return errCorruptWrite
 	}
 	if err := s.log.Append(records, mark); err != nil {

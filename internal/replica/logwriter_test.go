@@ -22,8 +22,8 @@ func TestLogWriterSearchesForRecordsThatTheTablesLack(t *testing.T) {
 		batch.SetHash()
 		head := &mark.Head
 		head.Position, head.Prev, head.Batches = head.Position+1, head.Hash, []protocol.BatchName{batch.BatchName}
-		config.signer.SignEntry(head)
-		config.signer.SignMark(&mark)
+		config.Signer().SignEntry(head)
+		config.Signer().SignMark(&mark)
 		posted[protocol.Written](r, protocol.Write{Records: []protocol.Record{{Entry: *head, Bodies: []protocol.Batch{batch}}}, Mark: mark})
 		if head.Position == 3 {
 			hidden = head.Hash

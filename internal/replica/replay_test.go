@@ -19,13 +19,15 @@ func putOf(key string, size int) *pb.Op {
 }
 
 func TestEntryIsNotSentAgainWhileItIsBeingApplied(t *testing.T) {
-	a, sent := newAlone(t), 0
+	a, sent, tried := newAlone(t), 0, 0
 	defer a.Close()
 	a.run(100)
 	a.submit(1, putOf("key", 1))
 	for range 200 { // the state machine takes no mail
 		for a.Handle(Consensus, []any{Tick{Clock: protocol.Built}}, a.post); len(a.mail) > 0; a.mail = a.mail[1:] {
-			if _, ok := a.mail[0].(protocol.Apply); ok {
+			if apply, ok := a.mail[0].(protocol.Apply); ok && apply.Attempt != 0 {
+				tried++
+			} else if ok {
 				sent++
 			} else if actor := AddressOf(a.mail[0]); actor < Actors && actor != StateMachine {
 				a.Handle(actor, a.mail[:1], a.post)
@@ -33,8 +35,8 @@ func TestEntryIsNotSentAgainWhileItIsBeingApplied(t *testing.T) {
 		}
 	}
 	// That mail was lost, which shows once the state machine reports again.
-	if a.run(40); sent != 1 || a.View().Applied.Index != 2 {
-		t.Errorf("it was sent %d times, and the index is %d", sent, a.View().Applied.Index)
+	if a.run(40); sent != 1 || tried != 1 || a.View().Applied.Index != 2 {
+		t.Errorf("it was sent %d times before its commit and %d after, and the index is %d", tried, sent, a.View().Applied.Index)
 	}
 }
 

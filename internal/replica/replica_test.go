@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
@@ -276,6 +277,7 @@ func TestCostlyEntryReportsProgress(t *testing.T) {
 
 // Nothing else holds writes back for a disk that is busy, and a save keeps an old copy of every chunk that they touch.
 func TestASaveThatFallsBehindKeepsNoSecondCopyOfTheState(t *testing.T) {
+	slow.Test(t)
 	records := logged(t)
 	for name, c := range map[string]struct {
 		capacity int64

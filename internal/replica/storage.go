@@ -6,7 +6,9 @@ import (
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -16,6 +18,8 @@ import (
 type storage interface {
 	// save begins to write a snapshot, in place of any other, and closes it in the end. It does not wait.
 	save(snapshot *merkle.Snapshot)
+	// lend lets a peer's refill be served from the store's memory, if there is one. It does not wait.
+	lend(store *merkle.Store)
 	// boundSave keeps a save from retaining too much of the store's memory, by waiting for it or by
 	// giving it up. A state machine that is rushed gives it up sooner.
 	boundSave(store *merkle.Store, rushed bool)
@@ -24,6 +28,15 @@ type storage interface {
 	// load builds a store from a checkpoint, reusing and consuming the old store. The store that it
 	// returns with an error is usable only as the old store of the next attempt.
 	load(root checksum.Hash, old *merkle.Store) (*merkle.Store, error)
+	// resume returns the store of a savepoint or of a later one, cold, with its state and whatever warms it.
+	// That reuses and consumes the old store, which may be nil, and must have been released. If it cannot, it returns only the old store.
+	resume(savepoint protocol.Checkpoint, old *merkle.Store) (*merkle.Store, protocol.AppliedState, *checkpoint.Start)
+	// chunk returns a chunk if the disk has it, and else nil.
+	chunk(hash checksum.Hash) []byte
+	// cut makes a savepoint of the state of a load, if one is due. One is due at each checkpoint. It does not wait.
+	cut(store *merkle.Store, load protocol.Nonce, state protocol.AppliedState, why occasion)
+	// uncut takes back a savepoint that waits for a seal, if it is of an entry after a position.
+	uncut(store *merkle.Store, after uint64)
 	// compare sets the clients' keys in a store against what is left of a later checkpoint; see [merkle.Store.Compare].
 	compare(root checksum.Hash, older *merkle.Store) (missing, changed int64, err error)
 }
@@ -46,9 +59,23 @@ func (h *handover) swap(next *merkle.Snapshot) (old *merkle.Snapshot) {
 	return old
 }
 
-func (k *checkpointer) save(snapshot *merkle.Snapshot) {
-	if old := k.unsaved.swap(snapshot); old != nil {
+func (h *handover) waits() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.snapshot != nil
+}
+
+func (h *handover) replace(next *merkle.Snapshot) {
+	if old := h.swap(next); old != nil {
 		old.Close()
+	}
+}
+
+func (k *checkpointer) save(snapshot *merkle.Snapshot) { k.unsaved.replace(snapshot) }
+
+func (k *checkpointer) lend(store *merkle.Store) {
+	if !store.IsCold() && k.wouldBorrow.Swap(false) {
+		k.lent.replace(store.LendChunks())
 	}
 }
 
@@ -76,7 +103,7 @@ func (k *checkpointer) abandon() {
 	if k.checkpoints == nil {
 		return
 	}
-	if _, costly := k.checkpoints.Unsaved(); costly {
+	if k.checkpoints.SaveIsCostly() {
 		k.checkpoints.AbandonSave()
 	}
 }
@@ -96,27 +123,46 @@ func (k *checkpointer) help() bool {
 func (k *checkpointer) release() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.lent.replace(nil)
 	if k.save(nil); k.checkpoints != nil {
 		k.checkpoints.AbandonSave()
+		k.checkpoints.Borrow(nil)
 	}
 }
 
 func (k *checkpointer) load(root checksum.Hash, old *merkle.Store) (*merkle.Store, error) {
-	k.mu.Lock()
-	opened := k.checkpoints
-	k.loaded = true
-	k.save(nil)
-	k.mu.Unlock()
+	opened := k.beginLoad()
 	if opened == nil {
 		return old, errNoCheckpointStore
 	}
 	return opened.Load(cmp.Or(root, merkle.EmptyRoot(&k.config.HashKey)), old, k.config.Store, &k.mu, k.config.Working)
 }
 
-func (k *checkpointer) compare(root checksum.Hash, older *merkle.Store) (missing, changed int64, err error) {
+// beginLoad gives up all that came from the state before, which may have been wrong, and returns the store or nil.
+func (k *checkpointer) beginLoad() *checkpoint.Store {
 	k.mu.Lock()
-	opened := k.checkpoints
-	k.mu.Unlock()
+	defer k.mu.Unlock()
+	k.loaded = true
+	k.save(nil)
+	k.lent.replace(nil)
+	k.cuts.drop()
+	k.finishOpening()
+	if k.closeStart(); k.checkpoints != nil {
+		k.checkpoints.DropMap()
+	}
+	return k.checkpoints
+}
+
+// opened returns the store, once it has been opened, or nil.
+func (k *checkpointer) opened() *checkpoint.Store {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.finishOpening()
+	return k.checkpoints
+}
+
+func (k *checkpointer) compare(root checksum.Hash, older *merkle.Store) (missing, changed int64, err error) {
+	opened := k.opened()
 	if opened == nil {
 		return 0, 0, errNoCheckpointStore
 	}

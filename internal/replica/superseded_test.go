@@ -43,7 +43,7 @@ func setterAside(t *testing.T) (config *Config, records []protocol.Record, setAs
 	r, mark := New(config), protocol.FirstMark(config.Secret, 1, 0)
 	for head := mark.Head; len(records) < 3; {
 		head.Position, head.Prev = head.Position+1, head.Hash
-		config.signer.SignEntry(&head)
+		config.Signer().SignEntry(&head)
 		records = append(records, protocol.Record{Entry: head})
 	}
 	return config, records, func(stored, named []protocol.Record) {

@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/replica/pace"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -18,33 +19,34 @@ func (s *server) runLogWriter(ctx context.Context) {
 }
 
 func (s *server) runStateMachine(ctx context.Context) {
-	reading := reading{abandoned: s.batcher.Abandoned}
+	var reading pace.Reading
 	in, post := s.inbox(replica.StateMachine), s.watchdog.applying(s.Post)
-	machine := s.stopwatch.timing(func(mail []any) { s.replica.Handle(replica.StateMachine, mail, post) })
+	handle := s.stopwatch.timing(func(mail []any) { s.replica.Handle(replica.StateMachine, mail, post) })
+	machine := pace.Machine{Handle: handle, Uptime: uptime, Abandoned: s.batcher.Abandoned}
 	for in.wait(ctx) {
-		if reading.handle(in.mail, machine) {
+		if reading.Handle(in.mail, machine) {
 			in.box.wake()
 		}
-		s.dataBytes.Store(s.replica.DataBytes())
+		s.metrics.state.note(s.replica.Figures())
 	}
 }
 
-// runCheckpointer handles the checkpointer's mail. In between it runs the checkpointer's background
-// work, no faster than necessary.
+// runCheckpointer handles the checkpointer's mail, and in between runs its background work. That gives way
+// to requests, unless they wait for it: for a repair, or for a cold state.
 func (s *server) runCheckpointer(ctx context.Context) {
-	var resume time.Time
-	var pace savePace
-	for in, post := s.inbox(replica.Checkpointer), s.Post; in.wait(ctx); {
-		s.replica.Handle(replica.Checkpointer, in.mail, post)
-		start := time.Now()
-		if wait := resume.Sub(start); wait > 0 && wait < time.Second {
-			in.alarm.Reset(wait)
-			continue
+	low, post := startBackground(), s.Post
+	defer low.stop()
+	step := func() bool { return s.replica.Work(post) }
+	work := func() (more bool) {
+		if view := s.View(); view.Cold || s.replica.SavepointIsLate() || view.State != consensus.StateServing && view.State != consensus.StateCatchingUp {
+			return step()
 		}
-		work := s.replica.Work(post)
-		resume = start.Add(pace.pause(work, s.View(), len(s.config.Replicas), start))
-		if work.More {
-			in.alarm.Reset(time.Until(resume))
+		return low.run(uptime(), step)
+	}
+	for in := s.inbox(replica.Checkpointer); in.wait(ctx); {
+		s.thrift.review(uptime(), readUsage)
+		if s.replica.Handle(replica.Checkpointer, in.mail, post); work() {
+			in.box.wake()
 		}
 	}
 }
@@ -73,15 +75,18 @@ func (s *server) runFrontend(ctx context.Context) {
 // the supervisor, unless the watchdog has found a goroutine stuck. Once a second it checks that the
 // configuration in memory is unchanged.
 func (s *server) runNode(ctx context.Context, progress func(needs uint64)) error {
-	c := nodeLoop{server: s, in: s.inbox(replica.Consensus), out: bundles{server: s}, pace: pace{seat: protocol.Seat(s.config.Seat)}, latest: *s.View()}
+	c := nodeLoop{server: s, in: s.inbox(replica.Consensus), out: bundles{server: s}, latest: *s.View()}
 	c.post = c.out.post
 	settings, compared := s.settings(), time.Time{}
 	for c.in.wait(ctx) {
 		now, state, leader := time.Now(), c.latest.State, c.latest.Leader
 		if c.in.ticked {
 			s.stopwatch.read()
+			c.pacer.Thrifty = s.thrift.on.Load()
 		}
-		c.turn(now)
+		if alarm := c.pacer.Turn(&c, c.in.mail, uptime()); alarm > 0 {
+			c.in.alarm.Reset(alarm)
+		}
 		if c.in.ticked || c.latest.State != state || c.latest.Leader != leader {
 			s.publishLatest(c.latest, time.Now())
 		}
@@ -97,47 +102,31 @@ func (s *server) runNode(ctx context.Context, progress func(needs uint64)) error
 	return nil
 }
 
-// nodeLoop is the state that the node's goroutine keeps between turns.
+// nodeLoop is the state that the node's goroutine keeps between turns. It is the pacer's [pace.Host].
 type nodeLoop struct {
 	*server
 	in     *inbox
 	out    bundles
 	post   func(any)
-	pace   pace
+	pacer  pace.Pacer
 	latest consensus.View
 }
 
-// turn gives the node its mail at once. But the node may send to its peers, and take new batches,
-// only as often as the pace allows. Until then its mail includes a [protocol.DeferSend].
-func (c *nodeLoop) turn(now time.Time) {
-	in, view := c.in, &c.latest
-	interval := quietInterval(c.batcher.Latency(), view.UsesHub)
-	if in.ticked {
-		in.mail = append(in.mail, c.pace.review(view))
-	} else {
-		// When a hub is in use, the mail may end the wait, so the node must see the mail first.
-		if len(in.mail) > 0 && (view.UsesHub || c.pace.wait(view, interval, now) > 0) {
-			in.mail = append(in.mail, protocol.DeferSend{})
-			c.step(now)
-		}
-		if wait := c.pace.wait(view, interval, now); wait > 0 {
-			in.alarm.Reset(wait)
-			return
-		}
-	}
-	if c.pace.holds(view, interval, now) {
-		in.mail = append(in.mail, protocol.DeferSend{Heartbeats: true})
-	}
-	var more bool
-	if in.mail, more = c.batcher.Cut(in.mail, view, now); more || view.UsesHub {
-		in.alarm.Reset(interval)
-	}
-	c.step(now)
+func (c *nodeLoop) Step(mail []any) (spoke bool) {
+	c.replica.Handle(replica.Consensus, mail, c.post)
+	clear(mail)
+	c.latest = c.replica.View()
+	return c.out.flush()
 }
 
-func (c *nodeLoop) step(now time.Time) {
-	c.replica.Handle(replica.Consensus, c.in.mail, c.post)
-	clear(c.in.mail)
-	c.in.mail, c.latest = c.in.mail[:0], c.replica.View()
-	c.pace.observe(&c.latest, c.out.flush(), now)
+func (c *nodeLoop) Latest() *consensus.View { return &c.latest }
+func (c *nodeLoop) Latency() time.Duration  { return c.batcher.Latency() }
+
+func (c *nodeLoop) Cut(mail []any) (_ []any, more bool) {
+	return c.batcher.Cut(mail, &c.latest, time.Now())
 }
+
+var processStart = time.Now()
+
+// uptime is the monotonic clock for package pace.
+func uptime() time.Duration { return time.Since(processStart) }

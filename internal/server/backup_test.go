@@ -20,6 +20,8 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/cli"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
@@ -160,11 +162,12 @@ func TestBackupThatPassesThroughALargerStateFitsTheQuota(t *testing.T) {
 }
 
 func TestBackupFromTheFutureGoesIntoANewGroup(t *testing.T) {
+	slow.Test(t)
 	old, path := startGroup(t, 1)[0], filepath.Join(t.TempDir(), "backup")
 	old.put("precious", "1")
 	old.says("saved", "backup", path)
-	epoch := uint64(time.Now().AddDate(10, 0, 0).Unix())
-	index := epoch*1e6 + 5e6
+	era := uint64(time.Now().AddDate(10, 0, 0).Unix())
+	epoch, index := timeline.Epoch(era, timeline.PerEra-1), era*1e6+5e6
 	path = rewrittenBackup(t, path, func(page *pb.Page) { page.Summary.Epoch, page.Summary.Index = epoch, index })
 
 	group := startGroup(t, 3)
@@ -228,6 +231,7 @@ func TestAnotherGroupsBackupReplacesDataOnlyIfThatGroupIsNamed(t *testing.T) {
 	for _, file := range []string{path, path + ".streamed"} {
 		north.says("from group "+south.GroupName(), "restore", file, "--check")
 		north.says("--from-group "+south.GroupName(), "restore", file, "--replace")
+		north.says("--from-group "+south.GroupName(), "restore", file, "--replace", "--prefix", "set")
 		north.says("and not of "+north.GroupName(), "restore", file, "--replace", "--from-group", north.GroupName())
 		north.says("add --replace", "restore", file, "--from-group", south.GroupName())
 	}

@@ -8,6 +8,7 @@ import (
 	gometrics "runtime/metrics"
 	"time"
 
+	pages "github.com/keelhaul/keelhaul/internal/base/heap"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -15,6 +16,9 @@ import (
 // so Go's usual doubling does not fit: a small replica would collect all the time, and a large one
 // would exceed the bound on memory.
 const headroom = 160 << 20
+
+// headroomWith gives a large state more: its bound has the room, and its indexes make each collection longer.
+func headroomWith(state uint64) uint64 { return min(max(state/5, headroom), 3*headroom) }
 
 // heapBeyondState is the part of the memory bound's fixed 512 MiB that garbage may fill. The rest is
 // for the program, and for a burst of allocation that outruns the collector.
@@ -82,8 +86,12 @@ func (s *server) paceCollector(ctx context.Context) error {
 		if err := heap.check(); err != nil {
 			return err
 		}
-		live := heap.marked + heap.scanned
-		s.allowance.heap.raise(live+max(live, headroom)+heap.stacks, maxHeap)
+		live, state := heap.marked+heap.scanned, min(s.View().Size, maxState)
+		garbage := headroomWith(state)
+		s.allowance.heap.raise(live+max(live, garbage)+heap.stacks, maxHeap)
+		if heap.goal > UsualHeap { // the indexes of a large state, which are read at random
+			pages.ExtendHugePages(int(min(heap.goal*9/8, headroom+garbage+state/8)))
+		}
 		if operatorPaces {
 			s.allowance.heap.raise(min(min(heap.goal, maxHeap)*9/8+heap.stacks, maxHeap), maxHeap)
 			continue
@@ -92,10 +100,10 @@ func (s *server) paceCollector(ctx context.Context) error {
 		// times larger, the limit keeps the garbage from growing tenfold too. Memory that clients
 		// hold leaves less room for garbage.
 		held := min(max(s.access.Held().Passing, 0), headroom*3/4)
-		usual := int64(live+heap.stacks+max(live/2, headroom)+headroom/2) - held
+		usual := int64(live+heap.stacks+max(live/2, garbage)+headroom/2) - held
 		// With a small state, the bound on memory leaves less room than that.
 		room := usual
-		if state := min(s.View().Size, maxState); state > 0 {
+		if state > 0 {
 			room = int64(state*3/2) + heapBeyondState - int64(merkle.Mapped())
 		}
 		if want := min(usual, max(room, heap.leastLimit())); want > limit || want < limit-headroom/4 {
@@ -103,7 +111,7 @@ func (s *server) paceCollector(ctx context.Context) error {
 			debug.SetMemoryLimit(limit)
 		}
 		// Changing the percentage briefly stops the world, so small changes are skipped.
-		want := min(max(100*headroom/(live+1), 40), 1000)
+		want := min(max(100*garbage/(live+1), 40), 1000)
 		if 5*want < 4*percent || 4*want > 5*percent {
 			percent = want
 			debug.SetGCPercent(int(percent))

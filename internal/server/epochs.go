@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
@@ -34,9 +35,9 @@ func (s *server) kinds(epoch uint64) *epochKinds {
 // It also reads them now and then, so that a corrupt copy does not last.
 func (s *server) followEpochs(ctx context.Context) {
 	const interval, lookAgain = 100 * time.Millisecond, 10 * time.Minute
-	// An epoch's number is the time at which it was proposed, which can be a little before the last replica starts.
+	// An epoch's era is the time at which it was proposed, which can be a little before the last replica starts.
 	const slack = 10 * time.Second
-	logged, read := uint64(time.Now().Add(-slack).Unix()), time.Now()
+	logged, read := timeline.Epoch(uint64(time.Now().Add(-slack).Unix()), 0), time.Now()
 	for ticks := time.Tick(interval); ; {
 		select {
 		case <-ctx.Done():

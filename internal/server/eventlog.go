@@ -112,8 +112,8 @@ func (s *eventLog) record(at time.Time, kind any, detail string, private ...any)
 	}
 	s.log.Log(context.Background(), line.level, line.text, append(attributes, private...)...)
 	// These kinds would crowd the dashboard, where the winner's "elected" event already shows each
-	// new leader.
-	if kind != kindLeader && kind != kindBrief {
+	// new leader. And any stranger can cause a refusal.
+	if kind != kindLeader && kind != kindBrief && kind != kindRefused {
 		s.events = append(s.events[max(len(s.events)+1-keptEvents, 0):], Event{at, name, line.text, detail, line.level > slog.LevelInfo})
 	}
 }

@@ -19,6 +19,7 @@ const (
 	kindEvicted = "evicted-connections"
 	kindSkew    = "clock-skew"
 	kindHung    = "hung-connection"
+	kindRefused = "refused-certificate"
 
 	kindRollCall     = "roll-call"
 	kindReset        = "reset"
@@ -44,6 +45,7 @@ var lines = map[any]line{
 	kindEpoch:   {slog.LevelWarn, "a new epoch has begun"},
 	kindEvicted: {slog.LevelWarn, "clients hold too much, so it closed connections of the one that holds most"},
 	kindHung:    {slog.LevelWarn, "ended connections whose calls went unanswered, so that their clients reconnect"},
+	kindRefused: {slog.LevelWarn, "refused a client for its certificate"},
 	kindSkew:    {slog.LevelWarn, "a clock is wrong, or was when the epoch began"},
 	kindTrouble: {slog.LevelError, "trouble with the disk"},
 
@@ -58,6 +60,7 @@ var lines = map[any]line{
 	replica.NoticeSetAside:   {slog.LevelWarn, "a new epoch may lack writes that it held, so it has set its history aside for `keelhaul export`"},
 	replica.NoticePushedOut:  {slog.LevelWarn, "deleted a history that was set aside, since there is no room for it beside the others"},
 	replica.NoticeUnreadable: {slog.LevelWarn, "moved aside what it could not read, and goes on without it"},
+	replica.NoticeWrongPatch: {slog.LevelError, "a patch in a checkpoint was wrong and is replaced; without corruption that is a bug"},
 	replica.NoticeOverruled:  {slog.LevelWarn, "its quota or history is not the group's, which hold until a majority is configured alike"},
 
 	consensus.StateStarting:   {slog.LevelInfo, "reading its disk and listening to the others"},
@@ -67,12 +70,14 @@ var lines = map[any]line{
 	consensus.StateRepairing:  {slog.LevelInfo, "fetching what it lacks from the others"},
 	consensus.StateElecting:   {slog.LevelInfo, "waiting for an election"},
 	consensus.StateCatchingUp: {slog.LevelInfo, "loading its state and replaying the log"},
+	consensus.StateStandby:    {slog.LevelInfo, "ready to be given a vote"},
 	consensus.StateJoining:    {slog.LevelInfo, "waiting to be admitted as a voter"},
 	consensus.StateServing:    {slog.LevelInfo, "serving"},
 
 	protocol.NoticeElected:     {slog.LevelInfo, "elected leader"},
 	protocol.NoticeSteppedDown: {slog.LevelInfo, "stepped down"},
 	protocol.NoticeAdmitted:    {slog.LevelInfo, "admitted as a voter"},
+	protocol.NoticeManifest:    {slog.LevelInfo, "the members have changed"},
 	protocol.NoticeReturned:    {slog.LevelInfo, "its machine has booted, so it has no vote until it is admitted again"},
 	protocol.NoticeHolesFilled: {slog.LevelInfo, "its log is whole again"},
 	protocol.NoticeJumped:      {slog.LevelInfo, "went on from a newer checkpoint"},
@@ -82,6 +87,7 @@ var lines = map[any]line{
 	protocol.NoticeRecordLost:      {slog.LevelWarn, "part of its log is damaged"},
 	protocol.NoticeAnchorDamaged:   {slog.LevelWarn, "its checkpoint is damaged, and is being repaired"},
 	protocol.NoticeAnchorLost:      {slog.LevelWarn, "its checkpoint is damaged, and must be repaired before it serves"},
+	protocol.NoticeMended:          {slog.LevelWarn, "a little of its memory was damaged, and is mended"},
 	protocol.NoticeStateDamaged:    {slog.LevelWarn, "its memory failed a checksum, so it reloads from disk"},
 	protocol.NoticeOutvoted:        {slog.LevelWarn, "its state differs from the majority's, so it reloads from disk"},
 	protocol.NoticeSplit:           {slog.LevelWarn, "no majority agrees on the state, so it reloads from disk"},

@@ -155,7 +155,7 @@ func TestEveryNoticeHasWords(t *testing.T) {
 
 func TestIncompleteCheckpointIsNoTrouble(t *testing.T) {
 	told := newEventLogDriver()
-	s := &server{events: told.eventLog}
+	s := &server{config: newGroup(t, 1)[0].Config, events: told.eventLog}
 	s.metrics = newMetrics(s)
 	s.trouble(fmt.Errorf("loading: %w", merkle.ErrIncomplete))
 	s.trouble(fmt.Errorf("write /secret/path: no space"))

@@ -29,12 +29,17 @@ func (m *mailbox) post(mail any) { m.postBelow(mailboxSize, mail) }
 func (m *mailbox) offer(mail any) { m.postBelow(mailboxSize/64, mail) }
 
 func (m *mailbox) postBelow(limit int, mail any) {
+	m.add(limit, mail)
+	m.wake()
+}
+
+// add wakes nobody, so it is for the goroutine that is about to take the mail.
+func (m *mailbox) add(limit int, mail any) {
 	m.mu.Lock()
+	defer m.mu.Unlock()
 	if len(m.mail) < limit {
 		m.mail = append(m.mail, mail)
 	}
-	m.mu.Unlock()
-	m.wake()
 }
 
 func (m *mailbox) wake() {
@@ -82,10 +87,16 @@ type inbox struct {
 	// ticker drops the ticks that the goroutine misses.
 	ticker *time.Ticker
 	onTick func()
+	// peers is set for the node's goroutine, which reads the control lanes itself.
+	peers *listening
 }
 
 func (s *server) inbox(address replica.Address) *inbox {
-	return s.inboxEvery(address, protocol.TickInterval)
+	in := s.inboxEvery(address, protocol.TickInterval)
+	if address == replica.Consensus && s.network != nil {
+		in.peers = &listening{network: s.network, latency: s.batcher.Latency, timer: time.NewTimer(0)}
+	}
+	return in
 }
 
 func (s *server) inboxEvery(address replica.Address, tick time.Duration) *inbox {
@@ -98,7 +109,10 @@ func (s *server) inboxEvery(address replica.Address, tick time.Duration) *inbox 
 // wait returns true when there is mail, a tick or an alarm, and false when ctx ends.
 func (in *inbox) wait(ctx context.Context) bool {
 	in.ticked = false
+	rested := false
 	select {
+	case <-in.peers.await():
+		rested = true
 	case <-ctx.Done():
 		return false
 	case <-in.ticker.C:
@@ -106,6 +120,7 @@ func (in *inbox) wait(ctx context.Context) bool {
 	case <-in.box.wakeup:
 	case <-in.alarm.C:
 	}
+	in.peers.read(rested)
 	if in.mail = in.box.take(in.mail); in.ticked {
 		in.mail = append(in.mail, replica.Tick{Clock: protocol.Time(max(time.Now().UnixMicro(), 0))})
 		in.onTick()

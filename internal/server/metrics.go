@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/keelhaul/keelhaul/internal/base/version"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/transport"
@@ -16,9 +17,11 @@ import (
 type metrics struct {
 	registry                                      *prometheus.Registry
 	troubles                                      prometheus.Counter
-	events                                        *prometheus.CounterVec
+	events, refused                               *prometheus.CounterVec
 	sent                                          [transport.Forward + 1]prometheus.Counter
 	leaderChanges, resets, repairBytes, evictions atomic.Uint64
+	syncs                                         prometheus.Histogram
+	state                                         stateGauges
 	lostRevisions                                 atomic.Uint64
 }
 
@@ -42,6 +45,7 @@ func newMetrics(s *server) *metrics {
 	m.events.WithLabelValues(kindSkew)
 	with.NewGaugeFunc(prometheus.GaugeOpts(counter("clock_skew_seconds", "This replica's clock minus the median of those that it hears.")),
 		func() float64 { return s.View().ClockSkew.Seconds() })
+	m.addCertificates(s)
 	m.troubles = with.NewCounter(counter("disk_troubles_total", "Errors of the disk."))
 	with.NewGaugeFunc(prometheus.GaugeOpts(counter("client_connections", "Clients' connections.")), func() float64 { return float64(s.access.Held().Connections) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(counter("client_bytes", "The memory that clients are charged for.")), func() float64 {
@@ -60,18 +64,17 @@ func newMetrics(s *server) *metrics {
 	total("resets_total", "New epochs seen.", &m.resets)
 	total("lost_revisions_total", "Requests that named a revision which only a write that a roll call lost can have had.", &m.lostRevisions)
 	m.registry.MustRegister(lastResetGauge{s})
+	m.state.register(with)
+	m.syncs = with.NewHistogram(prometheus.HistogramOpts{
+		Namespace: "keelhaul", Name: "log_sync_seconds", Help: "How long a write to the log took to become durable.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 15),
+	})
 	total("repair_bytes_total", "Bytes received from other replicas for repair.", &m.repairBytes)
 
 	gauge := func(name, help string, value func(*consensus.View) uint64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts(counter(name, help)), func() float64 { return float64(value(s.View())) })
 	}
 	state := func(state consensus.State) func(*consensus.View) uint64 {
-		return func(v *consensus.View) uint64 {
-			if v.State == state {
-				return 1
-			}
-			return 0
-		}
+		return func(v *consensus.View) uint64 { return oneIf(v.State == state) }
 	}
 	gauge("serving", "1 while this replica is a voter, and its copy is whole and was current within the last second.", state(consensus.StateServing))
 	gauge("in_doubt", "1 while the group waits for an absent replica.", state(consensus.StateDoubt))
@@ -79,10 +82,8 @@ func newMetrics(s *server) *metrics {
 		awaited := prometheus.GaugeOpts(counter("awaited", "1 while the group is in doubt, and waits for this replica."))
 		awaited.ConstLabels = prometheus.Labels{"replica": seat.String()}
 		with.NewGaugeFunc(awaited, func() float64 {
-			if view := s.View(); view.State == consensus.StateDoubt && view.Absent.Has(seat) {
-				return 1
-			}
-			return 0
+			view := s.View()
+			return float64(oneIf(view.State == consensus.StateDoubt && view.Absent.Has(seat)))
 		})
 	}
 	gauge("epoch", "The epoch applied.", func(v *consensus.View) uint64 { return v.Applied.Epoch })
@@ -96,7 +97,22 @@ func newMetrics(s *server) *metrics {
 	gauge("disk_free_bytes", "The space available where the data directory is.", func(*consensus.View) uint64 { return diskFreeBytes(s.config.DataDir) })
 	started := time.Now()
 	gauge("uptime_seconds", "How long this worker has run, whatever is done to the clock.", func(*consensus.View) uint64 { return uint64(time.Since(started).Seconds()) })
-	gauge("data_bytes", "What counts against the quota.", func(*consensus.View) uint64 { return uint64(max(s.dataBytes.Load(), 0)) })
+	gauge("is_leader", "1 while this replica leads.", func(v *consensus.View) uint64 { return oneIf(v.Leads) })
+	info := prometheus.GaugeOpts(counter("info", "Always 1. Its labels say which replica this is, and what it runs."))
+	info.ConstLabels = prometheus.Labels{"name": s.config.Name, "region": s.config.Region, "group": s.config.GroupName(), "version": version.String()}
+	with.NewGauge(info).Set(1)
 	gauge("quota_bytes", "The quota that this replica votes for.", func(*consensus.View) uint64 { return uint64(s.config.Quota) })
 	return m
+}
+
+func oneIf(so bool) uint64 {
+	if so {
+		return 1
+	}
+	return 0
+}
+
+func (m *metrics) addWatches(count func() int) {
+	options := prometheus.GaugeOpts{Namespace: "keelhaul", Name: "watches", Help: "Watches that this replica serves."}
+	promauto.With(m.registry).NewGaugeFunc(options, func() float64 { return float64(count()) })
 }

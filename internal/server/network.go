@@ -9,21 +9,30 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/replica/pace"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
 // A frame between peers is either consensus messages, combined by [replica.Join], or blobsTag
-// followed by one message for the checkpointer.
+// followed by one message for the checkpointer. Each message may be compressed.
 const blobsTag = 0
 
 // smallBatch is the size of the largest batch that may share a lane with the heartbeats, and so
 // delay them.
-const smallBatch = 8 << 10
+const smallBatch = 32 << 10
+
+// packetBytes is about what one packet carries.
+const packetBytes = 1400
 
 func laneOf(message protocol.Message) transport.Lane {
 	switch message := message.(type) {
-	case *protocol.Fetched, *protocol.FetchedPart:
+	case *protocol.Fetched:
 		return transport.Repair
+	case *protocol.FetchedPart:
+		if len(message.Records) > protocol.DefaultLimits.Pipeline {
+			return transport.Repair
+		}
+		return transport.Data // the group may be waiting for these batches
 	case *protocol.Batch:
 		if len(message.Data) > smallBatch {
 			return transport.Data
@@ -32,29 +41,49 @@ func laneOf(message protocol.Message) transport.Lane {
 	return transport.Control
 }
 
-// compressedTag begins a compressed message. Only batches are compressed: they are most of the
-// traffic on a slow link, and they compress well, since a compare-and-set names its key three times.
+// compressedTag begins a compressed message. Only batches and blobs are compressed: they are most of the
+// traffic on a slow link.
 const compressedTag = 0xff
+
+// compress overwrites a message with its compressed form, if that pays.
+func compress(plain []byte) []byte {
+	if compressed := s2.EncodeSnappy(nil, plain); len(compressed) < len(plain)*15/16 {
+		return append(append(plain[:0], compressedTag), compressed...)
+	}
+	return plain
+}
+
+func expand(part []byte) ([]byte, error) {
+	compressed, ok := bytes.CutPrefix(part, []byte{compressedTag})
+	if !ok {
+		return part, nil
+	}
+	if size, err := s2.DecodedLen(compressed); err != nil || size > transport.LargestFrame {
+		return nil, protocol.ErrMalformed
+	}
+	return s2.Decode(nil, compressed)
+}
+
+// blobsFrame leaves a long message as it is. Only a link that is quicker than compression gets one.
+func blobsFrame(message []byte) []byte {
+	if len(message) < 256<<10 {
+		message = compress(message)
+	}
+	return append([]byte{blobsTag}, message...)
+}
 
 func encode(to []byte, message protocol.Message) []byte {
 	plain := protocol.Encode(to, message)
 	if batch, ok := message.(*protocol.Batch); ok && len(batch.Data) > 256 {
-		if compressed := s2.EncodeSnappy(nil, plain); len(compressed) < len(plain)*15/16 {
-			return append(append(plain[:0], compressedTag), compressed...)
-		}
+		return compress(plain)
 	}
 	return plain
 }
 
 func decode(part []byte) (protocol.Message, error) {
-	if compressed, ok := bytes.CutPrefix(part, []byte{compressedTag}); ok {
-		size, err := s2.DecodedLen(compressed)
-		if err != nil || size > transport.LargestFrame {
-			return nil, protocol.ErrMalformed
-		}
-		if part, err = s2.Decode(nil, compressed); err != nil {
-			return nil, err
-		}
+	part, err := expand(part)
+	if err != nil {
+		return nil, err
 	}
 	return protocol.DecodeMessage(part)
 }
@@ -62,7 +91,7 @@ func decode(part []byte) (protocol.Message, error) {
 func (s *server) send(mail any) {
 	switch mail := mail.(type) {
 	case replica.Blobs:
-		s.sendFrame(mail.To, transport.Repair, append([]byte{blobsTag}, mail.Data...))
+		s.sendFrame(mail.To, transport.Repair, blobsFrame(mail.Data))
 	case protocol.Send:
 		frame := replica.Join(nil, encode(nil, mail.Message))
 		for seat := range protocol.Seat(protocol.MaxSeats) {
@@ -73,20 +102,22 @@ func (s *server) send(mail any) {
 	}
 }
 
-// bundles combines the control messages of one step of the node into one frame for each peer.
+// bundles combines the control messages of one step of the node into one frame for each peer, or two. A round's batches keep
+// a thin link busy for milliseconds, so the votes and entries that everybody waits for go to all peers first.
 type bundles struct {
-	server  *server
-	frames  [protocol.MaxSeats][]byte
-	scratch []byte
-	spoke   bool
-	overdue overdue
+	server          *server
+	frames, batches [protocol.MaxSeats][]byte
+	scratch         []byte
+	spoke           bool
+	overdue         pace.Overdue
+	trouble         trouble
 }
 
 func (b *bundles) post(mail any) {
 	send, ok := mail.(protocol.Send)
 	switch s := b.server; send.Message.(type) {
 	case *protocol.Fetch, *protocol.FetchPart:
-		if !b.overdue.worthAsking(send.Message, s.seatsWhose(s.network.Arriving), s.View(), time.Now()) {
+		if !b.overdue.WorthAsking(send.Message, s.seatsWhose(s.network.Arriving), s.View(), uptime()) {
 			return
 		}
 	}
@@ -94,25 +125,60 @@ func (b *bundles) post(mail any) {
 		b.server.Post(mail)
 		return
 	}
+	frames := &b.frames
+	if _, ok := send.Message.(*protocol.Batch); ok {
+		frames = &b.batches
+	}
 	b.scratch = encode(b.scratch[:0], send.Message)
 	for seat := range protocol.Seat(protocol.MaxSeats) {
 		if send.To.Has(seat) {
-			b.frames[seat] = replica.Join(b.frames[seat], b.scratch)
+			frames[seat] = replica.Join(frames[seat], b.scratch)
 		}
 	}
 }
 
 // flush sends the frames, and reports whether the step sent any message.
 func (b *bundles) flush() (spoke bool) {
-	for seat, frame := range b.frames {
-		if len(frame) > 0 {
-			b.server.sendFrame(protocol.Seat(seat), transport.Control, bytes.Clone(frame))
-			b.frames[seat] = frame[:0]
-		}
+	latency := b.server.batcher.Latency()
+	for seat := range b.trouble.spared(b.server.View(), latency, uptime()).Each() {
+		b.batches[seat] = b.batches[seat][:0]
 	}
+	b.sendAll(b.server.config.Seat, latency, b.server.sendFrame)
 	spoke, b.spoke = b.spoke, false
 	return spoke
 }
+
+func (b *bundles) sendAll(self int, latency time.Duration, send func(protocol.Seat, transport.Lane, []byte) bool) {
+	// A second frame gains nothing on quick links, and a group that is overloaded had better spare the packets.
+	together := latency < restingLatency || latency > troubleLatency
+	for seat, batches := range b.batches {
+		if together || len(batches) < packetBytes {
+			b.frames[seat], b.batches[seat] = append(batches, b.frames[seat]...), b.frames[seat][:0]
+		}
+	}
+	for _, frames := range [...]*[protocol.MaxSeats][]byte{&b.frames, &b.batches} {
+		// All replicas speak at about the same moment. Each begins with another peer, so that no link gets all their frames at once.
+		for step := range protocol.MaxSeats {
+			if seat := (self + step) % protocol.MaxSeats; len(frames[seat]) > 0 {
+				send(protocol.Seat(seat), transport.Control, frames[seat])
+				frames[seat] = frames[seat][:0]
+			}
+		}
+	}
+}
+
+// seatsWhose returns the seats whose lanes for batches pass a test.
+func (s *server) seatsWhose(test func(int, transport.Lane) bool) (seats protocol.Seats) {
+	for seat := range protocol.MaxSeats {
+		if test(seat, transport.Data) {
+			seats = seats.With(protocol.Seat(seat))
+		}
+	}
+	return seats
+}
+
+// Backlogged implements [batcher.Host].
+func (s *server) Backlogged() protocol.Seats { return s.seatsWhose(s.network.Backlogged) }
 
 // SendForward implements [batcher.Host].
 func (s *server) SendForward(to protocol.Seat, frame []byte) bool {
@@ -120,11 +186,20 @@ func (s *server) SendForward(to protocol.Seat, frame []byte) bool {
 }
 
 func (s *server) sendFrame(to protocol.Seat, lane transport.Lane, frame []byte) bool {
-	if int(to) >= len(s.config.Replicas) || int(to) == s.config.Seat {
+	if to >= protocol.MaxSeats || int(to) == s.config.Seat {
+		return false
+	}
+	if wouldGoStale(s.View(), to, lane, s.network.Backlogged) {
 		return false
 	}
 	s.metrics.sent[lane].Add(float64(len(frame)))
 	return s.network.Send(int(to), lane, frame)
+}
+
+// wouldGoStale reports whether a frame is better dropped. What queues for a late peer is of no use when it arrives, and
+// would fill this replica's link once the peer recovers.
+func wouldGoStale(view *consensus.View, to protocol.Seat, lane transport.Lane, backlogged func(int, transport.Lane) bool) bool {
+	return lane <= transport.Data && (view.Straggling | view.Absent).Has(to) && backlogged(int(to), lane)
 }
 
 func (s *server) receive(from int, lane transport.Lane, frame []byte) {
@@ -137,12 +212,18 @@ func (s *server) receive(from int, lane transport.Lane, frame []byte) {
 	case lane == transport.Forward:
 		s.batcher.OnForward(protocol.Seat(from), frame)
 	case frame[0] == blobsTag:
-		s.Post(replica.BlobsReceived{From: protocol.Seat(from), Data: frame[1:]})
+		if data, err := expand(frame[1:]); err == nil {
+			s.Post(replica.BlobsReceived{From: protocol.Seat(from), Data: data})
+		}
 	default:
+		box := s.mailboxes[replica.Consensus]
 		for _, part := range replica.Split(frame) {
 			if message, err := decode(part); err == nil {
-				s.Post(protocol.Received{From: protocol.Seat(from), Message: message})
+				box.add(mailboxSize, protocol.Received{From: protocol.Seat(from), Message: message})
 			}
+		}
+		if lane != transport.Control { // which the node reads itself
+			box.wake()
 		}
 	}
 }

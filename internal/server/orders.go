@@ -9,13 +9,23 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/server/goon"
+	"github.com/keelhaul/keelhaul/internal/server/members"
 )
 
 // takeOrders adds the authority's calls to the HTTP that the client port serves.
 func (s *server) takeOrders(rest http.Handler) http.Handler {
-	orders := &goon.Handler{Authority: s.config.AuthorityKey, Report: s.reportWait, Obey: s.goOn}
+	goOn := &goon.Handler{Authority: s.config.AuthorityKey, Report: s.reportWait, Obey: s.goOn}
+	manifests := &members.Handler{Config: s.config, Backend: s.batcher, Report: s.reportManifest}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != goon.Path {
+		var orders http.Handler
+		switch r.URL.Path {
+		case goon.Path:
+			orders = goOn
+		case members.TellPath, members.RecordPath:
+			orders = manifests
+		case CertificatesPath:
+			orders = http.HandlerFunc(s.listCertificates)
+		default:
 			rest.ServeHTTP(w, r)
 			return
 		}
@@ -49,9 +59,5 @@ func (s *server) goOn(dead protocol.Seats, at protocol.Moment) {
 	if logged := s.loggedOrder.Swap(wait); logged == nil || *logged != *wait {
 		s.events.emit(time.Now(), kindGoOn, strings.Join(dead.Names(), " "))
 	}
-	s.Offer(s.signer().NewGoOn(dead, at))
-}
-
-func (s *server) signer() *protocol.Signer {
-	return protocol.NewSigner(s.config.Secret[:], len(s.config.Replicas), protocol.Seat(s.config.Seat))
+	s.Offer(s.config.Signer().NewGoOn(dead, at))
 }

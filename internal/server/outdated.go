@@ -15,30 +15,30 @@ import (
 	"github.com/keelhaul/keelhaul/internal/config"
 )
 
-// reasonToStandBy returns the status of a replica that must leave its files alone, or nil.
-func reasonToStandBy(c *config.Config) *Status {
-	status, found := &Status{Name: c.Name, Version: version.String()}, inspect(c).Version
+// reasonToLeaveFiles says why a replica must leave its files alone, if it must.
+func reasonToLeaveFiles(c *config.Config) (state, reason string) {
+	found := inspect(c).Version
 	if format.Opens(found) {
-		return nil
+		return "", ""
 	}
 	advice := "install the later keelhaul"
 	if found < format.Disk {
 		advice = "install the earlier keelhaul again, and see Upgrade in docs/OPERATIONS.md"
 	}
-	status.State, status.Reason = "outdated", fmt.Sprintf(
+	return "outdated", fmt.Sprintf(
 		"its files have format %d, and this program opens only %d to %d; they are left alone, so %s", found, format.OldestDisk, format.Disk, advice)
-	return status
 }
 
-// standBy waits while the replica's files are in a format that this program does not open. Exiting would
+// standBy waits while there is a reason why the replica cannot run. Exiting would
 // only cause a restart, so standBy reports the reason on the HTTP port until ctx ends or the reason is gone.
-func standBy(ctx context.Context, c *config.Config, progress func(needs uint64)) error {
+func standBy(ctx context.Context, c *config.Config, progress func(needs uint64), why func(*config.Config) (state, reason string)) error {
 	var latest atomic.Pointer[Status]
 	mustWait := func() bool {
-		status := reasonToStandBy(c)
-		if status == nil {
+		status := &Status{Name: c.Name, Version: version.String(), Group: c.GroupName(), Region: c.Region}
+		if status.State, status.Reason = why(c); status.State == "" {
 			return false
 		}
+		status.Voters = c.Manifest().Membership().Seats().Names()
 		if before := latest.Swap(status); before == nil || before.Reason != status.Reason {
 			slog.Error(status.Reason, "event", status.State)
 		}

@@ -36,7 +36,7 @@ func (s *server) probe(ctx context.Context, clients, web net.Addr) error {
 		}
 		// A histogram whose count is corrupt makes this spin for ever, which is a hang like any other.
 		_, _ = s.metrics.registry.Gather()
-		if !port.silent(ctx) && showsStatus(ctx, web) {
+		if s.passes(func() bool { return !port.silent(ctx) }, func() bool { return showsStatus(ctx, web) }) {
 			s.watchdog.idle[clientPort].Store(-maxIdle / 2)
 		}
 		select {
@@ -45,6 +45,18 @@ func (s *server) probe(ctx context.Context, clients, web net.Addr) error {
 		case <-time.After(probeInterval):
 		}
 	}
+}
+
+// passes reports whether all the checks pass, or the replica refuses a crowd of calls during one that fails.
+// Its port is then only busy, and a restart would add every client's handshake to that.
+func (s *server) passes(checks ...func() bool) bool {
+	const crowd = 2000
+	for _, check := range checks {
+		if refused := countOf(s.batcher.Metrics.Refused); !check() {
+			return countOf(s.batcher.Metrics.Refused)-refused >= crowd
+		}
+	}
+	return true
 }
 
 // examine demands real answers of what needs no other replica. It runs beside probe, so that a slow

@@ -15,12 +15,17 @@ const (
 	reviewInterval = time.Second
 	// Most reviews read from the page cache. One in this many reads from the disk.
 	reviewsPerDiskRead = 60
+	// The credentials and their spare copies hold the list of revocations, and decoding all of them takes a quarter of
+	// a second for each MB of it. So unless a file has been written, one review is skipped for each so many bytes.
+	listBytesPerSkip = 32 << 10
 )
 
 // reviewFiles keeps the spare copies of the configuration and keys up to date, adopts edits and
 // renewed certificates, and reports damaged files long before a restart would run into them.
 func (s *server) reviewFiles(ctx context.Context) error {
 	previous, found := s.config.Damage, s.config.Damage
+	s.config.ReviewManifest()
+	inFiles, skipped, stamp := found, uint(0), s.config.Stamp()
 	for review := 1; ; review++ {
 		// A file that is being copied into place looks damaged for a moment, so damage must show twice.
 		s.reportDamage(slices.DeleteFunc(slices.Clone(found), func(d config.Damage) bool {
@@ -31,7 +36,7 @@ func (s *server) reviewFiles(ctx context.Context) error {
 		if errors.Is(err, errOutdated) {
 			return err
 		}
-		if err == nil {
+		if err == nil && skipped == 0 {
 			err = s.config.SaveSpares()
 		}
 		if err != nil {
@@ -46,8 +51,13 @@ func (s *server) reviewFiles(ctx context.Context) error {
 		if review%reviewsPerDiskRead == 0 {
 			s.config.Uncache()
 		}
+		if now := s.config.Stamp(); now == stamp && skipped < uint(len(s.config.InstalledRevocations()))/listBytesPerSkip {
+			skipped++
+		} else {
+			inFiles, skipped, stamp = s.config.Review(), 0, now
+		}
 		list := s.access.Revocations()
-		previous, found = found, slices.Concat(s.config.Review(), s.config.Uninstalled(list), s.config.RevokedKeys(list))
+		previous, found = found, slices.Concat(inFiles, s.config.ReviewManifest(), s.config.Uninstalled(list), s.config.RevokedKeys(list))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
@@ -58,4 +59,11 @@ func makePrivate(path string) error {
 		return fmt.Errorf("other users can write to %s; choose another directory with --run-dir", path)
 	}
 	return err
+}
+
+// SayLastWords is [replica.SayLastWords] for the replica that a configuration describes. The caller must hold its data directory.
+func SayLastWords(c *config.Config) error {
+	files := ReplicaConfig(c)
+	files.WAL.Run, files.WAL.Boot = RunDirectory(c.RunDir)
+	return replica.SayLastWords(files)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 )
 
@@ -19,7 +20,7 @@ const (
 // disks, only the clocks keep the next epoch's number higher.
 func (s *server) watchClock(view *consensus.View, now time.Time) {
 	var trouble string
-	if epochLead := time.Unix(int64(view.Confirmed.Epoch), 0).Sub(now); view.ClockSkew.Abs() > maxSkew {
+	if epochLead := time.Unix(int64(timeline.Era(view.Confirmed.Epoch)), 0).Sub(now); view.ClockSkew.Abs() > maxSkew {
 		trouble = fmt.Sprint("its clock minus the group's median is ", view.ClockSkew.Round(time.Second))
 	} else if epochLead > maxSkew {
 		trouble = fmt.Sprint("the epoch is ahead of its clock by ", epochLead.Round(time.Second))

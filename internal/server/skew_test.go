@@ -10,7 +10,7 @@ import (
 
 func TestSkewIsToldOnceItLasts(t *testing.T) {
 	now := time.Now()
-	s := &server{events: newEventLog(slog.New(slog.DiscardHandler), now)}
+	s := &server{config: newGroup(t, 1)[0].Config, events: newEventLog(slog.New(slog.DiscardHandler), now)}
 	s.metrics = newMetrics(s)
 	for _, step := range []struct {
 		skew          time.Duration

@@ -18,6 +18,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
+// stateWarming is shown in place of serving while the replica has yet to read some of its state from disk.
+const stateWarming consensus.State = "warming"
+
 // Status is a replica's own view, as GET /status gives it.
 type Status struct {
 	Name          string `json:"name"`
@@ -32,6 +35,8 @@ type Status struct {
 	RepairBytes   uint64 `json:"repair_bytes"`
 	// Group is the group's id as backups have it: the first half of that in the configuration.
 	Group string `json:"group"`
+	// Region is the name that people know the group by.
+	Region string `json:"region,omitempty"`
 	// Voters names the seats that the group counts.
 	Voters []string `json:"voters"`
 	// RollCall says that a roll call opened the epoch. LastResetEpoch is the latest that none opened, or 1.
@@ -110,19 +115,19 @@ func (s *server) status(detailed bool) Status {
 	state, shown := view.State, view.Applied
 	if state == consensus.StateServing {
 		seal := protocol.Seal{AppliedState: view.Confirmed, Signatures: view.ConfirmedBy}
-		if shown = seal.AppliedState; !s.signer().Seals(&seal) || overslept {
+		if shown = seal.AppliedState; !s.config.Signer().Seals(&seal) || overslept {
 			state = consensus.StateCatchingUp
+		} else if view.Cold {
+			state = stateWarming
 		}
 	}
 	status := Status{
 		Name: s.config.Name, State: string(state), Absent: view.Absent.Names(), Superseded: s.superseded(),
 		Epoch: shown.Epoch, Index: shown.Index, Position: shown.Position, Digest: shown.Root.String(),
 		LeaderChanges: m.leaderChanges.Load(), Resets: m.resets.Load(), RepairBytes: m.repairBytes.Load(), LostRevisions: m.lostRevisions.Load(),
-		Group: s.config.GroupName(), Version: version.String(), DiskFreeBytes: diskFreeBytes(s.config.DataDir), DiskTrouble: s.diskTrouble(),
+		Group: s.config.GroupName(), Region: s.config.Region, Version: version.String(), DiskFreeBytes: diskFreeBytes(s.config.DataDir), DiskTrouble: s.diskTrouble(),
 	}
-	for _, replica := range s.config.Replicas {
-		status.Voters = append(status.Voters, replica.Name)
-	}
+	status.Voters = s.config.Manifest().Membership().Seats().Names()
 	if known := s.kinds(shown.Epoch); known != nil {
 		status.RollCall, status.LastResetEpoch = known.lastReset != known.epoch, known.lastReset
 	}
@@ -163,8 +168,11 @@ func (s *server) ready() error {
 // Detail is what GET /status?detail adds, for the dashboard.
 type Detail struct {
 	// Time is the replica's clock, to which the times of its events are relative.
-	Time       time.Time `json:"time"`
-	StateBytes uint64    `json:"state_bytes"`
+	Time        time.Time `json:"time"`
+	StateBytes  uint64    `json:"state_bytes"`
+	Keys        int64     `json:"keys"`
+	Leases      int64     `json:"leases"`
+	Connections int       `json:"connections"`
 	// Fetched is the part of RepairBytes that has arrived since the replica last served.
 	Fetched uint64 `json:"fetched"`
 	// Answered, Unanswered and Waits count from the start of the process. Waits is a cumulative
@@ -175,20 +183,23 @@ type Detail struct {
 	Events     []Event      `json:"events"`
 }
 
+func readMetric(metric prometheus.Metric) *dto.Metric {
+	value := new(dto.Metric)
+	_ = metric.Write(value) // counters and histograms have no way to fail
+	return value
+}
+
+func countOf(counter prometheus.Counter) float64 { return readMetric(counter).GetCounter().GetValue() }
+
 func (s *server) detail() *Detail {
-	read := func(metric prometheus.Metric) *dto.Metric {
-		value := new(dto.Metric)
-		_ = metric.Write(value) // counters and histograms have no way to fail
-		return value
-	}
-	count := func(counter prometheus.Counter) float64 { return read(counter).GetCounter().GetValue() }
 	m := &s.batcher.Metrics
 	events, fetched := s.events.recent()
 	detail := &Detail{
 		Time: time.Now(), StateBytes: s.View().Size, Fetched: s.metrics.repairBytes.Load() - fetched,
-		Answered: count(m.Answered), Unanswered: count(m.Refused) + count(m.Failed), Events: events,
+		Keys: s.metrics.state.keys.Load(), Leases: s.metrics.state.leases.Load(), Connections: int(s.access.Held().Connections),
+		Answered: countOf(m.Answered), Unanswered: countOf(m.Refused) + countOf(m.Failed), Events: events,
 	}
-	for _, bucket := range read(m.Waits).GetHistogram().GetBucket() {
+	for _, bucket := range readMetric(m.Waits).GetHistogram().GetBucket() {
 		detail.Waits = append(detail.Waits, [2]float64{bucket.GetUpperBound(), float64(bucket.GetCumulativeCount())})
 	}
 	return detail

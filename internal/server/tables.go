@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/frontend/jsoncall"
 )
 
 // Libraries keep tables in writable memory: protobuf one for each type of message, base64 its
@@ -65,6 +66,9 @@ func answers(samples []proto.Message) (checksum.Hash, error) {
 		}
 	}
 	note(crcSums(), nil)
+	if !jsoncall.AlphabetIntact() { // even in a part that no answer uses, since no call in JSON is then served
+		note(nil, errors.New("base64 differs from its copy"))
+	}
 	return checksum.Of(all), errors.Join(errs...)
 }
 

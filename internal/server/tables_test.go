@@ -17,6 +17,11 @@ import (
 )
 
 func TestFlippedBitInATableEndsTheWorker(t *testing.T) {
+	flipInBase64EndsTheWorker(t, 'M')
+	flipInBase64EndsTheWorker(t, '!') // which is no digit
+}
+
+func flipInBase64EndsTheWorker(t *testing.T, entry int) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*tablesInterval)
 		defer cancel()
@@ -28,7 +33,7 @@ func TestFlippedBitInATableEndsTheWorker(t *testing.T) {
 		go func() { ended <- watchTables(ctx, sampleMessages()) }()
 		time.Sleep(tablesInterval / 2)
 		table := reflect.ValueOf(base64.StdEncoding).Elem().FieldByName("decodeMap")
-		digit := (*byte)(unsafe.Pointer(table.Index('M').UnsafeAddr()))
+		digit := (*byte)(unsafe.Pointer(table.Index(entry).UnsafeAddr()))
 		flip(digit)
 		defer flip(digit)
 		if err := <-ended; !errors.Is(err, errDamaged) {

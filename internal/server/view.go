@@ -40,7 +40,10 @@ func (s *server) publishLatest(view consensus.View, now time.Time) {
 	if s.seen.asleep {
 		s.seen.woke, s.seen.asleep = now, view.Beat-s.seen.wokeAtBeat <= view.NewsAge
 	}
-	s.publish(view, now)
+	s.clock.set(&view, now, s.seen.asleep)
+	if s.publish(view, now); s.network != nil {
+		s.network.Resetting.Store(view.State == consensus.StateResetting)
+	}
 	s.awake.Store(&now)
 }
 

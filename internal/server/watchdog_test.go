@@ -13,6 +13,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/keelhaul/keelhaul/internal/base/slow"
+	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -62,6 +64,7 @@ func TestReadsOfTheLogDoNotHideACheckpointThatHangs(t *testing.T) {
 }
 
 func TestOnlySilenceOfThePortIsAHang(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
@@ -74,6 +77,15 @@ func TestOnlySilenceOfThePortIsAHang(t *testing.T) {
 	}
 	if listener.Close(); port.silent(t.Context()) || port.answers(t.Context()) != nil {
 		t.Error("a failure to connect was taken for a hang")
+	}
+}
+
+func TestSilentPortThatRefusesACrowdIsOnlyBusy(t *testing.T) {
+	s := &server{batcher: batcher.New(nil, nil, nil, prometheus.NewRegistry())}
+	for refusals, want := range map[float64]bool{10: false, 10_000: true} {
+		if s.passes(func() bool { s.batcher.Metrics.Refused.Add(refusals); return false }) != want {
+			t.Errorf("with %v refusals, it is not %v that it passes", refusals, want)
+		}
 	}
 }
 
@@ -136,6 +148,7 @@ func TestProbeWaitsForTheMetrics(t *testing.T) {
 }
 
 func TestMetricsThatKeepFailingEndTheWorker(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	s := newServer(newGroup(t, 1)[0].Config)
 	s.metrics.registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/poll"
 )
 
 // maxHandshakes bounds the connections that strangers can make a replica hold.
@@ -32,7 +34,7 @@ func (n *Network) accept(ctx context.Context, listener net.Listener) {
 		}
 		evicted, evict := context.WithCancel(context.Background())
 		evictions[turn%maxHandshakes] = evict
-		conn := &inbound{Conn: raw, protect: context.AfterFunc(evicted, func() { raw.Close() })}
+		conn := &inbound{Conn: poll.Wrap(raw), protect: context.AfterFunc(evicted, func() { raw.Close() })}
 		n.running.Go(func() {
 			defer raw.Close()
 			defer conn.protect()
@@ -42,33 +44,45 @@ func (n *Network) accept(ctx context.Context, listener net.Listener) {
 			if cancel(); err == nil {
 				conn.protect()
 				conn.authenticated = true
-				n.receive(ctx, secure)
+				n.receive(ctx, conn.Conn, secure)
 			}
 		})
 	}
 }
 
-func (n *Network) receive(ctx context.Context, secure *tls.Conn) {
+func (n *Network) receive(ctx context.Context, socket *poll.Conn, secure *tls.Conn) {
 	from, lane, ok := n.config.identify(secure.ConnectionState())
-	if !ok {
+	if !ok || lane != manifests && n.handler == nil {
+		return
+	}
+	if lane == manifests {
+		n.exchange(ctx, secure)
 		return
 	}
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	context.AfterFunc(ctx, func() { secure.NetConn().Close() })
+	context.AfterFunc(ctx, func() { socket.Close() })
 	// This comes first, or a thief could displace the connection of the seat's new replica.
 	revoked := n.watchRevocation(ctx, secure, end)
 	if revoked() {
 		n.refusals.Do(func() {
-			n.config.Logger.Warn("refused a replica whose certificate has been revoked", "peer", fmt.Sprintf("r%d", from+1), "from", secure.RemoteAddr())
+			n.config.Logger.Warn("refused a replica whose certificate has been revoked, or which is no member", "peer", fmt.Sprintf("r%d", from+1), "from", secure.RemoteAddr())
 		})
 		return
 	}
 	l := n.links[from][lane]
+	if lane == Control {
+		if _, err := secure.Write([]byte{0}); err == nil {
+			_ = n.converse(ctx, l, socket, secure, revoked) // the other lanes report why it ended
+		}
+		return
+	}
 	l.replaceInbound(end)
 	signal(l.redial)
+	signal(n.links[from][Control].redial)
 	// The sender learns of any failure from the close, and reports it.
-	_ = readFrames(&echoing{Conn: secure}, &l.inflow, func(frame []byte) {
+	frames := frameReader{inflow: &l.inflow}
+	_ = frames.read(&echoing{Conn: secure}, func(frame []byte) {
 		if !revoked() {
 			n.handler(from, lane, frame)
 		}

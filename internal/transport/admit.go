@@ -6,11 +6,12 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"net"
 	"strings"
 	"sync"
 
 	"golang.org/x/time/rate"
+
+	"github.com/keelhaul/keelhaul/internal/base/poll"
 )
 
 // A TLS handshake costs the server a key exchange and a signature before it learns who
@@ -51,7 +52,7 @@ func tokenMAC(key []byte, to int, nonce []byte) []byte {
 
 // admission decides which handshakes on the peer port are worth computing.
 type admission struct {
-	key       []byte
+	key       func() []byte
 	seat      int
 	tokenless *rate.Limiter
 
@@ -59,7 +60,7 @@ type admission struct {
 	used  map[[nonceBytes]byte]bool
 }
 
-func newAdmission(key []byte, seat int) *admission {
+func newAdmission(key func() []byte, seat int) *admission {
 	return &admission{key: key, seat: seat, tokenless: rate.NewLimiter(tokenlessPerSecond, tokenlessBurst), used: map[[nonceBytes]byte]bool{}}
 }
 
@@ -71,7 +72,7 @@ func (a *admission) redeem(protocols []string) bool {
 	}
 	text, found := strings.CutPrefix(protocols[len(protocols)-1], tokenPrefix)
 	token, err := hex.DecodeString(text)
-	if !found || err != nil || len(token) < nonceBytes || !hmac.Equal(token[nonceBytes:], tokenMAC(a.key, a.seat, token[:nonceBytes])) {
+	if !found || err != nil || len(token) < nonceBytes || !hmac.Equal(token[nonceBytes:], tokenMAC(a.key(), a.seat, token[:nonceBytes])) {
 		return false
 	}
 	a.mutex.Lock()
@@ -89,7 +90,7 @@ func (a *admission) redeem(protocols []string) bool {
 
 // inbound is a connection that the peer port has accepted.
 type inbound struct {
-	net.Conn
+	*poll.Conn
 	// protect exempts the connection from eviction by later arrivals.
 	protect func() bool
 	// handshakeBytes counts what has been read, until the client is authenticated.

@@ -25,8 +25,8 @@ type peerPort struct {
 func withPeerPort(t *testing.T, g *group, test func(*testing.T, peerPort)) {
 	synctest.Test(t, func(t *testing.T) {
 		port, c := peerPort{memnet.Listen(64 << 10), g.configs[0].PeerConfig()}, g.configs[1].PeerConfig()
-		c.Addresses, c.Logger = []string{"nowhere", "nowhere", "nowhere"}, slog.New(slog.DiscardHandler)
-		defer must(transport.Start(port, c, func(int, transport.Lane, []byte) {})).Close()
+		c.Address, c.Logger = at([]string{"nowhere", "nowhere", "nowhere"}), slog.New(slog.DiscardHandler)
+		defer start(port, c, func(int, transport.Lane, []byte) {}).Close()
 		test(t, port)
 	})
 }
@@ -116,8 +116,8 @@ func TestPeerWithAnotherTokenKeyStillConnects(t *testing.T) {
 	g := newGroup(t)
 	g.collect(1)
 	c := g.configs[0].PeerConfig()
-	c.Addresses, c.Logger, c.TokenKey = g.addresses, slog.New(slog.DiscardHandler), []byte("outdated")
-	network := must(transport.Start(g.listeners[0], c, func(int, transport.Lane, []byte) {}))
+	c.Address, c.Logger, c.TokenKey = at(g.addresses), slog.New(slog.DiscardHandler), func() []byte { return []byte("outdated") }
+	network := start(g.listeners[0], c, func(int, transport.Lane, []byte) {})
 	defer network.Close()
 	await(t, func() bool { return network.Connected(1, transport.Control) })
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"strings"
 	"syscall"
 )
 
@@ -23,12 +22,9 @@ const (
 // restarts. So Check makes a TLS handshake with this replica's own port. One goroutine should call
 // Check about every two seconds.
 func (n *Network) Check(ctx context.Context) error {
-	if strings.Join(n.config.Addresses, " ")+" " != n.addresses {
-		return errors.New("the peers' addresses have changed")
-	}
 	for seat, links := range n.links {
 		for lane, l := range links {
-			if l != nil && (l.to != seat || int(l.lane) != lane || l.idle.Add(1) > maxIdleChecks) {
+			if l != nil && (l.to != seat || int(l.lane) != lane || n.dials(l) && n.config.Address(seat) != "" && l.idle.Add(1) > maxIdleChecks) {
 				return fmt.Errorf("the %v link to r%d is stuck", Lane(lane), seat+1)
 			}
 		}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/base/lookup"
+	"github.com/keelhaul/keelhaul/internal/base/poll"
 )
 
 const (
@@ -29,7 +30,8 @@ const (
 	// control lane. A paused peer's kernel still acknowledges them.
 	unacknowledgedTimeout = 2 * time.Second
 	// Failures that TCP cannot see (a stuck reader, a proxy that discards bytes) are detected by a
-	// lack of echoes: while the receiver reads, it sends one byte back every echoInterval.
+	// lack of echoes: while the receiver reads, it sends one byte back every echoInterval. On the control lane
+	// the frames that come back serve for that.
 	pingInterval = time.Second
 	echoInterval = pingInterval / 2
 	echoTimeout  = 6 * time.Second
@@ -46,11 +48,18 @@ func (n *Network) keepUp(ctx context.Context, l *link) {
 		if ctx.Err() != nil {
 			return
 		}
+		if err == errFree {
+			select {
+			case <-ctx.Done():
+			case <-l.redial:
+			}
+			continue
+		}
 		if time.Since(began) > handshakeTimeout {
 			backoff = shortestBackoff
 		}
 		// A peer that is not running is not logged here: the failure detector reports that.
-		if l.lane == Control && !errors.Is(err, syscall.ECONNREFUSED) && time.Since(complained) > time.Minute {
+		if l.lane == Data && !errors.Is(err, syscall.ECONNREFUSED) && time.Since(complained) > time.Minute {
 			complained = time.Now()
 			switch {
 			case errors.As(err, new(x509.UnknownAuthorityError)):
@@ -69,30 +78,40 @@ func (n *Network) keepUp(ctx context.Context, l *link) {
 	}
 }
 
-// connect dials, and writes the link's frames until the connection fails.
-func (n *Network) connect(ctx context.Context, l *link) error {
-	var dialer net.Dialer
-	if l.lane == Control {
-		dialer.Control = limitUnacknowledged
-	}
-	address := n.config.Addresses[l.to]
-	if n.config.Moved != nil {
-		if now, moved := n.config.Moved(l.to); moved {
-			address = now
-		}
+var errFree = errors.New("the seat is free")
+
+func (n *Network) dial(ctx context.Context, seat int) (net.Conn, error) {
+	address := n.config.Address(seat)
+	if address == "" {
+		return nil, errFree
 	}
 	dialling, cancel := lookup.ThenTimeout(ctx, dialTimeout)
 	defer cancel()
-	raw, err := dialer.DialContext(dialling, "tcp", address)
+	raw, err := new(net.Dialer).DialContext(dialling, "tcp", address)
 	if err != nil {
-		return cmp.Or(context.Cause(dialling), err)
+		return nil, cmp.Or(context.Cause(dialling), err)
+	}
+	return raw, nil
+}
+
+// connect dials, and carries the link's frames until the connection fails.
+func (n *Network) connect(ctx context.Context, l *link) error {
+	raw, err := n.dial(ctx, l.to)
+	if err != nil {
+		return err
+	}
+	if l.lane == Data && n.config.Roll.Changed() { // the peer may have started on an earlier manifest
+		signal(n.announcements[l.to])
 	}
 	l.idle.Store(0)
 	ctx, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
 	context.AfterFunc(ctx, func() { abort(raw) })
 
-	socket := &corkable{paced: paced{Conn: raw, measure: measurePath}}
+	var socket net.Conn = &corkable{paced: paced{Conn: raw, measure: measurePath}}
+	if l.lane == Control {
+		socket = poll.Wrap(raw)
+	}
 	secure := tls.Client(socket, n.config.dialTLS(l.to, l.lane))
 	// The first echo says that the peer has accepted our certificate too.
 	if err := awaitEcho(secure, handshakeTimeout); err != nil {
@@ -101,6 +120,9 @@ func (n *Network) connect(ctx context.Context, l *link) error {
 	revoked := n.watchRevocation(ctx, secure, func() { hangUp(errRevoked) })
 	if revoked() {
 		return errRevoked
+	}
+	if polled, ok := socket.(*poll.Conn); ok {
+		return n.converse(ctx, l, polled, secure, revoked)
 	}
 	n.running.Go(func() {
 		for ctx.Err() == nil {
@@ -111,16 +133,9 @@ func (n *Network) connect(ctx context.Context, l *link) error {
 		}
 	})
 	l.setConnection(hangUp)
-	hangUp(l.pump(ctx, secure, socket, revoked))
+	hangUp(n.pump(ctx, l, secure, socket.(*corkable), revoked))
 	l.setConnection(nil)
-
-	// The other lanes share the path, but their own timers are slower.
-	if err = context.Cause(ctx); l.lane == Control {
-		for _, other := range n.links[l.to] {
-			other.disconnect(err)
-		}
-	}
-	return err
+	return context.Cause(ctx)
 }
 
 func awaitEcho(connection net.Conn, timeout time.Duration) error {
@@ -141,10 +156,10 @@ func abort(connection net.Conn) {
 
 // pump writes all that is queued at once, so that under load many frames share
 // one TLS record and one system call.
-func (l *link) pump(ctx context.Context, secure *tls.Conn, socket *corkable, revoked func() bool) error {
+func (n *Network) pump(ctx context.Context, l *link, secure *tls.Conn, socket *corkable, revoked func() bool) error {
 	const largestTLSRecord = 16 << 10
 	plain := bufio.NewWriterSize(secure, largestTLSRecord)
-	ping := time.NewTicker(pingInterval)
+	ping := time.NewTicker(2 * pingInterval) // three such lanes to each peer would be a fifth of an idle link's bytes
 	defer ping.Stop()
 	var batch []summed
 	for {
@@ -159,7 +174,7 @@ func (l *link) pump(ctx context.Context, secure *tls.Conn, socket *corkable, rev
 		if revoked() {
 			return errRevoked
 		}
-		socket.cork(l.lane == Data && slices.ContainsFunc(batch, summed.huge))
+		socket.cork(n.paceFor(l, batch))
 		for _, item := range batch {
 			item.writeTo(plain)
 		}
@@ -170,6 +185,24 @@ func (l *link) pump(ctx context.Context, secure *tls.Conn, socket *corkable, rev
 	}
 }
 
+func (n *Network) paceFor(l *link, frames []summed) pace {
+	switch {
+	case l.lane == Repair && n.Resetting.Load():
+		return resetPace()
+	case l.lane == Repair:
+		peers := 0
+		for seat := range n.links {
+			if n.Backlogged(seat, Repair) {
+				peers++
+			}
+		}
+		return repairPace(peers)
+	case l.lane == Data && slices.ContainsFunc(frames, summed.huge):
+		return hugePace()
+	}
+	return pace{}
+}
+
 // corkable gathers TLS records, which would otherwise cost a system call each.
 type corkable struct {
 	paced
@@ -178,10 +211,10 @@ type corkable struct {
 	held   []byte
 }
 
-func (c *corkable) cork(pace bool) {
+func (c *corkable) cork(at pace) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.corked, c.paced.on = true, pace
+	c.corked, c.pace = true, at
 }
 
 func (c *corkable) uncork() error {

@@ -17,7 +17,7 @@ import (
 func CertificateName(seat int) string { return fmt.Sprintf("r%d.peer.keelhaul.invalid", seat+1) }
 
 // seatOf returns the seat that a certificate speaks for, or -1.
-func seatOf(certificate *x509.Certificate, seats int) int {
+func seatOf(certificate *x509.Certificate) int {
 	for seat := range seats {
 		if slices.Contains(certificate.DNSNames, CertificateName(seat)) {
 			return seat
@@ -50,7 +50,7 @@ func (c Config) baseTLS() *tls.Config {
 
 func (c Config) dialTLS(to int, lane Lane) *tls.Config {
 	config := c.baseTLS()
-	config.RootCAs, config.ServerName, config.NextProtos = c.Authority, CertificateName(to), []string{lane.protocol(), newToken(c.TokenKey, to)}
+	config.RootCAs, config.ServerName, config.NextProtos = c.Authority, CertificateName(to), []string{lane.protocol(), newToken(c.TokenKey(), to)}
 	return config
 }
 
@@ -68,13 +68,13 @@ func (c Config) acceptTLS() *tls.Config {
 	}
 	// Refused in the handshake, a client that came to the wrong port is told why.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if seatOf(state.PeerCertificates[0], len(c.Addresses)) < 0 {
+		if seatOf(state.PeerCertificates[0]) < 0 {
 			return errors.New("the certificate is not a replica's")
 		}
 		return nil
 	}
 	mtls.RequireClientCertificate(config)
-	for lane := range lanes {
+	for lane := range manifests + 1 {
 		config.NextProtos = append(config.NextProtos, lane.protocol())
 	}
 	return config
@@ -82,9 +82,9 @@ func (c Config) acceptTLS() *tls.Config {
 
 // identify says which other replica has finished a handshake, and for which lane.
 func (c Config) identify(state tls.ConnectionState) (from int, lane Lane, ok bool) {
-	from = seatOf(state.PeerCertificates[0], len(c.Addresses))
-	for lane < lanes && lane.protocol() != state.NegotiatedProtocol {
+	from = seatOf(state.PeerCertificates[0])
+	for lane <= manifests && lane.protocol() != state.NegotiatedProtocol {
 		lane++
 	}
-	return from, lane, from >= 0 && from != c.Seat && lane < lanes
+	return from, lane, from >= 0 && from != c.Seat && lane <= manifests
 }

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 )
 
-// link is one lane to one peer. Frames flow one way, on a connection that the
-// sender dials, so two replicas never have to agree on whose connection to keep.
+// link is one lane to one peer. Frames flow one way, on a connection that the sender dials. But see control.go
+// for the control lane, which has no queue here.
 type link struct {
 	to   int
 	lane Lane

@@ -54,15 +54,57 @@ func newGroup(t testing.TB) *group {
 	return g
 }
 
-func (g *group) start(seat int, handler transport.Handler) *transport.Network {
+// polled is a network with a goroutine that does what the server's node would.
+type polled struct {
+	*transport.Network
+	stop func()
+}
+
+func start(listener net.Listener, c transport.Config, handler transport.Handler) polled {
+	woken, stop := make(chan struct{}, 1), make(chan struct{})
+	c.Wake = func() {
+		select {
+		case woken <- struct{}{}:
+		default:
+		}
+	}
+	network := must(transport.Start(listener, c, handler))
+	var polling sync.WaitGroup
+	polling.Go(func() {
+		for {
+			network.Arm()
+			select {
+			case <-stop:
+				return
+			case <-woken:
+				network.Poll()
+			}
+		}
+	})
+	return polled{network, sync.OnceFunc(func() { close(stop); polling.Wait() })}
+}
+
+func (p polled) Close() {
+	p.stop()
+	p.Network.Close()
+}
+
+// at returns a [transport.Config.Address] for some addresses as they are now.
+func at(addresses []string) func(int) string {
+	var all [16]string
+	copy(all[:], addresses)
+	return func(seat int) string { return all[seat] }
+}
+
+func (g *group) start(seat int, handler transport.Handler) polled {
 	c := g.configs[seat].PeerConfig()
-	c.Addresses, c.Logger = append([]string{}, g.addresses...), slog.New(slog.DiscardHandler)
-	network := must(transport.Start(g.listeners[seat], c, handler))
+	c.Address, c.Logger = at(g.addresses), slog.New(slog.DiscardHandler)
+	network := start(g.listeners[seat], c, handler)
 	g.t.Cleanup(network.Close)
 	return network
 }
 
-func (g *group) collect(seat int) (*transport.Network, chan arrival) {
+func (g *group) collect(seat int) (polled, chan arrival) {
 	arrivals := make(chan arrival, 1000)
 	return g.start(seat, func(from int, lane transport.Lane, frame []byte) { arrivals <- arrival{from, lane, frame} }), arrivals
 }

@@ -14,10 +14,10 @@ func TestARevokedPeersOpenConnectionsEndBothWays(t *testing.T) {
 	g := newGroup(t)
 	var revoked atomic.Bool
 	c := g.configs[0].PeerConfig()
-	c.Addresses, c.Logger = g.addresses, slog.New(slog.DiscardHandler)
+	c.Address, c.Logger = at(g.addresses), slog.New(slog.DiscardHandler)
 	c.Revoked = func(peer *rights.Identity) bool { return revoked.Load() && peer.Name == config.PeerName(2) }
 	heard := make(chan []byte, 100)
-	sound := must(transport.Start(g.listeners[0], c, func(_ int, _ transport.Lane, frame []byte) { heard <- frame }))
+	sound := start(g.listeners[0], c, func(_ int, _ transport.Lane, frame []byte) { heard <- frame })
 	defer sound.Close()
 	thief, leaked := g.collect(2)
 	await(t, func() bool { return thief.Connected(0, transport.Control) && sound.Connected(2, transport.Control) })

@@ -8,11 +8,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func limitUnacknowledged(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(fd uintptr) {
-		// Where the kernel refuses, the echoes find a dead path, only later.
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
-	})
+// Where the kernel refuses, the pings find a dead path, only later.
+func limitWaiting(connection *net.TCPConn) {
+	if socket, err := connection.SyscallConn(); err == nil {
+		_ = socket.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+		})
+	}
 }
 
 func measurePath(connection net.Conn) (p path, known bool) {
@@ -27,6 +30,7 @@ func measurePath(connection net.Conn) (p path, known bool) {
 		}
 		p.unacknowledged, err = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
 		p.segment, p.queue = int(info.Snd_mss), (time.Duration(info.Rtt)-time.Duration(info.Min_rtt))*time.Microsecond
+		p.least = time.Duration(info.Min_rtt) * time.Microsecond
 		known = err == nil
 	})
 	return p, known

@@ -2,11 +2,8 @@
 
 package transport
 
-import (
-	"net"
-	"syscall"
-)
+import "net"
 
-func limitUnacknowledged(_, _ string, _ syscall.RawConn) error { return nil }
+func limitWaiting(*net.TCPConn) {}
 
 func measurePath(net.Conn) (path, bool) { return path{}, false }

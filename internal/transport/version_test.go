@@ -32,8 +32,8 @@ func TestPeerOfALaterFormatIsNamedAndNotSpokenTo(t *testing.T) {
 	}()
 	var said complaint
 	c := g.configs[0].PeerConfig()
-	c.Addresses, c.Logger = g.addresses, slog.New(slog.NewTextHandler(&said, nil))
-	network := must(transport.Start(g.listeners[0], c, func(int, transport.Lane, []byte) {}))
+	c.Address, c.Logger = at(g.addresses), slog.New(slog.NewTextHandler(&said, nil))
+	network := start(g.listeners[0], c, func(int, transport.Lane, []byte) {})
 	defer network.Close()
 	if await(t, said.Load); network.Connected(1, transport.Control) {
 		t.Fatal("it is connected")

@@ -52,3 +52,5 @@ off from each other for about 7 s while they loaded. An independent tester of th
 where it had served after 52. That had [another cause](relayed-votes-kept-a-thin-link-full.md), which is mended.
 Rot under a borrowed chunk is found up to 30 s and one pass of the disk after the load, and no longer during it.
 No format changes: a request that names no root is a borrower's.
+
+**Since then.** The loan is deleted. A replica [serves before it has read its state](../storage/start-cold-from-a-map.md), which needs no links.

@@ -12,3 +12,5 @@ remained, and only trust in the leader kept a second one back.
 stalls or the reset is overtaken, or after two minutes without a leader. Once a majority are voters, an ordinary election follows.
 
 **Test.** `TestLeaderThatFaltersWhileFoundersFetchCostsNoSecondEpoch` in `internal/lab/sim`.
+
+**Since then.** The two minutes are gone, since [a refill can take longer](a-long-refill-of-a-majority-opened-two-epochs.md).

@@ -14,3 +14,5 @@ The commands said that the list was full.
 **Cost.** Renewals are refused about 550 names sooner.
 
 **Still open.** Such a fleet does not fit: `TestKnownBugTheListOfRevocationsCannotHoldAFleetWithLongNames`. Earlier replicas would take a longer list for forged, and one write holds only 1.5 MiB.
+
+**Since then.** [A later design](../security/a-directory-records-only-what-the-group-has-stored.md) mends that test's case.

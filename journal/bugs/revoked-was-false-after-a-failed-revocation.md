@@ -22,3 +22,5 @@ Two earlier tests issued a certificate after a failed revocation, and now do tha
 
 **Still open.** A failed revocation takes effect later: `TestKnownBugAFailedRevocationTakesEffectLaterOnNewerCertificates`. Lists have no order in
 time, so nothing tells keys that were made after it from those that it was meant for. To drop it [let a thief back in](a-failed-revocation-was-dropped-for-a-weaker-one.md), which is worse.
+
+**Since then.** [A later design](../security/a-directory-records-only-what-the-group-has-stored.md) mends that test's case.

@@ -11,7 +11,7 @@ of a reset admits itself in memory before it sends its entry, and here the candi
 **Fix.** For a replica whose head is in a reset that has no seal yet, the checker takes the mark on disk too. It accepts no reset that it would have refused from another candidate.
 No seed, limit or fault has changed.
 
-**Test.** `TestSeedWhoseOnlyReturnedReplicaOpensTheEpoch`, in `internal/lab/sim`.
+**Test.** `TestCheckerAllowsAPrecautionThatTheOnlyReturnedReplicaOpens`, in `internal/lab/sim`.
 
 An independent reader agreed that the checker was wrong, and found the new one as strict: in a scripted story the old one failed 13 right runs of 60 and the new one none, and both caught a mutant that resets too early.
 The reader also saw that such an epoch breaks P24 as it is worded, so it is now a known issue: `TestKnownBugABootAndAWipedMinorityThatReturnsLateCostAnEpoch`.

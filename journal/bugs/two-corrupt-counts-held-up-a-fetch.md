@@ -10,4 +10,4 @@ But a count near its limit is the complement of one near zero, and corruption ha
 
 **Fix.** The count must also be one that can be measured, which is two minutes at most.
 
-**Test.** `TestCountsNearTheirLimitsDoNotMakeAFetchPatient`, in `internal/consensus`, and `TestSeedWhoseFetcherIsScrambledIntoPatience`, in `internal/lab/sim`.
+**Test.** `TestCountsNearTheirLimitsDoNotMakeAFetchPatient`, in `internal/consensus`, and `TestFetcherThatIsScrambledIntoPatienceSoonAsksAgain`, in `internal/lab/sim`.

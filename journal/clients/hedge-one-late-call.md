@@ -61,3 +61,5 @@ delay that grew faster would strand clients on a slow replica. We have not looke
 
 **Since then.** On slow links, copies of large calls kept a bulk load from ever finishing, and clients that had left
 their replicas gathered on a few others. [Another page](time-large-calls-apart-and-return-home-early.md) has the fixes.
+The delay that grows and is forgiven is **overturned**: it collapsed a group on cheap hardware, and [patience follows the
+measured wait](patience-follows-the-measured-wait.md).

@@ -34,3 +34,9 @@ epoch is old. Each call costs one more read, and two once there has been a loss.
 - one whose TTL is longer than its successor's;
 - one whose key was lost and whose lease was not, and who renews without looking at the key or the header's epoch;
 - any, if the successor is clientv3's own mutex or election, as in `etcdctl lock`. Those decide on the client that they have won.
+
+**Since then.** clientv3's recipes wait too, after a reset or a restore: the replica holds back the transaction by which they join. That costs each such call one more read. They do not wait after a roll call.
+A session's TTL is a minute by default, so every honest blackout would hold up a plain transaction for twice the 30 s that are promised. And it would gain little: old disks that lose a key mostly keep its older lease, which is the second case above.
+
+The first two cases cannot be mended. The group holds the same bytes whether or not a holder was forgotten, so it must treat every lease as that holder's, and allow for any TTL.
+That means ending all leases at each blackout, with their confirmed keys, and then waiting for the longest TTL that etcd allows, which is 285 years. Only the holder knows, and a stock one does not ask.

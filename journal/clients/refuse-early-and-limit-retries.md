@@ -21,6 +21,8 @@ refused calls are waiting.
 requests would wait less: on a starved machine most of a wait is the kernel's scheduling of nine processes, so a smaller
 limit only made smaller batches. And that our client could give up a call after a second of refusals (see below).
 
+*Since then* the limit [follows the mean wait and the measured capacity](admit-what-can-be-served-in-120-ms.md), and renewals count towards it.
+
 ## Three causes
 
 1. **Refusing cost nearly as much as serving.** By then gRPC had started a goroutine, read the message and decoded it.

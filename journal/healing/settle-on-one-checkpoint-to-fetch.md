@@ -38,3 +38,4 @@ its peers meanwhile.
 
 **Since then.** The leader does put a checkpoint off in one case: [during a refill, when checkpoints are far larger than
 the log](load-checkpoints-in-disk-order.md).
+A peer also [keeps several such checkpoints](refill-from-memory-in-the-links-spare-time.md), while there is room.

@@ -21,6 +21,8 @@ lasted 13 s, while the whole worker was being replaced.
 `applicat~\xda\xe5`. A limit had been corrupted, or the table of compressed headers. So the meter also counts calls that
 gRPC rejects, and ends the connection in the third second that has such a call.
 
+**Since then.** The meter is overturned: the port [owns its connections](../speed/one-loop-for-clients.md), and checks their state itself. The kernel's witness stays.
+
 ## Reproducing it
 
 We kept 150 gRPC connections reading from one replica of three, with deadlines of a second. Every few seconds we ran

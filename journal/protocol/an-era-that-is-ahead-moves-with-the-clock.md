@@ -43,3 +43,5 @@ The first row is where disks that lie about syncing fall. These figures are work
 The lead shrinks only while epochs are more than a step apart, so a group that has a blackout every hour keeps it. A lead of under 64 s is not rounded.
 Each lossy epoch that is ahead also skips indexes, so disks that forget two such epochs can open a higher epoch at a lower revision.
 Mutant `cc` is the old rule.
+
+**Since then.** Where this page says "the same epoch", it is only the same era: [an epoch ends in random digits](an-epoch-ends-in-random-digits.md).

@@ -59,5 +59,7 @@ The first is the wait for the next second. It overlaps with reading the disks, w
 second is the longer numbers of any epoch but the first. The test of a link that heartbeats fill to five sixths failed on
 one seed of three, since its link had been measured in epoch 1. It now measures after a first blackout.
 
+**Since then.** [Heartbeats no longer grow](../speed/a-heartbeat-says-each-thing-once.md), and the test has its first form again.
+
 A power cut gives up a restore that is under way. Each blackout reads the clocks, so a majority of wrong clocks can
 put the epoch in the future, as it can a reset's. A group of one opens an epoch at each boot.

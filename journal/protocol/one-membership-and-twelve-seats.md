@@ -20,6 +20,8 @@ The proof uses only that majorities meet. The Spin model was not run on an even 
 **Wrong guesses.** That the decision would be as sharp for even sizes. If exactly half are voters, every write is on one of them, so a precaution would be safe. The decision does not use that, and waits:
 with ten seats, when four are dead and a fifth boots. Nine wait there too. We left it, and the table in `decision_test.go` records it.
 
+**Since then.** [Members change by manifests](members-change-by-signed-manifests.md), which use the first, second and sixth rows below.
+
 ## How later changes fit format 3
 
 No field was added that nothing uses. Each of these can come without touching a stored byte.

@@ -40,3 +40,5 @@ might keep a wrong value for ever. In the simulator a 3/3/3 split stalls writes 
   failure they now ask for a checkpoint, and fetch it.
 - A reset salvaged memory that had been forged with every hash consistent (seed 62463). The consensus node now checks
   that each root follows from the last root that it saw.
+
+**Since then.** One flipped bit is [mended where it lies](../healing/mend-a-bit-where-it-lies.md).

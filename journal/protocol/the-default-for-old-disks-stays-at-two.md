@@ -26,6 +26,7 @@ call then passes in silence. A lower setting loses those writes too, but has mos
 machines cause most epochs. Most come from machines that are only late.
 
 **Since then.** [The default became the largest minority](the-default-for-old-disks-is-the-largest-minority.md).
+The model was then deleted: it had settled its question, and knew nothing of [last words](last-words-shorten-a-roll-call.md). `583867ad` has it, in `internal/lab/sim/years`.
 
 ## Results
 

@@ -23,6 +23,8 @@ the link, and 3 of 10 seeds fail: the replica serves, but is not yet clear of it
 guards it fails on 5 of 5. So it is as strict about that rule. But the old form was not wrong: **a link that heartbeats nearly fill is
 fuller after the group's first blackout.** The cure is a heartbeat whose size does not depend on the epoch, and then the old form can come back.
 
+**Since then.** [It has](../speed/a-heartbeat-says-each-thing-once.md).
+
 ## Less strict, as the new rules demand
 
 - **A wait that ends by replacing the holders of a write** ended in a reset, which pages. It ends in a roll call, which announces the loss, and pages only once a client names a lost revision.

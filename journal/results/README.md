@@ -9,6 +9,12 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | date | page | commit | outcome |
 | --- | --- | --- | --- |
 | | **The promises** | | |
+| 2027-01-08 | [The check of what ships](2027-01-08-the-check-of-what-ships.md) | from `3b33526` | No loss or wrong answer. **Healing took 30.3 s at full size,** and one change of members falsely reported a failure |
+| 2027-01-08 | [The 86 promises in full](2027-01-08-the-86-promises.md) | | |
+| 2027-01-08 | [The check of the new clients, and of aged states](2027-01-08-the-check-of-the-new-clients-and-aged-states.md) | `77db88b` to `35ef7b3` | No loss or wrong answer, in 6,649 blind injections too. **Two of those did not heal,** and two runs on starved cores failed on time |
+| 2027-01-08 | [The fast paths together](2027-01-08-the-fast-paths-together.md) | `ef793ad` | p99 fell from 219 ms to 83. **The targets were missed, and CI failed** |
+| 2027-01-08 | [Attempts to break the fast paths and cold starts](2027-01-08-attempts-to-break-the-fast-paths.md) | from `dee0d8e` | No loss. **A flip during a read misled Keelhaul's own client,** and two runs on starved cores healed late |
+| 2027-01-08 | [The check after `go-on`](2027-01-08-the-check-after-go-on.md) | `2ae5cef`, `776f9d9` | No new loss or wrong answer, at a small size. **Two known limits showed, and two judges were wrong** |
 | 2027-01-08 | [Attempts to break the five rules](2027-01-08-attempts-to-break-the-five-rules.md) | `7ef0301`, `5a52b92` | 363 random blackouts held. **Five faults were found by aim,** two of them giving a lock two holders |
 | 2027-01-08 | [The changed tests, read by somebody else](2027-01-08-the-changed-tests.md) | after `ad3443f` | **Four had become less strict,** and are restored. One hides a cost on thin links |
 | 2027-01-07 | [The final check](2027-01-07-the-final-check.md) | `dcfe802`, `d2311e2` | **41 of 77 promises are broken,** counting every admitted limit. At full size no answer was wrong, and a reset stalled writes for 19 s |
@@ -33,9 +39,16 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | 2027-01-04 | [Flipped bits, and injections into memory](2027-01-04-flipped-bits-and-injections.md) | `93c621c` | No wrong answer, and nothing stayed stuck |
 | 2027-01-04 | [An hour of random faults](2027-01-04-an-hour-of-faults.md) | `40fcb6f` | **Four of 89 faults took over 30 s** |
 | | **Performance** | | |
+| 2027-01-08 | [The main job, before and after the five rules](2027-01-08-the-main-job-after-the-five-rules.md) | `776f9d9` | None failed at 50,000 ops/s without caps, and no cost showed |
 | 2027-01-05 | [Against etcd and the baseline](2027-01-05-against-etcd.md) | `1dc636c`, `2cc31eb` | About six times etcd on `grid`. **Five targets were missed** |
 | 2027-01-04 | [On nine machines, with and without faults](2027-01-04-speed-on-nine-machines.md) | `2ac3258` to `abd84cb` | **The target for the p99 was missed** |
 | 2027-01-04 | [Twelve regions](2027-01-04-twelve-regions.md) | `2a63619`, `aa08c8e` | **The first run on 120 machines failed**; an easier second run passed |
 | 2027-01-04 | [Overloads and waves](2027-01-04-overloads.md) | `410e5f9` | 80% of the peak was served, **except on four cores** |
 | 2027-01-04 | [How cost grows](2027-01-04-growth.md) | `76e8d5e` | **Requests failed at 8 GB, and small states missed the bound on memory** |
 | 2027-01-04 | [A refill on substation links](2027-01-04-refill-on-slow-links.md) | `aec6562` | 403 s. **The bound on memory was just missed** |
+| 2027-01-08 | [Nine separate cheap machines](2027-01-08-nine-separate-cheap-machines.md) | from `d123e5f` | **At 50,000 ops/s, 0%, 0% and 6% fail, and p99 is 400 ms at best.** `ad3443f` fails 80% |
+| 2027-01-08 | [The peak against etcd](2027-01-08-the-peak-against-etcd.md) | `0bb2b72` | 7.7, 4.4 and 7.1 times. **The first two missed their aims** |
+| 2027-01-08 | [A full minute against `ad3443f`](2027-01-08-a-full-minute-against-ad3443f.md) | `793ef25` | p99 of 70 to 91 ms against 274; **the targets for it and for CPU were missed** |
+| 2027-01-08 | [The last measurement](2027-01-08-the-last-measurement.md) | `29265a2`, `0f75b67` | `grid`, `reads` and the power cut at 2 GB; the peak; the interfaces. **CPU, `writes` and 100,000 ops/s missed their targets** |
+| 2027-01-08 | [After all nine replicas are starved](2027-01-08-after-all-nine-are-starved.md) | `3b33526`, `e75c0e9` | `grid` at 50,000 is back in 2 s; **loads near the peak take 27 s or more**, probably because of the rig |
+| 2027-01-08 | [One replica at 2 GB and at 20 GB](2027-01-08-one-replica-at-20-gb.md) | `3b33526` | None failed at 20 GB. **The first write after a power cut took 10.2 s** |

@@ -44,3 +44,5 @@ A seat is a DNS name that only that replica's peer certificate carries, so clien
 authority cannot act as peers. The version and the class of traffic are negotiated in the handshake.
 
 A replica whose host is given by name listens on every interface, since many systems resolve their own name to loopback.
+
+**Since then.** A device's certificate [may expire, and take its rights from roles](trust-and-roles-are-lines-of-the-signed-list.md).

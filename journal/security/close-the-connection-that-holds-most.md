@@ -23,6 +23,8 @@ and several fixes for the starved replica failed.
 
 All figures are of one replica, on six cores of a busy machine, unless they say otherwise.
 
+**Since then.** The charges stand, but the meter that guessed them is gone: the port [counts its own buffers](../speed/one-loop-for-clients.md).
+
 ## The meter
 
 gRPC does not report a half-received message, or a reply that is still queued after its handler has returned. So a

@@ -55,3 +55,5 @@ files again. So revoking the old certificate of a client that was renewed fails 
 Replicas read their certificates again at a handshake, at most once a second, and keep the last good ones while files
 are half copied. At first a replica could not be revoked, since each has the group's secret and all its data.
 [Now it can](../bugs/a-stolen-replica-could-not-be-shut-out.md).
+
+**Since then.** The list also holds [serial numbers, trust and roles](trust-and-roles-are-lines-of-the-signed-list.md), and [its lines are shorter](a-directory-records-only-what-the-group-has-stored.md).

@@ -55,3 +55,5 @@ not found instead of denied, which every client handles.
 ## Cost
 
 A client with all rights pays a few memory reads for this. We did not measure what decoding costs a limited client.
+
+**Since then.** A device's certificate [may expire, and take its rights from roles](trust-and-roles-are-lines-of-the-signed-list.md).

@@ -28,3 +28,5 @@ committed.
 
 An idle replica takes 88 MB of memory and 33 MB of disk (two log files, made in advance). It writes nothing, and its
 scrubber reads 0.8 MB/s. Those seemed fair.
+
+**Since then.** Overturned in part: [idle links nap](idle-links-nap.md), and [the log is quiet](../storage/a-quiet-group-makes-no-claims.md).

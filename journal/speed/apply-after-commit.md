@@ -18,3 +18,5 @@ can be corrupted.
 
 **Wrong guesses.** We expected to save a third of the wait. But the second round has no disk write in it, and took only
 0.4 ms on one machine. And reads lose what writes gain, since they run on a state whose seal then waits for a disk.
+
+**Since then.** [Overturned](apply-on-accept.md), once it was tried on slow links.

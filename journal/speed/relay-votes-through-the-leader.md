@@ -77,4 +77,4 @@ Between checkpoints, turning off the garbage collector or the scrubbing of memor
 about 16. Turning off the scrubbing of the disk changed nothing. With all three off it was worse, probably because the
 host was busy. None of this is firm.
 
-**Since then.** The tail during a checkpoint came from [deleting old files](overwrite-old-segments.md).
+**Since then.** The tail during a checkpoint came from [deleting old files](overwrite-old-segments.md). [Overturned](one-clock-for-the-group.md): there is no hub.

@@ -89,4 +89,4 @@ should cost about a third more writing. We did not measure that.
 **Since then.** The first option was built after all, for quick links only, as [a
 hub](relay-votes-through-the-leader.md). The window of bytes was [built and
 removed](../protocol/resend-only-when-a-stream-has-stopped.md). Checkpoints now come at [a fortieth of the
-state](../healing/reserve-memory-and-read-in-bulk.md).
+state](../healing/reserve-memory-and-read-in-bulk.md). [Overturned](one-clock-for-the-group.md): the interval holds only while the group makes no entries.

@@ -18,3 +18,5 @@ dies half way through sending, as when [four followers die](../protocol/ask-the-
 leader is a [hub](relay-votes-through-the-leader.md). The cost of a large batch is its bytes, so its origin sends it.
 
 **Wrong guesses.** We had expected one of the two to win.
+
+**Since then.** [Overturned](one-clock-for-the-group.md): every batch goes direct.

@@ -37,3 +37,5 @@ We had held that an election must add nothing to a lease. But a replica cannot t
 
 **Cost.** Up to 0.75 s of each outage still counts. A dead client's lease is late by the rest, and so also by the part of an election beyond that.
 A process starts with one credit, or each restart would add to a lease.
+
+**Since then.** In a quiet group [the first half of a TTL needs no claims](a-quiet-group-makes-no-claims.md).

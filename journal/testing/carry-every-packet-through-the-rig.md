@@ -71,3 +71,5 @@ These are the connections that one client made, at 2.5 calls a second, to nine r
 
 So 20,000 clients make 1,800 handshakes a second for ever, and six to twelve thousand a second at first, which lengthens the wait. In the rig, 2,000 clients offered 4,000 ops/s
 to five replicas on five busy cores. Of those calls 77% failed, with 35 packets from clients for each one served. With `HedgeAfter` at 300 ms none failed, with 2 packets. Each is a single run.
+
+**Since then.** The client's [patience follows the measured wait](../clients/patience-follows-the-measured-wait.md).

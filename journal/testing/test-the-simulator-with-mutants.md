@@ -132,3 +132,11 @@ has its voters.
 The new scenario for a disk that hangs found a bug. The reset decision counted that replica as absent, but catching up
 still waited for it to refuse each missing record. So no reset came if anything had been lost for good. One rule,
 `working`, now serves both.
+
+## Each wrong rule of the model has a mutant (2027-01-08)
+
+`spec/runs.txt` names the mutant beside each wrong rule, and a test fails if one has none. Nine had none: n1 to n7, mb13 and mb14. Four of those needed a new test.
+No command can ask for two votes at once, so that rule shares mb1 with the swap.
+
+No seed of 4,000 caught xb any more. Only a voter stands for an election, so a leader without a vote must have stood for a reset or a roll call, and then have been elected by voters
+who came back just in time. A story now does that. We did not find which change took it out of the seeds' reach.

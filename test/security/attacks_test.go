@@ -19,6 +19,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/frontend/httpapi"
 )
 
 // An attack is what each of so many connections does. One that is closed comes back.
@@ -117,6 +118,14 @@ var attacks = []attack{
 	{name: "half-sent JSON streams", connections: 1000, do: post("/v3/watch", `{"x":"`+strings.Repeat("A", 3_000_000), 1)},
 	{name: "JSON of empty parts", connections: 64, do: post("/v3/kv/txn", `{"compare":[{}`+strings.Repeat(",{}", 1_000_000)+`]}`, 0)},
 	{name: "unread JSON", connections: 200, do: post("/v3/kv/range", `{"key":"bGFyZ2Uv","range_end":"bGFyZ2Uw","limit":60}`, 0)},
+	{name: "half-sent calls of the HTTP API", connections: 1000, do: post(httpapi.Path+"put", `{"value":"`+strings.Repeat("A", 4_000_000), 1)},
+	{name: "calls of nested fields", connections: 64, do: post(httpapi.Path+"put", `{"seen":{"x":[`+strings.Repeat(strings.Repeat(`{"a":`, 9000)+"0"+strings.Repeat("}", 9000)+",", 70)+`0]}}`, 0)},
+	{name: "unread lists", connections: 200, do: post(httpapi.Path+"list", `{"prefix":"large/","limit":30}`, 0)},
+	{name: "unread lists of tiny keys", connections: 1000, do: post(httpapi.Path+"list", `{"prefix":"t","limit":10000}`, 0)},
+	{name: "unread states", connections: 200, do: post(httpapi.Path+"watch", `{"prefix":"large/"}`, 0)},
+	{name: "unread states of tiny keys", connections: 500, do: post(httpapi.Path+"watch", `{"prefix":"t"}`, 0)},
+	{name: "unread lines of the past", connections: 500, do: post(httpapi.Path+"watch", `{"prefix":"large/","after":{"epoch":1,"index":1}}`, 0)},
+	{name: "watches with padded requests", connections: 500, do: post(httpapi.Path+"watch", `{"key":"k"}`+strings.Repeat(" ", 4_000_000), 0)},
 	{name: "long headers on the HTTP port", connections: 2000, port: 2, do: func(w *wire) {
 		fmt.Fprintf(w.buffer, "GET /status HTTP/1.1\r\nX: %s", strings.Repeat("x", 1_000_000))
 	}},

@@ -50,10 +50,12 @@ func (g *group) issue(name string, rights ...string) *identity {
 }
 
 func (g *group) identity(name string) *identity {
-	id := &identity{group: g}
-	for _, file := range []string{"ca.crt", "client.crt", "client.key"} {
-		id.files = append(id.files, filepath.Join(g.Dir(), "keys", name, file))
-	}
+	keys := filepath.Join(g.Dir(), "keys", name)
+	return g.identityIn(filepath.Join(keys, "ca.crt"), filepath.Join(keys, "client.crt"), filepath.Join(keys, "client.key"))
+}
+
+func (g *group) identityIn(files ...string) *identity {
+	id := &identity{group: g, files: files}
 	// Only our own client reads the files again, so the others keep this certificate.
 	renewing := must(client.LoadTLS(id.files[0], id.files[1], id.files[2]))
 	id.tls = &tls.Config{RootCAs: renewing.RootCAs, Certificates: []tls.Certificate{*must(renewing.GetClientCertificate(nil))}}
@@ -74,8 +76,7 @@ func (g *group) dial(seat int, security *tls.Config) *grpc.ClientConn {
 
 // post gives the first line of the gateway's answer as an error, whatever it says.
 func (id *identity) post(ctx context.Context, path, body string) error {
-	web := &http.Transport{TLSClientConfig: id.tls, DisableKeepAlives: true}
-	response, err := web.RoundTrip(must(http.NewRequestWithContext(ctx, http.MethodPost, "https://"+id.Endpoints()[4]+path, strings.NewReader(body))))
+	response, err := id.open(ctx, path, body)
 	if err != nil {
 		return err
 	}
@@ -85,13 +86,21 @@ func (id *identity) post(ctx context.Context, path, body string) error {
 	return errors.New(string(bytes.TrimSpace(line[:n])))
 }
 
+func (id *identity) open(ctx context.Context, path, body string) (*http.Response, error) {
+	web := &http.Transport{TLSClientConfig: id.tls, DisableKeepAlives: true}
+	return web.RoundTrip(must(http.NewRequestWithContext(ctx, http.MethodPost, "https://"+id.Endpoints()[4]+path, strings.NewReader(body))))
+}
+
 // command gives what the command line printed as an error, if it failed.
-func (id *identity) command(args ...string) error {
+func (id *identity) command(args ...string) error { return errorOf(id.output(args...)) }
+
+func (id *identity) output(args ...string) (string, error) {
 	flags := []string{"--endpoints", strings.Join(id.Endpoints(), ","), "--cacert", id.files[0], "--cert", id.files[1], "--key", id.files[2]}
-	if output, err := keelhaul(append(args, flags...)...); err != nil {
-		return errors.New(output)
+	output, err := keelhaul(append(args, flags...)...)
+	if err != nil {
+		return "", errors.New(output)
 	}
-	return nil
+	return output, nil
 }
 
 func errorOf[T any](_ T, err error) error { return err }

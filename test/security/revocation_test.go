@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -18,9 +19,9 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
+	"github.com/keelhaul/keelhaul/internal/frontend/httpapi"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
@@ -79,6 +80,8 @@ func TestRevocation(t *testing.T) {
 	must(watch.Recv())
 	must(renewals.Recv())
 	must(calls.Header())
+	lines := must(mallory.open(ctx, httpapi.Path+"watch", `{"key":"m/x"}`)).Body
+	defer lines.Close()
 
 	restart := g.Kill(8)
 	g.cert("revoke", "mallory")
@@ -88,8 +91,12 @@ func TestRevocation(t *testing.T) {
 		"open renewals":    errorOf(renewals.Recv()),
 		"open stream":      errorOf(calls.Recv()),
 		"the gateway":      mallory.post(ctx, "/v3/kv/range", `{"key":"bS94"}`),
+		"the HTTP API":     mallory.post(ctx, httpapi.Path+"get", `{"key":"m/x"}`),
 		"the command line": mallory.command("get", "m/x", "--timeout", "2s"),
 	})
+	if sent, _ := io.ReadAll(lines); !bytes.Contains(sent, []byte(revoked)) || bytes.Contains(sent, []byte("not for her")) {
+		t.Errorf("her open watch over HTTP was sent %s", sent)
+	}
 	g.shutOut(mallory, all[:8]...)
 	if _, err := mallory.own.Put(ctx, "m/x", nil); !errors.Is(err, client.ErrRevoked) {
 		t.Error("our own client waited, or gave another reason: ", err)
@@ -220,38 +227,87 @@ func TestRevocationFromAnOlderCopyInAnOutageCoversACertificateThatWasIssuedAgain
 	os.CopyFS(filepath.Join(older, "authority"), os.DirFS(filepath.Join(g.Dir(), "authority")))
 	os.WriteFile(config.Path(older, 0), must(os.ReadFile(config.Path(g.Dir(), 0))), 0o644)
 	eventually(t, func(context.Context) error { return errorOf(keelhaul("cert", "--dir", g.Dir(), "revoke", "meter")) })
-	g.issue("meter", "--write", "m/")
+	meter := g.issue("meter", "--write", "m/")
 
-	restart := g.Kill(0)
-	keelhaul("cert", "--dir", older, "revoke", "meter")
-	list := must(must(config.OpenAuthority(older)).Revocations())
-	if !list.Revokes(new(must(must(config.OpenAuthority(g.Dir())).Client("meter")))) {
-		t.Error("the list that an operator may copy spares it")
-	}
-
-	t.Log("both copies revoke in an outage, and the group answers only the second half of the older one's command")
-	keelhaul("cert", "--dir", g.Dir(), "revoke", "meter")
-	issueRegardless(g.Dir())
-	meter := g.identity("meter")
-	restart()
-	g.awaitServing()
+	// The group answers only the second half of the older copy's command.
 	eventually(t, func(context.Context) error { return errorOf(meter.own.Put(t.Context(), "m/x", nil)) })
 	defer time.AfterFunc(12*time.Second, g.Pause(0)).Stop()
 	eventually(t, func(context.Context) error { return errorOf(keelhaul("cert", "--dir", older, "revoke", "meter")) })
 	g.shutOut(meter, 0)
 }
 
-// issueRegardless gives the meter a certificate as earlier programs did, whatever has come of its revocation.
+// The older copy reaches one replica of three, so its command fails.
+func TestAReplicaObeysARevocationThatTheGroupCouldNotStore(t *testing.T) {
+	g := startGroup(t, 3, true)
+	g.issue("meter", "--write", "m/")
+	older := g.copyDirectory()
+	g.revokeIn(g.Dir(), "meter")
+	meter := g.issue("meter", "--write", "m/")
+	second, third := g.Kill(1), g.Kill(2)
+	if output, err := keelhaul("cert", "--dir", older, "revoke", "meter"); err == nil {
+		t.Fatal("it succeeded in an outage: ", output)
+	}
+	second()
+	third()
+	g.awaitServing()
+	g.shutOut(meter, 0)
+}
+
+func TestRevocationsSideBySideAndFromAnOlderCopyAllCount(t *testing.T) {
+	g, names := startGroup(t, 1, true), strings.Fields("a b c d e f g h")
+	for _, name := range names {
+		g.cert("issue", name, "--all")
+	}
+	older := g.copyDirectory()
+	g.cert("renew", "a")
+	var commands sync.WaitGroup
+	for _, name := range names {
+		commands.Go(func() { g.revokeIn(older, name) })
+	}
+	commands.Wait()
+	for _, name := range names {
+		g.shutOut(g.identity(name), 0)
+	}
+}
+
+// The other copy has issued one certificate by a right clock, and one by a clock that was a year ahead.
+func TestAClientsRevocationCoversAnotherCopysCertificatesWhateverTheClocks(t *testing.T) {
+	g := startGroup(t, 1, true)
+	for name, old := range map[string]bool{"renewed": true, "retired": false} {
+		g.cert("issue", name, "--all")
+		older := g.copyDirectory()
+		g.cert("renew", name)
+		must(keelhaul("cert", "--dir", older, "renew", name))
+		authority := must(config.OpenAuthority(older))
+		kept := must(authority.Client(name))
+		ahead := &rights.Identity{Name: name, Generation: new(rights.Revocations).Next(&kept, time.Now().AddDate(1, 0, 0))}
+		g.revokeIn(older, name, fmt.Sprint("--old=", old))
+		g.shutOut(g.identity(name), 0)
+		list := must(authority.Revocations())
+		if next := must(authority.Issue(kept)); !list.Revokes(ahead) || list.Revokes(&kept) == old || list.Revokes(&next) {
+			t.Errorf("%s: revoked are the one ahead: %t; the latest: %t; the next: %t", name, list.Revokes(ahead), list.Revokes(&kept), list.Revokes(&next))
+		}
+	}
+}
+
+// issueRegardless gives the meter a certificate as earlier programs did, which recorded a revocation whatever came of it.
 func issueRegardless(dir string) {
-	must(must(config.OpenAuthority(dir)).Issue(rights.Identity{Name: "meter", Write: []string{"m/"}}))
+	authority := must(config.OpenAuthority(dir))
+	must(authority.Revoke(rights.AllBut(new(must(authority.Client("meter"))))))
+	must(authority.Issue(rights.Identity{Name: "meter", Write: []string{"m/"}}))
+}
+
+// copyDirectory makes a copy of the group's directory whose files no replica reads.
+func (g *group) copyDirectory() string {
+	other := g.t.TempDir()
+	os.CopyFS(filepath.Join(other, "authority"), os.DirFS(filepath.Join(g.Dir(), "authority")))
+	os.WriteFile(config.Path(other, 0), must(os.ReadFile(config.Path(g.Dir(), 0))), 0o644)
+	return other
 }
 
 // failInACopy copies the directory of a group of one, and has revocations fail there in an outage.
-// The replica does not read that copy's files.
 func (g *group) failInACopy(revocations ...[]string) (other string, endOutage func()) {
-	other = g.t.TempDir()
-	os.CopyFS(filepath.Join(other, "authority"), os.DirFS(filepath.Join(g.Dir(), "authority")))
-	os.WriteFile(config.Path(other, 0), must(os.ReadFile(config.Path(g.Dir(), 0))), 0o644)
+	other = g.copyDirectory()
 	restart := g.Kill(0)
 	for _, args := range revocations {
 		keelhaul(append([]string{"cert", "--dir", other, "revoke"}, args...)...)
@@ -300,8 +356,8 @@ func TestRevocationCoversACertificateThatFollowedAFailedOne(t *testing.T) {
 			g.cert("renew", "meter")
 			g.revokeIn(g.Dir(), "meter", fmt.Sprint("--old=", c.last))
 			list := must(must(config.OpenAuthority(g.Dir())).Revocations())
-			for _, id := range must(must(config.OpenAuthority(other)).Issued("meter")) {
-				if !list.Revokes(&id) {
+			for _, certificate := range must(must(config.OpenAuthority(other)).Issued("meter")) {
+				if !list.Revokes(new(rights.Of(certificate))) {
 					t.Error("a certificate of the other copy is still good")
 				}
 			}
@@ -316,6 +372,7 @@ func TestAFailedRevocationThatIsRunAgainLetsTheNameBeIssued(t *testing.T) {
 	other, endOutage := g.failInACopy([]string{"meter"}, []string{"pump"})
 	endOutage()
 	g.revokeIn(other, "meter")
+	g.revokeIn(other, "pump")
 	g.shutOut(pump, 0)
 	g.Kill(0)
 	for _, name := range []string{"meter", "pump"} {
@@ -327,7 +384,6 @@ func TestAFailedRevocationThatIsRunAgainLetsTheNameBeIssued(t *testing.T) {
 func TestAFailedRevocationIsNotDroppedForAnEarlierOne(t *testing.T) {
 	g := startGroup(t, 1, true)
 	g.issue("meter", "--write", "m/")
-	g.issue("spare", "--write", "m/")
 	stale, endOutage := g.failInACopy()
 	endOutage()
 	g.revokeIn(g.Dir(), "meter")
@@ -338,11 +394,14 @@ func TestAFailedRevocationIsNotDroppedForAnEarlierOne(t *testing.T) {
 	}
 	restart()
 	g.awaitServing()
-	g.revokeIn(stale, "spare")
+	if output := must(keelhaul("cert", "--dir", stale, "list")); strings.Contains(output, "revoked") {
+		t.Error("a revocation that failed counts as done: ", output)
+	}
+	g.revokeIn(stale, "meter")
 	g.shutOut(stolen, 0)
 }
 
-func TestKnownBugAFailedRevocationTakesEffectLaterOnNewerCertificates(t *testing.T) {
+func TestARevocationThatReachedNoReplicaHasNoEffectLater(t *testing.T) {
 	g := startGroup(t, 1, true)
 	g.issue("meter", "--write", "m/")
 	g.issue("third", "--write", "m/")
@@ -351,11 +410,9 @@ func TestKnownBugAFailedRevocationTakesEffectLaterOnNewerCertificates(t *testing
 	endOutage()
 	g.cert("renew", "meter")
 	g.revokeIn(other, "third")
-	var err error
 	if must(must(config.OpenAuthority(other)).Revocations()).Revokes(new(must(must(config.OpenAuthority(g.Dir())).Client("meter")))) {
-		err = errors.New("revoking another client withdrew the meter's latest certificate")
+		t.Error("revoking another client withdrew the meter's latest certificate")
 	}
-	knownbug.MayShow(t, err)
 }
 
 // A revocation failed in one copy of the directory, and the job was then done from another.
@@ -391,38 +448,25 @@ func TestRevocationWorksAfterTwoLargeListsHaveMet(t *testing.T) {
 	if err := g.renewMany(15_000); err != nil {
 		t.Fatal(err)
 	}
-	other, endOutage := g.failInACopy([]string{"pump"})
-	endOutage()
+	other := g.copyDirectory()
 	g.revokeIn(g.Dir(), "meter")
 	// The other copy's list arrives only now, as if the two commands had run at once.
-	late := &v1.Revocations{List: must(must(config.OpenAuthority(other)).Revocations()).Signed}
+	authority := must(config.OpenAuthority(other))
+	list := must(authority.Revocations())
+	late := &v1.Revocations{List: must(authority.SignList(list.Below, list.All(new(must(authority.Client("pump"))), true))).Signed}
 	replica := v1.NewKeelhaulClient(g.dial(0, g.identity("client").tls))
 	eventually(t, func(ctx context.Context) error { return says(errorOf(replica.Revoke(ctx, late)), "too large") })
 	g.shutOut(pump, 0)
 
-	// The other copy does not know that meter is revoked. Names that no copy has touched are not held up.
+	// The other copy learns that meter is revoked, and has the group store both lists as one.
 	eventually(t, func(context.Context) error {
 		scratch := t.TempDir() // since a try that gets no answer in time does renew
 		os.CopyFS(scratch, os.DirFS(other))
 		output, _ := keelhaul("cert", "--dir", scratch, "renew", "meter")
-		return says(errors.New(output), "too large to store together")
+		return says(errors.New(output), "has been revoked")
 	})
+	eventually(t, func(ctx context.Context) error { return errorOf(replica.Revoke(ctx, late)) })
 	must(keelhaul("cert", "--dir", other, "issue", "valve", "--write", "m/"))
-
-	// This reads the merged list, and stores nothing.
-	eventually(t, func(context.Context) error {
-		output, _ := keelhaul("cert", "--dir", other, "revoke", "meter", "--old")
-		return says(errors.New(output), "none to keep")
-	})
-	if output := must(keelhaul("cert", "--dir", other, "list")); !strings.Contains(output, "revoke again") {
-		t.Error("a revocation that the group has not stored counts as done: ", output)
-	}
-
-	// Nor does it count in a copy that has only read it, whose new certificate a third copy could not revoke.
-	eventually(t, func(context.Context) error {
-		output, _ := keelhaul("cert", "--dir", g.Dir(), "revoke", "meter", "--old") // refused even if no replica answers
-		return errors.Join(says(errors.New(output), "none to keep"), says(errors.New(g.cert("list")), "revoke again"))
-	})
 
 	g.revokeIn(g.Dir(), "thief")
 	g.shutOut(thief, 0)
@@ -437,7 +481,7 @@ func TestRenewalsLeaveRoomToRevokeAThief(t *testing.T) {
 		g.cert("renew", name)
 	}
 	g.revokeIn(g.Dir(), "early", "--old")
-	if err := g.renewMany(17_500); err != nil {
+	if err := g.renewMany(26_300); err != nil {
 		t.Fatal(err)
 	}
 	if output, err := keelhaul("cert", "--dir", g.Dir(), "revoke", "late", "--old"); err == nil || !strings.Contains(output, "room for thefts") {
@@ -450,6 +494,8 @@ func TestRenewalsLeaveRoomToRevokeAThief(t *testing.T) {
 	g.shutOut(thief, 0)
 }
 
-func TestKnownBugTheListOfRevocationsCannotHoldAFleetWithLongNames(t *testing.T) {
-	knownbug.Shows(t, startGroup(t, 1, true).renewMany(20_000))
+func TestTheListHoldsTheRenewalsOfAFleetWithLongNames(t *testing.T) {
+	if err := startGroup(t, 1, true).renewMany(20_000); err != nil {
+		t.Error(err)
+	}
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
+	"github.com/keelhaul/keelhaul/internal/frontend/httpapi"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
@@ -69,6 +70,7 @@ func TestEachWayIn(t *testing.T) {
 	t.Run("maintenance", s.maintenance)
 	t.Run("odd encodings", s.encodings)
 	t.Run("the gateway", s.gateway)
+	t.Run("the HTTP API", s.httpAPI)
 	t.Run("the command line", s.commandLine)
 	t.Run("without a client's certificate", s.strangers)
 	t.Run("as a peer", s.asPeer)
@@ -313,6 +315,41 @@ func (s *scene) gateway(t *testing.T) {
 	}
 }
 
+func (s *scene) httpAPI(t *testing.T) {
+	must(s.bob.own.Do(s.ctx, client.Delete("b/missing").Once("his", 1)))
+	his := strings.NewReplacer("KEY", fmt.Sprintf(`"key":%q`, secretKey), "LEASE", fmt.Sprintf(`"lease":%d`, s.lease),
+		"HERS", fmt.Sprintf(`"lease":%d`, must(s.alice.etcd.Grant(s.ctx, 600)).ID))
+	for _, try := range [][3]string{
+		{"get", `{KEY}`, denied},
+		{"get", `{"key":"a/x",KEY}`, "given twice"},
+		{"list", `{"prefix":""}`, denied},
+		{"list", `{"prefix":"","after_key":"a/"}`, denied},
+		{"watch", `{KEY}`, denied},
+		{"watch", `{"prefix":"","after":{"epoch":1,"index":1}}`, denied},
+		{"put", `{KEY,"value":""}`, denied},
+		{"add", `{"key":"public/tariff","delta":1}`, denied},
+		{"delete", `{"prefix":"b"}`, denied},
+		{"compare-and-set", `{KEY,"modified":1,"value":""}`, denied},
+		{"put", `{"key":"a/x","value":"","fence":{KEY,"token":2}}`, denied},
+		{"lease/renew", `{HERS,"fence":{KEY,"token":2}}`, denied},
+		{"lock", `{"name":"b",HERS}`, denied},
+		{"unlock", `{KEY}`, denied},
+		{"unlock", `{"name":"b",LEASE}`, denied},
+		{"put", `{"key":"a/x","value":"",LEASE}`, notFound},
+		{"lock", `{"name":"a/http",LEASE}`, notFound},
+		{"lease/renew", `{LEASE}`, notFound},
+		{"lease/revoke", `{LEASE}`, notFound},
+		{"add", `{"key":"a/count","delta":1,"producer":"his","sequence":2}`, "producer_taken"},
+		{"producer/retire", `{"producer":"his"}`, "producer_taken"},
+		{"producer/list", `{}`, `"producers":[]`},
+		{"get", `{"key":"public/tariff"}`, `"value":"7"`},
+		{"watch", `{"prefix":"public/"}`, `"value":"7"`},
+		{"lock", `{"name":"a/http",HERS}`, `"held":true`},
+	} {
+		refused(t, try[2], map[string]error{try[0] + try[1]: s.alice.post(s.ctx, httpapi.Path+try[0], his.Replace(try[1]))})
+	}
+}
+
 func (s *scene) commandLine(t *testing.T) {
 	refused(t, "keelhaul cert list", map[string]error{
 		"get":   s.alice.command("get", secretKey),
@@ -320,6 +357,14 @@ func (s *scene) commandLine(t *testing.T) {
 		"watch": s.alice.command("watch", secretKey),
 	})
 	refused(t, denied, map[string]error{"backup": s.alice.command("backup", filepath.Join(t.TempDir(), "stolen"))})
+	nightly, saved := s.issue("nightly", "--read-all-keys"), filepath.Join(t.TempDir(), "saved")
+	if err := nightly.command("backup", saved); err != nil {
+		t.Error(err)
+	}
+	refused(t, denied, map[string]error{
+		"a reader's restore": nightly.command("restore", saved, "--replace"),
+		"another's prefix":   s.alice.command("restore", saved, "--prefix", "b/", "--dry-run"),
+	})
 	for words, args := range map[string][]string{
 		"has a certificate already": {"issue", "bob", "--write", "a/"},
 		"cannot be a client's name": {"issue", "r3", "--all"},

@@ -177,7 +177,7 @@ func (g *group) checkState(before *record) {
 	}
 }
 
-var repairs = regexp.MustCompile(`event=(blank|returned|record-lost|anchor-|jumped|state-damaged|outvoted|split|restarted|belied|rollback|reset-|salvaged-|foreign-data|outdated)`)
+var repairs = regexp.MustCompile(`event=(blank|returned|record-lost|anchor-|jumped|mended|state-damaged|outvoted|split|restarted|belied|rollback|reset-|salvaged-|foreign-data|outdated)`)
 
 // checkNoRepair demands that no replica has found anything damaged or missing.
 func (g *group) checkNoRepair(rebooted bool) {

@@ -24,10 +24,11 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 )
 
-// A door is one way into the group: etcd's client, the JSON gateway or Keelhaul's client.
+// A door is one way into the group: etcd's client, the JSON gateway, Keelhaul's client, or a plain door.
 type door struct {
 	name    string
 	replica int
+	plain   bool
 	// send fills in the reply to a call on keys.
 	send func(context.Context, *Call) error
 	// watch delivers changes after a stamp until it fails. If history is gone, it says where it now begins.
@@ -41,6 +42,9 @@ type door struct {
 func (d *door) outcome(err error) string {
 	if err == nil {
 		return answered
+	}
+	if _, is := errors.AsType[refusal](err); is {
+		return refused
 	}
 	if d.own != nil {
 		if _, is := errors.AsType[*client.UnknownOutcomeError](err); is {
@@ -318,11 +322,14 @@ func ownDoor(name string, secure *tls.Config, endpoints ...string) *door {
 			}
 			op = client.If(guard).Then(ownOps(c.Then)...).Else(ownOps(c.Else)...)
 		}
+		if c.Kind == "produce" {
+			op = op.Once(c.firstKey(), uint64(c.Arg))
+		}
 		reply, err := own.Do(ctx, op)
 		if err != nil {
 			return err
 		}
-		c.Stamp, c.Failed = ownStamp(reply.Stamp), !plain && !reply.Succeeded
+		c.Stamp, c.First, c.Failed = ownStamp(reply.Stamp), int64(reply.First.Index), !plain && !reply.Succeeded
 		if plain {
 			reply.Results = []client.Result{reply}
 		}

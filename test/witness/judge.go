@@ -65,9 +65,11 @@ func judge(r *Record, n *notes) *verdict {
 	v.values(n)
 	v.guards()
 	v.counters()
+	v.producers()
 	v.leaseTimes()
 	v.holds()
 	v.rights()
+	v.trail()
 	v.resident(n)
 	return v
 }
@@ -146,6 +148,9 @@ func (v *verdict) replies() {
 			continue
 		}
 		failed, results, events := v.run(c, index)
+		if c.Plain {
+			results = plainResults(c, results)
+		}
 		same := slices.EqualFunc(results, c.Results, func(a, b Result) bool {
 			return a.Count == b.Count && a.More == b.More && slices.Equal(a.KVs, b.KVs)
 		})
@@ -215,6 +220,8 @@ func (v *verdict) registers() {
 			saw := missing
 			if kvs := c.Results[i].KVs; len(kvs) > 0 && kvs[0].Key == key {
 				saw = kvs[0].Value
+			} else if c.Plain && op.Do == "put" {
+				saw = anything
 			}
 			firstSeen[saw] = cmp.Or(firstSeen[saw], c)
 			add(part{key, v.history(c.Epoch)}, step{saw, op.Value}, c.Start, c.End)
@@ -256,7 +263,8 @@ func (v *verdict) watches() {
 		w, due := byID[c.Watch], v.between(at[c.Watch], c.Index)
 		right := len(due) == 0 // a notice of progress says that nothing is owed
 		if len(c.Events) > 0 {
-			right = len(due) == 1 && slices.Equal(c.Events, v.events(c.Index))
+			right = len(due) == 1 && sameEvents(c.Events, v.events(c.Index), w.Plain)
+			right = right || w.Plain && len(due) == 0 && !v.covers(c.Index) && v.history(v.epochAt(v.Stopped)) > v.history(c.Epoch) // it alone saw the last moments of an epoch
 		}
 		check.that(right && v.follows(w, c) && c.Index >= at[c.Watch], "%s, at %d of epoch %d, was owed %d revisions and got %v; the first to see that got %v",
 			w.Client, at[c.Watch], w.Epoch, len(due), *c, v.events(c.Index))
@@ -367,6 +375,10 @@ func (v *verdict) lastSeenBefore(e Epoch) (last int64) {
 		if c.Index < e.Opened.Index {
 			last = c.Index
 		}
+	}
+	// A watch that goes on across a roll call may deliver the last changes after replies of the new epoch.
+	if watched := v.between(last, e.Opened.Index-1); len(watched) > 0 {
+		last = watched[len(watched)-1]
 	}
 	for _, key := range v.keys {
 		if mod := v.get(key, e.Opened.Index).Mod; mod < e.Opened.Index {

@@ -13,6 +13,8 @@ var samples = map[string][]forgery{
 	"testdata":           forgeries,         // a pause, a partition and a lossy reset
 	"testdata/tls":       tlsForgeries,      // TLS and rights, giving up, and a restore
 	"testdata/blackouts": blackoutForgeries, // one on sound disks, and one on old disks
+	"testdata/plain":     plainForgeries,    // the same, with producers and the plain doors
+	"testdata/audit":     trailForgeries,    // a lossy reset, with an audit trail
 }
 
 func sample(dir string) (*Record, *notes) {

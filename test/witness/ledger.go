@@ -8,7 +8,7 @@ import (
 	"strconv"
 )
 
-// A ledger is the history of the watched keys, put together from all watches. It is not trusted:
+// A ledger is the history of the watched keys, put together from all watches but the plain ones. It is not trusted:
 // each of its revisions must follow from a call, and every reply and every watch must agree with it.
 type ledger struct {
 	changes   map[int64]*Change // the first sight of each revision
@@ -32,14 +32,23 @@ type version struct {
 func newLedger(r *Record) *ledger {
 	l := &ledger{changes: map[int64]*Change{}, versions: map[string][]version{}}
 	reached := map[int64]int64{}
+	whole, plain := []*Watch(nil), map[int64]bool{}
+	for _, w := range r.Watches {
+		if plain[w.ID] = w.Plain; !w.Plain {
+			whole = append(whole, w)
+		}
+	}
 	for _, c := range r.Changes {
+		if plain[c.Watch] {
+			continue
+		}
 		reached[c.Watch] = max(reached[c.Watch], c.Index)
 		if len(c.Events) > 0 && l.changes[c.Index] == nil {
 			l.changes[c.Index] = c
 		}
 	}
 	l.indexes = slices.Sorted(maps.Keys(l.changes))
-	for _, w := range slices.SortedFunc(slices.Values(r.Watches), func(a, b *Watch) int { return cmp.Compare(a.Index, b.Index) }) {
+	for _, w := range slices.SortedFunc(slices.Values(whole), func(a, b *Watch) int { return cmp.Compare(a.Index, b.Index) }) {
 		if n := len(l.stretches); n == 0 || w.Index > l.stretches[n-1].to {
 			l.stretches = append(l.stretches, stretch{w, w.Index})
 		}

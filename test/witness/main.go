@@ -13,8 +13,9 @@ import (
 	"time"
 )
 
-const usage = `usage: witness record [-pace D] [-keys DIR [-limited DIR] [-revoked DIR]] HOST:PORT,... > RECORD   (until SIGTERM or Ctrl-C)
-       witness judge [-memory BYTES] FAULTS < RECORD`
+const usage = `usage: witness record [-pace D] [-drivers "PROGRAM..."] [-keys DIR [-limited DIR] [-revoked DIR]] HOST:PORT,... > RECORD   (until SIGTERM or Ctrl-C)
+       witness judge [-memory BYTES] FAULTS < RECORD
+       witness blind [-injections N] [-port PORT] BIN`
 
 func main() {
 	log.SetFlags(0)
@@ -24,6 +25,7 @@ func main() {
 	switch os.Args[1] {
 	case "record":
 		pace := flag.Duration("pace", 15*time.Millisecond, "how long each client rests between calls")
+		drivers := flag.String("drivers", "", "also use the clients behind these programs")
 		var keys credentials
 		flag.StringVar(&keys.full, "keys", "", "use TLS, with the directory of a client that has all rights")
 		flag.StringVar(&keys.limited, "limited", "", "also try the rights of a client that may write only "+permitted)
@@ -31,7 +33,7 @@ func main() {
 		flag.CommandLine.Parse(os.Args[2:])
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
-		if err := record(ctx, strings.Split(flag.Arg(0), ","), *pace, keys, os.Stdout); err != nil {
+		if err := record(ctx, strings.Split(flag.Arg(0), ","), strings.Fields(*drivers), *pace, keys, os.Stdout); err != nil {
 			log.Fatal(err)
 		}
 	case "judge":
@@ -40,6 +42,13 @@ func main() {
 		notes := must(readNotes(string(must(os.ReadFile(flag.Arg(0))))))
 		notes.maxResident = *memory
 		if !judge(must(readRecord(os.Stdin)), notes).print(os.Stdout) {
+			os.Exit(1)
+		}
+	case "blind":
+		injections := flag.Int("injections", 1000, "how many to make")
+		port := flag.Int("port", 25000, "the first of the group's thirty ports on loopback")
+		flag.CommandLine.Parse(os.Args[2:])
+		if !blind(flag.Arg(0), *port, *injections) {
 			os.Exit(1)
 		}
 	default:

@@ -16,6 +16,7 @@ const (
 	watched  = root + "w/"
 	leased   = watched + "lease/"
 	receipts = root + "receipt/"
+	produced = root + "produced/"
 	// The cold keys are many, so each rests for long between its writes.
 	cold     = root + "cold/"
 	lockName = root + "lock"
@@ -84,12 +85,12 @@ type Guard struct {
 	Value     string `json:",omitzero"`
 }
 
-// fails reports whether a guard without At fails, given the keys in its span.
+// fails reports whether a guard fails, given the keys in its span.
 func (g *Guard) fails(kvs []KV) bool {
 	if g.Below != 0 {
 		return slices.ContainsFunc(kvs, func(kv KV) bool { return kv.Mod >= g.Below })
 	}
-	return len(kvs) == 0 || g.Value != "" && kvs[0].Value != g.Value
+	return len(kvs) == 0 || g.Value != "" && kvs[0].Value != g.Value || g.At != 0 && kvs[0].Mod != g.At
 }
 
 // Result answers an Op.
@@ -108,13 +109,14 @@ const (
 
 // Call is a request and its reply.
 type Call struct {
-	Kind       string // kv, receipt, reread, cold, audit, fenced, grant, renew, revoke, compact, hash, or one of recorder.header's
+	Kind       string // kv, receipt, reread, cold, audit, produce, fenced, grant, renew, revoke, compact, hash, or one of recorder.header's
 	Client     string
-	Replica    int `json:",omitzero"` // from 1, if the client talks to no other
+	Replica    int  `json:",omitzero"` // from 1, if the client talks to no other
+	Plain      bool `json:",omitzero"` // see plain.go
 	Start, End Time
 	If         *Guard `json:",omitzero"`
 	Then, Else []Op   `json:",omitzero"`
-	Arg        int64  `json:",omitzero"` // the lease, the fencing token, or the revision to compact or hash
+	Arg        int64  `json:",omitzero"` // the lease, the sequence, the fencing token, or the revision to compact or hash
 
 	Outcome string
 	Err     string `json:",omitzero"`
@@ -124,6 +126,7 @@ type Call struct {
 	Failed  bool     `json:",omitzero"` // the guard did not hold
 	Results []Result `json:",omitzero"`
 	Number  int64    `json:",omitzero"` // the TTL, or the hash
+	First   int64    `json:",omitzero"` // the index of the write of which it is a duplicate
 }
 
 // ran returns the branch that the reply says was run.
@@ -137,7 +140,7 @@ func (c *Call) ran() []Op {
 // wrote reports whether the reply says that a key changed.
 func (c *Call) wrote() bool {
 	for i, op := range c.ran() {
-		if i < len(c.Results) && (op.Do == "put" || op.Do == "add" || op.Do == "delete" && c.Results[i].Count > 0) {
+		if i < len(c.Results) && !c.duplicate() && (op.Do == "put" || op.Do == "add" || op.Do == "delete" && c.Results[i].Count > 0) {
 			return true
 		}
 	}
@@ -153,6 +156,7 @@ func (c *Call) String() string {
 type Watch struct {
 	ID     int64
 	Client string
+	Plain  bool `json:",omitzero"`
 	Stamp
 	KVs []KV
 }
@@ -229,6 +233,7 @@ type Line struct {
 	Memory  *Memory  `json:",omitzero"`
 	Hold    *Hold    `json:",omitzero"`
 	Attempt *Attempt `json:",omitzero"`
+	Audited *Audited `json:",omitzero"`
 	Summary *Summary `json:",omitzero"`
 }
 
@@ -241,6 +246,7 @@ type Record struct {
 	Memories []*Memory
 	Holds    []*Hold
 	Attempts []*Attempt
+	Trail    []*Audited
 	Summary
 }
 
@@ -265,6 +271,8 @@ func readRecord(from io.Reader) (*Record, error) {
 			r.Holds = append(r.Holds, line.Hold)
 		case line.Attempt != nil:
 			r.Attempts = append(r.Attempts, line.Attempt)
+		case line.Audited != nil:
+			r.Trail = append(r.Trail, line.Audited)
 		case line.Summary != nil:
 			r.Summary = *line.Summary
 		}

@@ -51,17 +51,18 @@ type recorder struct {
 }
 
 // record runs every client until ctx ends, and then reads back what the group has kept.
-func record(ctx context.Context, endpoints []string, pace time.Duration, keys credentials, to io.Writer) error {
+func record(ctx context.Context, endpoints, drivers []string, pace time.Duration, keys credentials, to io.Writer) error {
 	out := bufio.NewWriterSize(to, 1<<20)
 	r := &recorder{pace: pace, out: json.NewEncoder(out), delivered: map[string]int64{}, keysUsed: map[string]bool{}, announced: map[client.Stamp]client.Epoch{}}
 	secure := loadTLS(keys.full)
 	stock, own := etcdDoor("etcd", 0, secure, endpoints...), ownDoor("own", secure, endpoints...)
 	roaming := []*door{stock, own, ownDoor("own-2", secure, endpoints...)}
-	var pinned, gateways []*door
+	var pinned, gateways, plain []*door
 	var campaigns []*gateway
 	for i, endpoint := range endpoints {
 		pinned = append(pinned, etcdDoor(fmt.Sprint("etcd-r", i+1), i+1, secure, endpoint))
 		gateways = append(gateways, jsonDoor(i+1, newGateway(endpoint, secure)))
+		plain = append(plain, httpDoor(i+1, newGateway(endpoint, secure)))
 		campaigns = append(campaigns, newGateway(endpoint, secure))
 	}
 
@@ -75,7 +76,15 @@ func record(ctx context.Context, endpoints []string, pace time.Duration, keys cr
 	}
 	watchCtx, stopWatches := context.WithCancel(context.Background())
 	defer stopWatches()
-	watchers := append([]*door{stock, own, gateways[0]}, pinned...)
+	watchers := append([]*door{stock, own, gateways[0], plain[len(plain)-1]}, pinned...)
+	var steps []func()
+	for _, program := range drivers {
+		l := library{program, keys.full, endpoints}
+		d, holder := l.door(), l.start(context.Background())
+		produce := r.producer(l.name(), d)
+		watchers = append(watchers, l.door())
+		steps = append(steps, func() { r.workPlainly(d); produce() }, func() { r.holdThrough(l.name(), holder) })
+	}
 	for _, d := range watchers {
 		watches.Go(func() { r.follow(watchCtx, d) })
 	}
@@ -86,7 +95,15 @@ func record(ctx context.Context, endpoints []string, pace time.Duration, keys cr
 			repeat(pace, func() { r.work(d) })
 		}
 	}
+	for _, step := range steps {
+		repeat(2*pace, step)
+	}
+	for i := range 3 {
+		repeat(2*pace, r.producer(fmt.Sprint("adder-", i), append([]*door{own, own, own}, plain...)...))
+		repeat(2*pace, r.producer(fmt.Sprint("putter-", i), slices.Concat(pinned, gateways)...))
+	}
 	for i, d := range pinned {
+		repeat(3*pace, func() { r.workPlainly(plain[i]) })
 		repeat(100*time.Millisecond, func() { r.status(i+1, endpoints[i]) })
 		repeat(time.Second, func() { r.memory(i+1, endpoints[i]) })
 		repeat(3*pace, func() { r.reread(d) })
@@ -339,7 +356,7 @@ func (r *recorder) follow(ctx context.Context, d *door) {
 			}
 			continue
 		}
-		w := Watch{ID: r.serial.Add(1), Client: d.name, Stamp: read.Stamp, KVs: read.Results[0].KVs}
+		w := Watch{ID: r.serial.Add(1), Client: d.name, Plain: d.plain, Stamp: read.Stamp, KVs: read.Results[0].KVs}
 		if from > 0 {
 			w.Index = from
 		}
@@ -493,7 +510,7 @@ func (r *recorder) memory(replica int, endpoint string) {
 	}
 }
 
-// hold keeps heldLock for 0.4 s, and records for how long the client said that it had the lock.
+// hold keeps heldLock for 0.4 s.
 func (r *recorder) hold(ctx context.Context, d *door) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -502,12 +519,19 @@ func (r *recorder) hold(ctx context.Context, d *door) {
 		return
 	}
 	defer lock.Unlock(ctx) // if this fails, the lease's end releases the lock
-	h := Hold{Client: d.name, Start: now(), Token: lock.Token()}
+	r.keep(Hold{Client: d.name, Token: lock.Token()}, func() bool {
+		time.Sleep(20 * time.Millisecond)
+		return lock.Err() == nil
+	})
+}
+
+// keep records for how long a client says that it has the lock.
+func (r *recorder) keep(h Hold, stillHeld func() bool) {
+	h.Start = now()
 	for range 20 {
-		if at := now(); lock.Err() == nil {
+		if at := now(); stillHeld() {
 			h.End = at
 		}
-		time.Sleep(20 * time.Millisecond)
 	}
 	if h.End > 0 {
 		r.write(Line{Hold: &h})

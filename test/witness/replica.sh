@@ -3,6 +3,8 @@
 #   GROUP  is what "keelhaul init" made
 #   RUN    takes logs, notes and copies
 #   SEATS  lists the replicas of this machine. Others are skipped, so all machines can run the same line.
+#   DISKS  is set only if "keelhaul-lab cap" has given each replica a disk
+#   PINS   may list sets of cores, as in "0,1 2,3", which the replicas take in turn
 
 ALL="1 2 3 4 5 6 7 8 9"
 
@@ -14,7 +16,7 @@ each() {
 	shift
 	for n; do
 		[[ " $SEATS " == *" $n "* ]] || continue
-		r=$GROUP/r$n
+		r=$GROUP/${DISKS:+r$n.disk/}r$n
 		eval "$do" &
 		jobs+=($!)
 	done
@@ -27,15 +29,36 @@ signal() { members pid >/dev/null && kill "-$1" -- "-$(<"$RUN/r$n.pid")"; }
 launch() {
 	# An instant restart could otherwise meet the last process, still holding its ports.
 	while members pid >/dev/null; do sleep 0.05; done
-	${ENTER:+$ENTER$n} setsid "$BIN/keelhaul" serve --config "$r.toml" --run-dir "$r.run" ${GIVE_UP:+--give-up-after $GIVE_UP} >>"$RUN/r$n.log" 2>&1 </dev/null &
+	[[ ${DISKS:-} ]] && echo $BASHPID >"${r%/*}/cgroup/cgroup.procs"
+	local pins=(${PINS:-})
+	${PINS:+taskset -c ${pins[n % ${#pins[@]}]}} ${ENTER:+$ENTER$n} setsid "$BIN/keelhaul" serve --config "$r.toml" --run-dir "$r.run" ${GIVE_UP:+--give-up-after $GIVE_UP} >>"$RUN/r$n.log" 2>&1 </dev/null &
 	echo $! >"$RUN/r$n.new" && mv "$RUN/r$n.new" "$RUN/r$n.pid"
 }
 
 start() { each launch "$@"; }
 crash() { each 'while signal KILL; do sleep 0.05; done' "$@"; }
-reboot() { crash "$@" && each 'rm -rf "$r.run"' "$@"; }
-pause() { each 'signal STOP' "$@"; }
+pause() { each 'kill -STOP -- "-$(<"$RUN/r$n.pid")"' "$@"; } # with no ps first, during which one of them could be elected
 resume() { each 'signal CONT' "$@"; }
+
+# confine CORES REPLICA... lasts until they next start.
+confine() { each 'for p in $(members pid); do taskset -acp '"$1"' $p; done >/dev/null' "${@:2}"; }
+
+# reboot also drops the page cache, and what was not synced, if the replicas have disks of their own.
+reboot() {
+	[[ ${DISKS:-} ]] && pause "$@" && each stop_disk "$@"
+	crash "$@"
+	[[ ${DISKS:-} ]] && each remount "$@"
+	each 'rm -rf "$r.run"' "$@"
+}
+
+# This is EXT4_IOC_SHUTDOWN, with no flush of the journal.
+stop_disk() { perl -e 'open my $disk, "<", shift; ioctl $disk, 0x8004587D, my $how = pack "L", 2 or die $!' "${r%/*}"; }
+
+# The loop device is held open meanwhile, so that it keeps its caps.
+remount() {
+	local device=$(findmnt -no SOURCE "${r%/*}")
+	{ until umount -q "${r%/*}"; do sleep 0.05; done && mount -o discard,noinit_itable "$device" "${r%/*}"; } <"$device"
+}
 
 # inject "FAULT FLAGS" REPLICA... notes its failures, since a fault that missed proves nothing.
 inject() {
@@ -53,6 +76,13 @@ stutter() {
 
 status() { curl -s -m 1 "$(awk -F'"' '/^http = / && ++i == '"$1"' {print $2}' "$GROUP/r1.toml")/status"; }
 leader() { for i in $ALL; do status "$i" | grep -oP '"leader":"r\K\d' && return; done; }
+
+# await STATES REPLICA... waits up to 30 s until each has said one of the states, which are joined by |.
+await() {
+	local states=$1 until=$((SECONDS + 30))
+	shift
+	each 'until status $n | grep -qE "\"state\":\"($states)\"" || ((SECONDS > until)); do sleep 0.05; done' "$@"
+}
 
 # others COUNT REPLICA... names that many replicas besides those.
 others() { printf '%s\n' $ALL | grep -v "[${*:2}]" | head -n "$1" | xargs; }

@@ -291,6 +291,22 @@ backup_and_restore() {
 	end 6
 }
 
+# Some keys are changed and deleted after a backup. Their prefix is restored while the leader and three more are killed.
+prefix_restore() {
+	local own=(operate bench --prefix own/ --seed 2 --size 2MB --controllers 20 --counters 200 --connections 9 --lease-ttl 5s) four
+	begin
+	"${own[@]}" --load-only >>"$RUN/operated" 2>&1; sleep 8 # until no key has a lease
+	operate get --prefix own/ >"$GROUP/saved"; operate backup "$GROUP/backup" >>"$RUN/operated" 2>&1
+	{ operate del --prefix own/; "${own[@]}" --size 1MB --rate 300 --duration 2s --warm-up 0s; operate put own/new 1; } >>"$RUN/operated" 2>&1
+	sleep 8; four=$(leader); four+=" $(others 3 $four)"
+	operate restore "$GROUP/backup" --prefix own/ --replace >>"$RUN/operated" 2>&1 &
+	local restore=$!
+	sleep 1; crash $four; wait $restore || breach "the restore failed"
+	start $four
+	end
+	[[ -s $GROUP/saved ]] && operate get --prefix own/ | cmp - "$GROUP/saved" || breach "the keys are not the backup's"
+}
+
 # No side has a majority.
 three_sides() {
 	begin
@@ -323,4 +339,198 @@ corrupt_supervisors() {
 	begin stall=2
 	inject "memory --supervisor --count 200 --bytes 8" $four
 	end 12
+}
+
+# The leader and three more apply entries that the other five never get, and must undo them while reads and watches wait.
+undos() {
+	begin
+	for apart in 0.1 0.2 0.3 0.4 0.6 0.9 1.5 0.15 0.25 0.35 0.5 2.5; do
+		local four=$(leader)
+		four+=" $(others 3 $four)"
+		deafen "$four" "$(others 5 $four)"; sleep $apart
+		rejoin; sleep 1.5
+	done
+	end
+}
+
+# Five store and confirm entries, but only the leader hears that, and answers. Then it dies, with three of the five.
+sealed_by_one() {
+	begin
+	for apart in 0.05 0.1 0.3 1; do
+		local l=$(leader)
+		local rest=($(others 8 $l))
+		split "$l ${rest[*]:0:4}" "${rest[*]:4}"; sleep 0.5
+		deafen "${rest[*]:0:4}" "${rest[*]:0:4}"; sleep $apart
+		crash $l ${rest[*]:0:3}; rejoin; sleep 3
+		start $l ${rest[*]:0:3}; settle 1
+	done
+	end
+}
+
+# The rest need SIZE=100MB or more, since a smaller state has no savepoints. With DISKS, warming lasts longer.
+
+# Entries are undone on a state that is not all in memory.
+undos_while_warming() {
+	begin roll_calls=1 min_roll_calls=1
+	reboot $ALL; start $ALL; await 'warming|serving' $ALL
+	for apart in 0.2 0.4 0.3 0.9 0.5; do
+		local four=$(leader)
+		four+=" $(others 3 $four)"
+		deafen "$four" "$(others 5 $four)"; sleep $apart
+		rejoin; sleep 1
+	done
+	sleep 3; crash $ALL; start $ALL
+	end
+}
+
+blackouts_while_warming() {
+	begin roll_calls=4 min_roll_calls=1
+	for awake in 0.3 1 3; do reboot $ALL; start $ALL; await 'warming|serving' $ALL; sleep $awake; done
+	reboot $ALL; start $ALL
+	end
+}
+
+# Writes go on until the oldest files are renewed and emptied. Each blackout must then find every chunk.
+aged_blackouts() {
+	local writes=("${load[@]}" --prefix aged/ --mix writes --rate "${AGE_RATE:-5000}" --warm-up 0s) writer
+	"${writes[@]}" --duration "${AGE:-90}s" >>"$RUN/bench.log" 2>&1
+	begin roll_calls=8 min_roll_calls=1
+	for awake in 9 0.5 6 2 12 1 4 8; do
+		"${writes[@]}" --duration ${awake}s >>"$RUN/bench.log" 2>&1 &
+		writer=$!
+		sleep $awake; reboot $ALL; start $ALL; await 'warming|serving' $ALL
+		wait $writer # two at once would each take the other's adds for wrong answers
+	done
+	end
+}
+
+# The log is kept for four that are away. They return on old, torn and whole disks, and are needed before they have caught up.
+long_absence() {
+	begin
+	inject 'save --copy $RUN/old' 1; sleep 5
+	crash 1 2; pause 3; split 4 "$(others 8 4)"
+	"${load[@]}" --prefix absent/ --size 5MB --mix writes --rate 4000 --duration 25s --warm-up 0s >>"$RUN/bench.log" 2>&1
+	inject 'restore --copy $RUN/old' 1; rm -r "$RUN/old"; inject "truncate --in log" 2
+	start 1 2; resume 3; rejoin; sleep 0.3
+	crash 8 9; sleep 6; start 8 9
+	end
+}
+
+# Three replicas are always late, so their batches are too.
+stragglers() {
+	begin
+	for asleep in 0.03 0.06 0.12; do stutter 4 $asleep 0.03 $(others 3 $(leader)); done
+	end
+}
+
+# A map is only a hint, so damage to all nine must lose nothing.
+bad_maps() {
+	begin roll_calls=1 min_roll_calls=1
+	inject 'save --copy $RUN/old$n' 1 2; sleep 10
+	reboot $ALL
+	inject 'restore --in map- --copy $RUN/old$n' 1 2
+	inject 'restore --in map- --copy $RUN/old1' 3
+	inject "delete --in map- --count 9" 4
+	inject "garble --in map- --count 9" 5
+	inject "truncate --in map- --count 9" 6
+	inject "scribble --in map- --count 3" 7 8
+	inject "scribble --in map- --count 20 --bytes 512" 9
+	rm -r "$RUN"/old?
+	start $ALL
+	end
+}
+
+# Four start cold from sound maps, whose pieces are old, missing, torn or rotten, with one sound replica to help them.
+bad_pieces() {
+	begin
+	inject 'save --copy $RUN/old' 1; sleep 10
+	crash $ALL
+	inject 'restore --in pieces- --copy $RUN/old' 1; rm -r "$RUN/old"
+	inject "delete --in pieces-" 2
+	inject "truncate --in pieces- --count 2" 3
+	inject "scribble --in pieces- --count 200 --bytes 16384" 4
+	start 1 2 3 4 5; sleep 12
+	start 6 7 8 9
+	end
+}
+
+# Bits flip in every replica's chunks, to be mended, and all then start from what they have saved.
+rot_then_blackout() {
+	begin roll_calls=1 min_roll_calls=1
+	for _ in 1 2 3 4 5; do inject "memory --in chunks --count 10" $ALL; sleep 1; done
+	reboot $ALL; inject "scribble --in pieces- --count 10" $ALL; start $ALL
+	end
+}
+
+# Damage that is too wide to mend must be read again from disk, and forged states replaced by savepoints, while entries are undone.
+wide_rot() {
+	begin
+	for _ in 1 2 3; do
+		local four=$(leader)
+		four+=" $(others 3 $four)"
+		inject "memory --in chunks --count 10 --bytes 8" $ALL
+		deafen "$four" "$(others 5 $four)"; sleep 0.4; rejoin
+		inject "forge-chunk --seed 5" $four; settle 4
+	done
+	crash $ALL; start $ALL
+	end
+}
+
+# Four are refilled by five that are warming, whose memory rots, and which then lose their power.
+faults_during_refills() {
+	begin roll_calls=1 min_roll_calls=1
+	crash $ALL; inject wipe 1 2 3 4; start $ALL; await 'warming|serving' 5 6 7 8 9
+	for _ in 1 2 3; do inject "memory --in chunks --count 20" $ALL; sleep 0.3; done
+	settle 1
+	crash 6 7 8 9; inject wipe 6 7 8 9; start 6 7 8 9; sleep 2
+	stutter 2 0.4 0.2 1 2
+	reboot $ALL; start $ALL
+	end
+}
+
+# Clients offer far more than the group can take, so that refusals meet changes of leader.
+overload() {
+	begin
+	operate bench --prefix flood/ --size 2MB --controllers 200 --counters 2000 --api keelhaul --peak --concurrency 20000 --duration 15s --warm-up 0s >>"$RUN/operated" 2>&1 &
+	local flood=$!
+	for _ in 1 2 3; do sleep 4; stutter 1 0.5 0.5 $(leader); done
+	wait $flood
+	end
+}
+
+# The same in an open loop, with all nine on two cores, so that they must refuse.
+refusals() {
+	local cores=$(taskset -cp $$ | awk '{print $NF}')
+	local first=${cores%%[-,]*}
+	begin
+	confine $first,$((first + 1)) $ALL
+	operate bench --prefix flood/ --size 2MB --controllers 200 --counters 2000 --mix writes --connections 90 --rate 100000 --outstanding 100000 \
+		--retry-after 0 --duration 15s --warm-up 0s >"$RUN/flood" 2>&1 &
+	local flood=$! l
+	for _ in 1 2; do sleep 6; l=$(leader); crash $l; start $l; done
+	wait $flood; confine $cores $ALL
+	end
+	grep -q 'too many requests' "$RUN/record" || breach "no recorded call was refused"
+}
+
+# The leader's link is thin, then those of four, and then all, while two are refilled and the leader dies.
+thin_links() {
+	local l=$(leader)
+	begin
+	narrow 2mbit $l; sleep 6
+	narrow 1mbit $(others 3 $l); sleep 6
+	narrow 20mbit $ALL
+	crash 1 2; inject wipe 1 2; start 1 2; sleep 8
+	l=$(leader); crash $l; sleep 3; start $l; sleep 8
+	widen $ALL
+	end
+}
+
+# The leader dies while the counters of four others are near 2^64, and the rest are too few without those.
+full_counters() {
+	local l=$(leader)
+	begin stall=30
+	inject "counters --count 200" $(others 4 $l)
+	crash $l; sleep 30; start $l
+	end
 }

@@ -32,7 +32,7 @@ func (v *verdict) sightings() (all []sighting) {
 	listed := map[string]bool{}
 	for _, c := range v.answered {
 		for i, op := range c.ran() {
-			if i >= len(c.Results) || op.At != 0 || op.Do != "get" && op.Do != "put" {
+			if c.Plain || i >= len(c.Results) || op.At != 0 || op.Do != "get" && op.Do != "put" {
 				continue
 			}
 			result, at := c.Results[i], c.Index

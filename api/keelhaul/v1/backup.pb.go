@@ -22,14 +22,17 @@ const (
 )
 
 // A backup is a series of pages. Applied in order to an empty state, they give
-// the keys and leases exactly as they were at the index in the last one's summary.
+// the keys, leases and producers exactly as they were at the index in the last one's summary.
 type Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A key may come again in a later page. With version 0 it has been deleted.
 	Kvs    []*KeyValue   `protobuf:"bytes,1,rep,name=kvs,proto3" json:"kvs,omitempty"`
 	Leases []*SavedLease `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
 	// In the last page only.
-	Summary       *Summary `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
+	Summary   *Summary         `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
+	Producers []*SavedProducer `protobuf:"bytes,4,rep,name=producers,proto3" json:"producers,omitempty"`
+	// In the last page: what would audit the same prefixes. Whoever restores may send these afterwards.
+	Audited       []*AuditSetRequest `protobuf:"bytes,5,rep,name=audited,proto3" json:"audited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +84,20 @@ func (x *Page) GetLeases() []*SavedLease {
 func (x *Page) GetSummary() *Summary {
 	if x != nil {
 		return x.Summary
+	}
+	return nil
+}
+
+func (x *Page) GetProducers() []*SavedProducer {
+	if x != nil {
+		return x.Producers
+	}
+	return nil
+}
+
+func (x *Page) GetAudited() []*AuditSetRequest {
+	if x != nil {
+		return x.Audited
 	}
 	return nil
 }
@@ -161,6 +178,7 @@ type Summary struct {
 	// The id of the group that it was taken from, as its taker knew it. Zero for an import, and
 	// in a backup by a program of disk format 1 or 2.
 	Group         uint64 `protobuf:"fixed64,7,opt,name=group,proto3" json:"group,omitempty"`
+	Producers     int64  `protobuf:"varint,8,opt,name=producers,proto3" json:"producers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +262,13 @@ func (x *Summary) GetGroup() uint64 {
 	return 0
 }
 
+func (x *Summary) GetProducers() int64 {
+	if x != nil {
+		return x.Producers
+	}
+	return 0
+}
+
 // BackupRequest reads the next page. The first request is empty, and each
 // response holds the one to follow it. The group keeps nothing for a backup:
 // a page has the next keys as they are now, and those earlier keys that have
@@ -254,9 +279,11 @@ type BackupRequest struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The keys below this one have been read, with their changes before revision,
 	// and so many of that revision's as step says.
-	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Revision      int64  `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	Step          int64  `protobuf:"varint,4,opt,name=step,proto3" json:"step,omitempty"`
+	Key      []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Revision int64  `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Step     int64  `protobuf:"varint,4,opt,name=step,proto3" json:"step,omitempty"`
+	// Asks for no page, but tells the replica's metrics that a whole backup has been saved.
+	Saved         bool `protobuf:"varint,5,opt,name=saved,proto3" json:"saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +344,13 @@ func (x *BackupRequest) GetStep() int64 {
 		return x.Step
 	}
 	return 0
+}
+
+func (x *BackupRequest) GetSaved() bool {
+	if x != nil {
+		return x.Saved
+	}
+	return false
 }
 
 type BackupResponse struct {
@@ -519,7 +553,9 @@ type Restore struct {
 	Id     uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Backup *Summary               `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Unless this is set, the state is the one from before the restore.
-	Complete      bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	// How many of the backup's producers have arrived.
+	Producers     int64 `protobuf:"varint,4,opt,name=producers,proto3" json:"producers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,20 +611,29 @@ func (x *Restore) GetComplete() bool {
 	return false
 }
 
+func (x *Restore) GetProducers() int64 {
+	if x != nil {
+		return x.Producers
+	}
+	return 0
+}
+
 var File_keelhaul_v1_backup_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18keelhaul/v1/backup.proto\x12\vkeelhaul.v1\x1a\x16keelhaul/v1/keys.proto\"\x90\x01\n" +
+	"\x18keelhaul/v1/backup.proto\x12\vkeelhaul.v1\x1a\x17keelhaul/v1/audit.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x1bkeelhaul/v1/producers.proto\"\x82\x02\n" +
 	"\x04Page\x12'\n" +
 	"\x03kvs\x18\x01 \x03(\v2\x15.keelhaul.v1.KeyValueR\x03kvs\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.keelhaul.v1.SavedLeaseR\x06leases\x12.\n" +
-	"\asummary\x18\x03 \x01(\v2\x14.keelhaul.v1.SummaryR\asummary\"D\n" +
+	"\asummary\x18\x03 \x01(\v2\x14.keelhaul.v1.SummaryR\asummary\x128\n" +
+	"\tproducers\x18\x04 \x03(\v2\x1a.keelhaul.v1.SavedProducerR\tproducers\x126\n" +
+	"\aaudited\x18\x05 \x03(\v2\x1c.keelhaul.v1.AuditSetRequestR\aaudited\"D\n" +
 	"\n" +
 	"SavedLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\x04R\x05owner\"\xac\x01\n" +
+	"\x05owner\x18\x03 \x01(\x04R\x05owner\"\xca\x01\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -597,12 +642,14 @@ const file_keelhaul_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"data_bytes\x18\x05 \x01(\x03R\tdataBytes\x12\x14\n" +
 	"\x05taken\x18\x06 \x01(\x03R\x05taken\x12\x14\n" +
-	"\x05group\x18\a \x01(\x06R\x05group\"g\n" +
+	"\x05group\x18\a \x01(\x06R\x05group\x12\x1c\n" +
+	"\tproducers\x18\b \x01(\x03R\tproducers\"}\n" +
 	"\rBackupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12\x12\n" +
-	"\x04step\x18\x04 \x01(\x03R\x04step\"g\n" +
+	"\x04step\x18\x04 \x01(\x03R\x04step\x12\x14\n" +
+	"\x05saved\x18\x05 \x01(\bR\x05saved\"g\n" +
 	"\x0eBackupResponse\x12%\n" +
 	"\x04page\x18\x01 \x01(\v2\x11.keelhaul.v1.PageR\x04page\x12.\n" +
 	"\x04next\x18\x02 \x01(\v2\x1a.keelhaul.v1.BackupRequestR\x04next\"\x7f\n" +
@@ -612,11 +659,12 @@ const file_keelhaul_v1_backup_proto_rawDesc = "" +
 	"\x04page\x18\x03 \x01(\v2\x11.keelhaul.v1.PageH\x00R\x04pageB\x06\n" +
 	"\x04step\"%\n" +
 	"\x0fRestoreResponse\x12\x12\n" +
-	"\x04more\x18\x01 \x01(\bR\x04more\"c\n" +
+	"\x04more\x18\x01 \x01(\bR\x04more\"\x81\x01\n" +
 	"\aRestore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x06backup\x18\x02 \x01(\v2\x14.keelhaul.v1.SummaryR\x06backup\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcompleteB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1c\n" +
+	"\tproducers\x18\x04 \x01(\x03R\tproducersB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
 
 var (
 	file_keelhaul_v1_backup_proto_rawDescOnce sync.Once
@@ -641,21 +689,25 @@ var file_keelhaul_v1_backup_proto_goTypes = []any{
 	(*RestoreResponse)(nil), // 6: keelhaul.v1.RestoreResponse
 	(*Restore)(nil),         // 7: keelhaul.v1.Restore
 	(*KeyValue)(nil),        // 8: keelhaul.v1.KeyValue
+	(*SavedProducer)(nil),   // 9: keelhaul.v1.SavedProducer
+	(*AuditSetRequest)(nil), // 10: keelhaul.v1.AuditSetRequest
 }
 var file_keelhaul_v1_backup_proto_depIdxs = []int32{
-	8, // 0: keelhaul.v1.Page.kvs:type_name -> keelhaul.v1.KeyValue
-	1, // 1: keelhaul.v1.Page.leases:type_name -> keelhaul.v1.SavedLease
-	2, // 2: keelhaul.v1.Page.summary:type_name -> keelhaul.v1.Summary
-	0, // 3: keelhaul.v1.BackupResponse.page:type_name -> keelhaul.v1.Page
-	3, // 4: keelhaul.v1.BackupResponse.next:type_name -> keelhaul.v1.BackupRequest
-	2, // 5: keelhaul.v1.RestoreRequest.begin:type_name -> keelhaul.v1.Summary
-	0, // 6: keelhaul.v1.RestoreRequest.page:type_name -> keelhaul.v1.Page
-	2, // 7: keelhaul.v1.Restore.backup:type_name -> keelhaul.v1.Summary
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8,  // 0: keelhaul.v1.Page.kvs:type_name -> keelhaul.v1.KeyValue
+	1,  // 1: keelhaul.v1.Page.leases:type_name -> keelhaul.v1.SavedLease
+	2,  // 2: keelhaul.v1.Page.summary:type_name -> keelhaul.v1.Summary
+	9,  // 3: keelhaul.v1.Page.producers:type_name -> keelhaul.v1.SavedProducer
+	10, // 4: keelhaul.v1.Page.audited:type_name -> keelhaul.v1.AuditSetRequest
+	0,  // 5: keelhaul.v1.BackupResponse.page:type_name -> keelhaul.v1.Page
+	3,  // 6: keelhaul.v1.BackupResponse.next:type_name -> keelhaul.v1.BackupRequest
+	2,  // 7: keelhaul.v1.RestoreRequest.begin:type_name -> keelhaul.v1.Summary
+	0,  // 8: keelhaul.v1.RestoreRequest.page:type_name -> keelhaul.v1.Page
+	2,  // 9: keelhaul.v1.Restore.backup:type_name -> keelhaul.v1.Summary
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_backup_proto_init() }
@@ -663,7 +715,9 @@ func file_keelhaul_v1_backup_proto_init() {
 	if File_keelhaul_v1_backup_proto != nil {
 		return
 	}
+	file_keelhaul_v1_audit_proto_init()
 	file_keelhaul_v1_keys_proto_init()
+	file_keelhaul_v1_producers_proto_init()
 	file_keelhaul_v1_backup_proto_msgTypes[5].OneofWrappers = []any{
 		(*RestoreRequest_Begin)(nil),
 		(*RestoreRequest_Page)(nil),

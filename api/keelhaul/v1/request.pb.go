@@ -44,9 +44,9 @@ const (
 	Error_ERROR_KEY_NOT_FOUND   Error = 10
 	Error_ERROR_COMPACTED       Error = 11
 	Error_ERROR_FUTURE_REVISION Error = 12
-	// The request would grow the data past the quota, or a client with limited
-	// rights would hold more bytes or leases than are left free. Requests that do not
-	// grow the data still work, and there is no alarm to clear.
+	// The request would grow the data past the quota, or the producers past their pool, or a
+	// client with limited rights would hold more bytes or leases than are left free.
+	// Requests that do not grow the data still work, and there is no alarm to clear.
 	Error_ERROR_NO_SPACE Error = 13
 	// The request would return or change too much at once. Narrow its range, or
 	// page through it with a limit.
@@ -76,6 +76,23 @@ const (
 	// The client's certificate does not give it the right. Another client's lease
 	// or session is not denied, but not found.
 	Error_ERROR_DENIED Error = 30
+	// A producer's name or sequence is out of bounds, or its request writes no key.
+	Error_ERROR_INVALID_PRODUCER Error = 31
+	// The producer has used a higher sequence. This copy changed nothing, but an
+	// earlier one may have been applied.
+	Error_ERROR_SEQUENCE_PASSED Error = 32
+	// The producer has used this sequence for a different request.
+	Error_ERROR_SEQUENCE_REUSED Error = 33
+	// The producer's name belongs to another client.
+	Error_ERROR_PRODUCER_TAKEN Error = 34
+	// The response to a producer's write would be over 4 KiB.
+	Error_ERROR_RESPONSE_TOO_LARGE Error = 35
+	// No one audit trail has all of these keys.
+	Error_ERROR_NOT_AUDITED Error = 36
+	// See the limits in AuditSetRequest.
+	Error_ERROR_INVALID_AUDIT Error = 37
+	// The write needs an AuditLabel. No client gets this: its replica adds one, and tries again.
+	Error_ERROR_UNLABELLED Error = 38
 )
 
 // Enum value maps for Error.
@@ -108,6 +125,14 @@ var (
 		23: "ERROR_BUSY",
 		24: "ERROR_RESTORE_ENDED",
 		30: "ERROR_DENIED",
+		31: "ERROR_INVALID_PRODUCER",
+		32: "ERROR_SEQUENCE_PASSED",
+		33: "ERROR_SEQUENCE_REUSED",
+		34: "ERROR_PRODUCER_TAKEN",
+		35: "ERROR_RESPONSE_TOO_LARGE",
+		36: "ERROR_NOT_AUDITED",
+		37: "ERROR_INVALID_AUDIT",
+		38: "ERROR_UNLABELLED",
 	}
 	Error_value = map[string]int32{
 		"ERROR_NONE":                0,
@@ -137,6 +162,14 @@ var (
 		"ERROR_BUSY":                23,
 		"ERROR_RESTORE_ENDED":       24,
 		"ERROR_DENIED":              30,
+		"ERROR_INVALID_PRODUCER":    31,
+		"ERROR_SEQUENCE_PASSED":     32,
+		"ERROR_SEQUENCE_REUSED":     33,
+		"ERROR_PRODUCER_TAKEN":      34,
+		"ERROR_RESPONSE_TOO_LARGE":  35,
+		"ERROR_NOT_AUDITED":         36,
+		"ERROR_INVALID_AUDIT":       37,
+		"ERROR_UNLABELLED":          38,
 	}
 )
 
@@ -173,6 +206,8 @@ type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Makes a write apply at most once, however often it is sent. Reads ignore it.
 	Session *Session `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	// Makes a write apply once even if another session, or none, sends it again.
+	Producer *Producer `protobuf:"bytes,24,opt,name=producer,proto3" json:"producer,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Range
@@ -194,8 +229,14 @@ type Request struct {
 	//	*Request_Epochs
 	//	*Request_Backup
 	//	*Request_Restore
+	//	*Request_ProducerList
+	//	*Request_ProducerRetire
+	//	*Request_Audit
+	//	*Request_AuditSet
+	//	*Request_AuditList
 	//	*Request_ExpiryVotes
 	//	*Request_Revocations
+	//	*Request_NextManifest
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -234,6 +275,13 @@ func (*Request) Descriptor() ([]byte, []int) {
 func (x *Request) GetSession() *Session {
 	if x != nil {
 		return x.Session
+	}
+	return nil
+}
+
+func (x *Request) GetProducer() *Producer {
+	if x != nil {
+		return x.Producer
 	}
 	return nil
 }
@@ -416,6 +464,51 @@ func (x *Request) GetRestore() *RestoreRequest {
 	return nil
 }
 
+func (x *Request) GetProducerList() *ProducerListRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ProducerList); ok {
+			return x.ProducerList
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetProducerRetire() *ProducerRetireRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ProducerRetire); ok {
+			return x.ProducerRetire
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAudit() *AuditRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Audit); ok {
+			return x.Audit
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAuditSet() *AuditSetRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AuditSet); ok {
+			return x.AuditSet
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAuditList() *AuditListRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AuditList); ok {
+			return x.AuditList
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetExpiryVotes() *ExpiryVotes {
 	if x != nil {
 		if x, ok := x.Op.(*Request_ExpiryVotes); ok {
@@ -429,6 +522,15 @@ func (x *Request) GetRevocations() *RevocationsRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Revocations); ok {
 			return x.Revocations
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetNextManifest() *NextManifestRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_NextManifest); ok {
+			return x.NextManifest
 		}
 	}
 	return nil
@@ -514,6 +616,26 @@ type Request_Restore struct {
 	Restore *RestoreRequest `protobuf:"bytes,23,opt,name=restore,proto3,oneof"`
 }
 
+type Request_ProducerList struct {
+	ProducerList *ProducerListRequest `protobuf:"bytes,25,opt,name=producer_list,json=producerList,proto3,oneof"`
+}
+
+type Request_ProducerRetire struct {
+	ProducerRetire *ProducerRetireRequest `protobuf:"bytes,26,opt,name=producer_retire,json=producerRetire,proto3,oneof"`
+}
+
+type Request_Audit struct {
+	Audit *AuditRequest `protobuf:"bytes,36,opt,name=audit,proto3,oneof"`
+}
+
+type Request_AuditSet struct {
+	AuditSet *AuditSetRequest `protobuf:"bytes,37,opt,name=audit_set,json=auditSet,proto3,oneof"`
+}
+
+type Request_AuditList struct {
+	AuditList *AuditListRequest `protobuf:"bytes,38,opt,name=audit_list,json=auditList,proto3,oneof"`
+}
+
 type Request_ExpiryVotes struct {
 	// For replicas only: from a client it is ERROR_MALFORMED.
 	ExpiryVotes *ExpiryVotes `protobuf:"bytes,19,opt,name=expiry_votes,json=expiryVotes,proto3,oneof"`
@@ -522,6 +644,11 @@ type Request_ExpiryVotes struct {
 type Request_Revocations struct {
 	// Likewise.
 	Revocations *RevocationsRequest `protobuf:"bytes,30,opt,name=revocations,proto3,oneof"`
+}
+
+type Request_NextManifest struct {
+	// Likewise.
+	NextManifest *NextManifestRequest `protobuf:"bytes,35,opt,name=next_manifest,json=nextManifest,proto3,oneof"`
 }
 
 func (*Request_Range) isRequest_Op() {}
@@ -562,9 +689,21 @@ func (*Request_Backup) isRequest_Op() {}
 
 func (*Request_Restore) isRequest_Op() {}
 
+func (*Request_ProducerList) isRequest_Op() {}
+
+func (*Request_ProducerRetire) isRequest_Op() {}
+
+func (*Request_Audit) isRequest_Op() {}
+
+func (*Request_AuditSet) isRequest_Op() {}
+
+func (*Request_AuditList) isRequest_Op() {}
+
 func (*Request_ExpiryVotes) isRequest_Op() {}
 
 func (*Request_Revocations) isRequest_Op() {}
+
+func (*Request_NextManifest) isRequest_Op() {}
 
 // Response has an error, or else the result that matches its request.
 type Response struct {
@@ -580,6 +719,10 @@ type Response struct {
 	HistoryWork int64 `protobuf:"varint,31,opt,name=history_work,json=historyWork,proto3" json:"history_work,omitempty"`
 	// In a watch, the responses count from 1. A gap means that one was lost on its way.
 	Number uint64 `protobuf:"varint,40,opt,name=number,proto3" json:"number,omitempty"`
+	// Set if a producer's latest write was sent again, and changed nothing. The result
+	// is the one that came with first_header, and header is of the present.
+	Duplicate   bool    `protobuf:"varint,27,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	FirstHeader *Header `protobuf:"bytes,28,opt,name=first_header,json=firstHeader,proto3" json:"first_header,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Response_Range
@@ -601,7 +744,13 @@ type Response struct {
 	//	*Response_Epochs
 	//	*Response_Backup
 	//	*Response_Restore
+	//	*Response_ProducerList
+	//	*Response_ProducerRetire
+	//	*Response_Audit
+	//	*Response_AuditSet
+	//	*Response_AuditList
 	//	*Response_Revocations
+	//	*Response_NextManifest
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -677,6 +826,20 @@ func (x *Response) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *Response) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
+func (x *Response) GetFirstHeader() *Header {
+	if x != nil {
+		return x.FirstHeader
+	}
+	return nil
 }
 
 func (x *Response) GetResult() isResponse_Result {
@@ -857,10 +1020,64 @@ func (x *Response) GetRestore() *RestoreResponse {
 	return nil
 }
 
+func (x *Response) GetProducerList() *ProducerListResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_ProducerList); ok {
+			return x.ProducerList
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetProducerRetire() *ProducerRetireResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_ProducerRetire); ok {
+			return x.ProducerRetire
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetAudit() *AuditResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Audit); ok {
+			return x.Audit
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetAuditSet() *AuditTrails {
+	if x != nil {
+		if x, ok := x.Result.(*Response_AuditSet); ok {
+			return x.AuditSet
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetAuditList() *AuditTrails {
+	if x != nil {
+		if x, ok := x.Result.(*Response_AuditList); ok {
+			return x.AuditList
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetRevocations() *RevocationsResponse {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Revocations); ok {
 			return x.Revocations
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetNextManifest() *NextManifestResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_NextManifest); ok {
+			return x.NextManifest
 		}
 	}
 	return nil
@@ -946,8 +1163,32 @@ type Response_Restore struct {
 	Restore *RestoreResponse `protobuf:"bytes,23,opt,name=restore,proto3,oneof"`
 }
 
+type Response_ProducerList struct {
+	ProducerList *ProducerListResponse `protobuf:"bytes,25,opt,name=producer_list,json=producerList,proto3,oneof"`
+}
+
+type Response_ProducerRetire struct {
+	ProducerRetire *ProducerRetireResponse `protobuf:"bytes,26,opt,name=producer_retire,json=producerRetire,proto3,oneof"`
+}
+
+type Response_Audit struct {
+	Audit *AuditResponse `protobuf:"bytes,36,opt,name=audit,proto3,oneof"`
+}
+
+type Response_AuditSet struct {
+	AuditSet *AuditTrails `protobuf:"bytes,37,opt,name=audit_set,json=auditSet,proto3,oneof"`
+}
+
+type Response_AuditList struct {
+	AuditList *AuditTrails `protobuf:"bytes,38,opt,name=audit_list,json=auditList,proto3,oneof"`
+}
+
 type Response_Revocations struct {
 	Revocations *RevocationsResponse `protobuf:"bytes,30,opt,name=revocations,proto3,oneof"`
+}
+
+type Response_NextManifest struct {
+	NextManifest *NextManifestResponse `protobuf:"bytes,35,opt,name=next_manifest,json=nextManifest,proto3,oneof"`
 }
 
 func (*Response_Range) isResponse_Result() {}
@@ -988,7 +1229,19 @@ func (*Response_Backup) isResponse_Result() {}
 
 func (*Response_Restore) isResponse_Result() {}
 
+func (*Response_ProducerList) isResponse_Result() {}
+
+func (*Response_ProducerRetire) isResponse_Result() {}
+
+func (*Response_Audit) isResponse_Result() {}
+
+func (*Response_AuditSet) isResponse_Result() {}
+
+func (*Response_AuditList) isResponse_Result() {}
+
 func (*Response_Revocations) isResponse_Result() {}
+
+func (*Response_NextManifest) isResponse_Result() {}
 
 // Header says where the group stood once the request was done.
 type Header struct {
@@ -1360,8 +1613,10 @@ type StatusResponse struct {
 	QuotaBytes   int64 `protobuf:"varint,6,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	// The oldest revision that can still be read; 0 if none was ever dropped.
 	CompactRevision int64 `protobuf:"varint,7,opt,name=compact_revision,json=compactRevision,proto3" json:"compact_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The producers' part of data_bytes. It may reach 32 MiB.
+	ProducerBytes int64 `protobuf:"varint,8,opt,name=producer_bytes,json=producerBytes,proto3" json:"producer_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1439,6 +1694,13 @@ func (x *StatusResponse) GetQuotaBytes() int64 {
 func (x *StatusResponse) GetCompactRevision() int64 {
 	if x != nil {
 		return x.CompactRevision
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetProducerBytes() int64 {
+	if x != nil {
+		return x.ProducerBytes
 	}
 	return 0
 }
@@ -1657,6 +1919,123 @@ func (x *RevocationsResponse) GetList() []byte {
 	return nil
 }
 
+// NextManifestRequest reads the record by which `keelhaul member` reserves the number
+// of a manifest, or replaces it.
+type NextManifestRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version last seen.
+	Seen []byte `protobuf:"bytes,1,opt,name=seen,proto3" json:"seen,omitempty"`
+	// If set, it takes the place of that version, and of no other.
+	Replacement   []byte `protobuf:"bytes,2,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NextManifestRequest) Reset() {
+	*x = NextManifestRequest{}
+	mi := &file_keelhaul_v1_request_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NextManifestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NextManifestRequest) ProtoMessage() {}
+
+func (x *NextManifestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_v1_request_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NextManifestRequest.ProtoReflect.Descriptor instead.
+func (*NextManifestRequest) Descriptor() ([]byte, []int) {
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *NextManifestRequest) GetSeen() []byte {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *NextManifestRequest) GetReplacement() []byte {
+	if x != nil {
+		return x.Replacement
+	}
+	return nil
+}
+
+type NextManifestResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Version  []byte                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Proposal []byte                 `protobuf:"bytes,2,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	// The number of the manifest under which this response was sealed.
+	InForce       uint32 `protobuf:"varint,3,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NextManifestResponse) Reset() {
+	*x = NextManifestResponse{}
+	mi := &file_keelhaul_v1_request_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NextManifestResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NextManifestResponse) ProtoMessage() {}
+
+func (x *NextManifestResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_v1_request_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NextManifestResponse.ProtoReflect.Descriptor instead.
+func (*NextManifestResponse) Descriptor() ([]byte, []int) {
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *NextManifestResponse) GetVersion() []byte {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *NextManifestResponse) GetProposal() []byte {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
+func (x *NextManifestResponse) GetInForce() uint32 {
+	if x != nil {
+		return x.InForce
+	}
+	return 0
+}
+
 type EpochsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only epochs above this one are wanted.
@@ -1667,7 +2046,7 @@ type EpochsRequest struct {
 
 func (x *EpochsRequest) Reset() {
 	*x = EpochsRequest{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[14]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +2058,7 @@ func (x *EpochsRequest) String() string {
 func (*EpochsRequest) ProtoMessage() {}
 
 func (x *EpochsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[14]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +2071,7 @@ func (x *EpochsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochsRequest.ProtoReflect.Descriptor instead.
 func (*EpochsRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EpochsRequest) GetAfter() uint64 {
@@ -1716,7 +2095,7 @@ type EpochsResponse struct {
 
 func (x *EpochsResponse) Reset() {
 	*x = EpochsResponse{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[15]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +2107,7 @@ func (x *EpochsResponse) String() string {
 func (*EpochsResponse) ProtoMessage() {}
 
 func (x *EpochsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[15]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +2120,7 @@ func (x *EpochsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochsResponse.ProtoReflect.Descriptor instead.
 func (*EpochsResponse) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EpochsResponse) GetEpochs() []*Epoch {
@@ -1788,14 +2167,17 @@ type Epoch struct {
 	RollCall bool `protobuf:"varint,11,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	// With roll_call, the index of the last write that it kept. Only a lost write can have had a
 	// revision between this and index.
-	LastIndex     uint64 `protobuf:"varint,12,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastIndex uint64 `protobuf:"varint,12,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// Whether producers are missing, however old, so that a write which one of them repeats applies
+	// again. If previous_epoch is zero that is unknown. A complete restore has the backup's producers.
+	LostProducers bool `protobuf:"varint,13,opt,name=lost_producers,json=lostProducers,proto3" json:"lost_producers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[16]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +2189,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[16]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +2202,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Epoch) GetEpoch() uint64 {
@@ -1907,6 +2289,13 @@ func (x *Epoch) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *Epoch) GetLostProducers() bool {
+	if x != nil {
+		return x.LostProducers
+	}
+	return false
+}
+
 // KeyRange is the keys from start up to, and without, end.
 type KeyRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1919,7 +2308,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_keelhaul_v1_request_proto_msgTypes[17]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2320,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_v1_request_proto_msgTypes[17]
+	mi := &file_keelhaul_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2333,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_keelhaul_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeyRange) GetStart() []byte {
@@ -1965,10 +2354,10 @@ var File_keelhaul_v1_request_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelhaul/v1/request.proto\x12\vkeelhaul.v1\x1a\x18keelhaul/v1/backup.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x18keelhaul/v1/leases.proto\"\xaf\n" +
-	"\n" +
+	"\x19keelhaul/v1/request.proto\x12\vkeelhaul.v1\x1a\x17keelhaul/v1/audit.proto\x1a\x18keelhaul/v1/backup.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x18keelhaul/v1/leases.proto\x1a\x1bkeelhaul/v1/producers.proto\"\xf3\r\n" +
 	"\aRequest\x12.\n" +
 	"\asession\x18\x01 \x01(\v2\x14.keelhaul.v1.SessionR\asession\x121\n" +
+	"\bproducer\x18\x18 \x01(\v2\x15.keelhaul.v1.ProducerR\bproducer\x121\n" +
 	"\x05range\x18\x02 \x01(\v2\x19.keelhaul.v1.RangeRequestH\x00R\x05range\x12+\n" +
 	"\x03put\x18\x03 \x01(\v2\x17.keelhaul.v1.PutRequestH\x00R\x03put\x12D\n" +
 	"\fdelete_range\x18\x04 \x01(\v2\x1f.keelhaul.v1.DeleteRangeRequestH\x00R\vdeleteRange\x12+\n" +
@@ -1991,17 +2380,26 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x04hash\x18\x11 \x01(\v2\x18.keelhaul.v1.HashRequestH\x00R\x04hash\x124\n" +
 	"\x06epochs\x18\x12 \x01(\v2\x1a.keelhaul.v1.EpochsRequestH\x00R\x06epochs\x124\n" +
 	"\x06backup\x18\x16 \x01(\v2\x1a.keelhaul.v1.BackupRequestH\x00R\x06backup\x127\n" +
-	"\arestore\x18\x17 \x01(\v2\x1b.keelhaul.v1.RestoreRequestH\x00R\arestore\x12=\n" +
+	"\arestore\x18\x17 \x01(\v2\x1b.keelhaul.v1.RestoreRequestH\x00R\arestore\x12G\n" +
+	"\rproducer_list\x18\x19 \x01(\v2 .keelhaul.v1.ProducerListRequestH\x00R\fproducerList\x12M\n" +
+	"\x0fproducer_retire\x18\x1a \x01(\v2\".keelhaul.v1.ProducerRetireRequestH\x00R\x0eproducerRetire\x121\n" +
+	"\x05audit\x18$ \x01(\v2\x19.keelhaul.v1.AuditRequestH\x00R\x05audit\x12;\n" +
+	"\taudit_set\x18% \x01(\v2\x1c.keelhaul.v1.AuditSetRequestH\x00R\bauditSet\x12>\n" +
+	"\n" +
+	"audit_list\x18& \x01(\v2\x1d.keelhaul.v1.AuditListRequestH\x00R\tauditList\x12=\n" +
 	"\fexpiry_votes\x18\x13 \x01(\v2\x18.keelhaul.v1.ExpiryVotesH\x00R\vexpiryVotes\x12C\n" +
-	"\vrevocations\x18\x1e \x01(\v2\x1f.keelhaul.v1.RevocationsRequestH\x00R\vrevocationsB\x04\n" +
-	"\x02op\"\xd4\v\n" +
+	"\vrevocations\x18\x1e \x01(\v2\x1f.keelhaul.v1.RevocationsRequestH\x00R\vrevocations\x12G\n" +
+	"\rnext_manifest\x18# \x01(\v2 .keelhaul.v1.NextManifestRequestH\x00R\fnextManifestB\x04\n" +
+	"\x02op\"\xb6\x0f\n" +
 	"\bResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.keelhaul.v1.HeaderR\x06header\x12(\n" +
 	"\x05error\x18\x14 \x01(\x0e2\x12.keelhaul.v1.ErrorR\x05error\x12)\n" +
 	"\x10compact_revision\x18\x15 \x01(\x03R\x0fcompactRevision\x12<\n" +
 	"\x0ecompacted_keys\x18\x1d \x01(\v2\x15.keelhaul.v1.KeyRangeR\rcompactedKeys\x12!\n" +
 	"\fhistory_work\x18\x1f \x01(\x03R\vhistoryWork\x12\x16\n" +
-	"\x06number\x18( \x01(\x04R\x06number\x122\n" +
+	"\x06number\x18( \x01(\x04R\x06number\x12\x1c\n" +
+	"\tduplicate\x18\x1b \x01(\bR\tduplicate\x126\n" +
+	"\ffirst_header\x18\x1c \x01(\v2\x13.keelhaul.v1.HeaderR\vfirstHeader\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1a.keelhaul.v1.RangeResponseH\x00R\x05range\x12,\n" +
 	"\x03put\x18\x03 \x01(\v2\x18.keelhaul.v1.PutResponseH\x00R\x03put\x12E\n" +
 	"\fdelete_range\x18\x04 \x01(\v2 .keelhaul.v1.DeleteRangeResponseH\x00R\vdeleteRange\x12,\n" +
@@ -2024,8 +2422,15 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x04hash\x18\x11 \x01(\v2\x19.keelhaul.v1.HashResponseH\x00R\x04hash\x125\n" +
 	"\x06epochs\x18\x12 \x01(\v2\x1b.keelhaul.v1.EpochsResponseH\x00R\x06epochs\x125\n" +
 	"\x06backup\x18\x16 \x01(\v2\x1b.keelhaul.v1.BackupResponseH\x00R\x06backup\x128\n" +
-	"\arestore\x18\x17 \x01(\v2\x1c.keelhaul.v1.RestoreResponseH\x00R\arestore\x12D\n" +
-	"\vrevocations\x18\x1e \x01(\v2 .keelhaul.v1.RevocationsResponseH\x00R\vrevocationsB\b\n" +
+	"\arestore\x18\x17 \x01(\v2\x1c.keelhaul.v1.RestoreResponseH\x00R\arestore\x12H\n" +
+	"\rproducer_list\x18\x19 \x01(\v2!.keelhaul.v1.ProducerListResponseH\x00R\fproducerList\x12N\n" +
+	"\x0fproducer_retire\x18\x1a \x01(\v2#.keelhaul.v1.ProducerRetireResponseH\x00R\x0eproducerRetire\x122\n" +
+	"\x05audit\x18$ \x01(\v2\x1a.keelhaul.v1.AuditResponseH\x00R\x05audit\x127\n" +
+	"\taudit_set\x18% \x01(\v2\x18.keelhaul.v1.AuditTrailsH\x00R\bauditSet\x129\n" +
+	"\n" +
+	"audit_list\x18& \x01(\v2\x18.keelhaul.v1.AuditTrailsH\x00R\tauditList\x12D\n" +
+	"\vrevocations\x18\x1e \x01(\v2 .keelhaul.v1.RevocationsResponseH\x00R\vrevocations\x12H\n" +
+	"\rnext_manifest\x18# \x01(\v2!.keelhaul.v1.NextManifestResponseH\x00R\fnextManifestB\b\n" +
 	"\x06result\"4\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2044,7 +2449,7 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x0eanswered_below\x18\x03 \x01(\x04R\ransweredBelow\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\fR\banswered\"\x16\n" +
 	"\x14SessionCloseResponse\"\x0f\n" +
-	"\rStatusRequest\"\xe8\x01\n" +
+	"\rStatusRequest\"\x8f\x02\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\x03R\x04keys\x12\x16\n" +
 	"\x06leases\x18\x02 \x01(\x03R\x06leases\x12\x1a\n" +
@@ -2054,7 +2459,8 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\rhistory_bytes\x18\x05 \x01(\x03R\fhistoryBytes\x12\x1f\n" +
 	"\vquota_bytes\x18\x06 \x01(\x03R\n" +
 	"quotaBytes\x12)\n" +
-	"\x10compact_revision\x18\a \x01(\x03R\x0fcompactRevision\")\n" +
+	"\x10compact_revision\x18\a \x01(\x03R\x0fcompactRevision\x12%\n" +
+	"\x0eproducer_bytes\x18\b \x01(\x03R\rproducerBytes\")\n" +
 	"\vHashRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\"i\n" +
 	"\fHashResponse\x12\x12\n" +
@@ -2066,12 +2472,19 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\vreplacement\x18\x02 \x01(\fR\vreplacement\"C\n" +
 	"\x13RevocationsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x12\n" +
-	"\x04list\x18\x02 \x01(\fR\x04list\"%\n" +
+	"\x04list\x18\x02 \x01(\fR\x04list\"K\n" +
+	"\x13NextManifestRequest\x12\x12\n" +
+	"\x04seen\x18\x01 \x01(\fR\x04seen\x12 \n" +
+	"\vreplacement\x18\x02 \x01(\fR\vreplacement\"g\n" +
+	"\x14NextManifestResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\fR\aversion\x12\x1a\n" +
+	"\bproposal\x18\x02 \x01(\fR\bproposal\x12\x19\n" +
+	"\bin_force\x18\x03 \x01(\rR\ainForce\"%\n" +
 	"\rEpochsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"a\n" +
 	"\x0eEpochsResponse\x12*\n" +
 	"\x06epochs\x18\x01 \x03(\v2\x12.keelhaul.v1.EpochR\x06epochs\x12#\n" +
-	"\rintact_millis\x18\x02 \x01(\x03R\fintactMillis\"\x8e\x03\n" +
+	"\rintact_millis\x18\x02 \x01(\x03R\fintactMillis\"\xb5\x03\n" +
 	"\x05Epoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12%\n" +
@@ -2087,10 +2500,11 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	" \x01(\v2\x14.keelhaul.v1.RestoreR\arestore\x12\x1b\n" +
 	"\troll_call\x18\v \x01(\bR\brollCall\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\f \x01(\x04R\tlastIndex\"2\n" +
+	"last_index\x18\f \x01(\x04R\tlastIndex\x12%\n" +
+	"\x0elost_producers\x18\r \x01(\bR\rlostProducers\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end*\x89\x05\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end*\xd9\x06\n" +
 	"\x05Error\x12\x0e\n" +
 	"\n" +
 	"ERROR_NONE\x10\x00\x12\x12\n" +
@@ -2121,7 +2535,15 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"ERROR_BUSY\x10\x17\x12\x17\n" +
 	"\x13ERROR_RESTORE_ENDED\x10\x18\x12\x10\n" +
-	"\fERROR_DENIED\x10\x1eB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
+	"\fERROR_DENIED\x10\x1e\x12\x1a\n" +
+	"\x16ERROR_INVALID_PRODUCER\x10\x1f\x12\x19\n" +
+	"\x15ERROR_SEQUENCE_PASSED\x10 \x12\x19\n" +
+	"\x15ERROR_SEQUENCE_REUSED\x10!\x12\x18\n" +
+	"\x14ERROR_PRODUCER_TAKEN\x10\"\x12\x1c\n" +
+	"\x18ERROR_RESPONSE_TOO_LARGE\x10#\x12\x15\n" +
+	"\x11ERROR_NOT_AUDITED\x10$\x12\x17\n" +
+	"\x13ERROR_INVALID_AUDIT\x10%\x12\x14\n" +
+	"\x10ERROR_UNLABELLED\x10&B9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
 
 var (
 	file_keelhaul_v1_request_proto_rawDescOnce sync.Once
@@ -2136,7 +2558,7 @@ func file_keelhaul_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_keelhaul_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelhaul_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_keelhaul_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_keelhaul_v1_request_proto_goTypes = []any{
 	(Error)(0),                      // 0: keelhaul.v1.Error
 	(*Request)(nil),                 // 1: keelhaul.v1.Request
@@ -2153,95 +2575,121 @@ var file_keelhaul_v1_request_proto_goTypes = []any{
 	(*HashResponse)(nil),            // 12: keelhaul.v1.HashResponse
 	(*RevocationsRequest)(nil),      // 13: keelhaul.v1.RevocationsRequest
 	(*RevocationsResponse)(nil),     // 14: keelhaul.v1.RevocationsResponse
-	(*EpochsRequest)(nil),           // 15: keelhaul.v1.EpochsRequest
-	(*EpochsResponse)(nil),          // 16: keelhaul.v1.EpochsResponse
-	(*Epoch)(nil),                   // 17: keelhaul.v1.Epoch
-	(*KeyRange)(nil),                // 18: keelhaul.v1.KeyRange
-	(*RangeRequest)(nil),            // 19: keelhaul.v1.RangeRequest
-	(*PutRequest)(nil),              // 20: keelhaul.v1.PutRequest
-	(*DeleteRangeRequest)(nil),      // 21: keelhaul.v1.DeleteRangeRequest
-	(*AddRequest)(nil),              // 22: keelhaul.v1.AddRequest
-	(*TxnRequest)(nil),              // 23: keelhaul.v1.TxnRequest
-	(*LeaseRenewRequest)(nil),       // 24: keelhaul.v1.LeaseRenewRequest
-	(*LeaseGrantRequest)(nil),       // 25: keelhaul.v1.LeaseGrantRequest
-	(*LeaseRevokeRequest)(nil),      // 26: keelhaul.v1.LeaseRevokeRequest
-	(*LeaseTimeToLiveRequest)(nil),  // 27: keelhaul.v1.LeaseTimeToLiveRequest
-	(*LeaseListRequest)(nil),        // 28: keelhaul.v1.LeaseListRequest
-	(*HistoryRequest)(nil),          // 29: keelhaul.v1.HistoryRequest
-	(*CompactRequest)(nil),          // 30: keelhaul.v1.CompactRequest
-	(*BackupRequest)(nil),           // 31: keelhaul.v1.BackupRequest
-	(*RestoreRequest)(nil),          // 32: keelhaul.v1.RestoreRequest
-	(*ExpiryVotes)(nil),             // 33: keelhaul.v1.ExpiryVotes
-	(*RangeResponse)(nil),           // 34: keelhaul.v1.RangeResponse
-	(*PutResponse)(nil),             // 35: keelhaul.v1.PutResponse
-	(*DeleteRangeResponse)(nil),     // 36: keelhaul.v1.DeleteRangeResponse
-	(*AddResponse)(nil),             // 37: keelhaul.v1.AddResponse
-	(*TxnResponse)(nil),             // 38: keelhaul.v1.TxnResponse
-	(*LeaseRenewResponse)(nil),      // 39: keelhaul.v1.LeaseRenewResponse
-	(*LeaseGrantResponse)(nil),      // 40: keelhaul.v1.LeaseGrantResponse
-	(*LeaseRevokeResponse)(nil),     // 41: keelhaul.v1.LeaseRevokeResponse
-	(*LeaseTimeToLiveResponse)(nil), // 42: keelhaul.v1.LeaseTimeToLiveResponse
-	(*LeaseListResponse)(nil),       // 43: keelhaul.v1.LeaseListResponse
-	(*HistoryResponse)(nil),         // 44: keelhaul.v1.HistoryResponse
-	(*CompactResponse)(nil),         // 45: keelhaul.v1.CompactResponse
-	(*BackupResponse)(nil),          // 46: keelhaul.v1.BackupResponse
-	(*RestoreResponse)(nil),         // 47: keelhaul.v1.RestoreResponse
-	(*Restore)(nil),                 // 48: keelhaul.v1.Restore
+	(*NextManifestRequest)(nil),     // 15: keelhaul.v1.NextManifestRequest
+	(*NextManifestResponse)(nil),    // 16: keelhaul.v1.NextManifestResponse
+	(*EpochsRequest)(nil),           // 17: keelhaul.v1.EpochsRequest
+	(*EpochsResponse)(nil),          // 18: keelhaul.v1.EpochsResponse
+	(*Epoch)(nil),                   // 19: keelhaul.v1.Epoch
+	(*KeyRange)(nil),                // 20: keelhaul.v1.KeyRange
+	(*Producer)(nil),                // 21: keelhaul.v1.Producer
+	(*RangeRequest)(nil),            // 22: keelhaul.v1.RangeRequest
+	(*PutRequest)(nil),              // 23: keelhaul.v1.PutRequest
+	(*DeleteRangeRequest)(nil),      // 24: keelhaul.v1.DeleteRangeRequest
+	(*AddRequest)(nil),              // 25: keelhaul.v1.AddRequest
+	(*TxnRequest)(nil),              // 26: keelhaul.v1.TxnRequest
+	(*LeaseRenewRequest)(nil),       // 27: keelhaul.v1.LeaseRenewRequest
+	(*LeaseGrantRequest)(nil),       // 28: keelhaul.v1.LeaseGrantRequest
+	(*LeaseRevokeRequest)(nil),      // 29: keelhaul.v1.LeaseRevokeRequest
+	(*LeaseTimeToLiveRequest)(nil),  // 30: keelhaul.v1.LeaseTimeToLiveRequest
+	(*LeaseListRequest)(nil),        // 31: keelhaul.v1.LeaseListRequest
+	(*HistoryRequest)(nil),          // 32: keelhaul.v1.HistoryRequest
+	(*CompactRequest)(nil),          // 33: keelhaul.v1.CompactRequest
+	(*BackupRequest)(nil),           // 34: keelhaul.v1.BackupRequest
+	(*RestoreRequest)(nil),          // 35: keelhaul.v1.RestoreRequest
+	(*ProducerListRequest)(nil),     // 36: keelhaul.v1.ProducerListRequest
+	(*ProducerRetireRequest)(nil),   // 37: keelhaul.v1.ProducerRetireRequest
+	(*AuditRequest)(nil),            // 38: keelhaul.v1.AuditRequest
+	(*AuditSetRequest)(nil),         // 39: keelhaul.v1.AuditSetRequest
+	(*AuditListRequest)(nil),        // 40: keelhaul.v1.AuditListRequest
+	(*ExpiryVotes)(nil),             // 41: keelhaul.v1.ExpiryVotes
+	(*RangeResponse)(nil),           // 42: keelhaul.v1.RangeResponse
+	(*PutResponse)(nil),             // 43: keelhaul.v1.PutResponse
+	(*DeleteRangeResponse)(nil),     // 44: keelhaul.v1.DeleteRangeResponse
+	(*AddResponse)(nil),             // 45: keelhaul.v1.AddResponse
+	(*TxnResponse)(nil),             // 46: keelhaul.v1.TxnResponse
+	(*LeaseRenewResponse)(nil),      // 47: keelhaul.v1.LeaseRenewResponse
+	(*LeaseGrantResponse)(nil),      // 48: keelhaul.v1.LeaseGrantResponse
+	(*LeaseRevokeResponse)(nil),     // 49: keelhaul.v1.LeaseRevokeResponse
+	(*LeaseTimeToLiveResponse)(nil), // 50: keelhaul.v1.LeaseTimeToLiveResponse
+	(*LeaseListResponse)(nil),       // 51: keelhaul.v1.LeaseListResponse
+	(*HistoryResponse)(nil),         // 52: keelhaul.v1.HistoryResponse
+	(*CompactResponse)(nil),         // 53: keelhaul.v1.CompactResponse
+	(*BackupResponse)(nil),          // 54: keelhaul.v1.BackupResponse
+	(*RestoreResponse)(nil),         // 55: keelhaul.v1.RestoreResponse
+	(*ProducerListResponse)(nil),    // 56: keelhaul.v1.ProducerListResponse
+	(*ProducerRetireResponse)(nil),  // 57: keelhaul.v1.ProducerRetireResponse
+	(*AuditResponse)(nil),           // 58: keelhaul.v1.AuditResponse
+	(*AuditTrails)(nil),             // 59: keelhaul.v1.AuditTrails
+	(*Restore)(nil),                 // 60: keelhaul.v1.Restore
 }
 var file_keelhaul_v1_request_proto_depIdxs = []int32{
 	4,  // 0: keelhaul.v1.Request.session:type_name -> keelhaul.v1.Session
-	19, // 1: keelhaul.v1.Request.range:type_name -> keelhaul.v1.RangeRequest
-	20, // 2: keelhaul.v1.Request.put:type_name -> keelhaul.v1.PutRequest
-	21, // 3: keelhaul.v1.Request.delete_range:type_name -> keelhaul.v1.DeleteRangeRequest
-	22, // 4: keelhaul.v1.Request.add:type_name -> keelhaul.v1.AddRequest
-	23, // 5: keelhaul.v1.Request.txn:type_name -> keelhaul.v1.TxnRequest
-	24, // 6: keelhaul.v1.Request.lease_renew:type_name -> keelhaul.v1.LeaseRenewRequest
-	25, // 7: keelhaul.v1.Request.lease_grant:type_name -> keelhaul.v1.LeaseGrantRequest
-	26, // 8: keelhaul.v1.Request.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeRequest
-	27, // 9: keelhaul.v1.Request.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveRequest
-	28, // 10: keelhaul.v1.Request.lease_list:type_name -> keelhaul.v1.LeaseListRequest
-	29, // 11: keelhaul.v1.Request.history:type_name -> keelhaul.v1.HistoryRequest
-	30, // 12: keelhaul.v1.Request.compact:type_name -> keelhaul.v1.CompactRequest
-	5,  // 13: keelhaul.v1.Request.session_open:type_name -> keelhaul.v1.SessionOpenRequest
-	7,  // 14: keelhaul.v1.Request.session_close:type_name -> keelhaul.v1.SessionCloseRequest
-	9,  // 15: keelhaul.v1.Request.status:type_name -> keelhaul.v1.StatusRequest
-	11, // 16: keelhaul.v1.Request.hash:type_name -> keelhaul.v1.HashRequest
-	15, // 17: keelhaul.v1.Request.epochs:type_name -> keelhaul.v1.EpochsRequest
-	31, // 18: keelhaul.v1.Request.backup:type_name -> keelhaul.v1.BackupRequest
-	32, // 19: keelhaul.v1.Request.restore:type_name -> keelhaul.v1.RestoreRequest
-	33, // 20: keelhaul.v1.Request.expiry_votes:type_name -> keelhaul.v1.ExpiryVotes
-	13, // 21: keelhaul.v1.Request.revocations:type_name -> keelhaul.v1.RevocationsRequest
-	3,  // 22: keelhaul.v1.Response.header:type_name -> keelhaul.v1.Header
-	0,  // 23: keelhaul.v1.Response.error:type_name -> keelhaul.v1.Error
-	18, // 24: keelhaul.v1.Response.compacted_keys:type_name -> keelhaul.v1.KeyRange
-	34, // 25: keelhaul.v1.Response.range:type_name -> keelhaul.v1.RangeResponse
-	35, // 26: keelhaul.v1.Response.put:type_name -> keelhaul.v1.PutResponse
-	36, // 27: keelhaul.v1.Response.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
-	37, // 28: keelhaul.v1.Response.add:type_name -> keelhaul.v1.AddResponse
-	38, // 29: keelhaul.v1.Response.txn:type_name -> keelhaul.v1.TxnResponse
-	39, // 30: keelhaul.v1.Response.lease_renew:type_name -> keelhaul.v1.LeaseRenewResponse
-	40, // 31: keelhaul.v1.Response.lease_grant:type_name -> keelhaul.v1.LeaseGrantResponse
-	41, // 32: keelhaul.v1.Response.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeResponse
-	42, // 33: keelhaul.v1.Response.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveResponse
-	43, // 34: keelhaul.v1.Response.lease_list:type_name -> keelhaul.v1.LeaseListResponse
-	44, // 35: keelhaul.v1.Response.history:type_name -> keelhaul.v1.HistoryResponse
-	45, // 36: keelhaul.v1.Response.compact:type_name -> keelhaul.v1.CompactResponse
-	6,  // 37: keelhaul.v1.Response.session_open:type_name -> keelhaul.v1.SessionOpenResponse
-	8,  // 38: keelhaul.v1.Response.session_close:type_name -> keelhaul.v1.SessionCloseResponse
-	10, // 39: keelhaul.v1.Response.status:type_name -> keelhaul.v1.StatusResponse
-	12, // 40: keelhaul.v1.Response.hash:type_name -> keelhaul.v1.HashResponse
-	16, // 41: keelhaul.v1.Response.epochs:type_name -> keelhaul.v1.EpochsResponse
-	46, // 42: keelhaul.v1.Response.backup:type_name -> keelhaul.v1.BackupResponse
-	47, // 43: keelhaul.v1.Response.restore:type_name -> keelhaul.v1.RestoreResponse
-	14, // 44: keelhaul.v1.Response.revocations:type_name -> keelhaul.v1.RevocationsResponse
-	17, // 45: keelhaul.v1.EpochsResponse.epochs:type_name -> keelhaul.v1.Epoch
-	18, // 46: keelhaul.v1.Epoch.lost_keys:type_name -> keelhaul.v1.KeyRange
-	48, // 47: keelhaul.v1.Epoch.restore:type_name -> keelhaul.v1.Restore
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	21, // 1: keelhaul.v1.Request.producer:type_name -> keelhaul.v1.Producer
+	22, // 2: keelhaul.v1.Request.range:type_name -> keelhaul.v1.RangeRequest
+	23, // 3: keelhaul.v1.Request.put:type_name -> keelhaul.v1.PutRequest
+	24, // 4: keelhaul.v1.Request.delete_range:type_name -> keelhaul.v1.DeleteRangeRequest
+	25, // 5: keelhaul.v1.Request.add:type_name -> keelhaul.v1.AddRequest
+	26, // 6: keelhaul.v1.Request.txn:type_name -> keelhaul.v1.TxnRequest
+	27, // 7: keelhaul.v1.Request.lease_renew:type_name -> keelhaul.v1.LeaseRenewRequest
+	28, // 8: keelhaul.v1.Request.lease_grant:type_name -> keelhaul.v1.LeaseGrantRequest
+	29, // 9: keelhaul.v1.Request.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeRequest
+	30, // 10: keelhaul.v1.Request.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveRequest
+	31, // 11: keelhaul.v1.Request.lease_list:type_name -> keelhaul.v1.LeaseListRequest
+	32, // 12: keelhaul.v1.Request.history:type_name -> keelhaul.v1.HistoryRequest
+	33, // 13: keelhaul.v1.Request.compact:type_name -> keelhaul.v1.CompactRequest
+	5,  // 14: keelhaul.v1.Request.session_open:type_name -> keelhaul.v1.SessionOpenRequest
+	7,  // 15: keelhaul.v1.Request.session_close:type_name -> keelhaul.v1.SessionCloseRequest
+	9,  // 16: keelhaul.v1.Request.status:type_name -> keelhaul.v1.StatusRequest
+	11, // 17: keelhaul.v1.Request.hash:type_name -> keelhaul.v1.HashRequest
+	17, // 18: keelhaul.v1.Request.epochs:type_name -> keelhaul.v1.EpochsRequest
+	34, // 19: keelhaul.v1.Request.backup:type_name -> keelhaul.v1.BackupRequest
+	35, // 20: keelhaul.v1.Request.restore:type_name -> keelhaul.v1.RestoreRequest
+	36, // 21: keelhaul.v1.Request.producer_list:type_name -> keelhaul.v1.ProducerListRequest
+	37, // 22: keelhaul.v1.Request.producer_retire:type_name -> keelhaul.v1.ProducerRetireRequest
+	38, // 23: keelhaul.v1.Request.audit:type_name -> keelhaul.v1.AuditRequest
+	39, // 24: keelhaul.v1.Request.audit_set:type_name -> keelhaul.v1.AuditSetRequest
+	40, // 25: keelhaul.v1.Request.audit_list:type_name -> keelhaul.v1.AuditListRequest
+	41, // 26: keelhaul.v1.Request.expiry_votes:type_name -> keelhaul.v1.ExpiryVotes
+	13, // 27: keelhaul.v1.Request.revocations:type_name -> keelhaul.v1.RevocationsRequest
+	15, // 28: keelhaul.v1.Request.next_manifest:type_name -> keelhaul.v1.NextManifestRequest
+	3,  // 29: keelhaul.v1.Response.header:type_name -> keelhaul.v1.Header
+	0,  // 30: keelhaul.v1.Response.error:type_name -> keelhaul.v1.Error
+	20, // 31: keelhaul.v1.Response.compacted_keys:type_name -> keelhaul.v1.KeyRange
+	3,  // 32: keelhaul.v1.Response.first_header:type_name -> keelhaul.v1.Header
+	42, // 33: keelhaul.v1.Response.range:type_name -> keelhaul.v1.RangeResponse
+	43, // 34: keelhaul.v1.Response.put:type_name -> keelhaul.v1.PutResponse
+	44, // 35: keelhaul.v1.Response.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
+	45, // 36: keelhaul.v1.Response.add:type_name -> keelhaul.v1.AddResponse
+	46, // 37: keelhaul.v1.Response.txn:type_name -> keelhaul.v1.TxnResponse
+	47, // 38: keelhaul.v1.Response.lease_renew:type_name -> keelhaul.v1.LeaseRenewResponse
+	48, // 39: keelhaul.v1.Response.lease_grant:type_name -> keelhaul.v1.LeaseGrantResponse
+	49, // 40: keelhaul.v1.Response.lease_revoke:type_name -> keelhaul.v1.LeaseRevokeResponse
+	50, // 41: keelhaul.v1.Response.lease_time_to_live:type_name -> keelhaul.v1.LeaseTimeToLiveResponse
+	51, // 42: keelhaul.v1.Response.lease_list:type_name -> keelhaul.v1.LeaseListResponse
+	52, // 43: keelhaul.v1.Response.history:type_name -> keelhaul.v1.HistoryResponse
+	53, // 44: keelhaul.v1.Response.compact:type_name -> keelhaul.v1.CompactResponse
+	6,  // 45: keelhaul.v1.Response.session_open:type_name -> keelhaul.v1.SessionOpenResponse
+	8,  // 46: keelhaul.v1.Response.session_close:type_name -> keelhaul.v1.SessionCloseResponse
+	10, // 47: keelhaul.v1.Response.status:type_name -> keelhaul.v1.StatusResponse
+	12, // 48: keelhaul.v1.Response.hash:type_name -> keelhaul.v1.HashResponse
+	18, // 49: keelhaul.v1.Response.epochs:type_name -> keelhaul.v1.EpochsResponse
+	54, // 50: keelhaul.v1.Response.backup:type_name -> keelhaul.v1.BackupResponse
+	55, // 51: keelhaul.v1.Response.restore:type_name -> keelhaul.v1.RestoreResponse
+	56, // 52: keelhaul.v1.Response.producer_list:type_name -> keelhaul.v1.ProducerListResponse
+	57, // 53: keelhaul.v1.Response.producer_retire:type_name -> keelhaul.v1.ProducerRetireResponse
+	58, // 54: keelhaul.v1.Response.audit:type_name -> keelhaul.v1.AuditResponse
+	59, // 55: keelhaul.v1.Response.audit_set:type_name -> keelhaul.v1.AuditTrails
+	59, // 56: keelhaul.v1.Response.audit_list:type_name -> keelhaul.v1.AuditTrails
+	14, // 57: keelhaul.v1.Response.revocations:type_name -> keelhaul.v1.RevocationsResponse
+	16, // 58: keelhaul.v1.Response.next_manifest:type_name -> keelhaul.v1.NextManifestResponse
+	19, // 59: keelhaul.v1.EpochsResponse.epochs:type_name -> keelhaul.v1.Epoch
+	20, // 60: keelhaul.v1.Epoch.lost_keys:type_name -> keelhaul.v1.KeyRange
+	60, // 61: keelhaul.v1.Epoch.restore:type_name -> keelhaul.v1.Restore
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_request_proto_init() }
@@ -2249,9 +2697,11 @@ func file_keelhaul_v1_request_proto_init() {
 	if File_keelhaul_v1_request_proto != nil {
 		return
 	}
+	file_keelhaul_v1_audit_proto_init()
 	file_keelhaul_v1_backup_proto_init()
 	file_keelhaul_v1_keys_proto_init()
 	file_keelhaul_v1_leases_proto_init()
+	file_keelhaul_v1_producers_proto_init()
 	file_keelhaul_v1_request_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Range)(nil),
 		(*Request_Put)(nil),
@@ -2272,8 +2722,14 @@ func file_keelhaul_v1_request_proto_init() {
 		(*Request_Epochs)(nil),
 		(*Request_Backup)(nil),
 		(*Request_Restore)(nil),
+		(*Request_ProducerList)(nil),
+		(*Request_ProducerRetire)(nil),
+		(*Request_Audit)(nil),
+		(*Request_AuditSet)(nil),
+		(*Request_AuditList)(nil),
 		(*Request_ExpiryVotes)(nil),
 		(*Request_Revocations)(nil),
+		(*Request_NextManifest)(nil),
 	}
 	file_keelhaul_v1_request_proto_msgTypes[1].OneofWrappers = []any{
 		(*Response_Range)(nil),
@@ -2295,7 +2751,13 @@ func file_keelhaul_v1_request_proto_init() {
 		(*Response_Epochs)(nil),
 		(*Response_Backup)(nil),
 		(*Response_Restore)(nil),
+		(*Response_ProducerList)(nil),
+		(*Response_ProducerRetire)(nil),
+		(*Response_Audit)(nil),
+		(*Response_AuditSet)(nil),
+		(*Response_AuditList)(nil),
 		(*Response_Revocations)(nil),
+		(*Response_NextManifest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2303,7 +2765,7 @@ func file_keelhaul_v1_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_v1_request_proto_rawDesc), len(file_keelhaul_v1_request_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -307,7 +307,10 @@ type Replies struct {
 	Seal []byte `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The replica is under repair, and had a peer answer. It goes on doing so, but
 	// another replica would be quicker, and the repair needs the link.
-	Repairing     bool `protobuf:"varint,3,opt,name=repairing,proto3" json:"repairing,omitempty"`
+	Repairing bool `protobuf:"varint,3,opt,name=repairing,proto3" json:"repairing,omitempty"`
+	// The group's voters, if its members have ever changed. A stream has them with its
+	// first answers, and again after each change.
+	Voters        []*Member `protobuf:"bytes,6,rep,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +364,13 @@ func (x *Replies) GetRepairing() bool {
 		return x.Repairing
 	}
 	return false
+}
+
+func (x *Replies) GetVoters() []*Member {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
 }
 
 type PresentRequest struct {
@@ -537,7 +547,7 @@ func (*MembersRequest) Descriptor() ([]byte, []int) {
 type MembersResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	// In order of their seats, which count from 0.
+	// In order of their seats, which count from 0: r1 has seat 0. Some seats may be free.
 	Members []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// The seat of the replica that answers.
 	Self int32 `protobuf:"varint,3,opt,name=self,proto3" json:"self,omitempty"`
@@ -606,9 +616,11 @@ func (x *MembersResponse) GetLeader() int32 {
 }
 
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	ClientUrl     string                 `protobuf:"bytes,2,opt,name=client_url,json=clientUrl,proto3" json:"client_url,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ClientUrl string                 `protobuf:"bytes,2,opt,name=client_url,json=clientUrl,proto3" json:"client_url,omitempty"`
+	// It has no vote yet.
+	Standby       bool `protobuf:"varint,3,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,6 +669,201 @@ func (x *Member) GetClientUrl() string {
 	return ""
 }
 
+func (x *Member) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
+}
+
+type TopRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long to count: at most a minute.
+	Millis uint32 `protobuf:"varint,1,opt,name=millis,proto3" json:"millis,omitempty"`
+	// A key's prefix ends at this slash, or at its last.
+	Depth         uint32 `protobuf:"varint,2,opt,name=depth,proto3" json:"depth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopRequest) Reset() {
+	*x = TopRequest{}
+	mi := &file_keelhaul_v1_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopRequest) ProtoMessage() {}
+
+func (x *TopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_v1_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopRequest.ProtoReflect.Descriptor instead.
+func (*TopRequest) Descriptor() ([]byte, []int) {
+	return file_keelhaul_v1_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TopRequest) GetMillis() uint32 {
+	if x != nil {
+		return x.Millis
+	}
+	return 0
+}
+
+func (x *TopRequest) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+// TopResponse has the busiest of each kind, busiest first.
+type TopResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By the name in the certificate or, in plain text, by host.
+	Clients []*Usage `protobuf:"bytes,1,rep,name=clients,proto3" json:"clients,omitempty"`
+	// By each request's first key. Requests without a key have the empty name.
+	Prefixes      []*Usage `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Total         *Usage   `protobuf:"bytes,3,opt,name=total,proto3" json:"total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopResponse) Reset() {
+	*x = TopResponse{}
+	mi := &file_keelhaul_v1_service_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopResponse) ProtoMessage() {}
+
+func (x *TopResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_v1_service_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopResponse.ProtoReflect.Descriptor instead.
+func (*TopResponse) Descriptor() ([]byte, []int) {
+	return file_keelhaul_v1_service_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TopResponse) GetClients() []*Usage {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+func (x *TopResponse) GetPrefixes() []*Usage {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *TopResponse) GetTotal() *Usage {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+// Usage is never too high. Among thousands of names it may be too low, by under 0.1% of the total's requests.
+type Usage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Those that were refused count too.
+	Requests int64 `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
+	Writes   int64 `protobuf:"varint,3,opt,name=writes,proto3" json:"writes,omitempty"`
+	// Of the requests, not of their responses.
+	Bytes         int64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_keelhaul_v1_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_v1_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_keelhaul_v1_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Usage) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Usage) GetRequests() int64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+func (x *Usage) GetWrites() int64 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
+}
+
+func (x *Usage) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 var File_keelhaul_v1_service_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_service_proto_rawDesc = "" +
@@ -678,11 +885,12 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12\x12\n" +
 	"\x04seal\x18\x06 \x01(\fR\x04seal\x12\x1c\n" +
-	"\tresponses\x18\a \x01(\x04R\tresponses\"i\n" +
+	"\tresponses\x18\a \x01(\x04R\tresponses\"\x96\x01\n" +
 	"\aReplies\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.keelhaul.v1.ReplyR\areplies\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x12\x1c\n" +
-	"\trepairing\x18\x03 \x01(\bR\trepairing\"$\n" +
+	"\trepairing\x18\x03 \x01(\bR\trepairing\x12+\n" +
+	"\x06voters\x18\x06 \x03(\v2\x13.keelhaul.v1.MemberR\x06voters\"$\n" +
 	"\x0ePresentRequest\x12\x12\n" +
 	"\x04seal\x18\x01 \x01(\fR\x04seal\"\x11\n" +
 	"\x0fPresentResponse\"?\n" +
@@ -694,22 +902,37 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.keelhaul.v1.MemberR\amembers\x12\x12\n" +
 	"\x04self\x18\x03 \x01(\x05R\x04self\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\x05R\x06leader\";\n" +
+	"\x06leader\x18\x04 \x01(\x05R\x06leader\"U\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"client_url\x18\x02 \x01(\tR\tclientUrl*E\n" +
+	"client_url\x18\x02 \x01(\tR\tclientUrl\x12\x18\n" +
+	"\astandby\x18\x03 \x01(\bR\astandby\":\n" +
+	"\n" +
+	"TopRequest\x12\x16\n" +
+	"\x06millis\x18\x01 \x01(\rR\x06millis\x12\x14\n" +
+	"\x05depth\x18\x02 \x01(\rR\x05depth\"\x95\x01\n" +
+	"\vTopResponse\x12,\n" +
+	"\aclients\x18\x01 \x03(\v2\x12.keelhaul.v1.UsageR\aclients\x12.\n" +
+	"\bprefixes\x18\x02 \x03(\v2\x12.keelhaul.v1.UsageR\bprefixes\x12(\n" +
+	"\x05total\x18\x03 \x01(\v2\x12.keelhaul.v1.UsageR\x05total\"e\n" +
+	"\x05Usage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1a\n" +
+	"\brequests\x18\x02 \x01(\x03R\brequests\x12\x16\n" +
+	"\x06writes\x18\x03 \x01(\x03R\x06writes\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes*E\n" +
 	"\aFailure\x12\x10\n" +
 	"\fFAILURE_NONE\x10\x00\x12\x13\n" +
 	"\x0fFAILURE_REFUSED\x10\x01\x12\x13\n" +
-	"\x0fFAILURE_UNKNOWN\x10\x022\xed\x02\n" +
+	"\x0fFAILURE_UNKNOWN\x10\x022\xa7\x03\n" +
 	"\bKeelhaul\x12-\n" +
 	"\x02Do\x12\x11.keelhaul.v1.Call\x1a\x14.keelhaul.v1.Replies\x126\n" +
 	"\x06Stream\x12\x12.keelhaul.v1.Calls\x1a\x14.keelhaul.v1.Replies(\x010\x01\x120\n" +
 	"\x05Watch\x12\x11.keelhaul.v1.Call\x1a\x12.keelhaul.v1.Reply0\x01\x12D\n" +
 	"\aPresent\x12\x1b.keelhaul.v1.PresentRequest\x1a\x1c.keelhaul.v1.PresentResponse\x12<\n" +
 	"\x06Revoke\x12\x18.keelhaul.v1.Revocations\x1a\x18.keelhaul.v1.Revocations\x12D\n" +
-	"\aMembers\x12\x1b.keelhaul.v1.MembersRequest\x1a\x1c.keelhaul.v1.MembersResponseB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
+	"\aMembers\x12\x1b.keelhaul.v1.MembersRequest\x1a\x1c.keelhaul.v1.MembersResponse\x128\n" +
+	"\x03Top\x12\x17.keelhaul.v1.TopRequest\x1a\x18.keelhaul.v1.TopResponseB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
 
 var (
 	file_keelhaul_v1_service_proto_rawDescOnce sync.Once
@@ -724,7 +947,7 @@ func file_keelhaul_v1_service_proto_rawDescGZIP() []byte {
 }
 
 var file_keelhaul_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelhaul_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_keelhaul_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_keelhaul_v1_service_proto_goTypes = []any{
 	(Failure)(0),            // 0: keelhaul.v1.Failure
 	(*Call)(nil),            // 1: keelhaul.v1.Call
@@ -737,29 +960,38 @@ var file_keelhaul_v1_service_proto_goTypes = []any{
 	(*MembersRequest)(nil),  // 8: keelhaul.v1.MembersRequest
 	(*MembersResponse)(nil), // 9: keelhaul.v1.MembersResponse
 	(*Member)(nil),          // 10: keelhaul.v1.Member
+	(*TopRequest)(nil),      // 11: keelhaul.v1.TopRequest
+	(*TopResponse)(nil),     // 12: keelhaul.v1.TopResponse
+	(*Usage)(nil),           // 13: keelhaul.v1.Usage
 }
 var file_keelhaul_v1_service_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.v1.Calls.calls:type_name -> keelhaul.v1.Call
 	0,  // 1: keelhaul.v1.Reply.failure:type_name -> keelhaul.v1.Failure
 	3,  // 2: keelhaul.v1.Replies.replies:type_name -> keelhaul.v1.Reply
-	10, // 3: keelhaul.v1.MembersResponse.members:type_name -> keelhaul.v1.Member
-	1,  // 4: keelhaul.v1.Keelhaul.Do:input_type -> keelhaul.v1.Call
-	2,  // 5: keelhaul.v1.Keelhaul.Stream:input_type -> keelhaul.v1.Calls
-	1,  // 6: keelhaul.v1.Keelhaul.Watch:input_type -> keelhaul.v1.Call
-	5,  // 7: keelhaul.v1.Keelhaul.Present:input_type -> keelhaul.v1.PresentRequest
-	7,  // 8: keelhaul.v1.Keelhaul.Revoke:input_type -> keelhaul.v1.Revocations
-	8,  // 9: keelhaul.v1.Keelhaul.Members:input_type -> keelhaul.v1.MembersRequest
-	4,  // 10: keelhaul.v1.Keelhaul.Do:output_type -> keelhaul.v1.Replies
-	4,  // 11: keelhaul.v1.Keelhaul.Stream:output_type -> keelhaul.v1.Replies
-	3,  // 12: keelhaul.v1.Keelhaul.Watch:output_type -> keelhaul.v1.Reply
-	6,  // 13: keelhaul.v1.Keelhaul.Present:output_type -> keelhaul.v1.PresentResponse
-	7,  // 14: keelhaul.v1.Keelhaul.Revoke:output_type -> keelhaul.v1.Revocations
-	9,  // 15: keelhaul.v1.Keelhaul.Members:output_type -> keelhaul.v1.MembersResponse
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	10, // 3: keelhaul.v1.Replies.voters:type_name -> keelhaul.v1.Member
+	10, // 4: keelhaul.v1.MembersResponse.members:type_name -> keelhaul.v1.Member
+	13, // 5: keelhaul.v1.TopResponse.clients:type_name -> keelhaul.v1.Usage
+	13, // 6: keelhaul.v1.TopResponse.prefixes:type_name -> keelhaul.v1.Usage
+	13, // 7: keelhaul.v1.TopResponse.total:type_name -> keelhaul.v1.Usage
+	1,  // 8: keelhaul.v1.Keelhaul.Do:input_type -> keelhaul.v1.Call
+	2,  // 9: keelhaul.v1.Keelhaul.Stream:input_type -> keelhaul.v1.Calls
+	1,  // 10: keelhaul.v1.Keelhaul.Watch:input_type -> keelhaul.v1.Call
+	5,  // 11: keelhaul.v1.Keelhaul.Present:input_type -> keelhaul.v1.PresentRequest
+	7,  // 12: keelhaul.v1.Keelhaul.Revoke:input_type -> keelhaul.v1.Revocations
+	8,  // 13: keelhaul.v1.Keelhaul.Members:input_type -> keelhaul.v1.MembersRequest
+	11, // 14: keelhaul.v1.Keelhaul.Top:input_type -> keelhaul.v1.TopRequest
+	4,  // 15: keelhaul.v1.Keelhaul.Do:output_type -> keelhaul.v1.Replies
+	4,  // 16: keelhaul.v1.Keelhaul.Stream:output_type -> keelhaul.v1.Replies
+	3,  // 17: keelhaul.v1.Keelhaul.Watch:output_type -> keelhaul.v1.Reply
+	6,  // 18: keelhaul.v1.Keelhaul.Present:output_type -> keelhaul.v1.PresentResponse
+	7,  // 19: keelhaul.v1.Keelhaul.Revoke:output_type -> keelhaul.v1.Revocations
+	9,  // 20: keelhaul.v1.Keelhaul.Members:output_type -> keelhaul.v1.MembersResponse
+	12, // 21: keelhaul.v1.Keelhaul.Top:output_type -> keelhaul.v1.TopResponse
+	15, // [15:22] is the sub-list for method output_type
+	8,  // [8:15] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_service_proto_init() }
@@ -773,7 +1005,7 @@ func file_keelhaul_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_v1_service_proto_rawDesc), len(file_keelhaul_v1_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Keelhaul_Present_FullMethodName = "/keelhaul.v1.Keelhaul/Present"
 	Keelhaul_Revoke_FullMethodName  = "/keelhaul.v1.Keelhaul/Revoke"
 	Keelhaul_Members_FullMethodName = "/keelhaul.v1.Keelhaul/Members"
+	Keelhaul_Top_FullMethodName     = "/keelhaul.v1.Keelhaul/Top"
 )
 
 // KeelhaulClient is the client API for Keelhaul service.
@@ -67,6 +68,8 @@ type KeelhaulClient interface {
 	Revoke(ctx context.Context, in *Revocations, opts ...grpc.CallOption) (*Revocations, error)
 	// Members lists the group's replicas, as this one sees them.
 	Members(ctx context.Context, in *MembersRequest, opts ...grpc.CallOption) (*MembersResponse, error)
+	// Top counts the requests that this replica receives for a while. It needs all rights.
+	Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*TopResponse, error)
 }
 
 type keelhaulClient struct {
@@ -149,6 +152,16 @@ func (c *keelhaulClient) Members(ctx context.Context, in *MembersRequest, opts .
 	return out, nil
 }
 
+func (c *keelhaulClient) Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*TopResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TopResponse)
+	err := c.cc.Invoke(ctx, Keelhaul_Top_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // KeelhaulServer is the server API for Keelhaul service.
 // All implementations must embed UnimplementedKeelhaulServer
 // for forward compatibility.
@@ -189,6 +202,8 @@ type KeelhaulServer interface {
 	Revoke(context.Context, *Revocations) (*Revocations, error)
 	// Members lists the group's replicas, as this one sees them.
 	Members(context.Context, *MembersRequest) (*MembersResponse, error)
+	// Top counts the requests that this replica receives for a while. It needs all rights.
+	Top(context.Context, *TopRequest) (*TopResponse, error)
 	mustEmbedUnimplementedKeelhaulServer()
 }
 
@@ -216,6 +231,9 @@ func (UnimplementedKeelhaulServer) Revoke(context.Context, *Revocations) (*Revoc
 }
 func (UnimplementedKeelhaulServer) Members(context.Context, *MembersRequest) (*MembersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Members not implemented")
+}
+func (UnimplementedKeelhaulServer) Top(context.Context, *TopRequest) (*TopResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Top not implemented")
 }
 func (UnimplementedKeelhaulServer) mustEmbedUnimplementedKeelhaulServer() {}
 func (UnimplementedKeelhaulServer) testEmbeddedByValue()                  {}
@@ -328,6 +346,24 @@ func _Keelhaul_Members_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Keelhaul_Top_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TopRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).Top(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_Top_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).Top(ctx, req.(*TopRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Keelhaul_ServiceDesc is the grpc.ServiceDesc for Keelhaul service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -350,6 +386,10 @@ var Keelhaul_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Members",
 			Handler:    _Keelhaul_Members_Handler,
+		},
+		{
+			MethodName: "Top",
+			Handler:    _Keelhaul_Top_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -3,6 +3,9 @@
 package grpccodec
 
 import (
+	"errors"
+	"slices"
+
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
@@ -11,16 +14,15 @@ import (
 
 // Codec is gRPC's protobuf codec, made faster for messages that have generated
 // vtprotobuf methods. What it puts on the wire is the same.
-type Codec struct {
-	// Share decodes a message with one allocation for all its bytes. That suits a
-	// server, which lets go of them together, but not a client, whose caller may
-	// keep one small value for ever.
-	Share bool
+type Codec struct{}
+
+// An encoder need not be a message of protobuf's.
+type encoder interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
 type fast interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
 	UnmarshalVTUnsafe([]byte) error
 }
@@ -28,13 +30,8 @@ type fast interface {
 func (Codec) Name() string { return proto.Name }
 
 func (Codec) Marshal(v any) (mem.BufferSlice, error) {
-	var size int
-	switch message := v.(type) {
-	case fast:
-		size = message.SizeVT()
-	case protobuf.Message:
-		size = protobuf.Size(message)
-	default:
+	size, known := sizeOf(v)
+	if !known {
 		return encoding.GetCodecV2(proto.Name).Marshal(v)
 	}
 	if mem.IsBelowBufferPoolingThreshold(size) || size > largestPooled {
@@ -50,9 +47,41 @@ func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 	return mem.BufferSlice{mem.NewBuffer(data, pool)}, nil
 }
 
-// MarshalAgain overwrites what Marshal has returned for the same message.
-func (Codec) MarshalAgain(data mem.BufferSlice, v any) error {
-	return marshal(data[0].ReadOnlyData(), v)
+func sizeOf(v any) (size int, known bool) {
+	switch message := v.(type) {
+	case encoder:
+		return message.SizeVT(), true
+	case protobuf.Message:
+		return protobuf.Size(message), true
+	}
+	return 0, false
+}
+
+var errForeign = errors.New("the message is not protobuf's")
+
+// Append encodes a message at the end of a buffer.
+func Append(buffer []byte, v any) ([]byte, error) {
+	size, known := sizeOf(v)
+	if !known {
+		return nil, errForeign
+	}
+	whole := slices.Grow(buffer, size)[:len(buffer)+size]
+	return whole, marshal(whole[len(buffer):], v)
+}
+
+// EncodeAgain overwrites what Append has added for the same message.
+func EncodeAgain(data []byte, v any) error { return marshal(data, v) }
+
+// Decode may leave the message sharing the data. That suits a server, which lets go of them
+// together, but not a client, whose caller may keep one small value for ever.
+func Decode(data []byte, v any) error {
+	switch message := v.(type) {
+	case fast:
+		return message.UnmarshalVTUnsafe(data)
+	case protobuf.Message:
+		return protobuf.Unmarshal(data, message)
+	}
+	return errForeign
 }
 
 // largestPooled is because the pool's next size is 1 MiB, which a client that does
@@ -61,7 +90,7 @@ const largestPooled = 32 << 10
 
 // marshal fills a buffer that is of the message's size.
 func marshal(data []byte, v any) (err error) {
-	if message, ok := v.(fast); ok {
+	if message, ok := v.(encoder); ok {
 		_, err = message.MarshalToSizedBufferVT(data)
 	} else {
 		_, err = protobuf.MarshalOptions{UseCachedSize: true}.MarshalAppend(data[:0], v.(protobuf.Message))
@@ -69,13 +98,10 @@ func marshal(data []byte, v any) (err error) {
 	return err
 }
 
-func (c Codec) Unmarshal(data mem.BufferSlice, v any) error {
+func (Codec) Unmarshal(data mem.BufferSlice, v any) error {
 	message, ok := v.(fast)
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
-	}
-	if c.Share {
-		return message.UnmarshalVTUnsafe(data.Materialize()) // a copy, which gRPC will not reuse
 	}
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()

@@ -3,11 +3,17 @@ package heap
 import (
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-var advised sync.Once
+var (
+	advised sync.Once
+	// start is the address at which the advice begins.
+	start atomic.Uintptr
+)
 
 // UseHugePages asks for the next size bytes of the heap to be on huge pages.
 // Call it once, at the start.
@@ -17,7 +23,16 @@ var advised sync.Once
 // free addresses first. It is only advice, so a refusal is no error.
 func UseHugePages(size int) {
 	advised.Do(func() {
-		_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)
+		start.Store(uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, size)))))
+		ExtendHugePages(size)
 		debug.FreeOSMemory()
 	})
+}
+
+// ExtendHugePages makes that advice, if it was given, cover size bytes. It holds only
+// as far as the heap has grown, since Go maps each further part afresh.
+func ExtendHugePages(size int) {
+	if address := start.Load(); address != 0 {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, uintptr(size), unix.MADV_HUGEPAGE)
+	}
 }

@@ -4,3 +4,6 @@ package heap
 
 // UseHugePages does nothing here.
 func UseHugePages(int) {}
+
+// ExtendHugePages does nothing either.
+func ExtendHugePages(int) {}

@@ -1,6 +1,6 @@
 // Package mtls bounds the processor time that an unauthenticated client can cost a TLS server. The
-// listeners for clients and for peers both pass their TLS configuration to
-// [RequireClientCertificate].
+// listener for peers passes its TLS configuration to [RequireClientCertificate], and that for clients to
+// [RequireAnyCertificate].
 package mtls
 
 import (
@@ -24,9 +24,7 @@ func RequireClientCertificate(config *tls.Config) {
 	if now == nil {
 		now = time.Now
 	}
-	config.ClientAuth = tls.RequireAnyClientCert
-	// The client chooses the key exchange, and the larger NIST curves cost many times more.
-	config.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
+	RequireAnyCertificate(config)
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		// With no roots, Verify would trust the system's.
 		if roots == nil || len(state.PeerCertificates) == 0 {
@@ -38,4 +36,11 @@ func RequireClientCertificate(config *tls.Config) {
 		}
 		return next(state)
 	}
+}
+
+// RequireAnyCertificate leaves it to the caller to verify the certificate, in VerifyConnection.
+func RequireAnyCertificate(config *tls.Config) {
+	config.ClientAuth = tls.RequireAnyClientCert
+	// The client chooses the key exchange, and the larger NIST curves cost many times more.
+	config.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
 }

@@ -1,4 +1,4 @@
-// Package timeline turns an epoch, which is a time in seconds, into the index at which it opens.
+// Package timeline turns an era, which is a time in seconds, into an epoch, and that into the index at which it opens.
 //
 // A line rises faster than a group writes. So an epoch that opens on it lies above every earlier
 // write, even if all record of that write is lost. Lines are the same for all groups, so the same holds
@@ -8,6 +8,21 @@ package timeline
 // Short is the bound of the numbers that have 14 digits. Lua, and other programs that print a
 // float with "%.14g", round any others.
 const Short = 100_000_000_000_000
+
+// PerEra is how many epochs an era has to choose from. One is drawn at random, so that disks which have
+// gone back in time open another than the one that they forgot, even if their clocks read as they did then.
+const PerEra = 10_000
+
+// Epoch returns one of an era's epochs.
+func Epoch(era, random uint64) uint64 { return era*PerEra + random%PerEra }
+
+// Era returns an epoch's era. The first epoch, and those of formats 1 and 2, are their own eras.
+func Era(epoch uint64) uint64 {
+	if epoch < Epoch(short.origin, 0) {
+		return epoch
+	}
+	return epoch / PerEra
+}
 
 // Line is an index that rises at a fixed rate from a fixed time.
 type Line struct{ origin, perSecond uint64 }
@@ -28,7 +43,7 @@ func Of(index uint64) Line {
 }
 
 // At returns the line's index at an epoch.
-func (l Line) At(epoch uint64) uint64 { return (max(epoch, l.origin) - l.origin) * l.perSecond }
+func (l Line) At(epoch uint64) uint64 { return (max(Era(epoch), l.origin) - l.origin) * l.perSecond }
 
 // Lift returns the index at which an epoch opens if it must open at a given index or above.
 // It leaves a short index as it is, and takes any other to the long line.

@@ -72,6 +72,9 @@ func failureKind(err error) string {
 	if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown {
 		return "outcome unknown"
 	}
+	if overloaded(err) {
+		return "too many requests"
+	}
 	return status.Code(err).String()
 }
 

@@ -1,6 +1,7 @@
 package rights
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
 	"strings"
@@ -16,6 +17,8 @@ import (
 // PeerSuffix ends the name in a replica's peer certificates. No client's name has a space.
 const PeerSuffix = " peer"
 
+func isPeer(name string) bool { return strings.HasSuffix(name, PeerSuffix) }
+
 const (
 	eraLength = 1 << 44
 	// A replica's first era is longer, since its generations count microseconds.
@@ -30,7 +33,7 @@ const (
 
 // eraOf returns the first and the last generation of the era that has a name's generation.
 func eraOf(name string, generation uint64) (first, last uint64) {
-	if generation < firstPeerEra && strings.HasSuffix(name, PeerSuffix) {
+	if generation < firstPeerEra && isPeer(name) {
 		return 0, firstPeerEra - 1
 	}
 	return generation &^ (eraLength - 1), generation | (eraLength - 1)
@@ -42,17 +45,34 @@ func mirror(name string, generation uint64) uint64 {
 	return last - (generation - first)
 }
 
+// hashedLine names a line by a hash of its kind and its subject, so that it does not grow with a name.
+func hashedLine(kind, subject string) string {
+	hash := sha256.Sum256([]byte(kind + " " + subject))
+	return string(hash[:8])
+}
+
+// eraLine names the line that holds the first of a client's eras that is still good.
+func eraLine(name string) string { return hashedLine("era", name) }
+
 // sparedLine names the line that says which generation was spared when a name's era ended. It holds
 // that generation's mirror, so that a higher number withdraws more, as on every line, and lists merge alike.
-// It is a hash so that it does not grow with the name.
+// Lists of format 2 have such lines, which fixes the hash.
 func sparedLine(name string) string {
 	return string(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), xxh3.HashString(name)))
 }
 
-// Revokes reports whether the list has withdrawn an identity's certificate.
+// oldest returns the oldest of a name's generations that may still be good.
+func (r *Revocations) oldest(name string) uint64 {
+	if isPeer(name) {
+		return r.Below[name]
+	}
+	return max(r.Below[name], r.Below[eraLine(name)]*eraLength)
+}
+
+// Revokes reports whether the list has withdrawn an identity's generation.
 func (r *Revocations) Revokes(id *Identity) bool {
-	if below := r.Below[id.Name]; below == 0 || id.Generation < below {
-		return below != 0
+	if oldest := r.oldest(id.Name); oldest == 0 || id.Generation < oldest {
+		return oldest != 0
 	}
 	return mirror(id.Name, id.Generation) < r.Below[sparedLine(id.Name)]
 }
@@ -60,17 +80,17 @@ func (r *Revocations) Revokes(id *Identity) bool {
 // CoversName is Covers for one name.
 func (r *Revocations) CoversName(other *Revocations, name string) bool {
 	spared := sparedLine(name)
-	return r.Below[name] >= other.Below[name] && r.Below[spared] >= other.Below[spared]
+	return r.oldest(name) >= other.oldest(name) && r.Below[spared] >= other.Below[spared]
 }
 
 // open returns the generation from which the list withdraws none of a name's.
 func (r *Revocations) open(name string) uint64 {
 	spared := r.Below[sparedLine(name)]
 	if spared == 0 {
-		return r.Below[name]
+		return r.oldest(name)
 	}
 	_, last := eraOf(name, spared)
-	return max(r.Below[name], last+1)
+	return max(r.oldest(name), last+1)
 }
 
 // Next returns the generation for the certificate after a name's latest. It is not revoked, and
@@ -96,7 +116,11 @@ func (r *Revocations) All(latest *Identity, current bool) map[string]uint64 {
 		last += unseenEras * eraLength
 	}
 	_, last = eraOf(latest.Name, max(last, r.open(latest.Name)))
-	return map[string]uint64{latest.Name: last + 1 + unsentEras*eraLength}
+	oldest := last + 1 + unsentEras*eraLength
+	if isPeer(latest.Name) {
+		return map[string]uint64{latest.Name: oldest}
+	}
+	return map[string]uint64{eraLine(latest.Name): oldest / eraLength}
 }
 
 // AllBut returns the lines that withdraw every certificate of a name but one.
@@ -104,7 +128,5 @@ func AllBut(spared *Identity) map[string]uint64 {
 	return map[string]uint64{spared.Name: spared.Generation, sparedLine(spared.Name): mirror(spared.Name, spared.Generation)}
 }
 
-// HasRoomToSpare reports whether a name's lines from [AllBut] would leave room to revoke what is stolen. No line is ever removed.
-func (r *Revocations) HasRoomToSpare(name string) bool {
-	return r.Below[sparedLine(name)] != 0 || len(r.Signed) < MaxRevocationBytes-theftBytes
-}
+// HasRoom reports whether the list leaves room to revoke what is stolen. No line is ever removed.
+func (r *Revocations) HasRoom() bool { return len(r.Signed) < MaxStoredBytes-theftBytes }

@@ -5,6 +5,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -13,32 +14,36 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
-// Revocations is the authority's list of the certificates that it has withdrawn.
+// Revocations is the authority's list of the certificates that it has withdrawn, and of the roots and roles that it has set.
 // It has at most two lines for a name however often that was renewed. Being signed, it can
 // be taken from anywhere.
 //
 // Two copies of the authority can sign lists of which neither has all of the other. So lists are
 // not ranked but merged, and a merged list travels as its signed parts until one list replaces them.
 type Revocations struct {
-	// Below has, for each name, the oldest generation that is still good. See also sparedLine.
+	// Below has a number for each line, which only rises. On a line that is a name, it is the oldest
+	// generation that is still good. The other lines are in eras.go and trust.go.
 	Below map[string]uint64
 	// Signed is the list as it travels. It is nil for the list that a group starts with.
 	Signed []byte
 	// verified is the checksum of Signed when its signatures were checked.
 	verified checksum.Hash
+	// policy is what the lines say of roots and roles, and roots is a pool of the former.
+	policy Policy
+	roots  *x509.CertPool
 }
 
 const (
-	// MaxRevocationBytes is within what one write may hold.
-	MaxRevocationBytes = 1 << 20
+	// MaxStoredBytes is what one write may hold, less room for the rest of the request.
+	MaxStoredBytes = 3<<19 - 1<<10
 	// theftBytes of that are kept from renewals, which any number of clients may go through.
 	theftBytes = 32 << 10
+	// usualLineBytes is what a hash and a small number take.
+	usualLineBytes = 10
 	// maxParts bounds the signatures in a merged list.
 	maxParts = 64
 	// MaxListBytes bounds a merged list, and a message that holds one.
-	MaxListBytes = (maxParts + 1) * MaxRevocationBytes
-	// MaxStoredBytes is what one write may hold, less room for the rest of the request.
-	MaxStoredBytes = 3<<19 - 1<<10
+	MaxListBytes = (maxParts + 1) * MaxStoredBytes
 )
 
 // ErrForged refuses a list of revocations.
@@ -74,7 +79,7 @@ func (r *Revocations) Merge(other *Revocations) (*Revocations, error) {
 		return other, nil
 	case r.Covers(other):
 		return r, nil
-	case !r.intact() || !other.intact():
+	case !r.Intact() || !other.Intact():
 		return nil, ErrForged
 	}
 	signed := []byte{0}
@@ -93,12 +98,13 @@ func (r *Revocations) Merge(other *Revocations) (*Revocations, error) {
 // TooLarge reports whether a merged list is more than the group can store. It is obeyed all the same.
 func (r *Revocations) TooLarge() bool { return len(r.Signed) > MaxStoredBytes }
 
-func (r *Revocations) intact() bool { return len(r.Signed) > 0 && checksum.Of(r.Signed) == r.verified }
+// Intact reports whether the list has signed bytes, which are still those that were verified.
+func (r *Revocations) Intact() bool { return len(r.Signed) > 0 && checksum.Of(r.Signed) == r.verified }
 
 // Reread decodes the list again, which mends it unless its signed bytes are damaged. It checks no
 // signature, so a list that has once verified does not depend on the code and tables that verify.
 func (r *Revocations) Reread() (*Revocations, error) {
-	if !r.intact() && (len(r.Signed) > 0 || r.verified != checksum.Hash{}) {
+	if !r.Intact() && (len(r.Signed) > 0 || r.verified != checksum.Hash{}) {
 		return nil, ErrForged
 	}
 	return decode(r.Signed, nil)
@@ -137,6 +143,17 @@ func cutText(data []byte) (text, rest []byte, ok bool) {
 	return data[n : n+int(size)], data[n+int(size):], true
 }
 
+// Union returns the highest number of each line in any of some lists.
+func Union(lists ...map[string]uint64) map[string]uint64 {
+	all := map[string]uint64{}
+	for _, list := range lists {
+		for line, number := range list {
+			all[line] = max(all[line], number)
+		}
+	}
+	return all
+}
+
 // SignRevocations makes a list: a signature, and then names and generations.
 func SignRevocations(below map[string]uint64, authority *ecdsa.PrivateKey) (*Revocations, error) {
 	var body []byte
@@ -145,10 +162,10 @@ func SignRevocations(below map[string]uint64, authority *ecdsa.PrivateKey) (*Rev
 	}
 	signature, err := ecdsa.SignASN1(rand.Reader, authority, digest(body))
 	signed := append(appendText(nil, signature), body...)
-	if len(signed) > MaxRevocationBytes {
+	if len(signed) > MaxStoredBytes {
 		return nil, errors.New("the list of revoked certificates is full")
 	}
-	return &Revocations{below, signed, checksum.Of(signed)}, err
+	return (&Revocations{Below: below, Signed: signed, verified: checksum.Of(signed)}).withPolicy(), err
 }
 
 // OpenRevocations verifies and decodes a list. No bytes are the empty list.
@@ -160,7 +177,7 @@ func OpenRevocations(signed []byte, authority *ecdsa.PublicKey) (*Revocations, e
 
 // decode checks no signature if verify is nil.
 func decode(signed []byte, verify func(body, signature []byte) bool) (*Revocations, error) {
-	list := &Revocations{Below: map[string]uint64{}}
+	list := &Revocations{Below: make(map[string]uint64, min(len(signed), MaxStoredBytes)/usualLineBytes)}
 	if len(signed) == 0 {
 		return list, nil
 	}
@@ -171,7 +188,7 @@ func decode(signed []byte, verify func(body, signature []byte) bool) (*Revocatio
 	}
 	for _, part := range parts {
 		signature, body, ok := cutText(part)
-		if !ok || len(part) > MaxRevocationBytes || verify != nil && !verify(body, signature) {
+		if !ok || len(part) > MaxStoredBytes || verify != nil && !verify(body, signature) {
 			return nil, ErrForged
 		}
 		for len(body) > 0 {
@@ -183,5 +200,5 @@ func decode(signed []byte, verify func(body, signature []byte) bool) (*Revocatio
 			list.Below[string(name)], body = max(list.Below[string(name)], generation), rest[n:]
 		}
 	}
-	return list, nil
+	return list.withPolicy(), nil
 }

@@ -6,7 +6,6 @@ package rights
 import (
 	"bytes"
 	"crypto/x509"
-	"math"
 	"net/url"
 	"slices"
 	"strconv"
@@ -65,6 +64,10 @@ func (id *Identity) Allows(r *pb.Request) bool {
 		return id.MayRead(op.Range.GetKey(), op.Range.GetRangeEnd())
 	case *pb.Request_History:
 		return id.MayRead(op.History.GetKey(), op.History.GetRangeEnd())
+	case *pb.Request_Audit:
+		return id.MayRead(op.Audit.GetKey(), op.Audit.GetRangeEnd())
+	case *pb.Request_Backup:
+		return id.MayRead(nil, []byte{0})
 	case *pb.Request_Put:
 		return id.mayWrite(op.Put.GetKey(), nil)
 	case *pb.Request_Add:
@@ -77,8 +80,10 @@ func (id *Identity) Allows(r *pb.Request) bool {
 		// A client that chose the ID could take that of a lapsed lease, whose old holder
 		// would then go on renewing it and never learn that its locks were lost.
 		return len(id.Write) > 0 && op.LeaseGrant.GetId() == 0
+	case *pb.Request_ProducerRetire:
+		return len(id.Write) > 0
 	case *pb.Request_LeaseRenew, *pb.Request_LeaseRevoke, *pb.Request_LeaseTimeToLive, *pb.Request_LeaseList,
-		*pb.Request_SessionOpen, *pb.Request_SessionClose, *pb.Request_Epochs:
+		*pb.Request_SessionOpen, *pb.Request_SessionClose, *pb.Request_Epochs, *pb.Request_ProducerList:
 		return len(id.Read)+len(id.Write) > 0
 	}
 	return false
@@ -130,10 +135,8 @@ func covers(prefixes []string, key, end []byte) bool {
 
 // after returns the least key above all that have a prefix, or nil if there is none.
 func after(prefix string) []byte {
-	for i := len(prefix) - 1; i >= 0; i-- {
-		if prefix[i] < math.MaxUint8 {
-			return append([]byte(prefix[:i]), prefix[i]+1)
-		}
+	if end := pb.PrefixEnd(prefix); end != "" {
+		return []byte(end)
 	}
 	return nil
 }

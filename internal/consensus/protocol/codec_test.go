@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -11,6 +12,7 @@ import (
 	"unsafe"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
 var testSecret = []byte("test")
@@ -93,6 +95,40 @@ func TestEveryFieldSurvivesTheCodec(t *testing.T) {
 	}
 }
 
+// idleHeartbeat is what a replica of nine sends while nothing happens.
+func idleHeartbeat(era, epoch, index uint64, incarnation Incarnation) *Heartbeat {
+	mark := FirstMark(testSecret, 9, 0)
+	tip := &mark.Head
+	tip.Certificate.Ballot.Era, tip.Epoch, tip.Batches = era, epoch, []BatchName{{Hash: tip.Hash}}
+	for seat := range 9 {
+		tip.Roster[seat] = incarnation
+	}
+	point, state := tip.Point(), AppliedState{tip.Point(), epoch, index, checksum.Of(nil)}
+	return &Heartbeat{
+		Vote:          Vote{Incarnation: incarnation, Promise: point.Ballot, Head: point},
+		Confirmations: []Confirmation{{AppliedState: state}},
+		Status: &Status{
+			StatusSummary: StatusSummary{Incarnation: incarnation, Promised: point.Ballot},
+			Promise:       tip.Certificate, Head: point, Tip: *tip, Best: *tip, Reach: point, Seal: Seal{AppliedState: state},
+		},
+	}
+}
+
+func TestHeartbeatSaysEachThingOnceAndIsNoLongerInALaterEpoch(t *testing.T) {
+	first, later := idleHeartbeat(1, 1, 1, 1), idleHeartbeat(Built.Seconds(), timeline.Epoch(Built.Seconds(), timeline.PerEra-1), 99_999_999_999_999, 1<<63)
+	encoded, got := Encode(nil, later), new(Heartbeat)
+	if err := Decode(encoded, got); err != nil || !reflect.DeepEqual(got, later) {
+		t.Fatalf("%v: got %+v", err, got)
+	}
+	if size := len(Encode(nil, first)); len(encoded) != size {
+		t.Errorf("it has grown from %d bytes to %d", size, len(encoded))
+	}
+	signature := binary.LittleEndian.AppendUint64(nil, later.Status.Promise.Signatures[0][0])
+	if bytes.Count(encoded, later.Vote.Head.Hash[:]) != 1 || bytes.Count(encoded, signature) != 1 {
+		t.Errorf("%x repeats itself", encoded)
+	}
+}
+
 func TestDecodeTakesOnlyWholeValuesOfItsKind(t *testing.T) {
 	for _, sent := range encodable() {
 		encoded := Encode(nil, filled(sent, 1))
@@ -140,7 +176,7 @@ func TestEveryFieldIsUnderItsHashOrSignature(t *testing.T) {
 		record.Bodies[i].Hash = record.Bodies[i].hash()
 		record.Batches[i] = record.Bodies[i].BatchName
 	}
-	record.Certificate.Ballot.Seat = 0
+	record.Certificate.Ballot.Seat, record.Certificate.Ballot.Manifest, seal.Ballot.Manifest = 0, 0, 0
 	for _, seat := range majority {
 		signer(seat).AddPreVote(&record.Certificate)
 		signer(seat).Confirm(seal)
@@ -211,6 +247,7 @@ func fuzzDecoder(f *testing.F, decode func([]byte) (Message, error), like ...Mes
 		f.Add(Encode(nil, m))
 		f.Add(Encode(nil, filled(m, 1)))
 	}
+	f.Add(Encode(nil, idleHeartbeat(1, 1, 1, 1)))
 	signer := NewSigner(testSecret, 3, 0)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		first, err := decode(data)

@@ -27,17 +27,13 @@ type (
 		DiskReads uint64
 		// DiskErrors is set while a file cannot be read, and for a while after that has ended.
 		DiskErrors bool
+		// Signer, if set, is for the latest manifest that this replica has on disk.
+		Signer *Signer
 	}
 
-	// DeferSend asks a step without a tick to send no heartbeat and no entry, because another step
-	// will soon follow. This batches the traffic: an extra message costs far more than a longer one,
-	// and each entry costs every replica a disk write. If Heartbeats is set, heartbeats are sent and
-	// only entries are held back.
-	DeferSend struct{ Heartbeats bool }
-
-	// HubLimit gives, each tick, the size up to which a leader should forward batches for the other
-	// replicas. Zero means that the leader does not act as a hub. Any value is safe.
-	HubLimit struct{ Bytes uint64 }
+	// DeferSend asks a step without a tick to make no entry, or to send no heartbeat, because another
+	// step will soon follow. Package pace says why.
+	DeferSend struct{ Entries, Heartbeats bool }
 
 	// Received is a message from an authenticated peer.
 	Received struct {
@@ -143,23 +139,35 @@ type (
 	Load struct {
 		LoadID     Nonce
 		Checkpoint Checkpoint
+		// Savepoint, unless it is zero, is the same or a later state, which may be resumed instead.
+		Savepoint Checkpoint
 	}
 
-	// Apply asks for a committed record to be applied. It is ignored unless the record is the next
-	// in the log.
+	// Apply asks for a record to be applied. It is ignored unless the record is the next in the log.
 	Apply struct {
 		Record
 		// Outdated is set if a checkpoint at this record would be useless: the log already has a later
 		// base, or an earlier save is to be finished first. Replayed is set if the group is far ahead of
 		// this record, and Persists if that is no reason to give up a save which began in good time.
 		Outdated, Replayed, Persists bool
+		// Attempt is zero if the record is committed. Otherwise it is applied tentatively, until a [Settle].
+		Attempt Nonce
+	}
+
+	// Settle says that the entries through a point are committed. Any tentative entries after
+	// those are undone, unless they are of this attempt. So the node can safely repeat it.
+	Settle struct {
+		Through Point
+		Attempt Nonce
 	}
 
 	// Read asks for read-only requests to be executed at or after a point.
 	Read struct {
 		Ticket Nonce
 		After  Point
-		Data   []byte
+		// Early is set if the result may be of no use. Unless all the requests are cheap, it then has no replies.
+		Early bool
+		Data  []byte
 	}
 
 	// Save asks for a checkpoint of the current state.
@@ -182,6 +190,8 @@ type (
 		// Loaded becomes false when an integrity check fails, and stays false until the next load.
 		Loaded bool
 		State  AppliedState
+		// Attempt is that of the last entry, while the entry is tentative.
+		Attempt Nonce
 		// Before is the root of the state before the last entry was applied.
 		Before checksum.Hash
 		// Saved is the checkpoint that the log ordered most recently since the last load.
@@ -196,6 +206,8 @@ type (
 		Better   bool
 		// Restoring is set while a backup is being restored. It is only for status reports.
 		Restoring bool
+		// Cold is set while the state has chunks that have not been read yet. It decides only where requests go.
+		Cold bool
 		// Settling is set while a new group has yet to vote on its quota. It is only for the view.
 		Settling bool
 		// BackupEpoch is that of the backup being restored, or zero.
@@ -222,9 +234,15 @@ type (
 		Keep, Want []checksum.Hash
 		Present    Seats
 		Salvage    checksum.Hash
-		// Epoch and LastLossy are the group's epoch and [Lineage.Epoch], if this replica has caught up with it. Else they are zero.
+		// Epoch and LastLossy are the group's epoch and the last in its [Lineage], if this replica has caught up with it. Else they are zero.
 		Epoch, LastLossy uint64
+		// A majority has sealed the states of this load through position Sealed, and this replica has stored their entries.
+		LoadID Nonce
+		Sealed uint64
 	}
+
+	// OpenCheckpoints asks the checkpointer to presume nothing, and to find out at once what it holds.
+	OpenCheckpoints struct{}
 
 	// FindCheckpoint asks the checkpointer to search the disk for a checkpoint, and reply with a
 	// [CheckpointReport]. Strays are checkpoints that a lost log or mark would have named, newest first. The
@@ -253,6 +271,10 @@ type (
 		LastSave uint64
 		// Sought is set in the answer to a [FindCheckpoint].
 		Sought checksum.Hash
+		// Presumed is set while Held is only what the map remembers. Savepoint is the state that a
+		// [Load] could resume from, or zero.
+		Presumed  bool
+		Savepoint Checkpoint
 	}
 
 	// Stuck describes a wanted checkpoint that cannot be completed so far: the seats in Refused have
@@ -274,7 +296,6 @@ type (
 
 func (Tick) event()             {}
 func (DeferSend) event()        {}
-func (HubLimit) event()         {}
 func (Received) event()         {}
 func (Submit) event()           {}
 func (Presented) event()        {}
@@ -294,8 +315,10 @@ func (ReadRecords) effect()       {}
 func (Check) effect()             {}
 func (Load) effect()              {}
 func (Apply) effect()             {}
+func (Settle) effect()            {}
 func (Read) effect()              {}
 func (Save) effect()              {}
 func (Compare) effect()           {}
 func (RetainCheckpoints) effect() {}
 func (FindCheckpoint) effect()    {}
+func (OpenCheckpoints) effect()   {}

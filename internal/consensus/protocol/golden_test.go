@@ -20,6 +20,7 @@ func TestGoldenMessages(t *testing.T) {
 		text = fmt.Appendf(text, "%T %x\n", message, Encode(nil, filled(message, 1)))
 	}
 	signer, seal := NewSigner(testSecret, 9, 2), filled(new(Seal), 1)
+	seal.Ballot.Manifest = 0
 	signer.Confirm(seal)
 	text = fmt.Appendf(text, "signed %x %x\n", Encode(nil, new(FirstMark(testSecret, 9, 2))), seal.Signatures[2])
 	golden.Same(t, fmt.Sprintf("wire-%d.txt", format.Wire), text)

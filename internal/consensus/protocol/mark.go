@@ -9,6 +9,11 @@ type Mark struct {
 	// Returned is set instead of Voter from the reboot of a voter's machine until its next
 	// incarnation is admitted.
 	Returned bool
+	// Ended is the seat's last words: an incarnation that was a voter, will never vote again, and promised,
+	// noted and acknowledged no more than this mark has. It is zero if there are none.
+	Ended Incarnation
+	// Noted is a ballot whose first entry this seat has heard of, but could not store at once.
+	Noted Ballot
 	// Promise is the highest ballot promised, and Head is the last entry acknowledged. Neither
 	// decreases within an incarnation.
 	Promise Certificate
@@ -41,6 +46,25 @@ func FirstMark(secret []byte, seats int, seat Seat) Mark {
 
 // Includes reports whether m is the same mark as other, or a later mark of the same incarnation.
 func (m *Mark) Includes(other *Mark) bool {
-	behind := other.Promise.Ballot.Above(m.Promise.Ballot) || other.Head.Above(&m.Head) || other.Voter && !m.Voter
+	behind := other.Promise.Ballot.Above(m.Promise.Ballot) || other.Head.Above(&m.Head) || other.Noted.Above(m.Noted) || other.Voter && !m.Voter
 	return m.Incarnation == other.Incarnation && !behind
+}
+
+// Latest returns the mark to go on from, and whether that is known to be the last of an incarnation which may go on.
+func (r *Recovered) Latest(signer *Signer) (mark Mark, sameBoot bool) {
+	mark, onDisk := r.Mark, signer.Owns(&r.Mark)
+	// Last words remove the copy in the run directory, but corruption may put it back.
+	ended := onDisk && mark.Ended == r.InMemory.Incarnation
+	sameBoot = signer.Owns(&r.InMemory) && !ended
+	if diskIsCurrent := onDisk && mark.Includes(&r.InMemory); sameBoot && !diskIsCurrent {
+		mark = r.InMemory
+	}
+	// Behind is a copy from the run directory that may be out of date, so it does not let the replica
+	// keep its vote. But if its head is above that of the mark on disk, the disk is older still, and
+	// the copy is used. That happens when a volume is mounted over the directory on which the replica
+	// had started.
+	if signer.Owns(&r.Behind) && r.Behind.Head.Above(&mark.Head) {
+		mark = r.Behind
+	}
+	return mark, sameBoot
 }

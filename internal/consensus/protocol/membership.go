@@ -12,14 +12,36 @@ import (
 // MaxSeats is the size of the largest group.
 const MaxSeats = 12
 
-// Membership says which seats make up a group, and answers every question of quorum.
-type Membership struct{ seats Seats }
+// MaxManifests bounds the changes of a group's members, since a signer keeps keys for each.
+const MaxManifests = 4096
+
+// Membership says which seats make up a group under one manifest, and answers every question of quorum. Its standbys are in no count.
+type Membership struct {
+	manifest        uint16
+	seats, standbys Seats
+}
 
 // Founding returns the membership with which a group of some size begins.
-func Founding(size int) Membership { return Membership{1<<size - 1} }
+func Founding(size int) Membership { return Membership{seats: 1<<size - 1} }
 
-// Seats returns all its seats.
+// NewMembership returns the membership of a manifest.
+func NewMembership(manifest uint16, voters, standbys Seats) Membership {
+	const all = 1<<MaxSeats - 1
+	return Membership{manifest, voters & all, standbys & all}
+}
+
+// Manifest returns the number of its manifest, which is 0 for the founding.
+func (m Membership) Manifest() uint16 { return m.manifest }
+
+// Seats returns the seats that vote.
 func (m Membership) Seats() Seats { return m.seats }
+
+// Everyone returns those and the standbys.
+func (m Membership) Everyone() Seats { return m.seats | m.standbys }
+
+func (m Membership) String() string {
+	return fmt.Sprintf("number %d, with the voters %v and the standbys %v", m.manifest, m.seats, m.standbys)
+}
 
 // Size returns the number of seats.
 func (m Membership) Size() int { return m.seats.Count() }
@@ -47,7 +69,7 @@ func ReachedByMajority[T cmp.Ordered](m Membership, values *[MaxSeats]T) T {
 	return sorted[m.Minority()]
 }
 
-// Seat is a replica's fixed place in its group, from 0.
+// Seat is a replica's place in its group, from 0. A member that leaves frees its seat for another.
 type Seat uint8
 
 func (s Seat) String() string { return fmt.Sprintf("r%d", int(s)+1) }

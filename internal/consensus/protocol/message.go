@@ -10,25 +10,23 @@ type Heartbeat struct {
 	// Beat is the sender's heartbeat number, and Echo is the last Beat that the sender heard from
 	// the receiver.
 	Beat, Echo uint64
+	// Manifest is the number of the manifest that the sender obeys.
+	Manifest uint16
 	// Probe is a nonce for the receiver to echo in [Vote.Probes], which proves that the vote is
 	// newer than the probe. Linearizable reads rely on it; see readindex.go in package consensus.
 	Probe Nonce
 	Vote  Vote
 	// Leading is set while the sender is the candidate or leader of the ballot that it has promised.
 	Leading bool
-	// HubLimit is the size up to which the sender, as a hub, offers to forward batches. UsesHub is
-	// set by a sender that accepts such an offer. See hub.go in package consensus.
-	HubLimit uint64
-	UsesHub  bool
-	// Batches are for the hub to forward.
-	Batches       []Batch
+	// Naps is set if the sender has nothing to do, and may beat less often to a receiver that says the
+	// same. See nap.go in package consensus.
+	Naps          bool
 	Confirmations []Confirmation
 	// PreVote grants a pre-vote for the ballot that the receiver has requested.
 	PreVote Signature
-	// Relayed has other replicas' votes. They are sent by a hub, or to a receiver that hears too few
-	// peers. Like Seal they are signed, so they count whoever delivers them.
+	// Relayed has other replicas' votes, for a receiver that hears too few peers. They are signed, so
+	// they count whoever delivers them.
 	Relayed []RelayedVote
-	Seal    *Seal
 	// Status is nil in most heartbeats.
 	Status *Status
 }
@@ -43,6 +41,9 @@ type Vote struct {
 	Counts  bool
 	Promise Ballot
 	Head    Point
+	// Ended and Noted are the mark's: see [Mark.Vote].
+	Ended Incarnation
+	Noted Ballot
 	// Probes has the last probe that the sender has heard from each seat.
 	Probes    [MaxSeats]Nonce
 	Signature Signature
@@ -86,6 +87,8 @@ type Status struct {
 	// Size is the size of the sender's state, if that is loaded. Other replicas use it only to
 	// reserve memory.
 	Size uint64
+	// Cold is [Progress.Cold]. Other replicas use it only to choose where requests go.
+	Cold bool
 	// DiskReads is [Tick.DiskReads]. It tells a slow disk from a disk that hangs.
 	DiskReads uint64
 	// DiskErrors is [Tick.DiskErrors]. No replica gives up a file on the strength of such a sender.

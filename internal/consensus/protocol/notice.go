@@ -11,11 +11,13 @@ const (
 	NoticeReturned      NoticeKind = "returned"       // its machine had booted, so it gave up its vote
 	NoticeEvicted       NoticeKind = "evicted"        // the roster no longer named its incarnation
 	NoticeAdmitted      NoticeKind = "admitted"       // it became a voter
+	NoticeManifest      NoticeKind = "manifest"       // it took up a new manifest
 	NoticeRecordLost    NoticeKind = "record-lost"    // its disk lost part of the log
 	NoticeAnchorDamaged NoticeKind = "anchor-damaged" // its disk lost part of the checkpoint
 	NoticeAnchorLost    NoticeKind = "anchor-lost"    // the checkpoint could not be repaired while it served
 	NoticeHolesFilled   NoticeKind = "holes-filled"   // its log reaches its mark again
 	NoticeJumped        NoticeKind = "jumped"         // it took a checkpoint in place of a log
+	NoticeMended        NoticeKind = "mended"         // a bit or a chunk of the state was put right
 	NoticeStateDamaged  NoticeKind = "state-damaged"  // the state machine failed a check
 	NoticeOutvoted      NoticeKind = "outvoted"       // a majority sealed a different state hash
 	NoticeSplit         NoticeKind = "split"          // state hashes differ, and none has a majority
@@ -36,8 +38,8 @@ const (
 
 // NoticeKinds lists all the kinds above.
 var NoticeKinds = []NoticeKind{
-	NoticeElected, NoticeSteppedDown, NoticeBlank, NoticeReturned, NoticeEvicted, NoticeAdmitted, NoticeRecordLost,
-	NoticeAnchorDamaged, NoticeAnchorLost, NoticeHolesFilled, NoticeJumped, NoticeStateDamaged, NoticeOutvoted, NoticeSplit,
+	NoticeElected, NoticeSteppedDown, NoticeBlank, NoticeReturned, NoticeEvicted, NoticeAdmitted, NoticeManifest, NoticeRecordLost,
+	NoticeAnchorDamaged, NoticeAnchorLost, NoticeHolesFilled, NoticeJumped, NoticeMended, NoticeStateDamaged, NoticeOutvoted, NoticeSplit,
 	NoticeRestarted, NoticeDoubt, NoticeBelied, NoticeRollback, NoticeResetCorrupt, NoticeResetHopeless, NoticeResetAlarm,
 	NoticeResetGaveUp, NoticeResetPrecaution, NoticeResetOrdered, NoticeSalvagedState, NoticeSalvagedPart,
 }

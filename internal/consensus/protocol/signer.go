@@ -1,12 +1,5 @@
 package protocol
 
-import (
-	"crypto/sha256"
-	"encoding/binary"
-
-	"github.com/dchest/siphash"
-)
-
 // Signature is one seat's keyed hash of a statement. Unlike a checksum, it cannot be produced by
 // accident at another seat.
 type Signature [2]uint64
@@ -40,6 +33,7 @@ const (
 	forMark
 	forLeaderToken
 	forRead
+	forCommit
 	forGoOn
 )
 
@@ -55,71 +49,36 @@ type statement interface{ code(*coder) }
 type Signer struct {
 	self    Seat
 	members Membership
-	keys    [MaxSeats][2]uint64
-}
-
-// NewSigner returns the signer of one seat in the group that shares the secret, and was founded with so many seats.
-// The keys depend on that number, so no quorum of one size passes for that of another.
-func NewSigner(secret []byte, seats int, self Seat) *Signer {
-	n := &Signer{self: self, members: Founding(seats)}
-	for seat := range n.members.seats.Each() {
-		key := sha256.Sum256(append([]byte{byte(seats), byte(seat)}, secret...))
-		n.keys[seat] = [2]uint64{binary.LittleEndian.Uint64(key[:]), binary.LittleEndian.Uint64(key[8:])}
-	}
-	return n
+	// rings has the keys of each manifest, by its number. secretSince is the last that replaced the secret.
+	rings       []keyring
+	secretSince uint16
+	checksum    uint64
 }
 
 // Seat returns the seat that the signer signs for.
 func (n *Signer) Seat() Seat { return n.self }
 
-// Members returns the membership whose signatures count.
+// Members returns the membership of the latest manifest.
 func (n *Signer) Members() Membership { return n.members }
 
-func (n *Signer) signature(seat Seat, text []byte) Signature {
-	low, high := siphash.Hash128(n.keys[seat][0], n.keys[seat][1], text)
-	return Signature{low, high}
-}
-
-func (n *Signer) sign(p purpose, s statement) Signature {
-	c := signedBytes(p, s)
-	defer c.release()
-	return n.signature(n.self, c.bytes)
-}
+// sign and signedBy are for the statements that belong to no ballot's quorum.
+func (n *Signer) sign(p purpose, s statement) Signature { return n.first().sign(n.self, p, s) }
 
 func (n *Signer) signedBy(seat Seat, p purpose, s statement, signature Signature) bool {
-	if !n.members.seats.Has(seat) || signature == (Signature{}) {
-		return false
-	}
-	c := signedBytes(p, s)
-	defer c.release()
-	return n.signature(seat, c.bytes) == signature
-}
-
-func (n *Signer) signedByMajority(p purpose, s statement, signatures *Signatures) bool {
-	c := signedBytes(p, s)
-	defer c.release()
-	missing := n.members.Majority()
-	for seat := range n.members.seats.Each() {
-		if signatures[seat] != (Signature{}) && signatures[seat] == n.signature(seat, c.bytes) {
-			if missing--; missing == 0 {
-				return true
-			}
-		}
-	}
-	return false
+	return n.first().signedBy(seat, p, s, signature)
 }
 
 // AddPreVote adds this seat's signature to a certificate.
 func (n *Signer) AddPreVote(c *Certificate) { c.Signatures[n.self] = n.PreVote(c.Ballot) }
 
 // Confirm adds this seat's signature to a seal.
-func (n *Signer) Confirm(s *Seal) { s.Signatures[n.self] = n.sign(forState, &s.AppliedState) }
+func (n *Signer) Confirm(s *Seal) { s.Signatures[n.self] = n.NewConfirmation(s.AppliedState).Signature }
 
 // SignEntry gives an entry its hash, and this seat's signature as its leader.
 func (n *Signer) SignEntry(e *Entry) {
 	e.Hash = e.hash()
 	point := e.Point()
-	e.Signature = n.sign(forEntry, &point)
+	e.Signature = n.of(point.Ballot).sign(n.self, forEntry, &point)
 }
 
 // SignMark gives a mark this seat's signature, which binds it to group and seat.
@@ -130,18 +89,19 @@ func (n *Signer) SignMark(m *Mark) {
 
 // Certifies reports whether a majority granted pre-votes for the ballot.
 func (n *Signer) Certifies(c *Certificate) bool {
-	return n.members.seats.Has(c.Ballot.Seat) && n.signedByMajority(forBallot, &c.Ballot, &c.Signatures)
+	keys := n.of(c.Ballot)
+	return keys != nil && keys.members.seats.Has(c.Ballot.Seat) && keys.signedByMajority(forBallot, &c.Ballot, &c.Signatures)
 }
 
 // Seals reports whether a majority confirmed the seal's applied state.
 func (n *Signer) Seals(s *Seal) bool {
-	return n.signedByMajority(forState, &s.AppliedState, &s.Signatures)
+	return n.of(s.Ballot).signedByMajority(forState, &s.AppliedState, &s.Signatures)
 }
 
 // Authenticates reports whether the leader of a certified ballot made the entry.
 func (n *Signer) Authenticates(e *Entry) bool {
 	point := e.Point()
-	return e.Hash == e.hash() && n.signedBy(point.Ballot.Seat, forEntry, &point, e.Signature) &&
+	return e.Hash == e.hash() && n.of(point.Ballot).signedBy(point.Ballot.Seat, forEntry, &point, e.Signature) &&
 		n.Certifies(&e.Certificate)
 }
 
@@ -149,7 +109,7 @@ func (n *Signer) Authenticates(e *Entry) bool {
 func (n *Signer) Owns(m *Mark) bool { return n.signedBy(n.self, forMark, (*markBody)(m), m.Signature) }
 
 // PreVote returns this seat's signature on a ballot.
-func (n *Signer) PreVote(b Ballot) Signature { return n.sign(forBallot, &b) }
+func (n *Signer) PreVote(b Ballot) Signature { return n.of(b).sign(n.self, forBallot, &b) }
 
 // SignVote gives a vote this seat's signature.
 func (n *Signer) SignVote(v *Vote) { v.Signature = n.sign(forVote, (*voteBody)(v)) }
@@ -161,12 +121,12 @@ func (n *Signer) VerifiesVote(seat Seat, v *Vote) bool {
 
 // NewConfirmation returns this seat's confirmation of a state.
 func (n *Signer) NewConfirmation(state AppliedState) Confirmation {
-	return Confirmation{state, n.sign(forState, &state)}
+	return Confirmation{state, n.of(state.Ballot).sign(n.self, forState, &state)}
 }
 
 // VerifiesConfirmation reports whether a confirmation bears a seat's signature.
 func (n *Signer) VerifiesConfirmation(seat Seat, c *Confirmation) bool {
-	return n.signedBy(seat, forState, &c.AppliedState, c.Signature)
+	return n.of(c.Ballot).signedBy(seat, forState, &c.AppliedState, c.Signature)
 }
 
 // SignHolding returns this seat's signature on a checkpoint that it has on disk.
@@ -185,11 +145,19 @@ func (n *Signer) VerifiesLeaderToken(at Point, token Signature) bool {
 	return n.signedBy(n.self, forLeaderToken, &at, token)
 }
 
+// SignCommit returns this seat's signature on a point that it has found committed. It never leaves the node's memory.
+func (n *Signer) SignCommit(at Point) Signature { return n.sign(forCommit, &at) }
+
+// VerifiesCommit reports whether this seat has found a point committed.
+func (n *Signer) VerifiesCommit(at Point, signature Signature) bool {
+	return n.signedBy(n.self, forCommit, &at, signature)
+}
+
 // ReadProof is what makes a read linearizable. The node signs it, so that corruption cannot let the read run too early.
 type ReadProof struct {
 	Ticket Nonce
 	// Probes were drawn after the read arrived, the latest first.
-	Probes [4]Nonce
+	Probes [8]Nonce
 	// After is the point that must be applied before the read runs, once a majority has echoed a probe.
 	After Point
 }

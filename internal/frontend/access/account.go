@@ -196,6 +196,7 @@ func (c *Caller) sane() bool {
 func (ctl *Controller) review() {
 	var dismissed []*Caller
 	var wanting []*principal
+	now := ctl.config.Now()
 	ctl.mutex.Lock()
 	ctl.totals = [pools]int64{}
 	for _, principal := range ctl.principals {
@@ -216,12 +217,8 @@ func (ctl *Controller) review() {
 		if a.stuck++; c.progress.Swap(0) >= a.held[passing]/stuckShare || a.awaited != nil && !a.awaited() {
 			a.stuck = 0
 		}
-		// A revoked caller stays for one more review, so that it receives the error.
-		if b := c.badge.Load(); b != nil && b.life.Err() != nil {
-			if b.warned {
-				dismissed = append(dismissed, c)
-			}
-			b.warned = true
+		if c.badge.Load().outlived(now) {
+			dismissed = append(dismissed, c)
 		}
 	}
 	ctl.findGreedy()

@@ -4,13 +4,11 @@ import (
 	"context"
 	"net"
 
-	"google.golang.org/grpc/peer"
-
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 // Address is a connection's local address with its caller attached. It is how the caller reaches a
-// handler: a transport puts it in the call's context, and grpc-go and net/http do so by themselves.
+// handler: the transport puts it in the call's context.
 type Address struct {
 	net.Addr
 	Caller *Caller
@@ -19,6 +17,13 @@ type Address struct {
 	// Settle may be nil. Just after a pause of the process, it gives the transport time to learn
 	// that a call's client has left, and then returns the context's error. Otherwise it returns nil.
 	Settle func(context.Context) error
+	// Settled may be nil. It reports whether Settle would not wait.
+	Settled func() bool
+	// Guard may be nil. The end of each large write leaves only if the latest check that
+	// it was given, unless that is nil, passes.
+	Guard func(intact func() bool)
+	// Testified is set once a seal that came over this HTTP connection has been judged.
+	Testified bool
 }
 
 // Transport is what carries a connection's calls. Its methods take a call's context.
@@ -58,8 +63,8 @@ func (a *Address) Context(ctx context.Context) context.Context {
 	return context.WithValue(ctx, addressKey{}, a)
 }
 
-// From returns the caller of a call. A call that did not come through a controller is the replica's
-// own and has all rights, unless it came over TLS, in which case it has none.
+// From returns the caller of a call. A call that did not come through a transport is the replica's
+// own, and has all rights.
 func From(ctx context.Context) *Caller { return AddressOf(ctx).Caller }
 
 // AddressOf is From with the rest of the address.
@@ -67,14 +72,7 @@ func AddressOf(ctx context.Context) *Address {
 	if address, ok := ctx.Value(addressKey{}).(*Address); ok {
 		return address
 	}
-	p, ok := peer.FromContext(ctx)
-	if !ok {
-		return &Address{Caller: new(Caller)}
-	}
-	if address, ok := p.LocalAddr.(*Address); ok {
-		return address
-	}
-	return &Address{Caller: &Caller{stranger: p.AuthInfo != nil && p.AuthInfo.AuthType() == "tls"}}
+	return &Address{Caller: new(Caller)}
 }
 
 // ReleaseWithCall has the transport release bytes that are charged to the caller, once the call's

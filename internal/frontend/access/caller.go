@@ -2,17 +2,14 @@ package access
 
 import (
 	"context"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
-
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/kv"
@@ -20,8 +17,7 @@ import (
 
 // The reasons for which a caller is refused everything.
 var (
-	ErrRevoked    = fmt.Errorf("%w: the client's certificate has been revoked", backend.ErrRefused)
-	errStranger   = fmt.Errorf("%w: the client has shown no certificate", backend.ErrRefused)
+	errStranger   = fmt.Errorf("%w: %w", backend.ErrRefused, rights.ErrMissing)
 	errCorrupt    = fmt.Errorf("%w: its copy of the client's rights is corrupt", backend.ErrRefused)
 	errUninformed = errors.New("starting: it has not yet learnt which certificates are revoked")
 )
@@ -36,6 +32,8 @@ type Caller struct {
 	// stranger is set if the caller has no rights until it shows a certificate.
 	stranger bool
 	badge    atomic.Pointer[badge]
+	// obeying keeps the rights of an earlier list from replacing those of a later one.
+	obeying sync.Mutex
 	// used is set once the caller has made a request.
 	used, closed atomic.Bool
 	// done is closed when closed is set.
@@ -44,58 +42,6 @@ type Caller struct {
 	// progress is the bytes that the caller has read or released since the last review.
 	progress atomic.Int64
 	account  account
-}
-
-// badge is the identity and the rights from a verified certificate.
-type badge struct {
-	rights.Identity
-	owner    kv.Owner
-	checksum uint64
-	// life ends when the certificate is revoked.
-	life   context.Context
-	revoke context.CancelCauseFunc
-	// warned is set once a review has seen the revocation. Only review uses it.
-	warned bool
-}
-
-// sum is quick, since it is checked at each use.
-func (b *badge) sum() uint64 {
-	sum := checksum.OfNumbers(xxh3.HashString(b.Name), b.Generation, uint64(b.owner), uint64(len(b.Read)))
-	if b.All {
-		sum = ^sum
-	}
-	for _, prefixes := range [...][]string{b.Read, b.Write} {
-		for _, prefix := range prefixes {
-			sum = checksum.OfNumbers(sum, xxh3.HashString(prefix))
-		}
-	}
-	return sum
-}
-
-// sound is true of no badge, too.
-func (b *badge) sound() bool { return b == nil || b.sum() == b.checksum }
-
-// Identify gives the caller the rights of a certificate that has been verified.
-func (c *Caller) Identify(certificate *x509.Certificate) {
-	b := &badge{Identity: rights.Of(certificate)}
-	if b.owner = kv.OwnerOf(b.Name); b.All {
-		b.owner = b.owner.WithAllRights()
-	}
-	b.checksum = b.sum()
-	c.controller.mutex.Lock()
-	c.join(b.Name)
-	c.controller.mutex.Unlock()
-	b.life, b.revoke = context.WithCancelCause(context.Background())
-	// Store the badge before reading the list. adopt stores a new list before it reads the badges,
-	// so no revocation is missed.
-	c.badge.Store(b)
-	b.obey(c.controller.revocations.Load())
-}
-
-func (b *badge) obey(list *rights.Revocations) {
-	if list.Revokes(&b.Identity) {
-		b.revoke(ErrRevoked)
-	}
 }
 
 // Client returns the name in the caller's certificate or, in plain text, its host; and
@@ -125,15 +71,6 @@ func (c *Caller) Err() error {
 	}
 }
 
-// OnRevoked arranges for a long-lived call to be cancelled, with ErrRevoked.
-func (c *Caller) OnRevoked(cancel context.CancelCauseFunc) (detach func() bool) {
-	b := c.badge.Load()
-	if b == nil {
-		return func() bool { return false }
-	}
-	return context.AfterFunc(b.life, func() { cancel(ErrRevoked) })
-}
-
 // enquire returns the caller's badge if its rights are limited.
 func (c *Caller) enquire() (*badge, error) {
 	if err := c.Err(); err != nil {
@@ -151,7 +88,7 @@ func (c *Caller) enquire() (*badge, error) {
 // Submit is [backend.Backend.Submit] under the caller's rights. A request beyond those rights is
 // answered here, with ERROR_DENIED and no header.
 func (c *Caller) Submit(to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
-	c.CountRequest(len(request.Wrapped))
+	c.countRequest(&request)
 	request.Modest = c.Modest()
 	if !c.stranger || c.controller.lookedWithin(lookTrusted) || c.Err() != nil {
 		c.judge(to, request, done)
@@ -174,7 +111,7 @@ func (c *Caller) judge(to backend.Backend, request backend.Request, done func(ba
 		if all := c.badge.Load(); all != nil {
 			request.Owner = all.owner
 		}
-		to.Submit(request, done)
+		c.send(to, request, done)
 	default:
 		c.submit(b, to, request, done)
 	}
@@ -207,7 +144,7 @@ func (c *Caller) submit(b *badge, to backend.Backend, request backend.Request, d
 		request.Wrapped = kv.WithWritable(request.Wrapped, b.Write)
 	}
 	if !b.Censors(opened) {
-		to.Submit(request, done)
+		c.send(to, request, done)
 		return
 	}
 	to.Submit(request, func(reply backend.Reply, err error) {

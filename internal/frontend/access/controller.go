@@ -19,8 +19,10 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/top"
 )
 
 const reviewInterval = 500 * time.Millisecond
@@ -30,8 +32,12 @@ type Config struct {
 	Limits Limits
 	// Authority is set if clients show certificates.
 	Authority *ecdsa.PublicKey
+	// Now is the time by which certificates expire. It defaults to this machine's.
+	Now func() time.Time
 	// Installed reads the list of revocations that is among the replica's credentials.
 	Installed func() []byte
+	// Progress, if set, returns a number that changes whenever the replica learns of an entry, or of its seal.
+	Progress func() uint64
 	// Lasts reports whether the credentials have all that a list says of replicas.
 	Lasts func(*rights.Revocations) bool
 	// Keep writes the list to the replica's own disks, and Kept reads each copy there.
@@ -39,6 +45,8 @@ type Config struct {
 	Kept func() [][]byte
 	// Evicted is told of connections that were closed for want of room.
 	Evicted func(principal string, connections int)
+	// Label returns a new label with the time of an audited write, or nil while that is unknown. The default has this machine's.
+	Label func() *pb.AuditLabel
 }
 
 // Controller tracks the rights and the resource use of all callers on one listener.
@@ -57,17 +65,20 @@ type Controller struct {
 	principals map[string]*principal
 	// heaviest is the principal that holds most passing bytes.
 	heaviest *principal
-	greedy   atomic.Pointer[principal]
+	flooded  atomic.Bool
 	shut     bool
+	top      top.Meter
 
 	revocations atomic.Pointer[rights.Revocations]
 	// informed is set once the group's list of revoked certificates has been read.
 	informed atomic.Bool
 	// adopted tells of a change to revocations.
 	adopted chan struct{}
-	// storing guards stored, and spreading lets one goroutine at a time replace the group's list.
+	// storing guards stored and installed, and spreading lets one goroutine at a time replace the group's list.
 	storing, spreading sync.Mutex
 	stored             storedList
+	// installed is the last list that was adopted from the credentials.
+	installed []byte
 	// looks counts the looks at the group's list, and looked is when the latest good one began.
 	looks  atomic.Uint32
 	looked atomic.Pointer[time.Time]
@@ -77,6 +88,9 @@ type Controller struct {
 // New returns a controller. The caller must start Run.
 func New(config Config) *Controller {
 	config.Limits = config.Limits.orDefaults()
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	ctl := &Controller{config: config, callers: map[*Caller]struct{}{}, principals: map[string]*principal{}}
 	ctl.adopted = make(chan struct{}, 1)
 	ctl.revocations.Store(new(rights.Revocations))

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"net/url"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,9 +39,9 @@ func enter(ctl *Controller, host byte) *visitor {
 }
 
 func (v *visitor) as(name string) *visitor {
-	certificate := &x509.Certificate{URIs: []*url.URL{(&rights.Identity{Generation: 1, Read: []string{""}}).URI()}}
+	certificate := &x509.Certificate{URIs: []*url.URL{(&rights.Identity{Generation: 1, Read: []string{""}}).URI()}, NotAfter: time.Now().AddDate(1, 0, 0)}
 	certificate.Subject.CommonName = name
-	v.Identify(certificate)
+	v.Identify(rights.OwnCredential(certificate))
 	return v
 }
 
@@ -223,7 +224,7 @@ func TestRefusedLargeWritesDoNotFillTheLog(t *testing.T) {
 		ctl.informed.Store(true)
 		certificate := &x509.Certificate{URIs: []*url.URL{(&rights.Identity{Generation: 1, Write: []string{""}}).URI()}}
 		greedy := enter(ctl, 1)
-		greedy.Identify(certificate)
+		greedy.Identify(rights.OwnCredential(certificate))
 		write := func(size int) {
 			put := &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("k"), Value: make([]byte, size)}}
 			greedy.Submit(group, backend.Request{Wrapped: pb.WrapRequest(&pb.Request{Op: put})}, func(backend.Reply, error) {})
@@ -240,4 +241,28 @@ func TestRefusedLargeWritesDoNotFillTheLog(t *testing.T) {
 			t.Error("a small write was held back")
 		}
 	})
+}
+
+func TestOnlyThoseWhoAskFarLessThanAFloodAreModest(t *testing.T) {
+	for _, test := range []struct {
+		heavy   []int
+		crowd   int
+		flooded bool
+	}{
+		{[]int{3000}, 2000, true}, {[]int{5000, 4000, 1000}, 100, true}, {[]int{1500}, 2000, false}, {[]int{500}, 100, false},
+	} {
+		ctl, callers := New(Config{}), []*visitor(nil)
+		for host, requests := range slices.Concat(test.heavy, slices.Repeat([]int{test.crowd / 100}, 100)) {
+			callers = append(callers, enter(ctl, byte(host)))
+			for range requests {
+				callers[host].CountRequest()
+			}
+		}
+		ctl.review()
+		for host, caller := range callers {
+			if caller.Modest() != (test.flooded && host >= len(test.heavy)) {
+				t.Fatalf("%+v: client %d is judged wrongly", test, host)
+			}
+		}
+	}
 }

@@ -78,6 +78,9 @@ func (x *Exchange) Held() int { return x.held }
 // Size is that of the wrapped reply.
 func (x *Exchange) Size() int { return len(x.reply) }
 
+// Reply is the wrapped reply, or nil. It must be found intact after it has been used.
+func (x *Exchange) Reply() []byte { return x.reply }
+
 // Intact reports whether the reply is still whole, and is this request's.
 func (x *Exchange) Intact() bool { return pb.Answers(x.reply, x.Request.Wrapped) }
 

@@ -20,7 +20,7 @@ func asker(t *testing.T) func(rights.Identity, *pb.Request) *pb.Response {
 		certificate := &x509.Certificate{URIs: []*url.URL{identity.URI()}}
 		certificate.Subject.CommonName = identity.Name
 		caller, wrapped, replies := enter(ctl, 1), pb.WrapRequest(request), make(chan []byte, 1)
-		caller.Identify(certificate)
+		caller.Identify(rights.OwnCredential(certificate))
 		caller.Submit(group, backend.Request{Wrapped: wrapped}, func(reply backend.Reply, _ error) { replies <- reply.Wrapped })
 		response, err := pb.UnwrapResponse(<-replies, wrapped)
 		if err != nil {

@@ -18,9 +18,12 @@ const (
 	maxCatchUp = 5 * time.Second
 )
 
-// Paused reports whether Pace may wait.
+// Paused reports whether Pace may wait. It does not wait itself.
 func (c *Caller) Paused() bool {
 	p := c.principal.Load()
+	if p.checkDue() && !p.evicted.Load() && !collectorBehind() {
+		p.charged.Store(0)
+	}
 	return p.listening.wait() > 0 || p.checkDue()
 }
 

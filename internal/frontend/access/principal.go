@@ -1,8 +1,12 @@
 package access
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
 // A principal is all callers with the same certificate name or, in plain text, the same host. When
@@ -15,6 +19,7 @@ type principal struct {
 	wanted bool
 	// requested is a measure of its requests since the last review.
 	requested atomic.Int64
+	greedy    atomic.Bool
 	// charged is the bytes that it has been charged since Pace last asked whether the runtime is
 	// behind, and evicted is whether it has lost a connection since.
 	charged atomic.Uint64
@@ -72,35 +77,44 @@ func (c *Caller) join(name string) {
 	c.principal.Store(joined)
 }
 
-// findGreedy records the principal, if there is one, that has made nearly all of very many requests.
+// findGreedy marks the principals that have made at least an eighth as many requests as the busiest. They
+// are a flood if it has made very many, and they have made half of all.
 func (ctl *Controller) findGreedy() {
 	const many = 1000
-	var greedy *principal
-	var highest, all int64
+	var highest, greedy, all int64
+	for _, principal := range ctl.principals {
+		highest = max(highest, principal.requested.Load())
+	}
 	for _, principal := range ctl.principals {
 		requested := principal.requested.Swap(0)
-		if all += requested; requested > highest {
-			greedy, highest = principal, requested
+		if all += requested; requested >= highest/8 {
+			greedy += requested
 		}
+		principal.greedy.Store(requested >= highest/8)
 	}
-	if highest < many || highest < all-all/8 {
-		greedy = nil
-	}
-	ctl.greedy.Store(greedy)
+	ctl.flooded.Store(highest >= many && greedy >= all/2)
 }
 
-// CountRequest counts a request of some size towards its principal's share of all requests.
-func (c *Caller) CountRequest(size int) {
+// CountRequest counts a request that is not submitted towards its principal's share of all requests.
+func (c *Caller) CountRequest() { c.countRequest(&backend.Request{ReadOnly: true}) }
+
+func (c *Caller) countRequest(request *backend.Request) {
 	if c.controller != nil {
-		c.principal.Load().requested.Add(int64(1 + size>>10))
+		principal := c.principal.Load()
+		principal.requested.Add(int64(1 + len(request.Wrapped)>>10))
+		c.controller.top.Count(principal.name, request)
 	}
 }
 
-// Modest reports whether the caller competes with a greedy principal.
-func (c *Caller) Modest() bool {
-	if c.controller == nil {
-		return false
+// Top counts all callers' requests for a while.
+func (c *Caller) Top(ctx context.Context, request *pb.TopRequest) (*pb.TopResponse, error) {
+	if err := c.MayAll(); err != nil || c.controller == nil {
+		return new(pb.TopResponse), err
 	}
-	greedy := c.controller.greedy.Load()
-	return greedy != nil && greedy != c.principal.Load()
+	return c.controller.top.Measure(ctx, request)
+}
+
+// Modest reports whether the caller competes with a flood, and has no part in it.
+func (c *Caller) Modest() bool {
+	return c.controller != nil && c.controller.flooded.Load() && !c.principal.Load().greedy.Load()
 }

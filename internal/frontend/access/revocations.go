@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -26,6 +27,8 @@ import (
 // A merged list that is too large to store waits for the authority, which reads it and signs all of it as one.
 const (
 	lookInterval = 125 * time.Millisecond
+	// One look in so many reads everything again.
+	looksPerRefresh = 15
 	// keepInterval is how often the copies on disk are checked.
 	keepInterval = 2 * time.Second
 )
@@ -54,9 +57,17 @@ func (ctl *Controller) followRevocations(ctx context.Context, group backend.Back
 	var running sync.WaitGroup
 	ctl.ReadKept()
 	running.Go(func() { ctl.keepRevocations(ctx) })
+	var seen atomic.Uint64 // the progress before the last good look
 	for pause := time.Duration(0); sleep(ctx, pause); pause = lookInterval {
+		progress := ctl.progress()
+		if progress != 0 && progress == seen.Load() && ctl.skipLook() {
+			continue
+		}
 		running.Go(func() {
-			if ctl.look(group) == nil && ctl.spreading.TryLock() {
+			if ctl.look(group) != nil {
+				return
+			}
+			if seen.Store(progress); ctl.spreading.TryLock() {
 				defer ctl.spreading.Unlock()
 				_ = ctl.spread(group) // The next look tries again.
 			}
@@ -65,6 +76,23 @@ func (ctl *Controller) followRevocations(ctx context.Context, group backend.Back
 	}
 	ctl.held.close()
 	running.Wait()
+}
+
+func (ctl *Controller) progress() uint64 {
+	if ctl.config.Progress == nil {
+		return 0
+	}
+	return ctl.config.Progress()
+}
+
+// skipLook counts a look as made, unless requests would then be held, or it is the one that reads everything.
+// Only an entry can change the group's list, and each look costs an idle group two frames on every link.
+func (ctl *Controller) skipLook() bool {
+	skip := ctl.lookedWithin(lookTrusted-lookInterval*3/2) && ctl.looks.Load()%looksPerRefresh != 0
+	if skip {
+		ctl.looks.Add(1)
+	}
+	return skip
 }
 
 // keepRevocations has a goroutine of its own, so that a slow disk holds up no client.
@@ -76,7 +104,7 @@ func (ctl *Controller) keepRevocations(ctx context.Context) {
 		case <-time.After(keepInterval):
 		}
 		ctl.ReadKept()
-		if own, err := ctl.revocations.Load().Reread(); err == nil && len(own.Signed) > 0 {
+		if own := ctl.revocations.Load(); own.Intact() {
 			ctl.config.Keep(own.Signed)
 		}
 	}
@@ -138,6 +166,9 @@ func (c *Caller) Revoke(group backend.Backend, signed []byte) (newest []byte, er
 // open verifies a list that is unlikely to be forged. Go's P-256 reads a large table, in which a
 // flipped bit fails some good signatures. So a failure is tried again with the generic curve.
 func (ctl *Controller) open(signed []byte) (*rights.Revocations, error) {
+	if own := ctl.revocations.Load(); own.Intact() && bytes.Equal(signed, own.Signed) {
+		return own, nil
+	}
 	list, err := rights.OpenRevocations(signed, ctl.config.Authority)
 	if err == nil {
 		return list, nil
@@ -150,14 +181,10 @@ func (ctl *Controller) open(signed []byte) (*rights.Revocations, error) {
 	return rights.OpenRevocations(signed, &generic)
 }
 
-// adoptIfSigned is for a file, which may be damaged or half written, and is read again.
-func (ctl *Controller) adoptIfSigned(signed []byte) {
-	if len(signed) == 0 || bytes.Equal(signed, ctl.revocations.Load().Signed) {
-		return
-	}
-	if list, err := ctl.open(signed); err == nil {
-		_ = ctl.adopt(list)
-	}
+// adoptIfSigned is for a file, which may be damaged or half written, and is read again. It reports whether the file is obeyed.
+func (ctl *Controller) adoptIfSigned(signed []byte) bool {
+	list, err := ctl.open(signed)
+	return err == nil && ctl.adopt(list) == nil
 }
 
 // adopt enforces a list, as well as all earlier ones.
@@ -173,9 +200,7 @@ func (ctl *Controller) adopt(list *rights.Revocations) error {
 			continue
 		}
 		for _, c := range ctl.list() {
-			if b := c.badge.Load(); b != nil {
-				b.obey(merged)
-			}
+			_ = c.obey() // which tells the caller
 		}
 		select {
 		case ctl.adopted <- struct{}{}:
@@ -199,8 +224,7 @@ func (ctl *Controller) sync(group backend.Backend) error {
 // look reads the group's list, and lets go of the requests that were held for that.
 func (ctl *Controller) look(group backend.Backend) error {
 	began, request := time.Now(), new(pb.RevocationsRequest)
-	// Every sixteenth look reads everything again.
-	if ctl.looks.Add(1)%16 == 1 {
+	if ctl.looks.Add(1)%looksPerRefresh == 1 {
 		ctl.refresh()
 	} else {
 		request.Seen = ctl.lastStored().version
@@ -268,11 +292,14 @@ func (ctl *Controller) refresh() {
 	if err != nil {
 		// Nobody is served until the group's list has been read again.
 		ctl.informed.Store(false)
-		list, ctl.stored = new(rights.Revocations), storedList{}
+		list, ctl.stored, ctl.installed = new(rights.Revocations), storedList{}, nil
 	}
 	ctl.revocations.CompareAndSwap(own, list)
-	if ctl.config.Installed != nil {
-		ctl.adoptIfSigned(ctl.config.Installed())
+	if ctl.config.Installed == nil {
+		return
+	}
+	if signed := ctl.config.Installed(); !bytes.Equal(signed, ctl.installed) && ctl.adoptIfSigned(signed) {
+		ctl.installed = signed
 	}
 }
 

@@ -87,7 +87,7 @@ func TestAMergedListThatIsTooLargeToStoreIsReadAndReplaced(t *testing.T) {
 	ctl, fleet := New(Config{Authority: &key.PublicKey}), strings.Repeat("n", 900<<10)
 	r.revoke(ctl, map[string]uint64{fleet: 1, "eve": 2})
 	operator := enter(ctl, 1)
-	operator.Identify(&x509.Certificate{Subject: pkix.Name{CommonName: "operator"}, URIs: []*url.URL{(&rights.Identity{All: true}).URI()}})
+	operator.Identify(rights.OwnCredential(&x509.Certificate{Subject: pkix.Name{CommonName: "operator"}, URIs: []*url.URL{(&rights.Identity{All: true}).URI()}}))
 	second, _ := rights.SignRevocations(map[string]uint64{fleet: 1, "mallory": 2}, key)
 	if _, err := operator.Revoke(r.group, second.Signed); !errors.Is(err, ErrUnstored) {
 		t.Fatal("the second list gets ", err)
@@ -191,4 +191,37 @@ func TestAListThatOnceVerifiedIsNeverTakenForEmpty(t *testing.T) {
 		ctl.sync(r.group)
 	}
 	r.wantRevoked(ctl, "eve")
+}
+
+type counted struct {
+	backend.Backend
+	requests atomic.Int64
+}
+
+func (c *counted) Submit(request backend.Request, done func(backend.Reply, error)) {
+	c.requests.Add(1)
+	c.Backend.Submit(request, done)
+}
+
+func TestAStillLogIsLookedAtSeldomAndAnEntryAtOnce(t *testing.T) {
+	withRevoker(t, func(r revoker) {
+		var entries atomic.Uint64
+		group := &counted{Backend: r.group}
+		other, idle := r.replica(Config{}, r.group), r.replica(Config{Progress: func() uint64 { return 1 + entries.Load() }}, group)
+		for group.requests.Store(0); entries.Load() < 6; {
+			for range 1000 {
+				if time.Sleep(10 * time.Millisecond); !idle.lookedWithin(lookTrusted - 100*time.Millisecond) {
+					t.Fatal("a request would be held")
+				}
+			}
+			name := strings.Repeat("eve", 1+int(entries.Load()))
+			r.revoke(other, map[string]uint64{name: 2})
+			entries.Add(1)
+			time.Sleep(lookInterval + time.Millisecond)
+			r.wantRevoked(idle, name)
+		}
+		if looks := group.requests.Load(); looks > 3*60 {
+			t.Errorf("%d looks in a minute", looks)
+		}
+	})
 }

@@ -16,6 +16,14 @@ import (
 // client near that limit gets the API's own error and not gRPC's.
 const MaxMessageBytes = kv.MaxRequestBytes + 512<<10
 
+// FirstPageKeys is the limit of the first request, when a range of any size is read in pages.
+const FirstPageKeys = 10
+
+// NextPageKeys is the limit that follows a page with so many keys and bytes. It aims at 1 MiB.
+func NextPageKeys(keys, size int) int64 {
+	return min(max(int64(keys)<<20/int64(size+32*keys), 1), 4*int64(keys))
+}
+
 // Backend orders, executes and confirms requests. It is safe for concurrent use.
 type Backend interface {
 	// Submit never blocks. It calls done exactly once, within a few seconds, on
@@ -46,6 +54,20 @@ type Backend interface {
 	Seal(epoch, index uint64) []byte
 	// Group describes the group as this replica sees it.
 	Group() Group
+	// Manifest is quick, and returns a number that rises from 0 with each change of the members.
+	Manifest() int
+}
+
+// A Laggard is a Backend that can fall behind its group, and still be ready.
+type Laggard interface {
+	// Lagging reports whether it has, while another replica could take its watches.
+	Lagging() bool
+}
+
+// Lags reports whether a backend is a Laggard that lags.
+func Lags(b Backend) bool {
+	laggard, ok := b.(Laggard)
+	return ok && laggard.Lagging()
 }
 
 // Kinship is what two seals say of each other's history.
@@ -103,7 +125,7 @@ type Request struct {
 	Admitted bool
 	// Owner is set by package access, for a client with a certificate.
 	Owner kv.Owner
-	// Modest is set by it too, if nearly all other requests are from one other client.
+	// Modest is set by it too, if most requests are from far busier clients.
 	// There is a little more room for these, so that a flood shuts out only its sender.
 	Modest bool
 	// First puts one of the replica's own requests ahead of those that wait.
@@ -119,7 +141,7 @@ type Reply struct {
 	// Seal is a majority's signed word for a state at or after the reply's.
 	// Many replies share one; nobody may change it.
 	Seal []byte
-	// Repairing is set if this replica is under repair, so that a client may prefer another.
+	// Repairing is set if this replica is under repair or lags, so that a client may prefer another.
 	Repairing bool
 }
 
@@ -134,7 +156,9 @@ type Group struct {
 
 // Member is one seat.
 type Member struct {
+	Seat                     int
 	Name, ClientURL, PeerURL string
+	Standby                  bool
 }
 
 // The errors of Submit wrap one of these.
@@ -143,6 +167,8 @@ var (
 	ErrRefused = errors.New("request refused")
 	// ErrOverloaded is the ErrRefused of a replica that has too much to do.
 	ErrOverloaded = fmt.Errorf("%w: too many requests", ErrRefused)
+	// ErrCold is the ErrOverloaded of a replica that cannot read its disk as fast as it is asked to. It lasts too long for retries.
+	ErrCold = fmt.Errorf("%w for keys that have yet to be read from disk", ErrOverloaded)
 	// ErrUnknown means that a write may or may not take effect.
 	ErrUnknown = errors.New("outcome unknown")
 )

@@ -23,19 +23,20 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/replica/pace"
 )
 
 const (
 	// A batch takes no further request once it holds batchBytes or batchRequests.
 	batchBytes, batchRequests = 256 << 10, 2048
+	// One batch of large writes leaves in a round. On links that carry that much in about 25 ms, it holds up to largeBatchBytes.
+	largeBatchBytes = 1 << 20
 	// batchReads is the smaller limit for a batch of reads, because log entries can overtake reads
 	// only between batches.
 	batchReads = 128
-	// maxPendingWrites is how many batches of writes may await their replies at once.
-	maxPendingWrites = 16
 	// Large writes stay queued while maxPendingBytes await their replies. A write that is late in the
 	// queue is refused and can be retried, whereas a submitted write that is late has an unknown outcome.
-	maxPendingBytes = maxPendingWrites * batchBytes
+	maxPendingBytes = pace.PendingWrites * batchBytes
 	// Beyond these totals, requests are refused at once rather than left to time out.
 	maxRequests, maxBytes = 16 << 10, 64 << 20
 	// queueTimeout is how long a request waits for this replica or a peer to accept it.
@@ -52,6 +53,7 @@ const (
 var (
 	errStopping   = fmt.Errorf("%w: the replica is stopping", backend.ErrRefused)
 	errNotTaken   = fmt.Errorf("%w: no replica within reach can serve", backend.ErrRefused)
+	errNoRoom     = fmt.Errorf("%w: too many requests at this replica", backend.ErrRefused)
 	errLinksFull  = fmt.Errorf("%w: the links between the replicas are full", backend.ErrOverloaded)
 	errUnanswered = fmt.Errorf("%w: no majority confirmed it in time", backend.ErrUnknown)
 )
@@ -73,6 +75,9 @@ type Host interface {
 
 // Batcher is the [backend.Backend] of a replica.
 type Batcher struct {
+	// Admits, if set before the first request, may refuse any but a renewal as in an overload.
+	Admits func(wrapped []byte) bool
+
 	Metrics Metrics
 
 	host       Host
@@ -96,9 +101,14 @@ type Batcher struct {
 	parted map[forwarder]partedReplies
 	// load totals the requests that are queued or in a pending batch.
 	load
+	// rationed counts what Admits has refused since Expire. The first few are told to try again.
+	rationed uint
 	// expected counts the requests that Shed has admitted, and that have not reached Submit yet.
-	expected  int
+	expected int
+	// written is the bytes of the writes that have been answered, halved at each Expire.
+	written   int
 	admission admission
+	lag       lag
 	window    window
 	followers []func([]byte)
 	closed    bool
@@ -184,6 +194,7 @@ func (b *Batcher) enqueue(request backend.Request, done func(backend.Reply, erro
 	if view := b.host.View(); view.State == consensus.StateIsolated || view.State == consensus.StateDoubt || b.stalled(view) {
 		return false, fmt.Errorf("%w: %w", backend.ErrRefused, b.Ready())
 	}
+	rationed := !request.Renewal && b.Admits != nil && !b.Admits(request.Wrapped)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if request.Admitted {
@@ -193,10 +204,15 @@ func (b *Batcher) enqueue(request backend.Request, done func(backend.Reply, erro
 	switch {
 	case b.closed:
 		return false, errStopping
+	case rationed:
+		if b.rationed++; b.rationed > fewRequests {
+			return false, backend.ErrCold
+		}
+		return false, errNoRoom
 	case request.Renewal && !b.full(true): // whatever other requests hold
 	case request.Modest && b.requests < maxRequests*9/8 && b.bytes < maxBytes*9/8:
 	case b.requests >= maxRequests || b.bytes >= maxBytes || !request.Admitted && b.full(request.Renewal):
-		return false, backend.ErrOverloaded
+		return false, b.refusal()
 	}
 	q, c := &b.queues[writes], call{wrapped: request.Wrapped, renewal: request.Renewal, owner: request.Owner, done: done}
 	if request.Proof != nil {
@@ -224,14 +240,25 @@ func (b *Batcher) enqueue(request backend.Request, done func(backend.Reply, erro
 	return first, nil
 }
 
-// full reports whether a request would exceed the admission limit. Lease renewals and other
-// requests have separate limits, so that neither kind can starve the other. Renewals are cheap, and
-// are the last to be refused.
 func (b *Batcher) full(renewal bool) bool {
-	if renewal {
-		return b.renewals >= 2*b.admission.limit()
+	others := b.requests - b.renewals + b.expected
+	// A replica that is cut off holds requests too, but its clients should go elsewhere.
+	if b.admission.overloaded() && b.host.View().State == consensus.StateServing {
+		others += b.controller.Holding()
 	}
-	return b.requests-b.renewals+b.expected >= b.admission.limit()
+	return b.sendsAway() || b.admission.full(renewal, b.renewals, others)
+}
+
+// invite counts a refusal, and reports whether its client may do better at another replica, or a moment later.
+func (b *Batcher) invite() bool {
+	return b.Lagging() || b.host.View().Ahead != 0 || b.admission.invite()
+}
+
+func (b *Batcher) refusal() error {
+	if b.invite() {
+		return errNoRoom
+	}
+	return backend.ErrOverloaded
 }
 
 // Shed reports whether a request should be refused before it is read, and if so whether its client
@@ -240,7 +267,7 @@ func (b *Batcher) Shed(renewal bool) (full, retry bool) {
 	futile := !renewal && b.recovering(b.host.View())
 	b.mu.Lock()
 	if full = futile && b.admission.ration() || b.full(renewal); full {
-		retry = b.admission.invite()
+		retry = b.invite()
 	} else if !renewal {
 		b.expected++
 	}
@@ -251,16 +278,27 @@ func (b *Batcher) Shed(renewal bool) (full, retry bool) {
 	return full, retry
 }
 
+// NoteUnread is told how long calls have waited to be read.
+func (b *Batcher) NoteUnread(wait time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.admission.unread = max(b.admission.unread, wait)
+}
+
 // Expire fails the requests that have waited too long, or all requests once the batcher is closed.
 func (b *Batcher) Expire(now time.Time) {
 	var late []protocol.Nonce
 	var stale, unsent []call
 	b.mu.Lock()
-	b.admission.review(now, max(b.renewals/2, b.requests-b.renewals))
+	b.admission.cold = b.host.View().Cold
+	b.admission.review(now, b.requests-b.renewals)
+	b.lag.review(b.host.View(), now)
 	b.expireParts(now)
+	b.rationed = 0
 	// The totals are recomputed, so that a flipped bit in a total cannot refuse requests for ever.
 	// The expected count decays, because some admitted requests never arrive.
 	b.load, b.expected = load{}, min(max(b.expected, 0), maxRequests)/2
+	b.written = min(max(b.written, 0), maxBytes) / 2
 	for ticket, batch := range b.pending {
 		b.add(1, batch.calls...)
 		if now.Sub(batch.sent).Abs() > replyTimeout || b.closed {

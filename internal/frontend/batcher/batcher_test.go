@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/replica/pace"
 )
 
 // host is a replica that only notes what it is given.
@@ -104,7 +105,7 @@ func TestFewLargeWritesArePendingAndAModestOneGoesFirst(t *testing.T) {
 		f.Submit(backend.Request{Wrapped: make([]byte, 1<<20)}, func(backend.Reply, error) {})
 	}
 	var mail []any
-	for range maxPendingWrites {
+	for range pace.PendingWrites {
 		mail, _ = f.Cut(mail, &h.view, time.Now())
 	}
 	if len(mail) != maxPendingBytes>>20 {
@@ -114,6 +115,46 @@ func TestFewLargeWritesArePendingAndAModestOneGoesFirst(t *testing.T) {
 	f.Fail(protocol.Failure{Ticket: mail[0].(protocol.Submit).Ticket})
 	if next, _ := f.Cut(nil, &h.view, time.Now()); len(next) != 1 || len(next[0].(protocol.Submit).Data) >= 1<<20 {
 		t.Error("the modest write is not the next to leave")
+	}
+}
+
+func TestLargeWritesLeaveInLargerBatchesWhileTheLinksAreQuick(t *testing.T) {
+	f, h := newBatcher(3)
+	for range 400 {
+		f.Submit(backend.Request{Wrapped: make([]byte, 64<<10)}, func(backend.Reply, error) {})
+	}
+	round := func() int {
+		mail, _ := f.Cut(nil, &h.view, time.Now())
+		ticket := mail[0].(protocol.Submit).Ticket
+		replies := make([][]byte, len(f.pending[ticket].calls))
+		f.complete(ticket, replies, nil, nil)
+		return len(replies) * 64 << 10
+	}
+	first := round()
+	for range 30 {
+		round()
+	}
+	quick := round()
+	for range 4 {
+		f.Expire(time.Now())
+	}
+	if later := round(); first != batchBytes || quick != largeBatchBytes-64<<10 || later != batchBytes {
+		t.Errorf("batches hold %d bytes at first, then %d, and %d after a pause", first, quick, later)
+	}
+}
+
+// Four laggards forward more batches than a replica cuts itself.
+func TestForwardedWritesDoNotShutOutAReplicasOwn(t *testing.T) {
+	for own, want := range map[int]int{pace.PendingWrites - 1: 1, pace.PendingWrites: 0} {
+		f, h := newBatcher(3)
+		for ticket := range protocol.Nonce(2 * pace.PendingWrites) {
+			f.OnForward(1, append(forwardFrame(forwardWrites, ticket+1), "request"...))
+		}
+		h.view.Pending = len(h.posted) + own
+		f.Submit(backend.Request{Renewal: true}, nil)
+		if mail, _ := f.Cut(nil, &h.view, time.Now()); len(mail) != want {
+			t.Errorf("beside %d batches of its own, %d leave", own, len(mail))
+		}
 	}
 }
 

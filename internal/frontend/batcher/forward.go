@@ -117,7 +117,7 @@ func (b *Batcher) OnForward(from protocol.Seat, frame []byte) {
 		}
 		room, hold := len(b.pending) < maxPending, view.Settling || !view.Accepting || proofs.seals != nil
 		if room {
-			b.pending[submit.Ticket] = &pendingBatch{forwarder: origin, sent: time.Now()}
+			b.pending[submit.Ticket] = &pendingBatch{forwarder: origin, readOnly: submit.ReadOnly, sent: time.Now()}
 		}
 		if room && hold {
 			b.held = append(b.held, heldBatch{submit, proofs.seals})

@@ -28,11 +28,11 @@ func (b *Batcher) Present(data []byte) {
 
 // Compare implements [backend.Backend].
 func (b *Batcher) Compare(shown, later []byte) backend.Kinship {
-	signer := protocol.NewSigner(b.config.Secret[:], len(b.config.Replicas), protocol.Seat(b.config.Seat))
+	signer := b.config.Signer()
 	var before, after protocol.Seal
 	switch {
 	case protocol.Decode(shown, &before) != nil || protocol.Decode(later, &after) != nil,
-		before.Epoch != after.Epoch || !signer.Seals(&before) || !signer.Seals(&after):
+		before.Epoch != after.Epoch || !signer.HasLatestSecret(before.Ballot) || !signer.Seals(&before) || !signer.Seals(&after):
 		return backend.Unrelated
 	case before.Above(after.Point):
 		return backend.WentBack
@@ -101,11 +101,11 @@ func (b *Batcher) groupReady(view *consensus.View) error {
 		return fmt.Errorf("the disks of %v are full or failing, so no majority can write", view.Stalled)
 	case view.Leader == protocol.Ballot{} && view.Ahead&view.Willing != 0 && (view.State == consensus.StateElecting || view.State == consensus.StateRepairing):
 		// Cut forwards requests to these peers, which hear a leader.
-	case view.State == consensus.StateStarting && b.config.Members().IsMajority(view.Led):
+	case view.State == consensus.StateStarting && b.config.Manifest().Membership().IsMajority(view.Led):
 		// Likewise, while this replica reads its disk.
 	case view.Leader == protocol.Ballot{} || view.State == consensus.StateResetting:
 		return fmt.Errorf("%s: there is no leader", view.State)
-	case !b.config.Members().IsMajority(view.Willing):
+	case !b.config.Manifest().Membership().IsMajority(view.Willing):
 		return fmt.Errorf("%s: no majority has caught up yet", view.State)
 	}
 	return nil
@@ -113,23 +113,28 @@ func (b *Batcher) groupReady(view *consensus.View) error {
 
 // stalled reports whether full or failing disks are the reason that there is no leader.
 func (b *Batcher) stalled(view *consensus.View) bool {
-	return view.Leader == protocol.Ballot{} && view.Stalled != 0 && !b.config.Members().SparesMajority(view.Stalled|view.Absent)
+	return view.Leader == protocol.Ballot{} && view.Stalled != 0 && !b.config.Manifest().Membership().SparesMajority(view.Stalled|view.Absent)
 }
 
-// recovering reports whether a majority is heard, and no majority takes requests yet. A client would then
+// recovering reports whether a majority is heard, and no majority takes requests, or has replayed its log after a blackout. A client would then
 // do no better at another replica, as it may if this one is cut off.
 func (b *Batcher) recovering(view *consensus.View) bool {
-	members := b.config.Members()
-	return view.State != consensus.StateDoubt && members.SparesMajority(view.Absent) && !members.IsMajority(view.Willing)
+	members := b.config.Manifest().Membership()
+	replaying := view.Cold && view.Ahead == 0 && view.State != consensus.StateServing
+	return view.State != consensus.StateDoubt && members.SparesMajority(view.Absent) && (replaying || !members.IsMajority(view.Willing))
 }
+
+// Manifest implements [backend.Backend].
+func (b *Batcher) Manifest() int { return b.config.Manifest().Number() }
 
 // Group implements [backend.Backend].
 func (b *Batcher) Group() backend.Group {
 	c := b.config
 	group := backend.Group{ID: c.GroupID(), Self: c.Seat, Leader: -1}
-	for seat := range c.Replicas {
-		member := c.Current(seat)
-		group.Members = append(group.Members, backend.Member{Name: member.Name, ClientURL: c.ClientURL(seat), PeerURL: "https://" + member.Peer})
+	for _, member := range c.Members() {
+		group.Members = append(group.Members, backend.Member{
+			Seat: int(member.Seat), Name: member.Seat.String(), ClientURL: c.URL(member.Client), PeerURL: "https://" + member.Peer, Standby: member.Standby,
+		})
 	}
 	if leader := b.host.View().Leader; leader != (protocol.Ballot{}) {
 		group.Leader = int(leader.Seat)

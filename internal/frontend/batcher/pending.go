@@ -9,10 +9,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/replica/pace"
 )
-
-// maxLatencySample caps each sample, so that one stall cannot distort the average for long.
-const maxLatencySample = 80 * time.Millisecond
 
 // pendingBatch is a batch that awaits its replies. It holds either this replica's calls, or the
 // address of the peer that forwarded the batch.
@@ -56,10 +55,12 @@ func (b *Batcher) Cut(mail []any, view *consensus.View, now time.Time) (_ []any,
 	}
 	for kind := range b.queues {
 		q, readOnly := &b.queues[kind], kind == reads
-		taken := here && !view.Settling && (readOnly || view.Pending < maxPendingWrites) || !here && others != 0
-		maxCalls := batchRequests
+		taken := here && !view.Settling && (readOnly || b.mayWrite(view)) || !here && others != 0
+		maxCalls, maxSize := batchRequests, batchBytes
 		if readOnly {
 			maxCalls = batchReads
+		} else if kind == largeWrites {
+			maxSize = min(b.written/8, largeBatchBytes)
 		}
 		for n := 0; n < batchRequests && !q.empty() && taken && (kind != largeWrites || b.linksClear(view) && b.pendingBytes() < maxPendingBytes); n += maxCalls {
 			room := maxCalls
@@ -69,7 +70,7 @@ func (b *Batcher) Cut(mail []any, view *consensus.View, now time.Time) (_ []any,
 			if room <= 0 && len(q.renewals) == 0 {
 				break
 			}
-			submit, calls, count := q.batch(readOnly, maxCalls, room)
+			submit, calls, count := q.batch(readOnly, maxCalls, maxSize, room)
 			b.pending[submit.Ticket] = &pendingBatch{calls: calls, others: count, readOnly: readOnly, bytes: len(submit.Data), gathered: q.since, sent: now}
 			if q.empty() || count < room || room >= maxCalls { // calls that the window holds back must expire
 				q.since = now
@@ -92,6 +93,18 @@ func (b *Batcher) Abandoned(ticket protocol.Nonce) bool {
 	return b.pending[ticket] == nil
 }
 
+// mayWrite reports whether the node should get another batch of this replica's own writes. Those that peers
+// forward do not count against it: nothing holds them back, so they would take every place.
+func (b *Batcher) mayWrite(view *consensus.View) bool {
+	own := view.Pending
+	for _, batch := range b.pending {
+		if batch.forwarder != nil && !batch.readOnly {
+			own--
+		}
+	}
+	return own < pace.PendingWrites && view.Pending < protocol.DefaultLimits.Window-kinds
+}
+
 // pendingBytes is the size of this replica's writes that await their replies.
 func (b *Batcher) pendingBytes() (bytes int) {
 	for _, batch := range b.pending {
@@ -107,14 +120,14 @@ func (b *Batcher) pendingBytes() (bytes int) {
 // had given up and retried. So the batch waits here, where it can still be refused.
 func (b *Batcher) linksClear(view *consensus.View) bool {
 	backlogged := b.host.Backlogged() & view.Willing
-	return backlogged == 0 || !backlogged.Has(view.Leader.Seat) && b.config.Members().IsMajority(view.Willing&^backlogged)
+	return backlogged == 0 || !backlogged.Has(view.Leader.Seat) && b.config.Manifest().Membership().IsMajority(view.Willing&^backlogged)
 }
 
 // batch takes as many calls from the queue as fit, of which at most room are others than renewals.
-func (q *queue) batch(readOnly bool, maxCalls, room int) (_ protocol.Submit, _ []call, others int) {
+func (q *queue) batch(readOnly bool, maxCalls, maxSize, room int) (_ protocol.Submit, _ []call, others int) {
 	q.advanceRenewals()
 	n, size := 0, 0
-	for ; n < min(len(q.calls), maxCalls) && size < batchBytes && (q.calls[n].renewal || others < room); n++ {
+	for ; n < min(len(q.calls), maxCalls) && (size < batchBytes || size+len(q.calls[n].wrapped) <= maxSize) && (q.calls[n].renewal || others < room); n++ {
 		if !q.calls[n].renewal {
 			others++
 		}
@@ -133,6 +146,9 @@ func (q *queue) batch(readOnly bool, maxCalls, room int) (_ protocol.Submit, _ [
 	for _, c := range calls {
 		submit.Data = c.owner.AppendRequest(submit.Data, c.wrapped)
 	}
+	if !readOnly {
+		submit.Data = kv.Pack(submit.Data)
+	}
 	return submit, calls, others
 }
 
@@ -149,6 +165,7 @@ func (b *Batcher) complete(ticket protocol.Nonce, replies [][]byte, seal []byte,
 	switch {
 	case batch == nil || batch.readOnly || batch.others == 0:
 	case err == nil:
+		b.written += batch.bytes
 		b.window.onAnswer(batch.others, time.Since(batch.sent))
 	default:
 		b.window.onFailure(time.Since(batch.sent), b.host.View())
@@ -159,7 +176,7 @@ func (b *Batcher) complete(ticket protocol.Nonce, replies [][]byte, seal []byte,
 	case batch.forwarder != nil:
 		b.answerForwarder(batch.forwarder, replies, seal, err)
 	case err == nil && len(replies) == len(batch.calls):
-		b.latency.Add(int64(min(time.Since(batch.sent), maxLatencySample))/32 - b.latency.Load()/32)
+		b.latency.Store(int64(pace.Average(b.Latency(), time.Since(batch.sent))))
 		b.Metrics.Waits.Observe(time.Since(batch.gathered).Seconds())
 		b.finish(batch.calls, replies, seal, nil)
 	case batch.readOnly:
@@ -172,7 +189,7 @@ func (b *Batcher) complete(ticket protocol.Nonce, replies [][]byte, seal []byte,
 }
 
 func (b *Batcher) finish(calls []call, replies [][]byte, seal []byte, err error) {
-	repairing := b.host.View().State == consensus.StateRepairing
+	repairing := b.host.View().State == consensus.StateRepairing || b.Lagging()
 	for i, c := range calls {
 		if err != nil {
 			c.done(backend.Reply{}, err)

@@ -11,16 +11,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
-// Shed reports whether the backend is so full that a call should be refused, and
-// whether that is likely to pass soon.
-type Shed func(renewal bool) (full, retry bool)
-
 // Admit refuses a gRPC call in an overload, by its method alone. Calls that show or
 // end something go on being served.
-func (s *Service) Admit(ctx context.Context, method string) error {
+func (s *Service) Admit(caller *access.Caller, method string) error {
 	renewal := method == pb.Lease_LeaseKeepAlive_FullMethodName
 	if renewal || strings.HasPrefix(method, "/etcdserverpb.KV/") || method == pb.Lease_LeaseGrant_FullMethodName {
-		return s.admit(access.From(ctx), renewal)
+		return s.admit(caller, renewal)
 	}
 	return nil
 }
@@ -34,14 +30,10 @@ func (s *Service) admitJSON(ctx context.Context, path string) error {
 }
 
 func (s *Service) admit(caller *access.Caller, renewal bool) error {
-	if s.shed == nil || caller.Modest() {
+	switch refused, retry := s.shed.Refuses(caller, renewal); {
+	case !refused:
 		return nil
-	}
-	full, retry := s.shed(renewal)
-	if !full {
-		return nil
-	}
-	if caller.CountRequest(0); retry {
+	case retry:
 		return errNotExecuted
 	}
 	return errOverloaded

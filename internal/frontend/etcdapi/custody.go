@@ -11,8 +11,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
-// The listener's checksums end at its codec, and ours begin where a request is wrapped. These make
-// the two overlap for large messages in gRPC. The listener's custody.go says how.
+// Package rpc's checksums end where it decodes and encodes, and ours begin where a request is wrapped. These
+// make the two overlap for large messages, which goroutines serve. rpc/routine.go says how.
 
 // relay is do for a call that is one request, and whose reply is made from the response alone.
 func (s *Service) relay(ctx context.Context, request *v1.Request) (*v1.Response, error) {
@@ -25,7 +25,9 @@ func (s *Service) relay(ctx context.Context, request *v1.Request) (*v1.Response,
 
 // Foresee returns the checksum that relay should come to, for the requests that have values. Both
 // sums are of the same translation, so it does not matter how the client encoded the message.
-func (*Service) Foresee(message any) checksum.Hash {
+func (*Service) Foresee(message any) checksum.Hash { return foresee(message) }
+
+func foresee(message any) checksum.Hash {
 	switch r := message.(type) {
 	case *pb.PutRequest:
 		return checksumIn(v1.WrapRequest(wholePut(r)))
@@ -33,14 +35,6 @@ func (*Service) Foresee(message any) checksum.Hash {
 		return checksumIn(v1.WrapRequest(wholeTxn(r)))
 	}
 	return checksum.Hash{}
-}
-
-func wholePut(r *pb.PutRequest) *v1.Request {
-	return &v1.Request{Op: &v1.Request_Put{Put: putRequest(r)}}
-}
-
-func wholeTxn(r *pb.TxnRequest) *v1.Request {
-	return &v1.Request{Op: &v1.Request_Txn{Txn: txnRequest(r)}}
 }
 
 func checksumIn(wrapped []byte) checksum.Hash {

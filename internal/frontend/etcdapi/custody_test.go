@@ -24,6 +24,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/listener"
+	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
@@ -46,6 +47,9 @@ func (f *flipper) Register(server grpc.ServiceRegistrar) {
 	pb.RegisterKVServer(server, f)
 	pb.RegisterWatchServer(server, f)
 }
+
+// Handlers leaves every call to a goroutine.
+func (*flipper) Handlers() map[string]func(*rpc.Call) rpc.Handler { return nil }
 
 func (f *flipper) Foresee(message any) checksum.Hash {
 	switch r := message.(type) {
@@ -177,13 +181,22 @@ func TestEventThatChangesBeforeItIsEncodedIsNotDelivered(t *testing.T) {
 	}
 }
 
+func TestLongReplyIsWhatTheServiceWouldGive(t *testing.T) {
+	put := putOf(2 * quickBytes)
+	s, _ := flipping(t, put, "never")
+	request := &pb.RangeRequest{Key: put.Key}
+	if got := must(pb.NewKVClient(dial(t, serve(t, s.backend, nil), insecure.NewCredentials())).Range(t.Context(), request)); !proto.Equal(got, must(s.Range(t.Context(), request))) {
+		t.Error("the replies differ; the header is", got.Header)
+	}
+}
+
 func TestKnownBugStockClientMissesAFlipBetweenTwoChecksums(t *testing.T) {
 	put := putOf(100)
 	s, conn := flipping(t, put, "request")
 	_, _ = pb.NewKVClient(conn).Put(t.Context(), put) // to refuse it would be right
 	var wrong error
 	if !bytes.Equal(must(s.Range(t.Context(), &pb.RangeRequest{Key: put.Key})).Kvs[0].Value, put.Value) {
-		wrong = errors.New("a small value that changed just after it was decoded was stored")
+		wrong = errors.New("a small value that changed just after a goroutine had decoded it was stored")
 	}
 	knownbug.Shows(t, wrong)
 }
@@ -268,16 +281,16 @@ func FuzzLargeRequestRaisesNoFalseAlarm(f *testing.F) {
 	})
 }
 
-// A steady backend has one value, and keeps no write.
+// A steady backend has some pairs, and keeps no write.
 type steady struct {
 	backend.Backend
-	value []byte
+	pairs []*v1.KeyValue
 }
 
 func (s steady) Submit(request backend.Request, done func(backend.Reply, error)) {
 	response := &v1.Response{Result: &v1.Response_Put{Put: new(v1.PutResponse)}}
 	if request.ReadOnly {
-		response.Result = &v1.Response_Range{Range: &v1.RangeResponse{Kvs: []*v1.KeyValue{{Value: s.value}}}}
+		response.Result = &v1.Response_Range{Range: &v1.RangeResponse{Kvs: s.pairs}}
 	}
 	done(backend.Reply{Wrapped: v1.WrapResponse(response, request.Wrapped)}, nil)
 }
@@ -286,7 +299,7 @@ func (s steady) Submit(request backend.Request, done func(backend.Reply, error))
 func BenchmarkPort(b *testing.B) {
 	for _, size := range []int{100, 4 << 10, 64 << 10, 1 << 20} {
 		put := putOf(size)
-		client := pb.NewKVClient(dial(b, serve(b, steady{newBackend(b), put.Value}, nil), insecure.NewCredentials()))
+		client := pb.NewKVClient(dial(b, serve(b, steady{newBackend(b), []*v1.KeyValue{{Value: put.Value}}}, nil), insecure.NewCredentials()))
 		b.Run(fmt.Sprint("put/", size), func(b *testing.B) {
 			for b.Loop() {
 				must(client.Put(b.Context(), put))
@@ -297,5 +310,13 @@ func BenchmarkPort(b *testing.B) {
 				must(client.Range(b.Context(), &pb.RangeRequest{Key: put.Key}))
 			}
 		})
+	}
+}
+
+func BenchmarkScan(b *testing.B) {
+	pairs := slices.Repeat([]*v1.KeyValue{{Key: make([]byte, 32), Value: make([]byte, 224), CreateRevision: 9, ModRevision: 9, Version: 1}}, 5000)
+	client := pb.NewKVClient(dial(b, serve(b, steady{newBackend(b), pairs}, nil), insecure.NewCredentials()))
+	for b.Loop() {
+		must(client.Range(b.Context(), &pb.RangeRequest{Key: []byte("a")}))
 	}
 }

@@ -43,11 +43,15 @@ var etcdErrors = map[v1.Error]error{
 	v1.Error_ERROR_LEASE_EXISTS:        rpctypes.ErrGRPCLeaseExist,
 	v1.Error_ERROR_LEASE_TTL_TOO_LARGE: rpctypes.ErrGRPCLeaseTTLTooLarge,
 
+	v1.Error_ERROR_INVALID_PRODUCER:   status.Error(codes.InvalidArgument, v1.Error_ERROR_INVALID_PRODUCER.Error()),
+	v1.Error_ERROR_RESPONSE_TOO_LARGE: status.Error(codes.InvalidArgument, v1.Error_ERROR_RESPONSE_TOO_LARGE.Error()),
+	v1.Error_ERROR_SEQUENCE_PASSED:    status.Error(codes.Aborted, v1.Error_ERROR_SEQUENCE_PASSED.Error()),
+	v1.Error_ERROR_SEQUENCE_REUSED:    status.Error(codes.AlreadyExists, v1.Error_ERROR_SEQUENCE_REUSED.Error()),
+	v1.Error_ERROR_PRODUCER_TAKEN:     status.Error(codes.PermissionDenied, v1.Error_ERROR_PRODUCER_TAKEN.Error()),
+
 	// A majority agreed that the request was damaged, and so skipped it.
-	v1.Error_ERROR_CHECKSUM:  errNotExecuted,
-	v1.Error_ERROR_MALFORMED: status.Error(codes.InvalidArgument, v1.Error_ERROR_MALFORMED.Error()),
-	// The revocation has taken effect, which any other error would deny. clientv3 repeats it.
-	v1.Error_ERROR_LEASE_ENDING:  rpctypes.ErrGRPCTimeout,
+	v1.Error_ERROR_CHECKSUM:      errNotExecuted,
+	v1.Error_ERROR_MALFORMED:     status.Error(codes.InvalidArgument, v1.Error_ERROR_MALFORMED.Error()),
 	v1.Error_ERROR_TOO_MUCH_WORK: status.Error(codes.ResourceExhausted, v1.Error_ERROR_TOO_MUCH_WORK.Error()),
 }
 
@@ -68,6 +72,8 @@ func unavailable(readOnly, isTxn bool, err error) error {
 	switch {
 	case errors.Is(err, access.ErrRevoked):
 		return errRevoked
+	case errors.Is(err, backend.ErrCold):
+		return errOverloaded
 	case readOnly && !isTxn:
 		return status.Error(codes.Unavailable, "keelhaul: "+err.Error())
 	case readOnly || errors.Is(err, backend.ErrRefused):
@@ -75,6 +81,17 @@ func unavailable(readOnly, isTxn bool, err error) error {
 	default:
 		return rpctypes.ErrGRPCTimeout
 	}
+}
+
+// worded gives an error of [access.Do] in etcd's words for a write.
+func (s *Service) worded(ctx context.Context, err error) error {
+	if code, ok := err.(v1.Error); ok || err == nil {
+		return etcdError(code)
+	}
+	if ctx.Err() != nil {
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	return s.noAnswer(ctx, new(question), err)
 }
 
 // streamError says why a stream ends. After "no leader" clientv3 gives a watch

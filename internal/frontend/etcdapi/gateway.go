@@ -6,9 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"net"
 	"net/http"
-	"net/url"
 	"strings"
 	"time"
 
@@ -20,43 +18,34 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/jsoncall"
 )
 
 // maxJSONBytes allows for base64.
 const maxJSONBytes = backend.MaxMessageBytes * 3 / 2
 
-var etcdJSON = sizedJSON{&runtime.JSONPb{
+var etcdJSON = guardedJSON{&runtime.JSONPb{
 	MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
 	UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
 }}
 
-// sizedJSON encodes a message into one buffer that allows for base64. Growing the buffer and then
-// copying it, as JSONPb does, allocates six times the size of a large reply.
-type sizedJSON struct{ *runtime.JSONPb }
-
-func (j sizedJSON) Marshal(value any) ([]byte, error) {
-	message, ok := value.(proto.Message)
-	if !ok {
-		return j.JSONPb.Marshal(value)
-	}
-	return j.MarshalAppend(bufferFor(message), message)
-}
-
-func bufferFor(message proto.Message) []byte { return make([]byte, 0, proto.Size(message)*11/8+256) }
-
 // Gateway serves etcd's JSON. It calls the service directly, with the caller
 // in the context as gRPC would put it there.
-func (s *Service) Gateway() http.Handler {
+func (s *Service) Gateway() http.Handler { return s.gateway(s) }
+
+func (s *Service) gateway(keys pb.KVServer) http.Handler {
 	calls := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, etcdJSON),
+		runtime.WithForwardResponseRewriter(func(ctx context.Context, response proto.Message) (any, error) {
+			return encodeReply(jsoncall.TabOf(ctx), "", response, ""), nil
+		}),
 		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
 			writeError(w, err)
 		}))
 	// These only add routes, and always return nil.
 	ctx := context.Background()
-	_ = gw.RegisterKVHandlerServer(ctx, calls, s)
+	_ = gw.RegisterKVHandlerServer(ctx, calls, keys)
 	_ = gw.RegisterLeaseHandlerServer(ctx, calls, s)
 	_ = gw.RegisterClusterHandlerServer(ctx, calls, s)
 	_ = gw.RegisterMaintenanceHandlerServer(ctx, calls, s)
@@ -68,6 +57,7 @@ func (s *Service) Gateway() http.Handler {
 			writeError(w, err)
 			return
 		}
+		r.Body = soleRequest{r.Body, jsoncall.TabOf(r.Context())}
 		calls.ServeHTTP(w, r)
 	}), maxJSONBytes))
 	// The generated routes obey Grpc-Timeout and Grpc-Metadata-*, and so must ours.
@@ -92,20 +82,16 @@ func (s *Service) Gateway() http.Handler {
 	s.routeQueues(route)
 	s.routeProbes(routes)
 
-	// Without this, any web page could write to a group on its visitor's loopback.
-	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if mayBeRebound(r) {
-			http.Error(w, "keelhaul: a browser must reach a plain-text port as localhost, or by its IP address", http.StatusForbidden)
-			return
-		}
+	return jsoncall.Handler(func(w http.ResponseWriter, r *http.Request) {
+		jsoncall.TabOf(r.Context()).CountObjects(2*maxParts, errTooManyParts) // an operation is two objects
 		if rest, ok := strings.CutPrefix(r.URL.Path, "/v3beta/"); ok {
 			r.URL.Path = "/v3/" + rest
 		}
 		if strings.HasPrefix(r.UserAgent(), "Patroni/") {
 			w = hangsUp{w}
 		}
-		serveCharged(routes, w, r)
-	}))
+		routes.ServeHTTP(w, r)
+	})
 }
 
 // hangsUp closes the connection in place of a 503. Patroni asks the same replica again after any answer,
@@ -119,18 +105,6 @@ func (h hangsUp) WriteHeader(code int) {
 		panic(http.ErrAbortHandler)
 	}
 	h.ResponseWriter.WriteHeader(code)
-}
-
-// mayBeRebound reports whether a request may come from a web page whose own host name
-// has been pointed at this replica (DNS rebinding), and so passes for same-origin. A browser
-// sends Origin with every POST, and other clients do not, so they may use any host name.
-// Under TLS the browser itself refuses a name that is not in the replica's certificate.
-func mayBeRebound(r *http.Request) bool {
-	if r.TLS != nil || r.Header["Origin"] == nil {
-		return false
-	}
-	host := (&url.URL{Host: r.Host}).Hostname()
-	return host != "localhost" && net.ParseIP(host) == nil
 }
 
 func writeJSON(w http.ResponseWriter, code int, value any) {
@@ -198,7 +172,7 @@ func (s *jsonStream[Request, Response]) Recv() (*Request, error) {
 	}
 	s.body.N = maxJSONBytes
 	if s.received {
-		tabOf(s.ctx).settleBody()
+		jsoncall.TabOf(s.ctx).SettleBody()
 	}
 	s.received = true
 	request := new(Request)
@@ -218,25 +192,11 @@ func ignoreRest[Request, Response any](stream duplex[Request, Response]) {
 	}
 }
 
-// maxLineCharge is reached only by a watch, whose stream has reserved the rest. A full charge for the
-// largest revision would close the connection, and the client would resume at the same revision.
-const maxLineCharge = 32 << 20
-
 // Send makes one write, since some clients take each chunk for one message.
 func (s *jsonStream[Request, Response]) Send(response *Response) error {
-	message := any(response).(proto.Message)
-	line, err := etcdJSON.MarshalAppend(append(bufferFor(message), `{"result":`...), message)
-	if err != nil {
-		return err
-	}
+	tab := jsoncall.TabOf(s.ctx)
 	s.begun = true
-	caller, held := access.From(s.ctx), min(2*len(line), maxLineCharge)
-	caller.Hold(held)
-	defer caller.Hold(-held)
-	if _, err := s.writer.Write(append(line, "}\n"...)); err != nil {
-		return err
-	}
-	return http.NewResponseController(s.writer).Flush()
+	return tab.SendLine(s.writer, encodeReply(tab, `{"result":`, any(response).(proto.Message), "}\n"))
 }
 
 // fail words the error for clients of both old and new etcd.

@@ -6,20 +6,17 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/queue"
 )
 
 func (s *Service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
-	request := rangeRequest(r)
-	request.MayEndEarly = true // etcd has no limit on a response, so its clients do not try a smaller page
-	return s.readRange(ctx, request)
+	return s.readRange(ctx, wholeRange(r))
 }
 
-func (s *Service) readRange(ctx context.Context, request *v1.RangeRequest) (*pb.RangeResponse, error) {
-	response, err := s.relay(ctx, &v1.Request{Op: &v1.Request_Range{Range: request}})
-	if err != nil {
-		if response.GetError() == v1.Error_ERROR_COMPACTED {
-			s.broker.Named(ctx, response.Header.GetEpoch(), request.Revision)
-		}
+func (s *Service) readRange(ctx context.Context, request *v1.Request) (*pb.RangeResponse, error) {
+	named := namedRevision(request)
+	response, err := s.relay(ctx, request)
+	if s.noteNamed(ctx, response, named); err != nil {
 		return nil, err
 	}
 	return rangeResponse(s.header(response.Header), response.GetRange()), nil
@@ -34,7 +31,7 @@ func (s *Service) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, e
 }
 
 func (s *Service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
-	response, err := s.relay(ctx, &v1.Request{Op: &v1.Request_DeleteRange{DeleteRange: deleteRequest(r)}})
+	response, err := s.relay(ctx, wholeDelete(r))
 	if err != nil {
 		return nil, err
 	}
@@ -42,30 +39,49 @@ func (s *Service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 }
 
 func (s *Service) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
-	guarded := guardedRevision(r)
-	response, err := s.transact(ctx, wholeTxn(r))
+	request := wholeTxn(r)
+	named, producer := namedRevision(request), request.Producer
+	response, err := s.transact(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	if !response.GetTxn().GetSucceeded() {
-		s.broker.Named(ctx, response.Header.GetEpoch(), guarded)
+	s.noteNamed(ctx, response, named)
+	reply := txnResponse(s.header(response.Header), response.GetTxn())
+	if response.Duplicate {
+		reply.Responses = append(reply.Responses, duplicateMark(producer, response.FirstHeader))
 	}
-	return txnResponse(s.header(response.Header), response.GetTxn()), nil
+	return reply, nil
 }
 
-// guardedRevision returns the latest revision that a transaction expects a key to have, or zero.
-func guardedRevision(r *pb.TxnRequest) (revision int64) {
-	for _, c := range r.Compare {
-		if c.GetResult() == pb.Compare_EQUAL {
-			revision = max(revision, c.GetModRevision(), c.GetCreateRevision())
+// namedRevision returns the revision that a read asks for, the latest that a transaction expects a key to have, or zero.
+func namedRevision(request *v1.Request) int64 {
+	revision := request.GetRange().GetRevision()
+	for _, c := range request.GetTxn().GetCompare() {
+		if c.Relation == v1.Relation_RELATION_EQUAL && (c.Target == v1.CompareTarget_COMPARE_TARGET_MOD || c.Target == v1.CompareTarget_COMPARE_TARGET_CREATE) {
+			revision = max(revision, c.Number)
 		}
 	}
 	return revision
 }
 
+// mayShowLoss reports whether a response would follow from naming the revision of a lost write.
+func mayShowLoss(response *v1.Response) bool {
+	return response.GetError() == v1.Error_ERROR_COMPACTED || response.GetTxn() != nil && !response.GetTxn().Succeeded
+}
+
+func (s *Service) noteNamed(ctx context.Context, response *v1.Response, named int64) {
+	if mayShowLoss(response) {
+		s.broker.Named(ctx, response.Header.GetEpoch(), named)
+	}
+}
+
 func (s *Service) transact(ctx context.Context, request *v1.Request) (*v1.Response, error) {
-	if p := placeOf(request.GetTxn()); p != nil {
-		return s.joinByRecipe(ctx, request, p)
+	if p := queue.PlaceOf(request.GetTxn()); p != nil {
+		if request.Producer != nil {
+			return nil, errProducerInRecipe
+		}
+		response, err := s.queues().JoinByRecipe(ctx, request, p)
+		return response, s.worded(ctx, err)
 	}
 	return s.relay(ctx, request)
 }

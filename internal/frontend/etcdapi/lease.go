@@ -3,17 +3,13 @@ package etcdapi
 import (
 	"context"
 	"errors"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
-
-// revokeFor is how long a revocation waits for the last keys of a large lease.
-const revokeFor = 2 * time.Second
 
 func (s *Service) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_LeaseGrant{LeaseGrant: &v1.LeaseGrantRequest{Id: r.ID, Ttl: r.TTL}}})
@@ -25,23 +21,9 @@ func (s *Service) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.
 }
 
 func (s *Service) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
-	revoke := func(again bool) (*v1.Response, error) {
-		return s.do(ctx, &v1.Request{Op: &v1.Request_LeaseRevoke{LeaseRevoke: &v1.LeaseRevokeRequest{Id: r.ID, Again: again}}})
-	}
-	began := time.Now()
-	response, err := revoke(false)
-	epoch := response.GetHeader().GetEpoch()
-	for response.GetError() == v1.Error_ERROR_LEASE_ENDING && time.Since(began) < revokeFor {
-		// A new epoch may have brought the lease back, and a repeat would take that for a later one.
-		if response, err = revoke(true); response.GetHeader().GetEpoch() != epoch {
-			return nil, rpctypes.ErrGRPCTimeout
-		}
-		if err != nil {
-			err = rpctypes.ErrGRPCTimeout
-		}
-	}
+	response, err := access.EndLease(ctx, s.backend, r.ID)
 	if err != nil {
-		return nil, err
+		return nil, s.worded(ctx, err)
 	}
 	return &pb.LeaseRevokeResponse{Header: s.header(response.Header)}, nil
 }

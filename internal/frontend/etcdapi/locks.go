@@ -3,7 +3,6 @@ package etcdapi
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -11,11 +10,9 @@ import (
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
+	"github.com/keelhaul/keelhaul/internal/frontend/queue"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
-
-// A lock and an election are both a queue: the keys under NAME/, in the order of
-// their creation. clientv3's recipes have the same queue, so the two can meet.
 
 // The texts and the codes are etcd's.
 var (
@@ -26,40 +23,30 @@ var (
 )
 
 func (s *Service) lock(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.LockResponse, error) {
-	won, err := s.contend(ctx, &place{name: r.Name, lease: r.Lease, isLock: true})
+	won, err := s.contend(ctx, queue.Claim{Name: r.Name, Lease: r.Lease, IsLock: true})
 	return &queuepb.LockResponse{Header: won.GetHeader(), Key: won.GetLeader().GetKey()}, err
 }
 
 func (s *Service) unlock(ctx context.Context, r *queuepb.UnlockRequest) (*queuepb.Done, error) {
-	response, err := s.release(ctx, r.Key)
-	return &queuepb.Done{Header: s.queueHeader(response)}, err
+	response, err := s.queues().Release(ctx, r.Key)
+	return &queuepb.Done{Header: s.queueHeader(response)}, s.worded(ctx, err)
 }
 
 func (s *Service) campaign(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.CampaignResponse, error) {
-	return s.contend(ctx, &place{name: r.Name, lease: r.Lease, value: r.Value})
+	return s.contend(ctx, queue.Claim{Name: r.Name, Lease: r.Lease, Value: r.Value})
 }
 
-// follow shows a watch's responses for as long as visit asks for more.
-func (s *Service) follow(ctx context.Context, spec watch.Spec, visit func(*watch.Response) (more bool, err error)) error {
-	stream := s.broker.Open(ctx)
-	defer stream.Close()
-	if err := stream.Create(spec); err != nil {
-		return err
+func (s *Service) queues() queue.Queues { return queue.Queues{Backend: s.backend, Broker: s.broker} }
+
+func (s *Service) contend(ctx context.Context, claim queue.Claim) (*queuepb.CampaignResponse, error) {
+	won, err := s.queues().Contend(ctx, claim)
+	if err == queue.ErrLeaseEnded {
+		return nil, errLeaseEnded
+	} else if err != nil {
+		return nil, s.worded(ctx, err)
 	}
-	for {
-		responses, err := stream.Next()
-		if err != nil {
-			return err
-		}
-		for i := range responses {
-			if responses[i].Kind == watch.Rejected {
-				return responses[i].Reason
-			}
-			if more, err := visit(&responses[i]); !more || err != nil {
-				return err
-			}
-		}
-	}
+	leader := &queuepb.LeaderKey{Name: claim.Name, Key: won.Key, Rev: won.Token, Lease: won.Lease}
+	return &queuepb.CampaignResponse{Header: s.queueHeader(won.Response), Leader: leader}, nil
 }
 
 func (s *Service) proclaim(ctx context.Context, r *queuepb.ProclaimRequest) (*queuepb.Done, error) {
@@ -67,7 +54,7 @@ func (s *Service) proclaim(ctx context.Context, r *queuepb.ProclaimRequest) (*qu
 		return nil, errNoLeaderKey
 	}
 	put := &v1.PutRequest{Key: r.Leader.Key, Value: r.Value, Lease: r.Leader.Lease, IgnoreLease: r.Leader.Lease == 0}
-	response, err := s.when(ctx, createdAt(r.Leader.Key, r.Leader.Rev), &v1.Op{Op: &v1.Op_Put{Put: put}})
+	response, err := s.do(ctx, queue.Fenced(r.Leader.Key, r.Leader.Rev, &v1.Op{Op: &v1.Op_Put{Put: put}}))
 	if err == nil && !response.GetTxn().GetSucceeded() {
 		err = errNotLeader
 	}
@@ -78,7 +65,7 @@ func (s *Service) resign(ctx context.Context, r *queuepb.ProclaimRequest) (*queu
 	if r.Leader == nil {
 		return nil, errNoLeaderKey
 	}
-	response, err := s.when(ctx, createdAt(r.Leader.Key, r.Leader.Rev), deletion(r.Leader.Key))
+	response, err := s.do(ctx, queue.Fenced(r.Leader.Key, r.Leader.Rev, queue.Deletion(r.Leader.Key)))
 	return &queuepb.Done{Header: s.queueHeader(response)}, err
 }
 
@@ -91,7 +78,7 @@ func (s *Service) leader(ctx context.Context, r *queuepb.LeaderRequest) (*queuep
 }
 
 func (s *Service) leaderAt(ctx context.Context, name []byte, revision int64) (*queuepb.LeaderResponse, error) {
-	front := queueFront(name)
+	front := queue.Front(name)
 	front.Revision = revision
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Range{Range: front}})
 	leader := &queuepb.LeaderResponse{Header: s.queueHeader(response)}
@@ -128,8 +115,8 @@ func (s *Service) observe(stream duplex[queuepb.LeaderRequest, queuepb.LeaderRes
 		sent = leader.Kv.ModRevision
 		return stream.Send(leader)
 	}
-	front := queueFront(request.Name)
-	return streamError(ctx, s.follow(ctx, watch.Spec{Key: front.Key, RangeEnd: front.RangeEnd}, func(r *watch.Response) (bool, error) {
+	front := queue.Front(request.Name)
+	return streamError(ctx, s.broker.Visit(ctx, watch.Spec{Key: front.Key, RangeEnd: front.RangeEnd}, func(r *watch.Response) (bool, error) {
 		switch r.Kind {
 		case watch.Created:
 			return true, look(r.Index)
@@ -150,44 +137,6 @@ func (s *Service) observe(stream duplex[queuepb.LeaderRequest, queuepb.LeaderRes
 		}
 		return true, nil
 	}))
-}
-
-func queueFront(name []byte) *v1.RangeRequest {
-	return &v1.RangeRequest{
-		Key:        slices.Concat(name, []byte{'/'}),
-		RangeEnd:   slices.Concat(name, []byte{'/' + 1}),
-		SortTarget: v1.SortTarget_SORT_TARGET_CREATE,
-		SortOrder:  v1.SortOrder_SORT_ORDER_ASCEND,
-		Limit:      1,
-	}
-}
-
-func (s *Service) when(ctx context.Context, condition *v1.Compare, then *v1.Op) (*v1.Response, error) {
-	return s.txn(ctx, &v1.TxnRequest{Compare: []*v1.Compare{condition}, Success: []*v1.Op{then}})
-}
-
-func (s *Service) txn(ctx context.Context, txn *v1.TxnRequest) (*v1.Response, error) {
-	return s.do(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: txn}})
-}
-
-// choice is a nested transaction. A branch that is nil does nothing.
-func choice(condition *v1.Compare, then, otherwise *v1.Op) *v1.Op {
-	txn := &v1.TxnRequest{Compare: []*v1.Compare{condition}}
-	if then != nil {
-		txn.Success = []*v1.Op{then}
-	}
-	if otherwise != nil {
-		txn.Failure = []*v1.Op{otherwise}
-	}
-	return &v1.Op{Op: &v1.Op_Txn{Txn: txn}}
-}
-
-func createdAt(key []byte, revision int64) *v1.Compare {
-	return &v1.Compare{Key: key, Target: v1.CompareTarget_COMPARE_TARGET_CREATE, Number: revision}
-}
-
-func deletion(key []byte) *v1.Op {
-	return &v1.Op{Op: &v1.Op_DeleteRange{DeleteRange: &v1.DeleteRangeRequest{Key: key}}}
 }
 
 func (s *Service) queueHeader(response *v1.Response) *queuepb.Header {

@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
+	"github.com/keelhaul/keelhaul/internal/frontend/queue"
 )
 
 // briefTTL is that of the lease of a caller that is to wait out a grace.
@@ -36,9 +38,34 @@ func (s *scene) holdsAfter(c *contender, due time.Time) {
 	}
 }
 
+// enterByRecipe is enter for the transaction by which clientv3's mutex and election join an empty queue.
+func (s *scene) enterByRecipe(lease int64) *contender {
+	return s.call(lease, func(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.CampaignResponse, error) {
+		key := fmt.Appendf(nil, "%s/%x", r.Name, lease)
+		_, err := s.Txn(ctx, &pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: key, Target: pb.Compare_CREATE}},
+			Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Lease: lease}}}},
+			Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}},
+		})
+		return &queuepb.CampaignResponse{Leader: &queuepb.LeaderKey{Key: key}}, err
+	})
+}
+
+// passGrace lets the grace of clientv3's sessions go by, and keeps their leases.
+func passGrace(ctx context.Context, client *clientv3.Client, b *backendtest.Backend) {
+	for range 7 {
+		b.Pass(10 * time.Second)
+		for _, lease := range must(client.Leases(ctx)).Leases {
+			must(client.KeepAliveOnce(ctx, lease.ID))
+		}
+	}
+}
+
+var entrances = map[string]func(*scene, int64) *contender{"Lock": (*scene).enterLock, "Campaign": (*scene).enter, "a recipe": (*scene).enterByRecipe}
+
 // Nobody renews the caller's lease.
 func TestLockThatAnEpochForgotHasNoSecondHolder(t *testing.T) {
-	for name, enter := range map[string]func(*scene, int64) *contender{"Lock": (*scene).enterLock, "Campaign": (*scene).enter} {
+	for name, enter := range entrances {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *scene) {
 				s.unlockKey(s.hold(1)) // which stands for the loss of its key
@@ -59,9 +86,9 @@ func TestLockThatAnEpochForgotHasNoSecondHolder(t *testing.T) {
 func TestLockWithoutALeaseOutlastsTheGrace(t *testing.T) {
 	play(t, func(s *scene) {
 		s.group.NewEpoch(true)
-		due := time.Now().Add(defaultTTL * time.Second)
+		due := time.Now().Add(queue.DefaultTTL * time.Second)
 		s.holdsAfter(s.enterLock(0), due)
-		time.Sleep(defaultTTL * time.Second / 2)
+		time.Sleep(queue.DefaultTTL * time.Second / 2)
 		s.expectQueue(1)
 	})
 }
@@ -91,10 +118,20 @@ func (l *lossBeforeWrite) Submit(request backend.Request, done func(backend.Repl
 }
 
 func TestLockThatJoinsJustAfterALossWaitsOutTheGrace(t *testing.T) {
+	for _, enter := range entrances {
+		play(t, func(s *scene) {
+			lease, due := s.briefLease(), time.Now().Add(briefTTL)
+			s.backend = &lossBeforeWrite{refuser: refuser{s.group, s}}
+			s.holdsAfter(enter(s, lease), due)
+		})
+	}
+}
+
+func TestRecipeDoesNotWaitAfterABlackout(t *testing.T) {
 	play(t, func(s *scene) {
-		lease, due := s.briefLease(), time.Now().Add(briefTTL)
-		s.backend = &lossBeforeWrite{refuser: refuser{s.group, s}}
-		s.holdsAfter(s.enterLock(lease), due)
+		if s.group.RollCall(0); !s.enterByRecipe(1).holds() {
+			s.Error("its transaction is not answered")
+		}
 	})
 }
 
@@ -165,15 +202,14 @@ func TestHolderThatCallsAgainAfterALossKeepsItsPlace(t *testing.T) {
 	for _, compacted := range []bool{false, true} {
 		playLosses(t, func(s *scene, enter func(int64) *contender, lose func()) {
 			lease := s.briefLease()
-			enter(lease)
-			before := s.holder(0)
+			told, before := enter(lease).won.Leader, s.holder(0)
 			if lose(); compacted {
 				s.compact()
 			}
 			again := enter(lease)
 			must(s.LeaseGrant(s.Context(), &pb.LeaseGrantRequest{ID: 20, TTL: 6}))
 			rival := enter(20)
-			if time.Sleep(briefTTL); rival.done.Load() || !again.holds() || !proto.Equal(s.holder(0), before) {
+			if time.Sleep(briefTTL); rival.done.Load() || !again.holds() || !proto.Equal(again.won.Leader, told) || !proto.Equal(s.holder(0), before) {
 				s.Errorf("after %v the holder got %v, and its rival %v", before, again.won, rival.won)
 			}
 		})
@@ -233,6 +269,7 @@ func TestStockMutexThatLocksAgainAfterALossKeepsItsKeyWhileOthersWait(t *testing
 		joined := join().Header.Revision
 		must(client.Put(ctx, "x/last", ""))
 		lose(b)
+		passGrace(ctx, client, b)
 		if err := holder.TryLock(ctx); err != nil || !must(client.Txn(ctx).If(held).Commit()).Succeeded {
 			t.Errorf("after %s the holder's key was deleted: %v", loss, err)
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
+	"github.com/keelhaul/keelhaul/internal/frontend/queue"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
@@ -54,7 +55,7 @@ func play(t *testing.T, plot func(*scene)) {
 		}
 		plot(s)
 		s.group.SetReady(errCutOff) // which ends the calls that still wait
-		time.Sleep(2 * leaveFor)
+		time.Sleep(2 * queue.LeaveFor)
 	})
 }
 
@@ -267,6 +268,7 @@ func TestStockRecipesTakeUpNoKeyFromBeforeALossyEpoch(t *testing.T) {
 		must(0, election.Campaign(ctx, "me"))
 		latest := must(client.Put(ctx, "other", "", clientv3.WithLease(session.Lease()))).Header.Revision
 		b.NewEpoch(lossy)
+		passGrace(ctx, client, b)
 		must(0, mutex.Lock(ctx))
 		must(0, election.Campaign(ctx, "me"))
 		if mutex.Header().Revision <= latest {

@@ -33,9 +33,10 @@ func (s *Service) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.
 		return nil, err
 	}
 	out := &pb.MemberListResponse{Header: header}
-	for seat, member := range s.backend.Group().Members {
+	for _, member := range s.backend.Group().Members {
 		out.Members = append(out.Members, &pb.Member{
-			ID:         memberID(header.ClusterId, seat),
+			ID:         memberID(header.ClusterId, member.Seat),
+			IsLearner:  member.Standby,
 			Name:       member.Name,
 			PeerURLs:   []string{member.PeerURL},
 			ClientURLs: []string{member.ClientURL},
@@ -149,7 +150,10 @@ func (s *Service) snapshot(ctx context.Context, send func(*pb.SnapshotResponse) 
 	if err != nil {
 		return err
 	}
-	return out.sendBlob(ending, 0)
+	if err = out.sendBlob(ending, 0); err == nil {
+		_ = backup.Report(ctx, s.do) // the client has its backup all the same
+	}
+	return err
 }
 
 // blobs keeps each message well within what any client takes.

@@ -7,10 +7,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
-
-// A stream's first page has firstPageKeys. Each later one should have about pageBytes.
-const firstPageKeys, pageBytes = 10, 1 << 20
 
 // RangeStream reads page after page at the revision of the first, so no limit on a response applies.
 // Only the order of keys can be paged: any other comes in one message.
@@ -21,11 +19,11 @@ func (s *Service) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServer
 	}
 	paged := r.SortTarget == pb.RangeRequest_KEY && r.SortOrder != pb.RangeRequest_DESCEND
 	if paged {
-		request.Limit, request.MayEndEarly = min(left, firstPageKeys), true
+		request.Limit, request.MayEndEarly = min(left, backend.FirstPageKeys), true
 	}
 	var first *pb.RangeResponse
 	for {
-		page, err := s.readRange(stream.Context(), request)
+		page, err := s.readRange(stream.Context(), &v1.Request{Op: &v1.Request_Range{Range: request}})
 		if err != nil {
 			return err
 		}
@@ -45,13 +43,13 @@ func (s *Service) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServer
 
 // turnPage makes a request ask for what follows a page, and for at most left keys.
 func turnPage(request *v1.RangeRequest, page *pb.RangeResponse, latest, left int64) {
-	keys, size := int64(len(page.Kvs)), int64(0)
+	keys, size := len(page.Kvs), 0
 	for _, pair := range page.Kvs {
-		size += int64(len(pair.Key)+len(pair.Value)) + 32
+		size += len(pair.Key) + len(pair.Value)
 	}
 	if request.Revision <= 0 {
 		request.Revision = latest
 	}
 	request.Key, request.SkipCount = append(bytes.Clone(page.Kvs[keys-1].Key), 0), true
-	request.Limit = min(max(keys*pageBytes/size, 1), 4*keys, left)
+	request.Limit = min(backend.NextPageKeys(keys, size), left)
 }

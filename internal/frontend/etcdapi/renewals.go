@@ -80,11 +80,7 @@ func (k *keeper) answer() (*pb.LeaseKeepAliveResponse, error) {
 
 type keepAliveStream = duplex[pb.LeaseKeepAliveRequest, pb.LeaseKeepAliveResponse]
 
-func (s *Service) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
-	return s.keepAlive(stream)
-}
-
-// keepAlive runs a keeper for a stream that blocks.
+// keepAlive runs a keeper for a stream in JSON.
 func (s *Service) keepAlive(stream keepAliveStream) error {
 	ctx, cancel := s.broker.WhileServing(stream.Context())
 	defer cancel(nil)

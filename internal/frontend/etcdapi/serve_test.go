@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
 	"github.com/keelhaul/keelhaul/internal/frontend/listener"
@@ -37,12 +38,12 @@ func newBackend(t testing.TB) *backendtest.Backend {
 }
 
 // serve returns the address of a new port.
-func serve(t testing.TB, b backend.Backend, shed Shed) string {
+func serve(t testing.TB, b backend.Backend, shed access.Shed) string {
 	return serveAs(t, b, shed, func(s *Service) listener.API { return s })
 }
 
 // serveAs lets a test stand between gRPC and the service.
-func serveAs(t testing.TB, b backend.Backend, shed Shed, api func(*Service) listener.API) string {
+func serveAs(t testing.TB, b backend.Backend, shed access.Shed, api func(*Service) listener.API) string {
 	broker := watch.NewBroker(b)
 	s := New(b, broker, shed)
 	socket := must(net.Listen("tcp", "127.0.0.1:0"))

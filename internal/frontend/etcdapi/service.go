@@ -21,7 +21,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
-	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
 // Service implements etcd's services. Of Auth it has only Authenticate.
@@ -35,13 +34,13 @@ type Service struct {
 
 	backend             backend.Backend
 	broker              *watch.Broker
-	shed                Shed
+	shed                access.Shed
 	clusterID, memberID uint64
 	checksum            uint64 // of those two
 }
 
 // New returns a service. The broker stays the caller's to close, and shed may be nil.
-func New(b backend.Backend, broker *watch.Broker, shed Shed) *Service {
+func New(b backend.Backend, broker *watch.Broker, shed access.Shed) *Service {
 	group := b.Group()
 	s := &Service{backend: b, broker: broker, shed: shed, clusterID: group.ID, memberID: memberID(group.ID, group.Self)}
 	s.checksum = checksum.OfNumbers(s.clusterID, s.memberID)
@@ -92,9 +91,6 @@ func (s *Service) headerAt(epoch uint64, index int64) *pb.ResponseHeader {
 // call but a watch or a renewal comes through here, whatever its transport; not
 // all pass gRPC's interceptors. The custodian may be nil; see relay.
 func (s *Service) ask(ctx context.Context, request *v1.Request, custodian access.Custodian) (*v1.Response, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, status.FromContextError(err).Err()
-	}
 	q := new(question)
 	if err := q.prepare(request); err != nil {
 		return nil, err
@@ -102,17 +98,9 @@ func (s *Service) ask(ctx context.Context, request *v1.Request, custodian access
 	if wrapped := q.Request.Wrapped; custodian != nil && len(wrapped) >= access.GuardedBytes && !custodian.Foresaw(ctx, checksumIn(wrapped)) {
 		return nil, errNotExecuted
 	}
-	address := access.AddressOf(ctx)
-	if !q.Request.ReadOnly && address.Settle != nil {
-		if err := address.Settle(ctx); err != nil {
-			return nil, status.FromContextError(err).Err()
-		}
+	if err := q.Run(ctx, s.backend); err != nil {
+		return nil, status.FromContextError(err).Err()
 	}
-	// The wait ignores ctx. The backend answers within seconds, and a client that could cancel sooner
-	// could queue more work than its connection's limit allows.
-	bell := access.NewBell()
-	q.Start(address.Caller, s.backend, bell)
-	<-bell
 	return s.conclude(ctx, q, custodian)
 }
 
@@ -125,31 +113,29 @@ type question struct {
 
 // prepare wraps a request, or returns the error that it would get in any state.
 func (q *question) prepare(request *v1.Request) error {
-	if code, invalid := kv.Validate(request).(v1.Error); invalid {
+	if code, invalid := q.Prepare(request).(v1.Error); invalid {
 		return etcdError(code)
 	}
-	q.Request = backend.Request{Wrapped: v1.WrapRequest(request), ReadOnly: kv.ReadOnly(request), Admitted: true}
 	q.isTxn = request.GetTxn() != nil
 	return nil
 }
 
 // conclude returns the response to a question that is done, or etcd's words for the lack of one.
 func (s *Service) conclude(ctx context.Context, q *question, custodian access.Custodian) (*v1.Response, error) {
-	if q.Held() > 0 {
-		access.ReleaseWithCall(ctx, q.Held())
-	}
-	if custodian != nil && q.Size() >= access.GuardedBytes {
-		custodian.CheckSource(ctx, q.Intact)
-	}
+	q.HandOver(ctx, custodian)
 	response, err := q.Open()
 	if err != nil {
-		unexecuted := q.Request.ReadOnly || errors.Is(err, backend.ErrRefused)
-		if unexecuted && !errors.Is(err, access.ErrRevoked) && requiresLeader(ctx) && s.backend.Ready() != nil {
-			return nil, rpctypes.ErrGRPCNoLeader
-		}
-		return nil, unavailable(q.Request.ReadOnly, q.isTxn, err)
+		return nil, s.noAnswer(ctx, q, err)
 	}
 	return response, nil
+}
+
+func (s *Service) noAnswer(ctx context.Context, q *question, err error) error {
+	unexecuted := q.Request.ReadOnly || errors.Is(err, backend.ErrRefused)
+	if unexecuted && !errors.Is(err, access.ErrRevoked) && requiresLeader(ctx) && s.backend.Ready() != nil {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	return unavailable(q.Request.ReadOnly, q.isTxn, err)
 }
 
 // do returns a response that has a result.

@@ -17,6 +17,24 @@ func each[From, To any](from []From, translate func(From) To) []To {
 	return to
 }
 
+func wholeRange(r *pb.RangeRequest) *v1.Request {
+	request := rangeRequest(r)
+	request.MayEndEarly = true // etcd has no limit on a response, so its clients do not try a smaller page
+	return &v1.Request{Op: &v1.Request_Range{Range: request}}
+}
+
+func wholePut(r *pb.PutRequest) *v1.Request {
+	return &v1.Request{Op: &v1.Request_Put{Put: putRequest(r)}}
+}
+
+func wholeDelete(r *pb.DeleteRangeRequest) *v1.Request {
+	return &v1.Request{Op: &v1.Request_DeleteRange{DeleteRange: deleteRequest(r)}}
+}
+
+func wholeTxn(r *pb.TxnRequest) *v1.Request {
+	return liftProducer(&v1.Request{Op: &v1.Request_Txn{Txn: txnRequest(r)}})
+}
+
 // rangeRequest ignores Serializable, so every read is linearizable.
 func rangeRequest(r *pb.RangeRequest) *v1.RangeRequest {
 	return &v1.RangeRequest{

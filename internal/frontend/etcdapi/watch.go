@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
@@ -26,6 +27,9 @@ func (s *Service) watch(stream watchStream) error {
 	defer cancel(nil)
 	watches := s.broker.Open(ctx)
 	defer watches.Close()
+	if _, isGRPC := stream.(grpc.ServerStream); isGRPC { // some clients of JSON never resume a watch
+		watches.LeaveIfLagging()
+	}
 	go func() {
 		// A client that has no more to ask still wants its events.
 		if err := receiveWatchRequests(stream, watches); !errors.Is(err, io.EOF) {

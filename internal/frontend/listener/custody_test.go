@@ -87,7 +87,7 @@ func (e echo) ask(t *testing.T, method string, size int, queued func([]byte)) (s
 func leave([]byte) {}
 
 func TestRequestThatChangesInGRPCsBuffersIsRefused(t *testing.T) {
-	if same, err := (echo{arrived: flip, decoded: leave}).ask(t, "/echo/call", guardedBytes, nil); status.Code(err) != codes.Unavailable {
+	if same, err := (echo{arrived: flip, decoded: leave}).ask(t, "/echo/call", access.GuardedBytes, nil); status.Code(err) != codes.Unavailable {
 		t.Error(same, err)
 	}
 }
@@ -113,7 +113,7 @@ func TestReplyThatChangesAsItIsEncodedIsNotDelivered(t *testing.T) {
 					flip(buffer)
 				}
 			}}
-			same, err := e.ask(t, method, guardedBytes, nil)
+			same, err := e.ask(t, method, access.GuardedBytes, nil)
 			if damaged == 0 && !same || damaged > 0 && status.Code(err) != codes.Unavailable {
 				t.Error(method, damaged, same, err)
 			}

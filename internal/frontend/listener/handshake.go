@@ -1,16 +1,18 @@
 package listener
 
 import (
-	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"strings"
 	"time"
 
-	"google.golang.org/grpc/credentials"
-
+	"github.com/keelhaul/keelhaul/internal/base/mtls"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
@@ -20,18 +22,44 @@ const maxHandshakeBytes = 32 << 10
 // shakeHands makes the TLS handshake, and gives the socket's caller the rights in its certificate.
 func (l *Listener) shakeHands(s *socket) (_ net.Conn, isGRPC bool, err error) {
 	secure := tls.Server(s, l.tls)
-	s.handshake = &handshake{listener: l, closed: s.open.Done(), expired: time.After(handshakeTimeout), allowance: maxHandshakeBytes}
+	h := &handshake{listener: l, closed: s.open.Done(), expired: time.After(handshakeTimeout), allowance: maxHandshakeBytes}
+	s.handshake = h
 	err = secure.Handshake()
-	s.handshake.yield()
+	h.yield()
 	s.handshake = nil
-	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+	switch plain, isPlain := errors.AsType[tls.RecordHeaderError](err); {
+	case isPlain && plain.Conn != nil:
+		h.refusal = fmt.Errorf("%w: it speaks plain text", rights.ErrMissing)
 		_, _ = io.WriteString(s, "HTTP/1.0 400 Bad Request\r\n\r\nkeelhaul: this port needs TLS, and a client's certificate\n") // it is closed either way
+	case err == nil && h.credential != nil:
+		h.refusal = s.address.Caller.Identify(h.credential)
+	case err == nil || h.refusal != nil:
+	// Package tls has no types for what it refuses by itself.
+	case strings.Contains(err.Error(), "didn't provide a certificate"):
+		h.refusal = fmt.Errorf("%w, or has none from a trusted authority", rights.ErrMissing)
+	case strings.Contains(err.Error(), "client certificate"):
+		h.refusal = err
 	}
-	state := secure.ConnectionState()
-	if err == nil && len(state.PeerCertificates) > 0 {
-		s.address.Caller.Identify(state.PeerCertificates[0])
+	if h.refusal != nil && l.config.Refused != nil {
+		l.config.Refused(s.RemoteAddr(), h.shown, h.refusal)
 	}
-	return secure, state.NegotiatedProtocol == "h2", err
+	return secure, secure.ConnectionState().NegotiatedProtocol == "h2", err
+}
+
+// configFor gives a handshake the authorities that are trusted at present. A session that is resumed is verified again.
+func (l *Listener) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	s, config := hello.Conn.(*socket), l.tls.Clone()
+	mtls.RequireAnyCertificate(config)
+	config.ClientCAs = l.controller.Revocations().Issuers(l.tls.ClientCAs)
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		h := s.handshake
+		if len(state.PeerCertificates) > 0 {
+			h.shown = state.PeerCertificates[0]
+		}
+		h.credential, h.refusal = l.controller.Verify(state.PeerCertificates, l.tls.ClientCAs)
+		return h.refusal
+	}
+	return config, nil
 }
 
 // ExpectProbe gives priority to the TLS handshake of the connection from a local address,
@@ -61,6 +89,11 @@ type handshake struct {
 	inTurn, begun bool
 	// allowance is what may yet be read.
 	allowance int
+	// shown is the client's certificate, which yields a credential or a refusal. The client
+	// has proved that it has the key only once the handshake has succeeded.
+	shown      *x509.Certificate
+	credential *rights.Credential
+	refusal    error
 }
 
 func (h *handshake) read(conn net.Conn, buffer []byte) (int, error) {
@@ -84,25 +117,3 @@ func (h *handshake) yield() {
 		h.listener.turns.release()
 	}
 }
-
-// handshaken tells gRPC of the TLS handshake that the listener has already made, so
-// that handlers find the client's certificate where they expect it.
-type handshaken struct{}
-
-func (handshaken) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return conn, credentials.TLSInfo{
-		State:          conn.(*meter).Conn.(*tls.Conn).ConnectionState(),
-		CommonAuthInfo: credentials.CommonAuthInfo{SecurityLevel: credentials.PrivacyAndIntegrity},
-	}, nil
-}
-
-func (handshaken) ClientHandshake(context.Context, string, net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return nil, nil, errors.ErrUnsupported
-}
-
-func (handshaken) Info() credentials.ProtocolInfo {
-	return credentials.ProtocolInfo{SecurityProtocol: "tls"}
-}
-
-func (h handshaken) Clone() credentials.TransportCredentials { return h }
-func (handshaken) OverrideServerName(string) error           { return nil }

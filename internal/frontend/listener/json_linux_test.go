@@ -6,13 +6,21 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
 )
 
 // HTTP/1.1 reads what follows a request only once that has been answered, which a watch never is.
 func TestBytesBehindAJSONWatchAreNoHang(t *testing.T) {
-	address := serve(t, Config{Backend: newBackend(t), lookInterval: 20 * time.Millisecond})
+	listener, port := must(net.Listen("tcp", "127.0.0.1:0")), New(withEtcd(t, Config{Backend: newBackend(t)}))
+	var serving sync.WaitGroup
+	serving.Go(func() { port.Serve(listener) })
+	defer serving.Wait()
+	defer port.Close()
+	address, look := listener.Addr().String(), lookAtSockets(listener.Addr(), port.answeringJSON)
 	conn := must(net.Dial("tcp", address))
 	defer conn.Close()
 	conn.SetDeadline(time.Now().Add(timeout))
@@ -24,7 +32,10 @@ func TestBytesBehindAJSONWatchAreNoHang(t *testing.T) {
 	lines := bufio.NewScanner(response.Body)
 	lines.Scan()
 	fmt.Fprint(conn, "\r\n\r\n")
-	time.Sleep(5 * hungLooks * 20 * time.Millisecond)
+	for range 2 * rpc.HungLooks {
+		time.Sleep(100 * time.Millisecond)
+		look()
+	}
 	must(http.Post("http://"+address+"/v3/kv/put", "", strings.NewReader(`{"key": "YQ=="}`))).Body.Close()
 	if lines.Scan(); !strings.Contains(lines.Text(), "events") {
 		t.Errorf("the watch ended with %q, %v", lines.Text(), lines.Err())

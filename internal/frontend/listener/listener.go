@@ -2,62 +2,45 @@
 // or under TLS. It does not interpret calls: the server passes the APIs to [New] in a [Config], and
 // then calls [Listener.Serve].
 //
-// The listener detects each connection's protocol, and registers the connection with package access
-// under the rights of its certificate. It also shares the processor among TLS handshakes, charges
-// each caller for what gRPC buffers on its behalf, closes connections whose state has been
-// corrupted, notices pauses of the process, and spares etcd's Go client a ping for each call.
+// The listener detects each connection's protocol, registers the connection with package access
+// under the rights of its certificate, and hands it to package rpc or to net/http. It also shares the
+// processor among TLS handshakes, closes connections that nobody reads, and notices pauses of the process.
 package listener
 
 import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
-	"path"
 	"runtime"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
-	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 
 	"github.com/keelhaul/keelhaul/internal/base/corrupt"
-	"github.com/keelhaul/keelhaul/internal/base/grpccodec"
-	"github.com/keelhaul/keelhaul/internal/base/mtls"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
 )
 
 const (
-	// Some clients open a stream for each watch, and block at this limit.
-	maxCallsInConnection = 1 << 14
-	maxHeaderBytes       = 8 << 10
+	maxHeaderBytes = rpc.MaxHeaderBytes
 	// handshakeTimeout is for TLS. A connection that is merely silent stays, as in etcd, until its room
 	// is needed or TCP finds its host dead.
 	handshakeTimeout = 20 * time.Second
 	healthInterval   = 100 * time.Millisecond
-	// farewell is how long a port that closes waits for its last words to leave.
-	farewell = 100 * time.Millisecond
 )
 
 // An API is a set of gRPC services.
-type API interface {
-	Register(grpc.ServiceRegistrar)
-	// Screen returns a check to run on the bytes of a long message before it is decoded, or nil.
-	// Two encoded bytes can decode to a hundred.
-	Screen(message any) func(encoded []byte) error
-}
+type API = rpc.API
 
 // Config is what a Listener needs.
 type Config struct {
@@ -68,37 +51,37 @@ type Config struct {
 	// TLS is nil for plain text.
 	TLS  *tls.Config
 	APIs []API
-	// Admit, if set, may refuse a gRPC call as soon as its headers have come, which costs no
-	// goroutine and no decoding. It must not block.
-	Admit func(ctx context.Context, method string) error
+	// Admit, Latency and Unread are as in [rpc.Config].
+	Admit   func(caller *access.Caller, method string) error
+	Latency func() time.Duration
+	Unread  func(time.Duration)
 	// HTTP finds an [access.Address] under [http.LocalAddrContextKey].
 	HTTP http.Handler
 	// Hung, if set, is told of connections that were ended because they had hung.
 	Hung func(connections int)
+	// Refused, if set, is told of each connection that is refused for its certificate, which may be nil.
+	Refused func(from net.Addr, shown *x509.Certificate, why error)
 
-	// These are for tests.
-	lookInterval, farewell time.Duration
-	skipLooks              *atomic.Bool
+	// farewell is for tests.
+	farewell time.Duration
 }
 
 // A Listener serves gRPC and HTTP/1.1 on one port. Each connection is handed to one of the two
-// servers for its lifetime, so gRPC runs on its own, faster, transport.
+// servers for its lifetime.
 type Listener struct {
 	config     Config
 	controller *access.Controller
 	tls        *tls.Config
 	turns      *turns
 	pauses     *pauses
+	// template is what every connection's address has.
+	template access.Address
 	// probe is where the watchdog's latest connection comes from.
 	probe atomic.Pointer[net.TCPAddr]
 
-	grpc   *grpc.Server
+	grpc   *rpc.Server
 	http   *http.Server
 	health *health.Server
-	// methods has the full names of all that gRPC serves.
-	methods map[string]bool
-	// meters has every gRPC connection's meter as a key.
-	meters sync.Map
 	// json has the socket of every HTTP/1.1 connection, by its descriptor.
 	json sync.Map
 
@@ -108,8 +91,9 @@ type Listener struct {
 
 // New prepares a listener, which does nothing until Serve.
 func New(config Config) *Listener {
-	l := &Listener{config: config, controller: cmp.Or(config.Access, access.New(access.Config{})), health: health.NewServer(), methods: map[string]bool{}}
+	l := &Listener{config: config, controller: cmp.Or(config.Access, access.New(access.Config{})), health: health.NewServer()}
 	l.pauses = newPauses()
+	l.template = access.Address{Settle: l.pauses.settle, Settled: l.pauses.settled}
 	l.life, l.stop = context.WithCancelCause(context.Background())
 	if config.TLS != nil {
 		l.turns = newTurns(max(runtime.GOMAXPROCS(0)/3, 1))
@@ -117,20 +101,16 @@ func New(config Config) *Listener {
 		l.tls = config.TLS.Clone()
 		l.tls.NextProtos = []string{"http/1.1", "h2"}
 		if l.tls.ClientAuth != tls.NoClientCert {
-			mtls.RequireClientCertificate(l.tls)
+			l.tls.GetConfigForClient = l.configFor
 		}
 	}
-	l.grpc = grpc.NewServer(l.options()...)
-	for _, api := range config.APIs {
-		api.Register(guarding{l.grpc})
-	}
+	l.grpc = rpc.New(rpc.Config{
+		// The other processors are for the node, the state machine and the disks.
+		Loops: (runtime.GOMAXPROCS(0) + 1) / 3, Admit: config.Admit, Latency: config.Latency, Unread: config.Unread, Hung: config.Hung,
+		Farewell: config.farewell,
+	}, config.APIs...)
 	grpc_health_v1.RegisterHealthServer(l.grpc, forgetfulHealth{l.health})
 	reflection.Register(l.grpc)
-	for service, info := range l.grpc.GetServiceInfo() {
-		for _, method := range info.Methods {
-			l.methods["/"+service+"/"+method.Name] = true
-		}
-	}
 	l.http = &http.Server{
 		Handler:        l.closeOnPanic(boundHeaders(config.HTTP)),
 		IdleTimeout:    5 * time.Minute,
@@ -172,88 +152,26 @@ func boundHeaders(next http.Handler) http.Handler {
 	})
 }
 
-func (l *Listener) options() []grpc.ServerOption {
-	options := []grpc.ServerOption{
-		grpc.ForceServerCodecV2(meteredCodec{grpccodec.Codec{Share: true}, l.config.APIs}),
-		// Workers keep their grown stacks; when all are busy, calls get new goroutines. A stream
-		// holds its worker for its lifetime, but each idle worker adds to every garbage collection.
-		grpc.NumStreamWorkers(1024),
-		// Static windows spare each connection the pings that estimate its bandwidth.
-		grpc.StaticStreamWindowSize(256 << 10),
-		grpc.StaticConnWindowSize(4 << 20),
-		grpc.MaxRecvMsgSize(backend.MaxMessageBytes),
-		grpc.MaxConcurrentStreams(maxCallsInConnection),
-		grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 100 * time.Millisecond, PermitWithoutStream: true}),
-		grpc.StreamInterceptor(meterStream),
-		grpc.InTapHandle(l.onHeaders),
-		grpc.UnknownServiceHandler(l.onUnknown),
-	}
-	if l.tls != nil {
-		// Over plain TCP gRPC borrows a read buffer only while it reads. Over TLS
-		// each connection keeps one, on top of TLS's own.
-		options = append(options, grpc.Creds(handshaken{}), grpc.ReadBufferSize(2<<10))
-	}
-	return options
-}
-
-// onHeaders runs on the goroutine that reads the connection.
-func (l *Listener) onHeaders(ctx context.Context, call *tap.Info) (context.Context, error) {
-	if !l.garbled(call.FullMethodName) {
-		access.AddressOf(ctx).Transport.(*meter).unparsed--
-	}
-	if l.config.Admit == nil {
-		return ctx, nil
-	}
-	return ctx, l.config.Admit(ctx, call.FullMethodName)
-}
-
-var errForgotten = corrupt.MemoryError("gRPC has forgotten a method")
-
-// onUnknown gets the calls for which gRPC has found no method. Its table and ours were made from the
-// same names, and neither changes. So no call can be in only one of them unless memory is corrupt,
-// and then the port closes.
-func (l *Listener) onUnknown(_ any, stream grpc.ServerStream) error {
-	name, _ := grpc.MethodFromServerStream(stream)
-	if l.methods[name] {
-		l.stop(errForgotten)
-		return status.Error(codes.Unavailable, "keelhaul: this replica's memory is damaged, and the request was not executed")
-	}
-	// These are gRPC's own words.
-	prefix, method := path.Split(name)
-	service := strings.Trim(prefix, "/")
-	for known := range l.methods {
-		if strings.HasPrefix(known, prefix) {
-			return status.Errorf(codes.Unimplemented, "unknown method %s for service %s", method, service)
-		}
-	}
-	return status.Errorf(codes.Unimplemented, "unknown service %s", service)
-}
-
 // Serve takes over the listener, and may be called once. It returns nil after
 // Close, when every connection has been closed. It fails if the port is found damaged.
 func (l *Listener) Serve(listener net.Listener) error {
-	toGRPC, toHTTP := newHandoff(listener.Addr()), newHandoff(listener.Addr())
+	toHTTP := newHandoff(listener.Addr())
+	connected, disconnect := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	// Each server fails only when its handoff closes, which is how it is stopped.
-	// Nobody waits for gRPC's, since that waits for its handlers.
-	go func() { _ = l.grpc.Serve(toGRPC) }()
-	running.Go(func() { _ = l.http.Serve(toHTTP) })
+	running.Go(func() {
+		defer disconnect()
+		l.stop(l.grpc.Run(l.life))
+	})
+	running.Go(func() { _ = l.http.Serve(toHTTP) }) // it fails only when it is closed
 	running.Go(l.reportHealth)
 	running.Go(func() { l.pauses.run(l.life) })
-	running.Go(func() { l.endHungConnections(l.lookAtMeters) })
-	running.Go(func() { l.endHungConnections(lookAtSockets(listener.Addr(), l.answeringJSON)) })
-	connected, disconnect := context.WithCancel(context.Background())
+	running.Go(func() { l.endUnreadConnections(lookAtSockets(listener.Addr(), l.answeringJSON)) })
 	running.Go(func() { l.controller.Run(connected, l.config.Backend) })
 	context.AfterFunc(l.life, func() { listener.Close() })
 
 	defer func() {
 		l.Close()
 		l.http.Close()
-		toGRPC.Close()
-		l.sayGoAway()
-		disconnect()
 		running.Wait()
 	}()
 	for {
@@ -261,7 +179,7 @@ func (l *Listener) Serve(listener net.Listener) error {
 		switch {
 		case err == nil:
 			entered := l.enter(conn)
-			running.Go(func() { l.route(entered, toGRPC, toHTTP) })
+			running.Go(func() { l.route(entered, toHTTP) })
 		case errors.Is(context.Cause(l.life), corrupt.ErrMemory):
 			return context.Cause(l.life)
 		case l.life.Err() != nil:
@@ -273,16 +191,6 @@ func (l *Listener) Serve(listener net.Listener) error {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
-}
-
-// sayGoAway tells gRPC's clients to begin no more calls here, which would have unknown outcomes.
-func (l *Listener) sayGoAway() {
-	gone, done := context.WithTimeout(context.Background(), cmp.Or(l.config.farewell, farewell))
-	go func() {
-		defer done()
-		l.grpc.GracefulStop()
-	}()
-	<-gone.Done()
 }
 
 // Close makes Serve send its clients elsewhere, and drop every connection a moment later.

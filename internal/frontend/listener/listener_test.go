@@ -24,7 +24,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/peer"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
@@ -83,17 +82,14 @@ func dial(t testing.TB, address string, security credentials.TransportCredential
 	return conn
 }
 
-// whoCalls answers with the kind of security that its caller has.
+// whoCalls answers with the name of its caller.
 type whoCalls struct{ v1.UnimplementedKeelhaulServer }
 
 func (w whoCalls) Register(server grpc.ServiceRegistrar) { v1.RegisterKeelhaulServer(server, w) }
-func (whoCalls) Screen(any) func([]byte) error           { return nil }
 
 func (whoCalls) Do(ctx context.Context, call *v1.Call) (*v1.Replies, error) {
 	reply := &v1.Reply{Wrapped: call.Wrapped}
-	if caller, _ := peer.FromContext(ctx); caller.AuthInfo != nil {
-		reply.Reason = caller.AuthInfo.AuthType()
-	}
+	reply.Reason, _ = access.From(ctx).Client()
 	return &v1.Replies{Replies: []*v1.Reply{reply}}, nil
 }
 
@@ -106,12 +102,12 @@ func TestOnePortServesEtcdOurOwnServiceAndHTTP(t *testing.T) {
 	trust := &tls.Config{RootCAs: web.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs}
 
 	for _, c := range []struct {
-		scheme, security string
-		server           *tls.Config
-		client           credentials.TransportCredentials
+		scheme string
+		server *tls.Config
+		client credentials.TransportCredentials
 	}{
-		{"http", "", nil, insecure.NewCredentials()},
-		{"https", "tls", web.TLS, credentials.NewTLS(trust)},
+		{"http", nil, insecure.NewCredentials()},
+		{"https", web.TLS, credentials.NewTLS(trust)},
 	} {
 		t.Run(c.scheme, func(t *testing.T) {
 			address := serve(t, Config{Backend: newBackend(t), TLS: c.server, APIs: []API{whoCalls{}}})
@@ -122,8 +118,8 @@ func TestOnePortServesEtcdOurOwnServiceAndHTTP(t *testing.T) {
 			must(pb.NewKVClient(conn).Put(t.Context(), &pb.PutRequest{Key: []byte("a")}))
 			for _, size := range []int{10, 100_000} {
 				reply := must(v1.NewKeelhaulClient(conn).Do(t.Context(), &v1.Call{Wrapped: make([]byte, size)})).Replies[0]
-				if reply.Reason != c.security || len(reply.Wrapped) != size {
-					t.Errorf("got %d bytes under security %q", len(reply.Wrapped), reply.Reason)
+				if reply.Reason != "127.0.0.1" || len(reply.Wrapped) != size {
+					t.Errorf("got %d bytes as %q", len(reply.Wrapped), reply.Reason)
 				}
 			}
 			response := must(web.Client().Get(c.scheme + "://" + address + "/version"))

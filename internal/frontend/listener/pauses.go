@@ -18,6 +18,9 @@ const (
 	settleTime = 250 * time.Millisecond
 )
 
+// origin is the reference time, so that a time can be stored as a small Duration.
+var origin = time.Now()
+
 // pauses notices that the process has not run.
 //
 // Invariant: woke <= beaten <= now.
@@ -53,16 +56,22 @@ func (p *pauses) beat() {
 	p.beaten.Store(now)
 }
 
+// settled is [access.Address.Settled].
+func (p *pauses) settled() bool {
+	p.beat()
+	awake := time.Since(origin) - time.Duration(p.woke.Load())
+	return awake < 0 || awake >= settleTime
+}
+
 // settle is [access.Address.Settle]. It beats too, since it may be the first to run after a pause.
 // It does not start over, or pauses that repeat would hold every write for ever. A context that cannot
 // end, as when a call leaves a queue, has no news to wait for.
 func (p *pauses) settle(ctx context.Context) error {
-	p.beat()
-	woke := time.Duration(p.woke.Load())
-	awake := time.Since(origin) - woke
-	if awake < 0 || awake >= settleTime || ctx.Done() == nil {
+	if p.settled() || ctx.Done() == nil {
 		return nil
 	}
+	woke := time.Duration(p.woke.Load())
+	awake := max(time.Since(origin)-woke, 0)
 	select {
 	case <-ctx.Done():
 	case <-time.After(settleTime - awake):

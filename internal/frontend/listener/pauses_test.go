@@ -18,7 +18,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
-	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
 func TestWritesWaitOnlyJustAfterAPause(t *testing.T) {
@@ -121,34 +120,20 @@ func TestWriteThatWasGivenUpDuringAPauseIsNotRun(t *testing.T) {
 			}
 			ctx, giveUp := context.WithCancel(t.Context())
 			defer giveUp()
-			var port *Listener
-			settled := make(chan error, 1)
-			pause := func(call context.Context) error {
-				address := access.AddressOf(call)
-				settle := address.Settle
-				address.Settle = func(call context.Context) error {
-					giveUp()
-					err := error(nil)
-					for began := time.Now(); err == nil && time.Since(began) < timeout; err = settle(call) {
-						port.pauses.beaten.Add(-int64(time.Second))
-					}
-					settled <- err
-					return err
-				}
-				return nil
+			port, settled := New(config), make(chan error, 1)
+			port.template.Settled = func() bool {
+				port.pauses.beaten.Add(-int64(time.Second))
+				return port.pauses.settled()
 			}
-			gateway := config.HTTP
-			config.Admit = func(call context.Context, method string) error {
-				if method != pb.KV_Put_FullMethodName {
-					return nil
+			port.template.Settle = func(call context.Context) error {
+				giveUp()
+				err := error(nil)
+				for began := time.Now(); err == nil && time.Since(began) < timeout; err = port.pauses.settle(call) {
+					port.pauses.beaten.Add(-int64(time.Second))
 				}
-				return pause(call)
+				settled <- err
+				return err
 			}
-			config.HTTP = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				must(0, pause(r.Context().Value(http.LocalAddrContextKey).(*access.Address).Context(r.Context())))
-				gateway.ServeHTTP(w, r)
-			})
-			port = New(config)
 			listener, served := must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
 			go func() { served <- port.Serve(listener) }()
 			defer func() {

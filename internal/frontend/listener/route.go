@@ -11,7 +11,7 @@ import (
 )
 
 // route finds out who a new connection is and what it speaks, and hands it to that server.
-func (l *Listener) route(s *socket, toGRPC, toHTTP *handoff) {
+func (l *Listener) route(s *socket, toHTTP *handoff) {
 	conn, isGRPC, err := l.greet(s)
 	switch {
 	case err != nil:
@@ -21,11 +21,10 @@ func (l *Listener) route(s *socket, toGRPC, toHTTP *handoff) {
 		_ = s.raw.Control(func(fd uintptr) { descriptor = int(fd) }) // it fails only if the socket is closed
 		l.json.Store(descriptor, s)
 		context.AfterFunc(s.open, func() { l.json.CompareAndDelete(descriptor, s) })
-		toHTTP.give(guard(conn))
-	case l.tls != nil:
-		toGRPC.give(l.newMeter(conn, s))
+		toHTTP.give(guard(conn, &s.address))
 	default:
-		toGRPC.give(newBareMeter(l.newMeter(conn, s)))
+		s.polled = true
+		l.grpc.Adopt(s.Conn, conn, &s.address)
 	}
 }
 
@@ -38,7 +37,7 @@ func (l *Listener) answeringJSON(descriptor int) bool {
 
 // greet returns the socket, or TLS on top of it.
 func (l *Listener) greet(s *socket) (conn net.Conn, isGRPC bool, err error) {
-	bare, ok := s.Conn.(syscall.Conn)
+	bare, ok := s.Conn.Conn.(syscall.Conn)
 	if !ok {
 		return s, false, errors.New("the client port needs a listener of bare sockets")
 	}

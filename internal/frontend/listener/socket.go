@@ -6,21 +6,24 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/keelhaul/keelhaul/internal/base/poll"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
-// What a connection costs while idle, in heap and stacks, as measured.
+// What a connection can cost while idle, in heap and stacks. One in the loop usually takes a third of that.
 const connectionBytes, tlsBytes = 20 << 10, 16 << 10
 
 // socket is a connection that has a caller, and tells it when it is closed.
 type socket struct {
-	net.Conn
+	*poll.Conn
 	raw     syscall.RawConn
 	address access.Address
 	// handshake is nil unless one is under way.
 	handshake *handshake
 	// open ends with the connection, whoever closes that.
 	open context.Context
+	// polled is set once package rpc has the connection, and does the pacing and counting.
+	polled bool
 	// reading is set while Read runs.
 	reading atomic.Bool
 }
@@ -41,9 +44,12 @@ func (l *Listener) enter(conn net.Conn) *socket {
 	if l.tls != nil {
 		cost += tlsBytes
 	}
+	polled := poll.Wrap(conn)
 	open, notify := context.WithCancel(context.Background())
-	caller := l.controller.Enter(closer{conn, notify}, conn.RemoteAddr(), cost)
-	return &socket{Conn: conn, open: open, address: access.Address{Addr: conn.LocalAddr(), Caller: caller, Settle: l.pauses.settle}}
+	caller := l.controller.Enter(closer{polled, notify}, conn.RemoteAddr(), cost)
+	s := &socket{Conn: polled, open: open, address: l.template}
+	s.address.Addr, s.address.Caller = conn.LocalAddr(), caller
+	return s
 }
 
 func (s *socket) LocalAddr() net.Addr { return &s.address }
@@ -52,6 +58,8 @@ func (s *socket) Close() error        { return s.address.Caller.Close() }
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.handshake != nil {
 		return s.handshake.read(s.Conn, buffer)
+	} else if s.polled {
+		return s.Conn.Read(buffer)
 	}
 	s.reading.Store(true)
 	defer s.reading.Store(false)
@@ -63,6 +71,8 @@ func (s *socket) Read(buffer []byte) (int, error) {
 func (s *socket) Write(data []byte) (written int, err error) {
 	if s.handshake != nil {
 		s.handshake.yield()
+	} else if s.polled {
+		return s.Conn.Write(data)
 	}
 	for written < len(data) && err == nil {
 		var n int
@@ -75,7 +85,7 @@ func (s *socket) Write(data []byte) (written int, err error) {
 
 // CloseWrite lets HTTP finish an error before the rest of a request resets it.
 func (s *socket) CloseWrite() error {
-	if conn, ok := s.Conn.(*net.TCPConn); ok {
+	if conn, ok := s.Conn.Conn.(*net.TCPConn); ok {
 		return conn.CloseWrite()
 	}
 	return nil

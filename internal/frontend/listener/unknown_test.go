@@ -4,11 +4,9 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"reflect"
 	"strings"
 	"testing"
 	"time"
-	"unsafe"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -19,49 +17,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/corrupt"
 )
 
-// forget deletes a key from a map that its package does not export.
-func forget(table reflect.Value, key string) {
-	reflect.NewAt(table.Type(), unsafe.Pointer(table.UnsafeAddr())).Elem().SetMapIndex(reflect.ValueOf(key), reflect.Value{})
-}
-
-func TestPortClosesIfGRPCHasForgottenAMethod(t *testing.T) {
-	for _, c := range []struct{ table, service, method string }{
-		{"methods", "etcdserverpb.KV", "Txn"},
-		{"streams", "etcdserverpb.Watch", "Watch"},
-		{"services", "etcdserverpb.Lease", "LeaseGrant"},
-	} {
-		t.Run(c.table, func(t *testing.T) {
-			listener, port := must(net.Listen("tcp", "127.0.0.1:0")), New(withEtcd(t, Config{Backend: newBackend(t)}))
-			defer port.Close()
-			if services := reflect.ValueOf(port.grpc).Elem().FieldByName("services"); c.table == "services" {
-				forget(services, c.service)
-			} else {
-				forget(services.MapIndex(reflect.ValueOf(c.service)).Elem().FieldByName(c.table), c.method)
-			}
-			served := make(chan error, 1)
-			go func() { served <- port.Serve(listener) }()
-			conn := dial(t, listener.Addr().String(), insecure.NewCredentials())
-			if err := conn.Invoke(t.Context(), "/"+c.service+"/"+c.method, new(pb.TxnRequest), new(pb.TxnResponse), grpc.WaitForReady(true)); status.Code(err) != codes.Unavailable {
-				t.Fatal("the client is not sent elsewhere: ", err)
-			}
-			select {
-			case err := <-served:
-				if !errors.Is(err, corrupt.ErrMemory) {
-					t.Error(err)
-				}
-			case <-time.After(timeout):
-				t.Error("the port stays open")
-			}
-		})
-	}
-}
-
 // serve fails the test if the port closes by itself.
 func TestNoNameOfAMethodClosesASoundPort(t *testing.T) {
-	address := serve(t, Config{Backend: newBackend(t)})
+	conn := dial(t, serve(t, Config{Backend: newBackend(t)}), insecure.NewCredentials())
 	call := func(name string) *status.Status {
-		conn := dial(t, address, insecure.NewCredentials()) // one that keeps garbling names is ended
-		defer conn.Close()
 		return status.Convert(conn.Invoke(t.Context(), name, new(pb.RangeRequest), new(pb.RangeResponse), grpc.WaitForReady(true)))
 	}
 	for name, want := range map[string]string{

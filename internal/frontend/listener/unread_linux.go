@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
 )
 
 // unread identifies a socket with bytes waiting, and how many bytes had been read from it before.
@@ -22,8 +24,8 @@ func lookAtSockets(listener net.Addr, excused func(descriptor int) bool) func() 
 		waited = map[unread]int{}
 		for _, descriptor := range readable() {
 			if socket, found := unreadAt(descriptor, address); found && !excused(descriptor) {
-				if waited[socket] = before[socket] + 1; waited[socket] >= hungLooks && ended < maxHung {
-					shutDown(descriptor)
+				if waited[socket] = before[socket] + 1; waited[socket] >= rpc.HungLooks && ended < rpc.MaxHung {
+					_ = unix.Shutdown(descriptor, unix.SHUT_RDWR) // it may have ended already
 					ended++
 				}
 			}

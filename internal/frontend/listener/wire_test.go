@@ -24,8 +24,6 @@ type parrot struct{}
 
 const once, each, never = "/parrot/once", "/parrot/each", "/parrot/never"
 
-func (parrot) Screen(any) func([]byte) error { return nil }
-
 func (parrot) Register(server grpc.ServiceRegistrar) {
 	server.RegisterService(&grpc.ServiceDesc{
 		ServiceName: "parrot",

@@ -24,19 +24,25 @@ const (
 // Field numbers in Request, TxnRequest and Op. A fuzz test holds them to the
 // generated decoder.
 const (
-	requestSession     = 1
-	requestRange       = 2
-	requestTxn         = 6
-	requestLeaseRenew  = 7
-	requestTimeToLive  = 10
-	requestLeaseList   = 11
-	requestHistory     = 12
-	requestStatus      = 16
-	requestHash        = 17
-	requestEpochs      = 18
-	requestExpiryVotes = 19
-	requestBackup      = 22
-	requestRestore     = 23
+	requestSession        = 1
+	requestRange          = 2
+	requestTxn            = 6
+	requestLeaseRenew     = 7
+	requestTimeToLive     = 10
+	requestLeaseList      = 11
+	requestHistory        = 12
+	requestStatus         = 16
+	requestHash           = 17
+	requestEpochs         = 18
+	requestExpiryVotes    = 19
+	requestBackup         = 22
+	requestRestore        = 23
+	requestProducer       = 24
+	requestProducerList   = 25
+	requestProducerRetire = 26
+	requestAudit          = 36
+	requestAuditSet       = 37
+	requestAuditList      = 38
 
 	txnSuccess, txnFailure = 2, 3
 	opRange, opTxn         = 1, 4
@@ -70,9 +76,12 @@ type skim struct {
 func (s *skim) request(message []byte) {
 	s.fields(message, func(number protowire.Number, value []byte) {
 		switch number {
-		case requestSession:
+		case requestSession, requestProducer:
 			return
-		case requestRange, requestTimeToLive, requestLeaseList, requestHistory, requestStatus, requestHash, requestEpochs, requestBackup:
+		case requestRange, requestTimeToLive, requestLeaseList, requestHistory, requestStatus, requestHash, requestEpochs, requestBackup, requestProducerList,
+			requestAudit, requestAuditList:
+		case requestProducerRetire, requestAuditSet:
+			s.writes = true
 		case requestLeaseRenew:
 			s.writes, s.renews = true, true
 		case requestRestore:
@@ -132,23 +141,18 @@ func (s *skim) fields(message []byte, visit func(protowire.Number, []byte)) {
 
 var errTooManyCalls = errors.New("keelhaul: the message has too many parts")
 
-// Screen has the calls in a message counted before it is decoded. No valid one is
-// shorter than its checksum.
-func (*Service) Screen(message any) func(encoded []byte) error {
-	if _, ok := message.(*pb.Calls); !ok {
-		return nil
-	}
-	return func(encoded []byte) error {
-		for room := len(encoded) / pb.ChecksumSize; room >= 0; room-- {
-			if len(encoded) == 0 {
-				return nil
-			}
-			_, _, size := protowire.ConsumeField(encoded)
-			if size < 0 {
-				return protowire.ParseError(size) // the decoder is more lenient, and might go on
-			}
-			encoded = encoded[size:]
+// decodeCalls counts the calls in a message before it decodes them. No valid one is shorter than its checksum.
+func decodeCalls(encoded []byte, calls *pb.Calls) error {
+	// Up to this size no message can decode to much.
+	const harmless = 1 << 10
+	for rest, room := encoded, len(encoded)/pb.ChecksumSize; len(encoded) > harmless && len(rest) > 0; room-- {
+		_, _, size := protowire.ConsumeField(rest)
+		if size < 0 {
+			return protowire.ParseError(size) // the decoder is more lenient, and might go on
+		} else if room == 0 {
+			return errTooManyCalls
 		}
-		return errTooManyCalls
+		rest = rest[size:]
 	}
+	return calls.UnmarshalVTUnsafe(encoded)
 }

@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/kv"
@@ -40,7 +41,7 @@ func TestInspectAgreesWithTheStateMachine(t *testing.T) {
 	for _, request := range everyRequest() {
 		wrapped := pb.WrapRequest(request)
 		got, code := inspect(wrapped)
-		internal := request.GetExpiryVotes() != nil || request.GetRevocations() != nil
+		internal := request.GetExpiryVotes() != nil || request.GetRevocations() != nil || request.GetNextManifest() != nil
 		if internal != (code != pb.Error_ERROR_NONE) || got.ReadOnly != (!internal && kv.ReadOnly(request)) {
 			t.Errorf("%v: read-only %v, %v", request, got.ReadOnly, code)
 		}
@@ -66,7 +67,7 @@ func TestScreenRefusesWhatItCannotWalk(t *testing.T) {
 	if calls := new(pb.Calls); calls.UnmarshalVT(message) != nil || len(calls.Calls) != 1000 {
 		t.Fatal("the decoder has become stricter")
 	}
-	if new(Service).Screen(new(pb.Calls))(message) == nil {
+	if decodeCalls(message, new(pb.Calls)) == nil {
 		t.Error("the screen passed it")
 	}
 }
@@ -75,7 +76,7 @@ func TestRestoreIsDecodedOnlyForAClientWithAllRights(t *testing.T) {
 	page := &pb.Page{Kvs: slices.Repeat([]*pb.KeyValue{{}}, 1000)}
 	wrapped := pb.WrapRequest(&pb.Request{Op: &pb.Request_Restore{Restore: &pb.RestoreRequest{Id: 1, Step: &pb.RestoreRequest_Page{Page: page}}}})
 	caller := access.New(access.Config{}).Enter(io.NopCloser(nil), &net.TCPAddr{}, 0)
-	caller.Identify(new(x509.Certificate))
+	caller.Identify(rights.OwnCredential(new(x509.Certificate)))
 	allocations := testing.AllocsPerRun(10, func() {
 		request, _ := inspect(wrapped)
 		caller.Submit(nil, request, func(reply backend.Reply, _ error) {
@@ -108,7 +109,7 @@ func FuzzInspect(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if request.GetExpiryVotes() != nil || request.GetRevocations() != nil {
+		if request.GetExpiryVotes() != nil || request.GetRevocations() != nil || request.GetNextManifest() != nil {
 			t.Fatalf("let through %v", request)
 		}
 		// An empty step counts as a write to the machine, which rejects it on either path.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
@@ -24,14 +25,14 @@ var (
 	emptyRead = pb.WrapRequest(&pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{After: math.MaxUint64}}})
 )
 
-// judge presents a client's seals, the newest first, and fails if replies that came with a later seal must not be sent.
+// Judge presents a client's seals, the newest first, and fails if replies that came with a later seal must not be sent.
 // A group that went back unawares soon passes the client's index again, so the client cannot tell by itself.
-func (s *stream) judge(ctx context.Context, presented [][]byte, later []byte) error {
+func (s *Service) Judge(ctx context.Context, presented [][]byte, seenIndex int64, later []byte) error {
 	for _, shown := range presented {
-		s.service.backend.Present(shown)
+		s.backend.Present(shown)
 	}
 	for _, shown := range presented {
-		switch s.service.backend.Compare(shown, later) {
+		switch s.backend.Compare(shown, later) {
 		case backend.Unrelated:
 		case backend.Follows:
 			return nil
@@ -41,26 +42,24 @@ func (s *stream) judge(ctx context.Context, presented [][]byte, later []byte) er
 			return s.askLog(ctx, shown)
 		}
 	}
-	if len(presented) > 0 { // they are of an earlier epoch
-		s.service.broker.Named(ctx, 0, s.seenIndex.Swap(0))
-	}
+	s.broker.Named(ctx, 0, seenIndex) // they are of an earlier epoch
 	return nil
 }
 
 // askLog has a read answered after a seal, in the seal's epoch. A replica whose log lacks the sealed entry does not do that.
 // It tries again if refused, since a client that had to connect again would only add to an overload.
-func (s *stream) askLog(ctx context.Context, shown []byte) error {
+func (s *Service) askLog(ctx context.Context, shown []byte) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, judgeTimeout, errUnjudged)
 	defer cancel()
 	sealed, request := make(chan []byte, 1), backend.Request{Wrapped: emptyRead, ReadOnly: true, Proof: shown}
 	for ; ctx.Err() == nil; time.Sleep(judgePause) {
-		s.caller.Submit(s.service.backend, request, func(reply backend.Reply, _ error) { sealed <- reply.Seal })
+		access.From(ctx).Submit(s.backend, request, func(reply backend.Reply, _ error) { sealed <- reply.Seal })
 		select {
 		case <-ctx.Done():
 		case seal := <-sealed:
 			if seal == nil {
 				continue
-			} else if s.service.backend.Compare(shown, seal) != backend.LogDecides {
+			} else if s.backend.Compare(shown, seal) != backend.LogDecides {
 				return errWentBack
 			}
 			return nil

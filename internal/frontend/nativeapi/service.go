@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/config/rights"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/top"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
@@ -42,16 +43,21 @@ func New(b backend.Backend, broker *watch.Broker) *Service {
 
 func groupOf(b backend.Backend) string { return strconv.FormatUint(b.Group().ID, 16) }
 
+// Group returns the group's id in hexadecimal. If the copy here is damaged, it takes the slower way for good.
+func (s *Service) Group() string {
+	if group := s.group; pb.GroupCheck(group) == s.check {
+		return group
+	}
+	return groupOf(s.backend)
+}
+
 // groupHeaders name the group. A client believes the first name for good, so a corrupt one must not get a good checksum.
 func (s *Service) groupHeaders() metadata.MD {
 	group, again := s.group, groupOf(s.backend)
 	if group == again {
 		return metadata.Pairs("keelhaul-group", group, "keelhaul-check", pb.GroupCheck(again))
 	}
-	if pb.GroupCheck(group) != s.check {
-		group = again
-	}
-	return metadata.Pairs("keelhaul-group", group, "keelhaul-check", s.check)
+	return metadata.Pairs("keelhaul-group", s.Group(), "keelhaul-check", s.check)
 }
 
 // Register adds the service to a gRPC server.
@@ -114,10 +120,22 @@ func (s *Service) Members(ctx context.Context, _ *pb.MembersRequest) (*pb.Member
 	}
 	group := s.backend.Group()
 	response := &pb.MembersResponse{GroupId: group.ID, Self: int32(group.Self), Leader: int32(group.Leader)}
-	for _, member := range group.Members {
-		response.Members = append(response.Members, &pb.Member{Name: member.Name, ClientUrl: member.ClientURL})
-	}
+	response.Members = membersOf(group)
 	return response, nil
+}
+
+func (s *Service) Top(ctx context.Context, request *pb.TopRequest) (*pb.TopResponse, error) {
+	access.MayLast(ctx)
+	switch response, err := access.From(ctx).Top(ctx, request); {
+	case errors.Is(err, pb.Error_ERROR_DENIED):
+		return nil, status.Error(codes.PermissionDenied, err.Error())
+	case errors.Is(err, top.ErrTooLong):
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	case err != nil:
+		return nil, s.unavailable(err)
+	default:
+		return response, nil
+	}
 }
 
 func plausible(seal []byte) bool { return len(seal) > 0 && len(seal) <= maxSealBytes }
@@ -148,4 +166,11 @@ func (s *Service) unavailable(err error) error {
 		return status.Errorf(codes.Unavailable, "%v: %v", err, reason)
 	}
 	return status.Error(codes.Unavailable, err.Error())
+}
+
+func membersOf(group backend.Group) (members []*pb.Member) {
+	for _, member := range group.Members {
+		members = append(members, &pb.Member{Name: member.Name, ClientUrl: member.ClientURL, Standby: member.Standby})
+	}
+	return members
 }

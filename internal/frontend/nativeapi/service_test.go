@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/frontend/listener"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
@@ -57,38 +58,27 @@ func (p *parking) answer(t *testing.T, count int, reply backend.Reply) {
 type served struct {
 	*Service
 	*access.Controller
+	address string
 }
 
-type admitted struct {
-	grpc.ServerStream
-	ctx context.Context
-}
-
-func (a admitted) Context() context.Context { return a.ctx }
-
-// serve uses gRPC's own codec at both ends, as a client in another language would.
+// serve has gRPC's own codec at the client's end, as one in another language would.
 func serve(t *testing.T, b backend.Backend) (served, pb.KeelhaulClient) {
-	g := access.New(access.Config{})
-	address := &access.Address{Caller: g.Enter(io.NopCloser(nil), &net.TCPAddr{}, 0)}
-	admit := func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-		return handle(server, admitted{stream, address.Context(stream.Context())})
-	}
-	broker := watch.NewBroker(b)
-	service, server := New(b, broker), grpc.NewServer(grpc.WaitForHandlers(true), grpc.StreamInterceptor(admit))
-	service.Register(server)
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	go server.Serve(listener)
-	channel := must(grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()),
+	g, broker := access.New(access.Config{}), watch.NewBroker(b)
+	service := New(b, broker)
+	port, ended := listener.New(listener.Config{Backend: b, Access: g, APIs: []listener.API{service}}), make(chan error)
+	socket := must(net.Listen("tcp", "127.0.0.1:0"))
+	go func() { ended <- port.Serve(socket) }()
+	channel := must(grpc.NewClient(socket.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithStaticStreamWindowSize(64<<10)))
 	t.Cleanup(func() {
+		// The test's context has ended, and its calls with it. The connection is still open.
+		eventually(t, "all that was held is released", func() bool { return g.Held().Passing == 0 })
 		channel.Close()
-		server.Stop()
+		port.Close()
+		<-ended
 		broker.Close()
-		if held := g.Held().Passing; held != 0 {
-			t.Errorf("%d bytes are still held", held)
-		}
 	})
-	return served{service, g}, pb.NewKeelhaulClient(channel)
+	return served{service, g, socket.Addr().String()}, pb.NewKeelhaulClient(channel)
 }
 
 func newBackend(t *testing.T) *backendtest.Backend {
@@ -133,7 +123,7 @@ func TestDoAnswersOrRejects(t *testing.T) {
 		"":                                    pb.Error_ERROR_CHECKSUM,
 		string(votes):                         pb.Error_ERROR_MALFORMED,
 		string(pb.WrapRequest(&pb.Request{})): pb.Error_ERROR_MALFORMED,
-		string(make([]byte, 2<<20)):           pb.Error_ERROR_REQUEST_TOO_LARGE,
+		string(make([]byte, 2<<20-16)):        pb.Error_ERROR_REQUEST_TOO_LARGE,
 	} {
 		reply := must(api.Do(t.Context(), &pb.Call{Id: 7, Wrapped: []byte(wrapped)})).Replies[0]
 		if got := must(pb.UnwrapResponse(reply.Wrapped, []byte(wrapped))).Error; got != want || reply.Id != 7 {

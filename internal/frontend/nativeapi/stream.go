@@ -5,15 +5,14 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
-	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
 )
 
 const (
@@ -24,11 +23,13 @@ const (
 	// ownBytes is taken in any case.
 	maxStreamBytes = 32 << 20
 	ownBytes       = 4 << 10
-	// replyOverhead is about what a waiting reply takes, apart from its response.
+	// replyOverhead is about what a call or a reply takes while it waits, apart from what is wrapped in it.
 	replyOverhead = 128
 	// A message of replies is cut at about this size.
 	messageBytes = 256 << 10
 	maxSeals     = 2
+	// stepCalls is the most calls that a stream starts before it lets the loop serve others.
+	stepCalls = 1 << 10
 )
 
 var (
@@ -36,129 +37,154 @@ var (
 	errUnread = fmt.Errorf("%w: too many replies are waiting to be read", backend.ErrUnknown)
 )
 
-// A stream takes two goroutines however many calls it carries: one reads and
-// submits, and one sends whatever replies have gathered since it last sent.
+// A stream is the handler of a call of Stream. It starts calls as they come, and at each step sends
+// whatever replies have gathered.
 type stream struct {
 	service *Service
-	caller  *access.Caller
-	wire    pb.Keelhaul_StreamServer
-	// wake tells the sender of work, and drained tells the reader of room.
-	wake, drained chan struct{}
-	// turnedAway is whether a call has been answered without the group since the reader last gave way.
-	turnedAway atomic.Bool
+	call    *rpc.Call
+	// serving ends with the stream, an outage or a revocation. It is nil before the first step.
+	serving context.Context
+	stop    context.CancelCauseFunc
 
-	mutex sync.Mutex
-	// waiting fires after notifyAfter with calls in flight and no reply.
+	// in is the latest message, whose calls from next on have not been started. inCost is its charge.
+	in           pb.Calls
+	next, inCost int
+	// waiting sets overdue after notifyAfter with calls in flight and no reply.
 	waiting     *time.Timer
 	notifyAfter time.Duration
-
-	inFlight int
-	held     int
-	outbox   []pb.Reply
-	// seal came with the latest reply, and presented are the client's.
-	seal      []byte
+	overdue     atomic.Bool
+	// presented are the client's seals, and seenIndex came with them.
 	presented [][]byte
-	// seenIndex came with them.
-	seenIndex atomic.Int64
-	// answered is whether the outbox holds a reply that the group confirmed.
-	answered bool
-	// repairing is what the last such reply said of the replica.
+	seenIndex int64
+	// judging is set while those are being judged, and no reply may leave.
+	judging atomic.Bool
+	// batch has the replies that are being sent, from sent on. lastSeal is the last seal that was.
+	batch    []pb.Reply
+	sent     int
+	out      pb.Replies
+	lastSeal []byte
+	// manifest is that whose voters the client has been told.
+	manifest int
+
+	// The backend's goroutines share the rest.
+	mutex          sync.Mutex
+	inFlight, held int
+	outbox         []pb.Reply
+	// seal came with the latest reply, and repairing is what that said of the replica.
+	seal      []byte
 	repairing bool
-	// halfClosed is whether the client has sent its last call.
-	halfClosed, closed bool
+	// answered is whether the outbox holds a reply that the group confirmed.
+	answered, closed bool
 }
 
-func (s *Service) Stream(wire pb.Keelhaul_StreamServer) error {
-	caller := access.From(wire.Context())
-	if err := caller.Err(); err != nil {
-		return s.unavailable(err)
-	}
-	ctx, cancel := s.broker.WhileServing(wire.Context())
-	defer cancel(nil)
-	if err := context.Cause(ctx); err != nil {
-		return s.unavailable(err)
-	}
-	if err := wire.SendHeader(s.groupHeaders()); err != nil {
-		return err
-	}
-	st := &stream{service: s, caller: caller, wire: wire, wake: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
-	st.waiting = time.NewTimer(math.MaxInt64)
-	defer st.close()
-	go func() {
-		if err := st.read(ctx); err != nil {
-			cancel(err)
-		}
-	}()
-
-	var out sender
-	for {
-		select {
-		case <-ctx.Done():
-			return s.unavailable(context.Cause(ctx))
-		case <-st.waiting.C:
-			if err := wire.Send(&pb.Replies{}); err != nil {
-				return err
-			}
-		case <-st.wake:
-		}
-		if finished, err := st.flush(ctx, &out); finished || err != nil {
-			return err
-		}
+// Handlers implements [rpc.Quick].
+func (s *Service) Handlers() map[string]func(*rpc.Call) rpc.Handler {
+	return map[string]func(*rpc.Call) rpc.Handler{
+		pb.Keelhaul_Stream_FullMethodName: func(call *rpc.Call) rpc.Handler { return &stream{service: s, call: call} },
 	}
 }
 
-// read gives way to other goroutines after an empty message, and after a call that was turned away.
-// Neither waits for the group, so a stream of them would use whole time slices, and the consensus
-// node would wait seconds behind thousands of such streams.
-func (s *stream) read(ctx context.Context) error {
-	for {
-		message, err := s.wire.Recv()
-		if err == io.EOF {
-			s.mutex.Lock()
-			s.halfClosed = true
-			s.mutex.Unlock()
-			signal(s.wake)
-			return nil
-		} else if err != nil {
-			return err
+// open sends the headers, unless the replica cannot serve.
+func (s *stream) open() {
+	s.serving, s.stop = s.service.broker.WhileServing(s.call.Context())
+	context.AfterFunc(s.serving, s.call.Wake)
+	if err := s.call.Caller().Err(); err != nil {
+		s.stop(err)
+	} else if s.serving.Err() == nil {
+		s.call.SendHeader(s.service.groupHeaders())
+	}
+}
+
+// Receive needs no check that a message is intact, since each call in it has a checksum of its client's.
+func (s *stream) Receive(m rpc.Message) bool {
+	if s.serving == nil || s.serving.Err() != nil || s.next < len(s.in.Calls) {
+		return false
+	}
+	s.call.Hold(-s.inCost)
+	s.in, s.next = pb.Calls{Calls: s.in.Calls[:0]}, 0
+	if err := decodeCalls(m.Keep().Bytes, &s.in); err != nil {
+		s.close()
+		s.call.Finish(rpc.Undecodable(err))
+		return true
+	}
+	s.inCost = len(m.Bytes) + replyOverhead*len(s.in.Calls)
+	s.call.Hold(s.inCost)
+	s.notifyAfter = time.Duration(s.in.NotifyAfterMs) * time.Millisecond
+	for _, seal := range s.in.Seals {
+		if plausible(seal) && len(s.presented) < maxSeals {
+			s.presented, s.seenIndex = append(s.presented, bytes.Clone(seal)), int64(s.in.SeenIndex)
 		}
-		s.handleControl(message)
-		if len(message.Calls) == 0 {
-			runtime.Gosched()
-		}
-		for _, call := range message.Calls {
-			for ctx.Err() == nil && !s.start(call) {
-				select {
-				case <-s.drained:
-				case <-ctx.Done():
-				}
-			}
-			if s.turnedAway.Swap(false) {
-				runtime.Gosched()
-			}
+	}
+	s.in.Seals = nil
+	s.startCalls()
+	return true
+}
+
+func (s *stream) Step() {
+	if s.serving == nil {
+		s.open()
+	}
+	if err := context.Cause(s.serving); err != nil {
+		s.close()
+		s.call.Finish(s.service.unavailable(err))
+		return
+	}
+	s.flush()
+	s.startCalls()
+	if s.overdue.Swap(false) && !s.call.Backlogged() {
+		s.call.Send(&pb.Replies{}, nil)
+	}
+	if end := s.call.Ended(); end != nil && s.idle() {
+		if s.close(); end == io.EOF {
+			s.call.Finish(nil)
+		} else {
+			s.call.Finish(s.service.unavailable(end))
 		}
 	}
 }
 
-// handleControl takes from a message what is not a call.
-func (s *stream) handleControl(message *pb.Calls) {
+func (s *stream) idle() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.notifyAfter = time.Duration(message.NotifyAfterMs) * time.Millisecond
-	for _, seal := range message.Seals {
-		if plausible(seal) && len(s.presented) < maxSeals {
-			s.presented = append(s.presented, bytes.Clone(seal))
-			s.seenIndex.Store(int64(message.SeenIndex))
+	return s.inFlight+len(s.outbox)+len(s.batch)+len(s.in.Calls) == 0
+}
+
+func (s *stream) startCalls() {
+	for last := min(s.next+stepCalls, len(s.in.Calls)); s.next < last; s.next++ {
+		if !s.start(s.in.Calls[s.next]) {
+			return // until a flush makes room
 		}
 	}
+	if s.next < len(s.in.Calls) {
+		s.call.Wake()
+		return
+	}
+	s.call.Hold(-s.inCost)
+	s.in, s.next, s.inCost = pb.Calls{Calls: reuse(s.in.Calls)}, 0, 0
+}
+
+// reuse empties a list, and keeps its array unless a burst has made that large.
+func reuse[T any](list []T) []T {
+	if cap(list) > 64 {
+		return nil
+	}
+	clear(list)
+	return list[:0]
 }
 
 func (s *stream) restartWaiting() {
-	if s.inFlight > 0 && s.notifyAfter > 0 {
+	switch wanted := s.inFlight > 0 && s.notifyAfter > 0; {
+	case wanted && s.waiting == nil:
+		s.waiting = time.AfterFunc(s.notifyAfter, func() {
+			s.overdue.Store(true)
+			s.call.Wake()
+		})
+	case wanted:
 		s.waiting.Reset(s.notifyAfter)
-	} else {
+	case s.waiting != nil:
 		s.waiting.Stop()
 	}
+	s.overdue.Store(false)
 }
 
 // start submits or answers a call, unless there is no room even for a refusal.
@@ -182,10 +208,9 @@ func (s *stream) start(call *pb.Call) bool {
 		s.mutex.Unlock()
 		p := newPending()
 		p.stream, p.id, p.size = s, call.Id, size
-		s.caller.Submit(s.service.backend, request, p.done)
+		s.call.Caller().Submit(s.service.backend, request, p.done)
 		return true
 	}
-	s.turnedAway.Store(true)
 	s.mutex.Unlock()
 	return true
 }
@@ -219,13 +244,11 @@ func (p *pending) finish(reply backend.Reply, err error) {
 	defer s.mutex.Unlock()
 	s.inFlight--
 	s.charge(-size)
-	if size := len(reply.Wrapped); err == nil && (!s.fits(size) || !s.caller.HasRoom(size)) {
+	if size := len(reply.Wrapped); err == nil && (!s.fits(size) || !s.call.Caller().HasRoom(size)) {
 		reply.Wrapped, err = nil, errUnread
 	}
 	if err == nil && reply.Seal != nil {
 		s.seal, s.answered, s.repairing = reply.Seal, true, reply.Repairing
-	} else {
-		s.turnedAway.Store(true)
 	}
 	s.post(id, reply.Wrapped, err)
 }
@@ -238,7 +261,7 @@ func (s *stream) fits(size int) bool {
 func (s *stream) charge(size int) {
 	if !s.closed {
 		s.held += size
-		s.caller.Hold(size)
+		s.call.Hold(size)
 	}
 }
 
@@ -250,92 +273,88 @@ func (s *stream) post(id uint64, wrapped []byte, err error) {
 	reply := &s.outbox[len(s.outbox)-1]
 	fill(reply, wrapped, err)
 	s.charge(sizeOf(reply))
-	if len(s.outbox) == 1 {
-		signal(s.wake)
-	}
+	s.call.Wake()
 }
 
 func sizeOf(reply *pb.Reply) int { return len(reply.Wrapped) + replyOverhead }
 
-// sender is what the sending goroutine keeps between flushes.
-type sender struct {
-	batch   []pb.Reply
-	message pb.Replies
-	// seal is the last one sent.
-	seal []byte
-}
-
-// flush sends the outbox, and reports whether that was the stream's last work.
-func (s *stream) flush(ctx context.Context, out *sender) (finished bool, err error) {
-	s.mutex.Lock()
-	out.batch, s.outbox = s.outbox, out.batch[:0]
-	finished = s.halfClosed && s.inFlight == 0
-	if len(out.batch) > 0 {
-		s.restartWaiting()
-	}
-	seal := s.seal
-	out.message.Repairing = s.repairing
-	var presented [][]byte
-	if s.answered {
-		// A replica that is still starting could not have judged them, and the
-		// client is about to replace them with the seal that it gets now.
-		presented, s.presented, s.answered = s.presented, nil, false
-	}
-	s.mutex.Unlock()
-	if err := s.judge(ctx, presented, seal); err != nil {
-		return true, s.service.unavailable(err)
-	}
-	if !bytes.Equal(seal, out.seal) {
-		out.message.Seal, out.seal = seal, seal
-	}
-
-	s.service.markBusy(out.batch)
-
-	size := 0
-	for i := range out.batch {
-		out.message.Replies = append(out.message.Replies, &out.batch[i])
-		if size += sizeOf(&out.batch[i]); size < messageBytes && i < len(out.batch)-1 {
-			continue
+// flush sends replies until there are no more, or they must wait.
+func (s *stream) flush() {
+	for (len(s.batch) > 0 || s.takeOutbox()) && !s.judging.Load() && s.serving.Err() == nil && !s.call.Backlogged() {
+		size := 0
+		for ; s.sent < len(s.batch) && size < messageBytes; s.sent++ {
+			s.out.Replies = append(s.out.Replies, &s.batch[s.sent])
+			size += sizeOf(&s.batch[s.sent])
 		}
-		if err := s.wire.Send(&out.message); err != nil {
-			return true, err
-		}
-		out.message.Replies, out.message.Seal = out.message.Replies[:0], nil
 		s.mutex.Lock()
 		s.charge(-size)
 		s.mutex.Unlock()
-		signal(s.drained)
-		size = 0
+		s.call.Send(&s.out, nil)
+		for _, reply := range s.out.Replies {
+			reply.Wrapped = nil // it is no longer charged for
+		}
+		if s.out.Replies, s.out.Seal, s.out.Voters = reuse(s.out.Replies), nil, nil; s.sent == len(s.batch) {
+			s.batch, s.sent = reuse(s.batch), 0
+		}
 	}
-	clear(out.batch)
-	return finished, nil
 }
 
-// markBusy tells overload from an outage. It is not done as each call is
+// takeOutbox begins a batch, and reports whether there were any replies.
+func (s *stream) takeOutbox() bool {
+	s.mutex.Lock()
+	if len(s.outbox) == 0 {
+		s.mutex.Unlock()
+		return false
+	}
+	s.batch, s.outbox = s.outbox, s.batch
+	s.restartWaiting()
+	seal, answered := s.seal, s.answered
+	s.out.Repairing, s.answered = s.repairing, false
+	s.mutex.Unlock()
+	// A replica that is still starting could not have judged the client's seals, and the
+	// client is about to replace them with the one that it gets now.
+	if presented, index := s.presented, s.seenIndex; answered && len(presented) > 0 {
+		s.presented = nil
+		s.judging.Store(true)
+		go func() {
+			if err := s.service.Judge(s.serving, presented, index, seal); err != nil {
+				s.stop(err)
+			}
+			s.judging.Store(false)
+			s.call.Wake()
+		}()
+	}
+	if !bytes.Equal(seal, s.lastSeal) {
+		s.out.Seal, s.lastSeal = seal, seal
+	}
+	if manifest := s.service.backend.Manifest(); answered && manifest != s.manifest {
+		s.out.Voters, s.manifest = slices.DeleteFunc(membersOf(s.service.backend.Group()), (*pb.Member).GetStandby), manifest
+	}
+	s.service.markBusy(s.batch)
+	return true
+}
+
+// markBusy tells overload from trouble that another replica may not have.
+// It is not done as each call is
 // refused, which may be on a goroutine of the backend's own.
 func (s *Service) markBusy(replies []pb.Reply) {
 	asked, ready := false, false
 	for i := range replies {
 		if replies[i].Failure == pb.Failure_FAILURE_REFUSED {
 			if !asked {
-				asked, ready = true, s.backend.Ready() == nil
+				asked, ready = true, s.backend.Ready() == nil && !backend.Lags(s.backend)
 			}
 			replies[i].Busy = ready
 		}
 	}
 }
 
+// close must come before the call is finished, which releases all that is held.
 func (s *stream) close() {
+	s.stop(nil)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.charge(-s.held)
-	s.waiting.Stop()
-	s.closed, s.outbox = true, nil
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
+	if s.closed, s.outbox, s.batch = true, nil, nil; s.waiting != nil {
+		s.waiting.Stop()
 	}
 }

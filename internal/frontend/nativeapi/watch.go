@@ -28,6 +28,7 @@ func (s *Service) Watch(call *pb.Call, wire pb.Keelhaul_WatchServer) error {
 	defer out.stopHeartbeat()
 	stream := s.broker.Open(wire.Context())
 	defer stream.Close()
+	stream.LeaveIfLagging()
 	err := stream.Create(watch.Spec{
 		Key: wanted.Key, RangeEnd: wanted.RangeEnd, StartRevision: wanted.StartRevision,
 		Epoch: wanted.Epoch, PrevKV: wanted.PrevKv, EveryPrevKV: true, Progress: true,

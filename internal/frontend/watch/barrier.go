@@ -5,6 +5,7 @@ import (
 	"time"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
@@ -30,14 +31,25 @@ func (b *Broker) poll() {
 			continue
 		}
 		// If it fails, the next poll tries again.
-		_ = b.barrier(b.life, b.mutex.Lock, func(*standing) {
+		_ = b.barrier(b.life, urgent{b.backend}, b.mutex.Lock, func(*standing) {
+			now := time.Now()
 			for _, s := range due {
-				s.reportAt = time.Now().Add(progressInterval)
+				if s.reportAt = now.Add(progressInterval); s.beats {
+					s.reportAt = now.Add(beatInterval)
+				}
 				s.reportDue = true
 				s.signal()
 			}
 		})
 	}
+}
+
+// urgent gets the poll's one read through an overload. Clients that heard no beat would all connect again, and add to that.
+type urgent struct{ backend.Backend }
+
+func (u urgent) Submit(request backend.Request, done func(backend.Reply, error)) {
+	request.Modest, request.First = true, true
+	u.Backend.Submit(request, done)
 }
 
 // survey reports whether the feed has been silent, and which streams are due a progress report. It
@@ -76,22 +88,22 @@ type standing struct {
 
 // barrier brings the broker up to every write that was acknowledged before the
 // call, and then runs then under the mutex, which lock takes.
-func (b *Broker) barrier(ctx context.Context, lock func(), then func(*standing)) error {
+func (b *Broker) barrier(ctx context.Context, via backend.Backend, lock func(), then func(*standing)) error {
 	for {
-		if passed, err := b.tryBarrier(ctx, lock, then); passed || err != nil {
+		if passed, err := b.tryBarrier(ctx, via, lock, then); passed || err != nil {
 			return err
 		}
 	}
 }
 
 // tryBarrier does not pass if a new epoch overtakes it.
-func (b *Broker) tryBarrier(ctx context.Context, lock func(), then func(*standing)) (passed bool, _ error) {
+func (b *Broker) tryBarrier(ctx context.Context, via backend.Backend, lock func(), then func(*standing)) (passed bool, _ error) {
 	b.listening.Store(true)
 	lock()
 	epochBefore, indexBefore := b.epoch, b.index
 	b.mutex.Unlock()
 
-	response, _, err := b.read(ctx, askStatus)
+	response, _, err := b.read(ctx, via, askStatus)
 	if err != nil {
 		return false, err
 	}

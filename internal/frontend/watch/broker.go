@@ -1,4 +1,4 @@
-// Package watch delivers a replica's changes to watchers, for both APIs. A replica has one
+// Package watch delivers a replica's changes to watchers, for every API. A replica has one
 // [Broker]. An API opens a [Stream] for each client stream, adds watches with Create, and calls
 // Next in a loop for the responses to send.
 //
@@ -26,6 +26,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// progressInterval is how often a quiet watch that asked for it is told the index.
 	progressInterval = 5 * time.Second
+	// beatInterval takes its place in a stream that beats. The wait for a poll makes it up to half a second.
+	beatInterval = 400 * time.Millisecond
 )
 
 // The reasons for which a broker ends a stream. The client should go on elsewhere.
@@ -57,6 +59,8 @@ type Broker struct {
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
 	outage  outage
+	// lagged counts the polls for which the replica has lagged.
+	lagged uint
 
 	reader, largeReader reader
 
@@ -156,19 +160,20 @@ func (b *Broker) monitor() {
 		b.mutex.Lock()
 		b.kept.age()
 		b.renewShares()
+		b.shedIfLagging()
 		b.mutex.Unlock()
 	}
 }
 
 // read retries a request until it gets a response, which may be ERROR_COMPACTED. Before each try,
 // compose makes the request afresh, or says why it is no longer needed.
-func (b *Broker) read(ctx context.Context, compose func() (*v1.Request, error)) (_ *v1.Response, intact func() bool, _ error) {
+func (b *Broker) read(ctx context.Context, via backend.Backend, compose func() (*v1.Request, error)) (_ *v1.Response, intact func() bool, _ error) {
 	for {
 		request, err := compose()
 		if err != nil {
 			return nil, nil, err
 		}
-		switch response, intact, err := b.ask(ctx, b.backend, request); {
+		switch response, intact, err := b.ask(ctx, via, request); {
 		case err != nil || response.Error == v1.Error_ERROR_BUSY:
 			b.excused.Store(true)
 		case response.Error == v1.Error_ERROR_COMPACTED:
@@ -196,4 +201,14 @@ func sleep(ctx context.Context, duration time.Duration) error {
 	case <-time.After(duration):
 		return nil
 	}
+}
+
+// Watches counts the open watches.
+func (b *Broker) Watches() (count int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for stream := range b.streams {
+		count += len(stream.watchers)
+	}
+	return count
 }

@@ -207,7 +207,7 @@ func TestHistoryThatIsDamagedAfterItsCheckIsNotSent(t *testing.T) {
 func TestResponseCanBeCheckedAgain(t *testing.T) {
 	tell(t, func(s *fixture) {
 		history := &v1.HistoryRequest{StartRevision: s.put([]byte("open"), "a"), Epoch: s.epoch, MaxBytes: pageBytes}
-		response, intact, err := s.broker.read(s.Context(), func() (*v1.Request, error) {
+		response, intact, err := s.broker.read(s.Context(), s.broker.backend, func() (*v1.Request, error) {
 			return &v1.Request{Op: &v1.Request_History{History: history}}, nil
 		})
 		s.must(err)

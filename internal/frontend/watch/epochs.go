@@ -48,7 +48,7 @@ func (b *Broker) gapsIn(ctx context.Context, epoch uint64) (*epochGaps, error) {
 	if known := b.gaps.Load(); known.describes(epoch) {
 		return known, nil
 	}
-	response, _, err := b.read(ctx, func() (*v1.Request, error) {
+	response, _, err := b.read(ctx, b.backend, func() (*v1.Request, error) {
 		return &v1.Request{Op: &v1.Request_Epochs{Epochs: &v1.EpochsRequest{}}}, nil
 	})
 	if err != nil {
@@ -88,13 +88,13 @@ func (b *Broker) enter(e *epochGaps, index, compacted int64) {
 // Named takes note of a revision that a client has seen, in a request that the group answered in an epoch, or in an unknown
 // one if that is zero. If only a lost write can have had the revision, the client is a witness of that loss.
 func (b *Broker) Named(ctx context.Context, epoch uint64, revision int64) {
-	if revision <= 0 || epoch == 1 {
+	if b.NamedAtOnce(epoch, revision) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, namedTimeout)
 	defer cancel()
 	if epoch == 0 {
-		response, _, err := b.read(ctx, askStatus)
+		response, _, err := b.read(ctx, b.backend, askStatus)
 		if epoch = response.GetHeader().GetEpoch(); err != nil {
 			return
 		}
@@ -102,6 +102,18 @@ func (b *Broker) Named(ctx context.Context, epoch uint64, revision int64) {
 	if e, err := b.gapsIn(ctx, epoch); err == nil {
 		b.noteIfLost(e.gaps, revision)
 	}
+}
+
+// NamedAtOnce is Named if that need not wait, and reports whether it was.
+func (b *Broker) NamedAtOnce(epoch uint64, revision int64) bool {
+	if revision <= 0 || epoch == 1 {
+		return true
+	}
+	known := b.gaps.Load()
+	if known.describes(epoch) {
+		b.noteIfLost(known.gaps, revision)
+	}
+	return known.describes(epoch)
 }
 
 // namedTimeout bounds how long a client's answer waits for Named.

@@ -103,7 +103,7 @@ func (b *Broker) serve(h *reader, r *reading) {
 	h.effort = uint32(min(1+time.Since(began).Abs()/effortInterval, kv.MaxHistoryEffort))
 	if err == nil && p.epoch != r.epoch {
 		// The watchers that go on in the new epoch get another reading.
-		_ = b.barrier(b.life, b.mutex.Lock, func(*standing) {})
+		_ = b.barrier(b.life, b.backend, b.mutex.Lock, func(*standing) {})
 		return
 	}
 	rest := b.handOut(r, p, err)
@@ -175,7 +175,7 @@ func (b *Broker) fetch(h *reader, r *reading) (*page, error) {
 	for step, size := int64(0), 0; ; {
 		b.unseen[h.goroutine].Store(0)
 		began := time.Now()
-		response, intact, err := b.read(b.life, func() (*v1.Request, error) {
+		response, intact, err := b.read(b.life, b.backend, func() (*v1.Request, error) {
 			if time.Since(began) > stalledAfter {
 				return nil, ErrStalled
 			}

@@ -156,8 +156,11 @@ func (s *Stream) reports() (reports []Response) {
 		s.reportDue = false
 		s.audit()
 		for _, w := range s.watchers {
-			if w.reportOwed, w.spoke = w.spec.Progress && !w.spoke, false; w.reportOwed {
+			if w.reportOwed, w.spoke = w.spec.Progress && (s.beats || !w.spoke), false; w.reportOwed {
 				s.toReport[w] = struct{}{}
+			}
+			if s.beats && w.reportOwed && w.compacted == 0 && (w.behind() || w.parked()) {
+				reports = append(reports, Response{Kind: Events, ID: w.spec.ID, NextRevision: w.next})
 			}
 		}
 	}

@@ -2,10 +2,12 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
 // outageAfter outlasts an election, which should not cost clients their streams.
@@ -53,20 +55,52 @@ func (o *outage) current() context.Context {
 	return o.serving
 }
 
+// ends has the next outage cancel something, or the present one.
+func (o *outage) ends(cancel context.CancelCauseFunc, cause error) (detach func() bool) {
+	serving := o.current()
+	if serving.Err() != nil {
+		cancel(cause)
+	}
+	return context.AfterFunc(serving, func() { cancel(cause) })
+}
+
+// errLagging is no ErrNotServing, which a client that requires a leader would take for the lack of one.
+var errLagging = errors.New("this replica is behind its group")
+
+// lagPolls is how long a replica that lags keeps the watches that come to it. Their client may know no other.
+const lagPolls = uint(time.Second / pollInterval)
+
+// shedIfLagging needs the broker's mutex.
+func (b *Broker) shedIfLagging() {
+	if !backend.Lags(b.backend) {
+		b.lagged = 0
+	} else if b.lagged++; b.lagged%lagPolls == 1 {
+		for s := range b.streams {
+			if s.leaves {
+				s.cancel(errLagging)
+			}
+		}
+	}
+}
+
 // WhileServing derives a context for any long-lived call. The context is cancelled with
 // ErrNotServing once the backend has not been ready for a second, which may already be the case, or
 // with access.ErrRevoked if the caller's certificate is revoked.
 func (b *Broker) WhileServing(parent context.Context) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
-	serving := b.outage.current()
-	if serving.Err() != nil {
-		cancel(ErrNotServing)
-	}
-	detach := context.AfterFunc(serving, func() { cancel(ErrNotServing) })
+	detach := b.outage.ends(cancel, ErrNotServing)
 	forget := access.From(parent).OnRevoked(cancel)
 	return ctx, func(cause error) {
 		detach()
 		forget()
 		cancel(cause)
 	}
+}
+
+// LeaveIfLagging also ends the stream if the replica lags behind its group. It is for clients
+// that resume a watch elsewhere, and lose nothing by it. One that waits for a lock would lose its place.
+func (s *Stream) LeaveIfLagging() {
+	s.lock()
+	defer s.broker.mutex.Unlock()
+	s.leaves = true
 }

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
@@ -72,6 +73,7 @@ func TestWorkForOneClientIsBoundedAndOthersStayOnTheFeed(t *testing.T) {
 }
 
 func TestThrottledWatchesSeeExactlyTheirHistory(t *testing.T) {
+	slow.Test(t)
 	randomWatches(t, func(s *fixture, step int64) {
 		if step%97 == 0 {
 			s.broker.mutex.Lock()

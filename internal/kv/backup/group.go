@@ -39,6 +39,12 @@ func Take(ctx context.Context, ask Ask) Pages {
 	}
 }
 
+// Report tells a replica's metrics that a backup has been saved.
+func Report(ctx context.Context, ask Ask) error {
+	_, err := ask(ctx, &pb.Request{Op: &pb.Request_Backup{Backup: &pb.BackupRequest{Saved: true}}})
+	return err
+}
+
 // Of names the group in a backup's summary, so that a restore can tell whose it is.
 func Of(group uint64, pages Pages) Pages {
 	return func(yield func(*pb.Page, error) bool) {
@@ -113,7 +119,7 @@ func (r restorer) run(summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
 	}
 	// The last step ends the epoch, and so is never answered. The record is the answer.
 	_, unanswered := r.step(&pb.RestoreRequest{Step: &pb.RestoreRequest_Page{Page: &pb.Page{Summary: summary}}})
-	epoch, err := r.awaitRecord()
+	epoch, err := r.awaitRecord(summary)
 	switch {
 	case epoch == nil:
 		return nil, errors.Join(ErrUnconfirmed, err, unanswered)
@@ -124,22 +130,21 @@ func (r restorer) run(summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
 }
 
 // awaitRecord returns the epoch that ended this restore, or nil if none shows. Until there is one
-// nothing is decided, since the last step may still be on its way. The group gives up after 20 s.
-func (r restorer) awaitRecord() (*pb.Epoch, error) {
-	const pause, patience = 250 * time.Millisecond, 30 * time.Second
-	for range patience / pause {
-		response, err := r.ask(r.ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: new(pb.EpochsRequest)}})
-		if err != nil {
-			return nil, err
-		}
+// nothing is decided, since the last step may still be on its way. The group gives up after 20 s. Otherwise
+// it puts every key in place, and answers nothing meanwhile. The time for that is five times what a quick machine takes.
+func (r restorer) awaitRecord(summary *pb.Summary) (_ *pb.Epoch, err error) {
+	const pause, patience, perKey, perByte = 250 * time.Millisecond, 30 * time.Second, 4 * time.Microsecond, 5 * time.Nanosecond
+	deadline := time.Now().Add(patience + time.Duration(summary.Keys)*perKey + time.Duration(summary.DataBytes)*perByte)
+	for ; time.Now().Before(deadline) && r.ctx.Err() == nil; time.Sleep(pause) {
+		var response *pb.Response
+		response, err = r.ask(r.ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: new(pb.EpochsRequest)}})
 		for _, epoch := range response.GetEpochs().GetEpochs() {
 			if epoch.Restore.GetId() == r.id {
 				return epoch, nil
 			}
 		}
-		time.Sleep(pause)
 	}
-	return nil, nil
+	return nil, err
 }
 
 func (r restorer) step(step *pb.RestoreRequest) (*pb.Response, error) {
@@ -147,14 +152,17 @@ func (r restorer) step(step *pb.RestoreRequest) (*pb.Response, error) {
 	return r.ask(r.ctx, &pb.Request{Op: &pb.Request_Restore{Restore: step}})
 }
 
-// parts divides a page's keys and leases into steps of a restore. Their size may change on the way.
+// parts divides a page's keys, leases and producers into steps of a restore. Their size may change on the way.
 // A page with neither is a step too, or a long run of them would let the group give the restore up.
 func parts(page *pb.Page, size *int) iter.Seq[*pb.Page] {
 	return func(yield func(*pb.Page) bool) {
-		for kvs, leases, more := page.Kvs, page.Leases, true; more; more = len(kvs)+len(leases) > 0 {
+		for kvs, leases, producers, more := page.Kvs, page.Leases, page.Producers, true; more; more = len(kvs)+len(leases)+len(producers) > 0 {
 			part := &pb.Page{Kvs: cut(&kvs, *size)}
 			if len(part.Kvs) == 0 {
 				part.Leases = cut(&leases, *size)
+			}
+			if len(part.Kvs)+len(part.Leases) == 0 {
+				part.Producers = cut(&producers, *size)
 			}
 			if !yield(part) {
 				return

@@ -14,8 +14,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
-func TestRightsToEveryKeyAreNotEnough(t *testing.T) {
-	identity := rights.Identity{Name: "wide", Write: []string{""}}
+func TestABackupNeedsEveryKeyAndARestoreAllRights(t *testing.T) {
+	identity := rights.Identity{Name: "wide", Write: []string{"a", "\x00", "\xff"}}
 	ask := func(_ context.Context, request *pb.Request) (*pb.Response, error) {
 		if identity.Allows(request) {
 			t.Fatal("it may ask", request)
@@ -25,6 +25,7 @@ func TestRightsToEveryKeyAreNotEnough(t *testing.T) {
 	if _, err := Write(nil, Take(t.Context(), ask)); !errors.Is(err, pb.Error_ERROR_DENIED) {
 		t.Error(err)
 	}
+	identity.Write = []string{""}
 	if _, err := Restore(t.Context(), ask, new(pb.Summary), nil); !errors.Is(err, pb.Error_ERROR_DENIED) || errors.Is(err, ErrUnfinished) {
 		t.Error(err)
 	}
@@ -124,4 +125,23 @@ func TestRestoreIsNotCalledFailedWhileItsLastStepMayArrive(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestoreWaitsForALargeStateToBePutInPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, id := time.Now(), uint32(0)
+		ask := func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+			if step := request.GetRestore(); step.GetBegin() != nil {
+				id = step.Id
+			} else if time.Since(began) < 3*time.Minute {
+				time.Sleep(10 * time.Second)
+				return nil, context.DeadlineExceeded
+			}
+			epochs := []*pb.Epoch{{Restore: &pb.Restore{Id: id, Complete: true}}}
+			return &pb.Response{Result: &pb.Response_Epochs{Epochs: &pb.EpochsResponse{Epochs: epochs}}}, nil
+		}
+		if _, err := Restore(t.Context(), ask, &pb.Summary{Keys: 80e6, DataBytes: 20e9}, func(func(*pb.Page, error) bool) {}); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -17,6 +17,7 @@ import (
 // Verified is what Verify has learned of a sound file.
 type Verified struct {
 	*pb.Summary
+	Audited []*pb.AuditSetRequest
 	// final says of each pair in the file, in order, whether it is in the state that the backup ends with.
 	final []bool
 }
@@ -35,7 +36,7 @@ func (v *Verified) Final(pages Pages) Pages {
 				yield(nil, err)
 				return
 			}
-			kept := &pb.Page{Leases: page.Leases, Summary: page.Summary}
+			kept := &pb.Page{Leases: page.Leases, Producers: page.Producers, Summary: page.Summary}
 			for i, pair := range page.Kvs {
 				if final[i] {
 					kept.Kvs = append(kept.Kvs, pair)
@@ -52,23 +53,23 @@ func (v *Verified) Final(pages Pages) Pages {
 // that a group would check of the content, so that a restore which must fail
 // does not close the group first. It needs a few tens of bytes of memory for each key.
 func Verify(file io.Reader) (*Verified, error) {
-	var summary *pb.Summary
-	c := content{seed: maphash.MakeSeed(), live: map[uint64]livePair{}, attached: map[uint64]int64{}, leases: map[int64]bool{}}
+	var last *pb.Page
+	c := content{seed: maphash.MakeSeed(), live: map[uint64]livePair{}, attached: map[uint64]int64{}, leases: map[int64]bool{}, producers: map[string]int64{}}
 	for page, err := range Read(file) {
 		if err != nil {
 			return nil, err
 		}
 		c.add(page)
-		summary = page.Summary
+		last = page
 	}
-	if err := cmp.Or(c.err, c.check(summary)); err != nil {
+	if err := cmp.Or(c.err, c.check(last.Summary)); err != nil {
 		return nil, fmt.Errorf("%w: its checksums are right, but %w", ErrDamaged, err)
 	}
 	final := make([]bool, c.pairs)
 	for _, pair := range c.live {
 		final[pair.position] = true
 	}
-	return &Verified{summary, final}, nil
+	return &Verified{last.Summary, last.Audited, final}, nil
 }
 
 // TooLargeError names a key that no request can hold. An etcd with a higher limit may have one.
@@ -87,6 +88,7 @@ type content struct {
 	live         map[uint64]livePair
 	attached     map[uint64]int64
 	leases       map[int64]bool
+	producers    map[string]int64 // what each is charged
 	lastRevision int64
 	pairs        int64
 	err          error
@@ -116,6 +118,9 @@ func (c *content) add(page *pb.Page) {
 	for _, lease := range page.Leases {
 		c.leases[lease.Id] = true
 	}
+	for _, p := range page.Producers {
+		c.producers[string(p.Name)] = kv.ProducerBytes(p)
+	}
 }
 
 // validate applies the group's own rules to one step of the restore.
@@ -134,7 +139,11 @@ func (c *content) validate(step *pb.RestoreRequest) {
 // check compares the content with the summary, by which a restore judges the quota beforehand.
 func (c *content) check(summary *pb.Summary) error {
 	c.validate(&pb.RestoreRequest{Step: &pb.RestoreRequest_Begin{Begin: summary}})
-	size := int64(quotaOverhead * len(c.leases))
+	var pool int64
+	for _, size := range c.producers {
+		pool += size
+	}
+	size := pool + int64(quotaOverhead*len(c.leases))
 	for _, pair := range c.live {
 		size += pair.size
 	}
@@ -143,6 +152,10 @@ func (c *content) check(summary *pb.Summary) error {
 		return fmt.Errorf("a key has revision %d, beyond the backup's index %d", c.lastRevision, summary.Index)
 	case len(c.leases) > kv.MaxLeases:
 		return fmt.Errorf("it holds %d leases, and a group takes %d", len(c.leases), kv.MaxLeases)
+	case pool > kv.MaxProducerBytes:
+		return fmt.Errorf("it holds %d bytes of producers, and a group takes %d", pool, kv.MaxProducerBytes)
+	case int64(len(c.producers)) != summary.Producers:
+		return fmt.Errorf("it holds %d producers, and its summary says %d", len(c.producers), summary.Producers)
 	case int64(len(c.live)) != summary.Keys || int64(len(c.leases)) != summary.Leases || size > summary.DataBytes:
 		return fmt.Errorf("it holds %d keys and %d leases in %d bytes, and its summary says %d, %d and %d",
 			len(c.live), len(c.leases), size, summary.Keys, summary.Leases, summary.DataBytes)

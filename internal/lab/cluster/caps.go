@@ -45,15 +45,23 @@ func (g *Group) ImposeCaps() (err error) {
 	return err
 }
 
+// CapDisk gives one replica's disk other caps, until the next ImposeCaps.
+func (g *Group) CapDisk(seat int, caps Caps) error {
+	if g.seats[seat].disk == nil {
+		return errors.New("the group's disks have no caps")
+	}
+	return g.seats[seat].disk.throttle(caps)
+}
+
 const defaultDiskGiB = 32
 
 // moveToDisk gives a replica a disk of its own, and returns the new path of its configuration.
 func (g *Group) moveToDisk(s *seat, name string) (path string, err error) {
-	files, _ := filepath.Glob(filepath.Join(g.dir, name+"*"))
+	files, _ := filepath.Glob(filepath.Join(g.dir, name+".*"))
 	if s.disk, err = newDisk(filepath.Join(g.dir, name+".disk"), cmp.Or(g.options.DiskGiB, defaultDiskGiB)); err != nil {
 		return "", err
 	}
-	err = command("cp", append([]string{"-a", "-t", s.disk.dir, filepath.Join(g.dir, "keys")}, files...)...)
+	err = command("cp", append([]string{"-a", "-t", s.disk.dir, filepath.Join(g.dir, "keys"), filepath.Join(g.dir, name)}, files...)...)
 	return filepath.Join(s.disk.dir, name+".toml"), err
 }
 

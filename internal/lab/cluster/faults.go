@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"syscall"
 	"time"
 )
@@ -17,7 +18,13 @@ func (g *Group) Kill(seat int) (restart func()) {
 	for s.group != 0 && syscall.Kill(-s.group, syscall.SIGKILL) == nil && len(members(s.group)) > 0 {
 		time.Sleep(5 * time.Millisecond)
 	}
-	s.kills, s.group = s.kills+1, 0
+	s.group = 0
+	return g.holdDown(s)
+}
+
+// holdDown keeps a seat from being started again. The caller holds its mutex.
+func (g *Group) holdDown(s *seat) (restart func()) {
+	s.kills++
 	return func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -44,6 +51,17 @@ func (g *Group) Reboot(seat int) (restart func()) {
 		}
 	}
 	return restart
+}
+
+// ShutDown is Reboot after `keelhaul last-words`, as on a machine that is warned.
+func (g *Group) ShutDown(seat int) (restart func()) {
+	s := g.seats[seat]
+	s.mutex.Lock()
+	defer g.holdDown(s)()
+	s.mutex.Unlock()
+	output, err := exec.Command(g.options.Binary, "last-words", "--config", s.path, "--run-dir", s.RunDir).CombinedOutput()
+	s.note(fmt.Sprintf("last words: %q (%v)", output, err))
+	return g.Reboot(seat)
 }
 
 // KillWorker leaves the restart to the replica's own supervisor.

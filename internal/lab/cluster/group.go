@@ -15,12 +15,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
 // Options describe a group.
@@ -39,6 +41,8 @@ type Options struct {
 	Caps Caps
 	// TLS makes clients show certificates.
 	TLS bool
+	// Authority is the directory of a group whose authority this one keeps.
+	Authority string
 	// Parent is where the group's directory is made, and Logs where each replica's output goes.
 	Parent, Logs string
 	// Hosts are the replicas' addresses, if they are not to be on loopback.
@@ -60,7 +64,8 @@ type Group struct {
 	dir      string
 	claim    net.Listener // on the group's ports
 	seats    []*seat
-	valves   [][]valve // by sender, then receiver
+	valves   [protocol.MaxSeats][protocol.MaxSeats]valve // by sender, then receiver
+	life     context.Context
 	stop     context.CancelFunc
 	managers sync.WaitGroup
 }
@@ -70,11 +75,8 @@ func Start(options Options) (_ *Group, err error) {
 	if len(processes()) == 0 {
 		return nil, errors.New("running a group takes Linux's /proc")
 	}
-	if options.Replicas > 10 {
-		return nil, errors.New("a group's hundred ports are enough for ten replicas")
-	}
 	ctx, stop := context.WithCancel(context.Background())
-	g := &Group{options: options, stop: stop}
+	g := &Group{options: options, life: ctx, stop: stop}
 	defer func() {
 		if err != nil {
 			g.Close()
@@ -101,6 +103,9 @@ func Start(options Options) (_ *Group, err error) {
 	if options.Hosts != nil {
 		args = append(args, "--hosts", strings.Join(options.Hosts, ","))
 	}
+	if options.Authority != "" {
+		args = append(args, "--authority", options.Authority)
+	}
 	if err := command(g.options.Binary, args...); err != nil {
 		return nil, err
 	}
@@ -113,39 +118,50 @@ func Start(options Options) (_ *Group, err error) {
 		g.noRunDir = !bytes.Contains(help, []byte("--run-dir"))
 	}
 	for _, s := range g.seats {
-		if s.log, err = os.Create(filepath.Join(options.Logs, s.Name+".log")); err != nil {
+		if err := g.startSeat(s); err != nil {
 			return nil, err
 		}
-		if err := g.launch(s); err != nil {
-			return nil, err
-		}
-		g.managers.Go(func() { g.keep(ctx, s) })
 	}
 	return g, nil
+}
+
+func (g *Group) startSeat(s *seat) (err error) {
+	if s.log, err = os.Create(filepath.Join(g.options.Logs, s.Name+".log")); err != nil {
+		return err
+	}
+	if err := g.launch(s); err != nil {
+		return err
+	}
+	g.managers.Go(func() { g.keep(g.life, s) })
+	return nil
+}
+
+func (g *Group) makeSeat(number int) (_ *seat, err error) {
+	s, path := &seat{number: number}, config.Path(g.dir, number)
+	g.seats = slices.Replace(g.seats, number, min(number+1, len(g.seats)), s)
+	if g.options.Caps.onDisks() || g.options.DiskGiB > 0 {
+		if path, err = g.moveToDisk(s, Name(number)); err != nil {
+			return nil, err
+		}
+	}
+	if s.Replica, err = Find(path); err != nil {
+		// Another version of the server may keep its keys in another form.
+		if s.Config, err = config.LoadPublic(path); err != nil {
+			return nil, err
+		}
+	}
+	s.RunDir = filepath.Join(g.dir, s.Name+".run")
+	if g.options.Caps.onLinks() {
+		s.link, g.options.Relays = newLink(), true
+	}
+	return s, s.prependSettings(g.options.Settings)
 }
 
 // makeSeats prepares the replicas that init has made, and the relays between them.
 func (g *Group) makeSeats(ctx context.Context) (err error) {
 	for i := range g.options.Replicas {
-		s, path := &seat{number: i}, config.Path(g.dir, i)
-		g.seats, g.valves = append(g.seats, s), append(g.valves, make([]valve, g.options.Replicas))
-		if g.options.Caps.onDisks() || g.options.DiskGiB > 0 {
-			if path, err = g.moveToDisk(s, Name(i)); err != nil {
-				return err
-			}
-		}
-		if s.Replica, err = Find(path); err != nil {
-			// Another version of the server may keep its keys in another form.
-			if s.Config, err = config.LoadPublic(path); err != nil {
-				return err
-			}
-		}
-		s.RunDir = filepath.Join(g.dir, s.Name+".run")
-		if err := s.prependSettings(g.options.Settings); err != nil {
+		if _, err := g.makeSeat(i); err != nil {
 			return err
-		}
-		if g.options.Caps.onLinks() {
-			s.link, g.options.Relays = newLink(), true
 		}
 	}
 	for from, sender := range g.seats {
@@ -173,18 +189,22 @@ func command(name string, args ...string) error {
 	return nil
 }
 
-// ClaimPorts finds a hundred free ports below those that the kernel hands out.
-// The last stays bound until claim is closed: otherwise a second group could
+// ClaimPorts finds enough free ports for a group of any size, below those that the kernel hands out.
+// One that no seat uses stays bound until claim is closed: otherwise a second group could
 // take the rest while the replicas are down, and answer their clients.
 func ClaimPorts() (base int, claim net.Listener, err error) {
+	const ports, unused = 200, 99
 	listen := func(port int) (net.Listener, error) { return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)) }
 next:
 	for range 100 {
-		base = 10000 + 100*rand.IntN(220)
-		if claim, err = listen(base + 99); err != nil {
+		base = 10000 + ports*rand.IntN(22000/ports)
+		if claim, err = listen(base + unused); err != nil {
 			continue
 		}
-		for port := base; port < base+99; port++ {
+		for port := base; port < base+ports; port++ {
+			if port == base+unused {
+				continue
+			}
 			listener, err := listen(port)
 			if err != nil {
 				claim.Close()
@@ -194,7 +214,7 @@ next:
 		}
 		return base, claim, nil
 	}
-	return 0, nil, errors.New("found no hundred free ports in a row")
+	return 0, nil, fmt.Errorf("found no %d free ports in a row", ports)
 }
 
 // Close kills the group and deletes its files.

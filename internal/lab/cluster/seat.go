@@ -39,12 +39,14 @@ func (s *seat) prependSettings(lines string) error {
 	if err != nil || lines == "" {
 		return err
 	}
+	length := len(text)
 	for line := range strings.Lines(lines) {
 		key, _, _ := strings.Cut(line, "=")
 		text = regexp.MustCompile(`(?m)^`+regexp.QuoteMeta(strings.TrimSpace(key))+` = .*\n`).ReplaceAll(text, nil)
 	}
-	// The empty line changes the file's length, without which an edit counts as damage.
-	return os.WriteFile(s.path, append([]byte(lines+"\n\n"), text...), 0o644)
+	// An edit that does not lengthen the file may count as damage.
+	padding := strings.Repeat("\n", 1+max(length-len(text)-len(lines), 0))
+	return os.WriteFile(s.path, append([]byte(lines+padding), text...), 0o644)
 }
 
 func (s *seat) each(do func(process)) {

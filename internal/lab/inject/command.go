@@ -43,7 +43,7 @@ func Command() *cobra.Command {
 	flags.StringVar(&data, "data-dir", "", "its data directory, if serve was given one")
 	flags.StringVar(&mark, "mark", "", "its mark, if serve was given one")
 	flags.StringVar(&runDir, "run-dir", "", "its run directory, if serve was given one")
-	flags.StringVar(&order.In, "in", "", "for memory: heap, runtime, small (both) or chunks; for files: mark, data, run, config, keys, spares, or part of a data file's path (default mark and data)")
+	flags.StringVar(&order.In, "in", "", "for memory: heap, runtime, small (both) or chunks; for files: mark, data, run, config, keys, spares, or part of a data file's path, such as pieces- or map- (default mark and data)")
 	flags.IntVar(&order.Count, "count", 1, "how many places, files or counters to hit")
 	flags.IntVar(&order.Bytes, "bytes", 0, "random bytes at each place (default one flipped bit)")
 	flags.BoolVar(&order.Supervisor, "supervisor", false, "hit the supervisor's memory, not the worker's")

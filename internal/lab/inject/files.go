@@ -187,8 +187,29 @@ func restore(j *job) error {
 		return err
 	}
 	return j.transfer(func(own, saved string) error {
+		if own == j.DataDir && j.In != "" && j.In != Data {
+			return j.restoreSome(saved)
+		}
 		j.say("%s: replaced by %s", own, saved)
 		return replace(own, saved)
+	})
+}
+
+// restoreSome replaces only the data files that the job names, so the rest stay current.
+func (j *job) restoreSome(saved string) error {
+	for _, f := range j.files() {
+		j.say("%s: deleted", f.path)
+		if err := unlessGone(os.Remove(f.path)); err != nil {
+			return err
+		}
+	}
+	return filepath.WalkDir(saved, func(path string, entry fs.DirEntry, err error) error {
+		name := strings.TrimPrefix(path, saved)
+		if err != nil || !entry.Type().IsRegular() || !strings.Contains(name, j.In) {
+			return err
+		}
+		j.say("%s: copied from %s", j.DataDir+name, path)
+		return replace(j.DataDir+name, path)
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
-// forgeBlob changes chunks in one of the checkpoint store's files, and the checksums in
+// forgeBlob changes chunks or packs of patches in one of the checkpoint store's files, and the checksums in
 // their frames. It spoils the file's table, so the frames are what is believed.
 func forgeBlob(j *job) error {
 	j.In = Checkpoints

@@ -18,7 +18,7 @@ func onMark(fault func(*job, openLog, *protocol.Mark) error) func(*job, openLog)
 }
 
 func (j *job) signer(seat int) *protocol.Signer {
-	return protocol.NewSigner(j.Secret[:], len(j.Replicas), protocol.Seat(seat))
+	return j.Manifest().Signer(j.Secret[:], protocol.Seat(seat))
 }
 
 func (j *job) writeMark(log openLog, mark *protocol.Mark) error {

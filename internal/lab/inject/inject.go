@@ -18,6 +18,7 @@ import (
 	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
+	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/slotmap"
 )
 
 // ErrNoTarget means that the replica has nothing for this fault to damage.
@@ -36,6 +37,8 @@ const (
 	Spares = "spares"
 	// Checkpoints is what the names of the checkpoint store's files have in common.
 	Checkpoints = "pieces-"
+	// Maps is the same for the map from which a replica starts cold.
+	Maps = slotmap.Prefix
 	// Small is all memory but the chunks, which would otherwise take nearly every hit.
 	Small = "small"
 )
@@ -83,7 +86,7 @@ var faults = []fault{
 	{"save", "copy the files to --copy, and damage nothing", save},
 	{"restore", "replace the files by --copy: old ones, or another replica's; no reboot", restore},
 	{"forge-chunk", "a wrong record in live memory, under a hash tree that agrees", inMemory(forgeChunk)},
-	{"forge-piece", "a wrong record in a checkpoint, under a valid checksum", forgeBlob},
+	{"forge-piece", "a wrong record in a checkpoint's chunk or patch, under a valid checksum", forgeBlob},
 	{"forge-record", "a wrong request in a stopped replica's log, under a valid checksum", inLog(forgeRecord)},
 	{"forge-tail", "lengthen a stopped replica's log with well-chained entries that no leader made", inLog(onMark(forgeTail))},
 	{"forge-mark", "nonsense ballots and positions in a stopped replica's mark, which it has signed", inLog(onMark(forgeMark))},

@@ -112,6 +112,18 @@ func TestFileFaultsHitWhatTheyAreAimedAt(t *testing.T) {
 	}
 }
 
+func TestRestoreOfSomeFilesLeavesTheOthersCurrent(t *testing.T) {
+	r := newReplica(t)
+	read, saved := withFiles(t, r), t.TempDir()
+	old := read()
+	apply(t, r, Order{Fault: "save", Copy: saved})
+	apply(t, r, Order{Fault: "destroy"})
+	want := append(read()[:2], old[2])
+	if apply(t, r, Order{Fault: "restore", In: "b", Copy: saved}); !slices.EqualFunc(read(), want, bytes.Equal) {
+		t.Error("it did not restore just that file")
+	}
+}
+
 func TestRunDirectoryIsHitWhenNamedOrByAReboot(t *testing.T) {
 	for _, c := range []struct {
 		order Order

@@ -30,6 +30,7 @@ Scenarios:
 
 const examples = `  keelhaul-lab measure --side main --side . --runs 3
   keelhaul-lab measure --mix writes --rate 100000 --api keelhaul
+  keelhaul-lab measure --then '--mix reads' --then 'power-cut --duration 45s'
   keelhaul-lab measure peak --side etcd --side . -- --concurrency 1024
   taskset -c 4-7 keelhaul-lab measure --small --profile follower calm kill power-cut`
 
@@ -40,10 +41,10 @@ var small = map[string]string{
 
 type options struct {
 	plan
-	sides      []string
-	runs       int
-	small      bool
-	json, logs string
+	sides, then []string
+	runs        int
+	small       bool
+	json, logs  string
 }
 
 // Command returns `keelhaul-lab measure`.
@@ -76,15 +77,14 @@ func (o *options) bind(f *pflag.FlagSet) {
 	f.IntVar(&o.runs, "runs", 1, "runs of each side in each scenario")
 	f.BoolVar(&o.small, "small", false, "default to what fits four cores: 3 replicas, 50MB, 2,000 controllers, 5,000 ops/s, 10 s")
 
-	f.StringVar(&o.Mix, "mix", "grid", "grid, writes or reads")
+	o.window = window{Mix: "grid", Rate: 50_000, WarmUp: 10 * time.Second, Duration: time.Minute}
+	o.window.bind(f)
+	f.StringArrayVar(&o.then, "then", nil, "measure the same group again; `WORDS` may change the scenario and the four flags above, and add some after --")
 	f.StringVar(&o.API, "api", "etcd", "etcd, or keelhaul for Keelhaul's own client")
-	f.Float64Var(&o.Rate, "rate", 50_000, "operations offered each second")
 	f.StringVar(&o.Size, "size", "2GB", "keys and values to load")
 	f.IntVar(&o.Controllers, "controllers", 20_000, "controllers, each with a lease")
 	f.IntVar(&o.Connections, "connections", 0, "clients' connections (default one for each controller)")
 	f.BoolVar(&o.Plain, "plain", false, "let clients use plain text, not TLS")
-	f.DurationVar(&o.WarmUp, "warm-up", 10*time.Second, "load under the caps that is checked but not measured")
-	f.DurationVar(&o.Duration, "duration", time.Minute, "how long to measure")
 
 	f.IntVar(&o.Replicas, "replicas", 9, "the size of the group")
 	f.IntVar(&o.ReplicaCores, "replica-cores", 0, "cores that each replica has to itself (default 2, or if there are too few, all share them all)")
@@ -96,7 +96,7 @@ func (o *options) bind(f *pflag.FlagSet) {
 	f.IntVar(&o.Victims, "victims", 0, "replicas that a fault hits (default the largest minority; for wipe-majority, the smallest majority)")
 	f.BoolVar(&o.SpareLeader, "spare-leader", false, "hit only followers; otherwise the leader is among the victims")
 
-	f.StringVar(&o.Profile, "profile", "", "take a CPU profile of the leader, a follower, or a replica such as r2")
+	f.StringVar(&o.Profile, "profile", "", "profile the CPU (NAME.pprof) and the garbage (NAME.allocs) of the leader, a follower, or a replica such as r2")
 	f.StringVar(&o.Disks, "disks", os.TempDir(), "where the disks' images go; in /dev/shm a sync takes no time")
 	f.StringVar(&o.logs, "logs", "", "where logs, profiles and full reports go (default a new directory in bin/measure)")
 	f.StringVar(&o.json, "json", "", "also write every run's figures to this `FILE`")
@@ -119,8 +119,8 @@ func (o *options) complete(f *pflag.FlagSet, names []string) (err error) {
 		o.logs = filepath.Join("bin", "measure", fmt.Sprint(time.Now().Format("0102-150405-"), os.Getpid()))
 	}
 	for _, name := range names {
-		if _, known := findScenario(name); !known {
-			return fmt.Errorf("there is no scenario called %q", name)
+		if _, err := o.planOf(name); err != nil {
+			return err
 		}
 	}
 	if err := errors.Join(err, o.validate()); err != nil {
@@ -135,6 +135,22 @@ func (o *options) complete(f *pflag.FlagSet, names []string) (err error) {
 	}
 	o.Cores, err = divide(cores, o.Replicas, o.ReplicaCores)
 	return err
+}
+
+func (o *options) planOf(scenario string) (plan, error) {
+	p := o.plan
+	p.Name, p.Scenario = scenario, scenario
+	if _, known := findScenario(scenario); !known {
+		return p, fmt.Errorf("there is no scenario called %q", scenario)
+	}
+	for _, words := range o.then {
+		next, err := p.changed(words)
+		if err != nil {
+			return p, fmt.Errorf("--then %q: %w", words, err)
+		}
+		p.Then = append(p.Then, next)
+	}
+	return p, nil
 }
 
 // measure goes on after a run that fails, and ends with the summary.
@@ -152,16 +168,21 @@ func (o *options) measure(command *cobra.Command, names []string) (failures erro
 	var results []result
 	for _, name := range names {
 		for turn := 0; turn < o.runs*len(sides) && ctx.Err() == nil; turn++ {
-			p := o.plan
-			p.Scenario, p.Side = name, sides[turn%len(sides)]
+			p, _ := o.planOf(name) // complete has tried it
+			p.Side = sides[turn%len(sides)]
 			p.Logs = filepath.Join(o.logs, fmt.Sprintf("%d-%s", len(results)+1, name))
 			fmt.Fprintf(command.ErrOrStderr(), "== %s, %s, run %d of %d; logs in %s\n", p.Side.Name, name, turn/len(sides)+1, o.runs, p.Logs)
-			r, err := isolate(ctx, p, command.ErrOrStderr())
-			if r.Side, r.Scenario = p.Side.Name, name; err != nil {
-				r.Error, failures = err.Error(), errors.New("a run failed")
+			windows, err := isolate(ctx, p, command.ErrOrStderr())
+			if err != nil {
+				windows = []result{{Scenario: name, Error: err.Error()}}
 			}
-			results = append(results, r)
-			r.print(out)
+			for _, r := range windows {
+				if r.Side = p.Side.Name; r.Error != "" {
+					failures = errors.New("a run failed")
+				}
+				results = append(results, r)
+				r.print(out)
+			}
 		}
 	}
 	if len(results) > 1 {

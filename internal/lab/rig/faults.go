@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 	"github.com/keelhaul/keelhaul/internal/lab/inject"
+	"github.com/keelhaul/keelhaul/internal/lab/wire"
 )
 
 // A fault returns when it has ended, with the seats that it hit. Recovery is timed from then.
@@ -105,6 +107,17 @@ func (r *run) thin(seat int) func() {
 	return func() { r.wire.Shape(seat, r.Caps.LinkMbit, r.Caps.RoundTrip) }
 }
 
+func losing(loss wire.Loss) fault {
+	return held(func(r *run, seat int) func() { return r.wire.Lose(seat, loss) })
+}
+
+func slowDisks(ctx context.Context, r *run, victims []int) (_ []int, err error) {
+	for _, seat := range victims {
+		err = errors.Join(err, r.group.CapDisk(seat, cluster.Caps{DiskMiB: min(r.Caps.DiskMiB, 2), DiskIOPS: min(r.Caps.DiskIOPS, 50)}))
+	}
+	return victims, errors.Join(err, sleepUntil(ctx, time.Now().Add(r.Duration/3)), r.group.ImposeCaps())
+}
+
 func (r *run) starve(seat int) func() {
 	fed := make(chan struct{})
 	go func() {
@@ -188,4 +201,17 @@ func wave(ctx context.Context, r *run, _ []int) ([]int, error) {
 		})
 	}
 	return nil, newcomers.Wait()
+}
+
+// flood is one client with a certificate of its own. What it waits is not among the figures either.
+func flood(ctx context.Context, r *run, victims []int) ([]int, error) {
+	spell, end := context.WithTimeout(ctx, r.Duration/3)
+	defer end()
+	flooder := r.generator(spell, r.Cores.Load, 19, "--api", r.API, "--endpoints", r.group.Endpoints()[victims[0]], "--prefix", "flood/", "--size", "1MB",
+		"--controllers", "1", "--connections", "1", "--mix", "writes", "--peak", "--concurrency", "8192", "--warm-up", "0s", "--duration", r.Duration.String())
+	flooder.Stdin = strings.NewReader(fmt.Sprintln(time.Now().UnixNano()))
+	if err := flooder.Run(); spell.Err() == nil {
+		return nil, errors.Join(errors.New("the flood ended early"), explain(flooder, err))
+	}
+	return victims[:1], ctx.Err()
 }

@@ -24,7 +24,7 @@ const urgency = 15
 // isolate makes a run in a process with its own network, mounts and process ids. Whatever the run
 // started ends with that process, and runs side by side cannot clash. The run stops, and deletes its
 // disks, when its standard input is closed, which happens even if this process is killed.
-func isolate(ctx context.Context, p plan, progress io.Writer) (r result, _ error) {
+func isolate(ctx context.Context, p plan, progress io.Writer) (r []result, _ error) {
 	self, err := os.Executable()
 	if err := errors.Join(err, os.MkdirAll(p.Logs, 0o755)); err != nil {
 		return r, err
@@ -45,9 +45,6 @@ func isolate(ctx context.Context, p plan, progress io.Writer) (r result, _ error
 	err = errors.Join(json.NewEncoder(lifeline).Encode(p), inside.Wait())
 	if err := cmp.Or(err, json.Unmarshal(report.Bytes(), &r)); err != nil {
 		return r, fmt.Errorf("the run broke off: %w", err)
-	}
-	if r.Error != "" {
-		return r, errors.New(r.Error)
 	}
 	return r, nil
 }
@@ -72,9 +69,9 @@ func insideCommand() *cobra.Command {
 			}()
 			r := &run{plan: p, progress: command.ErrOrStderr()}
 			if err := r.perform(ctx); err != nil {
-				r.result.Error = cmp.Or(context.Cause(ctx), err).Error()
+				r.record(ctx, err)
 			}
-			return json.NewEncoder(command.OutOrStdout()).Encode(r.result)
+			return json.NewEncoder(command.OutOrStdout()).Encode(r.results)
 		},
 	}
 }

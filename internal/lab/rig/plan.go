@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -13,15 +12,13 @@ import (
 
 // plan is one run. The flags say what its fields mean.
 type plan struct {
-	Scenario string
-	Side     side
+	window
+	Then []window
+	Side side
 
-	Mix, API, Size           string
-	Rate                     float64
+	API, Size                string
 	Controllers, Connections int
 	Plain                    bool
-	WarmUp, Duration         time.Duration
-	BenchFlags               []string
 
 	Replicas, ReplicaCores int
 	Cores                  cores
@@ -45,14 +42,12 @@ func (p plan) validate() error {
 		return errors.New("--victims is more than there are replicas to hit")
 	case min(p.Controllers, p.Connections) < 1 || p.Connections > p.Controllers:
 		return errors.New("--connections is from 1 to --controllers")
-	case p.Duration < time.Second:
-		return errors.New("--duration is at least 1s")
 	case min(p.Caps.LinkMbit, p.Caps.DiskMiB, p.Caps.DiskIOPS, p.ReplicaCores) < 0 || p.Caps.RoundTrip < 0:
 		return errors.New("caps and cores are not negative")
 	case p.Profile != "" && p.Profile != "leader" && p.Profile != "follower" && p.seatOf(p.Profile) < 0:
 		return fmt.Errorf("--profile is leader, follower or a replica's name, not %q", p.Profile)
 	}
-	return nil
+	return p.window.validate()
 }
 
 // seatOf returns -1 if no replica has the name.

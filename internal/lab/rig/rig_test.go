@@ -72,3 +72,17 @@ func TestWearWaitsForTheFilesToBeRewrittenAtFullSize(t *testing.T) {
 		t.Errorf("settled in window %d with %v bytes changed, want 10 and 40", got, files.changed)
 	}
 }
+
+func TestALaterWindowChangesOnlyWhatItNames(t *testing.T) {
+	first := window{Scenario: "calm", Mix: "grid", Rate: 5, Duration: time.Minute, BenchFlags: []string{"--burst=2"}}
+	const words = "kill --rate 7 -- --watches=3"
+	want := window{Name: words, Scenario: "kill", Mix: "grid", Rate: 7, Duration: time.Minute, BenchFlags: []string{"--burst=2", "--watches=3"}}
+	if got, err := first.changed(words); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v and %v, want %+v", got, err, want)
+	}
+	for _, words := range []string{"peak", "kill pause", "--size 1MB", "--duration 0s"} {
+		if _, err := first.changed(words); err == nil {
+			t.Errorf("%q was taken", words)
+		}
+	}
+}

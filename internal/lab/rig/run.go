@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,13 +30,23 @@ type run struct {
 	began    time.Time
 	seed     uint32
 
-	wire   *wire.Wire // nil on loopback
-	group  *cluster.Group
-	result result
+	wire  *wire.Wire // nil on loopback
+	group *cluster.Group
+	// result is that of the window under way, and results has those before it.
+	result  result
+	results []result
 }
 
 func (r *run) say(format string, args ...any) {
 	fmt.Fprintf(r.progress, "%5.1f s  %s\n", time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// file is the path of one of this window's reports.
+func (r *run) file(name string) string {
+	if earlier := len(r.results); earlier > 0 {
+		name = fmt.Sprint("then-", earlier, "-", name)
+	}
+	return filepath.Join(r.Logs, name)
 }
 
 func (r *run) perform(ctx context.Context) (err error) {
@@ -44,10 +55,12 @@ func (r *run) perform(ctx context.Context) (err error) {
 	if r.scenario.adjust != nil {
 		r.scenario.adjust(&r.plan)
 	}
-	if r.scenario.wired && !r.wired() {
-		return errors.New("this scenario needs --link-mbit or --round-trip")
+	windows := append([]window{r.window}, r.Then...)
+	for _, w := range windows {
+		if s, _ := findScenario(w.Scenario); s.wired && !r.wired() {
+			return fmt.Errorf("%s needs --link-mbit or --round-trip", s.name)
+		}
 	}
-	r.result.Setup = r.describe()
 	if _, err := output(ctx, "", "ip", "link", "set", "lo", "up"); err != nil {
 		return err
 	}
@@ -69,10 +82,26 @@ func (r *run) perform(ctx context.Context) (err error) {
 	if err := r.preload(ctx); err != nil {
 		return err
 	}
+	for i := 0; i < len(windows) && ctx.Err() == nil; i++ {
+		r.window = windows[i]
+		r.record(ctx, r.play(ctx))
+	}
+	return nil
+}
+
+// record ends a window.
+func (r *run) record(ctx context.Context, err error) {
+	if r.result.Scenario, r.result.Setup = r.Name, r.describe(); err != nil {
+		r.result.Error = cmp.Or(context.Cause(ctx), err).Error()
+	}
+	r.results, r.result = append(r.results, r.result), result{}
+}
+
+func (r *run) play(ctx context.Context) error {
 	if err := r.awaitGroup(ctx); err != nil {
 		return err
 	}
-	if r.scenario.play != nil {
+	if r.scenario, _ = findScenario(r.Scenario); r.scenario.play != nil {
 		return r.scenario.play(r, ctx)
 	}
 	return r.offer(ctx, "--rate", fmt.Sprint(r.Rate))
@@ -170,7 +199,7 @@ func (r *run) offer(ctx context.Context, flags ...string) error {
 		return err
 	}
 	r.result.addLoad(report)
-	return errors.Join(err, writeJSON(filepath.Join(r.Logs, "bench.json"), report))
+	return errors.Join(err, writeJSON(r.file("bench.json"), report))
 }
 
 // observe lets the window pass, with its meters, its fault and its profile.
@@ -189,18 +218,22 @@ func (r *run) observe(ctx context.Context, start time.Time) error {
 		if seat < 0 {
 			seat = map[string]int{"leader": seats[0], "follower": seats[len(seats)-1]}[r.Profile]
 		}
-		jobs.Go(func() error { return r.profile(ctx, seat) })
+		r.result.Profile = r.file(cluster.Name(seat) + ".pprof")
+		jobs.Go(func() error { return r.profile(ctx, seat, "profile", r.result.Profile) })
+		jobs.Go(func() error {
+			return r.profile(ctx, seat, "allocs", r.file(cluster.Name(seat)+".allocs"))
+		})
 	}
 	return jobs.Wait()
 }
 
 // profile covers the window, or with a fault only the time before it.
-func (r *run) profile(ctx context.Context, seat int) error {
+func (r *run) profile(ctx context.Context, seat int, kind, path string) error {
 	length := r.Duration
 	if r.scenario.fault != nil {
 		length = r.faultAt() - time.Second/2
 	}
-	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", r.group.Replica(seat).Listen.HTTP, max(length/time.Second, 1))
+	url := fmt.Sprintf("http://%s/debug/pprof/%s?seconds=%d", r.group.Replica(seat).Listen.HTTP, kind, max(length/time.Second, 1))
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
@@ -214,8 +247,7 @@ func (r *run) profile(ctx context.Context, seat int) error {
 	if err != nil || reply.StatusCode != http.StatusOK {
 		return errors.Join(fmt.Errorf("the profile: %s", reply.Status), err)
 	}
-	r.result.Profile = filepath.Join(r.Logs, cluster.Name(seat)+".pprof")
-	return os.WriteFile(r.result.Profile, profile, 0o644)
+	return os.WriteFile(path, profile, 0o644)
 }
 
 func sleepUntil(ctx context.Context, at time.Time) error {

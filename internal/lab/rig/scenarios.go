@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
+	"github.com/keelhaul/keelhaul/internal/lab/wire"
 )
 
 // scenario is the plan's load, at its rate, unless its fields say otherwise.
@@ -39,9 +40,15 @@ var scenarios = []scenario{
 	{name: "cut", about: "the victims' links lose every packet for a third of the run", wired: true, fault: held((*run).cut)},
 	{name: "starve", about: "the victims run for 10 ms in every 100, for a third of the run", fault: held((*run).starve)},
 	{name: "thin-link", about: "the victims' links carry 2 Mbit/s for a third of the run", wired: true, fault: held((*run).thin)},
+	{name: "partition", about: "the victims reach their clients but no peer, for a third of the run", wired: true, fault: losing(wire.Loss{FromPeers: 1, ToPeers: 1})},
+	{name: "deaf", about: "the same, but their peers still hear them", wired: true, fault: losing(wire.Loss{FromPeers: 1})},
+	{name: "mute", about: "the same, but they still hear their peers", wired: true, fault: losing(wire.Loss{ToPeers: 1})},
+	{name: "lossy", about: "the victims' links lose 5% of peers' packets each way, for a third of the run", wired: true, fault: losing(wire.Loss{FromPeers: 0.05, ToPeers: 0.05})},
+	{name: "slow-disk", about: "the victims' disks take 2 MiB and 50 writes a second, for a third of the run", fault: slowDisks},
 	{name: "reconnect", about: "every controller's connection breaks, and is made again at once", fault: byGenerator,
 		flags: func(p plan) []string { return []string{"--reconnect-at", p.faultAt().String()} }},
 	{name: "wave", about: "as many controllers again connect and take leases of 10 s, and vanish", fault: wave},
+	{name: "flood", about: "one more client keeps 8,192 writes outstanding at one replica, for a third of the run", fault: flood},
 	{name: "worker", about: "the victims' worker processes are killed", fault: killWorkers},
 	{name: "split", about: "all are frozen, and each gets a different wrong record in its memory", fault: split},
 	{name: "wipe-minority", about: "the victims are off for 3 s, and start on empty disks", fault: wipe},
@@ -72,8 +79,8 @@ func (r *run) overload(ctx context.Context) error {
 		return err
 	}
 	peak := r.result.Load.Throughput
-	r.Duration, r.result.Peak = duration, peak
-	return r.offer(ctx, "--rate", fmt.Sprint(2*peak), "--outstanding", "100000")
+	r.Duration, r.Rate, r.result.Peak = duration, 2*peak, peak
+	return r.offer(ctx, "--rate", fmt.Sprint(r.Rate), "--outstanding", "100000")
 }
 
 func (r *run) idle(ctx context.Context) (err error) {

@@ -147,7 +147,7 @@ func (r result) printCosts(line printer) {
 func printTable(out io.Writer, results []result) {
 	table := tabwriter.NewWriter(out, 0, 0, 1, ' ', tabwriter.AlignRight)
 	defer table.Flush()
-	fmt.Fprintln(table, "\nside\tscenario\tops/s\tfail%\tp50\tp99\tp99.9\tstall\tus/op\tMbit\tdisk\tlate\twrite\t4/5\tall\t")
+	fmt.Fprintln(table, "\nside\tscenario\tops/s\tfail%\tp50\tp99\tp99.9\tstall\tus/op\tMbit\tdisk\tlate\tstolen%\twrite\t4/5\tall\t")
 	sides := func(r result) int {
 		return slices.IndexFunc(results, func(first result) bool { return first.Side == r.Side && first.Scenario == r.Scenario })
 	}
@@ -155,12 +155,12 @@ func printTable(out io.Writer, results []result) {
 		fmt.Fprintf(table, "%s\t%s\t", r.Side, r.Scenario)
 		switch l := r.Load; {
 		case r.Error != "":
-			fmt.Fprint(table, "FAILED", strings.Repeat("\t", 13))
+			fmt.Fprint(table, "FAILED", strings.Repeat("\t", 14))
 		case l == nil:
-			fmt.Fprintf(table, "\t\t\t\t\t\t\t%.2f%s", r.mbit(r.most(bytesOut)), strings.Repeat("\t", 6))
+			fmt.Fprintf(table, "\t\t\t\t\t\t\t%.2f%s", r.mbit(r.most(bytesOut)), strings.Repeat("\t", 7))
 		default:
-			fmt.Fprintf(table, "%.0f\t%.2f\t%s\t%s\t%s\t%s\t%.0f\t%.1f\t%.1f\t%s\t", l.Throughput, failedPercent(l.All), millis(l.All.P50), millis(l.All.P99),
-				millis(l.All.P999), millis(l.LongestStall), r.microsEach(cpu), r.mbit(max(r.most(bytesIn), r.most(bytesOut))), r.amplification(), millis(l.Generator.Lateness.P99))
+			fmt.Fprintf(table, "%.0f\t%.2f\t%s\t%s\t%s\t%s\t%.0f\t%.1f\t%.1f\t%s\t%.1f\t", l.Throughput, failedPercent(l.All), millis(l.All.P50), millis(l.All.P99),
+				millis(l.All.P999), millis(l.LongestStall), r.microsEach(cpu), r.mbit(max(r.most(bytesIn), r.most(bytesOut))), r.amplification(), millis(l.Generator.Lateness.P99), 100*r.Rig.Stolen)
 			if f := r.Fault; f != nil {
 				fmt.Fprintf(table, "%s\t%s\t%s\t", r.after(f.FirstWrite), r.after(f.FourFifths), r.after(f.AllServe))
 			} else {

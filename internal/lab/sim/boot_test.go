@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -58,6 +59,7 @@ func (g *stage) WaitsFor(absent ...*node) {
 }
 
 func TestOldDisksWaitForAHolder(t *testing.T) {
+	slow.Test(t)
 	variants(t, nine, map[string]int{"1": 1, "2": 2, "3": 3, "4": 4}, func(g *stage, old int) {
 		g.Put("feeder/7")
 		g.ConvergesWithin(time.Second)
@@ -77,6 +79,7 @@ func TestOldDisksWaitForAHolder(t *testing.T) {
 
 // With a setting of 2, three or four old disks can cost a write. With the highest, they wait too.
 func TestMoreOldDisksThanTheSettingAllows(t *testing.T) {
+	slow.Test(t)
 	type scenario struct{ old, setting int }
 	variants(t, nine, map[string]scenario{"3 of 2": {3, 2}, "4 of 2": {4, 2}, "3 of 4": {3, 4}, "4 of 4": {4, 4}}, func(g *stage, p scenario) {
 		g.reconfigure(func(n *node) { n.config.OldDisks = p.setting })
@@ -104,6 +107,7 @@ func TestMoreOldDisksThanTheSettingAllows(t *testing.T) {
 
 // The copy of the mark in memory shows that the disk is old, so the replica keeps its vote and knows what it lacks.
 func TestOldDisksWithoutABootAreNoticed(t *testing.T) {
+	slow.Test(t)
 	variants(t, nine, map[string]int{"1": 1, "5": 5}, func(g *stage, old int) {
 		cast := g.Cast()
 		put, before := g.WriteOnlyOnFive(cast)
@@ -143,6 +147,7 @@ func TestKilledProcessesNeedNoRollCall(t *testing.T) {
 }
 
 func TestFourMachinesBootOnOldDisksWhileTheRestServe(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		cast := g.Cast()
 		put, before := g.WriteOnlyOnFive(cast)
@@ -206,6 +211,7 @@ func TestBlackoutWithOneOldDiskAndSlowBoots(t *testing.T) {
 }
 
 func TestBlackoutThatLeavesOneOrTwoDeadCostsAnEpochButNoWrite(t *testing.T) {
+	slow.Test(t)
 	type scenario struct{ dead, old int }
 	variants(t, withPrecautions, map[string]scenario{"one": {1, 0}, "two": {2, 0}, "two, and two old disks": {2, 2}}, func(g *stage, p scenario) {
 		puts, cast := g.Fill(), g.Cast()
@@ -225,6 +231,7 @@ func TestBlackoutThatLeavesOneOrTwoDeadCostsAnEpochButNoWrite(t *testing.T) {
 }
 
 func TestBlackoutThatLeavesThreeOrFourDeadWaits(t *testing.T) {
+	slow.Test(t)
 	variants(t, withPrecautions, map[string]int{"three": 3, "four": 4}, func(g *stage, dead int) {
 		put, cast := g.Put("feeder/7"), g.Cast()
 		g.Blackout(cast[:dead]...)
@@ -239,6 +246,7 @@ func TestBlackoutThatLeavesThreeOrFourDeadWaits(t *testing.T) {
 }
 
 func TestByDefaultABlackoutWaitsForEveryMachine(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		put, cast := g.Put("feeder/7"), g.Cast()
 		g.Blackout(cast[0])
@@ -288,6 +296,7 @@ func TestWaitThatEndsByReplacementEndsInANewEpoch(t *testing.T) {
 
 // The absent come back with their marks, which name the write, but without their data.
 func TestWaitThatEndsByReplacingDataDisksEndsInANewEpoch(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		g.AllowUntracedLoss()
 		cast := g.Cast()
@@ -309,6 +318,7 @@ func TestWaitThatEndsByReplacingDataDisksEndsInANewEpoch(t *testing.T) {
 }
 
 func TestEmptyDiskThatBootsALittleLateNeedsNoReset(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		put, cast := g.Put("feeder/7"), g.Cast()
 		g.Blackout()
@@ -322,6 +332,7 @@ func TestEmptyDiskThatBootsALittleLateNeedsNoReset(t *testing.T) {
 }
 
 func TestBlackoutWithAnOldDiskAndNoHolderOwnsUpIfToldToGiveUp(t *testing.T) {
+	slow.Test(t)
 	tell(t, Options{Replicas: 9, GiveUpAfter: 15 * time.Second}, func(g *stage) {
 		g.AllowResets()
 		put, _, rest := g.WriteOnFive(g.Swap)
@@ -333,6 +344,7 @@ func TestBlackoutWithAnOldDiskAndNoHolderOwnsUpIfToldToGiveUp(t *testing.T) {
 
 // This looks exactly like one old disk whose fellow holders are away.
 func TestFourAreDeadAndAFifthBoots(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		put, cast := g.Put("feeder/7"), g.Cast()
 		g.CutOff(cast[:4]...)
@@ -347,6 +359,7 @@ func TestFourAreDeadAndAFifthBoots(t *testing.T) {
 }
 
 func TestOneIsDeadAndFourBootTogether(t *testing.T) {
+	slow.Test(t)
 	tell(t, withPrecautions, func(g *stage) {
 		put, cast := g.Put("feeder/7"), g.Cast()
 		g.AllowResets()
@@ -362,6 +375,7 @@ func TestOneIsDeadAndFourBootTogether(t *testing.T) {
 
 // A replica that cannot write cannot promise, so for a roll call it is as good as dead.
 func TestBlackoutWithOneFullDisk(t *testing.T) {
+	slow.Test(t)
 	atBothSettings(t, func(g *stage, precautions bool) {
 		put, full := g.Put("feeder/7"), g.Cast()[1]
 		g.AllowResets()
@@ -396,6 +410,7 @@ func (g *stage) PutMany(count int) (puts []*operation) {
 
 // The grace for an absent replica runs from when it left, and not from the start of the repair.
 func TestShortPauseOfTheSurvivorsLateInARefillLosesNothing(t *testing.T) {
+	slow.Test(t)
 	type scenario struct {
 		wiped int
 		pause time.Duration
@@ -468,6 +483,7 @@ func TestResetThatNeverCommittedYieldsToTheSurvivors(t *testing.T) {
 }
 
 func TestHungDiskDoesNotHoldUpAReset(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		puts := g.Fill()
 		g.AllowResets()
@@ -487,6 +503,7 @@ func TestHungDiskDoesNotHoldUpAReset(t *testing.T) {
 
 // The others must not wait for the hung replica to say that it lacks something too.
 func TestHungDiskDoesNotHoldUpAResetThatMissesData(t *testing.T) {
+	slow.Test(t)
 	variants(t, nine, map[string]bool{"an entry's batch": false, "part of a checkpoint": true}, func(g *stage, checkpoint bool) {
 		puts := g.Fill()
 		g.AllowResets()
@@ -520,6 +537,7 @@ func TestHungDiskDoesNotHoldUpAResetThatMissesData(t *testing.T) {
 
 // A disk that is only slow may have the last copy, however long it takes to read.
 func TestSlowDiskOfTheOnlySurvivorIsWaitedFor(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		puts := g.Fill()
 		g.AllowResets()
@@ -579,6 +597,7 @@ func TestLeaderWithFoundersStepsDownIfNothingCommits(t *testing.T) {
 // Two founders of a precaution stop at the opening entry. The epoch goes on, and confirms a write on
 // five others. One of those is damaged and four are cut off, which is doubt: the group must wait.
 func TestOvertakenFounderDoesNotEndDoubt(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	// By default the group takes no precaution, so it must be told to give up on the dead.
 	for name, o := range map[string]Options{"old_disks = 2": withPrecautions, "by default": {Replicas: 9, GiveUpAfter: 15 * time.Second}} {
@@ -673,6 +692,7 @@ func TestRollCallDoesNotWaitForARefillThatCannotReachItsHead(t *testing.T) {
 // Four replicas are behind and fetch slowly, and one of the five holders comes back empty.
 // The empty one soon has nothing left to fetch, but does not count in a roll call.
 func TestBlackoutWithAnEmptyDiskAndSlowFetchesNeedsNoReset(t *testing.T) {
+	slow.Test(t)
 	variants(t, nine, map[string]int{"none is wiped": 0, "one is wiped": 1, "four are wiped": 4}, func(g *stage, wiped int) {
 		cast := g.Cast()
 		g.CutOff(cast[5:]...)

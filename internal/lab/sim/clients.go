@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/replica/pace"
 )
 
 // keys is the number of keys that the clients use. Half of their requests go to the first hotKeys.
@@ -147,7 +148,9 @@ func (g *Group) onFrontend(n *node, mail any) {
 			o.outcome = refused
 		}
 	case protocol.Answer:
+		g.operator.onAnswer(&mail)
 		if o := g.end(n, mail.Ticket); o != nil && len(mail.Replies) == 1 {
+			n.latency = pace.Average(n.latency, o.ended-o.began)
 			g.onReply(o, mail.Replies[0], &mail.Seal)
 		}
 	}

@@ -10,6 +10,7 @@
 //	run.go                      one seed: its class, its faults, and what must hold afterwards
 //	group.go, agenda.go         simulated time and randomness
 //	node.go                     one machine, and the order in which its actors run
+//	pacing.go                   how the server's pacing drives them
 //	network.go, envelope.go     how packets are delayed, lost and duplicated
 //	clients.go, history.go      requests, and the check that their answers are linearizable
 //	checker.go, invariants.go   what is checked at every step

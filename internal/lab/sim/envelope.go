@@ -12,7 +12,6 @@ type envelope struct {
 	packet
 
 	status        *protocol.Status
-	seal          *protocol.Seal
 	relayed       []protocol.RelayedVote
 	confirmations []protocol.Confirmation
 }
@@ -29,18 +28,18 @@ func (g *Group) enclose(p packet) (e *envelope) {
 	return e
 }
 
-// detachable reports whether a heartbeat may travel as a copy. It may not if it carries batches, or
+// detachable reports whether a heartbeat may travel as a copy. It may not if it carries
 // lists that a decoder might refuse.
 func detachable(p *protocol.Heartbeat) bool {
 	const short = protocol.MaxSeats
-	return len(p.Batches) == 0 && len(p.Relayed) <= short && len(p.Confirmations) <= short &&
+	return len(p.Relayed) <= short && len(p.Confirmations) <= short &&
 		(p.Status == nil || len(p.Status.Tip.Batches)+len(p.Status.Best.Batches) <= short)
 }
 
 // detach makes a heartbeat share no memory with its sender, as if it had been decoded.
 func (e *envelope) detach(p *protocol.Heartbeat) {
-	p.Batches, p.Relayed, p.Confirmations = nil, copyList(&e.relayed, p.Relayed), copyList(&e.confirmations, p.Confirmations)
-	p.Seal, p.Status = copyValue(&e.seal, p.Seal), copyValue(&e.status, p.Status)
+	p.Relayed, p.Confirmations = copyList(&e.relayed, p.Relayed), copyList(&e.confirmations, p.Confirmations)
+	p.Status = copyValue(&e.status, p.Status)
 	if s := p.Status; s != nil {
 		// These lists do outlive the step, in the receiver's copies of the entries.
 		var tip, best []protocol.BatchName

@@ -45,3 +45,35 @@ func TestKnownBugEpochThatIsAheadOfTheClocksCanFallOnOldDisks(t *testing.T) {
 		g.clients = clients{}
 	})
 }
+
+// A machine with no battery for its clock reads 1970 at each boot, or a time that it has saved on its disk.
+// Each story has one chance in 10,000 of drawing the same epoch.
+func TestLossIsAnnouncedThoughTheClocksReadAsBefore(t *testing.T) {
+	type boot struct {
+		clock protocol.Time
+		wiped bool
+	}
+	variants(t, Options{Replicas: 3}, map[string]boot{
+		"old disks and unset clocks": {0, false}, "old disks and their clocks": {dawn + day, false},
+		"old disks and an epoch that is just ahead": {dawn - 30*protocol.Second, false}, "wiped disks and unset clocks": {0, true},
+	}, func(g *stage, b boot) {
+		g.AllowUntracedLoss()
+		g.Rises(func() { reboot(g.nodes...) })
+		lose := g.OldDisks()
+		if b.wiped {
+			lose = func() { g.Wipe(g.nodes...) }
+		}
+		var epochs [2]uint64
+		for i := range epochs {
+			for _, n := range g.nodes {
+				n.clockOffset += b.clock - n.clock()
+			}
+			g.clients = clients{} // their stamps may fall
+			lose()
+			g.Run(protocol.TickInterval)
+			g.ConvergesWithin(bound)
+			epochs[i] = g.Put("breaker/7").stamp.epoch
+		}
+		g.Demand(epochs[0] != epochs[1], "epoch %d opened again", epochs[0])
+	})
+}

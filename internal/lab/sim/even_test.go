@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 )
 
 // A majority of ten is six, and a minority is still four. So one seat may stay dead after a blackout.
 var ten = Options{Replicas: 10}
 
 func TestTenOutliveABlackoutThatKillsOne(t *testing.T) {
+	slow.Test(t)
 	variants(t, ten, map[string]int{"no old disk": 0, "four old disks": 4}, func(g *stage, old int) {
 		puts, cast := g.Fill(), g.Cast()
 		put, before := g.WriteOnlyOn(6, cast)
@@ -27,6 +30,7 @@ func TestTenOutliveABlackoutThatKillsOne(t *testing.T) {
 }
 
 func TestTenWaitAfterABlackoutThatKillsTwo(t *testing.T) {
+	slow.Test(t)
 	tell(t, ten, func(g *stage) {
 		cast := g.Cast()
 		put, before := g.WriteOnlyOn(6, cast)
@@ -45,6 +49,7 @@ func TestTenWaitAfterABlackoutThatKillsTwo(t *testing.T) {
 }
 
 func TestTenWaitIfOneIsDeadAndOneIsWiped(t *testing.T) {
+	slow.Test(t)
 	tell(t, ten, func(g *stage) {
 		cast := g.Cast()
 		g.Put("feeder/7")
@@ -60,6 +65,7 @@ func TestTenWaitIfOneIsDeadAndOneIsWiped(t *testing.T) {
 }
 
 func TestHalfOfAnEvenGroupAnswersNothing(t *testing.T) {
+	slow.Test(t)
 	for _, size := range []int{2, 4, 12} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			tell(t, Options{Replicas: size}, func(g *stage) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
@@ -17,6 +18,7 @@ import (
 // cost a checkpoint. A group of one has no other, so that may be all its data, and it
 // must announce the loss.
 func TestOneFlipInABareMajorityCostsOnlyTime(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		replicas int

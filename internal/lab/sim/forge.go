@@ -19,6 +19,9 @@ import (
 // the victim's own; those that make an arbitrary state are signed with them all.
 
 func (g *Group) signer(seat protocol.Seat) *protocol.Signer {
+	if g.operator != nil {
+		return g.operator.latest().Signer(secret, seat)
+	}
 	return protocol.NewSigner(secret, len(g.nodes), seat)
 }
 
@@ -121,7 +124,7 @@ func (g *Group) corruptRecord(n *node) {
 		key := keyName(g.random.IntN(keys))
 		value, _ := s.Get([]byte("k" + key))
 		if i := bytes.LastIndexByte(value, 'v'); i >= 0 {
-			value[i] = 'R'
+			value[i] = pick[byte](g, 'R', 'V') // two bits, or one, which is mended
 			g.get(n, key)
 		}
 	}

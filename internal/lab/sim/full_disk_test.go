@@ -3,9 +3,12 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 )
 
 func TestReplicaWithAFullDiskForgetsWhatItsPeersHaveTrimmed(t *testing.T) {
+	slow.Test(t)
 	g := busyGroup(t, 3, time.Second)
 	full := g.nodes[2]
 	for _, d := range full.all() {

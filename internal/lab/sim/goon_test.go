@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
@@ -126,6 +127,7 @@ func TestGoOnIsAResetIfASealShowsALoss(t *testing.T) {
 }
 
 func TestGoOnIsNotObeyedUnlessItNamesJustTheAbsentToAMajority(t *testing.T) {
+	slow.Test(t)
 	variants(t, nine, map[string]func(g *stage) (stop func()){
 		"one is left out":    func(g *stage) func() { return g.keepOrdering(0b01, g.nodes...) },
 		"one is up":          func(g *stage) func() { return g.keepOrdering(0b111, g.nodes...) },
@@ -183,6 +185,7 @@ func TestCorruptMemoryMakesNoOrder(t *testing.T) {
 
 // Two waits for the same seat, with no boot between them, and the second within the lifetime of the first's order.
 func TestAnOrderEndsWithItsWait(t *testing.T) {
+	slow.Test(t)
 	tell(t, Options{Replicas: 5}, func(g *stage) {
 		g.Blackout(g.nodes[0])
 		rest := g.Doubts(g.nodes[0])

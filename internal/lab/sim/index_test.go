@@ -102,7 +102,7 @@ func TestIndexOf16DigitsGoesOnRising(t *testing.T) {
 		g.AllowUntracedLoss()
 		g.Put("feeder/7")
 		index := g.RestoreAt(uint64(protocol.Built))
-		g.Demand(index > g.clients.newest.epoch*uint64(protocol.Second), "%d may be an index that the backup's group went on to give", index)
+		g.Demand(index > timeline.Era(g.clients.newest.epoch)*uint64(protocol.Second), "%d may be an index that the backup's group went on to give", index)
 		goBack := g.OldDisks()
 		for _, fault := range []func(){func() { reboot(g.nodes...) }, goBack, goBack, func() { g.Wipe(g.some(2)...) }} {
 			g.Rises(fault)

@@ -3,10 +3,13 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 )
 
 // No bounded log can remember the ballot of every position that it has trimmed.
 func TestKnownBugProofOfARollbackComesTooLateAfterAnElectionAndATrim(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		g.AllowResets()
 		put, _, _ := g.WriteOnFive(g.restoreWithMemory)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
@@ -72,6 +73,7 @@ func TestKnownBugSplitDigestsStallWrites(t *testing.T) {
 
 // The links are rougher than real ones: heartbeats wait in the same queue as the puts.
 func TestKnownBugLargePutsOnThinLinksCostElections(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		g.ThinLinks(120 * time.Millisecond) // 1.5 MB at 100 Mbit/s
 		through, puts := g.Cast()[1], make([]*operation, 32)

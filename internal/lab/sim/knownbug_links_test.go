@@ -11,7 +11,6 @@ import (
 // The others cannot tell this from a thin link at the one that writes, which must not depose a leader.
 func TestKnownBugALeaderOnAThinLinkStaysIfOnlyAMinorityWrites(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
-		g.network.thin = true
 		g.Run(500 * time.Millisecond)
 		cast, busy := g.Cast(), g.now
 		g.network.tamper = func(from, to *node, message protocol.Message) protocol.Message {
@@ -36,10 +35,9 @@ func TestKnownBugALeaderOnAThinLinkStaysIfOnlyAMinorityWrites(t *testing.T) {
 func TestKnownBugHeartbeatsAloneOverfillAThinLink(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		const perByte = 16 * time.Microsecond // 0.5 Mbit/s, since these packets have no headers
-		g.network.thin = true
 		far, busy := g.Cast()[1], g.now
 		g.network.tamper = func(from, to *node, message protocol.Message) protocol.Message {
-			if to != far {
+			if message = awake(message); to != far {
 				return message
 			}
 			p := packet{from: from.seat, to: to.seat, bytes: protocol.Encode(nil, message)}
@@ -49,7 +47,7 @@ func TestKnownBugHeartbeatsAloneOverfillAThinLink(t *testing.T) {
 		}
 		g.Run(10 * time.Second)
 		state := far.view().State
-		g.Should(state == consensus.StateServing, "nobody writes, and %v is %s behind a queue of %v", far, state, busy-g.now)
+		g.Should(state == consensus.StateServing && busy-g.now < time.Second/4, "nobody writes, and %v is %s behind a queue of %v", far, state, busy-g.now)
 		g.Heal()
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
@@ -32,6 +33,7 @@ func (g *stage) ShouldKeepOrAnnounce(put *operation) {
 
 // The eight hold the same bytes as if the ninth were alone in holding a write that four old disks hide.
 func TestKnownBugMajorityDoesNotServeWhileAPossibleHolderIsAbsent(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		cast := g.Cast()
 		g.Blackout(cast[0])
@@ -45,6 +47,7 @@ func TestKnownBugMajorityDoesNotServeWhileAPossibleHolderIsAbsent(t *testing.T) 
 
 // The same holds if the replica is heard, but its last entry cannot be had: two old disks would hide that write.
 func TestKnownBugARollCallWaitsForAPossibleHolderWhoseDataNeverArrives(t *testing.T) {
+	slow.Test(t)
 	tell(t, Options{Replicas: 5}, func(g *stage) {
 		put, cast := g.WithholdLastEntry(false)
 		g.Should(g.CommitsWithin(bound, cast[1]), "four of five are up and connected, and commit nothing within %v", bound)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
@@ -75,6 +76,7 @@ func TestOldStampAppliesNothingTwice(t *testing.T) {
 }
 
 func TestReplicaOutlivesALongSpellOfFullDisk(t *testing.T) {
+	slow.Test(t)
 	g := busyGroup(t, 3, time.Second)
 	for _, d := range g.nodes[2].all() {
 		d.SetCapacity(1)
@@ -396,13 +398,16 @@ func TestEpochDoesNotVouchForMemoryThatNobodySealed(t *testing.T) {
 		key := []byte("k" + puts[0].key)
 		forged := func() bool {
 			_, found := find[merkle.Store](last.stateMachine()).Get(key)
-			return !found
+			return !found && g.Mark(last).Seal.Position < last.view().Applied.Position
 		}
-		for try := 0; !forged(); try++ { // a tick may catch the forgery
+		for try := 0; !forged(); try++ { // a tick may catch the forgery, or a seal refute it
 			g.Demand(try < 10, "no forgery lasts")
 			g.Heal()
 			g.Start(cast...)
 			g.ConvergesWithin(bound)
+			g.Run(time.Second) // until nothing is on its way
+			cast = g.Cast()    // the last try may have changed the leader
+			last = cast[2]
 			g.ForgeState(cast[2:], func(_ int, s *merkle.Store) { s.Delete(key) })
 			forge := g.onMail
 			g.onMail = func(n *node, mail any) {
@@ -410,7 +415,7 @@ func TestEpochDoesNotVouchForMemoryThatNobodySealed(t *testing.T) {
 				if _, ok := mail.(protocol.Apply); ok && n == last {
 					g.onMail = nil
 					g.CutOff(last)
-					g.after(0, func() { cast[0].cutPower(); cast[1].cutPower() })
+					g.after(0, func() { cast[0].kill(); cast[1].kill() }) // after a power cut, another try would open an epoch
 				}
 			}
 			g.put(g.leader(), "breaker/7")
@@ -455,6 +460,7 @@ func TestAstrayLeaderOrdersAgainACheckpointThatCameToNothing(t *testing.T) {
 
 // With the shipped limits a lightly loaded group has up to 65,536 entries past its base.
 func TestHoleAtTheStartOfALongLogEndsInOneReset(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const entries = 25_000
 	g := &stage{Group: NewGroup(Options{Seed: 1, Replicas: 9}), t: t}
@@ -488,6 +494,7 @@ func TestHoleAtTheStartOfALongLogEndsInOneReset(t *testing.T) {
 // An applied state with a wrong ballot is never confirmed. Its leader then holds back all
 // work, so no later entry would come and replace it.
 func TestStampThatIsNotItsEntrysIsLoadedAgain(t *testing.T) {
+	slow.Test(t)
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		g.Fill()
 		cast := g.Cast()
@@ -535,6 +542,7 @@ func TestResultFromBeyondTheStateHoldsUpNoOther(t *testing.T) {
 
 // A write that is asked for again must not stay in the disk's queue for ever.
 func TestWritesThatPiledUpBehindAStalledDiskDrain(t *testing.T) {
+	slow.Test(t)
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		n, byHand, stalled := g.Cast()[1], true, true
 		g.Run(100 * time.Millisecond)
@@ -600,7 +608,7 @@ func TestInsaneSealAlarmsABareMajority(t *testing.T) {
 		g.network.tamper = func(_, _ *node, message protocol.Message) protocol.Message {
 			if heartbeat, ok := message.(*protocol.Heartbeat); ok {
 				late := *heartbeat
-				late.Seal, late.Confirmations = nil, slices.DeleteFunc(slices.Clone(heartbeat.Confirmations), func(c protocol.Confirmation) bool { return c.Position > first })
+				late.Confirmations = slices.DeleteFunc(slices.Clone(heartbeat.Confirmations), func(c protocol.Confirmation) bool { return c.Position > first })
 				return &late
 			}
 			return message

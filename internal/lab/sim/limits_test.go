@@ -8,6 +8,8 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -73,6 +75,7 @@ func TestDoubtEndsWhenReplacementsMakeTheCorruptAMajority(t *testing.T) {
 }
 
 func TestGivingUpEndsDoubtInAnAnnouncedEpoch(t *testing.T) {
+	slow.Test(t)
 	tell(t, Options{Replicas: 9, GiveUpAfter: 15 * time.Second}, func(g *stage) {
 		g.AllowResets()
 		put, _, rest := g.WriteOnFive(g.wipe)
@@ -90,6 +93,7 @@ func TestGivingUpEndsDoubtInAnAnnouncedEpoch(t *testing.T) {
 }
 
 func TestGivingUpWaitsForAsLongAsItWasTold(t *testing.T) {
+	slow.Test(t)
 	tell(t, Options{Replicas: 9, GiveUpAfter: 130 * time.Second}, func(g *stage) {
 		g.AllowResets()
 		put, _, _ := g.WriteOnFive(g.wipe)
@@ -119,6 +123,7 @@ func TestMachineRestoredWithItsMemoryIsFoundOutOnlyByProof(t *testing.T) {
 }
 
 func TestProofOfARollbackCountsAfterItsPositionIsTrimmed(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		g.AllowResets()
 		put, _, _ := g.WriteOnFive(g.restoreWithMemory)
@@ -194,6 +199,7 @@ func TestLiarCanUndoAWriteButNotQuietly(t *testing.T) {
 // Replaying cannot give the others a state that never came from the log, so they
 // have to fetch it.
 func TestMajorityForgedToAgreeIsBelieved(t *testing.T) {
+	slow.Test(t)
 	variants(t, nine, map[string]bool{"idle": false, "busy": true}, func(g *stage, busy bool) {
 		puts := g.Fill()
 		forged := g.some(5)
@@ -344,6 +350,7 @@ func TestMinorityOfSlowClocksDoesNotLowerTheEpoch(t *testing.T) {
 
 // An epoch that is dated tomorrow would make the next one fall, if every counter were lost today.
 func TestMinorityOfFastClocksDoesNotDateTheEpochAhead(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		g.AllowResets()
 		cast := g.Cast()
@@ -355,11 +362,12 @@ func TestMinorityOfFastClocksDoesNotDateTheEpochAhead(t *testing.T) {
 		g.WaitsFor(cast[5:]...)
 		g.Heal()
 		g.ConvergesWithin(bound)
-		g.Demand(g.ResetOnce().Epoch <= cast[8].clock().Seconds()+2, "the epoch is ahead of the right clocks")
+		g.Demand(timeline.Era(g.ResetOnce().Epoch) <= cast[8].clock().Seconds()+2, "the epoch is ahead of the right clocks")
 	})
 }
 
 func TestClocksThatDifferALittleOnlyDelayAReset(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		g.AllowResets()
 		cast := g.Cast()

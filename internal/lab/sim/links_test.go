@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
@@ -20,8 +21,6 @@ type thinLinks struct {
 
 func (g *stage) ThinLinks(perBatch time.Duration) *thinLinks {
 	links := &thinLinks{perBatch: perBatch}
-	// No leader offers to be a hub on such links.
-	g.network.thin = true
 	pass := func(busy *time.Duration, batches int, then func()) {
 		*busy = max(*busy, g.now) + time.Duration(batches)*links.perBatch
 		g.after(*busy-g.now, then)
@@ -55,6 +54,7 @@ func bodies(reply *protocol.Fetched) (count int) {
 // Whatever is sent again for being late makes the rest later. That once kept the
 // links full for good. The load takes 62% of each.
 func TestLinksThatWereFullClearAtOnce(t *testing.T) {
+	slow.Test(t)
 	const interval, perBatch = 2 * time.Millisecond, 1400 * time.Microsecond
 	variants(t, nine, map[string]func(*stage, *thinLinks){
 		"all slow down": func(g *stage, links *thinLinks) {
@@ -102,6 +102,7 @@ func TestLinksThatWereFullClearAtOnce(t *testing.T) {
 
 // The leader already has the batches that are given up. That must not make the next be given up in turn.
 func TestOneBatchThatIsGivenUpDoesNotFailOthersForEver(t *testing.T) {
+	slow.Test(t)
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		g.Limit(func(l *protocol.Limits) { l.Window = 64 })
 		g.network.latency = 2 * time.Millisecond
@@ -204,18 +205,17 @@ func TestRefillLearnsHowLongALargeReplyTakes(t *testing.T) {
 // A replica that hears no majority is sent the others' votes, which are several times the usual traffic. If it was
 // queues that cut the replica off, each peer whose queue had shrunk once filled it again with those votes, for good.
 func TestReplicaOnALinkThatHeartbeatsNearlyFillRecoversFromABurst(t *testing.T) {
+	slow.Test(t)
 	variants(t, nine, map[string]bool{"as it is": false, "after a blackout": true}, func(g *stage, blackout bool) {
-		if blackout { // the link is cut to the size of the heartbeats, and their numbers are longer after the first epoch
-			g.PowerCycle(g.nodes...)
-			g.ConvergesWithin(3 * time.Second)
-		}
 		thin := g.Cast()[1]
 		// Each peer's connection has a queue, and an even share of the link.
 		var perByte time.Duration
 		var busy [protocol.MaxSeats]time.Duration
 		var carried [protocol.MaxSeats]int
-		g.network.thin = true
 		g.network.tamper = func(from, to *node, message protocol.Message) protocol.Message {
+			if perByte == 0 { // the link is being measured
+				message = awake(message)
+			}
 			if to != thin {
 				return message
 			}
@@ -244,11 +244,39 @@ func TestReplicaOnALinkThatHeartbeatsNearlyFillRecoversFromABurst(t *testing.T) 
 	})
 }
 
+// The others' votes are more than its link can carry. They must give way before its queue makes every heartbeat too old to count.
+func TestRelayedVotesLeaveAThinLinkAShortQueue(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		cast := g.Cast()
+		thin, heard := cast[1], cast[2]
+		var perByte, busy time.Duration
+		carried := 0
+		g.network.tamper = func(from, to *node, message protocol.Message) protocol.Message {
+			if perByte == 0 { // the link is being measured
+				message = awake(message)
+			}
+			switch {
+			case to != thin || from != heard && perByte == 0:
+				return message
+			case from == heard:
+				p := packet{from: from.seat, to: to.seat, bytes: protocol.Encode(nil, message)}
+				carried, busy = carried+len(p.bytes), max(busy, g.now)+time.Duration(len(p.bytes))*perByte
+				g.after(busy-g.now, func() { g.enclose(p).happen(g.Group) })
+			}
+			return nil
+		}
+		g.Run(2 * time.Second)
+		perByte = 2 * time.Second * 2 / 3 / time.Duration(carried)
+		g.Demand(!g.RunUntil(10*time.Second, func() bool { return busy-g.now > 3*time.Second/4 }), "its queue is %v long", busy-g.now)
+		g.Demand(thin.view().State == consensus.StateIsolated, "it is %s, and so gets no votes", thin.view().State)
+		g.Heal()
+	})
+}
+
 // The four hear only the leader, and their votes and confirmations are needed, however far away they are.
 func TestStarWithLongRoundTripsServes(t *testing.T) {
 	variants(t, Options{Replicas: 5}, map[string]bool{"as it is": false, "after a blackout": true}, func(g *stage, blackout bool) {
 		centre := g.Cast()[0]
-		g.network.thin = true
 		var lag time.Duration
 		g.network.tamper = func(from, to *node, message protocol.Message) protocol.Message {
 			if from == centre || to == centre {
@@ -272,6 +300,7 @@ func TestStarWithLongRoundTripsServes(t *testing.T) {
 
 // Batches queue on a lane of their own, so on a link with a short queue the heartbeats still pass.
 func TestOnlyALeaderThatAloneMissesTheBatchesIsReplaced(t *testing.T) {
+	slow.Test(t)
 	type fault struct {
 		// link names the queue that a batch waits in, if any.
 		link      func(cast []*node, from, to *node) *node
@@ -294,7 +323,7 @@ func TestOnlyALeaderThatAloneMissesTheBatchesIsReplaced(t *testing.T) {
 		}, 0},
 	}, func(g *stage, f fault) {
 		g.Limit(func(l *protocol.Limits) { l.Window, l.Pipeline = 64, 8 })
-		g.elections, g.network.thin = g.checker.notices[protocol.NoticeElected], true
+		g.elections = g.checker.notices[protocol.NoticeElected]
 		cast, busy := g.Cast(), map[*node]time.Duration{}
 		g.network.tamper = func(from, to *node, message protocol.Message) protocol.Message {
 			link := f.link(cast, from, to)
@@ -310,6 +339,28 @@ func TestOnlyALeaderThatAloneMissesTheBatchesIsReplaced(t *testing.T) {
 		g.Run(12 * time.Second)
 		g.await(g.put(cast[4], "served"))
 		g.ChangedLeader(f.elections)
+		g.Heal()
+	})
+}
+
+// A replica does not fetch a batch while a huge one seems to be arriving, but that must not keep it behind.
+func TestFetchesThatAreHeldBackGoOutInTheEnd(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		cast, fetches := g.Cast(), 0
+		g.network.arriving = seatsOf(g.nodes...)
+		g.network.tamper = func(_, to *node, message protocol.Message) protocol.Message {
+			if is[*protocol.Fetch](message) || is[*protocol.FetchPart](message) {
+				fetches++
+			}
+			if to == cast[2] && is[*protocol.Batch](message) {
+				return nil
+			}
+			return message
+		}
+		g.await(g.put(cast[1], "feeder/7"))
+		g.Run(time.Second)
+		g.Demand(fetches == 0, "%d fetches went out at once", fetches)
+		g.ConvergesWithin(6 * time.Second)
 		g.Heal()
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -43,6 +44,7 @@ func TestMalformedChunkThatIsSealedIsOutlived(t *testing.T) {
 // The same flip can hit the range of keys that a chunk names. Each chunk is then sound by itself,
 // and every blob of the next checkpoint has the right hash, but no replica can load the checkpoint.
 func TestCheckpointThatNobodyCanLoadCountsAsLost(t *testing.T) {
+	slow.Test(t)
 	type flip struct {
 		bound   string
 		digit   byte
@@ -75,7 +77,7 @@ func TestCheckpointThatNobodyCanLoadCountsAsLost(t *testing.T) {
 				forge := g.onMail
 				g.onMail = func(n *node, mail any) {
 					forge(n, mail)
-					field(find[merkle.Store](n.stateMachine()), "scrubbed").SetUint(0)
+					field(find[merkle.Store](n.stateMachine()), "scrubbed").SetZero()
 				}
 				leader := g.leader()
 				for range 3 {

@@ -23,8 +23,8 @@ type network struct {
 	// when each link is next free.
 	perByte time.Duration
 	busy    [protocol.MaxSeats]time.Duration
-	// thin is set if no leader is to be a hub.
-	thin bool
+	// arriving is the seats whose huge batches seem to be on their way to everybody.
+	arriving protocol.Seats
 	// tamper, if set, sees each consensus message, and returns the message to deliver, or nil to
 	// drop it.
 	tamper func(from, to *node, message protocol.Message) protocol.Message

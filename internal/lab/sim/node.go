@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/config/manifest"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
@@ -84,6 +85,7 @@ func (d disks) powerIsOff() bool {
 type process struct {
 	replica   *replica.Replica
 	mailboxes [replica.Actors][]any
+	pacing
 }
 
 // node is one machine.
@@ -92,6 +94,10 @@ type node struct {
 	seat   protocol.Seat
 	config *replica.Config
 	disks
+	// manifest is nil unless the members change. It is kept with the keys, as is the tenure.
+	manifest *manifest.Manifest
+	tenure   manifest.Tenure
+	signer   *protocol.Signer
 	// runDir outlives the process, but not a boot.
 	runDir *disk.Memory
 	// diskReads counts the turns of the actors that use the disk.
@@ -101,6 +107,9 @@ type node struct {
 	// turns run the actors, and scheduled says which are on the agenda.
 	turns     [replica.Actors]call
 	scheduled [replica.Actors]bool
+	// alarm is when the pacer wants its next turn, and ring gives it.
+	alarm time.Duration
+	ring  call
 	// emptied is a mailbox for reuse.
 	emptied []any
 	// opened are the envelopes whose heartbeats the consensus actor has not handled yet.
@@ -108,6 +117,8 @@ type node struct {
 	paused bool
 	// scrambled is set once the process's memory has been tampered with.
 	scrambled bool
+	// resumed is set once the process has been seen to start cold.
+	resumed bool
 
 	clockOffset  protocol.Time
 	tickInterval time.Duration
@@ -131,12 +142,17 @@ func newNode(g *Group, seat protocol.Seat, seats int) *node {
 		DiskReads: func() uint64 { return n.diskReads },
 		Consensus: limits, KV: kv.Limits{HistoryBytes: 2 << 10}, Store: merkle.Options{ChunkSize: 256},
 		WAL: walOptions, CheckpointStore: checkpoint.Options{SliceSize: 4 << 10},
+		Savepoints: replica.Savepoints{From: 1, Chunks: 12},
 	}
 	n.config.WAL.Run = n.runDir
-	n.format()
+	n.signer, n.config.Signer = protocol.NewSigner(secret, seats, seat), func() *protocol.Signer { return n.signer }
+	if int(seat) < seats {
+		n.format()
+	}
 	for actor := range replica.Actors {
 		n.turns[actor] = func() { n.run(actor) }
 	}
+	n.ring = n.onAlarm
 	g.after(g.between(0, protocol.TickInterval), n.tick)
 	return n
 }
@@ -152,9 +168,9 @@ func (n *node) up() bool       { return n.process != nil }
 func (n *node) running() bool  { return n.up() && !n.paused }
 
 func (n *node) start() {
-	if !n.up() {
+	if !n.up() && n.listed() {
 		n.group.tell(n, "starts")
-		n.process, n.paused, n.scrambled = &process{replica: replica.New(n.config)}, false, false
+		n.process, n.paused, n.scrambled, n.resumed = &process{replica: replica.New(n.config)}, false, false, false
 	}
 }
 
@@ -197,21 +213,13 @@ func (n *node) clock() protocol.Time {
 func (n *node) tick() {
 	n.group.after(n.tickInterval, n.tick)
 	n.group.checker.recordReach(n)
+	n.passManifestOn()
 	tick := any(replica.Tick{Clock: n.clock(), Elapsed: protocol.TickInterval})
 	for actor := range replica.Actors {
 		// Ticks that are missed are not made up for.
-		if n.running() && !n.hasTick(actor) {
+		if n.running() && !slices.ContainsFunc(n.mailboxes[actor], is[replica.Tick]) {
 			n.deliver(actor, tick)
 		}
-	}
-	if n.running() && n.group.network.thin {
-		n.deliver(replica.Consensus, protocol.HubLimit{})
-	} else if n.running() {
-		// The leader often switches between acting as no hub, as a hub for small batches, and as a
-		// hub for all.
-		sizes := [...]uint64{0, 40, 1 << 20, 0, 1 << 20}
-		turn := uint64(n.group.now/(300*time.Millisecond)) + uint64(n.tickInterval)
-		n.deliver(replica.Consensus, protocol.HubLimit{Bytes: sizes[turn%uint64(len(sizes))]})
 	}
 	if n.group.trace != nil && n.up() {
 		if view := n.view(); view.State != n.state {
@@ -219,13 +227,6 @@ func (n *node) tick() {
 			n.group.tell(n, "is %s at %v, epoch %d", view.State, view.Applied.Point, view.Applied.Epoch)
 		}
 	}
-}
-
-func (n *node) hasTick(actor replica.Address) bool {
-	return slices.ContainsFunc(n.mailboxes[actor], func(mail any) bool {
-		_, ok := mail.(replica.Tick)
-		return ok
-	})
 }
 
 // post takes what an actor sends.
@@ -285,19 +286,22 @@ func (n *node) run(actor replica.Address) {
 			n.post(mail)
 		}
 	}
-	if actor == replica.Consensus && len(mail) > 0 && n.group.chance(0.1) {
-		mail = append(mail, protocol.DeferSend{Heartbeats: len(mail)%2 == 0})
-		n.wake(actor)
-	}
 	if len(mail) > 0 && (actor == replica.LogWriter || actor == replica.Checkpointer) {
 		n.diskReads++
 	}
-	p.replica.Handle(actor, mail, post)
+	switch actor {
+	case replica.Consensus:
+		n.paceNode(mail, post)
+	case replica.StateMachine:
+		n.paceMachine(mail, post)
+	default:
+		p.replica.Handle(actor, mail, post)
+	}
 	n.emptied = mail[:0]
 	if actor == replica.Consensus {
 		n.group.envelopes, n.opened = append(n.group.envelopes, n.opened...), n.opened[:0]
 	}
-	if actor == replica.Checkpointer && p.replica.Work(post).More && n.up() {
+	if actor == replica.Checkpointer && p.replica.Work(post) && n.up() {
 		n.wake(actor)
 	}
 	if actor != replica.Consensus && n.powerIsOff() {

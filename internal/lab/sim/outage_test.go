@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
@@ -38,17 +39,28 @@ func TestPauseOfLeaderAndOneMoreCostsOneElection(t *testing.T) {
 
 func TestCountersAtTheirLimitStillDetectDeadLeader(t *testing.T) {
 	// With every number gone a replica soon restarts, which would hide a bad timer.
-	variants(t, nine, map[string]func(reflect.Type) bool{
-		"timers":       func(t reflect.Type) bool { return t.Name() == "ticks" },
-		"every number": func(t reflect.Type) bool { return t.Kind() != reflect.Uint8 },
-	}, func(g *stage, chosen func(reflect.Type) bool) {
+	isTimer := func(t reflect.Type) bool { return t.Name() == "ticks" }
+	type counters struct {
+		chosen func(reflect.Type) bool
+		// nap is how long the leader has said that it may be silent.
+		nap time.Duration
+	}
+	variants(t, nine, map[string]counters{
+		"timers":           {isTimer, 0},
+		"timers, in a nap": {isTimer, 200 * time.Millisecond},
+		"every number":     {func(t reflect.Type) bool { return t.Kind() != reflect.Uint8 }, 0},
+	}, func(g *stage, c counters) {
+		if c.nap == 0 {
+			g.network.tamper = func(_, _ *node, message protocol.Message) protocol.Message { return awake(message) }
+		}
 		put, cast := g.Put("feeder/7"), g.Cast()
+		g.Run(c.nap)
 		dead, changed := cast[0].view().Leader, 0
 		cast[0].kill()
 		g.checker.away = seatsOf(cast[0])
 		for _, n := range cast[1:] {
 			walk(find[consensus.Node](n.replica), func(v reflect.Value) bool {
-				if v.CanUint() && chosen(v.Type()) {
+				if v.CanUint() && c.chosen(v.Type()) {
 					v.SetUint(math.MaxUint64 - g.random.Uint64N(4))
 					changed++
 				}
@@ -57,7 +69,7 @@ func TestCountersAtTheirLimitStillDetectDeadLeader(t *testing.T) {
 		}
 		g.Demand(changed > 8*protocol.MaxSeats, "only %d counters were found", changed)
 
-		g.Run(200 * time.Millisecond)
+		g.Run(c.nap + 200*time.Millisecond)
 		for _, n := range cast[1:] {
 			g.Demand(n.view().Leader != dead, "%v still follows the dead", n)
 		}
@@ -68,6 +80,7 @@ func TestCountersAtTheirLimitStillDetectDeadLeader(t *testing.T) {
 }
 
 func TestSlowDiskOnLeaderStallsNobody(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		leader := g.Cast()[0]
 		leader.diskDelay = 500 * time.Millisecond
@@ -81,6 +94,7 @@ func TestSlowDiskOnLeaderStallsNobody(t *testing.T) {
 }
 
 func TestLeaderWithFullDiskMakesWay(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		leader := g.Cast()[0]
 		leader.log.SetCapacity(1)
@@ -95,6 +109,7 @@ func TestLeaderWithFullDiskMakesWay(t *testing.T) {
 }
 
 func TestCandidateThatLosesItsLogMakesWay(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		g.KeepWriting()
 		g.Run(time.Second)
@@ -294,7 +309,6 @@ func TestABatchThatWasGivenUpFailsNoWriteAfterAnOutage(t *testing.T) {
 // The leader keeps the second batch for 2 s, and must not order it in place of the next process's second.
 func TestABatchOfAProcessThatHasEndedFailsNoLaterWrite(t *testing.T) {
 	tell(t, nine, func(g *stage) {
-		g.network.thin = true
 		g.Run(500 * time.Millisecond)
 		origin, sent := g.Cast()[1], []uint64{}
 		g.network.tamper = func(_, _ *node, message protocol.Message) protocol.Message {

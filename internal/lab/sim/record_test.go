@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 )
 
 // A reset may go on from entries that were never committed. Their indexes are then
 // those of acknowledged writes that are lost, so the epoch's record must not vouch for them.
 func TestRecordDoesNotHideALossBehindUncommittedEntries(t *testing.T) {
+	slow.Test(t)
 	story := func(wiped int) func(*stage) {
 		return func(g *stage) {
 			g.AllowResets()

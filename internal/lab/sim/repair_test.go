@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
@@ -31,6 +32,7 @@ func TestWritesOutliveScrambledMinority(t *testing.T) {
 }
 
 func TestWritesOutliveDestroyedMinority(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		puts := g.Fill()
 		g.KeepWriting()
@@ -44,6 +46,7 @@ func TestWritesOutliveDestroyedMinority(t *testing.T) {
 }
 
 func TestRefillEndsOnALinkSlowerThanTheStateChanges(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		puts := g.Fill()
 		g.KeepWriting()
@@ -60,6 +63,7 @@ func TestRefillEndsOnALinkSlowerThanTheStateChanges(t *testing.T) {
 }
 
 func TestForgedBallotOnFourMovesNobodyElse(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		put, cast := g.Put("feeder/7"), g.Cast()
 		ballot, forgers := cast[0].view().Leader, cast[5:]

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/slow"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -96,6 +98,7 @@ func TestDestroyedGroupComesBackEmptyAboveAllItsStamps(t *testing.T) {
 }
 
 func TestPieceLostEverywhereCostsOnlyItsKeys(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		saved, logged := g.Fill(), g.Put("breaker/7")
 		g.ConvergesWithin(time.Second)
@@ -161,6 +164,7 @@ func TestResetDoesNotGoOnFromMemoryThatASealRefutes(t *testing.T) {
 }
 
 func TestMemoryOutlivesEveryDataDirectory(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		puts := append(g.Fill(), g.Put("breaker/7"))
 		g.AllowResets()
@@ -194,6 +198,7 @@ func TestMemoryOutlivesEveryDataDirectory(t *testing.T) {
 
 // Holes that all have refused are asked for again each second. That must leave time for the rest.
 func TestManyHolesOnEveryDiskEndInOneReset(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		lost := g.Fill()[18:19]
 		g.Limit(func(l *protocol.Limits) { l.SaveBytes, l.Log = 1<<20, 1<<10 })
@@ -263,15 +268,16 @@ func TestRottenClockReadingNamesNoEpoch(t *testing.T) {
 		g.Run(200 * time.Millisecond)
 		field(n.replica, "node", "env", "clock", "median").SetUint(math.MaxUint64)
 		field(n.replica, "node", "resets", "due").SetBool(true)
-		n.deliver(replica.Consensus, protocol.HubLimit{})
+		n.deliver(replica.Consensus, protocol.DeferSend{})
 		g.ConvergesWithin(bound)
 		epoch := g.Put("feeder/7").stamp.epoch
-		g.Demand(epoch <= uint64(n.clock())/1e6, "epoch %d is ahead of the clock", epoch)
+		g.Demand(timeline.Era(epoch) <= uint64(n.clock())/1e6, "epoch %d is ahead of the clock", epoch)
 	})
 }
 
 // The founders are blank until they have fetched the state, so the grounds for the reset remain when its leader falters.
 func TestLeaderThatFaltersWhileFoundersFetchCostsNoSecondEpoch(t *testing.T) {
+	slow.Test(t)
 	variants(t, nine, map[string]bool{"it pauses": false, "it restarts": true}, func(g *stage, restarts bool) {
 		g.PutMany(300)
 		puts := g.Fill()
@@ -293,6 +299,25 @@ func TestLeaderThatFaltersWhileFoundersFetchCostsNoSecondEpoch(t *testing.T) {
 		g.Demand(!g.agrees(), "the refill is over too soon for this story")
 		g.network.perByte = 0
 		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.ResetOnce()
+	})
+}
+
+// On a slow link a refill outlasts every timer, the leader's wait for its founders among them.
+func TestMajorityThatTakesManyMinutesToRefillOpensOneEpoch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates five minutes")
+	}
+	variants(t, Options{Replicas: 5}, map[string]int{"two are left": 3, "one is left": 4}, func(g *stage, wiped int) {
+		puts := append(g.PutMany(1000), g.Fill()...)
+		g.AllowResets()
+		g.network.perByte = 4 * time.Millisecond
+		g.Wipe(g.Cast()[:wiped]...)
+		g.Run(5 * time.Minute)
+		g.Demand(!g.agrees(), "the refill is over too soon for this story")
+		g.network.perByte = 0
+		g.ConvergesWithin(time.Minute + bound) // the link's queue is up to a minute long
 		g.Reads(puts...)
 		g.ResetOnce()
 	})

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
@@ -58,6 +60,7 @@ func (g *stage) BackUp() (whole *pb.Page) {
 
 // The roll call's epoch gives the restore up.
 func TestRestoreMustBeRunAgainAfterAPowerCut(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		puts := g.Fill()
 		saved := g.BackUp()
@@ -79,6 +82,24 @@ func TestRestoreMustBeRunAgainAfterAPowerCut(t *testing.T) {
 	})
 }
 
+// afterOneHasStoredARequest does something after a delay, but not before some replica has stored the operator's next request.
+func (g *stage) afterOneHasStoredARequest(delay time.Duration, do func()) {
+	due, tip := g.now+delay, g.leader().view().Tip
+	byOperator := func(b protocol.Batch) bool { return b.Data[0] == kv.AppendRequest(nil, nil)[0] }
+	g.after(0, func() {
+		answering := g.onMail
+		g.onMail = func(n *node, mail any) {
+			written, _ := mail.(protocol.Written)
+			if answering(n, mail); slices.ContainsFunc(written.Records, func(r protocol.Record) bool {
+				return r.Position > tip && slices.ContainsFunc(r.Bodies, byOperator)
+			}) {
+				g.onMail = answering
+				g.after(max(due-g.now, 0), do)
+			}
+		}
+	})
+}
+
 func TestRestoreOutlivesFaults(t *testing.T) {
 	type fault struct {
 		keysLeft int
@@ -89,7 +110,7 @@ func TestRestoreOutlivesFaults(t *testing.T) {
 		"four wiped midway":     {20, func(g *stage) { g.Wipe(g.Cast()[:4]...) }},
 		"all are killed midway": {20, func(g *stage) { g.reconfigure(func(*node) {}) }},
 		"a power cut as it ends": {0, func(g *stage) {
-			g.after(g.between(0, 300*time.Millisecond), func() { g.PowerCycle(g.nodes...) })
+			g.afterOneHasStoredARequest(g.between(0, 300*time.Millisecond), func() { g.PowerCycle(g.nodes...) })
 		}},
 		"four away throughout": {30, func(g *stage) { g.CutOff(g.Cast()[:4]...) }},
 	}, func(g *stage, f fault) {
@@ -113,6 +134,7 @@ func TestRestoreOutlivesFaults(t *testing.T) {
 }
 
 func TestBackupFromTheFutureOpensAnEpochAboveItsOwn(t *testing.T) {
+	slow.Test(t)
 	const year = 365 * 24 * 3600
 	variants(t, nine, map[string]uint64{"ten years": 10 * year, "beyond any clock that is believed": 98 * year}, func(g *stage, ahead uint64) {
 		puts := g.Fill()
@@ -137,6 +159,7 @@ func TestBackupFromTheFutureOpensAnEpochAboveItsOwn(t *testing.T) {
 }
 
 func TestRestoreThatIsLeftEndsInAnEpochThatSaysSo(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		puts := g.Fill()
 		saved := g.BackUp()
@@ -162,8 +185,8 @@ func TestIndexRisesThroughALossAfterABackupFromTheFuture(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		g.Fill()
 		saved := g.BackUp()
-		saved.Summary.Epoch = (dawn + protocol.Year).Seconds()
-		saved.Summary.Index += (saved.Summary.Epoch + 5) * 1e6
+		saved.Summary.Epoch = timeline.Epoch((dawn + protocol.Year).Seconds(), timeline.PerEra-1)
+		saved.Summary.Index += (timeline.Era(saved.Summary.Epoch) + 5) * 1e6
 		_, err := g.Restore(saved, func(int) error { return nil })
 		g.Demand(err == nil, "%v", err)
 		g.ConvergesWithin(10 * time.Second)

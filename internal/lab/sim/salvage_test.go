@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
@@ -37,6 +38,7 @@ func (g *stage) RuinNewerState(keys []string, spoiled func(i int) bool) (newer [
 }
 
 func TestSalvagePrefersAWholeOlderStateToRuins(t *testing.T) {
+	slow.Test(t)
 	variants(t, nine, map[string]bool{"the four kept running": false, "the four restart": true}, func(g *stage, restart bool) {
 		puts := g.Fill()
 		var keys []string
@@ -59,6 +61,7 @@ func TestSalvagePrefersAWholeOlderStateToRuins(t *testing.T) {
 }
 
 func TestSalvagePrefersANewerStateThatLacksLittle(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		older := g.Fill()
 		var keys []string
@@ -112,7 +115,7 @@ func TestSurvivorThatHadNotSavedTheBaseIsNotPassedOver(t *testing.T) {
 // The survivor has a whole log, a checkpoint that lacks one chunk, and a part of the next.
 func TestSalvagePrefersAnOlderCheckpointAndItsLogToOneThatIsUnfinished(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
-		const room = 7000 // for about two thirds of a checkpoint
+		const room = 5000 // for about two thirds of a checkpoint
 		puts := g.Fill()
 		g.AllowResets()
 		survivor, others := g.nodes[0], g.nodes[1:] // the first seat saves the tree's nodes before its chunks
@@ -129,6 +132,36 @@ func TestSalvagePrefersAnOlderCheckpointAndItsLogToOneThatIsUnfinished(t *testin
 		g.Blackout()
 		survivor.checkpoints.SetCapacity(0)
 		g.Wipe(others...)
+		g.CorruptPuts(survivor, puts[18])
+		g.ConvergesWithin(bound)
+		g.Lost(g.ResetOnce(), puts[18])
+		g.Reads(slices.Concat(puts[:12], puts[25:], later)...)
+	})
+}
+
+// How much a full disk takes of a checkpoint varies. Here the survivor has saved all of it, and loses power before its mark says so. Rot makes the gaps.
+func TestSalvagePrefersAnOlderCheckpointAndItsLogToOneWithMoreGaps(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		puts, cast := g.Fill(), g.Cast()
+		g.AllowResets()
+		g.Run(time.Second)
+		survivor, base := cast[2], g.Mark(cast[2]).Head.Base
+		survivor.checkpoints.SetCapacity(1)
+		var later []*operation
+		for g.Mark(survivor).Head.Base == base {
+			later = append(later, g.await(g.put(cast[0], fmt.Sprintf("breaker/%02d", len(later)))))
+		}
+		g.Run(50 * time.Millisecond)
+		left := survivor.clone()
+		survivor.checkpoints.SetCapacity(0)
+		g.Demand(g.RunUntil(bound, func() bool { return g.Mark(survivor).Anchor != base }), "the survivor saves nothing")
+		left.checkpoints = survivor.checkpoints.Clone()
+		g.Blackout()
+		rotting := emptyDisks()
+		rotting.checkpoints = left.checkpoints
+		g.Demand(rotting.deface(later[5]) && rotting.deface(later[15]), "the newer checkpoint lacks the later puts")
+		survivor.restore(left)
+		g.Wipe(cast[:2]...)
 		g.CorruptPuts(survivor, puts[18])
 		g.ConvergesWithin(bound)
 		g.Lost(g.ResetOnce(), puts[18])
@@ -204,6 +237,7 @@ func TestLostChunkCostsNoPutsThatFollowedAnEarlierEpoch(t *testing.T) {
 
 // A replica whose save has stalled is busy for as long as its disk is full.
 func TestACheckpointFollowsAResetBesideAFullDisk(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		g.Fill()
 		cast := g.Cast()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -44,6 +45,7 @@ func TestBlackoutWithOneSlowDisk(t *testing.T) {
 // The disk completes reads, but the replica never gets through them: the disk is very slow, or
 // the log cannot be opened and is read again every second.
 func TestBlackoutWithOneReplicaThatNeverFinishesStarting(t *testing.T) {
+	slow.Test(t)
 	atBothSettings(t, func(g *stage, precautions bool) {
 		put, stuck := g.Put("feeder/7"), g.Cast()[1]
 		g.AllowResets()
@@ -67,6 +69,7 @@ func TestBlackoutWithOneReplicaThatNeverFinishesStarting(t *testing.T) {
 
 // Power comes back to five machines, and a minute later to the other four, which boot a second apart.
 func TestMachinesThatEndALongWaitOneByOneNeedNoReset(t *testing.T) {
+	slow.Test(t)
 	tell(t, withPrecautions, func(g *stage) {
 		put, cast := g.Put("feeder/7"), g.Cast()
 		g.AllowResets()
@@ -86,6 +89,7 @@ func TestMachinesThatEndALongWaitOneByOneNeedNoReset(t *testing.T) {
 
 // The time for which a survivor's disk has taken no writes is not time for which it has been away.
 func TestShortPauseOfASurvivorWithAFullDiskLosesNothing(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		puts := g.PutMany(1500)
 		g.Fill()
@@ -171,6 +175,7 @@ func TestResetThatNeverCommittedYieldsToSurvivorsThatBoot(t *testing.T) {
 }
 
 func TestLateSurvivorWithoutALogKeepsItsCheckpoint(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		puts := g.Fill()
 		g.Put("only in the log")
@@ -199,6 +204,7 @@ func TestLateSurvivorWithoutALogKeepsItsCheckpoint(t *testing.T) {
 
 // Five were wiped, and have written in a new epoch. One gets its disk from the first moment of that epoch.
 func TestOldDiskFromTheMomentOfAResetWaitsForAHolder(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		g.Fill()
 		g.AllowResets()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -14,6 +15,7 @@ import (
 // Tests of one replica that stays sick. It must not be worse for the others than if it were dead.
 
 func TestVoterThatCannotWriteIsNotCountedOn(t *testing.T) {
+	slow.Test(t)
 	variants(t, Options{Replicas: 9, GiveUpAfter: 15 * time.Second}, map[string]bool{"four are wiped": true, "four boot": false}, func(g *stage, wiped bool) {
 		puts, cast := g.Fill(), g.Cast()
 		g.AllowResets()
@@ -35,6 +37,7 @@ func TestVoterThatCannotWriteIsNotCountedOn(t *testing.T) {
 }
 
 func TestCrashLoopDoesNotHoldUpAReset(t *testing.T) {
+	slow.Test(t)
 	variants(t, nine, map[string]time.Duration{"restarted at once": 0, "restarted after 3s": 3 * time.Second}, func(g *stage, down time.Duration) {
 		puts, cast := g.Fill(), g.Cast()
 		g.AllowResets()
@@ -61,6 +64,7 @@ func TestCrashLoopDoesNotHoldUpAReset(t *testing.T) {
 }
 
 func TestSurvivorThatGetsOutOfACrashLoopIsWaitedFor(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		puts, cast := g.Fill(), g.Cast()
 		g.AllowResets()
@@ -103,6 +107,7 @@ func TestDeadLinkDoesNotHoldUpAReset(t *testing.T) {
 
 // The replica fetches what it has lost again and again, and can store none of it.
 func TestEmptyAndFullDiskDoesNotHoldUpAReset(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		puts, cast := g.Fill(), g.Cast()
 		g.AllowResets()
@@ -164,6 +169,7 @@ func (g *stage) WithholdLastEntry(wipe bool) (put *operation, cast []*node) {
 }
 
 func TestLeaderWhoseDataNeverArrivesCountsAsAbsent(t *testing.T) {
+	slow.Test(t)
 	story := func(wipe bool) func(*stage) {
 		return func(g *stage) {
 			put, cast := g.WithholdLastEntry(wipe)
@@ -182,6 +188,7 @@ func TestLeaderWhoseDataNeverArrivesCountsAsAbsent(t *testing.T) {
 
 // The write is acknowledged, and only the sick replica has it now. However long that takes, it must not be left behind.
 func TestReplicaWhoseDataNeverArrivesIsWaitedForIfItMayHaveTheLastCopy(t *testing.T) {
+	slow.Test(t)
 	variants(t, nine, map[string]bool{"its fellows are wiped": true, "its fellows have old disks": false}, func(g *stage, wiped bool) {
 		g.AllowResets()
 		cast := g.Cast()
@@ -220,10 +227,6 @@ func TestPeerThatOnceLackedARecordIsAskedAgain(t *testing.T) {
 					held = append(held, packet{from: from.seat, to: to.seat, bytes: protocol.Encode(nil, message)})
 					return nil
 				}
-			case *protocol.Heartbeat:
-				without := *message
-				without.Batches = nil
-				return &without
 			}
 			return message
 		}
@@ -243,6 +246,7 @@ func TestPeerThatOnceLackedARecordIsAskedAgain(t *testing.T) {
 
 // The others delete the checkpoint that the refill has settled on. The replica with the dead disk never says that it lacks it too.
 func TestDeadDiskDoesNotKeepARefillOnADeletedCheckpoint(t *testing.T) {
+	slow.Test(t)
 	tell(t, Options{Replicas: 5}, func(g *stage) {
 		puts, cast := g.Fill(), g.Cast()
 		refilling, dead := cast[1], cast[2]
@@ -287,6 +291,7 @@ func TestLeaderWhoseBatchesReachNobodyMakesWay(t *testing.T) {
 // A replica whose disk takes nothing serves from memory until too much waits for that disk. From then on it
 // applies nothing, however little it is behind, so its requests and its peers' must go elsewhere.
 func TestReplicaWhoseLogTakesNothingMoreTakesNoRequests(t *testing.T) {
+	slow.Test(t)
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		cast := g.Cast()
 		leader, full := cast[0], cast[1]
@@ -328,6 +333,7 @@ const longestLog = 2*12 + 4
 
 // Each repeated order made the slow replica begin again, and lifted the leader's limit on the log.
 func TestLogStaysShortIfAMajorityNeedsAReplicaThatSavesSlowly(t *testing.T) {
+	slow.Test(t)
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
 		g.ConvergesWithin(bound)
@@ -342,6 +348,7 @@ func TestLogStaysShortIfAMajorityNeedsAReplicaThatSavesSlowly(t *testing.T) {
 
 // The others name their checkpoints without it, and each new order replaced the save that it had not finished.
 func TestReplicaThatSavesSlowlyKeepsItsLogShortForAMinute(t *testing.T) {
+	slow.Test(t)
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
 		g.ConvergesWithin(bound)
@@ -353,6 +360,7 @@ func TestReplicaThatSavesSlowlyKeepsItsLogShortForAMinute(t *testing.T) {
 
 // The log has to last from the start of one save to the end of the next, however long they take.
 func TestKnownBugTheLogOfAReplicaThatSavesVerySlowlyPassesItsBound(t *testing.T) {
+	slow.Test(t)
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
 		g.ConvergesWithin(bound)
@@ -364,6 +372,7 @@ func TestKnownBugTheLogOfAReplicaThatSavesVerySlowlyPassesItsBound(t *testing.T)
 }
 
 func TestReplicaThatSavesSlowlyTrimsItsLog(t *testing.T) {
+	slow.Test(t)
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
 		g.ConvergesWithin(bound)
@@ -378,6 +387,7 @@ func TestReplicaThatSavesSlowlyTrimsItsLog(t *testing.T) {
 
 // A slow replica's log then starts at a checkpoint that the others have deleted, and it is busy with another such.
 func TestSlowReplicaThatSkipsCheckpointsOutlivesFaults(t *testing.T) {
+	slow.Test(t)
 	variants(t, Options{Replicas: 3}, map[string]func(g *stage, cast []*node){
 		"it reboots":            func(_ *stage, cast []*node) { reboot(cast[1]) },
 		"the others are wiped":  func(g *stage, cast []*node) { g.AllowResets(); g.Wipe(cast[0], cast[2]) },
@@ -401,6 +411,7 @@ func TestSlowReplicaThatSkipsCheckpointsOutlivesFaults(t *testing.T) {
 
 // No log can be trimmed without a majority's checkpoint. So the writes wait, or else fill the disks that work.
 func TestKnownBugWritesOfABareMajorityWaitForASaveThatFails(t *testing.T) {
+	slow.Test(t)
 	variants(t, Options{Replicas: 3}, map[string]int{"the leader's": 0, "the follower's": 1}, func(g *stage, sick int) {
 		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
 		g.ConvergesWithin(bound)

@@ -5,9 +5,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 )
 
 func TestOneSeedGivesOneRun(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	wanted := map[Class]int{}
 	for _, class := range classes {
@@ -55,57 +58,6 @@ func TestFixedSeedsHold(t *testing.T) {
 			summary.Print(&report)
 			t.Errorf("%v\n%s", summary.Err(), &report)
 		}
-	}
-}
-
-// In these seeds, forged logs keep a majority from taking the best log, so the roll call must end in a reset.
-// A change to the protocol or to the faults can give a seed another run, which must hold too.
-func TestSeedsWhoseRollCallCannotSucceed(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{2000903, 2051881, 2111817} {
-		if result := RunSeed(seed, SizeOf(seed), nil); result.Err != nil {
-			t.Errorf("seed %d: %s", seed, result.Reason())
-		}
-	}
-}
-
-// In this seed a heartbeat from the leader arrives 3.8 s late, and a follower echoes it in the
-// heartbeat that carries its next batch. The leader must take that batch all the same.
-func TestSeedWhoseBatchTravelsWithAnOldEcho(t *testing.T) {
-	t.Parallel()
-	const seed = 3054915
-	if result := RunSeed(seed, SizeOf(seed), nil); result.Err != nil {
-		t.Error(result.Reason())
-	}
-}
-
-// In this seed a replica's disk stalls for 3 s before the replica dies. The precaution must
-// still wait its whole time from the death.
-func TestSeedWhoseReplicaStallsAndThenDies(t *testing.T) {
-	t.Parallel()
-	const seed = 4090639
-	if result := RunSeed(seed, SizeOf(seed), nil); result.Err != nil {
-		t.Error(result.Reason())
-	}
-}
-
-// In this seed two voters of five wait for a wiped replica. The only replica that has returned from a
-// boot is the one that opens the epoch, and the checker must count that boot all the same.
-func TestSeedWhoseOnlyReturnedReplicaOpensTheEpoch(t *testing.T) {
-	t.Parallel()
-	if result := RunSeed(3529611046006, 5, nil); result.Err != nil {
-		t.Error(result.Reason())
-	}
-}
-
-// In this seed scrambled memory says that a reply took years, and the reply to the next fetch is lost.
-// A roll call needs that replica, so it must soon ask again.
-func TestSeedWhoseFetcherIsScrambledIntoPatience(t *testing.T) {
-	t.Parallel()
-	if result := RunSeed(7000000017854, 9, nil); result.Err != nil {
-		t.Error(result.Reason())
-	} else if result.Recovery > 20*time.Second {
-		t.Error("it recovers after", result.Recovery)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/replica/pace"
 )
 
 // Some bugs need a backlog that they themselves sustain, and vanish as soon as a queue runs empty.
@@ -14,8 +15,6 @@ import (
 // of class Strain are shaped more like a group in production.
 
 const (
-	// inFlight is how many batches of writes the server's batcher allows at once.
-	inFlight = 16
 	// longestEcho is how long a storm's last stragglers, and its faults' ends, may take to come.
 	longestEcho = 3 * time.Second
 	// ease is how long a group is watched once it has converged. It is longer than a request's
@@ -25,7 +24,7 @@ const (
 	prompt = 250 * time.Millisecond
 	// roomyMark is large enough for any mark, like the production setting. Only in this class do
 	// entries have dozens of batches.
-	roomyMark = 2624
+	roomyMark = 2688
 )
 
 // toil is how long a node's work takes. At its zero value, the actors empty their mailboxes at
@@ -78,7 +77,7 @@ func (g *Group) strained() bool { return g.clients.gateways != nil }
 // strain sets a group up for that class, and returns the class whose faults it gets.
 func (g *Group) strain() Class {
 	class, l := pick(g, Crashes, Crashes, Minority, Wreck), protocol.DefaultLimits
-	l.Window, l.Confirmations, l.Log = pick(g, 2*inFlight, l.Window), 256, pick(g, 1<<10, 4<<10)
+	l.Window, l.Confirmations, l.Log = pick(g, 2*pace.PendingWrites, l.Window), 256, pick(g, 1<<10, 4<<10)
 	// The longer log puts off a review for as many ticks as the one that ships.
 	l.FewUnlinked, l.ManyUnlinked = 16, 32
 	l.EntryBytes, l.SaveBytes, l.Unwritten = pick(g, 1<<10, 16<<10), pick[uint64](g, 128<<10, 1<<20), pick(g, 128<<10, 2<<20)
@@ -99,7 +98,7 @@ func (g *Group) strain() Class {
 	for _, n := range g.clients.gateways {
 		var next func()
 		next = func() {
-			if g.clients.interval != 0 && n.running() && n.view().Pending < inFlight {
+			if g.clients.interval != 0 && n.running() && n.view().Pending < pace.PendingWrites {
 				g.put(n, keyName(g.random.IntN(keys)))
 			}
 			g.after(g.between(interval/2, 3*interval/2), next)

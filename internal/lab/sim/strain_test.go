@@ -12,19 +12,19 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/replica/pace"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
 func TestOutboxThatWasLostIsSentAgainAtOnce(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
-		g.Limit(func(l *protocol.Limits) { l.Window, l.EntryBytes = inFlight, 2<<10 })
+		g.Limit(func(l *protocol.Limits) { l.Window, l.EntryBytes = pace.PendingWrites, 2<<10 })
 		n := g.Cast()[1]
-		g.network.thin = true
 		g.Run(100 * time.Millisecond)
 		g.partition(seatsOf(n))
 		var puts []*operation
-		for range inFlight {
+		for range pace.PendingWrites {
 			puts = append(puts, g.put(n, "a"))
 		}
 		g.Run(50 * time.Millisecond)

@@ -93,7 +93,7 @@ func (s *Summary) Err() error {
 	case uint64(s.All.Seeds) < s.Seeds:
 		return fmt.Errorf("stopped after %d of %d seeds", s.All.Seeds, s.Seeds)
 	}
-	for _, kind := range protocol.NoticeKinds {
+	for _, kind := range append(slices.Clip(protocol.NoticeKinds), noticeResumed) {
 		if s.All.Seeds >= enoughToReachAll && s.Replicas != 1 && s.Notices[kind] == 0 {
 			return fmt.Errorf("no seed reached %q", kind)
 		}
@@ -109,7 +109,7 @@ func (s *Summary) Print(out io.Writer) {
 		fmt.Fprintf(table, "%s\t%d\n", name, s.Faults[name])
 	}
 	fmt.Fprintln(table, "\nreached\ttimes")
-	for _, kind := range append(slices.Clip(protocol.NoticeKinds), noticeCrashed) {
+	for _, kind := range append(slices.Clip(protocol.NoticeKinds), noticeCrashed, noticeResumed) {
 		fmt.Fprintf(table, "%s\t%d\n", kind, s.Notices[kind])
 	}
 	printTotals(table, "class", s.Classes)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
@@ -126,6 +127,7 @@ func TestLateSurvivorsCanExportAllThatTheyHeld(t *testing.T) {
 
 // An operator holds a history against the records of all later epochs, so it must not bear the last one's number.
 func TestAHistoryIsNamedForItsOwnEpoch(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		_, wiped, survivors := g.ResetWithoutSurvivors()
 		g.Fill()
@@ -142,6 +144,7 @@ func TestAHistoryIsNamedForItsOwnEpoch(t *testing.T) {
 
 // Each survivor loses power at another of its next changes to one of its directories.
 func TestSettingAsideOutlivesAPowerCutAtAnyStep(t *testing.T) {
+	slow.Test(t)
 	steps := map[string]int{}
 	for step := 1; step <= 8; step++ {
 		steps[fmt.Sprint("step ", step)] = step
@@ -165,6 +168,7 @@ func TestSettingAsideOutlivesAPowerCutAtAnyStep(t *testing.T) {
 }
 
 func TestSurvivorWithAFullDiskKeepsItsHistoryUntilThereIsRoom(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		puts, _, survivors := g.ResetWithoutSurvivors()
 		supersededDisk(survivors[0]).SetCapacity(1)
@@ -178,6 +182,7 @@ func TestSurvivorWithAFullDiskKeepsItsHistoryUntilThereIsRoom(t *testing.T) {
 }
 
 func TestDeletedHistoryStaysDeletedAndFreesItsCheckpoint(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		puts, _, survivors := g.ResetWithoutSurvivors()
 		g.Heal()
@@ -278,6 +283,7 @@ func TestHoldersSetAsideAWriteThatWasGivenUp(t *testing.T) {
 
 // After a power cut, two machines stay away for longer than the others wait.
 func TestMachinesThatMissAPrecautionSetAsideOnlyWhatItLost(t *testing.T) {
+	slow.Test(t)
 	variants(t, withPrecautions, map[string]int{"no disk is old": 0, "the write's other three holders have old disks": 3}, func(g *stage, old int) {
 		puts := g.Fill()
 		g.AllowResets()
@@ -312,6 +318,7 @@ func TestMachinesThatMissAPrecautionSetAsideOnlyWhatItLost(t *testing.T) {
 }
 
 func TestReplicaThatOnlyLaggedBehindAResetSetsNothingAside(t *testing.T) {
+	slow.Test(t)
 	variants(t, nine, map[string]func(g *stage, others []*node){
 		"a lossless reset": func(g *stage, others []*node) {
 			seal := g.clients.seal
@@ -340,6 +347,7 @@ func TestReplicaThatOnlyLaggedBehindAResetSetsNothingAside(t *testing.T) {
 }
 
 func TestSmallHistoriesDoNotPushOutALargeOne(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		puts, wiped, survivors := g.ResetWithoutSurvivors()
 		var last *operation
@@ -363,6 +371,7 @@ func TestSmallHistoriesDoNotPushOutALargeOne(t *testing.T) {
 }
 
 func TestWritesPastALostPieceAreSetAside(t *testing.T) {
+	slow.Test(t)
 	tell(t, nine, func(g *stage) {
 		saved := g.Fill()
 		// This put depends on what it replaces, so the replay cannot pass it.
@@ -469,6 +478,7 @@ func TestHistoryThatALowerEpochSupersedesIsSetAside(t *testing.T) {
 
 // The survivors' log outranks the one that the wiped majority has written since. Which of them wins depends on timing.
 func TestGroupDoesNotGoBackToAHigherEpochThatItHadForgotten(t *testing.T) {
+	slow.Test(t)
 	type story struct {
 		options Options
 		meet    func(g *stage)
@@ -539,6 +549,7 @@ func (g *stage) KeepOnlyCheckpoints(nodes ...*node) {
 }
 
 func TestALateCheckpointWithoutLogAndMarkIsSetAside(t *testing.T) {
+	slow.Test(t)
 	variants(t, Options{Replicas: 5}, map[string]func(g *stage, late *node){
 		"it returns at once":              func(*stage, *node) {},
 		"it returns to later checkpoints": func(g *stage, _ *node) { g.Churn() },
@@ -647,7 +658,9 @@ func TestAHistoryShowsWhichGroupItIsOf(t *testing.T) {
 		g.ConvergesWithin(bound)
 		h, own := g.Histories(survivors[0])[0], *survivors[0].config
 		other := own
-		other.Secret = []byte("that of another group")
+		other.Signer = func() *protocol.Signer {
+			return protocol.NewSigner([]byte("that of another group"), own.Seats, own.Seat)
+		}
 		g.Demand(h.IsOf(&own) && !h.IsOf(&other), "%s does not", h.Name)
 	})
 }
@@ -790,6 +803,7 @@ func TestACheckpointOfTheGroupsOwnHistoryIsNotSetAside(t *testing.T) {
 
 // A replica stores records that it has fetched ahead, and has no room for their checkpoint. Then a lossy epoch opens without it.
 func TestAnInterruptedRefillCostsNoHistory(t *testing.T) {
+	slow.Test(t)
 	type story struct{ hasCheckpoint, intoAnEpoch, mountedLate bool }
 	variants(t, Options{Replicas: 5}, map[string]story{
 		"its log follows the empty state": {false, true, false},

@@ -3,10 +3,12 @@ package sim
 import (
 	"io/fs"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/slotmap"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
@@ -31,6 +33,14 @@ func (d *locked) Create(name string) (disk.File, error) { return d.refuse(name, 
 func (d *locked) Rename(from, to string) error {
 	d.names = slices.DeleteFunc(d.names, func(name string) bool { return name == from })
 	return d.Memory.Rename(from, to)
+}
+
+// Remove lets only a map go, which is a hint. Any other file must be moved aside.
+func (d *locked) Remove(name string) error {
+	if strings.HasPrefix(name, slotmap.Prefix) {
+		d.names = slices.DeleteFunc(d.names, func(other string) bool { return other == name })
+	}
+	return d.Memory.Remove(name)
 }
 
 // lock restarts a replica with all the present files of one of its directories locked.

@@ -59,8 +59,12 @@ func (o ownAPI) swap(ctx context.Context, op *Op, version int64) error {
 }
 
 func (o ownAPI) add(ctx context.Context, op *Op) error {
-	result, err := o.do(ctx, op, client.Add(op.Key, 1))
-	op.Number = result.Counter
+	request := client.Add(op.Key, 1)
+	if op.Kind == Produce {
+		request = request.Once(op.Key, uint64(op.Sequence))
+	}
+	result, err := o.do(ctx, op, request)
+	op.Number, op.Yes = result.Counter, result.Duplicate
 	return err
 }
 

@@ -3,6 +3,7 @@ package torture
 import (
 	"slices"
 	"sort"
+	"strings"
 )
 
 // checkAdds needs no search, because every add is of one: a counter is at least
@@ -30,6 +31,33 @@ func checkAdds(r *Record, v *Verdict) {
 					taken[op.Number] = op
 				}
 			})
+		}
+	}
+}
+
+// checkProducers demands that a producer's counter keeps step with its sequence. They may part only where writes may be lost.
+func checkProducers(r *Record, v *Verdict) {
+	histories, sent := r.histories(), r.where(func(o *Op) bool { return o.Kind == Produce })
+	if len(sent) == 0 { // as against etcd
+		v.Result = Unseen
+	}
+	for _, op := range sent {
+		if strings.Contains(op.Error, "sequence") {
+			v.fail("%v was not known for its producer's latest write", op)
+		}
+	}
+	for _, ops := range grouped(slices.DeleteFunc(sent, func(o *Op) bool { return !o.answered() }), histories.byKey) {
+		before := new(Op)
+		if histories.of(ops[0].Epoch) != histories.of(r.FirstEpoch) {
+			before, ops = ops[0], ops[1:]
+		}
+		for _, op := range ops {
+			if v.Checked++; op.Number-before.Number != op.Sequence-before.Sequence {
+				v.fail("%v is out of step with %v", op, before)
+			} else if op.Sequence == before.Sequence && !op.Yes {
+				v.fail("%v was not called a duplicate of %v", op, before)
+			}
+			before = op
 		}
 	}
 }

@@ -15,6 +15,7 @@ func (r *Record) watches() [][]*Op {
 
 // checkWatches takes each watch to be a client of its own. A watch that was
 // not ended by the group must have seen every write of the run after its start.
+// Where writes may have been lost, it may go on only across a roll call, and only if it has seen nothing in the gap.
 func checkWatches(r *Record, v *Verdict) {
 	writes, histories := r.where((*Op).wrote), r.histories()
 	epochOf := map[string]uint64{}
@@ -23,14 +24,22 @@ func checkWatches(r *Record, v *Verdict) {
 	}
 	for _, ops := range r.watches() {
 		watch, last, seen := ops[0], ops[0].Index, map[string]bool{}
+		stamped := watch.Stamp
 		for _, event := range ops[1:] {
 			v.Checked++
 			if event.Version <= last || seen[event.Got] {
 				v.fail("%v is repeated or out of order, after index %d", event, last)
 			}
-			if epoch, known := epochOf[event.Got]; known && histories.of(epoch) != histories.of(watch.Epoch) {
-				v.fail("%v ran on into epoch %d without ending", watch, epoch)
+			epoch := max(stamped.Epoch, event.Epoch, epochOf[event.Got])
+			for _, crossed := range histories[histories.of(stamped.Epoch):histories.of(epoch)] {
+				if !r.ByRollCall[crossed] || stamped.Index > r.GapAfter[crossed] {
+					v.fail("%v ran on from index %d into epoch %d without ending", watch, stamped.Index, crossed)
+				}
 			}
+			if written, known := epochOf[event.Got]; known && histories.of(written) < histories.of(watch.Epoch) {
+				v.fail("%v is from epoch %d, before its watch began", event, written)
+			}
+			stamped = Stamp{epoch, event.Version}
 			last, seen[event.Got] = max(last, event.Version), true
 		}
 		ended := watch.Error != ""

@@ -152,6 +152,14 @@ func (a *actor) work(context.Context) {
 	}
 }
 
+// produce sends a write until it is answered. Now and then it forgets the answer, as a controller does that reboots.
+func (a *actor) produce(through api) {
+	op := a.do(Op{Kind: Produce, Key: a.prefix + "produced/" + a.name, Sequence: int64(a.serial) + 1}, through.add)
+	if op.answered() && a.random.IntN(4) > 0 {
+		a.serial++
+	}
+}
+
 // lease takes a lease, renews it for a while, and then watches it run out.
 func (a *actor) lease(ctx context.Context) {
 	var lease int64

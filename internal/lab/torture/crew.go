@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/lab/httpcall"
 )
 
 // crew is some goroutines that are stopped together.
@@ -36,7 +38,11 @@ func (c *crew) dismiss() {
 }
 
 func (r *run) actor(name string, replica int, api api) *actor {
-	return &actor{recorder: r.recorder, api: api, name: name, replica: replica, random: rand.New(rand.NewPCG(r.Seed, r.random.Uint64()))}
+	return r.seededActor(name, replica, api, r.random.Uint64())
+}
+
+func (r *run) seededActor(name string, replica int, api api, seed uint64) *actor {
+	return &actor{recorder: r.recorder, api: api, name: name, replica: replica, random: rand.New(rand.NewPCG(r.Seed, seed))}
 }
 
 // startClients ties each stock client to one replica, so that a replica which
@@ -79,6 +85,42 @@ func (r *run) startClients(load, watches *crew) error {
 			}
 			role.crew.repeat(pace, func(ctx context.Context) { role.step(a, ctx) }, api.close)
 		}
+	}
+	if r.Etcd {
+		return nil
+	}
+	r.startHTTPClients(load, watches)
+	return r.startProducers(load)
+}
+
+// startHTTPClients ties each to one replica too.
+func (r *run) startHTTPClients(load, watches *crew) {
+	for i, step := range []func(*actor, context.Context){(*actor).follow, (*actor).work, (*actor).work, (*actor).lease, (*actor).hold} {
+		replica, c := i%len(r.Endpoints), load
+		a := r.seededActor(fmt.Sprint("http-", i), replica+1, httpAPI{httpcall.To(r.Endpoints[replica], nil)}, uint64(i))
+		if i == 0 {
+			c, r.watchers = watches, append(r.watchers, a)
+		}
+		c.repeat(pace, func(ctx context.Context) { step(a, ctx) }, a.api.close)
+	}
+}
+
+// startProducers sends each copy of a write through Keelhaul's own client, or over HTTP to any replica.
+func (r *run) startProducers(load *crew) error {
+	for i := range 3 {
+		own, err := r.dialOwn(r.Endpoints)
+		if err != nil {
+			return err
+		}
+		a, ways := r.seededActor(fmt.Sprint("producer-", i), 0, own, uint64(i)), []api{own}
+		for _, endpoint := range r.Endpoints {
+			ways = append(ways, httpAPI{httpcall.To(endpoint, nil)})
+		}
+		load.repeat(pace, func(context.Context) { a.produce(ways[a.random.IntN(len(ways))]) }, func() {
+			for _, way := range ways {
+				way.close()
+			}
+		})
 	}
 	return nil
 }

@@ -68,6 +68,7 @@ var checks = []struct {
 	{"client-stamps", "no client sees its epoch or index fall", checkClientStamps},
 	{"real-time-stamps", "no reply is stamped below one that ended before it began", checkRealTimeStamps},
 	{"adds", "an add applies exactly once", checkAdds},
+	{"producers", "a producer's write applies once, however often it is sent", checkProducers},
 	{"leases", "a lease lasts its TTL, and ends if it is not renewed", checkLeases},
 	{"locks", "a lock has one holder, and its fencing tokens rise", checkLocks},
 	{"watches", "a watch delivers every change once and in order", checkWatches},

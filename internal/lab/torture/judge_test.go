@@ -71,6 +71,9 @@ func honest() *sampleRecord {
 	for i, name := range []string{"c", "d", "e"} {
 		write(name, time.Duration(13+i)*second, Op{Replica: i + 1, Kind: Put, Stamp: at(int64(4 + i))})
 	}
+	s.add("produce 1", 17*second, Op{Kind: Produce, Key: "p", Sequence: 1, Number: 1, Stamp: at(6)})
+	s.add("produce 1 again", 18*second, Op{Kind: Produce, Key: "p", Sequence: 1, Number: 1, Yes: true, Stamp: at(6)})
+	s.add("produce 2", 19*second, Op{Kind: Produce, Key: "p", Sequence: 2, Number: 2, Stamp: at(6)})
 	s.add("add 1", 20*second, Op{Kind: Add, Key: "n", Number: 1, Stamp: at(7)})
 	s.add("add 2", 21*second, Op{Kind: Add, Key: "n", Number: 2, Stamp: at(8)})
 	s.add("count", 22*second, Op{Kind: Count, Key: "n", Number: 2, Stamp: at(8)})
@@ -121,6 +124,11 @@ func TestDoctoredRecords(t *testing.T) {
 			s.blackout("c")
 			s.sample(1, 20*second).Resets = 1
 			s.Expect.NewEpochs, s.Expect.RollCalls = new(0), new(1)
+		}, nil},
+		{"a watch that saw nothing in the gap outlives a roll call on a corrupt majority", func(s *sampleRecord) {
+			s.blackout("c")
+			s.corruptMajority()
+			s.GapAfter = map[uint64]int64{2: 3}
 		}, nil},
 		{"a roll call on a corrupt majority loses writes", func(s *sampleRecord) { s.blackout("last"); s.corruptMajority(); s.rollBack("a", 2) }, nil},
 
@@ -184,6 +192,12 @@ func TestDoctoredRecords(t *testing.T) {
 			s.op("add 2").Call, s.op("add 2").Number = 20*second, 1
 		}, []string{"adds"}},
 		{"no add was answered", func(s *sampleRecord) { s.drop("add 1", "add 2", "count") }, []string{"adds"}},
+		{"a producer's write applies twice", func(s *sampleRecord) { s.op("produce 2").Number = 3 }, []string{"producers"}},
+		{"a duplicate passes for new", func(s *sampleRecord) { s.op("produce 1 again").Yes = false }, []string{"producers"}},
+		{"a roll call loses a producer's write", func(s *sampleRecord) { s.blackout("produce 2"); s.op("produce 2").Number = 1 }, []string{"producers"}},
+		{"a duplicate passes for another write", func(s *sampleRecord) {
+			s.op("produce 1 again").Outcome, s.op("produce 1 again").Error = Refused, "sequence_reused"
+		}, []string{"producers"}},
 		{"a lease ends early", func(s *sampleRecord) { s.op("expired").Call, s.op("expired").Return = 34*second, 34*second }, []string{"leases"}},
 		{"a lease comes back", func(s *sampleRecord) { s.add("back", 37*second, Op{Kind: Probe, Key: "l", Yes: true, Stamp: at(10)}) }, []string{"leases"}},
 		{"a lease never ends", func(s *sampleRecord) { s.Audit.Leases = 1 }, []string{"leases"}},
@@ -200,6 +214,11 @@ func TestDoctoredRecords(t *testing.T) {
 			s.corruptMajority()
 			s.add("f", 62*second, Op{Kind: Put, Key: "x", Value: "f", Stamp: Stamp{2, 1000}})
 			s.add("event f", 63*second, Op{Client: "watch", Kind: Event, Key: "x", Got: "f", Version: 1000, Stamp: Stamp{2, 1000}})
+		}, []string{"watches"}},
+		{"a watch that saw the gap outlives a roll call on a corrupt majority", func(s *sampleRecord) {
+			s.blackout("c")
+			s.corruptMajority()
+			s.GapAfter = map[uint64]int64{2: 2}
 		}, []string{"watches"}},
 		{"a watch is slow while the group recovers", func(s *sampleRecord) { s.op("event e").Call, s.op("event e").Return = 41*second, 41*second }, nil},
 		{"a watch is still behind 30 s after the faults", func(s *sampleRecord) { s.op("event e").Call, s.op("event e").Return = 43*second, 43*second }, []string{"watch-lag"}},

@@ -49,7 +49,9 @@ func (r *run) followEpochs(samplers *crew) error {
 		records, _, _ := own.Epochs(ctx) // an epoch without a record counts as a reset
 		for _, e := range records {
 			if e.Opened.Epoch > r.record.FirstEpoch {
-				r.locked(func() { r.record.ByRollCall[e.Opened.Epoch] = e.RollCall })
+				r.locked(func() {
+					r.record.ByRollCall[e.Opened.Epoch], r.record.GapAfter[e.Opened.Epoch] = e.RollCall, int64(e.Previous.Index)
+				})
 			}
 		}
 	}

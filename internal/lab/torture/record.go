@@ -30,6 +30,8 @@ type Record struct {
 	FirstEpoch uint64
 	// ByRollCall says of each later epoch whose record was seen whether a roll call opened it.
 	ByRollCall map[uint64]bool
+	// GapAfter has the last index that each of those records vouches for.
+	GapAfter map[uint64]int64
 	// StateBytes is the largest size that the group reported for its state.
 	StateBytes int64
 	// Raced is set if the replicas ran under the race detector.
@@ -75,6 +77,8 @@ const (
 	// Add adds one to a counter, and Count reads one. Both answer in Number.
 	Add   Kind = "add"
 	Count Kind = "count"
+	// Produce is an Add by the producer named Key, which alone writes that key. It answers Yes for a duplicate.
+	Produce Kind = "produce"
 	// Grant makes a lease of TTL that holds Key. Renew and Probe answer Yes while it lives.
 	Grant Kind = "grant"
 	Renew Kind = "renew"
@@ -113,6 +117,8 @@ type Op struct {
 	Value   string        `json:"value,omitempty"`
 	Expect  string        `json:"expect,omitempty"`
 	TTL     time.Duration `json:"ttl,omitempty"`
+	// Sequence rises by one, and only once it has been answered.
+	Sequence int64 `json:"sequence,omitempty"`
 
 	Call   time.Duration `json:"call"`
 	Return time.Duration `json:"return"`

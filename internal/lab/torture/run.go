@@ -120,7 +120,7 @@ func (r *run) perform(scenario scenario, preload *preload) error {
 	}
 	defer injections.Close()
 	r.injections, r.recorder = injections, &recorder{began: time.Now(), prefix: freshPrefix(), answerers: map[uint64]int{}}
-	r.record = Record{Scenario: scenario.name, Seed: r.Seed, Replicas: len(r.Endpoints), ByRollCall: map[uint64]bool{}, Expect: Expect{GivesUp: r.Group.GiveUpAfter > 0}}
+	r.record = Record{Scenario: scenario.name, Seed: r.Seed, Replicas: len(r.Endpoints), ByRollCall: map[uint64]bool{}, GapAfter: map[uint64]int64{}, Expect: Expect{GivesUp: r.Group.GiveUpAfter > 0}}
 	if r.auditor, err = r.dialEtcd(r.Etcd, r.Endpoints...); err != nil {
 		return err
 	}

@@ -1,6 +1,12 @@
 package torture
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/lab/inject"
+)
 
 func powerCut(r *run) {
 	r.record.Expect.NewEpochs, r.record.Expect.RollCalls = new(0), new(r.stops())
@@ -36,6 +42,40 @@ func powerCutManyDead(r *run) {
 	defer revive()
 	r.record.Expect.RollCalls = new(1)
 	r.expectDoubt(seats[r.minority()], seats[:r.minority()])
+}
+
+// shutDown has some machines say their last words and reboot, one after another.
+func (r *run) shutDown(seats ...int) (restart func()) {
+	return r.outage(Fault{What: "last words and reboot", Boots: true}, seats, func(seat int) func() {
+		sleep(r.ctx, time.Duration(slices.Index(seats, seat))*300*time.Millisecond)
+		return r.group.ShutDown(seat)
+	})
+}
+
+// warnedPowerCut keeps down as many as last words let the rest do without. After a second such blackout,
+// a minority has its disks from the first. The group may then wait for the dead.
+func warnedPowerCut(r *run) {
+	r.record.Expect.NewEpochs, r.record.Expect.RollCalls = new(0), new(2)
+	spare := len(r.Endpoints) - protocol.Founding(len(r.Endpoints)).ShortRoll()
+	seats := r.seats(r.random)
+	restart, revive := r.shutDown(seats...), r.kill(seats[:spare]...)
+	oldDisks := map[int]inject.Order{}
+	for _, seat := range seats[spare:][:r.minority()] {
+		order, discard := r.saved(seat, "")
+		defer discard()
+		oldDisks[seat] = order
+	}
+	restart()
+	r.find("last-words", "the rest serve within 30 s", await(r.ctx, Patience, r.writesFromNow()), "they did not")
+	r.hold(3*time.Second, revive)
+	await(r.ctx, Patience, r.allServing)
+
+	restart, revive = r.shutDown(seats...), r.kill(seats[len(seats)-spare:]...)
+	for seat, order := range oldDisks {
+		r.landed(r.corrupt(order, seat))
+	}
+	restart()
+	r.hold(13*time.Second, revive)
 }
 
 // oldDisk is doubt with a disk from before the writes in place of an empty disk.

@@ -33,6 +33,8 @@ func New(replicaCores [][]int, pumps int) (*Wire, error) {
 			"ip netns add "+name, "ip link set "+name+" netns "+name,
 			fmt.Sprintf("ip netns exec %s sh -ec 'ip link set lo up; %s; echo %s >/sys/class/net/%[1]s/queues/rx-0/rps_cpus'",
 				name, configure(name, Host(seat), subnet+"0/24"), mask(cores)),
+			// Or the sockets of a machine that has lost power would send their last replies when it is back.
+			"ip netns exec "+name+" sh -c 'echo 1 >/proc/sys/net/ipv4/tcp_orphan_retries'",
 			configure(near, fmt.Sprint(subnet, clientHost), Host(seat)))
 	}
 	if output, err := exec.Command("sh", "-ec", strings.Join(script, "\n")).CombinedOutput(); err != nil {

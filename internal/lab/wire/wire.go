@@ -8,6 +8,7 @@ package wire
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,9 +44,11 @@ type port struct {
 	mutex sync.Mutex
 	// A packet passes out or approach, which hold the delay, and then in if it is for a replica.
 	out, approach, in link
-	cut               bool
+	loss              Loss
 	traffic           Traffic
 	lateness          Lateness
+	// emptied is when the devices last had nothing more to read.
+	emptied time.Duration
 }
 
 // device is one end of a cable. Neither call blocks.
@@ -69,16 +72,22 @@ func (w *Wire) Shape(seat, mbit int, roundTrip time.Duration) {
 	p.approach.delay = p.out.delay
 }
 
+// Loss is the share of each flow's packets that a replica's link loses, at random.
+type Loss struct{ FromClients, ToClients, FromPeers, ToPeers float64 }
+
 // Cut loses all that a replica sends and is sent, by peers and clients alike.
-func (w *Wire) Cut(seat int) (reconnect func()) {
+func (w *Wire) Cut(seat int) (reconnect func()) { return w.Lose(seat, Loss{1, 1, 1, 1}) }
+
+// Lose makes a replica's link lose packets.
+func (w *Wire) Lose(seat int, loss Loss) (mend func()) {
 	p := w.ports[seat]
-	set := func(cut bool) {
+	set := func(loss Loss) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		p.cut = cut
+		p.loss = loss
 	}
-	set(true)
-	return func() { set(false) }
+	set(loss)
+	return func() { set(Loss{}) }
 }
 
 // Traffic returns what has crossed a replica's link so far.
@@ -136,6 +145,7 @@ func (w *Wire) pump() {
 func (w *Wire) serve(p *port, now time.Duration, scratch *[]*packet) (more bool) {
 	more = w.collect(p, p.replica, &p.out, now)
 	more = w.collect(p, p.clients, &p.approach, now) || more
+	p.noteBacklog(more, now)
 
 	for _, each := range p.release(&p.out, now, scratch) {
 		if to := each.destination(); to == clientHost {
@@ -173,6 +183,20 @@ func (w *Wire) collect(p *port, from device, into *link, now time.Duration) (mor
 	return true
 }
 
+// noteBacklog counts a burst that left more to read as late by the longest that it can have lain in its device.
+// That is where packets queue when the pumps have no time to spare.
+func (p *port) noteBacklog(more bool, now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !more {
+		p.emptied = now
+		return
+	}
+	for range burst {
+		p.lateness.count(now - p.emptied)
+	}
+}
+
 // destination is the last byte of the address, or 0 if the packet is not IPv4.
 func (p *packet) destination() int {
 	if p.size < 20 || p.data[0]>>4 != 4 {
@@ -185,7 +209,7 @@ func (p *port) admit(l *link, each *packet, flow *Flow) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
-	case p.cut:
+	case p.loses(flow):
 	case l.admit(each):
 		flow.count(each)
 		return
@@ -193,6 +217,21 @@ func (p *port) admit(l *link, each *packet, flow *Flow) {
 		p.traffic.Dropped++
 	}
 	packets.Put(each)
+}
+
+func (p *port) loses(flow *Flow) bool {
+	var share float64
+	switch flow {
+	case &p.traffic.FromClients:
+		share = p.loss.FromClients
+	case &p.traffic.ToClients:
+		share = p.loss.ToClients
+	case &p.traffic.FromPeers:
+		share = p.loss.FromPeers
+	case &p.traffic.ToPeers:
+		share = p.loss.ToPeers
+	}
+	return share > 0 && rand.Float64() < share
 }
 
 func (p *port) release(l *link, now time.Duration, scratch *[]*packet) []*packet {

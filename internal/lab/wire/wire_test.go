@@ -117,6 +117,19 @@ func TestACutLosesEverythingUntilItEnds(t *testing.T) {
 	}
 }
 
+func TestALossHitsOnlyItsFlow(t *testing.T) {
+	n := newNetwork()
+	n.Lose(0, Loss{FromPeers: 1, ToClients: 0.5})
+	n.replicas[0].send(2, 10)
+	n.replicas[0].send(clientHost, 80)
+	n.replicas[1].send(1, 10)
+	n.clients[0].send(1, 7)
+	n.runForASecond()
+	if in, out, replies := len(n.replicas[0].arrived), len(n.replicas[1].arrived), len(n.clients[0].arrived); in != 7 || out != 10 || replies%80 == 0 {
+		t.Errorf("%d packets came in, %d reached a peer and %d a client; want 7, 10 and some of 80", in, out, replies)
+	}
+}
+
 func TestAPumpThatStallsShowsAsLateness(t *testing.T) {
 	n := newNetwork()
 	n.clients[0].send(1, 1)
@@ -125,6 +138,19 @@ func TestAPumpThatStallsShowsAsLateness(t *testing.T) {
 	n.runForASecond()
 	if late := n.TakeLateness(); late.Quantile(1) != 20*time.Millisecond+latenessStep {
 		t.Errorf("a packet that was 20 ms late counts as %v", late.Quantile(1))
+	}
+}
+
+func TestPacketsThatWaitToBeReadShowAsLateness(t *testing.T) {
+	n := newNetwork()
+	n.runForASecond()
+	n.clients[0].send(1, 3*burst)
+	for range 3 {
+		n.serve(n.ports[0], n.now, new([]*packet))
+		n.now += 2 * time.Millisecond
+	}
+	if late := n.TakeLateness(); late.Quantile(0.9).Round(time.Millisecond) != 4*time.Millisecond {
+		t.Errorf("packets that lay in their device for 4 ms count as %v", late.Quantile(0.9))
 	}
 }
 

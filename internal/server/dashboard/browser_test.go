@@ -82,6 +82,15 @@ func (b browser) sees(scene string, wants ...string) {
 	}
 }
 
+// inRed checks which of the headline and the replicas are marked as bad.
+func (b browser) inRed(want ...string) {
+	b.Helper()
+	got, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]string](`[...document.querySelectorAll("#verdict.bad h1, #replicas .bad b")].map(e => e.textContent)`))
+	if b.must(err); !slices.Equal(got, want) {
+		b.Errorf("%q are red, want %q", got, want)
+	}
+}
+
 func TestPageFollowsAGroupThroughDoubtAndAReset(t *testing.T) {
 	b := openBrowser(t)
 	group, err := cluster.Start(cluster.Options{Replicas: 3, Parent: t.TempDir(), Logs: t.TempDir()})
@@ -106,20 +115,26 @@ func TestPageFollowsAGroupThroughDoubtAndAReset(t *testing.T) {
 		}
 	}()
 	defer stop()
-	b.sees("calm", "3 of 3 replicas are whole", "as seen from r1", "Index\n2", "half under", "elected leader")
+	b.sees("calm", "3 of 3 replicas are whole", "as seen from r1", "Index\n2", "half under", "elected leader", "127.0.0.1", "agrees", "1 key, 0 leases", filepath.Base(group.Dir()))
 	stop()
 
 	restart := group.Kill(2)
-	b.sees("absent", "Serving, while r3 does not answer")
+	b.sees("absent", "Serving, while r3 does not answer", "r3 · no answer")
 	ruin(1)()
 	b.sees("doubt", "In doubt: waiting for r3", "keelhaul go-on --dead r3 --dir DIR", "r2 · its mark is missing or damaged")
+	b.inRed("In doubt: waiting for r3", "r3")
 	restart()
 	b.sees("healed", "3 of 3 replicas are whole", "admitted as a voter")
 
 	second, third := ruin(1), ruin(2)
 	second()
 	third()
-	b.sees("reset", "3 of 3 replicas are whole", "It went on from index 2 of epoch 1. Writes confirmed after that may be lost.")
+	b.sees("reset", "3 of 3 replicas are whole", "It went on from index 2 of epoch 1. Writes confirmed after that may be lost.", "Acknowledge")
+	b.inRed("Serving, but confirmed writes may have been lost")
+	_, err = chromedp.Run(b.ctx, chromedp.Evaluate[bool](`document.querySelector("button").click(), true`))
+	b.must(err)
+	b.sees("acknowledged", "Serving\n\n3 of 3 replicas are whole")
+	b.inRed()
 
 	for _, restart := range []func(){group.Reboot(0), group.Reboot(1), group.Reboot(2)} {
 		restart()

@@ -7,12 +7,14 @@ import (
 	"embed"
 	"encoding/json"
 	"io"
+	"net"
 	"net/http"
 	"sync"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/config/manifest"
 )
 
 //go:embed page
@@ -47,6 +49,7 @@ type Dashboard struct {
 // member is one replica on the page. Status is nil if the replica did not answer in time.
 type member struct {
 	Name   string `json:"name"`
+	Host   string `json:"host"`
 	Status any    `json:"status"`
 }
 
@@ -62,6 +65,7 @@ type reset struct {
 	LostTo        uint64 `json:"lost_to"`
 	LostRanges    int    `json:"lost_ranges"`
 	LostLeases    bool   `json:"lost_leases"`
+	LostProducers bool   `json:"lost_producers"`
 	// Restored is the index of the backup, if a restore was completed.
 	Restored uint64 `json:"restored,omitempty"`
 	RollCall bool   `json:"roll_call,omitempty"`
@@ -90,19 +94,21 @@ func (d *Dashboard) group() []byte {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
 	defer cancel()
-	members := make([]member, len(d.Config.Replicas))
+	all := d.Config.Members()
+	members := make([]member, len(all))
 	var asking sync.WaitGroup
-	for seat, replica := range d.Config.Replicas {
-		if members[seat].Name = replica.Name; seat == d.Config.Seat {
-			members[seat].Status = d.Own()
+	for i, replica := range all {
+		members[i].Host, _, _ = net.SplitHostPort(replica.HTTP) // it was checked when the seat was made
+		if members[i].Name = replica.Seat.String(); int(replica.Seat) == d.Config.Seat {
+			members[i].Status = d.Own()
 		} else {
-			asking.Go(func() { members[seat].Status = ask(ctx, d.Config.Current(seat)) })
+			asking.Go(func() { members[i].Status = ask(ctx, replica) })
 		}
 	}
 	d.readResets(ctx)
 	asking.Wait()
 	// Marshal cannot fail: all of this is plain data, or JSON that has already been parsed.
-	d.answer, _ = json.Marshal(map[string]any{"self": d.Config.Name, "replicas": members, "resets": d.resets})
+	d.answer, _ = json.Marshal(map[string]any{"self": d.Config.Name, "region": d.Config.Region, "replicas": members, "resets": d.resets})
 	d.gathered = time.Now()
 	return d.answer
 }
@@ -118,7 +124,7 @@ func (d *Dashboard) readResets(ctx context.Context) {
 	}
 	d.known, d.resets = epoch, nil
 	for _, r := range records {
-		shown := reset{r.Epoch, r.Index, r.PreviousEpoch, r.PreviousIndex, r.Lossy, r.LostFrom, r.LostTo, len(r.LostKeys), r.LostLeases, 0, r.RollCall}
+		shown := reset{r.Epoch, r.Index, r.PreviousEpoch, r.PreviousIndex, r.Lossy, r.LostFrom, r.LostTo, len(r.LostKeys), r.LostLeases, r.LostProducers, 0, r.RollCall}
 		if r.Restore.GetComplete() {
 			shown.Restored = r.Restore.Backup.GetIndex()
 		}
@@ -130,7 +136,7 @@ func (d *Dashboard) readResets(ctx context.Context) {
 // follows no redirect.
 var direct = &http.Transport{IdleConnTimeout: 10 * time.Second, MaxConnsPerHost: 2, DisableCompression: true, MaxResponseHeaderBytes: 4 << 10}
 
-func ask(ctx context.Context, replica config.Replica) json.RawMessage {
+func ask(ctx context.Context, replica manifest.Member) json.RawMessage {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+replica.HTTP+"/status?detail", nil)
 	if err != nil {
 		return nil
@@ -142,7 +148,7 @@ func ask(ctx context.Context, replica config.Replica) json.RawMessage {
 	defer response.Body.Close()
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxStatusBytes)) // a truncated body fails to parse below
 	var status struct{ Name string }
-	if json.Unmarshal(body, &status) != nil || status.Name != replica.Name {
+	if json.Unmarshal(body, &status) != nil || status.Name != replica.Seat.String() {
 		return nil
 	}
 	return body

@@ -48,13 +48,13 @@ func TestGroupIsGatheredAtBoundedCostAndNamesNoKey(t *testing.T) {
 		browsers.Go(func() { d.group() })
 	}
 	browsers.Wait()
-	got := string(d.group())
+	got := strings.ReplaceAll(string(d.group()), `"host":"127.0.0.1",`, "")
 	if most := 1 + int64(time.Since(began)/cacheTime); asked.Load() > most || strayed.Load() > 0 {
 		t.Errorf("r2 was asked %d times, and a stranger %d", asked.Load(), strayed.Load())
 	}
-	want := `{"replicas":[{"name":"r1","status":"mine"},{"name":"r2","status":{"name":"r2"}},{"name":"r3","status":null},` +
+	want := `{"region":"","replicas":[{"name":"r1","status":"mine"},{"name":"r2","status":{"name":"r2"}},{"name":"r3","status":null},` +
 		`{"name":"r4","status":null},{"name":"r5","status":null},{"name":"r6","status":null}],"resets":[{"epoch":7,"index":0,` +
-		`"previous_epoch":0,"previous_index":0,"lossy":true,"lost_from":0,"lost_to":0,"lost_ranges":1,"lost_leases":false}],`
+		`"previous_epoch":0,"previous_index":0,"lossy":true,"lost_from":0,"lost_to":0,"lost_ranges":1,"lost_leases":false,"lost_producers":false}],`
 	if !strings.HasPrefix(got, want) {
 		t.Error(got)
 	}

@@ -36,7 +36,7 @@ type Replica struct {
 type Command struct {
 	Authority crypto.Signer
 	Group     string
-	// Replicas has every seat.
+	// Replicas are the voters, by their seats. Any other seat has no URL.
 	Replicas []Replica
 	Dead     protocol.Seats
 	Out      io.Writer
@@ -57,6 +57,9 @@ func (c *Command) Run(ctx context.Context) error {
 	defer stop()
 	c.latest = make(survey, len(c.Replicas))
 	for seat := range protocol.Seat(len(c.Replicas)) {
+		c.latest[seat].free = c.Replicas[seat].URL == ""
+	}
+	for seat := range c.latest.members().Seats().Each() {
 		asking.Go(func() { c.follow(ctx, seat) })
 	}
 
@@ -133,7 +136,7 @@ func (c *Command) follow(ctx context.Context, seat protocol.Seat) {
 			}
 		}
 		c.mutex.Lock()
-		c.latest[seat] = answer{report, err}
+		c.latest[seat] = answer{report: report, err: err}
 		c.up |= c.latest.answering() & c.Dead
 		c.mutex.Unlock()
 		if errors.Is(err, errForbidden) {

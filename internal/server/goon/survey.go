@@ -13,6 +13,8 @@ import (
 type answer struct {
 	report *Report
 	err    error
+	// free is set if the seat has no voter.
+	free bool
 }
 
 // survey has an answer for each seat.
@@ -33,7 +35,15 @@ func (s survey) in(state consensus.State) protocol.Seats {
 	return s.where(func(r *Report) bool { return r.State == state })
 }
 
-func (s survey) members() protocol.Membership { return protocol.Founding(len(s)) }
+func (s survey) members() protocol.Membership {
+	var voters protocol.Seats
+	for seat, a := range s {
+		if !a.free {
+			voters = voters.With(protocol.Seat(seat))
+		}
+	}
+	return protocol.NewMembership(0, voters, 0)
+}
 
 func (s survey) isMajority(seats protocol.Seats) bool { return s.members().IsMajority(seats) }
 
@@ -61,7 +71,7 @@ func (s survey) refusal(dead, up protocol.Seats) error {
 		return fmt.Errorf("%s, so not dead", are(dead&up&^awaited, "up"))
 	case !s.isMajority(present):
 		return errors.Join(fmt.Errorf("no majority is present: %d of %d replicas answer and hear a majority, and it takes %d",
-			present.Count(), len(s), s.members().Majority()), s.silences(dead))
+			present.Count(), s.members().Size(), s.members().Majority()), s.silences(dead))
 	case awaited&up != 0:
 		return fmt.Errorf("%s but still awaited: wait for it, %s", are(awaited&up, "up"), advice)
 	case awaited&^dead != 0:

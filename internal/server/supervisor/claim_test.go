@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 )
 
 func eventually(t *testing.T, what string, condition func() bool) {
@@ -26,6 +27,7 @@ func eventually(t *testing.T, what string, condition func() bool) {
 func mustNotRun(context.Context) error { return errors.New("it ran") }
 
 func TestLockFollowsADirectoryThatIsMadeAgain(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "data")
 	err := Exclusively(t.Context(), path, nil, func(ctx context.Context) error {
@@ -91,6 +93,7 @@ func TestStartHoldsNoLockWhileItWaitsForAPort(t *testing.T) {
 }
 
 func TestTakenPortChangesNothing(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

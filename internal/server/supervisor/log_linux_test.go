@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 )
 
 // stallLog gives the program a full pipe for its log.
@@ -33,6 +34,7 @@ func (p *program) stallLog() {
 }
 
 func TestAStalledReaderOfTheLogStopsNobody(t *testing.T) {
+	slow.Test(t)
 	p := newProgram(t)
 	p.stallLog()
 	p.must(os.WriteFile(p.stage+"/chatter", nil, 0o600))
@@ -60,6 +62,7 @@ func logThread(pid int) (thread int) {
 // A kill ends a write to a full pipe, but not one to a disk that hangs. So a tracer plays the disk: it
 // keeps the thread that writes the log from going away.
 func TestKnownBugAHungDiskUnderTheLogKeepsAWorkerFromBeingReplaced(t *testing.T) {
+	slow.Test(t)
 	p := newProgram(t)
 	p.stallLog()
 	p.must(os.WriteFile(p.stage+"/chatter", nil, 0o600))

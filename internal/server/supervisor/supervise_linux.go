@@ -54,7 +54,7 @@ func supervise(role string) (code int, err error) {
 	// The runtime's timers may be damaged by the time that there is something to log.
 	stderr.pause = func() { _, _ = unix.Poll(nil, 1) }
 	stop := make(chan os.Signal, 1)
-	signal.Notify(stop, syscall.SIGTERM, syscall.SIGINT)
+	signal.Notify(stop, syscall.SIGTERM, syscall.SIGINT, retireSignal)
 
 	current := workerRecord{first: role == ""}
 	var last workerRecord
@@ -77,11 +77,11 @@ func supervise(role string) (code int, err error) {
 	}
 	for ; ; delay = time.Second {
 		select {
-		case <-stop:
-			return 0, nil
+		case signal := <-stop:
+			return exitCodeAfter(signal), nil
 		case <-time.After(delay):
 		}
-		notify(daemon.SdNotifyWatchdog)
+		pingManager()
 		current.started = sinceBoot()
 		var socket int
 		if current.pid, socket, err = startWorker(); err == nil {
@@ -112,7 +112,7 @@ func watchWorker(worker workerRecord, socket int, stop chan os.Signal) (code int
 	notify(daemon.SdNotifyStopping)
 	ask(socket, stopRequest, stopTicks)
 	reap(worker.pid)
-	return 0, nil
+	return exitCodeAfter(<-stop), nil
 }
 
 // ask sends the worker a request, and gives it some ticks to close its end of the socket.
@@ -146,7 +146,7 @@ func stopCatching(stop chan os.Signal) {
 func exchangeBeats(socket, limit int, memory *memoryMonitor, stop chan os.Signal) {
 	debug.SetPanicOnFault(true)
 	defer func() { _ = recover() }()
-	underSystemd, ready := os.Getenv("NOTIFY_SOCKET") != "", false
+	ready := false
 	var buffer [256 * beatSize]byte
 	for credit := startupTicks; credit > 0 && len(stop) == 0 && !hasEnded(socket); credit = min(credit, startupTicks) - 1 {
 		send(socket, beat)
@@ -156,14 +156,9 @@ func exchangeBeats(socket, limit int, memory *memoryMonitor, stop chan os.Signal
 		}
 		if len(beats) > 0 {
 			credit = limit
-			if !ready {
-				ready = true
-				notify(daemon.SdNotifyReady)
-			}
+			ready = ready || notify(daemon.SdNotifyReady)
 		}
-		if underSystemd {
-			notify(daemon.SdNotifyWatchdog)
-		}
+		pingManager()
 	}
 }
 
@@ -178,8 +173,6 @@ func hasEnded(socket int) bool {
 		}
 	}
 }
-
-func notify(state string) { _, _ = daemon.SdNotify(false, state) } // if systemd misses it, it restarts us
 
 // reap kills a worker if it is still running, and returns its exit status. It signals only a child
 // of this process, even if pid is corrupt.
@@ -210,7 +203,7 @@ func reportUndead(pid int, reaped <-chan struct{}) {
 			return
 		case <-time.After(time.Second):
 		}
-		notify(daemon.SdNotifyWatchdog)
+		pingManager()
 		if seconds <= first {
 			hangUpFor(pid)
 		}

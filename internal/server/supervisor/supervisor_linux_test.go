@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 )
 
 const stageVariable = "SUPERVISOR_TEST_STAGE"
@@ -243,6 +244,7 @@ func TestPauseReplacesNobody(t *testing.T) {
 
 // Each stop and each resumption of the worker sends the supervisor a signal.
 func TestAWorkerThatStuttersKeepsItsSupervisor(t *testing.T) {
+	slow.Test(t)
 	p := newProgram(t).start()
 	worker, supervisor := p.worker(1)
 	for range 2 * (silenceTicks + 15) {
@@ -311,7 +313,7 @@ func TestSystemdHearsReadyAndWatchdog(t *testing.T) {
 	p.must(err)
 	defer systemd.Close()
 	p.must(systemd.SetDeadline(time.Now().Add(40 * time.Second)))
-	p.Env = append(p.Env, "NOTIFY_SOCKET="+address.Name)
+	p.Env = append(p.Env, "NOTIFY_SOCKET="+address.Name, "WATCHDOG_USEC=10000000")
 	p.start()
 	buffer := make([]byte, 64)
 	for _, want := range []string{"READY=1", "WATCHDOG=1", "WATCHDOG=1"} {
@@ -339,6 +341,7 @@ func TestStopThatComesAsTheWorkerDiesIsNotLost(t *testing.T) {
 
 // A tracer holds one thread just before it exits, and so before it lets go of the worker's files.
 func TestSupervisorHangsUpForAWorkerThatOutlivesAKillFromOutside(t *testing.T) {
+	slow.Test(t)
 	p := newProgram(t).start()
 	p.must(os.WriteFile(p.stage+"/hang", nil, 0o600))
 	var text []byte

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	restTicks  = 1200 // between the rounds of a checkpoint that needs nothing
+	restTicks  = 1200 // between the rounds of a checkpoint that needs nothing, for each GiB that it has begun
 	retryTicks = 8    // between the rounds of one that is stuck
 	// decisionTicks is how long refusals count, unless they are repeated. A peer says
 	// nothing while it salvages, and that can take five seconds.
@@ -38,6 +38,8 @@ const (
 type checkpoint struct {
 	root checksum.Hash
 	pin  blobs.Pins
+	// cover is not zero while the chunks of later savepoints get the pin too; see [savepoints].
+	cover uint32
 	round
 
 	held       checksum.Hash // the root again, which no flipped bit can make it
@@ -54,6 +56,7 @@ type checkpoint struct {
 type round struct {
 	running bool
 	todo    []want // nodes to visit, level by level
+	leaves  []want // chunks to look up before the step ends
 
 	// What is missing, and is not being asked for now.
 	nodes      []want
@@ -157,6 +160,7 @@ func (s *Store) recordLosses() {
 	s.err = cmp.Or(s.err, s.blobs.Err())
 	loss := s.blobs.TakeLoss()
 	s.counters.BlobsLost += uint64(loss.Count)
+	s.counters.WrongPatches = s.blobs.WrongPatches()
 	for c := range s.tracked {
 		if loss.Pins&c.pin != 0 {
 			c.held = checksum.Hash{}
@@ -182,6 +186,7 @@ func (s *Store) visitSome(c *checkpoint) {
 	batch := c.todo[:min(len(c.todo), s.blobs.Slice()>>12+4)]
 	c.todo = c.todo[len(batch):]
 	c.extendDecision(decisionTicks)
+	defer s.settleLeaves(c)
 	if s.saving(c) {
 		for _, w := range batch {
 			s.visitSnapshot(c, w)
@@ -211,7 +216,7 @@ func (s *Store) visit(c *checkpoint, w want, node []byte) bool {
 
 // settle pins a blob and strikes off its want, if it is here.
 func (s *Store) settle(c *checkpoint, w want) bool {
-	size, found := s.blobs.Pin(w.hash, c.pin)
+	size, found := s.blobs.Pin(w.hash, w.number, c.pin)
 	if !found {
 		return false
 	}
@@ -222,16 +227,28 @@ func (s *Store) settle(c *checkpoint, w want) bool {
 }
 
 func (s *Store) visitChildren(c *checkpoint, w want, node []byte) {
-	s.blobs.Prefetch(merkle.Fanout, func(i int) checksum.Hash { return merkle.Child(node, i) })
 	for i := range merkle.Fanout {
 		child := want{hash: merkle.Child(node, i), number: w.number*merkle.Fanout + uint32(i), height: w.height - 1}
 		if child.hash == (checksum.Hash{}) {
 			continue
 		}
-		c.balance += child.weight()
-		switch {
-		case child.isNode():
+		if c.balance += child.weight(); child.isNode() {
 			c.todo = append(c.todo, child)
+		} else {
+			c.leaves = append(c.leaves, child)
+		}
+	}
+}
+
+// settleLeaves looks up the chunks under the nodes that have been visited, many at a time.
+func (s *Store) settleLeaves(c *checkpoint) {
+	leaves := c.leaves
+	c.leaves = leaves[:0]
+	for i, child := range leaves {
+		if i%blobs.Abreast == 0 {
+			s.blobs.Prefetch(min(blobs.Abreast, len(leaves)-i), func(j int) checksum.Hash { return leaves[i+j].hash })
+		}
+		switch {
 		case s.settle(c, child):
 		case s.saving(c):
 			c.chunks, c.held = append(c.chunks, child), checksum.Hash{}
@@ -278,12 +295,12 @@ func (s *Store) conclude(c *checkpoint) (more bool) {
 	saved := s.saving(c)
 	if saved {
 		s.save.end()
-		s.save.lastWritten = c.copied
+		s.save.lastWritten, s.save.late = c.copied, false
 	}
 	switch before, twice := c.refused.read(c.root); {
 	case c.changed || c.balance != 0:
 	case !c.lacked:
-		c.held, c.explored, c.rest = c.root, true, restTicks
+		c.held, c.explored, c.rest = c.root, true, s.restOf(c)
 		c.refused, c.decision = decision{}, decision{}
 		if saved {
 			s.afterSave()
@@ -298,6 +315,7 @@ func (s *Store) conclude(c *checkpoint) (more bool) {
 		// case the index in memory is corrupt.
 		c.refused = newDecision(c.root, c.refusers, 1)
 		s.blobs.Reopen()
+		s.uncover()
 		s.err = cmp.Or(s.err, s.blobs.Err())
 		for c := range s.tracked {
 			c.explored = false
@@ -308,6 +326,15 @@ func (s *Store) conclude(c *checkpoint) (more bool) {
 	return false
 }
 
+// restOf returns the longest rest of a checkpoint. So its rounds take the same share of a core at any size.
+func (s *Store) restOf(c *checkpoint) int {
+	const maxGiB = 64
+	if !c.whole() {
+		return restTicks
+	}
+	return restTicks * int(1+min(uint64(c.surviving)>>30, maxGiB))
+}
+
 func (s *Store) tickCheckpoints() {
 	for c := range s.tracked {
 		c.extendDecision(c.decision.ticks - 1)
@@ -315,7 +342,7 @@ func (s *Store) tickCheckpoints() {
 			c.unloadable = newDecision(c.root, seats, c.unloadable.ticks-1)
 		}
 		c.quiet = min(max(c.quiet, 0), restTicks) + 1
-		c.rest = max(min(c.rest, restTicks), 1) - 1
+		c.rest = max(min(c.rest, s.restOf(c)), 1) - 1
 		if s.requests.waiting(c.root) {
 			c.ignored = min(max(c.ignored, 0), maxAge) + 1
 		}

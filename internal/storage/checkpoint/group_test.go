@@ -195,11 +195,16 @@ func segmentName(number int) string { return fmt.Sprintf("pieces-%08x", number) 
 
 // corrupt flips a bit of a blob on a seat's disk.
 func (g *group) corrupt(seat int, hash checksum.Hash) {
+	size, _ := g.stores[seat].blobs.Size(hash)
+	g.flip(seat, hash, size == merkle.NodeSize) // a node has a second copy
+}
+
+func (g *group) flip(seat int, hash checksum.Hash, inEveryCopy bool) {
 	file, offset := g.stores[seat].blobs.Where(hash)
 	size, _ := g.stores[seat].blobs.Size(hash)
 	blob, at, bit := slices.Clone(g.dirs[seat].Bytes(file)[offset:][:size]), g.IntN(size), byte(1)<<g.IntN(8)
 	g.dirs[seat].Bytes(file)[offset+at] ^= bit
-	if size == merkle.NodeSize { // a node has a second copy
+	if inEveryCopy {
 		names, _ := g.dirs[seat].List()
 		for _, name := range names {
 			if offset := bytes.Index(g.dirs[seat].Bytes(name), blob); offset >= 0 {
@@ -214,7 +219,7 @@ func (g *group) loseParity(seats ...int) {
 	const parityHeight = 15
 	for _, seat := range seats {
 		for _, hash := range g.blobs(seat, parityHeight) {
-			g.corrupt(seat, hash)
+			g.flip(seat, hash, true) // the two copies of some nodes may have the same parity
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // Keep and Want take at most this many roots. Each root needs one of the 32 bits of [blobs.Pins], and
-// so do the root being saved, the salvaged root and the root that is kept for a peer.
+// so do the root being saved, the salvaged root and those that are kept for peers, as far as any are left.
 const (
 	maxKept   = 21
 	maxWanted = 8
@@ -18,7 +18,7 @@ const (
 type keep struct {
 	kept, wanted []checksum.Hash
 	salvaged     checksum.Hash // until Keep has named it, or the next Save or Salvage
-	peerPin      peerPin
+	peerPins     [maxPeerPins]peerPin
 
 	told     bool // Keep has been called
 	hoarding bool // a fetch was given up, and no other has begun
@@ -57,12 +57,17 @@ func (s *Store) Seek(roots ...checksum.Hash) {
 		return
 	}
 	defer s.catch()
-	kept := slices.Concat(roots, slices.DeleteFunc(s.keep.kept, func(root checksum.Hash) bool { return slices.Contains(roots, root) }))
-	s.keep.kept = kept[:min(len(kept), maxKept)]
-	s.track()
+	s.keepFirst(roots)
 	for s.walk() {
 	}
 	s.endRounds()
+}
+
+// keepFirst puts roots before the others that are kept.
+func (s *Store) keepFirst(roots []checksum.Hash) {
+	kept := slices.Concat(roots, slices.DeleteFunc(s.keep.kept, func(root checksum.Hash) bool { return slices.Contains(roots, root) }))
+	s.keep.kept = kept[:min(len(kept), maxKept)]
+	s.track()
 }
 
 // Size returns the bytes that are here of a kept checkpoint's chunks, once they have been counted.
@@ -78,12 +83,16 @@ func (s *Store) Size(root checksum.Hash) (bytes int64, counted bool) {
 func (s *Store) roots() (roots []checksum.Hash) {
 	k := &s.keep
 	empty := s.emptyRoot()
-	for _, root := range slices.Concat([]checksum.Hash{s.save.root, k.salvaged}, k.wanted, k.kept, []checksum.Hash{k.peerPin.root}) {
+	all := slices.Concat([]checksum.Hash{s.save.root, k.salvaged}, k.wanted, k.kept)
+	for _, pin := range k.peerPins {
+		all = append(all, pin.root)
+	}
+	for _, root := range all {
 		if root != (checksum.Hash{}) && root != empty && !slices.Contains(roots, root) {
 			roots = append(roots, root)
 		}
 	}
-	return roots
+	return roots[:min(len(roots), len(s.checkpoints))]
 }
 
 // track gives each root a checkpoint, and takes the pins of others away.
@@ -150,7 +159,7 @@ func (s *Store) lacksWanted() bool {
 // on a full disk such hopes give way, if something whole is safe and every file has been read.
 func (s *Store) clean() (more bool) {
 	full := s.blobs.WriteErr() != nil && s.blobs.Unread() == nil && slices.ContainsFunc(s.roots(), s.holds)
-	needs := blobs.Needs{Busy: s.diskIsBusy()}
+	needs := blobs.Needs{Busy: s.diskIsBusy() && !(full && s.start != nil), Release: s.releaseFile}
 	for c := range s.tracked {
 		if !c.explored && !(full && (s.saving(c) || len(c.todo) == 0)) {
 			return false
@@ -161,5 +170,5 @@ func (s *Store) clean() (more bool) {
 			needs.Damaged |= c.pin
 		}
 	}
-	return s.keep.told && (full || !s.keep.hoarding) && s.blobs.Clean(needs)
+	return s.keep.told && (full || !s.keep.hoarding && !s.NeedsStart()) && s.blobs.Clean(needs)
 }

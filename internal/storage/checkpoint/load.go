@@ -19,17 +19,17 @@ const (
 
 // Load builds the merkle store that has this root; see merkle.Load for what becomes of old, and for
 // what is returned on failure. The root stops being held if a blob turns out to be corrupt, or the
-// chunks do not fit together. If old is not nil, the Save in progress is abandoned, since it may be
-// reading old's memory.
+// chunks do not fit together. If old is not nil, the Save in progress is abandoned and what was
+// borrowed is given back, since they may be old's memory.
 //
 // A load takes seconds, so it may run beside the Store's other calls. It holds their lock to find
-// out where blobs are, and to deal with blobs that were not there. If the disk is slow, those
-// other calls borrow chunks for it from the peers; see [loan].
+// out where blobs are, and to deal with blobs that were not there.
 func (s *Store) Load(root checksum.Hash, old *merkle.Store, options merkle.Options, lock sync.Locker, progress func()) (*merkle.Store, error) {
 	l := loader{owner: s, lock: lock, progress: progress}
 	l.locked(func() {
 		if old != nil {
 			s.AbandonSave()
+			s.lent.end()
 		}
 		// A disk that is nearly new loads the empty state before it learns how far
 		// behind it is, and the preload cache is for the load after that.
@@ -37,7 +37,7 @@ func (s *Store) Load(root checksum.Hash, old *merkle.Store, options merkle.Optio
 			old = s.preloadCache.replace(old)
 		}
 	})
-	loaded, err := merkle.LoadFrom(options, root, old, l.source, l.chunks)
+	loaded, err := merkle.Load(options, root, old, l.source)
 	unloadable := err != nil && !errors.Is(err, merkle.ErrIncomplete) && merkle.Unloadable(options.Key, root, l.source)
 	l.locked(func() {
 		switch s.loading = 0; {
@@ -51,8 +51,6 @@ func (s *Store) Load(root checksum.Hash, old *merkle.Store, options merkle.Optio
 			if c := s.checkpoint(root); c != nil && c.whole() {
 				s.blobs.JustRead(c.pin)
 			}
-		case err == nil && l.slow && s.counters.BlobsLost == 0:
-			s.blobs.Postpone() // the replay, and the peers that still borrow, need this disk first
 		}
 	})
 	// If the checkpoint Store failed, the disk is not to blame, and the old merkle store may be.
@@ -81,7 +79,6 @@ type loader struct {
 	progress func()
 	err      error // the store's
 	read     int64 // bytes of chunks that were where the store said
-	slow     bool  // a loan was opened
 }
 
 func (l *loader) locked(do func()) {
@@ -95,11 +92,6 @@ func (l *loader) locked(do func()) {
 
 // source is a merkle.Source that reads without the lock.
 func (l *loader) source(hashes []checksum.Hash, found func(int, []byte)) {
-	l.readDisk(hashes, false, found, func() bool { return true })
-}
-
-// readDisk is source, for as long as more returns true. Shared is as for [blobs.Set.ReadShared].
-func (l *loader) readDisk(hashes []checksum.Hash, shared bool, found func(int, []byte), more func() bool) {
 	var plan blobs.Plan
 	l.locked(func() {
 		if s := l.owner; s.err == nil {
@@ -107,13 +99,12 @@ func (l *loader) readDisk(hashes []checksum.Hash, shared bool, found func(int, [
 		}
 	})
 	var missed []int
-	plan.Read(shared, func(i, height int, blob []byte) bool {
+	plan.Read(func(i, height int, blob []byte) {
 		if l.progress(); blob == nil {
 			missed = append(missed, i)
 		} else if found(i, blob); height == 0 {
 			l.read += int64(len(blob))
 		}
-		return more()
 	})
 	for places := range slices.Chunk(missed, loadBatch) {
 		again, copies := make([]checksum.Hash, len(places)), make([][]byte, len(places))

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle/storetest"
 )
 
@@ -13,6 +14,7 @@ var seeds = flag.Uint64("seeds", 100, "runs of the test that scrambles memory")
 
 // A store is scrambled while it saves one checkpoint, fetches another and keeps a third.
 func TestScrambledMemoryHeals(t *testing.T) {
+	slow.Test(t)
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

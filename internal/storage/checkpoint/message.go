@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/blobs"
@@ -17,7 +18,7 @@ type Message struct {
 	Data []byte
 }
 
-const maxOutbox = 4 * maxWindow
+const maxOutbox = 4 * maxRequests
 
 // Messages returns what is to be sent, once.
 func (s *Store) Messages() []Message {
@@ -39,17 +40,16 @@ func (s *Store) Receive(from int, data []byte) {
 		s.counters.BytesReceived += uint64(len(data))
 		s.take(from, m)
 		s.fetchSome()
-		s.takeLoan(from, m)
 	}
 }
 
 // There are two messages:
 //
-//	request:  1, nonce, the root that is being fetched or zero for a loan, hashes
+//	request:  1, nonce, the root that is being fetched, and for each blob its hash and its slot
 //	response: 2, the request's nonce, items
 //	item: a length and that much of a blob; or zero and a hash that the responder lacks
 //
-// A response need not mention every hash. To lack the checksum of the request itself is
+// The slot is a hint, by which a chunk is found in memory. A response need not mention every hash. To lack the checksum of the request itself is
 // to lack all that it names. Neither message has a checksum of its own: a
 // damaged blob or hash is just one that nobody asked for.
 const (
@@ -57,8 +57,10 @@ const (
 	responseKind = 2
 
 	hashSize         = len(checksum.Hash{})
-	requestHashes    = 32
-	maxRequestHashes = 512 // for a peer that has been refusing, and whose replies are short
+	wantSize         = hashSize + 4
+	noSlot           = math.MaxUint32 // of a node
+	maxLength        = 256            // hashes in a request
+	maxRequestHashes = 512            // for a peer that has been refusing, and whose replies are short
 )
 
 var le = binary.LittleEndian
@@ -68,15 +70,19 @@ type message struct {
 	nonce  uint64
 	root   checksum.Hash
 	hashes []checksum.Hash // asked for, or lacking
+	slots  []uint32
 	blobs  [][]byte
 }
 
 func begin(kind byte, nonce uint64) []byte { return le.AppendUint64([]byte{kind}, nonce) }
 
 func encodeRequest(nonce uint64, root checksum.Hash, wants []want) []byte {
-	data := append(slices.Grow(begin(requestKind, nonce), (1+len(wants))*hashSize), root[:]...)
+	data := append(slices.Grow(begin(requestKind, nonce), hashSize+len(wants)*wantSize), root[:]...)
 	for _, w := range wants {
-		data = append(data, w.hash[:]...)
+		if w.isNode() {
+			w.number = noSlot
+		}
+		data = le.AppendUint32(append(data, w.hash[:]...), w.number)
 	}
 	return data
 }
@@ -97,8 +103,8 @@ func decode(data []byte) (m message) {
 	m.kind, m.nonce, data = data[0], le.Uint64(data[1:]), data[9:]
 	if m.kind == requestKind && len(data) >= hashSize {
 		m.root, data = checksum.Hash(data), data[hashSize:]
-		for ; len(data) >= hashSize && len(m.hashes) < maxRequestHashes; data = data[hashSize:] {
-			m.hashes = append(m.hashes, checksum.Hash(data))
+		for ; len(data) >= wantSize && len(m.hashes) < maxRequestHashes; data = data[wantSize:] {
+			m.hashes, m.slots = append(m.hashes, checksum.Hash(data)), append(m.slots, le.Uint32(data[hashSize:]))
 		}
 	}
 	for m.kind == responseKind && len(data) >= 4 && len(m.hashes)+len(m.blobs) < maxRequestHashes {

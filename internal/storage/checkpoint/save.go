@@ -12,6 +12,7 @@ import (
 type save struct {
 	root        checksum.Hash    // until Keep has named it
 	snapshot    *merkle.Snapshot // while it is in progress
+	late        bool             // the Save before did not finish, and this one has not yet
 	lastWritten int64
 	visited     uint64 // nodes of all snapshots
 	scratch     []byte
@@ -43,6 +44,7 @@ func (s *Store) Save(snapshot *merkle.Snapshot) {
 		return
 	}
 	defer s.catch()
+	s.save.late = s.save.snapshot != nil
 	s.save.end()
 	s.preloadCache.close() // there is a state in memory, and no room for two
 	s.save.snapshot, s.save.root, s.keep.salvaged = snapshot, snapshot.Root(), checksum.Hash{}
@@ -65,16 +67,20 @@ func (s *Store) AbandonSave() {
 	}
 }
 
-// Unsaved returns about how many bytes the Save in progress has yet to write, and
-// whether its snapshot is so Costly that they should not be paced.
-func (s *Store) Unsaved() (bytes int, costly bool) {
-	if s.save.snapshot == nil {
-		return 0, false
-	}
-	if c := s.checkpoint(s.save.root); c != nil {
-		bytes = len(c.chunks) * merkle.DefaultChunkSize * 3 / 4
-	}
-	return bytes, s.save.snapshot.Costly()
+// Saving reports whether a Save is in progress.
+func (s *Store) Saving() bool { return s.save.snapshot != nil }
+
+// SaveIsCostly reports whether the Save in progress holds much memory.
+func (s *Store) SaveIsCostly() bool { return s.save.snapshot != nil && s.save.snapshot.Costly() }
+
+// Pressed reports whether the store should write as fast as it can: it lacks what is wanted, or its Save is
+// late, holds much memory, or has to write much of a large state.
+func (s *Store) Pressed() bool {
+	defer s.catch()
+	c := s.checkpoint(s.save.root)
+	large := c != nil && s.saving(c) && c.copied > c.bytes/8+64*int64(s.blobs.Slice())
+	fetches := slices.ContainsFunc(s.keep.wanted, func(root checksum.Hash) bool { return root != s.save.root && !s.holds(root) })
+	return large || fetches || s.save.late || s.SaveIsCostly()
 }
 
 // visitSnapshot visits a node of the Save, and leaves the writing of it to
@@ -103,6 +109,9 @@ func (s *Store) visitSnapshot(c *checkpoint, w want) {
 func (s *Store) saveSome() (more bool) {
 	c := s.checkpoint(s.save.root)
 	if s.save.snapshot == nil || len(c.todo) > 0 || len(c.chunks)+len(c.unsaved) == 0 || s.blobs.Backlog(1) {
+		return false
+	}
+	if p := s.savepoints.pending; p.Checkpoint == c.root && len(p.Chunks) > 0 { // they come as patches
 		return false
 	}
 	const places = 9

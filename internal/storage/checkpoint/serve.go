@@ -7,19 +7,34 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/blobs"
 )
 
-const peerPinTicks = 120
+const peerPinTicks, maxPeerPins = 120, 4
 
 // peerPin keeps a checkpoint for a peer that is fetching it, until it has not been
-// asked for in peerPinTicks. There is room on the disk for only one.
+// asked for in peerPinTicks.
 type peerPin struct {
 	root  checksum.Hash
 	ticks int
 }
 
-func (s *Store) tickPeerPin() {
-	l := &s.keep.peerPin
-	if l.ticks = min(l.ticks, peerPinTicks) - 1; l.ticks <= 0 || s.blobs.WriteErr() != nil || !s.holds(l.root) {
-		*l = peerPin{}
+// tickPeerPins lets pins lapse. The disk always has room for one, and for more while they share most of their blobs.
+func (s *Store) tickPeerPins() {
+	for i := range s.keep.peerPins {
+		l := &s.keep.peerPins[i]
+		if l.ticks = min(l.ticks, peerPinTicks) - 1; l.ticks <= 0 || s.blobs.WriteErr() != nil || !s.mayPin(i, l.root) {
+			*l = peerPin{}
+		}
+	}
+}
+
+func (s *Store) mayPin(i int, root checksum.Hash) bool {
+	size, _ := s.Size(root)
+	return s.holds(root) && (i == 0 || s.blobs.Used() < 2*size+size/4)
+}
+
+func (s *Store) pinForPeer(root checksum.Hash) {
+	pins := s.keep.peerPins[:]
+	if i := slices.IndexFunc(pins, func(l peerPin) bool { return l.ticks == 0 || l.root == root }); i >= 0 && s.mayPin(i, root) {
+		pins[i] = peerPin{root, peerPinTicks}
 	}
 }
 
@@ -28,15 +43,14 @@ func (s *Store) serve(to int, m message, sum checksum.Hash) {
 	if len(s.outbox) >= maxOutbox {
 		return
 	}
-	if l := &s.keep.peerPin; s.holds(m.root) && (l.ticks == 0 || l.root == m.root) {
-		*l = peerPin{m.root, peerPinTicks}
-	}
+	s.pinForPeer(m.root)
 	var here, lacking []checksum.Hash
+	var slots []uint32
 	// A long request shows a fast link, and gets up to a whole slice.
-	size, maxSize := 0, s.blobs.Slice()/4*min(max(len(m.hashes)/(2*requestHashes), 1), 4)
+	size, maxSize := 0, s.blobs.Slice()/4*min(max(4*len(m.hashes)/maxLength, 1), 4)
 	for i := 0; i < len(m.hashes) && size <= maxSize; i++ {
 		if length, found := s.blobs.Size(m.hashes[i]); found {
-			here, size = append(here, m.hashes[i]), size+blobs.Span(length)
+			here, slots, size = append(here, m.hashes[i]), append(slots, m.slots[i]), size+blobs.Span(length)
 		} else {
 			lacking = append(lacking, m.hashes[i])
 		}
@@ -45,13 +59,19 @@ func (s *Store) serve(to int, m message, sum checksum.Hash) {
 	if c := s.checkpoint(m.root); c != nil && c.whole() && len(lacking) > 0 {
 		c.rest = min(c.rest, retryTicks)
 	}
-	if len(here) >= requestHashes {
-		s.serving = retryTicks
+	if len(here) >= minWindow/(2*maxSeats) {
+		s.serving, s.lent.ticks = retryTicks, peerPinTicks
 	}
 	reply := slices.Grow(begin(responseKind, m.nonce), size)
 	empty := len(reply)
-	// A request that names no root is a borrower's, and the other borrowers will ask for the same.
-	s.blobs.ReadShared(here, m.root == checksum.Hash{}, func(_ int, blob []byte) { reply = appendBlob(reply, blob) })
+	var onDisk []checksum.Hash
+	for i, hash := range here {
+		var found bool
+		if reply, found = s.appendFromMemory(reply, slots[i], hash); !found {
+			onDisk = append(onDisk, hash)
+		}
+	}
+	s.blobs.Read(onDisk, func(_ int, blob []byte) { reply = appendBlob(reply, blob) })
 	s.recordLosses()
 	switch {
 	case s.err != nil:

@@ -2,12 +2,14 @@
 //
 // A checkpoint is named by its root hash and made of blobs: the nodes and chunks of the hash tree.
 // A blob is named by its hash, so checkpoints share the blobs that they have in common, and any
-// copy of a blob can be verified by itself. The disk holds only blobs, and no manifest. A
+// copy of a blob can be verified by itself. The disk holds no manifest. A
 // checkpoint is held when a walk from its root finds every blob. Missing blobs are copied from a
 // snapshot (Save) or fetched from peers. Load turns a held checkpoint into a merkle store, and
 // Salvage makes a checkpoint of what is left of a damaged one.
 //
-// A [Store] has one owner, and no clock but to time a Load. The owner calls Tick every 25 ms, calls
+// Beside the blobs lies a map of the last [Savepoint]. It is only a hint, by which a [Start] serves before it has read them.
+//
+// A [Store] has one owner, and no clock. The owner calls Tick every 25 ms, calls
 // Step after any other call and for as long as Step reports more work, and sends what Messages
 // returns. Only Open and Load start goroutines, and only if there are Workers.
 package checkpoint
@@ -23,6 +25,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/corrupt"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/blobs"
+	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/slotmap"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
@@ -50,7 +53,7 @@ type Options struct {
 	Partly bool
 	// Preserve keeps the files that Open finds, whatever Keep says, for an owner that cannot name every root.
 	Preserve bool
-	// Clock, if set, is a monotonic clock by which a Load tells that the disk is slow.
+	// Clock, if set, is a monotonic clock by which a [Start] times its waits for the disk.
 	Clock func() time.Duration
 }
 
@@ -102,6 +105,8 @@ type Counters struct {
 	BytesReceived, BytesServed, BytesWritten uint64
 	// BlobsLost counts blobs in use that were found corrupt or gone.
 	BlobsLost uint64
+	// WrongPatches counts patches that did not make their chunk. Without a fault there are none.
+	WrongPatches uint64
 }
 
 // Store is the checkpoints in one directory.
@@ -109,17 +114,18 @@ type Store struct {
 	seat     int
 	checksum uint64 // of seat
 	blobs    *blobs.Set
-	clock    func() time.Duration
 
 	keep         keep
 	checkpoints  [32]*checkpoint // a blob has a pin for each of them
 	save         save
+	savepoints   savepoints
+	start        *Start // while it is read
 	requests     requests
 	outbox       []Message
 	preloadCache preloadCache
-	loan         *loan // of the Load in progress, if the disk is slow
-	loading      int   // ticks for which a Load, which checks the same blobs, goes before the scrubber
-	serving      int   // the same, for a peer's refill
+	lent         lent
+	loading      int // ticks for which a Load, which checks the same blobs, goes before the scrubber
+	serving      int // the same, for a peer's refill
 
 	counters Counters
 	err      error
@@ -132,30 +138,44 @@ func Open(dir disk.Dir, options Options) (*Store, error) {
 	if options.Partly {
 		open = blobs.OpenWhatCanBeRead
 	}
-	set, err := open(dir, options.Key, cmp.Or(max(options.SliceSize, 0), 1<<20), options.Workers)
+	set, err := open(dir, options.Key, options.slice(), options.Workers)
 	if err != nil {
 		return nil, fmt.Errorf("opening the checkpoint store: %w", err)
 	}
+	s := newStore(dir, options, set)
+	s.Seek(s.newest()...)
+	return s, nil
+}
+
+func (o *Options) slice() int { return cmp.Or(max(o.SliceSize, 0), 1<<20) }
+
+func (o *Options) clock() func() time.Duration {
+	if o.Clock == nil {
+		return func() time.Duration { return 0 }
+	}
+	return o.Clock
+}
+
+func newStore(dir disk.Dir, options Options, set *blobs.Set) *Store {
 	if options.Preserve {
 		set.Preserve()
 	}
 	s := &Store{seat: options.Seat, checksum: checksum.OfNumbers(uint64(options.Seat)), blobs: set}
 	s.requests.nonce, s.preloadCache.options = options.Nonce, options.PreloadCache
-	if s.clock = options.Clock; s.clock == nil {
-		s.clock = func() time.Duration { return 0 }
-	}
+	s.savepoints.writer = slotmap.NewWriter(dir, options.Key, set.Slice())
+	return s
+}
 
-	// The checkpoint that matters is usually among these, and so is known by the time
-	// that the log has been read. Any other is found by Seek.
+// newest returns the last few roots that were written. The checkpoint that matters is usually among
+// them, and so is known by the time that the log has been read. Any other is found by Seek.
+func (s *Store) newest() (found []checksum.Hash) {
 	const maxFound = 4
-	var found []checksum.Hash
-	for root := range set.Newest(merkle.Height) {
+	for root := range s.blobs.Newest(merkle.Height) {
 		if len(found) < maxFound && !slices.Contains(found, root) {
 			found = append(found, root)
 		}
 	}
-	s.Seek(found...)
-	return s, nil
+	return found
 }
 
 // WrittenUnder reports whether a directory is seen to have blobs under this key, and so of this group. It changes nothing.
@@ -168,7 +188,9 @@ func (s *Store) Close() {
 	defer s.catch()
 	s.err = errors.New("the checkpoint store is closed")
 	s.save.end()
+	s.lent.end()
 	s.blobs.Close()
+	s.savepoints.writer.Close()
 	s.preloadCache.close()
 }
 
@@ -183,24 +205,27 @@ func (s *Store) Tick(reachable uint16) {
 		return
 	}
 	defer s.catch()
-	s.tickPeerPin()
+	s.tickPeerPins()
+	s.lent.tick()
 	s.track()
 	s.serving = max(min(s.serving, retryTicks), 1) - 1
 	s.loading = max(min(s.loading, loadTicks), 1) - 1
 	s.blobs.Tick(s.keep.told && !s.lacksWanted(), s.diskIsBusy() || s.serving > 0)
+	s.findMissed()
 	s.recordLosses()
 	s.tickCheckpoints()
 	s.tickFetch(reachable &^ (1 << s.seat))
-	s.tickLoan()
 }
 
 func (s *Store) emptyRoot() checksum.Hash { return merkle.EmptyRoot(s.blobs.Key()) }
 
-func (s *Store) diskIsBusy() bool { return s.requests.inflow() == blobs.Flood || s.loading > 0 }
+func (s *Store) diskIsBusy() bool {
+	return s.requests.inflow() == blobs.Flood || s.loading > 0 || s.start != nil
+}
 
 // Step does a few milliseconds of work: it writes about a slice of a Save, or
-// what has been fetched since the last step. It returns the bytes written, by
-// which the owner may pace a Save, and whether there is more to do at once.
+// what has been fetched since the last step. It returns the bytes written, and
+// whether there is more to do at once.
 func (s *Store) Step() (written int, more bool) {
 	if s.err != nil {
 		return 0, false
@@ -210,23 +235,27 @@ func (s *Store) Step() (written int, more bool) {
 		s.err = ErrConfused
 		return 0, false
 	}
+	s.lent.bound()
 	// The replica waits for a fetch. Its walk is two hundred short steps, and each
 	// would take as long as the rest of this.
 	if c := s.fetching(); c != nil && len(c.todo) > 0 {
 		s.visitSome(c)
 		more = true
 	} else {
-		// A scrub would wait behind all of a load's reads, and meanwhile no lender would be heard.
-		more = (s.loan == nil || s.loading == 0) && s.blobs.Scrub()
+		more = s.start == nil && s.blobs.Scrub() // the sweep checks the same chunks, and needs the disk
 		more = s.walk() || more
+		more = s.pinStart() || more
 		more = s.clean() || c == nil && s.saveSome() || more
+		more = s.stageChanges() || more
 	}
 	written = s.blobs.Flush(s.requests.inflow())
 	s.counters.BytesWritten += uint64(written)
 	s.recordLosses()
 	s.fetchSome()
 	more = s.endRounds() || more
-	return written, more || written > 0
+	mapped, pinning := s.keepMap()
+	s.counters.BytesWritten += uint64(mapped)
+	return written + mapped, more || pinning || written+mapped > 0
 }
 
 // Report is cheap enough for every tick.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
@@ -42,6 +43,7 @@ func TestSaveWritesOnlyWhatChanged(t *testing.T) {
 }
 
 func TestPowerCutAtAnyMomentKeepsWhatWasHeld(t *testing.T) {
+	slow.Test(t)
 	g := newGroup(t, 1, 0)
 	kept := g.save(0)
 	for cut := range 400 {
@@ -242,6 +244,7 @@ func TestFetchersWhoLearnLateOfEachOtherAgreeOnThePartitions(t *testing.T) {
 }
 
 func refillFromOne(t *testing.T, corrupted bool, stall int) {
+	slow.Test(t)
 	g := newSlicedGroup(t, 9, 0, 64<<10) // so many chunks to a slice as in a real store
 	for i := range 800_000 {
 		g.state.Put(fmt.Appendf(nil, "more/%06d", i), fmt.Appendf(nil, "%x%x", g.Uint64(), g.Uint64()))
@@ -850,7 +853,7 @@ func TestASilentPeerDoesNotKeepTheNextRootFromBeingFetched(t *testing.T) {
 	}
 	// Until then seat 1's quick refusals keep the window wide.
 	g.until("refused by seat 1", restTicks, func() bool {
-		return s.checkpoint(gone).partitions.count() == 0 && s.requests.window == minWindow && g.now > 100
+		return s.checkpoint(gone).partitions.count() == 0 && s.requests.window == s.requests.least() && g.now > 100
 	})
 	s.Want([]checksum.Hash{gone, newest})
 	g.until("the newest is fetched", 400, func() bool { return g.stores[0].holds(newest) })

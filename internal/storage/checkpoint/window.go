@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
@@ -10,11 +11,14 @@ import (
 const (
 	maxSeats = 16
 
-	minWindow  = 4 // requests in flight, each of which counts once for every requestHashes
-	maxWindow  = 128
-	minTimeout = 8 // ticks before a request is made again, beyond twice the age of recent replies
+	// The window counts the blobs that are being asked for. Fewer than minWindow will do if they come to minWindowBytes.
+	minWindow, maxWindow = 256, 16 * maxLength
+	minWindowBytes       = 1 << 20
+	maxRequests          = 128
+	minTimeout           = 8 // ticks before a request is made again, beyond twice the age of recent replies
 
-	refusalPenalty = maxWindow / 4
+	silencePenalty = 128
+	refusalPenalty = silencePenalty / 4
 
 	// usualAge is the most that the age of a reply counts for. An older one more likely
 	// waited for a pause than for the link, unless it has a huge blob.
@@ -26,9 +30,8 @@ const (
 
 // requests is what has been asked of the peers. It decides whom to ask next, and how much.
 //
-// The window follows delay. A queue on a slow link delays every reply, and the
-// clients' traffic with them, while a busy peer delays only its own; so the
-// window shrinks in a tick when even the quickest reply was slow.
+// The window is what arrives in a little more than the quickest round trip. That keeps the slowest link
+// or disk busy, and its queue short. It is cut into two requests for each peer, so that none of them falls idle.
 type requests struct {
 	reachable uint16
 	ticked    bool // reachable is known
@@ -37,8 +40,10 @@ type requests struct {
 	open      []request
 
 	window   int
-	quick    bool // some reply in this tick came at once
-	slowest  int  // the age of recent replies
+	arrived  int // what has been answered in this tick
+	blobSize int // of recent chunks
+	quickest int // the least age of a reply since nothing was open
+	slowest  int // the age of recent replies
 	huge     hugeAge
 	refusing uint16        // the seats whose last reply gave nothing
 	penalty  [maxSeats]int // for silence or refusal; counts like requests in flight
@@ -94,8 +99,11 @@ func (r *requests) answered(from int, response message, slice int) (a request, o
 	}
 	a = r.open[i]
 	r.open = slices.Delete(r.open, i, i+1)
-	r.quick, r.slowest = r.quick || a.age <= 1, max(r.slowest-1, a.age)
+	r.arrived, r.quickest, r.slowest = r.arrived+r.weight(&a), min(r.quickest, a.age), max(r.slowest-1, a.age)
 	for _, blob := range response.blobs {
+		if !a.wants[0].isNode() {
+			r.blobSize += (len(blob) - r.blobSize) / 32
+		}
 		if quarters := 4 * len(blob) / slice; quarters > 0 {
 			r.huge.record(a.age, quarters)
 		}
@@ -111,29 +119,26 @@ func (r *requests) answered(from int, response message, slice int) (a request, o
 
 // tick moves the window, and returns the requests that have just become late.
 func (r *requests) tick() (late []request) {
-	if r.quick {
-		r.window += r.window / 2
-	} else {
-		r.window -= r.window / 4
-	}
-	r.window, r.quick = min(max(r.window, minWindow), maxWindow), false
+	r.quickest = min(max(r.quickest, 0), usualAge)
+	r.window += (r.arrived*(r.quickest+1)*9/8 - r.window) / 4
+	r.window, r.arrived = min(max(r.window, r.least()), maxWindow), 0
 	r.slowest = min(max(r.slowest, 0), usualAge)
 	if r.inFlight() == 0 {
-		r.huge = hugeAge{}
+		r.huge, r.quickest, r.blobSize = hugeAge{}, usualAge, 0
 	}
 	timeout := minTimeout + 2*max(r.slowest, r.huge.read())
 	for seat, penalty := range r.penalty {
-		r.penalty[seat] = min(max(penalty, 1), maxWindow) - 1
+		r.penalty[seat] = min(max(penalty, 1), silencePenalty) - 1
 	}
 	for i := range r.open {
 		a := &r.open[i]
 		a.age = min(max(a.age, 0), maxAge) + 1
 		if !a.late && (a.age > timeout || r.reachable&(1<<uint(a.seat)) == 0) {
-			a.late, r.penalty[a.seat] = true, maxWindow
+			a.late, r.penalty[a.seat] = true, silencePenalty
 			late = append(late, *a)
 		}
 	}
-	excess := len(r.open) - 4*maxWindow
+	excess := len(r.open) - 4*maxRequests
 	r.open = slices.DeleteFunc(r.open, func(a request) bool {
 		excess--
 		return a.late && (a.age > maxAge || excess >= 0)
@@ -178,12 +183,34 @@ func (r *requests) swamped(seat int) bool {
 
 // length is how many hashes to put in a request. A peer reads neighbors together, so
 // on a fast link requests are long rather than many.
-func (r *requests) length() int { return requestHashes * min(max(r.window/8, 1), 8) }
+func (r *requests) length() int {
+	peers := 2 // while each request may bring a huge blob
+	if huge := r.huge.read(); huge > usualAge {
+		peers = 1
+	} else if huge == 0 && r.blobSize > 0 {
+		peers = max(bits.OnesCount16(r.reachable), peers)
+	}
+	return min(max(r.window-1, 0)/(2*peers)+1, maxLength)
+}
+
+// least is the smallest window. It shrinks when replies are slow, or on a thin link all of them would be late.
+func (r *requests) least() int {
+	count := minWindow / 4 // until a chunk has come
+	if r.blobSize > 0 {
+		count = min(minWindowBytes/r.blobSize, minWindow)
+	}
+	return max(count*minTimeout/max(r.slowest, minTimeout), 4)
+}
+
+// weight is what a request counts for in the window. A longer one than usual is likely to be refused.
+func (r *requests) weight(a *request) int {
+	return min(max(len(a.wants), maxWindow/maxRequests), r.length())
+}
 
 func (r *requests) inFlight() (n int) {
 	for _, a := range r.open {
 		if !a.late {
-			n += min((len(a.wants)+requestHashes-1)/requestHashes, max(r.window/8, 1))
+			n += r.weight(&a)
 		}
 	}
 	return n
@@ -193,7 +220,7 @@ func (r *requests) inflow() blobs.Inflow {
 	switch n := r.inFlight(); {
 	case n == 0:
 		return blobs.Dry
-	case n < minWindow:
+	case n < r.least()/2:
 		return blobs.Trickle
 	}
 	return blobs.Flood

@@ -2,7 +2,7 @@ package disk
 
 import "os"
 
-// These steer a real file's reads through the page cache or past it. Any other File is just read.
+// These steer a real file's bytes through the page cache or past it. Any other File is just read or written.
 
 // bulk is the size from which a read keeps a device busy by itself.
 const bulk = 128 << 10
@@ -15,25 +15,17 @@ func Expect(file File, offset int64, size int) {
 	}
 }
 
-// Cache brings a range into the page cache if [ReadBulk] would read it past the cache. It is for
-// bytes that will be asked for again.
-func Cache(file File, offset int64, size int) {
-	real, ok := underlying(file)
-	if !ok || size < bulk || resident(real.file, offset, int64(size)) {
-		return
-	}
-	// The kernel may cut longer advice short, and a plain read would bring in the neighbors too.
-	for at := 0; at < size; at += bulk {
-		readAhead(real.file, offset+int64(at), int64(min(bulk, size-at)))
-	}
-	_, _ = file.ReadAt(make([]byte, 1), offset) // the read that follows reports any error
-}
-
 // ReadBulk returns as much of a range as there is, in the scratch buffer. What is
 // not in the page cache is read past it: to fill a cache with gigabytes that are
 // read once costs more than reading them, and takes the memory from somebody.
 // A scrubber asks for it fromDevice, since a good copy in the cache would hide corruption.
 func ReadBulk(file File, scratch *[]byte, offset int64, size int, fromDevice bool) []byte {
+	// The buffer is kept, so a corrupt size must not make it large.
+	if size > max(cap(*scratch), 1<<20) {
+		if length, err := file.Size(); err == nil {
+			size = int(min(int64(size), max(length-offset, 0)))
+		}
+	}
 	skip := int(offset % Block)
 	whole := (skip + size + Block - 1) / Block * Block
 	if cap(*scratch) < whole || misalignment(*scratch) != 0 {
@@ -71,8 +63,11 @@ func Cached(file File, offset int64) (cached, known bool) {
 }
 
 func underlying(file File) (*osFile, bool) {
-	if observed, ok := file.(observedFile); ok {
-		file = observed.File
+	switch wrapped := file.(type) {
+	case observedFile:
+		return underlying(wrapped.File)
+	case *timedFile:
+		return underlying(wrapped.File)
 	}
 	real, ok := file.(*osFile)
 	return real, ok

@@ -19,6 +19,19 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+func TestAGentleWriteLeavesTheSameBytes(t *testing.T) {
+	data := make([]byte, 3*bulk)
+	must(rand.NewChaCha8([32]byte{}).Read(data))
+	for _, offset := range []int64{0, 1, bulk - 1} {
+		file := must(OS(t.TempDir()).Create("f"))
+		got := make([]byte, len(data)+1)
+		err := WriteGently(file, data, offset)
+		if n, _ := file.ReadAt(got, offset); errors.Join(err, file.Close()) != nil || !bytes.Equal(got[:n], data) {
+			t.Errorf("at offset %d, %d bytes came back: %v", offset, n, err)
+		}
+	}
+}
+
 func TestEveryDirKeepsTheContract(t *testing.T) {
 	for name, dir := range map[string]Dir{
 		"os":     OS(filepath.Join(t.TempDir(), "a", "b")),

@@ -7,11 +7,20 @@ import "io"
 const longRead, piece = 2 << 20, 256 << 10
 
 // Observed returns a directory that calls read after each read of its files, and during a long one.
-func Observed(dir Dir, read func()) Dir { return observedDir{dir, read} }
+func Observed(dir Dir, read func()) Dir {
+	return wrappedDir{dir, func(file File) File { return observedFile{file, read} }}
+}
 
-type observedDir struct {
+type wrappedDir struct {
 	Dir
-	read func()
+	wrap func(File) File
+}
+
+func unwrapped(dir Dir) Dir {
+	if wrapped, ok := dir.(wrappedDir); ok {
+		return unwrapped(wrapped.Dir)
+	}
+	return dir
 }
 
 type observedFile struct {
@@ -19,14 +28,14 @@ type observedFile struct {
 	read func()
 }
 
-func (d observedDir) Create(name string) (File, error) { return d.observe(d.Dir.Create(name)) }
-func (d observedDir) Open(name string) (File, error)   { return d.observe(d.Dir.Open(name)) }
+func (d wrappedDir) Create(name string) (File, error) { return d.wrapped(d.Dir.Create(name)) }
+func (d wrappedDir) Open(name string) (File, error)   { return d.wrapped(d.Dir.Open(name)) }
 
-func (d observedDir) observe(file File, err error) (File, error) {
+func (d wrappedDir) wrapped(file File, err error) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return observedFile{file, d.read}, nil
+	return d.wrap(file), nil
 }
 
 func (f observedFile) ReadAt(p []byte, offset int64) (int, error) {

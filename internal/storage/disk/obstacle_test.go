@@ -315,3 +315,30 @@ func TestKnownBugASealedDirectoryThatIsEmptyOrPartlyUnreadableNeedsAMajority(t *
 		})
 	}
 }
+
+func TestAVolumeThatArrivesDuringALookNeverSeemsEmpty(t *testing.T) {
+	root := t.TempDir()
+	link, volume, away := filepath.Join(root, "link"), filepath.Join(root, "volume"), filepath.Join(root, "away")
+	if err := errors.Join(os.Mkdir(away, 0o700), os.WriteFile(filepath.Join(away, "file"), nil, 0o600), os.Symlink(volume, link)); err != nil {
+		t.Fatal(err)
+	}
+	for name, look := range map[string]func() (bool, error){
+		"List": func() (bool, error) { names, err := OS(link).List(); return len(names) == 1, err },
+		"Open": func() (bool, error) {
+			file, err := OS(link).Open("file")
+			return err == nil && file.Close() == nil, err
+		},
+	} {
+		for range 300 {
+			arrived := make(chan error, 1)
+			go func() { arrived <- os.Rename(away, volume) }()
+			found, err := look()
+			for errors.Is(err, ErrNowhere) {
+				found, err = look()
+			}
+			if moved := errors.Join(<-arrived, os.Rename(volume, away)); !found || moved != nil {
+				t.Fatalf("%s finds no file: %v, %v", name, err, moved)
+			}
+		}
+	}
+}

@@ -17,17 +17,22 @@ import (
 const Block = 4096
 
 // OS returns the directory at path, which need not exist yet.
-func OS(path string) Dir { return osDir{path: filepath.Clean(path)} }
+func OS(path string) Dir { return newOSDir(path, false, nil) }
 
 // Direct is like OS, but a write of whole Blocks goes straight to the device
 // and is durable when it returns, which leaves Sync nothing to do. Other
 // writes, and all writes where the file system cannot do this, work as in OS.
-func Direct(path string) Dir { return osDir{path: filepath.Clean(path), direct: true} }
+func Direct(path string) Dir { return newOSDir(path, true, nil) }
 
 type osDir struct {
 	path     string
 	direct   bool
 	readOnly bool
+	pacer    *Pacer // or nil
+}
+
+func newOSDir(path string, direct bool, pacer *Pacer) Dir {
+	return osDir{path: filepath.Clean(path), direct: direct, pacer: pacer}
 }
 
 // file returns the path that is in use for a file.
@@ -60,8 +65,14 @@ func (d osDir) Open(name string) (File, error) {
 	d.path = inUse(d.path)
 	path := d.file(name)
 	info, err := os.Stat(path)
+	if isAbsent(err) {
+		if err := cmp.Or(brokenLink(d.path), brokenLinkToFile(path)); err != nil {
+			return nil, err
+		}
+		info, err = os.Stat(path) // a link's volume may have come meanwhile
+	}
 	if isAbsent(err) || err == nil && !info.Mode().IsRegular() {
-		return nil, cmp.Or[error](brokenLink(d.path), brokenLinkToFile(path), &fs.PathError{Op: "open", Path: path, Err: fs.ErrNotExist})
+		return nil, &fs.PathError{Op: "open", Path: path, Err: fs.ErrNotExist}
 	}
 	return d.open(path, 0)
 }
@@ -82,7 +93,7 @@ func (d osDir) open(path string, flags int) (File, error) {
 		file.Close()
 		return nil, err
 	}
-	opened := &osFile{file: file, identity: identity, tryDirect: d.direct}
+	opened := &osFile{file: file, identity: identity, tryDirect: d.direct, pacer: d.pacer, urgent: d.direct}
 	// An earlier process may have left writes in the page cache.
 	opened.dirty.Store(true)
 	return opened, nil
@@ -95,7 +106,13 @@ func (d osDir) List() ([]string, error) {
 		entries, err = os.ReadDir(d.path)
 	}
 	if isAbsent(err) {
-		return nil, brokenLink(d.path)
+		if err := brokenLink(d.path); err != nil {
+			return nil, err
+		}
+		entries, err = os.ReadDir(d.path) // a link's volume may have come meanwhile
+	}
+	if isAbsent(err) {
+		return nil, nil
 	}
 	var names []string
 	for _, entry := range entries {
@@ -219,6 +236,8 @@ type osFile struct {
 	identity fs.FileInfo
 	dirty    atomic.Bool // the page cache may hold writes
 	syncing  sync.Mutex
+	pacer    *Pacer
+	urgent   bool // requests wait for its writes
 
 	mutex     sync.Mutex // guards the rest
 	tryDirect bool
@@ -229,6 +248,9 @@ type osFile struct {
 func (f *osFile) ReadAt(p []byte, offset int64) (int, error) { return f.file.ReadAt(p, offset) }
 
 func (f *osFile) WriteAt(p []byte, offset int64) (int, error) {
+	if len(p) > 0 && f.urgent {
+		f.pacer.charge(len(p), true)
+	}
 	if len(p) > 0 && len(p)%Block == 0 && offset%Block == 0 {
 		if n, err := f.writeDirect(p, offset); !errors.Is(err, errors.ErrUnsupported) {
 			return n, classify(err)

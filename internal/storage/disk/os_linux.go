@@ -35,6 +35,19 @@ func syncData(file *os.File) error {
 	return nil
 }
 
+// writeOut waits until the device has been given a range. It takes any error of that write, which
+// a later sync would then not report.
+func writeOut(file *os.File, offset, length int64) error {
+	switch err := unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT); err {
+	case nil:
+		return nil
+	case unix.ENOSYS, unix.EPERM, unix.EINVAL, unix.EOPNOTSUPP, unix.EINTR:
+		return syncData(file)
+	default:
+		return &fs.PathError{Op: "sync", Path: file.Name(), Err: err}
+	}
+}
+
 // evict is only advice: if it fails, the read that follows comes from the cache.
 func evict(file *os.File, offset, length int64) {
 	start := offset / Block * Block

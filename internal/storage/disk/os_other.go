@@ -15,6 +15,8 @@ func reopenDirect(*os.File, fs.FileInfo) *os.File { return nil }
 
 func syncData(file *os.File) error { return file.Sync() }
 
+func writeOut(*os.File, int64, int64) error { return nil }
+
 func evict(*os.File, int64, int64) {}
 
 func readAhead(*os.File, int64, int64) {}

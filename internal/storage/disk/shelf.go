@@ -16,10 +16,7 @@ const ShelfExtension = ".unread"
 
 // pathOf returns where a directory is, if it is real and may be changed.
 func pathOf(dir Dir) (path string, ok bool) {
-	if observed, ok := dir.(observedDir); ok {
-		dir = observed.Dir
-	}
-	real, ok := dir.(interface{ location() string })
+	real, ok := unwrapped(dir).(interface{ location() string })
 	if !ok {
 		return "", false
 	}

@@ -78,17 +78,21 @@ func (a *arena) bytes(b block) []byte {
 	return slab.data[at:end:end]
 }
 
-// put copies data into a new block.
-func (a *arena) put(data []byte) block {
-	if len(data) == 0 {
+// put copies some parts, one after another, into a new block.
+func (a *arena) put(parts ...[]byte) block {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	if size == 0 {
 		return block{}
 	}
-	i, rounded := classOf(len(data))
+	i, rounded := classOf(size)
 	for len(a.classes) <= i {
 		a.classes = append(a.classes, class{})
 	}
 	c, per := &a.classes[i], a.perSlab(rounded)
-	b := block{uint32(len(data)), c.taken.take()}
+	b := block{uint32(size), c.taken.take()}
 	if int(b.number/per) == len(c.slabs) {
 		c.slabs = append(c.slabs, slab{})
 	}
@@ -112,7 +116,10 @@ func (a *arena) put(data []byte) block {
 			s.data, s.mapped = mapMemory(slabSize, huge)
 		}
 	}
-	copy(a.bytes(b), data)
+	room := a.bytes(b)
+	for _, part := range parts {
+		room = room[copy(room, part):]
+	}
 	return b
 }
 
@@ -160,9 +167,22 @@ func (a *arena) forget() {
 	}
 }
 
-// intact reports whether a block, whose fields may be corrupt, holds bytes with this hash in a slab
-// that can be reused.
+// intact reports whether a block is reusable, and holds bytes with this hash.
 func (a *arena) intact(b block, key *checksum.Key, hash checksum.Hash) bool {
+	return a.reusable(b) && key.Of(a.bytes(b)) == hash
+}
+
+// vacant reports whether a block is reusable, and has not been kept.
+func (a *arena) vacant(b block) bool {
+	if !a.reusable(b) {
+		return false
+	}
+	c, _, _ := a.locate(b)
+	return !c.taken.has(b.number)
+}
+
+// reusable reports whether a block, whose fields may be corrupt, lies in a slab of the right size.
+func (a *arena) reusable(b block) bool {
 	if b.size == 0 {
 		return false
 	}
@@ -172,7 +192,7 @@ func (a *arena) intact(b block, key *checksum.Key, hash checksum.Hash) bool {
 	if a.perSlab(size) > 1 {
 		size = slabSize
 	}
-	return len(slab.data) == size && key.Of(a.bytes(b)) == hash
+	return len(slab.data) == size
 }
 
 // keep takes back an intact block after forget.

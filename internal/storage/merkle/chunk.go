@@ -95,6 +95,19 @@ func WellFormed(data []byte) bool {
 	return ok
 }
 
+// EachKey visits the keys of a chunk, as far as it can be parsed.
+func EachKey(data []byte, visit func(key []byte)) {
+	c, _ := parseChunk(data)
+	for rest := c.records(); len(rest) > 0; {
+		r := firstRecord(rest)
+		if r.size == 0 {
+			return
+		}
+		visit(r.key)
+		rest = rest[r.size:]
+	}
+}
+
 func (c *chunk) records() []byte { return c.data[c.start:] }
 
 func (c *chunk) covers(key []byte) bool { return bytes.Compare(c.low, key) <= 0 && below(key, c.high) }
@@ -113,13 +126,13 @@ func (c *chunk) inRange() bool {
 
 // seek returns the first record that is not below key, and its offset in data.
 func (c *chunk) seek(key []byte) (record, int) {
-	at := c.start
 	if c.sought > 0 {
 		// A key that was just read is often written next.
 		if r := firstRecord(c.data[c.sought:]); r.is(key) {
 			return r, c.sought
 		}
 	}
+	at := c.skipBelow(key)
 	for at < len(c.data) {
 		rest := c.data[at:]
 		from, to, end := bounds(rest)
@@ -131,6 +144,26 @@ func (c *chunk) seek(key []byte) (record, int) {
 		at += end
 	}
 	return record{}, at
+}
+
+// skipBelow passes quickly over the records that are plainly below a key, and returns the offset of the next. All keys in
+// the chunk begin with what its bounds share, so the next eight bytes settle most comparisons.
+func (c *chunk) skipBelow(key []byte) int {
+	data, at, shared := c.data, c.start, min(CommonPrefix(c.low, c.high), len(key))
+	want := head(key[shared:])
+	for at+3+shared+8 <= len(data) {
+		keySize, size, from := int(data[at]), int(data[at+1]), at+2
+		if size >= 0x80 {
+			size, from = size&0x7f|int(data[at+2])<<7, at+3
+		}
+		// What follows a short key can only make it look higher.
+		end := from + keySize + size
+		if keySize >= 0x80 || size >= 1<<14 || end > len(data) || binary.BigEndian.Uint64(data[from+shared:]) >= want {
+			break
+		}
+		at = end
+	}
+	return at
 }
 
 func (c *chunk) count() (records int) {
@@ -156,11 +189,11 @@ func (c *chunk) lastKey() (key []byte) {
 const boundSlack = 32
 
 func (c *chunk) staleLow() bool {
-	return len(c.low) > boundSlack && len(c.low)-commonPrefix(c.low, firstRecord(c.records()).key) > boundSlack
+	return len(c.low) > boundSlack && len(c.low)-CommonPrefix(c.low, firstRecord(c.records()).key) > boundSlack
 }
 
 func (c *chunk) staleHigh() bool {
-	return len(c.high) > boundSlack && len(c.high)-commonPrefix(c.high, c.lastKey()) > boundSlack
+	return len(c.high) > boundSlack && len(c.high)-CommonPrefix(c.high, c.lastKey()) > boundSlack
 }
 
 // cut picks where to split: the offset of the right half's first record, and
@@ -183,15 +216,19 @@ func (c *chunk) cut(appended bool) (at int, between []byte) {
 
 // separator returns the least of the shortest keys in (left, right].
 func separator(left, right []byte) []byte {
-	n := commonPrefix(left, right)
+	n := CommonPrefix(left, right)
 	if n == len(left) {
 		return append(left[:n:n], 0)
 	}
 	return append(left[:n:n], left[n]+1)
 }
 
-func commonPrefix(a, b []byte) int {
+// CommonPrefix returns how many bytes two keys share at their start.
+func CommonPrefix(a, b []byte) int {
 	n := 0
+	for n+8 <= min(len(a), len(b)) && binary.NativeEndian.Uint64(a[n:]) == binary.NativeEndian.Uint64(b[n:]) {
+		n += 8
+	}
 	for n < len(a) && n < len(b) && a[n] == b[n] {
 		n++
 	}

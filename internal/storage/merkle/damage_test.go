@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle/storetest"
 )
 
@@ -56,7 +57,7 @@ func TestLoadedStoreGoesOnLikeTheOriginal(t *testing.T) {
 		w := newWorld(1, a, b)
 		for range 20 {
 			w.writes(t, 1000)
-			if a.Root() != b.Root() || a.Size() != b.Size() || scrub(b) != nil {
+			if a.Root() != b.Root() || a.Size() != b.Size() || a.Chunks() != b.Chunks() || scrub(b) != nil {
 				t.Fatalf("the stores differ: %v, %v", a.Err(), b.Err())
 			}
 			blobs, _ := save(a.Snapshot())
@@ -130,12 +131,12 @@ func TestMemoryGoesBackAfterDeletes(t *testing.T) {
 	}
 }
 
-func TestEveryFlippedBitIsNoticed(t *testing.T) {
-	s := New(Options{Key: testKey, ChunkSize: 128})
+// smallStore returns a store, and the memory of its nodes and its chunks.
+func smallStore() (s *Store, regions [][]byte) {
+	s = New(Options{Key: testKey, ChunkSize: 128})
 	for n := range uint64(40) {
 		s.Put(benchKey(nil, n), []byte("value"))
 	}
-	regions := [][]byte{s.tree.root[:]}
 	for _, l := range s.tree.levels {
 		regions = append(regions, l.nodes)
 	}
@@ -143,17 +144,84 @@ func TestEveryFlippedBitIsNoticed(t *testing.T) {
 		regions = append(regions, s.arena.bytes(b))
 	}
 	s.Root()
-	for _, region := range regions {
-		for bit := range 8 * len(region) {
-			region[bit/8] ^= 1 << (bit % 8)
-			s.Scan(nil, nil, func(_, _ []byte) bool { return true })
-			byScan := s.Err()
-			s.err, s.scrubbed = nil, 0
-			if byScrub := scrub(s); !errors.Is(byScan, errCorrupt) || !errors.Is(byScrub, errCorrupt) {
-				t.Fatalf("bit %d: %v, %v", bit, byScan, byScrub)
+	return s, regions
+}
+
+// finders each meet every node and every chunk.
+var finders = map[string]func(*Store){
+	"a scan":    func(s *Store) { s.Scan(nil, nil, func(_, _ []byte) bool { return true }) },
+	"the scrub": func(s *Store) { scrub(s) },
+}
+
+// The root has no hash above it, and two bits are more than a mend tries.
+func TestDamageThatCannotBeMendedIsNoticed(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	s, regions := smallStore()
+	noticed := func(region []byte, at int, mask byte) {
+		for name, find := range finders {
+			region[at] ^= mask
+			if find(s); !errors.Is(s.Err(), errCorrupt) || s.TakeMended() > 0 {
+				t.Fatalf("byte %d by %s: %v", at, name, s.Err())
 			}
-			s.err = nil
-			region[bit/8] ^= 1 << (bit % 8)
+			s.err, s.scrubbed = nil, scrubber{}
+			region[at] ^= mask
+		}
+	}
+	for bit := range 8 * hashSize {
+		noticed(s.tree.root[:], bit/8, 1<<(bit%8))
+	}
+	for _, region := range regions {
+		for at := range region {
+			noticed(region, at, 3<<(at%7))
+		}
+	}
+}
+
+func TestEveryFlippedBitIsMended(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	s, regions := smallStore()
+	root := s.Root()
+	for _, region := range regions {
+		before := bytes.Clone(region)
+		for bit := range 8 * len(region) {
+			for name, find := range finders {
+				region[bit/8] ^= 1 << (bit % 8)
+				if find(s); s.Root() != root || !bytes.Equal(region, before) || s.TakeMended() != 1 {
+					t.Fatalf("bit %d by %s: %v", bit, name, s.Err())
+				}
+			}
+		}
+	}
+}
+
+// The flips meet paths that are partly dirty, and chunks that a snapshot shares.
+func TestMendedStoreGoesOnLikeOneThatNeverFlipped(t *testing.T) {
+	options := Options{Key: testKey, ChunkSize: 256}
+	sound, flipped := New(options), New(options)
+	w := newWorld(4, sound, flipped)
+	w.writes(t, 2000)
+	for round := range 300 {
+		snapshot := flipped.Snapshot()
+		region := flipped.tree.levels[w.IntN(Height)].nodes
+		if b := flipped.blocks[w.IntN(len(flipped.blocks))]; round%2 == 0 && b.size > 0 {
+			region = flipped.arena.bytes(b)
+		}
+		region[w.IntN(len(region))] ^= 1 << w.IntN(8)
+		sound.StartMeter(nil, 0)
+		flipped.StartMeter(nil, 0)
+		for range 20 {
+			key, value := w.key(), w.value()
+			for _, s := range w.stores {
+				s.Put(key, value)
+			}
+		}
+		if sound.Work() != flipped.Work() || sound.Root() != flipped.Root() || scrub(flipped) != nil || flipped.TakeMended() != 1 {
+			t.Fatalf("round %d: %v", round, flipped.Err())
+		}
+		if _, err := save(snapshot); err != nil {
+			t.Fatalf("round %d: %v", round, err)
 		}
 	}
 }

@@ -73,15 +73,15 @@ func (x *index) before(key []byte) uint32 {
 	}
 }
 
-// has reports whether exactly this entry can be found, and returns the next entry's key if there is one.
-func (x *index) has(key []byte, slot uint32) (next []byte, found bool) {
-	for p, height := &x.root, indexHeight; ; height-- {
-		i := p.search(key)
-		if i+1 < len(p.entries) {
+// around returns the page and place of the last entry that is not above key, and the next entry's key if there is one.
+func (x *index) around(key []byte) (p *page, i int, next []byte) {
+	p = &x.root
+	for height := indexHeight; ; height-- {
+		if i = p.search(key); i+1 < len(p.entries) {
 			next = p.key(i + 1)
 		}
 		if height == 0 {
-			return next, p.entries[i].slot == slot && bytes.Equal(p.key(i), key)
+			return p, i, next
 		}
 		p = &p.children[i]
 	}
@@ -185,7 +185,7 @@ func (p *page) search(key []byte) int {
 func (p *page) insert(i int, key []byte, slot uint32) {
 	shared := len(key)
 	if len(p.entries) > 0 {
-		shared = commonPrefix(key, p.prefix())
+		shared = CommonPrefix(key, p.prefix())
 	}
 	p.entries = slices.Insert(p.entries, i, entry{head(key[shared:]), uint32(len(p.keys)), slot})
 	p.keys = append(binary.LittleEndian.AppendUint32(p.keys, uint32(len(key))), key...)

@@ -14,9 +14,6 @@ var ErrIncomplete = errors.New("checkpoint is incomplete")
 // order. The data need be valid only during the call.
 type Source func(hashes []checksum.Hash, found func(i int, data []byte))
 
-// ChunkSource is a Source for chunks, which is also told their slots. Those are in order.
-type ChunkSource func(hashes []checksum.Hash, slots []uint32, found func(i int, data []byte))
-
 // EmptyRoot returns the root of a new store.
 func EmptyRoot(key *checksum.Key) checksum.Hash {
 	var node [NodeSize]byte
@@ -37,11 +34,6 @@ func EmptyRoot(key *checksum.Key) checksum.Hash {
 // On failure the returned store is unusable, but holds the chunks loaded so far: pass it as old to
 // the next attempt.
 func Load(options Options, root checksum.Hash, old *Store, source Source) (*Store, error) {
-	return LoadFrom(options, root, old, source, func(hashes []checksum.Hash, _ []uint32, found func(int, []byte)) { source(hashes, found) })
-}
-
-// LoadFrom is Load with a second source, for the chunks.
-func LoadFrom(options Options, root checksum.Hash, old *Store, source Source, chunks ChunkSource) (*Store, error) {
 	if old == nil {
 		old = &Store{}
 	}
@@ -58,9 +50,9 @@ func LoadFrom(options Options, root checksum.Hash, old *Store, source Source, ch
 	s := blank(options)
 	s.tree = t
 	s.arena.classes = old.arena.classes
-	blocks := old.blocks
+	blocks := old.allBlocks()
 	*old = Store{err: errClosed}
-	s.fill(blocks, chunks)
+	s.fill(blocks, source)
 	return s, s.err
 }
 
@@ -96,7 +88,7 @@ func (l *level) children() (hashes []checksum.Hash, numbers []uint32) {
 }
 
 // fill gives every leaf its chunk, from the old blocks or else from the source.
-func (s *Store) fill(old []block, source ChunkSource) {
+func (s *Store) fill(old []block, source Source) {
 	defer s.catch()
 	s.arena.forget()
 	hashes, slots := s.tree.levels[0].children()
@@ -108,6 +100,7 @@ func (s *Store) fill(old []block, source ChunkSource) {
 		c := s.peek(slot)
 		cover.add(c)
 		s.account(len(c.data), int(c.data[0]))
+		s.countChunks(1)
 		s.index.insert(c.low, slot)
 	}
 
@@ -122,7 +115,7 @@ func (s *Store) fill(old []block, source ChunkSource) {
 		}
 	}
 	s.arena.releaseEmpty()
-	source(hashes[:lacking], slots[:lacking], func(i int, data []byte) {
+	source(hashes[:lacking], func(i int, data []byte) {
 		b := s.arena.put(data)
 		check(s.tree.key.Of(s.arena.bytes(b)) == hashes[i], "a chunk changed on its way in")
 		adopt(slots[i], b)

@@ -18,3 +18,17 @@ func prefetch[T any](items []T) {
 	first := unsafe.SliceData(items)
 	prefetchLines(unsafe.Pointer(first), min(uintptr(len(items))*unsafe.Sizeof(*first), DefaultChunkSize))
 }
+
+// unfetched is the part of a chunk that has yet to be prefetched.
+type unfetched []byte
+
+// abreast is about how many cache misses a processor can wait for at once.
+const abreast = 16
+
+// fetchSome prefetches no more than the processor takes without stopping, so call it between pieces of other work.
+func (u *unfetched) fetchSome() {
+	if n := min(len(*u), abreast*64); n > 0 {
+		prefetch((*u)[:n])
+		*u = (*u)[n:]
+	}
+}

@@ -42,17 +42,19 @@ func TestRunTrustsNothingFromBeforeIt(t *testing.T) {
 		func(s *Store) { s.Put([]byte("other"), nil) },
 		func(s *Store) { s.Delete(key) },
 	} {
-		s := New(Options{Key: testKey})
-		s.Run(func() { s.Put(key, []byte("open")) })
-		data := s.arena.bytes(s.blocks[0])
-		data[len(data)-1] ^= 1
-		if s.Run(func() { use(s) }); !errors.Is(s.Err(), errCorrupt) {
-			t.Fatal("a flip between two runs went unnoticed")
+		for _, mask := range []byte{1, 3} {
+			s := New(Options{Key: testKey})
+			s.Run(func() { s.Put(key, []byte("open")) })
+			data := s.arena.bytes(s.blocks[0])
+			data[len(data)-1] ^= mask
+			if s.Run(func() { use(s) }); errors.Is(s.Err(), errCorrupt) != (mask == 3) || mask == 1 && s.TakeMended() != 1 {
+				t.Fatal("a flip between two runs went unnoticed")
+			}
 		}
 	}
 }
 
-func TestDamageDuringARunFailsACheckOrChangesTheRoot(t *testing.T) {
+func TestDamageDuringARunFailsACheckOrChangesTheRootOrIsMended(t *testing.T) {
 	build := func(damage func(*Store)) *Store {
 		s := New(Options{Key: testKey, ChunkSize: 128})
 		for n := range uint64(40) {
@@ -79,7 +81,7 @@ func TestDamageDuringARunFailsACheckOrChangesTheRoot(t *testing.T) {
 					data[at], hit = data[at]^1, true
 				}
 			})
-			if hit && s.Root() == sound.Root() && scrub(s) == nil {
+			if hit && s.Root() == sound.Root() && scrub(s) == nil && (s.TakeMended() != 1 || !bytes.Equal(s.arena.bytes(s.blocks[slot]), sound.arena.bytes(b))) {
 				t.Fatalf("byte %d of chunk %d", at, slot)
 			}
 		}
@@ -104,7 +106,8 @@ func TestIndexBehavesLikeASortedList(t *testing.T) {
 			if len(sorted) > 0 && sorted[0] == n {
 				sorted, last = sorted[1:], uint32(n+1)
 			}
-			if _, has := x.has(key(n), last); x.find(key(n)) != last || x.before(key(n)) != before || has != (last != before) {
+			if p, i, _ := x.around(key(n)); x.find(key(n)) != last || x.before(key(n)) != before ||
+				p.entries[i].slot != last || bytes.Equal(p.key(i), key(n)) != (last != before) {
 				t.Fatalf("key %d, with %d left", n, left)
 			}
 		}

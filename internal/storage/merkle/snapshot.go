@@ -19,6 +19,7 @@ type Snapshot struct {
 	tree   tree
 	blocks []block
 	arena  arena
+	cold   coldPages // a cold chunk it does not have at all: that is on disk already
 
 	released  atomic.Uint32 // the reader is done with the slots before this one
 	reclaimed uint32        // the owner has freed what it could before this one
@@ -39,8 +40,19 @@ func (s *Store) Snapshot() *Snapshot {
 	if s.closed = nil; used == nil || used.released.Load() != math.MaxUint32 {
 		used = new(Snapshot)
 	}
-	snapshot := &Snapshot{tree: s.tree.clone(&used.tree), blocks: copyOver(used.blocks, s.blocks), arena: s.arena.view()}
+	snapshot := &Snapshot{tree: s.tree.clone(&used.tree), blocks: copyOver(used.blocks, s.blocks), arena: s.arena.view(), cold: s.coldPages()}
 	snapshot.room.Store(s.size/5 + 32<<20)
+	s.snapshots = append(s.snapshots, snapshot)
+	return snapshot
+}
+
+// LendChunks returns a snapshot that has no nodes, and is Costly at a twentieth of the store. It returns nil after a failed check.
+func (s *Store) LendChunks() *Snapshot {
+	if s.Root(); s.err != nil {
+		return nil
+	}
+	snapshot := &Snapshot{tree: tree{key: s.tree.key}, blocks: slices.Clone(s.blocks), arena: s.arena.view()}
+	snapshot.room.Store(s.size / 20)
 	s.snapshots = append(s.snapshots, snapshot)
 	return snapshot
 }
@@ -94,12 +106,21 @@ func (p *Snapshot) AppendBlob(to []byte, height int, number uint32, hash checksu
 	return with, nil
 }
 
+// Unchecked returns the bytes in a slot, or nil. They are good until the slot is released.
+func (p *Snapshot) Unchecked(slot uint32) []byte {
+	if int(slot) >= len(p.blocks) {
+		return nil
+	}
+	return p.blob(0, slot)
+}
+
 func (p *Snapshot) blob(height int, number uint32) []byte {
 	defer ignoreBounds()
 	switch released := p.released.Load(); {
 	case released == math.MaxUint32 || height == 0 && number < released:
 		return nil
 	case height > 0:
+		p.cold.warm(&p.tree, height, number)
 		return p.tree.levels[height-1].node(number)
 	}
 	return p.arena.bytes(p.blocks[number])
@@ -138,7 +159,9 @@ func (s *Store) reclaim() {
 			}
 		}
 		if int(p.reclaimed) >= len(p.blocks) {
-			s.snapshots, s.closed = slices.Delete(s.snapshots, i, i+1), p
+			if s.snapshots = slices.Delete(s.snapshots, i, i+1); p.Root() != (checksum.Hash{}) {
+				s.closed = p
+			}
 			return
 		}
 	}

@@ -3,12 +3,13 @@
 // Records are stored in chunks, and each chunk states the range of keys that it covers. Chunks
 // occupy numbered slots under a hash tree. Every access hashes the chunk's bytes and verifies the
 // path up to the root. Everything else (the index of keys, the free slots, the allocator) is
-// derived data, which can only point to a chunk that is then verified.
+// derived data, which can only point to a chunk that is then verified. A single flipped bit in a
+// chunk or the tree is mended as it is found.
 //
 // The same writes give the same chunks in the same slots, and so the same root, whether a store
 // applied all the writes or was loaded from a checkpoint on the way.
 //
-// The owner makes a [Store] with [New] or [Load], reads and writes it, and checks [Store.Err]
+// The owner makes a [Store] with [New], [Load] or [Cold], reads and writes it, and checks [Store.Err]
 // before it trusts the results. It calls [Store.Scrub] periodically to find corruption in data that
 // nobody reads, and [Store.Snapshot] to begin a checkpoint. A Store is not safe for concurrent use.
 // Only a [Snapshot] may be handed to another goroutine.
@@ -46,8 +47,9 @@ type Options struct {
 type Store struct {
 	chunkSize int
 	size      int64
+	chunks    int64
 	lost      int    // chunks that stand in for lost ranges
-	checksum  uint64 // of the three numbers above, which the hash tree does not cover
+	checksum  uint64 // of the four numbers above, which the hash tree does not cover
 
 	tree   tree
 	blocks []block // by slot: where the chunk's bytes are
@@ -56,11 +58,18 @@ type Store struct {
 	arena  arena
 	run    run
 	meter  meter
+	undo   undoLog
+
+	cold    *cold // nil once the store has read all of itself
+	changed tracker
+
+	rereader rereader
 
 	snapshots []*Snapshot
 	closed    *Snapshot // the snapshot closed last, whose memory the next snapshot may reuse
-	scrubbed  uint32    // the slot that Scrub checks next
+	scrubbed  scrubber
 	guesses   uint64
+	watching  bool // during Watch, until a scan finds a change
 	scratch   [2][]byte
 	err       error
 }
@@ -124,6 +133,17 @@ func (s *Store) Size() int64 {
 	return s.size
 }
 
+// MaxChunks is how many chunks a store can hold. A write that needs another fails the store, so the owner must stop well before.
+const MaxChunks = maxSlots
+
+// Chunks returns the number of chunks. It is the same on every replica.
+func (s *Store) Chunks() int64 {
+	if s.Size(); s.err != nil { // which verifies all the totals
+		return 0
+	}
+	return s.chunks
+}
+
 // Get returns the value of a key. The bytes belong to the store: they must not be changed, and are
 // valid only until the next write or Scrub.
 func (s *Store) Get(key []byte) (value []byte, found bool) {
@@ -142,31 +162,48 @@ func (s *Store) Get(key []byte) (value []byte, found bool) {
 // upper bound. The callback may read the store but not write it, and its arguments stay valid as
 // long as a result of Get.
 func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	for below(from, to) {
-		records, next := s.recordsFrom(from)
+	if s.watching {
+		defer func(sum uint64) { s.watching = s.watching && checksum.OfBytes(to) == sum }(checksum.OfBytes(to))
+	}
+	for scanned, more := 0, true; more && below(from, to); scanned++ {
+		s.readAhead(from, to, scanned)
+		c, records := s.recordsFrom(from)
+		from, more = c.high, len(c.high) > 0
 		for r := firstRecord(records); r.size > 0 && s.err == nil; r = firstRecord(records) {
 			if !below(r.key, to) || !visit(r.key, r.value) {
-				return
+				more = false
+				break
 			}
 			s.Charge(1)
 			records = records[r.size:]
 		}
-		if len(next) == 0 {
-			return
-		}
-		from = next
+		s.watching = s.watching && s.unchanged(c.slot)
 	}
 }
 
+// Watch calls a function that only reads, and reports whether all that its scans visited was intact
+// throughout. A chunk is proved before its visit, and while it is watched, hashed again afterwards.
+func (s *Store) Watch(read func()) (steady bool) {
+	s.watching = true
+	read()
+	steady, s.watching = s.watching, false
+	return steady
+}
+
+func (s *Store) unchanged(slot uint32) bool {
+	defer s.catch()
+	return s.err == nil && s.tree.key.Of(s.arena.bytes(s.blocks[slot])) == s.tree.leaf(slot)
+}
+
 // recordsFrom is separate from Scan so that a panic in the callback is not caught.
-func (s *Store) recordsFrom(key []byte) (records, next []byte) {
+func (s *Store) recordsFrom(key []byte) (of chunk, records []byte) {
 	if s.err != nil {
-		return nil, nil
+		return chunk{}, nil
 	}
 	defer s.catch()
 	c := s.find(key, new(chunk))
 	_, at := c.seek(key)
-	return c.data[at:], c.high
+	return *c, c.data[at:]
 }
 
 // find returns the verified chunk that covers a key. During a Run the chunk is in the run's cache,
@@ -184,7 +221,8 @@ func (s *Store) find(key []byte, spare *chunk) *chunk {
 }
 
 func (s *Store) lookUp(key []byte, spare *chunk) *chunk {
-	slot := s.index.find(key)
+	slot := s.slotOf(key)
+	s.warm(slot)
 	s.prefetchSlot(slot)
 	prefetch(s.arena.bytes(s.blocks[slot]))
 	c := spare
@@ -198,6 +236,7 @@ func (s *Store) lookUp(key []byte, spare *chunk) *chunk {
 
 // peek returns a chunk without verifying its hash.
 func (s *Store) peek(slot uint32) chunk {
+	s.warm(slot)
 	c, ok := parseChunk(s.arena.bytes(s.blocks[slot]))
 	check(ok, "a chunk has no header")
 	c.slot = slot
@@ -206,9 +245,8 @@ func (s *Store) peek(slot uint32) chunk {
 
 // prove returns a chunk, after verifying its hash and the path from its slot to the root.
 func (s *Store) prove(slot uint32) chunk {
+	s.chargeHash(len(s.intact(slot)))
 	c := s.peek(slot)
-	s.chargeHash(len(c.data))
-	check(s.tree.key.Of(c.data) == s.tree.leaf(slot), "a chunk does not match its hash")
 	// A run will most likely write here, and then need not check the path again.
 	check(s.tree.climb(slot, s.run.on), "a node of the tree does not match its hash")
 	return c
@@ -222,8 +260,15 @@ func (s *Store) account(size, lost int) {
 	s.checksum = s.sum()
 }
 
+// countChunks is account for the number of chunks.
+func (s *Store) countChunks(more int) {
+	s.account(0, 0)
+	s.chunks += int64(more)
+	s.checksum = s.sum()
+}
+
 func (s *Store) sum() uint64 {
-	return checksum.OfNumbers(uint64(s.chunkSize), uint64(s.size), uint64(s.lost))
+	return checksum.OfNumbers(uint64(s.chunkSize), uint64(s.size), uint64(s.chunks), uint64(s.lost))
 }
 
 // below reports whether a key comes before the end of a range.

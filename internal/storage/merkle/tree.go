@@ -24,7 +24,7 @@ const (
 func Child(node []byte, i int) checksum.Hash { return checksum.Hash(node[i*hashSize:]) }
 
 func (t *tree) hashNode(node []byte) checksum.Hash {
-	if [NodeSize]byte(node) == [NodeSize]byte{} {
+	if node[0] == 0 && [NodeSize]byte(node) == [NodeSize]byte{} {
 		return checksum.Hash{}
 	}
 	return t.key.Of(node)
@@ -37,6 +37,7 @@ type tree struct {
 	key    checksum.Key
 	levels [Height]level // from the bottom
 	root   checksum.Hash
+	mended uint32 // bits, here or in chunks; see mend.go
 }
 
 type level struct {
@@ -69,9 +70,10 @@ func (t *tree) above(level int, n uint32) *checksum.Hash {
 func (t *tree) grow(slot uint32) {
 	for i := range t.levels {
 		slot /= Fanout
-		for l := &t.levels[i]; len(l.place) <= int(slot); {
-			l.nodes = append(l.nodes, make([]byte, NodeSize)...)
-			l.place = append(l.place, 0)
+		l := &t.levels[i]
+		if more := int(slot) + 1 - len(l.place); more > 0 {
+			l.nodes = append(l.nodes, make([]byte, more*NodeSize)...)
+			l.place = append(l.place, make([]uint32, more)...)
 		}
 	}
 }
@@ -96,7 +98,7 @@ func (t *tree) climb(n uint32, makeDirty bool) bool {
 		if n /= Fanout; l.isDirty(n) {
 			break
 		}
-		if t.hashNode(l.node(n)) != *t.above(i, n) {
+		if t.hashNode(l.node(n)) != *t.above(i, n) && !t.mendPath(i, n) {
 			return false
 		}
 		if makeDirty {

@@ -78,6 +78,8 @@ func (s *Store) DeleteRange(from, to []byte) {
 
 // splice replaces the bytes [from, to) of a chunk. The replacement must not point into the store.
 func (s *Store) splice(c *chunk, from, to int, with []byte) {
+	s.undo.note(c.slot, from, c.data[from:to], len(with))
+	s.keepBefore(c, from, to, with)
 	growth := len(with) - (to - from)
 	size := len(c.data) + growth
 	if data := s.resize(c.slot, size); data != nil {
@@ -85,8 +87,7 @@ func (s *Store) splice(c *chunk, from, to int, with []byte) {
 		copy(data[from:], with)
 		c.data = data
 	} else {
-		s.scratch[0] = append(append(append(s.scratch[0][:0], c.data[:from]...), with...), c.data[to:]...)
-		s.move(c.slot, s.scratch[0])
+		s.move(c.slot, c.data[:from], with, c.data[to:])
 		*c = s.peek(c.slot)
 	}
 	s.account(growth, 0)
@@ -147,7 +148,7 @@ func (s *Store) mayMerge(c *chunk) bool {
 		return true
 	}
 	s.Charge(2 * visitWork)
-	right := s.peek(s.index.find(c.high))
+	right := s.peek(s.slotOf(c.high))
 	return s.fitTogether(c, &right)
 }
 
@@ -158,9 +159,9 @@ func (s *Store) merge(slot uint32) uint32 {
 	var left, right chunk
 	switch {
 	case len(c.high) > 0:
-		left, right = c, s.prove(s.index.find(c.high))
+		left, right = c, s.prove(s.slotOf(c.high))
 	case len(c.low) > 0:
-		left, right = s.prove(s.index.before(c.low)), c
+		left, right = s.prove(s.slotBefore(c.low)), c
 	default:
 		return slot
 	}
@@ -170,7 +171,7 @@ func (s *Store) merge(slot uint32) uint32 {
 	}
 	data := appendHeader(s.scratch[0][:0], false, left.low, right.high)
 	s.scratch[0] = append(append(data, left.records()...), right.records()...)
-	s.index.remove(right.low)
+	s.unlink(right.low)
 	s.write(right.slot, nil)
 	s.taken.clear(right.slot)
 	s.write(left.slot, s.scratch[0])
@@ -183,10 +184,10 @@ func (s *Store) merge(slot uint32) uint32 {
 // long prefix. If it outlived those keys, it would hold memory that no quota counts.
 func (s *Store) shortenBounds(slot uint32) {
 	if c := s.peek(slot); c.staleLow() {
-		s.separate(s.index.before(c.low), slot)
+		s.separate(s.slotBefore(c.low), slot)
 	}
 	if c := s.peek(slot); c.staleHigh() {
-		s.separate(slot, s.index.find(c.high))
+		s.separate(slot, s.slotOf(c.high))
 	}
 }
 
@@ -198,8 +199,8 @@ func (s *Store) separate(leftSlot, rightSlot uint32) {
 		return // only a salvage leaves such chunks
 	}
 	between := separator(left.lastKey(), firstRecord(right.records()).key)
-	s.index.remove(right.low)
-	s.index.insert(between, rightSlot)
+	s.unlink(right.low)
+	s.link(between, rightSlot)
 	s.scratch[0] = append(appendHeader(s.scratch[0][:0], false, left.low, between), left.records()...)
 	s.scratch[1] = append(appendHeader(s.scratch[1][:0], false, between, right.high), right.records()...)
 	s.write(leftSlot, s.scratch[0])
@@ -211,17 +212,20 @@ func (s *Store) separate(leftSlot, rightSlot uint32) {
 func (s *Store) claim(low []byte) uint32 {
 	slot := s.taken.take()
 	check(int(slot) <= len(s.blocks) && slot < maxSlots, "the free slots are wrong")
+	s.warmPage(slot / PageSlots)
 	if int(slot) == len(s.blocks) {
 		s.blocks = append(s.blocks, block{})
 		s.tree.grow(slot)
 	}
 	check(s.tree.leaf(slot) == checksum.Hash{} && s.blocks[slot] == block{}, "a free slot is in use")
-	s.index.insert(low, slot)
+	s.link(low, slot)
 	return slot
 }
 
 // write replaces the bytes in a slot. Nil empties it.
 func (s *Store) write(slot uint32, data []byte) {
+	s.undo.note(slot, 0, s.bytesOf(slot), len(data))
+	s.changed.outdate(slot)
 	var hash checksum.Hash
 	lost := 0
 	if old := s.blocks[slot]; old.size > 0 {
@@ -234,6 +238,7 @@ func (s *Store) write(slot uint32, data []byte) {
 		lost += int(data[0])
 	}
 	s.account(len(data)-int(s.blocks[slot].size), lost)
+	s.countChunks(min(len(data), 1) - min(int(s.blocks[slot].size), 1))
 	s.setLeaf(slot, hash)
 	if room := s.resize(slot, len(data)); room != nil {
 		copy(room, data)
@@ -252,10 +257,10 @@ func (s *Store) resize(slot uint32, size int) []byte {
 	return s.arena.bytes(*b)
 }
 
-// move gives a slot a fresh block that holds data.
-func (s *Store) move(slot uint32, data []byte) {
+// move gives a slot a fresh block that holds some parts, one after another.
+func (s *Store) move(slot uint32, parts ...[]byte) {
 	old := s.blocks[slot]
-	s.blocks[slot] = s.arena.put(data)
+	s.blocks[slot] = s.arena.put(parts...)
 	if !s.shared(slot, old) {
 		s.arena.free(old)
 	} else {
@@ -266,4 +271,5 @@ func (s *Store) move(slot uint32, data []byte) {
 
 func (s *Store) setLeaf(slot uint32, hash checksum.Hash) {
 	check(s.tree.set(slot, hash), "a node of the tree does not match its hash")
+	s.changed.noteSlot(slot)
 }

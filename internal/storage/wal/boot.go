@@ -102,6 +102,16 @@ func (l *Log) removeBootCopy() error {
 	return nil
 }
 
+// GiveUpBootCopy removes the copy in the run directory, and makes no other. The next start counts as a boot.
+func (l *Log) GiveUpBootCopy() error {
+	if err := l.removeBootCopy(); err != nil {
+		return err
+	}
+	l.options.Run = nil
+	l.checksum = l.options.sum()
+	return nil
+}
+
 // scrubInMemory rewrites the boot copy, whatever state its file is in, and reports a failure.
 func (l *Log) scrubInMemory() error {
 	if l.options.Run == nil || !l.inMemory.mark.exists() {

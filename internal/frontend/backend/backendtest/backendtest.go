@@ -35,6 +35,7 @@ type Backend struct {
 
 	mu                 sync.Mutex
 	group              backend.Group
+	manifest           int
 	notReady           error
 	closed             bool
 	dropping, skipping bool
@@ -101,6 +102,13 @@ func (b *Backend) open(r kv.Reset, unsealed uint64) (epoch uint64) {
 	return outcome.Epoch
 }
 
+// Pass has time go by for the leases, at once.
+func (b *Backend) Pass(duration time.Duration) {
+	for range duration / tick {
+		b.expire(tick)
+	}
+}
+
 // Presented returns the seals that Present was given.
 func (b *Backend) Presented() (seals [][]byte) {
 	b.locked(func() { seals = append(seals, b.presented...) })
@@ -145,6 +153,17 @@ func (b *Backend) Compare(_, _ []byte) backend.Kinship { return backend.Unrelate
 // Seal implements backend.Backend.
 func (b *Backend) Seal(epoch, index uint64) []byte {
 	return fmt.Appendf(nil, "seal %d %d", epoch, index)
+}
+
+// ChangeMembers puts a new manifest in force.
+func (b *Backend) ChangeMembers(members ...backend.Member) {
+	b.locked(func() { b.group.Members, b.manifest = members, b.manifest+1 })
+}
+
+// Manifest implements backend.Backend.
+func (b *Backend) Manifest() (number int) {
+	b.locked(func() { number = b.manifest })
+	return number
 }
 
 // Group implements backend.Backend.

@@ -10,12 +10,14 @@
 package queuepb
 
 import (
-	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
 const (

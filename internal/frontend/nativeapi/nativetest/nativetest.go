@@ -4,6 +4,7 @@ package nativetest
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -13,13 +14,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
-	"github.com/keelhaul/keelhaul/internal/base/grpccodec"
 	"github.com/keelhaul/keelhaul/internal/base/memnet"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
-	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
@@ -30,9 +27,10 @@ type Group struct {
 	Replicas []*Replica
 }
 
-// Start starts a group, which must be closed. It panics if loopback is unusable.
-func Start(replicas int, limits kv.Limits, options ...grpc.ServerOption) *Group {
-	return start(replicas, limits, options, func(r *Replica) net.Listener {
+// Start starts a group, which must be closed. It panics if loopback is unusable. With a
+// configuration it speaks TLS.
+func Start(replicas int, limits kv.Limits, security ...*tls.Config) *Group {
+	return start(replicas, limits, security, func(r *Replica) net.Listener {
 		inner, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			panic(err)
@@ -43,9 +41,9 @@ func Start(replicas int, limits kv.Limits, options ...grpc.ServerOption) *Group 
 }
 
 // StartInMemory starts a group that only [Group.Dial] reaches, for tests in simulated time.
-func StartInMemory(replicas int, options ...grpc.ServerOption) *Group {
+func StartInMemory(replicas int, security ...*tls.Config) *Group {
 	var port int
-	return start(replicas, kv.Limits{}, options, func(r *Replica) net.Listener {
+	return start(replicas, kv.Limits{}, security, func(r *Replica) net.Listener {
 		port++
 		r.Address, r.inMemory = fmt.Sprint("memory:", port), memnet.Listen(1<<20)
 		return r.inMemory
@@ -62,12 +60,15 @@ func (g *Group) Dial(ctx context.Context, address string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
-func start(replicas int, limits kv.Limits, options []grpc.ServerOption, listen func(*Replica) net.Listener) *Group {
+func start(replicas int, limits kv.Limits, security []*tls.Config, listen func(*Replica) net.Listener) *Group {
 	g := &Group{Backend: backendtest.New(limits)}
 	g.SetGroup(backend.Group{ID: rand.Uint64()})
 	for range replicas {
 		r := &Replica{Backend: g.Backend}
-		r.options = append(slices.Clip(options), grpc.ForceServerCodecV2(grpccodec.Codec{Share: true}), grpc.WaitForHandlers(true))
+		for _, config := range security {
+			r.security = config.Clone()
+			r.security.NextProtos = append(slices.Clip(config.NextProtos), "h2")
+		}
 		r.Set(Faults{})
 		r.broker = watch.NewBroker(r)
 		r.serve(listen(r))
@@ -103,7 +104,7 @@ func (g *Group) Submitted() (total int64) {
 func (g *Group) Close() {
 	g.Set(Faults{})
 	for _, r := range g.Replicas {
-		r.server.Stop()
+		r.stop()
 		r.broker.Close()
 	}
 	g.Backend.Close()
@@ -140,9 +141,9 @@ type Replica struct {
 	// Submitted counts requests, and Accepted connections.
 	Submitted, Accepted atomic.Int64
 
-	options  []grpc.ServerOption
+	security *tls.Config
 	broker   *watch.Broker
-	server   *grpc.Server
+	stop     func()
 	inMemory *memnet.Listener
 
 	mutex  sync.Mutex
@@ -166,12 +167,6 @@ func (r *Replica) current() (Faults, <-chan struct{}) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.faults, r.changed
-}
-
-func (r *Replica) serve(inner net.Listener) {
-	r.server = grpc.NewServer(r.options...)
-	nativeapi.New(r, r.broker).Register(r.server)
-	go r.server.Serve(listener{inner, r}) //nolint:errcheck // it fails only once it is stopped
 }
 
 // Ready implements backend.Backend.

@@ -1,9 +1,15 @@
 package nativetest
 
 import (
+	"context"
+	"crypto/tls"
 	"net"
+	"sync"
 
+	"github.com/keelhaul/keelhaul/internal/base/poll"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi"
+	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
 )
 
 // Disconnect closes the replica's connections, as a restart would.
@@ -22,31 +28,45 @@ func (r *Replica) waitWhilePaused() {
 	}
 }
 
-type listener struct {
-	net.Listener
-	replica *Replica
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+// serve gives every client all rights, with TLS too.
+func (r *Replica) serve(listener net.Listener) {
+	server := rpc.New(rpc.Config{}, nativeapi.New(r, r.broker))
+	controller := access.New(access.Config{Limits: access.Limits{Standing: 1 << 40, Passing: 1 << 40}})
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	r.stop = func() {
+		listener.Close()
+		r.Disconnect()
+		cancel()
+		running.Wait()
 	}
-	l.replica.Accepted.Add(1)
-	l.replica.mutex.Lock()
-	defer l.replica.mutex.Unlock()
-	l.replica.sockets = append(l.replica.sockets, conn)
-	return socket{conn, l.replica}, nil
+	running.Go(func() { _ = server.Run(ctx) }) // the test sees its connections end
+	running.Go(func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			r.Accepted.Add(1)
+			r.mutex.Lock()
+			r.sockets = append(r.sockets, conn)
+			r.mutex.Unlock()
+			polled := poll.Wrap(socket{conn, r})
+			address := &access.Address{Caller: controller.Enter(polled, conn.RemoteAddr(), 0)}
+			if r.security == nil {
+				server.Adopt(polled, polled, address)
+				continue
+			}
+			running.Go(func() {
+				if secure := tls.Server(polled, r.security); secure.HandshakeContext(ctx) == nil {
+					server.Adopt(polled, secure, address)
+				} else {
+					address.Caller.Close()
+				}
+			})
+		}
+	})
 }
 
 type socket struct {
 	net.Conn
 	replica *Replica
-}
-
-// LocalAddr gives the client all rights, with TLS too.
-func (s socket) LocalAddr() net.Addr {
-	return &access.Address{Addr: s.Conn.LocalAddr(), Caller: new(access.Caller)}
 }
 
 func (s socket) Read(buffer []byte) (int, error) {

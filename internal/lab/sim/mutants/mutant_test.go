@@ -36,9 +36,24 @@ func TestEveryPatchAppliesAndCompiles(t *testing.T) {
 	}
 }
 
-// compiledPackages imports all that this test was built from.
+func TestEveryWrongRuleOfTheModelHasAMutant(t *testing.T) {
+	runs, err := os.ReadFile("../../../../spec/runs.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(runs)) {
+		run, mutant, _ := strings.Cut(line, "#")
+		if fields := strings.Fields(run); len(fields) > 0 && fields[2] != "pass" && !strings.HasPrefix(fields[1], "limit-") {
+			if names, _ := filepath.Glob("patches/" + strings.TrimSpace(mutant) + "-*"); len(names) != 1 {
+				t.Errorf("the mutants of %s are %q", fields[1], names)
+			}
+		}
+	}
+}
+
+// compiledPackages imports all that this test was built from, and what package config needs.
 func compiledPackages(t *testing.T, set *token.FileSet) types.Importer {
-	out, err := exec.Command("go", "list", "-export", "-deps", "-f", "{{.ImportPath}} {{.Export}}", ".").Output()
+	out, err := exec.Command("go", "list", "-export", "-deps", "-f", "{{.ImportPath}} {{.Export}}", ".", "../../../config").Output()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,12 +4,17 @@
 const period = 1000, keptSamples = 120, keptEvents = 400, shownLines = 80;
 const samples = []; // the rate and waits at each look
 const events = new Map(); // kept here too, since a replica that restarts forgets its own
+let unheard = []; // those that gave no answer at the last look
 let earlier = new Map(); // each replica's status at the last look
 
 const number = n => Math.round(n).toLocaleString("en");
 const plural = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
 const list = (names, type = "conjunction") => new Intl.ListFormat("en-GB", { type }).format(names);
 const wait = s => s < 1 ? `${+(s * 1000).toPrecision(2)} ms` : `${s.toFixed(1)} s`;
+const date = at => new Date(at).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
+// An epoch's first ten digits are the group's clock, in seconds, when it opened.
+const opened = epoch => String(epoch).slice(0, 10) * 1000;
+const release = status => status.version.split(" ")[0];
 function bytes(n) {
   const power = Math.min(Math.floor(Math.log10(Math.max(n, 1)) / 3), 3);
   return `${+(n / 1000 ** power).toPrecision(3)} ${["B", "kB", "MB", "GB"][power]}`;
@@ -52,10 +57,26 @@ function verdict(all, heard) {
     `${whole} of ${all.length} replicas are known to be whole and current. It takes ${(all.length >> 1) + 1} to serve.`];
 }
 
-function showVerdict(tone, headline, explanation) {
+// A loss outranks a group that serves, until somebody has acknowledged it in this browser. The port itself is read-only.
+function withLoss([tone, headline, explanation], heard, resets) {
+  if (tone === "bad") return [tone, headline, explanation];
+  const record = resets.findLast(r => r.lossy && !r.roll_call), teller = heard.find(s => s.lost_revisions);
+  const [mark, title, text] = [
+    record && [`epoch ${record.epoch}`, record.restored ? "a backup was restored" : "confirmed writes may have been lost", `Epoch ${record.epoch} opened on ${date(opened(record.epoch))}. ${loss(record)}`],
+    teller && [`revision ${teller.epoch}`, "a client has seen a write that was lost", "A majority of disks went back in time. “keelhaul epochs” says from where the group went on."],
+  ].find(found => found && !localStorage.getItem(found[0])) ?? [];
+  if (mark) {
+    const button = Object.assign(element("button", "", "Acknowledge"), { onclick: () => localStorage.setItem(mark, "seen") });
+    return ["bad", `Serving, but ${title}`, `${text} ${explanation}`, button];
+  }
+  const unread = heard.find(s => s.state === "serving" && s.epoch > 1 && !resets.some(r => r.epoch === s.epoch));
+  return unread && tone === "good" ? ["busy", "Serving, in a new epoch", `This replica has yet to read what epoch ${unread.epoch} may have lost.`] : [tone, headline, explanation];
+}
+
+function showVerdict(tone, headline, explanation, ...rest) {
   document.getElementById("verdict").className = tone;
-  show("verdict", element("h1", "", headline), element("p", "", explanation));
-  document.title = `${headline} · Keelhaul`;
+  show("verdict", element("h1", "", headline), element("p", "", explanation), ...rest);
+  document.title = `${headline} · ${document.getElementById("region").textContent || "Keelhaul"}`;
 }
 
 // sample adds up what each replica has counted since the last look.
@@ -91,25 +112,32 @@ function showFigures(head) {
   const figure = (label, value, ...rest) => element("div", "", small(label), element("b", "", value), ...rest);
   const now = samples.at(-1) ?? {};
   show("figures",
-    figure("Leader", head.leader || "none", figure("State, with its history", bytes(head.state_bytes))),
-    figure(head.roll_call ? "Epoch, from a roll call" : "Epoch", `${head.epoch}`, figure("Index", `${head.index}`)),
+    figure("Leader", head.leader || "none", figure("State, with its history", bytes(head.state_bytes), small(`${plural(head.keys, "key")}, ${plural(head.leases, "lease")}`))),
+    figure(head.roll_call ? "Epoch, from a roll call" : "Epoch", `${head.epoch}`, small(head.epoch > 1 && `since ${date(opened(head.epoch))}`), figure("Index", `${head.index}`)),
     figure("Requests a second", now.rate === undefined ? "–" : number(now.rate), small(`${number(now.unanswered ?? 0)} refused or failed`), chart("rate")),
     figure("99% of batches wait under", now.tail ? wait(now.tail) : "–", small(now.median ? `half under ${wait(now.median)}` : "none to time"), chart("tail")));
 }
 
-function card({ name, status: s }, head) {
-  const title = element("div", "", element("b", "", name), s?.leader === name && element("em", "", "leader"));
-  if (!s) return element("li", "quiet", title, element("p", "", "no answer"), small(head.reason || head.absent?.includes(name) ? "" : "on its HTTP port; its peers hear it"));
+function card({ name, host, status: s }, head) {
+  const title = element("div", "", element("b", "", name), s?.leader === name && element("em", "", "leader"), small(host));
+  const gone = head.reason || head.absent?.includes(name);
+  if (!s) return element("li", gone ? "bad" : "busy", title, element("p", "", "no answer"), small(!gone && "on its HTTP port; its peers hear it"));
+  // The replicas are asked a moment apart, and a busy group makes a hundred entries a second.
+  const behind = head.position - s.position, lag = behind > 100 ? `, ${number(behind)} behind` : "";
   const bar = (value, max) => Object.assign(element("progress", ""), { max: max || 1, value });
   const details = {
     // Only what is damaged is fetched, so a repair may end well before its bar does.
     repairing: () => [small(`${bytes(s.fetched)} fetched; the state is ${bytes(head.state_bytes)}`), bar(s.fetched, head.state_bytes)],
     "catching-up": () => [small(s.position ? `${number(Math.max(head.position - s.position, 0))} behind` : "loading its state")],
+    // A replica says this only of a state that a majority has signed.
+    serving: () => [small(`agrees${lag}`), small(plural(s.connections, "connection"))],
     doubt: () => [small(`waits for ${list(s.absent ?? [])}`)],
     isolated: () => [small(`cannot hear ${list(s.absent ?? [], "disjunction")}`)],
-  }[s.state]?.() ?? [small(`position ${number(s.position)}`), small(s.position > 0 && `digest ${s.digest.slice(0, 8)}`)];
+  }[s.state]?.() ?? [small(`position ${number(s.position)}`)];
+  if (release(s) !== release(head)) details.push(small(`runs ${release(s)}`));
   if (s.disk_trouble) details.push(small(`its disk is ${s.disk_trouble}`));
-  const tone = s.disk_trouble ? "bad" : { serving: "good", doubt: "bad", isolated: "bad" }[s.state] ?? "busy";
+  // Red is for the machine that needs a visit, and not for those that wait for it.
+  const tone = s.disk_trouble ? "bad" : { serving: "good", doubt: "quiet", isolated: head.reason ? "quiet" : "bad" }[s.state] ?? "busy";
   return element("li", tone, title, element("p", "", s.state.replace("-", " ")), ...details);
 }
 
@@ -121,7 +149,14 @@ function loss(r) {
   return [from ? `${from} Writes confirmed after that may be lost.` : "Anything written before it may be lost.",
     r.lost_to >= r.lost_from && r.lost_to > 0 && `Log positions ${number(r.lost_from)} to ${number(r.lost_to)} are gone.`,
     r.lost_ranges > 0 && `Keys may be missing in ${plural(r.lost_ranges, "range")}; “keelhaul epochs” lists them.`,
-    r.lost_leases && "Leases may be missing."].filter(Boolean).join(" ");
+    r.lost_leases && "Leases may be missing.", r.lost_producers && "Producers may be forgotten."].filter(Boolean).join(" ");
+}
+
+// A dead replica logs nothing, so the page notes when it first had no answer.
+function noteSilence(replicas) {
+  const now = replicas.filter(r => !r.status).map(r => r.name), at = Date.now();
+  for (const name of now.filter(name => !unheard.includes(name))) events.set(`${name} ${at}`, { at, names: [name], kind: "no-answer", text: "no answer" });
+  unheard = now;
 }
 
 function showTimeline(heard, resets) {
@@ -139,13 +174,12 @@ function showTimeline(heard, resets) {
   let lines = [];
   for (const [, e] of newest.reverse()) {
     const same = lines.findLast(l => l.kind === e.kind && e.at - l.at < 2000 && !l.names.includes(e.names[0]));
-    if (!same) lines.push({ ...e, tone: e.kind === "lost-revision" ? "bad" : e.warning ? "busy" : { serving: "good", elected: "note" }[e.kind] ?? "quiet" });
+    if (!same) lines.push({ ...e, tone: ["lost-revision", "no-answer"].includes(e.kind) ? "bad" : e.warning ? "busy" : { serving: "good", elected: "note" }[e.kind] ?? "quiet" });
     else Object.assign(same, { names: [...same.names, ...e.names].sort(), detail: same.detail === e.detail && e.detail });
   }
-  for (const r of resets ?? []) {
-    // An epoch's number is the group's clock, in seconds, when it opened.
+  for (const r of resets) {
     const about = l => ["epoch", "roll-call", "reset"].includes(l.kind) && l.detail === `epoch ${r.epoch}`;
-    const at = lines.find(about)?.at ?? r.epoch * 1000;
+    const at = lines.find(about)?.at ?? opened(r.epoch);
     const [text, tone] = r.roll_call ? ["began with a roll call", "note"] : r.lossy ? ["may have lost confirmed writes", "bad"] : ["began", "note"];
     lines = [...lines.filter(l => !about(l)), { at, names: [`Epoch ${r.epoch}`], text, detail: loss(r), tone }];
   }
@@ -154,14 +188,17 @@ function showTimeline(heard, resets) {
     element("li", l.tone, element("time", "", when(l.at)), element("div", "", element("b", "", l.names.join(" ")), " · ", l.text, small(l.detail)))));
 }
 
-function draw({ self, replicas, resets }) {
+function draw({ self, region, replicas, resets }) {
+  resets ??= [];
   const heard = replicas.map(r => r.status).filter(Boolean);
   // The figures are those of the furthest replica that would serve, for a damaged one may say anything.
   const standing = s => !s.reason + (s.state === "serving");
   const head = heard.toSorted((a, b) => standing(b) - standing(a) || b.epoch - a.epoch || b.position - a.position)[0];
-  document.getElementById("self").textContent = `as seen from ${self}`;
+  document.getElementById("self").textContent = `as seen from ${self} · ${release(head)}`;
+  document.getElementById("region").textContent = region;
+  noteSilence(replicas);
   sample(heard);
-  showVerdict(...verdict(replicas, heard));
+  showVerdict(...withLoss(verdict(replicas, heard), heard, resets));
   showFigures(head);
   show("replicas", ...replicas.map(r => card(r, head)));
   showTimeline(heard, resets);

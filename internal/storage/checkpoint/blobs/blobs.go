@@ -5,6 +5,8 @@
 // and learns from TakeLoss when a pinned blob is lost. Every read verifies the hash. The owner
 // calls Scrub to reread all files continually, and Clean to reclaim the space of unpinned blobs.
 //
+// A chunk that comes by AddChange may be stored as a patch on an earlier one. Only the space shows it.
+//
 // A [Set] has one owner and no clock. It starts goroutines only if it is given workers, and they
 // are done when the call that started them returns.
 package blobs
@@ -39,20 +41,30 @@ type Set struct {
 	checksum uint64 // of slice
 	workers  uint8
 
-	segments []*segment // in order of number
+	segments []*segment       // in order of number
+	guesses  *[1 << 12]uint16 // by number, where a segment was last found among them
 	index    index
-	active   uint32 // the segment to append to, or none
+	active   [streams]uint32 // the segments to append to, or none
 
-	staged   []entry // their offsets are in buffer
+	staged   []staged // their offsets are in buffer
 	buffer   []byte
+	spared   int  // bytes of the buffer that patches will save
 	due      bool // a tick has passed since the last flush
 	writeErr error
+	outgoing batch
+	packing  []byte
+
+	patching     [3][]byte
+	wrongPatches uint64
 
 	readErr  error
 	unread   unread
 	lost     Loss
 	scrubber scrubber
 	cleaner  cleaner
+	left     left
+	rebuilt  []rebuilt // whose moves the owner has yet to be told of
+	cursor   cursor
 	scratch  []byte
 
 	preserved []uint32 // the segments that the cleaner leaves alone, in order
@@ -72,17 +84,24 @@ func OpenWhatCanBeRead(dir disk.Dir, key checksum.Key, slice int, workers uint8)
 	return openSet(dir, key, slice, workers, true)
 }
 
-func openSet(dir disk.Dir, key checksum.Key, slice int, workers uint8, partly bool) (*Set, error) {
-	p := &Set{dir: dir, key: key, slice: min(slice, maxSegment/4/segmentSlices), workers: workers, unread: unread{allowed: partly}}
+func newSet(dir disk.Dir, key checksum.Key, slice int, workers uint8, partly bool) *Set {
+	p := &Set{dir: dir, key: key, slice: min(slice, maxSegment/4/segmentSlices), workers: workers, guesses: new([1 << 12]uint16), unread: unread{allowed: partly}}
 	p.checksum = checksum.OfNumbers(uint64(p.slice))
+	return p
+}
+
+func openSet(dir disk.Dir, key checksum.Key, slice int, workers uint8, partly bool) (*Set, error) {
+	p := newSet(dir, key, slice, workers, partly)
 	if err := p.survey(true); err != nil {
 		return nil, err
 	}
-	// A segment's table does not show whether its blobs were damaged while the files were closed, so
-	// the first scrub of each segment is hurried.
-	p.scrubber.hurry = len(p.segments)
+	p.hurryScrub()
 	return p, nil
 }
+
+// hurryScrub hurries the first scrub of each segment. Its table does not show whether its blobs were
+// damaged while the files were closed.
+func (p *Set) hurryScrub() { p.scrubber.hurry = len(p.segments) }
 
 // Reopen forgets all that is known, pins too, and reads it from the disk. Nothing may be staged.
 // Afterwards the damaged blobs that parity can restore are staged.
@@ -110,16 +129,7 @@ func (p *Set) survey(sample bool) error {
 		p.Close()
 		return err
 	}
-	count := 0
-	for _, g := range p.segments {
-		count += len(g.entries)
-	}
-	p.index = newIndex(count)
-	for _, g := range p.segments {
-		p.prefetchEntries(g.entries)
-		for i, e := range g.entries {
-			p.index.set(e.hash, place{g.number, uint32(i)})
-		}
+	for x := p.beginIndex(); x.step(p); {
 	}
 	return nil
 }
@@ -154,7 +164,8 @@ func (p *Set) open(number uint32, sample bool, buffer *[]byte) (*segment, error)
 		return nil, unlessMissing(err)
 	}
 	g := &segment{number: number, file: file, version: file.Version()}
-	if g.size, _ = file.Size(); g.readTable(&p.key) {
+	g.size, _ = file.Size()
+	if _, ok := g.readTable(&p.key); ok {
 		return g, nil
 	}
 	// Cached garbage is quick to search, and is best cut away before the kernel writes it out.
@@ -179,7 +190,7 @@ func unlessMissing(err error) error {
 // Close closes the files. What is staged is not written.
 func (p *Set) Close() {
 	segments := p.segments
-	p.segments, p.active = nil, none
+	p.segments, p.active, p.cleaner = nil, [streams]uint32{}, cleaner{recount: true}
 	for _, g := range segments {
 		_ = g.file.Close() // all that counts was synced
 	}
@@ -215,15 +226,19 @@ func (p *Set) Size(hash checksum.Hash) (size int, found bool) {
 	return 0, false
 }
 
-// Where returns the file and the offset of a blob that has been flushed.
+// Where returns the file and the offset of a blob that has been flushed, or of the last byte of its patch.
 func (p *Set) Where(hash checksum.Hash) (file string, offset int) {
-	if e, number := p.locate(hash); e != nil && number != none {
-		return segmentName(number), int(e.offset) + frameSize
+	switch q := p.lookUp(hash); {
+	case q.segment == none:
+		return "", 0
+	case q.patch != nil:
+		return segmentName(q.segment), int(q.offset) + q.patch.header().span() - 1
+	default:
+		return segmentName(q.segment), int(q.offset) + frameSize
 	}
-	return "", 0
 }
 
-// Newest yields the flushed blobs of one height, from the last that was written.
+// Newest yields the flushed whole blobs of one height, from the last that was written.
 func (p *Set) Newest(height int) iter.Seq[checksum.Hash] {
 	return func(yield func(checksum.Hash) bool) {
 		for _, g := range slices.Backward(p.segments) {
@@ -236,31 +251,33 @@ func (p *Set) Newest(height int) iter.Seq[checksum.Hash] {
 	}
 }
 
-// Pin adds pins to a blob, if it is here, and returns its length.
-func (p *Set) Pin(hash checksum.Hash, pins Pins) (size int, found bool) {
-	e := p.find(hash)
-	if e == nil {
+// Pin adds pins to a blob, if it is here, and returns its length. The slot of a chunk is a hint for [Set.Aged].
+func (p *Set) Pin(hash checksum.Hash, slot uint32, pins Pins) (size int, found bool) {
+	c := p.follow(hash)
+	if c.hold(pins, 0); !c.complete() {
 		return 0, false
 	}
-	e.pins |= pins
-	return e.size(), true
+	for _, q := range c.pieces() {
+		q.slot = slot
+	}
+	return c.head().size(), true
 }
 
 // Unpin takes these pins from every blob.
 func (p *Set) Unpin(pins Pins) {
+	p.left.take(pins, 0)
 	for i := range p.staged {
-		p.staged[i].pins &^= pins
+		p.staged[i].unpin(pins)
 	}
 	for _, g := range p.segments {
-		for i := range g.entries {
-			g.entries[i].pins &^= pins
+		for e := range g.all {
+			e.unpin(pins)
 		}
 	}
 	p.Recount()
 }
 
-// Prefetch says that so many hashes will soon be looked up, so that their cache misses overlap.
-func (p *Set) Prefetch(count int, hash func(i int) checksum.Hash) { p.index.prefetch(count, hash) }
+func (e *entry) unpin(pins Pins) { e.pins, e.under = e.pins&^pins, e.under&^pins }
 
 func (p *Set) prefetchEntries(entries []entry) {
 	p.index.prefetch(len(entries), func(i int) checksum.Hash { return entries[i].hash })
@@ -268,23 +285,10 @@ func (p *Set) prefetchEntries(entries []entry) {
 
 // find returns a blob's entry, good until the next stage, flush or read, or nil.
 func (p *Set) find(hash checksum.Hash) *entry {
-	e, _ := p.locate(hash)
-	return e
-}
-
-func (p *Set) locate(hash checksum.Hash) (e *entry, segment uint32) {
-	at, ok := p.index.get(hash)
-	if !ok {
-		return nil, none
+	if c := p.follow(hash); c.complete() {
+		return c.head().entry
 	}
-	entries := p.staged
-	if g := p.segment(at.segment); g != nil {
-		entries = g.entries
-	}
-	if int(at.entry) >= len(entries) || entries[at.entry].hash != hash {
-		return nil, none
-	}
-	return &entries[at.entry], at.segment
+	return nil
 }
 
 // search returns where a segment is in the list, or where it would be.
@@ -293,7 +297,15 @@ func (p *Set) search(number uint32) (int, bool) {
 }
 
 func (p *Set) segment(number uint32) *segment {
+	if number == none {
+		return nil
+	}
+	guess := &p.guesses[int(number)%len(p.guesses)]
+	if i := int(*guess); i < len(p.segments) && p.segments[i].number == number {
+		return p.segments[i]
+	}
 	if i, ok := p.search(number); ok {
+		*guess = uint16(i)
 		return p.segments[i]
 	}
 	return nil
@@ -301,15 +313,14 @@ func (p *Set) segment(number uint32) *segment {
 
 // forget closes a segment and takes it out of the index. Its file stays.
 func (p *Set) forget(g *segment) {
-	p.prefetchEntries(g.entries)
-	for _, e := range g.entries {
+	for i, count := 0, len(g.entries)+len(g.patches); i < count; i++ {
+		p.prefetchRows(i, count, func(j int) checksum.Hash { return g.entry(j).hash })
+		e := g.entry(i)
 		if at, _ := p.index.get(e.hash); at.segment == g.number {
 			p.index.remove(e.hash)
 		}
 	}
-	if p.active == g.number {
-		p.active = none
-	}
+	p.deactivate(g)
 	p.segments = slices.DeleteFunc(p.segments, func(other *segment) bool { return other == g })
 	_ = g.file.Close()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
@@ -23,19 +24,19 @@ func (p *Set) TakeLoss() (loss Loss) {
 // removes just those entries. Otherwise it scans the whole segment again. Corruption usually touches a
 // little of many files, and scanning them all takes longer than fetching the whole checkpoint.
 func (p *Set) condemn(number uint32, suspects []entry) {
-	if g := p.segment(number); g != nil && p.onlyCorrupt(g, suspects) {
-		p.strike(g, suspects)
-	} else {
-		p.rescan(number)
+	const maxStruck = 64
+	if g := p.segment(number); g != nil && !p.isActive(g) && len(suspects) <= maxStruck {
+		if table, ok := g.matchesTable(&p.key); ok && p.onlyCorrupt(g, suspects) {
+			p.strike(g, suspects)
+			g.replaceTable(&p.key, table)
+			return
+		}
 	}
+	p.rescan(number)
 }
 
-// onlyCorrupt reports whether a few entries are as the file's table has them, and bad on the device too.
+// onlyCorrupt reports whether some entries, which are as the file's table has them, are bad on the device too.
 func (p *Set) onlyCorrupt(g *segment, suspects []entry) bool {
-	const maxStruck = 64
-	if len(suspects) > maxStruck || g.number == p.active || !g.unchanged() || !g.matchesTable(&p.key) {
-		return false
-	}
 	for _, e := range suspects {
 		// It may have been the cache that was wrong, and this may be the last copy.
 		disk.Uncache(g.file, int64(e.offset), int64(e.span()))
@@ -46,7 +47,7 @@ func (p *Set) onlyCorrupt(g *segment, suspects []entry) bool {
 	return true
 }
 
-// strike takes entries out of a segment and out of its table.
+// strike takes entries out of a segment, with the patches in them.
 func (p *Set) strike(g *segment, corrupt []entry) {
 	var struck []entry
 	old := g.entries
@@ -66,11 +67,25 @@ func (p *Set) strike(g *segment, corrupt []entry) {
 		}
 		g.entries = append(g.entries, e)
 	}
+	struck = append(struck, p.delist(g, func(q *patch, _ bool) bool { return g.packOf(q) == nil })...)
 	for _, e := range struck {
 		p.passPins(e)
 	}
-	if g.size -= int64(len(old))*rowSize + endSize; g.file.Truncate(g.size) == nil {
-		g.writeTable(&p.key)
+}
+
+// disown gives up a patch that is as it was written, and yet does not make its chunk.
+func (p *Set) disown(hash checksum.Hash) {
+	wrong := p.lookUp(hash)
+	g := p.segment(wrong.segment)
+	if g == nil || wrong.patch == nil {
+		return
+	}
+	table, listed := g.matchesTable(&p.key)
+	for _, e := range p.delist(g, func(q *patch, _ bool) bool { return q == wrong.patch }) {
+		p.passPins(e)
+	}
+	if p.wrongPatches++; listed {
+		g.replaceTable(&p.key, table)
 	}
 }
 
@@ -94,24 +109,31 @@ func (p *Set) rescan(number uint32) {
 		for j := range g.entries {
 			p.adopt(g, j)
 		}
+		p.adoptPatches(false, g)
 	}
 	p.readErr = cmp.Or(p.readErr, unlessMissing(err))
-	for _, e := range old.entries {
-		p.passPins(e)
+	for e := range old.all {
+		p.passPins(*e)
 	}
 }
 
 // passPins gives the pins of an entry that is no more to whichever now stands
 // for its blob, or records the loss.
 func (p *Set) passPins(e entry) {
-	if _, found := p.Pin(e.hash, e.pins); !found && e.pins != 0 {
-		p.lost = Loss{p.lost.Count + 1, p.lost.Pins | e.pins}
+	if !e.needed() {
+		return
+	}
+	c := p.follow(e.hash)
+	if c.hold(e.pins, e.under); !c.complete() {
+		p.lost = Loss{p.lost.Count + 1, p.lost.Pins | e.pins | e.under}
 	}
 }
 
 // adopt indexes an entry that was just verified, unless its blob has another.
 func (p *Set) adopt(g *segment, i int) {
 	if hash := g.entries[i].hash; !p.Has(hash) {
+		broken := p.lookUp(hash)
 		p.index.set(hash, place{g.number, uint32(i)})
+		p.inherit(broken)
 	}
 }

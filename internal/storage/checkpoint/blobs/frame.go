@@ -2,7 +2,6 @@ package blobs
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
@@ -30,6 +29,8 @@ type entry struct {
 	offset uint32 // of the frame
 	shape  uint32
 	pins   Pins
+	under  Pins   // those of the patches above it
+	slot   uint32 // of the chunk that was last pinned on it
 }
 
 func shapeOf(height, size int) uint32 { return uint32(height)<<28 | uint32(size) }
@@ -42,9 +43,8 @@ func (e *entry) height() int { return int(e.shape >> 28) }
 func (e *entry) span() int   { return Span(e.size()) }
 func (e *entry) end() int64  { return int64(e.offset) + int64(e.span()) }
 
-func anyPinned(entries []entry, pins Pins) bool {
-	return slices.ContainsFunc(entries, func(e entry) bool { return e.pins&pins != 0 })
-}
+// needed reports whether a checkpoint uses the blob, or a patch on it.
+func (e *entry) needed() bool { return e.pins|e.under != 0 }
 
 // in returns the blob if it is intact in data, which begins at this offset of the file.
 func (e *entry) in(key *checksum.Key, data []byte, offset uint32) []byte {
@@ -61,7 +61,7 @@ func (e *entry) in(key *checksum.Key, data []byte, offset uint32) []byte {
 // usable is false of a height that no tree has, and of a chunk on which every load would fail in
 // the same place. Such a blob counts as corrupt: it is neither saved nor served, and in the end is lost.
 func (e *entry) usable(blob []byte) bool {
-	return (e.height() <= merkle.Height || e.height() >= spacerHeight) && (e.height() > 0 || merkle.WellFormed(blob))
+	return (e.height() <= merkle.Height || e.height() >= packHeight) && (e.height() > 0 || merkle.WellFormed(blob))
 }
 
 // framed is like in, and also checks the frame, without which a scan would miss the blob.

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
 // index says where each blob is. It is not one of Go's maps, because a walk looks
@@ -19,6 +20,9 @@ type index struct {
 
 // place is a segment, and an entry in it.
 type place struct{ segment, entry uint32 }
+
+// inPatches in a place's entry says that it is one of the segment's patches.
+const inPatches = 1 << 31
 
 type row struct {
 	hash checksum.Hash
@@ -59,13 +63,12 @@ func (x *index) get(hash checksum.Hash) (place, bool) {
 }
 
 // prefetch brings the rows of so many hashes into the cache, all at once.
-//
-//go:noinline
-func (x *index) prefetch(count int, hash func(int) checksum.Hash) (anything byte) { //nolint:unparam // the result keeps the loads from being dropped
+func (x *index) prefetch(count int, hash func(int) checksum.Hash) {
+	const probed = 4
 	for i := range count {
-		anything += x.rows[x.home(hash(i))].hash[0]
+		rows := x.rows[x.home(hash(i)):]
+		merkle.Prefetch(rows[:min(probed, len(rows))])
 	}
-	return anything
 }
 
 func (x *index) set(hash checksum.Hash, at place) {
@@ -94,6 +97,13 @@ func (x *index) rebuild() {
 		if r.hash != (checksum.Hash{}) {
 			x.rows[x.seek(r.hash)] = r
 		}
+	}
+}
+
+// shrink gives back memory once most rows are free.
+func (x *index) shrink() {
+	if x.count < len(x.rows)/5-16 {
+		x.rebuild()
 	}
 }
 

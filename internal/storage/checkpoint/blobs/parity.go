@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
 // Each flush ends with a parity blob, from which one short run of damage among its frames can be
@@ -48,13 +49,14 @@ func addRows(sum, data []byte) {
 
 // Mend stages the blobs that parity can restore. It reads only where entries are missing.
 func (p *Set) Mend() {
-	for _, g := range p.segments {
+	for _, g := range slices.Clone(p.segments) { // a read may take one out
 		p.mendSegment(g)
 	}
 }
 
 // mendSegment is Mend for one segment, and reports whether it staged anything.
 func (p *Set) mendSegment(g *segment) bool {
+	var packs [][]byte
 	staged := len(p.staged)
 	for i, e := range g.entries {
 		if e.height() != parityHeight || e.size() <= 8 {
@@ -70,10 +72,24 @@ func (p *Set) mendSegment(g *segment) bool {
 			start = g.entries[first-1].end()
 		}
 		if from, to := gapIn(g.entries[first:i+1], start); from < to {
-			p.mendFlush(g, g.entries[first:i+1])
+			p.mendFlush(g, g.entries[first:i+1], &packs)
 		}
 	}
+	for _, pack := range packs {
+		p.unpack(pack)
+	}
 	return len(p.staged) > staged
+}
+
+// unpack stages the chunks that the patches of a mended pack make, so that they are here at once.
+func (p *Set) unpack(pack []byte) {
+	for h, _, body := firstPatch(pack); body != nil; h, _, body = firstPatch(pack) {
+		var chunk []byte
+		p.Read([]checksum.Hash{h.below}, func(_ int, below []byte) { chunk, _ = merkle.ApplyPatch(nil, below, body, int(h.size)) })
+		if pack = pack[h.span():]; p.key.Of(chunk) == h.hash {
+			p.Add(h.hash, 0, chunk)
+		}
+	}
 }
 
 // gapIn returns the shortest range that covers all that entries leave out after an offset.
@@ -91,8 +107,9 @@ func gapIn(entries []entry, start int64) (from, to int64) {
 	return from, to
 }
 
-// mendFlush is given the entries that are left of a flush, of which the last is its parity.
-func (p *Set) mendFlush(g *segment, entries []entry) {
+// mendFlush is given the entries that are left of a flush, of which the last is its parity. It stages
+// what it restores, but for packs, which it adds to a list.
+func (p *Set) mendFlush(g *segment, entries []entry, packs *[][]byte) {
 	last := entries[len(entries)-1]
 	parity := slices.Clone(last.in(&p.key, g.bytes(&p.scratch, last.offset, last.end(), false), last.offset))
 	if parity == nil || le.Uint64(parity) > uint64(last.offset) {
@@ -110,7 +127,11 @@ func (p *Set) mendFlush(g *segment, entries []entry) {
 	addRows(difference, data)
 	gap := data[from-start : to-start]
 	for _, e := range undo(&p.key, gap, int(from-start), difference) {
-		p.Add(e.hash, e.height(), e.in(&p.key, gap, 0))
+		if blob := e.in(&p.key, gap, 0); e.height() == packHeight {
+			*packs = append(*packs, slices.Clone(blob))
+		} else {
+			p.Add(e.hash, e.height(), blob)
+		}
 	}
 }
 

@@ -1,29 +1,27 @@
 package blobs
 
 import (
-	"slices"
-
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 const (
 	hurrySlices  = 16 // scrubbed in a tick after damage was seen, in place of one
 	patrolTicks  = 20 // in which every file's name, length and version are checked
+	maxPatrolled = 32 // files in a tick, so that takes longer beyond 10 GB of them
 	maxRescans   = 2  // of changed files in a tick, so that peers are still served
-	devicePasses = 8  // in which each segment is read once from the device, not the cache
-	coldTicks    = 4  // for each slice of a file that is not in the cache, unless in a hurry
-
-	postponeTicks = 1200
+	devicePasses = 2  // in which each segment is read once from the device, not the cache
+	sliceTicks   = 4  // for each slice of a real file, unless in a hurry
 )
 
 // scrubber is safe to forget: any value of it is a place to go on from.
 type scrubber struct {
 	cursor    place // the next entry to scrub
 	passes    uint32
+	samples   uint64
 	credit    int    // slices that may be scrubbed before the next tick, or else ticks to wait
 	alarmed   bool   // something was wrong since the last tick
 	hurry     int    // segments to scrub before slowing down
-	postponed int    // counts down to 1, at which it hurries
 	patrolled uint32 // the last segment whose file was looked at
 }
 
@@ -34,15 +32,14 @@ func (p *Set) Tick(leisure, busy bool) {
 	p.retryUnread()
 	p.patrol(leisure || p.writeErr != nil)
 	u := &p.scrubber
-	u.postponed = max(min(u.postponed, postponeTicks), 1) - 1
 	// Damage seldom comes alone.
-	if u.alarmed || u.postponed == 1 {
-		u.alarmed, u.postponed, u.hurry = false, 0, len(p.segments)+1
+	if u.alarmed {
+		u.alarmed, u.hurry = false, len(p.segments)+1
 		for _, g := range p.segments {
 			g.justRead = false
 		}
 	}
-	u.credit = min(max(u.credit, 1-coldTicks), 0) + 1
+	u.credit = min(max(u.credit, 1-sliceTicks), 0) + 1
 	if u.hurry = min(u.hurry, len(p.segments)+1); u.hurry > 0 && !busy {
 		u.credit = hurrySlices
 	}
@@ -52,7 +49,7 @@ func (p *Set) Tick(leisure, busy bool) {
 // it also searches, and so cuts away, what looked like garbage to Open.
 func (p *Set) patrol(leisure bool) {
 	u := &p.scrubber
-	n := len(p.segments)/patrolTicks + 1
+	n := min(len(p.segments)/patrolTicks+1, maxPatrolled)
 	if u.hurry > 0 {
 		n *= 4
 	}
@@ -92,8 +89,8 @@ func (p *Set) Scrub() (more bool) {
 			continue
 		}
 		fromDevice := u.hurry == 0 && (g.number+u.passes)%devicePasses == 0
-		if cached, known := disk.Cached(g.file, g.size/2); u.hurry == 0 && known && !cached {
-			u.credit -= coldTicks - 1
+		if _, real := disk.Cached(g.file, 0); u.hurry == 0 && real {
+			u.credit -= sliceTicks - 1
 		}
 		end, suspects := p.verify(g, int(u.cursor.entry), fromDevice)
 		if u.cursor.entry = uint32(end - len(suspects)); end >= len(g.entries) {
@@ -103,6 +100,9 @@ func (p *Set) Scrub() (more bool) {
 			disk.Uncache(g.file, 0, g.size) // or a good copy there would hide corruption on the device
 			p.condemn(g.number, suspects)
 			break
+		}
+		if u.hurry == 0 {
+			p.sample(g)
 		}
 	}
 	return u.credit > 0 && len(p.segments) > 0
@@ -125,23 +125,38 @@ func (p *Set) verify(g *segment, from int, fromDevice bool) (end int, suspects [
 	data := g.bytes(&p.scratch, start, g.entries[end-1].end(), fromDevice)
 	p.prefetchEntries(g.entries[from:end])
 	for i := from; i < end; i++ {
-		if e := &g.entries[i]; e.framed(&p.key, data, start) {
-			p.adopt(g, i)
-		} else {
+		e := &g.entries[i]
+		if !g.intact(&p.key, e, data, start) {
 			suspects = append(suspects, *e)
+			continue
+		}
+		if p.adopt(g, i); e.height() == packHeight {
+			for j, to := g.packed(e); j < to; j++ {
+				p.adoptPatch(g, j, false)
+			}
 		}
 	}
 	return end, suspects
 }
 
-// Postpone puts off the scrubber's hurry for postponeTicks, unless it sees damage. Then it hurries through every file.
-func (p *Set) Postpone() { p.scrubber.hurry, p.scrubber.postponed = 0, postponeTicks }
+// sample rebuilds a chunk from a patch in a segment, another each time. Sound packs do not show that
+// their patches are right, and a read gives up one that is not.
+func (p *Set) sample(g *segment) {
+	u := &p.scrubber
+	if u.samples++; len(g.patches) > 0 {
+		q := &g.patches[checksum.OfNumbers(u.samples)%uint64(len(g.patches))]
+		p.Read([]checksum.Hash{q.hash}, func(int, []byte) {})
+	}
+}
 
 // JustRead says that every blob with this pin has just been read. A scrubber that
 // is in a hurry then passes over the files in which nothing else is pinned. When
 // all replicas restart, that is most of their reading.
 func (p *Set) JustRead(pin Pins) {
 	for _, g := range p.segments {
-		g.justRead = !slices.ContainsFunc(g.entries, func(e entry) bool { return e.pins != 0 && e.pins&pin == 0 })
+		g.justRead = true
+		for e := range g.all {
+			g.justRead = g.justRead && (!e.needed() || (e.pins|e.under)&pin != 0)
+		}
 	}
 }

@@ -15,9 +15,10 @@ import (
 // A segment is a file of blobs. It is only ever written in order, so no write can
 // tear a blob that is already durable.
 //
-//	frames: one after another, with parity after each flush
-//	table:  for each blob its hash, offset and shape
-//	end:    the number of rows, and the table's signature
+//	frames:  one after another, with parity after each flush
+//	listing: of patches, if any frame is a pack
+//	table:   for each blob its hash, offset and shape
+//	end:     the number of rows, and the table's signature
 //
 // The table is only a short cut for Open. It is written once the frames are
 // synced, so it never vouches for a torn write; without it the frames are
@@ -42,14 +43,48 @@ type segment struct {
 	stale   int64 // the length of the spare that it is being written over
 	version int64 // of the file, when it was last written or opened
 	entries []entry
+	patches []patch // in order; those that are of no use may be left out
 
-	used    int64 // bytes of pinned blobs, when they were last counted
-	counted int   // how many entries there were then
+	census
 
 	copying   bool // some of its blobs have moved, and are not yet durable there
 	mended    bool // the cleaner has tried its parity since it last lost an entry
 	unscanned bool // it is taken for garbage on the evidence of samples
+	aged      bool // the cursor has reached it
+	busy      bool // this Set has written it, for that stream
 	justRead  bool // see Set.JustRead
+}
+
+// all yields the entries of the frames, and then those of the patches.
+func (g *segment) all(yield func(*entry) bool) {
+	for i := range g.entries {
+		if !yield(&g.entries[i]) {
+			return
+		}
+	}
+	for i := range g.patches {
+		if !yield(&g.patches[i].entry) {
+			return
+		}
+	}
+}
+
+// entry returns the i-th that all yields.
+func (g *segment) entry(i int) *entry {
+	if i < len(g.entries) {
+		return &g.entries[i]
+	}
+	return &g.patches[i-len(g.entries)].entry
+}
+
+// serves reports whether a blob with one of these pins has a piece here.
+func (g *segment) serves(pins Pins) bool {
+	for e := range g.all {
+		if (e.pins|e.under)&pins != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func segmentName(number uint32) string { return fmt.Sprintf("%s%08x", namePrefix, number) }
@@ -77,41 +112,76 @@ func WrittenUnder(key *checksum.Key, dir disk.Dir) bool {
 	})
 }
 
-// signTable returns the signature of the rows at an offset. It is keyed because a segment without a
+// part is the table proper or the listing. They are signed differently, or a file that was cut behind an
+// empty listing would end in a table of no rows.
+type part struct {
+	name    string
+	rowSize int64
+}
+
+var tablePart, listingPart = part{"\xfftable", rowSize}, part{"\xfflisting", 1}
+
+// sign returns the signature of the rows at an offset. It is keyed because a segment without a
 // table ends in a client's bytes. Its input differs from every blob, whose hashes clients may learn.
-func signTable(key *checksum.Key, rows []byte, offset int64) checksum.Hash {
+func (t part) sign(key *checksum.Key, rows []byte, offset int64) checksum.Hash {
 	hash := key.Of(rows)
-	return key.Of(le.AppendUint64(append([]byte("\xfftable"), hash[:]...), uint64(offset)))
+	return key.Of(le.AppendUint64(append([]byte(t.name), hash[:]...), uint64(offset)))
 }
 
-// readTable sets the entries from the table, if there is a good one.
-func (g *segment) readTable(key *checksum.Key) bool {
-	var end [endSize]byte
-	if g.size < endSize || g.size > maxSegment || !g.readAt(end[:], g.size-endSize) {
-		return false
+// readSigned returns the rows that end, with their count and signature, at an offset, and where they begin.
+func (g *segment) readSigned(key *checksum.Key, t part, end int64) (rows []byte, offset int64, ok bool) {
+	var last [endSize]byte
+	if end < endSize || end > maxSegment || !g.readAt(last[:], end-endSize) {
+		return nil, 0, false
 	}
-	size := int64(le.Uint32(end[:])) * rowSize
-	if size > g.size-endSize {
-		return false
+	size := int64(le.Uint32(last[:])) * t.rowSize
+	if size > end-endSize {
+		return nil, 0, false
 	}
-	table, offset := make([]byte, size), g.size-endSize-size
-	if !g.readAt(table, offset) || signTable(key, table, offset) != checksum.Hash(end[4:]) {
-		return false
+	rows, offset = make([]byte, size), end-endSize-size
+	return rows, offset, g.readAt(rows, offset) && t.sign(key, rows, offset) == checksum.Hash(last[4:])
+}
+
+func (t part) appendSigned(key *checksum.Key, to, rows []byte, offset int64) []byte {
+	hash := t.sign(key, rows, offset)
+	return append(le.AppendUint32(append(to, rows...), uint32(int64(len(rows))/t.rowSize)), hash[:]...)
+}
+
+// readTable sets the entries and the patches from the table, if there is a good one, and returns where it begins.
+func (g *segment) readTable(key *checksum.Key) (start int64, ok bool) {
+	table, start, ok := g.readSigned(key, tablePart, g.size)
+	if !ok {
+		return 0, false
 	}
-	g.entries = make([]entry, size/rowSize)
-	for i := range g.entries {
+	entries := make([]entry, len(table)/rowSize)
+	for i := range entries {
 		row := table[i*rowSize:]
-		g.entries[i] = entry{hash: checksum.Hash(row), offset: le.Uint32(row[16:]), shape: le.Uint32(row[20:])}
+		entries[i] = entry{hash: checksum.Hash(row), offset: le.Uint32(row[16:]), shape: le.Uint32(row[20:])}
 	}
-	return true
+	if hasPacks(entries) {
+		if table, start, ok = g.readSigned(key, listingPart, start); ok {
+			g.patches, ok = parseListing(table)
+		}
+	}
+	if ok {
+		g.entries = entries
+	}
+	return start, ok
 }
 
-func (g *segment) matchesTable(key *checksum.Key) bool {
+// matchesTable reports whether the file has a table of the same frames as memory, and returns where that begins.
+func (g *segment) matchesTable(key *checksum.Key) (start int64, ok bool) {
 	fresh := segment{file: g.file, size: g.size}
-	return fresh.readTable(key) && slices.EqualFunc(fresh.entries, g.entries, func(a, b entry) bool {
-		b.pins = 0
-		return a == b
-	})
+	start, ok = fresh.readTable(key)
+	return start, ok && g.unchanged() &&
+		slices.EqualFunc(fresh.entries, g.entries, func(a, b entry) bool { return a == entry{hash: b.hash, offset: b.offset, shape: b.shape} })
+}
+
+// replaceTable writes the table anew, given where the old one begins.
+func (g *segment) replaceTable(key *checksum.Key, start int64) {
+	if g.size = start; g.file.Truncate(start) == nil {
+		g.writeTable(key)
+	}
 }
 
 // looksLikeGarbage reports whether no frame begins in any of some windows. To
@@ -140,16 +210,20 @@ func (g *segment) endsInAFrame() bool {
 
 // writeTable ends a segment whose frames are synced. It may fail harmlessly.
 func (g *segment) writeTable(key *checksum.Key) {
-	table := make([]byte, 0, len(g.entries)*rowSize+endSize)
-	for _, e := range g.entries {
-		table = le.AppendUint32(le.AppendUint32(append(table, e.hash[:]...), e.offset), e.shape)
+	var table []byte
+	if hasPacks(g.entries) {
+		table = listingPart.appendSigned(key, nil, appendListing(nil, g.patches), g.size)
 	}
-	hash := signTable(key, table, g.size)
-	table = append(le.AppendUint32(table, uint32(len(g.entries))), hash[:]...)
-	if _, _ = g.file.WriteAt(table, g.size); g.stale > g.size {
+	rows := make([]byte, 0, len(g.entries)*rowSize)
+	for _, e := range g.entries {
+		rows = le.AppendUint32(le.AppendUint32(append(rows, e.hash[:]...), e.offset), e.shape)
+	}
+	table = tablePart.appendSigned(key, table, rows, g.size+int64(len(table)))
+	if _ = disk.WriteGently(g.file, table, g.size); g.stale > g.size {
 		g.size += int64(len(table))
 		g.cut()
 	}
+	_ = g.file.Sync() // or after a power cut the files of the last minute would have to be searched
 	g.size, _ = g.file.Size()
 	g.version = g.file.Version()
 }
@@ -164,7 +238,7 @@ func (g *segment) cut() {
 // cannot vouch for a corrupt blob after a restart. What it finds may have been
 // written just before the process died, so it is synced.
 func (g *segment) scan(key *checksum.Key, buffer *[]byte) (err error) {
-	g.entries, g.version = nil, g.file.Version()
+	g.entries, g.patches, g.version = nil, nil, g.file.Version()
 	if g.size, err = g.file.Size(); err != nil {
 		return err
 	}
@@ -186,6 +260,11 @@ func (g *segment) scan(key *checksum.Key, buffer *[]byte) (err error) {
 		g.size, g.version = end, g.file.Version()
 	}
 	g.entries = entries
+	for i := range entries {
+		if e := &entries[i]; e.height() == packHeight {
+			g.patches = appendPacked(g.patches, e, data[e.offset+frameSize:][:e.size()])
+		}
+	}
 	if len(entries) > 0 && g.file.Sync() == nil && cut {
 		g.writeTable(key)
 	}

@@ -18,7 +18,7 @@ func (p *Set) spares() []string {
 // discard gives up a segment. If its file stays, the next Open finds it.
 func (p *Set) discard(g *segment) {
 	p.forget(g)
-	name, spares, maxSpares := segmentName(g.number), p.spares(), len(p.segments)/16+1
+	name, spares, maxSpares := segmentName(g.number), p.spares(), len(p.segments)/16+2 // a Save may begin two at once
 	if p.writeErr != nil {
 		maxSpares = 0
 	}

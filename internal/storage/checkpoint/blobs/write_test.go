@@ -2,6 +2,8 @@ package blobs
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -46,7 +48,7 @@ func TestNothingIsAppendedToASegmentThatHasEnded(t *testing.T) {
 	}
 	first := write(reopen(), "\x00\x00\x00\x01\x01kv")
 	p := reopen()
-	p.active ^= 1
+	p.active[fresh] ^= 1
 	second := write(p, "\x00\x00\x00\x01\x01kw")
 	if p = reopen(); !p.Has(first) || !p.Has(second) {
 		t.Errorf("it has the first piece: %t, and the second: %t", p.Has(first), p.Has(second))
@@ -67,6 +69,23 @@ func TestNoValuePassesForATable(t *testing.T) {
 		}
 		if reopened, _ := Open(dir, testKey, 4096, 0); !reopened.Has(testKey.Of(chunk)) {
 			t.Errorf("a value that ends in the hash of nothing (%s) has hidden its file", name)
+		}
+	}
+}
+
+// A file without its table has to be searched, which takes a cheap disk half a second.
+func TestTableOutlivesAPowerCut(t *testing.T) {
+	for seed := range uint64(20) {
+		dir := disk.NewMemory(0)
+		p, _ := Open(dir, testKey, 4096, 0)
+		for i := 0; len(p.segments) < 2; i++ {
+			chunk := fmt.Appendf([]byte("\x00\x00\x00\x01\x64k"), "%100d", i)
+			p.Add(testKey.Of(chunk), 0, chunk)
+			p.Flush(Dry)
+		}
+		whole := bytes.Clone(dir.Bytes(segmentName(1)))
+		if dir.Crash(rand.New(rand.NewPCG(seed, 0))); !bytes.Equal(dir.Bytes(segmentName(1)), whole) {
+			t.Fatal("a file that had ended has changed")
 		}
 	}
 }

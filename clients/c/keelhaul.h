@@ -1,0 +1,220 @@
+/* A client for Keelhaul, the replicated coordination service. The guide is docs/CONTROLLERS.md in its repository.
+ *
+ * A call moves from replica to replica until it is answered or its time is up. It is never answered from a state older
+ * than one that the client has seen.
+ *
+ * The library starts no threads, and a client is for one thread at a time. Leases are renewed, and callbacks run, while
+ * the program is in kh_poll or in a call that waits for the group. So call kh_poll wherever you would sleep. A callback
+ * may call anything but kh_close, and other callbacks wait until it returns. What it is given lasts until then.
+ *
+ * Keys and names are UTF-8, and values are any bytes. The library copies what it keeps. */
+#ifndef KEELHAUL_H
+#define KEELHAUL_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef struct kh_client kh_client;
+typedef struct kh_lease kh_lease;
+typedef struct kh_watcher kh_watcher;
+typedef struct kh_follower kh_follower;
+
+typedef enum {
+    KH_OK,
+    KH_REFUSED,     /* The answer is no, and nothing changed. kh_refusal says why. */
+    KH_UNAVAILABLE, /* No answer came in time, or memory ran out. A put, delete, add or swap never applies. */
+    KH_UNKNOWN      /* A write may have applied, or may yet, at most once. Repeat it only if it has a sequence. */
+} kh_status;
+
+#define KH_FOREVER INT64_MAX
+#define KH_ERROR_SIZE 512
+
+/* Where a group stood. */
+typedef struct {
+    uint64_t epoch; /* rises at each reset, the only way that confirmed data can be lost */
+    uint64_t index; /* rises by one for each request that changes a key, and jumps at a new epoch */
+} kh_stamp;
+
+/* ---- Clients ---- */
+
+/* The group has been through a blackout, a restore or a reset. */
+typedef struct {
+    kh_stamp before, after; /* the last stamp that the client saw before it, and one since */
+    const void *records;    /* for kh_may_have_lost */
+} kh_epoch_change;
+
+/* Whether a write to a key without a lease, confirmed with this stamp, may be gone. */
+bool kh_may_have_lost(const kh_epoch_change *change, const char *key, kh_stamp written);
+
+/* Any field may be left zero. */
+typedef struct {
+    /* Every replica's host:port, with commas. Without them, $KEELHAUL_ENDPOINTS, $KEELHAUL_CACERT, $KEELHAUL_CERT and
+     * $KEELHAUL_KEY fill in the first four fields. */
+    const char *endpoints;
+    /* PEM files: the certificate of the group's authority, the client's, and its key. With none, it is plain text. */
+    const char *ca, *cert, *key;
+    /* The name under which the group remembers this controller's latest sequence. */
+    const char *producer;
+    /* When a call gives up. The default is 10 s. */
+    int timeout_ms;
+    /* Called shortly after the first reply from a new epoch. */
+    void (*on_epoch)(void *arg, const kh_epoch_change *change);
+    void *arg;
+} kh_config;
+
+/* Makes a client, which connects when it is first used. On failure it returns NULL, and says why in `error`. */
+kh_client *kh_open(const kh_config *config, char error[KH_ERROR_SIZE]);
+
+/* Frees a client with its watchers, followers and leases. The leases then run out. */
+void kh_close(kh_client *client);
+
+/* Sleeps, while it renews leases and runs callbacks. With 0 it does what is due: then call it ten times a second. */
+void kh_poll(kh_client *client, int64_t ms);
+
+/* Why the last call failed, in words. */
+const char *kh_error(const kh_client *client);
+
+/* Why the last call was refused, such as "denied", "fenced" or "lease_ended". Empty if it was not. */
+const char *kh_refusal(const kh_client *client);
+
+/* The newest stamp that the client has seen. */
+kh_stamp kh_newest_stamp(const kh_client *client);
+
+/* ---- Reads ---- */
+
+/* A key and what it holds. A NUL follows each, which its size does not count. */
+typedef struct {
+    char *key;
+    size_t key_size;
+    char *value; /* NULL if the key does not exist */
+    size_t size;
+    uint64_t modified; /* the index of its last write, for kh_compare_and_set */
+} kh_entry;
+
+/* Reads what a key holds now. Give the entry to kh_entry_free afterwards. */
+kh_status kh_get(kh_client *client, const char *key, kh_entry *entry);
+void kh_entry_free(kh_entry *entry);
+
+/* Visits the keys that begin with a prefix, in order, as they were at one moment. It may fail after some. */
+kh_status kh_list(kh_client *client, const char *prefix, void (*visit)(void *arg, const kh_entry *entry), void *arg);
+
+/* ---- Writes. Their `options` and `result` may be NULL. ---- */
+
+typedef struct {
+    /* From 1. With it a write applies once, however often it is repeated, even by a later run of the program. Have one
+     * such write under way at a time, each with a higher sequence than the last. It needs kh_config.producer. */
+    uint64_t sequence;
+    /* For a put or a compare-and-set: the key ends with this lease. */
+    const kh_lease *lease;
+    /* From kh_lock. The write is refused as "fenced" unless the group finds that lock still held. */
+    const kh_lease *fence;
+} kh_options;
+
+typedef struct {
+    kh_stamp stamp;  /* where the group stood once the write had applied */
+    bool duplicate;  /* its sequence had applied before, and the other fields are those of the first answer */
+    bool succeeded;  /* false if a compare-and-set found the key changed, or a delete found no key */
+    int64_t counter; /* the sum, after an add */
+} kh_result;
+
+kh_status kh_put(kh_client *client, const char *key, const void *value, size_t size, const kh_options *options,
+                 kh_result *result);
+
+/* Writes a key if its kh_entry.modified is still this; 0 means that it must not exist. */
+kh_status kh_compare_and_set(kh_client *client, const char *key, uint64_t modified, const void *value, size_t size,
+                             const kh_options *options, kh_result *result);
+
+kh_status kh_delete(kh_client *client, const char *key, const kh_options *options, kh_result *result);
+
+/* Adds to a key that holds a decimal number, or is missing. */
+kh_status kh_add(kh_client *client, const char *key, int64_t delta, const kh_options *options, kh_result *result);
+
+/* Reads the producer's latest sequence that has applied, or 0. A write with the next may be on its way. */
+kh_status kh_last_sequence(kh_client *client, uint64_t *sequence);
+
+/* ---- Leases and locks ---- */
+
+/* Gets a lease, and renews it three times in each TTL. */
+kh_status kh_lease_keep(kh_client *client, int ttl_seconds, kh_lease **lease);
+
+/* Queues for a lock, under a new lease. After `wait_ms`, which may be KH_FOREVER, it is refused as "locked". */
+kh_status kh_lock(kh_client *client, const char *name, int ttl_seconds, int64_t wait_ms, kh_lease **lock);
+
+/* The fencing token: each holder's is above that of all before it, across epochs too. It needs all 64 bits. */
+uint64_t kh_lock_token(const kh_lease *lock);
+
+/* For how long a lease or lock cannot run out. This reads the clock, so it is right even just after a pause.
+ * Once it is 0 it stays so. If another client revokes the lease, that shows at the next renewal. */
+int64_t kh_remaining_ms(const kh_lease *lease);
+
+/* Asks for one call, when the time that remains has become 0. */
+void kh_on_lost(kh_lease *lease, void (*on_lost)(void *arg), void *arg);
+
+/* Ends and frees a lease or lock, held or lost, and deletes its keys. If the group does not answer, they go when it
+ * runs out. */
+void kh_release(kh_lease *lease);
+
+/* ---- Watches ---- */
+
+/* What one request did to the watched keys, or a snapshot of them. */
+typedef struct {
+    kh_stamp stamp;
+    bool snapshot;           /* the entries are all the watched keys that exist: forget any others */
+    const kh_entry *entries; /* one with a NULL value was deleted */
+    size_t count;
+    const char *error; /* if set, the watch has been refused, and this is its last call */
+} kh_change;
+
+typedef struct {
+    void (*on_change)(void *arg, const kh_change *change);
+    void *arg;
+    bool prefix;    /* watch every key that begins with the given one */
+    kh_stamp after; /* go on from here, with no snapshot */
+} kh_watch_options;
+
+/* Reports every change, once each and in order, through any outage. It begins with a snapshot. Another comes whenever
+ * it cannot go on: it fell behind the group's history, or a new epoch may have lost what it has reported.
+ * It returns at once, with NULL if memory ran out. */
+kh_watcher *kh_watch(kh_client *client, const char *key, const kh_watch_options *options);
+void kh_unwatch(kh_watcher *watcher);
+
+/* ---- The last known value ---- */
+
+/* Any field may be left zero. */
+typedef struct {
+    /* Gets the key when it is first read, and after a change. It skips values that have been replaced already, and
+     * never gets one from the file. */
+    void (*on_change)(void *arg, const kh_entry *entry);
+    /* Told when a read or the file fails. The follower keeps trying. The default writes to stderr. */
+    void (*on_error)(void *arg, const char *message);
+    void *arg;
+    /* Where the last known value outlives the program. */
+    const char *file;
+    /* Between reads of a key that does not change, and so the usual bound on its age. The default is 10 s. */
+    int refresh_ms;
+} kh_follow_options;
+
+/* Keeps up with a key, such as a setpoint. It returns at once, with NULL if memory ran out. */
+kh_follower *kh_follow(kh_client *client, const char *key, const kh_follow_options *options);
+void kh_unfollow(kh_follower *follower);
+
+/* What a key held when the group last answered. It may have changed since. */
+typedef struct {
+    const char *value; /* NULL if the key did not exist. It lasts until the next call that waits or polls. */
+    size_t size;
+    kh_stamp stamp;
+    int64_t age_ms; /* It was current at most so long ago. KH_FOREVER if the clock is behind the time in the file. */
+} kh_known;
+
+/* Returns at once. False if the key has never been read. */
+bool kh_last_known(const kh_follower *follower, kh_known *known);
+
+#ifdef __cplusplus
+}
+#endif
+#endif

@@ -1,0 +1,184 @@
+#include <errno.h>
+#include <openssl/rand.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+
+#include "internal.h"
+
+/* Timers are looked at so often, which is a small share of the margin that the shortest lease has. */
+enum { TICK_MS = 20, DEFAULT_TIMEOUT_MS = 10000, MAX_ADDRESS = 300 };
+
+int64_t khi_now(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_BOOTTIME, &now);
+    return (int64_t)now.tv_sec * 1000 + now.tv_nsec / 1000000;
+}
+
+/* ---- The loop ---- */
+
+void *khi_new_task(kh_client *client, size_t size) {
+    struct task *task = calloc(1, size);
+    if (task) {
+        task->client = client;
+        task->next = client->tasks;
+        client->tasks = task;
+    }
+    return task;
+}
+
+static void free_task(struct task **link) {
+    struct task *task = *link;
+    *link = task->next;
+    khi_clear(&task->call);
+    if (task->clear)
+        task->clear(task);
+    free(task);
+}
+
+/* A callback that waits for the group comes here again, and then only the work goes on. */
+static void turn(kh_client *client, int64_t wait_ms) {
+    khi_drive_calls(client, (int)khi_max(khi_min(wait_ms, TICK_MS), 0));
+    for (struct task *task = client->tasks; task; task = task->next)
+        if (!task->closed && task->work)
+            task->work(task);
+    if (client->reporting)
+        return;
+    client->reporting = true;
+    for (struct task *task = client->tasks; task; task = task->next)
+        if (!task->closed && task->report)
+            task->report(task);
+    client->reporting = false;
+    for (struct task **link = &client->tasks; *link;) {
+        if ((*link)->closed)
+            free_task(link);
+        else
+            link = &(*link)->next;
+    }
+}
+
+void kh_poll(kh_client *client, int64_t ms) {
+    int64_t began = khi_now(), left = ms;
+    do {
+        turn(client, left);
+        left = khi_max(ms, 0) - (khi_now() - began);
+    } while (left > 0);
+}
+
+kh_status khi_await(struct call *call) {
+    while (call->state == RUNNING)
+        turn(call->client, TICK_MS);
+    call->client->last = call->outcome;
+    return call->outcome.status;
+}
+
+kh_status khi_ask(kh_client *client, const char *name, cJSON *request, enum kind kind, cJSON **reply) {
+    struct call call;
+    khi_start(&call, client, name, request, kind, client->timeout);
+    kh_status status = khi_await(&call);
+    *reply = NULL;
+    if (status == KH_OK) {
+        *reply = call.reply;
+        call.reply = NULL;
+    }
+    khi_clear(&call);
+    return status;
+}
+
+const char *kh_error(const kh_client *client) { return client->last.message; }
+
+const char *kh_refusal(const kh_client *client) { return client->last.refusal; }
+
+kh_stamp kh_newest_stamp(const kh_client *client) { return client->stamp; }
+
+/* ---- Opening and closing. What fails without a word in `error` has run out of memory. ---- */
+
+static bool take_file(char **kept, const char *path, const char *variable, char *error) {
+    if (!path && variable)
+        path = getenv(variable);
+    if (!path || !*path)
+        return true;
+    if (access(path, R_OK) != 0) {
+        snprintf(error, KH_ERROR_SIZE, "cannot read %s: %s", path, strerror(errno));
+        return false;
+    }
+    return (*kept = strdup(path)) != NULL;
+}
+
+static bool take_endpoint(kh_client *client, const char *endpoint, bool secure, char *error) {
+    const char *address = endpoint;
+    if (!strncmp(address, "http://", 7) || !strncmp(address, "https://", 8))
+        address = strchr(address, '/') + 2;
+    const char *colon = strrchr(address, ':'), *end = address + strcspn(address, "/");
+    size_t digits = colon ? strspn(colon + 1, "0123456789") : 0;
+    if (digits == 0 || colon == address || colon + 1 + digits != end || strlen(end) > 1 ||
+        end - address > MAX_ADDRESS) {
+        snprintf(error, KH_ERROR_SIZE, "endpoint \"%s\" is not host:port", endpoint);
+        return false;
+    }
+    char url[MAX_ADDRESS + sizeof "https://"];
+    snprintf(url, sizeof url, "%s://%.*s", secure ? "https" : "http", (int)(end - address), address);
+    return (client->urls[client->endpoints++] = strdup(url)) != NULL;
+}
+
+static bool take_endpoints(kh_client *client, const char *endpoints, char *error) {
+    static const char separators[] = ", \t\r\n";
+    if (!endpoints || !endpoints[strspn(endpoints, separators)]) {
+        snprintf(error, KH_ERROR_SIZE, "give endpoints, or set KEELHAUL_ENDPOINTS");
+        return false;
+    }
+    bool secure = client->ca || client->cert || client->key || strstr(endpoints, "https://");
+    char *copy = strdup(endpoints), *rest;
+    client->urls = calloc(strlen(endpoints) / 2 + 1, sizeof *client->urls);
+    bool ok = copy && client->urls;
+    for (char *from = copy, *one; ok && (one = strtok_r(from, separators, &rest)); from = NULL)
+        ok = take_endpoint(client, one, secure, error);
+    free(copy);
+    return ok;
+}
+
+static bool configure(kh_client *client, const kh_config *config, char *error) {
+    bool given = config->endpoints != NULL;
+    client->timeout = config->timeout_ms > 0 ? config->timeout_ms : DEFAULT_TIMEOUT_MS;
+    return take_file(&client->ca, config->ca, given ? NULL : "KEELHAUL_CACERT", error) &&
+           take_file(&client->cert, config->cert, given ? NULL : "KEELHAUL_CERT", error) &&
+           take_file(&client->key, config->key, given ? NULL : "KEELHAUL_KEY", error) &&
+           take_endpoints(client, given ? config->endpoints : getenv("KEELHAUL_ENDPOINTS"), error) &&
+           (!config->producer || (client->producer = strdup(config->producer))) &&
+           (!config->on_epoch || khi_announce_epochs(client, config)) && (client->transfers = curl_multi_init());
+}
+
+kh_client *kh_open(const kh_config *config, char error[KH_ERROR_SIZE]) {
+    snprintf(error, KH_ERROR_SIZE, "out of memory");
+    kh_client *client = calloc(1, sizeof *client);
+    if (!client || curl_global_init(CURL_GLOBAL_DEFAULT) != CURLE_OK) {
+        free(client);
+        return NULL;
+    }
+    if (!configure(client, config ? config : &(kh_config){0}, error)) {
+        kh_close(client);
+        return NULL;
+    }
+    /* Controllers that boot together must not all choose one replica. */
+    RAND_bytes((unsigned char *)&client->seed, sizeof client->seed);
+    client->home = client->seed % client->endpoints;
+    *error = '\0';
+    return client;
+}
+
+void kh_close(kh_client *client) {
+    if (!client)
+        return;
+    while (client->tasks)
+        free_task(&client->tasks);
+    curl_multi_cleanup(client->transfers);
+    curl_global_cleanup();
+    for (size_t i = 0; i < client->endpoints; i++)
+        free(client->urls[i]);
+    void *owned[] = {client->urls,     client->ca,    client->cert, client->key,
+                     client->producer, client->group, client->seal};
+    for (size_t i = 0; i < sizeof owned / sizeof *owned; i++)
+        free(owned[i]);
+    free(client);
+}

@@ -1,0 +1,148 @@
+/* What the library's files share.
+ *
+ *   client.c   configuration, and the loop that drives calls and tasks
+ *   call.c     getting one request answered: checksums, failover and rising stamps
+ *   json.c     the API's numbers and bytes
+ *   keys.c     reads and writes
+ *   lease.c, watch.c, follow.c, epoch.c   a kind of task each */
+#ifndef KEELHAUL_INTERNAL_H
+#define KEELHAUL_INTERNAL_H
+
+#include <cJSON.h>
+#include <curl/curl.h>
+
+#include "keelhaul.h"
+
+#pragma GCC visibility push(hidden)
+
+/* What a second copy of a request would do. A stream is harmless too, and has no deadline. */
+enum kind { HARMLESS, NUMBERED_WRITE, PLAIN_WRITE, STREAM };
+
+struct outcome {
+    kh_status status;
+    char refusal[32], message[KH_ERROR_SIZE];
+};
+
+/* One copy of a request, to one replica. Times are those of khi_now. */
+struct attempt {
+    CURL *transfer; /* NULL once it has ended */
+    struct curl_slist *headers;
+    size_t endpoint;
+    kh_stamp seen;
+    char tie[17]; /* by which a reply names the request */
+    bool sent;
+    int64_t began, heard, allowance;
+    long status;
+    char *received; /* of which a watch has taken the first `taken` bytes, in so many `lines` */
+    size_t size, taken;
+    uint64_t lines;
+    char trouble[CURL_ERROR_SIZE];
+};
+
+/* A request on its way round the replicas. It begins zeroed, and can be started again once it has been cleared. */
+struct call {
+    enum { IDLE, RUNNING, ENDED } state;
+    struct call *next; /* among those running */
+    kh_client *client;
+    const char *name;
+    cJSON *request, *reply;
+    enum kind kind;
+    bool in_doubt; /* a copy of a write may apply */
+    size_t failures;
+    int64_t deadline, retry_at;
+    struct attempt attempt;
+    struct outcome outcome;
+};
+
+/* Work that goes on between the program's calls. It is the first member of what it stands for. */
+struct task {
+    struct task *next;
+    kh_client *client;
+    struct call call;
+    bool closed; /* It is freed once no callback is running. */
+    /* Any of these may be NULL. */
+    void (*work)(struct task *);   /* runs at every turn, even within a callback, so it must call none */
+    void (*report)(struct task *); /* runs at every turn outside callbacks, and may call them */
+    void (*clear)(struct task *);
+};
+
+struct kh_client {
+    char **urls;
+    size_t endpoints, home; /* Home gets every request, until it fails one. */
+    char *ca, *cert, *key, *producer;
+    int64_t timeout;
+    unsigned seed;
+
+    CURLM *transfers;
+    struct call *calls;
+    struct task *tasks;
+    bool reporting;
+
+    kh_stamp stamp;
+    kh_stamp untold;    /* the last stamp before the epochs that on_epoch is yet to hear of, or zero */
+    char *group, *seal; /* header lines that show a replica what the client has seen */
+    struct outcome last;
+};
+
+static inline int64_t khi_min(int64_t a, int64_t b) { return a < b ? a : b; }
+static inline int64_t khi_max(int64_t a, int64_t b) { return a > b ? a : b; }
+static inline bool khi_before(kh_stamp a, kh_stamp b) {
+    return a.epoch < b.epoch || (a.epoch == b.epoch && a.index < b.index);
+}
+
+/* client.c */
+
+/* Milliseconds on a clock that cannot be set, and that runs on while the machine is suspended. */
+int64_t khi_now(void);
+/* Adds a zeroed task of some size to the client. */
+void *khi_new_task(kh_client *client, size_t size);
+/* Drives the client until a call has ended, and makes its outcome the client's last. */
+kh_status khi_await(struct call *call);
+/* A whole call. It takes the request, and the caller deletes the reply. */
+kh_status khi_ask(kh_client *client, const char *name, cJSON *request, enum kind kind, cJSON **reply);
+
+/* call.c */
+
+/* It takes the request. */
+void khi_start(struct call *call, kh_client *client, const char *name, cJSON *request, enum kind kind, int64_t timeout);
+void khi_clear(struct call *call);
+/* Gives up on the present attempt. */
+void khi_retry(struct call *call, const char *cause);
+/* Begins the attempts that are due, waits for the network for at most so long, and takes in what has come. */
+void khi_drive_calls(kh_client *client, int wait_ms);
+void khi_observe(kh_client *client, kh_stamp stamp, const char *seal);
+__attribute__((format(printf, 4, 5))) kh_status khi_fail(struct outcome *outcome, kh_status status, const char *refusal,
+                                                         const char *format, ...);
+
+/* lease.c */
+
+cJSON *khi_with_lease(cJSON *request, const kh_lease *lease);
+cJSON *khi_with_fence(cJSON *request, const kh_lease *lock);
+
+/* epoch.c */
+
+bool khi_announce_epochs(kh_client *client, const kh_config *config);
+
+/* json.c. A request that could not get a field becomes NULL, and stays so. A field that is missing reads as zero. */
+
+cJSON *khi_with(cJSON *object, const char *name, cJSON *item);
+cJSON *khi_with_text(cJSON *object, const char *name, const char *text);
+cJSON *khi_with_number(cJSON *object, const char *name, uint64_t number);
+cJSON *khi_with_signed(cJSON *object, const char *name, int64_t number);
+cJSON *khi_with_stamp(cJSON *object, const char *name, kh_stamp stamp);
+cJSON *khi_with_value(cJSON *object, const void *value, size_t size);
+/* Copies the key of an entry in a reply, in whichever form it has. */
+cJSON *khi_with_key_of(cJSON *object, const char *name, const cJSON *entry);
+
+#define khi_field cJSON_GetObjectItemCaseSensitive
+const char *khi_text(const cJSON *object, const char *name);
+bool khi_is(const cJSON *object, const char *name, const char *text);
+bool khi_flag(const cJSON *object, const char *name);
+uint64_t khi_number(const cJSON *object, const char *name);
+kh_stamp khi_stamp(const cJSON *object);
+/* These two copy, and fail if memory runs out. */
+char *khi_bytes(const cJSON *object, const char *name, size_t *size);
+bool khi_entry(const cJSON *object, kh_entry *entry);
+
+#pragma GCC visibility pop
+#endif

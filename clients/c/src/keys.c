@@ -1,0 +1,129 @@
+#include <stdlib.h>
+
+#include "internal.h"
+
+/* Above any that a group takes, and small enough that a replica reads the request before it says so. */
+enum { MAX_VALUE = 2 << 20 };
+
+static kh_status copy_entry(kh_client *client, const cJSON *fields, kh_entry *entry) {
+    return khi_entry(fields, entry) ? KH_OK : khi_fail(&client->last, KH_UNAVAILABLE, "", "out of memory");
+}
+
+kh_status kh_get(kh_client *client, const char *key, kh_entry *entry) {
+    cJSON *reply;
+    kh_status status = khi_ask(client, "get", khi_with_text(cJSON_CreateObject(), "key", key), HARMLESS, &reply);
+    *entry = (kh_entry){0};
+    if (khi_flag(reply, "found"))
+        status = copy_entry(client, reply, entry);
+    cJSON_Delete(reply);
+    return status;
+}
+
+kh_status kh_list(kh_client *client, const char *prefix, void (*visit)(void *, const kh_entry *), void *arg) {
+    kh_stamp first = {0};
+    for (cJSON *request = cJSON_CreateObject(), *reply;;) {
+        kh_status status = khi_ask(client, "list", khi_with_text(request, "prefix", prefix), HARMLESS, &reply);
+        if (first.epoch == 0)
+            first = khi_stamp(reply);
+        if (status == KH_OK && khi_stamp(reply).epoch != first.epoch)
+            status = khi_fail(&client->last, KH_REFUSED, "compacted", "a new epoch opened during the list");
+        const cJSON *entries = khi_field(reply, "entries"), *fields, *last = NULL;
+        cJSON_ArrayForEach(fields, entries) {
+            kh_entry entry;
+            if (status != KH_OK || (status = copy_entry(client, fields, &entry)) != KH_OK)
+                break;
+            visit(arg, &entry);
+            kh_entry_free(&entry);
+            last = fields;
+        }
+        bool more = status == KH_OK && khi_flag(reply, "more");
+        if (more)
+            request = khi_with_key_of(khi_with_number(cJSON_CreateObject(), "at", first.index), "after_key", last);
+        cJSON_Delete(reply);
+        if (!more)
+            return status;
+    }
+}
+
+static kh_status refuse(kh_client *client, const char *refusal, const char *why) {
+    return khi_fail(&client->last, KH_REFUSED, refusal, "%s: %s", refusal, why);
+}
+
+static const char no_producer[] = "a sequence needs a client with a producer";
+
+kh_status kh_last_sequence(kh_client *client, uint64_t *sequence) {
+    if (!client->producer || !*client->producer)
+        return refuse(client, "invalid", no_producer);
+    cJSON *request = khi_with_text(cJSON_CreateObject(), "producer", client->producer), *reply;
+    kh_status status = khi_ask(client, "producer/list", request, HARMLESS, &reply);
+    *sequence = khi_number(cJSON_GetArrayItem(khi_field(reply, "producers"), 0), "sequence");
+    cJSON_Delete(reply);
+    return status;
+}
+
+/* A write has those of the last fields that are not NULL. */
+struct write {
+    const char *name, *key;
+    const void *value;
+    const size_t *size;
+    const uint64_t *modified;
+    const int64_t *delta;
+};
+
+static cJSON *request_of(const kh_client *client, struct write write, const kh_options *options) {
+    cJSON *request = khi_with_text(cJSON_CreateObject(), "key", write.key);
+    if (write.size)
+        request = khi_with_value(request, write.value, *write.size);
+    if (write.modified)
+        request = khi_with_number(request, "modified", *write.modified);
+    if (write.delta)
+        request = khi_with_signed(request, "delta", *write.delta);
+    if (options->sequence)
+        request = khi_with_number(khi_with_text(request, "producer", client->producer), "sequence", options->sequence);
+    if (options->lease)
+        request = khi_with_lease(request, options->lease);
+    return options->fence ? khi_with_fence(request, options->fence) : request;
+}
+
+static kh_status submit(kh_client *client, struct write write, const kh_options *options, kh_result *result) {
+    static const kh_options none;
+    options = options ? options : &none;
+    if (result)
+        *result = (kh_result){0};
+    if (options->sequence && !client->producer)
+        return refuse(client, "invalid", no_producer);
+    if (options->fence && kh_lock_token(options->fence) == 0)
+        return refuse(client, "invalid", "the fence must be from kh_lock");
+    if (write.size && *write.size > MAX_VALUE)
+        return refuse(client, "too_large", "the value has over 2 MiB");
+
+    cJSON *request = request_of(client, write, options), *reply;
+    kh_status status = khi_ask(client, write.name, request, options->sequence ? NUMBERED_WRITE : PLAIN_WRITE, &reply);
+    if (status == KH_OK && result) {
+        result->duplicate = khi_flag(reply, "duplicate");
+        result->stamp = khi_stamp(result->duplicate ? khi_field(reply, "first") : reply);
+        result->succeeded = !cJSON_IsFalse(khi_field(reply, "succeeded")) && !khi_is(reply, "deleted", "0");
+        result->counter = strtoll(khi_text(reply, "value"), NULL, 10);
+    }
+    cJSON_Delete(reply);
+    return status;
+}
+
+kh_status kh_put(kh_client *client, const char *key, const void *value, size_t size, const kh_options *options,
+                 kh_result *result) {
+    return submit(client, (struct write){"put", key, .value = value, .size = &size}, options, result);
+}
+
+kh_status kh_compare_and_set(kh_client *client, const char *key, uint64_t modified, const void *value, size_t size,
+                             const kh_options *options, kh_result *result) {
+    struct write write = {"compare-and-set", key, .value = value, .size = &size, .modified = &modified};
+    return submit(client, write, options, result);
+}
+
+kh_status kh_delete(kh_client *client, const char *key, const kh_options *options, kh_result *result) {
+    return submit(client, (struct write){"delete", .key = key}, options, result);
+}
+
+kh_status kh_add(kh_client *client, const char *key, int64_t delta, const kh_options *options, kh_result *result) {
+    return submit(client, (struct write){"add", key, .delta = &delta}, options, result);
+}

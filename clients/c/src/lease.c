@@ -1,0 +1,127 @@
+#include <stdlib.h>
+
+#include "internal.h"
+
+enum { LOCK_POLL_MS = 500 }; /* well within the patience of an attempt */
+
+struct kh_lease {
+    struct task task; /* Its call is a renewal. */
+    int64_t id, ttl;
+    int64_t renewed; /* when the last renewal that was confirmed set out */
+    bool lost;
+    cJSON *fence; /* once it holds a lock */
+    void (*on_lost)(void *);
+    void *arg;
+};
+
+cJSON *khi_with_lease(cJSON *request, const kh_lease *lease) { return khi_with_signed(request, "lease", lease->id); }
+
+cJSON *khi_with_fence(cJSON *request, const kh_lease *lock) {
+    return lock->fence ? khi_with(request, "fence", cJSON_Duplicate(lock->fence, true)) : request;
+}
+
+uint64_t kh_lock_token(const kh_lease *lock) { return khi_number(lock->fence, "token"); }
+
+/* Replicas start their timers after a renewal has set out. This allows for their clocks running 5% fast. */
+int64_t kh_remaining_ms(const kh_lease *lease) {
+    return lease->lost ? 0 : khi_max(lease->renewed + lease->ttl - lease->ttl / 20 - khi_now(), 0);
+}
+
+void kh_on_lost(kh_lease *lease, void (*on_lost)(void *), void *arg) {
+    lease->on_lost = on_lost;
+    lease->arg = arg;
+}
+
+static void renew(struct task *task) {
+    kh_lease *lease = (kh_lease *)task;
+    struct call *call = &task->call;
+    if (call->state == ENDED) {
+        lease->lost = call->outcome.status != KH_OK || kh_remaining_ms(lease) == 0;
+        lease->renewed = call->attempt.began;
+        khi_clear(call);
+    }
+    if (call->state == IDLE && kh_remaining_ms(lease) > 0 && khi_now() >= lease->renewed + lease->ttl / 3) {
+        cJSON *request = khi_with_fence(khi_with_lease(cJSON_CreateObject(), lease), lease);
+        khi_start(call, task->client, "lease/renew", request, HARMLESS, kh_remaining_ms(lease));
+    }
+}
+
+static void report_loss(struct task *task) {
+    kh_lease *lease = (kh_lease *)task;
+    void (*on_lost)(void *) = lease->on_lost;
+    if (on_lost && kh_remaining_ms(lease) == 0) {
+        lease->on_lost = NULL;
+        on_lost(lease->arg);
+    }
+}
+
+static void clear(struct task *task) { cJSON_Delete(((kh_lease *)task)->fence); }
+
+kh_status kh_lease_keep(kh_client *client, int ttl_seconds, kh_lease **granted) {
+    struct call call;
+    cJSON *request = khi_with_signed(cJSON_CreateObject(), "ttl", ttl_seconds);
+    khi_start(&call, client, "lease/grant", request, HARMLESS, client->timeout);
+    kh_status status = khi_await(&call);
+    kh_lease *lease = *granted = status == KH_OK ? khi_new_task(client, sizeof *lease) : NULL;
+    if (lease) {
+        lease->task.work = renew;
+        lease->task.report = report_loss;
+        lease->task.clear = clear;
+        lease->id = strtoll(khi_text(call.reply, "lease"), NULL, 10);
+        lease->ttl = (int64_t)(khi_number(call.reply, "ttl") * 1000);
+        lease->renewed = call.attempt.began;
+    } else if (status == KH_OK) {
+        status = khi_fail(&client->last, KH_UNAVAILABLE, "", "out of memory");
+    }
+    khi_clear(&call);
+    return status;
+}
+
+void kh_release(kh_lease *lease) {
+    if (!lease)
+        return;
+    kh_client *client = lease->task.client;
+    struct outcome last = client->last;
+    struct call call;
+    cJSON *request = khi_with_lease(cJSON_CreateObject(), lease);
+    khi_start(&call, client, "lease/revoke", request, HARMLESS, khi_min(lease->ttl, client->timeout));
+    lease->task.closed = true;
+    khi_await(&call);
+    khi_clear(&call);
+    client->last = last;
+}
+
+/* Joins a lock's queue, or takes up the lease's place in it, and waits there for a while. */
+static kh_status contend(kh_lease *lease, const char *name, int64_t wait_ms) {
+    kh_client *client = lease->task.client;
+    struct call call;
+    cJSON *request = khi_with_lease(khi_with_text(cJSON_CreateObject(), "name", name), lease);
+    khi_start(&call, client, "lock", khi_with_signed(request, "wait_ms", wait_ms), HARMLESS, client->timeout + wait_ms);
+    kh_status status = khi_await(&call);
+    if (status == KH_OK && khi_flag(call.reply, "held")) {
+        cJSON *fence = khi_with_key_of(cJSON_CreateObject(), "key", call.reply);
+        lease->fence = khi_with_text(fence, "token", khi_text(call.reply, "token"));
+        /* A renewal without the fence does not show that the lock's key is still there. */
+        lease->renewed = khi_min(lease->renewed, call.attempt.began);
+        khi_clear(&lease->task.call);
+    }
+    khi_clear(&call);
+    if (status == KH_OK && kh_remaining_ms(lease) == 0)
+        return khi_fail(&client->last, KH_UNAVAILABLE, "", "the lease lapsed while it waited for the lock");
+    return status;
+}
+
+kh_status kh_lock(kh_client *client, const char *name, int ttl_seconds, int64_t wait_ms, kh_lease **lock) {
+    kh_lease *lease;
+    kh_status status = kh_lease_keep(client, ttl_seconds, &lease);
+    for (int64_t began = khi_now(); status == KH_OK && !lease->fence;) {
+        int64_t left = khi_max(khi_max(wait_ms, 0) - (khi_now() - began), 0);
+        status = contend(lease, name, khi_min(left, LOCK_POLL_MS));
+        if (status == KH_OK && !lease->fence && left <= LOCK_POLL_MS)
+            status = khi_fail(&client->last, KH_REFUSED, "locked", "locked: the lock is held by another");
+    }
+    if (status != KH_OK)
+        kh_release(lease);
+    *lock = status == KH_OK ? lease : NULL;
+    return status;
+}

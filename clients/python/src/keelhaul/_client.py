@@ -1,0 +1,205 @@
+"""What can be asked of a group."""
+
+import math
+import os
+from collections.abc import Callable, Generator, Iterator, Sequence
+from pathlib import Path
+
+from ._background import start
+from ._epochs import EpochChange, announce
+from ._errors import Refused
+from ._follow import Follower
+from ._lease import Lease, Lock
+from ._transport import Credentials, File, Kind, Transport
+from ._values import Change, Entry, Json, Result, Stamp, bytes_field, entry_of, stamp_of
+from ._watch import watch
+
+
+class Client:
+    """Talks to one group. Threads may share it, and its callbacks run in threads of its own.
+
+    A call moves from replica to replica until it is answered, or raises `Refused`, `Unavailable` or `UnknownOutcome`.
+    It is never answered from a state older than one that the client has seen.
+
+    Every write takes a `sequence` and a `fence`. With a sequence it applies once, however often it is repeated, even by
+    a later run of the program. Have one such write under way at a time, each with a higher sequence than the last.
+    With a lock as its fence, a write is refused as "fenced" unless the group finds that lock still held.
+    """
+
+    def __init__(
+        self,
+        endpoints: str | Sequence[str] | None = None,
+        *,
+        ca: File | None = None,
+        cert: File | None = None,
+        key: File | None = None,
+        producer: str | None = None,
+        timeout: float = 10,
+        on_epoch: Callable[[EpochChange], object] | None = None,
+    ) -> None:
+        """Make a client, which connects when it is first used.
+
+        Args:
+            endpoints: Every replica's host:port, in a list or with commas. Without them, $KEELHAUL_ENDPOINTS,
+                $KEELHAUL_CACERT, $KEELHAUL_CERT and $KEELHAUL_KEY fill in the first four arguments.
+            ca: The certificate of the group's authority. With none of the three files, connections are plain text.
+            cert: The client's certificate.
+            key: Its private key.
+            producer: The name under which the group remembers this controller's latest sequence.
+            timeout: Seconds after which a call gives up.
+            on_epoch: Called shortly after the first reply from a new epoch. It may use the client.
+        """
+        if endpoints is None:
+            if not (endpoints := os.environ.get("KEELHAUL_ENDPOINTS")):
+                raise ValueError("give endpoints, or set KEELHAUL_ENDPOINTS")
+            ca = ca or os.environ.get("KEELHAUL_CACERT")
+            cert = cert or os.environ.get("KEELHAUL_CERT")
+            key = key or os.environ.get("KEELHAUL_KEY")
+        if isinstance(endpoints, str):
+            endpoints = endpoints.split(",")
+        self._transport = Transport(endpoints, Credentials(ca or None, cert or None, key or None), timeout)
+        self._producer = producer
+        if on_epoch:
+            start(lambda: announce(self._transport, on_epoch))
+
+    def close(self) -> None:
+        """End every watch, and stop renewing leases, which then run out."""
+        self._transport.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    @property
+    def stamp(self) -> Stamp:
+        """The newest stamp that the client has seen."""
+        return self._transport.stamp
+
+    def get(self, key: str) -> Entry | None:
+        """Read what a key holds now. None if it does not exist."""
+        reply = self._transport.call("get", bytes_field("key", key))
+        return entry_of(reply) if reply["found"] else None
+
+    def list(self, prefix: str) -> Iterator[Entry]:
+        """Yield the keys that begin with a prefix, in order, as they were at one moment."""
+        page: Json = {}
+        epoch = None
+        while True:
+            reply = self._transport.call("list", bytes_field("prefix", prefix) | page)
+            if (epoch := epoch or reply["epoch"]) != reply["epoch"]:
+                raise Refused("compacted", "a new epoch opened during the list")
+            entries = [entry_of(entry) for entry in reply["entries"]]
+            yield from entries
+            if not reply["more"]:
+                return
+            page = {"at": page.get("at", reply["index"])} | bytes_field("after_key", entries[-1].key)
+
+    def put(
+        self,
+        key: str,
+        value: str | bytes,
+        *,
+        lease: Lease | None = None,
+        sequence: int | None = None,
+        fence: Lock | None = None,
+    ) -> Result:
+        """Write a key, which ends with the lease if one is given."""
+        return self._write("put", key, _content(value, lease), sequence, fence)
+
+    def compare_and_set(
+        self,
+        key: str,
+        modified: int,
+        value: str | bytes,
+        *,
+        lease: Lease | None = None,
+        sequence: int | None = None,
+        fence: Lock | None = None,
+    ) -> Result:
+        """Write a key if its `Entry.modified` is still this; 0 means that it must not exist. See `Result.succeeded`."""
+        fields = {"modified": str(modified)} | _content(value, lease)
+        return self._write("compare-and-set", key, fields, sequence, fence)
+
+    def delete(self, key: str, *, sequence: int | None = None, fence: Lock | None = None) -> Result:
+        """Delete a key."""
+        return self._write("delete", key, {}, sequence, fence)
+
+    def add(self, key: str, delta: int, *, sequence: int | None = None, fence: Lock | None = None) -> Result:
+        """Add to a key that holds a decimal number of 64 bits, or is missing. See `Result.counter`."""
+        return self._write("add", key, {"delta": str(delta)}, sequence, fence)
+
+    def last_sequence(self) -> int:
+        """Return the producer's latest sequence that has applied, or 0. A write with the next may be on its way."""
+        producers = self._transport.call("producer/list", self._producer_field())["producers"]
+        return int(producers[0]["sequence"]) if producers else 0
+
+    def lease(self, ttl: int = 10, *, on_lost: Callable[[], object] | None = None) -> Lease:
+        """Get a lease of so many seconds, and keep it. `on_lost` is called if it may have ended unreleased."""
+        return Lease(self._transport, ttl, on_lost)
+
+    def lock(
+        self, name: str, ttl: int = 10, *, wait: float = math.inf, on_lost: Callable[[], object] | None = None
+    ) -> Lock:
+        """Queue for a lock, which outlives a dead holder by `ttl`. After `wait` seconds it is refused as "locked"."""
+        lock = Lock(self._transport, ttl)
+        try:
+            lock._acquire(name, wait, on_lost)
+        except BaseException:
+            lock.release()
+            raise
+        return lock
+
+    def watch(self, key: str, *, prefix: bool = False, after: Stamp | None = None) -> Generator[Change, None, None]:
+        """Yield every change to a key or a prefix, once each and in order, through any outage.
+
+        It begins with a snapshot, unless it is to go on `after` a stamp. Another snapshot comes whenever it cannot go
+        on: it fell behind the group's history, or a new epoch may have lost what it has yielded.
+        """
+        span = bytes_field("prefix" if prefix else "key", key)
+        return watch(self._transport, span, after or Stamp(), self._transport.closed)
+
+    def follow(
+        self,
+        key: str,
+        on_change: Callable[[bytes | None], object] | None = None,
+        *,
+        file: File | None = None,
+        refresh: float = 10,
+    ) -> Follower:
+        """Keep up with a key, such as a setpoint. Failures go to the logger "keelhaul", and it keeps trying.
+
+        Args:
+            key: The key.
+            on_change: Gets the value, or None if the key does not exist: when it is first read, and after a change.
+                It skips values that have been replaced already, and never gets one from the file.
+            file: Where `Follower.last_known` outlives the program.
+            refresh: Seconds between reads of a key that does not change, and so the usual bound on its age.
+        """
+        return Follower(self._transport, key, on_change, Path(file) if file else None, refresh)
+
+    def _producer_field(self) -> Json:
+        if not self._producer:
+            raise ValueError("a sequence needs a Client with a producer")
+        return bytes_field("producer", self._producer)
+
+    def _write(self, name: str, key: str, fields: Json, sequence: int | None, fence: Lock | None) -> Result:
+        fields = bytes_field("key", key) | fields
+        if sequence is not None:
+            fields |= self._producer_field() | {"sequence": str(sequence)}
+        if fence is not None:
+            if not isinstance(fence, Lock):
+                raise TypeError("fence must be a Lock")
+            fields |= fence._fence
+        reply = self._transport.call(name, fields, Kind.PLAIN_WRITE if sequence is None else Kind.NUMBERED_WRITE)
+        return Result(
+            stamp=stamp_of(reply.get("first", reply)),
+            duplicate=reply["duplicate"],
+            succeeded=reply.get("succeeded", reply.get("deleted") != "0"),
+            counter=int(reply["value"]) if name == "add" else 0,
+        )
+
+
+def _content(value: str | bytes, lease: Lease | None) -> Json:
+    return bytes_field("value", value) | ({"lease": str(lease.id)} if lease else {})

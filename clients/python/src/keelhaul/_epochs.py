@@ -1,0 +1,61 @@
+"""Notice of a new epoch, and of what it may have lost."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from ._background import call_back
+from ._errors import Error
+from ._transport import Transport
+from ._values import Json, Stamp, bytes_of, stamp_of, to_bytes
+
+
+@dataclass(frozen=True)
+class EpochChange:
+    """The group has been through a blackout, a restore or a reset."""
+
+    before: Stamp
+    """The last stamp that the client saw before it."""
+    after: Stamp
+    epochs: list[Json]
+    """The group's records of the epochs in between, as the HTTP API gives them."""
+
+    def may_have_lost(self, key: str, written: Stamp) -> bool:
+        """Whether a write to a key without a lease, confirmed with this stamp, may be gone."""
+        if written.epoch >= self.after.epoch:
+            return False
+        reached = self.before.epoch
+        for epoch in self.epochs:
+            kept = stamp_of(epoch, "previous_")
+            if kept.epoch != reached:  # A record is lost, and anything may have gone with it.
+                return True
+            reached = stamp_of(epoch).epoch
+            in_lost_span = any(_contains(span, to_bytes(key)) for span in epoch.get("lost_keys", ()))
+            if written.epoch < reached and (in_lost_span or kept.epoch < written.epoch or kept.index < written.index):
+                return True
+        return reached != self.after.epoch
+
+
+def _contains(span: Json, key: bytes) -> bool:
+    end = bytes_of(span, "end")
+    return bytes_of(span, "start") <= key and (not end or key < end)
+
+
+def announce(transport: Transport, on_epoch: Callable[[EpochChange], object]) -> None:
+    """Tell of every change of epoch, until the client is closed."""
+    told = 0
+
+    def untold() -> Stamp | None:
+        return next((stamp for stamp in transport.epochs_left if stamp.epoch >= told), None)
+
+    while True:
+        with transport.news:
+            transport.news.wait_for(lambda: untold() or transport.closed.is_set())
+        if transport.closed.is_set() or not (before := untold()):
+            return
+        try:
+            reply = transport.call("epochs", {"after": str(before.epoch)})
+        except Error:
+            transport.closed.wait(1)
+            continue
+        told = stamp_of(reply).epoch
+        call_back(on_epoch, EpochChange(before, stamp_of(reply), reply["epochs"]))

@@ -1,0 +1,24 @@
+"""The three ways for a call to fail."""
+
+
+class Error(Exception):
+    """A call failed."""
+
+
+class Refused(Error):
+    """The answer is no, and nothing changed. `code` says why, as in "denied", "fenced" or "lease_ended"."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+
+    def __str__(self) -> str:
+        return ": ".join(self.args)
+
+
+class Unavailable(Error):
+    """No answer came in time. If the call was a put, delete, add or compare-and-set, it never applies."""
+
+
+class UnknownOutcome(Error):
+    """A write may have applied, or may yet, at most once. It is safe to repeat only if it has a sequence."""

@@ -1,0 +1,104 @@
+"""Leases that renew themselves, and the locks that they hold."""
+
+import math
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from typing import TypeVar
+
+from ._background import call_back, now, start
+from ._errors import Error, Refused, Unavailable
+from ._transport import Transport
+from ._values import Json, bytes_field, bytes_of
+
+# Replicas start their timers after a renewal was sent. This allows for their clocks running 5% fast.
+SURE_SHARE = 0.95
+LOCK_POLL = 0.5  # seconds, well within the patience of an attempt
+
+AnyLease = TypeVar("AnyLease", bound="Lease")
+
+
+class Lease:
+    """A lease that a thread renews three times in each TTL. `Client.lease` makes one, and `with` releases it."""
+
+    def __init__(self, transport: Transport, ttl: int, on_lost: Callable[[], object] | None = None) -> None:
+        granted, sent = transport.timed_call("lease/grant", {"ttl": str(ttl)}, transport.timeout)
+        self.id = int(granted["lease"])
+        self.ttl = int(granted["ttl"])
+        self._transport = transport
+        self._on_lost = on_lost
+        self._released = threading.Event()
+        self._mutex = threading.RLock()
+        self._renewed = sent
+        self._fence: Json = {}
+        start(self._keep)
+
+    @property
+    def remaining(self) -> float:
+        """For how many seconds it cannot run out. This reads the clock, so it is right even just after a pause.
+
+        Once it is zero it stays so. If another client revokes the lease, that shows at the next renewal.
+        """
+        with self._mutex:
+            return 0 if self._released.is_set() else max(self._renewed + SURE_SHARE * self.ttl - now(), 0)
+
+    @property
+    def held(self) -> bool:
+        """Whether any time remains."""
+        return self.remaining > 0
+
+    def release(self) -> None:
+        """End it, and delete its keys. If the group does not answer, they go when it runs out."""
+        self._released.set()
+        with suppress(Error):
+            self._transport.timed_call("lease/revoke", {"lease": str(self.id)}, min(self.ttl, self._transport.timeout))
+
+    def __enter__(self: AnyLease) -> AnyLease:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.release()
+
+    def _keep(self) -> None:
+        while not self._released.wait(max(self._renewed + self.ttl / 3 - now(), 0)) and self._renew():
+            pass
+        with self._mutex:
+            self._renewed = -math.inf
+        if not self._released.is_set():
+            call_back(self._on_lost)
+
+    def _renew(self) -> bool:
+        fence = self._fence
+        try:
+            _, sent = self._transport.timed_call("lease/renew", {"lease": str(self.id)} | fence, self.remaining)
+        except Error:
+            return False
+        with self._mutex:
+            # A renewal that set out before the lock was won does not show that its key is still there.
+            if self.held and fence is self._fence:
+                self._renewed = sent
+            return self.held
+
+
+class Lock(Lease):
+    """A lease that holds a lock. `Client.lock` makes one, and `with` releases it."""
+
+    token: int
+    """The fencing token: each holder's is above that of all before it, across epochs too."""
+
+    def _acquire(self, name: str, wait: float, on_lost: Callable[[], object] | None) -> None:
+        deadline = now() + wait
+        while self.held:
+            wait_ms = int(1000 * max(min(deadline - now(), LOCK_POLL), 0))
+            fields = bytes_field("name", name) | {"lease": str(self.id), "wait_ms": str(wait_ms)}
+            reply, sent = self._transport.timed_call("lock", fields, self._transport.timeout + LOCK_POLL)
+            with self._mutex:
+                if reply["held"] and self.held:
+                    self.token = int(reply["token"])
+                    self._fence = {"fence": bytes_field("key", bytes_of(reply, "key")) | {"token": reply["token"]}}
+                    self._renewed = min(self._renewed, sent)
+                    self._on_lost = on_lost
+                    return
+            if not reply["held"] and now() >= deadline:
+                raise Refused("locked", "the lock is held by another")
+        raise Unavailable("the lease lapsed while it waited for the lock")

@@ -1,0 +1,65 @@
+"""A watch: one stream after another, each going on where the last one stopped."""
+
+import itertools
+import json
+import threading
+import zlib
+from collections.abc import Generator, Iterator
+from contextlib import closing
+
+from ._background import now
+from ._errors import Unavailable
+from ._transport import TROUBLES, Damaged, Declined, Request, Route, Transport, refusal_of
+from ._values import Change, Json, Stamp, entry_of, key_of, stamp_field, stamp_of
+
+SILENCE = 1.2  # seconds; a replica that is in touch with its group says something twice a second
+MAX_LINE = 16 << 20
+
+
+def watch(transport: Transport, span: Json, after: Stamp, stop: threading.Event) -> Generator[Change, None, None]:
+    route = Route(transport)
+    while not stop.is_set() and not transport.closed.is_set():
+        address = transport.home
+        request = Request("watch", span | stamp_field("after", after), transport.stamp)
+        items: list[Json] = []
+        try:
+            for line in _lines(transport, route, address, request):
+                if stop.is_set() or transport.closed.is_set():
+                    break
+                if line["type"] == "error":
+                    if line["error"] not in ("compacted", "epoch"):
+                        raise Declined(refusal_of(line))  # If it is for good, the next replica will refuse the watch.
+                    after = Stamp()
+                    break
+                stamp, snapshot = stamp_of(line), line["type"] == "state"
+                if snapshot and stamp < request.seen:
+                    raise Damaged("the snapshot is older than a reply that the client has seen")
+                route.failures = 0
+                items += line.get("entries" if snapshot else "events", ())
+                if line.get("more"):
+                    continue
+                after = max(after, stamp)
+                transport.observe(stamp, line.get("seal"))
+                if snapshot or items:
+                    entries = [entry_of(item) for item in items if item.get("type") != "delete"]
+                    deleted = [key_of(item) for item in items if item.get("type") == "delete"]
+                    items = []
+                    yield Change(stamp, snapshot, entries, deleted)
+        except TROUBLES as trouble:
+            route.failed(address, trouble)
+    raise Unavailable("the client is closed")
+
+
+def _lines(transport: Transport, route: Route, address: str, request: Request) -> Iterator[Json]:
+    with closing(transport.connect(address, route.patience(SILENCE))) as connection:
+        socket = connection.sock
+        response = transport.send(connection, request)
+        if response.status != 200:
+            raise refusal_of(transport.receive(request, response, now() + transport.timeout))
+        for number in itertools.count(1):
+            socket.settimeout(route.patience(SILENCE))
+            text = response.readline(MAX_LINE).removesuffix(b"\n")
+            head, _, rest = text.partition(b",")
+            if head != b'{"crc":"%08x"' % zlib.crc32(rest) or (line := json.loads(text))["n"] != str(number):
+                raise Damaged("a line of the watch is damaged or missing")
+            yield line

@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
+)
+
+// prefixRestore makes the keys of one prefix as a backup has them, by ordinary writes.
+type prefixRestore struct {
+	prefix string
+	dryRun bool
+}
+
+// A difference is what must be done to one key.
+type difference struct {
+	action, key string
+	value       []byte
+}
+
+const actionCreate, actionChange, actionDelete = "create", "change", "delete"
+
+// presentKey is what the group has under a key.
+type presentKey struct {
+	sum    [sha256.Size]byte
+	leased bool
+}
+
+func (p prefixRestore) run(r *run, file *os.File, verified *backup.Verified, allowed consent) error {
+	present := map[string]presentKey{}
+	err := new(getOptions).each(r, client.Prefix(p.prefix), func(entry client.Entry, _ client.Stamp) error {
+		present[entry.Key] = presentKey{sha256.Sum256(entry.Value), entry.Lease != 0}
+		return nil
+	})
+	from, own := groupName(verified.Group), groupName(r.Group())
+	if err := errors.Join(err, allowed.mismatch(from)); err != nil {
+		return err
+	}
+	if from != "" && from != own && allowed.group == "" {
+		return fmt.Errorf("the backup is of group %s, but this is group %s\nCheck the file and --endpoints. If you mean it, give --from-group %[1]s", from, own)
+	}
+	each := func(visit func(difference) error) error {
+		return p.compare(verified.Final(backup.Read(fromStart(file))), maps.Clone(present), visit)
+	}
+
+	counts := map[string]int{actionCreate: 0, actionChange: 0, actionDelete: 0}
+	err = each(func(d difference) error {
+		if counts[d.action]++; !p.dryRun {
+			return nil
+		}
+		return r.print(struct {
+			Action string `json:"action"`
+			entryJSON
+		}{d.action, jsonOf(client.Entry{Key: d.key, Value: d.value}, d.action != actionDelete)}, "%s %s", d.action, show(d.key))
+	})
+	created, changed, deleted := counts[actionCreate], counts[actionChange], counts[actionDelete]
+	switch {
+	case err != nil:
+		return err
+	case p.dryRun:
+		return r.print(counts, "would create %d keys, change %d and delete %d", created, changed, deleted)
+	case changed+deleted > 0 && !allowed.replace:
+		return fmt.Errorf("this would change %d keys and delete %d\nList them with --dry-run, and then add --replace", changed, deleted)
+	}
+	writer := differenceWriter{run: r, replace: allowed.replace}
+	if err = each(writer.add); err == nil {
+		err = writer.flush()
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nAt least %d of %d keys were restored. Run it again for the rest", err, writer.written, created+changed+deleted)
+	}
+	return r.print(counts, "created %d keys, changed %d and deleted %d", created, changed, deleted)
+}
+
+// compare uses up present. It passes over keys with a lease, since each says that somebody is alive or holds a lock.
+func (p prefixRestore) compare(pages backup.Pages, present map[string]presentKey, visit func(difference) error) error {
+	for page, err := range pages {
+		for _, saved := range page.GetKvs() {
+			key := string(saved.Key)
+			now, exists := present[key]
+			switch delete(present, key); {
+			case err != nil || !strings.HasPrefix(key, p.prefix) || saved.Lease != 0 || now.leased:
+			case !exists:
+				err = visit(difference{actionCreate, key, saved.Value})
+			case now.sum != sha256.Sum256(saved.Value):
+				err = visit(difference{actionChange, key, saved.Value})
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	maps.DeleteFunc(present, func(_ string, now presentKey) bool { return now.leased })
+	for _, key := range slices.Sorted(maps.Keys(present)) {
+		if err := visit(difference{action: actionDelete, key: key}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// differenceWriter gathers writes into transactions, which are small enough to delay nobody.
+type differenceWriter struct {
+	*run
+	replace        bool
+	guards         []client.Condition
+	writes         []client.Op
+	bytes, written int
+}
+
+func (w *differenceWriter) add(d difference) error {
+	const mostWrites, mostBytes = 100, 128 << 10
+	size := 2*len(d.key) + len(d.value)
+	if len(w.writes) == mostWrites || w.bytes+size > mostBytes {
+		if err := w.flush(); err != nil {
+			return err
+		}
+	}
+	guard, write := client.Missing(d.key), client.Put(d.key, d.value)
+	if w.replace {
+		guard = client.Leased(d.key, 0)
+	}
+	if d.action == actionDelete {
+		write = client.Delete(d.key)
+	}
+	w.guards, w.writes, w.bytes = append(w.guards, guard), append(w.writes, write), w.bytes+size
+	return nil
+}
+
+func (w *differenceWriter) flush() error {
+	if len(w.writes) == 0 {
+		return nil
+	}
+	result, err := w.Do(w.ctx, client.If(w.guards...).Then(w.writes...))
+	if errors.Is(err, client.ErrTooLarge) && len(w.writes) == 1 { // the largest value leaves no room for its guard
+		_, err = w.Do(w.ctx, w.writes[0])
+	} else if err == nil && !result.Succeeded {
+		err = errors.New("another client has just written one of the keys")
+	}
+	if err == nil {
+		w.guards, w.writes, w.bytes, w.written = nil, nil, 0, w.written+len(w.writes)
+	}
+	return err
+}

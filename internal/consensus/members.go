@@ -1,0 +1,88 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
+	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// Membership stays out of the log, since a log can be lost or go back in time. The group's authority signs numbered
+// manifests, and the node is handed a [Signer] for the latest. A ballot names its manifest, ranks by that first, and
+// counts that manifest's voting seats. So a change of members is an election, in the same epoch.
+//
+// That election finds every committed entry, because a manifest changes one vote at most, and is signed only once an
+// entry of its predecessor has been sealed. A new member begins as a standby, which follows the log and
+// is admitted to the roster like any other replica, but is in no count.
+
+// obey takes up a later manifest. This replica then hears only those that obey it too.
+func (n *Node) obey(signer *Signer) {
+	if signer == nil || !signer.Supersedes(n.env.Signer) {
+		return
+	}
+	n.peers.forget(n.env.everyone().Without(n.env.self()) &^ signer.Members().Everyone())
+	n.env.setSigner(signer)
+	n.leader.suspect()
+	n.leadership.onNewBallot()
+}
+
+func (env *environment) setSigner(signer *Signer) {
+	env.Signer = signer
+	env.notify(NoticeManifest, "%v", env.members())
+}
+
+// everyone returns the voting seats and the standbys.
+func (env *environment) everyone() Seats { return env.members().Everyone() }
+
+// current reports whether a ballot is of the manifest that this replica obeys.
+func (env *environment) current(b Ballot) bool { return b.Manifest == env.members().Manifest() }
+
+// oldDisks is [Config.OldDisks] for the present size of the group.
+func (env *environment) oldDisks() int { return min(env.OldDisks, env.members().Minority()) }
+
+// hasBegun reports whether a present log has an entry of this manifest. Until then a write may be on
+// a majority of the last manifest only, and to count the holders that it must have here would be wrong.
+func hasBegun(members Membership, group []Report) bool {
+	return slices.ContainsFunc(group, func(r Report) bool { return r.sound(false) && r.Head.Ballot.Manifest == members.Manifest() })
+}
+
+// lastBallot returns the ballot that the next must follow. A later manifest outranks any era, so an earlier manifest
+// may have had a higher era than the highest ballot. That era is then taken, or an epoch could fall.
+func (n *Node) lastBallot() Ballot {
+	env := &n.env
+	last := n.confirmer.highestBallot(env, &n.mark)
+	if last.Manifest == 0 {
+		return last
+	}
+	for seat := range n.peers.present(env).Each() {
+		status := &n.peers.seats[seat].status
+		if era := timeline.Era(status.Tip.Epoch); era > last.Era && env.validEntry(&status.Tip) {
+			last.Era = era
+		}
+		if era := timeline.Era(status.Seal.Epoch); era > last.Era && env.validSeal(&status.Seal) {
+			last.Era = era
+		}
+	}
+	return last
+}
+
+// lacksManifest reports whether a disk has been written under a later manifest than this replica knows.
+// It would take its own mark and log for corrupt.
+func lacksManifest(env *environment, mark *Mark, entries []Entry) bool {
+	known := env.members().Manifest()
+	return mark.Promise.Ballot.Manifest > known && env.Signer.Owns(mark) ||
+		slices.ContainsFunc(entries, func(e Entry) bool { return e.Certificate.Ballot.Manifest > known })
+}
+
+// forget clears the rows of some seats, so that a seat's next holder inherits nothing.
+func (t *peerTable) forget(seats Seats) {
+	fresh := newPeerTable()
+	for seat := range seats.Each() {
+		t.seats[seat] = fresh.seats[seat]
+	}
+}
+
+// standbys returns those that are live.
+func (t *peerTable) standbys(env *environment) Seats {
+	return t.among(env.everyone()&^env.all(), func(_ Seat, p *peer) bool { return p.silence < leaderTimeout && p.age < peerTimeout })
+}

@@ -1,0 +1,130 @@
+package access
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+// This file is for the APIs whose requests are wrapped by the replica, and not by the client.
+
+// Shed reports whether the backend is so full that a call should be refused, and
+// whether that is likely to pass soon. A nil Shed refuses nothing.
+type Shed func(renewal bool) (full, retry bool)
+
+// Refuses is asked before a call's request is read, when a refusal is cheapest.
+func (s Shed) Refuses(caller *Caller, renewal bool) (refused, retry bool) {
+	if s == nil || caller.Modest() {
+		return false, false
+	}
+	if refused, retry = s(renewal); refused {
+		caller.CountRequest()
+	}
+	return refused, retry
+}
+
+// Prepare wraps a request, or returns the [pb.Error] that it would get in any state.
+func (x *Exchange) Prepare(request *pb.Request) error {
+	if err := kv.Validate(request); err != nil {
+		return err
+	}
+	renewal := request.GetLeaseRenew() != nil
+	x.Request = backend.Request{Wrapped: pb.WrapRequest(request), ReadOnly: kv.ReadOnly(request), Renewal: renewal, Admitted: !renewal}
+	return nil
+}
+
+// Run starts the exchange for a call, and waits until it is done. If the call has already
+// ended, it starts nothing, and returns the context's error.
+func (x *Exchange) Run(ctx context.Context, to backend.Backend) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	address := AddressOf(ctx)
+	if !x.Request.ReadOnly && address.Settle != nil {
+		if err := address.Settle(ctx); err != nil {
+			return err
+		}
+	}
+	// The wait ignores ctx. The backend answers within seconds, and a client that could cancel sooner
+	// could queue more work than its connection's limit allows.
+	bell := NewBell()
+	x.Start(address.Caller, to, bell)
+	<-bell
+	return nil
+}
+
+// HandOver leaves the charge for the reply to the call's transport, and its last check to the custodian, if there is one.
+func (x *Exchange) HandOver(ctx context.Context, custodian Custodian) {
+	if x.held > 0 {
+		ReleaseWithCall(ctx, x.held)
+	}
+	if custodian != nil && x.Size() >= GuardedBytes {
+		custodian.CheckSource(ctx, x.Intact)
+	}
+}
+
+var errDamagedRequest = fmt.Errorf("%w: it was damaged on its way", backend.ErrRefused)
+
+// Result is Open with one error for all failures. That is the response's own [pb.Error], or else there is no
+// response, and the error wraps [backend.ErrRefused] or, only for a write, [backend.ErrUnknown].
+func (x *Exchange) Result() (*pb.Response, error) {
+	switch response, err := x.Open(); {
+	case response.GetError() == pb.Error_ERROR_CHECKSUM:
+		return nil, errDamagedRequest
+	case err == nil:
+		return response, response.Err()
+	case errors.Is(err, backend.ErrRefused):
+		return nil, err
+	case x.Request.ReadOnly:
+		return nil, fmt.Errorf("%w: %s", backend.ErrRefused, err.Error())
+	case errors.Is(err, backend.ErrUnknown):
+		return nil, err
+	default:
+		return nil, fmt.Errorf("%w: %s", backend.ErrUnknown, err.Error())
+	}
+}
+
+// Do makes one request for a call. It fails as Prepare, Run and Result do.
+func Do(ctx context.Context, to backend.Backend, request *pb.Request) (*pb.Response, error) {
+	x := new(Exchange)
+	if err := x.Prepare(request); err != nil {
+		return nil, err
+	}
+	if err := x.Run(ctx, to); err != nil {
+		return nil, err
+	}
+	x.HandOver(ctx, nil)
+	return x.Result()
+}
+
+// endLeaseFor is how long EndLease waits for the last keys of a large lease.
+const endLeaseFor = 2 * time.Second
+
+var errLeaseEnding = fmt.Errorf("%w: the lease's many keys are still being deleted", backend.ErrUnknown)
+
+// EndLease revokes a lease, and waits until its keys have gone. It fails as Do does.
+func EndLease(ctx context.Context, to backend.Backend, id int64) (*pb.Response, error) {
+	revoke := func(again bool) (*pb.Response, error) {
+		return Do(ctx, to, &pb.Request{Op: &pb.Request_LeaseRevoke{LeaseRevoke: &pb.LeaseRevokeRequest{Id: id, Again: again}}})
+	}
+	began := time.Now()
+	response, err := revoke(false)
+	if err != pb.Error_ERROR_LEASE_ENDING {
+		return response, err
+	}
+	for epoch := response.Header.GetEpoch(); err == pb.Error_ERROR_LEASE_ENDING && time.Since(began) < endLeaseFor; {
+		// A new epoch may have brought the lease back, and a repeat would take that for a later one.
+		if response, err = revoke(true); response.GetHeader().GetEpoch() != epoch {
+			return nil, errLeaseEnding
+		}
+	}
+	if err != nil { // The revocation has taken effect, which any other error would deny.
+		return nil, errLeaseEnding
+	}
+	return response, nil
+}

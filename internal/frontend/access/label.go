@@ -1,0 +1,52 @@
+package access
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+var errNoTime = fmt.Errorf("%w: starting: it has not yet learnt the group's time", backend.ErrRefused)
+
+// send submits a request that the caller may make. If that would change an audited key, the
+// group refuses it, and it is submitted again with a label: see kv/label.go.
+func (c *Caller) send(to backend.Backend, request backend.Request, done func(backend.Reply, error)) {
+	if request.ReadOnly || request.Renewal {
+		to.Submit(request, done)
+		return
+	}
+	wrapped, owner := request.Wrapped, request.Owner
+	to.Submit(request, func(reply backend.Reply, err error) {
+		if !kv.WantsLabel(reply.Wrapped, wrapped) {
+			done(reply, err)
+		} else if labelled, err := c.labelled(wrapped); err != nil {
+			done(backend.Reply{}, err)
+		} else {
+			to.Submit(backend.Request{Wrapped: labelled, Owner: owner, Admitted: true, Modest: c.Modest()}, done)
+		}
+	})
+}
+
+func (c *Caller) labelled(wrapped []byte) ([]byte, error) {
+	label := &pb.AuditLabel{Millis: time.Now().UnixMilli()}
+	if c.controller != nil && c.controller.config.Label != nil {
+		if label = c.controller.config.Label(); label == nil {
+			return nil, errNoTime
+		}
+	}
+	if c.source.IsValid() {
+		label.Address = []byte(strings.TrimSuffix(c.source.String(), "/32"))
+	}
+	b := c.badge.Load()
+	if b != nil {
+		label.Name = []byte(b.Name)
+	}
+	if wrapped = kv.WithLabel(wrapped, label); !b.sound() {
+		return nil, errCorrupt
+	}
+	return wrapped, nil
+}

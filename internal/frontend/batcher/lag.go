@@ -1,0 +1,48 @@
+package batcher
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/consensus"
+)
+
+// lagTime is longer than a replica with some room to spare takes to catch up after a stall.
+const lagTime = 500 * time.Millisecond
+
+// lag measures how long the replica takes to get where a majority has got. It goes by the clock, since a
+// starved replica loses most of its ticks.
+//
+// Restored: the goal is never beyond the others, so a replica that keeps up reaches it, and starts afresh.
+type lag struct {
+	// The others had reached the position goal at since.
+	goal    uint64
+	since   time.Time
+	lagging atomic.Bool
+}
+
+// review sets a goal only while a majority is many entries ahead: one costly entry holds all up, and a
+// client would do no better elsewhere.
+func (l *lag) review(view *consensus.View, now time.Time) {
+	l.goal = min(l.goal, view.Reached)
+	reached, late := view.Confirmed.Position >= l.goal, l.goal > 0 && now.Sub(l.since).Abs() >= lagTime
+	if reached || late {
+		l.lagging.Store(late && (!reached || view.Ahead != 0))
+	}
+	if reached {
+		if l.goal, l.since = 0, now; view.Ahead != 0 {
+			l.goal = view.Reached
+		}
+	}
+}
+
+// Lagging implements [backend.Laggard]. Such a replica forwards requests, but its watches see only what it applies.
+func (b *Batcher) Lagging() bool { return b.lag.lagging.Load() }
+
+// A replica that sends its clients away still takes fewRequests, for those who know no other, and to time them.
+const fewRequests = 16
+
+// sendsAway reports whether the replica lags, and is slow even to forward.
+func (b *Batcher) sendsAway() bool {
+	return b.Lagging() && b.Latency() > 2*lastingQueue && b.requests+b.expected >= fewRequests
+}

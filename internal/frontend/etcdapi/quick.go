@@ -1,0 +1,155 @@
+package etcdapi
+
+import (
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/queue"
+	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
+)
+
+// Handlers implements [rpc.Quick], for the calls that controllers make all day.
+func (s *Service) Handlers() map[string]func(*rpc.Call) rpc.Handler {
+	handlers := map[string]func(*rpc.Call) rpc.Handler{pb.Lease_LeaseKeepAlive_FullMethodName: s.openKeepAlive}
+	for name, method := range quickMethods {
+		handlers[name] = func(call *rpc.Call) rpc.Handler { return &quickCall{service: s, call: call, method: method} }
+	}
+	return handlers
+}
+
+var quickMethods = map[string]quickMethod{
+	pb.KV_Range_FullMethodName: (*workbench).decodeRange, pb.KV_Put_FullMethodName: (*workbench).decodePut,
+	pb.KV_DeleteRange_FullMethodName: (*workbench).decodeDelete, pb.KV_Txn_FullMethodName: (*workbench).decodeTxn,
+}
+
+// quickBytes is the size up to which a request or a reply is translated on the loop, in some tens of microseconds.
+const quickBytes = 128 << 10
+
+// A quickCall is a call of KV's on the loop. It leaves whatever is large, odd or may have to wait to a goroutine.
+type quickCall struct {
+	question
+	service *Service
+	call    *rpc.Call
+	method  quickMethod
+	// named is the revision that the request shows its client to have seen.
+	named   int64
+	started bool
+}
+
+func (q *quickCall) Receive(m rpc.Message) bool {
+	if q.Request.Wrapped != nil {
+		return true // as grpc-go does, it ignores a second request
+	}
+	w := workbenches.Get().(*workbench)
+	defer workbenches.Put(w)
+	var request *v1.Request
+	if w.used = 0; len(m.Bytes) <= quickBytes {
+		request = q.method(w, m.Bytes)
+	}
+	if txn := request.GetTxn(); request == nil || txn != nil && (queue.PlaceOf(txn) != nil || slices.ContainsFunc(txn.Compare, namesProducer)) {
+		return q.call.Delegate().Receive(m)
+	}
+	q.named = namedRevision(request)
+	// A sum of a copy that is already wrong proves nothing, so a large request is copied twice.
+	switch err := q.prepare(request); {
+	case err == nil && len(m.Bytes) >= access.GuardedBytes && checksumIn(v1.WrapRequest(request)) != checksumIn(q.Request.Wrapped), !m.Intact():
+		q.call.Finish(rpc.ErrCorruptRequest)
+	case err != nil:
+		q.call.Finish(err)
+	case !q.Request.ReadOnly && !q.call.Settled():
+		return q.call.Delegate().Receive(m)
+	}
+	return true
+}
+
+func (q *quickCall) Step() {
+	switch {
+	case !q.started && q.call.Closed():
+		q.call.Finish(nil)
+	case q.Request.Wrapped == nil:
+		if err := q.call.Ended(); err != nil {
+			q.call.Finish(err)
+		}
+	case !q.started:
+		q.started = true
+		q.Start(q.call.Caller(), q.service.backend, q.call)
+	case !q.Done():
+	case q.call.Closed():
+		q.finish(nil)
+	case q.Size() > quickBytes || !q.sendResult() && !q.sendError():
+		q.call.Go(q.replyInTime)
+	}
+}
+
+// sendResult reports whether the response was a plain one, and has been sent.
+func (q *quickCall) sendResult() bool {
+	var r plainResponse
+	if !q.Intact() || !r.read(q.Reply()) || r.failedTxn() && !q.service.broker.NamedAtOnce(uint64(r.epoch), q.named) {
+		return false
+	}
+	cluster, member := q.service.ids()
+	start := slices.Grow(q.call.Buffer(), q.Size()+256)
+	reply := r.appendTo(start, cluster, member)
+	if reply == nil {
+		return false
+	}
+	q.call.SendEncoded(reply, func() bool {
+		if len(reply) >= access.GuardedBytes {
+			r.appendTo(reply[:len(start)], cluster, member) // the second copy is the one that leaves
+		}
+		return q.Intact()
+	})
+	q.finish(nil)
+	return true
+}
+
+// sendError reports whether the call has ended with an error. In an overload that must take no goroutine.
+func (q *quickCall) sendError() bool {
+	switch response, err := q.Open(); {
+	case err != nil:
+		q.finish(q.service.noAnswer(q.call.Context(), &q.question, err))
+	case response.Error != v1.Error_ERROR_NONE && !mayShowLoss(response):
+		q.finish(etcdError(response.Error))
+	default:
+		return false
+	}
+	return true
+}
+
+func (q *quickCall) finish(err error) {
+	q.call.Caller().Hold(-q.Held())
+	q.call.Finish(err)
+}
+
+func (q *quickCall) replyInTime(ctx context.Context) (any, error) {
+	s := q.service
+	if r := new(plainResponse); q.Intact() && r.read(q.Reply()) && !r.isTxn {
+		q.HandOver(ctx, access.CustodianOf(ctx))
+		cluster, member := s.ids()
+		return longReply{appendHeader(nil, cluster, member, uint64(r.index), uint64(r.epoch)), r.result}, nil
+	}
+	response, err := s.conclude(ctx, &q.question, access.CustodianOf(ctx))
+	if err != nil {
+		return nil, err
+	}
+	s.noteNamed(ctx, response, q.named)
+	return s.keysResponse(response), etcdError(response.Error)
+}
+
+func (s *Service) keysResponse(response *v1.Response) proto.Message {
+	switch header := s.header(response.Header); r := response.Result.(type) {
+	case *v1.Response_Put:
+		return putResponse(header, r.Put)
+	case *v1.Response_DeleteRange:
+		return deleteResponse(header, r.DeleteRange)
+	case *v1.Response_Txn:
+		return txnResponse(header, r.Txn)
+	default:
+		return rangeResponse(header, response.GetRange())
+	}
+}

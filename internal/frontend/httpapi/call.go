@@ -1,0 +1,263 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"hash/crc32"
+	"io"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/jsoncall"
+)
+
+const (
+	digestHeader, sealHeader, groupHeader = "Content-Digest", "Keelhaul-Seal", "Keelhaul-Group"
+
+	// maxBodyBytes allows for the largest write in base64, or as text in which every character is escaped by a backslash.
+	maxBodyBytes = 4 << 20
+	// firstBufferBytes is the most that a body is given before it has arrived, and been charged for.
+	firstBufferBytes = 16 << 10
+	// tieBytes is how much of a request's digest its reply repeats.
+	tieBytes = 8
+)
+
+// A call is one request and its reply.
+type call struct {
+	*Service
+	ctx        context.Context
+	tab        *jsoncall.Tab
+	writer     http.ResponseWriter
+	connection *access.Address
+	group      witness
+
+	// body had the checksum arrived when it came from the socket, and in has its fields.
+	body    []byte
+	arrived uint32
+	in      *fields
+	// The client may have sent these.
+	digest, shown []byte
+	seen          stamp
+
+	// header is that of the latest response. intact, if set, checks that response.
+	header *pb.Header
+	intact func() bool
+	size   int
+}
+
+// A witness is the backend as one call uses it. It notes what the call's requests have in common.
+type witness struct {
+	backend.Backend
+	wrote bool
+	// seal came with the latest reply.
+	seal []byte
+}
+
+func (w *witness) Submit(request backend.Request, done func(backend.Reply, error)) {
+	w.wrote = w.wrote || !request.ReadOnly
+	w.Backend.Submit(request, func(reply backend.Reply, err error) {
+		w.seal = reply.Seal
+		done(reply, err)
+	})
+}
+
+// errStreamed is what a method returns that has replied by itself.
+var errStreamed = errors.New("the reply was a stream")
+
+func (s *Service) serve(w http.ResponseWriter, r *http.Request) {
+	c := &call{Service: s, ctx: r.Context(), tab: jsoncall.TabOf(r.Context()), writer: w, group: witness{Backend: s.backend}}
+	c.connection = r.Context().Value(http.LocalAddrContextKey).(*access.Address)
+	result, err := c.run(r)
+	if err == errStreamed {
+		return
+	}
+	if stale := c.vouch(); stale != nil {
+		err = stale
+	}
+	if err == nil {
+		c.reply(http.StatusOK, result)
+		return
+	}
+	failed := failureOf(err, c.group.wrote)
+	c.reply(failed.status, failed.members)
+}
+
+func (c *call) run(r *http.Request) (members, error) {
+	serve, urgency := methodOf(strings.TrimPrefix(r.URL.Path, Path))
+	switch err := c.readHeaders(r.Header); {
+	case err != nil:
+		return nil, err
+	case serve == nil:
+		return nil, errNoSuchCall
+	case r.Method != http.MethodPost:
+		c.writer.Header().Set("Allow", http.MethodPost)
+		return nil, errNotPost
+	case r.ContentLength > maxBodyBytes:
+		return nil, errLongBody
+	}
+	if urgency != ending {
+		if refused, retry := c.shed.Refuses(access.From(c.ctx), urgency == renewing); retry {
+			return nil, errNoRoom
+		} else if refused {
+			return nil, backend.ErrOverloaded
+		}
+	}
+	if err := c.readBody(r); err != nil {
+		return nil, err
+	}
+	c.in = fieldsOf(c.body)
+	c.seen = c.in.stamp("seen")
+	return serve(c)
+}
+
+func (c *call) readHeaders(h http.Header) (err error) {
+	group := c.native.Group()
+	c.writer.Header()[groupHeader] = []string{group}
+	if digests := h[digestHeader]; digests != nil {
+		_, text, _ := strings.Cut(strings.Join(digests, ","), "sha-256=:")
+		text, _, _ = strings.Cut(text, ":")
+		digest, err := base64.StdEncoding.DecodeString(text)
+		if err != nil || len(digest) != sha256.Size {
+			return invalid(digestHeader, "must have sha-256=:BASE64:")
+		}
+		c.digest = digest
+	}
+	if wanted := h.Get(groupHeader); wanted != "" && wanted != group {
+		return errOtherGroup
+	}
+	if c.shown, err = base64.StdEncoding.DecodeString(h.Get(sealHeader)); err != nil {
+		return invalid(sealHeader, "must be base64")
+	}
+	return nil
+}
+
+func (c *call) readBody(r *http.Request) error {
+	body, sum := bytes.NewBuffer(make([]byte, 0, min(r.ContentLength, firstBufferBytes)+bytes.MinRead)), crc32.NewIEEE()
+	_, err := body.ReadFrom(io.TeeReader(http.MaxBytesReader(c.writer, r.Body, maxBodyBytes), sum))
+	if _, long := err.(*http.MaxBytesError); long {
+		return errLongBody
+	} else if err != nil {
+		return invalid("", "the body could not be read: "+err.Error())
+	}
+	if c.body, c.arrived = body.Bytes(), sum.Sum32(); c.digest != nil && sha256.Sum256(c.body) != [sha256.Size]byte(c.digest) {
+		return errWrongDigest
+	}
+	return nil
+}
+
+// accept must follow the last use of a field, and come before anything is done.
+func (c *call) accept() error {
+	if crc32.ChecksumIEEE(c.body) != c.arrived || !jsoncall.AlphabetIntact() {
+		return errDamaged
+	}
+	return c.in.objection()
+}
+
+// relay serves a call that is one request. A large one is translated twice, since a sum of a copy that is already wrong proves nothing.
+func (c *call) relay(translate func(*fields) *pb.Request) (*pb.Response, error) {
+	x := new(access.Exchange)
+	invalid := x.Prepare(translate(c.in))
+	if wrapped := x.Request.Wrapped; len(wrapped) >= access.GuardedBytes && !bytes.Equal(pb.WrapRequest(translate(c.in)), wrapped) {
+		return nil, errDamaged
+	}
+	if err := cmp.Or(c.accept(), invalid); err != nil {
+		return nil, err
+	}
+	return c.exchange(x)
+}
+
+// ask makes a further request for a call that has been accepted.
+func (c *call) ask(request *pb.Request) (*pb.Response, error) {
+	x := new(access.Exchange)
+	if err := x.Prepare(request); err != nil {
+		return nil, err
+	}
+	return c.exchange(x)
+}
+
+func (c *call) exchange(x *access.Exchange) (*pb.Response, error) {
+	if err := x.Run(c.ctx, &c.group); err != nil {
+		return nil, err
+	}
+	x.HandOver(c.ctx, nil)
+	response, err := x.Result()
+	if c.header, c.intact, c.size = response.GetHeader(), nil, x.Size(); response != nil {
+		c.intact = x.Intact
+	}
+	return response, err
+}
+
+// askNothing learns where the group stands, as every client may.
+func (c *call) askNothing() error {
+	_, err := c.ask(epochsAfter(math.MaxUint64))
+	return err
+}
+
+// vouch withholds the latest response if it does not follow from all that the client has seen.
+func (c *call) vouch() (err error) {
+	if c.header == nil {
+		return nil
+	}
+	behind := stampOf(c.header).before(c.seen)
+	if len(c.shown) > 0 && (behind || !c.connection.Testified) {
+		err = c.native.Judge(c.ctx, [][]byte{c.shown}, int64(c.seen.index), c.group.seal)
+		c.connection.Testified = err == nil
+	}
+	if behind {
+		err = errors.New("the group is not as far as this client has seen it")
+	}
+	if err == nil {
+		c.writer.Header()[sealHeader] = []string{base64.StdEncoding.EncodeToString(c.group.seal)}
+		return nil
+	}
+	if c.header = nil; c.group.wrote {
+		return err
+	}
+	return &failure{status: http.StatusServiceUnavailable, code: "behind", message: err.Error()}
+}
+
+func (c *call) reply(status int, result members) {
+	text := c.tab.Encode(c.size, func(text []byte) []byte {
+		o := object(append(text, '{'))
+		if c.header != nil {
+			o = stampOf(c.header).members(o)
+		}
+		if o = result(o); c.digest != nil {
+			o = o.text("request", hex.EncodeToString(c.digest[:tieBytes]))
+		}
+		return append(o, "}\n"...)
+	})
+	digest := sha256.Sum256(text)
+	c.verify()
+	h := c.writer.Header()
+	h["Content-Type"] = []string{"application/json"}
+	h["Content-Length"] = []string{strconv.Itoa(len(text))}
+	h[digestHeader] = []string{"sha-256=:" + base64.StdEncoding.EncodeToString(digest[:]) + ":"}
+	c.writer.WriteHeader(status)
+	c.forget()
+	_ = c.tab.Send(c.writer, text) // The client has gone.
+}
+
+// verify ends the connection if what a text was made from has been damaged. It must follow the
+// text's own checksum, so that no damage gets a fresh one.
+func (c *call) verify() {
+	if c.intact != nil && !c.intact() {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// forget drops the request and the latest response, and the charge for them.
+func (c *call) forget() {
+	c.body, c.in, c.header, c.intact = nil, nil, nil, nil
+	c.tab.Repay()
+}

@@ -1,0 +1,93 @@
+package httpapi
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/queue"
+)
+
+const (
+	// maxWaitMillis bounds how long a call for a lock is kept waiting.
+	maxWaitMillis = 10_000
+	maxLockName   = 1 << 10
+)
+
+func (f *fields) lease() int64 { return f.number("lease", 1, math.MaxInt64) }
+
+func grant(c *call) (members, error) {
+	response, err := c.relay(func(f *fields) *pb.Request {
+		return &pb.Request{Op: &pb.Request_LeaseGrant{LeaseGrant: &pb.LeaseGrantRequest{Ttl: f.number("ttl", 1, math.MaxInt64)}}}
+	})
+	lease := response.GetLeaseGrant()
+	return func(o object) object { return o.number("lease", lease.GetId()).number("ttl", lease.GetTtl()) }, err
+}
+
+// renew looks at its fence afterwards, since a lock's key can go while its lease stays.
+func renew(c *call) (members, error) {
+	fence := c.in.fence()
+	response, err := c.relay(func(f *fields) *pb.Request {
+		return &pb.Request{Op: &pb.Request_LeaseRenew{LeaseRenew: &pb.LeaseRenewRequest{Id: f.lease()}}}
+	})
+	if err == nil && fence != nil {
+		// The fence is read again, so that no copy of it has waited without a checksum.
+		var check *pb.Response
+		if check, err = c.relay(func(f *fields) *pb.Request { return f.fence() }); err == nil && !check.GetTxn().GetSucceeded() {
+			err = errFenced
+		}
+	}
+	lease := response.GetLeaseRenew()
+	return func(o object) object { return o.number("lease", lease.GetId()).number("ttl", lease.GetTtl()) }, err
+}
+
+func revoke(c *call) (members, error) {
+	lease := c.in.lease()
+	if err := c.accept(); err != nil {
+		return nil, err
+	}
+	response, err := access.EndLease(c.ctx, &c.group, lease)
+	c.header = response.GetHeader()
+	return nothing, err
+}
+
+func (c *call) queues() queue.Queues { return queue.Queues{Backend: &c.group, Broker: c.broker} }
+
+func lock(c *call) (members, error) {
+	wait := time.Duration(c.in.optional("wait_ms", maxWaitMillis)) * time.Millisecond
+	claim := queue.Claim{Name: c.in.bytes("name", 1, maxLockName), Lease: c.in.lease(), IsLock: true, Until: time.Now().Add(wait)}
+	if err := c.accept(); err != nil {
+		return nil, err
+	}
+	switch won, err := c.queues().Contend(c.ctx, claim); err {
+	case nil:
+		c.header = won.Response.Header
+		return func(o object) object { return o.flag("held", true).bytes("key", won.Key).number("token", won.Token) }, nil
+	case queue.ErrWaiting:
+		if err := c.askNothing(); err != nil {
+			return nil, fmt.Errorf("the lease may have a place in the queue: %s", err.Error()) // which a refusal would deny
+		}
+		return func(o object) object { return o.flag("held", false) }, nil
+	case queue.ErrLeaseEnded:
+		return nil, pb.Error_ERROR_LEASE_NOT_FOUND
+	default:
+		return nil, err
+	}
+}
+
+func unlock(c *call) (members, error) {
+	var key []byte
+	if c.in.hasBytes("key") {
+		key = c.in.key()
+	} else {
+		key = queue.Stem(c.in.bytes("name", 1, maxLockName), c.in.lease())
+	}
+	if err := c.accept(); err != nil {
+		return nil, err
+	}
+	response, err := c.queues().Release(c.ctx, key)
+	c.header = response.GetHeader()
+	return nothing, err
+}

@@ -1,0 +1,196 @@
+package httpapi
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+)
+
+func TestWatchSendsTheStateAndThenEachChange(t *testing.T) {
+	play(t, func(s *scene) {
+		s.post("put", `{"key":"a/1","value":"x"}`)
+		w := s.watch(`{"prefix":"a/"}`)
+		s.post("put", `{"key":"a/2","value":"y"}`)
+		s.post("put", `{"key":"b","value":""}`)
+		s.post("delete", `{"prefix":"a/"}`)
+		w.next().has(`"type":"state","epoch":"1","index":"2","entries":[{"key":"a/1","value":"x","created":"2","modified":"2","version":"1","lease":"0"}],"more":false}`)
+		for _, w := range []*watcher{w, s.watch(`{"prefix":"a/","after":{"epoch":"1","index":"2"}}`)} {
+			w.news().has(`"type":"change","epoch":"1","index":"3","events":[{"type":"put","key":"a/2","value":"y",`, `"more":false`)
+			w.news().has(`"index":"5","events":[{"type":"delete","key":"a/1",`, `{"type":"delete","key":"a/2",`, `"more":false,"seal":"`)
+			w.next().has(`"type":"heartbeat","epoch":"1","index":"5"}`)
+		}
+		s.watch(`{"key":"a/1"}`).next().has(`"type":"state","epoch":"1","index":"5","entries":[],"more":false}`)
+	})
+}
+
+func TestLargeStateAndLargeChangeComeInLines(t *testing.T) {
+	play(t, func(s *scene) {
+		const keys = 300
+		for i := range keys {
+			s.postf("put", `{"key":"%03d%s","value":""}`, i, strings.Repeat("k", 10_000))
+		}
+		w := s.watch(`{"prefix":""}`)
+		s.post("delete", `{"prefix":"2"}`) // which the later pages must not show
+		for _, want := range []struct {
+			list         string
+			first, index int
+		}{{"entries", 0, keys + 1}, {"events", 200, keys + 2}} {
+			next := want.first
+			for more := true; more; {
+				line := w.news().has(fmt.Sprintf(`"index":"%d"`, want.index))
+				for _, item := range line.fields[want.list].([]any) {
+					if key := item.(map[string]any)["key"].(string); key[:3] != fmt.Sprintf("%03d", next) || len(line.text) > lineBytes+11_000 {
+						s.Fatalf("%.3s comes for %d, in a line of %d bytes", key, next, len(line.text))
+					}
+					next++
+				}
+				more = line.fields["more"].(bool)
+			}
+			if next != keys {
+				s.Errorf("the %s end at %d", want.list, next)
+			}
+		}
+	})
+}
+
+func TestHeartbeatsComeTwiceASecondAndOnlyFromAReplicaThatServes(t *testing.T) {
+	play(t, func(s *scene) {
+		w := s.watch(`{"key":"k"}`)
+		for i := range 20 {
+			if i%3 == 0 {
+				s.post("add", `{"key":"k","delta":1}`)
+			}
+			began := time.Now()
+			for w.next().has("type").fields["type"] != "heartbeat" && !s.Failed() {
+			}
+			if gap := time.Since(began); gap > 500*time.Millisecond {
+				s.Fatal("a heartbeat took", gap)
+			}
+		}
+		s.group.SetReady(errCutOff)
+		w.next().has(`"type":"error","error":"unavailable"`)
+	})
+}
+
+// counted counts the broker's reads, and may be overloaded.
+type counted struct {
+	backend.Backend
+	reads           atomic.Int64
+	noHistory, full atomic.Bool
+}
+
+func (c *counted) Submit(request backend.Request, done func(backend.Reply, error)) {
+	c.reads.Add(1)
+	if opened, _ := pb.UnwrapRequest(request.Wrapped); c.noHistory.Load() && opened.GetHistory() != nil || c.full.Load() && !request.Modest {
+		done(backend.Reply{}, backend.ErrOverloaded)
+		return
+	}
+	c.Backend.Submit(request, done)
+}
+
+func (s *scene) countBrokersReads() *counted {
+	c := &counted{Backend: s.group}
+	s.broker = watch.NewBroker(c)
+	s.Cleanup(s.broker.Close)
+	return c
+}
+
+func TestAllWatchesShareOneReadForTheirHeartbeats(t *testing.T) {
+	play(t, func(s *scene) {
+		group := s.countBrokersReads()
+		var watchers []*watcher
+		for range 200 {
+			watchers = append(watchers, s.watch(`{"key":"k","after":{"epoch":1,"index":1}}`))
+		}
+		group.reads.Store(0)
+		for range 10 {
+			for _, w := range watchers {
+				w.next().has(`"type":"heartbeat"`)
+			}
+		}
+		if reads := group.reads.Load(); reads > 50 {
+			s.Error("2,000 heartbeats took", reads, "reads")
+		}
+	})
+}
+
+// Every controller would otherwise add a handshake to it.
+func TestHeartbeatsGoOnInAnOverload(t *testing.T) {
+	play(t, func(s *scene) {
+		group := s.countBrokersReads()
+		w := s.watch(`{"key":"k","after":{"epoch":1,"index":1}}`)
+		group.full.Store(true)
+		time.AfterFunc(time.Minute, s.broker.Close)
+		for range 5 {
+			w.next().has(`"type":"heartbeat"`)
+		}
+	})
+}
+
+// Its client would otherwise go to another replica, and begin again there.
+func TestWatchThatIsBehindShowsLifeButNoHeartbeat(t *testing.T) {
+	play(t, func(s *scene) {
+		s.post("put", `{"key":"k","value":"v"}`)
+		group := s.countBrokersReads()
+		group.noHistory.Store(true)
+		w := s.watch(`{"key":"k","after":{"epoch":1,"index":1}}`)
+		for range 3 {
+			w.next().has(`"type":"change","epoch":"1","index":"1","events":[],"more":false`)
+		}
+		group.noHistory.Store(false)
+		w.news().has(`"index":"2","events":[{"type":"put"`)
+		w.next().has(`"type":"heartbeat","epoch":"1","index":"2"`)
+	})
+}
+
+func TestWatchOutlivesABlackoutButNotALoss(t *testing.T) {
+	play(t, func(s *scene) {
+		s.post("put", `{"key":"k","value":""}`)
+		w := s.watch(`{"key":"k"}`)
+		w.next()
+		s.group.RollCall(0)
+		s.post("put", `{"key":"k","value":"v"}`)
+		w.news().has(`"type":"change","epoch":"2"`)
+		s.group.NewEpoch(true)
+		w.news().has(`"type":"error","error":"epoch"`, `"epochs":[{"epoch":"3",`, `"previous_epoch":"2"`, `"lossy":true,"roll_call":false`)
+		if line := w.next(); line.text != "" {
+			s.Error("after the error comes", line.text)
+		}
+		s.post("epochs", "").has(`"epochs":[{"epoch":"2",`, `"roll_call":true`, `},{"epoch":"3",`)
+		s.post("epochs", `{"after":3}`).has(`"epochs":[]`)
+	})
+}
+
+func TestWatchFromBeforeTheHistorySaysSo(t *testing.T) {
+	play(t, func(s *scene) {
+		for range 3 {
+			s.post("add", `{"key":"k","delta":1}`)
+		}
+		backend.Ask(s.Context(), s.group, &pb.Request{Op: &pb.Request_Compact{Compact: &pb.CompactRequest{Revision: 4}}})
+		s.watch(`{"key":"k","after":{"epoch":1,"index":1}}`).next().has(`"type":"error","error":"compacted"`)
+	})
+}
+
+func TestStateThatRotsWhileItsClientIsSlowGoesNoFurther(t *testing.T) {
+	play(t, func(s *scene) {
+		for i := range 2 {
+			s.postf("put", `{"key":"%d","value":%q}`, i, strings.Repeat("v", lineBytes))
+		}
+		var page []byte
+		s.backend = &meddler{Backend: s.group, onReply: func(r backend.Reply) { page = r.Wrapped }}
+		w := s.watch(`{"prefix":""}`)
+		synctest.Wait()
+		page[len(page)-1000] = 'w'
+		w.next().has(`"key":"0"`, `"more":true`)
+		if line := w.next(); line.fields["type"] == "state" {
+			s.Errorf("it goes on with %.100s", line.text)
+		}
+	})
+}

@@ -1,0 +1,66 @@
+package listener
+
+import (
+	"crypto/tls"
+	"hash/crc32"
+	"net"
+	"sync/atomic"
+
+	"github.com/keelhaul/keelhaul/internal/base/corrupt"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+)
+
+var errCorruptReply = corrupt.MemoryError("a reply changed while it waited to be sent")
+
+// A guardedConn keeps a checksum of a reply in JSON. HTTP hands it a large reply at once, which then waits
+// here for the link. So its end leaves only if the rest is still the same.
+type guardedConn struct {
+	net.Conn
+	// intact is what [access.Address.Guard] was last given.
+	intact *atomic.Pointer[func() bool]
+}
+
+// guardedEnd is more than any client can do without.
+const guardedEnd = 64
+
+// guardedTLS lets HTTP know of the TLS beneath it.
+type guardedTLS struct{ guardedConn }
+
+func (c guardedTLS) ConnectionState() tls.ConnectionState {
+	return c.Conn.(*tls.Conn).ConnectionState()
+}
+
+func guard(conn net.Conn, address *access.Address) net.Conn {
+	guarded := guardedConn{conn, new(atomic.Pointer[func() bool])}
+	address.Guard = func(intact func() bool) { guarded.intact.Store(&intact) }
+	address.Guard(nil)
+	if _, secure := conn.(*tls.Conn); secure {
+		return guardedTLS{guarded}
+	}
+	return guarded
+}
+
+func (c guardedConn) Write(data []byte) (int, error) {
+	if len(data) < access.GuardedBytes {
+		return c.Conn.Write(data)
+	}
+	sum := crc32.ChecksumIEEE(data)
+	written, err := c.Conn.Write(data[:len(data)-guardedEnd])
+	if err != nil {
+		return written, err
+	}
+	if intact := *c.intact.Load(); crc32.ChecksumIEEE(data) != sum || intact != nil && !intact() {
+		c.Close()
+		return written, errCorruptReply
+	}
+	end, err := c.Conn.Write(data[written:])
+	return written + end, err
+}
+
+// CloseWrite lets HTTP finish an error before the rest of a request resets it.
+func (c guardedConn) CloseWrite() error {
+	if conn, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return conn.CloseWrite()
+	}
+	return nil
+}

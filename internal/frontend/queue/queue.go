@@ -1,0 +1,75 @@
+// Package queue runs locks and elections for the clients that leave them to the replica. Both are a queue:
+// the keys under NAME/, in the order of their creation. clientv3's recipes have the same queue, so the two can meet.
+package queue
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+)
+
+// Queues acts for the caller in each context. Unless they say otherwise, its methods fail as [access.Do] does.
+type Queues struct {
+	Backend backend.Backend
+	Broker  *watch.Broker
+}
+
+func (q Queues) do(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+	return access.Do(ctx, q.Backend, request)
+}
+
+// passing reports whether a step that has failed may succeed later.
+func passing(err error) bool {
+	return errors.Is(err, backend.ErrUnknown) || errors.Is(err, backend.ErrRefused) && !errors.Is(err, access.ErrRevoked)
+}
+
+// Fenced runs an operation only if a key exists, and was created at a revision.
+func Fenced(key []byte, created int64, then ...*v1.Op) *v1.Request {
+	return &v1.Request{Op: &v1.Request_Txn{Txn: &v1.TxnRequest{Compare: []*v1.Compare{createdAt(key, created)}, Success: then}}}
+}
+
+// when runs an operation only if a place is still there.
+func (q Queues) when(ctx context.Context, p *Place, then *v1.Op) (*v1.Response, error) {
+	return q.do(ctx, Fenced(p.key(), p.revision, then))
+}
+
+// Front reads the first key of a queue.
+func Front(name []byte) *v1.RangeRequest {
+	return &v1.RangeRequest{
+		Key:        slices.Concat(name, []byte{'/'}),
+		RangeEnd:   slices.Concat(name, []byte{'/' + 1}),
+		SortTarget: v1.SortTarget_SORT_TARGET_CREATE,
+		SortOrder:  v1.SortOrder_SORT_ORDER_ASCEND,
+		Limit:      1,
+	}
+}
+
+func (q Queues) txn(ctx context.Context, txn *v1.TxnRequest) (*v1.Response, error) {
+	return q.do(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: txn}})
+}
+
+// choice is a nested transaction. A branch that is nil does nothing.
+func choice(condition *v1.Compare, then, otherwise *v1.Op) *v1.Op {
+	txn := &v1.TxnRequest{Compare: []*v1.Compare{condition}}
+	if then != nil {
+		txn.Success = []*v1.Op{then}
+	}
+	if otherwise != nil {
+		txn.Failure = []*v1.Op{otherwise}
+	}
+	return &v1.Op{Op: &v1.Op_Txn{Txn: txn}}
+}
+
+func createdAt(key []byte, revision int64) *v1.Compare {
+	return &v1.Compare{Key: key, Target: v1.CompareTarget_COMPARE_TARGET_CREATE, Number: revision}
+}
+
+// Deletion deletes a key.
+func Deletion(key []byte) *v1.Op {
+	return &v1.Op{Op: &v1.Op_DeleteRange{DeleteRange: &v1.DeleteRangeRequest{Key: key}}}
+}

@@ -1,0 +1,285 @@
+package queue
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+)
+
+const (
+	// DefaultTTL is for those who join without a lease.
+	DefaultTTL = 60
+	// retryInterval is the pause after a step of a waiting call was refused.
+	retryInterval = 50 * time.Millisecond
+	// LeaveFor outlasts an election or a burst of load.
+	LeaveFor = 10 * time.Second
+)
+
+// A Claim asks for a place in a queue.
+type Claim struct {
+	Name, Value []byte
+	Lease       int64
+	// IsLock is for a lock, which has no value of its own to put, and gives a new key a nonce.
+	IsLock bool
+	// Until, if set, is for a client that polls. Its call ends then with ErrWaiting, and however
+	// the call ends, its key stays in the queue for the next one.
+	Until time.Time
+}
+
+// A Win is a claim's place at the head of its queue.
+type Win struct {
+	// Response is that of the read which found nobody ahead.
+	Response *v1.Response
+	Key      []byte
+	// Token is the revision at which the key was created.
+	Token, Lease int64
+}
+
+// A Place is what a call knows of its key in a queue. The call may wait for days, and with a wrong
+// name it would find nobody ahead. So the place is checked after each use, and before the answer.
+type Place struct {
+	Claim
+	nonce    []byte
+	byRecipe bool
+	// settled is an epoch in which the call is known to have no grace to wait out.
+	settled uint64
+
+	// The key was created at revision. If this call created it, that was in epoch, which is
+	// otherwise zero.
+	revision int64
+	epoch    uint64
+	checksum uint64
+}
+
+func (p *Place) key() []byte { return append(Stem(p.Name, p.Lease), p.nonce...) }
+
+func (p *Place) sum() uint64 {
+	return checksum.OfNumbers(checksum.OfBytes(p.Name), checksum.OfBytes(p.Value), checksum.OfFlags(p.IsLock, p.byRecipe),
+		checksum.OfBytes(p.nonce), uint64(p.Lease), uint64(p.revision), p.epoch, p.settled)
+}
+
+func (p *Place) sound() bool { return p.sum() == p.checksum }
+
+func (p *Place) isFirst() *v1.Compare {
+	return p.allCreated(v1.Relation_RELATION_GREATER, p.revision-1)
+}
+func (p *Place) isLast() *v1.Compare { return p.allCreated(v1.Relation_RELATION_LESS, p.revision+1) }
+
+// allCreated compares the create revision of every key in the queue.
+func (p *Place) allCreated(relation v1.Relation, revision int64) *v1.Compare {
+	queue := Front(p.Name)
+	all := createdAt(queue.Key, revision)
+	all.RangeEnd, all.Relation = queue.RangeEnd, relation
+	return all
+}
+
+// amend changes a place, and leaves a damaged one damaged.
+func (p *Place) amend(change func()) {
+	damage := p.checksum ^ p.sum()
+	change()
+	p.checksum = damage ^ p.sum()
+}
+
+// whilePatient derives the context for a wait.
+func (p *Place) whilePatient(ctx context.Context) (context.Context, context.CancelFunc) {
+	if p.Until.IsZero() {
+		return ctx, func() {}
+	}
+	return context.WithDeadlineCause(ctx, p.Until, ErrWaiting)
+}
+
+// pause returns why it was cut short, if it was.
+func (p *Place) pause(ctx context.Context, duration time.Duration) error {
+	ctx, cancel := p.whilePatient(ctx)
+	defer cancel()
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+var (
+	// ErrLeaseEnded is the error of a claim whose lease ended after it had joined its queue.
+	ErrLeaseEnded = errors.New("the lease has ended")
+	// ErrWaiting is that of a claim whose turn has not come by [Claim.Until].
+	ErrWaiting = errors.New("the turn has not come yet")
+
+	errDamaged       = fmt.Errorf("%w: the call's memory was damaged", backend.ErrRefused)
+	errNotServing    = fmt.Errorf("%w: %w", backend.ErrRefused, watch.ErrNotServing)
+	errMayHaveJoined = fmt.Errorf("%w: the call may have left a key in the queue", backend.ErrUnknown)
+	errPlaceLost     = errors.New("the place is gone, but its lease is not")
+	errRejoin        = errors.New("the place was stale, and has been created anew")
+)
+
+// Contend joins a queue, and waits until nobody is ahead.
+func (q Queues) Contend(ctx context.Context, claim Claim) (*Win, error) {
+	access.MayLast(ctx)
+	p := &Place{Claim: claim}
+	if p.checksum = p.sum(); p.Lease == 0 {
+		granted, err := q.do(ctx, &v1.Request{Op: &v1.Request_LeaseGrant{LeaseGrant: &v1.LeaseGrantRequest{Ttl: DefaultTTL}}})
+		if err != nil {
+			return nil, err
+		}
+		p.amend(func() { p.Lease = granted.GetLeaseGrant().GetId() })
+	}
+	if err := q.join(ctx, p); err != nil {
+		return nil, err
+	}
+	won, err := q.awaitTurn(ctx, p)
+	if err == nil || err == ErrLeaseEnded || err == ErrWaiting {
+		return won, err
+	}
+	if p.Until.IsZero() {
+		q.leave(ctx, p)
+	}
+	if errors.Is(err, access.ErrRevoked) {
+		return nil, err
+	}
+	// The call has written, and its key may stay. Any other error would deny that.
+	return nil, cmp.Or(ctx.Err(), errMayHaveJoined)
+}
+
+// join keeps the place that the lease already has, if any.
+func (q Queues) join(ctx context.Context, p *Place) error {
+	if err := q.awaitGrace(ctx, p); err != nil {
+		return err
+	}
+	// No key that was created up to the index "seen" is the lease's.
+	for seen := int64(0); ; {
+		p.amend(func() {
+			if p.nonce = nil; p.IsLock {
+				p.nonce = newNonce()
+			}
+		})
+		near := around(Stem(p.Name, p.Lease))
+		put := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease}}}
+		absent := createdAt(near.Key, seen+1)
+		absent.RangeEnd, absent.Relation = near.RangeEnd, v1.Relation_RELATION_LESS
+		if !p.sound() {
+			return errDamaged
+		}
+		read := &v1.Op{Op: &v1.Op_Range{Range: near}}
+		response, err := q.txn(ctx, &v1.TxnRequest{Compare: []*v1.Compare{absent}, Success: []*v1.Op{put}, Failure: []*v1.Op{read}})
+		if err != nil {
+			return err
+		}
+		if response.GetTxn().GetSucceeded() {
+			p.amend(func() { p.revision, p.epoch = int64(response.Header.Index), response.Header.Epoch })
+			return nil
+		}
+		if own := keysOf(near.Key, response.GetTxn().Results[0].GetRange()); len(own) > 0 {
+			return q.takeUp(ctx, p, own[0])
+		}
+		seen = int64(response.Header.Index)
+	}
+}
+
+// takeUp makes a key that an earlier call created the place of this one.
+func (q Queues) takeUp(ctx context.Context, p *Place, found *v1.KeyValue) error {
+	nonce := bytes.Clone(bytes.TrimPrefix(found.Key, Stem(p.Name, p.Lease)))
+	p.amend(func() { p.nonce, p.revision, p.epoch = nonce, found.CreateRevision, 0 })
+	if p.IsLock || bytes.Equal(found.Value, p.Value) || !p.sound() {
+		return nil
+	}
+	// If the key has gone meanwhile, the next step finds that.
+	_, err := q.when(ctx, p, &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease}}})
+	return err
+}
+
+// awaitTurn repeats the steps that are refused, for as long as the replica serves. To give up at
+// the head of the queue would leave the lock with a client that does not know.
+func (q Queues) awaitTurn(ctx context.Context, p *Place) (*Win, error) {
+	ctx, cancel := q.Broker.WhileServing(ctx)
+	defer cancel(nil)
+	for {
+		won, err := q.advance(ctx, p)
+		if err == errRejoin {
+			err = q.join(ctx, p)
+		}
+		switch {
+		case !p.sound():
+			return nil, watch.ErrDamaged
+		case won != nil:
+			return won, nil
+		case ctx.Err() != nil:
+			return nil, context.Cause(ctx)
+		case err == v1.Error_ERROR_LEASE_NOT_FOUND:
+			return nil, ErrLeaseEnded
+		case passing(err) || errors.Is(err, watch.ErrDamaged) || errors.Is(err, watch.ErrStalled):
+			if err := p.pause(ctx, retryInterval); err != nil {
+				return nil, err
+			}
+		case err != nil:
+			return nil, err
+		}
+	}
+}
+
+// advance returns the answer if nobody is ahead. Otherwise it waits for the nearest to leave.
+func (q Queues) advance(ctx context.Context, p *Place) (*Win, error) {
+	ahead := Front(p.Name)
+	ahead.SortOrder, ahead.MaxCreateRevision = v1.SortOrder_SORT_ORDER_DESCEND, p.revision-1
+	response, err := q.when(ctx, p, &v1.Op{Op: &v1.Op_Range{Range: ahead}})
+	if err != nil {
+		return nil, err
+	}
+	if !response.GetTxn().GetSucceeded() {
+		// Another call with this lease may have left. Or the client has unlocked, and stopped
+		// listening, so the key must not come back. A client that listens calls again.
+		_, err := q.timeToLive(ctx, p)
+		return nil, cmp.Or(err, errPlaceLost)
+	}
+	if before := response.GetTxn().Results[0].GetRange().GetKvs(); len(before) > 0 {
+		ctx, cancel := p.whilePatient(ctx)
+		defer cancel()
+		return nil, q.awaitDeletion(ctx, before[0].Key, int64(response.Header.Index))
+	}
+	if p.epoch != response.Header.Epoch { // an earlier call made the place, or there has been a reset
+		// One that came to the head after a loss passes here before it is told that it has won.
+		mayHold := func(loss int64) (bool, error) { return q.mayHaveLed(ctx, p, loss) }
+		if err := q.renewIfStale(ctx, p, mayHold); err != nil {
+			return nil, err
+		}
+	}
+	if p.settled != response.Header.Epoch { // an epoch has opened since the wait
+		return nil, q.awaitGrace(ctx, p)
+	}
+	return &Win{Response: response, Key: p.key(), Token: p.revision, Lease: p.Lease}, nil
+}
+
+func (q Queues) timeToLive(ctx context.Context, p *Place) (*v1.Response, error) {
+	return q.do(ctx, &v1.Request{Op: &v1.Request_LeaseTimeToLive{LeaseTimeToLive: &v1.LeaseTimeToLiveRequest{Id: p.Lease}}})
+}
+
+// awaitDeletion also returns when the watch is compacted; the caller looks again.
+func (q Queues) awaitDeletion(ctx context.Context, key []byte, after int64) error {
+	spec := watch.Spec{Key: key, StartRevision: after + 1, NoPut: true}
+	return q.Broker.Visit(ctx, spec, func(r *watch.Response) (bool, error) { return r.Kind == watch.Created, nil })
+}
+
+// leave deletes the key only from behind someone: at the front, a retry of this call may already
+// have been told that it holds the lock. If this fails, the key goes with its lease.
+func (q Queues) leave(ctx context.Context, p *Place) {
+	for began := time.Now(); time.Since(began) < LeaveFor; time.Sleep(retryInterval) {
+		unlessFirst := choice(p.isFirst(), nil, Deletion(p.key()))
+		if !p.sound() {
+			return
+		}
+		_, err := q.when(context.WithoutCancel(ctx), p, unlessFirst)
+		// A client that still waits had better hear soon that this replica is of no use.
+		if !passing(err) || ctx.Err() == nil && q.Backend.Ready() != nil {
+			return
+		}
+	}
+}

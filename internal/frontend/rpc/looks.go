@@ -1,0 +1,130 @@
+package rpc
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/corrupt"
+)
+
+// Corruption of one connection's state could leave its calls neither answered nor refused, while the
+// replica serves all others. So each loop looks at all its connections once a second.
+//
+// Invariant: a connection's numbers are sound, its lists have every call with something to do, and each
+// request is answered.
+// Restored: a look makes the lists anew. It ends a connection whose numbers are not sound, or that has owed
+// an answer for HungLooks looks, and the client reconnects. If a loop itself hangs, Run fails.
+const (
+	// LookInterval is the time between two looks.
+	LookInterval = time.Second
+	// HungLooks outlasts the backend's longest wait. Looks are counted, not timed, so that a pause
+	// of the process does not make connections seem hung.
+	HungLooks = 8
+	// MaxHung bounds the connections that one look ends as hung. Corruption affects only a
+	// few. If all seem hung the replica is overloaded, and a wave of new handshakes would not help.
+	MaxHung = 16
+)
+
+// A checked number keeps its negative beside it. Adding changes both, so damage to either stays visible.
+type checked struct{ number, negative int32 }
+
+func (c *checked) add(n int)  { c.number, c.negative = c.number+int32(n), c.negative-int32(n) }
+func (c checked) value() int  { return int(c.number) }
+func (c checked) sound() bool { return c.number+c.negative == 0 }
+
+var errLoopHangs = corrupt.MemoryError("the client port's loop has hung")
+
+// supervise orders the looks, and gives a loop the next only once it has shown life.
+func (s *Server) supervise(ctx context.Context) error {
+	turns, idle := make([]uint64, len(s.loops)), make([]int, len(s.loops))
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-s.damaged:
+			return err
+		case <-time.After(LookInterval):
+		}
+		for i, l := range s.loops {
+			if now := l.turns.Load(); now != turns[i] {
+				turns[i], idle[i] = now, 0
+				l.orderLook()
+			} else if idle[i]++; idle[i] >= HungLooks {
+				return errLoopHangs
+			}
+		}
+	}
+}
+
+// orderLook keeps a slow loop from taking several looks in a row.
+func (l *loop) orderLook() {
+	if !l.lookDue.Swap(true) {
+		l.post(func() {
+			l.look()
+			l.lookDue.Store(false)
+		})
+	}
+}
+
+func (l *loop) look() {
+	now, hung := time.Now(), 0
+	inLine := map[*conn]bool{}
+	for _, c := range l.line {
+		inLine[c] = true
+	}
+	for c := range l.conns {
+		c.inLine = inLine[c]
+		if c.look(now) && hung < MaxHung {
+			hung++
+			c.damaged()
+		}
+		c.answer()
+	}
+}
+
+// damaged ends the connection, and sends nothing of this turn.
+func (c *conn) damaged() {
+	if report := c.loop.server.config.Hung; report != nil && !c.broken {
+		report(1)
+	}
+	c.broken, c.mute = true, true
+}
+
+func (c *Call) sound() bool {
+	return c.id.sound() && c.credit.sound() && c.missing.sound() && c.window.sound()
+}
+
+// look reports whether the connection has hung.
+func (c *conn) look(now time.Time) (hung bool) {
+	if !c.latest.sound() || !c.window.sound() || !c.firstWindow.sound() || !c.received.sound() {
+		c.damaged()
+	}
+	if len(c.calls) < c.most/8 { // a map never shrinks
+		calls := make(map[uint32]*Call, len(c.calls))
+		maps.Copy(calls, c.calls)
+		c.calls, c.most = calls, len(calls)
+	}
+	awaited := c.held > 0
+	c.due, c.sending, c.gathered = dropFirst(c.due, len(c.due)), nil, false
+	for stream, call := range c.calls {
+		if !call.sound() || call.id.value() != int(stream) || call.conn != c {
+			c.damaged()
+		}
+		if !call.closed && !call.deadline.IsZero() && now.After(call.deadline) {
+			call.abort(errDeadline)
+		}
+		call.due, call.listed = false, false
+		call.woken.Store(false)
+		call.schedule()
+		call.enlist()
+		lasting := call.lasting.Load()
+		if call.begun && !call.finished && !lasting && call.inflated == nil {
+			call.waited = min(call.waited, HungLooks) + 1
+		}
+		hung = hung || !lasting && !call.finished && call.waited >= HungLooks
+		awaited = awaited || call.missing.value() > 0 || len(call.outbox) > 0 || lasting && call.held.Load() > 0
+	}
+	c.awaited.Store(awaited)
+	return hung
+}

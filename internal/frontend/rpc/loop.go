@@ -1,0 +1,233 @@
+package rpc
+
+import (
+	"bytes"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/keelhaul/keelhaul/internal/base/poll"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+)
+
+// A loop is one goroutine, and the connections that it serves. It gives each that has something to do
+// one turn: at most one read, and about turnBytes of replies.
+type loop struct {
+	server *Server
+	bell   access.Bell
+	ended  chan struct{}
+	// turns shows that the goroutine is alive.
+	turns atomic.Uint64
+	// lookDue is set from the order for a look to its end.
+	lookDue atomic.Bool
+
+	// Other goroutines leave work here.
+	mutex   sync.Mutex
+	woken   []*Call
+	tasks   []func()
+	stopped bool
+	// anyWoken spares the loop the mutex between two turns.
+	anyWoken atomic.Bool
+
+	set   *poll.Set
+	conns map[*conn]struct{}
+	// busy has the connections whose last turn left work, and line the bulky ones that are ready. hurry is
+	// set if a socket has more to read.
+	busy, line     []*conn
+	hurry, leaving bool
+	spareWoken     []*Call
+	spareConns     []*conn
+	nap            *time.Timer
+	// A lap ends when every socket that was ready has been read. This one has had lapTurns.
+	lapBegan time.Time
+	lapTurns int
+
+	// The connection whose turn it is has these to itself.
+	plain, scratch   []byte
+	source           bytes.Reader
+	out, block, text bytes.Buffer
+	framer           *http2.Framer
+	encoder          *hpack.Encoder
+}
+
+func newLoop(s *Server) *loop {
+	l := &loop{server: s, bell: access.NewBell(), ended: make(chan struct{}), conns: map[*conn]struct{}{}, plain: make([]byte, 6*frameBytes)}
+	l.set, l.encoder = poll.NewSet(l.bell.Wake), hpack.NewEncoder(&l.block)
+	l.framer = http2.NewFramer(&l.out, &l.source)
+	l.framer.SetReuseFrames()
+	l.framer.AllowIllegalReads = true // it cannot know the order of each connection's frames, so they check that themselves
+	return l
+}
+
+// post has the loop run a task, unless it has stopped.
+func (l *loop) post(task func()) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.stopped {
+		l.tasks = append(l.tasks, task)
+		l.bell.Wake()
+	}
+	return !l.stopped
+}
+
+func (l *loop) wake(c *Call) {
+	l.mutex.Lock()
+	l.woken = append(l.woken, c)
+	first := len(l.woken) == 1
+	if l.mutex.Unlock(); first {
+		l.anyWoken.Store(true)
+		l.bell.Wake()
+	}
+}
+
+func (l *loop) run() {
+	defer close(l.ended)
+	defer l.set.Close()
+	l.lapBegan = time.Now()
+	for l.runTasks(); !l.leaving || len(l.conns) > 0; l.runTasks() {
+		l.turns.Add(1)
+		l.serveWoken()
+		polled := time.Now()
+		ready, more := l.set.Ready()
+		for _, socket := range ready {
+			if c := socket.Owner.(*conn); !c.bulky {
+				c.turn()
+			} else if !c.inLine {
+				c.inLine, l.line = true, append(l.line, c)
+			}
+		}
+		l.serveLine()
+		l.timeLap(len(ready), more, polled)
+		busy := l.busy
+		l.busy = nil
+		for _, c := range busy {
+			c.busy = false
+			c.answer()
+		}
+		if !more && !l.hurry && len(l.busy)+len(l.line) == 0 && (!l.leaving || len(l.conns) > 0) {
+			l.wait(len(ready) > 0)
+			l.lapBegan = time.Now()
+		}
+		l.hurry = false
+	}
+	l.mutex.Lock()
+	l.stopped = true
+	l.mutex.Unlock()
+	l.runTasks()
+}
+
+// timeLap reports a lap that is long enough to matter.
+func (l *loop) timeLap(turns int, more bool, polled time.Time) {
+	const notable = 20 * time.Millisecond
+	if lap, report := time.Since(l.lapBegan), l.server.config.Unread; turns > 0 && lap > notable && report != nil {
+		report(lap)
+	}
+	if l.lapTurns = max(l.lapTurns, 0) + turns; !more || l.lapTurns >= len(l.conns) {
+		l.lapBegan, l.lapTurns = polled, 0
+	}
+}
+
+// A connection whose last read had bulkBytes waits in line. The line gets one full read between two
+// rounds of all the others, so a controller waits behind one flood, however many there are.
+const bulkBytes = 4 << 10
+
+func (l *loop) serveLine() {
+	served := 0
+	for size := 0; served < len(l.line) && size < poll.ReadBytes; served++ {
+		l.line[served].inLine = false
+		size += l.line[served].turn()
+	}
+	l.line = dropFirst(l.line, served)
+}
+
+func (l *loop) runTasks() {
+	l.mutex.Lock()
+	tasks := l.tasks
+	l.tasks = nil
+	l.mutex.Unlock()
+	for _, task := range tasks {
+		task()
+	}
+}
+
+// serveWoken gathers each connection's calls first, so that their replies share a packet.
+func (l *loop) serveWoken() {
+	l.anyWoken.Store(false)
+	l.mutex.Lock()
+	woken := l.woken
+	l.woken = l.spareWoken
+	l.mutex.Unlock()
+	conns := l.spareConns
+	for _, call := range woken {
+		call.woken.Store(false)
+		if c := call.conn; !c.gathered {
+			c.gathered, conns = true, append(conns, c)
+		}
+		call.schedule()
+	}
+	for _, c := range conns {
+		c.gathered = false
+		c.answer()
+	}
+	clear(woken)
+	clear(conns)
+	l.spareWoken, l.spareConns = woken[:0], conns[:0]
+}
+
+// Waking a thread costs about as much as serving a call. So after an arrival the loop naps for
+// a share of the group's latency, and then takes all that have come. Replies end a nap at once.
+const napShare, shortestNap, longestNap = 16, 500 * time.Microsecond, 2 * time.Millisecond
+
+func (l *loop) wait(arrivals bool) {
+	var nap time.Duration
+	if latency := l.server.config.Latency; arrivals && latency != nil {
+		nap = min(latency()/napShare, longestNap)
+	}
+	if nap < shortestNap {
+		l.set.Arm()
+		<-l.bell
+		return
+	}
+	if l.nap == nil {
+		l.nap = time.NewTimer(nap)
+	}
+	l.nap.Reset(nap)
+	select {
+	case <-l.nap.C:
+	case <-l.bell:
+		l.nap.Stop()
+	}
+}
+
+func (l *loop) adopt(socket *poll.Conn, stream net.Conn, address *access.Address) {
+	if l.leaving || l.set.Add(socket) != nil {
+		address.Caller.Close()
+		return
+	}
+	c := newConn(l, socket, stream, address)
+	socket.Owner, l.conns[c] = c, struct{}{}
+	c.greet()
+	c.read() // TLS may have taken more than its handshake
+	c.answer()
+}
+
+// sayGoAway makes the loop end with its last connection.
+func (l *loop) sayGoAway() {
+	l.leaving = true
+	l.serveWoken()
+	for c := range l.conns {
+		c.goAway(http2.ErrCodeNo, "")
+		c.answer()
+	}
+}
+
+func (l *loop) closeAll() {
+	for c := range l.conns {
+		c.close()
+		c.answer()
+	}
+}

@@ -1,0 +1,207 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
+)
+
+// The limits of audit trails. Each trail has room of its own, outside the quota.
+const (
+	maxTrails, maxAuditedPrefix   = 16, 256
+	minTrailBytes, maxTrailsBytes = 1 << 20, 1 << 30
+	// DefaultTrailBytes holds about half a million changes of short values.
+	DefaultTrailBytes            = 64 << 20
+	minKeepMillis, maxKeepMillis = 1000, 100 * 365 * 24 * 3600 * 1000
+	// auditedValueBytes is how much of a value a record keeps.
+	auditedValueBytes = 1 << 10
+)
+
+// auditor keeps the audit trails during one call. Their records are in audit_rows.go, and their expiry in audit_votes.go.
+//
+// Invariant: each change to an audited key has a record, written by the same request, or its time lies in a gap that the trail reports.
+// Restored: only a reset changes keys in another way, or loses rows, and it then appends a gap.
+type auditor struct {
+	m *Machine
+	// label is the current request's, or nil.
+	label *pb.AuditLabel
+	// loaded is nil until the call needs it.
+	loaded *pb.AuditTrails
+}
+
+// trailsKey is beside the meta, whose chunk every entry proves anyway.
+func (a *auditor) trailsKey() []byte { return a.m.key(metadata, []byte("audit")) }
+
+func (a *auditor) trails() *pb.AuditTrails {
+	if a.loaded != nil && !a.m.reading { // the two runs of a read share nothing
+		return a.loaded
+	}
+	if a.loaded = new(pb.AuditTrails); a.m.meta.audited {
+		if row, _ := a.m.store.Get(a.trailsKey()); a.loaded.UnmarshalVT(row) != nil {
+			a.loaded.Reset()
+		}
+	}
+	return a.loaded
+}
+
+func (a *auditor) save() {
+	all := a.trails()
+	all.Trails = slices.DeleteFunc(all.Trails, func(t *pb.AuditTrail) bool { return t.Disabled && t.Bytes <= 0 })
+	if a.m.meta.audited = len(all.Trails) > 0; !a.m.meta.audited {
+		a.m.store.Delete(a.trailsKey())
+		return
+	}
+	row, _ := all.MarshalVT()
+	a.m.store.Put(a.trailsKey(), row)
+}
+
+// trailOf returns the trail whose prefix a key has, or nil.
+func (a *auditor) trailOf(key []byte) *pb.AuditTrail {
+	for _, t := range a.trails().Trails {
+		if bytes.HasPrefix(key, t.Prefix) {
+			return t
+		}
+	}
+	return nil
+}
+
+func isRecording(t *pb.AuditTrail) bool { return t != nil && !t.Disabled }
+
+// admits fails a request that would change an audited key, and has no label.
+func (a *auditor) admits(key []byte) bool {
+	if a.label == nil && isRecording(a.trailOf(key)) {
+		a.m.fail(pb.Error_ERROR_UNLABELLED)
+		return false
+	}
+	return true
+}
+
+// record takes the changes of the revision that has just been made.
+func (a *auditor) record(changes []change) {
+	if a.label == nil || !a.m.meta.audited {
+		return
+	}
+	guesses := a.m.store.Guesses()
+	for _, c := range changes {
+		t := a.trailOf(c.key)
+		if !isRecording(t) {
+			continue
+		}
+		before, after := decodeRecord(c.before), decodeRecord(c.after)
+		r := &pb.AuditRecord{Label: a.label, Old: auditValue(&before), New: auditValue(&after), Lease: after.lease}
+		if !after.live() {
+			r.Kind, r.Lease = a.m.request.deletion, before.lease
+		}
+		if a.m.approximate() && before.hasNoValue() {
+			r.Old = &pb.AuditValue{Size: -1}
+		}
+		t.LastMillis = a.label.Earliest()
+		a.append(t, c.key, r)
+	}
+	a.save()
+	a.m.excuse(guesses, int64(len(changes))) // a replay does not stop for lost records
+}
+
+func auditValue(r *record) *pb.AuditValue {
+	if !r.live() {
+		return nil
+	}
+	return &pb.AuditValue{Head: r.value[:min(len(r.value), auditedValueBytes)], Size: int64(len(r.value))}
+}
+
+// between makes a record for a span of time.
+func between(kind pb.AuditKind, earliest, latest int64) *pb.AuditRecord {
+	return &pb.AuditRecord{Kind: kind, Label: &pb.AuditLabel{Millis: earliest, Later: max(latest-earliest, 0)}}
+}
+
+// set checks everything first, since it cannot be rolled back.
+func (a *auditor) set(r *pb.AuditSetRequest) *pb.AuditTrails {
+	t := a.trailOf(r.Prefix)
+	switch {
+	case r.Disable && (t == nil || len(t.Prefix) != len(r.Prefix)):
+		a.m.fail(pb.Error_ERROR_NOT_AUDITED)
+	case !r.Disable && !a.hasRoomFor(r):
+		a.m.fail(pb.Error_ERROR_INVALID_AUDIT)
+	case a.label == nil:
+		a.m.fail(pb.Error_ERROR_UNLABELLED)
+	}
+	if a.m.requireExact(); a.m.failed() || a.m.guessed() {
+		return nil
+	}
+	if t == nil {
+		t = &pb.AuditTrail{Prefix: r.Prefix, Disabled: true}
+		a.loaded.Trails = append(a.loaded.Trails, t)
+	}
+	switch {
+	case !r.Disable:
+		if t.KeepMillis, t.MaxBytes = min(r.KeepMillis, maxKeepMillis), r.MaxBytes; t.Disabled {
+			a.append(t, nil, between(pb.AuditKind_AUDIT_KIND_UNAUDITED, t.LastMillis, a.label.Latest()))
+		}
+		a.turn(t, pb.AuditKind_AUDIT_KIND_ENABLE)
+	case !t.Disabled:
+		a.turn(t, pb.AuditKind_AUDIT_KIND_DISABLE)
+	}
+	if r.Disable && r.Erase {
+		t.MaxBytes = 0
+		a.trim(t, 0)
+	}
+	a.save()
+	return a.loaded
+}
+
+// settings returns the requests that would start the trails that are recording.
+func (a *auditor) settings() (all []*pb.AuditSetRequest) {
+	for _, t := range a.trails().Trails {
+		if isRecording(t) {
+			all = append(all, &pb.AuditSetRequest{Prefix: t.Prefix, KeepMillis: t.KeepMillis, MaxBytes: t.MaxBytes})
+		}
+	}
+	return all
+}
+
+func (a *auditor) turn(t *pb.AuditTrail, kind pb.AuditKind) {
+	t.Disabled, t.LastMillis = kind == pb.AuditKind_AUDIT_KIND_DISABLE, a.label.Earliest()
+	a.append(t, nil, &pb.AuditRecord{Kind: kind, Label: a.label})
+}
+
+func (a *auditor) hasRoomFor(r *pb.AuditSetRequest) bool {
+	others, room := 0, int64(maxTrailsBytes)
+	for _, t := range a.trails().Trails {
+		if bytes.Equal(t.Prefix, r.Prefix) {
+			continue
+		}
+		if bytes.HasPrefix(t.Prefix, r.Prefix) || bytes.HasPrefix(r.Prefix, t.Prefix) {
+			return false
+		}
+		others, room = others+1, room-max(t.MaxBytes, t.Bytes)
+	}
+	return others < maxTrails && len(r.Prefix) <= maxAuditedPrefix && r.KeepMillis >= minKeepMillis && minTrailBytes <= r.MaxBytes && r.MaxBytes <= room
+}
+
+// eraSlack is by how many seconds an era may be below the time at which it was chosen.
+const eraSlack = 3
+
+// openEpoch is a reset's part. What an epoch loses came after a trail's last record, unless the state was not whole.
+func (a *auditor) openEpoch(e *pb.Epoch, whole bool) {
+	if !whole {
+		a.recount()
+	}
+	if whole && !e.Lossy || len(a.trails().Trails) == 0 {
+		return
+	}
+	kind, guesses := pb.AuditKind_AUDIT_KIND_LOST, a.m.store.Guesses()
+	if e.RollCall {
+		kind = pb.AuditKind_AUDIT_KIND_ROLL_CALL
+	}
+	for _, t := range a.loaded.Trails {
+		since := t.LastMillis
+		if !whole {
+			since = 0
+		}
+		a.append(t, nil, between(kind, since, int64(timeline.Era(e.Epoch)+eraSlack)*1000))
+	}
+	a.save()
+	a.m.excuse(guesses, maxTrails)
+}

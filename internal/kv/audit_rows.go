@@ -1,0 +1,137 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+const (
+	// A page ends once it has looked at auditScanBytes, which takes a few milliseconds, or has found auditPageRecords.
+	auditScanBytes, auditPageRecords = 4 << 20, 1000
+	// A full trail drops leastTrimBytes at once. Nothing drops more than mostTrimBytes: votes do the rest.
+	leastTrimBytes, mostTrimBytes = 4 << 10, 4 << 20
+)
+
+// auditRow is a record as it is stored. A scan judges it without decoding the rest.
+type auditRow struct {
+	earliest, latest int64
+	// key is empty unless the record is of a change.
+	key, rest    []byte
+	number, cost int64
+}
+
+func rowCost(key, row []byte) int64 { return int64(len(key) + len(row)) }
+
+func rowsOf(prefix []byte) span {
+	from := append(auditRecords.append(nil), appendBytes(nil, prefix)...)
+	return span{from, afterPrefix(from)}
+}
+
+func rowKey(prefix []byte, number int64) []byte {
+	return binary.BigEndian.AppendUint64(rowsOf(prefix).from, uint64(number))
+}
+
+// each visits a trail's rows from a number on.
+func (a *auditor) each(t *pb.AuditTrail, from int64, visit func(auditRow) bool) {
+	a.m.scan(span{rowKey(t.Prefix, from), rowsOf(t.Prefix).to}, func(key, row []byte) bool {
+		in := reader{rest: row}
+		earliest, doubt, changed := in.number(), in.number(), in.bytes()
+		return visit(auditRow{earliest, earliest + doubt, changed, in.rest, lastNumber(key), rowCost(key, row)})
+	})
+}
+
+func (a *auditor) append(t *pb.AuditTrail, changed []byte, r *pb.AuditRecord) {
+	m := a.m
+	r.Epoch, r.Index = uint64(m.meta.epoch), uint64(m.meta.index)
+	rest, _ := r.MarshalVT()
+	head := appendNumbers(reuse(m.rowBuffer), r.Label.Earliest(), r.Label.Latest()-r.Label.Earliest())
+	m.rowBuffer = append(appendBytes(head, changed), rest...)
+	t.Appended++
+	key := rowKey(t.Prefix, t.Appended)
+	m.store.Put(key, m.rowBuffer)
+	if t.Bytes += rowCost(key, m.rowBuffer); t.Bytes > t.MaxBytes {
+		a.trim(t, 0)
+	}
+}
+
+// trim drops a trail's oldest records while it is too large, or they are due by a time.
+func (a *auditor) trim(t *pb.AuditTrail, now int64) {
+	goal, floor, end, emptied := t.MaxBytes, t.Bytes-mostTrimBytes, int64(0), true
+	if t.Bytes > t.MaxBytes {
+		goal -= leastTrimBytes
+	}
+	a.each(t, 0, func(row auditRow) bool {
+		if emptied = t.Bytes > floor && (t.Bytes > goal || row.due(t) <= now); emptied {
+			t.Bytes, t.DroppedMillis, end = t.Bytes-row.cost, row.latest, row.number+1
+		}
+		return emptied
+	})
+	if a.m.drop(span{rowsOf(t.Prefix).from, rowKey(t.Prefix, end)}); emptied {
+		t.Bytes = 0
+	}
+}
+
+func (a *auditor) read(r *pb.AuditRequest) *pb.AuditResponse {
+	t := a.trailOf(r.Key)
+	if t == nil || bytes.Compare(records.between(r.Key, r.RangeEnd).to, afterPrefix(a.m.key(records, t.Prefix))) > 0 {
+		a.m.fail(pb.Error_ERROR_NOT_AUDITED)
+		return nil
+	}
+	response := new(pb.AuditResponse)
+	inTime := func(earliest, latest int64) bool {
+		return latest >= r.SinceMillis && (r.UntilMillis == 0 || earliest < r.UntilMillis)
+	}
+	// A cursor is the number of a row, which may have been dropped since the last page.
+	if _, resumed := a.m.store.Get(rowKey(t.Prefix, r.Cursor)); !resumed && t.DroppedMillis != 0 && inTime(0, t.DroppedMillis) {
+		response.Records = append(response.Records, between(pb.AuditKind_AUDIT_KIND_DROPPED, 0, t.DroppedMillis))
+	}
+	var scanned int64
+	a.each(t, r.Cursor, func(row auditRow) bool {
+		if scanned > auditScanBytes || len(response.Records) >= auditPageRecords {
+			response.Cursor = row.number
+			return false
+		}
+		scanned += row.cost
+		if !inTime(row.earliest, row.latest) || len(row.key) > 0 && !inRange(row.key, r.Key, r.RangeEnd) {
+			return a.m.withinLimit()
+		}
+		found := &pb.AuditRecord{Key: a.m.keep(row.key)}
+		if found.UnmarshalVTUnsafe(a.m.keep(row.rest)) != nil {
+			found = between(pb.AuditKind_AUDIT_KIND_LOST, row.earliest, row.latest)
+		}
+		response.Records = append(response.Records, found)
+		return a.m.reserve(int(row.cost))
+	})
+	if response.Cursor == 0 && t.Disabled && inTime(t.LastMillis, pb.EndOfTime) {
+		response.Records = append(response.Records, between(pb.AuditKind_AUDIT_KIND_UNAUDITED, t.LastMillis, pb.EndOfTime))
+	}
+	return response
+}
+
+// recount makes the trails fit the records that a damaged state still has. If only its
+// records are left, a trail goes on, with limits that drop none of them.
+func (a *auditor) recount() {
+	a.m.meta.audited, a.loaded = true, nil
+	for _, t := range a.trails().Trails {
+		t.Bytes = 0
+	}
+	a.m.scan(auditRecords.all(), func(key, row []byte) bool {
+		in := reader{rest: key[1:]}
+		prefix := in.bytes()
+		t := a.trailOf(prefix)
+		if len(in.rest) != 8 || t == nil && len(a.loaded.Trails) >= maxTrails {
+			return true
+		}
+		if t == nil {
+			t = &pb.AuditTrail{Prefix: bytes.Clone(prefix), KeepMillis: maxKeepMillis}
+			a.loaded.Trails = append(a.loaded.Trails, t)
+		}
+		if t.Bytes += rowCost(key, row); lastNumber(key) > t.Appended {
+			t.Appended, t.MaxBytes = lastNumber(key), max(t.Bytes+minTrailBytes, DefaultTrailBytes)
+		}
+		return true
+	})
+	a.save()
+}

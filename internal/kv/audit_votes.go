@@ -1,0 +1,76 @@
+package kv
+
+import (
+	"slices"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// A record is dropped for its age only at a time that a majority has voted for, so no one replica's clock or memory can erase it.
+//
+// Invariant: no seat's vote is ahead of its time, and no record stays that is due by a majority's time.
+// Restored: each replica votes whenever the state misrepresents it, or has such a record.
+
+// voteSlack is how far a replica's time may fall behind its vote before it votes again.
+const voteSlack = 10_000
+
+// due returns when a record may be dropped. It rounds up, so that a trail needs only 16 rounds of votes while it turns over.
+func (row auditRow) due(t *pb.AuditTrail) int64 {
+	grain := max(t.KeepMillis/16, minKeepMillis)
+	return (max(row.latest, 0)+t.KeepMillis)/grain*grain + grain
+}
+
+// votes returns a time for each seat, and the latest that a majority has reached.
+func (a *auditor) votes() (bySeat []int64, agreed int64) {
+	bySeat = make([]int64, protocol.MaxSeats)
+	copy(bySeat, a.trails().Votes)
+	var cast []int64
+	for seat := range a.m.limits.Members.Seats().Each() {
+		cast = append(cast, bySeat[seat])
+	}
+	slices.Sort(cast)
+	if spare := len(cast) - a.m.limits.Members.Majority(); spare >= 0 {
+		agreed = cast[spare]
+	}
+	return bySeat, agreed
+}
+
+// appendVote adds a seat's vote to a batch's data, if one is needed. It is a label with no request.
+func (a *auditor) appendVote(data []byte, seat int) []byte {
+	label := a.m.now()
+	if label == nil || !a.m.limits.isMember(seat) {
+		return data
+	}
+	votes, agreed := a.votes()
+	now := label.Earliest()
+	needed := votes[seat] > now+voteSlack
+	for _, t := range a.trails().Trails {
+		a.each(t, 0, func(oldest auditRow) bool {
+			due := oldest.due(t)
+			needed = needed || t.Bytes > t.MaxBytes || due <= now && (votes[seat] < due || due <= agreed)
+			return false
+		})
+	}
+	if !needed {
+		return data
+	}
+	return byOperator.append(data, WithLabel(nil, label))
+}
+
+func (a *auditor) countVote(seat int) {
+	if a.label == nil || !a.m.limits.isMember(seat) || len(a.trails().Trails) == 0 {
+		return
+	}
+	guesses := a.m.store.Guesses()
+	a.loaded.Votes, _ = a.votes()
+	a.loaded.Votes[seat] = a.label.Earliest()
+	_, agreed := a.votes()
+	for _, t := range a.loaded.Trails {
+		if a.m.store.Work() < a.m.limits.sliceWork() {
+			a.trim(t, agreed)
+		}
+	}
+	a.save()
+	a.m.excuse(guesses, maxTrails)
+}

@@ -1,0 +1,60 @@
+package kv
+
+import (
+	"bytes"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// The log has no names and no times, and few writes need them. So a write goes without, and is refused with
+// ERROR_UNLABELLED if it would change an audited key. Its replica then sends it again, behind a label. Only the state
+// knows what is audited, so no replica has a copy of that which could be late or wrong.
+
+// labelTag begins a label. Like writableTag, it begins no request, so no client can send one.
+const labelTag = 1
+
+// WithLabel returns a request, as it would go into a batch, behind a label.
+func WithLabel(request []byte, label *pb.AuditLabel) []byte {
+	encoded, _ := label.MarshalVT()
+	return withPreface(labelTag, encoded, request)
+}
+
+// splitLabel undoes WithLabel. The label is nil if there is none.
+func splitLabel(request []byte) (*pb.AuditLabel, []byte) {
+	encoded, rest := cutPreface(labelTag, request)
+	if encoded == nil {
+		return nil, request
+	}
+	label := new(pb.AuditLabel)
+	if label.UnmarshalVT(encoded) != nil {
+		return nil, request
+	}
+	return label, rest
+}
+
+// WantsLabel reports whether a wrapped response is ERROR_UNLABELLED. It decodes only one that ends as that does.
+func WantsLabel(wrapped, wrappedRequest []byte) bool {
+	if !bytes.HasSuffix(wrapped[:max(len(wrapped)-pb.ChecksumSize, 0)], []byte{0xa0, 0x01, byte(pb.Error_ERROR_UNLABELLED)}) {
+		return false
+	}
+	response, _ := pb.UnwrapResponse(wrapped, wrappedRequest)
+	return response.GetError() == pb.Error_ERROR_UNLABELLED
+}
+
+func (m *Machine) lacksLabel() bool { return m.request.failure == pb.Error_ERROR_UNLABELLED }
+
+// now returns nil unless the time is needed, and known.
+func (m *Machine) now() *pb.AuditLabel {
+	if !m.meta.audited || m.Time == nil {
+		return nil
+	}
+	return m.Time()
+}
+
+// timed labels this replica's votes to end leases, since nobody reads their response.
+func (m *Machine) timed(votes []byte) []byte {
+	if now := m.now(); now != nil {
+		return WithLabel(votes, now)
+	}
+	return votes
+}

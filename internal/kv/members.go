@@ -1,0 +1,53 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// Follow comes after the first entry of a ballot, and makes the votes in later entries count by that ballot's manifest.
+// What a seat's last holder has timed stays true, so its votes and claims may pass to the next.
+func (m *Machine) Follow(members protocol.Membership) {
+	members = protocol.NewMembership(members.Manifest(), members.Seats(), 0)
+	if m.begin(); members == m.limits.Members {
+		return
+	}
+	list := m.cohorts()
+	if m.limits.Members, m.meta.members = members, members; len(list) > 0 {
+		m.saveCohorts(list)
+	}
+	m.saveMeta()
+}
+
+func appendMembers(row []byte, members protocol.Membership) []byte {
+	if members.Manifest() == 0 {
+		return row
+	}
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(row, members.Manifest()), uint16(members.Seats()))
+}
+
+// decodeMembers returns zero in place of a group without voters.
+func decodeMembers(row []byte) protocol.Membership {
+	members := protocol.NewMembership(binary.BigEndian.Uint16(row), protocol.Seats(binary.BigEndian.Uint16(row[2:])), 0)
+	if members.Size() == 0 {
+		return protocol.Membership{}
+	}
+	return members
+}
+
+// swapProposal keeps the record of the next manifest without reading it. The authority signs its records, so
+// whatever else is stored here can be replaced: by whoever has seen it.
+func (m *Machine) swapProposal(r *pb.NextManifestRequest) *pb.NextManifestResponse {
+	row, _ := m.store.Get(m.key(nextManifest, nil))
+	version := m.store.Hash(row)
+	if len(r.Replacement) > 0 && bytes.Equal(version[:], r.Seen) {
+		row, version = r.Replacement, m.store.Hash(r.Replacement)
+		m.store.Put(m.key(nextManifest, nil), row)
+	}
+	m.reserve(len(row))
+	return &pb.NextManifestResponse{Version: slices.Clone(version[:]), Proposal: m.keep(row), InForce: uint32(m.limits.Members.Manifest())}
+}

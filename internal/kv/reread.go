@@ -1,0 +1,68 @@
+package kv
+
+import (
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+)
+
+// No other replica runs a read. So from the proof of a chunk until the reply has its checksum, nothing guards
+// what the reply is made of. So each reply is made again, from the request and from freshly proved chunks, and
+// leaves only when two runs in a row agree. The later run finds all in the processor's cache, and no client is charged for it.
+const maxRereads = 3
+
+// counts spares the second run of a read the keys that the first only counted, which may be millions for a short page.
+// If anything changed under the first, or the two disagree, the keys are counted again.
+type counts struct {
+	known, doubted bool
+	list           []int64
+	next           int
+}
+
+// guardCount runs the scan of a range. It watches one that a second run may cut short.
+func (m *Machine) guardCount(s *selection, scan func()) {
+	if !m.reading || m.counts.known || s.SkipCount || !s.CountOnly && s.Limit <= 0 {
+		scan()
+	} else if !m.store.Watch(scan) || s.count != -s.negated {
+		m.counts.doubted = true
+	}
+}
+
+// of returns the count of the read's next range, of which this run has seen so many keys.
+func (c *counts) of(seen int64) int64 {
+	if !c.known || uint(c.next) >= uint(len(c.list)) {
+		c.list = append(c.list, seen)
+		return seen
+	}
+	c.next++
+	return c.list[c.next-1]
+}
+
+// confirm returns a read's reply, or another if that one was corrupt. A refusal says nothing of the state, and is not made again.
+func (m *Machine) confirm(reply, wrapped []byte, proved *meta) []byte {
+	for i := range maxRereads {
+		if refusal := m.request.failure; refusal == pb.Error_ERROR_BUSY || refusal == pb.Error_ERROR_TOO_MUCH_WORK {
+			return reply
+		}
+		r, err := m.opener.open(wrapped)
+		if err != nil || !ReadOnly(r) {
+			return m.appendError(nil, pb.Error_ERROR_CHECKSUM, wrapped)
+		}
+		last := sumOf(reply)
+		m.proveMeta(proved)
+		m.counts.known, m.counts.next = i == 0 && !m.counts.doubted, 0
+		if reply = m.appendResponse(reply[:0], m.executeRead(r), wrapped); sumOf(reply) == last {
+			return reply
+		}
+	}
+	return m.appendError(nil, pb.Error_ERROR_BUSY, wrapped)
+}
+
+// proveMeta loads the meta, unless it still agrees with the copy that an earlier run in the batch has left.
+func (m *Machine) proveMeta(proved *meta) {
+	if m.meta != *proved || proved.epoch == 0 || m.store.Incomplete() {
+		m.loadMeta()
+		*proved = m.meta
+	}
+}
+
+func sumOf(reply []byte) checksum.Hash { return checksum.Hash(reply[len(reply)-pb.ChecksumSize:]) }

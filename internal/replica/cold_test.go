@@ -1,0 +1,207 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/slotmap"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+)
+
+// counted is a directory that counts the bytes that are read.
+type counted struct {
+	disk.Dir
+	read *int
+}
+
+type countedFile struct {
+	disk.File
+	read *int
+}
+
+func (d counted) Open(name string) (disk.File, error) {
+	file, err := d.Dir.Open(name)
+	return countedFile{file, d.read}, err
+}
+
+func (f countedFile) ReadAt(p []byte, offset int64) (int, error) {
+	*f.read += len(p)
+	return f.File.ReadAt(p, offset)
+}
+
+const coldKeys = 200
+
+func getOf(key, end []byte) []byte {
+	return pb.WrapRequest(&pb.Request{Op: &pb.Request_Range{Range: &pb.RangeRequest{Key: key, RangeEnd: end}}})
+}
+
+func coldKey(i int) []byte { return fmt.Append(nil, "k", i) }
+
+// restartedCold returns a replica that serves after a restart, and the bytes that it has read by then. Its
+// checkpointer has done no work in the background. Its disk takes a microsecond for each byte.
+func restartedCold(t *testing.T, damage ...func(disk.Dir)) (a *alone, read *int) {
+	return restartedWithSlice(t, 0, damage...)
+}
+
+func restartedWithSlice(t *testing.T, slice int, damage ...func(disk.Dir)) (a *alone, read *int) {
+	a, read = newAlone(t), new(int)
+	a.config.Savepoints = Savepoints{From: 1, Chunks: 16}
+	a.config.CheckpointStore.SliceSize = slice
+	a.run(100)
+	a.putColdKeys()
+	a.Close()
+	for _, harm := range damage {
+		harm(a.config.Checkpoints)
+	}
+	a.config.Checkpoints = counted{a.config.Checkpoints, read}
+	a.config.Uptime = func() time.Duration { return time.Duration(*read) * time.Microsecond }
+	a = &alone{Replica: New(a.config), config: a.config, idle: true}
+	t.Cleanup(a.Close)
+	for tick := 0; a.View().State != consensus.StateServing; tick++ {
+		if a.run(1); tick > 30*second {
+			t.Fatalf("it is still %s", a.View().State)
+		}
+	}
+	return a, read
+}
+
+func (a *alone) putColdKeys() {
+	for i := range coldKeys {
+		put := &pb.PutRequest{Key: coldKey(i), Value: fmt.Appendf(nil, "%3000d", i)}
+		a.post(protocol.Submit{Ticket: protocol.Nonce(a.config.Random() | 1), Data: kv.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: put}}))})
+		a.run(2)
+	}
+}
+
+func (a *alone) ask(wrapped []byte) *pb.Response {
+	return must(pb.UnwrapResponse(a.stateMachine.kv.ReadBatch(kv.AppendRequest(nil, wrapped))[0], wrapped))
+}
+
+func TestStartReadsLittleOfTheStateBeforeItServes(t *testing.T) {
+	a, read := restartedCold(t)
+	if size := int(a.View().Size); *read > size/5 {
+		t.Errorf("it read %d bytes before it served a state of %d", *read, size)
+	}
+	a.idle = false
+	if a.run(second); a.View().Cold {
+		t.Error("it stays cold")
+	}
+}
+
+// A disk of 40 MiB/s reads three fifths of a state of 2 GB in 30 s.
+func TestKnownBugAStartWithoutAMapReadsTheWholeState(t *testing.T) {
+	a, read := restartedCold(t, func(dir disk.Dir) { slotmap.NewWriter(dir, checksum.Key{}, 0).Drop() })
+	var wrong error
+	if size := int(a.View().Size); *read > size*3/5 {
+		wrong = fmt.Errorf("it read %d bytes before it served a state of %d", *read, size)
+	}
+	knownbug.Shows(t, wrong)
+}
+
+func TestLongColdReadIsPutOffAndNotRefusedForGood(t *testing.T) {
+	a, _ := restartedCold(t)
+	all := getOf([]byte("k"), []byte("l"))
+	if got := a.ask(all).Error; got != pb.Error_ERROR_BUSY {
+		t.Fatalf("a read of 0.6 s gives %v", got)
+	}
+	for range 2 {
+		a.run(1)
+		a.ask(all)
+	}
+	if a.run(1); a.ask(all).GetRange().GetCount() != coldKeys {
+		t.Error("it never succeeds")
+	}
+}
+
+func TestWaitingForColdChunksDoesNotAgeLeases(t *testing.T) {
+	a, read := restartedCold(t)
+	before := *read
+	a.ask(getOf(coldKey(7), nil))
+	waited := time.Duration(*read-before) * time.Microsecond
+	if got := a.stateMachine.lived(time.Second); waited == 0 || got != time.Second-waited {
+		t.Errorf("%v of a second count, after a wait of %v", got, waited)
+	}
+}
+
+func TestShortWaitsForColdChunksDoNotAddUpToALateLease(t *testing.T) {
+	a, _ := restartedCold(t)
+	for key := range 100 {
+		a.ask(getOf(coldKey(key), nil))
+		if got := a.stateMachine.lived(protocol.TickInterval); got != protocol.TickInterval {
+			t.Fatalf("only %v of a tick count", got)
+		}
+	}
+}
+
+func TestSavepointIsLateOnlyWhileTheCheckpointerIsBehind(t *testing.T) {
+	a, _ := restartedCold(t)
+	if a.putColdKeys(); !a.SavepointIsLate() {
+		t.Error("nothing has been saved, and nothing is late")
+	}
+	a.idle = false
+	if a.putColdKeys(); a.SavepointIsLate() {
+		t.Error("it stays late")
+	}
+}
+
+func TestColdRequestsAreRationedByTheDisksPace(t *testing.T) {
+	a, _ := restartedCold(t)
+	warm := getOf(coldKey(0), nil)
+	a.ask(warm)
+	a.stateMachine.gate.tick(a.stateMachine.start, time.Second, time.Second) // as after a replay
+	for key := 1; key < coldKeys*3/4; a.run(1) {
+		// Each takes 3 ms of a tick's 25.
+		admitted := 0
+		for ; a.Admits(getOf(coldKey(key), nil)) && admitted <= 12; key, admitted = key+1, admitted+1 {
+			a.ask(getOf(coldKey(key), nil))
+		}
+		if admitted == 0 || admitted > 12 || !a.Admits(warm) {
+			t.Fatalf("%d cold requests are admitted in a tick, and a warm one: %v", admitted, a.Admits(warm))
+		}
+	}
+	a.idle = false
+	a.run(second)
+	for i := range 100 {
+		if !a.Admits(getOf(coldKey(coldKeys+i), nil)) {
+			t.Fatal("a warm replica rations")
+		}
+	}
+}
+
+func TestWriteToAWideRangeIsRefusedOnlyWhileCold(t *testing.T) {
+	a, _ := restartedWithSlice(t, 16<<10) // so that the map has many ranges
+	deletion := func(from, to string) []byte {
+		op := &pb.Op{Op: &pb.Op_DeleteRange{DeleteRange: &pb.DeleteRangeRequest{Key: []byte(from), RangeEnd: []byte(to)}}}
+		return pb.WrapRequest(&pb.Request{Op: &pb.Request_Txn{Txn: &pb.TxnRequest{Failure: []*pb.Op{op}}}})
+	}
+	wide, narrow, read := deletion("k", "\x00"), deletion("k17", "k171"), getOf([]byte("k"), []byte("l"))
+	if a.Admits(wide) || !a.Admits(narrow) || !a.Admits(read) {
+		t.Errorf("admitted are a wide write: %v, a narrow one: %v, a wide read: %v", a.Admits(wide), a.Admits(narrow), a.Admits(read))
+	}
+	a.idle = false
+	if a.run(5 * second); !a.Admits(wide) {
+		t.Error("a warm replica refuses it")
+	}
+}
+
+func TestColdReadsGoBeforeColdWrites(t *testing.T) {
+	a, _ := restartedCold(t)
+	a.stateMachine.gate.allowance = 8
+	a.run(1)
+	putOf := func(key []byte) []byte {
+		return pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: key}}})
+	}
+	key := 0
+	for ; a.Admits(putOf(coldKey(key))) && key < coldKeys; key++ {
+	}
+	if key == 0 || key == coldKeys || !a.Admits(getOf(coldKey(key), nil)) {
+		t.Errorf("%d writes are admitted, and then no read", key)
+	}
+}

@@ -1,0 +1,77 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/config/manifest/change"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/transport"
+)
+
+var errNoMember = errors.New("this replica is no member")
+
+// followManifests passes each new manifest on, and ends the server when one leaves this replica out. A peer that obeys
+// another manifest is absent, so the absent are offered this one again and again, and asked for theirs.
+func (s *server) followManifests(ctx context.Context) error {
+	for s.config.IsMember() {
+		seats := ^protocol.Seats(0)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.config.ManifestChanged():
+		case <-time.After(time.Second):
+			view := s.View()
+			if seats = view.Absent; view.Members.Manifest() == 0 && view.State == consensus.StateServing {
+				continue
+			}
+		}
+		for seat := range seats.Each() {
+			s.network.Announce(int(seat))
+		}
+	}
+	return errNoMember
+}
+
+func (s *server) reportManifest() change.Report {
+	view, latest := s.View(), s.config.Manifest()
+	admitted := view.State == consensus.StateServing || view.State == consensus.StateStandby
+	return change.Report{
+		Group: latest.Group, Seat: protocol.Seat(s.config.Seat), Manifest: latest.Public(), Lasting: s.config.ManifestLasts(),
+		Ready: admitted && view.Members == latest.Membership() && !s.overslept(time.Now()),
+	}
+}
+
+// standAside waits while the replica is no member. Its client port is closed, so that clients
+// go elsewhere, and its peer port only exchanges manifests.
+func standAside(ctx context.Context, c *config.Config, progress func(needs uint64)) error {
+	if c.IsMember() {
+		return nil
+	}
+	listener, err := net.Listen("tcp", c.Listen.Peer)
+	if err != nil {
+		return err
+	}
+	network, err := transport.Start(listener, c.PeerConfig(), nil)
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	return standBy(ctx, c, progress, reasonToStandAside)
+}
+
+func reasonToStandAside(c *config.Config) (state, reason string) {
+	switch c.ReviewManifest(); {
+	case c.IsMember():
+		return "", ""
+	case c.ManifestLost():
+		return "unlisted", "every copy of its manifest is damaged; it waits for a peer's, or for keys/" + c.Name + "/manifest from the authority's directory"
+	case c.Removed():
+		return "removed", "it has been removed from its group; stop it, and delete its files"
+	}
+	return "unlisted", "it waits for `keelhaul member add " + c.Name + "`, and for a member to reach its peer port"
+}

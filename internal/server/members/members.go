@@ -1,0 +1,155 @@
+// Package members carries `keelhaul member` to a group's client ports: [Handler] is a replica's end, and [Group] the
+// command's. Package change has what the command does.
+package members
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/lookup"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/config/manifest"
+	"github.com/keelhaul/keelhaul/internal/config/manifest/change"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+)
+
+const (
+	// TellPath takes a manifest, and answers with a [change.Report].
+	TellPath = "/keelhaul/authority/manifest"
+	// RecordPath takes a proposal, and answers with a [change.Record].
+	RecordPath = "/keelhaul/authority/next-manifest"
+)
+
+// call is the body of a POST to either path. It may be empty.
+type call struct{ Text, Version []byte }
+
+const (
+	callTimeout = 2 * time.Second
+	pause       = 100 * time.Millisecond
+	// The operator is told of a wait that has lasted for patience.
+	patience = time.Second
+)
+
+// Handler serves both paths for one replica. It obeys only what the authority has signed.
+type Handler struct {
+	Config  *config.Config
+	Backend backend.Backend
+	Report  func() change.Report
+}
+
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(callTimeout)) // any real connection can do that
+	var c call
+	var answer any
+	switch {
+	case r.Method != http.MethodPost || decode(r.Body, &c) != nil:
+		http.Error(w, "this is for `keelhaul member`", http.StatusBadRequest)
+		return
+	case r.URL.Path == TellPath:
+		h.Config.Adopt(c.Text)
+		answer = h.Report()
+	case len(c.Text) > 0 && h.Config.Manifest().Proposed(c.Text, h.Config.AuthorityKey) == nil:
+		http.Error(w, "the authority has not proposed that as the next manifest", http.StatusForbidden)
+		return
+	default:
+		request := &pb.NextManifestRequest{Seen: c.Version, Replacement: c.Text}
+		response, err := backend.Ask(r.Context(), h.Backend, &pb.Request{Op: &pb.Request_NextManifest{NextManifest: request}})
+		if err == nil {
+			err = response.Err()
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		answer = change.RecordIn(response)
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(answer) // fails only if the client has gone
+}
+
+func decode(body io.Reader, into any) error {
+	return json.NewDecoder(io.LimitReader(body, 2*manifest.MaxBytes)).Decode(into)
+}
+
+// Group implements [change.Group] until its context ends.
+type Group struct {
+	*config.Authority
+	Context context.Context
+	Out     io.Writer
+
+	// reason is what the change has been waiting for since a time, and told the last that was printed.
+	reason, told string
+	since        time.Time
+	// silence is why the members did not answer, if none did.
+	silence error
+}
+
+// Tell implements [change.Group].
+func (g *Group) Tell(m *manifest.Manifest, to []manifest.Member) (reports [protocol.MaxSeats]*change.Report) {
+	var telling sync.WaitGroup
+	failures := make([]error, len(to))
+	for i, member := range to {
+		telling.Go(func() {
+			if reports[member.Seat], failures[i] = g.tell(m, member); failures[i] != nil {
+				failures[i] = fmt.Errorf("%v: %w", member.Seat, failures[i])
+			}
+		})
+	}
+	telling.Wait()
+	if g.silence = nil; reports == [protocol.MaxSeats]*change.Report{} {
+		g.silence = errors.Join(failures...)
+	}
+	return reports
+}
+
+func (g *Group) tell(m *manifest.Manifest, to manifest.Member) (*change.Report, error) {
+	report := new(change.Report)
+	if err := g.post(to, TellPath, call{Text: m.TextFor(to.Seat, to.Tenure)}, report); err != nil {
+		return nil, err
+	}
+	if report.Group != m.Group || report.Seat != to.Seat {
+		return nil, fmt.Errorf("%v of group %s answers at its address", report.Seat, report.Group)
+	}
+	return report, nil
+}
+
+// Record implements [change.Group].
+func (g *Group) Record(through manifest.Member, version, proposal []byte) (record change.Record, err error) {
+	err = g.post(through, RecordPath, call{proposal, version}, &record)
+	return record, err
+}
+
+func (g *Group) post(to manifest.Member, path string, c call, answer any) error {
+	ctx, cancel := lookup.ThenTimeout(g.Context, callTimeout)
+	defer cancel()
+	body, _ := json.Marshal(c) // bytes cannot fail
+	return g.Post(ctx, to, path, body, func(reply io.Reader) error { return decode(reply, answer) })
+}
+
+// Wait implements [change.Group].
+func (g *Group) Wait(reason string) error {
+	if reason != g.reason {
+		g.reason, g.since = reason, time.Now()
+	}
+	if reason != g.told && time.Since(g.since) > patience {
+		g.told = reason
+		fmt.Fprintf(g.Out, "Waiting for %s.\n", reason)
+		if g.silence != nil {
+			fmt.Fprintln(g.Out, g.silence)
+		}
+	}
+	select {
+	case <-g.Context.Done():
+		return fmt.Errorf("stopped waiting for %s; run this again to go on: %w", reason, context.Cause(g.Context))
+	case <-time.After(pause):
+		return nil
+	}
+}

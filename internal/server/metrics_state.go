@@ -1,0 +1,42 @@
+package server
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+// stateGauges carries the state machine's figures from its goroutine to a scrape.
+type stateGauges struct {
+	keys, leases, dataBytes atomic.Int64
+	backedUp                atomic.Pointer[time.Time]
+}
+
+func (g *stateGauges) note(figures kv.Figures) {
+	g.keys.Store(figures.Keys)
+	g.leases.Store(figures.Leases)
+	g.dataBytes.Store(figures.DataBytes)
+	if figures.BackedUp {
+		g.backedUp.Store(new(time.Now()))
+	}
+}
+
+func (g *stateGauges) register(with promauto.Factory) {
+	gauge := func(name, help string, value func() float64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "keelhaul", Name: name, Help: help}, value)
+	}
+	gauge("keys", "Keys in the state.", func() float64 { return float64(g.keys.Load()) })
+	gauge("leases", "Leases in the state.", func() float64 { return float64(g.leases.Load()) })
+	gauge("data_bytes", "What counts against the quota.", func() float64 { return float64(g.dataBytes.Load()) })
+	gauge("backup_age_seconds", "The time since a client told this worker that it had saved a backup, or +Inf.", func() float64 {
+		if at := g.backedUp.Load(); at != nil {
+			return time.Since(*at).Seconds()
+		}
+		return math.Inf(1)
+	})
+}

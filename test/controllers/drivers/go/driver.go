@@ -1,0 +1,216 @@
+// Runs the commands of ../../doc.go.
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math"
+	"net/url"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/keelhaul/keelhaul/client"
+)
+
+type driver struct {
+	kh       *client.Client
+	lease    *client.Lease
+	lock     *client.Lock
+	held     holding
+	release  func(context.Context) error
+	follower *client.Follower
+	key      string
+	written  client.Stamp
+}
+
+type holding interface {
+	Until() time.Time
+	Err() error
+	Done() <-chan struct{}
+}
+
+var (
+	ctx       = context.Background()
+	errFenced = errors.New("fenced")
+	refusals  = map[string]error{
+		"denied": client.ErrDenied, "fenced": errFenced, "lease_ended": client.ErrLeaseNotFound, "locked": client.ErrLocked,
+		"not_a_number": client.ErrNotANumber, "overflow": client.ErrOverflow, "too_large": client.ErrTooLarge,
+		"sequence_passed": client.ErrSequencePassed, "sequence_reused": client.ErrSequenceReused, "revoked": client.ErrRevoked,
+	}
+)
+
+func main() {
+	var d driver
+	config, err := client.ConfigFromEnvironment()
+	if err != nil {
+		log.Fatal(err)
+	}
+	config.Timeout = time.Duration(number(os.Args[2])) * time.Millisecond
+	config.OnEpoch = func(change *client.EpochChange) {
+		fmt.Println("! epoch", choose(change.MayHaveLost(d.key, d.written), "lost", "kept"))
+	}
+	if d.kh, err = client.New(config); err != nil {
+		log.Fatal(err)
+	}
+	defer d.kh.Close()
+	lines := bufio.NewScanner(os.Stdin)
+	for lines.Buffer(nil, math.MaxInt); lines.Scan(); {
+		fmt.Println("=", outcome(d.run(strings.Split(lines.Text(), " "))))
+	}
+}
+
+func outcome(answer any, err error) any {
+	if err == nil {
+		return answer
+	}
+	log.Print(err)
+	if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown {
+		return "unknown"
+	}
+	for code, refusal := range refusals {
+		if errors.Is(err, refusal) {
+			return "refused " + code
+		}
+	}
+	return choose(errors.Is(err, client.ErrUnavailable), "unavailable", err.Error())
+}
+
+func (d *driver) run(word []string) (answer any, err error) {
+	switch word[0] {
+	case "get":
+		read, err := d.kh.Get(ctx, word[1])
+		return shown(read.Found(), read.Value()), err
+	case "modified":
+		read, err := d.kh.Get(ctx, word[1])
+		return read.Entry().Modified, err
+	case "list":
+		read, err := d.kh.List(ctx, client.Prefix(word[1]))
+		return "entries" + pairs(read.Entries...), err
+	case "put":
+		return d.write(client.Put(word[1], unescape(word[2])), word, word[3:])
+	case "swap":
+		return d.write(client.CompareAndSwap(word[1], uint64(number(word[3])), unescape(word[2])), word, word[4:])
+	case "delete":
+		return d.write(client.Delete(word[1]), word, word[2:])
+	case "add":
+		return d.write(client.Add(word[1], number(word[2])), word, word[3:])
+	case "sequence":
+		read, err := d.kh.Do(ctx, client.InspectProducer(os.Args[1]))
+		return append(read.Producers, client.Producer{})[0].Sequence, err
+	case "stamp":
+		return fmt.Sprint(d.kh.Stamp().Epoch, d.kh.Stamp().Index), nil
+	case "lease":
+		if d.lease, err = d.kh.KeepLease(ctx, time.Duration(number(word[1]))*time.Second); err == nil {
+			d.hold(d.lease, d.lease.Revoke)
+		}
+	case "lock":
+		options := client.LockOptions{TTL: time.Duration(number(word[2])) * time.Second}
+		if d.lock, err = choose(word[3] == "wait", d.kh.Lock, d.kh.TryLock)(ctx, word[1], options); err == nil {
+			d.hold(d.lock, d.lock.Unlock)
+			return d.lock.Token(), nil
+		}
+	case "remaining":
+		return choose(d.held.Err() == nil, time.Until(d.held.Until()).Milliseconds(), 0), nil
+	case "release":
+		err = d.release(ctx)
+	case "watch":
+		go d.watch(client.Prefix(word[1]))
+	case "follow":
+		d.follower = d.kh.Follow(ctx, word[1], client.FollowOptions{File: word[2], Refresh: time.Hour, OnChange: func(read client.Result) {
+			fmt.Println("! value", shown(read.Found(), read.Value()))
+		}})
+	case "known":
+		known, ok := d.follower.LastKnown()
+		age := choose(known.Age == math.MaxInt64, "undated", fmt.Sprint(known.Age.Milliseconds()))
+		return choose(ok, shown(known.Found, known.Value)+" "+age, "nothing"), nil
+	default:
+		err = fmt.Errorf("no such command: %s", word[0])
+	}
+	return "ok", err
+}
+
+func (d *driver) write(op client.Op, word, options []string) (string, error) {
+	option := strings.Join(options, "")
+	switch option {
+	case "":
+	case "leased":
+		op = op.WithLease(d.lease.ID())
+	case "fenced":
+		op = client.If(d.lock.Held()).Then(op)
+	default:
+		op = op.Once(os.Args[1], uint64(number(option)))
+	}
+	result, err := d.kh.Do(ctx, op)
+	if err == nil && option == "fenced" && !result.Succeeded {
+		err = errFenced
+	}
+	d.key, d.written = word[1], result.Stamp
+	answer := choose(word[0] == "put" || result.Succeeded || result.Count > 0, "ok", "no")
+	return choose(word[0] == "add", fmt.Sprint(result.Counter), answer) + choose(result.Duplicate, " duplicate", ""), err
+}
+
+func (d *driver) hold(held holding, release func(context.Context) error) {
+	d.held, d.release = held, release
+	go func() {
+		if <-held.Done(); !errors.Is(held.Err(), client.ErrReleased) && !errors.Is(held.Err(), client.ErrClosed) {
+			fmt.Println("! lost")
+		}
+	}()
+}
+
+// watch takes its snapshots as the documentation of Watch says.
+func (d *driver) watch(span client.Span) {
+	for {
+		read, err := d.kh.List(ctx, span)
+		if errors.Is(err, client.ErrDenied) {
+			fmt.Println("! refused")
+		}
+		if err != nil {
+			return
+		}
+		fmt.Println("! snapshot" + pairs(read.Entries...))
+		for change, err := range d.kh.Watch(ctx, span, read.Stamp) {
+			var text strings.Builder
+			for _, event := range change.Events {
+				text.WriteString(choose(event.Deleted, " "+event.Key, pairs(event.Entry)))
+			}
+			if err == nil {
+				fmt.Println("! change" + text.String())
+			}
+		}
+	}
+}
+
+func pairs(entries ...client.Entry) string {
+	var text strings.Builder
+	for _, entry := range entries {
+		text.WriteString(" " + entry.Key + "=" + shown(true, entry.Value))
+	}
+	return text.String()
+}
+
+func shown(found bool, value []byte) string {
+	return choose(found, url.PathEscape(string(value)), "missing")
+}
+
+func unescape(text string) []byte {
+	value, _ := url.PathUnescape(text)
+	return []byte(value)
+}
+
+func number(text string) int64 {
+	n, _ := strconv.ParseInt(text, 10, 64)
+	return n
+}
+
+func choose[T any](first bool, a, b T) T {
+	if first {
+		return a
+	}
+	return b
+}

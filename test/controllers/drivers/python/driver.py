@@ -1,0 +1,110 @@
+"""Runs the commands of ../../doc.go."""
+
+import math
+import sys
+import threading
+from urllib.parse import quote, unquote_to_bytes
+
+import keelhaul
+
+printing = threading.Lock()
+
+
+def say(*words):
+    with printing:
+        print(*words, flush=True)
+
+
+def shown(value):
+    return "missing" if value is None else quote(value, safe="")
+
+
+def pairs(entries):
+    return [f"{entry.key}={shown(entry.value)}" for entry in entries]
+
+
+class Driver:
+    def __init__(self, producer, timeout_ms):
+        self.kh = keelhaul.Client(producer=producer, timeout=int(timeout_ms) / 1000, on_epoch=self.on_epoch)
+        self.held = self.follower = None
+        self.written = "", keelhaul.Stamp()
+
+    def on_epoch(self, change):
+        self.kh.get("a callback may use the client")
+        say("! epoch", "lost" if change.may_have_lost(*self.written) else "kept")
+
+    def watch(self, prefix):
+        try:
+            for change in self.kh.watch(prefix, prefix=True):
+                say("!", "snapshot" if change.snapshot else "change", *pairs(change.entries), *change.deleted)
+        except keelhaul.Refused:
+            say("! refused")
+        except keelhaul.Unavailable:
+            pass  # closed
+
+    def write(self, method, key, *arguments, option):
+        match option:
+            case ["leased"]:
+                result = method(key, *arguments, lease=self.held)
+            case ["fenced"]:
+                result = method(key, *arguments, fence=self.held)
+            case _:
+                result = method(key, *arguments, sequence=int(option[0]) if option else None)
+        self.written = key, result.stamp
+        answer = result.counter if method == self.kh.add else "ok" if result.succeeded else "no"
+        return f"{answer} duplicate" if result.duplicate else answer
+
+    def run(self, words):
+        kh = self.kh
+        match words:
+            case ["get", key]:
+                return shown((entry := kh.get(key)) and entry.value)
+            case ["modified", key]:
+                return kh.get(key).modified
+            case ["list", prefix]:
+                return " ".join(["entries", *pairs(kh.list(prefix))])
+            case ["put", key, value, *option]:
+                return self.write(kh.put, key, unquote_to_bytes(value), option=option)
+            case ["swap", key, value, index, *option]:
+                return self.write(kh.compare_and_set, key, int(index), unquote_to_bytes(value), option=option)
+            case ["delete", key, *option]:
+                return self.write(kh.delete, key, option=option)
+            case ["add", key, delta, *option]:
+                return self.write(kh.add, key, int(delta), option=option)
+            case ["sequence"]:
+                return kh.last_sequence()
+            case ["stamp"]:
+                return f"{kh.stamp.epoch} {kh.stamp.index}"
+            case ["lease", ttl]:
+                self.held = kh.lease(int(ttl), on_lost=lambda: say("! lost"))
+            case ["lock", name, ttl, how]:
+                wait = math.inf if how == "wait" else 0
+                self.held = kh.lock(name, int(ttl), wait=wait, on_lost=lambda: say("! lost"))
+                return self.held.token
+            case ["remaining"]:
+                return int(self.held.remaining * 1000)
+            case ["release"]:
+                self.held.release()
+            case ["watch", prefix]:
+                threading.Thread(target=self.watch, args=[prefix]).start()
+            case ["follow", key, file]:
+                self.follower = kh.follow(key, lambda value: say("! value", shown(value)), file=file, refresh=3600)
+            case ["known"]:
+                if not (known := self.follower.last_known()):
+                    return "nothing"
+                return f"{shown(known.value)} {'undated' if known.age == math.inf else int(known.age * 1000)}"
+            case _:
+                raise ValueError(words)
+        return "ok"
+
+
+driver = Driver(*sys.argv[1:])
+with driver.kh:
+    for line in sys.stdin:
+        try:
+            say("=", driver.run(line.removesuffix("\n").split(" ")))
+        except keelhaul.Refused as refusal:
+            say("= refused", refusal.code)
+        except keelhaul.Error as error:
+            print(error, file=sys.stderr)
+            say("=", "unknown" if isinstance(error, keelhaul.UnknownOutcome) else "unavailable")

@@ -1,0 +1,90 @@
+//go:build controllers
+
+package controllers
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"strings"
+	"sync"
+	"testing"
+)
+
+// scripted plays a story against a replica that is only a script, for replies that a real one hardly ever gives.
+// Each call gets its replies in turn, and then the last again. Go's client has such tests in its own package.
+func scripted(t *testing.T, script map[string][]string, story func(*driver)) {
+	for _, language := range languages[1:] {
+		t.Run(language, func(t *testing.T) {
+			t.Parallel()
+			var mutex sync.Mutex
+			asked := map[string]int{}
+			replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				call, status, fields := path.Base(r.URL.Path), 0, ""
+				fmt.Sscan(script[call][min(asked[call], len(script[call])-1)], &status, &fields)
+				asked[call]++
+				request, _ := io.ReadAll(r.Body)
+				if sum := sha256.Sum256(request); !strings.Contains(fields, `"request"`) {
+					fields += fmt.Sprintf(`,"request":"%x"`, sum[:8])
+				}
+				sum := sha256.Sum256([]byte("{" + fields + "}"))
+				w.Header().Set("Content-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":")
+				w.WriteHeader(status)
+				io.WriteString(w, "{"+fields+"}")
+			}))
+			t.Cleanup(replica.Close)
+			s := &scene{T: t, group: new(group), language: language, network: &network{endpoints: []string{replica.URL}}}
+			story(s.connect("client", patience))
+		})
+	}
+}
+
+func TestRepliesThatCannotBeTaken(t *testing.T) {
+	t.Parallel()
+	const entry = `"found":true,"key":"k","modified":"2","value":`
+	scripted(t, map[string][]string{
+		"get": {
+			`200 "epoch":"2","index":"9",` + entry + `"first"`,
+			`200 "epoch":"2","index":"8",` + entry + `"older"`,
+			`200 "epoch":"1","index":"10",` + entry + `"older"`,
+			`200 "request":"0000000000000000","epoch":"2","index":"9",` + entry + `"another"`,
+			`200 "epoch":"2","index":"9",` + entry + `"second"`,
+		},
+		"add":    {`503 "error":"busy"`, `503 "error":"unavailable"`, `504 "error":"unknown"`, `507 "error":"no_space"`},
+		"delete": {`504 "error":"unknown"`, `507 "error":"no_space"`},
+	}, func(c *driver) {
+		c.want("get k", "first")
+		c.want("get k", "second")
+		c.want("add n 1", "unknown")
+		c.want("add n 1", "refused no_space")
+		c.want("delete k 1", "unknown") // The first copy may yet apply.
+	})
+}
+
+func TestWhatAnEpochMayHaveLost(t *testing.T) {
+	t.Parallel()
+	const kept = `"previous_epoch":"1","previous_index":"5"`
+	for record, verdict := range map[string]string{
+		kept + `,"lost_keys":[{"start":"","end":"k"},{"start_base64":"awA=","end":""}]`: "kept",
+		kept + `,"lost_keys":[{"start":"k","end_base64":"awA="}]`:                       "lost",
+		kept + `,"lost_keys":[{"start":"a","end":""}]`:                                  "lost",
+		`"previous_epoch":"1","previous_index":"4"`:                                     "lost",
+		`"previous_epoch":"2","previous_index":"50"`:                                    "lost",
+	} {
+		scripted(t, map[string][]string{
+			"put":    {`200 "epoch":"1","index":"5","duplicate":false`},
+			"get":    {`200 "epoch":"3","index":"90","found":false`},
+			"epochs": {`503 "error":"busy"`, `200 "epoch":"3","index":"90","epochs":[{"epoch":"3","index":"90",` + record + `}]`},
+		}, func(c *driver) {
+			c.want("put k v", "ok")
+			c.want("get k", "missing")
+			c.hears("epoch " + verdict)
+		})
+	}
+}
