@@ -42,6 +42,7 @@ func TestRequestsThatWaitForALookAtTheRevocationsCount(t *testing.T) {
 		time.Sleep(time.Second)
 		group.down.Store(true)
 		time.Sleep(time.Second)
+		synctest.Wait() // A look is due at this very instant, and its refusal would end the requests that are held.
 		caller := f.controller.Enter(io.NopCloser(nil), new(net.TCPAddr), 0)
 		caller.Identify(rights.OwnCredential(&x509.Certificate{NotAfter: time.Now().Add(time.Hour)}))
 		for range minInOverload {
