@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -27,8 +28,14 @@ func TestAPowerCutAtAnyStepOfTheFirstStartOnAnEarlierFormatLosesNothing(t *testi
 	if testing.Short() {
 		t.Skip("takes several seconds")
 	}
+	for version := format.OldestDisk; version < format.Disk; version++ {
+		t.Run(fmt.Sprint("format ", version), func(t *testing.T) { cutPowerAtEachStep(t, version) })
+	}
+}
+
+func cutPowerAtEachStep(t *testing.T, version int) {
 	const ticks = 100
-	spared, mark := unpackGolden(t, format.OldestDisk)
+	spared, mark := unpackGolden(t, version)
 	spared.run(ticks)
 	want := spared.keysAt(t, mark.Seal.Index)
 	if spared.Close(); len(want) < 3000 {
@@ -38,7 +45,7 @@ func TestAPowerCutAtAnyStepOfTheFirstStartOnAnEarlierFormatLosesNothing(t *testi
 	for _, place := range places {
 		for step, cut := 1, true; cut; step++ {
 			for range 2 { // each cut tears what was not synced in another way
-				a, _ := unpackGolden(t, format.OldestDisk)
+				a, _ := unpackGolden(t, version)
 				victim := a.directories()[place].(*disk.Memory)
 				victim.CutPowerAt(step)
 				a.halted = victim.PowerIsOff

@@ -8,8 +8,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
-func TestAnEarlierReleasesAuthorityOrdersItsGroupToGoOn(t *testing.T) {
-	g, before := unpack(t, 3)
+func TestAnEarlierReleasesAuthorityOrdersItsGroupToGoOn(t *testing.T) { eachFormat(t, goOn) }
+
+func goOn(t *testing.T, version int) {
+	g, before := unpack(t, version, 3)
 	g.reboot()
 	g.startReplica(0)
 	g.startReplica(1)

@@ -19,6 +19,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
@@ -29,6 +30,8 @@ const patience = time.Minute
 var (
 	current = flag.String("binary", "", "the keelhaul program (default: build it)")
 	earlier = flag.String("earlier", "", "the earlier release's program, for the tests that run it")
+
+	earlierFormat = flag.Int("format", format.Disk-1, "the disk format of the earlier program")
 )
 
 func TestMain(m *testing.M) {
@@ -232,9 +235,22 @@ type exchange struct {
 	Request, Response []byte
 }
 
-const recordFile = "record.json"
+const (
+	recordFile = "record.json"
+	// lastBackup is a backup of the state that the record describes. The archives of format 2 have none.
+	lastBackup = "last.backup"
+)
 
-func archive(size int) string { return fmt.Sprintf("testdata/format-2-group-of-%d.tar.zst", size) }
+func archive(version, size int) string {
+	return fmt.Sprintf("testdata/format-%d-group-of-%d.tar.zst", version, size)
+}
+
+// eachFormat runs a test for each earlier format that opens in place.
+func eachFormat(t *testing.T, test func(t *testing.T, version int)) {
+	for version := format.OldestDisk; version < format.Disk; version++ {
+		t.Run(fmt.Sprint("format=", version), func(t *testing.T) { test(t, version) })
+	}
+}
 
 // lock takes the lock through the Lock service, and returns the key of the hold.
 func (g *group) lock(ctx context.Context, lease int64) ([]byte, error) {

@@ -33,7 +33,8 @@ type maker struct {
 
 // In the group of three, the log that every replica must replay has each kind of write. The third
 // replica could not save the last checkpoint, so it also replays a lossy epoch. The group of one has
-// no checkpoint, and replays its whole life: a restore, a boot and a lossy epoch.
+// no checkpoint, and replays its whole life: a restore, a boot and a lossy epoch. From format 3 on, both
+// end in a roll call's epoch, with history from before it.
 func TestMakeArchives(t *testing.T) {
 	if !*remake {
 		t.Skip("run by testdata/make.sh")
@@ -49,6 +50,7 @@ func TestMakeArchives(t *testing.T) {
 		}
 		m.start()
 		m.agree()
+		m.takeLock() // after a new epoch, that would take a whole TTL
 		m.writeEveryKind()
 		m.command("backup backup")
 		m.command("restore backup --replace")
@@ -69,9 +71,10 @@ func TestMakeArchives(t *testing.T) {
 		if size == 3 {
 			m.fillLogUntilCheckpoint()
 		}
+		m.restart(0)
 		m.Retries = nil
 		m.writeEveryKind()
-		m.takeLock()
+		m.command("backup " + lastBackup)
 		m.askEverything()
 		time.Sleep(time.Second) // for the last seal to reach the marks
 		m.kill()
@@ -214,7 +217,7 @@ func (m *maker) askEverything() {
 
 func (m *maker) pack() {
 	must(0, os.WriteFile(m.path(recordFile), must(json.Marshal(m.record)), 0o644))
-	file := must(os.Create(archive(m.size)))
+	file := must(os.Create(archive(*earlierFormat, m.size)))
 	compressed := must(zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(64<<20)))
 	files := tar.NewWriter(compressed)
 	must(0, errors.Join(files.AddFS(os.DirFS(m.dir)), files.Close(), compressed.Close(), file.Close()))

@@ -7,8 +7,10 @@ import (
 	"testing"
 )
 
-func TestAnEarlierReleasesGroupChangesItsMembers(t *testing.T) {
-	g, before := unpack(t, 3)
+func TestAnEarlierReleasesGroupChangesItsMembers(t *testing.T) { eachFormat(t, changeMembers) }
+
+func changeMembers(t *testing.T, version int) {
+	g, before := unpack(t, version, 3)
 	g.start()
 	g.agree()
 	add := exec.CommandContext(t.Context(), g.program, "member", "add", "r4", "--dir", g.dir)

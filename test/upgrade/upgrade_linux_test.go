@@ -27,11 +27,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
-func TestAnEarlierReleasesGroupOpensWhole(t *testing.T) {
+func TestAnEarlierReleasesGroupOpensWhole(t *testing.T) { eachFormat(t, openWhole) }
+
+func openWhole(t *testing.T, version int) {
 	for _, size := range []int{1, 3} {
 		for _, rebooted := range []bool{false, true} {
 			t.Run(fmt.Sprintf("replicas=%d/rebooted=%t", size, rebooted), func(t *testing.T) {
-				g, before := unpack(t, size)
+				g, before := unpack(t, version, size)
 				if rebooted {
 					g.reboot()
 				}
@@ -55,8 +57,10 @@ func TestAnEarlierReleasesGroupOpensWhole(t *testing.T) {
 }
 
 // With no peer to fetch from, each replica must replay its own log, from its own checkpoint, to the state that was sealed.
-func TestEachOfItsReplicasIsWholeByItself(t *testing.T) {
-	g, before := unpack(t, 3)
+func TestEachOfItsReplicasIsWholeByItself(t *testing.T) { eachFormat(t, openEachAlone) }
+
+func openEachAlone(t *testing.T, version int) {
+	g, before := unpack(t, version, 3)
 	for seat := range g.size {
 		g.startReplica(seat)
 		eventually(t, func(context.Context) error {
@@ -72,9 +76,9 @@ func TestEachOfItsReplicasIsWholeByItself(t *testing.T) {
 }
 
 // unpack returns a stored group, as on machines that have not booted since the earlier program was killed.
-func unpack(t *testing.T, size int) (*group, *record) {
+func unpack(t *testing.T, version, size int) (*group, *record) {
 	g, before := newGroup(t, *current, size), new(record)
-	file := must(os.Open(archive(size)))
+	file := must(os.Open(archive(version, size)))
 	defer file.Close()
 	decompressed := must(zstd.NewReader(file))
 	defer decompressed.Close()
@@ -107,13 +111,13 @@ func (g *group) movePorts(from int) {
 	}
 }
 
-// moveToThisBoot puts this boot's name on the marks in the run directory, as format 2 has it.
+// moveToThisBoot puts this boot's name on the marks in the run directory.
 func (g *group) moveToThisBoot() {
 	boot, secret := must(os.ReadFile("/proc/sys/kernel/random/boot_id")), must(config.Load(config.Path(g.dir, 0))).Secret
 	for _, path := range must(filepath.Glob(g.path("run", "*.mark"))) {
 		frame := must(os.ReadFile(path))
 		binary.LittleEndian.PutUint64(frame[8:], xxh3.Hash(boot))
-		binary.LittleEndian.PutUint64(frame[48:], xxh3.HashSeed(frame[:48], xxh3.Hash(secret[:])+2<<56))
+		binary.LittleEndian.PutUint64(frame[48:], xxh3.HashSeed(frame[:48], xxh3.Hash(secret[:])+uint64(frame[2])<<56))
 		must(0, os.WriteFile(path, frame, 0o600))
 	}
 }
@@ -234,7 +238,7 @@ func TestTheEarlierProgramLeavesUpgradedFilesAlone(t *testing.T) {
 	if *earlier == "" {
 		t.Skip("needs -earlier, which testdata/make.sh shows how to build")
 	}
-	g, _ := unpack(t, 3)
+	g, _ := unpack(t, *earlierFormat, 3)
 	g.start()
 	g.agree()
 	g.kill()

@@ -26,12 +26,16 @@ func TestGoldenMessages(t *testing.T) {
 	golden.Same(t, fmt.Sprintf("wire-%d.txt", format.Wire), text)
 }
 
-// The golden file changes with every new field, even one that costs no bytes. This one
-// never does: what the oldest format stores, and the seals that clients keep, must still be read.
-func TestWhatTheOldestFormatStoresSurvivesTheCodec(t *testing.T) {
-	text, err := os.ReadFile(fmt.Sprintf("testdata/stored-%d.txt", format.OldestDisk))
-	if err != nil {
-		t.Fatal(err)
+// The golden file changes with every new field, even one that costs no bytes. These
+// never do: what earlier formats store, and the seals that clients keep, must still be read.
+func TestWhatEarlierFormatsStoreSurvivesTheCodec(t *testing.T) {
+	var text []byte
+	for version := format.OldestDisk; version < format.Disk; version++ {
+		stored, err := os.ReadFile(fmt.Sprintf("testdata/stored-%d.txt", version))
+		if err != nil {
+			t.Fatal(err)
+		}
+		text = append(text, stored...)
 	}
 	for line := range strings.Lines(string(text)) {
 		name, digits, _ := strings.Cut(strings.TrimSpace(line), " ")

@@ -27,7 +27,9 @@ type Pages = iter.Seq2[*pb.Page, error]
 // every version to come, and the others are pages.
 const (
 	title   = "keelhaul backup "
-	version = "1"
+	version = "2"
+	// earlierVersion has no producers and no audited prefixes. Its programs would skip both in silence.
+	earlierVersion = "1"
 
 	block        = 512
 	largestFrame = 128 << 20
@@ -204,8 +206,8 @@ func (r *reader) title() error {
 		return r.err
 	case r.err != nil || !titled:
 		return fmt.Errorf("%w, or is not one of Keelhaul's", ErrDamaged)
-	case string(found) != version:
-		return fmt.Errorf("the backup has format %q, and this program reads format %s: use a later keelhaul", found, version)
+	case string(found) != version && string(found) != earlierVersion:
+		return fmt.Errorf("the backup has format %q, and this program reads formats %s and %s: use a later keelhaul", found, earlierVersion, version)
 	}
 	return nil
 }

@@ -45,7 +45,7 @@ func TestAnyDamageIsRefused(t *testing.T) {
 }
 
 func TestLaterFormatIsNotCalledDamage(t *testing.T) {
-	_, err := Verify(bytes.NewReader(frame(nil, []byte(title+"2"))))
+	_, err := Verify(bytes.NewReader(frame(nil, []byte(title+"3"))))
 	if err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "later keelhaul") {
 		t.Fatal(err)
 	}
