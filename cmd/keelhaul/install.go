@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,7 +27,8 @@ It holds the group's secret, so delete it once it has been used.
 
 A seat's first bundle also takes its mark out of DIR, and makes it a founder of the
 group if it is used within a week. Any other bundle gives a replica that starts
-empty and refills from the others, as a replacement machine must.`,
+empty and refills from the others, as a replacement machine must. So does that
+of a seat that has run in DIR, whose mark and data stay there.`,
 		Example: "  keelhaul bundle r3 --dir north > r3.tar\n  keelhaul bundle r3 --dir north | ssh root@n3 keelhaul join -",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -39,10 +43,18 @@ empty and refills from the others, as a replacement machine must.`,
 			if err := keepPrivate(out); err != nil {
 				return err
 			}
-			if err := bundle.Write(out); err != nil {
-				return err
+			if !bundle.Founds(time.Now()) {
+				command.PrintErrf("This bundle has no mark, since %s has been bundled or has run. Its replica will start empty.\n"+
+					"If that is so for most seats of a group that has never served, make the group again with `keelhaul init`.\n", bundle.Name)
+				return bundle.Write(out)
 			}
-			return bundle.TakeMark(dir)
+			// Once the mark may have been read, a signal must not leave it here too.
+			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+			defer stop()
+			if err := bundle.Deliver(ctx, out); err != nil {
+				return fmt.Errorf("%w; the seat keeps its mark, so run this again", err)
+			}
+			return errors.Join(bundle.TakeMark(dir), context.Cause(ctx))
 		},
 	}
 	command.Flags().StringVar(&dir, "dir", "", "the group's directory")

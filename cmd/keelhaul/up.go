@@ -145,10 +145,12 @@ func runGroup(ctx context.Context, out io.Writer, dir string, group *config.Conf
 }
 
 // emptyRunDirectory leaves nothing of the group in memory, so its next start is like a boot of all its machines.
+// It spares the file of a replica that somebody else is running.
 func emptyRunDirectory(dir string) {
 	for seat := range protocol.MaxSeats {
 		if c, err := config.LoadPublic(config.Path(dir, seat)); err == nil {
-			_ = os.Remove(server.RunFile(c)) // a file that stays is of no use to another group
+			// A file that stays is of no use to another group.
+			_ = supervisor.WhileIdle(c.DataDir, c.Listen.All(), func() error { return os.Remove(server.RunFile(c)) })
 		}
 	}
 }

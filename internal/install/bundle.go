@@ -7,11 +7,9 @@ package install
 
 import (
 	"archive/tar"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"os"
 	"path"
@@ -45,6 +43,8 @@ type Bundle struct {
 	files map[string][]byte
 	mark  []byte
 	made  time.Time
+	// unused is what a seat has before its first start. Collect sets it with the mark.
+	unused seatState
 }
 
 func (b *Bundle) configName() string { return b.Name + ".toml" }
@@ -57,7 +57,7 @@ func (b *Bundle) Founds(now time.Time) bool {
 }
 
 // Collect reads a seat's files from a group's directory. It takes the mark only if
-// that is still what format writes, so never the mark of a replica that has run there.
+// that and the data are still what format writes, so never the mark of a replica that has run there.
 func Collect(dir, name string, format func(*config.Config) error, now time.Time) (*Bundle, error) {
 	if !seatName.MatchString(name) {
 		return nil, fmt.Errorf("%q is not the name of a seat, such as r3", name)
@@ -82,17 +82,7 @@ func Collect(dir, name string, format func(*config.Config) error, now time.Time)
 			return nil, err
 		}
 	}
-	mark, err := os.ReadFile(filepath.Join(dir, b.markName()))
-	if errors.Is(err, fs.ErrNotExist) {
-		return b, nil
-	} else if err != nil {
-		return nil, err
-	}
-	first, err := firstMark(c, format)
-	if bytes.Equal(mark, first) {
-		b.mark = mark
-	}
-	return b, err
+	return b, b.collectMark(dir, c, format)
 }
 
 // load reads the seat's configuration from dir, and accepts no damage, since a machine should begin with none.
@@ -108,30 +98,6 @@ func (b *Bundle) load(dir string) (*config.Config, error) {
 		return nil, fmt.Errorf("%s must have name = %q and keys = %q", b.configName(), b.Name, b.keysName())
 	}
 	return c, nil
-}
-
-func firstMark(c *config.Config, format func(*config.Config) error) ([]byte, error) {
-	scratch, err := os.MkdirTemp("", "keelhaul")
-	if err != nil {
-		return nil, err
-	}
-	defer os.RemoveAll(scratch)
-	if err := c.SetPaths(filepath.Join(scratch, "data"), filepath.Join(scratch, "mark")); err != nil {
-		return nil, err
-	}
-	if err := format(c); err != nil {
-		return nil, err
-	}
-	return os.ReadFile(c.Mark)
-}
-
-// TakeMark removes the bundle's mark from the group's directory, with the data that it names.
-func (b *Bundle) TakeMark(dir string) error {
-	if b.mark == nil {
-		return nil
-	}
-	mark := filepath.Join(dir, b.markName())
-	return errors.Join(os.Remove(mark), os.RemoveAll(mark+"."+config.SpareFile), os.RemoveAll(filepath.Join(dir, b.Name)))
 }
 
 // Write writes the bundle as a tar file. The configuration comes last, so that a bundle which is cut short lacks it.

@@ -3,6 +3,7 @@ package install
 import (
 	"archive/tar"
 	"bytes"
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/deploy"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/server"
+	"github.com/keelhaul/keelhaul/internal/server/supervisor"
 )
 
 var today = time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC)
@@ -115,6 +117,35 @@ func TestTheMarkOfAReplicaThatHasRunStaysWhereItIs(t *testing.T) {
 	if !bytes.Equal(must(os.ReadFile(dir+"/r3.mark")), mark) || len(must(os.ReadDir(dir+"/r3/log"))) == 0 {
 		t.Error("its mark or its log is gone")
 	}
+}
+
+// A replica that is given another mark by a flag leaves the first as it was.
+func TestABundleDeletesNoDataOfAReplicaThatHasRun(t *testing.T) {
+	for _, file := range []string{"log/log-0001", "log/log-0002", "superseded/history", "spare/notes"} {
+		for _, late := range []bool{false, true} {
+			dir := newGroup(t)
+			b, path := must(Collect(dir, "r3", server.Format, today)), filepath.Join(dir, "r3", file)
+			written := bytes.Repeat([]byte("w"), len(must(os.ReadFile(dir+"/r3/log/log-0001"))))
+			must(0, errors.Join(os.Remove(dir+"/r3/spare"), os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, written, 0o600)))
+			if late && b.TakeMark(dir) == nil || !late && must(unpack(pack(dir, "r3"))).Founds(today) {
+				t.Errorf("%s, late is %v: the bundle has the mark", file, late)
+			}
+			left, _ := os.ReadFile(path)
+			if _, err := os.Stat(dir + "/r3.mark"); err != nil || !bytes.Equal(left, written) {
+				t.Errorf("%s, late is %v: the data or the mark is gone", file, late)
+			}
+		}
+	}
+}
+
+func TestABundleLeavesAReplicaThatIsStartingAlone(t *testing.T) {
+	dir := newGroup(t)
+	must(0, supervisor.Exclusively(t.Context(), dir+"/r3", nil, func(context.Context) error {
+		if must(unpack(pack(dir, "r3"))).Founds(today) {
+			t.Error("the bundle has the mark")
+		}
+		return nil
+	}))
 }
 
 func TestJoinCanBeRepeatedButReplacesNothing(t *testing.T) {

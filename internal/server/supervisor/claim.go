@@ -60,6 +60,20 @@ func Exclusively(ctx context.Context, dataDir string, addresses []string, work f
 	return errors.Join(<-lost, err)
 }
 
+// WhileIdle runs a short piece of work, and keeps any replica from starting on a data directory meanwhile.
+// If the directory or one of the ports is in use, it returns an error at once.
+func WhileIdle(dataDir string, addresses []string, work func() error) error {
+	lock := directoryLock{path: dataDir}
+	defer lock.release()
+	if err := lock.take(); err != nil {
+		return err
+	}
+	if err := checkFree(addresses); err != nil {
+		return err
+	}
+	return work()
+}
+
 // retryWhileBusy repeats an attempt, for up to a timeout, while it fails because the lock or a
 // port is in use.
 func retryWhileBusy(ctx context.Context, timeout time.Duration, attempt func() error) error {
