@@ -44,7 +44,8 @@ ANY epoch after the one in the history's name.
 The last writes of a log may never have been confirmed. So of several replicas'
 histories of one epoch, take the one whose backup names the highest ballot.
 Names that differ only in their number of records are copies of one history: try the
-highest number first. If a backup may lack anything, it is written, and export fails.
+highest number first. If a backup or a list of writes may lack anything, it is
+written, and export fails.
 
 Run it on the replica's machine, which may go on serving. A backup, and --after,
 take as much memory as the state. To delete a history, delete its file in the
@@ -80,8 +81,8 @@ func (f *exportFlags) run(command *cobra.Command, args []string) error {
 		return fmt.Errorf("%s has no history %s", c.DataDir, f.history)
 	case len(all) == 0:
 		return fmt.Errorf("nothing is set aside in %s; try the replicas that were absent when the epoch opened", c.DataDir)
-	case f.after > 0 && !f.requests:
-		return errors.New("--after goes with --requests")
+	case (command.Flags().Changed("after") || f.asJSON) && !f.requests:
+		return errors.New("--after and --json go with --requests")
 	case len(args) == 0 && !f.requests:
 		for _, h := range all {
 			fmt.Fprintln(command.OutOrStdout(), h.Name)
@@ -98,17 +99,24 @@ func (f *exportFlags) run(command *cobra.Command, args []string) error {
 }
 
 func (f *exportFlags) exportRequests(command *cobra.Command, files *replica.Config, history replica.History) error {
-	records, err := history.Records(files)
-	if f.after > 0 && err == nil {
-		state, err := history.Replay(files)
-		if err != nil {
-			return fmt.Errorf("%s: %w", history.Name, err)
+	records, through, whole, err := history.Log(files)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", history.Name, err)
+	} else if history.Position == 0 {
+		err = errors.New("this history's log was lost, so its writes are only in a backup")
+	} else if !whole {
+		err = fmt.Errorf("writes may be missing, since this copy of the log has a hole after position %d; another replica may have a better one", through)
+	}
+	if command.Flags().Changed("after") {
+		state, failure := history.Replay(files)
+		if failure != nil {
+			return fmt.Errorf("%s: %w", history.Name, failure)
 		}
 		kept, inLog := state.KeptThrough(f.after)
 		state.Close()
 		records = slices.DeleteFunc(records, func(r protocol.Record) bool { return r.Position <= kept })
 		if !inLog {
-			command.PrintErrf("writes after index %d may also be in the checkpoint, and so only in a backup\n", f.after)
+			err = errors.Join(err, fmt.Errorf("writes after index %d may also be in the checkpoint, and so only in a backup", f.after))
 		}
 	}
 	return errors.Join(err, printRequests(command.OutOrStdout(), records, f.asJSON))

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,30 +35,54 @@ func TestExportShowsEachWriteOnce(t *testing.T) {
 	}
 }
 
+// exported exports a history that has some of the records at positions 2 to 4, and is named for the position last.
+// It returns what the export as a backup said, and the errors of that and of --requests.
+func exported(t *testing.T, last int, positions []uint64, spoil func(anchor []byte)) (said string, asBackup, asRequests error) {
+	directory, secret := disk.NewMemory(0), []byte("secret")
+	files := &replica.Config{Seats: 1, Secret: secret, HashKey: checksum.NewKey([32]byte{1}), Superseded: directory}
+	signer, head := protocol.NewSigner(secret, 1, 0), protocol.FirstMark(secret, 1, 0).Head
+	anchor, _ := binary.Append(nil, binary.BigEndian, protocol.Checkpoint{Position: head.Position, Entry: head.Hash})
+	if spoil != nil {
+		spoil(anchor)
+	}
+	content := replica.Join(nil, anchor)
+	for range 3 {
+		head.Position, head.Prev = head.Position+1, head.Hash
+		if signer.SignEntry(&head); slices.Contains(positions, head.Position) {
+			content = replica.Join(content, protocol.Encode(nil, &protocol.Record{Entry: head}))
+		}
+	}
+	directory.Overwrite(fmt.Sprintf("epoch-1-position-%d-%032d", last, 0), content)
+	all, _ := replica.Histories(directory)
+	command, path := exportCommand(), filepath.Join(t.TempDir(), "backup")
+	var out strings.Builder
+	command.SetContext(t.Context())
+	command.SetOut(&out)
+	command.SetErr(&out)
+	asBackup = exportBackup(command, 1, files, all[0], path)
+	if _, err := os.Stat(path); err != nil {
+		t.Error(err, asBackup)
+	}
+	return out.String(), asBackup, new(exportFlags).exportRequests(command, files, all[0])
+}
+
 // The history is named for its first record. So only the records tell that it may have had more.
 func TestExportFailsIfRecordsLieBeyondAHole(t *testing.T) {
-	for hole, positions := range map[bool][]int{false: {0}, true: {0, 2}} {
-		directory, secret := disk.NewMemory(0), []byte("secret")
-		files := &replica.Config{Seats: 1, Secret: secret, HashKey: checksum.NewKey([32]byte{1}), Superseded: directory}
-		signer, head := protocol.NewSigner(secret, 1, 0), protocol.FirstMark(secret, 1, 0).Head
-		anchor, _ := binary.Append(nil, binary.BigEndian, protocol.Checkpoint{Position: head.Position, Entry: head.Hash})
-		content := replica.Join(nil, anchor)
-		for i := range 3 {
-			head.Position, head.Prev = head.Position+1, head.Hash
-			if signer.SignEntry(&head); slices.Contains(positions, i) {
-				content = replica.Join(content, protocol.Encode(nil, &protocol.Record{Entry: head}))
-			}
+	for hole, positions := range map[bool][]uint64{false: {2}, true: {2, 4}} {
+		said, asBackup, asRequests := exported(t, 2, positions, nil)
+		if (asBackup != nil) != hole || (asRequests != nil) != hole || strings.Contains(said, "has a hole") != hole {
+			t.Errorf("hole is %v, and it ends with %v, %v:\n%s", hole, asBackup, asRequests, said)
 		}
-		directory.Overwrite("epoch-1-position-2-"+strings.Repeat("0", 32), content)
-		all, _ := replica.Histories(directory)
-		command, path := exportCommand(), filepath.Join(t.TempDir(), "backup")
-		var said strings.Builder
-		command.SetContext(t.Context())
-		command.SetOut(&said)
-		command.SetErr(&said)
-		err := exportBackup(command, 1, files, all[0], path)
-		if _, missing := os.Stat(path); missing != nil || (err != nil) != hole || strings.Contains(said.String(), "has a hole") != hole {
-			t.Errorf("hole is %v, and it ends with %v, %v:\n%s", hole, err, missing, &said)
+	}
+}
+
+func TestExportFailsIfTheLastRecordIsLost(t *testing.T) {
+	for name, spoil := range map[string]func([]byte){
+		"alone":           nil,
+		"with the anchor": func(anchor []byte) { copy(anchor, strings.Repeat("\x55", len(anchor))) },
+	} {
+		if said, asBackup, asRequests := exported(t, 4, []uint64{2, 3}, spoil); asBackup == nil || asRequests == nil {
+			t.Errorf("%s: it ends with %v, %v:\n%s", name, asBackup, asRequests, said)
 		}
 	}
 }

@@ -22,6 +22,30 @@ func (h History) Records(config *Config) ([]protocol.Record, error) {
 	return records, err
 }
 
+// Log is Records, and also returns the position up to which the log has no hole. If whole is false, writes after that may be missing.
+func (h History) Log(config *Config) (records []protocol.Record, through uint64, whole bool, err error) {
+	anchor, records, err := h.readBounded(config)
+	through = anchor.Position
+	if chain := longestChain(anchor, records); len(chain) > 0 {
+		through = chain[len(chain)-1].Position
+	}
+	return records, through, h.Position > 0 && through >= h.Position && !anyBeyond(records, through), err
+}
+
+// readBounded is read, but believes no anchor beyond the history's end. The anchor has no checksum,
+// and such a position would say that no record is missing.
+func (h History) readBounded(config *Config) (protocol.Checkpoint, []protocol.Record, error) {
+	anchor, records, err := h.read(disk.ReadOnly(config.Superseded))
+	if h.Position > 0 && anchor.Position > h.Position {
+		anchor.Position = 0
+	}
+	return anchor, records, err
+}
+
+func anyBeyond(records []protocol.Record, position uint64) bool {
+	return slices.ContainsFunc(records, func(record protocol.Record) bool { return record.Position > position })
+}
+
 // IsOf reports whether a history has a record that was signed in a replica's group.
 func (h History) IsOf(config *Config) bool {
 	records, _ := h.Records(config)
@@ -67,13 +91,13 @@ func (r *Replayed) KeptThrough(index uint64) (position uint64, inLog bool) {
 			position = step.position
 		}
 	}
-	return position, r.first <= index && !r.AtLeast
+	return position, r.first <= max(index, 1) && !r.AtLeast // no write has the index 1
 }
 
 // Replay builds a history's state in memory. It writes nothing, so the replica may be running.
 func (h History) Replay(config *Config) (*Replayed, error) {
 	config.complete()
-	anchor, records, err := h.read(disk.ReadOnly(config.Superseded))
+	anchor, records, err := h.readBounded(config)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +126,7 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 			}
 		}
 	}
-	r.Beyond = slices.ContainsFunc(records, func(record protocol.Record) bool { return record.Position > r.Position })
+	r.Beyond = anyBeyond(records, r.Position)
 	if r.Index = m.State.Index; state.Incomplete() {
 		// A reset is what turns a state with gaps into a consistent one. It takes an index of its own,
 		// and gives that to every key whose revision is higher.
