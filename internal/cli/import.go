@@ -72,7 +72,8 @@ func (f *importFlags) run(r *run) error {
 	if err != nil {
 		return fromEtcd(err)
 	}
-	if err := r.takes(summary, consent{replace: f.replace}); err != nil {
+	allowed := consent{replace: f.replace, group: unnamed} // --from has said whose keys these are
+	if err := r.takes(summary, allowed); err != nil {
 		return err
 	}
 
@@ -92,7 +93,7 @@ func (f *importFlags) run(r *run) error {
 		}
 		return fromEtcd(err)
 	}
-	if err := r.restore(file, verified, consent{replace: f.replace}); err != nil {
+	if err := r.restore(file, verified, allowed); err != nil {
 		return err
 	}
 	if now, err := etcd.Count(r.ctx); err == nil && now.Index > summary.Index {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,6 +33,7 @@ epoch opens. Keys with a lease, in the backup or now, are left alone. It needs o
 the right to write there. If it is cut short, run it again.
 
 A group that has keys or leases takes another group's backup only with --from-group.
+A backup of format 1 or 2 names no group, and needs --from-group unnamed.
 FILE may be - for standard input.`,
 		Example: `  keelhaul restore north.backup --check
   keelhaul restore north.backup --replace
@@ -102,26 +104,38 @@ type consent struct {
 	group string
 }
 
+// unnamed stands for the group of a backup that names none, and so may be any group's.
+const unnamed = "unnamed"
+
+func sourceOf(summary *pb.Summary) string { return cmp.Or(groupName(summary.Group), unnamed) }
+
 // mismatch returns an error if a group was named, and the backup is of another.
-func (c consent) mismatch(from string) error {
-	if c.group != "" && !strings.HasPrefix(c.group, from) { // A configuration has more digits.
+func (c consent) mismatch(summary *pb.Summary) error {
+	if from := sourceOf(summary); c.group != "" && !strings.HasPrefix(c.group, from) { // A configuration has more digits.
 		return fmt.Errorf("the backup is of group %s, and not of %s", from, c.group)
 	}
 	return nil
 }
 
-// takes returns an error if the group is not to be given a backup.
+// stranger returns an error if a backup is not known to be of the group own, and the user has not said whose it is.
+func (c consent) stranger(summary *pb.Summary, own uint64) error {
+	if from := sourceOf(summary); c.group == "" && from != groupName(own) {
+		return fmt.Errorf("the backup is of group %s, but this is group %s", from, groupName(own))
+	}
+	return nil
+}
+
+// takes returns an error if the group is not to be given a backup. It only spares work, and explains:
+// the group itself checks that it is empty, in the step that closes it.
 func (r *run) takes(summary *pb.Summary, allowed consent) error {
 	response, err := r.state()
-	from, own := groupName(summary.Group), groupName(r.Group())
-	switch state := response.GetStatus(); {
-	case err != nil:
+	if err = cmp.Or(err, allowed.mismatch(summary)); err != nil {
 		return err
-	case allowed.mismatch(from) != nil:
-		return allowed.mismatch(from)
-	case state.Keys+state.Leases > 0 && from != "" && from != own && allowed.group == "":
-		return fmt.Errorf("the backup is of group %s, but this is group %s, whose %d keys and %d leases would be deleted\n"+
-			"Check the file and --endpoints. If you mean it, give --replace and --from-group %[1]s", from, own, state.Keys, state.Leases)
+	}
+	switch state, stranger := response.GetStatus(), allowed.stranger(summary, r.Group()); {
+	case state.Keys+state.Leases+state.ProducerBytes > 0 && stranger != nil:
+		return fmt.Errorf("%w, whose %d keys and %d leases would be deleted, with any producers\n"+
+			"Check the file and --endpoints. If you mean it, give --replace and --from-group %s", stranger, state.Keys, state.Leases, sourceOf(summary))
 	case state.Keys+state.Leases > 0 && !allowed.replace:
 		return fmt.Errorf("the group has %d keys and %d leases, which would be deleted\n"+
 			`Save them with "keelhaul backup", and then add --replace`, state.Keys, state.Leases)
@@ -139,8 +153,14 @@ func (r *run) restore(file *os.File, verified *backup.Verified, allowed consent)
 		return err
 	}
 	pages := r.withBar("restoring", summary.Keys, backup.Read(fromStart(file)))
-	epoch, err := backup.Restore(r.ctx, r.Ask, summary, verified.Final(pages))
-	if err != nil {
+	restore := backup.Fill
+	if allowed.replace && allowed.stranger(summary, r.Group()) == nil {
+		restore = backup.Restore
+	}
+	epoch, err := restore(r.ctx, r.Ask, summary, verified.Final(pages))
+	if errors.Is(err, pb.Error_ERROR_NOT_EMPTY) {
+		return fmt.Errorf("nothing was changed, since a client has just written: %w", cmp.Or(r.takes(summary, allowed), err))
+	} else if err != nil {
 		return err
 	}
 	opened := client.Stamp{Epoch: epoch.Epoch, Index: epoch.Index}

@@ -39,12 +39,11 @@ func (p prefixRestore) run(r *run, file *os.File, verified *backup.Verified, all
 		present[entry.Key] = presentKey{sha256.Sum256(entry.Value), entry.Lease != 0}
 		return nil
 	})
-	from, own := groupName(verified.Group), groupName(r.Group())
-	if err := errors.Join(err, allowed.mismatch(from)); err != nil {
+	if err := errors.Join(err, allowed.mismatch(verified.Summary)); err != nil {
 		return err
 	}
-	if from != "" && from != own && allowed.group == "" {
-		return fmt.Errorf("the backup is of group %s, but this is group %s\nCheck the file and --endpoints. If you mean it, give --from-group %[1]s", from, own)
+	if err := allowed.stranger(verified.Summary, r.Group()); err != nil {
+		return fmt.Errorf("%w\nCheck the file and --endpoints. If you mean it, give --from-group %s", err, sourceOf(verified.Summary))
 	}
 	each := func(visit func(difference) error) error {
 		return p.compare(verified.Final(backup.Read(fromStart(file))), maps.Clone(present), visit)
@@ -140,8 +139,14 @@ func (w *differenceWriter) flush() error {
 	}
 	result, err := w.Do(w.ctx, client.If(w.guards...).Then(w.writes...))
 	if errors.Is(err, client.ErrTooLarge) && len(w.writes) == 1 { // the largest value leaves no room for its guard
-		_, err = w.Do(w.ctx, w.writes[0])
-	} else if err == nil && !result.Succeeded {
+		if !w.replace {
+			return errors.New("a value is so large that it can be written only with --replace: its request has no room to check that the key is still missing")
+		}
+		if result, err = w.Do(w.ctx, client.If(w.guards...)); err == nil && result.Succeeded {
+			_, err = w.Do(w.ctx, w.writes[0])
+		}
+	}
+	if err == nil && !result.Succeeded {
 		err = errors.New("another client has just written one of the keys")
 	}
 	if err == nil {

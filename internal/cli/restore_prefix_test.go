@@ -64,15 +64,18 @@ func TestRestoreOfAPrefix(t *testing.T) {
 	if want := "s/alive= s/changed=old s/gone=old s/same=old s/taken=new t=new "; got != want || all.Stamp.Epoch != before.Epoch {
 		t.Errorf("at %v:\n got %s\nwant %s", all.Stamp, got, want)
 	}
-	expect(t, "restore b --prefix many/", "created 251 keys, changed 0 and deleted 0")
+	expect(t, "restore b --prefix many/", "error: a value is so large .* --replace.*At least 250 of 251 keys.*")
+	expect(t, "restore b --prefix many/ --replace", "created 1 keys, changed 0 and deleted 0")
 	expect(t, "restore b --prefix many/ --json", `{"change":0,"create":0,"delete":0}`)
 
 	// Another client comes between the comparison and the write.
 	for key, replace := range map[string]bool{"t": false, "s/taken": true} {
-		writer := differenceWriter{run: &run{Client: c, ctx: t.Context()}, replace: replace}
-		err := errors.Join(writer.add(difference{actionCreate, key, []byte("old")}), writer.flush())
-		if value := do(client.Get(key)).Value(); err == nil || string(value) != "new" {
-			t.Errorf("%s is %s, with the error %v", key, value, err)
+		for _, saved := range [][]byte{[]byte("old"), largest} {
+			writer := differenceWriter{run: &run{Client: c, ctx: t.Context()}, replace: replace}
+			err := errors.Join(writer.add(difference{actionCreate, key, saved}), writer.flush())
+			if value := do(client.Get(key)).Value(); err == nil || string(value) != "new" {
+				t.Errorf("%s is %.9s, with the error %v", key, value, err)
+			}
 		}
 	}
 }

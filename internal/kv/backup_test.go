@@ -224,3 +224,26 @@ func FuzzRestore(f *testing.F) {
 		}
 	})
 }
+
+func TestARestoreForAnEmptyGroupClosesNoOther(t *testing.T) {
+	careful := func(id uint32) *pb.Request {
+		request := begin(id, &pb.Summary{Epoch: 1, Index: 900})
+		request.GetRestore().OnlyIfEmpty = true
+		return request
+	}
+	for name, write := range map[string]any{
+		"a key": put("k", "v"), "a lease": grant(7, 60),
+		"a producer": &pb.Request{Producer: &pb.Producer{Name: text("p"), Sequence: 1}, Op: &pb.Request_DeleteRange{DeleteRange: &pb.DeleteRangeRequest{Key: text("k")}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Limits{})
+			r.must(write)
+			r.expect(careful(1), "NOT_EMPTY")
+			r.must(get("k", ""), begin(2, new(pb.Summary)))
+			r.expect(careful(3), "NOT_EMPTY")
+			r.must(load(2, new(pb.Page)))
+		})
+	}
+	// A restore's own lease does not count, when it begins again or is taken over.
+	newRig(t, Limits{}).must(careful(1), careful(1), careful(2))
+}

@@ -80,7 +80,13 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 		m.fail(pb.Error_ERROR_RESTORE_ENDED)
 		return nil
 	}
-	if _, found := m.lease(restoreLease); !found {
+	_, underWay := m.lease(restoreLease)
+	if r.OnlyIfEmpty {
+		if m.requireEmpty(underWay); m.failed() {
+			return nil
+		}
+	}
+	if !underWay {
 		m.countLease(0, +1)
 	}
 	m.startLease(restoreLease, restoreTTL, 0)
@@ -120,6 +126,18 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 		m.saveRestore(restore)
 	}
 	return new(pb.RestoreResponse)
+}
+
+// requireEmpty fails the request if a restore would delete anything. The lease of one that is under way does not count.
+func (m *Machine) requireEmpty(underWay bool) {
+	m.requireExact()
+	held := m.meta.leases
+	if underWay {
+		held--
+	}
+	if m.meta.keys != 0 || held != 0 || m.meta.producerBytes != 0 {
+		m.fail(pb.Error_ERROR_NOT_EMPTY)
+	}
 }
 
 func (m *Machine) endRestoreLease() {

@@ -241,5 +241,6 @@ func TestAnotherGroupsBackupReplacesDataOnlyIfThatGroupIsNamed(t *testing.T) {
 
 	// Earlier programs named no group.
 	earlier := rewrittenBackup(t, path, func(page *pb.Page) { page.Summary.Group = 0 })
-	north.says("from an unnamed group\nnow at", "restore", earlier, "--replace")
+	north.says("--from-group unnamed", "restore", earlier, "--replace")
+	north.says("from an unnamed group\nnow at", "restore", earlier, "--replace", "--from-group", "unnamed")
 }

@@ -420,7 +420,9 @@ type RestoreRequest struct {
 	//
 	//	*RestoreRequest_Begin
 	//	*RestoreRequest_Page
-	Step          isRestoreRequest_Step `protobuf_oneof:"step"`
+	Step isRestoreRequest_Step `protobuf_oneof:"step"`
+	// With begin: fail with ERROR_NOT_EMPTY, and change nothing, if the group has a key, a lease or a producer.
+	OnlyIfEmpty   bool `protobuf:"varint,4,opt,name=only_if_empty,json=onlyIfEmpty,proto3" json:"only_if_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +487,13 @@ func (x *RestoreRequest) GetPage() *Page {
 		}
 	}
 	return nil
+}
+
+func (x *RestoreRequest) GetOnlyIfEmpty() bool {
+	if x != nil {
+		return x.OnlyIfEmpty
+	}
+	return false
 }
 
 type isRestoreRequest_Step interface {
@@ -652,11 +661,12 @@ const file_keelhaul_v1_backup_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\bR\x05saved\"g\n" +
 	"\x0eBackupResponse\x12%\n" +
 	"\x04page\x18\x01 \x01(\v2\x11.keelhaul.v1.PageR\x04page\x12.\n" +
-	"\x04next\x18\x02 \x01(\v2\x1a.keelhaul.v1.BackupRequestR\x04next\"\x7f\n" +
+	"\x04next\x18\x02 \x01(\v2\x1a.keelhaul.v1.BackupRequestR\x04next\"\xa3\x01\n" +
 	"\x0eRestoreRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05begin\x18\x02 \x01(\v2\x14.keelhaul.v1.SummaryH\x00R\x05begin\x12'\n" +
-	"\x04page\x18\x03 \x01(\v2\x11.keelhaul.v1.PageH\x00R\x04pageB\x06\n" +
+	"\x04page\x18\x03 \x01(\v2\x11.keelhaul.v1.PageH\x00R\x04page\x12\"\n" +
+	"\ronly_if_empty\x18\x04 \x01(\bR\vonlyIfEmptyB\x06\n" +
 	"\x04step\"%\n" +
 	"\x0fRestoreResponse\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\"\x81\x01\n" +

@@ -73,6 +73,8 @@ const (
 	Error_ERROR_BUSY Error = 23
 	// The restore was given up or taken over, or its pages do not add up to their summary.
 	Error_ERROR_RESTORE_ENDED Error = 24
+	// The restore was only for an empty group.
+	Error_ERROR_NOT_EMPTY Error = 39
 	// The client's certificate does not give it the right. Another client's lease
 	// or session is not denied, but not found.
 	Error_ERROR_DENIED Error = 30
@@ -124,6 +126,7 @@ var (
 		22: "ERROR_SESSION_FORGOTTEN",
 		23: "ERROR_BUSY",
 		24: "ERROR_RESTORE_ENDED",
+		39: "ERROR_NOT_EMPTY",
 		30: "ERROR_DENIED",
 		31: "ERROR_INVALID_PRODUCER",
 		32: "ERROR_SEQUENCE_PASSED",
@@ -161,6 +164,7 @@ var (
 		"ERROR_SESSION_FORGOTTEN":   22,
 		"ERROR_BUSY":                23,
 		"ERROR_RESTORE_ENDED":       24,
+		"ERROR_NOT_EMPTY":           39,
 		"ERROR_DENIED":              30,
 		"ERROR_INVALID_PRODUCER":    31,
 		"ERROR_SEQUENCE_PASSED":     32,
@@ -2504,7 +2508,7 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x0elost_producers\x18\r \x01(\bR\rlostProducers\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end*\xd9\x06\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end*\xee\x06\n" +
 	"\x05Error\x12\x0e\n" +
 	"\n" +
 	"ERROR_NONE\x10\x00\x12\x12\n" +
@@ -2534,7 +2538,8 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x17ERROR_SESSION_FORGOTTEN\x10\x16\x12\x0e\n" +
 	"\n" +
 	"ERROR_BUSY\x10\x17\x12\x17\n" +
-	"\x13ERROR_RESTORE_ENDED\x10\x18\x12\x10\n" +
+	"\x13ERROR_RESTORE_ENDED\x10\x18\x12\x13\n" +
+	"\x0fERROR_NOT_EMPTY\x10'\x12\x10\n" +
 	"\fERROR_DENIED\x10\x1e\x12\x1a\n" +
 	"\x16ERROR_INVALID_PRODUCER\x10\x1f\x12\x19\n" +
 	"\x15ERROR_SEQUENCE_PASSED\x10 \x12\x19\n" +

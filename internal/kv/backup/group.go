@@ -78,23 +78,33 @@ const (
 // Restore replaces all that a group holds with a backup that has been verified,
 // and returns the record of the epoch that says so.
 func Restore(ctx context.Context, ask Ask, summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
-	r := restorer{ctx, ask, 1 + rand.N[uint32](math.MaxUint32)}
+	return restorer{ctx: ctx, ask: ask}.restore(summary, pages)
+}
+
+// Fill is Restore for a group that must be empty when the restore closes it. Otherwise the error is ERROR_NOT_EMPTY.
+func Fill(ctx context.Context, ask Ask, summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
+	return restorer{ctx: ctx, ask: ask, onlyIfEmpty: true}.restore(summary, pages)
+}
+
+func (r restorer) restore(summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
+	r.id = 1 + rand.N[uint32](math.MaxUint32)
 	epoch, err := r.run(summary, pages)
-	if err != nil && !errors.Is(err, pb.Error_ERROR_DENIED) && !errors.Is(err, ErrUnconfirmed) {
+	if err != nil && !errors.Is(err, pb.Error_ERROR_DENIED) && !errors.Is(err, pb.Error_ERROR_NOT_EMPTY) && !errors.Is(err, ErrUnconfirmed) {
 		return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
 	}
 	return epoch, err
 }
 
 type restorer struct {
-	ctx context.Context
-	ask Ask
-	id  uint32
+	ctx         context.Context
+	ask         Ask
+	id          uint32
+	onlyIfEmpty bool
 }
 
 func (r restorer) run(summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
 	for more := true; more; {
-		response, err := r.step(&pb.RestoreRequest{Step: &pb.RestoreRequest_Begin{Begin: summary}})
+		response, err := r.step(&pb.RestoreRequest{Step: &pb.RestoreRequest_Begin{Begin: summary}, OnlyIfEmpty: r.onlyIfEmpty})
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"testing"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
+)
+
+// overtaken has a write confirmed just before the first step of a restore.
+type overtaken struct{ backend.Backend }
+
+func (o overtaken) Submit(request backend.Request, done func(backend.Reply, error)) {
+	if opened, _ := pb.UnwrapRequest(request.Wrapped); opened.GetRestore().GetBegin() == nil {
+		o.Backend.Submit(request, done)
+		return
+	}
+	write := request
+	write.Wrapped = pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("live"), Value: []byte("confirmed")}}})
+	o.Backend.Submit(write, func(backend.Reply, error) { go o.Backend.Submit(request, done) })
+}
+
+func saveEmptyBackup(t *testing.T, group uint64) {
+	t.Chdir(t.TempDir())
+	page := &pb.Page{Summary: &pb.Summary{Epoch: 1, Index: 1, Group: group}}
+	if _, err := backup.Save("b", func(yield func(*pb.Page, error) bool) { yield(page, nil) }); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestARestoreWithoutConsentSparesAWriteThatOvertakesIt(t *testing.T) {
+	saveEmptyBackup(t, 0xabc)
+	for _, flags := range []string{"", " --replace", " --from-group 0000000000000abc"} {
+		g := startGroup(t)
+		g.Set(nativetest.Faults{Instead: overtaken{g.Backend}})
+		expect(t, "restore b"+flags, "error: nothing was changed.* 1 keys.*")
+		expect(t, "get live", "confirmed")
+	}
+}
+
+func TestABackupThatNamesNoGroupIsNotTakenForTheGroupsOwn(t *testing.T) {
+	saveEmptyBackup(t, 0)
+	startGroup(t)
+	expect(t, "put live confirmed", "OK.*")
+	expect(t, "restore b --replace --prefix l", "error: .*--from-group unnamed")
+	expect(t, "restore b --replace", "error: .*--from-group unnamed")
+	expect(t, "restore b --replace --from-group 0000000000000abc", "error: .*and not of 0000000000000abc")
+	expect(t, "get live", "confirmed")
+	expect(t, "restore b --replace --prefix l --from-group unnamed", "created 0 keys, changed 0 and deleted 1")
+}
