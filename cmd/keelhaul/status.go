@@ -35,7 +35,8 @@ func statusCommand() *cobra.Command {
 		Long: `Show each replica's own view of its group. It fails unless a majority of each group is serving.
 
 An address that does not answer says nothing of its group. So with --http it counts
-as a failure, unless the addresses are those of one whole group.`,
+as a failure, unless the addresses are those of one whole group, as its
+configuration has them or by other names for the same hosts.`,
 		Example: "  keelhaul status --dir north --dir south",
 		Args:    cobra.NoArgs,
 		RunE:    flags.run,
@@ -82,7 +83,7 @@ type view struct {
 	DiskTrouble                         string   `json:"disk_trouble"`
 	DamagedFiles                        []string `json:"damaged_files"`
 	Group, Region                       string
-	Voters                              []string
+	Voters, Addresses                   []string
 
 	standby bool
 	whole   json.RawMessage

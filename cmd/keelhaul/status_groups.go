@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
+	"net"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -73,7 +75,7 @@ func surveyGroup(ctx context.Context, c *config.Config) []view {
 }
 
 // surveyAddresses sorts replicas by the group that they name. Those that do not answer may be all there
-// is of another group, and so stand apart, unless they are just as many as the only group lacks.
+// is of another group, and so stand apart, unless they are just those that the only group lacks.
 func surveyAddresses(ctx context.Context, addresses []string) (groups []groupView) {
 	var replicas []config.Replica
 	for _, address := range addresses {
@@ -94,10 +96,37 @@ func surveyAddresses(ctx context.Context, addresses []string) (groups []groupVie
 		groups[i].views = append(groups[i].views, v)
 	}
 	switch {
-	case len(groups) == 1 && len(groups[0].views[0].Voters) == len(views):
+	case len(groups) == 1 && len(groups[0].views[0].Voters) == len(views) && areMembers(ctx, silent, groups[0].views):
 		groups[0].views = views
 	case len(silent) > 0:
 		groups = append(groups, groupView{"of no known group", silent})
 	}
 	return groups
+}
+
+// areMembers reports whether each silent address leads where those that answer have a member.
+func areMembers(ctx context.Context, silent, answering []view) bool {
+	var members []string
+	for _, v := range answering {
+		members = append(members, v.Addresses...)
+	}
+	slices.Sort(members)
+	members = slices.Compact(members)
+	return !slices.ContainsFunc(silent, func(v view) bool {
+		return !slices.Contains(members, v.Name) && !slices.ContainsFunc(members, func(member string) bool { return isOnePlace(ctx, member, v.Name) })
+	})
+}
+
+// isOnePlace reports whether two addresses are known to have the same port, and hosts that share an IP address.
+func isOnePlace(ctx context.Context, a, b string) bool {
+	hostA, portA, _ := net.SplitHostPort(a)
+	hostB, portB, _ := net.SplitHostPort(b)
+	if portA != portB {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	ofA, _ := net.DefaultResolver.LookupHost(ctx, hostA)
+	ofB, _ := net.DefaultResolver.LookupHost(ctx, hostB)
+	return slices.ContainsFunc(ofA, func(ip string) bool { return slices.Contains(ofB, ip) })
 }

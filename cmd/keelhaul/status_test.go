@@ -25,12 +25,12 @@ func run(arguments ...string) (string, error) {
 }
 
 func TestStatusShowsEveryReplicaAndNeedsAMajority(t *testing.T) {
-	up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		io.WriteString(w, `{"name":"r1","state":"serving","index":18446744073709551615,"repair_bytes":2048,"disk_trouble":"full","extra":1,"voters":["r1","r2","r3"]}`)
-	}))
-	defer up.Close()
 	down := httptest.NewServer(http.NotFoundHandler())
 	defer down.Close()
+	up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		io.WriteString(w, `{"name":"r1","state":"serving","index":18446744073709551615,"repair_bytes":2048,"disk_trouble":"full","extra":1,"voters":["r1","r2","r3"],"addresses":["`+down.Listener.Addr().String()+`"]}`)
+	}))
+	defer up.Close()
 
 	table, err := run("status", "--http", up.URL+","+up.URL+","+down.URL)
 	for _, want := range []string{"serving", "18446744073709551615", "2.0 KiB", "unreachable", "r1: its disk is full"} {
@@ -46,9 +46,9 @@ func TestStatusShowsEveryReplicaAndNeedsAMajority(t *testing.T) {
 }
 
 // answering returns the address of a replica that says so of itself.
-func answering(t *testing.T, group, state string, seats int) string {
+func answering(t *testing.T, group, state string, seats int, members ...string) string {
 	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		json.NewEncoder(w).Encode(server.Status{Name: "r1", State: state, Group: group, Voters: make([]string, seats), DamagedFiles: []string{"r1.toml"}})
+		json.NewEncoder(w).Encode(server.Status{Name: "r1", State: state, Group: group, Voters: make([]string, seats), Addresses: members, DamagedFiles: []string{"r1.toml"}})
 	}))
 	t.Cleanup(replica.Close)
 	return replica.Listener.Addr().String()
@@ -61,13 +61,16 @@ func silent(t *testing.T) string {
 }
 
 func TestStatusOfAddressesHidesNoGroup(t *testing.T) {
-	north, south, dead := answering(t, "a", "serving", 3), answering(t, "b", "serving", 1), silent(t)
+	dead := silent(t)
+	north, south := answering(t, "a", "serving", 3, dead), answering(t, "b", "serving", 1)
 	for name, c := range map[string]struct {
 		addresses []string
 		failure   string
 	}{
 		"all serve":                 {[]string{north, south}, ""},
 		"a minority of one is dead": {[]string{north, north, dead}, ""},
+		"by another name":           {[]string{north, north, strings.Replace(dead, "127.0.0.1", "localhost", 1)}, ""},
+		"a stranger is dead":        {[]string{north, north, silent(t)}, "of no known group: only 0 of 1"},
 		"one of several is dead":    {[]string{north, south, dead}, "of no known group: only 0 of 1"},
 		"one more than it has":      {[]string{north, north, north, dead}, "of no known group: only 0 of 1"},
 		"one is in doubt":           {[]string{north, north, north, answering(t, "c", "doubt", 1)}, "group c: only 0 of 1"},

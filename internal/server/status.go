@@ -39,6 +39,8 @@ type Status struct {
 	Region string `json:"region,omitempty"`
 	// Voters names the seats that the group counts.
 	Voters []string `json:"voters"`
+	// Addresses has the HTTP address of each member.
+	Addresses []string `json:"addresses,omitempty"`
 	// RollCall says that a roll call opened the epoch. LastResetEpoch is the latest that none opened, or 1.
 	// Both are absent until the replica has read the group's records.
 	RollCall       bool   `json:"roll_call,omitempty"`
@@ -128,6 +130,9 @@ func (s *server) status(detailed bool) Status {
 		Group: s.config.GroupName(), Region: s.config.Region, Version: version.String(), DiskFreeBytes: diskFreeBytes(s.config.DataDir), DiskTrouble: s.diskTrouble(),
 	}
 	status.Voters = s.config.Manifest().Membership().Seats().Names()
+	for _, member := range s.config.Members() {
+		status.Addresses = append(status.Addresses, member.HTTP)
+	}
 	if known := s.kinds(shown.Epoch); known != nil {
 		status.RollCall, status.LastResetEpoch = known.lastReset != known.epoch, known.lastReset
 	}
