@@ -79,7 +79,7 @@ func (a *Authority) Replica(seat int) rights.Identity {
 }
 
 // RenewReplica gives a replica new keys, for the identity that it had. The certificate
-// that it shows clients names the host in its configuration, and any others.
+// that it shows clients names the host in its configuration, and any others. With none given, it keeps those that it had.
 func (a *Authority) RenewReplica(seat int, hosts []string) error {
 	c, err := Load(Path(a.dir, seat))
 	if err != nil {
@@ -94,6 +94,16 @@ func (a *Authority) RenewReplica(seat int, hosts []string) error {
 	}
 	host, _ := hostOf(c.own().Client)
 	accepted := decodeSpare(c.source.accepted)
+	if len(hosts) == 0 {
+		shown, err := accepted.Keys.certificate("server.crt")
+		if err != nil {
+			return err
+		}
+		hosts = shown.DNSNames
+		for _, ip := range shown.IPAddresses {
+			hosts = append(hosts, ip.String())
+		}
+	}
 	var w writer
 	w.keepError(os.MkdirAll(a.Keys(c.Name), 0o700))
 	a.writeKeys(&w, c.identity, accepted.Keys, accepted.Config, append(hosts, host)...)

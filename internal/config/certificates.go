@@ -11,6 +11,7 @@ import (
 	"encoding/pem"
 	"net"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config/rights"
@@ -88,9 +89,9 @@ func serverTemplate(id identity, generation uint64, hosts ...string) *x509.Certi
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
 	for _, host := range hosts {
-		if ip := net.ParseIP(host); ip != nil {
+		if ip := net.ParseIP(host); ip != nil && !slices.ContainsFunc(template.IPAddresses, ip.Equal) {
 			template.IPAddresses = append(template.IPAddresses, ip)
-		} else {
+		} else if ip == nil && !slices.Contains(template.DNSNames, host) {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}

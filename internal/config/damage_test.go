@@ -319,13 +319,34 @@ func editAndFlip(t *testing.T, first, step int) {
 }
 
 func TestAChangeThatKeepsTheLengthIsDamageAndSaysHowToConfirmIt(t *testing.T) {
-	for _, replacements := range [][]string{{`"8GiB"`, `"9GiB"`}, {`"8GiB"`, `"1GiB"`}, {`"8GiB"`, `"8KiB"`}, {"# old_disks = 4", "  old_disks = 0"}, {":23", ":33"}} {
+	for _, replacements := range [][]string{{`"8GiB"`, `"9GiB"`}, {`"8GiB"`, `"1GiB"`}, {`"8GiB"`, `"8KiB"`}, {"# old_disks = 4", "  old_disks = 0"}, {":2380", ":3490"}, {":23", ":33", "Room", "Roam"}} {
 		dir, configs := mustInit(t, Plan{Replicas: 3})
 		path := Path(dir, 0)
 		edit(t, path, replacements...)
 		survives(t, configs[0], fmt.Sprint(replacements), path)
 		if damage := mustLoad(t, path).Damage; !strings.Contains(damage[0].Reason, "add an empty line") {
 			t.Error(damage)
+		}
+	}
+}
+
+func TestAnEditThatKeepsTheLengthTakesEffectIfItIsBeyondChance(t *testing.T) {
+	for _, replacements := range [][]string{{"8GiB", "1MiB"}, {":23", ":33"}, {":2380", ":4491"}, {"127.0.0.1:239", "127.0.0.2:239"}} {
+		dir, _ := mustInit(t, Plan{Replicas: 3})
+		edit(t, Path(dir, 0), replacements...)
+		if c := mustLoad(t, Path(dir, 0)); len(c.Damage) > 0 || !bytes.Equal(decodeSpare(c.source.accepted).Config, contentOf(t, Path(dir, 0))) {
+			t.Errorf("%q: %v", replacements, c.Damage)
+		}
+	}
+}
+
+func TestRunsOfRandomBytesInAValueDoNotPassForAnEdit(t *testing.T) {
+	good, random := []byte("history = \"256MiB\"\n[[replicas]]\npeer = \"10.20.30.40:2380\"\n"), rand.NewChaCha8([32]byte{})
+	for trial := range 20_000 {
+		text := bytes.Clone(good)
+		_, _ = random.Read(text[random.Uint64()%uint64(len(text)-5):][:1+trial%5])
+		if beyondChance(good, text) {
+			t.Errorf("%q", text)
 		}
 	}
 }
@@ -396,6 +417,30 @@ func TestRenewalTakesEffectBesideDamage(t *testing.T) {
 	check(t, os.RemoveAll(c.Dir))
 	if !bytes.Equal(mustLoad(t, path).PeerCertificate.Leaf.Raw, renewed) {
 		t.Fatal("the spare copies have the old certificate")
+	}
+}
+
+func TestRenewalKeepsTheHostsUnlessOthersAreGiven(t *testing.T) {
+	dir, _ := mustInit(t, Plan{Replicas: 1})
+	authority, err := OpenAuthority(dir)
+	check(t, err)
+	renew := func(hosts ...string) string {
+		check(t, authority.RenewReplica(0, hosts))
+		shown, err := readKeys(authority.Keys("r1")).certificate("server.crt")
+		check(t, err)
+		return fmt.Sprint(shown.DNSNames, shown.IPAddresses)
+	}
+	if first, second, third := renew("spare", "10.0.0.7"), renew(), renew("other"); second != first || third != "[localhost other] [127.0.0.1 ::1]" {
+		t.Error(first, second, third)
+	}
+}
+
+func TestAListThatCannotBeReadIsNotSaidToLackARevocation(t *testing.T) {
+	_, configs := mustInit(t, Plan{Replicas: 3})
+	check(t, os.Symlink(revokedFile, filepath.Join(configs[0].Dir, revokedFile))) // which even root cannot read
+	found := configs[0].Uninstalled(&rights.Revocations{Below: map[string]uint64{PeerName(2): 1}})
+	if len(found) != 2 || !strings.Contains(found[0].Reason, "cannot be read") || !strings.Contains(found[1].Reason, "lacks") {
+		t.Error(found)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"regexp"
 	"slices"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -21,8 +22,8 @@ const minRetypedBytes = 5
 //
 // Damage leaves bytes that are not text, cuts the end off, or alters bytes and moves nothing.
 // The last may be all that an edit does, as from "8GiB" to "1GiB". So a change that keeps the
-// length is damage: the alarm tells the operator to add an empty line, whereas nobody would
-// learn of damage that was taken for an edit.
+// length is damage, unless it is beyond chance. The alarm tells the operator to add an empty
+// line, whereas nobody would learn of damage that was taken for an edit.
 func isEdit(accepted, content []byte, valid bool) bool {
 	old, text := userfile.Text(accepted), userfile.Text(content)
 	switch {
@@ -32,13 +33,41 @@ func isEdit(accepted, content []byte, valid bool) bool {
 		// The empty line may have made up for an edit that took a character away. And a file that lies
 		// beside another group's keys must be refused, not replaced by the copy among those keys.
 		otherGroup := retyped([]byte(salvageSetting(old, "group")), []byte(salvageSetting(text, "group")))
-		return valid && (endingLines(text) > endingLines(old) || otherGroup)
+		return valid && (endingLines(text) > endingLines(old) || otherGroup || beyondChance(old, text))
 	case bytes.HasPrefix(accepted, content):
 		// To remove the last replicas only looks like a cut.
 		rest, _ := bytes.CutPrefix(old, text)
 		return bytes.Contains(text, replicaBlock) && bytes.HasPrefix(bytes.TrimSpace(rest), replicaBlock)
 	}
 	return valid || retyped(old, text)
+}
+
+// quantity matches a line that sets a size, a time or an address, and its value.
+var quantity = regexp.MustCompile(`(?m)^[ \t]*(?:quota|history|connection_memory|give_up_after|client|peer|http)[ \t]*=[ \t]*["']([^"'\n]*)`)
+
+// beyondChance reports whether two texts differ only in the digits and units of such values, and in too many for
+// random bytes to have kept each a digit or a unit: in a unit and a digit, in four digits, or in three that
+// changed alike, as by a search and replace.
+func beyondChance(before, after []byte) bool {
+	if len(before) != len(after) {
+		return false
+	}
+	rest, digits, units, replacements := bytes.Clone(after), 0, 0, map[string]bool{}
+	for _, match := range quantity.FindAllSubmatchIndex(before, -1) {
+		for i := match[2]; i < match[3]; i++ {
+			switch pair := string([]byte{before[i], after[i]}); {
+			case before[i] == after[i]:
+			case strings.Trim(pair, "0123456789") == "":
+				digits, replacements[pair] = digits+1, true
+			case strings.Trim(pair, "KMG") == "" && bytes.HasPrefix(before[i+1:], []byte("iB")):
+				units++
+			default:
+				return false
+			}
+			rest[i] = before[i]
+		}
+	}
+	return bytes.Equal(before, rest) && (units > 0 && digits > 0 || digits >= 4 || digits == 3 && len(replacements) == 1)
 }
 
 // endingLines counts the line breaks after the last word.

@@ -3,6 +3,8 @@ package config
 import (
 	"bytes"
 	"crypto/ecdsa"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -79,6 +81,9 @@ func (c *Config) Uninstalled(list *rights.Revocations) (lacking []Damage) {
 		for seat := range protocol.MaxSeats {
 			if !installed.CoversName(list, PeerName(seat)) {
 				reason := "it lacks the revocation of " + nameOf(seat) + "; run `keelhaul cert confirm`, and copy the files that it names"
+				if _, err := readFile(filepath.Join(latest.Dir, file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					reason = "it cannot be read, so check its owner and mode: " + err.Error()
+				}
 				lacking = append(lacking, Damage{filepath.Join(latest.Dir, file), reason})
 				return
 			}

@@ -72,6 +72,9 @@ func TestASeatArrivesWhereTheUnitLooksForIt(t *testing.T) {
 	if c.Name != "r2" || len(c.Damage) > 0 || !bytes.Equal(must(os.ReadFile(c.Mark)), mark) {
 		t.Errorf("%s, with the damage %v, or another mark", c.Name, c.Damage)
 	}
+	if must(os.Stat(c.Dir)).Mode()&fs.ModeSetgid == 0 {
+		t.Error("a file that root adds to the keys would not get the replica's group")
+	}
 	filepath.WalkDir(m.Root, func(path string, entry fs.DirEntry, _ error) error {
 		if mode := must(entry.Info()).Mode(); mode.IsRegular() && mode&0o027 != 0 && !strings.HasSuffix(path, ".toml") {
 			t.Errorf("%s has the mode %v", path, mode)

@@ -84,7 +84,7 @@ func (m Machine) placeFiles(b *Bundle) error {
 	err := errors.Join(
 		m.makeDir(configDir, 0o755, keepOwner),
 		m.makeDir(filepath.Join(configDir, "keys"), 0o750, keepOwner),
-		m.makeDir(filepath.Join(configDir, b.keysName()), 0o750, keepOwner),
+		m.makeDir(filepath.Join(configDir, b.keysName()), fs.ModeSetgid|0o750, keepOwner), // so that it can read what root copies there later
 	)
 	for _, name := range slices.Sorted(maps.Keys(b.files)) {
 		mode := fs.FileMode(0o640)
