@@ -100,11 +100,12 @@ func (f *exportFlags) run(command *cobra.Command, args []string) error {
 
 func (f *exportFlags) exportRequests(command *cobra.Command, files *replica.Config, history replica.History) error {
 	records, through, whole, err := history.Log(files)
-	if err != nil {
+	switch {
+	case err != nil:
 		err = fmt.Errorf("%s: %w", history.Name, err)
-	} else if history.Position == 0 {
+	case history.Position == 0:
 		err = errors.New("this history's log was lost, so its writes are only in a backup")
-	} else if !whole {
+	case !whole:
 		err = fmt.Errorf("writes may be missing, since this copy of the log has a hole after position %d; another replica may have a better one", through)
 	}
 	if command.Flags().Changed("after") {

@@ -12,9 +12,14 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// neverEmpty names the flags that choose a group or a lease. An unset shell variable
-// must not turn them into the default group, or into no lease.
-var neverEmpty = []string{"config", "dir", "endpoints", "from", "from-group", "history", "hosts", "http", "lease"}
+// To a command, an empty text or a zero looks like a flag that was left out. An unset shell variable must not
+// turn one prefix into every key, or a time to live into none. So these values are refused, unless a flag is listed here.
+var (
+	// takeEmpty names the flags that override a variable of the environment, or explain their own refusal.
+	takeEmpty = []string{"cacert", "cert", "key", "read", "write"}
+	// takeZero names those that use a zero.
+	takeZero = []string{"after", "depth", "expiring", "if-modified"}
+)
 
 // guardFlags makes a command, and all below it, refuse a flag that would not mean what was typed.
 func guardFlags(command *cobra.Command) {
@@ -42,12 +47,15 @@ type guardedValue struct {
 	given string
 }
 
-var octal = regexp.MustCompile(`^[-+]?0[0-9_]`)
+var (
+	octal   = regexp.MustCompile(`^[-+]?0[0-9_]`)
+	numeric = regexp.MustCompile(`^(u?int[0-9]*|duration)$`)
+)
 
 func (v *guardedValue) Set(text string) error {
 	_, isList := v.Value.(pflag.SliceValue)
 	switch kind := v.Type(); {
-	case text == "" && slices.Contains(neverEmpty, v.flag.Name):
+	case text == "" && !slices.Contains(takeEmpty, v.flag.Name):
 		return errors.New("it is empty; leave the flag out if you mean that")
 	case v.flag.Changed && !isList && text != v.given:
 		return fmt.Errorf("it takes one value, and has been given %q", v.given)
@@ -60,5 +68,17 @@ func (v *guardedValue) Set(text string) error {
 		}
 	}
 	v.given = text
-	return v.Value.Set(text)
+	if err := v.Value.Set(text); err != nil {
+		return err
+	}
+	if !numeric.MatchString(v.Type()) {
+		return nil
+	}
+	switch number := v.String(); {
+	case strings.HasPrefix(number, "-"):
+		return errors.New("it is negative")
+	case (number == "0" || number == "0s") && !slices.Contains(takeZero, v.flag.Name):
+		return errors.New("it is zero; leave the flag out if you mean its default")
+	}
+	return nil
 }

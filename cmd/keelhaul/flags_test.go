@@ -17,7 +17,18 @@ func TestAFlagThatWouldNotMeanWhatWasTypedIsRefused(t *testing.T) {
 		"init --replicas=1 --dir=":                            "it is empty",
 		"get k --timeout=1ms --at 010":                        "octal",
 		"get k --timeout=1ms --limit 9223372036854775808":     "out of range",
-		"get k --timeout=1ms --timeout=1ms --at 10 --limit 0": "no answer from the group",
+		"get k --timeout=1ms --timeout=1ms --at 10 --limit 1": "no answer from the group",
+		"put k v --timeout=1ms --if-modified 0 --cacert=":     "no answer from the group",
+		"put k v --timeout=1ms --ttl 0":                       "it is zero",
+		"get k --timeout=1ms --at 0":                          "it is zero",
+		"get k --timeout=1ms --limit 0x0":                     "it is zero",
+		"get k --timeout=1ms --limit -1":                      "it is negative",
+		"get k --timeout=0ms":                                 "it is zero",
+		"lock l --timeout=1ms --no-wait --grace 0":            "it is zero",
+		"member add r4 --base-port 0":                         "it is zero",
+		"restore file --replace --prefix=":                    "it is empty",
+		"last-words --config r1.toml --data-dir=":             "it is empty",
+		"init --replicas=1 --dir north --authority=":          "it is empty",
 	} {
 		if _, err := run(strings.Fields(line)...); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v", line, err)

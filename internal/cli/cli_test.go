@@ -62,6 +62,19 @@ func expect(t *testing.T, line, pattern string) string {
 	return got
 }
 
+func TestAWatchAfterZeroBeginsWithTheFirstChange(t *testing.T) {
+	startGroup(t)
+	expect(t, "put k first", "OK.*")
+	watched := make(chan string, 1)
+	go func() { watched <- keelhaul(t.Context(), "watch", "k", "--after", "0", "--limit", "1") }()
+	for len(watched) == 0 && !t.Failed() {
+		expect(t, "put k later", "OK.*")
+	}
+	if got := <-watched; got != "2\tput\tk\tfirst\n" {
+		t.Error(got)
+	}
+}
+
 func TestKeys(t *testing.T) {
 	g := startGroup(t)
 	expect(t, "put a/1 open", `OK \(epoch 1, index 2\)`)

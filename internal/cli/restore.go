@@ -61,6 +61,8 @@ FILE may be - for standard input.`,
 		switch {
 		case err != nil:
 			return fmt.Errorf("%s: %w", r.args[0], err)
+		case allowed.mismatch(verified.Summary) != nil:
+			return allowed.mismatch(verified.Summary)
 		case check:
 			return r.print(summaryOf(verified.Summary), "intact: %v", summaryOf(verified.Summary))
 		case part.prefix != "":
@@ -129,7 +131,7 @@ func (c consent) stranger(summary *pb.Summary, own uint64) error {
 // the group itself checks that it is empty, in the step that closes it.
 func (r *run) takes(summary *pb.Summary, allowed consent) error {
 	response, err := r.state()
-	if err = cmp.Or(err, allowed.mismatch(summary)); err != nil {
+	if err != nil {
 		return err
 	}
 	switch state, stranger := response.GetStatus(), allowed.stranger(summary, r.Group()); {

@@ -39,7 +39,7 @@ func (p prefixRestore) run(r *run, file *os.File, verified *backup.Verified, all
 		present[entry.Key] = presentKey{sha256.Sum256(entry.Value), entry.Lease != 0}
 		return nil
 	})
-	if err := errors.Join(err, allowed.mismatch(verified.Summary)); err != nil {
+	if err != nil {
 		return err
 	}
 	if err := allowed.stranger(verified.Summary, r.Group()); err != nil {

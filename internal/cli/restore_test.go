@@ -47,6 +47,7 @@ func TestABackupThatNamesNoGroupIsNotTakenForTheGroupsOwn(t *testing.T) {
 	expect(t, "restore b --replace --prefix l", "error: .*--from-group unnamed")
 	expect(t, "restore b --replace", "error: .*--from-group unnamed")
 	expect(t, "restore b --replace --from-group 0000000000000abc", "error: .*and not of 0000000000000abc")
+	expect(t, "restore b --check --from-group 0000000000000abc", "error: .*and not of 0000000000000abc")
 	expect(t, "get live", "confirmed")
 	expect(t, "restore b --replace --prefix l --from-group unnamed", "created 0 keys, changed 0 and deleted 1")
 }

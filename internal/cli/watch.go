@@ -21,6 +21,9 @@ watch with an error, unless a roll call opened it and kept all that was printed.
   keelhaul watch --limit 1 feeder/7     # wait for the next change`,
 		Args: cobra.ExactArgs(1),
 	}, func(r *run) error {
+		if r.command.Flags().Changed("after") {
+			after.Index = max(after.Index, 1) // To the client, zero means now. No change has the index 1.
+		}
 		seen := 0
 		for change, err := range r.Watch(r.ctx, spanOf(r.args[0], prefix), after) {
 			for i := 0; err == nil && i < len(change.Events); i++ {

@@ -163,6 +163,16 @@ func (o *options) complete(c *config, f *pflag.FlagSet) (err error) {
 	if _, err := fmt.Sscanf(o.shard, "%d/%d", &c.Shard, &c.Shards); err != nil {
 		return fmt.Errorf("--shard is like 1/4, not %q", o.shard)
 	}
+	for name, value := range map[string]int64{
+		"lease-ttl": int64(c.LeaseTTL), "hedge-after": int64(c.HedgeAfter), "reconnect-at": int64(c.ReconnectAt), "start-at": c.StartAt,
+	} {
+		if f.Changed(name) && value == 0 {
+			return fmt.Errorf("--%s is zero; leave the flag out if you mean its default", name)
+		}
+	}
+	if c.Watches < 0 {
+		return errors.New("--watches is negative")
+	}
 	if !f.Changed("seed") {
 		c.Seed = rand.Uint32()
 	}
