@@ -319,7 +319,7 @@ func editAndFlip(t *testing.T, first, step int) {
 }
 
 func TestAChangeThatKeepsTheLengthIsDamageAndSaysHowToConfirmIt(t *testing.T) {
-	for _, replacements := range [][]string{{`"8GiB"`, `"9GiB"`}, {`"8GiB"`, `"1GiB"`}, {`"8GiB"`, `"8KiB"`}, {"# old_disks = 4", "  old_disks = 0"}, {":2380", ":3490"}, {":23", ":33", "Room", "Roam"}} {
+	for _, replacements := range [][]string{{`"8GiB"`, `"9GiB"`}, {`"8GiB"`, `"1GiB"`}, {`"8GiB"`, `"8KiB"`}, {"# old_disks = 4", "  old_disks = 0"}, {":2390", ":3480"}, {":23", ":33", "Room", "Roam"}} {
 		dir, configs := mustInit(t, Plan{Replicas: 3})
 		path := Path(dir, 0)
 		edit(t, path, replacements...)
@@ -331,7 +331,7 @@ func TestAChangeThatKeepsTheLengthIsDamageAndSaysHowToConfirmIt(t *testing.T) {
 }
 
 func TestAnEditThatKeepsTheLengthTakesEffectIfItIsBeyondChance(t *testing.T) {
-	for _, replacements := range [][]string{{"8GiB", "1MiB"}, {":23", ":33"}, {":2380", ":4491"}, {"127.0.0.1:239", "127.0.0.2:239"}} {
+	for _, replacements := range [][]string{{"8GiB", "1MiB"}, {":23", ":33"}, {":2390", ":4481"}, {"127.0.0.1:239", "127.0.0.2:239"}} {
 		dir, _ := mustInit(t, Plan{Replicas: 3})
 		edit(t, Path(dir, 0), replacements...)
 		if c := mustLoad(t, Path(dir, 0)); len(c.Damage) > 0 || !bytes.Equal(decodeSpare(c.source.accepted).Config, contentOf(t, Path(dir, 0))) {

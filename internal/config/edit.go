@@ -42,8 +42,8 @@ func isEdit(accepted, content []byte, valid bool) bool {
 	return valid || retyped(old, text)
 }
 
-// quantity matches a line that sets a size, a time or an address, and its value.
-var quantity = regexp.MustCompile(`(?m)^[ \t]*(?:quota|history|connection_memory|give_up_after|client|peer|http)[ \t]*=[ \t]*["']([^"'\n]*)`)
+// quantity matches a line that sets a size, a time or an address, and its value. A search and replace changes comments too.
+var quantity = regexp.MustCompile(`(?m)^[# \t]*(?:quota|history|connection_memory|give_up_after|client|peer|http)[ \t]*=[ \t]*["']([^"'\n]*)`)
 
 // beyondChance reports whether two texts differ only in the digits and units of such values, and in too many for
 // random bytes to have kept each a digit or a unit: in a unit and a digit, in four digits, or in three that
