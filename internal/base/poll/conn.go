@@ -34,10 +34,12 @@ type driver interface {
 	await(read, write bool) error
 	// abort may be called from any goroutine. It makes the connection fail.
 	abort()
+	// quiet may be called from any goroutine too. It reports whether receive would block.
+	quiet() bool
 	release()
 }
 
-// A Conn is the connection that it wraps, until it is added to a set. From then on only Close may be
+// A Conn is the connection that it wraps, until it is added to a set. From then on only Close and Quiet may be
 // called by other goroutines than the set's, and deadlines mean nothing.
 type Conn struct {
 	net.Conn
@@ -51,6 +53,8 @@ type Conn struct {
 
 	err                        error
 	readable, reading, writing bool
+	// hungUp is set once the other end has closed, though bytes may be left to read.
+	hungUp bool
 	// in is what has been received and not read.
 	in []byte
 	// unsent is what the socket had no room for. It can wait for long, so it has a checksum.
@@ -75,6 +79,16 @@ func (c *Conn) Fill() int {
 	n, err := c.driver.receive(c.set.in)
 	c.in, c.err, c.readable = c.set.in[:n], err, false
 	return n
+}
+
+// Drained reports whether a Fill of so many bytes took all that had arrived when [Set.Ready] last returned the connection.
+func (c *Conn) Drained(filled int) bool { return filled < ReadBytes && !c.hungUp }
+
+// Quiet reports whether the connection is open, and has nothing for Fill.
+func (c *Conn) Quiet() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.driver != nil && c.driver.quiet()
 }
 
 func (c *Conn) Read(buffer []byte) (int, error) {

@@ -97,6 +97,12 @@ func (d *imitation) abort() {
 	d.set.note(d.conn)
 }
 
+func (d *imitation) quiet() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.arrived == nil && d.err == nil
+}
+
 func (d *imitation) failure() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -21,6 +21,8 @@ type kernel struct {
 	events  [256]unix.EpollEvent
 }
 
+const arrivals = unix.EPOLLIN | unix.EPOLLRDHUP
+
 func (k *kernel) open(wake func()) (err error) {
 	if k.inner, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return err
@@ -62,7 +64,7 @@ func (k *kernel) take(set *Set, c *Conn) (driver, error) {
 	if failed := raw.Control(func(original uintptr) { fd, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) }); failed != nil || err != nil {
 		return nil, errors.Join(failed, err)
 	}
-	if err := unix.EpollCtl(k.inner, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}); err != nil {
+	if err := unix.EpollCtl(k.inner, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: arrivals, Fd: int32(fd)}); err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
 	}
 	tcp.Close()
@@ -98,6 +100,7 @@ func (k *kernel) ready(conns []*Conn) (_ []*Conn, more bool) {
 		if s.conn.readable = event.Events&unix.EPOLLIN != 0; event.Events&(unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 			s.conn.err = errAborted
 		}
+		s.conn.hungUp = event.Events&unix.EPOLLRDHUP != 0
 		conns = append(conns, s.conn)
 	}
 	return conns, n == len(k.events)
@@ -161,7 +164,7 @@ func (s *socket) await(read, write bool) error {
 	}
 	event := unix.EpollEvent{Fd: s.fd}
 	if read {
-		event.Events |= unix.EPOLLIN
+		event.Events |= arrivals
 	}
 	if write {
 		event.Events |= unix.EPOLLOUT
@@ -173,6 +176,11 @@ func (s *socket) abort() {
 	if s.sound() {
 		_ = unix.Shutdown(int(s.fd), unix.SHUT_RDWR) // it may have ended already
 	}
+}
+
+func (s *socket) quiet() bool {
+	n, err := unix.Poll([]unix.PollFd{{Fd: s.fd, Events: unix.POLLIN}}, 0)
+	return n == 0 && err == nil && s.sound()
 }
 
 func (s *socket) release() {

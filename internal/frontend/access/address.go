@@ -5,6 +5,7 @@ import (
 	"net"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
 // Address is a connection's local address with its caller attached. It is how the caller reaches a
@@ -14,11 +15,8 @@ type Address struct {
 	Caller *Caller
 	// Transport may be nil.
 	Transport Transport
-	// Settle may be nil. Just after a pause of the process, it gives the transport time to learn
-	// that a call's client has left, and then returns the context's error. Otherwise it returns nil.
-	Settle func(context.Context) error
-	// Settled may be nil. It reports whether Settle would not wait.
-	Settled func() bool
+	// Sender may be nil. It knows that a call's client has left before the call's context does.
+	Sender backend.Sender
 	// Guard may be nil. The end of each large write leaves only if the latest check that
 	// it was given, unless that is nil, passes.
 	Guard func(intact func() bool)
@@ -73,6 +71,18 @@ func AddressOf(ctx context.Context) *Address {
 		return address
 	}
 	return &Address{Caller: new(Caller)}
+}
+
+// callSender is the client of a call that has a context.
+type callSender struct{ ctx context.Context }
+
+func (s callSender) Presence() backend.Presence {
+	if s.ctx.Err() != nil {
+		return backend.Gone
+	} else if sender := AddressOf(s.ctx).Sender; sender != nil {
+		return sender.Presence()
+	}
+	return backend.Waiting
 }
 
 // ReleaseWithCall has the transport release bytes that are charged to the caller, once the call's

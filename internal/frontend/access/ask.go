@@ -44,16 +44,14 @@ func (x *Exchange) Run(ctx context.Context, to backend.Backend) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	address := AddressOf(ctx)
-	if !x.Request.ReadOnly && address.Settle != nil {
-		if err := address.Settle(ctx); err != nil {
-			return err
-		}
+	// A context that cannot end, as when a call leaves a queue, is that of a write which must run without its client.
+	if !x.Request.ReadOnly && ctx.Done() != nil {
+		x.Request.Sender = callSender{ctx}
 	}
 	// The wait ignores ctx. The backend answers within seconds, and a client that could cancel sooner
 	// could queue more work than its connection's limit allows.
 	bell := NewBell()
-	x.Start(address.Caller, to, bell)
+	x.Start(From(ctx), to, bell)
 	<-bell
 	return nil
 }

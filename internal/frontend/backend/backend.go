@@ -133,7 +133,28 @@ type Request struct {
 	// Proof is a seal to Present to whichever replica runs the request, and before it does.
 	// If the seal proves a rollback, the request is not answered in that epoch.
 	Proof []byte
+	// Sender, if set, is asked at the last moment at which a write can still be refused.
+	Sender Sender
 }
+
+// A Sender is the client of a write that has no number by which the group could drop it. If such a write
+// ran after its client had given it up, it could undo what that client has since done elsewhere.
+type Sender interface {
+	// Presence may be called from any goroutine, and must not block.
+	Presence() Presence
+}
+
+// Presence is what has reached this machine of whether a client still waits for its reply.
+type Presence int
+
+const (
+	// Unheard means that the client has sent more, which has yet to be read.
+	Unheard Presence = iota
+	// Waiting means that there is no news to the contrary.
+	Waiting
+	// Gone means that the client has cancelled the call or hung up, or that its deadline has passed.
+	Gone
+)
 
 // Reply is one wrapped response.
 type Reply struct {

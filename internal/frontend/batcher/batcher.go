@@ -54,6 +54,7 @@ var (
 	errStopping   = fmt.Errorf("%w: the replica is stopping", backend.ErrRefused)
 	errNotTaken   = fmt.Errorf("%w: no replica within reach can serve", backend.ErrRefused)
 	errNoRoom     = fmt.Errorf("%w: too many requests at this replica", backend.ErrRefused)
+	errGivenUp    = fmt.Errorf("%w: its client may have given it up", backend.ErrRefused)
 	errLinksFull  = fmt.Errorf("%w: the links between the replicas are full", backend.ErrOverloaded)
 	errUnanswered = fmt.Errorf("%w: no majority confirmed it in time", backend.ErrUnknown)
 )
@@ -136,7 +137,9 @@ type call struct {
 	renewal bool
 	owner   kv.Owner
 	done    func(backend.Reply, error)
-	// arrived is set only for a large write.
+	// sender may be nil.
+	sender backend.Sender
+	// arrived is set only for a write that is large or has a sender.
 	arrived time.Time
 	// proof is the request's Proof, or nil.
 	proof *protocol.Seal
@@ -154,6 +157,8 @@ type queue struct {
 	calls []call
 	// renewals wait apart in the queue of writes, and overtake its calls: see advanceRenewals.
 	renewals []call
+	// givenUp has the calls that Cut has taken out, and is about to refuse.
+	givenUp []call
 	// since is when the first call arrived, or when the last batch was cut.
 	since time.Time
 }
@@ -215,6 +220,9 @@ func (b *Batcher) enqueue(request backend.Request, done func(backend.Reply, erro
 		return false, b.refusal()
 	}
 	q, c := &b.queues[writes], call{wrapped: request.Wrapped, renewal: request.Renewal, owner: request.Owner, done: done}
+	if request.Sender != nil {
+		c.sender, c.arrived = request.Sender, time.Now()
+	}
 	if request.Proof != nil {
 		if seal := new(protocol.Seal); protocol.Decode(request.Proof, seal) == nil {
 			c.proof = seal

@@ -35,6 +35,12 @@ func newTicket() protocol.Nonce { return protocol.Nonce(rand.Uint64() | 1) }
 // appends them to the consensus node's mail. It reports whether requests remain queued. If this
 // replica cannot accept batches, or lags behind its peers, Cut forwards them to a peer instead.
 func (b *Batcher) Cut(mail []any, view *consensus.View, now time.Time) (_ []any, more bool) {
+	var givenUp []call
+	defer func() {
+		if givenUp != nil {
+			b.finish(givenUp, nil, nil, errGivenUp)
+		}
+	}()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	held := b.held
@@ -70,7 +76,10 @@ func (b *Batcher) Cut(mail []any, view *consensus.View, now time.Time) (_ []any,
 			if room <= 0 && len(q.renewals) == 0 {
 				break
 			}
-			submit, calls, count := q.batch(readOnly, maxCalls, maxSize, room)
+			submit, calls, count := q.batch(readOnly, maxCalls, maxSize, room, now)
+			if givenUp, q.givenUp = append(givenUp, q.givenUp...), nil; len(calls) == 0 {
+				break
+			}
 			b.pending[submit.Ticket] = &pendingBatch{calls: calls, others: count, readOnly: readOnly, bytes: len(submit.Data), gathered: q.since, sent: now}
 			if q.empty() || count < room || room >= maxCalls { // calls that the window holds back must expire
 				q.since = now
@@ -123,25 +132,59 @@ func (b *Batcher) linksClear(view *consensus.View) bool {
 	return backlogged == 0 || !backlogged.Has(view.Leader.Seat) && b.config.Manifest().Membership().IsMajority(view.Willing&^backlogged)
 }
 
-// batch takes as many calls from the queue as fit, of which at most room are others than renewals.
-func (q *queue) batch(readOnly bool, maxCalls, maxSize, room int) (_ protocol.Submit, _ []call, others int) {
+// presence says whether a call runs, is refused, or stays in its queue. A renewal undoes nothing, so it waits for no news.
+func (c *call) presence(now time.Time) backend.Presence {
+	if c.sender == nil {
+		return backend.Waiting
+	}
+	switch presence := c.sender.Presence(); {
+	case presence != backend.Unheard:
+		return presence
+	case c.renewal:
+		return backend.Waiting
+	case len(c.wrapped) <= largeBytes && now.Sub(c.arrived).Abs() > queueTimeout: // Expire times each large write
+		return backend.Gone
+	}
+	return backend.Unheard
+}
+
+// take removes as many calls as fit in a batch, of which at most room are others than renewals. It takes only
+// those whose clients still wait: the process may have been paused since they came, or before it read them.
+func (q *queue) take(maxCalls, maxSize, room int, now time.Time) (calls []call, size, others int) {
 	q.advanceRenewals()
-	n, size := 0, 0
-	for ; n < min(len(q.calls), maxCalls) && (size < batchBytes || size+len(q.calls[n].wrapped) <= maxSize) && (q.calls[n].renewal || others < room); n++ {
-		if !q.calls[n].renewal {
-			others++
+	var unheard []call
+	n, seen := 0, 0
+	for _, c := range q.calls {
+		if n >= maxCalls || size >= batchBytes && size+len(c.wrapped) > maxSize || !c.renewal && others >= room {
+			break
 		}
-		size += len(q.calls[n].wrapped) + binary.MaxVarintLen32
+		switch seen++; c.presence(now) {
+		case backend.Waiting:
+			if !c.renewal {
+				others++
+			}
+			q.calls[n], n, size = c, n+1, size+len(c.wrapped)+binary.MaxVarintLen32
+		case backend.Unheard:
+			unheard = append(unheard, c)
+		default:
+			q.givenUp = append(q.givenUp, c)
+		}
 	}
-	calls := q.calls[:n:n]
-	if n == len(q.calls) {
+	if calls = q.calls[:n:n]; n == len(q.calls) {
 		q.calls = make([]call, 0, n+n/2)
-	} else {
-		// Otherwise the queue's array would keep these requests in memory after their replies.
-		calls = slices.Clone(calls)
-		clear(q.calls[:n])
-		q.calls = q.calls[n:]
+		return calls, size, others
 	}
+	// Otherwise the queue's array would keep these requests in memory after their replies.
+	calls, removed := slices.Clone(calls), seen-len(unheard)
+	clear(q.calls[:removed])
+	q.calls = q.calls[removed:]
+	copy(q.calls, unheard)
+	return calls, size, others
+}
+
+// batch makes a batch of the calls that take returns.
+func (q *queue) batch(readOnly bool, maxCalls, maxSize, room int, now time.Time) (_ protocol.Submit, _ []call, others int) {
+	calls, size, others := q.take(maxCalls, maxSize, room, now)
 	submit := protocol.Submit{Ticket: ticketBehind(len(proofsOf(calls))), ReadOnly: readOnly, Data: make([]byte, 0, size)}
 	for _, c := range calls {
 		submit.Data = c.owner.AppendRequest(submit.Data, c.wrapped)

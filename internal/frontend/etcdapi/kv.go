@@ -31,11 +31,19 @@ func (s *Service) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, e
 }
 
 func (s *Service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
-	response, err := s.relay(ctx, wholeDelete(r))
+	response, err := s.deleteKeys(ctx, wholeDelete(r))
 	if err != nil {
 		return nil, err
 	}
 	return deleteResponse(s.header(response.Header), response.GetDeleteRange()), nil
+}
+
+func (s *Service) deleteKeys(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+	if r := request.GetDeleteRange(); queue.MayUnlock(r) {
+		response, err := s.queues().UnlockByRecipe(ctx, r)
+		return response, s.worded(ctx, err)
+	}
+	return s.relay(ctx, request)
 }
 
 func (s *Service) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
 )
 
@@ -41,6 +43,57 @@ func TestAnUnlockThatTheNetworkDelaysEndsNoLaterHold(t *testing.T) {
 			s.Error("the lock is not free")
 		}
 	})
+}
+
+// delayer is a group that takes the first write, and applies it only when told to.
+type delayer struct {
+	backend.Backend
+	apply func()
+}
+
+func (d *delayer) Submit(request backend.Request, done func(backend.Reply, error)) {
+	if request.ReadOnly || d.apply != nil {
+		d.Backend.Submit(request, done)
+		return
+	}
+	d.apply = func() { d.Backend.Submit(request, func(backend.Reply, error) {}) }
+	done(backend.Reply{}, backend.ErrUnknown)
+}
+
+func TestAnUnlockOfABareKeyThatTheGroupAppliesLateEndsNoLaterHold(t *testing.T) {
+	for name, unlock := range map[string]func(*scene, []byte) (any, error){
+		"delete": func(s *scene, key []byte) (any, error) {
+			return s.DeleteRange(s.Context(), &pb.DeleteRangeRequest{Key: key})
+		},
+		"Unlock": func(s *scene, key []byte) (any, error) {
+			return s.unlock(s.Context(), &queuepb.UnlockRequest{Key: key})
+		},
+	} {
+		play(t, func(s *scene) {
+			lease := s.briefLease()
+			key, late := s.enterByRecipe(lease).won.Leader.Key, &delayer{Backend: s.group}
+			s.backend = late
+			if _, err := unlock(s, key); err != rpctypes.ErrGRPCTimeout {
+				s.Fatal(name, err)
+			}
+			must(unlock(s, key))
+			s.expectQueue(0)
+			s.enterByRecipe(lease)
+			if late.apply(); s.enterLock(2).holds() {
+				s.Errorf("after a late %s the lock has two holders", name)
+			}
+		})
+	}
+}
+
+func TestDeletionOfAMutexsKeyAnswersAsAnyOther(t *testing.T) {
+	ctx, client := stockClient(t, newBackend(t))
+	const key = "x/694d77aa9e38260f"
+	put := must(client.Put(ctx, key, "v")).Header.Revision
+	first, second := must(client.Delete(ctx, key, clientv3.WithPrevKV())), must(client.Delete(ctx, key))
+	if first.Deleted != 1 || string(first.PrevKvs[0].Value) != "v" || first.Header.Revision != put+1 || second.Deleted != 0 || second.Header.Revision != put+1 {
+		t.Error(first, second)
+	}
 }
 
 func TestRetriedLockTakesUpItsKey(t *testing.T) {

@@ -51,7 +51,7 @@ func (q *quickCall) Receive(m rpc.Message) bool {
 	if w.used = 0; len(m.Bytes) <= quickBytes {
 		request = q.method(w, m.Bytes)
 	}
-	if txn := request.GetTxn(); request == nil || txn != nil && (queue.PlaceOf(txn) != nil || slices.ContainsFunc(txn.Compare, namesProducer)) {
+	if request == nil || isOdd(request) {
 		return q.call.Delegate().Receive(m)
 	}
 	q.named = namedRevision(request)
@@ -61,10 +61,17 @@ func (q *quickCall) Receive(m rpc.Message) bool {
 		q.call.Finish(rpc.ErrCorruptRequest)
 	case err != nil:
 		q.call.Finish(err)
-	case !q.Request.ReadOnly && !q.call.Settled():
-		return q.call.Delegate().Receive(m)
+	case !q.Request.ReadOnly:
+		q.Request.Sender = q.call
 	}
 	return true
+}
+
+func isOdd(request *v1.Request) bool {
+	if txn := request.GetTxn(); txn != nil {
+		return queue.PlaceOf(txn) != nil || slices.ContainsFunc(txn.Compare, namesProducer)
+	}
+	return queue.MayUnlock(request.GetDeleteRange())
 }
 
 func (q *quickCall) Step() {

@@ -4,7 +4,7 @@
 //
 // The listener detects each connection's protocol, registers the connection with package access
 // under the rights of its certificate, and hands it to package rpc or to net/http. It also shares the
-// processor among TLS handshakes, closes connections that nobody reads, and notices pauses of the process.
+// processor among TLS handshakes, and closes connections that nobody reads.
 package listener
 
 import (
@@ -73,9 +73,6 @@ type Listener struct {
 	controller *access.Controller
 	tls        *tls.Config
 	turns      *turns
-	pauses     *pauses
-	// template is what every connection's address has.
-	template access.Address
 	// probe is where the watchdog's latest connection comes from.
 	probe atomic.Pointer[net.TCPAddr]
 
@@ -92,8 +89,6 @@ type Listener struct {
 // New prepares a listener, which does nothing until Serve.
 func New(config Config) *Listener {
 	l := &Listener{config: config, controller: cmp.Or(config.Access, access.New(access.Config{})), health: health.NewServer()}
-	l.pauses = newPauses()
-	l.template = access.Address{Settle: l.pauses.settle, Settled: l.pauses.settled}
 	l.life, l.stop = context.WithCancelCause(context.Background())
 	if config.TLS != nil {
 		l.turns = newTurns(max(runtime.GOMAXPROCS(0)/3, 1))
@@ -164,7 +159,6 @@ func (l *Listener) Serve(listener net.Listener) error {
 	})
 	running.Go(func() { _ = l.http.Serve(toHTTP) }) // it fails only when it is closed
 	running.Go(l.reportHealth)
-	running.Go(func() { l.pauses.run(l.life) })
 	running.Go(func() { l.endUnreadConnections(lookAtSockets(listener.Addr(), l.answeringJSON)) })
 	running.Go(func() { l.controller.Run(connected, l.config.Backend) })
 	context.AfterFunc(l.life, func() { listener.Close() })

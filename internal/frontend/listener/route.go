@@ -21,6 +21,7 @@ func (l *Listener) route(s *socket, toHTTP *handoff) {
 		_ = s.raw.Control(func(fd uintptr) { descriptor = int(fd) }) // it fails only if the socket is closed
 		l.json.Store(descriptor, s)
 		context.AfterFunc(s.open, func() { l.json.CompareAndDelete(descriptor, s) })
+		s.address.Sender = s
 		toHTTP.give(guard(conn, &s.address))
 	default:
 		s.polled = true

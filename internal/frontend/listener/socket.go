@@ -6,8 +6,11 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/keelhaul/keelhaul/internal/base/poll"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
 // What a connection can cost while idle, in heap and stacks. One in the loop usually takes a third of that.
@@ -47,13 +50,27 @@ func (l *Listener) enter(conn net.Conn) *socket {
 	polled := poll.Wrap(conn)
 	open, notify := context.WithCancel(context.Background())
 	caller := l.controller.Enter(closer{polled, notify}, conn.RemoteAddr(), cost)
-	s := &socket{Conn: polled, open: open, address: l.template}
+	s := &socket{Conn: polled, open: open}
 	s.address.Addr, s.address.Caller = conn.LocalAddr(), caller
 	return s
 }
 
 func (s *socket) LocalAddr() net.Addr { return &s.address }
 func (s *socket) Close() error        { return s.address.Caller.Close() }
+
+// Presence implements [backend.Sender] for HTTP/1.1, where a client gives up by closing its connection.
+// It asks the kernel, since package http learns of that only when it has read so far.
+func (s *socket) Presence() backend.Presence {
+	presence := backend.Gone
+	_ = s.raw.Control(func(descriptor uintptr) { // it fails only if the socket is closed
+		if n, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: hangUp}}, 0); err != nil {
+			presence = backend.Unheard
+		} else if n == 0 {
+			presence = backend.Waiting
+		}
+	})
+	return presence
+}
 
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.handshake != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 )
 
 // A lease's key in a queue begins with the stem NAME/LEASE. For Campaign and clientv3's recipes that
@@ -16,8 +17,10 @@ import (
 // Unlock that the network delayed would end a later one.
 
 var (
-	stemPattern  = regexp.MustCompile(`/-?[0-9a-f]{1,16}$`)
-	noncePattern = regexp.MustCompile(`^(-[0-9a-f]{16})?$`)
+	stemPattern = regexp.MustCompile(`/-?[0-9a-f]{1,16}$`)
+	// grantedPattern is the end of a stem whose lease's ID the group has chosen. Few other keys end so.
+	grantedPattern = regexp.MustCompile(`^/[0-9a-f]{11,16}$`)
+	noncePattern   = regexp.MustCompile(`^(-[0-9a-f]{16})?$`)
 )
 
 // Stem is what the keys of a lease in a queue begin with.
@@ -39,7 +42,7 @@ func keysOf(stem []byte, found *v1.RangeResponse) []*v1.KeyValue {
 	})
 }
 
-// Release deletes a key. A bare stem, which a client can work out for itself, stands for any hold of that lease.
+// Release deletes a key. A bare stem, which a client can work out for itself, stands for the holds that its lease has now.
 func (q Queues) Release(ctx context.Context, key []byte) (*v1.Response, error) {
 	deletions := []*v1.Op{Deletion(key)}
 	if stemPattern.Match(key) {
@@ -47,9 +50,41 @@ func (q Queues) Release(ctx context.Context, key []byte) (*v1.Response, error) {
 		if err != nil {
 			return nil, err
 		}
+		deletions[0] = choice(createdAt(key, 0), deletions[0], nil) // which deletes nothing, and needs the right to
 		for _, hold := range keysOf(key, response.GetTxn().Results[0].GetRange()) {
-			deletions = append(deletions, Deletion(hold.Key))
+			deletions = append(deletions, choice(createdAt(hold.Key, hold.CreateRevision), Deletion(hold.Key), nil))
 		}
 	}
 	return q.txn(ctx, &v1.TxnRequest{Success: deletions})
+}
+
+// MayUnlock reports whether a deletion may be that by which clientv3's mutex ends a hold.
+func MayUnlock(r *v1.DeleteRangeRequest) bool {
+	key := r.GetKey()
+	return len(key) > 0 && len(r.RangeEnd) == 0 && grantedPattern.Match(key[max(bytes.LastIndexByte(key, '/'), 0):])
+}
+
+// UnlockByRecipe runs such a deletion, and returns its response. Every hold of a mutex has the same key. So the
+// deletion names the hold that a read has found, and however late it is applied, it ends no later one.
+// That read ends while the client still waits, or the deletion would be refused: see backend.Sender.
+func (q Queues) UnlockByRecipe(ctx context.Context, r *v1.DeleteRangeRequest) (*v1.Response, error) {
+	sum := checksum.OfBytes(r.Key)
+	read := []*v1.Op{{Op: &v1.Op_Range{Range: &v1.RangeRequest{Key: r.Key, KeysOnly: true}}}}
+	for txn := (&v1.TxnRequest{Success: read}); checksum.OfBytes(r.Key) == sum; {
+		response, err := q.txn(ctx, txn)
+		if err != nil {
+			return nil, err
+		}
+		result, created := response.GetTxn().Results[0], int64(0)
+		if deleted := result.GetDeleteRange(); deleted != nil {
+			response.Result = &v1.Response_DeleteRange{DeleteRange: deleted}
+			return response, nil
+		}
+		for _, found := range result.GetRange().GetKvs() {
+			created = found.CreateRevision
+		}
+		txn = Fenced(r.Key, created, &v1.Op{Op: &v1.Op_DeleteRange{DeleteRange: r}}).GetTxn()
+		txn.Failure = read
+	}
+	return nil, errDamaged
 }

@@ -20,7 +20,7 @@ type Handler interface {
 	Step()
 }
 
-// A Call is one gRPC call. But for Wake, Hold and Caller, its methods are for its handler, on the loop.
+// A Call is one gRPC call. But for Wake, Hold, Caller and Presence, its methods are for its handler, on the loop.
 type Call struct {
 	conn    *conn
 	id      checked
@@ -46,6 +46,8 @@ type Call struct {
 	due, needsLeader bool
 	// closed means that the stream has ended, and finished that the handler has.
 	closed, finished bool
+	// gone is closed, for other goroutines.
+	gone atomic.Bool
 }
 
 // callBytes is about what a call takes that has no goroutine.
@@ -76,9 +78,6 @@ func (c *conn) begin(stream uint32, h *headers, ends bool) {
 
 // Caller is who makes the call.
 func (c *Call) Caller() *access.Caller { return c.conn.address.Caller }
-
-// Settled is [access.Address.Settled].
-func (c *Call) Settled() bool { return c.conn.address.Settled == nil || c.conn.address.Settled() }
 
 // Context returns a context that has the caller, and ends with the call.
 func (c *Call) Context() context.Context {
@@ -164,6 +163,7 @@ func (c *Call) close() {
 	if c.closed {
 		return
 	}
+	c.gone.Store(true)
 	if c.closed = true; c.cancel != nil {
 		c.cancel()
 	}

@@ -42,6 +42,7 @@ type conn struct {
 	due, sending []*Call
 	known        known
 	pings        pings
+	hearing      hearing
 
 	// held is the charge for the buffers above, and the socket's.
 	held int
@@ -80,10 +81,12 @@ func (c *conn) greet() {
 // turn returns how many bytes it has read.
 func (c *conn) turn() (size int) {
 	if c.socket.Readable() && c.mayRead() {
+		c.hearing.reading.Store(true)
 		if size = c.socket.Fill(); size > 0 {
 			c.bulky, c.loop.hurry = size >= bulkBytes, c.loop.hurry || size == poll.ReadBytes
 			c.read()
 		}
+		c.finishReading(size)
 	}
 	c.answer()
 	if c.loop.anyWoken.Load() { // replies do not wait behind a long row of requests

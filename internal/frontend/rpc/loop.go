@@ -94,7 +94,8 @@ func (l *loop) run() {
 		polled := time.Now()
 		ready, more := l.set.Ready()
 		for _, socket := range ready {
-			if c := socket.Owner.(*conn); !c.bulky {
+			c := socket.Owner.(*conn)
+			if c.hearing.polled = polled.Sub(origin); !c.bulky {
 				c.turn()
 			} else if !c.inLine {
 				c.inLine, l.line = true, append(l.line, c)

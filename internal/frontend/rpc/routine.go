@@ -76,7 +76,7 @@ func (c *Call) newRoutine() *routine {
 
 func (r *routine) start() {
 	address, serve := *r.call.conn.address, r.serve
-	address.Transport = r
+	address.Transport, address.Sender = r, r.call
 	r.serve, r.ctx, r.arrived, r.drained = nil, address.Context(r.call.Context()), access.NewBell(), access.NewBell()
 	r.call.occupy(access.CallBytes)
 	go func() {
