@@ -27,6 +27,8 @@ type Lease struct {
 	// a deletion can take the lock's key and spare its lease.
 	guard      *Condition
 	guardEpoch uint64
+	// renewedIn is the epoch of the latest renewal.
+	renewedIn uint64
 }
 
 // KeepLease grants a lease, and renews it three times in each TTL until it is
@@ -110,6 +112,7 @@ func (l *Lease) renew() {
 		cancel()
 		l.mutex.Lock()
 		guard, guardEpoch := l.guard, l.guardEpoch
+		l.renewedIn = max(l.renewedIn, renewed.Stamp.Epoch)
 		l.mutex.Unlock()
 		// Only in a new epoch does the renewal wait for the check, which a busy group may refuse.
 		waits := err == nil && guard != nil && renewed.Stamp.Epoch > guardEpoch
@@ -121,9 +124,13 @@ func (l *Lease) renew() {
 		}
 		l.client.Go(l.ctx, If(*guard), func(checked Result, err error) {
 			if err == nil && !checked.Succeeded {
-				l.end(fmt.Errorf("%w: the lock's key is gone in epoch %d", ErrLeaseLapsed, checked.Stamp.Epoch))
+				l.end(fmt.Errorf("%w: the lock's key is gone, or behind another, in epoch %d", ErrLeaseLapsed, checked.Stamp.Epoch))
 			} else if err == nil && waits {
-				l.guardWith(*guard, checked.Stamp.Epoch)
+				l.mutex.Lock()
+				if l.guard == guard {
+					l.guardEpoch = checked.Stamp.Epoch
+				}
+				l.mutex.Unlock()
 			}
 			if waits {
 				l.renewed(asked, err)
@@ -151,10 +158,12 @@ func (l *Lease) renewed(asked time.Time, err error) {
 	l.renewal.Reset(timeTo(asked.Add(l.ttl / 3)))
 }
 
-func (l *Lease) guardWith(guard Condition, heldInEpoch uint64) {
+// guardWith reports false if the lease has been renewed in a later epoch, without this guard.
+func (l *Lease) guardWith(guard Condition, heldInEpoch uint64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.guard, l.guardEpoch = &guard, heldInEpoch
+	return l.renewedIn <= heldInEpoch
 }
 
 // untilLastKey wraps the callback of a revocation. A lease with very many keys ends in several steps.

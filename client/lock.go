@@ -31,6 +31,8 @@ type Lock struct {
 	name   string
 	key    string
 	token  uint64
+	// rivals is the queue, or the part of it between two markers that has the key.
+	rivals Span
 }
 
 // Lock waits for a lock. The context covers only the wait.
@@ -50,7 +52,14 @@ func (c *Client) TryLock(ctx context.Context, name string, options LockOptions) 
 func (l *Lock) Token() uint64 { return l.token }
 
 // Held is the fence for writes to the group itself: If(lock.Held()).Then(...).
-func (l *Lock) Held() Condition { return Created(Key(l.key), Equal, l.token) }
+// It holds while the lock's key is the first of its queue. A reset can bring back an earlier one.
+func (l *Lock) Held() Condition {
+	held := l.queued()
+	held.also = new(Created(l.rivals, Greater, l.token-1))
+	return held
+}
+
+func (l *Lock) queued() Condition { return Created(Key(l.key), Equal, l.token) }
 
 // Until is how long the lock is sure to last; see [Lease.Until].
 func (l *Lock) Until() time.Time { return l.lease.Until() }
@@ -78,7 +87,7 @@ func (c *Client) lock(ctx context.Context, name string, options LockOptions, wai
 		} else if err != nil {
 			return nil, err
 		}
-		l := &Lock{client: c, lease: lease, name: name, key: name + "/" + lease.id.String()}
+		l := &Lock{client: c, lease: lease, name: name, key: name + "/" + lease.id.String(), rivals: Prefix(name + "/")}
 		if err = l.acquire(ctx, cmp.Or(options.Grace, lease.ttl), wait); err == nil {
 			return l, nil
 		}
@@ -104,7 +113,7 @@ func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) erro
 		return err
 	}
 	l.token = joined.Stamp.Index
-	l.lease.guardWith(l.Held(), joined.Stamp.Epoch)
+	l.lease.guardWith(l.queued(), joined.Stamp.Epoch)
 	for {
 		queue, err := l.look(ctx)
 		switch {
@@ -119,7 +128,8 @@ func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) erro
 				return err
 			}
 		default:
-			if settled, err := l.settle(ctx, queue.Stamp.Epoch, grace); err != nil || settled {
+			settled, err := l.settle(ctx, queue.Stamp.Epoch, grace)
+			if err != nil || settled && l.lease.guardWith(l.Held(), queue.Stamp.Epoch) {
 				return cmp.Or(err, l.lease.Err())
 			}
 		}
@@ -129,7 +139,7 @@ func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) erro
 // look reads, if the lock's own key is still there, the key just ahead of it in the queue.
 func (l *Lock) look(ctx context.Context) (Result, error) {
 	for below := l.token; ; {
-		op := If(l.Held()).Then(List(Prefix(l.name + "/")).KeysOnly().Descending().Limit(1))
+		op := If(l.queued()).Then(List(Prefix(l.name + "/")).KeysOnly().Descending().Limit(1))
 		request := op.request()
 		ahead := request.GetTxn().Success[0].GetRange()
 		ahead.SortTarget, ahead.MaxCreateRevision = pb.SortTarget_SORT_TARGET_CREATE, int64(below-1)
@@ -142,7 +152,12 @@ func (l *Lock) look(ctx context.Context) (Result, error) {
 		case !strings.HasSuffix(queue.Results[0].Entry().Key, markerSuffix):
 			return queue, nil
 		}
-		below = queue.Results[0].Entry().Created
+		marker := queue.Results[0].Entry()
+		if below = marker.Created; marker.Key < l.key {
+			l.rivals = l.rivals.After(marker.Key)
+		} else {
+			l.rivals.end = min(l.rivals.end, marker.Key)
+		}
 	}
 }
 
@@ -156,7 +171,7 @@ func (l *Lock) awaitChange(ctx context.Context, key string, after Stamp) error {
 }
 
 // markerSuffix ends the keys that earlier versions left after a loss. That of the lock "a/b" lies in
-// the queue of "a", and never leaves.
+// the queue of "a", and never leaves. Only this client gets past one, and it takes up no key that a reset brought back.
 const markerSuffix = ".epoch"
 
 // settleInterval is about how often the group brings its time since a loss up to date.

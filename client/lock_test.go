@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
 func keepLease(t *testing.T, c *Client, key string) *Lease {
@@ -152,6 +154,35 @@ func TestALockThatAResetForgotHasNoSecondHolder(t *testing.T) {
 		g.NewEpoch(true)
 		if g.NewEpoch(false); took() < options.TTL {
 			t.Error("the time before a loss counted towards its grace")
+		}
+	})
+}
+
+func TestALockEndsIfARestoreBringsBackAnEarlierHolder(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c, file := connect(t, g), new(bytes.Buffer)
+		do(t, c, Put("lock/earlier", nil))
+		won := make(chan *Lock, 1)
+		go func() {
+			l, _ := c.Lock(t.Context(), "lock", LockOptions{TTL: 3 * time.Second})
+			won <- l
+		}()
+		eventually(t, "the waiter queues", func() bool { return do(t, c, Count(Prefix("lock/"))).Count == 2 })
+		summary, err := backup.Write(file, backup.Take(t.Context(), c.Ask))
+		do(t, c, Delete("lock/earlier"))
+		held := await(t, won)
+		if err != nil || !do(t, c, If(held.Held())).Succeeded {
+			t.Fatal("no backup, or no lock:", err)
+		}
+		time.AfterFunc(200*time.Millisecond, func() { g.NewEpoch(true) }) // as a real group does after the last page
+		if _, err := backup.Restore(t.Context(), c.Ask, summary, backup.Read(file)); err != nil {
+			t.Fatal(err)
+		}
+		if !do(t, c, If(held.queued())).Succeeded || do(t, c, If(held.Held())).Succeeded {
+			t.Error("its key is gone, or its fence holds behind another")
+		}
+		if time.Sleep(1500 * time.Millisecond); !errors.Is(held.Err(), ErrLeaseLapsed) {
+			t.Error("after a renewal the lock says", held.Err())
 		}
 	})
 }

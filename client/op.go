@@ -180,6 +180,8 @@ type Condition struct {
 	relation Relation
 	number   int64
 	value    []byte
+	// also, if set, must hold too.
+	also *Condition
 }
 
 // Relation compares what a key has, on the left, with what a condition names.
@@ -200,25 +202,25 @@ func Missing(key string) Condition { return Created(Key(key), Equal, 0) }
 
 // Value tests [Entry.Value], in byte order.
 func Value(span Span, is Relation, value []byte) Condition {
-	return Condition{span, pb.CompareTarget_COMPARE_TARGET_VALUE, is, 0, value}
+	return Condition{span, pb.CompareTarget_COMPARE_TARGET_VALUE, is, 0, value, nil}
 }
 
 // Created tests [Entry.Created].
 func Created(span Span, is Relation, index uint64) Condition {
-	return Condition{span, pb.CompareTarget_COMPARE_TARGET_CREATE, is, revisionOf(index), nil}
+	return Condition{span, pb.CompareTarget_COMPARE_TARGET_CREATE, is, revisionOf(index), nil, nil}
 }
 
 // Modified tests [Entry.Modified].
 func Modified(span Span, is Relation, index uint64) Condition {
-	return Condition{span, pb.CompareTarget_COMPARE_TARGET_MOD, is, revisionOf(index), nil}
+	return Condition{span, pb.CompareTarget_COMPARE_TARGET_MOD, is, revisionOf(index), nil, nil}
 }
 
 // Version tests [Entry.Version].
 func Version(span Span, is Relation, version int64) Condition {
-	return Condition{span, pb.CompareTarget_COMPARE_TARGET_VERSION, is, version, nil}
+	return Condition{span, pb.CompareTarget_COMPARE_TARGET_VERSION, is, version, nil, nil}
 }
 
 // Leased holds if the key ends with this lease.
 func Leased(key string, lease LeaseID) Condition {
-	return Condition{Key(key), pb.CompareTarget_COMPARE_TARGET_LEASE, Equal, int64(lease), nil}
+	return Condition{Key(key), pb.CompareTarget_COMPARE_TARGET_LEASE, Equal, int64(lease), nil, nil}
 }

@@ -106,6 +106,11 @@ func (t *txn) request() *pb.TxnRequest {
 	if !valid {
 		return nil
 	}
+	for _, c := range t.conditions {
+		if c.also != nil {
+			request.Compare = append(request.Compare, c.also.compare())
+		}
+	}
 	return request
 }
 

@@ -13,6 +13,7 @@ import (
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/queue"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
@@ -24,6 +25,8 @@ var errNotExecuted = status.Error(codes.Unavailable, "there is no connection ava
 var errOverloaded = status.Error(codes.Unavailable, rpctypes.ErrTooManyRequests.Error())
 
 var errRevoked = status.Error(codes.Unauthenticated, "keelhaul: the client's certificate has been revoked")
+
+var errContested = status.Error(codes.FailedPrecondition, "keelhaul: "+queue.ErrContested.Error())
 
 // etcd's clients match errors by their text.
 var etcdErrors = map[v1.Error]error{
@@ -87,6 +90,9 @@ func unavailable(readOnly, isTxn bool, err error) error {
 func (s *Service) worded(ctx context.Context, err error) error {
 	if code, ok := err.(v1.Error); ok || err == nil {
 		return etcdError(code)
+	}
+	if err == queue.ErrContested {
+		return errContested
 	}
 	if ctx.Err() != nil {
 		return status.FromContextError(ctx.Err()).Err()

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
@@ -57,5 +59,35 @@ func TestKnownBugACompactionEndsAnObserverThatIsBehindTheLeader(t *testing.T) {
 		s.settle()
 		s.compact()
 		knownbug.Shows(s, o.hears("x/1=a", "x/1=b"))
+	})
+}
+
+// If the disks were old, the first key may have been deleted, and the second's lease may hold the lock.
+func TestKnownBugAKeyThatABlackoutLeftAheadOfOthersKeepsItsToken(t *testing.T) {
+	play(t, func(s *scene) {
+		lease := s.briefLease()
+		s.enter(lease)
+		later := s.put("x/later", "")
+		s.group.RollCall(0)
+		again := s.enter(lease)
+		var wrong error
+		if time.Sleep(2 * briefTTL); again.holds() && again.won.Leader.Rev < later {
+			wrong = errors.New("it has won with a token below one that may have been given out")
+		}
+		knownbug.Shows(s, wrong)
+	})
+}
+
+func TestKnownBugAStockHolderWhoseLeaseOutlivesItsKeyIsNotTold(t *testing.T) {
+	play(t, func(s *scene) {
+		lease := s.briefLease()
+		s.unlockKey(s.hold(lease)) // which stands for the loss of its key
+		s.group.NewEpoch(true)
+		next := s.enterLock(s.briefLease())
+		var wrong error
+		if time.Sleep(2 * briefTTL); next.holds() && must(s.LeaseTimeToLive(s.Context(), &pb.LeaseTimeToLiveRequest{ID: lease})).TTL > 0 {
+			wrong = errors.New("another has the lock, and the first holder's renewals still succeed")
+		}
+		knownbug.Shows(s, wrong)
 	})
 }

@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -23,8 +24,18 @@ import (
 // briefTTL is that of the lease of a caller that is to wait out a grace.
 const briefTTL = 10 * time.Second
 
-func (s *scene) briefLease() int64 {
-	return must(s.LeaseGrant(s.Context(), &pb.LeaseGrantRequest{TTL: int64(briefTTL / time.Second)})).ID
+// briefLease returns a lease that its client renews.
+func (s *scene) briefLease() int64 { return s.keptLease(briefTTL) }
+
+func (s *scene) keptLease(ttl time.Duration) int64 {
+	id := must(s.LeaseGrant(s.Context(), &pb.LeaseGrantRequest{TTL: int64(ttl / time.Second)})).ID
+	go func() {
+		for err := error(nil); err == nil; {
+			time.Sleep(ttl / 3)
+			_, err = backend.Ask(s.Context(), s.group, &v1.Request{Op: &v1.Request_LeaseRenew{LeaseRenew: &v1.LeaseRenewRequest{Id: id}}})
+		}
+	}()
+	return id
 }
 
 // holdsAfter checks that a contender gets the lock no sooner than a time, and soon after.
@@ -38,16 +49,31 @@ func (s *scene) holdsAfter(c *contender, due time.Time) {
 	}
 }
 
-// enterByRecipe is enter for the transaction by which clientv3's mutex and election join an empty queue.
-func (s *scene) enterByRecipe(lease int64) *contender {
-	return s.call(lease, func(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.CampaignResponse, error) {
-		key := fmt.Appendf(nil, "%s/%x", r.Name, lease)
-		_, err := s.Txn(ctx, &pb.TxnRequest{
-			Compare: []*pb.Compare{{Key: key, Target: pb.Compare_CREATE}},
-			Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Lease: lease}}}},
-			Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}},
-		})
-		return &queuepb.CampaignResponse{Leader: &queuepb.LeaderKey{Key: key}}, err
+// recipe is the transaction by which clientv3's election joins the queue "x". Its mutex also reads the front.
+func recipe(lease int64, isMutex bool) *pb.TxnRequest {
+	key := fmt.Appendf(nil, "x/%x", lease)
+	txn := &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_CREATE}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Lease: lease}}}},
+		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}},
+	}
+	if isMutex {
+		front := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{
+			Key: []byte("x/"), RangeEnd: []byte("x0"), SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, Limit: 1,
+		}}}
+		txn.Success, txn.Failure = append(txn.Success, front), append(txn.Failure, front)
+	}
+	return txn
+}
+
+// enterByRecipe and enterByMutex are enter for those transactions, and an empty queue.
+func (s *scene) enterByRecipe(lease int64) *contender { return s.enterBy(recipe(lease, false)) }
+func (s *scene) enterByMutex(lease int64) *contender  { return s.enterBy(recipe(lease, true)) }
+
+func (s *scene) enterBy(txn *pb.TxnRequest) *contender {
+	return s.call(0, func(ctx context.Context, _ *queuepb.JoinRequest) (*queuepb.CampaignResponse, error) {
+		_, err := s.Txn(ctx, txn)
+		return &queuepb.CampaignResponse{Leader: &queuepb.LeaderKey{Key: txn.Compare[0].Key}}, err
 	})
 }
 
@@ -61,9 +87,10 @@ func passGrace(ctx context.Context, client *clientv3.Client, b *backendtest.Back
 	}
 }
 
-var entrances = map[string]func(*scene, int64) *contender{"Lock": (*scene).enterLock, "Campaign": (*scene).enter, "a recipe": (*scene).enterByRecipe}
+var entrances = map[string]func(*scene, int64) *contender{
+	"Lock": (*scene).enterLock, "Campaign": (*scene).enter, "an election": (*scene).enterByRecipe, "a mutex": (*scene).enterByMutex,
+}
 
-// Nobody renews the caller's lease.
 func TestLockThatAnEpochForgotHasNoSecondHolder(t *testing.T) {
 	for name, enter := range entrances {
 		t.Run(name, func(t *testing.T) {
@@ -135,6 +162,87 @@ func TestRecipeDoesNotWaitAfterABlackout(t *testing.T) {
 	})
 }
 
+func TestStockMutexWaitsAfterABlackout(t *testing.T) {
+	b := newBackend(t)
+	ctx, client := stockClient(t, b)
+	session := must(concurrency.NewSession(client))
+	defer session.Orphan()
+	b.RollCall(0)
+	briefly, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+	defer cancel()
+	mutex := concurrency.NewMutex(session, "x")
+	if mutex.TryLock(briefly) == nil {
+		t.Error("it got the lock within the grace")
+	}
+	passGrace(ctx, client, b)
+	must(0, mutex.TryLock(ctx))
+}
+
+func TestACallThatWaitsOutALossDoesNotRenewItsClientsLease(t *testing.T) {
+	for name, enter := range entrances {
+		play(t, func(s *scene) {
+			s.group.NewEpoch(true)
+			lease := must(s.LeaseGrant(s.Context(), &pb.LeaseGrantRequest{TTL: 10})).ID
+			enter(s, lease)
+			time.Sleep(10 * time.Second)
+			if left := must(s.LeaseTimeToLive(s.Context(), &pb.LeaseTimeToLiveRequest{ID: lease})).TTL; left != -1 {
+				s.Errorf("with %s, the lease has %d s left after its TTL", name, left)
+			}
+		})
+	}
+}
+
+func TestARecipesTransactionSaysWhetherItCreatedItsKey(t *testing.T) {
+	for loss, lose := range losses {
+		for _, isMutex := range []bool{false, true} {
+			play(t, func(s *scene) {
+				txn := recipe(s.briefLease(), isMutex)
+				before := must(s.Txn(s.Context(), txn)).Header.Revision
+				lose(s.group)
+				again, after := must(s.Txn(s.Context(), txn)), s.holder(0).CreateRevision
+				anew := isMutex || loss == "a reset"
+				if again.Succeeded != anew || after != before != anew || anew && (after != again.Header.Revision || again.Responses[0].GetResponsePut() == nil) || len(again.Responses) != len(txn.Success) {
+					s.Errorf("after %s the key went from revision %d to %d, and the answer is %v", loss, before, after, again)
+				}
+			})
+		}
+	}
+}
+
+func TestARecipesTransactionThatALossOvertakesSaysThatItCreatedItsKey(t *testing.T) {
+	play(t, func(s *scene) {
+		txn := recipe(s.briefLease(), true)
+		s.backend = &lossBeforeWrite{refuser: refuser{s.group, s}}
+		if answer := must(s.Txn(s.Context(), txn)); !answer.Succeeded || answer.Header.Revision != s.holder(0).CreateRevision {
+			s.Error(answer)
+		}
+	})
+}
+
+// The reset may have lost the first key's deletion. The second's lease then holds the lock, and has a higher token.
+func TestKeyThatAResetLeftAheadOfOthersWinsNothing(t *testing.T) {
+	for name, enter := range entrances {
+		for _, compacted := range []bool{false, true} {
+			play(t, func(s *scene) {
+				lease := s.briefLease()
+				enter(s, lease)
+				before, rival := s.holder(0), s.enterLock(s.briefLease())
+				s.group.NewEpoch(true)
+				if s.group.RollCall(0); compacted {
+					s.compact()
+				}
+				again := enter(s, lease)
+				if time.Sleep(2 * briefTTL); !again.done.Load() || again.err != errContested || rival.done.Load() || !proto.Equal(s.holder(0), before) {
+					s.Fatalf("%s got %v, and its rival %v", name, again.err, rival.won)
+				}
+				if s.release(lease); !rival.holds() {
+					s.Error("the lock is not free after", name)
+				}
+			})
+		}
+	}
+}
+
 func TestHolderWhoseKeyOutlivesALossGoesOn(t *testing.T) {
 	play(t, func(s *scene) {
 		leader := s.enter(1).won.Leader
@@ -198,21 +306,21 @@ func playLosses(t *testing.T, story func(s *scene, enter func(int64) *contender,
 	}
 }
 
-func TestHolderThatCallsAgainAfterALossKeepsItsPlace(t *testing.T) {
+func TestHolderThatCallsAgainAfterABlackoutKeepsItsPlace(t *testing.T) {
 	for _, compacted := range []bool{false, true} {
-		playLosses(t, func(s *scene, enter func(int64) *contender, lose func()) {
-			lease := s.briefLease()
-			told, before := enter(lease).won.Leader, s.holder(0)
-			if lose(); compacted {
-				s.compact()
-			}
-			again := enter(lease)
-			must(s.LeaseGrant(s.Context(), &pb.LeaseGrantRequest{ID: 20, TTL: 6}))
-			rival := enter(20)
-			if time.Sleep(briefTTL); rival.done.Load() || !again.holds() || !proto.Equal(again.won.Leader, told) || !proto.Equal(s.holder(0), before) {
-				s.Errorf("after %v the holder got %v, and its rival %v", before, again.won, rival.won)
-			}
-		})
+		for name, enter := range entrances {
+			play(t, func(s *scene) {
+				lease := s.briefLease()
+				told, before := enter(s, lease).won.Leader, s.holder(0)
+				if s.group.RollCall(0); compacted {
+					s.compact()
+				}
+				again, rival := enter(s, lease), s.enterLock(s.keptLease(6*time.Second))
+				if time.Sleep(briefTTL); rival.done.Load() || !again.holds() || !proto.Equal(again.won.Leader, told) || !proto.Equal(s.holder(0), before) {
+					s.Errorf("after %v, %s got %v, and its rival %v", before, name, again.won, rival.won)
+				}
+			})
+		}
 	}
 }
 
@@ -264,16 +372,18 @@ func TestStockMutexThatLocksAgainAfterALossKeepsItsKeyWhileOthersWait(t *testing
 		key := fmt.Sprintf("x/%x", lease)
 		join := func() *clientv3.TxnResponse {
 			absent := clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
-			return must(client.Txn(ctx).If(absent).Then(clientv3.OpPut(key, "", clientv3.WithLease(lease))).Else(clientv3.OpGet(key)).Commit())
+			front := clientv3.OpGet("x/", clientv3.WithFirstCreate()...)
+			return must(client.Txn(ctx).If(absent).Then(clientv3.OpPut(key, "", clientv3.WithLease(lease)), front).Else(clientv3.OpGet(key), front).Commit())
 		}
 		joined := join().Header.Revision
 		must(client.Put(ctx, "x/last", ""))
 		lose(b)
 		passGrace(ctx, client, b)
-		if err := holder.TryLock(ctx); err != nil || !must(client.Txn(ctx).If(held).Commit()).Succeeded {
-			t.Errorf("after %s the holder's key was deleted: %v", loss, err)
+		if err := holder.TryLock(ctx); errors.Is(err, errContested) != (loss == "a reset") || (err == nil) != (loss == "a blackout") ||
+			!must(client.Txn(ctx).If(held).Commit()).Succeeded {
+			t.Errorf("after %s the holder's key was deleted, or it got %v", loss, err)
 		}
-		if waiter := join().Responses[0].GetResponseRange().Kvs[0]; waiter.CreateRevision <= joined {
+		if waiter := join(); !waiter.Succeeded || must(client.Get(ctx, key)).Kvs[0].CreateRevision <= joined {
 			t.Errorf("after %s a waiter kept its token: %v", loss, waiter)
 		}
 	}

@@ -283,10 +283,44 @@ func TestNobodyGetsALockUntilAForgottenHolderHasStopped(t *testing.T) {
 		s.group.NewEpoch(true)
 		lost, lease := time.Now(), s.lease(10)
 		for polls := 0; s.postf("lock", lockBody, lease, 1000).has("200 ").fields["held"] == false && polls < 20; polls++ {
+			s.postf("lease/renew", `{"lease":%q}`, lease)
 		}
 		if waited := time.Since(lost); waited < 10*time.Second || waited > 15*time.Second {
 			s.Error("the wait was", waited)
 		}
+	})
+}
+
+// To the group, a holder ahead of whom an epoch has brought back a key is a waiter.
+func TestFenceHoldsOnlyForTheFirstKeyOfItsQueue(t *testing.T) {
+	play(t, func(s *scene) {
+		first, second := s.lease(60), s.lease(60)
+		s.postf("lock", lockBody, first, 0).has(`"held":true`)
+		s.postf("lock", lockBody, second, 0).has(`"held":false`)
+		for _, found := range s.post("list", `{"prefix":"l/"}`).has(`"created":"3"`).fields["entries"].([]any) {
+			entry, want := found.(map[string]any), "412 "
+			if entry["lease"] == first {
+				want = "200 "
+			}
+			fence := fmt.Sprintf(`"fence":{"key":%q,"token":%q}`, entry["key"], entry["created"])
+			s.postf("add", `{"key":"k","delta":1,%s}`, fence).has(want)
+			s.postf("lease/renew", `{"lease":%q,%s}`, entry["lease"], fence).has(want)
+		}
+	})
+}
+
+func TestKeyThatAResetLeftAheadOfOthersGoesToTheBack(t *testing.T) {
+	play(t, func(s *scene) {
+		first, second := s.lease(10), s.lease(60)
+		s.postf("lock", lockBody, first, 0).has(`"held":true`)
+		s.postf("lock", lockBody, second, 0).has(`"held":false`)
+		s.group.NewEpoch(true)
+		for range 15 {
+			s.postf("lock", lockBody, first, 1000).has(`"held":false`)
+			s.postf("lease/renew", `{"lease":%q}`, first)
+		}
+		s.postf("unlock", `{"name":"l","lease":%q}`, second)
+		s.postf("lock", lockBody, first, 0).has(`"held":true`, `"token":"1004"`)
 	})
 }
 

@@ -17,7 +17,7 @@ var errFenced = &failure{http.StatusPreconditionFailed, "fenced", "fence", "the 
 // fence returns nil if the call has none.
 func (f *fields) fence(then ...*pb.Op) *pb.Request {
 	if fence := f.object("fence"); fence != nil {
-		return queue.Fenced(fence.key(), fence.number("token", 1, math.MaxInt64), then...)
+		return queue.WhileHeld(fence.key(), fence.number("token", 1, math.MaxInt64), then...)
 	}
 	return nil
 }

@@ -20,7 +20,9 @@ var (
 	stemPattern = regexp.MustCompile(`/-?[0-9a-f]{1,16}$`)
 	// grantedPattern is the end of a stem whose lease's ID the group has chosen. Few other keys end so.
 	grantedPattern = regexp.MustCompile(`^/[0-9a-f]{11,16}$`)
-	noncePattern   = regexp.MustCompile(`^(-[0-9a-f]{16})?$`)
+	// holdPattern is the end of a key that Lock has made, or has taken up from such a lease.
+	holdPattern  = regexp.MustCompile(`^/(-?[0-9a-f]{1,16}-[0-9a-f]{16}|[0-9a-f]{11,16})$`)
+	noncePattern = regexp.MustCompile(`^(-[0-9a-f]{16})?$`)
 )
 
 // Stem is what the keys of a lease in a queue begin with.
@@ -42,6 +44,22 @@ func keysOf(stem []byte, found *v1.RangeResponse) []*v1.KeyValue {
 	})
 }
 
+// WhileHeld is [Fenced], but a lock's key must also be the first of its queue. An epoch can bring back an earlier one.
+func WhileHeld(key []byte, token int64, then ...*v1.Op) *v1.Request {
+	request := Fenced(key, token, then...)
+	if name, end := cutName(key); holdPattern.Match(end) {
+		txn, p := request.GetTxn(), Place{Claim: Claim{Name: name}, revision: token}
+		txn.Compare = append(txn.Compare, p.isFirst())
+	}
+	return request
+}
+
+// cutName splits a key before its last slash.
+func cutName(key []byte) (name, end []byte) {
+	slash := max(bytes.LastIndexByte(key, '/'), 0)
+	return key[:slash], key[slash:]
+}
+
 // Release deletes a key. A bare stem, which a client can work out for itself, stands for the holds that its lease has now.
 func (q Queues) Release(ctx context.Context, key []byte) (*v1.Response, error) {
 	deletions := []*v1.Op{Deletion(key)}
@@ -60,8 +78,8 @@ func (q Queues) Release(ctx context.Context, key []byte) (*v1.Response, error) {
 
 // MayUnlock reports whether a deletion may be that by which clientv3's mutex ends a hold.
 func MayUnlock(r *v1.DeleteRangeRequest) bool {
-	key := r.GetKey()
-	return len(key) > 0 && len(r.RangeEnd) == 0 && grantedPattern.Match(key[max(bytes.LastIndexByte(key, '/'), 0):])
+	_, end := cutName(r.GetKey())
+	return len(end) > 0 && len(r.RangeEnd) == 0 && grantedPattern.Match(end)
 }
 
 // UnlockByRecipe runs such a deletion, and returns its response. Every hold of a mutex has the same key. So the

@@ -3,7 +3,6 @@ package queue
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -20,7 +19,7 @@ func (q Queues) epochs(ctx context.Context) (*v1.Response, error) {
 }
 
 // awaitGrace waits until no forgotten holder can be at work whose TTL was at most the caller's, and
-// notes in which epoch that is so. Meanwhile it renews the caller's lease, which the wait could otherwise use up.
+// notes in which epoch that is so. Meanwhile it renews a lease that the call has granted, which its client cannot.
 //
 // A call waits before it joins. A key at the head of a queue cannot be taken back, so
 // each call that was given up in the wait would leave the lock with a client that does not know.
@@ -51,9 +50,8 @@ func (q Queues) graceLeft(ctx context.Context, p *Place) (left, ttl time.Duratio
 	if err != nil {
 		return 0, 0, err
 	}
-	// A recipe's call is a plain transaction, which a blackout must not hold up for the minute of its usual TTL.
 	records := epochs.GetEpochs().GetEpochs()
-	if epochs.GetEpochs().LastLoss() != 0 && !(p.byRecipe && records[len(records)-1].RollCall) {
+	if epochs.GetEpochs().LastLoss() != 0 && !(p.mayBePlain && records[len(records)-1].RollCall) {
 		lease, err := q.timeToLive(ctx, p)
 		if err != nil {
 			return 0, 0, err
@@ -64,46 +62,69 @@ func (q Queues) graceLeft(ctx context.Context, p *Place) (left, ttl time.Duratio
 		p.amend(func() { p.settled = epochs.Header.Epoch })
 		return 0, ttl, nil
 	}
-	if _, err = q.do(ctx, &v1.Request{Op: &v1.Request_LeaseRenew{LeaseRenew: &v1.LeaseRenewRequest{Id: p.Lease}}}); err != nil {
-		return 0, 0, err
+	if p.ownLease {
+		_, err = q.do(ctx, &v1.Request{Op: &v1.Request_LeaseRenew{LeaseRenew: &v1.LeaseRenewRequest{Id: p.Lease}}})
 	}
-	return left, ttl, nil
+	return left, ttl, err
 }
 
-// renewIfStale creates a key anew if it is from before an epoch that may have lost writes, and then returns errRejoin.
-// The lost writes may have given the lock to others, whose tokens are above the key's revision.
+// lastResetWithLoss is [v1.EpochsResponse.LastLoss] without the roll calls, which lose nothing unless a majority of disks is old.
+func lastResetWithLoss(epochs *v1.EpochsResponse) (index int64) {
+	for i, e := range epochs.GetEpochs() {
+		if !e.RollCall && (&v1.EpochsResponse{Epochs: epochs.Epochs[:i+1]}).LastLoss() == e.Index {
+			index = int64(e.Index)
+		}
+	}
+	return index
+}
+
+// renewIfStale runs operations that create a key anew, if it is from before an epoch that may have lost writes. It returns
+// their response, or nil. The lost writes may have given the lock to others, whose tokens are above the key's revision.
 //
-// That puts the key at the back of its queue. So if its lease may hold the lock, a key at the head
-// stays as it is while others wait, or the lock would pass to them while its holder is at work.
-func (q Queues) renewIfStale(ctx context.Context, p *Place, mayHold func(loss int64) (bool, error)) error {
+// That puts the key at the back of its queue. So if its lease may hold the lock, a key at the head stays as it is while
+// others are behind it, or the lock would pass to them while its holder is at work. But one of them may be the holder
+// instead, so the call fails with ErrContested. After a mere roll call it does not: every blackout would fail calls.
+func (q Queues) renewIfStale(ctx context.Context, p *Place, anew []*v1.Op, mayHold func(loss int64) (bool, error)) (*v1.Response, error) {
 	response, err := q.epochs(ctx)
-	loss := int64(response.GetEpochs().LastLoss())
+	loss, reset := int64(response.GetEpochs().LastLoss()), lastResetWithLoss(response.GetEpochs())
+	if p.mayBePlain {
+		loss = reset
+	}
 	if err != nil || loss < p.revision {
-		return err
+		return nil, err
 	}
 	holds, err := mayHold(loss)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	renew := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Lease: p.Lease, IgnoreValue: true, Anew: true}}}
-	if holds {
+	renew, contested := &v1.Op{Op: &v1.Op_Txn{Txn: &v1.TxnRequest{Success: anew}}}, reset >= p.revision
+	// A client that polls is told by its answer that it is not first any more.
+	if holds && (!contested || p.Until.IsZero()) {
 		renew = choice(p.isLast(), renew, choice(p.isFirst(), nil, renew))
 	}
 	if !p.sound() {
-		return nil
+		return nil, errDamaged
 	}
 	if response, err = q.when(ctx, p, renew); !response.GetTxn().GetSucceeded() {
-		return cmp.Or(err, errPlaceLost)
+		return nil, cmp.Or(err, errPlaceLost)
 	}
-	if !putsKey(response.GetTxn()) {
-		return nil
+	if txn := branchWithPut(response.GetTxn()); txn != nil {
+		response.Result = &v1.Response_Txn{Txn: txn}
+		return response, nil
+	} else if contested {
+		err = ErrContested
 	}
-	return errRejoin
+	return nil, err
 }
 
-// putsKey reports whether the branches that a transaction took have a put.
-func putsKey(txn *v1.TxnResponse) bool {
-	return slices.ContainsFunc(txn.GetResults(), func(r *v1.Result) bool { return r.GetPut() != nil || putsKey(r.GetTxn()) })
+// branchWithPut follows the choices that a transaction made to the branch that begins with a put, or returns nil.
+func branchWithPut(txn *v1.TxnResponse) *v1.TxnResponse {
+	for ; len(txn.GetResults()) > 0; txn = txn.Results[0].GetTxn() {
+		if txn.Results[0].GetPut() != nil {
+			return txn
+		}
+	}
+	return nil
 }
 
 // mayHaveLed reports whether a place may have been at the head of its queue at a revision.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
@@ -13,6 +15,7 @@ import (
 
 // PlaceOf returns the place that a transaction asks for if it is that of those recipes, or else nil:
 // "if NAME/LEASE does not exist, put it on LEASE, or else get it". The mutex also reads the queue's front.
+// The election does not, so it looks like a service that registers under its lease's ID.
 func PlaceOf(r *v1.TxnRequest) *Place {
 	fits := func(ops []*v1.Op) bool { return len(ops) == 1 || len(ops) == 2 && ops[1].GetRange() != nil }
 	if len(r.Compare) != 1 || !fits(r.Success) || !fits(r.Failure) {
@@ -28,41 +31,58 @@ func PlaceOf(r *v1.TxnRequest) *Place {
 	if !ok {
 		return nil
 	}
-	p := &Place{Claim: Claim{Name: name, Lease: put.Lease}, byRecipe: true}
+	p := &Place{Claim: Claim{Name: name, Lease: put.Lease}, mayBePlain: !readsFront(r.Success, name)}
 	p.checksum = p.sum()
 	return p
 }
 
-// JoinByRecipe runs the transaction that asks for a place, and again if it found a stale key or a new epoch.
+func readsFront(ops []*v1.Op, name []byte) bool {
+	return proto.Equal(ops[len(ops)-1].GetRange(), Front(name))
+}
+
+// JoinByRecipe runs the transaction that asks for a place, and again if it found a new epoch.
+// A stale key counts as absent: it is created anew, and the response says that the comparison held.
 func (q Queues) JoinByRecipe(ctx context.Context, request *v1.Request, p *Place) (*v1.Response, error) {
 	access.MayLast(ctx)
-	for wrote := false; ; {
-		var response *v1.Response
-		err := q.awaitGrace(ctx, p)
-		if err == nil {
-			response, err = q.do(ctx, request)
-		}
-		txn := response.GetTxn()
-		if err == nil && !txn.GetSucceeded() && response.Header.Epoch > 1 {
-			for _, found := range txn.Results[0].GetRange().GetKvs() {
-				p.amend(func() { p.revision = found.CreateRevision })
-				// A recipe decides on the client that it has won, so any of its keys may hold the lock.
-				err = q.renewIfStale(ctx, p, func(int64) (bool, error) { return true, nil })
-			}
+	// created is the response of the try that has put the key.
+	var created *v1.Response
+	for {
+		response, err := q.tryRecipe(ctx, request, p)
+		if response.GetTxn().GetSucceeded() {
+			created = response
 		}
 		switch {
-		case err == errRejoin || err == errPlaceLost:
-			wrote = wrote || err == errRejoin
-		case err == nil && p.settled != response.Header.Epoch:
-			wrote = wrote || txn.GetSucceeded()
-		case err == nil && p.sound():
+		case err == errPlaceLost || err == nil && p.settled != response.Header.Epoch:
+		case err == nil && p.sound() && created == nil:
 			return response, nil
+		case err == nil && p.sound() && created.Header.Epoch == response.Header.Epoch:
+			return created, nil
 		case err == v1.Error_ERROR_LEASE_NOT_FOUND: // the key would have gone with it
 			return nil, err
-		case wrote || err == nil: // any other error would deny the write
+		case created != nil || err == nil: // any other error would deny the write
 			return nil, errMayHaveJoined
 		default:
 			return nil, err
 		}
 	}
+}
+
+func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (*v1.Response, error) {
+	if err := q.awaitGrace(ctx, p); err != nil {
+		return nil, err
+	}
+	response, err := q.do(ctx, request)
+	if err != nil || response.GetTxn().GetSucceeded() {
+		return response, err
+	}
+	for _, found := range response.GetTxn().Results[0].GetRange().GetKvs() {
+		p.amend(func() { p.revision = found.CreateRevision })
+		anew := proto.CloneOf(request.GetTxn()).Success
+		anew[0].GetPut().Anew = true
+		// A recipe decides on the client that it has won, so any of its keys may hold the lock.
+		if renewed, err := q.renewIfStale(ctx, p, anew, func(int64) (bool, error) { return true, nil }); renewed != nil || err != nil {
+			return renewed, err
+		}
+	}
+	return response, nil
 }

@@ -48,8 +48,11 @@ type Win struct {
 // name it would find nobody ahead. So the place is checked after each use, and before the answer.
 type Place struct {
 	Claim
-	nonce    []byte
-	byRecipe bool
+	nonce []byte
+	// mayBePlain is for a transaction that need not be about a queue at all. Roll calls neither hold it up nor change it.
+	mayBePlain bool
+	// ownLease is set if the call has granted the lease.
+	ownLease bool
 	// settled is an epoch in which the call is known to have no grace to wait out.
 	settled uint64
 
@@ -63,7 +66,7 @@ type Place struct {
 func (p *Place) key() []byte { return append(Stem(p.Name, p.Lease), p.nonce...) }
 
 func (p *Place) sum() uint64 {
-	return checksum.OfNumbers(checksum.OfBytes(p.Name), checksum.OfBytes(p.Value), checksum.OfFlags(p.IsLock, p.byRecipe),
+	return checksum.OfNumbers(checksum.OfBytes(p.Name), checksum.OfBytes(p.Value), checksum.OfFlags(p.IsLock, p.mayBePlain, p.ownLease),
 		checksum.OfBytes(p.nonce), uint64(p.Lease), uint64(p.revision), p.epoch, p.settled)
 }
 
@@ -114,6 +117,8 @@ var (
 	ErrLeaseEnded = errors.New("the lease has ended")
 	// ErrWaiting is that of a claim whose turn has not come by [Claim.Until].
 	ErrWaiting = errors.New("the turn has not come yet")
+	// ErrContested is that of a claim whose key a reset or a restore has left at the head of a queue, ahead of others.
+	ErrContested = errors.New("an epoch has lost writes, so another client may hold this lock: delete this lease's key, or revoke the lease, and ask again")
 
 	errDamaged       = fmt.Errorf("%w: the call's memory was damaged", backend.ErrRefused)
 	errNotServing    = fmt.Errorf("%w: %w", backend.ErrRefused, watch.ErrNotServing)
@@ -131,13 +136,13 @@ func (q Queues) Contend(ctx context.Context, claim Claim) (*Win, error) {
 		if err != nil {
 			return nil, err
 		}
-		p.amend(func() { p.Lease = granted.GetLeaseGrant().GetId() })
+		p.amend(func() { p.Lease, p.ownLease = granted.GetLeaseGrant().GetId(), true })
 	}
 	if err := q.join(ctx, p); err != nil {
 		return nil, err
 	}
 	won, err := q.awaitTurn(ctx, p)
-	if err == nil || err == ErrLeaseEnded || err == ErrWaiting {
+	if err == nil || err == ErrLeaseEnded || err == ErrWaiting || err == ErrContested {
 		return won, err
 	}
 	if p.Until.IsZero() {
@@ -248,8 +253,9 @@ func (q Queues) advance(ctx context.Context, p *Place) (*Win, error) {
 	if p.epoch != response.Header.Epoch { // an earlier call made the place, or there has been a reset
 		// One that came to the head after a loss passes here before it is told that it has won.
 		mayHold := func(loss int64) (bool, error) { return q.mayHaveLed(ctx, p, loss) }
-		if err := q.renewIfStale(ctx, p, mayHold); err != nil {
-			return nil, err
+		anew := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Lease: p.Lease, IgnoreValue: true, Anew: true}}}
+		if renewed, err := q.renewIfStale(ctx, p, []*v1.Op{anew}, mayHold); renewed != nil || err != nil {
+			return nil, cmp.Or(err, errRejoin)
 		}
 	}
 	if p.settled != response.Header.Epoch { // an epoch has opened since the wait
