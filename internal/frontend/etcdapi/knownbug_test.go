@@ -91,3 +91,17 @@ func TestKnownBugAStockHolderWhoseLeaseOutlivesItsKeyIsNotTold(t *testing.T) {
 		knownbug.Shows(s, wrong)
 	})
 }
+
+func TestKnownBugAMutexsDeleteThatTheNetworkDelaysEndsALaterHold(t *testing.T) {
+	play(t, func(s *scene) {
+		lease := s.briefLease()
+		unlock := &pb.DeleteRangeRequest{Key: s.enterByMutex(lease).won.Leader.Key}
+		must(s.DeleteRange(s.Context(), unlock)) // the retry
+		s.enterByMutex(lease)
+		var wrong error
+		if must(s.DeleteRange(s.Context(), unlock)); s.enterLock(2).holds() {
+			wrong = errors.New("the lock has two holders")
+		}
+		knownbug.Shows(s, wrong)
+	})
+}
