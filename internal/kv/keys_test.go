@@ -59,7 +59,7 @@ func TestRequests(t *testing.T) {
 		{"a counter starts at zero", add("z", 4), "4", true},
 		{"a counter is a number", add("b", 1), "NOT_A_NUMBER", false},
 		{"a counter does not wrap", add("a", math.MaxInt64-2), "OVERFLOW", false},
-		{"a counter reaches the top", add("a", math.MaxInt64-3), fmt.Sprint(math.MaxInt64), true},
+		{"a counter reaches the top", add("a", math.MaxInt64-3), fmt.Sprint(int64(math.MaxInt64)), true},
 
 		{"a missing key has revision 0", when(&pb.Compare{Key: text("z"), Target: byMod}), "true", false},
 		{"a missing key has no value", when(&pb.Compare{Key: text("z"), Target: byValue}), "false", false},

@@ -78,7 +78,7 @@ func (z zipf) draw() int {
 }
 
 // place scatters ranks over the keys, one to one, so that hot keys are not neighbours.
-func (z zipf) place(rank int) int { return (rank + 1) * z.stride % z.n }
+func (z zipf) place(rank int) int { return int(int64(rank+1) * int64(z.stride) % int64(z.n)) }
 
 func gcd(a, b int) int {
 	for b != 0 {

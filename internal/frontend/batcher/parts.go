@@ -50,7 +50,7 @@ func (b *Batcher) sendReplies(to forwarder, frame []byte) bool {
 func (b *Batcher) sendPart(to forwarder, offset uint32) bool {
 	b.mu.Lock()
 	body := b.parted[to].body
-	start := min(int(offset), len(body))
+	start := int(min(uint(offset), uint(len(body))))
 	end := min(start+partBytes, len(body))
 	if end == len(body) {
 		delete(b.parted, to)
@@ -65,7 +65,7 @@ func (b *Batcher) onPart(from protocol.Seat, ticket protocol.Nonce, part []byte)
 	if len(part) <= partHeader {
 		return
 	}
-	offset, size, part := int(binary.BigEndian.Uint32(part)), int(binary.BigEndian.Uint32(part[4:])), part[partHeader:]
+	offset, size, part := int(binary.BigEndian.Uint32(part)), int(min(binary.BigEndian.Uint32(part[4:]), maxPartedBytes+1)), part[partHeader:]
 	b.mu.Lock()
 	batch, held := b.pending[ticket], size
 	if batch == nil || offset != len(batch.parts) || offset+len(part) > size {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -647,7 +648,7 @@ func TestDamagedQueueOrPageSkipsNothing(t *testing.T) {
 func TestWrongCountsDoNotLiftTheBoundOnAQueue(t *testing.T) {
 	tell(t, func(s *fixture) {
 		first := s.watch(Spec{Key: keyA}).NextRevision
-		s.damage(func() { s.stream.queued, s.stream.bulk, s.broker.unswept = -1<<62, -1<<62, -1<<62 })
+		s.damage(func() { s.stream.queued, s.stream.bulk, s.broker.unswept = math.MinInt/2, math.MinInt/2, math.MinInt/2 })
 		time.Sleep(2 * pollInterval)
 		value := make([]byte, 1<<20)
 		for range 4 * sweepBytes >> 20 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -99,7 +100,7 @@ func TestWatchesOfOneClientAreLimitedAcrossStreams(t *testing.T) {
 }
 
 func TestDamagedShareHeals(t *testing.T) {
-	for _, wrong := range []int{1 << 62, -1 << 62} {
+	for _, wrong := range []int{-(math.MinInt / 2), math.MinInt / 2} {
 		tell(t, func(s *fixture) {
 			s.watch(Spec{Key: keyA})
 			s.broker.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"os"
 	"slices"
 )
@@ -28,7 +29,10 @@ const slabSize = 2 << 20
 // store fills whole slabs from their start; one that it has barely begun is
 // taken for the runtime's.
 func (r region) part() string {
-	const mmapArea = 0x7000 << 32
+	mmapArea := int64(0x7000 << 32)
+	if bits.UintSize == 32 {
+		mmapArea = 1 << 31
+	}
 	switch {
 	case r.start < mmapArea:
 		return Heap

@@ -180,7 +180,7 @@ type preloadCache struct {
 
 // put passes over a slot that is beyond what so many nodes could name.
 func (t *preloadCache) put(slot uint32, chunk []byte, nodes int) {
-	if t.options != nil && int(slot) < merkle.Fanout*nodes {
+	if t.options != nil && int64(slot) < merkle.Fanout*int64(nodes) {
 		t.store = merkle.PreloadCache(t.store, *t.options, slot, chunk)
 	}
 }

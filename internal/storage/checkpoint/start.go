@@ -149,7 +149,7 @@ func (t *Start) feedMap(store *merkle.Store, read uint32) {
 		store.WarmMap(t.fed)
 		t.fed, t.unfed = t.fed+1, 0
 	}
-	if int(t.fed) >= t.mapParts() {
+	if uint(t.fed) >= uint(t.mapParts()) {
 		t.share(func(h *shared) { h.inheriting = false })
 	}
 }

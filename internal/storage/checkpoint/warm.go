@@ -110,16 +110,16 @@ func (t *Start) giveUpIfConfused() {
 
 func (t *Start) mapParts() int { return max(len(t.slots.Outline.Pages), len(t.slots.Outline.Firsts)) }
 
-func (t *Start) mapIsRead() bool { return int(t.warmer.mapRead) >= t.mapParts() }
+func (t *Start) mapIsRead() bool { return uint(t.warmer.mapRead) >= uint(t.mapParts()) }
 
 func (t *Start) readMap() {
 	w, outline := &t.warmer, &t.slots.Outline
 	const pageAndRange = 10 << 10
 	for n := min(t.slice/4/pageAndRange, pagesAtOnce); n >= 0 && !t.mapIsRead(); n, w.mapRead = n-1, w.mapRead+1 {
-		if int(w.mapRead) < len(outline.Firsts) {
+		if uint(w.mapRead) < uint(len(outline.Firsts)) {
 			t.slots.Links(w.mapRead) // into the page cache
 		}
-		if int(w.mapRead) >= len(outline.Pages) {
+		if uint(w.mapRead) >= uint(len(outline.Pages)) {
 			continue
 		}
 		page := t.page(w.mapRead)
@@ -151,7 +151,7 @@ func (s *Store) Attend(t *Start) { s.start = t }
 
 // NeedsStart reports whether some chunks of the Start's savepoint have yet to be pinned.
 func (s *Store) NeedsStart() bool {
-	return s.start != nil && int(s.start.warmer.pinned) < len(s.start.slots.Outline.Pages)
+	return s.start != nil && uint(s.start.warmer.pinned) < uint(len(s.start.slots.Outline.Pages))
 }
 
 // pinStart gives the chunks of a few pages the pins that they had before the start, and reports whether there were any.

@@ -64,7 +64,7 @@ func (g *grid) tick(scale int) {
 		if *wearEven {
 			rank = g.IntN(g.setpoints)
 		}
-		g.write(setpoint(rank*2654435761%g.setpoints), *wearValue)
+		g.write(setpoint(int(int64(rank)*2654435761%int64(g.setpoints))), *wearValue)
 	}
 	for range 7500 / 40 / scale {
 		g.write(fmt.Appendf(nil, "kbench/01234567/counter/1/%06d", g.IntN(100_000/scale)), 4)

@@ -22,9 +22,12 @@ func Mapped() uint64 { return uint64(mappedBytes.Load()) }
 // class. The zero block means no chunk.
 type block struct{ size, number uint32 }
 
+// length is the size as an int. However corrupt, it is not negative, and does not overflow when rounded up.
+func (b block) length() int { return int(min(b.size, 1<<30)) }
+
 // holds reports whether the block is of the right class for size bytes.
 func (b block) holds(size int) bool {
-	have, _ := classOf(int(b.size))
+	have, _ := classOf(b.length())
 	want, _ := classOf(size)
 	return b.size > 0 && have == want
 }
@@ -67,14 +70,14 @@ func (a *arena) perSlab(rounded int) uint32 {
 
 // locate returns the class and slab of a block, and its offset in the slab.
 func (a *arena) locate(b block) (*class, *slab, int) {
-	i, rounded := classOf(int(b.size))
+	i, rounded := classOf(b.length())
 	c, per := &a.classes[i], a.perSlab(rounded)
 	return c, &c.slabs[b.number/per], int(b.number%per) * rounded
 }
 
 func (a *arena) bytes(b block) []byte {
 	_, slab, at := a.locate(b)
-	end := at + int(b.size)
+	end := at + b.length()
 	return slab.data[at:end:end]
 }
 
@@ -188,7 +191,7 @@ func (a *arena) reusable(b block) bool {
 	}
 	defer ignoreBounds()
 	_, slab, _ := a.locate(b)
-	_, size := classOf(int(b.size))
+	_, size := classOf(b.length())
 	if a.perSlab(size) > 1 {
 		size = slabSize
 	}

@@ -38,5 +38,5 @@ func (b *bitmap) take() uint32 {
 
 // sound reports whether what full claims is true of the word that n is in.
 func (b *bitmap) sound(n uint32) bool {
-	return int(b.full) <= len(b.words) && (n/64 >= b.full || ^b.words[n/64] == 0)
+	return uint(b.full) <= uint(len(b.words)) && (n/64 >= b.full || ^b.words[n/64] == 0)
 }

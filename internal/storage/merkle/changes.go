@@ -124,7 +124,7 @@ func (s *Store) Changed() int { return max(s.changed.count, s.changed.size/(2*De
 func (s *Store) Touch(slots []uint32) {
 	defer s.catch()
 	for _, slot := range slots {
-		if int(slot) < len(s.blocks) && s.blocks[slot].size > 0 {
+		if uint(slot) < uint(len(s.blocks)) && s.blocks[slot].size > 0 {
 			s.changed.noteSlot(slot)
 		}
 	}

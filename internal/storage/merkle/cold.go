@@ -94,7 +94,7 @@ func (s *Store) sketch(o *Outline) {
 		s.index.insert(first, stub|uint32(number))
 		s.cold.ranges.set(uint32(number))
 	}
-	s.account(int(o.Size), 0)
+	s.account(o.Size, 0)
 	for _, word := range o.Taken {
 		s.countChunks(bits.OnesCount64(word))
 	}
@@ -213,7 +213,7 @@ func (s *Store) settleIn(slot uint32, b block) {
 
 // Offer gives a cold store a chunk that it has not asked for. It ignores any that it does not lack.
 func (s *Store) Offer(slot uint32, chunk []byte) {
-	if s.err != nil || s.cold == nil || int(slot) >= len(s.blocks) {
+	if s.err != nil || s.cold == nil || uint(slot) >= uint(len(s.blocks)) {
 		return
 	}
 	defer s.catch()
@@ -244,9 +244,9 @@ func (s *Store) Warm(reads int) {
 	const looksPerRead = 1 << 14
 	c := s.cold
 	for looks := reads * looksPerRead; looks > 0; c.next, looks = c.next+1, looks-1 {
-		slot := int(c.next) - len(c.firsts)
+		slot := int64(c.next) - int64(len(c.firsts))
 		switch {
-		case slot >= len(s.blocks):
+		case slot >= int64(len(s.blocks)):
 			s.recallSlots(0, maxSlots) // which frees what is left
 			s.cold = nil
 			return

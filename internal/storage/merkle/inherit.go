@@ -53,10 +53,10 @@ func (s *Store) allBlocks() []block {
 // recall ends the inheritance of a slot, whose page must be warm, and reports whether that gave it its chunk.
 func (s *Store) recall(slot uint32) bool {
 	h := &s.cold.heritage
-	if int(slot) >= len(h.blocks) {
+	if uint(slot) >= uint(len(h.blocks)) {
 		return false
 	}
-	b, lacks := h.blocks[slot], int(slot) < len(s.blocks) && s.blocks[slot].size == 0
+	b, lacks := h.blocks[slot], uint(slot) < uint(len(s.blocks)) && s.blocks[slot].size == 0
 	if h.blocks[slot] = (block{}); lacks && s.arena.intact(b, &s.tree.key, s.tree.leaf(slot)) {
 		s.settleIn(slot, b)
 		return true

@@ -99,14 +99,14 @@ func (s *Store) fill(old []block, source Source) {
 		s.taken.set(slot)
 		c := s.peek(slot)
 		cover.add(c)
-		s.account(len(c.data), int(c.data[0]))
+		s.account(int64(len(c.data)), int(c.data[0]))
 		s.countChunks(1)
 		s.index.insert(c.low, slot)
 	}
 
 	lacking := 0
 	for i, slot := range slots {
-		if int(slot) < len(old) && s.arena.intact(old[slot], &s.tree.key, hashes[i]) {
+		if uint(slot) < uint(len(old)) && s.arena.intact(old[slot], &s.tree.key, hashes[i]) {
 			s.arena.keep(old[slot])
 			adopt(slot, old[slot])
 		} else {
@@ -167,7 +167,7 @@ func PreloadCache(s *Store, options Options, slot uint32, chunk []byte) (cache *
 
 // Preloaded returns what PreloadCache has put in a slot, unchecked, or nil.
 func Preloaded(s *Store, slot uint32) []byte {
-	if s == nil || int(slot) >= len(s.blocks) || s.blocks[slot].size == 0 {
+	if s == nil || uint(slot) >= uint(len(s.blocks)) || s.blocks[slot].size == 0 {
 		return nil
 	}
 	defer s.catch()

@@ -26,7 +26,7 @@ func (s *Store) Scrub(budget int) (passed bool) {
 	s.reclaim()
 	s.arena.trim()
 	at := &s.scrubbed
-	for first := at.slot; budget > 0 && int(at.slot) < len(s.blocks); at.slot, budget = at.slot+1, budget-hashSize {
+	for first := at.slot; budget > 0 && uint(at.slot) < uint(len(s.blocks)); at.slot, budget = at.slot+1, budget-hashSize {
 		if s.cold != nil && s.cold.pages.has(at.slot/PageSlots) {
 			continue
 		}

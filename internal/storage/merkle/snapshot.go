@@ -75,7 +75,7 @@ func (p *Snapshot) Costly() bool { return p.room.Load() < 0 }
 // HasCostlySnapshot reports whether a snapshot that is still being read is Costly.
 func (s *Store) HasCostlySnapshot() bool {
 	defer ignoreBounds()
-	return slices.ContainsFunc(s.snapshots, func(p *Snapshot) bool { return p.Costly() && int(p.released.Load()) < len(p.blocks) })
+	return slices.ContainsFunc(s.snapshots, func(p *Snapshot) bool { return p.Costly() && uint(p.released.Load()) < uint(len(p.blocks)) })
 }
 
 // Overdrawn reports whether the old chunks that are kept for a snapshot have come to three tenths of the
@@ -93,7 +93,7 @@ func (s *Store) Overdrawn() bool {
 	for range len(s.blocks)/reclaimedAtOnce + 1 {
 		s.reclaim()
 	}
-	return slices.ContainsFunc(s.snapshots, func(p *Snapshot) bool { return overdrawn(p) && int(p.released.Load()) < len(p.blocks) })
+	return slices.ContainsFunc(s.snapshots, func(p *Snapshot) bool { return overdrawn(p) && uint(p.released.Load()) < uint(len(p.blocks)) })
 }
 
 // AppendBlob appends a blob to a buffer, and checks the copy against the hash
@@ -108,7 +108,7 @@ func (p *Snapshot) AppendBlob(to []byte, height int, number uint32, hash checksu
 
 // Unchecked returns the bytes in a slot, or nil. They are good until the slot is released.
 func (p *Snapshot) Unchecked(slot uint32) []byte {
-	if int(slot) >= len(p.blocks) {
+	if uint(slot) >= uint(len(p.blocks)) {
 		return nil
 	}
 	return p.blob(0, slot)
@@ -136,7 +136,7 @@ func (p *Snapshot) Close() { p.Release(math.MaxUint32) }
 // neither changed nor freed.
 func (s *Store) shared(slot uint32, b block) bool {
 	for _, p := range s.snapshots {
-		if slot >= p.reclaimed && int(slot) < len(p.blocks) && p.blocks[slot] == b {
+		if slot >= p.reclaimed && uint(slot) < uint(len(p.blocks)) && p.blocks[slot] == b {
 			return true
 		}
 	}
@@ -149,8 +149,8 @@ const reclaimedAtOnce = 1024
 // no write waits long.
 func (s *Store) reclaim() {
 	for i, p := range s.snapshots {
-		end := min(int(p.released.Load()), int(p.reclaimed)+reclaimedAtOnce, len(p.blocks))
-		for int(p.reclaimed) < end {
+		end := min(p.released.Load(), p.reclaimed+reclaimedAtOnce, uint32(len(p.blocks)))
+		for p.reclaimed < end {
 			slot := p.reclaimed
 			p.reclaimed++
 			if b := p.blocks[slot]; b != s.blocks[slot] && !s.shared(slot, b) {
@@ -158,7 +158,7 @@ func (s *Store) reclaim() {
 				p.room.Add(int64(b.size))
 			}
 		}
-		if int(p.reclaimed) >= len(p.blocks) {
+		if uint(p.reclaimed) >= uint(len(p.blocks)) {
 			if s.snapshots = slices.Delete(s.snapshots, i, i+1); p.Root() != (checksum.Hash{}) {
 				s.closed = p
 			}

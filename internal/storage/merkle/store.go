@@ -253,9 +253,9 @@ func (s *Store) prove(slot uint32) chunk {
 }
 
 // account verifies the checksum of the totals, and then adds to them.
-func (s *Store) account(size, lost int) {
+func (s *Store) account(size int64, lost int) {
 	check(s.checksum == s.sum(), "the totals do not match their checksum")
-	s.size += int64(size)
+	s.size += size
 	s.lost += lost
 	s.checksum = s.sum()
 }

@@ -53,7 +53,7 @@ func (l *level) node(n uint32) []byte { return l.nodes[int(n)*NodeSize : int(n+1
 func (l *level) hash(i uint32) *checksum.Hash { return (*checksum.Hash)(l.nodes[int(i)*hashSize:]) }
 
 func (l *level) isDirty(n uint32) bool {
-	return len(l.dirty) > 0 && int(l.place[n]) < len(l.dirty) && l.dirty[l.place[n]] == n
+	return len(l.dirty) > 0 && uint(l.place[n]) < uint(len(l.dirty)) && l.dirty[l.place[n]] == n
 }
 
 func (t *tree) leaf(slot uint32) checksum.Hash { return *t.levels[0].hash(slot) }

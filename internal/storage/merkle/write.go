@@ -90,7 +90,7 @@ func (s *Store) splice(c *chunk, from, to int, with []byte) {
 		s.move(c.slot, c.data[:from], with, c.data[to:])
 		*c = s.peek(c.slot)
 	}
-	s.account(growth, 0)
+	s.account(int64(growth), 0)
 	if !c.changed {
 		s.chargeHash(size) // charged now, since a run may defer the hashing to another request
 	}
@@ -237,7 +237,7 @@ func (s *Store) write(slot uint32, data []byte) {
 		hash = s.tree.key.Of(data)
 		lost += int(data[0])
 	}
-	s.account(len(data)-int(s.blocks[slot].size), lost)
+	s.account(int64(len(data))-int64(s.blocks[slot].size), lost)
 	s.countChunks(min(len(data), 1) - min(int(s.blocks[slot].size), 1))
 	s.setLeaf(slot, hash)
 	if room := s.resize(slot, len(data)); room != nil {

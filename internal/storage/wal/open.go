@@ -110,8 +110,7 @@ func (l *Log) scan(visit Visit) error {
 		if err != nil {
 			return err
 		}
-		// No frame ends beyond this, whatever size the file has been given.
-		s.size = int(min(size, int64(l.codec.padded(l.options.Segment+headerSize+largestRecord))))
+		s.size = l.usable(size)
 		if generation, ok := l.loadTable(s, visit); ok {
 			runs = append(runs, run{generation: generation})
 			continue

@@ -108,7 +108,7 @@ func (l *Log) probe(s *segment) error {
 	if err != nil {
 		return err
 	}
-	if s.size = int(size); l.lose(s, func(e *entry) bool { return e.end() > s.size }) {
+	if s.size = l.usable(size); l.lose(s, func(e *entry) bool { return e.end() > s.size }) {
 		l.recordDamage(s)
 	}
 	// The log's own writes cannot be told from another process's, so every changed file is read

@@ -109,6 +109,11 @@ func (l *Log) isSpare(s *segment) bool {
 	return len(s.entries) == 0 && s != l.tail.segment && (l.copyAt == nil || l.copyAt.segment != s)
 }
 
+// usable bounds a file's size. No frame ends beyond the bound, whatever size the file has been given.
+func (l *Log) usable(size int64) int {
+	return int(min(size, int64(l.codec.padded(l.options.Segment+headerSize+largestRecord))))
+}
+
 // addSegment creates a segment under the lowest free number. A file of that name came after Open,
 // as when a volume is mounted late. If it has any frame, it must be searched before it is reused.
 func (l *Log) addSegment() (*segment, error) {
@@ -132,7 +137,7 @@ func (l *Log) addSegment() (*segment, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	s := &segment{number: number, checksum: checksum.OfNumbers(number), file: file, size: int(size), retired: size == 0}
+	s := &segment{number: number, checksum: checksum.OfNumbers(number), file: file, size: l.usable(size), retired: size == 0}
 	l.segments = append(l.segments, s)
 	return s, nil
 }

@@ -162,8 +162,8 @@ func (l *Log) loadTable(s *segment, visit Visit) (generation uint64, ok bool) {
 			return 0, false
 		}
 		e := entry{name: checksum.Hash(rows), offset: int(order.Uint32(rows[16:])), size: int(order.Uint32(rows[20:]))}
-		length := int(order.Uint32(rows[24:]))
-		if rows = rows[rowHeaderSize:]; length > len(rows) || e.offset < end || e.size < headerSize || e.end() > s.size {
+		length := uint(order.Uint32(rows[24:]))
+		if rows = rows[rowHeaderSize:]; length > uint(len(rows)) || e.offset < end || e.size < headerSize || e.size > s.size-e.offset {
 			return 0, false
 		}
 		e.summary, rows, end = rows[:length:length], rows[length:], e.end()

@@ -51,7 +51,7 @@ func Inspect(data, marks disk.Dir, markName string, secret []byte) (o Origin) {
 		}
 		ofLog = max(ofLog, c.latestVersion(start))
 		if len(start) >= headerSize && string(start[:2]) == magic {
-			body := start[headerSize:][:min(int(order.Uint32(start[4:])), len(start)-headerSize)]
+			body := start[headerSize:][:min(uint(order.Uint32(start[4:])), uint(len(start)-headerSize))]
 			o.Framed = o.Framed || order.Uint64(start[40:]) == xxh3.Hash(body)
 			agree = agree && start[2] != 0 && start[2] < format.OldestDisk
 		}

@@ -287,7 +287,7 @@ func (l *link) onSetting(setting http2.Setting) error {
 	case http2.SettingInitialWindowSize:
 		l.streamWindow = int(setting.Val)
 	case http2.SettingMaxConcurrentStreams:
-		l.maxStreams = int(setting.Val)
+		l.maxStreams = int(min(setting.Val, 1<<31-1))
 	case http2.SettingHeaderTableSize:
 		l.encoder.SetMaxDynamicTableSize(setting.Val)
 		clear(l.headers)

@@ -139,7 +139,7 @@ func (s *Stream) end(why error) {
 func (s *Stream) onData(data []byte) {
 	s.partial = append(s.partial, data...)
 	for len(s.partial) >= prefixBytes {
-		end := prefixBytes + int(binary.BigEndian.Uint32(s.partial[1:]))
+		end := prefixBytes + int(min(binary.BigEndian.Uint32(s.partial[1:]), messageBytes))
 		if s.partial[0] != 0 || end > messageBytes {
 			s.reset(status.Error(codes.Internal, "a message is compressed or too large"))
 			return

@@ -300,7 +300,7 @@ func (p *Set) segment(number uint32) *segment {
 	if number == none {
 		return nil
 	}
-	guess := &p.guesses[int(number)%len(p.guesses)]
+	guess := &p.guesses[number%uint32(len(p.guesses))]
 	if i := int(*guess); i < len(p.segments) && p.segments[i].number == number {
 		return p.segments[i]
 	}

@@ -50,7 +50,7 @@ func (q *patch) header() header { return header{q.hash, q.below, uint32(q.size()
 
 // bodyIn returns the body, if the patch's header is in data, which begins at this offset of the file.
 func (q *patch) bodyIn(data []byte, offset uint32) []byte {
-	if q.offset < offset || int(q.offset-offset) > len(data) {
+	if q.offset < offset || uint(q.offset-offset) > uint(len(data)) {
 		return nil
 	}
 	if h, _, body := firstPatch(data[q.offset-offset:]); h == q.header() {
@@ -73,9 +73,9 @@ func (p *Set) lookUp(hash checksum.Hash) (found piece) {
 		return piece{}
 	}
 	switch g, i := p.segment(at.segment), int(at.entry&^inPatches); {
-	case g == nil && int(at.entry) < len(p.staged):
+	case g == nil && uint(at.entry) < uint(len(p.staged)):
 		found.entry = &p.staged[i].entry
-	case g != nil && int(at.entry) < len(g.entries):
+	case g != nil && uint(at.entry) < uint(len(g.entries)):
 		found = piece{&g.entries[i], nil, g.number}
 	case g != nil && at.entry&inPatches != 0 && i < len(g.patches):
 		found = piece{&g.patches[i].entry, &g.patches[i], g.number}

@@ -33,7 +33,7 @@ func (p *Set) Aged(limit int) (slots []uint32) {
 	c := &p.cursor
 	for room := 2 * p.slice; c.useful && p.writeErr == nil && room > 0 && len(slots) < limit; {
 		g := p.segment(c.at.segment)
-		if g == nil || int(c.at.entry) >= len(g.entries)+len(g.patches) {
+		if g == nil || uint(c.at.entry) >= uint(len(g.entries)+len(g.patches)) {
 			if g = p.nextToAge(); g == nil {
 				break
 			}

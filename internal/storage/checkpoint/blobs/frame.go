@@ -48,11 +48,11 @@ func (e *entry) needed() bool { return e.pins|e.under != 0 }
 
 // in returns the blob if it is intact in data, which begins at this offset of the file.
 func (e *entry) in(key *checksum.Key, data []byte, offset uint32) []byte {
-	start := int(e.offset) - int(offset) + frameSize
-	if start < 0 || start+e.size() > len(data) {
+	start := int64(e.offset) - int64(offset) + frameSize
+	if start < 0 || start > int64(len(data)-e.size()) {
 		return nil
 	}
-	if blob := data[start : start+e.size()]; key.Of(blob) == e.hash && e.usable(blob) {
+	if blob := data[start:][:e.size()]; key.Of(blob) == e.hash && e.usable(blob) {
 		return blob
 	}
 	return nil

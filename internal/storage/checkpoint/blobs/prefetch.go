@@ -31,7 +31,7 @@ func (p *Set) prefetchPieces(hashes []checksum.Hash) (below []checksum.Hash) {
 		at, _ := p.index.get(hash)
 		switch g, i := p.segment(at.segment), int(at.entry&^inPatches); {
 		case g == nil:
-		case int(at.entry) < len(g.entries):
+		case uint(at.entry) < uint(len(g.entries)):
 			merkle.Prefetch(g.entries[i : i+1])
 		case at.entry&inPatches != 0 && i < len(g.patches):
 			merkle.Prefetch(g.patches[i : i+1])

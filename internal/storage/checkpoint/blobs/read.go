@@ -87,7 +87,7 @@ func (p *Set) readRuns(runs []run, visit func(it *item, data []byte, offset uint
 
 // expect says that a run is about to be read.
 func (g *segment) expect(r run) {
-	disk.Expect(g.file, int64(r.start()), int(min(r.end(), g.size))-int(r.start()))
+	disk.Expect(g.file, int64(r.start()), int(min(r.end(), g.size)-int64(r.start())))
 }
 
 // bytes returns what it can of a run, good until the next call.
@@ -95,7 +95,7 @@ func (p *Set) bytes(r run) []byte {
 	if g := p.segment(r.segment()); g != nil {
 		return g.bytes(&p.scratch, r.start(), r.end(), false)
 	}
-	return p.buffer[min(int(r.start()), len(p.buffer)):]
+	return p.buffer[min(uint(r.start()), uint(len(p.buffer))):]
 }
 
 // all returns every place in a list.

@@ -50,7 +50,7 @@ func patchItems(items []item) (patches []item) {
 
 // unchecked returns what there is of so many bytes at an offset of a file, in data that begins at another.
 func unchecked(data []byte, offset, at uint32, size int) []byte {
-	data = data[min(int(at-offset), len(data)):]
+	data = data[min(uint(at-offset), uint(len(data))):]
 	return data[:min(size, len(data))]
 }
 

@@ -92,7 +92,7 @@ func (p *Set) Scrub() (more bool) {
 		if _, real := disk.Cached(g.file, 0); u.hurry == 0 && real {
 			u.credit -= sliceTicks - 1
 		}
-		end, suspects := p.verify(g, int(u.cursor.entry), fromDevice)
+		end, suspects := p.verify(g, int(min(uint(u.cursor.entry), uint(len(g.entries)))), fromDevice)
 		if u.cursor.entry = uint32(end - len(suspects)); end >= len(g.entries) {
 			u.leave(g)
 		}
