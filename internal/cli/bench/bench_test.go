@@ -177,6 +177,19 @@ func TestRollCallExcusesNothing(t *testing.T) {
 	})
 }
 
+func TestAResetThatAnnouncesNoLossExcusesNothing(t *testing.T) {
+	mustCatch(t, "forgets everything in a reset that announces no loss", "--concurrency 1 --duration 10s", "is missing|after it had reached")
+}
+
+func TestAnEpochWithoutARecordFailsTheRun(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		_, err := measure("--peak --concurrency 8" + at(t, newFake("forgets everything in an epoch without a record")))
+		if err == nil || !strings.Contains(err.Error(), "cannot tell whether epoch 2 excuses a loss") {
+			t.Error(err)
+		}
+	})
+}
+
 func TestEachLostLeaseIsCountedOnce(t *testing.T) {
 	t.Parallel()
 	if r := mustMeasure(t, "--peak --concurrency 64"+at(t, newFake("loses two leases, and says so"))); r.LeasesLost != 2 {

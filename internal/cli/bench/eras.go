@@ -1,24 +1,30 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	keelhaulv1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 )
 
-// eras tells the epochs that excuse loss from those that roll calls opened. A roll call can lose
-// a write only if most disks were damaged, so the bench takes such a loss for a wrong answer.
+// eras tells the epochs that excuse loss from those that announce none, or that roll calls opened. A roll call
+// can lose a write only if most disks were damaged, so the bench takes such a loss for a wrong answer.
 type eras struct {
 	first   uint64
-	records func() []*keelhaulv1.Epoch
+	records func() ([]*keelhaulv1.Epoch, error)
 	// known has an *era for each epoch, so that the group is asked about it once.
 	known sync.Map
+	// unjudged says why an epoch could not be told. It fails the run.
+	unjudged atomic.Pointer[error]
 }
 
-// of is 0 until the run's first reset, and rises with each. An epoch without a record counts as a reset.
+// of is 0 until the run's first lossy reset, and rises with each.
 func (e *eras) of(epoch uint64) uint32 {
 	if epoch <= e.first {
 		return 0
@@ -26,17 +32,32 @@ func (e *eras) of(epoch uint64) uint32 {
 	stored, found := e.known.LoadOrStore(epoch, &era{told: make(chan struct{})})
 	known := stored.(*era)
 	if !found {
-		began := epoch
-		for _, record := range slices.Backward(e.records()) {
-			if record.Epoch == began && record.RollCall {
-				began = record.PreviousEpoch
-			}
+		began, err := e.lastLoss(epoch)
+		if err != nil {
+			e.unjudged.Store(new(fmt.Errorf("cannot tell whether epoch %d excuses a loss: %w", began, err)))
 		}
-		known.number = uint32(max(began, e.first) - e.first)
+		known.number = uint32(timeline.Era(max(began, e.first)) - timeline.Era(e.first))
 		close(known.told)
 	}
 	<-known.told
 	return known.number
+}
+
+// lastLoss goes back from an epoch to the nearest that excuses loss, or that cannot be told, or to the run's first.
+func (e *eras) lastLoss(epoch uint64) (uint64, error) {
+	records, err := e.records()
+	for _, record := range slices.Backward(records) {
+		switch excuses := record.Lossy && !record.RollCall || record.Restore.GetComplete(); {
+		case excuses && record.Epoch >= epoch && record.PreviousEpoch < epoch: // its own, or that of the loss of its record
+			return epoch, nil
+		case record.Epoch == epoch:
+			epoch = record.PreviousEpoch
+		}
+	}
+	if epoch <= e.first {
+		return epoch, nil
+	}
+	return epoch, cmp.Or(err, errors.New("the group has no record of it"))
 }
 
 // era is waited for by a channel, since simulated time stands still while anyone waits for a mutex.
@@ -45,14 +66,14 @@ type era struct {
 	number uint32
 }
 
-// epochRecords returns the group's records of its latest epochs, or none if it does not answer.
-func (r *region) epochRecords(ctx context.Context) (records []*keelhaulv1.Epoch) {
-	_ = r.persist(ctx, func(ctx context.Context) error {
+// epochRecords returns the group's records of its latest epochs.
+func (r *region) epochRecords(ctx context.Context) (records []*keelhaulv1.Epoch, err error) {
+	err = r.persist(ctx, func(ctx context.Context) error {
 		response, err := r.driver.Ask(ctx, &keelhaulv1.Request{Op: &keelhaulv1.Request_Epochs{Epochs: &keelhaulv1.EpochsRequest{}}})
 		records = response.GetEpochs().GetEpochs()
 		return err
 	})
-	return records
+	return records, err
 }
 
 func (d keelhaulDriver) Ask(ctx context.Context, request *keelhaulv1.Request) (*keelhaulv1.Response, error) {

@@ -119,8 +119,9 @@ type members struct {
 // Do answers only the request for the records of epochs.
 func (m members) Do(_ context.Context, call *keelhaulv1.Call) (*keelhaulv1.Replies, error) {
 	records := &keelhaulv1.EpochsResponse{}
-	for epoch := uint64(2); epoch <= m.fake.epoch; epoch++ {
-		records.Epochs = append(records.Epochs, &keelhaulv1.Epoch{Epoch: epoch, PreviousEpoch: epoch - 1, Lossy: true, RollCall: strings.Contains(m.fake.lie, "roll call")})
+	for epoch := uint64(2); epoch <= m.fake.epoch && !strings.HasSuffix(m.fake.lie, "without a record"); epoch++ {
+		lossy := !strings.HasSuffix(m.fake.lie, "announces no loss")
+		records.Epochs = append(records.Epochs, &keelhaulv1.Epoch{Epoch: epoch, PreviousEpoch: epoch - 1, Lossy: lossy, RollCall: strings.Contains(m.fake.lie, "roll call")})
 	}
 	response := &keelhaulv1.Response{Header: &keelhaulv1.Header{Epoch: m.fake.epoch}, Result: &keelhaulv1.Response_Epochs{Epochs: records}}
 	return &keelhaulv1.Replies{Replies: []*keelhaulv1.Reply{{Wrapped: keelhaulv1.WrapResponse(response, call.Wrapped)}}}, nil

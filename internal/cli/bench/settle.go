@@ -15,9 +15,11 @@ func (r *region) settle(ctx context.Context) (Report, error) {
 	report.API, report.Mix, report.Seed, report.Records = r.API, r.Mix, r.Seed, r.records()
 	report.Offered, report.Connections, report.WatchesBehind = r.rate(), r.connections(), behind
 	report.NewEpoch = r.ledger.era(r.ledger.floor()) != 0
-	switch {
+	switch unjudged := r.ledger.eras.unjudged.Load(); {
 	case errors.Is(err, errWrong):
 		return report, err
+	case unjudged != nil:
+		return report, *unjudged
 	case err != nil:
 		report.Unchecked = "the counters could not be read: " + err.Error()
 		return report, nil

@@ -81,7 +81,7 @@ func (r *region) prepare(ctx context.Context) error {
 		return err
 	}
 	r.ledger = newLedger(keelhaul, manifest.stamp, r.records(), r.share(r.Counters))
-	r.ledger.eras.records = func() []*keelhaulv1.Epoch { return r.epochRecords(ctx) }
+	r.ledger.eras.records = func() ([]*keelhaulv1.Epoch, error) { return r.epochRecords(ctx) }
 	totals, err := r.readCounters(ctx)
 	if err != nil {
 		return err
