@@ -11,6 +11,11 @@ var blackoutForgeries = []forgery{
 	{"resets", "a blackout ends in a reset", func(r *Record, _ *notes) { r.Epochs[0].RollCall, r.Announced = false, nil }},
 	{"durable", "a roll call loses a receipt", unexcused},
 	{"announced", "a roll call loses a value", unexcused},
+	{"announced", "a roll call loses a value before the disks go back", func(_ *Record, n *notes) { n.faults[1].end += 10 * second }},
+	{"announced", "a second roll call after old disks loses a value", func(_ *Record, n *notes) {
+		n.faults = n.faults[:1]
+		n.faults[0].limits = map[string]float64{"loses": 1, "roll_calls": 2}
+	}},
 	{"porcupine", "a roll call takes a register back", unexcused},
 	{"counters", "a roll call loses an addition", func(r *Record, _ *notes) {
 		for _, c := range r.Calls {

@@ -7,7 +7,8 @@ type opening struct {
 	epoch    int64
 	first    *Call
 	rollCall bool
-	// excuses is whether the epoch may lose what it announces. A roll call's may only after a fault that destroys writes.
+	// excuses is whether the epoch may lose what it announces. A roll call's may only if
+	// it is the first that clients meet at the end of a fault that destroys writes.
 	excuses bool
 }
 
@@ -27,13 +28,15 @@ func (v *verdict) findOpenings(n *notes) (all []opening) {
 		if i <= 0 {
 			continue
 		}
-		destroyed := false
+		first, destroyed := v.answered[i], false
 		for _, f := range n.faults {
-			if f.begin <= v.answered[i].End {
-				_, destroyed = f.limits["loses"]
+			if f.begin <= first.End {
+				_, loses := f.limits["loses"]
+				late := slices.ContainsFunc(all, func(o opening) bool { return o.first != first && f.end-skew <= o.first.End })
+				destroyed = loses && f.end-skew <= first.End && !late
 			}
 		}
-		all = append(all, opening{epoch, v.answered[i], rollCalls[epoch], destroyed || !rollCalls[epoch]})
+		all = append(all, opening{epoch, first, rollCalls[epoch], destroyed || !rollCalls[epoch]})
 	}
 	return all
 }
