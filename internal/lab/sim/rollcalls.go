@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
@@ -17,6 +19,8 @@ type rollCallCheck struct {
 	opens map[checksum.Hash]uint64
 	// calledFor has the ballots that were promised after a boot, or while a replica was corrupt. Only those may need a roll call.
 	calledFor map[protocol.Ballot]bool
+	// unplaced is the epoch of a roll call that was applied after an entry which nobody had sent or applied.
+	unplaced uint64
 }
 
 func newRollCallCheck() rollCallCheck {
@@ -42,6 +46,9 @@ func (r *checker) watchRollCalls(mail any) {
 	case protocol.Apply:
 		if mail.Intact() {
 			r.noteEpoch(&mail.Entry) // of two entries that open one epoch, this is the one that counts
+			if _, placed := r.opens[mail.Hash]; mail.Resets() && !placed {
+				r.unplaced = mail.Epoch
+			}
 		}
 	case protocol.Send:
 		if e, ok := mail.Message.(*protocol.Entry); ok {
@@ -59,16 +66,23 @@ func (r *checker) noteEpoch(e *protocol.Entry) {
 	case seen:
 	case e.Reset.RollCall && r.strict:
 		r.opens[e.Hash] = 1
-	case e.Reset.RollCall && known && !r.majorityWentBack:
-		r.opens[e.Hash] = r.judged(before)
-	default:
+	case !e.Reset.RollCall || r.majorityWentBack:
 		r.opens[e.Hash] = e.Epoch
+	case known:
+		r.opens[e.Hash] = r.judged(before)
+	case e.Position == 1:
+		r.opens[e.Hash] = 1
+	default:
+		return // the entry before it was never sent, and shows when it is applied
 	}
 	r.continues[e.Epoch] = r.opens[e.Hash]
 }
 
 // checkAcrossRollCalls is [checkHistory] for the history as it was, and again with no roll call's epoch in it.
 func (r *checker) checkAcrossRollCalls(history []*operation) error {
+	if r.unplaced != 0 {
+		return fmt.Errorf("the roll call of epoch %d went on from an unknown entry", r.unplaced)
+	}
 	var joined []*operation
 	for _, o := range history {
 		o := *o
