@@ -70,6 +70,6 @@ func TestKnownBugASlowReplyCostsALeaseToAClientWithOneEndpoint(t *testing.T) {
 			t.Fatal(err)
 		}
 		do(t, c, Get("plan"))
-		knownbug.Shows(t, lease.Err())
+		knownbug.Shows(t, knownbug.Only(t, lease.Err(), "no renewal was confirmed"))
 	})
 }

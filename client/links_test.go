@@ -339,6 +339,6 @@ func TestKnownBugLargeWritesThatAThinUplinkCannotCarryCostALease(t *testing.T) {
 			})
 		}
 		writers.Wait()
-		knownbug.MayShow(t, lease.Err())
+		knownbug.MayShow(t, knownbug.Only(t, lease.Err(), "no renewal was confirmed"))
 	})
 }

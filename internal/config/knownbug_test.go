@@ -23,6 +23,7 @@ func TestKnownBugAnEditOfOneBitPassesForDamage(t *testing.T) {
 }
 
 func TestKnownBugSomeDamageToAConfigurationOrKeysNeedsAnOperator(t *testing.T) {
+	symptoms := map[string]string{"cut before a replica": "it lists 2 replicas", "every copy of the keys is lost": "peer.key is missing"}
 	for name, damage := range map[string]func(dir string, c *Config) error{
 		"cut before a replica": func(dir string, _ *Config) error {
 			return os.Truncate(Path(dir, 0), int64(bytes.LastIndex(contentOf(t, Path(dir, 0)), []byte("[[replicas]]"))))
@@ -35,7 +36,7 @@ func TestKnownBugSomeDamageToAConfigurationOrKeysNeedsAnOperator(t *testing.T) {
 			dir, configs := mustInit(t, Plan{Replicas: 3})
 			check(t, damage(dir, configs[0]))
 			_, err := Load(Path(dir, 0))
-			knownbug.Shows(t, err)
+			knownbug.Shows(t, knownbug.Only(t, err, symptoms[name]))
 		})
 	}
 }

@@ -21,5 +21,5 @@ func TestKnownBugALinkThatLeadsNowhereNeedsAMajorityOrAnOperator(t *testing.T) {
 		r.tick(&Config{MarkName: "mark"}, func(any) {}, log)
 	}
 	_, err := log.List()
-	knownbug.Shows(t, err)
+	knownbug.Shows(t, knownbug.Only(t, err, "the link leads nowhere"))
 }

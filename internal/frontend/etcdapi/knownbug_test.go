@@ -58,7 +58,7 @@ func TestKnownBugACompactionEndsAnObserverThatIsBehindTheLeader(t *testing.T) {
 		s.put("x/1", "b")
 		s.settle()
 		s.compact()
-		knownbug.Shows(s, o.hears("x/1=a", "x/1=b"))
+		knownbug.Shows(s, knownbug.Only(s, o.hears("x/1=a", "x/1=b"), "has been compacted"))
 	})
 }
 

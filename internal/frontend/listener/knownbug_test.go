@@ -79,5 +79,5 @@ func TestKnownBugAGRPCClientThatAlsoOffersHTTP1IsNotServed(t *testing.T) {
 		return err
 	}
 	must(0, put("h2"))
-	knownbug.Shows(t, put("h2", "http/1.1"))
+	knownbug.Shows(t, knownbug.Only(t, put("h2", "http/1.1"), "error reading server preface"))
 }

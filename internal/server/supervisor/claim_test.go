@@ -68,7 +68,7 @@ func TestStartWaitsForAPredecessorThatIsSlowToExit(t *testing.T) {
 }
 
 func TestKnownBugAStartGivesUpOnAPredecessorThatTakesOverTenSecondsToExit(t *testing.T) {
-	knownbug.Shows(t, startAfter(t, time.Minute))
+	knownbug.Shows(t, knownbug.Only(t, startAfter(t, time.Minute), errLocked.Error()))
 }
 
 // The ports may be those of a replica that runs, and whose directory has just been made again.

@@ -257,7 +257,7 @@ func TestADirectorysStandInIsUsedInItsPlace(t *testing.T) {
 func TestKnownBugADataDirectoryThatCannotBeUsedNeedsAnOperator(t *testing.T) {
 	dir := refusing{osDir{path: "/proc/self/log"}} // not even root can write there
 	_, err := Rescue(dir, "f", Directories)
-	knownbug.Shows(t, err)
+	knownbug.Shows(t, knownbug.Only(t, err, "mkdir /proc/self/log"))
 }
 
 // badBlock is a directory in which the first block of the file "f" cannot be read.
