@@ -39,9 +39,21 @@ func OwnCredential(certificate *x509.Certificate) *Credential {
 	return (&Credential{Identity: Of(certificate)}).complete([]*x509.Certificate{certificate})
 }
 
-func outsideCredential(root Root, chain []*x509.Certificate) *Credential {
+func outsideCredential(root Root, chain, above []*x509.Certificate) *Credential {
 	name := chain[0].Subject.CommonName + "@" + root.Authority
-	return (&Credential{Identity: Identity{Name: name}, root: root.Line, revokers: []string{BarLine(name)}}).complete(chain)
+	c := &Credential{Identity: Identity{Name: name}, root: root.Line, revokers: []string{BarLine(name)}}
+	for _, link := range above {
+		c.dependOn(link, false)
+	}
+	return c.complete(chain)
+}
+
+// dependOn has the revocation of a certificate revoke the credential.
+func (c *Credential) dependOn(link *x509.Certificate, isLeaf bool) {
+	if isLeaf || !MayRecur(link.SerialNumber) {
+		c.revokers = append(c.revokers, SerialLine(nil, link.SerialNumber))
+	}
+	c.revokers = append(c.revokers, SerialLine(link.RawIssuer, link.SerialNumber))
 }
 
 func (c *Credential) complete(chain []*x509.Certificate) *Credential {
@@ -49,10 +61,7 @@ func (c *Credential) complete(chain []*x509.Certificate) *Credential {
 	leaf := chain[0]
 	c.Serial, c.Issuer, c.Expires, c.Due = SerialText(leaf.SerialNumber), leaf.Issuer.CommonName, leaf.NotAfter, leaf.NotAfter
 	for _, link := range chain {
-		if link == leaf || !MayRecur(link.SerialNumber) {
-			c.revokers = append(c.revokers, SerialLine(nil, link.SerialNumber))
-		}
-		c.revokers = append(c.revokers, SerialLine(link.RawIssuer, link.SerialNumber))
+		c.dependOn(link, link == leaf)
 		if link.NotAfter.Before(c.Expires) {
 			c.Expires = link.NotAfter
 		}

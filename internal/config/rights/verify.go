@@ -58,7 +58,8 @@ func onceValid(now time.Time, certificate *x509.Certificate) time.Time {
 
 func (r *Revocations) verifyOutside(sent []*x509.Certificate, now time.Time) (*Credential, error) {
 	intermediates, slow := x509.NewCertPool(), r.provesSlow(now)
-	for _, certificate := range r.vouchedFor(sent[1:]) {
+	vouched := r.vouchedFor(sent[1:])
+	for _, certificate := range vouched {
 		intermediates.AddCert(certificate)
 	}
 	if slow {
@@ -80,7 +81,7 @@ func (r *Revocations) verifyOutside(sent []*x509.Certificate, now time.Time) (*C
 			if !root.Equal(chain[len(chain)-1]) {
 				continue
 			}
-			c := outsideCredential(root, chain)
+			c := outsideCredential(root, chain, r.above(root, vouched))
 			if _, err = r.IdentityOf(c); err == nil {
 				return c, nil
 			} else if err == ErrRevoked {
@@ -92,6 +93,27 @@ func (r *Revocations) verifyOutside(sent []*x509.Certificate, now time.Time) (*C
 		return revoked, nil
 	}
 	return nil, err
+}
+
+// above returns the known certificates from which a trusted intermediate descends. To revoke one revokes it too.
+func (r *Revocations) above(root Root, vouched []*x509.Certificate) (ancestors []*x509.Certificate) {
+	known := slices.Clone(vouched)
+	for _, other := range r.policy.Roots {
+		known = append(known, other.Certificate)
+	}
+	for top := root.Certificate; !bytes.Equal(top.RawIssuer, top.RawSubject); {
+		i := slices.IndexFunc(known, func(c *x509.Certificate) bool { return signedBy(top, c) })
+		if i < 0 {
+			break
+		}
+		top = known[i]
+		ancestors, known = append(ancestors, top), slices.Delete(known, i, i+1)
+	}
+	return ancestors
+}
+
+func signedBy(c, issuer *x509.Certificate) bool {
+	return bytes.Equal(c.RawIssuer, issuer.RawSubject) && c.CheckSignatureFrom(issuer) == nil
 }
 
 // provesSlow reports whether a time is well before the signing of some root's line. Clocks that a
@@ -113,7 +135,7 @@ func (r *Revocations) vouchedFor(sent []*x509.Certificate) []*x509.Certificate {
 	left = left[:min(len(left), maxIntermediates)]
 	for i := 0; i < len(trusted); i++ {
 		left = slices.DeleteFunc(left, func(c *x509.Certificate) bool {
-			signed := bytes.Equal(c.RawIssuer, trusted[i].RawSubject) && c.CheckSignatureFrom(trusted[i]) == nil
+			signed := signedBy(c, trusted[i])
 			if signed {
 				trusted = append(trusted, c)
 			}

@@ -157,6 +157,20 @@ func TestIntermediates(t *testing.T) {
 	}
 }
 
+func TestRevokingAnIntermediateReachesATrustedOneBelowIt(t *testing.T) {
+	u := newUtility(t)
+	policy := u.corp.Issue("policy", rightstest.AsAuthority)
+	issuing := policy.Issue("issuing", rightstest.AsAuthority)
+	device := issuing.Issue("rtu-7")
+	u.set(true, NewRoot(Outside, issuing.Chain[0]).Line)
+	u.want(nil, device)
+	u.set(true, SerialLine(policy.Chain[0].RawIssuer, policy.Chain[0].SerialNumber))
+	u.want(ErrRevoked, device)
+	u.set(true, NewRoot(Outside, policy.Chain[0]).Line)
+	u.want(ErrRevoked, device, rightstest.Holder{Chain: device.Chain[:1]})
+	u.want(nil, u.corp.Issue("rtu-8"))
+}
+
 // Authorities that count their serial numbers give the same ones.
 func TestASerialNumberRevokesNoMoreThanIsMeant(t *testing.T) {
 	u, serial := newUtility(t), big.NewInt(0x1000)
