@@ -64,7 +64,7 @@ func (a *auditor) trim(t *pb.AuditTrail, now int64) {
 	}
 	a.each(t, 0, func(row auditRow) bool {
 		if emptied = t.Bytes > floor && (t.Bytes > goal || row.due(t) <= now); emptied {
-			t.Bytes, t.DroppedMillis, end = t.Bytes-row.cost, row.latest, row.number+1
+			t.Bytes, t.DroppedMillis, end = t.Bytes-row.cost, max(t.DroppedMillis, row.latest), row.number+1
 		}
 		return emptied
 	})

@@ -152,6 +152,16 @@ func TestFloodDropsOnlyItsOwnTrailAndSaysSo(t *testing.T) {
 	r.expectTrail(overtaken, fmt.Sprint("dropped 0-", oldest-1))
 }
 
+func TestDroppingALateRecordVouchesForNoneThatWentBefore(t *testing.T) {
+	r := newRig(t, Limits{})
+	r.by("root", 10, enable("a/"))
+	r.by("ann", 5000, put("a/7", "1"))
+	for range 2000 {
+		r.by("paused", 100, put("a/large", strings.Repeat("v", 2*auditedValueBytes)))
+	}
+	r.expectTrail(auditOf("a/7", "", 4000, 6000), "dropped 0-5000")
+}
+
 func TestLargeTrailIsReadInPagesAndErasedInSlices(t *testing.T) {
 	r, request := newRig(t, Limits{}), enable("")
 	r.Time = func() *pb.AuditLabel { return &pb.AuditLabel{Millis: 10} }
