@@ -84,11 +84,12 @@ func (e *EpochChange) Lossy() bool {
 
 // MayHaveLost reports whether a write to a key, confirmed with a stamp, may
 // have been lost. It does not know which keys had leases; see [Epoch.LostLeases].
+// It cannot vouch for a stamp of an epoch before From's: ask [Client.Since] about that.
 func (e *EpochChange) MayHaveLost(key string, written Stamp) bool {
 	if written.Epoch >= e.To.Epoch {
 		return false
 	}
-	return !e.accounted() || slices.ContainsFunc(e.Epochs, func(epoch Epoch) bool {
+	return written.Epoch < e.From.Epoch || !e.accounted() || slices.ContainsFunc(e.Epochs, func(epoch Epoch) bool {
 		inLostSpan := slices.ContainsFunc(epoch.LostKeys, func(span Span) bool { return span.Contains(key) })
 		// The index alone counts too: if the previous epoch never served, it is one of an earlier epoch.
 		later := epoch.Previous.Before(written) || epoch.Previous.Index < written.Index

@@ -83,3 +83,13 @@ func TestARollCallDoesNotTakeAWatchPastAnotherEpoch(t *testing.T) {
 		}
 	})
 }
+
+func TestAChangeVouchesForNoEpochBeforeItsRecords(t *testing.T) {
+	change := EpochChange{From: Stamp{2, 50}, To: Stamp{3, 90}, Epochs: []Epoch{{Opened: Stamp{3, 90}, Previous: Stamp{2, 50}}}}
+	if !change.MayHaveLost("k", Stamp{1, 3}) {
+		t.Error("it vouches for a write that epoch 2 may have lost")
+	}
+	if change.MayHaveLost("k", Stamp{2, 40}) {
+		t.Error("it doubts a write that was kept")
+	}
+}

@@ -69,6 +69,8 @@ static bool in_lost_span(const cJSON *epoch, const char *key) {
 bool kh_may_have_lost(const kh_epoch_change *change, const char *key, kh_stamp written) {
     if (written.epoch >= change->after.epoch)
         return false;
+    if (written.epoch < change->before.epoch)
+        return true; /* The records begin after it. */
     uint64_t reached = change->before.epoch;
     const cJSON *epochs = change->records, *epoch;
     cJSON_ArrayForEach(epoch, epochs) {

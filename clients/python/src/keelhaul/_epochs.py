@@ -23,6 +23,8 @@ class EpochChange:
         """Whether a write to a key without a lease, confirmed with this stamp, may be gone."""
         if written.epoch >= self.after.epoch:
             return False
+        if written.epoch < self.before.epoch:  # The records begin after it.
+            return True
         reached = self.before.epoch
         for epoch in self.epochs:
             kept = stamp_of(epoch, "previous_")
