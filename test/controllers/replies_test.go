@@ -67,6 +67,35 @@ func TestRepliesThatCannotBeTaken(t *testing.T) {
 	})
 }
 
+func TestADamagedStatusDecidesNothing(t *testing.T) {
+	t.Parallel()
+	scripted(t, map[string][]string{
+		"add": {`404 "error":"unknown"`, `403 "error":"unavailable"`, `600 "epoch":"1","index":"5","value":"7","duplicate":false`},
+	}, func(c *driver) {
+		c.want("add n 1", "unknown")
+		c.want("add n 1", "7")
+	})
+}
+
+func TestALaterEpochDoesNotCallALostWriteKept(t *testing.T) {
+	t.Parallel()
+	scripted(t, map[string][]string{
+		"put": {`200 "epoch":"1","index":"5","duplicate":false`},
+		// The second is the callback's.
+		"get": {`200 "epoch":"2","index":"50","found":false`, `200 "epoch":"2","index":"50","found":false`, `200 "epoch":"3","index":"90","found":false`},
+		"epochs": {
+			`200 "epoch":"2","index":"50","epochs":[{"epoch":"2","index":"50","previous_epoch":"1","previous_index":"4"}]`,
+			`200 "epoch":"3","index":"90","epochs":[{"epoch":"3","index":"90","previous_epoch":"2","previous_index":"50"}]`,
+		},
+	}, func(c *driver) {
+		c.want("put k v", "ok")
+		for range 2 {
+			c.want("get k", "missing")
+			c.hears("epoch lost")
+		}
+	})
+}
+
 func TestWhatAnEpochMayHaveLost(t *testing.T) {
 	t.Parallel()
 	const kept = `"previous_epoch":"1","previous_index":"5"`

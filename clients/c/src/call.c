@@ -158,6 +158,10 @@ static bool from_first_group(struct call *call) {
     const char *group = header(&call->attempt, "Keelhaul-Group");
     if (call->client->group)
         return !strcmp(strchr(call->client->group, ' ') + 1, group);
+    char sum[DIGEST_TEXT_SIZE], unused[17];
+    digest(group, strlen(group), sum, unused);
+    if (*group && strcmp(sum, header(&call->attempt, "Keelhaul-Group-Digest")))
+        return false;
     keep_header(&call->client->group, "Keelhaul-Group", group);
     return true;
 }
@@ -249,16 +253,25 @@ static const char *check_reply(struct call *call) {
     return NULL;
 }
 
+/* Only damage can make a path or a method wrong. */
+static bool declined(const cJSON *reply) {
+    static const char *const errors[] = {"unavailable", "behind", "busy", "other_group", "no_such_call", "not_post"};
+    for (size_t i = 0; i < sizeof errors / sizeof *errors; i++)
+        if (khi_is(reply, "error", errors[i]))
+            return true;
+    return khi_is(reply, "field", "Content-Digest");
+}
+
+/* A reply is judged by its error, since no checksum covers its status. */
 static void take_reply(struct call *call) {
     kh_client *client = call->client;
     const cJSON *reply = call->reply;
     const char *message = khi_text(reply, "message");
-    long status = call->attempt.status;
-    if (status == 421 || status == 503 || khi_is(reply, "error", "checksum")) {
+    if (declined(reply)) {
         fail_attempt(call, khi_is(reply, "error", "busy") ? BUSY : DECLINED, message);
         return;
     }
-    if (status >= 500 && status != 507) {
+    if (khi_is(reply, "error", "unknown") || khi_is(reply, "error", "internal")) {
         fail_attempt(call, LOST, message);
         return;
     }

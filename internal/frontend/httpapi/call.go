@@ -23,6 +23,8 @@ import (
 
 const (
 	digestHeader, sealHeader, groupHeader = "Content-Digest", "Keelhaul-Seal", "Keelhaul-Group"
+	// A client believes the first name of a group for good, so one that has none is also sent its digest.
+	groupDigestHeader = "Keelhaul-Group-Digest"
 
 	// maxBodyBytes allows for the largest write in base64, or as text in which every character is escaped by a backslash.
 	maxBodyBytes = 4 << 20
@@ -120,7 +122,7 @@ func (c *call) run(r *http.Request) (members, error) {
 	return serve(c)
 }
 
-func (c *call) readHeaders(h http.Header) (err error) {
+func (c *call) readHeaders(h http.Header) error {
 	group := c.native.Group()
 	c.writer.Header()[groupHeader] = []string{group}
 	if digests := h[digestHeader]; digests != nil {
@@ -132,13 +134,21 @@ func (c *call) readHeaders(h http.Header) (err error) {
 		}
 		c.digest = digest
 	}
-	if wanted := h.Get(groupHeader); wanted != "" && wanted != group {
+	if wanted := h.Get(groupHeader); wanted == "" {
+		c.writer.Header()[groupDigestHeader] = digestField([]byte(group))
+	} else if wanted != group {
 		return errOtherGroup
 	}
-	if c.shown, err = base64.StdEncoding.DecodeString(h.Get(sealHeader)); err != nil {
-		return invalid(sealHeader, "must be base64")
+	// A damaged seal proves nothing, and only an answer brings the client a sound one.
+	if seal, err := base64.StdEncoding.DecodeString(h.Get(sealHeader)); err == nil {
+		c.shown = seal
 	}
 	return nil
+}
+
+func digestField(text []byte) []string {
+	digest := sha256.Sum256(text)
+	return []string{"sha-256=:" + base64.StdEncoding.EncodeToString(digest[:]) + ":"}
 }
 
 func (c *call) readBody(r *http.Request) error {
@@ -237,12 +247,12 @@ func (c *call) reply(status int, result members) {
 		}
 		return append(o, "}\n"...)
 	})
-	digest := sha256.Sum256(text)
+	digest := digestField(text)
 	c.verify()
 	h := c.writer.Header()
 	h["Content-Type"] = []string{"application/json"}
 	h["Content-Length"] = []string{strconv.Itoa(len(text))}
-	h[digestHeader] = []string{"sha-256=:" + base64.StdEncoding.EncodeToString(digest[:]) + ":"}
+	h[digestHeader] = digest
 	c.writer.WriteHeader(status)
 	c.forget()
 	_ = c.tab.Send(c.writer, text) // The client has gone.

@@ -38,6 +38,9 @@ class Busy(Declined):
 
 # What ends an attempt, and not its call.
 TROUBLES = (OSError, HTTPException, Damaged, Declined)
+# A reply is judged by its error, since no checksum covers its status. Only damage can make a path or a method wrong.
+DECLINING_ERRORS = ("unavailable", "behind", "busy", "other_group", "no_such_call", "not_post")
+DOUBTFUL_ERRORS = ("unknown", "internal")
 
 
 class Kind(enum.Enum):
@@ -184,10 +187,13 @@ class Transport:
 
     def send(self, connection: HTTPConnection, request: Request) -> HTTPResponse:
         with self.news:
-            headers = self._witness | {"Content-Digest": _digest_header(request.digest)}
+            headers = self._witness | {"Content-Digest": _digest_header(request.body)}
         connection.request("POST", request.path, request.body, headers)
         response = connection.getresponse()
         group = response.headers["Keelhaul-Group"]
+        unproved = group and "Keelhaul-Group" not in headers
+        if unproved and response.headers["Keelhaul-Group-Digest"] != _digest_header(group.encode()):
+            raise Damaged("the group's name is damaged")
         with self.news:
             # Replicas of another group decline every request but those that set out before the first reply.
             if response.status == 200 and group and group != self._witness.setdefault("Keelhaul-Group", group):
@@ -202,7 +208,7 @@ class Transport:
                 body += piece
                 if response.length != 0 and now() > deadline:
                     raise TimeoutError("timed out")
-        if response.headers["Content-Digest"] != _digest_header(hashlib.sha256(body).digest()):
+        if response.headers["Content-Digest"] != _digest_header(body):
             raise Damaged(f"a reply with status {response.status} lacks its checksum: {bytes(body[:80])!r}")
         reply: Json = json.loads(body)
         # A replica may refuse a request before it has read it.
@@ -210,9 +216,9 @@ class Transport:
             raise Damaged("the reply is to another request")
         if "epoch" in reply and stamp_of(reply) < request.seen:
             raise Damaged("the reply is older than one that the client has seen")
-        if response.status in (421, 503) or reply.get("error") == "checksum":
+        if reply.get("error") in DECLINING_ERRORS or reply.get("field") == "Content-Digest":
             raise (Busy if reply["error"] == "busy" else Declined)(refusal_of(reply))
-        if response.status >= 500 and response.status != 507:
+        if reply.get("error") in DOUBTFUL_ERRORS:
             raise HTTPException(refusal_of(reply))
         self.observe(stamp_of(reply), response.headers["Keelhaul-Seal"])
         return reply
@@ -256,8 +262,8 @@ def refusal_of(reply: Json) -> Refused:
     return Refused(reply["error"], reply.get("message", ""))
 
 
-def _digest_header(digest: bytes) -> str:
-    return f"sha-256=:{base64.b64encode(digest).decode()}:"
+def _digest_header(text: bytes | bytearray) -> str:
+    return f"sha-256=:{base64.b64encode(hashlib.sha256(text).digest()).decode()}:"
 
 
 def _address_of(endpoint: str) -> str:
