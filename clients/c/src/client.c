@@ -39,13 +39,15 @@ static void free_task(struct task **link) {
 
 /* A callback that waits for the group comes here again, and then only the work goes on. */
 static void turn(kh_client *client, int64_t wait_ms) {
-    khi_drive_calls(client, (int)khi_max(khi_min(wait_ms, TICK_MS), 0));
+    bool hurry = client->unreported && !client->reporting;
+    khi_drive_calls(client, hurry ? 0 : (int)khi_max(khi_min(wait_ms, TICK_MS), 0));
     for (struct task *task = client->tasks; task; task = task->next)
         if (!task->closed && task->work)
             task->work(task);
     if (client->reporting)
         return;
     client->reporting = true;
+    client->unreported = false;
     for (struct task *task = client->tasks; task; task = task->next)
         if (!task->closed && task->report)
             task->report(task);

@@ -70,6 +70,7 @@ struct kh_client {
     char **urls;
     size_t endpoints, home; /* Home gets every request, until it fails one. */
     char *ca, *cert, *key, *producer;
+    uint64_t known_sequence;
     int64_t timeout;
     unsigned seed;
 
@@ -77,6 +78,7 @@ struct kh_client {
     struct call *calls;
     struct task *tasks;
     bool reporting;
+    bool unreported; /* A watch has lines left for the next turn. */
 
     kh_stamp stamp;
     kh_stamp untold;    /* the last stamp before the epochs that on_epoch is yet to hear of, or zero */

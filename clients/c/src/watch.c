@@ -81,15 +81,23 @@ static cJSON *parse_line(const char *text, size_t size) {
     return memcmp(head, text, length) ? NULL : cJSON_ParseWithLength(text, size);
 }
 
+/* A callback that waits for the group lets more lines arrive, so a watch must give way to the other tasks. */
+enum { LONGEST_REPORT_MS = 20 };
+
 static void report_changes(struct task *task) {
     kh_watcher *watcher = (kh_watcher *)task;
     struct attempt *attempt = &task->call.attempt;
+    int64_t until = khi_now() + LONGEST_REPORT_MS;
     /* A callback that waits for the group may move the buffer, or begin another attempt. */
     while (!task->closed && attempt->status == 200) {
         const char *text = attempt->received + attempt->taken;
         const char *end = memchr(text, '\n', attempt->size - attempt->taken);
         if (!end)
             break;
+        if (khi_now() > until) {
+            task->client->unreported = true;
+            return;
+        }
         attempt->taken += (size_t)(end - text) + 1;
         cJSON *line = parse_line(text, (size_t)(end - text));
         if (!take_line(watcher, line))
