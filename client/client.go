@@ -60,6 +60,8 @@ type Client struct {
 	config Config
 	dials  *dials
 
+	sequences sequences
+
 	// life ends at Close, which waits for the goroutines.
 	life       context.Context
 	end        context.CancelFunc
@@ -122,7 +124,10 @@ func parseEndpoints(endpoints []string) (addresses []string, secure bool, err er
 
 // Do runs an operation and waits for its result.
 func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
-	return resultOf(c.Ask(ctx, op.request()))
+	request := c.sequences.follow(op.request())
+	response, err := c.Ask(ctx, request)
+	c.sequences.learn(request, response, err)
+	return resultOf(response, err)
 }
 
 // Go starts an operation and returns at once; the operation's bytes have been
@@ -130,7 +135,9 @@ func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 // replies wait for done, so it must not block, though it may call Go. The end
 // of ctx is noticed within 50 ms.
 func (c *Client) Go(ctx context.Context, op Op, done func(Result, error)) {
-	c.begin(ctx, op.request(), false, func(response *pb.Response, err error) {
+	request := c.sequences.follow(op.request())
+	c.begin(ctx, request, false, func(response *pb.Response, err error) {
+		c.sequences.learn(request, response, err)
 		done(resultOf(response, err))
 	})
 }

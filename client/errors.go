@@ -30,6 +30,9 @@ var (
 	ErrSequencePassed error = pb.Error_ERROR_SEQUENCE_PASSED
 	ErrSequenceReused error = pb.Error_ERROR_SEQUENCE_REUSED
 	ErrProducerTaken  error = pb.Error_ERROR_PRODUCER_TAKEN
+	// ErrSequenceLost means that the group no longer has the last write that this client knew of the producer, as after
+	// a restore. The producer's writes get it until [InspectProducer] has told the client where to go on.
+	ErrSequenceLost error = pb.Error_ERROR_SEQUENCE_LOST
 )
 
 // Errors that the client makes. Match them with [errors.Is].

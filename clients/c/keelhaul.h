@@ -134,7 +134,8 @@ kh_status kh_delete(kh_client *client, const char *key, const kh_options *option
 /* Adds to a key that holds a decimal number, or is missing. */
 kh_status kh_add(kh_client *client, const char *key, int64_t delta, const kh_options *options, kh_result *result);
 
-/* Reads the producer's latest sequence that has applied, or 0. A write with the next may be on its way. */
+/* Reads the producer's latest sequence that has applied, or 0. A write with the next may be on its way.
+ * If the group has lost the latest that this client knew, writes are refused as "sequence_lost" until this call. */
 kh_status kh_last_sequence(kh_client *client, uint64_t *sequence);
 
 /* ---- Leases and locks ---- */

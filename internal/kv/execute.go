@@ -130,6 +130,9 @@ func (m *Machine) conclude(r *pb.Request, response *pb.Response) *pb.Response {
 	}
 	m.requireMemorable(r, response)
 	produced := m.request.production
+	if fencedOut(r, response) {
+		produced = nil
+	}
 	if produced != nil {
 		m.prepareProduction(produced, response)
 	}

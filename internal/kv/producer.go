@@ -31,17 +31,32 @@ func isProducerName(name []byte) bool { return len(name) > 0 && len(name) <= Max
 
 func validateProducer(r *pb.Request) pb.Error {
 	writesKeys := r.GetPut() != nil || r.GetDeleteRange() != nil || r.GetAdd() != nil || writes(r.GetTxn())
-	return unless(writesKeys && isProducerName(r.Producer.Name) && r.Producer.Sequence > 0, pb.Error_ERROR_INVALID_PRODUCER)
+	fenceFits := !r.Producer.Fenced || r.GetTxn() != nil && len(r.GetTxn().Failure) == 0
+	return unless(writesKeys && fenceFits && isProducerName(r.Producer.Name) && r.Producer.Sequence > 0, pb.Error_ERROR_INVALID_PRODUCER)
+}
+
+// productOf is the part of a producer's request that a repeat must have too.
+func productOf(r *pb.Request) *pb.Request {
+	if r.Producer.Fenced {
+		return &pb.Request{Op: &pb.Request_Txn{Txn: &pb.TxnRequest{Success: r.GetTxn().GetSuccess()}}}
+	}
+	return &pb.Request{Op: r.Op}
+}
+
+func fencedOut(r *pb.Request, response *pb.Response) bool {
+	return r.Producer.GetFenced() && !response.GetTxn().GetSucceeded()
 }
 
 // beginProduction reports whether a producer's write is new. Otherwise it has filled in the response.
 func (m *Machine) beginProduction(r *pb.Request, response *pb.Response) (isNew bool) {
-	bare := pb.WrapRequest(&pb.Request{Op: r.Op})
+	bare := pb.WrapRequest(productOf(r))
 	m.chargeResponse(len(bare))
 	sum, guesses := bare[len(bare)-pb.ChecksumSize:], m.store.Guesses()
 	switch latest := m.producer(r.Producer.Name); {
 	case latest != nil && !m.named.sameName(Owner(latest.Owner)):
 		response.Error = pb.Error_ERROR_PRODUCER_TAKEN
+	case r.Producer.Follows > latest.GetSequence() && m.store.Guesses() == guesses: // a row that a salvage cannot read proves nothing
+		response.Error = pb.Error_ERROR_SEQUENCE_LOST
 	case r.Producer.Sequence > latest.GetSequence():
 		next := &pb.SavedProducer{Name: r.Producer.Name, Sequence: r.Producer.Sequence, Owner: uint64(m.named), RequestChecksum: sum}
 		m.request.production = &production{latest, next, guesses}

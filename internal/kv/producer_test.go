@@ -57,6 +57,16 @@ func TestRefusalLeavesTheSequenceUnused(t *testing.T) {
 	}
 }
 
+func TestAWriteThatFollowsALostOneIsRefused(t *testing.T) {
+	r, third := newRig(t, Limits{}), once("p", 3, add("n", 1))
+	third.Producer.Follows = 2
+	r.expect(third, "SEQUENCE_LOST")
+	r.must(once("p", 1, add("n", 1)))
+	r.expect(third, "SEQUENCE_LOST")
+	r.must(once("p", 2, add("n", 1)))
+	r.expect(third, "3")
+}
+
 func TestFullPoolRefusesNewProducersAndForgetsNone(t *testing.T) {
 	r, alice := newRig(t, Limits{ResponseBytes: 2 * 100 * 64}), OwnerOf("alice")
 	from := func(prefix string) func(int) any {

@@ -3,6 +3,7 @@
 package controllers
 
 import (
+	"bytes"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -91,6 +92,21 @@ func TestASequenceAppliesOnceThroughARestart(t *testing.T) {
 	})
 }
 
+func TestAProducerSkipsNothingThatARestoreTook(t *testing.T) {
+	play(t, func(s *scene, c *driver) {
+		c.want("add n 1 1", "1", "1 duplicate")
+		s.keelhaul("backup", "file")
+		c.want("add n 1 2", "2", "2 duplicate")
+		s.keelhaul("restore", "file", "--replace")
+		c.want("get n", "1")
+		for range 2 {
+			c.want("add n 1 3", "refused sequence_lost", "unknown")
+		}
+		c.want("sequence", "1")
+		c.want("add n 1 2", "2", "2 duplicate")
+	})
+}
+
 func TestAnAddWhoseReplyIsLostCountsOnce(t *testing.T) {
 	play(t, func(s *scene, c *driver) {
 		unanswered := func(command, sum string) string {
@@ -125,6 +141,30 @@ func TestABitThatFlipsOnTheWayChangesNothing(t *testing.T) {
 			s.put("feeder", "tripped")
 			c.hears("change feeder=tripped")
 		})
+	})
+}
+
+func TestADamagedHeaderIsNotBelievedForGood(t *testing.T) {
+	play(t, func(s *scene, _ *driver) {
+		if s.language == "go" {
+			s.Skip("gRPC has other headers")
+		}
+		s.put("k", "v")
+		for _, header := range []string{"Keelhaul-Group: ", "Keelhaul-Seal: "} {
+			damaged := false
+			s.network.passOnly(func(p packet) bool {
+				if _, value, _ := bytes.Cut(p.bytes, []byte(header)); len(value) > 0 && p.isReply && !damaged {
+					value[0], damaged = '!', true
+				}
+				return true
+			})
+			c := s.connect("client", patience)
+			c.want("get k", "v")
+			c.want("get k", "v")
+			if s.network.passOnly(nil); !damaged {
+				s.Fatalf("%q never passed", header)
+			}
+		}
 	})
 }
 
@@ -216,6 +256,28 @@ func TestALeaseThatIsRevokedIsLost(t *testing.T) {
 		c.hears("lost")
 		c.want("remaining", "0")
 		c.want("put online yes leased", "refused lease_ended")
+	})
+}
+
+func TestABusyWatchLeavesRoomForOtherWork(t *testing.T) {
+	play(t, func(s *scene, c *driver) {
+		if !strings.HasPrefix(s.language, "c") {
+			s.Skip("each watch has its own thread")
+		}
+		c.want("watch k", "ok")
+		c.hears("snapshot")
+		// Each call that the callback makes brings two more changes.
+		s.network.passOnly(func(p packet) bool {
+			if !p.isReply && bytes.Contains(p.bytes, []byte("a callback may use the client")) {
+				s.put("k", "1")
+				s.put("k", "2")
+			}
+			return true
+		})
+		defer s.network.passOnly(nil)
+		s.put("k", "0")
+		await(s.T, "a backlog", func() bool { return len(c.said("! change")) > 5 })
+		c.want("get other", "missing")
 	})
 }
 

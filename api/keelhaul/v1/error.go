@@ -42,6 +42,7 @@ var errorTexts = map[Error]string{
 	Error_ERROR_LEASE_EXISTS:        "lease already exists",
 	Error_ERROR_LEASE_TTL_TOO_LARGE: "lease TTL is too large",
 	Error_ERROR_INVALID_PRODUCER:    "a producer needs a name of 1 to 128 bytes, a sequence of at least 1, and a request that writes keys",
+	Error_ERROR_SEQUENCE_LOST:       "the group no longer has the producer's latest write; ask for its sequence, and go on from there",
 	Error_ERROR_SEQUENCE_PASSED:     "sequence is below the producer's latest",
 	Error_ERROR_SEQUENCE_REUSED:     "producer has used this sequence for a different request",
 	Error_ERROR_PRODUCER_TAKEN:      "producer belongs to another client",

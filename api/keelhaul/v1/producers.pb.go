@@ -33,7 +33,13 @@ type Producer struct {
 	// From 1 to 128 bytes.
 	Name []byte `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// At least 1, and higher for each new write. It may skip numbers.
-	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The latest sequence that the sender knows to have applied. If the group's is lower, the write is
+	// refused: it would erase the only record of where the sender must go on.
+	Follows uint64 `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`
+	// The write is a transaction with no failure branch, whose comparisons only say that its sender holds a lock.
+	// If they fail, the sequence stays unused. A repeat may have other comparisons.
+	Fenced        bool `protobuf:"varint,4,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +86,20 @@ func (x *Producer) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *Producer) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
+}
+
+func (x *Producer) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
 }
 
 // ProducerListRequest reads the latest sequence of the client's producers. A client
@@ -349,10 +369,12 @@ var File_keelhaul_v1_producers_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_producers_proto_rawDesc = "" +
 	"\n" +
-	"\x1bkeelhaul/v1/producers.proto\x12\vkeelhaul.v1\":\n" +
+	"\x1bkeelhaul/v1/producers.proto\x12\vkeelhaul.v1\"l\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\")\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
+	"\afollows\x18\x03 \x01(\x04R\afollows\x12\x16\n" +
+	"\x06fenced\x18\x04 \x01(\bR\x06fenced\")\n" +
 	"\x13ProducerListRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\"K\n" +
 	"\x14ProducerListResponse\x123\n" +

@@ -85,6 +85,8 @@ const (
 	Error_ERROR_SEQUENCE_PASSED Error = 32
 	// The producer has used this sequence for a different request.
 	Error_ERROR_SEQUENCE_REUSED Error = 33
+	// The producer's latest sequence is below Producer.follows.
+	Error_ERROR_SEQUENCE_LOST Error = 40
 	// The producer's name belongs to another client.
 	Error_ERROR_PRODUCER_TAKEN Error = 34
 	// The response to a producer's write would be over 4 KiB.
@@ -131,6 +133,7 @@ var (
 		31: "ERROR_INVALID_PRODUCER",
 		32: "ERROR_SEQUENCE_PASSED",
 		33: "ERROR_SEQUENCE_REUSED",
+		40: "ERROR_SEQUENCE_LOST",
 		34: "ERROR_PRODUCER_TAKEN",
 		35: "ERROR_RESPONSE_TOO_LARGE",
 		36: "ERROR_NOT_AUDITED",
@@ -169,6 +172,7 @@ var (
 		"ERROR_INVALID_PRODUCER":    31,
 		"ERROR_SEQUENCE_PASSED":     32,
 		"ERROR_SEQUENCE_REUSED":     33,
+		"ERROR_SEQUENCE_LOST":       40,
 		"ERROR_PRODUCER_TAKEN":      34,
 		"ERROR_RESPONSE_TOO_LARGE":  35,
 		"ERROR_NOT_AUDITED":         36,
@@ -2508,7 +2512,7 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x0elost_producers\x18\r \x01(\bR\rlostProducers\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end*\xee\x06\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end*\x87\a\n" +
 	"\x05Error\x12\x0e\n" +
 	"\n" +
 	"ERROR_NONE\x10\x00\x12\x12\n" +
@@ -2543,7 +2547,8 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\fERROR_DENIED\x10\x1e\x12\x1a\n" +
 	"\x16ERROR_INVALID_PRODUCER\x10\x1f\x12\x19\n" +
 	"\x15ERROR_SEQUENCE_PASSED\x10 \x12\x19\n" +
-	"\x15ERROR_SEQUENCE_REUSED\x10!\x12\x18\n" +
+	"\x15ERROR_SEQUENCE_REUSED\x10!\x12\x17\n" +
+	"\x13ERROR_SEQUENCE_LOST\x10(\x12\x18\n" +
 	"\x14ERROR_PRODUCER_TAKEN\x10\"\x12\x1c\n" +
 	"\x18ERROR_RESPONSE_TOO_LARGE\x10#\x12\x15\n" +
 	"\x11ERROR_NOT_AUDITED\x10$\x12\x17\n" +

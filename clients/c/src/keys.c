@@ -57,6 +57,8 @@ kh_status kh_last_sequence(kh_client *client, uint64_t *sequence) {
     cJSON *request = khi_with_text(cJSON_CreateObject(), "producer", client->producer), *reply;
     kh_status status = khi_ask(client, "producer/list", request, HARMLESS, &reply);
     *sequence = khi_number(cJSON_GetArrayItem(khi_field(reply, "producers"), 0), "sequence");
+    if (status == KH_OK)
+        client->known_sequence = *sequence;
     cJSON_Delete(reply);
     return status;
 }
@@ -78,8 +80,10 @@ static cJSON *request_of(const kh_client *client, struct write write, const kh_o
         request = khi_with_number(request, "modified", *write.modified);
     if (write.delta)
         request = khi_with_signed(request, "delta", *write.delta);
-    if (options->sequence)
+    if (options->sequence) {
         request = khi_with_number(khi_with_text(request, "producer", client->producer), "sequence", options->sequence);
+        request = khi_with_number(request, "follows", client->known_sequence);
+    }
     if (options->lease)
         request = khi_with_lease(request, options->lease);
     return options->fence ? khi_with_fence(request, options->fence) : request;
@@ -99,6 +103,8 @@ static kh_status submit(kh_client *client, struct write write, const kh_options 
 
     cJSON *request = request_of(client, write, options), *reply;
     kh_status status = khi_ask(client, write.name, request, options->sequence ? NUMBERED_WRITE : PLAIN_WRITE, &reply);
+    if (status == KH_OK && options->sequence)
+        client->known_sequence = options->sequence;
     if (status == KH_OK && result) {
         result->duplicate = khi_flag(reply, "duplicate");
         result->stamp = khi_stamp(result->duplicate ? khi_field(reply, "first") : reply);

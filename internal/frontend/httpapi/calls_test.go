@@ -88,6 +88,17 @@ func TestProducersWriteAppliesOnce(t *testing.T) {
 	})
 }
 
+func TestAFenceThatFailsLeavesTheSequenceUnused(t *testing.T) {
+	play(t, func(s *scene) {
+		const add = `{"key":"n","delta":1,"producer":"p","sequence":1,"fence":{"key":"hold","token":%d}}`
+		s.post("put", `{"key":"hold","value":""}`).has(`"index":"2"`)
+		s.postf("add", add, 1).has(`"error":"fenced"`)
+		s.post("producer/list", "").has(`"producers":[]`)
+		s.postf("add", add, 2).has(`"value":"1","duplicate":false`)
+		s.postf("add", add, 3).has(`"value":"1","duplicate":true`)
+	})
+}
+
 // badInput has a call, its body, and a part of the refusal.
 var badInput = [][3]string{
 	{"put", `{"value":"v"}`, `"key is missing","field":"key"`},

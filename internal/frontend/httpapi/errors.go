@@ -73,6 +73,8 @@ func verdictOf(err pb.Error) (status int, code, field string) {
 		return http.StatusForbidden, "producer_taken", "producer"
 	case pb.Error_ERROR_SEQUENCE_PASSED:
 		return http.StatusConflict, "sequence_passed", "sequence"
+	case pb.Error_ERROR_SEQUENCE_LOST:
+		return http.StatusConflict, "sequence_lost", "follows"
 	case pb.Error_ERROR_SEQUENCE_REUSED:
 		return http.StatusConflict, "sequence_reused", "sequence"
 	case pb.Error_ERROR_LEASE_NOT_FOUND:

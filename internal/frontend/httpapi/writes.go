@@ -40,7 +40,10 @@ func (c *call) write(translate func(*fields) *pb.Op, show func(object, outcome) 
 			request = alone(op)
 		}
 		if f.hasBytes("producer") || f.has("sequence") {
-			request.Producer = &pb.Producer{Name: f.producer(), Sequence: f.unsigned("sequence", 1)}
+			request.Producer = &pb.Producer{Name: f.producer(), Sequence: f.unsigned("sequence", 1), Fenced: f.has("fence")}
+			if f.has("follows") {
+				request.Producer.Follows = f.unsigned("follows", 0)
+			}
 		}
 		return request
 	})

@@ -59,6 +59,7 @@ class Client:
             endpoints = endpoints.split(",")
         self._transport = Transport(endpoints, Credentials(ca or None, cert or None, key or None), timeout)
         self._producer = producer
+        self._known_sequence = 0
         if on_epoch:
             start(lambda: announce(self._transport, on_epoch))
 
@@ -131,9 +132,13 @@ class Client:
         return self._write("add", key, {"delta": str(delta)}, sequence, fence)
 
     def last_sequence(self) -> int:
-        """Return the producer's latest sequence that has applied, or 0. A write with the next may be on its way."""
+        """Return the producer's latest sequence that has applied, or 0. A write with the next may be on its way.
+
+        If the group has lost the latest that this client knew, writes are refused as "sequence_lost" until this call.
+        """
         producers = self._transport.call("producer/list", self._producer_field())["producers"]
-        return int(producers[0]["sequence"]) if producers else 0
+        self._known_sequence = int(producers[0]["sequence"]) if producers else 0
+        return self._known_sequence
 
     def lease(self, ttl: int = 10, *, on_lost: Callable[[], object] | None = None) -> Lease:
         """Get a lease of so many seconds, and keep it. `on_lost` is called if it may have ended unreleased."""
@@ -187,12 +192,14 @@ class Client:
     def _write(self, name: str, key: str, fields: Json, sequence: int | None, fence: Lock | None) -> Result:
         fields = bytes_field("key", key) | fields
         if sequence is not None:
-            fields |= self._producer_field() | {"sequence": str(sequence)}
+            fields |= self._producer_field() | {"sequence": str(sequence), "follows": str(self._known_sequence)}
         if fence is not None:
             if not isinstance(fence, Lock):
                 raise TypeError("fence must be a Lock")
             fields |= fence._fence
         reply = self._transport.call(name, fields, Kind.PLAIN_WRITE if sequence is None else Kind.NUMBERED_WRITE)
+        if sequence is not None:
+            self._known_sequence = sequence
         return Result(
             stamp=stamp_of(reply.get("first", reply)),
             duplicate=reply["duplicate"],

@@ -40,7 +40,7 @@ var (
 	refusals  = map[string]error{
 		"denied": client.ErrDenied, "fenced": errFenced, "lease_ended": client.ErrLeaseNotFound, "locked": client.ErrLocked,
 		"not_a_number": client.ErrNotANumber, "overflow": client.ErrOverflow, "too_large": client.ErrTooLarge,
-		"sequence_passed": client.ErrSequencePassed, "sequence_reused": client.ErrSequenceReused, "revoked": client.ErrRevoked,
+		"sequence_lost": client.ErrSequenceLost, "sequence_passed": client.ErrSequencePassed, "sequence_reused": client.ErrSequenceReused, "revoked": client.ErrRevoked,
 	}
 )
 
