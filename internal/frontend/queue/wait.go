@@ -157,8 +157,10 @@ func (q Queues) Contend(ctx context.Context, claim Claim) (*Win, error) {
 
 // join keeps the place that the lease already has, if any.
 func (q Queues) join(ctx context.Context, p *Place) error {
-	if err := q.awaitGrace(ctx, p); err != nil {
-		return err
+	if p.Until.IsZero() { // A client that polls is promised a place, so it waits out a loss at the head.
+		if err := q.awaitGrace(ctx, p); err != nil {
+			return err
+		}
 	}
 	// No key that was created up to the index "seen" is the lease's.
 	for seen := int64(0); ; {
@@ -258,7 +260,7 @@ func (q Queues) advance(ctx context.Context, p *Place) (*Win, error) {
 			return nil, cmp.Or(err, errRejoin)
 		}
 	}
-	if p.settled != response.Header.Epoch { // an epoch has opened since the wait
+	if p.settled != response.Header.Epoch { // it has not waited yet, or an epoch has opened since
 		return nil, q.awaitGrace(ctx, p)
 	}
 	return &Win{Response: response, Key: p.key(), Token: p.revision, Lease: p.Lease}, nil

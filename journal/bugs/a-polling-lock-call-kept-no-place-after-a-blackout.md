@@ -1,0 +1,11 @@
+# After a blackout, a client that polled for a lock had no place in its queue
+
+2027-01-09
+
+**How it showed.** An independent tester of the clients called the HTTP API's `lock` just after a blackout, and got `held: false`. A later caller got the lock first.
+
+**Cause.** A call waited out the loss before it joined, so that one which is given up leaves no key. A polling call is promised the opposite.
+
+**Fix.** It joins at once, and waits at the head.
+
+**Test.** `TestLockKeepsThePlaceOfAClientThatPollsInAGrace`.
