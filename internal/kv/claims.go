@@ -22,15 +22,13 @@ const (
 // time counts against leases only for claimCredit after a recent claim of this replica's has been
 // applied: a renewal could have gone the same way. Other entries prove nothing, since they may be
 // replayed, or only end an election. A replica that alone is cut off learns from the cohorts' ages
-// what it has missed. A quiet group needs fewer claims: see quiet.go.
+// what it has missed.
 //
 // Invariant: sent has only claims that this replica made and has not applied.
 // Restored: each tick clamps the durations, and each claim displaces the oldest in sent. Until then
 // a wrong value costs or buys one claimCredit, and no timer ever runs faster than the clock.
 type claimant struct {
 	sinceClaim time.Duration
-	// calm is how long the group has served with few requests: see quiet.go.
-	calm time.Duration
 	// counted is how much of the credit is spent.
 	counted time.Duration
 	// sent has checksums, newest first.
@@ -40,8 +38,7 @@ type claimant struct {
 // timeToCount brings the next claim nearer, and returns how much of a tick's time counts against the leases.
 func (c *claimant) timeToCount(elapsed time.Duration) time.Duration {
 	elapsed = max(elapsed, 0)
-	c.sinceClaim = min(max(c.sinceClaim, 0), maxAge*time.Millisecond) + min(elapsed, claimInterval)
-	c.calm = min(max(c.calm, 0), 2*maxUnclaimed) + min(elapsed, claimInterval)
+	c.sinceClaim = min(max(c.sinceClaim, 0), claimInterval) + min(elapsed, claimInterval)
 	c.counted = min(max(c.counted, 0), claimCredit)
 	elapsed = min(elapsed, claimCredit-c.counted)
 	c.counted += elapsed
@@ -64,10 +61,6 @@ func (m *Machine) Claim() (data []byte) {
 	}
 	if m.meta.leases <= 0 && m.debtUntil(m.meta.allRepaidAt) == 0 {
 		t.counted = 0
-		return nil
-	}
-	if m.quiet() {
-		t.counted = claimCredit - claimInterval // the rest is for noticing an outage
 		return nil
 	}
 	claim := appendNumbers(nil, m.meta.epoch)

@@ -100,3 +100,16 @@ func TestCorruptCreditCostsALeaseAtMostOneInterval(t *testing.T) {
 		g.endsAfter(4*time.Second, claimInterval+2*tick)
 	}
 }
+
+func TestARestartOfAnIdleGroupMakesALeaseOnlyASecondLate(t *testing.T) {
+	const ttl, age = time.Minute, 27 * time.Second
+	g := newGroup(t, 3)
+	g.apply(batchOf(&pb.LeaseRevokeRequest{Id: 7}, grant(8, int64(ttl/time.Second)), leased("lock", 8)))
+	for range 6 {
+		g.run(ttl / 3)
+		g.apply(batchOf(&pb.LeaseRenewRequest{Id: 8}))
+	}
+	g.run(age)
+	g.restart()
+	g.endsAfter(ttl-age, 2*claimInterval+2*tick)
+}

@@ -2,6 +2,8 @@
 
 2027-01-08
 
+*Since then.* The claims are back, since [a restart made leases late](../bugs/a-restart-of-an-idle-group-made-a-lease-late.md). The seal still waits.
+
 **Problem.** While any lease existed, each replica [claimed the leases' ages](a-replicas-own-claims-buy-a-leases-time.md) twice a second. Each claim is an entry, and each entry and then its seal was a write of 12 KiB on
 every replica. That was over 30 GB a day in an idle group, on cheap flash. The aim was 0.5.
 
