@@ -38,7 +38,8 @@ checkpoint, and its log after that. This writes such a history as a backup, whic
 "keelhaul restore" accepts. Without a BACKUP it lists the histories.
 
 With --requests it prints the writes in the history's log instead, oldest first,
-each after its position. With --after it prints only those that may be lost. Give
+each after its position, but not those that the group refused.
+With --after it prints only those that may be lost. Give
 that the lowest index after which "keelhaul epochs" says that writes may be lost, for
 ANY epoch after the one in the history's name.
 The last writes of a log may never have been confirmed. So of several replicas'
@@ -47,8 +48,8 @@ Names that differ only in their number of records are copies of one history: try
 highest number first. If a backup or a list of writes may lack anything, it is
 written, and export fails.
 
-Run it on the replica's machine, which may go on serving. A backup, and --after,
-take as much memory as the state. To delete a history, delete its file in the
+Run it on the replica's machine, which may go on serving. An export
+takes as much memory as the state. To delete a history, delete its file in the
 directory "superseded" of the data directory.`,
 		Example: `  keelhaul export --config north/r3.toml
   keelhaul export --config north/r3.toml before.backup
@@ -108,19 +109,23 @@ func (f *exportFlags) exportRequests(command *cobra.Command, files *replica.Conf
 	case !whole:
 		err = fmt.Errorf("writes may be missing, since this copy of the log has a hole after position %d; another replica may have a better one", through)
 	}
+	state, failure := history.Replay(files)
+	if failure != nil {
+		failure = fmt.Errorf("these are all of the log's writes, with any that were refused or kept, since %s cannot be replayed: %w", history.Name, failure)
+		return errors.Join(err, failure, printRequests(command.OutOrStdout(), records, new(replica.Replayed), f.asJSON))
+	}
+	defer state.Close()
+	if slices.ContainsFunc(records, func(r protocol.Record) bool { return r.Position > state.Position }) {
+		err = errors.Join(err, fmt.Errorf("of the writes after position %d, some may have been refused", state.Position))
+	}
 	if command.Flags().Changed("after") {
-		state, failure := history.Replay(files)
-		if failure != nil {
-			return fmt.Errorf("%s: %w", history.Name, failure)
-		}
 		kept, inLog := state.KeptThrough(f.after)
-		state.Close()
 		records = slices.DeleteFunc(records, func(r protocol.Record) bool { return r.Position <= kept })
 		if !inLog {
 			err = errors.Join(err, fmt.Errorf("writes after index %d may also be in the checkpoint, and so only in a backup", f.after))
 		}
 	}
-	return errors.Join(err, printRequests(command.OutOrStdout(), records, f.asJSON))
+	return errors.Join(err, printRequests(command.OutOrStdout(), records, state, f.asJSON))
 }
 
 func exportBackup(command *cobra.Command, group uint64, files *replica.Config, history replica.History, path string) error {
@@ -169,13 +174,17 @@ func printRank(to io.Writer, ballot protocol.Ballot) {
 	fmt.Fprintf(to, "its log ends in ballot %v; of one epoch's histories, take the highest ballot, and then the highest index\n", ballot)
 }
 
-func printRequests(to io.Writer, records []protocol.Record, asJSON bool) error {
+func printRequests(to io.Writer, records []protocol.Record, state *replica.Replayed, asJSON bool) error {
 	out := bufio.NewWriter(to)
 	// A client's write may be in the log twice, but was applied once.
 	seen := map[[3]uint64]bool{}
 	for _, record := range records {
+		count := 0
 		for _, batch := range record.Bodies {
 			for request := range kv.Writes(batch.Data) {
+				if count++; state.Refused(record.Hash, count-1) {
+					continue
+				}
 				if s := request.Session; s != nil {
 					ticket := [3]uint64{s.Epoch, s.Id, s.Sequence}
 					if seen[ticket] {

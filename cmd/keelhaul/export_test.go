@@ -27,7 +27,7 @@ func TestExportShowsEachWriteOnce(t *testing.T) {
 	}
 	records := []protocol.Record{{Entry: protocol.Entry{Position: 4}, Bodies: []protocol.Batch{{Data: data}}}}
 	var out strings.Builder
-	if err := errors.Join(printRequests(&out, records, false), printRequests(&out, records, true)); err != nil {
+	if err := errors.Join(printRequests(&out, records, new(replica.Replayed), false), printRequests(&out, records, new(replica.Replayed), true)); err != nil {
 		t.Fatal(err)
 	}
 	if got := strings.ReplaceAll(out.String(), " ", ""); got != "4\tadd:{key:\"n\"}\n"+`{"position":4,"request":{"add":{"key":"bg=="}}}`+"\n" {
@@ -36,8 +36,8 @@ func TestExportShowsEachWriteOnce(t *testing.T) {
 }
 
 // exported exports a history that has some of the records at positions 2 to 4, and is named for the position last.
-// It returns what the export as a backup said, and the errors of that and of --requests.
-func exported(t *testing.T, last int, positions []uint64, spoil func(anchor []byte)) (said string, asBackup, asRequests error) {
+// It returns what was printed, and the errors of the export as a backup and of --requests.
+func exported(t *testing.T, last int, positions []uint64, spoil func(anchor []byte), bodies ...protocol.Batch) (said string, asBackup, asRequests error) {
 	directory, secret := disk.NewMemory(0), []byte("secret")
 	files := &replica.Config{Seats: 1, Secret: secret, HashKey: checksum.NewKey([32]byte{1}), Superseded: directory}
 	signer, head := protocol.NewSigner(secret, 1, 0), protocol.FirstMark(secret, 1, 0).Head
@@ -48,9 +48,13 @@ func exported(t *testing.T, last int, positions []uint64, spoil func(anchor []by
 	content := replica.Join(nil, anchor)
 	for range 3 {
 		head.Position, head.Prev = head.Position+1, head.Hash
-		if signer.SignEntry(&head); slices.Contains(positions, head.Position) {
-			content = replica.Join(content, protocol.Encode(nil, &protocol.Record{Entry: head}))
+		for _, body := range bodies {
+			head.Batches = append(head.Batches, body.BatchName)
 		}
+		if signer.SignEntry(&head); slices.Contains(positions, head.Position) {
+			content = replica.Join(content, protocol.Encode(nil, &protocol.Record{Entry: head, Bodies: bodies}))
+		}
+		head.Batches, bodies = nil, nil
 	}
 	directory.Overwrite(fmt.Sprintf("epoch-1-position-%d-%032d", last, 0), content)
 	all, _ := replica.Histories(directory)
@@ -63,7 +67,8 @@ func exported(t *testing.T, last int, positions []uint64, spoil func(anchor []by
 	if _, err := os.Stat(path); err != nil {
 		t.Error(err, asBackup)
 	}
-	return out.String(), asBackup, new(exportFlags).exportRequests(command, files, all[0])
+	asRequests = new(exportFlags).exportRequests(command, files, all[0])
+	return out.String(), asBackup, asRequests
 }
 
 // The history is named for its first record. So only the records tell that it may have had more.
@@ -84,5 +89,23 @@ func TestExportFailsIfTheLastRecordIsLost(t *testing.T) {
 		if said, asBackup, asRequests := exported(t, 4, []uint64{2, 3}, spoil); asBackup == nil || asRequests == nil {
 			t.Errorf("%s: it ends with %v, %v:\n%s", name, asBackup, asRequests, said)
 		}
+	}
+}
+
+// A write to an audited key is refused once, and its replica sends it again with a label.
+func TestExportLeavesOutRefusedWrites(t *testing.T) {
+	label := &pb.AuditLabel{Millis: 1}
+	audit := pb.WrapRequest(&pb.Request{Op: &pb.Request_AuditSet{AuditSet: &pb.AuditSetRequest{KeepMillis: 1000, MaxBytes: 1 << 20}}})
+	add := pb.WrapRequest(&pb.Request{Op: &pb.Request_Add{Add: &pb.AddRequest{Key: []byte("meter")}}})
+	orphan := pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("orphan"), Lease: 7}}})
+	var data []byte
+	for _, wrapped := range [][]byte{kv.WithLabel(audit, label), add, kv.WithLabel(orphan, label), kv.WithLabel(add, label)} {
+		data = kv.AppendRequest(data, wrapped)
+	}
+	batch := protocol.Batch{Data: data}
+	batch.SetHash()
+	said, _, err := exported(t, 2, []uint64{2}, nil, batch)
+	if err != nil || strings.Count(said, "meter") != 1 || strings.Contains(said, "orphan") {
+		t.Errorf("%v\n%s", err, said)
 	}
 }

@@ -75,16 +75,29 @@ func Writes(data []byte) iter.Seq[*pb.Request] {
 	return func(yield func(*pb.Request) bool) {
 		plain, _ := unpack(nil, data)
 		for by, request := range requests(plain) {
-			_, request = splitLabel(request)
-			_, wrapped := by.splitWritable(request)
-			r, _ := pb.UnwrapRequest(wrapped)
-			switch r.GetOp().(type) {
-			case *pb.Request_Put, *pb.Request_DeleteRange, *pb.Request_Add, *pb.Request_Txn, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke:
-				if !yield(r) {
-					return
-				}
+			if r, _ := by.openWrite(request); r != nil && !yield(r) {
+				return
 			}
 		}
+	}
+}
+
+// openWrite returns nil unless a request of a batch is one of its [Writes].
+func (a author) openWrite(request []byte) (_ *pb.Request, wrapped []byte) {
+	_, request = splitLabel(request)
+	_, wrapped = a.splitWritable(request)
+	r, _ := pb.UnwrapRequest(wrapped)
+	switch r.GetOp().(type) {
+	case *pb.Request_Put, *pb.Request_DeleteRange, *pb.Request_Add, *pb.Request_Txn, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke:
+		return r, wrapped
+	}
+	return nil, nil
+}
+
+func (m *Machine) reportWrite(by author, request, answer []byte) {
+	if r, wrapped := by.openWrite(request); r != nil {
+		response, _ := pb.UnwrapResponse(answer, wrapped)
+		m.OnWrite(response.Err() != nil && response.Error != pb.Error_ERROR_LEASE_ENDING)
 	}
 }
 

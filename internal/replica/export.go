@@ -74,6 +74,8 @@ type Replayed struct {
 	// first is the checkpoint's index, and steps are the records that raised it.
 	first uint64
 	steps []indexStep
+	// refused says of each write, in each record that was applied in full, whether it was refused.
+	refused map[checksum.Hash][]bool
 }
 
 type indexStep struct{ position, index uint64 }
@@ -92,6 +94,11 @@ func (r *Replayed) KeptThrough(index uint64) (position uint64, inLog bool) {
 		}
 	}
 	return position, r.first <= max(index, 1) && !r.AtLeast // no write has the index 1
+}
+
+// Refused reports whether the replay saw one of a record's writes refused. They are counted as [kv.Writes] yields them, from zero.
+func (r *Replayed) Refused(record checksum.Hash, write int) bool {
+	return write < len(r.refused[record]) && r.refused[record][write]
 }
 
 // Replay builds a history's state in memory. It writes nothing, so the replica may be running.
@@ -114,13 +121,17 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 	if len(chain) > 0 {
 		r.Ballot = chain[len(chain)-1].Certificate.Ballot
 	}
+	var refused []bool
+	r.refused, m.kv.OnWrite = map[checksum.Hash][]bool{}, func(was bool) { refused = append(refused, was) }
 	for _, record := range chain {
 		if salvaged && record.Reset.Salvaged {
 			break // it would hide the lost parts of the state, as if they had been empty
 		}
 		before := m.State.Index
+		refused = nil
 		m.apply(&protocol.Apply{Record: record, Outdated: true}, new(checkpointer), nil)
 		if m.State.Point == record.Point() && m.State.Index != math.MaxUint64 {
+			r.refused[record.Hash] = refused
 			if r.Position = record.Position; m.State.Index > before {
 				r.steps = append(r.steps, indexStep{record.Position, m.State.Index})
 			}
