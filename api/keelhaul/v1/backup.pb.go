@@ -32,7 +32,9 @@ type Page struct {
 	Summary   *Summary         `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
 	Producers []*SavedProducer `protobuf:"bytes,4,rep,name=producers,proto3" json:"producers,omitempty"`
 	// In the last page: what would audit the same prefixes. Whoever restores may send these afterwards.
-	Audited       []*AuditSetRequest `protobuf:"bytes,5,rep,name=audited,proto3" json:"audited,omitempty"`
+	Audited []*AuditSetRequest `protobuf:"bytes,5,rep,name=audited,proto3" json:"audited,omitempty"`
+	// The backup begins again here, since a compaction overtook it. The pages before this one do not count.
+	Afresh        bool `protobuf:"varint,6,opt,name=afresh,proto3" json:"afresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *Page) GetAudited() []*AuditSetRequest {
 		return x.Audited
 	}
 	return nil
+}
+
+func (x *Page) GetAfresh() bool {
+	if x != nil {
+		return x.Afresh
+	}
+	return false
 }
 
 type SavedLease struct {
@@ -273,7 +282,7 @@ func (x *Summary) GetProducers() int64 {
 // response holds the one to follow it. The group keeps nothing for a backup:
 // a page has the next keys as they are now, and those earlier keys that have
 // changed since the last. ERROR_COMPACTED means that the reader was slower than
-// the history is long, or that the epoch has ended.
+// the history is long, that a compaction overtook it, or that the epoch has ended.
 type BackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -631,13 +640,14 @@ var File_keelhaul_v1_backup_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18keelhaul/v1/backup.proto\x12\vkeelhaul.v1\x1a\x17keelhaul/v1/audit.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x1bkeelhaul/v1/producers.proto\"\x82\x02\n" +
+	"\x18keelhaul/v1/backup.proto\x12\vkeelhaul.v1\x1a\x17keelhaul/v1/audit.proto\x1a\x16keelhaul/v1/keys.proto\x1a\x1bkeelhaul/v1/producers.proto\"\x9a\x02\n" +
 	"\x04Page\x12'\n" +
 	"\x03kvs\x18\x01 \x03(\v2\x15.keelhaul.v1.KeyValueR\x03kvs\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.keelhaul.v1.SavedLeaseR\x06leases\x12.\n" +
 	"\asummary\x18\x03 \x01(\v2\x14.keelhaul.v1.SummaryR\asummary\x128\n" +
 	"\tproducers\x18\x04 \x03(\v2\x1a.keelhaul.v1.SavedProducerR\tproducers\x126\n" +
-	"\aaudited\x18\x05 \x03(\v2\x1c.keelhaul.v1.AuditSetRequestR\aaudited\"D\n" +
+	"\aaudited\x18\x05 \x03(\v2\x1c.keelhaul.v1.AuditSetRequestR\aaudited\x12\x16\n" +
+	"\x06afresh\x18\x06 \x01(\bR\x06afresh\"D\n" +
 	"\n" +
 	"SavedLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +

@@ -162,3 +162,44 @@ func TestPageWithNothingLeftKeepsTheRestoreAlive(t *testing.T) {
 		t.Error(steps)
 	}
 }
+
+func TestABackupThatACompactionOvertakesBeginsAgain(t *testing.T) {
+	for _, compactions := range []int{1, maxRestarts, maxRestarts + 1} {
+		m, random := newMachine(kv.Limits{}), rand.New(rand.NewPCG(1, 1))
+		m.churn(random, 1000)
+		pages := 0
+		overtaken := Take(t.Context(), func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+			if pages++; pages%2 == 0 && pages/2 <= compactions {
+				read := &pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: request.GetBackup().Key}
+				m.ask(ctx, &pb.Request{Op: &pb.Request_DeleteRange{DeleteRange: read}})
+				m.churn(random, 20)
+				m.ask(ctx, &pb.Request{Op: &pb.Request_Compact{Compact: &pb.CompactRequest{Revision: int64(m.Index())}}})
+			}
+			return m.ask(ctx, request)
+		})
+		final := func(pages Pages) (pairs []string, err error) {
+			var file bytes.Buffer
+			if _, err := Write(&file, pages); err != nil {
+				return nil, err
+			}
+			verified, err := Verify(bytes.NewReader(file.Bytes()))
+			if err != nil {
+				return nil, err
+			}
+			for page := range verified.Final(Read(&file)) {
+				for _, pair := range page.Kvs {
+					pairs = append(pairs, pair.String())
+				}
+			}
+			return pairs, nil
+		}
+		got, err := final(overtaken)
+		if compactions > maxRestarts {
+			if !errors.Is(err, pb.Error_ERROR_COMPACTED) {
+				t.Error("it does not give up: ", err)
+			}
+		} else if want, _ := final(Take(t.Context(), m.ask)); err != nil || len(want) == 0 || !slices.Equal(got, want) {
+			t.Errorf("%d compactions: %d keys of %d, and %v", compactions, len(got), len(want), err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,13 +16,19 @@ import (
 // Ask puts a request to a group. An error in the response is its error.
 type Ask func(context.Context, *pb.Request) (*pb.Response, error)
 
-// Take reads a backup from a group, which goes on serving.
+// maxRestarts bounds how often a backup begins again. The file keeps what each try had read.
+const maxRestarts = 2
+
+// Take reads a backup from a group, which goes on serving. If a compaction takes the changes
+// that it needs, it begins again. A new epoch ends it, since that may have lost data.
 func Take(ctx context.Context, ask Ask) Pages {
 	return func(yield func(*pb.Page, error) bool) {
 		// The next request waits for as long as a page takes to send, so it has a checksum.
 		wrap := func(next *pb.BackupRequest) []byte {
 			return pb.WrapRequest(&pb.Request{Op: &pb.Request_Backup{Backup: next}})
 		}
+		var epoch uint64
+		restarts := 0
 		for wrapped, more := wrap(new(pb.BackupRequest)), true; more; {
 			var response *pb.Response
 			request, err := pb.UnwrapRequest(wrapped)
@@ -29,6 +36,12 @@ func Take(ctx context.Context, ask Ask) Pages {
 				response, err = ask(ctx, request)
 			}
 			page, next := response.GetBackup().GetPage(), response.GetBackup().GetNext()
+			if err == nil {
+				epoch = cmp.Or(epoch, response.GetHeader().GetEpoch())
+			} else if response.GetError() == pb.Error_ERROR_COMPACTED && response.GetHeader().GetEpoch() == epoch && restarts < maxRestarts {
+				page, next, err = &pb.Page{Afresh: true}, new(pb.BackupRequest), nil
+				restarts++
+			}
 			if summary := page.GetSummary(); summary != nil {
 				summary.Taken = time.Now().Unix()
 			}

@@ -98,6 +98,10 @@ type content struct {
 type livePair struct{ position, size int64 }
 
 func (c *content) add(page *pb.Page) {
+	if page.Afresh {
+		clear(c.live)
+		clear(c.attached)
+	}
 	for part := range parts(page, new(stepBytes)) {
 		c.validate(&pb.RestoreRequest{Step: &pb.RestoreRequest_Page{Page: part}})
 	}
