@@ -30,13 +30,14 @@ const actionCreate, actionChange, actionDelete = "create", "change", "delete"
 // presentKey is what the group has under a key.
 type presentKey struct {
 	sum    [sha256.Size]byte
+	size   int
 	leased bool
 }
 
 func (p prefixRestore) run(r *run, file *os.File, verified *backup.Verified, allowed consent) error {
 	present := map[string]presentKey{}
 	err := new(getOptions).each(r, client.Prefix(p.prefix), func(entry client.Entry, _ client.Stamp) error {
-		present[entry.Key] = presentKey{sha256.Sum256(entry.Value), entry.Lease != 0}
+		present[entry.Key] = presentKey{sha256.Sum256(entry.Value), len(entry.Value), entry.Lease != 0}
 		return nil
 	})
 	if err != nil {
@@ -69,8 +70,22 @@ func (p prefixRestore) run(r *run, file *os.File, verified *backup.Verified, all
 		return fmt.Errorf("this would change %d keys and delete %d\nList them with --dry-run, and then add --replace", changed, deleted)
 	}
 	writer := differenceWriter{run: r, replace: allowed.replace}
-	if err = each(writer.add); err == nil {
-		err = writer.flush()
+	// What frees room goes first, since the mistake may have filled the quota.
+	frees := func(d difference) bool { return d.action == actionDelete || len(d.value) < present[d.key].size }
+	write := func(freeing bool) error {
+		err := each(func(d difference) error {
+			if frees(d) != freeing {
+				return nil
+			}
+			return writer.add(d)
+		})
+		if err != nil {
+			return err
+		}
+		return writer.flush()
+	}
+	if err = write(true); err == nil {
+		err = write(false)
 	}
 	if err != nil {
 		return fmt.Errorf("%w\nAt least %d of %d keys were restored. Run it again for the rest", err, writer.written, created+changed+deleted)

@@ -79,3 +79,13 @@ func TestRestoreOfAPrefix(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreOfAPrefixFreesRoomFirst(t *testing.T) {
+	startGroup(t)
+	t.Chdir(t.TempDir())
+	for _, line := range []string{"put s/a old", "put s/b old", "backup b", "del s/a", "put s/b bloated", "put s/c junk", "restore b --prefix s/ --replace"} {
+		expect(t, line, "(OK|saved|1|created).*")
+	}
+	expect(t, "watch s/ --prefix --after 6 --limit 1", "7\tput\ts/b\told\n7\tdel\ts/c")
+	expect(t, "get s/a", "old")
+}
