@@ -51,6 +51,9 @@ func (f *goOnFlags) run(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
+	if err := learnMembers(command.Context(), authority); err != nil {
+		return err
+	}
 	order := goon.Command{Authority: authority.Signer(), Group: authority.Group.GroupName(), Out: command.OutOrStdout()}
 	for _, name := range f.dead {
 		seat := authority.Seat(name)

@@ -30,6 +30,11 @@ No replica needs DIR/authority/. Keep it safe: "keelhaul cert" signs with its ke
 			if len(plan.Hosts) > 1 && !command.Flags().Changed("replicas") {
 				plan.Replicas = len(plan.Hosts)
 			}
+			if plan.Authority != "" {
+				if err := learnRevocations(command, plan.Authority); err != nil {
+					return err
+				}
+			}
 			configs, err := config.Init(plan, server.Format)
 			if err != nil {
 				return err
@@ -47,6 +52,22 @@ No replica needs DIR/authority/. Keep it safe: "keelhaul cert" signs with its ke
 	command.MarkFlagsMutuallyExclusive("insecure-clients", "secure-clients")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	return command
+}
+
+// learnRevocations gives a group's directory what other copies of it have revoked, so that a new group refuses that too.
+func learnRevocations(command *cobra.Command, dir string) error {
+	authority, err := config.OpenAuthority(dir)
+	if err != nil {
+		return err
+	}
+	unlock, err := authority.Lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	r := certRun{Authority: authority, ctx: command.Context(), out: command.OutOrStdout()}
+	_, _, err = r.learnBeforeIssuing()
+	return err
 }
 
 func addPlanFlags(command *cobra.Command, plan *config.Plan, dir string) {

@@ -114,6 +114,11 @@ func (r *memberRun) run(then func([]protocol.Seat) error) func(*cobra.Command, [
 	}
 }
 
+// learnMembers is for the other commands whose answer depends on who the members are.
+func learnMembers(ctx context.Context, authority *config.Authority) error {
+	return (&members.Group{Authority: authority, Context: ctx}).Learn()
+}
+
 func (r *memberRun) add(seat protocol.Seat, replaced *protocol.Seat) error {
 	goal := change.Goal{Remove: replaced}
 	if err := goal.CheckReplacement(r.Latest, seat); err != nil {

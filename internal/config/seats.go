@@ -79,27 +79,19 @@ func (a *Authority) Newcomer(seat int, host string, basePort int) (member manife
 	}
 	hostHad, portHad := placeOf(seat, member.Addresses)
 	if same := cmp.Or(host, hostHad) == hostHad && cmp.Or(basePort, portHad) == portHad; same && hostHad != "" {
-		return member, nil
+		return member, a.supply(member)
 	} else if listed {
 		return member, fmt.Errorf("%s is a member already, at %s", nameOf(seat), member.Client)
 	}
 
-	var replicas []Replica
-	var model *Config
+	model, replicas, err := a.examples()
+	if err != nil {
+		return member, err
+	}
 	hosts := map[string]bool{}
-	for _, other := range a.Group.Members() {
-		// A replica's own configuration has its real addresses, where another's may have a proxy's.
-		if c, err := Load(Path(a.dir, int(other.Seat))); err == nil && c.Tenure == other.Tenure {
-			model, other.Addresses = cmp.Or(model, c), c.own().Addresses
-		}
-		replicas = append(replicas, Replica{other.Seat.String(), other.Addresses, other.Tenure})
+	for _, other := range replicas {
 		at, _ := hostOf(other.Client)
 		hosts[at] = true
-	}
-	if model == nil {
-		if model, err = Load(a.Group.source.path); err != nil {
-			return member, err
-		}
 	}
 	if host == "" && len(hosts) > 1 {
 		return member, fmt.Errorf("say with --host where %s will run", nameOf(seat))
@@ -119,6 +111,34 @@ func (a *Authority) Newcomer(seat int, host string, basePort int) (member manife
 		return member, err
 	}
 	return manifest.Member{Seat: protocol.Seat(seat), Tenure: own.Tenure, Addresses: own.Addresses}, a.writeNewcomer(model, own, replicas)
+}
+
+// examples returns a configuration to take settings from, and the members' entries.
+func (a *Authority) examples() (model *Config, replicas []Replica, err error) {
+	for _, other := range a.Group.Members() {
+		// A replica's own configuration has its real addresses, where another's may have a proxy's.
+		if c, err := Load(Path(a.dir, int(other.Seat))); err == nil && c.Tenure == other.Tenure {
+			model, other.Addresses = cmp.Or(model, c), c.own().Addresses
+		}
+		replicas = append(replicas, Replica{other.Seat.String(), other.Addresses, other.Tenure})
+	}
+	if model == nil {
+		model, err = Load(a.Group.source.path)
+	}
+	return model, replicas, err
+}
+
+// supply makes the files of a member that another copy of the directory has added, unless this copy has them.
+func (a *Authority) supply(member manifest.Member) error {
+	c, err := Load(Path(a.dir, int(member.Seat)))
+	if lacks := errors.Is(err, fs.ErrNotExist) || err == nil && c.Tenure != member.Tenure; !lacks || member.Tenure == "" {
+		return nil
+	}
+	model, replicas, err := a.examples()
+	if err != nil {
+		return err
+	}
+	return a.writeNewcomer(model, Replica{member.Seat.String(), member.Addresses, member.Tenure}, replicas)
 }
 
 // placeOf is the reverse of place.
