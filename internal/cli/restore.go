@@ -33,7 +33,7 @@ epoch opens. Keys with a lease, in the backup or now, are left alone. It needs o
 the right to write there. If it is cut short, run it again.
 
 A group that has keys or leases takes another group's backup only with --from-group.
-A backup of format 1 or 2 names no group, and needs --from-group unnamed.
+One that names no group, as --check shows, needs --from-group unnamed.
 FILE may be - for standard input.`,
 		Example: `  keelhaul restore north.backup --check
   keelhaul restore north.backup --replace
