@@ -2,8 +2,6 @@ package config
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -32,22 +30,9 @@ type spare struct {
 	Keys       keyFiles
 }
 
-// encode repeats one checksummed line, so that a few flipped bits leave a line intact.
-func (s *spare) encode() []byte {
-	body, _ := json.Marshal(s) // these types cannot fail
-	return bytes.Repeat(fmt.Appendf(nil, "%x %s\n", sha256.Sum256(body), body), 3)
-}
+func (s *spare) encode() []byte { return encodeRecord(s) }
 
-// decodeSpare returns nil if no line is intact.
-func decodeSpare(text []byte) *spare {
-	for line := range bytes.SplitSeq(asWritten(text), []byte("\n")) {
-		checksum, body, _ := bytes.Cut(line, []byte(" "))
-		if s := new(spare); string(checksum) == fmt.Sprintf("%x", sha256.Sum256(body)) && json.Unmarshal(body, s) == nil {
-			return s
-		}
-	}
-	return nil
-}
+func decodeSpare(text []byte) *spare { return decodeRecord[spare](text) }
 
 func readSpare(path string) *spare {
 	text, _ := readFile(path)

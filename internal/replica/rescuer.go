@@ -14,8 +14,8 @@ const NoticeUnreadable protocol.NoticeKind = "unreadable"
 const (
 	// patience is how long a file that cannot be read is waited for.
 	patience = 10 * time.Second
-	// linkPatience is the same for a link, whose volume may only be late.
-	linkPatience = 20 * time.Second
+	// LinkPatience is the same for a link, whose volume may only be late.
+	LinkPatience = 20 * time.Second
 	// rescuePause is the time between two looks at such a file, in ticks.
 	rescuePause = uint8(time.Second / protocol.TickInterval)
 )
@@ -27,7 +27,7 @@ const (
 //	what cannot be read   while a majority serves without this replica   otherwise
 //	some blocks           is given up at once                            after the patience
 //	a whole file          after the patience                             after Config.GiveUpAfter, if set
-//	what a link leads to  after the linkPatience                         never
+//	what a link leads to  after the LinkPatience                         never
 //
 // Only peers with all their data and no such errors count towards that majority. The
 // checkpointer needs no majority: after the patience it goes on without the file, keeps trying it, and fetches
@@ -97,7 +97,7 @@ func (r *rescuer) tick(config *Config, post func(any), directories ...disk.Dir) 
 				aside, err = old, nil
 			}
 		}
-		if err != nil && r.waited >= linkPatience && r.spared.Load() {
+		if err != nil && r.waited >= LinkPatience && r.spared.Load() {
 			if link, _ := disk.RescueLink(directory, string(r.name), !isMark); link != "" {
 				aside, err = link, nil
 			}

@@ -277,7 +277,7 @@ func TestABrokenLinkIsGivenUpOnlyLateAndWhileAMajorityServes(t *testing.T) {
 			_, err := os.Readlink(link)
 			return err == nil
 		}
-		if !staysFor(linkPatience - time.Second) {
+		if !staysFor(LinkPatience - time.Second) {
 			t.Error("it was not waited for")
 		}
 		if stays := staysFor(time.Minute); stays == spared {

@@ -28,6 +28,8 @@ const (
 
 	kindFileDamaged = "file-damaged"
 	kindFilesIntact = "files-intact"
+	kindUnrecorded  = "volumes-unrecorded"
+	kindGivenUp     = "volume-given-up"
 )
 
 type line struct {
@@ -56,6 +58,8 @@ var lines = map[any]line{
 
 	kindFileDamaged: {slog.LevelError, "its configuration or keys are damaged or wrong, so it uses the last good copy"},
 	kindFilesIntact: {slog.LevelInfo, "its configuration and keys are intact again"},
+	kindUnrecorded:  {slog.LevelWarn, "cannot record its volumes, so it would take one that is not mounted for a wiped disk"},
+	kindGivenUp:     {slog.LevelWarn, "its files are out of reach and a majority serves, so it goes on without them"},
 
 	replica.NoticeSetAside:   {slog.LevelWarn, "a new epoch may lack writes that it held, so it has set its history aside for `keelhaul export`"},
 	replica.NoticePushedOut:  {slog.LevelWarn, "deleted a history that was set aside, since there is no room for it beside the others"},

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/format"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/server/volumes"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
@@ -36,13 +37,16 @@ type claim struct {
 	failure atomic.Pointer[error]
 }
 
-// check returns nil once the check has passed. While the files give an error it is made again at each call.
-func (k *claim) check(c *config.Config) error {
+// check returns nil once the check has passed. While the files give an error it is made again at each call,
+// and so it is after a volume has been away.
+func (k *claim) check(c *config.Config, watch *volumes.Watch) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	var err error
-	if !k.passed {
-		err = claimFiles(c)
+	err := watch.Check()
+	if err == nil && !k.passed {
+		if err = claimFiles(c); err == nil {
+			_ = watch.Renew() // before anything is stored; each review tries again, and reports a failure
+		}
 	}
 	k.passed = err == nil
 	k.failure.Store(&err)

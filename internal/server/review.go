@@ -26,16 +26,18 @@ func (s *server) reviewFiles(ctx context.Context) error {
 	previous, found := s.config.Damage, s.config.Damage
 	s.config.ReviewManifest()
 	inFiles, skipped, stamp := found, uint(0), s.config.Stamp()
+	wait := volumeWait{since: time.Now()}
 	for review := 1; ; review++ {
 		// A file that is being copied into place looks damaged for a moment, so damage must show twice.
 		s.reportDamage(slices.DeleteFunc(slices.Clone(found), func(d config.Damage) bool {
 			return !slices.ContainsFunc(previous, func(p config.Damage) bool { return p.Path == d.Path })
 		}))
 		// The spare copy in the data directory is evidence of whose that is, until the files have been claimed.
-		err := s.claim.check(s.config)
+		err := s.claimFiles()
 		if errors.Is(err, errOutdated) {
 			return err
 		}
+		s.reviewVolumes(&wait, time.Now())
 		if err == nil && skipped == 0 {
 			err = s.config.SaveSpares()
 		}

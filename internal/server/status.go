@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/server/volumes"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
@@ -154,7 +155,7 @@ func (s *server) status(detailed bool) Status {
 // ready returns why the replica is not ready for clients, or nil. It is stricter than the batcher's
 // check, because the batcher must keep accepting the requests of a restore, and a long entry must end no stream.
 func (s *server) ready() error {
-	if err := s.claim.err(); errors.Is(err, disk.ErrNowhere) {
+	if err := s.claim.err(); errors.Is(err, disk.ErrNowhere) || errors.Is(err, volumes.ErrMissing) {
 		return fmt.Errorf("it waits for its volume: %w", err)
 	}
 	err := s.batcher.Ready()

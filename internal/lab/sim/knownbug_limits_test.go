@@ -13,23 +13,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
-// A bare mount point holds the same bytes as a disk that was wiped.
-func TestKnownBugAMajorityThatStartsBeforeItsVolumesAreMountedOpensAnEpoch(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
-		g.Put("feeder/7")
-		g.AllowResets()
-		late, volumes := g.nodes[:2], []disks{g.nodes[0].clone(), g.nodes[1].clone()}
-		g.Wipe(late...)
-		g.ConvergesWithin(bound)
-		for i, n := range late {
-			n.cutPower()
-			g.Swap(n, volumes[i])
-		}
-		g.ConvergesWithin(bound)
-		g.Should(g.resets() == 0, "an epoch has opened, though nothing was corrupted")
-	})
-}
-
 // The two cannot tell whose state is the wrong one.
 func TestKnownBugABareMajorityWaitsForMemoryThatIsWrongAfterEachReplay(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {

@@ -17,8 +17,11 @@ type wrappedDir struct {
 }
 
 func unwrapped(dir Dir) Dir {
-	if wrapped, ok := dir.(wrappedDir); ok {
-		return unwrapped(wrapped.Dir)
+	switch outer := dir.(type) {
+	case wrappedDir:
+		return unwrapped(outer.Dir)
+	case guardedDir:
+		return unwrapped(outer.Dir)
 	}
 	return dir
 }

@@ -1,0 +1,53 @@
+package config
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+)
+
+// encodeRecord repeats one checksummed line, so that a few flipped bits leave a line intact.
+func encodeRecord(value any) []byte {
+	body, _ := json.Marshal(value) // these types cannot fail
+	return bytes.Repeat(fmt.Appendf(nil, "%x %s\n", sha256.Sum256(body), body), 3)
+}
+
+// decodeRecord returns nil if no line is intact.
+func decodeRecord[T any](text []byte) *T {
+	for line := range bytes.SplitSeq(asWritten(text), []byte("\n")) {
+		checksum, body, _ := bytes.Cut(line, []byte(" "))
+		if value := new(T); string(checksum) == fmt.Sprintf("%x", sha256.Sum256(body)) && json.Unmarshal(body, value) == nil {
+			return value
+		}
+	}
+	return nil
+}
+
+// ReadRecord returns what [WriteRecord] wrote, or the zero value, and whether all of the file is intact.
+func ReadRecord[T any](path string) (value T, intact bool) {
+	text, _ := readFile(path)
+	if found := decodeRecord[T](text); found != nil {
+		return *found, bytes.Equal(text, encodeRecord(found))
+	}
+	return value, false
+}
+
+// WriteRecord stores a value durably, as JSON with checksums.
+func WriteRecord(path string, value any) error { return overwrite(path, encodeRecord(value)) }
+
+// VolumesRecord returns the path of the record of where the replica's files are.
+func (c *Config) VolumesRecord() string { return c.kept("volumes") }
+
+// ReliesOnFileFor reports whether only the configuration says that the data or the mark is at a path.
+func (c *Config) ReliesOnFileFor(path string) bool {
+	s := c.source
+	return path == c.DataDir && s.dataDir == "" && path != s.resolve(s.name()) ||
+		path == c.Mark && s.mark == "" && path != s.resolve(s.name()+".mark")
+}
+
+// IsFromSpare reports whether the configuration was damaged or gone when it was loaded.
+func (c *Config) IsFromSpare() bool {
+	return slices.ContainsFunc(c.Damage, func(d Damage) bool { return d.Path == c.source.path })
+}

@@ -1,0 +1,42 @@
+package server
+
+import (
+	"errors"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/server/volumes"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+)
+
+// guardFiles has a replica's files give an error while one of its volumes is missing, and be claimed only once none is.
+func (s *server) guardFiles(files *replica.Config) {
+	s.volumes = volumes.New(s.config, LogDirectory, CheckpointDirectory, SupersededDirectory)
+	for _, directory := range []*disk.Dir{&files.Log, &files.Marks, &files.Checkpoints, &files.Superseded} {
+		*directory = disk.Guarded(*directory, s.volumes.Check)
+	}
+	files.Claim = s.claimFiles
+}
+
+func (s *server) claimFiles() error { return s.claim.check(s.config, s.volumes) }
+
+// volumeWait is a replica's wait for a volume. As with a link that leads nowhere, time alone does not end it.
+type volumeWait struct {
+	since time.Time
+	// unrecorded is set once the log has said that the volumes cannot be recorded.
+	unrecorded bool
+}
+
+// reviewVolumes keeps the record of the volumes up to date, and gives up one that the group does without.
+func (s *server) reviewVolumes(w *volumeWait, now time.Time) {
+	err := s.volumes.Renew()
+	if !errors.Is(err, volumes.ErrMissing) {
+		if err != nil && !w.unrecorded {
+			s.events.emit(now, kindUnrecorded, "", "error", err)
+		}
+		*w = volumeWait{now, err != nil}
+	} else if now.Sub(w.since).Abs() >= replica.LinkPatience && s.replica.Spared() {
+		s.volumes.GiveUp()
+		s.events.emit(now, kindGivenUp, "", "error", err)
+	}
+}

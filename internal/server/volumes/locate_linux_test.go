@@ -1,0 +1,36 @@
+package volumes
+
+import (
+	"os"
+	"testing"
+
+	"github.com/prometheus/procfs"
+)
+
+func TestADirectoryThatIsMountedOnItselfIsNoVolume(t *testing.T) {
+	const point = `/var/lib/keel\040haul`
+	at := func(id int, device, root, point string) *procfs.MountInfo {
+		return &procfs.MountInfo{MountID: id, ParentID: max(id-1, 1), MajorMinorVer: device, Root: root, MountPoint: point}
+	}
+	root := at(1, "8:1", "/", "/")
+	for want, table := range map[mount][]*procfs.MountInfo{
+		{"/", 4}:                  {root, at(2, "8:1", point, point)},
+		{"/var/lib/keel haul", 1}: {root, at(2, "8:2", "/", point), at(3, "8:2", "/", point)},
+		{"/var/lib/keel haul", 4}: {root, at(2, "8:1", "/srv/a/b", point), at(3, "8:1", "/srv/a/b", point)},
+	} {
+		if got := mountIn(table, len(table), "/var/lib/keel haul/r1"); got != want {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+}
+
+func TestLinksAreFollowedToWhereFilesWouldBeMade(t *testing.T) {
+	home := resolve(t.TempDir(), 40)
+	for target, want := range map[string]string{"volume/r1": home + "/volume/r1/log", "/dev/null": home + "/r1/log", "r1": home + "/r1/log"} {
+		must(0, os.Symlink(target, home+"/r1"))
+		if got := resolve(home+"/r1/log", 40); got != want {
+			t.Errorf("a link to %s leads to %s", target, got)
+		}
+		must(0, os.Remove(home+"/r1"))
+	}
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package volumes
+
+func locate(string) mount { return mount{} }
