@@ -36,6 +36,8 @@ type chainLog struct {
 	trimmed   Checkpoint
 	// superseded has the histories that the disk has yet to set aside; see logsuperseded.go.
 	superseded []History
+	// givenUp is the epoch of the last history that was superseded. A false one can only have a state saved needlessly.
+	givenUp uint64
 	// audited is the audit's cursor. It counts down through the unlinked items, then the chain.
 	audited uint64
 

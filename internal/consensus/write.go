@@ -193,6 +193,7 @@ func (n *Node) feedStateMachine() {
 	var load bool
 	switch state := &n.applier; {
 	case !state.loadAnswered() || len(n.log.chain) == 0:
+	case len(n.log.superseded) > 0 && state.Loaded && !state.onChain(&n.log): // it may have what the history will lack
 	case !state.loaded():
 		// If a newer checkpoint is being fetched, loading the old one would only delay it.
 		load = len(n.log.wants) == 0 || !n.leaderHeard() || n.settled()
@@ -215,7 +216,7 @@ func (n *Node) requestLoad() {
 	if !n.log.anchored(&n.env, &n.mark) {
 		n.restart("the anchor is not the mark's")
 	} else if len(n.log.chain) > 0 {
-		n.env.emit(Load{LoadID: n.applier.requestedLoad, Checkpoint: n.log.anchor, Savepoint: n.savepoint()})
+		n.env.emit(Load{LoadID: n.applier.requestedLoad, Checkpoint: n.log.anchor, Savepoint: n.savepoint(), Superseded: n.log.supersededEpoch()})
 	}
 }
 

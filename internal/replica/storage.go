@@ -18,6 +18,8 @@ import (
 type storage interface {
 	// save begins to write a snapshot, in place of any other, and closes it in the end. It does not wait.
 	save(snapshot *merkle.Snapshot)
+	// setStateAside reports whether some history has all of a state. If none has, it gets on with making one, and does not wait.
+	setStateAside(store *merkle.Store, state protocol.AppliedState, post func(any)) (done bool)
 	// lend lets a peer's refill be served from the store's memory, if there is one. It does not wait.
 	lend(store *merkle.Store)
 	// boundSave keeps a save from retaining too much of the store's memory, by waiting for it or by

@@ -20,22 +20,18 @@ import (
 // shares blobs with the live checkpoints. So the directory is the only state, and an operator
 // deletes a history by deleting its file.
 //
-// After a crash a history may be set aside again, with a hole filled or a record lost. So the name
-// also has the number of records, and no file is ever read or replaced for the sake of another.
+// After a crash a history may be set aside again, with a hole filled or a record lost. So the name also
+// has the number of records and a digest of their hashes, and no file is ever replaced for the sake of another.
+// Any history may be the last copy of a write, so the replica deletes none.
 
-// The notices about superseded histories.
-const (
-	NoticeSetAside  protocol.NoticeKind = "set-aside"
-	NoticePushedOut protocol.NoticeKind = "pushed-out"
-)
+// NoticeSetAside reports a new history.
+const NoticeSetAside protocol.NoticeKind = "set-aside"
 
 const (
-	// maxHistories is how many histories are kept, and maxLesserBytes bounds the total size of all
-	// but the main history; see surplus.
-	maxHistories   = 4
-	maxLesserBytes = 256 << 20
+	// maxPinned is for how many histories the checkpoint store has pins, beside those of the live checkpoints.
+	maxPinned = 8
 
-	historyName, countSuffix = "epoch-%d-position-%d-%x", "-records-%d"
+	historyName, countSuffix, digestSuffix = "epoch-%d-position-%d-%x", "-records-%d", "-%x"
 	// unfinishedName is the name of a history's file while it is being written.
 	unfinishedName = "unfinished"
 )
@@ -50,12 +46,22 @@ type History struct {
 	root checksum.Hash
 	// count is that of the records in the file. The name omits it if it is zero, as all names of format 2 do.
 	count uint64
+	// digest is that of the records' hashes. Names of formats 2 and 3 omit it.
+	digest uint64
+}
+
+func (h *History) include(record checksum.Hash) {
+	h.count++
+	h.digest = checksum.OfNumbers(h.digest, binary.BigEndian.Uint64(record[:]))
 }
 
 func (h History) fileName() string {
 	name := fmt.Sprintf(historyName, h.Epoch, h.Position, h.root[:])
 	if h.count > 0 {
 		name += fmt.Sprintf(countSuffix, h.count)
+	}
+	if h.digest != 0 {
+		name += fmt.Sprintf(digestSuffix, h.digest)
 	}
 	return name
 }
@@ -69,7 +75,7 @@ func Histories(directory disk.Dir) ([]History, error) {
 func historiesAmong(names []string) (all []History) {
 	for _, name := range names {
 		h, root := History{Name: name}, []byte(nil)
-		_, _ = fmt.Sscanf(name, historyName+countSuffix, &h.Epoch, &h.Position, &root, &h.count) // a name that does not parse fails the comparison below
+		_, _ = fmt.Sscanf(name, historyName+countSuffix+digestSuffix, &h.Epoch, &h.Position, &root, &h.count, &h.digest) // a name that does not parse fails the comparison below
 		if copy(h.root[:], root); h.fileName() == name {
 			all = append(all, h)
 		}
@@ -87,16 +93,20 @@ func (s *logWriter) setAside(history *protocol.History, post func(any)) error {
 	if len(history.Records) == 0 {
 		return nil
 	}
-	h := History{Epoch: history.Epoch, Position: history.Position, root: history.Anchor.Root, count: uint64(len(history.Records))}
+	h := History{Epoch: history.Epoch, Position: history.Position, root: history.Anchor.Root}
+	whole := h
+	for _, point := range history.Records {
+		whole.include(point.Hash)
+	}
 	names, err := directory.List()
-	if err != nil || slices.Contains(names, h.fileName()) {
+	if err != nil || slices.Contains(names, whole.fileName()) {
 		return err
 	}
 	file, err := directory.Create(unfinishedName)
 	if err != nil {
 		return err
 	}
-	h.count, err = s.copyRecords(history, file)
+	err = s.copyRecords(history, file, h.include)
 	name := h.fileName()
 	taken := slices.Contains(names, name)
 	if err = errors.Join(err, file.Close()); err == nil && !taken {
@@ -109,9 +119,9 @@ func (s *logWriter) setAside(history *protocol.History, post func(any)) error {
 	return nil
 }
 
-func (s *logWriter) copyRecords(history *protocol.History, file disk.File) (count uint64, err error) {
+func (s *logWriter) copyRecords(history *protocol.History, file disk.File, copied func(checksum.Hash)) error {
 	if err := file.Truncate(0); err != nil {
-		return 0, err
+		return err
 	}
 	// The writer keeps its first error for Flush.
 	out := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), 64<<10)
@@ -120,10 +130,10 @@ func (s *logWriter) copyRecords(history *protocol.History, file disk.File) (coun
 	for _, point := range history.Records {
 		if data, err := s.log.Read(point.Hash); err == nil { // skip damaged records
 			_, _ = out.Write(Join(nil, data))
-			count++
+			copied(point.Hash)
 		}
 	}
-	return count, errors.Join(s.log.Err(), out.Flush(), file.Sync())
+	return errors.Join(s.log.Err(), out.Flush(), file.Sync())
 }
 
 // read returns a history's checkpoint, and those of its records that are intact.
@@ -146,104 +156,27 @@ func (h History) read(directory disk.Dir) (anchor protocol.Checkpoint, records [
 	return anchor, records, err
 }
 
-// supersededRoots returns the checkpoints of the histories, after it has deleted any that do not fit.
-func (k *checkpointer) supersededRoots(post func(any)) (roots []checksum.Hash, err error) {
+func rootsOf(histories []History) []checksum.Hash {
+	var all []checksum.Hash
+	for _, h := range histories {
+		all = append(all, h.root)
+	}
+	return roots(all)
+}
+
+// listSuperseded finds out which checkpoints the histories and the strays need. After an error it goes by what it knew.
+func (k *checkpointer) listSuperseded() error {
 	names, err := k.config.Superseded.List()
 	if err == nil {
+		k.superseded = rootsOf(historiesAmong(names))
 		k.stray.look(names)
 	}
-	all := historiesAmong(names)
-	copies := copiesAmong(all)
-	if sizes, known := k.sizes(copies); known {
-		for _, i := range surplus(sizes) {
-			for _, h := range copies[i] {
-				if k.config.Superseded.Remove(h.Name) == nil { // on failure, the next call tries again
-					post(protocol.Notice{Kind: NoticePushedOut, Detail: h.Name})
-				}
-			}
-		}
-	}
-	return rootsOf(all), err
+	return err
 }
 
-// copiesAmong groups the files that differ only in their number of records. Each may have what
-// another lacks, so they take one place, and stay or go together.
-func copiesAmong(all []History) (copies [][]History) {
-	for i, h := range all {
-		if i == 0 || h.Epoch != all[i-1].Epoch || h.Position != all[i-1].Position || h.root != all[i-1].root {
-			copies = append(copies, nil)
-		}
-		copies[len(copies)-1] = append(copies[len(copies)-1], h)
-	}
-	return copies
-}
-
-func rootsOf(histories []History) (roots []checksum.Hash) {
-	for _, h := range histories {
-		roots = append(roots, h.root)
-	}
-	return roots
-}
-
-// sizes returns the size of each history in bytes. The sizes are not known if there are fewer than
-// two histories, or until the checkpoint store has measured them all.
-func (k *checkpointer) sizes(copies [][]History) (sizes []int64, known bool) {
-	if len(copies) < 2 {
-		return nil, false
-	}
-	var all []History
-	for _, files := range copies {
-		checkpoint, known := k.checkpoints.Size(files[0].root)
-		if !known && len(copies) <= maxHistories+1 {
-			return nil, false
-		}
-		var records int64
-		for _, h := range files {
-			file, err := k.config.Superseded.Open(h.Name)
-			if err != nil {
-				return nil, false
-			}
-			size, err := file.Size()
-			if errors.Join(err, file.Close()) != nil {
-				return nil, false
-			}
-			records = max(records, size) // a sum would let a second copy push out another history
-		}
-		all, sizes = append(all, files[0]), append(sizes, checkpoint+records)
-	}
-	return countSharedOnce(all, sizes), true
-}
-
-// countSharedOnce charges a checkpoint without a log to the next history of its epoch. The two share
-// most blobs, and each may have what the other has lost, so neither may push the other out.
-func countSharedOnce(all []History, sizes []int64) []int64 {
-	for i := 1; i < len(sizes); i++ {
-		if all[i-1].Position == 0 && all[i-1].Epoch == all[i].Epoch {
-			sizes[i-1], sizes[i] = 0, max(sizes[i-1], sizes[i])
-		}
-	}
-	return sizes
-}
-
-// surplus returns the indexes of the histories to delete, given their sizes, oldest first.
-// The main history is the newest that is at least half as large as the largest, and always
-// stays. The others stay, largest first, as long as they fit in maxLesserBytes.
-func surplus(sizes []int64) (indexes []int) {
-	main, largest, others := 0, slices.Max(sizes), []int(nil)
-	for i, size := range sizes {
-		if others = append(others, i); size >= largest/2 {
-			main = i
-		}
-	}
-	others = slices.Delete(others, main, main+1)
-	slices.SortStableFunc(others, func(a, b int) int { return cmp.Compare(sizes[b], sizes[a]) })
-	room, places := int64(maxLesserBytes), maxHistories-1
-	for _, i := range others {
-		if sizes[i] <= room && places > 0 {
-			room, places = room-sizes[i], places-1
-		} else {
-			indexes = append(indexes, i)
-		}
-	}
-	return indexes
+// pinned returns the histories' checkpoints that the store must be told to keep. If they are too many, the store
+// has to be opened again, and then preserves all its files instead. It is opened once more when few enough are left.
+func (k *checkpointer) pinned() (pinned []checksum.Hash, reopen bool) {
+	pinned = slices.DeleteFunc(slices.Clone(k.superseded), func(root checksum.Hash) bool { return slices.Contains(k.preserved, root) })
+	return pinned, len(pinned) > maxPinned || len(k.preserved) > 0 && len(k.superseded) <= maxPinned
 }

@@ -62,7 +62,6 @@ var lines = map[any]line{
 	kindGivenUp:     {slog.LevelWarn, "its files are out of reach and a majority serves, so it goes on without them"},
 
 	replica.NoticeSetAside:   {slog.LevelWarn, "a new epoch may lack writes that it held, so it has set its history aside for `keelhaul export`"},
-	replica.NoticePushedOut:  {slog.LevelWarn, "deleted a history that was set aside, since there is no room for it beside the others"},
 	replica.NoticeUnreadable: {slog.LevelWarn, "moved aside what it could not read, and goes on without it"},
 	replica.NoticeWrongPatch: {slog.LevelError, "a patch in a checkpoint was wrong and is replaced; without corruption that is a bug"},
 	replica.NoticeOverruled:  {slog.LevelWarn, "its quota or history is not the group's, which hold until a majority is configured alike"},

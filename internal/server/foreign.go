@@ -68,12 +68,8 @@ func claimFiles(c *config.Config) error {
 	}
 	group, foreign, spareErr := c.ForeignGroup()
 	evidence := config.SpareFile
-	if spareErr != nil && !origin.Own {
-		// A group of disk format 1 kept no spare copy, and is known by its log. Of a log that was given up
-		// unread nothing is known, so the checkpoints beside it may be another group's too, unless they or a history show whose they are.
-		evidence = LogDirectory
-		unknown := gaveUpLog(c.DataDir) && mayHoldForeignData(c)
-		foreign = origin.Earlier || origin.Framed && !errors.Is(spareErr, fs.ErrNotExist) || unknown
+	if !foreign && group != c.Group && !origin.Own {
+		evidence, foreign = LogDirectory, looksForeign(c, origin, spareErr)
 	}
 	if !foreign {
 		return origin.Unknown
@@ -84,6 +80,17 @@ func claimFiles(c *config.Config) error {
 	return inspect(c).Unknown
 }
 
+// looksForeign judges files that have neither a spare copy that says whose they are, nor a log of this group's.
+func looksForeign(c *config.Config, log wal.Origin, spareErr error) bool {
+	// A group of disk format 1 kept no spare copy.
+	if spareErr != nil && (log.Earlier || log.Framed && !errors.Is(spareErr, fs.ErrNotExist)) {
+		return true
+	}
+	// Of a log that was given up unread nothing is known, so whatever lies beside it may be another group's too.
+	written := log.Framed || log.Unknown == nil && checkpoint.Framed(ReplicaConfig(c).Checkpoints)
+	return written && !holdsOwnData(c) || spareErr != nil && gaveUpLog(c.DataDir) && mayHoldForeignData(c)
+}
+
 func inspect(c *config.Config) wal.Origin {
 	files := ReplicaConfig(c)
 	return wal.Inspect(files.Log, files.Marks, files.MarkName, files.Secret)
@@ -91,13 +98,16 @@ func inspect(c *config.Config) wal.Origin {
 
 // mayHoldForeignData reports whether there are checkpoints or histories, and none is seen to be this group's.
 func mayHoldForeignData(c *config.Config) bool {
-	files := ReplicaConfig(c)
 	directories, _ := fs.Glob(os.DirFS(c.DataDir), CheckpointDirectory+"*") // with its shelf, and its stand-in
-	histories, err := replica.Histories(files.Superseded)
-	if len(directories)+len(histories) == 0 && err == nil {
-		return false
-	}
-	return !checkpoint.WrittenUnder(&c.HashKey, files.Checkpoints) && !slices.ContainsFunc(histories, func(h replica.History) bool { return h.IsOf(files) })
+	histories, err := replica.Histories(ReplicaConfig(c).Superseded)
+	return (len(directories)+len(histories) > 0 || err != nil) && !holdsOwnData(c)
+}
+
+// holdsOwnData reports whether a checkpoint or a history is seen to be this group's.
+func holdsOwnData(c *config.Config) bool {
+	files := ReplicaConfig(c)
+	histories, _ := replica.Histories(files.Superseded) // what cannot be read shows nothing
+	return checkpoint.WrittenUnder(&c.HashKey, files.Checkpoints) || slices.ContainsFunc(histories, func(h replica.History) bool { return h.IsOf(files) })
 }
 
 func gaveUpLog(dataDir string) bool {
@@ -150,38 +160,8 @@ func setAsideForeignData(dataDir string, group [16]byte, evidence string) error 
 		message = "found data that may be another group's, and set it aside"
 	}
 	slog.Warn(message, "event", "foreign-data", "in", target)
-	if os.Remove(target) != nil { // an empty one must not push out one that has data
-		pruneForeignData(dataDir, target)
-	}
+	_ = os.Remove(target) // if it has stayed empty
 	return nil
-}
-
-// pruneForeignData keeps two directories of foreign data: the newest, and the largest of the others.
-func pruneForeignData(dataDir, newest string) {
-	entries, _ := os.ReadDir(dataDir) // the log writer reports a failing disk
-	var kept string
-	for _, entry := range entries {
-		path := filepath.Join(dataDir, entry.Name())
-		if !strings.HasPrefix(entry.Name(), foreignPrefix) || path == newest {
-			continue
-		}
-		if kept == "" || treeSize(path) > treeSize(kept) {
-			kept, path = path, kept
-		}
-		if path != "" {
-			slog.Warn("deleted another group's data to make room", "event", "foreign-data", "in", path, "error", os.RemoveAll(path))
-		}
-	}
-}
-
-func treeSize(root string) (size int64) {
-	_ = filepath.Walk(root, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil {
-			size += info.Size()
-		}
-		return nil // what cannot be read does not count
-	})
-	return size
 }
 
 func syncDirectory(path string) error {

@@ -204,6 +204,18 @@ func TestFilesOfUnknownOriginAreSetAside(t *testing.T) {
 	}
 }
 
+func (m *member) saveCheckpoint(key checksum.Key) {
+	store, err := checkpoint.Open(ReplicaConfig(m.Config).Checkpoints, checkpoint.Options{Key: key})
+	must(m.t, err)
+	state := merkle.New(merkle.Options{Key: key})
+	state.Put([]byte("k"), []byte("v"))
+	for store.Save(state.Snapshot()); !slices.Contains(store.Report().Held, state.Root()); store.Step() {
+		must(m.t, errors.Join(store.Err(), store.Report().WriteErr))
+		store.Tick(0)
+	}
+	store.Close()
+}
+
 func TestCheckpointsBesideALogThatWasGivenUpShowWhoseTheyAre(t *testing.T) {
 	for name, own := range map[string]bool{"this group's": true, "another group's": false} {
 		m := newGroup(t, 1)[0]
@@ -211,15 +223,7 @@ func TestCheckpointsBesideALogThatWasGivenUpShowWhoseTheyAre(t *testing.T) {
 		if !own {
 			key = checksum.NewKey([32]byte{1})
 		}
-		store, err := checkpoint.Open(ReplicaConfig(m.Config).Checkpoints, checkpoint.Options{Key: key})
-		must(t, err)
-		state := merkle.New(merkle.Options{Key: key})
-		state.Put([]byte("k"), []byte("v"))
-		for store.Save(state.Snapshot()); !slices.Contains(store.Report().Held, state.Root()); store.Step() {
-			must(t, errors.Join(store.Err(), store.Report().WriteErr))
-			store.Tick(0)
-		}
-		store.Close()
+		m.saveCheckpoint(key)
 		log := filepath.Join(m.DataDir, LogDirectory)
 		must(t, errors.Join(os.Remove(filepath.Join(m.DataDir, config.SpareFile)), os.Rename(log, log+".junk")))
 		must(t, claimFiles(m.Config))

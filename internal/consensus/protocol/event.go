@@ -141,6 +141,8 @@ type (
 		Checkpoint Checkpoint
 		// Savepoint, unless it is zero, is the same or a later state, which may be resumed instead.
 		Savepoint Checkpoint
+		// Superseded, unless it is zero, is an epoch whose writes the log may lack. A state of that epoch is set aside first.
+		Superseded uint64
 	}
 
 	// Apply asks for a record to be applied. It is ignored unless the record is the next in the log.

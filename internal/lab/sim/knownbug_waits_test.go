@@ -1,13 +1,9 @@
 package sim
 
 import (
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-	"github.com/keelhaul/keelhaul/internal/replica"
-	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // The files may be intact, and the last copy. Without give_up_after the group prefers them to its 30 s.
@@ -54,25 +50,5 @@ func TestKnownBugAWipedMajorityWaitsIfItsClocksDiffer(t *testing.T) {
 		cast[0].clockOffset -= 24 * 3600 * protocol.Second
 		g.Heal()
 		g.ConvergesWithin(bound)
-	})
-}
-
-func TestKnownBugAWriteThatALateReplicaHasOnlyInMemoryIsNotSetAside(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
-		put, late := g.Fill()[0], g.nodes[2]
-		g.Run(time.Second)
-		g.AllowResets()
-		g.CutOff(late)
-		g.Wipe(g.nodes[:2]...)
-		g.ConvergesWithin(bound)
-		late.log.Restore(disk.NewMemory(0))
-		late.checkpoints.Restore(disk.NewMemory(0))
-		g.Heal()
-		g.Run(time.Second)
-		g.ConvergesWithin(bound)
-		g.Should(slices.ContainsFunc(g.Histories(late), func(h replica.History) bool {
-			values, _ := g.Backup(late, h)
-			return values[put.key] == put.value
-		}), "%v had the last copy of %v, and has not set it aside", late, put)
 	})
 }

@@ -366,7 +366,7 @@ func TestSmallHistoriesDoNotPushOutALargeOne(t *testing.T) {
 		g.Demand(!g.Has(last), "the last reset has lost nothing")
 		g.Churn()
 		g.Exports(survivors, puts...)
-		g.Demand(len(g.Histories(survivors[0])) == 4, "%v keeps %v", survivors[0], g.Histories(survivors[0]))
+		g.Demand(len(g.Histories(survivors[0])) == 7, "%v keeps %v", survivors[0], g.Histories(survivors[0]))
 	})
 }
 

@@ -183,6 +183,9 @@ func WrittenUnder(key *checksum.Key, dir disk.Dir) bool {
 	return blobs.WrittenUnder(key, disk.ReadOnly(dir))
 }
 
+// Framed reports whether a directory is seen to have blobs of any group, and not mere garbage. It changes nothing.
+func Framed(dir disk.Dir) bool { return blobs.Framed(disk.ReadOnly(dir)) }
+
 // Close gives up the Save in progress and closes the files.
 func (s *Store) Close() {
 	defer s.catch()

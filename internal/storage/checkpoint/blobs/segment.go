@@ -96,6 +96,31 @@ func segmentNumber(name string) (uint32, bool) {
 
 // WrittenUnder reports whether some segment that can be read begins with a frame under this key. It changes nothing.
 func WrittenUnder(key *checksum.Key, dir disk.Dir) bool {
+	return anySegment(dir, func(file disk.File) bool {
+		var start [8]byte
+		_, err := file.ReadAt(start[:], 0)
+		return err == nil && unguarded(guardSalt(key), start[:]) == 0
+	})
+}
+
+// Framed is like [WrittenUnder], for any key. The guards of two frames differ by the same, give or take a carry, whatever their salt.
+func Framed(dir disk.Dir) bool {
+	return anySegment(dir, func(file disk.File) bool {
+		var unsalted [2]uint32
+		var e entry
+		for i := range unsalted {
+			var start [8]byte
+			_, err := file.ReadAt(start[:], int64(i*e.span()))
+			if e.shape = le.Uint32(start[:]); err != nil || e.size() == 0 || e.shape == le.Uint32(start[4:]) {
+				return false
+			}
+			unsalted[i] = le.Uint32(start[4:]) - guard(0, e.shape)
+		}
+		return unsalted[0]-unsalted[1]+1 <= 2
+	})
+}
+
+func anySegment(dir disk.Dir, is func(disk.File) bool) bool {
 	names, _ := dir.List() // what cannot be read shows nothing
 	return slices.ContainsFunc(names, func(name string) bool {
 		if _, ok := segmentNumber(name); !ok {
@@ -106,9 +131,7 @@ func WrittenUnder(key *checksum.Key, dir disk.Dir) bool {
 			return false
 		}
 		defer file.Close()
-		var start [8]byte
-		_, err = file.ReadAt(start[:], 0)
-		return err == nil && unguarded(guardSalt(key), start[:]) == 0
+		return is(file)
 	})
 }
 

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/slow"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+)
+
+// leaveBehind has the first two of three replicas open an empty epoch while the third is cut off.
+func (g *stage) leaveBehind() (late *node) {
+	late = g.nodes[2]
+	g.Run(time.Second)
+	g.AllowResets()
+	g.CutOff(late)
+	g.Wipe(g.nodes[:2]...)
+	defer g.keepOrdering(seatsOf(late), g.nodes[:2]...)()
+	g.ConvergesWithin(bound)
+	return late
+}
+
+func TestAWriteThatALateReplicaHasOnlyInMemoryIsSetAside(t *testing.T) {
+	type lost struct{ log, checkpoints bool }
+	stories := map[string]lost{"all its files": {true, true}, "its log": {log: true}, "its checkpoints": {checkpoints: true}, "nothing": {}}
+	variants(t, Options{Replicas: 3}, stories, func(g *stage, lost lost) {
+		puts := append(g.Fill(), g.Put("only in the log"))
+		late := g.leaveBehind()
+		if lost.log {
+			late.log.Restore(disk.NewMemory(0))
+		}
+		if lost.checkpoints {
+			late.checkpoints.Restore(disk.NewMemory(0))
+		}
+		g.Heal()
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.Churn()
+		g.Exports([]*node{late}, puts...)
+		g.Demand(lost.log || lost.checkpoints || len(g.Histories(late)) == 1, "%v has set aside %v", late, g.Histories(late))
+	})
+}
+
+// They are more than the checkpoint store has pins for.
+func TestNoHistoryIsDeletedUnasked(t *testing.T) {
+	slow.Test(t)
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		late := g.nodes[2]
+		var rounds [][]*operation
+		for round := range 24 {
+			rounds = append(rounds, g.Fill())
+			g.leaveBehind()
+			g.Heal()
+			if g.ConvergesWithin(bound); round == 12 {
+				g.PowerCycle(late)
+				g.ConvergesWithin(bound)
+			}
+		}
+		g.Churn()
+		all := g.Histories(late)
+		g.Demand(len(all) == len(rounds), "%v keeps %d histories", late, len(all))
+		for i, puts := range rounds {
+			values, complete := g.Backup(late, all[i])
+			g.Demand(complete && !slices.ContainsFunc(puts, func(put *operation) bool { return values[put.key] != put.value }), "%s lacks writes", all[i].Name)
+		}
+
+		for _, h := range all[1:] {
+			supersededDisk(late).Delete(h.Name)
+		}
+		before, _ := late.checkpoints.List()
+		g.Churn()
+		after, _ := late.checkpoints.List()
+		g.Demand(len(after) < len(before)/2, "%d of %d files are left", len(after), len(before))
+		g.Exports([]*node{late}, rounds[0]...)
+	})
+}
