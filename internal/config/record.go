@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"slices"
 )
 
 // encodeRecord repeats one checksummed line, so that a few flipped bits leave a line intact.
@@ -39,15 +38,3 @@ func WriteRecord(path string, value any) error { return overwrite(path, encodeRe
 
 // VolumesRecord returns the path of the record of where the replica's files are.
 func (c *Config) VolumesRecord() string { return c.kept("volumes") }
-
-// ReliesOnFileFor reports whether only the configuration says that the data or the mark is at a path.
-func (c *Config) ReliesOnFileFor(path string) bool {
-	s := c.source
-	return path == c.DataDir && s.dataDir == "" && path != s.resolve(s.name()) ||
-		path == c.Mark && s.mark == "" && path != s.resolve(s.name()+".mark")
-}
-
-// IsFromSpare reports whether the configuration was damaged or gone when it was loaded.
-func (c *Config) IsFromSpare() bool {
-	return slices.ContainsFunc(c.Damage, func(d Damage) bool { return d.Path == c.source.path })
-}

@@ -20,7 +20,7 @@ const SpareFile = "spare"
 // spare is a checksummed copy of a configuration and its credentials, as they were
 // when they were last accepted. The authority writes one among the credentials, so
 // that a new machine has a copy before its first start. A running replica keeps one
-// in its data directory and one beside its mark.
+// in its data directory and one beside its mark, and a third beside its keys if either has moved.
 type spare struct {
 	// Serial rises with each accepted change. It is 0 in the authority's copy.
 	Serial uint64
@@ -83,6 +83,9 @@ func (s source) findSpare(text []byte) (newest *spare) {
 	keys := places("", "keys", filepath.Join("keys", name))
 	for _, dir := range append(places(s.dataDir, "data_dir", name), keys...) {
 		look(filepath.Join(dir, SpareFile))
+	}
+	for _, dir := range keys {
+		look(filepath.Join(dir+KeptSuffix, SpareFile))
 	}
 	for _, encoded := range found {
 		if candidate := decodeSpare(encoded); candidate != nil && (newest == nil || candidate.Serial > newest.Serial) && s.owns(candidate, text, keys) {
@@ -165,7 +168,17 @@ func (c *Config) SaveSpares() (err error) {
 			err = errors.Join(err, overwrite(path, want))
 		}
 	}
+	c.keepSpare(want)
 	return err
+}
+
+// keepSpare puts a copy beside the keys if only the configuration says where the other copies are.
+func (c *Config) keepSpare(want []byte) {
+	s, path := c.source, filepath.Join(c.Dir+KeptSuffix, SpareFile)
+	moved := s.dataDir == "" && c.DataDir != s.resolve(s.name()) || s.mark == "" && c.Mark != s.resolve(s.name()+".mark")
+	if found, err := readFile(path); (moved || err == nil) && !bytes.Equal(found, want) {
+		_ = overwrite(path, want) // that place may be read-only
+	}
 }
 
 func overwrite(path string, content []byte) error {

@@ -16,6 +16,8 @@ Copies of the record lie with the files, so that files which were moved are told
 
 A record that fails its checksums is no record. A missing volume, or a false record, is given up after 20 s if a majority serves without the replica.
 
+A replica whose configuration has moved its files keeps a spare copy of it in the same place (`TestLostConfigurationCannotRollBackMovedData`).
+
 What is left: a replica that has never run on its volume, or cannot write beside its keys, has no record.
 
 **Test.** `TestAMajorityThatBootsBeforeItsVolumesAreMountedWaitsForThem` and `TestNothingIsStoredUnderVolumesThatGoAwayWhileTheGroupServes` use real mounts.

@@ -254,11 +254,13 @@ func TestLostConfigurationCannotRollBackMovedData(t *testing.T) {
 	}
 	restart()
 	g.awaitServing()
-	for seat, endpoint := range g.Endpoints() {
+	for seat := range 3 {
 		g.awaitDamagedFiles(seat, cluster.Name(seat)+".toml")
-		if status := cluster.ReadStatus(endpoint); status.Epoch <= 1 {
-			t.Errorf("%s serves without its data, in epoch %d", cluster.Name(seat), status.Epoch)
-		}
+	}
+	c := must(client.New(client.Config{Endpoints: g.Endpoints(), Timeout: patience}))
+	defer c.Close()
+	if got := must(c.Get(t.Context(), "precious")); string(got.Value()) != "1" {
+		t.Errorf("the group serves without its data, in epoch %d", got.Stamp.Epoch)
 	}
 }
 

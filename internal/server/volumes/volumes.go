@@ -4,7 +4,7 @@
 //	at a path there is                                   which means         the replica
 //	a volume mounted as on record, whatever it holds     wiped, or replaced  goes on
 //	its files, with a copy of the latest record          moved               goes on
-//	anything, and the path is not the one on record      configured anew     goes on, unless its configuration is lost
+//	anything, and the path is not the one on record      configured anew     goes on
 //	the directory that lies under the mount on record    not mounted         waits
 package volumes
 
@@ -140,9 +140,7 @@ func (w *Watch) survey() survey {
 		// The record's own volume cannot go without it, nor a directory's without the data directory that shares it.
 		at := place{path, w.locate(path)}
 		if point := at.Mount.Point; depth(point) == 0 || point == home || i > 1 && point == s.now[1].Mount.Point {
-			if at.Mount = (mount{}); !c.ReliesOnFileFor(path) {
-				at.Path = ""
-			}
+			at = place{}
 		}
 		s.now = append(s.now, at)
 	}
@@ -158,15 +156,9 @@ func (w *Watch) missing(s survey) error {
 		if i == 0 {
 			beside = s.byMark
 		}
-		var why string
-		switch {
-		case was.Path == path && s.now[i].Mount.liesUnder(was.Mount):
-			why = "mount the volume that was at " + was.Mount.Point
-		case was.Path != path && was.Path != "" && w.config.IsFromSpare():
-			why = "put back the configuration that named " + was.Path
-		}
-		if why != "" && (!slices.Contains(beside.record, was) || isEmpty(path)) {
-			return &fs.PathError{Op: "open", Path: path, Err: fmt.Errorf("%w: %s, or if they are gone for good, delete %s", ErrMissing, why, s.kept.path)}
+		if was.Path == path && s.now[i].Mount.liesUnder(was.Mount) && (!slices.Contains(beside.record, was) || isEmpty(path)) {
+			err := fmt.Errorf("%w: mount the volume that was at %s, or if it is gone for good, delete %s", ErrMissing, was.Mount.Point, s.kept.path)
+			return &fs.PathError{Op: "open", Path: path, Err: err}
 		}
 	}
 	return nil

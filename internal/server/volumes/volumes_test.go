@@ -87,10 +87,6 @@ func TestWhatAReplicaWaitsFor(t *testing.T) {
 			must(0, errors.Join(m.start(), os.Remove(m.DataDir+"/log/1")))
 			delete(m.mounts, m.DataDir+"/log")
 		},
-		"the configuration that named its paths": func(m *machine) {
-			clear(m.mounts)
-			must(0, errors.Join(m.start(), os.Remove(config.Path(m.home, 0))))
-		},
 	} {
 		m := newMachine(t)
 		change(m)
