@@ -18,7 +18,7 @@ func locate(path string) mount {
 	if err != nil {
 		return mount{}
 	}
-	defer unix.Close(descriptor) //nolint:errcheck // nothing was written
+	defer unix.Close(descriptor)
 	self, err := procfs.Self()
 	if err != nil {
 		return mount{}
