@@ -51,6 +51,7 @@ func (l *chainLog) extend(env *environment, mark *markState, held *checkpoints, 
 	if jumped && mark.listening.done && base.Position > 0 {
 		env.notify(NoticeJumped, "from %v to the checkpoint at position %d", tip, base.Position)
 	}
+	l.setAsideIfDropped(env, mark)
 	l.trim(base)
 	l.unlinked = slices.DeleteFunc(l.unlinked, func(it *item) bool { return l.at(it.Position) == it })
 	return true

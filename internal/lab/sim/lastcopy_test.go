@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/slow"
+	"github.com/keelhaul/keelhaul/internal/config/manifest/change"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
@@ -73,5 +74,58 @@ func TestNoHistoryIsDeletedUnasked(t *testing.T) {
 		after, _ := late.checkpoints.List()
 		g.Demand(len(after) < len(before)/2, "%d of %d files are left", len(after), len(before))
 		g.Exports([]*node{late}, rounds[0]...)
+	})
+}
+
+func TestAStandbySetsAsideWhatARollCallOnOldDisksLacks(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]bool{"soon": false, "after the log was trimmed": true}, func(g *stage, late bool) {
+		g.Fill()
+		g.SignOnly(change.Goal{Add: g.Authority().newcomer(3)}, 1)
+		for _, n := range g.nodes {
+			n.adopt(g.operator.latest())
+		}
+		g.Run(3 * time.Second)
+		voters, standby := g.nodes[:3], g.nodes[3]
+		images := []disks{voters[0].clone(), voters[1].clone(), voters[2].clone()}
+		put := g.Put("feeder/7")
+		g.Run(time.Second)
+		g.AllowUntracedLoss()
+		g.checker.judgeFrom = never
+		g.CutOff(standby)
+		for i, n := range voters {
+			n.cutPower()
+			g.Swap(n, images[i])
+		}
+		if g.Run(5 * time.Second); late {
+			g.Churn()
+		}
+		g.PowerCycle(standby)
+		g.Heal()
+		g.Run(5 * time.Second)
+		g.Demand(!g.Has(put), "the group has kept the write")
+		g.Exports([]*node{standby}, put)
+		g.Remove(standby.seat)
+	})
+}
+
+func TestADiskThatARollCallDidNotSeeSetsItsSealedWritesAside(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.Fill()
+		images := []disks{g.nodes[0].clone(), g.nodes[1].clone(), g.nodes[2].clone()}
+		put := g.Put("feeder/7")
+		g.Run(time.Second)
+		latest := g.nodes[2].clone()
+		g.AllowUntracedLoss()
+		g.checker.judgeFrom = never
+		for i, n := range g.nodes[:3] {
+			n.cutPower()
+			g.Swap(n, images[i])
+		}
+		g.ConvergesWithin(bound)
+		g.nodes[2].cutPower()
+		g.Swap(g.nodes[2], latest)
+		g.ConvergesWithin(bound)
+		g.Demand(!g.Has(put), "the group has kept the write")
+		g.Exports(g.nodes[2:3], put)
 	})
 }

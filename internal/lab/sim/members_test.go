@@ -202,6 +202,7 @@ func TestRevivedFounderYieldsToTheRealGroup(t *testing.T) {
 		g.Reads(put)
 		now := g.Put("probe").stamp
 		g.Demand(now.epoch > stray.stamp.epoch && now.index > stray.stamp.index, "%v follows %v", now, stray)
+		g.Exports([]*node{founder}, stray)
 	})
 }
 
