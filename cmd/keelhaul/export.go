@@ -44,7 +44,7 @@ that the lowest index after which "keelhaul epochs" says that writes may be lost
 ANY epoch after the one in the history's name.
 The last writes of a log may never have been confirmed. So of several replicas'
 histories of one epoch, take the one whose backup names the highest ballot.
-Names that differ only in their number of records are copies of one history: try the
+Names that differ only after "records" are copies of one history: try the
 highest number first. If a backup or a list of writes may lack anything, it is
 written, and export fails.
 

@@ -38,8 +38,8 @@ the supervisor.
 
 It writes only its data directory, its mark, a spare copy of its configuration and
 keys beside the mark, and its run directory. It starts on them in any condition:
-missing, empty, old or full of random bytes. Once the group's members have changed, it
-also keeps their list in a directory beside its keys, such as keys/r3.kept.`,
+missing, empty, old or full of random bytes. It also keeps the list of members, and
+a record of its volumes, in a directory beside its keys, such as keys/r3.kept.`,
 		Example: "  keelhaul serve --config north/r3.toml",
 		Args:    cobra.NoArgs,
 		Run: func(*cobra.Command, []string) {
