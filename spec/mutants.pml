@@ -114,6 +114,18 @@
 #define RESET(w) false
 #endif
 
+/* A corrupt majority goes on without the absent, though it has no whole state. */
+#ifdef GO_ON_FROM_NOTHING
+#undef MAY_GO_ON
+#define MAY_GO_ON(all_here, intact) true
+#endif
+
+/* A stranger counts towards a corrupt majority. */
+#ifdef STRANGER_IS_CORRUPT
+#undef CORRUPT
+#define CORRUPT(s, w, _) (w[s].here && !INTACT(w[s]))
+#endif
+
 /* There is no roll call. */
 #ifdef NO_ROLL_CALL
 #undef ROLL_CALLED

@@ -50,7 +50,7 @@ inline stand(s, b) {
 	promise_to(s, b)
 }
 
-inline become_voter(s) { replica[s].voter = true; replica[s].returned = false }
+inline become_voter(s) { replica[s].voter = true; replica[s].returned = false; set_stranger(replica[s], false) }
 
 /* Log sync needs no leader: any whole log that is higher and within the promise, or that
  * fills a hole. The founders of a reset or a roll call become voters when they store
@@ -130,6 +130,9 @@ inline reset(absent) {
 	for (i : 0 .. SEATS - 1) {
 		j = (!HAS(absent, i) && replica[i].whole && ABOVE(replica[i].head, j) -> replica[i].head : j)
 	}
+#ifdef GROUNDED
+	REQUIRE(no_loss, j != EMPTY || COUNT(USABLE, replica, _) == 0);
+#endif
 	open(j);
 	MINE.epoch = EPOCH_OF_RESET(ME.promise);
 	MINE.last_reset = ME.promise;
@@ -226,6 +229,16 @@ inline lose_mark(s) {
 	replica[s].promise = 0;
 	replica[s].head = EMPTY;
 	replica[s].whole = true;
+	set_stranger(replica[s], false);
+	AFTER_WIPE(s);
+	SHOW(s)
+}
+
+/* The model has no lineages, so any replica may take its log for another history's. */
+inline become_stranger(s) {
+	printf("seat %d becomes a stranger\n", s);
+	step_down(s);
+	set_stranger(replica[s], true);
 	AFTER_WIPE(s);
 	SHOW(s)
 }

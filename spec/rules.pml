@@ -47,13 +47,25 @@
  * The best whole log covers every whole head, so a roll call needs no test of the logs here. */
 #define ANSWERED(s, w, _) w[s].here
 #define USABLE(s, w, _)   (w[s].here && INTACT(w[s]))
-#define CORRUPT(s, w, _)  (w[s].here && !INTACT(w[s]))
+#define CORRUPT(s, w, _)  (w[s].here && !INTACT(w[s]) && !ONLY_STRANGER(w[s]))
 #define BACKS(s, w, tip)  (w[s].here && w[s].voter && w[s].whole && \
                            w[s].incarnation == HOLDER(tip, s) && !ABOVE(w[s].head, tip))
 #define ELECTABLE(s, w)   (w[s].here && w[s].whole && MAJORITY(BACKS, w, w[s].head))
 #define ELECT(w)          SOME(ELECTABLE, w)
 #define ROLL_CALL(w)      (!ELECT(w) && COUNT(ANSWERED, w, _) == SIZE && MAJORITY(USABLE, w, _))
-#define RESET(w)          (!ELECT(w) && MAJORITY(CORRUPT, w, _))
+#define RESET(w)          (!ELECT(w) && MAJORITY(CORRUPT, w, _) && MAY_GO_ON(COUNT(ANSWERED, w, _) == SIZE, COUNT(USABLE, w, _)))
+
+/* A corrupt majority goes on from a whole state, or else only when it has heard every seat. */
+#define MAY_GO_ON(all_here, intact) ((all_here) || (intact) > 0)
+
+/* A stranger is blank because it took the log of another history, and has lost nothing. */
+#ifdef STRANGERS
+#define ONLY_STRANGER(w)    (w.stranger && w.whole)
+#define set_stranger(w, is) w.stranger = is
+#else
+#define ONLY_STRANGER(w)    false
+#define set_stranger(w, is) skip
+#endif
 
 /* Precaution: a reset in doubt, when `intact` replicas are present, whole and not blank. A write
  * has QUORUM holders, so to hide it, all its holders among those must have gone back unnoticed.

@@ -7,6 +7,8 @@
  *   PRECAUTION    a ballot may be a reset's, which opens if the precaution allows it
  *   LOSSY         a reset may lose writes, if its epoch announces that
  *   RESETS        LOSSY, and a reset needs no grounds, and wipes and holes may damage a majority
+ *   GROUNDED      with RESETS: a reset does need grounds, and may not open on nothing while any replica is intact
+ *   STRANGERS     so many replicas may become strangers, which is no damage
  *   ANY_DAMAGE    old disks too may damage a majority. A roll call may then lose writes, if its epoch
  *                 announces that
  *   ANY_CLOCKS    an era need not be above those that are forgotten. Any other epoch then announces a loss
@@ -71,6 +73,12 @@ byte words;
 #else
 #define BOOTED (boots > 0)
 #endif
+#ifdef STRANGERS
+byte strangers;
+#define ESTRANGED (strangers > 0)
+#else
+#define ESTRANGED false
+#endif
 byte old;				/* a bit for each seat that got an old disk and is not yet a voter again */
 bool refounded;				/* a reset or a roll call has replaced a whole roster */
 byte chosen[BALLOTS + 1];		/* the highest committed entry of each ballot */
@@ -81,7 +89,12 @@ byte chosen[BALLOTS + 1];		/* the highest committed entry of each ballot */
 #define ROOM   (APPENDED(1) + APPENDED(2) + APPENDED(3) + APPENDED(4) < APPENDS)
 #define WRITES true
 
+#ifdef GROUNDED
+#define PRESENT_IS(s, absent, intact) (!HAS(absent, s) && INTACT(replica[s]) == (intact))
+#define GROUNDS(absent) (MAJORITY(PRESENT_IS, absent, false) && MAY_GO_ON((absent) == 0, COUNT(PRESENT_IS, absent, true)))
+#else
 #define GROUNDS(absent) (RESETS || PRECAUTION && MAY_TAKE_PRECAUTION(COUNT(VOUCHES, absent, _)))
+#endif
 
 /* Only a reset or a roll call may evict a live voter: it can name the voter's predecessor. */
 #define on_eviction() REQUIRE(no_eviction, RESETS || refounded)
@@ -130,15 +143,15 @@ inline check(s) {
 		REQUIRE(no_stale_read, NO_READS || !EXISTS(counter) || !MAJORITY(ANSWERS_BELOW, counter, entry))
 	}
 	/* If all replicas can hear each other, they can go on without a reset. Without a boot they
-	 * need no roll call either, and so keep the epoch. */
-	REQUIRE(no_reset, RESETS || ANY_DAMAGE || ELECT(replica) || ROLL_CALL(replica));
-	REQUIRE(electable, RESETS || ANY_DAMAGE || refounded || BOOTED || ELECT(replica))
+	 * need no roll call either, and so keep the epoch. A stranger helps with neither. */
+	REQUIRE(no_reset, RESETS || ESTRANGED || ANY_DAMAGE || ELECT(replica) || ROLL_CALL(replica));
+	REQUIRE(electable, RESETS || ESTRANGED || ANY_DAMAGE || refounded || BOOTED || ELECT(replica))
 }
 
 #include "replica.pml"
 
 /* A replica that has only booted is not damaged. */
-#define DAMAGED(s, also, _) ((s) == (also) || HAS(old, s) || !INTACT(replica[s]))
+#define DAMAGED(s, also, _) ((s) == (also) || HAS(old, s) || !INTACT(replica[s]) && !ONLY_STRANGER(replica[s]))
 #define STAYS_MINORITY      (HAS(FAULTY, me) && (ANY_DAMAGE || !MAJORITY(DAMAGED, me, _)))
 #define MAY_DAMAGE          (STAYS_MINORITY || RESETS && old == 0)
 /* Incarnations are numbered 0 to 2. With RESETS, damage leaves the last number for a boot or an eviction. */
@@ -166,6 +179,9 @@ end:	do
 		:: d_step { rollbacks < ROLLBACKS && STAYS_MINORITY && MAY_REPLACE_DISK -> roll_back(me) }
 		:: d_step { wipes < WIPES && MAY_DAMAGE && MAY_REPLACE_DISK -> wipes++; old = old & ~(1 << me); lose_mark(me) }
 		:: d_step { holes < HOLES && MAY_DAMAGE && ME.whole && ME.head != EMPTY -> holes++; lose_data(me) }
+#ifdef STRANGERS
+		:: d_step { strangers < STRANGERS && INTACT(ME) && ME.incarnation < 2 -> strangers++; become_stranger(me) }
+#endif
 #ifdef WORDS
 		:: d_step { words < WORDS && MAY_END(me) && ME.incarnation < 2 -> words++; say_last_words(me) }
 		:: d_step { rollbacks < ROLLBACKS && STAYS_MINORITY && MAY_REPLACE_DISK && halted[me].ended != 0 -> roll_back(me); go_back_to_halt(me) }

@@ -86,6 +86,9 @@ typedef Word {
 	bool returned;		/* was a voter until a boot or an eviction; with neither flag a replica is blank */
 	byte promise;
 	byte head;
+#ifdef STRANGERS
+	bool stranger;
+#endif
 #ifdef WORDS
 	byte ended;		/* 1 + the incarnation that its last words name */
 	byte noted;		/* a ballot above its head's, whose opening entry it has heard of */

@@ -13,6 +13,7 @@ inline hear(s) {
 	answer[s].incarnation = replica[s].incarnation;
 	answer[s].voter = replica[s].voter;
 	answer[s].returned = replica[s].returned;
+	set_stranger(answer[s], replica[s].stranger);
 	answer[s].whole = replica[s].whole;
 	answer[s].head = replica[s].head
 }
@@ -23,7 +24,8 @@ inline conclude() {
 	for (i : 0 .. SEATS - 1) {
 		witness[i] = (answer[i].here -> answer[i].incarnation : NOBODY);
 		answer[i].here = false; answer[i].incarnation = 0; answer[i].voter = false;
-		answer[i].returned = false; answer[i].whole = false; answer[i].head = EMPTY
+		answer[i].returned = false; answer[i].whole = false; answer[i].head = EMPTY;
+		set_stranger(answer[i], false)
 	}
 	round++
 }

@@ -25,7 +25,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/wal"
 )
 
-// Five replicas are wiped, and the other four return only after an empty epoch has opened.
+// Five replicas are wiped, and the other four return only after an order has opened an empty epoch.
 func TestLateSurvivorsExportABackupWithEveryKey(t *testing.T) {
 	slow.Test(t)
 	if runtime.GOOS != "linux" {
@@ -104,6 +104,10 @@ func TestLateSurvivorsExportABackupWithEveryKey(t *testing.T) {
 		restart()
 	}
 	time.Sleep(15 * time.Second)
+	await("the five wait for the others", func() bool { return cluster.ReadStatus(g.Endpoints()[0]).State == "doubt" })
+	if out := run("go-on", "--dead", "r6,r7,r8,r9", "--dir", g.Dir()); !strings.Contains(out, "None of the others has a whole state") {
+		t.Errorf("go-on does not say what it risks: %s", out)
+	}
 	await("the five serve", agree(g.Endpoints()[:5]))
 	for _, restart := range restarts[5:] {
 		restart()

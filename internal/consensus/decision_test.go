@@ -86,7 +86,7 @@ func couldWin(witnesses []witness, despiteAlarms bool) bool {
 
 // brokenPromise returns the first promise that a decision breaks, if any.
 func brokenPromise(witnesses []witness, decision Decision) string {
-	var present, starting, checking, corrupt, alarmed, kept int
+	var present, starting, checking, corrupt, alarmed, kept, survivors int
 	count := func(n *int, is bool) {
 		if is {
 			*n++
@@ -98,6 +98,7 @@ func brokenPromise(witnesses []witness, decision Decision) string {
 		count(&checking, w.checking())
 		count(&corrupt, w.corrupt())
 		count(&kept, w.whole() && !w.alarm && (w.voter || w.returned))
+		count(&survivors, w.whole() && (w.voter || w.returned))
 		count(&alarmed, w.present && w.alarm)
 	}
 	majority := func(n int) bool { return 2*n > len(witnesses) }
@@ -127,8 +128,10 @@ func brokenPromise(witnesses []witness, decision Decision) string {
 		return "there is hope while somebody is absent"
 	case majority(present) && checking == 0 && decision == Wait:
 		return "a majority that has answered for good gets a verdict"
-	case (majority(corrupt) || majority(alarmed)) && decision == Doubt:
-		return "a reset waits for no particular replica"
+	case (majority(corrupt) || majority(alarmed)) && survivors > 0 && decision == Doubt:
+		return "a reset from a whole state waits for no particular replica"
+	case survivors == 0 && !everybody && decision > Doubt:
+		return "a reset from no whole state waits for every replica"
 	case majority(alarmed) && couldWin(witnesses, true) && decision != Alarmed:
 		return "an alarm with whole data waits for nobody"
 	}
@@ -254,7 +257,7 @@ func TestVerdictsForEveryCountOfVotersReturnedBlankAndAbsent(t *testing.T) {
 			switch {
 			case absent > minority:
 				want = Wait
-			case blank >= majority:
+			case blank >= majority && (absent == 0 || voters+returned > 0):
 				want = Corrupt
 			case voters >= majority:
 				want = Elect

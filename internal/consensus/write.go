@@ -113,9 +113,9 @@ func (n *Node) advanceHead() {
 		return
 	}
 	n.promise(&tip.Certificate)
-	if mark.strangerTo(env, tip) {
+	if mark.strangerTo(env, tip) && !n.log.has(mark.Head.Position, mark.Head.Hash) {
 		env.notify(NoticeEvicted, "its history is not that of epoch %d", tip.Epoch)
-		mark.becomeBlank(env)
+		mark.becomeStranger(env)
 		n.peers.clearOwnVote(env)
 	}
 	mark.setHead(env, tip)

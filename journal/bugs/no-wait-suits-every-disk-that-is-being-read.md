@@ -11,3 +11,5 @@ epoch without the data. Once that epoch has confirmed a write, the group cannot 
 way. The wait favours the data for two minutes, and what comes later is set aside for export.
 
 **Test.** `TestKnownBugResetWaitsTooLongOrNotLongEnoughForADiskThatIsBeingRead` in `internal/lab/sim`, which is expected to fail.
+
+**Since then.** If nobody else has a whole state, [the wait has no limit](a-wiped-majority-served-the-empty-state-while-the-survivors-were-away.md).

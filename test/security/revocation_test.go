@@ -114,6 +114,10 @@ func TestRevocation(t *testing.T) {
 	t.Log("the list outlives a reset, here with only one replica's memory to go on")
 	resume := g.Pause(0)
 	g.wipe(all[1:]...)
+	eventually(t, func(context.Context) error {
+		_, err := keelhaul("go-on", "--dead", "r1", "--dir", g.Dir())
+		return err
+	})
 	eventually(t, func(ctx context.Context) error {
 		_, now, err := admin.own.Epochs(ctx)
 		if err == nil && now.Epoch == 1 {

@@ -9,6 +9,9 @@ type Mark struct {
 	// Returned is set instead of Voter from the reboot of a voter's machine until its next
 	// incarnation is admitted.
 	Returned bool
+	// Stranger is set instead of either, from when the replica takes a log that is not known to go on from its own,
+	// until it is admitted. It is blank, though its disk has lost nothing.
+	Stranger bool
 	// Ended is the seat's last words: an incarnation that was a voter, will never vote again, and promised,
 	// noted and acknowledged no more than this mark has. It is zero if there are none.
 	Ended Incarnation

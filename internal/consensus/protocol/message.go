@@ -97,9 +97,10 @@ type Status struct {
 
 // StatusSummary is the part of a status whose changes are sent at once.
 type StatusSummary struct {
-	Incarnation     Incarnation
-	Voter, Returned bool
-	Condition       Condition
+	Incarnation Incarnation
+	// Voter, Returned and Stranger are the mark's.
+	Voter, Returned, Stranger bool
+	Condition                 Condition
 	// Asked is the set of seats that were asked for the sender's missing records, and did not have
 	// them. It is every seat if nothing is missing. A whole replica sets it only during a roll call.
 	Asked Seats
@@ -133,7 +134,7 @@ type StatusSummary struct {
 	BackupEpoch uint64
 }
 
-// Blank reports whether the replica has lost its mark, and has not been admitted since.
+// Blank reports whether the replica has lost its mark or is a stranger, and has not been admitted since.
 func (s *StatusSummary) Blank() bool { return !s.Voter && !s.Returned }
 
 // Finished reports whether the replica knows what its disk holds and what it lacks.

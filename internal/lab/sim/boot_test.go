@@ -453,9 +453,10 @@ func TestResetThatNeverCommittedYieldsToTheSurvivors(t *testing.T) {
 		cast := g.Cast()
 		g.CutOff(cast[5:]...)
 		g.Wipe(cast[:5]...)
+		defer g.orderAfterGrace(cast[5:])()
 		var candidate *node
 		g.onMail = func(n *node, mail any) {
-			if isNotice(mail, protocol.NoticeResetCorrupt) && candidate == nil {
+			if isNotice(mail, protocol.NoticeResetOrdered) && candidate == nil {
 				candidate = n
 				g.CutOff(with(cast[5:], n)...)
 				g.partition(seatsOf(n))
@@ -508,7 +509,9 @@ func TestHungDiskDoesNotHoldUpAResetThatMissesData(t *testing.T) {
 		puts := g.Fill()
 		g.AllowResets()
 		cast := g.Cast()
-		if checkpoint {
+		if checkpoint { // the hung disk may have the only whole state, so by default they would wait for it
+			g.reconfigure(func(n *node) { n.config.GiveUpAfter = 10 * time.Second })
+			g.ConvergesWithin(3 * time.Second)
 			for _, n := range cast[5:] {
 				g.CorruptPuts(n, puts[0])
 			}

@@ -11,6 +11,7 @@ import (
 
 // order returns what `keelhaul go-on` would have a replica's server give its node now.
 func (n *node) order(dead protocol.Seats) protocol.GoOn {
+	n.group.checker.ordered = true
 	return n.group.signer(n.seat).NewGoOn(dead, n.view().Impasse.Moment)
 }
 
@@ -32,6 +33,17 @@ func (g *Group) keepOrdering(dead protocol.Seats, to ...*node) (stop func()) {
 	}
 	next()
 	return func() { stopped = true }
+}
+
+// orderAfterGrace declares replicas dead once a reset would have waited for them, until it is stopped.
+func (g *Group) orderAfterGrace(dead []*node) (stop func()) {
+	stopped, stopOrders := false, func() {}
+	g.after(10*time.Second, func() {
+		if !stopped {
+			stopOrders = g.keepOrdering(seatsOf(dead...), g.nodes...)
+		}
+	})
+	return func() { stopped = true; stopOrders() }
 }
 
 // goOn ends a doubt by an order, which further mishaps may disturb. The dead count as corrupt,

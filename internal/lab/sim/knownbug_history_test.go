@@ -35,8 +35,7 @@ func TestKnownBugHistoriesThatAreSetAsidePassTheBoundOnTheDisk(t *testing.T) {
 		for range 3 {
 			g.Fill()
 			g.CutOff(late)
-			g.Wipe(g.nodes[:2]...)
-			g.ConvergesWithin(bound)
+			g.WipeAndGoOn(g.nodes[:2]...)
 			g.Heal()
 			g.ConvergesWithin(bound)
 		}
@@ -68,6 +67,25 @@ func TestKnownBugALossyEpochCanOpenOnAStateThatNeverWas(t *testing.T) {
 	})
 }
 
+// The group must serve within 30 s, and cannot tell whether the absent replica has more, or is dead.
+func TestKnownBugAResetGoesOnFromASurvivorThatIsBehind(t *testing.T) {
+	tell(t, Options{Replicas: 5}, func(g *stage) {
+		kept, cast := g.Put("kept"), g.Cast()
+		g.Run(time.Second)
+		g.CutOff(cast[3])
+		put := g.Put("feeder/7")
+		g.Run(time.Second)
+		g.AllowResets()
+		g.CutOff(cast[4])
+		g.Wipe(cast[:3]...)
+		g.ConvergesWithin(bound)
+		g.Revive()
+		g.Reads(kept)
+		g.Should(g.Has(put), "a sound replica held %v, which is only set aside", put)
+		g.Exports(cast[4:], put)
+	})
+}
+
 // The survivor holds the same bytes as if the first epoch had never opened, and may have the last copy of a write.
 func TestKnownBugAWriteThatWasGivenUpComesBackIfItsEpochIsWipedToo(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
@@ -75,8 +93,7 @@ func TestKnownBugAWriteThatWasGivenUpComesBackIfItsEpochIsWipedToo(t *testing.T)
 		g.ConvergesWithin(time.Second)
 		g.AllowResets()
 		g.CutOff(cast[2])
-		g.Wipe(cast[:2]...)
-		g.ConvergesWithin(bound)
+		g.WipeAndGoOn(cast[:2]...)
 		g.Lost(g.ResetOnce(), put)
 		g.Wipe(cast[:2]...)
 		g.Heal()

@@ -138,36 +138,29 @@ func TestKnownBugEpochFallsIfEveryCounterIsGoneAndClocksAreBehind(t *testing.T) 
 }
 
 // From outside, a disk that is slow looks like one that is read again and again in vain. A reset waits 130 s for either.
-func TestKnownBugResetWaitsTooLongOrNotLongEnoughForADiskThatIsBeingRead(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
+func TestKnownBugAResetFromAWholeStateWaitsForADiskThatIsBeingRead(t *testing.T) {
+	tell(t, Options{Replicas: 5}, func(g *stage) {
 		puts := g.Fill()
 		g.AllowResets()
-		slow := g.nodes[2]
-		slow.kill()
-		slow.toil.stalled = never
-		slow.start()
-		g.Wipe(g.nodes[:2]...)
-		g.checker.away = seatsOf(slow)
-		reading := func() bool { slow.diskReads++; return g.agrees() }
-		g.Should(g.RunUntil(bound, reading), "two of three do not serve within %v", bound)
-		g.RunUntil(2*time.Minute, reading)
-		slow.toil.stalled = 0
-		g.Heal()
-		g.ConvergesWithin(bound)
-		g.Should(g.Has(puts[0]), "the only copy was on a replica that was present, and is only set aside")
+		reading := g.ReadForEver(g.nodes[4])
+		g.Wipe(g.nodes[:3]...)
+		g.Should(g.RunUntil(bound, reading), "four of five do not serve within %v", bound)
+		g.Demand(g.RunUntil(2*time.Minute, reading), "they wait for ever")
+		g.nodes[4].toil.stalled = 0
+		g.Revive()
+		g.Reads(puts...)
 	})
 }
 
 // The late replica cannot tell whether its history is older than the group's, or a later one with a lower epoch.
-func TestKnownBugAReplicaThatMissedALossyEpochCountsAsDamaged(t *testing.T) {
+func TestKnownBugAReplicaWhoseHistoryWasGivenUpIsNoHelpInARollCall(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		g.AllowResets()
 		g.Put("feeder/7")
 		g.ConvergesWithin(time.Second)
 		cast := g.Cast()
 		g.CutOff(cast[2])
-		g.Wipe(cast[:2]...)
-		g.ConvergesWithin(bound)
+		g.WipeAndGoOn(cast[:2]...)
 		put := g.Put("breaker/7")
 		g.ConvergesWithin(time.Second)
 		g.Wipe(cast[1])

@@ -40,14 +40,16 @@ func TestKnownBugAMajorityWaitsForFilesThatCannotBeRead(t *testing.T) {
 
 // The next epoch could be below the last, or far ahead.
 func TestKnownBugAWipedMajorityWaitsIfItsClocksDiffer(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
+	tell(t, Options{Replicas: 5}, func(g *stage) {
 		g.AllowResets()
 		cast := g.Cast()
-		g.CutOff(cast[2])
+		g.CutOff(cast[4])
 		cast[0].clockOffset += 24 * 3600 * protocol.Second
-		g.Wipe(cast[:2]...)
-		g.Should(g.CommitsWithin(bound, cast[1]), "two of three are up and connected, and commit nothing within %v", bound)
+		cast[1].clockOffset += 24 * 3600 * protocol.Second
+		g.Wipe(cast[:3]...)
+		g.Should(g.CommitsWithin(bound, cast[1]), "four of five are up and connected, and commit nothing within %v", bound)
 		cast[0].clockOffset -= 24 * 3600 * protocol.Second
+		cast[1].clockOffset -= 24 * 3600 * protocol.Second
 		g.Heal()
 		g.ConvergesWithin(bound)
 	})

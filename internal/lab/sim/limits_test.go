@@ -338,6 +338,7 @@ func TestMinorityOfSlowClocksDoesNotLowerTheEpoch(t *testing.T) {
 		for _, n := range cast[:3] {
 			n.clockOffset -= slow
 		}
+		defer g.orderAfterGrace(cast[5:])()
 		if g.Wipe(cast[:5]...); slow != dawn { // nobody can tell which clocks are right
 			g.WaitsFor(cast[5:]...)
 			g.Heal()
@@ -373,7 +374,6 @@ func TestClocksThatDifferALittleOnlyDelayAReset(t *testing.T) {
 		cast := g.Cast()
 		g.CutOff(cast[5:]...)
 		cast[0].clockOffset += 15 * protocol.Second
-		g.Wipe(cast[:5]...)
-		g.ConvergesWithin(bound)
+		g.WipeAndGoOn(cast[:5]...)
 	})
 }

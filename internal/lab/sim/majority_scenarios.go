@@ -23,6 +23,7 @@ var majorityScenarios = []scenario{
 	{"a majority is wiped, and another disk hangs", hungDisk},
 	{"a majority is wiped, and the other disks are slow to read", slowSurvivors},
 	{"the last copy is in one replica's memory", lastCopyInMemory},
+	{"a majority is wiped, and the rest stay away for long", absentSurvivors},
 }
 
 // lateSurvivors brings the uncorrupted replicas back within the grace period (the time for which a
@@ -89,9 +90,11 @@ func abandonedReset(s *storm, _ *node, _ []*node) {
 	s.RunUntil(time.Second, s.agreesOnDisk)
 	s.runOnly(lacking...)
 	s.spoil(withoutBoot(loseData), lacking...)
+	stop := s.orderAfterGrace(absent)
+	defer stop()
 	var candidate *node
 	if !s.cue(bound, func(n *node, mail any) bool {
-		if opened && isNotice(mail, protocol.NoticeResetCorrupt) || !opened && stands(mail) {
+		if opened && isNotice(mail, protocol.NoticeResetOrdered) || !opened && stands(mail) {
 			candidate = n
 		}
 		if candidate != nil && opened {
@@ -101,7 +104,7 @@ func abandonedReset(s *storm, _ *node, _ []*node) {
 	}) {
 		return
 	}
-	if !opened {
+	if stop(); !opened {
 		// The others receive the candidate's certificate, but the candidate does not receive their
 		// votes.
 		s.sever(^seatsOf(candidate))
@@ -115,6 +118,7 @@ func abandonedReset(s *storm, _ *node, _ []*node) {
 	if !opened {
 		s.runOnly(lacking...)
 		s.spoil(wipe, without(lacking, candidate)...)
+		defer s.orderAfterGrace(absent)()
 		if !s.writes(bound, lacking...) {
 			return
 		}
@@ -132,6 +136,7 @@ func blankCandidate(s *storm, _ *node, _ []*node) {
 	s.spoil(wipe, lacking[0])
 	s.spoil(s.maybeBoot(loseData), lacking[1:]...)
 	s.load(0)
+	defer s.orderAfterGrace(without(s.nodes, lacking...))()
 	s.cue(bound, func(_ *node, mail any) bool { return stands(mail) })
 	s.runOnly(s.nodes...)
 	s.settle()
@@ -188,27 +193,50 @@ func (s *storm) splitForWipe(leader *node) (wiped, survivors []*node) {
 	return cast[:s.majority()], cast[s.majority():]
 }
 
+// splitWithLaggard is like splitForWipe. But if there are two survivors, it freezes one and leaves it out, and
+// the others take another write. That one has a whole state, from which a reset could go on too soon.
+func (s *storm) splitWithLaggard(leader *node) (wiped, survivors []*node) {
+	if wiped, survivors = s.splitForWipe(leader); len(survivors) < 2 {
+		return wiped, survivors
+	}
+	laggard := without(survivors, leader)[0]
+	s.runOnly(without(s.nodes, laggard)...)
+	s.acknowledged(s.put(leader, keyName(0)))
+	s.Run(200 * time.Millisecond)
+	return wiped, without(survivors, laggard)
+}
+
 // pausedSurvivors makes the refill of wiped replicas last longer than the grace period, and then
 // takes the survivors away for much less than that period. The checker fails a reset that goes on
 // without them.
 func pausedSurvivors(s *storm, leader *node, _ []*node) {
-	wiped, survivors := s.splitForWipe(leader)
+	wiped, survivors := s.splitWithLaggard(leader)
 	s.dropData(func(from, _ *node) bool { return slices.Contains(survivors, from) })
 	s.spoil(wipe, wiped...)
+	s.runOnly(s.nodes...)
 	s.Run(s.between(11*time.Second, 13*time.Second))
-	s.runOnly(wiped...)
+	s.runOnly(without(s.nodes, survivors...)...)
 	s.Run(s.between(3*time.Second, 6*time.Second))
+}
+
+// absentSurvivors keeps every whole state away for longer than the grace period. The checker fails a reset that goes on without them.
+func absentSurvivors(s *storm, leader *node, _ []*node) {
+	wiped, _ := s.splitForWipe(leader)
+	s.runOnly(wiped...)
+	s.spoil(pick(s.Group, wipe, s.maybeBoot(loseData)), wiped...)
+	s.writes(s.between(12*time.Second, 20*time.Second), wiped...)
 }
 
 // overtakenReset brings the survivors back as a reset without them opens, and keeps that
 // reset from committing for a while. The checker fails the run if it commits all the same.
 func overtakenReset(s *storm, leader *node, _ []*node) {
-	wiped, _ := s.splitForWipe(leader)
+	wiped, survivors := s.splitForWipe(leader)
 	s.runOnly(wiped...)
 	s.spoil(wipe, wiped...)
+	defer s.orderAfterGrace(survivors)()
 	stall := s.between(1500*time.Millisecond, 3*time.Second)
 	s.cue(bound, func(_ *node, mail any) bool {
-		opens := isNotice(mail, protocol.NoticeResetCorrupt)
+		opens := isNotice(mail, protocol.NoticeResetOrdered)
 		if opens {
 			for _, n := range wiped[:1+s.random.IntN(len(wiped))] {
 				n.toil.stalled = s.now + stall
@@ -221,7 +249,7 @@ func overtakenReset(s *storm, leader *node, _ []*node) {
 	s.Run(stall)
 }
 
-// hungDisk restarts a survivor whose disk never answers. The reset must not wait for it.
+// hungDisk restarts a survivor whose disk never answers. If another survives, the reset must not wait for it.
 func hungDisk(s *storm, leader *node, _ []*node) {
 	wiped, survivors := s.splitForWipe(leader)
 	s.spoil(fault{"has a disk that hangs", func(_ *storm, n *node) {
@@ -229,7 +257,11 @@ func hungDisk(s *storm, leader *node, _ []*node) {
 		n.toil.stalled = never
 	}}, survivors[0])
 	s.spoil(wipe, wiped...)
-	if !s.RunUntil(bound, func() bool { return wiped[0].view().State == consensus.StateServing }) {
+	want := consensus.StateServing
+	if len(survivors) == 1 {
+		want = consensus.StateDoubt
+	}
+	if !s.RunUntil(bound, func() bool { return wiped[0].view().State == want }) {
 		s.fail("a disk that hangs holds up the reset: %s", s.describe())
 	}
 }
@@ -237,12 +269,13 @@ func hungDisk(s *storm, leader *node, _ []*node) {
 // slowSurvivors makes the survivors take longer than the grace period to read their disks, though
 // they make progress all the time. The checker fails a reset that goes on without them.
 func slowSurvivors(s *storm, leader *node, _ []*node) {
-	wiped, survivors := s.splitForWipe(leader)
+	wiped, survivors := s.splitWithLaggard(leader)
 	restartProcesses(survivors...)
 	for _, n := range survivors {
 		n.toil.stalled = never
 	}
 	s.spoil(wipe, wiped...)
+	s.runOnly(s.nodes...)
 	for end := s.now + s.between(13*time.Second, 16*time.Second); s.failure == nil && s.now < end; {
 		s.Run(s.between(0, 3*time.Second))
 		for _, n := range survivors {

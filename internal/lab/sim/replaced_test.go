@@ -69,11 +69,11 @@ func TestResetWaitsForASurvivorBehindALongQueue(t *testing.T) {
 	})
 }
 
-func TestResetDoesNotWaitForEverForASurvivorBehindALongQueue(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
+func TestResetFromAWholeStateDoesNotWaitForEverForASurvivorBehindALongQueue(t *testing.T) {
+	tell(t, Options{Replicas: 5}, func(g *stage) {
 		g.AllowResets()
-		survivor, wiped := g.nodes[2], g.nodes[:2]
-		for _, n := range wiped {
+		survivor, wiped := g.nodes[4], g.nodes[:3]
+		for _, n := range g.nodes[:4] {
 			g.network.lag[survivor.seat][n.seat] = 1500 * time.Millisecond
 		}
 		g.checker.away = seatsOf(survivor)

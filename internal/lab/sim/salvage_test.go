@@ -103,6 +103,7 @@ func TestSurvivorThatHadNotSavedTheBaseIsNotPassedOver(t *testing.T) {
 		case "rot":
 			g.CorruptPuts(survivor, puts[0])
 			puts = puts[12:]
+			defer g.orderAfterGrace(cast[3:4])() // the dead one may have that value
 		}
 		g.ConvergesWithin(bound)
 		g.Reads(puts...)

@@ -150,9 +150,10 @@ func TestResetThatNeverCommittedYieldsToSurvivorsThatBoot(t *testing.T) {
 			n.cutPower()
 		}
 		g.Wipe(cast[:5]...)
+		defer g.orderAfterGrace(cast[5:])()
 		var candidate *node
 		g.onMail = func(n *node, mail any) {
-			if isNotice(mail, protocol.NoticeResetCorrupt) && candidate == nil {
+			if isNotice(mail, protocol.NoticeResetOrdered) && candidate == nil {
 				candidate = n
 				g.CutOff(n)
 			}
@@ -185,8 +186,7 @@ func TestLateSurvivorWithoutALogKeepsItsCheckpoint(t *testing.T) {
 		cast := g.Cast()
 		survivor := cast[8]
 		g.CutOff(survivor)
-		g.Wipe(cast[:8]...)
-		g.ConvergesWithin(bound)
+		g.WipeAndGoOn(cast[:8]...)
 		survivor.cutPower()
 		survivor.log.Restore(disk.NewMemory(0))
 		survivor.start()
@@ -217,7 +217,7 @@ func TestOldDiskFromTheMomentOfAResetWaitsForAHolder(t *testing.T) {
 				old = new(n.clone())
 			}
 		}
-		g.ConvergesWithin(bound)
+		g.GoOnWithoutTheAbsent()
 		put := g.Put("feeder/7")
 		g.CutOff(cast[:4]...)
 		g.Swap(cast[4], *old)
@@ -238,6 +238,7 @@ func TestSurvivorWithAFullDiskDoesNotBlockAResetForEver(t *testing.T) {
 		g.CutOff(survivor)
 		g.BootWithoutRoom(survivor)
 		g.Wipe(cast[:2]...)
+		defer g.orderAfterGrace(cast[2:])()
 		struck := false
 		g.onMail = func(n *node, mail any) {
 			if w, ok := mail.(protocol.Written); ok && w.Mark.Head.Resets() && !struck {

@@ -77,7 +77,7 @@ func (g *stage) PowerCycle(nodes ...*node) {
 	}
 }
 
-// ResetWithoutSurvivors wipes five, and keeps the other four away until an empty epoch has opened.
+// ResetWithoutSurvivors wipes five, and keeps the other four away until an order has opened an empty epoch.
 func (g *stage) ResetWithoutSurvivors() (puts []*operation, wiped, survivors []*node) {
 	puts = append(g.Fill(), g.Put("only in the log"))
 	g.ConvergesWithin(time.Second)
@@ -85,8 +85,7 @@ func (g *stage) ResetWithoutSurvivors() (puts []*operation, wiped, survivors []*
 	g.AllowResets()
 	cast := g.Cast()
 	g.CutOff(cast[5:]...)
-	g.Wipe(cast[:5]...)
-	g.ConvergesWithin(bound)
+	g.WipeAndGoOn(cast[:5]...)
 	return puts, cast[:5], cast[5:]
 }
 
@@ -103,8 +102,7 @@ func TestLateSurvivorsCanExportAllThatTheyHeld(t *testing.T) {
 			}
 		},
 		"they return after another lossy epoch": func(g *stage, survivors []*node) {
-			g.Wipe(slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return slices.Contains(survivors, n) })...)
-			g.ConvergesWithin(bound)
+			g.WipeAndGoOn(slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return slices.Contains(survivors, n) })...)
 		},
 	}, func(g *stage, meanwhile func(*stage, []*node)) {
 		puts, wiped, survivors := g.ResetWithoutSurvivors()
@@ -131,8 +129,7 @@ func TestAHistoryIsNamedForItsOwnEpoch(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		_, wiped, survivors := g.ResetWithoutSurvivors()
 		g.Fill()
-		g.Wipe(wiped...)
-		g.ConvergesWithin(bound)
+		g.WipeAndGoOn(wiped...)
 		g.Heal()
 		g.ConvergesWithin(bound)
 		for _, n := range survivors {
@@ -358,8 +355,7 @@ func TestSmallHistoriesDoNotPushOutALargeOne(t *testing.T) {
 			g.ConvergesWithin(time.Second)
 			g.Run(100 * time.Millisecond)
 			g.CutOff(survivors...)
-			g.Wipe(wiped...)
-			g.ConvergesWithin(bound)
+			g.WipeAndGoOn(wiped...)
 		}
 		g.Heal()
 		g.ConvergesWithin(bound)
@@ -416,8 +412,7 @@ func TestHistoryThatWasSetAsideDuringARestoreCanBeExported(t *testing.T) {
 		g.Demand(g.RunUntil(time.Second, func() bool { return cast[2].view().Restoring && !slices.ContainsFunc(cast, behind) }), "no restore has begun")
 		g.AllowResets()
 		g.CutOff(cast[2])
-		g.Wipe(cast[:2]...)
-		g.ConvergesWithin(bound)
+		g.WipeAndGoOn(cast[:2]...)
 		g.Heal()
 		g.ConvergesWithin(bound)
 		g.Exports(cast[2:], saved...)
@@ -448,8 +443,7 @@ func TestHistoryThatALowerEpochSupersedesIsSetAside(t *testing.T) {
 		for _, n := range wiped {
 			n.clockOffset -= 24 * 3600 * protocol.Second
 		}
-		g.Wipe(wiped...)
-		g.ConvergesWithin(bound)
+		g.WipeAndGoOn(wiped...)
 		g.clients = clients{}
 		between := g.Put("between")
 		g.Run(time.Second)
@@ -509,8 +503,7 @@ func TestGroupDoesNotGoBackToAHigherEpochThatItHadForgotten(t *testing.T) {
 				for _, n := range wiped {
 					n.clockOffset -= 24 * 3600 * protocol.Second
 				}
-				g.Wipe(wiped...)
-				g.ConvergesWithin(bound)
+				g.WipeAndGoOn(wiped...)
 				g.clients = clients{} // the epoch has fallen
 				between := g.Put("between")
 				g.Run(100 * time.Millisecond)
@@ -567,8 +560,7 @@ func TestALateCheckpointWithoutLogAndMarkIsSetAside(t *testing.T) {
 		g.Run(time.Second)
 		g.AllowResets()
 		g.CutOff(cast[3:]...)
-		g.Wipe(cast[:3]...)
-		g.ConvergesWithin(bound)
+		g.WipeAndGoOn(cast[:3]...)
 		late := cast[4]
 		g.KeepOnlyCheckpoints(cast[3:]...) // or one would fetch the old log from the other
 		meanwhile(g, late)
@@ -601,8 +593,7 @@ func TestExportRanksADeposedLeadersLongerHistoryBelowTheTrueOne(t *testing.T) {
 		g.Run(100 * time.Millisecond)
 		deposed.cutPower()
 		g.CutOff(deposed, holder)
-		g.Wipe(slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return n == deposed || n == holder })...)
-		g.ConvergesWithin(bound)
+		g.WipeAndGoOn(slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return n == deposed || n == holder })...)
 		g.Heal()
 		g.Run(3 * time.Second)
 		deposed.start()
@@ -635,8 +626,7 @@ func TestExportFindsTheWritesThatAnEpochOnADeposedLeadersLogLacks(t *testing.T) 
 		lost, holder := g.Put("lost"), g.leader()
 		g.Run(100 * time.Millisecond)
 		g.CutOff(holder)
-		g.Wipe(slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return n == deposed || n == holder })...)
-		g.ConvergesWithin(bound)
+		g.WipeAndGoOn(slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return n == deposed || n == holder })...)
 		record := g.ResetOnce()
 		g.Heal()
 		g.ConvergesWithin(bound)
@@ -684,8 +674,7 @@ func TestALateDamagedCheckpointWithoutItsLogIsSetAside(t *testing.T) {
 		g.Run(time.Second)
 		g.AllowResets()
 		g.CutOff(late)
-		g.Wipe(g.nodes[:2]...)
-		g.ConvergesWithin(bound)
+		g.WipeAndGoOn(g.nodes[:2]...)
 		g.CorruptPuts(late, puts[0])
 		lose(g, late)
 		g.Heal()
@@ -710,8 +699,7 @@ func TestAnOldMarkWithoutItsLogCostsNoNewerCheckpoint(t *testing.T) {
 		g.Run(time.Second)
 		g.AllowResets()
 		g.CutOff(late)
-		g.Wipe(g.nodes[:2]...)
-		g.ConvergesWithin(bound)
+		g.WipeAndGoOn(g.nodes[:2]...)
 		g.Swap(late, disks{disk.NewMemory(0), late.checkpoints.Clone(), old})
 		g.Heal()
 		g.ConvergesWithin(bound)
@@ -831,8 +819,7 @@ func TestAnInterruptedRefillCostsNoHistory(t *testing.T) {
 		g.Heal()
 		g.Run(time.Second)
 		g.CutOff(late)
-		g.Wipe(cast[:4]...)
-		g.ConvergesWithin(bound)
+		g.WipeAndGoOn(cast[:4]...)
 		late.cutPower()
 		late.checkpoints.SetCapacity(0)
 		volume := late.clone()
@@ -869,8 +856,7 @@ func TestAnExportThatStopsAtAHoleIsIncompleteWithoutTheMark(t *testing.T) {
 		g.Run(time.Second)
 		g.AllowResets()
 		g.CutOff(late)
-		g.Wipe(g.nodes[:2]...)
-		g.ConvergesWithin(bound)
+		g.WipeAndGoOn(g.nodes[:2]...)
 		late.cutPower()
 		g.Demand(late.deface(hole), "%v does not have %v on disk", late, hole)
 		late.marks.Restore(disk.NewMemory(0))

@@ -3,6 +3,7 @@ package goon
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/consensus"
@@ -100,6 +101,9 @@ func (s survey) risk(dead protocol.Seats) string {
 		disks = min(disks, r.OldDisksToHide)
 	}
 	without := "Going on without " + names(dead) + ". "
+	if slices.ContainsFunc(s.doubters(), func(r *Report) bool { return r.NoWholeState }) {
+		return without + "None of the others has a whole state: any key may be missing, or all, even with 0 old disks."
+	}
 	switch disks {
 	case 0:
 		return without + "Too many are dead or damaged: a confirmed write may be missing even with 0 old disks."
