@@ -203,8 +203,15 @@ func (p *Set) Key() *checksum.Key { return &p.key }
 func (p *Set) Slice() int { return p.slice }
 
 // Sound checks the memory whose damage no read would show. A staged blob that is
-// forgotten looks to its checkpoint like one that was written.
+// forgotten looks to its checkpoint like one that was written, and a segment that is out of order hides others from a search.
 func (p *Set) Sound() bool {
+	last := uint32(none)
+	for _, g := range p.segments {
+		if g.number <= last {
+			return false
+		}
+		last = g.number
+	}
 	end := int64(0)
 	if n := len(p.staged); n > 0 {
 		end = p.staged[n-1].end()
