@@ -72,7 +72,7 @@ func TestNoHistoryIsDeletedUnasked(t *testing.T) {
 		before, _ := late.checkpoints.List()
 		g.Churn()
 		after, _ := late.checkpoints.List()
-		g.Demand(len(after) < len(before)/2, "%d of %d files are left", len(after), len(before))
+		g.Demand(2*len(after) < len(before), "%d of %d files are left", len(after), len(before))
 		g.Exports([]*node{late}, rounds[0]...)
 	})
 }
