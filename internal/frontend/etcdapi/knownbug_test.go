@@ -105,3 +105,17 @@ func TestKnownBugAMutexsDeleteThatTheNetworkDelaysEndsALaterHold(t *testing.T) {
 		knownbug.Shows(s, wrong)
 	})
 }
+
+func TestKnownBugALockDoesNotWaitOutTheLongerTTLOfAForgottenHolder(t *testing.T) {
+	play(t, func(s *scene) {
+		s.hold(1)
+		must(s.LeaseRevoke(s.Context(), &pb.LeaseRevokeRequest{ID: 1})) // which stands for the loss of its lease, of an hour
+		s.group.NewEpoch(true)
+		next := s.enterLock(s.briefLease())
+		var wrong error
+		if time.Sleep(2 * briefTTL); next.holds() {
+			wrong = errors.New("another has the lock before the first holder has had to renew")
+		}
+		knownbug.Shows(s, wrong)
+	})
+}
