@@ -9,18 +9,32 @@ import (
 // follow takes the voters that a replica has named, as one does once its group's members have changed.
 // Endpoints that were learned in this way go when they are no longer named. Those of the Config stay.
 func (r *replicas) follow(voters []*pb.Member) {
+	addresses := r.add(voters)
+	r.order = slices.DeleteFunc(r.order, func(one *replica) bool {
+		inUse := one.connection != nil || one == r.order[0] || one == r.homing.favourite
+		return addresses != nil && one.learned && !inUse && !slices.Contains(addresses, one.address)
+	})
+}
+
+// hearOf takes the voters that a watch has brought. It forgets none, since that replica may be out of date.
+func (c *Client) hearOf(voters []*pb.Member) {
+	if len(voters) > 0 && !c.config.OnlyEndpoints {
+		c.mutex.Lock()
+		defer c.unlock()
+		c.replicas.add(voters)
+	}
+}
+
+// add returns the voters' addresses, or nil if they are damaged.
+func (r *replicas) add(voters []*pb.Member) []string {
 	var urls []string
 	for _, voter := range voters {
 		urls = append(urls, voter.GetClientUrl())
 	}
 	addresses, _, err := parseEndpoints(urls)
 	if err != nil {
-		return
+		return nil
 	}
-	r.order = slices.DeleteFunc(r.order, func(one *replica) bool {
-		inUse := one.connection != nil || one == r.order[0] || one == r.homing.favourite
-		return one.learned && !inUse && !slices.Contains(addresses, one.address)
-	})
 	known := len(r.order)
 	for _, address := range addresses {
 		if !slices.ContainsFunc(r.order, func(one *replica) bool { return one.address == address }) {
@@ -30,4 +44,5 @@ func (r *replicas) follow(voters []*pb.Member) {
 	if len(r.order) > known {
 		scatter(r.order[1:])
 	}
+	return addresses
 }

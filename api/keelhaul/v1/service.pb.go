@@ -215,7 +215,9 @@ type Reply struct {
 	// With a watch's events: a seal that covers them, as in Replies.
 	Seal []byte `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
 	// In a watch's sign of life: the number of the last response.
-	Responses     uint64 `protobuf:"varint,7,opt,name=responses,proto3" json:"responses,omitempty"`
+	Responses uint64 `protobuf:"varint,7,opt,name=responses,proto3" json:"responses,omitempty"`
+	// In a watch: the voters, as in Replies. This replica may be cut off, and not know of later ones.
+	Voters        []*Member `protobuf:"bytes,8,rep,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +299,13 @@ func (x *Reply) GetResponses() uint64 {
 		return x.Responses
 	}
 	return 0
+}
+
+func (x *Reply) GetVoters() []*Member {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
 }
 
 type Replies struct {
@@ -877,7 +886,7 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x05seals\x18\x02 \x03(\fR\x05seals\x12&\n" +
 	"\x0fnotify_after_ms\x18\x03 \x01(\rR\rnotifyAfterMs\x12\x1d\n" +
 	"\n" +
-	"seen_index\x18\x04 \x01(\x04R\tseenIndex\"\xbf\x01\n" +
+	"seen_index\x18\x04 \x01(\x04R\tseenIndex\"\xec\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12.\n" +
@@ -885,7 +894,8 @@ const file_keelhaul_v1_service_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12\x12\n" +
 	"\x04seal\x18\x06 \x01(\fR\x04seal\x12\x1c\n" +
-	"\tresponses\x18\a \x01(\x04R\tresponses\"\x96\x01\n" +
+	"\tresponses\x18\a \x01(\x04R\tresponses\x12+\n" +
+	"\x06voters\x18\b \x03(\v2\x13.keelhaul.v1.MemberR\x06voters\"\x96\x01\n" +
 	"\aReplies\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.keelhaul.v1.ReplyR\areplies\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x12\x1c\n" +
@@ -967,31 +977,32 @@ var file_keelhaul_v1_service_proto_goTypes = []any{
 var file_keelhaul_v1_service_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.v1.Calls.calls:type_name -> keelhaul.v1.Call
 	0,  // 1: keelhaul.v1.Reply.failure:type_name -> keelhaul.v1.Failure
-	3,  // 2: keelhaul.v1.Replies.replies:type_name -> keelhaul.v1.Reply
-	10, // 3: keelhaul.v1.Replies.voters:type_name -> keelhaul.v1.Member
-	10, // 4: keelhaul.v1.MembersResponse.members:type_name -> keelhaul.v1.Member
-	13, // 5: keelhaul.v1.TopResponse.clients:type_name -> keelhaul.v1.Usage
-	13, // 6: keelhaul.v1.TopResponse.prefixes:type_name -> keelhaul.v1.Usage
-	13, // 7: keelhaul.v1.TopResponse.total:type_name -> keelhaul.v1.Usage
-	1,  // 8: keelhaul.v1.Keelhaul.Do:input_type -> keelhaul.v1.Call
-	2,  // 9: keelhaul.v1.Keelhaul.Stream:input_type -> keelhaul.v1.Calls
-	1,  // 10: keelhaul.v1.Keelhaul.Watch:input_type -> keelhaul.v1.Call
-	5,  // 11: keelhaul.v1.Keelhaul.Present:input_type -> keelhaul.v1.PresentRequest
-	7,  // 12: keelhaul.v1.Keelhaul.Revoke:input_type -> keelhaul.v1.Revocations
-	8,  // 13: keelhaul.v1.Keelhaul.Members:input_type -> keelhaul.v1.MembersRequest
-	11, // 14: keelhaul.v1.Keelhaul.Top:input_type -> keelhaul.v1.TopRequest
-	4,  // 15: keelhaul.v1.Keelhaul.Do:output_type -> keelhaul.v1.Replies
-	4,  // 16: keelhaul.v1.Keelhaul.Stream:output_type -> keelhaul.v1.Replies
-	3,  // 17: keelhaul.v1.Keelhaul.Watch:output_type -> keelhaul.v1.Reply
-	6,  // 18: keelhaul.v1.Keelhaul.Present:output_type -> keelhaul.v1.PresentResponse
-	7,  // 19: keelhaul.v1.Keelhaul.Revoke:output_type -> keelhaul.v1.Revocations
-	9,  // 20: keelhaul.v1.Keelhaul.Members:output_type -> keelhaul.v1.MembersResponse
-	12, // 21: keelhaul.v1.Keelhaul.Top:output_type -> keelhaul.v1.TopResponse
-	15, // [15:22] is the sub-list for method output_type
-	8,  // [8:15] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 2: keelhaul.v1.Reply.voters:type_name -> keelhaul.v1.Member
+	3,  // 3: keelhaul.v1.Replies.replies:type_name -> keelhaul.v1.Reply
+	10, // 4: keelhaul.v1.Replies.voters:type_name -> keelhaul.v1.Member
+	10, // 5: keelhaul.v1.MembersResponse.members:type_name -> keelhaul.v1.Member
+	13, // 6: keelhaul.v1.TopResponse.clients:type_name -> keelhaul.v1.Usage
+	13, // 7: keelhaul.v1.TopResponse.prefixes:type_name -> keelhaul.v1.Usage
+	13, // 8: keelhaul.v1.TopResponse.total:type_name -> keelhaul.v1.Usage
+	1,  // 9: keelhaul.v1.Keelhaul.Do:input_type -> keelhaul.v1.Call
+	2,  // 10: keelhaul.v1.Keelhaul.Stream:input_type -> keelhaul.v1.Calls
+	1,  // 11: keelhaul.v1.Keelhaul.Watch:input_type -> keelhaul.v1.Call
+	5,  // 12: keelhaul.v1.Keelhaul.Present:input_type -> keelhaul.v1.PresentRequest
+	7,  // 13: keelhaul.v1.Keelhaul.Revoke:input_type -> keelhaul.v1.Revocations
+	8,  // 14: keelhaul.v1.Keelhaul.Members:input_type -> keelhaul.v1.MembersRequest
+	11, // 15: keelhaul.v1.Keelhaul.Top:input_type -> keelhaul.v1.TopRequest
+	4,  // 16: keelhaul.v1.Keelhaul.Do:output_type -> keelhaul.v1.Replies
+	4,  // 17: keelhaul.v1.Keelhaul.Stream:output_type -> keelhaul.v1.Replies
+	3,  // 18: keelhaul.v1.Keelhaul.Watch:output_type -> keelhaul.v1.Reply
+	6,  // 19: keelhaul.v1.Keelhaul.Present:output_type -> keelhaul.v1.PresentResponse
+	7,  // 20: keelhaul.v1.Keelhaul.Revoke:output_type -> keelhaul.v1.Revocations
+	9,  // 21: keelhaul.v1.Keelhaul.Members:output_type -> keelhaul.v1.MembersResponse
+	12, // 22: keelhaul.v1.Keelhaul.Top:output_type -> keelhaul.v1.TopResponse
+	16, // [16:23] is the sub-list for method output_type
+	9,  // [9:16] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_service_proto_init() }

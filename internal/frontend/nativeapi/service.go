@@ -8,6 +8,7 @@ package nativeapi
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 
 	"google.golang.org/grpc"
@@ -166,6 +167,16 @@ func (s *Service) unavailable(err error) error {
 		return status.Errorf(codes.Unavailable, "%v: %v", err, reason)
 	}
 	return status.Error(codes.Unavailable, err.Error())
+}
+
+// newVoters returns nil if a client has been told the voters of this manifest.
+func newVoters(b backend.Backend, told *int) []*pb.Member {
+	manifest := b.Manifest()
+	if manifest == *told {
+		return nil
+	}
+	*told = manifest
+	return slices.DeleteFunc(membersOf(b.Group()), (*pb.Member).GetStandby)
 }
 
 func membersOf(group backend.Group) (members []*pb.Member) {

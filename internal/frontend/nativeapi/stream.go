@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -327,8 +326,8 @@ func (s *stream) takeOutbox() bool {
 	if !bytes.Equal(seal, s.lastSeal) {
 		s.out.Seal, s.lastSeal = seal, seal
 	}
-	if manifest := s.service.backend.Manifest(); answered && manifest != s.manifest {
-		s.out.Voters, s.manifest = slices.DeleteFunc(membersOf(s.service.backend.Group()), (*pb.Member).GetStandby), manifest
+	if answered {
+		s.out.Voters = newVoters(s.service.backend, &s.manifest)
 	}
 	s.service.markBusy(s.batch)
 	return true

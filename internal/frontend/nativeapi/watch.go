@@ -93,6 +93,8 @@ type watchWire struct {
 	timer *time.Timer // Nil unless the heartbeat is running.
 	// sent counts the responses.
 	sent uint64
+	// manifest is that whose voters the client has been told.
+	manifest int
 }
 
 func (w *watchWire) takeTurn() (end func()) {
@@ -116,6 +118,11 @@ func (w *watchWire) send(reply *pb.Reply) error {
 	if w.timer != nil {
 		w.timer.Reset(heartbeat)
 	}
+	return w.sendInTurn(reply)
+}
+
+func (w *watchWire) sendInTurn(reply *pb.Reply) error {
+	reply.Voters = newVoters(w.backend, &w.manifest)
 	return w.wire.Send(reply)
 }
 
@@ -123,7 +130,7 @@ func (w *watchWire) startHeartbeat() {
 	defer w.takeTurn()()
 	w.timer = time.AfterFunc(heartbeat, func() {
 		defer w.takeTurn()()
-		if w.timer != nil && w.wire.Send(&pb.Reply{Id: w.call.Id, Responses: w.sent}) == nil {
+		if w.timer != nil && w.sendInTurn(&pb.Reply{Id: w.call.Id, Responses: w.sent}) == nil {
 			w.timer.Reset(heartbeat)
 		}
 	})
