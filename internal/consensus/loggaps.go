@@ -180,7 +180,7 @@ func (l *chainLog) refusedBy(env *environment, held *checkpoints) Seats {
 	if l.changed || !held.reported {
 		return 0
 	}
-	seats := env.all()
+	seats := env.everyone()
 	for _, it := range l.gaps {
 		seats &= it.refused.With(env.self())
 	}

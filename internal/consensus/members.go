@@ -86,3 +86,19 @@ func (t *peerTable) forget(seats Seats) {
 func (t *peerTable) standbys(env *environment) Seats {
 	return t.among(env.everyone()&^env.all(), func(_ Seat, p *peer) bool { return p.silence < leaderTimeout && p.age < peerTimeout })
 }
+
+// checkedStandbys returns those that are present, and know what their disks hold.
+func (t *peerTable) checkedStandbys(env *environment) Seats {
+	return t.among(env.everyone()&^env.all(), func(_ Seat, p *peer) bool { return p.present() && p.status.Finished() })
+}
+
+// sources returns the seats that are asked for what this replica lacks. If no election is in sight, a standby
+// that knows of a seal beyond the log is among them, since it may have the last copy of an acknowledged write.
+func (n *Node) sources() Seats {
+	working := n.resets.working(&n.env, &n.peers)
+	if n.resets.decision == Elect {
+		return working
+	}
+	tip := n.log.tip().Point()
+	return working | n.peers.among(n.peers.checkedStandbys(&n.env), func(_ Seat, p *peer) bool { return p.status.Seal.Above(tip) })
+}

@@ -98,8 +98,10 @@ func (t *peerTable) live(env *environment) Seats {
 
 // present returns the seats whose status is recent enough to reason from.
 func (t *peerTable) present(env *environment) Seats {
-	return t.where(env, func(_ Seat, p *peer) bool { return p.age < 2*peerTimeout && p.silence < peerTimeout })
+	return t.where(env, func(_ Seat, p *peer) bool { return p.present() })
 }
+
+func (p *peer) present() bool { return p.age < 2*peerTimeout && p.silence < peerTimeout }
 
 // silent returns the seats that have missed a few beats, though they may still be live.
 func (t *peerTable) silent(env *environment) Seats {

@@ -175,7 +175,7 @@ func (n *Node) mayAwaitRepair() bool {
 // retainCheckpoints tells the checkpointer which checkpoints to keep, and which to fetch.
 func (n *Node) retainCheckpoints() {
 	env, mark, held, log := &n.env, &n.mark, &n.checkpoints, &n.log
-	base, working := log.tip().Base, n.resets.working(env, &n.peers)
+	base, working := log.tip().Base, n.sources()
 	finishes := persistenceOf(env, &n.peers, mark, held, log, &n.applier).finishes
 	// Nothing is cleaned away while it might belong to a checkpoint that is kept.
 	unlessSkipped := func(c Checkpoint) Checkpoint {
@@ -196,7 +196,7 @@ func (n *Node) retainCheckpoints() {
 		want = append(want, log.anchor)
 	}
 	// A replica whose disk is dead never refuses, and to give a choice up takes no proof.
-	started := n.peers.where(env, func(_ Seat, p *peer) bool { return p.status.Condition != Starting })
+	started := n.peers.among(working, func(_ Seat, p *peer) bool { return p.status.Condition != Starting })
 	want = append(want, held.chooseTargets(log.wants, log.hasUnfillableGap(env, working&started))...)
 	// A replica makes its own checkpoints. It fetches the base only if it cannot, or if its own would be wrong.
 	if !held.holds(base) && (n.applier.cannotMake(held, log, base) && !finishes || n.confirmer.divergence.replayFailed()) {
@@ -208,7 +208,7 @@ func (n *Node) retainCheckpoints() {
 	}
 	// Replicas that wait for their files count as hung, and yet each may have what the other cannot read.
 	if mark.diskErrors {
-		working = n.peers.present(env)
+		working |= n.peers.present(env)
 	}
 	var current *Entry
 	if tip := log.tip(); mark.Voter && n.leaderHeard() && tip.Certificate.Ballot == mark.promised() && log.committed().Ballot == mark.promised() {

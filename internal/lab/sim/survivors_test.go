@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/slow"
+	"github.com/keelhaul/keelhaul/internal/config/manifest/change"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -123,4 +124,37 @@ func TestWipedMajorityGoesOnWithoutTheAbsentIfItIsToldTo(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestVotersThatHaveLostAllGoOnFromAStandby(t *testing.T) {
+	type story struct {
+		oldDisks bool
+		late     time.Duration
+	}
+	variants(t, Options{Replicas: 3}, map[string]story{
+		"they are wiped": {}, "they are wiped, and it boots late": {late: 5 * time.Second}, "they have old disks": {oldDisks: true},
+	}, func(g *stage, s story) {
+		g.SignOnly(change.Goal{Add: g.Authority().newcomer(3)}, 1)
+		for _, n := range g.nodes {
+			n.adopt(g.operator.latest())
+		}
+		g.Run(3 * time.Second)
+		voters, standby := g.nodes[:3], g.nodes[3]
+		images := []disks{voters[0].clone(), voters[1].clone(), voters[2].clone()}
+		g.checker.away = seatsOf(standby) // it never says that it serves
+		puts := append(g.Fill(), g.Put("only in the log"))
+		g.Run(time.Second)
+		g.AllowUntracedLoss()
+		g.Blackout(standby)
+		g.after(s.late, standby.start)
+		for i, n := range voters {
+			if !s.oldDisks {
+				images[i] = emptyDisks()
+			}
+			g.Swap(n, images[i])
+		}
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.Remove(standby.seat)
+	})
 }
