@@ -36,7 +36,9 @@ func (s *Service) campaign(ctx context.Context, r *queuepb.JoinRequest) (*queuep
 	return s.contend(ctx, queue.Claim{Name: r.Name, Lease: r.Lease, Value: r.Value})
 }
 
-func (s *Service) queues() queue.Queues { return queue.Queues{Backend: s.backend, Broker: s.broker} }
+func (s *Service) queues() queue.Queues {
+	return queue.Queues{Backend: s.backend, Broker: s.broker, Warnings: &s.warnings}
+}
 
 func (s *Service) contend(ctx context.Context, claim queue.Claim) (*queuepb.CampaignResponse, error) {
 	won, err := s.queues().Contend(ctx, claim)

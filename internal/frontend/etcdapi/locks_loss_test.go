@@ -243,6 +243,42 @@ func TestKeyThatAResetLeftAheadOfOthersWinsNothing(t *testing.T) {
 	}
 }
 
+func TestKeyThatWasRefusedAfterAResetGoesToTheBackAtItsNextCall(t *testing.T) {
+	for name, enter := range entrances {
+		play(t, func(s *scene) {
+			lease := s.briefLease()
+			enter(s, lease)
+			s.group.NewEpoch(true)
+			rival := s.enterLock(s.briefLease())
+			time.Sleep(2 * briefTTL)
+			if refused := enter(s, lease); refused.err != errContested {
+				s.Fatal(name, refused.err)
+			}
+			again := enter(s, lease)
+			if !rival.holds() {
+				s.Fatal("the lock is blocked by", name)
+			}
+			token := s.holder(0).CreateRevision
+			if s.unlockKey(rival.won.Leader.Key); !again.holds() || s.holder(0).CreateRevision <= token {
+				s.Errorf("after token %d, %s got %v", token, name, s.holder(0))
+			}
+		})
+	}
+}
+
+func TestARecipesTransactionChangesNoValueAfterAReset(t *testing.T) {
+	play(t, func(s *scene) {
+		lease := s.briefLease()
+		txn := recipe(lease, false)
+		must(s.Put(s.Context(), &pb.PutRequest{Key: txn.Compare[0].Key, Value: []byte("draining"), Lease: lease}))
+		s.group.NewEpoch(true)
+		answer, after := must(s.Txn(s.Context(), txn)), s.holder(0)
+		if answer.Succeeded || string(after.Value) != "draining" || after.Lease != lease || answer.Responses[0].GetResponseRange().Kvs[0].CreateRevision != after.CreateRevision {
+			s.Errorf("the key is %v, and the answer %v", after, answer)
+		}
+	})
+}
+
 func TestHolderWhoseKeyOutlivesALossGoesOn(t *testing.T) {
 	play(t, func(s *scene) {
 		leader := s.enter(1).won.Leader

@@ -78,13 +78,14 @@ func lastResetWithLoss(epochs *v1.EpochsResponse) (index int64) {
 	return index
 }
 
-// renewIfStale runs operations that create a key anew, if it is from before an epoch that may have lost writes. It returns
-// their response, or nil. The lost writes may have given the lock to others, whose tokens are above the key's revision.
+// renewIfStale creates a key anew, and then runs some reads, if it is from before an epoch that may have lost writes. It returns
+// that response, or nil. The lost writes may have given the lock to others, whose tokens are above the key's revision.
 //
 // That puts the key at the back of its queue. So if its lease may hold the lock, a key at the head stays as it is while
 // others are behind it, or the lock would pass to them while its holder is at work. But one of them may be the holder
-// instead, so the call fails with ErrContested. After a mere roll call it does not: every blackout would fail calls.
-func (q Queues) renewIfStale(ctx context.Context, p *Place, anew []*v1.Op, mayHold func(loss int64) (bool, error)) (*v1.Response, error) {
+// instead, so the call fails with ErrContested, and its next call goes to the back. After a mere roll call
+// it does not fail: every blackout would then cost holders their locks.
+func (q Queues) renewIfStale(ctx context.Context, p *Place, reads []*v1.Op, mayHold func(loss int64) (bool, error)) (*v1.Response, error) {
 	response, err := q.epochs(ctx)
 	loss, reset := int64(response.GetEpochs().LastLoss()), lastResetWithLoss(response.GetEpochs())
 	if p.mayBePlain {
@@ -97,9 +98,10 @@ func (q Queues) renewIfStale(ctx context.Context, p *Place, anew []*v1.Op, mayHo
 	if err != nil {
 		return nil, err
 	}
-	renew, contested := &v1.Op{Op: &v1.Op_Txn{Txn: &v1.TxnRequest{Success: anew}}}, reset >= p.revision
+	anew := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), IgnoreValue: true, IgnoreLease: true, Anew: true}}}
+	renew, contested := &v1.Op{Op: &v1.Op_Txn{Txn: &v1.TxnRequest{Success: append([]*v1.Op{anew}, reads...)}}}, reset >= p.revision
 	// A client that polls is told by its answer that it is not first any more.
-	if holds && (!contested || p.Until.IsZero()) {
+	if told := contested && (!p.Until.IsZero() || q.Warnings.has(p)); holds && !told {
 		renew = choice(p.isLast(), renew, choice(p.isFirst(), nil, renew))
 	}
 	if !p.sound() {
@@ -112,6 +114,7 @@ func (q Queues) renewIfStale(ctx context.Context, p *Place, anew []*v1.Op, mayHo
 		response.Result = &v1.Response_Txn{Txn: txn}
 		return response, nil
 	} else if contested {
+		q.Warnings.add(p)
 		err = ErrContested
 	}
 	return nil, err

@@ -17,6 +17,8 @@ import (
 type Queues struct {
 	Backend backend.Backend
 	Broker  *watch.Broker
+	// Warnings may be nil if every claim polls.
+	Warnings *Warnings
 }
 
 func (q Queues) do(ctx context.Context, request *v1.Request) (*v1.Response, error) {

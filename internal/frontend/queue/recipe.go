@@ -41,7 +41,8 @@ func readsFront(ops []*v1.Op, name []byte) bool {
 }
 
 // JoinByRecipe runs the transaction that asks for a place, and again if it found a new epoch.
-// A stale key counts as absent: it is created anew, and the response says that the comparison held.
+// A stale key is created anew, and keeps its value and lease. If the transaction would have put just those,
+// the response says that it has. Otherwise it has the reads, which show the new revision.
 func (q Queues) JoinByRecipe(ctx context.Context, request *v1.Request, p *Place) (*v1.Response, error) {
 	access.MayLast(ctx)
 	// created is the response of the try that has put the key.
@@ -77,10 +78,18 @@ func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (*
 	}
 	for _, found := range response.GetTxn().Results[0].GetRange().GetKvs() {
 		p.amend(func() { p.revision = found.CreateRevision })
-		anew := proto.CloneOf(request.GetTxn()).Success
-		anew[0].GetPut().Anew = true
+		txn := request.GetTxn()
+		put, reads := txn.Success[0].GetPut(), txn.Failure
+		asPut := bytes.Equal(found.Value, put.Value) && found.Lease == put.Lease
+		if asPut {
+			reads = txn.Success[1:]
+		}
 		// A recipe decides on the client that it has won, so any of its keys may hold the lock.
-		if renewed, err := q.renewIfStale(ctx, p, anew, func(int64) (bool, error) { return true, nil }); renewed != nil || err != nil {
+		renewed, err := q.renewIfStale(ctx, p, reads, func(int64) (bool, error) { return true, nil })
+		if answer := renewed.GetTxn(); answer != nil && !asPut {
+			answer.Succeeded, answer.Results = false, answer.Results[1:]
+		}
+		if renewed != nil || err != nil {
 			return renewed, err
 		}
 	}

@@ -118,7 +118,7 @@ var (
 	// ErrWaiting is that of a claim whose turn has not come by [Claim.Until].
 	ErrWaiting = errors.New("the turn has not come yet")
 	// ErrContested is that of a claim whose key a reset or a restore has left at the head of a queue, ahead of others.
-	ErrContested = errors.New("an epoch has lost writes, so another client may hold this lock: delete this lease's key, or revoke the lease, and ask again")
+	ErrContested = errors.New("an epoch has lost writes, so another client may hold this lock: stop using it, and ask again to join the back of its queue")
 
 	errDamaged       = fmt.Errorf("%w: the call's memory was damaged", backend.ErrRefused)
 	errNotServing    = fmt.Errorf("%w: %w", backend.ErrRefused, watch.ErrNotServing)
@@ -255,8 +255,7 @@ func (q Queues) advance(ctx context.Context, p *Place) (*Win, error) {
 	if p.epoch != response.Header.Epoch { // an earlier call made the place, or there has been a reset
 		// One that came to the head after a loss passes here before it is told that it has won.
 		mayHold := func(loss int64) (bool, error) { return q.mayHaveLed(ctx, p, loss) }
-		anew := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Lease: p.Lease, IgnoreValue: true, Anew: true}}}
-		if renewed, err := q.renewIfStale(ctx, p, []*v1.Op{anew}, mayHold); renewed != nil || err != nil {
+		if renewed, err := q.renewIfStale(ctx, p, nil, mayHold); renewed != nil || err != nil {
 			return nil, cmp.Or(err, errRejoin)
 		}
 	}
