@@ -63,3 +63,6 @@ The tests are in `internal/sim/second_fault_test.go`.
   minute. That is limit 7.
 - A late survivor whose log is gone still gives up its checkpoint if that is damaged too, or if its mark is gone as
   well.
+
+**Since then.** The replica that boots again and again no longer shows in the simulator. With lives of 40 to 130 ms and pauses of 0.3 to 9 s, four of five took their precaution
+on time in all 60 runs. `TestReplicaThatKeepsBootingHoldsUpNoPrecaution` keeps one of them. By default the group waits for that replica anyway.

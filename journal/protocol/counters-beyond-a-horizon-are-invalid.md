@@ -48,3 +48,6 @@ the leader step down. The next ballot is above the seal's, and the seal is check
   incarnation that is younger than the reset's own ballot.
 
 **Since then.** Eras could run ahead of the clock, so [an era now waits for its second](an-era-waits-for-the-clock.md).
+
+`TestKnownBugABallotThatTheHorizonHasPassedUndoesAnEpoch` shows the absent replica's case. No fix has been built. A margin inside the horizon would only move the edge.
+The reset's entry could name the eras that it condemned, but its founders have by then dropped those marks unread.

@@ -389,44 +389,49 @@ func splitBeyondTheLastSeal(t *testing.T, o Options, forge func(*merkle.Store, *
 	})
 }
 
-// The only copy is one replica's memory, which is wrong, and no seal is left to show it.
+// LeaveOnlyWrongMemory leaves one copy of some puts: a replica's memory, which lacks the first, with no seal to show it.
+func (g *stage) LeaveOnlyWrongMemory() []*operation {
+	puts, cast := append(g.Fill(), g.PutMany(20)...), g.Cast()
+	g.AllowResets()
+	last := cast[2]
+	key := []byte("k" + puts[0].key)
+	forged := func() bool {
+		_, found := find[merkle.Store](last.stateMachine()).Get(key)
+		return !found && g.Mark(last).Seal.Position < last.view().Applied.Position
+	}
+	for try := 0; !forged(); try++ { // a tick may catch the forgery, or a seal refute it
+		g.Demand(try < 10, "no forgery lasts")
+		g.Heal()
+		g.Start(cast...)
+		g.ConvergesWithin(bound)
+		g.Run(time.Second) // until nothing is on its way
+		cast = g.Cast()    // the last try may have changed the leader
+		last = cast[2]
+		g.ForgeState(cast[2:], func(_ int, s *merkle.Store) { s.Delete(key) })
+		forge := g.onMail
+		g.onMail = func(n *node, mail any) {
+			forge(n, mail)
+			if _, ok := mail.(protocol.Apply); ok && n == last {
+				g.onMail = nil
+				g.CutOff(last)
+				g.after(0, func() { cast[0].kill(); cast[1].kill() }) // after a power cut, another try would open an epoch
+			}
+		}
+		g.put(g.leader(), "breaker/7")
+		g.Run(100 * time.Millisecond)
+	}
+	last.log.Restore(disk.NewMemory(0))
+	last.checkpoints.Restore(disk.NewMemory(0))
+	g.Run(10 * time.Second)
+	g.Wipe(cast[:2]...)
+	g.Heal()
+	g.ConvergesWithin(bound)
+	return puts
+}
+
 func TestEpochDoesNotVouchForMemoryThatNobodySealed(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
-		puts, cast := append(g.Fill(), g.PutMany(20)...), g.Cast()
-		g.AllowResets()
-		last := cast[2]
-		key := []byte("k" + puts[0].key)
-		forged := func() bool {
-			_, found := find[merkle.Store](last.stateMachine()).Get(key)
-			return !found && g.Mark(last).Seal.Position < last.view().Applied.Position
-		}
-		for try := 0; !forged(); try++ { // a tick may catch the forgery, or a seal refute it
-			g.Demand(try < 10, "no forgery lasts")
-			g.Heal()
-			g.Start(cast...)
-			g.ConvergesWithin(bound)
-			g.Run(time.Second) // until nothing is on its way
-			cast = g.Cast()    // the last try may have changed the leader
-			last = cast[2]
-			g.ForgeState(cast[2:], func(_ int, s *merkle.Store) { s.Delete(key) })
-			forge := g.onMail
-			g.onMail = func(n *node, mail any) {
-				forge(n, mail)
-				if _, ok := mail.(protocol.Apply); ok && n == last {
-					g.onMail = nil
-					g.CutOff(last)
-					g.after(0, func() { cast[0].kill(); cast[1].kill() }) // after a power cut, another try would open an epoch
-				}
-			}
-			g.put(g.leader(), "breaker/7")
-			g.Run(100 * time.Millisecond)
-		}
-		last.log.Restore(disk.NewMemory(0))
-		last.checkpoints.Restore(disk.NewMemory(0))
-		g.Run(10 * time.Second)
-		g.Wipe(cast[:2]...)
-		g.Heal()
-		g.ConvergesWithin(bound)
+		puts := g.LeaveOnlyWrongMemory()
 		g.Reads(puts[1:]...)
 		g.Lost(g.ResetOnce(), puts[0])
 	})

@@ -280,3 +280,21 @@ func TestMountingTheVolumesLateDoesNotTakeTheEpochBack(t *testing.T) {
 		g.Reads(puts...)
 	})
 }
+
+func TestReplicaThatKeepsBootingHoldsUpNoPrecaution(t *testing.T) {
+	tell(t, Options{Replicas: 5, Precautions: true}, func(g *stage) {
+		put, cast := g.Put("feeder/7"), g.Cast()
+		g.AllowResets()
+		g.Blackout(cast[4])
+		served := false
+		for end := g.now + bound; g.now < end && !served && g.failure == nil; {
+			g.Start(cast...)
+			g.Run(80 * time.Millisecond)
+			cast[4].cutPower()
+			served = g.RunUntil(3*time.Second, g.agrees)
+		}
+		g.Demand(served, "four of five are up and connected, and do not serve within %v", bound)
+		g.Reads(put)
+		g.Revive()
+	})
+}

@@ -67,6 +67,7 @@ func TestReplicaThatMissedALossyEpochDoesNotCountAsCorrupt(t *testing.T) {
 			g.Blackout(missed)
 			g.GoOn(2, missed)
 		}
+		g.Put("breaker/7")
 		g.Run(time.Second)
 		g.CutOff(behind, missed)
 		g.Run(time.Second)
