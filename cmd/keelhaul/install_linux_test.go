@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/server"
 	"github.com/keelhaul/keelhaul/internal/server/supervisor"
@@ -55,6 +56,27 @@ func TestABundleThatNobodyReadsSpendsNoMark(t *testing.T) {
 			t.Errorf("first is %v, and it ends with %v: %s", first, err, warned)
 		}
 	}
+}
+
+func TestKnownBugAReaderThatFailsAfterReadingSpendsTheMark(t *testing.T) {
+	dir, c := groupOfOne(t)
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	go func() {
+		io.Copy(io.Discard, reader) // and installs nothing
+		reader.Close()
+	}()
+	root := rootCommand()
+	root.SetArgs([]string{"bundle", "r1", "--dir", dir})
+	root.SetOut(writer)
+	if err := root.Execute(); err != nil {
+		t.Fatal(err)
+	}
+	_, err = os.Stat(c.Mark)
+	knownbug.Shows(t, knownbug.Only(t, err, "no such file"))
 }
 
 func TestUpSparesTheRunFileOfAReplicaThatRuns(t *testing.T) {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 )
@@ -34,6 +36,17 @@ func (p pageless) Submit(request backend.Request, done func(backend.Reply, error
 }
 
 func TestABackupThatIsHungUpOnLeavesNoFile(t *testing.T) {
+	if err := signalBackup(t, syscall.SIGHUP); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownBugABackupThatIsKilledLeavesAFile(t *testing.T) {
+	knownbug.Shows(t, signalBackup(t, syscall.SIGKILL))
+}
+
+// signalBackup ends a backup that is under way, and returns an error if that leaves a file.
+func signalBackup(t *testing.T, with syscall.Signal) error {
 	g, dir := startGroup(t), t.TempDir()
 	slow := pageless{g.Backend, make(chan struct{}, 1)}
 	g.Set(nativetest.Faults{Instead: slow})
@@ -53,13 +66,14 @@ func TestABackupThatIsHungUpOnLeavesNoFile(t *testing.T) {
 	case err := <-ended:
 		t.Fatal("it asked for no page: ", err)
 	}
-	backup.Process.Signal(syscall.SIGHUP)
+	backup.Process.Signal(with)
 	if err := <-ended; err == nil {
 		t.Error("it succeeded")
 	}
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
-		t.Error("it left ", left)
+		return fmt.Errorf("it left %v", left)
 	}
+	return nil
 }
 
 func TestABackupGoesWhereItsPathLeads(t *testing.T) {

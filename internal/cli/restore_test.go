@@ -1,24 +1,32 @@
 package cli
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
+	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
-// overtaken has a write confirmed just before the first step of a restore.
-type overtaken struct{ backend.Backend }
+// overtaken has the key "live" written just before the first step of a restore, or a put that has no guard.
+type overtaken struct {
+	backend.Backend
+	lease int64
+}
 
 func (o overtaken) Submit(request backend.Request, done func(backend.Reply, error)) {
-	if opened, _ := pb.UnwrapRequest(request.Wrapped); opened.GetRestore().GetBegin() == nil {
+	if opened, _ := pb.UnwrapRequest(request.Wrapped); opened.GetRestore().GetBegin() == nil && opened.GetPut() == nil {
 		o.Backend.Submit(request, done)
 		return
 	}
 	write := request
-	write.Wrapped = pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("live"), Value: []byte("confirmed")}}})
+	write.Wrapped = pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("live"), Value: []byte("confirmed"), Lease: o.lease}}})
 	o.Backend.Submit(write, func(backend.Reply, error) { go o.Backend.Submit(request, done) })
 }
 
@@ -34,7 +42,7 @@ func TestARestoreWithoutConsentSparesAWriteThatOvertakesIt(t *testing.T) {
 	saveEmptyBackup(t, 0xabc)
 	for _, flags := range []string{"", " --replace", " --from-group 0000000000000abc"} {
 		g := startGroup(t)
-		g.Set(nativetest.Faults{Instead: overtaken{g.Backend}})
+		g.Set(nativetest.Faults{Instead: overtaken{Backend: g.Backend}})
 		expect(t, "restore b"+flags, "error: nothing was changed.* 1 keys.*")
 		expect(t, "get live", "confirmed")
 	}
@@ -50,4 +58,25 @@ func TestABackupThatNamesNoGroupIsNotTakenForTheGroupsOwn(t *testing.T) {
 	expect(t, "restore b --check --from-group 0000000000000abc", "error: .*and not of 0000000000000abc")
 	expect(t, "get live", "confirmed")
 	expect(t, "restore b --replace --prefix l --from-group unnamed", "created 0 keys, changed 0 and deleted 1")
+}
+
+func TestKnownBugTheLargestValueOfAPrefixReplacesAKeyThatHasJustGotALease(t *testing.T) {
+	g := startGroup(t)
+	c, err := client.New(client.Config{Endpoints: g.Endpoints(), Timeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	granted, err := c.Do(t.Context(), client.GrantLease(time.Hour))
+	g.Set(nativetest.Faults{Instead: overtaken{g.Backend, int64(granted.Lease)}})
+	writer := differenceWriter{run: &run{Client: c, ctx: t.Context()}, replace: true}
+	err = errors.Join(err, writer.add(difference{actionCreate, "live", make([]byte, kv.MaxRequestBytes-32)}), writer.flush())
+	found, failure := c.Do(t.Context(), client.Get("live"))
+	if err = errors.Join(err, failure); err != nil {
+		t.Fatal(err)
+	}
+	if entry := found.Entry(); entry.Version > 1 && entry.Lease == 0 {
+		err = errors.New("the key with a lease was replaced")
+	}
+	knownbug.Shows(t, err)
 }
