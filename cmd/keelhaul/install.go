@@ -44,17 +44,14 @@ of a seat that has run in DIR, whose mark and data stay there.`,
 				return err
 			}
 			if !bundle.Founds(time.Now()) {
-				command.PrintErrf("This bundle has no mark, since %s has been bundled or has run. Its replica will start empty.\n"+
+				command.PrintErrf("This bundle has no mark, since %s has another bundle or has run. Its replica will start empty.\n"+
 					"If that is so for most seats of a group that has never served, make the group again with `keelhaul init`.\n", bundle.Name)
 				return bundle.Write(out)
 			}
 			// Once the mark may have been read, a signal must not leave it here too.
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
 			defer stop()
-			if err := bundle.Deliver(ctx, out); err != nil {
-				return fmt.Errorf("%w; the seat keeps its mark, so run this again", err)
-			}
-			return errors.Join(bundle.TakeMark(dir), context.Cause(ctx))
+			return errors.Join(bundle.TakeMark(dir, func() error { return bundle.Deliver(ctx, out) }), context.Cause(ctx))
 		},
 	}
 	command.Flags().StringVar(&dir, "dir", "", "the group's directory")

@@ -39,7 +39,7 @@ func newMachine(t *testing.T) Machine { return Machine{t.TempDir(), os.Getuid(),
 func pack(dir, name string) []byte {
 	var out bytes.Buffer
 	b := must(Collect(dir, name, server.Format, today))
-	must(0, errors.Join(b.Write(&out), b.TakeMark(dir)))
+	must(0, b.TakeMark(dir, func() error { return b.Write(&out) }))
 	return out.Bytes()
 }
 
@@ -130,7 +130,7 @@ func TestABundleDeletesNoDataOfAReplicaThatHasRun(t *testing.T) {
 			b, path := must(Collect(dir, "r3", server.Format, today)), filepath.Join(dir, "r3", file)
 			written := bytes.Repeat([]byte("w"), len(must(os.ReadFile(dir+"/r3/log/log-0001"))))
 			must(0, errors.Join(os.Remove(dir+"/r3/spare"), os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, written, 0o600)))
-			if late && b.TakeMark(dir) == nil || !late && must(unpack(pack(dir, "r3"))).Founds(today) {
+			if late && b.TakeMark(dir, func() error { return nil }) == nil || !late && must(unpack(pack(dir, "r3"))).Founds(today) {
 				t.Errorf("%s, late is %v: the bundle has the mark", file, late)
 			}
 			left, _ := os.ReadFile(path)
@@ -149,6 +149,20 @@ func TestABundleLeavesAReplicaThatIsStartingAlone(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func TestABundleSharesItsMarkWithNoneMadeMeanwhile(t *testing.T) {
+	dir := newGroup(t)
+	slow, late := must(Collect(dir, "r3", server.Format, today)), must(Collect(dir, "r3", server.Format, today))
+	must(0, slow.TakeMark(dir, func() error {
+		if must(unpack(pack(dir, "r3"))).Founds(today) {
+			t.Error("a bundle that was made meanwhile has the mark")
+		}
+		return nil
+	}))
+	if late.TakeMark(dir, func() error { t.Error("the mark is delivered again"); return nil }) == nil {
+		t.Error("the mark is taken again")
+	}
 }
 
 func TestJoinCanBeRepeatedButReplacesNothing(t *testing.T) {

@@ -90,14 +90,24 @@ func (b *Bundle) whileUnused(dir string, work func() error) error {
 	})
 }
 
-// TakeMark removes the bundle's mark from the group's directory, with the data that it names.
-// It looks at them again, since a replica may have started while the bundle was being written.
-func (b *Bundle) TakeMark(dir string) error {
+// TakeMark has the bundle delivered, and then removes its mark from the group's directory, with the data that it names.
+// It looks at them again first, and keeps any replica or other bundle from using them meanwhile.
+func (b *Bundle) TakeMark(dir string, deliver func() error) error {
 	if b.mark == nil {
-		return nil
+		return deliver()
 	}
 	names := append(slices.Sorted(maps.Keys(b.unused)), path.Join(b.Name, config.SpareFile), b.markName()+"."+config.SpareFile)
-	err := b.whileUnused(dir, func() error {
+	return b.whileUnused(dir, func() error {
+		mark := filepath.Join(dir, b.markName())
+		if _, err := os.Stat(mark); err != nil {
+			return fmt.Errorf("another bundle has just taken the mark: %w", err)
+		}
+		if err := deliver(); err != nil {
+			return fmt.Errorf("%w; the seat keeps its mark, so run this again", err)
+		}
+		if err := os.Remove(mark); err != nil {
+			return fmt.Errorf("do not use this bundle, since its mark could not be taken: %w", err)
+		}
 		for _, name := range slices.Backward(names) {
 			// The data directory itself may be a mount point.
 			if err := unlessAbsent(os.Remove(filepath.Join(dir, name))); err != nil && name != b.Name {
@@ -106,10 +116,6 @@ func (b *Bundle) TakeMark(dir string) error {
 		}
 		return syncDir(dir)
 	})
-	if err != nil {
-		return fmt.Errorf("do not use this bundle, since its mark could not be taken: %w", err)
-	}
-	return nil
 }
 
 func unlessAbsent(err error) error {
