@@ -160,6 +160,10 @@ func (g *group) install(seat int) {
 		if err == nil && c.Removed() {
 			return errors.New("the files are still those of the seat's last holder")
 		}
+		// Load is content with the spare among the keys, which is written first.
+		if text, _ := os.ReadFile(config.Path(g.Dir(), seat)); len(text) == 0 {
+			return errors.New("the configuration is not written yet")
+		}
 		return err
 	})
 	must(0, g.StartNewcomer(seat))
