@@ -150,11 +150,11 @@ func TestADamagedHeaderIsNotBelievedForGood(t *testing.T) {
 			s.Skip("gRPC has other headers")
 		}
 		s.put("k", "v")
-		for _, header := range []string{"Keelhaul-Group: ", "Keelhaul-Seal: "} {
-			damaged := false
+		for _, spoilt := range []string{"Keelhaul-Group: !", "Keelhaul-Seal: !", "Keelhaul-Seal: =", "Keelhaul-Seal: \x01"} {
+			header, damaged := spoilt[:len(spoilt)-1], false
 			s.network.passOnly(func(p packet) bool {
 				if _, value, _ := bytes.Cut(p.bytes, []byte(header)); len(value) > 0 && p.isReply && !damaged {
-					value[0], damaged = '!', true
+					value[0], damaged = spoilt[len(header)], true
 				}
 				return true
 			})

@@ -38,7 +38,9 @@ void khi_observe(kh_client *client, kh_stamp stamp, const char *seal) {
     if (client->stamp.epoch < stamp.epoch && client->untold.epoch == 0)
         client->untold = client->stamp;
     client->stamp = stamp;
-    keep_header(&client->seal, "Keelhaul-Seal", seal);
+    /* A seal with other bytes than base64's could spoil every request that shows it. */
+    if (!seal[strspn(seal, "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/=")])
+        keep_header(&client->seal, "Keelhaul-Seal", seal);
 }
 
 /* ---- The life of a call ---- */

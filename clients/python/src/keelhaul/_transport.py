@@ -6,6 +6,7 @@ import hashlib
 import json
 import os
 import random
+import re
 import selectors
 import ssl
 import threading
@@ -22,6 +23,7 @@ File = str | os.PathLike[str]
 
 MAX_REQUEST = 4 << 20
 SLOWEST_LINK = 64 << 10  # bytes a second
+BASE64 = re.compile(r"[A-Za-z0-9+/=]+")  # A seal with other bytes could spoil every request that shows it.
 
 
 class Damaged(Exception):
@@ -225,7 +227,7 @@ class Transport:
 
     def observe(self, stamp: Stamp, seal: str | None) -> None:
         with self.news:
-            if seal and stamp >= self.stamp:
+            if seal and stamp >= self.stamp and BASE64.fullmatch(seal):
                 self._witness["Keelhaul-Seal"] = seal
             if 0 < self.stamp.epoch < stamp.epoch:
                 self.epochs_left.append(self.stamp)
