@@ -6,7 +6,8 @@
 
 **Cause.** A device's chain ended at the first trusted certificate, and only that chain was checked for revocations.
 
-**Fix.** A credential also depends on each certificate above that one, if the group trusts it or the device sends it.
+**Fix.** A credential also depends on each certificate above that one, if the group has ever trusted it or the device sends it.
+A first version forgot those that `trust remove` had taken out, which a second tester showed. One that the group has never seen can still be left out by the device.
 
 **Test.** `TestRevokingAnIntermediateReachesATrustedOneBelowIt`.
 

@@ -31,6 +31,8 @@ type Revocations struct {
 	// policy is what the lines say of roots and roles, and roots is a pool of the former.
 	policy Policy
 	roots  *x509.CertPool
+	// formerRoots are no longer trusted.
+	formerRoots []Root
 }
 
 const (

@@ -81,7 +81,7 @@ func (r *Revocations) Policy(on bool) (p Policy) {
 
 // withPolicy decodes the policy that is on, once for all handshakes.
 func (r *Revocations) withPolicy() *Revocations {
-	r.policy, r.roots = r.Policy(true), x509.NewCertPool()
+	r.policy, r.roots, r.formerRoots = r.Policy(true), x509.NewCertPool(), r.Policy(false).Roots
 	for _, root := range r.policy.Roots {
 		r.roots.AddCert(root.Certificate)
 	}

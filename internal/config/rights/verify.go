@@ -98,7 +98,7 @@ func (r *Revocations) verifyOutside(sent []*x509.Certificate, now time.Time) (*C
 // above returns the known certificates from which a trusted intermediate descends. To revoke one revokes it too.
 func (r *Revocations) above(root Root, vouched []*x509.Certificate) (ancestors []*x509.Certificate) {
 	known := slices.Clone(vouched)
-	for _, other := range r.policy.Roots {
+	for _, other := range slices.Concat(r.policy.Roots, r.formerRoots) {
 		known = append(known, other.Certificate)
 	}
 	for top := root.Certificate; !bytes.Equal(top.RawIssuer, top.RawSubject); {

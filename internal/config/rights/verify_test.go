@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/config/rights/rightstest"
 )
 
@@ -166,9 +167,23 @@ func TestRevokingAnIntermediateReachesATrustedOneBelowIt(t *testing.T) {
 	u.want(nil, device)
 	u.set(true, SerialLine(policy.Chain[0].RawIssuer, policy.Chain[0].SerialNumber))
 	u.want(ErrRevoked, device)
-	u.set(true, NewRoot(Outside, policy.Chain[0]).Line)
-	u.want(ErrRevoked, device, rightstest.Holder{Chain: device.Chain[:1]})
+	for _, trusted := range []bool{true, false} {
+		u.set(trusted, NewRoot(Outside, policy.Chain[0]).Line)
+		u.want(ErrRevoked, device, rightstest.Holder{Chain: device.Chain[:1]})
+	}
 	u.want(nil, u.corp.Issue("rtu-8"))
+}
+
+func TestKnownBugARevokedIntermediateThatWasNeverTrustedCanBeLeftOut(t *testing.T) {
+	u := newUtility(t)
+	policy := u.corp.Issue("policy", rightstest.AsAuthority)
+	issuing := policy.Issue("issuing", rightstest.AsAuthority)
+	u.set(true, NewRoot(Outside, issuing.Chain[0]).Line, SerialLine(policy.Chain[0].RawIssuer, policy.Chain[0].SerialNumber))
+	var wrong error
+	if _, err := u.admit(issuing.Issue("rtu-7").Chain[0]); err == nil {
+		wrong = errors.New("a device that descends from a revoked intermediate is served")
+	}
+	knownbug.Shows(t, wrong)
 }
 
 // Authorities that count their serial numbers give the same ones.
