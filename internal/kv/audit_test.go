@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
 const hour = 3600_000
@@ -281,6 +283,22 @@ func TestTrailOutlivesEpochsAndSaysWhatTheyMayHaveLost(t *testing.T) {
 	r.by("bob", 40, add("s/7", 1))
 	r.expectTrail(auditOf("s/7", "", 11, 0), "put ann@20 s/7:>1", "put ann@21 s/7:1>2", "roll_call 21-6000", "put ann@22 s/7:2>3", "lost 22-7000",
 		"put ann@30 s/7:3>4", "lost 30-8000", "put bob@40 s/7:>1")
+}
+
+func TestKnownBugATrailsGapMissesALostWriteThatWasHeldUp(t *testing.T) {
+	kept, lost := newRig(t, Limits{}), newRig(t, Limits{})
+	for _, r := range []rig{kept, lost} {
+		r.by("root", 10, enable("s/"))
+		r.by("ann", 3000, put("s/1", "on"))
+	}
+	lost.by("paused", 2000, put("s/7", "on"))
+	lost.expectTrail(auditOf("s/7", "", 1500, 2500), "put paused@2000 s/7:>on")
+	kept.Reset(Reset{Epoch: kept.Epoch() + 1, Horizon: horizon, Lossy: true})
+	var wrong error
+	if len(kept.trail(auditOf("s/7", "", 1500, 2500))) == 0 {
+		wrong = errors.New("the trail has no gap at the time of a write that the epoch lost")
+	}
+	knownbug.Shows(t, wrong)
 }
 
 func TestSalvageKeepsTheRestOfATrailAndTheWritesAfterIt(t *testing.T) {
