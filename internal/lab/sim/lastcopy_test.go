@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/config/manifest/change"
+	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
@@ -66,6 +67,7 @@ func TestNoHistoryIsDeletedUnasked(t *testing.T) {
 			g.Demand(complete && !slices.ContainsFunc(puts, func(put *operation) bool { return values[put.key] != put.value }), "%s lacks writes", all[i].Name)
 		}
 
+		files := supersededDisk(late).Clone()
 		for _, h := range all[1:] {
 			supersededDisk(late).Delete(h.Name)
 		}
@@ -74,6 +76,11 @@ func TestNoHistoryIsDeletedUnasked(t *testing.T) {
 		after, _ := late.checkpoints.List()
 		g.Demand(2*len(after) < len(before), "%d of %d files are left", len(after), len(before))
 		g.Exports([]*node{late}, rounds[0]...)
+
+		// The cleaner stops at its budget, so some of their checkpoints outlast this.
+		supersededDisk(late).Restore(files)
+		whole := slices.DeleteFunc(all[1:], func(h replica.History) bool { _, complete := g.Backup(late, h); return !complete })
+		g.Demand(len(whole) < len(rounds)/2, "%d deleted histories still have their checkpoints", len(whole))
 	})
 }
 
