@@ -12,6 +12,9 @@ only survivor was in a crash loop, or read its disk for over 130 s. With slow cl
 Otherwise the group is in doubt, and waits for that seat, `go-on` or `give_up_after`. A replica without its mark is no survivor, since a log that has lost
 its end looks like a shorter one. Nor is one that has only a new group's first entry. `go-on` says when no survivor is present.
 
+A state that is only in memory counts, if its replica's disk takes writes. The first version of the fix left that condition out, and the others then went on from nothing.
+An independent tester's case of a disk that died under its replica led to it.
+
 With a survivor present the reset still waits only 10 s, since the group must serve within 30 s. What an absent replica has beyond that survivor is set aside.
 
 **Test.** `TestMajorityWithNoWholeStateWaitsForTheAbsent` and its neighbours in `internal/lab/sim`. The simulator fails any run in which an epoch opens on nothing, unasked,

@@ -158,3 +158,35 @@ func TestVotersThatHaveLostAllGoOnFromAStandby(t *testing.T) {
 		g.Remove(standby.seat)
 	})
 }
+
+// LoseDiskUnder leaves a running replica with its state in memory, and a disk that has no data and takes none.
+func (g *stage) LoseDiskUnder(n *node) (mend func()) {
+	n.log.Restore(disk.NewMemory(0))
+	n.checkpoints.Restore(disk.NewMemory(0))
+	n.log.SetCapacity(1)
+	n.checkpoints.SetCapacity(1)
+	g.Run(healing)
+	return func() { n.log.SetCapacity(0); n.checkpoints.SetCapacity(0) }
+}
+
+func TestStateThatCannotLeaveMemoryIsNoReasonToGoOnFromNothing(t *testing.T) {
+	variants(t, Options{Replicas: 5}, map[string]bool{"no write succeeds": false, "only the log has room": true}, func(g *stage, logs bool) {
+		puts, cast := g.Fill(), g.Cast()
+		g.Run(time.Second)
+		g.AllowResets()
+		cast[4].kill()
+		g.CutOff(cast[3:]...)
+		mend := g.LoseDiskUnder(cast[3])
+		if logs {
+			cast[3].log.SetCapacity(0)
+		}
+		g.Wipe(cast[:3]...)
+		g.CutOff(cast[4])
+		g.AnswersNothing(time.Minute, cast[:3]...)
+		mend()
+		g.Heal()
+		g.Start(cast[4])
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+	})
+}
