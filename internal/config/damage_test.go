@@ -319,7 +319,7 @@ func editAndFlip(t *testing.T, first, step int) {
 }
 
 func TestAChangeThatKeepsTheLengthIsDamageAndSaysHowToConfirmIt(t *testing.T) {
-	for _, replacements := range [][]string{{`"8GiB"`, `"9GiB"`}, {`"8GiB"`, `"1GiB"`}, {`"8GiB"`, `"8KiB"`}, {"# old_disks = 4", "  old_disks = 0"}, {":2390", ":3480"}, {":23", ":33", "Room", "Roam"}} {
+	for _, replacements := range [][]string{{`"8GiB"`, `"9GiB"`}, {`"8GiB"`, `"1GiB"`}, {`"8GiB"`, `"8KiB"`}, {"# old_disks = 4", "  old_disks = 0"}, {":2390", ":3480"}, {"256MiB", "512MiB", ":2390", ":2290"}, {"8GiB", "1MiB", ":2390", ":2290"}, {":23", ":33", "Room", "Roam"}} {
 		dir, configs := mustInit(t, Plan{Replicas: 3})
 		path := Path(dir, 0)
 		edit(t, path, replacements...)

@@ -46,28 +46,40 @@ func isEdit(accepted, content []byte, valid bool) bool {
 var quantity = regexp.MustCompile(`(?m)^[# \t]*(?:quota|history|connection_memory|give_up_after|client|peer|http)[ \t]*=[ \t]*["']([^"'\n]*)`)
 
 // beyondChance reports whether two texts differ only in the digits and units of such values, and in too many for
-// random bytes to have kept each a digit or a unit: in a unit and a digit, in four digits, or in three that
-// changed alike, as by a search and replace.
+// random bytes to have kept each a digit or a unit. Each value that differs must do so in a unit and a digit, in four
+// digits, or just as two others do, as after a search and replace. So damage to one does not pass with an edit of another.
 func beyondChance(before, after []byte) bool {
-	if len(before) != len(after) {
+	if len(before) != len(after) || bytes.Equal(before, after) {
 		return false
 	}
-	rest, digits, units, replacements := bytes.Clone(after), 0, 0, map[string]bool{}
+	// small counts the values that have each lesser change.
+	rest, small := bytes.Clone(after), map[string]int{}
 	for _, match := range quantity.FindAllSubmatchIndex(before, -1) {
+		digits, units, change := 0, 0, ""
 		for i := match[2]; i < match[3]; i++ {
-			switch pair := string([]byte{before[i], after[i]}); {
+			pair := string([]byte{before[i], after[i]})
+			switch {
 			case before[i] == after[i]:
+				continue
 			case strings.Trim(pair, "0123456789") == "":
-				digits, replacements[pair] = digits+1, true
+				digits++
 			case strings.Trim(pair, "KMG") == "" && bytes.HasPrefix(before[i+1:], []byte("iB")):
 				units++
 			default:
 				return false
 			}
-			rest[i] = before[i]
+			rest[i], change = before[i], change+pair
+		}
+		if large := units > 0 && digits > 0 || digits >= 4; !large && change != "" {
+			small[change]++
 		}
 	}
-	return bytes.Equal(before, rest) && (units > 0 && digits > 0 || digits >= 4 || digits == 3 && len(replacements) == 1)
+	for _, values := range small {
+		if values < 3 {
+			return false
+		}
+	}
+	return bytes.Equal(before, rest)
 }
 
 // endingLines counts the line breaks after the last word.
