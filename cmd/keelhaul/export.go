@@ -118,12 +118,11 @@ func (f *exportFlags) exportRequests(command *cobra.Command, files *replica.Conf
 	if slices.ContainsFunc(records, func(r protocol.Record) bool { return r.Position > state.Position }) {
 		err = errors.Join(err, fmt.Errorf("of the writes after position %d, some may have been refused", state.Position))
 	}
-	if command.Flags().Changed("after") {
-		kept, inLog := state.KeptThrough(f.after)
-		records = slices.DeleteFunc(records, func(r protocol.Record) bool { return r.Position <= kept })
-		if !inLog {
-			err = errors.Join(err, fmt.Errorf("writes after index %d may also be in the checkpoint, and so only in a backup", f.after))
-		}
+	kept, inLog := state.KeptThrough(f.after)
+	records = slices.DeleteFunc(records, func(r protocol.Record) bool { return r.Position <= kept })
+	if !inLog {
+		err = errors.Join(err, fmt.Errorf("writes after index %d may also be in the checkpoint, and so only in a backup; "+
+			"if the group has kept a later index, give that to --after", f.after))
 	}
 	return errors.Join(err, printRequests(command.OutOrStdout(), records, state, f.asJSON))
 }

@@ -142,6 +142,13 @@ func TestLateSurvivorsExportABackupWithEveryKey(t *testing.T) {
 	if out := run("export", "--config", config.Path(g.Dir(), 8), file); !strings.Contains(out, "ends in ballot 1.") {
 		t.Errorf("the export does not say how it ranks: %s", out)
 	}
+	list := exportCommand()
+	list.SetArgs([]string{"--config", config.Path(g.Dir(), 8), "--requests"})
+	list.SetOut(io.Discard)
+	list.SetErr(io.Discard)
+	if err := list.Execute(); !strings.Contains(fmt.Sprint(err), "also be in the checkpoint") {
+		t.Errorf("a list of writes that lacks the checkpoint's ends with %v", err)
+	}
 	run("restore", file, "--replace", "--endpoints", g.Endpoints()[0])
 	for i := range keys {
 		if got, err := c.Do(ctx, client.Get(fmt.Sprint("old/", i))); err != nil || !bytes.Equal(got.Value(), value(i)) {
