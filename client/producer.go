@@ -1,34 +1,53 @@
 package client
 
 import (
+	"errors"
 	"sync"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
-// sequences has the latest sequence that the group has told the client of, for each producer.
-type sequences struct{ byName sync.Map }
+// sequences has, by producers' names, what their next writes must follow: see [ErrSequenceLost].
+type sequences struct {
+	// known is the latest that the group has told of.
+	known sync.Map
+	// written is that of the client's last write. A program may inspect a producer and not go back,
+	// so this holds until a write does go back, or has been refused.
+	written sync.Map
+}
 
-// follow makes a producer's write depend on the one before it: see [ErrSequenceLost].
 func (s *sequences) follow(request *pb.Request) *pb.Request {
 	if p := request.Producer; p != nil {
-		known, _ := s.byName.Load(string(p.Name))
-		p.Follows, _ = known.(uint64)
+		p.Follows = sequenceIn(&s.known, p.Name)
+		if written := sequenceIn(&s.written, p.Name); p.Sequence > written {
+			p.Follows = max(p.Follows, written)
+		}
 	}
 	return request
 }
 
+func sequenceIn(all *sync.Map, name []byte) uint64 {
+	found, _ := all.Load(string(name))
+	sequence, _ := found.(uint64)
+	return sequence
+}
+
 func (s *sequences) learn(request *pb.Request, response *pb.Response, err error) {
 	inspected, found := request.GetProducerList().GetName(), response.GetProducerList().GetProducers()
-	switch {
+	switch p := request.Producer; {
+	case errors.Is(err, ErrSequenceLost):
+		s.known.Store(string(p.GetName()), p.GetFollows())
+		s.written.Delete(string(p.GetName()))
 	case err != nil:
-	case request.Producer != nil:
-		s.byName.Store(string(request.Producer.Name), request.Producer.Sequence)
+	case p != nil:
+		s.known.Store(string(p.Name), p.Sequence)
+		s.written.Store(string(p.Name), p.Sequence)
 	case len(inspected) > 0 && len(found) > 0:
-		s.byName.Store(string(inspected), found[0].Sequence)
+		s.known.Store(string(inspected), found[0].Sequence)
 	case len(inspected) > 0:
-		s.byName.Delete(string(inspected))
+		s.known.Delete(string(inspected))
 	case request.GetProducerRetire() != nil:
-		s.byName.Delete(string(request.GetProducerRetire().Name))
+		s.known.Delete(string(request.GetProducerRetire().Name))
+		s.written.Delete(string(request.GetProducerRetire().Name))
 	}
 }

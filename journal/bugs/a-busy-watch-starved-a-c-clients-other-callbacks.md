@@ -10,3 +10,5 @@ For 25 s neither a new setpoint nor a lost lock was reported, and `kh_poll` did 
 **Fix.** It gives way after 20 ms, and the next turn does not sleep.
 
 **Test.** `TestABusyWatchLeavesRoomForOtherWork`.
+
+**Cost.** A slow watch now reads ahead up to its limit of 64 MiB even if its callback makes no call. A second tester saw a client grow from 12 to 70 MB.

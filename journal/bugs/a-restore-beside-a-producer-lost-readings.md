@@ -8,6 +8,7 @@
 
 **Fix.** A write names the latest sequence that its sender knows to have applied, and the state machine refuses it if it has a lower one. All three clients do that by themselves, and go on
 refusing until the program has asked for the sequence. To refuse only once would let a blind retry skip the readings all the same.
+A second tester lost readings with a callback that asked only to log the answer. So a write that does not go back is refused at least once, whoever has asked.
 
 **Test.** `TestAProducerSkipsNothingThatARestoreTook`, in each language, and `TestAWriteThatFollowsALostOneIsRefused`.
 

@@ -99,6 +99,7 @@ func TestAProducerSkipsNothingThatARestoreTook(t *testing.T) {
 		c.want("add n 1 2", "2", "2 duplicate")
 		s.keelhaul("restore", "file", "--replace")
 		c.want("get n", "1")
+		c.want("sequence", "1") // as a callback may, only to log it
 		for range 2 {
 			c.want("add n 1 3", "refused sequence_lost", "unknown")
 		}

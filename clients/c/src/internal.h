@@ -71,6 +71,8 @@ struct kh_client {
     size_t endpoints, home; /* Home gets every request, until it fails one. */
     char *ca, *cert, *key, *producer;
     uint64_t known_sequence;
+    /* A program may ask for its sequence and not go back, so this holds until a write goes back, or is refused. */
+    uint64_t written_sequence;
     int64_t timeout;
     unsigned seed;
 

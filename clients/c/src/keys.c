@@ -1,4 +1,5 @@
 #include <stdlib.h>
+#include <string.h>
 
 #include "internal.h"
 
@@ -82,7 +83,9 @@ static cJSON *request_of(const kh_client *client, struct write write, const kh_o
         request = khi_with_signed(request, "delta", *write.delta);
     if (options->sequence) {
         request = khi_with_number(khi_with_text(request, "producer", client->producer), "sequence", options->sequence);
-        request = khi_with_number(request, "follows", client->known_sequence);
+        uint64_t written = options->sequence > client->written_sequence ? client->written_sequence : 0;
+        uint64_t follows = written > client->known_sequence ? written : client->known_sequence;
+        request = khi_with_number(request, "follows", follows);
     }
     if (options->lease)
         request = khi_with_lease(request, options->lease);
@@ -104,7 +107,11 @@ static kh_status submit(kh_client *client, struct write write, const kh_options 
     cJSON *request = request_of(client, write, options), *reply;
     kh_status status = khi_ask(client, write.name, request, options->sequence ? NUMBERED_WRITE : PLAIN_WRITE, &reply);
     if (status == KH_OK && options->sequence)
-        client->known_sequence = options->sequence;
+        client->known_sequence = client->written_sequence = options->sequence;
+    if (status == KH_REFUSED && !strcmp(client->last.refusal, "sequence_lost") && client->written_sequence) {
+        client->known_sequence = client->written_sequence;
+        client->written_sequence = 0;
+    }
     if (status == KH_OK && result) {
         result->duplicate = khi_flag(reply, "duplicate");
         result->stamp = khi_stamp(result->duplicate ? khi_field(reply, "first") : reply);

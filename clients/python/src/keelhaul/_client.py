@@ -60,6 +60,8 @@ class Client:
         self._transport = Transport(endpoints, Credentials(ca or None, cert or None, key or None), timeout)
         self._producer = producer
         self._known_sequence = 0
+        # A program may ask for its sequence and not go back, so this holds until a write goes back, or is refused.
+        self._written_sequence = 0
         if on_epoch:
             start(lambda: announce(self._transport, on_epoch))
 
@@ -192,14 +194,20 @@ class Client:
     def _write(self, name: str, key: str, fields: Json, sequence: int | None, fence: Lock | None) -> Result:
         fields = bytes_field("key", key) | fields
         if sequence is not None:
-            fields |= self._producer_field() | {"sequence": str(sequence), "follows": str(self._known_sequence)}
+            follows = max(self._known_sequence, self._written_sequence if sequence > self._written_sequence else 0)
+            fields |= self._producer_field() | {"sequence": str(sequence), "follows": str(follows)}
         if fence is not None:
             if not isinstance(fence, Lock):
                 raise TypeError("fence must be a Lock")
             fields |= fence._fence
-        reply = self._transport.call(name, fields, Kind.PLAIN_WRITE if sequence is None else Kind.NUMBERED_WRITE)
+        try:
+            reply = self._transport.call(name, fields, Kind.PLAIN_WRITE if sequence is None else Kind.NUMBERED_WRITE)
+        except Refused as refusal:
+            if refusal.code == "sequence_lost":
+                self._known_sequence, self._written_sequence = follows, 0
+            raise
         if sequence is not None:
-            self._known_sequence = sequence
+            self._known_sequence = self._written_sequence = sequence
         return Result(
             stamp=stamp_of(reply.get("first", reply)),
             duplicate=reply["duplicate"],
