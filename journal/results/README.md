@@ -11,6 +11,8 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | | **The promises** | | |
 | 2027-01-09 | [An independent test of the operator's tools](2027-01-09-an-independent-test-of-the-tools.md) | `21e03fb` | 196 changes of members lost nothing. **Twelve faults were found by aim** |
 | 2027-01-09 | [An independent test of the core](2027-01-09-an-independent-test-of-the-core.md) | `21e03fb` | No wrong answer in 656,415 calls. **Aimed tests found two losses after changes of members, and two faults in the timing of leases** |
+| 2027-01-09 | [An independent test of the clients](2027-01-09-an-independent-test-of-the-clients.md) | `21e03fb` | **Eight faults; two lose a controller's readings** |
+| 2027-01-09 | [Attempts to break the fixes of the tools](2027-01-09-attempts-to-break-the-fixes-of-the-tools.md) | `a461254` | **Five faults, of which the fixes caused two** |
 | 2027-01-08 | [The check of what ships](2027-01-08-the-check-of-what-ships.md) | from `3b33526` | No loss or wrong answer. **Healing took 30.3 s at full size,** and one change of members falsely reported a failure |
 | 2027-01-08 | [The 86 promises in full](2027-01-08-the-86-promises.md) | | |
 | 2027-01-08 | [The check of the new clients, and of aged states](2027-01-08-the-check-of-the-new-clients-and-aged-states.md) | `77db88b` to `35ef7b3` | No loss or wrong answer, in 6,649 blind injections too. **Two of those did not heal,** and two runs on starved cores failed on time |
@@ -54,5 +56,3 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | 2027-01-08 | [The last measurement](2027-01-08-the-last-measurement.md) | `29265a2`, `0f75b67` | `grid`, `reads` and the power cut at 2 GB; the peak; the interfaces. **CPU, `writes` and 100,000 ops/s missed their targets** |
 | 2027-01-08 | [After all nine replicas are starved](2027-01-08-after-all-nine-are-starved.md) | `3b33526`, `e75c0e9` | `grid` at 50,000 is back in 2 s; **loads near the peak take 27 s or more**, probably because of the rig |
 | 2027-01-08 | [One replica at 2 GB and at 20 GB](2027-01-08-one-replica-at-20-gb.md) | `3b33526` | None failed at 20 GB. **The first write after a power cut took 10.2 s** |
-| 2027-01-09 | [An independent test of the clients](2027-01-09-an-independent-test-of-the-clients.md) | `21e03fb` | **Eight faults; two lose a controller's readings** |
-| [Attempts to break the fixes of the tools](2027-01-09-attempts-to-break-the-fixes-of-the-tools.md) | Five finds, two of them caused by the fixes. |
