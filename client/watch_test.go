@@ -376,3 +376,19 @@ func TestAWatchForWhichThereIsNoRoomEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestAWatchThatBeginsInALongOutageOutlastsIt(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g, func(config *Config) { config.Timeout = time.Second })
+		g.SetReady(errors.New("cut off"))
+		changes, ended := follow(t.Context(), c, Key("k"), Stamp{})
+		time.Sleep(5 * time.Second)
+		g.SetReady(nil)
+		if time.Sleep(5 * time.Second); len(ended) > 0 {
+			t.Fatal(<-ended)
+		}
+		if put := do(t, c, Put("k", nil)); await(t, changes).Stamp != put.Stamp {
+			t.Error("it has missed the put at", put.Stamp)
+		}
+	})
+}
