@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
 // startUnderItsOwnAuthority returns a group of three, and the roots that trust it.
@@ -71,5 +73,33 @@ func TestKnownBugASlowReplyCostsALeaseToAClientWithOneEndpoint(t *testing.T) {
 		}
 		do(t, c, Get("plan"))
 		knownbug.Shows(t, knownbug.Only(t, lease.Err(), "no renewal was confirmed"))
+	})
+}
+
+func TestKnownBugAReleasedLockPassesItsFenceAfterARestore(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c, file := connect(t, g), new(bytes.Buffer)
+		released := lock(t, c, LockOptions{})
+		summary, err := backup.Write(file, backup.Take(t.Context(), c.Ask))
+		if err = errors.Join(err, released.Unlock(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+		var wrong error
+		if restore(t, c, g, summary, file); do(t, c, If(released.Held())).Succeeded {
+			wrong = errors.New("the fence holds again")
+		}
+		knownbug.Shows(t, wrong)
+	})
+}
+
+func TestKnownBugAHolderLearnsLateThatItsKeyWasDeleted(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		first, rival := lock(t, connect(t, g), LockOptions{}), connect(t, g)
+		do(t, rival, Delete(first.key))
+		var wrong error
+		if lock(t, rival, LockOptions{}); first.Err() == nil {
+			wrong = errors.New("the lock has two holders")
+		}
+		knownbug.Shows(t, wrong)
 	})
 }

@@ -158,6 +158,14 @@ func TestALockThatAResetForgotHasNoSecondHolder(t *testing.T) {
 	})
 }
 
+func restore(t *testing.T, c *Client, g *nativetest.Group, summary *pb.Summary, file *bytes.Buffer) {
+	t.Helper()
+	time.AfterFunc(200*time.Millisecond, func() { g.NewEpoch(true) }) // as a real group does after the last page
+	if _, err := backup.Restore(t.Context(), c.Ask, summary, backup.Read(file)); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestALockEndsIfARestoreBringsBackAnEarlierHolder(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
 		c, file := connect(t, g), new(bytes.Buffer)
@@ -174,10 +182,7 @@ func TestALockEndsIfARestoreBringsBackAnEarlierHolder(t *testing.T) {
 		if err != nil || !do(t, c, If(held.Held())).Succeeded {
 			t.Fatal("no backup, or no lock:", err)
 		}
-		time.AfterFunc(200*time.Millisecond, func() { g.NewEpoch(true) }) // as a real group does after the last page
-		if _, err := backup.Restore(t.Context(), c.Ask, summary, backup.Read(file)); err != nil {
-			t.Fatal(err)
-		}
+		restore(t, c, g, summary, file)
 		if !do(t, c, If(held.queued())).Succeeded || do(t, c, If(held.Held())).Succeeded {
 			t.Error("its key is gone, or its fence holds behind another")
 		}

@@ -21,5 +21,6 @@ and any write that was in the batcher's queue, or held for a look at the revocat
 **Cost.** One system call for each write in JSON, and for each in gRPC that has queued for over 50 ms. One more read for a delete of a key that ends in a slash and 11 to 16 hexadecimal digits.
 A JSON client that closes its sending half and waits is taken to have left, as by etcd. No write waits 0.25 s after a pause any more.
 In five runs each, `BenchmarkCallsOfAController/compare-and-set` went from 80.8 µs (80.4 to 84.5) to 83.2 (76.4 to 85.1). JSON was not timed.
+A connection that is never read to its end gets no write run: beside 32 reads of 100 KB each, a second tester's puts took 6 s, and had taken under 1. Counting the unread bytes might mend that, and was not tried.
 
 **What is left.** A request, or the news of its client's leaving, that the network or a proxy delays. And a write other than those unlocks can be applied late once its batch has been cut: its outcome is unknown, as it always was.

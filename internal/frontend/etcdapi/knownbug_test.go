@@ -119,3 +119,17 @@ func TestKnownBugALockDoesNotWaitOutTheLongerTTLOfAForgottenHolder(t *testing.T)
 		knownbug.Shows(s, wrong)
 	})
 }
+
+func TestKnownBugARecipesTransactionWithAnotherValueReportsOnlyARead(t *testing.T) {
+	play(t, func(s *scene) {
+		lease := s.briefLease()
+		txn := recipe(lease, false)
+		before := must(s.Put(s.Context(), &pb.PutRequest{Key: txn.Compare[0].Key, Value: []byte("other"), Lease: lease})).Header.Revision
+		s.group.NewEpoch(true)
+		var wrong error
+		if !must(s.Txn(s.Context(), txn)).Succeeded && s.holder(0).CreateRevision != before {
+			wrong = errors.New("its comparison failed, and it has created the key anew")
+		}
+		knownbug.Shows(s, wrong)
+	})
+}

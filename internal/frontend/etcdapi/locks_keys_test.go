@@ -2,14 +2,18 @@ package etcdapi
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
 )
@@ -94,6 +98,42 @@ func TestDeletionOfAMutexsKeyAnswersAsAnyOther(t *testing.T) {
 	if first.Deleted != 1 || string(first.PrevKvs[0].Value) != "v" || first.Header.Revision != put+1 || second.Deleted != 0 || second.Header.Revision != put+1 {
 		t.Error(first, second)
 	}
+}
+
+// asksSenders is a group that refuses what its client has given up, as the batcher does.
+type asksSenders struct{ backend.Backend }
+
+func (a asksSenders) Submit(request backend.Request, done func(backend.Reply, error)) {
+	if request.Sender != nil && request.Sender.Presence() != backend.Waiting {
+		done(backend.Reply{}, backend.ErrRefused)
+		return
+	}
+	a.Backend.Submit(request, done)
+}
+
+type hungUp struct{ atomic.Bool }
+
+func (h *hungUp) Presence() backend.Presence {
+	if h.Load() {
+		return backend.Gone
+	}
+	return backend.Waiting
+}
+
+func TestWriteByWhichAWaiterLeavesRunsWithoutItsClient(t *testing.T) {
+	play(t, func(s *scene) {
+		s.backend = asksSenders{s.group}
+		s.hold(1)
+		client := new(hungUp)
+		waiter := s.call(2, func(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.CampaignResponse, error) {
+			return s.campaign((&access.Address{Caller: new(access.Caller), Sender: client}).Context(ctx), r)
+		})
+		s.expectQueue(2)
+		client.Store(true)
+		waiter.giveUp()
+		synctest.Wait()
+		s.expectQueue(1)
+	})
 }
 
 func TestRetriedLockTakesUpItsKey(t *testing.T) {
