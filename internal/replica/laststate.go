@@ -3,6 +3,7 @@ package replica
 import (
 	"bufio"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"slices"
 
@@ -28,14 +29,16 @@ func (m *stateMachine) mayUnload(load protocol.Load, disk storage, post func(any
 
 func (k *checkpointer) setStateAside(store *merkle.Store, state protocol.AppliedState, post func(any)) (done bool) {
 	histories, err := Histories(k.config.Superseded)
-	if err != nil || k.opened() == nil { // the rescuers deal with both
-		return false
-	}
 	histories = slices.DeleteFunc(histories, func(h History) bool { return h.Epoch != state.Epoch || !h.leadsTo(k.config, state) })
 
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.checkpoints == nil {
+	if err != nil {
+		k.rescuer.note(err)
+		post(Trouble{fmt.Errorf("setting a superseded state aside: %w", err)})
+		return false
+	}
+	if k.finishOpening(); k.checkpoints == nil {
 		return false
 	}
 	report := k.checkpoints.Report()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 
@@ -76,5 +77,16 @@ func TestCopiesOfAHistoryThatLackDifferentRecordsAreBothKept(t *testing.T) {
 	}
 	if len(kept) != len(records) {
 		t.Errorf("the histories have only the positions %v", kept)
+	}
+}
+
+// If the log is gone too, no other actor meets the error.
+func TestAStateThatCannotBeSetAsideIsReportedAndItsDirectoryRescued(t *testing.T) {
+	config, link := founded(t), t.TempDir()+"/superseded"
+	must(0, os.Symlink(link+".volume/superseded", link))
+	config.Superseded = disk.OS(link)
+	k, troubles := checkpointer{config: config}, 0
+	if k.setStateAside(nil, protocol.AppliedState{}, func(any) { troubles++ }) || troubles != 1 || len(k.rescuer.name) == 0 {
+		t.Errorf("%d troubles, and the rescuer watches %q", troubles, k.rescuer.name)
 	}
 }

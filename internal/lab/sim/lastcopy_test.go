@@ -71,10 +71,16 @@ func TestNoHistoryIsDeletedUnasked(t *testing.T) {
 		for _, h := range all[1:] {
 			supersededDisk(late).Delete(h.Name)
 		}
-		before, _ := late.checkpoints.List()
 		g.Churn()
-		after, _ := late.checkpoints.List()
-		g.Demand(2*len(after) < len(before), "%d of %d files are left", len(after), len(before))
+		g.Churn()
+		supersededDisk(late).Restore(files)
+		g.Demand(slices.ContainsFunc(all[1:12], func(h replica.History) bool {
+			state, err := h.Replay(new(*late.config))
+			if err == nil {
+				defer state.Close()
+			}
+			return err != nil || state.Lost != nil
+		}), "the room of no preserved checkpoint has been taken back")
 		g.Exports([]*node{late}, rounds[0]...)
 
 		// The cleaner stops at its budget, so some of their checkpoints outlast this.
@@ -82,6 +88,15 @@ func TestNoHistoryIsDeletedUnasked(t *testing.T) {
 		whole := slices.DeleteFunc(all[1:], func(h replica.History) bool { _, complete := g.Backup(late, h); return !complete })
 		g.Demand(len(whole) < len(rounds)/2, "%d deleted histories still have their checkpoints", len(whole))
 	})
+}
+
+// bootOn boots the first replicas on old disks, whatever that loses.
+func (g *stage) bootOn(images []disks) {
+	g.AllowUntracedLoss()
+	g.checker.judgeFrom = never
+	for i, image := range images {
+		g.Swap(g.nodes[i], image)
+	}
 }
 
 func TestAStandbySetsAsideWhatARollCallOnOldDisksLacks(t *testing.T) {
@@ -96,13 +111,8 @@ func TestAStandbySetsAsideWhatARollCallOnOldDisksLacks(t *testing.T) {
 		images := []disks{voters[0].clone(), voters[1].clone(), voters[2].clone()}
 		put := g.Put("feeder/7")
 		g.Run(time.Second)
-		g.AllowUntracedLoss()
-		g.checker.judgeFrom = never
 		g.CutOff(standby)
-		for i, n := range voters {
-			n.cutPower()
-			g.Swap(n, images[i])
-		}
+		g.bootOn(images)
 		if g.Run(5 * time.Second); late {
 			g.Churn()
 		}
@@ -122,12 +132,7 @@ func TestADiskThatARollCallDidNotSeeSetsItsSealedWritesAside(t *testing.T) {
 		put := g.Put("feeder/7")
 		g.Run(time.Second)
 		latest := g.nodes[2].clone()
-		g.AllowUntracedLoss()
-		g.checker.judgeFrom = never
-		for i, n := range g.nodes[:3] {
-			n.cutPower()
-			g.Swap(n, images[i])
-		}
+		g.bootOn(images)
 		g.ConvergesWithin(bound)
 		g.nodes[2].cutPower()
 		g.Swap(g.nodes[2], latest)
