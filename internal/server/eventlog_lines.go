@@ -59,7 +59,7 @@ var lines = map[any]line{
 	kindFileDamaged: {slog.LevelError, "its configuration or keys are damaged or wrong, so it uses the last good copy"},
 	kindFilesIntact: {slog.LevelInfo, "its configuration and keys are intact again"},
 	kindUnrecorded:  {slog.LevelWarn, "cannot record its volumes, so it would take one that is not mounted for a wiped disk"},
-	kindGivenUp:     {slog.LevelWarn, "its files are out of reach and a majority serves, so it goes on without them"},
+	kindGivenUp:     {slog.LevelWarn, "goes on without its volume; mount that, or if it is gone for good, delete the record"},
 
 	replica.NoticeSetAside:   {slog.LevelWarn, "a new epoch may lack writes that it held, so it has set its history aside for `keelhaul export`"},
 	replica.NoticeUnreadable: {slog.LevelWarn, "moved aside what it could not read, and goes on without it"},

@@ -15,7 +15,7 @@ func (s *server) guardFiles(files *replica.Config) {
 	for _, directory := range []*disk.Dir{&files.Log, &files.Marks, &files.Checkpoints, &files.Superseded} {
 		*directory = disk.Guarded(*directory, s.volumes.Check)
 	}
-	files.Claim = s.claimFiles
+	files.Claim, files.Displaced = s.claimFiles, s.volumes.Displaced
 }
 
 func (s *server) claimFiles() error { return s.claim.check(s.config, s.volumes) }
@@ -35,8 +35,11 @@ func (s *server) reviewVolumes(w *volumeWait, now time.Time) {
 			s.events.emit(now, kindUnrecorded, "", "error", err)
 		}
 		*w = volumeWait{now, err != nil}
-	} else if now.Sub(w.since).Abs() >= replica.LinkPatience && s.replica.Spared() {
+	} else if now.Sub(w.since).Abs() >= replica.LinkPatience && s.replica.Dispensable() {
 		s.volumes.GiveUp()
-		s.events.emit(now, kindGivenUp, "", "error", err)
+	}
+	if s.volumes.Displaced() {
+		s.metrics.troubles.Inc()
+		s.events.emit(now, kindGivenUp, "", "record", s.config.VolumesRecord())
 	}
 }

@@ -9,9 +9,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
 // mayMount reports whether a test has mounts of its own. If not, it runs the test again in a process that has.
@@ -144,4 +146,27 @@ func TestAVolumeThatNeverComesIsGivenUpWhileAMajorityServes(t *testing.T) {
 	m.waitsForItsVolume()
 	agree(t, group...)
 	m.reads("k", "v", written)
+}
+
+func TestOneVolumeIsGivenUpAfterABlackoutButNotAMajorityInTurn(t *testing.T) {
+	if slow.Test(t); !mayMount(t) {
+		return
+	}
+	group, volumes := startOnVolumes(t)
+	stop(group...)
+	for _, m := range group {
+		m.RunDir = t.TempDir()
+	}
+	volumes[2].unmount()
+	start(group...)
+	defer stop(group...)
+	agree(t, group...)
+
+	stop(group[1])
+	volumes[1].unmount()
+	start(group[1])
+	time.Sleep(replica.LinkPatience + 4*time.Second)
+	group[1].waitsForItsVolume()
+	volumes[1].mount()
+	agree(t, group...)
 }

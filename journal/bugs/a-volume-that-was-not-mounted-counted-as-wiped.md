@@ -14,11 +14,11 @@ While a path leads to the directory under such a mount, its files give an error,
 The record names no device and no UUID. Those change when a disk is replaced, and a replaced disk must heal unaided. The depth is for containers, where the path is always a mount point.
 Copies of the record lie with the files, so that files which were moved are told from older ones that a mount has hidden.
 
-A record that fails its checksums is no record. A missing volume, or a false record, is given up after 20 s if a majority serves without the replica.
+A record that fails its checksums is no record. A missing volume, or a false record, is given up after 20 s if a majority without the replica has sound disks ([at first, only if it served](volumes-were-given-up-too-late-and-too-often.md)).
 
 A replica whose configuration has moved its files keeps a spare copy of it in the same place (`TestLostConfigurationCannotRollBackMovedData`).
 
-What is left: a replica that has never run on its volume, or cannot write beside its keys, has no record.
+What is left: a replica that has never run on its volume, or cannot write beside its keys, has no record. In a container, a bare mount point of the host's goes unnoticed if it lies no deeper than the volume did.
 
 **Test.** `TestAMajorityThatBootsBeforeItsVolumesAreMountedWaitsForThem` and `TestNothingIsStoredUnderVolumesThatGoAwayWhileTheGroupServes` use real mounts.
 So do `TestAMajorityOfReplacedVolumesHeals` and `TestAVolumeThatNeverComesIsGivenUpWhileAMajorityServes`. `TestWhatAReplicaWaitsFor` and `TestWhatAReplicaDoesNotWaitFor` have the other cases.

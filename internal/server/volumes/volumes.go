@@ -47,6 +47,12 @@ func depth(path string) int { return strings.Count(strings.TrimSuffix(path, "/")
 type place struct {
 	Path  string
 	Mount mount
+	// GivenUp is set while the replica goes on in the directory under that mount.
+	GivenUp bool `json:",omitempty"`
+}
+
+func (p place) covers(path string, found mount) bool {
+	return p.Path == path && found.liesUnder(p.Mount)
 }
 
 // record has a place for each path that could go missing: the mark's, the data directory's, and those of the directories in it.
@@ -62,8 +68,9 @@ type Watch struct {
 	paths  []string
 	locate func(path string) mount
 
-	// void is a record that was given up, and could not be overwritten.
-	void atomic.Pointer[record]
+	// unsaved stands in for a record with a volume given up, if that could not be written.
+	unsaved   atomic.Pointer[record]
+	displaced atomic.Bool
 
 	mu sync.Mutex
 	// passed is what was at each path when the check last passed.
@@ -103,16 +110,26 @@ func (w *Watch) Renew() error {
 	if err := w.missing(s); err != nil {
 		return err
 	}
-	return s.save()
+	return w.save(s)
 }
 
-// GiveUp records the paths as they are. A missing volume becomes an old disk, so others must have its data.
+// GiveUp goes on without the missing volumes. They become old disks, so others must have their data.
 func (w *Watch) GiveUp() {
 	s := w.survey()
-	if s.save() != nil {
-		w.void.Store(&s.kept.record)
+	for i := range w.paths {
+		if w.isMissing(s, i) {
+			s.now[i] = s.kept.record[i]
+			s.now[i].GivenUp = true
+		}
+	}
+	if w.save(s) != nil {
+		w.unsaved.Store(&s.now)
 	}
 }
+
+// Displaced reports whether a volume has been given up, and has neither come back nor been struck from the record.
+// What the replica stores meanwhile may be hidden by a mount at any time.
+func (w *Watch) Displaced() bool { return w.displaced.Load() }
 
 // survey is the record and its copies, and what they should be.
 type survey struct {
@@ -135,12 +152,21 @@ func read(path string) file {
 func (w *Watch) survey() survey {
 	c := w.config
 	s := survey{kept: read(c.VolumesRecord()), byMark: read(c.Mark + "." + copyName), byData: read(filepath.Join(c.DataDir, copyName))}
+	if unsaved := w.unsaved.Load(); unsaved != nil && s.kept.record != nil {
+		s.kept.record, s.kept.intact = *unsaved, false
+	}
+	if len(s.kept.record) != len(w.paths) {
+		s.kept.record = nil
+	}
 	home := w.locate(s.kept.path).Point
 	for i, path := range w.paths {
 		// The record's own volume cannot go without it, nor a directory's without the data directory that shares it.
-		at := place{path, w.locate(path)}
+		at := place{Path: path, Mount: w.locate(path)}
 		if point := at.Mount.Point; depth(point) == 0 || point == home || i > 1 && point == s.now[1].Mount.Point {
 			at = place{}
+		}
+		if s.kept.record != nil && s.kept.record[i].GivenUp && s.kept.record[i].covers(path, at.Mount) {
+			at = s.kept.record[i]
 		}
 		s.now = append(s.now, at)
 	}
@@ -148,24 +174,28 @@ func (w *Watch) survey() survey {
 }
 
 func (w *Watch) missing(s survey) error {
-	if void := w.void.Load(); void != nil && slices.Equal(*void, s.kept.record) {
-		return nil
-	}
-	for i, was := range s.kept.record[:min(len(s.kept.record), len(w.paths))] {
-		path, beside := w.paths[i], s.byData
-		if i == 0 {
-			beside = s.byMark
-		}
-		if was.Path == path && s.now[i].Mount.liesUnder(was.Mount) && (!slices.Contains(beside.record, was) || isEmpty(path)) {
-			err := fmt.Errorf("%w: mount the volume that was at %s, or if it is gone for good, delete %s", ErrMissing, was.Mount.Point, s.kept.path)
+	for i, path := range w.paths {
+		if w.isMissing(s, i) {
+			err := fmt.Errorf("%w: mount the volume that was at %s, or if it is gone for good, delete %s", ErrMissing, s.kept.record[i].Mount.Point, s.kept.path)
 			return &fs.PathError{Op: "open", Path: path, Err: err}
 		}
 	}
 	return nil
 }
 
+func (w *Watch) isMissing(s survey, i int) bool {
+	if s.kept.record == nil {
+		return false
+	}
+	was, path := s.kept.record[i], w.paths[i]
+	// No copy lies on the volume of a directory within the data directory, so nothing shows that its files were moved.
+	moved := i == 0 && slices.Contains(s.byMark.record, was) || i == 1 && slices.Contains(s.byData.record, was)
+	return !was.GivenUp && was.covers(path, s.now[i].Mount) && (!moved || nearest(path) != path)
+}
+
 // save writes the record first: a copy that was ahead of it would vouch for nothing.
-func (s survey) save() error {
+func (w *Watch) save(s survey) error {
+	w.displaced.Store(slices.ContainsFunc(s.now, func(p place) bool { return p.GivenUp }))
 	if s.kept.record == nil && !slices.ContainsFunc(s.now, func(p place) bool { return p.Path != "" }) {
 		return nil
 	}
@@ -176,15 +206,8 @@ func (s survey) save() error {
 			}
 		}
 	}
+	w.unsaved.Store(nil)
 	return nil
-}
-
-func isEmpty(path string) bool {
-	if info, err := os.Stat(path); err != nil || !info.IsDir() {
-		return err != nil
-	}
-	entries, _ := os.ReadDir(path)
-	return len(entries) == 0
 }
 
 // nearest returns a path, or else the nearest above it that exists.

@@ -82,9 +82,9 @@ func TestWhatAReplicaWaitsFor(t *testing.T) {
 			m.unmount()
 			must(0, os.Rename(m.home+"/under", m.disk))
 		},
-		"the volume of its log": func(m *machine) {
+		"the volume of its log, whatever lies under it": func(m *machine) {
 			m.mounts[m.DataDir+"/log"] = 0
-			must(0, errors.Join(m.start(), os.Remove(m.DataDir+"/log/1")))
+			must(0, m.start())
 			delete(m.mounts, m.DataDir+"/log")
 		},
 	} {
@@ -117,6 +117,25 @@ func TestWhatAReplicaDoesNotWaitFor(t *testing.T) {
 		m := newMachine(t)
 		if change(m); m.start() != nil {
 			t.Errorf("%s: %v", name, m.start())
+		}
+	}
+}
+
+func TestAVolumeThatWasGivenUpIsRememberedUntilItIsBackOrStruckOut(t *testing.T) {
+	for name, end := range map[string]func(*machine){
+		"it is mounted":         func(m *machine) { m.mounts[m.disk] = 0 },
+		"the record is deleted": func(m *machine) { must(0, os.Remove(m.VolumesRecord())) },
+	} {
+		m := newMachine(t)
+		m.unmount()
+		m.watch().GiveUp()
+		w := m.watch()
+		if must(0, w.Renew()); !w.Displaced() {
+			t.Error("a restart has forgotten the volume")
+		}
+		end(m)
+		if must(0, w.Renew()); w.Displaced() {
+			t.Errorf("%s, and the replica is still displaced", name)
 		}
 	}
 }
