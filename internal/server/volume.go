@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/server/volumes"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -25,6 +26,8 @@ type volumeWait struct {
 	since time.Time
 	// unrecorded is set once the log has said that the volumes cannot be recorded.
 	unrecorded bool
+	// served counts the reviews for which the replica has served on a volume that came back.
+	served uint8
 }
 
 // reviewVolumes keeps the record of the volumes up to date, and gives up one that the group does without.
@@ -34,9 +37,16 @@ func (s *server) reviewVolumes(w *volumeWait, now time.Time) {
 		if err != nil && !w.unrecorded {
 			s.events.emit(now, kindUnrecorded, "", "error", err)
 		}
-		*w = volumeWait{now, err != nil}
+		w.since, w.unrecorded = now, err != nil
 	} else if now.Sub(w.since).Abs() >= replica.LinkPatience && s.replica.Dispensable() {
 		s.volumes.GiveUp()
+	}
+	// A replica that runs takes a moment to notice that its files have been swapped.
+	const reviewsToNotice = 3
+	if w.served++; s.View().State != consensus.StateServing || !s.volumes.IsStale() {
+		w.served = 0
+	} else if w.served >= reviewsToNotice {
+		s.volumes.CaughtUp()
 	}
 	if s.volumes.Displaced() {
 		s.metrics.troubles.Inc()

@@ -11,6 +11,8 @@ The copy of the record that vouched for `log` was not on its volume.
 **Fix.** The majority needs only its marks and its data on sound disks. A replica remembers what it gave up until that is mounted or the record is deleted. Meanwhile it reports disk trouble,
 to its peers too, so that only a minority can give up. No copy vouches for a directory within the data directory.
 
+The same tester then lost a write: a volume that came back at a blackout counted as sound at once, so a second late replica gave up the only copy. It now counts only once its replica serves again.
+
 **Test.** `TestOneVolumeIsGivenUpAfterABlackoutButNotAMajorityInTurn`, `TestAVolumeThatWasGivenUpIsRememberedUntilItIsBackOrStruckOut` and `TestWhatAReplicaWaitsFor`.
 
 **Cost.** A blackout that kills a disk takes 20 s longer. A new disk that is mounted from a deeper directory than the old raises the alarm until the record is deleted.

@@ -49,6 +49,8 @@ type place struct {
 	Mount mount
 	// GivenUp is set while the replica goes on in the directory under that mount.
 	GivenUp bool `json:",omitempty"`
+	// Stale is set from the return of a volume that was given up, which is an old disk, until [Watch.CaughtUp].
+	Stale bool `json:",omitempty"`
 }
 
 func (p place) covers(path string, found mount) bool {
@@ -127,7 +129,23 @@ func (w *Watch) GiveUp() {
 	}
 }
 
-// Displaced reports whether a volume has been given up, and has neither come back nor been struck from the record.
+// CaughtUp records that the volumes which came back have all that the replica has.
+func (w *Watch) CaughtUp() {
+	s := w.survey()
+	for i := range s.now {
+		s.now[i].Stale = false
+	}
+	if w.missing(s) == nil {
+		_ = w.save(s) // they then stay stale
+	}
+}
+
+// IsStale reports whether a volume has come back, and awaits [Watch.CaughtUp].
+func (w *Watch) IsStale() bool {
+	return w.Displaced() && slices.ContainsFunc(w.survey().now, func(p place) bool { return p.Stale })
+}
+
+// Displaced reports whether a volume has been given up, and has neither caught up again nor been struck from the record.
 // What the replica stores meanwhile may be hidden by a mount at any time.
 func (w *Watch) Displaced() bool { return w.displaced.Load() }
 
@@ -165,8 +183,11 @@ func (w *Watch) survey() survey {
 		if point := at.Mount.Point; depth(point) == 0 || point == home || i > 1 && point == s.now[1].Mount.Point {
 			at = place{}
 		}
-		if s.kept.record != nil && s.kept.record[i].GivenUp && s.kept.record[i].covers(path, at.Mount) {
-			at = s.kept.record[i]
+		if s.kept.record != nil {
+			was := s.kept.record[i]
+			if at.Stale = was.GivenUp || was.Stale; was.GivenUp && was.covers(path, at.Mount) {
+				at = was
+			}
 		}
 		s.now = append(s.now, at)
 	}
@@ -195,7 +216,7 @@ func (w *Watch) isMissing(s survey, i int) bool {
 
 // save writes the record first: a copy that was ahead of it would vouch for nothing.
 func (w *Watch) save(s survey) error {
-	w.displaced.Store(slices.ContainsFunc(s.now, func(p place) bool { return p.GivenUp }))
+	w.displaced.Store(slices.ContainsFunc(s.now, func(p place) bool { return p.GivenUp || p.Stale }))
 	if s.kept.record == nil && !slices.ContainsFunc(s.now, func(p place) bool { return p.Path != "" }) {
 		return nil
 	}

@@ -123,7 +123,15 @@ func TestWhatAReplicaDoesNotWaitFor(t *testing.T) {
 
 func TestAVolumeThatWasGivenUpIsRememberedUntilItIsBackOrStruckOut(t *testing.T) {
 	for name, end := range map[string]func(*machine){
-		"it is mounted":         func(m *machine) { m.mounts[m.disk] = 0 },
+		"it is mounted": func(m *machine) {
+			m.mounts[m.disk] = 0
+			must(0, m.start())
+			w := m.watch()
+			if must(0, w.Renew()); !w.Displaced() {
+				t.Error("an old disk counts as sound")
+			}
+			w.CaughtUp()
+		},
 		"the record is deleted": func(m *machine) { must(0, os.Remove(m.VolumesRecord())) },
 	} {
 		m := newMachine(t)
