@@ -181,7 +181,7 @@ func TestSurvivorWithAFullDiskKeepsItsHistoryUntilThereIsRoom(t *testing.T) {
 func TestDeletedHistoryStaysDeletedAndFreesItsCheckpoint(t *testing.T) {
 	slow.Test(t)
 	tell(t, nine, func(g *stage) {
-		puts, _, survivors := g.ResetWithoutSurvivors()
+		_, _, survivors := g.ResetWithoutSurvivors()
 		g.Heal()
 		g.ConvergesWithin(bound)
 		n := survivors[0]
@@ -189,13 +189,22 @@ func TestDeletedHistoryStaysDeletedAndFreesItsCheckpoint(t *testing.T) {
 		supersededDisk(n).Delete(history.Name)
 		g.PowerCycle(n)
 		g.ConvergesWithin(bound)
-		for range 5 {
-			g.Churn()
+		churnAndLook := func() (map[string]string, bool) {
+			for range 5 {
+				g.Churn()
+			}
+			g.SetNothingAside(n)
+			defer supersededDisk(n).Restore(supersededDisk(n).Clone())
+			supersededDisk(n).Restore(file)
+			return g.Backup(n, history)
 		}
-		g.SetNothingAside(n)
-		supersededDisk(n).Restore(file)
-		values, _ := g.Backup(n, history)
-		g.Demand(values[puts[0].key] == "", "the checkpoint is still on the disk")
+		values, complete := churnAndLook()
+		g.Demand(!complete, "the checkpoint is still whole")
+		// A file that also has a live blob goes only when the store is over its budget, and the cleaner has come round to it.
+		for round := 0; round < 2 && len(values) > 0; round++ {
+			values, _ = churnAndLook()
+		}
+		g.Demand(len(values) == 0, "%d keys of the checkpoint are still on the disk", len(values))
 	})
 }
 
