@@ -139,28 +139,30 @@ func TestCallsGetPastAFaultyMinority(t *testing.T) {
 }
 
 func TestASlowHomeIsLeft(t *testing.T) {
-	g := startGroup(t, 3)
-	c := connect(t, g)
-	do(t, c, Get("k"))
-	slow := ranked(c, g)[0]
-	slow.Set(faults{Delay: 300 * time.Millisecond})
-	eventually(t, "a new home", func() bool {
+	simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g)
 		do(t, c, Get("k"))
-		return ranked(c, g)[0] != slow
+		slow := ranked(c, g)[0]
+		slow.Set(faults{Delay: 300 * time.Millisecond})
+		eventually(t, "a new home", func() bool {
+			do(t, c, Get("k"))
+			return ranked(c, g)[0] != slow
+		})
 	})
 }
 
 func TestASlowHomeIsLeftWhileItsRepliesKeepComing(t *testing.T) {
-	g := startGroup(t, 3)
-	c := connect(t, g)
-	do(t, c, Get("k"))
-	order := ranked(c, g)
-	for _, slow := range order[:2] {
-		slow.Set(faults{Delay: 300 * time.Millisecond})
-	}
-	eventually(t, "the fast replica is home", func() bool {
-		start(t.Context(), c, Get("k"), 1)
-		return ranked(c, g)[0] == order[2]
+	simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g)
+		do(t, c, Get("k"))
+		order := ranked(c, g)
+		for _, slow := range order[:2] {
+			slow.Set(faults{Delay: 300 * time.Millisecond})
+		}
+		eventually(t, "the fast replica is home", func() bool {
+			start(t.Context(), c, Get("k"), 1)
+			return ranked(c, g)[0] == order[2]
+		})
 	})
 }
 

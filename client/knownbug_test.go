@@ -103,3 +103,22 @@ func TestKnownBugAHolderLearnsLateThatItsKeyWasDeleted(t *testing.T) {
 		knownbug.Shows(t, wrong)
 	})
 }
+
+func TestKnownBugAClientWhoseFirstAnswerWasSlowStaysAtASlowHome(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g)
+		g.Set(faults{Delay: 120 * time.Millisecond})
+		do(t, c, Get("k"))
+		g.Set(faults{})
+		slow := ranked(c, g)[0]
+		slow.Set(faults{Delay: 300 * time.Millisecond})
+		for range 100 {
+			do(t, c, Get("k"))
+		}
+		var wrong error
+		if ranked(c, g)[0] == slow {
+			wrong = errors.New("after 30 s it is still at the one replica that takes 300 ms")
+		}
+		knownbug.Shows(t, wrong)
+	})
+}
