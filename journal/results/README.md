@@ -13,6 +13,8 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | 2027-01-09 | [An independent test of the core](2027-01-09-an-independent-test-of-the-core.md) | `21e03fb` | No wrong answer in 656,415 calls. **Aimed tests found two losses after changes of members, and two faults in the timing of leases** |
 | 2027-01-09 | [An independent test of the clients](2027-01-09-an-independent-test-of-the-clients.md) | `21e03fb` | **Eight faults; two lose a controller's readings** |
 | 2027-01-09 | [Attempts to break the fixes of the tools](2027-01-09-attempts-to-break-the-fixes-of-the-tools.md) | `a461254` | **Five faults, of which the fixes caused two** |
+| 2027-01-09 | [Attempts to break the fixes of the core](2027-01-09-attempts-to-break-the-fixes-of-the-core.md) | from `58b0587` | **Six faults, of which the fixes caused three** |
+| 2027-01-09 | [Attempts to break the fixes of locks and clients](2027-01-09-attempts-to-break-the-fixes-of-locks-and-clients.md) | up to `01a998d` | **Six faults, of which the fixes caused four** |
 | 2027-01-08 | [The check of what ships](2027-01-08-the-check-of-what-ships.md) | from `3b33526` | No loss or wrong answer. **Healing took 30.3 s at full size,** and one change of members falsely reported a failure |
 | 2027-01-08 | [The 86 promises in full](2027-01-08-the-86-promises.md) | | |
 | 2027-01-08 | [The check of the new clients, and of aged states](2027-01-08-the-check-of-the-new-clients-and-aged-states.md) | `77db88b` to `35ef7b3` | No loss or wrong answer, in 6,649 blind injections too. **Two of those did not heal,** and two runs on starved cores failed on time |

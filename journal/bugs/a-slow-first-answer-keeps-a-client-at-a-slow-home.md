@@ -1,0 +1,13 @@
+# A slow first answer keeps a client at a slow home
+
+2027-01-09
+
+**How it showed.** Repeated under the race detector at a load average of about 200, `TestASlowHomeIsLeftWhileItsRepliesKeepComing` failed twice.
+
+**Cause.** A client leaves a home that takes over three times its usual wait, and at first its one answer is the usual wait. If that took over 100 ms, a home of 300 ms is never late,
+and then becomes the usual wait itself. A first answer of 120 ms keeps the client there in every simulated run. The failing runs did not record their first wait.
+
+**Fix.** None for the client: it costs time and no answer, and to try other replicas while none is late is what made fleets storm a group.
+That test and `TestASlowHomeIsLeft` assume a first answer that is prompt, so they now run in simulated time, with the same delays and limit.
+
+**Test.** `TestKnownBugAClientWhoseFirstAnswerWasSlowStaysAtASlowHome` is expected to fail.
