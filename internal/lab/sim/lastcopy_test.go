@@ -71,8 +71,10 @@ func TestNoHistoryIsDeletedUnasked(t *testing.T) {
 		for _, h := range all[1:] {
 			supersededDisk(late).Delete(h.Name)
 		}
+		before, _ := late.checkpoints.List()
 		g.Churn()
-		g.Churn()
+		after, _ := late.checkpoints.List()
+		g.Demand(2*len(after) < len(before), "%d of %d files are left", len(after), len(before))
 		supersededDisk(late).Restore(files)
 		g.Demand(slices.ContainsFunc(all[1:12], func(h replica.History) bool {
 			state, err := h.Replay(new(*late.config))
