@@ -211,10 +211,11 @@ func (g *segment) replaceTable(key *checksum.Key, start int64) {
 // read all of a destroyed disk takes as long as to fetch it again.
 func (g *segment) looksLikeGarbage(key *checksum.Key, window int) bool {
 	const windows = 32
-	data, stride := make([]byte, window&^7), g.size/windows&^7
-	if stride < 2*int64(window) {
+	stride := g.size / windows &^ 7
+	if window > maxSegment || stride < 2*int64(window) {
 		return false
 	}
+	data := make([]byte, window&^7)
 	for i := range int64(windows) {
 		if !g.readAt(data, i*stride) || unguarded(guardSalt(key), data) < len(data) {
 			return false
