@@ -7,11 +7,18 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/format"
 )
 
 func TestAnEarlierReleasesBackupIsRestored(t *testing.T) {
+	for version := 3; version < format.Disk; version++ {
+		t.Run(fmt.Sprint("format=", version), func(t *testing.T) { restoreBackup(t, version) })
+	}
+}
+
+func restoreBackup(t *testing.T, version int) {
 	t.Run("into a new group", func(t *testing.T) {
-		stored, before := unpack(t, 3, 1)
+		stored, before := unpack(t, version, 1)
 		g := newGroup(t, *current, 1)
 		g.command(fmt.Sprint("init --dir . --secure-clients --replicas 1 --base-port ", g.basePort))
 		g.start()
@@ -20,7 +27,7 @@ func TestAnEarlierReleasesBackupIsRestored(t *testing.T) {
 		g.checkRestored(before)
 	})
 	t.Run("into its own", func(t *testing.T) {
-		g, before := unpack(t, 3, 1)
+		g, before := unpack(t, version, 1)
 		g.start()
 		g.agree()
 		g.ask("client", `delete_range{key:"a" range_end:"m"}`)

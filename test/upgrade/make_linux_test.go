@@ -155,6 +155,10 @@ func (m *maker) writeEveryKind() {
 		}
 		write(name, "session_close{id:%d epoch:%d}", closed.GetSessionOpen().Id, closed.Header.Epoch)
 	}
+	if *earlierFormat >= 4 {
+		write("client", `audit_set{prefix:"setpoint" keep_millis:3000000000000 max_bytes:1048576}`)
+		write("client", `producer{name:"feeder" sequence:#} put{key:"setpoint" value:"produced #"}`)
+	}
 	m.revoke()
 	eventually(m.t, func(context.Context) error {
 		if m.ask("client", `range{key:"brief/%d"}`, m.round).GetRange().Count > 0 {
@@ -212,6 +216,9 @@ func (m *maker) askEverything() {
 	}
 	read("client", "lease_list{}")
 	read("client", `lease_list{holder:"meter"}`)
+	if *earlierFormat >= 4 {
+		read("client", "producer_list{}")
+	}
 	m.Epochs = must(proto.Marshal(m.ask("client", "epochs{}")))
 }
 
