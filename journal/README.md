@@ -9,7 +9,7 @@ busy machine, and [PERFORMANCE.md](../docs/PERFORMANCE.md) has the current ones.
 at which it was found.
 
 [bugs/](bugs/README.md) has a page for each bug that was found after the design had settled, and
-[results/](results/README.md) one for each recorded run.
+[results/](results/README.md) one for each recorded run. [impossible/](impossible/README.md) argues which faults have no fix.
 
 ## Start here
 

@@ -94,7 +94,7 @@ func TestEveryBugsPageOpensWithItsDateAndSummary(t *testing.T) {
 	}
 }
 
-// decisions returns the journal's pages, but for those on bugs and results.
+// decisions returns the journal's pages, but for those on bugs, results and what has no fix.
 func decisions(t *testing.T) []string {
 	pages, err := filepath.Glob(root + "/journal/*/*.md")
 	if err != nil || len(pages) == 0 {
@@ -102,7 +102,7 @@ func decisions(t *testing.T) []string {
 	}
 	return slices.DeleteFunc(pages, func(page string) bool {
 		folder := filepath.Base(filepath.Dir(page))
-		return folder == "bugs" || folder == "results"
+		return folder == "bugs" || folder == "results" || folder == "impossible"
 	})
 }
 
