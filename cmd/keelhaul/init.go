@@ -35,7 +35,7 @@ No replica needs DIR/authority/. Keep it safe: "keelhaul cert" signs with its ke
 					return err
 				}
 			}
-			configs, err := config.Init(plan, server.Format)
+			configs, err := config.Init(plan, server.Found)
 			if err != nil {
 				return err
 			}

@@ -39,20 +39,26 @@ func (m *Machine) Propose(seat int, own Settings) (data []byte, group Settings, 
 		recorded = group.encode()
 	}
 	// In a new group the others wait to hear whether this seat is content, or only slow.
-	asked := !found && m.isNew() && m.voters(nil) != 0
+	asked := !found && m.IsNew() && m.voters(nil) != 0
 	// The votes on record become a majority if enough others leave the group.
 	asked = asked || found && m.limits.Members.IsMajority(m.voters(recorded))
 	if proposal := own.encode(); (asked || !bytes.Equal(recorded, proposal)) && m.limits.isMember(seat) {
+		if m.IsNew() && m.meta.index > 1 {
+			proposal = appendNumbers(proposal, 1)
+		}
 		data = byOperator.append(nil, proposal)
 	}
 	return m.audit.appendVote(data, seat), group, own == group
 }
 
-// isNew reports whether the group has neither been written to, nor adopted any settings.
-func (m *Machine) isNew() bool { return m.meta.index == 1 && m.meta.settings == Settings{} }
+// IsNew reports whether the group has neither been written to, nor adopted any settings. It may have begun with a roll call's epoch.
+func (m *Machine) IsNew() bool {
+	unwritten := m.meta.index == 1 || m.meta.index == m.meta.rollCalls.end && m.meta.chain == 0 && m.meta.compacted < 0
+	return unwritten && m.meta.settings == Settings{}
+}
 
 // Undecided is for after Propose. It reports whether a new group has yet to hear a majority's votes.
-func (m *Machine) Undecided() bool { return m.isNew() && !m.limits.Members.IsMajority(m.voters(nil)) }
+func (m *Machine) Undecided() bool { return m.IsNew() && !m.limits.Members.IsMajority(m.voters(nil)) }
 
 // voters returns the seats that have this vote on record, or with nil any vote.
 func (m *Machine) voters(vote []byte) (voters protocol.Seats) {
@@ -71,10 +77,12 @@ func (m *Machine) countProposal(encoded []byte, seat int) {
 	if proposal.QuotaBytes <= 0 || proposal.HistoryBytes <= 0 || !m.limits.isMember(seat) {
 		return
 	}
-	if proposal == m.settings() && !m.isNew() {
+	// After a roll call, a new group's vote has a third number. Logs of format 4 have none, and must replay as they did.
+	if kept := m.IsNew() && (m.meta.index == 1 || in.more()); proposal == m.settings() && !kept {
 		m.store.Delete(m.key(proposals, nil, int64(seat)))
 		return
 	}
+	encoded = proposal.encode()
 	m.store.Put(m.key(proposals, nil, int64(seat)), encoded)
 	if m.limits.Members.IsMajority(m.voters(encoded)) {
 		m.meta.settings = proposal

@@ -49,8 +49,17 @@ func TestSettingsOutliveAReset(t *testing.T) {
 }
 
 func TestNewGroupIsUndecidedUntilAMajorityHasVoted(t *testing.T) {
+	t.Run("in epoch 1", func(t *testing.T) { decideTheQuota(t, false) })
+	t.Run("after a roll call", func(t *testing.T) { decideTheQuota(t, true) })
+}
+
+func decideTheQuota(t *testing.T, rollCall bool) {
 	for want, quotas := range map[int64][]int64{200: {200, 200}, 100: {200, 0}} {
 		r := newRig(t, Limits{Members: protocol.Founding(3), QuotaBytes: 100})
+		if rollCall {
+			r.Apply(nil, 0)
+			r.Reset(Reset{Epoch: 2, Index: 100, Horizon: 1000, Lossy: true, RollCall: true})
+		}
 		if r.vote(0, 0, 0) != 0 {
 			t.Fatal("a group with the defaults votes")
 		}

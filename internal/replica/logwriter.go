@@ -109,7 +109,7 @@ func (s *logWriter) handle(mail any, post func(any)) {
 	case recovering || s.log == nil || s.checksum != s.sum():
 		var found protocol.Recovered
 		if found, err = s.open(); err == nil && recovering {
-			s.pause = recoverPause
+			s.pause, found.FirstStart = recoverPause, s.config.FirstStart != nil && s.config.FirstStart()
 			post(found)
 		}
 	}

@@ -29,6 +29,8 @@ func founded(t *testing.T) *Config {
 	if err := Format(config); err != nil {
 		t.Fatal(err)
 	}
+	starts := 0
+	config.FirstStart = func() bool { starts++; return starts == 1 }
 	return config
 }
 

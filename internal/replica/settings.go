@@ -26,7 +26,7 @@ type proposer struct {
 }
 
 // settling reports whether a new group may be about to vote for other settings than its defaults.
-func (m *stateMachine) settling() bool { return m.State.Index == 1 && !m.proposer.settled }
+func (m *stateMachine) settling() bool { return !m.proposer.settled && m.kv.IsNew() }
 
 func (m *stateMachine) propose(post func(any)) {
 	p := &m.proposer

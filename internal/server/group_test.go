@@ -52,7 +52,7 @@ func freeAddresses(t *testing.T, replicas int) (all []config.Addresses) {
 
 // newGroup founds a group, and starts none of it.
 func newGroup(t *testing.T, size int) (group []*member) {
-	configs, err := config.Init(config.Plan{Dir: t.TempDir(), Replicas: size, BasePort: 2379}, Format)
+	configs, err := config.Init(config.Plan{Dir: t.TempDir(), Replicas: size, BasePort: 2379}, Found)
 	must(t, err)
 	addresses := freeAddresses(t, size)
 	for seat, c := range configs {

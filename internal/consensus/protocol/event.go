@@ -97,6 +97,8 @@ type (
 		Mark, Copy, InMemory Mark
 		// Behind is set in place of InMemory if that copy may not have been kept up to date.
 		Behind Mark
+		// FirstStart is set if something that is not on the disk proves that this seat has never run.
+		FirstStart bool
 	}
 
 	// Write asks for three things, in this order: sync the records, sync the mark, and then delete

@@ -145,6 +145,11 @@ func newNode(g *Group, seat protocol.Seat, seats int) *node {
 		Savepoints: replica.Savepoints{From: 1, Chunks: 12},
 	}
 	n.config.WAL.Run = n.runDir
+	ticket := true
+	n.config.FirstStart = func() (first bool) {
+		first, ticket = ticket && n.config.WAL.Boot == 0, false
+		return first
+	}
 	n.signer, n.config.Signer = protocol.NewSigner(secret, seats, seat), func() *protocol.Signer { return n.signer }
 	if int(seat) < seats {
 		n.format()
