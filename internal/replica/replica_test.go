@@ -90,7 +90,7 @@ func corrupted(record protocol.Record) protocol.Record {
 func TestLogWriterFindsTheFirstMarkOnlyInItsOwnSeat(t *testing.T) {
 	config := founded(t)
 	first := protocol.FirstMark(config.Secret, 1, 0)
-	want := []protocol.Recovered{{Entries: []protocol.Entry{first.Head}, Mark: first, Copy: first}}
+	want := []protocol.Recovered{{Entries: []protocol.Entry{first.Head}, Mark: first, Copy: first, FirstStart: true}}
 	if got := posted[protocol.Recovered](New(config), protocol.Recover{}); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
