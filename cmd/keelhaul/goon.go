@@ -31,8 +31,9 @@ The others open an epoch on the best log that they have. That loses nothing unle
 majority is dead, damaged or on old disks. It returns once the group serves. It needs
 the directory that init made, and a majority's client ports.
 
-It changes nothing if the group serves, if a replica that you name is up, if you leave
-out one that is awaited, or if no majority is present. If it is interrupted, run it again.`,
+It changes nothing if the group serves, if a replica that you name is up and has its files,
+if you leave out one that is awaited, or if no majority is present. If it is interrupted,
+run it again.`,
 		Example: "  keelhaul go-on --dead r3 --dir north",
 		Args:    cobra.NoArgs,
 		RunE:    flags.run,

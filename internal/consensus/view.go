@@ -133,30 +133,6 @@ func (n *Node) View() View {
 	return v
 }
 
-// Spared reports whether a majority serves without this replica, and has everything on disks that work.
-// A replica can serve from memory, so otherwise all could give up their files, each trusting the others.
-func (n *Node) Spared() bool {
-	env := &n.env
-	serving := n.peers.live(env) & n.peers.where(env, func(seat Seat, p *peer) bool {
-		s := &p.status
-		return seat != env.self() && s.Voter && s.Accepting && !s.Leaderless && soundDisk(s)
-	})
-	return env.isMajority(serving)
-}
-
-// StoredByOthers reports whether a majority without this replica has whole logs that go as far as a point,
-// on disks that work. After a power cut such a majority cannot serve until this replica has started.
-func (n *Node) StoredByOthers(head Point) bool {
-	env := &n.env
-	holders := n.peers.live(env) & n.peers.where(env, func(seat Seat, p *peer) bool {
-		s := &p.status
-		return seat != env.self() && !s.Blank() && !s.Alarm && !s.Overtaken && soundDisk(s) && s.Head.Compare(head) >= 0
-	})
-	return env.isMajority(holders)
-}
-
-func soundDisk(s *Status) bool { return s.Condition == Whole && !s.Stalled && !s.DiskErrors }
-
 func seatsAhead(env *environment, peers *peerTable, mark *markState, leader *leaderWatch, own *applier) Seats {
 	// After so long, the peers that had lost the leader too would have said so.
 	if leader.leaderless > leaderTimeout {

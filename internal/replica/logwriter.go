@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/corrupt"
@@ -34,30 +33,12 @@ type logWriter struct {
 	rescuer rescuer
 	// owed is the mark's head while the log cannot be opened, for the node's goroutine: the log has
 	// nothing beyond it that this replica has acknowledged.
-	owed sharedPoint
+	owed shared[protocol.Point]
 	// best is the highest entry on disk, and head is the entry that the mark on disk names. If the
 	// two no longer match checksum, the log writer reads the disk again.
 	best     protocol.Entry
 	head     protocol.Point
 	checksum uint64
-}
-
-// sharedPoint is a point, or zero, that two actors use.
-type sharedPoint struct {
-	mu    sync.Mutex
-	point protocol.Point
-}
-
-func (p *sharedPoint) set(point protocol.Point) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.point = point
-}
-
-func (p *sharedPoint) get() protocol.Point {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.point
 }
 
 func (s *logWriter) sum() uint64 {

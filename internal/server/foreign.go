@@ -45,7 +45,7 @@ func (k *claim) check(c *config.Config, watch *volumes.Watch) error {
 	err := watch.Check()
 	if err == nil && !k.passed {
 		if err = claimFiles(c); err == nil {
-			_ = watch.Renew() // before anything is stored; each review tries again, and reports a failure
+			_, _ = watch.Renew() // before anything is stored; each review tries again, and reports a failure
 		}
 	}
 	k.passed = err == nil

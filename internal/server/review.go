@@ -37,7 +37,9 @@ func (s *server) reviewFiles(ctx context.Context) error {
 		if errors.Is(err, errOutdated) {
 			return err
 		}
-		s.reviewVolumes(&wait, time.Now())
+		if s.reviewVolumes(&wait, time.Now()) {
+			return errVolumeGivenUp
+		}
 		if err == nil && skipped == 0 {
 			err = s.config.SaveSpares()
 		}

@@ -65,5 +65,6 @@ func makePrivate(path string) error {
 func SayLastWords(c *config.Config) error {
 	files := ReplicaConfig(c)
 	files.WAL.Run, files.WAL.Boot = RunDirectory(c.RunDir)
+	files.Claim = watchVolumes(c).Check
 	return replica.SayLastWords(files)
 }

@@ -2,54 +2,82 @@ package server
 
 import (
 	"errors"
+	"log/slog"
+	"os"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/server/volumes"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
+// A replica whose files are out of reach is like a machine that is off: it stores nothing, and a roll call waits for it.
+// No length of time shows that those files are gone. It gives them up only when they are not needed, which is
+// when a majority serves without it, and has stored all that it may have acknowledged.
+
+// errVolumeGivenUp ends a server, so that the next can start on the files that are within reach.
+var errVolumeGivenUp = errors.New("gives up a volume")
+
+func watchVolumes(c *config.Config) *volumes.Watch {
+	return volumes.New(c, LogDirectory, CheckpointDirectory, SupersededDirectory)
+}
+
 // guardFiles has a replica's files give an error while one of its volumes is missing, and be claimed only once none is.
 func (s *server) guardFiles(files *replica.Config) {
-	s.volumes = volumes.New(s.config, LogDirectory, CheckpointDirectory, SupersededDirectory)
+	s.volumes = watchVolumes(s.config)
 	for _, directory := range []*disk.Dir{&files.Log, &files.Marks, &files.Checkpoints, &files.Superseded} {
 		*directory = disk.Guarded(*directory, s.volumes.Check)
 	}
-	files.Claim, files.Displaced = s.claimFiles, s.volumes.Displaced
+	files.Claim = s.claimFiles
 }
 
 func (s *server) claimFiles() error { return s.claim.check(s.config, s.volumes) }
 
-// volumeWait is a replica's wait for a volume. As with a link that leads nowhere, time alone does not end it.
+// volumeWait is a replica's wait for a volume.
 type volumeWait struct {
 	since time.Time
+	// owed is the highest head of a majority that has served without this replica in this wait, or zero.
+	owed protocol.Point
 	// unrecorded is set once the log has said that the volumes cannot be recorded.
 	unrecorded bool
-	// served counts the reviews for which the replica has served on a volume that came back.
-	served uint8
 }
 
-// reviewVolumes keeps the record of the volumes up to date, and gives up one that the group does without.
-func (s *server) reviewVolumes(w *volumeWait, now time.Time) {
-	err := s.volumes.Renew()
-	if !errors.Is(err, volumes.ErrMissing) {
-		if err != nil && !w.unrecorded {
-			s.events.emit(now, kindUnrecorded, "", "error", err)
-		}
-		w.since, w.unrecorded = now, err != nil
-	} else if now.Sub(w.since).Abs() >= replica.LinkPatience && s.replica.Dispensable() {
-		s.volumes.GiveUp()
+// reviewVolumes keeps the record of the volumes up to date, and reports whether to give up files that are out of reach.
+func (s *server) reviewVolumes(w *volumeWait, now time.Time) (giveUp bool) {
+	displaced, err := s.volumes.Renew()
+	if errors.Is(err, volumes.ErrMissing) {
+		// The patience only saves a refill, if a volume is a little late.
+		patient := !displaced && now.Sub(w.since).Abs() < replica.LinkPatience
+		return w.relieved(s.replica.Relief()) && !patient && s.volumes.MayGiveUp()
 	}
-	// A replica that runs takes a moment to notice that its files have been swapped.
-	const reviewsToNotice = 3
-	if w.served++; s.View().State != consensus.StateServing || !s.volumes.IsStale() {
-		w.served = 0
-	} else if w.served >= reviewsToNotice {
-		s.volumes.CaughtUp()
+	if err != nil && !w.unrecorded {
+		s.events.emit(now, kindUnrecorded, "", "error", err)
 	}
-	if s.volumes.Displaced() {
+	*w = volumeWait{since: now, unrecorded: err != nil}
+	if displaced {
 		s.metrics.troubles.Inc()
 		s.events.emit(now, kindGivenUp, "", "record", s.config.VolumesRecord())
+	}
+	return false
+}
+
+// relieved reports whether a majority that serves has stored all that any of it had at an earlier review.
+func (w *volumeWait) relieved(r consensus.Relief) bool {
+	if w.owed.Position == 0 || w.owed.Above(r.Highest) {
+		w.owed = r.Highest
+		return false
+	}
+	return !w.owed.Above(r.Stored)
+}
+
+// giveUpVolumes has the next start count as a boot on whatever files are within reach. The replica then has no
+// vote, and sets aside what those files hold and the group lacks.
+func giveUpVolumes(c *config.Config) {
+	_ = os.Remove(RunFile(c)) // there may be none
+	if err := watchVolumes(c).GiveUp(); err != nil {
+		slog.Warn("cannot record its volumes", "event", kindTrouble, "error", err)
 	}
 }

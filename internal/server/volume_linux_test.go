@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,9 +12,13 @@ import (
 	"testing"
 	"time"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
+	"github.com/keelhaul/keelhaul/internal/server/goon"
 )
 
 // mayMount reports whether a test has mounts of its own. If not, it runs the test again in a process that has.
@@ -62,8 +67,13 @@ func startOnVolumes(t *testing.T) (group []*member, volumes []volume) {
 
 func (m *member) waitsForItsVolume() {
 	m.t.Helper()
+	m.advises("mount the volume that was at ")
+}
+
+func (m *member) advises(advice string) {
+	m.t.Helper()
 	eventually(m.t, func(context.Context) error {
-		if _, text := m.page("/readyz"); !strings.Contains(text, "mount the volume that was at "+filepath.Dir(m.DataDir)) {
+		if _, text := m.page("/readyz"); !strings.Contains(text, advice+filepath.Dir(m.DataDir)) {
 			return errors.New(text)
 		}
 		return nil
@@ -90,9 +100,21 @@ func TestAMajorityThatBootsBeforeItsVolumesAreMountedWaitsForThem(t *testing.T) 
 		volumes[i].mount()
 	}
 	agree(t, group...)
-	got, err := group[2].native().Get(t.Context(), "k")
-	if must(t, err); string(got.Value()) != "v" {
-		t.Errorf("the write is lost at %v", got.Stamp)
+	group[2].has("k", "v")
+}
+
+func (m *member) has(key, value string) {
+	m.t.Helper()
+	got, err := m.native().Get(m.t.Context(), key)
+	if must(m.t, err); string(got.Value()) != value {
+		m.t.Errorf("the write is lost at %v", got.Stamp)
+	}
+}
+
+func powerOff(members ...*member) {
+	stop(members...)
+	for _, m := range members {
+		m.RunDir = m.t.TempDir()
 	}
 }
 
@@ -127,7 +149,8 @@ func TestAMajorityOfReplacedVolumesHeals(t *testing.T) {
 	stop(group...)
 	volumes[0].unmount()
 	volumes[1].unmount()
-	volume{t, t.TempDir(), volumes[0].point}.mount()
+	must(t, errors.Join(os.RemoveAll(volumes[0].disk), os.Mkdir(volumes[0].disk, 0o700)))
+	volumes[0].mount()
 	must(t, syscall.Mount("none", volumes[1].point, "tmpfs", 0, ""))
 	start(group...)
 	defer stop(group...)
@@ -148,25 +171,108 @@ func TestAVolumeThatNeverComesIsGivenUpWhileAMajorityServes(t *testing.T) {
 	m.reads("k", "v", written)
 }
 
-func TestOneVolumeIsGivenUpAfterABlackoutButNotAMajorityInTurn(t *testing.T) {
+// hideLastCopy leaves a group powered off. Of the two holders of a write, r1 has an old disk, and r2's volume is not mounted.
+func hideLastCopy(t *testing.T) ([]*member, volume) {
+	group, volumes := startOnVolumes(t)
+	image := t.TempDir() + "/image"
+	stop(group[0])
+	must(t, os.CopyFS(image, os.DirFS(volumes[0].disk)))
+	start(group[0])
+	agree(t, group...)
+	powerOff(group[2])
+	group[0].put("k", "v")
+	powerOff(group...)
+	volumes[0].unmount()
+	must(t, errors.Join(os.RemoveAll(volumes[0].disk), os.Rename(image, volumes[0].disk)))
+	volumes[0].mount()
+	volumes[1].unmount()
+	return group, volumes[1]
+}
+
+func TestARollCallWaitsForALateVolumeThatHasTheLastCopy(t *testing.T) {
+	if slow.Test(t); !mayMount(t) {
+		return
+	}
+	group, late := hideLastCopy(t)
+	start(group...)
+	defer stop(group...)
+	time.Sleep(replica.LinkPatience + 6*time.Second)
+	late.mount()
+	agree(t, group...)
+	group[2].has("k", "v")
+}
+
+func TestAVolumeThatWasDeclaredDeadHasItsWritesSetAsideWhenItComes(t *testing.T) {
+	if slow.Test(t); !mayMount(t) {
+		return
+	}
+	group, late := hideLastCopy(t)
+	start(group...)
+	defer stop(group...)
+	eventually(t, func(ctx context.Context) error { return goOn(ctx, group, 0b010) })
+	agree(t, group...)
+	late.mount()
+	files := ReplicaConfig(group[1].Config)
+	eventually(t, func(context.Context) error {
+		histories, err := replica.Histories(files.Superseded)
+		if len(histories) == 0 {
+			return errors.Join(errors.New("nothing is set aside"), err)
+		}
+		state, err := histories[0].Replay(files)
+		must(t, err)
+		defer state.Close()
+		got, err := state.Ask(&pb.Request{Op: &pb.Request_Range{Range: &pb.RangeRequest{Key: []byte("k")}}})
+		if must(t, err); got.GetRange().GetCount() != 1 {
+			t.Errorf("the history has %v", got)
+		}
+		return nil
+	})
+	agree(t, group...)
+}
+
+func goOn(ctx context.Context, group []*member, dead protocol.Seats) error {
+	authority, err := config.OpenAuthority(filepath.Join(group[0].VolumesRecord(), "../../.."))
+	if err != nil {
+		return err
+	}
+	order := goon.Command{Authority: authority.Signer(), Group: authority.Group.GroupName(), Dead: dead, Out: io.Discard}
+	for _, m := range group {
+		order.Replicas = append(order.Replicas, goon.Replica{URL: "http://" + m.Listen.Client, Client: web})
+	}
+	return order.Run(ctx)
+}
+
+func TestAVolumeThatComesBackAtABlackoutDoesNotSpeakForTheFilesThatItHides(t *testing.T) {
 	if slow.Test(t); !mayMount(t) {
 		return
 	}
 	group, volumes := startOnVolumes(t)
-	stop(group...)
-	for _, m := range group {
-		m.RunDir = t.TempDir()
-	}
-	volumes[2].unmount()
+	powerOff(group[0])
+	volumes[0].unmount()
+	start(group[0])
+	agree(t, group...)
+	powerOff(group[2])
+	group[0].put("k", "v")
+	powerOff(group...)
+	volumes[0].mount()
+	must(t, errors.Join(os.RemoveAll(group[1].DataDir), os.Remove(group[1].Mark)))
 	start(group...)
 	defer stop(group...)
+	group[0].advises("it last ran without the volume at ")
+	volumes[0].unmount()
 	agree(t, group...)
+	group[2].has("k", "v")
+}
 
-	stop(group[1])
-	volumes[1].unmount()
-	start(group[1])
-	time.Sleep(replica.LinkPatience + 4*time.Second)
-	group[1].waitsForItsVolume()
-	volumes[1].mount()
-	agree(t, group...)
+func TestAVolumeIsNeededUntilAMajorityHasCaughtUpWithoutIt(t *testing.T) {
+	var w volumeWait
+	for _, step := range []struct {
+		highest, stored uint64
+		want            bool
+	}{{0, 0, false}, {0, 0, false}, {9, 5, false}, {12, 8, false}, {0, 0, false}, {15, 9, false}, {20, 15, true}} {
+		r := consensus.Relief{Highest: protocol.Point{Position: step.highest}, Stored: protocol.Point{Position: step.stored}}
+		if w.relieved(r) != step.want {
+			t.Errorf("wrong at %+v", step)
+		}
+	}
 }

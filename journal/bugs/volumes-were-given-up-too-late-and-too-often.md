@@ -12,7 +12,8 @@ The copy of the record that vouched for `log` was not on its volume.
 to its peers too, so that only a minority can give up. No copy vouches for a directory within the data directory.
 
 The same tester then lost a write: a volume that came back at a blackout counted as sound at once, so a second late replica gave up the only copy. It now counts only once its replica serves again.
+These rules still lost writes, and [were replaced](a-volume-that-is-given-up-is-one-more-old-disk.md).
 
-**Test.** `TestOneVolumeIsGivenUpAfterABlackoutButNotAMajorityInTurn`, `TestAVolumeThatWasGivenUpIsRememberedUntilItIsBackOrStruckOut` and `TestWhatAReplicaWaitsFor`.
+**Test.** `TestAVolumeThatWasGivenUpIsRememberedUntilItIsBackOrStruckOut` and `TestWhatAReplicaWaitsFor`.
 
 **Cost.** A blackout that kills a disk takes 20 s longer. A new disk that is mounted from a deeper directory than the old raises the alarm until the record is deleted.

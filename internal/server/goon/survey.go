@@ -60,14 +60,15 @@ func (s survey) doubters() (reports []*Report) {
 
 // refusal says why the seats cannot be declared dead, or is nil. up is the seats that have answered at any time.
 func (s survey) refusal(dead, up protocol.Seats) error {
-	var heard, awaited protocol.Seats
+	var heard, diskless, awaited protocol.Seats
 	var disputed bool
 	for _, r := range s.doubters() {
 		heard, awaited, disputed = heard|r.Heard, awaited|r.Awaited, disputed || r.ClocksDisputed
+		diskless |= r.Diskless
 	}
 	present := s.answering() &^ s.in(consensus.StateIsolated)
 	const advice = "mend its disk or its links, or stop it for good and name it"
-	switch up |= heard | s.answering(); {
+	switch up = heard | (up|s.answering())&^diskless; {
 	case dead&up&^awaited != 0:
 		return fmt.Errorf("%s, so not dead", are(dead&up&^awaited, "up"))
 	case !s.isMajority(present):

@@ -30,6 +30,7 @@ func TestRefusals(t *testing.T) {
 		"none":                    {plain, 0, "<nil>"},
 		"it answered a while ago": {plain, r3, "r3 is up but still awaited"},
 		"only a peer hears it":    {doubt(consensus.Impasse{Heard: 0b111}), 0, "r3 is up but still awaited"},
+		"it is up without a disk": {doubt(consensus.Impasse{Heard: 0b011, Diskless: r3}), r3, "<nil>"},
 		"the clocks disagree":     {doubt(consensus.Impasse{Heard: 0b011, ClocksDisputed: true}), 0, "set the clocks"},
 		"one is out of reach":     {answer{err: http.ErrHandlerTimeout}, 0, "r2: " + http.ErrHandlerTimeout.Error()},
 	} {

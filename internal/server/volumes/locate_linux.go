@@ -29,7 +29,11 @@ func locate(path string) mount {
 	}
 	id, _ := strconv.Atoi(info.MntID)
 	table, _ := self.MountInfo() // without it no mount is found
-	return mountIn(table, id, path)
+	found := mountIn(table, id, path)
+	if system := (unix.Statfs_t{}); len(found.Root) > len("/") && unix.Fstatfs(descriptor, &system) == nil {
+		found.FileSystem = system.Fsid.Val
+	}
+	return found
 }
 
 // resolve follows up to so many links, even one whose target is missing. It does not follow one
@@ -52,8 +56,6 @@ func resolve(path string, links int) string {
 	return resolve(filepath.Clean(target), links-1)
 }
 
-var unescape = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
-
 // mountIn looks a path's mount up in the table. A directory that is mounted on itself, as systemd does for a unit, is no volume.
 func mountIn(table []*procfs.MountInfo, id int, path string) mount {
 	find := func(id int) int {
@@ -71,5 +73,5 @@ func mountIn(table []*procfs.MountInfo, id int, path string) mount {
 	if under := find(m.ParentID); under >= 0 && table[under].MajorMinorVer == m.MajorMinorVer && within(table[under], path) == within(m, path) {
 		return mountIn(table, m.ParentID, path)
 	}
-	return mount{unescape(m.MountPoint), depth(within(m, path))}
+	return mount{Point: unescape(m.MountPoint), Depth: depth(within(m, path)), Root: unescape(m.Root)}
 }

@@ -14,9 +14,9 @@ func TestADirectoryThatIsMountedOnItselfIsNoVolume(t *testing.T) {
 	}
 	root := at(1, "8:1", "/", "/")
 	for want, table := range map[mount][]*procfs.MountInfo{
-		{"/", 4}:                  {root, at(2, "8:1", point, point)},
-		{"/var/lib/keel haul", 1}: {root, at(2, "8:2", "/", point), at(3, "8:2", "/", point)},
-		{"/var/lib/keel haul", 4}: {root, at(2, "8:1", "/srv/a/b", point), at(3, "8:1", "/srv/a/b", point)},
+		{Point: "/", Depth: 4, Root: "/"}:                         {root, at(2, "8:1", point, point)},
+		{Point: "/var/lib/keel haul", Depth: 1, Root: "/"}:        {root, at(2, "8:2", "/", point), at(3, "8:2", "/", point)},
+		{Point: "/var/lib/keel haul", Depth: 4, Root: "/srv/a/b"}: {root, at(2, "8:1", "/srv/a/b", point), at(3, "8:1", "/srv/a/b", point)},
 	} {
 		if got := mountIn(table, len(table), "/var/lib/keel haul/r1"); got != want {
 			t.Errorf("got %v, want %v", got, want)

@@ -1,11 +1,12 @@
 // Package volumes tells a volume that is not mounted from one that is empty. The two hold the same bytes, so a
 // replica keeps a record beside its keys of how its files were mounted, and a copy of that with the files.
 //
-//	at a path there is                                   which means         the replica
-//	a volume mounted as on record, whatever it holds     wiped, or replaced  goes on
-//	its files, with a copy of the latest record          moved               goes on
-//	anything, and the path is not the one on record      configured anew     goes on
-//	the directory that lies under the mount on record    not mounted         waits
+//	at a path there is                                    which means         the replica
+//	the directory on record, or a whole file system       wiped, or replaced  goes on
+//	its files, with a copy of the latest record           moved               goes on
+//	anything, and the path is not the one on record       configured anew     goes on
+//	a directory that may lie under the mount on record    not mounted         waits
+//	anything but what it took in place of a lost volume   mounted over        waits
 package volumes
 
 import (
@@ -17,7 +18,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/config"
 )
@@ -32,14 +32,18 @@ const copyName = "volumes"
 type mount struct {
 	// Point is empty if the path is on no volume of its own, or if the system does not say.
 	Point string
-	// Depth is how many directories lie above the path in its file system. In a container Point is always mounted,
-	// and only this shows that the host has given it a bare mount point.
-	Depth int
+	// Depth is how many directories lie above the path in its file system, Root is the one of them that is mounted, and
+	// FileSystem is the ID of that. In a container Point is always mounted, and only these show that the host may have
+	// given it a bare mount point. Records of format 4 have only Depth.
+	Depth      int
+	Root       string
+	FileSystem [2]int32
 }
 
-// liesUnder reports whether m may be what is left when another mount is gone.
+// liesUnder reports whether m may be what is left when another mount is gone. The root of a file system cannot be that.
 func (m mount) liesUnder(other mount) bool {
-	return other.Point != "" && (depth(m.Point) < depth(other.Point) || m.Depth > other.Depth)
+	anotherDirectory := m.Point == other.Point && m.Root != "/" && other.Root != "" && (m.Root != other.Root || m.FileSystem != other.FileSystem)
+	return other.Point != "" && (depth(m.Point) < depth(other.Point) || m.Depth > other.Depth || anotherDirectory)
 }
 
 func depth(path string) int { return strings.Count(strings.TrimSuffix(path, "/"), "/") }
@@ -47,10 +51,9 @@ func depth(path string) int { return strings.Count(strings.TrimSuffix(path, "/")
 type place struct {
 	Path  string
 	Mount mount
-	// GivenUp is set while the replica goes on in the directory under that mount.
-	GivenUp bool `json:",omitempty"`
-	// Stale is set from the return of a volume that was given up, which is an old disk, until [Watch.CaughtUp].
-	Stale bool `json:",omitempty"`
+	// GivenUp is set while the replica does without that mount, and keeps its files in Instead.
+	GivenUp bool  `json:",omitempty"`
+	Instead mount `json:",omitzero"`
 }
 
 func (p place) covers(path string, found mount) bool {
@@ -59,6 +62,10 @@ func (p place) covers(path string, found mount) bool {
 
 // record has a place for each path that could go missing: the mark's, the data directory's, and those of the directories in it.
 type record []place
+
+func (r record) displaced() bool {
+	return slices.ContainsFunc(r, func(p place) bool { return p.GivenUp })
+}
 
 // Watch follows the volumes of one replica. It is safe for concurrent use.
 //
@@ -69,10 +76,7 @@ type Watch struct {
 	config *config.Config
 	paths  []string
 	locate func(path string) mount
-
-	// unsaved stands in for a record with a volume given up, if that could not be written.
-	unsaved   atomic.Pointer[record]
-	displaced atomic.Bool
+	fstab  string
 
 	mu sync.Mutex
 	// passed is what was at each path when the check last passed.
@@ -81,7 +85,7 @@ type Watch struct {
 
 // New returns a watch of a replica's mark and data directory, and of some directories in that.
 func New(c *config.Config, directories ...string) *Watch {
-	w := &Watch{config: c, paths: []string{c.Mark, c.DataDir}, locate: locate}
+	w := &Watch{config: c, paths: []string{c.Mark, c.DataDir}, locate: locate, fstab: "/etc/fstab"}
 	for _, name := range directories {
 		w.paths = append(w.paths, filepath.Join(c.DataDir, name))
 	}
@@ -99,60 +103,38 @@ func (w *Watch) Check() error {
 	if slices.EqualFunc(found, w.passed, os.SameFile) {
 		return nil
 	}
-	err := w.missing(w.survey())
+	err := w.survey().missing
 	if w.passed = nil; err == nil {
 		w.passed = found
 	}
 	return err
 }
 
-// Renew brings the record and its copies up to date, unless a volume is missing.
-func (w *Watch) Renew() error {
+// Renew brings the record and its copies up to date, unless a volume is missing. It reports whether the
+// replica does without a volume, which may hide its files at any time by coming back.
+func (w *Watch) Renew() (displaced bool, err error) {
 	s := w.survey()
-	if err := w.missing(s); err != nil {
-		return err
+	if s.missing != nil {
+		return s.kept.record.displaced(), s.missing
 	}
-	return w.save(s)
+	return s.now.displaced(), s.save()
 }
 
-// GiveUp goes on without the missing volumes. They become old disks, so others must have their data.
-func (w *Watch) GiveUp() {
-	s := w.survey()
-	for i := range w.paths {
-		if w.isMissing(s, i) {
-			s.now[i] = s.kept.record[i]
-			s.now[i].GivenUp = true
-		}
-	}
-	if w.save(s) != nil {
-		w.unsaved.Store(&s.now)
-	}
+// GiveUp takes whatever the paths lead to now, unless the record cannot be written. That is an old or an empty
+// disk, so others must have all that the replica stored. None of its files may be open.
+func (w *Watch) GiveUp() error { return w.survey().save() }
+
+// MayGiveUp reports whether the record can be written.
+func (w *Watch) MayGiveUp() bool {
+	trial := w.config.VolumesRecord() + ".trial"
+	return errors.Join(config.WriteRecord(trial, w.survey().now), os.Remove(trial)) == nil
 }
 
-// CaughtUp records that the volumes which came back have all that the replica has.
-func (w *Watch) CaughtUp() {
-	s := w.survey()
-	for i := range s.now {
-		s.now[i].Stale = false
-	}
-	if w.missing(s) == nil {
-		_ = w.save(s) // they then stay stale
-	}
-}
-
-// IsStale reports whether a volume has come back, and awaits [Watch.CaughtUp].
-func (w *Watch) IsStale() bool {
-	return w.Displaced() && slices.ContainsFunc(w.survey().now, func(p place) bool { return p.Stale })
-}
-
-// Displaced reports whether a volume has been given up, and has neither caught up again nor been struck from the record.
-// What the replica stores meanwhile may be hidden by a mount at any time.
-func (w *Watch) Displaced() bool { return w.displaced.Load() }
-
-// survey is the record and its copies, and what they should be.
+// survey is the record and its copies, and what they should be if the replica goes on here.
 type survey struct {
 	kept, byMark, byData file
 	now                  record
+	missing              error
 }
 
 type file struct {
@@ -170,9 +152,6 @@ func read(path string) file {
 func (w *Watch) survey() survey {
 	c := w.config
 	s := survey{kept: read(c.VolumesRecord()), byMark: read(c.Mark + "." + copyName), byData: read(filepath.Join(c.DataDir, copyName))}
-	if unsaved := w.unsaved.Load(); unsaved != nil && s.kept.record != nil {
-		s.kept.record, s.kept.intact = *unsaved, false
-	}
 	if len(s.kept.record) != len(w.paths) {
 		s.kept.record = nil
 	}
@@ -183,40 +162,43 @@ func (w *Watch) survey() survey {
 		if point := at.Mount.Point; depth(point) == 0 || point == home || i > 1 && point == s.now[1].Mount.Point {
 			at = place{}
 		}
-		if s.kept.record != nil {
-			was := s.kept.record[i]
-			if at.Stale = was.GivenUp || was.Stale; was.GivenUp && was.covers(path, at.Mount) {
-				at = was
-			}
-		}
 		s.now = append(s.now, at)
+	}
+	expected, lastResort := s.kept.record, "delete "+s.kept.path
+	if expected == nil {
+		expected, lastResort = w.listed(), "take it out of "+w.fstab
+	}
+	for i, was := range expected {
+		path, found := w.paths[i], s.now[i].Mount
+		elsewhere, cure := was.covers(path, found), "mount the volume that was at %s, or if it is gone for good"
+		if was.GivenUp {
+			elsewhere = was.Path == path && found != was.Instead
+			cure = "it last ran without the volume at %s, so bring back what was there instead, as by unmounting that volume, or if those files are gone for good"
+		}
+		missing := elsewhere && !s.moved(i, was, found)
+		if missing && s.missing == nil {
+			s.missing = &fs.PathError{Op: "open", Path: path, Err: fmt.Errorf("%w: "+cure+", %s", ErrMissing, was.Mount.Point, lastResort)}
+		}
+		if (missing || was.GivenUp) && was.covers(path, found) {
+			s.now[i] = place{Path: path, Mount: was.Mount, GivenUp: true, Instead: found}
+		}
 	}
 	return s
 }
 
-func (w *Watch) missing(s survey) error {
-	for i, path := range w.paths {
-		if w.isMissing(s, i) {
-			err := fmt.Errorf("%w: mount the volume that was at %s, or if it is gone for good, delete %s", ErrMissing, s.kept.record[i].Mount.Point, s.kept.path)
-			return &fs.PathError{Op: "open", Path: path, Err: err}
-		}
+// moved reports whether the files of one place on record are seen to have come along to another mount.
+func (s survey) moved(i int, was place, to mount) bool {
+	if copies := []file{s.byMark, s.byData}; i < len(copies) {
+		return slices.Contains(copies[i].record, was) && nearest(was.Path) == was.Path
 	}
-	return nil
-}
-
-func (w *Watch) isMissing(s survey, i int) bool {
-	if s.kept.record == nil {
-		return false
-	}
-	was, path := s.kept.record[i], w.paths[i]
-	// No copy lies on the volume of a directory within the data directory, so nothing shows that its files were moved.
-	moved := i == 0 && slices.Contains(s.byMark.record, was) || i == 1 && slices.Contains(s.byData.record, was)
-	return !was.GivenUp && was.covers(path, s.now[i].Mount) && (!moved || nearest(path) != path)
+	// No copy lies on the volume of a directory within the data directory. But some file systems get another ID at a boot.
+	files, _ := os.ReadDir(was.Path)
+	to.FileSystem = was.Mount.FileSystem
+	return !was.GivenUp && to == was.Mount && len(files) > 0
 }
 
 // save writes the record first: a copy that was ahead of it would vouch for nothing.
-func (w *Watch) save(s survey) error {
-	w.displaced.Store(slices.ContainsFunc(s.now, func(p place) bool { return p.GivenUp || p.Stale }))
+func (s survey) save() error {
 	if s.kept.record == nil && !slices.ContainsFunc(s.now, func(p place) bool { return p.Path != "" }) {
 		return nil
 	}
@@ -227,7 +209,6 @@ func (w *Watch) save(s survey) error {
 			}
 		}
 	}
-	w.unsaved.Store(nil)
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/config"
 )
 
@@ -22,13 +23,14 @@ func must[T any](value T, err error) T {
 type machine struct {
 	*config.Config
 	home, disk string
-	mounts     map[string]int // the depth of each in its file system
+	mounts     map[string]string // the directory that each shows of its file system
+	fileSystem int32
 }
 
 func newMachine(t *testing.T) *machine {
 	m := &machine{home: t.TempDir()}
 	m.disk = filepath.Join(m.home, "disk")
-	m.mounts = map[string]int{m.disk: 0}
+	m.mounts = map[string]string{m.disk: "/"}
 	first := must(config.Init(config.Plan{Dir: m.home, Replicas: 1, BasePort: 2379}, func(*config.Config) error { return nil }))[0]
 	must(0, errors.Join(os.RemoveAll(first.DataDir), os.Remove(first.Mark+"."+config.SpareFile)))
 	path := config.Path(m.home, 0)
@@ -44,25 +46,38 @@ func (m *machine) start() error {
 	if err := w.Check(); err != nil {
 		return err
 	}
-	return errors.Join(w.Renew(), os.MkdirAll(m.DataDir+"/log", 0o700), os.WriteFile(m.DataDir+"/log/1", nil, 0o600), os.WriteFile(m.Mark, nil, 0o600))
+	_, err := w.Renew()
+	return errors.Join(err, os.MkdirAll(m.DataDir+"/log", 0o700), os.WriteFile(m.DataDir+"/log/1", nil, 0o600), os.WriteFile(m.Mark, nil, 0o600))
 }
 
 func (m *machine) watch() *Watch {
 	m.Config = must(config.Load(config.Path(m.home, 0)))
 	w := New(m.Config, "log")
+	w.fstab = m.home + "/fstab"
 	w.locate = func(path string) mount {
 		for point := path; point != "/"; point = filepath.Dir(point) {
 			if root, ok := m.mounts[point]; ok {
-				return mount{point, root + depth(path) - depth(point)}
+				return mount{point, depth(root) + depth(path) - depth(point), root, [2]int32{m.fileSystem}}
 			}
 		}
-		return mount{"/", depth(path)}
+		return mount{Point: "/", Depth: depth(path), Root: "/"}
 	}
 	return w
 }
 
 func (m *machine) wipe()    { must(0, os.RemoveAll(m.disk)) }
 func (m *machine) unmount() { m.wipe(); clear(m.mounts) }
+
+func (m *machine) goOnWithoutVolume() {
+	clear(m.mounts)
+	must(0, errors.Join(os.Rename(m.disk, m.home+"/volume"), m.watch().GiveUp(), m.start()))
+}
+
+func (m *machine) mountAgain() {
+	m.wipe()
+	m.mounts[m.disk] = "/"
+	must(0, os.Rename(m.home+"/volume", m.disk))
+}
 
 func (m *machine) damageRecord(times int) {
 	text := must(os.ReadFile(m.VolumesRecord()))
@@ -72,18 +87,37 @@ func (m *machine) damageRecord(times int) {
 func TestWhatAReplicaWaitsFor(t *testing.T) {
 	for name, change := range map[string]func(*machine){
 		"a bare mount point":                           (*machine).unmount,
-		"a bare mount point of a container's host":     func(m *machine) { m.wipe(); m.mounts[m.disk] = 2 },
+		"a bare mount point of a container's host":     func(m *machine) { m.wipe(); m.mounts[m.disk] = "/mnt/data" },
 		"a bare mount point, and a flip in the record": func(m *machine) { m.unmount(); m.damageRecord(1) },
+		"a host's mount point that lies as deep as its volume": func(m *machine) {
+			m.mounts[m.disk] = "/keelhaul"
+			must(0, m.start())
+			m.wipe()
+			m.mounts[m.disk] = "/data"
+		},
+		"a host's mount point that has the name of its volume": func(m *machine) {
+			m.mounts[m.disk] = "/data"
+			must(0, m.start())
+			m.wipe()
+			m.fileSystem++
+		},
+		"the files under a volume that it had given up": func(m *machine) { m.goOnWithoutVolume(); m.mountAgain() },
+		"the directory that it took in place of a volume": func(m *machine) {
+			m.wipe()
+			m.mounts[m.disk] = "/second"
+			must(0, errors.Join(m.watch().GiveUp(), m.start()))
+			m.unmount()
+		},
 		"the files that it had before they were copied to the volume": func(m *machine) {
 			clear(m.mounts)
 			must(0, errors.Join(m.start(), os.CopyFS(m.home+"/under", os.DirFS(m.disk))))
-			m.mounts[m.disk] = 0
+			m.mounts[m.disk] = "/"
 			must(0, m.start())
 			m.unmount()
 			must(0, os.Rename(m.home+"/under", m.disk))
 		},
 		"the volume of its log, whatever lies under it": func(m *machine) {
-			m.mounts[m.DataDir+"/log"] = 0
+			m.mounts[m.DataDir+"/log"] = "/"
 			must(0, m.start())
 			delete(m.mounts, m.DataDir+"/log")
 		},
@@ -91,11 +125,12 @@ func TestWhatAReplicaWaitsFor(t *testing.T) {
 		m := newMachine(t)
 		change(m)
 		for range 2 {
-			if err := m.start(); !errors.Is(err, ErrMissing) || !errors.Is(m.watch().Renew(), ErrMissing) {
+			_, renewal := m.watch().Renew()
+			if err := m.start(); !errors.Is(err, ErrMissing) || !errors.Is(renewal, ErrMissing) {
 				t.Errorf("%s: it starts with %v", name, err)
 			}
 		}
-		if m.watch().GiveUp(); m.start() != nil {
+		if must(0, m.watch().GiveUp()); m.start() != nil {
 			t.Errorf("%s: it waits for what it has given up", name)
 		}
 	}
@@ -103,11 +138,27 @@ func TestWhatAReplicaWaitsFor(t *testing.T) {
 
 func TestWhatAReplicaDoesNotWaitFor(t *testing.T) {
 	for name, change := range map[string]func(*machine){
-		"a wiped or replaced disk":         (*machine).wipe,
-		"files that were moved off it":     func(m *machine) { clear(m.mounts) },
-		"a further disk":                   func(m *machine) { m.wipe(); m.mounts[m.DataDir] = 0 },
-		"a damaged record":                 func(m *machine) { m.wipe(); m.damageRecord(-1) },
-		"a volume whose record is deleted": func(m *machine) { m.unmount(); must(0, os.Remove(m.VolumesRecord())) },
+		"a wiped or replaced disk":                         (*machine).wipe,
+		"files that were moved off it":                     func(m *machine) { clear(m.mounts) },
+		"a further disk":                                   func(m *machine) { m.wipe(); m.mounts[m.DataDir] = "/" },
+		"a damaged record":                                 func(m *machine) { m.wipe(); m.damageRecord(-1) },
+		"a volume whose record is deleted":                 func(m *machine) { m.unmount(); must(0, os.Remove(m.VolumesRecord())) },
+		"files that were moved from under it to a new one": func(m *machine) { m.goOnWithoutVolume(); m.mounts[m.disk] = "/" },
+		"the volume of its log under another ID": func(m *machine) {
+			m.mounts[m.DataDir+"/log"] = "/log"
+			must(0, m.start())
+			m.fileSystem++
+		},
+		"volumes that format 4 recorded": func(m *machine) {
+			m.mounts[m.DataDir+"/log"] = "/log"
+			must(0, m.start())
+			old := read(m.VolumesRecord()).record
+			for i := range old {
+				old[i].Mount.Root = ""
+			}
+			m.wipe()
+			must(0, config.WriteRecord(m.VolumesRecord(), old))
+		},
 		"paths that are configured no more": func(m *machine) {
 			m.unmount()
 			path := config.Path(m.home, 0)
@@ -123,27 +174,47 @@ func TestWhatAReplicaDoesNotWaitFor(t *testing.T) {
 
 func TestAVolumeThatWasGivenUpIsRememberedUntilItIsBackOrStruckOut(t *testing.T) {
 	for name, end := range map[string]func(*machine){
-		"it is mounted": func(m *machine) {
-			m.mounts[m.disk] = 0
-			must(0, m.start())
-			w := m.watch()
-			if must(0, w.Renew()); !w.Displaced() {
-				t.Error("an old disk counts as sound")
-			}
-			w.CaughtUp()
-		},
+		"it is mounted":         func(m *machine) { m.mountAgain(); must(0, m.watch().GiveUp()) },
 		"the record is deleted": func(m *machine) { must(0, os.Remove(m.VolumesRecord())) },
 	} {
 		m := newMachine(t)
-		m.unmount()
-		m.watch().GiveUp()
+		m.goOnWithoutVolume()
 		w := m.watch()
-		if must(0, w.Renew()); !w.Displaced() {
+		if !must(w.Renew()) {
 			t.Error("a restart has forgotten the volume")
 		}
 		end(m)
-		if must(0, w.Renew()); w.Displaced() {
+		if must(w.Renew()) {
 			t.Errorf("%s, and the replica is still displaced", name)
 		}
 	}
+}
+
+func TestWithoutARecordAReplicaWaitsForWhatTheSystemIsToMount(t *testing.T) {
+	for entry, waits := range map[string]bool{
+		"/dev/sdb DISK ext4 nofail 0 2": true, "\tLABEL=a\tDISK/\r": true,
+		"#/dev/sdb DISK ext4": false, "/dev/sdb DISK ext4 user,noauto": false, "/dev/sdb DISK2 ext4": false, "/dev/sdb none swap": false,
+	} {
+		m := newMachine(t)
+		m.unmount()
+		table := "/dev/sda / ext4\n\n" + strings.Replace(entry, "DISK", m.disk, 1) + "\n"
+		must(0, errors.Join(os.Remove(m.VolumesRecord()), os.Mkdir(m.disk, 0o700), os.Mkdir(m.disk+"2", 0o700), os.WriteFile(m.home+"/fstab", []byte(table), 0o600)))
+		if err := m.start(); errors.Is(err, ErrMissing) != waits {
+			t.Errorf("with %q it starts with %v", entry, err)
+		}
+		m.mounts[m.disk] = "/"
+		must(0, m.start())
+	}
+}
+
+// The replica holds the same bytes as after a wipe, from which it must heal unaided.
+func TestKnownBugAVolumeThatIsOnNoRecordPassesForWiped(t *testing.T) {
+	m := newMachine(t)
+	m.unmount()
+	must(0, os.Remove(m.VolumesRecord()))
+	var wrong error
+	if knownbug.Only(t, m.start(), ErrMissing.Error()) == nil {
+		wrong = errors.New("it starts on the bare mount point")
+	}
+	knownbug.Shows(t, wrong)
 }

@@ -25,3 +25,22 @@ func (d guardedDir) List() ([]string, error) {
 	}
 	return d.Dir.List()
 }
+
+func (d guardedDir) Remove(name string) error {
+	return d.change(func() error { return d.Dir.Remove(name) })
+}
+
+func (d guardedDir) Rename(from, to string) error {
+	return d.change(func() error { return d.Dir.Rename(from, to) })
+}
+
+func (d guardedDir) Supplant(name, by, aside string) error {
+	return d.change(func() error { return d.Dir.Supplant(name, by, aside) })
+}
+
+func (d guardedDir) change(do func() error) error {
+	if err := d.check(); err != nil {
+		return err
+	}
+	return do()
+}

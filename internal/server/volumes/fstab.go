@@ -1,0 +1,35 @@
+package volumes
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+var unescape = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
+
+// listed stands in for a record that is lost, or was never written. It has a place for the mark and for the first
+// directory, if that does not exist, and lies under a mount point which the system is to mount at a boot, and has not.
+func (w *Watch) listed() record {
+	table, _ := os.ReadFile(w.fstab) // without it nothing is listed
+	places := make(record, len(w.paths))
+	for line := range strings.Lines(string(table)) {
+		fields := append(strings.Fields(line), "", "", "", "")
+		point, err := filepath.EvalSymlinks(unescape(fields[1]))
+		if err != nil || strings.HasPrefix(fields[0], "#") || !filepath.IsAbs(point) || slices.Contains(strings.Split(fields[3], ","), "noauto") {
+			continue
+		}
+		for i, path := range w.paths {
+			above := nearest(path)
+			if above == path || i > 2 { // a replica may never have made the others
+				continue
+			}
+			above, _ = filepath.EvalSymlinks(above)
+			if at := w.locate(path).Point; strings.HasPrefix(above+"/", point+"/") && at != "" && depth(at) < depth(point) {
+				places[i] = place{Path: path, Mount: mount{Point: point}}
+			}
+		}
+	}
+	return places
+}
