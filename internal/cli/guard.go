@@ -24,11 +24,14 @@ import (
 // kills them at the last deadline that came down the pipe.
 //
 // A process group would not do. The command must stay in the terminal's group to read from it, and
-// its steps may make groups of their own. So the group is only the last resort, for when both
-// processes are killed: see tripwire.
+// its steps may make groups of their own. So groups are only the last resort: Linux kills a guard
+// that is still there at the deadline, and with any guard that dies, the steps in its snares.
 
 // killAfter is how long a command has to stop once it has been asked to.
 const killAfter = 2 * time.Second
+
+// fuseLag lets a guard that is on time do its own work. It is half the margin of a lock of 1 s.
+const fuseLag = 25 * time.Millisecond
 
 // leaveAfter is how often the guard must hear from `keelhaul lock` after a command has succeeded, before
 // it spares what that left running. The command may have ended on a signal that both were sent.
@@ -43,16 +46,15 @@ func (r *run) runGuarded(argv, env []string, term *term, stop <-chan struct{}) (
 	if err != nil {
 		return 0, err
 	}
-	theirs, ours, err := os.Pipe()
+	// The guard's end keeps its number, since ExtraFiles would displace a file that is meant for the command.
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
 	if err != nil {
-		return 0, err
+		return 0, os.NewSyscallError("socketpair", err)
 	}
+	syscall.CloseOnExec(ends[1])
+	theirs, ours := os.NewFile(uintptr(ends[0]), "pipe"), os.NewFile(uintptr(ends[1]), "pipe")
 	defer theirs.Close()
 	defer ours.Close()
-	// The pipe keeps its number, since ExtraFiles would displace a file that is meant for the command.
-	if _, err := unix.FcntlInt(theirs.Fd(), unix.F_SETFD, 0); err != nil {
-		return 0, err
-	}
 	wire, err := newTripwire()
 	if err != nil {
 		return 0, err
@@ -69,16 +71,16 @@ func (r *run) runGuarded(argv, env []string, term *term, stop <-chan struct{}) (
 	}
 	// At a terminal the command shares this process's group, which may be that of a script that called it.
 	if guard.SysProcAttr.Setsid {
-		wire.arm(guard.Process.Pid)
+		wire.arm(-guard.Process.Pid)
 	} else if syscall.Getpgrp() == os.Getpid() {
-		wire.arm(os.Getpid())
+		wire.arm(-os.Getpid())
 	}
 	theirs.Close() // Once the guard has ended, writing fails.
 	told, ended := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(told)
 		term.tell(ours, stop, ended)
-		ours.Close()
+		_ = unix.Shutdown(ends[1], unix.SHUT_WR) // The guard may have ended.
 	}()
 	err = guard.Wait()
 	close(ended)
@@ -87,6 +89,10 @@ func (r *run) runGuarded(argv, env []string, term *term, stop <-chan struct{}) (
 	}
 	if !wire.released() {
 		takeOver(inherited, term.deadline())
+	}
+	// The command may have ended before a guard that was killed.
+	if status := uint8(0); binary.Read(ours, binary.BigEndian, &status) == nil {
+		return int(status), nil
 	}
 	return statusOf(guard.ProcessState.Sys().(syscall.WaitStatus)), nil
 }
@@ -133,7 +139,7 @@ func guardCommand() *cobra.Command {
 	}
 }
 
-func guard(pipe io.Reader, argv []string) (status int, err error) {
+func guard(pipe io.ReadWriter, argv []string) (status int, err error) {
 	stop := make(chan os.Signal, 1)
 	signal.Notify(stop, syscall.SIGTERM)
 	deadlines := make(chan time.Duration)
@@ -147,6 +153,12 @@ func guard(pipe io.Reader, argv []string) (status int, err error) {
 	if !held {
 		return 0, io.ErrUnexpectedEOF
 	}
+	setFuse, err := newFuse()
+	if err != nil {
+		return 0, err
+	}
+	setFuse(deadline + fuseLag)
+	defer setSnares()()
 	adoptOrphans()
 	runtime.LockOSThread() // The signal at a parent's death comes when its thread ends.
 	command := exec.Command(argv[0], argv[1:]...)
@@ -162,6 +174,7 @@ func guard(pipe io.Reader, argv []string) (status int, err error) {
 	childless := reap(func(pid int, how syscall.WaitStatus) {
 		if pid == awaited {
 			status, awaited = statusOf(how), 0
+			_, _ = pipe.Write([]byte{uint8(status)}) // `keelhaul lock` may have been killed.
 			close(ended)
 		}
 	})
@@ -172,7 +185,8 @@ func guard(pipe io.Reader, argv []string) (status int, err error) {
 		case <-running:
 			running, held = nil, status == 0
 		case next, open := <-deadlines:
-			if deadline, held = cmp.Or(next, deadline), open; held && running == nil {
+			deadline, held = cmp.Or(next, deadline), open
+			if setFuse(deadline + fuseLag); held && running == nil {
 				if heard++; heard == leaveAfter {
 					return 0, nil // What it has left running, such as a daemon, it meant to leave.
 				}

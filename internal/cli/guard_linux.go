@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,14 +20,31 @@ func adoptOrphans() { _ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) }
 
 func diesWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
 
-// arm has each end send SIGKILL to a process group when the other closes.
-func (w tripwire) arm(group int) {
+// arm has each end send SIGKILL to a target, numbered as for kill(2), when the other closes.
+func (w tripwire) arm(target int) {
 	for _, end := range w {
-		_, _ = unix.FcntlInt(uintptr(end), unix.F_SETOWN, -group)
+		_, _ = unix.FcntlInt(uintptr(end), unix.F_SETOWN, target)
 		if _, err := unix.FcntlInt(uintptr(end), unix.F_SETSIG, int(syscall.SIGKILL)); err == nil {
 			_, _ = unix.FcntlInt(uintptr(end), unix.F_SETFL, unix.O_ASYNC)
 		}
 	}
+}
+
+// newFuse returns a function that sets when, by sharedClock, Linux kills this process, even if it is paused.
+func newFuse() (set func(time.Duration), err error) {
+	event := struct {
+		_      uintptr
+		signal int32
+		_      [14]int32
+	}{signal: int32(syscall.SIGKILL)}
+	var timer int32
+	if _, _, failure := unix.Syscall(unix.SYS_TIMER_CREATE, unix.CLOCK_MONOTONIC, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&timer))); failure != 0 {
+		return nil, os.NewSyscallError("timer_create", failure)
+	}
+	return func(at time.Duration) {
+		when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(at, 1)))} // Zero would stop the timer.
+		_, _, _ = unix.Syscall6(unix.SYS_TIMER_SETTIME, uintptr(timer), unix.TIMER_ABSTIME, uintptr(unsafe.Pointer(&when)), 0, 0, 0)
+	}, nil
 }
 
 // processes is where Linux lists them. Tests point it elsewhere.

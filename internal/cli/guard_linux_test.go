@@ -116,9 +116,10 @@ func TestLockLeavesNoStepAtWorkThoughItsGuardIsKilledToo(t *testing.T) {
 	}
 }
 
-func TestKnownBugAStepInAnotherGroupOutlivesALockAndItsGuard(t *testing.T) {
+// The guard is stopped first, so that it has no look between the step's leaving and its own death.
+func TestKnownBugAStepThatHasJustLeftItsGroupOutlivesALockAndItsGuard(t *testing.T) {
 	startGroup(t)
-	knownbug.Shows(t, killBoth(t, "setsid", nil, time.Second))
+	knownbug.Shows(t, killBoth(t, "kill -STOP $PPID; setsid", nil, time.Second))
 }
 
 // Root without the right to signal others stands in for a user whose command calls sudo.
@@ -363,10 +364,8 @@ func TestLockKillsItsCommandInTimeThoughItIsPausedItself(t *testing.T) {
 		t.Fatal(err)
 	}
 	lock.Process.Signal(syscall.SIGSTOP)
-	for began := time.Now(); syscall.Kill(step, 0) == nil; time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > 20*time.Second {
-			t.Fatal("the command is still at work")
-		}
+	if !ends(step) {
+		t.Fatal("the command is still at work")
 	}
 	if lock.Process.Signal(syscall.SIGCONT); lock.Wait() == nil {
 		t.Error("the lock was lost, and its status is 0")

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"strings"
 	"syscall"
+	"time"
 )
 
 func executable() (string, error) { return os.Executable() }
@@ -18,6 +19,8 @@ func adoptOrphans() {}
 func diesWithParent() *syscall.SysProcAttr { return nil }
 
 func (tripwire) arm(int) {}
+
+func newFuse() (set func(time.Duration), err error) { return func(time.Duration) {}, nil }
 
 // children takes Linux. Elsewhere none is known to be inherited, so none is spared.
 func children() (pids []int, all bool) { return nil, false }

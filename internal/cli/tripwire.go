@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A tripwire is the two ends of a pipe, which only `keelhaul lock` and its guard hold. Once it is
-// armed, Linux kills a process group when the pipe closes. So that works even if both are killed.
+// A tripwire is the two ends of a pipe. Once it is armed, Linux kills a process or a group when the pipe
+// closes. So that works even if all who hold it are killed. `keelhaul lock` and its guard share one.
 type tripwire [2]int
 
 // newTripwire returns one that the next child inherits.
@@ -29,9 +29,14 @@ func inheritTripwire(text string) (w tripwire, err error) {
 		if w[i], err = strconv.Atoi(end); err != nil {
 			return w, err
 		}
-		syscall.CloseOnExec(w[i])
 	}
+	w.keepFromChildren()
 	return w, nil
+}
+
+func (w tripwire) keepFromChildren() {
+	syscall.CloseOnExec(w[0])
+	syscall.CloseOnExec(w[1])
 }
 
 // released reports whether the other process has called release. An exit status would not
