@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/binary"
+	"errors"
 	"net"
 	"sync"
 	"time"
@@ -75,19 +77,24 @@ type observed struct {
 	credentials.TransportCredentials
 	arrivals   *arrivals
 	departures *departures
+	// stranger is told of a replica whose certificate is of another authority.
+	stranger func()
 }
 
 func (o observed) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	o.departures.attach(socket)
 	plain, info, err := o.TransportCredentials.ClientHandshake(ctx, authority, observedSocket{socket, o.arrivals, o.departures})
 	if err != nil {
+		if _, unknown := errors.AsType[x509.UnknownAuthorityError](err); unknown {
+			o.stranger()
+		}
 		return nil, nil, err
 	}
 	return &framedSocket{Conn: plain, arrivals: o.arrivals}, info, nil
 }
 
 func (o observed) Clone() credentials.TransportCredentials {
-	return observed{o.TransportCredentials.Clone(), o.arrivals, o.departures}
+	return observed{o.TransportCredentials.Clone(), o.arrivals, o.departures, o.stranger}
 }
 
 type observedSocket struct {

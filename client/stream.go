@@ -211,7 +211,7 @@ func (c *Client) dialOptions(connection *connection) []grpc.DialOption {
 		security = credentials.NewTLS(withoutHTTP1(c.config.TLS))
 	}
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(observed{security, &connection.arrivals, &connection.departures}),
+		grpc.WithTransportCredentials(observed{security, &connection.arrivals, &connection.departures, func() { c.metStranger(connection.replica) }}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(maxReplyBytes)),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),

@@ -100,6 +100,15 @@ func (c *Client) checkGroup(from *replica, group string) error {
 	return nil
 }
 
+// metStranger counts an endpoint of another authority as another group's, once the client has met its own.
+func (c *Client) metStranger(at *replica) {
+	c.mutex.Lock()
+	defer c.unlock()
+	if c.witness.group != "" {
+		at.foreign = time.Now()
+	}
+}
+
 // Stamp returns the newest stamp that the client has seen.
 func (c *Client) Stamp() Stamp {
 	c.mutex.Lock()
