@@ -11,4 +11,4 @@ For 25 s neither a new setpoint nor a lost lock was reported, and `kh_poll` did 
 
 **Test.** `TestABusyWatchLeavesRoomForOtherWork`.
 
-**Cost.** A slow watch now reads ahead up to its limit of 64 MiB even if its callback makes no call. A second tester saw a client grow from 12 to 70 MB.
+**Cost.** A slow watch now reads ahead up to its limit of 64 MiB even if its callback makes no call. A second tester saw a client grow from 12 to 70 MB. [That is mended](a-slow-watch-in-c-read-far-ahead.md).

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -279,6 +280,35 @@ func TestABusyWatchLeavesRoomForOtherWork(t *testing.T) {
 		s.put("k", "0")
 		await(s.T, "a backlog", func() bool { return len(c.said("! change")) > 5 })
 		c.want("get other", "missing")
+	})
+}
+
+func TestASlowWatchReadsLittleAhead(t *testing.T) {
+	play(t, func(s *scene, c *driver) {
+		if s.language != "c" {
+			s.Skip("only in C does a callback's call read for the watch")
+		}
+		const changes, size = 1000, 40_000
+		c.want("watch k", "ok")
+		c.hears("snapshot")
+		var passed atomic.Int64
+		s.network.passOnly(func(p packet) bool { // The callback waits for its call.
+			passed.Add(int64(len(p.bytes)))
+			return !bytes.Contains(p.bytes, []byte("a callback may use the client"))
+		})
+		for range changes {
+			s.put("k", strings.Repeat("x", size))
+		}
+		for before := int64(0); passed.Load() > before+size; time.Sleep(time.Second) {
+			before = passed.Load()
+		}
+		if s.Log(passed.Load(), "bytes have passed"); passed.Load() > changes*size/2 { // The sockets hold some megabytes.
+			s.Errorf("it has read %d bytes ahead", passed.Load())
+		}
+		s.network.passOnly(nil)
+		for range changes {
+			c.next("! change")
+		}
 	})
 }
 

@@ -11,6 +11,7 @@ enum {
     STREAM_PATIENCE_MS = 1200, /* A replica that is in touch with its group says something twice a second. */
     SLOWEST_LINK = 64,         /* bytes a millisecond */
     MAX_UNTAKEN = 64 << 20,
+    READ_AHEAD = 256 << 10, /* of a stream, if that holds a whole line */
     DIGEST_TEXT_SIZE = 64,
 };
 
@@ -168,6 +169,11 @@ static bool from_first_group(struct call *call) {
     return true;
 }
 
+static bool has_read_ahead(const struct call *call) {
+    const struct attempt *attempt = &call->attempt;
+    return call->kind == STREAM && attempt->size - attempt->taken > READ_AHEAD && attempt->taken < attempt->lines_end;
+}
+
 static size_t on_received(char *bytes, size_t one, size_t size, void *arg) {
     (void)one;
     struct call *call = arg;
@@ -176,7 +182,10 @@ static size_t on_received(char *bytes, size_t one, size_t size, void *arg) {
     curl_easy_getinfo(attempt->transfer, CURLINFO_RESPONSE_CODE, &status);
     if (status == 200 && !attempt->received && !from_first_group(call))
         return 0;
+    if ((attempt->paused = has_read_ahead(call)))
+        return CURL_WRITEFUNC_PAUSE;
     if (attempt->taken > 0) {
+        attempt->lines_end -= attempt->lines_end < attempt->taken ? attempt->lines_end : attempt->taken;
         attempt->size -= attempt->taken;
         memmove(attempt->received, attempt->received + attempt->taken, attempt->size);
         attempt->taken = 0;
@@ -185,6 +194,9 @@ static size_t on_received(char *bytes, size_t one, size_t size, void *arg) {
     if (!grown)
         return 0;
     memcpy(grown + attempt->size, bytes, size);
+    for (size_t i = 0; i < size; i++)
+        if (bytes[i] == '\n')
+            attempt->lines_end = attempt->size + i + 1;
     attempt->size += size;
     grown[attempt->size] = '\0';
     attempt->received = grown;
@@ -303,15 +315,24 @@ static void finish_attempt(struct call *call, CURLcode code) {
 static bool silent_too_long(const struct call *call, int64_t now) {
     if (call->kind == PLAIN_WRITE && call->attempt.sent)
         return false; /* It cannot go elsewhere, so it may as well wait. */
+    if (call->attempt.paused)
+        return false;
     int64_t patience = (call->kind == STREAM ? STREAM_PATIENCE_MS : PATIENCE_MS) + call->attempt.allowance;
     return now - call->attempt.heard >= patience * doubling(call, 3);
 }
 
 void khi_drive_calls(kh_client *client, int wait_ms) {
     int64_t now = khi_now();
-    for (struct call *call = client->calls; call; call = call->next)
+    for (struct call *call = client->calls; call; call = call->next) {
         if (!call->attempt.transfer && call->retry_at <= now && now < call->deadline)
             begin_attempt(call, now);
+        if (call->attempt.transfer && call->attempt.paused && !has_read_ahead(call)) {
+            call->attempt.paused = false;
+            call->attempt.heard = now;
+            if (curl_easy_pause(call->attempt.transfer, CURLPAUSE_CONT) != CURLE_OK)
+                fail_attempt(call, LOST, "the stream cannot go on");
+        }
+    }
 
     int count;
     curl_multi_poll(client->transfers, NULL, 0, wait_ms, NULL);

@@ -35,6 +35,8 @@ struct attempt {
     long status;
     char *received; /* of which a watch has taken the first `taken` bytes, in so many `lines` */
     size_t size, taken;
+    size_t lines_end; /* where the last whole line ends */
+    bool paused;      /* until the watch has taken more */
     uint64_t lines;
     char trouble[CURL_ERROR_SIZE];
 };
