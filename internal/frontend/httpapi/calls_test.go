@@ -45,6 +45,18 @@ func TestKeys(t *testing.T) {
 	})
 }
 
+func TestAListOfLargeValuesComesInPagesThatTheCClientTakes(t *testing.T) {
+	play(t, func(s *scene) {
+		for i := range 10 {
+			s.postf("put", `{"key":"k%d","value":%q}`, i, strings.Repeat("x", 1<<20)).has("200 ")
+		}
+		if page := s.post("list", `{"prefix":"k"}`).fields; len(page["entries"].([]any)) != 8 || page["more"] != true {
+			t.Error("the first page has", len(page["entries"].([]any)), "entries, and more is", page["more"])
+		}
+		s.post("list", `{"prefix":"k","after_key":"k7"}`).has(`"key":"k8"`, `"key":"k9"`, `"more":false`)
+	})
+}
+
 func TestEveryByteAtEveryPlaceComesBackAsItWas(t *testing.T) {
 	for i := range 256 * 19 {
 		value := bytes.Repeat([]byte("x"), 19)

@@ -12,6 +12,9 @@ import (
 // A list has defaultLimit keys, unless it asks for up to maxLimit.
 const defaultLimit, maxLimit = 1000, 10_000
 
+// A list ends early at pageBytes, which JSON can make six times as long. The C client takes 64 MiB.
+const pageBytes = 8 << 20
+
 func (f *fields) key() []byte { return f.bytes("key", 1, kv.MaxKeyBytes) }
 
 // prefix returns the key and the range's end that span it.
@@ -56,8 +59,12 @@ func list(c *call) (members, error) {
 		}
 		return rangeOf(r)
 	})
+	found, taken := response.GetRange().GetKvs(), 0
+	for size := 0; taken < len(found) && size < pageBytes; taken++ {
+		size += len(found[taken].Key) + len(found[taken].Value)
+	}
 	return func(o object) object {
-		return array(o, "entries", response.GetRange().GetKvs(), object.entry).flag("more", response.GetRange().GetMore())
+		return array(o, "entries", found[:taken], object.entry).flag("more", response.GetRange().GetMore() || taken < len(found))
 	}, err
 }
 
