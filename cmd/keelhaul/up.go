@@ -79,6 +79,9 @@ func runGroup(ctx context.Context, out io.Writer, dir string, group *config.Conf
 	if err != nil {
 		return err
 	}
+	if err := awaitIdle(ctx, dir, group); err != nil {
+		return err
+	}
 	defer emptyRunDirectory(dir)
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -142,6 +145,27 @@ func runGroup(ctx context.Context, out io.Writer, dir string, group *config.Conf
 		}
 	}
 	return errors.New("every replica has ended")
+}
+
+// awaitIdle keeps another group, or another run of this one, from passing for the replicas of this command.
+// Some of the group's own may have been started by hand.
+func awaitIdle(ctx context.Context, dir string, group *config.Config) error {
+	members := group.Members()
+	errs := make([]error, len(members))
+	var waiting sync.WaitGroup
+	for i, member := range members {
+		// A replica says itself why it cannot load its configuration.
+		if c, err := config.LoadPublic(config.Path(dir, int(member.Seat))); err == nil {
+			waiting.Go(func() { errs[i] = supervisor.AwaitIdle(ctx, c.DataDir, c.Listen.All()) })
+		}
+	}
+	waiting.Wait()
+	for i, err := range errs {
+		if errors.Is(err, syscall.EADDRINUSE) || !slices.Contains(errs, nil) {
+			return fmt.Errorf("%v did not start: %w", members[i].Seat, err)
+		}
+	}
+	return nil
 }
 
 // emptyRunDirectory leaves nothing of the group in memory, so its next start is like a boot of all its machines.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
@@ -38,4 +39,12 @@ func TestUpStartsAndStopsMembers(t *testing.T) {
 	})
 	must(0, os.Remove(dir+"/r1.toml"))
 	whileUp(func() { await(1, cluster.Serving) })
+}
+
+func TestASecondUpDoesNotTakeTheFirstsReplicasForItsOwn(t *testing.T) {
+	g := start(t, cluster.Options{Replicas: 1})
+	output, err := exec.Command(binary, "up", "--dir", g.Dir()).CombinedOutput()
+	if said := string(output); err == nil || strings.Contains(said, "is serving") || !strings.Contains(said, "in use") {
+		t.Errorf("it ended with %v, and said:\n%s", err, said)
+	}
 }

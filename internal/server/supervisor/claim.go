@@ -74,17 +74,24 @@ func WhileIdle(dataDir string, addresses []string, work func() error) error {
 	return work()
 }
 
+// AwaitIdle waits for a data directory and ports as long as a replica that starts would.
+func AwaitIdle(ctx context.Context, dataDir string, addresses []string) error {
+	return retryWhileBusy(ctx, claimTimeout, func() error { return WhileIdle(dataDir, addresses, func() error { return nil }) })
+}
+
 // retryWhileBusy repeats an attempt, for up to a timeout, while it fails because the lock or a
 // port is in use.
 func retryWhileBusy(ctx context.Context, timeout time.Duration, attempt func() error) error {
 	for deadline := time.Now().Add(timeout); ; time.Sleep(10 * time.Millisecond) {
 		err := attempt()
-		busy := errors.Is(err, errLocked) || errors.Is(err, syscall.EADDRINUSE)
-		if !busy || ctx.Err() != nil || time.Now().After(deadline) {
+		if !Busy(err) || ctx.Err() != nil || time.Now().After(deadline) {
 			return err
 		}
 	}
 }
+
+// Busy reports whether an error says that another process has the data directory or a port.
+func Busy(err error) bool { return errors.Is(err, errLocked) || errors.Is(err, syscall.EADDRINUSE) }
 
 func checkFree(addresses []string) error {
 	for _, address := range addresses {
