@@ -11,7 +11,7 @@ import (
 type sequences struct {
 	// known is the latest that the group has told of.
 	known sync.Map
-	// written is that of the client's last write. A program may inspect a producer and not go back,
+	// written is the highest that the client has written or inspected. A program may inspect a producer and not go back,
 	// so this holds until a write does go back, or has been refused.
 	written sync.Map
 }
@@ -44,6 +44,7 @@ func (s *sequences) learn(request *pb.Request, response *pb.Response, err error)
 		s.written.Store(string(p.Name), p.Sequence)
 	case len(inspected) > 0 && len(found) > 0:
 		s.known.Store(string(inspected), found[0].Sequence)
+		s.written.Store(string(inspected), max(found[0].Sequence, sequenceIn(&s.written, inspected)))
 	case len(inspected) > 0:
 		s.known.Delete(string(inspected))
 	case request.GetProducerRetire() != nil:

@@ -109,6 +109,21 @@ func TestAProducerSkipsNothingThatARestoreTook(t *testing.T) {
 	})
 }
 
+func TestAProducerThatHasNotWrittenYetSkipsNothingEither(t *testing.T) {
+	play(t, func(s *scene, c *driver) {
+		c.want("add n 1 1", "1", "1 duplicate")
+		s.keelhaul("backup", "file")
+		c.want("add n 1 2", "2", "2 duplicate")
+		booted := s.connect("client", patience)
+		booted.want("sequence", "2")
+		s.keelhaul("restore", "file", "--replace")
+		booted.want("sequence", "1")
+		booted.want("add n 1 3", "refused sequence_lost", "unknown")
+		booted.want("sequence", "1")
+		booted.want("add n 1 2", "2", "2 duplicate")
+	})
+}
+
 func TestAnAddWhoseReplyIsLostCountsOnce(t *testing.T) {
 	play(t, func(s *scene, c *driver) {
 		unanswered := func(command, sum string) string {

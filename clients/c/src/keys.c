@@ -60,6 +60,8 @@ kh_status kh_last_sequence(kh_client *client, uint64_t *sequence) {
     *sequence = khi_number(cJSON_GetArrayItem(khi_field(reply, "producers"), 0), "sequence");
     if (status == KH_OK)
         client->known_sequence = *sequence;
+    if (status == KH_OK && *sequence > client->written_sequence)
+        client->written_sequence = *sequence;
     cJSON_Delete(reply);
     return status;
 }

@@ -140,6 +140,7 @@ class Client:
         """
         producers = self._transport.call("producer/list", self._producer_field())["producers"]
         self._known_sequence = int(producers[0]["sequence"]) if producers else 0
+        self._written_sequence = max(self._written_sequence, self._known_sequence)
         return self._known_sequence
 
     def lease(self, ttl: int = 10, *, on_lost: Callable[[], object] | None = None) -> Lease:
