@@ -373,6 +373,20 @@ func TestAHolderThatIsCutOffOrPausedKnowsItsLockIsGone(t *testing.T) {
 	})
 }
 
+func TestALostLockFailsItsFenceThoughARestoreBringsItsKeyBack(t *testing.T) {
+	play(t, func(s *scene, c *driver) {
+		if s.language == "go" {
+			s.Skip("package client has this test")
+		}
+		c.number(c.ask("lock switch 20 wait"))
+		s.keelhaul("backup", "file")
+		s.do(client.DeleteAll(client.Prefix("switch/")))
+		c.hears("lost")
+		s.keelhaul("restore", "file", "--replace")
+		c.want("put k v fenced", "refused fenced")
+	})
+}
+
 func TestARestoreIsAnnounced(t *testing.T) {
 	play(t, func(s *scene, c *driver) {
 		early := s.connect("client", patience)

@@ -16,7 +16,12 @@ struct kh_lease {
 
 cJSON *khi_with_lease(cJSON *request, const kh_lease *lease) { return khi_with_signed(request, "lease", lease->id); }
 
+/* A restore can bring back the key of a hold that is over, so that hold gives a token which no key has. */
 cJSON *khi_with_fence(cJSON *request, const kh_lease *lock) {
+    if (lock->fence && kh_remaining_ms(lock) == 0) {
+        cJSON *key = khi_with_key_of(cJSON_CreateObject(), "key", lock->fence);
+        return khi_with(request, "fence", khi_with_text(key, "token", "1"));
+    }
     return lock->fence ? khi_with(request, "fence", cJSON_Duplicate(lock->fence, true)) : request;
 }
 

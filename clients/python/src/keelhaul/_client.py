@@ -200,7 +200,7 @@ class Client:
         if fence is not None:
             if not isinstance(fence, Lock):
                 raise TypeError("fence must be a Lock")
-            fields |= fence._fence
+            fields |= fence._write_fence()
         try:
             reply = self._transport.call(name, fields, Kind.PLAIN_WRITE if sequence is None else Kind.NUMBERED_WRITE)
         except Refused as refusal:

@@ -102,3 +102,7 @@ class Lock(Lease):
             if not reply["held"] and now() >= deadline:
                 raise Refused("locked", "the lock is held by another")
         raise Unavailable("the lease lapsed while it waited for the lock")
+
+    def _write_fence(self) -> Json:
+        """A restore can bring back the key of a hold that is over, so that hold gives a token which no key has."""
+        return self._fence if self.held else {"fence": self._fence["fence"] | {"token": "1"}}
