@@ -226,6 +226,19 @@ func TestRightsAreThoseOfTheLatestCertificate(t *testing.T) {
 	})
 }
 
+func TestRevokingARenewedCertificateFailsNoCall(t *testing.T) {
+	playWithTLS(t, func(s *scene, _ *driver) {
+		s.keelhaul("cert", "issue", "rtu", "--dir", ".", "--write", "mine/")
+		c := s.connect("rtu", patience)
+		for range 3 { // A replica closes the old connection within a second, which a slow machine may miss.
+			c.want("get mine/k", "missing")
+			s.keelhaul("cert", "renew", "rtu", "--dir", ".")
+			s.keelhaul("cert", "revoke", "rtu", "--old", "--dir", ".")
+		}
+		c.want("get mine/k", "missing")
+	})
+}
+
 func TestAWatchGoesOnWhereItStopped(t *testing.T) {
 	play(t, func(s *scene, c *driver) {
 		s.put("k/a", "1")

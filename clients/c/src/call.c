@@ -229,6 +229,7 @@ static bool send_body(struct call *call, const char *body) {
     ok = ok && SET(HTTP_VERSION, (long)CURL_HTTP_VERSION_1_1) && SET(PROXY, "") && SET(NOSIGNAL, 1L);
     /* A resumed session would keep a certificate that has been renewed. */
     ok = ok && SET(SSLCERT, client->cert) && SET(SSLKEY, client->key) && SET(SSL_SESSIONID_CACHE, 0L);
+    ok = ok && SET(FRESH_CONNECT, (long)call->connects_anew);
     ok = ok && (!client->ca || (SET(CAINFO, client->ca) && SET(CAPATH, (char *)NULL)));
     ok = ok && SET(PREREQFUNCTION, on_connected) && SET(PREREQDATA, (void *)attempt);
     ok = ok && SET(WRITEFUNCTION, on_received) && SET(WRITEDATA, (void *)call);
@@ -283,6 +284,13 @@ static void take_reply(struct call *call) {
     const char *message = khi_text(reply, "message");
     if (declined(reply)) {
         fail_attempt(call, khi_is(reply, "error", "busy") ? BUSY : DECLINED, message);
+        return;
+    }
+    long connections_made = 0;
+    curl_easy_getinfo(call->attempt.transfer, CURLINFO_NUM_CONNECTS, &connections_made);
+    if (khi_is(reply, "error", "revoked") && connections_made == 0) { /* A new one may show a renewed certificate. */
+        call->connects_anew = true;
+        fail_attempt(call, DECLINED, message);
         return;
     }
     if (khi_is(reply, "error", "unknown") || khi_is(reply, "error", "internal")) {

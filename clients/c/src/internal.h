@@ -50,6 +50,7 @@ struct call {
     cJSON *request, *reply;
     enum kind kind;
     bool in_doubt; /* a copy of a write may apply */
+    bool connects_anew;
     size_t failures;
     int64_t deadline, retry_at;
     struct attempt attempt;

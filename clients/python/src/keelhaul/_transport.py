@@ -10,6 +10,7 @@ import re
 import selectors
 import ssl
 import threading
+import weakref
 from collections.abc import Sequence
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
@@ -82,6 +83,7 @@ class Request:
     def __init__(self, name: str, fields: Json, seen: Stamp) -> None:
         self.path = f"/keelhaul/v1/{name}"
         self.seen = seen
+        self.on_old_connection = False
         self.body = json.dumps(fields | stamp_field("seen", seen)).encode()
         self.digest = hashlib.sha256(self.body).digest()
         if len(self.body) > MAX_REQUEST:
@@ -106,6 +108,7 @@ class Transport:
             credentials.load()
         self._home = 0
         self._idle: list[HTTPConnection] = []  # all to home
+        self._used: weakref.WeakSet[HTTPConnection] = weakref.WeakSet()
         self._witness: dict[str, str] = {}  # headers that show a replica what the client has seen
 
     @property
@@ -190,6 +193,8 @@ class Transport:
     def send(self, connection: HTTPConnection, request: Request) -> HTTPResponse:
         with self.news:
             headers = self._witness | {"Content-Digest": _digest_header(request.body)}
+            request.on_old_connection = connection in self._used
+            self._used.add(connection)
         connection.request("POST", request.path, request.body, headers)
         response = connection.getresponse()
         group = response.headers["Keelhaul-Group"]
@@ -220,6 +225,8 @@ class Transport:
             raise Damaged("the reply is older than one that the client has seen")
         if reply.get("error") in DECLINING_ERRORS or reply.get("field") == "Content-Digest":
             raise (Busy if reply["error"] == "busy" else Declined)(refusal_of(reply))
+        if reply.get("error") == "revoked" and request.on_old_connection:  # A new one may show a renewed certificate.
+            raise Declined(refusal_of(reply))
         if reply.get("error") in DOUBTFUL_ERRORS:
             raise HTTPException(refusal_of(reply))
         self.observe(stamp_of(reply), response.headers["Keelhaul-Seal"])
