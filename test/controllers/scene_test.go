@@ -46,7 +46,11 @@ type driver struct {
 }
 
 func (s *scene) connect(name string, timeout time.Duration) *driver {
-	p := start(s.T, s.environment(name, s.network.endpoints), s.language, "driver", "rtu", fmt.Sprint(timeout.Milliseconds()))
+	return s.drive(s.environment(name, s.network.endpoints), timeout)
+}
+
+func (s *scene) drive(environment []string, timeout time.Duration) *driver {
+	p := start(s.T, environment, s.language, "driver", "rtu", fmt.Sprint(timeout.Milliseconds()))
 	s.Cleanup(func() {
 		if s.network.mend(); !s.Failed() { // A client that closes must leave no thread, and no memory.
 			p.input.Close()

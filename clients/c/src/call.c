@@ -8,6 +8,7 @@
 
 enum {
     PATIENCE_MS = 1000,
+    LOOK_UP_MS = 6000,         /* A resolver gives a dead name server 5 s. */
     STREAM_PATIENCE_MS = 1200, /* A replica that is in touch with its group says something twice a second. */
     SLOWEST_LINK = 64,         /* bytes a millisecond */
     MAX_UNTAKEN = 64 << 20,
@@ -229,6 +230,7 @@ static bool send_body(struct call *call, const char *body) {
     ok = ok && SET(HTTP_VERSION, (long)CURL_HTTP_VERSION_1_1) && SET(PROXY, "") && SET(NOSIGNAL, 1L);
     /* A resumed session would keep a certificate that has been renewed. */
     ok = ok && SET(SSLCERT, client->cert) && SET(SSLKEY, client->key) && SET(SSL_SESSIONID_CACHE, 0L);
+    ok = ok && SET(QUICK_EXIT, 1L); /* or to end an attempt would wait for its look-up */
     ok = ok && SET(FRESH_CONNECT, (long)call->connects_anew);
     ok = ok && (!client->ca || (SET(CAINFO, client->ca) && SET(CAPATH, (char *)NULL)));
     ok = ok && SET(PREREQFUNCTION, on_connected) && SET(PREREQDATA, (void *)attempt);
@@ -320,13 +322,22 @@ static void finish_attempt(struct call *call, CURLcode code) {
         take_reply(call);
 }
 
+/* How much longer than its patience an attempt may take to connect: the look-up, TCP and TLS are timed apart. */
+static int64_t time_to_connect(const struct attempt *attempt) {
+    curl_off_t looked_up = 0, connected = 0;
+    curl_easy_getinfo(attempt->transfer, CURLINFO_NAMELOOKUP_TIME_T, &looked_up);
+    curl_easy_getinfo(attempt->transfer, CURLINFO_CONNECT_TIME_T, &connected);
+    return looked_up ? khi_max(looked_up, connected) / 1000 : LOOK_UP_MS;
+}
+
 static bool silent_too_long(const struct call *call, int64_t now) {
     if (call->kind == PLAIN_WRITE && call->attempt.sent)
         return false; /* It cannot go elsewhere, so it may as well wait. */
     if (call->attempt.paused)
         return false;
     int64_t patience = (call->kind == STREAM ? STREAM_PATIENCE_MS : PATIENCE_MS) + call->attempt.allowance;
-    return now - call->attempt.heard >= patience * doubling(call, 3);
+    int64_t connecting = call->attempt.sent ? 0 : time_to_connect(&call->attempt);
+    return now - call->attempt.heard >= patience * doubling(call, 3) + connecting;
 }
 
 void khi_drive_calls(kh_client *client, int wait_ms) {

@@ -12,11 +12,12 @@ import ssl
 import threading
 import weakref
 from collections.abc import Sequence
+from concurrent import futures
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from urllib.parse import urlsplit
 
-from ._background import now
+from ._background import now, start
 from ._errors import Refused, Unavailable, UnknownOutcome
 from ._values import Json, Stamp, stamp_field, stamp_of
 
@@ -143,7 +144,7 @@ class Transport:
             address, connection, sent = self.home, None, False
             try:
                 patience = route.patience(1 + len(request.body) / SLOWEST_LINK)
-                connection = self.connect(address, min(patience, deadline - began))
+                connection = self.connect(address, min(patience, deadline - began), deadline - began)
                 if kind is Kind.PLAIN_WRITE:  # It cannot go elsewhere, so it may as well wait.
                     connection.sock.settimeout(max(deadline - now(), 0.001))
                 sent = True
@@ -167,7 +168,7 @@ class Transport:
             raise UnknownOutcome(f"the write may or may not apply: {cause}")
         raise Unavailable("the client is closed" if self.closed.is_set() else f"no answer from the group: {cause}")
 
-    def connect(self, address: str, patience: float) -> HTTPConnection:
+    def connect(self, address: str, patience: float, longest: float | None = None) -> HTTPConnection:
         """Return a connection that gives up after so many seconds of silence."""
         with self.news:
             while self._idle and address == self.home:
@@ -180,7 +181,7 @@ class Transport:
             connection = HTTPSConnection(address, timeout=patience, context=self._credentials.load())
         else:
             connection = HTTPConnection(address, timeout=patience)
-        connection.connect()
+        _open(connection, longest)
         return connection
 
     def _release(self, address: str, connection: HTTPConnection, *, sound: bool) -> None:
@@ -280,6 +281,25 @@ def _address_of(endpoint: str) -> str:
     if url.scheme not in ("http", "https") or not url.hostname or not url.port or url.path not in ("", "/"):
         raise ValueError(f"endpoint {endpoint!r} is not host:port")
     return url.netloc
+
+
+def _open(connection: HTTPConnection, longest: float | None) -> None:
+    """Connect in a thread, since the look-up of a name obeys no timeout."""
+    opened: futures.Future[None] = futures.Future()
+
+    def connect() -> None:
+        try:
+            connection.connect()
+        except Exception as error:
+            opened.set_exception(error)
+        else:
+            opened.set_result(None)
+
+    start(connect)
+    if not futures.wait([opened], longest and min(longest, threading.TIMEOUT_MAX)).done:
+        opened.add_done_callback(lambda _: connection.close())
+        raise TimeoutError("timed out")
+    opened.result()
 
 
 def _hung_up(idle: HTTPConnection) -> bool:

@@ -1,0 +1,47 @@
+//go:build controllers
+
+package controllers
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+)
+
+// connectByName returns a client whose endpoints are names, and a function that sets the seconds that a look-up takes.
+func (s *scene) connectByName(timeout time.Duration) (*driver, func(int)) {
+	if s.language != "python" && s.language != "c" {
+		s.Skip("it cannot preload this machine's resolver")
+	}
+	dir := s.TempDir()
+	check(s.T, exec.Command("gcc", "-shared", "-fPIC", "-o", dir+"/resolver.so", "testdata/resolver.c").Run())
+	var names []string
+	for _, host := range []string{"a.invalid", "b.invalid", "c.invalid"} {
+		for _, endpoint := range s.network.endpoints {
+			names = append(names, strings.Replace(endpoint, "127.0.0.1", host, 1))
+		}
+	}
+	environment := append(s.environment("client", names),
+		"LD_PRELOAD="+dir+"/resolver.so", "LOOK_UP="+dir+"/seconds", "ASAN_OPTIONS=verify_asan_link_order=0")
+	return s.drive(environment, timeout), func(seconds int) { check(s.T, os.WriteFile(dir+"/seconds", make([]byte, seconds), 0o600)) }
+}
+
+func TestAHolderWhoseLookUpsHangKnowsItsLockIsGone(t *testing.T) {
+	play(t, func(s *scene, _ *driver) {
+		c, lookUpsTake := s.connectByName(patience)
+		c.number(c.ask("lock switch 10 wait"))
+		lookUpsTake(3600)
+		s.network.cut()
+		c.hears("lost")
+	})
+}
+
+func TestACallWaitsOutADeadNameServer(t *testing.T) {
+	play(t, func(s *scene, _ *driver) {
+		c, lookUpsTake := s.connectByName(40 * time.Second)
+		lookUpsTake(5)
+		c.want("get k", "missing")
+	})
+}
