@@ -124,7 +124,14 @@ func (f *exportFlags) exportRequests(command *cobra.Command, files *replica.Conf
 		err = errors.Join(err, fmt.Errorf("writes after index %d may also be in the checkpoint, and so only in a backup; "+
 			"if the group has kept a later index, give that to --after", f.after))
 	}
+	if slices.ContainsFunc(records, restores) {
+		err = errors.Join(err, errors.New("a restore or an import is among these writes, and its keys are only in a backup"))
+	}
 	return errors.Join(err, printRequests(command.OutOrStdout(), records, state, f.asJSON))
+}
+
+func restores(record protocol.Record) bool {
+	return slices.ContainsFunc(record.Bodies, func(batch protocol.Batch) bool { return kv.Restores(batch.Data) })
 }
 
 func exportBackup(command *cobra.Command, group uint64, files *replica.Config, history replica.History, path string) error {

@@ -109,3 +109,13 @@ func TestExportLeavesOutRefusedWrites(t *testing.T) {
 		t.Errorf("%v\n%s", err, said)
 	}
 }
+
+func TestAListOfWritesThatLacksARestoreFails(t *testing.T) {
+	begin := &pb.RestoreRequest{Id: 1, Step: &pb.RestoreRequest_Begin{Begin: &pb.Summary{Epoch: 1, Index: 1}}}
+	data := kv.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Restore{Restore: begin}}))
+	batch := protocol.Batch{Data: data}
+	batch.SetHash()
+	if _, _, err := exported(t, 2, []uint64{2}, nil, batch); !strings.Contains(fmt.Sprint(err), "a restore or an import") {
+		t.Error("it ends with", err)
+	}
+}

@@ -82,11 +82,27 @@ func Writes(data []byte) iter.Seq[*pb.Request] {
 	}
 }
 
-// openWrite returns nil unless a request of a batch is one of its [Writes].
-func (a author) openWrite(request []byte) (_ *pb.Request, wrapped []byte) {
+// Restores reports whether a batch has a step of a restore, which changes keys by none of its [Writes].
+func Restores(data []byte) bool {
+	plain, _ := unpack(nil, data)
+	for by, request := range requests(plain) {
+		if r, _ := by.open(request); r.GetRestore() != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (a author) open(request []byte) (r *pb.Request, wrapped []byte) {
 	_, request = splitLabel(request)
 	_, wrapped = a.splitWritable(request)
-	r, _ := pb.UnwrapRequest(wrapped)
+	r, _ = pb.UnwrapRequest(wrapped)
+	return r, wrapped
+}
+
+// openWrite returns nil unless a request of a batch is one of its [Writes].
+func (a author) openWrite(request []byte) (*pb.Request, []byte) {
+	r, wrapped := a.open(request)
 	switch r.GetOp().(type) {
 	case *pb.Request_Put, *pb.Request_DeleteRange, *pb.Request_Add, *pb.Request_Txn, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke:
 		return r, wrapped
