@@ -74,6 +74,7 @@ func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
 		return &pb.BackupResponse{Page: page, Next: next}
 	}
 
+	m.request.maxWork = m.limits.Work // The group bounds its leases and producers, and a limited name pays for them later.
 	m.eachLease(0, func(id int64, l lease) bool {
 		page.Leases = append(page.Leases, &pb.SavedLease{Id: id, Ttl: l.ttl, Owner: uint64(l.owner)})
 		return m.reserve(0)

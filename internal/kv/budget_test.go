@@ -41,6 +41,17 @@ func TestLimitedRequestHasASmallerLimit(t *testing.T) {
 	}
 }
 
+func TestALimitedNameBacksUpAsManyLeasesAsAnyOther(t *testing.T) {
+	r := newRig(t, Limits{Work: 320_000})
+	for id := range int64(4000) {
+		r.must(grant(id+1, 60))
+	}
+	response := r.doAs(OwnerOf("nightly"), backupOf(new(pb.BackupRequest)))
+	if got := len(response.GetBackup().GetPage().GetLeases()); got != 4000 {
+		t.Fatal(got, "leases, and", response.Err())
+	}
+}
+
 func TestNameInDebtWaitsAndOthersDoNot(t *testing.T) {
 	for kind, last := range map[string]any{"write": put("x", ""), "read": get("x", "")} {
 		r, costly := budgetRig(t)
