@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -31,7 +32,7 @@ No replica needs DIR/authority/. Keep it safe: "keelhaul cert" signs with its ke
 				plan.Replicas = len(plan.Hosts)
 			}
 			if plan.Authority != "" {
-				if err := learnRevocations(command, plan.Authority); err != nil {
+				if err := learnRevocations(command.Context(), command.OutOrStdout(), plan.Authority); err != nil {
 					return err
 				}
 			}
@@ -54,8 +55,8 @@ No replica needs DIR/authority/. Keep it safe: "keelhaul cert" signs with its ke
 	return command
 }
 
-// learnRevocations gives a group's directory what other copies of it have revoked, so that a new group refuses that too.
-func learnRevocations(command *cobra.Command, dir string) error {
+// learnRevocations gives a group's directory what other copies of it have revoked, before it makes replicas' keys.
+func learnRevocations(ctx context.Context, out io.Writer, dir string) error {
 	authority, err := config.OpenAuthority(dir)
 	if err != nil {
 		return err
@@ -65,7 +66,7 @@ func learnRevocations(command *cobra.Command, dir string) error {
 		return err
 	}
 	defer unlock()
-	r := certRun{Authority: authority, ctx: command.Context(), out: command.OutOrStdout()}
+	r := certRun{Authority: authority, ctx: ctx, out: out}
 	_, _, err = r.learnBeforeIssuing()
 	return err
 }

@@ -26,6 +26,7 @@ type memberRun struct {
 
 	change.Change
 	authority *config.Authority
+	ctx       context.Context
 	out       io.Writer
 }
 
@@ -104,7 +105,7 @@ func (r *memberRun) run(then func([]protocol.Seat) error) func(*cobra.Command, [
 		defer stop()
 		ctx, cancel := context.WithTimeoutCause(ctx, r.timeout, fmt.Errorf("%v have passed", r.timeout))
 		defer cancel()
-		r.out = command.OutOrStdout()
+		r.ctx, r.out = ctx, command.OutOrStdout()
 		r.Group = &members.Group{Authority: r.authority, Context: ctx, Out: r.out}
 		// The second step mends what an interrupted run has left in the directory.
 		if err := errors.Join(r.Survey(), r.authority.Keep(r.Latest)); err != nil {
@@ -122,6 +123,9 @@ func learnMembers(ctx context.Context, authority *config.Authority) error {
 func (r *memberRun) add(seat protocol.Seat, replaced *protocol.Seat) error {
 	goal := change.Goal{Remove: replaced}
 	if err := goal.CheckReplacement(r.Latest, seat); err != nil {
+		return err
+	}
+	if err := learnRevocations(r.ctx, r.out, r.dir); err != nil {
 		return err
 	}
 	member, err := r.authority.Newcomer(int(seat), r.host, r.basePort)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/config/manifest"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
 // Authority issues and revokes a group's certificates. It lives in the directory
@@ -81,6 +82,11 @@ func (a *Authority) Replica(seat int) rights.Identity {
 // RenewReplica gives a replica new keys, for the identity that it had. The certificate
 // that it shows clients names the host in its configuration, and any others. With none given, it keeps those that it had.
 func (a *Authority) RenewReplica(seat int, hosts []string) error {
+	if member, listed := a.Group.Manifest().Member(protocol.Seat(seat)); listed {
+		if err := a.supply(member); err != nil {
+			return err
+		}
+	}
 	c, err := Load(Path(a.dir, seat))
 	if err != nil {
 		return err

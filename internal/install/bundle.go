@@ -67,6 +67,9 @@ func Collect(dir, name string, format func(*config.Config) error, now time.Time)
 	if err != nil {
 		return nil, err
 	}
+	if c.Removed() {
+		return nil, fmt.Errorf("these are the keys of an %s that has been removed; if another copy of this directory has added it again, run \"keelhaul cert renew %[1]s\" first", name)
+	}
 	keys, err := os.ReadDir(c.Dir)
 	if err != nil {
 		return nil, err
