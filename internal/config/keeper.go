@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -32,7 +33,7 @@ type keeper struct {
 type inForce struct {
 	manifest *manifest.Manifest
 	signer   *protocol.Signer
-	// lost is set if the credentials show that there was a manifest, and no copy is intact.
+	// lost is set if there was a manifest, and no copy is both intact and sure to be the latest.
 	lost bool
 	// lasting is set if the manifest lies with the credentials.
 	lasting bool
@@ -92,21 +93,39 @@ func (c *Config) loadManifest(more ...string) {
 	c.keeper.now.Store(c.putInForce(latest, lost, latest.Number() == 0))
 }
 
-// latestManifest returns the latest of the copies on disk and some other texts.
+// latestManifest returns the latest of the copies on disk and some other texts. The installed one may
+// be out of date, so it cannot stand in for a copy that cannot be read.
 func (c *Config) latestManifest(texts ...[]byte) (latest *manifest.Manifest, lost bool) {
-	existed := false
-	for i, path := range append([]string{c.installedManifest(), c.keptManifest()}, c.spareManifests()...) {
+	installed, err := readFile(c.installedManifest())
+	existed, unread := err == nil || unreadable(c.installedManifest(), err), false
+	for i, path := range append([]string{c.keptManifest()}, c.spareManifests()...) {
 		text, err := readFile(path)
-		texts, existed = append(texts, text), existed || i < 2 && err == nil
+		texts, existed, unread = append(texts, text), existed || i == 0 && err == nil, unread || unreadable(path, err)
 	}
-	latest = c.founding()
-	slices.SortFunc(texts, bytes.Compare)
-	for _, text := range slices.CompactFunc(texts, bytes.Equal) {
+	if unread && c.latestOf(texts).Number() == 0 {
+		return c.founding(), true
+	}
+	latest = c.latestOf(append(texts, installed))
+	return latest, existed && latest.Number() == 0
+}
+
+// unreadable reports whether an error of readFile hides what a file holds.
+func unreadable(path string, err error) bool {
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	info, err := os.Lstat(path)
+	return err == nil && info.Mode().Type()&^fs.ModeSymlink == 0
+}
+
+func (c *Config) latestOf(texts [][]byte) *manifest.Manifest {
+	latest := c.founding()
+	for _, text := range slices.CompactFunc(slices.SortedFunc(slices.Values(texts), bytes.Compare), bytes.Equal) {
 		if m := c.openManifest(text); m != nil && m.Compare(latest) > 0 {
 			latest = m
 		}
 	}
-	return latest, existed && latest.Number() == 0
+	return latest
 }
 
 // openManifest returns nil unless a text is a manifest that this replica could obey.

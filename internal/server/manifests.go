@@ -69,7 +69,7 @@ func reasonToStandAside(c *config.Config) (state, reason string) {
 	case c.IsMember():
 		return "", ""
 	case c.ManifestLost():
-		return "unlisted", "every copy of its manifest is damaged; it waits for a peer's, or for keys/" + c.Name + "/manifest from the authority's directory"
+		return "unlisted", "every copy of its manifest is damaged or cannot be read; it waits for a peer's, or for keys/" + c.Name + "/manifest from the authority's directory"
 	case c.Removed():
 		return "removed", "it has been removed from its group; stop it, and delete its files"
 	}
