@@ -36,6 +36,8 @@ type driver interface {
 	abort()
 	// quiet may be called from any goroutine too. It reports whether receive would block.
 	quiet() bool
+	// unread is how many bytes receive has yet to take.
+	unread() (int, error)
 	release()
 }
 
@@ -83,6 +85,13 @@ func (c *Conn) Fill() int {
 
 // Drained reports whether a Fill of so many bytes took all that had arrived when [Set.Ready] last returned the connection.
 func (c *Conn) Drained(filled int) bool { return filled < ReadBytes && !c.hungUp }
+
+// Unread is how many bytes Fill must yet take, to have all that had arrived when [Set.Ready] last returned the
+// connection. That is not known of one whose other end has closed.
+func (c *Conn) Unread() (size int, known bool) {
+	size, err := c.driver.unread()
+	return size, err == nil && !c.hungUp
+}
 
 // Quiet reports whether the connection is open, and has nothing for Fill.
 func (c *Conn) Quiet() bool {

@@ -103,6 +103,12 @@ func (d *imitation) quiet() bool {
 	return d.arrived == nil && d.err == nil
 }
 
+func (d *imitation) unread() (int, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return len(d.arrived), d.err
+}
+
 func (d *imitation) failure() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

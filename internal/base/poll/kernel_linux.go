@@ -183,6 +183,14 @@ func (s *socket) quiet() bool {
 	return n == 0 && err == nil && s.sound()
 }
 
+func (s *socket) unread() (int, error) {
+	if !s.sound() {
+		return 0, errDamaged
+	}
+	size, err := unix.IoctlGetUint32(int(s.fd), unix.SIOCINQ)
+	return int(size), err
+}
+
 func (s *socket) release() {
 	if s.sound() {
 		s.kernel.drop(s.fd)

@@ -39,6 +39,7 @@ type loop struct {
 	// set if a socket has more to read.
 	busy, line     []*conn
 	hurry, leaving bool
+	sweep          sweep
 	spareWoken     []*Call
 	spareConns     []*conn
 	nap            *time.Timer
@@ -102,6 +103,7 @@ func (l *loop) run() {
 			}
 		}
 		l.serveLine()
+		l.serveSweep()
 		l.timeLap(len(ready), more, polled)
 		busy := l.busy
 		l.busy = nil
