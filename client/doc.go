@@ -17,8 +17,9 @@
 //
 //   - No error: it took effect exactly once, linearizably.
 //   - An [*UnknownOutcomeError]: a write that may or may not take effect. This
-//     happens when the caller or [Config.Timeout] gives up first, or across a new epoch.
-//   - Any other error: it changed nothing, and never will.
+//     happens when the caller or [Config.Timeout] gives up first, across a new epoch, or if
+//     a connection breaks while the group owes its clients over 128 MiB of responses.
+//   - Any other error: it changed nothing, and never will. Only a [RenewLease] may still apply.
 //
 // Another call is another write. So a program that repeats an Add after an unknown
 // outcome may add twice. [Op.Once] makes a write safe to repeat, even after a reboot.
@@ -29,8 +30,8 @@
 // # Stamps and epochs
 //
 // Every [Result] carries a [Stamp], which is never below one that the client
-// had seen before the call began. A group loses confirmed data only if a
-// majority of it is corrupted, and then it opens a new epoch; [Config.OnEpoch]
+// had seen before the call began. If a group loses confirmed data, as when a
+// majority of it is corrupted, it opens a new epoch; [Config.OnEpoch]
 // is told what may have been lost. A blackout opens an epoch too, by a roll call. That
 // keeps keys, leases and watches, unless a majority of disks had gone back in time:
 // see [EpochChange.RollCall] and [EpochChange.FromLost]. The client also keeps a seal, which

@@ -27,8 +27,8 @@ func epochsCommand() *cobra.Command {
 	return connected(&cobra.Command{
 		Use:   "epochs",
 		Short: "List the group's epochs, and what each may have lost",
-		Long: `A group loses confirmed data only when a majority of it is corrupted or a backup
-is restored, and then it opens a new epoch. So does the roll call after a blackout,
+		Long: `When a group loses confirmed data, as when a majority of it is corrupted or a backup
+is restored, it opens a new epoch. So does the roll call after a blackout,
 which loses nothing unless a majority of disks has gone back in time. This lists
 the latest epochs, oldest first.`,
 		Example: `  keelhaul epochs
