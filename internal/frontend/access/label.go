@@ -19,14 +19,14 @@ func (c *Caller) send(to backend.Backend, request backend.Request, done func(bac
 		to.Submit(request, done)
 		return
 	}
-	wrapped, owner := request.Wrapped, request.Owner
+	wrapped, owner, sender := request.Wrapped, request.Owner, request.Sender
 	to.Submit(request, func(reply backend.Reply, err error) {
 		if !kv.WantsLabel(reply.Wrapped, wrapped) {
 			done(reply, err)
 		} else if labelled, err := c.labelled(wrapped); err != nil {
 			done(backend.Reply{}, err)
 		} else {
-			to.Submit(backend.Request{Wrapped: labelled, Owner: owner, Admitted: true, Modest: c.Modest()}, done)
+			to.Submit(backend.Request{Wrapped: labelled, Owner: owner, Admitted: true, Modest: c.Modest(), Sender: sender}, done)
 		}
 	})
 }
