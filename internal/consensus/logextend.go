@@ -10,7 +10,7 @@ import (
 // committed with that replica's vote, so the replica may take such a log from anybody. Following
 // the leader, filling holes, preparing to lead and starting from an empty disk are therefore all
 // the same: entries arrive unlinked, missing records are fetched by hash, and the best unlinked
-// entry that has a complete log below it becomes the tip.
+// entry that has a complete log below it becomes the tip. logsealed.go has the exception.
 
 // footing says how far back an unlinked item's predecessors are complete, and whether they reach a
 // checkpoint on disk.
@@ -21,14 +21,15 @@ type footing struct {
 	base   Checkpoint
 	usable bool
 	// namer is the entry that names that checkpoint as its base, or nil if the mark names it.
-	namer *Entry
+	namer   *Entry
+	bearing bearing
 }
 
 // extend makes the best usable unlinked item the tip, if that is an improvement, and reports
 // whether it did. The anchor may have moved then.
-func (l *chainLog) extend(env *environment, mark *markState, held *checkpoints, in *inbox) bool {
+func (l *chainLog) extend(env *environment, mark *markState, held *checkpoints, in *inbox, guard *sealGuard) bool {
 	tip := l.tip().Point()
-	top, on := l.bestUsable(env, mark, held, in)
+	top, on := l.bestUsable(env, mark, held, in, guard)
 	if top == nil || !env.validEntry(&top.Entry) {
 		return false
 	}
@@ -59,7 +60,7 @@ func (l *chainLog) extend(env *environment, mark *markState, held *checkpoints, 
 
 // bestUsable works out the footing of each unlinked item, from the bottom up, and returns
 // the best item that could replace the tip, or nil.
-func (l *chainLog) bestUsable(env *environment, mark *markState, held *checkpoints, in *inbox) (top *item, on footing) {
+func (l *chainLog) bestUsable(env *environment, mark *markState, held *checkpoints, in *inbox, guard *sealGuard) (top *item, on footing) {
 	best, bar := l.best(), l.tip().Point()
 	footings := make([]footing, len(l.unlinked))
 	for i, it := range l.unlinked {
@@ -70,10 +71,11 @@ func (l *chainLog) bestUsable(env *environment, mark *markState, held *checkpoin
 		if parent, ok := l.searchParent(i); ok {
 			below = footings[parent]
 		} else if l.has(it.Position-1, it.Prev) {
-			below = footing{from: l.anchor.Position, base: l.anchor, usable: true}
+			below = footing{from: l.anchor.Position, base: l.anchor, usable: true, bearing: guard.bearingAt(it.Position - 1)}
 		}
 		footings[i] = l.footingOf(mark, held, it, below, best)
-		if footings[i].usable && it.Point().Above(bar) {
+		footings[i].bearing = guard.bearingOf(&it.Entry, below.bearing)
+		if footings[i].usable && it.Point().Above(bar) && !guard.refuses(&it.Entry, footings[i].bearing) {
 			top, on, bar = it, footings[i], it.Point()
 		}
 	}
@@ -90,15 +92,15 @@ func (l *chainLog) footingOf(mark *markState, held *checkpoints, it *item, below
 	case !it.complete(): // a hole: nothing below it leads further
 		return footing{from: it.Position}
 	case it.Reset.Salvaged: // the only state that leads to this entry is its own base
-		return footing{below.from, it.Base, hasOwnBase(), &it.Entry}
+		return footing{from: below.from, base: it.Base, usable: hasOwnBase(), namer: &it.Entry}
 	case follows(mark.Anchor) && markIsLater && !l.obsolete(held, &it.Entry, mark.Anchor):
-		return footing{below.from, mark.Anchor, true, nil}
+		return footing{from: below.from, base: mark.Anchor, usable: true}
 	case below.usable && it.Base.Position <= below.base.Position: // the entry names no newer checkpoint
 		return below
 	case hasOwnBase() && !l.obsolete(held, &it.Entry, it.Base):
-		return footing{below.from, it.Base, true, &it.Entry}
+		return footing{from: below.from, base: it.Base, usable: true, namer: &it.Entry}
 	case !below.usable && follows(best.Base): // the entry that names this checkpoint lies beyond a hole
-		return footing{below.from, best.Base, true, best}
+		return footing{from: below.from, base: best.Base, usable: true, namer: best}
 	}
 	return below
 }

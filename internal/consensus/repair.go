@@ -53,6 +53,7 @@ func (n *Node) catchUp(ticked bool) {
 	turn := n.log.reviewTurn(env, ticked)
 	if ticked {
 		n.learn(&n.mark.Head) // the mark's head is wanted even if no peer mentions it
+		n.log.reconsider(&n.checkpoints)
 	}
 	if n.log.reviewDue(env, turn) {
 		n.reviewLog()
@@ -79,15 +80,20 @@ func (n *Node) catchUp(ticked bool) {
 // reviewLog links the unlinked items that it can, and finds out what is missing for the rest.
 func (n *Node) reviewLog() {
 	env, mark := &n.env, &n.mark
-	wasWhole := n.log.whole(mark)
-	if extended := n.log.extend(env, mark, &n.checkpoints, &n.inbox); extended {
+	wasWhole, guard := n.log.whole(mark), sealGuard{env, n.guardedSeal(), &mark.Head, n.canDoWithout}
+	if extended := n.log.extend(env, mark, &n.checkpoints, &n.inbox, &guard); extended {
 		mark.setAnchor(env, n.log.anchor)
+	}
+	if n.log.contradictsSeal(guard.seal) { // the next load would forget it
+		n.onSeal(guard.seal)
 	}
 	n.log.findMissing(mark, &n.checkpoints, n.resets.decision != Elect)
 	if !wasWhole && n.log.whole(mark) && mark.listening.done {
 		env.notify(NoticeHolesFilled, "whole through %v", n.log.tip().Point())
 	}
-	n.log.unlinkIfObsolete(&n.checkpoints)
+	if best := n.log.best(); best.Epoch > n.log.tip().Epoch && !n.canDoWithout(best) {
+		n.log.unlinkIfObsolete(&n.checkpoints)
+	}
 }
 
 // onFetched takes records from a peer, or from this replica's own disk.

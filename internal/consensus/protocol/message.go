@@ -110,6 +110,8 @@ type StatusSummary struct {
 	Alarm bool
 	// Belied is set if that evidence is a seal on a state which replaying the log does not give.
 	Belied bool
+	// Refuted is set if it is a seal on an entry that the sender's log should have, and lacks.
+	Refuted bool
 	// Overtaken is set when the sender's log ends in a provisional reset that must be repeated,
 	// because an absent replica has returned with more of the old history.
 	Overtaken bool
@@ -136,6 +138,9 @@ type StatusSummary struct {
 
 // Blank reports whether the replica has lost its mark or is a stranger, and has not been admitted since.
 func (s *StatusSummary) Blank() bool { return !s.Voter && !s.Returned }
+
+// HeadIsVoid reports whether no leader need cover the replica's head: its log cannot be had, or must not be taken.
+func (s *StatusSummary) HeadIsVoid() bool { return s.Condition == Lacking || s.Refuted && s.Alarm }
 
 // Finished reports whether the replica knows what its disk holds and what it lacks.
 func (s *StatusSummary) Finished() bool { return s.Condition == Whole || s.Condition == Lacking }

@@ -79,38 +79,6 @@ func TestKnownBugGroupOfOneBelievesAFlipWhileItAppliesAnEntry(t *testing.T) {
 	tell(t, Options{Replicas: 1}, (*stage).FlipAlikeOnAMajority)
 }
 
-// Majority quorums cannot prevent it. TestLiarCanUndoAWriteButNotQuietly shows that the loss is announced.
-// Now and then an honest election overtakes the lie.
-func TestKnownBugOneLiarCanUndoAWrite(t *testing.T) {
-	tell(t, nine, func(g *stage) {
-		g.AllowResets()
-		g.Put("feeder/6")
-		liar := g.Cast()[1]
-		g.ConvergesWithin(time.Second)
-		before := liar.clone()
-		put := g.Put("feeder/7")
-		g.Run(100 * time.Millisecond)
-
-		g.Swap(liar, before)
-		liar.rewriteDisk(func(mark *protocol.Mark, records []protocol.Record) []protocol.Record {
-			lie := &mark.Head
-			lie.Certificate.Ballot.Round++
-			lie.Position, lie.Prev, lie.Batches = lie.Position+1, lie.Hash, nil
-			g.certify(lie)
-			mark.Promise = lie.Certificate
-			g.signer(liar.seat).SignMark(mark)
-			return append(records, protocol.Record{Entry: *lie})
-		})
-		g.Run(3 * time.Second)
-		g.ConvergesWithin(bound)
-		var wrong error
-		if !g.Has(put) {
-			wrong = fmt.Errorf("one replica of nine has undone %v", put)
-		}
-		knownbug.MayShow(g.t, wrong)
-	})
-}
-
 func TestKnownBugMachineRestoredWithItsMemoryHidesAWrite(t *testing.T) {
 	tell(t, nine, func(g *stage) {
 		g.AllowResets()

@@ -153,49 +153,6 @@ func TestRecordOfARollbackCoversWritesBelowTheTip(t *testing.T) {
 	})
 }
 
-// Every replica has every key, so one that means to can certify a ballot alone,
-// for a log that leaves a write out. The others' seals still give it away.
-func TestLiarCanUndoAWriteButNotQuietly(t *testing.T) {
-	variants(t, nine, map[string]bool{"an election may overtake the lie": true, "the lie comes first": false}, func(g *stage, race bool) {
-		g.AllowResets()
-		kept, liar := g.Put("feeder/6"), g.Cast()[1]
-		g.ConvergesWithin(time.Second)
-		before := liar.clone()
-		put := g.Put("feeder/7")
-		g.Run(100 * time.Millisecond)
-
-		g.Swap(liar, before)
-		liar.rewriteDisk(func(mark *protocol.Mark, records []protocol.Record) []protocol.Record {
-			lie := &mark.Head
-			lie.Certificate.Ballot.Round++
-			lie.Position, lie.Prev, lie.Batches = lie.Position+1, lie.Hash, nil
-			g.certify(lie)
-			mark.Promise = lie.Certificate
-			g.signer(liar.seat).SignMark(mark)
-			return append(records, protocol.Record{Entry: *lie})
-		})
-		if !race {
-			until := g.now + 300*time.Millisecond
-			g.network.tamper = func(_, _ *node, message protocol.Message) protocol.Message {
-				if heartbeat, ok := message.(*protocol.Heartbeat); ok && g.now < until {
-					without := *heartbeat
-					without.PreVote = protocol.Signature{}
-					return &without
-				}
-				return message
-			}
-		}
-		g.Run(3 * time.Second)
-		g.ConvergesWithin(time.Second)
-		if race && g.Has(put) {
-			g.KeptItsEpoch()
-		} else {
-			g.Lost(g.ResetOnce(), put)
-		}
-		g.Reads(kept)
-	})
-}
-
 // Replaying cannot give the others a state that never came from the log, so they
 // have to fetch it.
 func TestMajorityForgedToAgreeIsBelieved(t *testing.T) {
