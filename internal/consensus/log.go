@@ -224,13 +224,13 @@ func (l *chainLog) contradictsSeal(s *Seal) bool {
 }
 
 // lacks reports whether the log is known not to run through an entry. Of the positions that have been
-// trimmed, it knows only that those since the chain's oldest ballot opened belong to that ballot.
+// trimmed, it knows its handovers, and that those since the chain's oldest ballot opened belong to that ballot.
 func (l *chainLog) lacks(p Point) bool {
 	if p.Position >= l.anchor.Position {
 		return !l.has(p.Position, p.Hash)
 	}
 	oldest := l.at(l.anchor.Position + 1)
-	return oldest != nil && oldest.Opened <= p.Position && oldest.Certificate.Ballot != p.Ballot
+	return oldest != nil && oldest.Opened <= p.Position && oldest.Certificate.Ballot != p.Ballot || skips(l.tip(), p)
 }
 
 // mayPredate reports whether a seal is of a lower epoch than the chain's, and might be the later of the two
@@ -255,7 +255,7 @@ func (l *chainLog) successor(env *environment, mark *markState, held *checkpoint
 	e := &Entry{
 		Certificate: mark.Promise, Position: tip.Position + 1, Prev: tip.Hash, Epoch: tip.Epoch,
 		Roster: tip.Roster, LastSequence: tip.LastSequence, Base: tip.Base, Saving: tip.Saving, Weight: tip.Weight + entryWeight,
-		Lineage: tip.Lineage,
+		Lineage: tip.Lineage, Handovers: tip.Handovers,
 	}
 	opensBallot := e.Certificate.Ballot != tip.Certificate.Ballot
 	if !opensBallot {

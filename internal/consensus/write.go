@@ -62,6 +62,7 @@ func (n *Node) propose(ticked bool) {
 // own disk, whose vote counts like any other.
 func (n *Node) appendEntry(e *Entry, bodies []Batch) {
 	env := &n.env
+	settleHandovers(env, &n.peers, e)
 	env.Signer.SignEntry(e)
 	n.leadership.onAppended(env, e)
 	if it := n.addEntry(e); it != nil {

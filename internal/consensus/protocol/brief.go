@@ -123,6 +123,6 @@ func (s *Status) codeEntries(c *coder) {
 		s.Best.code(c)
 	} else if c.reading {
 		s.Best = s.Tip
-		s.Best.Batches = slices.Clone(s.Tip.Batches)
+		s.Best.Batches, s.Best.Handovers = slices.Clone(s.Tip.Batches), slices.Clone(s.Tip.Handovers)
 	}
 }

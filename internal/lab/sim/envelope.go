@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
@@ -33,7 +35,8 @@ func (g *Group) enclose(p packet) (e *envelope) {
 func detachable(p *protocol.Heartbeat) bool {
 	const short = protocol.MaxSeats
 	return len(p.Relayed) <= short && len(p.Confirmations) <= short &&
-		(p.Status == nil || len(p.Status.Tip.Batches)+len(p.Status.Best.Batches) <= short)
+		(p.Status == nil || len(p.Status.Tip.Batches)+len(p.Status.Best.Batches) <= short &&
+			max(len(p.Status.Tip.Handovers), len(p.Status.Best.Handovers)) <= protocol.MaxHandovers)
 }
 
 // detach makes a heartbeat share no memory with its sender, as if it had been decoded.
@@ -44,6 +47,7 @@ func (e *envelope) detach(p *protocol.Heartbeat) {
 		// These lists do outlive the step, in the receiver's copies of the entries.
 		var tip, best []protocol.BatchName
 		s.Tip.Batches, s.Best.Batches = copyList(&tip, s.Tip.Batches), copyList(&best, s.Best.Batches)
+		s.Tip.Handovers, s.Best.Handovers = slices.Clone(s.Tip.Handovers), slices.Clone(s.Best.Handovers)
 	}
 }
 

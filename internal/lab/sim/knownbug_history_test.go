@@ -3,29 +3,7 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/base/slow"
 )
-
-// No bounded log can remember the ballot of every position that it has trimmed.
-func TestKnownBugProofOfARollbackComesTooLateAfterAnElectionAndATrim(t *testing.T) {
-	slow.Test(t)
-	tell(t, nine, func(g *stage) {
-		g.AllowResets()
-		put, _, _ := g.WriteOnFive(g.restoreWithMemory)
-		g.ConvergesWithin(bound)
-		g.Fill()
-		leader := g.leader()
-		leader.kill()
-		leader.start()
-		g.ConvergesWithin(bound)
-		g.Churn()
-		g.Heal()
-		g.Run(3 * time.Second)
-		g.ConvergesWithin(bound)
-		g.ShouldKeepOrAnnounce(put)
-	})
-}
 
 // Each may be the last copy of its writes, so none is deleted to keep the bound of three times the state.
 func TestKnownBugHistoriesThatAreSetAsidePassTheBoundOnTheDisk(t *testing.T) {

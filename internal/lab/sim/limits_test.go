@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -134,6 +135,31 @@ func TestProofOfARollbackCountsAfterItsPositionIsTrimmed(t *testing.T) {
 		g.ConvergesWithin(time.Second)
 		g.checker.judgeFrom = g.now
 		g.Lost(g.ResetOnce(), put)
+	})
+}
+
+func TestProofOfARollbackCountsAfterElectionsAndATrim(t *testing.T) {
+	slow.Test(t)
+	variants(t, nine, map[string]int{"one election": 1, "more than an entry lists": 2 * protocol.MaxHandovers}, func(g *stage, elections int) {
+		g.AllowResets()
+		put, holders, _ := g.WriteOnFive(g.restoreWithMemory)
+		g.ConvergesWithin(bound)
+		g.Fill()
+		for range elections {
+			leader := g.leader()
+			leader.kill()
+			leader.start()
+			g.ConvergesWithin(bound)
+		}
+		g.Churn()
+		g.Heal()
+		g.Run(3 * time.Second)
+		g.ConvergesWithin(bound)
+		g.checker.judgeFrom = g.now
+		g.Lost(g.ResetOnce(), put)
+		keepers := slices.DeleteFunc(holders, func(n *node) bool { return len(g.Histories(n)) == 0 })
+		g.Demand(len(keepers) > 0, "nobody has set the write aside")
+		g.Exports(keepers, put)
 	})
 }
 

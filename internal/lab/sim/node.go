@@ -27,7 +27,7 @@ var (
 		Pipeline: 4, EntryBytes: 512, Window: 8, Confirmations: 32, Log: 256, SaveBytes: 24 << 10, Unwritten: 64 << 10,
 		FewUnlinked: protocol.DefaultLimits.FewUnlinked, ManyUnlinked: protocol.DefaultLimits.ManyUnlinked,
 	}
-	walOptions = wal.Options{Secret: secret, Block: 64, Segment: 32 << 10, Spares: 1, Slice: 16 << 10, LargestMark: 1536}
+	walOptions = wal.Options{Secret: secret, Block: 64, Segment: 32 << 10, Spares: 1, Slice: 16 << 10, LargestMark: 1856}
 )
 
 const (

@@ -24,7 +24,7 @@ const (
 	prompt = 250 * time.Millisecond
 	// roomyMark is large enough for any mark, like the production setting. Only in this class do
 	// entries have dozens of batches.
-	roomyMark = 2688
+	roomyMark = 3008
 )
 
 // toil is how long a node's work takes. At its zero value, the actors empty their mailboxes at
