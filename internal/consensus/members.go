@@ -40,6 +40,12 @@ func (env *environment) current(b Ballot) bool { return b.Manifest == env.member
 // oldDisks is [Config.OldDisks] for the present size of the group.
 func (env *environment) oldDisks() int { return min(env.OldDisks, env.members().Minority()) }
 
+// mayBeOutgrown reports whether all the voting seats could be a minority of a later manifest's. Old disks that have
+// the keys on them too would then pass a roll call by themselves, so after a boot they wait to be offered that manifest.
+func (env *environment) mayBeOutgrown() bool {
+	return env.members().Size() <= Founding(MaxSeats).Minority()
+}
+
 // hasBegun reports whether a present log has an entry of this manifest. Until then a write may be on
 // a majority of the last manifest only, and to count the holders that it must have here would be wrong.
 func hasBegun(members Membership, group []Report) bool {

@@ -176,6 +176,30 @@ func TestWipedFoundersDoNotReviveTheFirstGroup(t *testing.T) {
 	})
 }
 
+// The members dial a machine that has booted within 1.25 s, and it knows none of their addresses.
+func TestRevivedFounderWaitsToHearOfLaterMembers(t *testing.T) {
+	tell(t, Options{Replicas: 1}, func(g *stage) {
+		founder := g.nodes[0]
+		g.Put("feeder/7")
+		image := founder.clone()
+		g.Add(1, 2)
+		put := g.Put("feeder/7")
+		g.CutOff(founder)
+		founder.kill()
+		founder.install(g.operator.signed[0])
+		g.Swap(founder, image)
+		for range 25 {
+			g.get(founder, put.key)
+			g.Run(50 * time.Millisecond)
+		}
+		g.Demand(!founder.view().Accepting, "the founder serves by itself")
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Reads(put)
+		g.KeptItsEpoch()
+	})
+}
+
 // This is outside the assumption: the only founder is restored with its manifest, and serves beside the real group.
 // Its clock is fast, so only its log shows how high the next epoch must be.
 func TestRevivedFounderYieldsToTheRealGroup(t *testing.T) {
