@@ -20,6 +20,7 @@
 //	environment.go  the configuration, the clock, and the effects of this step
 //	peers.go        who is alive, and what each replica last said
 //	mark.go         what this replica has promised, and how much of that is on disk
+//	thaw.go         whether this machine has stood still, and may have gone back in time
 //	leaderwatch.go  whether the leader is alive
 //	stragglers.go   who is alive, but too late to lead
 //	members.go      taking up a new manifest, which changes the members
@@ -42,7 +43,7 @@
 //	step.go       the parts, and the order in which a step applies the rules
 //	heartbeat.go  what replicas tell each other
 //	write.go      a request, from its batch to its reply (votes.go counts the votes)
-//	elect.go      pre-votes, elections and stepping down (and rollcall.go, lastwords.go, notes.go)
+//	elect.go      pre-votes, elections and stepping down (and rollcall.go, lastwords.go, notes.go, handovers.go)
 //	repair.go     starting from disk, catching up, and replacing what was lost
 //	overgrown.go  trimming the log of a replica that saves more slowly than the others
 //	reset.go      opening a new epoch on all that can be saved

@@ -14,9 +14,10 @@ import (
 type environment struct {
 	Config
 	clock clock
-	// beat counts ticks from a random start, and wraps.
-	beat uint64
-	out  []Effect
+	// beat counts ticks from a random start, and wraps. It starts again unless beatCheck is its
+	// complement, since a beat that leapt would make the peers think that they had stood still.
+	beat, beatCheck uint64
+	out             []Effect
 }
 
 // clock is the group's wall-clock time, as far as this replica can tell.
@@ -56,7 +57,11 @@ func (env *environment) tick(own Time, peers []Time) {
 	if len(readings) < env.majority() {
 		median = max(median, env.clock.median) // too few clocks to bring the horizon nearer
 	}
+	if env.beatCheck != ^env.beat {
+		env.beat = env.Random()
+	}
 	env.beat++
+	env.beatCheck = ^env.beat
 	env.clock = clock{own, median, len(readings), notSlow - min(notSlow, median), median - min(median, notFast)}
 }
 

@@ -94,10 +94,10 @@ func (l *chainLog) refutedBy(env *environment, s *Seal) bool {
 	return l.contradictsSeal(s) && s.Ballot.Manifest == l.tip().Certificate.Ballot.Manifest && env.validSeal(s)
 }
 
-// beforeRollback returns the chain's last entry from before it lost a sealed entry, if it has no write
+// beforeRollback returns the chain's last entry from before it lost a sealed entry of its epoch, if it has no write
 // from after that. A reset then loses nothing by preferring a log that has the sealed entry.
 func (l *chainLog) beforeRollback(env *environment, s *Seal) (last Point, ok bool) {
-	if !l.refutedBy(env, s) {
+	if s.Epoch != l.tip().Epoch || !l.refutedBy(env, s) {
 		return Point{}, false
 	}
 	for _, it := range slices.Backward(l.chain) {

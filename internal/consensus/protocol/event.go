@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/keelhaul/keelhaul/internal/base/checksum"
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
+)
 
 // Event is an input to a node's Step. Any event may be lost, and messages from peers may also be
 // repeated or reordered.
@@ -23,6 +27,8 @@ type (
 	// Tick says that a [TickInterval] has passed.
 	Tick struct {
 		Clock Time
+		// Uptime is a monotonic clock. It runs on while the process is paused, and stands still with the machine.
+		Uptime time.Duration
 		// DiskReads counts the reads that the disk has completed for this process.
 		DiskReads uint64
 		// DiskErrors is set while a file cannot be read, and for a while after that has ended.

@@ -119,7 +119,8 @@ func TestMachineRestoredWithItsMemoryIsFoundOutOnlyByProof(t *testing.T) {
 		g.Run(3 * time.Second)
 		g.ConvergesWithin(time.Second)
 		g.checker.judgeFrom = g.now
-		g.Lost(g.ResetOnce(), put)
+		g.ResetOnce()
+		g.Reads(put) // nothing has been written since that this would undo
 	})
 }
 

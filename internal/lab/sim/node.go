@@ -115,6 +115,8 @@ type node struct {
 	// opened are the envelopes whose heartbeats the consensus actor has not handled yet.
 	opened []*envelope
 	paused bool
+	// stoodStill is the time that the machine's uptime has missed.
+	stoodStill time.Duration
 	// scrambled is set once the process's memory has been tampered with.
 	scrambled bool
 	// resumed is set once the process has been seen to start cold.
@@ -219,7 +221,7 @@ func (n *node) tick() {
 	n.group.after(n.tickInterval, n.tick)
 	n.group.checker.recordReach(n)
 	n.passManifestOn()
-	tick := any(replica.Tick{Clock: n.clock(), Elapsed: protocol.TickInterval})
+	tick := any(replica.Tick{Clock: n.clock(), Elapsed: protocol.TickInterval, Uptime: n.group.now - n.stoodStill})
 	for actor := range replica.Actors {
 		// Ticks that are missed are not made up for.
 		if n.running() && !slices.ContainsFunc(n.mailboxes[actor], is[replica.Tick]) {

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/slow"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+// Snapshot returns a function that takes a machine back to this moment, with its running process and its uptime.
+// That process cannot be copied, so it is put by, and a restart stands in for it meanwhile.
+func (g *stage) Snapshot(n *node) (resume func()) {
+	process, image, runDir, taken := n.process, n.clone(), n.runDir.Clone(), g.now
+	process.mailboxes = [len(process.mailboxes)][]any{} // their envelopes are reused
+	n.kill()
+	n.start()
+	return func() {
+		g.tell("fault", "%v is resumed from a snapshot", n)
+		n.restore(image)
+		n.runDir.Restore(runDir)
+		n.process, n.stoodStill = process, n.stoodStill+g.now-taken
+		n.resume()
+	}
+}
+
+// Freeze stops machines for a while, with their uptimes.
+func (g *stage) Freeze(d time.Duration, nodes ...*node) {
+	for _, n := range nodes {
+		n.paused = true
+	}
+	g.Run(d)
+	for _, n := range nodes {
+		n.stoodStill += d
+		n.resume()
+	}
+}
+
+func TestMachineResumedFromASnapshotHidesNoWrite(t *testing.T) {
+	for _, size := range []int{3, 9} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			variants(t, Options{Replicas: size}, map[string]int{"the leader": 0, "a follower": 1}, func(g *stage, resumed int) {
+				g.AllowResets() // it goes back on its word
+				g.Put("feeder/7")
+				g.ConvergesWithin(time.Second)
+				cast := g.Cast()
+				machine, holders, rest := cast[resumed], cast[:g.majority()], cast[g.majority():]
+				resume := g.Snapshot(machine)
+				g.CutOff(rest...)
+				g.Run(2 * time.Second)
+				g.ConvergesWithin(bound)
+				put := g.Put("feeder/7")
+
+				resume()
+				g.CutOff(without(holders, machine)...)
+				g.AnswersNothing(5*time.Second, with(rest, machine)...)
+				g.Heal()
+				g.ConvergesWithin(bound)
+				g.Reads(put)
+				g.KeptItsEpoch()
+			})
+		})
+	}
+}
+
+func TestFrozenMachinesKeepTheirVotesIfTheyHearEnoughPeers(t *testing.T) {
+	slow.Test(t)
+	type plot struct{ frozen, away int }
+	variants(t, nine, map[string]plot{"two": {2, 0}, "five": {5, 0}, "eight": {8, 0}, "one, with three away": {1, 3}}, func(g *stage, p plot) {
+		cast := g.Cast()
+		boots := g.checker.notices[protocol.NoticeReturned]
+		g.CutOff(cast[9-p.away:]...)
+		g.Freeze(3*time.Second, cast[:p.frozen]...)
+		g.Run(time.Second)
+		g.ConvergesWithin(3 * time.Second)
+		g.Run(3 * time.Second)
+		g.Demand(g.checker.notices[protocol.NoticeReturned] == boots, "a machine gave up its vote")
+		g.KeptItsEpoch()
+	})
+}
+
+func TestBareMajorityTakesNoOtherFaultForAResumption(t *testing.T) {
+	variants(t, Options{Replicas: 3}, map[string]func(*stage, []*node){
+		"a process is paused": func(g *stage, cast []*node) {
+			cast[1].paused = true
+			g.Run(5 * time.Second)
+			cast[1].resume()
+		},
+		"a link is cut": func(g *stage, cast []*node) {
+			g.CutOff(cast[1:]...)
+			g.Run(5 * time.Second)
+			g.CutOff(cast[2])
+		},
+		"a bit of a beat flips": func(_ *stage, cast []*node) {
+			beat := field(find[consensus.Node](cast[1].replica), "env", "beat")
+			beat.SetUint(beat.Uint() + 1<<20)
+		},
+	}, func(g *stage, fault func(*stage, []*node)) {
+		cast := g.Cast()
+		g.CutOff(cast[2])
+		fault(g, cast)
+		g.Run(5 * time.Second)
+		g.ConvergesWithin(time.Second)
+		g.KeptItsEpoch()
+	})
+}
