@@ -176,18 +176,24 @@ func TestWipedFoundersDoNotReviveTheFirstGroup(t *testing.T) {
 	})
 }
 
+// ReviveTheFounder grows a group of one to three, and makes a put. The founder is then cut off, and boots on its disks and manifest from before.
+func (g *stage) ReviveTheFounder() (*node, *operation) {
+	founder := g.nodes[0]
+	g.Put("feeder/7")
+	image := founder.clone()
+	g.Add(1, 2)
+	put := g.Put("feeder/7")
+	g.CutOff(founder)
+	founder.kill()
+	founder.install(g.operator.signed[0])
+	g.Swap(founder, image)
+	return founder, put
+}
+
 // The members dial a machine that has booted within 1.25 s, and it knows none of their addresses.
 func TestRevivedFounderWaitsToHearOfLaterMembers(t *testing.T) {
 	tell(t, Options{Replicas: 1}, func(g *stage) {
-		founder := g.nodes[0]
-		g.Put("feeder/7")
-		image := founder.clone()
-		g.Add(1, 2)
-		put := g.Put("feeder/7")
-		g.CutOff(founder)
-		founder.kill()
-		founder.install(g.operator.signed[0])
-		g.Swap(founder, image)
+		founder, put := g.ReviveTheFounder()
 		for range 25 {
 			g.get(founder, put.key)
 			g.Run(50 * time.Millisecond)
