@@ -81,8 +81,8 @@ type View struct {
 	Cold bool
 	// Settling is set while a new group has yet to vote on its quota, so that requests should wait.
 	Settling bool
-	// BlankMajority is set if a majority has lost its marks, so that a reset will go on without a replica that has not started.
-	BlankMajority bool
+	// ResetWaits is set if a majority has lost its marks, and its reset will go on without a replica that has not started by then.
+	ResetWaits time.Duration
 	// Beat counts the replica's ticks. A majority has been heard since it sent the beat of NewsAge ticks ago.
 	Beat, NewsAge uint64
 	// Clock is the median of the clocks that the replica hears, and ClockSkew is its own minus that.
@@ -107,7 +107,7 @@ func (n *Node) View() View {
 		Pending: len(n.outbox.pending),
 		Log:     len(log.chain) + len(log.unlinked),
 		Size:    n.applier.Size, Settling: n.applier.Settling, Cold: n.applier.Cold,
-		Beat: env.beat, NewsAge: peers.newsAge(env), BlankMajority: peers.blankMajority(env),
+		Beat: env.beat, NewsAge: peers.newsAge(env), ResetWaits: n.resets.patience(env, peers),
 		Clock: env.clock.median, ClockSkew: time.UnixMicro(int64(env.clock.own)).Sub(time.UnixMicro(int64(env.clock.median))),
 	}
 	v.Signed, v.Applying = n.confirmer.latest, n.tentative.applied(&n.applier) < stored.Position && stored.Position <= n.tentative.sent

@@ -121,14 +121,15 @@ type resetWait struct {
 	lasted, left time.Duration
 }
 
-// tick reports whether they are present, and about to go on without the log.
-func (w *resetWait) tick(present bool) bool {
-	const lastChance = patience - time.Second // the rescuer looks once a second
+// tick reports whether they are present, and about to go on without the log. It takes [consensus.View.ResetWaits].
+func (w *resetWait) tick(waits time.Duration) bool {
+	const toStart = 5 * time.Second // without the log
+	present := waits > 0
 	if w.left = max(min(w.left, patience), protocol.TickInterval) - protocol.TickInterval; present {
 		w.left = patience
 	}
-	if w.lasted = max(min(w.lasted, lastChance-protocol.TickInterval), 0) + protocol.TickInterval; w.left == 0 {
+	if w.lasted = max(w.lasted, 0) + protocol.TickInterval; w.left == 0 {
 		w.lasted = 0
 	}
-	return present && w.lasted == lastChance
+	return present && w.lasted >= waits-toStart
 }

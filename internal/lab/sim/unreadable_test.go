@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/slotmap"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -206,7 +207,7 @@ func TestASurvivorThatStartsEarlyKeepsItsUnreadableLogForAsLongAsTheResetWaits(t
 }
 
 func TestAShortCutDoesNotCostTheCheckpointOfASurvivorWhoseLogCannotBeRead(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
+	tell(t, Options{Replicas: 3, GiveUpAfter: 15 * time.Second}, func(g *stage) {
 		puts, survivor := g.Fill(), g.nodes[0]
 		g.Run(time.Second)
 		g.AllowResets()
@@ -224,7 +225,7 @@ func TestAShortCutDoesNotCostTheCheckpointOfASurvivorWhoseLogCannotBeRead(t *tes
 }
 
 func TestAResetKeepsTheCheckpointOfASurvivorWhoseLogCannotBeRead(t *testing.T) {
-	variants(t, Options{Replicas: 3}, map[string]bool{"the error lasts": true, "it passes after 9s": false}, func(g *stage, lasts bool) {
+	variants(t, Options{Replicas: 3, GiveUpAfter: 15 * time.Second}, map[string]bool{"the error lasts": true, "it passes after 9s": false}, func(g *stage, lasts bool) {
 		puts, survivor := g.Fill(), g.nodes[0]
 		last := g.Put("only in the log")
 		g.Run(time.Second)
@@ -236,6 +237,23 @@ func TestAResetKeepsTheCheckpointOfASurvivorWhoseLogCannotBeRead(t *testing.T) {
 			dir.names, puts = nil, append(puts, last)
 		}
 		g.ConvergesWithin(bound - 9*time.Second)
+		g.Reads(puts...)
+	})
+}
+
+func TestTheOnlySurvivorKeepsALogThatItCannotRead(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		puts, survivor := append(g.Fill(), g.Put("only in the log")), g.nodes[0]
+		g.Run(time.Second)
+		g.AllowResets()
+		reboot(survivor)
+		dir := lock(survivor, &survivor.config.Log)
+		g.Wipe(g.nodes[1:]...)
+		g.Run(bound)
+		view := g.nodes[1].view()
+		g.Demand(view.State == consensus.StateDoubt && view.Absent == seatsOf(survivor), "the others are %v, without %v", view.State, view.Absent)
+		dir.names = nil
+		g.ConvergesWithin(bound)
 		g.Reads(puts...)
 	})
 }
