@@ -46,7 +46,8 @@ func (c *claimant) timeToCount(elapsed time.Duration) time.Duration {
 }
 
 // onApplied takes a claim of this replica's seat. Credit does not add up, so claims that waited together buy no more than one.
-func (c *claimant) onApplied(claim []byte) {
+func (c *claimant) onApplied(encoded []byte) {
+	_, claim, _ := cutClock(encoded)
 	if i := slices.Index(c.sent[:], checksum.OfBytes(claim)); i >= 0 {
 		c.sent[i], c.counted = 0, 0
 	}
@@ -69,5 +70,17 @@ func (m *Machine) Claim() (data []byte) {
 	}
 	copy(t.sent[1:], t.sent[:])
 	t.sinceClaim, t.sent[0] = 0, checksum.OfBytes(claim)
-	return byClock.append(nil, claim)
+	return byClock.append(nil, append(appendNumbers(nil, clockTag, m.uptime().Milliseconds()), claim...))
+}
+
+// clockTag begins a claim of format 5, and its replica's clock follows. An earlier claim begins with its epoch, which is never zero.
+const clockTag = 0
+
+func cutClock(encoded []byte) (clock time.Duration, claim []byte, found bool) {
+	in := reader{rest: encoded}
+	if !in.more() || in.number() != clockTag {
+		return 0, encoded, false
+	}
+	clock = time.Duration(in.number()) * time.Millisecond
+	return clock, in.rest, true
 }

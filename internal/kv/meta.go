@@ -49,9 +49,14 @@ type meta struct {
 	members protocol.Membership
 	// producerBytes is the producers' part of dataBytes. It follows, and only if there are any.
 	producerBytes int64
-	// audited says that there are audit trails. It adds a last byte, which makes the row's length odd.
-	audited bool
+	// If any of the flags is set, they add a last byte, which makes the row's length odd.
+	// audited says that there are audit trails, and sweeping that there are endings: see endings.go.
+	audited, sweeping bool
+	// wholeEndings is set by the first claim of format 5. In a log from before that, each slice of a lease was a revision.
+	wholeEndings bool
 }
+
+func (t *meta) flags() [3]*bool { return [...]*bool{&t.audited, &t.sweeping, &t.wholeEndings} }
 
 // totals count keys and leases, and what the quota charges for them.
 type totals struct{ keys, leases, dataBytes int64 }
@@ -78,7 +83,10 @@ func (m *Machine) loadMeta() (found bool) {
 	numbers := m.meta.numbers()
 	size := 8*len(numbers) + len(checksum.Hash{})
 	if len(row) > size && len(row)%2 == 1 {
-		row, m.meta.audited = row[:len(row)-1], true
+		for bit, flag := range m.meta.flags() {
+			*flag = row[len(row)-1]>>bit&1 != 0
+		}
+		row = row[:len(row)-1]
 	}
 	if extra := len(row) - size; extra&^(16+4) == 8 {
 		row, m.meta.producerBytes = row[:len(row)-8], lastNumber(row)
@@ -134,8 +142,14 @@ func (m *Machine) saveMeta() {
 	if m.meta.producerBytes != 0 {
 		m.rowBuffer = binary.BigEndian.AppendUint64(m.rowBuffer, uint64(m.meta.producerBytes))
 	}
-	if m.meta.audited {
-		m.rowBuffer = append(m.rowBuffer, 1)
+	var flags byte
+	for bit, flag := range m.meta.flags() {
+		if *flag {
+			flags |= 1 << bit
+		}
+	}
+	if flags != 0 {
+		m.rowBuffer = append(m.rowBuffer, flags)
 	}
 	m.store.Put(m.key(metadata, nil), m.rowBuffer)
 }

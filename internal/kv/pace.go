@@ -1,0 +1,57 @@
+package kv
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+const (
+	// A clock is slow if it loses more than one part in clockTolerance. Keelhaul's clients allow for one in 20.
+	clockTolerance = 50
+	// lagSlack is for claims that are a little longer on their way than those before.
+	lagSlack = claimInterval / 2
+	// A seat that makes no claim for longestLag is away, and no lag counts for more.
+	longestLag = 4 * claimInterval
+)
+
+// pace slows a replica's timers to the slowest clock that is present, but to no less than half of its own. Nobody can
+// tell fast clocks on a majority from slow ones on the rest, and a late lease is safe where an early one is not.
+//
+// Invariant: a seat's lag is how much its clock has lost on this replica's, and is yet to be withheld.
+// Restored: each tick clamps the lags, and works them off. A wrong one delays the leases once, by at most longestLag.
+type pace struct {
+	// ticked stands in for the machine's clock, if it has none.
+	ticked time.Duration
+	seats  [protocol.MaxSeats]struct{ theirs, ours, lag time.Duration }
+}
+
+// uptime goes on through a pause, unlike the time of ticks. So a starved replica does not pass for a slow one.
+func (m *Machine) uptime() time.Duration {
+	if m.Clock == nil {
+		return m.Timers.ticked
+	}
+	return m.Clock()
+}
+
+// compare takes a seat's clock as its claim has it, and this replica's as it applies that claim.
+func (p *pace) compare(seat int, theirs, ours time.Duration) {
+	s := &p.seats[seat]
+	there, here := theirs-s.theirs, ours-s.ours
+	s.theirs, s.ours, s.lag = theirs, ours, max(s.lag+here-there-there/clockTolerance, 0)
+	if there < 0 || here > longestLag { // it has restarted, or was away
+		s.lag = 0
+	}
+}
+
+// slow returns what is left of a tick's time for the leases.
+func (p *pace) slow(counted time.Duration) time.Duration {
+	var withheld time.Duration
+	for _, s := range p.seats {
+		withheld = max(withheld, min(max(s.lag, 0)-lagSlack, counted/2))
+	}
+	for i := range p.seats {
+		p.seats[i].lag = max(min(p.seats[i].lag, longestLag), withheld) - withheld
+	}
+	return counted - withheld
+}
