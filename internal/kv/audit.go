@@ -94,6 +94,9 @@ func (a *auditor) record(changes []change) {
 		if !after.live() {
 			r.Kind, r.Lease = a.m.request.deletion, before.lease
 		}
+		if e := a.m.request.ending; e != nil {
+			r.Index = uint64(e.next.revision)
+		}
 		if a.m.approximate() && before.hasNoValue() {
 			r.Old = &pb.AuditValue{Size: -1}
 		}

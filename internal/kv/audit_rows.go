@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -44,7 +45,7 @@ func (a *auditor) each(t *pb.AuditTrail, from int64, visit func(auditRow) bool) 
 
 func (a *auditor) append(t *pb.AuditTrail, changed []byte, r *pb.AuditRecord) {
 	m := a.m
-	r.Epoch, r.Index = uint64(m.meta.epoch), uint64(m.meta.index)
+	r.Epoch, r.Index = uint64(m.meta.epoch), cmp.Or(r.Index, uint64(m.meta.index))
 	rest, _ := r.MarshalVT()
 	head := appendNumbers(reuse(m.rowBuffer), r.Label.Earliest(), r.Label.Latest()-r.Label.Earliest())
 	m.rowBuffer = append(appendBytes(head, changed), rest...)
@@ -77,6 +78,10 @@ func (a *auditor) read(r *pb.AuditRequest) *pb.AuditResponse {
 	t := a.trailOf(r.Key)
 	if t == nil || bytes.Compare(records.between(r.Key, r.RangeEnd).to, afterPrefix(a.m.key(records, t.Prefix))) > 0 {
 		a.m.fail(pb.Error_ERROR_NOT_AUDITED)
+		return nil
+	}
+	if _, unswept := a.m.firstUnswept(0, r.Key, r.RangeEnd, nil); len(unswept) > 0 {
+		a.m.fail(pb.Error_ERROR_BUSY)
 		return nil
 	}
 	response := new(pb.AuditResponse)

@@ -23,6 +23,10 @@ func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
 		m.fail(pb.Error_ERROR_COMPACTED)
 		return nil
 	}
+	if m.meta.sweeping { // history has yet to get changes behind the next page's place in it
+		m.fail(pb.Error_ERROR_BUSY)
+		return nil
+	}
 	page, room := new(pb.Page), max(m.limits.ResponseBytes/backupShare, 1)
 	take := func(key []byte, found record) {
 		kv := &pb.KeyValue{}

@@ -14,7 +14,7 @@ type Changes struct {
 	Epoch uint64
 	// First and Last are the revisions that it made. A reset makes none: its
 	// Last is the index at which the epoch opens, and its First is one more.
-	// An entry that is too large to decode at once looks the same, in the same
+	// An entry that is too large to decode at once, or that ends a large lease, looks the same, in the same
 	// epoch: its events must be read from history.
 	First, Last uint64
 	// Events are in order, each with the key as it was before.

@@ -427,15 +427,3 @@ func TestSortThatOutgrowsTheCachesIsChargedMore(t *testing.T) {
 		t.Errorf("a key is charged %d among a thousand, and %d among a million", few, many)
 	}
 }
-
-// One revision with all of its keys would be one step of unbounded work.
-func TestKnownBugALargeLeaseDoesNotEndInOneRevision(t *testing.T) {
-	r := newRig(t, Limits{Work: 100_000, ShareWork: 80_000})
-	r.must(grant(1, maxTTL))
-	r.fill(10_000, onLease(1, 10))
-	var wrong error
-	if err := r.do(&pb.LeaseRevokeRequest{Id: 1}).Err(); r.totals().Keys > 0 {
-		wrong = fmt.Errorf("its revocation left %d keys of 10,000, and said: %w", r.totals().Keys, err)
-	}
-	knownbug.Shows(t, wrong)
-}

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"math"
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -19,6 +18,9 @@ type request struct {
 	production *production
 	// deletion is how an audit trail names the request's deletions.
 	deletion pb.AuditKind
+	// endings is nil until the request needs them. ending is nil unless its deletions are a slice of one.
+	endings []ending
+	ending  *ending
 
 	// In a replay, unsureChanges counts the deletions of keys that may not have been there, and
 	// padding is how much longer the response may have been: see salvage.go.
@@ -194,16 +196,17 @@ func (m *Machine) revision() int64 {
 	return m.meta.index
 }
 
-// commit makes a revision of the request's changes, if it has any.
+// commit makes a revision of the request's changes, if it has any. A later slice of an ending only adds to one.
 func (m *Machine) commit() {
 	if len(m.request.pending) > 0 {
-		m.remember(m.request.pending, m.changes[m.request.changesBefore:])
-		// The index saturates. An index beyond the horizon must stay there so that it causes a
-		// reset; if it wrapped to zero, it would look valid.
-		if uint64(m.meta.index) != math.MaxUint64 {
-			m.meta.index++
+		first := m.firstMoment()
+		if m.remember(m.request.pending, first); first.step == 0 {
+			m.addRevision(m.changes[m.request.changesBefore:])
 		}
 		m.audit.record(m.request.pending)
+	}
+	if e := m.request.ending; e != nil {
+		m.commitSlice(e)
 	}
 	m.forgetPending()
 }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -30,21 +31,29 @@ type page struct {
 // pageSize leaves room for a last item in a chunk of the default size.
 const pageSize = 3500
 
-// remember adds the next revision to the history.
-func (m *Machine) remember(changes []change, encoded []byte) {
+// remember adds changes to the history.
+func (m *Machine) remember(changes []change, first moment) {
 	for step, c := range changes {
 		size := int64(len(c.after))
 		if after := decodeRecord(c.after); !after.live() {
 			size = 0
 		}
-		m.page.last = moment{m.meta.index + 1, int64(step)}
+		m.page.last = moment{first.revision, first.step + int64(step)}
 		m.page.items = appendNumbers(m.page.items, m.page.last.revision, m.page.last.step, m.meta.chain, size)
 		m.page.items = appendBytes(appendBytes(m.page.items, c.key), c.before)
 		if len(m.page.items) >= pageSize {
 			m.savePage()
 		}
 	}
-	m.meta.chain = int64(uint32(xxh3.Hash(encoded) + uint64(m.meta.chain)*0x9e3779b1))
+}
+
+func (m *Machine) addRevision(changes []byte) {
+	m.meta.chain = int64(uint32(xxh3.Hash(changes) + uint64(m.meta.chain)*0x9e3779b1))
+	// The index saturates. An index beyond the horizon must stay there so that it causes a
+	// reset; if it wrapped to zero, it would look valid.
+	if uint64(m.meta.index) != math.MaxUint64 {
+		m.meta.index++
+	}
 }
 
 func (m *Machine) savePage() {
@@ -99,7 +108,7 @@ func (m *Machine) compact(revision int64) *pb.CompactResponse {
 // Restored: each entry may drop more than it added, but not so much that it stalls the replica. If
 // trimming does not keep up, large requests wait: see historyIsOverdue.
 func (m *Machine) trimHistory() {
-	budget := int64(2*len(m.changes) + 64<<10)
+	budget := 2*(int64(len(m.changes))+m.sweptBytes) + 64<<10
 	if m.historyIsOverdue() {
 		budget = max(budget, m.limits.ShareBytes)
 	}

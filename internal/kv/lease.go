@@ -80,6 +80,7 @@ func (m *Machine) grant(r *pb.LeaseGrantRequest) *pb.LeaseGrantResponse {
 		id = m.newLeaseID()
 	}
 	if _, found := m.lease(id); found {
+		m.awaitSweep(id)
 		m.fail(pb.Error_ERROR_LEASE_EXISTS)
 	}
 	if m.requireRoom(keyOverhead, 1); m.failed() {
@@ -120,7 +121,7 @@ func (m *Machine) startLease(id, ttl int64, owner Owner) {
 //
 // A lease must be able to end however many keys it has. So revoke deletes as many as one
 // request may, which is nearly always all. If some remain, the lease stays with a TTL of
-// zero: clients no longer find it, and it runs out again at once, a slice of keys each time.
+// zero: clients no longer find it, and it runs out again at once, a slice of keys each time. See endings.go.
 func (m *Machine) revoke(id int64) (finished bool) {
 	l, found := m.lease(id)
 	if !found || !m.client.sees(l.owner) {
@@ -135,20 +136,30 @@ func (m *Machine) revoke(id int64) (finished bool) {
 	if l.ttl == 0 {
 		m.request.maxWork = min(m.request.maxWork, m.limits.sliceWork())
 	}
+	m.request.ending = m.endingOf(id)
 	finished = m.removeAttached(id)
+	if e := m.request.ending; e != nil {
+		e.finished = finished
+	} else if !finished && len(m.request.pending) > 0 && m.meta.wholeEndings {
+		m.request.ending = &ending{lease: id, next: m.firstMoment()}
+	}
 	switch {
 	case m.failed() || m.guessed():
 		m.fail(pb.Error_ERROR_BUSY)
 	case finished:
-		m.store.Delete(m.key(leases, nil, id))
-		m.countLease(l.owner, -1)
-		m.Timers.remove(id)
+		m.dropLease(id, l)
 	case m.rationing && l.ttl > 0:
-		m.fail(pb.Error_ERROR_BUSY) // with a whole request's limits it may end in one revision
+		m.fail(pb.Error_ERROR_BUSY) // with a whole request's limits it may end at once
 	default:
 		m.startLease(id, 0, l.owner)
 	}
 	return finished
+}
+
+func (m *Machine) dropLease(id int64, l lease) {
+	m.store.Delete(m.key(leases, nil, id))
+	m.countLease(l.owner, -1)
+	m.Timers.remove(id)
 }
 
 func (m *Machine) isEnding(id int64) bool {

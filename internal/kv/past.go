@@ -41,7 +41,7 @@ func (m *Machine) eachPast(key, end []byte, revision int64, onlyCounting func() 
 		if livedThen := found.live() && found.created <= revision; !livedThen || !onlyCounting() {
 			found = m.rewind(found, revision)
 		}
-		going = m.withinLimit() && (!found.live() || visit(stored[1:], found))
+		going = m.withinLimit() && (!m.liveAt(&found, revision) || visit(stored[1:], found))
 		return going
 	}
 	// The next tombstone is remembered, so that a gap without one costs nothing.

@@ -14,6 +14,7 @@ const repairWorkPerByte = 8
 // and index. It trusts only producers, leases and records, and recomputes everything else in one pass over
 // each. It returns the ranges from which it dropped malformed rows.
 func (m *Machine) repair() (dropped []merkle.Range) {
+	m.finishEndings()
 	for _, t := range [...]table{accounts, attachments, tombstones, pages, buckets, sessions, proposals} {
 		m.drop(t.all())
 	}

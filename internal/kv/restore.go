@@ -243,9 +243,13 @@ func (m *Machine) endRestore(epoch *pb.Epoch, horizon uint64, whole bool) (repla
 }
 
 // DropRestore opens the state again on its old keys, outside the log. It is for the export of a history
-// that was set aside during a restore, and so will never have its reset.
+// that was set aside during a restore, and so will never have its reset. Nor will it have the slices of its endings.
 func (m *Machine) DropRestore() {
-	if m.begin(); m.Restoring() {
+	if m.begin(); m.meta.sweeping {
+		m.finishEndings()
+		m.saveMeta()
+	}
+	if m.Restoring() {
 		m.endRestore(new(pb.Epoch), 0, false)
 		m.drop(allStaged)
 		m.saveMeta()
@@ -258,7 +262,10 @@ func (m *Machine) installStaged() {
 	for _, t := range [...]table{accounts, attachments, leases, pages, tombstones} {
 		m.drop(t.all())
 	}
-	m.meta.totals, m.meta.historyBytes = totals{}, 0
+	if m.meta.sweeping {
+		m.drop(endingRows())
+	}
+	m.meta.totals, m.meta.historyBytes, m.meta.sweeping = totals{}, 0, false
 	m.installProducers()
 	m.drain(stagedLeases, func(id, row []byte) {
 		in := reader{rest: row}

@@ -14,6 +14,7 @@ func (m *Machine) put(r *pb.PutRequest) *pb.PutResponse {
 func (m *Machine) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
 	guesses := m.store.Guesses()
 	before := m.latest(r.Key)
+	m.awaitSweep(before.lease)
 	value, lease := r.Value, r.Lease
 	if r.IgnoreValue {
 		value = before.value
@@ -46,6 +47,7 @@ func (m *Machine) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
 func (m *Machine) add(r *pb.AddRequest) *pb.AddResponse {
 	guesses := m.store.Guesses()
 	before := m.latest(r.Key)
+	m.awaitSweep(before.lease)
 	var count int64
 	if before.live() {
 		var ok bool
@@ -119,7 +121,7 @@ func (m *Machine) deleteKeys(r *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
 	}
 	m.expectChanges(size)
 	for stored := range m.keysOf(records.between(r.Key, r.RangeEnd), nil) {
-		if found := m.current(stored[1:]); found.live() {
+		if found := m.current(stored[1:]); m.liveAt(&found, m.meta.index) {
 			m.remove(stored[1:], found)
 		}
 		// To stop and roll back doubles the cost so far, so a deletion may go on to twice the limit.
@@ -139,7 +141,7 @@ func (m *Machine) set(key []byte, before record, value []byte, lease int64) {
 }
 
 func (m *Machine) remove(key []byte, before record) {
-	m.write(key, before, record{created: m.meta.index + 1})
+	m.write(key, before, record{created: m.firstMoment().revision})
 }
 
 // write makes one change of the current request, or fails the request if it has made too many.
@@ -161,7 +163,8 @@ func (m *Machine) write(key []byte, before, after record) {
 	}
 	m.store.Charge(itemWork + size/copiedBytesPerWork)
 	m.expectChanges(size)
-	after.written = moment{m.meta.index + 1, int64(len(m.request.pending))}
+	after.written = m.firstMoment()
+	after.written.step += int64(len(m.request.pending))
 	after.shortcuts = before.appendShortcuts(reuse(m.rowBuffer), after.written.revision)
 	m.rowBuffer = after.appendHead(after.shortcuts)
 	c := m.appendChange(key, before.encoded, m.rowBuffer[len(after.shortcuts):], after.value)

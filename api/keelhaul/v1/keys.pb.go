@@ -1553,7 +1553,10 @@ type HistoryResponse struct {
 	// Where to go on from. The reader has caught up once this is above the index.
 	NextRevision int64 `protobuf:"varint,2,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
 	// If set, the events are a piece of next_revision, which goes on at this step.
-	NextStep      int64 `protobuf:"varint,3,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	NextStep int64 `protobuf:"varint,3,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	// If there are any, next_revision ends a large lease, and its events for these keys are not ready.
+	// There is one for each such part of the range, or for the first parts. Ask again soon.
+	Unswept       [][]byte `protobuf:"bytes,4,rep,name=unswept,proto3" json:"unswept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1607,6 +1610,13 @@ func (x *HistoryResponse) GetNextStep() int64 {
 		return x.NextStep
 	}
 	return 0
+}
+
+func (x *HistoryResponse) GetUnswept() [][]byte {
+	if x != nil {
+		return x.Unswept
+	}
+	return nil
 }
 
 type Event struct {
@@ -1855,11 +1865,12 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\tin_pieces\x18\t \x01(\bR\binPieces\x12\x1d\n" +
 	"\n" +
 	"start_step\x18\n" +
-	" \x01(\x03R\tstartStep\"\x7f\n" +
+	" \x01(\x03R\tstartStep\"\x99\x01\n" +
 	"\x0fHistoryResponse\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.keelhaul.v1.EventR\x06events\x12#\n" +
 	"\rnext_revision\x18\x02 \x01(\x03R\fnextRevision\x12\x1b\n" +
-	"\tnext_step\x18\x03 \x01(\x03R\bnextStep\"\x8a\x01\n" +
+	"\tnext_step\x18\x03 \x01(\x03R\bnextStep\x12\x18\n" +
+	"\aunswept\x18\x04 \x03(\fR\aunswept\"\x8a\x01\n" +
 	"\x05Event\x12*\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x16.keelhaul.v1.EventTypeR\x04type\x12%\n" +
 	"\x02kv\x18\x02 \x01(\v2\x15.keelhaul.v1.KeyValueR\x02kv\x12.\n" +

@@ -26,6 +26,8 @@ const (
 	// A read that keeps failing holds up all others. After stalledAfter its watchers' streams are
 	// ended, so that their clients can resume on another replica.
 	stalledAfter = 15 * time.Second
+	// sweepPause is about how often a large lease that has ended gets a slice of its events.
+	sweepPause = 25 * time.Millisecond
 )
 
 // A reader is the state of a goroutine that reads past revisions. There are two. A large revision takes
@@ -197,6 +199,10 @@ func (b *Broker) fetch(h *reader, r *reading) (*page, error) {
 		switch {
 		case !intact(): // the check comes second, so that no damage gets a fresh checksum
 			return nil, ErrDamaged
+		case len(piece.GetUnswept()) > 0:
+			if err := b.awaitSweep(h, r, piece.Unswept); err != nil {
+				return nil, err
+			}
 		case size > pageBytes && piece.GetNextStep() > step && h.goroutine != readingLarge:
 			if err := b.leaveLarge(r, p); err != nil {
 				return nil, err
@@ -212,6 +218,22 @@ func (b *Broker) fetch(h *reader, r *reading) (*page, error) {
 			return p, p.finish(min(piece.NextRevision, r.until))
 		}
 	}
+}
+
+// awaitSweep is for a revision that ends a large lease, and does not have its events for some keys yet.
+// Only the watchers of those keys wait for them, with the other reader.
+func (b *Broker) awaitSweep(h *reader, r *reading, keys [][]byte) error {
+	if h.goroutine != readingLarge {
+		lacking := &page{first: r.first}
+		for _, key := range keys {
+			lacking.changes = append(lacking.changes, newChange(&v1.Event{Kv: &v1.KeyValue{Key: key}}))
+		}
+		if err := b.leaveLarge(r, lacking); err != nil {
+			return err
+		}
+	}
+	time.Sleep(sweepPause)
+	return nil
 }
 
 // leaveLarge is given the beginning of a large revision. It takes the watchers that this concerns

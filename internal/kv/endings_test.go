@@ -1,0 +1,166 @@
+package kv
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// claim applies one, as a group does as soon as it has a lease.
+func (r rig) claim() {
+	r.Tick(claimInterval)
+	r.Apply([]Batch{{Data: r.Claim()}}, 0)
+}
+
+func (r rig) sweepOnce() { r.Apply([]Batch{{Data: r.Tick(0)}}, 0) }
+
+// withLargeLease has 10,000 keys on the lease 1, of which a request can delete about a thousand.
+func withLargeLease(t *testing.T) rig {
+	r := newRig(t, Limits{Work: 100_000, ShareWork: 80_000})
+	r.must(grant(1, maxTTL), put("other", "v"))
+	r.claim()
+	r.fill(10_000, onLease(1, 10))
+	return r
+}
+
+var countLeased = &pb.RangeRequest{Key: text("1/"), RangeEnd: text("10"), CountOnly: true}
+
+func TestALargeLeaseEndsInOneRevision(t *testing.T) {
+	r := withLargeLease(t)
+	end := int64(r.Index()) + 1
+	changes, err := DecodeChanges(r.Apply([]Batch{batchOf(&pb.LeaseRevokeRequest{Id: 1})}, 0).Changes)
+	if err != nil || len(changes.Events) > 0 || changes.First != changes.Last+1 || r.totals().Keys < 5000 {
+		t.Fatalf("watchers were given %d events, and %v is left", len(changes.Events), r.totals())
+	}
+	r.expect(put("1/0009999", ""), "BUSY")
+	r.expect(grant(1, 5), "BUSY")
+	r.expect(backupOf(new(pb.BackupRequest)), "BUSY")
+	for range 1000 {
+		r.expect(countLeased, "of 0")
+		r.expect(&pb.RangeRequest{Key: text("1/00050"), RangeEnd: text("1/00051"), CountOnly: true, Revision: end - 1}, "of 100")
+		if r.totals().Leases == 0 {
+			break
+		}
+		if r.Apply([]Batch{{Data: r.Tick(0)}}, 0).Changes != nil {
+			t.Fatal("a slice gave watchers changes")
+		}
+	}
+	if totals := r.totals(); int64(r.Index()) != end || totals.Keys != 1 || r.meta.sweeping {
+		t.Fatalf("after revision %d, the index is %d, and %v is left", end, r.Index(), totals)
+	}
+	r.must(put("1/0009999", ""), grant(1, 5), backupOf(new(pb.BackupRequest)))
+}
+
+// events reads history from a revision on, for as far as it is ready.
+func (r rig) events(next *int64) (lines []string) {
+	for {
+		r.Tick(0)
+		page := r.must(since(*next)).GetHistory()
+		if page.NextRevision == *next {
+			return lines
+		}
+		*next = page.NextRevision
+		for _, event := range page.Events {
+			lines = append(lines, fmt.Sprint(event))
+		}
+	}
+}
+
+func (r rig) present() []string {
+	totals := r.totals()
+	return []string{fmt.Sprint(r.must(get("k", "l"))), fmt.Sprint(totals.Keys, totals.Leases, totals.DataBytes)}
+}
+
+// One machine deletes a lease's keys at once, and the other in slices. No client can tell them apart.
+func TestSlicesOfALeaseLookLikeOneDeletion(t *testing.T) {
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		whole, sliced := newRig(t, Limits{}), newRig(t, Limits{})
+		key := func() string { return fmt.Sprintf("k%03d", random.IntN(300)) }
+		var seen []string
+		next, sweeping := int64(1), 0
+		for range 1500 {
+			lease := 1 + random.Int64N(3)
+			op := []any{
+				leased(key(), lease), leased(key(), lease), leased(key(), lease), leased(key(), lease), grant(lease, maxTTL), add(key(), 1), get(key(), ""),
+				getAt("k", "l", int64(whole.Index())-random.Int64N(9)), txn(get(key(), key()), del(key(), "")),
+				&pb.TxnRequest{Compare: []*pb.Compare{{Key: text(key())}}, Success: ops(del("k29", "l"))},
+			}[random.IntN(10)]
+			whole.claim()
+			sliced.claim()
+			if got := sliced.do(op); got.Error != pb.Error_ERROR_BUSY {
+				if want := whole.do(op); fmt.Sprint(got) != fmt.Sprint(want) {
+					t.Fatalf("seed %d: %v\n got %v\nwant %v", seed, op, got, want)
+				}
+			}
+			if revoke := (&pb.LeaseRevokeRequest{Id: lease, Again: random.IntN(20) > 0}); random.IntN(4) == 0 {
+				sliced.given.Work, sliced.given.ShareWork = 400, 3200
+				sliced.do(revoke)
+				whole.do(revoke)
+				*sliced.given = Limits{}
+			}
+			if seen = append(seen, sliced.events(&next)...); sliced.meta.sweeping {
+				sweeping++
+			}
+		}
+		for lease := range int64(4) {
+			sliced.must(&pb.LeaseRevokeRequest{Id: lease, Again: true})
+		}
+		got, want := slices.Concat(seen, sliced.events(&next), sliced.present()), append(whole.events(new(int64(1))), whole.present()...)
+		for i := range min(len(got), len(want)) {
+			if got[i] != want[i] {
+				t.Fatalf("seed %d:\n got %s\nwant %s", seed, got[i], want[i])
+			}
+		}
+		if len(got) != len(want) || sweeping < 100 {
+			t.Fatalf("seed %d: after %d steps with an ending, their events or keys differ", seed, sweeping)
+		}
+	}
+}
+
+func TestNoEpochBringsBackTheUnsweptKeysOfALease(t *testing.T) {
+	for name, interrupt := range map[string]func(rig){
+		"a roll call": func(r rig) { r.Reset(Reset{Epoch: 2, Horizon: horizon, RollCall: true}) },
+		"a reset":     func(r rig) { r.newEpoch() },
+		"a repair": func(r rig) {
+			r.store.Delete(EpochKey())
+			r.Reset(Reset{Epoch: 2, Index: 1 << 20, Horizon: horizon})
+		},
+		"a restore": func(r rig) {
+			from := newRig(t, Limits{})
+			from.must(grant(1, maxTTL), leased("other", 1))
+			pages, summary := from.backUp(func() {})
+			r.must(begin(1, summary), load(1, pages[0]))
+			r.newEpoch()
+		},
+		"an export": func(r rig) {
+			r.DropRestore()
+			r.backUp(func() {})
+		},
+	} {
+		r := withLargeLease(t)
+		r.expect(&pb.LeaseRevokeRequest{Id: 1}, "LEASE_ENDING")
+		interrupt(r)
+		r.expect(countLeased, "of 0")
+		for range 200 {
+			r.sweepOnce()
+		}
+		if r.totals().Keys != 1 || r.rows(records) != 1 || r.meta.sweeping || r.must(get("other", "")).GetRange().Count != 1 {
+			t.Errorf("after %s, %v is left", name, r.totals())
+		}
+	}
+}
+
+func TestALogOfAnEarlierFormatStillEndsALargeLeaseInSeveralRevisions(t *testing.T) {
+	r := newRig(t, Limits{Work: 100_000, ShareWork: 80_000})
+	r.must(grant(1, maxTTL))
+	r.Apply([]Batch{claimOf(1)}, 0)
+	r.fill(10_000, onLease(1, 10))
+	first := r.do(&pb.LeaseRevokeRequest{Id: 1}).Header.Index
+	if r.sweepOnce(); r.Index() != first+1 {
+		t.Error("its second slice took no revision")
+	}
+}
