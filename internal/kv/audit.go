@@ -90,7 +90,7 @@ func (a *auditor) record(changes []change) {
 			continue
 		}
 		before, after := decodeRecord(c.before), decodeRecord(c.after)
-		r := &pb.AuditRecord{Label: a.label, Old: auditValue(&before), New: auditValue(&after), Lease: after.lease}
+		r := &pb.AuditRecord{Label: a.stamp(t, a.m.meta.index), Old: auditValue(&before), New: auditValue(&after), Lease: after.lease}
 		if !after.live() {
 			r.Kind, r.Lease = a.m.request.deletion, before.lease
 		}
@@ -100,11 +100,25 @@ func (a *auditor) record(changes []change) {
 		if a.m.approximate() && before.hasNoValue() {
 			r.Old = &pb.AuditValue{Size: -1}
 		}
-		t.LastMillis = a.label.Earliest()
 		a.append(t, c.key, r)
 	}
 	a.save()
 	a.m.excuse(guesses, int64(len(changes))) // a replay does not stop for lost records
+}
+
+// stamp returns the label for a trail's next record, whose request has applied by an index. A request that was
+// held up, and overtaken by the last one, applies no earlier than that. So a gap that begins there has all that came later.
+// A label that was made after the last is believed, or one wrong clock would spoil all later times.
+func (a *auditor) stamp(t *pb.AuditTrail, index int64) *pb.AuditLabel {
+	l := a.label
+	stamp := &pb.AuditLabel{Millis: l.Millis, Earlier: l.Earlier, Later: l.Later, Name: l.Name, Address: l.Address}
+	if l.Index != 0 && l.Index < t.LastIndex && l.Earliest() < t.LastMillis {
+		stamp.Millis = max(l.Millis, t.LastMillis)
+		stamp.Earlier, stamp.Later = stamp.Millis-t.LastMillis, max(l.Latest()-stamp.Millis, 0)
+	} else if t.LastMillis = l.Earliest(); l.Index != 0 { // before format 5 there was none
+		t.LastIndex = uint64(index)
+	}
+	return stamp
 }
 
 func auditValue(r *record) *pb.AuditValue {
@@ -165,8 +179,8 @@ func (a *auditor) settings() (all []*pb.AuditSetRequest) {
 }
 
 func (a *auditor) turn(t *pb.AuditTrail, kind pb.AuditKind) {
-	t.Disabled, t.LastMillis = kind == pb.AuditKind_AUDIT_KIND_DISABLE, a.label.Earliest()
-	a.append(t, nil, &pb.AuditRecord{Kind: kind, Label: a.label})
+	t.Disabled = kind == pb.AuditKind_AUDIT_KIND_DISABLE
+	a.append(t, nil, &pb.AuditRecord{Kind: kind, Label: a.stamp(t, a.m.meta.index+1)})
 }
 
 func (a *auditor) hasRoomFor(r *pb.AuditSetRequest) bool {

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
 const hour = 3600_000
@@ -285,20 +283,35 @@ func TestTrailOutlivesEpochsAndSaysWhatTheyMayHaveLost(t *testing.T) {
 		"put ann@30 s/7:3>4", "lost 30-8000", "put bob@40 s/7:>1")
 }
 
-func TestKnownBugATrailsGapMissesALostWriteThatWasHeldUp(t *testing.T) {
+// heldUp applies a write whose label was made at an index.
+func (r rig) heldUp(name string, millis int64, index uint64, op any) {
+	r.Apply([]Batch{{Data: AppendRequest(nil, WithLabel(encoded(op), &pb.AuditLabel{Millis: millis, Name: text(name), Index: index}))}}, 0)
+}
+
+func TestATrailsGapHasALostWriteThatWasHeldUp(t *testing.T) {
 	kept, lost := newRig(t, Limits{}), newRig(t, Limits{})
 	for _, r := range []rig{kept, lost} {
 		r.by("root", 10, enable("s/"))
-		r.by("ann", 3000, put("s/1", "on"))
+		r.heldUp("ann", 3000, 1, put("s/1", "on"))
+		r.heldUp("paused", 2100, 1, put("s/2", "on"))
 	}
-	lost.by("paused", 2000, put("s/7", "on"))
-	lost.expectTrail(auditOf("s/7", "", 1500, 2500), "put paused@2000 s/7:>on")
+	lost.heldUp("paused", 2000, 1, put("s/7", "on"))
+	lost.expectTrail(auditOf("s/7", "", 11, 0), "put paused@3000 s/7:>on")
 	kept.Reset(Reset{Epoch: kept.Epoch() + 1, Horizon: horizon, Lossy: true})
-	var wrong error
-	if len(kept.trail(auditOf("s/7", "", 1500, 2500))) == 0 {
-		wrong = errors.New("the trail has no gap at the time of a write that the epoch lost")
+	for since := int64(100); since < 4000; since += 100 {
+		if len(kept.trail(auditOf("s/7", "", since, since+100))) < len(lost.trail(auditOf("s/7", "", since, since+100))) {
+			t.Errorf("the trail has no gap at %d, the time of a write that the epoch lost", since)
+		}
 	}
-	knownbug.Shows(t, wrong)
+}
+
+func TestOneWrongTimeSpoilsNoLabelThatIsMadeLater(t *testing.T) {
+	r := newRig(t, Limits{})
+	r.by("root", 10, enable("s/"))
+	r.heldUp("wrong", hour, 1, put("s/1", ""))
+	r.heldUp("ann", 20, 1, put("s/2", ""))
+	r.heldUp("bob", 30, 2, put("s/7", "on"))
+	r.expectTrail(auditOf("s/7", "", 11, 0), "put bob@30 s/7:>on")
 }
 
 func TestSalvageKeepsTheRestOfATrailAndTheWritesAfterIt(t *testing.T) {

@@ -54,6 +54,7 @@ func (m *Machine) now() *pb.AuditLabel {
 // timed labels this replica's votes to end leases, since nobody reads their response.
 func (m *Machine) timed(votes []byte) []byte {
 	if now := m.now(); now != nil {
+		now.Index = uint64(m.meta.index)
 		return WithLabel(votes, now)
 	}
 	return votes

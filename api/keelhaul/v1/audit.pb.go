@@ -340,8 +340,10 @@ type AuditLabel struct {
 	Earlier int64 `protobuf:"varint,2,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	Later   int64 `protobuf:"varint,3,opt,name=later,proto3" json:"later,omitempty"`
 	// In the client's certificate, if it has one.
-	Name          []byte `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
-	Address       []byte `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
+	Name    []byte `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Address []byte `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
+	// In the log only: an index that had been reached when the time was taken.
+	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +411,13 @@ func (x *AuditLabel) GetAddress() []byte {
 		return x.Address
 	}
 	return nil
+}
+
+func (x *AuditLabel) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 type AuditValue struct {
@@ -650,7 +659,9 @@ type AuditTrail struct {
 	// No dropped record is from after this time.
 	DroppedMillis int64 `protobuf:"varint,7,opt,name=dropped_millis,json=droppedMillis,proto3" json:"dropped_millis,omitempty"`
 	// The last request that it recorded is not from before this time.
-	LastMillis    int64 `protobuf:"varint,8,opt,name=last_millis,json=lastMillis,proto3" json:"last_millis,omitempty"`
+	LastMillis int64 `protobuf:"varint,8,opt,name=last_millis,json=lastMillis,proto3" json:"last_millis,omitempty"`
+	// That time had come by this index.
+	LastIndex     uint64 `protobuf:"varint,9,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +752,13 @@ func (x *AuditTrail) GetLastMillis() int64 {
 	return 0
 }
 
+func (x *AuditTrail) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 var File_keelhaul_v1_audit_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_audit_proto_rawDesc = "" +
@@ -763,14 +781,15 @@ const file_keelhaul_v1_audit_proto_rawDesc = "" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12)\n" +
 	"\x03old\x18\x06 \x01(\v2\x17.keelhaul.v1.AuditValueR\x03old\x12)\n" +
 	"\x03new\x18\a \x01(\v2\x17.keelhaul.v1.AuditValueR\x03new\x12\x14\n" +
-	"\x05lease\x18\b \x01(\x03R\x05lease\"\x82\x01\n" +
+	"\x05lease\x18\b \x01(\x03R\x05lease\"\x98\x01\n" +
 	"\n" +
 	"AuditLabel\x12\x16\n" +
 	"\x06millis\x18\x01 \x01(\x03R\x06millis\x12\x18\n" +
 	"\aearlier\x18\x02 \x01(\x03R\aearlier\x12\x14\n" +
 	"\x05later\x18\x03 \x01(\x03R\x05later\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\fR\x04name\x12\x18\n" +
-	"\aaddress\x18\x05 \x01(\fR\aaddress\"4\n" +
+	"\aaddress\x18\x05 \x01(\fR\aaddress\x12\x14\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\"4\n" +
 	"\n" +
 	"AuditValue\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12\x12\n" +
@@ -785,7 +804,7 @@ const file_keelhaul_v1_audit_proto_rawDesc = "" +
 	"\x10AuditListRequest\"T\n" +
 	"\vAuditTrails\x12/\n" +
 	"\x06trails\x18\x01 \x03(\v2\x17.keelhaul.v1.AuditTrailR\x06trails\x12\x14\n" +
-	"\x05votes\x18\x02 \x03(\x03R\x05votes\"\xf8\x01\n" +
+	"\x05votes\x18\x02 \x03(\x03R\x05votes\"\x97\x02\n" +
 	"\n" +
 	"AuditTrail\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1f\n" +
@@ -797,7 +816,9 @@ const file_keelhaul_v1_audit_proto_rawDesc = "" +
 	"\bappended\x18\x06 \x01(\x03R\bappended\x12%\n" +
 	"\x0edropped_millis\x18\a \x01(\x03R\rdroppedMillis\x12\x1f\n" +
 	"\vlast_millis\x18\b \x01(\x03R\n" +
-	"lastMillis*\xf4\x01\n" +
+	"lastMillis\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\t \x01(\x04R\tlastIndex*\xf4\x01\n" +
 	"\tAuditKind\x12\x12\n" +
 	"\x0eAUDIT_KIND_PUT\x10\x00\x12\x15\n" +
 	"\x11AUDIT_KIND_DELETE\x10\x01\x12\x15\n" +

@@ -23,7 +23,7 @@ func (c *Caller) send(to backend.Backend, request backend.Request, done func(bac
 	to.Submit(request, func(reply backend.Reply, err error) {
 		if !kv.WantsLabel(reply.Wrapped, wrapped) {
 			done(reply, err)
-		} else if labelled, err := c.labelled(wrapped); err != nil {
+		} else if labelled, err := c.labelled(wrapped, reply.Wrapped); err != nil {
 			done(backend.Reply{}, err)
 		} else {
 			to.Submit(backend.Request{Wrapped: labelled, Owner: owner, Admitted: true, Modest: c.Modest(), Sender: sender}, done)
@@ -31,13 +31,15 @@ func (c *Caller) send(to backend.Backend, request backend.Request, done func(bac
 	})
 }
 
-func (c *Caller) labelled(wrapped []byte) ([]byte, error) {
+func (c *Caller) labelled(wrapped, refusal []byte) ([]byte, error) {
 	label := &pb.AuditLabel{Millis: time.Now().UnixMilli()}
 	if c.controller != nil && c.controller.config.Label != nil {
 		if label = c.controller.config.Label(); label == nil {
 			return nil, errNoTime
 		}
 	}
+	refused, _ := pb.UnwrapResponse(refusal, wrapped)
+	label.Index = refused.GetHeader().GetIndex()
 	if c.source.IsValid() {
 		label.Address = []byte(strings.TrimSuffix(c.source.String(), "/32"))
 	}
