@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
@@ -126,6 +127,7 @@ type differenceWriter struct {
 	replace        bool
 	guards         []client.Condition
 	writes         []client.Op
+	last           difference
 	bytes, written int
 }
 
@@ -144,7 +146,7 @@ func (w *differenceWriter) add(d difference) error {
 	if d.action == actionDelete {
 		write = client.Delete(d.key)
 	}
-	w.guards, w.writes, w.bytes = append(w.guards, guard), append(w.writes, write), w.bytes+size
+	w.guards, w.writes, w.last, w.bytes = append(w.guards, guard), append(w.writes, write), d, w.bytes+size
 	return nil
 }
 
@@ -154,12 +156,7 @@ func (w *differenceWriter) flush() error {
 	}
 	result, err := w.Do(w.ctx, client.If(w.guards...).Then(w.writes...))
 	if errors.Is(err, client.ErrTooLarge) && len(w.writes) == 1 { // the largest value leaves no room for its guard
-		if !w.replace {
-			return errors.New("a value is so large that it can be written only with --replace: its request has no room to check that the key is still missing")
-		}
-		if result, err = w.Do(w.ctx, client.If(w.guards...)); err == nil && result.Succeeded {
-			_, err = w.Do(w.ctx, w.writes[0])
-		}
+		result.Succeeded, err = w.putLargest()
 	}
 	if err == nil && !result.Succeeded {
 		err = errors.New("another client has just written one of the keys")
@@ -168,4 +165,15 @@ func (w *differenceWriter) flush() error {
 		w.guards, w.writes, w.bytes, w.written = nil, nil, 0, w.written+len(w.writes)
 	}
 	return err
+}
+
+func (w *differenceWriter) putLargest() (written bool, _ error) {
+	put := &pb.PutRequest{Key: []byte(w.last.key), Value: w.last.value, OnlyIf: pb.PutCondition_PUT_CONDITION_MISSING}
+	if w.replace {
+		put.OnlyIf = pb.PutCondition_PUT_CONDITION_UNLEASED
+	}
+	if _, err := w.Ask(w.ctx, &pb.Request{Op: &pb.Request_Put{Put: put}}); !errors.Is(err, pb.Error_ERROR_NOT_EMPTY) {
+		return err == nil, err
+	}
+	return false, nil
 }

@@ -2,12 +2,13 @@ package cli
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 	"github.com/keelhaul/keelhaul/internal/kv"
@@ -60,7 +61,7 @@ func TestABackupThatNamesNoGroupIsNotTakenForTheGroupsOwn(t *testing.T) {
 	expect(t, "restore b --replace --prefix l --from-group unnamed", "created 0 keys, changed 0 and deleted 1")
 }
 
-func TestKnownBugTheLargestValueOfAPrefixReplacesAKeyThatHasJustGotALease(t *testing.T) {
+func TestTheLargestValueOfAPrefixSparesAKeyThatHasJustGotALease(t *testing.T) {
 	g := startGroup(t)
 	c, err := client.New(client.Config{Endpoints: g.Endpoints(), Timeout: time.Minute})
 	if err != nil {
@@ -70,13 +71,12 @@ func TestKnownBugTheLargestValueOfAPrefixReplacesAKeyThatHasJustGotALease(t *tes
 	granted, err := c.Do(t.Context(), client.GrantLease(time.Hour))
 	g.Set(nativetest.Faults{Instead: overtaken{g.Backend, int64(granted.Lease)}})
 	writer := differenceWriter{run: &run{Client: c, ctx: t.Context()}, replace: true}
-	err = errors.Join(err, writer.add(difference{actionCreate, "live", make([]byte, kv.MaxRequestBytes-32)}), writer.flush())
-	found, failure := c.Do(t.Context(), client.Get("live"))
-	if err = errors.Join(err, failure); err != nil {
+	if err = errors.Join(err, writer.add(difference{actionCreate, "live", make([]byte, kv.MaxRequestBytes-14)})); err != nil { // the very largest
 		t.Fatal(err)
 	}
-	if entry := found.Entry(); entry.Version > 1 && entry.Lease == 0 {
-		err = errors.New("the key with a lease was replaced")
+	refusal := writer.flush()
+	found, err := c.Do(t.Context(), client.Get("live"))
+	if err != nil || found.Entry().Lease == 0 || !strings.Contains(fmt.Sprint(refusal), "another client has just written") {
+		t.Errorf("the key has the lease %v (%v), and the restore said: %v", found.Entry().Lease, err, refusal)
 	}
-	knownbug.Shows(t, err)
 }

@@ -47,6 +47,9 @@ func validate(r *pb.Request, size int) error {
 		code = validateRange(op.Range)
 	case *pb.Request_Put:
 		code = validatePut(op.Put)
+		if op.Put.GetOnlyIf() != 0 { // it has room for any value that a bare put has written
+			size -= (&pb.Request{Session: r.Session}).SizeVT() + (&pb.PutRequest{OnlyIf: op.Put.OnlyIf}).SizeVT()
+		}
 	case *pb.Request_DeleteRange:
 		code = validateKey(op.DeleteRange.GetKey())
 	case *pb.Request_Add:

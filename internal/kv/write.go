@@ -25,6 +25,9 @@ func (m *Machine) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
 	if (r.IgnoreValue || r.IgnoreLease) && !before.live() {
 		m.fail(pb.Error_ERROR_KEY_NOT_FOUND)
 	}
+	if r.OnlyIf == pb.PutCondition_PUT_CONDITION_MISSING && before.live() || r.OnlyIf == pb.PutCondition_PUT_CONDITION_UNLEASED && before.lease != 0 {
+		m.fail(pb.Error_ERROR_NOT_EMPTY)
+	}
 	if !m.withinLimit() {
 		return nil
 	}
@@ -38,7 +41,7 @@ func (m *Machine) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
 		before = m.latest(r.Key)
 	}
 	m.set(r.Key, before, value, lease)
-	if blind := !r.IgnoreValue && !r.IgnoreLease; m.touchedLoss(guesses) && !r.Anew && (blind || m.knowsValue(&before)) {
+	if blind := !r.IgnoreValue && !r.IgnoreLease && r.OnlyIf == 0; m.touchedLoss(guesses) && !r.Anew && (blind || m.knowsValue(&before)) {
 		m.passOver(guesses, r.Key, &before, use{replaces: true, returns: r.PrevKv})
 	}
 	return response

@@ -125,6 +125,56 @@ func (SortTarget) EnumDescriptor() ([]byte, []int) {
 	return file_keelhaul_v1_keys_proto_rawDescGZIP(), []int{1}
 }
 
+type PutCondition int32
+
+const (
+	PutCondition_PUT_CONDITION_NONE    PutCondition = 0
+	PutCondition_PUT_CONDITION_MISSING PutCondition = 1
+	// The key is missing, or has no lease.
+	PutCondition_PUT_CONDITION_UNLEASED PutCondition = 2
+)
+
+// Enum value maps for PutCondition.
+var (
+	PutCondition_name = map[int32]string{
+		0: "PUT_CONDITION_NONE",
+		1: "PUT_CONDITION_MISSING",
+		2: "PUT_CONDITION_UNLEASED",
+	}
+	PutCondition_value = map[string]int32{
+		"PUT_CONDITION_NONE":     0,
+		"PUT_CONDITION_MISSING":  1,
+		"PUT_CONDITION_UNLEASED": 2,
+	}
+)
+
+func (x PutCondition) Enum() *PutCondition {
+	p := new(PutCondition)
+	*p = x
+	return p
+}
+
+func (x PutCondition) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PutCondition) Descriptor() protoreflect.EnumDescriptor {
+	return file_keelhaul_v1_keys_proto_enumTypes[2].Descriptor()
+}
+
+func (PutCondition) Type() protoreflect.EnumType {
+	return &file_keelhaul_v1_keys_proto_enumTypes[2]
+}
+
+func (x PutCondition) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PutCondition.Descriptor instead.
+func (PutCondition) EnumDescriptor() ([]byte, []int) {
+	return file_keelhaul_v1_keys_proto_rawDescGZIP(), []int{2}
+}
+
 type Relation int32
 
 const (
@@ -161,11 +211,11 @@ func (x Relation) String() string {
 }
 
 func (Relation) Descriptor() protoreflect.EnumDescriptor {
-	return file_keelhaul_v1_keys_proto_enumTypes[2].Descriptor()
+	return file_keelhaul_v1_keys_proto_enumTypes[3].Descriptor()
 }
 
 func (Relation) Type() protoreflect.EnumType {
-	return &file_keelhaul_v1_keys_proto_enumTypes[2]
+	return &file_keelhaul_v1_keys_proto_enumTypes[3]
 }
 
 func (x Relation) Number() protoreflect.EnumNumber {
@@ -174,7 +224,7 @@ func (x Relation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Relation.Descriptor instead.
 func (Relation) EnumDescriptor() ([]byte, []int) {
-	return file_keelhaul_v1_keys_proto_rawDescGZIP(), []int{2}
+	return file_keelhaul_v1_keys_proto_rawDescGZIP(), []int{3}
 }
 
 type CompareTarget int32
@@ -216,11 +266,11 @@ func (x CompareTarget) String() string {
 }
 
 func (CompareTarget) Descriptor() protoreflect.EnumDescriptor {
-	return file_keelhaul_v1_keys_proto_enumTypes[3].Descriptor()
+	return file_keelhaul_v1_keys_proto_enumTypes[4].Descriptor()
 }
 
 func (CompareTarget) Type() protoreflect.EnumType {
-	return &file_keelhaul_v1_keys_proto_enumTypes[3]
+	return &file_keelhaul_v1_keys_proto_enumTypes[4]
 }
 
 func (x CompareTarget) Number() protoreflect.EnumNumber {
@@ -229,7 +279,7 @@ func (x CompareTarget) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CompareTarget.Descriptor instead.
 func (CompareTarget) EnumDescriptor() ([]byte, []int) {
-	return file_keelhaul_v1_keys_proto_rawDescGZIP(), []int{3}
+	return file_keelhaul_v1_keys_proto_rawDescGZIP(), []int{4}
 }
 
 type EventType int32
@@ -262,11 +312,11 @@ func (x EventType) String() string {
 }
 
 func (EventType) Descriptor() protoreflect.EnumDescriptor {
-	return file_keelhaul_v1_keys_proto_enumTypes[4].Descriptor()
+	return file_keelhaul_v1_keys_proto_enumTypes[5].Descriptor()
 }
 
 func (EventType) Type() protoreflect.EnumType {
-	return &file_keelhaul_v1_keys_proto_enumTypes[4]
+	return &file_keelhaul_v1_keys_proto_enumTypes[5]
 }
 
 func (x EventType) Number() protoreflect.EnumNumber {
@@ -275,7 +325,7 @@ func (x EventType) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EventType.Descriptor instead.
 func (EventType) EnumDescriptor() ([]byte, []int) {
-	return file_keelhaul_v1_keys_proto_rawDescGZIP(), []int{4}
+	return file_keelhaul_v1_keys_proto_rawDescGZIP(), []int{5}
 }
 
 type KeyValue struct {
@@ -604,7 +654,9 @@ type PutRequest struct {
 	IgnoreValue bool `protobuf:"varint,5,opt,name=ignore_value,json=ignoreValue,proto3" json:"ignore_value,omitempty"`
 	IgnoreLease bool `protobuf:"varint,6,opt,name=ignore_lease,json=ignoreLease,proto3" json:"ignore_lease,omitempty"`
 	// Deletes the key first, so that it is created in this revision and yet is never absent.
-	Anew          bool `protobuf:"varint,7,opt,name=anew,proto3" json:"anew,omitempty"`
+	Anew bool `protobuf:"varint,7,opt,name=anew,proto3" json:"anew,omitempty"`
+	// For a value that leaves no room for a transaction. If it does not hold, the error is ERROR_NOT_EMPTY.
+	OnlyIf        PutCondition `protobuf:"varint,8,opt,name=only_if,json=onlyIf,proto3,enum=keelhaul.v1.PutCondition" json:"only_if,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +738,13 @@ func (x *PutRequest) GetAnew() bool {
 		return x.Anew
 	}
 	return false
+}
+
+func (x *PutRequest) GetOnlyIf() PutCondition {
+	if x != nil {
+		return x.OnlyIf
+	}
+	return PutCondition_PUT_CONDITION_NONE
 }
 
 type PutResponse struct {
@@ -1798,7 +1857,7 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\rRangeResponse\x12'\n" +
 	"\x03kvs\x18\x02 \x03(\v2\x15.keelhaul.v1.KeyValueR\x03kvs\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\x03R\x05count\"\xbd\x01\n" +
+	"\x05count\x18\x04 \x01(\x03R\x05count\"\xf1\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -1807,7 +1866,8 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\aprev_kv\x18\x04 \x01(\bR\x06prevKv\x12!\n" +
 	"\fignore_value\x18\x05 \x01(\bR\vignoreValue\x12!\n" +
 	"\fignore_lease\x18\x06 \x01(\bR\vignoreLease\x12\x12\n" +
-	"\x04anew\x18\a \x01(\bR\x04anew\"=\n" +
+	"\x04anew\x18\a \x01(\bR\x04anew\x122\n" +
+	"\aonly_if\x18\b \x01(\x0e2\x19.keelhaul.v1.PutConditionR\x06onlyIf\"=\n" +
 	"\vPutResponse\x12.\n" +
 	"\aprev_kv\x18\x02 \x01(\v2\x15.keelhaul.v1.KeyValueR\x06prevKv\"\\\n" +
 	"\x12DeleteRangeRequest\x12\x10\n" +
@@ -1888,7 +1948,11 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\x13SORT_TARGET_VERSION\x10\x01\x12\x16\n" +
 	"\x12SORT_TARGET_CREATE\x10\x02\x12\x13\n" +
 	"\x0fSORT_TARGET_MOD\x10\x03\x12\x15\n" +
-	"\x11SORT_TARGET_VALUE\x10\x04*_\n" +
+	"\x11SORT_TARGET_VALUE\x10\x04*]\n" +
+	"\fPutCondition\x12\x16\n" +
+	"\x12PUT_CONDITION_NONE\x10\x00\x12\x19\n" +
+	"\x15PUT_CONDITION_MISSING\x10\x01\x12\x1a\n" +
+	"\x16PUT_CONDITION_UNLEASED\x10\x02*_\n" +
 	"\bRelation\x12\x12\n" +
 	"\x0eRELATION_EQUAL\x10\x00\x12\x14\n" +
 	"\x10RELATION_GREATER\x10\x01\x12\x11\n" +
@@ -1916,65 +1980,67 @@ func file_keelhaul_v1_keys_proto_rawDescGZIP() []byte {
 	return file_keelhaul_v1_keys_proto_rawDescData
 }
 
-var file_keelhaul_v1_keys_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_keelhaul_v1_keys_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_keelhaul_v1_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_keelhaul_v1_keys_proto_goTypes = []any{
 	(SortOrder)(0),              // 0: keelhaul.v1.SortOrder
 	(SortTarget)(0),             // 1: keelhaul.v1.SortTarget
-	(Relation)(0),               // 2: keelhaul.v1.Relation
-	(CompareTarget)(0),          // 3: keelhaul.v1.CompareTarget
-	(EventType)(0),              // 4: keelhaul.v1.EventType
-	(*KeyValue)(nil),            // 5: keelhaul.v1.KeyValue
-	(*RangeRequest)(nil),        // 6: keelhaul.v1.RangeRequest
-	(*RangeResponse)(nil),       // 7: keelhaul.v1.RangeResponse
-	(*PutRequest)(nil),          // 8: keelhaul.v1.PutRequest
-	(*PutResponse)(nil),         // 9: keelhaul.v1.PutResponse
-	(*DeleteRangeRequest)(nil),  // 10: keelhaul.v1.DeleteRangeRequest
-	(*DeleteRangeResponse)(nil), // 11: keelhaul.v1.DeleteRangeResponse
-	(*AddRequest)(nil),          // 12: keelhaul.v1.AddRequest
-	(*AddResponse)(nil),         // 13: keelhaul.v1.AddResponse
-	(*TxnRequest)(nil),          // 14: keelhaul.v1.TxnRequest
-	(*TxnResponse)(nil),         // 15: keelhaul.v1.TxnResponse
-	(*Compare)(nil),             // 16: keelhaul.v1.Compare
-	(*Op)(nil),                  // 17: keelhaul.v1.Op
-	(*Result)(nil),              // 18: keelhaul.v1.Result
-	(*HistoryRequest)(nil),      // 19: keelhaul.v1.HistoryRequest
-	(*HistoryResponse)(nil),     // 20: keelhaul.v1.HistoryResponse
-	(*Event)(nil),               // 21: keelhaul.v1.Event
-	(*CompactRequest)(nil),      // 22: keelhaul.v1.CompactRequest
-	(*CompactResponse)(nil),     // 23: keelhaul.v1.CompactResponse
+	(PutCondition)(0),           // 2: keelhaul.v1.PutCondition
+	(Relation)(0),               // 3: keelhaul.v1.Relation
+	(CompareTarget)(0),          // 4: keelhaul.v1.CompareTarget
+	(EventType)(0),              // 5: keelhaul.v1.EventType
+	(*KeyValue)(nil),            // 6: keelhaul.v1.KeyValue
+	(*RangeRequest)(nil),        // 7: keelhaul.v1.RangeRequest
+	(*RangeResponse)(nil),       // 8: keelhaul.v1.RangeResponse
+	(*PutRequest)(nil),          // 9: keelhaul.v1.PutRequest
+	(*PutResponse)(nil),         // 10: keelhaul.v1.PutResponse
+	(*DeleteRangeRequest)(nil),  // 11: keelhaul.v1.DeleteRangeRequest
+	(*DeleteRangeResponse)(nil), // 12: keelhaul.v1.DeleteRangeResponse
+	(*AddRequest)(nil),          // 13: keelhaul.v1.AddRequest
+	(*AddResponse)(nil),         // 14: keelhaul.v1.AddResponse
+	(*TxnRequest)(nil),          // 15: keelhaul.v1.TxnRequest
+	(*TxnResponse)(nil),         // 16: keelhaul.v1.TxnResponse
+	(*Compare)(nil),             // 17: keelhaul.v1.Compare
+	(*Op)(nil),                  // 18: keelhaul.v1.Op
+	(*Result)(nil),              // 19: keelhaul.v1.Result
+	(*HistoryRequest)(nil),      // 20: keelhaul.v1.HistoryRequest
+	(*HistoryResponse)(nil),     // 21: keelhaul.v1.HistoryResponse
+	(*Event)(nil),               // 22: keelhaul.v1.Event
+	(*CompactRequest)(nil),      // 23: keelhaul.v1.CompactRequest
+	(*CompactResponse)(nil),     // 24: keelhaul.v1.CompactResponse
 }
 var file_keelhaul_v1_keys_proto_depIdxs = []int32{
 	0,  // 0: keelhaul.v1.RangeRequest.sort_order:type_name -> keelhaul.v1.SortOrder
 	1,  // 1: keelhaul.v1.RangeRequest.sort_target:type_name -> keelhaul.v1.SortTarget
-	5,  // 2: keelhaul.v1.RangeResponse.kvs:type_name -> keelhaul.v1.KeyValue
-	5,  // 3: keelhaul.v1.PutResponse.prev_kv:type_name -> keelhaul.v1.KeyValue
-	5,  // 4: keelhaul.v1.DeleteRangeResponse.prev_kvs:type_name -> keelhaul.v1.KeyValue
-	16, // 5: keelhaul.v1.TxnRequest.compare:type_name -> keelhaul.v1.Compare
-	17, // 6: keelhaul.v1.TxnRequest.success:type_name -> keelhaul.v1.Op
-	17, // 7: keelhaul.v1.TxnRequest.failure:type_name -> keelhaul.v1.Op
-	18, // 8: keelhaul.v1.TxnResponse.results:type_name -> keelhaul.v1.Result
-	2,  // 9: keelhaul.v1.Compare.relation:type_name -> keelhaul.v1.Relation
-	3,  // 10: keelhaul.v1.Compare.target:type_name -> keelhaul.v1.CompareTarget
-	6,  // 11: keelhaul.v1.Op.range:type_name -> keelhaul.v1.RangeRequest
-	8,  // 12: keelhaul.v1.Op.put:type_name -> keelhaul.v1.PutRequest
-	10, // 13: keelhaul.v1.Op.delete_range:type_name -> keelhaul.v1.DeleteRangeRequest
-	14, // 14: keelhaul.v1.Op.txn:type_name -> keelhaul.v1.TxnRequest
-	12, // 15: keelhaul.v1.Op.add:type_name -> keelhaul.v1.AddRequest
-	7,  // 16: keelhaul.v1.Result.range:type_name -> keelhaul.v1.RangeResponse
-	9,  // 17: keelhaul.v1.Result.put:type_name -> keelhaul.v1.PutResponse
-	11, // 18: keelhaul.v1.Result.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
-	15, // 19: keelhaul.v1.Result.txn:type_name -> keelhaul.v1.TxnResponse
-	13, // 20: keelhaul.v1.Result.add:type_name -> keelhaul.v1.AddResponse
-	21, // 21: keelhaul.v1.HistoryResponse.events:type_name -> keelhaul.v1.Event
-	4,  // 22: keelhaul.v1.Event.type:type_name -> keelhaul.v1.EventType
-	5,  // 23: keelhaul.v1.Event.kv:type_name -> keelhaul.v1.KeyValue
-	5,  // 24: keelhaul.v1.Event.prev_kv:type_name -> keelhaul.v1.KeyValue
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	6,  // 2: keelhaul.v1.RangeResponse.kvs:type_name -> keelhaul.v1.KeyValue
+	2,  // 3: keelhaul.v1.PutRequest.only_if:type_name -> keelhaul.v1.PutCondition
+	6,  // 4: keelhaul.v1.PutResponse.prev_kv:type_name -> keelhaul.v1.KeyValue
+	6,  // 5: keelhaul.v1.DeleteRangeResponse.prev_kvs:type_name -> keelhaul.v1.KeyValue
+	17, // 6: keelhaul.v1.TxnRequest.compare:type_name -> keelhaul.v1.Compare
+	18, // 7: keelhaul.v1.TxnRequest.success:type_name -> keelhaul.v1.Op
+	18, // 8: keelhaul.v1.TxnRequest.failure:type_name -> keelhaul.v1.Op
+	19, // 9: keelhaul.v1.TxnResponse.results:type_name -> keelhaul.v1.Result
+	3,  // 10: keelhaul.v1.Compare.relation:type_name -> keelhaul.v1.Relation
+	4,  // 11: keelhaul.v1.Compare.target:type_name -> keelhaul.v1.CompareTarget
+	7,  // 12: keelhaul.v1.Op.range:type_name -> keelhaul.v1.RangeRequest
+	9,  // 13: keelhaul.v1.Op.put:type_name -> keelhaul.v1.PutRequest
+	11, // 14: keelhaul.v1.Op.delete_range:type_name -> keelhaul.v1.DeleteRangeRequest
+	15, // 15: keelhaul.v1.Op.txn:type_name -> keelhaul.v1.TxnRequest
+	13, // 16: keelhaul.v1.Op.add:type_name -> keelhaul.v1.AddRequest
+	8,  // 17: keelhaul.v1.Result.range:type_name -> keelhaul.v1.RangeResponse
+	10, // 18: keelhaul.v1.Result.put:type_name -> keelhaul.v1.PutResponse
+	12, // 19: keelhaul.v1.Result.delete_range:type_name -> keelhaul.v1.DeleteRangeResponse
+	16, // 20: keelhaul.v1.Result.txn:type_name -> keelhaul.v1.TxnResponse
+	14, // 21: keelhaul.v1.Result.add:type_name -> keelhaul.v1.AddResponse
+	22, // 22: keelhaul.v1.HistoryResponse.events:type_name -> keelhaul.v1.Event
+	5,  // 23: keelhaul.v1.Event.type:type_name -> keelhaul.v1.EventType
+	6,  // 24: keelhaul.v1.Event.kv:type_name -> keelhaul.v1.KeyValue
+	6,  // 25: keelhaul.v1.Event.prev_kv:type_name -> keelhaul.v1.KeyValue
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_v1_keys_proto_init() }
@@ -2001,7 +2067,7 @@ func file_keelhaul_v1_keys_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_v1_keys_proto_rawDesc), len(file_keelhaul_v1_keys_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,

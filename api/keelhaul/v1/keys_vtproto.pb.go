@@ -307,6 +307,11 @@ func (m *PutRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyIf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OnlyIf))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Anew {
 		i--
 		if m.Anew {
@@ -1543,6 +1548,9 @@ func (m *PutRequest) SizeVT() (n int) {
 	}
 	if m.Anew {
 		n += 2
+	}
+	if m.OnlyIf != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OnlyIf))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2879,6 +2887,25 @@ func (m *PutRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Anew = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyIf", wireType)
+			}
+			m.OnlyIf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OnlyIf |= PutCondition(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5977,6 +6004,25 @@ func (m *PutRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Anew = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyIf", wireType)
+			}
+			m.OnlyIf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OnlyIf |= PutCondition(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -73,7 +73,7 @@ const (
 	Error_ERROR_BUSY Error = 23
 	// The restore was given up or taken over, or its pages do not add up to their summary.
 	Error_ERROR_RESTORE_ENDED Error = 24
-	// The restore was only for an empty group.
+	// The restore was only for an empty group, or the only_if of a put does not hold.
 	Error_ERROR_NOT_EMPTY Error = 39
 	// The client's certificate does not give it the right. Another client's lease
 	// or session is not denied, but not found.
