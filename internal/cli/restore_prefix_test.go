@@ -64,8 +64,7 @@ func TestRestoreOfAPrefix(t *testing.T) {
 	if want := "s/alive= s/changed=old s/gone=old s/same=old s/taken=new t=new "; got != want || all.Stamp.Epoch != before.Epoch {
 		t.Errorf("at %v:\n got %s\nwant %s", all.Stamp, got, want)
 	}
-	expect(t, "restore b --prefix many/", "error: a value is so large .* --replace.*At least 250 of 251 keys.*")
-	expect(t, "restore b --prefix many/ --replace", "created 1 keys, changed 0 and deleted 0")
+	expect(t, "restore b --prefix many/", "created 251 keys, changed 0 and deleted 0")
 	expect(t, "restore b --prefix many/ --json", `{"change":0,"create":0,"delete":0}`)
 
 	// Another client comes between the comparison and the write.
