@@ -1,14 +1,12 @@
 package client
 
 import (
-	"bytes"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
-	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
 // Its renewals can go round the reply only by another replica.
@@ -22,22 +20,6 @@ func TestKnownBugASlowReplyCostsALeaseToAClientWithOneEndpoint(t *testing.T) {
 		}
 		do(t, c, Get("plan"))
 		knownbug.Shows(t, knownbug.Only(t, lease.Err(), "no renewal was confirmed"))
-	})
-}
-
-func TestKnownBugAReleasedLockPassesItsFenceAfterARestore(t *testing.T) {
-	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
-		c, file := connect(t, g), new(bytes.Buffer)
-		released := lock(t, c, LockOptions{})
-		summary, err := backup.Write(file, backup.Take(t.Context(), c.Ask))
-		if err = errors.Join(err, released.Unlock(t.Context())); err != nil {
-			t.Fatal(err)
-		}
-		var wrong error
-		if restore(t, c, g, summary, file); do(t, c, If(released.Held())).Succeeded {
-			wrong = errors.New("the fence holds again")
-		}
-		knownbug.Shows(t, wrong)
 	})
 }
 

@@ -53,10 +53,27 @@ func (l *Lock) Token() uint64 { return l.token }
 
 // Held is the fence for writes to the group itself: If(lock.Held()).Then(...).
 // It holds while the lock's key is the first of its queue. A reset can bring back an earlier one.
+// It can also bring back this one, so the fence fails once [Lock.Err] is set, except in a write with [Op.Once].
 func (l *Lock) Held() Condition {
 	held := l.queued()
-	held.also = new(Created(l.rivals, Greater, l.token-1))
+	held.also = &hold{first: Created(l.rivals, Greater, l.token-1), lease: l.lease}
 	return held
+}
+
+// A hold is what a fence demands beyond its key.
+type hold struct {
+	first Condition
+	lease *Lease
+}
+
+// now returns that demand. Once the hold is over, it contradicts the one on the key.
+// A numbered write must stay the same, so that its repeat is known.
+func (h *hold) now(key Condition, numbered bool) *Condition {
+	if numbered || h.lease.Err() == nil {
+		return &h.first
+	}
+	key.relation = NotEqual
+	return &key
 }
 
 func (l *Lock) queued() Condition { return Created(Key(l.key), Equal, l.token) }
@@ -123,6 +140,8 @@ func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) erro
 			return errLostPlace
 		case queue.Results[0].Found() && !wait:
 			return ErrLocked
+		case asksForWay(queue.Results[0].Entry(), l.token):
+			return errLostPlace
 		case queue.Results[0].Found():
 			if err := l.awaitChange(ctx, queue.Results[0].Entry().Key, queue.Stamp); err != nil {
 				return err
@@ -134,6 +153,10 @@ func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) erro
 			}
 		}
 	}
+}
+
+func asksForWay(ahead Entry, token uint64) bool {
+	return (&pb.KeyValue{Version: ahead.Version, CreateRevision: int64(ahead.Created), ModRevision: int64(ahead.Modified)}).AsksForWay(int64(token))
 }
 
 // look reads, if the lock's own key is still there, the key just ahead of it in the queue.

@@ -308,3 +308,39 @@ func TestALockOutlivesASilentHomeWhileAnotherCallIsRefused(t *testing.T) {
 		g.Set(faults{})
 	})
 }
+
+func TestAReleasedLockFailsItsFenceAfterARestore(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c, file := connect(t, g), new(bytes.Buffer)
+		released := lock(t, c, LockOptions{})
+		kept := If(released.Held())
+		summary, err := backup.Write(file, backup.Take(t.Context(), c.Ask))
+		if err = errors.Join(err, released.Unlock(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+		restore(t, c, g, summary, file)
+		if !do(t, c, If(released.queued())).Succeeded || do(t, c, If(released.Held())).Succeeded || do(t, c, kept).Succeeded {
+			t.Error("its key is not back, or its fence holds again")
+		}
+	})
+}
+
+func TestAWaiterMakesWayOnceForAHolderThatAsksAgain(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c, won := connect(t, g), make(chan *Lock, 1)
+		created := do(t, c, Put("lock/holder", nil)).Stamp.Index
+		go func() {
+			l, _ := c.Lock(t.Context(), "lock", LockOptions{})
+			won <- l
+		}()
+		eventually(t, "the waiter queues", func() bool { return do(t, c, Count(Prefix("lock/"))).Count == 2 })
+		asked, err := c.Ask(t.Context(), &pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("lock/holder"), Anew: true, CreateRevision: int64(created)}}})
+		if time.Sleep(time.Second); err != nil || len(won) > 0 {
+			t.Fatal("the holder has lost its place:", err)
+		}
+		do(t, c, Delete("lock/holder"))
+		if token := await(t, won).Token(); token != asked.Header.Index+2 {
+			t.Errorf("after revision %d its token is %d", asked.Header.Index, token)
+		}
+	})
+}

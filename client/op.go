@@ -181,7 +181,7 @@ type Condition struct {
 	number   int64
 	value    []byte
 	// also, if set, must hold too.
-	also *Condition
+	also *hold
 }
 
 // Relation compares what a key has, on the left, with what a condition names.

@@ -22,7 +22,7 @@ func (op *Op) request() *pb.Request {
 	case opAdd:
 		request.Op = &pb.Request_Add{Add: op.addRequest()}
 	case opTxn:
-		if txn := op.txn.request(); txn != nil {
+		if txn := op.txn.request(op.once != nil); txn != nil {
 			request.Op = &pb.Request_Txn{Txn: txn}
 		}
 	case opGrant:
@@ -45,7 +45,7 @@ func (op *Op) request() *pb.Request {
 }
 
 // step returns nil for an operation that cannot be part of a transaction.
-func (op *Op) step() *pb.Op {
+func (op *Op) step(numbered bool) *pb.Op {
 	if op.once != nil {
 		return nil
 	}
@@ -59,7 +59,7 @@ func (op *Op) step() *pb.Op {
 	case opAdd:
 		return &pb.Op{Op: &pb.Op_Add{Add: op.addRequest()}}
 	case opTxn:
-		if txn := op.txn.request(); txn != nil {
+		if txn := op.txn.request(numbered); txn != nil {
 			return &pb.Op{Op: &pb.Op_Txn{Txn: txn}}
 		}
 	}
@@ -91,10 +91,10 @@ func (op *Op) addRequest() *pb.AddRequest {
 }
 
 // request returns nil if one of the steps cannot be part of a transaction.
-func (t *txn) request() *pb.TxnRequest {
+func (t *txn) request(numbered bool) *pb.TxnRequest {
 	valid := true
 	step := func(op *Op) *pb.Op {
-		step := op.step()
+		step := op.step(numbered)
 		valid = valid && step != nil
 		return step
 	}
@@ -108,7 +108,7 @@ func (t *txn) request() *pb.TxnRequest {
 	}
 	for _, c := range t.conditions {
 		if c.also != nil {
-			request.Compare = append(request.Compare, c.also.compare())
+			request.Compare = append(request.Compare, c.also.now(c, numbered).compare())
 		}
 	}
 	return request

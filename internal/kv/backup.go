@@ -35,6 +35,7 @@ func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
 			kv.Value, kv.Owner = m.keep(found.value), uint64(found.owner)
 		}
 		kv.Key = m.keep(key)
+		kv.QueuedAt = m.queuedAt(kv)
 		page.Kvs = append(page.Kvs, kv)
 		room -= int64(keyOverhead + len(key) + len(kv.Value))
 	}

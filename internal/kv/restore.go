@@ -181,7 +181,7 @@ func (m *Machine) stageKey(kv *pb.KeyValue) {
 	}
 	m.store.Put(m.key(stagedRecords, kv.Key), m.rowBuffer)
 	if r.lease != 0 {
-		m.store.Put(m.key(stagedAttachments, kv.Key, r.lease), nil)
+		m.store.Put(m.key(stagedAttachments, kv.Key, r.lease), encodeQueued(kv.QueuedAt))
 	}
 }
 
@@ -273,7 +273,7 @@ func (m *Machine) installStaged() {
 		m.countLease(l.owner, +1)
 		m.saveLease(lastNumber(id), l)
 	})
-	m.drain(stagedAttachments, func(key, _ []byte) { m.store.Put(m.key(attachments, key), nil) })
+	m.drain(stagedAttachments, func(key, row []byte) { m.store.Put(m.key(attachments, key), row) })
 
 	old, written := records.all(), map[Owner]int64{}
 	m.drain(stagedRecords, func(key, row []byte) {

@@ -12,6 +12,10 @@ func (m *Machine) put(r *pb.PutRequest) *pb.PutResponse {
 }
 
 func (m *Machine) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
+	if onlyNotes(r) {
+		m.noteQueued(r)
+		return m.spares.put.take()
+	}
 	guesses := m.store.Guesses()
 	before := m.latest(r.Key)
 	m.awaitSweep(before.lease)
@@ -35,15 +39,20 @@ func (m *Machine) putWithKnownLease(r *pb.PutRequest) *pb.PutResponse {
 	if r.PrevKv {
 		response.PrevKv = m.export(r.Key, &before)
 	}
+	created := m.meta.index + 1
 	if r.Anew && before.live() {
+		if r.CreateRevision != 0 {
+			created = min(max(r.CreateRevision, before.created), created)
+		}
 		value = m.keep(value) // which may be the store's
 		m.remove(r.Key, before)
 		before = m.latest(r.Key)
 	}
-	m.set(r.Key, before, value, lease)
+	m.set(r.Key, before, value, lease, created)
 	if blind := !r.IgnoreValue && !r.IgnoreLease && r.OnlyIf == 0; m.touchedLoss(guesses) && !r.Anew && (blind || m.knowsValue(&before)) {
 		m.passOver(guesses, r.Key, &before, use{replaces: true, returns: r.PrevKv})
 	}
+	m.noteQueued(r)
 	return response
 }
 
@@ -66,7 +75,7 @@ func (m *Machine) add(r *pb.AddRequest) *pb.AddResponse {
 		return nil
 	}
 	var text [longestCounter]byte
-	m.set(r.Key, before, m.keep(strconv.AppendInt(text[:0], total, 10)), before.lease)
+	m.set(r.Key, before, m.keep(strconv.AppendInt(text[:0], total, 10)), before.lease, m.meta.index+1)
 	if m.touchedLoss(guesses) && m.knowsValue(&before) {
 		m.passOver(guesses, r.Key, &before, use{replaces: true})
 	}
@@ -135,10 +144,11 @@ func (m *Machine) deleteKeys(r *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
 	return response
 }
 
-func (m *Machine) set(key []byte, before record, value []byte, lease int64) {
+// set takes created only for a key that is not live.
+func (m *Machine) set(key []byte, before record, value []byte, lease, created int64) {
 	after := record{created: before.created, version: before.version + 1, lease: lease, owner: m.client, value: value}
 	if !before.live() {
-		after.created = m.meta.index + 1
+		after.created = created
 	}
 	m.write(key, before, after)
 }

@@ -341,7 +341,9 @@ type KeyValue struct {
 	Lease int64 `protobuf:"varint,6,opt,name=lease,proto3" json:"lease,omitempty"`
 	// In a backup only. Stands for the name of the client that last wrote the key, if
 	// its rights were limited.
-	Owner         uint64 `protobuf:"varint,7,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner uint64 `protobuf:"varint,7,opt,name=owner,proto3" json:"owner,omitempty"`
+	// In a backup, or if a range asks for it: see PutRequest.
+	QueuedAt      int64 `protobuf:"varint,8,opt,name=queued_at,json=queuedAt,proto3" json:"queued_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +427,13 @@ func (x *KeyValue) GetOwner() uint64 {
 	return 0
 }
 
+func (x *KeyValue) GetQueuedAt() int64 {
+	if x != nil {
+		return x.QueuedAt
+	}
+	return 0
+}
+
 type RangeRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Key      []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -448,7 +457,9 @@ type RangeRequest struct {
 	SkipCount bool `protobuf:"varint,14,opt,name=skip_count,json=skipCount,proto3" json:"skip_count,omitempty"`
 	// Lets a limited read in key order return fewer keys, and set more, if those up to
 	// its limit are too large for a response.
-	MayEndEarly   bool `protobuf:"varint,15,opt,name=may_end_early,json=mayEndEarly,proto3" json:"may_end_early,omitempty"`
+	MayEndEarly bool `protobuf:"varint,15,opt,name=may_end_early,json=mayEndEarly,proto3" json:"may_end_early,omitempty"`
+	// Asks for each key's queued_at. It does not go with keys_only.
+	QueuedAt      bool `protobuf:"varint,16,opt,name=queued_at,json=queuedAt,proto3" json:"queued_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +592,13 @@ func (x *RangeRequest) GetMayEndEarly() bool {
 	return false
 }
 
+func (x *RangeRequest) GetQueuedAt() bool {
+	if x != nil {
+		return x.QueuedAt
+	}
+	return false
+}
+
 type RangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kvs   []*KeyValue            `protobuf:"bytes,2,rep,name=kvs,proto3" json:"kvs,omitempty"`
@@ -656,7 +674,12 @@ type PutRequest struct {
 	// Deletes the key first, so that it is created in this revision and yet is never absent.
 	Anew bool `protobuf:"varint,7,opt,name=anew,proto3" json:"anew,omitempty"`
 	// For a value that leaves no room for a transaction. If it does not hold, the error is ERROR_NOT_EMPTY.
-	OnlyIf        PutCondition `protobuf:"varint,8,opt,name=only_if,json=onlyIf,proto3,enum=keelhaul.v1.PutCondition" json:"only_if,omitempty"`
+	OnlyIf PutCondition `protobuf:"varint,8,opt,name=only_if,json=onlyIf,proto3,enum=keelhaul.v1.PutCondition" json:"only_if,omitempty"`
+	// With anew, an earlier revision for the key's creation. It is never below the one that the key had.
+	CreateRevision int64 `protobuf:"varint,9,opt,name=create_revision,json=createRevision,proto3" json:"create_revision,omitempty"`
+	// Notes an index at which a key NAME/LEASE was seen to be a place in a queue. A put that
+	// also ignores the value and the lease, and is not anew, does nothing else: it takes no revision.
+	QueuedAt      int64 `protobuf:"varint,10,opt,name=queued_at,json=queuedAt,proto3" json:"queued_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -745,6 +768,20 @@ func (x *PutRequest) GetOnlyIf() PutCondition {
 		return x.OnlyIf
 	}
 	return PutCondition_PUT_CONDITION_NONE
+}
+
+func (x *PutRequest) GetCreateRevision() int64 {
+	if x != nil {
+		return x.CreateRevision
+	}
+	return 0
+}
+
+func (x *PutRequest) GetQueuedAt() int64 {
+	if x != nil {
+		return x.QueuedAt
+	}
+	return 0
 }
 
 type PutResponse struct {
@@ -1825,7 +1862,7 @@ var File_keelhaul_v1_keys_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\n" +
-	"\x16keelhaul/v1/keys.proto\x12\vkeelhaul.v1\"\xc4\x01\n" +
+	"\x16keelhaul/v1/keys.proto\x12\vkeelhaul.v1\"\xe1\x01\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x0fcreate_revision\x18\x02 \x01(\x03R\x0ecreateRevision\x12!\n" +
@@ -1833,7 +1870,8 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x14\n" +
 	"\x05lease\x18\x06 \x01(\x03R\x05lease\x12\x14\n" +
-	"\x05owner\x18\a \x01(\x04R\x05owner\"\x93\x04\n" +
+	"\x05owner\x18\a \x01(\x04R\x05owner\x12\x1b\n" +
+	"\tqueued_at\x18\b \x01(\x03R\bqueuedAt\"\xb0\x04\n" +
 	"\fRangeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\trange_end\x18\x02 \x01(\fR\brangeEnd\x12\x14\n" +
@@ -1853,11 +1891,12 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\x13max_create_revision\x18\r \x01(\x03R\x11maxCreateRevision\x12\x1d\n" +
 	"\n" +
 	"skip_count\x18\x0e \x01(\bR\tskipCount\x12\"\n" +
-	"\rmay_end_early\x18\x0f \x01(\bR\vmayEndEarly\"b\n" +
+	"\rmay_end_early\x18\x0f \x01(\bR\vmayEndEarly\x12\x1b\n" +
+	"\tqueued_at\x18\x10 \x01(\bR\bqueuedAt\"b\n" +
 	"\rRangeResponse\x12'\n" +
 	"\x03kvs\x18\x02 \x03(\v2\x15.keelhaul.v1.KeyValueR\x03kvs\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\x03R\x05count\"\xf1\x01\n" +
+	"\x05count\x18\x04 \x01(\x03R\x05count\"\xb7\x02\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -1867,7 +1906,10 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\fignore_value\x18\x05 \x01(\bR\vignoreValue\x12!\n" +
 	"\fignore_lease\x18\x06 \x01(\bR\vignoreLease\x12\x12\n" +
 	"\x04anew\x18\a \x01(\bR\x04anew\x122\n" +
-	"\aonly_if\x18\b \x01(\x0e2\x19.keelhaul.v1.PutConditionR\x06onlyIf\"=\n" +
+	"\aonly_if\x18\b \x01(\x0e2\x19.keelhaul.v1.PutConditionR\x06onlyIf\x12'\n" +
+	"\x0fcreate_revision\x18\t \x01(\x03R\x0ecreateRevision\x12\x1b\n" +
+	"\tqueued_at\x18\n" +
+	" \x01(\x03R\bqueuedAt\"=\n" +
 	"\vPutResponse\x12.\n" +
 	"\aprev_kv\x18\x02 \x01(\v2\x15.keelhaul.v1.KeyValueR\x06prevKv\"\\\n" +
 	"\x12DeleteRangeRequest\x12\x10\n" +

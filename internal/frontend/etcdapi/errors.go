@@ -94,6 +94,9 @@ func (s *Service) worded(ctx context.Context, err error) error {
 	if err == queue.ErrContested {
 		return errContested
 	}
+	if err == queue.ErrStaleToken {
+		return status.Error(codes.FailedPrecondition, "keelhaul: "+err.Error())
+	}
 	if ctx.Err() != nil {
 		return status.FromContextError(ctx.Err()).Err()
 	}

@@ -62,22 +62,6 @@ func TestKnownBugACompactionEndsAnObserverThatIsBehindTheLeader(t *testing.T) {
 	})
 }
 
-// If the disks were old, the first key may have been deleted, and the second's lease may hold the lock.
-func TestKnownBugAKeyThatABlackoutLeftAheadOfOthersKeepsItsToken(t *testing.T) {
-	play(t, func(s *scene) {
-		lease := s.briefLease()
-		s.enter(lease)
-		later := s.put("x/later", "")
-		s.group.RollCall(0)
-		again := s.enter(lease)
-		var wrong error
-		if time.Sleep(2 * briefTTL); again.holds() && again.won.Leader.Rev < later {
-			wrong = errors.New("it has won with a token below one that may have been given out")
-		}
-		knownbug.Shows(s, wrong)
-	})
-}
-
 func TestKnownBugAStockHolderWhoseLeaseOutlivesItsKeyIsNotTold(t *testing.T) {
 	play(t, func(s *scene) {
 		lease := s.briefLease()
@@ -115,20 +99,6 @@ func TestKnownBugALockDoesNotWaitOutTheLongerTTLOfAForgottenHolder(t *testing.T)
 		var wrong error
 		if time.Sleep(2 * briefTTL); next.holds() {
 			wrong = errors.New("another has the lock before the first holder has had to renew")
-		}
-		knownbug.Shows(s, wrong)
-	})
-}
-
-func TestKnownBugARecipesTransactionWithAnotherValueReportsOnlyARead(t *testing.T) {
-	play(t, func(s *scene) {
-		lease := s.briefLease()
-		txn := recipe(lease, false)
-		before := must(s.Put(s.Context(), &pb.PutRequest{Key: txn.Compare[0].Key, Value: []byte("other"), Lease: lease})).Header.Revision
-		s.group.NewEpoch(true)
-		var wrong error
-		if !must(s.Txn(s.Context(), txn)).Succeeded && s.holder(0).CreateRevision != before {
-			wrong = errors.New("its comparison failed, and it has created the key anew")
 		}
 		knownbug.Shows(s, wrong)
 	})

@@ -15,11 +15,19 @@ func (s *Service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeRespo
 
 func (s *Service) readRange(ctx context.Context, request *v1.Request) (*pb.RangeResponse, error) {
 	named := namedRevision(request)
-	response, err := s.relay(ctx, request)
+	response, err := s.readKeys(ctx, request)
 	if s.noteNamed(ctx, response, named); err != nil {
 		return nil, err
 	}
 	return rangeResponse(s.header(response.Header), response.GetRange()), nil
+}
+
+func (s *Service) readKeys(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+	if r := request.GetRange(); queue.MayAwait(r) {
+		response, err := s.queues().AwaitByRecipe(ctx, r)
+		return response, s.worded(ctx, err)
+	}
+	return s.relay(ctx, request)
 }
 
 func (s *Service) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {

@@ -1,9 +1,7 @@
 package etcdapi
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -12,13 +10,13 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
-	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
 	"github.com/keelhaul/keelhaul/internal/frontend/queue"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
 // briefTTL is that of the lease of a caller that is to wait out a grace.
@@ -66,15 +64,42 @@ func recipe(lease int64, isMutex bool) *pb.TxnRequest {
 	return txn
 }
 
-// enterByRecipe and enterByMutex are enter for those transactions, and an empty queue.
+// enterByRecipe and enterByMutex are enter for those recipes.
 func (s *scene) enterByRecipe(lease int64) *contender { return s.enterBy(recipe(lease, false)) }
 func (s *scene) enterByMutex(lease int64) *contender  { return s.enterBy(recipe(lease, true)) }
 
 func (s *scene) enterBy(txn *pb.TxnRequest) *contender {
 	return s.call(0, func(ctx context.Context, _ *queuepb.JoinRequest) (*queuepb.CampaignResponse, error) {
-		_, err := s.Txn(ctx, txn)
-		return &queuepb.CampaignResponse{Leader: &queuepb.LeaderKey{Key: txn.Compare[0].Key}}, err
+		joined, err := s.Txn(ctx, txn)
+		if err != nil {
+			return nil, err
+		}
+		place := &queuepb.LeaderKey{Key: txn.Compare[0].Key, Rev: joined.Header.Revision}
+		if !joined.Succeeded {
+			place.Rev = joined.Responses[0].GetResponseRange().Kvs[0].CreateRevision
+		}
+		if len(txn.Success) == 1 || joined.Responses[1].GetResponseRange().Kvs[0].CreateRevision != place.Rev {
+			err = s.awaitOlder(ctx, place.Rev)
+		}
+		return &queuepb.CampaignResponse{Leader: place}, err
 	})
+}
+
+// awaitOlder is how the recipes wait.
+func (s *scene) awaitOlder(ctx context.Context, revision int64) error {
+	for {
+		older, err := s.Range(ctx, &pb.RangeRequest{
+			Key: []byte("x/"), RangeEnd: []byte("x0"), SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_DESCEND, Limit: 1, MaxCreateRevision: revision - 1,
+		})
+		if err != nil || len(older.Kvs) == 0 {
+			return err
+		}
+		deletion := watch.Spec{Key: older.Kvs[0].Key, StartRevision: older.Header.Revision, NoPut: true}
+		if err := s.broker.Visit(ctx, deletion, func(r *watch.Response) (bool, error) { return r.Kind == watch.Created, nil }); err != nil {
+			return err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // passGrace lets the grace of clientv3's sessions go by, and keeps their leases.
@@ -154,14 +179,6 @@ func TestLockThatJoinsJustAfterALossWaitsOutTheGrace(t *testing.T) {
 	}
 }
 
-func TestRecipeDoesNotWaitAfterABlackout(t *testing.T) {
-	play(t, func(s *scene) {
-		if s.group.RollCall(0); !s.enterByRecipe(1).holds() {
-			s.Error("its transaction is not answered")
-		}
-	})
-}
-
 func TestStockMutexWaitsAfterABlackout(t *testing.T) {
 	b := newBackend(t)
 	ctx, client := stockClient(t, b)
@@ -192,89 +209,12 @@ func TestACallThatWaitsOutALossDoesNotRenewItsClientsLease(t *testing.T) {
 	}
 }
 
-func TestARecipesTransactionSaysWhetherItCreatedItsKey(t *testing.T) {
-	for loss, lose := range losses {
-		for _, isMutex := range []bool{false, true} {
-			play(t, func(s *scene) {
-				txn := recipe(s.briefLease(), isMutex)
-				before := must(s.Txn(s.Context(), txn)).Header.Revision
-				lose(s.group)
-				again, after := must(s.Txn(s.Context(), txn)), s.holder(0).CreateRevision
-				anew := isMutex || loss == "a reset"
-				if again.Succeeded != anew || after != before != anew || anew && (after != again.Header.Revision || again.Responses[0].GetResponsePut() == nil) || len(again.Responses) != len(txn.Success) {
-					s.Errorf("after %s the key went from revision %d to %d, and the answer is %v", loss, before, after, again)
-				}
-			})
-		}
-	}
-}
-
 func TestARecipesTransactionThatALossOvertakesSaysThatItCreatedItsKey(t *testing.T) {
 	play(t, func(s *scene) {
 		txn := recipe(s.briefLease(), true)
 		s.backend = &lossBeforeWrite{refuser: refuser{s.group, s}}
 		if answer := must(s.Txn(s.Context(), txn)); !answer.Succeeded || answer.Header.Revision != s.holder(0).CreateRevision {
 			s.Error(answer)
-		}
-	})
-}
-
-// The reset may have lost the first key's deletion. The second's lease then holds the lock, and has a higher token.
-func TestKeyThatAResetLeftAheadOfOthersWinsNothing(t *testing.T) {
-	for name, enter := range entrances {
-		for _, compacted := range []bool{false, true} {
-			play(t, func(s *scene) {
-				lease := s.briefLease()
-				enter(s, lease)
-				before, rival := s.holder(0), s.enterLock(s.briefLease())
-				s.group.NewEpoch(true)
-				if s.group.RollCall(0); compacted {
-					s.compact()
-				}
-				again := enter(s, lease)
-				if time.Sleep(2 * briefTTL); !again.done.Load() || again.err != errContested || rival.done.Load() || !proto.Equal(s.holder(0), before) {
-					s.Fatalf("%s got %v, and its rival %v", name, again.err, rival.won)
-				}
-				if s.release(lease); !rival.holds() {
-					s.Error("the lock is not free after", name)
-				}
-			})
-		}
-	}
-}
-
-func TestKeyThatWasRefusedAfterAResetGoesToTheBackAtItsNextCall(t *testing.T) {
-	for name, enter := range entrances {
-		play(t, func(s *scene) {
-			lease := s.briefLease()
-			enter(s, lease)
-			s.group.NewEpoch(true)
-			rival := s.enterLock(s.briefLease())
-			time.Sleep(2 * briefTTL)
-			if refused := enter(s, lease); refused.err != errContested {
-				s.Fatal(name, refused.err)
-			}
-			again := enter(s, lease)
-			if !rival.holds() {
-				s.Fatal("the lock is blocked by", name)
-			}
-			token := s.holder(0).CreateRevision
-			if s.unlockKey(rival.won.Leader.Key); !again.holds() || s.holder(0).CreateRevision <= token {
-				s.Errorf("after token %d, %s got %v", token, name, s.holder(0))
-			}
-		})
-	}
-}
-
-func TestARecipesTransactionChangesNoValueAfterAReset(t *testing.T) {
-	play(t, func(s *scene) {
-		lease := s.briefLease()
-		txn := recipe(lease, false)
-		must(s.Put(s.Context(), &pb.PutRequest{Key: txn.Compare[0].Key, Value: []byte("draining"), Lease: lease}))
-		s.group.NewEpoch(true)
-		answer, after := must(s.Txn(s.Context(), txn)), s.holder(0)
-		if answer.Succeeded || string(after.Value) != "draining" || after.Lease != lease || answer.Responses[0].GetResponseRange().Kvs[0].CreateRevision != after.CreateRevision {
-			s.Errorf("the key is %v, and the answer %v", after, answer)
 		}
 	})
 }
@@ -338,89 +278,6 @@ func playLosses(t *testing.T, story func(s *scene, enter func(int64) *contender,
 					story(s, func(lease int64) *contender { return enter(s, lease) }, func() { lose(s.group) })
 				})
 			})
-		}
-	}
-}
-
-func TestHolderThatCallsAgainAfterABlackoutKeepsItsPlace(t *testing.T) {
-	for _, compacted := range []bool{false, true} {
-		for name, enter := range entrances {
-			play(t, func(s *scene) {
-				lease := s.briefLease()
-				told, before := enter(s, lease).won.Leader, s.holder(0)
-				if s.group.RollCall(0); compacted {
-					s.compact()
-				}
-				again, rival := enter(s, lease), s.enterLock(s.keptLease(6*time.Second))
-				if time.Sleep(briefTTL); rival.done.Load() || !again.holds() || !proto.Equal(again.won.Leader, told) || !proto.Equal(s.holder(0), before) {
-					s.Errorf("after %v, %s got %v, and its rival %v", before, name, again.won, rival.won)
-				}
-			})
-		}
-	}
-}
-
-func TestHolderThatCallsAgainAfterALossGetsANewTokenIfNobodyWaits(t *testing.T) {
-	playLosses(t, func(s *scene, enter func(int64) *contender, lose func()) {
-		lease := s.briefLease()
-		before := enter(lease).won.Leader
-		lose()
-		due, latest := time.Now().Add(briefTTL), s.put("other", "")
-		again := enter(lease)
-		s.holdsAfter(again, due)
-		if after := s.holder(0); after.CreateRevision <= latest || !bytes.Equal(after.Key, before.Key) || !bytes.Equal(again.won.Leader.Key, before.Key) {
-			s.Errorf("after %v and revision %d it got %v", before, latest, after)
-		}
-		for revision, end := latest, s.put("other", ""); revision <= end; revision++ {
-			if s.holder(revision) == nil {
-				s.Errorf("the lock was free at revision %d", revision)
-			}
-		}
-	})
-}
-
-func TestWaiterFromBeforeALossGetsANewTokenThoughOthersWait(t *testing.T) {
-	playLosses(t, func(s *scene, enter func(int64) *contender, lose func()) {
-		key, first, second := s.hold(1), enter(s.briefLease()), enter(s.briefLease())
-		lose()
-		due, latest := time.Now().Add(briefTTL), s.put("other", "")
-		s.unlockKey(key)
-		if s.holdsAfter(first, due); s.holder(0).CreateRevision <= latest || second.done.Load() {
-			s.Errorf("after revision %d they got %v and %v", latest, first.won, second.won)
-		}
-	})
-}
-
-func TestStockMutexThatLocksAgainAfterALossKeepsItsKeyWhileOthersWait(t *testing.T) {
-	for loss, lose := range losses {
-		b := newBackend(t)
-		ctx, client := stockClient(t, b)
-		mutex := func() *concurrency.Mutex {
-			session := must(concurrency.NewSession(client))
-			t.Cleanup(session.Orphan)
-			return concurrency.NewMutex(session, "x")
-		}
-		holder := mutex()
-		must(0, holder.Lock(ctx))
-		held := holder.IsOwner()
-		// The transaction by which a mutex joins.
-		lease := must(client.Grant(ctx, 60)).ID
-		key := fmt.Sprintf("x/%x", lease)
-		join := func() *clientv3.TxnResponse {
-			absent := clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
-			front := clientv3.OpGet("x/", clientv3.WithFirstCreate()...)
-			return must(client.Txn(ctx).If(absent).Then(clientv3.OpPut(key, "", clientv3.WithLease(lease)), front).Else(clientv3.OpGet(key), front).Commit())
-		}
-		joined := join().Header.Revision
-		must(client.Put(ctx, "x/last", ""))
-		lose(b)
-		passGrace(ctx, client, b)
-		if err := holder.TryLock(ctx); errors.Is(err, errContested) != (loss == "a reset") || (err == nil) != (loss == "a blackout") ||
-			!must(client.Txn(ctx).If(held).Commit()).Succeeded {
-			t.Errorf("after %s the holder's key was deleted, or it got %v", loss, err)
-		}
-		if waiter := join(); !waiter.Succeeded || must(client.Get(ctx, key)).Kvs[0].CreateRevision <= joined {
-			t.Errorf("after %s a waiter kept its token: %v", loss, waiter)
 		}
 	}
 }

@@ -343,7 +343,7 @@ func TestKeyThatAResetLeftAheadOfOthersGoesToTheBack(t *testing.T) {
 			s.postf("lease/renew", `{"lease":%q}`, first)
 		}
 		s.postf("unlock", `{"name":"l","lease":%q}`, second)
-		s.postf("lock", lockBody, first, 0).has(`"held":true`, `"token":"1004"`)
+		s.postf("lock", lockBody, first, 0).has(`"held":true`, `"token":"1005"`)
 	})
 }
 

@@ -51,6 +51,13 @@ func Front(name []byte) *v1.RangeRequest {
 	}
 }
 
+// ahead reads the last key of a queue that is from before a revision.
+func ahead(name []byte, revision int64) *v1.RangeRequest {
+	last := Front(name)
+	last.SortOrder, last.MaxCreateRevision = v1.SortOrder_SORT_ORDER_DESCEND, revision-1
+	return last
+}
+
 func (q Queues) txn(ctx context.Context, txn *v1.TxnRequest) (*v1.Response, error) {
 	return q.do(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: txn}})
 }

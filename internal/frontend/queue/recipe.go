@@ -2,7 +2,9 @@ package queue
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,11 +13,11 @@ import (
 )
 
 // clientv3's mutex and election run on the client. They join a queue by one transaction, which takes
-// up the lease's key if it exists. Like Lock, they wait out a loss, and need a new token for a stale key: see loss.go.
+// up the lease's key if it exists. Like Lock, they wait out a loss, and need a new token for a stale key: see stale.go.
 
 // PlaceOf returns the place that a transaction asks for if it is that of those recipes, or else nil:
 // "if NAME/LEASE does not exist, put it on LEASE, or else get it". The mutex also reads the queue's front.
-// The election does not, so it looks like a service that registers under its lease's ID.
+// The election does not, so it looks like a service that registers under its lease's ID, until its next step: see await.go.
 func PlaceOf(r *v1.TxnRequest) *Place {
 	fits := func(ops []*v1.Op) bool { return len(ops) == 1 || len(ops) == 2 && ops[1].GetRange() != nil }
 	if len(r.Compare) != 1 || !fits(r.Success) || !fits(r.Failure) {
@@ -41,26 +43,20 @@ func readsFront(ops []*v1.Op, name []byte) bool {
 }
 
 // JoinByRecipe runs the transaction that asks for a place, and again if it found a new epoch.
-// A stale key is created anew, and keeps its value and lease. If the transaction would have put just those,
-// the response says that it has. Otherwise it has the reads, which show the new revision.
+// A stale key is created anew, and keeps its value and lease. The response then has that put too.
 func (q Queues) JoinByRecipe(ctx context.Context, request *v1.Request, p *Place) (*v1.Response, error) {
 	access.MayLast(ctx)
-	// created is the response of the try that has put the key.
-	var created *v1.Response
+	// put is the response to the last write.
+	var put *v1.Response
 	for {
-		response, err := q.tryRecipe(ctx, request, p)
-		if response.GetTxn().GetSucceeded() {
-			created = response
-		}
-		switch {
-		case err == errPlaceLost || err == nil && p.settled != response.Header.Epoch:
-		case err == nil && p.sound() && created == nil:
-			return response, nil
-		case err == nil && p.sound() && created.Header.Epoch == response.Header.Epoch:
-			return created, nil
-		case err == v1.Error_ERROR_LEASE_NOT_FOUND: // the key would have gone with it
+		response, wrote, err := q.tryRecipe(ctx, request, p)
+		switch put = cmp.Or(wrote, put); {
+		case err == errPlaceLost || err == errRejoin || err == nil && !p.mayBePlain && p.settled != response.Header.Epoch:
+		case err == nil && p.sound():
+			return withPut(response, request.GetTxn(), put), nil
+		case err == v1.Error_ERROR_LEASE_NOT_FOUND || err == ErrContested: // the key has gone with its lease, or is as it was
 			return nil, err
-		case created != nil || err == nil: // any other error would deny the write
+		case put != nil || err == nil: // any other error would deny the write
 			return nil, errMayHaveJoined
 		default:
 			return nil, err
@@ -68,30 +64,63 @@ func (q Queues) JoinByRecipe(ctx context.Context, request *v1.Request, p *Place)
 	}
 }
 
-func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (*v1.Response, error) {
-	if err := q.awaitGrace(ctx, p); err != nil {
-		return nil, err
-	}
-	response, err := q.do(ctx, request)
-	if err != nil || response.GetTxn().GetSucceeded() {
-		return response, err
-	}
-	for _, found := range response.GetTxn().Results[0].GetRange().GetKvs() {
-		p.amend(func() { p.revision = found.CreateRevision })
-		txn := request.GetTxn()
-		put, reads := txn.Success[0].GetPut(), txn.Failure
-		asPut := bytes.Equal(found.Value, put.Value) && found.Lease == put.Lease
-		if asPut {
-			reads = txn.Success[1:]
-		}
-		// A recipe decides on the client that it has won, so any of its keys may hold the lock.
-		renewed, err := q.renewIfStale(ctx, p, reads, func(int64) (bool, error) { return true, nil })
-		if answer := renewed.GetTxn(); answer != nil && !asPut {
-			answer.Succeeded, answer.Results = false, answer.Results[1:]
-		}
-		if renewed != nil || err != nil {
-			return renewed, err
+func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (response, put *v1.Response, err error) {
+	if !p.mayBePlain {
+		if err := q.awaitGrace(ctx, p); err != nil {
+			return nil, nil, err
 		}
 	}
-	return response, nil
+	if response, err = q.do(ctx, request); err != nil {
+		return nil, nil, err
+	} else if response.GetTxn().GetSucceeded() {
+		return response, response, nil
+	}
+	found := response.GetTxn().Results[0].GetRange().GetKvs()
+	loss, err := q.lastLoss(ctx, response.Header.Epoch)
+	if err != nil || len(found) == 0 || loss < found[0].CreateRevision {
+		return response, nil, err
+	}
+	if p.amend(func() { p.revision = found[0].CreateRevision }); p.mayBePlain {
+		return response, nil, q.recognize(ctx, p)
+	}
+	// A recipe decides on the client that it has won, so any of its keys may hold the lock.
+	r := renewal{Queues: q, p: p, loss: loss}
+	switch err := r.run(ctx, true); {
+	case err != nil || r.moved:
+		return nil, r.put, cmp.Or(err, errRejoin)
+	case r.put != nil:
+		response, err = q.do(ctx, request)
+		return response, r.put, err
+	}
+	return response, nil, nil
+}
+
+// recognize returns errRejoin if a key that may be plain has been noted as a place.
+func (q Queues) recognize(ctx context.Context, p *Place) error {
+	response, err := q.do(ctx, &v1.Request{Op: &v1.Request_Range{Range: &v1.RangeRequest{Key: p.key(), QueuedAt: true}}})
+	if found := response.GetRange().GetKvs(); len(found) == 0 || found[0].QueuedAt == 0 {
+		return err
+	}
+	p.amend(func() { p.mayBePlain = false })
+	return errRejoin
+}
+
+// withPut makes a response that has only reads tell of an earlier put. If that made the key just as
+// the transaction would have, the transaction has succeeded. Otherwise the put's result follows the reads.
+func withPut(response *v1.Response, asked *v1.TxnRequest, put *v1.Response) *v1.Response {
+	txn := response.GetTxn()
+	if put == nil || txn.Succeeded {
+		return response
+	}
+	wanted, result := asked.Success[0].GetPut(), &v1.Result{Revision: int64(put.Header.Index), Result: &v1.Result_Put{Put: new(v1.PutResponse)}}
+	asWanted := func(kv *v1.KeyValue) bool {
+		return kv.CreateRevision == result.Revision && bytes.Equal(kv.Value, wanted.Value) && kv.Lease == wanted.Lease
+	}
+	// A recipe takes its token from the header, so the reads must be of the put's own revision.
+	if response.Header.Index == put.Header.Index && slices.ContainsFunc(txn.Results[0].GetRange().GetKvs(), asWanted) {
+		txn.Succeeded, txn.Results[0] = true, result
+	} else {
+		txn.Results = append(txn.Results, result)
+	}
+	return response
 }

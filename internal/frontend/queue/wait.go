@@ -49,10 +49,12 @@ type Win struct {
 type Place struct {
 	Claim
 	nonce []byte
-	// mayBePlain is for a transaction that need not be about a queue at all. Roll calls neither hold it up nor change it.
+	// mayBePlain is for a transaction that is not known to be about a queue. No loss holds it up or changes it.
 	mayBePlain bool
 	// ownLease is set if the call has granted the lease.
 	ownLease bool
+	// waited is set once the call has found another key ahead.
+	waited bool
 	// settled is an epoch in which the call is known to have no grace to wait out.
 	settled uint64
 
@@ -66,11 +68,13 @@ type Place struct {
 func (p *Place) key() []byte { return append(Stem(p.Name, p.Lease), p.nonce...) }
 
 func (p *Place) sum() uint64 {
-	return checksum.OfNumbers(checksum.OfBytes(p.Name), checksum.OfBytes(p.Value), checksum.OfFlags(p.IsLock, p.mayBePlain, p.ownLease),
+	return checksum.OfNumbers(checksum.OfBytes(p.Name), checksum.OfBytes(p.Value), checksum.OfFlags(p.IsLock, p.mayBePlain, p.ownLease, p.waited),
 		checksum.OfBytes(p.nonce), uint64(p.Lease), uint64(p.revision), p.epoch, p.settled)
 }
 
 func (p *Place) sound() bool { return p.sum() == p.checksum }
+
+func (p *Place) polls() bool { return !p.Until.IsZero() }
 
 func (p *Place) isFirst() *v1.Compare {
 	return p.allCreated(v1.Relation_RELATION_GREATER, p.revision-1)
@@ -94,7 +98,7 @@ func (p *Place) amend(change func()) {
 
 // whilePatient derives the context for a wait.
 func (p *Place) whilePatient(ctx context.Context) (context.Context, context.CancelFunc) {
-	if p.Until.IsZero() {
+	if !p.polls() {
 		return ctx, func() {}
 	}
 	return context.WithDeadlineCause(ctx, p.Until, ErrWaiting)
@@ -117,7 +121,7 @@ var (
 	ErrLeaseEnded = errors.New("the lease has ended")
 	// ErrWaiting is that of a claim whose turn has not come by [Claim.Until].
 	ErrWaiting = errors.New("the turn has not come yet")
-	// ErrContested is that of a claim whose key a reset or a restore has left at the head of a queue, ahead of others.
+	// ErrContested is that of a claim whose key an epoch has left at the head of a queue, ahead of another that may hold the lock.
 	ErrContested = errors.New("an epoch has lost writes, so another client may hold this lock: stop using it, and ask again to join the back of its queue")
 
 	errDamaged       = fmt.Errorf("%w: the call's memory was damaged", backend.ErrRefused)
@@ -145,7 +149,7 @@ func (q Queues) Contend(ctx context.Context, claim Claim) (*Win, error) {
 	if err == nil || err == ErrLeaseEnded || err == ErrWaiting || err == ErrContested {
 		return won, err
 	}
-	if p.Until.IsZero() {
+	if !p.polls() {
 		q.leave(ctx, p)
 	}
 	if errors.Is(err, access.ErrRevoked) {
@@ -157,7 +161,7 @@ func (q Queues) Contend(ctx context.Context, claim Claim) (*Win, error) {
 
 // join keeps the place that the lease already has, if any.
 func (q Queues) join(ctx context.Context, p *Place) error {
-	if p.Until.IsZero() { // A client that polls is promised a place, so it waits out a loss at the head.
+	if !p.polls() { // A client that polls is promised a place, so it waits out a loss at the head.
 		if err := q.awaitGrace(ctx, p); err != nil {
 			return err
 		}
@@ -235,9 +239,7 @@ func (q Queues) awaitTurn(ctx context.Context, p *Place) (*Win, error) {
 
 // advance returns the answer if nobody is ahead. Otherwise it waits for the nearest to leave.
 func (q Queues) advance(ctx context.Context, p *Place) (*Win, error) {
-	ahead := Front(p.Name)
-	ahead.SortOrder, ahead.MaxCreateRevision = v1.SortOrder_SORT_ORDER_DESCEND, p.revision-1
-	response, err := q.when(ctx, p, &v1.Op{Op: &v1.Op_Range{Range: ahead}})
+	response, err := q.when(ctx, p, &v1.Op{Op: &v1.Op_Range{Range: ahead(p.Name, p.revision)}})
 	if err != nil {
 		return nil, err
 	}
@@ -247,22 +249,35 @@ func (q Queues) advance(ctx context.Context, p *Place) (*Win, error) {
 		_, err := q.timeToLive(ctx, p)
 		return nil, cmp.Or(err, errPlaceLost)
 	}
-	if before := response.GetTxn().Results[0].GetRange().GetKvs(); len(before) > 0 {
+	before := response.GetTxn().Results[0].GetRange().GetKvs()
+	if p.epoch != response.Header.Epoch && (len(before) == 0 || before[0].AsksForWay(p.revision)) { // an earlier call or epoch made the place
+		if err := q.renewIfStale(ctx, p, response.Header.Epoch); err != nil {
+			return nil, err
+		}
+	}
+	if len(before) > 0 {
+		p.amend(func() { p.waited = true })
 		ctx, cancel := p.whilePatient(ctx)
 		defer cancel()
 		return nil, q.awaitDeletion(ctx, before[0].Key, int64(response.Header.Index))
-	}
-	if p.epoch != response.Header.Epoch { // an earlier call made the place, or there has been a reset
-		// One that came to the head after a loss passes here before it is told that it has won.
-		mayHold := func(loss int64) (bool, error) { return q.mayHaveLed(ctx, p, loss) }
-		if renewed, err := q.renewIfStale(ctx, p, nil, mayHold); renewed != nil || err != nil {
-			return nil, cmp.Or(err, errRejoin)
-		}
 	}
 	if p.settled != response.Header.Epoch { // it has not waited yet, or an epoch has opened since
 		return nil, q.awaitGrace(ctx, p)
 	}
 	return &Win{Response: response, Key: p.key(), Token: p.revision, Lease: p.Lease}, nil
+}
+
+// renewIfStale returns errRejoin if the place has a new revision. A key that came to the head after a loss passes here before it wins.
+func (q Queues) renewIfStale(ctx context.Context, p *Place, epoch uint64) error {
+	loss, err := q.lastLoss(ctx, epoch)
+	if err != nil || loss < p.revision {
+		return err
+	}
+	r := renewal{Queues: q, p: p, loss: loss}
+	if err := r.run(ctx, false); err != nil || !r.moved {
+		return err
+	}
+	return errRejoin
 }
 
 func (q Queues) timeToLive(ctx context.Context, p *Place) (*v1.Response, error) {

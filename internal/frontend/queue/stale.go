@@ -1,0 +1,142 @@
+package queue
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// A key is stale if it is from before an epoch that may have lost writes. Those writes may have passed the lock to
+// any stale key, and on to clients that are forgotten. So a call wins by a stale key only if no other can hold the lock,
+// and then with a token above all lost ones. A key that cannot win goes to the back of its queue.
+
+// A key at the head waits for so long for the next to make way, and looks at such intervals.
+const contestFor, contestInterval = 2 * longestGracePause, 100 * time.Millisecond
+
+// lastLoss returns the index at which the last such epoch opened, or zero.
+func (q Queues) lastLoss(ctx context.Context, epoch uint64) (int64, error) {
+	if epoch == 1 {
+		return 0, nil
+	}
+	response, err := q.epochs(ctx)
+	return int64(response.GetEpochs().LastLoss()), err
+}
+
+// A renewal is what one call does about its stale key.
+type renewal struct {
+	Queues
+	p    *Place
+	loss int64
+	// put is the response to its last write, if any. moved says that this gave the key another revision.
+	put   *v1.Response
+	moved bool
+}
+
+// run leaves the key at the back, or else at the head with a token that may be used. If it can do neither
+// without taking the lock from a holder that may be at work, it fails with ErrContested. The next call then goes to the back.
+func (r *renewal) run(ctx context.Context, mayHaveWonSince bool) error {
+	opened, err := r.frontAtLoss(ctx)
+	if err != nil {
+		return err
+	}
+	mayHold := !r.p.waited && (mayHaveWonSince || len(opened) == 0 || opened[0].CreateRevision == r.p.revision || r.p.revision == r.loss)
+	for next, since := int64(0), time.Now(); ; {
+		stale, err := r.staleFront(ctx)
+		switch {
+		case err != nil:
+			return err
+		case !mayHold || stale[0].CreateRevision != r.p.revision:
+			return r.move(ctx, r.anew(0))
+		case len(stale) == 1 && r.p.revision == r.loss:
+			return nil
+		case len(stale) == 1:
+			// The epoch's own index is above every lost token, and below the keys that have come since.
+			return r.move(ctx, choice(r.p.isLast(), r.anew(0), r.anew(r.loss)))
+		case stale[1].QueuedAt >= r.loss && len(opened) > 1 && opened[1].CreateRevision == stale[1].CreateRevision:
+			return nil // The next in line has waited throughout, so the lock never passed on.
+		case r.put != nil:
+		case r.p.polls() && stale[0].ModRevision > r.loss && r.p.settled == 0: // the others have until the grace is over
+			if err := r.awaitGrace(ctx, r.p); err != nil {
+				return err
+			}
+			continue
+		case r.p.polls() && stale[0].ModRevision > r.loss, !r.p.polls() && r.Warnings.has(r.p):
+			return r.move(ctx, r.anew(0)) // Its last call said that it does not hold the lock.
+		default: // This wakes the waiters: see [v1.KeyValue.AsksForWay].
+			if err := r.write(ctx, r.anew(r.p.revision)); err != nil {
+				return err
+			}
+		}
+		if stale[1].CreateRevision != next {
+			next, since = stale[1].CreateRevision, time.Now()
+		} else if time.Since(since) >= contestFor {
+			return r.refuse()
+		}
+		if err := r.p.pause(ctx, contestInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *renewal) refuse() error {
+	if r.p.polls() {
+		return ErrWaiting
+	}
+	r.Warnings.add(r.p)
+	return ErrContested
+}
+
+// frontAtLoss returns the first two keys that the epoch opened with, or none if that revision is compacted.
+func (r *renewal) frontAtLoss(ctx context.Context) ([]*v1.KeyValue, error) {
+	front := Front(r.p.Name)
+	front.Limit, front.Revision = 2, r.loss
+	response, err := r.do(ctx, &v1.Request{Op: &v1.Request_Range{Range: front}})
+	if err == v1.Error_ERROR_COMPACTED {
+		return nil, nil
+	}
+	return response.GetRange().GetKvs(), err
+}
+
+// staleFront returns the first one or two stale keys. One of the epoch's own index counts, since a repair can give that to several.
+func (r *renewal) staleFront(ctx context.Context) ([]*v1.KeyValue, error) {
+	front := Front(r.p.Name)
+	front.Limit, front.MaxCreateRevision, front.QueuedAt = 2, r.loss, true
+	response, err := r.whileThere(ctx, &v1.Op{Op: &v1.Op_Range{Range: front}})
+	if err != nil {
+		return nil, err
+	}
+	if stale := response.GetTxn().Results[0].GetRange().GetKvs(); len(stale) > 0 {
+		return stale, nil
+	}
+	return nil, errDamaged
+}
+
+// anew creates the key again at a revision, or with zero at the back.
+func (r *renewal) anew(revision int64) *v1.Op {
+	put := &v1.PutRequest{Key: r.p.key(), IgnoreValue: true, IgnoreLease: true, Anew: true, CreateRevision: revision, QueuedAt: beforeAnyLoss}
+	return &v1.Op{Op: &v1.Op_Put{Put: put}}
+}
+
+func (r *renewal) move(ctx context.Context, op *v1.Op) error {
+	r.moved = true
+	return r.write(ctx, op)
+}
+
+func (r *renewal) write(ctx context.Context, op *v1.Op) error {
+	response, err := r.whileThere(ctx, op)
+	r.put = cmp.Or(response, r.put)
+	return err
+}
+
+func (r *renewal) whileThere(ctx context.Context, op *v1.Op) (*v1.Response, error) {
+	if !r.p.sound() {
+		return nil, errDamaged
+	}
+	response, err := r.when(ctx, r.p, op)
+	if !response.GetTxn().GetSucceeded() {
+		return nil, cmp.Or(err, errPlaceLost)
+	}
+	return response, nil
+}

@@ -1,0 +1,43 @@
+package kv
+
+import (
+	"bytes"
+	"strconv"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
+
+// A key's attachment to its lease can bear a note for package queue: see PutRequest.queued_at.
+// It goes with the key or its lease, and a repair drops it.
+
+func onlyNotes(r *pb.PutRequest) bool {
+	return r.QueuedAt != 0 && r.IgnoreValue && r.IgnoreLease && !r.Anew
+}
+
+func (m *Machine) noteQueued(r *pb.PutRequest) {
+	if r.QueuedAt == 0 || m.failed() {
+		return
+	}
+	guesses := m.store.Guesses()
+	if lease := m.current(r.Key).lease; lease != 0 {
+		m.store.Put(m.key(attachments, r.Key, lease), encodeQueued(r.QueuedAt))
+	}
+	m.excuse(guesses, 2) // no write turns on a note
+}
+
+func encodeQueued(at int64) []byte {
+	if at == 0 {
+		return nil
+	}
+	return appendNumbers(nil, at)
+}
+
+func (m *Machine) queuedAt(kv *pb.KeyValue) int64 {
+	var id [17]byte
+	if kv.Lease == 0 || !bytes.HasSuffix(kv.Key, strconv.AppendInt(id[:0], kv.Lease, 16)) { // which spares a backup nearly all look-ups
+		return 0
+	}
+	row, _ := m.store.Get(m.key(attachments, kv.Key, kv.Lease))
+	in := reader{rest: row}
+	return in.number()
+}
