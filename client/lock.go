@@ -206,7 +206,7 @@ func (l *Lock) settle(ctx context.Context, epoch uint64, grace time.Duration) (b
 	if epoch == 1 {
 		return true, nil
 	}
-	response, err := l.client.Ask(ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: new(pb.EpochsRequest)}})
+	response, err := l.client.Ask(ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{Lock: []byte(l.name)}}})
 	if err != nil || stampOf(response).Epoch != epoch {
 		return false, err
 	}
@@ -215,7 +215,7 @@ func (l *Lock) settle(ctx context.Context, epoch uint64, grace time.Duration) (b
 	l.client.mutex.Lock()
 	seen := l.client.witness.epochSeen
 	l.client.unlock()
-	left := min(response.GetEpochs().GraceLeft(grace), grace-time.Since(seen))
+	left := min(response.GetEpochs().GraceLeft(grace), response.GetEpochs().Grace(grace)-time.Since(seen))
 	if left <= 0 {
 		return true, nil
 	}

@@ -344,3 +344,29 @@ func TestAWaiterMakesWayOnceForAHolderThatAsksAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestALockWaitsOutTheLongerTTLOfAHolderThatARestoreForgot(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c, file, brief := connect(t, g), new(bytes.Buffer), LockOptions{TTL: 3 * time.Second}
+		summary, err := backup.Write(file, backup.Take(t.Context(), c.Ask))
+		if err != nil {
+			t.Fatal(err)
+		}
+		forgotten := lock(t, c, LockOptions{TTL: time.Minute})
+		time.Sleep(time.Second)
+		restore(t, c, g, summary, file)
+		waits := func(name string, want time.Duration) {
+			began := time.Now()
+			l, err := c.Lock(t.Context(), name, brief)
+			if waited := time.Since(began); err != nil || (waited-want).Abs() > time.Second || l.Unlock(t.Context()) != nil {
+				t.Errorf("%s waited for %v, and not %v: %v", name, waited, want, err)
+			}
+		}
+		waits("other", brief.TTL)
+		waits(forgotten.name, time.Minute-brief.TTL)
+		do(t, c, GrantLease(brief.TTL)) // the group keeps time only while there is a lease
+		time.Sleep(brief.TTL)
+		g.NewEpoch(true)
+		waits(forgotten.name, brief.TTL)
+	})
+}

@@ -140,8 +140,11 @@ func (m *Machine) eachEpoch(from int64, visit func(key []byte, record *pb.Epoch)
 	})
 }
 
-func (m *Machine) listEpochs(after uint64) *pb.EpochsResponse {
-	response := &pb.EpochsResponse{IntactMillis: m.intactMillis()}
+func (m *Machine) listEpochs(r *pb.EpochsRequest) *pb.EpochsResponse {
+	response, after := &pb.EpochsResponse{IntactMillis: m.intactMillis()}, r.After
+	if len(r.Lock) > 0 {
+		response.ForgottenTtl = m.forgottenTTL(r.Lock)
+	}
 	if after < uint64(m.meta.epoch) {
 		m.eachEpoch(int64(after+1), func(_ []byte, record *pb.Epoch) bool {
 			if record.Epoch > after {

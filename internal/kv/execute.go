@@ -112,7 +112,7 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 	case *pb.Request_Hash:
 		response.Result = &pb.Response_Hash{Hash: m.hash(op.Hash.Revision)}
 	case *pb.Request_Epochs:
-		response.Result = &pb.Response_Epochs{Epochs: m.listEpochs(op.Epochs.After)}
+		response.Result = &pb.Response_Epochs{Epochs: m.listEpochs(op.Epochs)}
 	case *pb.Request_Backup:
 		response.Result = &pb.Response_Backup{Backup: m.backUp(op.Backup)}
 	case *pb.Request_Restore:

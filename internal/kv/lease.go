@@ -140,7 +140,7 @@ func (m *Machine) revoke(id int64) (finished bool) {
 	finished = m.removeAttached(id)
 	if e := m.request.ending; e != nil {
 		e.finished = finished
-	} else if !finished && len(m.request.pending) > 0 && m.meta.wholeEndings {
+	} else if !finished && len(m.request.pending) > 0 && m.meta.format5 {
 		m.request.ending = &ending{lease: id, next: m.firstMoment()}
 	}
 	switch {

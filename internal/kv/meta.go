@@ -52,11 +52,11 @@ type meta struct {
 	// If any of the flags is set, they add a last byte, which makes the row's length odd.
 	// audited says that there are audit trails, and sweeping that there are endings: see endings.go.
 	audited, sweeping bool
-	// wholeEndings is set by the first claim of format 5. In a log from before that, each slice of a lease was a revision.
-	wholeEndings bool
+	// format5 is set by the first claim of that format. A log from before it must replay with no endings and no forgotten holders.
+	format5 bool
 }
 
-func (t *meta) flags() [3]*bool { return [...]*bool{&t.audited, &t.sweeping, &t.wholeEndings} }
+func (t *meta) flags() [3]*bool { return [...]*bool{&t.audited, &t.sweeping, &t.format5} }
 
 // totals count keys and leases, and what the quota charges for them.
 type totals struct{ keys, leases, dataBytes int64 }

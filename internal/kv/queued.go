@@ -1,11 +1,6 @@
 package kv
 
-import (
-	"bytes"
-	"strconv"
-
-	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-)
+import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 
 // A key's attachment to its lease can bear a note for package queue: see PutRequest.queued_at.
 // It goes with the key or its lease, and a repair drops it.
@@ -33,11 +28,14 @@ func encodeQueued(at int64) []byte {
 }
 
 func (m *Machine) queuedAt(kv *pb.KeyValue) int64 {
-	var id [17]byte
-	if kv.Lease == 0 || !bytes.HasSuffix(kv.Key, strconv.AppendInt(id[:0], kv.Lease, 16)) { // which spares a backup nearly all look-ups
+	if kv.Lease == 0 {
 		return 0
 	}
-	row, _ := m.store.Get(m.key(attachments, kv.Key, kv.Lease))
+	attachment := m.key(attachments, kv.Key, kv.Lease)
+	if _, _, ok := queueOf(attachment); !ok { // which spares a backup nearly all look-ups
+		return 0
+	}
+	row, _ := m.store.Get(attachment)
 	in := reader{rest: row}
 	return in.number()
 }

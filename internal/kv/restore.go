@@ -259,6 +259,9 @@ func (m *Machine) DropRestore() {
 // installStaged replaces every key, lease and producer. It frees the staged rows as it goes, so it needs
 // no more memory than the state had before.
 func (m *Machine) installStaged() {
+	if m.meta.format5 {
+		m.noteForgotten()
+	}
 	for _, t := range [...]table{accounts, attachments, leases, pages, tombstones} {
 		m.drop(t.all())
 	}

@@ -15,6 +15,7 @@ const (
 	cohorts        table = 'c' // nothing: the ages of the leases
 	tombstones     table = 'd' // key: the record of its deletion, while history has that
 	epochs         table = 'e' // epoch: a pb.Epoch
+	forgotten      table = 'f' // name of a lock: the longest TTL of the places that a restore took from its queue
 	pages          table = 'h' // moment of the last item: a page of history
 	records        table = 'k' // key: a record
 	leases         table = 'l' // id: a lease

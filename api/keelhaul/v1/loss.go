@@ -17,12 +17,17 @@ func (r *EpochsResponse) LastLoss() (index uint64) {
 
 // GraceLeft returns how much longer nobody may take a lock. A loss may have forgotten a holder, who
 // is at work until its lease would have ended. That is at most grace after the epoch opened, if grace
-// is no less than that lease's TTL.
+// is no less than that lease's TTL. A longer one counts if the group knows of it.
 func (r *EpochsResponse) GraceLeft(grace time.Duration) time.Duration {
 	if r.LastLoss() == 0 {
 		return 0
 	}
-	return max(grace-time.Duration(r.IntactMillis)*time.Millisecond, 0)
+	return max(r.Grace(grace)-time.Duration(r.IntactMillis)*time.Millisecond, 0)
+}
+
+// Grace returns the whole wait for a lock whose users have a TTL.
+func (r *EpochsResponse) Grace(ttl time.Duration) time.Duration {
+	return max(ttl, time.Duration(r.GetForgottenTtl())*time.Second)
 }
 
 // AsksForWay reports whether a key in a lock's queue has been created anew in its place, since a waiter joined at a revision.

@@ -2047,7 +2047,9 @@ func (x *NextManifestResponse) GetInForce() uint32 {
 type EpochsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only epochs above this one are wanted.
-	After         uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	// The name of a lock, for forgotten_ttl.
+	Lock          []byte `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2089,6 +2091,13 @@ func (x *EpochsRequest) GetAfter() uint64 {
 	return 0
 }
 
+func (x *EpochsRequest) GetLock() []byte {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
 type EpochsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first. Only the latest are kept, and a reset can lose earlier
@@ -2096,7 +2105,9 @@ type EpochsResponse struct {
 	Epochs []*Epoch `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// At least so many milliseconds have passed since the last epoch that lost writes.
 	// A majority has timed them. They are brought up to date while there are leases.
-	IntactMillis  int64 `protobuf:"varint,2,opt,name=intact_millis,json=intactMillis,proto3" json:"intact_millis,omitempty"`
+	IntactMillis int64 `protobuf:"varint,2,opt,name=intact_millis,json=intactMillis,proto3" json:"intact_millis,omitempty"`
+	// The longest TTL, up to an hour, of the leases whose keys a restore has taken from that lock's queue.
+	ForgottenTtl  int64 `protobuf:"varint,3,opt,name=forgotten_ttl,json=forgottenTtl,proto3" json:"forgotten_ttl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2141,6 +2152,13 @@ func (x *EpochsResponse) GetEpochs() []*Epoch {
 func (x *EpochsResponse) GetIntactMillis() int64 {
 	if x != nil {
 		return x.IntactMillis
+	}
+	return 0
+}
+
+func (x *EpochsResponse) GetForgottenTtl() int64 {
+	if x != nil {
+		return x.ForgottenTtl
 	}
 	return 0
 }
@@ -2487,12 +2505,14 @@ const file_keelhaul_v1_request_proto_rawDesc = "" +
 	"\x14NextManifestResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x1a\n" +
 	"\bproposal\x18\x02 \x01(\fR\bproposal\x12\x19\n" +
-	"\bin_force\x18\x03 \x01(\rR\ainForce\"%\n" +
+	"\bin_force\x18\x03 \x01(\rR\ainForce\"9\n" +
 	"\rEpochsRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\"a\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
+	"\x04lock\x18\x02 \x01(\fR\x04lock\"\x86\x01\n" +
 	"\x0eEpochsResponse\x12*\n" +
 	"\x06epochs\x18\x01 \x03(\v2\x12.keelhaul.v1.EpochR\x06epochs\x12#\n" +
-	"\rintact_millis\x18\x02 \x01(\x03R\fintactMillis\"\xb5\x03\n" +
+	"\rintact_millis\x18\x02 \x01(\x03R\fintactMillis\x12#\n" +
+	"\rforgotten_ttl\x18\x03 \x01(\x03R\fforgottenTtl\"\xb5\x03\n" +
 	"\x05Epoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12%\n" +

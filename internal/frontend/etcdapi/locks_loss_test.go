@@ -281,3 +281,18 @@ func playLosses(t *testing.T, story func(s *scene, enter func(int64) *contender,
 		}
 	}
 }
+
+func TestLockWaitsOutTheLongerTTLOfAHolderThatARestoreForgot(t *testing.T) {
+	for _, enter := range entrances {
+		play(t, func(s *scene) {
+			enter(s, s.keptLease(time.Minute))
+			empty := &v1.Summary{Epoch: 1, Index: 1}
+			for _, step := range []*v1.RestoreRequest{{Id: 1, Step: &v1.RestoreRequest_Begin{Begin: empty}}, {Id: 1, Step: &v1.RestoreRequest_Page{Page: &v1.Page{Summary: empty}}}} {
+				must(backend.Ask(s.Context(), s.group, &v1.Request{Op: &v1.Request_Restore{Restore: step}}))
+			}
+			s.group.NewEpoch(true)
+			due := time.Now().Add(time.Minute)
+			s.holdsAfter(enter(s, s.briefLease()), due)
+		})
+	}
+}

@@ -22,7 +22,7 @@ import (
 func playEntrances(t *testing.T, story func(s *scene, enter func(int64) *contender, lose func())) {
 	for name, enter := range entrances {
 		for loss, lose := range losses {
-			for history, compacted := range map[string]bool{"": false, " and a compaction": true} {
+			for compacted, history := range map[bool]string{false: "", true: " and a compaction"} {
 				t.Run(name+" after "+loss+history, func(t *testing.T) {
 					play(t, func(s *scene) {
 						story(s, func(lease int64) *contender { return enter(s, lease) }, func() {

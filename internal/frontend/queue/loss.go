@@ -13,11 +13,11 @@ import (
 // loss up to date. They are never so long that a caller stays with a replica that has stopped serving.
 const firstGracePause, longestGracePause = 500 * time.Millisecond, 3 * time.Second
 
-func (q Queues) epochs(ctx context.Context) (*v1.Response, error) {
-	return q.do(ctx, &v1.Request{Op: &v1.Request_Epochs{Epochs: &v1.EpochsRequest{}}})
+func (q Queues) epochs(ctx context.Context, lock []byte) (*v1.Response, error) {
+	return q.do(ctx, &v1.Request{Op: &v1.Request_Epochs{Epochs: &v1.EpochsRequest{Lock: lock}}})
 }
 
-// awaitGrace waits until no forgotten holder can be at work whose TTL was at most the caller's, and
+// awaitGrace waits until no forgotten holder can be at work whose TTL is known, or was at most the caller's, and
 // notes in which epoch that is so. Meanwhile it renews a lease that the call has granted, which its client cannot.
 //
 // A call waits before it joins. A key at the head of a queue cannot be taken back, so
@@ -45,7 +45,7 @@ func (q Queues) awaitGrace(ctx context.Context, p *Place) error {
 
 // graceLeft is one step of awaitGrace.
 func (q Queues) graceLeft(ctx context.Context, p *Place) (left, ttl time.Duration, err error) {
-	epochs, err := q.epochs(ctx)
+	epochs, err := q.epochs(ctx, p.Name)
 	if err != nil {
 		return 0, 0, err
 	}

@@ -20,7 +20,7 @@ func (q Queues) lastLoss(ctx context.Context, epoch uint64) (int64, error) {
 	if epoch == 1 {
 		return 0, nil
 	}
-	response, err := q.epochs(ctx)
+	response, err := q.epochs(ctx, nil)
 	return int64(response.GetEpochs().LastLoss()), err
 }
 
