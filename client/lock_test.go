@@ -309,16 +309,22 @@ func TestALockOutlivesASilentHomeWhileAnotherCallIsRefused(t *testing.T) {
 	})
 }
 
+// undoRelease releases a lock, and restores a backup from just before that.
+func undoRelease(t *testing.T, c *Client, g *nativetest.Group, l *Lock) {
+	file := new(bytes.Buffer)
+	summary, err := backup.Write(file, backup.Take(t.Context(), c.Ask))
+	if err = errors.Join(err, l.Unlock(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	restore(t, c, g, summary, file)
+}
+
 func TestAReleasedLockFailsItsFenceAfterARestore(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
-		c, file := connect(t, g), new(bytes.Buffer)
+		c := connect(t, g)
 		released := lock(t, c, LockOptions{})
 		kept := If(released.Held())
-		summary, err := backup.Write(file, backup.Take(t.Context(), c.Ask))
-		if err = errors.Join(err, released.Unlock(t.Context())); err != nil {
-			t.Fatal(err)
-		}
-		restore(t, c, g, summary, file)
+		undoRelease(t, c, g, released)
 		if !do(t, c, If(released.queued())).Succeeded || do(t, c, If(released.Held())).Succeeded || do(t, c, kept).Succeeded {
 			t.Error("its key is not back, or its fence holds again")
 		}

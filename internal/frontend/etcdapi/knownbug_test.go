@@ -103,3 +103,33 @@ func TestKnownBugALockDoesNotWaitOutTheLongerTTLOfAForgottenHolder(t *testing.T)
 		knownbug.Shows(s, wrong)
 	})
 }
+
+// If the disks were old, the silent key holds the lock.
+func TestKnownBugAHolderThatCallsAgainAheadOfASilentKeyIsRefused(t *testing.T) {
+	play(t, func(s *scene) {
+		lease := s.briefLease()
+		s.enter(lease)
+		s.put("x/silent", "")
+		s.group.RollCall(0)
+		again := s.enter(lease)
+		if time.Sleep(2 * briefTTL); !again.done.Load() {
+			s.Fatal("it still waits")
+		}
+		knownbug.Shows(s, knownbug.Only(s, again.err, "another client may hold this lock"))
+	})
+}
+
+func TestKnownBugAHolderThatCallsAgainBehindAKeyThatCameBackPassesForAWaiter(t *testing.T) {
+	play(t, func(s *scene) {
+		earlier, holder := s.briefLease(), s.briefLease()
+		s.enter(earlier)
+		must(s.Txn(s.Context(), recipe(holder, false))) // the epoch loses the deletion that made this key the first
+		s.group.NewEpoch(true)
+		again, rival := s.enter(holder), s.enter(earlier)
+		var wrong error
+		if time.Sleep(2 * briefTTL); rival.holds() && !again.done.Load() {
+			wrong = errors.New("another has the lock, and the holder's call only waits")
+		}
+		knownbug.Shows(s, wrong)
+	})
+}

@@ -1,0 +1,30 @@
+# No replica can know who held a lock in the writes that were lost
+
+2027-01-09
+
+**Problem.** After a majority of disks goes back in time, a lock can have two holders. To rule that out, a holder can be refused after a harmless blackout.
+
+**How we knew.** Take two runs that are the same until some moment, and then lose power. In the first nothing else has happened. In the second the lock has passed to B, and the disks go back to that moment.
+All replicas boot with the same bytes. A stock client that holds a lock sends only renewals, which name no key, and so does one that is idle. So both runs bring the same requests too.
+
+| B | somebody asks for the lock | the first run | the second |
+| --- | --- | --- | --- |
+| was granted a long lease after that moment | for the first time | It must win. | It must wait for B's TTL, which can be 285 years. |
+| had a lease, and no key | for the first time | It must win. | It must wait for as long as B renews. |
+| had a key behind A's, and is silent | A, again | A must keep the lock. | A must not win. |
+| had a key behind A's, and calls again | A, again | A must keep the lock. | B must keep it. |
+
+**Options.** Waiting has no bound in the first three rows, so it would stop locks for good after every blackout.
+
+1. *Refuse locks to long leases, and wait out the cap.* That mends the first row. But etcd takes any TTL, an import keeps its locks, and the wait is promised to be one TTL.
+2. *End every lease at such an epoch.* That mends the second and third. But a roll call and a restore promise to keep leases, and confirmed keys would go with them.
+3. *Remember the TTLs that a lock has had.* B may be its first user.
+4. *Have a restore keep B's key, or end B's lease.* A restore does know B. But it promises exactly the backup's keys and leases. A hidden key would never go, since a Resign of a missing key deletes nothing.
+
+**Choice.** No fix keeps the other promises, so the first two rows stay open. A restore [waits out B's TTL](../bugs/a-restore-forgot-a-holders-longer-ttl.md). In the third row A is refused, which is safe.
+In the fourth A wins, and B's call is not answered. That is safe unless B works on without the answer.
+
+**Wrong guesses.** That a holder cannot both keep its place and get a higher token, and that waiters cannot be told from holders. [Both can be done](../bugs/stale-keys-had-three-rules.md).
+
+The expected failures are `TestKnownBugALockDoesNotWaitOutTheLongerTTLOfAForgottenHolder`, `TestKnownBugAStockHolderWhoseLeaseOutlivesItsKeyIsNotTold`,
+`TestKnownBugAHolderThatCallsAgainAheadOfASilentKeyIsRefused` and `TestKnownBugAHolderThatCallsAgainBehindAKeyThatCameBackPassesForAWaiter`.
