@@ -313,7 +313,7 @@ func TestABusyWatchLeavesRoomForOtherWork(t *testing.T) {
 
 func TestASlowWatchReadsLittleAhead(t *testing.T) {
 	play(t, func(s *scene, c *driver) {
-		if s.language != "c" {
+		if !strings.HasPrefix(s.language, "c") {
 			s.Skip("only in C does a callback's call read for the watch")
 		}
 		const changes, size = 1000, 40_000
