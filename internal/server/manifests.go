@@ -42,7 +42,7 @@ func (s *server) reportManifest() change.Report {
 	admitted := view.State == consensus.StateServing || view.State == consensus.StateStandby
 	return change.Report{
 		Group: latest.Group, Seat: protocol.Seat(s.config.Seat), Manifest: latest.Public(), Lasting: s.config.ManifestLasts(),
-		Ready: admitted && view.Members == latest.Membership() && !s.overslept(time.Now()),
+		Ready: admitted && !view.Stalled.Has(protocol.Seat(s.config.Seat)) && view.Members == latest.Membership() && !s.overslept(time.Now()),
 	}
 }
 

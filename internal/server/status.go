@@ -109,6 +109,11 @@ func (s *server) diskTrouble() string {
 	return "failing"
 }
 
+// cannotWrite reports whether this replica's disk refuses its writes, so that it gives no votes.
+func (s *server) cannotWrite(stalled protocol.Seats) bool {
+	return stalled.Has(protocol.Seat(s.config.Seat)) && s.diskTrouble() != ""
+}
+
 func (s *server) status(detailed bool) Status {
 	overslept := s.overslept(time.Now())
 	view, m := s.View(), s.metrics
@@ -118,7 +123,7 @@ func (s *server) status(detailed bool) Status {
 	state, shown := view.State, view.Applied
 	if state == consensus.StateServing {
 		seal := protocol.Seal{AppliedState: view.Confirmed, Signatures: view.ConfirmedBy}
-		if shown = seal.AppliedState; !s.config.Signer().Seals(&seal) || overslept {
+		if shown = seal.AppliedState; !s.config.Signer().Seals(&seal) || overslept || s.cannotWrite(view.Stalled) {
 			state = consensus.StateCatchingUp
 		} else if view.Cold {
 			state = stateWarming

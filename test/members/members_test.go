@@ -2,6 +2,7 @@ package members
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -137,4 +138,20 @@ func TestEveryCopyOfAManifestRotsAndHeals(t *testing.T) {
 	g.settle()
 	g.awaitKept(0)
 	g.load()()
+}
+
+func TestARemovalDoesNotCountOnAMemberThatCannotWrite(t *testing.T) {
+	g := start(t, cluster.Options{Replicas: 3})
+	c, empty := g.client(0, 2), g.FillDisk(1)
+	g.eventually(func() error {
+		must(c.Put(t.Context(), "k", nil))
+		if g.status(1).State == cluster.Serving {
+			return errors.New("r2 says that it serves, and so votes")
+		}
+		return nil
+	})
+	g.refuses("remove r3 --timeout 10s", "have passed")
+	must(c.Put(t.Context(), "k", nil))
+	empty()
+	g.remove(2)
 }
