@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/keelhaul/keelhaul/internal/config/manifest"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
@@ -101,6 +102,11 @@ func (c *Config) latestManifest(texts ...[]byte) (latest *manifest.Manifest, los
 	for i, path := range append([]string{c.keptManifest()}, c.spareManifests()...) {
 		text, err := readFile(path)
 		texts, existed, unread = append(texts, text), existed || i == 0 && err == nil, unread || unreadable(path, err)
+	}
+	// If not even its name can be read, there may never have been one, and then no peer would end the wait.
+	// So only a founder waits that could revive the first group alone.
+	if _, err := os.Lstat(c.keptManifest()); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+		unread = unread || c.founding().Founders == 1 && c.identity != identity{}
 	}
 	if unread && c.latestOf(texts).Number() == 0 {
 		return c.founding(), true

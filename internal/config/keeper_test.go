@@ -22,3 +22,15 @@ func TestAManifestThatCannotBeReadDoesNotPassForNone(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneFounderWaitsIfItCannotLookForItsManifest(t *testing.T) {
+	for founders, waits := range map[int]bool{1: true, 3: false} {
+		dir, _ := mustInit(t, Plan{Replicas: founders})
+		kept := filepath.Dir(mustLoad(t, Path(dir, 0)).keptManifest())
+		check(t, os.RemoveAll(kept))
+		check(t, os.Symlink(kept, kept))
+		if mustLoad(t, Path(dir, 0)).IsMember() == waits {
+			t.Errorf("as one of %d founders it should wait: %v", founders, waits)
+		}
+	}
+}
