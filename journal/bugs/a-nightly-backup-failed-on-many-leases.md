@@ -2,7 +2,7 @@
 
 2027-01-09
 
-**How it showed.** An independent tester of the operator's tools backed up with a certificate of `--read-all-keys`. From about 125,000 leases on, it always failed.
+**How it showed.** An independent tester of the operator's tools backed up with a certificate of `--read-all-keys`. From about 225,000 leases on, it always failed.
 
 **Cause.** The last page has all leases, and a limited name's request has a sixteenth of the limit on work.
 

@@ -78,7 +78,7 @@ func (r *Revocations) verifyOutside(sent []*x509.Certificate, now time.Time) (*C
 	err = ErrUntrusted
 	for _, root := range r.policy.Roots {
 		for _, chain := range chains {
-			if !root.Equal(chain[len(chain)-1]) {
+			if !root.Equal(chain[len(chain)-1]) || r.leavesAuthority(root, chain) {
 				continue
 			}
 			c := outsideCredential(root, chain, r.above(root, vouched))
@@ -93,6 +93,13 @@ func (r *Revocations) verifyOutside(sent []*x509.Certificate, now time.Time) (*C
 		return revoked, nil
 	}
 	return nil, err
+}
+
+// leavesAuthority reports whether a chain passes through what was trusted under another name than its root's.
+func (r *Revocations) leavesAuthority(root Root, chain []*x509.Certificate) bool {
+	return slices.ContainsFunc(r.formerRoots, func(former Root) bool {
+		return former.Authority != root.Authority && slices.ContainsFunc(chain[:len(chain)-1], former.Equal)
+	})
 }
 
 // above returns the known certificates from which a trusted intermediate descends. To revoke one revokes it too.

@@ -186,6 +186,16 @@ func TestKnownBugARevokedIntermediateThatWasNeverTrustedCanBeLeftOut(t *testing.
 	knownbug.Shows(t, wrong)
 }
 
+func TestARemovedAuthorityDoesNotPassForTheOneAboveIt(t *testing.T) {
+	for authority, want := range map[string]error{"vendor": ErrUntrusted, Outside: nil} {
+		u := newUtility(t)
+		issuing := u.corp.Issue("issuing", rightstest.AsAuthority)
+		u.set(true, NewRoot(authority, issuing.Chain[0]).Line)
+		u.set(false, NewRoot(authority, issuing.Chain[0]).Line)
+		u.want(want, issuing.Issue("rtu-7"))
+	}
+}
+
 // Authorities that count their serial numbers give the same ones.
 func TestASerialNumberRevokesNoMoreThanIsMeant(t *testing.T) {
 	u, serial := newUtility(t), big.NewInt(0x1000)
