@@ -6,7 +6,7 @@
 
 **Cause.** Only `member add` compared a seat's files with the manifest, and only `cert` learnt the group's revocations.
 
-**Fix.** `cert renew` first makes the present holder's files, `bundle` refuses a removed member's, and `member add` learns the revocations.
+**Fix.** `cert renew` first learns the members, which a second tester found missing, and makes the present holder's files, `bundle` refuses a removed member's, and `member add` learns the revocations.
 
 **Test.** `TestASecondCopyHandsOutNoKeysOfASeatsFormerHolder` and `TestASecondCopyAddsNoMemberWhoseKeysAreRevoked`.
 

@@ -20,12 +20,12 @@ func runIn(dir, line string) error {
 
 func TestASecondCopyHandsOutNoKeysOfASeatsFormerHolder(t *testing.T) {
 	g := start(t, cluster.Options{Replicas: 3})
-	other := g.moveAway(0, 1, 2)
+	listed, other := g.moveAway(0, 1, 2), g.moveAway(0, 1, 2)
 	g.remove(2)
 	g.wipe(2)
 	g.add(2)
-	must(0, runIn(other, "member list"))
-	if err := runIn(other, "bundle r3"); !strings.Contains(fmt.Sprint(err), "has been removed") {
+	must(0, runIn(listed, "member list"))
+	if err := runIn(listed, "bundle r3"); !strings.Contains(fmt.Sprint(err), "has been removed") {
 		t.Error("a bundle of the former holder ends with", err)
 	}
 	must(0, runIn(other, "cert renew r3"))
