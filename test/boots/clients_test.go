@@ -201,7 +201,7 @@ func TestWatchesAndLeasesGoOnAfterBlackouts(t *testing.T) {
 	last := g.put("last")
 	expect("last")
 
-	for renewal := next(t, renewals); renewal.GetRaftTerm() != last.Epoch; renewal = next(t, renewals) {
+	for renewal := next(t, renewals); renewal == nil || renewal.GetRaftTerm() != last.Epoch; renewal = next(t, renewals) {
 		if renewal == nil {
 			t.Fatal("clientv3 has given up its lease")
 		}
