@@ -124,14 +124,21 @@ func (f *exportFlags) exportRequests(command *cobra.Command, files *replica.Conf
 		err = errors.Join(err, fmt.Errorf("writes after index %d may also be in the checkpoint, and so only in a backup; "+
 			"if the group has kept a later index, give that to --after", f.after))
 	}
-	if slices.ContainsFunc(records, restores) {
+	if holdRestore(records) {
 		err = errors.Join(err, errors.New("a restore or an import is among these writes, and its keys are only in a backup"))
 	}
 	return errors.Join(err, printRequests(command.OutOrStdout(), records, state, f.asJSON))
 }
 
-func restores(record protocol.Record) bool {
-	return slices.ContainsFunc(record.Bodies, func(batch protocol.Batch) bool { return kv.Restores(batch.Data) })
+func holdRestore(records []protocol.Record) bool {
+	for _, record := range records {
+		for _, batch := range record.Bodies {
+			if earlier, last := kv.Restores(batch.Data); earlier || last && record.Epoch != records[len(records)-1].Epoch {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func exportBackup(command *cobra.Command, group uint64, files *replica.Config, history replica.History, path string) error {

@@ -119,3 +119,12 @@ func TestAListOfWritesThatLacksARestoreFails(t *testing.T) {
 		t.Error("it ends with", err)
 	}
 }
+
+func TestALateCopyOfARestoresLastStepIsNoRestore(t *testing.T) {
+	last := &pb.RestoreRequest{Id: 1, Step: &pb.RestoreRequest_Page{Page: &pb.Page{Summary: &pb.Summary{Epoch: 1, Index: 1}}}}
+	data := kv.AppendRequest(nil, pb.WrapRequest(&pb.Request{Op: &pb.Request_Restore{Restore: last}}))
+	records := []protocol.Record{{Entry: protocol.Entry{Epoch: 2}, Bodies: []protocol.Batch{{Data: data}}}, {Entry: protocol.Entry{Epoch: 3}}}
+	if holdRestore(records[:1]) || !holdRestore(records) {
+		t.Error("it should count only if an epoch follows it")
+	}
+}

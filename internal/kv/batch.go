@@ -83,14 +83,17 @@ func Writes(data []byte) iter.Seq[*pb.Request] {
 }
 
 // Restores reports whether a batch has a step of a restore, which changes keys by none of its [Writes].
-func Restores(data []byte) bool {
+// The last step opens an epoch and gets no answer, so copies of it may follow that epoch.
+func Restores(data []byte) (earlier, last bool) {
 	plain, _ := unpack(nil, data)
 	for by, request := range requests(plain) {
-		if r, _ := by.open(request); r.GetRestore() != nil {
-			return true
+		if r, _ := by.open(request); r.GetRestore().GetPage().GetSummary() != nil {
+			last = true
+		} else if r.GetRestore() != nil {
+			earlier = true
 		}
 	}
-	return false
+	return earlier, last
 }
 
 func (a author) open(request []byte) (r *pb.Request, wrapped []byte) {

@@ -122,12 +122,12 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 		r.Ballot = chain[len(chain)-1].Certificate.Ballot
 	}
 	var refused []bool
+	before := r.first // A state that awaits a reset, as at the end of a restore, has no index.
 	r.refused, m.kv.OnWrite = map[checksum.Hash][]bool{}, func(was bool) { refused = append(refused, was) }
 	for _, record := range chain {
 		if salvaged && record.Reset.Salvaged {
 			break // it would hide the lost parts of the state, as if they had been empty
 		}
-		before := m.State.Index
 		refused = nil
 		m.apply(&protocol.Apply{Record: record, Outdated: true}, new(checkpointer), nil)
 		if m.State.Point == record.Point() && m.State.Index != math.MaxUint64 {
@@ -135,6 +135,7 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 			if r.Position = record.Position; m.State.Index > before {
 				r.steps = append(r.steps, indexStep{record.Position, m.State.Index})
 			}
+			before = m.State.Index
 		}
 	}
 	r.Beyond = anyBeyond(records, r.Position)

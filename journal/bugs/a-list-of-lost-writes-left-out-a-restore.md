@@ -11,3 +11,5 @@
 **Test.** `TestAListOfWritesThatLacksARestoreFails`.
 
 **Cost.** It also fails for a restore that was cut short, and changed nothing.
+
+**A second tester** saw it fail just after a restore that was kept. The replay had not noted the index at which that epoch opened, and a copy of the last step follows it. Such a step now counts only before an epoch: `TestAListOfLostWritesFailsOnlyForARestoreThatWasLost`.
