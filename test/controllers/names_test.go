@@ -5,6 +5,7 @@ package controllers
 import (
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,5 +44,24 @@ func TestACallWaitsOutADeadNameServer(t *testing.T) {
 		c, lookUpsTake := s.connectByName(40 * time.Second)
 		lookUpsTake(5)
 		c.want("get k", "missing")
+	})
+}
+
+func TestCReachesAGroupOfNineOverALinkWithSlowHandshakes(t *testing.T) {
+	playWithTLS(t, func(s *scene, _ *driver) {
+		if s.language != "c" {
+			s.Skip("the others time a handshake otherwise")
+		}
+		s.network.passOnly(func(p packet) bool {
+			const handshake = 22 // the type of a TLS record
+			if !p.isReply && p.bytes[0] == handshake {
+				s.network.mutex.Unlock()
+				time.Sleep(1300 * time.Millisecond)
+				s.network.mutex.Lock()
+			}
+			return true
+		})
+		c := s.drive(s.environment("client", slices.Repeat(s.network.endpoints, 3)), 10*time.Second)
+		await(s.T, "an answer", func() bool { return c.ask("get k") == "missing" })
 	})
 }

@@ -322,12 +322,18 @@ static void finish_attempt(struct call *call, CURLcode code) {
         take_reply(call);
 }
 
-/* How much longer than its patience an attempt may take to connect: the look-up, TCP and TLS are timed apart. */
-static int64_t time_to_connect(const struct attempt *attempt) {
-    curl_off_t looked_up = 0, connected = 0;
-    curl_easy_getinfo(attempt->transfer, CURLINFO_NAMELOOKUP_TIME_T, &looked_up);
-    curl_easy_getinfo(attempt->transfer, CURLINFO_CONNECT_TIME_T, &connected);
-    return looked_up ? khi_max(looked_up, connected) / 1000 : LOOK_UP_MS;
+static curl_off_t microseconds_to(const struct call *call, CURLINFO step) {
+    curl_off_t taken = 0;
+    curl_easy_getinfo(call->attempt.transfer, step, &taken);
+    return taken;
+}
+
+/* How much longer than its patience an attempt may take to connect. Its look-up is timed apart. */
+static int64_t time_to_connect(const struct call *call) {
+    curl_off_t looked_up = microseconds_to(call, CURLINFO_NAMELOOKUP_TIME_T);
+    /* Once a majority has been too slow, the link is to blame. */
+    size_t majorities = call->client->slow_handshakes / (call->client->endpoints / 2 + 1);
+    return (looked_up ? looked_up / 1000 : LOOK_UP_MS) + PATIENCE_MS * khi_min((int64_t)majorities, 2);
 }
 
 static bool silent_too_long(const struct call *call, int64_t now) {
@@ -336,7 +342,7 @@ static bool silent_too_long(const struct call *call, int64_t now) {
     if (call->attempt.paused)
         return false;
     int64_t patience = (call->kind == STREAM ? STREAM_PATIENCE_MS : PATIENCE_MS) + call->attempt.allowance;
-    int64_t connecting = call->attempt.sent ? 0 : time_to_connect(&call->attempt);
+    int64_t connecting = call->attempt.sent ? 0 : time_to_connect(call);
     return now - call->attempt.heard >= patience * doubling(call, 3) + connecting;
 }
 
@@ -360,12 +366,18 @@ void khi_drive_calls(kh_client *client, int wait_ms) {
     for (CURLMsg *ended; (ended = curl_multi_info_read(client->transfers, &count));) {
         char *call;
         curl_easy_getinfo(ended->easy_handle, CURLINFO_PRIVATE, &call);
+        curl_off_t handshake = microseconds_to((void *)call, CURLINFO_APPCONNECT_TIME_T);
+        if (handshake > 0 && handshake / 1000 < PATIENCE_MS)
+            client->slow_handshakes = 0;
         finish_attempt((void *)call, ended->data.result);
     }
 
     for (struct call *call = client->calls; call; call = call->next) {
-        if (call->attempt.transfer && (now >= call->deadline || silent_too_long(call, now)))
+        if (call->attempt.transfer && (now >= call->deadline || silent_too_long(call, now))) {
+            if (!call->attempt.sent)
+                client->slow_handshakes++;
             fail_attempt(call, LOST, "timed out");
+        }
         if (call->state == RUNNING && now >= call->deadline)
             fail_call(call, "", call->outcome.message);
     }

@@ -72,6 +72,7 @@ struct task {
 struct kh_client {
     char **urls;
     size_t endpoints, home; /* Home gets every request, until it fails one. */
+    size_t slow_handshakes; /* that have timed out since one was quick */
     char *ca, *cert, *key, *producer;
     uint64_t known_sequence;
     /* A program may ask for its sequence and not go back, so this holds until a write goes back, or is refused. */
