@@ -107,7 +107,11 @@ func (a author) open(request []byte) (r *pb.Request, wrapped []byte) {
 func (a author) openWrite(request []byte) (*pb.Request, []byte) {
 	r, wrapped := a.open(request)
 	switch r.GetOp().(type) {
-	case *pb.Request_Put, *pb.Request_DeleteRange, *pb.Request_Add, *pb.Request_Txn, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke:
+	case *pb.Request_Put:
+		if !onlyNotes(r.GetPut()) {
+			return r, wrapped
+		}
+	case *pb.Request_DeleteRange, *pb.Request_Add, *pb.Request_Txn, *pb.Request_LeaseGrant, *pb.Request_LeaseRevoke:
 		return r, wrapped
 	}
 	return nil, nil

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -163,4 +164,24 @@ func TestALogOfAnEarlierFormatStillEndsALargeLeaseInSeveralRevisions(t *testing.
 	if r.sweepOnce(); r.Index() != first+1 {
 		t.Error("its second slice took no revision")
 	}
+}
+
+// replaysTruly checks that a state which has lost a key stops at a request, or gives it its true outcome.
+func (r rig) replaysTruly(lost string, op any) {
+	r.t.Helper()
+	salvaged := r.reloadWithout(func(chunk []byte) bool { return bytes.Contains(chunk, text("k"+lost)) })
+	if !salvaged.store.Incomplete() {
+		r.t.Fatal("nothing is lost")
+	}
+	if got, want := salvaged.Apply([]Batch{batchOf(op)}, -1), r.Apply([]Batch{batchOf(op)}, -1); !got.NeedsReset && got.Index != want.Index {
+		r.t.Errorf("%v left the index at %d, and not %d", op, got.Index, want.Index)
+	}
+}
+
+func TestASalvageDoesNotTakeAnUnsweptKeyForALiveOne(t *testing.T) {
+	r := withLargeLease(t)
+	r.expect(&pb.LeaseRevokeRequest{Id: 1}, "LEASE_ENDING")
+	*r.given = Limits{}
+	r.replaysTruly("1/0009000", put("1/0009000", ""))
+	r.replaysTruly("1/0009000", &pb.TxnRequest{Compare: []*pb.Compare{{Key: text("1/0009000")}}, Success: ops(put("other", ""))})
 }

@@ -6,7 +6,7 @@ import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 // It goes with the key or its lease, and a repair drops it.
 
 func onlyNotes(r *pb.PutRequest) bool {
-	return r.QueuedAt != 0 && r.IgnoreValue && r.IgnoreLease && !r.Anew
+	return r.GetQueuedAt() != 0 && r.IgnoreValue && r.IgnoreLease && !r.Anew
 }
 
 func (m *Machine) noteQueued(r *pb.PutRequest) {

@@ -31,3 +31,17 @@ func TestAPutAnewJumpsNoQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestASalvageDoesNotGuessWhenAKeyWasCreatedAnew(t *testing.T) {
+	r := newRig(t, Limits{})
+	r.fill(300, sized("x/", 10))
+	key := text("x/0000100")
+	r.must(&pb.PutRequest{Key: key, Anew: true, CreateRevision: 102})
+	r.replaysTruly(string(key), &pb.TxnRequest{Compare: []*pb.Compare{{Key: key, Target: pb.CompareTarget_COMPARE_TARGET_CREATE, Number: 102}}, Success: ops(put("x/0000250", ""))})
+}
+
+func TestANoteIsNoWriteToExport(t *testing.T) {
+	for r := range Writes(batchOf(&pb.PutRequest{Key: text("x/1f"), IgnoreValue: true, IgnoreLease: true, QueuedAt: 7}).Data) {
+		t.Error(r)
+	}
+}

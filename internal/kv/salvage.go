@@ -149,7 +149,9 @@ type use struct{ replaces, returns bool }
 // passOver excuses an operation on one key that has had its true outcome. It charges for the
 // worst that the key's record may have been, and stops the replay if a limit may then have decided.
 func (m *Machine) passOver(guesses uint64, key []byte, found *record, u use) {
-	m.excuse(guesses, 1)
+	if m.excuse(guesses, 1); m.meta.sweeping && m.request.ending == nil && found.hasNoValue() {
+		m.requireExact() // the key may be unswept
+	}
 	unknown := int64(recordSlack)
 	if found.hasNoValue() {
 		unknown = m.replay.largest + int64(len(key))

@@ -86,6 +86,8 @@ func (m *Machine) lastChangesIn(gaps []span) map[string]record {
 				trace := record{written: moment{n.at.revision, traceStep}, created: n.at.revision, version: 1}
 				if before := decodeRecord(n.before); before.live() {
 					trace.created, trace.version = before.created, before.version+1
+				} else if before.written.revision == n.at.revision { // a put anew, which may have named its creation
+					return true
 				}
 				traces[string(n.key)] = trace
 			}
