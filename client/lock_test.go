@@ -255,8 +255,11 @@ func TestTheRevocationOfALargeLeaseSucceeds(t *testing.T) {
 	for i := range 1000 {
 		do(t, c, Put(fmt.Sprint("k/", i), nil).WithLease(lease))
 	}
-	if revoked := do(t, c, RevokeLease(lease)); revoked.Stamp.Index < 1003 || do(t, c, Count(Prefix("k/"))).Count != 0 {
-		t.Error("it took one revision, or keys are left:", revoked.Stamp)
+	g.Pass(time.Second) // for the group's first claim
+	revoked := do(t, c, RevokeLease(lease))
+	status, err := c.Ask(t.Context(), &pb.Request{Op: &pb.Request_Status{Status: new(pb.StatusRequest)}})
+	if err != nil || revoked.Stamp.Index != 1002 || status.GetStatus().Keys != 0 {
+		t.Error("it took several revisions, or keys are left:", revoked.Stamp, status, err)
 	}
 }
 

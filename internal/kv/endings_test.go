@@ -122,6 +122,52 @@ func TestSlicesOfALeaseLookLikeOneDeletion(t *testing.T) {
 	}
 }
 
+// The same, with many requests and slices in each entry, so that they share pages of history.
+func TestWritesBesideASliceKeepTheirPlaceInHistory(t *testing.T) {
+	for seed := range uint64(4) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		whole, sliced := newRig(t, Limits{}), newRig(t, Limits{})
+		key := func() string { return fmt.Sprintf("k%03d", random.IntN(300)) }
+		var seen []string
+		next, sweeping := int64(1), 0
+		for range 300 {
+			var list []any
+			for range random.IntN(16) {
+				lease := 1 + random.Int64N(3)
+				list = append(list, []any{
+					leased(key(), lease), leased(key(), lease), txn(leased("k"+key(), lease), leased(key(), lease), leased(key()+"k", lease)), grant(lease, maxTTL),
+					put(key(), fmt.Sprint(random.Int())), del(key(), ""), &pb.LeaseRevokeRequest{Id: lease, Again: random.IntN(12) > 0},
+				}[random.IntN(7)])
+			}
+			sliced.claim()
+			cut, votes := random.IntN(len(list)+1), Batch{Data: sliced.Tick(0)}
+			sliced.given.ResponseBytes = 150 // which is room for four deletions
+			replies := sliced.Apply([]Batch{batchOf(list[:cut]...), votes, batchOf(list[cut:]...)}, 0).Responses
+			*sliced.given = Limits{}
+			for i, reply := range slices.Concat(replies[0], replies[2]) {
+				if code := sliced.open(reply, encoded(list[i])).Error; code != pb.Error_ERROR_BUSY && code != pb.Error_ERROR_TOO_MUCH_WORK {
+					whole.do(list[i])
+				}
+			}
+			whole.Tick(0)
+			past := getAt("k", "l", max(int64(whole.Index())-random.Int64N(30), 1))
+			if got, want := show(sliced.do(past)), show(whole.do(past)); got != want {
+				t.Fatalf("seed %d: %v\n got %s\nwant %s", seed, past, got, want)
+			}
+			if seen = append(seen, sliced.events(&next)...); sliced.meta.sweeping {
+				sweeping++
+			}
+		}
+		for lease := range int64(4) {
+			sliced.must(&pb.LeaseRevokeRequest{Id: lease, Again: true})
+		}
+		want := whole.events(new(int64(1)))
+		if !slices.Equal(append(seen, sliced.events(&next)...), want) || !slices.Equal(sliced.events(new(int64(1))), want) || sweeping < 100 {
+			t.Fatalf("seed %d: after %d entries with an ending, their events differ", seed, sweeping)
+		}
+	}
+}
+
 func TestNoEpochBringsBackTheUnsweptKeysOfALease(t *testing.T) {
 	for name, interrupt := range map[string]func(rig){
 		"a roll call": func(r rig) { r.Reset(Reset{Epoch: 2, Horizon: horizon, RollCall: true}) },

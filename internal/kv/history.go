@@ -33,6 +33,9 @@ const pageSize = 3500
 
 // remember adds changes to the history.
 func (m *Machine) remember(changes []change, first moment) {
+	if first.step > 0 {
+		m.savePage() // which has later revisions
+	}
 	for step, c := range changes {
 		size := int64(len(c.after))
 		if after := decodeRecord(c.after); !after.live() {

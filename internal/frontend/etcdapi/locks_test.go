@@ -297,9 +297,11 @@ func TestRevocationOfALargeLeaseWaitsForItsLastKey(t *testing.T) {
 		for i := range 1000 {
 			must(s.Put(t.Context(), &pb.PutRequest{Key: fmt.Append(nil, "k", i), Lease: 1}))
 		}
+		time.Sleep(time.Second) // for the group's first claim
 		revoked, err := s.LeaseRevoke(t.Context(), &pb.LeaseRevokeRequest{ID: 1})
+		must(s.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: 1, TTL: 3600})) // which needs the last key to be swept
 		left := must(s.Range(t.Context(), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), CountOnly: true})).Count
-		if revoked.GetHeader().GetRevision() < 1003 || left != 0 {
+		if revoked.GetHeader().GetRevision() != 1002 || left != 0 {
 			t.Errorf("%v, %v, and %d keys are left", revoked, err, left)
 		}
 	})
