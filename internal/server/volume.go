@@ -16,7 +16,8 @@ import (
 
 // A replica whose files are out of reach is like a machine that is off: it stores nothing, and a roll call waits for it.
 // No length of time shows that those files are gone. It gives them up only when they are not needed, which is
-// when a majority serves without it, and has stored all that it may have acknowledged.
+// when a majority serves without it, and has stored all that it may have acknowledged. One that has
+// given a volume up counts for no such majority, since what lies under a mount point may not outlast a boot.
 
 // errVolumeGivenUp ends a server, so that the next can start on the files that are within reach.
 var errVolumeGivenUp = errors.New("gives up a volume")
@@ -31,7 +32,7 @@ func (s *server) guardFiles(files *replica.Config) {
 	for _, directory := range []*disk.Dir{&files.Log, &files.Marks, &files.Checkpoints, &files.Superseded} {
 		*directory = disk.Guarded(*directory, s.volumes.Check)
 	}
-	files.Claim = s.claimFiles
+	files.Claim, files.Displaced = s.claimFiles, s.displaced.Load
 }
 
 func (s *server) claimFiles() error { return s.claim.check(s.config, s.volumes) }
@@ -48,10 +49,17 @@ type volumeWait struct {
 // reviewVolumes keeps the record of the volumes up to date, and reports whether to give up files that are out of reach.
 func (s *server) reviewVolumes(w *volumeWait, now time.Time) (giveUp bool) {
 	displaced, err := s.volumes.Renew()
+	s.displaced.Store(displaced)
 	if errors.Is(err, volumes.ErrMissing) {
 		// The patience only saves a refill, if a volume is a little late.
 		patient := !displaced && now.Sub(w.since).Abs() < replica.LinkPatience
-		return w.relieved(s.replica.Relief()) && !patient && s.volumes.MayGiveUp()
+		if !w.relieved(s.replica.Relief()) || patient {
+			return false
+		}
+		if err = s.volumes.Writable(); err != nil {
+			s.events.emit(now, kindUnrecorded, "", "error", err)
+		}
+		return err == nil
 	}
 	if err != nil && !w.unrecorded {
 		s.events.emit(now, kindUnrecorded, "", "error", err)

@@ -169,6 +169,15 @@ func TestAVolumeThatNeverComesIsGivenUpWhileAMajorityServes(t *testing.T) {
 	m.waitsForItsVolume()
 	agree(t, group...)
 	m.reads("k", "v", written)
+
+	// But a majority does not give its volumes up in turn.
+	stop(group[1])
+	volumes[1].unmount()
+	start(group[1])
+	time.Sleep(replica.LinkPatience + 4*time.Second)
+	group[1].waitsForItsVolume()
+	volumes[1].mount()
+	agree(t, group...)
 }
 
 // hideLastCopy leaves a group powered off. Of the two holders of a write, r1 has an old disk, and r2's volume is not mounted.
@@ -275,4 +284,27 @@ func TestAVolumeIsNeededUntilAMajorityHasCaughtUpWithoutIt(t *testing.T) {
 			t.Errorf("wrong at %+v", step)
 		}
 	}
+}
+
+func TestAVolumeIsTakenBackThoughTheRecordsFileSystemIsFull(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	group, volumes := startOnVolumes(t)
+	defer stop(group...)
+	m := group[2]
+	stop(m)
+	kept := filepath.Dir(m.VolumesRecord())
+	must(t, syscall.Mount("none", kept, "tmpfs", 0, "size=256k"))
+	defer volume{t, "", kept}.unmount()
+	_, err := watchVolumes(m.Config).Renew()
+	must(t, err)
+	volumes[2].unmount()
+	giveUpVolumes(m.Config)
+	if err := os.WriteFile(kept+"/refill", make([]byte, 1<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal("it is not full:", err)
+	}
+	volumes[2].mount()
+	start(m)
+	agree(t, group...)
 }

@@ -12,10 +12,14 @@ spoke in a roll call for the newer files that it hid. Both times the replica its
 
 **Fix.** One rule, in both directions. A replica whose last files are out of reach, because a volume is missing or is mounted over them, is like a machine that is off. It takes other files only
 when a majority serves without it, and has stored all that it may have acknowledged. It then starts on them as after a boot, so that it sets aside what they hold and the group lacks.
-`go-on` may name a replica that has been unable to open its files since it started. The count of displaced replicas is gone, and so is the state of a volume that had come back.
+`go-on` may name a replica that has been unable to open its files since it started. The state of a volume that had come back is gone.
 A replica that cannot write its record gives nothing up. No file is removed or renamed while a volume is away, and no last words are left.
 
-**Test.** `TestARollCallWaitsForALateVolumeThatHasTheLastCopy`, `TestAVolumeThatComesBackAtABlackoutDoesNotSpeakForTheFilesThatItHides`,
+A second tester broke the first form of this rule twice. We had let a replica without its volume count for the next one's majority, so a rolling restart moved every copy to a container's layer,
+and a blackout lost all. Such a replica counts for none, as before. And the trial of whether the record could be written needed room, which a refill under the mount point had taken. It now writes in place.
+
+**Test.** `TestAVolumeThatNeverComesIsGivenUpWhileAMajorityServes`, `TestAVolumeIsTakenBackThoughTheRecordsFileSystemIsFull`,
+`TestARollCallWaitsForALateVolumeThatHasTheLastCopy`, `TestAVolumeThatComesBackAtABlackoutDoesNotSpeakForTheFilesThatItHides`,
 `TestAVolumeThatWasDeclaredDeadHasItsWritesSetAsideWhenItComes` and `TestAVolumeIsNeededUntilAMajorityHasCaughtUpWithoutIt`.
 
 **Cost.** A volume that dies in a blackout stops the group until an operator acts, as a dead machine does. So does one that was given up, and comes back in a blackout.

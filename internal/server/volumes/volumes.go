@@ -124,10 +124,13 @@ func (w *Watch) Renew() (displaced bool, err error) {
 // disk, so others must have all that the replica stored. None of its files may be open.
 func (w *Watch) GiveUp() error { return w.survey().save() }
 
-// MayGiveUp reports whether the record can be written.
-func (w *Watch) MayGiveUp() bool {
-	trial := w.config.VolumesRecord() + ".trial"
-	return errors.Join(config.WriteRecord(trial, w.survey().now), os.Remove(trial)) == nil
+// Writable returns the error of writing the record again as it is. That takes no new room, since the
+// replica itself may have filled that file system, with files that a volume now hides.
+func (w *Watch) Writable() error {
+	if kept := read(w.config.VolumesRecord()); kept.record != nil {
+		return config.WriteRecord(kept.path, kept.record)
+	}
+	return config.WriteRecord(w.config.VolumesRecord(), record(nil))
 }
 
 // survey is the record and its copies, and what they should be if the replica goes on here.
