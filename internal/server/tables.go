@@ -18,7 +18,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
-	"github.com/keelhaul/keelhaul/internal/frontend/jsoncall"
+	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 )
 
 // Libraries keep tables in writable memory: protobuf one for each type of message, base64 its
@@ -53,11 +53,16 @@ func answers(samples []proto.Message) (checksum.Hash, error) {
 	}
 	for _, sample := range samples {
 		// The sample shows that encoding is right, and so encoding can show that decoding is.
-		fromWire, fromJSON := sample.ProtoReflect().New().Interface(), sample.ProtoReflect().New().Interface()
-		note(nil, proto.Unmarshal(note(proto.Marshal(sample)), fromWire))
-		note(nil, protojson.Unmarshal(note(protojson.MarshalOptions{UseProtoNames: true}.Marshal(sample)), fromJSON))
-		note(proto.Marshal(fromWire))
-		note(proto.Marshal(fromJSON))
+		decode := func(decode func([]byte, proto.Message) (func() bool, error), encoded []byte) {
+			decoded := sample.ProtoReflect().New().Interface()
+			_, err := decode(encoded, decoded)
+			note(nil, err)
+			note(proto.Marshal(decoded))
+		}
+		const unknownField = "\xf8\x7f\x00" // for which both sets of tables are asked
+		decode(vetted.Decode, append(note(proto.Marshal(sample)), unknownField...))
+		decode(vetted.DecodeJSON, note(vetted.AppendJSON(nil, sample), nil))
+		decode(vetted.DecodeJSON, note(protojson.Marshal(sample))) // which has the fields' other names
 	}
 	for _, scalar := range curveScalars() {
 		key, err := ecdh.P256().NewPrivateKey(scalar)
@@ -66,7 +71,7 @@ func answers(samples []proto.Message) (checksum.Hash, error) {
 		}
 	}
 	note(crcSums(), nil)
-	if !jsoncall.AlphabetIntact() { // even in a part that no answer uses, since no call in JSON is then served
+	if !vetted.AlphabetIntact() { // even in a part that no answer uses, since no call in JSON is then served
 		note(nil, errors.New("base64 differs from its copy"))
 	}
 	return checksum.Of(all), errors.Join(errs...)
@@ -99,28 +104,38 @@ func curveScalars() (scalars [][]byte) {
 	return scalars
 }
 
-// sampleMessages returns a message for each field in etcd's API. It sets that field alone, so that
+// sampleMessages returns a message for each field in etcd's API, and each value of an enum. It sets that field alone, so that
 // none can be mistaken for its neighbour. Keelhaul's own types have generated codecs, with no tables.
 func sampleMessages() (samples []proto.Message) {
 	protoregistry.GlobalTypes.RangeMessages(func(kind protoreflect.MessageType) bool {
 		name, fields := string(kind.Descriptor().FullName()), kind.Descriptor().Fields()
 		etcds := strings.HasPrefix(name, "etcdserverpb.") || strings.HasPrefix(name, "mvccpb.") || strings.HasPrefix(name, "keelhaul.etcd.")
-		if !etcds || strings.Contains(name, ".Auth") || strings.Contains(name, ".Internal") {
+		if !etcds || kind.Descriptor().Syntax() != protoreflect.Proto3 || strings.Contains(name, ".Auth") || strings.Contains(name, ".Internal") {
 			return true
 		}
 		for i := range fields.Len() {
-			sample, field := kind.New(), fields.Get(i)
-			samples = append(samples, sample.Interface())
-			if field.IsList() {
-				list := sample.Mutable(field).List()
-				list.Append(sampleValue(list.NewElement()))
-			} else {
-				sample.Set(field, sampleValue(sample.NewField(field)))
+			field := fields.Get(i)
+			samples = append(samples, sampleOf(kind, field, sampleValue))
+			for j := 0; field.Enum() != nil && j < field.Enum().Values().Len(); j++ {
+				samples = append(samples, sampleOf(kind, field, func(protoreflect.Value) protoreflect.Value {
+					return protoreflect.ValueOfEnum(field.Enum().Values().Get(j).Number())
+				}))
 			}
 		}
 		return true
 	})
 	return samples
+}
+
+func sampleOf(kind protoreflect.MessageType, field protoreflect.FieldDescriptor, fill func(empty protoreflect.Value) protoreflect.Value) proto.Message {
+	sample := kind.New()
+	if field.IsList() {
+		list := sample.Mutable(field).List()
+		list.Append(fill(list.NewElement()))
+	} else {
+		sample.Set(field, fill(sample.NewField(field)))
+	}
+	return sample.Interface()
 }
 
 // sampleValue is not the zero value, which would not be encoded. A message stays empty.

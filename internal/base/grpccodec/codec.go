@@ -72,6 +72,12 @@ func Append(buffer []byte, v any) ([]byte, error) {
 // EncodeAgain overwrites what Append has added for the same message.
 func EncodeAgain(data []byte, v any) error { return marshal(data, v) }
 
+// IsGenerated reports whether a message is decoded by its own methods, with no tables.
+func IsGenerated(v any) bool {
+	_, ok := v.(fast)
+	return ok
+}
+
 // Decode may leave the message sharing the data. That suits a server, which lets go of them
 // together, but not a client, whose caller may keep one small value for ever.
 func Decode(data []byte, v any) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 
-	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
@@ -13,8 +12,9 @@ import (
 type Address struct {
 	net.Addr
 	Caller *Caller
-	// Transport may be nil.
+	// Transport and Custody may be nil.
 	Transport Transport
+	Custody   *Custody
 	// Sender may be nil. It knows that a call's client has left before the call's context does.
 	Sender backend.Sender
 	// Guard may be nil. The end of each large write leaves only if the latest check that
@@ -31,27 +31,6 @@ type Transport interface {
 	ReleaseWithCall(ctx context.Context, size int)
 	// MayLast exempts the call from the detection of hung connections.
 	MayLast(ctx context.Context)
-}
-
-// A Custodian is a Transport that keeps checksums of large messages between the socket and its codec.
-// Its methods make those overlap with a handler's own, so that no copy lies between two.
-type Custodian interface {
-	// Foresaw reports false if the call's request, when it arrived, would have been wrapped with
-	// another checksum.
-	Foresaw(ctx context.Context, sum checksum.Hash) bool
-	// CheckSource lets the call's next reply be delivered only if what it was made from is still
-	// intact once it has been encoded.
-	CheckSource(ctx context.Context, intact func() bool)
-}
-
-// GuardedBytes is the size from which a Custodian's methods are worth calling. Smaller messages
-// seldom wait, and are many.
-const GuardedBytes = 4 << 10
-
-// CustodianOf returns nil if the call's transport is none.
-func CustodianOf(ctx context.Context) Custodian {
-	custodian, _ := AddressOf(ctx).Transport.(Custodian)
-	return custodian
 }
 
 type addressKey struct{}

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
@@ -38,11 +40,18 @@ func (x *Exchange) Prepare(request *pb.Request) error {
 	return nil
 }
 
+// Wraps reports whether the request is the same as a second copy of what it was prepared from.
+func (x *Exchange) Wraps(again *pb.Request) bool {
+	return again != nil && bytes.Equal(pb.WrapRequest(again), x.Request.Wrapped)
+}
+
 // Run starts the exchange for a call, and waits until it is done. If the call has already
-// ended, it starts nothing, and returns the context's error.
+// ended, it starts nothing, and returns the context's error. Likewise it returns [ErrDamaged].
 func (x *Exchange) Run(ctx context.Context, to backend.Backend) error {
 	if err := ctx.Err(); err != nil {
 		return err
+	} else if !CustodyOf(ctx).Intact() {
+		return ErrDamaged
 	}
 	// A context that cannot end, as when a call leaves a queue, is that of a write which must run without its client.
 	if !x.Request.ReadOnly && ctx.Done() != nil {
@@ -56,14 +65,24 @@ func (x *Exchange) Run(ctx context.Context, to backend.Backend) error {
 	return nil
 }
 
-// HandOver leaves the charge for the reply to the call's transport, and its last check to the custodian, if there is one.
-func (x *Exchange) HandOver(ctx context.Context, custodian Custodian) {
+// HandOver leaves the charge for the reply to the call's transport.
+func (x *Exchange) HandOver(ctx context.Context) {
 	if x.held > 0 {
 		ReleaseWithCall(ctx, x.held)
 	}
-	if custodian != nil && x.Size() >= GuardedBytes {
-		custodian.CheckSource(ctx, x.Intact)
+}
+
+// Entrust puts what Open has returned in the call's custody. Nobody may change it.
+func (x *Exchange) Entrust(ctx context.Context, response *pb.Response) {
+	if response != nil {
+		CustodyOf(ctx).Keep(Response, func() bool { return x.Says(response) })
 	}
+}
+
+// Says reports whether what Open has returned is still what the group said.
+func (x *Exchange) Says(response *pb.Response) bool {
+	again, err := x.Open()
+	return err == nil && vetted.Same(response, again)
 }
 
 var errDamagedRequest = fmt.Errorf("%w: it was damaged on its way", backend.ErrRefused)
@@ -87,17 +106,24 @@ func (x *Exchange) Result() (*pb.Response, error) {
 	}
 }
 
-// Do makes one request for a call. It fails as Prepare, Run and Result do.
-func Do(ctx context.Context, to backend.Backend, request *pb.Request) (*pb.Response, error) {
+// Do makes one request for a call, which compose makes twice. The response is in the call's [Custody], so
+// nobody may change it. Do fails as Prepare, Run and Result do.
+func Do(ctx context.Context, to backend.Backend, compose func() *pb.Request) (*pb.Response, error) {
 	x := new(Exchange)
-	if err := x.Prepare(request); err != nil {
+	if err := x.Prepare(compose()); err != nil {
 		return nil, err
+	} else if !x.Wraps(compose()) {
+		return nil, errDamagedRequest
 	}
 	if err := x.Run(ctx, to); err != nil {
 		return nil, err
 	}
-	x.HandOver(ctx, nil)
-	return x.Result()
+	x.HandOver(ctx)
+	response, err := x.Result()
+	if x.Entrust(ctx, response); response != nil && len(x.Request.Wrapped)+x.Size() <= smallReply {
+		CustodyOf(ctx).KeepStep(CustodyOf(ctx).Keep(Response, nil))
+	}
+	return response, err
 }
 
 // endLeaseFor is how long EndLease waits for the last keys of a large lease.
@@ -108,7 +134,9 @@ var errLeaseEnding = fmt.Errorf("%w: the lease's many keys are still being delet
 // EndLease revokes a lease, and waits until its keys have gone. It fails as Do does.
 func EndLease(ctx context.Context, to backend.Backend, id int64) (*pb.Response, error) {
 	revoke := func(again bool) (*pb.Response, error) {
-		return Do(ctx, to, &pb.Request{Op: &pb.Request_LeaseRevoke{LeaseRevoke: &pb.LeaseRevokeRequest{Id: id, Again: again}}})
+		return Do(ctx, to, func() *pb.Request {
+			return &pb.Request{Op: &pb.Request_LeaseRevoke{LeaseRevoke: &pb.LeaseRevokeRequest{Id: id, Again: again}}}
+		})
 	}
 	began := time.Now()
 	response, err := revoke(false)

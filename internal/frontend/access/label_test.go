@@ -28,7 +28,7 @@ func TestAnAuditedWriteIsNotSentAgainOnceItsClientHasLeft(t *testing.T) {
 	ctx, leave := context.WithCancel(t.Context())
 	defer leave()
 	put := &pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("a")}}}
-	if _, err := Do(ctx, auditor{leave: leave}, put); !errors.Is(err, backend.ErrRefused) {
+	if _, err := Do(ctx, auditor{leave: leave}, func() *pb.Request { return put }); !errors.Is(err, backend.ErrRefused) {
 		t.Error("the second copy ended with", err)
 	}
 }

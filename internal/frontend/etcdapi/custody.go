@@ -3,53 +3,38 @@ package etcdapi
 import (
 	"context"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
-	"github.com/keelhaul/keelhaul/internal/frontend/watch"
+	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 )
 
-// Package rpc's checksums end where it decodes and encodes, and ours begin where a request is wrapped. These
-// make the two overlap for large messages, which goroutines serve. rpc/routine.go says how.
-
-// relay is do for a call that is one request, and whose reply is made from the response alone.
-func (s *Service) relay(ctx context.Context, request *v1.Request) (*v1.Response, error) {
-	response, err := s.ask(ctx, request, access.CustodianOf(ctx))
-	if err != nil {
-		return nil, err
+// shown returns an error, or else the reply that show makes from a call's sources. Once that has been encoded,
+// it is made again: see [access.Custody].
+func shown[Reply proto.Message](ctx context.Context, err error, show func() Reply) (none Reply, _ error) {
+	if err != nil && status.Code(err) != codes.Unavailable && !access.CustodyOf(ctx).Intact() {
+		return none, rpctypes.ErrGRPCTimeout // which denies no write
+	} else if err != nil {
+		return none, err
 	}
-	return response, etcdError(response.Error)
+	return shownFrom(ctx, access.CustodyOf(ctx).Intact, show), nil
 }
 
-// Foresee returns the checksum that relay should come to, for the requests that have values. Both
-// sums are of the same translation, so it does not matter how the client encoded the message.
-func (*Service) Foresee(message any) checksum.Hash { return foresee(message) }
-
-func foresee(message any) checksum.Hash {
-	switch r := message.(type) {
-	case *pb.PutRequest:
-		return checksumIn(v1.WrapRequest(wholePut(r)))
-	case *pb.TxnRequest:
-		return checksumIn(v1.WrapRequest(wholeTxn(r)))
-	}
-	return checksum.Hash{}
+// shownFrom is shown for a source with a check of its own.
+func shownFrom[Reply proto.Message](ctx context.Context, intact func() bool, show func() Reply) Reply {
+	reply := show()
+	access.CustodyOf(ctx).Keep(access.Reply, func() bool { return vetted.Same(reply, show()) && intact() })
+	return reply
 }
 
-func checksumIn(wrapped []byte) checksum.Hash {
-	return checksum.Hash(wrapped[len(wrapped)-v1.ChecksumSize:])
-}
-
-// guardEvents has the events that are about to be sent verified again, once they have been encoded.
-func guardEvents(ctx context.Context, r *watch.Response, first, end int) {
-	size := 0
-	for _, e := range r.Events[first:end] {
-		if size += e.SizeVT(); size >= access.GuardedBytes {
-			if custodian := access.CustodianOf(ctx); custodian != nil {
-				custodian.CheckSource(ctx, func() bool { return r.Verify(first, end) == nil })
-			}
-			return
-		}
-	}
+// keep adds a translation of the call's request to its custody, and returns it. It is for one that is not wrapped at once.
+func keep(ctx context.Context, request *v1.Request, translate func() *v1.Request) *v1.Request {
+	custody := access.CustodyOf(ctx)
+	decoded := custody.Keep(access.Request, nil)
+	custody.Keep(access.Request, func() bool { return vetted.Same(request, translate()) && (decoded == nil || decoded()) })
+	return request
 }

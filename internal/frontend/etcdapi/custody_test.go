@@ -19,9 +19,6 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/base/checksum"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
-	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/listener"
 	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
@@ -50,16 +47,6 @@ func (f *flipper) Register(server grpc.ServiceRegistrar) {
 
 // Handlers leaves every call to a goroutine.
 func (*flipper) Handlers() map[string]func(*rpc.Call) rpc.Handler { return nil }
-
-func (f *flipper) Foresee(message any) checksum.Hash {
-	switch r := message.(type) {
-	case *pb.PutRequest:
-		f.pass("first copy", r.Value)
-	case *pb.TxnRequest:
-		f.pass("first copy", r.Success[0].GetRequestPut().GetValue())
-	}
-	return f.Service.Foresee(message)
-}
 
 func (f *flipper) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {
 	f.pass("request", r.Value)
@@ -121,6 +108,8 @@ func flipping(t *testing.T, stored *pb.PutRequest, moment string) (*Service, *gr
 	return f.Service, dial(t, address, insecure.NewCredentials())
 }
 
+const largeValue = 4 << 10
+
 func putOf(size int) *pb.PutRequest {
 	return &pb.PutRequest{Key: []byte("a"), Value: make([]byte, size), PrevKv: true}
 }
@@ -130,25 +119,23 @@ func txnOf(put *pb.PutRequest) *pb.TxnRequest {
 }
 
 func TestRequestThatChangesAfterItIsDecodedIsRefused(t *testing.T) {
-	put := putOf(access.GuardedBytes)
+	put := putOf(largeValue)
 	for method, request := range map[string]proto.Message{pb.KV_Put_FullMethodName: put, pb.KV_Txn_FullMethodName: txnOf(put)} {
-		for _, moment := range []string{"first copy", "request"} {
-			s, conn := flipping(t, putOf(0), moment)
-			if err := conn.Invoke(t.Context(), method, request, new(emptypb.Empty)); !errors.Is(err, errNotExecuted) {
-				t.Error(method, moment, err)
-			}
-			if err := conn.Invoke(t.Context(), method, request, new(emptypb.Empty)); err != nil {
-				t.Error(method, "with no damage:", err)
-			}
-			if got := must(s.Range(t.Context(), &pb.RangeRequest{Key: put.Key})).Kvs[0]; got.Version != 2 || !bytes.Equal(got.Value, put.Value) {
-				t.Error(method, moment, "left version", got.Version)
-			}
+		s, conn := flipping(t, putOf(0), "request")
+		if err := conn.Invoke(t.Context(), method, request, new(emptypb.Empty)); !errors.Is(err, errNotExecuted) {
+			t.Error(method, err)
+		}
+		if err := conn.Invoke(t.Context(), method, request, new(emptypb.Empty)); err != nil {
+			t.Error(method, "with no damage:", err)
+		}
+		if got := must(s.Range(t.Context(), &pb.RangeRequest{Key: put.Key})).Kvs[0]; got.Version != 2 || !bytes.Equal(got.Value, put.Value) {
+			t.Error(method, "left version", got.Version)
 		}
 	}
 }
 
 func TestReplyThatChangesBeforeItIsEncodedIsNotDelivered(t *testing.T) {
-	put := putOf(access.GuardedBytes)
+	put := putOf(largeValue)
 	for method, request := range map[string]proto.Message{
 		pb.KV_Range_FullMethodName:       &pb.RangeRequest{Key: put.Key},
 		pb.KV_Put_FullMethodName:         put,
@@ -166,7 +153,7 @@ func TestReplyThatChangesBeforeItIsEncodedIsNotDelivered(t *testing.T) {
 }
 
 func TestEventThatChangesBeforeItIsEncodedIsNotDelivered(t *testing.T) {
-	put := putOf(access.GuardedBytes)
+	put := putOf(largeValue)
 	for moment, want := range map[string]codes.Code{"never": codes.OK, "reply": codes.Unavailable} {
 		_, conn := flipping(t, put, moment)
 		stream := must(pb.NewWatchClient(conn).Watch(t.Context()))
@@ -190,15 +177,13 @@ func TestLongReplyIsWhatTheServiceWouldGive(t *testing.T) {
 	}
 }
 
-func TestKnownBugStockClientMissesAFlipBetweenTwoChecksums(t *testing.T) {
+func TestASmallValueThatChangesAfterItIsDecodedIsNotStored(t *testing.T) {
 	put := putOf(100)
 	s, conn := flipping(t, put, "request")
 	_, _ = pb.NewKVClient(conn).Put(t.Context(), put) // to refuse it would be right
-	var wrong error
 	if !bytes.Equal(must(s.Range(t.Context(), &pb.RangeRequest{Key: put.Key})).Kvs[0].Value, put.Value) {
-		wrong = errors.New("a small value that changed just after a goroutine had decoded it was stored")
+		t.Error("a small value that changed just after a goroutine had decoded it was stored")
 	}
-	knownbug.Shows(t, wrong)
 }
 
 // A mirror keeps nothing. It answers a put or a transaction with the wrapped request, as a previous value.
@@ -249,7 +234,7 @@ func FuzzLargeRequestRaisesNoFalseAlarm(f *testing.F) {
 		field(3, field(4, field(2, field(4)))),   // nested transactions
 	} {
 		for _, isTxn := range []bool{false, true} {
-			f.Add(isTxn, odd, uint16(access.GuardedBytes), []byte(nil))
+			f.Add(isTxn, odd, uint16(largeValue), []byte(nil))
 			f.Add(isTxn, odd, uint16(40<<10), odd)
 		}
 	}

@@ -49,9 +49,9 @@ func FuzzTxn(f *testing.F) {
 			return
 		}
 		s := fuzzService(t)
-		before, _, _ := s.status(t.Context())
+		before := must(s.Status(t.Context(), nil)).Header
 		response, err := s.Txn(t.Context(), request)
-		after, _, _ := s.status(t.Context())
+		after := must(s.Status(t.Context(), nil)).Header
 		switch code := status.Code(err); {
 		case code == codes.Internal || code == codes.Unknown || code == codes.Unavailable:
 			t.Fatal(err)

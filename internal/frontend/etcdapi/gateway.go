@@ -1,87 +1,38 @@
 package etcdapi
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
+	"path"
 	"strings"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/jsoncall"
+	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 )
 
 // maxJSONBytes allows for base64.
 const maxJSONBytes = backend.MaxMessageBytes * 3 / 2
-
-var etcdJSON = guardedJSON{&runtime.JSONPb{
-	MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
-	UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
-}}
 
 // Gateway serves etcd's JSON. It calls the service directly, with the caller
 // in the context as gRPC would put it there.
 func (s *Service) Gateway() http.Handler { return s.gateway(s) }
 
 func (s *Service) gateway(keys pb.KVServer) http.Handler {
-	calls := runtime.NewServeMux(
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, etcdJSON),
-		runtime.WithForwardResponseRewriter(func(ctx context.Context, response proto.Message) (any, error) {
-			return encodeReply(jsoncall.TabOf(ctx), "", response, ""), nil
-		}),
-		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
-			writeError(w, err)
-		}))
-	// These only add routes, and always return nil.
-	ctx := context.Background()
-	_ = gw.RegisterKVHandlerServer(ctx, calls, keys)
-	_ = gw.RegisterLeaseHandlerServer(ctx, calls, s)
-	_ = gw.RegisterClusterHandlerServer(ctx, calls, s)
-	_ = gw.RegisterMaintenanceHandlerServer(ctx, calls, s)
-	_ = gw.RegisterAuthHandlerServer(ctx, calls, s)
-
-	routes := http.NewServeMux()
-	routes.Handle("/v3/", http.MaxBytesHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := s.admitJSON(r.Context(), r.URL.Path); err != nil {
-			writeError(w, err)
-			return
-		}
-		r.Body = soleRequest{r.Body, jsoncall.TabOf(r.Context())}
-		calls.ServeHTTP(w, r)
-	}), maxJSONBytes))
-	// The generated routes obey Grpc-Timeout and Grpc-Metadata-*, and so must ours.
-	route := func(path string, serve http.HandlerFunc) {
-		routes.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
-			ctx, cancel := context.WithCancel(r.Context())
-			defer cancel()
-			ctx, err := runtime.AnnotateIncomingContext(ctx, calls, r, path)
-			if err != nil {
-				writeError(w, err)
-				return
-			}
-			serve(w, r.WithContext(ctx))
-		})
-	}
-	route("/v3/watch", serveStream(s.watchUntilSpent))
-	route("/v3/lease/keepalive", serveStream(s.keepAlive))
-	route("/v3/maintenance/snapshot", serveStream(func(stream duplex[pb.SnapshotRequest, pb.SnapshotResponse]) error {
-		ignoreRest(stream)
-		return s.snapshot(stream.Context(), stream.Send)
-	}))
-	s.routeQueues(route)
-	s.routeProbes(routes)
-
+	others := refusals()
 	return jsoncall.Handler(func(w http.ResponseWriter, r *http.Request) {
 		jsoncall.TabOf(r.Context()).CountObjects(2*maxParts, errTooManyParts) // an operation is two objects
 		if rest, ok := strings.CutPrefix(r.URL.Path, "/v3beta/"); ok {
@@ -90,8 +41,46 @@ func (s *Service) gateway(keys pb.KVServer) http.Handler {
 		if strings.HasPrefix(r.UserAgent(), "Patroni/") {
 			w = hangsUp{w}
 		}
-		routes.ServeHTTP(w, r)
+		serve, reads := s.routeOf(r.URL.Path, keys), r.Method == http.MethodGet || r.Method == http.MethodHead
+		switch clean := path.Clean(r.URL.Path); {
+		case serve != nil && r.Method == http.MethodPost:
+			ctx, cancel := context.WithCancel(r.Context())
+			defer cancel()
+			ctx, err := runtime.AnnotateIncomingContext(ctx, others, r, r.URL.Path) // which obeys Grpc-Timeout and Grpc-Metadata-*
+			if err = cmp.Or(s.admitJSON(r.Context(), r.URL.Path), err); err != nil {
+				writeError(w, err)
+				return
+			}
+			serve(w, r.WithContext(ctx))
+		case serve != nil:
+			writeError(w, status.Error(codes.Unimplemented, http.StatusText(http.StatusMethodNotAllowed)))
+		case reads && s.serveProbe(w, r):
+		case clean != r.URL.Path && clean+"/" != r.URL.Path:
+			http.Redirect(w, r, (&url.URL{Path: clean, RawQuery: r.URL.RawQuery}).String(), http.StatusTemporaryRedirect)
+		case strings.HasPrefix(r.URL.Path, "/v3/"):
+			http.MaxBytesHandler(others, maxJSONBytes).ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
 	})
+}
+
+// serveCall serves a call that has one request, which may be left out.
+func serveCall[Request, Response any](serve func(context.Context, *Request) (*Response, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		tab, request := jsoncall.TabOf(r.Context()), new(Request)
+		if err := newDecoder(http.MaxBytesReader(w, r.Body, maxJSONBytes), &tab.Custody).Decode(request); err != nil && !errors.Is(err, io.EOF) {
+			writeError(w, undecodable(err))
+			return
+		}
+		response, err := serve(r.Context(), request)
+		if err != nil {
+			writeError(w, err)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = tab.Send(w, encodeReply(tab, "", any(response).(proto.Message), "")) // The client has gone.
+	}
 }
 
 // hangsUp closes the connection in place of a 503. Patroni asks the same replica again after any answer,
@@ -113,18 +102,16 @@ func writeJSON(w http.ResponseWriter, code int, value any) {
 	_ = json.NewEncoder(w).Encode(value) // The client has gone.
 }
 
-// failureOf corrects the generated routes, which blame the client for any error of the decoder.
-func failureOf(err error) *status.Status {
-	s := status.Convert(err)
-	if s.Message() == errCorruptJSON.Error() {
-		return status.New(codes.Unavailable, s.Message())
+func undecodable(err error) error {
+	if errors.Is(err, vetted.ErrDamaged) {
+		return status.Error(codes.Unavailable, err.Error())
 	}
-	return s
+	return status.Error(codes.InvalidArgument, err.Error())
 }
 
 // writeError adds the field "error", which etcd had until 3.5 and clients still read.
 func writeError(w http.ResponseWriter, err error) {
-	s := failureOf(err)
+	s := status.Convert(err)
 	writeJSON(w, runtime.HTTPStatusFromCode(s.Code()), map[string]any{"error": s.Message(), "code": s.Code(), "message": s.Message()})
 }
 
@@ -132,7 +119,7 @@ func writeError(w http.ResponseWriter, err error) {
 type jsonStream[Request, Response any] struct {
 	ctx             context.Context
 	body            *io.LimitedReader
-	decoder         runtime.Decoder
+	decoder         *guardedDecoder
 	writer          http.ResponseWriter
 	begun, received bool
 }
@@ -141,12 +128,12 @@ func serveStream[Request, Response any](serve func(duplex[Request, Response]) er
 	return func(w http.ResponseWriter, r *http.Request) {
 		stream := &jsonStream[Request, Response]{ctx: r.Context(), body: &io.LimitedReader{R: r.Body}, writer: w}
 		if r.ContentLength >= 0 {
-			body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxJSONBytes))
+			body, err := readAhead(http.MaxBytesReader(w, r.Body, maxJSONBytes))
 			if err != nil {
-				writeError(w, status.Error(codes.InvalidArgument, err.Error()))
+				writeError(w, undecodable(err))
 				return
 			}
-			stream.body.R = bytes.NewReader(body)
+			stream.body.R = body
 		} else {
 			// The body may still be being read when we return, so the connection
 			// cannot be used again. Both calls work on any HTTP/1.1 connection.
@@ -155,7 +142,7 @@ func serveStream[Request, Response any](serve func(duplex[Request, Response]) er
 			_ = controller.EnableFullDuplex()
 			defer func() { _ = controller.SetReadDeadline(time.Now()) }()
 		}
-		stream.decoder = etcdJSON.NewDecoder(stream.body)
+		stream.decoder = newDecoder(stream.body, access.CustodyOf(r.Context()))
 		w.Header().Set("Content-Type", "application/json")
 		if err := serve(stream); err != nil {
 			stream.fail(err)
@@ -178,7 +165,7 @@ func (s *jsonStream[Request, Response]) Recv() (*Request, error) {
 	request := new(Request)
 	err := s.decoder.Decode(request)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, status.Error(codes.InvalidArgument, err.Error())
+		return nil, undecodable(err)
 	}
 	return request, err
 }
@@ -201,7 +188,7 @@ func (s *jsonStream[Request, Response]) Send(response *Response) error {
 
 // fail words the error for clients of both old and new etcd.
 func (s *jsonStream[Request, Response]) fail(err error) {
-	failure := failureOf(err)
+	failure := status.Convert(err)
 	code := runtime.HTTPStatusFromCode(failure.Code())
 	if !s.begun {
 		s.writer.WriteHeader(code)

@@ -4,46 +4,68 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"hash/crc32"
 	"io"
+	"net/http"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/jsoncall"
+	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 )
 
 // A request lies in the decoder's buffer for as long as its link takes, and a stock client sends no
-// checksum. So it is summed as it arrives, and again once it has been decoded. Large messages are also decoded and
-// encoded twice, for the reason that rpc/routine.go gives.
-
-var errCorruptJSON = errors.New("keelhaul: the request was corrupted in this replica's memory, and was not executed")
-
-// guardedJSON is the gateway's codec. Replies reach it encoded.
-type guardedJSON struct{ *runtime.JSONPb }
-
-func (j guardedJSON) Marshal(value any) ([]byte, error) {
-	if text, encoded := value.([]byte); encoded {
-		return text, nil
-	}
-	return j.JSONPb.Marshal(value)
-}
+// checksum. So it is summed as it arrives, and again once it has been decoded. From then on it is in the call's custody.
 
 // encodeReply returns a reply between two texts.
 func encodeReply(tab *jsoncall.Tab, before string, reply proto.Message, after string) []byte {
 	return tab.Encode(proto.Size(reply), func(text []byte) []byte {
-		return append(appendJSON(append(text, before...), reply.ProtoReflect()), after...)
+		if text = vetted.AppendJSON(append(text, before...), reply); text == nil {
+			panic(http.ErrAbortHandler)
+		}
+		return append(text, after...)
 	})
 }
 
-// A soleRequest is the body of a call that has one request.
-type soleRequest struct {
-	io.ReadCloser
-	tab *jsoncall.Tab
+// A keptBody has been read to its end, and is checked as it is read again.
+type keptBody struct {
+	text []byte
+	// sums has the checksum of each maxReadAhead bytes.
+	sums   []uint32
+	offset int
+}
+
+func readAhead(body io.Reader) (*keptBody, error) {
+	kept := new(keptBody)
+	_, err := io.CopyBuffer(kept, body, make([]byte, 4<<10))
+	return kept, err
+}
+
+func (b *keptBody) Write(text []byte) (int, error) {
+	for rest := text; len(rest) > 0; {
+		block, size := len(b.text)/maxReadAhead, min(len(rest), maxReadAhead-len(b.text)%maxReadAhead)
+		if block == len(b.sums) {
+			b.sums = append(b.sums, 0)
+		}
+		b.sums[block] = crc32.Update(b.sums[block], crc32.IEEETable, rest[:size])
+		b.text, rest = append(b.text, rest[:size]...), rest[size:]
+	}
+	return len(text), nil
+}
+
+func (b *keptBody) Read(buffer []byte) (int, error) {
+	if b.offset >= len(b.text) {
+		return 0, io.EOF
+	}
+	block := b.offset / maxReadAhead
+	end := min((block+1)*maxReadAhead, len(b.text))
+	n := copy(buffer, b.text[b.offset:end])
+	if b.offset += n; crc32.ChecksumIEEE(b.text[block*maxReadAhead:end]) != b.sums[block] {
+		return 0, vetted.ErrDamaged
+	}
+	return n, nil
 }
 
 // maxReadAhead bounds what the decoder has beyond a request, since that is kept twice.
@@ -52,6 +74,7 @@ const maxReadAhead = 16 << 10
 // A guardedDecoder sums each byte twice, however many requests a read brings.
 type guardedDecoder struct {
 	body    io.Reader
+	custody *access.Custody
 	failure error // the body's
 	decoder *jsontext.Decoder
 	// block is a copy of the last read, in which a request may end. ahead is the part of it
@@ -63,8 +86,8 @@ type guardedDecoder struct {
 	begun   bool
 }
 
-func (guardedJSON) NewDecoder(body io.Reader) runtime.Decoder {
-	d := &guardedDecoder{body: body}
+func newDecoder(body io.Reader, custody *access.Custody) *guardedDecoder {
+	d := &guardedDecoder{body: body, custody: custody}
 	d.decoder = jsontext.NewDecoder(d, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) // protojson judges those
 	return d
 }
@@ -91,24 +114,22 @@ func (d *guardedDecoder) sumAhead(size int) {
 }
 
 func (d *guardedDecoder) Decode(request any) error {
+	d.custody.Keep(access.Request, nil)
 	text, err := d.decoder.ReadValue()
 	if err != nil && d.failure != nil {
 		return d.failure
 	} else if err != nil { // etcd's decoder is slow, but has etcd's words
 		return cmp.Or(json.NewDecoder(bytes.NewReader(d.decoder.UnreadBuffer())).Decode(new(json.RawMessage)), err)
 	}
-	err = cmp.Or(etcdJSON.UnmarshalOptions.Unmarshal(text, request.(proto.Message)), refuseRounded(text))
-	if sole, ok := d.body.(soleRequest); ok && err == nil && len(text) >= access.GuardedBytes {
-		if sole.tab.Foreseen = foresee(request); sole.tab.Foreseen != (checksum.Hash{}) {
-			err = etcdJSON.UnmarshalOptions.Unmarshal(text, request.(proto.Message))
-		}
-	}
+	intact, err := vetted.DecodeJSON(text, request.(proto.Message))
+	d.custody.Keep(access.Request, intact)
+	err = cmp.Or(err, refuseRounded(text))
 	beyond := d.read - d.decoder.InputOffset()
-	if uint64(beyond) > uint64(len(d.ahead)) || !jsoncall.AlphabetIntact() {
-		return errCorruptJSON
+	if uint64(beyond) > uint64(len(d.ahead)) {
+		return vetted.ErrDamaged
 	}
 	if d.sumAhead(len(d.ahead) - int(beyond)); d.arrived != crc32.ChecksumIEEE(text) {
-		return errCorruptJSON
+		return vetted.ErrDamaged
 	}
 	d.arrived, d.begun = 0, false
 	return err

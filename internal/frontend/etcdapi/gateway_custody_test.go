@@ -15,18 +15,21 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/jsoncall"
+	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 )
 
-// A jsonWire stands in for a connection. It ends the call with its first large reply.
+// A jsonWire stands in for a connection. It ends the call with its first reply that has a value.
 type jsonWire struct {
 	*httptest.ResponseRecorder
 	flipper *flipper
 	intact  func() bool
 	end     context.CancelFunc
+	// skipped is how many replies have no value.
+	skipped int
 }
 
 func (w *jsonWire) Write(text []byte) (int, error) {
-	if len(text) >= access.GuardedBytes {
+	if w.skipped--; w.skipped < 0 {
 		if w.flipper.pass("text", text); w.intact != nil && !w.intact() {
 			panic(http.ErrAbortHandler)
 		}
@@ -48,21 +51,22 @@ func (l flippedLines) Send(response *pb.WatchResponse) error {
 }
 
 // postFlipping returns the status of a call during which a bit flips, or 0 if the connection is broken off.
-func postFlipping(t *testing.T, moment, path string, request proto.Message) (code int) {
+func postFlipping(t *testing.T, size int, moment, path string, request proto.Message) (code int) {
 	f := new(flipper)
-	f.Service, _ = flipping(t, putOf(access.GuardedBytes), "never")
+	f.Service, _ = flipping(t, putOf(size), "never")
 	f.at.Store(moment)
 	ctx, end := context.WithCancel(t.Context())
 	defer end()
 	w := &jsonWire{ResponseRecorder: httptest.NewRecorder(), flipper: f, end: end}
 	ctx = context.WithValue(ctx, http.LocalAddrContextKey, &access.Address{Caller: new(access.Caller), Guard: func(intact func() bool) { w.intact = intact }})
-	r := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v3/"+path, bytes.NewReader(appendJSON(nil, request.ProtoReflect())))
+	r := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v3/"+path, bytes.NewReader(vetted.AppendJSON(nil, request)))
 	defer func() {
 		if cause := recover(); cause != nil && cause != http.ErrAbortHandler {
 			panic(cause)
 		}
 	}()
 	if path == "watch" {
+		w.skipped = 1
 		jsoncall.Handler(serveStream(func(stream watchStream) error { return f.watch(flippedLines{stream, f}) })).ServeHTTP(w, r)
 	} else {
 		f.gateway(f).ServeHTTP(w, r)
@@ -70,8 +74,11 @@ func postFlipping(t *testing.T, moment, path string, request proto.Message) (cod
 	return w.Code
 }
 
-func TestLargeValueThatChangesInTheGatewayGoesNoFurther(t *testing.T) {
-	put := putOf(access.GuardedBytes)
+func TestLargeValueThatChangesInTheGatewayGoesNoFurther(t *testing.T) { flipInGateway(t, largeValue) }
+func TestSmallValueThatChangesInTheGatewayGoesNoFurther(t *testing.T) { flipInGateway(t, 3) }
+
+func flipInGateway(t *testing.T, size int) {
+	put := putOf(size)
 	for path, request := range map[string]proto.Message{
 		"kv/put": put, "kv/txn": txnOf(put), "kv/range": &pb.RangeRequest{Key: put.Key}, "kv/deleterange": &pb.DeleteRangeRequest{Key: put.Key, PrevKv: true},
 		"watch": &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: put.Key, StartRevision: 1}}},
@@ -81,17 +88,32 @@ func TestLargeValueThatChangesInTheGatewayGoesNoFurther(t *testing.T) {
 			codes["request"] = http.StatusServiceUnavailable
 		}
 		for moment, want := range codes {
-			if got := postFlipping(t, moment, path, request); got != want {
+			if got := postFlipping(t, size, moment, path, request); got != want {
 				t.Errorf("%s, with a flip at %s: got %d, want %d", path, moment, got, want)
 			}
 		}
 	}
 }
 
+func decoderOf(body io.Reader) *guardedDecoder { return newDecoder(body, nil) }
+
+func TestABodyThatChangesWhileItsRequestsWaitIsRefused(t *testing.T) {
+	body := must(readAhead(strings.NewReader(strings.Repeat(`{"ID":"4"}`, 5000))))
+	body.text[len(body.text)-3] ^= 1
+	decoder, request := decoderOf(body), &pb.LeaseKeepAliveRequest{ID: 4}
+	var err error
+	for err == nil && request.ID == 4 {
+		err = decoder.Decode(request)
+	}
+	if err != vetted.ErrDamaged {
+		t.Error(request, err)
+	}
+}
+
 func TestRottenAlphabetSpoilsNoKey(t *testing.T) {
 	defer func(sound base64.Encoding) { *base64.StdEncoding = sound }(*base64.StdEncoding)
 	*base64.StdEncoding = *base64.NewEncoding("BACDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/")
-	if err := etcdJSON.NewDecoder(strings.NewReader(`{"key": "AAAA"}`)).Decode(new(pb.PutRequest)); err != errCorruptJSON {
+	if err := decoderOf(strings.NewReader(`{"key": "AAAA"}`)).Decode(new(pb.PutRequest)); err != vetted.ErrDamaged {
 		t.Error("a request is decoded:", err)
 	}
 	defer func() {
@@ -103,10 +125,10 @@ func TestRottenAlphabetSpoilsNoKey(t *testing.T) {
 }
 
 func BenchmarkDecodingJSON(b *testing.B) {
-	text := appendJSON(nil, putOf(50_000).ProtoReflect())
+	text := vetted.AppendJSON(nil, putOf(50_000))
 	for b.Loop() {
-		body := soleRequest{io.NopCloser(bytes.NewReader(text)), new(jsoncall.Tab)}
-		if err := etcdJSON.NewDecoder(body).Decode(new(pb.PutRequest)); err != nil {
+		body := bytes.NewReader(text)
+		if err := decoderOf(body).Decode(new(pb.PutRequest)); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -15,12 +15,11 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend/backendtest"
+	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 	"github.com/keelhaul/keelhaul/internal/kv"
 )
@@ -91,14 +90,14 @@ func (b *rottingBody) Read(buffer []byte) (int, error) {
 func TestJSONRequestThatChangesWhileItArrivesIsRefused(t *testing.T) {
 	body := &rottingBody{parts: slices.Concat([]string{` {"value": "BBBB`}, slices.Repeat([]string{"BBBB"}, 20), []string{`"}`})}
 	request, reply := new(pb.PutRequest), httptest.NewRecorder()
-	err := etcdJSON.NewDecoder(body).Decode(request)
+	err := decoderOf(body).Decode(request)
 	if err == nil {
 		t.Fatalf("the value is %q", request.Value)
 	}
-	if writeError(reply, status.Errorf(codes.InvalidArgument, "%v", err)); reply.Code != http.StatusServiceUnavailable {
+	if writeError(reply, undecodable(err)); reply.Code != http.StatusServiceUnavailable {
 		t.Errorf("%d: %s", reply.Code, reply.Body)
 	}
-	decoder := etcdJSON.NewDecoder(strings.NewReader(strings.Repeat("\r\n {\"key\":\t\"YQ==\", \"a b\": 1} ", 2000)))
+	decoder := decoderOf(strings.NewReader(strings.Repeat("\r\n {\"key\":\t\"YQ==\", \"a b\": 1} ", 2000)))
 	for range 2000 {
 		must(0, decoder.Decode(request))
 	}
@@ -274,11 +273,11 @@ func TestGatewayLockObeysATimeout(t *testing.T) {
 
 // A decoder that looked beyond each request would do so again for each, and would notice this flip too early.
 func TestJSONRequestIsCheckedWithoutWhatLiesBehindIt(t *testing.T) {
-	decoder := etcdJSON.NewDecoder(&rottingBody{parts: []string{` { } { } {"value": "BBBB`, `"}`}})
-	body := decoder.(*guardedDecoder).body.(*rottingBody)
+	decoder := decoderOf(&rottingBody{parts: []string{` { } { } {"value": "BBBB`, `"}`}})
+	body := decoder.body.(*rottingBody)
 	must(0, decoder.Decode(new(pb.PutRequest)))
 	body.given[len(body.given)-2] ^= 1
-	if second, third := decoder.Decode(new(pb.PutRequest)), decoder.Decode(new(pb.PutRequest)); second != nil || !errors.Is(third, errCorruptJSON) {
+	if second, third := decoder.Decode(new(pb.PutRequest)), decoder.Decode(new(pb.PutRequest)); second != nil || !errors.Is(third, vetted.ErrDamaged) {
 		t.Errorf("the sound request gives %v, and the changed one %v", second, third)
 	}
 }
@@ -290,9 +289,9 @@ func TestJSONSumsAgreeWhereverAReadEnds(t *testing.T) {
 		for part := range slices.Chunk([]byte(text), size) {
 			parts = append(parts, strings.NewReader(string(part)))
 		}
-		decoder := etcdJSON.NewDecoder(io.MultiReader(parts...))
+		decoder := decoderOf(io.MultiReader(parts...))
 		for i := range 8 {
-			if err := decoder.Decode(new(pb.PutRequest)); errors.Is(err, errCorruptJSON) || errors.Is(err, io.EOF) {
+			if err := decoder.Decode(new(pb.PutRequest)); errors.Is(err, vetted.ErrDamaged) || errors.Is(err, io.EOF) {
 				t.Fatalf("in reads of %d bytes, value %d gives %v", size, i, err)
 			}
 		}

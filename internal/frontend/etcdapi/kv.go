@@ -10,63 +10,53 @@ import (
 )
 
 func (s *Service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
-	return s.readRange(ctx, wholeRange(r))
+	response, err := s.readKeys(ctx, func() *v1.Request { return wholeRange(r) })
+	s.noteNamed(ctx, response, r.Revision)
+	return shown(ctx, err, func() *pb.RangeResponse { return rangeResponse(s.header(response.Header), response.GetRange()) })
 }
 
-func (s *Service) readRange(ctx context.Context, request *v1.Request) (*pb.RangeResponse, error) {
-	named := namedRevision(request)
-	response, err := s.readKeys(ctx, request)
-	if s.noteNamed(ctx, response, named); err != nil {
-		return nil, err
-	}
-	return rangeResponse(s.header(response.Header), response.GetRange()), nil
-}
-
-func (s *Service) readKeys(ctx context.Context, request *v1.Request) (*v1.Response, error) {
-	if r := request.GetRange(); queue.MayAwait(r) {
-		response, err := s.queues().AwaitByRecipe(ctx, r)
+func (s *Service) readKeys(ctx context.Context, translate func() *v1.Request) (*v1.Response, error) {
+	if request := translate(); queue.MayAwait(request.GetRange()) {
+		response, err := s.queues().AwaitByRecipe(ctx, keep(ctx, request, translate).GetRange())
 		return response, s.worded(ctx, err)
 	}
-	return s.relay(ctx, request)
+	return s.relay(ctx, translate)
 }
 
 func (s *Service) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {
-	response, err := s.relay(ctx, wholePut(r))
-	if err != nil {
-		return nil, err
-	}
-	return putResponse(s.header(response.Header), response.GetPut()), nil
+	response, err := s.relay(ctx, func() *v1.Request { return wholePut(r) })
+	return shown(ctx, err, func() *pb.PutResponse { return putResponse(s.header(response.Header), response.GetPut()) })
 }
 
 func (s *Service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
-	response, err := s.deleteKeys(ctx, wholeDelete(r))
-	if err != nil {
-		return nil, err
-	}
-	return deleteResponse(s.header(response.Header), response.GetDeleteRange()), nil
+	response, err := s.deleteKeys(ctx, func() *v1.Request { return wholeDelete(r) })
+	return shown(ctx, err, func() *pb.DeleteRangeResponse {
+		return deleteResponse(s.header(response.Header), response.GetDeleteRange())
+	})
 }
 
-func (s *Service) deleteKeys(ctx context.Context, request *v1.Request) (*v1.Response, error) {
-	if r := request.GetDeleteRange(); queue.MayUnlock(r) {
-		response, err := s.queues().UnlockByRecipe(ctx, r)
+func (s *Service) deleteKeys(ctx context.Context, translate func() *v1.Request) (*v1.Response, error) {
+	if request := translate(); queue.MayUnlock(request.GetDeleteRange()) {
+		response, err := s.queues().UnlockByRecipe(ctx, keep(ctx, request, translate).GetDeleteRange())
 		return response, s.worded(ctx, err)
 	}
-	return s.relay(ctx, request)
+	return s.relay(ctx, translate)
 }
 
 func (s *Service) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
 	request := wholeTxn(r)
 	named, producer := namedRevision(request), request.Producer
-	response, err := s.transact(ctx, request)
-	if err != nil {
-		return nil, err
+	response, err := s.transact(ctx, request, func() *v1.Request { return wholeTxn(r) })
+	if err == nil {
+		s.noteNamed(ctx, response, named)
 	}
-	s.noteNamed(ctx, response, named)
-	reply := txnResponse(s.header(response.Header), response.GetTxn())
-	if response.Duplicate {
-		reply.Responses = append(reply.Responses, duplicateMark(producer, response.FirstHeader))
-	}
-	return reply, nil
+	return shown(ctx, err, func() *pb.TxnResponse {
+		reply := txnResponse(s.header(response.Header), response.GetTxn())
+		if response.Duplicate {
+			reply.Responses = append(reply.Responses, duplicateMark(producer, response.FirstHeader))
+		}
+		return reply
+	})
 }
 
 // namedRevision returns the revision that a read asks for, the latest that a transaction expects a key to have, or zero.
@@ -91,21 +81,21 @@ func (s *Service) noteNamed(ctx context.Context, response *v1.Response, named in
 	}
 }
 
-func (s *Service) transact(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+func (s *Service) transact(ctx context.Context, request *v1.Request, translate func() *v1.Request) (*v1.Response, error) {
 	if p := queue.PlaceOf(request.GetTxn()); p != nil {
 		if request.Producer != nil {
 			return nil, errProducerInRecipe
 		}
+		keep(ctx, request, translate)
 		response, err := s.queues().JoinByRecipe(ctx, request, p)
 		return response, s.worded(ctx, err)
 	}
-	return s.relay(ctx, request)
+	return s.relay(ctx, translate)
 }
 
 func (s *Service) Compact(ctx context.Context, r *pb.CompactionRequest) (*pb.CompactionResponse, error) {
-	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Compact{Compact: &v1.CompactRequest{Revision: r.Revision}}})
-	if err != nil {
-		return nil, err
-	}
-	return &pb.CompactionResponse{Header: s.header(response.Header)}, nil
+	response, err := s.relay(ctx, func() *v1.Request {
+		return &v1.Request{Op: &v1.Request_Compact{Compact: &v1.CompactRequest{Revision: r.Revision}}}
+	})
+	return shown(ctx, err, func() *pb.CompactionResponse { return &pb.CompactionResponse{Header: s.header(response.Header)} })
 }

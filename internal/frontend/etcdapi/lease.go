@@ -12,44 +12,42 @@ import (
 )
 
 func (s *Service) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
-	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_LeaseGrant{LeaseGrant: &v1.LeaseGrantRequest{Id: r.ID, Ttl: r.TTL}}})
-	if err != nil {
-		return nil, err
-	}
-	lease := response.GetLeaseGrant()
-	return &pb.LeaseGrantResponse{Header: s.header(response.Header), ID: lease.GetId(), TTL: lease.GetTtl()}, nil
+	response, err := s.relay(ctx, func() *v1.Request {
+		return &v1.Request{Op: &v1.Request_LeaseGrant{LeaseGrant: &v1.LeaseGrantRequest{Id: r.ID, Ttl: r.TTL}}}
+	})
+	return shown(ctx, err, func() *pb.LeaseGrantResponse {
+		lease := response.GetLeaseGrant()
+		return &pb.LeaseGrantResponse{Header: s.header(response.Header), ID: lease.GetId(), TTL: lease.GetTtl()}
+	})
 }
 
 func (s *Service) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
 	response, err := access.EndLease(ctx, s.backend, r.ID)
-	if err != nil {
-		return nil, s.worded(ctx, err)
-	}
-	return &pb.LeaseRevokeResponse{Header: s.header(response.Header)}, nil
+	return shown(ctx, s.worded(ctx, err), func() *pb.LeaseRevokeResponse { return &pb.LeaseRevokeResponse{Header: s.header(response.Header)} })
 }
 
 func (s *Service) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
-	request := &v1.LeaseTimeToLiveRequest{Id: r.ID, Keys: r.Keys}
-	response, err := s.ask(ctx, &v1.Request{Op: &v1.Request_LeaseTimeToLive{LeaseTimeToLive: request}}, nil)
-	if err != nil {
-		return nil, err
+	response, err := s.ask(ctx, func() *v1.Request {
+		return &v1.Request{Op: &v1.Request_LeaseTimeToLive{LeaseTimeToLive: &v1.LeaseTimeToLiveRequest{Id: r.ID, Keys: r.Keys}}}
+	})
+	if err == nil && response.Error != v1.Error_ERROR_LEASE_NOT_FOUND {
+		err = etcdError(response.Error)
 	}
-	out := &pb.LeaseTimeToLiveResponse{Header: s.header(response.Header), ID: r.ID, TTL: -1}
-	if response.Error == v1.Error_ERROR_LEASE_NOT_FOUND {
-		return out, nil
-	}
-	lease := response.GetLeaseTimeToLive()
-	out.TTL, out.GrantedTTL, out.Keys = lease.GetTtl(), lease.GetGrantedTtl(), lease.GetKeys()
-	return out, etcdError(response.Error)
+	return shown(ctx, err, func() *pb.LeaseTimeToLiveResponse {
+		out := &pb.LeaseTimeToLiveResponse{Header: s.header(response.Header), ID: r.ID, TTL: -1}
+		if lease := response.GetLeaseTimeToLive(); response.Error == v1.Error_ERROR_NONE {
+			out.TTL, out.GrantedTTL, out.Keys = lease.GetTtl(), lease.GetGrantedTtl(), lease.GetKeys()
+		}
+		return out
+	})
 }
 
 func (s *Service) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
 	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_LeaseList{LeaseList: &v1.LeaseListRequest{}}})
-	if err != nil {
-		return nil, err
-	}
-	leases := each(response.GetLeaseList().GetIds(), func(id int64) *pb.LeaseStatus { return &pb.LeaseStatus{ID: id} })
-	return &pb.LeaseLeasesResponse{Header: s.header(response.Header), Leases: leases}, nil
+	return shown(ctx, err, func() *pb.LeaseLeasesResponse {
+		leases := each(response.GetLeaseList().GetIds(), func(id int64) *pb.LeaseStatus { return &pb.LeaseStatus{ID: id} })
+		return &pb.LeaseLeasesResponse{Header: s.header(response.Header), Leases: leases}
+	})
 }
 
 // A duplex is a stream of either transport: gRPC or JSON.

@@ -24,70 +24,86 @@ var (
 
 func (s *Service) lock(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.LockResponse, error) {
 	won, err := s.contend(ctx, queue.Claim{Name: r.Name, Lease: r.Lease, IsLock: true})
-	return &queuepb.LockResponse{Header: won.GetHeader(), Key: won.GetLeader().GetKey()}, err
+	return shown(ctx, err, func() *queuepb.LockResponse {
+		return &queuepb.LockResponse{Header: s.queueHeader(won.Response), Key: won.Key}
+	})
 }
 
 func (s *Service) unlock(ctx context.Context, r *queuepb.UnlockRequest) (*queuepb.Done, error) {
 	response, err := s.queues().Release(ctx, r.Key)
-	return &queuepb.Done{Header: s.queueHeader(response)}, s.worded(ctx, err)
+	return s.done(ctx, response, s.worded(ctx, err))
+}
+
+func (s *Service) done(ctx context.Context, response *v1.Response, err error) (*queuepb.Done, error) {
+	return shown(ctx, err, func() *queuepb.Done { return &queuepb.Done{Header: s.queueHeader(response)} })
 }
 
 func (s *Service) campaign(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.CampaignResponse, error) {
-	return s.contend(ctx, queue.Claim{Name: r.Name, Lease: r.Lease, Value: r.Value})
+	won, err := s.contend(ctx, queue.Claim{Name: r.Name, Lease: r.Lease, Value: r.Value})
+	return shown(ctx, err, func() *queuepb.CampaignResponse {
+		leader := &queuepb.LeaderKey{Name: r.Name, Key: won.Key, Rev: won.Token, Lease: won.Lease}
+		return &queuepb.CampaignResponse{Header: s.queueHeader(won.Response), Leader: leader}
+	})
 }
 
 func (s *Service) queues() queue.Queues {
 	return queue.Queues{Backend: s.backend, Broker: s.broker, Warnings: &s.warnings}
 }
 
-func (s *Service) contend(ctx context.Context, claim queue.Claim) (*queuepb.CampaignResponse, error) {
+func (s *Service) contend(ctx context.Context, claim queue.Claim) (*queue.Win, error) {
 	won, err := s.queues().Contend(ctx, claim)
 	if err == queue.ErrLeaseEnded {
 		return nil, errLeaseEnded
-	} else if err != nil {
-		return nil, s.worded(ctx, err)
 	}
-	leader := &queuepb.LeaderKey{Name: claim.Name, Key: won.Key, Rev: won.Token, Lease: won.Lease}
-	return &queuepb.CampaignResponse{Header: s.queueHeader(won.Response), Leader: leader}, nil
+	return won, s.worded(ctx, err)
 }
 
 func (s *Service) proclaim(ctx context.Context, r *queuepb.ProclaimRequest) (*queuepb.Done, error) {
 	if r.Leader == nil {
 		return nil, errNoLeaderKey
 	}
-	put := &v1.PutRequest{Key: r.Leader.Key, Value: r.Value, Lease: r.Leader.Lease, IgnoreLease: r.Leader.Lease == 0}
-	response, err := s.do(ctx, queue.Fenced(r.Leader.Key, r.Leader.Rev, &v1.Op{Op: &v1.Op_Put{Put: put}}))
+	response, err := s.relay(ctx, func() *v1.Request {
+		put := &v1.PutRequest{Key: r.Leader.Key, Value: r.Value, Lease: r.Leader.Lease, IgnoreLease: r.Leader.Lease == 0}
+		return queue.Fenced(r.Leader.Key, r.Leader.Rev, &v1.Op{Op: &v1.Op_Put{Put: put}})
+	})
 	if err == nil && !response.GetTxn().GetSucceeded() {
 		err = errNotLeader
 	}
-	return &queuepb.Done{Header: s.queueHeader(response)}, err
+	return s.done(ctx, response, err)
 }
 
 func (s *Service) resign(ctx context.Context, r *queuepb.ProclaimRequest) (*queuepb.Done, error) {
 	if r.Leader == nil {
 		return nil, errNoLeaderKey
 	}
-	response, err := s.do(ctx, queue.Fenced(r.Leader.Key, r.Leader.Rev, queue.Deletion(r.Leader.Key)))
-	return &queuepb.Done{Header: s.queueHeader(response)}, err
+	response, err := s.relay(ctx, func() *v1.Request { return queue.Fenced(r.Leader.Key, r.Leader.Rev, queue.Deletion(r.Leader.Key)) })
+	return s.done(ctx, response, err)
 }
 
 func (s *Service) leader(ctx context.Context, r *queuepb.LeaderRequest) (*queuepb.LeaderResponse, error) {
-	leader, err := s.leaderAt(ctx, r.Name, 0)
-	if err == nil && leader.Kv == nil {
+	response, err := s.frontAt(ctx, r.Name, 0)
+	if err == nil && len(response.GetRange().GetKvs()) == 0 {
 		err = errNoLeader
 	}
-	return leader, err
+	return s.showLeader(ctx, response, err)
 }
 
-func (s *Service) leaderAt(ctx context.Context, name []byte, revision int64) (*queuepb.LeaderResponse, error) {
-	front := queue.Front(name)
-	front.Revision = revision
-	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Range{Range: front}})
-	leader := &queuepb.LeaderResponse{Header: s.queueHeader(response)}
-	if keys := response.GetRange().GetKvs(); len(keys) > 0 {
-		leader.Kv = keys[0]
-	}
-	return leader, err
+func (s *Service) frontAt(ctx context.Context, name []byte, revision int64) (*v1.Response, error) {
+	return s.relay(ctx, func() *v1.Request {
+		front := queue.Front(name)
+		front.Revision = revision
+		return &v1.Request{Op: &v1.Request_Range{Range: front}}
+	})
+}
+
+func (s *Service) showLeader(ctx context.Context, front *v1.Response, err error) (*queuepb.LeaderResponse, error) {
+	return shown(ctx, err, func() *queuepb.LeaderResponse {
+		leader := &queuepb.LeaderResponse{Header: s.queueHeader(front)}
+		if keys := front.GetRange().GetKvs(); len(keys) > 0 {
+			leader.Kv = keys[0]
+		}
+		return leader
+	})
 }
 
 // observe sends the leader, and then every new leader and every proclamation.
@@ -105,14 +121,17 @@ func (s *Service) observe(stream duplex[queuepb.LeaderRequest, queuepb.LeaderRes
 	var leaderSum checksum.Hash
 	nameSum := checksum.Of(request.Name)
 	look := func(revision int64) error {
-		leader, err := s.leaderAt(ctx, request.Name, revision)
+		front, err := s.frontAt(ctx, request.Name, revision)
+		leader, err := s.showLeader(ctx, front, err)
 		if checksum.Of(request.Name) != nameSum {
 			return watch.ErrDamaged
+		} else if err != nil {
+			return err
 		}
 		before := leaderSum // one transaction can give two keys the same revision
 		leaderKey, leaderSum = bytes.Clone(leader.Kv.GetKey()), checksum.Of(leader.Kv.GetKey())
-		if err != nil || leader.Kv == nil || leader.Kv.ModRevision == sent && leaderSum == before {
-			return err
+		if leader.Kv == nil || leader.Kv.ModRevision == sent && leaderSum == before {
+			return nil
 		}
 		sent = leader.Kv.ModRevision
 		return stream.Send(leader)

@@ -266,7 +266,7 @@ var losses = map[string]func(*backendtest.Backend){
 
 // holder returns the key at the head of the queue at a revision, or at present.
 func (s *scene) holder(revision int64) *v1.KeyValue {
-	return must(s.leaderAt(s.Context(), []byte("x"), revision)).Kv
+	return must(s.showLeader(s.Context(), must(s.frontAt(s.Context(), []byte("x"), revision)), nil)).Kv
 }
 
 // playLosses plays a scene for Lock and Campaign, with each kind of loss.

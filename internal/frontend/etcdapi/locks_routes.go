@@ -8,20 +8,13 @@ import (
 	"strings"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
 )
 
-// A method is what generated code would provide, had we etcd's own messages.
-type method struct {
-	grpc.MethodDesc
-	json http.HandlerFunc
-}
-
-func (s *Service) queueMethods() map[string][]method {
-	return map[string][]method{
+// queueMethods are what generated code would provide, had we etcd's own messages.
+func (s *Service) queueMethods() map[string][]grpc.MethodDesc {
+	return map[string][]grpc.MethodDesc{
 		"Lock": {newMethod("Lock", s.lock), newMethod("Unlock", s.unlock)},
 		"Election": {
 			newMethod("Campaign", s.campaign), newMethod("Proclaim", s.proclaim),
@@ -34,7 +27,7 @@ func (s *Service) registerQueues(server grpc.ServiceRegistrar) {
 	for name, methods := range s.queueMethods() {
 		description := &grpc.ServiceDesc{
 			ServiceName: "v3" + strings.ToLower(name) + "pb." + name,
-			Methods:     each(methods, func(m method) grpc.MethodDesc { return m.MethodDesc }),
+			Methods:     methods,
 		}
 		if name == "Election" {
 			description.Streams = []grpc.StreamDesc{{StreamName: "Observe", ServerStreams: true, Handler: func(_ any, stream grpc.ServerStream) error {
@@ -45,42 +38,44 @@ func (s *Service) registerQueues(server grpc.ServiceRegistrar) {
 	}
 }
 
-func (s *Service) routeQueues(route func(path string, serve http.HandlerFunc)) {
-	for name, methods := range s.queueMethods() {
-		for _, m := range methods {
-			route(strings.ToLower("/v3/"+name+"/"+m.MethodName), m.json)
-		}
-	}
-	route("/v3/election/observe", serveStream(s.observe))
-}
-
-func newMethod[Request, Response any](name string, serve func(context.Context, *Request) (*Response, error)) method {
-	call := func(ctx context.Context, decode func(any) error) (any, error) {
+func newMethod[Request, Response any](name string, serve func(context.Context, *Request) (*Response, error)) grpc.MethodDesc {
+	return grpc.MethodDesc{MethodName: name, Handler: func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		request := new(Request)
 		if err := decode(request); err != nil {
 			return nil, err
 		}
 		return serve(ctx, request)
+	}}
+}
+
+func (s *Service) queueRouteOf(path string) http.HandlerFunc {
+	switch path {
+	case "/v3/lock/lock":
+		return serveWait(s.lock)
+	case "/v3/lock/unlock":
+		return serveCall(s.unlock)
+	case "/v3/election/campaign":
+		return serveWait(s.campaign)
+	case "/v3/election/proclaim":
+		return serveCall(s.proclaim)
+	case "/v3/election/leader":
+		return serveCall(s.leader)
+	case "/v3/election/resign":
+		return serveCall(s.resign)
+	case "/v3/election/observe":
+		return serveStream(s.observe)
 	}
-	overGRPC := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		return call(ctx, decode)
-	}
-	overJSON := func(w http.ResponseWriter, r *http.Request) {
-		response, err := call(r.Context(), func(request any) error {
-			body := http.MaxBytesReader(w, r.Body, maxJSONBytes)
-			err := etcdJSON.NewDecoder(body).Decode(request)
-			// Only once the body is read to its end does the server notice a client leave.
-			if _, unread := io.Copy(io.Discard, body); err != nil || unread != nil {
-				return status.Error(codes.InvalidArgument, cmp.Or(err, unread).Error())
+	return nil
+}
+
+// serveWait reads the body to its end, since only then does the server notice a client leave.
+func serveWait[Response any](serve func(context.Context, *queuepb.JoinRequest) (*Response, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		serveCall(func(ctx context.Context, request *queuepb.JoinRequest) (*Response, error) {
+			if _, err := io.Copy(io.Discard, http.MaxBytesReader(w, r.Body, maxJSONBytes)); err != nil || r.ContentLength == 0 {
+				return nil, undecodable(cmp.Or(err, io.EOF))
 			}
-			return nil
-		})
-		if err != nil {
-			writeError(w, err)
-			return
-		}
-		w.Header().Set("Content-Type", "application/json")
-		_ = etcdJSON.NewEncoder(w).Encode(response) // The client has gone.
+			return serve(ctx, request)
+		})(w, r)
 	}
-	return method{grpc.MethodDesc{MethodName: name, Handler: overGRPC}, overJSON}
 }

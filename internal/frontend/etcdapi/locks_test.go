@@ -77,7 +77,7 @@ func (s *scene) enter(lease int64) *contender { return s.call(lease, s.campaign)
 func (s *scene) enterLock(lease int64) *contender {
 	return s.call(lease, func(ctx context.Context, r *queuepb.JoinRequest) (*queuepb.CampaignResponse, error) {
 		locked, err := s.lock(ctx, r)
-		return &queuepb.CampaignResponse{Leader: &queuepb.LeaderKey{Key: locked.Key}}, err
+		return &queuepb.CampaignResponse{Leader: &queuepb.LeaderKey{Key: locked.GetKey()}}, err
 	})
 }
 

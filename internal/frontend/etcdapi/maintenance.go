@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"slices"
@@ -22,34 +23,37 @@ const (
 )
 
 // status is also the barrier for replies that need nothing but a header.
-func (s *Service) status(ctx context.Context) (*pb.ResponseHeader, *v1.StatusResponse, error) {
-	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}})
-	return s.header(response.GetHeader()), response.GetStatus(), err
+func (s *Service) status(ctx context.Context) (*v1.Response, error) {
+	return s.do(ctx, &v1.Request{Op: &v1.Request_Status{Status: &v1.StatusRequest{}}})
 }
 
 func (s *Service) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
-	header, _, err := s.status(ctx)
-	if err != nil {
-		return nil, err
-	}
-	out := &pb.MemberListResponse{Header: header}
-	for _, member := range s.backend.Group().Members {
-		out.Members = append(out.Members, &pb.Member{
-			ID:         memberID(header.ClusterId, member.Seat),
-			IsLearner:  member.Standby,
-			Name:       member.Name,
-			PeerURLs:   []string{member.PeerURL},
-			ClientURLs: []string{member.ClientURL},
-		})
-	}
-	return out, nil
+	response, err := s.status(ctx)
+	members := s.backend.Group().Members
+	return shown(ctx, err, func() *pb.MemberListResponse {
+		out := &pb.MemberListResponse{Header: s.header(response.Header)}
+		for _, member := range members {
+			out.Members = append(out.Members, &pb.Member{
+				ID:         memberID(out.Header.ClusterId, member.Seat),
+				IsLearner:  member.Standby,
+				Name:       member.Name,
+				PeerURLs:   []string{member.PeerURL},
+				ClientURLs: []string{member.ClientURL},
+			})
+		}
+		return out
+	})
 }
 
 func (s *Service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
-	header, state, err := s.status(ctx)
-	if err != nil {
-		return nil, err
-	}
+	response, err := s.status(ctx)
+	leader := s.backend.Group().Leader
+	return shown(ctx, err, func() *pb.StatusResponse {
+		return statusResponse(s.header(response.Header), response.GetStatus(), leader)
+	})
+}
+
+func statusResponse(header *pb.ResponseHeader, state *v1.StatusResponse, leader int) *pb.StatusResponse {
 	// No database of etcd's is empty, and etcdctl divides by its size.
 	size := max(state.GetDataBytes()+state.GetHistoryBytes(), 1)
 	out := &pb.StatusResponse{
@@ -64,36 +68,36 @@ func (s *Service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 		RaftAppliedIndex: uint64(header.Revision),
 		DowngradeInfo:    &pb.DowngradeInfo{},
 	}
-	if leader := s.backend.Group().Leader; leader >= 0 {
+	if leader >= 0 {
 		out.Leader = memberID(header.ClusterId, leader)
 	}
-	return out, nil
+	return out
+}
+
+func (s *Service) hash(ctx context.Context, r *pb.HashKVRequest) (*v1.Response, error) {
+	return s.relay(ctx, func() *v1.Request {
+		return &v1.Request{Op: &v1.Request_Hash{Hash: &v1.HashRequest{Revision: r.Revision}}}
+	})
 }
 
 func (s *Service) HashKV(ctx context.Context, r *pb.HashKVRequest) (*pb.HashKVResponse, error) {
-	response, err := s.do(ctx, &v1.Request{Op: &v1.Request_Hash{Hash: &v1.HashRequest{Revision: r.Revision}}})
-	if err != nil {
-		return nil, err
-	}
-	hash := response.GetHash()
-	out := &pb.HashKVResponse{
-		Header:          s.header(response.Header),
-		Hash:            hash.GetHash(),
-		HashRevision:    hash.GetRevision(),
-		CompactRevision: hash.GetCompactRevision(),
-	}
-	if out.CompactRevision == 0 {
-		out.CompactRevision = -1 // etcd's word for never
-	}
-	return out, nil
+	response, err := s.hash(ctx, r)
+	return shown(ctx, err, func() *pb.HashKVResponse {
+		hash := response.GetHash()
+		return &pb.HashKVResponse{
+			Header:          s.header(response.Header),
+			Hash:            hash.GetHash(),
+			HashRevision:    hash.GetRevision(),
+			CompactRevision: cmp.Or(hash.GetCompactRevision(), -1), // etcd's word for never
+		}
+	})
 }
 
 func (s *Service) Hash(ctx context.Context, _ *pb.HashRequest) (*pb.HashResponse, error) {
-	latest, err := s.HashKV(ctx, &pb.HashKVRequest{})
-	if err != nil {
-		return nil, err
-	}
-	return &pb.HashResponse{Header: latest.Header, Hash: latest.Hash}, nil
+	response, err := s.hash(ctx, new(pb.HashKVRequest))
+	return shown(ctx, err, func() *pb.HashResponse {
+		return &pb.HashResponse{Header: s.header(response.Header), Hash: response.GetHash().GetHash()}
+	})
 }
 
 // Alarm never has one to list or clear: corruption is repaired, and a full
@@ -102,11 +106,8 @@ func (s *Service) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmRespo
 	if r.Action == pb.AlarmRequest_ACTIVATE {
 		return nil, status.Error(codes.Unimplemented, "keelhaul: alarms cannot be raised")
 	}
-	header, _, err := s.status(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return &pb.AlarmResponse{Header: header}, nil
+	response, err := s.status(ctx)
+	return shown(ctx, err, func() *pb.AlarmResponse { return &pb.AlarmResponse{Header: s.header(response.Header)} })
 }
 
 // Snapshot sends a backup for `keelhaul restore`. It ends as etcd's snapshots do,
@@ -192,9 +193,6 @@ func (s *Service) Defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.
 	if err := access.From(ctx).MayAll(); err != nil {
 		return nil, streamError(ctx, err)
 	}
-	header, _, err := s.status(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return &pb.DefragmentResponse{Header: header}, nil
+	response, err := s.status(ctx)
+	return shown(ctx, err, func() *pb.DefragmentResponse { return &pb.DefragmentResponse{Header: s.header(response.Header)} })
 }

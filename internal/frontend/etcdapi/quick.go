@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -55,9 +56,9 @@ func (q *quickCall) Receive(m rpc.Message) bool {
 		return q.call.Delegate().Receive(m)
 	}
 	q.named = namedRevision(request)
-	// A sum of a copy that is already wrong proves nothing, so a large request is copied twice.
-	switch err := q.prepare(request); {
-	case err == nil && len(m.Bytes) >= access.GuardedBytes && checksumIn(v1.WrapRequest(request)) != checksumIn(q.Request.Wrapped), !m.Intact():
+	err := q.prepare(request)
+	switch w.used = 0; { // The request is translated twice: see [access.Custody].
+	case err == nil && !q.Wraps(q.method(w, m.Bytes)), !m.Intact():
 		q.call.Finish(rpc.ErrCorruptRequest)
 	case err != nil:
 		q.call.Finish(err)
@@ -106,10 +107,9 @@ func (q *quickCall) sendResult() bool {
 		return false
 	}
 	q.call.SendEncoded(reply, func() bool {
-		if len(reply) >= access.GuardedBytes {
-			r.appendTo(reply[:len(start)], cluster, member) // the second copy is the one that leaves
-		}
-		return q.Intact()
+		var again plainResponse // The second copy is the one that leaves.
+		cluster, member := q.service.ids()
+		return again.read(q.Reply()) && bytes.Equal(again.appendTo(reply[:len(start)], cluster, member), reply) && q.Intact()
 	})
 	q.finish(nil)
 	return true
@@ -135,17 +135,27 @@ func (q *quickCall) finish(err error) {
 
 func (q *quickCall) replyInTime(ctx context.Context) (any, error) {
 	s := q.service
-	if r := new(plainResponse); q.Intact() && r.read(q.Reply()) && !r.isTxn {
-		q.HandOver(ctx, access.CustodianOf(ctx))
-		cluster, member := s.ids()
-		return longReply{appendHeader(nil, cluster, member, uint64(r.index), uint64(r.epoch)), r.result}, nil
+	if reply, ok := q.longReply(); ok {
+		q.HandOver(ctx)
+		access.CustodyOf(ctx).Keep(access.Reply, func() bool {
+			again, ok := q.longReply()
+			return ok && bytes.Equal(again.header, reply.header) && bytes.Equal(again.result, reply.result)
+		})
+		return reply, nil
 	}
-	response, err := s.conclude(ctx, &q.question, access.CustodianOf(ctx))
+	response, err := s.conclude(ctx, &q.question)
 	if err != nil {
 		return nil, err
 	}
 	s.noteNamed(ctx, response, q.named)
-	return s.keysResponse(response), etcdError(response.Error)
+	return shown(ctx, etcdError(response.Error), func() proto.Message { return s.keysResponse(response) })
+}
+
+func (q *quickCall) longReply() (_ longReply, ok bool) {
+	var r plainResponse
+	ok = r.read(q.Reply()) && !r.isTxn && q.Intact()
+	cluster, member := q.service.ids()
+	return longReply{appendHeader(nil, cluster, member, uint64(r.index), uint64(r.epoch)), r.result}, ok
 }
 
 func (s *Service) keysResponse(response *v1.Response) proto.Message {

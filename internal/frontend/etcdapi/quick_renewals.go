@@ -5,9 +5,9 @@ import (
 	"io"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
+	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 )
 
 // A quickKeeper runs a keeper on the loop.
@@ -33,13 +33,18 @@ func (k *quickKeeper) Receive(m rpc.Message) bool {
 	if !k.hasRoom() || k.call.Backlogged() || k.serving.Err() != nil {
 		return false
 	}
-	if id, err := leaseIn(m.Bytes); !m.Intact() {
+	var err error
+	lease := func() (id int64) {
+		id, err = leaseIn(m.Bytes)
+		return id
+	}
+	if r := newRenewal(lease, m.Intact); r == nil || err == vetted.ErrDamaged {
 		k.stop(rpc.ErrCorruptRequest)
 	} else if err != nil {
 		k.stop(rpc.Undecodable(err))
 	} else {
 		k.call.Hold(renewalBytes)
-		k.renew(id)
+		k.renew(r)
 	}
 	return true
 }
@@ -49,21 +54,23 @@ func leaseIn(encoded []byte) (id int64, _ error) {
 		return f.numbers[1], nil
 	}
 	request := new(pb.LeaseKeepAliveRequest)
-	err := proto.Unmarshal(encoded, request)
+	_, err := vetted.Decode(encoded, request)
 	return request.ID, err
 }
 
 func (k *quickKeeper) Step() {
 	err := context.Cause(k.serving)
 	for err == nil && !k.call.Backlogged() {
-		var answer *pb.LeaseKeepAliveResponse
-		if answer, err = k.answer(); answer == nil {
+		var a answer
+		if a, err = k.answer(); a.renewal == nil {
 			break
 		}
 		k.call.Hold(-renewalBytes)
-		header := answer.Header
-		reply := appendHeader(k.call.Buffer(), header.ClusterId, header.MemberId, uint64(header.Revision), header.RaftTerm)
-		k.call.SendEncoded(appendNumber(appendNumber(reply, 2, uint64(answer.ID)), 3, uint64(answer.TTL)), nil)
+		start := k.call.Buffer()
+		reply := k.appendAnswer(start, a)
+		k.call.SendEncoded(reply, func() bool {
+			return len(k.appendAnswer(reply[:len(start)], a)) == len(reply) && k.intact(a) // the second copy is the one that leaves
+		})
 	}
 	if err == nil && k.first == nil {
 		err = k.call.Ended()
@@ -75,4 +82,10 @@ func (k *quickKeeper) Step() {
 		k.stop(nil)
 		k.call.Finish(streamError(k.call.Context(), err))
 	}
+}
+
+func (k *quickKeeper) appendAnswer(buffer []byte, a answer) []byte {
+	r := k.show(a)
+	buffer = appendHeader(buffer, r.Header.ClusterId, r.Header.MemberId, uint64(r.Header.Revision), r.Header.RaftTerm)
+	return appendNumber(appendNumber(buffer, 2, uint64(r.ID)), 3, uint64(r.TTL))
 }

@@ -151,7 +151,7 @@ func (s *spoiler) Group() backend.Group {
 }
 
 func TestMessageThatChangesOnTheLoopGoesNoFurther(t *testing.T) {
-	for _, size := range []int{10, access.GuardedBytes} {
+	for _, size := range []int{10, largeValue} {
 		s := &spoiler{Backend: newBackend(t)}
 		keys := pb.NewKVClient(dial(t, serveAs(t, s, nil, func(service *Service) listener.API {
 			s.Service, service.checksum = service, 0

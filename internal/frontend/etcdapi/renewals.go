@@ -40,24 +40,40 @@ func (k *keeper) hasRoom() bool {
 	return k.first == nil || k.waiting < maxRenewals && !(k.last.Done() && k.last.Failed())
 }
 
-func (k *keeper) renew(id int64) {
-	r := &renewal{id: id, checksum: checksum.OfNumbers(uint64(id))}
+// newRenewal reads the lease's ID twice, and returns nil if that or its source is damaged: see [access.Custody].
+func newRenewal(lease func() int64, intact func() bool) *renewal {
+	request := func(id int64) *v1.Request {
+		return &v1.Request{Op: &v1.Request_LeaseRenew{LeaseRenew: &v1.LeaseRenewRequest{Id: id}}}
+	}
+	r := &renewal{id: lease()}
+	r.checksum = checksum.OfNumbers(uint64(r.id))
+	if r.Request = (backend.Request{Wrapped: v1.WrapRequest(request(r.id)), Renewal: true}); !r.Wraps(request(lease())) || !intact() {
+		return nil
+	}
+	return r
+}
+
+func (k *keeper) renew(r *renewal) {
 	if k.first == nil {
 		k.first, k.waiting = r, 0
 	} else {
 		k.last.next = r
 	}
 	k.last, k.waiting = r, k.waiting+1
-	wrapped := v1.WrapRequest(&v1.Request{Op: &v1.Request_LeaseRenew{LeaseRenew: &v1.LeaseRenewRequest{Id: id}}})
-	r.Request = backend.Request{Wrapped: wrapped, Renewal: true}
 	r.Start(k.caller, k.service.backend, k.waker)
 }
 
-// answer returns the next answer, or nil if that has not come. An error ends the stream.
-func (k *keeper) answer() (*pb.LeaseKeepAliveResponse, error) {
+// An answer is that to a renewal. A TTL of 0 says that there is no such lease.
+type answer struct {
+	*renewal
+	response *v1.Response
+}
+
+// answer returns the next answer, which is empty if it has not come. An error ends the stream.
+func (k *keeper) answer() (answer, error) {
 	r := k.first
 	if r == nil || !r.Done() {
-		return nil, nil
+		return answer{}, nil
 	}
 	if k.first, k.waiting = r.next, k.waiting-1; k.first == nil {
 		k.last = nil
@@ -65,17 +81,25 @@ func (k *keeper) answer() (*pb.LeaseKeepAliveResponse, error) {
 	response, err := r.Open()
 	switch {
 	case r.checksum != checksum.OfNumbers(uint64(r.id)):
-		return nil, errStreamDamaged
+		return answer{}, errStreamDamaged
 	case err != nil:
-		return nil, err
+		return answer{}, err
 	case response.Err() != nil && response.Error != v1.Error_ERROR_LEASE_NOT_FOUND:
-		return nil, etcdError(response.Error)
+		return answer{}, etcdError(response.Error)
 	}
 	if err := k.latest.raise(response.Header); err != nil {
-		return nil, err
+		return answer{}, err
 	}
-	// A TTL of 0 says that there is no such lease.
-	return &pb.LeaseKeepAliveResponse{Header: k.service.header(k.latest.header), ID: r.id, TTL: response.GetLeaseRenew().GetTtl()}, nil
+	return answer{r, response}, nil
+}
+
+func (k *keeper) show(a answer) *pb.LeaseKeepAliveResponse {
+	return &pb.LeaseKeepAliveResponse{Header: k.service.header(k.latest.header), ID: a.id, TTL: a.response.GetLeaseRenew().GetTtl()}
+}
+
+// intact checks what show goes by.
+func (k *keeper) intact(a answer) bool {
+	return k.latest.sound() && a.checksum == checksum.OfNumbers(uint64(a.id)) && a.Says(a.response)
 }
 
 type keepAliveStream = duplex[pb.LeaseKeepAliveRequest, pb.LeaseKeepAliveResponse]
@@ -84,10 +108,10 @@ type keepAliveStream = duplex[pb.LeaseKeepAliveRequest, pb.LeaseKeepAliveRespons
 func (s *Service) keepAlive(stream keepAliveStream) error {
 	ctx, cancel := s.broker.WhileServing(stream.Context())
 	defer cancel(nil)
-	ids, bell := make(chan int64), access.NewBell()
+	renewals, bell := make(chan *renewal), access.NewBell()
 	go func() {
-		if err := receiveRenewals(ctx, stream, ids); errors.Is(err, io.EOF) {
-			close(ids)
+		if err := receiveRenewals(ctx, stream, renewals); errors.Is(err, io.EOF) {
+			close(renewals)
 		} else {
 			cancel(err)
 		}
@@ -95,17 +119,17 @@ func (s *Service) keepAlive(stream keepAliveStream) error {
 	k := &keeper{service: s, caller: access.From(ctx), waker: bell}
 	for open := true; open || k.first != nil; {
 		answer, err := k.answer()
-		if answer != nil {
-			err = stream.Send(answer)
+		if answer.renewal != nil {
+			err = stream.Send(shownFrom(ctx, func() bool { return k.intact(answer) }, func() *pb.LeaseKeepAliveResponse { return k.show(answer) }))
 		} else if err == nil {
-			arrivals := ids
+			arrivals := renewals
 			if !open || !k.hasRoom() {
 				arrivals = nil
 			}
 			select {
-			case id, more := <-arrivals:
+			case r, more := <-arrivals:
 				if open = more; more {
-					k.renew(id)
+					k.renew(r)
 				}
 			case <-bell:
 			case <-ctx.Done():
@@ -119,14 +143,18 @@ func (s *Service) keepAlive(stream keepAliveStream) error {
 	return nil
 }
 
-func receiveRenewals(ctx context.Context, stream keepAliveStream, ids chan<- int64) error {
+func receiveRenewals(ctx context.Context, stream keepAliveStream, renewals chan<- *renewal) error {
 	for {
 		request, err := stream.Recv()
 		if err != nil {
 			return err
 		}
+		r := newRenewal(request.GetID, access.CustodyOf(ctx).Intact)
+		if r == nil {
+			return errStreamDamaged
+		}
 		select {
-		case ids <- request.ID:
+		case renewals <- r:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

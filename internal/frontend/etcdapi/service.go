@@ -14,7 +14,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/status"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
@@ -89,21 +88,22 @@ func (s *Service) headerAt(epoch uint64, index int64) *pb.ResponseHeader {
 	return &pb.ResponseHeader{ClusterId: cluster, MemberId: member, Revision: index, RaftTerm: epoch}
 }
 
-// ask returns a response, which may hold an error of the state machine's. Every
-// call but a watch or a renewal comes through here, whatever its transport; not
-// all pass gRPC's interceptors. The custodian may be nil; see relay.
-func (s *Service) ask(ctx context.Context, request *v1.Request, custodian access.Custodian) (*v1.Response, error) {
-	q := new(question)
-	if err := q.prepare(request); err != nil {
-		return nil, err
-	}
-	if wrapped := q.Request.Wrapped; custodian != nil && len(wrapped) >= access.GuardedBytes && !custodian.Foresaw(ctx, checksumIn(wrapped)) {
+// ask returns a response, which may hold an error of the state machine's, and is in the call's custody.
+// The request is translated twice: see [access.Custody].
+func (s *Service) ask(ctx context.Context, translate func() *v1.Request) (*v1.Response, error) {
+	q, custody := new(question), access.CustodyOf(ctx)
+	switch err := q.prepare(translate()); {
+	case err == nil && !q.Wraps(translate()), (err != nil || q.isTxn) && !custody.Intact():
 		return nil, errNotExecuted
+	case err != nil:
+		return nil, err
+	case q.isTxn:
+		custody.Keep(access.Request, nil) // it is too large to keep, and has no part in the reply
 	}
 	if err := q.Run(ctx, s.backend); err != nil {
-		return nil, status.FromContextError(err).Err()
+		return nil, s.worded(ctx, err)
 	}
-	return s.conclude(ctx, q, custodian)
+	return s.conclude(ctx, q)
 }
 
 // A question is one request on its way through the backend. It does not keep the decoded request,
@@ -123,12 +123,13 @@ func (q *question) prepare(request *v1.Request) error {
 }
 
 // conclude returns the response to a question that is done, or etcd's words for the lack of one.
-func (s *Service) conclude(ctx context.Context, q *question, custodian access.Custodian) (*v1.Response, error) {
-	q.HandOver(ctx, custodian)
+func (s *Service) conclude(ctx context.Context, q *question) (*v1.Response, error) {
+	q.HandOver(ctx)
 	response, err := q.Open()
 	if err != nil {
 		return nil, s.noAnswer(ctx, q, err)
 	}
+	q.Entrust(ctx, response)
 	return response, nil
 }
 
@@ -140,11 +141,16 @@ func (s *Service) noAnswer(ctx context.Context, q *question, err error) error {
 	return unavailable(q.Request.ReadOnly, q.isTxn, err)
 }
 
-// do returns a response that has a result.
-func (s *Service) do(ctx context.Context, request *v1.Request) (*v1.Response, error) {
-	response, err := s.ask(ctx, request, nil)
+// relay returns a response that has a result.
+func (s *Service) relay(ctx context.Context, translate func() *v1.Request) (*v1.Response, error) {
+	response, err := s.ask(ctx, translate)
 	if err != nil {
 		return nil, err
 	}
 	return response, etcdError(response.Error)
+}
+
+// do is relay for a request that has nothing of the client's.
+func (s *Service) do(ctx context.Context, request *v1.Request) (*v1.Response, error) {
+	return s.relay(ctx, func() *v1.Request { return request })
 }

@@ -360,7 +360,7 @@ func TestRenewalIsNotCreditedToAnotherLease(t *testing.T) {
 	play(t, func(s *scene) {
 		bell := access.NewBell()
 		k := &keeper{service: s.Service, caller: new(access.Caller), waker: bell}
-		k.renew(2)
+		k.renew(newRenewal(func() int64 { return 2 }, func() bool { return true }))
 		k.first.id ^= 1
 		<-bell
 		if answer, err := k.answer(); err == nil {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
@@ -56,13 +57,22 @@ func (s *Service) watch(stream watchStream) error {
 type watchHeader struct {
 	epoch    uint64
 	revision int64
+	checksum uint64
 }
 
+func (h watchHeader) sound() bool {
+	return h == watchHeader{} || h.checksum == checksum.OfNumbers(h.epoch, uint64(h.revision))
+}
+
+// next leaves a damaged header as it is.
 func (h watchHeader) next(r *watch.Response) watchHeader {
-	if r.Kind != watch.Events {
-		return watchHeader{r.Epoch, r.Index}
+	revision := r.Index
+	if !h.sound() {
+		return h
+	} else if r.Kind == watch.Events {
+		revision = min(max(h.revision, r.NextRevision-1), r.Index)
 	}
-	return watchHeader{r.Epoch, min(max(h.revision, r.NextRevision-1), r.Index)}
+	return watchHeader{r.Epoch, revision, checksum.OfNumbers(r.Epoch, uint64(revision))}
 }
 
 // sortEvents keeps one watch's responses from taking the header past another's. Each watch's stay in order.
@@ -82,7 +92,7 @@ func receiveWatchRequests(stream watchStream, watches *watch.Stream) error {
 		request, err := stream.Recv()
 		switch r := request.GetRequestUnion().(type) {
 		case *pb.WatchRequest_CreateRequest:
-			err = watches.Create(watchSpec(r.CreateRequest))
+			err = watches.CreateFrom(func() watch.Spec { return watchSpec(r.CreateRequest) })
 		case *pb.WatchRequest_CancelRequest:
 			err = watches.Cancel(r.CancelRequest.WatchId)
 		case *pb.WatchRequest_ProgressRequest:
@@ -122,20 +132,21 @@ func (s *Service) sendWatchResponse(stream watchStream, r *watch.Response, heade
 		if r.Fragment {
 			end = first + fitting(r.Events[first:])
 		}
-		response := &pb.WatchResponse{
-			Header:          s.headerAt(header.epoch, header.revision),
-			WatchId:         r.ID,
-			Created:         r.Kind == watch.Created || r.Kind == watch.Rejected,
-			Canceled:        r.Kind == watch.Cancelled || r.Kind == watch.Rejected || r.Kind == watch.Compacted,
-			CompactRevision: r.CompactRevision,
-			CancelReason:    cancelReason(r.Reason),
-			Fragment:        end < len(r.Events),
-			Events:          each(r.Events[first:end], event),
-		}
 		if err := r.Verify(first, end); err != nil {
 			return err
 		}
-		guardEvents(stream.Context(), r, first, end)
+		response := shownFrom(stream.Context(), func() bool { return r.Verify(first, end) == nil && header.sound() }, func() *pb.WatchResponse {
+			return &pb.WatchResponse{
+				Header:          s.headerAt(header.epoch, header.revision),
+				WatchId:         r.ID,
+				Created:         r.Kind == watch.Created || r.Kind == watch.Rejected,
+				Canceled:        r.Kind == watch.Cancelled || r.Kind == watch.Rejected || r.Kind == watch.Compacted,
+				CompactRevision: r.CompactRevision,
+				CancelReason:    cancelReason(r.Reason),
+				Fragment:        end < len(r.Events),
+				Events:          each(r.Events[first:end], event),
+			}
+		})
 		if err := stream.Send(response); err != nil || end == len(r.Events) {
 			return err
 		}

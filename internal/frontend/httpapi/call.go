@@ -12,6 +12,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"reflect"
 	"strconv"
 	"strings"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/jsoncall"
+	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 )
 
 const (
@@ -51,9 +53,8 @@ type call struct {
 	digest, shown []byte
 	seen          stamp
 
-	// header is that of the latest response. intact, if set, checks that response.
+	// header is that of the latest response.
 	header *pb.Header
-	intact func() bool
 	size   int
 }
 
@@ -167,17 +168,24 @@ func (c *call) readBody(r *http.Request) error {
 
 // accept must follow the last use of a field, and come before anything is done.
 func (c *call) accept() error {
-	if crc32.ChecksumIEEE(c.body) != c.arrived || !jsoncall.AlphabetIntact() {
+	if crc32.ChecksumIEEE(c.body) != c.arrived || !vetted.AlphabetIntact() {
 		return errDamaged
 	}
 	return c.in.objection()
 }
 
-// relay serves a call that is one request. A large one is translated twice, since a sum of a copy that is already wrong proves nothing.
+// accepted is accept for a call that goes on using what it has translated. That stays in its custody.
+func accepted[T any](c *call, translate func(*fields) T) (*T, error) {
+	first, second := translate(c.in), translate(fieldsOf(c.body))
+	c.tab.Keep(access.Request, func() bool { return reflect.DeepEqual(first, second) })
+	return &first, c.accept()
+}
+
+// relay serves a call that is one request. It is split and translated twice: see [access.Custody].
 func (c *call) relay(translate func(*fields) *pb.Request) (*pb.Response, error) {
 	x := new(access.Exchange)
 	invalid := x.Prepare(translate(c.in))
-	if wrapped := x.Request.Wrapped; len(wrapped) >= access.GuardedBytes && !bytes.Equal(pb.WrapRequest(translate(c.in)), wrapped) {
+	if invalid == nil && !x.Wraps(translate(fieldsOf(c.body))) {
 		return nil, errDamaged
 	}
 	if err := cmp.Or(c.accept(), invalid); err != nil {
@@ -199,11 +207,10 @@ func (c *call) exchange(x *access.Exchange) (*pb.Response, error) {
 	if err := x.Run(c.ctx, &c.group); err != nil {
 		return nil, err
 	}
-	x.HandOver(c.ctx, nil)
+	x.HandOver(c.ctx)
 	response, err := x.Result()
-	if c.header, c.intact, c.size = response.GetHeader(), nil, x.Size(); response != nil {
-		c.intact = x.Intact
-	}
+	x.Entrust(c.ctx, response)
+	c.header, c.size = response.GetHeader(), x.Size()
 	return response, err
 }
 
@@ -261,13 +268,15 @@ func (c *call) reply(status int, result members) {
 // verify ends the connection if what a text was made from has been damaged. It must follow the
 // text's own checksum, so that no damage gets a fresh one.
 func (c *call) verify() {
-	if c.intact != nil && !c.intact() {
+	if !c.tab.Intact() {
 		panic(http.ErrAbortHandler)
 	}
 }
 
 // forget drops the request and the latest response, and the charge for them.
 func (c *call) forget() {
-	c.body, c.in, c.header, c.intact = nil, nil, nil, nil
+	c.body, c.in, c.header = nil, nil, nil
+	c.tab.Keep(access.Request, nil)
+	c.tab.Keep(access.Response, nil)
 	c.tab.Repay()
 }

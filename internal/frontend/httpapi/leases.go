@@ -34,6 +34,7 @@ func renew(c *call) (members, error) {
 	})
 	if err == nil && fence != nil {
 		// The fence is read again, so that no copy of it has waited without a checksum.
+		c.tab.KeepStep(c.tab.Keep(access.Response, nil))
 		var check *pb.Response
 		if check, err = c.relay(func(f *fields) *pb.Request { return f.fence() }); err == nil && !check.GetTxn().GetSucceeded() {
 			err = errFenced
@@ -44,11 +45,11 @@ func renew(c *call) (members, error) {
 }
 
 func revoke(c *call) (members, error) {
-	lease := c.in.lease()
-	if err := c.accept(); err != nil {
+	lease, err := accepted(c, (*fields).lease)
+	if err != nil {
 		return nil, err
 	}
-	response, err := access.EndLease(c.ctx, &c.group, lease)
+	response, err := access.EndLease(c.ctx, &c.group, *lease)
 	c.header = response.GetHeader()
 	return nothing, err
 }
@@ -57,11 +58,14 @@ func (c *call) queues() queue.Queues { return queue.Queues{Backend: &c.group, Br
 
 func lock(c *call) (members, error) {
 	wait := time.Duration(c.in.optional("wait_ms", maxWaitMillis)) * time.Millisecond
-	claim := queue.Claim{Name: c.in.bytes("name", 1, maxLockName), Lease: c.in.lease(), IsLock: true, Until: time.Now().Add(wait)}
-	if err := c.accept(); err != nil {
+	until := time.Now().Add(wait)
+	claim, err := accepted(c, func(f *fields) queue.Claim {
+		return queue.Claim{Name: f.bytes("name", 1, maxLockName), Lease: f.lease(), IsLock: true, Until: until}
+	})
+	if err != nil {
 		return nil, err
 	}
-	switch won, err := c.queues().Contend(c.ctx, claim); err {
+	switch won, err := c.queues().Contend(c.ctx, *claim); err {
 	case nil:
 		c.header = won.Response.Header
 		return func(o object) object { return o.flag("held", true).bytes("key", won.Key).number("token", won.Token) }, nil
@@ -78,16 +82,16 @@ func lock(c *call) (members, error) {
 }
 
 func unlock(c *call) (members, error) {
-	var key []byte
-	if c.in.hasBytes("key") {
-		key = c.in.key()
-	} else {
-		key = queue.Stem(c.in.bytes("name", 1, maxLockName), c.in.lease())
-	}
-	if err := c.accept(); err != nil {
+	key, err := accepted(c, func(f *fields) []byte {
+		if f.hasBytes("key") {
+			return f.key()
+		}
+		return queue.Stem(f.bytes("name", 1, maxLockName), f.lease())
+	})
+	if err != nil {
 		return nil, err
 	}
-	response, err := c.queues().Release(c.ctx, key)
+	response, err := c.queues().Release(c.ctx, *key)
 	c.header = response.GetHeader()
 	return nothing, err
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/frontend/jsoncall"
+	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 )
 
 // An object is the text of a reply up to some point within a JSON object. Each method appends a member.
@@ -54,7 +54,7 @@ func (o object) bytes(name string, value []byte) object {
 }
 
 func (o object) base64(name string, value []byte) object {
-	return append(jsoncall.AppendBase64(append(o.name(name), '"'), value), '"')
+	return append(vetted.AppendBase64(append(o.name(name), '"'), value), '"')
 }
 
 // isVerbatim reports whether a value is ASCII that needs no escape. It takes eight bytes at a time,

@@ -47,14 +47,19 @@ func (f *feed) reach(s stamp) {
 }
 
 func watchKeys(c *call) (members, error) {
-	f := &feed{call: c, reached: c.in.stamp("after")}
-	if f.key, f.end = c.in.span(0); c.in.has("after") && f.reached.epoch == 0 {
-		c.in.complain("after.epoch", "must be at least 1")
-	}
-	if f.checksum = f.sum(); c.seen.before(f.reached) {
+	wanted, err := accepted(c, func(in *fields) (f feed) {
+		f.reached = in.stamp("after")
+		if f.key, f.end = in.span(0); in.has("after") && f.reached.epoch == 0 {
+			in.complain("after.epoch", "must be at least 1")
+		}
+		f.checksum = f.sum()
+		return f
+	})
+	f := *wanted
+	if f.call = c; c.seen.before(f.reached) {
 		c.seen = f.reached
 	}
-	if err := cmp.Or(c.accept(), access.From(c.ctx).MayWatch(f.key, f.end)); err != nil {
+	if err := cmp.Or(err, access.From(c.ctx).MayWatch(f.key, f.end)); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(c.askNothing(), c.vouch()); err != nil {
@@ -91,7 +96,7 @@ func (f *feed) run() error {
 				return f.explainEnd()
 			case watch.Progress:
 				f.reach(stamp{r.Epoch, uint64(r.NextRevision - 1)})
-				f.intact = func() bool { return r.Verify(0, 0) == nil }
+				f.tab.Keep(access.Response, func() bool { return r.Verify(0, 0) == nil })
 				err = f.send("heartbeat", 0, nothing)
 			case watch.Events:
 				err = f.sendChanges(r)
@@ -120,6 +125,7 @@ func (f *feed) sendState() error {
 		if more = response.GetRange().GetMore() && len(entries) > 0; more {
 			x, err = f.page(append(bytes.Clone(entries[len(entries)-1].Key), 0), backend.NextPageKeys(len(entries), page.Size()))
 		}
+		f.verify()
 		err = cmp.Or(err, f.sendPage(page, more))
 	}
 	return err
@@ -132,6 +138,7 @@ func (f *feed) sendPage(page *access.Exchange, more bool) error {
 		if err != nil {
 			return err
 		}
+		page.Entrust(f.ctx, response)
 		entries := response.GetRange().GetKvs()[sent:]
 		fit, size := fitting(entries)
 		err = f.send("state", size, func(o object) object {
@@ -172,7 +179,7 @@ func (f *feed) sendChanges(r *watch.Response) error {
 			seal = f.backend.Seal(r.Epoch, uint64(revision))
 		}
 		f.reach(stamp{r.Epoch, uint64(revision)})
-		f.intact = func() bool { return r.Verify(first, min(end+1, len(r.Events))) == nil } // the next event decided "more"
+		f.tab.Keep(access.Response, func() bool { return r.Verify(first, min(end+1, len(r.Events))) == nil }) // the next event decided "more"
 		err := f.send("change", size, func(o object) object {
 			if o = array(o, "events", r.Events[first:end], object.event).flag("more", end < last); seal != nil {
 				o = o.base64("seal", seal)

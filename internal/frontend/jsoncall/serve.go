@@ -1,5 +1,5 @@
 // Package jsoncall has what the two APIs in JSON share: the guard against web pages, the
-// charge for a call's memory, and the checksums of its large messages.
+// charge for a call's memory, and the checksums of its replies.
 package jsoncall
 
 import (
@@ -22,9 +22,9 @@ func Handler(serve http.HandlerFunc) http.Handler {
 		if address.Guard == nil {
 			address.Guard = func(func() bool) {}
 		}
-		t := &Tab{ReadCloser: r.Body, Custody: Custody{guard: address.Guard}, caller: address.Caller}
+		t := &Tab{ReadCloser: r.Body, guard: address.Guard, caller: address.Caller}
 		defer t.guard(nil)
-		address.Transport = t
+		address.Transport, address.Custody = t, &t.Custody
 		t.caller.Occupy(2 * access.CallBytes)
 		defer t.caller.Occupy(-2 * access.CallBytes)
 		defer t.amend(func() { t.body, t.reply, t.closed = 0, 0, true })

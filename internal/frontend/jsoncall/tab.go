@@ -13,8 +13,11 @@ import (
 // A Tab is what one call is charged. It is the request's body.
 type Tab struct {
 	io.ReadCloser
-	Custody
-	caller *access.Caller
+	access.Custody
+	// guard is [access.Address.Guard], and unchanged checks what Encode has last made.
+	guard     func(intact func() bool)
+	unchanged func() bool
+	caller    *access.Caller
 	// See CountObjects.
 	maxObjects int
 	errTooMany error
@@ -87,13 +90,15 @@ func (t *Tab) ReleaseWithCall(_ context.Context, size int) {
 // MayLast implements [access.Transport]. Nobody times these calls.
 func (*Tab) MayLast(context.Context) {}
 
+// A reply under bufferedBytes fits the buffer of package http, which is part of what any call costs.
+const bufferedBytes = 4 << 10
+
 // Send sends a call's only reply, which Encode has made, and charges for it until the call ends.
 func (t *Tab) Send(w http.ResponseWriter, text []byte) error {
-	if len(text) >= access.GuardedBytes {
+	if len(text) >= bufferedBytes {
 		t.amend(func() { t.reply = max(t.reply, cap(text)) })
 	}
-	_, err := w.Write(text)
-	return err
+	return t.write(w, text)
 }
 
 // maxLineCharge is reached only by a watch, whose stream has reserved the rest. A full charge for the
@@ -106,7 +111,7 @@ func (t *Tab) SendLine(w http.ResponseWriter, line []byte) error {
 	held := min(2*len(line), maxLineCharge)
 	t.caller.Hold(held)
 	defer t.caller.Hold(-held)
-	if _, err := w.Write(line); err != nil {
+	if err := t.write(w, line); err != nil {
 		return err
 	}
 	return http.NewResponseController(w).Flush()

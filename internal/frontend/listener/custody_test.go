@@ -54,7 +54,7 @@ func (e echo) Register(server grpc.ServiceRegistrar) {
 		err := decode(call)
 		e.decoded(call.Wrapped)
 		if e.encoded != nil {
-			access.CustodianOf(ctx).CheckSource(ctx, func() bool { return true })
+			access.CustodyOf(ctx).Keep(access.Reply, func() bool { return true })
 			return exposed{call, e.encoded}, err
 		}
 		return exposed{call, func(buffer []byte) { e.buffers <- buffer }}, err
@@ -87,7 +87,7 @@ func (e echo) ask(t *testing.T, method string, size int, queued func([]byte)) (s
 func leave([]byte) {}
 
 func TestRequestThatChangesInGRPCsBuffersIsRefused(t *testing.T) {
-	if same, err := (echo{arrived: flip, decoded: leave}).ask(t, "/echo/call", access.GuardedBytes, nil); status.Code(err) != codes.Unavailable {
+	if same, err := (echo{arrived: flip, decoded: leave}).ask(t, "/echo/call", 4096, nil); status.Code(err) != codes.Unavailable {
 		t.Error(same, err)
 	}
 }
@@ -113,7 +113,7 @@ func TestReplyThatChangesAsItIsEncodedIsNotDelivered(t *testing.T) {
 					flip(buffer)
 				}
 			}}
-			same, err := e.ask(t, method, access.GuardedBytes, nil)
+			same, err := e.ask(t, method, 4096, nil)
 			if damaged == 0 && !same || damaged > 0 && status.Code(err) != codes.Unavailable {
 				t.Error(method, damaged, same, err)
 			}

@@ -10,7 +10,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
-var errCorruptReply = corrupt.MemoryError("a reply changed while it waited to be sent")
+var (
+	errCorruptRequest = corrupt.MemoryError("a request changed while it waited to be read")
+	errCorruptReply   = corrupt.MemoryError("a reply changed while it waited to be sent")
+)
 
 // A guardedConn keeps a checksum of a reply in JSON. HTTP hands it a large reply at once, which then waits
 // here for the link. So its end leaves only if the rest is still the same.
@@ -20,8 +23,8 @@ type guardedConn struct {
 	intact *atomic.Pointer[func() bool]
 }
 
-// guardedEnd is more than any client can do without.
-const guardedEnd = 64
+// guardedEnd is more than any client can do without. A write under guardedBytes is not worth two packets: see [socket.writeSmall].
+const guardedEnd, guardedBytes = 64, 4 << 10
 
 // guardedTLS lets HTTP know of the TLS beneath it.
 type guardedTLS struct{ guardedConn }
@@ -41,7 +44,7 @@ func guard(conn net.Conn, address *access.Address) net.Conn {
 }
 
 func (c guardedConn) Write(data []byte) (int, error) {
-	if len(data) < access.GuardedBytes {
+	if len(data) < guardedBytes {
 		return c.Conn.Write(data)
 	}
 	sum := crc32.ChecksumIEEE(data)

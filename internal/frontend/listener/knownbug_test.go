@@ -4,11 +4,8 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"net"
-	"net/http"
 	"net/http/httptest"
 	"net/netip"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,29 +15,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
-
-// The gateway's own table is out of a test's reach, so a call is misrouted on its way to that table.
-func TestKnownBugAJSONRouteThatRotsWithoutAPanicIsNotHealed(t *testing.T) {
-	listener, config := must(net.Listen("tcp", "127.0.0.1:0")), withEtcd(t, Config{Backend: newBackend(t)})
-	gateway := config.HTTP
-	config.HTTP = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.URL.Path = strings.Replace(r.URL.Path, "range", "rangd", 1)
-		gateway.ServeHTTP(w, r)
-	})
-	port, served := New(config), make(chan error, 1)
-	defer port.Close()
-	go func() { served <- port.Serve(listener) }()
-	read := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+listener.Addr().String()+"/v3/kv/range", strings.NewReader(`{"key":"aw=="}`)))
-	response := must(new(http.Transport).RoundTrip(read))
-	response.Body.Close()
-	var wrong error
-	select {
-	case <-served:
-	case <-time.After(time.Second):
-		wrong = fmt.Errorf("a read in JSON gives %s, and the port stays open, so the worker is not replaced", response.Status)
-	}
-	knownbug.Shows(t, wrong)
-}
 
 // Until its handshake is over, a client looks like any stranger.
 func TestKnownBugAFloodOfHandshakesSlowsNewConnections(t *testing.T) {

@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/poll"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
@@ -80,16 +82,24 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	}
 	s.reading.Store(true)
 	defer s.reading.Store(false)
-	defer s.address.Caller.Pace()
-	return s.Conn.Read(buffer)
+	n, err := s.Conn.Read(buffer)
+	sum := checksum.OfBytes(buffer[:n])
+	if s.address.Caller.Pace(); checksum.OfBytes(buffer[:n]) != sum {
+		s.Close()
+		return 0, errCorruptRequest
+	}
+	return n, err
 }
 
 // Write goes a piece at a time, so that a long reply shows its progress.
 func (s *socket) Write(data []byte) (written int, err error) {
-	if s.handshake != nil {
+	switch {
+	case s.handshake != nil:
 		s.handshake.yield()
-	} else if s.polled {
+	case s.polled:
 		return s.Conn.Write(data)
+	case len(data) < guardedBytes:
+		return s.writeSmall(data)
 	}
 	for written < len(data) && err == nil {
 		var n int
@@ -98,6 +108,23 @@ func (s *socket) Write(data []byte) (written int, err error) {
 		written += n
 	}
 	return written, err
+}
+
+// writeSmall checks its bytes again after each wait for room in the socket.
+func (s *socket) writeSmall(data []byte) (written int, err error) {
+	sum := checksum.OfBytes(data)
+	waitErr := s.raw.Write(func(descriptor uintptr) (done bool) {
+		for err = nil; written < len(data) && (err == nil || err == unix.EINTR); {
+			n := 0
+			if err = errCorruptReply; checksum.OfBytes(data) == sum {
+				n, err = unix.Write(int(descriptor), data[written:])
+			}
+			written += max(n, 0)
+		}
+		return err != unix.EAGAIN
+	})
+	s.address.Caller.Sent(written)
+	return written, cmp.Or(waitErr, err)
 }
 
 // CloseWrite lets HTTP finish an error before the rest of a request resets it.

@@ -52,14 +52,16 @@ func (q Queues) AwaitByRecipe(ctx context.Context, r *v1.RangeRequest) (*v1.Resp
 }
 
 func (q Queues) tryAwait(ctx context.Context, p *Place) (*v1.Response, error) {
-	own := Front(p.Name)
-	own.MinCreateRevision, own.MaxCreateRevision, own.QueuedAt = p.revision, p.revision, true
-	response, err := q.txn(ctx, &v1.TxnRequest{Success: []*v1.Op{{Op: &v1.Op_Range{Range: ahead(p.Name, p.revision)}}, {Op: &v1.Op_Range{Range: own}}}})
+	response, err := q.txn(ctx, func() *v1.TxnRequest {
+		own := Front(p.Name)
+		own.MinCreateRevision, own.MaxCreateRevision, own.QueuedAt = p.revision, p.revision, true
+		return &v1.TxnRequest{Success: []*v1.Op{{Op: &v1.Op_Range{Range: ahead(p.Name, p.revision)}}, {Op: &v1.Op_Range{Range: own}}}}
+	})
 	if err != nil {
 		return nil, err
 	}
 	before, found := response.GetTxn().Results[0].GetRange(), response.GetTxn().Results[1].GetRange().GetKvs()
-	response.Result = &v1.Response_Range{Range: before}
+	response = &v1.Response{Header: response.Header, Result: &v1.Response_Range{Range: before}}
 	if len(found) == 0 || found[0].Lease == 0 || !bytes.Equal(found[0].Key, Stem(p.Name, found[0].Lease)) {
 		if p.Lease != 0 { // it has gone while this read waited, and an election would not look
 			return nil, v1.Error_ERROR_KEY_NOT_FOUND
@@ -89,6 +91,8 @@ func (q Queues) tryAwait(ctx context.Context, p *Place) (*v1.Response, error) {
 }
 
 func (q Queues) note(ctx context.Context, p *Place, index int64) error {
-	_, err := q.do(ctx, &v1.Request{Op: &v1.Request_Put{Put: &v1.PutRequest{Key: p.key(), IgnoreValue: true, IgnoreLease: true, QueuedAt: index}}})
+	_, err := q.do(ctx, func() *v1.Request {
+		return &v1.Request{Op: &v1.Request_Put{Put: &v1.PutRequest{Key: p.key(), IgnoreValue: true, IgnoreLease: true, QueuedAt: index}}}
+	})
 	return err
 }

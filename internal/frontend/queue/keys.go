@@ -38,7 +38,7 @@ func around(stem []byte) *v1.RangeRequest {
 
 // keysOf picks a stem's own keys from those around it.
 func keysOf(stem []byte, found *v1.RangeResponse) []*v1.KeyValue {
-	return slices.DeleteFunc(found.GetKvs(), func(kv *v1.KeyValue) bool {
+	return slices.DeleteFunc(slices.Clone(found.GetKvs()), func(kv *v1.KeyValue) bool {
 		nonce, ok := bytes.CutPrefix(kv.Key, stem)
 		return !ok || !noncePattern.Match(nonce)
 	})
@@ -62,18 +62,22 @@ func cutName(key []byte) (name, end []byte) {
 
 // Release deletes a key. A bare stem, which a client can work out for itself, stands for the holds that its lease has now.
 func (q Queues) Release(ctx context.Context, key []byte) (*v1.Response, error) {
-	deletions := []*v1.Op{Deletion(key)}
-	if stemPattern.Match(key) {
-		response, err := q.txn(ctx, &v1.TxnRequest{Success: []*v1.Op{{Op: &v1.Op_Range{Range: around(key)}}}})
-		if err != nil {
-			return nil, err
-		}
-		deletions[0] = choice(createdAt(key, 0), deletions[0], nil) // which deletes nothing, and needs the right to
+	if !stemPattern.Match(key) {
+		return q.txn(ctx, func() *v1.TxnRequest { return &v1.TxnRequest{Success: []*v1.Op{Deletion(key)}} })
+	}
+	response, err := q.txn(ctx, func() *v1.TxnRequest {
+		return &v1.TxnRequest{Success: []*v1.Op{{Op: &v1.Op_Range{Range: around(key)}}}}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return q.txn(ctx, func() *v1.TxnRequest {
+		deletions := []*v1.Op{choice(createdAt(key, 0), Deletion(key), nil)} // which deletes nothing, and needs the right to
 		for _, hold := range keysOf(key, response.GetTxn().Results[0].GetRange()) {
 			deletions = append(deletions, choice(createdAt(hold.Key, hold.CreateRevision), Deletion(hold.Key), nil))
 		}
-	}
-	return q.txn(ctx, &v1.TxnRequest{Success: deletions})
+		return &v1.TxnRequest{Success: deletions}
+	})
 }
 
 // MayUnlock reports whether a deletion may be that by which clientv3's mutex ends a hold.
@@ -87,22 +91,26 @@ func MayUnlock(r *v1.DeleteRangeRequest) bool {
 // That read ends while the client still waits, or the deletion would be refused: see backend.Sender.
 func (q Queues) UnlockByRecipe(ctx context.Context, r *v1.DeleteRangeRequest) (*v1.Response, error) {
 	sum := checksum.OfBytes(r.Key)
-	read := []*v1.Op{{Op: &v1.Op_Range{Range: &v1.RangeRequest{Key: r.Key, KeysOnly: true}}}}
-	for txn := (&v1.TxnRequest{Success: read}); checksum.OfBytes(r.Key) == sum; {
+	read := func() *v1.TxnRequest {
+		return &v1.TxnRequest{Success: []*v1.Op{{Op: &v1.Op_Range{Range: &v1.RangeRequest{Key: r.Key, KeysOnly: true}}}}}
+	}
+	for txn := read; checksum.OfBytes(r.Key) == sum; {
 		response, err := q.txn(ctx, txn)
 		if err != nil {
 			return nil, err
 		}
 		result, created := response.GetTxn().Results[0], int64(0)
 		if deleted := result.GetDeleteRange(); deleted != nil {
-			response.Result = &v1.Response_DeleteRange{DeleteRange: deleted}
-			return response, nil
+			return &v1.Response{Header: response.Header, Result: &v1.Response_DeleteRange{DeleteRange: deleted}}, nil
 		}
 		for _, found := range result.GetRange().GetKvs() {
 			created = found.CreateRevision
 		}
-		txn = Fenced(r.Key, created, &v1.Op{Op: &v1.Op_DeleteRange{DeleteRange: r}}).GetTxn()
-		txn.Failure = read
+		txn = func() *v1.TxnRequest {
+			fenced := Fenced(r.Key, created, &v1.Op{Op: &v1.Op_DeleteRange{DeleteRange: r}}).GetTxn()
+			fenced.Failure = read().Success
+			return fenced
+		}
 	}
 	return nil, errDamaged
 }

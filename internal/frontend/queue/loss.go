@@ -14,7 +14,9 @@ import (
 const firstGracePause, longestGracePause = 500 * time.Millisecond, 3 * time.Second
 
 func (q Queues) epochs(ctx context.Context, lock []byte) (*v1.Response, error) {
-	return q.do(ctx, &v1.Request{Op: &v1.Request_Epochs{Epochs: &v1.EpochsRequest{Lock: lock}}})
+	return q.do(ctx, func() *v1.Request {
+		return &v1.Request{Op: &v1.Request_Epochs{Epochs: &v1.EpochsRequest{Lock: lock}}}
+	})
 }
 
 // awaitGrace waits until no forgotten holder can be at work whose TTL is known, or was at most the caller's, and
@@ -61,7 +63,9 @@ func (q Queues) graceLeft(ctx context.Context, p *Place) (left, ttl time.Duratio
 		return 0, ttl, nil
 	}
 	if p.ownLease {
-		_, err = q.do(ctx, &v1.Request{Op: &v1.Request_LeaseRenew{LeaseRenew: &v1.LeaseRenewRequest{Id: p.Lease}}})
+		_, err = q.do(ctx, func() *v1.Request {
+			return &v1.Request{Op: &v1.Request_LeaseRenew{LeaseRenew: &v1.LeaseRenewRequest{Id: p.Lease}}}
+		})
 	}
 	return left, ttl, err
 }

@@ -10,6 +10,7 @@ import (
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
@@ -21,13 +22,13 @@ type Queues struct {
 	Warnings *Warnings
 }
 
-func (q Queues) do(ctx context.Context, request *v1.Request) (*v1.Response, error) {
-	return access.Do(ctx, q.Backend, request)
+func (q Queues) do(ctx context.Context, compose func() *v1.Request) (*v1.Response, error) {
+	return access.Do(ctx, q.Backend, compose)
 }
 
 // passing reports whether a step that has failed may succeed later.
 func passing(err error) bool {
-	return errors.Is(err, backend.ErrUnknown) || errors.Is(err, backend.ErrRefused) && !errors.Is(err, access.ErrRevoked)
+	return errors.Is(err, backend.ErrUnknown) || errors.Is(err, backend.ErrRefused) && !errors.Is(err, access.ErrRevoked) && err != access.ErrDamaged
 }
 
 // Fenced runs an operation only if a key exists, and was created at a revision.
@@ -36,8 +37,8 @@ func Fenced(key []byte, created int64, then ...*v1.Op) *v1.Request {
 }
 
 // when runs an operation only if a place is still there.
-func (q Queues) when(ctx context.Context, p *Place, then *v1.Op) (*v1.Response, error) {
-	return q.do(ctx, Fenced(p.key(), p.revision, then))
+func (q Queues) when(ctx context.Context, p *Place, then func() *v1.Op) (*v1.Response, error) {
+	return q.do(ctx, func() *v1.Request { return Fenced(p.key(), p.revision, then()) })
 }
 
 // Front reads the first key of a queue.
@@ -58,8 +59,8 @@ func ahead(name []byte, revision int64) *v1.RangeRequest {
 	return last
 }
 
-func (q Queues) txn(ctx context.Context, txn *v1.TxnRequest) (*v1.Response, error) {
-	return q.do(ctx, &v1.Request{Op: &v1.Request_Txn{Txn: txn}})
+func (q Queues) txn(ctx context.Context, txn func() *v1.TxnRequest) (*v1.Response, error) {
+	return q.do(ctx, func() *v1.Request { return &v1.Request{Op: &v1.Request_Txn{Txn: txn()}} })
 }
 
 // choice is a nested transaction. A branch that is nil does nothing.
@@ -81,4 +82,11 @@ func createdAt(key []byte, revision int64) *v1.Compare {
 // Deletion deletes a key.
 func Deletion(key []byte) *v1.Op {
 	return &v1.Op{Op: &v1.Op_DeleteRange{DeleteRange: &v1.DeleteRangeRequest{Key: key}}}
+}
+
+// derived returns a response that is made from the group's, and keeps it in the call's custody too.
+func derived(ctx context.Context, derive func() *v1.Response) *v1.Response {
+	response := derive()
+	access.CustodyOf(ctx).KeepStep(func() bool { return vetted.Same(response, derive()) })
+	return response
 }

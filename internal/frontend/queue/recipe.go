@@ -53,7 +53,7 @@ func (q Queues) JoinByRecipe(ctx context.Context, request *v1.Request, p *Place)
 		switch put = cmp.Or(wrote, put); {
 		case err == errPlaceLost || err == errRejoin || err == nil && !p.mayBePlain && p.settled != response.Header.Epoch:
 		case err == nil && p.sound():
-			return withPut(response, request.GetTxn(), put), nil
+			return derived(ctx, func() *v1.Response { return withPut(response, request.GetTxn(), put) }), nil
 		case err == v1.Error_ERROR_LEASE_NOT_FOUND || err == ErrContested: // the key has gone with its lease, or is as it was
 			return nil, err
 		case put != nil || err == nil: // any other error would deny the write
@@ -70,7 +70,7 @@ func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (r
 			return nil, nil, err
 		}
 	}
-	if response, err = q.do(ctx, request); err != nil {
+	if response, err = q.do(ctx, func() *v1.Request { return request }); err != nil {
 		return nil, nil, err
 	} else if response.GetTxn().GetSucceeded() {
 		return response, response, nil
@@ -89,7 +89,7 @@ func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (r
 	case err != nil || r.moved:
 		return nil, r.put, cmp.Or(err, errRejoin)
 	case r.put != nil:
-		response, err = q.do(ctx, request)
+		response, err = q.do(ctx, func() *v1.Request { return request })
 		return response, r.put, err
 	}
 	return response, nil, nil
@@ -97,7 +97,9 @@ func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (r
 
 // recognize returns errRejoin if a key that may be plain has been noted as a place.
 func (q Queues) recognize(ctx context.Context, p *Place) error {
-	response, err := q.do(ctx, &v1.Request{Op: &v1.Request_Range{Range: &v1.RangeRequest{Key: p.key(), QueuedAt: true}}})
+	response, err := q.do(ctx, func() *v1.Request {
+		return &v1.Request{Op: &v1.Request_Range{Range: &v1.RangeRequest{Key: p.key(), QueuedAt: true}}}
+	})
 	if found := response.GetRange().GetKvs(); len(found) == 0 || found[0].QueuedAt == 0 {
 		return err
 	}
@@ -116,11 +118,12 @@ func withPut(response *v1.Response, asked *v1.TxnRequest, put *v1.Response) *v1.
 	asWanted := func(kv *v1.KeyValue) bool {
 		return kv.CreateRevision == result.Revision && bytes.Equal(kv.Value, wanted.Value) && kv.Lease == wanted.Lease
 	}
+	txn = &v1.TxnResponse{Results: slices.Clone(txn.Results)}
 	// A recipe takes its token from the header, so the reads must be of the put's own revision.
 	if response.Header.Index == put.Header.Index && slices.ContainsFunc(txn.Results[0].GetRange().GetKvs(), asWanted) {
 		txn.Succeeded, txn.Results[0] = true, result
 	} else {
 		txn.Results = append(txn.Results, result)
 	}
-	return response
+	return &v1.Response{Header: response.Header, Result: &v1.Response_Txn{Txn: txn}}
 }

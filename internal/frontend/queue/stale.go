@@ -48,12 +48,12 @@ func (r *renewal) run(ctx context.Context, mayHaveWonSince bool) error {
 		case err != nil:
 			return err
 		case !mayHold || stale[0].CreateRevision != r.p.revision:
-			return r.move(ctx, r.anew(0))
+			return r.move(ctx, func() *v1.Op { return r.anew(0) })
 		case len(stale) == 1 && r.p.revision == r.loss:
 			return nil
 		case len(stale) == 1:
 			// The epoch's own index is above every lost token, and below the keys that have come since.
-			return r.move(ctx, choice(r.p.isLast(), r.anew(0), r.anew(r.loss)))
+			return r.move(ctx, func() *v1.Op { return choice(r.p.isLast(), r.anew(0), r.anew(r.loss)) })
 		case stale[1].QueuedAt >= r.loss && len(opened) > 1 && opened[1].CreateRevision == stale[1].CreateRevision:
 			return nil // The next in line has waited throughout, so the lock never passed on.
 		case r.put != nil:
@@ -63,9 +63,9 @@ func (r *renewal) run(ctx context.Context, mayHaveWonSince bool) error {
 			}
 			continue
 		case r.p.polls() && stale[0].ModRevision > r.loss, !r.p.polls() && r.Warnings.has(r.p):
-			return r.move(ctx, r.anew(0)) // Its last call said that it does not hold the lock.
+			return r.move(ctx, func() *v1.Op { return r.anew(0) }) // Its last call said that it does not hold the lock.
 		default: // This wakes the waiters: see [v1.KeyValue.AsksForWay].
-			if err := r.write(ctx, r.anew(r.p.revision)); err != nil {
+			if err := r.write(ctx, func() *v1.Op { return r.anew(r.p.revision) }); err != nil {
 				return err
 			}
 		}
@@ -90,9 +90,11 @@ func (r *renewal) refuse() error {
 
 // frontAtLoss returns the first two keys that the epoch opened with, or none if that revision is compacted.
 func (r *renewal) frontAtLoss(ctx context.Context) ([]*v1.KeyValue, error) {
-	front := Front(r.p.Name)
-	front.Limit, front.Revision = 2, r.loss
-	response, err := r.do(ctx, &v1.Request{Op: &v1.Request_Range{Range: front}})
+	response, err := r.do(ctx, func() *v1.Request {
+		front := Front(r.p.Name)
+		front.Limit, front.Revision = 2, r.loss
+		return &v1.Request{Op: &v1.Request_Range{Range: front}}
+	})
 	if err == v1.Error_ERROR_COMPACTED {
 		return nil, nil
 	}
@@ -101,9 +103,11 @@ func (r *renewal) frontAtLoss(ctx context.Context) ([]*v1.KeyValue, error) {
 
 // staleFront returns the first one or two stale keys. One of the epoch's own index counts, since a repair can give that to several.
 func (r *renewal) staleFront(ctx context.Context) ([]*v1.KeyValue, error) {
-	front := Front(r.p.Name)
-	front.Limit, front.MaxCreateRevision, front.QueuedAt = 2, r.loss, true
-	response, err := r.whileThere(ctx, &v1.Op{Op: &v1.Op_Range{Range: front}})
+	response, err := r.whileThere(ctx, func() *v1.Op {
+		front := Front(r.p.Name)
+		front.Limit, front.MaxCreateRevision, front.QueuedAt = 2, r.loss, true
+		return &v1.Op{Op: &v1.Op_Range{Range: front}}
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -119,18 +123,18 @@ func (r *renewal) anew(revision int64) *v1.Op {
 	return &v1.Op{Op: &v1.Op_Put{Put: put}}
 }
 
-func (r *renewal) move(ctx context.Context, op *v1.Op) error {
+func (r *renewal) move(ctx context.Context, op func() *v1.Op) error {
 	r.moved = true
 	return r.write(ctx, op)
 }
 
-func (r *renewal) write(ctx context.Context, op *v1.Op) error {
+func (r *renewal) write(ctx context.Context, op func() *v1.Op) error {
 	response, err := r.whileThere(ctx, op)
 	r.put = cmp.Or(response, r.put)
 	return err
 }
 
-func (r *renewal) whileThere(ctx context.Context, op *v1.Op) (*v1.Response, error) {
+func (r *renewal) whileThere(ctx context.Context, op func() *v1.Op) (*v1.Response, error) {
 	if !r.p.sound() {
 		return nil, errDamaged
 	}

@@ -136,7 +136,9 @@ func (q Queues) Contend(ctx context.Context, claim Claim) (*Win, error) {
 	access.MayLast(ctx)
 	p := &Place{Claim: claim}
 	if p.checksum = p.sum(); p.Lease == 0 {
-		granted, err := q.do(ctx, &v1.Request{Op: &v1.Request_LeaseGrant{LeaseGrant: &v1.LeaseGrantRequest{Ttl: DefaultTTL}}})
+		granted, err := q.do(ctx, func() *v1.Request {
+			return &v1.Request{Op: &v1.Request_LeaseGrant{LeaseGrant: &v1.LeaseGrantRequest{Ttl: DefaultTTL}}}
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -173,15 +175,10 @@ func (q Queues) join(ctx context.Context, p *Place) error {
 				p.nonce = newNonce()
 			}
 		})
-		near := around(Stem(p.Name, p.Lease))
-		put := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease}}}
-		absent := createdAt(near.Key, seen+1)
-		absent.RangeEnd, absent.Relation = near.RangeEnd, v1.Relation_RELATION_LESS
 		if !p.sound() {
 			return errDamaged
 		}
-		read := &v1.Op{Op: &v1.Op_Range{Range: near}}
-		response, err := q.txn(ctx, &v1.TxnRequest{Compare: []*v1.Compare{absent}, Success: []*v1.Op{put}, Failure: []*v1.Op{read}})
+		response, err := q.txn(ctx, func() *v1.TxnRequest { return p.joining(seen) })
 		if err != nil {
 			return err
 		}
@@ -189,11 +186,20 @@ func (q Queues) join(ctx context.Context, p *Place) error {
 			p.amend(func() { p.revision, p.epoch = int64(response.Header.Index), response.Header.Epoch })
 			return nil
 		}
-		if own := keysOf(near.Key, response.GetTxn().Results[0].GetRange()); len(own) > 0 {
+		if own := keysOf(Stem(p.Name, p.Lease), response.GetTxn().Results[0].GetRange()); len(own) > 0 {
 			return q.takeUp(ctx, p, own[0])
 		}
 		seen = int64(response.Header.Index)
 	}
+}
+
+// joining puts the place's key, or else reads those that may be its lease's.
+func (p *Place) joining(seen int64) *v1.TxnRequest {
+	near := around(Stem(p.Name, p.Lease))
+	put := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease}}}
+	absent := createdAt(near.Key, seen+1)
+	absent.RangeEnd, absent.Relation = near.RangeEnd, v1.Relation_RELATION_LESS
+	return &v1.TxnRequest{Compare: []*v1.Compare{absent}, Success: []*v1.Op{put}, Failure: []*v1.Op{{Op: &v1.Op_Range{Range: near}}}}
 }
 
 // takeUp makes a key that an earlier call created the place of this one.
@@ -204,7 +210,9 @@ func (q Queues) takeUp(ctx context.Context, p *Place, found *v1.KeyValue) error 
 		return nil
 	}
 	// If the key has gone meanwhile, the next step finds that.
-	_, err := q.when(ctx, p, &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease}}})
+	_, err := q.when(ctx, p, func() *v1.Op {
+		return &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease}}}
+	})
 	return err
 }
 
@@ -239,7 +247,7 @@ func (q Queues) awaitTurn(ctx context.Context, p *Place) (*Win, error) {
 
 // advance returns the answer if nobody is ahead. Otherwise it waits for the nearest to leave.
 func (q Queues) advance(ctx context.Context, p *Place) (*Win, error) {
-	response, err := q.when(ctx, p, &v1.Op{Op: &v1.Op_Range{Range: ahead(p.Name, p.revision)}})
+	response, err := q.when(ctx, p, func() *v1.Op { return &v1.Op{Op: &v1.Op_Range{Range: ahead(p.Name, p.revision)}} })
 	if err != nil {
 		return nil, err
 	}
@@ -264,7 +272,11 @@ func (q Queues) advance(ctx context.Context, p *Place) (*Win, error) {
 	if p.settled != response.Header.Epoch { // it has not waited yet, or an epoch has opened since
 		return nil, q.awaitGrace(ctx, p)
 	}
-	return &Win{Response: response, Key: p.key(), Token: p.revision, Lease: p.Lease}, nil
+	won := &Win{Response: response, Key: p.key(), Token: p.revision, Lease: p.Lease}
+	access.CustodyOf(ctx).KeepStep(func() bool {
+		return bytes.Equal(won.Key, p.key()) && won.Token == p.revision && won.Lease == p.Lease && p.sound()
+	})
+	return won, nil
 }
 
 // renewIfStale returns errRejoin if the place has a new revision. A key that came to the head after a loss passes here before it wins.
@@ -281,7 +293,9 @@ func (q Queues) renewIfStale(ctx context.Context, p *Place, epoch uint64) error 
 }
 
 func (q Queues) timeToLive(ctx context.Context, p *Place) (*v1.Response, error) {
-	return q.do(ctx, &v1.Request{Op: &v1.Request_LeaseTimeToLive{LeaseTimeToLive: &v1.LeaseTimeToLiveRequest{Id: p.Lease}}})
+	return q.do(ctx, func() *v1.Request {
+		return &v1.Request{Op: &v1.Request_LeaseTimeToLive{LeaseTimeToLive: &v1.LeaseTimeToLiveRequest{Id: p.Lease}}}
+	})
 }
 
 // awaitDeletion also returns when the watch is compacted; the caller looks again.
@@ -294,7 +308,7 @@ func (q Queues) awaitDeletion(ctx context.Context, key []byte, after int64) erro
 // have been told that it holds the lock. If this fails, the key goes with its lease.
 func (q Queues) leave(ctx context.Context, p *Place) {
 	for began := time.Now(); time.Since(began) < LeaveFor; time.Sleep(retryInterval) {
-		unlessFirst := choice(p.isFirst(), nil, Deletion(p.key()))
+		unlessFirst := func() *v1.Op { return choice(p.isFirst(), nil, Deletion(p.key())) }
 		if !p.sound() {
 			return
 		}

@@ -181,10 +181,15 @@ func (c *conn) sendQueued() {
 func (c *conn) flush() {
 	out := &c.loop.out
 	defer out.Reset()
+	frames := Message{Bytes: out.Bytes()[:c.loop.summed], sum: c.loop.outSum}
+	c.loop.summed, c.loop.outSum = 0, 0
 	var err error
 	if out.Len() > 0 && !c.closed && !c.mute {
 		c.pings.release(c.loop)
-		_, err = c.stream.Write(out.Bytes())
+		if _, err = c.stream.Write(out.Bytes()); !frames.Intact() {
+			c.damaged()
+			c.socket.Close() // before it is flushed
+		}
 	}
 	c.address.Caller.Sent(c.socket.Flush())
 	unsent := c.socket.Unsent()

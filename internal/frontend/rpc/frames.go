@@ -8,7 +8,6 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/keelhaul/keelhaul/internal/base/poll"
-	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
 const frameHeader = 9
@@ -17,7 +16,7 @@ const frameHeader = 9
 func (c *conn) read() {
 	plain := c.loop.plain
 	filled := copy(plain, c.partial.Bytes)
-	if !c.partial.Intact() {
+	if !(Message{Bytes: plain[:filled], sum: c.partial.sum}).Intact() {
 		c.damaged()
 	}
 	var err error
@@ -40,12 +39,9 @@ func (c *conn) read() {
 // over is true after an eviction too. One read can hold thousands of calls, which would be charged to nobody.
 func (c *conn) over() bool { return c.broken || c.address.Caller.Closed() }
 
-// parseGuarded covers the frames of a large read while they wait for those before them. Closing
+// parseGuarded covers the frames of a read while they wait for those before them. Closing
 // the connection at once keeps its calls from being run.
 func (c *conn) parseGuarded(data []byte) (rest []byte) {
-	if len(data) < access.GuardedBytes {
-		return c.parse(data)
-	}
 	sum := crc32.Checksum(data, castagnoli)
 	if rest = c.parse(data); crc32.Checksum(data, castagnoli) != sum {
 		c.damaged()

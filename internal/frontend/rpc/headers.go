@@ -60,16 +60,15 @@ func nameOf(text []byte) field {
 }
 
 // with returns a field of the same name, with another value.
-func (f field) with(value []byte, methods map[string]int) field {
+func (f field) with(value []byte, methods map[string]checked) field {
 	f.valueSize, f.value = uint16(len(value)), 0
 	fits := true
 	switch f.name {
 	case nameMethod:
 		fits = string(value) == http.MethodPost
 	case namePath:
-		var number int
-		number, fits = methods[string(value)]
-		f.value = int64(number)
+		number, found := methods[string(value)]
+		f.value, fits = int64(number.value()), found && number.sound() // another method might take a read for a deletion
 	case nameContentType:
 		rest, found := bytes.CutPrefix(value, []byte(contentType))
 		fits = found && (len(rest) == 0 || rest[0] == '+' || rest[0] == ';')
@@ -160,6 +159,8 @@ func (c *conn) objection(h *headers) (code int, _ error) {
 		return http.StatusOK, errDeadline
 	case !h.fits(namePath):
 		return http.StatusOK, server.unknown(h.path)
+	case int64(server.methods[h.values[namePath]].number.value()) != h.values[namePath]:
+		return http.StatusOK, server.forgotten()
 	case h.values[nameEncoding] < 0:
 		return http.StatusOK, errEncoding
 	case server.config.Admit != nil:

@@ -51,8 +51,11 @@ type loop struct {
 	plain, scratch   []byte
 	source           bytes.Reader
 	out, block, text bytes.Buffer
-	framer           *http2.Framer
-	encoder          *hpack.Encoder
+	// The first summed bytes of out, which end with its last message, have the checksum outSum.
+	summed  int
+	outSum  uint32
+	framer  *http2.Framer
+	encoder *hpack.Encoder
 }
 
 func newLoop(s *Server) *loop {

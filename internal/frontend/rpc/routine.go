@@ -8,10 +8,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/grpccodec"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 )
 
 // A routine is the Handler that gives a call a goroutine. To that goroutine it is a [grpc.ServerStream],
@@ -39,10 +40,7 @@ type routine struct {
 	// outbox has the messages that the loop has not taken, and backlog is the cost of all that have not left.
 	outbox  []Message
 	backlog int
-	// foreseen is the checksum that the request should be given, or zero if that is unknown.
-	foreseen checksum.Hash
-	// intact, if set, checks what the next reply is made from.
-	intact func() bool
+	custody access.Custody
 
 	returned bool
 	err      error
@@ -76,7 +74,7 @@ func (c *Call) newRoutine() *routine {
 
 func (r *routine) start() {
 	address, serve := *r.call.conn.address, r.serve
-	address.Transport, address.Sender = r, r.call
+	address.Transport, address.Custody, address.Sender = r, &r.custody, r.call
 	r.serve, r.ctx, r.arrived, r.drained = nil, address.Context(r.call.Context()), access.NewBell(), access.NewBell()
 	r.call.occupy(access.CallBytes)
 	go func() {
@@ -189,6 +187,7 @@ func (r *routine) RecvMsg(request any) error {
 
 // receive releases the charge for the previous message, which the handler has now dealt with.
 func (r *routine) receive(request any) error {
+	r.custody.Keep(access.Request, nil)
 	r.mutex.Lock()
 	r.hold(-r.request)
 	for r.request = 0; r.next == nil && r.end == nil && r.ctx.Err() == nil; {
@@ -217,9 +216,7 @@ func (r *routine) receive(request any) error {
 // screenedBytes is a size up to which no message can decode to much.
 const screenedBytes = 1 << 10
 
-// decode makes the message's checksum overlap with the handler's. Decoding copies, and a sum of a copy that is
-// already wrong proves nothing. So a large message is decoded twice. The sum is of the first copy, the second is
-// used, and their source is checked last. One flip cannot be in both copies unless it is in their source.
+// decode makes the message's checksum overlap with the call's custody. Keelhaul's own messages need none.
 func (r *routine) decode(m Message, request any) (err error) {
 	api := r.call.method.api
 	if screener, ok := api.(Screener); ok && len(m.Bytes) > screenedBytes {
@@ -227,15 +224,14 @@ func (r *routine) decode(m Message, request any) (err error) {
 			err = screen(m.Bytes)
 		}
 	}
-	if err == nil {
+	if message, ok := request.(proto.Message); ok && err == nil && !grpccodec.IsGenerated(request) {
+		var intact func() bool
+		intact, err = vetted.Decode(m.Bytes, message)
+		r.custody.Keep(access.Request, intact)
+	} else if err == nil {
 		err = grpccodec.Decode(m.Bytes, request)
 	}
-	if wrapper, ok := api.(Wrapper); ok && err == nil && r.needsRequest && len(m.Bytes) >= access.GuardedBytes {
-		if r.foreseen = wrapper.Foresee(request); r.foreseen != (checksum.Hash{}) {
-			err = grpccodec.Decode(m.Bytes, request)
-		}
-	}
-	if !m.Intact() {
+	if !m.Intact() || err == vetted.ErrDamaged {
 		return ErrCorruptRequest
 	} else if err != nil {
 		return Undecodable(err)
@@ -243,17 +239,20 @@ func (r *routine) decode(m Message, request any) (err error) {
 	return nil
 }
 
-// SendMsg encodes a large reply twice, for the same reason, if the handler can check its source.
+// encodes checks an encoding that has its checksum. One that needed no tables is overwritten with a second copy.
+func encodes(encoded []byte, reply any) bool {
+	if message, ok := reply.(proto.Message); ok && !grpccodec.IsGenerated(reply) {
+		return vetted.Encodes(encoded, message)
+	}
+	return grpccodec.EncodeAgain(encoded, reply) == nil
+}
+
 func (r *routine) SendMsg(reply any) error {
 	m, err := encode(reply)
 	if err != nil {
 		return err
 	}
-	r.mutex.Lock()
-	intact := r.intact
-	r.intact = nil
-	r.mutex.Unlock()
-	if intact != nil && len(m.Bytes) >= access.GuardedBytes && (grpccodec.EncodeAgain(m.Bytes[prefixBytes:], reply) != nil || !intact()) {
+	if intact := r.custody.Keep(access.Reply, nil); intact != nil && (!encodes(m.Bytes[prefixBytes:], reply) || !intact()) {
 		m.spoil()
 	}
 
@@ -298,16 +297,4 @@ func (r *routine) MayLast(context.Context) {
 		c.Caller().Occupy(size)
 		context.AfterFunc(r.ctx, func() { c.Caller().Occupy(-size) })
 	}
-}
-
-// Foresaw implements [access.Custodian].
-func (r *routine) Foresaw(_ context.Context, sum checksum.Hash) bool {
-	return r.foreseen == sum || r.foreseen == checksum.Hash{}
-}
-
-// CheckSource implements [access.Custodian].
-func (r *routine) CheckSource(_ context.Context, intact func() bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.intact = intact
 }

@@ -111,7 +111,8 @@ func (c *Call) transmit(m Message) (whole bool) {
 	c.conn.pings.replied = true
 	c.window.add(-size)
 	c.conn.window.add(-size)
-	// The sum is of the copy that is about to be encrypted.
+	// The sums are of the copy that will be encrypted at the end of this turn.
+	c.conn.loop.summed, c.conn.loop.outSum = out.Len(), crc32.Update(c.conn.loop.outSum, castagnoli, out.Bytes()[c.conn.loop.summed:])
 	c.written, c.leaving = c.written+size, crc32.Update(c.leaving, castagnoli, out.Bytes()[before+frameHeader:])
 	if c.written < len(m.Bytes) {
 		return false

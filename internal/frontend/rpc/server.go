@@ -22,10 +22,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/base/corrupt"
 	"github.com/keelhaul/keelhaul/internal/base/poll"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 )
 
 const (
@@ -68,13 +68,6 @@ type Screener interface {
 	Screen(message any) func(encoded []byte) error
 }
 
-// A Wrapper is an API whose goroutines translate a request, and then give it a checksum.
-type Wrapper interface {
-	// Foresee returns the checksum that the handler would give a decoded message, or zero if it
-	// does not say. Decoding into that message a second time must replace what it holds.
-	Foresee(message any) checksum.Hash
-}
-
 // A Quick API serves some of its methods on the loop.
 type Quick interface {
 	// Handlers returns, by each such method's full name, what makes the handler of a call.
@@ -87,7 +80,7 @@ type Server struct {
 	services map[string]grpc.ServiceInfo
 	methods  []*method
 	// numbers finds a method by a copy of its name.
-	numbers map[string]int
+	numbers map[string]checked
 	// registering is the API whose Register is running.
 	registering API
 
@@ -100,6 +93,7 @@ type Server struct {
 
 type method struct {
 	name           string
+	number         checked
 	api            API
 	implementation any
 	// One of these is set.
@@ -111,13 +105,14 @@ type method struct {
 
 // New returns a server, which does nothing until Run. More services may be registered until then.
 func New(config Config, apis ...API) *Server {
-	s := &Server{config: config, services: map[string]grpc.ServiceInfo{}, numbers: map[string]int{}, inflating: make(chan struct{}, 1), damaged: make(chan error, 1)}
+	vetted.CopyTables()
+	s := &Server{config: config, services: map[string]grpc.ServiceInfo{}, numbers: map[string]checked{}, inflating: make(chan struct{}, 1), damaged: make(chan error, 1)}
 	for _, s.registering = range apis {
 		s.registering.Register(s)
 		if quick, ok := s.registering.(Quick); ok {
 			for name, open := range quick.Handlers() {
 				if number, registered := s.numbers[name]; registered {
-					s.methods[number].open = open
+					s.methods[number.value()].open = open
 				}
 			}
 		}
@@ -134,7 +129,8 @@ func (s *Server) RegisterService(service *grpc.ServiceDesc, implementation any) 
 	info := grpc.ServiceInfo{Metadata: service.Metadata}
 	add := func(about grpc.MethodInfo, m *method) {
 		m.name, m.api, m.implementation = "/"+service.ServiceName+"/"+about.Name, s.registering, implementation
-		s.numbers[strings.Clone(m.name)] = len(s.methods)
+		m.number.add(len(s.methods))
+		s.numbers[strings.Clone(m.name)] = m.number
 		s.methods, info.Methods = append(s.methods, m), append(info.Methods, about)
 	}
 	for _, unary := range service.Methods {
@@ -155,8 +151,7 @@ var errForgotten = corrupt.MemoryError("the client port has forgotten a method")
 // the same names, and neither changes. So a name is in only one of them only if memory is corrupt.
 func (s *Server) unknown(name string) error {
 	if slices.ContainsFunc(s.methods, func(m *method) bool { return m.name == name }) {
-		s.fail(errForgotten)
-		return status.Error(codes.Unavailable, "keelhaul: this replica's memory is damaged, and the request was not executed")
+		return s.forgotten()
 	}
 	// These are grpc-go's words.
 	prefix, method := path.Split(name)
@@ -165,6 +160,11 @@ func (s *Server) unknown(name string) error {
 		return status.Errorf(codes.Unimplemented, "unknown method %s for service %s", method, service)
 	}
 	return status.Errorf(codes.Unimplemented, "unknown service %s", service)
+}
+
+func (s *Server) forgotten() error {
+	s.fail(errForgotten)
+	return status.Error(codes.Unavailable, "keelhaul: this replica's memory is damaged, and the request was not executed")
 }
 
 func (s *Server) fail(err error) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/keelhaul/keelhaul/internal/base/corrupt"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/base/memnet"
 	"github.com/keelhaul/keelhaul/internal/base/poll"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
@@ -224,17 +226,54 @@ func TestRequestThatChangesWhileItArrivesIsNotRun(t *testing.T) {
 
 func TestRequestThatChangesBehindAnotherInOneReadIsNotRun(t *testing.T) {
 	play(t, func(s *scene) {
-		s.inside(func(c *conn) { s.received = func() { c.loop.plain[access.GuardedBytes/2] ^= 1 } })
+		s.inside(func(c *conn) { s.received = func() { c.loop.plain[4096/2] ^= 1 } })
 		var both bytes.Buffer
 		s.Open(1, quick)
 		s.Open(3, once)
 		framer := http2.NewFramer(&both, nil)
 		framer.WriteData(1, true, small)
-		framer.WriteData(3, true, messageOf(access.GuardedBytes))
+		framer.WriteData(3, true, messageOf(4096))
 		s.Conn.Write(both.Bytes())
 		if s.expect(3, "closed"); s.runs.Load() != 0 {
 			t.Error("it was run")
 		}
+	})
+}
+
+func TestReplyThatChangesBehindAnotherInOneTurnIsNotSent(t *testing.T) {
+	play(t, func(s *scene) {
+		s.inside(func(c *conn) {
+			s.received = func() {
+				if out := c.loop.out.Bytes(); len(s.sizes) == 2 {
+					out[len(out)-1] ^= 1
+				}
+			}
+		})
+		s.call(1, quick, slices.Concat(small, small))
+		s.expect(1, "closed")
+	})
+}
+
+// A rottenBuffer flips a bit of a small message as soon as that has left the socket.
+type rottenBuffer struct{ net.Conn }
+
+func (r rottenBuffer) Read(buffer []byte) (int, error) {
+	n, err := r.Conn.Read(buffer)
+	if bytes.HasSuffix(buffer[:n], small) {
+		buffer[n-1] ^= 1
+	}
+	return n, err
+}
+
+func TestKnownBugStockClientMissesAFlipAtTheSocket(t *testing.T) {
+	play(t, func(s *scene) {
+		s.inside(func(c *conn) { c.stream = rottenBuffer{c.stream} })
+		s.call(1, once, small)
+		var wrong error
+		if reply := wiretest.Await[*http2.DataFrame](s.Client, nil); reply != nil && !bytes.Equal(reply.Data(), small) {
+			wrong = errors.New("a request was run with a value that its client did not send")
+		}
+		knownbug.Shows(s.T, wrong)
 	})
 }
 
@@ -325,14 +364,20 @@ func TestLookKnowsWhoIsWaitedFor(t *testing.T) {
 }
 
 func TestServerFailsIfItHasForgottenAMethod(t *testing.T) {
-	play(t, func(s *scene) {
-		s.inside(func(*conn) { delete(s.server.numbers, once) })
-		s.call(1, once, small)
-		s.expect(1, "200, status 14")
-		if err := <-s.ended; !errors.Is(err, corrupt.ErrMemory) {
-			t.Error(err)
-		}
-	})
+	for name, damage := range map[string]func(*Server){
+		"its name":    func(s *Server) { delete(s.numbers, once) },
+		"its number":  func(s *Server) { s.numbers[once] = checked{number: 1} },
+		"its address": func(s *Server) { s.methods[0] = s.methods[1] },
+	} {
+		play(t, func(s *scene) {
+			s.inside(func(*conn) { damage(s.server) })
+			s.call(1, once, small)
+			s.expect(1, "200, status 14")
+			if err := <-s.ended; !errors.Is(err, corrupt.ErrMemory) {
+				t.Error(name, err)
+			}
+		})
+	}
 }
 
 func TestRequestThatIsCancelledInTheSameReadIsNotRun(t *testing.T) {

@@ -86,7 +86,7 @@ func (t *table) at(index int) (f field, text string, err error) {
 }
 
 // decode decompresses a block of headers, as RFC 7541 describes.
-func (t *table) decode(block []byte, methods map[string]int, scratch *bytes.Buffer) (h headers, err error) {
+func (t *table) decode(block []byte, methods map[string]checked, scratch *bytes.Buffer) (h headers, err error) {
 	r := reader{data: block, scratch: scratch}
 	for len(r.data) > 0 && r.err == nil {
 		var f field
@@ -115,7 +115,7 @@ func (t *table) decode(block []byte, methods map[string]int, scratch *bytes.Buff
 // maxUnknownBytes is how much of an unknown path is kept, for the error.
 const maxUnknownBytes = 80
 
-func (t *table) literal(r *reader, bits int, methods map[string]int) (f field, text string, err error) {
+func (t *table) literal(r *reader, bits int, methods map[string]checked) (f field, text string, err error) {
 	if index := r.number(bits); index == 0 {
 		f = nameOf(r.text())
 	} else if f, _, err = t.at(index); err != nil {

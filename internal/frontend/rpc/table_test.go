@@ -12,7 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/listener/wiretest"
 )
 
-var someMethods = map[string]int{once: 0, each: 1}
+var someMethods = map[string]checked{once: {}, each: {1, -1}}
 
 // stockBlocks are what clientv3 sends on a connection: the same headers, and a new timeout each time.
 func stockBlocks(count int) (blocks [][]byte) {

@@ -1,4 +1,4 @@
-package jsoncall
+package vetted
 
 import (
 	"encoding/base64"
@@ -8,10 +8,12 @@ import (
 )
 
 // alphabet is a copy of the tables through which keys and values pass. A flip in those would be in both copies of a message.
-var alphabet = *base64.StdEncoding
+var alphabet, urlAlphabet = *base64.StdEncoding, *base64.URLEncoding
 
-// AlphabetIntact reports whether what base64.StdEncoding has done so far can be trusted.
-func AlphabetIntact() bool { return *base64.StdEncoding == alphabet }
+// AlphabetIntact reports whether what package base64 has done so far can be trusted.
+func AlphabetIntact() bool {
+	return *base64.StdEncoding == alphabet && *base64.URLEncoding == urlAlphabet
+}
 
 // vectorBytes is the size from which a value repays the making of an encoder.
 const vectorBytes = 2 << 10

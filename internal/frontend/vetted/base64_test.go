@@ -1,4 +1,4 @@
-package jsoncall
+package vetted
 
 import (
 	"bytes"
