@@ -70,6 +70,7 @@ func (b *Broker) survey(now time.Time) (silent bool, due []*Stream) {
 			s.queued += len(w.queue)
 		}
 		b.queued += s.queued
+		s.rouse()
 		if s.unaudited++; s.unaudited >= auditPolls {
 			s.audit()
 		}

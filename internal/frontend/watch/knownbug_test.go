@@ -1,13 +1,11 @@
 package watch
 
 import (
-	"errors"
 	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
@@ -74,30 +72,6 @@ func TestKnownBugManyStreamsThatAreOwedHistoryWaitForTheMutex(t *testing.T) {
 	s.broker.Close()
 	running.Wait()
 	knownbug.MayShow(t, wrong)
-}
-
-// This is one way in which corruption of the runtime can silence a watch. Which way an injection took is not known.
-func TestKnownBugAStreamWhoseGoroutineIsNeverWokenStaysSilent(t *testing.T) {
-	tell(t, func(s *fixture) {
-		s.watch(Spec{Key: keyA})
-		spoke := make(chan struct{})
-		go func() {
-			defer close(spoke)
-			_, _ = s.stream.Next()
-		}()
-		synctest.Wait()
-		s.broker.mutex.Lock()
-		s.stream.wake = make(chan struct{}, 1) // a channel that has lost its waiter
-		s.broker.mutex.Unlock()
-		s.put(nil, "a")
-		var wrong error
-		select {
-		case <-spoke:
-		case <-time.After(time.Minute):
-			wrong = errors.New("the stream has neither sent its event nor ended")
-		}
-		knownbug.Shows(s.T, wrong)
-	})
 }
 
 func TestKnownBugAWatchThatIsOwedHistoryIsSilentDuringARestore(t *testing.T) {

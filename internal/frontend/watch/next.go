@@ -59,10 +59,12 @@ func (s *Stream) Next() ([]Response, error) {
 		if len(responses) > 0 && s.ctx.Err() == nil {
 			return responses, nil
 		}
+		s.overslept.Store(1)
 		select {
 		case <-s.wake:
 		case <-s.ctx.Done():
 		}
+		s.overslept.Store(0)
 	}
 	return nil, context.Cause(s.ctx)
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// auditPolls is how often a stream is audited, so that damage cannot leave it silent.
 	auditPolls = 50
+	// wakePolls is far longer than a goroutine waits for a processor while the broker's own gets one.
+	wakePolls = 100
 	// summedKeyBytes bounds the cost of the checks that a search makes on its way. A watcher's own
 	// keys and the events that it is sent are checked in full.
 	summedKeyBytes = 1 << 10
@@ -61,6 +63,17 @@ func (b *Broker) moveTo(epoch uint64, index int64) {
 func (s *Stream) require(sound bool) {
 	if !sound {
 		s.cancel(ErrDamaged)
+	}
+}
+
+// rouse ends a stream whose goroutine does not wake, as after damage to the runtime. If that does not wake it either, it ends the connection.
+func (s *Stream) rouse() {
+	polls := s.overslept.Load()
+	if polls == 0 || len(s.wake) == 0 || !s.overslept.CompareAndSwap(polls, polls+1) {
+		return
+	}
+	if s.require(polls < wakePolls); polls%(2*wakePolls) == 0 && s.client.name != "" {
+		go s.caller.Close()
 	}
 }
 
