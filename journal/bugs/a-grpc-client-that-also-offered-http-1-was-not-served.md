@@ -9,7 +9,6 @@ The listener therefore chooses HTTP/1.1, and gRPC's preface went to the HTTP ser
 
 **Fix.** Keelhaul's client takes `http/1.1` out of its own copy of the configuration.
 
-The stock client's case is still open. The listener would have to read decrypted bytes before it routes, and put them back, on every connection that is for JSON.
-That is a risk to clients that work, for a case that fails at its first call and that a clone of the configuration avoids.
+For a stock client, the listener reads the first three decrypted bytes before it routes, and puts them back.
 
-**Test.** `TestTLSConfigurationCanBeSharedWithHTTP`. For what is left, `TestKnownBugAGRPCClientThatAlsoOffersHTTP1IsNotServed`.
+**Test.** `TestTLSConfigurationCanBeSharedWithHTTP` and `TestAGRPCClientThatAlsoOffersHTTP1IsServed`.

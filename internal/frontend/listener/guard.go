@@ -30,14 +30,14 @@ const guardedEnd, guardedBytes = 64, 4 << 10
 type guardedTLS struct{ guardedConn }
 
 func (c guardedTLS) ConnectionState() tls.ConnectionState {
-	return c.Conn.(*tls.Conn).ConnectionState()
+	return c.Conn.(*peekedTLS).ConnectionState()
 }
 
 func guard(conn net.Conn, address *access.Address) net.Conn {
 	guarded := guardedConn{conn, new(atomic.Pointer[func() bool])}
 	address.Guard = func(intact func() bool) { guarded.intact.Store(&intact) }
 	address.Guard(nil)
-	if _, secure := conn.(*tls.Conn); secure {
+	if _, secure := conn.(*peekedTLS); secure {
 		return guardedTLS{guarded}
 	}
 	return guarded

@@ -20,7 +20,7 @@ import (
 const maxHandshakeBytes = 32 << 10
 
 // shakeHands makes the TLS handshake, and gives the socket's caller the rights in its certificate.
-func (l *Listener) shakeHands(s *socket) (_ net.Conn, isGRPC bool, err error) {
+func (l *Listener) shakeHands(s *socket) (_ *tls.Conn, isGRPC bool, err error) {
 	secure := tls.Server(s, l.tls)
 	h := &handshake{listener: l, closed: s.open.Done(), expired: time.After(handshakeTimeout), allowance: maxHandshakeBytes}
 	s.handshake = h

@@ -1,17 +1,11 @@
 package listener
 
 import (
-	"crypto/tls"
-	"crypto/x509"
 	"fmt"
-	"net/http/httptest"
 	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
@@ -38,20 +32,4 @@ func TestKnownBugAFloodOfHandshakesSlowsNewConnections(t *testing.T) {
 		knownbug.Shows(t, wrong)
 		time.Sleep(strangers * time.Millisecond)
 	})
-}
-
-// In its handshake such a client looks like curl.
-func TestKnownBugAGRPCClientThatAlsoOffersHTTP1IsNotServed(t *testing.T) {
-	donor := httptest.NewTLSServer(nil)
-	donor.Close()
-	roots := x509.NewCertPool()
-	roots.AddCert(donor.Certificate())
-	address := serve(t, Config{Backend: newBackend(t), TLS: donor.TLS})
-	put := func(offers ...string) error {
-		conn := dial(t, address, credentials.NewTLS(&tls.Config{RootCAs: roots, NextProtos: offers}))
-		_, err := pb.NewKVClient(conn).Put(t.Context(), &pb.PutRequest{Key: []byte("a")})
-		return err
-	}
-	must(0, put("h2"))
-	knownbug.Shows(t, knownbug.Only(t, put("h2", "http/1.1"), "error reading server preface"))
 }

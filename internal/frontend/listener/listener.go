@@ -92,7 +92,7 @@ func New(config Config) *Listener {
 	l.life, l.stop = context.WithCancelCause(context.Background())
 	if config.TLS != nil {
 		l.turns = newTurns(max(runtime.GOMAXPROCS(0)/3, 1))
-		// A client that offers both, such as curl, wants JSON; gRPC offers only h2.
+		// A client that offers both, such as curl, wants JSON; gRPC usually offers only h2.
 		l.tls = config.TLS.Clone()
 		l.tls.NextProtos = []string{"http/1.1", "h2"}
 		if l.tls.ClientAuth != tls.NoClientCert {

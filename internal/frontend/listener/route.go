@@ -2,6 +2,7 @@ package listener
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -52,13 +53,36 @@ func (l *Listener) greet(s *socket) (conn net.Conn, isGRPC bool, err error) {
 	if err := s.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return s, false, err
 	}
-	conn, isGRPC, err = l.shakeHands(s)
-	return conn, isGRPC, errors.Join(err, s.SetDeadline(time.Time{}))
+	secure, isGRPC, err := l.shakeHands(s)
+	if err = errors.Join(err, s.SetDeadline(time.Time{})); err != nil || isGRPC {
+		return secure, isGRPC, err
+	}
+	// gRPC speaks HTTP/2 even if it has also offered HTTP/1.1, and been given that.
+	peeked := &peekedTLS{secure, make([]byte, len(preface))}
+	_, err = io.ReadFull(secure, peeked.start)
+	return peeked, string(peeked.start) == preface, err
+}
+
+// preface is how HTTP/2 begins, and no request of HTTP/1.1.
+const preface = "PRI"
+
+// peekedTLS gives back the first bytes, which have been read from it.
+type peekedTLS struct {
+	*tls.Conn
+	start []byte
+}
+
+func (p *peekedTLS) Read(buffer []byte) (int, error) {
+	if len(p.start) == 0 {
+		return p.Conn.Read(buffer)
+	}
+	n := copy(buffer, p.start)
+	p.start = p.start[n:]
+	return n, nil
 }
 
 // startsHTTP2 peeks, and so leaves the connection as it was.
 func startsHTTP2(raw syscall.RawConn) (bool, error) {
-	const preface = "PRI"
 	var start [len(preface)]byte
 	var size int
 	var peekErr error
