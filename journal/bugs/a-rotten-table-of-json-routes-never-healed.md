@@ -8,6 +8,6 @@
 
 **Fix.** A panic in a JSON call closes the port, so the worker is replaced, as it is after one in gRPC. Rot that only misroutes a call, with no panic, is not found this way.
 
-**Test.** `TestPortClosesIfAJSONCallPanics`. `TestKnownBugAJSONRouteThatRotsWithoutAPanicIsNotHealed` shows what is left.
+**Test.** `TestPortClosesIfAJSONCallPanics`. The routes have [since become code](a-flip-in-a-small-message-or-a-table-went-unseen.md).
 
 **Cost.** A request that made a handler panic would now cost a worker. `FuzzGateway` looks for one.

@@ -8,7 +8,7 @@ import (
 // serveProbe answers what supervisors ask of etcd, and reports whether that was asked. A probe of liveness passes whenever the
 // process answers: its failure gets the replica restarted, which does not help while the others are away.
 func (s *Service) serveProbe(w http.ResponseWriter, r *http.Request) bool {
-	switch err := s.backend.Ready(); r.URL.Path {
+	switch err := s.Probe(); r.URL.Path {
 	case "/health":
 		if err != nil && r.URL.Query().Get("serializable") != "true" {
 			writeJSON(w, http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": err.Error()})

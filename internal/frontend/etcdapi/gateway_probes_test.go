@@ -3,6 +3,8 @@ package etcdapi
 import (
 	"net/http"
 	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/listener"
 )
 
 func TestReplicaThatIsCutOffIsAliveButNotReady(t *testing.T) {
@@ -16,5 +18,16 @@ func TestReplicaThatIsCutOffIsAliveButNotReady(t *testing.T) {
 				t.Errorf("%s gives %s when the backend says %v", path, response.Status, reason)
 			}
 		}
+	}
+}
+
+func TestProbesHeedAStricterCheck(t *testing.T) {
+	address := serveAs(t, newBackend(t), nil, func(s *Service) listener.API {
+		s.Probe = func() error { return errCutOff }
+		return s
+	})
+	response := must(http.Get("http://" + address + "/readyz"))
+	if response.Body.Close(); response.StatusCode != http.StatusServiceUnavailable {
+		t.Error(response.Status)
 	}
 }

@@ -32,6 +32,9 @@ type Service struct {
 	pb.UnimplementedMaintenanceServer
 	pb.UnimplementedAuthServer
 
+	// Probe, which /health and /readyz ask, may be replaced by a stricter check before the first call.
+	Probe func() error
+
 	backend             backend.Backend
 	broker              *watch.Broker
 	shed                access.Shed
@@ -43,7 +46,7 @@ type Service struct {
 // New returns a service. The broker stays the caller's to close, and shed may be nil.
 func New(b backend.Backend, broker *watch.Broker, shed access.Shed) *Service {
 	group := b.Group()
-	s := &Service{backend: b, broker: broker, shed: shed, clusterID: group.ID, memberID: memberID(group.ID, group.Self)}
+	s := &Service{Probe: b.Ready, backend: b, broker: broker, shed: shed, clusterID: group.ID, memberID: memberID(group.ID, group.Self)}
 	s.checksum = checksum.OfNumbers(s.clusterID, s.memberID)
 	return s
 }
