@@ -140,7 +140,7 @@ func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) erro
 			return errLostPlace
 		case queue.Results[0].Found() && !wait:
 			return ErrLocked
-		case asksForWay(queue.Results[0].Entry(), l.token):
+		case l.mustMakeWay(ctx, queue.Results[0].Entry()):
 			return errLostPlace
 		case queue.Results[0].Found():
 			if err := l.awaitChange(ctx, queue.Results[0].Entry().Key, queue.Stamp); err != nil {
@@ -155,8 +155,18 @@ func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) erro
 	}
 }
 
-func asksForWay(ahead Entry, token uint64) bool {
-	return (&pb.KeyValue{Version: ahead.Version, CreateRevision: int64(ahead.Created), ModRevision: int64(ahead.Modified)}).AsksForWay(int64(token))
+// mustMakeWay reports whether the key ahead asks for that, and this one is from before the last loss.
+func (l *Lock) mustMakeWay(ctx context.Context, ahead Entry) bool {
+	asking := pb.KeyValue{Version: ahead.Version, CreateRevision: int64(ahead.Created), ModRevision: int64(ahead.Modified)}
+	if !asking.AsksForWay(int64(l.token)) {
+		return false
+	}
+	response, _ := l.epochs(ctx)
+	return l.token <= response.GetEpochs().LastLoss()
+}
+
+func (l *Lock) epochs(ctx context.Context) (*pb.Response, error) {
+	return l.client.Ask(ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{Lock: []byte(l.name)}}})
 }
 
 // look reads, if the lock's own key is still there, the key just ahead of it in the queue.
@@ -206,7 +216,7 @@ func (l *Lock) settle(ctx context.Context, epoch uint64, grace time.Duration) (b
 	if epoch == 1 {
 		return true, nil
 	}
-	response, err := l.client.Ask(ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{Lock: []byte(l.name)}}})
+	response, err := l.epochs(ctx)
 	if err != nil || stampOf(response).Epoch != epoch {
 		return false, err
 	}

@@ -334,7 +334,10 @@ func TestAReleasedLockFailsItsFenceAfterARestore(t *testing.T) {
 	})
 }
 
-func TestAWaiterMakesWayOnceForAHolderThatAsksAgain(t *testing.T) {
+func TestAWaiterMakesWayOnceForAHolderThatAsksAgain(t *testing.T) { askForWay(t, true) }
+func TestAWaiterFromAfterALossMakesNoWay(t *testing.T)            { askForWay(t, false) }
+
+func askForWay(t *testing.T, stale bool) {
 	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
 		c, won := connect(t, g), make(chan *Lock, 1)
 		created := do(t, c, Put("lock/holder", nil)).Stamp.Index
@@ -343,12 +346,16 @@ func TestAWaiterMakesWayOnceForAHolderThatAsksAgain(t *testing.T) {
 			won <- l
 		}()
 		eventually(t, "the waiter queues", func() bool { return do(t, c, Count(Prefix("lock/"))).Count == 2 })
+		if stale {
+			g.RollCall(0)
+		}
 		asked, err := c.Ask(t.Context(), &pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("lock/holder"), Anew: true, CreateRevision: int64(created)}}})
 		if time.Sleep(time.Second); err != nil || len(won) > 0 {
 			t.Fatal("the holder has lost its place:", err)
 		}
 		do(t, c, Delete("lock/holder"))
-		if token := await(t, won).Token(); token != asked.Header.Index+2 {
+		time.Sleep(10 * time.Second)
+		if token := await(t, won).Token(); stale && token != asked.Header.Index+2 || !stale && token != created+1 {
 			t.Errorf("after revision %d its token is %d", asked.Header.Index, token)
 		}
 	})

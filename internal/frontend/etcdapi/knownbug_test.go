@@ -133,3 +133,32 @@ func TestKnownBugAHolderThatCallsAgainBehindAKeyThatCameBackPassesForAWaiter(t *
 		knownbug.Shows(s, wrong)
 	})
 }
+
+// If the disks were old, the key between them has had the lock.
+func TestKnownBugAHolderAheadOfAStockWaiterCanRepeatALostToken(t *testing.T) {
+	play(t, func(s *scene) {
+		lease := s.briefLease()
+		s.enter(lease)
+		between := s.put("x/between", "")
+		s.enterByMutex(s.briefLease())
+		s.group.RollCall(0)
+		s.unlockKey([]byte("x/between"))
+		again := s.enter(lease)
+		var wrong error
+		if time.Sleep(2 * briefTTL); again.holds() && again.won.Leader.Rev == between {
+			wrong = errors.New("it has won with a token that may have been given out")
+		}
+		knownbug.Shows(s, wrong)
+	})
+}
+
+func TestKnownBugObserversSeeAStockCandidateDuringTheGraceOfABlackout(t *testing.T) {
+	play(t, func(s *scene) {
+		s.group.RollCall(0)
+		var wrong error
+		if !s.enterByRecipe(s.briefLease()).done.Load() && s.holder(0) != nil {
+			wrong = errors.New("it is named as the leader before it has won")
+		}
+		knownbug.Shows(s, wrong)
+	})
+}

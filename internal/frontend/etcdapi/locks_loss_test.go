@@ -87,7 +87,7 @@ func (s *scene) enterBy(txn *pb.TxnRequest) *contender {
 
 // awaitOlder is how the recipes wait.
 func (s *scene) awaitOlder(ctx context.Context, revision int64) error {
-	for {
+	for range 100 {
 		older, err := s.Range(ctx, &pb.RangeRequest{
 			Key: []byte("x/"), RangeEnd: []byte("x0"), SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_DESCEND, Limit: 1, MaxCreateRevision: revision - 1,
 		})
@@ -98,8 +98,9 @@ func (s *scene) awaitOlder(ctx context.Context, revision int64) error {
 		if err := s.broker.Visit(ctx, deletion, func(r *watch.Response) (bool, error) { return r.Kind == watch.Created, nil }); err != nil {
 			return err
 		}
-		time.Sleep(10 * time.Millisecond)
 	}
+	s.Error("a waiter spins")
+	return context.Canceled
 }
 
 // passGrace lets the grace of clientv3's sessions go by, and keeps their leases.

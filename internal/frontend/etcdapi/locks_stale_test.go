@@ -132,23 +132,52 @@ func TestKeyThatALossLeftAheadOfASilentOneIsRefusedOnceAndThenGoesToTheBack(t *t
 	})
 }
 
-// The key between them may have had the lock, and a higher token.
-func TestOnlyTheNextInLineShowsThatALockNeverPassedOn(t *testing.T) {
-	for _, between := range []bool{false, true} {
-		play(t, func(s *scene) {
-			lease := s.briefLease()
-			if s.enter(lease); between {
-				s.put("x/between", "")
-			}
-			waiter := s.enterByMutex(s.briefLease())
-			s.group.RollCall(0)
-			s.unlockKey([]byte("x/between"))
-			again := s.enter(lease)
-			if time.Sleep(2 * briefTTL); again.holds() == between || waiter.done.Load() {
-				s.Errorf("with a key between (%v), the first got %v, %v", between, again.won, again.err)
-			}
-		})
+func TestHolderThatCallsAgainAfterABlackoutKeepsItsPlaceAheadOfAnyThatWait(t *testing.T) {
+	mutex := func(s *scene) *contender { return s.enterByMutex(s.briefLease()) }
+	for name, first := range map[string]func(*scene) *contender{
+		"a mutex": mutex, "a Lock": func(s *scene) *contender { return s.enterLock(s.briefLease()) }, "one that leaves": mutex,
+	} {
+		for _, compacted := range []bool{false, true} {
+			play(t, func(s *scene) {
+				lease := s.briefLease()
+				s.enter(lease)
+				next, last := first(s), mutex(s)
+				if s.group.RollCall(0); name == "one that leaves" {
+					next.giveUp()
+					s.unlockKey(must(s.Range(s.Context(), &pb.RangeRequest{Key: []byte("x/"), RangeEnd: []byte("x0"), SortTarget: pb.RangeRequest_CREATE})).Kvs[1].Key)
+				}
+				if s.put("other", ""); compacted {
+					s.compact()
+				}
+				again := s.enter(lease)
+				if time.Sleep(2 * briefTTL); !again.holds() || next.holds() || last.done.Load() || s.enter(lease).won.GetLeader().GetRev() != s.holder(0).CreateRevision {
+					s.Errorf("ahead of %s it got %v, %v", name, again.won, again.err)
+				}
+			})
+		}
 	}
+}
+
+func TestWaiterWithALongerTTLMakesWayDuringItsGrace(t *testing.T) {
+	play(t, func(s *scene) {
+		lease := s.briefLease()
+		s.enter(lease)
+		must(s.Txn(s.Context(), recipe(1, false))) // the key of a call that the blackout ends
+		s.group.RollCall(0)
+		waiter, again := s.enter(1), s.enter(lease)
+		if time.Sleep(2 * briefTTL); !again.holds() || waiter.done.Load() {
+			s.Error(again.err, waiter.won)
+		}
+	})
+}
+
+func TestObserversSeeNoLeaderDuringTheGraceOfAReset(t *testing.T) {
+	play(t, func(s *scene) {
+		s.group.NewEpoch(true)
+		if s.enterByRecipe(s.briefLease()); s.holder(0) != nil {
+			s.Error(s.holder(0))
+		}
+	})
 }
 
 func TestStockMutexThatLocksAgainAfterALossKeepsItsKeyWhileOthersWait(t *testing.T) {
@@ -215,16 +244,17 @@ func TestElectionWhoseFirstReadALossOvertakesMustAskAgain(t *testing.T) {
 }
 
 // A service that registers under its lease's ID sends an election's transaction, but never its read.
-func TestNoLossHoldsUpOrChangesARegistration(t *testing.T) {
+func TestNoLossChangesARegistrationAndNoBlackoutHoldsItUp(t *testing.T) {
 	for loss, lose := range losses {
 		for _, value := range []string{"", "draining"} {
 			play(t, func(s *scene) {
-				txn := recipe(1, false)
-				must(s.Put(s.Context(), &pb.PutRequest{Key: txn.Compare[0].Key, Value: []byte(value), Lease: 1}))
+				lease := s.briefLease()
+				txn := recipe(lease, false)
+				must(s.Put(s.Context(), &pb.PutRequest{Key: txn.Compare[0].Key, Value: []byte(value), Lease: lease}))
 				before, began := s.holder(0), time.Now()
 				lose(s.group)
-				again, other := must(s.Txn(s.Context(), txn)), must(s.Txn(s.Context(), recipe(2, false)))
-				if again.Succeeded || len(again.Responses) != 1 || !proto.Equal(s.holder(0), before) || !other.Succeeded || time.Since(began) > 0 {
+				again, other := must(s.Txn(s.Context(), txn)), must(s.Txn(s.Context(), recipe(s.briefLease(), false)))
+				if again.Succeeded || len(again.Responses) != 1 || !proto.Equal(s.holder(0), before) || !other.Succeeded || time.Since(began) > 0 != (loss == "a reset") {
 					s.Errorf("%v after %s the key is %v, and the answer %v", time.Since(began), loss, s.holder(0), again)
 				}
 			})

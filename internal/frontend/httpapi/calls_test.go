@@ -395,3 +395,19 @@ func FuzzCall(f *testing.F) {
 		})
 	})
 }
+
+func TestHolderThatWasNotToldNoDoesNotGoToTheBack(t *testing.T) {
+	play(t, func(s *scene) {
+		first, second := s.lease(10), s.lease(60)
+		key := s.postf("lock", lockBody, first, 0).has(`"held":true`).fields["key"]
+		s.postf("lock", lockBody, second, 0).has(`"held":false`)
+		s.group.RollCall(0)
+		for range 4 {
+			time.Sleep(3 * time.Second)
+			s.postf("lease/renew", `{"lease":%q}`, first)
+		}
+		s.postf("put", `{"key":%q,"value":"","lease":%q}`, key, first).has("200 ") // as a call does that ends with true
+		s.postf("lock", lockBody, first, 1000).has(`"held":false`)
+		s.postf("add", `{"key":"k","delta":1,"fence":{"key":%q,"token":"2"}}`, key).has("200 ")
+	})
+}

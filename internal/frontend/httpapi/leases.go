@@ -54,7 +54,9 @@ func revoke(c *call) (members, error) {
 	return nothing, err
 }
 
-func (c *call) queues() queue.Queues { return queue.Queues{Backend: &c.group, Broker: c.broker} }
+func (c *call) queues() queue.Queues {
+	return queue.Queues{Backend: &c.group, Broker: c.broker, Warnings: &c.warnings}
+}
 
 func lock(c *call) (members, error) {
 	wait := time.Duration(c.in.optional("wait_ms", maxWaitMillis)) * time.Millisecond

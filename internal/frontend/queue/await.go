@@ -86,6 +86,13 @@ func (q Queues) tryAwait(ctx context.Context, p *Place) (*v1.Response, error) {
 		return nil, err
 	case loss != 0 && !stale && !waits && p.settled != response.Header.Epoch:
 		return nil, q.awaitGrace(ctx, p)
+	case waits && !p.waited && before.Kvs[0].AsksForWay(p.revision) && before.Kvs[0].ModRevision == int64(response.Header.Index):
+		// The client would watch from this very revision, find that deletion again, and be back at once.
+		p.amend(func() { p.waited = true })
+		ctx, cancel := context.WithTimeout(ctx, longestGracePause)
+		defer cancel()
+		_ = q.awaitDeletion(ctx, before.Kvs[0].Key, int64(response.Header.Index))
+		return nil, nil
 	}
 	return response, nil
 }

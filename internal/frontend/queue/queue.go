@@ -16,9 +16,8 @@ import (
 
 // Queues acts for the caller in each context. Unless they say otherwise, its methods fail as [access.Do] does.
 type Queues struct {
-	Backend backend.Backend
-	Broker  *watch.Broker
-	// Warnings may be nil if every claim polls.
+	Backend  backend.Backend
+	Broker   *watch.Broker
 	Warnings *Warnings
 }
 

@@ -51,7 +51,7 @@ func (q Queues) JoinByRecipe(ctx context.Context, request *v1.Request, p *Place)
 	for {
 		response, wrote, err := q.tryRecipe(ctx, request, p)
 		switch put = cmp.Or(wrote, put); {
-		case err == errPlaceLost || err == errRejoin || err == nil && !p.mayBePlain && p.settled != response.Header.Epoch:
+		case err == errPlaceLost || err == errRejoin || err == nil && p.settled != response.Header.Epoch:
 		case err == nil && p.sound():
 			return derived(ctx, func() *v1.Response { return withPut(response, request.GetTxn(), put) }), nil
 		case err == v1.Error_ERROR_LEASE_NOT_FOUND || err == ErrContested: // the key has gone with its lease, or is as it was
@@ -65,10 +65,8 @@ func (q Queues) JoinByRecipe(ctx context.Context, request *v1.Request, p *Place)
 }
 
 func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (response, put *v1.Response, err error) {
-	if !p.mayBePlain {
-		if err := q.awaitGrace(ctx, p); err != nil {
-			return nil, nil, err
-		}
+	if err := q.awaitGrace(ctx, p); err != nil {
+		return nil, nil, err
 	}
 	if response, err = q.do(ctx, func() *v1.Request { return request }); err != nil {
 		return nil, nil, err

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"time"
@@ -10,7 +11,7 @@ import (
 
 // A key is stale if it is from before an epoch that may have lost writes. Those writes may have passed the lock to
 // any stale key, and on to clients that are forgotten. So a call wins by a stale key only if no other can hold the lock,
-// and then with a token above all lost ones. A key that cannot win goes to the back of its queue.
+// and then with the highest token that keeps its place. A key that cannot win goes to the back of its queue.
 
 // A key at the head waits for so long for the next to make way, and looks at such intervals.
 const contestFor, contestInterval = 2 * longestGracePause, 100 * time.Millisecond
@@ -41,7 +42,7 @@ func (r *renewal) run(ctx context.Context, mayHaveWonSince bool) error {
 	if err != nil {
 		return err
 	}
-	mayHold := !r.p.waited && (mayHaveWonSince || len(opened) == 0 || opened[0].CreateRevision == r.p.revision || r.p.revision == r.loss)
+	mayHold := !r.p.waited && (mayHaveWonSince || len(opened) == 0 || bytes.Equal(opened[0].Key, r.p.key()) || r.p.revision == r.loss)
 	for next, since := int64(0), time.Now(); ; {
 		stale, err := r.staleFront(ctx)
 		switch {
@@ -54,16 +55,20 @@ func (r *renewal) run(ctx context.Context, mayHaveWonSince bool) error {
 		case len(stale) == 1:
 			// The epoch's own index is above every lost token, and below the keys that have come since.
 			return r.move(ctx, func() *v1.Op { return choice(r.p.isLast(), r.anew(0), r.anew(r.loss)) })
-		case stale[1].QueuedAt >= r.loss && len(opened) > 1 && opened[1].CreateRevision == stale[1].CreateRevision:
-			return nil // The next in line has waited throughout, so the lock never passed on.
+		case stale[1].QueuedAt >= r.loss: // The next in line has waited throughout, so the lock never got as far as that.
+			if highest := stale[1].CreateRevision - 1; highest > r.p.revision {
+				return r.move(ctx, func() *v1.Op { return r.anew(highest) })
+			}
+			r.Warnings.drop(r.p, r.loss)
+			return nil
 		case r.put != nil:
-		case r.p.polls() && stale[0].ModRevision > r.loss && r.p.settled == 0: // the others have until the grace is over
+		case r.Warnings.has(r.p, r.loss) && r.p.settled == 0: // a client that polls gives the others until the grace is over
 			if err := r.awaitGrace(ctx, r.p); err != nil {
 				return err
 			}
 			continue
-		case r.p.polls() && stale[0].ModRevision > r.loss, !r.p.polls() && r.Warnings.has(r.p):
-			return r.move(ctx, func() *v1.Op { return r.anew(0) }) // Its last call said that it does not hold the lock.
+		case r.Warnings.has(r.p, r.loss):
+			return r.giveWay(ctx)
 		default: // This wakes the waiters: see [v1.KeyValue.AsksForWay].
 			if err := r.write(ctx, func() *v1.Op { return r.anew(r.p.revision) }); err != nil {
 				return err
@@ -74,25 +79,36 @@ func (r *renewal) run(ctx context.Context, mayHaveWonSince bool) error {
 		} else if time.Since(since) >= contestFor {
 			return r.refuse()
 		}
-		if err := r.p.pause(ctx, contestInterval); err != nil {
+		if err := r.p.pause(ctx, contestInterval); err == ErrWaiting {
+			return r.refuse()
+		} else if err != nil {
 			return err
 		}
 	}
 }
 
+// giveWay tells a client that polls at once, since the warning may not have reached it.
+func (r *renewal) giveWay(ctx context.Context) error {
+	err := r.move(ctx, func() *v1.Op { return r.anew(0) })
+	if err == nil && r.p.polls() {
+		return ErrWaiting
+	}
+	return err
+}
+
 func (r *renewal) refuse() error {
+	r.Warnings.add(r.p, r.loss)
 	if r.p.polls() {
 		return ErrWaiting
 	}
-	r.Warnings.add(r.p)
 	return ErrContested
 }
 
-// frontAtLoss returns the first two keys that the epoch opened with, or none if that revision is compacted.
+// frontAtLoss returns the first key that the epoch opened with, or none if that revision is compacted.
 func (r *renewal) frontAtLoss(ctx context.Context) ([]*v1.KeyValue, error) {
 	response, err := r.do(ctx, func() *v1.Request {
 		front := Front(r.p.Name)
-		front.Limit, front.Revision = 2, r.loss
+		front.Revision = r.loss
 		return &v1.Request{Op: &v1.Request_Range{Range: front}}
 	})
 	if err == v1.Error_ERROR_COMPACTED {

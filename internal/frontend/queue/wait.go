@@ -49,7 +49,7 @@ type Win struct {
 type Place struct {
 	Claim
 	nonce []byte
-	// mayBePlain is for a transaction that is not known to be about a queue. No loss holds it up or changes it.
+	// mayBePlain is for a transaction that is not known to be about a queue. No loss changes it, and no roll call holds it up.
 	mayBePlain bool
 	// ownLease is set if the call has granted the lease.
 	ownLease bool
@@ -164,8 +164,10 @@ func (q Queues) Contend(ctx context.Context, claim Claim) (*Win, error) {
 // join keeps the place that the lease already has, if any.
 func (q Queues) join(ctx context.Context, p *Place) error {
 	if !p.polls() { // A client that polls is promised a place, so it waits out a loss at the head.
-		if err := q.awaitGrace(ctx, p); err != nil {
+		if own, err := q.ownKeyOrGrace(ctx, p); err != nil {
 			return err
+		} else if own != nil {
+			return q.takeUp(ctx, p, own)
 		}
 	}
 	// No key that was created up to the index "seen" is the lease's.
@@ -191,6 +193,18 @@ func (q Queues) join(ctx context.Context, p *Place) error {
 		}
 		seen = int64(response.Header.Index)
 	}
+}
+
+// ownKeyOrGrace waits out a loss, unless the lease has a key already. That one may have to make way meanwhile.
+func (q Queues) ownKeyOrGrace(ctx context.Context, p *Place) (*v1.KeyValue, error) {
+	if left, _, err := q.graceLeft(ctx, p); err == nil && left == 0 {
+		return nil, nil
+	}
+	response, _ := q.do(ctx, func() *v1.Request { return &v1.Request{Op: &v1.Request_Range{Range: around(Stem(p.Name, p.Lease))}} })
+	if own := keysOf(Stem(p.Name, p.Lease), response.GetRange()); len(own) > 0 {
+		return own[0], nil
+	}
+	return nil, q.awaitGrace(ctx, p)
 }
 
 // joining puts the place's key, or else reads those that may be its lease's.
@@ -258,6 +272,9 @@ func (q Queues) advance(ctx context.Context, p *Place) (*Win, error) {
 		return nil, cmp.Or(err, errPlaceLost)
 	}
 	before := response.GetTxn().Results[0].GetRange().GetKvs()
+	if len(before) == 0 && !p.polls() && !p.waited && p.settled != response.Header.Epoch { // a holder's token lasts until it is answered
+		return nil, q.awaitGrace(ctx, p)
+	}
 	if p.epoch != response.Header.Epoch && (len(before) == 0 || before[0].AsksForWay(p.revision)) { // an earlier call or epoch made the place
 		if err := q.renewIfStale(ctx, p, response.Header.Epoch); err != nil {
 			return nil, err
