@@ -26,9 +26,9 @@ func bundleCommand() *cobra.Command {
 It holds the group's secret, so delete it once it has been used.
 
 A seat's first bundle also takes its mark out of DIR, and makes it a founder of the
-group if it is used within a week. Any other bundle gives a replica that starts
-empty and refills from the others, as a replacement machine must. So does that
-of a seat that has run in DIR, whose mark and data stay there.`,
+group if it is used within a week of init. Any other bundle gives a replica that
+starts empty and refills from the others, as a replacement machine must. So does
+that of a seat that has run in DIR, whose mark and data stay there.`,
 		Example: "  keelhaul bundle r3 --dir north > r3.tar\n  keelhaul bundle r3 --dir north | ssh root@n3 keelhaul join -",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -44,7 +44,7 @@ of a seat that has run in DIR, whose mark and data stay there.`,
 				return err
 			}
 			if !bundle.Founds(time.Now()) {
-				command.PrintErrf("This bundle has no mark, since %s has another bundle or has run. Its replica will start empty.\n"+
+				command.PrintErrf("This bundle has no mark, since %s has another bundle, has run, or was made over a week ago. Its replica will start empty.\n"+
 					"If that is so for most seats of a group that has never served, make the group again with `keelhaul init`.\n", bundle.Name)
 				return bundle.Write(out)
 			}

@@ -18,7 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/server/supervisor"
 )
 
-var today = time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC)
+var today = time.Now().Add(-time.Minute).Truncate(time.Second)
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -247,4 +247,16 @@ func FuzzReadBundle(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAMarksWeekCountsFromInit(t *testing.T) {
+	dir := newGroup(t)
+	must(0, os.Chtimes(dir+"/r1.mark", today, today.Add(-markKeeps)))
+	must(0, os.Chtimes(dir+"/r2.mark", today, today.Add(time.Hour-markKeeps)))
+	if must(unpack(pack(dir, "r1"))).mark != nil {
+		t.Error("a new bundle has an old mark")
+	}
+	if b := must(unpack(pack(dir, "r2"))); !b.Founds(today) || b.Founds(today.Add(time.Hour)) {
+		t.Error("the mark does not keep for just the rest of its week")
+	}
 }

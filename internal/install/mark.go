@@ -32,9 +32,14 @@ func (b *Bundle) walkState(dir string, visit func(name string, entry fs.DirEntry
 }
 
 // collectMark adds the mark, if the seat is seen never to have run in dir.
+// Its age counts from when it was written, since dir may be an old copy.
 func (b *Bundle) collectMark(dir string, c *config.Config, format func(*config.Config) error) error {
-	if _, err := os.Stat(filepath.Join(dir, b.markName())); err != nil {
+	info, err := os.Stat(filepath.Join(dir, b.markName()))
+	if err != nil || b.made.Sub(info.ModTime()) >= markKeeps {
 		return unlessAbsent(err)
+	}
+	if info.ModTime().Before(b.made) {
+		b.made = info.ModTime()
 	}
 	scratch, err := os.MkdirTemp("", "keelhaul")
 	if err != nil {
