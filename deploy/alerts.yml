@@ -13,6 +13,15 @@ groups:
       - record: job:keelhaul_last_reset_epoch:served
         expr: max by (job) (keelhaul_last_reset_epoch and keelhaul_serving == 1)
 
+      # No replica can tell a majority of old disks from a harmless blackout, but Prometheus remembers what was confirmed.
+      # The first rule must come before the second, so that it sees the index of the last evaluation.
+      - record: job_epoch:keelhaul_lost_after_index:max
+        expr: >-
+          max by (job, epoch) (keelhaul_roll_call_kept_index) < on (job) group_left () last_over_time(job:keelhaul_confirmed_index:max[7d])
+          and max by (job, epoch) (keelhaul_roll_call_opened_index) > on (job) group_left () last_over_time(job:keelhaul_confirmed_index:max[7d])
+      - record: job:keelhaul_confirmed_index:max
+        expr: max by (job) (keelhaul_confirmed_index)
+
       # increase() sees a restart only if the counter falls, so it misses what each process counts before its first scrape.
       # These counters are multiplied by 0 for a process's first two minutes, so that every restart is a fall.
       - record: instance:keelhaul_settled:bool
@@ -69,6 +78,14 @@ groups:
           description: >-
             A majority of disks went back in time, or lie about syncing. Write again what was written after the index that `keelhaul epochs` names.
             The log's `lost-revision` has the client's revision. A client that makes up revisions can cause this too.
+
+      - alert: KeelhaulRolledBack
+        expr: max_over_time(job_epoch:keelhaul_lost_after_index:max[30m])
+        labels: { severity: page }
+        annotations:
+          summary: '{{ $labels.job }} has lost confirmed writes after index {{ $value | printf "%.0f" }}.'
+          description: >-
+            A majority of disks went back in time, or the writes' holders were replaced or declared dead. Write again what followed that index.
 
       - alert: KeelhaulHistorySetAside
         expr: keelhaul_superseded_histories > 0

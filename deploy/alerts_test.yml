@@ -151,6 +151,26 @@ tests:
           - { labels: '{alertname="KeelhaulLostWrite", job="keelhaul-late"}', value: 1 }
       - { eval_time: 85m, expr: ALERTS, exp_samples: [] }
 
+  - name: a roll call pages if it lacks an index that was scraped, and not after an honest blackout
+    interval: 1m
+    input_series:
+      - { series: 'keelhaul_confirmed_index{job="keelhaul-old", instance="r1"}', values: 100+10x9 stale _x59 9000+10x60 }
+      - { series: 'keelhaul_roll_call_kept_index{job="keelhaul-old", instance="r1", epoch="7"}', values: _x70 189x60 }
+      - { series: 'keelhaul_roll_call_opened_index{job="keelhaul-old", instance="r1", epoch="7"}', values: _x70 9000x60 }
+      - { series: 'keelhaul_confirmed_index{job="keelhaul-idle", instance="r1"}', values: 100+10x9 stale _x59 9000+10x60 }
+      - { series: 'keelhaul_roll_call_kept_index{job="keelhaul-idle", instance="r1", epoch="7"}', values: _x70 190x60 }
+      - { series: 'keelhaul_roll_call_opened_index{job="keelhaul-idle", instance="r1", epoch="7"}', values: _x70 9000x60 }
+      - { series: 'keelhaul_confirmed_index{job="keelhaul-busy", instance="r1"}', values: 100+10x9 stale _x59 9005+10x60 }
+      - { series: 'keelhaul_roll_call_kept_index{job="keelhaul-busy", instance="r1", epoch="7"}', values: _x70 195x60 }
+      - { series: 'keelhaul_roll_call_opened_index{job="keelhaul-busy", instance="r1", epoch="7"}', values: _x70 9000x60 }
+    promql_expr_test:
+      - { eval_time: 69m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 95m
+        expr: count by (alertname, job, epoch) (ALERTS{alertstate="firing", severity="page"})
+        exp_samples:
+          - { labels: '{alertname="KeelhaulRolledBack", job="keelhaul-old", epoch="7"}', value: 1 }
+      - { eval_time: 105m, expr: ALERTS, exp_samples: [] }
+
   - name: what each process counts before its first scrape adds up, and a process that never grows older is restarting
     interval: 1m
     input_series:

@@ -11,6 +11,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/kv"
 )
 
 // epochKinds is what the group's records say of one epoch. It is only for display.
@@ -18,12 +19,17 @@ type epochKinds struct {
 	epoch uint64
 	// lastReset is the latest epoch that no roll call opened. It is 1 if none is on record.
 	lastReset uint64
+	// gaps are those of the latest roll calls.
+	gaps kv.Gaps
 }
+
+// shownGaps is more roll calls than can fall between two scrapes.
+const shownGaps = 8
 
 // kinds returns nil unless the records of an epoch have been read.
 func (s *server) kinds(epoch uint64) *epochKinds {
 	if epoch == 1 {
-		return &epochKinds{1, 1}
+		return &epochKinds{epoch: 1, lastReset: 1}
 	}
 	if known := s.epochKinds.Load(); known != nil && known.epoch == epoch {
 		return known
@@ -61,6 +67,7 @@ func (s *server) followEpochs(ctx context.Context) {
 				found.lastReset = record.Epoch
 			}
 		}
+		found.gaps = kv.GapsOf(records[max(len(records)-shownGaps, 0):])
 		s.epochKinds.Store(found)
 		for _, record := range slices.DeleteFunc(records, func(r *pb.Epoch) bool { return r.Epoch <= logged }) {
 			s.logEpoch(record)
@@ -84,21 +91,42 @@ func (s *server) epochs(ctx context.Context) ([]*pb.Epoch, error) {
 	return response.GetEpochs().GetEpochs(), err
 }
 
-// onLostRevision is told of the only sign that a roll call went on from a majority of old disks.
+// onLostRevision is told of the only sign that a replica gets that a roll call went on from a majority of old disks.
 func (s *server) onLostRevision(revision int64) {
 	s.metrics.lostRevisions.Add(1)
 	s.events.emit(time.Now(), kindLostRevision, fmt.Sprint("revision ", revision))
 }
 
-// lastResetGauge is absent while its value is unknown, so that a start does not look like a change.
-type lastResetGauge struct{ *server }
+// epochGauges are absent while the records are unknown, so that a start does not look like a change.
+// They come together, so that monitoring sees a roll call's gap before it forgets the last index of the epoch before.
+type epochGauges struct{ *server }
 
-var lastResetDescription = prometheus.NewDesc("keelhaul_last_reset_epoch", "The latest epoch that no roll call opened, or 1.", nil, nil)
+var (
+	lastResetDescription = prometheus.NewDesc("keelhaul_last_reset_epoch", "The latest epoch that no roll call opened, or 1.", nil, nil)
+	confirmedDescription = prometheus.NewDesc("keelhaul_confirmed_index", "The latest index that a majority has confirmed.", nil, nil)
+	keptDescription      = prometheus.NewDesc("keelhaul_roll_call_kept_index", "The last index that a recent roll call kept.", []string{"epoch"}, nil)
+	openedDescription    = prometheus.NewDesc("keelhaul_roll_call_opened_index", "The index at which its epoch opened.", []string{"epoch"}, nil)
+)
 
-func (lastResetGauge) Describe(out chan<- *prometheus.Desc) { out <- lastResetDescription }
+func (epochGauges) Describe(out chan<- *prometheus.Desc) {
+	for _, description := range []*prometheus.Desc{lastResetDescription, confirmedDescription, keptDescription, openedDescription} {
+		out <- description
+	}
+}
 
-func (g lastResetGauge) Collect(out chan<- prometheus.Metric) {
-	if known := g.kinds(g.View().Confirmed.Epoch); known != nil {
-		out <- prometheus.MustNewConstMetric(lastResetDescription, prometheus.GaugeValue, float64(known.lastReset))
+func (g epochGauges) Collect(out chan<- prometheus.Metric) {
+	confirmed := g.View().Confirmed
+	known := g.kinds(confirmed.Epoch)
+	if known == nil {
+		return
+	}
+	gauge := func(description *prometheus.Desc, value uint64, labels ...string) {
+		out <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), labels...)
+	}
+	gauge(lastResetDescription, known.lastReset)
+	gauge(confirmedDescription, confirmed.Index)
+	for _, gap := range known.gaps {
+		gauge(keptDescription, uint64(gap.Last), fmt.Sprint(gap.Epoch))
+		gauge(openedDescription, uint64(gap.Opened), fmt.Sprint(gap.Epoch))
 	}
 }

@@ -63,7 +63,7 @@ func newMetrics(s *server) *metrics {
 	total("evicted_connections_total", "Clients' connections that were closed for want of room.", &m.evictions)
 	total("resets_total", "New epochs seen.", &m.resets)
 	total("lost_revisions_total", "Requests that named a revision which only a write that a roll call lost can have had.", &m.lostRevisions)
-	m.registry.MustRegister(lastResetGauge{s})
+	m.registry.MustRegister(epochGauges{s})
 	m.state.register(with)
 	m.syncs = with.NewHistogram(prometheus.HistogramOpts{
 		Namespace: "keelhaul", Name: "log_sync_seconds", Help: "How long a write to the log took to become durable.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 15),
