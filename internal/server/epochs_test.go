@@ -1,0 +1,60 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/kv/backup"
+)
+
+func TestLongRevisionsAreRestoredOnlyWithoutShortRevisions(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	file, err := os.Create(path)
+	must(t, err)
+	_, err = backup.Write(file, func(yield func(*pb.Page, error) bool) {
+		yield(&pb.Page{Summary: &pb.Summary{Epoch: 1_790_000_000, Index: 1_790_000_000_000_000}}, nil)
+	})
+	must(t, errors.Join(err, file.Close()))
+
+	m := startGroup(t, 1)[0]
+	m.says("first remove short_revisions", "restore", path)
+	m.says("epoch 1, index 1", "epochs")
+	stop(m)
+	m.ShortRevisions = false
+	start(m)
+	agree(t, m)
+	m.says("restored", "restore", path)
+}
+
+// deploy/alerts_test.yml shows that such metrics page.
+func TestMetricsShowThatARollCallLacksAConfirmedIndex(t *testing.T) {
+	m := startGroup(t, 1)[0]
+	shows := func(layout string, args ...any) {
+		t.Helper()
+		eventually(t, func(context.Context) error {
+			if _, text := fetch(http.MethodGet, "http://"+m.Listen.HTTP+"/metrics", nil); !strings.Contains(text, fmt.Sprintf(layout+"\n", args...)) {
+				return fmt.Errorf("the metrics lack "+layout, args...)
+			}
+			return nil
+		})
+	}
+	m.says("OK", "put", "feeder/7", "open")
+	shows("keelhaul_confirmed_index 2")
+
+	stop(m)
+	must(t, errors.Join(os.RemoveAll(m.DataDir), os.Remove(m.Mark), os.Remove(RunFile(m.Config)), Format(m.Config)))
+	start(m)
+	agree(t, m)
+	read, err := m.native().Do(t.Context(), client.Get("feeder/7"))
+	must(t, err)
+	shows(`keelhaul_roll_call_kept_index{epoch="%d"} 1`, read.Stamp.Epoch)
+	shows(`keelhaul_roll_call_opened_index{epoch="%d"} %g`, read.Stamp.Epoch, float64(read.Stamp.Index))
+}
