@@ -47,3 +47,19 @@ func indexSlack(env *environment, e *Entry, sealedEpoch uint64) uint64 {
 	room := reset.Horizon - min(reset.Horizon, reset.Index)
 	return min(ahead, written, room/2)
 }
+
+// lineMargin is how many writes short of the line a leader stops, for the entries that it has made and not yet applied.
+const lineMargin = 50_000
+
+// nearTheLine reports whether a state's index, plus a margin, has reached the one at which an epoch would open
+// if all were forgotten. No client may see that index yet. The clock ends the wait within a few seconds.
+// An index or an epoch that is further ahead of the clock did not get there by writes, and no short wait would help.
+func nearTheLine(c *clock, state *AppliedState, margin uint64) bool {
+	const farAhead = 2 // seconds
+	now, era, line := c.now().Seconds(), timeline.Era(state.Epoch), timeline.Of(state.Index)
+	if stopped := c.now() != c.median; stopped || era > now+1 {
+		return false
+	}
+	next, index := max(now, era+1), state.Index+margin
+	return line.At(timeline.Epoch(next, 0)) <= index && state.Index < line.At(timeline.Epoch(next+farAhead, 0))
+}

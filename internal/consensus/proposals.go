@@ -47,7 +47,7 @@ func (l *leadership) tickPacing(env *environment, peers *peerTable, log *chainLo
 // roomForBatches reports whether the group keeps up with applying its log, and with trimming it. Batches that
 // are ordered faster are applied after their clients have given up and sent them again. So they wait outside the log.
 func (l *leadership) roomForBatches(env *environment, state *applier, e *Entry) bool {
-	return l.applyLag < oneSecond/2 && state.roomInLog(env, e)
+	return l.applyLag < oneSecond/2 && state.roomInLog(env, e) && !nearTheLine(&env.clock, &state.State, lineMargin)
 }
 
 func (a *applier) roomInLog(env *environment, e *Entry) bool {

@@ -89,7 +89,7 @@ func (n *Node) writeToDisk(ticked bool) {
 	// A write cannot be undone, so the mark and the log in memory are verified now, without waiting
 	// for the audit.
 	switch {
-	case olderThanVote(&mark.Mark, n.peers.vote(env, env.self())):
+	case mark.Incarnation != mark.own || olderThanVote(&mark.Mark, n.peers.vote(env, env.self())):
 		n.restart("the mark in memory is older than the one on disk")
 	case !n.log.anchored(env, mark): // the anchor says what the disk may delete
 		n.restart("the anchor is not the mark's")

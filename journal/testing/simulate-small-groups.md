@@ -40,6 +40,8 @@ Each has a scripted test that failed before.
 contradict it. The case is then a disk that has gone back in time, and a group of one rolls back without a new epoch: 3
 of 32,000 seeds of `wreck`. With three replicas, 12,800 such seeds all held.
 
+**Since then.** [That is mended](../bugs/an-old-mark-passed-for-a-new-incarnations.md).
+
 ## Two candidates that could not win took turns for ever
 
 Seed 1618422341059 left three voters of five. The third had the best log. The other two could not adopt that log, since

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
@@ -75,5 +77,65 @@ func TestLossIsAnnouncedThoughTheClocksReadAsBefore(t *testing.T) {
 			epochs[i] = g.Put("breaker/7").stamp.epoch
 		}
 		g.Demand(epochs[0] != epochs[1], "epoch %d opened again", epochs[0])
+	})
+}
+
+// SetClocks makes all clocks read one time.
+func (g *stage) SetClocks(to protocol.Time) {
+	for _, n := range g.nodes {
+		n.clockOffset += to - n.clock()
+	}
+}
+
+func TestAShortLeadIsWaitedOutSoThatOldDisksOpenAHigherEpoch(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowUntracedLoss()
+		g.Rises(func() { reboot(g.nodes...) })
+		g.SetClocks(g.nodes[0].clock() - 8*protocol.Second)
+		goBack := g.OldDisks()
+		for _, fault := range []func(){func() { reboot(g.nodes...) }, goBack, goBack, func() { g.Wipe(g.nodes...) }} {
+			g.Rises(fault)
+		}
+	})
+}
+
+func TestNoEpochOpensOnClocksThatAreSetSoonAfterTheBoot(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowUntracedLoss()
+		g.Rises(func() { reboot(g.nodes...) })
+		goBack := g.OldDisks()
+		for _, fault := range []func(){func() { reboot(g.nodes...) }, goBack, func() { g.Wipe(g.nodes...) }} {
+			g.Rises(func() {
+				before := g.nodes[0].clock()
+				g.SetClocks(0)
+				fault()
+				g.Run(8 * time.Second)
+				g.SetClocks(before + 8*protocol.Second)
+			})
+		}
+	})
+}
+
+// The story makes the one chance in 10,000 come true.
+func TestKnownBugTheSameDisksClocksAndDrawOpenTheSameEpoch(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowUntracedLoss()
+		g.reconfigure(func(n *node) {
+			n.config.Random = func() uint64 { return g.random.Uint64() / (2 * timeline.PerEra) * (2 * timeline.PerEra) }
+		})
+		g.Rises(func() { reboot(g.nodes...) })
+		goBack := g.OldDisks()
+		var puts [2]*operation
+		for i := range puts {
+			g.SetClocks(dawn + day)
+			g.clients, g.checker.judgeFrom = clients{}, never
+			goBack()
+			g.Run(protocol.TickInterval)
+			g.ConvergesWithin(bound)
+			puts[i] = g.Put(fmt.Sprint("breaker/", i))
+		}
+		g.Demand(!g.Has(puts[0]), "the group has kept the write")
+		g.Should(puts[0].stamp.epoch != puts[1].stamp.epoch, "%v is lost in its own epoch", puts[0])
+		g.clients = clients{}
 	})
 }

@@ -1,11 +1,16 @@
 package sim
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
 // Tests of the index at which an epoch opens.
@@ -123,5 +128,52 @@ func TestGroupThatMayHaveHadLongIndexesKeepsTheShortOnesThatItsSealsShow(t *test
 			index := g.Rises(fault)
 			g.Demand(index < timeline.Short, "the index is %d", index)
 		}
+	})
+}
+
+func TestIndexRisesAfterABurstThatIsFasterThanTheLine(t *testing.T) {
+	slow.Test(t)
+	tell(t, Options{Replicas: 1}, func(g *stage) {
+		const batches, puts = 90, 2000
+		n := g.nodes[0]
+		g.AllowUntracedLoss()
+		g.Limit(func(l *protocol.Limits) { *l = protocol.DefaultLimits })
+		goBack := g.OldDisks()
+		opened := g.Rises(func() { reboot(n) })
+		put := pb.WrapRequest(&pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("burst")}}})
+		data, seen := bytes.Repeat(kv.AppendRequest(nil, put), puts), opened
+		g.onMail = func(_ *node, mail any) {
+			if answer, ok := mail.(protocol.Answer); ok && len(answer.Replies) == puts {
+				response, _ := pb.UnwrapResponse(answer.Replies[puts-1], put)
+				seen = max(seen, response.GetHeader().GetIndex())
+			}
+		}
+		for range batches {
+			n.deliver(replica.Consensus, protocol.Submit{Ticket: protocol.Nonce(g.random.Uint64() | 1), Data: data})
+			g.Run(5 * time.Millisecond)
+		}
+		g.Demand(seen >= opened+40_000, "only %d writes were answered", seen-opened)
+		index := g.Rises(goBack)
+		g.Demand(index > seen, "index %d follows %d", index, seen)
+	})
+}
+
+// The disks hold the same bytes as those of a group that has never had a long index, and must keep to short ones.
+func TestKnownBugALongIndexFallsOnDisksFromBeforeIt(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowUntracedLoss()
+		g.reconfigure(func(n *node) { n.config.LongIndexes = true })
+		g.ConvergesWithin(3 * time.Second)
+		g.Put("feeder/7")
+		g.Run(200 * time.Millisecond)
+		goBack := g.OldDisks()
+		long := g.RestoreAt(uint64(protocol.Built))
+		g.clients, g.checker.judgeFrom = clients{}, never
+		goBack()
+		g.Run(protocol.TickInterval)
+		g.ConvergesWithin(bound)
+		index := g.Put("feeder/7").stamp.index
+		g.Should(index > long, "index %d follows %d", index, long)
+		g.clients = clients{}
 	})
 }

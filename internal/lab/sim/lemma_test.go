@@ -682,6 +682,22 @@ func TestMarkOfAnEarlierIncarnationIsNotWritten(t *testing.T) {
 	})
 }
 
+// Until its first mark is on disk, a new incarnation has no vote that could contradict the old mark.
+func TestMarkOfAnEarlierIncarnationIsNotBelievedJustAfterAWipe(t *testing.T) {
+	tell(t, Options{Replicas: 1}, func(g *stage) {
+		n := g.nodes[0]
+		put := g.Put("feeder/7")
+		g.AllowResets()
+		n.diskDelay = 100 * time.Millisecond
+		g.Wipe(n)
+		g.Demand(g.RunUntil(time.Second, func() bool { return g.Mark(n).Incarnation != 0 }), "it does not read its disk")
+		*g.Mark(n) = protocol.FirstMark(secret, 1, n.seat)
+		n.diskDelay = time.Millisecond
+		g.ConvergesWithin(bound)
+		g.Lost(g.ResetOnce(), put)
+	})
+}
+
 // A record that only seems to be stored must still be written.
 func TestFlipInStoredSkipsNoWrite(t *testing.T) { flipStored(t, false) }
 
