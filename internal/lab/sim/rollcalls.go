@@ -43,6 +43,12 @@ func (r *checker) watchRollCalls(mail any) {
 		if mail.Mark.Returned || r.hurt != 0 {
 			r.calledFor[mail.Mark.Promise.Ballot] = true
 		}
+	case protocol.Recovered:
+		for _, e := range mail.Entries { // a forged entry may show nowhere else
+			if _, known := r.epochOf[e.Hash]; !known {
+				r.epochOf[e.Hash] = e.Epoch
+			}
+		}
 	case protocol.Apply:
 		if mail.Intact() {
 			r.noteEpoch(&mail.Entry) // of two entries that open one epoch, this is the one that counts
