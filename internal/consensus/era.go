@@ -36,7 +36,7 @@ func (n *Node) awaitsClock(era uint64) bool {
 	switch {
 	case lead > 0 && waited <= oneSecond+1:
 		return true
-	case clock.now() == Built:
+	case clock.now() == Built || clock.now() != clock.median: // such a clock does not move
 		return clock.median < Built && n.mark.listening.awake <= clockGrace
 	}
 	return lead > 0 && lead+uint64(waited/oneSecond) <= uint64(clockGrace/oneSecond)
