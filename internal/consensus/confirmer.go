@@ -55,6 +55,12 @@ func (c *confirmer) signed(env *environment, state AppliedState) bool {
 	return own.AppliedState == state && env.Signer.VerifiesConfirmation(env.self(), own)
 }
 
+// aloneAndOffSeal reports whether a group of one has confirmed another state at the same entry. No peer would outvote what follows from it.
+func (c *confirmer) aloneAndOffSeal(env *environment, state AppliedState) bool {
+	own := c.own(env, state.Position)
+	return env.majority() == 1 && own.Point == state.Point && own.AppliedState != state && env.Signer.VerifiesConfirmation(env.self(), own)
+}
+
 // forgetOwn withdraws all that came from the state machine since its last load.
 func (c *confirmer) forgetOwn(env *environment) {
 	for i := range c.confirmations {

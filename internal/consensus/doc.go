@@ -32,7 +32,7 @@
 //	tentative.go    what it has applied ahead of the commit point
 //	outbox.go       this replica's own batches, until they have been applied
 //	neglect.go      whether the leader leaves batches unordered that this replica has
-//	confirmer.go    which results a majority has confirmed (and divergence.go)
+//	confirmer.go    which results a majority has confirmed (and divergence.go, dissent.go)
 //	readindex.go    when a read may run
 //	fetcher.go      whom to ask for missing records (and late.go, shun.go)
 //	resettimer.go   whether a reset is due (decision.go has the rule)

@@ -150,7 +150,7 @@ func (n *Node) advanceTentative() {
 func (n *Node) confirmStored() {
 	env, last := &n.env, n.applier.State
 	// A report on a committed entry is confirmed when it is taken.
-	for i := 0; i < len(n.tentative.reports) && n.applier.onChain(&n.log); i++ {
+	for i := 0; i < len(n.tentative.reports) && n.applier.onChain(&n.log) && !n.confirmer.aloneAndOffSeal(env, last); i++ {
 		p := &n.tentative.reports[i]
 		if p.State == last {
 			continue

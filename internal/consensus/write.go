@@ -244,6 +244,10 @@ func (n *Node) onProgress(p *Progress) {
 	if !n.applier.onChain(&n.log) {
 		return
 	}
+	if n.confirmer.aloneAndOffSeal(env, before) {
+		n.discardState(NoticeStateDamaged, before.Position)
+		return
+	}
 	if seal := n.applier.refutation(env, &n.peers, &n.mark); seal != nil && p.State != before && p.State.Epoch == n.log.best().Epoch {
 		if discard := n.confirmer.onRefuted(env, seal, p.State); discard {
 			n.discardState(NoticeOutvoted, p.State.Position)
@@ -284,6 +288,9 @@ func (n *Node) discardState(kind NoticeKind, position uint64) {
 	n.forgetResults()
 	n.applier.discardState()
 	n.confirmer.onDiscarded(position, n.savepoint())
+	if kind == NoticeOutvoted {
+		n.confirmer.onOutvoted(&n.env)
+	}
 }
 
 func (n *Node) tickConfirmations() {
@@ -296,6 +303,7 @@ func (n *Node) tickConfirmations() {
 	if discard := n.confirmer.tickDivergence(env, &n.peers, &n.log, &n.applier); discard {
 		n.discardState(NoticeSplit, state.Position)
 	}
+	n.tickDissent()
 	if discard := n.confirmer.tickBelied(env, &n.peers, &n.log); discard {
 		n.discardState(NoticeOutvoted, n.confirmer.divergence.belied.seal.Position)
 	}

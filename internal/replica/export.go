@@ -112,7 +112,7 @@ func (h History) Replay(config *Config) (*Replayed, error) {
 	if err != nil {
 		return nil, fmt.Errorf("loading its checkpoint: %w", err)
 	}
-	r := &Replayed{Position: anchor.Position, machine: stateMachine{config: config, store: state}}
+	r := &Replayed{Position: anchor.Position, machine: stateMachine{config: config, store: state, exporting: true}}
 	m := &r.machine
 	m.begin(anchor)
 	r.first = m.State.Index

@@ -110,7 +110,9 @@ type StatusSummary struct {
 	Alarm bool
 	// Belied is set if that evidence is a seal on a state which replaying the log does not give.
 	Belied bool
-	// Refuted is set if it is a seal on an entry that the sender's log should have, and lacks.
+	// Dissents is set if a replay has not given the sender the state that the others confirm.
+	Dissents bool
+	// Refuted is set if the alarm is over a seal on an entry that the sender's log should have, and lacks.
 	Refuted bool
 	// Overtaken is set when the sender's log ends in a provisional reset that must be repeated,
 	// because an absent replica has returned with more of the old history.

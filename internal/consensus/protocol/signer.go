@@ -35,6 +35,7 @@ const (
 	forRead
 	forCommit
 	forGoOn
+	forDissent
 )
 
 // statement is anything that can be signed.
@@ -151,6 +152,11 @@ func (n *Signer) SignCommit(at Point) Signature { return n.sign(forCommit, &at) 
 // VerifiesCommit reports whether this seat has found a point committed.
 func (n *Signer) VerifiesCommit(at Point, signature Signature) bool {
 	return n.signedBy(n.self, forCommit, &at, signature)
+}
+
+// SignDissent returns this seat's signature on a position at which it was outvoted. It never leaves the node's memory.
+func (n *Signer) SignDissent(position uint64) Signature {
+	return n.sign(forDissent, &Point{Position: position})
 }
 
 // ReadProof is what makes a read linearizable. The node signs it, so that corruption cannot let the read run too early.

@@ -59,24 +59,21 @@ func TestKnownBugARollCallWaitsForAPossibleHolderWhoseDataNeverArrives(t *testin
 	})
 }
 
-func (g *stage) FlipAlikeOnAMajority() {
-	g.AllowResets()
-	puts, forged := g.Fill(), g.some(g.majority())
-	g.ForgeAway(forged, puts[0])
-	g.ConvergesWithin(bound)
-	g.ShouldKeepOrAnnounce(puts[0])
-	g.PowerCycle(g.nodes...) // a replay may yet find it out
-	g.Run(time.Second)
-	g.ConvergesWithin(bound)
-	g.clients = clients{}
-}
-
+// Nobody is present to dissent.
 func TestKnownBugMajorityWithTheSameFlipIsBelieved(t *testing.T) {
-	tell(t, Options{Replicas: 3}, (*stage).FlipAlikeOnAMajority)
-}
-
-func TestKnownBugGroupOfOneBelievesAFlipWhileItAppliesAnEntry(t *testing.T) {
-	tell(t, Options{Replicas: 1}, (*stage).FlipAlikeOnAMajority)
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowResets()
+		puts, cast := g.Fill(), g.Cast()
+		g.CutOff(cast[2])
+		g.ForgeAway(cast[:2], puts[0])
+		g.ConvergesWithin(bound)
+		g.ShouldKeepOrAnnounce(puts[0])
+		g.Heal()
+		g.PowerCycle(g.nodes...) // a replay may yet find it out
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.clients = clients{}
+	})
 }
 
 func TestKnownBugMachineRestoredWithItsMemoryHidesAWrite(t *testing.T) {

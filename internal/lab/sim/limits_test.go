@@ -180,20 +180,20 @@ func TestRecordOfARollbackCoversWritesBelowTheTip(t *testing.T) {
 	})
 }
 
-// Replaying cannot give the others a state that never came from the log, so they
-// have to fetch it.
+// One dissenter of nine is not heeded. Replaying cannot give it a state that never came from the log, so it
+// has to fetch that.
 func TestMajorityForgedToAgreeIsBelieved(t *testing.T) {
 	slow.Test(t)
 	variants(t, nine, map[string]bool{"idle": false, "busy": true}, func(g *stage, busy bool) {
 		puts := g.Fill()
-		forged := g.some(5)
+		forged := g.some(8)
 		g.ForgeState(forged, func(_ int, s *merkle.Store) { s.Delete([]byte("k" + puts[0].key)) })
 		if g.await(g.put(forged[0], "breaker/7")); busy {
 			g.KeepWriting()
 			g.Run(3 * time.Second)
 		}
 		g.ConvergesWithin(bound - 3*time.Second)
-		g.Demand(!g.Has(puts[0]), "four outvoted five")
+		g.Demand(!g.Has(puts[0]), "one outvoted eight")
 		g.Reads(puts[1:]...)
 		g.KeptItsEpoch()
 		g.checker.judgeFrom = g.now

@@ -71,6 +71,18 @@ func (u *undoLog) note(slot uint32, at int, removed []byte, inserted int) {
 	step.removed = append(step.removed, removed...)
 }
 
+// UndoLast takes back the last step alone, and reports whether it did. One that is too large stays as it is.
+func (s *Store) UndoLast() bool {
+	steps, last := s.undo.steps, len(s.undo.steps)-1
+	if last < 0 || steps[last].tooLarge {
+		return false
+	}
+	s.undo.steps = steps[last:]
+	s.Undo()
+	s.undo.steps = steps[:last]
+	return true
+}
+
 // Undo takes back every step that is not final. The store then has the chunks and slots that it had
 // before them, and so the same root, unless it is corrupt. If a step was too large, Err is set.
 func (s *Store) Undo() {

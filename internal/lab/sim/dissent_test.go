@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
+)
+
+func TestMajorityWithTheSameFlipHeedsADissenter(t *testing.T) {
+	for _, size := range []int{3, 9} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			variants(t, Options{Replicas: size}, map[string]bool{"idle": false, "busy": true}, func(g *stage, busy bool) {
+				g.AllowResets()
+				puts, forged := g.Fill(), g.some(g.majority())
+				g.ForgeState(forged, func(_ int, s *merkle.Store) { s.Delete([]byte("k" + puts[0].key)) })
+				if g.put(forged[0], "breaker/7"); busy {
+					g.KeepWriting()
+				}
+				g.Run(3 * time.Second)
+				g.ConvergesWithin(bound)
+				g.checker.judgeFrom = g.now
+				g.Reads(puts...)
+				g.ResetOnce()
+			})
+		})
+	}
+}
+
+func TestGroupOfOneFindsAFlipWhileItAppliesAnEntry(t *testing.T) {
+	variants(t, Options{Replicas: 1}, map[string]func(*stage, func(*merkle.Store)){
+		"as it begins": func(g *stage, flip func(*merkle.Store)) {
+			g.ForgeState(g.nodes, func(_ int, s *merkle.Store) { flip(s) })
+		},
+		"in the middle": func(g *stage, flip func(*merkle.Store)) {
+			owner := g.nodes[0].stateMachine()
+			find[kv.Machine](owner).OnWrite = func(bool) { flip(find[merkle.Store](owner)) }
+		},
+	}, func(g *stage, aim func(*stage, func(*merkle.Store))) {
+		g.AllowResets()
+		puts, flipped := g.Fill(), false
+		aim(g, func(s *merkle.Store) {
+			if !flipped {
+				s.Delete([]byte("k" + puts[0].key))
+			}
+			flipped = true
+		})
+		g.put(g.nodes[0], "breaker/7")
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		g.Demand(flipped, "nothing flipped")
+		g.Reads(puts...)
+		g.KeptItsEpoch()
+	})
+}

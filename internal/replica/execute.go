@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/kv"
+)
+
+// execute runs a record on the store. In a group of one no peer would notice a bit that flips meanwhile,
+// so its batches are undone and run again, and repeatable says whether that gave the same root.
+func (m *stateMachine) execute(record *protocol.Record) (outcome kv.Outcome, repeatable bool) {
+	if reset := record.Reset; record.Resets() {
+		m.store.Put([]byte(lastRoot), m.State.Root[:])
+		return m.kv.Reset(kv.Reset{
+			Epoch: record.Epoch, Index: reset.Index, Horizon: reset.Horizon,
+			From: record.Position, To: reset.LostThrough, Lossy: reset.Lossy, Kept: reset.Kept,
+			RollCall: reset.RollCall, Ordinary: !reset.Salvaged,
+		}), true
+	}
+	batches := make([]kv.Batch, len(record.Bodies))
+	for i, body := range record.Bodies {
+		batches[i] = kv.Batch{Seat: int(body.Seat), Data: body.Data}
+	}
+	var claims [][]byte
+	run := func() {
+		m.store.Put([]byte(lastRoot), m.State.Root[:])
+		outcome, claims = m.kv.ApplyTentatively(batches, int(m.config.Seat), record.Queued)
+	}
+	if repeatable = true; m.exporting || m.config.Signer().Members().Size() > 1 {
+		run()
+	} else {
+		repeatable = m.runTwice(run)
+	}
+	if n := len(m.unsettled); n > 0 {
+		m.unsettled[n-1].claims = claims
+	} else {
+		m.kv.Credit(claims)
+	}
+	return outcome, repeatable
+}
+
+// runTwice reports whether both runs gave one root. What is too large to be undone runs once.
+func (m *stateMachine) runTwice(run func()) bool {
+	if len(m.unsettled) == 0 { // a tentative entry has its step already
+		m.store.BeginStep()
+		defer m.store.KeepSteps(0)
+	}
+	run()
+	first := m.store.Root()
+	if !m.store.UndoLast() {
+		return true
+	}
+	m.store.BeginStep()
+	run()
+	return m.store.Root() == first
+}
