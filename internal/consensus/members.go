@@ -80,6 +80,13 @@ func lacksManifest(env *environment, mark *Mark, entries []Entry) bool {
 		slices.ContainsFunc(entries, func(e Entry) bool { return e.Certificate.Ballot.Manifest > known })
 }
 
+// provesLaterManifest reports whether this replica has stored an entry under a manifest that it now lacks. Its members are then
+// known to be out of date, however many of them it hears. Corruption gives no entry its hash, and nothing signs without the manifest's keys.
+func provesLaterManifest(env *environment, mark *Mark) bool {
+	head := &mark.Head
+	return head.Certificate.Ballot.Manifest > env.members().Manifest() && head.Signature != Signature{} && head.Hashed() && env.Signer.Owns(mark)
+}
+
 // forget clears the rows of some seats, so that a seat's next holder inherits nothing.
 func (t *peerTable) forget(seats Seats) {
 	fresh := newPeerTable()

@@ -9,7 +9,7 @@ import (
 // so its batches are undone and run again, and repeatable says whether that gave the same root.
 func (m *stateMachine) execute(record *protocol.Record) (outcome kv.Outcome, repeatable bool) {
 	if reset := record.Reset; record.Resets() {
-		m.store.Put([]byte(lastRoot), m.State.Root[:])
+		m.chainRoot()
 		return m.kv.Reset(kv.Reset{
 			Epoch: record.Epoch, Index: reset.Index, Horizon: reset.Horizon,
 			From: record.Position, To: reset.LostThrough, Lossy: reset.Lossy, Kept: reset.Kept,
@@ -22,7 +22,7 @@ func (m *stateMachine) execute(record *protocol.Record) (outcome kv.Outcome, rep
 	}
 	var claims [][]byte
 	run := func() {
-		m.store.Put([]byte(lastRoot), m.State.Root[:])
+		m.chainRoot()
 		outcome, claims = m.kv.ApplyTentatively(batches, int(m.config.Seat), record.Queued)
 	}
 	if repeatable = true; m.exporting || m.config.Signer().Members().Size() > 1 {
@@ -36,6 +36,10 @@ func (m *stateMachine) execute(record *protocol.Record) (outcome kv.Outcome, rep
 		m.kv.Credit(claims)
 	}
 	return outcome, repeatable
+}
+
+func (m *stateMachine) chainRoot() {
+	m.store.Put([]byte(lastRoot), m.State.Root[:])
 }
 
 // runTwice reports whether both runs gave one root. What is too large to be undone runs once.

@@ -30,14 +30,22 @@ func TestMajorityWithTheSameFlipHeedsADissenter(t *testing.T) {
 }
 
 func TestGroupOfOneFindsAFlipWhileItAppliesAnEntry(t *testing.T) {
+	inRun := func(run int) func(*stage, func(*merkle.Store)) {
+		return func(g *stage, flip func(*merkle.Store)) {
+			owner, runs := g.nodes[0].stateMachine(), 0
+			find[kv.Machine](owner).OnWrite = func(bool) {
+				if runs++; runs == run {
+					flip(find[merkle.Store](owner))
+				}
+			}
+		}
+	}
 	variants(t, Options{Replicas: 1}, map[string]func(*stage, func(*merkle.Store)){
 		"as it begins": func(g *stage, flip func(*merkle.Store)) {
 			g.ForgeState(g.nodes, func(_ int, s *merkle.Store) { flip(s) })
 		},
-		"in the middle": func(g *stage, flip func(*merkle.Store)) {
-			owner := g.nodes[0].stateMachine()
-			find[kv.Machine](owner).OnWrite = func(bool) { flip(find[merkle.Store](owner)) }
-		},
+		"in the first run":  inRun(1),
+		"in the second run": inRun(2),
 	}, func(g *stage, aim func(*stage, func(*merkle.Store))) {
 		g.AllowResets()
 		puts, flipped := g.Fill(), false

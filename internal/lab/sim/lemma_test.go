@@ -439,10 +439,11 @@ func TestEpochDoesNotVouchForMemoryThatNobodySealed(t *testing.T) {
 
 // A leader whose own state is outvoted sees no seal, and must still order the checkpoint that cures it.
 func TestAstrayLeaderOrdersAgainACheckpointThatCameToNothing(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
+	tell(t, Options{Replicas: 5}, func(g *stage) { // three would heed its dissent
 		puts, cast := g.Fill(), g.Cast()
 		n, lost := cast[1], false
-		g.ForgeState(cast[1:], func(_ int, s *merkle.Store) { s.Delete([]byte("k" + puts[0].key)) })
+		g.CutOff(cast[4])
+		g.ForgeState(cast[1:4], func(_ int, s *merkle.Store) { s.Delete([]byte("k" + puts[0].key)) })
 		g.await(g.put(n, "breaker/7"))
 		g.onMail = func(to *node, mail any) {
 			if apply, ok := mail.(protocol.Apply); ok && apply.Saves() && to == n && !lost {

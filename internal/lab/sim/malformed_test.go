@@ -8,6 +8,8 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
@@ -74,9 +76,12 @@ func TestCheckpointThatNobodyCanLoadCountsAsLost(t *testing.T) {
 					})
 				})
 				// The scrubber is held at the first chunk until the flip is in every checkpoint.
-				forge := g.onMail
+				forge, alone := g.onMail, replicas == 1
 				g.onMail = func(n *node, mail any) {
-					forge(n, mail)
+					if forge(n, mail); alone && is[protocol.Apply](mail) { // or its last confirmation would show the flip
+						field(find[consensus.Node](n.replica), "confirmer", "confirmations").SetZero()
+						alone = false
+					}
 					field(find[merkle.Store](n.stateMachine()), "scrubbed").SetZero()
 				}
 				leader := g.leader()

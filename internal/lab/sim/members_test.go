@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -188,6 +189,29 @@ func (g *stage) ReviveTheFounder() (*node, *operation) {
 	founder.install(g.operator.signed[0])
 	g.Swap(founder, image)
 	return founder, put
+}
+
+func TestFoundersThatLostTheirManifestsDoNotGoOnWithoutThem(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			tell(t, Options{Replicas: size}, func(g *stage) {
+				g.Add(protocol.Seat(size))
+				put, founders := g.Put("feeder/7"), g.nodes[:size]
+				g.ConvergesWithin(time.Second)
+				g.CutOff(g.nodes[size])
+				for _, n := range founders {
+					n.kill()
+					n.install(g.operator.signed[0])
+					reboot(n)
+				}
+				g.AnswersNothing(5*time.Second, founders...)
+				g.Heal()
+				g.ConvergesWithin(bound)
+				g.Reads(put)
+				g.Demand(g.resets() == 0, "it took a reset")
+			})
+		})
+	}
 }
 
 // The members dial a machine that has booted within 1.25 s, and it knows none of their addresses.
