@@ -10,7 +10,10 @@ The write stayed away if its holder had returned between the two wipes, or if on
 
 **Cause.** A reset goes on from the best history that is left. Only the replicas of the first new epoch knew that the old one had been given up.
 
-**Fix.** None. If the marks are gone too, the group holds the same bytes as after a single wipe, when it must keep that write. If a mark is left, its seal shows that there was a later epoch,
+**Fix.** If a mark is left, its head's lineage names the last entry that the lost epoch kept. If that epoch has a seal, the reset now goes on from that entry, and the holders set the rest aside.
+
+The write still comes back in three cases. [No mark is left.](../impossible/an-epoch-that-nobody-remembers-gave-up-nothing.md) Or the holders have trimmed their logs past that entry, so that no state from before the write exists.
+Or the lost epoch went on from no entry at all. In the last two the only other choice is the empty state, which would lose every key to hide a few.
 but not what that epoch gave up. To refuse the old history then could discard the last copy of writes that both epochs had.
 
-**Test.** `TestKnownBugAWriteThatWasGivenUpComesBackIfItsEpochIsWipedToo` in `internal/lab/sim`, which is expected to fail.
+**Test.** `TestWriteThatWasGivenUpStaysAwayIfAMarkRemembersThat` in `internal/lab/sim`, and the mutant `va`. The simulator's check for needless losses no longer demands what a sealed epoch has given up.

@@ -38,6 +38,10 @@ So a loss takes all of these, in order. The first manifest reaches only members 
 Its manifest is stranded likewise, on other members or in a command that is paused as it sends it. The first's holders come back before the second's.
 The model assumes that epochs rise. If the epoch fell, the first manifest wins, and its stranding is enough.
 
+On 2027-01-09 we tried one more rule in the model: a change is recorded only if no member has a rival, which takes an answer from every member. `limit-rivals` then passed, in 768,623 states.
+But the silent member may be the very one that is to be removed, and a loss to old disks looks like any blackout. So after a blackout no dead machine could be replaced, and the rule was not built.
+Still untried: replicas could pass a seal with each manifest, and prefer the rival under which an entry has been sealed.
+
 ## Cost
 
 A replica on the authority's own host now writes its own copy, as any other does. `TestThreeToFiveToNineAndBackToFive`, in turns on two cores of a crowded machine, had longest writes of 305, 243 and 215 ms before, and 225, 308 and 288 ms after.

@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // Each may be the last copy of its writes, so none is deleted to keep the bound of three times the state.
@@ -78,27 +76,6 @@ func TestKnownBugAWriteThatWasGivenUpComesBackIfItsEpochIsWipedToo(t *testing.T)
 		g.Wipe(cast[:2]...)
 		g.Heal()
 		g.ConvergesWithin(bound)
-		g.Should(!g.Has(put), "it was given up, and is back: %v", put)
-	})
-}
-
-// The marks say what the lost epoch kept. But a reset keeps all that a present replica holds.
-func TestKnownBugAWriteThatWasGivenUpComesBackThoughMarksRememberThat(t *testing.T) {
-	tell(t, Options{Replicas: 5}, func(g *stage) {
-		kept, cast := g.Put("feeder/6"), g.Cast()
-		g.ConvergesWithin(time.Second)
-		g.AllowResets()
-		g.CutOff(cast[3:]...)
-		put := g.Put("feeder/7")
-		g.CutOff(cast[:2]...)
-		g.WipeAndGoOn(cast[2])
-		g.Lost(g.ResetOnce(), put)
-		for _, n := range cast[2:] {
-			g.Swap(n, disks{disk.NewMemory(0), disk.NewMemory(0), n.marks.Clone()})
-		}
-		g.Heal()
-		g.ConvergesWithin(bound)
-		g.Reads(kept)
 		g.Should(!g.Has(put), "it was given up, and is back: %v", put)
 	})
 }

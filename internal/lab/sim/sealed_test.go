@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // A lie is the changes that make each further entry of a forged log.
@@ -141,5 +142,26 @@ func TestBallotThatTheHorizonHasPassedUndoesNoEpoch(t *testing.T) {
 		g.ConvergesWithin(bound)
 		g.Reads(kept, put)
 		g.ResetOnce()
+	})
+}
+
+func TestWriteThatWasGivenUpStaysAwayIfAMarkRemembersThat(t *testing.T) {
+	tell(t, Options{Replicas: 5}, func(g *stage) {
+		kept, cast := g.Put("feeder/6"), g.Cast()
+		g.ConvergesWithin(time.Second)
+		g.AllowResets()
+		g.CutOff(cast[3:]...)
+		put := g.Put("feeder/7")
+		g.CutOff(cast[:2]...)
+		g.WipeAndGoOn(cast[2])
+		g.Lost(g.ResetOnce(), put)
+		for _, n := range cast[2:] {
+			g.Swap(n, disks{disk.NewMemory(0), disk.NewMemory(0), n.marks.Clone()})
+		}
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Reads(kept)
+		g.Lost(g.Resets()[len(g.Resets())-1], put)
+		g.Exports(cast[:2], put)
 	})
 }
