@@ -139,7 +139,8 @@ inline store(seat, b) {
 #endif
 #define CALLABLE(present, m)   MAJORITY(present & ~blank, m)
 #define ROLL_CALL(present, m)  (CALLABLE(present, m) && present == SEATS_OF(m))
-#define PRECAUTION(present, m) (CALLABLE(present, m) && QUORUM(m) - COUNT(SEATS_OF(m) & (~present | blank)) > MINORITY(m) && BEGUN(m))
+#define TO_HIDE(present, m)    (QUORUM(m) - COUNT(SEATS_OF(m) & (~present | blank)))
+#define PRECAUTION(present, m) (CALLABLE(present, m) && TO_HIDE(present, m) > MINORITY(m) && (BEGUN(m) || TO_HIDE(present, (m - 1)) > MINORITY(m)))
 #define RESET(present, m)      MAJORITY(present & blank, m)
 
 /* The seats that are present promise a ballot of manifest m, and its candidate takes their best log, if that can win. */

@@ -147,7 +147,7 @@ type judge struct {
 
 func (j *judge) check(witnesses []witness) {
 	j.group = testify(witnesses, j.group)
-	decision := Decide(Founding(len(j.group)), j.group, len(witnesses)/4)
+	decision := Decide(Founding(len(j.group)), Founding(len(j.group)), j.group, len(witnesses)/4)
 	if promise := brokenPromise(witnesses, decision); promise != "" {
 		j.Fatalf("the verdict is %v, but %s: %+v", decision, promise, witnesses)
 	}
@@ -270,7 +270,7 @@ func TestVerdictsForEveryCountOfVotersReturnedBlankAndAbsent(t *testing.T) {
 			case !hides(oldDisks):
 				want = Precaution
 			}
-			if got := Decide(Founding(len(witnesses)), testify(witnesses, nil), oldDisks); got != want {
+			if got := Decide(Founding(len(witnesses)), Founding(len(witnesses)), testify(witnesses, nil), oldDisks); got != want {
 				t.Errorf("%d voters, %d returned, %d blank and %d absent, with old_disks %d: %v, not %v",
 					voters, returned, blank, absent, oldDisks, got, want)
 			}

@@ -46,8 +46,29 @@ func (env *environment) mayBeOutgrown() bool {
 	return env.members().Size() <= Founding(MaxSeats).Minority()
 }
 
-// hasBegun reports whether a present log has an entry of this manifest. Until then a write may be on
-// a majority of the last manifest only, and to count the holders that it must have here would be wrong.
+// previousMembers returns those of the manifest before this one, or the founders.
+func (env *environment) previousMembers() Membership {
+	previous, _ := env.Signer.MembersOf(Ballot{Manifest: max(env.members().Manifest(), 1) - 1})
+	return previous
+}
+
+// oldDisksToHideAnyWrite also counts by the previous manifest, while a write may be on a majority of that one only.
+func oldDisksToHideAnyWrite(members, previous Membership, group []Report) int {
+	under := func(m Membership) int {
+		var theirs [MaxSeats]Report
+		for seat := range (m.Seats() & members.Seats()).Each() {
+			theirs[seat] = group[seat]
+		}
+		c := takeCensus(theirs[:])
+		return c.oldDisksToHideWrite(m)
+	}
+	if hasBegun(members, group) {
+		return under(members)
+	}
+	return min(under(members), under(previous))
+}
+
+// hasBegun reports whether a present log has an entry of this manifest, and so all earlier writes.
 func hasBegun(members Membership, group []Report) bool {
 	return slices.ContainsFunc(group, func(r Report) bool { return r.sound(false) && r.Head.Ballot.Manifest == members.Manifest() })
 }

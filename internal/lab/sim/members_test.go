@@ -138,6 +138,30 @@ func TestAReplacementNeverMakesTwoMajorities(t *testing.T) {
 	})
 }
 
+func TestBlackoutBeforeAManifestHasAnEntryKeepsTheHistory(t *testing.T) {
+	slow.Test(t)
+	for size, ordered := range map[int]bool{5: true, 10: false} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			tell(t, Options{Replicas: size}, func(g *stage) {
+				put := g.Put("feeder/7")
+				g.SignOnly(change.Goal{Add: g.Authority().newcomer(protocol.Seat(size))}, 1)
+				g.AllowResets()
+				for _, n := range g.nodes {
+					n.cutPower()
+					n.adopt(g.operator.latest())
+				}
+				g.CutOff(g.nodes[size-1:]...)
+				if restartProcesses(g.nodes[:size-1]...); ordered {
+					defer g.keepOrdering(seatsOf(g.nodes[size-1]), g.nodes[:size-1]...)()
+				}
+				g.ConvergesWithin(bound)
+				g.Reads(put)
+				g.Demand(g.Mark(g.nodes[0]).Head.Lineage.Precaution, "the history is given up")
+			})
+		})
+	}
+}
+
 // The write is on two of three. Three of four would be enough for a precaution, were it on three.
 func TestNoPrecautionBeforeAManifestHasAnEntry(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
