@@ -13,10 +13,12 @@ func (s *markState) becomeFirst(env *environment) {
 	s.amend(env, func(m *Mark) { m.Incarnation = max(m.Incarnation&^1, 2) })
 }
 
+func isFirstIncarnation(i Incarnation) bool { return i != 0 && i%2 == 0 }
+
 // neverRan reports whether a majority, among some seats, has its first incarnations.
 func neverRan(env *environment, seats Seats, incarnations *Roster) bool {
 	for seat := range seats.Each() {
-		if incarnations[seat] == 0 || incarnations[seat]%2 != 0 {
+		if !isFirstIncarnation(incarnations[seat]) {
 			seats = seats.Without(seat)
 		}
 	}

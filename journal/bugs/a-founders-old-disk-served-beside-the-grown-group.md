@@ -7,7 +7,8 @@ while both other members were running and in reach.
 
 **Cause.** By its old manifest the founder was the whole group, so it called the roll at once. The members offer their manifest when they dial it, which can take 1.25 s.
 
-**Fix.** After a boot, a replica that hears no leader listens for 1.5 s, if its manifest has five voters or fewer. More cannot be a minority of twelve. A new group does not wait.
+**Fix.** After a boot, a replica that hears no leader listens for 1.5 s, if its manifest has five voters or fewer. More cannot be a minority of twelve. A seat that can prove that it has never run does not wait.
+At first any disk that held only the group's first entry was excused. An independent tester of the fix showed that a founder's install image then served the empty state.
 
 The wait proves nothing. It ends the case in which a member is running and in reach. [The other case](../impossible/a-founder-that-hears-no-later-member.md) has no fix.
 

@@ -22,7 +22,7 @@ func TestKnownBugAForgedEpochIsBelievedAfterABlackout(t *testing.T) {
 
 func TestKnownBugARevivedFounderThatIsCutOffServes(t *testing.T) {
 	tell(t, Options{Replicas: 1}, func(g *stage) {
-		founder, put := g.ReviveTheFounder()
+		founder, put := g.ReviveTheFounder(false)
 		g.AllowUntracedLoss()
 		g.Run(3 * time.Second)
 		read := g.get(founder, put.key)

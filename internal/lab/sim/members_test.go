@@ -202,7 +202,7 @@ func TestWipedFoundersDoNotReviveTheFirstGroup(t *testing.T) {
 }
 
 // ReviveTheFounder grows a group of one to three, and makes a put. The founder is then cut off, and boots on its disks and manifest from before.
-func (g *stage) ReviveTheFounder() (*node, *operation) {
+func (g *stage) ReviveTheFounder(asInstalled bool) (*node, *operation) {
 	founder := g.nodes[0]
 	g.Put("feeder/7")
 	image := founder.clone()
@@ -211,6 +211,11 @@ func (g *stage) ReviveTheFounder() (*node, *operation) {
 	g.CutOff(founder)
 	founder.kill()
 	founder.install(g.operator.signed[0])
+	if asInstalled {
+		founder.restore(emptyDisks())
+		founder.format()
+		image = founder.clone()
+	}
 	g.Swap(founder, image)
 	return founder, put
 }
@@ -240,8 +245,8 @@ func TestFoundersThatLostTheirManifestsDoNotGoOnWithoutThem(t *testing.T) {
 
 // The members dial a machine that has booted within 1.25 s, and it knows none of their addresses.
 func TestRevivedFounderWaitsToHearOfLaterMembers(t *testing.T) {
-	tell(t, Options{Replicas: 1}, func(g *stage) {
-		founder, put := g.ReviveTheFounder()
+	variants(t, Options{Replicas: 1}, map[string]bool{"as it was installed": true, "after a write": false}, func(g *stage, asInstalled bool) {
+		founder, put := g.ReviveTheFounder(asInstalled)
 		for range 25 {
 			g.get(founder, put.key)
 			g.Run(50 * time.Millisecond)

@@ -81,6 +81,7 @@ func TestLargestMarkFitsItsSlot(t *testing.T) {
 		mark.Head.Batches = append(mark.Head.Batches, protocol.BatchName{})
 	}
 	mark.Head.Batches = mark.Head.Batches[1:]
+	mark.Head.Handovers = make([]protocol.Handover, protocol.MaxHandovers)
 	walk(&mark, func(v reflect.Value) bool {
 		if v.CanUint() {
 			v.SetUint(math.MaxUint64)
