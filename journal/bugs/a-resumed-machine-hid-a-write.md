@@ -14,9 +14,10 @@ A paused process, or a partition, leaves the clock running, and changes nothing.
 **Wrong guesses.** To treat every pause as a boot was the first idea, and was not built: a pause of five would open an epoch, and any stall beside a dead minority would need an operator.
 The first build allowed for fast clocks by a margin that grew with time. A leap of two seconds was thus forgiven after one, and the write was hidden all the same.
 
-**Test.** `thaw_test.go` in `internal/lab/sim`, and the mutant `v5`. It has not been tried under a hypervisor.
+**Test.** `thaw_test.go` in `internal/lab/sim`, and the mutant `v5`. An independent tester confirmed the fix, and its cost, under QEMU.
 
 **What is left.** A leap shows only if it is over a second, plus the time for which the machine had not heard that peer. It does not show if the hypervisor moves the monotonic clock on, if the peers have restarted meanwhile,
 if as many of the peers present were resumed too, or if [the process restarts first](../impossible/a-machine-that-goes-back-without-a-trace.md).
+Only the last is known to have no fix. The tester showed the case of a restarted peer in 2 of 2 runs, and saw that the wall clocks, which had agreed, then differed by the missed time. No rule uses that yet.
 
 **Cost.** A machine that is merely frozen for over a second, while it is needed for a bare majority, puts the group in doubt until one more replica returns, or `go-on`. Each heartbeat costs one checksum of three numbers.

@@ -13,6 +13,7 @@ another ballot within that span is proof, however much of the span has been trim
 After a further election and another trim, the proof was still ignored. No bounded log can remember all its ballots, but few matter. A sealed entry is lost exactly if it ranks between a ballot's first entry and the entry
 before that, and only a seat that has not been heard since can bring its seal. So entries now repeat that pair, a *handover*, until a leader has seen the status of every seat. They hold four at most: the first that each seat has missed, and then the latest.
 
+No proof comes at all if the holders were killed just after the write, since a seal reaches the mark a tick or two after the reply. The entry then looks like a deposed leader's. An independent tester saw that in 14 of 21 runs, and in none of 8 with a second between.
 A seal still comes too late if only a client has it, since all its holders were wiped before they returned. So it does if its handover was crowded out: its holders must then have missed an earlier election too, and three more must follow.
 A list of the last ballots in the replicated state would reach further, but the node would have to ask the state machine about each seal, and it too would end.
 
