@@ -21,3 +21,4 @@ All writes of the epoch between were given up. Both losses were announced.
 **Test.** `sealed_test.go` in `internal/lab/sim`, and the mutants `v1` to `v3`. `TestOneForgedLogUndoesNoWrite` replaces a test that demanded the loss. [What is left](../impossible/a-forged-log-that-could-be-true.md) has no fix.
 
 **Cost.** A flag in each status. Replicas that hear of a forged epoch set their histories aside, even though they refuse it.
+The seeds no longer caught the mutant `x1-any-founder`, most likely since rule 1 keeps a higher ballot from ending its epoch once that has a seal. It now names `TestIncarnationsYoungerThanAResetsBallotDoNotFoundIt`.

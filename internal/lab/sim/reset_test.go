@@ -322,3 +322,21 @@ func TestMajorityThatTakesManyMinutesToRefillOpensOneEpoch(t *testing.T) {
 		g.ResetOnce()
 	})
 }
+
+// Their predecessors may have promised a higher ballot.
+func TestIncarnationsYoungerThanAResetsBallotDoNotFoundIt(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowResets()
+		var first protocol.Ballot
+		g.onMail = func(n *node, mail any) {
+			if stands(mail) {
+				first, g.onMail = g.Mark(n).Promise.Ballot, nil
+				g.after(0, func() { g.Wipe(without(g.nodes, n)...) })
+			}
+		}
+		g.Wipe(g.nodes...)
+		g.ConvergesWithin(bound)
+		g.Demand(first.Era != 0, "nobody stood")
+		g.Demand(g.ResetOnce().Epoch != first.Epoch(), "they have founded %v", first)
+	})
+}
