@@ -133,7 +133,14 @@ func (all *control) write(c *conversation, frame []byte) bool {
 	}
 	c.spoke = true
 	all.record = append(withSum(frame).appendHeader(all.record[:0]), frame...)
-	_, err := c.secure.Write(all.record)
+	var err error
+	for rest, flushed := all.record, time.Now(); len(rest) > 0 && err == nil; rest = rest[min(len(rest), unsentBytes):] {
+		// A slow machine can take so long to encrypt a large frame that the peer would hang up on its silence.
+		if _, err = c.secure.Write(rest[:min(len(rest), unsentBytes)]); len(rest) > unsentBytes && time.Since(flushed) > pingInterval {
+			c.socket.Flush()
+			flushed = time.Now()
+		}
+	}
 	return all.flush(c, err)
 }
 
