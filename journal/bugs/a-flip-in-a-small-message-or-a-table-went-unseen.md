@@ -27,10 +27,11 @@ The blind injections were not repeated for this page.
 
 | | before | after |
 | --- | --- | --- |
-| a controller's read | 24 | 27 |
-| its compare-and-set | 29 | 26 |
-| its renewal | 26 | 27 |
-| a put of 1 MiB | 3,037 | 3,955 |
-| a get of 1 MiB | 1,651 | 2,257 |
+| a controller's read | 23 | 27 |
+| its compare-and-set | 24 | 26 |
+| its renewal | 20 | 23 |
+| a small event, for each of 200 watches | 4.7 | 8.2 |
+| a small get in JSON | 83 | 86 |
+| a get of 1 MiB | 1,648 | 2,145 |
 
-The first two allocate once more, and a renewal 19 times in place of 11. The probe takes 16 ms of each second. Watches were not timed, and the timing of JSON was not fair.
+A put of 1 MiB was 30% slower in one series, and 13% faster in another. The first two calls allocate once more, and a renewal 19 times in place of 11. The probe takes 16 ms of each second.
