@@ -139,3 +139,15 @@ func TestKnownBugTheSameDisksClocksAndDrawOpenTheSameEpoch(t *testing.T) {
 		g.clients = clients{}
 	})
 }
+
+// A small group listens for longer after a boot, so only a large one is back within the second of the epoch that it forgot.
+func TestIndexRisesIfDisksGoBackWithinTheSecond(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		g.AllowUntracedLoss()
+		g.Put("feeder/7")
+		goBack := g.OldDisks()
+		for range 3 {
+			g.Rises(goBack)
+		}
+	})
+}
