@@ -262,7 +262,7 @@ func TestRevivedFounderWaitsToHearOfLaterMembers(t *testing.T) {
 // This is outside the assumption: the only founder is restored with its manifest, and serves beside the real group.
 // Its clock is fast, so only its log shows how high the next epoch must be.
 func TestRevivedFounderYieldsToTheRealGroup(t *testing.T) {
-	tell(t, Options{Replicas: 1}, func(g *stage) {
+	variants(t, Options{Replicas: 1}, map[string]bool{"that has booted": true, "that serves": false}, func(g *stage, booted bool) {
 		founder := g.nodes[0]
 		g.Put("early")
 		image := founder.clone()
@@ -277,7 +277,9 @@ func TestRevivedFounderYieldsToTheRealGroup(t *testing.T) {
 		g.Swap(founder, image)
 		g.Run(3 * time.Second)
 		stray := g.await(g.put(founder, "stray"))
-		g.Run(time.Second)
+		if g.Run(time.Second); booted { // voters would refuse its log however that ranked
+			reboot(g.nodes[1:]...)
+		}
 		g.Heal()
 		g.Run(5 * time.Second)
 		g.ConvergesWithin(bound)
