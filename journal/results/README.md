@@ -62,3 +62,4 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | 2027-01-09 | [A second test of the tools](2027-01-09-second-test-of-the-tools.md) | `5f26434` | **Nine faults;** no loss in 81 changes of members, 41 interrupted upgrades and 203 restores |
 | 2027-01-09 | [A second test of the core](2027-01-09-second-test-of-the-core.md) | `5f26434` | **Three losses and an outage;** no wrong answer in 411,496 calls |
 | 2027-01-09 | [Attempts on the fixes to clients and tools](2027-01-09-attempts-on-the-fixes-to-clients-and-tools.md) | `2fffc2b` | Two fixes were incomplete, and one gave a false alarm |
+| 2027-01-09 | [Attempts on the second fixes to locks](2027-01-09-attempts-on-the-second-fixes-to-locks.md) | `2fffc2b`, `cfa409b` | **Eight faults,** most of them caused by the fixes |
