@@ -1,6 +1,7 @@
 package vetted
 
 import (
+	"math/bits"
 	"path"
 	"reflect"
 	"sync"
@@ -53,7 +54,10 @@ func twinOf[Table protoreflect.Descriptor](table Table) (twin Table, found bool)
 // A second reading takes some 500 bytes for each part of a message. So those of over manyParts take turns.
 const manyParts = 256
 
-var turn sync.Mutex
+// turns has one for each fourfold in size, so that no message waits behind a far larger one.
+var turns [17]sync.Mutex
+
+func turnOf(size int) *sync.Mutex { return &turns[bits.Len32(uint32(size))/2] }
 
 // readAgain returns the first reading's error, if the second set of tables leads to the same result.
 func readAgain(encoded []byte, parts int, decode func([]byte, proto.Message) error, first proto.Message, sum uint64, err error) error {
@@ -62,6 +66,7 @@ func readAgain(encoded []byte, parts int, decode func([]byte, proto.Message) err
 		return ErrDamaged
 	}
 	if parts > manyParts {
+		turn := turnOf(len(encoded))
 		turn.Lock()
 		defer turn.Unlock()
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 	"unsafe"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -119,6 +120,17 @@ func TestAFlipInTheWireTableChangesNoMessage(t *testing.T) {
 	if Encodes(must(proto.Marshal(sound)), sound) {
 		t.Error("a reply is encoded")
 	}
+}
+
+func TestAMessageOfManyPartsWaitsForNoFarLargerOne(t *testing.T) {
+	large := turnOf(3 << 20)
+	large.Lock()
+	release := time.AfterFunc(30*time.Second, large.Unlock)
+	must(DecodeJSON([]byte(`{"success":[{}`+strings.Repeat(",{}", manyParts)+`]}`), new(pb.TxnRequest)))
+	if !release.Stop() {
+		t.Fatal("it waited")
+	}
+	large.Unlock()
 }
 
 func FuzzNoRequestRaisesAFalseAlarm(f *testing.F) {
