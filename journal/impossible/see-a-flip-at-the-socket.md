@@ -4,14 +4,15 @@
 
 **Problem.** A stock client can store, or be sent, a bit that flips in one replica as a message enters or leaves it.
 
-**How we knew.** In one run a client puts 230, and a bit flips in the buffer that the kernel or TLS has just filled, to give 231. In the other it puts 231, and nothing flips.
+**How we knew.** In one run a client puts 230, and a bit flips in the kernel's buffer of a plain connection, after TCP has checked it, to give 231. In the other it puts 231, and nothing flips.
 From then on all replicas hold the same bytes in both runs. The first must not store 231, and the second must. To refuse or wait in the first is to do so for every put.
 A reply is the mirror image: some instruction checks it last, and the flip comes after that one.
 
 **Options.** *Decrypt twice,* and decrypt each record that was encrypted. The record's own tag would then overlap with our checksums. It needs a TLS of our own, and does nothing for plain text, where the kernel's copy is the only one.
+*Read twice,* first with `MSG_PEEK`. That would cover a plain request's first copy in our own memory, which is the one that the expected failure flips.
 *Ask the client again:* etcd's protocol has no such message.
 
-**Choice.** The window is kept [short](../bugs/a-flip-in-a-small-message-or-a-table-went-unseen.md). In plain text it cannot be closed. Under TLS it could, and that has not been tried. Keelhaul's clients close it with checksums of their own.
+**Choice.** The window is kept [short](../bugs/a-flip-in-a-small-message-or-a-table-went-unseen.md). In plain text it cannot be closed for the kernel's memory, or for a reply. The first two options could close the rest, and have not been tried. Keelhaul's clients close it with checksums of their own.
 
 **Wrong guesses.** That small messages are gone too soon to be hit.
 

@@ -7,6 +7,7 @@
 **How we knew.** In one run a client puts 1 on a first connection, which the network holds up. It gives up, and puts 2 on a second. Then the first put arrives, and the hang-up stays held.
 In the other run it puts 2 on the second connection, and then 1 on the first, and waits. The replicas get the same bytes at the same times: a deadline in gRPC is a duration, and a request has no number.
 The key should end as 2 in the first run, and as 1 in the second. Waiting does not help, since the hang-up can be held for longer. To refuse is to refuse every write.
+A ping before each write would tell these two runs apart, and narrow the fault. But the network can then hold the answer to the ping, or whichever message the replica waits for last.
 
 The same holds between replicas. An origin that is paused just after its last look at the socket sends a batch that equals a fresh one.
 
