@@ -125,7 +125,11 @@ func (g epochGauges) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge(lastResetDescription, known.lastReset)
 	gauge(confirmedDescription, confirmed.Index)
-	for _, gap := range known.gaps {
+	gaps := known.gaps
+	if len(gaps) == 0 { // An empty one shows monitoring that its rules name real metrics.
+		gaps = make(kv.Gaps, 1)
+	}
+	for _, gap := range gaps {
 		gauge(keptDescription, uint64(gap.Last), fmt.Sprint(gap.Epoch))
 		gauge(openedDescription, uint64(gap.Opened), fmt.Sprint(gap.Epoch))
 	}
