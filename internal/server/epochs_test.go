@@ -12,10 +12,13 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
-func TestLongRevisionsAreRestoredOnlyWithoutShortRevisions(t *testing.T) {
+func TestKnownBugRestoredRevisionsOf16DigitsFallIfAllDataIsLost(t *testing.T) {
+	slow.Test(t)
 	path := filepath.Join(t.TempDir(), "backup")
 	file, err := os.Create(path)
 	must(t, err)
@@ -25,13 +28,19 @@ func TestLongRevisionsAreRestoredOnlyWithoutShortRevisions(t *testing.T) {
 	must(t, errors.Join(err, file.Close()))
 
 	m := startGroup(t, 1)[0]
-	m.says("first remove short_revisions", "restore", path)
-	m.says("epoch 1, index 1", "epochs")
+	m.says("restored", "restore", path)
+	before, err := m.native().Do(t.Context(), client.Get("k"))
+	must(t, err)
 	stop(m)
-	m.ShortRevisions = false
+	must(t, errors.Join(os.RemoveAll(m.DataDir), os.Remove(m.Mark), os.Remove(RunFile(m.Config))))
 	start(m)
 	agree(t, m)
-	m.says("restored", "restore", path)
+	after, err := m.native().Do(t.Context(), client.Get("k"))
+	var wrong error
+	if must(t, err); after.Stamp.Index < before.Stamp.Index {
+		wrong = fmt.Errorf("the index fell from %d to %d", before.Stamp.Index, after.Stamp.Index)
+	}
+	knownbug.Shows(t, wrong)
 }
 
 // deploy/alerts_test.yml shows that such metrics page.

@@ -8,9 +8,12 @@
 a backup with 16 digits out of a group whose `short_revisions` names the short line.
 
 **Fix.** The leader orders no writes within 50,000 of the index at which the next epoch could open, and no replica answers from a state that has reached it (`nearTheLine`).
-A replica with `short_revisions` refuses to begin a restore or an import of longer revisions. [Some cases are left](../impossible/stamps-rise-with-no-record-and-wrong-clocks.md).
+[Some cases are left](../impossible/stamps-rise-with-no-record-and-wrong-clocks.md).
 
-**Test.** `TestIndexRisesAfterABurstThatIsFasterThanTheLine` and `TestLongRevisionsAreRestoredOnlyWithoutShortRevisions`.
+**Test.** `TestIndexRisesAfterABurstThatIsFasterThanTheLine`.
 
 **Cost.** An epoch takes about 50,000 writes in its first two seconds, and 100,000 more for each second after. Epoch 1 has trillions in hand.
 An index that was far ahead stalls requests for up to 3 s, once, when the line catches up with it. Such a restore needs an edit of the configurations first, where it needed one afterwards.
+
+**Undone.** For a while a group with `short_revisions` refused to restore longer revisions. `TestBackupFromTheFutureGoesIntoANewGroup` showed that a sound backup then no longer went into a new group, which is worse.
+The replica could instead note the long line beside its keys. That has not been tried: `TestKnownBugRestoredRevisionsOf16DigitsFallIfAllDataIsLost`.

@@ -107,8 +107,6 @@ func (c *Caller) judge(to backend.Backend, request backend.Request, done func(ba
 	switch b, err := c.enquire(); {
 	case err != nil:
 		done(backend.Reply{}, err)
-	case b == nil && request.Privileged && c.beginsLongRestore(request.Wrapped):
-		done(backend.Reply{Wrapped: pb.WrapResponse(&pb.Response{Error: pb.Error_ERROR_FUTURE_REVISION}, request.Wrapped)}, nil)
 	case b == nil:
 		if all := c.badge.Load(); all != nil {
 			request.Owner = all.owner

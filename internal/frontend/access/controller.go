@@ -30,8 +30,6 @@ const reviewInterval = 500 * time.Millisecond
 // Config describes a controller. The zero Config is for plain text, with the default limits.
 type Config struct {
 	Limits Limits
-	// ShortRevisions refuses a restore that would give the group revisions of 16 digits.
-	ShortRevisions bool
 	// Authority is set if clients show certificates.
 	Authority *ecdsa.PublicKey
 	// Now is the time by which certificates expire. It defaults to this machine's.

@@ -75,9 +75,6 @@ func Of(group uint64, pages Pages) Pages {
 var (
 	// ErrUnfinished is wrapped by the error of a restore that may have begun.
 	ErrUnfinished = errors.New("the restore was not finished")
-	// ErrLongRevisions is the refusal of a group whose revisions would fall if it later lost all its data.
-	ErrLongRevisions = errors.New("nothing was changed, since these revisions have over 14 digits; " +
-		"first remove short_revisions from every copy of each replica's configuration, and restart the replicas")
 	// ErrUnconfirmed is wrapped instead if all was sent, and the group has not said what came of it.
 	ErrUnconfirmed = errors.New(`the whole backup was sent, but the group has not said what came of it; "keelhaul epochs" will say whether it was restored`)
 )
@@ -105,9 +102,6 @@ func Fill(ctx context.Context, ask Ask, summary *pb.Summary, pages Pages) (*pb.E
 func (r restorer) restore(summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
 	r.id = 1 + rand.N[uint32](math.MaxUint32)
 	epoch, err := r.run(summary, pages)
-	if errors.Is(err, pb.Error_ERROR_FUTURE_REVISION) {
-		return nil, ErrLongRevisions
-	}
 	if err != nil && !errors.Is(err, pb.Error_ERROR_DENIED) && !errors.Is(err, pb.Error_ERROR_NOT_EMPTY) && !errors.Is(err, ErrUnconfirmed) {
 		return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
 	}
