@@ -35,3 +35,5 @@ The blind injections were not repeated for this page.
 | a get of 1 MiB | 1,648 | 2,145 |
 
 A put of 1 MiB was 30% slower in one series, and 13% faster in another. The first two calls allocate once more, and a renewal 19 times in place of 11. The probe takes 16 ms of each second.
+
+**A regression.** A second whole copy of 400,000 events took a worker from 439 to 589 MiB, past its bound: `TestWatchedDeletionOfManyKeys`. One copy at a time still left 541 MiB of mostly garbage, so a watch now compares each event with its source.

@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -8,11 +9,14 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
@@ -135,7 +139,7 @@ func (s *Service) sendWatchResponse(stream watchStream, r *watch.Response, heade
 		if err := r.Verify(first, end); err != nil {
 			return err
 		}
-		response := shownFrom(stream.Context(), func() bool { return r.Verify(first, end) == nil && header.sound() }, func() *pb.WatchResponse {
+		around := func(events []*mvccpb.Event) *pb.WatchResponse {
 			return &pb.WatchResponse{
 				Header:          s.headerAt(header.epoch, header.revision),
 				WatchId:         r.ID,
@@ -144,8 +148,14 @@ func (s *Service) sendWatchResponse(stream watchStream, r *watch.Response, heade
 				CompactRevision: r.CompactRevision,
 				CancelReason:    cancelReason(r.Reason),
 				Fragment:        end < len(r.Events),
-				Events:          each(r.Events[first:end], event),
+				Events:          events,
 			}
+		}
+		// As in shown, but with no second copy of the events, since a revision may have very many.
+		response := around(each(r.Events[first:end], event))
+		access.CustodyOf(stream.Context()).Keep(access.Reply, func() bool {
+			return vetted.Same(response, around(response.Events)) && slices.EqualFunc(response.Events, r.Events[first:end], showsEvent) &&
+				r.Verify(first, end) == nil && header.sound()
 		})
 		if err := stream.Send(response); err != nil || end == len(r.Events) {
 			return err
@@ -178,4 +188,16 @@ func cancelReason(err error) string {
 		return rpctypes.ErrCompacted.Error()
 	}
 	return "keelhaul: " + err.Error()
+}
+
+func showsEvent(made *mvccpb.Event, source *v1.Event) bool {
+	return made != nil && int32(made.Type) == int32(source.Type) && showsKeyValue(made.Kv, source.Kv) && showsKeyValue(made.PrevKv, source.PrevKv)
+}
+
+func showsKeyValue(made *mvccpb.KeyValue, source *v1.KeyValue) bool {
+	if made == nil || source == nil {
+		return made == nil && source == nil
+	}
+	return bytes.Equal(made.Key, source.Key) && bytes.Equal(made.Value, source.Value) && made.Lease == source.Lease &&
+		made.CreateRevision == source.CreateRevision && made.ModRevision == source.ModRevision && made.Version == source.Version
 }
