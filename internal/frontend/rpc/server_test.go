@@ -201,7 +201,9 @@ func TestDamageEndsItsConnection(t *testing.T) {
 			time.Sleep(2 * LookInterval)
 			s.WriteWindowUpdate(1, 100)
 			s.call(5, once, small)
-			if s.Outcome(5); s.hung.Load() != 1 || s.controller.Held().Connections != 0 {
+			s.Outcome(5)
+			synctest.Wait() // The client can see the close before the server has counted it.
+			if s.hung.Load() != 1 || s.controller.Held().Connections != 0 {
 				t.Errorf("damage to %s went unnoticed", name)
 			}
 		})
