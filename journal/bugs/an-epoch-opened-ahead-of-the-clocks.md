@@ -14,4 +14,5 @@ The wait is no longer because a roll call turns into a reset after 15 s, and a g
 
 **Cost.** A group with no source of time serves 10 s later after each blackout. A restore takes up to 10 s longer if its backup is from clocks that are ahead.
 
-**A limit is looser.** The simulator's last power cut had 5 s, and now also gets this wait. An independent tester judged that the old limit was not wrong: it caught this fix's intended cost.
+**A limit was looser for a while.** The simulator's last power cut had 5 s, and was given this wait too. An independent tester judged that the old limit was not wrong, so it has its 5 s again.
+If a wait is due, a run first has another cut, which gets that wait, and then sets its slow clocks. `TestAnEpochWaitsForWrongClocksNoLongerThanItMust` bounds the wait itself.

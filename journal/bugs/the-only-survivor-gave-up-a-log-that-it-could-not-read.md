@@ -9,6 +9,6 @@ Giving up turned that wait into a group with every seat present, and nothing who
 
 **Fix.** It gives the log up only shortly before a reset that would really go on: because another survivor is present, or `give_up_after` is set.
 
-**Test.** `TestTheOnlySurvivorKeepsALogThatItCannotRead` in `internal/lab/sim`. Two stories that demanded the old behaviour now set `give_up_after`.
+**Test.** `TestTheOnlySurvivorKeepsALogThatItCannotRead` in `internal/lab/sim`. Two stories that demanded the old behaviour now run twice: with `give_up_after`, and by default, where the log is moved away if its error lasts.
 
 **Cost.** If the error lasts, the group is in doubt until an operator mends the log or moves it away.

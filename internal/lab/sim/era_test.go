@@ -116,6 +116,25 @@ func TestNoEpochOpensOnClocksThatAreSetSoonAfterTheBoot(t *testing.T) {
 	})
 }
 
+func TestAnEpochWaitsForWrongClocksNoLongerThanItMust(t *testing.T) {
+	type clocks struct {
+		behind protocol.Time
+		wait   time.Duration
+	}
+	variants(t, Options{Replicas: 3}, map[string]clocks{
+		"right": {0, 0}, "4s behind": {4 * protocol.Second, 4 * time.Second}, "9s behind": {9 * protocol.Second, 9 * time.Second},
+		"a minute behind": {60 * protocol.Second, 0}, "unset": {dawn, 10 * time.Second},
+	}, func(g *stage, c clocks) {
+		put := g.Put("breaker/7")
+		g.AllowResets()
+		g.Rises(func() { reboot(g.nodes...) })
+		g.SetClocks(g.nodes[0].clock() - c.behind)
+		g.outlivePowerCut(c.wait + 3*time.Second)
+		g.Reads(put)
+		g.CalledTheRoll(2)
+	})
+}
+
 // The story makes the one chance in 10,000 come true.
 func TestKnownBugTheSameDisksClocksAndDrawOpenTheSameEpoch(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {

@@ -206,39 +206,62 @@ func TestASurvivorThatStartsEarlyKeepsItsUnreadableLogForAsLongAsTheResetWaits(t
 	})
 }
 
+var patiences = map[string]time.Duration{"by default": 0, "with give_up_after": 15 * time.Second}
+
+// endTheWait does what the manual asks for if a log stays unreadable, unless give_up_after is set.
+func (g *stage) endTheWait(survivor *node, log *locked) {
+	if survivor.config.GiveUpAfter == 0 {
+		g.AnswersNothing(bound, g.nodes...)
+		for _, name := range slices.Clone(log.names) {
+			g.Demand(log.Rename(name, name+".junk") == nil, "%s cannot be moved", name)
+		}
+	}
+}
+
 func TestAShortCutDoesNotCostTheCheckpointOfASurvivorWhoseLogCannotBeRead(t *testing.T) {
-	tell(t, Options{Replicas: 3, GiveUpAfter: 15 * time.Second}, func(g *stage) {
-		puts, survivor := g.Fill(), g.nodes[0]
-		g.Run(time.Second)
-		g.AllowResets()
-		reboot(survivor)
-		lock(survivor, &survivor.config.Log)
-		g.Wipe(g.nodes[1:]...)
-		g.Run(5 * time.Second)
-		g.CutOff(survivor)
-		g.Run(1500 * time.Millisecond)
-		clear(g.network.cut[:])
-		g.checker.away = 0
-		g.ConvergesWithin(bound)
-		g.Reads(puts...)
-	})
+	for name, patience := range patiences {
+		t.Run(name, func(t *testing.T) {
+			tell(t, Options{Replicas: 3, GiveUpAfter: patience}, func(g *stage) {
+				puts, survivor := g.Fill(), g.nodes[0]
+				g.Run(time.Second)
+				g.AllowResets()
+				reboot(survivor)
+				dir := lock(survivor, &survivor.config.Log)
+				g.Wipe(g.nodes[1:]...)
+				g.Run(5 * time.Second)
+				g.CutOff(survivor)
+				g.Run(1500 * time.Millisecond)
+				clear(g.network.cut[:])
+				g.checker.away = 0
+				g.endTheWait(survivor, dir)
+				g.ConvergesWithin(bound)
+				g.Reads(puts...)
+			})
+		})
+	}
 }
 
 func TestAResetKeepsTheCheckpointOfASurvivorWhoseLogCannotBeRead(t *testing.T) {
-	variants(t, Options{Replicas: 3, GiveUpAfter: 15 * time.Second}, map[string]bool{"the error lasts": true, "it passes after 9s": false}, func(g *stage, lasts bool) {
-		puts, survivor := g.Fill(), g.nodes[0]
-		last := g.Put("only in the log")
-		g.Run(time.Second)
-		g.AllowResets()
-		reboot(survivor)
-		dir := lock(survivor, &survivor.config.Log)
-		g.Wipe(g.nodes[1:]...)
-		if g.Run(9 * time.Second); !lasts {
-			dir.names, puts = nil, append(puts, last)
-		}
-		g.ConvergesWithin(bound - 9*time.Second)
-		g.Reads(puts...)
-	})
+	for name, patience := range patiences {
+		t.Run(name, func(t *testing.T) {
+			variants(t, Options{Replicas: 3, GiveUpAfter: patience}, map[string]bool{"the error lasts": true, "it passes after 9s": false}, func(g *stage, lasts bool) {
+				puts, survivor := g.Fill(), g.nodes[0]
+				last := g.Put("only in the log")
+				g.Run(time.Second)
+				g.AllowResets()
+				reboot(survivor)
+				dir := lock(survivor, &survivor.config.Log)
+				g.Wipe(g.nodes[1:]...)
+				if g.Run(9 * time.Second); lasts {
+					g.endTheWait(survivor, dir)
+				} else {
+					dir.names, puts = nil, append(puts, last)
+				}
+				g.ConvergesWithin(bound - 9*time.Second)
+				g.Reads(puts...)
+			})
+		})
+	}
 }
 
 func TestTheOnlySurvivorKeepsALogThatItCannotRead(t *testing.T) {
