@@ -223,7 +223,7 @@ func (l *leadership) salvageMemory(env *environment, held *checkpoints, state Ap
 // awaitSalvage keeps a reset's candidate from timing out while its checkpoint is being made.
 func (l *leadership) awaitSalvage(held *checkpoints) {
 	l.preparing.up()
-	if held.Busy || l.preparing < salvageTimeout {
+	if held.Busy && !held.saveStalled() || l.preparing < salvageTimeout {
 		l.madeProgress()
 	}
 }

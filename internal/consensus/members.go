@@ -134,5 +134,8 @@ func (n *Node) sources() Seats {
 		return working
 	}
 	tip := n.log.tip().Point()
-	return working | n.peers.among(n.peers.checkedStandbys(&n.env), func(_ Seat, p *peer) bool { return p.status.Seal.Above(tip) })
+	ahead := n.peers.among(n.peers.checkedStandbys(&n.env), func(_ Seat, p *peer) bool {
+		return p.status.Seal.Above(tip) || p.status.Offer.Above(tip)
+	})
+	return (working | ahead) &^ n.drained()
 }

@@ -201,6 +201,9 @@ func (n *Node) retainCheckpoints() {
 	if damaged := held.tickRepair(env, log.anchor); damaged {
 		want = append(want, log.anchor)
 	}
+	if offer, found := n.bestOffer(); found {
+		want = append(want, offer.Checkpoint())
+	}
 	// A replica whose disk is dead never refuses, and to give a choice up takes no proof.
 	started := n.peers.among(working, func(_ Seat, p *peer) bool { return p.status.Condition != Starting })
 	want = append(want, held.chooseTargets(log.wants, log.hasUnfillableGap(env, working&started))...)

@@ -27,6 +27,8 @@ type checkpointer struct {
 	// lent is the same for the chunks from which a refill is served, and wouldBorrow asks for them.
 	lent        handover
 	wouldBorrow atomic.Bool
+	// offered is the root of [consensus.Node.Offer]. The state machine serves that.
+	offered shared[checksum.Hash]
 
 	mu          sync.Mutex
 	config      *Config
@@ -56,6 +58,10 @@ type checkpointer struct {
 }
 
 func (k *checkpointer) handle(mail any, post func(any)) {
+	if request, ok := mail.(BlobsReceived); ok && checkpoint.AsksFor(request.Data, k.offered.get()) {
+		post(offerAsked(request))
+		return
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if _, ticked := mail.(Tick); ticked {

@@ -75,6 +75,8 @@ type Status struct {
 	// Reach is the end of the sender's log or the point of its state in memory, whichever is
 	// further.
 	Reach Point
+	// Offer is a state in the sender's memory that it cannot save or lead with, and that others may fetch.
+	Offer AppliedState
 	// Seal is the seal in the sender's mark. Ahead is a later seal that the sender cannot check
 	// against its log yet.
 	Seal, Ahead Seal

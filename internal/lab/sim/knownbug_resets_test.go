@@ -17,25 +17,6 @@ func TestKnownBugAResetServesMemoryThatNobodySealed(t *testing.T) {
 	})
 }
 
-// A state leaves memory only through its replica's own disk.
-func TestKnownBugAResetCannotUseASurvivorThatCannotSaveItsMemory(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
-		puts, cast := g.Fill(), g.Cast()
-		g.Run(time.Second)
-		g.AllowResets()
-		g.CutOff(cast[2])
-		mend := g.LoseDiskUnder(cast[2])
-		g.Wipe(cast[:2]...)
-		g.Heal()
-		served := g.CommitsWithin(bound, cast[0])
-		mend()
-		g.ConvergesWithin(bound)
-		g.Should(served && g.Has(puts[0]), "a replica that is present has every write, and the group does not serve them within %v", bound)
-		g.Run(time.Second)
-		g.Exports(cast[2:], puts...)
-	})
-}
-
 func TestKnownBugReplaysThatAlwaysDifferOpenEpochsWithoutEnd(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		puts := g.Fill()

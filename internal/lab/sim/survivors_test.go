@@ -169,20 +169,30 @@ func (g *stage) LoseDiskUnder(n *node) (mend func()) {
 	return func() { n.log.SetCapacity(0); n.checkpoints.SetCapacity(0) }
 }
 
-func TestStateThatCannotLeaveMemoryIsNoReasonToGoOnFromNothing(t *testing.T) {
-	variants(t, Options{Replicas: 5}, map[string]bool{"no write succeeds": false, "only the log has room": true}, func(g *stage, logs bool) {
-		puts, cast := g.Fill(), g.Cast()
+func TestAResetFetchesAStateThatItsHolderCannotSave(t *testing.T) {
+	type story struct{ logs, absent bool }
+	variants(t, Options{Replicas: 5}, map[string]story{
+		"no write succeeds": {}, "only the log has room": {logs: true},
+		"no write succeeds, and one is absent": {absent: true}, "only the log has room, and one is absent": {true, true},
+	}, func(g *stage, s story) {
+		puts, cast := append(g.Fill(), g.Put("only in the log")), g.Cast()
 		g.Run(time.Second)
 		g.AllowResets()
 		cast[4].kill()
 		g.CutOff(cast[3:]...)
 		mend := g.LoseDiskUnder(cast[3])
-		if logs {
+		if s.logs {
 			cast[3].log.SetCapacity(0)
 		}
 		g.Wipe(cast[:3]...)
-		g.CutOff(cast[4])
-		g.AnswersNothing(time.Minute, cast[:3]...)
+		if g.CutOff(cast[4]); !s.absent {
+			g.Wipe(cast[4])
+			g.Heal()
+		}
+		g.Demand(g.CommitsWithin(bound, cast[0]), "nothing is confirmed for %v", bound)
+		for _, put := range puts {
+			g.Demand(g.Has(put), "%v is lost", put)
+		}
 		mend()
 		g.Heal()
 		g.Start(cast[4])

@@ -2,7 +2,6 @@ package checkpoint
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/blobs"
@@ -49,7 +48,7 @@ func (s *Store) Receive(from int, data []byte) {
 //	response: 2, the request's nonce, items
 //	item: a length and that much of a blob; or zero and a hash that the responder lacks
 //
-// The slot is a hint, by which a chunk is found in memory. A response need not mention every hash. To lack the checksum of the request itself is
+// The slot is a hint, by which a blob is found in memory. Its top bits are the height. A response need not mention every hash. To lack the checksum of the request itself is
 // to lack all that it names. Neither message has a checksum of its own: a
 // damaged blob or hash is just one that nobody asked for.
 const (
@@ -58,9 +57,9 @@ const (
 
 	hashSize         = len(checksum.Hash{})
 	wantSize         = hashSize + 4
-	noSlot           = math.MaxUint32 // of a node
-	maxLength        = 256            // hashes in a request
-	maxRequestHashes = 512            // for a peer that has been refusing, and whose replies are short
+	heightShift      = 28
+	maxLength        = 256 // hashes in a request
+	maxRequestHashes = 512 // for a peer that has been refusing, and whose replies are short
 )
 
 var le = binary.LittleEndian
@@ -79,10 +78,7 @@ func begin(kind byte, nonce uint64) []byte { return le.AppendUint64([]byte{kind}
 func encodeRequest(nonce uint64, root checksum.Hash, wants []want) []byte {
 	data := append(slices.Grow(begin(requestKind, nonce), hashSize+len(wants)*wantSize), root[:]...)
 	for _, w := range wants {
-		if w.isNode() {
-			w.number = noSlot
-		}
-		data = le.AppendUint32(append(data, w.hash[:]...), w.number)
+		data = le.AppendUint32(append(data, w.hash[:]...), uint32(w.height)<<heightShift|w.number)
 	}
 	return data
 }

@@ -106,6 +106,15 @@ func (p *Snapshot) AppendBlob(to []byte, height int, number uint32, hash checksu
 	return with, nil
 }
 
+// AppendBlob is [Snapshot.AppendBlob] for the store as it is now.
+func (s *Store) AppendBlob(to []byte, height int, number uint32, hash checksum.Hash) ([]byte, error) {
+	if s.Root(); s.err != nil {
+		return to, s.err
+	}
+	now := Snapshot{tree: s.tree, blocks: s.blocks, arena: s.arena, cold: s.coldPages()}
+	return now.AppendBlob(to, height, number, hash)
+}
+
 // Unchecked returns the bytes in a slot, or nil. They are good until the slot is released.
 func (p *Snapshot) Unchecked(slot uint32) []byte {
 	if uint(slot) >= uint(len(p.blocks)) {
