@@ -126,6 +126,16 @@ func (t *peerTable) checkedStandbys(env *environment) Seats {
 	return t.among(env.everyone()&^env.all(), func(_ Seat, p *peer) bool { return p.present() && p.status.Finished() })
 }
 
+// neededStandbys returns those that may have the only whole state, since nobody has shown one, and they have not said what they hold.
+func (t *peerTable) neededStandbys(env *environment, group []Report) Seats {
+	checked := t.checkedStandbys(env)
+	survivors := t.among(checked, func(_ Seat, p *peer) bool { return new(p.report()).survived() })
+	if survivors != 0 || takeCensus(group).survivors > 0 {
+		return 0
+	}
+	return env.everyone() &^ env.all() &^ checked
+}
+
 // sources returns the seats that are asked for what this replica lacks. If no election is in sight, a standby
 // that knows of a seal beyond the log is among them, since it may have the last copy of an acknowledged write.
 func (n *Node) sources() Seats {

@@ -126,6 +126,53 @@ func TestWipedMajorityGoesOnWithoutTheAbsentIfItIsToldTo(t *testing.T) {
 	}
 }
 
+// AddStandby gives a group of three a standby.
+func (g *stage) AddStandby() (voters []*node, standby *node) {
+	g.SignOnly(change.Goal{Add: g.Authority().newcomer(3)}, 1)
+	for _, n := range g.nodes {
+		n.adopt(g.operator.latest())
+	}
+	g.Run(3 * time.Second)
+	g.checker.away = seatsOf(g.nodes[3]) // it never says that it serves
+	return g.nodes[:3], g.nodes[3]
+}
+
+func TestWipedVotersWaitForAStandbyUntilItIsDeclaredDead(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		voters, standby := g.AddStandby()
+		put := g.Put("feeder/7")
+		g.Run(time.Second)
+		g.AllowUntracedLoss()
+		g.Blackout(standby)
+		g.Wipe(voters...)
+		g.AnswersNothing(bound, voters...)
+		view := voters[0].view()
+		g.Demand(view.Absent == seatsOf(standby) && view.Impasse.NoWholeState, "%v is %s, and awaits %v", voters[0], view.State, view.Absent)
+		g.GoOnWithoutTheAbsent()
+		standby.start()
+		g.Run(healing)
+		g.Exports([]*node{standby}, put)
+		g.Remove(standby.seat)
+	})
+}
+
+func TestWipedVotersGoOnFromAStandbysMemory(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		voters, standby := g.AddStandby()
+		puts := append(g.Fill(), g.Put("only in the log"))
+		g.Run(time.Second)
+		g.AllowUntracedLoss()
+		g.CutOff(standby)
+		g.LoseDiskUnder(standby)()
+		g.Wipe(voters...)
+		g.Heal()
+		g.checker.away = seatsOf(standby)
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.Remove(standby.seat)
+	})
+}
+
 func TestVotersThatHaveLostAllGoOnFromAStandby(t *testing.T) {
 	type story struct {
 		oldDisks bool
@@ -133,15 +180,10 @@ func TestVotersThatHaveLostAllGoOnFromAStandby(t *testing.T) {
 	}
 	variants(t, Options{Replicas: 3}, map[string]story{
 		"they are wiped": {}, "they are wiped, and it boots late": {late: 5 * time.Second}, "they have old disks": {oldDisks: true},
+		"they are wiped, and it boots very late": {late: 25 * time.Second},
 	}, func(g *stage, s story) {
-		g.SignOnly(change.Goal{Add: g.Authority().newcomer(3)}, 1)
-		for _, n := range g.nodes {
-			n.adopt(g.operator.latest())
-		}
-		g.Run(3 * time.Second)
-		voters, standby := g.nodes[:3], g.nodes[3]
+		voters, standby := g.AddStandby()
 		images := []disks{voters[0].clone(), voters[1].clone(), voters[2].clone()}
-		g.checker.away = seatsOf(standby) // it never says that it serves
 		puts := append(g.Fill(), g.Put("only in the log"))
 		g.Run(time.Second)
 		g.AllowUntracedLoss()
