@@ -41,9 +41,7 @@ type checkpointer struct {
 	since    uint8
 	// superseded are the checkpoints of the histories that were set aside.
 	superseded []checksum.Hash
-	// preserved are those that need no pin, since the store leaves alone all the files that it was opened with.
-	preserved []checksum.Hash
-	stray     stray
+	stray      stray
 	// unlisted is the error of Config.Superseded, if the store was opened without knowing them.
 	unlisted error
 	// loaded is set once the state machine has asked for a checkpoint to be loaded.
@@ -101,14 +99,11 @@ func (k *checkpointer) handle(mail any, post func(any)) {
 		// The node asks to keep a superseded checkpoint only until the history's file exists, so the
 		// files must be listed again for each order.
 		_ = k.listSuperseded() // the log writer reports the error
-		pinned, reopen := k.pinned()
-		if reopen {
-			k.close()
-			return
-		}
+		older := max(len(k.superseded)-maxPinned, 0)
+		k.checkpoints.Archive(k.superseded[:older])
 		// Wanted checkpoints are kept too. Otherwise the store would forget them between the two
 		// calls.
-		k.checkpoints.Keep(roots(slices.Concat(k.stray.roots, mail.Keep, mail.Want, pinned)))
+		k.checkpoints.Keep(roots(slices.Concat(k.stray.roots, mail.Keep, mail.Want, k.superseded[older:])))
 		k.checkpoints.Want(roots(mail.Want))
 		k.checkpoints.SaveChanges(k.cuts.take(&mail))
 		if changed {
@@ -135,10 +130,7 @@ func (k *checkpointer) open(post func(any)) error {
 	if options.Partly = k.rescuer.waited >= patience; err != nil && !options.Partly {
 		return err
 	}
-	if k.preserved = nil; len(k.superseded) > maxPinned {
-		k.preserved = slices.Clone(k.superseded)
-	}
-	options.Preserve = err != nil || k.preserved != nil
+	options.Preserve = err != nil
 	k.unlisted, options.Nonce, options.Clock = err, k.config.Random(), k.config.Uptime
 	if options.Partly {
 		if shelf := disk.Shelve(k.config.Checkpoints); shelf != "" {

@@ -28,7 +28,7 @@ import (
 const NoticeSetAside protocol.NoticeKind = "set-aside"
 
 const (
-	// maxPinned is for how many histories the checkpoint store has pins, beside those of the live checkpoints.
+	// maxPinned is how many of the newest histories the checkpoint store reports on. The others are in its archive.
 	maxPinned = 8
 
 	historyName, countSuffix, digestSuffix = "epoch-%d-position-%d-%x", "-records-%d", "-%x"
@@ -172,11 +172,4 @@ func (k *checkpointer) listSuperseded() error {
 		k.stray.look(names)
 	}
 	return err
-}
-
-// pinned returns the histories' checkpoints that the store must be told to keep. If they are too many, the store
-// has to be opened again, and then preserves all its files instead. It is opened once more when few enough are left.
-func (k *checkpointer) pinned() (pinned []checksum.Hash, reopen bool) {
-	pinned = slices.DeleteFunc(slices.Clone(k.superseded), func(root checksum.Hash) bool { return slices.Contains(k.preserved, root) })
-	return pinned, len(pinned) > maxPinned || len(k.preserved) > 0 && len(k.superseded) <= maxPinned
 }

@@ -60,6 +60,13 @@ func TestNoHistoryIsDeletedUnasked(t *testing.T) {
 			}
 		}
 		g.Churn()
+		used := late.checkpoints.Used()
+		for range 12 {
+			g.PowerCycle(late)
+			g.ConvergesWithin(bound)
+			g.Churn()
+		}
+		g.Demand(late.checkpoints.Used() < used*3/2, "restarts have taken the checkpoints from %d bytes to %d", used, late.checkpoints.Used())
 		all := g.Histories(late)
 		g.Demand(len(all) == len(rounds), "%v keeps %d histories", late, len(all))
 		for i, puts := range rounds {
@@ -74,7 +81,8 @@ func TestNoHistoryIsDeletedUnasked(t *testing.T) {
 		before, _ := late.checkpoints.List()
 		g.Churn()
 		after, _ := late.checkpoints.List()
-		g.Demand(2*len(after) < len(before), "%d of %d files are left", len(after), len(before))
+		usual, _ := g.nodes[0].checkpoints.List()
+		g.Demand(len(after) < len(before) && len(after) <= len(usual)+1, "%d of %d files are left, and a replica with no history has %d", len(after), len(before), len(usual))
 		supersededDisk(late).Restore(files)
 		g.Demand(slices.ContainsFunc(all[1:12], func(h replica.History) bool {
 			state, err := h.Replay(new(*late.config))

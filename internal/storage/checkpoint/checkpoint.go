@@ -161,6 +161,9 @@ func (s *Store) recordLosses() {
 	loss := s.blobs.TakeLoss()
 	s.counters.BlobsLost += uint64(loss.Count)
 	s.counters.WrongPatches = s.blobs.WrongPatches()
+	if loss.Pins&archivePin != 0 {
+		s.archive.doubt()
+	}
 	for c := range s.tracked {
 		if loss.Pins&c.pin != 0 {
 			c.held = checksum.Hash{}
@@ -316,6 +319,7 @@ func (s *Store) conclude(c *checkpoint) (more bool) {
 		c.refused = newDecision(c.root, c.refusers, 1)
 		s.blobs.Reopen()
 		s.uncover()
+		s.archive.doubt()
 		s.err = cmp.Or(s.err, s.blobs.Err())
 		for c := range s.tracked {
 			c.explored = false

@@ -7,11 +7,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/blobs"
 )
 
-// Keep and Want take at most this many roots. Each root needs one of the 32 bits of [blobs.Pins], and
+// Keep and Want take at most this many roots. Each root needs one of the first maxTracked bits of [blobs.Pins], and
 // so do the root being saved, the salvaged root and those that are kept for peers, as far as any are left.
 const (
-	maxKept   = 21
-	maxWanted = 8
+	maxKept    = 21
+	maxWanted  = 8
+	maxTracked = 31
 )
 
 // keep is the reasons to have a checkpoint, besides a Save.
@@ -147,7 +148,8 @@ func (s *Store) holds(root checksum.Hash) bool {
 // Complete reports whether every checkpoint that is to be kept is whole, so that no other blob is of any use.
 func (s *Store) Complete() bool {
 	defer s.catch()
-	return s.err == nil && s.keep.told && !slices.ContainsFunc(s.roots(), func(root checksum.Hash) bool { return !s.holds(root) })
+	return s.err == nil && s.keep.told && s.archive.safe() && !s.archive.lacking &&
+		!slices.ContainsFunc(s.roots(), func(root checksum.Hash) bool { return !s.holds(root) })
 }
 
 func (s *Store) lacksWanted() bool {
@@ -170,5 +172,6 @@ func (s *Store) clean() (more bool) {
 			needs.Damaged |= c.pin
 		}
 	}
-	return s.keep.told && (full || !s.keep.hoarding && !s.NeedsStart()) && s.blobs.Clean(needs)
+	s.archive.addTo(&needs)
+	return s.keep.told && s.archive.safe() && (full || !s.keep.hoarding && !s.NeedsStart()) && s.blobs.Clean(needs)
 }

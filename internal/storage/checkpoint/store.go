@@ -116,7 +116,8 @@ type Store struct {
 	blobs    *blobs.Set
 
 	keep         keep
-	checkpoints  [32]*checkpoint // a blob has a pin for each of them
+	checkpoints  [maxTracked]*checkpoint // a blob has a pin for each of them
+	archive      archive
 	save         save
 	savepoints   savepoints
 	start        *Start // while it is read
@@ -246,7 +247,7 @@ func (s *Store) Step() (written int, more bool) {
 		more = true
 	} else {
 		more = s.start == nil && s.blobs.Scrub() // the sweep checks the same chunks, and needs the disk
-		more = s.walk() || more
+		more = s.walk() || s.start == nil && s.walkArchive() || more
 		more = s.pinStart() || more
 		more = s.clean() || c == nil && s.saveSome() || more
 		more = s.stageChanges() || more
