@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/base/slow"
-	"github.com/keelhaul/keelhaul/internal/config/manifest/change"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -112,12 +111,7 @@ func (g *stage) bootOn(images []disks) {
 func TestAStandbySetsAsideWhatARollCallOnOldDisksLacks(t *testing.T) {
 	variants(t, Options{Replicas: 3}, map[string]bool{"soon": false, "after the log was trimmed": true}, func(g *stage, late bool) {
 		g.Fill()
-		g.SignOnly(change.Goal{Add: g.Authority().newcomer(3)}, 1)
-		for _, n := range g.nodes {
-			n.adopt(g.operator.latest())
-		}
-		g.Run(3 * time.Second)
-		voters, standby := g.nodes[:3], g.nodes[3]
+		voters, standby := g.AddStandby()
 		images := []disks{voters[0].clone(), voters[1].clone(), voters[2].clone()}
 		put := g.Put("feeder/7")
 		g.Run(time.Second)
@@ -136,14 +130,21 @@ func TestAStandbySetsAsideWhatARollCallOnOldDisksLacks(t *testing.T) {
 }
 
 func TestADiskThatARollCallDidNotSeeSetsItsSealedWritesAside(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
+	variants(t, Options{Replicas: 3}, map[string]bool{"soon": false, "after an election and a trim": true}, func(g *stage, late bool) {
 		g.Fill()
 		images := []disks{g.nodes[0].clone(), g.nodes[1].clone(), g.nodes[2].clone()}
 		put := g.Put("feeder/7")
 		g.Run(time.Second)
 		latest := g.nodes[2].clone()
 		g.bootOn(images)
-		g.ConvergesWithin(bound)
+		if g.ConvergesWithin(bound); late {
+			g.Fill()
+			g.CutOff(g.Cast()[0])
+			g.Run(3 * time.Second)
+			g.Heal()
+			g.ConvergesWithin(bound)
+			g.Churn()
+		}
 		g.nodes[2].cutPower()
 		g.Swap(g.nodes[2], latest)
 		g.ConvergesWithin(bound)
