@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/config/manifest/change"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
@@ -61,7 +62,30 @@ func standAside(ctx context.Context, c *config.Config, progress func(needs uint6
 		return err
 	}
 	defer network.Close()
-	return standBy(ctx, c, progress, reasonToStandAside)
+	var settled bool
+	return standBy(ctx, c, progress, func(c *config.Config) (state, reason string) {
+		if state, reason = reasonToStandAside(c); state != stateRemoved {
+			return state, reason
+		}
+		if !settled {
+			if err := setLogAside(c); err != nil {
+				return state, reason + "; keep its files, which may hold a last copy, until it can set them aside: " + err.Error()
+			}
+			settled = true
+		}
+		if histories, err := replica.Histories(ReplicaConfig(c).Superseded); err != nil || len(histories) > 0 {
+			reason += ", and holds writes that the group may lack, so first run `keelhaul export`"
+		}
+		return state, reason + "; stop it, and delete its files"
+	})
+}
+
+const stateRemoved = "removed"
+
+func setLogAside(c *config.Config) error {
+	files := ReplicaConfig(c)
+	files.Claim = func() error { return new(claim).check(c, watchVolumes(c)) }
+	return replica.SetLogAside(files, c.Manifest().Epoch)
 }
 
 func reasonToStandAside(c *config.Config) (state, reason string) {
@@ -71,7 +95,7 @@ func reasonToStandAside(c *config.Config) (state, reason string) {
 	case c.ManifestLost():
 		return "unlisted", "every copy of its manifest is damaged or cannot be read; it waits for a peer's, or for keys/" + c.Name + "/manifest from the authority's directory"
 	case c.Removed():
-		return "removed", "it has been removed from its group; stop it, and delete its files"
+		return stateRemoved, "it has been removed from its group"
 	}
 	return "unlisted", "it waits for `keelhaul member add " + c.Name + "`, and for a member to reach its peer port"
 }

@@ -1,18 +1,16 @@
 package members
 
 import (
-	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/lab/cluster"
 )
 
-func TestKnownBugARemovedReplicaSetsNothingAside(t *testing.T) {
+func TestARemovedReplicaThatReturnsCanExportItsLastCopy(t *testing.T) {
 	g := start(t, cluster.Options{Replicas: 3})
 	first := g.wipe(0) // so that r3 must store the write
 	must(g.client(2).Do(t.Context(), client.Put("feeder/7", nil)))
@@ -26,9 +24,7 @@ func TestKnownBugARemovedReplicaSetsNothingAside(t *testing.T) {
 	back()
 	g.await(2, "removed")
 	output, err := exec.Command(binary, "export", "--config", config.Path(g.Dir(), 2), "--requests").CombinedOutput()
-	var wrong error
 	if err != nil || !strings.Contains(string(output), "feeder/7") {
-		wrong = fmt.Errorf("the export lacks the write: %s", output)
+		t.Errorf("the export lacks the write: %v\n%s", err, output)
 	}
-	knownbug.Shows(t, knownbug.Only(t, wrong, "nothing is set aside"))
 }
