@@ -12,6 +12,18 @@ func writable(v reflect.Value) reflect.Value {
 	return reflect.NewAt(v.Type(), v.Addr().UnsafePointer()).Elem()
 }
 
+func TestAFileThatDropsOutOfTheListStopsTheStore(t *testing.T) {
+	g := newGroup(t, 1, 0)
+	root := g.save(0)
+	files := writable(peek(g.stores[0], "segments"))
+	files.SetLen(files.Len() - 1)
+	if g.stores[0].Step(); !errors.Is(g.stores[0].Err(), ErrConfused) {
+		t.Fatalf("the store goes on, with %v", g.stores[0].Err())
+	}
+	g.reopen(0)
+	g.whole(0, root)
+}
+
 // Only the next walk of the checkpoint brings the pin back.
 func TestKnownBugAFlipInAPinLetsTheCleanerDeleteAChunk(t *testing.T) {
 	g := newGroup(t, 1, 0)

@@ -42,6 +42,7 @@ type Set struct {
 	workers  uint8
 
 	segments []*segment       // in order of number
+	listed   uint64           // the sum of their numbers
 	guesses  *[1 << 12]uint16 // by number, where a segment was last found among them
 	index    index
 	active   [streams]uint32 // the segments to append to, or none
@@ -125,6 +126,7 @@ func (p *Set) survey(sample bool) error {
 	p.Close()
 	opened, failures := p.openAll(names, sample)
 	p.segments = slices.DeleteFunc(opened, func(g *segment) bool { return g == nil })
+	p.listed = p.sumOfNumbers()
 	if err := p.unread.list(names, failures, shelfErr); err != nil {
 		p.Close()
 		return err
@@ -190,7 +192,7 @@ func unlessMissing(err error) error {
 // Close closes the files. What is staged is not written.
 func (p *Set) Close() {
 	segments := p.segments
-	p.segments, p.active, p.cleaner = nil, [streams]uint32{}, cleaner{recount: true}
+	p.segments, p.listed, p.active, p.cleaner = nil, 0, [streams]uint32{}, cleaner{recount: true}
 	for _, g := range segments {
 		_ = g.file.Close() // all that counts was synced
 	}
@@ -204,6 +206,7 @@ func (p *Set) Slice() int { return p.slice }
 
 // Sound checks the memory whose damage no read would show. A staged blob that is
 // forgotten looks to its checkpoint like one that was written, and a segment that is out of order hides others from a search.
+// One that drops out of the list hides its patches, and the cleaner would take what they rest on.
 func (p *Set) Sound() bool {
 	last := uint32(none)
 	for _, g := range p.segments {
@@ -216,7 +219,7 @@ func (p *Set) Sound() bool {
 	if n := len(p.staged); n > 0 {
 		end = p.staged[n-1].end()
 	}
-	return end == int64(len(p.buffer)) && p.checksum == checksum.OfNumbers(uint64(p.slice))
+	return p.listed == p.sumOfNumbers() && end == int64(len(p.buffer)) && p.checksum == checksum.OfNumbers(uint64(p.slice))
 }
 
 // Cap returns a bound on the number of blobs.
@@ -318,6 +321,17 @@ func (p *Set) segment(number uint32) *segment {
 	return nil
 }
 
+func (p *Set) insert(i int, g *segment) {
+	p.segments, p.listed = slices.Insert(p.segments, i, g), p.listed+uint64(g.number)
+}
+
+func (p *Set) sumOfNumbers() (sum uint64) {
+	for _, g := range p.segments {
+		sum += uint64(g.number)
+	}
+	return sum
+}
+
 // forget closes a segment and takes it out of the index. Its file stays.
 func (p *Set) forget(g *segment) {
 	for i, count := 0, len(g.entries)+len(g.patches); i < count; i++ {
@@ -329,5 +343,6 @@ func (p *Set) forget(g *segment) {
 	}
 	p.deactivate(g)
 	p.segments = slices.DeleteFunc(p.segments, func(other *segment) bool { return other == g })
+	p.listed -= uint64(g.number)
 	_ = g.file.Close()
 }

@@ -105,7 +105,7 @@ func (p *Set) rescan(number uint32) {
 	if err == nil {
 		g := &segment{number: number, file: file, copying: old.copying}
 		err = g.scan(&p.key, &p.scratch)
-		p.segments = slices.Insert(p.segments, i, g)
+		p.insert(i, g)
 		for j := range g.entries {
 			p.adopt(g, j)
 		}

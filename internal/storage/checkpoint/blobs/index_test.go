@@ -41,6 +41,7 @@ func TestIndexThatIsFullOfGarbageGoesOn(t *testing.T) {
 func TestSegmentsThatAreOutOfOrderAreUnsound(t *testing.T) {
 	for second, sound := range map[uint32]bool{2: true, none: false, 1: false, 3: false, 1 << 30: false} {
 		p := Set{checksum: checksum.OfNumbers(0), segments: []*segment{{number: 1}, {number: second}, {number: 3}}}
+		p.listed = p.sumOfNumbers()
 		if p.Sound() != sound {
 			t.Errorf("the segments 1, %d and 3 are sound: %t", second, !sound)
 		}

@@ -46,7 +46,7 @@ func (o *Opening) Step() (*Set, error) {
 	}
 	g, err := p.open(o.numbers[0], true, &o.scratch)
 	if o.numbers = o.numbers[1:]; g != nil {
-		p.segments = append(p.segments, g)
+		p.insert(len(p.segments), g)
 	}
 	return nil, err
 }

@@ -306,7 +306,7 @@ func (p *Set) activeSegment(to stream) (*segment, error) {
 			return nil, err
 		}
 		g := &segment{number: number, file: file, stale: stale, busy: to == busy}
-		p.segments = slices.Insert(p.segments, i, g)
+		p.insert(i, g)
 		if size, err := file.Size(); err != nil {
 			return nil, err
 		} else if size == stale {
