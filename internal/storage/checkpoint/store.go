@@ -211,6 +211,7 @@ func (s *Store) Tick(reachable uint16) {
 	defer s.catch()
 	s.tickPeerPins()
 	s.lent.tick()
+	s.archive.tick()
 	s.track()
 	s.serving = max(min(s.serving, retryTicks), 1) - 1
 	s.loading = max(min(s.loading, loadTicks), 1) - 1
