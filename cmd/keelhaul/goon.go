@@ -66,7 +66,6 @@ func (f *goOnFlags) run(command *cobra.Command, _ []string) error {
 	order.Replicas = make([]goon.Replica, protocol.MaxSeats)
 	for _, member := range authority.Group.Members() {
 		if member.Standby {
-			order.Dead = order.Dead.Without(member.Seat) // nobody waits for it
 			continue
 		}
 		security, err := authority.TLSTo(member, func() {})
