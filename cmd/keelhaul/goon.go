@@ -65,7 +65,7 @@ func (f *goOnFlags) run(command *cobra.Command, _ []string) error {
 	}
 	order.Replicas = make([]goon.Replica, protocol.MaxSeats)
 	for _, member := range authority.Group.Members() {
-		if member.Standby {
+		if member.Standby && !order.Dead.Has(member.Seat) {
 			continue
 		}
 		security, err := authority.TLSTo(member, func() {})
@@ -74,7 +74,7 @@ func (f *goOnFlags) run(command *cobra.Command, _ []string) error {
 		}
 		client := &http.Client{Transport: &http.Transport{TLSClientConfig: security}}
 		defer client.CloseIdleConnections()
-		order.Replicas[member.Seat] = goon.Replica{URL: authority.Group.URL(member.Client), Client: client}
+		order.Replicas[member.Seat] = goon.Replica{URL: authority.Group.URL(member.Client), Client: client, Standby: member.Standby}
 	}
 	ctx, cancel := context.WithTimeoutCause(command.Context(), f.timeout, fmt.Errorf("%v have passed", f.timeout))
 	defer cancel()

@@ -28,15 +28,16 @@ const (
 
 // Replica is the way to one seat's client port.
 type Replica struct {
-	URL    string
-	Client *http.Client
+	URL     string
+	Client  *http.Client
+	Standby bool
 }
 
 // Command is one run of `keelhaul go-on`. It keeps nothing, and nor do the replicas for long, so it can be stopped and run again.
 type Command struct {
 	Authority crypto.Signer
 	Group     string
-	// Replicas are the voters, by their seats. Any other seat has no URL.
+	// Replicas are the voters and the standbys in Dead, by their seats. Any other seat has no URL.
 	Replicas []Replica
 	Dead     protocol.Seats
 	Out      io.Writer
@@ -57,9 +58,9 @@ func (c *Command) Run(ctx context.Context) error {
 	defer stop()
 	c.latest = make(survey, len(c.Replicas))
 	for seat := range protocol.Seat(len(c.Replicas)) {
-		c.latest[seat].free = c.Replicas[seat].URL == ""
+		c.latest[seat].free = c.Replicas[seat].URL == "" || c.Replicas[seat].Standby
 	}
-	for seat := range c.latest.members().Seats().Each() {
+	for seat := range (c.latest.members().Seats() | c.Dead).Each() {
 		asking.Go(func() { c.follow(ctx, seat) })
 	}
 
@@ -136,7 +137,7 @@ func (c *Command) follow(ctx context.Context, seat protocol.Seat) {
 			}
 		}
 		c.mutex.Lock()
-		c.latest[seat] = answer{report: report, err: err}
+		c.latest[seat].report, c.latest[seat].err = report, err
 		c.up |= c.latest.answering() & c.Dead
 		c.mutex.Unlock()
 		if errors.Is(err, errForbidden) {

@@ -66,7 +66,7 @@ func (s survey) refusal(dead, up protocol.Seats) error {
 		heard, awaited, disputed = heard|r.Heard, awaited|r.Awaited, disputed || r.ClocksDisputed
 		diskless |= r.Diskless
 	}
-	present := s.answering() &^ s.in(consensus.StateIsolated)
+	present := s.members().Seats() & s.answering() &^ s.in(consensus.StateIsolated)
 	const advice = "mend its disk or its links, or stop it for good and name it"
 	switch up = heard | (up|s.answering())&^diskless; {
 	case dead&up&^awaited != 0:
