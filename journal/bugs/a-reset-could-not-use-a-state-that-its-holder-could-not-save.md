@@ -12,4 +12,4 @@ fetches that as a checkpoint. The holder's state machine answers from memory, wi
 
 **Test.** `TestAResetFetchesAStateThatItsHolderCannotSave` and `TestWipedVotersGoOnFromAStandbysMemory`. The tester's case served the key after 2 s.
 
-**Cost.** A status has one byte more, and a request for blobs names the place of each node. Both are part of wire format 5.
+**Cost.** A status has one byte more, and a request for blobs names the place of each node. Both are part of wire format 6.

@@ -8,6 +8,7 @@
 
 **Fix.** If nobody present has a whole state, an absent standby puts the group in doubt, as an absent voter does. `go-on` can name it, and `give_up_after` applies.
 
-**Test.** `TestWipedVotersWaitForAStandbyUntilItIsDeclaredDead` and `TestVotersThatHaveLostAllGoOnFromAStandby`.
+**Test.** `TestWipedVotersWaitForAStandbyUntilItIsDeclaredDead` and `TestVotersThatHaveLostAllGoOnFromAStandby`. An independent tester found that the command
+dropped standbys from its order, which the simulator could not show: `TestGoOnEndsTheWaitOfWipedVotersForAStandby`.
 
 **Cost.** A group that loses all its data while its manifest lists a dead standby needs `go-on`.

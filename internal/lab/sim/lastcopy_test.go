@@ -46,7 +46,7 @@ func TestAWriteThatALateReplicaHasOnlyInMemoryIsSetAside(t *testing.T) {
 // They are more than the checkpoint store has pins for.
 func TestNoHistoryIsDeletedUnasked(t *testing.T) {
 	slow.Test(t)
-	tell(t, Options{Replicas: 3}, func(g *stage) {
+	variants(t, Options{Replicas: 3}, map[string]int{"no later restart": 0, "twelve later restarts": 12}, func(g *stage, restarts int) {
 		late := g.nodes[2]
 		var rounds [][]*operation
 		for round := range 24 {
@@ -60,7 +60,7 @@ func TestNoHistoryIsDeletedUnasked(t *testing.T) {
 		}
 		g.Churn()
 		used := late.checkpoints.Used()
-		for range 12 {
+		for range restarts {
 			g.PowerCycle(late)
 			g.ConvergesWithin(bound)
 			g.Churn()
@@ -80,8 +80,8 @@ func TestNoHistoryIsDeletedUnasked(t *testing.T) {
 		before, _ := late.checkpoints.List()
 		g.Churn()
 		after, _ := late.checkpoints.List()
-		usual, _ := g.nodes[0].checkpoints.List()
-		g.Demand(len(after) < len(before) && len(after) <= len(usual)+1, "%d of %d files are left, and a replica with no history has %d", len(after), len(before), len(usual))
+		const mostFiles = 9 // the map, the cleaner's budget, and a spare
+		g.Demand(len(after) < len(before) && len(after) <= mostFiles, "%d of %d files are left", len(after), len(before))
 		supersededDisk(late).Restore(files)
 		g.Demand(slices.ContainsFunc(all[1:12], func(h replica.History) bool {
 			state, err := h.Replay(new(*late.config))
