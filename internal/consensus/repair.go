@@ -215,8 +215,8 @@ func (n *Node) retainCheckpoints() {
 	if len(log.wants) > 0 && n.leaderHeard() {
 		working &= started
 	}
-	// Replicas that wait for their files count as hung, and yet each may have what the other cannot read.
-	if mark.diskErrors {
+	// Replicas that wait for their files count as hung, and yet each may have what the other cannot read. Or it offers its state.
+	if mark.diskErrors || n.awaitsOffer() {
 		working |= n.peers.present(env)
 	}
 	var current *Entry
