@@ -18,12 +18,13 @@ const (
 // pace slows a replica's timers to the slowest clock that is present, but to no less than half of its own. Nobody can
 // tell fast clocks on a majority from slow ones on the rest, and a late lease is safe where an early one is not.
 //
-// Invariant: a seat's lag is how much its clock has lost on this replica's, and is yet to be withheld.
-// Restored: each tick clamps the lags, and works them off. A wrong one delays the leases once, by at most longestLag.
+// Invariant: a seat's lag is how much its clock has lost on this replica's, and is yet to be withheld. If its claims
+// were only late, it gains that again. Its lag is then negative, by no more than has been withheld for it.
+// Restored: each tick clamps the lags, and works them off. A wrong one withholds longestLag too much or too little, once.
 type pace struct {
 	// ticked stands in for the machine's clock, if it has none.
 	ticked time.Duration
-	seats  [protocol.MaxSeats]struct{ theirs, ours, lag time.Duration }
+	seats  [protocol.MaxSeats]struct{ theirs, ours, lag, withheld time.Duration }
 }
 
 // uptime goes on through a pause, unlike the time of ticks. So a starved replica does not pass for a slow one.
@@ -38,9 +39,10 @@ func (m *Machine) uptime() time.Duration {
 func (p *pace) compare(seat int, theirs, ours time.Duration) {
 	s := &p.seats[seat]
 	there, here := theirs-s.theirs, ours-s.ours
-	s.theirs, s.ours, s.lag = theirs, ours, max(s.lag+here-there-there/clockTolerance, 0)
+	s.theirs, s.ours, s.lag = theirs, ours, max(s.lag+here-there, -s.withheld)
+	s.lag -= min(max(s.lag, 0), there/clockTolerance)
 	if there < 0 || here > longestLag { // it has restarted, or was away
-		s.lag = 0
+		s.lag, s.withheld = 0, 0
 	}
 }
 
@@ -51,7 +53,10 @@ func (p *pace) slow(counted time.Duration) time.Duration {
 		withheld = max(withheld, min(max(s.lag, 0)-lagSlack, counted/2))
 	}
 	for i := range p.seats {
-		p.seats[i].lag = max(min(p.seats[i].lag, longestLag), withheld) - withheld
+		s := &p.seats[i]
+		own := min(max(s.lag, 0), withheld)
+		s.withheld = min(max(s.withheld, 0), longestLag-own) + own
+		s.lag = max(min(s.lag, longestLag)-own, -s.withheld)
 	}
 	return counted - withheld
 }
