@@ -53,15 +53,3 @@ func TestKnownBugAClientWhoseFirstAnswerWasSlowStaysAtASlowHome(t *testing.T) {
 		knownbug.Shows(t, wrong)
 	})
 }
-
-func TestKnownBugANumberedWritePassesTheFenceOfAReleasedLockAfterARestore(t *testing.T) {
-	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
-		c := connect(t, g)
-		released := lock(t, c, LockOptions{})
-		var wrong error
-		if undoRelease(t, c, g, released); do(t, c, If(released.Held()).Then(Add("n", 1)).Once("p", 1)).Succeeded {
-			wrong = errors.New("the fence holds again")
-		}
-		knownbug.Shows(t, wrong)
-	})
-}

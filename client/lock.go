@@ -53,7 +53,7 @@ func (l *Lock) Token() uint64 { return l.token }
 
 // Held is the fence for writes to the group itself: If(lock.Held()).Then(...).
 // It holds while the lock's key is the first of its queue. A reset can bring back an earlier one.
-// It can also bring back this one, so the fence fails once [Lock.Err] is set, except in a write with [Op.Once].
+// It can also bring back this one, so the fence fails once [Lock.Err] is set.
 func (l *Lock) Held() Condition {
 	held := l.queued()
 	held.also = &hold{first: Created(l.rivals, Greater, l.token-1), lease: l.lease}
@@ -67,7 +67,7 @@ type hold struct {
 }
 
 // now returns that demand. Once the hold is over, it contradicts the one on the key.
-// A numbered write must stay the same, so that its repeat is known.
+// A numbered write must stay the same, so that its repeat is known. It names the key as released instead.
 func (h *hold) now(key Condition, numbered bool) *Condition {
 	if numbered || h.lease.Err() == nil {
 		return &h.first

@@ -386,3 +386,76 @@ func TestALockWaitsOutTheLongerTTLOfAHolderThatARestoreForgot(t *testing.T) {
 		waits(forgotten.name, brief.TTL)
 	})
 }
+
+func TestANumberedWriteFailsTheFenceOfAReleasedLockAfterARestore(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g)
+		released := lock(t, c, LockOptions{})
+		fenced := If(released.Held()).Then(Add("n", 1)).Else(Add("refused", 1))
+		do(t, c, fenced.Once("p", 1))
+		undoRelease(t, c, g, released)
+		if repeat := do(t, c, fenced.Once("p", 1)); !repeat.Duplicate || !repeat.Succeeded {
+			t.Error("the repeat of a write from the hold gets", repeat)
+		}
+		if do(t, c, fenced.Once("p", 2)).Succeeded || !do(t, c, fenced.Once("p", 2)).Duplicate || do(t, c, Txn(fenced).Once("p", 3)).Results[0].Succeeded {
+			t.Error("the fence holds again")
+		}
+		wantValue(t, c, "n", "1")
+		wantValue(t, c, "refused", "2")
+	})
+}
+
+func backUp(t *testing.T, c *Client) (*pb.Summary, *bytes.Buffer) {
+	t.Helper()
+	file := new(bytes.Buffer)
+	summary, err := backup.Write(file, backup.Take(t.Context(), c.Ask))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return summary, file
+}
+
+func TestAForgottenTTLRunsOutInAGroupWithoutLeases(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g)
+		summary, file := backUp(t, c)
+		lock(t, c, LockOptions{TTL: time.Minute})
+		time.Sleep(time.Second)
+		restore(t, c, g, summary, file)
+		restored := time.Now()
+		time.Sleep(40 * time.Second)
+		if lock(t, connect(t, g), LockOptions{TTL: 3 * time.Second}); (time.Since(restored) - time.Minute).Abs() > 2*time.Second {
+			t.Errorf("the lock was free %v after the restore", time.Since(restored))
+		}
+	})
+}
+
+func TestARestoreEndsTheRenewalsOfAHolderWhoseKeyItDrops(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+		c := connect(t, g)
+		grant := func() LeaseID { return do(t, c, GrantLease(time.Minute)).Lease }
+		join := func(name string, lease LeaseID) { do(t, c, Put(name+"/"+lease.String(), nil).WithLease(lease)) }
+		holder, waiter, kept := grant(), grant(), grant()
+		join("old", kept)
+		join("other", holder)
+		summary, file := backUp(t, c)
+		join("new", holder)
+		join("new", waiter)
+		join("old", waiter)
+		do(t, c, Put("services/"+kept.String(), []byte("its address")).WithLease(kept))
+		for range 2 {
+			restore(t, c, g, summary, bytes.NewBuffer(file.Bytes()))
+			if _, err := c.Do(t.Context(), RenewLease(holder)); !errors.Is(err, ErrLeaseNotFound) {
+				t.Error("the holder's renewal gets", err)
+			}
+		}
+		for _, want := range []int64{1, 0} {
+			time.Sleep(58 * time.Second)
+			do(t, c, RenewLease(waiter))
+			do(t, c, RenewLease(kept))
+			if got := do(t, c, Count(Prefix("other/"))).Count; got != want {
+				t.Errorf("its other lock has %d keys, want %d", got, want)
+			}
+		}
+	})
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -39,7 +40,7 @@ func (op *Op) request() *pb.Request {
 		request.Op = &pb.Request_ProducerRetire{ProducerRetire: &pb.ProducerRetireRequest{Name: op.value}}
 	}
 	if op.once != nil {
-		request.Producer = &pb.Producer{Name: []byte(op.once.Name), Sequence: op.once.Sequence}
+		request.Producer = &pb.Producer{Name: []byte(op.once.Name), Sequence: op.once.Sequence, Released: op.txn.released(nil)}
 	}
 	return request
 }
@@ -112,6 +113,24 @@ func (t *txn) request(numbered bool) *pb.TxnRequest {
 		}
 	}
 	return request
+}
+
+// released adds the keys of the locks that fence a transaction, at any depth, and are no longer held.
+func (t *txn) released(keys [][]byte) [][]byte {
+	if t == nil {
+		return keys
+	}
+	for _, c := range t.conditions {
+		if c.also != nil && c.also.lease.Err() != nil && !slices.ContainsFunc(keys, func(key []byte) bool { return string(key) == c.span.start }) {
+			keys = append(keys, []byte(c.span.start))
+		}
+	}
+	for _, branch := range [...][]Op{t.then, t.otherwise} {
+		for i := range branch {
+			keys = branch[i].txn.released(keys)
+		}
+	}
+	return keys
 }
 
 func (c *Condition) compare() *pb.Compare {

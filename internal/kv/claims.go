@@ -53,14 +53,14 @@ func (c *claimant) onApplied(encoded []byte) {
 	}
 }
 
-// Claim is for after a Tick. Now and then, while there are leases or debts, it returns
+// Claim is for after a Tick. Now and then, while there are leases, debts or forgotten holders, it returns
 // the data of a batch that says how long this replica has timed them.
 func (m *Machine) Claim() (data []byte) {
 	t := m.Timers
 	if t.sinceClaim < claimInterval {
 		return nil
 	}
-	if m.meta.leases <= 0 && m.debtUntil(m.meta.allRepaidAt) == 0 {
+	if m.meta.leases <= 0 && m.debtUntil(m.meta.allRepaidAt) == 0 && !m.awaitsForgotten() {
 		t.counted = 0
 		return nil
 	}

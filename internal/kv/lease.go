@@ -20,12 +20,15 @@ type lease struct {
 	votes, epoch, votedAt int64
 	// owner is the client that granted the lease. The row omits a zero Owner.
 	owner Owner
+	// deposed says that it cannot be renewed: see forgotten.go. The row then has the owner, and one more number.
+	deposed bool
 }
 
 func decodeLease(row []byte) (l lease, ok bool) {
 	in := reader{rest: row}
-	if l = (lease{in.number(), in.number(), in.number(), in.number(), in.number(), 0}); in.more() {
+	if l = (lease{in.number(), in.number(), in.number(), in.number(), in.number(), 0, false}); in.more() {
 		l.owner = Owner(in.number())
+		l.deposed = in.more()
 	}
 	l.ttl = min(max(l.ttl, 0), maxTTL)
 	return l, !in.broken
@@ -38,7 +41,9 @@ func (m *Machine) lease(id int64) (l lease, found bool) {
 
 func (m *Machine) saveLease(id int64, l lease) {
 	m.rowBuffer = appendNumbers(reuse(m.rowBuffer), l.ttl, l.renewal, l.votes, l.epoch, l.votedAt)
-	if l.owner != 0 {
+	if l.deposed {
+		m.rowBuffer = appendNumbers(m.rowBuffer, int64(l.owner), 1)
+	} else if l.owner != 0 {
 		m.rowBuffer = appendNumbers(m.rowBuffer, int64(l.owner))
 	}
 	m.store.Put(m.key(leases, nil, id), m.rowBuffer)
@@ -101,7 +106,8 @@ func (m *Machine) newLeaseID() int64 {
 
 func (m *Machine) renew(id int64) *pb.LeaseRenewResponse {
 	l, found := m.mustLease(id)
-	if !found {
+	if !found || l.deposed {
+		m.fail(pb.Error_ERROR_LEASE_NOT_FOUND)
 		return nil
 	}
 	m.startLease(id, l.ttl, l.owner)

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"slices"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
@@ -17,6 +18,8 @@ const (
 	MaxProducerName = 128
 	// maxProducerResponse bounds the encoded response to a producer's write.
 	maxProducerResponse = 4 << 10
+	// maxReleased bounds the keys that each comparison is looked for among.
+	maxReleased = 128
 )
 
 // production is the current request's write, if that names a producer.
@@ -25,13 +28,20 @@ type production struct {
 	before, after *pb.SavedProducer
 	// guesses is the store's count when the request began: see salvage.go.
 	guesses uint64
+	// released is as in [pb.Producer].
+	released [][]byte
+}
+
+// disowns reports whether a comparison is of a lock's key that the sender has given up.
+func (p *production) disowns(c *pb.Compare) bool {
+	return p != nil && len(c.RangeEnd) == 0 && slices.ContainsFunc(p.released, func(key []byte) bool { return bytes.Equal(key, c.Key) })
 }
 
 func isProducerName(name []byte) bool { return len(name) > 0 && len(name) <= MaxProducerName }
 
 func validateProducer(r *pb.Request) pb.Error {
 	writesKeys := r.GetPut() != nil || r.GetDeleteRange() != nil || r.GetAdd() != nil || writes(r.GetTxn())
-	fenceFits := !r.Producer.Fenced || r.GetTxn() != nil && len(r.GetTxn().Failure) == 0
+	fenceFits := len(r.Producer.Released) <= maxReleased && (!r.Producer.Fenced || r.GetTxn() != nil && len(r.GetTxn().Failure) == 0)
 	return unless(writesKeys && fenceFits && isProducerName(r.Producer.Name) && r.Producer.Sequence > 0, pb.Error_ERROR_INVALID_PRODUCER)
 }
 
@@ -59,7 +69,7 @@ func (m *Machine) beginProduction(r *pb.Request, response *pb.Response) (isNew b
 		response.Error = pb.Error_ERROR_SEQUENCE_LOST
 	case r.Producer.Sequence > latest.GetSequence():
 		next := &pb.SavedProducer{Name: r.Producer.Name, Sequence: r.Producer.Sequence, Owner: uint64(m.named), RequestChecksum: sum}
-		m.request.production = &production{latest, next, guesses}
+		m.request.production = &production{latest, next, guesses, r.Producer.Released}
 		return true
 	case r.Producer.Sequence < latest.Sequence:
 		response.Error = pb.Error_ERROR_SEQUENCE_PASSED

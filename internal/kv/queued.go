@@ -39,3 +39,8 @@ func (m *Machine) queuedAt(kv *pb.KeyValue) int64 {
 	in := reader{rest: row}
 	return in.number()
 }
+
+func (m *Machine) leaseTTL(kv *pb.KeyValue) int64 {
+	l, _ := m.lease(kv.Lease)
+	return l.ttl
+}

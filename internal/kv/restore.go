@@ -92,7 +92,7 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 	m.startLease(restoreLease, restoreTTL, 0)
 	if backup := r.GetBegin(); backup != nil {
 		m.meta.restoring, m.meta.staged = int64(r.Id), totals{}
-		m.saveRestore(&pb.Restore{Id: r.Id, Backup: backup})
+		m.saveRestore(&pb.Restore{Id: r.Id, Backup: backup, EndsHolds: r.EndsHolds})
 		return &pb.RestoreResponse{More: !m.clearStaged()}
 	}
 
@@ -237,6 +237,9 @@ func (m *Machine) endRestore(epoch *pb.Epoch, horizon uint64, whole bool) (repla
 	m.drop(restoration.all())
 	m.meta.restoring, m.meta.staged = 0, totals{}
 	if epoch.Restore.Complete = epoch.Restore.Complete && whole && index < horizon; epoch.Restore.Complete {
+		if epoch.Restore.EndsHolds {
+			m.store.Run(m.deposeForgotten)
+		}
 		m.store.Run(m.installStaged)
 	}
 	return epoch.Restore.Complete
@@ -272,7 +275,7 @@ func (m *Machine) installStaged() {
 	m.installProducers()
 	m.drain(stagedLeases, func(id, row []byte) {
 		in := reader{rest: row}
-		l := lease{ttl: in.number(), owner: Owner(in.number()), renewal: m.meta.nextSerial()}
+		l := lease{ttl: in.number(), owner: Owner(in.number()), deposed: in.more(), renewal: m.meta.nextSerial()}
 		m.countLease(l.owner, +1)
 		m.saveLease(lastNumber(id), l)
 	})

@@ -33,7 +33,7 @@ const (
 
 	// A restore stages the backup in these.
 	stagedAttachments table = '1' // as in attachments
-	stagedLeases      table = '2' // id: its TTL and its owner
+	stagedLeases      table = '2' // id: its TTL, its owner, and a third number if it is deposed
 	stagedRecords     table = '3' // key: a record, or nothing if it is as in records
 	stagedProducers   table = '4' // as in producers
 )

@@ -57,7 +57,7 @@ func (m *Machine) choose(r *pb.TxnRequest) *pb.TxnResponse {
 	response := m.spares.txn.take()
 	response.Succeeded = true
 	for _, c := range r.Compare {
-		response.Succeeded = response.Succeeded && m.holds(c)
+		response.Succeeded = response.Succeeded && !m.request.production.disowns(c) && m.holds(c)
 	}
 	ops := branch(r, response)
 	response.Results = slices.Grow(m.spares.results.take()[:0], len(ops))[:len(ops)]

@@ -431,7 +431,9 @@ type RestoreRequest struct {
 	//	*RestoreRequest_Page
 	Step isRestoreRequest_Step `protobuf_oneof:"step"`
 	// With begin: fail with ERROR_NOT_EMPTY, and change nothing, if the group has a key, a lease or a producer.
-	OnlyIfEmpty   bool `protobuf:"varint,4,opt,name=only_if_empty,json=onlyIfEmpty,proto3" json:"only_if_empty,omitempty"`
+	OnlyIfEmpty bool `protobuf:"varint,4,opt,name=only_if_empty,json=onlyIfEmpty,proto3" json:"only_if_empty,omitempty"`
+	// With begin: a lease from which the restore takes a lock can no longer be renewed.
+	EndsHolds     bool `protobuf:"varint,5,opt,name=ends_holds,json=endsHolds,proto3" json:"ends_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +507,13 @@ func (x *RestoreRequest) GetOnlyIfEmpty() bool {
 	return false
 }
 
+func (x *RestoreRequest) GetEndsHolds() bool {
+	if x != nil {
+		return x.EndsHolds
+	}
+	return false
+}
+
 type isRestoreRequest_Step interface {
 	isRestoreRequest_Step()
 }
@@ -573,7 +582,9 @@ type Restore struct {
 	// Unless this is set, the state is the one from before the restore.
 	Complete bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	// How many of the backup's producers have arrived.
-	Producers     int64 `protobuf:"varint,4,opt,name=producers,proto3" json:"producers,omitempty"`
+	Producers int64 `protobuf:"varint,4,opt,name=producers,proto3" json:"producers,omitempty"`
+	// As in RestoreRequest.
+	EndsHolds     bool `protobuf:"varint,5,opt,name=ends_holds,json=endsHolds,proto3" json:"ends_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +647,13 @@ func (x *Restore) GetProducers() int64 {
 	return 0
 }
 
+func (x *Restore) GetEndsHolds() bool {
+	if x != nil {
+		return x.EndsHolds
+	}
+	return false
+}
+
 var File_keelhaul_v1_backup_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_backup_proto_rawDesc = "" +
@@ -671,20 +689,24 @@ const file_keelhaul_v1_backup_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\bR\x05saved\"g\n" +
 	"\x0eBackupResponse\x12%\n" +
 	"\x04page\x18\x01 \x01(\v2\x11.keelhaul.v1.PageR\x04page\x12.\n" +
-	"\x04next\x18\x02 \x01(\v2\x1a.keelhaul.v1.BackupRequestR\x04next\"\xa3\x01\n" +
+	"\x04next\x18\x02 \x01(\v2\x1a.keelhaul.v1.BackupRequestR\x04next\"\xc2\x01\n" +
 	"\x0eRestoreRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05begin\x18\x02 \x01(\v2\x14.keelhaul.v1.SummaryH\x00R\x05begin\x12'\n" +
 	"\x04page\x18\x03 \x01(\v2\x11.keelhaul.v1.PageH\x00R\x04page\x12\"\n" +
-	"\ronly_if_empty\x18\x04 \x01(\bR\vonlyIfEmptyB\x06\n" +
+	"\ronly_if_empty\x18\x04 \x01(\bR\vonlyIfEmpty\x12\x1d\n" +
+	"\n" +
+	"ends_holds\x18\x05 \x01(\bR\tendsHoldsB\x06\n" +
 	"\x04step\"%\n" +
 	"\x0fRestoreResponse\x12\x12\n" +
-	"\x04more\x18\x01 \x01(\bR\x04more\"\x81\x01\n" +
+	"\x04more\x18\x01 \x01(\bR\x04more\"\xa0\x01\n" +
 	"\aRestore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x06backup\x18\x02 \x01(\v2\x14.keelhaul.v1.SummaryR\x06backup\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1c\n" +
-	"\tproducers\x18\x04 \x01(\x03R\tproducersB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
+	"\tproducers\x18\x04 \x01(\x03R\tproducers\x12\x1d\n" +
+	"\n" +
+	"ends_holds\x18\x05 \x01(\bR\tendsHoldsB9Z7github.com/keelhaul/keelhaul/api/keelhaul/v1;keelhaulv1b\x06proto3"
 
 var (
 	file_keelhaul_v1_backup_proto_rawDescOnce sync.Once

@@ -343,7 +343,9 @@ type KeyValue struct {
 	// its rights were limited.
 	Owner uint64 `protobuf:"varint,7,opt,name=owner,proto3" json:"owner,omitempty"`
 	// In a backup, or if a range asks for it: see PutRequest.
-	QueuedAt      int64 `protobuf:"varint,8,opt,name=queued_at,json=queuedAt,proto3" json:"queued_at,omitempty"`
+	QueuedAt int64 `protobuf:"varint,8,opt,name=queued_at,json=queuedAt,proto3" json:"queued_at,omitempty"`
+	// If a range asks for queued_at: the TTL with which the key's lease was granted.
+	LeaseTtl      int64 `protobuf:"varint,9,opt,name=lease_ttl,json=leaseTtl,proto3" json:"lease_ttl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +432,13 @@ func (x *KeyValue) GetOwner() uint64 {
 func (x *KeyValue) GetQueuedAt() int64 {
 	if x != nil {
 		return x.QueuedAt
+	}
+	return 0
+}
+
+func (x *KeyValue) GetLeaseTtl() int64 {
+	if x != nil {
+		return x.LeaseTtl
 	}
 	return 0
 }
@@ -1862,7 +1871,7 @@ var File_keelhaul_v1_keys_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\n" +
-	"\x16keelhaul/v1/keys.proto\x12\vkeelhaul.v1\"\xe1\x01\n" +
+	"\x16keelhaul/v1/keys.proto\x12\vkeelhaul.v1\"\xfe\x01\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x0fcreate_revision\x18\x02 \x01(\x03R\x0ecreateRevision\x12!\n" +
@@ -1871,7 +1880,8 @@ const file_keelhaul_v1_keys_proto_rawDesc = "" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x14\n" +
 	"\x05lease\x18\x06 \x01(\x03R\x05lease\x12\x14\n" +
 	"\x05owner\x18\a \x01(\x04R\x05owner\x12\x1b\n" +
-	"\tqueued_at\x18\b \x01(\x03R\bqueuedAt\"\xb0\x04\n" +
+	"\tqueued_at\x18\b \x01(\x03R\bqueuedAt\x12\x1b\n" +
+	"\tlease_ttl\x18\t \x01(\x03R\bleaseTtl\"\xb0\x04\n" +
 	"\fRangeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\trange_end\x18\x02 \x01(\fR\brangeEnd\x12\x14\n" +

@@ -48,6 +48,11 @@ func (m *KeyValue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaseTtl != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseTtl))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.QueuedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedAt))
 		i--
@@ -1470,6 +1475,9 @@ func (m *KeyValue) SizeVT() (n int) {
 	if m.QueuedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueuedAt))
 	}
+	if m.LeaseTtl != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseTtl))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2248,6 +2256,25 @@ func (m *KeyValue) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QueuedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseTtl", wireType)
+			}
+			m.LeaseTtl = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseTtl |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5454,6 +5481,25 @@ func (m *KeyValue) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QueuedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseTtl", wireType)
+			}
+			m.LeaseTtl = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseTtl |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -39,7 +39,10 @@ type Producer struct {
 	Follows uint64 `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`
 	// The write is a transaction with no failure branch, whose comparisons only say that its sender holds a lock.
 	// If they fail, the sequence stays unused. A repeat may have other comparisons.
-	Fenced        bool `protobuf:"varint,4,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Fenced bool `protobuf:"varint,4,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// The keys of locks that the sender has given up, though a restore may have brought them back. Every
+	// comparison of just such a key fails. A repeat may name others.
+	Released      [][]byte `protobuf:"bytes,5,rep,name=released,proto3" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +103,13 @@ func (x *Producer) GetFenced() bool {
 		return x.Fenced
 	}
 	return false
+}
+
+func (x *Producer) GetReleased() [][]byte {
+	if x != nil {
+		return x.Released
+	}
+	return nil
 }
 
 // ProducerListRequest reads the latest sequence of the client's producers. A client
@@ -369,12 +379,13 @@ var File_keelhaul_v1_producers_proto protoreflect.FileDescriptor
 
 const file_keelhaul_v1_producers_proto_rawDesc = "" +
 	"\n" +
-	"\x1bkeelhaul/v1/producers.proto\x12\vkeelhaul.v1\"l\n" +
+	"\x1bkeelhaul/v1/producers.proto\x12\vkeelhaul.v1\"\x88\x01\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
 	"\afollows\x18\x03 \x01(\x04R\afollows\x12\x16\n" +
-	"\x06fenced\x18\x04 \x01(\bR\x06fenced\")\n" +
+	"\x06fenced\x18\x04 \x01(\bR\x06fenced\x12\x1a\n" +
+	"\breleased\x18\x05 \x03(\fR\breleased\")\n" +
 	"\x13ProducerListRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\"K\n" +
 	"\x14ProducerListResponse\x123\n" +

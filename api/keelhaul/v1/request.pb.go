@@ -2104,7 +2104,7 @@ type EpochsResponse struct {
 	// records too: if previous_epoch does not link up, assume loss.
 	Epochs []*Epoch `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// At least so many milliseconds have passed since the last epoch that lost writes.
-	// A majority has timed them. They are brought up to date while there are leases.
+	// A majority has timed them. They are brought up to date while there are leases, or a forgotten TTL to wait out.
 	IntactMillis int64 `protobuf:"varint,2,opt,name=intact_millis,json=intactMillis,proto3" json:"intact_millis,omitempty"`
 	// The longest TTL, up to an hour, of the leases whose keys a restore has taken from that lock's queue.
 	ForgottenTtl  int64 `protobuf:"varint,3,opt,name=forgotten_ttl,json=forgottenTtl,proto3" json:"forgotten_ttl,omitempty"`

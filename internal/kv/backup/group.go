@@ -117,7 +117,7 @@ type restorer struct {
 
 func (r restorer) run(summary *pb.Summary, pages Pages) (*pb.Epoch, error) {
 	for more := true; more; {
-		response, err := r.step(&pb.RestoreRequest{Step: &pb.RestoreRequest_Begin{Begin: summary}, OnlyIfEmpty: r.onlyIfEmpty})
+		response, err := r.step(&pb.RestoreRequest{Step: &pb.RestoreRequest_Begin{Begin: summary}, OnlyIfEmpty: r.onlyIfEmpty, EndsHolds: true})
 		if err != nil {
 			return nil, err
 		}
