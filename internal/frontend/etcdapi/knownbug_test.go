@@ -76,7 +76,8 @@ func TestKnownBugAStockHolderWhoseLeaseOutlivesItsKeyIsNotTold(t *testing.T) {
 	})
 }
 
-func TestKnownBugAMutexsDeleteThatTheNetworkDelaysEndsALaterHold(t *testing.T) {
+// A proxy that answers pings itself leaves the replica nobody to ask, as does JSON.
+func TestKnownBugAMutexsDeleteThatAProxyDelaysEndsALaterHold(t *testing.T) {
 	play(t, func(s *scene) {
 		lease := s.briefLease()
 		unlock := &pb.DeleteRangeRequest{Key: s.enterByMutex(lease).won.Leader.Key}
@@ -134,30 +135,13 @@ func TestKnownBugAHolderThatCallsAgainBehindAKeyThatCameBackPassesForAWaiter(t *
 	})
 }
 
-// If the disks were old, the key between them has had the lock.
-func TestKnownBugAHolderAheadOfAStockWaiterCanRepeatALostToken(t *testing.T) {
-	play(t, func(s *scene) {
-		lease := s.briefLease()
-		s.enter(lease)
-		between := s.put("x/between", "")
-		s.enterByMutex(s.briefLease())
-		s.group.RollCall(0)
-		s.unlockKey([]byte("x/between"))
-		again := s.enter(lease)
-		var wrong error
-		if time.Sleep(2 * briefTTL); again.holds() && again.won.Leader.Rev == between {
-			wrong = errors.New("it has won with a token that may have been given out")
-		}
-		knownbug.Shows(s, wrong)
-	})
-}
-
-func TestKnownBugObserversSeeAStockCandidateDuringTheGraceOfABlackout(t *testing.T) {
+// If clientv3's Observe finds no key, it takes the first that its watch shows for the leader's.
+func TestKnownBugAStockObserverOfAnEmptyElectionSeesACandidateDuringTheGraceOfABlackout(t *testing.T) {
 	play(t, func(s *scene) {
 		s.group.RollCall(0)
 		var wrong error
-		if !s.enterByRecipe(s.briefLease()).done.Load() && s.holder(0) != nil {
-			wrong = errors.New("it is named as the leader before it has won")
+		if len(s.askLeader()) == 0 && !s.enterByRecipe(s.briefLease()).done.Load() && s.holder(0) != nil {
+			wrong = errors.New("its key is put before it has won")
 		}
 		knownbug.Shows(s, wrong)
 	})

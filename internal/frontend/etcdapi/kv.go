@@ -19,6 +19,9 @@ func (s *Service) readKeys(ctx context.Context, translate func() *v1.Request) (*
 	if request := translate(); queue.MayAwait(request.GetRange()) {
 		response, err := s.queues().AwaitByRecipe(ctx, keep(ctx, request, translate).GetRange())
 		return response, s.worded(ctx, err)
+	} else if queue.MayAskLeader(request.GetRange()) {
+		response, err := s.queues().AwaitLeader(ctx, keep(ctx, request, translate).GetRange(), true)
+		return response, s.worded(ctx, err)
 	}
 	return s.relay(ctx, translate)
 }

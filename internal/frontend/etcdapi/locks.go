@@ -82,10 +82,14 @@ func (s *Service) resign(ctx context.Context, r *queuepb.ProclaimRequest) (*queu
 
 func (s *Service) leader(ctx context.Context, r *queuepb.LeaderRequest) (*queuepb.LeaderResponse, error) {
 	response, err := s.frontAt(ctx, r.Name, 0)
-	if err == nil && len(response.GetRange().GetKvs()) == 0 {
-		err = errNoLeader
+	if err != nil {
+		return nil, err
 	}
-	return s.showLeader(ctx, response, err)
+	pause, err := s.queues().UntilLeads(ctx, r.Name, response, false)
+	if pause > 0 || len(response.GetRange().GetKvs()) == 0 {
+		return nil, errNoLeader
+	}
+	return s.showLeader(ctx, response, s.worded(ctx, err))
 }
 
 func (s *Service) frontAt(ctx context.Context, name []byte, revision int64) (*v1.Response, error) {
@@ -94,6 +98,18 @@ func (s *Service) frontAt(ctx context.Context, name []byte, revision int64) (*v1
 		front.Revision = revision
 		return &v1.Request{Op: &v1.Request_Range{Range: front}}
 	})
+}
+
+// leaderAt is frontAt, unless that key waits out a loss. It then waits too, and returns the front as it is afterwards.
+func (s *Service) leaderAt(ctx context.Context, name []byte, revision int64) (front *v1.Response, waited bool, err error) {
+	if front, err = s.frontAt(ctx, name, revision); err != nil {
+		return nil, false, err
+	}
+	pause, err := s.queues().UntilLeads(ctx, name, front, false)
+	if pause > 0 {
+		front, err = s.queues().AwaitLeader(ctx, queue.Front(name), false)
+	}
+	return front, pause > 0, s.worded(ctx, err)
 }
 
 func (s *Service) showLeader(ctx context.Context, front *v1.Response, err error) (*queuepb.LeaderResponse, error) {
@@ -114,14 +130,20 @@ func (s *Service) observe(stream duplex[queuepb.LeaderRequest, queuepb.LeaderRes
 		return streamError(ctx, err)
 	}
 	ignoreRest(stream)
-	var sent int64
+	var sent, skipped int64
 	// While there is a leader, only an event on its key can change the front. If this copy of that
 	// key is damaged, the next event has it read again.
 	var leaderKey []byte
 	var leaderSum checksum.Hash
 	nameSum := checksum.Of(request.Name)
 	look := func(revision int64) error {
-		front, err := s.frontAt(ctx, request.Name, revision)
+		if revision <= skipped {
+			return nil
+		}
+		front, waited, err := s.leaderAt(ctx, request.Name, revision)
+		if waited {
+			skipped = int64(front.GetHeader().GetIndex())
+		}
 		leader, err := s.showLeader(ctx, front, err)
 		if checksum.Of(request.Name) != nameSum {
 			return watch.ErrDamaged

@@ -2,8 +2,6 @@ package etcdapi
 
 import (
 	"bytes"
-	"context"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,9 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-
-	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
 // playEntrances plays a scene for each way into a queue, with each kind of loss, and with and without its history.
@@ -132,32 +127,6 @@ func TestKeyThatALossLeftAheadOfASilentOneIsRefusedOnceAndThenGoesToTheBack(t *t
 	})
 }
 
-func TestHolderThatCallsAgainAfterABlackoutKeepsItsPlaceAheadOfAnyThatWait(t *testing.T) {
-	mutex := func(s *scene) *contender { return s.enterByMutex(s.briefLease()) }
-	for name, first := range map[string]func(*scene) *contender{
-		"a mutex": mutex, "a Lock": func(s *scene) *contender { return s.enterLock(s.briefLease()) }, "one that leaves": mutex,
-	} {
-		for _, compacted := range []bool{false, true} {
-			play(t, func(s *scene) {
-				lease := s.briefLease()
-				s.enter(lease)
-				next, last := first(s), mutex(s)
-				if s.group.RollCall(0); name == "one that leaves" {
-					next.giveUp()
-					s.unlockKey(must(s.Range(s.Context(), &pb.RangeRequest{Key: []byte("x/"), RangeEnd: []byte("x0"), SortTarget: pb.RangeRequest_CREATE})).Kvs[1].Key)
-				}
-				if s.put("other", ""); compacted {
-					s.compact()
-				}
-				again := s.enter(lease)
-				if time.Sleep(2 * briefTTL); !again.holds() || next.holds() || last.done.Load() || s.enter(lease).won.GetLeader().GetRev() != s.holder(0).CreateRevision {
-					s.Errorf("ahead of %s it got %v, %v", name, again.won, again.err)
-				}
-			})
-		}
-	}
-}
-
 func TestWaiterWithALongerTTLMakesWayDuringItsGrace(t *testing.T) {
 	play(t, func(s *scene) {
 		lease := s.briefLease()
@@ -171,46 +140,10 @@ func TestWaiterWithALongerTTLMakesWayDuringItsGrace(t *testing.T) {
 	})
 }
 
-func TestObserversSeeNoLeaderDuringTheGraceOfAReset(t *testing.T) {
-	play(t, func(s *scene) {
-		s.group.NewEpoch(true)
-		if s.enterByRecipe(s.briefLease()); s.holder(0) != nil {
-			s.Error(s.holder(0))
-		}
-	})
-}
-
-func TestStockMutexThatLocksAgainAfterALossKeepsItsKeyWhileOthersWait(t *testing.T) {
-	for loss, lose := range losses {
-		b := newBackend(t)
-		ctx, client := stockClient(t, b)
-		holder, waiter, waited := concurrency.NewMutex(session(t, client), "x"), concurrency.NewMutex(session(t, client), "x"), make(chan error, 1)
-		must(0, holder.Lock(ctx))
-		go func() { waited <- waiter.Lock(ctx) }()
-		for !isNoted(ctx, b) {
-			time.Sleep(time.Millisecond)
-		}
-		lose(b)
-		passGrace(ctx, client, b)
-		if err := holder.TryLock(ctx); err != nil || !must(client.Txn(ctx).If(holder.IsOwner()).Commit()).Succeeded {
-			t.Fatalf("after %s the holder's key was deleted: %v", loss, err)
-		}
-		if len(waited) > 0 && (<-waited == nil || loss == "a blackout") { // a reset ends its watch
-			t.Errorf("after %s the waiter does not wait", loss)
-		}
-	}
-}
-
 func session(t *testing.T, client *clientv3.Client) *concurrency.Session {
 	s := must(concurrency.NewSession(client))
 	t.Cleanup(s.Orphan)
 	return s
-}
-
-// isNoted reports whether a recipe has been seen to wait.
-func isNoted(ctx context.Context, b backend.Backend) bool {
-	all := &v1.Request{Op: &v1.Request_Range{Range: &v1.RangeRequest{Key: []byte("x/"), RangeEnd: []byte("x0"), QueuedAt: true}}}
-	return slices.ContainsFunc(must(backend.Ask(ctx, b, all)).GetRange().Kvs, func(kv *v1.KeyValue) bool { return kv.QueuedAt != 0 })
 }
 
 func TestStockElectionThatCampaignsAgainAfterALossGetsANewToken(t *testing.T) {
@@ -254,7 +187,12 @@ func TestNoLossChangesARegistrationAndNoBlackoutHoldsItUp(t *testing.T) {
 				before, began := s.holder(0), time.Now()
 				lose(s.group)
 				again, other := must(s.Txn(s.Context(), txn)), must(s.Txn(s.Context(), recipe(s.briefLease(), false)))
-				if again.Succeeded || len(again.Responses) != 1 || !proto.Equal(s.holder(0), before) || !other.Succeeded || time.Since(began) > 0 != (loss == "a reset") {
+				inTime := time.Since(began) == 0
+				if loss == "a reset" {
+					inTime = time.Since(began) >= briefTTL && time.Since(began) <= briefTTL+2*time.Second
+				}
+				if again.Succeeded || len(again.Responses) != 1 || !proto.Equal(s.holder(0), before) || !other.Succeeded || !inTime ||
+					again.Responses[0].GetResponseRange().Kvs[0].CreateRevision != before.CreateRevision {
 					s.Errorf("%v after %s the key is %v, and the answer %v", time.Since(began), loss, s.holder(0), again)
 				}
 			})

@@ -72,7 +72,7 @@ func isOdd(request *v1.Request) bool {
 	if txn := request.GetTxn(); txn != nil {
 		return queue.PlaceOf(txn) != nil || slices.ContainsFunc(txn.Compare, namesProducer)
 	}
-	return queue.MayUnlock(request.GetDeleteRange()) || queue.MayAwait(request.GetRange())
+	return queue.MayUnlock(request.GetDeleteRange()) || queue.MayAwait(request.GetRange()) || queue.MayAskLeader(request.GetRange())
 }
 
 func (q *quickCall) Step() {

@@ -338,9 +338,10 @@ func TestKeyThatAResetLeftAheadOfOthersGoesToTheBack(t *testing.T) {
 		s.postf("lock", lockBody, first, 0).has(`"held":true`)
 		s.postf("lock", lockBody, second, 0).has(`"held":false`)
 		s.group.NewEpoch(true)
-		for range 15 {
+		for range 65 {
 			s.postf("lock", lockBody, first, 1000).has(`"held":false`)
 			s.postf("lease/renew", `{"lease":%q}`, first)
+			s.postf("lease/renew", `{"lease":%q}`, second)
 		}
 		s.postf("unlock", `{"name":"l","lease":%q}`, second)
 		s.postf("lock", lockBody, first, 0).has(`"held":true`, `"token":"1005"`)

@@ -18,10 +18,11 @@ import (
 // So does a mutex that has to wait. Only that read shows that an election's key is a place in a queue, so the group notes it
 // on the key. After a loss it also shows that a key still waits.
 
-// beforeAnyLoss is the note that says no more than that a key is a place.
+// beforeAnyLoss is the note that says no more than that a key is a place. Any other below the key's own revision is that of
+// the key which it first waited behind. The index of a loss says that the lock did not get past the key in the lost writes.
 const beforeAnyLoss = 1
 
-// ErrStaleToken is the error of such a read if its key is stale, and was not known to be a place.
+// ErrStaleToken is the error of such a read if its key is stale, and cannot keep its token, or may have been lost.
 var ErrStaleToken = errors.New("an epoch may have lost writes since this key joined its queue: ask again, to get a new token")
 
 // MayAwait reports whether a read has the form of that one.
@@ -53,8 +54,8 @@ func (q Queues) AwaitByRecipe(ctx context.Context, r *v1.RangeRequest) (*v1.Resp
 
 func (q Queues) tryAwait(ctx context.Context, p *Place) (*v1.Response, error) {
 	response, err := q.txn(ctx, func() *v1.TxnRequest {
-		own := Front(p.Name)
-		own.MinCreateRevision, own.MaxCreateRevision, own.QueuedAt = p.revision, p.revision, true
+		own := notedFront(p.Name)
+		own.MinCreateRevision, own.MaxCreateRevision = p.revision, p.revision
 		return &v1.TxnRequest{Success: []*v1.Op{{Op: &v1.Op_Range{Range: ahead(p.Name, p.revision)}}, {Op: &v1.Op_Range{Range: own}}}}
 	})
 	if err != nil {
@@ -62,23 +63,33 @@ func (q Queues) tryAwait(ctx context.Context, p *Place) (*v1.Response, error) {
 	}
 	before, found := response.GetTxn().Results[0].GetRange(), response.GetTxn().Results[1].GetRange().GetKvs()
 	response = &v1.Response{Header: response.Header, Result: &v1.Response_Range{Range: before}}
+	waits := len(before.GetKvs()) > 0
 	if len(found) == 0 || found[0].Lease == 0 || !bytes.Equal(found[0].Key, Stem(p.Name, found[0].Lease)) {
-		if p.Lease != 0 { // it has gone while this read waited, and an election would not look
+		// An election does not look for its own key.
+		if p.Lease != 0 { // it has gone while this read waited
 			return nil, v1.Error_ERROR_KEY_NOT_FOUND
+		} else if len(found) > 0 || waits {
+			return response, nil
+		}
+		loss, err := q.lastLoss(ctx, response.Header.Epoch)
+		if err != nil || p.revision > 0 && p.revision <= loss {
+			return nil, cmp.Or(err, ErrStaleToken)
 		}
 		return response, nil
 	}
 	p.amend(func() { p.Lease = found[0].Lease })
 	loss, err := q.lastLoss(ctx, response.Header.Epoch)
-	noted, stale, waits := found[0].QueuedAt, p.revision <= loss, len(before.GetKvs()) > 0
+	noted, stale := found[0].QueuedAt, p.revision <= loss
 	switch {
 	case err != nil:
 	case noted == 0 && stale:
 		err = cmp.Or(q.note(ctx, p, beforeAnyLoss), ErrStaleToken)
+	case noted == 0 && waits:
+		err = q.note(ctx, p, before.Kvs[0].CreateRevision)
 	case noted == 0:
 		err = q.note(ctx, p, beforeAnyLoss)
-	case stale && waits && noted < loss: // It has waited throughout, since a transaction would have renewed it.
-		err = q.note(ctx, p, loss)
+	case stale && waits && noted < loss:
+		err = q.vouch(ctx, p, before.Kvs[0], noted, loss)
 	}
 	switch {
 	case err == v1.Error_ERROR_DENIED: // so the key is not the caller's
@@ -95,6 +106,37 @@ func (q Queues) tryAwait(ctx context.Context, p *Place) (*v1.Response, error) {
 		return nil, nil
 	}
 	return response, nil
+}
+
+// vouch notes that the second key of a queue has waited throughout a loss: a transaction would have renewed it.
+// That proves nothing if a key between the two has left since. That one may have had the lock, and no higher token
+// need be free below this key's. So if the first asks for way, this one goes to the back, and its client must ask for its new token.
+func (q Queues) vouch(ctx context.Context, p *Place, before *v1.KeyValue, noted, loss int64) error {
+	front, err := q.read(ctx, func() *v1.RangeRequest { return notedFront(p.Name) })
+	if err != nil || !bytes.Equal(front.GetKey(), before.Key) || front.QueuedAt >= loss {
+		return err
+	}
+	adjacent := before.CreateRevision == p.revision-1 || noted != beforeAnyLoss && noted <= before.CreateRevision
+	if !adjacent {
+		then, err := q.read(ctx, func() *v1.RangeRequest {
+			last := ahead(p.Name, p.revision)
+			last.Revision = loss
+			return last
+		})
+		if adjacent = bytes.Equal(then.GetKey(), before.Key); err != nil && err != v1.Error_ERROR_COMPACTED {
+			return err
+		}
+	}
+	if adjacent {
+		return q.note(ctx, p, loss)
+	} else if before.AsksForWay(p.revision) && before.ModRevision > loss {
+		r := renewal{Queues: q, p: p, loss: loss}
+		if err := r.giveWay(ctx); err != nil && err != errPlaceLost {
+			return err
+		}
+		return ErrStaleToken
+	}
+	return nil
 }
 
 func (q Queues) note(ctx context.Context, p *Place, index int64) error {

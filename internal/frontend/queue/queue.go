@@ -51,6 +51,22 @@ func Front(name []byte) *v1.RangeRequest {
 	}
 }
 
+// notedFront also reads that key's note, and the TTL of its lease.
+func notedFront(name []byte) *v1.RangeRequest {
+	front := Front(name)
+	front.QueuedAt = true
+	return front
+}
+
+// read returns the first key that a range finds, if any.
+func (q Queues) read(ctx context.Context, keys func() *v1.RangeRequest) (*v1.KeyValue, error) {
+	response, err := q.do(ctx, func() *v1.Request { return &v1.Request{Op: &v1.Request_Range{Range: keys()}} })
+	if found := response.GetRange().GetKvs(); len(found) > 0 {
+		return found[0], err
+	}
+	return nil, err
+}
+
 // ahead reads the last key of a queue that is from before a revision.
 func ahead(name []byte, revision int64) *v1.RangeRequest {
 	last := Front(name)

@@ -16,6 +16,9 @@ import (
 // A key at the head waits for so long for the next to make way, and looks at such intervals.
 const contestFor, contestInterval = 2 * longestGracePause, 100 * time.Millisecond
 
+// longestLapse is the longest TTL, in seconds, of a next key for whose end it also waits.
+const longestLapse = 300
+
 // lastLoss returns the index at which the last such epoch opened, or zero.
 func (q Queues) lastLoss(ctx context.Context, epoch uint64) (int64, error) {
 	if epoch == 1 {
@@ -42,7 +45,7 @@ func (r *renewal) run(ctx context.Context, mayHaveWonSince bool) error {
 	if err != nil {
 		return err
 	}
-	mayHold := !r.p.waited && (mayHaveWonSince || len(opened) == 0 || bytes.Equal(opened[0].Key, r.p.key()) || r.p.revision == r.loss)
+	mayHold := !r.p.waited && (mayHaveWonSince || opened == nil || bytes.Equal(opened.Key, r.p.key()) || r.p.revision == r.loss)
 	for next, since := int64(0), time.Now(); ; {
 		stale, err := r.staleFront(ctx)
 		switch {
@@ -55,13 +58,16 @@ func (r *renewal) run(ctx context.Context, mayHaveWonSince bool) error {
 		case len(stale) == 1:
 			// The epoch's own index is above every lost token, and below the keys that have come since.
 			return r.move(ctx, func() *v1.Op { return choice(r.p.isLast(), r.anew(0), r.anew(r.loss)) })
-		case stale[1].QueuedAt >= r.loss: // The next in line has waited throughout, so the lock never got as far as that.
-			if highest := stale[1].CreateRevision - 1; highest > r.p.revision {
-				return r.move(ctx, func() *v1.Op { return r.anew(highest) })
-			}
-			r.Warnings.drop(r.p, r.loss)
+		case stale[0].QueuedAt >= r.loss:
 			return nil
-		case r.put != nil:
+		case stale[1].QueuedAt >= r.loss: // The next in line has waited throughout, so the lock never got as far as that.
+			return r.keep(ctx, stale[1])
+		}
+		mayLapse, err := r.mayLapse(ctx, stale[1])
+		switch {
+		case err != nil:
+			return err
+		case r.put != nil || mayLapse && r.Warnings.has(r.p, r.loss):
 		case r.Warnings.has(r.p, r.loss) && r.p.settled == 0: // a client that polls gives the others until the grace is over
 			if err := r.awaitGrace(ctx, r.p); err != nil {
 				return err
@@ -76,7 +82,7 @@ func (r *renewal) run(ctx context.Context, mayHaveWonSince bool) error {
 		}
 		if stale[1].CreateRevision != next {
 			next, since = stale[1].CreateRevision, time.Now()
-		} else if time.Since(since) >= contestFor {
+		} else if time.Since(since) >= contestFor && !mayLapse {
 			return r.refuse()
 		}
 		if err := r.p.pause(ctx, contestInterval); err == ErrWaiting {
@@ -104,17 +110,40 @@ func (r *renewal) refuse() error {
 	return ErrContested
 }
 
-// frontAtLoss returns the first key that the epoch opened with, or none if that revision is compacted.
-func (r *renewal) frontAtLoss(ctx context.Context) ([]*v1.KeyValue, error) {
-	response, err := r.do(ctx, func() *v1.Request {
+// frontAtLoss returns the first key that the epoch opened with, or nil if that revision is compacted.
+func (r *renewal) frontAtLoss(ctx context.Context) (*v1.KeyValue, error) {
+	front, err := r.read(ctx, func() *v1.RangeRequest {
 		front := Front(r.p.Name)
 		front.Revision = r.loss
-		return &v1.Request{Op: &v1.Request_Range{Range: front}}
+		return front
 	})
 	if err == v1.Error_ERROR_COMPACTED {
 		return nil, nil
 	}
-	return response.GetRange().GetKvs(), err
+	return front, err
+}
+
+// mayLapse reports whether a key's lease may still run out without having been renewed since the loss.
+// Its client may be dead, or not have found the group again.
+func (r *renewal) mayLapse(ctx context.Context, kv *v1.KeyValue) (bool, error) {
+	if kv.LeaseTtl <= 0 || kv.LeaseTtl > longestLapse {
+		return false, nil
+	}
+	response, err := r.epochs(ctx, nil)
+	return response.GetEpochs().GraceLeft(time.Duration(kv.LeaseTtl)*time.Second+longestGracePause) > 0, err
+}
+
+// keep gives a key that holds the lock the highest token below the next key's, and notes that it need not ask again.
+func (r *renewal) keep(ctx context.Context, next *v1.KeyValue) error {
+	r.Warnings.drop(r.p, r.loss)
+	if highest := next.CreateRevision - 1; highest > r.p.revision {
+		return r.move(ctx, func() *v1.Op {
+			op := r.anew(highest)
+			op.GetPut().QueuedAt = r.loss
+			return op
+		})
+	}
+	return r.note(ctx, r.p, r.loss)
 }
 
 // staleFront returns the first one or two stale keys. One of the epoch's own index counts, since a repair can give that to several.

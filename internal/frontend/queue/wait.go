@@ -210,7 +210,7 @@ func (q Queues) ownKeyOrGrace(ctx context.Context, p *Place) (*v1.KeyValue, erro
 // joining puts the place's key, or else reads those that may be its lease's.
 func (p *Place) joining(seen int64) *v1.TxnRequest {
 	near := around(Stem(p.Name, p.Lease))
-	put := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease}}}
+	put := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease, QueuedAt: beforeAnyLoss}}}
 	absent := createdAt(near.Key, seen+1)
 	absent.RangeEnd, absent.Relation = near.RangeEnd, v1.Relation_RELATION_LESS
 	return &v1.TxnRequest{Compare: []*v1.Compare{absent}, Success: []*v1.Op{put}, Failure: []*v1.Op{{Op: &v1.Op_Range{Range: near}}}}

@@ -1,0 +1,81 @@
+package etcdapi
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
+)
+
+// These tests are of who counts as an election's leader after a loss.
+
+// askLeader is how clientv3's election does that.
+func (s *scene) askLeader() []*mvccpb.KeyValue {
+	return must(s.Range(s.Context(), recipe(0, true).Success[1].GetRequestRange())).Kvs
+}
+
+func TestObserversSeeNoLeaderDuringTheGraceOfAReset(t *testing.T) {
+	play(t, func(s *scene) {
+		s.group.NewEpoch(true)
+		if s.enterByRecipe(s.briefLease()); s.holder(0) != nil {
+			s.Error(s.holder(0))
+		}
+	})
+}
+
+func TestACandidateIsNamedOnlyAfterTheGraceOfABlackout(t *testing.T) {
+	play(t, func(s *scene) {
+		s.group.RollCall(0)
+		due, quitter, lease, early := time.Now().Add(briefTTL), s.briefLease(), s.briefLease(), s.watchElection()
+		s.enterByRecipe(quitter)
+		candidate, late := s.enterByRecipe(lease), s.watchElection()
+		s.release(quitter)
+		if _, err := s.leader(s.Context(), &queuepb.LeaderRequest{Name: []byte("x")}); err != errNoLeader || early.hears() != nil || late.hears() != nil {
+			s.Error("a leader is named within the grace")
+		}
+		if named := s.askLeader(); time.Now().Before(due) || time.Since(due) > 2*time.Second || named[0].Lease != lease {
+			s.Errorf("%v after the grace, a read names %v", time.Since(due), named)
+		}
+		for _, o := range []observer{early, late} {
+			if err := o.hears(fmt.Sprintf("x/%x=", lease)); err != nil || !candidate.holds() {
+				s.Error(err)
+			}
+		}
+		must(s.leader(s.Context(), &queuepb.LeaderRequest{Name: []byte("x")}))
+	})
+}
+
+func TestABlackoutHoldsUpNoReadOfAnEarlierLeaderOrOfARegistration(t *testing.T) {
+	play(t, func(s *scene) {
+		s.enterByRecipe(1)
+		s.group.RollCall(0)
+		began := time.Now()
+		must(s.Txn(s.Context(), recipe(2, false)))
+		must(s.leader(s.Context(), &queuepb.LeaderRequest{Name: []byte("x")}))
+		leader := s.askLeader()
+		must(s.LeaseRevoke(s.Context(), &pb.LeaseRevokeRequest{ID: 1}))
+		if registered := s.askLeader(); leader[0].Lease != 1 || registered[0].Lease != 2 || time.Since(began) > 0 {
+			s.Error(leader, registered, time.Since(began))
+		}
+	})
+}
+
+func TestACandidateWhoseKeyALossTookDoesNotWin(t *testing.T) {
+	for loss, lose := range losses {
+		play(t, func(s *scene) {
+			joined := must(s.Txn(s.Context(), recipe(1, false))).Header.Revision
+			s.release(1) // which stands for the loss of its key
+			lose(s.group)
+			if err := s.awaitOlder(s.Context(), joined); status.Code(err) != codes.FailedPrecondition {
+				s.Errorf("after %s its read got %v", loss, err)
+			}
+			must(0, s.awaitOlder(s.Context(), s.put("other", "")))
+		})
+	}
+}

@@ -1,0 +1,67 @@
+package queue
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+)
+
+// A key can be at the head of its queue while its client waits out a loss. It is then no leader, since a forgotten one may be at work.
+
+// MayAskLeader reports whether a read has the form of that by which clientv3's election finds its leader.
+func MayAskLeader(r *v1.RangeRequest) bool {
+	name, ok := bytes.CutSuffix(r.GetKey(), []byte{'/'})
+	if !ok || r.SortTarget != v1.SortTarget_SORT_TARGET_CREATE {
+		return false
+	}
+	form := Front(name)
+	form.MayEndEarly = r.MayEndEarly
+	return proto.Equal(r, form)
+}
+
+// AwaitLeader runs such a read, once the key that it finds is not waiting out a loss.
+func (q Queues) AwaitLeader(ctx context.Context, r *v1.RangeRequest, mayBePlain bool) (*v1.Response, error) {
+	p := &Place{Claim: Claim{Name: r.Key[:len(r.Key)-1]}}
+	for p.checksum = p.sum(); ; {
+		response, err := q.do(ctx, func() *v1.Request { return &v1.Request{Op: &v1.Request_Range{Range: r}} })
+		if err != nil {
+			return nil, err
+		}
+		left, err := q.UntilLeads(ctx, p.Name, response, mayBePlain)
+		if !p.sound() {
+			return nil, errDamaged
+		} else if err != nil || left == 0 {
+			return response, err
+		}
+		access.MayLast(ctx)
+		if err := p.pause(ctx, left); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// UntilLeads takes the response to a read of a queue's front. It returns zero unless that key is
+// waiting out a loss, and otherwise how long to pause before asking again. If the keys may be plain, only one with a note counts.
+func (q Queues) UntilLeads(ctx context.Context, name []byte, front *v1.Response, mayBePlain bool) (time.Duration, error) {
+	found := front.GetRange().GetKvs()
+	if len(found) == 0 || front.Header.Epoch == 1 || !bytes.HasPrefix(found[0].Key, Stem(name, found[0].Lease)) {
+		return 0, nil
+	}
+	// The response is still to be shown, so these steps must not take its place in the call's custody.
+	custody := access.CustodyOf(ctx)
+	defer custody.Keep(access.Response, custody.Keep(access.Response, nil))
+	epochs, err := q.epochs(ctx, name)
+	if loss := epochs.GetEpochs().LastLoss(); err != nil || loss == 0 || uint64(found[0].CreateRevision) <= loss {
+		return 0, err
+	}
+	noted, err := q.read(ctx, func() *v1.RangeRequest { return &v1.RangeRequest{Key: found[0].Key, QueuedAt: true} })
+	if left := epochs.GetEpochs().GraceLeft(time.Duration(noted.GetLeaseTtl()) * time.Second); left > 0 && (!mayBePlain || noted.GetQueuedAt() != 0) {
+		return min(max(left, retryInterval), firstGracePause), nil
+	}
+	return 0, err
+}
