@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"fmt"
 	"net"
 
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
@@ -62,6 +63,23 @@ func (s callSender) Presence() backend.Presence {
 		return sender.Presence()
 	}
 	return backend.Waiting
+}
+
+// An Echoer is a Transport that can ask its client.
+type Echoer interface {
+	// Echo reports whether the client has shown that it still waited for the call after Echo began.
+	Echo(ctx context.Context) bool
+}
+
+var errNoEcho = fmt.Errorf("%w: its client has not shown that it still waits", backend.ErrRefused)
+
+// StillWanted refuses a call that its client may have given up before now, though no word of that has come.
+// It costs a round trip, and passes if the transport cannot ask.
+func StillWanted(ctx context.Context) error {
+	if echoer, ok := AddressOf(ctx).Transport.(Echoer); ok && !echoer.Echo(ctx) {
+		return errNoEcho
+	}
+	return nil
 }
 
 // ReleaseWithCall has the transport release bytes that are charged to the caller, once the call's

@@ -10,6 +10,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
 )
 
 // A lease's key in a queue begins with the stem NAME/LEASE. For Campaign and clientv3's recipes that
@@ -68,6 +69,9 @@ func (q Queues) Release(ctx context.Context, key []byte) (*v1.Response, error) {
 	response, err := q.txn(ctx, func() *v1.TxnRequest {
 		return &v1.TxnRequest{Success: []*v1.Op{{Op: &v1.Op_Range{Range: around(key)}}}}
 	})
+	if err == nil {
+		err = access.StillWanted(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -88,11 +92,11 @@ func MayUnlock(r *v1.DeleteRangeRequest) bool {
 
 // UnlockByRecipe runs such a deletion, and returns its response. Every hold of a mutex has the same key. So the
 // deletion names the hold that a read has found, and however late it is applied, it ends no later one.
-// That read ends while the client still waits, or the deletion would be refused: see backend.Sender.
+// That read ends while the client still waits, or the deletion is refused.
 func (q Queues) UnlockByRecipe(ctx context.Context, r *v1.DeleteRangeRequest) (*v1.Response, error) {
 	sum := checksum.OfBytes(r.Key)
 	read := func() *v1.TxnRequest {
-		return &v1.TxnRequest{Success: []*v1.Op{{Op: &v1.Op_Range{Range: &v1.RangeRequest{Key: r.Key, KeysOnly: true}}}}}
+		return &v1.TxnRequest{Success: []*v1.Op{{Op: &v1.Op_Range{Range: &v1.RangeRequest{Key: r.Key}}}}}
 	}
 	for txn := read; checksum.OfBytes(r.Key) == sum; {
 		response, err := q.txn(ctx, txn)
@@ -104,7 +108,11 @@ func (q Queues) UnlockByRecipe(ctx context.Context, r *v1.DeleteRangeRequest) (*
 			return &v1.Response{Header: response.Header, Result: &v1.Response_DeleteRange{DeleteRange: deleted}}, nil
 		}
 		for _, found := range result.GetRange().GetKvs() {
-			created = found.CreateRevision
+			if created = found.CreateRevision; bytes.HasSuffix(found.Key, Stem(nil, found.Lease)) {
+				if err := access.StillWanted(ctx); err != nil {
+					return nil, err
+				}
+			}
 		}
 		txn = func() *v1.TxnRequest {
 			fenced := Fenced(r.Key, created, &v1.Op{Op: &v1.Op_DeleteRange{DeleteRange: r}}).GetTxn()

@@ -42,6 +42,7 @@ type conn struct {
 	due, sending []*Call
 	known        known
 	pings        pings
+	echoes       echoes
 	hearing      hearing
 
 	// held is the charge for the buffers above, and the socket's.

@@ -115,7 +115,9 @@ func (c *conn) onFrame(frame http2.Frame) {
 		}
 		_ = c.loop.framer.WriteSettingsAck()
 	case *http2.PingFrame:
-		if !f.IsAck() && !c.pings.answer(c.loop, f.Data) {
+		if f.IsAck() {
+			c.echoes.hear(c.loop, f.Data)
+		} else if !c.pings.answer(c.loop, f.Data) {
 			c.goAway(http2.ErrCodeEnhanceYourCalm, "too_many_pings") // gRPC's clients know this text
 		}
 	}
