@@ -515,3 +515,17 @@ func TestTheLastKnownValueAgesAndIsNeverCurrent(t *testing.T) {
 		}
 	})
 }
+
+func TestALargeNumberedWriteLeavesASilentReplica(t *testing.T) {
+	play(t, func(s *scene, _ *driver) {
+		silent := -1
+		s.network.passOnly(func(p packet) bool {
+			if silent < 0 {
+				silent = p.endpoint
+			}
+			return p.endpoint != silent
+		})
+		// At the slowest rate that a client allows for, this write would take longer than the call has.
+		s.connect("client", 15*time.Second).want("put k "+strings.Repeat("x", 1_000_000)+" 1", "ok")
+	})
+}

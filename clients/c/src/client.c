@@ -75,11 +75,29 @@ kh_status khi_await(struct call *call) {
     return call->outcome.status;
 }
 
+/* Silence after such a request may be that of a thin link. So a small one first finds a replica that answers. */
+static bool is_large(const cJSON *request) {
+    size_t size = 0;
+    for (const cJSON *field = request ? request->child : NULL; field; field = field->next)
+        size += cJSON_IsString(field) ? strlen(field->valuestring) : 0;
+    return size > 64 << 10;
+}
+
 kh_status khi_ask(kh_client *client, const char *name, cJSON *request, enum kind kind, cJSON **reply) {
     struct call call;
-    khi_start(&call, client, name, request, kind, client->timeout);
-    kh_status status = khi_await(&call);
+    int64_t deadline = khi_now() + client->timeout;
     *reply = NULL;
+    if (kind == NUMBERED_WRITE && client->endpoints > 1 && is_large(request)) {
+        cJSON *small = khi_with_signed(cJSON_CreateObject(), "after", INT64_MAX), *answer;
+        kh_status found = khi_ask(client, "epochs", small, HARMLESS, &answer);
+        cJSON_Delete(answer);
+        if (found != KH_OK) {
+            cJSON_Delete(request);
+            return found;
+        }
+    }
+    khi_start(&call, client, name, request, kind, deadline - khi_now());
+    kh_status status = khi_await(&call);
     if (status == KH_OK) {
         *reply = call.reply;
         call.reply = NULL;

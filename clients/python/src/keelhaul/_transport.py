@@ -25,6 +25,9 @@ File = str | os.PathLike[str]
 
 MAX_REQUEST = 4 << 20
 SLOWEST_LINK = 64 << 10  # bytes a second
+# Silence after a larger request may be that of a thin link. So a small one first finds a replica that answers.
+LARGE_REQUEST = SLOWEST_LINK
+LAST_EPOCH = (1 << 63) - 1
 BASE64 = re.compile(r"[A-Za-z0-9+/=]+")  # A seal with other bytes could spoil every request that shows it.
 
 
@@ -131,7 +134,10 @@ class Transport:
             self.news.notify_all()
 
     def call(self, name: str, fields: Json, kind: Kind = Kind.HARMLESS) -> Json:
-        return self.timed_call(name, fields, self.timeout, kind)[0]
+        deadline = now() + self.timeout
+        if kind is Kind.NUMBERED_WRITE and len(self.addresses) > 1 and len(json.dumps(fields)) > LARGE_REQUEST:
+            self.call("epochs", {"after": str(LAST_EPOCH)})
+        return self.timed_call(name, fields, deadline - now(), kind)[0]
 
     def timed_call(self, name: str, fields: Json, timeout: float, kind: Kind = Kind.HARMLESS) -> tuple[Json, float]:
         """Return the reply, and when the attempt that got it began."""
