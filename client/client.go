@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -60,7 +61,8 @@ type Client struct {
 	config Config
 	dials  *dials
 
-	sequences sequences
+	sequences    sequences
+	watchedLocks atomic.Int32
 
 	// life ends at Close, which waits for the goroutines.
 	life       context.Context

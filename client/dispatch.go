@@ -32,6 +32,9 @@ func (c *Client) begin(ctx context.Context, request *pb.Request, awaited bool, d
 	}
 	now := time.Now()
 	call := &call{ctx: ctx, awaited: awaited, done: done, write: writes(request), renewal: request.GetLeaseRenew() != nil}
+	if !call.write && request.GetTxn() != nil {
+		call.renewal = ctx.Value(partOfRenewal{}) != nil
+	}
 	if _, limited := ctx.Deadline(); !limited {
 		call.deadline = now.Add(c.config.Timeout)
 	}
@@ -144,7 +147,7 @@ func (c *Client) answer(a *attempt, response *pb.Response, now time.Time) {
 	outran := c.hedge.settle(a, now) && !call.mayOvertake(now)
 	winner := a.connection.replica
 	c.finish(call, response, response.Err())
-	if outran {
+	if outran && winner != c.replicas.twin {
 		c.moveTo(winner, now)
 	}
 }

@@ -258,15 +258,24 @@ func (call *call) mayOvertake(now time.Time) bool {
 	return call.renewal && slices.ContainsFunc(call.attempts, func(a *attempt) bool { return a.connection.busy(now) })
 }
 
-// overtake copies such a renewal to one more replica, if that is due. It does not wait for its turn
+// overtake copies such a renewal to one more replica, or else to a second connection, if that is due. It does not wait for its turn
 // as the scout, which the large call may be.
 func (c *Client) overtake(call *call, now time.Time) {
 	copies := len(call.attempts)
 	gap := time.Duration(copies) * max(overtakeGap, c.hedge.patience())
-	if copies >= len(c.replicas.order) || now.Sub(call.attempts[copies-1].queued) < gap || !call.mayOvertake(now) {
+	if copies > len(c.replicas.order) || now.Sub(call.attempts[copies-1].queued) < gap || !call.mayOvertake(now) {
 		return
 	}
-	if to, _ := c.replicas.nextFor(call, now); to != nil {
+	has := func(one *replica) bool {
+		return slices.ContainsFunc(call.attempts, func(a *attempt) bool { return a.connection.replica == one })
+	}
+	to, _ := c.replicas.nextFor(call, now)
+	if to == nil || to.failures > 0 || has(to) {
+		if twin := c.replicas.twinOf(call.attempts[0].connection.replica); !has(twin) && twin.available(now) {
+			to = twin
+		}
+	}
+	if to != nil && !has(to) {
 		c.send(call, to, now)
 	}
 }

@@ -9,23 +9,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 )
 
-// Its renewals can go round the reply only by another replica.
-func TestKnownBugASlowReplyCostsALeaseToAClientWithOneEndpoint(t *testing.T) {
-	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
-		c := connect(t, g, over(g, link{bytesPerSecond: 100_000}))
-		do(t, connect(t, g), Put("plan", make([]byte, 1_000_000)))
-		lease, err := c.KeepLease(t.Context(), 2*time.Second)
-		if err != nil {
-			t.Fatal(err)
-		}
-		do(t, c, Get("plan"))
-		knownbug.Shows(t, knownbug.Only(t, lease.Err(), "no renewal was confirmed"))
-	})
-}
-
 func TestKnownBugAHolderLearnsLateThatItsKeyWasDeleted(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
-		first, rival := lock(t, connect(t, g), LockOptions{}), connect(t, g)
+		first, rival := lock(t, connect(t, g, over(g, link{delay: 100 * time.Millisecond})), LockOptions{}), connect(t, g)
+		time.Sleep(2 * time.Second)
 		do(t, rival, Delete(first.key))
 		var wrong error
 		if lock(t, rival, LockOptions{}); first.Err() == nil {

@@ -27,6 +27,8 @@ type Lease struct {
 	// a deletion can take the lock's key and spare its lease.
 	guard      *Condition
 	guardEpoch uint64
+	// unchecked is set from when a check begins until one passes.
+	unchecked bool
 	// renewedIn is the epoch of the latest renewal.
 	renewedIn uint64
 }
@@ -104,6 +106,9 @@ func (l *Lease) Revoke(ctx context.Context) error {
 	return nil
 }
 
+// partOfRenewal marks the context of a call that is as urgent as one.
+type partOfRenewal struct{}
+
 func (l *Lease) renew() {
 	asked := time.Now()
 	// The deadline tells the client how much it must hurry.
@@ -111,23 +116,24 @@ func (l *Lease) renew() {
 	l.client.Go(ctx, RenewLease(l.id), func(renewed Result, err error) {
 		cancel()
 		l.mutex.Lock()
-		guard, guardEpoch := l.guard, l.guardEpoch
+		guard := l.guard
+		// A busy group may refuse the check. So the renewal waits for it only in a new epoch, or if the last has not passed.
+		waits := err == nil && guard != nil && (renewed.Stamp.Epoch > l.guardEpoch || l.unchecked)
+		l.unchecked = l.unchecked || err == nil && guard != nil
 		l.renewedIn = max(l.renewedIn, renewed.Stamp.Epoch)
 		l.mutex.Unlock()
-		// Only in a new epoch does the renewal wait for the check, which a busy group may refuse.
-		waits := err == nil && guard != nil && renewed.Stamp.Epoch > guardEpoch
 		if !waits {
 			l.renewed(asked, err)
 		}
 		if err != nil || guard == nil {
 			return
 		}
-		l.client.Go(l.ctx, If(*guard), func(checked Result, err error) {
+		l.client.Go(context.WithValue(l.ctx, partOfRenewal{}, true), If(*guard), func(checked Result, err error) {
 			if err == nil && !checked.Succeeded {
-				l.end(fmt.Errorf("%w: the lock's key is gone, or behind another, in epoch %d", ErrLeaseLapsed, checked.Stamp.Epoch))
-			} else if err == nil && waits {
+				l.loseLock(checked.Stamp)
+			} else if err == nil {
 				l.mutex.Lock()
-				if l.guard == guard {
+				if l.unchecked = false; waits && l.guard == guard {
 					l.guardEpoch = checked.Stamp.Epoch
 				}
 				l.mutex.Unlock()
@@ -137,6 +143,10 @@ func (l *Lease) renew() {
 			}
 		})
 	})
+}
+
+func (l *Lease) loseLock(at Stamp) {
+	l.end(fmt.Errorf("%w: the lock's key is gone, or behind another, in epoch %d", ErrLeaseLapsed, at.Epoch))
 }
 
 func (l *Lease) renewed(asked time.Time, err error) {

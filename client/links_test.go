@@ -342,3 +342,71 @@ func TestKnownBugLargeWritesThatAThinUplinkCannotCarryCostALease(t *testing.T) {
 		knownbug.MayShow(t, knownbug.Only(t, lease.Err(), "no renewal was confirmed"))
 	})
 }
+
+func TestASlowReplyCostsNoLeaseToAClientThatReachesOneReplica(t *testing.T) {
+	for _, endpoints := range []int{1, 3} {
+		simulate(t, endpoints, func(t *testing.T, g *nativetest.Group) {
+			c := connect(t, g, over(g, link{bytesPerSecond: 100_000}), refusing(g.Endpoints()[1:]...))
+			do(t, connect(t, g), Put("plan", make([]byte, 1_000_000)))
+			lease := keepLease(t, c, "k")
+			began := time.Now()
+			if do(t, c, Get("plan")); lease.Err() != nil || time.Since(began) > 11*time.Second {
+				t.Errorf("with %d endpoints the reply took %v, and the lease says %v", endpoints, time.Since(began), lease.Err())
+			}
+			time.Sleep(3 * spareLife)
+			c.mutex.Lock()
+			defer c.unlock()
+			if c.replicas.connections != 1 {
+				t.Errorf("%d connections stay open", c.replicas.connections)
+			}
+		})
+	}
+}
+
+func refusing(addresses ...string) func(*Config) {
+	return func(config *Config) {
+		dial := config.Dial
+		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if slices.Contains(addresses, address) {
+				return nil, net.ErrClosed
+			}
+			return dial(ctx, address)
+		}
+	}
+}
+
+// Only the first endpoint works again, and slowly. The second stays silent, and the third refuses.
+func TestAfterALongOutageWatchesSoonFindTheirOneSlowEndpoint(t *testing.T) {
+	for _, endpoints := range []int{1, 2, 3} {
+		for outage := 5 * time.Minute; outage < 10*time.Minute; outage += 37 * time.Second {
+			simulate(t, endpoints, func(t *testing.T, g *nativetest.Group) {
+				back := time.Now().Add(outage)
+				c := connect(t, g, func(config *Config) {
+					config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+						wait := watchSilence + time.Second
+						if time.Now().Before(back) || address != g.Endpoints()[0] {
+							wait = time.Hour
+						}
+						if err := sleep(ctx, wait); err != nil {
+							return nil, err
+						}
+						return g.Dial(ctx, address)
+					}
+				}, refusing(g.Endpoints()[min(2, endpoints):min(3, endpoints)]...))
+				writer := connect(t, g)
+				before := do(t, writer, Get("k")).Stamp
+				do(t, writer, Put("k", nil))
+				var watches []<-chan Change
+				for range [...]int{1, 12}[outage/time.Second%2] {
+					changes, _ := follow(t.Context(), c, Key("k"), before)
+					watches = append(watches, changes)
+					time.Sleep(7 * time.Second)
+				}
+				time.Sleep(time.Until(back) + time.Minute)
+				if slices.ContainsFunc(watches, func(changes <-chan Change) bool { return len(changes) == 0 }) {
+					t.Errorf("with %d endpoints, a watch is silent a minute after an outage of %v", endpoints, outage)
+				}
+			})
+		}
+	}
+}

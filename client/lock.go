@@ -82,7 +82,7 @@ func (l *Lock) queued() Condition { return Created(Key(l.key), Equal, l.token) }
 func (l *Lock) Until() time.Time { return l.lease.Until() }
 
 // Context ends when the lock may have been lost; see [Lease.Context]. If another client deletes
-// the lock's key, it ends just after the next renewal.
+// the lock's key, it ends when a watch shows that, or at the latest just after the next renewal.
 func (l *Lock) Context() context.Context { return l.lease.Context() }
 
 // Done is short for Context().Done().
@@ -148,11 +148,39 @@ func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) erro
 			}
 		default:
 			settled, err := l.settle(ctx, queue.Stamp.Epoch, grace)
-			if err != nil || settled && l.lease.guardWith(l.Held(), queue.Stamp.Epoch) {
-				return cmp.Or(err, l.lease.Err())
+			if err != nil {
+				return err
+			} else if settled && l.lease.guardWith(l.Held(), queue.Stamp.Epoch) {
+				go l.endOnDeletion()
+				return l.lease.Err()
 			}
 		}
 	}
+}
+
+const (
+	// watchAfter spares brief holds the cost of a watch.
+	watchAfter = 250 * time.Millisecond
+	// maxWatchedLocks leaves room for the program's own watches.
+	maxWatchedLocks = 256
+)
+
+// endOnDeletion watches the lock's key. If it cannot, the check after each renewal still finds that gone.
+func (l *Lock) endOnDeletion() {
+	if l.client.watchedLocks.Add(1) <= maxWatchedLocks {
+		for ctx := l.lease.ctx; sleep(ctx, watchAfter) == nil; {
+			found, err := l.client.Do(ctx, If(l.queued()))
+			if err == nil && !found.Succeeded {
+				l.lease.loseLock(found.Stamp)
+			} else if err == nil {
+				err = l.awaitChange(ctx, l.key, found.Stamp)
+			}
+			if err != nil && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrBusy) {
+				break
+			}
+		}
+	}
+	l.client.watchedLocks.Add(-1)
 }
 
 // mustMakeWay reports whether the key ahead asks for that, and this one is from before the last loss.

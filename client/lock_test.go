@@ -459,3 +459,54 @@ func TestARestoreEndsTheRenewalsOfAHolderWhoseKeyItDrops(t *testing.T) {
 		}
 	})
 }
+
+func TestAHolderNeedsNoRenewalToLearnThatItsLockWasBroken(t *testing.T) {
+	for _, breaks := range []func(*Lock) Op{
+		func(l *Lock) Op { return Delete(l.key) }, func(l *Lock) Op { return RevokeLease(l.lease.id) },
+	} {
+		for _, held := range []time.Duration{0, time.Second, time.Minute} {
+			simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+				l := lock(t, connect(t, g), LockOptions{TTL: time.Hour})
+				if time.Sleep(held); held == time.Minute {
+					g.NewEpoch(false)
+				}
+				do(t, connect(t, g), breaks(l))
+				if time.Sleep(time.Second); !errors.Is(l.Err(), ErrLeaseLapsed) {
+					t.Errorf("after %v the lock says %v", held, l.Err())
+				}
+			})
+		}
+	}
+}
+
+// refusesReads is a group that runs only writes.
+type refusesReads struct{ backend.Backend }
+
+func (b refusesReads) Submit(request backend.Request, done func(backend.Reply, error)) {
+	if request.ReadOnly {
+		done(backend.Reply{Wrapped: pb.WrapResponse(&pb.Response{Error: pb.Error_ERROR_BUSY}, request.Wrapped)}, nil)
+	} else {
+		b.Backend.Submit(request, done)
+	}
+}
+
+func TestAHolderWhoseCallsAreRefusedLearnsThatItsKeyIsGone(t *testing.T) {
+	for _, checksToo := range []bool{false, true} {
+		simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+			c, within := connect(t, g), 1500*time.Millisecond
+			c.watchedLocks.Store(maxWatchedLocks)
+			held := lock(t, c, LockOptions{TTL: 3 * time.Second})
+			if do(t, c, Delete(held.key)); checksToo {
+				g.Set(faults{Instead: refusesReads{g.Backend}})
+				within += 3 * time.Second
+			} else {
+				g.Set(faults{Instead: overBudget{g.Backend}})
+				start(t.Context(), c, Put("k", make([]byte, 2<<10)), maxRefused)
+			}
+			if time.Sleep(within); !errors.Is(held.Err(), ErrLeaseLapsed) {
+				t.Errorf("after %v the lock says %v", within, held.Err())
+			}
+			g.Set(faults{})
+		})
+	}
+}

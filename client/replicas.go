@@ -35,6 +35,9 @@ type replicas struct {
 	// told that the certificate is revoked, or zero.
 	made, rebuffed uint64
 
+	// twin, if set, stands for one of the endpoints, and is in no rank. Its connection is for renewals to overtake on.
+	twin *replica
+
 	homing homing
 	// relieved is when it last left a home that was under repair.
 	relieved time.Time
@@ -89,6 +92,22 @@ func (r *replicas) forsake(one *replica, now time.Time) {
 	if r.homing.favourite == one {
 		r.homing = homing{favourite: r.order[0]}
 	}
+}
+
+func (r *replicas) twinOf(one *replica) *replica {
+	if r.twin == nil || r.twin.connection == nil && r.twin.address != one.address {
+		r.twin = &replica{address: one.address, learned: one.learned}
+	}
+	return r.twin
+}
+
+// all returns a copy of the order, and then the twin.
+func (r *replicas) all() []*replica {
+	all := slices.Clone(r.order)
+	if r.twin != nil {
+		all = append(all, r.twin)
+	}
+	return all
 }
 
 func (r *replicas) firstRested() time.Time {

@@ -1,6 +1,9 @@
 package client
 
 import (
+	"context"
+	"errors"
+	"math"
 	"sync"
 	"time"
 )
@@ -51,18 +54,33 @@ func (v *vigil) stop(gotAnywhere bool) {
 }
 
 // silence is how long to wait without a byte. After a majority of silent replicas the link may be to
-// blame, so the next gets the longest wait. Only that one does: the group may have been down instead,
-// and a minority that stays silent must not cost that wait for each of its replicas.
+// blame, so the next gets the longest wait.
 func (v *vigil) silence() time.Duration {
-	endpoints := len(v.client.config.Endpoints)
-	every := endpoints/2 + 1
-	if v.passed > endpoints*every {
-		every = 11 // a prime above any group's size, or the turn could always fall on the same replicas
-	}
-	if v.passed > 0 && v.passed%every == 0 {
+	if v.passed >= v.majority() {
 		return watchSilence << 2
 	}
 	return watchSilence << min(v.stalls, 2)
+}
+
+func (v *vigil) majority() int { return len(v.client.config.Endpoints)/2 + 1 }
+
+// search has a call find a replica that answers, if even the longest wait was in vain. A call waits
+// for several replicas at once, so it can be patient with each.
+func (v *vigil) search(ctx context.Context) (found bool) {
+	v.mutex.Lock()
+	lost := v.passed > v.majority()
+	if v.mutex.Unlock(); !lost {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, 3*deadAfter)
+	defer cancel()
+	if _, _, err := v.client.epochsAfter(ctx, math.MaxUint64); errors.Is(err, ErrUnavailable) {
+		return false
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.passed = v.majority()
+	return true
 }
 
 func (v *vigil) check() {

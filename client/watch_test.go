@@ -14,7 +14,6 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 )
 
@@ -198,32 +197,6 @@ func TestAWatchOnASecondSocketTakesNothingFromAnotherGroup(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
-}
-
-// The client goes round those of its endpoints that do not refuse at once. Any one of them may be the only one that works, slowly.
-func TestEveryEndpointGetsAWatchsLongestWaitInTheEnd(t *testing.T) {
-	for endpoints := 1; endpoints <= 9; endpoints++ {
-		for round := 1; round <= endpoints; round++ {
-			v, favoured := vigil{client: &Client{config: Config{Endpoints: make([]string, endpoints)}}}, map[int]bool{}
-			for v.passed = range 200 {
-				if v.silence() > watchSilence {
-					favoured[v.passed%round] = true
-				}
-			}
-			if len(favoured) < round {
-				t.Errorf("of %d endpoints %d are tried, and only %d ever get it", endpoints, round, len(favoured))
-			}
-		}
-	}
-}
-
-func TestKnownBugAfterALongOutageAWatchSeldomWaitsForItsOneSlowEndpoint(t *testing.T) {
-	v := vigil{client: &Client{config: Config{Endpoints: make([]string, 1)}}, passed: 12}
-	var wrong error
-	if wait := v.silence(); wait == watchSilence {
-		wrong = fmt.Errorf("after %d silent tries it still waits only %v", v.passed, wait)
-	}
-	knownbug.Shows(t, wrong)
 }
 
 func TestAQuietWatchKeepsItsConnection(t *testing.T) {
