@@ -13,4 +13,7 @@ etcd has no epochs, and does not compact a watch that is up to date.
 **Fix.** None that we know of in the replica. That an epoch ends every watch is [promised](../../docs/PROMISES.md) (P46), and a watch that went on would hide a rollback.
 Restart such candidates and observers after a new epoch.
 
+The cancellation would end if the client already knew that its stream had broken. So we built a replica that ends the stream with an error just after the compaction. Eight candidates of eight still hung, since the client acts on the first before it reads the second.
+By its source, it also hangs if it reconnects and its watch is refused. Only an event ends its wait, and that would have to be made up.
+
 **Test.** `TestKnownBugAnElectionOfNodeHangsAfterANewEpoch`, in `test/clients`.

@@ -11,4 +11,6 @@ etcd3gw reads a watch on a thread of its own, which passes on only events. An er
 [promised](../../docs/PROMISES.md) (P47), and clients that do resume would then be silent for as long as their replica is cut off. Nothing in a request tells etcd3gw from other programs in Python.
 Nor would an open stream outlast a new epoch, or the replacement of a worker.
 
+A line with both an error and a result would get past etcd3gw, and tell a client that reads errors. But the stream would have to stay open, and a program that uses the same library for HTTP and resumes when its stream ends would stay at a replica that is cut off. The promise is made to that one.
+
 **Test.** `TestKnownBugAWatchThatIgnoresErrorsIsSilentAfterAnOutage`.

@@ -21,8 +21,8 @@ All replicas boot with the same bytes. A stock client that holds a lock sends on
 3. *Remember the TTLs that a lock has had.* B may be its first user.
 4. *Have a restore keep B's key, or end B's lease.* A restore does know B. But it promises exactly the backup's keys and leases. A hidden key would never go, since a Resign of a missing key deletes nothing.
 
-**Choice.** No fix keeps the other promises, so the first two rows stay open. A restore [waits out B's TTL](../bugs/a-restore-forgot-a-holders-longer-ttl.md). In the third row A is refused, which is safe.
-In the fourth A wins, and B's call is not answered. That is safe unless B works on without the answer.
+**Choice.** No fix keeps the other promises, so the first two rows stay open. A restore [waits out B's TTL](../bugs/a-restore-forgot-a-holders-longer-ttl.md), and [refuses B's renewals](../bugs/a-restore-did-not-tell-a-stock-holder.md). In the third row A is refused, which is safe.
+In the fourth A wins, and B's call is not answered. That is safe unless B works on without the answer. To fail B's call would fail every waiter's, since all call again after a blackout.
 
 **Wrong guesses.** That a holder cannot both keep its place and get a higher token, and that waiters cannot be told from holders. [Both can be done](../bugs/stale-keys-had-three-rules.md).
 

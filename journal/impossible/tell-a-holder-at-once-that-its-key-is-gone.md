@@ -10,7 +10,7 @@ So only the group could prevent the overlap. But a deletion or a revocation is a
 **Options.** *A watch on the key* shortens the overlap while the holder is in touch, and does not end it. *Holding the next back* for the rest of the TTL would add that to every Unlock of a stock client.
 *A secret that only the holder has* would tell the two apart for our own clients. But clientv3's waiters win as soon as the key is gone, so the deletion itself would have to be refused, and etcd never refuses it.
 
-**Choice.** It stays as promised: the holder learns at its next renewal. Whoever breaks a lock relies on the token.
+**Choice.** The Go client watches the key. In Python and C, where a watch takes a connection, the holder learns at its next renewal. Whoever breaks a lock relies on the token.
 
 **Wrong guesses.** None.
 

@@ -15,6 +15,6 @@ The same holds between replicas. An origin that is paused just after its last lo
 
 **Choice.** A replica starts no write whose hang-up has reached its machine. The client was told that the outcome is unknown, so the history stays linearizable. Keelhaul's clients number their writes.
 
-**Wrong guesses.** None.
+**Wrong guesses.** That this covers a mutex's delete. That can be tied to one hold, and then [a ping is enough](../bugs/a-late-delete-ended-a-mutexs-next-hold.md), unless a proxy answers it.
 
-The expected failure is `TestKnownBugAMutexsDeleteThatTheNetworkDelaysEndsALaterHold`.
+The expected failure is `TestKnownBugAMutexsDeleteThatAProxyDelaysEndsALaterHold`.

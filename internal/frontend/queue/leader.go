@@ -54,7 +54,8 @@ func (q Queues) UntilLeads(ctx context.Context, name []byte, front *v1.Response,
 	}
 	// The response is still to be shown, so these steps must not take its place in the call's custody.
 	custody := access.CustodyOf(ctx)
-	defer custody.Keep(access.Response, custody.Keep(access.Response, nil))
+	intact := custody.Keep(access.Response, nil)
+	defer func() { custody.Keep(access.Response, intact) }()
 	epochs, err := q.epochs(ctx, name)
 	if loss := epochs.GetEpochs().LastLoss(); err != nil || loss == 0 || uint64(found[0].CreateRevision) <= loss {
 		return 0, err
