@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi/nativetest"
 )
 
@@ -377,6 +378,7 @@ func refusing(addresses ...string) func(*Config) {
 
 // Only the first endpoint works again, and slowly. The second stays silent, and the third refuses.
 func TestAfterALongOutageWatchesSoonFindTheirOneSlowEndpoint(t *testing.T) {
+	slow.Test(t)
 	for _, endpoints := range []int{1, 2, 3} {
 		for outage := 5 * time.Minute; outage < 10*time.Minute; outage += 37 * time.Second {
 			simulate(t, endpoints, func(t *testing.T, g *nativetest.Group) {
