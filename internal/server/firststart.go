@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"github.com/keelhaul/keelhaul/internal/config"
 )
@@ -27,7 +28,7 @@ func Found(c *config.Config) error {
 	if path, err := ticketPath(c); err == nil {
 		others, _ := filepath.Glob(filepath.Join(filepath.Dir(path), "*"+ticketSuffix))
 		for _, other := range others {
-			if !isRecent(other) {
+			if !isGood(other, time.Now()) {
 				_ = os.Remove(other) // it is void anyway
 			}
 		}
@@ -42,8 +43,8 @@ func spendTicket(c *config.Config) bool {
 	if err != nil {
 		return false
 	}
-	recent := isRecent(path)
-	return os.Remove(path) == nil && recent
+	good := isGood(path, time.Now())
+	return os.Remove(path) == nil && good
 }
 
 func ticketPath(c *config.Config) (string, error) {
@@ -52,7 +53,9 @@ func ticketPath(c *config.Config) (string, error) {
 	return filepath.Join(dir, fmt.Sprintf("%x-%x%s", c.Binding(), xxh3.HashString(boot), ticketSuffix)), errors.Join(err, makePrivate(dir))
 }
 
-func isRecent(ticket string) bool {
-	info, err := os.Lstat(ticket)
-	return err == nil && time.Since(info.ModTime()) < ticketLife
+// isGood reports whether a ticket is recent, and the very file that was issued. One that comes back with the
+// image of a container has its old time of modification, but a new time of change, which no program can set.
+func isGood(ticket string, now time.Time) bool {
+	var info unix.Stat_t
+	return unix.Lstat(ticket, &info) == nil && info.Ctim == info.Mtim && now.Sub(time.Unix(info.Mtim.Unix())) < ticketLife
 }
