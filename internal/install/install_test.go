@@ -83,6 +83,21 @@ func TestASeatArrivesWhereTheUnitLooksForIt(t *testing.T) {
 	})
 }
 
+func TestOnlyAFounderOfAGroupOnSeveralHostsNotesThat(t *testing.T) {
+	for hosts, apart := range map[string]bool{"n1 n2 n3": true, "n1 n1 n3": false, "127.0.0.1 127.0.0.2 n3": false} {
+		dir := t.TempDir()
+		must(config.Init(config.Plan{Dir: dir, Replicas: 3, Hosts: strings.Fields(hosts), BasePort: 2379}, server.Format))
+		for _, want := range []bool{apart, false} { // the second bundle makes no founder
+			m := newMachine(t)
+			must(m.Place(must(unpack(pack(dir, "r2"))), today))
+			at := PlacesOf("r2")
+			if c := must(config.LoadAt(m.Root+at.Config, m.Root+at.DataDir, m.Root+at.Mark)); c.FoundedApart() != want {
+				t.Errorf("on %s, that it was founded apart is not %v", hosts, want)
+			}
+		}
+	}
+}
+
 func TestAMarkIsUsedOnce(t *testing.T) {
 	dir := newGroup(t)
 	first, second := must(unpack(pack(dir, "r1"))), must(unpack(pack(dir, "r1")))

@@ -75,7 +75,19 @@ func (m Machine) Place(b *Bundle, now time.Time) (founds bool, err error) {
 	if err := m.placeFiles(b); err != nil {
 		return false, err
 	}
-	return founds, m.makeDir(filepath.Join(configDir, b.keysName()+config.KeptSuffix), 0o700, m.User)
+	if err := m.makeDir(filepath.Join(configDir, b.keysName()+config.KeptSuffix), 0o700, m.User); err != nil || !founds {
+		return founds, err
+	}
+	return true, m.noteFounding(b)
+}
+
+// noteFounding leaves [config.Config.FoundedApartNote], if that is true.
+func (m Machine) noteFounding(b *Bundle) error {
+	c, err := b.load(filepath.Join(m.Root, configDir))
+	if err != nil || !c.IsSpreadOut() {
+		return err
+	}
+	return m.write(filepath.Join(configDir, b.keysName()+config.KeptSuffix, filepath.Base(c.FoundedApartNote())), nil, 0o600, m.User)
 }
 
 // placeFiles leaves the files to their present owner, so that the replica can read them but not change them.

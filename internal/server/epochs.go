@@ -3,7 +3,9 @@ package server
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -50,6 +52,7 @@ func (s *server) followEpochs(ctx context.Context) {
 			return
 		case <-ticks:
 		}
+		s.noteIndex(s.View().Confirmed.Index)
 		epoch := s.View().Confirmed.Epoch
 		if epoch == 1 {
 			logged = 1
@@ -91,8 +94,32 @@ func (s *server) epochs(ctx context.Context) ([]*pb.Epoch, error) {
 	return response.GetEpochs().GetEpochs(), err
 }
 
+// notes is what the server knows of the notes beside its keys.
+type notes struct {
+	foundedApart  bool
+	longRevisions sync.Once
+}
+
+// noteIndex takes a sealed index before this replica's clients see it. A restore or an import can bring 16 digits into
+// a group with short_revisions, and they must not fall if all its data is lost.
+func (s *server) noteIndex(index uint64) {
+	const highest = 1 << 53 // beyond that is no revision, but the sign of a state that needs a reset
+	if index < timeline.Short || index > highest || !s.config.ShortRevisions {
+		return
+	}
+	s.notes.longRevisions.Do(func() {
+		if err := s.config.NoteLongRevisions(); err != nil {
+			s.metrics.troubles.Inc()
+			s.events.emit(time.Now(), kindTrouble, "", "error", "remove short_revisions, since revisions have 16 digits, and that cannot be noted: "+err.Error())
+		}
+	})
+}
+
 // onLostRevision is told of the only sign that a replica gets that a roll call went on from a majority of old disks.
 func (s *server) onLostRevision(revision int64) {
+	if s.notes.foundedApart && revision <= math.MaxUint32 { // only epoch 1 has such revisions
+		return
+	}
 	s.metrics.lostRevisions.Add(1)
 	s.events.emit(time.Now(), kindLostRevision, fmt.Sprint("revision ", revision))
 }

@@ -12,12 +12,14 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
+	"github.com/keelhaul/keelhaul/internal/base/timeline"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
-func TestKnownBugRestoredRevisionsOf16DigitsFallIfAllDataIsLost(t *testing.T) {
+func TestRestoredRevisionsOf16DigitsDoNotFallIfAllDataIsLost(t *testing.T) {
 	slow.Test(t)
 	path := filepath.Join(t.TempDir(), "backup")
 	file, err := os.Create(path)
@@ -36,11 +38,9 @@ func TestKnownBugRestoredRevisionsOf16DigitsFallIfAllDataIsLost(t *testing.T) {
 	start(m)
 	agree(t, m)
 	after, err := m.native().Do(t.Context(), client.Get("k"))
-	var wrong error
 	if must(t, err); after.Stamp.Index < before.Stamp.Index {
-		wrong = fmt.Errorf("the index fell from %d to %d", before.Stamp.Index, after.Stamp.Index)
+		t.Errorf("the index fell from %d to %d", before.Stamp.Index, after.Stamp.Index)
 	}
-	knownbug.Shows(t, wrong)
 }
 
 // deploy/alerts_test.yml shows that such metrics page.
@@ -66,4 +66,21 @@ func TestMetricsShowThatARollCallLacksAConfirmedIndex(t *testing.T) {
 	must(t, err)
 	shows(`keelhaul_roll_call_kept_index{epoch="%d"} 1`, read.Stamp.Epoch)
 	shows(`keelhaul_roll_call_opened_index{epoch="%d"} %g`, read.Stamp.Epoch, float64(read.Stamp.Index))
+}
+
+func TestARevisionOfEpochOneShowsNoLossInAGroupThatWasFoundedApart(t *testing.T) {
+	configs, err := config.Init(config.Plan{Dir: t.TempDir(), Replicas: 1, BasePort: 2379}, Format)
+	must(t, err)
+	witnesses := func(revision int64) uint64 {
+		s := newServer(configs[0])
+		defer s.replica.Close()
+		s.onLostRevision(revision)
+		return s.metrics.lostRevisions.Load()
+	}
+	before, note := witnesses(2), configs[0].FoundedApartNote()
+	must(t, errors.Join(os.MkdirAll(filepath.Dir(note), 0o700), os.WriteFile(note, nil, 0o600)))
+	lowest := timeline.Of(0).At(timeline.Epoch(protocol.Built.Seconds(), 0))
+	if small, later := witnesses(2), witnesses(int64(lowest)); before != 1 || small != 0 || later != 1 {
+		t.Errorf("revision 2 counts %d times without the note and %d with it, and one of a later epoch %d times", before, small, later)
+	}
 }

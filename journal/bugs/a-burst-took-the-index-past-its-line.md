@@ -16,4 +16,4 @@ a backup with 16 digits out of a group whose `short_revisions` names the short l
 An index that was far ahead stalls requests for up to 3 s, once, when the line catches up with it. Such a restore needs an edit of the configurations first, where it needed one afterwards.
 
 **Undone.** For a while a group with `short_revisions` refused to restore longer revisions. `TestBackupFromTheFutureGoesIntoANewGroup` showed that a sound backup then no longer went into a new group, which is worse.
-The replica could instead note the long line beside its keys. That has not been tried: `TestKnownBugRestoredRevisionsOf16DigitsFallIfAllDataIsLost`.
+Each replica now [notes the long line](restored-revisions-of-16-digits-fell.md) beside its keys.
