@@ -157,6 +157,10 @@ tests:
       - { series: 'keelhaul_confirmed_index{job="keelhaul-old", instance="r1"}', values: 100+10x9 stale _x59 9000+10x60 }
       - { series: 'keelhaul_roll_call_kept_index{job="keelhaul-old", instance="r1", epoch="7"}', values: _x70 189x60 }
       - { series: 'keelhaul_roll_call_opened_index{job="keelhaul-old", instance="r1", epoch="7"}', values: _x70 9000x60 }
+      # Its machines show their old index for ten minutes, until the last one boots.
+      - { series: 'keelhaul_confirmed_index{job="keelhaul-slow", instance="r1"}', values: 100+10x9 stale _x49 150x9 9000+10x60 }
+      - { series: 'keelhaul_roll_call_kept_index{job="keelhaul-slow", instance="r1", epoch="7"}', values: _x70 150x60 }
+      - { series: 'keelhaul_roll_call_opened_index{job="keelhaul-slow", instance="r1", epoch="7"}', values: _x70 9000x60 }
       - { series: 'keelhaul_confirmed_index{job="keelhaul-idle", instance="r1"}', values: 100+10x9 stale _x59 9000+10x60 }
       - { series: 'keelhaul_roll_call_kept_index{job="keelhaul-idle", instance="r1", epoch="7"}', values: _x70 190x60 }
       - { series: 'keelhaul_roll_call_opened_index{job="keelhaul-idle", instance="r1", epoch="7"}', values: _x70 9000x60 }
@@ -169,6 +173,7 @@ tests:
         expr: count by (alertname, job, epoch) (ALERTS{alertstate="firing", severity="page"})
         exp_samples:
           - { labels: '{alertname="KeelhaulRolledBack", job="keelhaul-old", epoch="7"}', value: 1 }
+          - { labels: '{alertname="KeelhaulRolledBack", job="keelhaul-slow", epoch="7"}', value: 1 }
       - { eval_time: 105m, expr: ALERTS, exp_samples: [] }
 
   - name: what each process counts before its first scrape adds up, and a process that never grows older is restarting

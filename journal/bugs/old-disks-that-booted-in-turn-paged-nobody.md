@@ -1,0 +1,13 @@
+# Old disks that booted in turn paged nobody
+
+2027-01-09
+
+**How it showed.** An independent tester of the operator's tools had Prometheus record 20 writes, and booted a majority on old disks, 12 s apart. The writes were lost, and `KeelhaulRolledBack` did not fire. Nor did it if a replica that had missed the writes stayed up.
+
+**Cause.** The rule compared with the last index that was scraped. Replicas that waited for the roll call showed their older one.
+
+**Fix.** It compares with the highest of the last seven days.
+
+**Test.** The job `keelhaul-slow` in `deploy/alerts_test.yml`.
+
+**Cost.** A new group with lower revisions should get a new job's name, or this alert is blind to it for seven days.
