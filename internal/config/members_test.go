@@ -84,6 +84,18 @@ func TestRottenManifestHealsFromAnyOneCopy(t *testing.T) {
 	}
 }
 
+// Root's copy has the same mode, and a replica reads it as a member of the directory's group.
+func TestAManifestCanBeReadOnceRootHasCopiedIt(t *testing.T) {
+	dir, c, evicted := changing(t)
+	authority, _ := OpenAuthority(dir)
+	if err := authority.Keep(evicted); err != nil {
+		t.Fatal(err)
+	}
+	if info, err := os.Stat(filepath.Join(c.Dir, ManifestFile)); err != nil || info.Mode() != 0o640 {
+		t.Error(info, err)
+	}
+}
+
 func TestReplicaThatCannotKeepItsManifestSaysSo(t *testing.T) {
 	_, c, evicted := changing(t)
 	os.WriteFile(c.Dir+KeptSuffix, nil, 0o600)

@@ -40,6 +40,9 @@ func (a *Authority) Manifests() (maker manifest.Authority, latest *manifest.Mani
 	return maker, latest, err
 }
 
+// manifestMode lets a replica read the copy that root puts among its keys. The directories keep all others out.
+const manifestMode = 0o640
+
 // Keep writes a manifest to the authority's directory and to each replica's, unless they have a later one.
 func (a *Authority) Keep(m *manifest.Manifest) error {
 	unlock, err := a.Lock()
@@ -55,7 +58,7 @@ func (a *Authority) Keep(m *manifest.Manifest) error {
 	w.write(authorityManifest(a.dir), m.Public(), 0o644)
 	for seat := range protocol.Seat(protocol.MaxSeats) {
 		if c, err := LoadPublic(Path(a.dir, int(seat))); err == nil {
-			w.write(filepath.Join(a.Keys(c.Name), ManifestFile), m.TextFor(seat, c.Tenure), 0o600)
+			w.write(filepath.Join(a.Keys(c.Name), ManifestFile), m.TextFor(seat, c.Tenure), manifestMode)
 		}
 	}
 	return w.sync()
@@ -162,7 +165,7 @@ func (a *Authority) writeNewcomer(model *Config, own Replica, replicas []Replica
 		w.keepError(os.RemoveAll(filepath.Join(a.dir, path)))
 	}
 	if latest := a.Group.Manifest(); latest.Number() > 0 {
-		w.write(filepath.Join(a.Keys(own.Name), ManifestFile), latest.Public(), 0o600)
+		w.write(filepath.Join(a.Keys(own.Name), ManifestFile), latest.Public(), manifestMode)
 	}
 	id := model.identity
 	id.seat, id.tenure = SeatNamed(own.Name), own.Tenure
