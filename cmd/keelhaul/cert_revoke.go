@@ -169,23 +169,39 @@ good again, so first revoke the stolen one by --serial or --cert.`,
 	})
 }
 
-// linesOfFiles leaves out the authorities that follow a client's certificate in its file.
+// linesOfFiles leaves out roots, and the authorities that signed another of the certificates. Any
+// other authority's may be a device's too, and to revoke an intermediate by mistake cannot be undone.
 func (r *revoking) linesOfFiles() (map[string]uint64, error) {
-	lines := map[string]uint64{}
-	return lines, r.eachFile(r.files, ".crt", func(path string, content []byte) error {
-		certificates, err := config.ParseCertificates(content)
-		certificates = slices.DeleteFunc(certificates, func(c *x509.Certificate) bool { return c.IsCA })
-		for _, c := range certificates {
-			if slices.Contains(c.ExtKeyUsage, x509.ExtKeyUsageServerAuth) && c.CheckSignatureFrom(r.Certificate()) == nil {
-				return errors.New("it may be a replica's; revoke it by name")
+	lines, issuers := map[string]uint64{}, map[string]bool{}
+	var authorities []*x509.Certificate
+	for _, file := range r.files {
+		hasClients := false
+		err := r.eachFile([]string{file}, ".crt", func(_ string, content []byte) error {
+			certificates, err := config.ParseCertificates(content)
+			for _, c := range certificates {
+				switch issuers[string(c.RawIssuer)] = true; {
+				case c.IsCA:
+					authorities = append(authorities, c)
+				case slices.Contains(c.ExtKeyUsage, x509.ExtKeyUsageServerAuth) && c.CheckSignatureFrom(r.Certificate()) == nil:
+					return errors.New("it may be a replica's; revoke it by name")
+				default:
+					lines[rights.SerialLine(c.RawIssuer, c.SerialNumber)], hasClients = 1, true
+				}
 			}
-			lines[rights.SerialLine(c.RawIssuer, c.SerialNumber)] = 1
+			return err
+		})
+		if err != nil {
+			return nil, err
+		} else if !hasClients {
+			return nil, fmt.Errorf(`%q holds only authorities' certificates; use "keelhaul trust remove", or for an intermediate or a device with CA:TRUE --serial and --issuer`, file)
 		}
-		if err == nil && len(certificates) == 0 && slices.Contains(r.files, path) {
-			err = errors.New(`it holds only authorities' certificates; use "keelhaul trust remove", or for an intermediate --serial and --issuer`)
+	}
+	for _, c := range authorities {
+		if !issuers[string(c.RawSubject)] {
+			return nil, fmt.Errorf("%q has CA:TRUE, so it may be a device or an intermediate; leave it out, and revoke it by --serial %s and --issuer if you mean to", c.Subject, rights.SerialText(c.SerialNumber))
 		}
-		return err
-	})
+	}
+	return lines, nil
 }
 
 func (r *revoking) linesOfSerials(list *rights.Revocations) (map[string]uint64, error) {

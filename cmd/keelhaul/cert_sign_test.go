@@ -140,6 +140,7 @@ func TestTrustAndRolesRefuseMistakes(t *testing.T) {
 	o.refuses(corp.ChainPEM(), "trust add - --authority own", "the group's own")
 	o.run(corp.ChainPEM(), "trust add -")
 	o.refuses(corp.ChainPEM(), "trust add - --authority vendor", "as outside already")
+	o.refuses(rightstest.Holder{Chain: corp.Renew(corp).Chain[:1]}.ChainPEM(), "trust add - --authority vendor", "as outside already")
 	o.refuses(nil, "trust remove 00", "none of the fingerprints")
 	o.refuses(corp.ChainPEM(), "cert revoke --cert -", "only authorities'")
 	o.refuses(nil, "cert revoke rtu-7@vendor", "trust list")
@@ -156,6 +157,22 @@ func TestTrustAndRolesRefuseMistakes(t *testing.T) {
 	o.refuses(nil, "role remove meter", "no role named")
 	for range 2 {
 		o.refuses(nil, "role remove feeder", "has not stored it")
+	}
+}
+
+// OpenSSL's defaults give a device's certificate CA:TRUE, and the group serves it.
+func TestRevokingByFileSkipsNoDevice(t *testing.T) {
+	o, corp, stolen := newOffice(t), rightstest.NewRoot("corp"), t.TempDir()
+	issuing := corp.Issue("issuing", rightstest.AsAuthority)
+	plain, odd := issuing.Issue("rtu-7"), issuing.Issue("rtu-8", rightstest.AsAuthority)
+	advice := "--serial " + rights.SerialText(odd.Chain[0].SerialNumber)
+	o.refuses(append(plain.ChainPEM(), odd.ChainPEM()...), "cert revoke --cert -", advice)
+	for i, added := range []struct {
+		rightstest.Holder
+		cause string
+	}{{corp, "only authorities'"}, {plain, "has not stored"}, {issuing, "has not stored"}, {odd, advice}} {
+		os.WriteFile(filepath.Join(stolen, fmt.Sprint(i, ".crt")), added.ChainPEM(), 0o600)
+		o.refuses(nil, "cert revoke --cert "+stolen, added.cause)
 	}
 }
 

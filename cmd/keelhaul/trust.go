@@ -59,6 +59,7 @@ func (r *certRun) addTrust(authority string) error {
 		return fmt.Errorf("--authority: %q stands for the group's own", authority)
 	}
 	switches, added := map[string]bool{}, ""
+	var given []*x509.Certificate
 	err := r.eachFile(r.args, ".crt", func(_ string, content []byte) error {
 		certificates, err := config.ParseCertificates(content)
 		for _, c := range certificates {
@@ -70,7 +71,7 @@ func (r *certRun) addTrust(authority string) error {
 			case time.Now().After(c.NotAfter):
 				return fmt.Errorf("%q expired at %s", c.Subject, describeExpiry(c.NotAfter))
 			}
-			switches[rights.NewRoot(authority, c).Line] = true
+			switches[rights.NewRoot(authority, c).Line], given = true, append(given, c)
 			added += fmt.Sprintf("Trusted as %s until %s: %s %q\n", authority, describeExpiry(c.NotAfter), fingerprintOf(c), c.Subject)
 		}
 		return err
@@ -81,7 +82,7 @@ func (r *certRun) addTrust(authority string) error {
 	return r.changePolicy(false, func(list *rights.Revocations) (map[string]bool, string, error) {
 		policy := list.Policy(true)
 		for _, root := range policy.Roots {
-			if root.Authority != authority && switches[rights.NewRoot(authority, root.Certificate).Line] {
+			if root.Authority != authority && slices.ContainsFunc(given, root.SignsAs) {
 				return nil, "", fmt.Errorf("%q is trusted as %s already", root.Subject, root.Authority)
 			}
 		}

@@ -1,6 +1,7 @@
 package rights
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/x509"
 	"encoding/json"
@@ -51,6 +52,11 @@ type Root struct {
 // NewRoot returns an authority's root.
 func NewRoot(authority string, certificate *x509.Certificate) Root {
 	return Root{authority, certificate, trustLine + authority + " " + string(certificate.Raw)}
+}
+
+// SignsAs reports whether a certificate has the root's subject and key, as a renewed one does, and so has the same clients.
+func (r Root) SignsAs(c *x509.Certificate) bool {
+	return bytes.Equal(r.RawSubject, c.RawSubject) && bytes.Equal(r.RawSubjectPublicKeyInfo, c.RawSubjectPublicKeyInfo)
 }
 
 // Policy is some of a list's roots and roles, in order of their names.

@@ -95,10 +95,10 @@ func (r *Revocations) verifyOutside(sent []*x509.Certificate, now time.Time) (*C
 	return nil, err
 }
 
-// leavesAuthority reports whether a chain passes through what was trusted under another name than its root's.
+// leavesAuthority reports whether a chain passes through what is or was trusted under another name than its root's.
 func (r *Revocations) leavesAuthority(root Root, chain []*x509.Certificate) bool {
-	return slices.ContainsFunc(r.formerRoots, func(former Root) bool {
-		return former.Authority != root.Authority && slices.ContainsFunc(chain[:len(chain)-1], former.Equal)
+	return slices.ContainsFunc(slices.Concat(r.policy.Roots, r.formerRoots), func(other Root) bool {
+		return other.Authority != root.Authority && slices.ContainsFunc(chain[:len(chain)-1], other.SignsAs)
 	})
 }
 

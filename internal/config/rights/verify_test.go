@@ -196,6 +196,19 @@ func TestARemovedAuthorityDoesNotPassForTheOneAboveIt(t *testing.T) {
 	}
 }
 
+func TestARenewedIntermediateStaysItsAuthoritys(t *testing.T) {
+	u := newUtility(t)
+	issuing := u.corp.Issue("issuing", rightstest.AsAuthority)
+	renewed := rightstest.Holder{Chain: []*x509.Certificate{issuing.Issue("rtu-7").Chain[0], u.corp.Renew(issuing).Chain[0]}}
+	u.set(true, NewRoot("vendor", issuing.Chain[0]).Line)
+	u.want(ErrNoRole, renewed)
+	u.set(true, BarLine("rtu-7@vendor"))
+	u.want(ErrRevoked, renewed)
+	u.set(false, NewRoot("vendor", issuing.Chain[0]).Line)
+	u.want(ErrUntrusted, renewed)
+	u.want(nil, u.corp.Issue("rtu-7"), u.corp.Issue("issuing", rightstest.AsAuthority).Issue("rtu-7"))
+}
+
 // Authorities that count their serial numbers give the same ones.
 func TestASerialNumberRevokesNoMoreThanIsMeant(t *testing.T) {
 	u, serial := newUtility(t), big.NewInt(0x1000)

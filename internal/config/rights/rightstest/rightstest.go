@@ -49,6 +49,14 @@ func (h Holder) Issue(name string, edits ...func(*x509.Certificate)) Holder {
 	return Holder{key, append([]*x509.Certificate{made}, h.Chain...)}
 }
 
+// Renew signs another certificate for a holder's name and key.
+func (h Holder) Renew(holder Holder) Holder {
+	template := *holder.Chain[0]
+	template.SerialNumber = nil
+	made := must(x509.ParseCertificate(must(x509.CreateCertificate(rand.Reader, &template, h.Chain[0], holder.Key.Public(), h.Key))))
+	return Holder{holder.Key, append([]*x509.Certificate{made}, h.Chain...)}
+}
+
 // ChainPEM returns the file of its certificates.
 func (h Holder) ChainPEM() (text []byte) {
 	for _, c := range h.Chain {
