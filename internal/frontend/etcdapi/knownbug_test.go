@@ -51,14 +51,15 @@ func TestKnownBugAClientThatResumesFromAHeaderSkipsTheHistoryThatItIsOwed(t *tes
 	})
 }
 
-func TestKnownBugACompactionEndsAnObserverThatIsBehindTheLeader(t *testing.T) {
+func TestKnownBugACompactionEndsAnObserverThatIsBehindAChangeOfLeader(t *testing.T) {
 	play(t, func(s *scene) {
 		s.put("x/1", "a")
 		o := s.watchElection()
-		s.put("x/1", "b")
+		s.put("x/2", "b")
+		s.release(1)
 		s.settle()
 		s.compact()
-		knownbug.Shows(s, knownbug.Only(s, o.hears("x/1=a", "x/1=b"), "has been compacted"))
+		knownbug.Shows(s, knownbug.Only(s, o.hears("x/1=a", "x/2=b"), "has been compacted"))
 	})
 }
 

@@ -3,12 +3,14 @@ package etcdapi
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi/queuepb"
 	"github.com/keelhaul/keelhaul/internal/frontend/queue"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
@@ -174,11 +176,30 @@ func (s *Service) observe(stream duplex[queuepb.LeaderRequest, queuepb.LeaderRes
 			if behind {
 				continue
 			}
-			if err := look(event.Kv.ModRevision); err != nil {
+			err := look(event.Kv.ModRevision)
+			if errors.Is(err, etcdError(v1.Error_ERROR_COMPACTED)) && event.Kv.Version > 1 && checksum.Of(event.Kv.Key) == leaderSum {
+				err = s.sendProclamation(stream, request.Name, r, i)
+			}
+			if err != nil {
 				return false, err
 			}
 		}
 		return true, nil
+	}))
+}
+
+// sendProclamation sends the leader's key as an event has it. A read gives the header, which must not fall.
+func (s *Service) sendProclamation(stream duplex[queuepb.LeaderRequest, queuepb.LeaderResponse], name []byte, r *watch.Response, event int) error {
+	ctx := stream.Context()
+	now, err := s.frontAt(ctx, name, 0)
+	if err != nil {
+		return err
+	} else if now.GetHeader().GetEpoch() != r.Epoch { // which may have lost the event
+		return etcdError(v1.Error_ERROR_COMPACTED)
+	}
+	intact := func() bool { return r.Verify(event, event+1) == nil && access.CustodyOf(ctx).Intact() }
+	return stream.Send(shownFrom(ctx, intact, func() *queuepb.LeaderResponse {
+		return &queuepb.LeaderResponse{Header: s.queueHeader(now), Kv: r.Events[event].Kv}
 	}))
 }
 
