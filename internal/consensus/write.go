@@ -300,7 +300,7 @@ func (n *Node) tickConfirmations() {
 	if n.confirmer.confirmed.Position == 0 && n.confirmer.signed(env, state) {
 		n.onConfirmation(env.self(), n.confirmer.own(env, state.Position))
 	}
-	if discard := n.confirmer.tickDivergence(env, &n.peers, &n.log, &n.applier); discard {
+	if discard := n.confirmer.tickDivergence(env, &n.peers, &n.mark, &n.log, &n.applier); discard {
 		n.discardState(NoticeSplit, state.Position)
 	}
 	n.tickDissent()
