@@ -73,21 +73,31 @@ func (l *leadership) markQueued(env *environment, peers *peerTable, state *appli
 // message from a dead incarnation cannot evict its successor. An entry admits one replica at most,
 // so that no corruption of the leader's memory can unseat a majority at once.
 func admit(env *environment, peers *peerTable, e *Entry) {
-	here, ballot := peers.standbys(env)|peers.live(env)&peers.present(env), e.Certificate.Ballot
-	for seat := range env.everyone().Each() {
-		s, vote := &peers.seats[seat].status, peers.vote(env, seat)
-		if !here.Has(seat) || vote == nil {
-			continue
-		}
-		hasPromised := vote.Incarnation == s.Incarnation && vote.Promise == ballot
-		newcomer := !vote.Counts && !s.Voter && s.Incarnation != e.Roster[seat]
-		caughtUp := s.Condition == Whole && s.Tip.Certificate.Ballot == ballot
-		if hasPromised && newcomer && caughtUp && s.Tip.Roster[seat] == e.Roster[seat] {
+	for seat := range peers.newcomers(env, e.Certificate.Ballot).Each() {
+		s := &peers.seats[seat].status
+		if s.Incarnation != e.Roster[seat] && s.Tip.Roster[seat] == e.Roster[seat] {
 			e.Roster[seat] = s.Incarnation
 			e.Founders &^= 1 << seat
 			return
 		}
 	}
+}
+
+// newcomers returns the live members that have no vote, but have promised a ballot and reached one of its entries.
+func (t *peerTable) newcomers(env *environment, ballot Ballot) Seats {
+	return t.among(t.standbys(env)|t.live(env)&t.present(env), func(seat Seat, p *peer) bool {
+		s, vote := &p.status, &p.vote
+		hasPromised := vote.Incarnation == s.Incarnation && vote.Promise == ballot
+		caughtUp := s.Condition == Whole && s.Tip.Certificate.Ballot == ballot
+		return !vote.Counts && !s.Voter && hasPromised && caughtUp && t.vote(env, seat) != nil
+	})
+}
+
+// awaitsAdmission reports whether a newcomer has yet to see the entry that admits it committed. The majority that it
+// hears includes itself, so it may hear too few voters. A link with a long queue could not bear their votes.
+func (p *peer) awaitsAdmission(seat Seat, tip *Entry) bool {
+	admitted := p.status.Incarnation == tip.Roster[seat] && !tip.Founders.Has(seat)
+	return admitted && !p.status.Voter && p.silence < leaderTimeout && p.delay <= relayDelay
 }
 
 // backlogReaches reports whether so much log has come since the last checkpoint was ordered.

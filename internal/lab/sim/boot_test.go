@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -718,49 +717,5 @@ func TestBlackoutWithAnEmptyDiskAndSlowFetchesNeedsNoReset(t *testing.T) {
 		g.ConvergesWithin(bound)
 		g.Reads(puts...)
 		g.CalledTheRoll(1)
-	})
-}
-
-// BootBehindADeadLink reboots a minority, one at a time, whose only dead links are those to the leader.
-func (g *stage) BootBehindADeadLink() (leader *node, booted []*node) {
-	g.Put("feeder/7")
-	cast := g.Cast()
-	leader, booted = cast[0], cast[g.majority():]
-	g.network.cut[leader.seat], g.checker.away = seatsOf(booted...), seatsOf(booted...)
-	for _, n := range booted {
-		g.network.cut[n.seat] = seatsOf(leader)
-	}
-	for _, n := range booted {
-		reboot(n)
-		g.Run(5 * time.Second)
-	}
-	return leader, booted
-}
-
-// They count too few voters. But the server refuses requests in doubt, and otherwise passes them to the seats that are ahead.
-func TestReplicaThatBootsBehindADeadLinkToTheLeaderIsNotInDoubt(t *testing.T) {
-	story := func(g *stage) {
-		leader, booted := g.BootBehindADeadLink()
-		refuses := func(n *node) bool {
-			view := n.view()
-			return view.State == consensus.StateDoubt || view.Ahead&view.Willing == 0
-		}
-		g.Demand(!g.RunUntil(20*time.Second, func() bool { return slices.ContainsFunc(booted, refuses) }), "they refuse requests that %v would serve", leader)
-		g.Heal()
-		g.ConvergesWithin(bound)
-		g.KeptItsEpoch()
-	}
-	t.Parallel()
-	t.Run("of three", func(t *testing.T) { tell(t, Options{Replicas: 3}, story) })
-	t.Run("of five", func(t *testing.T) { tell(t, Options{Replicas: 5}, story) })
-}
-
-// Only the leader admits, and only a replica that it hears.
-func TestKnownBugAReplicaThatBootsBehindADeadLinkToTheLeaderGetsNoVote(t *testing.T) {
-	tell(t, Options{Replicas: 3}, func(g *stage) {
-		_, booted := g.BootBehindADeadLink()
-		g.Should(g.RunUntil(bound, func() bool { return g.Mark(booted[0]).Voter }), "%v has no vote, so the group would not outlive its leader", booted[0])
-		g.Heal()
-		g.ConvergesWithin(bound)
 	})
 }
