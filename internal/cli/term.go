@@ -5,7 +5,7 @@ import (
 	"io"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/keelhaul/keelhaul/internal/base/monotonic"
 )
 
 // tellEvery is how often the guard is told its deadline.
@@ -25,11 +25,7 @@ type term struct {
 }
 
 // sharedClock reads the same in every process, and is never set.
-func sharedClock() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now)
-	return time.Duration(now.Nano())
-}
+func sharedClock() time.Duration { return monotonic.Now() }
 
 // deadline is when the command must be gone, by sharedClock.
 func (t *term) deadline() time.Duration {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/monotonic"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/replica"
@@ -127,7 +128,8 @@ func (c *nodeLoop) Cut(mail []any) (_ []any, more bool) {
 	return c.batcher.Cut(mail, &c.latest, time.Now())
 }
 
-var processStart = time.Now()
+// bootToStart is how long the machine had been up at processStart.
+var processStart, bootToStart = time.Now(), monotonic.Now()
 
 // uptime is the monotonic clock for package pace.
 func uptime() time.Duration { return time.Since(processStart) }

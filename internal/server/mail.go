@@ -122,7 +122,7 @@ func (in *inbox) wait(ctx context.Context) bool {
 	}
 	in.peers.read(rested)
 	if in.mail = in.box.take(in.mail); in.ticked {
-		in.mail = append(in.mail, replica.Tick{Clock: protocol.Time(max(time.Now().UnixMicro(), 0)), Uptime: uptime()})
+		in.mail = append(in.mail, replica.Tick{Clock: protocol.Time(max(time.Now().UnixMicro(), 0)), Uptime: bootToStart + uptime()})
 		in.onTick()
 	}
 	return true

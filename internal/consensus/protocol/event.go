@@ -27,7 +27,7 @@ type (
 	// Tick says that a [TickInterval] has passed.
 	Tick struct {
 		Clock Time
-		// Uptime is a monotonic clock. It runs on while the process is paused, and stands still with the machine.
+		// Uptime is the machine's monotonic clock. It runs on while the process is paused or dead, and stands still with the machine.
 		Uptime time.Duration
 		// DiskReads counts the reads that the disk has completed for this process.
 		DiskReads uint64

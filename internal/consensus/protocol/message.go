@@ -66,7 +66,9 @@ type Confirmation struct {
 // replica cannot speak for another.
 type Status struct {
 	StatusSummary
-	Clock   Time
+	Clock Time
+	// Uptime is [Tick.Uptime], in ticks.
+	Uptime  uint64
 	Promise Certificate
 	Head    Point
 	// Tip is the last entry of the sender's log, and Best is the highest entry that the sender knows

@@ -65,6 +65,54 @@ func TestMachineResumedFromASnapshotHidesNoWrite(t *testing.T) {
 	}
 }
 
+func TestMachineResumedFromASnapshotHidesNoWriteFromPeersThatHaveRestarted(t *testing.T) {
+	slow.Test(t)
+	type plot struct {
+		// early is how long before the snapshot the peers go down. If it is zero they do so afterwards.
+		early time.Duration
+		boot  bool
+	}
+	plots := map[string]plot{"killed": {}, "killed long before": {early: 15 * time.Second}, "booted, admitted and killed": {boot: true}}
+	story := func(g *stage, p plot) {
+		g.AllowResets()
+		g.Put("feeder/7")
+		g.Run(2 * time.Second)
+		cast := g.Cast()
+		machine, holders, rest := cast[1], cast[:g.majority()], cast[g.majority():]
+		kill := func() {
+			g.CutOff(rest...)
+			for _, n := range rest {
+				n.kill()
+			}
+		}
+		if p.early > 0 {
+			kill()
+			g.Run(p.early)
+		}
+		resume := g.Snapshot(machine)
+		if p.boot {
+			g.PowerCycle(rest...)
+			g.ConvergesWithin(bound)
+		}
+		kill()
+		g.Run(6 * time.Second)
+		put := g.Put("feeder/7")
+
+		resume()
+		g.CutOff(without(holders, machine)...)
+		g.Start(rest...)
+		g.AnswersNothing(6*time.Second, with(rest, machine)...)
+		g.Run(3 * time.Second) // one of those writes that timed out later would fail the next with it
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Reads(put)
+		g.KeptItsEpoch()
+	}
+	t.Parallel()
+	t.Run("of three", func(t *testing.T) { variants(t, Options{Replicas: 3}, plots, story) })
+	t.Run("of nine", func(t *testing.T) { variants(t, nine, plots, story) })
+}
+
 func TestFrozenMachinesKeepTheirVotesIfTheyHearEnoughPeers(t *testing.T) {
 	slow.Test(t)
 	type plot struct{ frozen, away int }
@@ -93,6 +141,32 @@ func TestBareMajorityTakesNoOtherFaultForAResumption(t *testing.T) {
 			g.Run(5 * time.Second)
 			g.CutOff(cast[2])
 		},
+		"a process is paused while its peer restarts": func(g *stage, cast []*node) {
+			cast[1].paused = true
+			cast[0].kill()
+			g.Run(4 * time.Second)
+			cast[0].start()
+			g.Run(time.Second)
+			cast[1].resume()
+		},
+		"a clock is set while its process is down": func(g *stage, cast []*node) {
+			cast[1].kill()
+			cast[1].clockOffset += 30 * protocol.Second
+			g.Run(time.Second)
+			cast[1].start()
+		},
+		"the first statuses of a process are lost": func(g *stage, cast []*node) {
+			cast[1].kill()
+			cast[1].start()
+			g.network.tamper = func(from, _ *node, message protocol.Message) protocol.Message {
+				if h, ok := message.(*protocol.Heartbeat); ok && from == cast[1] && h.Status != nil {
+					return nil
+				}
+				return message
+			}
+			g.Run(3 * time.Second)
+			g.network.tamper = nil
+		},
 		"a bit of a beat flips": func(_ *stage, cast []*node) {
 			beat := field(find[consensus.Node](cast[1].replica), "env", "beat")
 			beat.SetUint(beat.Uint() + 1<<20)
@@ -100,6 +174,7 @@ func TestBareMajorityTakesNoOtherFaultForAResumption(t *testing.T) {
 	}, func(g *stage, fault func(*stage, []*node)) {
 		cast := g.Cast()
 		g.CutOff(cast[2])
+		g.Run(2 * time.Second)
 		fault(g, cast)
 		g.Run(5 * time.Second)
 		g.ConvergesWithin(time.Second)

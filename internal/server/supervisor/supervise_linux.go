@@ -13,6 +13,8 @@ import (
 
 	"github.com/coreos/go-systemd/v22/daemon"
 	"golang.org/x/sys/unix"
+
+	"github.com/keelhaul/keelhaul/internal/base/monotonic"
 )
 
 // workerRecord describes a worker. It is all that a supervisor passes on to its successor.
@@ -34,12 +36,6 @@ const (
 
 func (l workerRecord) String() string {
 	return fmt.Sprintf(workerRecordFormat, l.pid, l.failures, l.started, l.first)
-}
-
-func sinceBoot() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // cannot fail for this clock
-	return time.Duration(now.Nano())
 }
 
 // supervise starts one worker and watches it until it ends. It returns only if the program is to
@@ -65,7 +61,7 @@ func supervise(role string) (code int, err error) {
 			return 0, nil
 		case status.ExitStatus() == exitRefused && last.first:
 			return 1, nil
-		case sinceBoot()-last.started < stableAfter:
+		case monotonic.Now()-last.started < stableAfter:
 			current.failures = min(max(last.failures, 0)+1, maxFailures)
 		}
 		slog.Warn("replacing the worker", "pid", last.pid, "exit", describe(status))
@@ -82,7 +78,7 @@ func supervise(role string) (code int, err error) {
 		case <-time.After(delay):
 		}
 		pingManager()
-		current.started = sinceBoot()
+		current.started = monotonic.Now()
 		var socket int
 		if current.pid, socket, err = startWorker(); err == nil {
 			return watchWorker(current, socket, stop)
@@ -136,7 +132,7 @@ func stopCatching(stop chan os.Signal) {
 		signal.Stop(stop)
 		done.Store(true)
 	}()
-	for began := sinceBoot(); !done.Load() && sinceBoot()-began < 10*tick; {
+	for began := monotonic.Now(); !done.Load() && monotonic.Now()-began < 10*tick; {
 		_, _ = unix.Poll(nil, 1)
 	}
 }
@@ -165,8 +161,8 @@ func exchangeBeats(socket, limit int, memory *memoryMonitor, stop chan os.Signal
 // hasEnded waits up to a tick for the worker to close its end of the socket. Signals do not extend
 // the wait, or else a stream of signals would stop this process's heartbeats.
 func hasEnded(socket int) bool {
-	for began := sinceBoot(); ; {
-		left := min(max(began+tick-sinceBoot(), 0), tick)
+	for began := monotonic.Now(); ; {
+		left := min(max(began+tick-monotonic.Now(), 0), tick)
 		n, err := unix.Poll([]unix.PollFd{{Fd: int32(socket), Events: unix.POLLRDHUP}}, int(left.Milliseconds()))
 		if err != unix.EINTR {
 			return n != 0
