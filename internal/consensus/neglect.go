@@ -92,7 +92,7 @@ func (g *neglect) tickWriters(env *environment, in *inbox, best *Entry, own *out
 	for seat := range env.seats() {
 		last := best.LastSequence[seat]
 		waits := func(p pendingBatch) bool { return p.age > oneSecond && !reached(last, p.Sequence) }
-		isNext := func(p pendingBatch) bool { return waits(p) && p.Follows(last) && p.Epoch == best.Epoch }
+		isNext := func(p pendingBatch) bool { return p.age > oneSecond/2 && p.Follows(last) && p.Epoch == best.Epoch }
 		has := func(test func(pendingBatch) bool) bool {
 			return slices.ContainsFunc(in[seat], test) || seat == env.self() && slices.ContainsFunc(own.pending, test)
 		}
@@ -105,12 +105,12 @@ func (g *neglect) tickWriters(env *environment, in *inbox, best *Entry, own *out
 			}
 		}
 		run(&g.passedOver[seat], &passedOver, has(waits))
-		run(&g.orderable[seat], &orderable, passedOver.Has(seat) && has(isNext))
+		run(&g.orderable[seat], &orderable, has(isNext))
 		run(&g.served[seat], &served, last != g.ordered[seat] && seat != best.Certificate.Ballot.Seat)
-		run(&g.spent[seat], &spent, passedOver.Has(seat) && g.spent[seat] > 0)
+		run(&g.spent[seat], &spent, (passedOver|orderable).Has(seat) && g.spent[seat] > 0)
 		g.ordered[seat] = last
 	}
-	return env.isMajority(passedOver) || (orderable&^spent).Count() > (served&^passedOver).Count()
+	return env.isMajority(passedOver) || (orderable&^spent).Count() > (served&^passedOver&^orderable).Count()
 }
 
 func (g *neglect) tick(env *environment, in *inbox, log *chainLog, state *applier, own *outbox) {
