@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/slow"
+	"github.com/keelhaul/keelhaul/internal/config/manifest"
+	"github.com/keelhaul/keelhaul/internal/config/manifest/change"
+)
+
+// Strand signs the first manifest, and gives it only to a member that is cut off at that moment, like those that are away.
+func (g *stage) Strand(remove, on *node, away ...*node) *manifest.Manifest {
+	g.SignOnly(change.Goal{Remove: &remove.seat}, 1)
+	o := g.Authority()
+	stranded := o.latest()
+	o.signed = o.signed[:1]
+	g.CutOff(append(away, on)...)
+	on.adopt(stranded)
+	return stranded
+}
+
+func TestKnownBugARivalManifestUndoesTheWritesUnderTheFirst(t *testing.T) {
+	slow.Test(t)
+	tell(t, Options{Replicas: 5}, func(g *stage) {
+		o, a, b := g.Authority(), g.nodes[0], g.nodes[1]
+		g.Put("feeder/7")
+		var old []disks
+		for _, n := range g.nodes {
+			old = append(old, n.clone())
+		}
+		first := g.Strand(g.nodes[3], a)
+		g.AllowUntracedLoss()
+		for _, n := range g.nodes[1:] {
+			g.Swap(n, old[n.seat])
+		}
+		g.GoOn(2, a)
+		second := g.Strand(g.nodes[4], b, a)
+
+		o.signed = append(o.signed, first)
+		g.CutOff(b, g.nodes[3])
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		put := g.Put("breaker/7")
+
+		o.signed[1] = second
+		g.CutOff(g.nodes[4])
+		for _, n := range g.nodes { // or a reset might go on from a state that is still in memory
+			n.kill()
+			n.adopt(b.manifest)
+			n.restart()
+		}
+		g.Run(time.Second)
+		g.ConvergesWithin(bound)
+		kept := g.Has(put)
+		g.Demand(kept || g.Put("probe").stamp.epoch > put.stamp.epoch, "lost in silence: %v", put)
+		g.Should(kept, "lost: %v", put)
+	})
+}
