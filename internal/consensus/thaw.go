@@ -26,6 +26,7 @@ type thaw struct {
 	now     time.Duration
 	seats   [MaxSeats]sighting
 	clocks  [MaxSeats]peerClocks
+	debts   debts
 	// waited is how long some beat has been too far ahead.
 	waited ticks
 }
@@ -63,73 +64,17 @@ func (s *sighting) leapt(now time.Duration) bool {
 	return s.bridged+s.latest-s.beat > passed+gain+uint64(peerTimeout) && s.continues(now)
 }
 
-// peerClocks is a sighting that outlasts the peer's process: what its clocks showed while it was last heard as a voter.
-type peerClocks struct {
-	incarnation Incarnation
-	clock       Time
-	uptime      uint64
-	// at is as in a sighting. A process that has been paused may send an old reading
-	// with a fresh echo, so at comes from the echo of the reading before, and next from this one's.
-	at, next time.Duration
-	// beat is one of the last process whose clocks have been compared.
-	beat, sum uint64
-}
-
-func (c *peerClocks) checksum() uint64 {
-	return checksum.OfNumbers(uint64(c.incarnation), uint64(c.clock), c.uptime, uint64(c.at), uint64(c.next), c.beat)
-}
-
-func (c *peerClocks) known() bool { return c.at > 0 && c.sum == c.checksum() }
-
-// precede reports whether a beat is that of a new process, whose clocks have yet to be compared.
-func (c *peerClocks) precede(beat uint64) bool {
-	return min(beat-c.beat, c.beat-beat) > math.MaxUint32 && c.known()
-}
-
-func (c *peerClocks) read(h *Heartbeat, echoed time.Duration) {
-	s, at := h.Status, echoed
-	if s == nil || !s.Voter || s.Uptime == c.uptime {
-		return
-	}
-	if c.known() {
-		at = c.next
-	}
-	*c = peerClocks{incarnation: s.Incarnation, clock: s.Clock, uptime: s.Uptime, at: at, next: echoed, beat: h.Beat}
-	c.sum = c.checksum()
-}
-
-// until returns the ticks up to a later status. A wall clock can be set, so it alone counts only if the machine may have booted.
-func (c *peerClocks) until(s *Status) uint64 {
-	passed := uint64((max(s.Clock, c.clock) - c.clock) / (Second / Time(oneSecond)))
-	if s.Incarnation == c.incarnation {
-		return min(passed, max(s.Uptime, c.uptime)-c.uptime)
-	}
-	return passed
-}
-
-// onRestart carries a sighting over to the peer's new process, and reports whether the heartbeat says enough for that.
-// A peer without a vote cannot help to hide a write.
-func (t *thaw) onRestart(from Seat, h *Heartbeat) bool {
-	s, c := &t.seats[from], &t.clocks[from]
-	if h.Status == nil || h.Status.Condition == Starting {
-		return false
-	}
-	if h.Status.Voter {
-		*s = sighting{beat: h.Beat, at: c.at, bridged: c.until(h.Status)}
-		s.sum = s.checksum()
-	}
-	c.beat = h.Beat
-	c.sum = c.checksum()
-	return true
-}
-
 // mayHaveMissed reports whether a heartbeat is to be ignored, since this machine may have stood still.
 func (n *Node) mayHaveMissed(from Seat, h *Heartbeat) bool {
 	if t := &n.thaw; t.clocks[from].precede(h.Beat) && !t.onRestart(from, h) && h.Vote.Counts {
 		n.peers.onBeat(from, &Heartbeat{Beat: h.Beat}) // without an echo the peer might never send its status
 		return true
 	}
-	return n.thaw.onHeartbeat(&n.env, from, h)
+	leapt := n.thaw.onHeartbeat(&n.env, from, h)
+	if leapt {
+		n.thaw.debts.note(from, &h.Vote, n.mark.promised(), n.log.tip().Point())
+	}
+	return leapt
 }
 
 func (t *thaw) onHeartbeat(env *environment, from Seat, h *Heartbeat) (leapt bool) {
@@ -181,13 +126,17 @@ func (t *thaw) tick(env *environment, uptime time.Duration) (unheard Seats) {
 	case leapt.Count() <= steady.Count(): // it is those peers whose clocks have jumped
 		unheard = 0
 	}
+	if t.debts.due = unheard == 0 && (t.debts.due || leapt.Count() > steady.Count()); !t.debts.due {
+		t.debts = debts{}
+	}
 	t.seats, t.clocks, t.waited = [MaxSeats]sighting{}, [MaxSeats]peerClocks{}, 0
 	return unheard
 }
 
 func (n *Node) tickThaw(uptime time.Duration) {
 	env := &n.env
-	if unheard := n.thaw.tick(env, uptime); unheard != 0 && n.mark.recovered() {
+	unheard := n.thaw.tick(env, uptime)
+	if unheard |= n.thaw.debts.tick(env, &n.peers); unheard != 0 && n.mark.recovered() {
 		n.mark.newIncarnation(env)
 		n.peers.clearOwnVote(env)
 		n.leadership.stepDown()

@@ -113,6 +113,52 @@ func TestMachineResumedFromASnapshotHidesNoWriteFromPeersThatHaveRestarted(t *te
 	t.Run("of nine", func(t *testing.T) { variants(t, nine, plots, story) })
 }
 
+func TestResumedMachineThatOnlyHearsAHolderHidesNoWrite(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		g.AllowResets()
+		g.Put("feeder/7")
+		g.ConvergesWithin(time.Second)
+		cast := g.Cast()
+		holder, machine := cast[0], cast[1]
+		resume := g.Snapshot(machine)
+		g.CutOff(cast[2])
+		g.Run(3 * time.Second)
+		put := g.Put("feeder/7")
+
+		resume()
+		g.Heal()
+		g.network.tamper = func(from, _ *node, message protocol.Message) protocol.Message {
+			if h, ok := message.(*protocol.Heartbeat); from == holder && (!ok || h.Status != nil) {
+				return nil
+			}
+			return message
+		}
+		g.Run(500 * time.Millisecond)
+		g.CutOff(holder)
+		g.AnswersNothing(5*time.Second, cast[1:]...)
+		g.Run(3 * time.Second)
+		g.Doubts(holder)
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Reads(put)
+		g.KeptItsEpoch()
+	})
+}
+
+func TestFrozenMachineKeepsItsVoteWhileItCatchesUp(t *testing.T) {
+	slow.Test(t)
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		cast, boots := g.Cast(), g.checker.notices[protocol.NoticeReturned]
+		g.KeepWriting()
+		g.network.perByte = time.Microsecond
+		g.network.busy[cast[1].seat] = g.now + 15*time.Second // no checkpoint reaches it before
+		g.Freeze(10*time.Second, cast[1])
+		g.ConvergesWithin(bound)
+		g.Demand(g.checker.notices[protocol.NoticeReturned] == boots, "it gave up its vote")
+		g.Heal()
+	})
+}
+
 func TestFrozenMachinesKeepTheirVotesIfTheyHearEnoughPeers(t *testing.T) {
 	slow.Test(t)
 	type plot struct{ frozen, away int }
