@@ -250,3 +250,39 @@
 #undef SET_ASIDE
 #define SET_ASIDE(a, b) (!call[ballot[b].last_call].was_short)
 #endif
+
+/* Disks that hold only the first entry prove that the group has never run. */
+#ifdef NO_TICKETS
+#undef NEVER_RAN
+#define NEVER_RAN(b, tip) true
+#endif
+
+/* One seat's ticket proves it. */
+#ifdef ONE_TICKET
+#undef NEVER_RAN
+#define NEVER_RAN(b, tip) (COUNT(HAS_TICKET, b, tip) > 0)
+#endif
+
+/* A replica that has missed a reset is a stranger, though its log is a prefix of the group's. */
+#ifdef PREFIX_IS_STRANGE
+#undef RESUMES
+#define RESUMES(tip, head) false
+#endif
+
+/* A replica takes any log that ranks higher, whatever its seal says. */
+#ifdef RANK_OUTWEIGHS_SEAL
+#undef REFUSES
+#define REFUSES(s, tip) false
+#endif
+
+/* A machine that has stood still keeps its vote if it hears any majority. */
+#ifdef RESUMED_KEEPS_VOTE
+#undef KEEPS_VOTE
+#define KEEPS_VOTE(s, unheard) true
+#endif
+
+/* It votes as soon as it hears enough peers. */
+#ifdef RESUMED_VOTES_AT_ONCE
+#undef MUST_COVER
+#define MUST_COVER(p, s, unheard) false
+#endif

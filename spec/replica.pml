@@ -55,9 +55,15 @@ inline become_voter(s) { replica[s].voter = true; replica[s].returned = false; s
 /* Log sync needs no leader: any whole log that is higher and within the promise, or that
  * fills a hole. The founders of a reset or a roll call become voters when they store
  * its log while they promise its ballot. */
-#define WANTS(s, tip) (BALLOT(tip) <= replica[s].promise && \
+#define WANTS(s, tip) (BALLOT(tip) <= replica[s].promise && !REFUSES(s, tip) && \
                        (ABOVE(tip, replica[s].head) || (tip) == replica[s].head && !replica[s].whole))
 inline take(s, tip) {
+#ifdef LINEAGES
+	if
+	:: OTHER_HISTORY(s, tip) -> step_down(s); AFTER_WIPE(s)
+	:: else
+	fi;
+#endif
 	replica[s].head = tip;
 	replica[s].whole = true;
 	if
@@ -234,7 +240,7 @@ inline lose_mark(s) {
 	SHOW(s)
 }
 
-/* The model has no lineages, so any replica may take its log for another history's. */
+/* With STRANGERS, any replica may take its log for another history's. */
 inline become_stranger(s) {
 	printf("seat %d becomes a stranger\n", s);
 	step_down(s);

@@ -67,6 +67,26 @@
 #define set_stranger(w, is) skip
 #endif
 
+/* A log is of another history only if its last reset is not the head's, and went on from an earlier epoch than the head's.
+ * The runs with LINEAGES have no reset but the precaution, so all their logs have one origin. */
+#define LAST_RESET(e)         ballot[BALLOT(e)].last_reset
+#define RESUMES(tip, head)    (EPOCH(head) <= ballot[BALLOT(ballot[LAST_RESET(tip)].base)].era)
+#define OTHER_HISTORY(s, tip) (LAST_RESET(tip) != LAST_RESET(replica[s].head) && !RESUMES(tip, replica[s].head) && \
+                               (replica[s].voter || replica[s].returned) && !LISTED(s, tip))
+
+/* A replica that has a seal takes no log of that epoch which lacks the sealed entry. See forged.pml. */
+#ifdef FORGERY
+#define REFUSES(s, tip) (HAS(sealers, s) && HAS(refuted, BALLOT(tip)) && EPOCH(tip) == EPOCH(SEALED))
+#else
+#define REFUSES(s, tip) false
+#endif
+
+/* A machine that has stood still keeps its vote only if the seats that it does not hear are no majority with it.
+ * The vote counts again once it covers the promises and heads of the others. See resumed.pml. */
+#define UNHEARD(p, s, unheard)     ((p) == (s) || HAS(unheard, p))
+#define KEEPS_VOTE(s, unheard)     (!MAJORITY(UNHEARD, s, unheard))
+#define MUST_COVER(p, s, unheard)  (!UNHEARD(p, s, unheard))
+
 /* Precaution: a reset in doubt, when `intact` replicas are present, whole and not blank. A write
  * has QUORUM holders, so to hide it, all its holders among those must have gone back unnoticed.
  * That must be more old disks than the setting OLD_DISKS allows for. */
@@ -83,9 +103,16 @@
 #define LEFT_BEHIND(s, absent) ((absent) != 0 && replica[s].promise != ME.promise)
 #define ALL_MOVED_ON(absent)   (PRECAUTION && (absent) == 0)
 
-/* Every reset opens a new epoch, and so does every roll call. */
+/* Every reset opens a new epoch, and so does every roll call, unless a majority proves that the group has never run.
+ * A seat's ticket lasts as long as its first incarnation, and no old disk brings it back. */
 #define EPOCH_OF_RESET(b)     ballot[b].era
+#ifdef TICKETS
+#define HAS_TICKET(s, b, tip) (WITNESS(b, s) == 0 && LEVEL(s, b, tip))
+#define NEVER_RAN(b, tip)     MAJORITY(HAS_TICKET, b, tip)
+#define EPOCH_OF_ROLL_CALL(b) (ballot[b].base == OPENING(1) && NEVER_RAN(b, OPENING(1)) -> 0 : ballot[b].era)
+#else
 #define EPOCH_OF_ROLL_CALL(b) ballot[b].era
+#endif
 
 /* An epoch ends in digits of a nonce, for which the ballot that opened it stands here. */
 #define DIGITS(b)        (ballot[b].last_reset > ballot[b].last_call -> ballot[b].last_reset : ballot[b].last_call)

@@ -9,6 +9,10 @@
  *   RESETS        LOSSY, and a reset needs no grounds, and wipes and holes may damage a majority
  *   GROUNDED      with RESETS: a reset does need grounds, and may not open on nothing while any replica is intact
  *   STRANGERS     so many replicas may become strangers, which is no damage
+ *   LINEAGES      with PRECAUTION: a replica becomes blank if it takes the log of another history
+ *   TICKETS       starts from a group that has never run
+ *   RESUMPTION    adds resumed.pml: any of the ROLLBACKS may take the machine's memory back too
+ *   FORGERY       adds forged.pml
  *   ANY_DAMAGE    old disks too may damage a majority. A roll call may then lose writes, if its epoch
  *                 announces that
  *   ANY_CLOCKS    an era need not be above those that are forgotten. Any other epoch then announces a loss
@@ -79,6 +83,13 @@ byte strangers;
 #else
 #define ESTRANGED false
 #endif
+#ifdef FORGERY
+#define SEALED (OPENING(1) + 1)
+byte sealers, refuted;			/* a bit for each seat with that entry's seal, and for each ballot that lacks it */
+#define FORGED (sealers != 0)
+#else
+#define FORGED false
+#endif
 byte old;				/* a bit for each seat that got an old disk and is not yet a voter again */
 bool refounded;				/* a reset or a roll call has replaced a whole roster */
 byte chosen[BALLOTS + 1];		/* the highest committed entry of each ballot */
@@ -124,12 +135,19 @@ inline check(s) {
 			chosen[earlier] = (entry > chosen[earlier] && COMMITTED(entry, counter) -> entry : chosen[earlier])
 		}
 	}
+#ifdef FORGERY
+	for (later : 2 .. BALLOTS) {
+		entry = ballot[later].base;
+		refuted = refuted | (ballot[later].length > 0 && (entry < SEALED || HAS(refuted, BALLOT(entry)))) << later;
+		REQUIRE(no_loss, sealers == 0 || chosen[later] == EMPTY || !HAS(refuted, later))
+	}
+#endif
 	/* Every later leader holds it, unless a later epoch announces that it may not. Commits
 	 * are made of leaders' logs, so this also says that they never fork. */
 	for (earlier : 1 .. BALLOTS) {
 		for (later : earlier + 1 .. BALLOTS) {
 			if
-			:: chosen[earlier] != EMPTY && ballot[later].length > 0 && !ANNOUNCED(earlier, later) ->
+			:: chosen[earlier] != EMPTY && ballot[later].length > 0 && !ANNOUNCED(earlier, later) && !FORGED ->
 				entry = OPENING(later);
 				require_in_log(no_loss, entry, chosen[earlier])
 			:: else
@@ -167,6 +185,13 @@ inline roll_back(s) { rollbacks++; old = old | 1 << s; get_old_disk(s) }
 #endif
 #define MAY_STAND(b) ((b) <= BALLOTS && ballot[(b) % (BALLOTS + 1)].owner == UNUSED && (b) > ME.promise && ELIGIBLE(b))
 
+#ifdef FORGERY
+#include "forged.pml"
+#endif
+#ifdef RESUMPTION
+#include "resumed.pml"
+#endif
+
 proctype Adversary(byte me) {
 end:	do
 	:: atomic {
@@ -179,6 +204,12 @@ end:	do
 		:: d_step { rollbacks < ROLLBACKS && STAYS_MINORITY && MAY_REPLACE_DISK -> roll_back(me) }
 		:: d_step { wipes < WIPES && MAY_DAMAGE && MAY_REPLACE_DISK -> wipes++; old = old & ~(1 << me); lose_mark(me) }
 		:: d_step { holes < HOLES && MAY_DAMAGE && ME.whole && ME.head != EMPTY -> holes++; lose_data(me) }
+#ifdef FORGERY
+		:: d_step { MAY_FORGE(2) -> forge(2) }
+#endif
+#ifdef RESUMPTION
+		MINORITIES(FOR_UNHEARD)
+#endif
 #ifdef STRANGERS
 		:: d_step { strangers < STRANGERS && INTACT(ME) && ME.incarnation < 2 -> strangers++; become_stranger(me) }
 #endif
@@ -234,6 +265,10 @@ init {
 			}
 		}
 		chosen[1] = 1;
+#ifdef TICKETS
+		ballot[1].owner = LAPSED; roster[1] = VACANT; boots = 1;
+		for (s : 0 .. SEATS - 1) { replica[s].voter = false; replica[s].returned = true }
+#endif
 #ifdef READMITTED
 		story();
 #endif
