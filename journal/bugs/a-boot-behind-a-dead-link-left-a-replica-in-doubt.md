@@ -12,6 +12,4 @@ it booted. Only what it reports has changed, not what it decides.
 
 **Test.** `TestReplicaThatBootsBehindADeadLinkToTheLeaderIsNotInDoubt` in `internal/lab/sim`.
 
-**Still open.** It has no vote: `TestKnownBugAReplicaThatBootsBehindADeadLinkToTheLeaderGetsNoVote`. We went through two ways on paper. The leader could admit it on a forwarded vote. But an admission
-also rests on the newcomer's status, which is never forwarded so that no replica can speak for another, and the leader's votes would have to be forwarded back. Or the lead could pass to a replica that
-hears the newcomer. Unless that very replica wins, which earlier programs would not see to, the lead would change again and again.
+**Since.** [It gets its vote too.](a-boot-behind-a-dead-link-cost-a-replica-its-vote.md)

@@ -14,6 +14,6 @@ Bad links of a minority cannot depose a leader, and neither can slow disks or st
 
 **Cost.** No format changes. If only a minority of the replicas have clients that write, such a leader still stays: their own links could as well be the thin ones.
 
-**Still open.** That case: `TestKnownBugALeaderOnAThinLinkStaysIfOnlyAMinorityWrites`.
+**Later.** [That case was mended too.](a-leader-on-a-thin-link-stayed-if-few-wrote.md)
 
 **Since.** A leader whose heartbeats are late too [gives way within a second](../speed/a-straggler-neither-leads-nor-fills-a-link.md).

@@ -16,8 +16,11 @@ The first build allowed for fast clocks by a margin that grew with time. A leap 
 
 **Test.** `thaw_test.go` in `internal/lab/sim`, and the mutant `v5`. An independent tester confirmed the fix, and its cost, under QEMU.
 
-**What is left.** A leap shows only if it is over a second, plus the time for which the machine had not heard that peer. It does not show if the hypervisor moves the monotonic clock on, if the peers have restarted meanwhile,
-if as many of the peers present were resumed too, or if [the process restarts first](../impossible/a-machine-that-goes-back-without-a-trace.md).
-Only the last is known to have no fix. The tester showed the case of a restarted peer in 2 of 2 runs, and saw that the wall clocks, which had agreed, then differed by the missed time. No rule uses that yet.
+**Since.** [A peer that has restarted shows the leap too](a-restarted-peer-did-not-show-the-missed-time.md), and [the machine catches up before it votes](a-resumed-machine-voted-before-it-had-caught-up.md).
+
+**What is left.** A leap shows only if it is over a second, plus the time for which the machine had not heard that peer, or an eighth of that if the peer has restarted. A peer's clock may be so fast.
+It does not show if the hypervisor moves the monotonic clock on, which makes it a pause, or if [the process restarts first](../impossible/a-machine-that-goes-back-without-a-trace.md).
+Nor does it if that process had never heard the peers which are present, or if as many of them were resumed too.
+A peer that kept running could see that the machine's uptime has fallen behind, even if the machine's process restarts. No rule uses that.
 
 **Cost.** A machine that is merely frozen for over a second, while it is needed for a bare majority, puts the group in doubt until one more replica returns, or `go-on`. Each heartbeat costs one checksum of three numbers.

@@ -40,7 +40,17 @@ The model assumes that epochs rise. If the epoch fell, the first manifest wins, 
 
 On 2027-01-09 we tried one more rule in the model: a change is recorded only if no member has a rival, which takes an answer from every member. `limit-rivals` then passed, in 768,623 states.
 But the silent member may be the very one that is to be removed, and a loss to old disks looks like any blackout. So after a blackout no dead machine could be replaced, and the rule was not built.
-Still untried: replicas could pass a seal with each manifest, and prefer the rival under which an entry has been sealed.
+
+We then tried to hold the first manifest back: no ballot of it is won on a log that records the second.
+
+| the hold lasts | result in the model |
+| --- | --- |
+| until every member of the first is present | Writes are lost. The second is stranded on the very member that the first removes. |
+| until the second arrives | It passes, in 770,586 states. But with one old disk more, which loses the second record too, writes are lost. |
+
+The longer hold also never ends if the second was recorded and never signed. The group then needs an operator although all its members are present, so this rule was not built either.
+Still untried: replicas could take up the second from its record, or prefer the rival under which an entry has been sealed. With four seats the two rivals' majorities need share no seat, so both can have one.
+`TestKnownBugARivalManifestUndoesTheWritesUnderTheFirst` shows the loss in the simulator.
 
 ## Cost
 
