@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"slices"
-
-	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
-)
+import "github.com/keelhaul/keelhaul/internal/consensus/protocol"
 
 // envelope carries a packet through the simulated network. Nine packets in ten are heartbeats, and
 // encoding them all took a third of a run's time, so most travel as copied structs. An envelope
@@ -47,7 +43,7 @@ func (e *envelope) detach(p *protocol.Heartbeat) {
 		// These lists do outlive the step, in the receiver's copies of the entries.
 		var tip, best []protocol.BatchName
 		s.Tip.Batches, s.Best.Batches = copyList(&tip, s.Tip.Batches), copyList(&best, s.Best.Batches)
-		s.Tip.Handovers, s.Best.Handovers = slices.Clone(s.Tip.Handovers), slices.Clone(s.Best.Handovers)
+		s.Tip.Handovers, s.Best.Handovers = copyList(new([]protocol.Handover), s.Tip.Handovers), copyList(new([]protocol.Handover), s.Best.Handovers)
 	}
 }
 
