@@ -3,6 +3,8 @@ package kv
 import (
 	"slices"
 	"time"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
 // Processor time and history are consumed, not held: a client that adds to the history pushes out
@@ -38,10 +40,16 @@ type spending struct {
 	byOwner map[Owner]expense
 }
 
-// readDebt is a name's debt for reads up to the last tick, and its work since.
+// readDebt is a name's debt for reads up to the last tick, and its work since. fenceWork is a part of that.
 type readDebt struct {
-	debt time.Duration
-	work int64
+	debt            time.Duration
+	work, fenceWork int64
+}
+
+// isFence reports whether a read only checks a lock's fence, as follows each of its renewals. Those have an allowance of their own.
+func isFence(r *pb.Request) bool {
+	txn := r.GetTxn()
+	return txn != nil && len(txn.Compare) <= 2 && len(txn.Success)+len(txn.Failure) == 0
 }
 
 // maxWorkFor returns the limit on one request.
@@ -138,10 +146,12 @@ func (m *Machine) withinBudget(exempt bool, validation int64, read bool) bool {
 }
 
 // chargeRead adds to the work of the current client.
-func (m *Machine) chargeRead(work int64) {
+func (m *Machine) chargeRead(r *pb.Request, work int64) {
 	if m.client != 0 && work > 0 {
 		d := m.readDebts[m.client]
-		d.work += work
+		if d.work += work; isFence(r) {
+			d.fenceWork += work
+		}
 		m.readDebts[m.client] = d
 	}
 }

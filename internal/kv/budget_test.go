@@ -148,7 +148,7 @@ func TestNonsenseDebtsEnd(t *testing.T) {
 		r.meta.allRepaidAt = nonsense
 		r.store.Put(accounts.append(nil, int64(alice)), appendNumbers(nil, 1, 0, nonsense))
 		r.saveMeta()
-		r.readDebts[alice] = readDebt{time.Duration(nonsense), nonsense}
+		r.readDebts[alice] = readDebt{time.Duration(nonsense), nonsense, nonsense}
 		r.pass(maxDebt + time.Second)
 		value := strings.Repeat("v", 10_000)
 		if r.doAs(alice, put("x", value)).Err() != nil || r.doAs(alice, get("x", "")).Err() != nil {
@@ -246,5 +246,20 @@ func TestPaddedRenewalIsNotExemptFromTheBudget(t *testing.T) {
 	r.as(greedy, padded) // takes more than a second's budget
 	if large, plain := r.as(greedy, padded), r.as(greedy, &pb.LeaseRenewRequest{Id: 7}); large != "BUSY" || plain != "ok" {
 		t.Errorf("in debt, a padded renewal gets %s, and a plain one %s", large, plain)
+	}
+}
+
+func TestANameInDebtForReadsCanCheckAFewFences(t *testing.T) {
+	r, costly := budgetRig(t)
+	greedy, fence := OwnerOf("greedy"), &pb.TxnRequest{Compare: []*pb.Compare{{Key: text("k1"), Target: pb.CompareTarget_COMPARE_TARGET_CREATE}}}
+	for range 3 {
+		for r.doAs(greedy, txn(costly...)).Err() == nil || r.doAs(greedy, get("x", "")).Err() == nil {
+		}
+		checked := 0
+		for ; checked < 10_000 && r.doAs(greedy, fence).Err() == nil; checked++ {
+		}
+		if r.pass(25 * time.Millisecond); checked < 2 || checked > allowanceWork {
+			t.Errorf("%d were checked in a tick", checked)
+		}
 	}
 }

@@ -113,11 +113,11 @@ func (m *Machine) read(wrapped []byte, author author, spent time.Duration, prove
 		err = pb.Error_ERROR_CHECKSUM // the request was queued as read-only, so it has been corrupted since
 	}
 	if err != nil {
-		m.chargeRead(m.store.Work() - m.spentReading.work)
+		m.chargeRead(r, m.store.Work()-m.spentReading.work)
 		return m.appendError(nil, err, wrapped)
 	}
 	reply := m.appendResponse(nil, m.executeRead(r), wrapped)
-	m.chargeRead(m.store.Work() - m.spentReading.work)
+	m.chargeRead(r, m.store.Work()-m.spentReading.work)
 	m.spentReading = expense{m.store.Work(), m.spentBytes + int64(len(reply))}
 	m.spentReadingCopy = m.spentReading
 	return m.confirm(reply, wrapped, proved)
