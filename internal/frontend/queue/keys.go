@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
@@ -17,14 +16,26 @@ import (
 // is all. Lock adds a nonce, since an Unlock carries only the key: if each hold had the same, an
 // Unlock that the network delayed would end a later one.
 
-var (
-	stemPattern = regexp.MustCompile(`/-?[0-9a-f]{1,16}$`)
-	// grantedPattern is the end of a stem whose lease's ID the group has chosen. Few other keys end so.
-	grantedPattern = regexp.MustCompile(`^/[0-9a-f]{11,16}$`)
-	// holdPattern is the end of a key that Lock has made, or has taken up from such a lease.
-	holdPattern  = regexp.MustCompile(`^/(-?[0-9a-f]{1,16}-[0-9a-f]{16}|[0-9a-f]{11,16})$`)
-	noncePattern = regexp.MustCompile(`^(-[0-9a-f]{16})?$`)
-)
+// These use no table or compiled pattern, in which a flipped bit would stay for good.
+
+func isHex(text []byte, fewest int) bool {
+	return fewest <= len(text) && len(text) <= 16 && !slices.ContainsFunc(text, func(b byte) bool { return (b < '0' || b > '9') && (b < 'a' || b > 'f') })
+}
+
+func isLease(text []byte) bool {
+	return isHex(text, 1) || len(text) > 0 && text[0] == '-' && isHex(text[1:], 1)
+}
+
+// isGranted is isLease for an ID that the group has chosen. Few other keys end so.
+func isGranted(text []byte) bool { return isHex(text, 11) }
+
+func isNonce(text []byte) bool { return len(text) > 0 && text[0] == '-' && isHex(text[1:], 16) }
+
+// isHold is for the end of a key that Lock has made, or has taken up from such a lease.
+func isHold(text []byte) bool {
+	nonce := max(len(text)-1-16, 0)
+	return isGranted(text) || isLease(text[:nonce]) && isNonce(text[nonce:])
+}
 
 // Stem is what the keys of a lease in a queue begin with.
 func Stem(name []byte, lease int64) []byte { return fmt.Appendf(nil, "%s/%x", name, lease) }
@@ -41,29 +52,31 @@ func around(stem []byte) *v1.RangeRequest {
 func keysOf(stem []byte, found *v1.RangeResponse) []*v1.KeyValue {
 	return slices.DeleteFunc(slices.Clone(found.GetKvs()), func(kv *v1.KeyValue) bool {
 		nonce, ok := bytes.CutPrefix(kv.Key, stem)
-		return !ok || !noncePattern.Match(nonce)
+		return !ok || len(nonce) > 0 && !isNonce(nonce)
 	})
 }
 
 // WhileHeld is [Fenced], but a lock's key must also be the first of its queue. An epoch can bring back an earlier one.
 func WhileHeld(key []byte, token int64, then ...*v1.Op) *v1.Request {
 	request := Fenced(key, token, then...)
-	if name, end := cutName(key); holdPattern.Match(end) {
+	if name, end := cutName(key); isHold(end) {
 		txn, p := request.GetTxn(), Place{Claim: Claim{Name: name}, revision: token}
 		txn.Compare = append(txn.Compare, p.isFirst())
 	}
 	return request
 }
 
-// cutName splits a key before its last slash.
+// cutName splits a key at its last slash. Without one, both parts are empty.
 func cutName(key []byte) (name, end []byte) {
-	slash := max(bytes.LastIndexByte(key, '/'), 0)
-	return key[:slash], key[slash:]
+	if slash := bytes.LastIndexByte(key, '/'); slash >= 0 {
+		return key[:slash], key[slash+1:]
+	}
+	return nil, nil
 }
 
 // Release deletes a key. A bare stem, which a client can work out for itself, stands for the holds that its lease has now.
 func (q Queues) Release(ctx context.Context, key []byte) (*v1.Response, error) {
-	if !stemPattern.Match(key) {
+	if _, end := cutName(key); !isLease(end) {
 		return q.txn(ctx, func() *v1.TxnRequest { return &v1.TxnRequest{Success: []*v1.Op{Deletion(key)}} })
 	}
 	response, err := q.txn(ctx, func() *v1.TxnRequest {
@@ -87,7 +100,7 @@ func (q Queues) Release(ctx context.Context, key []byte) (*v1.Response, error) {
 // MayUnlock reports whether a deletion may be that by which clientv3's mutex ends a hold.
 func MayUnlock(r *v1.DeleteRangeRequest) bool {
 	_, end := cutName(r.GetKey())
-	return len(end) > 0 && len(r.RangeEnd) == 0 && grantedPattern.Match(end)
+	return len(end) > 0 && len(r.RangeEnd) == 0 && isGranted(end)
 }
 
 // UnlockByRecipe runs such a deletion, and returns its response. Every hold of a mutex has the same key. So the
