@@ -18,10 +18,7 @@ type sequences struct {
 
 func (s *sequences) follow(request *pb.Request) *pb.Request {
 	if p := request.Producer; p != nil {
-		p.Follows = sequenceIn(&s.known, p.Name)
-		if written := sequenceIn(&s.written, p.Name); p.Sequence > written {
-			p.Follows = max(p.Follows, written)
-		}
+		p.Follows = max(sequenceIn(&s.known, p.Name), min(sequenceIn(&s.written, p.Name), p.Sequence-1))
 	}
 	return request
 }

@@ -529,3 +529,16 @@ func TestALargeNumberedWriteLeavesASilentReplica(t *testing.T) {
 		s.connect("client", 15*time.Second).want("put k "+strings.Repeat("x", 1_000_000)+" 1", "ok")
 	})
 }
+
+func TestTheRepeatOfASavedWriteSkipsNothingThatARestoreTook(t *testing.T) {
+	play(t, func(s *scene, c *driver) {
+		c.want("add n 1 1", "1", "1 duplicate")
+		s.keelhaul("backup", "file")
+		c.want("add n 1 2", "2", "2 duplicate")
+		c.want("add n 1 3", "3", "3 duplicate")
+		s.keelhaul("restore", "file", "--replace")
+		c.want("sequence", "1")
+		c.want("add n 1 3", "refused sequence_lost", "unknown")
+		c.want("sequence", "1")
+	})
+}

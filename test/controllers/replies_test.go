@@ -9,10 +9,13 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"path"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 )
 
 // scripted plays a story against a replica that is only a script, for replies that a real one hardly ever gives.
@@ -54,6 +57,7 @@ func TestRepliesThatCannotBeTaken(t *testing.T) {
 			`200 "epoch":"2","index":"8",` + entry + `"older"`,
 			`200 "epoch":"1","index":"10",` + entry + `"older"`,
 			`200 "request":"0000000000000000","epoch":"2","index":"9",` + entry + `"another"`,
+			`200 "epoch":"2","index":"9",` + entry + `"no"JSON"`,
 			`200 "epoch":"2","index":"9",` + entry + `"second"`,
 		},
 		"add":    {`503 "error":"busy"`, `503 "error":"unavailable"`, `504 "error":"unknown"`, `507 "error":"no_space"`},
@@ -116,4 +120,26 @@ func TestWhatAnEpochMayHaveLost(t *testing.T) {
 			c.hears("epoch " + verdict)
 		})
 	}
+}
+
+// The head of each renewal's reply comes a byte at a time, and never ends.
+func TestPythonReportsALostLeaseThoughARenewalOutlastsIt(t *testing.T) {
+	t.Parallel()
+	s := &scene{T: t, group: startGroup(t, 1, false), language: "python"}
+	relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s.Endpoints()[0]})
+	link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if path.Base(r.URL.Path) != "renew" {
+			relay.ServeHTTP(w, r)
+		} else if socket, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			defer socket.Close()
+			for ; err == nil && t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+				_, err = io.WriteString(socket, "H")
+			}
+		}
+	}))
+	t.Cleanup(link.Close)
+	s.network = &network{endpoints: []string{link.URL}}
+	c := s.connect("client", patience)
+	c.ask("lease 3")
+	c.hears("lost")
 }

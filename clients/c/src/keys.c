@@ -85,7 +85,8 @@ static cJSON *request_of(const kh_client *client, struct write write, const kh_o
         request = khi_with_signed(request, "delta", *write.delta);
     if (options->sequence) {
         request = khi_with_number(khi_with_text(request, "producer", client->producer), "sequence", options->sequence);
-        uint64_t written = options->sequence > client->written_sequence ? client->written_sequence : 0;
+        uint64_t before = options->sequence - 1;
+        uint64_t written = before < client->written_sequence ? before : client->written_sequence;
         uint64_t follows = written > client->known_sequence ? written : client->known_sequence;
         request = khi_with_number(request, "follows", follows);
     }

@@ -195,7 +195,7 @@ class Client:
     def _write(self, name: str, key: str, fields: Json, sequence: int | None, fence: Lock | None) -> Result:
         fields = bytes_field("key", key) | fields
         if sequence is not None:
-            follows = max(self._known_sequence, self._written_sequence if sequence > self._written_sequence else 0)
+            follows = max(self._known_sequence, min(self._written_sequence, sequence - 1))
             fields |= self._producer_field() | {"sequence": str(sequence), "follows": str(follows)}
         if fence is not None:
             if not isinstance(fence, Lock):

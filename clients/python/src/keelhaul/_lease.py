@@ -28,10 +28,12 @@ class Lease:
         self._transport = transport
         self._on_lost = on_lost
         self._released = threading.Event()
+        self._ended = threading.Event()
         self._mutex = threading.RLock()
         self._renewed = sent
         self._fence: Json = {}
         start(self._keep)
+        start(self._report_loss)
 
     @property
     def remaining(self) -> float:
@@ -61,6 +63,12 @@ class Lease:
 
     def _keep(self) -> None:
         while not self._released.wait(max(self._renewed + self.ttl / 3 - now(), 0)) and self._renew():
+            pass
+        self._ended.set()
+
+    def _report_loss(self) -> None:
+        """This has its own thread, since each step of a renewal may take all the time that was left."""
+        while (left := self.remaining) and not self._ended.wait(min(left, threading.TIMEOUT_MAX)):
             pass
         with self._mutex:
             self._renewed = -math.inf

@@ -151,8 +151,9 @@ class Transport:
             try:
                 patience = route.patience(1 + len(request.body) / SLOWEST_LINK)
                 connection = self.connect(address, min(patience, deadline - began), deadline - began)
-                if kind is Kind.PLAIN_WRITE:  # It cannot go elsewhere, so it may as well wait.
-                    connection.sock.settimeout(max(deadline - now(), 0.001))
+                left = max(deadline - now(), 0.001)
+                # A plain write cannot go elsewhere, so it may as well wait.
+                connection.sock.settimeout(left if kind is Kind.PLAIN_WRITE else min(patience, left))
                 sent = True
                 reply = self.receive(request, self.send(connection, request), deadline)
             except TROUBLES as trouble:
@@ -224,7 +225,7 @@ class Transport:
                     raise TimeoutError("timed out")
         if response.headers["Content-Digest"] != _digest_header(body):
             raise Damaged(f"a reply with status {response.status} lacks its checksum: {bytes(body[:80])!r}")
-        reply: Json = json.loads(body)
+        reply = parsed(body)
         # A replica may refuse a request before it has read it.
         if reply.get("request") != request.digest[:8].hex() and ("request" in reply or "error" not in reply):
             raise Damaged("the reply is to another request")
@@ -272,6 +273,14 @@ class Route:
             self._transport.leave(address)
         if self._rounds > rounds:
             self._transport.closed.wait(min(random.uniform(0.03, 0.06) * (1 << min(rounds, 4)), longest_pause))
+
+
+def parsed(text: bytes | bytearray) -> Json:
+    try:
+        fields: Json = json.loads(text)
+    except ValueError as error:
+        raise Damaged(f"a reply is not JSON: {error}") from error
+    return fields
 
 
 def refusal_of(reply: Json) -> Refused:
