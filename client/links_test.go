@@ -412,3 +412,32 @@ func TestAfterALongOutageWatchesSoonFindTheirOneSlowEndpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestALocksWatchDisturbsNoLargeCallOnAThinLink(t *testing.T) {
+	for name, op := range map[string]Op{"a write": Put("plan", make([]byte, 500_000)), "a read": Get("plan")} {
+		for _, replicas := range []int{1, 3} {
+			for _, lead := range []time.Duration{0, 300 * time.Millisecond, 2 * time.Second} {
+				t.Run(fmt.Sprint(name, " of ", replicas, " after ", lead), func(t *testing.T) {
+					simulate(t, replicas, func(t *testing.T, g *nativetest.Group) {
+						turn := make(chan struct{}, 1)
+						c := connect(t, g, over(g, link{bytesPerSecond: 25_000}), func(config *Config) {
+							dial := config.Dial
+							config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+								conn, err := dial(ctx, address)
+								return queuedUplink{thinUplink{Conn: conn, turn: turn}}, err
+							}
+						})
+						do(t, connect(t, g), Put("plan", make([]byte, 500_000)))
+						g.Set(faults{Delay: 100 * time.Millisecond})
+						held := lock(t, c, LockOptions{TTL: 30 * time.Second})
+						time.Sleep(lead)
+						began := time.Now()
+						if do(t, c, op); held.Err() != nil || time.Since(began) > 22*time.Second {
+							t.Errorf("it took %v, and the lock says %v", time.Since(began), held.Err())
+						}
+					})
+				})
+			}
+		}
+	}
+}

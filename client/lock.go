@@ -223,7 +223,7 @@ func (l *Lock) look(ctx context.Context) (Result, error) {
 }
 
 func (l *Lock) awaitChange(ctx context.Context, key string, after Stamp) error {
-	for _, err := range l.client.Watch(ctx, Key(key), after) {
+	for _, err := range l.client.watch(ctx, Key(key), after, key == l.key) {
 		if _, reset := errors.AsType[*EpochChange](err); !reset && !errors.Is(err, ErrCompacted) {
 			return err
 		}

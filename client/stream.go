@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -166,6 +167,8 @@ func (c *Client) take(connection *connection, room *[]pb.Call) *pb.Calls {
 type channel struct {
 	*grpc.ClientConn
 	streams int
+	// passive counts the watches of locks among them, whose messages are small.
+	passive atomic.Int32
 }
 
 // joinChannel returns a channel with room for one more stream.
@@ -187,7 +190,9 @@ func (c *Client) joinChannel(connection *connection) (*channel, error) {
 	return connection.channels[at], nil
 }
 
-func (n *connection) watched() bool { return len(n.channels) > 0 && n.channels[0].streams > 1 }
+func (n *connection) watched() bool {
+	return len(n.channels) > 0 && n.channels[0].streams > 1+int(n.channels[0].passive.Load())
+}
 
 func (c *Client) leaveChannel(one *channel) {
 	c.mutex.Lock()

@@ -21,6 +21,8 @@ const (
 // for the replica: a slow caller is not the replica's fault.
 type vigil struct {
 	client *Client
+	// passive is for a watch that its program has not asked for. It leaves it to the calls to judge a replica.
+	passive bool
 
 	mutex      sync.Mutex
 	timer      *time.Timer
@@ -92,7 +94,7 @@ func (v *vigil) check() {
 func (v *vigil) overdue(now time.Time) *connection {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.connection == nil {
+	if v.connection == nil || v.passive {
 		return nil
 	}
 	patience := v.silence()

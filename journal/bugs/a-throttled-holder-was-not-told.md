@@ -8,7 +8,7 @@
 
 **Fix.** The Go client treats that read as a renewal. If one has not passed, the next renewal counts only once its own has. The checks of a name's fences have an allowance of their own.
 
-The Go client also watches the key of a lock that it has held for 0.25 s, for up to 256 locks. That [only shortens the overlap](../impossible/tell-a-holder-at-once-that-its-key-is-gone.md).
+The Go client also watches the key of a lock that it has held for 0.25 s, for up to 256 locks. That watch judges no connection: at first it did, and a large read on a thin link took a fifth longer. That [only shortens the overlap](../impossible/tell-a-holder-at-once-that-its-key-is-gone.md).
 
 **Test.** `TestAHolderWhoseCallsAreRefusedLearnsThatItsKeyIsGone`, `TestANameInDebtForReadsCanCheckAFewFences` and `TestAHolderNeedsNoRenewalToLearnThatItsLockWasBroken`.
 
