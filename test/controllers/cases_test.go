@@ -518,15 +518,19 @@ func TestTheLastKnownValueAgesAndIsNeverCurrent(t *testing.T) {
 
 func TestALargeNumberedWriteLeavesASilentReplica(t *testing.T) {
 	play(t, func(s *scene, _ *driver) {
-		silent := -1
+		silent, moved := -1, false
 		s.network.passOnly(func(p packet) bool {
 			if silent < 0 {
 				silent = p.endpoint
 			}
+			moved = moved || p.endpoint != silent
 			return p.endpoint != silent
 		})
 		// At the slowest rate that a client allows for, this write would take longer than the call has.
-		s.connect("client", 15*time.Second).want("put k "+strings.Repeat("x", 1_000_000)+" 1", "ok")
+		s.connect("client", 15*time.Second).want("put k "+strings.Repeat("x", 1_000_000)+" 1", "ok", "ok duplicate", "unknown")
+		if s.network.mend(); !moved {
+			s.Error("it tried only the silent replica")
+		}
 	})
 }
 
