@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/keelhaul/keelhaul/internal/base/timeline"
 	. "github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
@@ -62,4 +64,21 @@ func nearTheLine(c *clock, state *AppliedState, margin uint64) bool {
 	}
 	next, index := max(now, era+1), state.Index+margin
 	return line.At(timeline.Epoch(next, 0)) <= index && state.Index < line.At(timeline.Epoch(next+farAhead, 0))
+}
+
+// sealedBefore returns [Entry.Sealed] for a new entry. A ballot's first may follow entries that are not on the chain, or that only peers saw sealed.
+func (n *Node) sealedBefore(e *Entry) (sealed SealedIndex) {
+	seals, precedes := []*Seal{&n.confirmer.confirmed}, func(s *Seal) bool { return n.log.has(s.Position, s.Hash) }
+	if e.Opened == e.Position {
+		ancestors := n.log.ancestors(e)
+		seals, precedes = n.confirmer.knownSeals(&n.env, &n.peers, &n.mark), func(s *Seal) bool {
+			return slices.ContainsFunc(ancestors, func(it *item) bool { return it.Hash == s.Hash })
+		}
+	}
+	for _, s := range seals {
+		if s.Position > sealed.Position && precedes(s) && n.env.validSeal(s) {
+			sealed = SealedIndex{Position: s.Position, Index: s.Index}
+		}
+	}
+	return sealed
 }

@@ -63,6 +63,7 @@ func (n *Node) propose(ticked bool) {
 func (n *Node) appendEntry(e *Entry, bodies []Batch) {
 	env := &n.env
 	settleHandovers(env, &n.peers, e)
+	e.Sealed = n.sealedBefore(e)
 	env.Signer.SignEntry(e)
 	n.leadership.onAppended(env, e)
 	if it := n.addEntry(e); it != nil {

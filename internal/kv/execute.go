@@ -26,6 +26,8 @@ type request struct {
 	// padding is how much longer the response may have been: see salvage.go.
 	unsureChanges int
 	padding       int64
+	// supposedToFail is set if its failure is the answer of a trial: see trials.go.
+	supposedToFail bool
 
 	// See ration.go.
 	workBefore, maxWork int64
@@ -139,7 +141,13 @@ func (m *Machine) conclude(r *pb.Request, response *pb.Response) *pb.Response {
 		m.prepareProduction(produced, response)
 	}
 	mayHaveChangedNothing := m.request.unsureChanges > 0 && m.request.unsureChanges == len(m.request.pending)
-	surelyFailed := m.request.failure == pb.Error_ERROR_LEASE_NOT_FOUND || m.lacksLabel() && m.request.unsureChanges == 0
+	if mayHaveChangedNothing {
+		changed, ok := m.suppose()
+		if mayHaveChangedNothing = !ok; ok && !changed {
+			m.rollBack()
+		}
+	}
+	surelyFailed := m.request.supposedToFail || m.request.failure == pb.Error_ERROR_LEASE_NOT_FOUND || m.lacksLabel() && m.request.unsureChanges == 0
 	if m.failed() && !surelyFailed || mayHaveChangedNothing {
 		m.requireExact()
 	}

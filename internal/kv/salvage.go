@@ -13,7 +13,7 @@ import (
 // and whether it took a revision. That is rolled back, and the reset announces the true state that the replay had reached.
 //
 // It can tell if the request does the same whatever it finds, as a blind put does, or if enough is
-// known of the key; see traces.go. But the size of the lost record is unknown, so from then on the replay is
+// known of the key; see traces.go and trials.go. But the size of the lost record is unknown, so from then on the replay is
 // approximate: it still gives each request its true outcome, and stops at one that may depend on the difference.
 // Its responses and events may be wrong, so nobody gets them.
 //
@@ -45,6 +45,8 @@ type replay struct {
 	unknownBytes int64
 	// largest bounds a lost record, and untraced is how many lost keys have left no trace.
 	largest, untraced int64
+	// worstCaseWork is what was charged for lost chunks, and took no time.
+	worstCaseWork int64
 }
 
 // These rows exist until the reset: from when the replay stops, and from when it begins. Once the replay
@@ -67,6 +69,7 @@ func (m *Machine) resumeReplay() bool {
 	row, _ := m.store.Get(m.unknownKey())
 	in, r := reader{rest: row}, &m.replay
 	r.on, r.unknownBytes, r.largest, r.untraced = true, min(max(in.number(), 0), 1<<50), min(max(in.number(), 0), largestRecord), in.number()
+	m.store.Get(m.undecidedKey()) // if that is lost, entries may be
 	if _, stopped := m.store.Get(m.stoppedKey()); stopped || m.guessed() {
 		return false
 	}
@@ -105,6 +108,7 @@ func (m *Machine) endReplay() (lost []merkle.Range, vouched uint64) {
 		vouched = m.vouchedByMissedEpochs()
 		m.store.Delete(m.stoppedKey())
 		m.store.Delete(m.unknownKey())
+		m.store.Delete(m.undecidedKey())
 	}
 	return m.store.TakeLost(), vouched
 }
@@ -139,6 +143,7 @@ func (m *Machine) excuse(guesses uint64, chunks int64) {
 	if m.touchedLoss(guesses) {
 		m.replay.guesses += m.store.Guesses() - guesses
 		m.replay.unknownBytes = max(m.replay.unknownBytes, 1)
+		m.replay.worstCaseWork += chunks * largestRecord / 128
 		m.store.Charge(chunks * largestRecord / 128)
 	}
 }

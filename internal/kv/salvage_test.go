@@ -173,14 +173,25 @@ func TestApproximateReplayStopsAtWhatDependsOnTheLostValue(t *testing.T) {
 	}
 }
 
-// Whether the add was refused depends on the lost value alone, and so do the revisions of all that follow.
-func TestKnownBugAWriteThatTurnsOnALostValueCostsLaterWritesToOtherKeys(t *testing.T) {
-	_, r := withALostKey(t, Limits{})
-	r.Apply([]Batch{batchOf(add("key150", 1), put("elsewhere", "v"))}, -1)
-	r.Reset(Reset{Epoch: 5, Index: 1000, Horizon: horizon})
+// Both branches take a revision, so the sealed index does not tell which ran.
+func TestKnownBugAChoiceOfWritesByALostValueCostsLaterWritesToOtherKeys(t *testing.T) {
+	w := withLostCounters(t, true)
+	w.log(0, batchOf(swapValue("key150", "1", put("key1", "open"), put("key1", "shut")), put("elsewhere", "v")))
 	var wrong error
-	if r.must(get("elsewhere", "")).GetRange().Count == 0 {
+	if !w.reset(t, "the choice") {
 		wrong = errors.New("a put that is whole in the log went with a chunk that it never touched")
+	}
+	knownbug.Shows(t, wrong)
+}
+
+func TestKnownBugAPutOverALostKeyLooksLikeItsCreation(t *testing.T) {
+	w := withLostCounters(t, false)
+	if w.log(0, batchOf(put("key150", "v"))); !w.reset(t, "the put") {
+		t.Fatal("the put is lost")
+	}
+	var wrong error
+	if now, was := w.salvaged.keys()["key150"], w.whole.keys()["key150"]; now.CreateRevision != was.CreateRevision || now.Version != was.Version {
+		wrong = fmt.Errorf("the key is %v, and was %v", now, was)
 	}
 	knownbug.Shows(t, wrong)
 }

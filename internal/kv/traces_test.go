@@ -220,22 +220,27 @@ func TestReplayThatGoesByTracesGivesEveryRequestItsTrueOutcome(t *testing.T) {
 		} else if e.PreviousIndex == vouched {
 			continue // the state may go further than that
 		}
-		for _, event := range events {
-			if kv := event.Kv; uint64(kv.ModRevision) > e.PreviousIndex {
-				break
-			} else if kv.Version == 0 {
-				delete(truth, string(kv.Key))
-			} else {
-				truth[string(kv.Key)] = kv
-			}
-		}
-		if wrong := mismatch(r.keys(), truth, e); wrong != "" && e.PreviousIndex > 0 && !e.LostLeases {
+		if wrong := mismatch(r.keys(), keysAt(e.PreviousIndex, truth, events), e); wrong != "" && e.PreviousIndex > 0 && !e.LostLeases {
 			t.Fatalf("seed %d: %s, at %v", seed, wrong, e)
 		}
 	}
 	if passed < 4000 || passedEpochs < 400 {
 		t.Errorf("only %d entries were replayed approximately, and %d that open an epoch", passed, passedEpochs)
 	}
+}
+
+// keysAt applies the events up to an index to some keys.
+func keysAt(index uint64, keys map[string]*pb.KeyValue, events []*pb.Event) map[string]*pb.KeyValue {
+	for _, event := range events {
+		if kv := event.Kv; uint64(kv.ModRevision) > index {
+			break
+		} else if kv.Version == 0 {
+			delete(keys, string(kv.Key))
+		} else {
+			keys[string(kv.Key)] = kv
+		}
+	}
+	return keys
 }
 
 // anyEpoch returns the entry of a roll call, or of a reset that may be lossy, on a state that is whole.

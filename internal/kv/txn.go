@@ -145,6 +145,9 @@ func (m *Machine) holds(c *pb.Compare) bool {
 	if m.touchedLoss(guesses) && len(c.RangeEnd) == 0 {
 		if found := m.latest(c.Key); m.decides(c, &found) {
 			m.passOver(guesses, c.Key, &found, use{})
+		} else if held, ok := m.suppose(); ok {
+			m.passOver(guesses, c.Key, &found, use{})
+			return held
 		}
 	}
 	if empty {

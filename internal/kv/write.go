@@ -60,6 +60,11 @@ func (m *Machine) add(r *pb.AddRequest) *pb.AddResponse {
 	guesses := m.store.Guesses()
 	before := m.latest(r.Key)
 	m.awaitSweep(before.lease)
+	if m.touchedLoss(guesses) && !m.knowsValue(&before) && !isRecording(m.audit.trailOf(r.Key)) {
+		if accepted, ok := m.suppose(); ok {
+			return m.addToLostValue(guesses, r.Key, before, accepted)
+		}
+	}
 	var count int64
 	if before.live() {
 		var ok bool
@@ -82,6 +87,27 @@ func (m *Machine) add(r *pb.AddRequest) *pb.AddResponse {
 	response := m.spares.add.take()
 	response.Value = total
 	return response
+}
+
+// addToLostValue is an add in a trial. One that is accepted takes its revision, and the value stays lost.
+func (m *Machine) addToLostValue(guesses uint64, key []byte, before record, accepted bool) *pb.AddResponse {
+	if !accepted {
+		m.passOver(guesses, key, &before, use{})
+		m.fail(pb.Error_ERROR_NOT_A_NUMBER)
+		m.request.supposedToFail = true
+		return nil
+	}
+	if m.set(key, before, make([]byte, longestCounter), 0, m.meta.index+1); m.failed() {
+		return nil
+	}
+	if before.isTrace() {
+		trace := record{written: moment{m.meta.index + 1, traceStep}, created: before.created, version: before.version + 1}
+		m.store.Put(m.key(records, key), trace.appendHead(nil))
+	} else {
+		m.store.Delete(m.key(records, key))
+	}
+	m.passOver(guesses, key, &before, use{replaces: true})
+	return &pb.AddResponse{Value: -1} // which has the longest encoding
 }
 
 const longestCounter = len("-9223372036854775808")

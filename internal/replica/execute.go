@@ -13,7 +13,7 @@ func (m *stateMachine) execute(record *protocol.Record) (outcome kv.Outcome, rep
 		return m.kv.Reset(kv.Reset{
 			Epoch: record.Epoch, Index: reset.Index, Horizon: reset.Horizon,
 			From: record.Position, To: reset.LostThrough, Lossy: reset.Lossy, Kept: reset.Kept,
-			RollCall: reset.RollCall, Ordinary: !reset.Salvaged,
+			RollCall: reset.RollCall, Ordinary: !reset.Salvaged, Sealed: record.Sealed,
 		}), true
 	}
 	batches := make([]kv.Batch, len(record.Bodies))
@@ -22,7 +22,11 @@ func (m *stateMachine) execute(record *protocol.Record) (outcome kv.Outcome, rep
 	}
 	var claims [][]byte
 	run := func() {
-		m.chainRoot()
+		if m.chainRoot(); m.store.Incomplete() {
+			entry := kv.Entry{Position: record.Position, Batches: batches, Queued: record.Queued, Opens: record.Opened == record.Position, Sealed: record.Sealed}
+			outcome = m.kv.Replay(entry, int(m.config.Seat))
+			return
+		}
 		outcome, claims = m.kv.ApplyTentatively(batches, int(m.config.Seat), record.Queued)
 	}
 	if repeatable = true; m.exporting || m.config.Signer().Members().Size() > 1 {

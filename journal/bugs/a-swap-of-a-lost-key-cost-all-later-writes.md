@@ -30,7 +30,7 @@ In 8,000 random replays all values that it kept were of one true state. We did n
 And it stopped anyway at the second swap of any one key. To log each outcome would only help the logs that are written after a change of format.
 
 **Test.** `TestAWriteThatReadsALostChunkCostsNoLaterWritesToOtherKeys`, `TestOnlyThePresentEpochLeavesTraces`, and `TestReplayThatGoesByTracesGivesEveryRequestItsTrueOutcome`, which compares
-random replays with their originals. `TestKnownBugAWriteThatTurnsOnALostValueCostsLaterWritesToOtherKeys` shows what is left.
+random replays with their originals. [Format 6](an-add-to-a-lost-value-cost-all-later-writes.md) decides some of what was left.
 
 **Cost.** A replay on a salvaged state begins with one scan of the keys and the history, which took 0.7 s for 545 MiB in four million keys on one busy machine. No format changes, but the earlier program replays such a state to another root. If a salvage falls
 into a rolling upgrade, the replicas of the smaller party must fetch the next checkpoint: three replicas on one machine then healed in 3 to 9 s, and not in 2. If neither party is a majority of the seats, [the group waits until one is](a-salvage-during-an-upgrade-can-wait-for-the-upgrade.md).

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus"
@@ -202,6 +203,29 @@ func TestLostChunkCostsNoLaterPuts(t *testing.T) {
 		g.ResetOnce()
 		g.Reads(over, later)
 	})
+}
+
+func TestAnAddToALostValueCostsNoLaterPuts(t *testing.T) {
+	for _, replicas := range []int{1, 3} {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
+			tell(t, Options{Replicas: replicas}, func(g *stage) {
+				saved := g.Fill()
+				g.Limit(func(l *protocol.Limits) { l.SaveBytes = 1 << 20 })
+				var later []*operation
+				for i := range 3 {
+					g.Ask(pb.WrapRequest(&pb.Request{Op: &pb.Request_Add{Add: &pb.AddRequest{Key: []byte(saved[18].key), Delta: 1}}}), false)
+					later = append(later, g.Put(fmt.Sprint("elsewhere/", i)))
+				}
+				g.AllowResets()
+				for _, n := range g.nodes {
+					g.CorruptPuts(n, saved[18])
+				}
+				g.ConvergesWithin(bound)
+				g.Lost(g.ResetOnce(), saved[18])
+				g.Reads(later...)
+			})
+		})
+	}
 }
 
 // Replay after a lost chunk stops before an earlier reset.

@@ -26,6 +26,8 @@ type undoStep struct {
 	// removed has the bytes that the edits removed, in order.
 	removed  []byte
 	tooLarge bool
+	// boundless is set for the step of [Store.Try].
+	boundless bool
 }
 
 // edit says that some bytes at an offset of a slot's chunk were replaced.
@@ -63,12 +65,30 @@ func (u *undoLog) note(slot uint32, at int, removed []byte, inserted int) {
 		return
 	}
 	step := &u.steps[len(u.steps)-1]
-	if step.tooLarge || len(step.removed)+len(removed)+editSize*len(step.edits) > maxStepBytes {
+	if step.tooLarge || len(step.removed)+len(removed)+editSize*len(step.edits) > maxStepBytes && !step.boundless {
 		*step = undoStep{tooLarge: true}
 		return
 	}
 	step.edits = append(step.edits, edit{slot, uint32(at), uint32(len(removed)), uint32(inserted)})
 	step.removed = append(step.removed, removed...)
+}
+
+// Try takes back the writes of some work, however large, unless that returns true. They are then part of the current step.
+func (s *Store) Try(work func() (keep bool)) (kept bool) {
+	u := &s.undo
+	last := len(u.steps)
+	s.BeginStep()
+	if u.steps[last].boundless = true; !work() {
+		s.UndoLast()
+		return false
+	}
+	step := u.steps[last]
+	u.steps = slices.Delete(u.steps, last, last+1)
+	for _, e := range step.edits {
+		u.note(e.slot, int(e.at), step.removed[:e.removed], int(e.inserted))
+		step.removed = step.removed[e.removed:]
+	}
+	return true
 }
 
 // UndoLast takes back the last step alone, and reports whether it did. One that is too large stays as it is.

@@ -53,3 +53,27 @@ func TestStepThatIsTooLargeHoldsNoMemoryAndFailsItsUndo(t *testing.T) {
 		t.Error("the undo passes for a success")
 	}
 }
+
+func TestATryIsTakenBackHoweverLargeOrJoinsItsStep(t *testing.T) {
+	s := New(Options{Key: testKey})
+	empty := s.Root()
+	s.BeginStep()
+	s.Try(func() bool {
+		s.Put([]byte("key"), []byte("first"))
+		s.Put([]byte("key"), []byte("kept"))
+		return true
+	})
+	kept := s.Root()
+	s.Try(func() bool {
+		for i := range byte(20) {
+			s.Put([]byte("key"), bytes.Repeat([]byte{i}, 1<<20))
+		}
+		return false
+	})
+	if s.Root() != kept || kept == empty {
+		t.Error("the store does not have just the first try")
+	}
+	if s.Undo(); s.Err() != nil || s.Root() != empty {
+		t.Errorf("the undo leaves something of it, with the error %v", s.Err())
+	}
+}
