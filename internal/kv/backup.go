@@ -6,9 +6,9 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
-// A backup pins nothing, so a slow or dead reader costs no memory. Each page is
+// A backup pins no state, so a slow or dead reader costs little memory. Each page is
 // read from the state as it is then, and first makes good the pages before it:
-// history says which of their keys have changed.
+// history says which of their keys have changed. See also overtaken.go.
 
 // backupShare is the part of the largest response that a page has: 1 MiB, which
 // holds up the writes behind it for a millisecond or two.
@@ -19,7 +19,13 @@ func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
 		m.backedUp = true
 		return new(pb.BackupResponse)
 	}
-	if len(r.Key) > 0 && (r.Epoch != uint64(m.meta.epoch) || r.Revision < m.meta.compacted) {
+	var dropped []changedKey
+	start, known := moment{r.Revision, r.Step}, len(r.Key) == 0 || r.Revision >= m.meta.compacted
+	if !known {
+		dropped, known = m.overtaken.since(start, &m.meta)
+		m.store.Charge(int64(len(m.overtaken.changes)))
+	}
+	if !known || len(r.Key) > 0 && r.Epoch != uint64(m.meta.epoch) {
 		m.fail(pb.Error_ERROR_COMPACTED)
 		return nil
 	}
@@ -27,6 +33,7 @@ func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
 		m.fail(pb.Error_ERROR_BUSY)
 		return nil
 	}
+	m.overtaken.expectPage(&m.meta)
 	page, room := new(pb.Page), max(m.limits.ResponseBytes/backupShare, 1)
 	take := func(key []byte, found record) {
 		kv := &pb.KeyValue{}
@@ -44,9 +51,9 @@ func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
 	if len(r.Key) > 0 {
 		m.savePage()
 		scanned, taken := 0, map[string]bool{}
-		m.eachItemFrom(moment{r.Revision, r.Step}, func(changed historyItem) bool {
+		m.eachChangeFrom(start, dropped, func(changed historyItem) bool {
 			// A page may end inside a revision, which can have millions of changes.
-			if scanned > 0 && (room <= 0 || scanned >= historyScanBytes || m.requestWork() > m.limits.sliceWork()) {
+			if scanned > 0 && start.before(changed.at) && (room <= 0 || scanned >= historyScanBytes || m.requestWork() > m.limits.sliceWork()) {
 				next.Revision, next.Step = changed.at.revision, changed.at.step
 				return false
 			}

@@ -115,6 +115,7 @@ func (m *Machine) trimHistory() {
 	if m.historyIsOverdue() {
 		budget = max(budget, m.limits.ShareBytes)
 	}
+	m.overtaken.onEntry()
 	var last []byte
 	var deletions []historyItem
 	guesses := m.store.Guesses()
@@ -125,7 +126,7 @@ func (m *Machine) trimHistory() {
 			return false
 		}
 		eachItem(items, func(n historyItem) bool {
-			if n.size == 0 {
+			if m.overtaken.add(n); n.size == 0 {
 				deletions = append(deletions, historyItem{at: n.at, key: bytes.Clone(n.key)})
 			}
 			return true

@@ -11,17 +11,22 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/kv"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
 // machine is a group without its consensus.
-type machine struct{ *kv.Machine }
+type machine struct {
+	*kv.Machine
+	// another returns a new machine on the same store.
+	another func() *kv.Machine
+}
 
 func newMachine(limits kv.Limits) machine {
 	limits.ResponseBytes = 64 << 10 // for pages of 1 KiB
-	return machine{kv.New(merkle.New(merkle.Options{Key: checksum.NewKey([32]byte{1}), ChunkSize: 512}), &limits)}
+	store := merkle.New(merkle.Options{Key: checksum.NewKey([32]byte{1}), ChunkSize: 512})
+	another := func() *kv.Machine { return kv.New(store, &limits) }
+	return machine{another(), another}
 }
 
 func (m machine) ask(_ context.Context, request *pb.Request) (*pb.Response, error) {
@@ -165,7 +170,7 @@ func TestPageWithNothingLeftKeepsTheRestoreAlive(t *testing.T) {
 }
 
 // backUpBesideCompactions returns an error unless the backup has the state at its end.
-func backUpBesideCompactions(t *testing.T, compactions int) error {
+func backUpBesideCompactions(t *testing.T, compactions int, moves bool) error {
 	m, random := newMachine(kv.Limits{}), rand.New(rand.NewPCG(1, 1))
 	m.churn(random, 1000)
 	pages := 0
@@ -175,6 +180,9 @@ func backUpBesideCompactions(t *testing.T, compactions int) error {
 			m.ask(ctx, &pb.Request{Op: &pb.Request_DeleteRange{DeleteRange: read}})
 			m.churn(random, 20)
 			m.ask(ctx, &pb.Request{Op: &pb.Request_Compact{Compact: &pb.CompactRequest{Revision: int64(m.Index())}}})
+			if moves {
+				*m.Machine = *m.another()
+			}
 		}
 		return m.ask(ctx, request)
 	})
@@ -192,7 +200,7 @@ func backUpBesideCompactions(t *testing.T, compactions int) error {
 				pairs = append(pairs, pair.String())
 			}
 		}
-		return pairs, nil
+		return slices.Sorted(slices.Values(pairs)), nil
 	}
 	got, err := final(overtaken)
 	if want, _ := final(Take(t.Context(), m.ask)); err == nil && (len(want) == 0 || !slices.Equal(got, want)) {
@@ -201,12 +209,15 @@ func backUpBesideCompactions(t *testing.T, compactions int) error {
 	return err
 }
 
+// A replica that takes a backup over has not noted what the compaction dropped.
 func TestABackupThatACompactionOvertakesBeginsAgain(t *testing.T) {
-	if err := errors.Join(backUpBesideCompactions(t, 1), backUpBesideCompactions(t, 2)); err != nil {
+	if err := errors.Join(backUpBesideCompactions(t, 1, true), backUpBesideCompactions(t, 2, true)); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestKnownBugThreeCompactionsMakeABackupFail(t *testing.T) {
-	knownbug.Shows(t, knownbug.Only(t, backUpBesideCompactions(t, 3), "no longer in the history"))
+func TestCompactionsMakeNoBackupFail(t *testing.T) {
+	if err := errors.Join(backUpBesideCompactions(t, 3, false), backUpBesideCompactions(t, 100, false)); err != nil {
+		t.Error(err)
+	}
 }
