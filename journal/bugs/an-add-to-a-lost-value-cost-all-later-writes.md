@@ -13,9 +13,11 @@ To log the outcomes themselves would decide more. But they are known only after 
 
 **What is left.** The replay still stops if two choices reach the index, as when both branches of a transaction write. It stops at over eight questions between two sealed indexes, as a busy counter has, and after some seconds of trials in all.
 So it does, as before, at a deletion of a lost range, a lost lease or session, a numbered write or an audited add on a lost key, and at most later requests that fail, name a revision or draw a lease's id.
+Nothing is replayed if the lost chunk has the totals and the index.
 Only a log of each entry's changes would end all of that, and would write every value twice. That has not been tried, and nor has a replay of both of two damaged checkpoints.
 
 **Test.** `TestAWriteThatTurnsOnALostValueCostsNoLaterWritesToOtherKeys`, `TestTrialsAreBounded`, `TestAnAddToALostValueCostsNoLaterPuts`, and `TestReplayThatGoesByTrialsGivesEveryRequestItsTrueOutcome`, which once ran 6,000 seeds.
+On three processes, with 30 adds and 30 swaps and 30 kB destroyed, 9 runs of 11 kept all 300 puts with their revisions. Two kept none. We have the log of one, where the damage had reached the totals too.
 `TestKnownBugAChoiceOfWritesByALostValueCostsLaterWritesToOtherKeys` and `TestKnownBugAPutOverALostKeyLooksLikeItsCreation` show what is left.
 
 **Cost.** About 10 bytes in each entry, which needs format 6, and one more check of a seal by its leader. A log of an earlier format replays as it did.

@@ -13,7 +13,7 @@ top node that cost all 40,001 keys. In a value it cost 3 keys, and all 500 later
 A replica that fetched its checkpoint has one copy of each node until it next changes.
 
 Heavier damage to the last copy of a chunk can [still stop the replay](a-swap-of-a-lost-key-cost-all-later-writes.md). To go on would make up a history that never happened
-(`TestKnownBugAWriteThatTurnsOnALostValueCostsLaterWritesToOtherKeys`).
+(`TestKnownBugAChoiceOfWritesByALostValueCostsLaterWritesToOtherKeys`).
 
 **Test.** `TestALoneSurvivorMendsAFlippedBit`, `TestALoneSurvivorThatLosesAnyOneFileKeepsMostOfItsState` and `TestParityUndoesOneRunOfDamageInAFlush`.
 
