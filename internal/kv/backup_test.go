@@ -100,7 +100,10 @@ func TestBackupUnderWritesIsTheStateAtItsEnd(t *testing.T) {
 
 func TestBackupThatHistoryLeavesBehindFails(t *testing.T) {
 	for _, leave := range []func(rig){
-		func(r rig) { r.must(put("a", "1"), put("b", "1"), &pb.CompactRequest{Revision: int64(r.Index()) + 2}) },
+		func(r rig) {
+			r.overtaken = overtaken{} // as on a replica that has served no page
+			r.must(put("a", "1"), put("b", "1"), &pb.CompactRequest{Revision: int64(r.Index()) + 2})
+		},
 		func(r rig) { r.newEpoch() },
 	} {
 		r := newRig(t, Limits{ResponseBytes: 32 << 10})

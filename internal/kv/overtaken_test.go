@@ -8,15 +8,13 @@ import (
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 )
 
-func askPage(r *pb.BackupRequest) *pb.Request { return &pb.Request{Op: &pb.Request_Backup{Backup: r}} }
-
 // overtakenBackup returns the request for a backup's second page, after a compaction has dropped a change to the first.
 func overtakenBackup(t *testing.T) (rig, *pb.BackupRequest) {
 	r, large := newRig(t, Limits{ResponseBytes: 64 << 10}), strings.Repeat("v", pageSize)
 	for i := range 3 {
 		r.must(put(fmt.Sprint("key", i), large))
 	}
-	next := r.must(askPage(new(pb.BackupRequest))).GetBackup().Next
+	next := r.must(backupOf(new(pb.BackupRequest))).GetBackup().Next
 	r.must(put("key0", large+"2"))
 	r.must(put("other", ""))
 	r.must(&pb.CompactRequest{Revision: int64(r.Index())})
@@ -27,7 +25,7 @@ func overtakenBackup(t *testing.T) (rig, *pb.BackupRequest) {
 func TestABackupGetsPastAChangeThatWasDroppedTwice(t *testing.T) {
 	r, next := overtakenBackup(t)
 	r.overtaken.add(historyItem{at: r.overtaken.changes[0].at, key: text("key0")})
-	page := r.must(askPage(next)).GetBackup()
+	page := r.must(backupOf(next)).GetBackup()
 	if len(page.Page.Kvs) != 1 || string(page.Page.Kvs[0].Key) != "key0" || page.Next.Revision <= next.Revision {
 		t.Errorf("after %v come %d keys, and %v", next, len(page.Page.Kvs), page.Next)
 	}
@@ -49,7 +47,7 @@ func TestABackupTrustsNoDroppedChangesThatAreDamagedOrIncomplete(t *testing.T) {
 		},
 	} {
 		r, next := overtakenBackup(t)
-		if harm(&r.overtaken); r.do(askPage(next)).Error != pb.Error_ERROR_COMPACTED {
+		if harm(&r.overtaken); r.do(backupOf(next)).Error != pb.Error_ERROR_COMPACTED {
 			t.Errorf("%s: the backup goes on", name)
 		}
 	}

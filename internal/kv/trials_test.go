@@ -126,7 +126,7 @@ func TestTrialsAreBounded(t *testing.T) {
 func TestReplayThatGoesByTrialsGivesEveryRequestItsTrueOutcome(t *testing.T) {
 	slow.Test(t)
 	decided := 0
-	for seed := range uint64(400) {
+	for seed := range uint64(1000) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		keys := 30 << random.IntN(3)
 		name := func() string { return fmt.Sprint("key", random.IntN(keys)) }
@@ -178,5 +178,4 @@ func TestReplayThatGoesByTrialsGivesEveryRequestItsTrueOutcome(t *testing.T) {
 	if decided < 1000 {
 		t.Errorf("trials decided only %d times", decided)
 	}
-	t.Log(decided)
 }

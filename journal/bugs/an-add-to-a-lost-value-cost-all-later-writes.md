@@ -17,7 +17,7 @@ Nothing is replayed if the lost chunk has the totals and the index.
 Only a log of each entry's changes would end all of that, and would write every value twice. That has not been tried, and nor has a replay of both of two damaged checkpoints.
 
 **Test.** `TestAWriteThatTurnsOnALostValueCostsNoLaterWritesToOtherKeys`, `TestTrialsAreBounded`, `TestAnAddToALostValueCostsNoLaterPuts`, and `TestReplayThatGoesByTrialsGivesEveryRequestItsTrueOutcome`, which once ran 6,000 seeds.
-On three processes, with 30 adds and 30 swaps and 30 kB destroyed, 9 runs of 11 kept all 300 puts with their revisions. Two kept none. We have the log of one, where the damage had reached the totals too.
+On three processes, with 30 adds and 30 swaps and 30 kB destroyed, 12 runs of 15 kept all 300 puts with their revisions. Three kept none. We have the logs of two, where the damage had reached the totals too.
 `TestKnownBugAChoiceOfWritesByALostValueCostsLaterWritesToOtherKeys` and `TestKnownBugAPutOverALostKeyLooksLikeItsCreation` show what is left.
 
 **Cost.** About 10 bytes in each entry, which needs format 6, and one more check of a seal by its leader. A log of an earlier format replays as it did.
