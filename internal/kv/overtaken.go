@@ -31,11 +31,11 @@ type overtaken struct {
 
 type changedKey struct {
 	at  moment
-	key string
+	key []byte
 }
 
 func (c changedKey) sum() uint64 {
-	return checksum.OfNumbers(uint64(c.at.revision), uint64(c.at.step), xxh3.HashString(c.key))
+	return checksum.OfNumbers(uint64(c.at.revision), uint64(c.at.step), xxh3.Hash(c.key))
 }
 
 func (c changedKey) size() uint { return uint(keyOverhead + len(c.key)) }
@@ -62,7 +62,7 @@ func (o *overtaken) add(n historyItem) {
 	if o.entriesLeft <= 0 || n.at.revision < o.from {
 		return
 	}
-	c := changedKey{n.at, string(n.key)}
+	c := changedKey{n.at, slices.Clone(n.key)}
 	o.changes, o.sum, o.bytes = append(o.changes, c), o.sum+c.sum(), o.bytes+c.size()
 	for o.bytes > maxOvertakenBytes && len(o.changes) > 0 {
 		oldest := o.changes[0]
@@ -98,7 +98,7 @@ func (m *Machine) eachChangeFrom(start moment, dropped []changedKey, visit func(
 	more := true
 	visitDropped := func(before moment) {
 		for ; more && len(dropped) > 0 && dropped[0].at.before(before); dropped = dropped[1:] {
-			more = visit(historyItem{at: dropped[0].at, key: []byte(dropped[0].key)})
+			more = visit(historyItem{at: dropped[0].at, key: dropped[0].key})
 		}
 	}
 	m.eachItemFrom(start, func(n historyItem) bool {

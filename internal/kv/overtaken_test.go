@@ -33,7 +33,7 @@ func TestABackupGetsPastAChangeThatWasDroppedTwice(t *testing.T) {
 
 func TestABackupTrustsNoDroppedChangesThatAreDamagedOrIncomplete(t *testing.T) {
 	for name, harm := range map[string]func(*overtaken){
-		"a key":        func(o *overtaken) { o.changes[0].key = "key1" },
+		"a key":        func(o *overtaken) { o.changes[0].key[0] ^= 1 },
 		"a revision":   func(o *overtaken) { o.changes[0].at.revision-- },
 		"their number": func(o *overtaken) { o.changes = nil },
 		"their start":  func(o *overtaken) { o.from-- },
