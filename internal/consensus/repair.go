@@ -153,7 +153,7 @@ func (n *Node) onCheckpointReport(report CheckpointReport) {
 		n.log.requestReview()
 	}
 	// The first report on the anchor ends the reading of the disk: the log can now be put on its checkpoint.
-	if mark.recovered() && !held.reported && held.learnOfAnchor(env, &mark.Mark, n.log.strays(mark, held)) {
+	if mark.recovered() && !held.reported && held.learnOfAnchor(env, &mark.Mark, n.log.withStranded(n.log.strays(mark, held), mark, held)) {
 		n.reviewLog()
 		// A new group's first mark may be installed without a log, and names only its own entry.
 		if !n.log.whole(mark) && mark.Head.Position != 1 {
@@ -196,6 +196,9 @@ func (n *Node) retainCheckpoints() {
 	}
 	for _, history := range log.superseded {
 		keep = append(keep, history.Anchor)
+	}
+	for _, state := range n.strandedStates() {
+		keep = append(keep, state.Checkpoint())
 	}
 	var want []Checkpoint
 	if damaged := held.tickRepair(env, log.anchor); damaged {

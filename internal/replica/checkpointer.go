@@ -199,7 +199,7 @@ func (k *checkpointer) report(sought checksum.Hash, post func(any)) {
 		return // a corrupt store reports nothing as held, which would look like the loss of every checkpoint
 	}
 	reply := protocol.CheckpointReport{Order: k.order.Order, Held: slices.Clone(report.Held), Busy: report.Saving != checksum.Hash{}, LastSave: uint64(report.LastSave), Sought: sought}
-	reply.Progress, reply.Savepoint = report.Progress, k.savepoint()
+	reply.Progress, reply.Savepoint, reply.Stranded = report.Progress, k.savepoint(), k.stray.stranded()
 	reply.Remains = slices.DeleteFunc(report.Remains, k.isSetAside)
 	for _, lack := range report.Lacking {
 		if lack.Stuck {

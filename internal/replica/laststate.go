@@ -28,8 +28,7 @@ func (m *stateMachine) mayUnload(load protocol.Load, disk storage, post func(any
 }
 
 func (k *checkpointer) setStateAside(store *merkle.Store, state protocol.AppliedState, post func(any)) (done bool) {
-	histories, err := Histories(k.config.Superseded)
-	histories = slices.DeleteFunc(histories, func(h History) bool { return h.Epoch != state.Epoch || !h.leadsTo(k.config, state) })
+	histories, err := historiesLeadingTo(k.config, state)
 
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -41,17 +40,26 @@ func (k *checkpointer) setStateAside(store *merkle.Store, state protocol.Applied
 	if k.finishOpening(); k.checkpoints == nil {
 		return false
 	}
-	report := k.checkpoints.Report()
-	holds := func(root checksum.Hash) bool { return root == checksum.Hash{} || slices.Contains(report.Held, root) }
-	switch {
-	case slices.ContainsFunc(histories, func(h History) bool { return holds(h.root) }):
+	switch report := k.checkpoints.Report(); {
+	case k.holdsAny(histories):
 		return true
-	case holds(state.Root):
+	case slices.Contains(report.Held, state.Root):
 		return k.setStrayAside([]checksum.Hash{state.Root}, state.Epoch, post)
 	case report.Saving != state.Root:
 		k.save(store.Snapshot())
 	}
 	return false
+}
+
+// holdsAny reports whether the checkpoint of one of some histories is whole.
+func (k *checkpointer) holdsAny(histories []History) bool {
+	held := k.checkpoints.Report().Held
+	return slices.ContainsFunc(histories, func(h History) bool { return h.root == checksum.Hash{} || slices.Contains(held, h.root) })
+}
+
+func historiesLeadingTo(config *Config, state protocol.AppliedState) ([]History, error) {
+	histories, err := Histories(config.Superseded)
+	return slices.DeleteFunc(histories, func(h History) bool { return h.Epoch != state.Epoch || !h.leadsTo(config, state) }), err
 }
 
 // leadsTo reports whether a history's records lead from its checkpoint to a state. It reads one at a time.

@@ -1,21 +1,26 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/kv"
+	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/slotmap"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
-// strayPrefix and up to maxStrays roots are the name of an empty file in Config.Superseded.
-const strayPrefix, maxStrays = "stray-", 2
+// strayPrefix and up to maxStrays roots are the name of a file in Config.Superseded. It is empty, or holds the label of a savepoint among them.
+const strayPrefix, maxStrays = "stray-", 3
 
-// stray is the checkpoints, whole or not, that the replica found after it had lost its log or its mark. Only the
+// stray is the checkpoints, whole or not, that the replica found after it had lost some of its log or its mark. Only the
 // state itself says which epoch it is of, and to find that row can take as long as a load. So a file keeps
 // them while the replica catches up and serves. Then each becomes a history, or the file is deleted.
 //
@@ -23,6 +28,8 @@ const strayPrefix, maxStrays = "stray-", 2
 // Restored: it is read from the directory with each order.
 type stray struct {
 	roots []checksum.Hash // newest first
+	// label is that of the one that was a savepoint, if any.
+	label []byte
 	// unfiled is set until the file has been made. A disk that takes no file must not keep the replica out.
 	unfiled bool
 	// search is of the oldest root but for so many that are searched, and have lost the row.
@@ -39,7 +46,7 @@ func (s *stray) fileName() string {
 }
 
 // look finds the file among the names in the directory.
-func (s *stray) look(names []string) {
+func (s *stray) look(directory disk.Dir, names []string) {
 	var filed stray
 	for _, name := range names {
 		if text, ok := strings.CutPrefix(name, strayPrefix); ok {
@@ -55,7 +62,23 @@ func (s *stray) look(names []string) {
 	}
 	if !slices.Equal(filed.roots, s.roots) && (!s.unfiled || len(filed.roots) > 0) {
 		*s = filed
+		s.readLabel(directory)
 	}
+}
+
+func (s *stray) readLabel(directory disk.Dir) {
+	if file, err := directory.Open(s.fileName()); err == nil {
+		defer file.Close()
+		s.label, _ = io.ReadAll(io.NewSectionReader(file, 0, disk.Block)) // it has a checksum
+	}
+}
+
+// stranded returns the state of the stray that was a savepoint, or zero.
+func (s *stray) stranded() (state protocol.AppliedState) {
+	for _, root := range s.roots {
+		state = cmp.Or(state, stateOf(slotmap.Summary{Root: root, Label: s.label}))
+	}
+	return state
 }
 
 func (k *checkpointer) isSetAside(root checksum.Hash) bool {
@@ -66,14 +89,21 @@ func (k *checkpointer) isSetAside(root checksum.Hash) bool {
 func (k *checkpointer) adoptStray(roots []checksum.Hash, post func(any)) {
 	if len(k.stray.roots) == 0 && len(roots) > 0 {
 		k.stray = stray{roots: slices.Clone(roots[:min(len(roots), maxStrays)]), unfiled: true}
-		k.stray.unfiled = !k.makeEmptyFile(k.stray.fileName(), post)
+		if slices.Contains(k.stray.roots, k.savepoint().Root) {
+			k.stray.label = k.checkpoints.Promote(k.config.Checkpoints).Label
+		}
+		k.stray.unfiled = !k.makeFile(k.stray.fileName(), k.stray.label, post)
 	}
 }
 
-func (k *checkpointer) makeEmptyFile(name string, post func(any)) (made bool) {
+func (k *checkpointer) makeFile(name string, content []byte, post func(any)) (made bool) {
 	file, err := k.config.Superseded.Create(name)
 	if err == nil {
-		err = file.Close()
+		if len(content) > 0 {
+			_, err = file.WriteAt(content, 0)
+			err = errors.Join(err, file.Sync())
+		}
+		err = errors.Join(err, file.Close())
 	}
 	if err != nil {
 		post(Trouble{fmt.Errorf("keeping a checkpoint that has no log: %w", err)})
@@ -92,6 +122,11 @@ func (k *checkpointer) judgeStray(post func(any)) {
 		epoch, known := k.strayEpoch()
 		if !known {
 			return
+		}
+		if state := s.stranded(); slices.Contains(atRisk, state.Root) {
+			if histories, _ := historiesLeadingTo(k.config, state); k.holdsAny(histories) {
+				atRisk = slices.DeleteFunc(atRisk, func(root checksum.Hash) bool { return root == state.Root })
+			}
 		}
 		// A majority that has lost every counter opens a lower epoch if its clocks are behind.
 		if superseded := epoch < order.LastLossy || epoch > order.Epoch; superseded && !k.setStrayAside(atRisk, epoch, post) {
@@ -126,7 +161,7 @@ func (k *checkpointer) strayEpoch() (epoch uint64, known bool) {
 func (k *checkpointer) setStrayAside(roots []checksum.Hash, epoch uint64, post func(any)) (done bool) {
 	for _, root := range roots {
 		name := History{Epoch: epoch, root: root}.fileName()
-		if !k.makeEmptyFile(name, post) {
+		if !k.makeFile(name, nil, post) {
 			return false
 		}
 		k.superseded = append(k.superseded, root)

@@ -29,7 +29,7 @@ const NoticeSetAside protocol.NoticeKind = "set-aside"
 
 const (
 	// maxPinned is how many of the newest histories the checkpoint store reports on. The others are in its archive.
-	maxPinned = 8
+	maxPinned = 7
 
 	historyName, countSuffix, digestSuffix = "epoch-%d-position-%d-%x", "-records-%d", "-%x"
 	// unfinishedName is the name of a history's file while it is being written.
@@ -169,7 +169,7 @@ func (k *checkpointer) listSuperseded() error {
 	names, err := k.config.Superseded.List()
 	if err == nil {
 		k.superseded = rootsOf(historiesAmong(names))
-		k.stray.look(names)
+		k.stray.look(k.config.Superseded, names)
 	}
 	return err
 }

@@ -285,6 +285,8 @@ type (
 		// [Load] could resume from, or zero.
 		Presumed  bool
 		Savepoint Checkpoint
+		// Stranded is a savepoint that has been made a checkpoint, since the log did not lead to it.
+		Stranded AppliedState
 	}
 
 	// Stuck describes a wanted checkpoint that cannot be completed so far: the seats in Refused have

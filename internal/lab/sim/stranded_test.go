@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // saveBeyondTheCheckpoint makes writes that the last replica's savepoint has, and no checkpoint.
@@ -30,16 +31,44 @@ func (g *stage) saveBeyondTheCheckpoint() (survivor *node, puts []*operation) {
 	return survivor, puts
 }
 
-func TestKnownBugAResetIgnoresASavepointBeyondAHoleInTheLog(t *testing.T) {
+func TestAResetGoesOnFromASavepointBeyondAHoleInTheLog(t *testing.T) {
+	type story struct{ noLog, again bool }
+	for _, replicas := range []int{1, 3} {
+		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
+			variants(t, Options{Replicas: replicas}, map[string]story{
+				"a hole": {}, "no log": {noLog: true}, "a hole, and another power cut": {again: true},
+			}, func(g *stage, s story) {
+				survivor, puts := g.saveBeyondTheCheckpoint()
+				g.Blackout()
+				checkpoints := survivor.checkpoints.Clone()
+				g.Demand(survivor.deface(puts[0]), "the log lacks the put")
+				if survivor.checkpoints.Restore(checkpoints); s.noLog {
+					survivor.log.Restore(disk.NewMemory(0))
+				}
+				if g.Start(survivor); s.again {
+					g.Run(15 * time.Second)
+					g.PowerCycle(survivor)
+				}
+				g.Wipe(g.nodes[:replicas-1]...)
+				g.Heal()
+				g.ConvergesWithin(bound)
+				g.Reads(puts...)
+			})
+		})
+	}
+}
+
+func TestALateReplicaSetsAsideASavepointWhoseLogIsLost(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
-		survivor, puts := g.saveBeyondTheCheckpoint()
-		g.Blackout()
-		checkpoints := survivor.checkpoints.Clone()
-		g.Demand(survivor.deface(puts[0]), "the log lacks the put")
-		survivor.checkpoints.Restore(checkpoints)
-		g.Start(survivor)
+		late, puts := g.saveBeyondTheCheckpoint()
+		g.Blackout(late)
+		g.CutOff(late)
+		late.log.Restore(disk.NewMemory(0))
 		g.Wipe(g.nodes[:2]...)
-		g.ConvergesWithin(bound)
-		g.Should(g.Has(puts[0]), "a whole savepoint held %v", puts[0])
+		g.GoOnWithoutTheAbsent()
+		g.Revive()
+		g.Run(healing)
+		g.Churn()
+		g.Exports([]*node{late}, puts...)
 	})
 }
