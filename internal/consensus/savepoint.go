@@ -24,7 +24,7 @@ func presume(env *environment, mark *markState, held *checkpoints, log *chainLog
 	anchor := mark.Anchor
 	ordinary := log.whole(mark) && log.anchor == anchor && len(log.chain) > 0 && decision <= Precaution
 	if !held.reported {
-		ordinary = log.leadsThrough(anchor, report.Savepoint, &mark.Head)
+		ordinary = log.leadsThrough(anchor, report.Savepoint.Checkpoint(), &mark.Head)
 	}
 	if !ordinary || anchor.Root != (checksum.Hash{}) && !slices.Contains(report.Held, anchor.Root) {
 		env.emit(OpenCheckpoints{})
@@ -54,7 +54,7 @@ func (n *Node) savepoint() Checkpoint {
 	if n.confirmer.divergence.reloads > 0 {
 		return Checkpoint{}
 	}
-	return n.log.resumable(n.checkpoints.Savepoint)
+	return n.log.resumable(n.checkpoints.Savepoint.Checkpoint())
 }
 
 // resumable returns a savepoint if it is the anchor or the state of an entry of the chain, and else zero.

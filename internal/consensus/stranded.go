@@ -10,11 +10,11 @@ import (
 // A disk may have a sealed state beyond a hole in its log, which no entry names as a base: a savepoint, or a checkpoint that
 // has only just been saved. Such a state is *stranded*. It does not make its replica whole, but a reset can go on from it.
 
-// withStranded adds the savepoint to the strays, if the anchor and the log may not lead to it.
+// withStranded adds the savepoint to the strays, if the anchor and the log may not lead as far.
 // The checkpointer then makes a checkpoint of it, before a load drops the map.
 func (l *chainLog) withStranded(strays []checksum.Hash, mark *markState, held *checkpoints) []checksum.Hash {
 	savepoint, anchor := held.Savepoint, mark.Anchor
-	if savepoint.Position <= anchor.Position || held.holds(anchor) && l.furthestFrom(anchor).Position >= savepoint.Position {
+	if savepoint.Position <= anchor.Position || held.holds(anchor) && !savepoint.Above(l.furthestFrom(anchor)) {
 		return strays
 	}
 	return append([]checksum.Hash{savepoint.Root}, slices.DeleteFunc(slices.Clone(strays), func(root checksum.Hash) bool { return root == savepoint.Root })...)
@@ -34,11 +34,15 @@ func (n *Node) strandedStates() (states []AppliedState) {
 }
 
 // foothold returns a whole checkpoint that no entry names, and how far the log leads from there,
-// if that is beyond this replica's own reach. It is a stranded state, or a peer's offer.
+// if that is beyond this replica's own reach. It is a stranded state, or a peer's offer. Neither
+// brings back what a later epoch gave up.
 func (n *Node) foothold() (best Checkpoint, reach Point, found bool) {
 	reach, states := n.ownReach(), n.strandedStates()
 	if offer, found := n.bestOffer(); found {
 		states = append(states, offer)
+	}
+	if len(states) == 0 || n.log.lastKept(&n.env, n.confirmer.knownSeals(&n.env, &n.peers, &n.mark)) != nil {
+		return best, reach, false
 	}
 	for _, state := range states {
 		c, end := state.Checkpoint(), state.Point

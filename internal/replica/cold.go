@@ -63,14 +63,14 @@ func (k *checkpointer) findStart(options checkpoint.Options) bool {
 }
 
 // savepoint returns the state that can be resumed, or zero.
-func (k *checkpointer) savepoint() protocol.Checkpoint {
+func (k *checkpointer) savepoint() protocol.AppliedState {
 	switch start := k.cold.start; {
 	case start != nil && !k.loaded:
-		return stateOf(start.Summary).Checkpoint()
+		return stateOf(start.Summary)
 	case start == nil && k.checkpoints != nil:
-		return stateOf(k.checkpoints.Recorded()).Checkpoint()
+		return stateOf(k.checkpoints.Recorded())
 	}
-	return protocol.Checkpoint{}
+	return protocol.AppliedState{}
 }
 
 // presume handles mail while the store is being opened, and reports whether it could. If not, it finishes the opening.
@@ -164,7 +164,7 @@ func (k *checkpointer) resume(savepoint protocol.Checkpoint, old *merkle.Store) 
 	defer k.mu.Unlock()
 	// One that has been recorded since the node was told has been sealed since.
 	suits := func(found protocol.Checkpoint) bool { return found == savepoint || found.Position > savepoint.Position }
-	if !suits(k.savepoint()) {
+	if !suits(k.savepoint().Checkpoint()) {
 		return old, protocol.AppliedState{}, nil
 	}
 	k.loaded = true

@@ -40,21 +40,24 @@ func (k *checkpointer) setStateAside(store *merkle.Store, state protocol.Applied
 	if k.finishOpening(); k.checkpoints == nil {
 		return false
 	}
-	switch report := k.checkpoints.Report(); {
+	switch {
 	case k.holdsAny(histories):
 		return true
-	case slices.Contains(report.Held, state.Root):
+	case k.holds(state.Root):
 		return k.setStrayAside([]checksum.Hash{state.Root}, state.Epoch, post)
-	case report.Saving != state.Root:
+	case k.checkpoints.Report().Saving != state.Root:
 		k.save(store.Snapshot())
 	}
 	return false
 }
 
+func (k *checkpointer) holds(root checksum.Hash) bool {
+	return root == checksum.Hash{} || slices.Contains(k.checkpoints.Report().Held, root)
+}
+
 // holdsAny reports whether the checkpoint of one of some histories is whole.
 func (k *checkpointer) holdsAny(histories []History) bool {
-	held := k.checkpoints.Report().Held
-	return slices.ContainsFunc(histories, func(h History) bool { return h.root == checksum.Hash{} || slices.Contains(held, h.root) })
+	return slices.ContainsFunc(histories, func(h History) bool { return k.holds(h.root) })
 }
 
 func historiesLeadingTo(config *Config, state protocol.AppliedState) ([]History, error) {

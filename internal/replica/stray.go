@@ -90,10 +90,28 @@ func (k *checkpointer) adoptStray(roots []checksum.Hash, post func(any)) {
 	if len(k.stray.roots) == 0 && len(roots) > 0 {
 		k.stray = stray{roots: slices.Clone(roots[:min(len(roots), maxStrays)]), unfiled: true}
 		if slices.Contains(k.stray.roots, k.savepoint().Root) {
-			k.stray.label = k.checkpoints.Promote(k.config.Checkpoints).Label
+			k.promoteSavepoint()
 		}
 		k.stray.unfiled = !k.makeFile(k.stray.fileName(), k.stray.label, post)
 	}
+}
+
+// promoteSavepoint makes a checkpoint of it. If that is whole, it takes the place of the one from which it came.
+func (k *checkpointer) promoteSavepoint() {
+	s, promoted := &k.stray, k.checkpoints.Promote(k.config.Checkpoints)
+	if s.label = promoted.Label; promoted.Base != promoted.Root && k.holds(promoted.Root) {
+		s.roots = slices.DeleteFunc(s.roots, func(root checksum.Hash) bool { return root == promoted.Base })
+	}
+}
+
+// isCoveredSavepoint reports whether a stray was a savepoint to which the log of a history leads, from a checkpoint that is no worse.
+func (k *checkpointer) isCoveredSavepoint(root checksum.Hash) bool {
+	state := k.stray.stranded()
+	if root != state.Root {
+		return false
+	}
+	histories, _ := historiesLeadingTo(k.config, state) // after an error it is set aside
+	return k.holdsAny(histories) || len(histories) > 0 && !k.holds(root)
 }
 
 func (k *checkpointer) makeFile(name string, content []byte, post func(any)) (made bool) {
@@ -123,11 +141,7 @@ func (k *checkpointer) judgeStray(post func(any)) {
 		if !known {
 			return
 		}
-		if state := s.stranded(); slices.Contains(atRisk, state.Root) {
-			if histories, _ := historiesLeadingTo(k.config, state); k.holdsAny(histories) {
-				atRisk = slices.DeleteFunc(atRisk, func(root checksum.Hash) bool { return root == state.Root })
-			}
-		}
+		atRisk = slices.DeleteFunc(atRisk, k.isCoveredSavepoint)
 		// A majority that has lost every counter opens a lower epoch if its clocks are behind.
 		if superseded := epoch < order.LastLossy || epoch > order.Epoch; superseded && !k.setStrayAside(atRisk, epoch, post) {
 			return

@@ -284,7 +284,7 @@ type (
 		// Presumed is set while Held is only what the map remembers. Savepoint is the state that a
 		// [Load] could resume from, or zero.
 		Presumed  bool
-		Savepoint Checkpoint
+		Savepoint AppliedState
 		// Stranded is a savepoint that has been made a checkpoint, since the log did not lead to it.
 		Stranded AppliedState
 	}

@@ -14,7 +14,7 @@ import (
 // Tests of states that go wrong, and are resumed from a savepoint by the same process.
 
 func (n *node) savepoint() protocol.Checkpoint {
-	return find[protocol.CheckpointReport](n.replica).Savepoint
+	return find[protocol.CheckpointReport](n.replica).Savepoint.Checkpoint()
 }
 
 // PassTheAnchors writes until every replica's savepoint is later than its anchor.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/slotmap"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
@@ -70,5 +71,21 @@ func TestALateReplicaSetsAsideASavepointWhoseLogIsLost(t *testing.T) {
 		g.Run(healing)
 		g.Churn()
 		g.Exports([]*node{late}, puts...)
+	})
+}
+
+func (n *node) deleteMaps() {
+	for _, name := range namesIn(n.checkpoints, slotmap.Prefix) {
+		n.checkpoints.Delete(name)
+	}
+}
+
+func TestAResetGoesOnFromASavepointIfEveryLogAndMarkIsLost(t *testing.T) {
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		_, puts := g.saveBeyondTheCheckpoint()
+		g.KeepOnlyCheckpoints(g.nodes...)
+		g.ConvergesWithin(bound)
+		g.Reads(puts...)
+		g.Demand(g.ResetOnce().Lossy, "the epoch vouches for what no log has")
 	})
 }

@@ -771,6 +771,10 @@ func TestCheckpointsAreSetAsideIfEveryLogAndMarkIsLost(t *testing.T) {
 		puts := g.Fill()
 		g.Run(time.Second)
 		g.AllowResets()
+		for _, n := range g.nodes {
+			n.cutPower()
+			n.deleteMaps() // or the group goes on from a savepoint
+		}
 		g.KeepOnlyCheckpoints(g.nodes...)
 		g.ConvergesWithin(bound)
 		g.Churn()
