@@ -34,6 +34,9 @@ func (s *Store) Promote(dir disk.Dir) (promoted slotmap.Summary) {
 		level = s.addNodes(height, level)
 	}
 	s.counters.BytesWritten += uint64(s.blobs.Flush(blobs.Dry))
+	if c := s.checkpoint(m.Root); c != nil && !c.whole() { // it was sought before it had nodes
+		s.restart(c)
+	}
 	s.Seek(m.Root)
 	return m.Summary
 }
