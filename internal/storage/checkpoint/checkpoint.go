@@ -43,7 +43,7 @@ type checkpoint struct {
 	round
 
 	held       checksum.Hash // the root again, which no flipped bit can make it
-	explored   bool          // every blob of it that is here has the pin
+	explored   checksum.Hash // the same, once every blob of it that is here has the pin
 	surviving  int64         // bytes in its chunks that are here
 	gaps       int64         // what the last round gave up
 	refused    decision      // of the last round, if it got nothing
@@ -266,8 +266,8 @@ func (s *Store) settleLeaves(c *checkpoint) {
 // whether it began another.
 func (s *Store) endRounds() (more bool) {
 	for c := range s.tracked {
-		if !c.explored && s.walkedAll(c) {
-			c.explored = true
+		if c.explored != c.root && s.walkedAll(c) {
+			c.explored = c.root
 			s.blobs.Recount()
 		}
 		c.surviving = max(c.surviving, c.bytes)
@@ -284,7 +284,8 @@ func (s *Store) endRounds() (more bool) {
 
 // walkedAll reports whether a round has visited every node.
 func (s *Store) walkedAll(c *checkpoint) bool {
-	return c.running && len(c.todo)+len(c.nodes) == 0 && !c.blind && !s.requests.waitingForNodes(c.root)
+	dropped := c.balance != 0 && !c.lacked && !s.saving(c)
+	return c.running && !dropped && len(c.todo)+len(c.nodes) == 0 && !c.blind && !s.requests.waitingForNodes(c.root)
 }
 
 // finished reports whether a round waits for nothing: no walk, peer, snapshot or sync.
@@ -303,7 +304,7 @@ func (s *Store) conclude(c *checkpoint) (more bool) {
 	switch before, twice := c.refused.read(c.root); {
 	case c.changed || c.balance != 0:
 	case !c.lacked:
-		c.held, c.explored, c.rest = c.root, true, s.restOf(c)
+		c.held, c.explored, c.rest = c.root, c.root, s.restOf(c)
 		c.refused, c.decision = decision{}, decision{}
 		if saved {
 			s.afterSave()
@@ -322,7 +323,7 @@ func (s *Store) conclude(c *checkpoint) (more bool) {
 		s.archive.doubt()
 		s.err = cmp.Or(s.err, s.blobs.Err())
 		for c := range s.tracked {
-			c.explored = false
+			c.explored = checksum.Hash{}
 			s.restart(c)
 		}
 		return true

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
@@ -21,8 +22,32 @@ type keep struct {
 	salvaged     checksum.Hash // until Keep has named it, or the next Save or Salvage
 	peerPins     [maxPeerPins]peerPin
 
+	sum uint64 // of kept and told, on which the cleaner acts before the owner says them again
+
 	told     bool // Keep has been called
 	hoarding bool // a fetch was given up, and no other has begun
+}
+
+func (k *keep) checksum() (sum uint64) {
+	if k.told {
+		sum++
+	}
+	for _, root := range k.kept {
+		sum = checksum.OfNumbers(sum, le.Uint64(root[:]), le.Uint64(root[8:]))
+	}
+	return sum
+}
+
+// keepIsSound checks the list of what to keep, and the pin of each checkpoint. If they are damaged it stops the store.
+func (s *Store) keepIsSound() bool {
+	sound := s.keep.sum == s.keep.checksum()
+	for i, c := range s.checkpoints {
+		sound = sound && (c == nil || c.pin == 1<<i)
+	}
+	if !sound {
+		s.err = cmp.Or(s.err, ErrConfused)
+	}
+	return sound
 }
 
 // Keep names the checkpoints whose blobs must stay. Until the first call all do.
@@ -30,6 +55,7 @@ func (s *Store) Keep(roots []checksum.Hash) {
 	defer s.catch()
 	k := &s.keep
 	k.kept, k.told = append(k.kept[:0], roots[:min(len(roots), maxKept)]...), true
+	k.sum = k.checksum()
 	if slices.Contains(k.kept, s.save.root) && s.save.snapshot == nil {
 		s.save.root = checksum.Hash{}
 	}
@@ -66,8 +92,12 @@ func (s *Store) Seek(roots ...checksum.Hash) {
 
 // keepFirst puts roots before the others that are kept.
 func (s *Store) keepFirst(roots []checksum.Hash) {
+	if !s.keepIsSound() {
+		return
+	}
 	kept := slices.Concat(roots, slices.DeleteFunc(s.keep.kept, func(root checksum.Hash) bool { return slices.Contains(roots, root) }))
 	s.keep.kept = kept[:min(len(kept), maxKept)]
+	s.keep.sum = s.keep.checksum()
 	s.track()
 }
 
@@ -163,7 +193,7 @@ func (s *Store) clean() (more bool) {
 	full := s.blobs.WriteErr() != nil && s.blobs.Unread() == nil && slices.ContainsFunc(s.roots(), s.holds)
 	needs := blobs.Needs{Busy: s.diskIsBusy() && !(full && s.start != nil), Release: s.releaseFile}
 	for c := range s.tracked {
-		if !c.explored && !(full && (s.saving(c) || len(c.todo) == 0)) {
+		if c.explored != c.root && !(full && (s.saving(c) || len(c.todo) == 0)) {
 			return false
 		}
 		if needs.Largest = max(needs.Largest, c.surviving); c.whole() {

@@ -160,7 +160,9 @@ func (s *Store) afterSave() {
 	s.blobs.Recount()
 	for c := range s.tracked {
 		if !c.whole() && !s.requests.waiting(c.root) {
-			c.explored = c.explored || len(c.todo) == 0
+			if len(c.todo) == 0 {
+				c.explored = c.root
+			}
 			s.restart(c)
 		}
 	}

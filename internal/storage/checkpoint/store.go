@@ -236,7 +236,7 @@ func (s *Store) Step() (written int, more bool) {
 		return 0, false
 	}
 	defer s.catch()
-	if s.checksum != checksum.OfNumbers(uint64(s.seat)) || !s.blobs.Sound() {
+	if s.checksum != checksum.OfNumbers(uint64(s.seat)) || !s.blobs.Sound() || !s.keepIsSound() {
 		s.err = ErrConfused
 		return 0, false
 	}
@@ -269,6 +269,9 @@ func (s *Store) Report() (r Report) {
 		return r
 	}
 	defer s.catch()
+	if !s.keepIsSound() {
+		return r
+	}
 	r.Held = []checksum.Hash{s.emptyRoot()}
 	r.Counters, r.WriteErr, r.LastSave = s.counters, s.blobs.WriteErr(), s.save.lastWritten
 	r.Progress = s.save.visited + s.counters.BytesWritten

@@ -25,10 +25,6 @@ import (
 
 const maxWorkers = 7
 
-// Pins has a bit for each checkpoint that uses a blob. They are not counts, since a
-// wrong count stays wrong, while a pin comes back with the next walk of its checkpoint.
-type Pins uint32
-
 // Set is the blobs in one directory.
 //
 // Invariant: the entries and the index describe the files.
@@ -111,7 +107,7 @@ func (p *Set) Reopen() {
 	p.Mend()
 }
 
-// Err is why a file could not be read, if one could not. Its blobs may be intact, but the Set
+// Err is why a file could not be read, or says that memory is damaged. The blobs may be intact, but the Set
 // no longer knows of them, so it must be closed and opened again.
 func (p *Set) Err() error { return p.readErr }
 
@@ -204,24 +200,6 @@ func (p *Set) Key() *checksum.Key { return &p.key }
 // Slice returns the unit of work, in bytes.
 func (p *Set) Slice() int { return p.slice }
 
-// Sound checks the memory whose damage no read would show. A staged blob that is
-// forgotten looks to its checkpoint like one that was written, and a segment that is out of order hides others from a search.
-// One that drops out of the list hides its patches, and the cleaner would take what they rest on.
-func (p *Set) Sound() bool {
-	last := uint32(none)
-	for _, g := range p.segments {
-		if g.number <= last {
-			return false
-		}
-		last = g.number
-	}
-	end := int64(0)
-	if n := len(p.staged); n > 0 {
-		end = p.staged[n-1].end()
-	}
-	return p.listed == p.sumOfNumbers() && end == int64(len(p.buffer)) && p.checksum == checksum.OfNumbers(uint64(p.slice))
-}
-
 // Cap returns a bound on the number of blobs.
 func (p *Set) Cap() int { return len(p.index.rows) }
 
@@ -287,8 +265,6 @@ func (p *Set) Unpin(pins Pins) {
 	p.Recount()
 }
 
-func (e *entry) unpin(pins Pins) { e.pins, e.under = e.pins&^pins, e.under&^pins }
-
 func (p *Set) prefetchEntries(entries []entry) {
 	p.index.prefetch(len(entries), func(i int) checksum.Hash { return entries[i].hash })
 }
@@ -323,13 +299,6 @@ func (p *Set) segment(number uint32) *segment {
 
 func (p *Set) insert(i int, g *segment) {
 	p.segments, p.listed = slices.Insert(p.segments, i, g), p.listed+uint64(g.number)
-}
-
-func (p *Set) sumOfNumbers() (sum uint64) {
-	for _, g := range p.segments {
-		sum += uint64(g.number)
-	}
-	return sum
 }
 
 // forget closes a segment and takes it out of the index. Its file stays.

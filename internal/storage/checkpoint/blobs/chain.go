@@ -117,9 +117,10 @@ func (c *chain) touches(segment uint32) bool {
 func (c *chain) hold(pins, under Pins) {
 	for i, q := range c.pieces() {
 		if i == 0 {
-			q.pins, q.under = q.pins|pins, q.under|under
+			q.pins.add(pins)
+			q.under.add(under)
 		} else {
-			q.under |= pins | under
+			q.under.add(pins | under)
 		}
 	}
 }
@@ -148,7 +149,7 @@ func (p *Set) adoptPatch(g *segment, i int, newer bool) bool {
 func (p *Set) inherit(old piece) {
 	if old.entry != nil && old.needed() {
 		c := p.follow(old.hash)
-		c.hold(old.pins, old.under)
+		c.hold(old.pins.get(), old.under.get())
 	}
 }
 
@@ -178,7 +179,7 @@ func (p *Set) delist(g *segment, goes func(q *patch, indexed bool) bool) (inUse 
 			if kept = append(kept, *q); indexed {
 				p.index.set(q.hash, place{g.number, uint32(len(kept)-1) | inPatches})
 			}
-		} else if indexed {
+		} else if g.sums.patches -= q.weight(); indexed {
 			if p.index.remove(q.hash); q.needed() {
 				inUse = append(inUse, q.entry)
 			}

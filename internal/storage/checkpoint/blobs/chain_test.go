@@ -300,7 +300,7 @@ func TestASearchOfAnOldFileLeavesThePinsWhereTheIndexLeads(t *testing.T) {
 	v.evacuate(v.segment(1), v.chores(v.segment(1)), testSlice)
 	v.flush()
 	v.rescan(2)
-	if c := v.follow(v.hash(1)); c.head().pins != 1 || c.base().under != 1 {
+	if c := v.follow(v.hash(1)); c.head().pins.get() != 1 || c.base().under.get() != 1 {
 		t.Errorf("its first piece has the pins %b, and its base %b", c.head().pins, c.base().under)
 	}
 }

@@ -111,7 +111,7 @@ func (p *Set) fateOf(s *staged) (fate, piece) {
 	switch below := p.follow(s.proposal.below); {
 	case !below.complete() || below.length > maxDepth:
 	case below.base().segment != none:
-		below.hold(0, s.pins|s.under)
+		below.hold(0, s.users())
 		return asPatch, below.head()
 	case below.base().offset < s.offset:
 		return later, piece{}

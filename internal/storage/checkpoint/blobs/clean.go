@@ -101,7 +101,7 @@ func (p *Set) Clean(needs Needs) (more bool) {
 	case (g.copying || g.serves(^Pins(0))) && !p.Flushed(): // what is staged may be a patch on it
 		return false
 	default:
-		if c.chores = p.chores(g); len(c.chores) == 0 {
+		if c.chores = p.chores(g); len(c.chores) == 0 && p.mayDiscard(g) {
 			p.release(g, needs)
 			p.discard(g)
 		}
@@ -134,9 +134,9 @@ func (p *Set) thin() bool {
 		if g.idle <= len(g.patches)*2/3 || g.aged || !p.mayEmpty(g) {
 			continue
 		}
-		p.delist(g, func(q *patch, indexed bool) bool { return !indexed || !q.needed() })
+		p.delist(g, func(q *patch, _ bool) bool { return !q.needed() || !p.current(&q.entry) })
 		// The table of a file that is nearly empty will soon go with it.
-		if g.count(); g.cost > g.size/4 {
+		if g.count(); g.cost > g.size/4 && p.trust(g.addUp() == g.sums) {
 			if table, ok := g.matchesTable(&p.key); ok {
 				g.replaceTable(&p.key, table)
 			}
@@ -209,7 +209,7 @@ func (p *Set) squeeze(needs Needs) bool {
 	if victim == nil || p.Backlog(slackSlices) {
 		return false
 	}
-	if p.evacuate(victim, p.chores(victim), math.MaxInt); p.segment(victim.number) == victim && len(p.chores(victim)) == 0 {
+	if p.evacuate(victim, p.chores(victim), math.MaxInt); p.segment(victim.number) == victim && len(p.chores(victim)) == 0 && p.mayDiscard(victim) {
 		p.release(victim, needs)
 		p.discard(victim)
 	}
@@ -220,7 +220,7 @@ func (g *segment) count() {
 	g.census = census{counted: len(g.entries)}
 	for i := range g.entries {
 		if e := &g.entries[i]; e.needed() {
-			g.used, g.chained = g.used+int64(e.span()+rowSize), g.chained || e.under != 0
+			g.used, g.chained = g.used+int64(e.span()+rowSize), g.chained || e.under.get() != 0
 		}
 	}
 	g.cost = g.used

@@ -57,6 +57,7 @@ func (p *Set) strike(g *segment, corrupt []entry) {
 		at, _ := p.index.get(e.hash)
 		indexed := at == place{g.number, uint32(i)}
 		if slices.ContainsFunc(corrupt, func(bad entry) bool { return bad.offset == e.offset }) {
+			g.sums.entries -= weight(&e.hash)
 			if struck = append(struck, e); indexed {
 				p.index.remove(e.hash)
 			}
@@ -99,6 +100,7 @@ func (p *Set) rescan(number uint32) {
 		return
 	}
 	old := p.segments[i]
+	p.trust(old.addUp() == old.sums) // its pins are passed on by hash
 	p.scrubber.alarmed = p.scrubber.alarmed || !old.unscanned
 	p.forget(old)
 	file, err := p.dir.Open(segmentName(number))
@@ -124,8 +126,8 @@ func (p *Set) passPins(e entry) {
 		return
 	}
 	c := p.follow(e.hash)
-	if c.hold(e.pins, e.under); !c.complete() {
-		p.lost = Loss{p.lost.Count + 1, p.lost.Pins | e.pins | e.under}
+	if c.hold(e.pins.get(), e.under.get()); !c.complete() {
+		p.lost = Loss{p.lost.Count + 1, p.lost.Pins | e.users()}
 	}
 }
 

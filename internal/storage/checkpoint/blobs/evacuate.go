@@ -24,12 +24,12 @@ type rebuilt struct {
 // chores lists what must be moved to empty a segment, by family, and in a family the newest first.
 func (p *Set) chores(g *segment) (chores []chore) {
 	for i := range g.entries {
-		if e := &g.entries[i]; e.pins != 0 {
+		if e := &g.entries[i]; e.pins.get() != 0 {
 			chores = append(chores, chore{e.hash, piece{e, nil, g.number}.place(), 0, i})
 		}
 	}
 	for _, hash := range p.patchesOn(g) {
-		if c := p.follow(hash); c.complete() && c.head().pins != 0 {
+		if c := p.follow(hash); c.complete() && c.head().pins.get() != 0 {
 			chores = append(chores, chore{hash, c.base().place(), c.head().place(), -1})
 		}
 	}
@@ -42,12 +42,12 @@ func (p *Set) chores(g *segment) (chores []chore) {
 func (p *Set) patchesOn(g *segment) (hashes []checksum.Hash) {
 	var doomed hashSet
 	for i := range g.entries {
-		if e := &g.entries[i]; e.under != 0 && p.indexed(e) {
+		if e := &g.entries[i]; e.under.get() != 0 && p.current(e) {
 			doomed.add(e.hash)
 		}
 	}
 	for i := range g.patches {
-		if q := &g.patches[i]; q.needed() && p.indexed(&q.entry) {
+		if q := &g.patches[i]; q.needed() && p.current(&q.entry) {
 			doomed.add(q.hash)
 			hashes = append(hashes, q.hash)
 		}
@@ -57,7 +57,7 @@ func (p *Set) patchesOn(g *segment) (hashes []checksum.Hash) {
 		known = len(doomed.hashes)
 		for _, other := range p.segments {
 			for i := range other.patches {
-				if q := &other.patches[i]; doomed.has(&q.below) && q.needed() && !doomed.has(&q.hash) && p.indexed(&q.entry) {
+				if q := &other.patches[i]; doomed.has(&q.below) && q.needed() && !doomed.has(&q.hash) && p.current(&q.entry) {
 					doomed.add(q.hash)
 					hashes = append(hashes, q.hash)
 				}
@@ -115,7 +115,8 @@ func (p *Set) evacuate(g *segment, chores []chore, size int) (rest []chore) {
 		s := p.supplant(old)
 		if uint(c.entry) < uint(len(g.entries)) && g.entries[c.entry].hash == c.hash {
 			e := &g.entries[c.entry] // it may be a second copy
-			s.shape, s.pins, e.pins = e.shape, s.pins|e.pins, 0
+			s.pins.add(e.pins.get())
+			s.shape, e.pins = e.shape, twice{}
 		}
 		if !s.needed() {
 			continue
@@ -139,7 +140,7 @@ func (p *Set) supplant(old piece) staged {
 	s := staged{entry: *old.entry, stream: lasting}
 	if old.patch != nil {
 		p.rebuilt = append(p.rebuilt, rebuilt{old.hash, old.place()})
-		p.left.add(old.pins, old.span())
+		p.left.add(old.pins.get(), old.span())
 	}
 	c := p.follow(old.hash)
 	for _, q := range c.pieces() {
@@ -182,14 +183,15 @@ func (p *Set) releaseLeft(largest int64) bool {
 	}
 	for _, g := range p.segments {
 		for e := range g.all {
-			e.under &^= pins
+			e.under.remove(pins)
 		}
 	}
 	for _, g := range p.segments {
+		p.trust(g.addUp() == g.sums)
 		for i := range g.patches {
-			if q := &g.patches[i]; q.pins&pins != 0 {
+			if q := &g.patches[i]; q.pins.get()&pins != 0 {
 				c := p.follow(q.hash)
-				c.hold(q.pins, 0)
+				c.hold(q.pins.get(), 0)
 			}
 		}
 	}

@@ -28,8 +28,8 @@ type entry struct {
 	hash   checksum.Hash
 	offset uint32 // of the frame
 	shape  uint32
-	pins   Pins
-	under  Pins   // those of the patches above it
+	pins   twice
+	under  twice  // those of the patches above it
 	slot   uint32 // of the chunk that was last pinned on it
 }
 
@@ -42,9 +42,6 @@ func (e *entry) size() int   { return int(e.shape & MaxSize) }
 func (e *entry) height() int { return int(e.shape >> 28) }
 func (e *entry) span() int   { return Span(e.size()) }
 func (e *entry) end() int64  { return int64(e.offset) + int64(e.span()) }
-
-// needed reports whether a checkpoint uses the blob, or a patch on it.
-func (e *entry) needed() bool { return e.pins|e.under != 0 }
 
 // in returns the blob if it is intact in data, which begins at this offset of the file.
 func (e *entry) in(key *checksum.Key, data []byte, offset uint32) []byte {

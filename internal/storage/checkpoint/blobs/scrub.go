@@ -156,7 +156,7 @@ func (p *Set) JustRead(pin Pins) {
 	for _, g := range p.segments {
 		g.justRead = true
 		for e := range g.all {
-			g.justRead = g.justRead && (!e.needed() || (e.pins|e.under)&pin != 0)
+			g.justRead = g.justRead && (!e.needed() || e.users()&pin != 0)
 		}
 	}
 }

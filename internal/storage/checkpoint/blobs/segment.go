@@ -44,6 +44,7 @@ type segment struct {
 	version int64 // of the file, when it was last written or opened
 	entries []entry
 	patches []patch // in order; those that are of no use may be left out
+	sums    sums
 
 	census
 
@@ -80,7 +81,7 @@ func (g *segment) entry(i int) *entry {
 // serves reports whether a blob with one of these pins has a piece here.
 func (g *segment) serves(pins Pins) bool {
 	for e := range g.all {
-		if (e.pins|e.under)&pins != 0 {
+		if e.users()&pins != 0 {
 			return true
 		}
 	}
@@ -189,6 +190,7 @@ func (g *segment) readTable(key *checksum.Key) (start int64, ok bool) {
 	if ok {
 		g.entries = entries
 	}
+	g.sums = g.addUp()
 	return start, ok
 }
 
@@ -262,7 +264,7 @@ func (g *segment) cut() {
 // cannot vouch for a corrupt blob after a restart. What it finds may have been
 // written just before the process died, so it is synced.
 func (g *segment) scan(key *checksum.Key, buffer *[]byte) (err error) {
-	g.entries, g.patches, g.version = nil, nil, g.file.Version()
+	g.entries, g.patches, g.sums, g.version = nil, nil, sums{}, g.file.Version()
 	if g.size, err = g.file.Size(); err != nil {
 		return err
 	}
@@ -289,6 +291,7 @@ func (g *segment) scan(key *checksum.Key, buffer *[]byte) (err error) {
 			g.patches = appendPacked(g.patches, e, data[e.offset+frameSize:][:e.size()])
 		}
 	}
+	g.sums = g.addUp()
 	if len(entries) > 0 && g.file.Sync() == nil && cut {
 		g.writeTable(key)
 	}

@@ -83,7 +83,7 @@ func (p *Set) Flushed() bool { return len(p.staged) == 0 }
 
 // Durable reports whether no piece of a blob that has one of these pins is staged.
 func (p *Set) Durable(pins Pins) bool {
-	return !slices.ContainsFunc(p.staged, func(s staged) bool { return (s.pins|s.under)&pins != 0 })
+	return !slices.ContainsFunc(p.staged, func(s staged) bool { return s.users()&pins != 0 })
 }
 
 // WriteErr is why the last write failed, if it did. It is tried again each tick.
@@ -236,12 +236,14 @@ func (p *Set) enter(g *segment, entries []entry, patches []patch) {
 		e.offset += uint32(g.size)
 		p.index.set(e.hash, place{g.number, uint32(len(g.entries))})
 		g.entries = append(g.entries, e)
+		g.sums.entries += weight(&e.hash)
 	}
 	for i, q := range patches {
 		p.prefetchRows(i, len(patches), func(j int) checksum.Hash { return patches[j].hash })
 		q.offset += uint32(g.size)
 		p.index.set(q.hash, place{g.number, uint32(len(g.patches)) | inPatches})
 		g.patches = append(g.patches, q)
+		g.sums.patches += q.weight()
 	}
 }
 
