@@ -29,10 +29,26 @@ func watchVolumes(c *config.Config) *volumes.Watch {
 // guardFiles has a replica's files give an error while one of its volumes is missing, and be claimed only once none is.
 func (s *server) guardFiles(files *replica.Config) {
 	s.volumes = watchVolumes(s.config)
+	s.makeshift.check = s.volumes.Check
 	for _, directory := range []*disk.Dir{&files.Log, &files.Marks, &files.Checkpoints, &files.Superseded} {
-		*directory = disk.Guarded(*directory, s.volumes.Check)
+		*directory = s.makeshift.guard(*directory)
 	}
-	files.Claim, files.Displaced = s.claimFiles, s.displaced.Load
+	files.Claim, files.Displaced = s.claimForActors, s.displaced.Load
+}
+
+func (s *server) claimForActors() error {
+	if s.makeshift.inUse() {
+		return nil
+	}
+	err := s.claimFiles()
+	if err == nil {
+		s.makeshift.once.Do(func() {
+			if s.volumes.Displaced() {
+				s.makeshift.begin()
+			}
+		})
+	}
+	return err
 }
 
 func (s *server) claimFiles() error { return s.claim.check(s.config, s.volumes) }
@@ -50,10 +66,14 @@ type volumeWait struct {
 func (s *server) reviewVolumes(w *volumeWait, now time.Time) (giveUp bool) {
 	displaced, err := s.volumes.Renew()
 	s.displaced.Store(displaced)
-	if errors.Is(err, volumes.ErrMissing) {
+	missing, relief := errors.Is(err, volumes.ErrMissing), s.replica.Relief()
+	if used := s.makeshift.review(missing, relief == consensus.Relief{}); used {
+		relief = consensus.Relief{} // it may have acknowledged more since
+	}
+	if missing {
 		// The patience only saves a refill, if a volume is a little late.
 		patient := !displaced && now.Sub(w.since).Abs() < replica.LinkPatience
-		if !w.relieved(s.replica.Relief()) || patient {
+		if !w.relieved(relief) || patient {
 			return false
 		}
 		if err = s.volumes.Writable(); err != nil {

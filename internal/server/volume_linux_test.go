@@ -13,6 +13,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/consensus"
@@ -146,15 +147,81 @@ func TestAMajorityOfReplacedVolumesHeals(t *testing.T) {
 		return
 	}
 	group, volumes := startOnVolumes(t)
+	group[0].put("k", "v")
+	agree(t, group...)
 	stop(group...)
-	volumes[0].unmount()
-	volumes[1].unmount()
-	must(t, errors.Join(os.RemoveAll(volumes[0].disk), os.Mkdir(volumes[0].disk, 0o700)))
-	volumes[0].mount()
-	must(t, syscall.Mount("none", volumes[1].point, "tmpfs", 0, ""))
+	for _, v := range volumes[:2] {
+		v.unmount()
+		must(t, syscall.Mount("none", v.point, "tmpfs", 0, ""))
+	}
 	start(group...)
 	defer stop(group...)
 	agree(t, group...)
+	group[0].has("k", "v")
+
+	stop(group...)
+	for _, v := range volumes[1:] {
+		for _, name := range []string{"data", "mark", "mark.volumes", "mark.spare"} {
+			must(t, os.RemoveAll(filepath.Join(v.point, name)))
+		}
+	}
+	start(group...)
+	agree(t, group...)
+	group[1].has("k", "v")
+}
+
+// A container is given the same if its host's volume is late.
+func TestKnownBugAMajorityOnOtherEmptyDirectoriesWaitsForAnOperator(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	group, volumes := startOnVolumes(t)
+	group[0].put("k", "v")
+	agree(t, group...)
+	stop(group...)
+	for _, v := range volumes[:2] {
+		v.unmount()
+		volume{t, t.TempDir(), v.point}.mount()
+	}
+	start(group...)
+	defer stop(group...)
+	waits := watchVolumes(group[0].Config).Check()
+	for _, m := range group[:2] {
+		m.waitsForItsVolume()
+		must(t, os.Remove(m.VolumesRecord()))
+	}
+	agree(t, group...)
+	group[0].has("k", "v")
+	knownbug.Shows(t, knownbug.Only(t, waits, "its files are elsewhere"))
+}
+
+func TestAReplicaThatIsNeededGoesOnWithTheFilesThatItsVolumeHides(t *testing.T) {
+	if slow.Test(t); !mayMount(t) {
+		return
+	}
+	group, volumes := startOnVolumes(t)
+	defer stop(group...)
+	powerOff(group[0])
+	volumes[0].unmount()
+	giveUpVolumes(group[0].Config)
+	start(group[0])
+	agree(t, group...)
+	powerOff(group[1])
+	volumes[1].unmount()
+	start(group[1])
+	group[1].waitsForItsVolume()
+	before := group[2].put("k", "v")
+
+	volumes[0].mount()
+	time.Sleep(3 * reviewInterval)
+	group[2].put("hidden", "v")
+	volumes[1].mount()
+	eventually(t, func(context.Context) error { return watchVolumes(group[0].Config).Check() })
+	agree(t, group...)
+	group[0].has("hidden", "v")
+	if after := group[0].put("later", "v"); after.Epoch != before.Epoch {
+		t.Errorf("the stamps went from %v to %v", before, after)
+	}
 }
 
 func TestAVolumeThatNeverComesIsGivenUpWhileAMajorityServes(t *testing.T) {

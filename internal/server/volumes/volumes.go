@@ -120,6 +120,9 @@ func (w *Watch) Renew() (displaced bool, err error) {
 	return s.now.displaced(), s.save()
 }
 
+// Displaced reports whether the record says that the replica does without a volume.
+func (w *Watch) Displaced() bool { return read(w.config.VolumesRecord()).record.displaced() }
+
 // GiveUp takes whatever the paths lead to now, unless the record cannot be written. That is an old or an empty
 // disk, so others must have all that the replica stored. None of its files may be open.
 func (w *Watch) GiveUp() error { return w.survey().save() }
