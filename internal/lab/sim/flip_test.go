@@ -7,23 +7,20 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
 // A storm hides what one flip does: the others outvote its replica, and soon all is
 // well. Here there is nobody to spare. The disks are sound, so whatever happens to one
-// replica's memory must cost nothing but time. The exception is the checkpointer's, which may
-// cost a checkpoint. A group of one has no other, so that may be all its data, and it
-// must announce the loss.
+// replica's memory must cost nothing but time.
 func TestOneFlipInABareMajorityCostsOnlyTime(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		replicas int
 		actors   []string
-		mayReset bool
+		filled   bool
 	}{
 		"two of three":  {3, []string{"node", "logWriter", "stateMachine", "checkpointer"}, false},
 		"alone":         {1, []string{"node", "logWriter", "stateMachine"}, false},
@@ -32,9 +29,8 @@ func TestOneFlipInABareMajorityCostsOnlyTime(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tell(t, Options{Replicas: c.replicas}, func(g *stage) {
 				var puts []*operation
-				if c.mayReset {
+				if c.filled {
 					puts = g.Fill()
-					g.AllowResets()
 				}
 				cast := g.Cast()
 				present := cast[:g.majority()]
@@ -63,14 +59,8 @@ func TestOneFlipInABareMajorityCostsOnlyTime(t *testing.T) {
 				}
 				_, inDoubt := g.converge()
 				g.Demand(!inDoubt, "doubt")
-				if !c.mayReset || g.checker.notices[protocol.NoticeAnchorDamaged]+g.checker.notices[protocol.NoticeRecordLost] == 0 {
-					g.KeptItsEpoch()
-				}
-				records := g.Resets()
-				for _, put := range puts {
-					announced := slices.ContainsFunc(records, func(record *pb.Epoch) bool { return ownsUpTo(record, put) })
-					g.Demand(announced || g.Has(put), "%v is gone, and %v say nothing of it", put, records)
-				}
+				g.KeptItsEpoch()
+				g.Reads(puts...)
 			})
 		})
 	}

@@ -11,7 +11,7 @@ import (
 
 // The damage must fall between the node's order and the cleaner's turn, and the process must die before
 // a reset has saved the keys from its memory. So the story tries again and again.
-func TestKnownBugDamageToItsListOfCheckpointsCostsAGroupOfOneItsKeys(t *testing.T) {
+func TestDamageToItsListOfCheckpointsCostsAGroupOfOneNoKey(t *testing.T) {
 	slow.Test(t)
 	tell(t, Options{Replicas: 1}, func(g *stage) {
 		n, lost := g.nodes[0], false
@@ -20,8 +20,10 @@ func TestKnownBugDamageToItsListOfCheckpointsCostsAGroupOfOneItsKeys(t *testing.
 			puts, damaged := g.Fill(), g.checker.notices[protocol.NoticeAnchorDamaged]
 			n.scrambled, g.checker.hurt = true, seatsOf(n)
 			for range 20 {
-				for _, root := range field(n.replica, "checkpointer", "checkpoints", "keep", "kept").Seq2() {
-					root.SetZero()
+				if open := !field(n.replica, "checkpointer", "checkpoints").IsNil(); open {
+					for _, root := range field(n.replica, "checkpointer", "checkpoints", "keep", "kept").Seq2() {
+						root.SetZero()
+					}
 				}
 				if g.Run(g.between(0, protocol.TickInterval)); g.checker.notices[protocol.NoticeAnchorDamaged] > damaged {
 					break
@@ -34,6 +36,6 @@ func TestKnownBugDamageToItsListOfCheckpointsCostsAGroupOfOneItsKeys(t *testing.
 			g.ConvergesWithin(bound)
 			lost = slices.ContainsFunc(puts, func(put *operation) bool { return !g.Has(put) })
 		}
-		g.Should(!lost, "keys are gone, though only memory was damaged")
+		g.Demand(!lost, "keys are gone, though only memory was damaged")
 	})
 }
