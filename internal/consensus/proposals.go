@@ -118,6 +118,7 @@ func (l *leadership) orderCheckpoint(env *environment, peers *peerTable, held *c
 	present := peers.present(env)
 	busy := present & peers.where(env, func(_ Seat, p *peer) bool { return p.status.Busy })
 	var due bool
+	var carried uint64
 	switch {
 	case e.Saving <= e.Base.Position: // the last checkpoint has become the base
 		// A new save replaces an unfinished one, and has more to write. So a replica that was late
@@ -144,9 +145,13 @@ func (l *leadership) orderCheckpoint(env *environment, peers *peerTable, held *c
 		saved := peers.where(env, func(_ Seat, p *peer) bool { return p.status.Saved.Position == e.Saving })
 		needed := !env.isMajority(present&^busy) && env.isMajority(busy|saved)
 		due = l.sinceOrder > progressTimeout && (busy == 0 || !needed && l.sinceOrder > saveTimeout || l.sinceOrder >= maxTicks)
+		// In the end it is repeated, in case only memory has stalled the save. That makes no room.
+		if !env.isMajority(present & peers.where(env, func(_ Seat, p *peer) bool { return !p.status.SaveStalled })) {
+			carried = e.Weight
+		}
 	}
 	if due {
-		e.Saving, e.Weight, l.sinceOrder = e.Position, 0, 0
+		e.Saving, e.Weight, l.sinceOrder = e.Position, carried, 0
 	}
 }
 

@@ -413,15 +413,7 @@ func TestSlowReplicaThatSkipsCheckpointsOutlivesFaults(t *testing.T) {
 func TestKnownBugWritesOfABareMajorityWaitForASaveThatFails(t *testing.T) {
 	slow.Test(t)
 	variants(t, Options{Replicas: 3}, map[string]int{"the leader's": 0, "the follower's": 1}, func(g *stage, sick int) {
-		g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
-		g.ConvergesWithin(bound)
-		cast := g.Cast()
-		g.CutOff(cast[2])
-		cast[sick].checkpoints.SetCapacity(1)
-		for i := range 1200 {
-			g.put(cast[0], keyName(i%keys))
-			g.Run(protocol.TickInterval)
-		}
+		cast := g.failSavesOfABareMajority(sick)
 		g.Should(g.CommitsWithin(bound, cast[0]), "nothing is confirmed for %v", bound)
 		view := cast[0].view()
 		g.Demand(view.LogFull && view.Log/40 <= longestLog, "the log has %d entries, and is full: %t", view.Log, view.LogFull)
@@ -431,6 +423,37 @@ func TestKnownBugWritesOfABareMajorityWaitForASaveThatFails(t *testing.T) {
 		g.Demand(g.RunUntil(bound, func() bool { return cast[sick].view().Log < 100 }), "with room again the log is not trimmed")
 		g.Heal()
 	})
+}
+
+func TestTheLogStaysBoundedHoweverLongASaveOfABareMajorityFails(t *testing.T) {
+	slow.Test(t)
+	variants(t, Options{Replicas: 3}, map[string]int{"the leader's": 0, "the follower's": 1}, func(g *stage, sick int) {
+		cast := g.failSavesOfABareMajority(sick)
+		g.Run(bound)
+		before := cast[0].view().Applied.Index
+		for i := range 300 {
+			g.put(cast[0], keyName(i%keys))
+			g.Run(time.Second)
+		}
+		view := cast[0].view()
+		g.Demand(view.LogFull && view.Applied.Index == before, "a full log has taken %d more writes", view.Applied.Index-before)
+		cast[sick].checkpoints.SetCapacity(0)
+		g.Demand(g.CommitsWithin(bound, cast[0]), "with room again nothing is confirmed")
+		g.Heal()
+	})
+}
+
+func (g *stage) failSavesOfABareMajority(sick int) (cast []*node) {
+	g.Limit(func(l *protocol.Limits) { l.Log = 1 << 14 })
+	g.ConvergesWithin(bound)
+	cast = g.Cast()
+	g.CutOff(cast[2])
+	cast[sick].checkpoints.SetCapacity(1)
+	for i := range 1200 {
+		g.put(cast[0], keyName(i%keys))
+		g.Run(protocol.TickInterval)
+	}
+	return cast
 }
 
 // A save first walks its snapshot, and writes nothing meanwhile.
