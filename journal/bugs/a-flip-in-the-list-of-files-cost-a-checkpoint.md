@@ -8,7 +8,6 @@
 
 **Fix.** The store keeps the sum of its files' numbers, and checks it before each step. If that fails, it is opened again.
 
-A flip in one blob's pins can still do the same, if its file is emptied before the next walk. We considered a walk before each deletion, which would only narrow that time.
-A second copy of every pin would close it, and has not been tried.
+[Other lists](a-flip-in-its-list-of-checkpoints-costs-a-group-of-one-its-keys.md) had the same fault.
 
-**Test.** `TestAFileThatDropsOutOfTheListStopsTheStore`. `TestKnownBugAFlipInAPinLetsTheCleanerDeleteAChunk` has what is left.
+**Test.** `TestAFileThatDropsOutOfTheListStopsTheStore`.
