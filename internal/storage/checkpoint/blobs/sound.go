@@ -59,7 +59,7 @@ func (g *segment) addUp() sums {
 // trust stops the Set unless something is so, and reports whether it goes on.
 func (p *Set) trust(so bool) bool {
 	if !so {
-		p.readErr = cmp.Or(p.readErr, error(errUnsound))
+		p.readErr = cmp.Or(p.readErr, errUnsound)
 	}
 	return p.readErr == nil
 }
