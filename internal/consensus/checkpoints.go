@@ -106,12 +106,13 @@ func (c *checkpoints) tickRepair(env *environment, anchor Checkpoint) (damaged b
 }
 
 // retain tells the checkpointer which checkpoints to keep, which to fetch, and which to salvage.
-// current is the log's tip if this replica has caught up, or else nil.
+// keep begins with the log's anchor. current is the log's tip if this replica has caught up, or else nil.
 func (c *checkpoints) retain(env *environment, working Seats, keep, want []Checkpoint, salvage checksum.Hash, current *Entry, sealed sealedLoad) {
 	order := RetainCheckpoints{Keep: roots(keep), Want: roots(want), Present: working.Without(env.self()), Salvage: salvage}
 	order.LoadID, order.Sealed = sealed.load, sealed.through
 	if current != nil {
 		order.Epoch, order.LastLossy = current.Epoch, max(current.Lineage.Epoch, current.Lineage.Short)
+		order.Anchor, order.Base = keep[0].Root, current.Base.Root
 	}
 	if listed := slices.Concat(order.Keep, order.Want); !slices.Equal(listed, c.listed) || c.order == 0 {
 		c.order, c.listed = env.nonce(), listed

@@ -162,6 +162,9 @@ func (n *Node) onCheckpointReport(report CheckpointReport) {
 	}
 	if !held.holds(n.log.anchor) && !n.mayAwaitRepair() {
 		env.notify(NoticeAnchorLost, "the checkpoint at position %d", n.log.anchor.Position)
+		if anchor := n.log.anchor; held.holdsPartOf(anchor) { // see withStranded
+			env.emit(FindCheckpoint{Root: anchor.Root, Strays: roots([]Checkpoint{anchor})})
+		}
 		n.log.unlinkFrom(0)
 		n.undo()
 		env.emit(Save{}) // most of what the disk has lost is still in memory

@@ -10,14 +10,17 @@ import (
 // A disk may have a sealed state beyond a hole in its log, which no entry names as a base: a savepoint, or a checkpoint that
 // has only just been saved. Such a state is *stranded*. It does not make its replica whole, but a reset can go on from it.
 
-// withStranded adds the savepoint to the strays, if the anchor and the log may not lead as far.
-// The checkpointer then makes a checkpoint of it, before a load drops the map.
+// withStranded adds the savepoint to the strays, if the anchor and the log may not lead as far. The checkpointer then makes
+// a checkpoint of it, before a load drops the map. It also adds a damaged anchor, which the log may leave for a peer's older one.
 func (l *chainLog) withStranded(strays []checksum.Hash, mark *markState, held *checkpoints) []checksum.Hash {
 	savepoint, anchor := held.Savepoint, mark.Anchor
+	if !held.holds(anchor) && held.holdsPartOf(anchor) {
+		strays = append(strays, anchor.Root)
+	}
 	if savepoint.Position <= anchor.Position || held.holds(anchor) && !savepoint.Above(l.furthestFrom(anchor)) {
 		return strays
 	}
-	return append([]checksum.Hash{savepoint.Root}, slices.DeleteFunc(slices.Clone(strays), func(root checksum.Hash) bool { return root == savepoint.Root })...)
+	return append([]checksum.Hash{savepoint.Root}, slices.DeleteFunc(strays, func(root checksum.Hash) bool { return root == savepoint.Root })...)
 }
 
 // strandedStates returns them, if no election is in sight and they go beyond the chain.

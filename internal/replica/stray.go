@@ -135,7 +135,7 @@ func (k *checkpointer) judgeStray(post func(any)) {
 	if len(s.roots) == 0 || order.Epoch == 0 {
 		return
 	}
-	keptAnyway := func(root checksum.Hash) bool { return slices.Contains(order.Keep, root) || k.isSetAside(root) }
+	keptAnyway := func(root checksum.Hash) bool { return root == order.Anchor || root == order.Base || k.isSetAside(root) }
 	if atRisk := slices.DeleteFunc(slices.Clone(s.roots), keptAnyway); order.LastLossy != 0 && len(atRisk) > 0 {
 		epoch, known := k.strayEpoch()
 		if !known {

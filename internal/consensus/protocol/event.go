@@ -246,6 +246,8 @@ type (
 		Salvage    checksum.Hash
 		// Epoch and LastLossy are the group's epoch and the last in its [Lineage], if this replica has caught up with it. Else they are zero.
 		Epoch, LastLossy uint64
+		// Anchor and Base are the roots of that log's checkpoints. Others in Keep may be left from a history that it lacks.
+		Anchor, Base checksum.Hash
 		// A majority has sealed the states of this load through position Sealed, and this replica has stored their entries.
 		LoadID Nonce
 		Sealed uint64

@@ -57,7 +57,8 @@ func TestSalvagePrefersAWholeOlderStateToRuins(t *testing.T) {
 		g.ConvergesWithin(bound)
 		g.Reads(puts...) // all of the older state, with nothing of the newer mixed in
 		g.Lost(g.ResetOnce(), newer...)
-		g.Demand(len(g.Histories(last)) == 1, "%v has not set its ruins aside", last)
+		logs := slices.DeleteFunc(g.Histories(last), func(h replica.History) bool { return h.Position == 0 })
+		g.Demand(len(logs) == 1, "%v has set aside the logs %v", last, logs)
 	})
 }
 

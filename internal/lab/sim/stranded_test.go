@@ -2,9 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/storage/checkpoint/slotmap"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
@@ -87,5 +90,22 @@ func TestAResetGoesOnFromASavepointIfEveryLogAndMarkIsLost(t *testing.T) {
 		g.ConvergesWithin(bound)
 		g.Reads(puts...)
 		g.Demand(g.ResetOnce().Lossy, "the epoch vouches for what no log has")
+	})
+}
+
+func TestRuinsThatAResetPassesOverAreSetAside(t *testing.T) {
+	tell(t, nine, func(g *stage) {
+		var keys []string
+		for three := range slices.Chunk(g.Fill(), 3) {
+			keys = append(keys, three[0].key)
+		}
+		_, last := g.RuinNewerState(keys, func(int) bool { return true })
+		g.Demand(g.RunUntil(time.Second, func() bool { return g.Mark(last).Anchor.Position > 0 }), "%v finds no mark", last)
+		ruins := fmt.Sprintf("%x", g.Mark(last).Anchor.Root[:])
+		g.Heal()
+		g.ConvergesWithin(bound)
+		g.Run(time.Second)
+		all := g.Histories(last)
+		g.Demand(slices.ContainsFunc(all, func(h replica.History) bool { return strings.Contains(h.Name, ruins) }), "none of %v has the checkpoint %s", all, ruins)
 	})
 }
