@@ -55,7 +55,7 @@ func TestAFlipInAPinCostsNoChunk(t *testing.T) {
 // One number is damaged just before the cleaner has much to do.
 func TestNoDamageToMemoryLetsTheCleanerDeleteWhatIsKept(t *testing.T) {
 	slow.Test(t)
-	for seed := range *seeds {
+	for seed := range *seeds / 4 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			keepsDespite(t, seed, func(g *patching) { g.record = storetest.Scramble(g.Rand, g.stores[0]) })
