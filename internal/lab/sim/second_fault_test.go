@@ -194,10 +194,13 @@ func TestLateSurvivorWithoutALogKeepsItsCheckpoint(t *testing.T) {
 		g.ConvergesWithin(bound)
 		g.Churn()
 		histories := g.Histories(survivor)
-		g.Demand(len(histories) == 1, "it has set aside %v", histories)
-		values, _ := g.Backup(survivor, histories[0])
-		for _, put := range puts {
-			g.Demand(values[put.key] == put.value, "the backup lacks %v", put)
+		withSavepoint := len(histories) == 2 && histories[0].Position == 0 && histories[1].Position > 0
+		g.Demand(len(histories) == 1 || withSavepoint, "it has set aside %v", histories)
+		for _, history := range histories {
+			values, _ := g.Backup(survivor, history)
+			for _, put := range puts {
+				g.Demand(values[put.key] == put.value, "the backup lacks %v", put)
+			}
 		}
 	})
 }
