@@ -427,3 +427,20 @@ func TestSortThatOutgrowsTheCachesIsChargedMore(t *testing.T) {
 		t.Errorf("a key is charged %d among a thousand, and %d among a million", few, many)
 	}
 }
+
+func TestTheWorkOfAPieceFollowsItsEffort(t *testing.T) {
+	r := newRig(t, Limits{Work: 400_000})
+	var puts []any
+	for i := range 100 {
+		puts = append(puts, put(fmt.Sprint("k", i), strings.Repeat("v", 1000)))
+	}
+	for range 50 {
+		r.must(txn(puts...))
+	}
+	work := func(effort uint32) int64 {
+		return r.must(&pb.HistoryRequest{RangeEnd: text(noEnd), StartRevision: 2, MaxBytes: 1000, InPieces: true, Effort: effort}).HistoryWork
+	}
+	if least, most := work(1), work(MaxHistoryEffort); least > most/2 {
+		t.Errorf("the least effort costs %d, and the most %d", least, most)
+	}
+}

@@ -12,3 +12,5 @@ since [only eight of one client's](opening-many-watch-streams-held-up-other-clie
 **Fix.** None. It takes lists of the streams that have work, which is new state that corruption could make a watch miss. More places at the mutex would hold up other clients again.
 
 **Test.** `TestKnownBugManyStreamsThatAreOwedHistoryWaitForTheMutex`, which is expected to fail on a busy machine, and only reports its result.
+
+*Since then.* A read for many watchers [gets more effort](reads-of-history-took-over-a-slow-replica.md), so there are fewer to plan: `TestReadsOfHistoryAreLongForManyWatchers`. The walks at each poll remain.

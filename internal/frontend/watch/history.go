@@ -19,10 +19,6 @@ const (
 	reach = 1 << 17
 	// maxPartsBytes bounds the keys in a request.
 	maxPartsBytes = 256 << 10
-	// A unit of effort takes the state machine about 2 ms, and a read gets one unit for each
-	// effortInterval that the previous read took. So history gets about half of the state machine's
-	// time however long a round trip is, and delays writes by about one round trip.
-	effortInterval = 5 * time.Millisecond
 	// A read that keeps failing holds up all others. After stalledAfter its watchers' streams are
 	// ended, so that their clients can resume on another replica.
 	stalledAfter = 15 * time.Second
@@ -41,7 +37,7 @@ type reader struct {
 	// turn counts the reads, and swept is where the sweep has got to.
 	turn   uint
 	swept  int64
-	effort uint32
+	effort effort
 }
 
 // A reading is one read of history, for all the watchers that it can serve.
@@ -100,9 +96,7 @@ func (b *Broker) catchUp(h *reader) {
 // half at once. It does not wait for the next plan, because a client could add a new costly watch
 // to every plan.
 func (b *Broker) serve(h *reader, r *reading) {
-	began := time.Now()
 	p, err := b.fetch(h, r)
-	h.effort = uint32(min(1+time.Since(began).Abs()/effortInterval, kv.MaxHistoryEffort))
 	if err == nil && p.epoch != r.epoch {
 		// The watchers that go on in the new epoch get another reading.
 		_ = b.barrier(b.life, b.backend, b.mutex.Lock, func(*standing) {})
@@ -176,13 +170,7 @@ func (b *Broker) fetch(h *reader, r *reading) (*page, error) {
 	p := &page{first: r.first}
 	for step, size := int64(0), 0; ; {
 		b.unseen[h.goroutine].Store(0)
-		began := time.Now()
-		response, intact, err := b.read(b.life, b.backend, func() (*v1.Request, error) {
-			if time.Since(began) > stalledAfter {
-				return nil, ErrStalled
-			}
-			return b.request(r, step, h.effort)
-		})
+		response, intact, err := b.readPiece(h, r, step)
 		if err != nil {
 			return nil, err
 		}
@@ -218,6 +206,31 @@ func (b *Broker) fetch(h *reader, r *reading) (*page, error) {
 			return p, p.finish(min(piece.NextRevision, r.until))
 		}
 	}
+}
+
+// readPiece makes one read, and learns from it how much the next may do.
+func (b *Broker) readPiece(h *reader, r *reading, step int64) (_ *v1.Response, intact func() bool, _ error) {
+	var asked time.Time
+	began := time.Now()
+	response, intact, err := b.read(b.life, b.backend, func() (*v1.Request, error) {
+		if time.Since(began) > stalledAfter {
+			return nil, ErrStalled
+		} else if !asked.IsZero() {
+			h.effort.failed(time.Since(asked) - pollInterval)
+		}
+		if rest := h.effort.rest(); rest > 0 && sleep(b.life, rest) != nil {
+			return nil, ErrNotServing
+		}
+		defer func() { asked = time.Now() }()
+		return b.request(r, step, h.effort.units)
+	})
+	if err == nil {
+		h.effort.adjust(time.Since(asked).Abs(), len(r.watchers), func() {
+			status, _ := askStatus()
+			_, _, _ = b.ask(b.life, b.backend, status) // only its time matters
+		})
+	}
+	return response, intact, err
 }
 
 // awaitSweep is for a revision that ends a large lease, and does not have its events for some keys yet.
