@@ -9,3 +9,7 @@
 **Fix.** None. Counting from its arrival would fail writes that are about to be answered, with an unknown outcome, and most of all after an election. That has not been tried.
 
 **Test.** `TestKnownBugARequestWaitsInTheQueueAndThenForItsReply`.
+
+*Since then.* A request's 3.5 s count from its arrival, and include a wait for the list of revocations. It fails alone, and the rest of its batch waits on. One that is still queued after 3 s is refused.
+The cost is an unknown outcome for a write that would have been answered later. See `TestTheTimeOfARequestIncludesItsWaits`.
+Writes of over 16 KiB keep both waits: `TestKnownBugALargeWriteWaitsInTheQueueAndThenForItsReply`. On a full link each waits for most of 3 s, so with that rule all would be sent and none confirmed.

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/config/rights"
@@ -94,11 +95,14 @@ func (c *Caller) Submit(to backend.Backend, request backend.Request, done func(b
 		c.judge(to, request, done)
 		return
 	}
+	came := time.Now()
 	c.controller.hold(func(err error) {
 		if err != nil {
 			done(backend.Reply{}, err)
 		} else {
-			c.judge(to, request, done)
+			held := request // so that no request that passes at once is moved to the heap
+			held.Waited = time.Since(came)
+			c.judge(to, held, done)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/kv"
@@ -128,6 +129,8 @@ type Request struct {
 	// Modest is set by it too, if most requests are from far busier clients.
 	// There is a little more room for these, so that a flood shuts out only its sender.
 	Modest bool
+	// Waited is how long package access has held the request, which counts against its time.
+	Waited time.Duration
 	// First puts one of the replica's own requests ahead of those that wait.
 	First bool
 	// Proof is a seal to Present to whichever replica runs the request, and before it does.

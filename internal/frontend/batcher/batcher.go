@@ -40,13 +40,15 @@ const (
 	// Beyond these totals, requests are refused at once rather than left to time out.
 	maxRequests, maxBytes = 16 << 10, 64 << 20
 	// queueTimeout is how long a request waits for this replica or a peer to accept it.
-	// replyTimeout is how long the request then waits for its reply.
+	// replyTimeout is how long its batch then waits for its replies. It is also the whole wait of any request but a large write.
 	queueTimeout, replyTimeout = time.Second, 3500 * time.Millisecond
+	// shortestReplyWait is the least of that which a request has left when it leaves its queue.
+	shortestReplyWait = 500 * time.Millisecond
 	// A write of over largeBytes waits in a separate queue, so that it delays no lease renewal.
 	// That queue has a longer timeout, since on a slow link each earlier large write takes most of
 	// a second.
 	largeBytes, largeQueueTimeout = 16 << 10, 3 * time.Second
-	// LongestWait is roughly the longest time before a small request is answered or fails.
+	// LongestWait is roughly the longest time from a batch's first small request to its end.
 	LongestWait = queueTimeout + replyTimeout
 )
 
@@ -136,11 +138,12 @@ type call struct {
 	wrapped []byte
 	renewal bool
 	owner   kv.Owner
-	done    func(backend.Reply, error)
+	// done is nil once the call has failed ahead of its batch.
+	done func(backend.Reply, error)
 	// sender may be nil.
 	sender backend.Sender
-	// arrived is set only for a write that is large or has a sender.
-	arrived time.Time
+	// arrived is when it came to the batcher. It fails if it has no reply by due, unless that is zero.
+	arrived, due time.Time
 	// proof is the request's Proof, or nil.
 	proof *protocol.Seal
 }
@@ -220,9 +223,8 @@ func (b *Batcher) enqueue(request backend.Request, done func(backend.Reply, erro
 		return false, b.refusal()
 	}
 	q, c := &b.queues[writes], call{wrapped: request.Wrapped, renewal: request.Renewal, owner: request.Owner, done: done}
-	if request.Sender != nil {
-		c.sender, c.arrived = request.Sender, time.Now()
-	}
+	c.sender, c.arrived = request.Sender, time.Now()
+	c.due = c.arrived.Add(replyTimeout - request.Waited)
 	if request.Proof != nil {
 		if seal := new(protocol.Seal); protocol.Decode(request.Proof, seal) == nil {
 			c.proof = seal
@@ -231,10 +233,10 @@ func (b *Batcher) enqueue(request backend.Request, done func(backend.Reply, erro
 	if request.ReadOnly {
 		q = &b.queues[reads]
 	} else if len(c.wrapped) > largeBytes {
-		q, c.arrived = &b.queues[largeWrites], time.Now()
+		q, c.due = &b.queues[largeWrites], time.Time{}
 	}
 	if first = q.empty(); first {
-		q.since = time.Now()
+		q.since = c.arrived
 	}
 	switch {
 	case request.First, request.Modest && q == &b.queues[largeWrites]:
@@ -296,7 +298,7 @@ func (b *Batcher) NoteUnread(wait time.Duration) {
 // Expire fails the requests that have waited too long, or all requests once the batcher is closed.
 func (b *Batcher) Expire(now time.Time) {
 	var late []protocol.Nonce
-	var stale, unsent []call
+	var stale, unsent, unread, unanswered []call
 	b.mu.Lock()
 	b.admission.cold = b.host.View().Cold
 	b.admission.review(now, b.requests-b.renewals)
@@ -311,6 +313,10 @@ func (b *Batcher) Expire(now time.Time) {
 		b.add(1, batch.calls...)
 		if now.Sub(batch.sent).Abs() > replyTimeout || b.closed {
 			late = append(late, ticket)
+		} else if batch.readOnly {
+			unread = batch.takeOverdue(unread, now)
+		} else {
+			unanswered = batch.takeOverdue(unanswered, now)
 		}
 	}
 	for kind := range b.queues {
@@ -318,15 +324,21 @@ func (b *Batcher) Expire(now time.Time) {
 		b.add(1, q.calls...)
 		b.add(1, q.renewals...)
 		if kind == largeWrites && !b.closed {
-			unsent = q.takeOlder(largeQueueTimeout, now)
+			unsent = takeIf(&q.calls, func(c *call) bool { return now.Sub(c.arrived).Abs() > largeQueueTimeout })
 		} else if now.Sub(q.since).Abs() > queueTimeout || b.closed {
 			stale, q.calls, q.renewals = slices.Concat(stale, q.calls, q.renewals), nil, nil
+		} else {
+			// A refusal now is better than an unknown outcome a moment later.
+			hopeless := func(c *call) bool { return c.overdue(now.Add(shortestReplyWait)) }
+			stale = slices.Concat(stale, takeIf(&q.calls, hopeless), takeIf(&q.renewals, hopeless))
 		}
 	}
 	b.mu.Unlock()
 	for _, ticket := range late {
 		b.complete(ticket, nil, nil, errUnanswered)
 	}
+	b.tell(unread, nil, nil, errNotTaken)
+	b.tell(unanswered, nil, nil, errUnanswered)
 	b.finish(stale, nil, nil, errNotTaken)
 	b.finish(unsent, nil, nil, errLinksFull)
 }
@@ -339,18 +351,6 @@ func (q *queue) advanceRenewals() {
 	n := min(len(q.renewals), max(batchRequests/2, batchRequests-len(q.calls)))
 	q.calls = slices.Insert(q.calls, 0, q.renewals[:n]...)
 	q.renewals = slices.Delete(q.renewals, 0, n)
-}
-
-// takeOlder removes and returns the calls that have waited longer than age.
-func (q *queue) takeOlder(age time.Duration, now time.Time) (old []call) {
-	q.calls = slices.DeleteFunc(q.calls, func(c call) bool {
-		late := now.Sub(c.arrived).Abs() > age
-		if late {
-			old = append(old, c)
-		}
-		return late
-	})
-	return old
 }
 
 // Closed reports whether Close has been called. Corrupt memory can also set the flag.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
@@ -291,23 +290,6 @@ func TestAForwardedReadIsRefusedIfAProofWasLost(t *testing.T) {
 			}
 		}
 	}
-}
-
-// The time for a reply begins only when the request leaves the queue.
-func TestKnownBugARequestWaitsInTheQueueAndThenForItsReply(t *testing.T) {
-	const promised, slack = 3500 * time.Millisecond, 250 * time.Millisecond
-	b, h := newBatcher(3)
-	ended := false
-	b.Submit(backend.Request{Wrapped: []byte("put")}, func(backend.Reply, error) { ended = true })
-	came := time.Now()
-	if mail, _ := b.Cut(nil, &h.view, came.Add(queueTimeout*3/4)); len(mail) != 1 {
-		t.Fatalf("the node gets %+v", mail)
-	}
-	var wrong error
-	if b.Expire(came.Add(promised + slack)); !ended {
-		wrong = errors.New("the request is neither answered nor failed")
-	}
-	knownbug.Shows(t, wrong)
 }
 
 func TestOnlySoundSealsOfOneEpochAreCompared(t *testing.T) {

@@ -232,21 +232,29 @@ func (b *Batcher) complete(ticket protocol.Nonce, replies [][]byte, seal []byte,
 }
 
 func (b *Batcher) finish(calls []call, replies [][]byte, seal []byte, err error) {
-	repairing := b.host.View().State == consensus.StateRepairing || b.Lagging()
+	b.tell(calls, replies, seal, err)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.add(-1, calls...)
+}
+
+// tell gives the calls that still wait their outcome.
+func (b *Batcher) tell(calls []call, replies [][]byte, seal []byte, err error) {
+	repairing, told := b.host.View().State == consensus.StateRepairing || b.Lagging(), len(calls)
 	for i, c := range calls {
-		if err != nil {
+		switch {
+		case c.done == nil:
+			told--
+		case err != nil:
 			c.done(backend.Reply{}, err)
-		} else {
+		default:
 			c.done(backend.Reply{Wrapped: replies[i], Seal: seal, Repairing: repairing}, nil)
 		}
 	}
-	b.mu.Lock()
-	b.add(-1, calls...)
-	b.mu.Unlock()
 	if err != nil {
-		b.Metrics.Failed.Add(float64(len(calls)))
+		b.Metrics.Failed.Add(float64(told))
 	} else {
-		b.Metrics.Answered.Add(float64(len(calls)))
+		b.Metrics.Answered.Add(float64(told))
 	}
 }
 
