@@ -18,3 +18,8 @@ It was undone, since an independent tester of the fix showed that honest clients
 A throttle has to tell a renewal that is needed from one that is not, and must not leave renewals waiting in a stream behind other calls.
 
 **Test.** `TestKnownBugAFloodOfRenewalsSlowsHonestWrites`.
+
+*Since then.* Renewals and native calls are served on the port's loop. We flooded one of three replicas with 2,400 streams, all on four cores. On four connections that delayed another client's puts by 0.13 s at most.
+On 1,200, malformed native calls delayed them by over 4 s, since each connection had its turn in every round. Now one client's connections together get one read of 64 KiB in a round, and the rest wait in line.
+That only changes the order, so it costs no lease. The longest delay was then 0.5 s, with no election. `TestManyConnectionsOfOneClientHoldUpNoOther` shows the rule.
+The expected failure now floods from 1,200 connections with frames that are encoded once. Before, most of its delay was outside the batcher, and its honest client shared a process with 4,800 busy goroutines.

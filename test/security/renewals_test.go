@@ -1,54 +1,70 @@
 package security
 
 import (
+	"bytes"
 	"context"
+	endian "encoding/binary"
 	"fmt"
+	"io"
+	"math"
+	"net"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"golang.org/x/net/http2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/frontend/listener/wiretest"
 )
 
-// renewWithoutPause keeps one keep-alive stream full until it ends, and counts the answers.
-func renewWithoutPause(ctx context.Context, api pb.LeaseClient, lease int64, renewed *atomic.Int64) {
-	stream, err := api.LeaseKeepAlive(ctx)
+// keepFull sends a message on each of a connection's streams, again and again, and reads all answers. It encodes
+// its frames only once, so it takes no processor time from the test's honest client.
+func keepFull(ctx context.Context, address, method string, streams int, message proto.Message) {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return
 	}
-	var sender sync.WaitGroup
-	defer sender.Wait()
-	sender.Go(func() {
-		for stream.Send(&pb.LeaseKeepAliveRequest{ID: lease}) == nil {
-			time.Sleep(time.Millisecond) // or the test's own client would be the one to starve
-		}
-	})
-	for errorOf(stream.Recv()) == nil {
-		renewed.Add(1)
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	go io.Copy(io.Discard, conn)
+	c := wiretest.Greet(conn, http2.Setting{ID: http2.SettingInitialWindowSize, Val: math.MaxInt32})
+	c.WriteWindowUpdate(0, 1<<30)
+	encoded := must(proto.Marshal(message))
+	encoded = append(endian.BigEndian.AppendUint32([]byte{0}, uint32(len(encoded))), encoded...)
+	var round bytes.Buffer
+	for i := range uint32(streams) {
+		c.Open(2*i+1, method)
+		http2.NewFramer(&round, nil).WriteData(2*i+1, false, encoded)
+	}
+	for ; err == nil; time.Sleep(time.Second / time.Duration(streams) / 40) {
+		_, err = conn.Write(round.Bytes())
 	}
 }
 
 func TestKnownBugAFloodOfRenewalsSlowsHonestWrites(t *testing.T) {
-	const connections, streamsEach, period = 4, 600, 3 * time.Second
-	g := startGroup(t, 1, true)
-	honest, greedy := g.identity("client"), g.issue("greedy", "--write", "noisy/")
-	var lease int64
+	const connections, streamsEach, period = 1200, 2, 3 * time.Second
+	g := startGroup(t, 1, false)
+	honest := must(clientv3.New(clientv3.Config{Endpoints: g.Endpoints(), Logger: zap.NewNop()}))
+	defer honest.Close()
+	renewal := new(pb.LeaseKeepAliveRequest)
 	eventually(t, func(ctx context.Context) error {
-		granted, err := greedy.etcd.Grant(ctx, 60)
+		granted, err := honest.Grant(ctx, 60)
 		if err == nil {
-			lease = int64(granted.ID)
+			renewal.ID = int64(granted.ID)
 		}
 		return err
 	})
-	eventually(t, func(ctx context.Context) error { return errorOf(honest.etcd.Put(ctx, "honest", "")) })
 	countWrites := func() (writes int) {
 		ctx, cancel := context.WithTimeout(t.Context(), period)
 		defer cancel()
 		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-			if errorOf(honest.etcd.Put(ctx, "honest", "")) == nil {
+			if errorOf(honest.Put(ctx, "honest", "")) == nil {
 				writes++
 			}
 		}
@@ -60,20 +76,12 @@ func TestKnownBugAFloodOfRenewalsSlowsHonestWrites(t *testing.T) {
 	var attackers sync.WaitGroup
 	defer attackers.Wait()
 	defer stop()
-	var renewed atomic.Int64
 	for range connections {
-		api := pb.NewLeaseClient(g.dial(0, greedy.tls))
-		for range streamsEach {
-			attackers.Go(func() {
-				for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-					renewWithoutPause(ctx, api, lease, &renewed)
-				}
-			})
-		}
+		attackers.Go(func() { keepFull(ctx, g.Endpoints()[0], pb.Lease_LeaseKeepAlive_FullMethodName, streamsEach, renewal) })
 	}
 	var wrong error
 	if writes := countWrites(); writes < undisturbed/4 {
-		wrong = fmt.Errorf("%d writes were confirmed beside %d renewals, and %d undisturbed", writes, renewed.Load(), undisturbed)
+		wrong = fmt.Errorf("%d writes were confirmed beside the flood, and %d undisturbed", writes, undisturbed)
 	}
 	knownbug.MayShow(t, wrong)
 }

@@ -3,6 +3,7 @@ package rpc
 import (
 	"net"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/http2"
 
@@ -56,6 +57,8 @@ type conn struct {
 	paused, paced bool
 	// bulky is set if its last read was large.
 	bulky bool
+	// joinedLine is when it last did, since origin.
+	joinedLine time.Duration
 	// busy, inLine and gathered say that it is in those lists of the loop's.
 	busy, inLine, gathered bool
 	// leaving is set by GOAWAY, broken if the connection ends with this turn, and mute if it says nothing more.

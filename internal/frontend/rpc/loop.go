@@ -39,10 +39,12 @@ type loop struct {
 	// set if a socket has more to read.
 	busy, line     []*conn
 	hurry, leaving bool
-	sweep          sweep
-	spareWoken     []*Call
-	spareConns     []*conn
-	nap            *time.Timer
+	// readOf counts each client's bytes in serveReady.
+	readOf     map[string]int
+	sweep      sweep
+	spareWoken []*Call
+	spareConns []*conn
+	nap        *time.Timer
 	// A lap ends when every socket that was ready has been read. This one has had lapTurns.
 	lapBegan time.Time
 	lapTurns int
@@ -59,7 +61,7 @@ type loop struct {
 }
 
 func newLoop(s *Server) *loop {
-	l := &loop{server: s, bell: access.NewBell(), ended: make(chan struct{}), conns: map[*conn]struct{}{}, plain: make([]byte, 6*frameBytes)}
+	l := &loop{server: s, bell: access.NewBell(), ended: make(chan struct{}), conns: map[*conn]struct{}{}, readOf: map[string]int{}, plain: make([]byte, 6*frameBytes)}
 	l.set, l.encoder = poll.NewSet(l.bell.Wake), hpack.NewEncoder(&l.block)
 	l.framer = http2.NewFramer(&l.out, &l.source)
 	l.framer.SetReuseFrames()
@@ -96,18 +98,10 @@ func (l *loop) run() {
 		l.turns.Add(1)
 		l.serveWoken()
 		polled := time.Now()
-		ready, more := l.set.Ready()
-		for _, socket := range ready {
-			c := socket.Owner.(*conn)
-			if c.hearing.polled = polled.Sub(origin); !c.bulky {
-				c.turn()
-			} else if !c.inLine {
-				c.inLine, l.line = true, append(l.line, c)
-			}
-		}
+		ready, more := l.serveReady(polled)
 		l.serveLine()
 		l.serveSweep()
-		l.timeLap(len(ready), more, polled)
+		l.timeLap(ready, more, polled)
 		busy := l.busy
 		l.busy = nil
 		for _, c := range busy {
@@ -115,7 +109,7 @@ func (l *loop) run() {
 			c.answer()
 		}
 		if !more && !l.hurry && len(l.busy)+len(l.line) == 0 && (!l.leaving || len(l.conns) > 0) {
-			l.wait(len(ready) > 0)
+			l.wait(ready > 0)
 			l.lapBegan = time.Now()
 		}
 		l.hurry = false
@@ -126,11 +120,17 @@ func (l *loop) run() {
 	l.runTasks()
 }
 
-// timeLap reports a lap that is long enough to matter.
-func (l *loop) timeLap(turns int, more bool, polled time.Time) {
+// reportUnread reports a wait that is long enough to matter.
+func (l *loop) reportUnread(wait time.Duration) {
 	const notable = 20 * time.Millisecond
-	if lap, report := time.Since(l.lapBegan), l.server.config.Unread; turns > 0 && lap > notable && report != nil {
-		report(lap)
+	if report := l.server.config.Unread; wait > notable && report != nil {
+		report(wait)
+	}
+}
+
+func (l *loop) timeLap(turns int, more bool, polled time.Time) {
+	if turns > 0 {
+		l.reportUnread(time.Since(l.lapBegan))
 	}
 	if l.lapTurns = max(l.lapTurns, 0) + turns; !more || l.lapTurns >= len(l.conns) {
 		l.lapBegan, l.lapTurns = polled, 0
@@ -141,7 +141,26 @@ func (l *loop) timeLap(turns int, more bool, polled time.Time) {
 // rounds of all the others, so a controller waits behind one flood, however many there are.
 const bulkBytes = 4 << 10
 
+// serveReady gives the ready connections a turn. Those of one client together get about one full read, and the rest join the line.
+func (l *loop) serveReady(polled time.Time) (seen int, more bool) {
+	clear(l.readOf)
+	ready, more := l.set.Ready()
+	for _, socket := range ready {
+		c := socket.Owner.(*conn)
+		name, _ := c.address.Caller.Client()
+		if c.hearing.polled = polled.Sub(origin); !c.bulky && !c.inLine && l.readOf[name] < poll.ReadBytes {
+			l.readOf[name] += c.turn()
+		} else if !c.inLine {
+			c.inLine, c.joinedLine, l.line = true, c.hearing.polled, append(l.line, c)
+		}
+	}
+	return len(ready), more
+}
+
 func (l *loop) serveLine() {
+	if len(l.line) > 0 && !l.line[0].bulky {
+		l.reportUnread(time.Since(origin) - l.line[0].joinedLine)
+	}
 	served := 0
 	for size := 0; served < len(l.line) && size < poll.ReadBytes; served++ {
 		l.line[served].inLine = false
