@@ -40,6 +40,11 @@ func (l *Listener) shakeHands(s *socket) (_ *tls.Conn, isGRPC bool, err error) {
 	case strings.Contains(err.Error(), "client certificate"):
 		h.refusal = err
 	}
+	if source := access.SourceOf(s.RemoteAddr()); err == nil && h.refusal == nil {
+		l.turns.note(source, proven)
+	} else if h.begun {
+		l.turns.note(source, failed)
+	}
 	if h.refusal != nil && l.config.Refused != nil {
 		l.config.Refused(s.RemoteAddr(), h.shown, h.refusal)
 	}

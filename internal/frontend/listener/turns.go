@@ -15,19 +15,24 @@ import (
 // served newest first: when more arrive than can be served, some then finish at once, where
 // in order of arrival all would time out.
 //
+// The three reputes take turns likewise, so a flood from many addresses delays only others of their repute.
+//
 // Invariant: a turn is free only while no handshake waits.
 // Restored: if damage loses every turn, the watchdog's probe hangs and the worker is replaced.
 type turns struct {
 	mutex sync.Mutex
 	free  int
-	// ring holds each *source that has waiters, the next to be served in front.
-	ring    list.List
+	// rings hold each *source that has waiters, the next to be served in front. served counts their turns.
+	rings   [reputes]list.List
+	served  uint
+	record  record
 	sources map[netip.Prefix]*source
 }
 
 // A source is the waiting handshakes of one address.
 type source struct {
 	address netip.Prefix
+	ring    *list.List
 	place   *list.Element // in the ring
 	// begun and fresh hold a channel for each waiter, which is closed to give it the turn.
 	begun, fresh list.List
@@ -49,10 +54,8 @@ func (t *turns) acquire(address netip.Prefix, begun bool, closed <-chan struct{}
 	s := t.sources[address]
 	if s == nil {
 		s = &source{address: address}
-		t.sources[address], s.place = s, t.ring.PushBack(s)
-	}
-	if address == ownSource {
-		t.ring.MoveToFront(s.place)
+		t.sources[address] = s
+		t.enlist(s)
 	}
 	granted, queue := make(chan struct{}), &s.fresh
 	if begun {
@@ -78,6 +81,35 @@ func (t *turns) acquire(address netip.Prefix, begun bool, closed <-chan struct{}
 	return false
 }
 
+// enlist puts a source at the back of the ring for its present repute.
+func (t *turns) enlist(s *source) {
+	s.ring = &t.rings[t.record.of(s.address)]
+	s.place = s.ring.PushBack(s)
+}
+
+// note is told what a handshake that had a turn has shown.
+func (t *turns) note(address netip.Prefix, shown repute) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.record.note(address, shown)
+}
+
+// next returns the source whose turn it is, or nil if none waits.
+func (t *turns) next() *source {
+	if own := t.sources[ownSource]; own != nil {
+		return own
+	}
+	// One stranger that keeps failing must not take half of the turns from a fleet that connects at once.
+	rota := [...]repute{proven, untried, proven, untried, proven, untried, proven, untried, failed}
+	for range rota {
+		t.served++
+		if first := t.rings[rota[t.served%uint(len(rota))]].Front(); first != nil {
+			return first.Value.(*source)
+		}
+	}
+	return nil
+}
+
 func (t *turns) release() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -86,12 +118,13 @@ func (t *turns) release() {
 
 // passOn gives a turn to the next waiter, if there is one. It needs the mutex.
 func (t *turns) passOn() {
-	if t.ring.Len() == 0 {
+	s := t.next()
+	if s == nil {
 		t.free++
 		return
 	}
-	s := t.ring.Front().Value.(*source)
-	t.ring.MoveToBack(s.place)
+	s.ring.Remove(s.place)
+	t.enlist(s)
 	queue, waiter := &s.begun, s.begun.Front()
 	if waiter == nil {
 		queue, waiter = &s.fresh, s.fresh.Back()
@@ -102,7 +135,7 @@ func (t *turns) passOn() {
 
 func (t *turns) remove(s *source, queue *list.List, waiter *list.Element) {
 	if queue.Remove(waiter); s.begun.Len()+s.fresh.Len() == 0 {
-		t.ring.Remove(s.place)
+		s.ring.Remove(s.place)
 		delete(t.sources, s.address)
 	}
 }
