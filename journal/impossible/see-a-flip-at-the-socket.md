@@ -12,7 +12,7 @@ A reply is the mirror image: some instruction checks it last, and the flip comes
 *Read twice,* first with `MSG_PEEK`. That would cover a plain request's first copy in our own memory, which is the one that the expected failure flips.
 *Ask the client again:* etcd's protocol has no such message.
 
-**Choice.** The window is kept [short](../bugs/a-flip-in-a-small-message-or-a-table-went-unseen.md). In plain text it cannot be closed for the kernel's memory, or for a reply. The first two options could close the rest, and have not been tried. Keelhaul's clients close it with checksums of their own.
+**Choice.** The window is kept [short](../bugs/a-flip-in-a-small-message-or-a-table-went-unseen.md). This argument does not cover the buffers of HTTP/1.1, which [have their own checks](../bugs/a-flip-in-the-buffers-of-http-went-unseen.md), or a reply's head there, which has none. In plain text the window cannot be closed for the kernel's memory, or for a reply. The first two options could close the rest, and have not been tried. Keelhaul's clients close it with checksums of their own.
 
 **Wrong guesses.** That small messages are gone too soon to be hit.
 

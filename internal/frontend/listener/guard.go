@@ -20,21 +20,23 @@ var (
 type guardedConn struct {
 	net.Conn
 	// intact is what [access.Address.Guard] was last given.
-	intact *atomic.Pointer[func() bool]
+	intact    atomic.Pointer[func() bool]
+	arrivals  arrivals
+	departure departure
 }
 
 // guardedEnd is more than any client can do without. A write under guardedBytes is not worth two packets: see [socket.writeSmall].
 const guardedEnd, guardedBytes = 64, 4 << 10
 
 // guardedTLS lets HTTP know of the TLS beneath it.
-type guardedTLS struct{ guardedConn }
+type guardedTLS struct{ *guardedConn }
 
 func (c guardedTLS) ConnectionState() tls.ConnectionState {
 	return c.Conn.(*peekedTLS).ConnectionState()
 }
 
 func guard(conn net.Conn, address *access.Address) net.Conn {
-	guarded := guardedConn{conn, new(atomic.Pointer[func() bool])}
+	guarded := &guardedConn{Conn: conn}
 	address.Guard = func(intact func() bool) { guarded.intact.Store(&intact) }
 	address.Guard(nil)
 	if _, secure := conn.(*peekedTLS); secure {
@@ -43,11 +45,20 @@ func guard(conn net.Conn, address *access.Address) net.Conn {
 	return guarded
 }
 
-func (c guardedConn) Write(data []byte) (int, error) {
-	if len(data) < guardedBytes {
+func (c *guardedConn) Read(buffer []byte) (int, error) {
+	n, err := c.Conn.Read(buffer)
+	c.arrivals.add(buffer[:n])
+	return n, err
+}
+
+func (c *guardedConn) Write(data []byte) (int, error) {
+	sum := crc32.ChecksumIEEE(data)
+	if c.departure.spoiledBy(data) {
+		c.Close()
+		return 0, errCorruptReply
+	} else if len(data) < guardedBytes {
 		return c.Conn.Write(data)
 	}
-	sum := crc32.ChecksumIEEE(data)
 	written, err := c.Conn.Write(data[:len(data)-guardedEnd])
 	if err != nil {
 		return written, err
@@ -61,7 +72,7 @@ func (c guardedConn) Write(data []byte) (int, error) {
 }
 
 // CloseWrite lets HTTP finish an error before the rest of a request resets it.
-func (c guardedConn) CloseWrite() error {
+func (c *guardedConn) CloseWrite() error {
 	if conn, ok := c.Conn.(interface{ CloseWrite() error }); ok {
 		return conn.CloseWrite()
 	}

@@ -107,9 +107,12 @@ func New(config Config) *Listener {
 	grpc_health_v1.RegisterHealthServer(l.grpc, forgetfulHealth{l.health})
 	reflection.Register(l.grpc)
 	l.http = &http.Server{
-		Handler:        l.closeOnPanic(boundHeaders(config.HTTP)),
+		Handler:        l.closeOnPanic(checkBuffers(boundHeaders(config.HTTP))),
+		ConnContext:    withConn,
 		IdleTimeout:    5 * time.Minute,
 		MaxHeaderBytes: maxHeaderBytes,
+
+		DisableGeneralOptionsHandler: true,
 	}
 	return l
 }
