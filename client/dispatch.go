@@ -117,7 +117,7 @@ func (c *Client) receive(reply *pb.Reply, from *connection, now time.Time) bool 
 		from.present(c.witness.seals)
 		c.distrust(a, false, fmt.Errorf("the group has gone back from %v to %v, and has not announced it yet", call.floor, stamp), now)
 	default:
-		from.answered = now
+		from.answered, c.replicas.revoked = now, time.Time{}
 		from.replica.failures, from.replica.trouble, c.replicas.failures, c.replicas.rebuffed = 0, nil, 0, 0
 		c.observe(stamp, now)
 		c.answer(a, response, now)

@@ -34,6 +34,8 @@ type replicas struct {
 	// made counts all connections. rebuffed is what it was when the first since the last answer was
 	// told that the certificate is revoked, or zero.
 	made, rebuffed uint64
+	// revoked is when that was last confirmed, or zero if there has been an answer since.
+	revoked time.Time
 
 	// twin, if set, stands for one of the endpoints, and is in no rank. Its connection is for renewals to overtake on.
 	twin *replica
