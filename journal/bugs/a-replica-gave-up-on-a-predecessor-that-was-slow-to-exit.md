@@ -14,3 +14,5 @@ An independent tester of that saw a second start, made by mistake, oust a runnin
 
 **Cost.** A second start by mistake, or one on a port that is taken, is refused after 10 s and not 3. A predecessor that takes longer still, as on a disk that hangs, needs a service manager such as the unit in `deploy/`:
 `TestKnownBugAStartGivesUpOnAPredecessorThatTakesOverTenSecondsToExit`.
+
+*Since then.* A start goes on waiting while `/proc` shows that the lock's holder is exiting: `TestAStartWaitsForAPredecessorForAsLongAsThatIsExiting`. A holder that it cannot see, as in another container, still gets 10 s.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net"
 	"os"
 	"syscall"
@@ -27,7 +28,7 @@ const (
 func Exclusively(ctx context.Context, dataDir string, addresses []string, work func(context.Context) error) error {
 	lock := directoryLock{path: dataDir}
 	defer lock.release()
-	err := retryWhileBusy(ctx, claimTimeout, func() error {
+	err := awaitPredecessor(ctx, dataDir, func() error {
 		if err := lock.take(); err != nil {
 			return err
 		}
@@ -74,9 +75,19 @@ func WhileIdle(dataDir string, addresses []string, work func() error) error {
 	return work()
 }
 
-// AwaitIdle waits for a data directory and ports as long as a replica that starts would.
+// AwaitIdle waits for a data directory and ports as long as a replica that starts would for a live process.
 func AwaitIdle(ctx context.Context, dataDir string, addresses []string) error {
 	return retryWhileBusy(ctx, claimTimeout, func() error { return WhileIdle(dataDir, addresses, func() error { return nil }) })
+}
+
+// awaitPredecessor is retryWhileBusy for a start, which does not give up on a process that is exiting.
+func awaitPredecessor(ctx context.Context, dataDir string, attempt func() error) error {
+	err := retryWhileBusy(ctx, claimTimeout, attempt)
+	for Busy(err) && ctx.Err() == nil && lockedByTheDying(dataDir) {
+		slog.Warn("waiting for a process that is exiting, and still has the data directory")
+		err = retryWhileBusy(ctx, claimTimeout, attempt)
+	}
+	return err
 }
 
 // retryWhileBusy repeats an attempt, for up to a timeout, while it fails because the lock or a

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/base/slow"
 )
 
@@ -67,8 +66,10 @@ func TestStartWaitsForAPredecessorThatIsSlowToExit(t *testing.T) {
 	}
 }
 
-func TestKnownBugAStartGivesUpOnAPredecessorThatTakesOverTenSecondsToExit(t *testing.T) {
-	knownbug.Shows(t, knownbug.Only(t, startAfter(t, time.Minute), errLocked.Error()))
+func TestAStartGivesUpOnAProcessThatIsNotExiting(t *testing.T) {
+	if err := startAfter(t, time.Minute); !errors.Is(err, errLocked) {
+		t.Error(err)
+	}
 }
 
 // The ports may be those of a replica that runs, and whose directory has just been made again.
