@@ -170,6 +170,9 @@ func (s *server) ready() error {
 	if err == nil && s.heldUp.Load() {
 		return errors.New("busy: requests are waiting behind a long entry or read")
 	}
+	if err == nil && s.batcher.Starved() {
+		return errors.New("busy: it lags behind its group, and is slow to pass requests on")
+	}
 	if err == nil && s.awaitsSave.Load() {
 		return errors.New("busy: writes are waiting for a majority to save a checkpoint")
 	}

@@ -42,7 +42,7 @@ func (b *Batcher) Lagging() bool { return b.lag.lagging.Load() }
 // A replica that sends its clients away still takes fewRequests, for those who know no other, and to time them.
 const fewRequests = 16
 
-// sendsAway reports whether the replica lags, and is slow even to forward.
-func (b *Batcher) sendsAway() bool {
-	return b.Lagging() && b.Latency() > 2*lastingQueue && b.requests+b.expected >= fewRequests
-}
+// Starved reports whether the replica lags, and is slow even to forward.
+func (b *Batcher) Starved() bool { return b.Lagging() && b.Latency() > 2*lastingQueue }
+
+func (b *Batcher) sendsAway() bool { return b.Starved() && b.requests+b.expected >= fewRequests }
