@@ -18,6 +18,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
+	"github.com/keelhaul/keelhaul/internal/frontend/etcdapi"
+	"github.com/keelhaul/keelhaul/internal/frontend/httpapi"
 	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 )
 
@@ -41,7 +43,7 @@ func watchTables(ctx context.Context, samples []proto.Message) error {
 			err = errors.New("an answer has changed")
 		}
 	}
-	return fmt.Errorf("%w: in the tables of the codecs or the curve: %w", errDamaged, err)
+	return fmt.Errorf("%w: in the tables of the codecs, the errors or the curve: %w", errDamaged, err)
 }
 
 func answers(samples []proto.Message) (checksum.Hash, error) {
@@ -60,9 +62,9 @@ func answers(samples []proto.Message) (checksum.Hash, error) {
 			note(proto.Marshal(decoded))
 		}
 		const unknownField = "\xf8\x7f\x00" // for which both sets of tables are asked
-		decode(vetted.Decode, append(note(proto.Marshal(sample)), unknownField...))
-		decode(vetted.DecodeJSON, note(vetted.AppendJSON(nil, sample), nil))
-		decode(vetted.DecodeJSON, note(protojson.Marshal(sample))) // which has the fields' other names
+		decode(vetted.Client{}.Decode, append(note(proto.Marshal(sample)), unknownField...))
+		decode(vetted.Client{}.DecodeJSON, note(vetted.AppendJSON(nil, sample), nil))
+		decode(vetted.Client{}.DecodeJSON, note(protojson.Marshal(sample))) // which has the fields' other names
 	}
 	for _, scalar := range curveScalars() {
 		key, err := ecdh.P256().NewPrivateKey(scalar)
@@ -71,6 +73,8 @@ func answers(samples []proto.Message) (checksum.Hash, error) {
 		}
 	}
 	note(crcSums(), nil)
+	note(etcdapi.ErrorWords(), nil)
+	note(httpapi.ErrorWords(), nil)
 	if !vetted.AlphabetIntact() { // even in a part that no answer uses, since no call in JSON is then served
 		note(nil, errors.New("base64 differs from its copy"))
 	}

@@ -13,7 +13,11 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
+	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
 func TestFlippedBitInATableEndsTheWorker(t *testing.T) {
@@ -22,6 +26,21 @@ func TestFlippedBitInATableEndsTheWorker(t *testing.T) {
 }
 
 func flipInBase64EndsTheWorker(t *testing.T, entry int) {
+	table := reflect.ValueOf(base64.StdEncoding).Elem().FieldByName("decodeMap")
+	must(t, missesAFlipIn(t, table.Index(entry)))
+}
+
+func TestAFlipInTheCodeOfAnErrorEndsTheWorker(t *testing.T) {
+	status := reflect.ValueOf(rpctypes.ErrGRPCLeaseNotFound).Elem().Field(0).Elem().Field(0).Elem()
+	must(t, missesAFlipIn(t, status.FieldByName("Code")))
+}
+
+func TestKnownBugAnExplanationThatRotsIsNotHealed(t *testing.T) {
+	knownbug.Shows(t, missesAFlipIn(t, reflect.ValueOf(watch.ErrStalled).Elem().Field(0)))
+}
+
+// missesAFlipIn returns an error if the worker would go on after a flip in the first byte of a value.
+func missesAFlipIn(t *testing.T, value reflect.Value) (wrong error) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*tablesInterval)
 		defer cancel()
@@ -32,14 +51,14 @@ func flipInBase64EndsTheWorker(t *testing.T, entry int) {
 		ended := make(chan error)
 		go func() { ended <- watchTables(ctx, sampleMessages()) }()
 		time.Sleep(tablesInterval / 2)
-		table := reflect.ValueOf(base64.StdEncoding).Elem().FieldByName("decodeMap")
-		digit := (*byte)(unsafe.Pointer(table.Index(entry).UnsafeAddr()))
-		flip(digit)
-		defer flip(digit)
+		first := (*byte)(unsafe.Pointer(value.UnsafeAddr()))
+		flip(first)
+		defer flip(first)
 		if err := <-ended; !errors.Is(err, errDamaged) {
-			t.Error(err)
+			wrong = errors.Join(errors.New("the flip went unseen"), err)
 		}
 	})
+	return wrong
 }
 
 // flip, like a cosmic ray, does not synchronize with anybody.

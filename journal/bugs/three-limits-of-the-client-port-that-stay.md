@@ -33,3 +33,7 @@ at 8 with the new. Two programs would disagree during an upgrade, and a replay o
 a new format, with sessions that expire. A replica cannot refuse such a write beforehand, since the size of its response is not known.
 
 **Test.** `TestKnownBugWatchesThatResumeInTurnEachWaitForTheGroup`, `TestKnownBugClientsCanPassTheBoundOnMemory` and `TestKnownBugLargeResponsesOfManyClientsEvictEachOther`.
+
+*Since then.* In plain text, 19,000 controllers with a lease and a watch each took one replica to 428 MiB. Idle watch streams took it to 238 MiB with 16,000, 407 with 32,000, and 635 at the default's limit.
+A limit of some 35,000 streams for a name would hold that one attack within the bound. We did not add it: a name may have 40,000 watches, each a stream with Keelhaul's client, and an attacker could add connections.
+A cure needs watches that have no goroutines while they are idle, in HTTP/1.1 too.

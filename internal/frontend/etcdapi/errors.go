@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -14,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/queue"
+	"github.com/keelhaul/keelhaul/internal/frontend/rpc"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
@@ -56,6 +58,21 @@ var etcdErrors = map[v1.Error]error{
 	v1.Error_ERROR_CHECKSUM:      errNotExecuted,
 	v1.Error_ERROR_MALFORMED:     status.Error(codes.InvalidArgument, v1.Error_ERROR_MALFORMED.Error()),
 	v1.Error_ERROR_TOO_MUCH_WORK: status.Error(codes.ResourceExhausted, v1.Error_ERROR_TOO_MUCH_WORK.Error()),
+}
+
+// ErrorWords returns the code and the text of the errors that clients act on. They change only if memory is damaged.
+func ErrorWords() (words []byte) {
+	all := []error{errNotExecuted, errOverloaded, errRevoked, errContested, errStreamDamaged, rpc.ErrCorruptRequest,
+		errLeaseEnded, errNotLeader, errNoLeader, errNoLeaderKey, errProducerInRecipe,
+		rpctypes.ErrGRPCTimeout, rpctypes.ErrGRPCNoLeader, rpctypes.ErrGRPCAuthNotEnabled, rpctypes.ErrCompacted}
+	for code := range v1.Error(2 * len(v1.Error_name)) { // which allows for gaps
+		all = append(all, code, etcdError(code))
+	}
+	for _, err := range all {
+		s := status.Convert(err)
+		words = fmt.Appendln(words, uint32(s.Code()), s.Message())
+	}
+	return words
 }
 
 func etcdError(code v1.Error) error {

@@ -18,7 +18,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/jsoncall"
 	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
@@ -41,7 +40,7 @@ func (s *Service) gateway(keys pb.KVServer) http.Handler {
 		if strings.HasPrefix(r.UserAgent(), "Patroni/") {
 			w = hangsUp{w}
 		}
-		serve, reads := s.routeOf(r.URL.Path, keys), r.Method == http.MethodGet || r.Method == http.MethodHead
+		serve := s.routeOf(r.URL.Path, keys)
 		switch clean := path.Clean(r.URL.Path); {
 		case serve != nil && r.Method == http.MethodPost:
 			ctx, cancel := context.WithCancel(r.Context())
@@ -54,7 +53,10 @@ func (s *Service) gateway(keys pb.KVServer) http.Handler {
 			serve(w, r.WithContext(ctx))
 		case serve != nil:
 			writeError(w, status.Error(codes.Unimplemented, http.StatusText(http.StatusMethodNotAllowed)))
-		case reads && s.serveProbe(w, r):
+		case isProbe(r.URL.Path):
+			s.serveProbe(w, r)
+		case r.URL.Path == "/v3":
+			http.Redirect(w, r, "/v3/", http.StatusTemporaryRedirect)
 		case clean != r.URL.Path && clean+"/" != r.URL.Path:
 			http.Redirect(w, r, (&url.URL{Path: clean, RawQuery: r.URL.RawQuery}).String(), http.StatusTemporaryRedirect)
 		case strings.HasPrefix(r.URL.Path, "/v3/"):
@@ -69,7 +71,7 @@ func (s *Service) gateway(keys pb.KVServer) http.Handler {
 func serveCall[Request, Response any](serve func(context.Context, *Request) (*Response, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		tab, request := jsoncall.TabOf(r.Context()), new(Request)
-		if err := newDecoder(http.MaxBytesReader(w, r.Body, maxJSONBytes), &tab.Custody).Decode(request); err != nil && !errors.Is(err, io.EOF) {
+		if err := newDecoder(r.Context(), http.MaxBytesReader(w, r.Body, maxJSONBytes)).Decode(request); err != nil && !errors.Is(err, io.EOF) {
 			writeError(w, undecodable(err))
 			return
 		}
@@ -105,6 +107,8 @@ func writeJSON(w http.ResponseWriter, code int, value any) {
 func undecodable(err error) error {
 	if errors.Is(err, vetted.ErrDamaged) {
 		return status.Error(codes.Unavailable, err.Error())
+	} else if err == context.DeadlineExceeded || err == context.Canceled {
+		return status.FromContextError(err).Err()
 	}
 	return status.Error(codes.InvalidArgument, err.Error())
 }
@@ -142,7 +146,7 @@ func serveStream[Request, Response any](serve func(duplex[Request, Response]) er
 			_ = controller.EnableFullDuplex()
 			defer func() { _ = controller.SetReadDeadline(time.Now()) }()
 		}
-		stream.decoder = newDecoder(stream.body, access.CustodyOf(r.Context()))
+		stream.decoder = newDecoder(r.Context(), stream.body)
 		w.Header().Set("Content-Type", "application/json")
 		if err := serve(stream); err != nil {
 			stream.fail(err)

@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"hash/crc32"
 	"io"
@@ -74,6 +75,7 @@ const maxReadAhead = 16 << 10
 // A guardedDecoder sums each byte twice, however many requests a read brings.
 type guardedDecoder struct {
 	body    io.Reader
+	client  vetted.Client
 	custody *access.Custody
 	failure error // the body's
 	decoder *jsontext.Decoder
@@ -86,8 +88,9 @@ type guardedDecoder struct {
 	begun   bool
 }
 
-func newDecoder(body io.Reader, custody *access.Custody) *guardedDecoder {
-	d := &guardedDecoder{body: body, custody: custody}
+func newDecoder(ctx context.Context, body io.Reader) *guardedDecoder {
+	name, _ := access.From(ctx).Client()
+	d := &guardedDecoder{body: body, client: vetted.For(ctx, name), custody: access.CustodyOf(ctx)}
 	d.decoder = jsontext.NewDecoder(d, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) // protojson judges those
 	return d
 }
@@ -121,7 +124,7 @@ func (d *guardedDecoder) Decode(request any) error {
 	} else if err != nil { // etcd's decoder is slow, but has etcd's words
 		return cmp.Or(json.NewDecoder(bytes.NewReader(d.decoder.UnreadBuffer())).Decode(new(json.RawMessage)), err)
 	}
-	intact, err := vetted.DecodeJSON(text, request.(proto.Message))
+	intact, err := d.client.DecodeJSON(text, request.(proto.Message))
 	d.custody.Keep(access.Request, intact)
 	err = cmp.Or(err, refuseRounded(text))
 	beyond := d.read - d.decoder.InputOffset()

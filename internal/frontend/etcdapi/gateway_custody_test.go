@@ -95,7 +95,7 @@ func flipInGateway(t *testing.T, size int) {
 	}
 }
 
-func decoderOf(body io.Reader) *guardedDecoder { return newDecoder(body, nil) }
+func decoderOf(body io.Reader) *guardedDecoder { return newDecoder(context.Background(), body) }
 
 func TestABodyThatChangesWhileItsRequestsWaitIsRefused(t *testing.T) {
 	body := must(readAhead(strings.NewReader(strings.Repeat(`{"ID":"4"}`, 5000))))

@@ -5,9 +5,18 @@ import (
 	"net/http"
 )
 
-// serveProbe answers what supervisors ask of etcd, and reports whether that was asked. A probe of liveness passes whenever the
+func isProbe(path string) bool {
+	return path == "/health" || path == "/livez" || path == "/readyz" || path == "/version"
+}
+
+// serveProbe answers what supervisors ask of etcd. A probe of liveness passes whenever the
 // process answers: its failure gets the replica restarted, which does not help while the others are away.
-func (s *Service) serveProbe(w http.ResponseWriter, r *http.Request) bool {
+func (s *Service) serveProbe(w http.ResponseWriter, r *http.Request) {
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		w.Header().Set("Allow", "GET, HEAD")
+		http.Error(w, http.StatusText(http.StatusMethodNotAllowed), http.StatusMethodNotAllowed)
+		return
+	}
 	switch err := s.Probe(); r.URL.Path {
 	case "/health":
 		if err != nil && r.URL.Query().Get("serializable") != "true" {
@@ -24,8 +33,5 @@ func (s *Service) serveProbe(w http.ResponseWriter, r *http.Request) bool {
 		fmt.Fprintln(w, "ok")
 	case "/version":
 		writeJSON(w, http.StatusOK, map[string]string{"etcdserver": etcdVersion, "etcdcluster": etcdClusterVersion, "storage": etcdClusterVersion})
-	default:
-		return false
 	}
-	return true
 }

@@ -31,3 +31,13 @@ func TestProbesHeedAStricterCheck(t *testing.T) {
 		t.Error(response.Status)
 	}
 }
+
+func TestAProbeWithTheWrongMethodIsToldSo(t *testing.T) {
+	url := "http://" + serve(t, newBackend(t), nil)
+	for _, path := range []string{"/health", "/livez", "/readyz", "/version"} {
+		response := must(http.Post(url+path, "", nil))
+		if response.Body.Close(); response.StatusCode != http.StatusMethodNotAllowed {
+			t.Error(path, response.Status)
+		}
+	}
+}

@@ -54,7 +54,7 @@ func leaseIn(encoded []byte) (id int64, _ error) {
 		return f.numbers[1], nil
 	}
 	request := new(pb.LeaseKeepAliveRequest)
-	_, err := vetted.Decode(encoded, request)
+	_, err := vetted.Client{}.Decode(encoded, request) // it has one field, and the loop must not wait
 	return request.ID, err
 }
 

@@ -1,20 +1,15 @@
 package etcdapi
 
 import (
-	"fmt"
 	"io"
+	"maps"
 	"strings"
 	"testing"
-	"time"
 	"unsafe"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
-	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
 )
 
@@ -49,17 +44,12 @@ func TestARottenTableOfRoutesSpoilsNoCall(t *testing.T) {
 	contains(t, string(must(io.ReadAll(reply.Body))), `"revision"`)
 }
 
-func TestKnownBugAnErrorWhoseWordsRotIsNotHealed(t *testing.T) {
-	const verdict = v1.Error_ERROR_LEASE_NOT_FOUND
-	defer func(sound error) { etcdErrors[verdict] = sound }(etcdErrors[verdict])
-	delete(etcdErrors, verdict)
-	play(t, func(s *scene) {
-		time.Sleep(time.Minute)
-		_, err := s.LeaseRevoke(s.Context(), &pb.LeaseRevokeRequest{ID: 999})
-		var wrong error
-		if status.Code(err) != codes.NotFound {
-			wrong = fmt.Errorf("a lease that is gone still gives: %w", knownbug.Only(t, err, "Internal"))
+func TestAnErrorThatItsTableHasLostChangesTheWords(t *testing.T) {
+	before := string(ErrorWords())
+	for verdict, sound := range maps.Clone(etcdErrors) {
+		if delete(etcdErrors, verdict); string(ErrorWords()) == before {
+			t.Error("the probe would not miss ", verdict)
 		}
-		knownbug.Shows(t, wrong)
-	})
+		etcdErrors[verdict] = sound
+	}
 }

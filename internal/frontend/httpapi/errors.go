@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -40,6 +41,11 @@ var (
 	errDamaged     = &failure{http.StatusServiceUnavailable, "unavailable", "", "the request was corrupted in this replica's memory"}
 	errNewEpoch    = &failure{http.StatusServiceUnavailable, "unavailable", "", "an epoch opened meanwhile"}
 )
+
+// ErrorWords returns all that those say, which changes only if memory is damaged.
+func ErrorWords() []byte {
+	return fmt.Append(nil, *errWrongDigest, *errNoSuchCall, *errNotPost, *errLongBody, *errOtherGroup, *errNoRoom, *errDamaged, *errNewEpoch)
+}
 
 // failureOf words any error. One that does not say what became of a call that has sent a write leaves that unknown.
 func failureOf(err error, wrote bool) *failure {

@@ -226,13 +226,16 @@ func (r *routine) decode(m Message, request any) (err error) {
 	}
 	if message, ok := request.(proto.Message); ok && err == nil && !grpccodec.IsGenerated(request) {
 		var intact func() bool
-		intact, err = vetted.Decode(m.Bytes, message)
+		name, _ := r.call.Caller().Client()
+		intact, err = vetted.For(r.ctx, name).Decode(m.Bytes, message)
 		r.custody.Keep(access.Request, intact)
 	} else if err == nil {
 		err = grpccodec.Decode(m.Bytes, request)
 	}
 	if !m.Intact() || err == vetted.ErrDamaged {
 		return ErrCorruptRequest
+	} else if err != nil && err == r.ctx.Err() {
+		return r.contextError()
 	} else if err != nil {
 		return Undecodable(err)
 	}

@@ -16,21 +16,21 @@ var ErrDamaged = errors.New("keelhaul: the request was corrupted in this replica
 
 // Decode fills a message, less any unknown fields. From then on intact reports whether the message is unchanged.
 // The caller must check the encoded bytes afterwards.
-func Decode(encoded []byte, message proto.Message) (intact func() bool, _ error) {
+func (c Client) Decode(encoded []byte, message proto.Message) (intact func() bool, _ error) {
 	err := fromWire(encoded, message)
 	sum := sumOf(reflect.ValueOf(message))
 	if err != nil || !Encodes(encoded, message) {
-		err = readAgain(encoded, len(encoded)/2, fromWire, message, sum, err)
+		err = c.inTurn(len(encoded), len(encoded)/2, func() error { return readAgain(encoded, fromWire, message, sum, err) })
 	}
 	return func() bool { return sumOf(reflect.ValueOf(message)) == sum }, err
 }
 
 // DecodeJSON is Decode for JSON.
-func DecodeJSON(text []byte, message proto.Message) (intact func() bool, _ error) {
+func (c Client) DecodeJSON(text []byte, message proto.Message) (intact func() bool, _ error) {
 	err := fromJSON(text, message)
 	sum := sumOf(reflect.ValueOf(message))
 	parts := bytes.Count(text, []byte(",")) + bytes.Count(text, []byte("{"))
-	if err = readAgain(text, parts, fromJSON, message, sum, err); !AlphabetIntact() {
+	if err = c.inTurn(len(text), parts, func() error { return readAgain(text, fromJSON, message, sum, err) }); !AlphabetIntact() {
 		err = ErrDamaged
 	}
 	return func() bool { return sumOf(reflect.ValueOf(message)) == sum }, err

@@ -1,7 +1,6 @@
 package vetted
 
 import (
-	"math/bits"
 	"path"
 	"reflect"
 	"sync"
@@ -51,24 +50,11 @@ func twinOf[Table protoreflect.Descriptor](table Table) (twin Table, found bool)
 	return twin, found
 }
 
-// A second reading takes some 500 bytes for each part of a message. So those of over manyParts take turns.
-const manyParts = 256
-
-// turns has one for each fourfold in size, so that no message waits behind a far larger one.
-var turns [17]sync.Mutex
-
-func turnOf(size int) *sync.Mutex { return &turns[bits.Len32(uint32(size))/2] }
-
 // readAgain returns the first reading's error, if the second set of tables leads to the same result.
-func readAgain(encoded []byte, parts int, decode func([]byte, proto.Message) error, first proto.Message, sum uint64, err error) error {
+func readAgain(encoded []byte, decode func([]byte, proto.Message) error, first proto.Message, sum uint64, err error) error {
 	table, found := twinOf(first.ProtoReflect().Descriptor())
 	if !found {
 		return ErrDamaged
-	}
-	if parts > manyParts {
-		turn := turnOf(len(encoded))
-		turn.Lock()
-		defer turn.Unlock()
 	}
 	second := dynamicpb.NewMessage(table)
 	if failed := decode(encoded, second) != nil; failed != (err != nil) || !failed && sumOfTwin(protoreflect.ValueOfMessage(second)) != sum {

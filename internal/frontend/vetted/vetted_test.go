@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 	"unsafe"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -86,8 +85,8 @@ func TestEveryMessagePassesAndAnyOtherIsToldFromIt(t *testing.T) {
 			scribble(message.ProtoReflect(), random, 0)
 			encoded := must(proto.Marshal(message))
 			fromWire, fromJSON := kind.New().Interface(), kind.New().Interface()
-			intact := must(Decode(encoded, fromWire))
-			if must(DecodeJSON(must(protojson.Marshal(message)), fromJSON)); !Same(fromWire, message) || !Same(fromJSON, message) || !intact() ||
+			intact := must(new(Client).Decode(encoded, fromWire))
+			if must(new(Client).DecodeJSON(must(protojson.Marshal(message)), fromJSON)); !Same(fromWire, message) || !Same(fromJSON, message) || !intact() ||
 				strings.HasSuffix(name, "Response") && !Encodes(encoded, message) {
 				t.Fatalf("%s: a false alarm for %v", name, message)
 			}
@@ -97,8 +96,8 @@ func TestEveryMessagePassesAndAnyOtherIsToldFromIt(t *testing.T) {
 			if encoded[random.IntN(len(encoded))] ^= 1 << random.IntN(8); Encodes(encoded, message) {
 				t.Fatalf("%s: %x passes for %v", name, encoded, message)
 			}
-			if _, err := Decode(encoded, other); err == nil && !proto.Equal(other, message) {
-				if must(Decode(encoded, fromWire)); intact() || Same(other, message) {
+			if _, err := new(Client).Decode(encoded, other); err == nil && !proto.Equal(other, message) {
+				if must(new(Client).Decode(encoded, fromWire)); intact() || Same(other, message) {
 					t.Fatalf("%s: %v passes for %v", name, other, message)
 				}
 			}
@@ -114,23 +113,12 @@ func TestAFlipInTheWireTableChangesNoMessage(t *testing.T) {
 	offset := (*uintptr)(unsafe.Pointer(table.Index(3).Elem().FieldByName("offset").UnsafeAddr()))
 	*offset += 8 // so the limit is taken for the revision, both ways
 	defer func() { *offset -= 8 }()
-	if _, err := Decode(encoded, new(pb.RangeRequest)); err != ErrDamaged {
+	if _, err := new(Client).Decode(encoded, new(pb.RangeRequest)); err != ErrDamaged {
 		t.Error("a request is decoded:", err)
 	}
 	if Encodes(must(proto.Marshal(sound)), sound) {
 		t.Error("a reply is encoded")
 	}
-}
-
-func TestAMessageOfManyPartsWaitsForNoFarLargerOne(t *testing.T) {
-	large := turnOf(3 << 20)
-	large.Lock()
-	release := time.AfterFunc(30*time.Second, large.Unlock)
-	must(DecodeJSON([]byte(`{"success":[{}`+strings.Repeat(",{}", manyParts)+`]}`), new(pb.TxnRequest)))
-	if !release.Stop() {
-		t.Fatal("it waited")
-	}
-	large.Unlock()
 }
 
 func FuzzNoRequestRaisesAFalseAlarm(f *testing.F) {
@@ -145,7 +133,7 @@ func FuzzNoRequestRaisesAFalseAlarm(f *testing.F) {
 		f.Add(uint8(i), []byte(`{"key":"","value":"-_8","limit":"1e2","sortOrder":"NOVEL","success":[{"requestPut":{}}],"create_request":{"filters":[0,"NOVEL"]},"name":null}`))
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, encoded []byte) {
-		for _, decode := range []func([]byte, proto.Message) (func() bool, error){Decode, DecodeJSON} {
+		for _, decode := range []func([]byte, proto.Message) (func() bool, error){Client{}.Decode, Client{}.DecodeJSON} {
 			if intact, err := decode(encoded, kinds[int(kind)%len(kinds)].ProtoReflect().New().Interface()); err == ErrDamaged || !intact() {
 				t.Error(err)
 			}

@@ -1,0 +1,11 @@
+# A flip in an error's code never healed
+
+2027-01-09
+
+**How it showed.** By reading, in a review of [the probe of tables](a-flipped-bit-in-a-librarys-table-never-healed.md).
+
+**Cause.** etcd's errors, and the HTTP API's, are made once and kept in writable memory. Clients go by their codes and texts.
+
+**Fix.** The probe reads them each second, and a change ends the worker. It does not read the errors that only explain, or those for malformed gRPC.
+
+**Test.** `TestAFlipInTheCodeOfAnErrorEndsTheWorker` and `TestAnErrorThatItsTableHasLostChangesTheWords`. `TestKnownBugAnExplanationThatRotsIsNotHealed` shows the rest.
