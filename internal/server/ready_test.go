@@ -37,7 +37,7 @@ func TestAStarvedReplicaIsNotReady(t *testing.T) {
 			}
 		}
 		expect("if it only lags", &behind, true)
-		for range 16 {
+		for range 64 {
 			s.batcher.Submit(backend.Request{ReadOnly: true}, func(backend.Reply, error) {})
 			mail, _ := s.batcher.Cut(nil, &current, time.Now())
 			time.Sleep(time.Second)

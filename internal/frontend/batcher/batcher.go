@@ -311,11 +311,12 @@ func (b *Batcher) Expire(now time.Time) {
 	b.written = min(max(b.written, 0), maxBytes) / 2
 	for ticket, batch := range b.pending {
 		b.add(1, batch.calls...)
-		if now.Sub(batch.sent).Abs() > replyTimeout || b.closed {
+		switch {
+		case now.Sub(batch.sent).Abs() > replyTimeout || b.closed:
 			late = append(late, ticket)
-		} else if batch.readOnly {
+		case batch.readOnly:
 			unread = batch.takeOverdue(unread, now)
-		} else {
+		default:
 			unanswered = batch.takeOverdue(unanswered, now)
 		}
 	}
@@ -323,11 +324,12 @@ func (b *Batcher) Expire(now time.Time) {
 		q := &b.queues[kind]
 		b.add(1, q.calls...)
 		b.add(1, q.renewals...)
-		if kind == largeWrites && !b.closed {
+		switch {
+		case kind == largeWrites && !b.closed:
 			unsent = takeIf(&q.calls, func(c *call) bool { return now.Sub(c.arrived).Abs() > largeQueueTimeout })
-		} else if now.Sub(q.since).Abs() > queueTimeout || b.closed {
+		case now.Sub(q.since).Abs() > queueTimeout || b.closed:
 			stale, q.calls, q.renewals = slices.Concat(stale, q.calls, q.renewals), nil, nil
-		} else {
+		default:
 			// A refusal now is better than an unknown outcome a moment later.
 			hopeless := func(c *call) bool { return c.overdue(now.Add(shortestReplyWait)) }
 			stale = slices.Concat(stale, takeIf(&q.calls, hopeless), takeIf(&q.renewals, hopeless))

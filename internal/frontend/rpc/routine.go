@@ -232,11 +232,12 @@ func (r *routine) decode(m Message, request any) (err error) {
 	} else if err == nil {
 		err = grpccodec.Decode(m.Bytes, request)
 	}
-	if !m.Intact() || err == vetted.ErrDamaged {
+	switch {
+	case !m.Intact() || err == vetted.ErrDamaged:
 		return ErrCorruptRequest
-	} else if err != nil && err == r.ctx.Err() {
+	case err != nil && err == r.ctx.Err():
 		return r.contextError()
-	} else if err != nil {
+	case err != nil:
 		return Undecodable(err)
 	}
 	return nil
