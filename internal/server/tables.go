@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -73,6 +74,7 @@ func answers(samples []proto.Message) (checksum.Hash, error) {
 		}
 	}
 	note(crcSums(), nil)
+	note(quotedBytes(), nil)
 	note(etcdapi.ErrorWords(), nil)
 	note(httpapi.ErrorWords(), nil)
 	if !vetted.AlphabetIntact() { // even in a part that no answer uses, since no call in JSON is then served
@@ -94,6 +96,18 @@ func crcSums() []byte {
 		short = crc32.Update(short, crc32.IEEETable, noise[i:i+63])
 	}
 	return fmt.Append(nil, long, short)
+}
+
+// quotedBytes uses all of JSON's table of escapes, and those by which UTF-8 judges a character's first two bytes.
+func quotedBytes() []byte {
+	var text []byte
+	for first := range 256 {
+		for _, second := range [...]byte{0x7f, 0x80, 0x8f, 0x90, 0x9f, 0xa0, 0xbf, 0xc0} {
+			text = append(text, byte(first), second, 0x80, 0x80)
+		}
+	}
+	quoted, _ := jsontext.AppendQuote(nil, text) // it replaces what is not UTF-8
+	return quoted
 }
 
 // curveScalars together use all of Go's table, which has a row for each six bits of a scalar.

@@ -35,6 +35,13 @@ func TestAFlipInTheCodeOfAnErrorEndsTheWorker(t *testing.T) {
 	must(t, missesAFlipIn(t, status.FieldByName("Code")))
 }
 
+//go:linkname jsonEscapes github.com/go-json-experiment/json/internal/jsonwire.escapeASCII
+var jsonEscapes [128]uint8
+
+func TestAFlipInTheTableOfEscapesEndsTheWorker(t *testing.T) {
+	must(t, missesAFlipIn(t, reflect.ValueOf(&jsonEscapes['\\']).Elem()))
+}
+
 func TestKnownBugAnExplanationThatRotsIsNotHealed(t *testing.T) {
 	knownbug.Shows(t, missesAFlipIn(t, reflect.ValueOf(watch.ErrStalled).Elem().Field(0)))
 }

@@ -3,9 +3,9 @@ package httpapi
 import (
 	"encoding/binary"
 	"strconv"
+	"strings"
 	"unicode/utf8"
-
-	"github.com/go-json-experiment/json/jsontext"
+	"unsafe"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/vetted"
@@ -36,9 +36,20 @@ func (o object) unsigned(name string, value uint64) object {
 	return append(strconv.AppendUint(append(o.name(name), '"'), value, 10), '"')
 }
 
+// text replaces what is not UTF-8. It goes by no table, since a flip there would be in both copies of a reply.
 func (o object) text(name, value string) object {
-	o, _ = jsontext.AppendQuote(o.name(name), value) // It replaces what is not UTF-8.
-	return o
+	const escaped, letters, digits = "\"\\\b\f\n\r\t", `"\bfnrt`, "0123456789abcdef"
+	o = append(o.name(name), '"')
+	for _, r := range value {
+		if r >= ' ' && r != '"' && r != '\\' {
+			o = utf8.AppendRune(o, r)
+		} else if i := strings.IndexByte(escaped, byte(r)); i >= 0 {
+			o = append(o, '\\', letters[i])
+		} else {
+			o = append(o, '\\', 'u', '0', '0', digits[r>>4], digits[r&15])
+		}
+	}
+	return append(o, '"')
 }
 
 // bytes appends plain text as it is, and anything else as the field's twin.
@@ -49,8 +60,7 @@ func (o object) bytes(name string, value []byte) object {
 	if !isPlain(value) {
 		return o.base64(name+twin, value)
 	}
-	o, _ = jsontext.AppendQuote(o.name(name), value)
-	return o
+	return o.text(name, unsafe.String(unsafe.SliceData(value), len(value))) // a copy could have megabytes
 }
 
 func (o object) base64(name string, value []byte) object {
