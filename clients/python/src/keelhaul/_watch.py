@@ -41,8 +41,9 @@ def watch(transport: Transport, span: Json, after: Stamp, stop: threading.Event)
                 after = max(after, stamp)
                 transport.observe(stamp, line.get("seal"))
                 if snapshot or items:
-                    entries = [entry_of(item) for item in items if item.get("type") != "delete"]
-                    deleted = [key_of(item) for item in items if item.get("type") == "delete"]
+                    last = {key_of(item): item for item in items}  # a request can put and delete a key
+                    entries = [entry_of(item) for item in last.values() if item.get("type") != "delete"]
+                    deleted = [key for key, item in last.items() if item.get("type") == "delete"]
                     items = []
                     yield Change(stamp, snapshot, entries, deleted)
         except TROUBLES as trouble:
