@@ -171,12 +171,16 @@ type Reply struct {
 
 // Group is a replica's view of its group. Seats count from 0.
 type Group struct {
-	ID      uint64
+	ID uint64
+	// Members is nil if the replica's copy is damaged: see ErrNoMembers.
 	Members []Member
 	Self    int
 	// Leader is -1 when there is none.
 	Leader int
 }
+
+// ErrNoMembers refuses a call that would list the members.
+var ErrNoMembers = fmt.Errorf("%w: its list of the members is damaged", ErrRefused)
 
 // Member is one seat.
 type Member struct {

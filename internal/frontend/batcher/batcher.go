@@ -89,7 +89,8 @@ type Batcher struct {
 	// latency is a moving average of how long batches take.
 	latency atomic.Int64
 	// seal is the last that Answer saw.
-	seal atomic.Pointer[encodedSeal]
+	seal   atomic.Pointer[encodedSeal]
+	listed atomic.Pointer[listing]
 
 	mu sync.Mutex
 	// queues holds the calls that are not in a batch yet.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/consensus"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
@@ -131,13 +132,36 @@ func (b *Batcher) Manifest() int { return b.config.Manifest().Number() }
 func (b *Batcher) Group() backend.Group {
 	c := b.config
 	group := backend.Group{ID: c.GroupID(), Self: c.Seat, Leader: -1}
+	edition := c.MembersEdition()
 	for _, member := range c.Members() {
 		group.Members = append(group.Members, backend.Member{
 			Seat: int(member.Seat), Name: member.Seat.String(), ClientURL: c.URL(member.Client), PeerURL: "https://" + member.Peer, Standby: member.Standby,
 		})
 	}
+	if edition == c.MembersEdition() && !b.listedAlike(edition, group.Members) {
+		group.Members = nil
+	}
 	if leader := b.host.View().Leader; leader != (protocol.Ballot{}) {
 		group.Leader = int(leader.Seat)
 	}
 	return group
+}
+
+// A listing is the checksum of the members, as they were first listed in an edition.
+type listing struct {
+	edition any
+	// If the two differ, the listing itself is damaged, and is made anew.
+	sum, again uint64
+}
+
+func (b *Batcher) listedAlike(edition any, members []backend.Member) bool {
+	var sum uint64
+	for _, m := range members {
+		sum = checksum.OfNumbers(sum, uint64(m.Seat), checksum.OfFlags(m.Standby), checksum.OfBytes([]byte(m.ClientURL)), checksum.OfBytes([]byte(m.PeerURL)))
+	}
+	if first := b.listed.Load(); first != nil && first.edition == edition && first.sum == first.again {
+		return first.sum == sum
+	}
+	b.listed.Store(&listing{edition, sum, sum})
+	return true
 }

@@ -13,6 +13,7 @@ import (
 
 	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
 )
 
@@ -30,6 +31,9 @@ func (s *Service) status(ctx context.Context) (*v1.Response, error) {
 func (s *Service) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
 	response, err := s.status(ctx)
 	members := s.backend.Group().Members
+	if members == nil {
+		return nil, unavailable(true, false, backend.ErrNoMembers)
+	}
 	return shown(ctx, err, func() *pb.MemberListResponse {
 		out := &pb.MemberListResponse{Header: s.header(response.Header)}
 		for _, member := range members {

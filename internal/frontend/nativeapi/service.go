@@ -120,6 +120,9 @@ func (s *Service) Members(ctx context.Context, _ *pb.MembersRequest) (*pb.Member
 		return nil, s.unavailable(err)
 	}
 	group := s.backend.Group()
+	if group.Members == nil {
+		return nil, s.unavailable(backend.ErrNoMembers)
+	}
 	response := &pb.MembersResponse{GroupId: group.ID, Self: int32(group.Self), Leader: int32(group.Leader)}
 	response.Members = membersOf(group)
 	return response, nil
