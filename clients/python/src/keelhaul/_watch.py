@@ -1,7 +1,6 @@
 """A watch: one stream after another, each going on where the last one stopped."""
 
 import itertools
-import json
 import threading
 import zlib
 from collections.abc import Generator, Iterator
@@ -9,7 +8,7 @@ from contextlib import closing
 
 from ._background import now
 from ._errors import Unavailable
-from ._transport import TROUBLES, Damaged, Declined, Request, Route, Transport, refusal_of
+from ._transport import TROUBLES, Damaged, Declined, Request, Route, Transport, parsed, refusal_of
 from ._values import Change, Json, Stamp, entry_of, key_of, stamp_field, stamp_of
 
 SILENCE = 1.2  # seconds; a replica that is in touch with its group says something twice a second
@@ -61,6 +60,6 @@ def _lines(transport: Transport, route: Route, address: str, request: Request) -
             socket.settimeout(route.patience(SILENCE))
             text = response.readline(MAX_LINE).removesuffix(b"\n")
             head, _, rest = text.partition(b",")
-            if head != b'{"crc":"%08x"' % zlib.crc32(rest) or (line := json.loads(text))["n"] != str(number):
+            if head != b'{"crc":"%08x"' % zlib.crc32(rest) or (line := parsed(text))["n"] != str(number):
                 raise Damaged("a line of the watch is damaged or missing")
             yield line
