@@ -52,7 +52,8 @@ func (r *checker) watchRollCalls(mail any) {
 	case protocol.Apply:
 		if mail.Intact() {
 			r.noteEpoch(&mail.Entry) // of two entries that open one epoch, this is the one that counts
-			if _, placed := r.opens[mail.Hash]; mail.Resets() && !placed {
+			// While nothing is judged, the mail may be forged. An epoch that opens then precedes every request that counts.
+			if _, placed := r.opens[mail.Hash]; mail.Resets() && !placed && r.judgeFrom != never {
 				r.unplaced = mail.Epoch
 			}
 		}
