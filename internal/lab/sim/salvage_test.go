@@ -211,6 +211,9 @@ func TestAnAddToALostValueCostsNoLaterPuts(t *testing.T) {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			tell(t, Options{Replicas: replicas}, func(g *stage) {
 				saved := g.Fill()
+				needsOldLog := func(n *node) bool { return g.Mark(n).Anchor != g.Mark(n).Head.Base }
+				g.Demand(g.RunUntil(time.Second, func() bool { return !slices.ContainsFunc(g.nodes, needsOldLog) }), "the base is not yet the anchor")
+				g.Run(100 * time.Millisecond) // until the disks say so
 				g.Limit(func(l *protocol.Limits) { l.SaveBytes = 1 << 20 })
 				var later []*operation
 				for i := range 3 {
