@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"syscall"
 )
 
 // encodeRecord repeats one checksummed line, so that a few flipped bits leave a line intact.
@@ -25,12 +27,16 @@ func decodeRecord[T any](text []byte) *T {
 }
 
 // ReadRecord returns what [WriteRecord] wrote, or the zero value, and whether all of the file is intact.
-func ReadRecord[T any](path string) (value T, intact bool) {
-	text, _ := readFile(path)
+// It fails if there may be such a file, and it cannot be read.
+func ReadRecord[T any](path string) (value T, intact bool, err error) {
+	text, err := readFile(path)
 	if found := decodeRecord[T](text); found != nil {
-		return *found, bytes.Equal(text, encodeRecord(found))
+		return *found, bytes.Equal(text, encodeRecord(found)), nil
 	}
-	return value, false
+	if code, ok := errors.AsType[syscall.Errno](err); !ok || code == syscall.ENOENT || code == syscall.ENOTDIR || code == syscall.ELOOP {
+		err = nil
+	}
+	return value, false, err
 }
 
 // WriteRecord stores a value durably, as JSON with checksums.

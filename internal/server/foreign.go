@@ -28,6 +28,11 @@ const foreignPrefix = "foreign-"
 // errOutdated ends a server whose files have turned out to be in another format, so that it can stand by.
 var errOutdated = errors.New("the files are in another format")
 
+// needsNewServer reports whether a claim has failed for a reason that only a start can deal with.
+func needsNewServer(err error) bool {
+	return errors.Is(err, errOutdated) || errors.Is(err, volumes.ErrChanged)
+}
+
 // claim is the check that the files are this replica's own to repair. Until it has passed, nothing
 // may write to them, since the files of another format or group look like damage.
 type claim struct {

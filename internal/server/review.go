@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -34,7 +33,7 @@ func (s *server) reviewFiles(ctx context.Context) error {
 		}))
 		// The spare copy in the data directory is evidence of whose that is, until the files have been claimed.
 		err := s.claimFiles()
-		if errors.Is(err, errOutdated) {
+		if needsNewServer(err) {
 			return err
 		}
 		if s.reviewVolumes(&wait, time.Now()) {

@@ -76,8 +76,8 @@ func (s *server) reviewVolumes(w *volumeWait, now time.Time) (giveUp bool) {
 		if !w.relieved(relief) || patient {
 			return false
 		}
-		if err = s.volumes.Writable(); err != nil {
-			s.events.emit(now, kindUnrecorded, "", "error", err)
+		if err = s.volumes.MayGiveUp(); err != nil {
+			s.events.emit(now, kindTrouble, "", "error", err)
 		}
 		return err == nil
 	}

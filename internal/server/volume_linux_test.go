@@ -288,7 +288,12 @@ func TestAVolumeThatWasDeclaredDeadHasItsWritesSetAsideWhenItComes(t *testing.T)
 	eventually(t, func(ctx context.Context) error { return goOn(ctx, group, 0b010) })
 	agree(t, group...)
 	late.mount()
-	files := ReplicaConfig(group[1].Config)
+	group[1].setsAside("k")
+	agree(t, group...)
+}
+
+func (m *member) setsAside(key string) {
+	t, files := m.t, ReplicaConfig(m.Config)
 	eventually(t, func(context.Context) error {
 		histories, err := replica.Histories(files.Superseded)
 		if len(histories) == 0 {
@@ -297,13 +302,12 @@ func TestAVolumeThatWasDeclaredDeadHasItsWritesSetAsideWhenItComes(t *testing.T)
 		state, err := histories[0].Replay(files)
 		must(t, err)
 		defer state.Close()
-		got, err := state.Ask(&pb.Request{Op: &pb.Request_Range{Range: &pb.RangeRequest{Key: []byte("k")}}})
+		got, err := state.Ask(&pb.Request{Op: &pb.Request_Range{Range: &pb.RangeRequest{Key: []byte(key)}}})
 		if must(t, err); got.GetRange().GetCount() != 1 {
 			t.Errorf("the history has %v", got)
 		}
 		return nil
 	})
-	agree(t, group...)
 }
 
 func goOn(ctx context.Context, group []*member, dead protocol.Seats) error {
@@ -374,4 +378,28 @@ func TestAVolumeIsTakenBackThoughTheRecordsFileSystemIsFull(t *testing.T) {
 	volumes[2].mount()
 	start(m)
 	agree(t, group...)
+}
+
+func TestVolumesThatComeUnderRunningReplicasHaveTheirHistoriesSetAside(t *testing.T) {
+	if slow.Test(t); !mayMount(t) {
+		return
+	}
+	group, volumes := startOnVolumes(t)
+	group[0].put("k", "v")
+	agree(t, group...)
+	powerOff(group...)
+	for i, m := range group {
+		volumes[i].unmount()
+		must(t, os.Remove(m.VolumesRecord()))
+	}
+	start(group...)
+	defer stop(group...)
+	group[0].put("meanwhile", "v")
+	agree(t, group...)
+	for i, m := range group {
+		volumes[i].mount()
+		m.setsAside("k")
+		agree(t, group...)
+	}
+	group[0].has("meanwhile", "v")
 }

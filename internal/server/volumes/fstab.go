@@ -9,8 +9,8 @@ import (
 
 var unescape = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
 
-// listed stands in for a record that is lost, or was never written. It has a place for the mark and for the first
-// directory, if that does not exist, and lies under a mount point which the system is to mount at a boot, and has not.
+// listed stands in for a record that is lost, or was never written. It has a place for each path
+// that lies under a mount point which the system is to mount at a boot, and has not.
 func (w *Watch) listed() record {
 	table, _ := os.ReadFile(w.fstab) // without it nothing is listed
 	places := make(record, len(w.paths))
@@ -21,11 +21,7 @@ func (w *Watch) listed() record {
 			continue
 		}
 		for i, path := range w.paths {
-			above := nearest(path)
-			if above == path || i > 2 { // a replica may never have made the others
-				continue
-			}
-			above, _ = filepath.EvalSymlinks(above)
+			above, _ := filepath.EvalSymlinks(nearest(path))
 			if at := w.locate(path).Point; strings.HasPrefix(above+"/", point+"/") && at != "" && depth(at) < depth(point) {
 				places[i] = place{Path: path, Mount: mount{Point: point}}
 			}

@@ -30,9 +30,12 @@ func locate(path string) mount {
 	id, _ := strconv.Atoi(info.MntID)
 	table, _ := self.MountInfo() // without it no mount is found
 	found := mountIn(table, id, path)
-	if system := (unix.Statfs_t{}); len(found.Root) > len("/") && unix.Fstatfs(descriptor, &system) == nil {
+	var system unix.Statfs_t
+	_ = unix.Fstatfs(descriptor, &system) // without it the file system has no ID and no type
+	if len(found.Root) > len("/") {
 		found.FileSystem = system.Fsid.Val
 	}
+	found.Fleeting = slices.Contains([]uint32{unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}, uint32(system.Type))
 	return found
 }
 

@@ -38,6 +38,8 @@ type mount struct {
 	Depth      int
 	Root       string
 	FileSystem [2]int32
+	// Fleeting is set if its files may end with a boot, or with a container.
+	Fleeting bool `json:",omitempty"`
 }
 
 // liesUnder reports whether m may be what is left when another mount is gone. The root of a file system cannot be that.
@@ -81,6 +83,8 @@ type Watch struct {
 	mu sync.Mutex
 	// passed is what was at each path when the check last passed.
 	passed []fs.FileInfo
+	// used is the volume of each path at that time.
+	used []volume
 }
 
 // New returns a watch of a replica's mark and data directory, and of some directories in that.
@@ -92,7 +96,7 @@ func New(c *config.Config, directories ...string) *Watch {
 	return w
 }
 
-// Check returns an error that wraps [ErrMissing], or nil. It is quick while each path leads where it did.
+// Check returns an error that wraps [ErrMissing] or is [ErrChanged], or nil. It is quick while each path leads where it did.
 func (w *Watch) Check() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -103,11 +107,18 @@ func (w *Watch) Check() error {
 	if slices.EqualFunc(found, w.passed, os.SameFile) {
 		return nil
 	}
-	err := w.survey().missing
-	if w.passed = nil; err == nil {
-		w.passed = found
+	w.passed = nil
+	if err := w.survey().missing; err != nil {
+		return err
 	}
-	return err
+	var now []volume
+	for i, path := range w.paths {
+		if now = append(now, w.volumeAt(path, found[i])); i < len(w.used) && now[i].differsFrom(w.used[i]) && mayHaveFiles(path) {
+			return ErrChanged
+		}
+	}
+	w.passed, w.used = found, now
+	return nil
 }
 
 // Renew brings the record and its copies up to date, unless a volume is missing. It reports whether the
@@ -127,9 +138,12 @@ func (w *Watch) Displaced() bool { return read(w.config.VolumesRecord()).record.
 // disk, so others must have all that the replica stored. None of its files may be open.
 func (w *Watch) GiveUp() error { return w.survey().save() }
 
-// Writable returns the error of writing the record again as it is. That takes no new room, since the
-// replica itself may have filled that file system, with files that a volume now hides.
-func (w *Watch) Writable() error {
+// MayGiveUp fails if the replica would confirm writes that a boot undoes, or if it cannot write the record again as it is.
+// That takes no new room, since the replica itself may have filled that file system, with files that a volume now hides.
+func (w *Watch) MayGiveUp() error {
+	if path := w.survey().fleeting; path != "" {
+		return fmt.Errorf("without its volume %s is in memory or on an overlay, so it goes on waiting", path)
+	}
 	if kept := read(w.config.VolumesRecord()); kept.record != nil {
 		return config.WriteRecord(kept.path, kept.record)
 	}
@@ -141,23 +155,26 @@ type survey struct {
 	kept, byMark, byData file
 	now                  record
 	missing              error
+	// fleeting is a path that would lie on such a file system in place of a lasting one.
+	fleeting string
 }
 
 type file struct {
 	path   string
 	record record
 	intact bool
+	err    error
 }
 
 func read(path string) file {
-	found, intact := config.ReadRecord[record](path)
-	return file{path, found, intact}
+	found, intact, err := config.ReadRecord[record](path)
+	return file{path, found, intact, err}
 }
 
 // survey reads the files before the mounts, so that no copy is written under a volume that goes meanwhile.
-func (w *Watch) survey() survey {
+func (w *Watch) survey() *survey {
 	c := w.config
-	s := survey{kept: read(c.VolumesRecord()), byMark: read(c.Mark + "." + copyName), byData: read(filepath.Join(c.DataDir, copyName))}
+	s := &survey{kept: read(c.VolumesRecord()), byMark: read(c.Mark + "." + copyName), byData: read(filepath.Join(c.DataDir, copyName))}
 	if len(s.kept.record) != len(w.paths) {
 		s.kept.record = nil
 	}
@@ -171,6 +188,15 @@ func (w *Watch) survey() survey {
 		s.now = append(s.now, at)
 	}
 	expected, lastResort := s.kept.record, "delete "+s.kept.path
+	if s.kept.err != nil && len(s.byData.record) == len(w.paths) {
+		expected = s.byData.record
+	}
+	// Only the record could tell whether a mark or a log that is not there has been wiped.
+	for _, path := range w.paths[:min(len(w.paths), 3)] {
+		if s.kept.err != nil && nearest(path) != path {
+			s.lack(w, path, mount{}, fmt.Sprintf("perhaps, since it cannot read the record of its volumes (%v); mend that, or if all are mounted, %s", s.kept.err, lastResort))
+		}
+	}
 	if expected == nil {
 		expected, lastResort = w.listed(), "take it out of "+w.fstab
 	}
@@ -182,8 +208,8 @@ func (w *Watch) survey() survey {
 			cure = "it last ran without the volume at %s, so bring back what was there instead, as by unmounting that volume, or if those files are gone for good"
 		}
 		missing := elsewhere && !s.moved(i, was, found)
-		if missing && s.missing == nil {
-			s.missing = &fs.PathError{Op: "open", Path: path, Err: fmt.Errorf("%w: "+cure+", %s", ErrMissing, was.Mount.Point, lastResort)}
+		if missing {
+			s.lack(w, path, was.Mount, fmt.Sprintf(cure+", %s", was.Mount.Point, lastResort))
 		}
 		if (missing || was.GivenUp) && was.covers(path, found) {
 			s.now[i] = place{Path: path, Mount: was.Mount, GivenUp: true, Instead: found}
@@ -192,8 +218,18 @@ func (w *Watch) survey() survey {
 	return s
 }
 
+// lack notes that the files of a path are not there, though they were on some mount.
+func (s *survey) lack(w *Watch, path string, was mount, cure string) {
+	if s.missing == nil {
+		s.missing = &fs.PathError{Op: "open", Path: path, Err: fmt.Errorf("%w: %s", ErrMissing, cure)}
+	}
+	if w.locate(path).Fleeting && !was.Fleeting {
+		s.fleeting = path
+	}
+}
+
 // moved reports whether the files of one place on record are seen to have come along to another mount.
-func (s survey) moved(i int, was place, to mount) bool {
+func (s *survey) moved(i int, was place, to mount) bool {
 	if copies := []file{s.byMark, s.byData}; i < len(copies) {
 		return slices.Contains(copies[i].record, was) && nearest(was.Path) == was.Path
 	}
@@ -204,7 +240,7 @@ func (s survey) moved(i int, was place, to mount) bool {
 }
 
 // save writes the record first: a copy that was ahead of it would vouch for nothing.
-func (s survey) save() error {
+func (s *survey) save() error {
 	if s.kept.record == nil && !slices.ContainsFunc(s.now, func(p place) bool { return p.Path != "" }) {
 		return nil
 	}

@@ -22,9 +22,10 @@ func must[T any](value T, err error) T {
 // machine has a replica whose configuration puts its files in the directory "disk", and pretends what is mounted.
 type machine struct {
 	*config.Config
-	home, disk string
-	mounts     map[string]string // the directory that each shows of its file system
-	fileSystem int32
+	home, disk   string
+	mounts       map[string]string // the directory that each shows of its file system
+	fileSystem   int32
+	fleetingRoot bool
 }
 
 func newMachine(t *testing.T) *machine {
@@ -57,10 +58,10 @@ func (m *machine) watch() *Watch {
 	w.locate = func(path string) mount {
 		for point := path; point != "/"; point = filepath.Dir(point) {
 			if root, ok := m.mounts[point]; ok {
-				return mount{point, depth(root) + depth(path) - depth(point), root, [2]int32{m.fileSystem}}
+				return mount{point, depth(root) + depth(path) - depth(point), root, [2]int32{m.fileSystem}, false}
 			}
 		}
-		return mount{Point: "/", Depth: depth(path), Root: "/"}
+		return mount{Point: "/", Depth: depth(path), Root: "/", Fleeting: m.fleetingRoot}
 	}
 	return w
 }
@@ -204,6 +205,55 @@ func TestWithoutARecordAReplicaWaitsForWhatTheSystemIsToMount(t *testing.T) {
 		}
 		m.mounts[m.disk] = "/"
 		must(0, m.start())
+	}
+}
+
+func TestFilesUnderAListedMountPointDoNotEndTheWait(t *testing.T) {
+	m := newMachine(t)
+	clear(m.mounts)
+	must(0, errors.Join(os.Remove(m.VolumesRecord()), os.WriteFile(m.home+"/fstab", []byte("/dev/sdb "+m.disk+" ext4"), 0o600)))
+	if err := m.start(); !errors.Is(err, ErrMissing) {
+		t.Errorf("it starts with %v", err)
+	}
+}
+
+func TestARecordThatCannotBeReadIsNotTakenForNone(t *testing.T) {
+	const unreadable = "/proc/self/mem" // for root too
+	if _, err := os.Stat(unreadable); err != nil {
+		t.Skip(err)
+	}
+	m := newMachine(t)
+	must(0, errors.Join(os.Remove(m.VolumesRecord()), os.Symlink(unreadable, m.VolumesRecord())))
+	must(0, m.watch().Check())
+	m.unmount()
+	if err := m.start(); !errors.Is(err, ErrMissing) {
+		t.Errorf("it starts with %v", err)
+	}
+}
+
+func TestNoVolumeIsGivenUpForAFileSystemThatEndsWithABoot(t *testing.T) {
+	m := newMachine(t)
+	m.unmount()
+	for _, m.fleetingRoot = range []bool{false, true} {
+		if err := m.watch().MayGiveUp(); (err != nil) != m.fleetingRoot {
+			t.Errorf("fleeting: %t, and it says %v", m.fleetingRoot, err)
+		}
+	}
+}
+
+func TestOnlyAVolumeThatComesWithFilesTakesANewStart(t *testing.T) {
+	for _, want := range []error{nil, ErrChanged} {
+		m := newMachine(t)
+		clear(m.mounts)
+		must(0, os.Remove(m.VolumesRecord()))
+		w := m.watch()
+		must(0, errors.Join(w.Check(), os.Rename(m.disk, m.home+"/hidden")))
+		if m.mounts[m.disk] = "/"; want != nil {
+			must(0, os.CopyFS(m.disk, os.DirFS(m.home+"/hidden")))
+		}
+		if err := w.Check(); !errors.Is(err, want) {
+			t.Errorf("the check gives %v, and not %v", err, want)
+		}
 	}
 }
 
