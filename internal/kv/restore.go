@@ -69,6 +69,8 @@ func (m *Machine) closedTo(r *pb.Request) bool {
 	switch r.Op.(type) {
 	case *pb.Request_Restore, *pb.Request_SessionOpen, *pb.Request_SessionClose, *pb.Request_Status, *pb.Request_Epochs, *pb.Request_Revocations:
 		return false
+	case *pb.Request_History: // which has nothing of what is staged, and a watch may be owed it
+		return false
 	}
 	m.fail(pb.Error_ERROR_BUSY)
 	return true

@@ -9,3 +9,6 @@
 **Fix.** None. The stream could be ended sooner, but every replica would refuse the same read, and Python's etcd3gw never resumes a watch that has ended. That has not been tried.
 
 **Test.** `TestKnownBugAWatchThatIsOwedHistoryIsSilentDuringARestore`.
+
+*Since then.* A restore only stages its keys, so the old history stands until its epoch, and may be read meanwhile. On three replicas with a paused restore, a watch that had been silent for 15 s got its events at once,
+then progress, and then the compaction error. `TestHistoryIsReadDuringARestoreAndShowsNoneOfIt` replaces the expected failure, whose fake made the refusal.

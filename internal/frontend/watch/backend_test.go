@@ -26,8 +26,6 @@ type fakeBackend struct {
 	records      []*v1.Epoch // of the roll calls
 	follower     func([]byte)
 	silent, down bool
-	// restoring refuses reads of history, as the state machine does during a restore.
-	restoring bool
 	// tooLarge is a revision whose events for the key "a" cannot be read; with
 	// largeOldValues, only if those are asked for.
 	tooLarge       int64
@@ -101,8 +99,6 @@ func (b *fakeBackend) Submit(request backend.Request, done func(backend.Reply, e
 		response.Result = &v1.Response_Epochs{Epochs: &v1.EpochsResponse{Epochs: b.records}}
 	case r == nil:
 		response.Result = &v1.Response_Status{Status: &v1.StatusResponse{CompactRevision: b.compacted}}
-	case b.restoring:
-		response.Error = v1.Error_ERROR_BUSY
 	case r.Epoch != b.epoch || r.StartRevision < b.compacted:
 		response.Error, response.CompactRevision = v1.Error_ERROR_COMPACTED, b.compacted
 	case r.StartRevision == b.tooLarge && strings.HasPrefix(string(r.Parts), "\x01a") && (r.PrevKv || !b.largeOldValues):

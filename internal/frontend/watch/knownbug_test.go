@@ -73,19 +73,3 @@ func TestKnownBugManyStreamsThatAreOwedHistoryWaitForTheMutex(t *testing.T) {
 	running.Wait()
 	knownbug.MayShow(t, wrong)
 }
-
-func TestKnownBugAWatchThatIsOwedHistoryIsSilentDuringARestore(t *testing.T) {
-	tell(t, func(s *fixture) {
-		start := s.put(nil, "a")
-		s.put(nil, "a")
-		s.with(func() { s.restoring = true })
-		s.watch(Spec{Key: keyA, StartRevision: start})
-		began := time.Now()
-		_, err := s.stream.Next()
-		var wrong error
-		if took := time.Since(began); took > progressInterval+time.Second {
-			wrong = fmt.Errorf("it said nothing for %v, and then: %w", took, err)
-		}
-		knownbug.Shows(s.T, wrong)
-	})
-}
