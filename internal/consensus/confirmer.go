@@ -240,10 +240,16 @@ func failResult(env *environment, result Result) {
 }
 
 // release answers with the results that the latest seal covers, and fails those that no seal ever will.
-func (c *confirmer) release(env *environment, mark *markState, log *chainLog, state *applier) {
+func (c *confirmer) release(env *environment, peers *peerTable, mark *markState, log *chainLog, state *applier) {
 	seal := &c.confirmed
-	awaitsSeal := func(r *Result) bool { return r.State.Above(seal.Point) && !r.State.Above(state.State.Point) }
-	if len(c.results) == 0 || awaitsSeal(&c.results[0]) && c.results[0].Intact() {
+	if len(c.results) == 0 {
+		return
+	}
+	traced := peers.traced(env, seal.Point)
+	awaitsSeal := func(r *Result) bool {
+		return r.State.Above(seal.Point) && !r.State.Above(state.State.Point) || r.State.Position > traced && sealCovers(seal, r.State)
+	}
+	if awaitsSeal(&c.results[0]) && c.results[0].Intact() {
 		return
 	}
 	if !c.signed(env, seal.AppliedState) || !env.validSeal(seal) {

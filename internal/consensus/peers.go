@@ -185,6 +185,9 @@ func (t *peerTable) vote(env *environment, seat Seat) *Vote {
 // setOwnVote turns a mark that is now on disk into this replica's vote.
 func (t *peerTable) setOwnVote(env *environment, m *Mark) {
 	vote := m.Vote()
+	if m.Seal.Ballot == vote.Head.Ballot {
+		vote.Sealed = m.Seal.Position
+	}
 	env.Signer.SignVote(&vote)
 	t.own(env).vote, t.ownVote = vote, vote.Signature
 }

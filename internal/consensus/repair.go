@@ -270,7 +270,12 @@ func (n *Node) tickSeals() {
 	ahead := n.confirmer.takeAhead()
 	n.onSeal(&ahead)
 	n.onSeal(&own)
-	confirmed := &n.confirmer.confirmed
+	n.markSeal(&n.confirmer.confirmed)
+}
+
+// markSeal puts a seal on one of this replica's own states in the mark, unless the mark has a later one, or evidence.
+func (n *Node) markSeal(confirmed *Seal) {
+	env, mark := &n.env, &n.mark
 	newer := confirmed.Position != 0 && confirmed.AppliedState != mark.Seal.AppliedState && !mark.Seal.Above(confirmed.Point)
 	if newer && !n.log.endsEpoch(env, &mark.Seal) && !n.confirmer.divergence.belied.holds(env, &n.log) {
 		mark.advanceSeal(env, confirmed)

@@ -41,6 +41,8 @@ type Vote struct {
 	Counts  bool
 	Promise Ballot
 	Head    Point
+	// Sealed is the position of the mark's seal, or zero if that is of another ballot than Head.
+	Sealed uint64
 	// Ended and Noted are the mark's: see [Mark.Vote].
 	Ended Incarnation
 	Noted Ballot

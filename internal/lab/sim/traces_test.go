@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+)
+
+func TestHoldersThatAreKilledJustAfterAWriteHaveProofOfItsLoss(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{3, 9} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			variants(t, Options{Replicas: size}, map[string]int{"a holder answers": 0, "the machine that goes back answers": 1}, killHoldersAtTheAnswer)
+		})
+	}
+}
+
+func killHoldersAtTheAnswer(g *stage, origin int) {
+	g.AllowResets()
+	g.Put("feeder/7")
+	g.ConvergesWithin(time.Second)
+	cast := g.Cast()
+	machine := cast[1]
+	holders, before := without(cast[:g.majority()], machine), machine.clone()
+	g.oldRunDir = machine.runDir.Clone()
+	g.CutOff(cast[g.majority():]...)
+	g.onMail = func(_ *node, mail any) {
+		if answer, ok := mail.(protocol.Answer); ok && answer.Ticket != 0 {
+			g.onMail = nil
+			for _, n := range holders {
+				g.after(0, n.kill)
+			}
+		}
+	}
+	put := g.await(g.put(cast[origin], "feeder/7"))
+	g.CutOff(holders...)
+	g.restoreWithMemory(machine, before)
+	g.ConvergesWithin(bound)
+	g.Put("other")
+
+	g.Heal()
+	g.Start(holders...)
+	g.Run(3 * time.Second)
+	g.ConvergesWithin(bound)
+	g.checker.judgeFrom = g.now
+	g.Lost(g.ResetOnce(), put)
+}
