@@ -171,7 +171,7 @@ func (l *leadership) nameBase(env *environment, peers *peerTable, log *chainLog,
 	l.sinceSaved.up()
 	// A replica loses nothing if it has the log up to the checkpoint, or is behind the old base already.
 	unharmed := holders | peers.among(peers.present(env)|peers.standbys(env), func(_ Seat, p *peer) bool {
-		return p.status.Condition != Starting && (p.status.Tip.Position > saved.Position || p.status.Head.Position < e.Base.Position)
+		return p.status.Condition != Starting && (p.status.Tip.Position > saved.Position || max(p.latest.Position, p.status.Head.Position) < e.Base.Position)
 	})
 	harmed := (env.all() | peers.standbys(env)) &^ unharmed
 	spare := spareLog(env, peers, log, state, e, harmed)
