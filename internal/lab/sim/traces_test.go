@@ -2,9 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/base/slow"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
 
@@ -46,4 +48,30 @@ func killHoldersAtTheAnswer(g *stage, origin int) {
 	g.ConvergesWithin(bound)
 	g.checker.judgeFrom = g.now
 	g.Lost(g.ResetOnce(), put)
+}
+
+// They have the other log's checkpoint and its later records, but one record is late.
+func TestHoldersThatHaveFetchedAheadSetTheLostWriteAside(t *testing.T) {
+	slow.Test(t)
+	tell(t, nine, func(g *stage) {
+		g.AllowResets()
+		put, holders, _ := g.WriteOnFive(g.restoreWithMemory)
+		g.ConvergesWithin(bound)
+		g.Fill()
+		late := g.leader().view().Tip - 1
+		g.Heal()
+		g.network.tamper = func(_, _ *node, message protocol.Message) protocol.Message {
+			reply, ok := message.(*protocol.Fetched)
+			if !ok || g.resets() > 0 {
+				return message
+			}
+			isLate := func(r protocol.Record) bool { return r.Position == late }
+			return &protocol.Fetched{Fetch: reply.Fetch, Records: slices.DeleteFunc(slices.Clone(reply.Records), isLate)}
+		}
+		g.Run(3 * time.Second)
+		g.ConvergesWithin(bound)
+		g.checker.judgeFrom = g.now
+		g.Lost(g.ResetOnce(), put)
+		g.Exports(holders, put)
+	})
 }
