@@ -12,7 +12,7 @@ A process that is resumed from a snapshot [notices the time that it has missed](
 E to I have the same memory, files and clocks in both. In run 1 they must wait for A to D. In run 2 there was only a partition and a killed process, and they must serve in the same epoch, as any five do.
 To wait in both would end the loss. But a majority would then no longer survive the crash of a process, which is the first thing that the service promises.
 
-If a holder returns that had stored its seal, that [opens an epoch](../bugs/proof-of-a-rollback-came-too-late.md). `TestKnownBugMachineRestoredWithItsMemoryHidesAWrite` is run 1.
+When a holder returns with its seal, that [opens an epoch](../bugs/proof-of-a-rollback-came-too-late.md). `TestKnownBugMachineRestoredWithItsMemoryHidesAWrite` is run 1.
 
 ## All machines, or the same forgery on all
 
