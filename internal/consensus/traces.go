@@ -79,6 +79,6 @@ func (n *Node) storeSeal(seal *Seal) {
 	env, mark := &n.env, &n.mark
 	if n.peers.traced(env, seal.Point) < seal.Position && env.validSeal(seal) {
 		n.markSeal(seal)
-		mark.urgent = mark.urgent || mark.Signature != mark.synced && mark.Signature != mark.writing
+		mark.hurry()
 	}
 }
