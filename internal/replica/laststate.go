@@ -40,7 +40,7 @@ func (k *checkpointer) setStateAside(store *merkle.Store, state protocol.Applied
 	if k.finishOpening(); k.checkpoints == nil {
 		return false
 	}
-	switch {
+	switch k.checkpoints.LookOver(); {
 	case k.holdsAny(histories):
 		return true
 	case k.holds(state.Root):

@@ -222,6 +222,16 @@ func (s *Store) Tick(reachable uint16) {
 	s.tickFetch(reachable &^ (1 << s.seat))
 }
 
+// LookOver finds at once the files that have gone or changed, which ticks would find one after another.
+func (s *Store) LookOver() {
+	if s.err != nil {
+		return
+	}
+	defer s.catch()
+	s.blobs.PatrolAll()
+	s.recordLosses()
+}
+
 func (s *Store) emptyRoot() checksum.Hash { return merkle.EmptyRoot(s.blobs.Key()) }
 
 func (s *Store) diskIsBusy() bool {

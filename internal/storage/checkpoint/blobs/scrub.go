@@ -1,6 +1,8 @@
 package blobs
 
 import (
+	"slices"
+
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -60,6 +62,15 @@ func (p *Set) patrol(leisure bool) {
 			if p.rescan(g.number); p.segment(g.number) != nil {
 				rescans++
 			}
+		}
+	}
+}
+
+// PatrolAll rescans every file that a stranger has changed or removed.
+func (p *Set) PatrolAll() {
+	for _, g := range slices.Clone(p.segments) {
+		if !g.unchanged() {
+			p.rescan(g.number)
 		}
 	}
 }
