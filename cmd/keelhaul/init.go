@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"os/signal"
 	"slices"
+	"syscall"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -36,7 +39,7 @@ No replica needs DIR/authority/. Keep it safe: "keelhaul cert" signs with its ke
 					return err
 				}
 			}
-			configs, err := config.Init(plan, server.Found)
+			configs, err := makeGroup(plan, server.Found)
 			if err != nil {
 				return err
 			}
@@ -87,4 +90,11 @@ func describeGroup(out io.Writer, dir string, configs []*config.Config) error {
 		fmt.Fprintf(table, "\nClients need TLS: ca.crt, client.crt and client.key in %s give all rights.\n\"keelhaul cert issue\" makes certificates with fewer.\n", config.ClientKeys(dir))
 	}
 	return table.Flush()
+}
+
+// makeGroup takes an interrupt for a failure, so that no half of a group is left behind.
+func makeGroup(plan config.Plan, format func(*config.Config) error) ([]*config.Config, error) {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	return config.Init(plan, func(c *config.Config) error { return cmp.Or(format(c), context.Cause(ctx)) })
 }

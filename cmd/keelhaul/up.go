@@ -52,7 +52,7 @@ Members that "keelhaul member" adds or removes meanwhile are started or stopped.
 func findOrMakeGroup(plan config.Plan, given func(flag string) bool) (*config.Config, error) {
 	group, err := config.LoadGroup(plan.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		configs, err := config.Init(plan, server.Found)
+		configs, err := makeGroup(plan, server.Found)
 		if err != nil {
 			return nil, err
 		}
