@@ -132,6 +132,14 @@ func TestOneBadRequestStopsTheBatch(t *testing.T) {
 	}
 }
 
+func TestACopyThatLacksTheRecordDoesNotSignARevokedKey(t *testing.T) {
+	o := newOffice(t)
+	authority, _ := config.OpenAuthority(o.dir)
+	authority.Revoke(new(rights.Revocations).All(&rights.Identity{Name: "stolen"}, true))
+	o.refuses(newRequest("stolen"), "cert sign --csr -", "--new-keys")
+	o.run(newRequest("stolen"), "cert sign --csr - --new-keys")
+}
+
 func TestTrustAndRolesRefuseMistakes(t *testing.T) {
 	o, corp := newOffice(t), rightstest.NewRoot("corp")
 	own, _ := os.ReadFile(filepath.Join(o.dir, "authority", "ca.crt"))

@@ -164,6 +164,8 @@ func (a *Authority) CheckRequest(request *x509.CertificateRequest, revoked *righ
 	}
 	if len(issued) > 0 && !newKeys {
 		return fmt.Errorf("%s has had a certificate for another key; if this request is really its own, add --new-keys", name)
+	} else if !newKeys && revoked.Revokes(&rights.Identity{Name: name}) {
+		return fmt.Errorf("%s has been revoked in another copy of this directory; if this request is for a new key, add --new-keys", name)
 	}
 	return nil
 }

@@ -22,15 +22,25 @@ const (
 	placeholder = "{name}"
 )
 
-var (
-	validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
-	// A placeholder must end with a character that no name has, or rtu-7's prefix would cover rtu-70's.
-	openPlaceholder = regexp.MustCompile(`\{name\}([A-Za-z0-9_.{-]|$)`)
-)
+// A placeholder must end with a character that no name has, or rtu-7's prefix would cover rtu-70's.
+var openPlaceholder = regexp.MustCompile(`\{name\}([A-Za-z0-9_.{-]|$)`)
+
+// isName uses no compiled pattern, in which a flipped bit would shut clients out of a replica for good.
+func isName(name string) bool {
+	for i, c := range []byte(name) {
+		switch {
+		case 'a' <= c && c <= 'z', 'A' <= c && c <= 'Z', '0' <= c && c <= '9':
+		case i > 0 && (c == '_' || c == '.' || c == '-'):
+		default:
+			return false
+		}
+	}
+	return name != "" && len(name) <= 64
+}
 
 // CheckName refuses a name that could be taken for another, or could leave its place in a prefix.
 func CheckName(name string) error {
-	if !validName.MatchString(name) {
+	if !isName(name) {
 		return fmt.Errorf("%.80q cannot be a name: use up to 64 letters, digits, dots, dashes and underscores, and begin with a letter or digit", name)
 	}
 	return nil
