@@ -18,7 +18,7 @@
 //   - No error: it took effect exactly once, linearizably.
 //   - An [*UnknownOutcomeError]: a write that may or may not take effect. This
 //     happens when the caller or [Config.Timeout] gives up first, across a new epoch, or if
-//     a connection breaks while the group owes its clients over 128 MiB of responses.
+//     a connection breaks while the group owes its clients over 128 MiB of responses. See also [ErrLeaseEnding].
 //   - Any other error: it changed nothing, and never will. Only a [RenewLease] may still apply.
 //
 // Another call is another write. So a program that repeats an Add after an unknown

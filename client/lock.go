@@ -15,7 +15,7 @@ import (
 type LockOptions struct {
 	// TTL is how long the lock outlives a holder that dies. The default is 10 s.
 	TTL time.Duration
-	// Grace is how long to wait after a reset that lost data, which may have
+	// Grace is how long to wait after a new epoch, a blackout's too, which may have
 	// forgotten a holder that is still at work. It must be at least the longest
 	// TTL that anyone uses for this lock. The default is TTL.
 	Grace time.Duration

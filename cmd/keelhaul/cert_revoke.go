@@ -34,7 +34,8 @@ func (r *certRun) revokeCommand() *cobra.Command {
 		Short: "Withdraw clients' certificates, or a replica's",
 		Long: `Add clients to the signed list of revocations, and give the list to the running
 group, which ends their connections and watches. Their leases run out, but a named client's leases of
-over a minute that hold no key are revoked. Their other keys stay. It is safe to run again.
+over a minute that hold no key are revoked. Their other keys stay. It is safe to run again until you
+give that name a new certificate, which a further run would withdraw too.
 
 A name stands for all its certificates so far. That of an outside authority's client, such as
 rtu-7@outside, also stands for later ones, until "keelhaul cert readmit".

@@ -138,6 +138,6 @@ func join(out io.Writer, bundle *install.Bundle, start bool) error {
 	if err := install.Start(bundle.Name); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "Started keelhaul@%s. It serves once a majority of the group is up.\n", bundle.Name)
+	fmt.Fprintf(out, "Started keelhaul@%s. A new group serves once all its founders are up.\n", bundle.Name)
 	return nil
 }

@@ -39,7 +39,8 @@ func memberCommand() *cobra.Command {
 a name is free again once its member has been removed.
 
 These commands need the directory that init made, and the members' client ports. A change
-opens no epoch, and clients keep their certificates. If one is interrupted, run it again.`,
+opens no epoch, and clients keep their certificates. If one is interrupted, run it again.
+A step that the group has recorded cannot be taken back, so any later change completes it first.`,
 	}
 	command.PersistentFlags().StringVar(&r.dir, "dir", defaultDir, "the group's directory, with its authority")
 	command.PersistentFlags().DurationVar(&r.timeout, "timeout", time.Hour, "how long to wait for the group, and for a new member")

@@ -34,6 +34,7 @@ lock's time to live: if renewals fail, SIGTERM comes a tenth of it early, and
 SIGKILL just before the lock can run out. A --ttl under 3s can shorten the two seconds.
 A step that runs as another user, as through sudo, cannot be stopped unless this
 program runs as root: put sudo before "keelhaul lock", and not in the command.
+One that has just left its process group can escape too; see docs/LIMITS.md.
 
 A whole machine can always be paused for longer than that, so the command also
 gets $KEELHAUL_LOCK_TOKEN, which is higher for each holder than for the last:
@@ -64,7 +65,7 @@ have what the lock protects refuse a token below one that it has seen.`,
 		return err
 	})
 	command.Flags().DurationVar(&options.TTL, "ttl", defaultTTL, "how long the lock outlives a holder that dies")
-	command.Flags().DurationVar(&options.Grace, "grace", 0, "how long to wait after a reset that lost data: the longest --ttl that anyone uses (default: --ttl)")
+	command.Flags().DurationVar(&options.Grace, "grace", 0, "how long to wait after a blackout, a reset or a restore: the longest --ttl that anyone uses (default: --ttl)")
 	command.Flags().BoolVar(&noWait, "no-wait", false, "fail if the lock is held")
 	return command
 }
