@@ -174,7 +174,7 @@ func (t *meta) charged() int64 { return t.dataBytes + t.staged.dataBytes }
 func (m *Machine) status() *pb.StatusResponse {
 	return &pb.StatusResponse{
 		Keys:            m.meta.keys,
-		Leases:          m.meta.leases,
+		Leases:          m.clientsLeases(),
 		Sessions:        m.meta.sessions,
 		DataBytes:       m.meta.charged(),
 		ProducerBytes:   m.meta.producerBytes,

@@ -84,7 +84,7 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 	}
 	_, underWay := m.lease(restoreLease)
 	if r.OnlyIfEmpty {
-		if m.requireEmpty(underWay); m.failed() {
+		if m.requireEmpty(); m.failed() {
 			return nil
 		}
 	}
@@ -131,15 +131,21 @@ func (m *Machine) restore(r *pb.RestoreRequest) *pb.RestoreResponse {
 }
 
 // requireEmpty fails the request if a restore would delete anything. The lease of one that is under way does not count.
-func (m *Machine) requireEmpty(underWay bool) {
+func (m *Machine) requireEmpty() {
 	m.requireExact()
-	held := m.meta.leases
-	if underWay {
-		held--
-	}
-	if m.meta.keys != 0 || held != 0 || m.meta.producerBytes != 0 {
+	if m.meta.keys != 0 || m.clientsLeases() != 0 || m.meta.producerBytes != 0 {
 		m.fail(pb.Error_ERROR_NOT_EMPTY)
 	}
+}
+
+// clientsLeases counts all leases but that of a restore which is under way.
+func (m *Machine) clientsLeases() int64 {
+	if m.meta.restoring != 0 {
+		if _, underWay := m.lease(restoreLease); underWay {
+			return m.meta.leases - 1
+		}
+	}
+	return m.meta.leases
 }
 
 func (m *Machine) endRestoreLease() {
