@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
 // claim applies one, as a group does as soon as it has a lease.
@@ -53,6 +54,25 @@ func TestALargeLeaseEndsInOneRevision(t *testing.T) {
 		t.Fatalf("after revision %d, the index is %d, and %v is left", end, r.Index(), totals)
 	}
 	r.must(put("1/0009999", ""), grant(1, 5), backupOf(new(pb.BackupRequest)))
+}
+
+func TestKnownBugTheTrailTakesALargeRevocationForAnExpiry(t *testing.T) {
+	r := withLargeLease(t)
+	r.Time = func() *pb.AuditLabel { return &pb.AuditLabel{Millis: 30} }
+	r.by("root", 10, enable("1/0009999"))
+	r.by("ann", 20, &pb.LeaseRevokeRequest{Id: 1})
+	for range 1000 {
+		r.sweepOnce()
+	}
+	records := r.trail(auditOf("1/0009999", "", 11, 0))
+	if len(records) != 1 {
+		t.Fatal(records)
+	}
+	var wrong error
+	if records[0].Kind == pb.AuditKind_AUDIT_KIND_EXPIRE {
+		wrong = fmt.Errorf("ann revoked the lease, and the trail says %v", records[0])
+	}
+	knownbug.Shows(t, wrong)
 }
 
 // events reads history from a revision on, for as far as it is ready.
