@@ -9,6 +9,9 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | date | page | commit | outcome |
 | --- | --- | --- | --- |
 | | **The promises** | | |
+| 2027-01-09 | [A third test of the core](2027-01-09-a-third-test-of-the-core.md) | `3aab954` | No wrong answer in 463,263 calls. **Aimed tests found four losses beside late volumes** |
+| 2027-01-09 | [A third test of the clients](2027-01-09-a-third-test-of-the-clients.md) | `3aab954` | **Nine faults; one gave an election two leaders** |
+| 2027-01-09 | [A third test of the operator's tools](2027-01-09-a-third-test-of-the-operators-tools.md) | `3aab954` | No wrong answer in 155,547 calls. **Ten faults, of which none loses data** |
 | 2027-01-09 | [An independent test of the operator's tools](2027-01-09-an-independent-test-of-the-tools.md) | `21e03fb` | 196 changes of members lost nothing. **Twelve faults were found by aim** |
 | 2027-01-09 | [An independent test of the core](2027-01-09-an-independent-test-of-the-core.md) | `21e03fb` | No wrong answer in 656,415 calls. **Aimed tests found two losses after changes of members, and two faults in the timing of leases** |
 | 2027-01-09 | [An independent test of the clients](2027-01-09-an-independent-test-of-the-clients.md) | `21e03fb` | **Eight faults; two lose a controller's readings** |
