@@ -6,8 +6,8 @@
 
 **Cause.** An election reads the last key that is older than its own, and never looks for its own. If that was missing, the replica took the read for a plain one.
 
-**Fix.** Such a read fails with `FailedPrecondition` if it finds nobody ahead, no key has its revision, and that revision is from before the last loss.
+**Fix.** Such a read fails with `FailedPrecondition` if it finds nobody ahead, no key has its revision, and that revision is from before the last loss. It also fails behind other candidates if that revision may be lost: the same tester saw one wait for good behind its own earlier key.
 
-**Test.** `TestACandidateWhoseKeyALossTookDoesNotWin`.
+**Test.** `TestACandidateWhoseKeyALossTookDoesNotWaitBehindItsEarlierOne` and `TestACandidateWhoseKeyALossTookDoesNotWin`.
 
-**Cost.** A plain read of exactly that form gets the error too, in place of an empty result.
+**Cost.** An independent tester saw a plain read of that form fail after a harmless blackout. It is now answered, unless the prefix's first key is named after its lease, or the prefix is empty and an epoch may have lost that very revision: `TestAPlainReadForTheLastOlderKeyIsAnsweredAfterALoss`.

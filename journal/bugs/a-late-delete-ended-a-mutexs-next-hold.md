@@ -12,4 +12,4 @@ JSON has no ping, and a proxy for HTTP/2 answers it itself.
 
 **Test.** `TestAMutexsDeleteThatTheNetworkDelaysEndsNoLaterHold`.
 
-**Cost.** One more round trip to the client for each delete of a key that is named after its lease.
+**Cost.** One more round trip to the client for each delete of a key that is named after its lease. An independent tester saw the ping wait behind a large reply on a thin link. That Unlock timed out, as it did before, but it no longer freed the lock. We kept the fix, since the replica sees the same as with a late delete, and two holders are worse. `TestKnownBugAnUnlockWhosePingIsNotAnsweredFreesNothing` shows it. To spare the ping where the same connection made the hold has not been tried.

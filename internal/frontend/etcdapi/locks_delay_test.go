@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"testing"
@@ -12,6 +13,8 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
 // A heldSocket keeps back what is written to it, from the first write that has a key.
@@ -38,6 +41,22 @@ func (h *heldSocket) Write(data []byte) (int, error) {
 }
 
 func TestAMutexsDeleteThatTheNetworkDelaysEndsNoLaterHold(t *testing.T) {
+	if !outlivesAnUnconfirmedDelete(t, true) {
+		t.Error("the next hold has lost its key")
+	}
+}
+
+// The replica sees the same as in the test above.
+func TestKnownBugAnUnlockWhosePingIsNotAnsweredFreesNothing(t *testing.T) {
+	var wrong error
+	if outlivesAnUnconfirmedDelete(t, false) {
+		wrong = errors.New("the delete has arrived, and the lock is still taken")
+	}
+	knownbug.Shows(t, wrong)
+}
+
+// outlivesAnUnconfirmedDelete reports whether a mutex is held after a delete behind which nothing arrives.
+func outlivesAnUnconfirmedDelete(t *testing.T, locksAgain bool) bool {
 	t.Parallel()
 	b := newBackend(t)
 	ctx, client := stockClient(t, b)
@@ -53,11 +72,11 @@ func TestAMutexsDeleteThatTheNetworkDelaysEndsNoLaterHold(t *testing.T) {
 	unlocking, giveUp := context.WithCancel(ctx)
 	go keys.DeleteRange(unlocking, &pb.DeleteRangeRequest{Key: socket.key})
 	late := <-socket.first
-	giveUp()
-	must(0, mutex.Unlock(ctx)) // the retry
-	must(0, mutex.Lock(ctx))
-	must(socket.Conn.Write(late))
-	if time.Sleep(time.Second); !must(client.Txn(ctx).If(mutex.IsOwner()).Commit()).Succeeded {
-		t.Error("the next hold has lost its key")
+	if giveUp(); locksAgain {
+		must(0, mutex.Unlock(ctx)) // the retry
+		must(0, mutex.Lock(ctx))
 	}
+	must(socket.Conn.Write(late))
+	time.Sleep(time.Second)
+	return must(client.Txn(ctx).If(mutex.IsOwner()).Commit()).Succeeded
 }

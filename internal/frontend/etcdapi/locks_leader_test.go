@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -66,16 +67,44 @@ func TestABlackoutHoldsUpNoReadOfAnEarlierLeaderOrOfARegistration(t *testing.T) 
 	})
 }
 
+func TestAPlainReadForTheLastOlderKeyIsAnsweredAfterALoss(t *testing.T) {
+	play(t, func(s *scene) {
+		before := s.put("other", "")
+		s.group.RollCall(0)
+		must(0, s.awaitOlder(s.Context(), before))
+		s.put("x/job", "")
+		s.group.NewEpoch(true)
+		must(0, s.awaitOlder(s.Context(), before))
+	})
+}
+
 func TestACandidateWhoseKeyALossTookDoesNotWin(t *testing.T) {
 	for loss, lose := range losses {
 		play(t, func(s *scene) {
-			joined := must(s.Txn(s.Context(), recipe(1, false))).Header.Revision
-			s.release(1) // which stands for the loss of its key
+			kept := s.put("other", "")
 			lose(s.group)
-			if err := s.awaitOlder(s.Context(), joined); status.Code(err) != codes.FailedPrecondition {
+			if err := s.awaitOlder(s.Context(), kept+1); status.Code(err) != codes.FailedPrecondition {
 				s.Errorf("after %s its read got %v", loss, err)
 			}
 			must(0, s.awaitOlder(s.Context(), s.put("other", "")))
+			must(s.Txn(s.Context(), recipe(s.briefLease(), false)))
+			if err := s.awaitOlder(s.Context(), kept); status.Code(err) != codes.FailedPrecondition {
+				s.Errorf("after %s, one whose key has gone to the back got %v", loss, err)
+			}
+		})
+	}
+}
+
+func TestACandidateWhoseKeyALossTookDoesNotWaitBehindItsEarlierOne(t *testing.T) {
+	for loss, lose := range losses {
+		play(t, func(s *scene) {
+			earlier := s.enterByRecipe(1).won.Leader.Rev
+			lose(s.group)
+			ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+			defer cancel()
+			if err := s.awaitOlder(ctx, earlier+2); status.Code(err) != codes.FailedPrecondition {
+				s.Errorf("after %s its read got %v", loss, err)
+			}
 		})
 	}
 }

@@ -169,5 +169,17 @@ func TestStockMutexThatLocksAgainAfterALossKeepsItsKeyWhileOthersWait(t *testing
 // isNoted reports whether a recipe has been seen to wait.
 func isNoted(ctx context.Context, b backend.Backend) bool {
 	all := &v1.Request{Op: &v1.Request_Range{Range: &v1.RangeRequest{Key: []byte("x/"), RangeEnd: []byte("x0"), QueuedAt: true}}}
-	return slices.ContainsFunc(must(backend.Ask(ctx, b, all)).GetRange().Kvs, func(kv *v1.KeyValue) bool { return kv.QueuedAt != 0 })
+	return slices.ContainsFunc(must(backend.Ask(ctx, b, all)).GetRange().Kvs, func(kv *v1.KeyValue) bool { return kv.QueuedAt > 1 })
+}
+
+// A restore tells a holder that it has lost its key only if that has a note.
+func TestEveryWayIntoAQueueNotesItsKey(t *testing.T) {
+	for name, enter := range entrances {
+		play(t, func(s *scene) {
+			own := &v1.RangeRequest{Key: enter(s, 1).won.Leader.Key, QueuedAt: true}
+			if must(backend.Ask(s.Context(), s.group, &v1.Request{Op: &v1.Request_Range{Range: own}})).GetRange().Kvs[0].QueuedAt == 0 {
+				s.Error(name, "does not")
+			}
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -68,11 +69,10 @@ func (q Queues) tryAwait(ctx context.Context, p *Place) (*v1.Response, error) {
 		// An election does not look for its own key.
 		if p.Lease != 0 { // it has gone while this read waited
 			return nil, v1.Error_ERROR_KEY_NOT_FOUND
-		} else if len(found) > 0 || waits {
+		} else if len(found) > 0 {
 			return response, nil
 		}
-		loss, err := q.lastLoss(ctx, response.Header.Epoch)
-		if err != nil || p.revision > 0 && p.revision <= loss {
+		if lost, err := q.mayHaveLost(ctx, p, response.Header.Epoch, waits); err != nil || lost {
 			return nil, cmp.Or(err, ErrStaleToken)
 		}
 		return response, nil
@@ -84,7 +84,7 @@ func (q Queues) tryAwait(ctx context.Context, p *Place) (*v1.Response, error) {
 	case err != nil:
 	case noted == 0 && stale:
 		err = cmp.Or(q.note(ctx, p, beforeAnyLoss), ErrStaleToken)
-	case noted == 0 && waits:
+	case noted <= beforeAnyLoss && waits && !stale:
 		err = q.note(ctx, p, before.Kvs[0].CreateRevision)
 	case noted == 0:
 		err = q.note(ctx, p, beforeAnyLoss)
@@ -106,6 +106,29 @@ func (q Queues) tryAwait(ctx context.Context, p *Place) (*v1.Response, error) {
 		return nil, nil
 	}
 	return response, nil
+}
+
+// mayHaveLost reports whether a loss may be why no key has a place's revision. A roll call can have lost only one in its gap.
+// But the key may have gone to the back since, so it never wins in a queue that is in use.
+func (q Queues) mayHaveLost(ctx context.Context, p *Place, epoch uint64, waits bool) (bool, error) {
+	if epoch == 1 {
+		return false, nil
+	}
+	revision := uint64(p.revision)
+	response, err := q.epochs(ctx, nil)
+	if err != nil || revision > response.GetEpochs().LastLoss() {
+		return false, err
+	}
+	lost := slices.ContainsFunc(response.GetEpochs().Epochs, func(e *v1.Epoch) bool {
+		return revision <= e.Index && (!e.RollCall || revision > e.PreviousIndex)
+	})
+	front, err := q.read(ctx, func() *v1.RangeRequest { return Front(p.Name) })
+	if front == nil {
+		return lost, err
+	}
+	inDecimal := fmt.Appendf(nil, "%s/%d", p.Name, front.Lease) // as Node's election has it
+	inUse := bytes.HasPrefix(front.Key, Stem(p.Name, front.Lease)) || bytes.Equal(front.Key, inDecimal)
+	return inUse && (lost || !waits), nil
 }
 
 // vouch notes that the second key of a queue has waited throughout a loss: a transaction would have renewed it.

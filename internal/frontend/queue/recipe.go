@@ -68,7 +68,7 @@ func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (r
 	if err := q.awaitGrace(ctx, p); err != nil {
 		return nil, nil, err
 	}
-	if response, err = q.do(ctx, func() *v1.Request { return request }); err != nil {
+	if response, err = q.do(ctx, func() *v1.Request { return p.withNote(request) }); err != nil {
 		return nil, nil, err
 	} else if response.GetTxn().GetSucceeded() {
 		return response, response, nil
@@ -91,6 +91,16 @@ func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (r
 		return response, r.put, err
 	}
 	return response, nil, nil
+}
+
+// withNote returns a recipe's transaction, whose put notes that its key is a place if that is known.
+func (p *Place) withNote(request *v1.Request) *v1.Request {
+	if p.mayBePlain {
+		return request
+	}
+	noted := proto.CloneOf(request)
+	noted.GetTxn().Success[0].GetPut().QueuedAt = beforeAnyLoss
+	return noted
 }
 
 // recognize returns errRejoin if a key that may be plain has been noted as a place.
