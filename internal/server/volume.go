@@ -29,7 +29,7 @@ func watchVolumes(c *config.Config) *volumes.Watch {
 // guardFiles has a replica's files give an error while one of its volumes is missing, and be claimed only once none is.
 func (s *server) guardFiles(files *replica.Config) {
 	s.volumes = watchVolumes(s.config)
-	s.makeshift.check = s.volumes.Check
+	s.makeshift.check, s.volumes.Outruns = s.volumes.Check, s.outrunsFiles
 	for _, directory := range []*disk.Dir{&files.Log, &files.Marks, &files.Checkpoints, &files.Superseded} {
 		*directory = s.makeshift.guard(*directory)
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -402,4 +403,46 @@ func TestVolumesThatComeUnderRunningReplicasHaveTheirHistoriesSetAside(t *testin
 		agree(t, group...)
 	}
 	group[0].has("meanwhile", "v")
+}
+
+func TestOlderCopiesThatAreMountedUnderRunningReplicasCostNoWrite(t *testing.T) {
+	if slow.Test(t); mayMount(t) {
+		must(t, mountOlderCopies(t, func([]*member) {}))
+	}
+}
+
+func TestOlderCopiesFromBeforeABlackoutCostNoWriteEither(t *testing.T) {
+	if slow.Test(t); mayMount(t) {
+		must(t, mountOlderCopies(t, func(group []*member) { powerOff(group...); start(group...); agree(t, group...) }))
+	}
+}
+
+// mountOlderCopies fails if that costs a write that was made after they were.
+func mountOlderCopies(t *testing.T, meanwhile func([]*member)) error {
+	group, volumes := startOnVolumes(t)
+	defer stop(group...)
+	group[0].put("k", "old")
+	agree(t, group...)
+	var copies []volume
+	for _, v := range volumes {
+		fresh := t.TempDir()
+		must(t, syscall.Mount("none", fresh, "tmpfs", 0, ""))
+		defer volume{t, "", fresh}.unmount()
+		eventually(t, func(context.Context) error { return exec.Command("cp", "-a", v.disk+"/.", fresh).Run() })
+		copies = append(copies, volume{t, fresh, v.point})
+	}
+	meanwhile(group)
+	group[0].put("k", "new")
+	agree(t, group...)
+	for _, v := range copies {
+		v.mount()
+		defer v.unmount()
+	}
+	time.Sleep(3 * reviewInterval)
+	agree(t, group...)
+	got, err := group[0].native().Get(t.Context(), "k")
+	if err == nil && string(got.Value()) != "new" {
+		err = fmt.Errorf("the key holds %q", got.Value())
+	}
+	return err
 }

@@ -7,7 +7,7 @@ After a blackout the replicas started first, and served the old files.
 
 **Cause.** The list counted only for a path that did not exist.
 
-**Fix.** It counts for any path.
+**Fix.** It counts for any path. A tester followed the advice to mount the volume, and so hid the only data. So the replica now says that a mount would hide its files.
 
 **Test.** `TestFilesUnderAListedMountPointDoNotEndTheWait`.
 

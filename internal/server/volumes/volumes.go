@@ -75,6 +75,10 @@ func (r record) displaced() bool {
 // Restored: one that fails its checksums is none, and [Watch.Renew] writes it again. A false one that passes
 // them is like a volume that never comes back: see [Watch.GiveUp].
 type Watch struct {
+	// Outruns, if set, reports whether the running replica has all that the files at its paths hold. They are then an older
+	// copy, and a start on them would give up the later writes.
+	Outruns func() bool
+
 	config *config.Config
 	paths  []string
 	locate func(path string) mount
@@ -85,6 +89,8 @@ type Watch struct {
 	passed []fs.FileInfo
 	// used is the volume of each path at that time.
 	used []volume
+	// ended is set once it has given [ErrChanged].
+	ended bool
 }
 
 // New returns a watch of a replica's mark and data directory, and of some directories in that.
@@ -112,10 +118,14 @@ func (w *Watch) Check() error {
 		return err
 	}
 	var now []volume
+	var changed bool
 	for i, path := range w.paths {
 		if now = append(now, w.volumeAt(path, found[i])); i < len(w.used) && now[i].differsFrom(w.used[i]) && mayHaveFiles(path) {
-			return ErrChanged
+			changed = true
 		}
+	}
+	if w.ended = w.ended || changed && (w.Outruns == nil || !w.Outruns()); w.ended {
+		return ErrChanged
 	}
 	w.passed, w.used = found, now
 	return nil
@@ -203,6 +213,9 @@ func (w *Watch) survey() *survey {
 	for i, was := range expected {
 		path, found := w.paths[i], s.now[i].Mount
 		elsewhere, cure := was.covers(path, found), "mount the volume that was at %s, or if it is gone for good"
+		if s.kept.record == nil && elsewhere && mayHaveFiles(path) {
+			cure = "perhaps, since it has files below %s, which is not mounted; a mount would hide them, so if they are its latest, copy them to the volume first, or else"
+		}
 		if was.GivenUp {
 			elsewhere = was.Path == path && found != was.Instead
 			cure = "it last ran without the volume at %s, so bring back what was there instead, as by unmounting that volume, or if those files are gone for good"

@@ -212,7 +212,7 @@ func TestFilesUnderAListedMountPointDoNotEndTheWait(t *testing.T) {
 	m := newMachine(t)
 	clear(m.mounts)
 	must(0, errors.Join(os.Remove(m.VolumesRecord()), os.WriteFile(m.home+"/fstab", []byte("/dev/sdb "+m.disk+" ext4"), 0o600)))
-	if err := m.start(); !errors.Is(err, ErrMissing) {
+	if err := m.start(); !errors.Is(err, ErrMissing) || !strings.Contains(err.Error(), "a mount would hide them") {
 		t.Errorf("it starts with %v", err)
 	}
 }
