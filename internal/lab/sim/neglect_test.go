@@ -24,20 +24,29 @@ func (g *stage) CutLinks(n *node, others ...*node) {
 // Until the lead has moved they count too few voters. But the server refuses requests in doubt,
 // and otherwise passes them to the seats that are ahead.
 func TestReplicaThatBootsBehindADeadLinkToTheLeaderIsNotInDoubt(t *testing.T) {
-	story := func(g *stage) {
+	orders := map[string]bool{"together": true, "one at a time": false}
+	story := func(g *stage, together bool) {
 		g.Put("feeder/7")
 		cast := g.Cast()
 		booted := cast[g.majority():]
 		g.CutLinks(cast[0], booted...)
 		g.checker.away = seatsOf(booted...)
-		g.PowerCycle(booted...)
 		refuses := func(n *node) bool {
 			view := n.view()
 			return view.State == consensus.StateDoubt || view.Leader == protocol.Ballot{} && view.Ahead&view.Willing == 0
 		}
 		someRefuse := func() bool { return slices.ContainsFunc(booted, refuses) }
+		if together {
+			g.PowerCycle(booted...)
+		} else {
+			reboot(booted[0])
+			for _, n := range booted[1:] {
+				g.after(5*time.Second, func() { reboot(n) })
+			}
+		}
 		g.Run(2 * time.Second)
-		g.Demand(!g.RunUntil(4*time.Second, someRefuse), "they refuse requests that %v would serve", cast[0])
+		early := func() bool { return refuses(booted[0]) || together && someRefuse() }
+		g.Demand(!g.RunUntil(4*time.Second, early), "they refuse requests that %v would serve", cast[0])
 		g.Run(time.Second) // the election
 		g.Demand(!g.RunUntil(20*time.Second, someRefuse), "they refuse requests")
 		g.Heal()
@@ -45,8 +54,8 @@ func TestReplicaThatBootsBehindADeadLinkToTheLeaderIsNotInDoubt(t *testing.T) {
 		g.KeptItsEpoch()
 	}
 	t.Parallel()
-	t.Run("of three", func(t *testing.T) { tell(t, Options{Replicas: 3}, story) })
-	t.Run("of five", func(t *testing.T) { tell(t, Options{Replicas: 5}, story) })
+	t.Run("of three", func(t *testing.T) { variants(t, Options{Replicas: 3}, orders, story) })
+	t.Run("of five", func(t *testing.T) { variants(t, Options{Replicas: 5}, orders, story) })
 }
 
 func TestReplicaThatBootsBehindADeadLinkToTheLeaderGetsItsVote(t *testing.T) {

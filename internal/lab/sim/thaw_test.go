@@ -176,6 +176,13 @@ func TestFrozenMachinesKeepTheirVotesIfTheyHearEnoughPeers(t *testing.T) {
 }
 
 func TestBareMajorityTakesNoOtherFaultForAResumption(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{0, 2 * time.Second} {
+		t.Run(fmt.Sprint("after ", after), func(t *testing.T) { strikeABareMajority(t, after) })
+	}
+}
+
+func strikeABareMajority(t *testing.T, after time.Duration) {
 	variants(t, Options{Replicas: 3}, map[string]func(*stage, []*node){
 		"a process is paused": func(g *stage, cast []*node) {
 			cast[1].paused = true
@@ -220,7 +227,9 @@ func TestBareMajorityTakesNoOtherFaultForAResumption(t *testing.T) {
 	}, func(g *stage, fault func(*stage, []*node)) {
 		cast := g.Cast()
 		g.CutOff(cast[2])
-		g.Run(2 * time.Second)
+		if after > 0 {
+			g.Run(after)
+		}
 		fault(g, cast)
 		g.Run(5 * time.Second)
 		g.ConvergesWithin(time.Second)
