@@ -36,7 +36,7 @@ type neglect struct {
 	straggles bool
 }
 
-const spentTimeout = 2 * neglectTimeout
+const spentTimeout = 3600 * oneSecond
 
 // content reports whether there is a leader that is alive and does its work.
 func (g *neglect) content(leader *leaderWatch) bool {
@@ -107,8 +107,11 @@ func (g *neglect) tickWriters(env *environment, in *inbox, best *Entry, own *out
 		run(&g.passedOver[seat], &passedOver, has(waits))
 		run(&g.orderable[seat], &orderable, has(isNext))
 		run(&g.served[seat], &served, last != g.ordered[seat] && seat != best.Certificate.Ballot.Seat)
-		run(&g.spent[seat], &spent, (passedOver|orderable).Has(seat) && g.spent[seat] > 0)
-		g.ordered[seat] = last
+		if g.spent[seat].down(spentTimeout); g.spent[seat] > 0 {
+			if spent = spent.With(seat); (passedOver | orderable).Has(seat) {
+				g.spent[seat] = spentTimeout
+			}
+		}
 	}
 	return env.isMajority(passedOver) || (orderable&^spent).Count() > (served&^passedOver&^orderable).Count()
 }

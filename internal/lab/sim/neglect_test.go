@@ -141,3 +141,25 @@ func TestLeaderOnAThinLinkGivesWayIfOnlyAMinorityWrites(t *testing.T) {
 	t.Run("of three", func(t *testing.T) { variants(t, Options{Replicas: 3}, plots, story) })
 	t.Run("of five", func(t *testing.T) { variants(t, Options{Replicas: 5}, plots, story) })
 }
+
+func TestWriterWhoseBurstsAreLateAtEveryLeaderDeposesOnlyOne(t *testing.T) {
+	slow.Test(t)
+	tell(t, Options{Replicas: 3}, func(g *stage) {
+		writer := g.Cast()[1]
+		g.network.tamper = func(_, to *node, message protocol.Message) protocol.Message {
+			if is[*protocol.Batch](message) && to == g.leader() {
+				return nil
+			}
+			return message
+		}
+		for range 3 {
+			for range 100 {
+				g.put(writer, "load")
+				g.Run(100 * time.Millisecond)
+			}
+			g.Run(20 * time.Second)
+		}
+		g.ChangedLeader(1)
+		g.Heal()
+	})
+}
