@@ -434,7 +434,12 @@ func TestARestoreEndsTheRenewalsOfAHolderWhoseKeyItDrops(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
 		c := connect(t, g)
 		grant := func() LeaseID { return do(t, c, GrantLease(time.Minute)).Lease }
-		join := func(name string, lease LeaseID) { do(t, c, Put(name+"/"+lease.String(), nil).WithLease(lease)) }
+		join := func(name string, lease LeaseID) {
+			put := &pb.PutRequest{Key: []byte(name + "/" + lease.String()), Lease: int64(lease), QueuedAt: 1}
+			if _, err := c.Ask(t.Context(), &pb.Request{Op: &pb.Request_Put{Put: put}}); err != nil {
+				t.Fatal(err)
+			}
+		}
 		holder, waiter, kept := grant(), grant(), grant()
 		join("old", kept)
 		join("other", holder)
@@ -442,7 +447,7 @@ func TestARestoreEndsTheRenewalsOfAHolderWhoseKeyItDrops(t *testing.T) {
 		join("new", holder)
 		join("new", waiter)
 		join("old", waiter)
-		do(t, c, Put("services/"+kept.String(), []byte("its address")).WithLease(kept))
+		do(t, c, Put("services/"+kept.String(), nil).WithLease(kept))
 		for range 2 {
 			restore(t, c, g, summary, bytes.NewBuffer(file.Bytes()))
 			if _, err := c.Do(t.Context(), RenewLease(holder)); !errors.Is(err, ErrLeaseNotFound) {

@@ -16,9 +16,6 @@ import (
 // longestGrace is in seconds. No operator can cut a grace short, so a TTL of years must not count in full.
 const longestGrace = 3600
 
-// leastDrawnID is below nearly all IDs that the group chooses, and above those that people do.
-const leastDrawnID = 1 << 40
-
 // queueOf returns NAME if an attachment's key is NAME/LEASE, with or without the nonce that package queue adds.
 func queueOf(attachment []byte) (name []byte, lease int64, ok bool) {
 	if len(attachment) <= 1+8 {
@@ -50,10 +47,8 @@ func (m *Machine) deposeForgotten() {
 		if _, kept := m.store.Get(m.key(stagedAttachments, stored[1:])); kept {
 			continue
 		}
-		// A service may register under such a key too. Only a mutex that never waited has no note.
-		found := m.current(stored[1+8:])
-		holds, mayBeMutex := found.created == first[string(name)], len(found.value) == 0 && id >= leastDrawnID
-		if note, _ := m.store.Get(stored); holds && (mayBeMutex || len(note) > 0) {
+		// A service may register under such a key too, but that has no note.
+		if note, _ := m.store.Get(stored); len(note) > 0 && m.current(stored[1+8:]).created == first[string(name)] {
 			m.deposeStaged(id)
 		}
 	}

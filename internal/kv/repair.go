@@ -32,7 +32,7 @@ func (m *Machine) repairLeases() (dropped []merkle.Range) {
 			continue
 		}
 		m.countLease(l.owner, +1)
-		m.saveLease(lastNumber(key), lease{ttl: l.ttl, renewal: m.meta.nextSerial(), owner: l.owner})
+		m.saveLease(lastNumber(key), lease{ttl: l.ttl, renewal: m.meta.nextSerial(), owner: l.owner, deposed: l.deposed})
 	}
 	return dropped
 }

@@ -6,7 +6,7 @@
 
 **Cause.** A stock client watches only its renewals.
 
-**Fix.** The restore marks each lease whose key was the first of a queue and is dropped. That lease keeps its whole TTL, but its renewals fail. The next holder waits out that TTL already. A key counts if it has a note, or if it is empty and on a lease whose ID the group chose, as a mutex's is. The restore's first step asks for this, so earlier logs replay as they did.
+**Fix.** The restore marks each lease whose key was the first of a queue and is dropped. That lease keeps its whole TTL, but its renewals fail. The next holder waits out that TTL already. A key counts only if it has a note, which every stock way into a queue now makes. At first an empty value counted too, and an independent tester saw that end the lease of a plain registration. The restore's first step asks for this, so earlier logs replay as they did.
 
 We rejected keeping the lock shut for as long as the lease lives: a client whose fence fails may never unlock. Other losses [do not know the holder](../impossible/know-who-held-a-lock-in-lost-writes.md).
 
