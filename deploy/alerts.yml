@@ -14,13 +14,13 @@ groups:
         expr: max by (job) (keelhaul_last_reset_epoch and keelhaul_serving == 1)
 
       # No replica can tell a majority of old disks from a harmless blackout, but Prometheus remembers what was confirmed.
-      # The first rule must come before the second, so that it sees only earlier evaluations. It takes their highest index, since old disks show a lower one.
+      # The first rule must come before the second, so that it sees the index of the last evaluation. A replica that does not serve may show an old one.
       - record: job_epoch:keelhaul_lost_after_index:max
         expr: >-
-          max by (job, epoch) (keelhaul_roll_call_kept_index) < on (job) group_left () max_over_time(job:keelhaul_confirmed_index:max[7d])
-          and max by (job, epoch) (keelhaul_roll_call_opened_index) > on (job) group_left () max_over_time(job:keelhaul_confirmed_index:max[7d])
+          max by (job, epoch) (keelhaul_roll_call_kept_index) < on (job) group_left () last_over_time(job:keelhaul_confirmed_index:max[7d])
+          and max by (job, epoch) (keelhaul_roll_call_opened_index) > on (job) group_left () last_over_time(job:keelhaul_confirmed_index:max[7d])
       - record: job:keelhaul_confirmed_index:max
-        expr: max by (job) (keelhaul_confirmed_index)
+        expr: max by (job) (keelhaul_confirmed_index and keelhaul_serving == 1)
 
       # increase() sees a restart only if the counter falls, so it misses what each process counts before its first scrape.
       # These counters are multiplied by 0 for a process's first two minutes, so that every restart is a fall.

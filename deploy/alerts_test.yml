@@ -161,6 +161,15 @@ tests:
       - { series: 'keelhaul_confirmed_index{job="keelhaul-slow", instance="r1"}', values: 100+10x9 stale _x49 150x9 9000+10x60 }
       - { series: 'keelhaul_roll_call_kept_index{job="keelhaul-slow", instance="r1", epoch="7"}', values: _x70 150x60 }
       - { series: 'keelhaul_roll_call_opened_index{job="keelhaul-slow", instance="r1", epoch="7"}', values: _x70 9000x60 }
+      # This group is made anew after five minutes.
+      - { series: 'keelhaul_confirmed_index{job="keelhaul-anew", instance="r1"}', values: 100+10x4 2x4 stale _x59 9000+10x60 }
+      - { series: 'keelhaul_roll_call_kept_index{job="keelhaul-anew", instance="r1", epoch="7"}', values: _x70 2x60 }
+      - { series: 'keelhaul_roll_call_opened_index{job="keelhaul-anew", instance="r1", epoch="7"}', values: _x70 9000x60 }
+      - { series: 'keelhaul_serving{job="keelhaul-old", instance="r1"}', values: 1x9 stale _x59 1x60 }
+      - { series: 'keelhaul_serving{job="keelhaul-slow", instance="r1"}', values: 1x9 stale _x59 1x60 }
+      - { series: 'keelhaul_serving{job="keelhaul-anew", instance="r1"}', values: 1x9 stale _x59 1x60 }
+      - { series: 'keelhaul_serving{job="keelhaul-idle", instance="r1"}', values: 1x9 stale _x59 1x60 }
+      - { series: 'keelhaul_serving{job="keelhaul-busy", instance="r1"}', values: 1x9 stale _x59 1x60 }
       - { series: 'keelhaul_confirmed_index{job="keelhaul-idle", instance="r1"}', values: 100+10x9 stale _x59 9000+10x60 }
       - { series: 'keelhaul_roll_call_kept_index{job="keelhaul-idle", instance="r1", epoch="7"}', values: _x70 190x60 }
       - { series: 'keelhaul_roll_call_opened_index{job="keelhaul-idle", instance="r1", epoch="7"}', values: _x70 9000x60 }

@@ -6,8 +6,8 @@
 
 **Cause.** The rule compared with the last index that was scraped. Replicas that waited for the roll call showed their older one.
 
-**Fix.** It compares with the highest of the last seven days.
+**Fix.** Only replicas that serve count. Our first fix took the highest index of seven days, and an independent tester saw that page for a group that had been made anew.
 
-**Test.** The job `keelhaul-slow` in `deploy/alerts_test.yml`.
+**Test.** The jobs `keelhaul-slow` and `keelhaul-anew` in `deploy/alerts_test.yml`.
 
-**Cost.** A new group with lower revisions should get a new job's name, or this alert is blind to it for seven days.
+**Cost.** None.
