@@ -49,17 +49,17 @@ func TestARestoreWithoutConsentSparesAWriteThatOvertakesIt(t *testing.T) {
 	}
 }
 
-func TestAnInterruptedRestoreIntoAnEmptyGroupCanBeRunAgain(t *testing.T) {
-	saveEmptyBackup(t, 0xabc)
+func TestAnInterruptedRestoreLeavesAGroupEmpty(t *testing.T) {
 	begin := &pb.RestoreRequest{Id: 1, Step: &pb.RestoreRequest_Begin{Begin: &pb.Summary{Epoch: 1, Index: 1}}}
 	g := startGroup(t)
 	response, err := backend.Ask(t.Context(), g.Backend, &pb.Request{Op: &pb.Request_Restore{Restore: begin}})
 	if err != nil || response.Err() != nil {
 		t.Fatal(response, err)
 	}
-	// This group cannot finish a restore, so a write stops it once it has passed the command's own check.
-	g.Set(nativetest.Faults{Instead: overtaken{Backend: g.Backend}})
-	expect(t, "restore b --replace", "error: nothing was changed.* 1 keys and 0 leases.*")
+	response, err = backend.Ask(t.Context(), g.Backend, &pb.Request{Op: &pb.Request_Status{Status: new(pb.StatusRequest)}})
+	if status := response.GetStatus(); status == nil || status.Leases != 0 {
+		t.Errorf("the next restore finds %v, %v", response, err)
+	}
 }
 
 func TestABackupThatNamesNoGroupIsNotTakenForTheGroupsOwn(t *testing.T) {

@@ -8,6 +8,6 @@
 
 **Fix.** The status counts only clients' leases, as the state machine's own check did.
 
-**Test.** `TestAnInterruptedRestoreIntoAnEmptyGroupCanBeRunAgain` in `internal/cli`.
+**Test.** `TestAnInterruptedRestoreLeavesAGroupEmpty` in `internal/cli`.
 
 **Cost.** None.
