@@ -9,6 +9,8 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | date | page | commit | outcome |
 | --- | --- | --- | --- |
 | | **The promises** | | |
+| 2027-01-09 | [Attempts to break the fourth fixes to the core](2027-01-09-attempts-to-break-the-fourth-fixes-to-the-core.md) | `4cfc60f` | **Three regressions, of which two lost writes** |
+| 2027-01-09 | [Attempts to break the third fixes to locks and tools](2027-01-09-attempts-to-break-the-third-fixes-to-locks-and-tools.md) | `4cfc60f` | **Four regressions, and one fix that was not whole** |
 | 2027-01-09 | [A third test of the core](2027-01-09-a-third-test-of-the-core.md) | `3aab954` | No wrong answer in 463,263 calls. **Aimed tests found four losses beside late volumes** |
 | 2027-01-09 | [A third test of the clients](2027-01-09-a-third-test-of-the-clients.md) | `3aab954` | **Nine faults; one gave an election two leaders** |
 | 2027-01-09 | [A third test of the operator's tools](2027-01-09-a-third-test-of-the-operators-tools.md) | `3aab954` | No wrong answer in 155,547 calls. **Ten faults, of which none loses data** |
@@ -67,6 +69,7 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | 2027-01-09 | [Attempts on the fixes to clients and tools](2027-01-09-attempts-on-the-fixes-to-clients-and-tools.md) | `2fffc2b` | Two fixes were incomplete, and one gave a false alarm |
 | 2027-01-09 | [Attempts on the second fixes to locks](2027-01-09-attempts-on-the-second-fixes-to-locks.md) | `2fffc2b`, `cfa409b` | **Eight faults,** most of them caused by the fixes |
 | 2027-01-09 | [Attempts on the second fixes to the core](2027-01-09-attempts-on-the-second-fixes-to-the-core.md) | `2fffc2b` | **Seven finds,** most of them caused by the fixes |
+| 2027-01-09 | [What the fixes of format 6 cost](2027-01-09-the-cost-of-format-6.md) | `4cfc60f` | 2 ms of p99; with four of nine paused, 12 ms of the median |
 | 2027-01-09 | [What the fixes of format 5 cost](2027-01-09-the-cost-of-format-5.md) | `060737c` | 1 to 2% more processor time |
 | 2027-01-09 | [Attempts on the fixes to the front end](2027-01-09-attempts-on-the-fixes-to-the-front-end.md) | `060737c` | One regression; no false alarm in 5,001 odd requests |
 | 2027-01-09 | [Attempts on the third fixes to the core](2027-01-09-attempts-on-the-third-fixes-to-the-core.md) | `4594060` | No loss in 57,807 answers; one limit of the simulator is looser |
