@@ -65,17 +65,30 @@ func (s *storm) goOn(dead []*node) {
 		s.blow(s.between(0, 2*time.Second))
 		s.abate(dead)
 	}
-	// Packets of the dead may still have been on their way, and each is a sign of life for 5 s.
-	s.RunUntil(5*time.Second, func() bool { return s.leader() != nil })
-	_, inDoubt := s.converge()
-	if inDoubt && slices.ContainsFunc(s.nodes, func(n *node) bool { return n.view().Impasse.ClocksDisputed }) {
-		s.tell("run", "the operator sets the clocks, as the command says")
-		for _, n := range s.nodes {
-			n.clockOffset = 0
-		}
-		_, inDoubt = s.converge()
-	}
-	if inDoubt {
+	if s.staysInDoubt() {
 		s.fail("the group is in doubt despite an order: %s", s.describe())
 	}
+}
+
+// staysInDoubt judges a group that is being ordered to go on, from the end of its faults.
+func (g *Group) staysInDoubt() bool {
+	led := func() bool { return g.leader() != nil }
+	// A wait for the clocks counts from a start or from the loss of the leader, and both are past.
+	latest := g.now + clockGrace + 3*time.Second
+	// Packets of the dead may still have been on their way, and each is a sign of life for 5 s.
+	g.RunUntil(5*time.Second, led)
+	awaitsClocks := slices.ContainsFunc(g.nodes, func(n *node) bool { return n.up() && n.waitForClocks() > 0 })
+	_, inDoubt := g.converge()
+	switch {
+	case !inDoubt:
+	case slices.ContainsFunc(g.nodes, func(n *node) bool { return n.view().Impasse.ClocksDisputed }):
+		g.tell("run", "the operator sets the clocks, as the command says")
+		for _, n := range g.nodes {
+			n.clockOffset = 0
+		}
+		_, inDoubt = g.converge()
+	case awaitsClocks && g.now < latest && g.RunUntil(latest-g.now, led):
+		_, inDoubt = g.converge()
+	}
+	return inDoubt
 }

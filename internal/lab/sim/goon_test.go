@@ -242,3 +242,30 @@ func TestGoOnWaitsForClocksThatWouldLowerTheEpoch(t *testing.T) {
 		g.Lifted(g.Resets()[0])
 	})
 }
+
+// An order does not cut short the wait for clocks that are unset. The campaigns' judge allows for that wait, and for no other.
+func TestTheJudgeOfOrdersAllowsOnlyForTheWaitForClocks(t *testing.T) {
+	type order struct {
+		clock protocol.Time
+		// ignored is how long the order has no effect.
+		ignored time.Duration
+		fails   bool
+	}
+	variants(t, Options{Replicas: 3}, map[string]order{
+		"obeyed on unset clocks":   {0, 0, false},
+		"obeyed on right clocks":   {dawn + day, 0, false},
+		"14s late on unset clocks": {0, 14 * time.Second, true},
+		"9s late on right clocks":  {dawn + day, 9 * time.Second, true},
+	}, func(g *stage, o order) {
+		put, dead := g.Put("feeder/7"), g.nodes[0]
+		g.Blackout(dead)
+		g.SetClocks(o.clock)
+		g.Start(g.nodes[1:]...)
+		g.after(o.ignored, func() { g.keepOrdering(seatsOf(dead), g.nodes...) })
+		fails := g.staysInDoubt()
+		g.Demand(fails == o.fails, "the judge says that the group stays in doubt: %v", fails)
+		g.ConvergesWithin(3 * time.Second)
+		g.Reads(put)
+		g.KeptItsHistory(1)
+	})
+}
