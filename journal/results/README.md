@@ -10,6 +10,7 @@ Three pages sum up the runs until `ad3443f`: [the 77 promises](2027-01-07-the-77
 | --- | --- | --- | --- |
 | | **The promises** | | |
 | 2027-01-09 | [Attempts to break the fourth fixes to the core](2027-01-09-attempts-to-break-the-fourth-fixes-to-the-core.md) | `4cfc60f` | **Three regressions, of which two lost writes** |
+| 2027-01-09 | [Attempts to break the second fixes to the front end](2027-01-09-attempts-to-break-the-second-fixes-to-the-front-end.md) | `8c5499d` | No fault, but most of the fixes were only read |
 | 2027-01-09 | [Attempts to break the third fixes to locks and tools](2027-01-09-attempts-to-break-the-third-fixes-to-locks-and-tools.md) | `4cfc60f` | **Four regressions, and one fix that was not whole** |
 | 2027-01-09 | [A third test of the core](2027-01-09-a-third-test-of-the-core.md) | `3aab954` | No wrong answer in 463,263 calls. **Aimed tests found four losses beside late volumes** |
 | 2027-01-09 | [A third test of the clients](2027-01-09-a-third-test-of-the-clients.md) | `3aab954` | **Nine faults; one gave an election two leaders** |
