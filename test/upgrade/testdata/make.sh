@@ -1,5 +1,5 @@
 #!/bin/sh
-# Makes the archives of a format with its last program: make.sh 5 3aab954. Those of formats 2 to 4 are ad3443f, 776f9d9 and 5f26434.
+# Makes the archives of a format with its last program: make.sh 6 00e228b. Those of formats 2 to 5 are ad3443f, 776f9d9, 5f26434 and 3aab954.
 # It needs root, to fill a replica's disk.
 set -eu
 cd "$(dirname "$0")/.."
