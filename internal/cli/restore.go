@@ -29,8 +29,12 @@ whole backup has arrived, so a restore that fails changes none. It needs full ri
 
 With --prefix, only the keys that begin with it are put back or deleted. These are
 ordinary writes, 100 at a time, so the group serves on, watches see them, and no
-epoch opens. Keys with a lease, in the backup or now, are left alone. It needs only
-the right to write there. If it is cut short, run it again.
+epoch opens. Keys with a lease, in the backup or now, are left alone and listed.
+It needs only the right to write there. If it is cut short, run it again.
+
+Producers cannot be put back that way, and a counter without them counts wrongly.
+So if any producer has changed since the backup, and a key to put back holds a whole
+number, nothing is changed unless you give --not-counters.
 
 A group that has keys or leases takes another group's backup only with --from-group.
 One that names no group, as --check shows, needs --from-group unnamed.
@@ -40,6 +44,9 @@ FILE may be - for standard input.`,
   keelhaul restore north.backup --prefix setpoints/ --dry-run`,
 		Args: cobra.ExactArgs(1),
 	}, func(r *run) error {
+		if part.notCounters && part.prefix == "" {
+			return errors.New("--not-counters needs --prefix; a whole backup brings its producers with it")
+		}
 		if part.dryRun && part.prefix == "" {
 			return errors.New("--dry-run needs --prefix; for a whole backup, --check says what it holds")
 		}
@@ -74,6 +81,7 @@ FILE may be - for standard input.`,
 	command.Flags().StringVar(&allowed.group, "from-group", "", "expect a backup of the group with this `id`, which --check prints, though it is another group")
 	command.Flags().StringVar(&part.prefix, "prefix", "", "restore only the keys that begin with this")
 	command.Flags().BoolVar(&part.dryRun, "dry-run", false, "with --prefix, list what would change, and change nothing")
+	command.Flags().BoolVar(&part.notCounters, "not-counters", false, "with --prefix, say that no producer adds to the numbers there, as with setpoints")
 	addReplaceFlag(command, &allowed.replace)
 	command.MarkFlagsMutuallyExclusive("check", "prefix")
 	return command

@@ -16,8 +16,8 @@ import (
 
 // prefixRestore makes the keys of one prefix as a backup has them, by ordinary writes.
 type prefixRestore struct {
-	prefix string
-	dryRun bool
+	prefix              string
+	dryRun, notCounters bool
 }
 
 // A difference is what must be done to one key.
@@ -26,19 +26,22 @@ type difference struct {
 	value       []byte
 }
 
-const actionCreate, actionChange, actionDelete = "create", "change", "delete"
+// A key with a lease, in the backup or now, is left: it says that somebody is alive or holds a lock.
+const actionCreate, actionChange, actionDelete, actionLeave = "create", "change", "delete", "leave"
 
 // presentKey is what the group has under a key.
 type presentKey struct {
-	sum    [sha256.Size]byte
-	size   int
-	leased bool
+	sum      [sha256.Size]byte
+	size     int
+	lease    client.LeaseID
+	modified uint64
+	isNumber bool
 }
 
 func (p prefixRestore) run(r *run, file *os.File, verified *backup.Verified, allowed consent) error {
 	present := map[string]presentKey{}
 	err := new(getOptions).each(r, client.Prefix(p.prefix), func(entry client.Entry, _ client.Stamp) error {
-		present[entry.Key] = presentKey{sha256.Sum256(entry.Value), len(entry.Value), entry.Lease != 0}
+		present[entry.Key] = presentKey{sha256.Sum256(entry.Value), len(entry.Value), entry.Lease, entry.Modified, isNumber(entry.Value)}
 		return nil
 	})
 	if err != nil {
@@ -51,31 +54,38 @@ func (p prefixRestore) run(r *run, file *os.File, verified *backup.Verified, all
 		return p.compare(verified.Final(backup.Read(fromStart(file))), maps.Clone(present), visit)
 	}
 
-	counts := map[string]int{actionCreate: 0, actionChange: 0, actionDelete: 0}
+	counts, counters := map[string]int{actionCreate: 0, actionChange: 0, actionDelete: 0}, possibleCounters{}
 	err = each(func(d difference) error {
-		if counts[d.action]++; !p.dryRun {
-			return nil
+		counts[d.action]++
+		if now := present[d.key]; d.action != actionLeave && !p.notCounters && (now.isNumber || isNumber(d.value)) {
+			counters[d.key] = now.modified
 		}
-		return r.print(struct {
-			Action string `json:"action"`
-			entryJSON
-		}{d.action, jsonOf(client.Entry{Key: d.key, Value: d.value}, d.action != actionDelete)}, "%s %s", d.action, show(d.key))
+		return p.announce(r, d, present[d.key])
 	})
-	created, changed, deleted := counts[actionCreate], counts[actionChange], counts[actionDelete]
-	switch {
+	if err != nil {
+		return err
+	}
+	if len(present) == 0 && counts[actionCreate]+counts[actionLeave] == 0 {
+		return fmt.Errorf("no key begins with %q, in the backup or in the group; a prefix is plain text, and not a pattern", p.prefix)
+	}
+	created, changed, deleted, left := counts[actionCreate], counts[actionChange], counts[actionDelete], ""
+	if counts[actionLeave] > 0 {
+		left = fmt.Sprintf("\nbut %d keys with a lease are not restored", counts[actionLeave])
+	}
+	switch err := counters.check(r, verified.Produced); {
 	case err != nil:
 		return err
 	case p.dryRun:
-		return r.print(counts, "would create %d keys, change %d and delete %d", created, changed, deleted)
+		return r.print(counts, "would create %d keys, change %d and delete %d%s", created, changed, deleted, left)
 	case changed+deleted > 0 && !allowed.replace:
 		return fmt.Errorf("this would change %d keys and delete %d\nList them with --dry-run, and then add --replace", changed, deleted)
 	}
-	writer := differenceWriter{run: r, replace: allowed.replace}
+	writer := differenceWriter{run: r, replace: allowed.replace, counters: counters}
 	// What frees room goes first, since the mistake may have filled the quota.
 	frees := func(d difference) bool { return d.action == actionDelete || len(d.value) < present[d.key].size }
 	write := func(freeing bool) error {
 		err := each(func(d difference) error {
-			if frees(d) != freeing {
+			if d.action == actionLeave || frees(d) != freeing {
 				return nil
 			}
 			return writer.add(d)
@@ -91,30 +101,56 @@ func (p prefixRestore) run(r *run, file *os.File, verified *backup.Verified, all
 	if err != nil {
 		return fmt.Errorf("%w\nAt least %d of %d keys were restored. Run it again for the rest", err, writer.written, created+changed+deleted)
 	}
-	return r.print(counts, "created %d keys, changed %d and deleted %d", created, changed, deleted)
+	return r.print(counts, "created %d keys, changed %d and deleted %d%s", created, changed, deleted, left)
 }
 
-// compare uses up present. It passes over keys with a lease, since each says that somebody is alive or holds a lock.
+// announce lists every difference in a dry run. Otherwise it warns of those that will remain.
+func (p prefixRestore) announce(r *run, d difference, now presentKey) error {
+	line := d.action + " " + show(d.key)
+	if d.action == actionLeave && now.lease != 0 {
+		line += ", which has a lease"
+	} else if d.action == actionLeave {
+		line += ", which had a lease in the backup"
+	}
+	if p.dryRun {
+		return r.print(struct {
+			Action string `json:"action"`
+			entryJSON
+		}{d.action, jsonOf(client.Entry{Key: d.key, Value: d.value}, d.value != nil || d.action == actionCreate || d.action == actionChange)}, "%s", line)
+	}
+	if d.action == actionLeave {
+		r.warn("%s", line)
+	}
+	return nil
+}
+
+// compare uses up present.
 func (p prefixRestore) compare(pages backup.Pages, present map[string]presentKey, visit func(difference) error) error {
 	for page, err := range pages {
 		for _, saved := range page.GetKvs() {
 			key := string(saved.Key)
 			now, exists := present[key]
 			switch delete(present, key); {
-			case err != nil || !strings.HasPrefix(key, p.prefix) || saved.Lease != 0 || now.leased:
-			case !exists:
-				err = visit(difference{actionCreate, key, saved.Value})
-			case now.sum != sha256.Sum256(saved.Value):
+			case err != nil || !strings.HasPrefix(key, p.prefix):
+			case exists && now.lease == client.LeaseID(saved.Lease) && now.sum == sha256.Sum256(saved.Value):
+			case saved.Lease != 0 || now.lease != 0:
+				err = visit(difference{actionLeave, key, saved.Value})
+			case exists:
 				err = visit(difference{actionChange, key, saved.Value})
+			default:
+				err = visit(difference{actionCreate, key, saved.Value})
 			}
 		}
 		if err != nil {
 			return err
 		}
 	}
-	maps.DeleteFunc(present, func(_ string, now presentKey) bool { return now.leased })
 	for _, key := range slices.Sorted(maps.Keys(present)) {
-		if err := visit(difference{action: actionDelete, key: key}); err != nil {
+		action := actionDelete
+		if present[key].lease != 0 {
+			action = actionLeave
+		}
+		if err := visit(difference{action: action, key: key}); err != nil {
 			return err
 		}
 	}
@@ -125,6 +161,7 @@ func (p prefixRestore) compare(pages backup.Pages, present map[string]presentKey
 type differenceWriter struct {
 	*run
 	replace        bool
+	counters       possibleCounters
 	guards         []client.Condition
 	writes         []client.Op
 	last           difference
@@ -140,7 +177,9 @@ func (w *differenceWriter) add(d difference) error {
 		}
 	}
 	guard, write := client.Missing(d.key), client.Put(d.key, d.value)
-	if w.replace {
+	if unchanged, mayCount := w.counters.guard(d.key); mayCount {
+		guard = unchanged
+	} else if w.replace {
 		guard = client.Leased(d.key, 0)
 	}
 	if d.action == actionDelete {

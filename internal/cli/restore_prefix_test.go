@@ -49,14 +49,17 @@ func TestRestoreOfAPrefix(t *testing.T) {
 	do(client.Txn(client.Delete("s/gone"), client.Delete("s/was-alive"), client.DeleteAll(client.Prefix("many/"))))
 	before := do(client.Txn(client.Put("s/alive", nil).WithLease(lease), client.Put("s/taken", []byte("new")).WithLease(lease))).Stamp
 
-	expect(t, "restore b --prefix s/ --dry-run --replace", `change s/changed\ncreate s/gone\ndelete "s/new\\x1b\[2J"\nwould create 1 keys, change 1 and delete 1`)
+	expect(t, "restore b --prefix s/ --dry-run --replace", `change s/changed\ncreate s/gone\nleave s/taken, which has a lease\n`+
+		`leave s/was-alive, which had a lease in the backup\nleave s/alive, which has a lease\ndelete "s/new\\x1b\[2J"\n`+
+		`would create 1 keys, change 1 and delete 1\nbut 3 keys with a lease are not restored`)
+	expect(t, "restore b --prefix s/* --replace", `error: no key begins with "s/\*".*`)
 	expect(t, "restore b --prefix s/", ".*would change 1 keys and delete 1.*--replace.*")
 	expect(t, "restore b --dry-run --replace", ".*--dry-run needs --prefix.*")
 	if now := do(client.Get("t")).Stamp; now != before {
 		t.Fatalf("the group went from %v to %v", before, now)
 	}
 
-	expect(t, "restore b --prefix s/ --replace", "created 1 keys, changed 1 and deleted 1")
+	expect(t, "restore b --prefix s/ --replace", "created 1 keys, changed 1 and deleted 1\nbut 3 keys with a lease are not restored")
 	all, got := do(client.List(client.Prefix(""))), ""
 	for _, entry := range all.Entries {
 		got += fmt.Sprintf("%s=%s ", entry.Key, entry.Value)

@@ -17,9 +17,18 @@ import (
 // Verified is what Verify has learned of a sound file.
 type Verified struct {
 	*pb.Summary
-	Audited []*pb.AuditSetRequest
+	Audited  []*pb.AuditSetRequest
+	Produced Producers
 	// final says of each pair in the file, in order, whether it is in the state that the backup ends with.
 	final []bool
+}
+
+// Producers outlines those of one state.
+type Producers struct {
+	// Sequences has the latest of each, by name.
+	Sequences map[string]uint64
+	// Bytes is what they are charged together.
+	Bytes int64
 }
 
 // Final leaves out of the same file's pages every deletion, and every pair that a later one replaces.
@@ -54,7 +63,7 @@ func (v *Verified) Final(pages Pages) Pages {
 // does not close the group first. It needs a few tens of bytes of memory for each key.
 func Verify(file io.Reader) (*Verified, error) {
 	var last *pb.Page
-	c := content{seed: maphash.MakeSeed(), live: map[uint64]livePair{}, attached: map[uint64]int64{}, leases: map[int64]bool{}, producers: map[string]int64{}}
+	c := content{seed: maphash.MakeSeed(), live: map[uint64]livePair{}, attached: map[uint64]int64{}, leases: map[int64]bool{}, producers: map[string]savedProducer{}}
 	for page, err := range Read(file) {
 		if err != nil {
 			return nil, err
@@ -69,7 +78,7 @@ func Verify(file io.Reader) (*Verified, error) {
 	for _, pair := range c.live {
 		final[pair.position] = true
 	}
-	return &Verified{last.Summary, last.Audited, final}, nil
+	return &Verified{last.Summary, last.Audited, c.produced(), final}, nil
 }
 
 // TooLargeError names a key that no request can hold. An etcd with a higher limit may have one.
@@ -88,7 +97,7 @@ type content struct {
 	live         map[uint64]livePair
 	attached     map[uint64]int64
 	leases       map[int64]bool
-	producers    map[string]int64 // what each is charged
+	producers    map[string]savedProducer
 	lastRevision int64
 	pairs        int64
 	err          error
@@ -96,6 +105,20 @@ type content struct {
 
 // livePair is where a pair comes among all those of the file, and what the quota charges for it.
 type livePair struct{ position, size int64 }
+
+type savedProducer struct {
+	sequence uint64
+	size     int64
+}
+
+func (c *content) produced() Producers {
+	all := Producers{Sequences: map[string]uint64{}}
+	for name, p := range c.producers {
+		all.Sequences[name] = p.sequence
+		all.Bytes += p.size
+	}
+	return all
+}
 
 func (c *content) add(page *pb.Page) {
 	if page.Afresh {
@@ -123,7 +146,7 @@ func (c *content) add(page *pb.Page) {
 		c.leases[lease.Id] = true
 	}
 	for _, p := range page.Producers {
-		c.producers[string(p.Name)] = kv.ProducerBytes(p)
+		c.producers[string(p.Name)] = savedProducer{p.Sequence, kv.ProducerBytes(p)}
 	}
 }
 
@@ -143,10 +166,7 @@ func (c *content) validate(step *pb.RestoreRequest) {
 // check compares the content with the summary, by which a restore judges the quota beforehand.
 func (c *content) check(summary *pb.Summary) error {
 	c.validate(&pb.RestoreRequest{Step: &pb.RestoreRequest_Begin{Begin: summary}})
-	var pool int64
-	for _, size := range c.producers {
-		pool += size
-	}
+	pool := c.produced().Bytes
 	size := pool + int64(quotaOverhead*len(c.leases))
 	for _, pair := range c.live {
 		size += pair.size
