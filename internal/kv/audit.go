@@ -78,6 +78,20 @@ func (a *auditor) admits(key []byte) bool {
 	return true
 }
 
+// admitsRevocation is admits for all the keys of a lease at once: a later slice would be too late to ask who revoked it.
+// An approximate replay finds keys that have left the lease. It may go by the others alone, since it stops at any ending.
+func (a *auditor) admitsRevocation(lease int64) bool {
+	holdsKeys := func(t *pb.AuditTrail) bool {
+		from := append(attachments.append(nil, lease), t.Prefix...)
+		return isRecording(t) && a.m.holdsRows(span{from, afterPrefix(from)})
+	}
+	if a.label == nil && a.m.meta.audited && slices.ContainsFunc(a.trails().Trails, holdsKeys) && !a.m.approximate() {
+		a.m.fail(pb.Error_ERROR_UNLABELLED)
+		return false
+	}
+	return true
+}
+
 // record takes the changes of the revision that has just been made.
 func (a *auditor) record(changes []change) {
 	if a.label == nil || !a.m.meta.audited {
@@ -95,7 +109,9 @@ func (a *auditor) record(changes []change) {
 			r.Kind, r.Lease = a.m.request.deletion, before.lease
 		}
 		if e := a.m.request.ending; e != nil {
-			r.Index = uint64(e.next.revision)
+			if r.Index = uint64(e.next.revision); e.cause != nil {
+				r.Kind, r.Label.Name, r.Label.Address = e.cause.kind, e.cause.name, e.cause.address
+			}
 		}
 		if a.m.approximate() && before.hasNoValue() {
 			r.Old = &pb.AuditValue{Size: -1}

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -70,17 +71,23 @@ func (m *Machine) Claim() (data []byte) {
 	}
 	copy(t.sent[1:], t.sent[:])
 	t.sinceClaim, t.sent[0] = 0, checksum.OfBytes(claim)
-	return byClock.append(nil, append(appendNumbers(nil, clockTag, m.uptime().Milliseconds()), claim...))
+	return byClock.append(nil, append(appendNumbers(nil, clockTag, m.uptime().Milliseconds(), clockTag), claim...))
 }
 
-// clockTag begins a claim of format 5, and its replica's clock follows. An earlier claim begins with its epoch, which is never zero.
+// clockTag begins a claim of format 5, and its replica's clock follows. From format 7 on, it follows the clock too.
+// An earlier claim has its epoch in those places, which is never zero.
 const clockTag = 0
 
-func cutClock(encoded []byte) (clock time.Duration, claim []byte, found bool) {
-	in := reader{rest: encoded}
-	if !in.more() || in.number() != clockTag {
-		return 0, encoded, false
+// cutClock also returns how many tags a claim has.
+func cutClock(encoded []byte) (clock time.Duration, claim []byte, tags int) {
+	claim, found := bytes.CutPrefix(encoded, []byte{clockTag})
+	if !found {
+		return 0, claim, 0
 	}
+	in := reader{rest: claim}
 	clock = time.Duration(in.number()) * time.Millisecond
-	return clock, in.rest, true
+	if claim, found = bytes.CutPrefix(in.rest, []byte{clockTag}); !found {
+		return clock, claim, 1
+	}
+	return clock, claim, 2
 }

@@ -19,6 +19,14 @@ type ending struct {
 	// next is the moment of the next deletion.
 	next     moment
 	finished bool
+	// cause is what began it, whoever deletes a later slice. It is nil if that was before format 7.
+	cause *cause
+}
+
+// cause is what an audit trail says of the keys that go with a lease.
+type cause struct {
+	kind          pb.AuditKind
+	name, address []byte
 }
 
 // endingRows lie beside the meta, whose chunk every entry proves anyway.
@@ -32,7 +40,11 @@ func endingKey(lease int64) []byte { return leases.append(endingRows().from, lea
 func (m *Machine) loadEndings() (all []ending) {
 	m.scan(endingRows(), func(key, row []byte) bool {
 		in := reader{rest: row}
-		all = append(all, ending{lease: lastNumber(key), next: moment{in.number(), in.number()}})
+		e := ending{lease: lastNumber(key), next: moment{in.number(), in.number()}}
+		if in.more() {
+			e.cause = &cause{pb.AuditKind(in.number()), bytes.Clone(in.bytes()), bytes.Clone(in.bytes())}
+		}
+		all = append(all, e)
 		return true
 	})
 	return all
@@ -91,7 +103,11 @@ func (m *Machine) commitSlice(e *ending) {
 	if e.finished {
 		m.store.Delete(endingKey(e.lease))
 	} else {
-		m.store.Put(endingKey(e.lease), appendNumbers(nil, e.next.revision, e.next.step+int64(len(m.request.pending))))
+		row := appendNumbers(nil, e.next.revision, e.next.step+int64(len(m.request.pending)))
+		if c := e.cause; c != nil {
+			row = appendBytes(appendBytes(appendNumbers(row, int64(c.kind)), c.name), c.address)
+		}
+		m.store.Put(endingKey(e.lease), row)
 	}
 	m.meta.sweeping = m.holdsRows(endingRows())
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-	"github.com/keelhaul/keelhaul/internal/base/knownbug"
 )
 
 // claim applies one, as a group does as soon as it has a lease.
@@ -56,23 +55,52 @@ func TestALargeLeaseEndsInOneRevision(t *testing.T) {
 	r.must(put("1/0009999", ""), grant(1, 5), backupOf(new(pb.BackupRequest)))
 }
 
-func TestKnownBugTheTrailTakesALargeRevocationForAnExpiry(t *testing.T) {
-	r := withLargeLease(t)
-	r.Time = func() *pb.AuditLabel { return &pb.AuditLabel{Millis: 30} }
-	r.by("root", 10, enable("1/0009999"))
-	r.by("ann", 20, &pb.LeaseRevokeRequest{Id: 1})
-	for range 1000 {
-		r.sweepOnce()
+// Only the lease's last key is audited, so the slice that deletes it is not the one that began the ending.
+func TestTheTrailNamesWhoeverBeganAnEnding(t *testing.T) {
+	revoke := &pb.LeaseRevokeRequest{Id: 1}
+	byAnn := func(r rig) { r.by("ann", 20, revoke) }
+	byBob := func(r rig) { r.by("bob", 30, revoke) }
+	expire := func(r rig) {
+		l, _ := r.lease(1)
+		votes := &pb.ExpiryVotes{Epoch: 1, Votes: []*pb.ExpiryVote{{Id: 1, Renewal: uint64(l.renewal)}}}
+		r.Apply([]Batch{{Data: byTimers.append(nil, encoded(votes))}}, 0)
 	}
-	records := r.trail(auditOf("1/0009999", "", 11, 0))
-	if len(records) != 1 {
-		t.Fatal(records)
+	inFormat6 := func(r rig) {
+		r.begin()
+		r.meta.format7 = false
+		r.saveMeta()
+		byAnn(r)
+		r.claim()
 	}
-	var wrong error
-	if records[0].Kind == pb.AuditKind_AUDIT_KIND_EXPIRE {
-		wrong = fmt.Errorf("ann revoked the lease, and the trail says %v", records[0])
+	for name, story := range map[string]struct {
+		begin, slice func(rig)
+		want         string
+	}{
+		"revoked, and swept by votes":     {byAnn, rig.sweepOnce, "revoke ann@30"},
+		"revoked, and revoked by another": {byAnn, byBob, "revoke ann@30"},
+		"expired, and revoked too late":   {expire, byBob, "expire @30"},
+		"begun by an earlier program":     {inFormat6, rig.sweepOnce, "expire @30"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := withLargeLease(t)
+			r.by("root", 10, enable("1/0009999"))
+			if story.begin(r); !r.meta.sweeping {
+				t.Fatal("no ending has begun")
+			}
+			r = r.reload(func() bool { return false })
+			r.Time = func() *pb.AuditLabel { return &pb.AuditLabel{Millis: 30} }
+			for range 1000 {
+				story.slice(r)
+			}
+			records := r.trail(auditOf("1/0009999", "", 11, 0))
+			if len(records) != 1 || r.totals().Leases != 0 {
+				t.Fatal(records, r.totals())
+			}
+			if got := fmt.Sprintf("%s %s@%d", records[0].Kind.Word(), records[0].Label.Name, records[0].Label.Millis); got != story.want {
+				t.Errorf("the trail says %q, and not %q", got, story.want)
+			}
+		})
 	}
-	knownbug.Shows(t, wrong)
 }
 
 // events reads history from a revision on, for as far as it is ready.

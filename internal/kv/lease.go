@@ -138,6 +138,10 @@ func (m *Machine) revoke(id int64) (finished bool) {
 		m.fail(pb.Error_ERROR_DENIED)
 		return false
 	}
+	begins := l.ttl > 0 && m.meta.format7
+	if begins && m.request.deletion == pb.AuditKind_AUDIT_KIND_REVOKE && !m.audit.admitsRevocation(id) {
+		return false
+	}
 	m.request.maxWork = min(m.request.maxWork, m.limits.maxWorkFor(l.owner.limited()))
 	if l.ttl == 0 {
 		m.request.maxWork = min(m.request.maxWork, m.limits.sliceWork())
@@ -148,6 +152,9 @@ func (m *Machine) revoke(id int64) (finished bool) {
 		e.finished = finished
 	} else if !finished && len(m.request.pending) > 0 && m.meta.format5 {
 		m.request.ending = &ending{lease: id, next: m.firstMoment()}
+		if begins {
+			m.request.ending.cause = &cause{m.request.deletion, m.audit.label.GetName(), m.audit.label.GetAddress()}
+		}
 	}
 	switch {
 	case m.failed() || m.guessed():

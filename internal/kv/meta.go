@@ -54,9 +54,11 @@ type meta struct {
 	audited, sweeping bool
 	// format5 is set by the first claim of that format. A log from before it must replay with no endings and no forgotten holders.
 	format5 bool
+	// format7 is likewise. Before it, an ending does not keep its cause.
+	format7 bool
 }
 
-func (t *meta) flags() [3]*bool { return [...]*bool{&t.audited, &t.sweeping, &t.format5} }
+func (t *meta) flags() [4]*bool { return [...]*bool{&t.audited, &t.sweeping, &t.format5, &t.format7} }
 
 // totals count keys and leases, and what the quota charges for them.
 type totals struct{ keys, leases, dataBytes int64 }

@@ -6,8 +6,13 @@
 
 **Cause.** Later slices are deleted by votes on expiry, whose kind and label the records take. The ending's row keeps only its revision.
 
-**Fix.** None has been tried. The row could keep the kind, name and address. The first slice would then need a label even if it has no audited key. Both change how an entry applies, so earlier logs must be told from later ones.
+**Fix.** The request that begins an ending writes its kind, name and address into the ending's row, and every later slice records those. To go by the slice's own request
+would blame a client that revokes a lease which has already expired. A record's time is still that of its slice, so a trail stays in order.
 
-**Test.** `TestKnownBugTheTrailTakesALargeRevocationForAnExpiry` in `internal/kv`.
+The first slice may have no audited key, so a revocation now asks for its label at once if any key of the lease is audited. To ask only when the lease turns out to be large
+would throw away a whole slice. That could put a limited client so far into debt that the labelled copy is always refused.
 
-**Cost.** None yet.
+**Test.** `TestTheTrailNamesWhoeverBeganAnEnding` in `internal/kv`. Without the fix, three of its four stories fail. The fourth finishes an ending whose row has no cause.
+
+**Cost.** Format 7. Its first claim sets a flag in the state, as in format 5, so earlier logs replay as they did. An ending that begins before that claim is recorded
+in the old way. Claims come twice a second while there are leases, so that takes a revocation in about the first half second after an upgrade.
