@@ -39,7 +39,7 @@ type clock struct {
 // above those that right clocks will give.
 func (c *clock) disputed(waited ticks) bool {
 	const tick, tolerableLead = Second / Time(oneSecond), 60 * Second
-	return c.low > Time(max(waited, resetGrace))*tick*4/5 || c.high > tolerableLead
+	return c.low > Time(waited)*tick*4/5 || c.high > tolerableLead
 }
 
 // tick advances the beat, and takes the median of this replica's clock and its peers'.

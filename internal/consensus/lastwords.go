@@ -43,7 +43,7 @@ type shortWait struct {
 	waited   ticks
 }
 
-func (w *shortWait) tick(env *environment, peers *peerTable, group []Report, decision Decision) {
+func (w *shortWait) tick(env *environment, peers *peerTable, group []Report, decision Decision, clocksDisputed bool) {
 	if w.possible = false; decision != Wait && !decision.waitsForAbsent() {
 		return
 	}
@@ -58,6 +58,9 @@ func (w *shortWait) tick(env *environment, peers *peerTable, group []Report, dec
 		if fetching := !group[seat].Asked.Includes(able); fetching {
 			w.waited = min(w.waited, shortGrace+1)
 		}
+	}
+	if clocksDisputed {
+		w.possible, w.waited = false, min(w.waited, shortGrace+1)
 	}
 }
 

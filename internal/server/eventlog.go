@@ -173,7 +173,7 @@ func (s *eventLog) describe(view *consensus.View, fetched uint64) string {
 	absent := strings.Join(view.Absent.Names(), " ")
 	switch s.state {
 	case consensus.StateDoubt:
-		return "waiting for " + absent + "; " + consensus.WaysOutOfDoubt(view.Absent)
+		return "waiting for " + absent + "; " + view.WaysOutOfDoubt()
 	case consensus.StateIsolated:
 		return "cannot hear " + absent
 	case consensus.StateServing:

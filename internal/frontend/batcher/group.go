@@ -95,7 +95,7 @@ func (b *Batcher) Ready() error {
 func (b *Batcher) groupReady(view *consensus.View) error {
 	switch {
 	case view.State == consensus.StateDoubt:
-		return fmt.Errorf("in doubt: a confirmed write may be only on replicas that are absent; waiting for %v; %s", view.Absent, consensus.WaysOutOfDoubt(view.Absent))
+		return fmt.Errorf("in doubt: a confirmed write may be only on replicas that are absent; waiting for %v; %s", view.Absent, view.WaysOutOfDoubt())
 	case view.State == consensus.StateIsolated:
 		return fmt.Errorf("isolated: no majority is within reach; %v cannot be heard", view.Absent)
 	case b.stalled(view):

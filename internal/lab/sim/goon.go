@@ -70,6 +70,20 @@ func (s *storm) goOn(dead []*node) {
 	}
 }
 
+// disputesClocks reports whether the group says that it waits for its clocks to be set, and may: no majority with right clocks is present.
+func (g *Group) disputesClocks() bool {
+	const tolerance = 3 * protocol.Second
+	right, says := 0, false
+	for _, n := range g.nodes {
+		if n.up() && !g.checker.away.Has(n.seat) {
+			if says = says || n.view().Impasse.ClocksDisputed; n.clockOffset+tolerance <= 2*tolerance {
+				right++
+			}
+		}
+	}
+	return says && right < g.majority()
+}
+
 // staysInDoubt judges a group that is being ordered to go on, from the end of its faults.
 func (g *Group) staysInDoubt() bool {
 	led := func() bool { return g.leader() != nil }
@@ -81,7 +95,7 @@ func (g *Group) staysInDoubt() bool {
 	_, inDoubt := g.converge()
 	switch {
 	case !inDoubt:
-	case slices.ContainsFunc(g.nodes, func(n *node) bool { return n.view().Impasse.ClocksDisputed }):
+	case g.disputesClocks():
 		g.tell("run", "the operator sets the clocks, as the command says")
 		for _, n := range g.nodes {
 			n.clockOffset = 0

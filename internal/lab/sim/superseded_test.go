@@ -492,12 +492,16 @@ func TestGroupDoesNotGoBackToAHigherEpochThatItHadForgotten(t *testing.T) {
 		g.Heal()
 		g.Start(g.nodes...)
 	}
+	holdOneOff := func(g *stage) {
+		g.CutOff(g.nodes[0])
+		g.nodes[2].clockOffset -= day // no epoch opens on clocks that disagree
+	}
 	stories := map[string]story{
 		"of three":          {Options{Replicas: 3}, heal},
 		"of nine":           {nine, heal},
 		"after a blackout":  {Options{Replicas: 5}, blackout},
 		"with a power cut":  {Options{Replicas: 3}, func(g *stage) { g.Heal(); g.Run(time.Duration(g.random.IntN(400)) * time.Millisecond); blackout(g) }},
-		"with one held off": {Options{Replicas: 3, GiveUpAfter: 15 * time.Second}, func(g *stage) { g.CutOff(g.nodes[0]) }},
+		"with one held off": {Options{Replicas: 3, GiveUpAfter: 15 * time.Second}, holdOneOff},
 	}
 	t.Parallel()
 	for name, s := range stories {

@@ -80,7 +80,7 @@ func (s survey) refusal(dead, up protocol.Seats) error {
 		return fmt.Errorf("%s too, and not named: bring back what you can, and name the rest, as in --dead %s",
 			are(awaited&^dead, "awaited"), strings.Join(awaited.Names(), ","))
 	case disputed:
-		return errors.New("too few replicas remember the last epoch, and their clocks disagree, so the next might be lower: set the clocks")
+		return errors.New(consensus.DisputedClocks)
 	}
 	return nil
 }
