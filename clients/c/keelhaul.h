@@ -3,9 +3,13 @@
  * A call moves from replica to replica until it is answered or its time is up. It is never answered from a state older
  * than one that the client has seen.
  *
- * The library starts no threads, and a client is for one thread at a time. Leases are renewed, and callbacks run, while
- * the program is in kh_poll or in a call that waits for the group. So call kh_poll wherever you would sleep. A callback
- * may call anything but kh_close, and other callbacks wait until it returns. What it is given lasts until then.
+ * A client is for one thread at a time, and only libcurl starts others, to look up names. Leases are renewed, and
+ * callbacks run, while the program is in kh_poll or in a call that waits for the group. So call kh_poll wherever you
+ * would sleep. A callback may call anything but kh_close, and other callbacks wait until it returns. What it is given
+ * lasts until then.
+ *
+ * After fork() or daemon(), a client, its watchers and its followers go on in both processes. Leases and locks stay the
+ * parent's: to the child they are lost, and kh_release only frees them.
  *
  * Keys and names are UTF-8, and values are any bytes. The library copies what it keeps. */
 #ifndef KEELHAUL_H

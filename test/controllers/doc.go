@@ -22,6 +22,8 @@
 //	watch PREFIX              ok          ! snapshot KEY=VALUE..., ! change KEY=VALUE... DELETED..., ! refused
 //	follow KEY FILE           ok          ! value VALUE, ! value missing
 //	known                     VALUE AGE_MS, VALUE undated, or nothing
+//	fork                      ok          A child takes the commands, until
+//	exit                      ok          it releases its lease, closes its client, and ends.
 //
 // A new epoch prints "! epoch lost" if it may have lost the driver's latest write, and else "! epoch kept".
 package controllers

@@ -11,21 +11,26 @@ import (
 	"time"
 )
 
+// preloading returns the environment of a client that takes some of the system's functions from testdata/NAME.c.
+func (s *scene) preloading(name string, endpoints []string) []string {
+	library := s.TempDir() + "/" + name + ".so"
+	check(s.T, exec.Command("gcc", "-shared", "-fPIC", "-o", library, "testdata/"+name+".c").Run())
+	return append(s.environment("client", endpoints), "LD_PRELOAD="+library, "ASAN_OPTIONS=verify_asan_link_order=0")
+}
+
 // connectByName returns a client whose endpoints are names, and a function that sets the seconds that a look-up takes.
 func (s *scene) connectByName(timeout time.Duration) (*driver, func(int)) {
 	if s.language != "python" && s.language != "c" {
 		s.Skip("it cannot preload this machine's resolver")
 	}
 	dir := s.TempDir()
-	check(s.T, exec.Command("gcc", "-shared", "-fPIC", "-o", dir+"/resolver.so", "testdata/resolver.c").Run())
 	var names []string
 	for _, host := range []string{"a.invalid", "b.invalid", "c.invalid"} {
 		for _, endpoint := range s.network.endpoints {
 			names = append(names, strings.Replace(endpoint, "127.0.0.1", host, 1))
 		}
 	}
-	environment := append(s.environment("client", names),
-		"LD_PRELOAD="+dir+"/resolver.so", "LOOK_UP="+dir+"/seconds", "ASAN_OPTIONS=verify_asan_link_order=0")
+	environment := append(s.preloading("resolver", names), "LOOK_UP="+dir+"/seconds")
 	return s.drive(environment, timeout), func(seconds int) { check(s.T, os.WriteFile(dir+"/seconds", make([]byte, seconds), 0o600)) }
 }
 

@@ -114,12 +114,14 @@ type network struct {
 	fault       func(packet) (passes bool)
 	listeners   []net.Listener
 	connections []net.Conn
+	made        int
 }
 
 type packet struct {
-	endpoint int
-	isReply  bool
-	bytes    []byte
+	endpoint   int
+	connection int // counts from 1
+	isReply    bool
+	bytes      []byte
 }
 
 func startNetwork(t *testing.T, replica string) *network {
@@ -138,9 +140,10 @@ func startNetwork(t *testing.T, replica string) *network {
 				}
 				n.mutex.Lock()
 				n.connections = append(n.connections, near)
+				n.made++
+				go n.relay(near, far, packet{endpoint: endpoint, connection: n.made})
+				go n.relay(far, near, packet{endpoint: endpoint, connection: n.made, isReply: true})
 				n.mutex.Unlock()
-				go n.relay(near, far, endpoint, false)
-				go n.relay(far, near, endpoint, true)
 			}
 		}()
 	}
@@ -148,7 +151,7 @@ func startNetwork(t *testing.T, replica string) *network {
 }
 
 // relay passes nothing on after a packet that it has dropped, as TCP would not.
-func (n *network) relay(from, to net.Conn, endpoint int, isReply bool) {
+func (n *network) relay(from, to net.Conn, p packet) {
 	defer to.Close()
 	buffer := make([]byte, 1<<16)
 	for passes := true; ; {
@@ -157,12 +160,19 @@ func (n *network) relay(from, to net.Conn, endpoint int, isReply bool) {
 			return
 		}
 		n.mutex.Lock()
-		passes = passes && (n.fault == nil || n.fault(packet{endpoint, isReply, buffer[:size]}))
+		p.bytes = buffer[:size]
+		passes = passes && (n.fault == nil || n.fault(p))
 		n.mutex.Unlock()
 		if passes {
 			to.Write(buffer[:size])
 		}
 	}
+}
+
+func (n *network) accepted() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.made
 }
 
 func (n *network) passOnly(passes func(packet) bool) {

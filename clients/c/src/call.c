@@ -76,6 +76,8 @@ static void end_call(struct call *call) {
 
 void khi_clear(struct call *call) {
     if (call->state == RUNNING)
+        khi_part_from_parent(call->client);
+    if (call->state == RUNNING)
         end_call(call);
     cJSON_Delete(call->request);
     cJSON_Delete(call->reply);
@@ -123,9 +125,18 @@ static void fail_attempt(struct call *call, enum failure failure, const char *ca
 }
 
 void khi_retry(struct call *call, const char *cause) {
+    khi_part_from_parent(call->client);
     call->attempt.taken = call->attempt.size;
     if (call->attempt.transfer)
         fail_attempt(call, LOST, cause);
+}
+
+void khi_disown(struct call *call) {
+    if (!call->attempt.transfer)
+        return;
+    call->attempt.transfer = NULL;
+    call->attempt.sent = true; /* or the parent will send it */
+    fail_attempt(call, LOST, "the program has forked");
 }
 
 /* ---- An attempt ---- */
@@ -234,6 +245,7 @@ static bool send_body(struct call *call, const char *body) {
     ok = ok && SET(FRESH_CONNECT, (long)call->connects_anew);
     ok = ok && (!client->ca || (SET(CAINFO, client->ca) && SET(CAPATH, (char *)NULL)));
     ok = ok && SET(PREREQFUNCTION, on_connected) && SET(PREREQDATA, (void *)attempt);
+    ok = ok && SET(SOCKOPTFUNCTION, khi_note_socket) && SET(SOCKOPTDATA, (void *)client);
     ok = ok && SET(WRITEFUNCTION, on_received) && SET(WRITEDATA, (void *)call);
     ok = ok && SET(ERRORBUFFER, attempt->trouble) && SET(PRIVATE, (void *)call);
 #undef SET
@@ -347,6 +359,7 @@ static bool silent_too_long(const struct call *call, int64_t now) {
 }
 
 void khi_drive_calls(kh_client *client, int wait_ms) {
+    khi_part_from_parent(client);
     int64_t now = khi_now();
     for (struct call *call = client->calls; call; call = call->next) {
         if (!call->attempt.transfer && call->retry_at <= now && now < call->deadline)

@@ -166,7 +166,7 @@ static bool configure(kh_client *client, const kh_config *config, char *error) {
            take_file(&client->key, config->key, given ? NULL : "KEELHAUL_KEY", error) &&
            take_endpoints(client, given ? config->endpoints : getenv("KEELHAUL_ENDPOINTS"), error) &&
            (!config->producer || (client->producer = strdup(config->producer))) &&
-           (!config->on_epoch || khi_announce_epochs(client, config)) && (client->transfers = curl_multi_init());
+           (!config->on_epoch || khi_announce_epochs(client, config)) && khi_open_transfers(client);
 }
 
 kh_client *kh_open(const kh_config *config, char error[KH_ERROR_SIZE]) {
@@ -190,6 +190,8 @@ kh_client *kh_open(const kh_config *config, char error[KH_ERROR_SIZE]) {
 void kh_close(kh_client *client) {
     if (!client)
         return;
+    if (client->transfers)
+        khi_part_from_parent(client);
     while (client->tasks)
         free_task(&client->tasks);
     curl_multi_cleanup(client->transfers);
@@ -197,7 +199,7 @@ void kh_close(kh_client *client) {
     for (size_t i = 0; i < client->endpoints; i++)
         free(client->urls[i]);
     void *owned[] = {client->urls,     client->ca,    client->cert, client->key,
-                     client->producer, client->group, client->seal};
+                     client->producer, client->group, client->seal, client->sockets};
     for (size_t i = 0; i < sizeof owned / sizeof *owned; i++)
         free(owned[i]);
     free(client);

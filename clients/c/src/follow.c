@@ -67,9 +67,9 @@ static void write_head(char head[HEAD_SIZE], const char *key, const struct sight
 
 static bool save(const kh_follower *follower) {
     const kh_entry *entry = &follower->seen.entry;
-    char head[HEAD_SIZE], draft[PATH_MAX + sizeof ".new"];
+    char head[HEAD_SIZE], draft[PATH_MAX + sizeof ".new2147483647"];
     write_head(head, follower->key, &follower->seen);
-    snprintf(draft, sizeof draft, "%s.new", follower->file);
+    snprintf(draft, sizeof draft, "%s.new%d", follower->file, (int)getpid()); /* Parent and child may save at once. */
     int descriptor = open(draft, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
     if (descriptor < 0)
         return false;
@@ -77,7 +77,12 @@ static bool save(const kh_follower *follower) {
     bool ok = write(descriptor, head, strlen(head)) == (ssize_t)strlen(head) &&
               (!entry->value || write(descriptor, entry->value, entry->size) == (ssize_t)entry->size) &&
               fsync(descriptor) == 0;
-    return close(descriptor) == 0 && ok && rename(draft, follower->file) == 0;
+    if (close(descriptor) == 0 && ok && rename(draft, follower->file) == 0)
+        return true;
+    int cause = errno;
+    unlink(draft);
+    errno = cause;
+    return false;
 }
 
 static bool read_sighting(FILE *file, const char *key, struct sighting *seen) {

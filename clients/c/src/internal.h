@@ -2,6 +2,7 @@
  *
  *   client.c   configuration, and the loop that drives calls and tasks
  *   call.c     getting one request answered: checksums, failover and rising stamps
+ *   process.c  what a fork leaves to the child
  *   json.c     the API's numbers and bytes
  *   keys.c     reads and writes
  *   lease.c, watch.c, follow.c, epoch.c   a kind of task each */
@@ -10,6 +11,7 @@
 
 #include <cJSON.h>
 #include <curl/curl.h>
+#include <sys/types.h>
 
 #include "keelhaul.h"
 
@@ -80,7 +82,10 @@ struct kh_client {
     int64_t timeout;
     unsigned seed;
 
+    pid_t process; /* that made the transfers */
     CURLM *transfers;
+    ino_t *sockets; /* the inode of the client's latest socket at each of so many `descriptors`, or zero */
+    size_t descriptors;
     struct call *calls;
     struct task *tasks;
     bool reporting;
@@ -116,11 +121,21 @@ void khi_start(struct call *call, kh_client *client, const char *name, cJSON *re
 void khi_clear(struct call *call);
 /* Gives up on the present attempt. */
 void khi_retry(struct call *call, const char *cause);
+/* Gives up on an attempt that is the parent process's, without touching it. */
+void khi_disown(struct call *call);
 /* Begins the attempts that are due, waits for the network for at most so long, and takes in what has come. */
 void khi_drive_calls(kh_client *client, int wait_ms);
 void khi_observe(kh_client *client, kh_stamp stamp, const char *seal);
 __attribute__((format(printf, 4, 5))) kh_status khi_fail(struct outcome *outcome, kh_status status, const char *refusal,
                                                          const char *format, ...);
+
+/* process.c */
+
+bool khi_open_transfers(kh_client *client);
+/* For CURLOPT_SOCKOPTFUNCTION, with the client. */
+int khi_note_socket(void *arg, curl_socket_t socket, curlsocktype purpose);
+/* It must come before any use of the transfers, if the program may have run since the last. */
+void khi_part_from_parent(kh_client *client);
 
 /* lease.c */
 

@@ -1,4 +1,5 @@
 #include <stdlib.h>
+#include <unistd.h>
 
 #include "internal.h"
 
@@ -9,6 +10,7 @@ struct kh_lease {
     int64_t id, ttl;
     int64_t renewed; /* when the last renewal that was confirmed set out */
     bool lost;
+    pid_t holder; /* It may release the lease at any moment, so a child is sure of no time. */
     cJSON *fence; /* once it holds a lock */
     void (*on_lost)(void *);
     void *arg;
@@ -29,7 +31,9 @@ uint64_t kh_lock_token(const kh_lease *lock) { return khi_number(lock->fence, "t
 
 /* Replicas start their timers after a renewal has set out. This allows for their clocks running 5% fast. */
 int64_t kh_remaining_ms(const kh_lease *lease) {
-    return lease->lost ? 0 : khi_max(lease->renewed + lease->ttl - lease->ttl / 20 - khi_now(), 0);
+    if (lease->lost || lease->holder != getpid())
+        return 0;
+    return khi_max(lease->renewed + lease->ttl - lease->ttl / 20 - khi_now(), 0);
 }
 
 void kh_on_lost(kh_lease *lease, void (*on_lost)(void *), void *arg) {
@@ -40,6 +44,8 @@ void kh_on_lost(kh_lease *lease, void (*on_lost)(void *), void *arg) {
 static void renew(struct task *task) {
     kh_lease *lease = (kh_lease *)task;
     struct call *call = &task->call;
+    if (lease->holder != getpid())
+        khi_clear(call);
     if (call->state == ENDED) {
         lease->lost = call->outcome.status != KH_OK || kh_remaining_ms(lease) == 0;
         lease->renewed = call->attempt.began;
@@ -72,6 +78,7 @@ kh_status kh_lease_keep(kh_client *client, int ttl_seconds, kh_lease **granted) 
         lease->task.work = renew;
         lease->task.report = report_loss;
         lease->task.clear = clear;
+        lease->holder = getpid();
         lease->id = strtoll(khi_text(call.reply, "lease"), NULL, 10);
         lease->ttl = (int64_t)(khi_number(call.reply, "ttl") * 1000);
         lease->renewed = call.attempt.began;
@@ -85,12 +92,14 @@ kh_status kh_lease_keep(kh_client *client, int ttl_seconds, kh_lease **granted) 
 void kh_release(kh_lease *lease) {
     if (!lease)
         return;
+    lease->task.closed = true;
+    if (lease->holder != getpid())
+        return;
     kh_client *client = lease->task.client;
     struct outcome last = client->last;
     struct call call;
     cJSON *request = khi_with_lease(cJSON_CreateObject(), lease);
     khi_start(&call, client, "lease/revoke", request, HARMLESS, khi_min(lease->ttl, client->timeout));
-    lease->task.closed = true;
     khi_await(&call);
     khi_clear(&call);
     client->last = last;

@@ -5,8 +5,7 @@ import os
 from collections.abc import Callable, Generator, Iterator, Sequence
 from pathlib import Path
 
-from ._background import start
-from ._epochs import EpochChange, announce
+from ._epochs import Announcer, EpochChange
 from ._errors import Refused
 from ._follow import Follower
 from ._lease import Lease, Lock
@@ -24,6 +23,9 @@ class Client:
     Every write takes a `sequence` and a `fence`. With a sequence it applies once, however often it is repeated, even by
     a later run of the program. Have one such write under way at a time, each with a higher sequence than the last.
     With a lock as its fence, a write is refused as "fenced" unless the group finds that lock still held.
+
+    After a fork, the client, its watches and its followers go on in both processes. Leases and locks stay the parent's:
+    to the child they are lost, and it cannot release them.
     """
 
     def __init__(
@@ -62,8 +64,7 @@ class Client:
         self._known_sequence = 0
         # A program may ask for its sequence and not go back, so this holds until a write goes back, or is refused.
         self._written_sequence = 0
-        if on_epoch:
-            start(lambda: announce(self._transport, on_epoch))
+        self._announcer = Announcer(self._transport, on_epoch) if on_epoch else None
 
     def close(self) -> None:
         """End every watch, and stop renewing leases, which then run out."""
@@ -166,7 +167,7 @@ class Client:
         on: it fell behind the group's history, or a new epoch may have lost what it has yielded.
         """
         span = bytes_field("prefix" if prefix else "key", key)
-        return watch(self._transport, span, after or Stamp(), self._transport.closed)
+        return watch(self._transport, span, after or Stamp())
 
     def follow(
         self,

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from ._background import call_back
+from ._background import Inheritable, call_back, start, wait
 from ._errors import Error
 from ._transport import Transport
 from ._values import Json, Stamp, bytes_of, stamp_of, to_bytes
@@ -42,22 +42,38 @@ def _contains(span: Json, key: bytes) -> bool:
     return bytes_of(span, "start") <= key and (not end or key < end)
 
 
-def announce(transport: Transport, on_epoch: Callable[[EpochChange], object]) -> None:
-    """Tell of every change of epoch, until the client is closed."""
-    told = 0
+class Announcer(Inheritable):
+    """Tells of every change of epoch, until the client is closed."""
 
-    def untold() -> Stamp | None:
-        return next((stamp for stamp in transport.epochs_left if stamp.epoch >= told), None)
+    def __init__(self, transport: Transport, on_epoch: Callable[[EpochChange], object]) -> None:
+        self._transport = transport
+        self._on_epoch = on_epoch
+        self._told = 0
+        self._survive_forks()
+        start(self._announce)
 
-    while True:
-        with transport.news:
-            transport.news.wait_for(lambda: untold() or transport.closed.is_set())
-        if transport.closed.is_set() or not (before := untold()):
-            return
-        try:
-            reply = transport.call("epochs", {"after": str(before.epoch)})
-        except Error:
-            transport.closed.wait(1)
-            continue
-        told = stamp_of(reply).epoch
-        call_back(on_epoch, EpochChange(before, stamp_of(reply), reply["epochs"]))
+    def _part_from_parent(self) -> list[Callable[[], None]]:
+        return [self._announce]
+
+    def _untold(self) -> Stamp | None:
+        return next((stamp for stamp in self._transport.epochs_left if stamp.epoch >= self._told), None)
+
+    def _announce(self) -> None:
+        transport = self._transport
+        while True:
+            with transport.news:
+                transport.news.wait_for(lambda: self._untold() or transport.closed.is_set())
+            if transport.closed.is_set() or not (before := self._untold()):
+                return
+            try:
+                change = change_since(transport, before)
+            except Error:
+                wait(transport.closed, 1)
+                continue
+            self._told = change.after.epoch
+            call_back(self._on_epoch, change)
+
+
+def change_since(transport: Transport, before: Stamp) -> EpochChange:
+    reply = transport.call("epochs", {"after": str(before.epoch)})
+    return EpochChange(before, stamp_of(reply), reply["epochs"])

@@ -14,7 +14,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from ._background import call_back, log, now, start
+from ._background import Inheritable, call_back, event_like, log, now, start, wait
 from ._errors import Error, Unavailable
 from ._transport import Transport
 from ._values import Stamp, bytes_field, bytes_of, stamp_of, to_bytes
@@ -42,7 +42,7 @@ class Sighting:
     steady_time: float
 
 
-class Follower:
+class Follower(Inheritable):
     """Keeps up with one key. `Client.follow` makes one."""
 
     def __init__(
@@ -64,8 +64,15 @@ class Follower:
         self._sighting = _load(file, key) if file else None
         self._due = threading.Event()
         self._closed = threading.Event()
+        self._told: tuple[bytes | None, str | None] | None = None
+        self._saved_at = -math.inf
+        self._survive_forks()
         start(self._read)
         start(self._watch)
+
+    def _part_from_parent(self) -> list[Callable[[], None]]:
+        self._due, self._closed = threading.Event(), event_like(self._closed)
+        return [self._read, self._watch]
 
     def last_known(self) -> LastKnown | None:
         """Return at once what the key last held, with its age. None if it has never been read."""
@@ -85,12 +92,11 @@ class Follower:
     def _watch(self) -> None:
         while self._open:
             with suppress(Error):  # The reads meet the same refusal, and log it.
-                for _ in watch(self._transport, self._span, Stamp(), self._closed):
+                for _ in watch(self._transport, self._span, Stamp(), self._closed.is_set):
                     self._due.set()
-            self._closed.wait(self._refresh)
+            wait(self._closed, self._refresh)
 
     def _read(self) -> None:
-        told, saved_at = None, -math.inf
         while self._open:
             self._due.clear()
             try:
@@ -99,18 +105,18 @@ class Follower:
                     return
                 value = bytes_of(reply, "value") if reply["found"] else None
                 self._sighting = Sighting(value, stamp_of(reply), time.time() - (now() - sent), sent)
-                if told != (value, reply.get("modified")):
-                    told, saved_at = (value, reply.get("modified")), -math.inf
+                if self._told != (value, reply.get("modified")):
+                    self._told, self._saved_at = (value, reply.get("modified")), -math.inf
                     call_back(self._on_change, value)
-                if self._file and sent - saved_at >= SAVE_EVERY:
+                if self._file and sent - self._saved_at >= SAVE_EVERY:
                     _save(self._file, self._key, self._sighting)
-                    saved_at = sent
+                    self._saved_at = sent
             except (Error, OSError) as error:
                 if self._open:
                     log.warning("following %r: %s", self._key, error)
                 if isinstance(error, Unavailable):
                     continue
-            self._due.wait(self._refresh)
+            wait(self._due, self._refresh)
 
 
 # The file is "CRC EPOCH INDEX UNIX_SECONDS FOUND\nVALUE", in every language's client.
@@ -120,12 +126,15 @@ def _checksum(key: str, record: bytes) -> bytes:
 
 def _save(file: Path, key: str, seen: Sighting) -> None:
     record = b"%d %d %d %d\n%b" % (*seen.stamp, seen.wall_time, seen.value is not None, seen.value or b"")
-    draft = file.with_name(f"{file.name}.new")
-    with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as out:
-        out.write(_checksum(key, record) + record)
-        out.flush()
-        os.fsync(out.fileno())
-    draft.replace(file)
+    draft = file.with_name(f"{file.name}.new{os.getpid()}")  # Parent and child may save at once.
+    try:
+        with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as out:
+            out.write(_checksum(key, record) + record)
+            out.flush()
+            os.fsync(out.fileno())
+        draft.replace(file)
+    finally:
+        draft.unlink(missing_ok=True)
 
 
 def _load(file: Path, key: str) -> Sighting | None:

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import TypeVar
 
-from ._background import call_back, now, start
+from ._background import Inheritable, call_back, event_like, now, start, wait
 from ._errors import Error, Refused, Unavailable
 from ._transport import Transport
 from ._values import Json, bytes_field, bytes_of
@@ -18,7 +18,7 @@ LOCK_POLL = 0.5  # seconds, well within the patience of an attempt
 AnyLease = TypeVar("AnyLease", bound="Lease")
 
 
-class Lease:
+class Lease(Inheritable):
     """A lease that a thread renews three times in each TTL. `Client.lease` makes one, and `with` releases it."""
 
     def __init__(self, transport: Transport, ttl: int, on_lost: Callable[[], object] | None = None) -> None:
@@ -32,8 +32,16 @@ class Lease:
         self._mutex = threading.RLock()
         self._renewed = sent
         self._fence: Json = {}
+        self._inherited = False
+        self._survive_forks()
         start(self._keep)
         start(self._report_loss)
+
+    def _part_from_parent(self) -> list[Callable[[], None]]:
+        """The parent may release it at any moment, so the child is sure of no time."""
+        self._released, self._mutex = event_like(self._released), threading.RLock()
+        self._inherited, self._renewed = True, -math.inf
+        return [self._report_loss] if self._on_lost else []
 
     @property
     def remaining(self) -> float:
@@ -52,6 +60,8 @@ class Lease:
     def release(self) -> None:
         """End it, and delete its keys. If the group does not answer, they go when it runs out."""
         self._released.set()
+        if self._inherited:
+            return
         with suppress(Error):
             self._transport.timed_call("lease/revoke", {"lease": str(self.id)}, min(self.ttl, self._transport.timeout))
 
@@ -62,18 +72,19 @@ class Lease:
         self.release()
 
     def _keep(self) -> None:
-        while not self._released.wait(max(self._renewed + self.ttl / 3 - now(), 0)) and self._renew():
+        while not wait(self._released, self._renewed + self.ttl / 3 - now()) and self._renew():
             pass
         self._ended.set()
 
     def _report_loss(self) -> None:
         """This has its own thread, since each step of a renewal may take all the time that was left."""
-        while (left := self.remaining) and not self._ended.wait(min(left, threading.TIMEOUT_MAX)):
+        while (left := self.remaining) and not wait(self._ended, left):
             pass
         with self._mutex:
             self._renewed = -math.inf
+        on_lost, self._on_lost = self._on_lost, None
         if not self._released.is_set():
-            call_back(self._on_lost)
+            call_back(on_lost)
 
     def _renew(self) -> bool:
         fence = self._fence
@@ -94,8 +105,8 @@ class Lock(Lease):
     token: int
     """The fencing token: each holder's is above that of all before it, across epochs too."""
 
-    def _acquire(self, name: str, wait: float, on_lost: Callable[[], object] | None) -> None:
-        deadline = now() + wait
+    def _acquire(self, name: str, longest: float, on_lost: Callable[[], object] | None) -> None:
+        deadline = now() + longest
         while self.held:
             wait_ms = int(1000 * max(min(deadline - now(), LOCK_POLL), 0))
             fields = bytes_field("name", name) | {"lease": str(self.id), "wait_ms": str(wait_ms)}

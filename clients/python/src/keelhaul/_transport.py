@@ -4,20 +4,22 @@ import base64
 import enum
 import hashlib
 import json
+import math
 import os
 import random
 import re
 import selectors
+import socket
 import ssl
 import threading
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent import futures
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from urllib.parse import urlsplit
 
-from ._background import now, start
+from ._background import Inheritable, event_like, now, start, wait
 from ._errors import Refused, Unavailable, UnknownOutcome
 from ._values import Json, Stamp, stamp_field, stamp_of
 
@@ -94,7 +96,7 @@ class Request:
             raise Refused("too_large", f"the request has over {MAX_REQUEST} bytes")
 
 
-class Transport:
+class Transport(Inheritable):
     def __init__(self, endpoints: Sequence[str], credentials: Credentials, timeout: float) -> None:
         if not endpoints or not timeout > 0:
             raise ValueError("a client needs an endpoint, and a timeout above zero")
@@ -112,8 +114,20 @@ class Transport:
             credentials.load()
         self._home = 0
         self._idle: list[HTTPConnection] = []  # all to home
-        self._used: weakref.WeakSet[HTTPConnection] = weakref.WeakSet()
+        self._used: weakref.WeakSet[socket.socket] = weakref.WeakSet()
         self._witness: dict[str, str] = {}  # headers that show a replica what the client has seen
+        self._survive_forks()
+
+    def _part_from_parent(self) -> list[Callable[[], None]]:
+        self.closed, self.news = event_like(self.closed), threading.Condition()
+        while self._idle:
+            self._idle.pop().close()
+        # A watch or a lost thread may still use or close the others, so their numbers must stay taken.
+        with socket.socket() as unconnected:
+            for used in list(self._used):
+                if used.fileno() >= 0:
+                    os.dup2(unconnected.fileno(), used.fileno(), inheritable=False)
+        return []
 
     @property
     def home(self) -> str:
@@ -201,8 +215,8 @@ class Transport:
     def send(self, connection: HTTPConnection, request: Request) -> HTTPResponse:
         with self.news:
             headers = self._witness | {"Content-Digest": _digest_header(request.body)}
-            request.on_old_connection = connection in self._used
-            self._used.add(connection)
+            request.on_old_connection = connection.sock in self._used
+            self._used.add(connection.sock)
         connection.request("POST", request.path, request.body, headers)
         response = connection.getresponse()
         group = response.headers["Keelhaul-Group"]
@@ -272,7 +286,7 @@ class Route:
             self.failures += 1
             self._transport.leave(address)
         if self._rounds > rounds:
-            self._transport.closed.wait(min(random.uniform(0.03, 0.06) * (1 << min(rounds, 4)), longest_pause))
+            wait(self._transport.closed, min(random.uniform(0.03, 0.06) * (1 << min(rounds, 4)), longest_pause))
 
 
 def parsed(text: bytes | bytearray) -> Json:
@@ -310,8 +324,10 @@ def _open(connection: HTTPConnection, longest: float | None) -> None:
         else:
             opened.set_result(None)
 
+    ended = threading.Event()
+    opened.add_done_callback(lambda _: ended.set())
     start(connect)
-    if not futures.wait([opened], longest and min(longest, threading.TIMEOUT_MAX)).done:
+    if not wait(ended, longest or math.inf):
         opened.add_done_callback(lambda _: connection.close())
         raise TimeoutError("timed out")
     opened.result()

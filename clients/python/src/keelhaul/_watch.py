@@ -1,9 +1,8 @@
 """A watch: one stream after another, each going on where the last one stopped."""
 
 import itertools
-import threading
 import zlib
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import closing
 
 from ._background import now
@@ -15,15 +14,17 @@ SILENCE = 1.2  # seconds; a replica that is in touch with its group says somethi
 MAX_LINE = 16 << 20
 
 
-def watch(transport: Transport, span: Json, after: Stamp, stop: threading.Event) -> Generator[Change, None, None]:
+def watch(
+    transport: Transport, span: Json, after: Stamp, stopped: Callable[[], bool] = lambda: False
+) -> Generator[Change, None, None]:
     route = Route(transport)
-    while not stop.is_set() and not transport.closed.is_set():
+    while not stopped() and not transport.closed.is_set():
         address = transport.home
         request = Request("watch", span | stamp_field("after", after), transport.stamp)
         items: list[Json] = []
         try:
             for line in _lines(transport, route, address, request):
-                if stop.is_set() or transport.closed.is_set():
+                if stopped() or transport.closed.is_set():
                     break
                 if line["type"] == "error":
                     if line["error"] not in ("compacted", "epoch"):

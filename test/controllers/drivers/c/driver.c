@@ -6,6 +6,8 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 static kh_client *kh;
 static kh_lease *held;
@@ -135,6 +137,15 @@ static kh_status run(FILE *out, char **word) {
     } else if (is(word[0], "known") && kh_last_known(follower, &known)) {
         show(out, known.value, known.size);
         fprintf(out, known.age_ms == KH_FOREVER ? " undated" : " %" PRId64, known.age_ms);
+    } else if (is(word[0], "fork")) {
+        int failed = 0;
+        for (pid_t child = fork(); child && waitpid(child, &failed, WNOHANG) == 0;)
+            kh_poll(kh, 20);
+        fputs(failed ? "the child failed" : "ok", out);
+    } else if (is(word[0], "exit")) {
+        kh_release(held);
+        kh_close(kh);
+        _exit(0);
     } else {
         status = run_write(out, word);
     }

@@ -1,8 +1,10 @@
 """Runs the commands of ../../doc.go."""
 
 import math
+import os
 import sys
 import threading
+import warnings
 from urllib.parse import quote, unquote_to_bytes
 
 import keelhaul
@@ -93,6 +95,17 @@ class Driver:
                 if not (known := self.follower.last_known()):
                     return "nothing"
                 return f"{shown(known.value)} {'undated' if known.age == math.inf else int(known.age * 1000)}"
+            case ["fork"]:
+                with printing, warnings.catch_warnings():
+                    warnings.simplefilter("ignore", DeprecationWarning)  # of a fork beside threads
+                    child = os.fork()
+                if child and os.waitpid(child, 0)[1]:
+                    sys.exit("the child failed")
+            case ["exit"]:
+                if self.held:
+                    self.held.release()
+                kh.close()
+                os._exit(0)
             case _:
                 raise ValueError(words)
         return "ok"
