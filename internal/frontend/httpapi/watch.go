@@ -42,8 +42,19 @@ func (f *feed) sum() uint64 {
 // reach moves a feed on, and leaves a damaged one damaged.
 func (f *feed) reach(s stamp) {
 	damage := f.checksum ^ f.sum()
-	f.reached = stamp{s.epoch, max(s.index, f.reached.index)}
+	f.reached = stamp{max(s.epoch, f.reached.epoch), max(s.index, f.reached.index)}
 	f.checksum = damage ^ f.sum()
+}
+
+// pass moves a feed on to a revision that it has read in an epoch, which need not be the one that made it.
+func (f *feed) pass(epoch uint64, revision int64) (err error) {
+	if epoch != f.reached.epoch {
+		if epoch, revision, err = f.broker.StampOf(f.ctx, epoch, revision); err != nil {
+			return err
+		}
+	}
+	f.reach(stamp{epoch, uint64(revision)})
+	return nil
 }
 
 func watchKeys(c *call) (members, error) {
@@ -99,7 +110,9 @@ func (f *feed) run() error {
 				f.tab.Keep(access.Response, func() bool { return r.Verify(0, 0) == nil })
 				err = f.send("heartbeat", 0, nothing)
 			case watch.Events:
-				err = f.sendChanges(r)
+				if err = f.sendChanges(r); err == pb.Error_ERROR_COMPACTED {
+					return f.explainEnd()
+				}
 			}
 		}
 	}
@@ -178,7 +191,9 @@ func (f *feed) sendChanges(r *watch.Response) error {
 		if end == len(r.Events) {
 			seal = f.backend.Seal(r.Epoch, uint64(revision))
 		}
-		f.reach(stamp{r.Epoch, uint64(revision)})
+		if err := f.pass(r.Epoch, revision); err != nil {
+			return err
+		}
 		f.tab.Keep(access.Response, func() bool { return r.Verify(first, min(end+1, len(r.Events))) == nil }) // the next event decided "more"
 		err := f.send("change", size, func(o object) object {
 			if o = array(o, "events", r.Events[first:end], object.event).flag("more", end < last); seal != nil {

@@ -168,6 +168,27 @@ func TestWatchOutlivesABlackoutButNotALoss(t *testing.T) {
 	})
 }
 
+func TestAChangeFromBeforeABlackoutKeepsItsStamp(t *testing.T) {
+	play(t, func(s *scene) {
+		stamp := func(a answer) string {
+			return fmt.Sprintf(`"epoch":%q,"index":%q`, a.fields["epoch"], a.fields["index"])
+		}
+		var stamps []string
+		for i := range 9 {
+			if i > 0 && i%3 == 0 {
+				s.group.RollCall(0)
+			}
+			stamps = append(stamps, stamp(s.postf("put", `{"key":"k","value":"%d"}`, i)))
+		}
+		for first := range stamps {
+			w := s.watch(`{"key":"k","after":{` + stamps[first] + `}}`)
+			for _, written := range stamps[first+1:] {
+				w.news().has(`"type":"change",` + written)
+			}
+		}
+	})
+}
+
 func TestWatchFromBeforeTheHistorySaysSo(t *testing.T) {
 	play(t, func(s *scene) {
 		for range 3 {

@@ -60,6 +60,24 @@ func (b *Broker) gapsIn(ctx context.Context, epoch uint64) (*epochGaps, error) {
 	return found, nil
 }
 
+// StampOf returns the epoch that made a revision which a watch has reached in some later one, and the revision itself.
+// One that no change has, since the index jumped over it, gives way to the last that does.
+func (b *Broker) StampOf(ctx context.Context, reachedIn uint64, revision int64) (epoch uint64, index int64, err error) {
+	known, err := b.gapsIn(ctx, reachedIn)
+	if err != nil {
+		return 0, 0, err
+	}
+	if known.epoch != reachedIn && (len(known.gaps) == 0 || known.gaps[0].PreviousEpoch > reachedIn) {
+		return 0, 0, v1.Error_ERROR_COMPACTED // a reset has overtaken the watch
+	}
+	for _, g := range known.gaps {
+		if g.Epoch <= reachedIn && revision < g.Opened {
+			return g.PreviousEpoch, min(revision, g.Last), nil
+		}
+	}
+	return reachedIn, revision, nil
+}
+
 // enter takes the broker to an index of an epoch, if that is new. It ends the watches that may have
 // delivered lost events. The others read what they have not delivered from the new epoch's history.
 func (b *Broker) enter(e *epochGaps, index, compacted int64) {
