@@ -4,7 +4,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	xterm "golang.org/x/term"
 
 	"github.com/keelhaul/keelhaul/client"
 )
@@ -102,12 +102,15 @@ func defaultEndpoints() (endpoints []string) {
 
 func (r *run) out() io.Writer { return r.command.OutOrStdout() }
 
+func (r *run) onTerminal() bool {
+	file, isFile := r.out().(*os.File)
+	return isFile && xterm.IsTerminal(int(file.Fd()))
+}
+
 // print writes an object if --json was given, and otherwise a line of text.
 func (r *run) print(object any, format string, args ...any) error {
 	if r.json {
-		encoder := json.NewEncoder(r.out())
-		encoder.SetEscapeHTML(false)
-		return encoder.Encode(object)
+		return writeJSON(r.out(), object)
 	}
 	_, err := fmt.Fprintf(r.out(), format+"\n", args...)
 	return err

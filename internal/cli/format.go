@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/keelhaul/keelhaul/client"
@@ -48,6 +51,38 @@ func show[T string | []byte](data T) string {
 		return strconv.Quote(text)
 	}
 	return text
+}
+
+// showLines is show for a value that has the terminal to itself, and so may have lines, tabs and quotation marks.
+func showLines(data []byte) string {
+	if text := string(data); utf8.Valid(data) && !strings.ContainsFunc(text, isTrick) {
+		return text
+	}
+	return strconv.Quote(string(data))
+}
+
+func isTrick(r rune) bool { return !unicode.IsGraphic(r) && r != '\n' && r != '\t' }
+
+// writeJSON writes a line. Package json escapes only ASCII's controls, and a terminal obeys others too.
+func writeJSON(out io.Writer, object any) error {
+	var text strings.Builder
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(object); err != nil {
+		return err
+	}
+	line := make([]byte, 0, text.Len())
+	for _, r := range text.String() {
+		if !isTrick(r) {
+			line = utf8.AppendRune(line, r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			line = fmt.Appendf(line, `\u%04x`, unit)
+		}
+	}
+	_, err := out.Write(line)
+	return err
 }
 
 func spanOf(key string, prefix bool) client.Span {

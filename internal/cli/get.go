@@ -23,7 +23,9 @@ func getCommand() *cobra.Command {
 		Use:   "get KEY",
 		Short: "Print a key's value, or the keys under a prefix",
 		Long: `Print a key's value, or fail if there is no such key. With --prefix, print a
-line for each key, all as they were at one moment: the key, a tab, and its value.`,
+line for each key, all as they were at one moment: the key, a tab, and its value.
+Keys and values that are not plain text are quoted, but one value that goes to a
+pipe or a file keeps its exact bytes.`,
 		Example: `  keelhaul get feeder/7
   keelhaul get --prefix feeder/
   keelhaul get --prefix --keys-only ""
@@ -104,6 +106,8 @@ func (o *getOptions) print(r *run, entry client.Entry, stamp client.Stamp) error
 		return r.print(object, "%s", show(entry.Key))
 	case o.prefix:
 		return r.print(object, "%s\t%s", show(entry.Key), show(entry.Value))
+	case r.onTerminal():
+		return r.print(object, "%s", showLines(entry.Value))
 	}
 	return r.print(object, "%s", entry.Value)
 }
