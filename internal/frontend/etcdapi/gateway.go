@@ -42,6 +42,8 @@ func (s *Service) gateway(keys pb.KVServer) http.Handler {
 		}
 		serve := s.routeOf(r.URL.Path, keys)
 		switch clean := path.Clean(r.URL.Path); {
+		case serve != nil && jsoncall.Unheeded(r.Header) != "":
+			writeError(w, status.Errorf(codes.InvalidArgument, "keelhaul: etcd's API does not read the header %.64s", jsoncall.Unheeded(r.Header)))
 		case serve != nil && r.Method == http.MethodPost:
 			ctx, cancel := context.WithCancel(r.Context())
 			defer cancel()
@@ -147,7 +149,7 @@ func serveStream[Request, Response any](serve func(duplex[Request, Response]) er
 			defer func() { _ = controller.SetReadDeadline(time.Now()) }()
 		}
 		stream.decoder = newDecoder(r.Context(), stream.body)
-		w.Header().Set("Content-Type", "application/json")
+		jsoncall.BeginLines(w, "application/json")
 		if err := serve(stream); err != nil {
 			stream.fail(err)
 		}

@@ -118,6 +118,9 @@ func (c *call) run(r *http.Request) (members, error) {
 	if err := c.readBody(r); err != nil {
 		return nil, err
 	}
+	if err := misplaced(r); err != nil {
+		return nil, err
+	}
 	c.in = fieldsOf(c.body)
 	c.seen = c.in.stamp("seen")
 	return serve(c)
@@ -138,6 +141,9 @@ func (c *call) readHeaders(h http.Header) error {
 	if wanted := h.Get(groupHeader); wanted == "" {
 		c.writer.Header()[groupDigestHeader] = digestField([]byte(group))
 	} else if wanted != group {
+		return errOtherGroup
+	}
+	if wanted := h.Get(groupDigestHeader); wanted != "" && wanted != digestField([]byte(group))[0] {
 		return errOtherGroup
 	}
 	// A damaged seal proves nothing, and only an answer brings the client a sound one.

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/jsoncall"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
@@ -76,7 +77,7 @@ func watchKeys(c *call) (members, error) {
 	if err := cmp.Or(c.askNothing(), c.vouch()); err != nil {
 		return nil, err
 	}
-	c.writer.Header().Set("Content-Type", "application/x-ndjson")
+	jsoncall.BeginLines(c.writer, "application/x-ndjson")
 	if err := f.run(); err != nil {
 		_ = f.send("error", 0, failureOf(err, false).members) // The client may have gone.
 	}

@@ -105,6 +105,12 @@ func (t *Tab) Send(w http.ResponseWriter, text []byte) error {
 // largest revision would close the connection, and the client would resume at the same revision.
 const maxLineCharge = 32 << 20
 
+// BeginLines begins a reply that is a stream. Unless it is told not to, nginx holds the lines back until its buffer is full.
+func BeginLines(w http.ResponseWriter, contentType string) {
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("X-Accel-Buffering", "no")
+}
+
 // SendLine sends one of a stream's replies, which Encode has made.
 func (t *Tab) SendLine(w http.ResponseWriter, line []byte) error {
 	defer t.guard(nil)

@@ -30,6 +30,9 @@ func checkBuffers(next http.Handler) http.Handler {
 		} else if r.Method == http.MethodOptions && r.RequestURI == "*" {
 			return // as package http would, but then this check would lose its place
 		}
+		if r.Trailer == nil && r.ContentLength < 0 {
+			r.Trailer = http.Header{} // so that every copy of the request sees trailers that were not announced
+		}
 		checked := *r // package http looks at the type of its own request's body
 		checked.Body = checkedBody{r.Body, conn}
 		next.ServeHTTP(checkedWriter{w, conn}, &checked)
