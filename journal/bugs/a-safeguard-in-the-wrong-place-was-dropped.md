@@ -2,7 +2,7 @@
 
 2027-01-09
 
-**How it showed.** A tester gave a write a safeguard outside its body, and the answer was 200. The write had run without it. A caller who puts a sequence in the URL, or a fence in a header, believes that it is protected.
+**How it showed.** A tester gave a write a safeguard in a place where the API does not look, and the answer was 200. The write had run without it. A caller who puts a sequence in the URL, or a fence in a header, believes that it is protected.
 
 **Cause.** The body's fields were strict from the start, but nothing looked at the rest of a request.
 

@@ -12,4 +12,4 @@ The nightly backup skipped 28 March in Berlin, needed systemd 251, and left only
 The timer goes by UTC, the unit uses `$CREDENTIALS_DIRECTORY`, and the package makes a user for it.
 
 **Test.** `TestAWatchAsksAProxyNotToHoldItsLinesBack`, `TestReflectionDescribesAServiceWithAllThatItImports`, and the step `deploy`, which asks systemd for the timer's run in that night. The real nginx and grpcurl were tried once.
-The unit has only been verified, and not run: that systemd moves the earlier files out of `/var/lib/private` is from its manual.
+The unit has only been verified, and not run: that systemd moves the earlier files out of `/var/lib/private` is read from the messages in its library, and was not seen.
