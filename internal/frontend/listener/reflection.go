@@ -14,7 +14,7 @@ import (
 func registerReflection(server reflection.GRPCServer) {
 	options := reflection.ServerOptions{Services: server, DescriptorResolver: linked{}}
 	reflectionv1.RegisterServerReflectionServer(server, reflection.NewServerV1(options))
-	reflectionv1alpha.RegisterServerReflectionServer(server, reflection.NewServer(options)) //nolint:staticcheck // older tools know no other
+	reflectionv1alpha.RegisterServerReflectionServer(server, reflection.NewServer(options)) // older tools know no other
 }
 
 // linked gives the program's descriptors with imports that can be followed. etcd's files import
