@@ -28,10 +28,10 @@ type Credential struct {
 	// Expires is when the first certificate of the chain does, and Due is when one should have been renewed.
 	Expires, Due time.Time
 
-	// root is the line of its outside root, if it has one, and revokers are the switches that revoke it.
-	root     string
-	revokers []string
-	checksum uint64
+	// root is the line of its outside root, if it has one, and revokers are the switches that revoke it. For bars, see bars.go.
+	root           string
+	revokers, bars []string
+	checksum       uint64
 }
 
 // OwnCredential is for a certificate that the group's authority has signed.
@@ -39,9 +39,9 @@ func OwnCredential(certificate *x509.Certificate) *Credential {
 	return (&Credential{Identity: Of(certificate)}).complete([]*x509.Certificate{certificate})
 }
 
-func outsideCredential(root Root, chain, above []*x509.Certificate) *Credential {
-	name := chain[0].Subject.CommonName + "@" + root.Authority
-	c := &Credential{Identity: Identity{Name: name}, root: root.Line, revokers: []string{BarLine(name)}}
+func (r *Revocations) outsideCredential(root Root, chain, above []*x509.Certificate) *Credential {
+	name := chain[0].Subject.CommonName
+	c := &Credential{Identity: Identity{Name: name + "@" + root.Authority}, root: root.Line, bars: r.barLines(name, root.Authority)}
 	for _, link := range above {
 		c.dependOn(link, false)
 	}
@@ -80,7 +80,7 @@ func SerialText(serial *big.Int) string {
 }
 
 func (c *Credential) sum() uint64 {
-	return sumOf(c.Sum()+uint64(c.Expires.Unix()), []string{c.root}, c.revokers)
+	return sumOf(c.Sum()+uint64(c.Expires.Unix()), []string{c.root}, c.revokers, c.bars)
 }
 
 // IdentityOf returns who a credential's holder is and what it may do, by this list.
@@ -97,7 +97,7 @@ func (r *Revocations) IdentityOf(c *Credential) (Identity, error) {
 	switch {
 	case c.root != "" && unfit != nil:
 		return Identity{}, fmt.Errorf("%w: %w", ErrNoRole, unfit)
-	case r.Revokes(&id) || slices.ContainsFunc(c.revokers, r.IsOn):
+	case r.Revokes(&id) || slices.ContainsFunc(c.revokers, r.IsOn) || r.barred(c.bars):
 		return Identity{}, ErrRevoked
 	case c.root != "" && !r.IsOn(c.root):
 		return Identity{}, ErrUntrusted

@@ -28,9 +28,6 @@ func (r *Revocations) Switch(line string, on bool, now time.Time) uint64 {
 	return number
 }
 
-// BarLine names the switch that shuts out every certificate of an outside authority's client, such as rtu-7@outside.
-func BarLine(name string) string { return hashedLine("bar", name) }
-
 // SerialLine names the switch that revokes one certificate, given its issuer's subject in DER. With no
 // issuer it is for any client's certificate with that serial number, and for an authority's unless the number [MayRecur].
 func SerialLine(issuer []byte, serial *big.Int) string {
@@ -89,7 +86,7 @@ func (r *Revocations) Policy(on bool) (p Policy) {
 func (r *Revocations) withPolicy() *Revocations {
 	r.policy, r.roots, r.formerRoots = r.Policy(true), x509.NewCertPool(), r.Policy(false).Roots
 	for _, root := range r.policy.Roots {
-		r.roots.AddCert(root.Certificate)
+		r.roots.AddCert(understood(root.Certificate))
 	}
 	return r
 }

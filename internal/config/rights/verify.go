@@ -60,7 +60,7 @@ func (r *Revocations) verifyOutside(sent []*x509.Certificate, now time.Time) (*C
 	intermediates, slow := x509.NewCertPool(), r.provesSlow(now)
 	vouched := r.vouchedFor(sent[1:])
 	for _, certificate := range vouched {
-		intermediates.AddCert(certificate)
+		intermediates.AddCert(understood(certificate))
 	}
 	if slow {
 		for _, certificate := range sent {
@@ -70,6 +70,9 @@ func (r *Revocations) verifyOutside(sent []*x509.Certificate, now time.Time) (*C
 	chains, err := sent[0].Verify(forClient(r.roots, intermediates, now))
 	if err == nil {
 		err = CheckKey(sent[0].PublicKey)
+	}
+	if usage := sent[0].KeyUsage; err == nil && usage != 0 && usage&x509.KeyUsageDigitalSignature == 0 {
+		err = errors.New("its key usage lacks digitalSignature")
 	}
 	if err != nil {
 		return nil, err
@@ -81,7 +84,11 @@ func (r *Revocations) verifyOutside(sent []*x509.Certificate, now time.Time) (*C
 			if !root.Equal(chain[len(chain)-1]) || r.leavesAuthority(root, chain) {
 				continue
 			}
-			c := outsideCredential(root, chain, r.above(root, vouched))
+			above := r.above(root, vouched)
+			if err = checkSubjects(slices.Concat(chain, above)); err != nil {
+				continue
+			}
+			c := r.outsideCredential(root, chain, above)
 			if _, err = r.IdentityOf(c); err == nil {
 				return c, nil
 			} else if err == ErrRevoked {
