@@ -25,10 +25,16 @@ type revoking struct {
 	unrecorded     bool
 	// onlyClients is set if some number cannot revoke an intermediate.
 	onlyClients bool
+	// report has a line for each thing that is revoked or left out.
+	report map[string]bool
+	// roleless has the names of outside authorities' clients that no role matches, which may be mistyped.
+	roleless []string
 }
 
+func (r *revoking) note(format string, args ...any) { r.report[fmt.Sprintf(format, args...)] = true }
+
 func (r *certRun) revokeCommand() *cobra.Command {
-	v := &revoking{certRun: r}
+	v := &revoking{certRun: r, report: map[string]bool{}}
 	command := r.command(&cobra.Command{
 		Use:   "revoke NAME... | --serial HEX | --cert FILE",
 		Short: "Withdraw clients' certificates, or a replica's",
@@ -52,7 +58,7 @@ replacement. See "A stolen replica" in docs/OPERATIONS.md.`,
 	command.Flags().StringSliceVar(&v.serials, "serial", nil, "a certificate's serial number, in hexadecimal; may be repeated")
 	command.Flags().StringVar(&v.issuer, "issuer", "", "the certificate of the authority that gave those numbers; needed for an intermediate's of up to 8 digits (default: any)")
 	command.Flags().StringArrayVar(&v.files, "cert", nil, "a file of clients' certificates, a directory of *.crt files, or - for standard input")
-	command.Flags().BoolVar(&v.unrecorded, "unrecorded", false, "also take names and numbers that this directory has not issued")
+	command.Flags().BoolVar(&v.unrecorded, "unrecorded", false, "also take names and numbers that this directory has not issued, or that no role matches")
 	command.MarkFlagsMutuallyExclusive("old", "serial", "cert")
 	return command
 }
@@ -71,6 +77,7 @@ func (r *revoking) run() error {
 		return err
 	}
 	err = r.amend("Revoked. ", func(list *rights.Revocations, current bool) (map[string]uint64, error) {
+		r.roleless = nil
 		lines, err := r.linesOfSerials(list)
 		if err != nil {
 			return nil, err
@@ -84,17 +91,28 @@ func (r *revoking) run() error {
 		}
 		return rights.Union(lines, inFiles), nil
 	})
-	if err == nil && r.onlyClients {
+	if err != nil {
+		return err
+	}
+	for _, line := range slices.Sorted(maps.Keys(r.report)) {
+		fmt.Fprintln(r.out, line)
+	}
+	if r.onlyClients {
 		fmt.Fprintln(r.out, "A number this short revokes only clients' certificates. If it is an intermediate's, its devices are still served: run this again with --issuer.")
 	}
-	if err != nil || len(r.args) == 0 {
-		return err
+	if len(r.args) == 0 {
+		return nil
 	}
 	if r.old {
 		fmt.Fprintln(r.out, "The latest certificate stays good. If you have run --old for it before, so does any that another copy has issued since.")
 		return nil
 	}
-	return r.endLongLeases(r.args)
+	err = r.endLongLeases(r.args)
+	if len(r.roleless) > 0 && !r.unrecorded {
+		err = errors.Join(err, fmt.Errorf("but no role matches %s, so the device that you mean may still be served\n"+
+			`Check the spelling and the case with "keelhaul cert list --connected". If they are right, add --unrecorded`, strings.Join(r.roleless, " or ")))
+	}
+	return err
 }
 
 // amend has the group store the lines that choose returns, and then records them. Choose is told whether the list has all that the group's has.
@@ -132,8 +150,17 @@ func (r *certRun) amend(done string, choose func(list *rights.Revocations, curre
 const unrecordedAdvice = "if it was signed by hand or in another copy of the directory, add --unrecorded"
 
 func (r *revoking) linesOfName(list *rights.Revocations, name string, current bool) (map[string]uint64, error) {
-	if strings.Contains(name, "@") && !r.old {
+	switch device, authority, outside := strings.Cut(name, "@"); {
+	case r.old:
+		r.note("Revoked the old certificates of %s.", name)
+	case outside:
+		if len(list.RolesOf(authority, device)) == 0 {
+			r.roleless = append(r.roleless, name)
+		}
+		r.note("Revoked every certificate of %s, and later ones too.", name)
 		return barred(list, name, true)
+	default:
+		r.note("Revoked every certificate of %s so far.", name)
 	}
 	issued, err := r.Issued(name)
 	switch unknown := errors.Is(err, config.ErrUnknownClient); {
@@ -147,14 +174,13 @@ func (r *revoking) linesOfName(list *rights.Revocations, name string, current bo
 	return r.withdraw(list, new(rights.Of(issued[0])), len(issued) > 1, current)
 }
 
-// barred returns the line that shuts an outside authority's client out, or lets it in again.
+// barred returns the lines that shut an outside authority's client out, or let it in again.
 func barred(list *rights.Revocations, name string, on bool) (map[string]uint64, error) {
 	device, authority, _ := strings.Cut(name, "@")
 	if !list.Trusts(authority) {
 		return nil, fmt.Errorf(`%q does not end with "@" and an authority of "keelhaul trust list"`, name)
 	}
-	line := rights.BarLine(name)
-	return map[string]uint64{line: list.Switch(line, on, time.Time{})}, rights.CheckName(device) // a time would lengthen the line
+	return list.Bar(device, authority, on), rights.CheckName(device)
 }
 
 func (r *certRun) readmitCommand() *cobra.Command {
@@ -177,19 +203,17 @@ func (r *revoking) linesOfFiles() (map[string]uint64, error) {
 	var authorities []*x509.Certificate
 	for _, file := range r.files {
 		hasClients := false
-		err := r.eachFile([]string{file}, ".crt", func(_ string, content []byte) error {
-			certificates, err := config.ParseCertificates(content)
-			for _, c := range certificates {
-				switch issuers[string(c.RawIssuer)] = true; {
-				case c.IsCA:
-					authorities = append(authorities, c)
-				case slices.Contains(c.ExtKeyUsage, x509.ExtKeyUsageServerAuth) && c.CheckSignatureFrom(r.Certificate()) == nil:
-					return errors.New("it may be a replica's; revoke it by name")
-				default:
-					lines[rights.SerialLine(c.RawIssuer, c.SerialNumber)], hasClients = 1, true
-				}
+		err := eachIn(r.certRun, []string{file}, ".crt", config.ParseCertificates, func(_ string, c *x509.Certificate) error {
+			switch issuers[string(c.RawIssuer)] = true; {
+			case c.IsCA:
+				authorities = append(authorities, c)
+			case slices.Contains(c.ExtKeyUsage, x509.ExtKeyUsageServerAuth) && c.CheckSignatureFrom(r.Certificate()) == nil:
+				return errors.New("it may be a replica's; revoke it by name")
+			default:
+				lines[rights.SerialLine(c.RawIssuer, c.SerialNumber)], hasClients = 1, true
+				r.note("Revoked %q, serial number %s.", c.Subject.CommonName, rights.SerialText(c.SerialNumber))
 			}
-			return err
+			return nil
 		})
 		if err != nil {
 			return nil, err
@@ -201,6 +225,7 @@ func (r *revoking) linesOfFiles() (map[string]uint64, error) {
 		if !issuers[string(c.RawSubject)] {
 			return nil, fmt.Errorf("%q has CA:TRUE, so it may be a device or an intermediate; leave it out, and revoke it by --serial %s and --issuer if you mean to", c.Subject, rights.SerialText(c.SerialNumber))
 		}
+		r.note("Left out %q, which is an authority.", c.Subject)
 	}
 	return lines, nil
 }
@@ -237,6 +262,7 @@ func (r *revoking) linesOfSerials(list *rights.Revocations) (map[string]uint64, 
 			return nil, fmt.Errorf("several trusted authorities may have given the number %s; name one with --issuer, or give the certificate with --cert", rights.SerialText(serial))
 		}
 		lines[rights.SerialLine(issuer, serial)] = 1
+		r.note("Revoked the serial number %s.", rights.SerialText(serial))
 		r.onlyClients = r.onlyClients || issuer == nil && roots > 0 && rights.MayRecur(serial)
 	}
 	return lines, nil

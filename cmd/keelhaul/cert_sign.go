@@ -5,9 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -59,12 +57,9 @@ func (s *signing) run() error {
 	}
 	var requests []*x509.CertificateRequest
 	var names, files []string
-	err := s.eachFile(append(s.paths, s.args...), ".csr", func(path string, content []byte) error {
-		found, err := config.ParseRequests(content)
-		for _, request := range found {
-			requests, names, files = append(requests, request), append(names, request.Subject.CommonName), append(files, path)
-		}
-		return err
+	err := eachIn(s.certRun, append(s.paths, s.args...), ".csr", config.ParseRequests, func(path string, request *x509.CertificateRequest) error {
+		requests, names, files = append(requests, request), append(names, request.Subject.CommonName), append(files, path)
+		return nil
 	})
 	if err != nil {
 		return fmt.Errorf("nothing was signed:\n%w", err)
@@ -125,62 +120,4 @@ func (s *signing) reportRights(names []string, list *rights.Revocations) {
 	for _, roles := range slices.Sorted(maps.Keys(holders)) {
 		fmt.Fprintf(s.out, "Roles of %d, such as %s: %s.\n", len(holders[roles]), holders[roles][0], cmp.Or(roles, `none, and so no rights until "keelhaul role add"`))
 	}
-}
-
-// faults are those of some files.
-type faults []error
-
-func (f *faults) add(path string, err error) {
-	if err != nil {
-		*f = append(*f, fmt.Errorf("%q: %w", path, err))
-	}
-}
-
-func (f *faults) err() error {
-	const shown = 20
-	if len(*f) <= shown {
-		return errors.Join(*f...)
-	}
-	return fmt.Errorf("%w\nand %d more", errors.Join((*f)[:shown]...), len(*f)-shown)
-}
-
-// eachFile reads some files, and those with an extension in some directories. "-" is standard input.
-func (r *certRun) eachFile(paths []string, extension string, use func(path string, content []byte) error) error {
-	var failures faults
-	for _, path := range paths {
-		files := []string{path}
-		if info, err := os.Stat(path); err == nil && info.IsDir() {
-			files, err = filesIn(path, extension)
-			failures.add(path, err)
-		}
-		for _, file := range files {
-			content, err := r.read(file)
-			if err == nil {
-				err = use(file, content)
-			}
-			failures.add(file, err)
-		}
-	}
-	return failures.err()
-}
-
-func filesIn(dir, extension string) (files []string, err error) {
-	entries, err := os.ReadDir(dir)
-	for _, entry := range entries {
-		if name := entry.Name(); strings.EqualFold(filepath.Ext(name), extension) && !strings.HasPrefix(name, ".") {
-			files = append(files, filepath.Join(dir, name))
-		}
-	}
-	if err == nil && len(files) == 0 {
-		err = fmt.Errorf("it has no *%s file", extension)
-	}
-	return files, err
-}
-
-func (r *certRun) read(path string) ([]byte, error) {
-	if path == "-" {
-		return io.ReadAll(r.in)
-	}
-	content, err := os.ReadFile(path)
-	return content, errors.Unwrap(err) // without the path
 }

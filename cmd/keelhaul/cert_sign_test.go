@@ -194,3 +194,11 @@ func BenchmarkEnrolAFleet(b *testing.B) {
 		newOffice(b).run(nil, "cert sign --csr "+requests)
 	}
 }
+
+func TestNoCertificateInADirectoryIsPassedOver(t *testing.T) {
+	o, corp, dir := newOffice(t), rightstest.NewRoot("corp"), t.TempDir()
+	os.WriteFile(filepath.Join(dir, "rtu-7.crt"), corp.Issue("rtu-7").ChainPEM(), 0o600)
+	os.WriteFile(filepath.Join(dir, "rtu-8.cer"), corp.Issue("rtu-8").Chain[0].Raw, 0o600)
+	o.refuses(nil, "cert revoke --cert "+dir, `rtu-8.cer": only *.crt`)
+	o.refuses(nil, "trust add "+dir, `rtu-8.cer": only *.crt`)
+}

@@ -60,21 +60,18 @@ func (r *certRun) addTrust(authority string) error {
 	}
 	switches, added := map[string]bool{}, ""
 	var given []*x509.Certificate
-	err := r.eachFile(r.args, ".crt", func(_ string, content []byte) error {
-		certificates, err := config.ParseCertificates(content)
-		for _, c := range certificates {
-			switch {
-			case !c.IsCA || c.KeyUsage != 0 && c.KeyUsage&x509.KeyUsageCertSign == 0:
-				return fmt.Errorf("%q is not an authority's certificate: it lacks CA:TRUE, or the usage keyCertSign", c.Subject)
-			case bytes.Equal(c.RawSubjectPublicKeyInfo, r.Certificate().RawSubjectPublicKeyInfo):
-				return fmt.Errorf("%q is the group's own authority", c.Subject)
-			case time.Now().After(c.NotAfter):
-				return fmt.Errorf("%q expired at %s", c.Subject, describeExpiry(c.NotAfter))
-			}
-			switches[rights.NewRoot(authority, c).Line], given = true, append(given, c)
-			added += fmt.Sprintf("Trusted as %s until %s: %s %q\n", authority, describeExpiry(c.NotAfter), fingerprintOf(c), c.Subject)
+	err := eachIn(r, r.args, ".crt", config.ParseCertificates, func(_ string, c *x509.Certificate) error {
+		switch {
+		case !c.IsCA || c.KeyUsage != 0 && c.KeyUsage&x509.KeyUsageCertSign == 0:
+			return fmt.Errorf("%q is not an authority's certificate: it lacks CA:TRUE, or the usage keyCertSign", c.Subject)
+		case bytes.Equal(c.RawSubjectPublicKeyInfo, r.Certificate().RawSubjectPublicKeyInfo):
+			return fmt.Errorf("%q is the group's own authority", c.Subject)
+		case time.Now().After(c.NotAfter):
+			return fmt.Errorf("%q expired at %s", c.Subject, describeExpiry(c.NotAfter))
 		}
-		return err
+		switches[rights.NewRoot(authority, c).Line], given = true, append(given, c)
+		added += fmt.Sprintf("Trusted as %s until %s: %s %q\n", authority, describeExpiry(c.NotAfter), fingerprintOf(c), c.Subject)
+		return nil
 	})
 	if err != nil {
 		return err

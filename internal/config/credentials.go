@@ -82,23 +82,12 @@ func readKeys(dir string) keyFiles {
 	for _, name := range keyNames {
 		if content, err := readFile(filepath.Join(dir, name)); err == nil && len(content) > 0 {
 			if name != revokedFile { // which is not text
-				content = asWritten(content)
+				content = userfile.Lines(content)
 			}
 			files[name] = content
 		}
 	}
 	return files
-}
-
-// asWritten undoes what an editor does to a file that is pasted into it: another encoding, other
-// line ends, and blank space around the lines. No flipped bit does any of that.
-func asWritten(content []byte) (text []byte) {
-	for line := range bytes.FieldsFuncSeq(userfile.Text(content), func(r rune) bool { return r == '\n' || r == '\r' }) {
-		if line = bytes.Trim(line, " \t"); len(line) > 0 {
-			text = append(append(text, line...), '\n')
-		}
-	}
-	return text
 }
 
 // loadCredentials sets c.Credentials from the files in c.Dir, and returns the files

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/keelhaul/keelhaul/internal/base/userfile"
 	"github.com/keelhaul/keelhaul/internal/config/manifest"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
@@ -139,7 +140,7 @@ func (c *Config) openManifest(text []byte) *manifest.Manifest {
 	if len(text) == 0 || c.AuthorityKey == nil {
 		return nil
 	}
-	m, err := manifest.Open(asWritten(text), c.GroupName(), c.AuthorityKey)
+	m, err := manifest.Open(userfile.Lines(text), c.GroupName(), c.AuthorityKey)
 	if isReplica := c.identity != (identity{}); err != nil || isReplica && !m.Suffices(protocol.Seat(c.Seat), c.Tenure) {
 		return nil
 	}

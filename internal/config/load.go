@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/keelhaul/keelhaul/internal/base/userfile"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
@@ -110,7 +111,7 @@ func (s source) load() (*Config, error) {
 	originalPath := filepath.Join(c.Dir, SpareFile)
 	encoded, _ := readFile(originalPath)
 	original := decodeSpare(encoded)
-	if original == nil || !bytes.Equal(asWritten(encoded), original.encode()) {
+	if original == nil || !bytes.Equal(userfile.Lines(encoded), original.encode()) {
 		c.Damage = append(c.Damage, Damage{originalPath, "it is missing, or fails its checksum"})
 	}
 	// A copy of other keys than those now named must not hide a wrong path.

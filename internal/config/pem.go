@@ -1,12 +1,11 @@
 package config
 
 import (
-	"bytes"
 	"crypto/x509"
-	"encoding/pem"
-	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/base/userfile"
 )
 
 // ParseRequests returns the certificate requests in a file of PEM or DER.
@@ -19,25 +18,21 @@ func ParseCertificates(content []byte) ([]*x509.Certificate, error) {
 	return parseBlocks(content, "CERTIFICATE", x509.ParseCertificate)
 }
 
-// parseBlocks passes over keys and text. It cuts the file up itself, since pem.Decode would also pass over a damaged block.
+// parseBlocks passes over keys and text.
 func parseBlocks[T any](content []byte, kind string, parse func([]byte) (T, error)) (all []T, _ error) {
-	const begin, end = "-----BEGIN ", "-----END "
-	text := asWritten(content)
-	pieces := bytes.Split(text, []byte(begin))[1:]
-	if len(pieces) < bytes.Count(text, []byte(end)) {
-		return nil, errors.New("a PEM block lacks its BEGIN line")
+	blocks, err := userfile.PEMBlocks(content)
+	if err != nil {
+		return nil, err
 	}
-	if len(pieces) == 0 {
+	if len(blocks) == 0 {
 		one, err := parse(content)
 		if err != nil {
 			return nil, fmt.Errorf("it holds no %s, in PEM or in DER", strings.ToLower(kind))
 		}
 		return []T{one}, nil
 	}
-	for i, piece := range pieces {
-		switch block, _ := pem.Decode(append([]byte(begin), piece...)); {
-		case block == nil:
-			return nil, fmt.Errorf("PEM block %d is damaged or cut short", i+1)
+	for i, block := range blocks {
+		switch {
 		case strings.TrimPrefix(block.Type, "NEW ") == kind:
 			one, err := parse(block.Bytes)
 			if err != nil {

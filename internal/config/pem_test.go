@@ -2,6 +2,7 @@ package config
 
 import (
 	"encoding/pem"
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,6 +23,7 @@ func TestRequestsAsPeopleSaveThem(t *testing.T) {
 		"no last newlines":  strings.Repeat(strings.TrimSpace(one), 2),
 		"indented":          strings.ReplaceAll(one+one, "\n", " \n    "),
 		"by Windows":        strings.ReplaceAll(one+one, "CERTIFICATE", "NEW CERTIFICATE"),
+		"ended as in C":     one + one + "\x00",
 		"with its key":      string(rightstest.KeyPEM(key)) + one + one,
 	}
 	for name, save := range userfiletest.Editors {
@@ -30,6 +32,15 @@ func TestRequestsAsPeopleSaveThem(t *testing.T) {
 	for name, text := range twice {
 		if found, err := ParseRequests([]byte(text)); err != nil || len(found) != 2 || found[1].Subject.CommonName != "rtu-7" {
 			t.Errorf("%s: %d requests, %v", name, len(found), err)
+		}
+	}
+	little, big := userfiletest.Editors["UTF-16, little-endian"]([]byte(one)), userfiletest.Editors["UTF-16, big-endian, LF"]([]byte(one))
+	forms := [][]byte{[]byte(one), block.Bytes, little, little[2:], big}
+	for i, first := range forms {
+		for j, second := range forms {
+			if found, err := ParseRequests(slices.Concat(first, second)); err == nil && len(found) != 2 {
+				t.Errorf("of the forms %d and %d, one is passed over", i, j)
+			}
 		}
 	}
 	for text, cause := range map[string]string{

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+
+	"github.com/keelhaul/keelhaul/internal/base/userfile"
 )
 
 // encodeRecord repeats one checksummed line, so that a few flipped bits leave a line intact.
@@ -17,7 +19,7 @@ func encodeRecord(value any) []byte {
 
 // decodeRecord returns nil if no line is intact.
 func decodeRecord[T any](text []byte) *T {
-	for line := range bytes.SplitSeq(asWritten(text), []byte("\n")) {
+	for line := range bytes.SplitSeq(userfile.Lines(text), []byte("\n")) {
 		checksum, body, _ := bytes.Cut(line, []byte(" "))
 		if value := new(T); string(checksum) == fmt.Sprintf("%x", sha256.Sum256(body)) && json.Unmarshal(body, value) == nil {
 			return value

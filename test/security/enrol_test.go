@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -262,4 +263,31 @@ func TestACertificateThatWasSignedByHandIsRevoked(t *testing.T) {
 	}
 	g.order(g.Dir(), "cert", "revoke", "meter", "--unrecorded")
 	g.shutOut(device, 0)
+}
+
+func TestARevocationSaysWhatItHasDone(t *testing.T) {
+	g, corp, stolen := startGroup(t, 1, true), rightstest.NewRoot("corp"), t.TempDir()
+	g.order(g.Dir(), "trust", "add", g.save(corp.ChainPEM()))
+	g.order(g.Dir(), feederRole...)
+	seven := corp.Issue("rtu-7")
+	os.WriteFile(filepath.Join(stolen, "rtu-7.crt"), seven.ChainPEM(), 0o600)
+	os.WriteFile(filepath.Join(stolen, "rtu-7.key"), rightstest.KeyPEM(seven.Key), 0o600)
+	for _, c := range []struct {
+		args  []string
+		fails bool
+		words []string
+	}{
+		{[]string{"--cert", stolen}, false, []string{`Revoked "rtu-7", serial number ` + rights.SerialText(seven.Chain[0].SerialNumber), `Left out "CN=corp"`, "rtu-7.key"}},
+		{[]string{"rtu-8@outside", "RTU-9@outside"}, true, []string{"Revoked every certificate of rtu-8@outside", "no role matches RTU-9@outside,"}},
+		{[]string{"RTU-9@outside", "--unrecorded"}, false, []string{"Revoked every certificate of RTU-9@outside"}},
+	} {
+		eventually(t, func(context.Context) error {
+			output, err := keelhaul(append([]string{"cert", "revoke", "--dir", g.Dir()}, c.args...)...)
+			if (err != nil) != c.fails || slices.ContainsFunc(c.words, func(words string) bool { return !strings.Contains(output, words) }) {
+				return errors.Join(err, fmt.Errorf("%v gives: %s", c.args, output))
+			}
+			return nil
+		})
+	}
+	g.outsider(corp.Issue("rtu-8")).turnedAway("feeder/rtu-8/a", "revoked")
 }

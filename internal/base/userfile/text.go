@@ -3,6 +3,7 @@
 package userfile
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"os"
@@ -15,6 +16,17 @@ import (
 // dropped. Without one the content is unchanged, even if it is not valid.
 func Text(content []byte) []byte {
 	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), content) // it replaces what it cannot decode
+	return text
+}
+
+// Lines undoes what an editor does to a file that is pasted into it: another encoding, other
+// line ends, and blank space around the lines. No flipped bit does any of that.
+func Lines(content []byte) (text []byte) {
+	for line := range bytes.FieldsFuncSeq(Text(content), func(r rune) bool { return r == '\n' || r == '\r' }) {
+		if line = bytes.Trim(line, " \t"); len(line) > 0 {
+			text = append(append(text, line...), '\n')
+		}
+	}
 	return text
 }
 
