@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,9 +20,10 @@ import (
 // FollowOptions may be left zero.
 type FollowOptions struct {
 	// OnChange gets the result of a Get: when the key is first read, and after a change. It skips values that
-	// have been replaced already, and never gets one from the file. It may use the client but not close it.
+	// have been replaced already, and never gets one from the file. It is not called for a key that an epoch
+	// may have lost: see [LastKnown.Lost]. It may use the client but not close it.
 	OnChange func(Result)
-	// OnError is told when a read or the file fails. The follower keeps trying. The default is [slog.Warn].
+	// OnError is told when a read or the file fails, or the key is lost. The follower keeps trying. The default is [slog.Warn].
 	OnError func(error)
 	// File is where the last known value outlives the program.
 	File string
@@ -38,6 +40,8 @@ type LastKnown struct {
 	// Age says that it was current at most so long ago. It is the largest
 	// Duration if the clock is behind the time in the file.
 	Age time.Duration
+	// Lost is whether the group no longer has the key, and a new epoch may have lost it. Age then keeps growing.
+	Lost bool
 }
 
 // Follower keeps up with one key.
@@ -50,13 +54,22 @@ type Follower struct {
 	options FollowOptions
 	due     chan struct{}
 	seen    atomic.Pointer[sighting]
+	// latest is the stamp of the latest read, and deleted that of the latest deletion that a watch has shown.
+	latest, deleted atomic.Pointer[Stamp]
+
+	// The rest is the reading goroutine's.
+	told  *Entry
+	saved time.Time
+	// lostIn is the latest epoch in which the key was found lost.
+	lostIn    uint64
+	stopWatch context.CancelFunc
 }
 
 type sighting struct {
-	value []byte
-	found bool
-	stamp Stamp
-	asked time.Time // zero if unknown
+	value       []byte
+	found, lost bool
+	stamp       Stamp
+	asked       time.Time // zero if unknown
 }
 
 // saveEvery is for a value that has not changed, and spares flash memory.
@@ -92,38 +105,21 @@ func (f *Follower) LastKnown() (LastKnown, bool) {
 	}
 	// Only the wall clock counts the time that a machine was suspended.
 	age := max(time.Since(seen.asked), time.Since(seen.asked.Round(0)))
-	return LastKnown{bytes.Clone(seen.value), seen.found, seen.stamp, age}, true
+	return LastKnown{bytes.Clone(seen.value), seen.found, seen.stamp, age, seen.lost}, true
 }
 
 func (f *Follower) read(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(f.client.life, cancel)()
-	var told *Entry
-	var saved time.Time
 	for {
 		asked, pause := time.Now(), f.options.Refresh
 		result, err := f.client.Get(ctx, f.key)
+		if err == nil && ctx.Err() == nil {
+			err = f.take(ctx, result, asked)
+		}
 		if ctx.Err() != nil || errors.Is(err, ErrClosed) {
 			return
-		}
-		if err == nil {
-			seen := &sighting{bytes.Clone(result.Value()), result.Found(), result.Stamp, asked}
-			f.seen.Store(seen)
-			if told == nil {
-				f.client.goroutines.Go(func() { f.watch(ctx) })
-			}
-			if modified := result.Entry().Modified; told == nil || told.Modified != modified || !bytes.Equal(told.Value, seen.value) {
-				told, saved = &Entry{Value: seen.value, Modified: modified}, time.Time{}
-				if f.options.OnChange != nil {
-					f.options.OnChange(result)
-				}
-			}
-			if f.options.File != "" && asked.Sub(saved) >= saveEvery {
-				if err = maybe.WriteFile(f.options.File, seen.encode(f.key), 0o600); err == nil {
-					saved = asked
-				}
-			}
 		}
 		if err != nil {
 			f.options.OnError(err)
@@ -140,13 +136,82 @@ func (f *Follower) read(ctx context.Context) {
 	}
 }
 
-func (f *Follower) watch(ctx context.Context) {
-	for {
+func (f *Follower) take(ctx context.Context, result Result, asked time.Time) (err error) {
+	if f.latest.Store(&result.Stamp); f.stopWatch == nil {
+		f.watchAfter(ctx, result.Stamp)
+	}
+	old, seen := f.seen.Load(), &sighting{value: bytes.Clone(result.Value()), found: result.Found(), stamp: result.Stamp, asked: asked}
+	if old != nil && old.found && !seen.found {
+		if lost, err := f.isLost(ctx, old, result.Stamp); err != nil {
+			return err
+		} else if lost {
+			*seen = *old
+			seen.lost = true
+		}
+	}
+	if f.seen.Store(seen); old != nil && old.lost != seen.lost {
+		f.saved = time.Time{}
+	}
+	modified := result.Entry().Modified
+	if !seen.lost && (f.told == nil || f.told.Modified != modified || !bytes.Equal(f.told.Value, seen.value)) {
+		f.told, f.saved = &Entry{Value: seen.value, Modified: modified}, time.Time{}
+		if f.options.OnChange != nil {
+			f.options.OnChange(result)
+		}
+	}
+	if f.options.File != "" && asked.Sub(f.saved) >= saveEvery {
+		if err = maybe.WriteFile(f.options.File, seen.encode(f.key), 0o600); err == nil {
+			f.saved = asked
+		}
+	}
+	return err
+}
+
+var errKeyLost = errors.New("keelhaul: a new epoch may have lost the key, so its last known value stays")
+
+// isLost reports whether a key that is now missing may have gone without a deletion. If so, it has the watch look for one.
+func (f *Follower) isLost(ctx context.Context, seen *sighting, missing Stamp) (bool, error) {
+	inDoubt := seen.lost || missing.Before(seen.stamp)
+	switch deleted := f.deleted.Load(); {
+	case deleted != nil && (seen.stamp.Before(*deleted) || deleted.Epoch == missing.Epoch), !inDoubt && missing.Epoch == seen.stamp.Epoch:
+		return false, nil
+	case seen.lost && f.lostIn == missing.Epoch:
+		return true, nil
+	}
+	epochs, now, err := f.client.epochsAfter(ctx, seen.stamp.Epoch)
+	if change := (EpochChange{seen.stamp, now, epochs}); err != nil || !inDoubt && !change.MayHaveLost(f.key, seen.stamp) {
+		return false, err
+	}
+	for i, epoch := range slices.Backward(epochs) {
+		if i == 0 || !epoch.RollCall { // History goes back across no other.
+			f.watchAfter(ctx, epoch.Opened)
+			break
+		}
+	}
+	f.lostIn = missing.Epoch
+	f.options.OnError(errKeyLost)
+	return true, nil
+}
+
+// watchAfter replaces the watch.
+func (f *Follower) watchAfter(ctx context.Context, after Stamp) {
+	if f.stopWatch != nil {
+		f.stopWatch()
+	}
+	ctx, f.stopWatch = context.WithCancel(ctx)
+	f.client.goroutines.Go(func() { f.watch(ctx, after) })
+}
+
+func (f *Follower) watch(ctx context.Context, after Stamp) {
+	for ; ; after = *f.latest.Load() {
 		pause := time.Second
-		for _, err := range f.client.Watch(ctx, Key(f.key), f.seen.Load().stamp) {
+		for change, err := range f.client.Watch(ctx, Key(f.key), after) {
 			if _, reset := errors.AsType[*EpochChange](err); err != nil && !reset && !errors.Is(err, ErrCompacted) {
 				pause = f.options.Refresh // It is refused, and the reads go on alone.
 				break
+			}
+			if n := len(change.Events); n > 0 && change.Events[n-1].Deleted {
+				f.deleted.Store(&change.Stamp)
 			}
 			select {
 			case f.due <- struct{}{}:
@@ -159,13 +224,17 @@ func (f *Follower) watch(ctx context.Context) {
 	}
 }
 
-// encode makes the file, which is "CRC EPOCH INDEX UNIX_SECONDS FOUND\nVALUE" in every language's client.
+const noKey, aValue, lostValue = 0, 1, 2
+
+// encode makes the file, which is "CRC EPOCH INDEX UNIX_SECONDS STATE\nVALUE" in every language's client.
 func (s *sighting) encode(key string) []byte {
-	found := 0
-	if s.found {
-		found = 1
+	state := noKey
+	if s.lost {
+		state = lostValue
+	} else if s.found {
+		state = aValue
 	}
-	record := fmt.Sprintf("%d %d %d %d\n%s", s.stamp.Epoch, s.stamp.Index, s.asked.Unix(), found, s.value)
+	record := fmt.Sprintf("%d %d %d %d\n%s", s.stamp.Epoch, s.stamp.Index, s.asked.Unix(), state, s.value)
 	return fmt.Appendf(nil, "%08x %s", crc32.ChecksumIEEE([]byte(key+record)), record)
 }
 
@@ -176,8 +245,9 @@ func (f *Follower) load() error {
 	}
 	head, value, _ := bytes.Cut(content, []byte("\n"))
 	seen := &sighting{value: value}
-	var seconds int64
-	_, err = fmt.Sscan(string(head), new(string), &seen.stamp.Epoch, &seen.stamp.Index, &seconds, &seen.found)
+	var seconds, state int64
+	_, err = fmt.Sscan(string(head), new(string), &seen.stamp.Epoch, &seen.stamp.Index, &seconds, &state)
+	seen.found, seen.lost = state != noKey, state == lostValue
 	if seen.asked = time.Unix(seconds, 0); err != nil || !bytes.Equal(content, seen.encode(f.key)) {
 		return fmt.Errorf("keelhaul: %s is damaged, or another key's", f.options.File)
 	}

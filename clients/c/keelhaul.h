@@ -193,9 +193,10 @@ void kh_unwatch(kh_watcher *watcher);
 /* Any field may be left zero. */
 typedef struct {
     /* Gets the key when it is first read, and after a change. It skips values that have been replaced already, and
-     * never gets one from the file. */
+     * never gets one from the file. It is not called for a key that an epoch may have lost: see kh_known.lost. */
     void (*on_change)(void *arg, const kh_entry *entry);
-    /* Told when a read or the file fails. The follower keeps trying. The default writes to stderr. */
+    /* Told when a read or the file fails, or the key is lost. The follower keeps trying. The default writes to stderr.
+     */
     void (*on_error)(void *arg, const char *message);
     void *arg;
     /* Where the last known value outlives the program. */
@@ -214,6 +215,7 @@ typedef struct {
     size_t size;
     kh_stamp stamp;
     int64_t age_ms; /* It was current at most so long ago. KH_FOREVER if the clock is behind the time in the file. */
+    bool lost;      /* The group no longer has the key, and a new epoch may have lost it. The age then keeps growing. */
 } kh_known;
 
 /* Returns at once. False if the key has never been read. */

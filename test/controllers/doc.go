@@ -21,7 +21,7 @@
 //	release                   ok
 //	watch PREFIX              ok          ! snapshot KEY=VALUE..., ! change KEY=VALUE... DELETED..., ! refused
 //	follow KEY FILE           ok          ! value VALUE, ! value missing
-//	known                     VALUE AGE_MS, VALUE undated, or nothing
+//	known                     VALUE AGE_MS, VALUE undated, or nothing; "lost" may come first
 //	fork                      ok          A child takes the commands, until
 //	exit                      ok          it releases its lease, closes its client, and ends.
 //

@@ -26,14 +26,19 @@ struct sighting {
     kh_stamp stamp; /* zero if there has been none */
     int64_t wall_time, steady_time;
     bool undated; /* It is from a file whose time is ahead of the clock. */
+    bool lost;
 };
 
 struct kh_follower {
-    struct task task; /* Its call is the read. */
+    struct task task; /* Its call is the read, and then perhaps one for the epochs. */
     kh_follow_options options;
     char *key, *file;
     kh_watcher *watcher;
     struct sighting seen;
+    struct sighting missing; /* from a read that found no key, while the call asks for the epochs */
+    kh_stamp deleted;        /* the latest deletion that the watch has shown */
+    kh_stamp watch_after;
+    uint64_t lost_in; /* the latest epoch in which the key was found lost */
     bool told, unsaved;
     int64_t read_at, save_at, rest_until;
 };
@@ -53,12 +58,17 @@ static void complain(const kh_follower *follower, const char *about, const char 
         follower->options.on_error(follower->options.arg, message);
 }
 
-/* ---- The file, which is "CRC EPOCH INDEX UNIX_SECONDS FOUND\nVALUE" in every language's client ---- */
+/* ---- The file, which is "CRC EPOCH INDEX UNIX_SECONDS STATE\nVALUE" in every language's client ---- */
+
+enum { NO_KEY, VALUE, LOST_VALUE };
 
 static void write_head(char head[HEAD_SIZE], const char *key, const struct sighting *seen) {
     char fields[HEAD_SIZE - 9];
     snprintf(fields, sizeof fields, "%" PRIu64 " %" PRIu64 " %" PRId64 " %d\n", seen->stamp.epoch, seen->stamp.index,
-             seen->wall_time / 1000, seen->entry.value != NULL);
+             seen->wall_time / 1000,
+             !seen->entry.value ? NO_KEY
+             : seen->lost       ? LOST_VALUE
+                                : VALUE);
     uLong crc = crc32_z(crc32_z(0, (const Bytef *)key, strlen(key)), (const Bytef *)fields, strlen(fields));
     if (seen->entry.value)
         crc = crc32_z(crc, (const Bytef *)seen->entry.value, seen->entry.size);
@@ -87,14 +97,15 @@ static bool save(const kh_follower *follower) {
 
 static bool read_sighting(FILE *file, const char *key, struct sighting *seen) {
     char head[HEAD_SIZE], expected[HEAD_SIZE];
-    int found;
+    int state;
     struct stat about;
     if (fstat(fileno(file), &about) != 0 || about.st_size > MAX_FILE || !fgets(head, sizeof head, file) ||
         sscanf(head, "%*8x %" SCNu64 " %" SCNu64 " %12" SCNd64 " %1d", &seen->stamp.epoch, &seen->stamp.index,
-               &seen->wall_time, &found) != 4)
+               &seen->wall_time, &state) != 4)
         return false;
     seen->wall_time *= 1000;
-    if (found && (seen->entry.value = calloc((size_t)about.st_size + 1, 1)))
+    seen->lost = state == LOST_VALUE;
+    if (state != NO_KEY && (seen->entry.value = calloc((size_t)about.st_size + 1, 1)))
         seen->entry.size = fread(seen->entry.value, 1, (size_t)about.st_size, file);
     write_head(expected, key, seen);
     return !strcmp(head, expected);
@@ -129,29 +140,89 @@ static void on_news(void *arg, const kh_change *change) {
         follower->watcher = NULL;
     } else {
         follower->read_at = 0;
+        if (change->count > 0 && !change->entries[change->count - 1].value)
+            follower->deleted = change->stamp;
     }
 }
 
-static void take_read(kh_follower *follower, const struct call *call) {
-    int64_t sent = call->attempt.began;
-    struct sighting seen = {.stamp = khi_stamp(call->reply), .steady_time = sent, .wall_time = wall_time()};
-    seen.wall_time -= khi_now() - sent;
-    if (call->outcome.status != KH_OK || (khi_flag(call->reply, "found") && !khi_entry(call->reply, &seen.entry))) {
-        complain(follower, follower->key, call->outcome.status != KH_OK ? call->outcome.message : "out of memory");
-        return;
-    }
+static void take_sighting(kh_follower *follower, struct sighting seen) {
     kh_entry *old = &follower->seen.entry;
     bool same = follower->told && old->modified == seen.entry.modified && old->size == seen.entry.size &&
                 (old->size == 0 || !memcmp(old->value, seen.entry.value, old->size));
+    if (!same || follower->seen.lost)
+        follower->save_at = 0;
     kh_entry_free(old);
     follower->seen = seen;
     follower->told = true;
-    if (!same) {
-        follower->save_at = 0;
-        if (follower->options.on_change)
-            follower->options.on_change(follower->options.arg, &seen.entry);
+    if (!same && follower->options.on_change)
+        follower->options.on_change(follower->options.arg, &seen.entry);
+    follower->unsaved = follower->file && seen.steady_time >= follower->save_at;
+}
+
+static bool was_deleted(const kh_follower *follower, kh_stamp missing) {
+    return khi_before(follower->seen.stamp, follower->deleted) || follower->deleted.epoch == missing.epoch;
+}
+
+static bool is_in_doubt(const kh_follower *follower, kh_stamp missing) {
+    return follower->seen.lost || khi_before(missing, follower->seen.stamp);
+}
+
+/* Returns whether the key is missing, and only the epochs can tell why. */
+static bool take_read(kh_follower *follower, const struct call *call) {
+    int64_t sent = call->attempt.began;
+    const struct sighting *old = &follower->seen;
+    struct sighting seen = {.stamp = khi_stamp(call->reply), .steady_time = sent, .wall_time = wall_time()};
+    seen.wall_time -= khi_now() - sent;
+    if (khi_flag(call->reply, "found") && !khi_entry(call->reply, &seen.entry)) {
+        complain(follower, follower->key, "out of memory");
+        return false;
     }
-    follower->unsaved = follower->file && sent >= follower->save_at;
+    bool same_history = !is_in_doubt(follower, seen.stamp) && seen.stamp.epoch == old->stamp.epoch;
+    if (seen.entry.value || !old->entry.value || same_history || was_deleted(follower, seen.stamp)) {
+        take_sighting(follower, seen);
+        return false;
+    }
+    follower->missing = seen;
+    return !old->lost || follower->lost_in != seen.stamp.epoch;
+}
+
+/* Keeps the value of a key that may have gone without a deletion, and has the watch look for one. */
+static void take_epochs(kh_follower *follower, const cJSON *reply) {
+    const cJSON *epochs = khi_field(reply, "epochs"), *epoch;
+    kh_epoch_change change = {follower->seen.stamp, khi_stamp(reply), epochs};
+    if (!is_in_doubt(follower, follower->missing.stamp) && !kh_may_have_lost(&change, follower->key, change.before)) {
+        take_sighting(follower, follower->missing);
+        return;
+    }
+    cJSON_ArrayForEach(epoch, epochs) {
+        if (epoch == epochs->child || !khi_flag(epoch, "roll_call")) /* History goes back across no other. */
+            follower->watch_after = khi_stamp(epoch);
+    }
+    kh_unwatch(follower->watcher);
+    follower->watcher = NULL;
+    follower->read_at = follower->save_at = 0;
+    follower->lost_in = follower->missing.stamp.epoch;
+    follower->seen.lost = true;
+    follower->unsaved = follower->file != NULL;
+    complain(follower, follower->key, "a new epoch may have lost it, so its last known value stays");
+}
+
+static void take_reply(kh_follower *follower, struct call *call) {
+    kh_client *client = call->client;
+    bool needs_epochs = false;
+    if (call->outcome.status != KH_OK)
+        complain(follower, follower->key, call->outcome.message);
+    else if (!strcmp(call->name, "get"))
+        needs_epochs = take_read(follower, call);
+    else
+        take_epochs(follower, call->reply);
+    if (call->outcome.status == KH_UNAVAILABLE)
+        follower->read_at = 0;
+    khi_clear(call);
+    if (needs_epochs) {
+        cJSON *request = khi_with_number(cJSON_CreateObject(), "after", follower->seen.stamp.epoch);
+        khi_start(call, client, "epochs", request, HARMLESS, client->timeout);
+    }
 }
 
 static void save_if_due(kh_follower *follower) {
@@ -168,20 +239,17 @@ static void save_if_due(kh_follower *follower) {
 static void follow(struct task *task) {
     kh_follower *follower = (kh_follower *)task;
     kh_client *client = task->client;
-    if (task->call.state == ENDED) {
-        take_read(follower, &task->call);
-        if (task->call.outcome.status == KH_UNAVAILABLE)
-            follower->read_at = 0;
-        khi_clear(&task->call);
-    }
+    if (task->call.state == ENDED)
+        take_reply(follower, &task->call);
     save_if_due(follower);
     if (task->closed || task->call.state != IDLE || khi_now() < follower->read_at)
         return;
     follower->read_at = khi_now() + follower->options.refresh_ms;
     cJSON *request = khi_with_text(cJSON_CreateObject(), "key", follower->key);
     khi_start(&task->call, client, "get", request, HARMLESS, client->timeout);
+    kh_watch_options options = {.on_change = on_news, .arg = follower, .after = follower->watch_after};
     if (!follower->watcher)
-        follower->watcher = kh_watch(client, follower->key, &(kh_watch_options){.on_change = on_news, .arg = follower});
+        follower->watcher = kh_watch(client, follower->key, &options);
 }
 
 static void clear(struct task *task) {
@@ -221,6 +289,6 @@ void kh_unfollow(kh_follower *follower) {
 bool kh_last_known(const kh_follower *follower, kh_known *known) {
     const struct sighting *seen = &follower->seen;
     int64_t age = khi_max(khi_now() - seen->steady_time, wall_time() - seen->wall_time);
-    *known = (kh_known){seen->entry.value, seen->entry.size, seen->stamp, seen->undated ? KH_FOREVER : age};
+    *known = (kh_known){seen->entry.value, seen->entry.size, seen->stamp, seen->undated ? KH_FOREVER : age, seen->lost};
     return seen->stamp.epoch != 0;
 }

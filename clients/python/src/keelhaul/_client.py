@@ -183,6 +183,7 @@ class Client:
             key: The key.
             on_change: Gets the value, or None if the key does not exist: when it is first read, and after a change.
                 It skips values that have been replaced already, and never gets one from the file.
+                It is not called for a key that an epoch may have lost: see `LastKnown.lost`.
             file: Where `Follower.last_known` outlives the program.
             refresh: Seconds between reads of a key that does not change, and so the usual bound on its age.
         """

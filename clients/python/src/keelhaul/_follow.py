@@ -11,13 +11,14 @@ import time
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from ._background import Inheritable, call_back, event_like, log, now, start, wait
+from ._epochs import change_since
 from ._errors import Error, Unavailable
 from ._transport import Transport
-from ._values import Stamp, bytes_field, bytes_of, stamp_of, to_bytes
+from ._values import Json, Stamp, bytes_field, bytes_of, stamp_of, to_bytes
 from ._watch import watch
 
 SAVE_EVERY = 600  # seconds between saves of a value that has not changed, to spare flash memory
@@ -32,6 +33,8 @@ class LastKnown:
     stamp: Stamp
     age: float
     """It was current at most so many seconds ago. Infinite if the clock is behind the time in the file."""
+    lost: bool = False
+    """The group no longer has the key, and a new epoch may have lost it. The age then keeps growing."""
 
 
 @dataclass(frozen=True)
@@ -40,6 +43,7 @@ class Sighting:
     stamp: Stamp
     wall_time: float
     steady_time: float
+    lost: bool = False
 
 
 class Follower(Inheritable):
@@ -66,6 +70,9 @@ class Follower(Inheritable):
         self._closed = threading.Event()
         self._told: tuple[bytes | None, str | None] | None = None
         self._saved_at = -math.inf
+        self._deleted = Stamp()  # the latest deletion that the watch has shown
+        self._watch_after = Stamp()
+        self._lost_in = 0  # the latest epoch in which the key was found lost
         self._survive_forks()
         start(self._read)
         start(self._watch)
@@ -78,7 +85,7 @@ class Follower(Inheritable):
         """Return at once what the key last held, with its age. None if it has never been read."""
         if not (seen := self._sighting):
             return None
-        return LastKnown(seen.value, seen.stamp, max(now() - seen.steady_time, time.time() - seen.wall_time))
+        return LastKnown(seen.value, seen.stamp, max(now() - seen.steady_time, time.time() - seen.wall_time), seen.lost)
 
     def close(self) -> None:
         """Stop following. Closing the client does so too."""
@@ -91,10 +98,53 @@ class Follower(Inheritable):
 
     def _watch(self) -> None:
         while self._open:
-            with suppress(Error):  # The reads meet the same refusal, and log it.
-                for _ in watch(self._transport, self._span, Stamp(), self._closed.is_set):
-                    self._due.set()
+            self._watch_from(self._watch_after)
+
+    def _watch_from(self, after: Stamp) -> None:
+        def outdated() -> bool:
+            return not self._open or after != self._watch_after
+
+        with suppress(Error):  # The reads meet the same refusal, and log it.
+            for change in watch(self._transport, self._span, after, outdated):
+                if change.deleted:
+                    self._deleted = change.stamp
+                self._due.set()
+        if not outdated():
             wait(self._closed, self._refresh)
+
+    def _is_lost(self, seen: Sighting, missing: Stamp) -> bool:
+        """Whether a key that is now missing may have gone without a deletion. If so, have the watch look for one."""
+        if self._deleted > seen.stamp or self._deleted.epoch == missing.epoch:
+            return False
+        if seen.lost and self._lost_in == missing.epoch:
+            return True
+        in_doubt = seen.lost or missing < seen.stamp
+        if not in_doubt and missing.epoch == seen.stamp.epoch:
+            return False
+        change = change_since(self._transport, seen.stamp)
+        if not in_doubt and not change.may_have_lost(self._key, seen.stamp):
+            return False
+        # History goes back across roll calls, and across no other epoch.
+        if starts := change.epochs[:1] + [epoch for epoch in change.epochs if not epoch.get("roll_call")]:
+            self._watch_after = stamp_of(starts[-1])
+        self._lost_in = missing.epoch
+        log.warning("following %r: a new epoch may have lost it, so its last known value stays", self._key)
+        return True
+
+    def _take(self, reply: Json, sent: float) -> Sighting:
+        old, stamp = self._sighting, stamp_of(reply)
+        value = bytes_of(reply, "value") if reply["found"] else None
+        if value is None and old and old.value is not None and self._is_lost(old, stamp):
+            seen = replace(old, lost=True)
+        else:
+            seen = Sighting(value, stamp, time.time() - (now() - sent), sent)
+        self._sighting = seen
+        if old and old.lost != seen.lost:
+            self._saved_at = -math.inf
+        if not seen.lost and self._open and self._told != (value, reply.get("modified")):
+            self._told, self._saved_at = (value, reply.get("modified")), -math.inf
+            call_back(self._on_change, value)
+        return seen
 
     def _read(self) -> None:
         while self._open:
@@ -103,13 +153,9 @@ class Follower(Inheritable):
                 reply, sent = self._transport.timed_call("get", self._span, self._transport.timeout)
                 if not self._open:
                     return
-                value = bytes_of(reply, "value") if reply["found"] else None
-                self._sighting = Sighting(value, stamp_of(reply), time.time() - (now() - sent), sent)
-                if self._told != (value, reply.get("modified")):
-                    self._told, self._saved_at = (value, reply.get("modified")), -math.inf
-                    call_back(self._on_change, value)
+                seen = self._take(reply, sent)
                 if self._file and sent - self._saved_at >= SAVE_EVERY:
-                    _save(self._file, self._key, self._sighting)
+                    _save(self._file, self._key, seen)
                     self._saved_at = sent
             except (Error, OSError) as error:
                 if self._open:
@@ -119,13 +165,15 @@ class Follower(Inheritable):
             wait(self._due, self._refresh)
 
 
-# The file is "CRC EPOCH INDEX UNIX_SECONDS FOUND\nVALUE", in every language's client.
+# The file is "CRC EPOCH INDEX UNIX_SECONDS STATE\nVALUE", in every language's client.
+# STATE is 0 for no key, 1 for a value, and 2 for a value that is lost.
 def _checksum(key: str, record: bytes) -> bytes:
     return b"%08x " % zlib.crc32(record, zlib.crc32(to_bytes(key)))
 
 
 def _save(file: Path, key: str, seen: Sighting) -> None:
-    record = b"%d %d %d %d\n%b" % (*seen.stamp, seen.wall_time, seen.value is not None, seen.value or b"")
+    state = 0 if seen.value is None else 2 if seen.lost else 1
+    record = b"%d %d %d %d\n%b" % (*seen.stamp, seen.wall_time, state, seen.value or b"")
     draft = file.with_name(f"{file.name}.new{os.getpid()}")  # Parent and child may save at once.
     try:
         with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as out:
@@ -149,6 +197,8 @@ def _load(file: Path, key: str) -> Sighting | None:
         log.warning("following %r: %s is damaged, or another key's", key, file)
         return None
     head, _, value = content[9:].partition(b"\n")
-    epoch, index, wall_time, found = map(int, head.split())
+    epoch, index, wall_time, state = map(int, head.split())
     age = time.time() - wall_time
-    return Sighting(value if found else None, Stamp(epoch, index), wall_time, now() - age if age >= 0 else -math.inf)
+    return Sighting(
+        value if state else None, Stamp(epoch, index), wall_time, now() - age if age >= 0 else -math.inf, state == 2
+    )

@@ -135,6 +135,7 @@ static kh_status run(FILE *out, char **word) {
     } else if (is(word[0], "known") && !kh_last_known(follower, &known)) {
         fputs("nothing", out);
     } else if (is(word[0], "known") && kh_last_known(follower, &known)) {
+        fputs(known.lost ? "lost " : "", out);
         show(out, known.value, known.size);
         fprintf(out, known.age_ms == KH_FOREVER ? " undated" : " %" PRId64, known.age_ms);
     } else if (is(word[0], "fork")) {

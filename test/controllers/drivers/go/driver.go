@@ -127,7 +127,7 @@ func (d *driver) run(word []string) (answer any, err error) {
 	case "known":
 		known, ok := d.follower.LastKnown()
 		age := choose(known.Age == math.MaxInt64, "undated", fmt.Sprint(known.Age.Milliseconds()))
-		return choose(ok, shown(known.Found, known.Value)+" "+age, "nothing"), nil
+		return choose(ok, choose(known.Lost, "lost ", "")+shown(known.Found, known.Value)+" "+age, "nothing"), nil
 	default:
 		err = fmt.Errorf("no such command: %s", word[0])
 	}

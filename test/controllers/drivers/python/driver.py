@@ -94,7 +94,8 @@ class Driver:
             case ["known"]:
                 if not (known := self.follower.last_known()):
                     return "nothing"
-                return f"{shown(known.value)} {'undated' if known.age == math.inf else int(known.age * 1000)}"
+                age = "undated" if known.age == math.inf else int(known.age * 1000)
+                return f"{'lost ' if known.lost else ''}{shown(known.value)} {age}"
             case ["fork"]:
                 with printing, warnings.catch_warnings():
                     warnings.simplefilter("ignore", DeprecationWarning)  # of a fork beside threads
