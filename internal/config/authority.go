@@ -165,7 +165,13 @@ func (a *Authority) TLS() (*tls.Config, error) { return a.TLSAs("authority") }
 
 // TLSAs is TLS for one of many roles, which the group tells apart.
 func (a *Authority) TLSAs(role string) (*tls.Config, error) {
-	made, err := issue(a.self, clientTemplate(&rights.Identity{Name: "the " + role, All: true}))
+	return a.TLSWith(role, rights.Identity{All: true})
+}
+
+// TLSWith is TLSAs with only the rights of an identity, whose name it ignores.
+func (a *Authority) TLSWith(role string, id rights.Identity) (*tls.Config, error) {
+	id.Name = "the " + role
+	made, err := issue(a.self, clientTemplate(&id))
 	if err != nil {
 		return nil, err
 	}
