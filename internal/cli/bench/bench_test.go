@@ -33,7 +33,7 @@ func execute(arguments string) (string, error) {
 	if strings.Contains(arguments, "fake:") {
 		c.connect = connectInMemory
 	}
-	command := newCommand(c)
+	command := newCommand(c, nil)
 	command.SetArgs(strings.Fields(arguments))
 	command.SetOut(&out)
 	command.SetErr(io.Discard)

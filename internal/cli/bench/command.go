@@ -1,14 +1,12 @@
 package bench
 
 import (
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/base/heap"
 )
 
@@ -52,12 +49,24 @@ to that key, a stale read, a compare-and-set that should have gone the other way
 a counter that does not add up, a stamp that falls, a lease that ends early, or a
 watch that skips or repeats a change.
 
+The mix fleet is many quiet controllers, 200,000 unless you say otherwise. Each has
+a connection of its own, renews a lease of 30 s every 10 s, puts a report and reads
+about once a minute, and watches its setpoint and one common signal. A dispatch
+changes that signal every 5 s. If its connection or a stream ends, or a renewal has
+no answer in 5 s, a controller goes to another endpoint, with gRPC's back-off, and
+resumes its watches. It is back when its lease is renewed and both are open.
+After the run every setpoint is changed once. The run fails, but keeps its figures,
+if a controller has not had that and every dispatch within a minute.
+
+With --authority, each controller has a certificate with only its own rights.
+
 The data stays in the group, under --prefix. Give its --seed to use it again.`
 
 const examples = `  keelhaul bench --size 100MB --rate 5000 --duration 10s
   keelhaul bench --endpoints a:2379,b:2379,c:2379 --api keelhaul --mix writes --peak
+  keelhaul bench --mix fleet --controllers 15000 --size 100MB --authority north --endpoints a:2379,b:2379,c:2379
 
-  # One run from two load processes, with a connection for each controller.
+  # One run from two machines, whose clocks agree, with a connection for each controller.
   keelhaul bench --seed 7 --load-only
   at=$(( $(date +%s) + 30 ))
   for i in 1 2; do
@@ -67,34 +76,47 @@ const examples = `  keelhaul bench --size 100MB --rate 5000 --duration 10s
 
 // options are the flags that are not yet in the form that a run needs.
 type options struct {
-	endpoints, regions  []string
-	prefix, size, shard string
-	caCert, cert, key   string
-	json                bool
+	endpoints, regions    []string
+	prefix, size, shard   string
+	caCert, cert, key     string
+	authority             string
+	json, allRights, cued bool
+	processes             int
+	// ready is called before a process says that it is.
+	ready func()
 }
 
 // ballast is never touched, so never resident: it only makes the collector run less often.
 var ballast []byte
 
 // Command is `keelhaul bench`. Running it tunes the whole process's heap.
-func Command() *cobra.Command { return HookedCommand(Hooks{}) }
+func Command() *cobra.Command { return HookedCommand(func() {}) }
 
-// HookedCommand is [Command] with hooks.
-func HookedCommand(hooks Hooks) *cobra.Command {
-	command := newCommand(config{Hooks: hooks})
-	command.PreRun = func(*cobra.Command, []string) {
-		ballast = make([]byte, 512<<20)
-		heap.UseHugePages(2 * len(ballast))
+// HookedCommand is [Command] for [StartProcesses]. It calls ready when the leases and watches are in place.
+func HookedCommand(ready func()) *cobra.Command {
+	command := newCommand(config{}, ready)
+	command.PreRun = func(command *cobra.Command, _ []string) {
+		// A fleet's heap is large enough as it is, and its processes are many.
+		if command.Flag("mix").Value.String() != fleetMix {
+			ballast = make([]byte, 512<<20)
+			heap.UseHugePages(2 * len(ballast))
+		}
 	}
 	return command
 }
 
-func newCommand(c config) *cobra.Command {
-	var o options
+func newCommand(c config, ready func()) *cobra.Command {
+	o := options{ready: ready}
 	command := &cobra.Command{
 		Use: "bench", Short: "Measure a group, or etcd, under load, checking every answer",
 		Long: help, Example: examples, Args: cobra.NoArgs, SilenceUsage: true,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if o.cued {
+				c.cue = func() (time.Time, error) {
+					o.ready()
+					return awaitCue(command.InOrStdin(), command.OutOrStdout())
+				}
+			}
 			if err := o.complete(&c, command.Flags()); err != nil {
 				return err
 			}
@@ -108,6 +130,8 @@ func newCommand(c config) *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("value-spread", "value-size")
 	command.MarkFlagsMutuallyExclusive("region", "endpoints")
 	command.MarkFlagsMutuallyExclusive("region", "prefix")
+	command.MarkFlagsMutuallyExclusive("authority", "cacert")
+	command.MarkFlagsMutuallyExclusive("authority", "cert")
 	command.MarkFlagsRequiredTogether("cert", "key")
 	command.AddCommand(&cobra.Command{
 		Use: "merge REPORT.json...", Short: "Join the reports of a run's shards", Args: cobra.MinimumNArgs(1), SilenceUsage: true,
@@ -126,17 +150,19 @@ func (o *options) bind(c *config, f *pflag.FlagSet) {
 	f.StringVar(&o.caCert, "cacert", "", "use TLS, and trust this authority's certificate")
 	f.StringVar(&o.cert, "cert", "", "the client's certificate")
 	f.StringVar(&o.key, "key", "", "the client's private key")
+	f.StringVar(&o.authority, "authority", "", "use TLS, with a certificate for each connection from the authority in this `DIR`, which init made")
+	f.BoolVar(&o.allRights, "all-rights", false, "with --authority, give every certificate all rights")
 
-	f.StringVar(&c.Mix, "mix", "grid", "grid, writes or reads")
+	f.StringVar(&c.Mix, "mix", "grid", "grid, writes, reads or fleet")
 	f.StringVar(&o.size, "size", "2GB", "keys and values to load")
 	f.Uint32Var(&c.Seed, "seed", 0, "names the data, which is loaded only if the group lacks it (default random)")
 	f.BoolVar(&c.LoadOnly, "load-only", false, "stop when the data is loaded")
 	f.IntVar(&c.ValueSize, "value-size", 224, "bytes in a value; a key has 32")
 	f.BoolVar(&c.ValueSpread, "value-spread", false, "draw values from 30 B to 50 KB instead, with about the same mean")
-	f.IntVar(&c.Controllers, "controllers", 20_000, "controllers, each with a lease")
+	f.IntVar(&c.Controllers, "controllers", 0, "controllers, each with a lease (default 20000, or 200000 in a fleet)")
 	f.IntVar(&c.Counters, "counters", 100_000, "counters; too few make a compare-and-set loop collapse")
 	f.IntVar(&c.Watches, "watches", 0, "watches (default as the mix says)")
-	f.DurationVar(&c.LeaseTTL, "lease-ttl", 0, "a lease's time to live (default longer than the run)")
+	f.DurationVar(&c.LeaseTTL, "lease-ttl", 0, "a lease's time to live (default longer than the run, or 30s in a fleet)")
 
 	f.Float64Var(&c.Rate, "rate", 50_000, "operations offered each second")
 	f.Float64Var(&c.Burst, "burst", 1, "offer this multiple of the mean for the first 100 ms of each second")
@@ -151,7 +177,10 @@ func (o *options) bind(c *config, f *pflag.FlagSet) {
 	f.DurationVar(&c.GiveUpAfter, "give-up-after", 5*time.Second, "when a request fails")
 	f.DurationVar(&c.ReconnectAt, "reconnect-at", 0, "with --api etcd, break every connection this far into the measurement, and make it again at once")
 
-	f.StringVar(&o.shard, "shard", "1/1", "be load process `I/N`, with that share of the rate, controllers, connections and watches")
+	f.StringVar(&o.shard, "shard", "1/1", "be share `I/N` of a run, with that much of the rate, controllers, connections and watches")
+	f.IntVar(&o.processes, "processes", 0, "divide this share among so many processes, and sum their reports (default 1, or one for each 10,000 of a fleet)")
+	f.BoolVar(&o.cued, "cued", false, "print a line when ready, and read when to begin")
+	f.Lookup("cued").Hidden = true
 	f.Int64Var(&c.StartAt, "start-at", 0, "begin the warm-up at this Unix time")
 	f.StringSliceVar(&c.Metrics, "metrics", nil, "the replicas' /metrics URLs, to report their CPU and memory")
 }
@@ -179,10 +208,16 @@ func (o *options) complete(c *config, f *pflag.FlagSet) (err error) {
 	if !f.Changed("watches") {
 		c.Watches = -1
 	}
+	if !f.Changed("controllers") {
+		c.Controllers = DefaultControllers(c.Mix)
+	}
+	if err := o.divide(c, f); err != nil {
+		return err
+	}
 	if !f.Changed("connections") {
 		c.Connections = 1000
 		if c.API == "keelhaul" {
-			c.Connections = max(18, c.Shards)
+			c.Connections = max(18, c.Shards*o.processes)
 		}
 	}
 	// In a closed loop a long wait is the queue that was asked for. Repeating
@@ -193,27 +228,50 @@ func (o *options) complete(c *config, f *pflag.FlagSet) (err error) {
 	return c.validate()
 }
 
+// DefaultControllers is how many a mix has.
+func DefaultControllers(mix string) int {
+	if mix == fleetMix {
+		return 200_000
+	}
+	return 20_000
+}
+
+// divide chooses the number of processes, and refuses the flags that a fleet would ignore.
+func (o *options) divide(c *config, f *pflag.FlagSet) error {
+	if !f.Changed("processes") {
+		o.processes = 1
+	}
+	if o.processes < 1 || o.processes > 1000 {
+		return errors.New("--processes is from 1 to 1,000")
+	}
+	if o.allRights && o.authority == "" {
+		return errors.New("--all-rights needs --authority")
+	}
+	if c.Mix != fleetMix {
+		return nil
+	}
+	for _, name := range []string{"region", "connections", "counters", "watches", "rate", "burst", "outstanding", "peak", "concurrency", "ramp", "reconnect-at"} {
+		if f.Changed(name) {
+			return fmt.Errorf("--%s has no meaning in a fleet, whose load follows from --controllers", name)
+		}
+	}
+	if !f.Changed("processes") && c.Shards > 0 {
+		o.processes = max((c.Controllers-1)/c.Shards/ProcessConnections+1, 1)
+	}
+	return nil
+}
+
 func (o *options) run(command *cobra.Command, c config) error {
 	groups, err := o.groups()
 	if err != nil {
 		return err
 	}
-	secure, err := o.tls(c)
+	keys, err := o.credentials()
 	if err != nil {
 		return err
 	}
-	dial := dialEtcd
-	if c.API == "keelhaul" {
-		dial = dialKeelhaul
-	}
-	drivers, hangUp, err := dial(c, groups, secure)
-	if err != nil {
-		return err
-	}
-	defer hangUp()
-
 	p := newProgress(command.ErrOrStderr())
-	report, err := run(command.Context(), c, drivers, p)
+	report, err := o.play(command.Context(), c, groups, keys, p)
 	p.close()
 	if err != nil {
 		return err
@@ -222,6 +280,7 @@ func (o *options) run(command *cobra.Command, c config) error {
 		fmt.Fprintf(command.ErrOrStderr(), "%s records are loaded; use them with --seed %d\n", humanize.Comma(int64(c.records())), c.Seed)
 		return nil
 	}
+	report.Rights = keys.rights()
 	return o.print(command.OutOrStdout(), report)
 }
 
@@ -249,19 +308,6 @@ func (o *options) groups() (map[string][]string, error) {
 	return groups, nil
 }
 
-// tls returns each connection's configuration, which is nil for plain text.
-func (o *options) tls(c config) (_ []*tls.Config, err error) {
-	var shared *tls.Config
-	if o.caCert != "" || o.cert != "" {
-		shared, err = client.LoadTLS(o.caCert, o.cert, o.key)
-	}
-	each := slices.Repeat([]*tls.Config{shared}, c.connections())
-	for i := 0; i < len(each) && c.Secure != nil && err == nil; i++ {
-		each[i], err = c.Secure(i)
-	}
-	return each, err
-}
-
 func (o *options) merge(out io.Writer, paths []string) error {
 	parts := make([]Report, len(paths))
 	for i, path := range paths {
@@ -286,8 +332,5 @@ func (o *options) print(out io.Writer, report Report) error {
 	} else if err := json.NewEncoder(out).Encode(report); err != nil {
 		return err
 	}
-	if report.Unchecked != "" {
-		return errors.New("the run is not fully checked: " + report.Unchecked)
-	}
-	return nil
+	return report.Incomplete()
 }

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"time"
@@ -38,15 +37,8 @@ type config struct {
 	// Shard counts from 1.
 	Shard, Shards int
 	StartAt       int64
-	Hooks
-}
-
-// Hooks are for a program that starts several shards together. Each may be nil.
-type Hooks struct {
-	// Cue is called when the leases and watches are in place, and returns when the warm-up begins.
-	Cue func() (time.Time, error)
-	// Secure returns the TLS configuration of one connection, or nil for plain text. It replaces the flags'.
-	Secure func(connection int) (*tls.Config, error)
+	// cue, if set, is called when the leases and watches are in place, and returns when the warm-up begins.
+	cue func() (time.Time, error)
 }
 
 func (c config) validate() error {
@@ -55,10 +47,10 @@ func (c config) validate() error {
 	case c.API != "etcd" && c.API != "keelhaul":
 		return fmt.Errorf("--api is etcd or keelhaul, not %q", c.API)
 	case !known:
-		return fmt.Errorf("--mix is grid, writes or reads, not %q", c.Mix)
+		return fmt.Errorf("--mix is grid, writes, reads or fleet, not %q", c.Mix)
 	case c.Shard < 1 || c.Shard > c.Shards:
 		return errors.New("--shard is I/N, with I from 1 to N")
-	case c.Shards > 1 && c.StartAt == 0 && c.Cue == nil:
+	case c.Shards > 1 && c.StartAt == 0 && c.cue == nil:
 		return errors.New("--shard needs --start-at, so that the shards run together")
 	case c.ValueSize < smallestValue || c.ValueSize > largestValue:
 		return fmt.Errorf("--value-size is from %d to %d", smallestValue, largestValue)
@@ -82,12 +74,21 @@ func (c config) validate() error {
 		return errors.New("--reconnect-at needs --api etcd")
 	case c.LeaseTTL < 0 || c.LeaseTTL%time.Second != 0:
 		return errors.New("--lease-ttl is a whole number of seconds")
+	case c.Mix == fleetMix && c.API != "etcd":
+		return errors.New("--mix fleet needs --api etcd")
+	case c.Mix == fleetMix && c.records() < c.Controllers:
+		return fmt.Errorf("--mix fleet needs a setpoint for each controller: give a --size of at least %d", c.Controllers*(keyBytes+c.ValueSize))
+	case c.Mix == fleetMix && c.Duration <= dispatchOffset:
+		return fmt.Errorf("--mix fleet needs a --duration of over %v, for its first dispatch", dispatchOffset)
 	}
 	return nil
 }
 
 // share is this shard's part of a total.
 func (c config) share(total int) int { return (total + c.Shards - c.Shard) / c.Shards }
+
+// root begins every key of the run's data.
+func (c config) root(prefix string) string { return fmt.Sprintf("%s%08x/", prefix, c.Seed) }
 
 func (c config) records() int { return int(c.Size / uint64(keyBytes+c.ValueSize)) }
 
@@ -111,6 +112,8 @@ func (c config) watches() int {
 func (c config) leaseTTL() time.Duration {
 	if c.LeaseTTL != 0 {
 		return c.LeaseTTL
+	} else if c.Mix == fleetMix {
+		return fleetTTL
 	}
 	return (c.WarmUp + c.Duration + 5*time.Minute).Truncate(time.Second)
 }

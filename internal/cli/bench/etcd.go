@@ -56,8 +56,8 @@ func onlyRecord(reply *pb.RangeResponse) (record, error) {
 	}
 }
 
-func putOp(key, value []byte) *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}
+func putOp(key, value []byte, lease int64) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value, Lease: lease}}}
 }
 
 func (d etcdDriver) Get(ctx context.Context, controller int, key []byte) (answer, error) {
@@ -87,7 +87,7 @@ func (d etcdDriver) Put(ctx context.Context, controller int, key, value []byte, 
 func (d etcdDriver) PutAll(ctx context.Context, controller int, records []record) error {
 	request := &pb.TxnRequest{}
 	for _, r := range records {
-		request.Success = append(request.Success, putOp(r.key, r.value))
+		request.Success = append(request.Success, putOp(r.key, r.value, 0))
 	}
 	home := int(d.homes[controller].Load())
 	err := d.connections[home].Invoke(ctx, pb.KV_Txn_FullMethodName, request, new(pb.TxnResponse))
@@ -98,9 +98,11 @@ func (d etcdDriver) PutAll(ctx context.Context, controller int, records []record
 }
 
 func (d etcdDriver) Swap(ctx context.Context, controller int, key, value []byte, since int64) (answer, error) {
-	return d.putIf(ctx, controller, value, &pb.Compare{
-		Key: key, Target: pb.Compare_MOD, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_ModRevision{ModRevision: since + 1},
-	})
+	return d.putIf(ctx, controller, value, 0, unchangedSince(key, since))
+}
+
+func unchangedSince(key []byte, index int64) *pb.Compare {
+	return &pb.Compare{Key: key, Target: pb.Compare_MOD, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_ModRevision{ModRevision: index + 1}}
 }
 
 func (d etcdDriver) Add(ctx context.Context, controller int, key []byte, expected int64) (answer, error) {
@@ -108,17 +110,17 @@ func (d etcdDriver) Add(ctx context.Context, controller int, key []byte, expecte
 	if expected == 0 {
 		unchanged = &pb.Compare{Key: key, Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{}}
 	}
-	got, err := d.putIf(ctx, controller, strconv.AppendInt(nil, expected+1, 10), unchanged)
+	got, err := d.putIf(ctx, controller, strconv.AppendInt(nil, expected+1, 10), 0, unchanged)
 	if got.total = expected + 1; err == nil && !got.applied {
 		got.total, err = parseTotal(got.record)
 	}
 	return got, err
 }
 
-func (d etcdDriver) putIf(ctx context.Context, controller int, value []byte, condition *pb.Compare) (answer, error) {
+func (d etcdDriver) putIf(ctx context.Context, controller int, value []byte, lease int64, condition *pb.Compare) (answer, error) {
 	reply, repeated, err := invoke[pb.TxnResponse](ctx, d, controller, pb.KV_Txn_FullMethodName, &pb.TxnRequest{
 		Compare: []*pb.Compare{condition},
-		Success: []*pb.RequestOp{putOp(condition.Key, value)},
+		Success: []*pb.RequestOp{putOp(condition.Key, value, lease)},
 		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: condition.Key}}}},
 	})
 	if err != nil {
@@ -132,8 +134,18 @@ func (d etcdDriver) putIf(ctx context.Context, controller int, value []byte, con
 }
 
 func (d etcdDriver) Grant(ctx context.Context, controller int, seconds int64) (int64, error) {
+	_, lease, err := d.grant(ctx, controller, seconds)
+	return lease, err
+}
+
+func (d etcdDriver) grant(ctx context.Context, controller int, seconds int64) (_ stamp, lease int64, _ error) {
 	reply, _, err := invoke[pb.LeaseGrantResponse](ctx, d, controller, pb.Lease_LeaseGrant_FullMethodName, &pb.LeaseGrantRequest{TTL: seconds})
-	return reply.GetID(), err
+	return etcdStamp(reply.GetHeader()), reply.GetID(), err
+}
+
+// attach puts a key on a lease, unless it has changed after the index since.
+func (d etcdDriver) attach(ctx context.Context, key, value []byte, lease, since int64) (answer, error) {
+	return d.putIf(ctx, 0, value, lease, unchangedSince(key, since))
 }
 
 func (d etcdDriver) Renew(ctx context.Context, controller int, lease int64) (answer, error) {

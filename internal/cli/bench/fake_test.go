@@ -29,20 +29,27 @@ type fake struct {
 	pb.UnimplementedWatchServer
 
 	lie string
+	// liesAbout is in the keys whose reads it falsifies.
+	liesAbout string
 	// keelhaul makes it pass for Keelhaul.
 	keelhaul bool
 	// mute is the address of a replica that holds its replies back.
 	mute atomic.Value
+	// deaf keeps every replica from answering renewals.
+	deaf atomic.Bool
 
 	mutex                  sync.Mutex
 	epoch                  uint64
 	index, leases, lastPut int64
 	renewals, loads        int
-	history                map[string][]*mvccpb.KeyValue
+	// compacted is the oldest revision from which a fleet may watch, and expired the latest lease that has run out.
+	compacted, expired int64
+	forgotten          *pb.WatchCreateRequest
+	history            map[string][]*mvccpb.KeyValue
 }
 
 func newFake(lie string) *fake {
-	return &fake{lie: lie, keelhaul: true, epoch: 1, index: 1, history: map[string][]*mvccpb.KeyValue{}}
+	return &fake{lie: lie, liesAbout: "setpoint", keelhaul: true, epoch: 1, index: 1, history: map[string][]*mvccpb.KeyValue{}}
 }
 
 // The fakes are reached through memory, so that their tests can run in simulated time.
@@ -135,7 +142,7 @@ func (f *fake) Range(_ context.Context, request *pb.RangeRequest) (*pb.RangeResp
 	reply := &pb.RangeResponse{Header: f.header()}
 	if len(request.RangeEnd) > 0 {
 		for key := range f.history {
-			if key >= string(request.Key) && key < string(request.RangeEnd) {
+			if key >= string(request.Key) && key < string(request.RangeEnd) && !f.lies("renews leases that have ended") {
 				kv := proto.CloneOf(f.latest([]byte(key)))
 				total, _ := strconv.Atoi(string(kv.Value))
 				if f.lies("loses an add") {
@@ -152,7 +159,7 @@ func (f *fake) Range(_ context.Context, request *pb.RangeRequest) (*pb.RangeResp
 	if kv == nil {
 		return reply, nil
 	}
-	if bytes.Contains(request.Key, []byte("setpoint")) {
+	if bytes.Contains(request.Key, []byte(f.liesAbout)) {
 		switch {
 		case f.lies("hides a record"):
 			return reply, nil
@@ -253,12 +260,15 @@ func (f *fake) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 			f.epoch = 2
 		}
 		reply := &pb.LeaseKeepAliveResponse{Header: f.header(), ID: request.ID, TTL: 60}
-		if f.lies("ends a lease early") || losesTwo && request.ID <= 2 {
+		if f.lies("ends a lease early") || request.ID <= f.expired || losesTwo && request.ID <= 2 {
 			reply.TTL = 0
 		} else if f.lies("stamps renewals late") {
 			reply.Header.Revision = 1
 		}
 		f.mutex.Unlock()
+		if f.deaf.Load() {
+			continue
+		}
 		if err := stream.Send(reply); err != nil {
 			return err
 		}
@@ -269,6 +279,9 @@ func (f *fake) Watch(stream pb.Watch_WatchServer) error {
 	request, err := stream.Recv()
 	if err != nil {
 		return err
+	}
+	if request.GetCreateRequest().WatchId != 0 {
+		return f.watchSeveral(stream, request)
 	}
 	key, from := request.GetCreateRequest().Key, request.GetCreateRequest().StartRevision
 	for err == nil && sleep(stream.Context(), 5*time.Millisecond) {

@@ -84,9 +84,7 @@ func (l *lane) hire() {
 				l.hire()
 			}
 			now := l.tally.now()
-			if l.tally.covers(due) {
-				l.tally.lateness.add(now - due)
-			}
+			l.tally.began(due, now)
 			w.perform(due, now)
 			l.free.Add(1)
 			l.outstanding.Add(-1)

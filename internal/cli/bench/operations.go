@@ -46,6 +46,11 @@ func (r *region) perform(ctx context.Context, op operation, due time.Duration) {
 	case opPut:
 		got, err = r.put(ctx, controller, r.zipf.draw())
 	}
+	r.count(op, due, got, err)
+}
+
+// count files the outcome of an operation.
+func (r *region) count(op operation, due time.Duration, got answer, err error) {
 	now := r.tally.now()
 	switch {
 	case errors.Is(err, errWrong):
@@ -79,8 +84,13 @@ func failureKind(err error) string {
 }
 
 func (r *region) read(ctx context.Context, controller, number int) (answer, error) {
-	key, floor := r.setpoints.key(number), r.ledger.floor()
-	got, err := r.driver.Get(ctx, controller, key)
+	return r.readKey(ctx, r.driver, controller, number, r.setpoints.key(number))
+}
+
+// readKey, like putKey and swapKey, takes any key that has a number in the ledger.
+func (r *region) readKey(ctx context.Context, d driver, controller, number int, key []byte) (answer, error) {
+	floor := r.ledger.floor()
+	got, err := d.Get(ctx, controller, key)
 	if err != nil {
 		return got, err
 	}
@@ -88,9 +98,12 @@ func (r *region) read(ctx context.Context, controller, number int) (answer, erro
 }
 
 func (r *region) put(ctx context.Context, controller, number int) (answer, error) {
-	key, floor := r.setpoints.key(number), r.ledger.floor()
-	value := r.newValue(key)
-	got, err := r.driver.Put(ctx, controller, key, value, 0)
+	return r.putKey(ctx, r.driver, controller, number, r.setpoints.key(number))
+}
+
+func (r *region) putKey(ctx context.Context, d driver, controller, number int, key []byte) (answer, error) {
+	floor, value := r.ledger.floor(), r.newValue(key)
+	got, err := d.Put(ctx, controller, key, value, 0)
 	if err != nil {
 		return got, err
 	}
@@ -99,8 +112,12 @@ func (r *region) put(ctx context.Context, controller, number int) (answer, error
 }
 
 func (r *region) swap(ctx context.Context, controller, number int) (answer, error) {
-	key, floor, since := r.setpoints.key(number), r.ledger.floor(), r.ledger.lastKnown(number)
-	value := r.newValue(key)
+	key := r.setpoints.key(number)
+	return r.swapKey(ctx, controller, number, key, r.newValue(key), r.ledger.lastKnown(number))
+}
+
+func (r *region) swapKey(ctx context.Context, controller, number int, key, value []byte, since int64) (answer, error) {
+	floor := r.ledger.floor()
 	got, err := r.driver.Swap(ctx, controller, key, value, since)
 	switch {
 	case err != nil:

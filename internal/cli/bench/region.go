@@ -32,7 +32,7 @@ type region struct {
 }
 
 func newRegion(c config, prefix string, d driver, p *progress, abort context.CancelCauseFunc) *region {
-	root := fmt.Sprintf("%s%08x/", prefix, c.Seed)
+	root := c.root(prefix)
 	return &region{
 		config: c, prefix: prefix, driver: d, progress: p, abort: abort,
 		setpoints:   keyspace(root + "setpoint/"),
@@ -47,6 +47,9 @@ func newRegion(c config, prefix string, d driver, p *progress, abort context.Can
 // schedule fixes the measured window. The leases were granted after the time given.
 func (r *region) schedule(start, granted time.Time) {
 	r.tally.start = start
+	if d, ok := r.driver.(etcdDriver); ok {
+		d.goHome()
+	}
 	for i := range r.leases {
 		r.leases[i].safeUntil.Store(int64(granted.Add(r.leaseTTL()).Sub(start)))
 	}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"errors"
+	"strings"
 	"time"
 )
 
@@ -12,11 +13,13 @@ type Report struct {
 	Mix  string `json:"mix"`
 	Seed uint32 `json:"seed"`
 	// Offered is in operations a second, or 0 for a closed loop.
-	Offered     float64   `json:"offered"`
-	Records     int       `json:"records"`
-	Connections int       `json:"connections"`
-	Start       time.Time `json:"start"`
-	Seconds     float64   `json:"seconds"`
+	Offered     float64 `json:"offered"`
+	Records     int     `json:"records"`
+	Connections int     `json:"connections"`
+	// Rights is "own rights", "all rights", "one certificate" or "plain text".
+	Rights  string    `json:"rights"`
+	Start   time.Time `json:"start"`
+	Seconds float64   `json:"seconds"`
 
 	Throughput float64          `json:"throughput"`
 	All        Waits            `json:"all"`
@@ -44,9 +47,10 @@ type Report struct {
 	WatchesRestarted int64 `json:"watches_restarted"`
 	// WatchesBehind had still not seen their key's last change when the run gave up on them.
 	WatchesBehind int64 `json:"watches_behind"`
-	// Unchecked says why the checks after the run could not be made.
+	// Unchecked says why the checks after the run could not be made, or were not passed in time.
 	Unchecked string `json:"unchecked,omitempty"`
 
+	Fleet     *Fleet            `json:"fleet,omitempty"`
 	Generator Generator         `json:"generator"`
 	Servers   *Servers          `json:"servers,omitempty"`
 	Series    []Second          `json:"series"`
@@ -85,7 +89,7 @@ type Usage struct {
 func Merge(parts []Report) (Report, error) {
 	first := parts[0]
 	sum := Report{
-		API: first.API, Mix: first.Mix, Seed: first.Seed, Records: first.Records, Start: first.Start, Seconds: first.Seconds,
+		API: first.API, Mix: first.Mix, Seed: first.Seed, Records: first.Records, Rights: first.Rights, Start: first.Start, Seconds: first.Seconds,
 		Operations: map[string]Waits{}, Failures: map[string]int64{}, Regions: map[string]Report{},
 		Series: make([]Second, len(first.Series)), Written: make([]byte, len(first.Written)),
 	}
@@ -107,7 +111,17 @@ func Merge(parts []Report) (Report, error) {
 		}
 	}
 	sum.summarize()
-	return sum, nil
+	var err error
+	sum.Fleet, err = mergeFleets(parts)
+	return sum, err
+}
+
+// Incomplete returns an error if the run has its figures, but did not pass all its checks.
+func (r Report) Incomplete() error {
+	if r.Unchecked == "" {
+		return nil
+	}
+	return errors.New("the run is not fully checked: " + r.Unchecked)
 }
 
 func (r *Report) add(part Report) {
@@ -139,7 +153,7 @@ func (r *Report) add(part Report) {
 	r.WatchesRestarted += part.WatchesRestarted
 	r.WatchesBehind += part.WatchesBehind
 	if part.Unchecked != "" {
-		r.Unchecked = part.Unchecked
+		r.Unchecked = strings.TrimPrefix(r.Unchecked+"; "+part.Unchecked, "; ")
 	}
 	r.Generator.Lateness.merge(part.Generator.Lateness)
 	r.Generator.CPUSeconds += part.Generator.CPUSeconds

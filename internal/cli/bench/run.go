@@ -9,13 +9,23 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// A player plays a mix against one group, in these phases.
+type player interface {
+	prepare(ctx context.Context) error
+	schedule(start, granted time.Time)
+	offer(ctx context.Context)
+	settle(ctx context.Context) (Report, error)
+}
+
 // run makes one run against the groups, which are named by their key prefixes.
 // With LoadOnly its report is empty.
-func run(ctx context.Context, c config, drivers map[string]driver, p *progress) (_ Report, err error) {
+func run(ctx context.Context, c config, drivers map[string]driver, playerOf func(*region) player, p *progress) (_ Report, err error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	var regions []*region
+	players := map[*region]player{}
 	for prefix, d := range drivers {
-		regions = append(regions, newRegion(c, prefix, d, p, abort))
+		r := newRegion(c, prefix, d, p, abort)
+		regions, players[r] = append(regions, r), playerOf(r)
 	}
 	defer func() {
 		// A wrong answer explains whatever went wrong after it.
@@ -39,7 +49,7 @@ func run(ctx context.Context, c config, drivers map[string]driver, p *progress) 
 		return Report{}, err
 	}
 	granted := time.Now()
-	if err := inEach(func(r *region) error { return r.prepare(ctx) }); err != nil {
+	if err := inEach(func(r *region) error { return players[r].prepare(ctx) }); err != nil {
 		return Report{}, err
 	}
 	begin, err := c.begin()
@@ -48,19 +58,16 @@ func run(ctx context.Context, c config, drivers map[string]driver, p *progress) 
 	}
 	start := begin.Add(c.WarmUp)
 	for _, r := range regions {
-		r.schedule(start, granted)
-		if d, ok := r.driver.(etcdDriver); ok {
-			d.goHome()
-			if c.ReconnectAt != 0 {
-				defer time.AfterFunc(time.Until(start)+c.ReconnectAt, d.reconnect).Stop()
-			}
+		players[r].schedule(start, granted)
+		if d, ok := r.driver.(etcdDriver); ok && c.ReconnectAt != 0 {
+			defer time.AfterFunc(time.Until(start)+c.ReconnectAt, d.reconnect).Stop()
 		}
 	}
 	sleep(ctx, time.Until(begin))
 
 	var offering sync.WaitGroup
 	for _, r := range regions {
-		offering.Go(func() { r.offer(ctx) })
+		offering.Go(func() { players[r].offer(ctx) })
 	}
 	cpuSeconds, servers := observe(ctx, c, start, p)
 	offering.Wait()
@@ -71,7 +78,7 @@ func run(ctx context.Context, c config, drivers map[string]driver, p *progress) 
 	var mutex sync.Mutex
 	var parts []Report
 	err = inEach(func(r *region) error {
-		part, err := r.settle(ctx)
+		part, err := players[r].settle(ctx)
 		if len(regions) > 1 {
 			part.Regions = map[string]Report{r.prefix: part}
 		}
@@ -90,14 +97,14 @@ func run(ctx context.Context, c config, drivers map[string]driver, p *progress) 
 // begin returns when the warm-up begins, by the monotonic clock.
 func (c config) begin() (_ time.Time, err error) {
 	at := time.Unix(c.StartAt, 0)
-	if c.Cue != nil {
-		at, err = c.Cue()
+	if c.cue != nil {
+		at, err = c.cue()
 	} else if c.StartAt == 0 {
 		return time.Now(), nil
 	}
 	now := time.Now()
 	wait := at.Sub(now)
-	if err == nil && wait < 0 && c.Cue == nil {
+	if err == nil && wait < 0 && c.cue == nil {
 		err = fmt.Errorf("ready %v after --start-at: allow more time", -wait.Round(time.Millisecond))
 	}
 	return now.Add(wait), err

@@ -11,15 +11,13 @@ import (
 func (r *region) settle(ctx context.Context) (Report, error) {
 	behind := r.watchesBehind(ctx)
 	totals, err := r.readCounters(ctx)
-	report := r.tally.report()
-	report.API, report.Mix, report.Seed, report.Records = r.API, r.Mix, r.Seed, r.records()
+	report, unjudged := r.report()
 	report.Offered, report.Connections, report.WatchesBehind = r.rate(), r.connections(), behind
-	report.NewEpoch = r.ledger.era(r.ledger.floor()) != 0
-	switch unjudged := r.ledger.eras.unjudged.Load(); {
+	switch {
 	case errors.Is(err, errWrong):
 		return report, err
 	case unjudged != nil:
-		return report, *unjudged
+		return report, unjudged
 	case err != nil:
 		report.Unchecked = "the counters could not be read: " + err.Error()
 		return report, nil
@@ -30,29 +28,47 @@ func (r *region) settle(ctx context.Context) (Report, error) {
 			}
 		}
 	}
-	// Left to expire, the leases would all do so in the middle of the next run.
-	// That is only a courtesy, so a failure does not spoil this one, nor is it worth waiting long for.
+	r.revoke(ctx)
+	return report, nil
+}
+
+// report has what all mixes share. It fails if an epoch could not be judged.
+func (r *region) report() (Report, error) {
+	report := r.tally.report()
+	report.API, report.Mix, report.Seed, report.Records = r.API, r.Mix, r.Seed, r.records()
+	report.NewEpoch = r.ledger.era(r.ledger.floor()) != 0
+	if unjudged := r.ledger.eras.unjudged.Load(); unjudged != nil {
+		return report, *unjudged
+	}
+	return report, nil
+}
+
+// revoke ends the leases. Left to expire, they would all do so in the middle of the next run.
+// That is only a courtesy, so a failure does not spoil this one, nor is it worth waiting long for.
+func (r *region) revoke(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 4*time.Second)
 	defer cancel()
 	_ = r.each(ctx, "revoke", len(r.leases), 256, func(ctx context.Context, controller int) error {
 		return r.driver.Revoke(ctx, controller, r.leases[controller].id.Load())
 	})
-	return report, nil
+}
+
+func (r *region) scan(ctx context.Context, start, end []byte) (at stamp, page []record, err error) {
+	err = r.persist(ctx, func(ctx context.Context) (err error) {
+		floor := r.ledger.floor()
+		if at, page, err = r.driver.Scan(ctx, start, end); err != nil {
+			return err
+		}
+		return r.ledger.stamped(floor, at)
+	})
+	return at, page, err
 }
 
 func (r *region) readCounters(ctx context.Context) ([]int64, error) {
 	totals := make([]int64, len(r.ledger.counters))
 	for first := 0; first < len(totals); first += scanPage {
 		last := min(first+scanPage, len(totals))
-		var page []record
-		err := r.persist(ctx, func(ctx context.Context) error {
-			floor := r.ledger.floor()
-			at, records, err := r.driver.Scan(ctx, r.counters.key(first), r.counters.key(last))
-			if page = records; err != nil {
-				return err
-			}
-			return r.ledger.stamped(floor, at)
-		})
+		_, page, err := r.scan(ctx, r.counters.key(first), r.counters.key(last))
 		if err != nil {
 			return nil, err
 		}

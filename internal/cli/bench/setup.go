@@ -41,20 +41,25 @@ func (r *region) load(ctx context.Context) error {
 	case r.Shards > 1:
 		return fmt.Errorf("seed %d is not loaded: run once with --load-only and no --shard", r.Seed)
 	}
-	perBatch := min(batchRecords, batchBytes/(keyBytes+r.ValueSize))
-	err = r.each(ctx, "load", (r.records()+perBatch-1)/perBatch, 32, func(ctx context.Context, batch int) error {
-		var records []record
-		for number := batch * perBatch; number < min((batch+1)*perBatch, r.records()); number++ {
-			key := r.setpoints.key(number)
-			records = append(records, record{key: key, value: r.newValue(key)})
-		}
-		return r.driver.PutAll(ctx, batch%len(r.leases), records)
-	})
+	err = r.putEach(ctx, "load", r.records(), r.setpoints.key)
 	if err != nil {
 		return err
 	}
 	return r.persist(ctx, func(ctx context.Context) error {
 		return r.driver.PutAll(ctx, 0, []record{{key: r.manifest, value: records}})
+	})
+}
+
+// putEach gives some keys new values, in batches.
+func (r *region) putEach(ctx context.Context, name string, count int, keyOf func(int) []byte) error {
+	perBatch := min(batchRecords, batchBytes/(keyBytes+r.ValueSize))
+	return r.each(ctx, name, (count+perBatch-1)/perBatch, 32, func(ctx context.Context, batch int) error {
+		var records []record
+		for number := batch * perBatch; number < min((batch+1)*perBatch, count); number++ {
+			key := keyOf(number)
+			records = append(records, record{key: key, value: r.newValue(key)})
+		}
+		return r.driver.PutAll(ctx, batch%len(r.leases), records)
 	})
 }
 
@@ -66,8 +71,7 @@ func (r *region) readManifest(ctx context.Context) (manifest answer, err error) 
 	return manifest, err
 }
 
-// prepare opens the ledger, grants the leases and starts the watches, which last until ctx ends.
-func (r *region) prepare(ctx context.Context) error {
+func (r *region) openLedger(ctx context.Context, keys, counters int) error {
 	var keelhaul bool
 	err := r.persist(ctx, func(ctx context.Context) (err error) {
 		keelhaul, err = r.driver.IsKeelhaul(ctx)
@@ -80,8 +84,16 @@ func (r *region) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.ledger = newLedger(keelhaul, manifest.stamp, r.records(), r.share(r.Counters))
+	r.ledger = newLedger(keelhaul, manifest.stamp, keys, counters)
 	r.ledger.eras.records = func() ([]*keelhaulv1.Epoch, error) { return r.epochRecords(ctx) }
+	return nil
+}
+
+// prepare opens the ledger, grants the leases and starts the watches, which last until ctx ends.
+func (r *region) prepare(ctx context.Context) error {
+	if err := r.openLedger(ctx, r.records(), r.share(r.Counters)); err != nil {
+		return err
+	}
 	totals, err := r.readCounters(ctx)
 	if err != nil {
 		return err
@@ -105,8 +117,14 @@ func (r *region) prepare(ctx context.Context) error {
 	})
 }
 
-// each does count unmeasured steps, width at a time.
+// each does count unmeasured steps, width at a time, and persists in each.
 func (r *region) each(ctx context.Context, name string, count, width int, step func(context.Context, int) error) error {
+	return r.eachOnce(ctx, name, count, width, func(ctx context.Context, i int) error {
+		return r.persist(ctx, func(ctx context.Context) error { return step(ctx, i) })
+	})
+}
+
+func (r *region) eachOnce(ctx context.Context, name string, count, width int, step func(context.Context, int) error) error {
 	bar := r.progress.bar(r.prefix+" "+name, count)
 	defer bar.close()
 	group, ctx := errgroup.WithContext(ctx)
@@ -114,7 +132,7 @@ func (r *region) each(ctx context.Context, name string, count, width int, step f
 	for i := 0; i < count && ctx.Err() == nil; i++ {
 		group.Go(func() error {
 			defer bar.step()
-			return r.persist(ctx, func(ctx context.Context) error { return step(ctx, i) })
+			return step(ctx, i)
 		})
 	}
 	stopped := context.Cause(ctx)

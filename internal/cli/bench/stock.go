@@ -35,7 +35,7 @@ type connection struct {
 
 func newPool(c config, endpoints []string, secure []*tls.Config) *pool {
 	p := &pool{replicas: len(endpoints), homes: make([]atomic.Int32, c.share(c.Controllers)), retryAfter: c.RetryAfter}
-	for i := range c.connections() {
+	for i := range secure {
 		conn := rawgrpc.New(endpoints[(i+c.Shard-1)%len(endpoints)], secure[i])
 		conn.Connect = c.connect
 		p.connections = append(p.connections, &connection{Conn: conn})
@@ -46,6 +46,11 @@ func newPool(c config, endpoints []string, secure []*tls.Config) *pool {
 	}
 	p.goHome()
 	return p
+}
+
+// poolOfOne sends each request once, over one connection.
+func poolOfOne(c *connection) *pool {
+	return &pool{connections: []*connection{c}, replicas: 1, homes: make([]atomic.Int32, 1)}
 }
 
 // goHome gives each controller its own connection, which it may have left while all were connecting.

@@ -15,10 +15,14 @@ func (r Report) print(out io.Writer) {
 	if r.Offered > 0 {
 		offered = humanize.Comma(int64(r.Offered+0.5)) + " ops/s offered"
 	}
-	fmt.Fprintf(out, "%s mix, %s API, %s, %g s, %s records, %s connections, seed %d\n\n",
-		r.Mix, r.API, offered, r.Seconds, humanize.Comma(int64(r.Records)), humanize.Comma(int64(r.Connections)), r.Seed)
+	fmt.Fprintf(out, "%s mix, %s API, %s, %g s, %s records, %s connections, %s, seed %d\n\n",
+		r.Mix, r.API, offered, r.Seconds, humanize.Comma(int64(r.Records)), humanize.Comma(int64(r.Connections)), r.Rights, r.Seed)
 	r.printWaits(out)
 	fmt.Fprintln(out)
+	if r.Fleet != nil {
+		r.Fleet.printDispatches(out)
+		fmt.Fprintln(out)
+	}
 	r.printFigures(out)
 }
 
@@ -57,8 +61,12 @@ func (r Report) printFigures(out io.Writer) {
 	if r.Failing.Answered > 0 {
 		line("failed after", "p50 %v ms, p99 %v ms", r.Failing.P50, r.Failing.P99)
 	}
-	line("contention", "%s compare-and-sets lost, %s adds retried", humanize.Comma(r.SwapsLost), humanize.Comma(r.AddsRetried))
-	if r.LeasesLost > 0 {
+	if r.Fleet != nil {
+		r.Fleet.printFigures(line)
+	} else {
+		line("contention", "%s compare-and-sets lost, %s adds retried", humanize.Comma(r.SwapsLost), humanize.Comma(r.AddsRetried))
+	}
+	if r.LeasesLost > 0 || r.Fleet != nil {
 		line("leases lost", "%s", humanize.Comma(r.LeasesLost))
 	}
 	if r.Repeated > 0 {

@@ -72,12 +72,23 @@ func (t *tally) answered(op operation, due, now time.Duration, wrote bool) {
 	}
 }
 
+// began notes how late the load itself was.
+func (t *tally) began(due, now time.Duration) {
+	if t.covers(due) {
+		t.lateness.add(now - due)
+	}
+}
+
 func (t *tally) failed(op operation, due time.Duration, kind string) {
+	t.failedAfter(op, due, t.now()-due, kind)
+}
+
+func (t *tally) failedAfter(op operation, due, wait time.Duration, kind string) {
 	if !t.covers(due) {
 		return
 	}
 	t.operations[op].failed.Add(1)
-	t.failing.add(t.now() - due)
+	t.failing.add(wait)
 	t.seconds[due/time.Second].waits.failed.Add(1)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -7,8 +7,7 @@ import (
 	"time"
 )
 
-// watcher follows one setpoint. A key's version rises by one with each change,
-// so a change that is missed, repeated or out of order shows at once.
+// watcher follows one setpoint.
 type watcher struct {
 	controller, number int
 	// seen is the stamp up to which all changes are accounted for.
@@ -16,6 +15,15 @@ type watcher struct {
 	version int64
 	// modified is the last change seen, for the check at the end of the run.
 	modified atomic.Int64
+}
+
+// follows judges a watch's next event. A key's version rises by one with each change,
+// so a change that is missed, repeated or out of order shows at once.
+func follows(key []byte, index, version int64, got record) error {
+	if got.version != version+1 || got.modified <= index {
+		return wrong("a watch of %s after index %d saw version %d, of index %d, after version %d", key, index, got.version, got.modified, version)
+	}
+	return nil
 }
 
 // rebase reads the key, to watch on from there.
@@ -32,8 +40,8 @@ func (r *region) watch(ctx context.Context, w *watcher) {
 	key := r.setpoints.key(w.number)
 	changed := func(at stamp, got record) {
 		at.index = got.modified
-		if got.version != w.version+1 || got.modified <= w.seen.index {
-			r.abort(wrong("a watch of %s after index %d saw version %d, of index %d, after version %d", key, w.seen.index, got.version, got.modified, w.version))
+		if err := follows(key, w.seen.index, w.version, got); err != nil {
+			r.abort(err)
 		} else if err := r.ledger.read(w.number, key, at, got); err != nil {
 			r.abort(err)
 		}

@@ -32,6 +32,7 @@ var mixes = map[string]mix{
 	"grid":   {percent: [...]int{40, 25, 20, 15, 0}},
 	"writes": {percent: [...]int{10, 5, 15, 20, 50}},
 	"reads":  {percent: [...]int{70, 25, 5, 0, 0}, watches: 5000},
+	fleetMix: {}, // its controllers keep their own time
 }
 
 func (m mix) draw() operation {
@@ -117,7 +118,10 @@ func newValue(key []byte, size int) []byte {
 	for i := checksumBytes; i < size; i += 8 {
 		binary.LittleEndian.PutUint64(value[i:], rand.Uint64())
 	}
-	value = value[:size]
+	return sealed(key, value[:size])
+}
+
+func sealed(key, value []byte) []byte {
 	binary.LittleEndian.PutUint64(value, xxh3.HashSeed(value[checksumBytes:], xxh3.Hash(key)))
 	return value
 }

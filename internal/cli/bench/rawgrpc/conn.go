@@ -56,6 +56,19 @@ func (c *Conn) current() *link {
 // Dial starts to connect, unless that has been done.
 func (c *Conn) Dial() { c.current() }
 
+// Await dials, and returns when the server has answered in HTTP/2.
+func (c *Conn) Await(ctx context.Context) error {
+	l := c.current()
+	select {
+	case <-l.greeted:
+		return nil
+	case <-l.ctx.Done():
+		return l.err // set once, before that
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // Redial breaks the connection, which fails its calls, and starts to make another at once.
 func (c *Conn) Redial() {
 	c.mutex.Lock()

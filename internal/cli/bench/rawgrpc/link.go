@@ -45,6 +45,8 @@ type link struct {
 	stop   context.CancelFunc
 	broken atomic.Pointer[time.Time]
 	queued chan struct{}
+	// greeted is closed when the server's settings have come.
+	greeted chan struct{}
 
 	mutex sync.Mutex
 	// framer writes to queue, and encoder to block, so neither can fail.
@@ -65,8 +67,8 @@ type link struct {
 func idleLink(address string, secure *tls.Config) *link {
 	l := &link{
 		authority: address, scheme: "http", queued: make(chan struct{}, 1), streams: map[uint32]*Stream{}, nextID: 1,
-		headers: map[string][]byte{},
-		window:  initialWindow, streamWindow: initialWindow, maxStreams: math.MaxInt32,
+		headers: map[string][]byte{}, greeted: make(chan struct{}),
+		window: initialWindow, streamWindow: initialWindow, maxStreams: math.MaxInt32,
 	}
 	if secure != nil {
 		l.scheme = "https"
@@ -83,7 +85,7 @@ func idleLink(address string, secure *tls.Config) *link {
 func newLink(address string, secure *tls.Config, dial Connector) *link {
 	l := idleLink(address, secure)
 	if dial == nil {
-		dialer := &net.Dialer{Timeout: dialTimeout, Control: discardOnClose}
+		dialer := &net.Dialer{Timeout: dialTimeout, Control: prepare}
 		if dial = dialer.DialContext; secure != nil {
 			dial = (&tls.Dialer{NetDialer: dialer, Config: secure}).DialContext
 		}
@@ -100,11 +102,12 @@ func newLink(address string, secure *tls.Config, dial Connector) *link {
 	return l
 }
 
-// discardOnClose stops the kernel from sending what is left when the process ends.
+// prepare stops the kernel from sending what is left when the process ends.
 // Over a lossy network that takes many seconds, and would put this run's
 // abandoned writes into the next.
-func discardOnClose(_, _ string, socket syscall.RawConn) (err error) {
+func prepare(_, _ string, socket syscall.RawConn) (err error) {
 	reached := socket.Control(func(fd uintptr) {
+		useEveryPort(int(fd))
 		err = syscall.SetsockoptLinger(int(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
 	})
 	return errors.Join(reached, err)
@@ -271,6 +274,11 @@ func (l *link) onFrame(frame http2.Frame, fields []hpack.HeaderField) {
 		if !frame.IsAck() {
 			frame.ForeachSetting(l.onSetting)
 			l.framer.WriteSettingsAck()
+			select {
+			case <-l.greeted:
+			default:
+				close(l.greeted)
+			}
 			l.madeRoom()
 		}
 	case *http2.PingFrame:

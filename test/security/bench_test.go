@@ -1,0 +1,33 @@
+package security
+
+import (
+	"encoding/json"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/cli/bench"
+)
+
+// bench runs the benchmark in two processes, with each controller's own rights.
+func (g *group) bench(flags string) (report bench.Report) {
+	g.t.Helper()
+	command := exec.Command(*binary, strings.Fields("bench --json --processes 2 --size 100KB --controllers 40 --warm-up 0s --duration 1s --give-up-after 1m "+flags)...)
+	command.Args = append(command.Args, "--authority", g.Dir(), "--endpoints", strings.Join(g.Endpoints(), ","))
+	command.Stderr = new(strings.Builder)
+	out, err := command.Output()
+	if err != nil {
+		g.t.Fatal(bench.Explain(command, err))
+	}
+	if err := json.Unmarshal(out, &report); err != nil || report.Rights != "own rights" || report.Connections != 40 {
+		g.t.Fatalf("%v: %d connections with %s", err, report.Connections, report.Rights)
+	}
+	return report
+}
+
+func TestAFleetNeedsOnlyItsOwnRights(t *testing.T) {
+	r := startGroup(t, 1, true).bench("--mix fleet")
+	if f := r.Fleet; len(f.Shares) != 2 || f.Dispatches[0].Heard.Answered != 40 || r.Failures["PermissionDenied"] != 0 {
+		t.Errorf("%+v; %v failed", f, r.Failures)
+	}
+}
