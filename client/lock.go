@@ -22,6 +22,7 @@ type LockOptions struct {
 }
 
 // Lock is a lock that is held. Waiters get it in the order in which they came.
+// After an epoch that may have lost writes, they go to the back of the queue once.
 //
 // Each holder and waiter has a key under name + "/", as with etcd's locks, which
 // these exclude.
@@ -140,8 +141,6 @@ func (l *Lock) acquire(ctx context.Context, grace time.Duration, wait bool) erro
 			return errLostPlace
 		case queue.Results[0].Found() && !wait:
 			return ErrLocked
-		case l.mustMakeWay(ctx, queue.Results[0].Entry()):
-			return errLostPlace
 		case queue.Results[0].Found():
 			if err := l.awaitChange(ctx, queue.Results[0].Entry().Key, queue.Stamp); err != nil {
 				return err
@@ -181,20 +180,6 @@ func (l *Lock) endOnDeletion() {
 		}
 	}
 	l.client.watchedLocks.Add(-1)
-}
-
-// mustMakeWay reports whether the key ahead asks for that, and this one is from before the last loss.
-func (l *Lock) mustMakeWay(ctx context.Context, ahead Entry) bool {
-	asking := pb.KeyValue{Version: ahead.Version, CreateRevision: int64(ahead.Created), ModRevision: int64(ahead.Modified)}
-	if !asking.AsksForWay(int64(l.token)) {
-		return false
-	}
-	response, _ := l.epochs(ctx)
-	return l.token <= response.GetEpochs().LastLoss()
-}
-
-func (l *Lock) epochs(ctx context.Context) (*pb.Response, error) {
-	return l.client.Ask(ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{Lock: []byte(l.name)}}})
 }
 
 // look reads, if the lock's own key is still there, the key just ahead of it in the queue.
@@ -240,13 +225,16 @@ const settleInterval = 500 * time.Millisecond
 
 // settle reports whether no forgotten holder can still be at work in an epoch. If one can,
 // it waits for a while, and the queue has to be looked at again.
+// A key from before a loss never wins, since the lost writes may have passed the lock to one behind it.
 func (l *Lock) settle(ctx context.Context, epoch uint64, grace time.Duration) (bool, error) {
 	if epoch == 1 {
 		return true, nil
 	}
-	response, err := l.epochs(ctx)
+	response, err := l.client.Ask(ctx, &pb.Request{Op: &pb.Request_Epochs{Epochs: &pb.EpochsRequest{Lock: []byte(l.name)}}})
 	if err != nil || stampOf(response).Epoch != epoch {
 		return false, err
+	} else if l.token <= response.GetEpochs().LastLoss() {
+		return false, errLostPlace
 	}
 	// A forgotten holder's last good renewal was before the epoch opened, and so
 	// before this client first saw it.

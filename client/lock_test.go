@@ -334,31 +334,29 @@ func TestAReleasedLockFailsItsFenceAfterARestore(t *testing.T) {
 	})
 }
 
-func TestAWaiterMakesWayOnceForAHolderThatAsksAgain(t *testing.T) { askForWay(t, true) }
-func TestAWaiterFromAfterALossMakesNoWay(t *testing.T)            { askForWay(t, false) }
-
-func askForWay(t *testing.T, stale bool) {
-	simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
-		c, won := connect(t, g), make(chan *Lock, 1)
-		created := do(t, c, Put("lock/holder", nil)).Stamp.Index
-		go func() {
-			l, _ := c.Lock(t.Context(), "lock", LockOptions{})
-			won <- l
-		}()
-		eventually(t, "the waiter queues", func() bool { return do(t, c, Count(Prefix("lock/"))).Count == 2 })
-		if stale {
-			g.RollCall(0)
-		}
-		asked, err := c.Ask(t.Context(), &pb.Request{Op: &pb.Request_Put{Put: &pb.PutRequest{Key: []byte("lock/holder"), Anew: true, CreateRevision: int64(created)}}})
-		if time.Sleep(time.Second); err != nil || len(won) > 0 {
-			t.Fatal("the holder has lost its place:", err)
-		}
-		do(t, c, Delete("lock/holder"))
-		time.Sleep(10 * time.Second)
-		if token := await(t, won).Token(); stale && token != asked.Header.Index+2 || !stale && token != created+1 {
-			t.Errorf("after revision %d its token is %d", asked.Header.Index, token)
-		}
-	})
+// If the epoch lost writes, they may have passed the lock to the last key.
+func TestAWaiterGoesToTheBackOnlyAfterALoss(t *testing.T) {
+	for _, lossy := range []bool{false, true} {
+		simulate(t, 1, func(t *testing.T, g *nativetest.Group) {
+			c, won := connect(t, g), make(chan *Lock, 1)
+			do(t, c, Put("lock/first", nil))
+			go func() {
+				l, _ := c.Lock(t.Context(), "lock", LockOptions{})
+				won <- l
+			}()
+			eventually(t, "the waiter queues", func() bool { return do(t, c, Count(Prefix("lock/"))).Count == 2 })
+			last := do(t, c, Put("lock/last", nil)).Stamp.Index
+			g.NewEpoch(lossy)
+			opened := do(t, c, Delete("lock/first")).Stamp.Index
+			if time.Sleep(30 * time.Second); (len(won) == 0) != lossy {
+				t.Fatalf("with a loss being %v, %d have won ahead of the last key", lossy, len(won))
+			}
+			do(t, c, Delete("lock/last"))
+			if token := await(t, won).Token(); lossy && token <= opened || !lossy && token != last-1 {
+				t.Errorf("with a loss being %v, its token is %d", lossy, token)
+			}
+		})
+	}
 }
 
 func TestALockWaitsOutTheLongerTTLOfAHolderThatARestoreForgot(t *testing.T) {

@@ -173,6 +173,7 @@ The second to fifth pages follow one effort to meet the promise of 30 s, in this
 | [Keelhaul's own API is also served as plain HTTP and JSON, on net/http](clients/an-api-for-curl.md) | A heartbeat is of use only if every silence is a failure, and three were not. A write costs 1.5 times gRPC's, and a read a little over twice. |
 | [Each hold of a Lock has its own key](clients/each-hold-of-a-lock-has-its-own-key.md) | The server chooses what an Unlock names, so a late one can be made harmless. |
 | [A stale key in a lock's queue is created anew, and never just deleted](clients/a-stale-key-is-created-anew.md) | Our own deletion gave a lock two holders. Exclusion comes before a rising token. |
+| [No call wins by a stale key](clients/no-call-wins-by-a-stale-key.md) | Letting a holder keep its lock took a contest, and still gave two holders. |
 | [Lock and Campaign wait out a loss before they queue](clients/lock-and-campaign-wait-out-a-loss-before-they-queue.md) | A restore gave a lock two holders. A wait at the head would leave keys behind. |
 | [The client hedges one late call, not every late call](clients/hedge-one-late-call.md) | A thousand clients made eight thousand connections in one election. |
 | [The client times large calls separately, and returns to its first replica as soon as a probe succeeds](clients/time-large-calls-apart-and-return-home-early.md) | Copies of large calls kept a bulk load from finishing, and clients gathered on a few replicas. |

@@ -32,3 +32,5 @@ Their waiters thus get new tokens after a roll call too.
 
 **Cost.** In the second row the token can be below a forgotten holder's. Whatever checks tokens then refuses this holder, which is safe, where two holders that check nothing are not.
 A holder that calls again must use the revision in the new answer. A salvage's replay stops at a put anew into a lost chunk.
+
+**Since then.** [No call wins by a stale key](no-call-wins-by-a-stale-key.md), not even a holder's.

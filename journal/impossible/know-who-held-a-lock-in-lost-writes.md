@@ -26,5 +26,6 @@ In the fourth A wins, and B's call is not answered. That is safe unless B works 
 
 **Wrong guesses.** That a holder cannot both keep its place and get a higher token, and that waiters cannot be told from holders. [Both can be done](../bugs/stale-keys-had-three-rules.md).
 
-The expected failures are `TestKnownBugALockDoesNotWaitOutTheLongerTTLOfAForgottenHolder`, `TestKnownBugAStockHolderWhoseLeaseOutlivesItsKeyIsNotTold`,
-`TestKnownBugAHolderThatCallsAgainAheadOfASilentKeyIsRefused` and `TestKnownBugAHolderThatCallsAgainBehindAKeyThatCameBackPassesForAWaiter`.
+**Since then.** [No call wins by a stale key](../clients/no-call-wins-by-a-stale-key.md). In the last two rows every caller is now refused once, so they give no second holder.
+
+The expected failures are `TestKnownBugALockDoesNotWaitOutTheLongerTTLOfAForgottenHolder` and `TestKnownBugAStockHolderWhoseLeaseOutlivesItsKeyIsNotTold`.

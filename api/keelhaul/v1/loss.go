@@ -29,10 +29,3 @@ func (r *EpochsResponse) GraceLeft(grace time.Duration) time.Duration {
 func (r *EpochsResponse) Grace(ttl time.Duration) time.Duration {
 	return max(ttl, time.Duration(r.GetForgottenTtl())*time.Second)
 }
-
-// AsksForWay reports whether a key in a lock's queue has been created anew in its place, since a waiter joined at a revision.
-// Its lease then asks for the lock again after a loss, which may have passed the lock to the waiter. By going to
-// the back, the waiter shows that it does not hold it.
-func (x *KeyValue) AsksForWay(joined int64) bool {
-	return x.GetVersion() == 1 && x.CreateRevision < joined && joined < x.ModRevision
-}

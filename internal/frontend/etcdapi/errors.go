@@ -28,7 +28,7 @@ var errOverloaded = status.Error(codes.Unavailable, rpctypes.ErrTooManyRequests.
 
 var errRevoked = status.Error(codes.Unauthenticated, "keelhaul: the client's certificate has been revoked")
 
-var errContested = status.Error(codes.FailedPrecondition, "keelhaul: "+queue.ErrContested.Error())
+var errStale = status.Error(codes.FailedPrecondition, "keelhaul: "+queue.ErrStale.Error())
 
 // etcd's clients match errors by their text.
 var etcdErrors = map[v1.Error]error{
@@ -62,7 +62,7 @@ var etcdErrors = map[v1.Error]error{
 
 // ErrorWords returns the code and the text of the errors that clients act on. They change only if memory is damaged.
 func ErrorWords() (words []byte) {
-	all := []error{errNotExecuted, errOverloaded, errRevoked, errContested, errStreamDamaged, rpc.ErrCorruptRequest,
+	all := []error{errNotExecuted, errOverloaded, errRevoked, errStale, errStreamDamaged, rpc.ErrCorruptRequest,
 		errLeaseEnded, errNotLeader, errNoLeader, errNoLeaderKey, errProducerInRecipe,
 		rpctypes.ErrGRPCTimeout, rpctypes.ErrGRPCNoLeader, rpctypes.ErrGRPCAuthNotEnabled, rpctypes.ErrCompacted}
 	for code := range v1.Error(2 * len(v1.Error_name)) { // which allows for gaps
@@ -108,11 +108,8 @@ func (s *Service) worded(ctx context.Context, err error) error {
 	if code, ok := err.(v1.Error); ok || err == nil {
 		return etcdError(code)
 	}
-	if err == queue.ErrContested {
-		return errContested
-	}
-	if err == queue.ErrStaleToken {
-		return status.Error(codes.FailedPrecondition, "keelhaul: "+err.Error())
+	if err == queue.ErrStale {
+		return errStale
 	}
 	if ctx.Err() != nil {
 		return status.FromContextError(ctx.Err()).Err()

@@ -106,43 +106,15 @@ func TestKnownBugALockDoesNotWaitOutTheLongerTTLOfAForgottenHolder(t *testing.T)
 	})
 }
 
-// If the disks were old, the silent key holds the lock.
-func TestKnownBugAHolderThatCallsAgainAheadOfASilentKeyIsRefused(t *testing.T) {
+// Until its next read, such a key looks like a service's registration.
+func TestKnownBugAStockObserverSeesACandidateThatJoinsJustAsAnEpochOpens(t *testing.T) {
 	play(t, func(s *scene) {
 		lease := s.briefLease()
-		s.enter(lease)
-		s.put("x/silent", "")
-		s.group.RollCall(0)
-		again := s.enter(lease)
-		if time.Sleep(2 * briefTTL); !again.done.Load() {
-			s.Fatal("it still waits")
-		}
-		knownbug.Shows(s, knownbug.Only(s, again.err, "another client may hold this lock"))
-	})
-}
-
-func TestKnownBugAHolderThatCallsAgainBehindAKeyThatCameBackPassesForAWaiter(t *testing.T) {
-	play(t, func(s *scene) {
-		earlier, holder := s.briefLease(), s.briefLease()
-		s.enter(earlier)
-		must(s.Txn(s.Context(), recipe(holder, false))) // the epoch loses the deletion that made this key the first
-		s.group.NewEpoch(true)
-		again, rival := s.enter(holder), s.enter(earlier)
+		s.backend = &lossBeforeWrite{refuser: refuser{s.group, s}}
+		candidate := s.enterByRecipe(lease)
 		var wrong error
-		if time.Sleep(2 * briefTTL); rival.holds() && !again.done.Load() {
-			wrong = errors.New("another has the lock, and the holder's call only waits")
-		}
-		knownbug.Shows(s, wrong)
-	})
-}
-
-// If clientv3's Observe finds no key, it takes the first that its watch shows for the leader's.
-func TestKnownBugAStockObserverOfAnEmptyElectionSeesACandidateDuringTheGraceOfABlackout(t *testing.T) {
-	play(t, func(s *scene) {
-		s.group.RollCall(0)
-		var wrong error
-		if len(s.askLeader()) == 0 && !s.enterByRecipe(s.briefLease()).done.Load() && s.holder(0) != nil {
-			wrong = errors.New("its key is put before it has won")
+		if began := time.Now(); len(s.askLeader()) > 0 && time.Since(began) == 0 && !candidate.done.Load() {
+			wrong = errors.New("it is named before it has won")
 		}
 		knownbug.Shows(s, wrong)
 	})

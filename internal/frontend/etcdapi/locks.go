@@ -49,7 +49,7 @@ func (s *Service) campaign(ctx context.Context, r *queuepb.JoinRequest) (*queuep
 }
 
 func (s *Service) queues() queue.Queues {
-	return queue.Queues{Backend: s.backend, Broker: s.broker, Warnings: &s.warnings}
+	return queue.Queues{Backend: s.backend, Broker: s.broker}
 }
 
 func (s *Service) contend(ctx context.Context, claim queue.Claim) (*queue.Win, error) {

@@ -21,22 +21,47 @@ func (s *scene) askLeader() []*mvccpb.KeyValue {
 	return must(s.Range(s.Context(), recipe(0, true).Success[1].GetRequestRange())).Kvs
 }
 
-func TestObserversSeeNoLeaderDuringTheGraceOfAReset(t *testing.T) {
-	play(t, func(s *scene) {
-		s.group.NewEpoch(true)
-		if s.enterByRecipe(s.briefLease()); s.holder(0) != nil {
-			s.Error(s.holder(0))
+// If clientv3's Observe finds no key, it takes the first that its watch shows for the leader's.
+func TestACandidatePutsNoKeyDuringTheGrace(t *testing.T) {
+	for loss, lose := range losses {
+		play(t, func(s *scene) {
+			lose(s.group)
+			due, candidate := time.Now().Add(briefTTL), s.enterByRecipe(s.briefLease())
+			if time.Sleep(time.Until(due) - time.Second); s.holder(0) != nil {
+				s.Errorf("after %s an observer sees %v", loss, s.holder(0))
+			}
+			s.holdsAfter(candidate, due)
+		})
+	}
+}
+
+func TestNoStaleKeyIsNamedDuringTheGraceIfItWasRefusedOrHasMovedUp(t *testing.T) {
+	playEntrances(t, func(s *scene, enter func(int64) *contender, lose func()) {
+		leader := s.briefLease()
+		enter(leader)
+		must(s.Txn(s.Context(), recipe(s.briefLease(), true)))
+		lose()
+		s.refuses(enter, leader)
+		for _, key := range []string{"that was refused", "that has moved up"} {
+			if named, err := s.leader(s.Context(), &queuepb.LeaderRequest{Name: []byte("x")}); err != errNoLeader {
+				s.Errorf("for a key %s, Leader gives %v, %v", key, named, err)
+			}
+			s.release(leader)
 		}
 	})
 }
 
 func TestACandidateIsNamedOnlyAfterTheGraceOfABlackout(t *testing.T) {
 	play(t, func(s *scene) {
-		s.group.RollCall(0)
-		due, quitter, lease, early := time.Now().Add(briefTTL), s.briefLease(), s.briefLease(), s.watchElection()
+		quitter, lease := s.briefLease(), s.briefLease()
 		s.enterByRecipe(quitter)
-		candidate, late := s.enterByRecipe(lease), s.watchElection()
+		must(s.Txn(s.Context(), recipe(lease, true)))
+		s.group.RollCall(0)
+		due := time.Now().Add(briefTTL)
 		s.release(quitter)
+		early := s.watchElection()
+		s.refuses(s.enterByRecipe, lease)
+		candidate, late := s.enterByRecipe(lease), s.watchElection()
 		if _, err := s.leader(s.Context(), &queuepb.LeaderRequest{Name: []byte("x")}); err != errNoLeader || early.hears() != nil || late.hears() != nil {
 			s.Error("a leader is named within the grace")
 		}
@@ -57,7 +82,7 @@ func TestABlackoutHoldsUpNoReadOfAnEarlierLeaderOrOfARegistration(t *testing.T) 
 		s.enterByRecipe(1)
 		s.group.RollCall(0)
 		began := time.Now()
-		must(s.Txn(s.Context(), recipe(2, false)))
+		must(s.Put(s.Context(), recipe(2, false).Success[0].GetRequestPut()))
 		must(s.leader(s.Context(), &queuepb.LeaderRequest{Name: []byte("x")}))
 		leader := s.askLeader()
 		must(s.LeaseRevoke(s.Context(), &pb.LeaseRevokeRequest{ID: 1}))

@@ -11,6 +11,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	v1 "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
 // playEntrances plays a scene for each way into a queue, with each kind of loss, and with and without its history.
@@ -33,22 +36,73 @@ func playEntrances(t *testing.T, story func(s *scene, enter func(int64) *contend
 	}
 }
 
-func TestHolderThatCallsAgainAfterALossGetsANewTokenIfNobodyWaits(t *testing.T) {
-	playLosses(t, func(s *scene, enter func(int64) *contender, lose func()) {
+// refuses checks that a call is refused at once, and leaves the first key as it was.
+func (s *scene) refuses(call func(int64) *contender, lease int64) {
+	s.Helper()
+	before := s.holder(0)
+	if c := call(lease); !c.done.Load() || c.err != errStale || !proto.Equal(s.holder(0), before) {
+		s.Fatalf("the call was not refused, or %v has become %v", before, s.holder(0))
+	}
+}
+
+// anotherReplica has later calls go to a service that has seen none of the earlier ones.
+func (s *scene) anotherReplica() *scene {
+	return &scene{T: s.T, Service: New(s.backend, s.broker, nil), group: s.group}
+}
+
+func TestHolderThatCallsAgainAfterALossIsRefusedOnceAndThenGetsANewToken(t *testing.T) {
+	playEntrances(t, func(s *scene, enter func(int64) *contender, lose func()) {
 		lease := s.briefLease()
-		before := enter(lease).won.Leader
+		enter(lease)
+		before, lost := s.holder(0), s.put("other", "")+500 // a token that a lost write may have had
 		lose()
-		due, latest := time.Now().Add(briefTTL), s.put("other", "")
+		due := time.Now().Add(briefTTL)
+		s.refuses(enter, lease)
 		again := enter(lease)
 		s.holdsAfter(again, due)
-		if after := s.holder(0); after.CreateRevision <= latest || !bytes.Equal(after.Key, before.Key) || !bytes.Equal(again.won.Leader.Key, before.Key) {
-			s.Errorf("after %v and revision %d it got %v", before, latest, after)
+		after := s.holder(0)
+		if token := again.won.Leader.Rev; after.CreateRevision <= lost || token != 0 && token != after.CreateRevision || !bytes.Equal(after.Key, before.Key) {
+			s.Errorf("after %v it got %v, and was told of token %d", before, after, token)
 		}
-		for revision, end := latest, s.put("other", ""); revision <= end; revision++ {
-			if s.holder(revision) == nil {
-				s.Errorf("the lock was free at revision %d", revision)
+		if !enter(lease).holds() || !proto.Equal(s.holder(0), after) {
+			s.Errorf("a further call made %v of %v", s.holder(0), after)
+		}
+	})
+}
+
+func TestARefusalCountsOnEveryReplicaAndUntilTheNextLoss(t *testing.T) {
+	for _, enter := range entrances {
+		play(t, func(s *scene) {
+			lease := s.briefLease()
+			enter(s, lease)
+			for range 2 {
+				s.group.RollCall(0)
+				s.refuses(func(lease int64) *contender { return enter(s, lease) }, lease)
 			}
+			s.holdsAfter(enter(s.anotherReplica(), lease), time.Now().Add(briefTTL-2*time.Second))
+		})
+	}
+}
+
+// forgetful is a group that runs writes, and does not say so.
+type forgetful struct{ backend.Backend }
+
+func (f forgetful) Submit(request backend.Request, done func(backend.Reply, error)) {
+	f.Backend.Submit(request, func(reply backend.Reply, err error) {
+		if !request.ReadOnly {
+			reply, err = backend.Reply{}, backend.ErrUnknown
 		}
+		done(reply, err)
+	})
+}
+
+func TestAHolderIsRefusedThoughTheNoteOfThatHasAnUnknownOutcome(t *testing.T) {
+	playLosses(t, func(s *scene, enter func(int64) *contender, lose func()) {
+		lease := s.briefLease()
+		enter(lease)
+		lose()
+		s.backend = forgetful{s.group}
+		s.refuses(enter, lease)
 	})
 }
 
@@ -64,78 +118,75 @@ func TestWaiterFromBeforeALossGetsANewTokenThoughOthersWait(t *testing.T) {
 	})
 }
 
-func TestHolderThatCallsAgainAfterALossKeepsItsPlace(t *testing.T) {
+func TestASilentHolderKeepsItsLockAndOneThatCallsTwiceGoesBehindItsRival(t *testing.T) {
 	playEntrances(t, func(s *scene, enter func(int64) *contender, lose func()) {
-		lease := s.briefLease()
+		lease, rivals := s.briefLease(), s.briefLease()
 		enter(lease)
-		before, lost := s.holder(0), s.put("other", "")+500
+		lost := s.put("other", "") + 500
 		lose()
-		again, rival := enter(lease), enter(s.keptLease(6*time.Second))
-		time.Sleep(briefTTL)
-		after := s.holder(0)
-		if rival.done.Load() || !again.holds() || !bytes.Equal(after.Key, before.Key) || after.CreateRevision <= lost {
-			s.Fatalf("after %v the holder got %v, and its rival %v", before, after, rival.won)
-		}
-		if token := again.won.Leader.Rev; token != 0 && token != after.CreateRevision || !enter(lease).holds() || !proto.Equal(s.holder(0), after) {
-			s.Errorf("it was told of token %d, and a further call made %v of %v", token, s.holder(0), after)
-		}
-		if s.release(lease); !rival.holds() || s.holder(0).CreateRevision <= after.CreateRevision {
-			s.Errorf("its rival then got %v, %v", s.holder(0), rival.err)
-		}
-	})
-}
-
-func TestHolderThatCallsAgainAfterALossKeepsItsPlaceAheadOfEarlierWaiters(t *testing.T) {
-	playEntrances(t, func(s *scene, enter func(int64) *contender, lose func()) {
-		lease := s.briefLease()
-		enter(lease)
-		waiters := []*contender{s.enterLock(s.briefLease()), s.enter(s.briefLease()), s.enterLock(s.briefLease())}
-		token := s.put("other", "") + 500 // which a lost write may have had
-		lose()
-		inTurn := append([]*contender{enter(lease)}, waiters...)
+		rival := enter(rivals)
 		time.Sleep(2 * briefTTL)
-		for i, c := range inTurn {
-			if !c.holds() || i < len(waiters) && waiters[i].done.Load() || s.holder(0).CreateRevision <= token {
-				s.Fatalf("after token %d, number %d got %v, and the first key is %v", token, i, c.err, s.holder(0))
-			}
-			token = s.holder(0).CreateRevision
-			s.unlockKey(c.won.Leader.Key)
+		if s.refuses(enter, lease); rival.done.Load() {
+			s.Fatalf("beside the holder, its rival got %v, %v", rival.won, rival.err)
+		}
+		again, first := enter(lease), s.holder(0).CreateRevision
+		if again.done.Load() || !rival.holds() || first <= lost {
+			s.Fatalf("after its second call, the first key is %v", s.holder(0))
+		}
+		if s.release(rivals); !again.holds() || s.holder(0).CreateRevision <= first {
+			s.Errorf("after token %d, it got %v", first, s.holder(0))
 		}
 	})
 }
 
-// The epoch may have lost the first key's deletion. The second key then holds the lock, and has a higher token.
-func TestKeyThatALossLeftAheadOfASilentOneIsRefusedOnceAndThenGoesToTheBack(t *testing.T) {
+// The epoch may have lost the deletions of the first two keys. The third then holds the lock, and has the highest token.
+func TestAWaiterWhoseKeyALossBroughtBackDoesNotWinBesideTheHolder(t *testing.T) {
 	playEntrances(t, func(s *scene, enter func(int64) *contender, lose func()) {
-		lease := s.briefLease()
-		enter(lease)
-		before, later := s.holder(0), s.put("x/later", "")
-		rival := s.enterLock(s.briefLease())
+		key, lease := s.hold(1), s.briefLease()
+		waiter, holder := enter(lease), s.put("x/holder", "")
 		lose()
-		refused := enter(lease)
-		if time.Sleep(2 * briefTTL); !refused.done.Load() || refused.err != errContested || rival.done.Load() || s.holder(0).CreateRevision != before.CreateRevision {
-			s.Fatalf("it got %v, and its rival %v", refused.err, rival.won)
+		s.unlockKey(key)
+		if time.Sleep(2 * briefTTL); waiter.done.Load() { // which only a recipe is, since its read cannot give it a token
+			if waiter.err != errStale {
+				s.Fatalf("beside the holder it got %v, %v", waiter.won, waiter.err)
+			}
+			waiter = enter(lease)
 		}
-		again := enter(lease)
-		if again.done.Load() || s.holder(0).CreateRevision != later {
-			s.Fatalf("its next call got %v, and the first key is %v", again.err, s.holder(0))
+		if waiter.done.Load() || s.holder(0).CreateRevision != holder {
+			s.Fatalf("the waiter does not wait, or the first key is %v", s.holder(0))
 		}
-		s.unlockKey([]byte("x/later"))
-		if again.holds() == rival.holds() || s.holder(0).CreateRevision <= later+500 {
-			s.Errorf("then the first key is %v, and they got %v and %v", s.holder(0), again.won, rival.won)
+		if s.unlockKey([]byte("x/holder")); !waiter.holds() || s.holder(0).CreateRevision <= holder+500 {
+			s.Errorf("after token %d, the first key is %v", holder, s.holder(0))
 		}
 	})
 }
 
-func TestWaiterWithALongerTTLMakesWayDuringItsGrace(t *testing.T) {
+func TestAHolderThatCallsAgainBehindAKeyThatCameBackIsRefusedAndSoIsThatKey(t *testing.T) {
+	playEntrances(t, func(s *scene, enter func(int64) *contender, lose func()) {
+		earlier, holder := s.briefLease(), s.briefLease()
+		enter(earlier)
+		token := must(s.Txn(s.Context(), recipe(holder, true))).Header.Revision // the epoch loses the deletion that made this key the first
+		lose()
+		s.refuses(enter, holder)
+		s.refuses(enter, earlier)
+		rival := enter(earlier)
+		if time.Sleep(2 * briefTTL); rival.done.Load() || s.holder(0).CreateRevision != token {
+			s.Fatalf("the rival does not wait, or the first key is %v", s.holder(0))
+		}
+		if again := enter(holder); again.done.Load() || !rival.holds() || s.holder(0).CreateRevision <= token+500 {
+			s.Errorf("after token %d, the first key is %v", token, s.holder(0))
+		}
+	})
+}
+
+// Node's election names its key in decimal, and takes a new lease for each campaign.
+func TestACandidateOfNodeDoesNotWinByAStaleKey(t *testing.T) {
 	play(t, func(s *scene) {
-		lease := s.briefLease()
-		s.enter(lease)
-		must(s.Txn(s.Context(), recipe(1, false))) // the key of a call that the blackout ends
+		own := must(s.Put(s.Context(), &pb.PutRequest{Key: []byte("x/31"), Lease: must(s.LeaseGrant(s.Context(), &pb.LeaseGrantRequest{ID: 31, TTL: 60})).ID}))
+		must(0, s.awaitOlder(s.Context(), own.Header.Revision))
 		s.group.RollCall(0)
-		waiter, again := s.enter(1), s.enter(lease)
-		if time.Sleep(2 * briefTTL); !again.holds() || waiter.done.Load() {
-			s.Error(again.err, waiter.won)
+		if err := s.awaitOlder(s.Context(), own.Header.Revision); err != errStale {
+			s.Error("its read got", err)
 		}
 	})
 }
@@ -156,11 +207,38 @@ func TestStockElectionThatCampaignsAgainAfterALossGetsANewToken(t *testing.T) {
 			before := election.Rev()
 			lose(b)
 			passGrace(ctx, client, b)
+			if err := election.Campaign(ctx, value); status.Code(err) != codes.FailedPrecondition {
+				t.Errorf("after %s its first call got %v", loss, err)
+			}
 			must(0, election.Campaign(ctx, value))
 			if leader := must(election.Leader(ctx)).Kvs[0]; election.Rev() <= before+500 || leader.CreateRevision != election.Rev() || string(leader.Value) != value {
 				t.Errorf("after %s and token %d it has %d, and the leader is %v", loss, before, election.Rev(), leader)
 			}
 		}
+	}
+}
+
+func TestAStockWaiterFailsAfterABlackoutAndWinsWhenItLocksAgain(t *testing.T) {
+	b := newBackend(t)
+	ctx, client := stockClient(t, b)
+	holder, waiter, waited := concurrency.NewMutex(session(t, client), "x"), concurrency.NewMutex(session(t, client), "x"), make(chan error, 1)
+	must(0, holder.Lock(ctx))
+	go func() { waited <- waiter.Lock(ctx) }()
+	for must(client.Get(ctx, "x/", clientv3.WithPrefix())).Count < 2 {
+		time.Sleep(time.Millisecond)
+	}
+	lost := must(client.Put(ctx, "other", "")).Header.Revision + 500
+	b.RollCall(0)
+	passGrace(ctx, client, b)
+	if err := holder.TryLock(ctx); status.Code(err) != codes.FailedPrecondition || !must(client.Txn(ctx).If(holder.IsOwner()).Commit()).Succeeded {
+		t.Fatal("the holder's key is gone, or its call got", err)
+	}
+	must(0, holder.Unlock(ctx))
+	if err := <-waited; status.Code(err) != codes.FailedPrecondition {
+		t.Fatal("the waiter got", err)
+	}
+	if must(0, waiter.Lock(ctx)); must(client.Get(ctx, waiter.Key())).Kvs[0].CreateRevision <= lost {
+		t.Error("the waiter kept its token")
 	}
 }
 
@@ -177,7 +255,7 @@ func TestElectionWhoseFirstReadALossOvertakesMustAskAgain(t *testing.T) {
 }
 
 // A service that registers under its lease's ID sends an election's transaction, but never its read.
-func TestNoLossChangesARegistrationAndNoBlackoutHoldsItUp(t *testing.T) {
+func TestNoLossChangesOrHoldsUpARegistrationButANewOneWaits(t *testing.T) {
 	for loss, lose := range losses {
 		for _, value := range []string{"", "draining"} {
 			play(t, func(s *scene) {
@@ -186,14 +264,13 @@ func TestNoLossChangesARegistrationAndNoBlackoutHoldsItUp(t *testing.T) {
 				must(s.Put(s.Context(), &pb.PutRequest{Key: txn.Compare[0].Key, Value: []byte(value), Lease: lease}))
 				before, began := s.holder(0), time.Now()
 				lose(s.group)
-				again, other := must(s.Txn(s.Context(), txn)), must(s.Txn(s.Context(), recipe(s.briefLease(), false)))
-				inTime := time.Since(began) == 0
-				if loss == "a reset" {
-					inTime = time.Since(began) >= briefTTL && time.Since(began) <= briefTTL+2*time.Second
-				}
-				if again.Succeeded || len(again.Responses) != 1 || !proto.Equal(s.holder(0), before) || !other.Succeeded || !inTime ||
+				again := must(s.Txn(s.Context(), txn))
+				if again.Succeeded || len(again.Responses) != 1 || !proto.Equal(s.holder(0), before) || time.Since(began) > 0 ||
 					again.Responses[0].GetResponseRange().Kvs[0].CreateRevision != before.CreateRevision {
 					s.Errorf("%v after %s the key is %v, and the answer %v", time.Since(began), loss, s.holder(0), again)
+				}
+				if other := must(s.Txn(s.Context(), recipe(s.briefLease(), false))); !other.Succeeded || time.Since(began) < briefTTL || time.Since(began) > briefTTL+2*time.Second {
+					s.Errorf("%v after %s a new one got %v", time.Since(began), loss, other)
 				}
 			})
 		}
@@ -210,6 +287,7 @@ func TestARecipesTransactionSaysThatItCreatedItsKeyAnewAndKeepsItsValue(t *testi
 					before := s.enterBy(txn).won.Leader
 					must(s.Put(s.Context(), &pb.PutRequest{Key: before.Key, Value: []byte(value), Lease: lease}))
 					lose(s.group)
+					s.refuses(func(int64) *contender { return s.enterBy(txn) }, lease)
 					again, after := must(s.Txn(s.Context(), txn)), s.holder(0)
 					put, results := 0, len(txn.Success)
 					if value != "" {
@@ -222,5 +300,17 @@ func TestARecipesTransactionSaysThatItCreatedItsKeyAnewAndKeepsItsValue(t *testi
 				})
 			}
 		}
+	}
+}
+
+// A restore tells a holder that it has lost its key only if that has a note.
+func TestEveryWayIntoAQueueNotesItsKey(t *testing.T) {
+	for name, enter := range entrances {
+		play(t, func(s *scene) {
+			own := &v1.RangeRequest{Key: enter(s, 1).won.Leader.Key, QueuedAt: true}
+			if must(backend.Ask(s.Context(), s.group, &v1.Request{Op: &v1.Request_Range{Range: own}})).GetRange().Kvs[0].QueuedAt == 0 {
+				s.Error(name, "does not")
+			}
+		})
 	}
 }

@@ -247,7 +247,9 @@ func TestTokenFromBeforeALossyEpochIsNotGivenAgain(t *testing.T) {
 			s.release(second)
 			first = s.briefLease()
 			holder := s.enter(first)
-			s.group.NewEpoch(lossy)
+			if s.group.NewEpoch(lossy); lossy {
+				s.refuses(s.enter, first)
+			}
 			again := s.enter(first)
 			if outlastGrace(); !again.holds() || again.won.Leader.Rev > holder.won.Leader.Rev != lossy {
 				s.Errorf("lossy is %v, and after %v its holder got %v, %v", lossy, holder.won, again.won, again.err)
@@ -269,6 +271,11 @@ func TestStockRecipesTakeUpNoKeyFromBeforeALossyEpoch(t *testing.T) {
 		latest := must(client.Put(ctx, "other", "", clientv3.WithLease(session.Lease()))).Header.Revision
 		b.NewEpoch(lossy)
 		passGrace(ctx, client, b)
+		for _, err := range []error{mutex.Lock(ctx), election.Campaign(ctx, "me")} {
+			if errors.Is(err, errStale) != lossy {
+				t.Errorf("lossy is %v, and a first call got %v", lossy, err)
+			}
+		}
 		must(0, mutex.Lock(ctx))
 		must(0, election.Campaign(ctx, "me"))
 		if mutex.Header().Revision <= latest {

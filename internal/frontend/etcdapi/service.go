@@ -19,7 +19,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
-	"github.com/keelhaul/keelhaul/internal/frontend/queue"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
@@ -38,7 +37,6 @@ type Service struct {
 	backend             backend.Backend
 	broker              *watch.Broker
 	shed                access.Shed
-	warnings            queue.Warnings
 	clusterID, memberID uint64
 	checksum            uint64 // of those two
 }

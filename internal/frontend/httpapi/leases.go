@@ -55,7 +55,7 @@ func revoke(c *call) (members, error) {
 }
 
 func (c *call) queues() queue.Queues {
-	return queue.Queues{Backend: &c.group, Broker: c.broker, Warnings: &c.warnings}
+	return queue.Queues{Backend: &c.group, Broker: c.broker}
 }
 
 func lock(c *call) (members, error) {

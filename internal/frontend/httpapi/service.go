@@ -13,7 +13,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/frontend/jsoncall"
 	"github.com/keelhaul/keelhaul/internal/frontend/nativeapi"
-	"github.com/keelhaul/keelhaul/internal/frontend/queue"
 	"github.com/keelhaul/keelhaul/internal/frontend/watch"
 )
 
@@ -26,8 +25,7 @@ type Service struct {
 	broker  *watch.Broker
 	shed    access.Shed
 	// native names the group, and judges seals.
-	native   *nativeapi.Service
-	warnings queue.Warnings
+	native *nativeapi.Service
 }
 
 // New returns a service. The broker stays the caller's to close, and shed may be nil.

@@ -57,12 +57,24 @@ func (q Queues) UntilLeads(ctx context.Context, name []byte, front *v1.Response,
 	intact := custody.Keep(access.Response, nil)
 	defer func() { custody.Keep(access.Response, intact) }()
 	epochs, err := q.epochs(ctx, name)
-	if loss := epochs.GetEpochs().LastLoss(); err != nil || loss == 0 || uint64(found[0].CreateRevision) <= loss {
+	loss := int64(epochs.GetEpochs().LastLoss())
+	if err != nil || loss == 0 {
 		return 0, err
 	}
-	noted, err := q.read(ctx, func() *v1.RangeRequest { return &v1.RangeRequest{Key: found[0].Key, QueuedAt: true} })
-	if left := epochs.GetEpochs().GraceLeft(time.Duration(noted.GetLeaseTtl()) * time.Second); left > 0 && (!mayBePlain || noted.GetQueuedAt() != 0) {
-		return min(max(left, retryInterval), firstGracePause), nil
+	noted, err := q.read(ctx, func() *v1.RangeRequest { return withNote(found[0].Key) })
+	left := epochs.GetEpochs().GraceLeft(time.Duration(noted.GetLeaseTtl()) * time.Second)
+	if err != nil || left == 0 || mayBePlain && noted.GetQueuedAt() == 0 {
+		return 0, err
 	}
-	return 0, err
+	if found[0].CreateRevision <= loss && noted.GetQueuedAt() != refusalNote(loss) { // the leader with which the epoch opened stays
+		then, err := q.read(ctx, func() *v1.RangeRequest {
+			front := Front(name)
+			front.Revision = loss
+			return front
+		})
+		if bytes.Equal(then.GetKey(), found[0].Key) || err != nil && err != v1.Error_ERROR_COMPACTED {
+			return 0, err
+		}
+	}
+	return min(max(left, retryInterval), firstGracePause), nil
 }

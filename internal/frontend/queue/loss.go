@@ -51,10 +51,6 @@ func (q Queues) graceLeft(ctx context.Context, p *Place) (left, ttl time.Duratio
 	if err != nil {
 		return 0, 0, err
 	}
-	if all := epochs.GetEpochs().GetEpochs(); p.mayBePlain && len(all) > 0 && all[len(all)-1].RollCall {
-		p.amend(func() { p.settled = epochs.Header.Epoch })
-		return 0, 0, nil
-	}
 	if epochs.GetEpochs().LastLoss() != 0 {
 		lease, err := q.timeToLive(ctx, p)
 		if err != nil {

@@ -16,9 +16,8 @@ import (
 
 // Queues acts for the caller in each context. Unless they say otherwise, its methods fail as [access.Do] does.
 type Queues struct {
-	Backend  backend.Backend
-	Broker   *watch.Broker
-	Warnings *Warnings
+	Backend backend.Backend
+	Broker  *watch.Broker
 }
 
 func (q Queues) do(ctx context.Context, compose func() *v1.Request) (*v1.Response, error) {
@@ -49,13 +48,6 @@ func Front(name []byte) *v1.RangeRequest {
 		SortOrder:  v1.SortOrder_SORT_ORDER_ASCEND,
 		Limit:      1,
 	}
-}
-
-// notedFront also reads that key's note, and the TTL of its lease.
-func notedFront(name []byte) *v1.RangeRequest {
-	front := Front(name)
-	front.QueuedAt = true
-	return front
 }
 
 // read returns the first key that a range finds, if any.

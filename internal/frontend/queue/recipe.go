@@ -54,7 +54,7 @@ func (q Queues) JoinByRecipe(ctx context.Context, request *v1.Request, p *Place)
 		case err == errPlaceLost || err == errRejoin || err == nil && p.settled != response.Header.Epoch:
 		case err == nil && p.sound():
 			return derived(ctx, func() *v1.Response { return withPut(response, request.GetTxn(), put) }), nil
-		case err == v1.Error_ERROR_LEASE_NOT_FOUND || err == ErrContested: // the key has gone with its lease, or is as it was
+		case err == v1.Error_ERROR_LEASE_NOT_FOUND || err == ErrStale: // the key has gone with its lease, or is as it was
 			return nil, err
 		case put != nil || err == nil: // any other error would deny the write
 			return nil, errMayHaveJoined
@@ -65,54 +65,45 @@ func (q Queues) JoinByRecipe(ctx context.Context, request *v1.Request, p *Place)
 }
 
 func (q Queues) tryRecipe(ctx context.Context, request *v1.Request, p *Place) (response, put *v1.Response, err error) {
-	if err := q.awaitGrace(ctx, p); err != nil {
+	if _, err := q.ownKeyOrGrace(ctx, p); err != nil {
 		return nil, nil, err
 	}
-	if response, err = q.do(ctx, func() *v1.Request { return p.withNote(request) }); err != nil {
+	if response, err = q.do(ctx, func() *v1.Request { return p.noting(request) }); err != nil {
 		return nil, nil, err
 	} else if response.GetTxn().GetSucceeded() {
 		return response, response, nil
 	}
 	found := response.GetTxn().Results[0].GetRange().GetKvs()
 	loss, err := q.lastLoss(ctx, response.Header.Epoch)
-	if err != nil || len(found) == 0 || loss < found[0].CreateRevision {
-		return response, nil, err
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case len(found) > 0 && found[0].CreateRevision <= loss:
+		p.amend(func() { p.revision = found[0].CreateRevision })
+	case p.settled != response.Header.Epoch:
+		return nil, nil, cmp.Or(q.awaitGrace(ctx, p), errRejoin)
+	default:
+		return response, nil, nil
 	}
-	if p.amend(func() { p.revision = found[0].CreateRevision }); p.mayBePlain {
-		return response, nil, q.recognize(ctx, p)
+	if p.mayBePlain {
+		// A key without a note is left alone. If it is an election's after all, its read is refused.
+		if own, err := q.read(ctx, func() *v1.RangeRequest { return withNote(p.key()) }); own.GetQueuedAt() == 0 {
+			p.amend(func() { p.settled = response.Header.Epoch })
+			return response, nil, err
+		}
 	}
-	// A recipe decides on the client that it has won, so any of its keys may hold the lock.
-	r := renewal{Queues: q, p: p, loss: loss}
-	switch err := r.run(ctx, true); {
-	case err != nil || r.moved:
-		return nil, r.put, cmp.Or(err, errRejoin)
-	case r.put != nil:
-		response, err = q.do(ctx, func() *v1.Request { return request })
-		return response, r.put, err
-	}
-	return response, nil, nil
+	put, err = q.requeue(ctx, p, loss)
+	return nil, put, cmp.Or(err, errRejoin)
 }
 
-// withNote returns a recipe's transaction, whose put notes that its key is a place if that is known.
-func (p *Place) withNote(request *v1.Request) *v1.Request {
+// noting returns a recipe's transaction, whose put notes that its key is a place if that is known.
+func (p *Place) noting(request *v1.Request) *v1.Request {
 	if p.mayBePlain {
 		return request
 	}
 	noted := proto.CloneOf(request)
-	noted.GetTxn().Success[0].GetPut().QueuedAt = beforeAnyLoss
+	noted.GetTxn().Success[0].GetPut().QueuedAt = placeNote
 	return noted
-}
-
-// recognize returns errRejoin if a key that may be plain has been noted as a place.
-func (q Queues) recognize(ctx context.Context, p *Place) error {
-	response, err := q.do(ctx, func() *v1.Request {
-		return &v1.Request{Op: &v1.Request_Range{Range: &v1.RangeRequest{Key: p.key(), QueuedAt: true}}}
-	})
-	if found := response.GetRange().GetKvs(); len(found) == 0 || found[0].QueuedAt == 0 {
-		return err
-	}
-	p.amend(func() { p.mayBePlain = false })
-	return errRejoin
 }
 
 // withPut makes a response that has only reads tell of an earlier put. If that made the key just as

@@ -49,12 +49,12 @@ type Win struct {
 type Place struct {
 	Claim
 	nonce []byte
-	// mayBePlain is for a transaction that is not known to be about a queue. No loss changes it, and no roll call holds it up.
+	// mayBePlain is for a transaction that is not known to be about a queue.
 	mayBePlain bool
 	// ownLease is set if the call has granted the lease.
 	ownLease bool
-	// waited is set once the call has found another key ahead.
-	waited bool
+	// isWaiter is set once the call has created the key, or found another ahead while it was not stale. Its client then holds no lock by it.
+	isWaiter bool
 	// settled is an epoch in which the call is known to have no grace to wait out.
 	settled uint64
 
@@ -68,7 +68,7 @@ type Place struct {
 func (p *Place) key() []byte { return append(Stem(p.Name, p.Lease), p.nonce...) }
 
 func (p *Place) sum() uint64 {
-	return checksum.OfNumbers(checksum.OfBytes(p.Name), checksum.OfBytes(p.Value), checksum.OfFlags(p.IsLock, p.mayBePlain, p.ownLease, p.waited),
+	return checksum.OfNumbers(checksum.OfBytes(p.Name), checksum.OfBytes(p.Value), checksum.OfFlags(p.IsLock, p.mayBePlain, p.ownLease, p.isWaiter),
 		checksum.OfBytes(p.nonce), uint64(p.Lease), uint64(p.revision), p.epoch, p.settled)
 }
 
@@ -77,16 +77,15 @@ func (p *Place) sound() bool { return p.sum() == p.checksum }
 func (p *Place) polls() bool { return !p.Until.IsZero() }
 
 func (p *Place) isFirst() *v1.Compare {
-	return p.allCreated(v1.Relation_RELATION_GREATER, p.revision-1)
-}
-func (p *Place) isLast() *v1.Compare { return p.allCreated(v1.Relation_RELATION_LESS, p.revision+1) }
-
-// allCreated compares the create revision of every key in the queue.
-func (p *Place) allCreated(relation v1.Relation, revision int64) *v1.Compare {
 	queue := Front(p.Name)
-	all := createdAt(queue.Key, revision)
-	all.RangeEnd, all.Relation = queue.RangeEnd, relation
+	all := createdAt(queue.Key, p.revision-1)
+	all.RangeEnd, all.Relation = queue.RangeEnd, v1.Relation_RELATION_GREATER
 	return all
+}
+
+// created takes the header of the put by which this call has created the key.
+func (p *Place) created(put *v1.Header) {
+	p.amend(func() { p.revision, p.epoch, p.isWaiter = int64(put.Index), put.Epoch, true })
 }
 
 // amend changes a place, and leaves a damaged one damaged.
@@ -121,14 +120,12 @@ var (
 	ErrLeaseEnded = errors.New("the lease has ended")
 	// ErrWaiting is that of a claim whose turn has not come by [Claim.Until].
 	ErrWaiting = errors.New("the turn has not come yet")
-	// ErrContested is that of a claim whose key an epoch has left at the head of a queue, ahead of another that may hold the lock.
-	ErrContested = errors.New("an epoch has lost writes, so another client may hold this lock: stop using it, and ask again to join the back of its queue")
 
 	errDamaged       = fmt.Errorf("%w: the call's memory was damaged", backend.ErrRefused)
 	errNotServing    = fmt.Errorf("%w: %w", backend.ErrRefused, watch.ErrNotServing)
 	errMayHaveJoined = fmt.Errorf("%w: the call may have left a key in the queue", backend.ErrUnknown)
 	errPlaceLost     = errors.New("the place is gone, but its lease is not")
-	errRejoin        = errors.New("the place was stale, and has been created anew")
+	errRejoin        = errors.New("the transaction that asks for the place has to run again")
 )
 
 // Contend joins a queue, and waits until nobody is ahead.
@@ -148,7 +145,9 @@ func (q Queues) Contend(ctx context.Context, claim Claim) (*Win, error) {
 		return nil, err
 	}
 	won, err := q.awaitTurn(ctx, p)
-	if err == nil || err == ErrLeaseEnded || err == ErrWaiting || err == ErrContested {
+	if err == ErrStale && p.polls() {
+		return nil, ErrWaiting
+	} else if err == nil || err == ErrLeaseEnded || err == ErrWaiting || err == ErrStale {
 		return won, err
 	}
 	if !p.polls() {
@@ -185,7 +184,7 @@ func (q Queues) join(ctx context.Context, p *Place) error {
 			return err
 		}
 		if response.GetTxn().GetSucceeded() {
-			p.amend(func() { p.revision, p.epoch = int64(response.Header.Index), response.Header.Epoch })
+			p.created(response.Header)
 			return nil
 		}
 		if own := keysOf(Stem(p.Name, p.Lease), response.GetTxn().Results[0].GetRange()); len(own) > 0 {
@@ -195,7 +194,7 @@ func (q Queues) join(ctx context.Context, p *Place) error {
 	}
 }
 
-// ownKeyOrGrace waits out a loss, unless the lease has a key already. That one may have to make way meanwhile.
+// ownKeyOrGrace waits out a loss, unless the lease has a key already. If that is stale, its client must hear so at once.
 func (q Queues) ownKeyOrGrace(ctx context.Context, p *Place) (*v1.KeyValue, error) {
 	if left, _, err := q.graceLeft(ctx, p); err == nil && left == 0 {
 		return nil, nil
@@ -210,7 +209,7 @@ func (q Queues) ownKeyOrGrace(ctx context.Context, p *Place) (*v1.KeyValue, erro
 // joining puts the place's key, or else reads those that may be its lease's.
 func (p *Place) joining(seen int64) *v1.TxnRequest {
 	near := around(Stem(p.Name, p.Lease))
-	put := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease, QueuedAt: beforeAnyLoss}}}
+	put := &v1.Op{Op: &v1.Op_Put{Put: &v1.PutRequest{Key: p.key(), Value: p.Value, Lease: p.Lease, QueuedAt: placeNote}}}
 	absent := createdAt(near.Key, seen+1)
 	absent.RangeEnd, absent.Relation = near.RangeEnd, v1.Relation_RELATION_LESS
 	return &v1.TxnRequest{Compare: []*v1.Compare{absent}, Success: []*v1.Op{put}, Failure: []*v1.Op{{Op: &v1.Op_Range{Range: near}}}}
@@ -219,7 +218,7 @@ func (p *Place) joining(seen int64) *v1.TxnRequest {
 // takeUp makes a key that an earlier call created the place of this one.
 func (q Queues) takeUp(ctx context.Context, p *Place, found *v1.KeyValue) error {
 	nonce := bytes.Clone(bytes.TrimPrefix(found.Key, Stem(p.Name, p.Lease)))
-	p.amend(func() { p.nonce, p.revision, p.epoch = nonce, found.CreateRevision, 0 })
+	p.amend(func() { p.nonce, p.revision = nonce, found.CreateRevision })
 	if p.IsLock || bytes.Equal(found.Value, p.Value) || !p.sound() {
 		return nil
 	}
@@ -237,9 +236,6 @@ func (q Queues) awaitTurn(ctx context.Context, p *Place) (*Win, error) {
 	defer cancel(nil)
 	for {
 		won, err := q.advance(ctx, p)
-		if err == errRejoin {
-			err = q.join(ctx, p)
-		}
 		switch {
 		case !p.sound():
 			return nil, watch.ErrDamaged
@@ -272,16 +268,21 @@ func (q Queues) advance(ctx context.Context, p *Place) (*Win, error) {
 		return nil, cmp.Or(err, errPlaceLost)
 	}
 	before := response.GetTxn().Results[0].GetRange().GetKvs()
-	if len(before) == 0 && !p.polls() && !p.waited && p.settled != response.Header.Epoch { // a holder's token lasts until it is answered
-		return nil, q.awaitGrace(ctx, p)
-	}
-	if p.epoch != response.Header.Epoch && (len(before) == 0 || before[0].AsksForWay(p.revision)) { // an earlier call or epoch made the place
-		if err := q.renewIfStale(ctx, p, response.Header.Epoch); err != nil {
+	// An earlier call or epoch made the place. Waiters leave a stale one only from the head, and so keep their order.
+	if p.epoch != response.Header.Epoch && (len(before) == 0 || !p.isWaiter) {
+		loss, err := q.lastLoss(ctx, response.Header.Epoch)
+		if err != nil {
+			return nil, err
+		} else if p.revision <= loss {
+			mayHold := !p.isWaiter
+			if _, err = q.requeue(ctx, p, loss); err == nil && mayHold && p.polls() {
+				err = ErrWaiting // at once, since such a client repeats a call whose answer is lost
+			}
 			return nil, err
 		}
 	}
 	if len(before) > 0 {
-		p.amend(func() { p.waited = true })
+		p.amend(func() { p.isWaiter = true })
 		ctx, cancel := p.whilePatient(ctx)
 		defer cancel()
 		return nil, q.awaitDeletion(ctx, before[0].Key, int64(response.Header.Index))
@@ -294,19 +295,6 @@ func (q Queues) advance(ctx context.Context, p *Place) (*Win, error) {
 		return bytes.Equal(won.Key, p.key()) && won.Token == p.revision && won.Lease == p.Lease && p.sound()
 	})
 	return won, nil
-}
-
-// renewIfStale returns errRejoin if the place has a new revision. A key that came to the head after a loss passes here before it wins.
-func (q Queues) renewIfStale(ctx context.Context, p *Place, epoch uint64) error {
-	loss, err := q.lastLoss(ctx, epoch)
-	if err != nil || loss < p.revision {
-		return err
-	}
-	r := renewal{Queues: q, p: p, loss: loss}
-	if err := r.run(ctx, false); err != nil || !r.moved {
-		return err
-	}
-	return errRejoin
 }
 
 func (q Queues) timeToLive(ctx context.Context, p *Place) (*v1.Response, error) {

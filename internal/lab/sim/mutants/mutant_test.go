@@ -53,7 +53,7 @@ func TestEveryWrongRuleOfTheModelHasAMutant(t *testing.T) {
 
 // compiledPackages imports all that this test was built from, and what package config needs.
 func compiledPackages(t *testing.T, set *token.FileSet) types.Importer {
-	out, err := exec.Command("go", "list", "-export", "-deps", "-f", "{{.ImportPath}} {{.Export}}", ".", "../../../config").Output()
+	out, err := exec.Command("go", "list", "-export", "-deps", "-f", "{{.ImportPath}} {{.Export}}", ".", "../../../config", "../../../frontend/queue").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
