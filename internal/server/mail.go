@@ -69,10 +69,10 @@ func (s *server) Post(mail any) {
 	}
 }
 
-// Offer implements [batcher.Host].
+// Offer implements [local.Host].
 func (s *server) Offer(mail protocol.Event) { s.mailboxes[replica.Consensus].offer(mail) }
 
-// Wake implements [batcher.Host].
+// Wake implements [local.Host].
 func (s *server) Wake() { s.mailboxes[replica.Consensus].wake() }
 
 // inbox is the receiving end of a mailbox, and belongs to one goroutine.

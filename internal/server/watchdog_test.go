@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/base/slow"
-	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
+	"github.com/keelhaul/keelhaul/internal/frontend/local"
 	"github.com/keelhaul/keelhaul/internal/replica"
 	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
@@ -81,7 +81,7 @@ func TestOnlySilenceOfThePortIsAHang(t *testing.T) {
 }
 
 func TestSilentPortThatRefusesACrowdIsOnlyBusy(t *testing.T) {
-	s := &server{batcher: batcher.New(nil, nil, nil, prometheus.NewRegistry())}
+	s := &server{batcher: local.New(nil, nil, nil, prometheus.NewRegistry())}
 	for refusals, want := range map[float64]bool{10: false, 10_000: true} {
 		if s.passes(func() bool { s.batcher.Metrics.Refused.Add(refusals); return false }) != want {
 			t.Errorf("with %v refusals, it is not %v that it passes", refusals, want)

@@ -2,49 +2,54 @@ package batcher
 
 import (
 	"errors"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/consensus"
-	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/access"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 	"github.com/keelhaul/keelhaul/internal/replica/pace"
 )
 
-// host is a replica that only notes what it is given.
+// host is a destination that takes every batch, and only notes it.
 type host struct {
-	view       consensus.View
-	backlogged protocol.Seats
-	posted     []any
-	forwarded  [protocol.MaxSeats][][]byte
+	condition Condition
+	sent      []sent
+	tickets   Ticket
 }
 
-func (h *host) View() *consensus.View      { return &h.view }
-func (h *host) Post(mail any)              { h.posted = append(h.posted, mail) }
-func (h *host) Offer(mail protocol.Event)  { h.Post(mail) }
-func (h *host) Backlogged() protocol.Seats { return h.backlogged }
-func (h *host) Wake()                      {}
-
-func (h *host) SendForward(to protocol.Seat, frame []byte) bool {
-	h.forwarded[to] = append(h.forwarded[to], frame)
-	return true
+type sent struct {
+	Batch
+	ticket Ticket
 }
 
-// newBatcher is for the first of so many seats.
-func newBatcher(seats int) (*Batcher, *host) {
-	h, c := &host{view: consensus.View{State: consensus.StateServing, Accepting: true}}, new(config.Config)
-	c.Replicas = slices.Grow(c.Replicas, seats)[:seats]
-	return New(h, c, access.New(access.Config{}), nil), h
+func (h *host) Refusal() error       { return nil }
+func (h *host) Condition() Condition { return h.condition }
+func (h *host) Wake()                {}
+func (h *host) Takes(bool) bool      { return true }
+func (h *host) TakesLarge() bool     { return true }
+
+func (h *host) Send(batch Batch) (Ticket, int) {
+	h.tickets++
+	h.sent = append(h.sent, sent{batch, h.tickets})
+	return h.tickets, batch.MaxBytes
+}
+
+// cut returns the batches that leave, and whether requests remain.
+func (h *host) cut(b *Batcher, now time.Time) ([]sent, bool) {
+	h.sent = nil
+	more := b.Cut(h, now)
+	return h.sent, more
+}
+
+func newBatcher() (*Batcher, *host) {
+	h := &host{condition: Condition{Serving: true}}
+	return New(h, access.New(access.Config{}), nil), h
 }
 
 // No consensus node runs here, so the queues fill however fast the machine is.
 func TestOverloadIsRefusedAtOnceAndPasses(t *testing.T) {
 	for size, room := range map[int]int{1: maxRequests, 1 << 20: maxBytes >> 20} {
-		f, h := newBatcher(3)
+		f, h := newBatcher()
 		var refused, unknown int
 		request := backend.Request{Wrapped: make([]byte, size)}
 		submit := func(count int) {
@@ -63,9 +68,9 @@ func TestOverloadIsRefusedAtOnceAndPasses(t *testing.T) {
 		}
 
 		// Only those that got as far as the consensus node may yet take effect.
-		f.Cut(nil, &h.view, time.Now())
+		h.cut(f, time.Now())
 		sent := min(batchRequests, max(batchBytes/size, 1))
-		if f.Expire(time.Now().Add(replyTimeout + time.Second)); unknown != sent || refused != 10+room-sent {
+		if f.Expire(time.Now().Add(ReplyTimeout + time.Second)); unknown != sent || refused != 10+room-sent {
 			t.Fatalf("of %d that went stale with %d sent, %d are refused and %d unknown", room, sent, refused-10, unknown)
 		}
 		if submit(room); refused+unknown != 10+room {
@@ -77,56 +82,35 @@ func TestOverloadIsRefusedAtOnceAndPasses(t *testing.T) {
 	}
 }
 
-func TestLargeWritesWaitForTheLinksAndHoldUpNoOther(t *testing.T) {
-	for backlogged, waits := range map[protocol.Seats]bool{0: false, 0b01100: false, 0b11100: true, 0b00010: true} {
-		f, h := newBatcher(5)
-		h.view.Willing, h.view.Leader, h.backlogged = 0b11111, protocol.Ballot{Round: 1, Seat: 1}, backlogged
-		var fate error
-		f.Submit(backend.Request{Wrapped: make([]byte, 1<<20)}, func(_ backend.Reply, err error) { fate = err })
-		f.Submit(backend.Request{Renewal: true}, func(backend.Reply, error) {})
-		now := time.Now()
-		mail, more := f.Cut(nil, &h.view, now)
-		if more != waits || (len(mail) == 1) != waits || len(mail[0].(protocol.Submit).Data) > largeBytes {
-			t.Fatalf("with %v backlogged, %d batches leave", backlogged, len(mail))
-		}
-		if f.Expire(now.Add(largeQueueTimeout / 2)); fate != nil {
-			t.Errorf("with %v backlogged it ends early: %v", backlogged, fate)
-		}
-		if f.Expire(now.Add(largeQueueTimeout + time.Millisecond)); errors.Is(fate, backend.ErrOverloaded) != waits {
-			t.Errorf("with %v backlogged it ends with %v", backlogged, fate)
-		}
-	}
-}
-
 func TestFewLargeWritesArePendingAndAModestOneGoesFirst(t *testing.T) {
-	f, h := newBatcher(3)
+	f, h := newBatcher()
 	for range 32 {
 		f.Submit(backend.Request{Wrapped: make([]byte, 1<<20)}, func(backend.Reply, error) {})
 	}
-	var mail []any
 	for range pace.PendingWrites {
-		mail, _ = f.Cut(mail, &h.view, time.Now())
+		f.Cut(h, time.Now())
 	}
+	mail := h.sent
 	if len(mail) != maxPendingBytes>>20 {
 		t.Fatalf("%d batches leave", len(mail))
 	}
 	f.Submit(backend.Request{Wrapped: make([]byte, batchBytes), Modest: true}, nil)
-	f.Fail(protocol.Failure{Ticket: mail[0].(protocol.Submit).Ticket})
-	if next, _ := f.Cut(nil, &h.view, time.Now()); len(next) != 1 || len(next[0].(protocol.Submit).Data) >= 1<<20 {
+	f.Complete(mail[0].ticket, nil, nil, ErrUnanswered)
+	if next, _ := h.cut(f, time.Now()); len(next) != 1 || next[0].MaxBytes >= 1<<20 {
 		t.Error("the modest write is not the next to leave")
 	}
 }
 
 func TestLargeWritesLeaveInLargerBatchesWhileTheLinksAreQuick(t *testing.T) {
-	f, h := newBatcher(3)
+	f, h := newBatcher()
 	for range 400 {
 		f.Submit(backend.Request{Wrapped: make([]byte, 64<<10)}, func(backend.Reply, error) {})
 	}
 	round := func() int {
-		mail, _ := f.Cut(nil, &h.view, time.Now())
-		ticket := mail[0].(protocol.Submit).Ticket
+		mail, _ := h.cut(f, time.Now())
+		ticket := mail[0].ticket
 		replies := make([][]byte, len(f.pending[ticket].calls))
-		f.complete(ticket, replies, nil, nil)
+		f.Complete(ticket, replies, nil, nil)
 		return len(replies) * 64 << 10
 	}
 	first := round()
@@ -142,313 +126,21 @@ func TestLargeWritesLeaveInLargerBatchesWhileTheLinksAreQuick(t *testing.T) {
 	}
 }
 
-// Four laggards forward more batches than a replica cuts itself.
-func TestForwardedWritesDoNotShutOutAReplicasOwn(t *testing.T) {
-	for own, want := range map[int]int{pace.PendingWrites - 1: 1, pace.PendingWrites: 0} {
-		f, h := newBatcher(3)
-		for ticket := range protocol.Nonce(2 * pace.PendingWrites) {
-			f.OnForward(1, append(forwardFrame(forwardWrites, ticket+1), "request"...))
-		}
-		h.view.Pending = len(h.posted) + own
-		f.Submit(backend.Request{Renewal: true}, nil)
-		if mail, _ := f.Cut(nil, &h.view, time.Now()); len(mail) != want {
-			t.Errorf("beside %d batches of its own, %d leave", own, len(mail))
-		}
-	}
-}
-
 func TestReadsLeaveTogetherInSmallBatches(t *testing.T) {
-	f, h := newBatcher(3)
+	f, h := newBatcher()
 	for range batchRequests {
 		f.Submit(backend.Request{ReadOnly: true}, nil)
 	}
-	if mail, more := f.Cut(nil, &h.view, time.Now()); more || len(mail) != batchRequests/batchReads {
+	if mail, more := h.cut(f, time.Now()); more || len(mail) != batchRequests/BatchReads {
 		t.Errorf("%d batches leave", len(mail))
 	}
 }
 
-func TestFullDisksAreNamedInTheRefusal(t *testing.T) {
-	for stalled, refused := range map[protocol.Seats]bool{0b010: false, 0b110: true} {
-		f, h := newBatcher(3)
-		h.view = consensus.View{State: consensus.StateElecting, Stalled: stalled}
-		_, err := f.enqueue(backend.Request{}, nil)
-		if errors.Is(err, backend.ErrRefused) != refused || refused && !strings.Contains(err.Error(), "disks of {r2 r3} are full") {
-			t.Errorf("%v: %v", stalled, err)
-		}
-	}
-}
-
 func TestClosedBatcherRefusesAtOnce(t *testing.T) {
-	f, _ := newBatcher(3)
+	f, _ := newBatcher()
 	f.Close()
 	var got error
 	if f.Submit(backend.Request{Modest: true}, func(_ backend.Reply, err error) { got = err }); !errors.Is(got, errStopping) {
 		t.Error(got)
-	}
-}
-
-func TestForwardedBatchGetsItsRepliesOrItsFate(t *testing.T) {
-	for _, c := range []struct {
-		readOnly bool
-		end      func(*Batcher, protocol.Nonce)
-		want     error
-	}{
-		{false, func(f *Batcher, ticket protocol.Nonce) {
-			f.Answer(&protocol.Answer{Result: protocol.NewResult(ticket, protocol.AppliedState{}, [][]byte{[]byte("reply")})})
-		}, nil},
-		{false, func(f *Batcher, ticket protocol.Nonce) { f.Fail(protocol.Failure{Ticket: ticket, Refused: true}) }, backend.ErrRefused},
-		{false, func(f *Batcher, ticket protocol.Nonce) { f.Fail(protocol.Failure{Ticket: ticket}) }, backend.ErrUnknown},
-		{false, func(f *Batcher, _ protocol.Nonce) { f.Close() }, backend.ErrUnknown},
-		{true, func(f *Batcher, ticket protocol.Nonce) { f.Fail(protocol.Failure{Ticket: ticket}) }, backend.ErrRefused},
-	} {
-		origin, repairing := newBatcher(3)
-		other, whole := newBatcher(3)
-		repairing.view = consensus.View{State: consensus.StateRepairing, Willing: 0b010, Ahead: 0b010}
-		reply, got := backend.Reply{}, errors.New("no answer")
-		origin.Submit(backend.Request{Wrapped: []byte("request"), ReadOnly: c.readOnly}, func(r backend.Reply, err error) { reply, got = r, err })
-		origin.Cut(nil, &repairing.view, time.Now())
-		other.OnForward(2, repairing.forwarded[1][0])
-		submit := whole.posted[0].(protocol.Submit)
-		c.end(other, submit.Ticket)
-		origin.OnForward(1, whole.forwarded[2][0])
-		if submit.ReadOnly != c.readOnly || !errors.Is(got, c.want) || got == nil && (string(reply.Wrapped) != "reply" || !reply.Repairing) {
-			t.Errorf("%+v ends with %+v and %v, not %v", submit, reply, got, c.want)
-		}
-	}
-}
-
-var earlierSeal = protocol.Seal{AppliedState: protocol.AppliedState{Point: protocol.Point{Ballot: protocol.Ballot{Round: 1}}, Index: 7}}
-
-// readWithProof returns the batcher that is to run a read behind earlierSeal. Its replica is still in that seal's ballot.
-func readWithProof(forwards bool) (*Batcher, *host) {
-	origin, h := newBatcher(3)
-	h.view.Confirmed = earlierSeal.AppliedState
-	origin.Submit(backend.Request{ReadOnly: true, Proof: protocol.Encode(nil, &earlierSeal)}, nil)
-	if !forwards {
-		return origin, h
-	}
-	other, peer := newBatcher(3)
-	peer.view, h.view = h.view, consensus.View{State: consensus.StateRepairing, Willing: 0b010, Ahead: 0b010}
-	origin.Cut(nil, &h.view, time.Now())
-	for _, frame := range h.forwarded[1] {
-		other.OnForward(0, frame)
-	}
-	return other, peer
-}
-
-// What is posted can be crowded out, and a node that is behind can forget a seal.
-func TestAProofReachesTheNodeThatRunsItsReadFirst(t *testing.T) {
-	for _, forwards := range []bool{false, true} {
-		b, h := readWithProof(forwards)
-		if mail, _ := b.Cut(nil, &h.view, time.Now()); len(mail)+len(h.posted) > 0 {
-			t.Errorf("forwards: %v, and a node that cannot judge the seal yet gets %+v and %+v", forwards, mail, h.posted)
-		}
-		h.view.Confirmed.Ballot.Round++
-		if mail, _ := b.Cut(nil, &h.view, time.Now()); len(mail) != 2 || mail[0] != (protocol.Presented{Seal: earlierSeal}) {
-			t.Errorf("forwards: %v, and the node gets %+v", forwards, mail)
-		}
-	}
-}
-
-func TestAReadWithAProofIsRefusedByAPeerThatHasStoppedAccepting(t *testing.T) {
-	b, h := readWithProof(true)
-	mail, _ := b.Cut(nil, &consensus.View{State: consensus.StateRepairing}, time.Now())
-	if len(mail) > 0 || len(h.posted) != 1 || !h.posted[0].(protocol.Failure).Refused {
-		t.Errorf("the node gets %+v, and %+v is posted", mail, h.posted)
-	}
-}
-
-// Each seal and the reads are frames of their own, and a connection can break between any two.
-func TestAForwardedReadIsRefusedIfAProofWasLost(t *testing.T) {
-	const proofs = 2
-	for lost := range 1 << (2 * (proofs + 1)) { // a bit for each frame of two batches
-		origin, h := newBatcher(3)
-		h.view = consensus.View{State: consensus.StateRepairing, Willing: 0b010, Ahead: 0b010}
-		var fates [2]error
-		for i := range fates {
-			for range proofs {
-				origin.Submit(backend.Request{ReadOnly: true, Proof: protocol.Encode(nil, &earlierSeal)}, func(_ backend.Reply, err error) { fates[i] = err })
-			}
-			origin.Cut(nil, &h.view, time.Now())
-		}
-		b, peer := newBatcher(3)
-		peer.view.Confirmed.Ballot.Round = earlierSeal.Ballot.Round + 1
-		for i := range fates {
-			missing := lost >> (i * (proofs + 1)) % (1 << (proofs + 1))
-			for j, frame := range h.forwarded[1][i*(proofs+1):][:proofs+1] {
-				if missing>>j%2 == 0 {
-					b.OnForward(0, frame)
-				}
-			}
-			for _, frame := range peer.forwarded[0] {
-				origin.OnForward(1, frame)
-			}
-			mail, _ := b.Cut(peer.posted, &peer.view, time.Now())
-			runs, refused := missing == 0, missing != 0 && missing < 1<<proofs
-			if runs && len(mail) != proofs+1 || !runs && len(mail) > 0 || errors.Is(fates[i], backend.ErrRefused) != refused {
-				t.Fatalf("without the frames %06b, batch %d ends with %v, and the node gets %+v", lost, i, fates[i], mail)
-			}
-		}
-	}
-}
-
-func TestOnlySoundSealsOfOneEpochAreCompared(t *testing.T) {
-	b, _ := newBatcher(3)
-	seal := func(epoch, round, position uint64, signers protocol.Seat) []byte {
-		var s protocol.Seal
-		s.Epoch, s.Ballot, s.Position = epoch, protocol.Ballot{Era: epoch, Round: round}, position
-		for seat := range signers {
-			protocol.NewSigner(b.config.Secret[:], 3, seat).Confirm(&s)
-		}
-		return protocol.Encode(nil, &s)
-	}
-	later := seal(2, 5, 50, 2)
-	for i, c := range []struct {
-		shown []byte
-		want  backend.Kinship
-	}{
-		{later, backend.Follows},
-		{seal(2, 5, 49, 2), backend.Follows},
-		{seal(2, 5, 51, 2), backend.WentBack},
-		{seal(2, 6, 10, 2), backend.WentBack},
-		{seal(2, 4, 10, 2), backend.LogDecides},
-		{seal(2, 6, 10, 1), backend.Unrelated},
-		{seal(1, 6, 10, 2), backend.Unrelated},
-		{later[:9], backend.Unrelated},
-	} {
-		if got := b.Compare(c.shown, later); got != c.want {
-			t.Errorf("case %d gives %v", i, got)
-		}
-	}
-}
-
-func TestCopyOfAForwardedWriteIsDroppedWhetherItWasTakenOrRefused(t *testing.T) {
-	batcher, host := newBatcher(3)
-	send := func(ticket protocol.Nonce) {
-		batcher.OnForward(2, append(forwardFrame(forwardWrites, ticket), "request"...))
-	}
-	for ticket := range protocol.Nonce(maxPending + 1) {
-		send(ticket)
-		send(ticket)
-	}
-	for _, mail := range host.posted {
-		batcher.Fail(protocol.Failure{Ticket: mail.(protocol.Submit).Ticket})
-	}
-	send(maxPending - 1)
-	send(maxPending) // it had found no room
-	if len(host.posted) != maxPending || len(host.forwarded[2]) != maxPending+1 {
-		t.Errorf("%d were submitted, and %d answered", len(host.posted), len(host.forwarded[2]))
-	}
-}
-
-func TestForwardedBatchesAreSpreadOverTheWilling(t *testing.T) {
-	const each = 400
-	f, h := newBatcher(9)
-	h.view = consensus.View{State: consensus.StateRepairing, Willing: 0b111110000, Leader: protocol.Ballot{Round: 1, Seat: 4}}
-	for range 5 * each {
-		f.Submit(backend.Request{}, func(backend.Reply, error) {})
-		f.Cut(nil, &h.view, time.Now())
-	}
-	for seat, frames := range h.forwarded {
-		if willing := h.view.Willing.Has(protocol.Seat(seat)); willing != (len(frames) > each/2) || len(frames) > each*3/2 {
-			t.Errorf("r%d gets %d", seat+1, len(frames))
-		}
-	}
-}
-
-func TestStartingReplicaForwardsOnlyOnceItSaysThatItIsReady(t *testing.T) {
-	leader := protocol.Ballot{Round: 1, Seat: 1}
-	for _, early := range []consensus.View{
-		{State: consensus.StateStarting, Willing: 0b010, Led: 0b010},
-		{State: consensus.StateCatchingUp, Willing: 0b010, Led: 0b010, Leader: leader},
-	} {
-		f, h := newBatcher(3)
-		f.Submit(backend.Request{Wrapped: []byte("put")}, func(backend.Reply, error) {})
-		later := early
-		later.Willing, later.Led = 0b110, 0b110
-		// The node's own view is ahead of the one that it has published.
-		for _, views := range [][2]consensus.View{{early, early}, {early, later}, {later, later}} {
-			h.view = views[0]
-			f.Cut(nil, &views[1], time.Now())
-			if forwarded := len(h.forwarded[1])+len(h.forwarded[2]) > 0; forwarded != (f.Ready() == nil) {
-				t.Errorf("forwarded is %t, and it says: %v", forwarded, f.Ready())
-			}
-		}
-	}
-}
-
-func FuzzOnForward(f *testing.F) {
-	for kind := range byte(forwardNextPart + 1) {
-		f.Add(append(forwardFrame(kind, 7), "\x01s\x01r"...))
-	}
-	f.Add(append(forwardFrame(forwardPart, 7), "\x00\x00\x00\x00\x00\x00\x00\x04\x01s\x01r"...))
-	f.Fuzz(func(t *testing.T, frame []byte) {
-		batcher, _ := newBatcher(3)
-		answers := 0
-		batcher.pending[7] = &pendingBatch{calls: []call{{done: func(backend.Reply, error) { answers++ }}}}
-		batcher.OnForward(1, frame)
-		if batcher.Close(); answers != 1 {
-			t.Errorf("a call gets %d answers", answers)
-		}
-	})
-}
-
-func TestReplicaIsReadyIfItCanForwardToOneThatHearsTheLeader(t *testing.T) {
-	b, h := newBatcher(3)
-	h.view.State, h.view.Willing = consensus.StateElecting, 0b011
-	if b.Ready() == nil {
-		t.Error("it is ready though nobody has a leader")
-	}
-	h.view.Ahead = 0b010
-	if err := b.Ready(); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestStartingReplicaIsReadyIfItCanForwardToAMajorityWithALeader(t *testing.T) {
-	b, h := newBatcher(3)
-	for led, ready := range map[protocol.Seats]bool{0b000: false, 0b010: false, 0b110: true} {
-		h.view = consensus.View{State: consensus.StateStarting, Willing: 0b110, Led: led}
-		if err := b.Ready(); err == nil != ready {
-			t.Errorf("%v have a leader, and it says %v", led, err)
-		}
-	}
-}
-
-func TestRequestsWaitForANewGroupsQuota(t *testing.T) {
-	f, h := newBatcher(3)
-	f.Submit(backend.Request{}, nil)
-	f.Submit(backend.Request{ReadOnly: true}, nil)
-	for _, want := range []int{0, 2} {
-		h.view.Settling = want == 0
-		if mail, _ := f.Cut(nil, &h.view, time.Now()); len(mail) != want {
-			t.Errorf("%d batches leave, and not %d", len(mail), want)
-		}
-	}
-}
-
-// The published view is up to a tick old, and says nothing of settling until the state has been loaded.
-func TestABatchThatIsForwardedAsTheStateLoadsWaitsForTheQuota(t *testing.T) {
-	f, h := newBatcher(3)
-	h.view.Accepting = false
-	f.OnForward(1, forwardFrame(forwardReads, 7))
-	h.view.Accepting, h.view.Settling = true, true
-	for _, want := range []int{0, 1} {
-		if mail, _ := f.Cut(h.posted, &h.view, time.Now()); len(mail) != want {
-			t.Errorf("%d batches leave, and not %d", len(mail), want)
-		}
-		h.view.Settling = false
-	}
-}
-
-func TestForwardedBatchesWaitForANewGroupsQuota(t *testing.T) {
-	f, h := newBatcher(3)
-	h.view.Settling = true
-	f.OnForward(1, forwardFrame(forwardReads, 7))
-	for _, want := range []int{0, 1, 0} {
-		if mail, _ := f.Cut(h.posted, &h.view, time.Now()); len(mail) != want {
-			t.Errorf("%d batches leave, and not %d", len(mail), want)
-		}
-		h.view.Settling = false
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
@@ -18,7 +17,7 @@ type sender struct {
 func (s *sender) Presence() backend.Presence { return s.presence }
 
 func TestOnlyWritesWhoseClientsStillWaitGetIntoABatch(t *testing.T) {
-	f, h := newBatcher(3)
+	f, h := newBatcher()
 	senders := map[rune]*sender{}
 	for _, name := range "abcdefr" {
 		s := &sender{presence: backend.Waiting}
@@ -29,9 +28,9 @@ func TestOnlyWritesWhoseClientsStillWaitGetIntoABatch(t *testing.T) {
 	expect := func(after time.Duration, wantCut, wantRefused string) {
 		t.Helper()
 		var cut, refused string
-		mail, _ := f.Cut(nil, &h.view, began.Add(after))
+		mail, _ := h.cut(f, began.Add(after))
 		for _, m := range mail {
-			for _, c := range f.pending[m.(protocol.Submit).Ticket].calls {
+			for _, c := range f.pending[m.ticket].calls {
 				cut += string(c.wrapped)
 			}
 		}

@@ -1,10 +1,6 @@
 package batcher
 
-import (
-	"time"
-
-	"github.com/keelhaul/keelhaul/internal/consensus"
-)
+import "time"
 
 // A write that times out in the log is still applied, and its client sends it again. If writes are
 // costly, their retries can keep the state machine so far behind that none is ever answered. So
@@ -32,8 +28,8 @@ func (w *window) onAnswer(calls int, took time.Duration) {
 }
 
 // onFailure narrows the window if a batch of writes has timed out behind the state machine.
-func (w *window) onFailure(took time.Duration, view *consensus.View) {
-	if took > 2*slowReply && view.Committed > view.Applied.Position {
+func (w *window) onFailure(took time.Duration, condition Condition) {
+	if took > 2*slowReply && condition.Applying {
 		*w = 1
 	}
 }

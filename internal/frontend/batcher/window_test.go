@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
 )
 
@@ -14,7 +13,7 @@ import (
 func serveCrowd(f *Batcher, h *host, crowd int, cost, patience time.Duration) (waiting int) {
 	const requestTimeout = 3 * time.Second
 	type entry struct {
-		ticket        protocol.Nonce
+		ticket        Ticket
 		calls         int
 		sent, applied time.Time
 	}
@@ -32,21 +31,20 @@ func serveCrowd(f *Batcher, h *host, crowd int, cost, patience time.Duration) (w
 				}
 			})
 		}
-		mail, _ := f.Cut(nil, &h.view, now)
+		mail, _ := h.cut(f, now)
 		for _, item := range mail {
-			ticket := item.(protocol.Submit).Ticket
+			ticket := item.ticket
 			calls := len(f.pending[ticket].calls)
 			free = now.Add(max(free.Sub(now), 0) + time.Duration(calls)*cost)
 			log = append(log, entry{ticket, calls, now, free})
-			h.view.Committed++
 		}
 		for ; len(log) > 0 && !log[0].applied.After(now); log = log[1:] {
-			h.view.Applied.Position++
-			f.complete(log[0].ticket, make([][]byte, log[0].calls), nil, nil)
+			f.Complete(log[0].ticket, make([][]byte, log[0].calls), nil, nil)
 		}
+		h.condition.Applying = len(log) > 0
 		for _, e := range log {
 			if now.Sub(e.sent) > requestTimeout {
-				f.Fail(protocol.Failure{Ticket: e.ticket})
+				f.Complete(e.ticket, nil, nil, ErrUnanswered)
 			}
 		}
 		f.Expire(now)
@@ -56,7 +54,7 @@ func serveCrowd(f *Batcher, h *host, crowd int, cost, patience time.Duration) (w
 
 func TestCrowdOfCostlyWritesIsServedDespiteItsRetries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, h := newBatcher(3)
+		f, h := newBatcher()
 		if waiting := serveCrowd(f, h, 100, 300*time.Millisecond, 2*time.Minute); waiting > 0 {
 			t.Fatalf("%d still wait", waiting)
 		}
@@ -68,14 +66,14 @@ func TestCrowdOfCostlyWritesIsServedDespiteItsRetries(t *testing.T) {
 }
 
 func TestRenewalsPassANarrowWindow(t *testing.T) {
-	f, h := newBatcher(3)
+	f, h := newBatcher()
 	f.window = 1
 	for _, want := range []int{4, 3} {
 		for range 3 {
 			f.Submit(backend.Request{}, nil)
 			f.Submit(backend.Request{Renewal: true}, nil)
 		}
-		if mail, _ := f.Cut(nil, &h.view, time.Now()); len(mail) != 1 || len(f.pending[mail[0].(protocol.Submit).Ticket].calls) != want {
+		if mail, _ := h.cut(f, time.Now()); len(mail) != 1 || len(f.pending[mail[0].ticket].calls) != want {
 			t.Errorf("%d batches leave, and not one of %d calls", len(mail), want)
 		}
 	}

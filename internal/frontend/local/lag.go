@@ -1,4 +1,4 @@
-package batcher
+package local
 
 import (
 	"sync/atomic"
@@ -37,12 +37,4 @@ func (l *lag) review(view *consensus.View, now time.Time) {
 }
 
 // Lagging implements [backend.Laggard]. Such a replica forwards requests, but its watches see only what it applies.
-func (b *Batcher) Lagging() bool { return b.lag.lagging.Load() }
-
-// A replica that sends its clients away still takes fewRequests, for those who know no other, and to time them.
-const fewRequests = 16
-
-// Starved reports whether the replica lags, and is slow even to forward.
-func (b *Batcher) Starved() bool { return b.Lagging() && b.Latency() > 2*lastingQueue }
-
-func (b *Batcher) sendsAway() bool { return b.Starved() && b.requests+b.expected >= fewRequests }
+func (b *Backend) Lagging() bool { return b.lag.lagging.Load() }

@@ -1,4 +1,4 @@
-package batcher
+package local
 
 import (
 	"bytes"
@@ -13,8 +13,8 @@ import (
 )
 
 func TestReplyOfSeveralFramesIsForwarded(t *testing.T) {
-	origin, repairing := newBatcher(3)
-	other, whole := newBatcher(3)
+	origin, repairing := newBackend(3)
+	other, whole := newBackend(3)
 	repairing.view = consensus.View{State: consensus.StateRepairing, Willing: 0b010, Ahead: 0b010}
 	want := bytes.Repeat([]byte("setpoint:"), transport.LargestFrame/8)
 	reply, got := backend.Reply{}, errors.New("no answer")

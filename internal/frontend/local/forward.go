@@ -1,4 +1,4 @@
-package batcher
+package local
 
 import (
 	"encoding/binary"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
 	"github.com/keelhaul/keelhaul/internal/replica"
 )
 
@@ -39,6 +40,13 @@ type forwarder struct {
 	ticket protocol.Nonce
 }
 
+// A guest is a batch that a peer has forwarded.
+type guest struct {
+	forwarder
+	readOnly bool
+	since    time.Time
+}
+
 // sentProofs are the seals that have arrived ahead of the batch with a ticket.
 type sentProofs struct {
 	ticket protocol.Nonce
@@ -63,19 +71,17 @@ func forwardFrame(kind byte, ticket protocol.Nonce) []byte {
 	return binary.BigEndian.AppendUint64([]byte{kind}, uint64(ticket))
 }
 
-func (b *Batcher) forward(submit protocol.Submit, calls []call, willing protocol.Seats) {
+func (b *Backend) forward(submit heldBatch, willing protocol.Seats) {
 	kind := byte(forwardWrites)
 	if submit.ReadOnly {
 		kind = forwardReads
 	}
 	to, sent := anyOf(willing), true
-	for i := range calls {
-		if proof := calls[i].proof; proof != nil {
-			sent = sent && b.host.SendForward(to, protocol.Encode(forwardFrame(forwardProof, submit.Ticket), proof))
-		}
+	for i := range submit.proofs {
+		sent = sent && b.host.SendForward(to, protocol.Encode(forwardFrame(forwardProof, submit.Ticket), &submit.proofs[i]))
 	}
 	if !sent || !b.host.SendForward(to, append(forwardFrame(kind, submit.Ticket), submit.Data...)) {
-		// Cut holds the mutex, which Fail needs, so the failure is posted as mail.
+		// Cut holds the batcher's mutex, which Fail needs, so the failure is posted as mail.
 		b.host.Post(protocol.Failure{Ticket: submit.Ticket, Refused: true})
 	}
 }
@@ -89,8 +95,8 @@ func anyOf(seats protocol.Seats) protocol.Seat {
 	return protocol.Seat(bits.TrailingZeros(uint(seats)))
 }
 
-// OnForward handles a frame from another seat's batcher.
-func (b *Batcher) OnForward(from protocol.Seat, frame []byte) {
+// OnForward handles a frame from another seat.
+func (b *Backend) OnForward(from protocol.Seat, frame []byte) {
 	if len(frame) < forwardHeader {
 		return
 	}
@@ -98,7 +104,7 @@ func (b *Batcher) OnForward(from protocol.Seat, frame []byte) {
 	switch kind {
 	case forwardWrites, forwardReads:
 		submit := protocol.Submit{Ticket: newTicket(), ReadOnly: kind == forwardReads, Data: rest}
-		origin := &forwarder{from, ticket}
+		origin, own := forwarder{from, ticket}, b.Pending()
 		b.mu.Lock()
 		if kind == forwardWrites && b.forwarded.Repeats(ticket) {
 			b.mu.Unlock()
@@ -115,9 +121,9 @@ func (b *Batcher) OnForward(from protocol.Seat, frame []byte) {
 			b.answerForwarder(origin, nil, nil, backend.ErrRefused)
 			return
 		}
-		room, hold := len(b.pending) < maxPending, view.Settling || !view.Accepting || proofs.seals != nil
+		room, hold := own+len(b.guests) < maxPending, view.Settling || !view.Accepting || proofs.seals != nil
 		if room {
-			b.pending[submit.Ticket] = &pendingBatch{forwarder: origin, readOnly: submit.ReadOnly, sent: time.Now()}
+			b.guests[submit.Ticket] = guest{origin, submit.ReadOnly, time.Now()}
 		}
 		if room && hold {
 			b.held = append(b.held, heldBatch{submit, proofs.seals})
@@ -147,7 +153,7 @@ func (b *Batcher) OnForward(from protocol.Seat, frame []byte) {
 }
 
 // onProof keeps a seal for the reads that follow it. A batch has no more seals than reads, so any before those are left over.
-func (b *Batcher) onProof(from protocol.Seat, ticket protocol.Nonce, data []byte) {
+func (b *Backend) onProof(from protocol.Seat, ticket protocol.Nonce, data []byte) {
 	var proof protocol.Seal
 	if protocol.Decode(data, &proof) == nil {
 		b.mu.Lock()
@@ -156,21 +162,21 @@ func (b *Batcher) onProof(from protocol.Seat, ticket protocol.Nonce, data []byte
 		if kept.ticket != ticket {
 			*kept = sentProofs{ticket: ticket}
 		}
-		kept.seals = append(kept.seals[max(len(kept.seals)-batchReads+1, 0):], proof)
+		kept.seals = append(kept.seals[max(len(kept.seals)-batcher.BatchReads+1, 0):], proof)
 	}
 }
 
-func (b *Batcher) onReplies(ticket protocol.Nonce, body []byte) {
+func (b *Backend) onReplies(ticket protocol.Nonce, body []byte) {
 	if parts := replica.Split(body); len(parts) > 0 {
 		b.complete(ticket, parts[1:], parts[0], nil)
 	}
 }
 
-func (b *Batcher) answerForwarder(to *forwarder, replies [][]byte, seal []byte, err error) {
+func (b *Backend) answerForwarder(to forwarder, replies [][]byte, seal []byte, err error) {
 	kind := byte(forwardUnknown)
 	if errors.Is(err, backend.ErrRefused) {
 		kind = forwardRefused
-	} else if err == nil && b.sendReplies(*to, replica.Join(replica.Join(forwardFrame(forwardReplies, to.ticket), seal), replies...)) {
+	} else if err == nil && b.sendReplies(to, replica.Join(replica.Join(forwardFrame(forwardReplies, to.ticket), seal), replies...)) {
 		return
 	}
 	b.host.SendForward(to.from, forwardFrame(kind, to.ticket))

@@ -1,14 +1,11 @@
-package batcher
+package local
 
 import (
-	"errors"
 	"math"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/consensus"
-	"github.com/keelhaul/keelhaul/internal/frontend/backend"
-	"github.com/keelhaul/keelhaul/internal/replica/pace"
 )
 
 // trail shows a lag two seconds of a group that makes an entry each millisecond. It returns how soon
@@ -37,25 +34,5 @@ func TestLagGoesByTimeAndNotByEntriesOrTicks(t *testing.T) {
 				t.Errorf("%d ms behind, with ticks of %v: noticed after %v", behind, tick, noticed)
 			}
 		}
-	}
-}
-
-func TestReplicaThatLagsAndForwardsSlowlySendsItsClientsElsewhere(t *testing.T) {
-	f, _ := newBatcher(3)
-	f.lag.lagging.Store(true)
-	f.load = load{requests: minRequests}
-	if full, _ := f.Shed(false); full {
-		t.Fatal("it refuses although it forwards quickly")
-	}
-	for range 32 {
-		f.latency.Store(int64(pace.Average(f.Latency(), time.Second)))
-	}
-	for range 2 * minRetries {
-		if full, retry := f.Shed(false); !full || !retry {
-			t.Fatal("full and retry are", full, retry)
-		}
-	}
-	if _, err := f.enqueue(backend.Request{Renewal: true}, nil); !errors.Is(err, backend.ErrRefused) || errors.Is(err, backend.ErrOverloaded) {
-		t.Error(err)
 	}
 }

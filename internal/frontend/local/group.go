@@ -1,4 +1,4 @@
-package batcher
+package local
 
 import (
 	"fmt"
@@ -13,14 +13,14 @@ import (
 // This file is the rest of [backend.Backend]: what the APIs may ask of a replica besides Submit.
 
 // Follow implements [backend.Backend].
-func (b *Batcher) Follow(follow func([]byte)) {
+func (b *Backend) Follow(follow func([]byte)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.followers = append(slices.Clip(b.followers), follow)
 }
 
 // Present implements [backend.Backend].
-func (b *Batcher) Present(data []byte) {
+func (b *Backend) Present(data []byte) {
 	var presented protocol.Presented
 	if protocol.Decode(data, &presented.Seal) == nil {
 		b.host.Offer(presented)
@@ -28,7 +28,7 @@ func (b *Batcher) Present(data []byte) {
 }
 
 // Compare implements [backend.Backend].
-func (b *Batcher) Compare(shown, later []byte) backend.Kinship {
+func (b *Backend) Compare(shown, later []byte) backend.Kinship {
 	signer := b.config.Signer()
 	var before, after protocol.Seal
 	switch {
@@ -43,41 +43,8 @@ func (b *Batcher) Compare(shown, later []byte) backend.Kinship {
 	return backend.LogDecides
 }
 
-// heldBatch is a batch that Cut gives to the consensus node, behind the seals that its calls carry.
-type heldBatch struct {
-	protocol.Submit
-	proofs []protocol.Seal
-}
-
-// release appends a batch to the consensus node's mail, or holds it until the next Cut. A seal can be judged only by a
-// log of a later ballot. A node that is behind may forget the seal while it catches up, and would then answer the read.
-func (b *Batcher) release(mail []any, view *consensus.View, batch heldBatch) []any {
-	early := slices.ContainsFunc(batch.proofs, func(s protocol.Seal) bool { return !view.Confirmed.Ballot.Above(s.Ballot) })
-	switch {
-	case view.Settling || early && view.Accepting:
-		b.held = append(b.held, batch)
-	case early:
-		b.host.Post(protocol.Failure{Ticket: batch.Ticket, Refused: true})
-	default:
-		for _, proof := range batch.proofs {
-			mail = append(mail, protocol.Presented{Seal: proof})
-		}
-		mail = append(mail, batch.Submit)
-	}
-	return mail
-}
-
-func proofsOf(calls []call) (proofs []protocol.Seal) {
-	for i := range calls {
-		if proof := calls[i].proof; proof != nil {
-			proofs = append(proofs, *proof)
-		}
-	}
-	return proofs
-}
-
 // Seal implements [backend.Backend].
-func (b *Batcher) Seal(epoch, index uint64) []byte {
+func (b *Backend) Seal(epoch, index uint64) []byte {
 	if seal := b.seal.Load(); seal != nil && seal.state.Epoch == epoch && seal.state.Index >= index {
 		return seal.bytes
 	}
@@ -85,14 +52,14 @@ func (b *Batcher) Seal(epoch, index uint64) []byte {
 }
 
 // Ready implements [backend.Backend].
-func (b *Batcher) Ready() error {
+func (b *Backend) Ready() error {
 	if err := b.groupReady(b.host.View()); err != nil {
 		return err
 	}
 	return b.controller.Ready()
 }
 
-func (b *Batcher) groupReady(view *consensus.View) error {
+func (b *Backend) groupReady(view *consensus.View) error {
 	switch {
 	case view.State == consensus.StateDoubt:
 		return fmt.Errorf("in doubt: a confirmed write may be only on replicas that are absent; waiting for %v; %s", view.Absent, view.WaysOutOfDoubt())
@@ -113,23 +80,23 @@ func (b *Batcher) groupReady(view *consensus.View) error {
 }
 
 // stalled reports whether full or failing disks are the reason that there is no leader.
-func (b *Batcher) stalled(view *consensus.View) bool {
+func (b *Backend) stalled(view *consensus.View) bool {
 	return view.Leader == protocol.Ballot{} && view.Stalled != 0 && !b.config.Manifest().Membership().SparesMajority(view.Stalled|view.Absent)
 }
 
 // recovering reports whether a majority is heard, and no majority takes requests, or has replayed its log after a blackout. A client would then
 // do no better at another replica, as it may if this one is cut off.
-func (b *Batcher) recovering(view *consensus.View) bool {
+func (b *Backend) recovering(view *consensus.View) bool {
 	members := b.config.Manifest().Membership()
 	replaying := view.Cold && view.Ahead == 0 && view.State != consensus.StateServing
 	return view.State != consensus.StateDoubt && members.SparesMajority(view.Absent) && (replaying || !members.IsMajority(view.Willing))
 }
 
 // Manifest implements [backend.Backend].
-func (b *Batcher) Manifest() int { return b.config.Manifest().Number() }
+func (b *Backend) Manifest() int { return b.config.Manifest().Number() }
 
 // Group implements [backend.Backend].
-func (b *Batcher) Group() backend.Group {
+func (b *Backend) Group() backend.Group {
 	c := b.config
 	group := backend.Group{ID: c.GroupID(), Self: c.Seat, Leader: -1}
 	edition := c.MembersEdition()
@@ -154,7 +121,7 @@ type listing struct {
 	sum, again uint64
 }
 
-func (b *Batcher) listedAlike(edition any, members []backend.Member) bool {
+func (b *Backend) listedAlike(edition any, members []backend.Member) bool {
 	var sum uint64
 	for _, m := range members {
 		sum = checksum.OfNumbers(sum, uint64(m.Seat), checksum.OfFlags(m.Standby), checksum.OfBytes([]byte(m.ClientURL)), checksum.OfBytes([]byte(m.PeerURL)))

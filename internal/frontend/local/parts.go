@@ -1,4 +1,4 @@
-package batcher
+package local
 
 import (
 	"encoding/binary"
@@ -7,14 +7,15 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
 )
 
 // The replies to a forwarded batch can be larger than a frame, and than the queue of the link. They
 // then go in parts, and the origin asks for each part once it has the one before. Other batches'
 // replies pass in between. If a frame is lost, the batch times out as usual.
 //
-// Invariant: a batcher holds at most maxPartedBytes of such replies for its peers, and as much for itself.
-// Restored: the totals are counted at each use, and nothing is held beyond replyTimeout.
+// Invariant: a replica holds at most maxPartedBytes of such replies for its peers, and as much for itself.
+// Restored: the totals are counted at each use, and nothing is held beyond [batcher.ReplyTimeout].
 const (
 	partBytes = 4 << 20
 	// maxPartedBytes is more than the largest response and a whole share of others.
@@ -30,7 +31,7 @@ type partedReplies struct {
 }
 
 // sendReplies reports whether the frame, or its first part, is on its way.
-func (b *Batcher) sendReplies(to forwarder, frame []byte) bool {
+func (b *Backend) sendReplies(to forwarder, frame []byte) bool {
 	body := frame[forwardHeader:]
 	if len(body) <= partBytes {
 		return b.host.SendForward(to.from, frame)
@@ -47,7 +48,7 @@ func (b *Batcher) sendReplies(to forwarder, frame []byte) bool {
 	return b.sendPart(to, 0)
 }
 
-func (b *Batcher) sendPart(to forwarder, offset uint32) bool {
+func (b *Backend) sendPart(to forwarder, offset uint32) bool {
 	b.mu.Lock()
 	body := b.parted[to].body
 	start := int(min(uint(offset), uint(len(body))))
@@ -61,20 +62,21 @@ func (b *Batcher) sendPart(to forwarder, offset uint32) bool {
 }
 
 // onPart adds a part to its batch's replies, and asks for the next or completes the batch.
-func (b *Batcher) onPart(from protocol.Seat, ticket protocol.Nonce, part []byte) {
+func (b *Backend) onPart(from protocol.Seat, ticket protocol.Nonce, part []byte) {
 	if len(part) <= partHeader {
 		return
 	}
 	offset, size, part := int(binary.BigEndian.Uint32(part)), int(min(binary.BigEndian.Uint32(part[4:]), maxPartedBytes+1)), part[partHeader:]
+	awaited := b.awaits(ticket)
 	b.mu.Lock()
-	batch, held := b.pending[ticket], size
-	if batch == nil || offset != len(batch.parts) || offset+len(part) > size {
+	body, held := b.arriving[ticket], size
+	if !awaited || offset != len(body) || offset+len(part) > size {
 		b.mu.Unlock()
 		return
 	}
-	for _, other := range b.pending {
-		if other != batch {
-			held += cap(other.parts)
+	for other, parts := range b.arriving {
+		if other != ticket {
+			held += cap(parts)
 		}
 	}
 	if held > maxPartedBytes {
@@ -82,8 +84,8 @@ func (b *Batcher) onPart(from protocol.Seat, ticket protocol.Nonce, part []byte)
 		b.Fail(protocol.Failure{Ticket: ticket})
 		return
 	}
-	batch.parts = append(slices.Grow(batch.parts, size-offset), part...)
-	body := batch.parts
+	body = append(slices.Grow(body, size-offset), part...)
+	b.arriving[ticket] = body
 	b.mu.Unlock()
 	if len(body) == size {
 		b.onReplies(ticket, body)
@@ -93,6 +95,6 @@ func (b *Batcher) onPart(from protocol.Seat, ticket protocol.Nonce, part []byte)
 }
 
 // expireParts needs the mutex.
-func (b *Batcher) expireParts(now time.Time) {
-	maps.DeleteFunc(b.parted, func(_ forwarder, p partedReplies) bool { return now.Sub(p.since).Abs() > replyTimeout })
+func (b *Backend) expireParts(now time.Time) {
+	maps.DeleteFunc(b.parted, func(_ forwarder, p partedReplies) bool { return now.Sub(p.since).Abs() > batcher.ReplyTimeout })
 }

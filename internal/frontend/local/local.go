@@ -1,0 +1,184 @@
+// Package local is the [backend.Backend] of a replica. It gives a batcher's batches to the consensus node,
+// or forwards them to a peer if this replica cannot serve.
+//
+// The replica's event loop calls Cut to collect batches, Answer or Fail with the outcome of each batch,
+// OnForward with each frame from a peer, and Expire a few times a second.
+package local
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/consensus"
+	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
+	"github.com/keelhaul/keelhaul/internal/frontend/access"
+	"github.com/keelhaul/keelhaul/internal/frontend/backend"
+	"github.com/keelhaul/keelhaul/internal/frontend/batcher"
+)
+
+// Host is the replica that a backend belongs to. No method may block.
+type Host interface {
+	// View returns the consensus node's latest view of the group.
+	View() *consensus.View
+	// Post delivers mail to the consensus node. Offer does so only if the node is not busy.
+	Post(mail any)
+	Offer(mail protocol.Event)
+	// Wake asks the replica to call Cut soon.
+	Wake()
+	// Backlogged returns the seats whose links are still sending earlier batches.
+	Backlogged() protocol.Seats
+	// SendForward sends a frame to another seat's OnForward, and reports whether it could.
+	SendForward(to protocol.Seat, frame []byte) bool
+}
+
+// Backend is a batcher whose destination is its own replica.
+type Backend struct {
+	*batcher.Batcher
+
+	host       Host
+	config     *config.Config
+	controller *access.Controller
+	// seal is the last that Answer saw.
+	seal   atomic.Pointer[encodedSeal]
+	listed atomic.Pointer[listing]
+
+	// The batcher calls in with its own mutex held, so nobody may call the batcher with this one held.
+	mu sync.Mutex
+	// guests are the batches that peers have forwarded, and that await their replies.
+	guests map[protocol.Nonce]guest
+	// forwarded holds the tickets of writes that peers forwarded, to detect duplicates.
+	forwarded protocol.Tickets
+	// held has the batches that peers forwarded while a new group was settling, and reads with proofs.
+	held []heldBatch
+	// proofs has what each peer has sent ahead of its next batch of reads.
+	proofs [protocol.MaxSeats]sentProofs
+	// parted has the replies that go to peers in parts, and arriving those that come so.
+	parted    map[forwarder]partedReplies
+	arriving  map[protocol.Nonce][]byte
+	lag       lag
+	followers []func([]byte)
+}
+
+type encodedSeal struct {
+	state protocol.AppliedState
+	bytes []byte
+}
+
+// New returns a backend. Its host must call Expire a few times a second.
+func New(host Host, c *config.Config, controller *access.Controller, registry prometheus.Registerer) *Backend {
+	b := &Backend{
+		host: host, config: c, controller: controller,
+		guests: map[protocol.Nonce]guest{}, parted: map[forwarder]partedReplies{}, arriving: map[protocol.Nonce][]byte{},
+	}
+	b.Batcher = batcher.New(b, controller, registry)
+	return b
+}
+
+// Refusal implements [batcher.Destination].
+func (b *Backend) Refusal() error {
+	if view := b.host.View(); view.State == consensus.StateIsolated || view.State == consensus.StateDoubt || b.stalled(view) {
+		return fmt.Errorf("%w: %w", backend.ErrRefused, b.Ready())
+	}
+	return nil
+}
+
+// Condition implements [batcher.Destination].
+func (b *Backend) Condition() batcher.Condition {
+	view := b.host.View()
+	return batcher.Condition{
+		Serving: view.State == consensus.StateServing, Repairing: view.State == consensus.StateRepairing,
+		Behind: view.Ahead != 0, Lagging: b.Lagging(),
+		Cold: view.Cold, Recovering: b.recovering(view), Applying: view.Committed > view.Applied.Position,
+	}
+}
+
+// Wake implements [batcher.Destination].
+func (b *Backend) Wake() { b.host.Wake() }
+
+// Abandoned reports whether nobody waits any more for the replies to a batch.
+func (b *Backend) Abandoned(ticket protocol.Nonce) bool {
+	b.mu.Lock()
+	_, isGuest := b.guests[ticket]
+	b.mu.Unlock()
+	return !isGuest && !b.awaits(ticket)
+}
+
+// Answer delivers a result that a majority has sealed: the replies to a batch or, if the ticket is
+// zero, an entry's changes for the watchers. Only one goroutine may call Answer.
+func (b *Backend) Answer(answer *protocol.Answer) {
+	seal := b.seal.Load()
+	if seal == nil || seal.state != answer.Seal.AppliedState {
+		seal = &encodedSeal{answer.Seal.AppliedState, protocol.Encode(nil, &answer.Seal)}
+		b.seal.Store(seal)
+	}
+	if answer.Ticket != 0 {
+		b.complete(answer.Ticket, answer.Replies, seal.bytes, nil)
+		return
+	}
+	b.mu.Lock()
+	followers := b.followers
+	b.mu.Unlock()
+	for _, changes := range answer.Replies {
+		for _, follow := range followers {
+			follow(changes)
+		}
+	}
+}
+
+// Fail ends a batch that will get no replies.
+func (b *Backend) Fail(failure protocol.Failure) {
+	err := batcher.ErrUnanswered
+	if failure.Refused {
+		err = batcher.ErrNotTaken
+	}
+	b.complete(failure.Ticket, nil, nil, err)
+}
+
+// complete ends a batch, this replica's or a peer's, with a reply for each request or with an error.
+func (b *Backend) complete(ticket protocol.Nonce, replies [][]byte, seal []byte, err error) {
+	b.mu.Lock()
+	g, isGuest := b.guests[ticket]
+	delete(b.guests, ticket)
+	delete(b.arriving, ticket)
+	b.mu.Unlock()
+	if isGuest {
+		b.answerForwarder(g.forwarder, replies, seal, err)
+	} else {
+		b.Complete(batcher.Ticket(ticket), replies, seal, err)
+	}
+}
+
+// Expire fails the requests that have waited too long, or all requests once the backend is closed.
+func (b *Backend) Expire(now time.Time) {
+	var late []protocol.Nonce
+	closed := b.Closed()
+	b.mu.Lock()
+	b.lag.review(b.host.View(), now)
+	b.expireParts(now)
+	for ticket, g := range b.guests {
+		if closed || now.Sub(g.since).Abs() > batcher.ReplyTimeout {
+			late = append(late, ticket)
+		}
+	}
+	arriving := slices.Collect(maps.Keys(b.arriving))
+	b.mu.Unlock()
+	b.Batcher.Expire(now)
+	for _, ticket := range append(late, slices.DeleteFunc(arriving, b.awaits)...) {
+		b.complete(ticket, nil, nil, batcher.ErrUnanswered)
+	}
+}
+
+func (b *Backend) awaits(ticket protocol.Nonce) bool { return b.Awaits(batcher.Ticket(ticket)) }
+
+// Close fails every request, now and from now on.
+func (b *Backend) Close() {
+	b.Batcher.Close()
+	b.Expire(time.Now())
+}
