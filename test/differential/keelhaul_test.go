@@ -71,7 +71,7 @@ func startInProcess(t *testing.T) []string {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	etcd := etcdapi.New(backend, broker, nil)
-	port := listener.New(listener.Config{Backend: backend, APIs: []listener.API{etcd}, HTTP: etcd.Gateway()})
+	port := listener.New(listener.Config{Backend: backend, APIs: []listener.API{etcd}, HTTP: etcd.JSON()})
 	go port.Serve(socket)
 	t.Cleanup(port.Close)
 	return []string{socket.Addr().String()}

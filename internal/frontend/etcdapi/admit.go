@@ -21,7 +21,7 @@ func (s *Service) Admit(caller *access.Caller, method string) error {
 	return nil
 }
 
-// admitJSON is Admit for the gateway. Some calls about leases have a second path under kv.
+// admitJSON is Admit for etcd's JSON. Some calls about leases have a second path under kv.
 func (s *Service) admitJSON(ctx context.Context, path string) error {
 	if strings.HasPrefix(path, "/v3/kv/") && !strings.HasPrefix(path, "/v3/kv/lease/") || path == "/v3/lease/grant" {
 		return s.admit(access.From(ctx), false)

@@ -102,7 +102,7 @@ func FuzzGateway(f *testing.F) {
 		ctx = context.WithValue(ctx, http.LocalAddrContextKey, &access.Address{Caller: new(access.Caller)})
 		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v3/"+paths[int(path)%len(paths)], bytes.NewReader(body))
 		recorder := httptest.NewRecorder()
-		fuzzService(t).Gateway().ServeHTTP(recorder, request)
+		fuzzService(t).JSON().ServeHTTP(recorder, request)
 		// etcd's own code for a failed election is Unknown, which is also a 500.
 		if recorder.Code == http.StatusInternalServerError && !strings.HasPrefix(request.URL.Path, "/v3/election") {
 			t.Fatal(recorder.Body)

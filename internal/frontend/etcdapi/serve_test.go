@@ -47,7 +47,7 @@ func serveAs(t testing.TB, b backend.Backend, shed access.Shed, api func(*Servic
 	broker := watch.NewBroker(b)
 	s := New(b, broker, shed)
 	socket := must(net.Listen("tcp", "127.0.0.1:0"))
-	port, served := listener.New(listener.Config{Backend: b, APIs: []listener.API{api(s)}, Admit: s.Admit, HTTP: s.Gateway()}), make(chan error)
+	port, served := listener.New(listener.Config{Backend: b, APIs: []listener.API{api(s)}, Admit: s.Admit, HTTP: s.JSON()}), make(chan error)
 	go func() { served <- port.Serve(socket) }()
 	t.Cleanup(func() {
 		port.Close()

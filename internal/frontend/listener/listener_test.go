@@ -56,7 +56,7 @@ func withEtcd(t testing.TB, config Config) Config {
 	etcd := etcdapi.New(config.Backend, broker, nil)
 	config.APIs, config.Admit = append(config.APIs, etcd), etcd.Admit
 	if config.HTTP == nil {
-		config.HTTP = etcd.Gateway()
+		config.HTTP = etcd.JSON()
 	}
 	return config
 }

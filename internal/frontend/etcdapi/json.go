@@ -26,11 +26,11 @@ import (
 // maxJSONBytes allows for base64.
 const maxJSONBytes = backend.MaxMessageBytes * 3 / 2
 
-// Gateway serves etcd's JSON. It calls the service directly, with the caller
+// JSON serves etcd's JSON. It calls the service directly, with the caller
 // in the context as gRPC would put it there.
-func (s *Service) Gateway() http.Handler { return s.gateway(s) }
+func (s *Service) JSON() http.Handler { return s.jsonOver(s) }
 
-func (s *Service) gateway(keys pb.KVServer) http.Handler {
+func (s *Service) jsonOver(keys pb.KVServer) http.Handler {
 	others := refusals()
 	return jsoncall.Handler(func(w http.ResponseWriter, r *http.Request) {
 		jsoncall.TabOf(r.Context()).CountObjects(2*maxParts, errTooManyParts) // an operation is two objects

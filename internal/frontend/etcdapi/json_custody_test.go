@@ -69,7 +69,7 @@ func postFlipping(t *testing.T, size int, moment, path string, request proto.Mes
 		w.skipped = 1
 		jsoncall.Handler(serveStream(func(stream watchStream) error { return f.watch(flippedLines{stream, f}) })).ServeHTTP(w, r)
 	} else {
-		f.gateway(f).ServeHTTP(w, r)
+		f.jsonOver(f).ServeHTTP(w, r)
 	}
 	return w.Code
 }
