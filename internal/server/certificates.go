@@ -58,11 +58,13 @@ func (s *server) reportRefusal(from net.Addr, shown *x509.Certificate, why error
 	}
 	s.metrics.refused.WithLabelValues(reason).Inc()
 	private := []any{"from", from.String(), "why", fmt.Sprintf("%.400s", why)}
+	client := access.SourceOf(from).String()
 	if shown != nil {
-		private = append(private, "name", fmt.Sprintf("%.80s", shown.Subject.CommonName),
-			"serial", fmt.Sprintf("%.80s", rights.SerialText(shown.SerialNumber)), "issuer", fmt.Sprintf("%.80s", shown.Issuer.CommonName))
+		name, serial := fmt.Sprintf("%.80s", shown.Subject.CommonName), fmt.Sprintf("%.80s", rights.SerialText(shown.SerialNumber))
+		client = serial + " " + name
+		private = append(private, "name", name, "serial", serial, "issuer", fmt.Sprintf("%.80s", shown.Issuer.CommonName))
 	}
-	s.events.emit(time.Now(), kindRefused, reason, private...)
+	s.events.emitRefusal(time.Now(), client, reason, private...)
 }
 
 func (s *server) listCertificates(w http.ResponseWriter, r *http.Request) {

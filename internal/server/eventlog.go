@@ -46,7 +46,8 @@ type eventLog struct {
 	mu     sync.Mutex
 	events []Event
 	// limits has the rate limit of each kind of event.
-	limits map[string]rateLimit
+	limits   map[string]rateLimit
+	refusals refusalLimit
 	// state is the current state, entered is when it began, and logged is the last state that was
 	// logged, at loggedAt.
 	state, logged     consensus.State
