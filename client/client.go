@@ -50,7 +50,7 @@ type Config struct {
 	// use the client but not close it.
 	OnEpoch func(*EpochChange)
 
-	// Dial replaces the TCP dialer.
+	// Dial replaces the TCP dialer, which uses no proxy.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 

@@ -222,6 +222,7 @@ func (c *Client) dialOptions(connection *connection) []grpc.DialOption {
 		grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithReadBufferSize(readBufferBytes),
 		grpc.WithDisableRetry(),
+		grpc.WithNoProxy(),
 		grpc.WithIdleTimeout(0),
 	}
 	if c.config.Dial != nil {

@@ -17,7 +17,7 @@ import (
 func LoadTLS(authorityFile, certificateFile, keyFile string) (*tls.Config, error) {
 	config := &tls.Config{MinVersion: tls.VersionTLS13}
 	if authorityFile != "" {
-		pem, err := userfile.ReadText(authorityFile)
+		pem, err := userfile.ReadPEM(authorityFile)
 		if err != nil {
 			return nil, fmt.Errorf("keelhaul: authority's certificate: %w", err)
 		}

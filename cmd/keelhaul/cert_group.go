@@ -130,7 +130,7 @@ func (r *certRun) tell(ctx context.Context, seat int, request *pb.Revocations) (
 	if err != nil {
 		return nil, err
 	}
-	conn, err := grpc.NewClient("passthrough:///"+r.Group.Current(seat).Client, grpc.WithTransportCredentials(credentials.NewTLS(security)))
+	conn, err := grpc.NewClient("passthrough:///"+r.Group.Current(seat).Client, grpc.WithTransportCredentials(credentials.NewTLS(security)), grpc.WithNoProxy())
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", replica.Seat, err)
 	}

@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"bytes"
+	"compress/gzip"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -33,6 +36,32 @@ func (p pageless) Submit(request backend.Request, done func(backend.Reply, error
 	default:
 	}
 	done(backend.Reply{}, backend.ErrRefused)
+}
+
+func TestABackupMayBeInGzip(t *testing.T) {
+	startGroup(t)
+	t.Chdir(t.TempDir())
+	for _, line := range []string{"put k saved", "backup b", "put k wrong"} {
+		expect(t, line, "(OK|saved).*")
+	}
+	plain, err := os.ReadFile("b")
+	var packed bytes.Buffer
+	packer := gzip.NewWriter(&packed)
+	packer.Write(plain)
+	packer.Close()
+	whole := packed.Bytes()
+	if err := errors.Join(err, os.WriteFile("b.gz", whole, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, "restore b.gz --check", "intact: 1 keys.*")
+	expect(t, "restore b.gz --prefix k --replace", "created 0 keys, changed 1 and deleted 0")
+	expect(t, "get k", "saved")
+
+	flipped := func(at int) []byte { return slices.Concat(whole[:at], []byte{^whole[at]}, whole[at+1:]) }
+	for _, damaged := range [][]byte{whole[:5], whole[:len(whole)/2], flipped(2), flipped(len(whole) / 2)} {
+		os.WriteFile("b.gz", damaged, 0o600)
+		expect(t, "restore b.gz --replace", "error: b.gz: the backup is damaged.*")
+	}
 }
 
 func TestABackupThatIsHungUpOnLeavesNoFile(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/kv/backup"
@@ -48,6 +49,7 @@ it after that revision is not copied, so stop its writers first.`,
 
 func (f *importFlags) connect(r *run) (_ *clientv3.Client, err error) {
 	config := clientv3.Config{Endpoints: f.from, DialTimeout: r.timeout, Context: r.ctx, Logger: zap.NewNop()}
+	config.DialOptions = []grpc.DialOption{grpc.WithNoProxy()}
 	config.Username, config.Password, _ = strings.Cut(cmp.Or(f.user, os.Getenv("ETCDCTL_USER")), ":")
 	if f.cacert != "" || f.cert != "" || f.key != "" {
 		if config.TLS, err = client.LoadTLS(f.cacert, f.cert, f.key); err != nil {

@@ -38,7 +38,7 @@ number, nothing is changed unless you give --not-counters.
 
 A group that has keys or leases takes another group's backup only with --from-group.
 One that names no group, as --check shows, needs --from-group unnamed.
-FILE may be - for standard input.`,
+FILE may be compressed with gzip, and may be - for standard input.`,
 		Example: `  keelhaul restore north.backup --check
   keelhaul restore north.backup --replace
   keelhaul restore north.backup --prefix setpoints/ --dry-run`,
@@ -55,9 +55,13 @@ FILE may be - for standard input.`,
 			return err
 		}
 		defer file.Close()
-		var content io.Reader = file
-		if _, err := file.Seek(0, io.SeekStart); err != nil && !check {
-			// A pipe can be read only once.
+		_, piped := file.Seek(0, io.SeekStart)
+		content, compressed, err := backup.Unpacked(file)
+		if err != nil {
+			return fmt.Errorf("%s: %w", r.args[0], err)
+		}
+		if (piped != nil || compressed) && !check {
+			// It is read again, and from anywhere.
 			if file, err = scratchFile(); err != nil {
 				return err
 			}

@@ -160,7 +160,7 @@ func callReplica[T any](r *run, endpoint string, call func(pb.KeelhaulClient) (*
 	if secure || r.config.TLS != nil {
 		security = credentials.NewTLS(r.config.TLS)
 	}
-	conn, err := grpc.NewClient("passthrough:///"+strings.TrimPrefix(address, "http://"), grpc.WithTransportCredentials(security))
+	conn, err := grpc.NewClient("passthrough:///"+strings.TrimPrefix(address, "http://"), grpc.WithTransportCredentials(security), grpc.WithNoProxy())
 	if err != nil {
 		return nil, err
 	}

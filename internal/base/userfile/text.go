@@ -4,8 +4,6 @@ package userfile
 
 import (
 	"bytes"
-	"cmp"
-	"crypto/tls"
 	"os"
 
 	"golang.org/x/text/encoding/unicode"
@@ -34,14 +32,4 @@ func Lines(content []byte) (text []byte) {
 func ReadText(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
 	return Text(content), err
-}
-
-// LoadKeyPair is [tls.LoadX509KeyPair] by way of [ReadText].
-func LoadKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
-	certificate, certificateErr := ReadText(certificateFile)
-	key, keyErr := ReadText(keyFile)
-	if err := cmp.Or(certificateErr, keyErr); err != nil {
-		return tls.Certificate{}, err
-	}
-	return tls.X509KeyPair(certificate, key)
 }

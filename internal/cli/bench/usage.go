@@ -32,7 +32,7 @@ func scrape(ctx context.Context, url string) (p process) {
 	if err != nil {
 		return p
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Do(request) // with no proxy
 	if err != nil {
 		return p
 	}

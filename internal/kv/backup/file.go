@@ -205,7 +205,7 @@ func (r *reader) title() error {
 	case r.err != nil && !errors.Is(r.err, ErrDamaged):
 		return r.err
 	case r.err != nil || !titled:
-		return fmt.Errorf("%w, or is not one of Keelhaul's", ErrDamaged)
+		return fmt.Errorf("%w, or is not one of Keelhaul's, or must first be decrypted or decompressed", ErrDamaged)
 	case string(found) != version && string(found) != earlierVersion:
 		return fmt.Errorf("the backup has format %q, and this program reads formats %s and %s: use a later keelhaul", found, earlierVersion, version)
 	}
