@@ -61,7 +61,7 @@ func decodeFile(content []byte) (f file, err error) {
 		return f, errors.New("it is not text in UTF-8, or in UTF-16 with a byte order mark; if you changed it, save it as UTF-8")
 	}
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f); err != nil {
-		return f, explain(err)
+		return f, explain(err, text)
 	}
 	return f, nil
 }
@@ -145,13 +145,19 @@ func (c *Config) checkOldDisks(seats int) error {
 	return nil
 }
 
-func explain(err error) error {
+func explain(err error, text []byte) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok && len(unknown.Errors) > 0 {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("line %d: there is no setting %q; check its spelling and its section", line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := malformed.Position()
+		// The library names only the first byte of a character such as a no-break space, which looks like another.
+		for i, written := range bytes.Split(text, []byte("\n")) {
+			if i+1 == line {
+				err = fmt.Errorf("%w, in %+.80q", err, bytes.TrimSpace(written))
+			}
+		}
 		return fmt.Errorf("line %d: %w", line, err)
 	}
 	return err

@@ -59,6 +59,12 @@ func TestAConfigurationInACodePageNamesTheEncoding(t *testing.T) {
 	}
 }
 
+func TestAMistakeThatCannotBeSeenIsSpeltOut(t *testing.T) {
+	if _, err := decodeFile([]byte("name = \"r1\"\nquota =\u00a0\"8GiB\"\n")); err == nil || !strings.Contains(err.Error(), `quota =\u00a0`) {
+		t.Error(err)
+	}
+}
+
 func TestKeysThatAreSavedOnWindowsAreTheSameKeys(t *testing.T) {
 	for name, editor := range userfiletest.Editors {
 		dir, path := thirdReplica(t)
