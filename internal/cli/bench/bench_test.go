@@ -294,7 +294,7 @@ func TestServersAreMeasuredFromTheirMetrics(t *testing.T) {
 		})}
 		go metrics.Serve(listener)
 		defer metrics.Close()
-		http.DefaultClient.Transport = &http.Transport{DialContext: connectInMemory} // no other test uses that client
+		scraper.Transport = &http.Transport{DialContext: connectInMemory} // no other test uses that client
 		r := mustMeasure(t, "--rate 100 --metrics http://metrics,http://nobody"+at(t, newFake("")))
 		if s := r.Servers; s.CPUSeconds != 3 || s.LargestRSS != 1_500_000 || s.Measured != 1 || s.Listed != 2 {
 			t.Errorf("%+v", s)

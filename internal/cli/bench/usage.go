@@ -27,12 +27,15 @@ func scrapeAll(ctx context.Context, urls []string) []process {
 	return processes
 }
 
+// scraper uses no proxy.
+var scraper = http.Client{Transport: new(http.Transport)}
+
 func scrape(ctx context.Context, url string) (p process) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return p
 	}
-	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Do(request) // with no proxy
+	response, err := scraper.Do(request)
 	if err != nil {
 		return p
 	}
