@@ -114,6 +114,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [A lease's time is bought by the replica's own claims](storage/a-replicas-own-claims-buy-a-leases-time.md) | A claim goes the way of a renewal, so it tells service from an outage. |
 | [Where a history's bytes cannot tell, take the safe reading](storage/a-history-with-a-hole-gets-the-safe-reading.md) | A needless warning is cheaper than three clever names. |
 | [Limits that decide a request's outcome live in the replicated state](storage/limits-live-in-the-replicated-state.md) | A quota read from a file made a replay differ. |
+| [The state machine is made of parts that own their tables, and share one transaction](storage/split-the-state-machine-into-parts.md) | 292 methods became 36, with the same roots and charges. Only a salvage knows about guesses. |
 | [A backup pins nothing, and a restore is a reset](storage/backups-pin-nothing-and-a-restore-is-a-reset.md) | A backup that shows its last moment needs no snapshot. |
 | [A restore opens its epoch above the backup's, and checks the content first](storage/a-restore-opens-its-epoch-above-the-backups.md) | A backup from a group with fast clocks could not be restored anywhere. |
 | [A later format is never repaired: its version is under a keyed checksum](storage/never-repair-a-later-format.md) | A plain version field would let one flipped bit stop a replica for ever. |

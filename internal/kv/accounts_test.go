@@ -88,14 +88,14 @@ func (r rig) checkAccounts() map[Owner]int64 {
 		}
 		return true
 	}
-	r.scan(records.all(), func(key, row []byte) bool {
+	r.tx.scan(records.all(), func(key, row []byte) bool {
 		found := decodeRecord(row)
 		return count(found.owner, amounts{dataBytes: int64(keyOverhead + len(key) - 1 + len(found.value))})
 	})
-	r.eachLease(0, func(_ int64, l lease) bool { return count(l.owner, amounts{dataBytes: keyOverhead, leases: 1}) })
-	r.eachSession(sessions.under(r.meta.epoch), func(s session) bool { return count(s.owner, amounts{sessions: 1, sessionBytes: s.bytes() &^ 255}) })
+	r.leases.each(0, func(_ int64, l lease) bool { return count(l.owner, amounts{dataBytes: keyOverhead, leases: 1}) })
+	r.sessions.each(sessions.under(r.tx.meta.epoch), func(s session) bool { return count(s.owner, amounts{sessions: 1, sessionBytes: s.bytes() &^ 255}) })
 	for _, key := range r.collect(accounts, func(_, _ []byte) bool { return true }) {
-		if a := r.account(Owner(lastNumber(key))); a.dataBytes+a.leases+a.sessions.count != 0 {
+		if a := r.accounts.of(Owner(lastNumber(key))); a.dataBytes+a.leases+a.sessions.count != 0 {
 			got[Owner(lastNumber(key))] = amounts{a.dataBytes, a.leases, a.sessions.count, a.sessions.bytes}
 		}
 	}
@@ -151,7 +151,7 @@ func TestAbandonedSessionsMakeWayForAFleetWithOneName(t *testing.T) {
 	for range 200 {
 		r.as(fleet, &pb.SessionOpenRequest{})
 	}
-	if held := r.account(fleet).sessions.count; held != 200 {
+	if held := r.accounts.of(fleet).sessions.count; held != 200 {
 		t.Errorf("it has %d sessions", held)
 	}
 }

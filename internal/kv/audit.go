@@ -19,27 +19,36 @@ const (
 	auditedValueBytes = 1 << 10
 )
 
-// auditor keeps the audit trails during one call. Their records are in audit_rows.go, and their expiry in audit_votes.go.
+// auditor owns the audit trails. Their records are in audit_rows.go, and their expiry in audit_votes.go.
 //
 // Invariant: each change to an audited key has a record, written by the same request, or its time lies in a gap that the trail reports.
 // Restored: only a reset changes keys in another way, or loses rows, and it then appends a gap.
 type auditor struct {
-	m *Machine
+	*transaction
+	endings *endingKeeper
 	// label is the current request's, or nil.
 	label *pb.AuditLabel
 	// loaded is nil until the call needs it.
 	loaded *pb.AuditTrails
 }
 
+func (a *auditor) begin() { a.label, a.loaded = nil, nil }
+
+// takeLabel returns a request of a batch without its label, which holds until the next.
+func (a *auditor) takeLabel(request []byte) (rest []byte) {
+	a.label, rest = splitLabel(request)
+	return rest
+}
+
 // trailsKey is beside the meta, whose chunk every entry proves anyway.
-func (a *auditor) trailsKey() []byte { return a.m.key(metadata, []byte("audit")) }
+func (a *auditor) trailsKey() []byte { return a.key(metadata, []byte("audit")) }
 
 func (a *auditor) trails() *pb.AuditTrails {
-	if a.loaded != nil && !a.m.reading { // the two runs of a read share nothing
+	if a.loaded != nil && !a.reading { // the two runs of a read share nothing
 		return a.loaded
 	}
-	if a.loaded = new(pb.AuditTrails); a.m.meta.audited {
-		if row, _ := a.m.store.Get(a.trailsKey()); a.loaded.UnmarshalVT(row) != nil {
+	if a.loaded = new(pb.AuditTrails); a.meta.audited {
+		if row, _ := a.store.Get(a.trailsKey()); a.loaded.UnmarshalVT(row) != nil {
 			a.loaded.Reset()
 		}
 	}
@@ -49,12 +58,12 @@ func (a *auditor) trails() *pb.AuditTrails {
 func (a *auditor) save() {
 	all := a.trails()
 	all.Trails = slices.DeleteFunc(all.Trails, func(t *pb.AuditTrail) bool { return t.Disabled && t.Bytes <= 0 })
-	if a.m.meta.audited = len(all.Trails) > 0; !a.m.meta.audited {
-		a.m.store.Delete(a.trailsKey())
+	if a.meta.audited = len(all.Trails) > 0; !a.meta.audited {
+		a.store.Delete(a.trailsKey())
 		return
 	}
 	row, _ := all.MarshalVT()
-	a.m.store.Put(a.trailsKey(), row)
+	a.store.Put(a.trailsKey(), row)
 }
 
 // trailOf returns the trail whose prefix a key has, or nil.
@@ -72,7 +81,7 @@ func isRecording(t *pb.AuditTrail) bool { return t != nil && !t.Disabled }
 // admits fails a request that would change an audited key, and has no label.
 func (a *auditor) admits(key []byte) bool {
 	if a.label == nil && isRecording(a.trailOf(key)) {
-		a.m.fail(pb.Error_ERROR_UNLABELLED)
+		a.fail(pb.Error_ERROR_UNLABELLED)
 		return false
 	}
 	return true
@@ -83,10 +92,10 @@ func (a *auditor) admits(key []byte) bool {
 func (a *auditor) admitsRevocation(lease int64) bool {
 	holdsKeys := func(t *pb.AuditTrail) bool {
 		from := append(attachments.append(nil, lease), t.Prefix...)
-		return isRecording(t) && a.m.holdsRows(span{from, afterPrefix(from)})
+		return isRecording(t) && a.holdsRows(span{from, afterPrefix(from)})
 	}
-	if a.label == nil && a.m.meta.audited && slices.ContainsFunc(a.trails().Trails, holdsKeys) && !a.m.approximate() {
-		a.m.fail(pb.Error_ERROR_UNLABELLED)
+	if a.label == nil && a.meta.audited && slices.ContainsFunc(a.trails().Trails, holdsKeys) && !a.approximate() {
+		a.fail(pb.Error_ERROR_UNLABELLED)
 		return false
 	}
 	return true
@@ -94,32 +103,33 @@ func (a *auditor) admitsRevocation(lease int64) bool {
 
 // record takes the changes of the revision that has just been made.
 func (a *auditor) record(changes []change) {
-	if a.label == nil || !a.m.meta.audited {
-		return
+	if a.label != nil && a.meta.audited {
+		a.aside(int64(len(changes)), func() { a.appendChanges(changes) })
 	}
-	guesses := a.m.store.Guesses()
+}
+
+func (a *auditor) appendChanges(changes []change) {
 	for _, c := range changes {
 		t := a.trailOf(c.key)
 		if !isRecording(t) {
 			continue
 		}
 		before, after := decodeRecord(c.before), decodeRecord(c.after)
-		r := &pb.AuditRecord{Label: a.stamp(t, a.m.meta.index), Old: auditValue(&before), New: auditValue(&after), Lease: after.lease}
+		r := &pb.AuditRecord{Label: a.stamp(t, a.meta.index), Old: auditValue(&before), New: auditValue(&after), Lease: after.lease}
 		if !after.live() {
-			r.Kind, r.Lease = a.m.request.deletion, before.lease
+			r.Kind, r.Lease = a.request.deletion, before.lease
 		}
-		if e := a.m.request.ending; e != nil {
+		if e := a.request.ending; e != nil {
 			if r.Index = uint64(e.next.revision); e.cause != nil {
 				r.Kind, r.Label.Name, r.Label.Address = e.cause.kind, e.cause.name, e.cause.address
 			}
 		}
-		if a.m.approximate() && before.hasNoValue() {
+		if a.approximate() && before.hasNoValue() {
 			r.Old = &pb.AuditValue{Size: -1}
 		}
 		a.append(t, c.key, r)
 	}
 	a.save()
-	a.m.excuse(guesses, int64(len(changes))) // a replay does not stop for lost records
 }
 
 // stamp returns the label for a trail's next record, whose request has applied by an index. A request that was
@@ -154,13 +164,13 @@ func (a *auditor) set(r *pb.AuditSetRequest) *pb.AuditTrails {
 	t := a.trailOf(r.Prefix)
 	switch {
 	case r.Disable && (t == nil || len(t.Prefix) != len(r.Prefix)):
-		a.m.fail(pb.Error_ERROR_NOT_AUDITED)
+		a.fail(pb.Error_ERROR_NOT_AUDITED)
 	case !r.Disable && !a.hasRoomFor(r):
-		a.m.fail(pb.Error_ERROR_INVALID_AUDIT)
+		a.fail(pb.Error_ERROR_INVALID_AUDIT)
 	case a.label == nil:
-		a.m.fail(pb.Error_ERROR_UNLABELLED)
+		a.fail(pb.Error_ERROR_UNLABELLED)
 	}
-	if a.m.requireExact(); a.m.failed() || a.m.guessed() {
+	if a.requireExact(); a.failed() || a.abandoned() {
 		return nil
 	}
 	if t == nil {
@@ -184,8 +194,8 @@ func (a *auditor) set(r *pb.AuditSetRequest) *pb.AuditTrails {
 	return a.loaded
 }
 
-// settings returns the requests that would start the trails that are recording.
-func (a *auditor) settings() (all []*pb.AuditSetRequest) {
+// recording returns the requests that would start the trails that are recording.
+func (a *auditor) recording() (all []*pb.AuditSetRequest) {
 	for _, t := range a.trails().Trails {
 		if isRecording(t) {
 			all = append(all, &pb.AuditSetRequest{Prefix: t.Prefix, KeepMillis: t.KeepMillis, MaxBytes: t.MaxBytes})
@@ -196,7 +206,7 @@ func (a *auditor) settings() (all []*pb.AuditSetRequest) {
 
 func (a *auditor) turn(t *pb.AuditTrail, kind pb.AuditKind) {
 	t.Disabled = kind == pb.AuditKind_AUDIT_KIND_DISABLE
-	a.append(t, nil, &pb.AuditRecord{Kind: kind, Label: a.stamp(t, a.m.meta.index+1)})
+	a.append(t, nil, &pb.AuditRecord{Kind: kind, Label: a.stamp(t, a.meta.index+1)})
 }
 
 func (a *auditor) hasRoomFor(r *pb.AuditSetRequest) bool {
@@ -224,17 +234,18 @@ func (a *auditor) openEpoch(e *pb.Epoch, whole bool) {
 	if whole && !e.Lossy || len(a.trails().Trails) == 0 {
 		return
 	}
-	kind, guesses := pb.AuditKind_AUDIT_KIND_LOST, a.m.store.Guesses()
+	kind := pb.AuditKind_AUDIT_KIND_LOST
 	if e.RollCall {
 		kind = pb.AuditKind_AUDIT_KIND_ROLL_CALL
 	}
-	for _, t := range a.loaded.Trails {
-		since := t.LastMillis
-		if !whole {
-			since = 0
+	a.aside(maxTrails, func() {
+		for _, t := range a.loaded.Trails {
+			since := t.LastMillis
+			if !whole {
+				since = 0
+			}
+			a.append(t, nil, between(kind, since, int64(timeline.Era(e.Epoch)+eraSlack)*1000))
 		}
-		a.append(t, nil, between(kind, since, int64(timeline.Era(e.Epoch)+eraSlack)*1000))
-	}
-	a.save()
-	a.m.excuse(guesses, maxTrails)
+		a.save()
+	})
 }

@@ -36,7 +36,7 @@ func rowKey(prefix []byte, number int64) []byte {
 
 // each visits a trail's rows from a number on.
 func (a *auditor) each(t *pb.AuditTrail, from int64, visit func(auditRow) bool) {
-	a.m.scan(span{rowKey(t.Prefix, from), rowsOf(t.Prefix).to}, func(key, row []byte) bool {
+	a.scan(span{rowKey(t.Prefix, from), rowsOf(t.Prefix).to}, func(key, row []byte) bool {
 		in := reader{rest: row}
 		earliest, doubt, changed := in.number(), in.number(), in.bytes()
 		return visit(auditRow{earliest, earliest + doubt, changed, in.rest, lastNumber(key), rowCost(key, row)})
@@ -44,15 +44,14 @@ func (a *auditor) each(t *pb.AuditTrail, from int64, visit func(auditRow) bool) 
 }
 
 func (a *auditor) append(t *pb.AuditTrail, changed []byte, r *pb.AuditRecord) {
-	m := a.m
-	r.Epoch, r.Index = uint64(m.meta.epoch), cmp.Or(r.Index, uint64(m.meta.index))
+	r.Epoch, r.Index = uint64(a.meta.epoch), cmp.Or(r.Index, uint64(a.meta.index))
 	rest, _ := r.MarshalVT()
-	head := appendNumbers(reuse(m.rowBuffer), r.Label.Earliest(), r.Label.Latest()-r.Label.Earliest())
-	m.rowBuffer = append(appendBytes(head, changed), rest...)
+	head := appendNumbers(reuse(a.rowBuffer), r.Label.Earliest(), r.Label.Latest()-r.Label.Earliest())
+	a.rowBuffer = append(appendBytes(head, changed), rest...)
 	t.Appended++
 	key := rowKey(t.Prefix, t.Appended)
-	m.store.Put(key, m.rowBuffer)
-	if t.Bytes += rowCost(key, m.rowBuffer); t.Bytes > t.MaxBytes {
+	a.store.Put(key, a.rowBuffer)
+	if t.Bytes += rowCost(key, a.rowBuffer); t.Bytes > t.MaxBytes {
 		a.trim(t, 0)
 	}
 }
@@ -69,19 +68,19 @@ func (a *auditor) trim(t *pb.AuditTrail, now int64) {
 		}
 		return emptied
 	})
-	if a.m.drop(span{rowsOf(t.Prefix).from, rowKey(t.Prefix, end)}); emptied {
+	if a.drop(span{rowsOf(t.Prefix).from, rowKey(t.Prefix, end)}); emptied {
 		t.Bytes = 0
 	}
 }
 
 func (a *auditor) read(r *pb.AuditRequest) *pb.AuditResponse {
 	t := a.trailOf(r.Key)
-	if t == nil || bytes.Compare(records.between(r.Key, r.RangeEnd).to, afterPrefix(a.m.key(records, t.Prefix))) > 0 {
-		a.m.fail(pb.Error_ERROR_NOT_AUDITED)
+	if t == nil || bytes.Compare(records.between(r.Key, r.RangeEnd).to, afterPrefix(a.key(records, t.Prefix))) > 0 {
+		a.fail(pb.Error_ERROR_NOT_AUDITED)
 		return nil
 	}
-	if _, unswept := a.m.firstUnswept(0, r.Key, r.RangeEnd, nil); len(unswept) > 0 {
-		a.m.fail(pb.Error_ERROR_BUSY)
+	if _, unswept := a.endings.firstUnswept(0, r.Key, r.RangeEnd, nil); len(unswept) > 0 {
+		a.fail(pb.Error_ERROR_BUSY)
 		return nil
 	}
 	response := new(pb.AuditResponse)
@@ -89,7 +88,7 @@ func (a *auditor) read(r *pb.AuditRequest) *pb.AuditResponse {
 		return latest >= r.SinceMillis && (r.UntilMillis == 0 || earliest < r.UntilMillis)
 	}
 	// A cursor is the number of a row, which may have been dropped since the last page.
-	if _, resumed := a.m.store.Get(rowKey(t.Prefix, r.Cursor)); !resumed && t.DroppedMillis != 0 && inTime(0, t.DroppedMillis) {
+	if _, resumed := a.store.Get(rowKey(t.Prefix, r.Cursor)); !resumed && t.DroppedMillis != 0 && inTime(0, t.DroppedMillis) {
 		response.Records = append(response.Records, between(pb.AuditKind_AUDIT_KIND_DROPPED, 0, t.DroppedMillis))
 	}
 	var scanned int64
@@ -100,14 +99,14 @@ func (a *auditor) read(r *pb.AuditRequest) *pb.AuditResponse {
 		}
 		scanned += row.cost
 		if !inTime(row.earliest, row.latest) || len(row.key) > 0 && !inRange(row.key, r.Key, r.RangeEnd) {
-			return a.m.withinLimit()
+			return a.withinLimit()
 		}
-		found := &pb.AuditRecord{Key: a.m.keep(row.key)}
-		if found.UnmarshalVTUnsafe(a.m.keep(row.rest)) != nil {
+		found := &pb.AuditRecord{Key: a.keep(row.key)}
+		if found.UnmarshalVTUnsafe(a.keep(row.rest)) != nil {
 			found = between(pb.AuditKind_AUDIT_KIND_LOST, row.earliest, row.latest)
 		}
 		response.Records = append(response.Records, found)
-		return a.m.reserve(int(row.cost))
+		return a.reserve(int(row.cost))
 	})
 	if response.Cursor == 0 && t.Disabled && inTime(t.LastMillis, pb.EndOfTime) {
 		response.Records = append(response.Records, between(pb.AuditKind_AUDIT_KIND_UNAUDITED, t.LastMillis, pb.EndOfTime))
@@ -118,11 +117,11 @@ func (a *auditor) read(r *pb.AuditRequest) *pb.AuditResponse {
 // recount makes the trails fit the records that a damaged state still has. If only its
 // records are left, a trail goes on, with limits that drop none of them.
 func (a *auditor) recount() {
-	a.m.meta.audited, a.loaded = true, nil
+	a.meta.audited, a.loaded = true, nil
 	for _, t := range a.trails().Trails {
 		t.Bytes = 0
 	}
-	a.m.scan(auditRecords.all(), func(key, row []byte) bool {
+	a.scan(auditRecords.all(), func(key, row []byte) bool {
 		in := reader{rest: key[1:]}
 		prefix := in.bytes()
 		t := a.trailOf(prefix)

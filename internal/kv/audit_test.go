@@ -137,7 +137,7 @@ func TestFloodDropsOnlyItsOwnTrailAndSaysSo(t *testing.T) {
 	for i := range int64(2000) {
 		r.by("flood", 100+i, put("b/large", large))
 	}
-	if size := r.store.Size(); size > minTrailBytes*9/8 {
+	if size := r.tx.store.Size(); size > minTrailBytes*9/8 {
 		t.Error("the state has", size, "bytes")
 	}
 	r.expectTrail(auditOf("a/7", "", 0, 0), "unaudited 0-10", "enable root@10", "put root@10 a/7:>1")
@@ -183,7 +183,7 @@ func TestLargeTrailIsReadInPagesAndErasedInSlices(t *testing.T) {
 		t.Error("one request dropped it all")
 	}
 	group{r}.voteOnTrails(5)
-	if r.rows(auditRecords) > 0 || r.rows(metadata) > 1 || r.meta.audited {
+	if r.rows(auditRecords) > 0 || r.rows(metadata) > 1 || r.tx.meta.audited {
 		t.Error("something is left of the trail")
 	}
 }
@@ -322,7 +322,7 @@ func TestSalvageKeepsTheRestOfATrailAndTheWritesAfterIt(t *testing.T) {
 			whole.by(fmt.Sprint("name", i, "."), 20, put(fmt.Sprint("s/", i), "a"))
 		}
 		r, write := whole.reloadWithout(func(chunk []byte) bool { return bytes.Contains(chunk, text(lost)) }), put("s/150", "b")
-		if !r.store.Incomplete() || r.Apply([]Batch{batchOf(write), labelled(write, "bob", 30)}, -1).NeedsReset == replayed {
+		if !r.tx.store.Incomplete() || r.Apply([]Batch{batchOf(write), labelled(write, "bob", 30)}, -1).NeedsReset == replayed {
 			t.Fatalf("without %q, whether the replay goes on is not %v", lost, replayed)
 		}
 		r.Reset(Reset{Epoch: 5, Index: 10_000, Horizon: horizon})
@@ -373,19 +373,19 @@ func FuzzTrails(f *testing.F) {
 		r.by("root", 10, enable("s/"), put("s/7", "a"))
 		return r
 	}
-	audited(f).store.Scan(nil, nil, func(key, row []byte) bool {
+	audited(f).tx.store.Scan(nil, nil, func(key, row []byte) bool {
 		f.Add(bytes.Clone(key), bytes.Clone(row))
 		return true
 	})
 	f.Fuzz(func(t *testing.T, key, row []byte) {
 		r := audited(t)
-		r.store.Put(key, row)
+		r.tx.store.Put(key, row)
 		for range 2 {
 			r.Read(encoded(auditOf("s/7", "", 0, 0)))
 			vote, _, _ := r.Propose(0, Settings{})
 			odd := AppendRequest(nil, withPreface(labelTag, bytes.Clone(row), encoded(put("s/7", "b"))))
 			r.Apply([]Batch{{Data: vote}, {Data: odd}, labelled(enable("t/"), "root", 20), labelled(disable("t/", true), "root", 30)}, 0)
-			r.store.Delete(EpochKey())
+			r.tx.store.Delete(EpochKey())
 			r.Reset(Reset{Epoch: 9, Index: horizon / 2, Horizon: horizon})
 		}
 		if err := r.by("ann", 40, put("s/7", "c")).Err(); err != nil {
@@ -417,7 +417,7 @@ func BenchmarkAudit(b *testing.B) {
 					}
 					began := time.Now()
 					outcome := r.Apply(packed, 0)
-					r.store.Root()
+					r.tx.store.Root()
 					took[side] += float64(time.Since(began))
 					for i, responses := range outcome.Responses {
 						for by, wrapped := range requests(plain[i].Data) {

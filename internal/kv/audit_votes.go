@@ -26,11 +26,11 @@ func (a *auditor) votes() (bySeat []int64, agreed int64) {
 	bySeat = make([]int64, protocol.MaxSeats)
 	copy(bySeat, a.trails().Votes)
 	var cast []int64
-	for seat := range a.m.limits.Members.Seats().Each() {
+	for seat := range a.limits.Members.Seats().Each() {
 		cast = append(cast, bySeat[seat])
 	}
 	slices.Sort(cast)
-	if spare := len(cast) - a.m.limits.Members.Majority(); spare >= 0 {
+	if spare := len(cast) - a.limits.Members.Majority(); spare >= 0 {
 		agreed = cast[spare]
 	}
 	return bySeat, agreed
@@ -38,8 +38,8 @@ func (a *auditor) votes() (bySeat []int64, agreed int64) {
 
 // appendVote adds a seat's vote to a batch's data, if one is needed. It is a label with no request.
 func (a *auditor) appendVote(data []byte, seat int) []byte {
-	label := a.m.now()
-	if label == nil || !a.m.limits.isMember(seat) {
+	label := a.now()
+	if label == nil || !a.limits.isMember(seat) {
 		return data
 	}
 	votes, agreed := a.votes()
@@ -59,18 +59,18 @@ func (a *auditor) appendVote(data []byte, seat int) []byte {
 }
 
 func (a *auditor) countVote(seat int) {
-	if a.label == nil || !a.m.limits.isMember(seat) || len(a.trails().Trails) == 0 {
+	if a.label == nil || !a.limits.isMember(seat) || len(a.trails().Trails) == 0 {
 		return
 	}
-	guesses := a.m.store.Guesses()
 	a.loaded.Votes, _ = a.votes()
 	a.loaded.Votes[seat] = a.label.Earliest()
 	_, agreed := a.votes()
-	for _, t := range a.loaded.Trails {
-		if a.m.store.Work() < a.m.limits.sliceWork() {
-			a.trim(t, agreed)
+	a.aside(maxTrails, func() {
+		for _, t := range a.loaded.Trails {
+			if a.store.Work() < a.limits.sliceWork() {
+				a.trim(t, agreed)
+			}
 		}
-	}
-	a.save()
-	a.m.excuse(guesses, maxTrails)
+		a.save()
+	})
 }

@@ -14,53 +14,70 @@ import (
 // holds up the writes behind it for a millisecond or two.
 const backupShare = 64
 
-func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
+// backupReader makes the pages of backups. It owns no table.
+type backupReader struct {
+	*transaction
+	history   *historyKeeper
+	audit     *auditor
+	leases    *leaseKeeper
+	keys      *recordKeeper
+	producers *producerKeeper
+
+	saved bool // see Figures
+}
+
+func (b *backupReader) takeSaved() (saved bool) {
+	saved, b.saved = b.saved, false
+	return saved
+}
+
+func (b *backupReader) page(r *pb.BackupRequest) *pb.BackupResponse {
 	if r.Saved {
-		m.backedUp = true
+		b.saved = true
 		return new(pb.BackupResponse)
 	}
 	var dropped []changedKey
-	start, known := moment{r.Revision, r.Step}, len(r.Key) == 0 || r.Revision >= m.meta.compacted
+	start, known := moment{r.Revision, r.Step}, len(r.Key) == 0 || r.Revision >= b.meta.compacted
 	if !known {
-		dropped, known = m.overtaken.since(start, &m.meta)
-		m.store.Charge(int64(len(m.overtaken.changes)))
+		dropped, known = b.history.overtaken.since(start, &b.meta)
+		b.store.Charge(int64(len(b.history.overtaken.changes)))
 	}
-	if !known || len(r.Key) > 0 && r.Epoch != uint64(m.meta.epoch) {
-		m.fail(pb.Error_ERROR_COMPACTED)
+	if !known || len(r.Key) > 0 && r.Epoch != uint64(b.meta.epoch) {
+		b.fail(pb.Error_ERROR_COMPACTED)
 		return nil
 	}
-	if m.meta.sweeping { // history has yet to get changes behind the next page's place in it
-		m.fail(pb.Error_ERROR_BUSY)
+	if b.meta.sweeping { // history has yet to get changes behind the next page's place in it
+		b.fail(pb.Error_ERROR_BUSY)
 		return nil
 	}
-	m.overtaken.expectPage(&m.meta)
-	page, room := new(pb.Page), max(m.limits.ResponseBytes/backupShare, 1)
+	b.history.overtaken.expectPage(&b.meta)
+	page, room := new(pb.Page), max(b.limits.ResponseBytes/backupShare, 1)
 	take := func(key []byte, found record) {
 		kv := &pb.KeyValue{}
 		if found.live() {
 			kv = found.keyValue(nil)
-			kv.Value, kv.Owner = m.keep(found.value), uint64(found.owner)
+			kv.Value, kv.Owner = b.keep(found.value), uint64(found.owner)
 		}
-		kv.Key = m.keep(key)
-		kv.QueuedAt = m.queuedAt(kv)
+		kv.Key = b.keep(key)
+		kv.QueuedAt = b.keys.queuedAt(kv)
 		page.Kvs = append(page.Kvs, kv)
 		room -= int64(keyOverhead + len(key) + len(kv.Value))
 	}
 
-	next := &pb.BackupRequest{Epoch: uint64(m.meta.epoch), Key: r.Key, Revision: m.meta.index + 1}
+	next := &pb.BackupRequest{Epoch: uint64(b.meta.epoch), Key: r.Key, Revision: b.meta.index + 1}
 	if len(r.Key) > 0 {
-		m.savePage()
+		b.history.savePage()
 		scanned, taken := 0, map[string]bool{}
-		m.eachChangeFrom(start, dropped, func(changed historyItem) bool {
+		b.history.eachChangeFrom(start, dropped, func(changed historyItem) bool {
 			// A page may end inside a revision, which can have millions of changes.
-			if scanned > 0 && start.before(changed.at) && (room <= 0 || scanned >= historyScanBytes || m.requestWork() > m.limits.sliceWork()) {
+			if scanned > 0 && start.before(changed.at) && (room <= 0 || scanned >= historyScanBytes || b.requestWork() > b.limits.sliceWork()) {
 				next.Revision, next.Step = changed.at.revision, changed.at.step
 				return false
 			}
 			scanned += keyOverhead + len(changed.key) + len(changed.before)
 			if bytes.Compare(changed.key, r.Key) < 0 && !taken[string(changed.key)] {
 				// A key that has changed again waits for that item.
-				if found := m.current(changed.key); found.written.revision <= changed.at.revision {
+				if found := b.keys.current(changed.key); found.written.revision <= changed.at.revision {
 					taken[string(changed.key)] = true
 					take(changed.key, found)
 				}
@@ -68,15 +85,15 @@ func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
 			return true
 		})
 	}
-	if next.Revision <= m.meta.index {
+	if next.Revision <= b.meta.index {
 		return &pb.BackupResponse{Page: page, Next: next}
 	}
 
 	// New keys have room of their own, so that no rate of change can crowd them out.
-	room, next.Key = max(m.limits.ResponseBytes/backupShare, 1), nil
-	m.scan(records.between(r.Key, []byte{0}), func(stored, encoded []byte) bool {
+	room, next.Key = max(b.limits.ResponseBytes/backupShare, 1), nil
+	b.scan(records.between(r.Key, []byte{0}), func(stored, encoded []byte) bool {
 		if room <= 0 {
-			next.Key = m.keep(stored[1:])
+			next.Key = b.keep(stored[1:])
 			return false
 		}
 		take(stored[1:], decodeRecord(encoded))
@@ -86,15 +103,25 @@ func (m *Machine) backUp(r *pb.BackupRequest) *pb.BackupResponse {
 		return &pb.BackupResponse{Page: page, Next: next}
 	}
 
-	m.request.maxWork = m.limits.Work // The group bounds its leases and producers, and a limited name pays for them later.
-	m.eachLease(0, func(id int64, l lease) bool {
+	b.request.maxWork = b.limits.Work // The group bounds its leases and producers, and a limited name pays for them later.
+	b.leases.each(0, func(id int64, l lease) bool {
 		page.Leases = append(page.Leases, &pb.SavedLease{Id: id, Ttl: l.ttl, Owner: uint64(l.owner)})
-		return m.reserve(0)
+		return b.reserve(0)
 	})
-	page.Producers, page.Audited = m.backUpProducers(), m.audit.settings()
+	page.Producers, page.Audited = b.allProducers(), b.audit.recording()
 	page.Summary = &pb.Summary{
-		Epoch: uint64(m.meta.epoch), Index: uint64(m.meta.index),
-		Keys: m.meta.keys, Leases: m.meta.leases, Producers: int64(len(page.Producers)), DataBytes: m.meta.dataBytes,
+		Epoch: uint64(b.meta.epoch), Index: uint64(b.meta.index),
+		Keys: b.meta.keys, Leases: b.meta.leases, Producers: int64(len(page.Producers)), DataBytes: b.meta.dataBytes,
 	}
 	return &pb.BackupResponse{Page: page}
+}
+
+// allProducers returns them for the last page.
+func (b *backupReader) allProducers() (all []*pb.SavedProducer) {
+	b.producers.each(producers.all(), func(p *pb.SavedProducer) bool {
+		p.Name, p.RequestChecksum, p.Response = b.keep(p.Name), b.keep(p.RequestChecksum), b.keep(p.Response)
+		all = append(all, p)
+		return b.reserve(int(ProducerBytes(p)) - keyOverhead)
+	})
+	return all
 }

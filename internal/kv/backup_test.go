@@ -101,7 +101,7 @@ func TestBackupUnderWritesIsTheStateAtItsEnd(t *testing.T) {
 func TestBackupThatHistoryLeavesBehindFails(t *testing.T) {
 	for _, leave := range []func(rig){
 		func(r rig) {
-			r.overtaken = overtaken{} // as on a replica that has served no page
+			r.history.overtaken = overtaken{} // as on a replica that has served no page
 			r.must(put("a", "1"), put("b", "1"), &pb.CompactRequest{Revision: int64(r.Index()) + 2})
 		},
 		func(r rig) { r.newEpoch() },
@@ -122,7 +122,7 @@ func TestRestoreThatGoesWrongSaysSoAndCostsNothing(t *testing.T) {
 	for name, spoil := range map[string]func(rig){
 		"a page is missing":   func(r rig) { r.must(load(1, &pb.Page{Summary: summary})) },
 		"a lease is missing":  func(r rig) { r.must(load(1, &pb.Page{Kvs: key(7), Summary: summary})) },
-		"its lease is forged": func(r rig) { r.saveLease(restoreLease, lease{ttl: maxTTL}) },
+		"its lease is forged": func(r rig) { r.leases.save(restoreLease, lease{ttl: maxTTL}) },
 		"it is taken over, and left": func(r rig) {
 			r.must(load(1, &pb.Page{Kvs: key(0)}), begin(2, summary))
 			r.expect(load(1, &pb.Page{Summary: summary}), "RESTORE_ENDED")
@@ -160,12 +160,12 @@ func TestGroupTakesItsOwnBackupWithLittleMemory(t *testing.T) {
 		want := r.content()
 		r.churn(random, 100)
 
-		size := r.store.Size()
+		size := r.tx.store.Size()
 		r.must(begin(1, summary))
 		for _, page := range pages {
 			r.must(load(1, page))
 		}
-		if grown := r.store.Size() - size; grown > 1<<16 {
+		if grown := r.tx.store.Size() - size; grown > 1<<16 {
 			t.Fatal("the store grew by", grown)
 		}
 		if r.newEpoch(); !slices.Equal(r.content(), want) {
@@ -187,7 +187,7 @@ func TestGroupWithAFullQuotaTakesItsOwnBackup(t *testing.T) {
 func TestLeaseThatWasEndingInABackupDoesNotComeBack(t *testing.T) {
 	r := newRig(t, Limits{})
 	r.must(grant(7, 60), leased("left", 7))
-	r.saveLease(7, lease{renewal: 1})
+	r.leases.save(7, lease{renewal: 1})
 	pages, summary := r.backUp(func() {})
 	r.must(begin(1, summary), load(1, pages[0]))
 	r.newEpoch()
@@ -221,7 +221,7 @@ func FuzzRestore(f *testing.F) {
 			t.Fatal(backup, "counts", all)
 		}
 		for _, kv := range all.GetRange().Kvs {
-			if _, found := r.lease(kv.Lease); found != (kv.Lease != 0) || uint64(kv.ModRevision) > all.Header.Index {
+			if _, found := r.leases.find(kv.Lease); found != (kv.Lease != 0) || uint64(kv.ModRevision) > all.Header.Index {
 				t.Fatal(kv, "at", all.Header)
 			}
 		}

@@ -117,13 +117,6 @@ func (a author) openWrite(request []byte) (*pb.Request, []byte) {
 	return nil, nil
 }
 
-func (m *Machine) reportWrite(by author, request, answer []byte) {
-	if r, wrapped := by.openWrite(request); r != nil {
-		response, _ := pb.UnwrapResponse(answer, wrapped)
-		m.OnWrite(response.Err() != nil && response.Error != pb.Error_ERROR_LEASE_ENDING)
-	}
-}
-
 // requests yields a batch's wrapped requests, up to the first broken frame.
 func requests(data []byte) iter.Seq2[author, []byte] {
 	return func(yield func(author, []byte) bool) {

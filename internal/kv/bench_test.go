@@ -47,15 +47,15 @@ func newRegion(b *testing.B) *region {
 	r.begin()
 	var encoded []byte
 	for i := range *benchRecords {
-		r.meta.index++
-		loaded := record{written: moment{revision: r.meta.index}, created: r.meta.index, version: 1, owner: ownerOf(i), value: r.value}
+		r.tx.meta.index++
+		loaded := record{written: moment{revision: r.tx.meta.index}, created: r.tx.meta.index, version: 1, owner: ownerOf(i), value: r.value}
 		encoded = append(loaded.appendHead(encoded[:0]), r.value...)
 		loaded.encoded = encoded
-		r.replace(recordKey(i), &record{}, &loaded)
-		r.revisions = append(r.revisions, r.meta.index)
+		r.Machine.keys.replace(recordKey(i), &record{}, &loaded)
+		r.revisions = append(r.revisions, r.tx.meta.index)
 	}
-	r.meta.compacted = r.meta.index
-	r.saveMeta()
+	r.tx.meta.compacted = r.tx.meta.index
+	r.tx.saveMeta()
 	for id := range int64(benchLeases) {
 		r.doAs(ownerOf(int(id)), grant(id+1, 10))
 		r.sessions = append(r.sessions, &pb.Session{Id: r.doAs(ownerOf(int(id)), &pb.SessionOpenRequest{}).GetSessionOpen().Id, Epoch: 1})
@@ -160,7 +160,7 @@ func BenchmarkMachine(b *testing.B) {
 				b.StartTimer()
 				for _, batches := range entries {
 					r.Apply(batches, 0)
-					r.store.Root()
+					r.tx.store.Root()
 				}
 				if r.Index() != uint64(index) {
 					b.Fatal("a write failed")
@@ -208,10 +208,10 @@ func BenchmarkMachine(b *testing.B) {
 	})
 	b.Run("scrub", func(b *testing.B) {
 		for b.Loop() {
-			for !r.store.Scrub(1<<20) && r.store.Err() == nil {
+			for !r.tx.store.Scrub(1<<20) && r.tx.store.Err() == nil {
 			}
 		}
-		b.ReportMetric(float64(r.store.Size())/1e6, "MB")
+		b.ReportMetric(float64(r.tx.store.Size())/1e6, "MB")
 	})
 	b.Run("reset", func(b *testing.B) {
 		for b.Loop() {
@@ -220,7 +220,7 @@ func BenchmarkMachine(b *testing.B) {
 	})
 	b.Run("mend", func(b *testing.B) {
 		for b.Loop() {
-			r.drop(metadata.all())
+			r.tx.drop(metadata.all())
 			r.Reset(Reset{Epoch: 1 << 40, Index: 1 << 40, Horizon: math.MaxInt64})
 		}
 	})
@@ -248,10 +248,10 @@ func BenchmarkTraffic(b *testing.B) {
 					batches[i].Data = Pack(batches[i].Data)
 				}
 				b.StartTimer()
-				r.store.KeepSteps(1)
-				r.store.BeginStep()
+				r.tx.store.KeepSteps(1)
+				r.tx.store.BeginStep()
 				r.Apply(batches, 0)
-				r.store.Root()
+				r.tx.store.Root()
 			}
 		})
 	}

@@ -32,6 +32,22 @@ const (
 	allowanceWork, allowanceBytes = rationWork, 2 << 10
 )
 
+// budgeter keeps the debts. It owns no table: those for writes are in the accounts.
+type budgeter struct {
+	*transaction
+	accounts *accountKeeper
+	history  *historyKeeper
+	sessions *sessionKeeper
+
+	spending  spending
+	readDebts map[Owner]readDebt
+}
+
+func (b *budgeter) beginEntry() {
+	b.spending.payer = 0
+	clear(b.spending.byOwner)
+}
+
 // spending counts what each limited name spends in the current entry: work, and bytes of history.
 type spending struct {
 	// payer has been spending since the entry's totals were at start.
@@ -61,107 +77,112 @@ func (l *Limits) maxWorkFor(owner Owner) int64 {
 }
 
 // timeToRepay converts what was spent beyond the allowance into debt. Both budgets refill at once.
-func (m *Machine) timeToRepay(spent expense) time.Duration {
+func (b *budgeter) timeToRepay(spent expense) time.Duration {
 	part := func(amount, perSecond int64) time.Duration {
 		return time.Duration(min(max(amount, 0), 1<<40)*1e6/max(perSecond, 1<<10)) * time.Microsecond
 	}
-	if spent.bytes = m.withMargin(spent.bytes); spent.work <= allowanceWork && spent.bytes <= allowanceBytes {
+	if spent.bytes = b.withMargin(spent.bytes); spent.work <= allowanceWork && spent.bytes <= allowanceBytes {
 		return 0
 	}
-	return max(part(spent.work-allowanceWork, m.limits.Work/workBudgetDivisor),
-		part(spent.bytes-allowanceBytes, m.settings().HistoryBytes/historyBudgetDivisor))
+	return max(part(spent.work-allowanceWork, b.limits.Work/workBudgetDivisor),
+		part(spent.bytes-allowanceBytes, b.settings().HistoryBytes/historyBudgetDivisor))
 }
 
 // debtUntil returns what is left of a debt that is repaid at a time on the replicated clock.
-func (m *Machine) debtUntil(repaidAt int64) time.Duration {
-	if debt := time.Duration(repaidAt - m.meta.clock); debt > 0 && debt <= maxDebt {
+func (tx *transaction) debtUntil(repaidAt int64) time.Duration {
+	if debt := time.Duration(repaidAt - tx.meta.clock); debt > 0 && debt <= maxDebt {
 		return debt
 	}
 	return 0
 }
 
 // spentByPayer returns what the present payer has spent in this entry.
-func (m *Machine) spentByPayer() expense {
-	s := &m.spending
-	spent, totals := s.byOwner[s.payer], m.spentByAll()
+func (b *budgeter) spentByPayer() expense {
+	s := &b.spending
+	spent, totals := s.byOwner[s.payer], b.spentByAll()
 	return expense{spent.work + totals.work - s.start.work, spent.bytes + totals.bytes - s.start.bytes}
 }
 
-func (m *Machine) spentByAll() expense {
-	return expense{m.work(), m.meta.historyBytes + int64(len(m.page.items)) + m.replay.unknownBytes/2} // timeToRepay doubles it
+func (b *budgeter) spentByAll() expense {
+	return expense{b.work(), b.history.size() + b.unknownBytes/2} // timeToRepay doubles it
 }
 
 // chargeTo makes an owner pay for all that the entry spends from now on.
-func (m *Machine) chargeTo(owner Owner) {
-	s := &m.spending
+func (b *budgeter) chargeTo(owner Owner) {
+	s := &b.spending
 	if owner == s.payer {
 		return
 	}
-	m.saveSession() // at the expense of the last payer, whose session it is
+	b.sessions.save() // at the expense of the last payer, whose session it is
 	if s.payer != 0 {
-		s.byOwner[s.payer] = m.spentByPayer()
+		s.byOwner[s.payer] = b.spentByPayer()
 	}
-	s.payer, s.start = owner, m.spentByAll()
+	s.payer, s.start = owner, b.spentByAll()
 }
 
 // saveDebts adds what the entry's names have spent to their accounts.
-func (m *Machine) saveDebts() {
-	m.chargeTo(0)
+func (b *budgeter) saveDebts() {
+	b.chargeTo(0)
 	var debtors []Owner
-	for owner, spent := range m.spending.byOwner {
-		if m.timeToRepay(spent) > 0 {
+	for owner, spent := range b.spending.byOwner {
+		if b.timeToRepay(spent) > 0 {
 			debtors = append(debtors, owner)
 		}
 	}
 	slices.Sort(debtors)
 	for _, owner := range debtors {
-		a := m.account(owner)
-		debt := min(m.debtUntil(a.repaidAt)+m.timeToRepay(m.spending.byOwner[owner]), maxDebt)
-		a.repaidAt = m.meta.clock + int64(debt)
-		m.saveAccount(owner, a)
-		m.meta.allRepaidAt = m.meta.clock + int64(max(m.debtUntil(m.meta.allRepaidAt), debt))
+		a := b.accounts.of(owner)
+		debt := min(b.debtUntil(a.repaidAt)+b.timeToRepay(b.spending.byOwner[owner]), maxDebt)
+		a.repaidAt = b.meta.clock + int64(debt)
+		b.accounts.save(owner, a)
+		b.meta.allRepaidAt = b.meta.clock + int64(max(b.debtUntil(b.meta.allRepaidAt), debt))
 	}
 }
 
 // withinBudget sets inDebt for the current client, and reports whether its request may run.
 // The work to validate the request counts, since that cannot be stopped part of the way.
-func (m *Machine) withinBudget(exempt bool, validation int64, read bool) bool {
-	if m.inDebt = false; m.client == 0 {
+func (b *budgeter) withinBudget(exempt bool, validation int64, read bool) bool {
+	if b.inDebt = false; b.client == 0 {
 		return true
 	}
 	var spent expense
 	var debt time.Duration
 	if read {
-		spent.work, debt = m.readDebts[m.client].work, m.readDebts[m.client].debt
-	} else if spent = m.spentByPayer(); m.debtUntil(m.meta.allRepaidAt)+m.timeToRepay(spent) > maxBurst {
-		debt = m.debtUntil(m.account(m.client).repaidAt)
+		spent.work, debt = b.readDebts[b.client].work, b.readDebts[b.client].debt
+	} else if spent = b.spentByPayer(); b.debtUntil(b.meta.allRepaidAt)+b.timeToRepay(spent) > maxBurst {
+		debt = b.debtUntil(b.accounts.of(b.client).repaidAt)
 	}
-	if m.inDebt = debt+m.timeToRepay(spent) > maxBurst; !m.inDebt {
+	if b.inDebt = debt+b.timeToRepay(spent) > maxBurst; !b.inDebt {
 		return true
 	}
-	m.workDecided = true
+	b.workDecided = true
 	// One access to a large row overshoots the allowance. That adds to the debt, so the
 	// allowance ends when the debt can rise no further.
 	return exempt || spent.work+validation <= allowanceWork && spent.bytes <= allowanceBytes && debt < maxDebt-maxBurst
 }
 
+// allowsFence reports whether the client has so much left of its allowance for fences.
+func (b *budgeter) allowsFence(work int64) bool {
+	return b.readDebts[b.client].fenceWork+work <= allowanceWork
+}
+
 // chargeRead adds to the work of the current client.
-func (m *Machine) chargeRead(r *pb.Request, work int64) {
-	if m.client != 0 && work > 0 {
-		d := m.readDebts[m.client]
+func (b *budgeter) chargeRead(r *pb.Request, work int64) {
+	if b.client != 0 && work > 0 {
+		d := b.readDebts[b.client]
 		if d.work += work; isFence(r) {
 			d.fenceWork += work
 		}
-		m.readDebts[m.client] = d
+		b.readDebts[b.client] = d
 	}
 }
 
 // repayReads repays the debts for reads at each tick, and forgets the names that owe nothing.
-func (m *Machine) repayReads(elapsed time.Duration) {
-	for owner, d := range m.readDebts {
-		debt := min(min(max(d.debt, 0), maxDebt)+m.timeToRepay(expense{work: d.work}), maxDebt) - max(elapsed, 0)
-		if m.readDebts[owner] = (readDebt{debt: debt}); debt <= 0 {
-			delete(m.readDebts, owner)
+func (b *budgeter) repayReads(elapsed time.Duration) {
+	for owner, d := range b.readDebts {
+		debt := min(min(max(d.debt, 0), maxDebt)+b.timeToRepay(expense{work: d.work}), maxDebt) - max(elapsed, 0)
+		if b.readDebts[owner] = (readDebt{debt: debt}); debt <= 0 {
+			delete(b.readDebts, owner)
 		}
 	}
 }

@@ -100,8 +100,8 @@ func TestDebtHoldsWithinAnEntryAndInTheState(t *testing.T) {
 	}
 	// With no leases, the clock runs until the debt is repaid, and then the log is quiet again.
 	r.pass(3 * time.Second)
-	root := r.store.Root()
-	if r.pass(3 * time.Second); r.store.Root() != root || r.doAs(greedy, request).Err() != nil {
+	root := r.tx.store.Root()
+	if r.pass(3 * time.Second); r.tx.store.Root() != root || r.doAs(greedy, request).Err() != nil {
 		t.Error("the clock still runs, or the debt is not repaid")
 	}
 }
@@ -145,10 +145,10 @@ func TestNonsenseDebtsEnd(t *testing.T) {
 	for _, nonsense := range []int64{-1 << 63, -1, int64(maxDebt), 1<<63 - 1} {
 		r, alice := newRig(t, Limits{}), OwnerOf("alice")
 		r.begin()
-		r.meta.allRepaidAt = nonsense
-		r.store.Put(accounts.append(nil, int64(alice)), appendNumbers(nil, 1, 0, nonsense))
-		r.saveMeta()
-		r.readDebts[alice] = readDebt{time.Duration(nonsense), nonsense, nonsense}
+		r.tx.meta.allRepaidAt = nonsense
+		r.tx.store.Put(accounts.append(nil, int64(alice)), appendNumbers(nil, 1, 0, nonsense))
+		r.tx.saveMeta()
+		r.budget.readDebts[alice] = readDebt{time.Duration(nonsense), nonsense, nonsense}
 		r.pass(maxDebt + time.Second)
 		value := strings.Repeat("v", 10_000)
 		if r.doAs(alice, put("x", value)).Err() != nil || r.doAs(alice, get("x", "")).Err() != nil {
@@ -170,19 +170,19 @@ func TestReplicasAgreeOnAccountsAndDebts(t *testing.T) {
 			owner := OwnerOf(fmt.Sprint(d.IntN(1 + d.IntN(6))))
 			request := wrap([]any{d.request(), d.request(), &pb.SessionOpenRequest{}}[d.IntN(3)])
 			if d.IntN(3) == 0 {
-				request.Session = &pb.Session{Id: uint64(r.meta.serial - d.Int64N(20)), Epoch: 1, Sequence: d.Uint64N(100)}
+				request.Session = &pb.Session{Id: uint64(r.tx.meta.serial - d.Int64N(20)), Epoch: 1, Sequence: d.Uint64N(100)}
 			}
 			data = owner.AppendRequest(data, encoded(request))
 			r.doAs(owner, get("k", "l"))
 		}
 		r.Apply([]Batch{{Data: data}}, 0)
-		if r.debtUntil(r.meta.allRepaidAt) > maxBurst {
+		if r.tx.debtUntil(r.tx.meta.allRepaidAt) > maxBurst {
 			refused++
 		}
 		if d.IntN(10) == 0 {
 			twin = twin.reload(func() bool { return false })
 		}
-		if New(twin.store, &limits).Apply([]Batch{{Data: data}}, -1); twin.store.Root() != r.store.Root() {
+		if New(twin.tx.store, &limits).Apply([]Batch{{Data: data}}, -1); twin.tx.store.Root() != r.tx.store.Root() {
 			t.Fatal("the twin differs")
 		}
 		r.checkAccounts()

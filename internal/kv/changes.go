@@ -28,13 +28,13 @@ type change struct{ key, before, after []byte }
 
 const changesFooter = 3*8 + len(checksum.Hash{})
 
-// appendChange appends a change to m.changes, and returns slices of the appended bytes.
-func (m *Machine) appendChange(key, before, afterHead, afterValue []byte) change {
-	start := len(m.changes)
-	m.changes = appendBytes(appendBytes(m.changes, key), before)
-	m.changes = appendNumbers(m.changes, int64(len(afterHead)+len(afterValue)))
-	m.changes = append(append(m.changes, afterHead...), afterValue...)
-	return readChange(&reader{rest: m.changes[start:]})
+// appendChange appends a change to the entry's, and returns slices of the appended bytes.
+func (tx *transaction) appendChange(key, before, afterHead, afterValue []byte) change {
+	start := len(tx.changes)
+	tx.changes = appendBytes(appendBytes(tx.changes, key), before)
+	tx.changes = appendNumbers(tx.changes, int64(len(afterHead)+len(afterValue)))
+	tx.changes = append(append(tx.changes, afterHead...), afterValue...)
+	return readChange(&reader{rest: tx.changes[start:]})
 }
 
 // changeOverhead covers a change's encoding beyond its bytes, and its place among the pending.
@@ -46,38 +46,38 @@ func changeSize(key, before, value []byte) int64 {
 }
 
 // roomForChanges returns how much more the current request may change, by changeSize.
-func (m *Machine) roomForChanges() int64 {
-	if m.inDebt {
-		return allowanceBytes - m.request.changeBytes
+func (tx *transaction) roomForChanges() int64 {
+	if tx.inDebt {
+		return allowanceBytes - tx.request.changeBytes
 	}
-	if m.rationing {
-		return rationWork*copiedBytesPerWork - m.request.changeBytes
+	if tx.rationing {
+		return rationWork*copiedBytesPerWork - tx.request.changeBytes
 	}
-	return responseWeight * m.request.room
+	return responseWeight * tx.request.room
 }
 
 // expectChanges makes room for more changes. A request retains every buffer that its changes have
 // outgrown, so a request that may make many changes first adds up their sizes, and calls
 // expectChanges once.
-func (m *Machine) expectChanges(size int64) {
-	if used := int64(len(m.changes)); size > int64(cap(m.changes))-used {
-		more := max(size+size/16, min(used, m.limits.ShareBytes))
-		m.changes = append(make([]byte, 0, used+more+int64(changesFooter)), m.changes...)
+func (tx *transaction) expectChanges(size int64) {
+	if used := int64(len(tx.changes)); size > int64(cap(tx.changes))-used {
+		more := max(size+size/16, min(used, tx.limits.ShareBytes))
+		tx.changes = append(make([]byte, 0, used+more+int64(changesFooter)), tx.changes...)
 	}
 }
 
 func readChange(in *reader) change { return change{in.bytes(), in.bytes(), in.bytes()} }
 
-func (m *Machine) finishChanges(first int64) []byte {
-	for _, n := range [...]int64{m.meta.epoch, first, m.meta.index} {
-		m.changes = binary.BigEndian.AppendUint64(m.changes, uint64(n))
+func (tx *transaction) finishChanges(first int64) []byte {
+	for _, n := range [...]int64{tx.meta.epoch, first, tx.meta.index} {
+		tx.changes = binary.BigEndian.AppendUint64(tx.changes, uint64(n))
 	}
-	checksum := checksum.Of(m.changes)
-	m.changes = append(m.changes, checksum[:]...)
-	if reuse(m.changes) == nil {
-		return m.changes // too large to be used again
+	checksum := checksum.Of(tx.changes)
+	tx.changes = append(tx.changes, checksum[:]...)
+	if reuse(tx.changes) == nil {
+		return tx.changes // too large to be used again
 	}
-	return slices.Clone(m.changes)
+	return slices.Clone(tx.changes)
 }
 
 // maxDecodedBytes is far above what a full entry of ordinary writes changes.

@@ -54,24 +54,23 @@ func (c *claimant) onApplied(encoded []byte) {
 	}
 }
 
-// Claim is for after a Tick. Now and then, while there are leases, debts or forgotten holders, it returns
-// the data of a batch that says how long this replica has timed them.
-func (m *Machine) Claim() (data []byte) {
-	t := m.Timers
+// claim returns nil unless one is due.
+func (w *leaseWatch) claim() (data []byte) {
+	t := w.host.Timers
 	if t.sinceClaim < claimInterval {
 		return nil
 	}
-	if m.meta.leases <= 0 && m.debtUntil(m.meta.allRepaidAt) == 0 && !m.awaitsForgotten() {
+	if w.meta.leases <= 0 && w.debtUntil(w.meta.allRepaidAt) == 0 && !w.graces.awaitsForgotten() {
 		t.counted = 0
 		return nil
 	}
-	claim := appendNumbers(nil, m.meta.epoch)
+	claim := appendNumbers(nil, w.meta.epoch)
 	for _, watch := range t.stopwatches {
 		claim = appendNumbers(claim, watch.last, watch.age.Milliseconds())
 	}
 	copy(t.sent[1:], t.sent[:])
 	t.sinceClaim, t.sent[0] = 0, checksum.OfBytes(claim)
-	return byClock.append(nil, append(appendNumbers(nil, clockTag, m.uptime().Milliseconds(), clockTag), claim...))
+	return byClock.append(nil, append(appendNumbers(nil, clockTag, t.uptime(w.host.Clock).Milliseconds(), clockTag), claim...))
 }
 
 // clockTag begins a claim of format 5, and its replica's clock follows. From format 7 on, it follows the clock too.

@@ -22,7 +22,7 @@ func TestAnOutageDoesNotCountAgainstALease(t *testing.T) {
 	g.run(time.Second)
 	g.outage(time.Minute)
 	for _, r := range g {
-		if left := r.timeLeft(7); left != 3 {
+		if left := r.watch.timeLeft(7); left != 3 {
 			t.Fatalf("%d s are left", left)
 		}
 	}
@@ -85,7 +85,7 @@ func TestAReplicaThatWasCutOffCatchesUpWithALease(t *testing.T) {
 	g.run(4 * time.Second)
 	g[0].Timers = &Timers{claimant: claimant{counted: claimCredit}}
 	g.run(claimInterval)
-	if left := g[0].timeLeft(7); left > 1 {
+	if left := g[0].watch.timeLeft(7); left > 1 {
 		t.Fatalf("%d s are left", left)
 	}
 }

@@ -140,7 +140,7 @@ func TestDeletedKeysLeaveNothingInTheStore(t *testing.T) {
 		r.must(put(long+"0", ""), put(long+"1", ""), put(stem+"b", ""), del(from, stem+"b"))
 	}
 	r.must(put("y", ""))
-	if size, data := r.store.Size(), r.totals().DataBytes; size > 3*data {
+	if size, data := r.tx.store.Size(), r.totals().DataBytes; size > 3*data {
 		t.Fatalf("%d bytes of data take %d", data, size)
 	}
 }
@@ -217,7 +217,7 @@ func TestRevokedLeaseIsGoneBeforeItsLastKey(t *testing.T) {
 	// Neither new timers nor a reset that repairs the state give it its time back.
 	r.must(del("other", ""))
 	r.Timers = new(Timers)
-	r.drop(metadata.all())
+	r.tx.drop(metadata.all())
 	r.Reset(Reset{Epoch: 2, Index: 1 << 20, Horizon: horizon})
 	r.expireAll()
 }

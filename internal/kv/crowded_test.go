@@ -19,7 +19,7 @@ func TestQuotaAndHistoryBeyondTheTreesSlotsOnlyRefuseWrites(t *testing.T) {
 	for range 5000 {
 		r.must(put("k0", value))
 	}
-	if got := r.store.Chunks(); got > chunks+10 {
+	if got := r.tx.store.Chunks(); got > chunks+10 {
 		t.Errorf("the history has taken the store to %d chunks", got)
 	}
 	r.must(del("k1", "k5"), put("k0", value), put("more", value))

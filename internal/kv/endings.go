@@ -29,6 +29,9 @@ type cause struct {
 	name, address []byte
 }
 
+// endingKeeper owns the rows of endings. The reaper deletes their keys.
+type endingKeeper struct{ *transaction }
+
 // endingRows lie beside the meta, whose chunk every entry proves anyway.
 func endingRows() span {
 	from := append(metadata.append(nil), "ending"...)
@@ -37,8 +40,8 @@ func endingRows() span {
 
 func endingKey(lease int64) []byte { return leases.append(endingRows().from, lease) }
 
-func (m *Machine) loadEndings() (all []ending) {
-	m.scan(endingRows(), func(key, row []byte) bool {
+func (k *endingKeeper) load() (all []ending) {
+	k.scan(endingRows(), func(key, row []byte) bool {
 		in := reader{rest: row}
 		e := ending{lease: lastNumber(key), next: moment{in.number(), in.number()}}
 		if in.more() {
@@ -50,19 +53,19 @@ func (m *Machine) loadEndings() (all []ending) {
 	return all
 }
 
-// endings returns them in the order of their leases. It touches the store only if there are any.
-func (m *Machine) endings() []ending {
-	if m.meta.sweeping && m.request.endings == nil {
-		m.request.endings = m.loadEndings()
+// all returns them in the order of their leases. It touches the store only if there are any.
+func (k *endingKeeper) all() []ending {
+	if k.meta.sweeping && k.request.endings == nil {
+		k.request.endings = k.load()
 	}
-	return m.request.endings
+	return k.request.endings
 }
 
-func (m *Machine) endingOf(lease int64) *ending {
-	if !m.meta.sweeping || lease == 0 {
+func (k *endingKeeper) of(lease int64) *ending {
+	if !k.meta.sweeping || lease == 0 {
 		return nil
 	}
-	all := m.endings()
+	all := k.all()
 	if i, found := slices.BinarySearchFunc(all, lease, func(e ending, id int64) int { return cmp.Compare(uint64(e.lease), uint64(id)) }); found {
 		return &all[i]
 	}
@@ -70,54 +73,53 @@ func (m *Machine) endingOf(lease int64) *ending {
 }
 
 // liveAt reports whether a record is live, and its lease had not ended by a revision.
-func (m *Machine) liveAt(r *record, revision int64) bool {
-	if !m.meta.sweeping || !r.live() {
+func (k *endingKeeper) liveAt(r *record, revision int64) bool {
+	if !k.meta.sweeping || !r.live() {
 		return r.live()
 	}
-	e := m.endingOf(r.lease)
+	e := k.of(r.lease)
 	return e == nil || revision < e.next.revision
 }
 
 // awaitSweep fails a request that needs the rows of a lease to be gone, if it has ended.
-func (m *Machine) awaitSweep(lease int64) {
-	if m.endingOf(lease) != nil {
-		m.fail(pb.Error_ERROR_BUSY)
+func (k *endingKeeper) awaitSweep(lease int64) {
+	if k.of(lease) != nil {
+		k.fail(pb.Error_ERROR_BUSY)
 	}
 }
 
-// firstMoment returns that of the current request's first change.
-func (m *Machine) firstMoment() moment {
-	if e := m.request.ending; e != nil {
-		return e.next
-	}
-	return moment{revision: m.meta.index + 1}
-}
-
-// commitSlice is commit's part for a request that has an ending. Watchers get its events from history, where the
-// pages of later slices must follow it at once.
-func (m *Machine) commitSlice(e *ending) {
-	m.savePage()
-	m.unlisted = m.unlisted || e.next.step == 0
-	swept := int64(len(m.changes) - m.request.changesBefore)
-	m.changes, m.sweptBytes, m.spentBytes = m.changes[:m.request.changesBefore], m.sweptBytes+swept, m.spentBytes+swept
+// commitSlice is commit's part for a request that has an ending. Watchers get its events from history.
+func (k *endingKeeper) commitSlice(e *ending) {
+	k.unlisted = k.unlisted || e.next.step == 0
+	swept := int64(len(k.changes) - k.request.changesBefore)
+	k.changes, k.sweptBytes, k.spentBytes = k.changes[:k.request.changesBefore], k.sweptBytes+swept, k.spentBytes+swept
 	if e.finished {
-		m.store.Delete(endingKey(e.lease))
+		k.remove(e.lease)
 	} else {
-		row := appendNumbers(nil, e.next.revision, e.next.step+int64(len(m.request.pending)))
+		row := appendNumbers(nil, e.next.revision, e.next.step+int64(len(k.request.pending)))
 		if c := e.cause; c != nil {
 			row = appendBytes(appendBytes(appendNumbers(row, int64(c.kind)), c.name), c.address)
 		}
-		m.store.Put(endingKey(e.lease), row)
+		k.store.Put(endingKey(e.lease), row)
 	}
-	m.meta.sweeping = m.holdsRows(endingRows())
+	k.meta.sweeping = k.holdsRows(endingRows())
+}
+
+func (k *endingKeeper) remove(lease int64) { k.store.Delete(endingKey(lease)) }
+
+func (k *endingKeeper) clear() {
+	if k.meta.sweeping {
+		k.drop(endingRows())
+	}
+	k.meta.sweeping = false
 }
 
 // unswept returns the first unswept key of an ending in each of some parts of a client's range.
-func (m *Machine) unswept(e ending, first, end []byte, p parts) (keys [][]byte) {
+func (k *endingKeeper) unswept(e ending, first, end []byte, p bounds) (keys [][]byte) {
 	attached := attachments.under(e.lease)
 	for from := first; ; {
 		var key []byte
-		m.scan(span{slices.Concat(attached.from, from), attached.to}, func(stored, _ []byte) bool {
+		k.scan(span{slices.Concat(attached.from, from), attached.to}, func(stored, _ []byte) bool {
 			key = bytes.Clone(bytes.TrimPrefix(stored, attached.from))
 			return false
 		})
@@ -128,7 +130,7 @@ func (m *Machine) unswept(e ending, first, end []byte, p parts) (keys [][]byte) 
 			keys = append(keys, key)
 		}
 		next := p.atOrBelow(key)
-		if next += next % 2; next >= len(p) || bytes.Compare(p[next], key) <= 0 || len(keys) > 0 && m.requestWork() > m.limits.sliceWork() || !m.withinLimit() {
+		if next += next % 2; next >= len(p) || bytes.Compare(p[next], key) <= 0 || len(keys) > 0 && k.requestWork() > k.limits.sliceWork() || !k.withinLimit() {
 			return keys
 		}
 		from = p[next]
@@ -137,32 +139,14 @@ func (m *Machine) unswept(e ending, first, end []byte, p parts) (keys [][]byte) 
 
 // firstUnswept returns the first revision from start on that lacks events in some parts of a range, and their keys as
 // unswept does. If there is none, it returns the revision after the latest.
-func (m *Machine) firstUnswept(start int64, first, end []byte, p parts) (revision int64, keys [][]byte) {
-	revision = m.meta.index + 1
-	for _, e := range m.endings() {
-		if start <= e.next.revision && e.next.revision < revision && !m.failed() {
-			if found := m.unswept(e, first, end, p); len(found) > 0 {
+func (k *endingKeeper) firstUnswept(start int64, first, end []byte, p bounds) (revision int64, keys [][]byte) {
+	revision = k.meta.index + 1
+	for _, e := range k.all() {
+		if start <= e.next.revision && e.next.revision < revision && !k.failed() {
+			if found := k.unswept(e, first, end, p); len(found) > 0 {
 				revision, keys = e.next.revision, found
 			}
 		}
 	}
 	return revision, keys
-}
-
-// finishEndings drops the leases that have ended, and their keys, with no history.
-func (m *Machine) finishEndings() {
-	for _, e := range m.loadEndings() {
-		attached := attachments.under(e.lease)
-		for stored := range m.keysOf(attached, nil) {
-			key := bytes.TrimPrefix(stored, attached.from)
-			if found := m.current(key); found.lease == e.lease {
-				m.replace(key, &found, new(record))
-			}
-		}
-		if l, found := m.lease(e.lease); found {
-			m.dropLease(e.lease, l)
-		}
-		m.store.Delete(endingKey(e.lease))
-	}
-	m.meta.sweeping = false
 }

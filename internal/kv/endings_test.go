@@ -49,7 +49,7 @@ func TestALargeLeaseEndsInOneRevision(t *testing.T) {
 			t.Fatal("a slice gave watchers changes")
 		}
 	}
-	if totals := r.totals(); int64(r.Index()) != end || totals.Keys != 1 || r.meta.sweeping {
+	if totals := r.totals(); int64(r.Index()) != end || totals.Keys != 1 || r.tx.meta.sweeping {
 		t.Fatalf("after revision %d, the index is %d, and %v is left", end, r.Index(), totals)
 	}
 	r.must(put("1/0009999", ""), grant(1, 5), backupOf(new(pb.BackupRequest)))
@@ -61,14 +61,14 @@ func TestTheTrailNamesWhoeverBeganAnEnding(t *testing.T) {
 	byAnn := func(r rig) { r.by("ann", 20, revoke) }
 	byBob := func(r rig) { r.by("bob", 30, revoke) }
 	expire := func(r rig) {
-		l, _ := r.lease(1)
+		l, _ := r.leases.find(1)
 		votes := &pb.ExpiryVotes{Epoch: 1, Votes: []*pb.ExpiryVote{{Id: 1, Renewal: uint64(l.renewal)}}}
 		r.Apply([]Batch{{Data: byTimers.append(nil, encoded(votes))}}, 0)
 	}
 	inFormat6 := func(r rig) {
 		r.begin()
-		r.meta.format7 = false
-		r.saveMeta()
+		r.tx.meta.format7 = false
+		r.tx.saveMeta()
 		byAnn(r)
 		r.claim()
 	}
@@ -84,7 +84,7 @@ func TestTheTrailNamesWhoeverBeganAnEnding(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := withLargeLease(t)
 			r.by("root", 10, enable("1/0009999"))
-			if story.begin(r); !r.meta.sweeping {
+			if story.begin(r); !r.tx.meta.sweeping {
 				t.Fatal("no ending has begun")
 			}
 			r = r.reload(func() bool { return false })
@@ -146,12 +146,12 @@ func TestSlicesOfALeaseLookLikeOneDeletion(t *testing.T) {
 				}
 			}
 			if revoke := (&pb.LeaseRevokeRequest{Id: lease, Again: random.IntN(20) > 0}); random.IntN(4) == 0 {
-				sliced.given.Work, sliced.given.ShareWork = 400, 3200
+				sliced.tx.given.Work, sliced.tx.given.ShareWork = 400, 3200
 				sliced.do(revoke)
 				whole.do(revoke)
-				*sliced.given = Limits{}
+				*sliced.tx.given = Limits{}
 			}
-			if seen = append(seen, sliced.events(&next)...); sliced.meta.sweeping {
+			if seen = append(seen, sliced.events(&next)...); sliced.tx.meta.sweeping {
 				sweeping++
 			}
 		}
@@ -189,9 +189,9 @@ func TestWritesBesideASliceKeepTheirPlaceInHistory(t *testing.T) {
 			}
 			sliced.claim()
 			cut, votes := random.IntN(len(list)+1), Batch{Data: sliced.Tick(0)}
-			sliced.given.ResponseBytes = 150 // which is room for four deletions
+			sliced.tx.given.ResponseBytes = 150 // which is room for four deletions
 			replies := sliced.Apply([]Batch{batchOf(list[:cut]...), votes, batchOf(list[cut:]...)}, 0).Responses
-			*sliced.given = Limits{}
+			*sliced.tx.given = Limits{}
 			for i, reply := range slices.Concat(replies[0], replies[2]) {
 				if code := sliced.open(reply, encoded(list[i])).Error; code != pb.Error_ERROR_BUSY && code != pb.Error_ERROR_TOO_MUCH_WORK {
 					whole.do(list[i])
@@ -202,7 +202,7 @@ func TestWritesBesideASliceKeepTheirPlaceInHistory(t *testing.T) {
 			if got, want := show(sliced.do(past)), show(whole.do(past)); got != want {
 				t.Fatalf("seed %d: %v\n got %s\nwant %s", seed, past, got, want)
 			}
-			if seen = append(seen, sliced.events(&next)...); sliced.meta.sweeping {
+			if seen = append(seen, sliced.events(&next)...); sliced.tx.meta.sweeping {
 				sweeping++
 			}
 		}
@@ -221,7 +221,7 @@ func TestNoEpochBringsBackTheUnsweptKeysOfALease(t *testing.T) {
 		"a roll call": func(r rig) { r.Reset(Reset{Epoch: 2, Horizon: horizon, RollCall: true}) },
 		"a reset":     func(r rig) { r.newEpoch() },
 		"a repair": func(r rig) {
-			r.store.Delete(EpochKey())
+			r.tx.store.Delete(EpochKey())
 			r.Reset(Reset{Epoch: 2, Index: 1 << 20, Horizon: horizon})
 		},
 		"a restore": func(r rig) {
@@ -243,7 +243,7 @@ func TestNoEpochBringsBackTheUnsweptKeysOfALease(t *testing.T) {
 		for range 200 {
 			r.sweepOnce()
 		}
-		if r.totals().Keys != 1 || r.rows(records) != 1 || r.meta.sweeping || r.must(get("other", "")).GetRange().Count != 1 {
+		if r.totals().Keys != 1 || r.rows(records) != 1 || r.tx.meta.sweeping || r.must(get("other", "")).GetRange().Count != 1 {
 			t.Errorf("after %s, %v is left", name, r.totals())
 		}
 	}
@@ -264,7 +264,7 @@ func TestALogOfAnEarlierFormatStillEndsALargeLeaseInSeveralRevisions(t *testing.
 func (r rig) replaysTruly(lost string, op any) {
 	r.t.Helper()
 	salvaged := r.reloadWithout(func(chunk []byte) bool { return bytes.Contains(chunk, text("k"+lost)) })
-	if !salvaged.store.Incomplete() {
+	if !salvaged.tx.store.Incomplete() {
 		r.t.Fatal("nothing is lost")
 	}
 	if got, want := salvaged.Apply([]Batch{batchOf(op)}, -1), r.Apply([]Batch{batchOf(op)}, -1); !got.NeedsReset && got.Index != want.Index {
@@ -275,7 +275,7 @@ func (r rig) replaysTruly(lost string, op any) {
 func TestASalvageDoesNotTakeAnUnsweptKeyForALiveOne(t *testing.T) {
 	r := withLargeLease(t)
 	r.expect(&pb.LeaseRevokeRequest{Id: 1}, "LEASE_ENDING")
-	*r.given = Limits{}
+	*r.tx.given = Limits{}
 	r.replaysTruly("1/0009000", put("1/0009000", ""))
 	r.replaysTruly("1/0009000", &pb.TxnRequest{Compare: []*pb.Compare{{Key: text("1/0009000")}}, Success: ops(put("other", ""))})
 }

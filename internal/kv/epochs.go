@@ -73,44 +73,43 @@ func (gaps Gaps) Resume(start int64, seenIn, current uint64) (again int64, ok bo
 // first is the epoch of the first, and end is where the last ends.
 type rollCalls struct{ first, end int64 }
 
+// epochKeeper owns the records of epochs.
+type epochKeeper struct {
+	*transaction
+	graces *graceKeeper
+}
+
 // gapsAbove returns the gaps, or nil if they all end at or below a revision.
-func (m *Machine) gapsAbove(revision int64) Gaps {
-	if revision >= m.meta.rollCalls.end {
+func (k *epochKeeper) gapsAbove(revision int64) Gaps {
+	if revision >= k.meta.rollCalls.end {
 		return nil
 	}
 	var records []*pb.Epoch
-	m.eachEpoch(m.meta.rollCalls.first, func(_ []byte, record *pb.Epoch) bool {
+	k.each(k.meta.rollCalls.first, func(_ []byte, record *pb.Epoch) bool {
 		records = append(records, record)
-		return m.spend(itemWork)
+		return k.spend(itemWork)
 	})
 	return GapsOf(records)
 }
 
-// failAsCompacted refuses a read, and says from which revision on it can begin, if that is above the compacted one.
-func (m *Machine) failAsCompacted(readable int64) {
-	if m.fail(pb.Error_ERROR_COMPACTED); m.request.failure == pb.Error_ERROR_COMPACTED {
-		m.response.CompactRevision = readable
-	}
-}
-
-// saveEpoch adds a record, and drops the oldest beyond the bounds.
+// save adds a record, and drops the oldest beyond the bounds.
 //
 // Invariant: every gap above the compacted revision has its record.
 // Restored: a reset that finds any row missing discards all history.
-func (m *Machine) saveEpoch(record *pb.Epoch) {
+func (k *epochKeeper) save(record *pb.Epoch) {
 	// Any later epoch was beyond the horizon.
-	m.drop(span{epochs.append(nil, m.meta.epoch), epochs.all().to})
+	k.drop(span{epochs.append(nil, k.meta.epoch), epochs.all().to})
 	row, _ := record.MarshalVT()
-	m.store.Put(m.key(epochs, nil, m.meta.epoch), row)
+	k.store.Put(k.key(epochs, nil, k.meta.epoch), row)
 	if !record.RollCall {
-		m.meta.rollCalls = rollCalls{}
-	} else if m.meta.rollCalls.end = m.meta.index; m.meta.rollCalls.first == 0 {
-		m.meta.rollCalls.first = m.meta.epoch
+		k.meta.rollCalls = rollCalls{}
+	} else if k.meta.rollCalls.end = k.meta.index; k.meta.rollCalls.first == 0 {
+		k.meta.rollCalls.first = k.meta.epoch
 	}
 
 	var keys [][]byte
 	var records []*pb.Epoch
-	m.eachEpoch(0, func(key []byte, record *pb.Epoch) bool {
+	k.each(0, func(key []byte, record *pb.Epoch) bool {
 		keys, records = append(keys, key), append(records, record)
 		return true
 	})
@@ -120,18 +119,18 @@ func (m *Machine) saveEpoch(record *pb.Epoch) {
 			resets++
 		}
 		if resets > keptResets || len(records)-i > keptEpochs {
-			m.drop(span{epochs.all().from, keys[i+1]})
+			k.drop(span{epochs.all().from, keys[i+1]})
 			if r.RollCall {
-				m.meta.compacted = max(m.meta.compacted, int64(r.Index))
+				k.meta.compacted = max(k.meta.compacted, int64(r.Index))
 			}
 			return
 		}
 	}
 }
 
-// eachEpoch visits the records from an epoch on. One that cannot be decoded is empty.
-func (m *Machine) eachEpoch(from int64, visit func(key []byte, record *pb.Epoch) bool) {
-	m.scan(span{epochs.append(nil, from), epochs.all().to}, func(key, row []byte) bool {
+// each visits the records from an epoch on. One that cannot be decoded is empty.
+func (k *epochKeeper) each(from int64, visit func(key []byte, record *pb.Epoch) bool) {
+	k.scan(span{epochs.append(nil, from), epochs.all().to}, func(key, row []byte) bool {
 		record := new(pb.Epoch)
 		if record.UnmarshalVT(row) != nil {
 			record.Reset()
@@ -140,17 +139,17 @@ func (m *Machine) eachEpoch(from int64, visit func(key []byte, record *pb.Epoch)
 	})
 }
 
-func (m *Machine) listEpochs(r *pb.EpochsRequest) *pb.EpochsResponse {
-	response, after := &pb.EpochsResponse{IntactMillis: m.intactMillis()}, r.After
+func (k *epochKeeper) list(r *pb.EpochsRequest) *pb.EpochsResponse {
+	response, after := &pb.EpochsResponse{IntactMillis: k.graces.intactMillis()}, r.After
 	if len(r.Lock) > 0 {
-		response.ForgottenTtl = m.forgottenTTL(r.Lock)
+		response.ForgottenTtl = k.graces.forgottenTTL(r.Lock)
 	}
-	if after < uint64(m.meta.epoch) {
-		m.eachEpoch(int64(after+1), func(_ []byte, record *pb.Epoch) bool {
+	if after < uint64(k.meta.epoch) {
+		k.each(int64(after+1), func(_ []byte, record *pb.Epoch) bool {
 			if record.Epoch > after {
 				response.Epochs = append(response.Epochs, record)
 			}
-			return m.reserve(record.SizeVT())
+			return k.reserve(record.SizeVT())
 		})
 	}
 	return response

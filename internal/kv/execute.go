@@ -1,108 +1,134 @@
 package kv
 
-import (
-	"slices"
+import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 
-	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
-)
-
-// request is the state of the current request. A request writes directly to the store, and is
-// rolled back if it then fails.
-type request struct {
-	failure pb.Error // the first; once set, results are thrown away
-	room    int64    // left in the response
-	copies  []byte   // backs the keys and values in the response
-	// inSession says that a session will keep the response.
-	inSession bool
-	// production is nil unless the request names a producer.
-	production *production
-	// deletion is how an audit trail names the request's deletions.
-	deletion pb.AuditKind
-	// endings is nil until the request needs them. ending is nil unless its deletions are a slice of one.
-	endings []ending
-	ending  *ending
-
-	// In a replay, unsureChanges counts the deletions of keys that may not have been there, and
-	// padding is how much longer the response may have been: see salvage.go.
-	unsureChanges int
-	padding       int64
-	// supposedToFail is set if its failure is the answer of a trial: see trials.go.
-	supposedToFail bool
-
-	// See ration.go.
-	workBefore, maxWork int64
-
-	// The values that a rollback restores.
-	changesBefore   int
-	dataBytesBefore int64
-
-	pending     []change
-	changeBytes int64 // the sum of their changeSize
+// applyRequest appends the wrapped response to a buffer.
+func (m *Machine) applyRequest(buffer, wrapped []byte, author author, seat int) []byte {
+	tx := m.tx
+	if tx.abandoned() {
+		return m.appendError(buffer, pb.Error_ERROR_BUSY, wrapped)
+	}
+	m.budget.chargeTo(author.payer())
+	wrapped = m.audit.takeLabel(wrapped)
+	// Nobody waits for the responses to these two, unless a client's author has been corrupted into
+	// one of them. That client must not be told of a success.
+	switch author {
+	case byOperator:
+		m.group.countProposal(wrapped, seat)
+		m.audit.countVote(seat)
+		return m.appendError(buffer, pb.Error_ERROR_CHECKSUM, wrapped)
+	case byClock:
+		m.cohorts.countClaims(wrapped, seat)
+		return m.appendError(buffer, pb.Error_ERROR_CHECKSUM, wrapped)
+	}
+	tx.writable, wrapped = author.splitWritable(wrapped)
+	tx.store.Charge(int64(len(tx.writable) / decodedBytesPerWork))
+	r, err := m.opener.open(wrapped)
+	if err == nil && author == byTimers && r.GetExpiryVotes() != nil {
+		tx.client, tx.inDebt = 0, false
+		m.reaper.countVotes(r.GetExpiryVotes(), seat)
+		return m.appendResponse(buffer, new(pb.Response), wrapped)
+	}
+	if err == nil {
+		err = m.admit(r, wrapped, author, false)
+	}
+	switch {
+	case err != nil:
+		return m.appendError(buffer, err, wrapped)
+	case needsSession(r):
+		return m.applyOnce(buffer, r, wrapped)
+	}
+	return m.appendResponse(buffer, m.execute(r), wrapped)
 }
 
-func (m *Machine) startRequest() {
-	m.request = request{
-		deletion:        pb.AuditKind_AUDIT_KIND_DELETE,
-		workBefore:      m.work(),
-		maxWork:         m.limits.maxWorkFor(m.client),
-		room:            m.limits.ResponseBytes,
-		copies:          reuse(m.request.copies),
-		changesBefore:   len(m.changes),
-		dataBytesBefore: m.meta.dataBytes,
-		pending:         m.request.pending[:0],
+// applyOnce is applyRequest for a write in a session.
+func (m *Machine) applyOnce(buffer []byte, r *pb.Request, wrapped []byte) []byte {
+	switch first, err := m.sessions.recall(r.Session, wrapped); {
+	case err != nil:
+		return m.appendError(buffer, err, wrapped)
+	case first != nil:
+		return append(buffer, first...)
 	}
+	start := len(buffer)
+	response := m.execute(r)
+	refused := response.Error == pb.Error_ERROR_BUSY || m.tx.lacksLabel()
+	if buffer = m.appendResponse(buffer, response, wrapped); !refused {
+		m.sessions.keepResponse(r.Session.Sequence, buffer[start:])
+	}
+	return buffer
+}
+
+// admit makes a request's author the current client, and checks the client's budget and the
+// request's validity.
+func (m *Machine) admit(r *pb.Request, wrapped []byte, author author, read bool) error {
+	tx := m.tx
+	if tx.client, tx.named = Owner(author).limited(), Owner(author); !tx.named.sane() {
+		return pb.Error_ERROR_CHECKSUM
+	}
+	work, exempt := validationWork(r, len(wrapped)), isPlainRenewal(r, len(wrapped))
+	allowed := exempt || read && isFence(r) && m.budget.allowsFence(work)
+	if !exempt && tx.hasSpent(tx.limits.ceiling()) || !m.budget.withinBudget(allowed, work, read) {
+		return pb.Error_ERROR_BUSY
+	}
+	tx.rationing = tx.inDebt || tx.shareIsSpent()
+	tx.store.Charge(work)
+	return validate(r, len(wrapped)-pb.ChecksumSize)
 }
 
 // execute runs a valid request. The response lasts until the next one starts.
 func (m *Machine) execute(r *pb.Request) *pb.Response {
-	m.startRequest()
-	m.request.inSession, m.response = needsSession(r), pb.Response{}
-	response := &m.response
-	if !m.ration(r) || m.closedTo(r) {
-		response.Error = m.request.failure
+	tx := m.tx
+	tx.startRequest()
+	tx.request.inSession, tx.response = needsSession(r), pb.Response{}
+	response := &tx.response
+	if !tx.ration(r) || m.restore.closedTo(r) {
+		response.Error = tx.request.failure
 		return response
 	}
-	if r.Producer != nil && !m.beginProduction(r, response) {
-		return response
+	var produced *production
+	if r.Producer != nil {
+		if produced = m.producers.start(r, response); produced == nil {
+			return response
+		}
 	}
 	switch op := r.Op.(type) {
 	case *pb.Request_Range:
-		response.Result = m.spares.asGet.of(pb.Response_Range{Range: m.rangeKeys(op.Range)})
+		response.Result = tx.spares.asGet.of(pb.Response_Range{Range: m.operations.rangeKeys(op.Range)})
 	case *pb.Request_Put:
-		response.Result = m.spares.asPut.of(pb.Response_Put{Put: m.put(op.Put)})
+		response.Result = tx.spares.asPut.of(pb.Response_Put{Put: m.operations.put(op.Put)})
 	case *pb.Request_DeleteRange:
-		response.Result = &pb.Response_DeleteRange{DeleteRange: m.deleteRange(op.DeleteRange)}
+		response.Result = &pb.Response_DeleteRange{DeleteRange: m.operations.deleteRange(op.DeleteRange)}
 	case *pb.Request_Add:
-		response.Result = m.spares.asAdd.of(pb.Response_Add{Add: m.add(op.Add)})
+		response.Result = tx.spares.asAdd.of(pb.Response_Add{Add: m.operations.add(op.Add)})
 	case *pb.Request_Txn:
-		response.Result = m.spares.asTxn.of(pb.Response_Txn{Txn: m.txn(op.Txn)})
+		response.Result = tx.spares.asTxn.of(pb.Response_Txn{Txn: m.operations.conditional(op.Txn)})
 	case *pb.Request_LeaseRenew:
-		response.Result = m.spares.asRenew.of(pb.Response_LeaseRenew{LeaseRenew: m.renew(op.LeaseRenew.Id)})
+		response.Result = tx.spares.asRenew.of(pb.Response_LeaseRenew{LeaseRenew: m.leases.renew(op.LeaseRenew.Id)})
 	case *pb.Request_LeaseGrant:
-		response.Result = &pb.Response_LeaseGrant{LeaseGrant: m.grant(op.LeaseGrant)}
+		response.Result = &pb.Response_LeaseGrant{LeaseGrant: m.leases.grant(op.LeaseGrant)}
 	case *pb.Request_LeaseRevoke:
-		m.request.deletion = pb.AuditKind_AUDIT_KIND_REVOKE
-		if op.LeaseRevoke.Again && !m.isEnding(op.LeaseRevoke.Id) || m.revoke(op.LeaseRevoke.Id) {
+		tx.request.deletion = pb.AuditKind_AUDIT_KIND_REVOKE
+		if op.LeaseRevoke.Again && !m.leases.isEnding(op.LeaseRevoke.Id) || m.reaper.revoke(op.LeaseRevoke.Id) {
 			response.Result = &pb.Response_LeaseRevoke{LeaseRevoke: new(pb.LeaseRevokeResponse)}
 		} else {
 			response.Error = pb.Error_ERROR_LEASE_ENDING
 		}
 	case *pb.Request_LeaseTimeToLive:
-		response.Result = &pb.Response_LeaseTimeToLive{LeaseTimeToLive: m.timeToLive(op.LeaseTimeToLive)}
+		response.Result = &pb.Response_LeaseTimeToLive{LeaseTimeToLive: m.leases.timeToLive(op.LeaseTimeToLive)}
 	case *pb.Request_LeaseList:
-		response.Result = &pb.Response_LeaseList{LeaseList: m.listLeases(op.LeaseList)}
+		response.Result = &pb.Response_LeaseList{LeaseList: m.leases.list(op.LeaseList)}
 	case *pb.Request_History:
-		response.Result = &pb.Response_History{History: m.history(op.History)}
+		response.Result = &pb.Response_History{History: m.events.read(op.History)}
 	case *pb.Request_Compact:
-		response.Result = &pb.Response_Compact{Compact: m.compact(op.Compact.Revision)}
+		response.Result = &pb.Response_Compact{Compact: m.history.compact(op.Compact.Revision)}
 	case *pb.Request_SessionOpen:
-		response.Result = &pb.Response_SessionOpen{SessionOpen: m.openSession()}
+		response.Result = &pb.Response_SessionOpen{SessionOpen: m.sessions.open()}
 	case *pb.Request_SessionClose:
-		response.Result = &pb.Response_SessionClose{SessionClose: m.closeSession(op.SessionClose)}
+		response.Result = &pb.Response_SessionClose{SessionClose: m.sessions.close(op.SessionClose)}
 	case *pb.Request_ProducerList:
-		response.Result = &pb.Response_ProducerList{ProducerList: m.listProducers(op.ProducerList.Name)}
+		response.Result = &pb.Response_ProducerList{ProducerList: m.producers.list(op.ProducerList.Name)}
 	case *pb.Request_ProducerRetire:
-		response.Result = &pb.Response_ProducerRetire{ProducerRetire: m.retireProducer(op.ProducerRetire.Name)}
+		response.Result = &pb.Response_ProducerRetire{ProducerRetire: m.producers.retire(op.ProducerRetire.Name)}
 	case *pb.Request_Audit:
 		response.Result = &pb.Response_Audit{Audit: m.audit.read(op.Audit)}
 	case *pb.Request_AuditSet:
@@ -112,125 +138,82 @@ func (m *Machine) execute(r *pb.Request) *pb.Response {
 	case *pb.Request_Status:
 		response.Result = &pb.Response_Status{Status: m.status()}
 	case *pb.Request_Hash:
-		response.Result = &pb.Response_Hash{Hash: m.hash(op.Hash.Revision)}
+		response.Result = &pb.Response_Hash{Hash: m.history.hash(op.Hash.Revision)}
 	case *pb.Request_Epochs:
-		response.Result = &pb.Response_Epochs{Epochs: m.listEpochs(op.Epochs)}
+		response.Result = &pb.Response_Epochs{Epochs: m.epochs.list(op.Epochs)}
 	case *pb.Request_Backup:
-		response.Result = &pb.Response_Backup{Backup: m.backUp(op.Backup)}
+		response.Result = &pb.Response_Backup{Backup: m.backup.page(op.Backup)}
 	case *pb.Request_Restore:
-		response.Result = &pb.Response_Restore{Restore: m.restore(op.Restore)}
+		response.Result = &pb.Response_Restore{Restore: m.restore.step(op.Restore)}
 	case *pb.Request_NextManifest:
-		response.Result = &pb.Response_NextManifest{NextManifest: m.swapProposal(op.NextManifest)}
+		response.Result = &pb.Response_NextManifest{NextManifest: m.group.swapProposal(op.NextManifest)}
 	case *pb.Request_Revocations:
-		response.Result = &pb.Response_Revocations{Revocations: m.swapRevocations(op.Revocations)}
+		response.Result = &pb.Response_Revocations{Revocations: m.group.swapRevocations(op.Revocations)}
 	}
-	return m.conclude(r, response)
+	return m.conclude(r, response, produced)
 }
 
 // conclude commits a request that has run, or rolls it back.
-func (m *Machine) conclude(r *pb.Request, response *pb.Response) *pb.Response {
-	if m.meta.dataBytes > m.request.dataBytesBefore && !m.Restoring() { // a full group has room for a restore's lease
-		m.requireRoom(0, 0)
+func (m *Machine) conclude(r *pb.Request, response *pb.Response, produced *production) *pb.Response {
+	tx := m.tx
+	if tx.meta.dataBytes > tx.request.dataBytesBefore && !m.Restoring() { // a full group has room for a restore's lease
+		m.accounts.requireRoom(0, 0)
 	}
-	m.requireMemorable(r, response)
-	produced := m.request.production
+	m.sessions.requireMemorable(r, response)
 	if fencedOut(r, response) {
 		produced = nil
 	}
 	if produced != nil {
-		m.prepareProduction(produced, response)
+		m.producers.prepare(produced, response)
 	}
-	mayHaveChangedNothing := m.request.unsureChanges > 0 && m.request.unsureChanges == len(m.request.pending)
-	if mayHaveChangedNothing {
-		changed, ok := m.suppose()
-		if mayHaveChangedNothing = !ok; ok && !changed {
-			m.rollBack()
-		}
+	if tx.salvage != nil {
+		tx.salvage.judge(produced != nil)
 	}
-	surelyFailed := m.request.supposedToFail || m.request.failure == pb.Error_ERROR_LEASE_NOT_FOUND || m.lacksLabel() && m.request.unsureChanges == 0
-	if m.failed() && !surelyFailed || mayHaveChangedNothing {
-		m.requireExact()
-	}
-	if m.guessed() {
-		m.fail(pb.Error_ERROR_BUSY)
-	}
-	if !m.failed() {
-		m.commit()
+	if !tx.failed() {
+		m.keys.commit()
 		if produced != nil {
-			m.commitProduction(produced)
+			m.producers.commit(produced)
 		}
 		return response
 	}
-	m.rollBack()
-	response.Result, response.Error = nil, m.request.failure
+	m.keys.rollBack()
+	response.Result, response.Error = nil, tx.request.failure
 	if response.Error == pb.Error_ERROR_COMPACTED {
-		response.CompactRevision = max(response.CompactRevision, m.meta.compacted)
+		response.CompactRevision = max(response.CompactRevision, tx.meta.compacted)
 	}
 	return response
 }
 
-func (m *Machine) fail(code pb.Error) {
-	if code == pb.Error_ERROR_TOO_MUCH_WORK && m.rationing {
-		code = pb.Error_ERROR_BUSY
-	}
-	if !m.failed() {
-		m.request.failure = code
+func (m *Machine) status() *pb.StatusResponse {
+	tx := m.tx
+	return &pb.StatusResponse{
+		Keys:            tx.meta.keys,
+		Leases:          m.leases.ofClients(),
+		Sessions:        tx.meta.sessions,
+		DataBytes:       tx.meta.charged(),
+		ProducerBytes:   tx.meta.producerBytes,
+		HistoryBytes:    tx.meta.historyBytes,
+		QuotaBytes:      tx.settings().QuotaBytes,
+		CompactRevision: max(tx.meta.compacted, 0),
 	}
 }
 
-func (m *Machine) failed() bool { return m.request.failure != pb.Error_ERROR_NONE }
-
-// keep makes bytes of the store last as long as the request. Only a write needs a copy for that.
-func (m *Machine) keep(data []byte) []byte {
-	m.store.Charge(int64(len(data) / copiedBytesPerWork))
-	if m.reading {
-		return data
-	}
-	copies := m.request.copies
-	if len(data) > cap(copies)-len(copies) {
-		// Earlier copies stay where they are, so there is nothing to move.
-		copies = make([]byte, 0, max(len(data), 64<<10))
-	}
-	m.request.copies = append(copies, data...)
-	return slices.Clip(m.request.copies[len(copies):])
+// appendResponse appends the wrapped response to a buffer, and then clears the response.
+func (m *Machine) appendResponse(buffer []byte, response *pb.Response, wrappedRequest []byte) []byte {
+	tx := m.tx
+	m.header.Epoch, m.header.Index = uint64(tx.meta.epoch), uint64(tx.meta.index)
+	response.Header = &m.header
+	start := len(buffer)
+	buffer = pb.AppendWrappedResponse(buffer, response, wrappedRequest)
+	tx.chargeResponse(len(buffer) - start)
+	*response, tx.spares = pb.Response{}, spares{}
+	return buffer
 }
 
-// revision returns the revision that the request sees, which is the request's own new revision once
-// it has written.
-func (m *Machine) revision() int64 {
-	if len(m.request.pending) > 0 {
-		return m.meta.index + 1
+func (m *Machine) appendError(buffer []byte, err error, wrappedRequest []byte) []byte {
+	code, ok := err.(pb.Error)
+	if !ok {
+		code = pb.Error_ERROR_MALFORMED
 	}
-	return m.meta.index
-}
-
-// commit makes a revision of the request's changes, if it has any. A later slice of an ending only adds to one.
-func (m *Machine) commit() {
-	if len(m.request.pending) > 0 {
-		first := m.firstMoment()
-		if m.remember(m.request.pending, first); first.step == 0 {
-			m.addRevision(m.changes[m.request.changesBefore:])
-		}
-		m.audit.record(m.request.pending)
-	}
-	if e := m.request.ending; e != nil {
-		m.commitSlice(e)
-	}
-	m.forgetPending()
-}
-
-func (m *Machine) rollBack() {
-	for _, c := range slices.Backward(m.request.pending) {
-		before, after := decodeRecord(c.before), decodeRecord(c.after)
-		m.replace(c.key, &after, &before)
-	}
-	m.changes = m.changes[:m.request.changesBefore]
-	m.forgetPending()
-}
-
-// forgetPending lets go of the buffers that a large request outgrew.
-func (m *Machine) forgetPending() {
-	if m.request.pending = m.request.pending[:0]; cap(m.request.pending) > maxTxnOps {
-		m.request.pending = nil
-	}
+	return m.appendResponse(buffer, &pb.Response{Error: code}, wrappedRequest)
 }

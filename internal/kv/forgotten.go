@@ -2,8 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"cmp"
-	"math"
 	"strconv"
 )
 
@@ -15,6 +13,12 @@ import (
 
 // longestGrace is in seconds. No operator can cut a grace short, so a TTL of years must not count in full.
 const longestGrace = 3600
+
+// graceKeeper owns what says how long a lock must wait after a loss: those TTLs, and the time since.
+type graceKeeper struct {
+	*transaction
+	cohorts *cohortKeeper
+}
 
 // queueOf returns NAME if an attachment's key is NAME/LEASE, with or without the nonce that package queue adds.
 func queueOf(attachment []byte) (name []byte, lease int64, ok bool) {
@@ -33,52 +37,15 @@ func isPlace(attachment, _ []byte) bool {
 	return ok
 }
 
-// deposeForgotten marks the staged leases that hold a lock whose key is not staged. A stock client learns
-// that it has lost a lock only when a renewal fails. Such a lease keeps its whole TTL, for the sake of its other locks.
-func (m *Machine) deposeForgotten() {
-	first := map[string]int64{} // the lowest create revision in each queue
-	for stored := range m.keysOf(attachments.all(), isPlace) {
-		name, _, _ := queueOf(stored)
-		created := m.current(stored[1+8:]).created
-		first[string(name)] = min(cmp.Or(first[string(name)], math.MaxInt64), cmp.Or(created, math.MaxInt64))
-	}
-	for stored := range m.keysOf(attachments.all(), isPlace) {
-		name, id, _ := queueOf(stored)
-		if _, kept := m.store.Get(m.key(stagedAttachments, stored[1:])); kept {
-			continue
-		}
-		// A service may register under such a key too, but that has no note.
-		if note, _ := m.store.Get(stored); len(note) > 0 && m.current(stored[1+8:]).created == first[string(name)] {
-			m.deposeStaged(id)
-		}
-	}
-	// The holder that an earlier restore has deposed may not know yet.
-	for stored := range m.keysOf(leases.all(), func(_, row []byte) bool { l, _ := decodeLease(row); return l.deposed }) {
-		m.deposeStaged(lastNumber(stored))
+// note takes the TTL of a place that a lock's queue loses.
+func (k *graceKeeper) note(name []byte, ttl int64) {
+	if ttl > k.forgottenTTL(name) {
+		k.store.Put(k.key(forgotten, name), appendNumbers(nil, ttl))
 	}
 }
 
-func (m *Machine) deposeStaged(id int64) {
-	if row, found := m.store.Get(m.key(stagedLeases, nil, id)); found {
-		in := reader{rest: row}
-		m.store.Put(m.key(stagedLeases, nil, id), appendNumbers(nil, in.number(), in.number(), 1))
-	}
-}
-
-// noteForgotten is for just before the staged state is installed.
-func (m *Machine) noteForgotten() {
-	for stored := range m.keysOf(attachments.all(), isPlace) {
-		if _, kept := m.store.Get(m.key(stagedAttachments, stored[1:])); !kept {
-			name, id, _ := queueOf(stored)
-			if l, _ := m.lease(id); l.ttl > m.forgottenTTL(name) {
-				m.store.Put(m.key(forgotten, name), appendNumbers(nil, l.ttl))
-			}
-		}
-	}
-}
-
-func (m *Machine) forgottenTTL(name []byte) int64 {
-	row, _ := m.store.Get(m.key(forgotten, name))
+func (k *graceKeeper) forgottenTTL(name []byte) int64 {
+	row, _ := k.store.Get(k.key(forgotten, name))
 	return graceIn(row)
 }
 
@@ -88,22 +55,40 @@ func graceIn(row []byte) int64 {
 }
 
 // dropWaitedOut spares the locks a second wait for the same holders, after a further loss.
-func (m *Machine) dropWaitedOut(intactMillis int64) {
-	for key := range m.keysOf(forgotten.all(), func(_, row []byte) bool { return graceIn(row)*1000 <= intactMillis }) {
-		m.store.Delete(key)
+func (k *graceKeeper) dropWaitedOut(intactMillis int64) {
+	for key := range k.keysOf(forgotten.all(), func(_, row []byte) bool { return graceIn(row)*1000 <= intactMillis }) {
+		k.store.Delete(key)
 	}
 }
 
 // awaitsForgotten reports whether a row may not have been waited out. Each tick asks, so it reads only a few.
-func (m *Machine) awaitsForgotten() bool {
+func (k *graceKeeper) awaitsForgotten() bool {
 	const few = 16
 	rows := 0
 	var longest int64
-	m.scan(forgotten.all(), func(_, row []byte) bool {
+	k.scan(forgotten.all(), func(_, row []byte) bool {
 		if rows, longest = rows+1, max(longest, graceIn(row)); rows > few {
 			longest = longestGrace
 		}
 		return rows <= few
 	})
-	return rows > 0 && m.intactMillis() < longest*1000
+	return rows > 0 && k.intactMillis() < longest*1000
+}
+
+// intactKey is that of a row with the time that was known, when this epoch opened, to have passed since the last loss.
+func (k *graceKeeper) intactKey() []byte { return k.key(metadata, []byte("intact")) }
+
+// intactMillis adds the age of the first cohort, which a reset makes last for the whole epoch.
+func (k *graceKeeper) intactMillis() int64 {
+	row, _ := k.store.Get(k.intactKey())
+	in := reader{rest: row}
+	before := saneAge(in.number())
+	if list := k.cohorts.list(); len(list) > 0 {
+		return saneAge(before + list[0].age)
+	}
+	return before
+}
+
+func (k *graceKeeper) saveIntact(millis int64) {
+	k.store.Put(k.intactKey(), appendNumbers(nil, millis))
 }

@@ -129,8 +129,8 @@ func batchOf(list ...any) Batch {
 func (r rig) open(wrapped, request []byte) *pb.Response {
 	r.t.Helper()
 	response, err := pb.UnwrapResponse(wrapped, request)
-	if err != nil || r.store.Err() != nil {
-		r.t.Fatal(err, r.store.Err())
+	if err != nil || r.tx.store.Err() != nil {
+		r.t.Fatal(err, r.tx.store.Err())
 	}
 	return response
 }
@@ -164,7 +164,7 @@ func (r rig) expect(op any, want string) {
 func (r rig) totals() *pb.StatusResponse { return r.must(&pb.StatusRequest{}).GetStatus() }
 
 func (m *Machine) collect(t table, wanted func(key, value []byte) bool) [][]byte {
-	return slices.Collect(m.keysOf(t.all(), wanted))
+	return slices.Collect(m.tx.keysOf(t.all(), wanted))
 }
 
 func (r rig) rows(t table) int { return len(r.collect(t, func(_, _ []byte) bool { return true })) }

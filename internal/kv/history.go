@@ -31,43 +31,56 @@ type page struct {
 // pageSize leaves room for a last item in a chunk of the default size.
 const pageSize = 3500
 
+// historyKeeper owns the pages, and says which revisions can be read. See also past.go and overtaken.go.
+type historyKeeper struct {
+	*transaction
+	epochs *epochKeeper
+	// page is not yet in the store.
+	page      page
+	overtaken overtaken
+}
+
+func (k *historyKeeper) begin() { k.page = page{items: reuse(k.page.items)} }
+
+func (k *historyKeeper) clear() { k.drop(pages.all()) }
+
+func (k *historyKeeper) size() int64 { return k.meta.historyBytes + int64(len(k.page.items)) }
+
 // remember adds changes to the history.
-func (m *Machine) remember(changes []change, first moment) {
+func (k *historyKeeper) remember(changes []change, first moment) {
 	if first.step > 0 {
-		m.savePage() // which has later revisions
+		k.savePage() // which has later revisions
 	}
 	for step, c := range changes {
 		size := int64(len(c.after))
 		if after := decodeRecord(c.after); !after.live() {
 			size = 0
 		}
-		m.page.last = moment{first.revision, first.step + int64(step)}
-		m.page.items = appendNumbers(m.page.items, m.page.last.revision, m.page.last.step, m.meta.chain, size)
-		m.page.items = appendBytes(appendBytes(m.page.items, c.key), c.before)
-		if len(m.page.items) >= pageSize {
-			m.savePage()
+		k.page.last = moment{first.revision, first.step + int64(step)}
+		k.page.items = appendNumbers(k.page.items, k.page.last.revision, k.page.last.step, k.meta.chain, size)
+		k.page.items = appendBytes(appendBytes(k.page.items, c.key), c.before)
+		if len(k.page.items) >= pageSize {
+			k.savePage()
 		}
 	}
 }
 
-func (m *Machine) addRevision(changes []byte) {
-	m.meta.chain = int64(uint32(xxh3.Hash(changes) + uint64(m.meta.chain)*0x9e3779b1))
+func (k *historyKeeper) addRevision(changes []byte) {
+	k.meta.chain = int64(uint32(xxh3.Hash(changes) + uint64(k.meta.chain)*0x9e3779b1))
 	// The index saturates. An index beyond the horizon must stay there so that it causes a
 	// reset; if it wrapped to zero, it would look valid.
-	if uint64(m.meta.index) != math.MaxUint64 {
-		m.meta.index++
+	if uint64(k.meta.index) != math.MaxUint64 {
+		k.meta.index++
 	}
 }
 
-func (m *Machine) savePage() {
-	if len(m.page.items) == 0 {
+func (k *historyKeeper) savePage() {
+	if len(k.page.items) == 0 {
 		return
 	}
-	guesses := m.store.Guesses()
-	m.store.Put(m.key(pages, nil, m.page.last.revision, m.page.last.step), m.page.items)
-	m.excuse(guesses, 1)
-	m.meta.historyBytes += pageCost(m.page.items)
-	m.page.items = m.page.items[:0]
+	k.aside(1, func() { k.store.Put(k.key(pages, nil, k.page.last.revision, k.page.last.step), k.page.items) })
+	k.meta.historyBytes += pageCost(k.page.items)
+	k.page.items = k.page.items[:0]
 }
 
 func pageCost(items []byte) int64 { return int64(keyOverhead + len(items)) }
@@ -85,91 +98,100 @@ func eachItem(items []byte, visit func(historyItem) bool) bool {
 }
 
 // eachItemFrom visits the saved items from start onwards.
-func (m *Machine) eachItemFrom(start moment, visit func(historyItem) bool) {
+func (k *historyKeeper) eachItemFrom(start moment, visit func(historyItem) bool) {
 	from := pages.append(nil, start.revision, start.step)
-	m.scan(span{from, pages.all().to}, func(_, items []byte) bool {
+	k.scan(span{from, pages.all().to}, func(_, items []byte) bool {
 		return eachItem(items, func(n historyItem) bool {
-			m.store.Charge(1)
+			k.store.Charge(1)
 			return n.at.before(start) || visit(n)
 		})
 	})
 }
 
-func (m *Machine) compact(revision int64) *pb.CompactResponse {
-	if revision <= m.meta.compacted {
-		m.fail(pb.Error_ERROR_COMPACTED)
-	} else if m.requireRetained(revision) { // it may be in a gap, as for a client that keeps the last so many
-		m.meta.compacted = revision
+// requireRevision fails the request unless a revision can be read.
+func (k *historyKeeper) requireRevision(revision int64) bool {
+	if k.requireRetained(revision) {
+		if readable := k.epochs.gapsAbove(revision).readable(revision); readable != revision {
+			k.failAsCompacted(readable)
+		}
+	}
+	return !k.failed()
+}
+
+// requireRetained fails the request unless a revision lies between the compacted one and the latest.
+func (k *historyKeeper) requireRetained(revision int64) bool {
+	if k.requireExact(); revision > k.revision() {
+		k.fail(pb.Error_ERROR_FUTURE_REVISION)
+	} else if revision < k.meta.compacted {
+		k.fail(pb.Error_ERROR_COMPACTED)
+	}
+	return !k.failed()
+}
+
+func (k *historyKeeper) compact(revision int64) *pb.CompactResponse {
+	if revision <= k.meta.compacted {
+		k.fail(pb.Error_ERROR_COMPACTED)
+	} else if k.requireRetained(revision) { // it may be in a gap, as for a client that keeps the last so many
+		k.meta.compacted = revision
 	}
 	return new(pb.CompactResponse)
 }
 
-// trimHistory drops the oldest pages while they are compacted, or history exceeds its limit.
+// trim drops the oldest pages while they are compacted, or history exceeds its limit. It returns the deletions in them.
 //
 // Invariant: every item from the compacted revision onwards is present, and history is within its
 // limit, not counting the latest revision.
 // Restored: each entry may drop more than it added, but not so much that it stalls the replica. If
-// trimming does not keep up, large requests wait: see historyIsOverdue.
-func (m *Machine) trimHistory() {
-	budget := 2*(int64(len(m.changes))+m.sweptBytes) + 64<<10
-	if m.historyIsOverdue() {
-		budget = max(budget, m.limits.ShareBytes)
+// trimming does not keep up, large requests wait: see isOverdue.
+func (k *historyKeeper) trim() (deletions []historyItem) {
+	budget := 2*(int64(len(k.changes))+k.sweptBytes) + 64<<10
+	if k.isOverdue() {
+		budget = max(budget, k.limits.ShareBytes)
 	}
-	m.overtaken.onEntry()
+	k.overtaken.onEntry()
 	var last []byte
-	var deletions []historyItem
-	guesses := m.store.Guesses()
-	m.scan(pages.all(), func(key, items []byte) bool {
+	k.scan(pages.all(), func(key, items []byte) bool {
 		revision := lastNumber(key[:max(len(key)-8, 0)])
-		excess := (m.meta.historyBytes > m.settings().HistoryBytes || m.crowded()) && revision < m.meta.index
-		if budget < 0 || int64(len(deletions))*tombstoneWork > m.limits.ShareWork || revision >= m.meta.compacted && !excess {
+		excess := (k.meta.historyBytes > k.settings().HistoryBytes || k.crowded()) && revision < k.meta.index
+		if budget < 0 || int64(len(deletions))*tombstoneWork > k.limits.ShareWork || revision >= k.meta.compacted && !excess {
 			return false
 		}
 		eachItem(items, func(n historyItem) bool {
-			if m.overtaken.add(n); n.size == 0 {
+			if k.overtaken.add(n); n.size == 0 {
 				deletions = append(deletions, historyItem{at: n.at, key: bytes.Clone(n.key)})
 			}
 			return true
 		})
 		last = key
 		budget -= pageCost(items)
-		m.meta.historyBytes -= pageCost(items)
-		m.meta.compacted = max(m.meta.compacted, revision+1)
+		k.meta.historyBytes -= pageCost(items)
+		k.meta.compacted = max(k.meta.compacted, revision+1)
 		return true
 	})
 	if last != nil {
-		m.drop(span{pages.all().from, append(bytes.Clone(last), 0)})
+		k.drop(span{pages.all().from, append(bytes.Clone(last), 0)})
 	}
-	if m.excuse(guesses, int64(m.store.Guesses()-guesses)); m.approximate() { // it needs the tombstones: see traces.go
-		m.store.Charge(int64(len(deletions)) * 4 * tombstoneWork)
-		return
-	}
-	for _, n := range deletions {
-		key := m.key(tombstones, n.key)
-		if encoded, found := m.store.Get(key); found && decodeRecord(encoded).written == n.at {
-			m.store.Delete(key)
-		}
-	}
+	return deletions
 }
 
 // tombstoneWork is about what it costs to delete one tombstone.
 const tombstoneWork = 32
 
-// historyIsOverdue reports that history is further over its limit than one revision can
+// isOverdue reports that history is further over its limit than one revision can
 // take it. Small deletions are slower to drop than large values are to add, so until
 // trimming catches up, all requests are rationed.
-func (m *Machine) historyIsOverdue() bool {
-	return m.meta.historyBytes+m.replay.unknownBytes-m.limits.ceiling().bytes > m.settings().HistoryBytes
+func (k *historyKeeper) isOverdue() bool {
+	return k.meta.historyBytes+k.unknownBytes-k.limits.ceiling().bytes > k.settings().HistoryBytes
 }
 
-func (m *Machine) hash(revision int64) *pb.HashResponse {
+func (k *historyKeeper) hash(revision int64) *pb.HashResponse {
 	if revision <= 0 {
-		revision = m.meta.index
+		revision = k.meta.index
 	}
-	response := &pb.HashResponse{Hash: uint32(m.meta.chain), Revision: revision, CompactRevision: m.meta.compacted}
-	if m.requireRevision(revision) {
-		m.savePage()
-		m.eachItemFrom(moment{revision: revision + 1}, func(n historyItem) bool {
+	response := &pb.HashResponse{Hash: uint32(k.meta.chain), Revision: revision, CompactRevision: k.meta.compacted}
+	if k.requireRevision(revision) {
+		k.savePage()
+		k.eachItemFrom(moment{revision: revision + 1}, func(n historyItem) bool {
 			response.Hash = uint32(n.chain)
 			return false
 		})

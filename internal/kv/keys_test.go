@@ -107,8 +107,8 @@ func TestDamagedRequestChangesNothing(t *testing.T) {
 
 func TestReadRefusesWrites(t *testing.T) {
 	r := newRig(t, Limits{})
-	root, wrapped := r.store.Root(), encoded(txn(txn(put("a", "1"))))
-	if got := show(r.open(r.Read(wrapped), wrapped)); got != "CHECKSUM" || r.store.Root() != root {
+	root, wrapped := r.tx.store.Root(), encoded(txn(txn(put("a", "1"))))
+	if got := show(r.open(r.Read(wrapped), wrapped)); got != "CHECKSUM" || r.tx.store.Root() != root {
 		t.Fatal(got)
 	}
 }
@@ -117,11 +117,11 @@ func TestRootCoversResults(t *testing.T) {
 	a, b := newRig(t, Limits{}), newRig(t, Limits{})
 	a.Apply([]Batch{batchOf(del("x", ""))}, -1)
 	b.Apply([]Batch{batchOf(del("y", ""))}, -1)
-	root := a.store.Root()
-	if root == b.store.Root() {
+	root := a.tx.store.Root()
+	if root == b.tx.store.Root() {
 		t.Fatal("different responses left one root")
 	}
-	if a.Apply(nil, -1); a.store.Root() == root {
+	if a.Apply(nil, -1); a.tx.store.Root() == root {
 		t.Fatal("an empty entry left the root as it was")
 	}
 }
@@ -168,7 +168,7 @@ func TestHistoryTrimsItself(t *testing.T) {
 	for i := range 2000 {
 		r.must(put(fmt.Sprint(i), "value"), del(fmt.Sprint(i), ""))
 	}
-	if size := r.store.Size(); size > 20_000 {
+	if size := r.tx.store.Size(); size > 20_000 {
 		t.Fatalf("no keys take %d bytes", size)
 	}
 	r.must(since(int64(r.Index()) - 100))
@@ -203,14 +203,14 @@ func TestLargeRemovalIsBoundedAndCopiedOnce(t *testing.T) {
 		run     func()
 		changes int
 	}{
-		{func() { r.txn(txn(rewrites...)) }, 20},
-		{func() { r.deleteRange(del("1", "14")) }, 45},
-		{func() { r.revoke(1) }, 63}, // the first slice of the lease's keys
+		{func() { r.operations.conditional(txn(rewrites...)) }, 20},
+		{func() { r.operations.deleteRange(del("1", "14")) }, 45},
+		{func() { r.reaper.revoke(1) }, 63}, // the first slice of the lease's keys
 	} {
-		r.changes = nil
-		r.startRequest()
+		r.tx.changes = nil
+		r.tx.startRequest()
 		request.run()
-		if pending := r.request.pending; len(pending) != request.changes || &pending[0].key[0] != &r.changes[r.request.changesBefore+1] {
+		if pending := r.tx.request.pending; len(pending) != request.changes || &pending[0].key[0] != &r.tx.changes[r.tx.request.changesBefore+1] {
 			t.Errorf("the %d changes of request %d did not go into one buffer", len(pending), i)
 		}
 	}

@@ -41,20 +41,18 @@ func WantsLabel(wrapped, wrappedRequest []byte) bool {
 	return response.GetError() == pb.Error_ERROR_UNLABELLED
 }
 
-func (m *Machine) lacksLabel() bool { return m.request.failure == pb.Error_ERROR_UNLABELLED }
-
 // now returns nil unless the time is needed, and known.
-func (m *Machine) now() *pb.AuditLabel {
-	if !m.meta.audited || m.Time == nil {
+func (a *auditor) now() *pb.AuditLabel {
+	if !a.meta.audited || a.host.Time == nil {
 		return nil
 	}
-	return m.Time()
+	return a.host.Time()
 }
 
 // timed labels this replica's votes to end leases, since nobody reads their response.
-func (m *Machine) timed(votes []byte) []byte {
-	if now := m.now(); now != nil {
-		now.Index = uint64(m.meta.index)
+func (a *auditor) timed(votes []byte) []byte {
+	if now := a.now(); now != nil {
+		now.Index = uint64(a.meta.index)
 		return WithLabel(votes, now)
 	}
 	return votes

@@ -51,7 +51,7 @@ func newGroup(t *testing.T, seats int) (g group) {
 
 func (g group) apply(batches ...Batch) {
 	for seat, r := range g {
-		if r.Apply(batches, seat); r.store.Root() != g[0].store.Root() {
+		if r.Apply(batches, seat); r.tx.store.Root() != g[0].tx.store.Root() {
 			r.t.Fatal("replicas differ")
 		}
 	}
@@ -90,7 +90,10 @@ func (g group) run(duration time.Duration) {
 func (m *Machine) elapse(duration time.Duration) (votes []byte) {
 	m.Timers.timeToCount(duration)
 	m.Timers.counted = 0
-	return m.tick(duration, duration)
+	m.begin()
+	m.spentReading, m.spentReadingCopy = expense{}, expense{}
+	m.budget.repayReads(duration)
+	return m.watch.count(duration)
 }
 
 // endsAfter checks that every lease lasts this long, and not much longer.

@@ -13,14 +13,14 @@ import (
 // What a seat's last holder has timed stays true, so its votes and claims may pass to the next.
 func (m *Machine) Follow(members protocol.Membership) {
 	members = protocol.NewMembership(members.Manifest(), members.Seats(), 0)
-	if m.begin(); members == m.limits.Members {
+	if m.begin(); members == m.tx.limits.Members {
 		return
 	}
-	list := m.cohorts()
-	if m.limits.Members, m.meta.members = members, members; len(list) > 0 {
-		m.saveCohorts(list)
+	list := m.cohorts.list()
+	if m.tx.limits.Members, m.tx.meta.members = members, members; len(list) > 0 {
+		m.cohorts.save(list)
 	}
-	m.saveMeta()
+	m.tx.saveMeta()
 }
 
 func appendMembers(row []byte, members protocol.Membership) []byte {
@@ -41,13 +41,13 @@ func decodeMembers(row []byte) protocol.Membership {
 
 // swapProposal keeps the record of the next manifest without reading it. The authority signs its records, so
 // whatever else is stored here can be replaced: by whoever has seen it.
-func (m *Machine) swapProposal(r *pb.NextManifestRequest) *pb.NextManifestResponse {
-	row, _ := m.store.Get(m.key(nextManifest, nil))
-	version := m.store.Hash(row)
+func (k *groupKeeper) swapProposal(r *pb.NextManifestRequest) *pb.NextManifestResponse {
+	row, _ := k.store.Get(k.key(nextManifest, nil))
+	version := k.store.Hash(row)
 	if len(r.Replacement) > 0 && bytes.Equal(version[:], r.Seen) {
-		row, version = r.Replacement, m.store.Hash(r.Replacement)
-		m.store.Put(m.key(nextManifest, nil), row)
+		row, version = r.Replacement, k.store.Hash(r.Replacement)
+		k.store.Put(k.key(nextManifest, nil), row)
 	}
-	m.reserve(len(row))
-	return &pb.NextManifestResponse{Version: slices.Clone(version[:]), Proposal: m.keep(row), InForce: uint32(m.limits.Members.Manifest())}
+	k.reserve(len(row))
+	return &pb.NextManifestResponse{Version: slices.Clone(version[:]), Proposal: k.keep(row), InForce: uint32(k.limits.Members.Manifest())}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 
-	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
 	"github.com/keelhaul/keelhaul/internal/base/checksum"
 	"github.com/keelhaul/keelhaul/internal/consensus/protocol"
 )
@@ -79,40 +78,40 @@ func (t *meta) nextSerial() int64 {
 }
 
 // loadMeta reads the meta, or uses the initial values if the store has none.
-func (m *Machine) loadMeta() (found bool) {
-	m.meta = meta{epoch: 1, index: 1, compacted: -1}
-	row, _ := m.store.Get(m.key(metadata, nil))
-	numbers := m.meta.numbers()
+func (tx *transaction) loadMeta() (found bool) {
+	tx.meta = meta{epoch: 1, index: 1, compacted: -1}
+	row, _ := tx.store.Get(tx.key(metadata, nil))
+	numbers := tx.meta.numbers()
 	size := 8*len(numbers) + len(checksum.Hash{})
 	if len(row) > size && len(row)%2 == 1 {
-		for bit, flag := range m.meta.flags() {
+		for bit, flag := range tx.meta.flags() {
 			*flag = row[len(row)-1]>>bit&1 != 0
 		}
 		row = row[:len(row)-1]
 	}
 	if extra := len(row) - size; extra&^(16+4) == 8 {
-		row, m.meta.producerBytes = row[:len(row)-8], lastNumber(row)
+		row, tx.meta.producerBytes = row[:len(row)-8], lastNumber(row)
 	}
 	if extra := len(row) - size; extra == 4 || extra == 16+4 {
-		row, m.meta.members = row[:len(row)-4], decodeMembers(row[len(row)-4:])
-		m.limits.Members = cmp.Or(m.meta.members, m.limits.Members)
+		row, tx.meta.members = row[:len(row)-4], decodeMembers(row[len(row)-4:])
+		tx.limits.Members = cmp.Or(tx.meta.members, tx.limits.Members)
 	}
 	if len(row) == size+16 {
-		m.meta.rollCalls = rollCalls{int64(binary.BigEndian.Uint64(row[size:])), int64(binary.BigEndian.Uint64(row[size+8:]))}
+		tx.meta.rollCalls = rollCalls{int64(binary.BigEndian.Uint64(row[size:])), int64(binary.BigEndian.Uint64(row[size+8:]))}
 	} else if len(row) != size {
 		return false
 	}
 	for i, n := range numbers {
 		*n = int64(binary.BigEndian.Uint64(row[8*i:]))
 	}
-	m.meta.results = checksum.Hash(row[8*len(numbers):])
+	tx.meta.results = checksum.Hash(row[8*len(numbers):])
 	return true
 }
 
 // HighestRevision is for a salvaged state. If that has lost its index, it returns the latest revision of any key, and else zero.
 func (m *Machine) HighestRevision() (revision uint64) {
-	if m.begin(); !m.loadMeta() {
-		m.scan(records.all(), func(_, encoded []byte) bool {
+	if m.begin(); !m.tx.loadMeta() {
+		m.tx.scan(records.all(), func(_, encoded []byte) bool {
 			revision = max(revision, uint64(max(decodeRecord(encoded).written.revision, 0)))
 			return true
 		})
@@ -131,29 +130,29 @@ func EpochIn(row []byte) uint64 {
 	return binary.BigEndian.Uint64(row)
 }
 
-func (m *Machine) saveMeta() {
-	row := reuse(m.rowBuffer)
-	for _, n := range m.meta.numbers() {
+func (tx *transaction) saveMeta() {
+	row := reuse(tx.rowBuffer)
+	for _, n := range tx.meta.numbers() {
 		row = binary.BigEndian.AppendUint64(row, uint64(*n))
 	}
-	m.rowBuffer = append(row, m.meta.results[:]...)
-	if r := m.meta.rollCalls; r != (rollCalls{}) {
-		m.rowBuffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(m.rowBuffer, uint64(r.first)), uint64(r.end))
+	tx.rowBuffer = append(row, tx.meta.results[:]...)
+	if r := tx.meta.rollCalls; r != (rollCalls{}) {
+		tx.rowBuffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(tx.rowBuffer, uint64(r.first)), uint64(r.end))
 	}
-	m.rowBuffer = appendMembers(m.rowBuffer, m.meta.members)
-	if m.meta.producerBytes != 0 {
-		m.rowBuffer = binary.BigEndian.AppendUint64(m.rowBuffer, uint64(m.meta.producerBytes))
+	tx.rowBuffer = appendMembers(tx.rowBuffer, tx.meta.members)
+	if tx.meta.producerBytes != 0 {
+		tx.rowBuffer = binary.BigEndian.AppendUint64(tx.rowBuffer, uint64(tx.meta.producerBytes))
 	}
 	var flags byte
-	for bit, flag := range m.meta.flags() {
+	for bit, flag := range tx.meta.flags() {
 		if *flag {
 			flags |= 1 << bit
 		}
 	}
 	if flags != 0 {
-		m.rowBuffer = append(m.rowBuffer, flags)
+		tx.rowBuffer = append(tx.rowBuffer, flags)
 	}
-	m.store.Put(m.key(metadata, nil), m.rowBuffer)
+	tx.store.Put(tx.key(metadata, nil), tx.rowBuffer)
 }
 
 // Figures are what the metrics show of a machine. Nothing else depends on them.
@@ -166,22 +165,7 @@ type Figures struct {
 
 // Figures returns those of the last call.
 func (m *Machine) Figures() Figures {
-	figures := Figures{m.meta.keys, m.meta.leases, m.meta.charged(), m.backedUp}
-	m.backedUp = false
-	return figures
+	return Figures{m.tx.meta.keys, m.tx.meta.leases, m.tx.meta.charged(), m.backup.takeSaved()}
 }
 
 func (t *meta) charged() int64 { return t.dataBytes + t.staged.dataBytes }
-
-func (m *Machine) status() *pb.StatusResponse {
-	return &pb.StatusResponse{
-		Keys:            m.meta.keys,
-		Leases:          m.clientsLeases(),
-		Sessions:        m.meta.sessions,
-		DataBytes:       m.meta.charged(),
-		ProducerBytes:   m.meta.producerBytes,
-		HistoryBytes:    m.meta.historyBytes,
-		QuotaBytes:      m.settings().QuotaBytes,
-		CompactRevision: max(m.meta.compacted, 0),
-	}
-}

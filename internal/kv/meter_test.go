@@ -22,7 +22,7 @@ func TestLongCallsReportProgress(t *testing.T) {
 	for i, call := range []func(){
 		func() { r.must(txn(slices.Repeat([]any{count}, 20)...)) },
 		func() { r.must(repeated(20, count)) },
-		func() { r.drop(metadata.all()); r.Reset(Reset{Epoch: 2, Index: 1 << 20, Horizon: horizon}) },
+		func() { r.tx.drop(metadata.all()); r.Reset(Reset{Epoch: 2, Index: 1 << 20, Horizon: horizon}) },
 		func() { r.must(&pb.LeaseRevokeRequest{Id: 1}) },
 	} {
 		reports = 0
@@ -36,7 +36,7 @@ func TestSalvageStopsWhereALimitOnWorkDecides(t *testing.T) {
 	r := newRig(t, Limits{Work: 20_000})
 	r.fill(1000, sized("a", 10))
 	for i := range 8 { // the last slots then hold nothing that a request needs
-		r.store.Put(fmt.Append(nil, "zz2", i), make([]byte, 1000))
+		r.tx.store.Put(fmt.Append(nil, "zz2", i), make([]byte, 1000))
 	}
 	chunks, seen := 0, 0
 	r.reload(func() bool { chunks++; return false })
@@ -114,7 +114,7 @@ func (a *adversary) op() (name string, op func(i int) any) {
 
 func (a *adversary) revision() int64 {
 	index := int64(a.Index())
-	oldest := max(a.meta.compacted, 1)
+	oldest := max(a.tx.meta.compacted, 1)
 	return oldest + (index-oldest)*int64(a.pick(0, 1, 2, 3))/3
 }
 
@@ -174,10 +174,10 @@ func (a *adversary) send(what string, list ...*pb.Request) {
 func (a *adversary) apply(what string, data []byte) {
 	a.measure(what, func() int64 {
 		changes := a.Apply([]Batch{{Data: data}}, 0).Changes
-		if a.store.Root(); int64(len(changes)) > a.limits.ceiling().bytes+rationWork*copiedBytesPerWork {
+		if a.tx.store.Root(); int64(len(changes)) > a.tx.limits.ceiling().bytes+rationWork*copiedBytesPerWork {
 			a.t.Fatalf("%s made %d bytes of changes", what, len(changes))
 		}
-		return a.store.Work()
+		return a.tx.store.Work()
 	})
 }
 
@@ -237,15 +237,15 @@ func FuzzCost(f *testing.F) {
 	f.Fuzz(func(t *testing.T, choices []byte) {
 		attack(t, choices[:min(len(choices), 1000)], 64, func(m *Machine, what string, c cost) {
 			// A deletion may take twice the limit, and its roll-back as much again.
-			if c.work-c.validation > 3*m.limits.ceiling().work {
+			if c.work-c.validation > 3*m.tx.limits.ceiling().work {
 				t.Fatalf("%s was charged %d", what, c.work)
 			}
 			if c.allocated > 256*c.work+1<<20 {
 				t.Fatalf("%s allocated %d bytes, and was charged %d", what, c.allocated, c.work)
 			}
 			// A key can be in two tables, and in both bounds of a chunk in each.
-			counted := m.meta.dataBytes + m.meta.historyBytes + m.meta.sessionBytes
-			if size := m.store.Size(); size > 6*counted+64<<10 {
+			counted := m.tx.meta.dataBytes + m.tx.meta.historyBytes + m.tx.meta.sessionBytes
+			if size := m.tx.store.Size(); size > 6*counted+64<<10 {
 				t.Fatalf("after %s the store has %d bytes, of which %d are counted", what, size, counted)
 			}
 		})

@@ -229,15 +229,15 @@ func TestMachineAgreesWithModelAndTwin(t *testing.T) {
 			if d.IntN(20) == 0 {
 				twin = twin.reload(func() bool { return false })
 			}
-			if New(twin.store, &limits).Apply(entry, -1); twin.store.Root() != r.store.Root() {
+			if New(twin.tx.store, &limits).Apply(entry, -1); twin.tx.store.Root() != r.tx.store.Root() {
 				t.Fatalf("seed %d: the twin differs", seed)
 			}
 		}
 		// Repairing counts everything afresh.
 		before, attached := r.totals(), r.rows(attachments)
 		r.repair()
-		if r.meta.keys != before.Keys || r.meta.dataBytes != before.DataBytes || r.rows(attachments) != attached {
-			t.Fatalf("seed %d: totals were %v, and are %+v", seed, before, r.meta)
+		if r.tx.meta.keys != before.Keys || r.tx.meta.dataBytes != before.DataBytes || r.rows(attachments) != attached {
+			t.Fatalf("seed %d: totals were %v, and are %+v", seed, before, r.tx.meta)
 		}
 	}
 }

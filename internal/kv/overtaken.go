@@ -94,17 +94,17 @@ func (o *overtaken) since(start moment, state *meta) (changes []changedKey, comp
 }
 
 // eachChangeFrom is eachItemFrom, with some changes that history has dropped in their places.
-func (m *Machine) eachChangeFrom(start moment, dropped []changedKey, visit func(historyItem) bool) {
+func (k *historyKeeper) eachChangeFrom(start moment, dropped []changedKey, visit func(historyItem) bool) {
 	more := true
 	visitDropped := func(before moment) {
 		for ; more && len(dropped) > 0 && dropped[0].at.before(before); dropped = dropped[1:] {
 			more = visit(historyItem{at: dropped[0].at, key: dropped[0].key})
 		}
 	}
-	m.eachItemFrom(start, func(n historyItem) bool {
+	k.eachItemFrom(start, func(n historyItem) bool {
 		visitDropped(n.at)
 		more = more && visit(n)
 		return more
 	})
-	visitDropped(moment{revision: m.meta.index + 1})
+	visitDropped(moment{revision: k.meta.index + 1})
 }

@@ -24,7 +24,7 @@ func overtakenBackup(t *testing.T) (rig, *pb.BackupRequest) {
 // An entry that is undone and applied again drops the same changes twice.
 func TestABackupGetsPastAChangeThatWasDroppedTwice(t *testing.T) {
 	r, next := overtakenBackup(t)
-	r.overtaken.add(historyItem{at: r.overtaken.changes[0].at, key: text("key0")})
+	r.history.overtaken.add(historyItem{at: r.history.overtaken.changes[0].at, key: text("key0")})
 	page := r.must(backupOf(next)).GetBackup()
 	if len(page.Page.Kvs) != 1 || string(page.Page.Kvs[0].Key) != "key0" || page.Next.Revision <= next.Revision {
 		t.Errorf("after %v come %d keys, and %v", next, len(page.Page.Kvs), page.Next)
@@ -47,7 +47,7 @@ func TestABackupTrustsNoDroppedChangesThatAreDamagedOrIncomplete(t *testing.T) {
 		},
 	} {
 		r, next := overtakenBackup(t)
-		if harm(&r.overtaken); r.do(backupOf(next)).Error != pb.Error_ERROR_COMPACTED {
+		if harm(&r.history.overtaken); r.do(backupOf(next)).Error != pb.Error_ERROR_COMPACTED {
 			t.Errorf("%s: the backup goes on", name)
 		}
 	}

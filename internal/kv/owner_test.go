@@ -102,8 +102,8 @@ func TestSessionFollowsItsNameThroughAChangeOfRights(t *testing.T) {
 			if got := r.as(bob, inSession(add("n", 1), 1)); got != "SESSION_NOT_FOUND" {
 				t.Error("another name: ", got)
 			}
-			if r.checkAccounts(); r.meta.sessions != 1 || r.rows(sessions) != 1 {
-				t.Errorf("%d sessions are counted, in %d rows", r.meta.sessions, r.rows(sessions))
+			if r.checkAccounts(); r.tx.meta.sessions != 1 || r.rows(sessions) != 1 {
+				t.Errorf("%d sessions are counted, in %d rows", r.tx.meta.sessions, r.rows(sessions))
 			}
 		}
 		r.as(alice, &pb.SessionCloseRequest{Id: inSession(add("n", 1), 1).Session.Id, Epoch: r.Epoch()})

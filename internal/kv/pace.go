@@ -28,11 +28,11 @@ type pace struct {
 }
 
 // uptime goes on through a pause, unlike the time of ticks. So a starved replica does not pass for a slow one.
-func (m *Machine) uptime() time.Duration {
-	if m.Clock == nil {
-		return m.Timers.ticked
+func (p *pace) uptime(clock func() time.Duration) time.Duration {
+	if clock == nil {
+		return p.ticked
 	}
-	return m.Clock()
+	return clock()
 }
 
 // compare takes a seat's clock as its claim has it, and this replica's as it applies that claim.

@@ -3,9 +3,9 @@ package kv
 import "bytes"
 
 // rewind returns the record that a key had at a revision, given a later one.
-func (m *Machine) rewind(r record, revision int64) record {
-	for r.written.revision > revision && m.spend(itemWork) {
-		earlier := decodeRecord(m.replacedAt(r.oldestChangeAfter(revision)))
+func (k *historyKeeper) rewind(r record, revision int64) record {
+	for r.written.revision > revision && k.spend(itemWork) {
+		earlier := decodeRecord(k.replacedAt(r.oldestChangeAfter(revision)))
 		if !earlier.written.before(r.written) {
 			return record{} // a corrupt chain, which must not loop
 		}
@@ -15,11 +15,11 @@ func (m *Machine) rewind(r record, revision int64) record {
 }
 
 // replacedAt returns the record that the change at a moment replaced.
-func (m *Machine) replacedAt(at moment) (encoded []byte) {
-	if pending := m.request.pending; at.revision > m.meta.index && uint64(at.step) < uint64(len(pending)) {
+func (k *historyKeeper) replacedAt(at moment) (encoded []byte) {
+	if pending := k.request.pending; at.revision > k.meta.index && uint64(at.step) < uint64(len(pending)) {
 		return pending[at.step].before
 	}
-	m.eachItemFrom(at, func(n historyItem) bool {
+	k.eachItemFrom(at, func(n historyItem) bool {
 		if n.at == at {
 			encoded = n.before
 		}
@@ -33,15 +33,15 @@ func (m *Machine) replacedAt(at moment) (encoded []byte) {
 //
 // Once onlyCounting holds, a key that has lived since the revision is visited as it is now, which
 // spares a read of history for each.
-func (m *Machine) eachPast(key, end []byte, revision int64, onlyCounting func() bool, visit visitor) {
-	m.savePage()
-	going := m.withinLimit()
+func (k *recordKeeper) eachPast(key, end []byte, revision int64, onlyCounting func() bool, visit visitor) {
+	k.history.savePage()
+	going := k.withinLimit()
 	offer := func(stored, encoded []byte) bool {
 		found := decodeRecord(encoded)
 		if livedThen := found.live() && found.created <= revision; !livedThen || !onlyCounting() {
-			found = m.rewind(found, revision)
+			found = k.history.rewind(found, revision)
 		}
-		going = m.withinLimit() && (!m.liveAt(&found, revision) || visit(stored[1:], found))
+		going = k.withinLimit() && (!k.endings.liveAt(&found, revision) || visit(stored[1:], found))
 		return going
 	}
 	// The next tombstone is remembered, so that a gap without one costs nothing.
@@ -52,7 +52,7 @@ func (m *Machine) eachPast(key, end []byte, revision int64, onlyCounting func() 
 		}
 		rest := dead
 		dead.from = nil
-		m.scan(rest, func(stored, encoded []byte) bool {
+		k.scan(rest, func(stored, encoded []byte) bool {
 			if liveKey != nil && string(stored[1:]) > string(liveKey) {
 				dead.from = bytes.Clone(stored) // nothing watches the chunk after this visit
 				return false
@@ -60,7 +60,7 @@ func (m *Machine) eachPast(key, end []byte, revision int64, onlyCounting func() 
 			return offer(stored, encoded)
 		})
 	}
-	m.scan(records.between(key, end), func(stored, encoded []byte) bool {
+	k.scan(records.between(key, end), func(stored, encoded []byte) bool {
 		offerDeletedBefore(stored[1:])
 		return going && offer(stored, encoded)
 	})

@@ -22,19 +22,21 @@ const (
 	maxReleased = 128
 )
 
-// production is the current request's write, if that names a producer.
+// producerKeeper owns the producers, and the clients' shares of their pool.
+type producerKeeper struct {
+	*transaction
+	accounts *accountKeeper
+}
+
+// production is a write that names a producer, as the producer's row has it.
 type production struct {
 	// before is nil for a new name.
 	before, after *pb.SavedProducer
-	// guesses is the store's count when the request began: see salvage.go.
-	guesses uint64
-	// released is as in [pb.Producer].
-	released [][]byte
 }
 
 // disowns reports whether a comparison is of a lock's key that the sender has given up.
-func (p *production) disowns(c *pb.Compare) bool {
-	return p != nil && len(c.RangeEnd) == 0 && slices.ContainsFunc(p.released, func(key []byte) bool { return bytes.Equal(key, c.Key) })
+func (r *request) disowns(c *pb.Compare) bool {
+	return len(c.RangeEnd) == 0 && slices.ContainsFunc(r.released, func(key []byte) bool { return bytes.Equal(key, c.Key) })
 }
 
 func isProducerName(name []byte) bool { return len(name) > 0 && len(name) <= MaxProducerName }
@@ -57,20 +59,20 @@ func fencedOut(r *pb.Request, response *pb.Response) bool {
 	return r.Producer.GetFenced() && !response.GetTxn().GetSucceeded()
 }
 
-// beginProduction reports whether a producer's write is new. Otherwise it has filled in the response.
-func (m *Machine) beginProduction(r *pb.Request, response *pb.Response) (isNew bool) {
+// start returns nil unless a producer's write is new. It has then filled in the response.
+func (k *producerKeeper) start(r *pb.Request, response *pb.Response) *production {
 	bare := pb.WrapRequest(productOf(r))
-	m.chargeResponse(len(bare))
-	sum, guesses := bare[len(bare)-pb.ChecksumSize:], m.store.Guesses()
-	switch latest := m.producer(r.Producer.Name); {
-	case latest != nil && !m.named.sameName(Owner(latest.Owner)):
+	k.chargeResponse(len(bare))
+	sum := bare[len(bare)-pb.ChecksumSize:]
+	switch latest := k.find(r.Producer.Name); {
+	case latest != nil && !k.named.sameName(Owner(latest.Owner)):
 		response.Error = pb.Error_ERROR_PRODUCER_TAKEN
-	case r.Producer.Follows > latest.GetSequence() && m.store.Guesses() == guesses: // a row that a salvage cannot read proves nothing
+	case r.Producer.Follows > latest.GetSequence() && (k.salvage == nil || !k.salvage.requestTouchedLoss()): // a row that a salvage cannot read proves nothing
 		response.Error = pb.Error_ERROR_SEQUENCE_LOST
 	case r.Producer.Sequence > latest.GetSequence():
-		next := &pb.SavedProducer{Name: r.Producer.Name, Sequence: r.Producer.Sequence, Owner: uint64(m.named), RequestChecksum: sum}
-		m.request.production = &production{latest, next, guesses, r.Producer.Released}
-		return true
+		next := &pb.SavedProducer{Name: r.Producer.Name, Sequence: r.Producer.Sequence, Owner: uint64(k.named), RequestChecksum: sum}
+		k.request.released = r.Producer.Released
+		return &production{latest, next}
 	case r.Producer.Sequence < latest.Sequence:
 		response.Error = pb.Error_ERROR_SEQUENCE_PASSED
 	case !bytes.Equal(sum, latest.RequestChecksum):
@@ -80,20 +82,17 @@ func (m *Machine) beginProduction(r *pb.Request, response *pb.Response) (isNew b
 	default:
 		response.Duplicate, response.FirstHeader = true, response.Header
 	}
-	return false
+	return nil
 }
 
-// prepareProduction fails a write that has run, while it can still be rolled back, if its response cannot be kept.
-func (m *Machine) prepareProduction(p *production, response *pb.Response) {
-	if m.touchedLoss(p.guesses) {
-		m.replay.doubted = true // the response may be wrong, and a duplicate would get it
-	}
-	if m.failed() {
+// prepare fails a write that has run, while it can still be rolled back, if its response cannot be kept.
+func (k *producerKeeper) prepare(p *production, response *pb.Response) {
+	if k.failed() {
 		return
 	}
-	kept := &pb.Response{Header: &pb.Header{Epoch: uint64(m.meta.epoch), Index: uint64(m.revision())}, Result: response.Result}
+	kept := &pb.Response{Header: &pb.Header{Epoch: uint64(k.meta.epoch), Index: uint64(k.revision())}, Result: response.Result}
 	if kept.SizeVT() > maxProducerResponse {
-		m.fail(pb.Error_ERROR_RESPONSE_TOO_LARGE)
+		k.fail(pb.Error_ERROR_RESPONSE_TOO_LARGE)
 		return
 	}
 	p.after.Response, _ = kept.MarshalVT()
@@ -101,48 +100,49 @@ func (m *Machine) prepareProduction(p *production, response *pb.Response) {
 	if growth <= 0 {
 		return
 	}
-	if m.meta.dataBytes+growth > m.request.dataBytesBefore {
-		m.requireRoom(growth, 0)
+	if k.meta.dataBytes+growth > k.request.dataBytesBefore {
+		k.accounts.requireRoom(growth, 0)
 	}
-	m.requireProducerRoom(growth)
+	k.requireRoom(growth)
 }
 
-// commitProduction goes with the commit of the write's changes.
-func (m *Machine) commitProduction(p *production) {
+// commit goes with the commit of the write's changes.
+func (k *producerKeeper) commit(p *production) {
 	if p.before.GetOwner() != p.after.Owner || ProducerBytes(p.before) != ProducerBytes(p.after) {
-		m.countProducer(p.before, -1)
-		m.countProducer(p.after, +1)
+		k.count(p.before, -1)
+		k.count(p.after, +1)
 	}
-	m.saveProducer(producers, p.after)
+	k.rowBuffer = appendProducer(reuse(k.rowBuffer), p.after)
+	k.store.Put(k.key(producers, p.after.Name), k.rowBuffer)
 }
 
-func (m *Machine) listProducers(name []byte) *pb.ProducerListResponse {
+func (k *producerKeeper) list(name []byte) *pb.ProducerListResponse {
 	response, rows := new(pb.ProducerListResponse), producers.all()
 	if len(name) > 0 {
 		rows = producers.between(name, nil)
 	}
-	m.eachProducer(rows, func(p *pb.SavedProducer) bool {
-		if m.client.sees(Owner(p.Owner)) {
-			response.Producers = append(response.Producers, &pb.Producer{Name: m.keep(p.Name), Sequence: p.Sequence})
-			return m.reserve(len(p.Name))
+	k.each(rows, func(p *pb.SavedProducer) bool {
+		if k.client.sees(Owner(p.Owner)) {
+			response.Producers = append(response.Producers, &pb.Producer{Name: k.keep(p.Name), Sequence: p.Sequence})
+			return k.reserve(len(p.Name))
 		}
 		if len(name) > 0 {
-			m.fail(pb.Error_ERROR_PRODUCER_TAKEN)
+			k.fail(pb.Error_ERROR_PRODUCER_TAKEN)
 		}
-		return m.withinLimit()
+		return k.withinLimit()
 	})
 	return response
 }
 
-func (m *Machine) retireProducer(name []byte) *pb.ProducerRetireResponse {
-	p := m.producer(name)
+func (k *producerKeeper) retire(name []byte) *pb.ProducerRetireResponse {
+	p := k.find(name)
 	switch {
-	case p == nil || m.guessed(): // no roll-back would bring the row back
-	case !m.client.sees(Owner(p.Owner)):
-		m.fail(pb.Error_ERROR_PRODUCER_TAKEN)
+	case p == nil || k.abandoned(): // no roll-back would bring the row back
+	case !k.client.sees(Owner(p.Owner)):
+		k.fail(pb.Error_ERROR_PRODUCER_TAKEN)
 	default:
-		m.countProducer(p, -1)
-		m.store.Delete(m.key(producers, name))
+		k.count(p, -1)
+		k.store.Delete(k.key(producers, name))
 	}
 	return &pb.ProducerRetireResponse{Found: p != nil}
 }

@@ -1,6 +1,10 @@
 package kv
 
-import pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+import (
+	"iter"
+
+	pb "github.com/keelhaul/keelhaul/api/keelhaul/v1"
+)
 
 // Producers count against the quota, and have a pool of their own, which is shared by the rule of accounts.go.
 // The pool is half of the largest response, so that a backup's last page holds them all, as they are at its index.
@@ -24,6 +28,10 @@ func isSoundProducer(p *pb.SavedProducer) bool {
 	return isProducerName(p.GetName()) && p.Sequence > 0 && len(p.RequestChecksum) == pb.ChecksumSize && len(p.Response) <= maxProducerResponse
 }
 
+func appendProducer(row []byte, p *pb.SavedProducer) []byte {
+	return appendBytes(appendBytes(appendNumbers(row, int64(p.Sequence), int64(p.Owner)), p.RequestChecksum), p.Response)
+}
+
 // decodeProducer returns nil for a row that is missing or malformed. The result shares the row's bytes.
 func decodeProducer(name, row []byte) *pb.SavedProducer {
 	in := reader{rest: row}
@@ -34,98 +42,70 @@ func decodeProducer(name, row []byte) *pb.SavedProducer {
 	return p
 }
 
-func (m *Machine) producer(name []byte) *pb.SavedProducer {
-	row, _ := m.store.Get(m.key(producers, name))
+func (k *producerKeeper) find(name []byte) *pb.SavedProducer {
+	row, _ := k.store.Get(k.key(producers, name))
 	return decodeProducer(name, row)
 }
 
-func (m *Machine) eachProducer(rows span, visit func(*pb.SavedProducer) bool) {
-	m.scan(rows, func(key, row []byte) bool {
+func (k *producerKeeper) each(rows span, visit func(*pb.SavedProducer) bool) {
+	k.scan(rows, func(key, row []byte) bool {
 		p := decodeProducer(key[1:], row)
 		return p == nil || visit(p)
 	})
 }
 
-func (m *Machine) saveProducer(t table, p *pb.SavedProducer) {
-	row := appendNumbers(reuse(m.rowBuffer), int64(p.Sequence), int64(p.Owner))
-	m.rowBuffer = appendBytes(appendBytes(row, p.RequestChecksum), p.Response)
-	m.store.Put(m.key(t, p.Name), m.rowBuffer)
-}
-
-// producerShare returns what a client with limited rights holds of the pool.
-func (m *Machine) producerShare(owner Owner) int64 {
-	row, _ := m.store.Get(m.key(producerShares, nil, int64(owner)))
+// shareOf returns what a client with limited rights holds of the pool.
+func (k *producerKeeper) shareOf(owner Owner) int64 {
+	row, _ := k.store.Get(k.key(producerShares, nil, int64(owner)))
 	in := reader{rest: row}
 	return in.number()
 }
 
-// countProducer updates the sums for a producer's row that comes (+1) or goes (-1).
-func (m *Machine) countProducer(p *pb.SavedProducer, sign int64) {
+// count updates the sums for a producer's row that comes (+1) or goes (-1).
+func (k *producerKeeper) count(p *pb.SavedProducer, sign int64) {
 	size, owner := sign*ProducerBytes(p), Owner(p.GetOwner()).limited()
-	m.meta.producerBytes += size
-	m.meta.dataBytes += size
+	k.meta.producerBytes += size
+	k.meta.dataBytes += size
 	if owner == 0 {
 		return
 	}
-	m.addToAccount(owner, account{dataBytes: size})
-	if held := m.producerShare(owner) + size; held > 0 {
-		m.store.Put(m.key(producerShares, nil, int64(owner)), appendNumbers(nil, held))
+	k.accounts.add(owner, account{dataBytes: size})
+	if held := k.shareOf(owner) + size; held > 0 {
+		k.store.Put(k.key(producerShares, nil, int64(owner)), appendNumbers(nil, held))
 	} else {
-		m.store.Delete(m.key(producerShares, nil, int64(owner)))
+		k.store.Delete(k.key(producerShares, nil, int64(owner)))
 	}
 }
 
-// requireProducerRoom fails the request unless the client may take so much more of the pool.
-func (m *Machine) requireProducerRoom(growth int64) {
+// requireRoom fails the request unless the client may take so much more of the pool.
+func (k *producerKeeper) requireRoom(growth int64) {
 	var held int64
-	if m.client != 0 {
-		held = m.producerShare(m.client) + growth
+	if k.client != 0 {
+		held = k.shareOf(k.client) + growth
 	}
-	if held > m.limits.ResponseBytes/2-m.meta.producerBytes-growth {
-		m.fail(pb.Error_ERROR_NO_SPACE)
-	}
-}
-
-// backUpProducers returns them all.
-func (m *Machine) backUpProducers() (all []*pb.SavedProducer) {
-	m.eachProducer(producers.all(), func(p *pb.SavedProducer) bool {
-		p.Name, p.RequestChecksum, p.Response = m.keep(p.Name), m.keep(p.RequestChecksum), m.keep(p.Response)
-		all = append(all, p)
-		return m.reserve(int(ProducerBytes(p)) - keyOverhead)
-	})
-	return all
-}
-
-// stageProducers is a restore's step. The restore's record counts them.
-func (m *Machine) stageProducers(restore *pb.Restore, list []*pb.SavedProducer) {
-	for _, p := range list {
-		if _, found := m.store.Get(m.key(stagedProducers, p.Name)); !found {
-			restore.Producers++
-			m.meta.staged.dataBytes += ProducerBytes(p)
-			m.saveProducer(stagedProducers, p)
-		}
-	}
-	if len(list) > 0 {
-		m.saveRestore(restore)
+	if held > k.limits.ResponseBytes/2-k.meta.producerBytes-growth {
+		k.fail(pb.Error_ERROR_NO_SPACE)
 	}
 }
 
-// installProducers puts the staged producers in place of the old.
-func (m *Machine) installProducers() {
-	m.drop(producers.all())
-	m.drain(stagedProducers, func(name, row []byte) { m.store.Put(m.key(producers, name), row) })
-	m.recountProducers()
+// install puts a restore's rows in place of the old.
+func (k *producerKeeper) install(rows iter.Seq2[[]byte, []byte]) {
+	k.drop(producers.all())
+	for name, row := range rows {
+		k.store.Put(k.key(producers, name), row)
+	}
+	k.recount()
 }
 
-// recountProducers adds the producers to totals and accounts that have been cleared, and drops malformed rows.
-func (m *Machine) recountProducers() {
-	m.drop(producerShares.all())
-	m.meta.producerBytes = 0
-	for key := range m.keysOf(producers.all(), nil) {
-		if p := m.producer(key[1:]); p != nil {
-			m.countProducer(p, +1)
+// recount adds the producers to totals and accounts that have been cleared, and drops malformed rows.
+func (k *producerKeeper) recount() {
+	k.drop(producerShares.all())
+	k.meta.producerBytes = 0
+	for key := range k.keysOf(producers.all(), nil) {
+		if p := k.find(key[1:]); p != nil {
+			k.count(p, +1)
 		} else {
-			m.store.Delete(key)
+			k.store.Delete(key)
 		}
 	}
 }

@@ -184,7 +184,7 @@ func TestProducersFollowAModelThroughEpochsRepairsAndRestores(t *testing.T) {
 		for name := range model.latest {
 			r.must(retire(name))
 		}
-		if r.checkAccounts(); r.totals().DataBytes != model.plain.totals().DataBytes || r.meta.producerBytes != 0 || r.rows(producerShares)+r.rows(producers) > 0 {
+		if r.checkAccounts(); r.totals().DataBytes != model.plain.totals().DataBytes || r.tx.meta.producerBytes != 0 || r.rows(producerShares)+r.rows(producers) > 0 {
 			t.Fatal("seed", seed, "has charges left:", r.totals(), model.plain.totals())
 		}
 	}

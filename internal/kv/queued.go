@@ -9,15 +9,15 @@ func onlyNotes(r *pb.PutRequest) bool {
 	return r.GetQueuedAt() != 0 && r.IgnoreValue && r.IgnoreLease && !r.Anew
 }
 
-func (m *Machine) noteQueued(r *pb.PutRequest) {
-	if r.QueuedAt == 0 || m.failed() {
+func (k *recordKeeper) noteQueued(r *pb.PutRequest) {
+	if r.QueuedAt == 0 || k.failed() {
 		return
 	}
-	guesses := m.store.Guesses()
-	if lease := m.current(r.Key).lease; lease != 0 {
-		m.store.Put(m.key(attachments, r.Key, lease), encodeQueued(r.QueuedAt))
-	}
-	m.excuse(guesses, 2) // no write turns on a note
+	k.aside(2, func() {
+		if lease := k.current(r.Key).lease; lease != 0 {
+			k.store.Put(k.key(attachments, r.Key, lease), encodeQueued(r.QueuedAt))
+		}
+	})
 }
 
 func encodeQueued(at int64) []byte {
@@ -27,20 +27,20 @@ func encodeQueued(at int64) []byte {
 	return appendNumbers(nil, at)
 }
 
-func (m *Machine) queuedAt(kv *pb.KeyValue) int64 {
+func (k *recordKeeper) queuedAt(kv *pb.KeyValue) int64 {
 	if kv.Lease == 0 {
 		return 0
 	}
-	attachment := m.key(attachments, kv.Key, kv.Lease)
+	attachment := k.key(attachments, kv.Key, kv.Lease)
 	if _, _, ok := queueOf(attachment); !ok { // which spares a backup nearly all look-ups
 		return 0
 	}
-	row, _ := m.store.Get(attachment)
+	row, _ := k.store.Get(attachment)
 	in := reader{rest: row}
 	return in.number()
 }
 
-func (m *Machine) leaseTTL(kv *pb.KeyValue) int64 {
-	l, _ := m.lease(kv.Lease)
+func (o *operations) leaseTTL(kv *pb.KeyValue) int64 {
+	l, _ := o.leases.find(kv.Lease)
 	return l.ttl
 }

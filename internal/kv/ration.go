@@ -46,42 +46,54 @@ const (
 // expense is an amount of work and bytes: either a limit, or what has been spent.
 type expense struct{ work, bytes int64 }
 
+// meter is what a transaction has spent, beside the work that the store counts.
+type meter struct {
+	share      expense
+	spentBytes int64 // on responses and sessions
+	inherited  int64 // work of the entries before this one
+	rationing  bool  // the share was spent before the current request
+	inDebt     bool  // the current client is over its budget: see budget.go
+	margins
+}
+
 // work returns what the entry, or this tick's reads, have been charged so far.
-func (m *Machine) work() int64 {
-	if m.store.Incomplete() {
-		return 2 * m.store.Work() // a margin: see guessed
+func (tx *transaction) work() int64 {
+	if tx.store.Incomplete() {
+		return 2 * tx.store.Work() // see margins.go
 	}
-	return m.store.Work()
+	return tx.store.Work()
 }
 
 // requestWork returns what the current request has been charged so far.
-func (m *Machine) requestWork() int64 { return m.work() - m.request.workBefore }
+func (tx *transaction) requestWork() int64 { return tx.work() - tx.request.workBefore }
 
 // spend charges the request for work outside the store, and reports whether it may go on.
-func (m *Machine) spend(work int) bool {
-	m.store.Charge(int64(work))
-	if m.requestWork() > m.request.maxWork {
-		m.workDecided = true
-		m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
+func (tx *transaction) spend(work int) bool {
+	tx.store.Charge(int64(work))
+	if tx.requestWork() > tx.request.maxWork {
+		tx.workDecided = true
+		tx.fail(pb.Error_ERROR_TOO_MUCH_WORK)
 	}
-	return !m.failed()
+	return !tx.failed()
 }
 
 // withinLimit reports whether the request may go on, after what it has done in the store.
-func (m *Machine) withinLimit() bool { return m.spend(0) }
+func (tx *transaction) withinLimit() bool { return tx.spend(0) }
 
 // reserve takes room in the response for one item, and reports whether there was any.
-func (m *Machine) reserve(bytes int) bool {
-	m.request.room -= int64(keyOverhead + bytes)
-	if m.request.room < 0 {
-		m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
+func (tx *transaction) reserve(bytes int) bool {
+	tx.request.room -= int64(keyOverhead + bytes)
+	if tx.request.room < 0 {
+		tx.fail(pb.Error_ERROR_TOO_MUCH_WORK)
 		return false
 	}
-	return m.spend(itemWork)
+	return tx.spend(itemWork)
 }
 
 // chargeResponse is for encoding a response, hashing it and copying it out.
-func (m *Machine) chargeResponse(size int) { m.store.Charge(int64(2 * size / copiedBytesPerWork)) }
+func (tx *transaction) chargeResponse(size int) {
+	tx.store.Charge(int64(2 * size / copiedBytesPerWork))
+}
 
 // maxChangeBytes bounds the changes of one request, as changeSize counts them.
 // They are in memory on every replica at once, and then again as history.
@@ -101,34 +113,36 @@ func (l *Limits) ceiling() expense {
 
 // expectedWork is more than any correct entry or batch of reads can need. The factor is
 // for roll-backs and for the upkeep of history and sessions, which no request can stop.
-func (m *Machine) expectedWork() int64 { return 4*m.limits.ceiling().work + m.store.Size()/64 }
+func (tx *transaction) expectedWork() int64 { return 4*tx.limits.ceiling().work + tx.store.Size()/64 }
 
 // joinRun makes an entry the first of a run, or has it inherit what the run has spent beyond a share.
-func (m *Machine) joinRun(queued bool) {
-	if m.meta.runWork = min(max(m.meta.runWork, 0), 2*m.limits.ceiling().work); !queued {
-		m.meta.runWork = 0
+func (tx *transaction) joinRun(queued bool) {
+	if tx.meta.runWork = min(max(tx.meta.runWork, 0), 2*tx.limits.ceiling().work); !queued {
+		tx.meta.runWork = 0
 	}
-	m.inherited = max(m.meta.runWork-m.limits.ShareWork, 0)
+	tx.inherited = max(tx.meta.runWork-tx.limits.ShareWork, 0)
 }
 
 // chargeRun adds an entry's work to its run's. Ordinary entries round down to nothing. One huge
 // entry counts for no more than a request, so that small requests behind it still get their rations.
-func (m *Machine) chargeRun() {
-	grain := m.limits.ShareWork/128 + 1
-	m.meta.runWork += min(m.work(), m.limits.Work) / grain * grain
+func (tx *transaction) chargeRun() {
+	grain := tx.limits.ShareWork/128 + 1
+	tx.meta.runWork += min(tx.work(), tx.limits.Work) / grain * grain
 }
 
-func (m *Machine) hasSpent(limit expense) bool {
-	if m.inherited+m.work() > limit.work {
-		m.workDecided = true
+func (tx *transaction) hasSpent(limit expense) bool {
+	if tx.inherited+tx.work() > limit.work {
+		tx.workDecided = true
 		return true
 	}
-	spent := m.spentBytes+m.withMargin(int64(len(m.changes))) > limit.bytes
-	m.workDecided = m.workDecided || spent && m.approximate()
+	spent := tx.spentBytes+tx.withMargin(int64(len(tx.changes))) > limit.bytes
+	if spent {
+		tx.onBytesDecided()
+	}
 	return spent
 }
 
-func (m *Machine) shareIsSpent() bool { return m.hasSpent(m.share) }
+func (tx *transaction) shareIsSpent() bool { return tx.hasSpent(tx.share) }
 
 // MaxRenewalBytes bounds a wrapped renewal. A larger one has been padded, and counts as any other write.
 const MaxRenewalBytes = 256
@@ -141,19 +155,22 @@ func isPlainRenewal(r *pb.Request, size int) bool {
 
 // ration lowers the current request's limits if the entry's share is spent, and reports whether the
 // request may run.
-func (m *Machine) ration(r *pb.Request) bool {
-	if !m.rationing {
+func (tx *transaction) ration(r *pb.Request) bool {
+	if !tx.rationing {
 		return true
 	}
-	m.request.maxWork, m.request.room = rationWork, rationBytes
+	tx.request.maxWork, tx.request.room = rationWork, rationBytes
 	// An entry that has only inherited its lack may do ordinary work, well below what chargeRun counts.
 	// Otherwise one client's costly requests, one after another, would shut out all larger transactions.
-	if m.inherited > 0 && !m.inDebt {
-		m.request.maxWork = max(rationWork, m.share.work/256-m.work())
+	if tx.inherited > 0 && !tx.inDebt {
+		tx.request.maxWork = max(rationWork, tx.share.work/256-tx.work())
 	}
 	// These cannot be stopped part of the way.
 	if r.GetHistory() != nil || r.GetBackup() != nil || r.GetRestore() != nil {
-		m.fail(pb.Error_ERROR_BUSY)
+		tx.fail(pb.Error_ERROR_BUSY)
 	}
-	return !m.failed()
+	return !tx.failed()
 }
+
+// crowded reports that the store is nearly out of slots, whatever the settings allow. It is then as full as by its quota, and sheds history.
+func (tx *transaction) crowded() bool { return tx.store.Chunks() > tx.limits.chunks }

@@ -80,13 +80,13 @@ func TestOrdinaryTransactionPassesBehindACostlyEntry(t *testing.T) {
 	for range 10 {
 		queued(costly)
 	}
-	spent := r.meta.runWork
+	spent := r.tx.meta.runWork
 	for range 20 {
 		if large, small := queued(costly), queued(txn(puts...)); large != pb.Error_ERROR_BUSY || small != pb.Error_ERROR_NONE {
 			t.Fatalf("the costly one got %v, and the ordinary one %v", large, small)
 		}
 	}
-	if r.meta.runWork != spent {
-		t.Errorf("refusals took the run from %d to %d, towards its ceiling", spent, r.meta.runWork)
+	if r.tx.meta.runWork != spent {
+		t.Errorf("refusals took the run from %d to %d, towards its ceiling", spent, r.tx.meta.runWork)
 	}
 }

@@ -21,32 +21,37 @@ const (
 	longestStep = 100 * time.Millisecond
 )
 
-// ReadBatch answers a batch's data, in which each request is ReadOnly.
-func (m *Machine) ReadBatch(data []byte) (responses [][]byte) {
+// readBatch is a machine that answers one batch of reads.
+type readBatch struct {
+	*Machine
+	// proved is a copy of the meta: see proveMeta.
+	proved meta
+}
+
+// answer is as [Machine.ReadBatch].
+func (b *readBatch) answer(data []byte) (responses [][]byte) {
 	var spent time.Duration
-	var proved meta
-	lap := m.laps()
+	lap := laps(b.Clock)
 	for author, wrapped := range requests(data) {
-		responses = append(responses, m.read(wrapped, author, spent, &proved))
+		responses = append(responses, b.read(wrapped, author, spent))
 		took := lap()
 		spent += min(took, readTurn) // so the reads behind one long read still get their rations
 		if took > slowRead {
-			m.spentReading.bytes = max(m.spentReading.bytes, m.limits.readBytes+1)
-			m.spentReadingCopy = m.spentReading
+			b.spentReading.bytes = max(b.spentReading.bytes, b.tx.limits.readBytes+1)
+			b.spentReadingCopy = b.spentReading
 		}
 	}
 	return responses
 }
 
-// ReadIfCheap is ReadBatch for reads that may have to run again. It returns nil as soon as one needs more than a ration.
-func (m *Machine) ReadIfCheap(data []byte) (responses [][]byte) {
+// answerIfCheap is as [Machine.ReadIfCheap].
+func (b *readBatch) answerIfCheap(data []byte) (responses [][]byte) {
 	var spent time.Duration
-	var proved meta
-	lap := m.laps()
+	lap := laps(b.Clock)
 	for author, wrapped := range requests(data) {
-		m.request.failure = pb.Error_ERROR_NONE
-		responses = append(responses, m.read(wrapped, author, readTurn, &proved))
-		if spent += lap(); m.request.failure == pb.Error_ERROR_BUSY || spent > readTurn {
+		b.tx.request.failure = pb.Error_ERROR_NONE
+		responses = append(responses, b.read(wrapped, author, readTurn))
+		if spent += lap(); b.tx.request.failure == pb.Error_ERROR_BUSY || spent > readTurn {
 			return nil
 		}
 	}
@@ -54,14 +59,14 @@ func (m *Machine) ReadIfCheap(data []byte) (responses [][]byte) {
 }
 
 // laps returns a function that returns the time since its last call.
-func (m *Machine) laps() func() time.Duration {
-	if m.Clock == nil {
+func laps(clock func() time.Duration) func() time.Duration {
+	if clock == nil {
 		return func() time.Duration { return 0 }
 	}
-	last := m.Clock()
+	last := clock()
 	return func() time.Duration {
 		before := last
-		last = m.Clock()
+		last = clock()
 		return last - before
 	}
 }
@@ -69,70 +74,71 @@ func (m *Machine) laps() func() time.Duration {
 // timeRead returns the meter's callback for one read, which stops the read after longestRead,
 // or after readTurn if it waits for the chunks of a cold store.
 // Reads of history and pages of a backup end early by themselves, and must not fail for being slow.
-func (m *Machine) timeRead(r *pb.Request) func() {
+func (tx *transaction) timeRead(r *pb.Request) func() {
 	if get := r.GetRange(); get != nil && len(get.RangeEnd) == 0 && get.Revision <= 0 {
-		return m.Progress // one access cannot be stopped
+		return tx.host.Progress // one access cannot be stopped
 	}
-	if m.Clock == nil || r.GetHistory() != nil || r.GetBackup() != nil {
-		return m.Progress
+	if tx.host.Clock == nil || r.GetHistory() != nil || r.GetBackup() != nil {
+		return tx.host.Progress
 	}
 	var last, spent time.Duration
-	misses := m.store.Misses()
+	misses := tx.store.Misses()
 	return func() {
-		if m.Progress != nil {
-			m.Progress()
+		if tx.host.Progress != nil {
+			tx.host.Progress()
 		}
-		now := m.Clock()
-		if spent, last = spent+min(now-last, longestStep), now; spent > longestRead || spent > readTurn && m.store.Misses() != misses {
-			m.request.maxWork = 0
+		now := tx.host.Clock()
+		if spent, last = spent+min(now-last, longestStep), now; spent > longestRead || spent > readTurn && tx.store.Misses() != misses {
+			tx.request.maxWork = 0
 		}
 	}
 }
 
 // read answers one request of a batch that has already taken some time.
-func (m *Machine) read(wrapped []byte, author author, spent time.Duration, proved *meta) []byte {
-	m.clearCall()
-	m.proveMeta(proved)
-	if m.spentReading != m.spentReadingCopy {
-		m.spentReading, m.spentReadingCopy = expense{}, expense{}
+func (b *readBatch) read(wrapped []byte, author author, spent time.Duration) []byte {
+	tx := b.tx
+	b.clearCall()
+	b.proveMeta()
+	if b.spentReading != b.spentReadingCopy {
+		b.spentReading, b.spentReadingCopy = expense{}, expense{}
 	}
-	r, err := m.opener.open(wrapped)
-	m.store.StartMeter(m.timeRead(r), m.expectedWork())
-	m.store.Charge(m.spentReading.work)
-	m.spentBytes, m.share.bytes = m.spentReading.bytes, m.limits.readBytes
+	r, err := b.opener.open(wrapped)
+	tx.store.StartMeter(tx.timeRead(r), tx.expectedWork())
+	tx.store.Charge(b.spentReading.work)
+	tx.spentBytes, tx.share.bytes = b.spentReading.bytes, tx.limits.readBytes
 	if spent >= readTurn {
-		m.share = expense{-1, -1}
+		tx.share = expense{-1, -1}
 	}
 	if err == nil && spent >= 2*readTurn {
 		err = pb.Error_ERROR_BUSY
 	}
 	if err == nil {
-		err = m.admit(r, wrapped, author, true)
+		err = b.admit(r, wrapped, author, true)
 	}
 	if err == nil && !ReadOnly(r) {
 		err = pb.Error_ERROR_CHECKSUM // the request was queued as read-only, so it has been corrupted since
 	}
 	if err != nil {
-		m.chargeRead(r, m.store.Work()-m.spentReading.work)
-		return m.appendError(nil, err, wrapped)
+		b.budget.chargeRead(r, tx.store.Work()-b.spentReading.work)
+		return b.appendError(nil, err, wrapped)
 	}
-	reply := m.appendResponse(nil, m.executeRead(r), wrapped)
-	m.chargeRead(r, m.store.Work()-m.spentReading.work)
-	m.spentReading = expense{m.store.Work(), m.spentBytes + int64(len(reply))}
-	m.spentReadingCopy = m.spentReading
-	return m.confirm(reply, wrapped, proved)
+	reply := b.appendResponse(nil, b.executeRead(r), wrapped)
+	b.budget.chargeRead(r, tx.store.Work()-b.spentReading.work)
+	b.spentReading = expense{tx.store.Work(), tx.spentBytes + int64(len(reply))}
+	b.spentReadingCopy = b.spentReading
+	return b.confirm(reply, wrapped)
 }
 
-func (m *Machine) executeRead(r *pb.Request) *pb.Response {
-	misses := m.store.Misses()
-	m.reading = true
-	response := m.execute(r)
-	if response.Error == pb.Error_ERROR_TOO_MUCH_WORK && m.store.Misses() != misses {
+func (b *readBatch) executeRead(r *pb.Request) *pb.Response {
+	misses := b.tx.store.Misses()
+	b.tx.reading = true
+	response := b.execute(r)
+	if response.Error == pb.Error_ERROR_TOO_MUCH_WORK && b.tx.store.Misses() != misses {
 		response.Error = pb.Error_ERROR_BUSY // it may do better when the store is warm
 	}
 	// Timers differ between replicas, so only a read may show them.
 	if lease := response.GetLeaseTimeToLive(); lease != nil {
-		lease.Ttl = m.timeLeft(lease.Id)
+		lease.Ttl = b.watch.timeLeft(lease.Id)
 	}
 	return response
 }

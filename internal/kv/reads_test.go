@@ -11,7 +11,7 @@ import (
 // slowly gives a rig a clock by which each unit of work takes some time.
 func (r rig) slowly(unit time.Duration) (now func() time.Duration) {
 	r.Tick(0)
-	r.Clock = func() time.Duration { return unit * time.Duration(max(r.store.Work(), r.spentReading.work)) }
+	r.Clock = func() time.Duration { return unit * time.Duration(max(r.tx.store.Work(), r.spentReading.work)) }
 	return r.Clock
 }
 
@@ -70,7 +70,7 @@ func TestAFlipInTheMetaBetweenTwoReadsOfABatchChangesNoAnswer(t *testing.T) {
 	r.must(put("k", "v"))
 	data := batchOf(get("k", ""), get("k", ""), get("k", "")).Data
 	want := r.ReadBatch(data)
-	r.Clock = func() time.Duration { r.meta.index ^= 1 << 20; return 0 }
+	r.Clock = func() time.Duration { r.tx.meta.index ^= 1 << 20; return 0 }
 	if got := r.ReadBatch(data); !slices.EqualFunc(got, want, slices.Equal) {
 		t.Errorf("got %x, want %x", got, want)
 	}

@@ -34,8 +34,9 @@ const widestBlock, narrowestBlock, blockStep = 17, 5, 3
 // keyOverhead is what the quota charges for a key or a lease beyond its bytes.
 const keyOverhead = 32
 
-func (r *record) live() bool      { return r.version != 0 }
-func (r *record) tombstone() bool { return r.version == 0 && len(r.encoded) > 0 }
+func (r *record) live() bool            { return r.version != 0 }
+func (r *record) onLease(id int64) bool { return r.live() && r.lease == id }
+func (r *record) tombstone() bool       { return r.version == 0 && len(r.encoded) > 0 }
 
 // appendHead encodes all but the value, which follows it.
 func (r *record) appendHead(to []byte) []byte {
@@ -99,46 +100,6 @@ func (r *record) fill(kv *pb.KeyValue, key []byte) *pb.KeyValue {
 	kv.Key, kv.Value, kv.Lease = key, r.value, r.lease
 	kv.CreateRevision, kv.ModRevision, kv.Version = r.created, r.written.revision, r.version
 	return kv
-}
-
-// current returns a key's record if it is live. Like all that comes from the
-// store, its bytes last until the next write.
-func (m *Machine) current(key []byte) record {
-	encoded, _ := m.store.Get(m.key(records, key))
-	return decodeRecord(encoded)
-}
-
-// latest returns a key's record or its tombstone.
-func (m *Machine) latest(key []byte) record {
-	encoded, found := m.store.Get(m.key(records, key))
-	if !found {
-		encoded, _ = m.store.Get(m.key(tombstones, key))
-	}
-	return decodeRecord(encoded)
-}
-
-// replace changes a key's record in the store, with all that follows from it.
-// Swapping before and after undoes it.
-func (m *Machine) replace(key []byte, before, after *record) {
-	if after.live() {
-		m.store.Put(m.key(records, key), after.encoded)
-	} else if before.live() {
-		m.store.Delete(m.key(records, key))
-	}
-	if after.tombstone() {
-		m.store.Put(m.key(tombstones, key), after.encoded)
-	} else if before.tombstone() {
-		m.store.Delete(m.key(tombstones, key))
-	}
-	if before.lease != after.lease {
-		if before.lease != 0 {
-			m.store.Delete(m.key(attachments, key, before.lease))
-		}
-		if after.lease != 0 {
-			m.store.Put(m.key(attachments, key, after.lease), nil)
-		}
-	}
-	m.countRecords(key, before, after)
 }
 
 func (t *totals) count(key []byte, r *record, sign int64) {

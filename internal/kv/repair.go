@@ -1,11 +1,6 @@
 package kv
 
-import (
-	"maps"
-	"slices"
-
-	"github.com/keelhaul/keelhaul/internal/storage/merkle"
-)
+import "github.com/keelhaul/keelhaul/internal/storage/merkle"
 
 // repairWorkPerByte is more than repair can need for each byte of the store. Tiny keys on leases need most.
 const repairWorkPerByte = 8
@@ -14,40 +9,31 @@ const repairWorkPerByte = 8
 // and index. It trusts only producers, leases and records, and recomputes everything else in one pass over
 // each. It returns the ranges from which it dropped malformed rows.
 func (m *Machine) repair() (dropped []merkle.Range) {
-	m.finishEndings()
-	for _, t := range [...]table{accounts, attachments, tombstones, pages, buckets, sessions, proposals} {
-		m.drop(t.all())
-	}
-	m.meta = meta{epoch: m.meta.epoch, index: m.meta.index, compacted: m.meta.compacted, settings: m.meta.settings, results: m.meta.results}
-	m.recountProducers()
-	return append(m.repairLeases(), m.repairRecords()...)
+	m.reaper.finishEndings()
+	m.accounts.clear()
+	m.keys.clearAttachments()
+	m.keys.clearTombstones()
+	m.history.clear()
+	m.sessions.clear()
+	m.group.clearProposals()
+	t := &m.tx.meta
+	*t = meta{epoch: t.epoch, index: t.index, compacted: t.compacted, settings: t.settings, results: t.results}
+	m.producers.recount()
+	return append(m.leases.repair(), m.keys.repair()...)
 }
 
-func (m *Machine) repairLeases() (dropped []merkle.Range) {
-	for key := range m.keysOf(leases.all(), nil) {
-		row, _ := m.store.Get(key)
-		l, ok := decodeLease(row)
-		if !ok || len(key) != 1+8 {
-			dropped = append(dropped, m.discard(key))
-			continue
-		}
-		m.countLease(l.owner, +1)
-		m.saveLease(lastNumber(key), lease{ttl: l.ttl, renewal: m.meta.nextSerial(), owner: l.owner, deposed: l.deposed})
-	}
-	return dropped
-}
-
-func (m *Machine) repairRecords() (dropped []merkle.Range) {
+// repair counts the keys again, and attaches them. It returns the ranges from which it dropped malformed rows.
+func (k *recordKeeper) repair() (dropped []merkle.Range) {
 	inOrder := func(r *record) bool {
-		return 0 < r.created && r.created <= r.written.revision && r.written.revision <= m.meta.index
+		return 0 < r.created && r.created <= r.written.revision && r.written.revision <= k.meta.index
 	}
 	written := map[Owner]int64{} // for the accounts, since a scan may not write
 	count := func(key []byte, r *record) {
-		if m.meta.count(key, r, +1); r.owner != 0 {
+		if k.meta.count(key, r, +1); r.owner != 0 {
 			written[r.owner] += r.size(key)
 		}
 	}
-	doubtful := m.keysOf(records.all(), func(key, encoded []byte) bool {
+	doubtful := k.keysOf(records.all(), func(key, encoded []byte) bool {
 		r := decodeRecord(encoded)
 		if r.version > 0 && len(key) > 1 && r.lease == 0 && inOrder(&r) && !r.isTrace() {
 			count(key[1:], &r)
@@ -56,37 +42,25 @@ func (m *Machine) repairRecords() (dropped []merkle.Range) {
 		return true
 	})
 	for key := range doubtful {
-		r := m.current(key[1:])
+		r := k.current(key[1:])
 		if r.version <= 0 || len(key) == 1 {
-			dropped = append(dropped, m.discard(key))
+			dropped = append(dropped, k.discard(key))
 			continue
 		}
-		if _, found := m.lease(r.lease); r.lease != 0 && !found || r.isTrace() {
+		if _, found := k.leases.find(r.lease); r.lease != 0 && !found || r.isTrace() {
 			// The key's lease is gone, or its value. If the key stayed, it could be a lock that never expires.
-			m.store.Delete(key)
+			k.store.Delete(key)
 			continue
 		}
 		count(key[1:], &r)
 		if !inOrder(&r) {
-			r.created, r.written, r.shortcuts = m.meta.index, moment{revision: m.meta.index}, nil
-			m.store.Put(key, append(r.appendHead(nil), r.value...))
+			r.created, r.written, r.shortcuts = k.meta.index, moment{revision: k.meta.index}, nil
+			k.store.Put(key, append(r.appendHead(nil), r.value...))
 		}
 		if r.lease != 0 {
-			m.store.Put(m.key(attachments, key[1:], r.lease), nil)
+			k.store.Put(k.key(attachments, key[1:], r.lease), nil)
 		}
 	}
-	m.chargeAccounts(written)
+	k.accounts.addWritten(written)
 	return dropped
-}
-
-// chargeAccounts adds the bytes of their keys to the owners' accounts.
-func (m *Machine) chargeAccounts(written map[Owner]int64) {
-	for _, owner := range slices.Sorted(maps.Keys(written)) {
-		m.addToAccount(owner, account{dataBytes: written[owner]})
-	}
-}
-
-func (m *Machine) discard(key []byte) merkle.Range {
-	m.store.Delete(key)
-	return merkle.Range{From: key, To: append(key, 0)}
 }

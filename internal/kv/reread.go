@@ -19,11 +19,11 @@ type counts struct {
 }
 
 // guardCount runs the scan of a range. It watches one that a second run may cut short.
-func (m *Machine) guardCount(s *selection, scan func()) {
-	if !m.reading || m.counts.known || s.SkipCount || !s.CountOnly && s.Limit <= 0 {
+func (tx *transaction) guardCount(s *selection, scan func()) {
+	if !tx.reading || tx.counts.known || s.SkipCount || !s.CountOnly && s.Limit <= 0 {
 		scan()
-	} else if !m.store.Watch(scan) || s.count != -s.negated {
-		m.counts.doubted = true
+	} else if !tx.store.Watch(scan) || s.count != -s.negated {
+		tx.counts.doubted = true
 	}
 }
 
@@ -38,30 +38,30 @@ func (c *counts) of(seen int64) int64 {
 }
 
 // confirm returns a read's reply, or another if that one was corrupt. A refusal says nothing of the state, and is not made again.
-func (m *Machine) confirm(reply, wrapped []byte, proved *meta) []byte {
+func (b *readBatch) confirm(reply, wrapped []byte) []byte {
 	for i := range maxRereads {
-		if refusal := m.request.failure; refusal == pb.Error_ERROR_BUSY || refusal == pb.Error_ERROR_TOO_MUCH_WORK {
+		if refusal := b.tx.request.failure; refusal == pb.Error_ERROR_BUSY || refusal == pb.Error_ERROR_TOO_MUCH_WORK {
 			return reply
 		}
-		r, err := m.opener.open(wrapped)
+		r, err := b.opener.open(wrapped)
 		if err != nil || !ReadOnly(r) {
-			return m.appendError(nil, pb.Error_ERROR_CHECKSUM, wrapped)
+			return b.appendError(nil, pb.Error_ERROR_CHECKSUM, wrapped)
 		}
 		last := sumOf(reply)
-		m.proveMeta(proved)
-		m.counts.known, m.counts.next = i == 0 && !m.counts.doubted, 0
-		if reply = m.appendResponse(reply[:0], m.executeRead(r), wrapped); sumOf(reply) == last {
+		b.proveMeta()
+		b.tx.counts.known, b.tx.counts.next = i == 0 && !b.tx.counts.doubted, 0
+		if reply = b.appendResponse(reply[:0], b.executeRead(r), wrapped); sumOf(reply) == last {
 			return reply
 		}
 	}
-	return m.appendError(nil, pb.Error_ERROR_BUSY, wrapped)
+	return b.appendError(nil, pb.Error_ERROR_BUSY, wrapped)
 }
 
 // proveMeta loads the meta, unless it still agrees with the copy that an earlier run in the batch has left.
-func (m *Machine) proveMeta(proved *meta) {
-	if m.meta != *proved || proved.epoch == 0 || m.store.Incomplete() {
-		m.loadMeta()
-		*proved = m.meta
+func (b *readBatch) proveMeta() {
+	if b.tx.meta != b.proved || b.proved.epoch == 0 || b.tx.store.Incomplete() {
+		b.tx.loadMeta()
+		b.proved = b.tx.meta
 	}
 }
 

@@ -23,7 +23,7 @@ func TestAFlipBetweenAChunksProofAndTheReplysChecksumChangesNoAnswer(t *testing.
 		r.fill(70_000, sized("k", 50))
 		want := r.Read(encoded(request))
 		r.Tick(0)
-		value, flipped := r.current(text("k")).value, false
+		value, flipped := r.Machine.keys.current(text("k")).value, false
 		r.Progress = func() {
 			if !flipped {
 				value[0], flipped = value[0]^1, true
@@ -43,7 +43,7 @@ func TestAFlipBetweenAChunksProofAndItsCountChangesNoAnswer(t *testing.T) {
 	request := encoded(&pb.RangeRequest{Key: text("k"), RangeEnd: text("l"), Limit: 1})
 	want := r.Read(request)
 	var keys [][]byte
-	r.eachCurrent(text("k"), text("l"), func(key []byte, _ record) bool { keys = append(keys, key); return true })
+	r.Machine.keys.eachCurrent(text("k"), text("l"), func(key []byte, _ record) bool { keys = append(keys, key); return true })
 	ahead := sort.Search(len(keys), func(i int) bool {
 		r.Tick(0)
 		r.Progress = sync.OnceFunc(func() { keys[i][0] = 'k' ^ 4 })
@@ -51,7 +51,7 @@ func TestAFlipBetweenAChunksProofAndItsCountChangesNoAnswer(t *testing.T) {
 			t.Errorf("a flip in key %d has changed the reply", i)
 		}
 		keys[i][0] = 'k'
-		return r.store.TakeMended() > 0
+		return r.tx.store.TakeMended() > 0
 	})
 	if ahead == 0 || ahead == len(keys) {
 		t.Error("no flip came amid the scan")

@@ -79,9 +79,9 @@ func TestResetRepairsWhatLossBroke(t *testing.T) {
 	r := newRig(t, Limits{})
 	r.must(grant(7, 5), grant(8, 5), leased("orphan", 7), leased("detached", 8), leased("lost", 8), put("plain", "v"))
 	for _, lost := range []span{metadata.all(), leases.under(7), attachments.under(8), records.between(text("lost"), nil)} {
-		r.drop(lost)
+		r.tx.drop(lost)
 	}
-	r.store.Put(text("knonsense"), text("\xff"))
+	r.tx.store.Put(text("knonsense"), text("\xff"))
 	r.Reset(Reset{Epoch: 9, Index: 1000, Horizon: horizon})
 	r.expect(get(noEnd, noEnd), "detached=held@3 plain=v@5 of 2")
 	if e := r.lastEpoch(); !e.Lossy || len(e.LostKeys) != 1 || string(e.LostKeys[0].Start) != "nonsense" {
@@ -99,7 +99,7 @@ func (r rig) reload(lose func() bool) rig {
 }
 
 func (r rig) reloadWithout(lose func(chunk []byte) bool) rig {
-	pieces, snapshot := map[checksum.Hash][]byte{}, r.store.Snapshot()
+	pieces, snapshot := map[checksum.Hash][]byte{}, r.tx.store.Snapshot()
 	defer snapshot.Close()
 	var save func(height int, number uint32, hash checksum.Hash)
 	save = func(height int, number uint32, hash checksum.Hash) {
@@ -126,7 +126,7 @@ func (r rig) reloadWithout(lose func(chunk []byte) bool) rig {
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	return rig{New(loaded, r.given), r.t}
+	return rig{New(loaded, r.tx.given), r.t}
 }
 
 func TestNoLossIsSilent(t *testing.T) {
@@ -144,7 +144,7 @@ func TestNoLossIsSilent(t *testing.T) {
 			told := slices.ContainsFunc(e.LostKeys, func(lost *pb.KeyRange) bool {
 				return string(lost.Start) <= string(kv.Key) && (len(lost.End) == 0 || string(kv.Key) < string(lost.End))
 			})
-			_, hasLease := r.lease(kv.Lease)
+			_, hasLease := r.leases.find(kv.Lease)
 			orphan, kept := kv.Lease != 0 && !hasLease, r.must(get(string(kv.Key), "")).GetRange().Count == 1
 			if kept && orphan || !kept && !(e.Lossy && (told || orphan && e.LostLeases)) {
 				t.Fatalf("seed %d: %v kept: %t, after %v", seed, kv, kept, e)
@@ -261,7 +261,7 @@ func (r rig) survive() {
 			r.Read(encoded(request))
 		}
 	}
-	r.drop(metadata.all())
+	r.tx.drop(metadata.all())
 	r.Reset(Reset{Epoch: 9, Index: horizon / 2, Horizon: horizon})
 	for _, id := range r.must(&pb.LeaseListRequest{}).GetLeaseList().Ids {
 		r.must(&pb.LeaseRevokeRequest{Id: id})
@@ -279,18 +279,18 @@ func TestNonsenseInTheStoreIsSurvived(t *testing.T) {
 		r.Apply([]Batch{batchOf(samples()...), claimOf(1), limitedSamples()}, -1)
 		for _, t := range []table{accounts, attachments, cohorts, tombstones, pages, records, leases, metadata, buckets, sessions} {
 			for _, key := range r.collect(t, func(_, _ []byte) bool { return random.IntN(3) == 0 }) {
-				row, _ := r.store.Get(key)
+				row, _ := r.tx.store.Get(key)
 				row = append(bytes.Clone(row), 0)[:max(len(row), 1)]
 				row[random.IntN(len(row))] = byte(random.Uint32())
 				switch random.IntN(5) {
 				case 0:
-					r.store.Delete(key)
+					r.tx.store.Delete(key)
 				case 1:
-					r.store.Put(key[:1+random.IntN(len(key))], row)
+					r.tx.store.Put(key[:1+random.IntN(len(key))], row)
 				case 2:
-					r.store.Put(key, row[:random.IntN(len(row))])
+					r.tx.store.Put(key, row[:random.IntN(len(row))])
 				default:
-					r.store.Put(key, row)
+					r.tx.store.Put(key, row)
 				}
 			}
 		}
@@ -301,14 +301,14 @@ func TestNonsenseInTheStoreIsSurvived(t *testing.T) {
 func FuzzStore(f *testing.F) {
 	seed := newRig(f, smallLimits)
 	seed.Apply([]Batch{batchOf(samples()...), claimOf(1)}, -1)
-	seed.store.Scan(nil, nil, func(key, row []byte) bool {
+	seed.tx.store.Scan(nil, nil, func(key, row []byte) bool {
 		f.Add(bytes.Clone(key), bytes.Clone(row))
 		return true
 	})
 	f.Fuzz(func(t *testing.T, key, row []byte) {
 		r := newRig(t, smallLimits)
 		r.Apply([]Batch{batchOf(samples()...)}, -1)
-		r.store.Put(key, row)
+		r.tx.store.Put(key, row)
 		r.survive()
 	})
 }
@@ -349,8 +349,8 @@ func FuzzApply(f *testing.F) {
 
 		r := newRig(t, smallLimits)
 		r.Apply([]Batch{setUp}, -1)
-		root, before := r.store.Root(), r.must(get(noEnd, noEnd))
-		if r.open(r.Read(wrapped), wrapped); r.store.Root() != root {
+		root, before := r.tx.store.Root(), r.must(get(noEnd, noEnd))
+		if r.open(r.Read(wrapped), wrapped); r.tx.store.Root() != root {
 			t.Fatal("a read changed the store")
 		}
 		outcome := r.Apply([]Batch{{Data: AppendRequest(nil, wrapped)}}, 0)

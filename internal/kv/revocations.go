@@ -10,17 +10,17 @@ import (
 // swapRevocations keeps the list of revoked certificates without reading it. The
 // list is signed, and each replica judges it for itself, so whatever is stored
 // here can be replaced: by whoever has seen it.
-func (m *Machine) swapRevocations(r *pb.RevocationsRequest) *pb.RevocationsResponse {
-	row, _ := m.store.Get(m.key(revocations, nil))
+func (k *groupKeeper) swapRevocations(r *pb.RevocationsRequest) *pb.RevocationsResponse {
+	row, _ := k.store.Get(k.key(revocations, nil))
 	version, list := row[:min(len(row), len(checksum.Hash{}))], row[min(len(row), len(checksum.Hash{})):]
 	if !bytes.Equal(version, r.Seen) {
-		m.reserve(len(list))
-		return &pb.RevocationsResponse{Version: m.keep(version), List: m.keep(list)}
+		k.reserve(len(list))
+		return &pb.RevocationsResponse{Version: k.keep(version), List: k.keep(list)}
 	}
 	if len(r.Replacement) == 0 {
 		return &pb.RevocationsResponse{Version: r.Seen}
 	}
-	next := m.store.Hash(r.Replacement)
-	m.store.Put(m.key(revocations, nil), append(next[:], r.Replacement...))
+	next := k.store.Hash(r.Replacement)
+	k.store.Put(k.key(revocations, nil), append(next[:], r.Replacement...))
 	return &pb.RevocationsResponse{Version: next[:], List: r.Replacement}
 }

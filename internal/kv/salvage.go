@@ -32,119 +32,134 @@ import (
 // of the same value can differ by, and headBytes is more than a record has beside its value.
 const largestRecord, recordSlack, headBytes = MaxRequestBytes + 4<<10, 64, 256
 
-// replay is what the current call knows of that.
+// salvage stands in for the transaction on a store that has lost ranges. It alone knows which accesses
+// were guesses. guesses.go has the steps that it takes over, and margins.go what the other parts see of it.
+type salvage struct {
+	*transaction
+	history    *historyKeeper
+	endings    *endingKeeper
+	audit      *auditor
+	keys       *recordKeeper
+	operations *operations
+	reaper     *reaper
+
+	// answers is nil outside a trial: see trials.go.
+	answers *answers
+	replay  replay
+	unsure  unsure
+}
+
+// replay is what the current call knows.
 type replay struct {
-	// on is set while an entry is applied to a store that has lost ranges.
+	// on is set while an entry is applied.
 	on bool
 	// guesses is the store's count, apart from those that do not matter.
 	guesses uint64
-	// doubted is set by a request whose outcome an approximate replay cannot tell.
-	doubted bool
-
-	// unknownBytes bounds what writes have replaced in lost ranges. It is zero while the replay is exact.
-	unknownBytes int64
 	// largest bounds a lost record, and untraced is how many lost keys have left no trace.
 	largest, untraced int64
 	// worstCaseWork is what was charged for lost chunks, and took no time.
 	worstCaseWork int64
 }
 
-// These rows exist until the reset: from when the replay stops, and from when it begins. Once the replay
-// has missed a lossy epoch, the first has the index up to which that epoch vouched for its log.
-func (m *Machine) stoppedKey() []byte { return m.key(metadata, []byte("stopped")) }
-func (m *Machine) unknownKey() []byte { return m.key(metadata, []byte("unknown")) }
-
-// guessed reports whether anything since begin has touched a lost range, or has reached a limit on
-// work in a store that has lost ranges. Chunks do not merge with a lost chunk, so a request's
-// charges may differ from its charges when it first ran. Charges count double, for a margin.
-func (m *Machine) guessed() bool {
-	return m.store.Guesses() != m.replay.guesses || m.replay.doubted || m.workDecided && m.store.Incomplete()
+// unsure is what the current request knows.
+type unsure struct {
+	// guessesBefore is the store's count when it began.
+	guessesBefore uint64
+	// changes counts the deletions of keys that may not have been there.
+	changes int
+	// supposedToFail is set if its failure is the answer of a trial.
+	supposedToFail bool
 }
 
-// resumeReplay reports whether an entry is to be applied at all.
-func (m *Machine) resumeReplay() bool {
-	if !m.store.Incomplete() {
-		return true
-	}
-	row, _ := m.store.Get(m.unknownKey())
-	in, r := reader{rest: row}, &m.replay
-	r.on, r.unknownBytes, r.largest, r.untraced = true, min(max(in.number(), 0), 1<<50), min(max(in.number(), 0), largestRecord), in.number()
-	m.store.Get(m.undecidedKey()) // if that is lost, entries may be
-	if _, stopped := m.store.Get(m.stoppedKey()); stopped || m.guessed() {
+// takeOver is for the beginning of a call.
+func (s *salvage) takeOver() { s.salvage, s.replay = s, replay{guesses: s.store.Guesses()} }
+
+func (s *salvage) onRequest() { s.unsure = unsure{guessesBefore: s.store.Guesses()} }
+
+// These rows exist until the reset: from when the replay stops, and from when it begins. Once the replay
+// has missed a lossy epoch, the first has the index up to which that epoch vouched for its log.
+func (s *salvage) stoppedKey() []byte { return s.key(metadata, []byte("stopped")) }
+func (s *salvage) unknownKey() []byte { return s.key(metadata, []byte("unknown")) }
+
+// guessed reports whether anything in this call has touched a lost range, or may have gone another way than it first did.
+func (s *salvage) guessed() bool {
+	return s.store.Guesses() != s.replay.guesses || s.doubted || s.workDecided
+}
+
+// resume reports whether an entry is to be applied at all.
+func (s *salvage) resume() bool {
+	row, _ := s.store.Get(s.unknownKey())
+	in, r := reader{rest: row}, &s.replay
+	r.on, s.unknownBytes, r.largest, r.untraced = true, min(max(in.number(), 0), 1<<50), min(max(in.number(), 0), largestRecord), in.number()
+	s.store.Get(s.undecidedKey()) // if that is lost, entries may be
+	if _, stopped := s.store.Get(s.stoppedKey()); stopped || s.guessed() {
 		return false
 	}
 	if r.largest == 0 {
-		m.traceLostKeys()
+		s.traceLostKeys()
 	}
 	return true
 }
 
 // replaysReset reports whether the replay goes on through an earlier epoch's first entry.
-func (m *Machine) replaysReset(r Reset) bool {
-	if m.resumeReplay() && m.meta.restoring == 0 && uint64(m.meta.index) < r.Horizon && uint64(m.meta.epoch) < r.Epoch {
+func (s *salvage) replaysReset(r Reset) bool {
+	if s.resume() && s.meta.restoring == 0 && uint64(s.meta.index) < r.Horizon && uint64(s.meta.epoch) < r.Epoch {
 		return true
 	}
-	vouched := m.vouchedByMissedEpochs()
+	vouched := s.vouchedByMissedEpochs()
 	if r.Lossy {
 		vouched = min(vouched, r.Kept)
 	}
-	m.store.Put(m.stoppedKey(), appendNumbers(nil, int64(vouched)))
+	s.store.Put(s.stoppedKey(), appendNumbers(nil, int64(vouched)))
 	return false
 }
 
 // vouchedByMissedEpochs bounds what the salvage may vouch for. The state where the replay has stopped may have
 // writes that were never confirmed, and only the record of the epoch that followed them would have said so.
-func (m *Machine) vouchedByMissedEpochs() uint64 {
-	if row, _ := m.store.Get(m.stoppedKey()); len(row) > 0 {
+func (s *salvage) vouchedByMissedEpochs() uint64 {
+	if row, _ := s.store.Get(s.stoppedKey()); len(row) > 0 {
 		in := reader{rest: row}
 		return uint64(in.number())
 	}
 	return math.MaxUint64
 }
 
-// endReplay makes the store whole, and returns the ranges that it has lost, and [Machine.vouchedByMissedEpochs].
-func (m *Machine) endReplay() (lost []merkle.Range, vouched uint64) {
-	if vouched = math.MaxUint64; m.store.Incomplete() {
-		vouched = m.vouchedByMissedEpochs()
-		m.store.Delete(m.stoppedKey())
-		m.store.Delete(m.unknownKey())
-		m.store.Delete(m.undecidedKey())
+// end makes the store whole, and returns the ranges that it has lost, and vouchedByMissedEpochs.
+func (s *salvage) end() (lost []merkle.Range, vouched uint64) {
+	if vouched = math.MaxUint64; s.store.Incomplete() {
+		vouched = s.vouchedByMissedEpochs()
+		s.store.Delete(s.stoppedKey())
+		s.store.Delete(s.unknownKey())
+		s.store.Delete(s.undecidedKey())
 	}
-	return m.store.TakeLost(), vouched
+	s.salvage = nil
+	return s.store.TakeLost(), vouched
 }
 
-// saveReplay leaves what the next entry must know.
-func (m *Machine) saveReplay() {
-	if r := &m.replay; r.on {
-		m.store.Put(m.unknownKey(), appendNumbers(nil, r.unknownBytes, r.largest, r.untraced))
+// save leaves what the next entry must know, and reports whether the replay has stopped.
+func (s *salvage) save() (stopped bool) {
+	stopped = s.guessed()
+	s.store.Put(s.unknownKey(), appendNumbers(nil, s.unknownBytes, s.replay.largest, s.replay.untraced))
+	if s.guessed() {
+		s.store.Put(s.stoppedKey(), nil)
 	}
-	if m.guessed() {
-		m.store.Put(m.stoppedKey(), nil)
-	}
-}
-
-func (m *Machine) approximate() bool { return m.replay.unknownBytes > 0 }
-
-// requireExact fails the request, and stops the replay, if that is approximate.
-func (m *Machine) requireExact() {
-	if m.approximate() {
-		m.replay.doubted = true
-		m.fail(pb.Error_ERROR_BUSY)
-	}
+	return stopped
 }
 
 // touchedLoss reports whether a replay has touched lost ranges since the store's count was at guesses.
-func (m *Machine) touchedLoss(guesses uint64) bool {
-	return m.replay.on && m.store.Guesses() != guesses
+func (s *salvage) touchedLoss(guesses uint64) bool {
+	return s.replay.on && s.store.Guesses() != guesses
 }
 
+func (s *salvage) requestTouchedLoss() bool { return s.touchedLoss(s.unsure.guessesBefore) }
+
 // excuse takes those accesses for harmless. It charges for so many chunks, each of which may have had a large record.
-func (m *Machine) excuse(guesses uint64, chunks int64) {
-	if m.touchedLoss(guesses) {
-		m.replay.guesses += m.store.Guesses() - guesses
-		m.replay.unknownBytes = max(m.replay.unknownBytes, 1)
-		m.replay.worstCaseWork += chunks * largestRecord / 128
-		m.store.Charge(chunks * largestRecord / 128)
+func (s *salvage) excuse(guesses uint64, chunks int64) {
+	if s.touchedLoss(guesses) {
+		s.replay.guesses += s.store.Guesses() - guesses
+		s.unknownBytes = max(s.unknownBytes, 1)
+		s.replay.worstCaseWork += chunks * largestRecord / 128
+		s.store.Charge(chunks * largestRecord / 128)
 	}
 }
 
@@ -153,51 +168,54 @@ type use struct{ replaces, returns bool }
 
 // passOver excuses an operation on one key that has had its true outcome. It charges for the
 // worst that the key's record may have been, and stops the replay if a limit may then have decided.
-func (m *Machine) passOver(guesses uint64, key []byte, found *record, u use) {
-	if m.excuse(guesses, 1); m.meta.sweeping && m.request.ending == nil && found.hasNoValue() {
-		m.requireExact() // the key may be unswept
+func (s *salvage) passOver(guesses uint64, key []byte, found *record, u use) {
+	if s.excuse(guesses, 1); s.meta.sweeping && s.request.ending == nil && found.hasNoValue() {
+		s.requireExact() // the key may be unswept
 	}
 	unknown := int64(recordSlack)
 	if found.hasNoValue() {
-		unknown = m.replay.largest + int64(len(key))
+		unknown = s.replay.largest + int64(len(key))
 	}
 	if u.replaces {
-		m.store.Charge(4 * unknown / 128)
-		m.spentBytes += unknown
-		m.replay.unknownBytes += unknown
-		m.request.changeBytes += unknown
-		m.request.room -= unknown / responseWeight
+		s.store.Charge(4 * unknown / 128)
+		s.spentBytes += unknown
+		s.unknownBytes += unknown
+		s.request.changeBytes += unknown
+		s.request.room -= unknown / responseWeight
 	}
 	if u.returns {
-		m.spentBytes += unknown
-		m.request.padding += unknown
-		m.reserve(int(unknown))
-		m.store.Charge(unknown / copiedBytesPerWork)
-		m.chargeResponse(int(unknown))
+		s.spentBytes += unknown
+		s.request.padding += unknown
+		s.reserve(int(unknown))
+		s.store.Charge(unknown / copiedBytesPerWork)
+		s.chargeResponse(int(unknown))
 	}
-	if m.lacksLabel() {
+	if s.lacksLabel() {
 		return // it changed nothing, whatever it found
 	}
 	// A session counts its large responses in another way.
-	if !m.withinLimit() || m.rationing || m.roomForChanges() < 0 || m.request.inSession && m.request.padding > smallResponseBytes {
-		m.requireExact()
+	if !s.withinLimit() || s.rationing || s.roomForChanges() < 0 || s.request.inSession && s.request.padding > smallResponseBytes {
+		s.requireExact()
 	}
 }
 
-// requireRoomySessions stops an approximate replay if a limit on the bytes of sessions may decide anything.
-// While half of those bytes are free, no session is evicted for them, and only a large one is full.
-func (m *Machine) requireRoomySessions() {
-	own, half := m.withMargin(m.session.bytes()), m.limits.SessionBytes/2
-	if m.approximate() && (own > half/sessionShare || own+m.withMargin(m.meta.sessionBytes) > half) {
-		m.replay.doubted = true
+// judge comes between a request and its commit. It fails one whose true outcome the replay cannot tell.
+func (s *salvage) judge(produced bool) {
+	if produced && s.requestTouchedLoss() {
+		s.doubted = true // the response may be wrong, and a duplicate would get it
 	}
-}
-
-// withMargin doubles a count of bytes in an approximate replay, in which a put may find a tombstone
-// more or less than it first did, and a response may count a key less.
-func (m *Machine) withMargin(bytes int64) int64 {
-	if m.approximate() {
-		return 2 * bytes
+	mayHaveChangedNothing := s.unsure.changes > 0 && s.unsure.changes == len(s.request.pending)
+	if mayHaveChangedNothing {
+		changed, ok := s.suppose()
+		if mayHaveChangedNothing = !ok; ok && !changed {
+			s.keys.rollBack()
+		}
 	}
-	return bytes
+	surelyFailed := s.unsure.supposedToFail || s.request.failure == pb.Error_ERROR_LEASE_NOT_FOUND || s.lacksLabel() && s.unsure.changes == 0
+	if s.failed() && !surelyFailed || mayHaveChangedNothing {
+		s.requireExact()
+	}
+	if s.guessed() {
+		s.fail(pb.Error_ERROR_BUSY)
+	}
 }

@@ -47,7 +47,7 @@ func mostlyPuts(random *rand.Rand, name func() string, index int64) any {
 }
 
 func (r rig) leaseIDs() (ids []int64) {
-	r.eachLease(0, func(id int64, _ lease) bool {
+	r.leases.each(0, func(id int64, _ lease) bool {
 		ids = append(ids, id)
 		return true
 	})
@@ -110,7 +110,7 @@ func TestReplayThatPassesBlindPutsGivesEveryRequestItsTrueOutcome(t *testing.T) 
 		}
 		for i := range keys {
 			key := fmt.Sprint("key", i)
-			found := r.current(text(key))
+			found := r.Machine.keys.current(text(key))
 			kept, was := found.keyValue(text(key)), truth[key]
 			if was.GetVersion() == 0 {
 				was = nil
@@ -141,7 +141,7 @@ func withALostKey(t *testing.T, limits Limits) (whole, salvaged rig) {
 	for lose := 1; ; lose++ {
 		chunks := 0
 		salvaged = whole.reload(func() bool { chunks++; return chunks == lose })
-		if found := salvaged.current(text("key150")); !found.live() {
+		if found := salvaged.Machine.keys.current(text("key150")); !found.live() {
 			return whole, salvaged
 		}
 	}
@@ -204,7 +204,7 @@ func TestKnownBugTheEntryThatSalvagesAStateIsUnbounded(t *testing.T) {
 		}
 		r := whole.reload(func() bool { chunks++; return chunks == 2 })
 		r.Reset(Reset{Epoch: 5, Index: 100_000, Horizon: horizon})
-		return r.store.Work()
+		return r.tx.store.Work()
 	}
 	var wrong error
 	if small, large := work(300), work(3000); large > 5*small {

@@ -73,113 +73,128 @@ func needsSession(r *pb.Request) bool {
 	return r.Session != nil && r.GetSessionOpen() == nil && r.GetSessionClose() == nil && !ReadOnly(r)
 }
 
-// applyOnce is applyRequest for a write in a session.
-func (m *Machine) applyOnce(buffer []byte, r *pb.Request, wrapped []byte) []byte {
-	s, sequence := &m.session, r.Session.Sequence
+// sessionKeeper owns the sessions and their buckets. See also evict.go.
+type sessionKeeper struct {
+	*transaction
+	accounts *accountKeeper
+	// current is the session used last, which is not yet in the store.
+	current session
+}
+
+func (k *sessionKeeper) begin() { k.current.loaded = false }
+
+func (k *sessionKeeper) clear() {
+	k.drop(buckets.all())
+	k.drop(sessions.all())
+}
+
+// recall makes a write's session the current one. If the write has been applied, it returns the wrapped response.
+func (k *sessionKeeper) recall(r *pb.Session, wrapped []byte) (first []byte, err error) {
+	s, sequence := &k.current, r.Sequence
 	switch {
-	case r.Session.Epoch != uint64(m.meta.epoch):
-		return m.appendError(buffer, pb.Error_ERROR_SESSION_EPOCH, wrapped)
-	case !m.loadSession(int64(r.Session.Id)):
-		return m.appendError(buffer, pb.Error_ERROR_SESSION_NOT_FOUND, wrapped)
+	case r.Epoch != uint64(k.meta.epoch):
+		return nil, pb.Error_ERROR_SESSION_EPOCH
+	case !k.load(int64(r.Id)):
+		return nil, pb.Error_ERROR_SESSION_NOT_FOUND
 	case sequence < s.floor:
-		return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, wrapped)
+		return nil, pb.Error_ERROR_SESSION_FORGOTTEN
 	}
-	m.raiseFloor(min(r.Session.AnsweredBelow, sequence))
-	for in := (reader{rest: m.bucket(sequence / bucketSize)}); sequence <= s.highest && in.more(); {
+	k.raiseFloor(min(r.AnsweredBelow, sequence))
+	for in := (reader{rest: k.bucket(sequence / bucketSize)}); sequence <= s.highest && in.more(); {
 		if slot, first := in.number(), in.bytes(); uint64(slot) == sequence%bucketSize {
-			if m.rationing && (len(first) == 0 || len(first) > rationBytes) {
-				return m.appendError(buffer, pb.Error_ERROR_BUSY, wrapped)
-			}
-			if len(first) == 0 {
-				first = m.largeResponse(sequence)
-			}
-			if !pb.Answers(first, wrapped) {
-				if m.approximate() { // it may be padded
-					m.spentBytes += int64(len(first))
-					m.chargeResponse(len(first))
-				}
-				return m.appendError(buffer, pb.Error_ERROR_SESSION_FORGOTTEN, wrapped)
-			}
-			m.chargeResponse(len(first))
-			return append(buffer, first...)
+			return k.repeat(sequence, first, wrapped)
 		}
 	}
 	// The oldest write always runs, since the floor cannot rise without it.
-	if m.requireRoomySessions(); m.replay.doubted || sequence > s.floor && m.sessionIsFull() {
-		return m.appendError(buffer, pb.Error_ERROR_BUSY, wrapped)
+	if !k.checkSessionMargin(s.bytes()) || sequence > s.floor && k.isFull() {
+		return nil, pb.Error_ERROR_BUSY
 	}
-	start := len(buffer)
-	response := m.execute(r)
-	refused := response.Error == pb.Error_ERROR_BUSY || m.lacksLabel()
-	if buffer = m.appendResponse(buffer, response, wrapped); !refused {
-		m.keepResponse(sequence, append(buffer[start:], make([]byte, m.request.padding)...))
-	}
-	return buffer
+	return nil, nil
 }
 
-func (m *Machine) sessionIsFull() bool {
-	s, free := &m.session, m.limits.SessionBytes-m.meta.sessionBytes
-	return s.bytes() > max((free+s.savedBytes)/sessionShare, m.limits.SessionBytes/leastSessionShare)
+// repeat returns the response to a retry, given what the write's place in its bucket holds.
+func (k *sessionKeeper) repeat(sequence uint64, first, wrapped []byte) ([]byte, error) {
+	if k.rationing && (len(first) == 0 || len(first) > rationBytes) {
+		return nil, pb.Error_ERROR_BUSY
+	}
+	if len(first) == 0 {
+		first = k.largeResponse(sequence)
+	}
+	if !pb.Answers(first, wrapped) {
+		if k.approximate() { // it may be padded
+			k.spentBytes += int64(len(first))
+			k.chargeResponse(len(first))
+		}
+		return nil, pb.Error_ERROR_SESSION_FORGOTTEN
+	}
+	k.chargeResponse(len(first))
+	return first, nil
+}
+
+func (k *sessionKeeper) isFull() bool {
+	s, free := &k.current, k.limits.SessionBytes-k.meta.sessionBytes
+	return s.bytes() > max((free+s.savedBytes)/sessionShare, k.limits.SessionBytes/leastSessionShare)
 }
 
 // requireMemorable fails a write whose response its session could not keep.
-func (m *Machine) requireMemorable(r *pb.Request, response *pb.Response) {
-	if !m.failed() && needsSession(r) && m.withMargin(int64(response.SizeVT()))+m.request.padding > m.limits.SessionBytes/responseShare {
-		m.fail(pb.Error_ERROR_TOO_MUCH_WORK)
+func (k *sessionKeeper) requireMemorable(r *pb.Request, response *pb.Response) {
+	if !k.failed() && needsSession(r) && k.withMargin(int64(response.SizeVT()))+k.request.padding > k.limits.SessionBytes/responseShare {
+		k.fail(pb.Error_ERROR_TOO_MUCH_WORK)
 	}
 }
 
 // bucket returns an encoded bucket: a slot and a wrapped response for each write in it.
-func (m *Machine) bucket(number uint64) []byte {
-	s := &m.session
+func (k *sessionKeeper) bucket(number uint64) []byte {
+	s := &k.current
 	switch {
 	case number > s.newest():
 		return nil
 	case number == s.newest():
 		return s.responses
 	}
-	responses, _ := m.store.Get(m.bucketKey(number))
+	responses, _ := k.store.Get(k.bucketKey(number))
 	return responses
 }
 
 // sessionKey includes the owner, so nobody else can find the session.
-func (m *Machine) sessionKey(owner Owner, id int64) []byte {
-	return m.key(sessions, nil, m.meta.epoch, int64(owner), id)
+func (k *sessionKeeper) sessionKey(owner Owner, id int64) []byte {
+	return k.key(sessions, nil, k.meta.epoch, int64(owner), id)
 }
 
-func (m *Machine) bucketKey(number uint64) []byte {
-	return m.key(buckets, nil, m.meta.epoch, m.session.id, int64(number))
+func (k *sessionKeeper) bucketKey(number uint64) []byte {
+	return k.key(buckets, nil, k.meta.epoch, k.current.id, int64(number))
 }
 
 // piecesOf is where the pieces of a large response are.
-func (m *Machine) piecesOf(sequence uint64) span {
-	return buckets.under(m.meta.epoch, m.session.id, largeResponses, int64(sequence))
+func (k *sessionKeeper) piecesOf(sequence uint64) span {
+	return buckets.under(k.meta.epoch, k.current.id, largeResponses, int64(sequence))
 }
 
-func (m *Machine) largeResponse(sequence uint64) []byte {
+func (k *sessionKeeper) largeResponse(sequence uint64) []byte {
 	var pieces [][]byte
-	m.scan(m.piecesOf(sequence), func(_, piece []byte) bool {
+	k.scan(k.piecesOf(sequence), func(_, piece []byte) bool {
 		pieces = append(pieces, slices.Clone(piece))
 		return true
 	})
 	return slices.Concat(pieces...)
 }
 
-func (m *Machine) keepResponse(sequence uint64, wrapped []byte) {
-	s, number := &m.session, sequence/bucketSize
+func (k *sessionKeeper) keepResponse(sequence uint64, wrapped []byte) {
+	s, number := &k.current, sequence/bucketSize
+	wrapped = append(wrapped, make([]byte, k.request.padding)...)
 	if len(wrapped) > smallResponseBytes {
 		for at := 0; at < len(wrapped); at += pieceBytes {
-			key := binary.BigEndian.AppendUint64(m.piecesOf(sequence).from, uint64(at))
-			m.store.Put(key, wrapped[at:min(at+pieceBytes, len(wrapped))])
+			key := binary.BigEndian.AppendUint64(k.piecesOf(sequence).from, uint64(at))
+			k.store.Put(key, wrapped[at:min(at+pieceBytes, len(wrapped))])
 		}
 		s.olderBytes += int64(len(wrapped))
 		wrapped = nil
 	}
-	bucket := m.bucket(number)
+	bucket := k.bucket(number)
 	s.saved = false
 	if number > s.newest() {
 		if s.newest() >= s.floor/bucketSize && len(s.responses) > 0 {
-			m.store.Put(m.bucketKey(s.newest()), s.responses)
+			k.store.Put(k.bucketKey(s.newest()), s.responses)
 			s.olderBytes += int64(len(s.responses))
 		}
 		s.responses = s.responses[:0]
@@ -188,56 +203,56 @@ func (m *Machine) keepResponse(sequence uint64, wrapped []byte) {
 		s.responses = appendBytes(appendNumbers(s.responses, int64(sequence%bucketSize)), wrapped)
 		return
 	}
-	m.rowBuffer = appendBytes(appendNumbers(append(reuse(m.rowBuffer), bucket...), int64(sequence%bucketSize)), wrapped)
-	s.olderBytes += int64(len(m.rowBuffer) - len(bucket))
-	m.store.Put(m.bucketKey(number), m.rowBuffer)
+	k.rowBuffer = appendBytes(appendNumbers(append(reuse(k.rowBuffer), bucket...), int64(sequence%bucketSize)), wrapped)
+	s.olderBytes += int64(len(k.rowBuffer) - len(bucket))
+	k.store.Put(k.bucketKey(number), k.rowBuffer)
 }
 
-// loadSession holds one session outside the store, since a batch tends to have
+// load holds one session outside the store, since a batch tends to have
 // runs of writes from one client.
-func (m *Machine) loadSession(id int64) (found bool) {
-	if m.session.loaded && m.session.id == id && m.session.owner == m.client {
+func (k *sessionKeeper) load(id int64) (found bool) {
+	if k.current.loaded && k.current.id == id && k.current.owner == k.client {
 		return true
 	}
-	m.saveSession()
-	buffer, s := reuse(m.session.responses), &m.session
-	*s = m.findSession(id)
+	k.save()
+	buffer, s := reuse(k.current.responses), &k.current
+	*s = k.find(id)
 	s.responses = append(buffer, s.responses...)
-	if s.loaded && s.owner != m.client {
+	if s.loaded && s.owner != k.client {
 		// The name's rights have changed. The session moves, so that it counts against the right share.
-		m.store.Delete(m.sessionKey(s.owner, id))
-		m.countSession(s.owner, -1, s.savedBytes, 0)
-		s.owner, s.name, s.opened, s.saved, s.savedBytes = m.client, m.sessionName(), 1, false, 0
+		k.store.Delete(k.sessionKey(s.owner, id))
+		k.accounts.countSession(s.owner, -1, s.savedBytes, 0)
+		s.owner, s.name, s.opened, s.saved, s.savedBytes = k.client, k.clientsName(), 1, false, 0
 	}
 	return s.loaded
 }
 
-// findSession returns the client's session, even if that was opened with other rights.
-func (m *Machine) findSession(id int64) session {
-	row, _ := m.store.Get(m.sessionKey(m.client, id))
-	if s := decodeSession(m.client, id, row); s.loaded || m.named == 0 {
+// find returns the client's session, even if that was opened with other rights.
+func (k *sessionKeeper) find(id int64) session {
+	row, _ := k.store.Get(k.sessionKey(k.client, id))
+	if s := decodeSession(k.client, id, row); s.loaded || k.named == 0 {
 		return s
 	}
 	former := Owner(0)
-	if m.client == 0 {
-		former = m.named.withLimitedRights()
+	if k.client == 0 {
+		former = k.named.withLimitedRights()
 	}
-	row, _ = m.store.Get(m.sessionKey(former, id))
-	if s := decodeSession(former, id, row); former != 0 || s.name.sameName(m.named) {
+	row, _ = k.store.Get(k.sessionKey(former, id))
+	if s := decodeSession(former, id, row); former != 0 || s.name.sameName(k.named) {
 		return s
 	}
 	return session{}
 }
 
-func (m *Machine) sessionName() Owner {
-	if m.client != 0 {
+func (k *sessionKeeper) clientsName() Owner {
+	if k.client != 0 {
 		return 0
 	}
-	return m.named
+	return k.named
 }
 
-func (m *Machine) saveSession() {
-	s := &m.session
+func (k *sessionKeeper) save() {
+	s := &k.current
 	if !s.loaded {
 		return
 	}
@@ -246,17 +261,17 @@ func (m *Machine) saveSession() {
 		s.loaded = false
 		return
 	}
-	row := appendNumbers(reuse(m.rowBuffer), m.meta.nextSerial(), int64(s.floor), int64(s.highest), s.olderBytes, int64(s.name))
+	row := appendNumbers(reuse(k.rowBuffer), k.meta.nextSerial(), int64(s.floor), int64(s.highest), s.olderBytes, int64(s.name))
 	head := len(row)
 	row = s.appendUnanswered(row)
-	m.store.Put(m.sessionKey(s.owner, s.id), row)
-	m.rowBuffer, s.loaded = row, false
-	m.spentBytes += m.withMargin(int64(len(row)))
-	m.requireRoomySessions()
-	if m.countSession(s.owner, s.opened, s.savedBytes, s.olderBytes+int64(len(row)-head)) {
-		m.evictOwnSessions(s.owner)
+	k.store.Put(k.sessionKey(s.owner, s.id), row)
+	k.rowBuffer, s.loaded = row, false
+	k.spentBytes += k.withMargin(int64(len(row)))
+	k.checkSessionMargin(s.bytes())
+	if k.accounts.countSession(s.owner, s.opened, s.savedBytes, s.olderBytes+int64(len(row)-head)) {
+		k.evictOwn(s.owner)
 	}
-	m.evictSessions()
+	k.evict()
 }
 
 // appendUnanswered appends the responses of the newest bucket from the floor on.
@@ -274,64 +289,64 @@ func (s *session) appendUnanswered(row []byte) []byte {
 }
 
 // raiseFloor drops the buckets and the large responses that are below a new floor.
-func (m *Machine) raiseFloor(floor uint64) {
-	s := &m.session
+func (k *sessionKeeper) raiseFloor(floor uint64) {
+	s := &k.current
 	old := s.floor
 	if floor <= old {
 		return
 	}
 	s.floor, s.saved = floor, false
 	if floor/bucketSize > old/bucketSize {
-		m.forget(span{buckets.append(nil, m.meta.epoch, s.id), buckets.append(nil, m.meta.epoch, s.id, int64(floor/bucketSize))})
+		k.forget(span{buckets.append(nil, k.meta.epoch, s.id), buckets.append(nil, k.meta.epoch, s.id, int64(floor/bucketSize))})
 	}
 	if s.olderBytes > smallResponseBytes {
-		m.forget(span{m.piecesOf(0).from, m.piecesOf(floor).from})
+		k.forget(span{k.piecesOf(0).from, k.piecesOf(floor).from})
 	}
 }
 
 // forget drops some of the rows that olderBytes counts.
-func (m *Machine) forget(rows span) {
-	s := &m.session
+func (k *sessionKeeper) forget(rows span) {
+	s := &k.current
 	before := s.olderBytes
 	if before == 0 {
 		return
 	}
-	m.scan(rows, func(_, row []byte) bool {
+	k.scan(rows, func(_, row []byte) bool {
 		s.olderBytes -= int64(len(row))
 		return true
 	})
 	if s.olderBytes != before {
 		s.saved = false
-		m.drop(rows)
+		k.drop(rows)
 	}
 }
 
 // forgetAnswered lets go of the responses that the client says it has stopped waiting for. A late
 // copy of such a write still finds its place in a bucket, and is refused.
-func (m *Machine) forgetAnswered(r *pb.SessionCloseRequest) {
-	m.raiseFloor(r.AnsweredBelow)
+func (k *sessionKeeper) forgetAnswered(r *pb.SessionCloseRequest) {
+	k.raiseFloor(r.AnsweredBelow)
 	answered := func(sequence uint64) bool {
 		i := sequence - r.AnsweredBelow
 		return i/8 < uint64(len(r.Answered)) && r.Answered[i/8]>>(i%8)&1 != 0
 	}
-	s := &m.session
-	older := span{buckets.append(nil, m.meta.epoch, s.id, 0), buckets.append(nil, m.meta.epoch, s.id, largeResponses)} // which sort last
-	for key := range m.keysOf(older, nil) {
-		bucket, _ := m.store.Get(key)
-		m.spentBytes += int64(len(bucket))
+	s := &k.current
+	older := span{buckets.append(nil, k.meta.epoch, s.id, 0), buckets.append(nil, k.meta.epoch, s.id, largeResponses)} // which sort last
+	for key := range k.keysOf(older, nil) {
+		bucket, _ := k.store.Get(key)
+		k.spentBytes += int64(len(bucket))
 		if rest := without(answered, uint64(lastNumber(key)), bucket); len(rest) < len(bucket) {
 			s.olderBytes, s.saved = s.olderBytes-int64(len(bucket)-len(rest)), false
-			m.store.Put(key, rest)
+			k.store.Put(key, rest)
 		}
 	}
 	if rest := without(answered, s.newest(), s.responses); len(rest) < len(s.responses) {
 		s.responses, s.saved = rest, false
 	}
-	large := buckets.under(m.meta.epoch, s.id, largeResponses)
+	large := buckets.under(k.meta.epoch, s.id, largeResponses)
 	first := func(key, _ []byte) bool { return lastNumber(key) == 0 }
-	for key := range m.keysOf(large, first) {
+	for key := range k.keysOf(large, first) {
 		if sequence := uint64(lastNumber(key[:len(key)-8])); answered(sequence) {
-			m.forget(m.piecesOf(sequence))
+			k.forget(k.piecesOf(sequence))
 		}
 	}
 }
@@ -348,37 +363,37 @@ func without(answered func(sequence uint64) bool, number uint64, bucket []byte) 
 	return rest
 }
 
-func (m *Machine) openSession() *pb.SessionOpenResponse {
-	m.saveSession()
-	m.session = session{loaded: true, id: m.meta.nextSerial(), owner: m.client, name: m.sessionName(), opened: 1}
-	m.saveSession()
-	return &pb.SessionOpenResponse{Id: uint64(m.session.id)}
+func (k *sessionKeeper) open() *pb.SessionOpenResponse {
+	k.save()
+	k.current = session{loaded: true, id: k.meta.nextSerial(), owner: k.client, name: k.clientsName(), opened: 1}
+	k.save()
+	return &pb.SessionOpenResponse{Id: uint64(k.current.id)}
 }
 
-// closeSession succeeds if the session has already ended.
-func (m *Machine) closeSession(r *pb.SessionCloseRequest) *pb.SessionCloseResponse {
-	m.saveSession()
+// close succeeds if the session has already ended.
+func (k *sessionKeeper) close(r *pb.SessionCloseRequest) *pb.SessionCloseResponse {
+	k.save()
 	switch {
-	case r.Epoch != uint64(m.meta.epoch):
+	case r.Epoch != uint64(k.meta.epoch):
 	case r.AnsweredBelow == 0:
-		if s := m.findSession(int64(r.Id)); s.loaded {
-			m.endSession(s.owner, s.id)
+		if s := k.find(int64(r.Id)); s.loaded {
+			k.end(s.owner, s.id)
 		}
-	case m.rationing:
-		m.fail(pb.Error_ERROR_BUSY) // It cannot be stopped part of the way.
-	case m.loadSession(int64(r.Id)):
-		m.forgetAnswered(r)
+	case k.rationing:
+		k.fail(pb.Error_ERROR_BUSY) // It cannot be stopped part of the way.
+	case k.load(int64(r.Id)):
+		k.forgetAnswered(r)
 	}
 	return new(pb.SessionCloseResponse)
 }
 
-func (m *Machine) endSession(owner Owner, id int64) (found bool) {
-	row, _ := m.store.Get(m.sessionKey(owner, id))
+func (k *sessionKeeper) end(owner Owner, id int64) (found bool) {
+	row, _ := k.store.Get(k.sessionKey(owner, id))
 	s := decodeSession(owner, id, row)
-	if !m.store.Delete(m.sessionKey(owner, id)) {
+	if !k.store.Delete(k.sessionKey(owner, id)) {
 		return false
 	}
-	m.drop(buckets.under(m.meta.epoch, id))
-	m.countSession(owner, -1, s.bytes(), 0)
+	k.drop(buckets.under(k.meta.epoch, id))
+	k.accounts.countSession(owner, -1, s.bytes(), 0)
 	return true
 }

@@ -122,10 +122,10 @@ func TestWritesApplyOnceInAnyOrder(t *testing.T) {
 
 func (r rig) checkSessionBytes() {
 	var total int64
-	r.scan(buckets.all(), func(_, row []byte) bool { total += int64(len(row)); return true })
-	r.eachSession(sessions.all(), func(s session) bool { total += int64(len(s.responses)); return true })
-	if total != r.meta.sessionBytes || total > r.limits.SessionBytes {
-		r.t.Fatalf("sessions hold %d bytes, and count %d", total, r.meta.sessionBytes)
+	r.tx.scan(buckets.all(), func(_, row []byte) bool { total += int64(len(row)); return true })
+	r.sessions.each(sessions.all(), func(s session) bool { total += int64(len(s.responses)); return true })
+	if total != r.tx.meta.sessionBytes || total > r.tx.limits.SessionBytes {
+		r.t.Fatalf("sessions hold %d bytes, and count %d", total, r.tx.meta.sessionBytes)
 	}
 }
 
@@ -146,7 +146,7 @@ func TestLargeResponsesMakeNoRowTooLargeToFetch(t *testing.T) {
 			firsts[sequence], _ = response.MarshalVT()
 		}
 	}
-	r.store.Scan(nil, nil, func(key, row []byte) bool {
+	r.tx.store.Scan(nil, nil, func(key, row []byte) bool {
 		if len(row) > transport.LargestFrame/2 {
 			t.Errorf("table %c has a row of %d MiB", key[0], len(row)>>20)
 		}

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/storage/merkle"
 )
 
 // table is the first byte of a key in the store. Numbers in keys are big-endian.
@@ -103,23 +106,23 @@ func inRange(key, first, end []byte) bool {
 }
 
 // key builds a key of the store, which lasts until the next is built.
-func (m *Machine) key(t table, suffix []byte, numbers ...int64) []byte {
-	m.keyBuffer = append(t.append(m.keyBuffer[:0], numbers...), suffix...)
-	return m.keyBuffer
+func (tx *transaction) key(t table, suffix []byte, numbers ...int64) []byte {
+	tx.keyBuffer = append(t.append(tx.keyBuffer[:0], numbers...), suffix...)
+	return tx.keyBuffer
 }
 
-func (m *Machine) scan(s span, visit func(key, value []byte) bool) {
-	m.store.Scan(s.from, s.to, visit)
+func (tx *transaction) scan(s span, visit func(key, value []byte) bool) {
+	tx.store.Scan(s.from, s.to, visit)
 }
 
 // keysOf yields copies of the keys in a span whose rows are wanted, or of all if wanted is
 // nil. Unlike a scan it lets the loop write, and it holds only a few keys at a time.
-func (m *Machine) keysOf(s span, wanted func(key, value []byte) bool) iter.Seq[[]byte] {
+func (tx *transaction) keysOf(s span, wanted func(key, value []byte) bool) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var few [32][]byte
 		for {
 			keys := few[:0]
-			m.scan(s, func(key, value []byte) bool {
+			tx.scan(s, func(key, value []byte) bool {
 				if wanted == nil || wanted(key, value) {
 					keys = append(keys, bytes.Clone(key))
 				}
@@ -138,4 +141,41 @@ func (m *Machine) keysOf(s span, wanted func(key, value []byte) bool) iter.Seq[[
 	}
 }
 
-func (m *Machine) drop(s span) { m.store.DeleteRange(s.from, s.to) }
+func (tx *transaction) drop(s span) { tx.store.DeleteRange(s.from, s.to) }
+
+func (tx *transaction) holdsRows(s span) (found bool) {
+	tx.scan(s, func(_, _ []byte) bool {
+		found = true
+		return false
+	})
+	return found
+}
+
+func (tx *transaction) discard(key []byte) merkle.Range {
+	tx.store.Delete(key)
+	return merkle.Range{From: key, To: append(key, 0)}
+}
+
+// drain empties a table, and yields each of its rows in order, by the rest of its key. The loop may write to other tables.
+func (tx *transaction) drain(t table) iter.Seq2[[]byte, []byte] {
+	const movedBytes = 256 << 10 // at a time
+	return func(yield func(key, row []byte) bool) {
+		for {
+			var rows [][2][]byte
+			size := 0
+			tx.scan(t.all(), func(key, row []byte) bool {
+				rows, size = append(rows, [2][]byte{slices.Clone(key), slices.Clone(row)}), size+keyOverhead+len(key)+len(row)
+				return size < movedBytes
+			})
+			if len(rows) == 0 {
+				return
+			}
+			tx.drop(span{t.all().from, slices.Concat(rows[len(rows)-1][0], []byte{0})})
+			for _, row := range rows {
+				if !yield(row[0][1:], row[1]) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -9,7 +9,7 @@ import "slices"
 // ApplyTentatively applies an entry that may never be committed. Its claims prove nothing yet, so they buy the timers no
 // time until they are passed to [Machine.Credit]. A queued entry gets only what the entries before it have left: see ration.go.
 func (m *Machine) ApplyTentatively(batches []Batch, keepSeat int, queued bool) (outcome Outcome, claims [][]byte) {
-	m.store.Run(func() { outcome = m.apply(batches, keepSeat, queued) })
+	m.tx.store.Run(func() { outcome = m.apply(batches, keepSeat, queued) })
 	claims, m.claims = m.claims, nil
 	return outcome, claims
 }
@@ -24,7 +24,7 @@ func (m *Machine) Credit(claims [][]byte) {
 // Serial returns the number of the latest renewal so far, for [Timers.ForgetAfter].
 func (m *Machine) Serial() int64 {
 	m.begin()
-	return m.meta.serial
+	return m.tx.meta.serial
 }
 
 // ForgetAfter is for when the entries since a [Machine.Serial] are taken back, by an undo or by a load.

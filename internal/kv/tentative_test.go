@@ -26,11 +26,11 @@ func TestClaimBuysTimeOnlyOnceItIsCommitted(t *testing.T) {
 func TestNoTimerOutlivesTheRenewalOrTheCohortThatWasUndone(t *testing.T) {
 	g := newGroup(t, 1)
 	g.run(time.Second)
-	r, serial := g[0], g[0].meta.serial
-	r.store.BeginStep()
+	r, serial := g[0], g[0].tx.meta.serial
+	r.tx.store.BeginStep()
 	g.apply(batchOf(&pb.LeaseRenewRequest{Id: 7}))
 	g.run(2 * time.Second)
-	r.store.Undo()
+	r.tx.store.Undo()
 	r.Timers.ForgetAfter(serial)
 	if timer := r.Timers.find(7); timer != nil && timer.renewal > serial {
 		t.Errorf("the lease is timed by %+v", timer)

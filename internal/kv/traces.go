@@ -27,34 +27,34 @@ func (r *record) hasRow() bool     { return len(r.encoded) > 0 }
 func (r *record) hasNoValue() bool { return !r.hasRow() || r.isTrace() }
 
 // traceLostKeys begins a replay. It finds out how much is lost, by what the totals count and the store lacks, and makes the traces.
-func (m *Machine) traceLostKeys() {
-	m.store.StartMeter(m.Progress, repairWorkPerByte*m.store.Size())
-	lacking, gaps := m.findGaps()
-	m.replay.largest = min(max(lacking.dataBytes, 0), MaxRequestBytes) + headBytes
-	m.replay.untraced = lacking.keys
-	traces := m.lastChangesIn(gaps)
+func (s *salvage) traceLostKeys() {
+	s.store.StartMeter(s.host.Progress, repairWorkPerByte*s.store.Size())
+	lacking, gaps := s.findGaps()
+	s.replay.largest = min(max(lacking.dataBytes, 0), MaxRequestBytes) + headBytes
+	s.replay.untraced = lacking.keys
+	traces := s.lastChangesIn(gaps)
 	for _, key := range slices.Sorted(maps.Keys(traces)) {
-		if found := m.latest([]byte(key)); !found.hasRow() {
+		if found := s.keys.latest([]byte(key)); !found.hasRow() {
 			trace := traces[key]
-			m.store.Put(m.key(records, []byte(key)), trace.appendHead(nil))
-			m.replay.untraced--
+			s.store.Put(s.key(records, []byte(key)), trace.appendHead(nil))
+			s.replay.untraced--
 		}
 	}
-	m.replay.guesses = m.store.Guesses()
+	s.replay.guesses = s.store.Guesses()
 }
 
 // findGaps returns the totals of the lost keys, and in order the spans between two live keys in which they lie.
-func (m *Machine) findGaps() (lacking totals, gaps []span) {
-	lacking = m.meta.totals
+func (s *salvage) findGaps() (lacking totals, gaps []span) {
+	lacking = s.meta.totals
 	lacking.dataBytes -= lacking.leases * keyOverhead
-	guesses, last := m.store.Guesses(), []byte(nil)
+	guesses, last := s.store.Guesses(), []byte(nil)
 	reach := func(key []byte) {
-		if m.store.Guesses() != guesses {
-			gaps, guesses = append(gaps, span{append(bytes.Clone(last), 0), bytes.Clone(key)}), m.store.Guesses()
+		if s.store.Guesses() != guesses {
+			gaps, guesses = append(gaps, span{append(bytes.Clone(last), 0), bytes.Clone(key)}), s.store.Guesses()
 		}
 		last = append(last[:0], key...)
 	}
-	m.scan(records.all(), func(stored, encoded []byte) bool {
+	s.scan(records.all(), func(stored, encoded []byte) bool {
 		found := decodeRecord(encoded)
 		lacking.count(stored[1:], &found, -1)
 		reach(stored)
@@ -65,21 +65,21 @@ func (m *Machine) findGaps() (lacking totals, gaps []span) {
 }
 
 // lastChangesIn returns traces of the keys in some gaps whose last change left them live.
-func (m *Machine) lastChangesIn(gaps []span) map[string]record {
-	traces, guesses := map[string]record{}, m.store.Guesses()
+func (s *salvage) lastChangesIn(gaps []span) map[string]record {
+	traces, guesses := map[string]record{}, s.store.Guesses()
 	forgetIfLost := func() {
-		if m.store.Guesses() != guesses { // the lost pages may have had later changes
+		if s.store.Guesses() != guesses { // the lost pages may have had later changes
 			clear(traces)
-			guesses = m.store.Guesses()
+			guesses = s.store.Guesses()
 		}
 	}
 	// What is compacted may be from before a restore, which changes keys without any history.
-	m.scan(span{pages.append(nil, m.meta.compacted+1), pages.all().to}, func(_, items []byte) bool {
+	s.scan(span{pages.append(nil, s.meta.compacted+1), pages.all().to}, func(_, items []byte) bool {
 		forgetIfLost()
 		return eachItem(items, func(n historyItem) bool {
-			stored := m.key(records, n.key)
+			stored := s.key(records, n.key)
 			i := sort.Search(len(gaps), func(i int) bool { return bytes.Compare(stored, gaps[i].to) < 0 })
-			if i == len(gaps) || bytes.Compare(stored, gaps[i].from) < 0 || n.at.revision <= m.meta.compacted {
+			if i == len(gaps) || bytes.Compare(stored, gaps[i].from) < 0 || n.at.revision <= s.meta.compacted {
 				return true
 			}
 			if delete(traces, string(n.key)); n.size != 0 && len(traces) < maxTraces {
@@ -99,18 +99,18 @@ func (m *Machine) lastChangesIn(gaps []span) map[string]record {
 }
 
 // knowsValue reports whether a row gives a key's true value and lease, or shows that it has none.
-func (m *Machine) knowsValue(found *record) bool {
-	return !found.hasNoValue() || !found.hasRow() && m.replay.untraced == 0
+func (s *salvage) knowsValue(found *record) bool {
+	return !found.hasNoValue() || !found.hasRow() && s.replay.untraced == 0
 }
 
 // decides reports whether a comparison with the row of a lost key has its true outcome.
-func (m *Machine) decides(c *pb.Compare, found *record) bool {
+func (s *salvage) decides(c *pb.Compare, found *record) bool {
 	var low, high int64
 	switch {
 	case found.isTrace():
 		return c.Target != pb.CompareTarget_COMPARE_TARGET_VALUE && c.Target != pb.CompareTarget_COMPARE_TARGET_LEASE
-	case !found.live() || m.replay.untraced == 0:
-		return m.knowsValue(found)
+	case !found.live() || s.replay.untraced == 0:
+		return s.knowsValue(found)
 	case c.Target == pb.CompareTarget_COMPARE_TARGET_CREATE:
 		low, high = 1, found.created
 	case c.Target == pb.CompareTarget_COMPARE_TARGET_VERSION:

@@ -62,7 +62,7 @@ func (r rig) dependent(random *rand.Rand, name func() string) any {
 	if random.IntN(8) == 0 {
 		value = strings.Repeat("v", random.IntN(900))
 	}
-	now := r.current(text(key))
+	now := r.Machine.keys.current(text(key))
 	guard := func(key string, then, otherwise any) *pb.TxnRequest {
 		numbers := [...]int64{now.version, now.created, now.written.revision, 0, now.lease}
 		target := random.IntN(len(numbers))
@@ -81,7 +81,7 @@ func (r rig) dependent(random *rand.Rand, name func() string) any {
 	case choice < 5:
 		return &pb.LeaseRevokeRequest{Id: lease}
 	case choice < 15:
-		if _, found := r.lease(lease); !found {
+		if _, found := r.leases.find(lease); !found {
 			return grant(lease, 60)
 		}
 	case choice < 20:
@@ -108,7 +108,7 @@ func (r rig) dependent(random *rand.Rand, name func() string) any {
 
 func (r rig) keys() map[string]*pb.KeyValue {
 	all := map[string]*pb.KeyValue{}
-	r.scan(records.all(), func(stored, encoded []byte) bool {
+	r.tx.scan(records.all(), func(stored, encoded []byte) bool {
 		found := decodeRecord(slices.Clone(encoded))
 		all[string(stored[1:])] = found.keyValue(bytes.Clone(stored[1:]))
 		return true
@@ -205,15 +205,15 @@ func TestReplayThatGoesByTracesGivesEveryRequestItsTrueOutcome(t *testing.T) {
 			if r.Apply([]Batch{batch}, 0).NeedsReset {
 				break
 			}
-			if r.approximate() {
+			if r.tx.approximate() {
 				passed++
 			}
-			if was, now := &whole.meta, &r.meta; now.index != was.index || now.serial != was.serial || now.leases != was.leases || now.dataBytes < was.dataBytes {
+			if was, now := &whole.tx.meta, &r.tx.meta; now.index != was.index || now.serial != was.serial || now.leases != was.leases || now.dataBytes < was.dataBytes {
 				t.Fatalf("seed %d: the replay has %+v, for %+v", seed, now, was)
 			}
 		}
 		r.Reset(Reset{Epoch: 500, Index: 100_000, Horizon: horizon})
-		r.given = new(Limits) // or the record may be too much to read
+		r.tx.given = new(Limits) // or the record may be too much to read
 		e := r.lastEpoch()
 		if e.PreviousIndex > vouched {
 			t.Fatalf("seed %d: %v vouches for more than the %d of an epoch that it missed", seed, e, vouched)
@@ -253,7 +253,7 @@ func (r rig) anyEpoch(random *rand.Rand) Reset {
 }
 
 func (r rig) epochRow() []byte {
-	row, _ := r.store.Get(r.key(epochs, nil, r.meta.epoch))
+	row, _ := r.tx.store.Get(r.tx.key(epochs, nil, r.tx.meta.epoch))
 	return row
 }
 

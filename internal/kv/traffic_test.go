@@ -81,7 +81,7 @@ func (r *traffic) appendWrite(data []byte, x mix) []byte {
 		r.counters[i]++
 		op = putIf(c, strconv.AppendInt(nil, r.counters[i], 10))
 	case n < x.renew+x.add+x.cas: // it loses if the key was written in the last few entries
-		op = putIf(&pb.Compare{Key: r.setpoint(), Target: pb.CompareTarget_COMPARE_TARGET_MOD, Relation: pb.Relation_RELATION_LESS, Number: r.meta.index - 500}, r.value())
+		op = putIf(&pb.Compare{Key: r.setpoint(), Target: pb.CompareTarget_COMPARE_TARGET_MOD, Relation: pb.Relation_RELATION_LESS, Number: r.tx.meta.index - 500}, r.value())
 	default:
 		op = &pb.PutRequest{Key: r.setpoint(), Value: r.value()}
 	}
@@ -105,9 +105,9 @@ func TestTrafficGivesTheRootsAndChargesOfFormat2(t *testing.T) {
 	r, work := newTraffic(t, 20_000, 500, Limits{}), int64(0)
 	for i := range 300 {
 		r.Apply(r.entry(mix{renew: 25, cas: 20, add: 15, put: 10}, 9<<(i%8)), i%9)
-		work += r.store.Work()
+		work += r.tx.store.Work()
 	}
-	if got, want := fmt.Sprint(r.store.Root(), work), "2642c354c1da5a1b7d1d99d0b39a8b93 7867647"; got != want {
+	if got, want := fmt.Sprint(r.tx.store.Root(), work), "2642c354c1da5a1b7d1d99d0b39a8b93 7867647"; got != want {
 		t.Errorf("the root and the work are %s, want %s", got, want)
 	}
 }

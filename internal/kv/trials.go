@@ -39,10 +39,12 @@ type answers struct {
 	asked int
 }
 
+func (s *salvage) answerWith(a *answers) { s.answers = a }
+
 // suppose answers a question, if this is a trial.
-func (m *Machine) suppose() (answer, ok bool) {
-	a := m.answers
-	if a == nil || m.failed() {
+func (s *salvage) suppose() (answer, ok bool) {
+	a := s.answers
+	if a == nil || s.failed() {
 		return false, false
 	}
 	if a.asked++; a.asked > len(a.given) {
@@ -67,7 +69,7 @@ type undecided struct {
 	work    int64
 }
 
-func (m *Machine) undecidedKey() []byte { return m.key(metadata, []byte("undecided")) }
+func (s *salvage) undecidedKey() []byte { return s.key(metadata, []byte("undecided")) }
 
 func (u *undecided) encode() []byte {
 	row := appendNumbers(nil, u.work)
@@ -85,13 +87,13 @@ func (u *undecided) encode() []byte {
 }
 
 // takeUndecided removes their row from the store.
-func (m *Machine) takeUndecided() (u undecided) {
-	row, found := m.store.Get(m.undecidedKey())
+func (s *salvage) takeUndecided() (u undecided) {
+	row, found := s.store.Get(s.undecidedKey())
 	if !found {
 		return u
 	}
 	in := reader{rest: slices.Clone(row)}
-	m.store.Delete(m.undecidedKey())
+	s.store.Delete(s.undecidedKey())
 	for u.work = max(in.number(), 0); in.more() && len(u.entries) < maxWaiting; {
 		e := Entry{Position: uint64(in.number()), Queued: in.number() != 0}
 		for batches := min(in.number(), protocol.MaxBatches); batches > 0; batches-- {
@@ -102,62 +104,65 @@ func (m *Machine) takeUndecided() (u undecided) {
 	return u
 }
 
-// Replay takes the place of Apply on a store that has lost ranges. While entries wait, its outcome is that of a replay that has stopped.
-func (m *Machine) Replay(e Entry, keepSeat int) (outcome Outcome) {
-	u := m.decide(e.Sealed)
-	mayWait := e.Sealed.Position > 0 && !e.Opens && u.work < maxTrialWork && m.prepareTrials()
+func (s *salvage) saveUndecided(u undecided) {
+	if len(u.entries) > 0 || u.work > 0 {
+		s.store.Put(s.undecidedKey(), u.encode())
+	}
+}
+
+// trials is a machine that may apply an entry late, and many times over.
+type trials struct{ *Machine }
+
+// replay is as [Machine.Replay].
+func (t trials) replay(e Entry, keepSeat int) (outcome Outcome) {
+	u := t.decide(e.Sealed)
+	mayWait := e.Sealed.Position > 0 && !e.Opens && u.work < maxTrialWork && t.prepareTrials()
 	for u.entries = append(u.entries, e); len(u.entries) > 0; u.entries = u.entries[1:] {
 		apply := func(a *answers) Outcome {
 			if len(u.entries) > 1 {
-				return m.applyLate(u.entries[0], a)
+				return t.applyLate(u.entries[0], a)
 			}
-			return m.applyWith(e, keepSeat, a)
+			return t.applyWith(e, keepSeat, a)
 		}
 		var probe answers
-		if mayWait && m.store.Try(func() bool { outcome = apply(&probe); return probe.asked == 0 }) {
+		if mayWait && t.tx.store.Try(func() bool { outcome = apply(&probe); return probe.asked == 0 }) {
 			continue
 		}
 		if mayWait && len(u.entries) <= maxWaiting && len(u.encode()) <= maxWaitingBytes {
-			outcome = Outcome{Epoch: m.Epoch(), Index: m.Index(), NeedsReset: true}
+			outcome = Outcome{Epoch: t.Epoch(), Index: t.Index(), NeedsReset: true}
 			break
 		}
 		outcome, mayWait = apply(nil), false
 	}
-	m.saveUndecided(u)
+	t.salvage.saveUndecided(u)
 	return outcome
 }
 
 // prepareTrials makes the traces, so that no trial takes them back. It reports whether the replay goes on.
-func (m *Machine) prepareTrials() bool {
-	if m.begin(); !m.resumeReplay() {
+func (t trials) prepareTrials() bool {
+	if t.begin(); t.tx.salvage == nil || !t.salvage.resume() {
 		return false
 	}
-	m.saveReplay()
+	t.salvage.save()
 	return true
 }
 
-func (m *Machine) saveUndecided(u undecided) {
-	if len(u.entries) > 0 || u.work > 0 {
-		m.store.Put(m.undecidedKey(), u.encode())
-	}
-}
-
 // endWaiting applies all the entries that wait.
-func (m *Machine) endWaiting(sealed protocol.SealedIndex) {
-	u := m.decide(sealed)
+func (t trials) endWaiting(sealed protocol.SealedIndex) {
+	u := t.decide(sealed)
 	for _, e := range u.entries {
-		m.applyLate(e, nil)
+		t.applyLate(e, nil)
 	}
-	m.saveUndecided(undecided{work: u.work})
+	t.salvage.saveUndecided(undecided{work: u.work})
 }
 
 // decide applies the entries that have waited for a sealed index, and returns the others.
-func (m *Machine) decide(sealed protocol.SealedIndex) undecided {
-	u := m.takeUndecided()
+func (t trials) decide(sealed protocol.SealedIndex) undecided {
+	u := t.salvage.takeUndecided()
 	if count := 1 + slices.IndexFunc(u.entries, func(e Entry) bool { return e.Position == sealed.Position }); count > 0 {
-		truth := m.findAnswers(u.entries[:count], sealed.Index, &u.work)
+		truth := t.findAnswers(u.entries[:count], sealed.Index, &u.work)
 		for _, e := range u.entries[:count] {
-			m.applyLate(e, truth)
+			t.applyLate(e, truth)
 		}
 		u.entries = u.entries[count:]
 	}
@@ -165,9 +170,9 @@ func (m *Machine) decide(sealed protocol.SealedIndex) undecided {
 }
 
 // findAnswers returns the only answers with which some entries can have reached an index, or nil.
-func (m *Machine) findAnswers(entries []Entry, index uint64, work *int64) (truth *answers) {
+func (t trials) findAnswers(entries []Entry, index uint64, work *int64) (truth *answers) {
 	for trial, a := 0, new(answers); a != nil; trial, a = trial+1, a.following() {
-		reached, told := m.try(entries, a, work)
+		reached, told := t.try(entries, a, work)
 		if !told || trial == maxTrials || reached == index && truth != nil {
 			return nil
 		}
@@ -179,13 +184,13 @@ func (m *Machine) findAnswers(entries []Entry, index uint64, work *int64) (truth
 }
 
 // try returns the index that some entries would reach, if it can tell. It leaves the store as it was.
-func (m *Machine) try(entries []Entry, a *answers, work *int64) (index uint64, told bool) {
-	m.store.Try(func() bool {
+func (t trials) try(entries []Entry, a *answers, work *int64) (index uint64, told bool) {
+	t.tx.store.Try(func() bool {
 		changed := 0
 		for _, e := range entries {
-			outcome := m.applyLate(e, a)
-			*work += m.store.Work() - m.replay.worstCaseWork
-			changed += len(m.changes)
+			outcome := t.applyLate(e, a)
+			*work += t.tx.store.Work() - t.salvage.replay.worstCaseWork
+			changed += len(t.tx.changes)
 			if index, told = outcome.Index, !outcome.NeedsReset && *work < maxTrialWork && changed < maxTrialBytes; !told {
 				break
 			}
@@ -196,16 +201,16 @@ func (m *Machine) try(entries []Entry, a *answers, work *int64) (index uint64, t
 }
 
 // applyLate is applyWith for an entry of an earlier call, of which nobody hears any more.
-func (m *Machine) applyLate(e Entry, a *answers) Outcome {
-	onWrite := m.OnWrite
-	m.OnWrite = nil
-	defer func() { m.OnWrite = onWrite }()
-	return m.applyWith(e, -1, a)
+func (t trials) applyLate(e Entry, a *answers) Outcome {
+	onWrite := t.OnWrite
+	t.OnWrite = nil
+	defer func() { t.OnWrite = onWrite }()
+	return t.applyWith(e, -1, a)
 }
 
-func (m *Machine) applyWith(e Entry, keepSeat int, a *answers) Outcome {
-	m.answers = a
-	defer func() { m.answers = nil }()
-	outcome, _ := m.ApplyTentatively(e.Batches, keepSeat, e.Queued) // the reset will restart the timers
+func (t trials) applyWith(e Entry, keepSeat int, a *answers) Outcome {
+	t.salvage.answerWith(a)
+	defer t.salvage.answerWith(nil)
+	outcome, _ := t.ApplyTentatively(e.Batches, keepSeat, e.Queued) // the reset will restart the timers
 	return outcome
 }

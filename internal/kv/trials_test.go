@@ -40,12 +40,12 @@ func (w *twins) log(unsealed int, batch Batch) bool {
 func (w *twins) reset(t *testing.T, name any) bool {
 	t.Helper()
 	w.salvaged.Reset(Reset{Epoch: 500, Index: 100_000, Horizon: horizon, Sealed: w.sealed[len(w.sealed)-1]})
-	w.salvaged.given = new(Limits) // or the record may be too much to read
+	w.salvaged.tx.given = new(Limits) // or the record may be too much to read
 	e := w.salvaged.lastEpoch()
 	if wrong := mismatch(w.salvaged.keys(), keysAt(e.PreviousIndex, w.first, w.events), e); wrong != "" && !e.LostLeases {
 		t.Fatalf("%v: %s, at %v", name, wrong, e)
 	}
-	if _, found := w.salvaged.store.Get(w.salvaged.undecidedKey()); found {
+	if _, found := w.salvaged.tx.store.Get(w.salvaged.salvage.undecidedKey()); found {
 		t.Fatalf("%v: the reset has left a row of the replay's", name)
 	}
 	return e.PreviousIndex == w.whole.Index()
@@ -112,7 +112,7 @@ func TestTrialsAreBounded(t *testing.T) {
 			w.log(0, batchOf(add("key150", 1), put("a", large), put("b", large)))
 		},
 		"in work": func(w *twins) {
-			w.salvaged.saveUndecided(undecided{work: maxTrialWork - 1})
+			w.salvaged.salvage.saveUndecided(undecided{work: maxTrialWork - 1})
 			w.log(0, batchOf(add("key150", 1)))
 		},
 	} {
@@ -147,12 +147,12 @@ func TestReplayThatGoesByTrialsGivesEveryRequestItsTrueOutcome(t *testing.T) {
 			var batch Batch
 			for range 1 + random.IntN(8)/7 {
 				key, other := name(), fmt.Sprint("other", random.IntN(3))
-				value := string(whole.current(text(key)).value) + "x"[:random.IntN(2)]
+				value := string(whole.Machine.keys.current(text(key)).value) + "x"[:random.IntN(2)]
 				request := []any{
 					add(key, 1), txn(add(key, 1), put(other, value)), del(key, ""), put(key, "7"), put(other, "7"),
 					swapValue(key, value, put(other, value), get(key, "")),
-					swap(other, modified, whole.current(text(other)).written.revision, put(other, "7"), get(key, "")),
-					swap(key, pb.CompareTarget_COMPARE_TARGET_VERSION, whole.current(text(key)).version, put(other, "8"), get(key, "")),
+					swap(other, modified, whole.Machine.keys.current(text(other)).written.revision, put(other, "7"), get(key, "")),
+					swap(key, pb.CompareTarget_COMPARE_TARGET_VERSION, whole.Machine.keys.current(text(key)).version, put(other, "8"), get(key, "")),
 				}[random.IntN(8)]
 				if random.IntN(4<<(seed%3*2)) == 0 { // these often stop the replay
 					request = []any{
@@ -169,8 +169,8 @@ func TestReplayThatGoesByTrialsGivesEveryRequestItsTrueOutcome(t *testing.T) {
 			if applied && waited {
 				decided++
 			}
-			if waited = !applied; applied && (w.salvaged.Index() != whole.Index() || w.salvaged.meta.dataBytes < whole.meta.dataBytes) {
-				t.Fatalf("seed %d: the replay has %+v, for %+v", seed, w.salvaged.meta, whole.meta)
+			if waited = !applied; applied && (w.salvaged.Index() != whole.Index() || w.salvaged.tx.meta.dataBytes < whole.tx.meta.dataBytes) {
+				t.Fatalf("seed %d: the replay has %+v, for %+v", seed, w.salvaged.tx.meta, whole.tx.meta)
 			}
 		}
 		w.reset(t, seed)

@@ -31,10 +31,10 @@ func (a author) splitWritable(request []byte) (list, wrapped []byte) {
 }
 
 // mayWriteAttached reports whether the client may write every key of a lease. It looks at one key for each prefix.
-func (m *Machine) mayWriteAttached(id int64) bool {
+func (p *reaper) mayWriteAttached(id int64) bool {
 	attached := attachments.under(id)
 	var allowed [][]byte
-	for in := (reader{rest: m.writable}); in.more(); {
+	for in := (reader{rest: p.writable}); in.more(); {
 		allowed = append(allowed, slices.Concat(attached.from, in.bytes()))
 	}
 	slices.SortFunc(allowed, bytes.Compare)
@@ -42,18 +42,10 @@ func (m *Machine) mayWriteAttached(id int64) bool {
 		if bytes.Compare(prefix, attached.from) < 0 {
 			continue // it is within the last
 		}
-		if m.holdsRows(span{attached.from, prefix}) {
+		if p.holdsRows(span{attached.from, prefix}) {
 			return false
 		}
 		attached.from = afterPrefix(prefix)
 	}
-	return !m.holdsRows(attached)
-}
-
-func (m *Machine) holdsRows(s span) (found bool) {
-	m.scan(s, func(_, _ []byte) bool {
-		found = true
-		return false
-	})
-	return found
+	return !p.holdsRows(attached)
 }

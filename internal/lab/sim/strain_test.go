@@ -134,9 +134,9 @@ func TestRottenCopiesOfTheConfigurationAreRestored(t *testing.T) {
 	tell(t, Options{Replicas: 3}, func(g *stage) {
 		n := g.Cast()[1]
 		field(find[wal.Log](n.replica), "options", "LargestMark").SetInt(-5)
-		field(find[kv.Machine](n.replica), "limits", "readBytes").SetInt(-5)
+		field(find[kv.Machine](n.replica), "tx", "limits", "readBytes").SetInt(-5)
 		g.Run(2 * protocol.TickInterval)
-		g.Demand(field(find[kv.Machine](n.replica), "limits", "readBytes").Int() > 0, "reads are rationed")
+		g.Demand(field(find[kv.Machine](n.replica), "tx", "limits", "readBytes").Int() > 0, "reads are rationed")
 		g.Put("a")
 		g.Demand(g.RunUntil(3*time.Second, g.agreesOnDisk), "its disk takes no write")
 	})
