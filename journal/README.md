@@ -121,6 +121,7 @@ below](#terms) at hand. Then, for the main ideas in half an hour:
 | [Format 2 opens in place, and nothing is converted](storage/format-2-opens-in-place.md) | Accepting both versions was not enough: a start would have rewritten all four slots of the mark at once. |
 | [A superseded checkpoint stays in the checkpoint store, and a file with its log keeps it there](storage/keep-a-superseded-checkpoint-in-place.md) | Four complete copies of the data had been deleted in favour of an empty state. |
 | [A quiet group makes no claims for leases that are renewed on time](storage/a-quiet-group-makes-no-claims.md) | Slower claims could not reach the aim. Three other things went by claims, and would have stood still. |
+| [Files out of reach are a machine that is off](storage/files-out-of-reach-are-a-machine-that-is-off.md) | Serving below a missing mount caused four bugs, and is withdrawn. A process keeps its directories, and another volume means a boot. |
 
 ## Healing
 

@@ -39,7 +39,8 @@ the supervisor.
 It writes only its data directory, its mark, a spare copy of its configuration and
 keys beside the mark, and its run directory. It starts on them in any condition:
 missing, empty, old or full of random bytes. It also keeps the list of members, and
-a record of its volumes, in a directory beside its keys, such as keys/r3.kept.`,
+a record of its volumes, in a directory beside its keys, such as keys/r3.kept,
+and does not begin until it has written that record.`,
 		Example: "  keelhaul serve --config north/r3.toml",
 		Args:    cobra.NoArgs,
 		Run: func(*cobra.Command, []string) {

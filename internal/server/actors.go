@@ -14,7 +14,7 @@ import (
 )
 
 func (s *server) runLogWriter(ctx context.Context) {
-	for in, post := s.inbox(replica.LogWriter), s.postFromLog; in.wait(ctx); {
+	for in, post := s.inbox(replica.LogWriter), s.Post; in.wait(ctx); {
 		s.replica.Handle(replica.LogWriter, in.mail, post)
 	}
 }

@@ -29,7 +29,8 @@ const (
 	kindFileDamaged = "file-damaged"
 	kindFilesIntact = "files-intact"
 	kindUnrecorded  = "volumes-unrecorded"
-	kindGivenUp     = "volume-given-up"
+	kindHidden      = "files-hidden"
+	kindMoved       = "volume-taken"
 )
 
 type line struct {
@@ -58,8 +59,9 @@ var lines = map[any]line{
 
 	kindFileDamaged: {slog.LevelError, "its configuration or keys are damaged or wrong, so it uses the last good copy"},
 	kindFilesIntact: {slog.LevelInfo, "its configuration and keys are intact again"},
-	kindUnrecorded:  {slog.LevelWarn, "cannot record its volumes, so it would take one that is not mounted for a wiped disk"},
-	kindGivenUp:     {slog.LevelWarn, "goes on without its volume; mount that, or if it is gone for good, delete the record"},
+	kindUnrecorded:  {slog.LevelWarn, "cannot bring the record of its volumes up to date"},
+	kindHidden:      {slog.LevelWarn, "goes on with the files that a volume now hides, until a majority serves without it"},
+	kindMoved:       {slog.LevelWarn, "starts again on the volume that was mounted over its files, as after a boot"},
 
 	replica.NoticeSetAside:   {slog.LevelWarn, "a new epoch may lack writes that it held, so it has set its history aside for `keelhaul export`"},
 	replica.NoticeUnreadable: {slog.LevelWarn, "moved aside what it could not read, and goes on without it"},

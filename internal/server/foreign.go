@@ -38,6 +38,8 @@ func needsNewServer(err error) bool {
 type claim struct {
 	mu     sync.Mutex
 	passed bool
+	// used is set once it has ever passed, so that files may be open.
+	used atomic.Bool
 	// failure is why it has not passed yet.
 	failure atomic.Pointer[error]
 }
@@ -50,10 +52,15 @@ func (k *claim) check(c *config.Config, watch *volumes.Watch) error {
 	err := watch.Check()
 	if err == nil && !k.passed {
 		if err = claimFiles(c); err == nil {
-			_, _ = watch.Renew() // before anything is stored; each review tries again, and reports a failure
+			// Each review tries again, and reports any other failure.
+			if failure := watch.Renew(); errors.Is(failure, volumes.ErrMissing) || needsNewServer(failure) {
+				err = failure
+			}
 		}
 	}
-	k.passed = err == nil
+	if k.passed = err == nil; k.passed {
+		k.used.Store(true)
+	}
 	k.failure.Store(&err)
 	return err
 }

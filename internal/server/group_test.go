@@ -26,6 +26,8 @@ func TestMain(m *testing.M) {
 	goleak.VerifyTestMain(m)
 }
 
+func newServer(c *config.Config) *server { return newServerOn(c, footing{Watch: watchVolumes(c)}) }
+
 // patience only keeps a broken test from hanging. It says nothing about speed.
 const patience = time.Minute
 

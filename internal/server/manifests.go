@@ -83,8 +83,9 @@ func standAside(ctx context.Context, c *config.Config, progress func(needs uint6
 const stateRemoved = "removed"
 
 func setLogAside(c *config.Config) error {
-	files := ReplicaConfig(c)
-	files.Claim = func() error { return new(claim).check(c, watchVolumes(c)) }
+	files, watch := ReplicaConfig(c), watchVolumes(c)
+	defer watch.Close()
+	files.Claim = func() error { return new(claim).check(c, watch) }
 	return replica.SetLogAside(files, c.Manifest().Epoch)
 }
 

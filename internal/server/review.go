@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -25,7 +26,7 @@ func (s *server) reviewFiles(ctx context.Context) error {
 	previous, found := s.config.Damage, s.config.Damage
 	s.config.ReviewManifest()
 	inFiles, skipped, stamp := found, uint(0), s.config.Stamp()
-	wait := volumeWait{since: time.Now()}
+	var unrecorded error
 	for review := 1; ; review++ {
 		// A file that is being copied into place looks damaged for a moment, so damage must show twice.
 		s.reportDamage(slices.DeleteFunc(slices.Clone(found), func(d config.Damage) bool {
@@ -36,15 +37,19 @@ func (s *server) reviewFiles(ctx context.Context) error {
 		if needsNewServer(err) {
 			return err
 		}
-		if s.reviewVolumes(&wait, time.Now()) {
-			return errVolumeGivenUp
+		if before := unrecorded; err == nil {
+			if unrecorded = s.volumes.Renew(); unrecorded != nil && before == nil {
+				s.events.emit(time.Now(), kindUnrecorded, "", "error", unrecorded)
+			}
 		}
 		if err == nil && skipped == 0 {
-			err = s.config.SaveSpares()
+			if err = s.config.SaveSpares(); err != nil {
+				err = fmt.Errorf("cannot write a spare copy of the configuration and keys: %w", err)
+			}
 		}
 		if err != nil {
 			s.metrics.troubles.Inc()
-			s.events.emit(time.Now(), kindTrouble, "", "error", "cannot write a spare copy of the configuration and keys: "+err.Error())
+			s.events.emit(time.Now(), kindTrouble, "", "error", err)
 		}
 		select {
 		case <-ctx.Done():

@@ -160,7 +160,7 @@ func (s *server) status(detailed bool) Status {
 // ready returns why the replica is not ready for clients, or nil. It is stricter than the batcher's
 // check, because the batcher must keep accepting the requests of a restore, and a long entry must end no stream.
 func (s *server) ready() error {
-	if err := s.claim.err(); errors.Is(err, disk.ErrNowhere) || errors.Is(err, volumes.ErrMissing) && !s.makeshift.inUse() {
+	if err := s.claim.err(); errors.Is(err, disk.ErrNowhere) || errors.Is(err, volumes.ErrMissing) && !s.onHiddenFiles {
 		return fmt.Errorf("it waits for its volume: %w", err)
 	}
 	err := s.batcher.Ready()

@@ -1,9 +1,8 @@
 package server
 
 import (
+	"context"
 	"errors"
-	"log/slog"
-	"os"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
@@ -15,97 +14,107 @@ import (
 )
 
 // A replica whose files are out of reach is like a machine that is off: it stores nothing, and a roll call waits for it.
-// No length of time shows that those files are gone. It gives them up only when they are not needed, which is
-// when a majority serves without it, and has stored all that it may have acknowledged. One that has
-// given a volume up counts for no such majority, since what lies under a mount point may not outlast a boot.
+// No length of time shows that those files are gone, so it waits for a missing volume until an operator acts.
+//
+// A volume that is mounted over its files is another disk, to which it moves as a boot. It does so only once it is off, and a
+// majority that serves without it has stored all that it may have acknowledged. Until a majority could, a
+// process goes on with the directories that it began with.
 
-// errVolumeGivenUp ends a server, so that the next can start on the files that are within reach.
-var errVolumeGivenUp = errors.New("gives up a volume")
+const (
+	volumeInterval = reviewInterval / 4
+	// movePatience is how long a replica that could go on with its hidden files stays off, if no majority serves.
+	movePatience = 10 * time.Second
+)
+
+// These end a server, so that the next of the same process can go on with the hidden files, or without any.
+var (
+	errStays = errors.New("stays on its hidden files")
+	errMoves = errors.New("leaves its hidden files")
+)
+
+// footing is what a server has of the files. It outlasts a server that ends with errStays or errMoves.
+type footing struct {
+	*volumes.Watch
+	// after is that error, or nil.
+	after error
+}
 
 func watchVolumes(c *config.Config) *volumes.Watch {
-	return volumes.New(c, LogDirectory, CheckpointDirectory, SupersededDirectory)
+	return volumes.New(c, RunFile(c), LogDirectory, CheckpointDirectory, SupersededDirectory)
 }
 
-// guardFiles has a replica's files give an error while one of its volumes is missing, and be claimed only once none is.
-func (s *server) guardFiles(files *replica.Config) {
-	s.volumes = watchVolumes(s.config)
-	s.makeshift.check, s.volumes.Outruns = s.volumes.Check, s.outrunsFiles
+// guardedFiles returns the replica's files. They give an error while they are out of reach, and are claimed only once they are not.
+func (s *server) guardedFiles() *replica.Config {
+	files, check, claim := ReplicaConfig(s.config), s.volumes.Check, s.claimFiles
+	if mark, dataDir, err := s.volumes.Hidden(); err == nil && s.volumes.after == errStays {
+		check = func() error { _, _, err := s.volumes.Hidden(); return err }
+		files, claim, s.onHiddenFiles = replicaConfigAt(s.config, mark, dataDir), check, true
+	}
+	s.watchdog.observe(files)
+	files.Log = disk.Timed(files.Log, func(took time.Duration) { s.metrics.syncs.Observe(took.Seconds()) })
 	for _, directory := range []*disk.Dir{&files.Log, &files.Marks, &files.Checkpoints, &files.Superseded} {
-		*directory = s.makeshift.guard(*directory)
+		*directory = disk.Guarded(*directory, check)
 	}
-	files.Claim, files.Displaced = s.claimForActors, s.displaced.Load
+	files.Claim = claim
+	return files
 }
 
-func (s *server) claimForActors() error {
-	if s.makeshift.inUse() {
-		return nil
-	}
-	err := s.claimFiles()
-	if err == nil {
-		s.makeshift.once.Do(func() {
-			if s.volumes.Displaced() {
-				s.makeshift.begin()
+func (s *server) claimFiles() error { return s.claim.check(s.config, s.volumes.Watch) }
+
+// followVolumes ends the server when its files are hidden, and it should stay on them, leave them, or take the new ones.
+func (s *server) followVolumes(ctx context.Context) error {
+	var wait volumeWait
+	var spared, needed time.Duration // for how long a majority has served without this replica, or has not
+	for tick := 0; ; tick++ {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(volumeInterval):
+		}
+		if s.replica.Spared() {
+			spared, needed = spared+volumeInterval, 0
+		} else {
+			spared, needed = 0, needed+volumeInterval
+		}
+		err := s.volumes.Check()
+		_, _, unreachable := s.volumes.Hidden()
+		switch {
+		case errors.Is(err, volumes.ErrChanged):
+			return err
+		case s.onHiddenFiles:
+			s.events.emit(time.Now(), kindHidden, "")
+			// The seats take turns, since each one that leaves may be the last that can.
+			if spared > time.Duration(s.config.Seat)*time.Second {
+				return errMoves
 			}
-		})
+		case !errors.Is(err, volumes.ErrHidden):
+			wait = volumeWait{}
+		case unreachable == nil && (s.claim.used.Load() || needed > movePatience):
+			return errStays
+		case s.claim.used.Load():
+			return errMoves
+		// A whole review lies between two looks, so two replicas that are off have heard of each other.
+		case tick%int(reviewInterval/volumeInterval) == 0 && wait.relieved(s.replica.Relief()):
+			if err = s.volumes.Take(); err == nil {
+				s.events.emit(time.Now(), kindMoved, "")
+				return volumes.ErrChanged
+			}
+			s.events.emit(time.Now(), kindTrouble, "", "error", err)
+		}
 	}
-	return err
 }
 
-func (s *server) claimFiles() error { return s.claim.check(s.config, s.volumes) }
-
-// volumeWait is a replica's wait for a volume.
+// volumeWait is a replica's wait for the others to store what it may have acknowledged.
 type volumeWait struct {
-	since time.Time
 	// owed is the highest head of a majority that has served without this replica in this wait, or zero.
 	owed protocol.Point
-	// unrecorded is set once the log has said that the volumes cannot be recorded.
-	unrecorded bool
 }
 
-// reviewVolumes keeps the record of the volumes up to date, and reports whether to give up files that are out of reach.
-func (s *server) reviewVolumes(w *volumeWait, now time.Time) (giveUp bool) {
-	displaced, err := s.volumes.Renew()
-	s.displaced.Store(displaced)
-	missing, relief := errors.Is(err, volumes.ErrMissing), s.replica.Relief()
-	if used := s.makeshift.review(missing, relief == consensus.Relief{}); used {
-		relief = consensus.Relief{} // it may have acknowledged more since
-	}
-	if missing {
-		// The patience only saves a refill, if a volume is a little late.
-		patient := !displaced && now.Sub(w.since).Abs() < replica.LinkPatience
-		if !w.relieved(relief) || patient {
-			return false
-		}
-		if err = s.volumes.MayGiveUp(); err != nil {
-			s.events.emit(now, kindTrouble, "", "error", err)
-		}
-		return err == nil
-	}
-	if err != nil && !w.unrecorded {
-		s.events.emit(now, kindUnrecorded, "", "error", err)
-	}
-	*w = volumeWait{since: now, unrecorded: err != nil}
-	if displaced {
-		s.metrics.troubles.Inc()
-		s.events.emit(now, kindGivenUp, "", "record", s.config.VolumesRecord())
-	}
-	return false
-}
-
-// relieved reports whether a majority that serves has stored all that any of it had at an earlier review.
+// relieved reports whether a majority that serves has stored all that any of it had at an earlier look.
 func (w *volumeWait) relieved(r consensus.Relief) bool {
 	if w.owed.Position == 0 || w.owed.Above(r.Highest) {
 		w.owed = r.Highest
 		return false
 	}
 	return !w.owed.Above(r.Stored)
-}
-
-// giveUpVolumes has the next start count as a boot on whatever files are within reach. The replica then has no
-// vote, and sets aside what those files hold and the group lacks.
-func giveUpVolumes(c *config.Config) {
-	_ = os.Remove(RunFile(c)) // there may be none
-	if err := watchVolumes(c).GiveUp(); err != nil {
-		slog.Warn("cannot record its volumes", "event", kindTrouble, "error", err)
-	}
 }

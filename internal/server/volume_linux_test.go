@@ -72,6 +72,21 @@ func (m *member) waitsForItsVolume() {
 	m.advises("mount the volume that was at ")
 }
 
+// goesOnWithout starts a replica on its bare mount point, as an operator who takes the volume for dead would.
+func (m *member) goesOnWithout(v volume) {
+	powerOff(m)
+	v.unmount()
+	must(m.t, os.Remove(m.VolumesRecord()))
+	start(m)
+}
+
+// moves waits until each replica has taken the volume that was mounted over its files.
+func moves(t *testing.T, members ...*member) {
+	for _, m := range members {
+		eventually(t, func(context.Context) error { return watchVolumes(m.Config).Check() })
+	}
+}
+
 func (m *member) advises(advice string) {
 	m.t.Helper()
 	eventually(m.t, func(context.Context) error {
@@ -202,10 +217,7 @@ func TestAReplicaThatIsNeededGoesOnWithTheFilesThatItsVolumeHides(t *testing.T) 
 	}
 	group, volumes := startOnVolumes(t)
 	defer stop(group...)
-	powerOff(group[0])
-	volumes[0].unmount()
-	giveUpVolumes(group[0].Config)
-	start(group[0])
+	group[0].goesOnWithout(volumes[0])
 	agree(t, group...)
 	powerOff(group[1])
 	volumes[1].unmount()
@@ -217,7 +229,7 @@ func TestAReplicaThatIsNeededGoesOnWithTheFilesThatItsVolumeHides(t *testing.T) 
 	time.Sleep(3 * reviewInterval)
 	group[2].put("hidden", "v")
 	volumes[1].mount()
-	eventually(t, func(context.Context) error { return watchVolumes(group[0].Config).Check() })
+	moves(t, group[0])
 	agree(t, group...)
 	group[0].has("hidden", "v")
 	if after := group[0].put("later", "v"); after.Epoch != before.Epoch {
@@ -225,27 +237,48 @@ func TestAReplicaThatIsNeededGoesOnWithTheFilesThatItsVolumeHides(t *testing.T) 
 	}
 }
 
-func TestAVolumeThatNeverComesIsGivenUpWhileAMajorityServes(t *testing.T) {
+func TestAReplicaWaitsForItsVolumeThoughAMajorityServes(t *testing.T) {
 	if slow.Test(t); !mayMount(t) {
 		return
 	}
 	group, volumes := startOnVolumes(t)
-	written, m := group[0].put("k", "v"), group[2]
+	defer stop(group...)
+	m := group[2]
 	stop(m)
 	volumes[2].unmount()
 	start(m)
+	time.Sleep(replica.LinkPatience + 4*time.Second)
 	m.waitsForItsVolume()
+	if stored, _ := os.ReadDir(volumes[2].point); len(stored) > 0 {
+		t.Errorf("the bare mount point has %v", stored)
+	}
+	written := group[0].put("k", "v")
+	volumes[2].mount()
 	agree(t, group...)
 	m.reads("k", "v", written)
+}
 
-	// But a majority does not give its volumes up in turn.
-	stop(group[1])
-	volumes[1].unmount()
-	start(group[1])
-	time.Sleep(replica.LinkPatience + 4*time.Second)
-	group[1].waitsForItsVolume()
-	volumes[1].mount()
-	agree(t, group...)
+func TestTwoMissingVolumesOpenNoEpochInEitherOrder(t *testing.T) {
+	if slow.Test(t); !mayMount(t) {
+		return
+	}
+	group, volumes := startOnVolumes(t)
+	defer stop(group...)
+	written := group[2].put("k", "v")
+	for _, order := range [][]int{{0, 1}, {1, 0}} {
+		stop(group[:2]...)
+		for i, m := range group[:2] {
+			volumes[i].unmount()
+			start(m)
+			m.waitsForItsVolume()
+		}
+		for _, i := range order {
+			volumes[i].mount()
+			time.Sleep(3 * reviewInterval)
+		}
+		agree(t, group...)
+		group[0].reads("k", "v", written)
+	}
 }
 
 // hideLastCopy leaves a group powered off. Of the two holders of a write, r1 has an old disk, and r2's volume is not mounted.
@@ -287,7 +320,7 @@ func TestAVolumeThatWasDeclaredDeadHasItsWritesSetAsideWhenItComes(t *testing.T)
 	start(group...)
 	defer stop(group...)
 	eventually(t, func(ctx context.Context) error { return goOn(ctx, group, 0b010) })
-	agree(t, group...)
+	agree(t, group[0], group[2])
 	late.mount()
 	group[1].setsAside("k")
 	agree(t, group...)
@@ -328,9 +361,7 @@ func TestAVolumeThatComesBackAtABlackoutDoesNotSpeakForTheFilesThatItHides(t *te
 		return
 	}
 	group, volumes := startOnVolumes(t)
-	powerOff(group[0])
-	volumes[0].unmount()
-	start(group[0])
+	group[0].goesOnWithout(volumes[0])
 	agree(t, group...)
 	powerOff(group[2])
 	group[0].put("k", "v")
@@ -339,7 +370,7 @@ func TestAVolumeThatComesBackAtABlackoutDoesNotSpeakForTheFilesThatItHides(t *te
 	must(t, errors.Join(os.RemoveAll(group[1].DataDir), os.Remove(group[1].Mark)))
 	start(group...)
 	defer stop(group...)
-	group[0].advises("it last ran without the volume at ")
+	group[0].advises("unmount the volume at ")
 	volumes[0].unmount()
 	agree(t, group...)
 	group[2].has("k", "v")
@@ -369,10 +400,10 @@ func TestAVolumeIsTakenBackThoughTheRecordsFileSystemIsFull(t *testing.T) {
 	kept := filepath.Dir(m.VolumesRecord())
 	must(t, syscall.Mount("none", kept, "tmpfs", 0, "size=256k"))
 	defer volume{t, "", kept}.unmount()
-	_, err := watchVolumes(m.Config).Renew()
-	must(t, err)
 	volumes[2].unmount()
-	giveUpVolumes(m.Config)
+	start(m)
+	agree(t, group...)
+	stop(m)
 	if err := os.WriteFile(kept+"/refill", make([]byte, 1<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatal("it is not full:", err)
 	}
@@ -381,28 +412,133 @@ func TestAVolumeIsTakenBackThoughTheRecordsFileSystemIsFull(t *testing.T) {
 	agree(t, group...)
 }
 
-func TestVolumesThatComeUnderRunningReplicasHaveTheirHistoriesSetAside(t *testing.T) {
-	if slow.Test(t); !mayMount(t) {
-		return
-	}
+// runOnOldFiles leaves a group serving from old files below its mount points. Only the volumes have "k", and only those files "meanwhile".
+func runOnOldFiles(t *testing.T) ([]*member, []volume) {
 	group, volumes := startOnVolumes(t)
+	stop(group...)
+	for _, v := range volumes {
+		v.unmount()
+		must(t, exec.Command("cp", "-a", v.disk+"/.", v.point).Run())
+		v.mount()
+	}
+	start(group...)
 	group[0].put("k", "v")
 	agree(t, group...)
 	powerOff(group...)
 	for i, m := range group {
-		volumes[i].unmount()
-		must(t, os.Remove(m.VolumesRecord()))
+		m.goesOnWithout(volumes[i])
 	}
-	start(group...)
-	defer stop(group...)
 	group[0].put("meanwhile", "v")
 	agree(t, group...)
-	for i, m := range group {
-		volumes[i].mount()
-		m.setsAside("k")
-		agree(t, group...)
+	return group, volumes
+}
+
+func TestLateVolumesAreSetAsideAndHideNoWrite(t *testing.T) {
+	if slow.Test(t); !mayMount(t) {
+		return
 	}
+	for name, mount := range map[string]func([]*member, []volume){
+		"in turn": func(group []*member, volumes []volume) {
+			for i, m := range group {
+				volumes[i].mount()
+				m.setsAside("k")
+				agree(m.t, group...)
+			}
+		},
+		"at once": func(_ []*member, volumes []volume) {
+			for _, v := range volumes {
+				v.mount()
+			}
+		},
+		"between two processes": func(group []*member, volumes []volume) {
+			for i, m := range group {
+				stop(m)
+				volumes[i].mount()
+				start(m)
+				agree(m.t, group...)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			group, volumes := runOnOldFiles(t)
+			defer stop(group...)
+			before := agree(t, group...)[0].Epoch
+			mount(group, volumes)
+			for _, m := range group {
+				m.setsAside("k")
+			}
+			if after := agree(t, group...)[0].Epoch; after != before {
+				t.Errorf("the epoch went from %d to %d", before, after)
+			}
+			group[0].has("meanwhile", "v")
+		})
+	}
+}
+
+func TestAMajorityThatBootsWithItsFilesHiddenWaits(t *testing.T) {
+	if slow.Test(t); !mayMount(t) {
+		return
+	}
+	group, volumes := runOnOldFiles(t)
+	defer stop(group...)
+	powerOff(group...)
+	for _, v := range volumes {
+		v.mount()
+	}
+	start(group...)
+	for i, m := range group {
+		m.advises("unmount the volume at ")
+		volumes[i].unmount()
+	}
+	agree(t, group...)
 	group[0].has("meanwhile", "v")
+}
+
+func TestVolumesThatComeAfterAResetHaveTheirHistoriesSetAside(t *testing.T) {
+	if slow.Test(t); !mayMount(t) {
+		return
+	}
+	group, volumes := startOnVolumes(t)
+	defer stop(group...)
+	group[0].put("k", "v")
+	agree(t, group...)
+	powerOff(group...)
+	for i, m := range group {
+		m.goesOnWithout(volumes[i])
+	}
+	group[0].put("meanwhile", "v")
+	agree(t, group...)
+	for _, v := range volumes {
+		v.mount()
+	}
+	for _, m := range group {
+		m.setsAside("k")
+	}
+	agree(t, group...)
+	group[0].has("meanwhile", "v")
+}
+
+func TestAVolumeIsKnownAmongThousandsOfMounts(t *testing.T) {
+	if slow.Test(t); !mayMount(t) {
+		return
+	}
+	many := t.TempDir()
+	must(t, syscall.Mount("none", many, "tmpfs", 0, ""))
+	defer volume{t, "", many}.unmount()
+	for table := []byte(nil); len(table) <= 1<<20; table, _ = os.ReadFile("/proc/self/mountinfo") {
+		point, err := os.MkdirTemp(many, strings.Repeat("x", 200))
+		must(t, errors.Join(err, syscall.Mount(many, point, "", syscall.MS_BIND|syscall.MS_REC, "")))
+	}
+	m, point := newGroup(t, 1)[0], t.TempDir()
+	c, err := config.LoadAt(config.Path(filepath.Dir(m.DataDir), m.Seat), point+"/data", point+"/mark")
+	must(t, errors.Join(err, syscall.Mount("none", point, "tmpfs", 0, "")))
+	watch := watchVolumes(c)
+	defer watch.Close()
+	must(t, watch.Renew())
+	volume{t, "", point}.unmount()
+	if watchVolumes(c).Check() == nil {
+		t.Error("it would start on the bare mount point")
+	}
 }
 
 func TestOlderCopiesThatAreMountedUnderRunningReplicasCostNoWrite(t *testing.T) {
@@ -439,6 +575,7 @@ func mountOlderCopies(t *testing.T, meanwhile func([]*member)) error {
 		defer v.unmount()
 	}
 	time.Sleep(3 * reviewInterval)
+	moves(t, group...)
 	agree(t, group...)
 	got, err := group[0].native().Get(t.Context(), "k")
 	if err == nil && string(got.Value()) != "new" {

@@ -13,3 +13,5 @@ A copy from an epoch that ended while the process ran still passes for a late vo
 
 **Test.** `TestOlderCopiesThatAreMountedUnderRunningReplicasCostNoWrite`.
 `TestOlderCopiesFromBeforeABlackoutCostNoWriteEither` has a case that a first version missed.
+
+**Since then.** No missing volume is given up, and [one rule](../storage/files-out-of-reach-are-a-machine-that-is-off.md) has replaced these cases and some of their tests.

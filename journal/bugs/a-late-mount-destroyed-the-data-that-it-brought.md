@@ -10,3 +10,5 @@ Nothing was set aside, and after 120 MB of writes a confirmed value was in no fi
 **Fix.** If a path comes to lead to another volume that has files, nothing more is opened, and the server starts again within its process (`volumes/changed.go`). An empty volume needs no start, which would cost the state in memory.
 
 **Test.** `TestVolumesThatComeUnderRunningReplicasHaveTheirHistoriesSetAside` and `TestOnlyAVolumeThatComesWithFilesTakesANewStart`.
+
+**Since then.** No missing volume is given up, and [one rule](../storage/files-out-of-reach-are-a-machine-that-is-off.md) has replaced these cases and some of their tests.

@@ -12,3 +12,5 @@ After the other two had been removed, a blackout alone lost everything.
 **Test.** `TestNoVolumeIsGivenUpForAFileSystemThatEndsWithABoot`.
 
 **Cost.** There a dead volume needs an operator, even while a majority serves.
+
+**Since then.** No missing volume is given up, and [one rule](../storage/files-out-of-reach-are-a-machine-that-is-off.md) has replaced these cases and some of their tests.

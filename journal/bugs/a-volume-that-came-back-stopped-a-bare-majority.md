@@ -13,3 +13,5 @@ Only then does it stop storing, wait until that majority has caught up, and take
 **Test.** `TestAReplicaThatIsNeededGoesOnWithTheFilesThatItsVolumeHides`.
 
 **Cost.** While a replica does without its volume, errors of its files name `/proc/self/fd`, and it does not shelve a directory that cannot be read.
+
+**Since then.** No missing volume is given up, and [one rule](../storage/files-out-of-reach-are-a-machine-that-is-off.md) has replaced these cases and some of their tests.

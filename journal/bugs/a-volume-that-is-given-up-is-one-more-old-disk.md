@@ -23,3 +23,5 @@ and a blackout lost all. Such a replica counts for none, as before. And the tria
 `TestAVolumeThatWasDeclaredDeadHasItsWritesSetAsideWhenItComes` and `TestAVolumeIsNeededUntilAMajorityHasCaughtUpWithoutIt`.
 
 **Cost.** A volume that dies in a blackout stops the group until an operator acts, as a dead machine does. So does one that was given up, and comes back in a blackout.
+
+**Since then.** No missing volume is given up, and [one rule](../storage/files-out-of-reach-are-a-machine-that-is-off.md) has replaced these cases and some of their tests.

@@ -24,3 +24,5 @@ What is left: a replica that has never run on its volume, or cannot write beside
 So do `TestAMajorityOfReplacedVolumesHeals` and `TestAVolumeThatNeverComesIsGivenUpWhileAMajorityServes`. `TestWhatAReplicaWaitsFor` and `TestWhatAReplicaDoesNotWaitFor` have the other cases.
 
 **Cost.** A replica whose volume has died refills 20 s later than it did. If a majority's volumes are gone and nothing is mounted in their place, the group waits for an operator.
+
+**Since then.** No missing volume is given up, and [one rule](../storage/files-out-of-reach-are-a-machine-that-is-off.md) has replaced these cases and some of their tests.

@@ -11,7 +11,7 @@ or the mount of another empty directory than before.
 - **Run 2.** The volume is dead, or an operator has replaced it by that directory.
 
 Every call that A can make gives the same in both, for as long as the first lasts. There the group must wait, or it loses a write that a sound disk has. In the second it should go on with no operator.
-Waiting is right in the first run, and never ends in the second, so we wait, and a majority that serves without A ends it. The root of a file system is no bare mount point, so a new disk that is mounted whole needs nobody.
+Waiting is right in the first run, and never ends in the second, so we wait. A majority that serves without A ends that, unless a recorded mount is missing. The root of a file system is no bare mount point, so a new disk that is mounted whole needs nobody.
 
 `TestKnownBugALinkThatLeadsNowhereNeedsAMajorityOrAnOperator`, `TestKnownBugASealedDirectoryThatIsEmptyOrPartlyUnreadableNeedsAMajority` and `TestKnownBugAMajorityOnOtherEmptyDirectoriesWaitsForAnOperator` show it.
 This does not cover a sealed `checkpoints` that is partly unreadable. That could get a stand-in while its unreadable files are tried again, which has not been built.

@@ -9,10 +9,13 @@ import (
 
 var unescape = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
 
-// listed stands in for a record that is lost, or was never written. It has a place for each path
+// listed stands in for a record that is lost, or names no volume. It has a place for each path
 // that lies under a mount point which the system is to mount at a boot, and has not.
-func (w *Watch) listed() record {
-	table, _ := os.ReadFile(w.fstab) // without it nothing is listed
+func (w *Watch) listed(found []mount) (record, error) {
+	table, err := os.ReadFile(w.fstab)
+	if err != nil && !os.IsNotExist(err) {
+		return nil, err
+	}
 	places := make(record, len(w.paths))
 	for line := range strings.Lines(string(table)) {
 		fields := append(strings.Fields(line), "", "", "", "")
@@ -22,10 +25,10 @@ func (w *Watch) listed() record {
 		}
 		for i, path := range w.paths {
 			above, _ := filepath.EvalSymlinks(nearest(path))
-			if at := w.locate(path).Point; strings.HasPrefix(above+"/", point+"/") && at != "" && depth(at) < depth(point) {
+			if at := found[i].Point; strings.HasPrefix(above+"/", point+"/") && at != "" && depth(at) < depth(point) {
 				places[i] = place{Path: path, Mount: mount{Point: point}}
 			}
 		}
 	}
-	return places
+	return places, nil
 }

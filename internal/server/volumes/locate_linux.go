@@ -1,9 +1,9 @@
 package volumes
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -11,32 +11,63 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// locate returns how a path is mounted, or would be if it were made.
-func locate(path string) mount {
-	path = resolve(path, 40)
-	descriptor, err := unix.Open(nearest(path), unix.O_PATH|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return mount{}
-	}
-	defer unix.Close(descriptor)
+// locate returns how each path is mounted, or would be if it were made.
+func locate(paths []string) (mounts []mount, err error) {
 	self, err := procfs.Self()
 	if err != nil {
-		return mount{}
+		return nil, err
 	}
-	info, err := self.FDInfo(strconv.Itoa(descriptor))
+	ids, resolved := make([]int, len(paths)), make([]string, len(paths))
+	systems := make([]unix.Statfs_t, len(paths))
+	for i, path := range paths {
+		resolved[i] = resolve(path, 40)
+		file, err := os.OpenFile(nearest(resolved[i]), unix.O_PATH, 0)
+		for os.IsNotExist(err) { // it has just been removed
+			file, err = os.OpenFile(nearest(resolved[i]), unix.O_PATH, 0)
+		}
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		info, err := self.FDInfo(fmt.Sprint(file.Fd()))
+		if err != nil {
+			return nil, err
+		}
+		ids[i], _ = strconv.Atoi(info.MntID)
+		_ = unix.Fstatfs(int(file.Fd()), &systems[i]) // without it the file system has no ID
+	}
+	text, err := os.ReadFile("/proc/self/mountinfo")
 	if err != nil {
-		return mount{}
+		return nil, err
 	}
-	id, _ := strconv.Atoi(info.MntID)
-	table, _ := self.MountInfo() // without it no mount is found
-	found := mountIn(table, id, path)
-	var system unix.Statfs_t
-	_ = unix.Fstatfs(descriptor, &system) // without it the file system has no ID and no type
-	if len(found.Root) > len("/") {
-		found.FileSystem = system.Fsid.Val
+	table, err := parseTable(string(text))
+	for i, id := range ids {
+		mounts = append(mounts, mountIn(table, id, resolved[i]))
+		mounts[i].FileSystem = systems[i].Fsid.Val
 	}
-	found.Fleeting = slices.Contains([]uint32{unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}, uint32(system.Type))
-	return found
+	return mounts, err
+}
+
+// entry is a line of the table of mounts.
+type entry struct {
+	parent              int
+	device, root, point string
+}
+
+// parseTable takes only the fields that the kernel escapes. Package procfs refuses the
+// whole table if any file system puts a space in its options.
+func parseTable(text string) (map[int]entry, error) {
+	table := map[int]entry{}
+	for line := range strings.Lines(text) {
+		fields := append(strings.SplitN(line, " ", 6), "")
+		id, err := strconv.Atoi(fields[0])
+		parent, parentErr := strconv.Atoi(fields[1])
+		if len(fields) < 7 || err != nil || parentErr != nil {
+			return nil, fmt.Errorf("%q is no mount", line)
+		}
+		table[id] = entry{parent, fields[2], unescape(fields[3]), unescape(fields[4])}
+	}
+	return table, nil
 }
 
 // resolve follows up to so many links, even one whose target is missing. It does not follow one
@@ -60,21 +91,14 @@ func resolve(path string, links int) string {
 }
 
 // mountIn looks a path's mount up in the table. A directory that is mounted on itself, as systemd does for a unit, is no volume.
-func mountIn(table []*procfs.MountInfo, id int, path string) mount {
-	find := func(id int) int {
-		return slices.IndexFunc(table, func(m *procfs.MountInfo) bool { return m.MountID == id })
-	}
-	within := func(m *procfs.MountInfo, path string) string {
-		return filepath.Join(unescape(m.Root), strings.TrimPrefix(path, unescape(m.MountPoint)))
-	}
-	i := find(id)
-	if i < 0 {
+func mountIn(table map[int]entry, id int, path string) mount {
+	within := func(m entry) string { return filepath.Join(m.root, strings.TrimPrefix(path, m.point)) }
+	m, ok := table[id]
+	if !ok { // as in a chroot
 		return mount{}
 	}
-	m := table[i]
-	table = slices.Delete(table, i, i+1)
-	if under := find(m.ParentID); under >= 0 && table[under].MajorMinorVer == m.MajorMinorVer && within(table[under], path) == within(m, path) {
-		return mountIn(table, m.ParentID, path)
+	if under, ok := table[m.parent]; ok && m.parent != id && under.device == m.device && within(under) == within(m) {
+		return mountIn(table, m.parent, path)
 	}
-	return mount{Point: unescape(m.MountPoint), Depth: depth(within(m, path)), Root: unescape(m.Root)}
+	return mount{Point: m.point, Depth: depth(within(m)), Root: m.root}
 }

@@ -1,26 +1,29 @@
 package volumes
 
 import (
+	"fmt"
 	"os"
 	"testing"
-
-	"github.com/prometheus/procfs"
 )
 
 func TestADirectoryThatIsMountedOnItselfIsNoVolume(t *testing.T) {
 	const point = `/var/lib/keel\040haul`
-	at := func(id int, device, root, point string) *procfs.MountInfo {
-		return &procfs.MountInfo{MountID: id, ParentID: max(id-1, 1), MajorMinorVer: device, Root: root, MountPoint: point}
+	at := func(id int, device, root, point string) string {
+		return fmt.Sprintln(id, max(id-1, 1), device, root, point, `rw - 9p C:\ rw,path=C:\Program Files`)
 	}
 	root := at(1, "8:1", "/", "/")
-	for want, table := range map[mount][]*procfs.MountInfo{
-		{Point: "/", Depth: 4, Root: "/"}:                         {root, at(2, "8:1", point, point)},
-		{Point: "/var/lib/keel haul", Depth: 1, Root: "/"}:        {root, at(2, "8:2", "/", point), at(3, "8:2", "/", point)},
-		{Point: "/var/lib/keel haul", Depth: 4, Root: "/srv/a/b"}: {root, at(2, "8:1", "/srv/a/b", point), at(3, "8:1", "/srv/a/b", point)},
+	for want, text := range map[mount]string{
+		{Point: "/", Depth: 4, Root: "/"}:                         root + at(2, "8:1", point, point),
+		{Point: "/var/lib/keel haul", Depth: 1, Root: "/"}:        root + at(2, "8:2", "/", point) + at(3, "8:2", "/", point),
+		{Point: "/var/lib/keel haul", Depth: 4, Root: "/srv/a/b"}: root + at(2, "8:1", "/srv/a/b", point) + at(3, "8:1", "/srv/a/b", point),
 	} {
+		table := must(parseTable(text))
 		if got := mountIn(table, len(table), "/var/lib/keel haul/r1"); got != want {
 			t.Errorf("got %v, want %v", got, want)
 		}
+	}
+	if _, err := parseTable(root + "2 1 8:2 /"); err == nil {
+		t.Error("a table that is cut short passes")
 	}
 }
 

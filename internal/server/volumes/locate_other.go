@@ -2,4 +2,4 @@
 
 package volumes
 
-func locate(string) mount { return mount{} }
+func locate(paths []string) ([]mount, error) { return make([]mount, len(paths)), nil }

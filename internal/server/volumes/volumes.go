@@ -1,15 +1,19 @@
-// Package volumes tells a volume that is not mounted from one that is empty. The two hold the same bytes, so a
-// replica keeps a record beside its keys of how its files were mounted, and a copy of that with the files.
+// Package volumes tells a replica's own files from whatever else its paths may lead to. A volume that is not mounted holds
+// the same bytes as one that is empty, so a replica keeps a record beside its keys of how its files were mounted, and a
+// copy of that with the files. It stores nothing before it has a record.
 //
-//	at a path there is                                    which means         the replica
+//	at a path there is                                    which means         a replica that starts
 //	the directory on record, or a whole file system       wiped, or replaced  goes on
 //	its files, with a copy of the latest record           moved               goes on
 //	anything, and the path is not the one on record       configured anew     goes on
-//	a directory that may lie under the mount on record    not mounted         waits
-//	anything but what it took in place of a lost volume   mounted over        waits
+//	a directory that may lie under the mount on record    not mounted         gives [ErrMissing]
+//	any other mount                                       mounted over        gives [ErrHidden]
+//
+// A process keeps the directories that it began with: see [Watch]. To go on with another volume is a boot.
 package volumes
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,13 +21,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/config"
 )
 
-// ErrMissing is wrapped by the error for files that may be whole, and are out of reach.
-var ErrMissing = errors.New("its files are elsewhere")
+var (
+	// ErrMissing is wrapped by the error for files that may be whole, and are out of reach.
+	ErrMissing = errors.New("its files are elsewhere")
+	// ErrHidden is the ErrMissing for files that lie below another volume, which the replica could take in their place.
+	ErrHidden = fmt.Errorf("%w: another volume hides them", ErrMissing)
+)
 
 // copyName is the name of the record's copy in the data directory, and the extension of that beside the mark.
 const copyName = "volumes"
@@ -38,14 +45,20 @@ type mount struct {
 	Depth      int
 	Root       string
 	FileSystem [2]int32
-	// Fleeting is set if its files may end with a boot, or with a container.
-	Fleeting bool `json:",omitempty"`
+}
+
+// replaceable leaves out the ID of a file system that is mounted whole, since a new disk must heal unaided.
+func (m mount) replaceable() mount {
+	if len(m.Root) <= len("/") {
+		m.FileSystem = [2]int32{}
+	}
+	return m
 }
 
 // liesUnder reports whether m may be what is left when another mount is gone. The root of a file system cannot be that.
 func (m mount) liesUnder(other mount) bool {
-	anotherDirectory := m.Point == other.Point && m.Root != "/" && other.Root != "" && (m.Root != other.Root || m.FileSystem != other.FileSystem)
-	return other.Point != "" && (depth(m.Point) < depth(other.Point) || m.Depth > other.Depth || anotherDirectory)
+	anotherDirectory := m.Root != "/" && other.Root != "" && (m.Root != other.Root || m.FileSystem != other.FileSystem)
+	return depth(m.Point) < depth(other.Point) || other.Point != "" && m.Point == other.Point && (m.Depth > other.Depth || anotherDirectory)
 }
 
 func depth(path string) int { return strings.Count(strings.TrimSuffix(path, "/"), "/") }
@@ -53,120 +66,41 @@ func depth(path string) int { return strings.Count(strings.TrimSuffix(path, "/")
 type place struct {
 	Path  string
 	Mount mount
-	// GivenUp is set while the replica does without that mount, and keeps its files in Instead.
-	GivenUp bool  `json:",omitempty"`
-	Instead mount `json:",omitzero"`
+	// Contested is set once the path is known to lead to two sets of files. The replica's are on Only, and nothing
+	// stands in for that. Format 6 wrote the same for files below a mount point whose volume it had given up.
+	Contested bool  `json:"GivenUp,omitempty"`
+	Only      mount `json:"Instead,omitzero"`
 }
 
-func (p place) covers(path string, found mount) bool {
-	return p.Path == path && found.liesUnder(p.Mount)
+// lacks returns why a mount is not this place, and the point at which that was mounted.
+func (p place) lacks(found mount) (point string, err error) {
+	switch {
+	case p.Contested && (found == p.Only || found.replaceable() == p.Only):
+		return "", nil
+	case p.Contested && depth(found.Point) < depth(p.Only.Point):
+		return p.Only.Point, ErrMissing
+	case !p.Contested && found.replaceable().liesUnder(p.Mount):
+		return p.Mount.Point, ErrMissing
+	case p.Contested || found.Point != p.Mount.Point:
+		return found.Point, ErrHidden
+	}
+	return "", nil
 }
 
 // record has a place for each path that could go missing: the mark's, the data directory's, and those of the directories in it.
-type record []place
-
-func (r record) displaced() bool {
-	return slices.ContainsFunc(r, func(p place) bool { return p.GivenUp })
-}
-
-// Watch follows the volumes of one replica. It is safe for concurrent use.
 //
-// Invariant: the record names the places that the replica last used.
+// Invariant: it names the places that the replica last used.
 // Restored: one that fails its checksums is none, and [Watch.Renew] writes it again. A false one that passes
-// them is like a volume that never comes back: see [Watch.GiveUp].
-type Watch struct {
-	// Outruns, if set, reports whether the running replica has all that the files at its paths hold. They are then an older
-	// copy, and a start on them would give up the later writes.
-	Outruns func() bool
-
-	config *config.Config
-	paths  []string
-	locate func(path string) mount
-	fstab  string
-
-	mu sync.Mutex
-	// passed is what was at each path when the check last passed.
-	passed []fs.FileInfo
-	// used is the volume of each path at that time.
-	used []volume
-	// ended is set once it has given [ErrChanged].
-	ended bool
-}
-
-// New returns a watch of a replica's mark and data directory, and of some directories in that.
-func New(c *config.Config, directories ...string) *Watch {
-	w := &Watch{config: c, paths: []string{c.Mark, c.DataDir}, locate: locate, fstab: "/etc/fstab"}
-	for _, name := range directories {
-		w.paths = append(w.paths, filepath.Join(c.DataDir, name))
-	}
-	return w
-}
-
-// Check returns an error that wraps [ErrMissing] or is [ErrChanged], or nil. It is quick while each path leads where it did.
-func (w *Watch) Check() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	found := make([]fs.FileInfo, len(w.paths))
-	for i, path := range w.paths {
-		found[i], _ = os.Stat(nearest(path))
-	}
-	if slices.EqualFunc(found, w.passed, os.SameFile) {
-		return nil
-	}
-	w.passed = nil
-	if err := w.survey().missing; err != nil {
-		return err
-	}
-	var now []volume
-	var changed bool
-	for i, path := range w.paths {
-		if now = append(now, w.volumeAt(path, found[i])); i < len(w.used) && now[i].differsFrom(w.used[i]) && mayHaveFiles(path) {
-			changed = true
-		}
-	}
-	if w.ended = w.ended || changed && (w.Outruns == nil || !w.Outruns()); w.ended {
-		return ErrChanged
-	}
-	w.passed, w.used = found, now
-	return nil
-}
-
-// Renew brings the record and its copies up to date, unless a volume is missing. It reports whether the
-// replica does without a volume, which may hide its files at any time by coming back.
-func (w *Watch) Renew() (displaced bool, err error) {
-	s := w.survey()
-	if s.missing != nil {
-		return s.kept.record.displaced(), s.missing
-	}
-	return s.now.displaced(), s.save()
-}
-
-// Displaced reports whether the record says that the replica does without a volume.
-func (w *Watch) Displaced() bool { return read(w.config.VolumesRecord()).record.displaced() }
-
-// GiveUp takes whatever the paths lead to now, unless the record cannot be written. That is an old or an empty
-// disk, so others must have all that the replica stored. None of its files may be open.
-func (w *Watch) GiveUp() error { return w.survey().save() }
-
-// MayGiveUp fails if the replica would confirm writes that a boot undoes, or if it cannot write the record again as it is.
-// That takes no new room, since the replica itself may have filled that file system, with files that a volume now hides.
-func (w *Watch) MayGiveUp() error {
-	if path := w.survey().fleeting; path != "" {
-		return fmt.Errorf("without its volume %s is in memory or on an overlay, so it goes on waiting", path)
-	}
-	if kept := read(w.config.VolumesRecord()); kept.record != nil {
-		return config.WriteRecord(kept.path, kept.record)
-	}
-	return config.WriteRecord(w.config.VolumesRecord(), record(nil))
-}
+// them is like a volume that never comes back.
+type record []place
 
 // survey is the record and its copies, and what they should be if the replica goes on here.
 type survey struct {
 	kept, byMark, byData file
-	now                  record
-	missing              error
-	// fleeting is a path that would lie on such a file system in place of a lasting one.
-	fleeting string
+	// found is how each path is mounted, and volumes is the same without the mounts that cannot go missing.
+	found, volumes []mount
+	now            record
+	missing        error
 }
 
 type file struct {
@@ -181,90 +115,117 @@ func read(path string) file {
 	return file{path, found, intact, err}
 }
 
-// survey reads the files before the mounts, so that no copy is written under a volume that goes meanwhile.
-func (w *Watch) survey() *survey {
+// survey fails if it cannot tell what is mounted. It reads the files before the mounts, so that no
+// copy is written under a volume that goes meanwhile.
+func (w *Watch) survey() (*survey, error) {
 	c := w.config
 	s := &survey{kept: read(c.VolumesRecord()), byMark: read(c.Mark + "." + copyName), byData: read(filepath.Join(c.DataDir, copyName))}
 	if len(s.kept.record) != len(w.paths) {
 		s.kept.record = nil
 	}
-	home := w.locate(s.kept.path).Point
-	for i, path := range w.paths {
+	found, err := w.locate(append([]string{s.kept.path}, w.paths...))
+	if err != nil {
+		return nil, w.unsure("it cannot read the table of mounts", err)
+	}
+	home := found[0].Point
+	s.found = found[1:]
+	for i, at := range s.found {
 		// The record's own volume cannot go without it, nor a directory's without the data directory that shares it.
-		at := place{Path: path, Mount: w.locate(path)}
-		if point := at.Mount.Point; depth(point) == 0 || point == home || i > 1 && point == s.now[1].Mount.Point {
-			at = place{}
+		if depth(at.Point) == 0 || at.Point == home || i > 1 && at.Point == s.volumes[1].Point {
+			at = mount{}
 		}
-		s.now = append(s.now, at)
+		s.volumes, s.now = append(s.volumes, at), append(s.now, place{Path: w.paths[i], Mount: at.replaceable()})
 	}
+
 	expected, lastResort := s.kept.record, "delete "+s.kept.path
-	if s.kept.err != nil && len(s.byData.record) == len(w.paths) {
-		expected = s.byData.record
-	}
-	// Only the record could tell whether a mark or a log that is not there has been wiped.
-	for _, path := range w.paths[:min(len(w.paths), 3)] {
-		if s.kept.err != nil && nearest(path) != path {
-			s.lack(w, path, mount{}, fmt.Sprintf("perhaps, since it cannot read the record of its volumes (%v); mend that, or if all are mounted, %s", s.kept.err, lastResort))
+	if s.kept.err != nil {
+		// Only the record could tell whether a mark or a log that is not there has been wiped.
+		if slices.ContainsFunc(w.paths[:min(len(w.paths), 3)], func(path string) bool { return nearest(path) != path }) {
+			return nil, w.unsure("it cannot read the record of its volumes; mend that, or if all are mounted, "+lastResort, s.kept.err)
+		}
+		if len(s.byData.record) == len(w.paths) {
+			expected = s.byData.record
 		}
 	}
-	if expected == nil {
-		expected, lastResort = w.listed(), "take it out of "+w.fstab
+	s.expect(w, expected, lastResort)
+	// A volume that has never been seen may be late on its first day.
+	if !slices.ContainsFunc(expected, func(p place) bool { return p.Mount.Point != "" || p.Contested }) {
+		listed, err := w.listed(s.found)
+		if err != nil && expected == nil {
+			return nil, w.unsure("it has no record of its volumes, and cannot read the system's list", err)
+		}
+		s.expect(w, listed, "take it out of "+w.fstab)
 	}
-	for i, was := range expected {
-		path, found := w.paths[i], s.now[i].Mount
-		elsewhere, cure := was.covers(path, found), "mount the volume that was at %s, or if it is gone for good"
-		if s.kept.record == nil && elsewhere && mayHaveFiles(path) {
-			cure = "perhaps, since it has files below %s, which is not mounted; a mount would hide them, so if they are its latest, copy them to the volume first, or else"
-		}
-		if was.GivenUp {
-			elsewhere = was.Path == path && found != was.Instead
-			cure = "it last ran without the volume at %s, so bring back what was there instead, as by unmounting that volume, or if those files are gone for good"
-		}
-		missing := elsewhere && !s.moved(i, was, found)
-		if missing {
-			s.lack(w, path, was.Mount, fmt.Sprintf(cure+", %s", was.Mount.Point, lastResort))
-		}
-		if (missing || was.GivenUp) && was.covers(path, found) {
-			s.now[i] = place{Path: path, Mount: was.Mount, GivenUp: true, Instead: found}
-		}
-	}
-	return s
+	return s, nil
 }
 
-// lack notes that the files of a path are not there, though they were on some mount.
-func (s *survey) lack(w *Watch, path string, was mount, cure string) {
-	if s.missing == nil {
-		s.missing = &fs.PathError{Op: "open", Path: path, Err: fmt.Errorf("%w: %s", ErrMissing, cure)}
+// expect notes the first of some places that is not there.
+func (s *survey) expect(w *Watch, expected record, lastResort string) {
+	for i, was := range expected {
+		point, err := was.lacks(s.volumes[i])
+		if err == nil || was.Path != w.paths[i] || s.moved(i, was) {
+			continue
+		}
+		cure := "mount the volume that was at %s, or if it is gone for good"
+		if err == ErrHidden {
+			cure = "unmount the volume at %s, or wait until a majority serves without this replica, or to give the hidden files up"
+		} else if !slices.Contains(s.kept.record, was) && mayHaveFiles(was.Path) {
+			cure = "perhaps, since it has files below %s, which is not mounted; a mount would hide them, so if they are its latest, copy them to the volume first, or else"
+		}
+		// No volume is taken while another is missing.
+		if s.missing == nil || errors.Is(s.missing, ErrHidden) && err != ErrHidden {
+			s.missing = &fs.PathError{Op: "open", Path: was.Path, Err: fmt.Errorf("%w: "+cure+", %s", err, cmp.Or(point, was.Path), lastResort)}
+		}
 	}
-	if w.locate(path).Fleeting && !was.Fleeting {
-		s.fleeting = path
-	}
+}
+
+// unsure is the error of a replica that cannot tell whether its files are within reach.
+func (w *Watch) unsure(why string, cause error) error {
+	return &fs.PathError{Op: "open", Path: w.config.DataDir, Err: fmt.Errorf("%w: perhaps, since %s (%v)", ErrMissing, why, cause)} //nolint:errorlint // the cause is of another file
 }
 
 // moved reports whether the files of one place on record are seen to have come along to another mount.
-func (s *survey) moved(i int, was place, to mount) bool {
+func (s *survey) moved(i int, was place) bool {
 	if copies := []file{s.byMark, s.byData}; i < len(copies) {
 		return slices.Contains(copies[i].record, was) && nearest(was.Path) == was.Path
 	}
 	// No copy lies on the volume of a directory within the data directory. But some file systems get another ID at a boot.
 	files, _ := os.ReadDir(was.Path)
+	to := s.now[i].Mount
 	to.FileSystem = was.Mount.FileSystem
-	return !was.GivenUp && to == was.Mount && len(files) > 0
+	return !was.Contested && to == was.Mount && len(files) > 0
 }
 
-// save writes the record first: a copy that was ahead of it would vouch for nothing.
-func (s *survey) save() error {
-	if s.kept.record == nil && !slices.ContainsFunc(s.now, func(p place) bool { return p.Path != "" }) {
-		return nil
+// mayBeAnother reports whether the replica may last have run on other volumes. With no record, any sign of a volume
+// says so, as does a wait that has ended with the record.
+func (s *survey) mayBeAnother(waited bool) bool {
+	if s.kept.record == nil {
+		return waited || slices.ContainsFunc(slices.Concat(s.now, s.byMark.record, s.byData.record), func(p place) bool { return p.Mount != mount{} })
 	}
+	for i, was := range s.kept.record {
+		if was.Contested {
+			was.Mount = was.Only.replaceable()
+		}
+		// What was mounted within a former data directory says nothing of this one.
+		if now := s.now[i]; was.Mount != now.Mount && (i < 2 || was.Path == now.Path) {
+			return true
+		}
+	}
+	return false
+}
+
+// save writes the record first: a copy that was ahead of it would vouch for nothing. It reports whether the record holds.
+func (s *survey) save() (recorded bool, err error) {
+	recorded = slices.Equal(s.kept.record, s.now)
 	for _, f := range []file{s.kept, s.byMark, s.byData} {
 		if !f.intact || !slices.Equal(f.record, s.now) {
 			if err := config.WriteRecord(f.path, s.now); err != nil {
-				return err
+				return recorded, err
 			}
 		}
+		recorded = true
 	}
-	return nil
+	return true, nil
 }
 
 // nearest returns a path, or else the nearest above it that exists.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/base/knownbug"
@@ -22,10 +23,10 @@ func must[T any](value T, err error) T {
 // machine has a replica whose configuration puts its files in the directory "disk", and pretends what is mounted.
 type machine struct {
 	*config.Config
-	home, disk   string
-	mounts       map[string]string // the directory that each shows of its file system
-	fileSystem   int32
-	fleetingRoot bool
+	home, disk string
+	mounts     map[string]string // the directory that each shows of its file system
+	fileSystem int32
+	tableError error
 }
 
 func newMachine(t *testing.T) *machine {
@@ -44,34 +45,63 @@ func newMachine(t *testing.T) *machine {
 // start returns the error of the check, and stores some files if there is none.
 func (m *machine) start() error {
 	w := m.watch()
-	if err := w.Check(); err != nil {
+	defer w.Close()
+	if err := w.Renew(); err != nil {
 		return err
 	}
-	_, err := w.Renew()
-	return errors.Join(err, os.MkdirAll(m.DataDir+"/log", 0o700), os.WriteFile(m.DataDir+"/log/1", nil, 0o600), os.WriteFile(m.Mark, nil, 0o600))
+	return errors.Join(os.MkdirAll(m.DataDir+"/log", 0o700), os.WriteFile(m.DataDir+"/log/1", nil, 0o600), os.WriteFile(m.Mark, nil, 0o600))
 }
 
 func (m *machine) watch() *Watch {
 	m.Config = must(config.Load(config.Path(m.home, 0)))
-	w := New(m.Config, "log")
+	w := New(m.Config, m.home+"/run", "log")
 	w.fstab = m.home + "/fstab"
-	w.locate = func(path string) mount {
-		for point := path; point != "/"; point = filepath.Dir(point) {
-			if root, ok := m.mounts[point]; ok {
-				return mount{point, depth(root) + depth(path) - depth(point), root, [2]int32{m.fileSystem}, false}
-			}
+	w.locate = func(paths []string) (mounts []mount, err error) {
+		for _, path := range paths {
+			mounts = append(mounts, m.locate(path))
 		}
-		return mount{Point: "/", Depth: depth(path), Root: "/", Fleeting: m.fleetingRoot}
+		return mounts, m.tableError
 	}
 	return w
+}
+
+func (m *machine) locate(path string) mount {
+	for point := path; point != "/"; point = filepath.Dir(point) {
+		if root, ok := m.mounts[point]; ok {
+			return mount{point, depth(root) + depth(path) - depth(point), root, [2]int32{m.fileSystem}}
+		}
+	}
+	return mount{Point: "/", Depth: depth(path), Root: "/"}
+}
+
+// boots reports whether a start, which must succeed, counts as a boot.
+func (m *machine) boots() bool {
+	must(0, errors.Join(os.WriteFile(m.home+"/run", nil, 0o600), m.start()))
+	return os.Remove(m.home+"/run") != nil
 }
 
 func (m *machine) wipe()    { must(0, os.RemoveAll(m.disk)) }
 func (m *machine) unmount() { m.wipe(); clear(m.mounts) }
 
+// goOnWithoutVolume leaves files below the mount point, which the record names.
 func (m *machine) goOnWithoutVolume() {
 	clear(m.mounts)
-	must(0, errors.Join(os.Rename(m.disk, m.home+"/volume"), m.watch().GiveUp(), m.start()))
+	must(0, errors.Join(os.Rename(m.disk, m.home+"/volume"), os.Remove(m.VolumesRecord()), m.start()))
+}
+
+// giveUpAsFormat6 does the same, and leaves the record and the copies that format 6 wrote.
+func (m *machine) giveUpAsFormat6() {
+	m.goOnWithoutVolume()
+	var old []any
+	for i, path := range m.watch().paths {
+		volume := map[string]any{"Point": m.disk, "Depth": 1, "Root": "/", "FileSystem": []int{0, 0}}
+		if old = append(old, map[string]any{"Path": path, "Mount": volume, "GivenUp": true}); i > 1 {
+			old[i] = map[string]any{"Path": "", "Mount": mount{}}
+		}
+	}
+	for _, path := range []string{m.VolumesRecord(), m.Mark + ".volumes", m.DataDir + "/volumes"} {
+		must(0, config.WriteRecord(path, old))
+	}
 }
 
 func (m *machine) mountAgain() {
@@ -102,11 +132,10 @@ func TestWhatAReplicaWaitsFor(t *testing.T) {
 			m.wipe()
 			m.fileSystem++
 		},
-		"the files under a volume that it had given up": func(m *machine) { m.goOnWithoutVolume(); m.mountAgain() },
 		"the directory that it took in place of a volume": func(m *machine) {
 			m.wipe()
 			m.mounts[m.disk] = "/second"
-			must(0, errors.Join(m.watch().GiveUp(), m.start()))
+			must(0, errors.Join(os.Remove(m.VolumesRecord()), m.start()))
 			m.unmount()
 		},
 		"the files that it had before they were copied to the volume": func(m *machine) {
@@ -119,21 +148,111 @@ func TestWhatAReplicaWaitsFor(t *testing.T) {
 		},
 		"the volume of its log, whatever lies under it": func(m *machine) {
 			m.mounts[m.DataDir+"/log"] = "/"
-			must(0, m.start())
+			must(0, errors.Join(m.watch().Take(), m.start()))
 			delete(m.mounts, m.DataDir+"/log")
 		},
 	} {
 		m := newMachine(t)
 		change(m)
 		for range 2 {
-			_, renewal := m.watch().Renew()
-			if err := m.start(); !errors.Is(err, ErrMissing) || !errors.Is(renewal, ErrMissing) {
+			taken := m.watch().Take()
+			if err := m.start(); !errors.Is(err, ErrMissing) || !errors.Is(taken, ErrMissing) {
 				t.Errorf("%s: it starts with %v", name, err)
 			}
 		}
-		if must(0, m.watch().GiveUp()); m.start() != nil {
-			t.Errorf("%s: it waits for what it has given up", name)
+		if must(0, os.Remove(m.VolumesRecord())); m.start() != nil {
+			t.Errorf("%s: it waits though its record is deleted", name)
 		}
+	}
+}
+
+func TestAVolumeThatHidesTheFilesIsTakenOnlyAsABoot(t *testing.T) {
+	for name, change := range map[string]func(*machine){
+		"a late volume":                  func(m *machine) { m.goOnWithoutVolume(); m.mountAgain() },
+		"a volume that format 6 gave up": func(m *machine) { m.giveUpAsFormat6(); m.mountAgain() },
+		"the same, after an upgrade":     func(m *machine) { m.giveUpAsFormat6(); must(0, m.start()); m.mountAgain() },
+		"a further disk":                 func(m *machine) { m.wipe(); m.mounts[m.DataDir] = "/" },
+		"a copy that came under a running replica": func(m *machine) {
+			w := m.watch()
+			defer w.Close()
+			must(0, errors.Join(w.Renew(), os.Rename(m.disk, m.home+"/hidden"), os.CopyFS(m.disk, os.DirFS(m.home+"/hidden"))))
+			m.mounts[m.disk] = "/copy"
+			if err := w.Check(); !errors.Is(err, ErrHidden) {
+				t.Errorf("the running replica's check gives %v", err)
+			}
+		},
+	} {
+		m := newMachine(t)
+		if change(m); !errors.Is(m.start(), ErrHidden) {
+			t.Errorf("%s: it starts with %v", name, m.start())
+		}
+		must(0, errors.Join(os.WriteFile(m.home+"/run", nil, 0o600), m.watch().Take(), m.start()))
+		if os.Remove(m.home+"/run") == nil {
+			t.Errorf("%s: it keeps its vote on other files", name)
+		}
+	}
+}
+
+func TestOnlyAStartOnOtherVolumesIsABoot(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(*machine)
+		boots  bool
+	}{
+		"a restart":                     {func(*machine) {}, false},
+		"a wiped disk":                  {(*machine).wipe, false},
+		"files that were moved":         {func(m *machine) { clear(m.mounts) }, true},
+		"a lost record":                 {func(m *machine) { clear(m.mounts); must(0, os.Remove(m.VolumesRecord())) }, true},
+		"a lost record of no volumes":   {func(m *machine) { m.goOnWithoutVolume(); must(0, os.Remove(m.VolumesRecord())) }, false},
+		"files that format 6 had below": {(*machine).giveUpAsFormat6, false},
+		"format 6 with no volumes":      {func(m *machine) { m.unmount(); must(0, os.Remove(m.VolumesRecord())) }, false},
+	} {
+		m := newMachine(t)
+		if test.change(m); m.boots() != test.boots {
+			t.Errorf("%s: want a boot: %t", name, test.boots)
+		}
+	}
+}
+
+func TestAWaitThatEndsWithItsRecordEndsInABoot(t *testing.T) {
+	m := newMachine(t)
+	m.unmount()
+	w := m.watch()
+	defer w.Close()
+	if w.Check() == nil {
+		t.Fatal("it does not wait")
+	}
+	must(0, errors.Join(os.WriteFile(m.home+"/run", nil, 0o600), os.Remove(m.VolumesRecord()), w.Renew()))
+	if os.Remove(m.home+"/run") == nil {
+		t.Error("it keeps its vote on other files")
+	}
+}
+
+func TestAReplicaDoesNotBeginWithoutARecord(t *testing.T) {
+	m := newMachine(t)
+	kept := filepath.Dir(m.VolumesRecord())
+	must(0, errors.Join(os.RemoveAll(kept), os.Symlink(kept+".nowhere/r1", kept))) // root cannot write there either
+	if err := m.start(); !errors.Is(err, ErrMissing) || !strings.Contains(err.Error(), "let it write in "+kept) {
+		t.Errorf("it starts with %v", err)
+	}
+	must(0, errors.Join(os.Remove(kept), m.start()))
+}
+
+func TestATableOfMountsThatCannotBeReadIsNotTakenForNoVolumes(t *testing.T) {
+	m := newMachine(t)
+	running, before := m.watch(), must(os.ReadFile(m.VolumesRecord()))
+	defer running.Close()
+	must(0, running.Renew())
+	clear(m.mounts)
+	m.tableError = syscall.EMFILE
+	if err := m.start(); !errors.Is(err, ErrMissing) || running.Renew() == nil || !bytes.Equal(must(os.ReadFile(m.VolumesRecord())), before) {
+		t.Errorf("it starts with %v, or has changed its record", err)
+	}
+	must(0, running.Check()) // its paths lead where they did
+
+	m.tableError = nil
+	must(0, errors.Join(os.Remove(m.VolumesRecord()), os.Mkdir(m.home+"/fstab", 0o700)))
+	if err := m.start(); !errors.Is(err, ErrMissing) {
+		t.Errorf("without a record or the system's list it starts with %v", err)
 	}
 }
 
@@ -141,18 +260,17 @@ func TestWhatAReplicaDoesNotWaitFor(t *testing.T) {
 	for name, change := range map[string]func(*machine){
 		"a wiped or replaced disk":                         (*machine).wipe,
 		"files that were moved off it":                     func(m *machine) { clear(m.mounts) },
-		"a further disk":                                   func(m *machine) { m.wipe(); m.mounts[m.DataDir] = "/" },
 		"a damaged record":                                 func(m *machine) { m.wipe(); m.damageRecord(-1) },
 		"a volume whose record is deleted":                 func(m *machine) { m.unmount(); must(0, os.Remove(m.VolumesRecord())) },
 		"files that were moved from under it to a new one": func(m *machine) { m.goOnWithoutVolume(); m.mounts[m.disk] = "/" },
 		"the volume of its log under another ID": func(m *machine) {
 			m.mounts[m.DataDir+"/log"] = "/log"
-			must(0, m.start())
+			must(0, errors.Join(m.watch().Take(), m.start()))
 			m.fileSystem++
 		},
 		"volumes that format 4 recorded": func(m *machine) {
 			m.mounts[m.DataDir+"/log"] = "/log"
-			must(0, m.start())
+			must(0, errors.Join(m.watch().Take(), m.start()))
 			old := read(m.VolumesRecord()).record
 			for i := range old {
 				old[i].Mount.Root = ""
@@ -169,24 +287,6 @@ func TestWhatAReplicaDoesNotWaitFor(t *testing.T) {
 		m := newMachine(t)
 		if change(m); m.start() != nil {
 			t.Errorf("%s: %v", name, m.start())
-		}
-	}
-}
-
-func TestAVolumeThatWasGivenUpIsRememberedUntilItIsBackOrStruckOut(t *testing.T) {
-	for name, end := range map[string]func(*machine){
-		"it is mounted":         func(m *machine) { m.mountAgain(); must(0, m.watch().GiveUp()) },
-		"the record is deleted": func(m *machine) { must(0, os.Remove(m.VolumesRecord())) },
-	} {
-		m := newMachine(t)
-		m.goOnWithoutVolume()
-		w := m.watch()
-		if !must(w.Renew()) {
-			t.Error("a restart has forgotten the volume")
-		}
-		end(m)
-		if must(w.Renew()) {
-			t.Errorf("%s, and the replica is still displaced", name)
 		}
 	}
 }
@@ -211,9 +311,12 @@ func TestWithoutARecordAReplicaWaitsForWhatTheSystemIsToMount(t *testing.T) {
 func TestFilesUnderAListedMountPointDoNotEndTheWait(t *testing.T) {
 	m := newMachine(t)
 	clear(m.mounts)
-	must(0, errors.Join(os.Remove(m.VolumesRecord()), os.WriteFile(m.home+"/fstab", []byte("/dev/sdb "+m.disk+" ext4"), 0o600)))
-	if err := m.start(); !errors.Is(err, ErrMissing) || !strings.Contains(err.Error(), "a mount would hide them") {
-		t.Errorf("it starts with %v", err)
+	must(0, errors.Join(m.start(), os.WriteFile(m.home+"/fstab", []byte("/dev/sdb "+m.disk+" ext4"), 0o600)))
+	for _, record := range []string{"names no volume", "is lost"} {
+		if err := m.start(); !errors.Is(err, ErrMissing) || !strings.Contains(err.Error(), "a mount would hide them") {
+			t.Errorf("with a record that %s it starts with %v", record, err)
+		}
+		must(0, os.RemoveAll(m.VolumesRecord()))
 	}
 }
 
@@ -231,30 +334,15 @@ func TestARecordThatCannotBeReadIsNotTakenForNone(t *testing.T) {
 	}
 }
 
-func TestNoVolumeIsGivenUpForAFileSystemThatEndsWithABoot(t *testing.T) {
+// A new start would cost the state in memory.
+func TestARunningReplicaTakesAnEmptyFileSystemForAWipedDisk(t *testing.T) {
 	m := newMachine(t)
-	m.unmount()
-	for _, m.fleetingRoot = range []bool{false, true} {
-		if err := m.watch().MayGiveUp(); (err != nil) != m.fleetingRoot {
-			t.Errorf("fleeting: %t, and it says %v", m.fleetingRoot, err)
-		}
-	}
-}
-
-func TestOnlyAVolumeThatComesWithFilesTakesANewStart(t *testing.T) {
-	for _, want := range []error{nil, ErrChanged} {
-		m := newMachine(t)
-		clear(m.mounts)
-		must(0, os.Remove(m.VolumesRecord()))
-		w := m.watch()
-		must(0, errors.Join(w.Check(), os.Rename(m.disk, m.home+"/hidden")))
-		if m.mounts[m.disk] = "/"; want != nil {
-			must(0, os.CopyFS(m.disk, os.DirFS(m.home+"/hidden")))
-		}
-		if err := w.Check(); !errors.Is(err, want) {
-			t.Errorf("the check gives %v, and not %v", err, want)
-		}
-	}
+	m.mounts[m.disk] = "/first"
+	w := m.watch()
+	defer w.Close()
+	must(0, errors.Join(w.Renew(), os.Rename(m.disk, m.home+"/gone"), os.Mkdir(m.disk, 0o700)))
+	m.mounts[m.disk] = "/"
+	must(0, w.Check())
 }
 
 // The replica holds the same bytes as after a wipe, from which it must heal unaided.
